@@ -1,0 +1,28 @@
+cmake_minimum_required(VERSION 3.25)
+project(stripeflow VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
+set(CMAKE_BUILD_RPATH_USE_ORIGIN ON)
+
+option(STRIPEFLOW_BUILD_TESTS "Build the tests" ON)
+
+include(GNUInstallDirs)
+include(cmake/CompilerOptions.cmake)
+include(cmake/Modules.cmake)
+find_package(PkgConfig REQUIRED)
+find_package(Threads REQUIRED)
+
+stripeflow_add_subdirectories(src)
+if(STRIPEFLOW_BUILD_TESTS)
+  enable_testing()
+  find_package(GTest REQUIRED)
+  include(GoogleTest)
+  stripeflow_add_subdirectories(tests)
+  stripeflow_add_subdirectories(tests/unit)
+endif()

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <coroutine>
+#include <list>
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "base/event_loop.h"
+#include "base/task.h"
+
+// Awaitable primitives for one event loop. A waiter always resumes from the loop, never inside the
+// call that wakes it, and may be cancelled at any suspension.
+namespace stripeflow {
+
+// Suspends until `expiry`. An expiry in the past still yields to the loop.
+Task<> SleepUntil(EventLoop& loop, TimePoint expiry);
+inline Task<> SleepFor(EventLoop& loop, Duration delay) {
+  return SleepUntil(loop, loop.Now() + delay);
+}
+
+// A condition variable. Waiters check their predicate again after waking.
+class Condition {
+ public:
+  explicit Condition(EventLoop& loop) : loop_(loop) {}
+
+  // Returns false if `deadline` passed before a notification.
+  Task<bool> WaitUntil(TimePoint deadline);
+  Task<> Wait();
+  void NotifyAll();
+
+ private:
+  struct Waiter;
+  EventLoop& loop_;
+  std::vector<std::weak_ptr<Waiter>> waiters_;
+};
+
+// Carries one value from a callback to a coroutine. Copies share the value.
+template <typename T>
+class Promise {
+ public:
+  explicit Promise(EventLoop& loop) : state_(std::make_shared<State>(loop)) {}
+
+  // Only the first call has an effect.
+  void Set(T value) const {
+    if (state_->value) return;
+    state_->value.emplace(std::move(value));
+    state_->condition.NotifyAll();
+  }
+  bool is_set() const { return state_->value.has_value(); }
+  // Moves the value out, so only one coroutine may wait.
+  Task<T> Wait() const { return WaitForValue(state_); }
+  // Returns nullopt if `deadline` passed first.
+  Task<std::optional<T>> WaitUntil(TimePoint deadline) const {
+    return WaitForValueUntil(state_, deadline);
+  }
+
+ private:
+  struct State {
+    explicit State(EventLoop& loop) : condition(loop) {}
+    Condition condition;
+    std::optional<T> value;
+  };
+  static Task<T> WaitForValue(std::shared_ptr<State> state) {
+    if (!state->value) co_await state->condition.Wait();
+    co_return std::move(*state->value);
+  }
+  static Task<std::optional<T>> WaitForValueUntil(std::shared_ptr<State> state,
+                                                  TimePoint deadline) {
+    if (!state->value) co_await state->condition.WaitUntil(deadline);
+    co_return std::move(state->value);
+  }
+
+  std::shared_ptr<State> state_;
+};
+
+// A counting semaphore that serves waiters in arrival order. It must outlive its permits and
+// waiters.
+class Semaphore {
+ public:
+  struct Releaser {
+    void operator()(Semaphore* semaphore) const { semaphore->Release(); }
+  };
+  // Released on destruction.
+  using Permit = std::unique_ptr<Semaphore, Releaser>;
+
+  Semaphore(EventLoop& loop, std::size_t permit_count) : loop_(loop), free_count_(permit_count) {}
+
+  Task<Permit> Acquire();
+  std::size_t waiter_count() const { return waiters_.size(); }
+
+ private:
+  struct Waiter;
+  void Release();
+
+  EventLoop& loop_;
+  std::size_t free_count_;
+  std::list<Waiter*> waiters_;
+};
+
+// Runs `run(0)` to `run(count - 1)`, at most `concurrency` at a time.
+Task<> ForEachConcurrently(std::size_t count, std::size_t concurrency,
+                           Function<Task<>(std::size_t)> run);
+
+}  // namespace stripeflow

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/codec.h"
+#include "base/result.h"
+
+namespace stripeflow {
+
+using SecretKey = std::array<std::byte, 32>;
+using Mac = std::array<std::byte, 16>;
+
+// What a process proves when it connects. With `ticket_id` 0, `secret` is the cluster key and the
+// process is privileged. Otherwise `secret` comes from IssueTicket, and each of its requests needs
+// a capability for that ticket.
+struct Credentials {
+  std::uint64_t ticket_id = 0;
+  SecretKey secret{};
+  SF_FIELDS(ticket_id, secret)
+};
+
+// `ticket_id` must be random and not 0.
+Credentials IssueTicket(const SecretKey& cluster_key, std::uint64_t ticket_id);
+
+// `purpose` separates the uses of one key.
+Mac ComputeMac(const SecretKey& key, std::string_view purpose, ByteView message);
+// Compares in constant time.
+bool AreMacsEqual(const Mac& left, const Mac& right);
+
+// A key file holds 64 hexadecimal digits and has mode 0600. Creation fails if `path` exists.
+Status CreateKeyFile(const std::string& path);
+Result<SecretKey> ReadKeyFile(const std::string& path);
+
+}  // namespace stripeflow

@@ -1,0 +1,1 @@
+stripeflow_add_module(protocol sf_net)

@@ -1,0 +1,235 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "net/frame.h"
+#include "protocol/capability.h"
+#include "protocol/file_state.h"
+#include "protocol/fragment.h"
+
+// Messages between clients and storage servers. Any stream can end with an ErrorMessage.
+namespace stripeflow {
+
+inline constexpr std::uint32_t kDefaultRingDepth = 8;
+inline constexpr std::uint32_t kMaxFlowChunkCount = 256;
+
+// Retryable: credits were revoked, or the server has no lease or is still catching up.
+inline constexpr int kRetryError = EAGAIN;
+// A Dependency is outdated. The client sends the data it depends on again, with the same version.
+inline constexpr int kFencedError = EKEYEXPIRED;
+
+// The server's load, from which clients detect stragglers.
+struct LoadReport {
+  // Expected time from a new request's arrival to its completion, in this direction.
+  std::uint32_t queue_delay_us = 0;
+  // Measured service rate while busy. 0 if unknown.
+  std::uint32_t rate_kib_per_s = 0;
+  SF_FIELDS(queue_delay_us, rate_kib_per_s)
+};
+
+// Ends a flow that was not admitted.
+struct Busy {
+  static constexpr MessageType kType = 16;
+  std::uint32_t retry_after_us = 0;
+  LoadReport load;
+  SF_FIELDS(retry_after_us, load)
+};
+
+// Adds credits: from the server in a write flow, from the client in a read flow.
+struct Credit {
+  static constexpr MessageType kType = 17;
+  std::uint32_t credit_count = 0;
+  SF_FIELDS(credit_count)
+};
+
+// From the client: abandons a flow. No data follows, and the server does not answer.
+struct Cancel {
+  static constexpr MessageType kType = 18;
+  SF_FIELDS()
+};
+
+// From the server: the flow is admitted but will wait long for buffers.
+struct Queued {
+  static constexpr MessageType kType = 19;
+  LoadReport load;
+  SF_FIELDS(load)
+};
+
+// Opens a write flow of FragmentData or ParityData chunks: Ready, chunks under credits, WriteAck.
+struct WriteRequest {
+  static constexpr MessageType kType = 20;
+  FileReference file;
+  std::uint32_t chunk_count = 0;
+  std::uint32_t byte_count = 0;
+  std::uint32_t timeout_ms = 0;
+  // How long the call has been running. Older calls are served first, so a retry keeps its
+  // position.
+  std::uint32_t age_us = 0;
+  // A parity flow finishes a call, so it is scheduled ahead of new data.
+  bool is_parity = false;
+  // Logged after the last chunk, when this flow is the whole write and there is no parity. A
+  // `version` of 0 stands for the `mark_version` of this flow's Ready.
+  std::optional<SizeMark> mark;
+  SF_FIELDS(file, chunk_count, byte_count, timeout_ms, age_us, is_parity, mark)
+};
+
+struct VersionGrant {
+  Version version = 0;
+  Version mark_version = 0;
+  SF_FIELDS(version, mark_version)
+};
+
+struct Ready {
+  static constexpr MessageType kType = 21;
+  // Always new. A retry and a flow to a delegate ignore it and keep the home's first grant.
+  VersionGrant grant;
+  std::uint32_t credit_count = 0;
+  LoadReport load;
+  SF_FIELDS(grant, credit_count, load)
+};
+
+// The payload is the fragment's data. The receiver is its home or a delegate.
+struct FragmentData {
+  static constexpr MessageType kType = 22;
+  Fragment fragment;
+  SF_FIELDS(fragment)
+};
+
+// The payload is the parity. The members' positions and delegates are its dependencies.
+struct ParityData {
+  static constexpr MessageType kType = 23;
+  ParityGroup group;
+  SF_FIELDS(group)
+};
+
+// Everything in the flow or call is durable and visible.
+struct WriteAck {
+  static constexpr MessageType kType = 24;
+  LogPosition position = 0;
+  Revision truncate_revision = 0;
+  LoadReport load;
+  SF_FIELDS(position, truncate_revision, load)
+};
+
+// Takes a version without a flow: for a handoff, an extension or a truncate.
+struct VersionRequest {
+  static constexpr MessageType kType = 25;
+  using Reply = VersionGrant;
+  FileReference file;
+  // Later grants for this file have a `mark_version` of at least the returned `version`.
+  bool is_truncate = false;
+  SF_FIELDS(file, is_truncate)
+};
+
+// Logs a size mark. With parity it goes to the home and to one other server, and `dependencies`
+// names both, so that neither copy is acknowledged after the other's disk was replaced.
+struct MarkRequest {
+  static constexpr MessageType kType = 26;
+  using Reply = WriteAck;
+  FileReference file;
+  SizeMark mark;
+  std::vector<Dependency> dependencies;
+  SF_FIELDS(file, mark, dependencies)
+};
+
+struct FragmentLocation {
+  Fragment fragment;
+  Dependency delegate;
+  SF_FIELDS(fragment, delegate)
+};
+
+// Logs at the home that delegates hold these fragments durably.
+struct LocationRequest {
+  static constexpr MessageType kType = 27;
+  using Reply = WriteAck;
+  FileReference file;
+  std::vector<FragmentLocation> locations;
+  SF_FIELDS(file, locations)
+};
+
+struct SizeReply {
+  std::uint64_t size = 0;
+  Revision truncate_revision = 0;
+  // The size is only a lower bound, even as the maximum over all servers.
+  bool is_damaged = false;
+  SF_FIELDS(size, truncate_revision, is_damaged)
+};
+
+struct SizeRequest {
+  static constexpr MessageType kType = 28;
+  using Reply = SizeReply;
+  FileReference file;
+  // The server first applies the metadata service's file events up to this revision.
+  Revision min_revision = 0;
+  SF_FIELDS(file, min_revision)
+};
+
+// Opens a read flow. Its *flow offsets* address the concatenation of `extents`. Chunk `n` covers
+// the flow offsets from `n * chunk_size`; the server sends one ReadData for each, in order.
+struct ReadRequest {
+  static constexpr MessageType kType = 29;
+  FileReference file;
+  std::vector<Extent> extents;  // Local, ascending and disjoint.
+  std::uint32_t credit_count = 0;
+  std::uint32_t timeout_ms = 0;
+  std::uint32_t age_us = 0;
+  // Asks for referrals instead of data that is not cached, so that the client can reconstruct it.
+  bool prefers_referrals = false;
+  SF_FIELDS(file, extents, credit_count, timeout_ms, age_us, prefers_referrals)
+};
+
+// A range of flow offsets whose bytes are in the payload. `crc` is the writer's checksum when the
+// piece is a whole fragment; otherwise the server computed it after verifying the fragment.
+struct ReadPiece {
+  std::uint32_t flow_offset = 0;
+  std::uint32_t size = 0;
+  std::uint32_t crc = 0;
+  SF_FIELDS(flow_offset, size, crc)
+};
+
+// A range of flow offsets that the client gets from `entry`'s delegate or parity group.
+struct ReadReferral {
+  std::uint32_t flow_offset = 0;
+  std::uint32_t size = 0;
+  std::uint32_t fragment_offset = 0;
+  FragmentEntry entry;
+  SF_FIELDS(flow_offset, size, fragment_offset, entry)
+};
+
+// The payload is the concatenation of `pieces`. The rest of the chunk, apart from `referrals`, is
+// a hole.
+struct ReadData {
+  static constexpr MessageType kType = 30;
+  std::vector<ReadPiece> pieces;
+  std::vector<ReadReferral> referrals;
+  Revision truncate_revision = 0;
+  LoadReport load;
+  SF_FIELDS(pieces, referrals, truncate_revision, load)
+};
+
+// The reply's payload is the fragment's verified data. ENOENT if this server has no entry for it.
+struct FetchFragmentRequest {
+  static constexpr MessageType kType = 31;
+  using Reply = EmptyReply;
+  FileReference file;
+  FragmentKey key;
+  // Lets the home get data that it lacks from the delegate or from parity. Otherwise such a
+  // fragment is ENOENT, or EIO if it is damaged.
+  bool allows_recovery = false;
+  bool is_background = false;
+  SF_FIELDS(file, key, allows_recovery, is_background)
+};
+
+// The reply is a group of this holder that has `member`, and its payload is the verified parity.
+// ENOENT if there is none.
+struct FetchParityRequest {
+  static constexpr MessageType kType = 32;
+  using Reply = ParityGroup;
+  FileReference file;
+  FragmentKey member;
+  SF_FIELDS(file, member)
+};
+
+}  // namespace stripeflow

@@ -1,0 +1,97 @@
+#include "protocol/file_state.h"
+
+#include <algorithm>
+
+namespace stripeflow {
+namespace {
+
+// Returns the boundary of `truncate` on `server` if it is later than `version`, otherwise null.
+const TruncateBoundary* FindLaterBoundary(const Truncate& truncate, ServerId server,
+                                          Version version) {
+  for (const TruncateBoundary& boundary : truncate.boundaries) {
+    if (boundary.server == server) return boundary.version > version ? &boundary : nullptr;
+  }
+  return nullptr;
+}
+
+// Returns whether `update` was added. A later truncate to the same size or less replaces one.
+bool AddTruncate(std::vector<Truncate>& truncates, const Truncate& update) {
+  const auto replaces = [](const Truncate& later, const Truncate& earlier) {
+    return later.revision >= earlier.revision && later.size <= earlier.size;
+  };
+  if (std::ranges::any_of(truncates, [&](const auto& known) { return replaces(known, update); })) {
+    return false;
+  }
+  std::erase_if(truncates, [&](const Truncate& known) { return replaces(update, known); });
+  truncates.insert(std::ranges::upper_bound(truncates, update.revision, {}, &Truncate::revision),
+                   update);
+  return true;
+}
+
+// A mark that precedes any truncate also precedes the latest one. Clamped, it is at most that
+// truncate's size, which GetSize includes, so it is dropped.
+bool IsTruncated(const std::vector<Truncate>& truncates, const SizeMark& mark) {
+  return !truncates.empty() &&
+         FindLaterBoundary(truncates.back(), mark.home, mark.version) != nullptr;
+}
+
+bool AddMark(std::vector<SizeMark>& marks, const SizeMark& update) {
+  const auto dominates = [](const SizeMark& left, const SizeMark& right) {
+    return left.home == right.home && left.version >= right.version && left.end >= right.end;
+  };
+  if (std::ranges::any_of(marks, [&](const auto& known) { return dominates(known, update); })) {
+    return false;
+  }
+  std::erase_if(marks, [&](const SizeMark& known) { return dominates(update, known); });
+  const auto get_order = [](const SizeMark& mark) { return std::pair(mark.home, mark.version); };
+  marks.insert(std::ranges::upper_bound(marks, get_order(update), {}, get_order), update);
+  return true;
+}
+
+}  // namespace
+
+bool FileState::Merge(const FileState& update) {
+  if (is_deleted) return false;
+  if (update.is_deleted) {
+    *this = FileState{.is_deleted = true};
+    return true;
+  }
+  bool is_changed = false;
+  for (const Truncate& truncate : update.truncates) is_changed |= AddTruncate(truncates, truncate);
+  if (is_changed) {
+    std::erase_if(marks, [&](const SizeMark& mark) { return IsTruncated(truncates, mark); });
+  }
+  for (const SizeMark& mark : update.marks) {
+    if (!IsTruncated(truncates, mark)) is_changed |= AddMark(marks, mark);
+  }
+  if (update.damage_version > damage_version) {
+    damage_version = update.damage_version;
+    is_changed = true;
+  }
+  return is_changed;
+}
+
+std::uint64_t FileState::GetSize() const {
+  std::uint64_t size = truncates.empty() ? 0 : truncates.back().size;
+  for (const SizeMark& mark : marks) size = std::max(size, mark.end);
+  return size;
+}
+
+Revision FileState::GetTruncateRevision() const {
+  return truncates.empty() ? 0 : truncates.back().revision;
+}
+
+std::uint64_t FileState::GetVisibleEnd(ServerId home, Version version) const {
+  // Sizes and versions both increase, so the first later truncate is the smallest.
+  const auto first_later = std::ranges::partition_point(truncates, [&](const Truncate& truncate) {
+    return FindLaterBoundary(truncate, home, version) == nullptr;
+  });
+  if (first_later == truncates.end()) return kMaxFileSize;
+  return FindLaterBoundary(*first_later, home, version)->local_size;
+}
+
+bool FileState::IsSizeDamaged(ServerId server) const {
+  return damage_version != 0 && GetVisibleEnd(server, damage_version) == kMaxFileSize;
+}
+
+}  // namespace stripeflow

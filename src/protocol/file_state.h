@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "protocol/layout.h"
+#include "protocol/version.h"
+
+namespace stripeflow {
+
+// States that a write which ends at file offset `end` is durable on every server.
+struct SizeMark {
+  ServerId home = 0;  // The home of the write's last byte.
+  // The `mark_version` of that home's READY: the write's version rounded down to the latest version
+  // that a truncate of this file may have taken. Marks between two truncates therefore merge.
+  Version version = 0;
+  std::uint64_t end = 0;
+  bool operator==(const SizeMark&) const = default;
+  SF_FIELDS(home, version, end)
+};
+
+// One server's part of a truncate: a hole of `version` from `local_size` to infinity.
+struct TruncateBoundary {
+  ServerId server = 0;
+  Version version = 0;
+  std::uint64_t local_size = 0;
+  bool operator==(const TruncateBoundary&) const = default;
+  SF_FIELDS(server, version, local_size)
+};
+
+// A committed truncate. The versions of a file's truncates increase with `revision`.
+struct Truncate {
+  Revision revision = 0;
+  std::uint64_t size = 0;
+  std::vector<TruncateBoundary> boundaries;  // One for each server of the server set.
+  bool operator==(const Truncate&) const = default;
+  SF_FIELDS(revision, size, boundaries)
+};
+
+// What one server knows about a file besides its fragments and groups. Merge is commutative,
+// associative and idempotent, so every update is a small FileState, in any order.
+struct FileState {
+  bool is_deleted = false;
+  std::vector<SizeMark> marks;      // Clamped by `truncates`; none dominates another.
+  std::vector<Truncate> truncates;  // By revision; sizes increase.
+  // Not 0 after more disks were lost than parity covers: this server may lack bytes and marks below
+  // this version of its own. Such bytes read as EIO until they are overwritten or truncated.
+  Version damage_version = 0;
+  bool operator==(const FileState&) const = default;
+  SF_FIELDS(is_deleted, marks, truncates, damage_version)
+
+  // Returns whether this state changed.
+  bool Merge(const FileState& update);
+  // A lower bound of the file size. The maximum over the server set is the size.
+  std::uint64_t GetSize() const;
+  // 0 if the file was never truncated.
+  Revision GetTruncateRevision() const;
+  // The local offset from which truncates hide the bytes that `home` wrote with `version`, or
+  // kMaxFileSize.
+  std::uint64_t GetVisibleEnd(ServerId home, Version version) const;
+  // Whether `server` may have lost marks that no later truncate has replaced.
+  bool IsSizeDamaged(ServerId server) const;
+};
+
+}  // namespace stripeflow

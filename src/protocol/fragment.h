@@ -1,0 +1,94 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <vector>
+
+#include "protocol/layout.h"
+#include "protocol/version.h"
+
+namespace stripeflow {
+
+inline constexpr std::size_t kDefaultChunkSize = 64 * kKiB;
+inline constexpr std::size_t kMaxChunkSize = 1 * kMiB;
+inline constexpr std::size_t kMaxFragmentExtentCount = 128;
+inline constexpr std::size_t kMaxGroupMemberCount = 32;
+
+// Identifies a fragment within its file, in index order.
+struct FragmentKey {
+  ServerId home = 0;
+  std::uint64_t offset = 0;  // Local offset of the first extent.
+  Version version = 0;
+  std::uint64_t tag = 0;
+  auto operator<=>(const FragmentKey&) const = default;
+  SF_FIELDS(home, offset, version, tag)
+};
+
+// Describes one immutable chunk of one write for one home. Its data is the concatenation of its
+// extents. Fragments of one version hold the same bytes wherever they overlap.
+struct Fragment {
+  ServerId home = 0;
+  Version version = 0;
+  // 0 from a client. A trimmed copy keeps the version and takes a new version as its tag.
+  std::uint64_t tag = 0;
+  // Local extents: not empty, ascending and disjoint.
+  std::vector<Extent> extents;
+  std::uint32_t crc = 0;
+  // The server that the writer chose for the parity. The group may be elsewhere or nowhere.
+  ServerId holder_hint = kNoServer;
+  bool operator==(const Fragment&) const = default;
+  SF_FIELDS(home, version, tag, extents, crc, holder_hint)
+
+  FragmentKey GetKey() const { return {home, extents.front().offset, version, tag}; }
+  std::uint64_t GetSize() const;
+};
+
+// Checks a descriptor from the wire against the rules above and `chunk_size`.
+Status ValidateFragment(const Fragment& fragment, std::size_t chunk_size);
+
+enum class FragmentState : std::uint8_t {
+  kStored,   // This server has the data.
+  kRemote,   // A location record: `delegate` acknowledged the data.
+  kMissing,  // Known from a parity group; the data must be reconstructed.
+};
+
+struct FragmentEntry {
+  Fragment fragment;
+  FragmentState state = FragmentState::kStored;
+  ServerId delegate = kNoServer;
+  SF_FIELDS(fragment, state, delegate)
+};
+
+// The incarnation of a server whose acknowledgement a request relies on. The receiver answers
+// kFencedError if it knows a later one, because that acknowledgement may have been lost.
+struct Dependency {
+  ServerId server = 0;
+  Incarnation incarnation = 0;
+  SF_FIELDS(server, incarnation)
+};
+
+struct GroupMember {
+  Fragment fragment;
+  // Where the home acknowledged the fragment or its location record.
+  LogPosition home_position = 0;
+  std::optional<Dependency> delegate;
+  SF_FIELDS(fragment, home_position, delegate)
+};
+
+using GroupId = std::uint64_t;  // Random.
+
+// Describes an immutable parity record, whose data is the XOR of the members' zero-padded data.
+// The homes, the delegates and the holder are all distinct servers.
+struct ParityGroup {
+  GroupId id = 0;
+  std::vector<GroupMember> members;
+  std::uint32_t crc = 0;
+  SF_FIELDS(id, members, crc)
+
+  // The size of the largest member.
+  std::uint64_t GetSize() const;
+};
+
+Status ValidateGroup(const ParityGroup& group, ServerId holder, std::size_t chunk_size);
+
+}  // namespace stripeflow

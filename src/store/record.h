@@ -1,0 +1,62 @@
+#pragma once
+
+#include <variant>
+
+#include "protocol/file_state.h"
+#include "protocol/fragment.h"
+
+// The records of the log. Each is idempotent. A record for a deleted file fails with ESTALE.
+namespace stripeflow {
+
+// Has data if the state is kStored, and then replaces any entry with the same key. The other
+// states never replace kStored, and kMissing does not replace kRemote.
+struct PutFragment {
+  FileId file = 0;
+  FragmentEntry entry;
+  SF_FIELDS(file, entry)
+};
+
+// Has the parity as its data.
+struct PutGroup {
+  FileId file = 0;
+  ParityGroup group;
+  SF_FIELDS(file, group)
+};
+
+// Merges `update` into the file's state. A deletion also frees the file's fragments and groups; it
+// is the only case in which the store frees a record without FreeFragment or FreeGroup.
+struct UpdateFile {
+  FileId file = 0;
+  FileState update;
+  SF_FIELDS(file, update)
+};
+
+struct FreeFragment {
+  FileId file = 0;
+  FragmentKey key;
+  SF_FIELDS(file, key)
+};
+
+struct FreeGroup {
+  FileId file = 0;
+  GroupId group = 0;
+  SF_FIELDS(file, group)
+};
+
+// Server-wide durable values, initially 0.
+enum class Variable : std::uint8_t {
+  kEventRevision,    // File events up to this revision are applied.
+  kVersionFloor,     // Writes below this version are refused.
+  kCatchUpPosition,  // One more than the position from which an unfinished catch-up scans, or 0.
+};
+
+struct SetVariable {
+  Variable variable = Variable::kEventRevision;
+  std::uint64_t value = 0;
+  SF_FIELDS(variable, value)
+};
+
+using Record =
+    std::variant<PutFragment, PutGroup, UpdateFile, FreeFragment, FreeGroup, SetVariable>;
+
+}  // namespace stripeflow

@@ -1,0 +1,156 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "base/task.h"
+#include "store/record.h"
+
+namespace stripeflow {
+
+enum class IoPriority : std::uint8_t { kForeground, kBackground };
+
+// Binds a disk to one server of one cluster.
+struct StoreIdentity {
+  std::uint64_t cluster_id = 0;
+  ServerId server_id = 0;
+  // Random, chosen when the disk is formatted.
+  std::uint64_t disk_id = 0;
+  SF_FIELDS(cluster_id, server_id, disk_id)
+};
+
+struct Commit {
+  LogPosition position = 0;
+  Revision truncate_revision = 0;  // Of the record's file.
+};
+
+struct AppendRequest {
+  Record record;
+  // Already verified against the record's checksum. The owner is released, on the event loop, as
+  // soon as the store no longer needs the bytes. Block-aligned data is written without a copy.
+  SharedBytes data;
+  IoPriority priority = IoPriority::kForeground;
+  // Runs from the loop once the record is flushed and visible to queries, or has failed.
+  Function<void(Result<Commit>)> on_commit;
+};
+
+// Opaque location of a record's data. Reading it after cleaning has moved the record gives EAGAIN.
+struct DataAddress {
+  std::uint64_t generation = 0;
+  std::uint32_t segment = 0;
+  std::uint32_t offset = 0;
+  std::uint32_t size = 0;
+  std::uint32_t crc = 0;
+  SF_FIELDS(generation, segment, offset, size, crc)
+};
+
+struct StoredFragment {
+  FragmentEntry entry;
+  DataAddress address;  // Only for kStored.
+};
+
+struct StoredGroup {
+  ParityGroup group;
+  DataAddress address;
+};
+
+// One member of a group that this server holds.
+struct StoredMember {
+  GroupId group = 0;
+  GroupMember member;
+  SF_FIELDS(group, member)
+};
+
+struct FileListing {
+  FileId file = 0;
+  FileState state;
+  SF_FIELDS(file, state)
+};
+
+// A consistent view of some ranges of one home's part of a file.
+struct RangeSnapshot {
+  FileState state;
+  std::vector<StoredFragment> fragments;  // Each once, hidden or not.
+};
+
+struct StoreStatistics {
+  std::uint64_t capacity_bytes = 0;
+  std::uint64_t used_bytes = 0;       // Live records.
+  std::uint64_t available_bytes = 0;  // What new data can use, after cleaning.
+  std::uint64_t written_bytes = 0;    // Counters since the start, as the disk saw them.
+  std::uint64_t read_bytes = 0;
+  std::uint64_t cleaned_bytes = 0;
+  std::uint64_t flush_count = 0;
+  Duration write_busy_time{};  // With a write or flush in progress.
+  Duration read_busy_time{};
+  Duration flush_time{};
+  std::uint64_t cache_hit_count = 0;
+  std::uint64_t cache_miss_count = 0;
+  std::uint64_t checksum_error_count = 0;
+};
+
+// One server's durable state. All methods run on one event loop and never block it. Queries see
+// only committed records. Tasks may be cancelled, and must not outlive the store.
+class Store {
+ public:
+  virtual ~Store() = default;
+
+  // Nullopt for an empty disk.
+  virtual std::optional<StoreIdentity> GetIdentity() const = 0;
+  // Whether the previous run ended with Close.
+  virtual bool WasClosedCleanly() const = 0;
+  // Whether recovery found acknowledged records that it could not read. GetPosition is then the
+  // position before the first of them.
+  virtual bool HasLostRecords() const = 0;
+  // Formats an empty disk with `identity`, and makes `incarnation` durable. Call before appending.
+  virtual Task<Status> Start(StoreIdentity identity, Incarnation incarnation) = 0;
+  // Commits what is pending, refuses later appends and records a clean shutdown.
+  virtual Task<Status> Close() = 0;
+  // Called once, after a failed write or flush or an index error. Every later append fails.
+  virtual void SetFailureHandler(Function<void(const Status&)> handler) = 0;
+
+  // The position of the latest committed batch; 0 for an empty disk.
+  virtual LogPosition GetPosition() const = 0;
+  virtual std::uint64_t GetVariable(Variable variable) const = 0;
+  virtual StoreStatistics GetStatistics() const = 0;
+
+  // A record without data commits no earlier than every foreground record appended before it, and
+  // uses a reserve, so it also works on a full disk. A record with data waits for cleaning, and
+  // fails with ENOSPC if that cannot make room. The caller bounds the number of pending appends.
+  virtual void Append(AppendRequest request) = 0;
+  // Whether a record with `size` bytes of data, appended now, is certain not to fail with ENOSPC.
+  virtual bool HasFreeSpace(std::uint64_t size) const = 0;
+  // Finishes when every record appended before the call has committed or failed.
+  virtual Task<> WaitForPendingAppends() = 0;
+
+  // An unknown file has the default state.
+  virtual Task<Result<FileState>> GetFileState(FileId file) = 0;
+  // The fragments of `home` that overlap any of the ascending local `ranges`.
+  virtual Task<Result<RangeSnapshot>> FindFragments(FileId file, ServerId home,
+                                                    std::vector<Extent> ranges) = 0;
+  virtual Task<Result<std::optional<StoredFragment>>> GetFragment(FileId file, FragmentKey key) = 0;
+  virtual Task<Result<std::optional<StoredGroup>>> GetGroup(FileId file, GroupId group) = 0;
+
+  // Ordered scans from an inclusive start, of at most `limit` items. Fewer means the end.
+  // Every file that has any record, and every deleted file.
+  virtual Task<Result<std::vector<FileListing>>> ListFiles(FileId start, std::size_t limit) = 0;
+  // Continues through later homes, which are the fragments held as a delegate.
+  virtual Task<Result<std::vector<StoredFragment>>> ListFragments(FileId file, FragmentKey start,
+                                                                  std::size_t limit) = 0;
+  virtual Task<Result<std::vector<StoredGroup>>> ListGroups(FileId file, GroupId start,
+                                                            std::size_t limit) = 0;
+  // By (fragment key, group), through later homes.
+  virtual Task<Result<std::vector<StoredMember>>> ListMembers(FileId file, FragmentKey start,
+                                                              GroupId start_group,
+                                                              std::size_t limit) = 0;
+
+  // Returns verified data, pinned in the bounded read cache while the result is alive. Waits while
+  // the cache is full of pinned data. EAGAIN: look the record up again. EIO: the data is damaged.
+  // Background reads always go to the disk, and do not prefetch.
+  virtual Task<Result<SharedBytes>> ReadData(DataAddress address, IoPriority priority) = 0;
+  virtual bool IsCached(const DataAddress& address) const = 0;
+};
+
+}  // namespace stripeflow
