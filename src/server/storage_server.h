@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/event_loop.h"
+#include "base/task.h"
+#include "net/network.h"
+#include "protocol/status_messages.h"
+#include "server/server_options.h"
+#include "store/store.h"
+
+namespace stripeflow {
+
+// One storage server: membership, the flow protocol and redundancy over one store. It runs on one
+// event loop and uses no other source of time, randomness or I/O than its arguments.
+//
+// It can be destroyed at any step, which equals a crash. Cancel its tasks first, and destroy it
+// before the store, the network and the loop.
+class StorageServer {
+ public:
+  // `store` is open but not started.
+  StorageServer(EventLoop& loop, Network& network, Store& store, ServerOptions options);
+  ~StorageServer();
+
+  // Listens, registers and serves until RequestStop, after which it closes the store and returns
+  // success. Retries while the metadata service is unreachable. Returns an error if the disk is
+  // refused or fails, or if another process takes over the server id. Call it once.
+  Task<Status> Run();
+  // Makes Run finish the appends in progress and record a clean shutdown.
+  void RequestStop();
+
+  ServerStatus GetStatus() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace stripeflow
