@@ -1,0 +1,68 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "base/result.h"
+#include "base/task.h"
+#include "client/file_handle.h"
+#include "net/credentials.h"
+#include "net/network.h"
+#include "stripeflow/types.h"
+
+namespace stripeflow {
+
+class MetaClient;
+struct EngineFile;
+using EngineFilePtr = std::shared_ptr<EngineFile>;
+
+// Longer than the 160 s that 2,000 processes can queue on one server.
+inline constexpr Duration kDefaultCallTimeout = 10min;
+
+struct EngineOptions {
+  // Selects write handoff and read reconstruction around slow servers.
+  bool avoids_stragglers = true;
+  // A call is cut into slices of about this many bytes for each stripe server.
+  std::size_t slice_size_per_server = 512 * kKiB;
+  // The slices of one call that are in flight.
+  std::size_t max_slice_count = 4;
+  // A connection with open requests is probed after this long without a frame, and replaced if the
+  // probe is not answered in the same time.
+  Duration probe_interval = 5s;
+};
+
+// The client's protocol logic, on one event loop. Not thread-safe.
+//
+// Destroying a returned Task cancels its call: the engine drops the call's unsent frames and never
+// refers to its buffers again. Destroy all such tasks and all files before the engine. The calls
+// have the semantics of the same calls in stripeflow/client.h, and fail with ETIMEDOUT at
+// `deadline`.
+class ClientEngine {
+ public:
+  // `meta` supplies the cluster view and commits truncates. It must outlive the engine.
+  ClientEngine(EventLoop& loop, Network& network, MetaClient& meta, const Credentials& credentials,
+               const EngineOptions& options = {});
+  ~ClientEngine();
+
+  // Contacts no service. Returns EINVAL for a malformed layout.
+  Result<EngineFilePtr> OpenFile(FileHandle handle);
+
+  // Overlapping writes to one file id take effect in the order in which their tasks were started.
+  Task<Status> Write(EngineFilePtr file, std::vector<WriteExtent> extents, TimePoint deadline);
+  // Returns how many of the requested bytes lie below the file size.
+  Task<Result<std::uint64_t>> Read(EngineFilePtr file, std::vector<ReadExtent> extents,
+                                   TimePoint deadline);
+  Task<Result<std::uint64_t>> GetSize(EngineFilePtr file, TimePoint deadline);
+  // Needs the cluster key.
+  Task<Status> Truncate(EngineFilePtr file, std::uint64_t size, TimePoint deadline);
+  Task<Status> Extend(EngineFilePtr file, std::uint64_t size, TimePoint deadline);
+
+  const ClientStatistics& statistics() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace stripeflow
