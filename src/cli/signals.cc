@@ -1,0 +1,53 @@
+#include "cli/signals.h"
+
+#include <sys/epoll.h>
+#include <sys/signalfd.h>
+
+#include <atomic>
+#include <csignal>
+
+namespace stripeflow {
+namespace {
+
+std::atomic<bool> is_termination_requested = false;
+
+}  // namespace
+
+Result<std::unique_ptr<TerminationHandler>> TerminationHandler::Create(EpollLoop& loop,
+                                                                       Callback on_signal) {
+  std::signal(SIGPIPE, SIG_IGN);
+  sigset_t mask;
+  ::sigemptyset(&mask);
+  ::sigaddset(&mask, SIGTERM);
+  ::sigaddset(&mask, SIGINT);
+  ::pthread_sigmask(SIG_BLOCK, &mask, nullptr);
+  FileDescriptor signals(::signalfd(-1, &mask, SFD_NONBLOCK | SFD_CLOEXEC));
+  if (!signals.is_valid()) return MakeSystemError("signalfd");
+  auto read_signals = [descriptor = signals.get(),
+                       on_signal = std::move(on_signal)](std::uint32_t /*epoll_events*/) {
+    signalfd_siginfo signal{};
+    while (::read(descriptor, &signal, sizeof(signal)) > 0) on_signal();
+  };
+  SF_ASSIGN_OR_RETURN(const EpollLoop::WatchId watch_id,
+                      loop.Watch(signals.get(), EPOLLIN, std::move(read_signals)));
+  return std::unique_ptr<TerminationHandler>(
+      new TerminationHandler(loop, std::move(signals), watch_id));
+}
+
+TerminationHandler::TerminationHandler(EpollLoop& loop, FileDescriptor signals,
+                                       EpollLoop::WatchId watch_id)
+    : loop_(loop), signals_(std::move(signals)), watch_id_(watch_id) {}
+
+TerminationHandler::~TerminationHandler() { loop_.Unwatch(signals_.get(), watch_id_); }
+
+void CatchTerminationSignals() {
+  struct sigaction action {};
+  action.sa_handler = [](int /*signal*/) { is_termination_requested = true; };
+  action.sa_flags = SA_RESETHAND | SA_RESTART;
+  ::sigaction(SIGTERM, &action, nullptr);
+  ::sigaction(SIGINT, &action, nullptr);
+}
+
+bool IsTerminationRequested() { return is_termination_requested; }
+
+}  // namespace stripeflow

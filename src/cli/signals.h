@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+
+#include "base/file_descriptor.h"
+#include "base/function.h"
+#include "base/result.h"
+#include "net/epoll_loop.h"
+
+namespace stripeflow {
+
+// Delivers SIGTERM and SIGINT to an event loop, and ignores SIGPIPE. Create it before any thread,
+// because threads inherit the signal mask.
+class TerminationHandler {
+ public:
+  // `on_signal` runs on `loop`, once for each signal. `loop` must outlive the handler.
+  static Result<std::unique_ptr<TerminationHandler>> Create(EpollLoop& loop, Callback on_signal);
+  ~TerminationHandler();
+
+ private:
+  TerminationHandler(EpollLoop& loop, FileDescriptor signals, EpollLoop::WatchId watch_id);
+
+  EpollLoop& loop_;
+  FileDescriptor signals_;
+  EpollLoop::WatchId watch_id_;
+};
+
+// For commands without an event loop. After CatchTerminationSignals, the first SIGTERM or SIGINT
+// only sets the flag, and a second one ends the process.
+void CatchTerminationSignals();
+bool IsTerminationRequested();
+
+}  // namespace stripeflow
