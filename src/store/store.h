@@ -116,9 +116,11 @@ class Store {
   virtual std::uint64_t GetVariable(Variable variable) const = 0;
   virtual StoreStatistics GetStatistics() const = 0;
 
-  // A record without data commits no earlier than every foreground record appended before it, and
-  // uses a reserve, so it also works on a full disk. A record with data waits for cleaning, and
-  // fails with ENOSPC if that cannot make room. The caller bounds the number of pending appends.
+  // A record without data uses a reserve, so it also works on a full disk. It commits no earlier
+  // than every foreground record appended before it, except that location records and updates with
+  // only size marks overtake queued data. A record with data may overtake any record, waits for
+  // cleaning, and fails with ENOSPC if that cannot make room. The caller bounds the number of
+  // pending appends.
   virtual void Append(AppendRequest request) = 0;
   // Whether a record with `size` bytes of data, appended now, is certain not to fail with ENOSPC.
   virtual bool HasFreeSpace(std::uint64_t size) const = 0;

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/function.h"
+#include "base/result.h"
+
+namespace stripeflow {
+
+// One flat address space that holds the superblock and the segments. Bytes that were never written
+// read as zeros. Offsets, buffer addresses and buffer sizes are multiples of kBlockSize.
+//
+// Operations run concurrently and complete in any order. `on_done` runs from the event loop, never
+// inside the call, and keeps the buffers alive. After destruction the disk touches no buffer and
+// runs no callback.
+class Disk {
+ public:
+  using Completion = Function<void(Status)>;
+  static constexpr std::size_t kMaxBufferCount = 1024;
+
+  virtual ~Disk() = default;
+
+  virtual void Read(std::uint64_t offset, std::vector<MutableByteView> buffers,
+                    Completion on_done) = 0;
+  // Until a later Flush succeeds, a power loss may keep any part of the write.
+  virtual void Write(std::uint64_t offset, std::vector<ByteView> buffers, Completion on_done) = 0;
+  // Makes durable every write that completed before the call, also those of an earlier process.
+  virtual void Flush(Completion on_done) = 0;
+  // Reserves space for the range, so that writing it cannot fail with ENOSPC. Keeps its contents.
+  virtual void Allocate(std::uint64_t offset, std::uint64_t size, Completion on_done) = 0;
+};
+
+}  // namespace stripeflow

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/function.h"
+#include "base/result.h"
+
+namespace stripeflow {
+
+// New values by key. Nullopt deletes the key.
+using IndexBatch = std::map<std::string, std::optional<std::string>, std::less<>>;
+
+// A consistent view of an Index. It is created, used and destroyed within one Executor job.
+class IndexSnapshot {
+ public:
+  // Returns false to end the scan. It may read from the same snapshot.
+  using Visitor = Function<bool(std::string_view key, std::string_view value)>;
+
+  virtual ~IndexSnapshot() = default;
+
+  virtual Result<std::optional<std::string>> Get(std::string_view key) = 0;
+  // Visits the keys from `begin` up to but excluding `end`, in bytewise order.
+  virtual Status Scan(std::string_view begin, std::string_view end, const Visitor& visitor) = 0;
+};
+
+// An ordered key-value store without a write-ahead log. Its methods block and are thread-safe.
+// Damage gives an error, never a missing key or an older value.
+class Index {
+ public:
+  virtual ~Index() = default;
+
+  virtual std::unique_ptr<IndexSnapshot> TakeSnapshot() = 0;
+  // Atomic. A crash keeps a prefix of the batches, which includes all those before the last Flush.
+  virtual Status Write(const IndexBatch& batch) = 0;
+  virtual Status Flush() = 0;
+};
+
+}  // namespace stripeflow

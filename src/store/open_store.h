@@ -1,0 +1,25 @@
+#pragma once
+
+#include <memory>
+
+#include "base/executor.h"
+#include "store/disk.h"
+#include "store/index.h"
+#include "store/store.h"
+#include "store/store_options.h"
+
+namespace stripeflow {
+
+struct StoreDevices {
+  std::unique_ptr<Disk> disk;
+  std::unique_ptr<Index> index;
+  // Runs every call of `index`.
+  std::unique_ptr<Executor> executor;
+};
+
+// Recovers the log store on `devices`. An empty disk stays unformatted until Store::Start.
+// EINVAL: bad options. ENOTSUP: unknown format version. EIO: the superblock or index is damaged.
+Task<Result<std::unique_ptr<Store>>> OpenStore(EventLoop& loop, StoreDevices devices,
+                                               StoreOptions options);
+
+}  // namespace stripeflow
