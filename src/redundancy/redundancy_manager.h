@@ -1,0 +1,93 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "net/service.h"
+#include "protocol/fragment.h"
+#include "redundancy/redundancy_host.h"
+#include "store/store.h"
+
+namespace stripeflow {
+
+class MetaClient;
+
+struct RedundancyOptions {
+  ServerId server_id = 0;
+  Incarnation incarnation = 0;
+  SecretKey cluster_key{};
+  std::size_t chunk_size = kDefaultChunkSize;
+  // The longest time from a write's first request to its acknowledgement.
+  Duration version_lifetime = 15min;
+  // Nullopt for a new server, after a clean shutdown, and without parity.
+  std::optional<RepairOrder> repair_order;
+  // A written range is checked for overwritten data after this long without a write to it.
+  Duration quiet_period = 1s;
+  // The most fragments per home that one step of a scan holds in memory.
+  std::size_t page_size = 512;
+};
+
+enum class RedundancyPhase : std::uint8_t { kCatchingUp, kRebuilding, kHealthy };
+
+// Counters run from the start of the process.
+struct RedundancyStatistics {
+  RedundancyPhase phase = RedundancyPhase::kHealthy;
+  std::uint64_t rebuilt_bytes = 0;                 // Missing data restored from parity.
+  std::uint64_t remaining_bytes = 0;               // Missing data that is not restored yet.
+  std::uint64_t remaining_file_count = 0;          // Files that still wait for re-protection.
+  std::uint64_t returned_bytes = 0;                // Handed-off data pulled back from delegates.
+  std::uint64_t repaired_bytes = 0;                // Data replaced after a checksum error.
+  std::uint64_t protected_bytes = 0;               // Parity that this server computed and stored.
+  std::uint64_t freed_bytes = 0;                   // Overwritten data, obsolete parity and orphans.
+  std::uint64_t unrecoverable_fragment_count = 0;  // Currently known; reads of them fail with EIO.
+};
+
+// The server side of parity and handoff: catch-up, rebuild, repair and reclamation. It runs on the
+// server's event loop. Destroy the Service first, and cancel the tasks that it returned.
+class RedundancyManager {
+ public:
+  // Registers the handlers of FetchFragmentRequest, FetchParityRequest and the peer messages, and
+  // starts the background work. Call it after registration and Store::Start, before accepting a
+  // write. `peers` is a cluster view that was read at or after the registration. The service's
+  // reply check must verify the lease.
+  RedundancyManager(EventLoop& loop, Network& network, Service& service, Store& store,
+                    MetaClient& meta, RedundancyHost& host, RedundancyOptions options,
+                    const std::vector<PeerInfo>& peers);
+  ~RedundancyManager();
+
+  // Call with every new cluster view. After the lease was lost, call it with a view that was read
+  // at or after the new grant, before answering again.
+  void UpdatePeers(const std::vector<PeerInfo>& peers);
+
+  // Return kFencedError if a dependency is outdated, this server's own included. On success, call
+  // Store::Append without suspending in between.
+  Status CheckFence(const Dependency& dependency) const;
+  Status CheckFence(const ParityGroup& group) const;
+
+  // Whether the disk is proven current for every file. Otherwise a read or size query must first
+  // call WaitUntilProven, which returns kRetryError at `deadline`.
+  bool IsProven() const;
+  Task<Status> WaitUntilProven(FileId file, TimePoint deadline);
+
+  // Returns the verified data of a fragment of this home that is kMissing, kRemote, or kStored with
+  // a checksum error, from its delegate or from parity. Missing and damaged data is also stored.
+  // EAGAIN: look the range up again and retry. EIO: more was lost than parity covers.
+  Task<Result<SharedBytes>> RecoverFragment(FileId file, FragmentEntry entry);
+
+  // Call after a client's fragment or location record has committed, also as a delegate.
+  void NoteFragment(FileId file, const FragmentKey& key);
+  // Call after a truncate has committed.
+  void NoteTruncate(FileId file);
+  // Call for each client read or write flow. Background work yields to them.
+  void NoteForegroundRequest();
+
+  RedundancyStatistics GetStatistics() const;
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace stripeflow
