@@ -13,6 +13,7 @@
 namespace stripeflow {
 
 // The accepting side of one authenticated connection. After it closes, sending does nothing.
+// The destructor of a payload's owner may send frames, but must not close a session.
 class Session {
  public:
   virtual ~Session() = default;

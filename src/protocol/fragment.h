@@ -72,7 +72,10 @@ struct GroupMember {
   // Where the home acknowledged the fragment or its location record.
   LogPosition home_position = 0;
   std::optional<Dependency> delegate;
-  SF_FIELDS(fragment, home_position, delegate)
+  // Set by the reconciler: the writer may still send its own group with this fragment, so the
+  // fragment is not freed above the version floor.
+  bool is_provisional = false;
+  SF_FIELDS(fragment, home_position, delegate, is_provisional)
 };
 
 using GroupId = std::uint64_t;  // Random.

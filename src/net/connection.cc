@@ -1,0 +1,192 @@
+#include "net/connection.h"
+
+#include <algorithm>
+#include <array>
+
+namespace stripeflow {
+namespace {
+
+// Headers are read into a scratch buffer. Payload bytes that follow them there must be copied, so
+// a read takes only kLookaheadSize of it unless it is discarding or completing a long body.
+constexpr std::size_t kScratchSize = 32 * kKiB;
+constexpr std::size_t kLookaheadSize = 2 * kKiB;
+constexpr std::size_t kMaxReceiveBufferCount = 256;
+// A connection yields to the others after receiving this much.
+constexpr std::size_t kReceiveQuantum = 512 * kKiB;
+
+}  // namespace
+
+std::shared_ptr<Connection> Connection::Create(EventLoop& loop, std::unique_ptr<Socket> socket,
+                                               Handler& handler) {
+  auto connection = std::make_shared<Connection>(loop, std::move(socket), handler);
+  connection->socket_->SetEventHandler(
+      [self = connection.get()](bool is_readable, bool is_writable) {
+        const auto reference = self->shared_from_this();
+        self->is_writable_ |= is_writable;
+        if (is_writable) self->ScheduleFlush();
+        if (is_readable) self->Receive();
+      });
+  return connection;
+}
+
+Connection::Connection(EventLoop& loop, std::unique_ptr<Socket> socket, Handler& handler)
+    : loop_(loop), socket_(std::move(socket)), handler_(handler) {}
+
+void Connection::Close() {
+  socket_.reset();
+  payload_buffers_.clear();
+  const SendQueue unsent = std::exchange(send_queue_, {});
+}
+
+void Connection::ScheduleFlush() {
+  if (is_flush_scheduled_ || !is_writable_ || send_queue_.empty()) return;
+  is_flush_scheduled_ = true;
+  loop_.Defer([reference = weak_from_this()] {
+    if (const auto self = reference.lock()) self->Flush();
+  });
+}
+
+void Connection::Flush() {
+  if (!socket_) return;
+  const Status status = send_queue_.WriteTo(*socket_);
+  is_flush_scheduled_ = false;
+  is_writable_ = send_queue_.empty();
+  if (status.ok()) return;
+  // The peer may have sent the reason before it closed the connection.
+  Receive();
+  if (socket_) handler_.OnFailure(status);
+}
+
+void Connection::Receive() {
+  const std::uint64_t start_size = total_received_size_;
+  while (socket_ && ReceiveOnce()) {
+    if (total_received_size_ - start_size < kReceiveQuantum) continue;
+    if (std::exchange(is_receive_scheduled_, true)) return;
+    loop_.Defer([reference = weak_from_this()] {
+      if (const auto self = reference.lock()) {
+        self->is_receive_scheduled_ = false;
+        self->Receive();
+      }
+    });
+    return;
+  }
+}
+
+bool Connection::ReceiveOnce() {
+  std::array<std::byte, kScratchSize> scratch;
+  std::array<iovec, kMaxReceiveBufferCount + 1> buffers;
+  const std::size_t direct_count = std::min(payload_buffers_.size(), kMaxReceiveBufferCount);
+  std::size_t direct_size = 0;
+  for (std::size_t index = 0; index < direct_count; ++index) {
+    const MutableByteView buffer = payload_buffers_.rbegin()[index];
+    buffers[index] = {buffer.data(), buffer.size()};
+    direct_size += buffer.size();
+  }
+  const std::size_t scratch_size = std::min(kScratchSize, kLookaheadSize + payload_remaining_size_ -
+                                                              direct_size + partial_prefix_.size());
+  buffers[direct_count] = {scratch.data(), scratch_size};
+
+  const Result<std::size_t> received = socket_->Read(std::span(buffers).first(direct_count + 1));
+  if (!received.ok()) {
+    handler_.OnFailure(received.status());
+    return false;
+  }
+  total_received_size_ += *received;
+  const std::size_t received_direct_size = std::min(*received, direct_size);
+  if (received_direct_size > 0) ConsumePayload(nullptr, received_direct_size);
+  ConsumeInput(std::span(scratch).first(*received - received_direct_size));
+  return *received == direct_size + scratch_size;
+}
+
+void Connection::ConsumeInput(ByteView input) {
+  while (socket_ && !input.empty()) {
+    if (payload_remaining_size_ == 0) {
+      input = ConsumePrefix(input);
+      continue;
+    }
+    const std::size_t size = std::min(input.size(), payload_remaining_size_);
+    ConsumePayload(input.data(), size);
+    input = input.subspan(size);
+  }
+}
+
+// Returns the unconsumed part of `input`.
+ByteView Connection::ConsumePrefix(ByteView input) {
+  const bool is_buffered = !partial_prefix_.empty();
+  const Result<std::size_t> prefix_size = GetPrefixSize(is_buffered ? partial_prefix_ : input);
+  if (!prefix_size.ok()) {
+    handler_.OnFailure(prefix_size.status());
+    return {};
+  }
+  const ByteView taken = input.first(std::min(input.size(), *prefix_size - partial_prefix_.size()));
+  if (!is_buffered && taken.size() == *prefix_size) {
+    StartFrame(taken);
+  } else {
+    partial_prefix_.insert(partial_prefix_.end(), taken.begin(), taken.end());
+    // The header may have become complete just now.
+    const Result<std::size_t> full_size = GetPrefixSize(partial_prefix_);
+    if (!full_size.ok()) {
+      handler_.OnFailure(full_size.status());
+    } else if (partial_prefix_.size() == *full_size) {
+      StartFrame(std::exchange(partial_prefix_, {}));
+    }
+  }
+  return input.subspan(taken.size());
+}
+
+// Returns the size of the header and body, or of the header alone if `start` is shorter than it.
+Result<std::size_t> Connection::GetPrefixSize(ByteView start) const {
+  FrameHeader header;
+  if (start.size() < sizeof(header)) return sizeof(header);
+  std::memcpy(&header, start.data(), sizeof(header));
+  if (header.magic != FrameHeader::kMagic) {
+    return MakeError(EPROTO, "the peer is not a Stripeflow process: magic={:#06x}", header.magic);
+  }
+  const std::size_t max_body_size = allows_large_frames_ ? kMaxBodySize : kMaxHandshakeBodySize;
+  const std::size_t max_payload_size = allows_large_frames_ ? kMaxPayloadSize : 0;
+  if (header.body_size > max_body_size || header.payload_size > max_payload_size) {
+    return MakeError(EPROTO, "frame with body_size={} and payload_size={} exceeds limits {} and {}",
+                     header.body_size, header.payload_size, max_body_size, max_payload_size);
+  }
+  return sizeof(header) + header.body_size;
+}
+
+void Connection::StartFrame(ByteView prefix) {
+  FrameHeader header;
+  std::memcpy(&header, prefix.data(), sizeof(header));
+  frame_ = {header.type, header.stream_id, prefix.subspan(sizeof(header)), header.payload_size};
+  if (header.ComputeCrc(frame_.body) != header.crc) {
+    return handler_.OnFailure(MakeError(EPROTO, "checksum mismatch in frame type={}", header.type));
+  }
+  if (frame_.payload_size == 0) return handler_.OnFrame(frame_);
+
+  frame_body_.assign(frame_.body.begin(), frame_.body.end());
+  frame_.body = frame_body_;
+  payload_remaining_size_ = frame_.payload_size;
+  payload_buffers_ = handler_.GetPayloadBuffers(frame_);
+  std::size_t buffer_size = 0;
+  for (const MutableByteView buffer : payload_buffers_) buffer_size += buffer.size();
+  SF_CHECK(payload_buffers_.empty() || buffer_size == frame_.payload_size);
+  std::erase_if(payload_buffers_, [](MutableByteView buffer) { return buffer.empty(); });
+  std::reverse(payload_buffers_.begin(), payload_buffers_.end());
+}
+
+void Connection::ConsumePayload(const std::byte* source, std::size_t size) {
+  payload_remaining_size_ -= size;
+  while (size > 0 && !payload_buffers_.empty()) {
+    MutableByteView& buffer = payload_buffers_.back();
+    const std::size_t part_size = std::min(size, buffer.size());
+    if (source != nullptr) {
+      std::memcpy(buffer.data(), source, part_size);
+      source += part_size;
+    }
+    size -= part_size;
+    buffer = buffer.subspan(part_size);
+    if (buffer.empty()) payload_buffers_.pop_back();
+  }
+  if (payload_remaining_size_ > 0) return;
+  const ByteVector body = std::move(frame_body_);
+  handler_.OnFrame(frame_);
+}
+
+}  // namespace stripeflow

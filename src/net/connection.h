@@ -1,0 +1,75 @@
+#pragma once
+
+#include <memory>
+
+#include "base/event_loop.h"
+#include "net/frame_header.h"
+#include "net/handshake.h"
+#include "net/network.h"
+#include "net/send_queue.h"
+
+namespace stripeflow {
+
+// Sends and receives frames on one socket. It always drains the socket, and receives payloads
+// straight into the handler's buffers. An idle connection holds no buffer.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  // Runs only from the event loop, and never after Close. It may call Close.
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+    virtual PayloadBuffers GetPayloadBuffers(const Frame& frame) = 0;
+    virtual void OnFrame(const Frame& frame) = 0;
+    // The socket failed or the peer broke the framing. The handler must call Close.
+    virtual void OnFailure(const Status& error) = 0;
+  };
+
+  static std::shared_ptr<Connection> Create(EventLoop& loop, std::unique_ptr<Socket> socket,
+                                            Handler& handler);
+  Connection(EventLoop& loop, std::unique_ptr<Socket> socket, Handler& handler);
+
+  // Until this call, only frames of handshake size are accepted.
+  void AllowLargeFrames() { allows_large_frames_ = true; }
+  void Close();
+
+  SendQueue& send_queue() { return send_queue_; }
+  // Writes the send queue after the events that are ready now.
+  void ScheduleFlush();
+  void Flush();
+
+  // The stream whose payload is being received, or 0.
+  StreamId GetReceivingStream() const { return payload_remaining_size_ > 0 ? frame_.stream_id : 0; }
+  void DiscardPayload() { payload_buffers_.clear(); }
+  bool is_in_frame() const { return !partial_prefix_.empty() || payload_remaining_size_ > 0; }
+  std::uint64_t total_received_size() const { return total_received_size_; }
+
+ private:
+  void Receive();
+  // Returns whether the socket may have more bytes.
+  bool ReceiveOnce();
+  void ConsumeInput(ByteView input);
+  ByteView ConsumePrefix(ByteView input);
+  Result<std::size_t> GetPrefixSize(ByteView start) const;
+  void StartFrame(ByteView prefix);
+  // Advances the payload by `size` bytes, which are copied from `source` unless it is null.
+  void ConsumePayload(const std::byte* source, std::size_t size);
+
+  EventLoop& loop_;
+  std::unique_ptr<Socket> socket_;  // Null after Close.
+  Handler& handler_;
+  bool allows_large_frames_ = false;
+
+  SendQueue send_queue_;
+  bool is_flush_scheduled_ = false;
+  bool is_writable_ = true;
+
+  ByteVector partial_prefix_;  // An incomplete header and body.
+  Frame frame_;
+  ByteVector frame_body_;           // Keeps `frame_.body` while the payload arrives.
+  PayloadBuffers payload_buffers_;  // The unfilled ones, in reverse order.
+  std::size_t payload_remaining_size_ = 0;
+  std::uint64_t total_received_size_ = 0;
+  bool is_receive_scheduled_ = false;
+};
+
+}  // namespace stripeflow

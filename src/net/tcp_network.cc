@@ -1,0 +1,129 @@
+#include "net/tcp_network.h"
+
+#include <sys/epoll.h>
+
+#include <future>
+#include <list>
+
+#include "net/tcp_socket.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr int kListenBacklog = 65535;  // The kernel clamps it to net.core.somaxconn.
+constexpr int kAcceptBatchSize = 128;
+constexpr Duration kAcceptRetryDelay = 100ms;
+
+class TcpListener final : public Listener {
+ public:
+  TcpListener(EpollLoop& loop, FileDescriptor descriptor, Network::AcceptHandler on_accept)
+      : loop_(loop), descriptor_(std::move(descriptor)), on_accept_(std::move(on_accept)) {}
+  ~TcpListener() override {
+    if (watch_ != 0) loop_.Unwatch(descriptor_.get(), watch_);
+  }
+
+  Status Start() {
+    SF_ASSIGN_OR_RETURN(watch_, loop_.Watch(descriptor_.get(), EPOLLIN | EPOLLET,
+                                            [this](std::uint32_t) { AcceptBatch(); }));
+    return {};
+  }
+
+  std::string GetAddress() const override {
+    SocketAddress address;
+    ::getsockname(descriptor_.get(), address.get(), &address.size);
+    return address.ToString();
+  }
+
+ private:
+  void AcceptBatch() {
+    Duration delay{};
+    for (int count = 0; count < kAcceptBatchSize; ++count) {
+      SocketAddress peer;
+      FileDescriptor descriptor(
+          ::accept4(descriptor_.get(), peer.get(), &peer.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      if (descriptor.is_valid()) {
+        auto socket = std::make_unique<TcpSocket>(loop_, peer.ToString());
+        socket->Attach(std::move(descriptor));
+        on_accept_(std::move(socket));
+      } else if (errno == EAGAIN) {
+        return;
+      } else if (errno != ECONNABORTED) {
+        // Out of descriptors or memory: connections wait in the backlog.
+        delay = kAcceptRetryDelay;
+        break;
+      }
+    }
+    retry_timer_.StartAfter(delay, [this] { AcceptBatch(); });
+  }
+
+  EpollLoop& loop_;
+  FileDescriptor descriptor_;
+  Network::AcceptHandler on_accept_;
+  EpollLoop::WatchId watch_ = 0;
+  Timer retry_timer_{loop_};
+};
+
+class TcpNetwork final : public Network {
+ public:
+  explicit TcpNetwork(EpollLoop& loop) : loop_(loop) {}
+
+  Result<std::unique_ptr<Listener>> Listen(const std::string& address,
+                                           AcceptHandler on_accept) override {
+    SF_ASSIGN_OR_RETURN(const SocketAddress local, ResolveAddress(address, /*allows_lookup=*/true));
+    SF_ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenTcpSocket(local.storage.ss_family));
+    const int enabled = 1;
+    if (::setsockopt(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled)) != 0 ||
+        ::bind(descriptor.get(), local.get(), local.size) != 0 ||
+        ::listen(descriptor.get(), kListenBacklog) != 0) {
+      const int code = errno;
+      return MakeSystemError(fmt::format("cannot listen on {}", address), code);
+    }
+    auto listener =
+        std::make_unique<TcpListener>(loop_, std::move(descriptor), std::move(on_accept));
+    SF_RETURN_IF_ERROR(listener->Start());
+    return listener;
+  }
+
+  Result<std::unique_ptr<Socket>> Connect(const std::string& address) override {
+    SF_RETURN_IF_ERROR(ValidateAddress(address));
+    auto socket = std::make_unique<TcpSocket>(loop_, address);
+    if (const auto numeric = ResolveAddress(address, /*allows_lookup=*/false); numeric.ok()) {
+      socket->Connect(numeric);
+    } else {
+      SF_RETURN_IF_ERROR(StartLookup(address, *socket));
+    }
+    return socket;
+  }
+
+ private:
+  Status StartLookup(const std::string& address, TcpSocket& socket) {
+    lookups_.remove_if(
+        [](const auto& lookup) { return lookup.wait_for(0s) == std::future_status::ready; });
+    auto connect = socket.lifetime().Bind(
+        [&socket](const Result<SocketAddress>& resolved) { socket.Connect(resolved); });
+    try {
+      lookups_.push_back(std::async(std::launch::async, [this, address, connect] {
+        loop_.Post([connect = connect,
+                    resolved = ResolveAddress(address, /*allows_lookup=*/true)]() mutable {
+          connect(resolved);
+        });
+      }));
+    } catch (const std::system_error& error) {
+      return MakeSystemError("cannot start a name lookup thread", error.code().value());
+    }
+    return {};
+  }
+
+  EpollLoop& loop_;
+  std::list<std::future<void>> lookups_;  // Their destructors wait for the threads.
+};
+
+}  // namespace
+
+std::unique_ptr<Network> CreateTcpNetwork(EpollLoop& loop) {
+  return std::make_unique<TcpNetwork>(loop);
+}
+
+Status ValidateAddress(const std::string& address) { return SplitAddress(address).status(); }
+
+}  // namespace stripeflow

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "net/epoll_loop.h"
+#include "net/network.h"
+#include "net/socket_address.h"
+
+namespace stripeflow {
+
+// Returns a non-blocking TCP socket with the options that every connection uses. Accepted sockets
+// inherit them from the listener.
+Result<FileDescriptor> OpenTcpSocket(int family);
+
+// A TCP connection. Until Connect or Attach is called, reads and writes would block.
+class TcpSocket final : public Socket {
+ public:
+  TcpSocket(EpollLoop& loop, std::string peer_address);
+  ~TcpSocket() override;
+
+  // Failures, including that of `address`, are reported by Read and Write.
+  void Connect(const Result<SocketAddress>& address);
+  void Attach(FileDescriptor descriptor);
+  const LifetimeGuard& lifetime() const { return lifetime_; }
+
+  void SetEventHandler(Function<void(bool, bool)> handler) override;
+  Result<std::size_t> Read(std::span<const iovec> buffers) override;
+  Result<std::size_t> Write(std::span<const iovec> buffers) override;
+  std::string GetPeerAddress() const override { return peer_address_; }
+
+ private:
+  Status StartConnecting(const Result<SocketAddress>& address);
+  void Fail(Status error);
+  void Notify(bool is_readable, bool is_writable);
+  void DeferReadEvent();
+
+  EpollLoop& loop_;
+  std::string peer_address_;
+  FileDescriptor descriptor_;
+  EpollLoop::WatchId watch_ = 0;
+  Status error_;
+  bool has_peer_closed_ = false;
+  std::shared_ptr<Function<void(bool, bool)>> handler_;
+  LifetimeGuard lifetime_;
+};
+
+}  // namespace stripeflow

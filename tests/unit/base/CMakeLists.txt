@@ -1,0 +1,1 @@
+stripeflow_add_test(base sf_net)
