@@ -1,0 +1,1 @@
+stripeflow_add_module(meta sf_protocol)

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace stripeflow {
+
+// The name in the certificate of every etcd member, whatever its address.
+inline constexpr const char* kEtcdServerName = "stripeflow-etcd";
+
+// The PEM files with which etcd members and metadata services authenticate each other.
+struct CertificatePaths {
+  explicit CertificatePaths(const std::string& directory)
+      : authority(directory + "/ca.crt"),
+        certificate(directory + "/etcd.crt"),
+        private_key(directory + "/etcd.key") {}
+
+  std::string authority;
+  std::string certificate;  // For etcd's client and peer ports, and for the metadata services.
+  std::string private_key;
+};
+
+// Creates `directory` (mode 0700) with a new authority and one certificate that it has signed.
+// The authority's private key is discarded. `hosts` are the names or IP addresses of the etcd
+// members, which etcd checks between peers; loopback addresses are always included. Fails with
+// EEXIST if `directory` has certificates.
+Status CreateCertificates(const std::string& directory, const std::vector<std::string>& hosts);
+
+}  // namespace stripeflow

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "protocol/version.h"
+
+namespace stripeflow {
+
+// Bounds each list of a Transaction. etcd needs at least this `--max-txn-ops`.
+inline constexpr std::size_t kMaxTransactionOperationCount = 4096;
+
+struct KeyValue {
+  std::string key;
+  std::string value;
+  Revision revision = 0;  // Of the last put.
+  bool operator==(const KeyValue&) const = default;
+};
+
+// The keys in [`key`, `end`), or only `key` if `end` is empty.
+struct KeyRange {
+  std::string key;
+  std::string end;
+  std::uint32_t limit = 0;  // For reads: at most this many keys, unless 0.
+  auto operator<=>(const KeyRange&) const = default;
+};
+
+struct RangeResult {
+  std::vector<KeyValue> entries;  // By key.
+  bool has_more = false;
+};
+
+// Holds if the last put of `key` has `revision`. A missing key has revision 0.
+struct Comparison {
+  static constexpr Revision kAnyExisting = -1;
+  std::string key;
+  Revision revision = 0;
+};
+
+struct Put {
+  std::string key;
+  std::string value;
+};
+
+// Atomic. If all `comparisons` hold, it runs `reads` and then the writes, which share one new
+// revision. No key may be written twice.
+struct Transaction {
+  std::vector<Comparison> comparisons;
+  std::vector<KeyRange> reads;
+  std::vector<Put> puts;
+  std::vector<KeyRange> deletions;
+
+  bool has_writes() const { return !puts.empty() || !deletions.empty(); }
+};
+
+struct TransactionResult {
+  bool is_applied = false;
+  // The store's revision afterwards. It is at least that of the transaction's writes.
+  Revision revision = 0;
+  std::vector<RangeResult> ranges;  // One for each read, if `is_applied`.
+};
+
+// The part of etcd that the metadata service uses, for one event loop.
+class KeyValueStore {
+ public:
+  virtual ~KeyValueStore() = default;
+
+  // Linearizable, and finishes in bounded time. After kMetaUnavailableError the transaction may
+  // have been applied, or may still be applied at any later time.
+  virtual Task<Result<TransactionResult>> Execute(Transaction transaction) = 0;
+};
+
+}  // namespace stripeflow

@@ -1,0 +1,82 @@
+#include "meta/memory_store.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/async.h"
+
+namespace stripeflow {
+namespace {
+
+bool ContainsKey(const KeyRange& range, const std::string& key) {
+  return range.end.empty() ? key == range.key : key >= range.key && key < range.end;
+}
+
+Status ValidateTransaction(const Transaction& transaction) {
+  const std::size_t operation_count =
+      std::max(transaction.comparisons.size(),
+               transaction.reads.size() + transaction.puts.size() + transaction.deletions.size());
+  if (operation_count > kMaxTransactionOperationCount) {
+    return MakeError(EINVAL, "operation_count={} exceeds {}", operation_count,
+                     kMaxTransactionOperationCount);
+  }
+  std::set<std::string_view> keys;
+  for (const Put& put : transaction.puts) {
+    const bool is_deleted = std::ranges::any_of(
+        transaction.deletions, [&](const KeyRange& range) { return ContainsKey(range, put.key); });
+    if (is_deleted || !keys.insert(put.key).second) {
+      return MakeError(EINVAL, "key={} is written twice in one transaction", put.key);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<TransactionResult> MemoryDatabase::Apply(const Transaction& transaction) {
+  SF_RETURN_IF_ERROR(ValidateTransaction(transaction));
+  TransactionResult result{.revision = revision_};
+  for (const Comparison& comparison : transaction.comparisons) {
+    if (!IsSatisfied(comparison)) return result;
+  }
+  for (const KeyRange& range : transaction.reads) {
+    RangeResult& output = result.ranges.emplace_back();
+    auto [position, end] = FindRange(range);
+    for (; position != end && (range.limit == 0 || output.entries.size() < range.limit);
+         ++position) {
+      output.entries.push_back(position->second);
+    }
+    output.has_more = position != end;
+  }
+  bool is_changed = !transaction.puts.empty();
+  for (const Put& put : transaction.puts) entries_[put.key] = {put.key, put.value, revision_ + 1};
+  for (const KeyRange& range : transaction.deletions) {
+    const auto [begin, end] = FindRange(range);
+    is_changed = is_changed || begin != end;
+    entries_.erase(begin, end);
+  }
+  if (is_changed) ++revision_;
+  result.is_applied = true;
+  result.revision = revision_;
+  return result;
+}
+
+std::pair<MemoryDatabase::EntryMap::iterator, MemoryDatabase::EntryMap::iterator>
+MemoryDatabase::FindRange(const KeyRange& range) {
+  if (range.end.empty()) return entries_.equal_range(range.key);
+  return {entries_.lower_bound(range.key), entries_.lower_bound(std::max(range.key, range.end))};
+}
+
+bool MemoryDatabase::IsSatisfied(const Comparison& comparison) const {
+  const auto found = entries_.find(comparison.key);
+  if (found == entries_.end()) return comparison.revision == 0;
+  return comparison.revision == Comparison::kAnyExisting ||
+         comparison.revision == found->second.revision;
+}
+
+Task<Result<TransactionResult>> MemoryStore::Execute(Transaction transaction) {
+  co_await SleepFor(loop_, Duration::zero());
+  co_return database_.Apply(transaction);
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/event_loop.h"
+#include "meta/key_value_store.h"
+#include "net/credentials.h"
+#include "net/network.h"
+#include "protocol/meta_messages.h"
+
+namespace stripeflow {
+
+struct MetaServiceOptions {
+  std::string listen_address;
+  SecretKey cluster_key{};
+  // The first service of a cluster stores these; unset ones get the defaults of ClusterSettings.
+  // A later service refuses to start if one that is set differs from the stored value.
+  std::optional<Redundancy> redundancy;
+  std::optional<std::uint32_t> chunk_size;
+  std::optional<std::uint32_t> version_lifetime_ms;
+  std::optional<std::uint32_t> lease_duration_ms;
+};
+
+// A metadata service. All state is in the store, so any number of them can run at once and any of
+// them can be destroyed at any time.
+class MetaService {
+ public:
+  // Waits until the store answers, initializes or checks the cluster's settings and format
+  // version, and starts listening. The arguments must outlive the service.
+  static Task<Result<std::unique_ptr<MetaService>>> Create(EventLoop& loop, Network& network,
+                                                           KeyValueStore& store,
+                                                           MetaServiceOptions options);
+  virtual ~MetaService() = default;
+
+  virtual std::string GetAddress() const = 0;
+};
+
+}  // namespace stripeflow

@@ -1,0 +1,1 @@
+stripeflow_add_module(meta_client sf_protocol)

@@ -1,0 +1,144 @@
+#include "meta_client/meta_client.h"
+
+#include <iterator>
+
+namespace stripeflow {
+namespace {
+
+constexpr Duration kHedgeDelay = 750ms;
+// Longer than any call takes in a service that is running. The connection is then presumed dead.
+constexpr Duration kAttemptTimeout = 20s;
+
+bool IsRetryable(const Status& error) {
+  return IsConnectionError(error) || error.code() == kMetaUnavailableError ||
+         error.code() == EBUSY || error.code() == ETIMEDOUT;
+}
+
+Task<Result<ByteVector>> SendAttempt(Channel& channel, MessageType type, ByteVector body) {
+  const TimePoint deadline = channel.loop().Now() + kAttemptTimeout;
+  Result<ByteVector> reply = co_await channel.CallEncoded(type, std::move(body), deadline);
+  if (reply.status().code() == ETIMEDOUT) channel.Disconnect("no reply");
+  co_return reply;
+}
+
+}  // namespace
+
+MetaClient::MetaClient(EventLoop& loop, Network& network, const Credentials& credentials,
+                       const std::vector<std::string>& addresses)
+    : loop_(loop),
+      failover_(loop, addresses.size(), kHedgeDelay, IsRetryable),
+      view_fetch_ended_(loop) {
+  loop.FillSecureRandom(std::as_writable_bytes(std::span(&client_id_, 1)));
+  for (const std::string& address : addresses) {
+    channels_.push_back(std::make_unique<Channel>(loop, network, credentials, address));
+  }
+}
+
+Task<Result<ByteVector>> MetaClient::CallEncoded(MessageType type, ByteVector body,
+                                                 TimePoint deadline) {
+  Task<Result<ByteVector>> call = failover_.Call<ByteVector>(
+      [&](std::size_t index) { return SendAttempt(*channels_[index], type, body); }, deadline);
+  Result<ByteVector> reply = co_await call;
+  if (reply.status().code() != ETIMEDOUT) co_return reply;
+  std::vector<std::string> addresses;
+  for (const auto& channel : channels_) addresses.push_back(channel->address());
+  co_return reply.status().WithContext(
+      fmt::format("call to the metadata service at {} timed out", fmt::join(addresses, ",")));
+}
+
+Task<Result<EntryVersion>> MetaClient::ReadEntryVersion(PathReference path, TimePoint deadline) {
+  // Without its trailing slashes the path names the entry itself, even if that is a symlink.
+  while (path.path.size() > 1 && path.path.ends_with('/')) path.path.pop_back();
+  const LookupRequest request{.path = std::move(path)};
+  const Result<FileInfo> file = co_await Call(request, deadline);
+  if (file.ok()) co_return GetEntryVersion(*file);
+  if (file.status().code() == ENOENT) co_return EntryVersion();
+  co_return file.status();
+}
+
+Task<Result<RemoveReply>> MetaClient::Remove(RemoveRequest request, TimePoint deadline) {
+  while (true) {
+    SF_CO_ASSIGN_OR_RETURN(request.expected, co_await ReadEntryVersion(request.path, deadline));
+    Result<RemoveReply> reply = co_await Call(request, deadline);
+    if (reply.status().code() != kPreconditionError) co_return reply;
+  }
+}
+
+Task<Result<RemoveReply>> MetaClient::Rename(RenameRequest request, TimePoint deadline) {
+  while (true) {
+    Task<Result<EntryVersion>> target = ReadEntryVersion(request.target, deadline);
+    target.Start();
+    SF_CO_ASSIGN_OR_RETURN(request.expected_source,
+                           co_await ReadEntryVersion(request.source, deadline));
+    SF_CO_ASSIGN_OR_RETURN(request.expected_target, co_await target);
+    Result<RemoveReply> reply = co_await Call(request, deadline);
+    if (reply.status().code() != kPreconditionError) co_return reply;
+  }
+}
+
+Task<Result<FileInfo>> MetaClient::SetAttributes(SetAttributesRequest request, TimePoint deadline) {
+  const LookupRequest lookup{.path = {.base = request.file}};
+  while (true) {
+    if (request.mode || request.uid || request.gid) {
+      SF_CO_ASSIGN_OR_RETURN(const FileInfo file, co_await Call(lookup, deadline));
+      request.expected_permission_version = file.permission_version;
+    }
+    Result<FileInfo> reply = co_await Call(request, deadline);
+    if (reply.status().code() != kPreconditionError) co_return reply;
+  }
+}
+
+Task<Result<std::vector<DirectoryEntry>>> MetaClient::ReadDirectory(PathReference path,
+                                                                    TimePoint deadline) {
+  std::vector<DirectoryEntry> entries;
+  ReadDirectoryRequest request{.path = std::move(path)};
+  while (true) {
+    SF_CO_ASSIGN_OR_RETURN(DirectoryPage page, co_await Call(request, deadline));
+    std::ranges::move(page.entries, std::back_inserter(entries));
+    if (!page.has_more || entries.empty()) co_return entries;
+    request = {.path = {.base = page.directory}, .after_name = entries.back().name};
+  }
+}
+
+Task<Result<std::shared_ptr<const ClusterView>>> MetaClient::GetView(Duration max_age,
+                                                                     TimePoint deadline) {
+  const TimePoint now = loop_.Now();
+  const std::uint64_t earlier_request_count = view_request_count_;
+  while (true) {
+    const bool is_requested_later = view_request_number_ > earlier_request_count;
+    const bool is_recent = max_age > Duration::zero() && view_request_number_ != 0 &&
+                           now - view_request_time_ <= max_age;
+    if (is_requested_later || is_recent) co_return view_;
+    if (!is_fetching_view_) {
+      SF_CO_RETURN_IF_ERROR(co_await FetchView(deadline));
+      continue;
+    }
+    const bool is_notified = co_await view_fetch_ended_.WaitUntil(deadline);
+    if (!is_notified) co_return MakeError(ETIMEDOUT, "request for the cluster view timed out");
+  }
+}
+
+Task<Status> MetaClient::FetchView(TimePoint deadline) {
+  is_fetching_view_ = true;
+  const auto end_fetch = [](MetaClient* client) {
+    client->is_fetching_view_ = false;
+    client->view_fetch_ended_.NotifyAll();
+  };
+  const std::unique_ptr<MetaClient, decltype(end_fetch)> guard(this, end_fetch);
+  const std::uint64_t request_number = ++view_request_count_;
+  const TimePoint request_time = loop_.Now();
+  const GetClusterViewRequest request;
+  SF_CO_ASSIGN_OR_RETURN(ClusterView view, co_await Call(request, deadline));
+  UpdateView(std::move(view));
+  view_request_number_ = request_number;
+  view_request_time_ = request_time;
+  co_return Status();
+}
+
+void MetaClient::UpdateView(ClusterView view) {
+  if (!view_ || view.revision > view_->revision) {
+    view_ = std::make_shared<const ClusterView>(std::move(view));
+  }
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/async.h"
+#include "base/event_loop.h"
+#include "base/failover.h"
+#include "base/task.h"
+#include "net/channel.h"
+#include "protocol/meta_messages.h"
+
+namespace stripeflow {
+
+// The client of the metadata services, for one event loop. Cancel its tasks before destroying it.
+//
+// Every call is retried until `deadline`, across all addresses. A service that is slow to answer
+// keeps its request while the next one gets a copy, so a paused service costs a fraction of a
+// second. After ETIMEDOUT a mutation may or may not have been applied.
+class MetaClient {
+ public:
+  // `addresses` must not be empty.
+  MetaClient(EventLoop& loop, Network& network, const Credentials& credentials,
+             const std::vector<std::string>& addresses);
+
+  EventLoop& loop() const { return loop_; }
+
+  // Sends any request of protocol/meta_messages.h. A mutation gets a new `request_id`, under which
+  // it is applied at most once.
+  template <typename Request>
+  Task<Result<typename Request::Reply>> Call(const Request& request, TimePoint deadline) {
+    using Reply = typename Request::Reply;
+    if constexpr (requires { request.request_id; }) {
+      Request mutation = request;
+      mutation.request_id = {client_id_, ++last_sequence_};
+      deadline = std::min(deadline, loop_.Now() + kMaxMutationRetryTime);
+      return Channel::DecodeReply<Reply>(CallEncoded(Request::kType, Encode(mutation), deadline));
+    } else {
+      return Channel::DecodeReply<Reply>(CallEncoded(Request::kType, Encode(request), deadline));
+    }
+  }
+
+  // These read the state that the request is conditional on, and start again if it changes.
+  Task<Result<RemoveReply>> Remove(RemoveRequest request, TimePoint deadline);
+  Task<Result<RemoveReply>> Rename(RenameRequest request, TimePoint deadline);
+  Task<Result<FileInfo>> SetAttributes(SetAttributesRequest request, TimePoint deadline);
+
+  // Returns all pages of a directory.
+  Task<Result<std::vector<DirectoryEntry>>> ReadDirectory(PathReference path, TimePoint deadline);
+
+  // The newest view seen so far, or null.
+  const std::shared_ptr<const ClusterView>& cached_view() const { return view_; }
+  // Returns the cached view if it was requested at most `max_age` ago, and otherwise fetches one.
+  // Concurrent calls share a request.
+  Task<Result<std::shared_ptr<const ClusterView>>> GetView(Duration max_age, TimePoint deadline);
+  // Caches a view from another reply, unless a newer one is cached.
+  void UpdateView(ClusterView view);
+
+ private:
+  Task<Result<ByteVector>> CallEncoded(MessageType type, ByteVector body, TimePoint deadline);
+  Task<Result<EntryVersion>> ReadEntryVersion(PathReference path, TimePoint deadline);
+  Task<Status> FetchView(TimePoint deadline);
+
+  EventLoop& loop_;
+  std::vector<std::unique_ptr<Channel>> channels_;
+  Failover failover_;
+  std::uint64_t client_id_ = 0;
+  std::uint64_t last_sequence_ = 0;
+  std::shared_ptr<const ClusterView> view_;
+  std::uint64_t view_request_count_ = 0;
+  // Of the last request that succeeded.
+  std::uint64_t view_request_number_ = 0;
+  TimePoint view_request_time_;
+  bool is_fetching_view_ = false;
+  Condition view_fetch_ended_;
+};
+
+}  // namespace stripeflow

@@ -1,0 +1,123 @@
+#include "meta_client/meta_session.h"
+
+namespace stripeflow {
+namespace {
+
+Status MakeSessionLostError(SessionId session) {
+  return MakeError(kSessionLostError, "session={:x} has expired and its locks are released",
+                   session);
+}
+
+}  // namespace
+
+MetaSession::MetaSession(MetaClient& client)
+    : client_(client),
+      loop_(client.loop()),
+      open_mutex_(loop_, 1),
+      lock_mutex_(loop_, 1),
+      lease_changed_(loop_) {}
+
+Task<Result<SessionId>> MetaSession::Open(TimePoint deadline) {
+  const Semaphore::Permit permit = co_await open_mutex_.Acquire();
+  if (session_ != 0) {
+    const Result<TimePoint> expiry = co_await WaitUntilValid(session_, deadline);
+    if (expiry.ok()) co_return session_;
+    if (expiry.status().code() != kSessionLostError) co_return expiry.status();
+  }
+  OpenSessionRequest request;
+  loop_.FillSecureRandom(std::as_writable_bytes(std::span(&request.session, 1)));
+  request.session |= 1;
+  const TimePoint send_time = loop_.Now();
+  SF_CO_ASSIGN_OR_RETURN(const OpenSessionReply reply, co_await client_.Call(request, deadline));
+  session_ = request.session;
+  lease_duration_ = std::chrono::milliseconds(reply.lease_duration_ms);
+  expiry_ = send_time + lease_duration_;
+  tasks_.Spawn(RenewUntilLost(session_));
+  co_return session_;
+}
+
+Task<Status> MetaSession::Close(TimePoint deadline) {
+  if (session_ == 0) co_return Status();
+  const CloseSessionRequest request{.session = session_};
+  MarkLost(session_);
+  const Result<EmptyReply> reply = co_await client_.Call(request, deadline);
+  co_return reply.status();
+}
+
+TimePoint MetaSession::GetExpiry(SessionId session) const {
+  return session != 0 && session == session_ ? expiry_ : TimePoint::min();
+}
+
+Task<Result<TimePoint>> MetaSession::WaitUntilValid(SessionId session, TimePoint deadline) {
+  while (session != 0 && session == session_) {
+    if (loop_.Now() < expiry_) co_return expiry_;
+    const bool is_notified = co_await lease_changed_.WaitUntil(deadline);
+    if (!is_notified) co_return MakeError(ETIMEDOUT, "renewal of session={:x} timed out", session);
+  }
+  co_return MakeSessionLostError(session);
+}
+
+Task<Result<SessionId>> MetaSession::SetLock(FileId file, FileLock lock, TimePoint deadline) {
+  if (lock.mode == LockMode::kUnlocked && session_ == 0) co_return session_;
+  SF_CO_ASSIGN_OR_RETURN(lock.session, co_await Open(deadline));
+  const Promise<Result<SessionId>> promise(loop_);
+  tasks_.Spawn(SendLock(file, lock),
+               [promise](Result<SessionId> result) { promise.Set(std::move(result)); });
+  std::optional<Result<SessionId>> result = co_await promise.WaitUntil(deadline);
+  if (!result) co_return MakeError(ETIMEDOUT, "lock request for file={} timed out", file);
+  co_return std::move(*result);
+}
+
+Task<Result<SessionId>> MetaSession::SendLock(FileId file, FileLock lock) {
+  const Semaphore::Permit permit = co_await lock_mutex_.Acquire();
+  const SetLockRequest request{.file = file, .lock = lock, .sequence = ++last_sequence_};
+  while (session_ == lock.session) {
+    const Result<LockReply> reply = co_await client_.Call(request, loop_.Now() + lease_duration_);
+    if (reply.status().code() == ETIMEDOUT) continue;
+    if (reply.status().code() == kSessionLostError) MarkLost(lock.session);
+    if (!reply.ok()) co_return reply.status();
+    if (!reply->conflict) co_return lock.session;
+    co_return MakeError(EAGAIN, "file={} is locked by pid={}", file, reply->conflict->pid);
+  }
+  co_return MakeSessionLostError(lock.session);
+}
+
+Task<Result<std::optional<FileLock>>> MetaSession::TestLock(FileId file, FileLock lock,
+                                                            TimePoint deadline) {
+  lock.session = session_;
+  const TestLockRequest request{.file = file, .lock = lock};
+  SF_CO_ASSIGN_OR_RETURN(const LockReply reply, co_await client_.Call(request, deadline));
+  co_return reply.conflict;
+}
+
+Task<Status> MetaSession::WaitForLock(FileId file, FileLock lock, TimePoint deadline) {
+  while (true) {
+    lock.session = session_;
+    const TestLockRequest request{.file = file, .lock = lock, .waits = true};
+    SF_CO_ASSIGN_OR_RETURN(const LockReply reply, co_await client_.Call(request, deadline));
+    if (!reply.conflict) co_return Status();
+  }
+}
+
+Task<> MetaSession::RenewUntilLost(SessionId session) {
+  const RenewSessionRequest request{.session = session};
+  while (session_ == session) {
+    co_await SleepFor(loop_, std::min(2 * kHeartbeatInterval, lease_duration_ / 4));
+    const TimePoint send_time = loop_.Now();
+    const Result<EmptyReply> reply =
+        co_await client_.Call(request, send_time + lease_duration_ / 2);
+    if (reply.status().code() == kSessionLostError) MarkLost(session);
+    if (reply.ok() && session_ == session) {
+      expiry_ = send_time + lease_duration_;
+      lease_changed_.NotifyAll();
+    }
+  }
+}
+
+void MetaSession::MarkLost(SessionId session) {
+  if (session_ != session) return;
+  session_ = 0;
+  lease_changed_.NotifyAll();
+}
+
+}  // namespace stripeflow

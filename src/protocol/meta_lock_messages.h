@@ -1,0 +1,89 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <optional>
+
+#include "net/frame.h"
+#include "protocol/layout.h"
+#include "protocol/meta_types.h"
+
+// Client sessions and cluster-wide advisory locks. Use them through MetaSession.
+namespace stripeflow {
+
+// Locks of different kinds never conflict, as on Linux.
+enum class LockKind : std::uint8_t { kFcntl, kFlock };
+enum class LockMode : std::uint8_t { kUnlocked, kShared, kExclusive };
+
+inline constexpr std::uint64_t kLockToEnd = std::numeric_limits<std::uint64_t>::max();
+
+// The bytes [start, end) for one owner, which is the pair (`session`, `owner`).
+struct FileLock {
+  LockKind kind = LockKind::kFcntl;
+  LockMode mode = LockMode::kUnlocked;
+  std::uint64_t start = 0;
+  std::uint64_t end = kLockToEnd;
+  std::uint64_t owner = 0;
+  std::uint32_t pid = 0;  // Only reported.
+  SessionId session = 0;
+  bool operator==(const FileLock&) const = default;
+  SF_FIELDS(kind, mode, start, end, owner, pid, session)
+};
+
+struct OpenSessionReply {
+  std::uint32_t lease_duration_ms = 0;
+  SF_FIELDS(lease_duration_ms)
+};
+
+struct OpenSessionRequest {
+  static constexpr MessageType kType = 192;
+  using Reply = OpenSessionReply;
+  SessionId session = 0;
+  RequestId request_id;
+  SF_FIELDS(session, request_id)
+};
+
+// kSessionLostError if the session has expired.
+struct RenewSessionRequest {
+  static constexpr MessageType kType = 193;
+  using Reply = EmptyReply;
+  SessionId session = 0;
+  SF_FIELDS(session)
+};
+
+// Releases the session's locks and orphans.
+struct CloseSessionRequest {
+  static constexpr MessageType kType = 194;
+  using Reply = EmptyReply;
+  SessionId session = 0;
+  SF_FIELDS(session)
+};
+
+struct LockReply {
+  std::optional<FileLock> conflict;  // A lock of another owner that is in the way.
+  SF_FIELDS(conflict)
+};
+
+// Sets the mode of a range unless there is a conflict. A session has one such request in flight,
+// and the service ignores any whose `sequence` is not the highest that it has seen.
+struct SetLockRequest {
+  static constexpr MessageType kType = 195;
+  using Reply = LockReply;
+  FileId file = 0;
+  FileLock lock;
+  std::uint64_t sequence = 0;
+  SF_FIELDS(file, lock, sequence)
+};
+
+// Changes nothing.
+struct TestLockRequest {
+  static constexpr MessageType kType = 196;
+  using Reply = LockReply;
+  FileId file = 0;
+  FileLock lock;
+  // Delays the reply for a fraction of a second, or until the conflict has ended.
+  bool waits = false;
+  SF_FIELDS(file, lock, waits)
+};
+
+}  // namespace stripeflow

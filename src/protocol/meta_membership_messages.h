@@ -1,0 +1,202 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "net/frame.h"
+#include "protocol/file_state.h"
+#include "protocol/layout.h"
+#include "protocol/meta_types.h"
+
+// Cluster settings, membership of the storage servers, and the file event log.
+namespace stripeflow {
+
+// Servers and client sessions renew their leases at this interval.
+inline constexpr Duration kHeartbeatInterval = 1s;
+// A later incarnation has registered, or the server was removed. The process must exit.
+inline constexpr int kSupersededError = EKEYREVOKED;
+
+// Fixed when the first metadata service starts.
+struct ClusterSettings {
+  std::uint64_t cluster_id = 0;  // Random and never 0.
+  Redundancy redundancy = Redundancy::kParity;
+  std::uint32_t chunk_size = 64 * kKiB;
+  std::uint32_t version_lifetime_ms = 15 * 60 * 1000;
+  std::uint32_t lease_duration_ms = 10 * 1000;
+  SF_FIELDS(cluster_id, redundancy, chunk_size, version_lifetime_ms, lease_duration_ms)
+
+  Duration GetVersionLifetime() const { return std::chrono::milliseconds(version_lifetime_ms); }
+  // A holder may rely on a lease for this long after it *sent* a request that succeeded. The
+  // service waits longer before it expires the lease, to allow for clock rate errors.
+  Duration GetLeaseDuration() const { return std::chrono::milliseconds(lease_duration_ms); }
+};
+
+struct ServerInfo {
+  ServerId id = 0;
+  std::string address;
+  Incarnation incarnation = 0;
+  // Heartbeats arrive. Only a hint: a server that is not live may still hold its lease.
+  bool is_live = false;
+  // From the registration of a stale disk until the server reports that it has recovered.
+  bool is_degraded = false;
+  // New layouts leave it out.
+  bool is_draining = false;
+  // 0 while the server may hold a lease. Otherwise it has answered nothing since this revision,
+  // and it gets a newer view before it answers again.
+  Revision expired_revision = 0;
+  SF_FIELDS(id, address, incarnation, is_live, is_degraded, is_draining, expired_revision)
+};
+
+struct ClusterView {
+  Revision revision = 0;  // Of the last change.
+  ClusterSettings settings;
+  std::vector<ServerInfo> servers;  // By id.
+  SF_FIELDS(revision, settings, servers)
+
+  // Null if there is no such server.
+  const ServerInfo* FindServer(ServerId id) const {
+    const auto found = std::ranges::lower_bound(servers, id, {}, &ServerInfo::id);
+    return found != servers.end() && found->id == id ? &*found : nullptr;
+  }
+};
+
+// The only call that a ticket may make. The view is current as of some time during the call.
+struct GetClusterViewRequest {
+  static constexpr MessageType kType = 160;
+  using Reply = ClusterView;
+  SF_FIELDS()
+};
+
+// What a server has made durable.
+struct ServerProgress {
+  LogPosition position = 0;
+  // The revision of a view that the server had *before* it took `position`. A peer whose
+  // `expired_revision` is from 1 to this value holds nothing that depends on a later position.
+  Revision view_revision = 0;
+  // File events up to this revision are in the log at or before `position`.
+  Revision event_revision = 0;
+  SF_FIELDS(position, view_revision, event_revision)
+};
+
+enum class DiskState : std::uint8_t {
+  kNew,      // The first registration of this server id.
+  kCurrent,  // At the position of a clean shutdown, and not degraded.
+  kUnclean,  // At or past the published position.
+  kStale,    // Another disk than last time, before the published position, or with lost records.
+};
+
+struct RegisterReply {
+  Incarnation incarnation = 0;
+  DiskState disk_state = DiskState::kNew;
+  // The last that earlier incarnations published. For kNew, `event_revision` is where to start.
+  ServerProgress published;
+  ClusterView view;  // Includes this registration.
+  SF_FIELDS(incarnation, disk_state, published, view)
+};
+
+// Assigns the next incarnation. It grants no lease: the first heartbeat does.
+//
+// EADDRINUSE while another process may hold the lease; repeat the call for twice the lease
+// duration before giving up. EMEDIUMTYPE for a disk of another cluster, a removed server, and a
+// stale disk in a cluster without parity.
+struct RegisterRequest {
+  static constexpr MessageType kType = 161;
+  using Reply = RegisterReply;
+  ServerId server = 0;
+  std::string address;
+  // From the superblock. Format an empty disk first, with the cluster id of the view.
+  std::uint64_t cluster_id = 0;
+  std::uint64_t disk_id = 0;
+  // Names the exclusive lock that the process holds: boot id, device and inode of the locked file.
+  // If it equals the previous process's, that process is dead and its lease is not waited for.
+  std::string lock_identity;
+  LogPosition position = 0;
+  bool has_lost_records = false;
+  // Admits a stale disk without parity. The server must then mark its files as damaged.
+  bool accepts_data_loss = false;
+  RequestId request_id;
+  SF_FIELDS(server, address, cluster_id, disk_id, lock_identity, position, has_lost_records,
+            accepts_data_loss, request_id)
+};
+
+// A deletion or a truncate, as the update that each server of the file's server set merges.
+struct FileEvent {
+  Revision revision = 0;
+  FileId file = 0;
+  FileState update;
+  SF_FIELDS(revision, file, update)
+};
+
+// One server's events in (`after_revision`, `through_revision`], by revision. The log lacks events
+// that every server has reported as applied.
+struct FileEventPage {
+  std::vector<FileEvent> events;
+  Revision through_revision = 0;
+  // If false, the page covers every event that was committed before the call.
+  bool has_more = false;
+  SF_FIELDS(events, through_revision, has_more)
+};
+
+struct GetFileEventsRequest {
+  static constexpr MessageType kType = 162;
+  using Reply = FileEventPage;
+  ServerId server = 0;
+  Revision after_revision = 0;
+  SF_FIELDS(server, after_revision)
+};
+
+struct HeartbeatReply {
+  // Set if it is newer than `known_view_revision`. Raise the fences from it *before* extending the
+  // lease.
+  std::optional<ClusterView> view;
+  FileEventPage events;
+  SF_FIELDS(view, events)
+};
+
+// Renews the lease, also after it has expired, and publishes `progress`.
+struct HeartbeatRequest {
+  static constexpr MessageType kType = 163;
+  using Reply = HeartbeatReply;
+  ServerId server = 0;
+  Incarnation incarnation = 0;
+  ServerProgress progress;
+  Revision known_view_revision = 0;
+  Revision events_after_revision = 0;
+  // Clears `is_degraded`: rebuild and re-protection have finished in this incarnation.
+  bool is_recovered = false;
+  SF_FIELDS(server, incarnation, progress, known_view_revision, events_after_revision, is_recovered)
+};
+
+// Ends the incarnation and its lease. The server has stopped answering, and its log ends at
+// `progress.position`.
+struct ShutDownRequest {
+  static constexpr MessageType kType = 164;
+  using Reply = EmptyReply;
+  ServerId server = 0;
+  Incarnation incarnation = 0;
+  ServerProgress progress;
+  SF_FIELDS(server, incarnation, progress)
+};
+
+// ENXIO if there is no such server.
+struct SetDrainingRequest {
+  static constexpr MessageType kType = 165;
+  using Reply = EmptyReply;
+  ServerId server = 0;
+  bool is_draining = true;
+  RequestId request_id;
+  SF_FIELDS(server, is_draining, request_id)
+};
+
+// Retires a server id for good. ENOTEMPTY unless it is draining and in no file's server set.
+struct RemoveServerRequest {
+  static constexpr MessageType kType = 166;
+  using Reply = EmptyReply;
+  ServerId server = 0;
+  SF_FIELDS(server)
+};
+
+}  // namespace stripeflow

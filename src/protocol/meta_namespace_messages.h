@@ -1,0 +1,240 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "net/frame.h"
+#include "protocol/file_state.h"
+#include "protocol/layout.h"
+#include "protocol/meta_types.h"
+
+// Names, attributes and layouts. Errors are the errno values of the matching system calls; a file
+// id that no longer exists is ESTALE. The service checks no permissions: its callers hold the
+// cluster key.
+namespace stripeflow {
+
+inline constexpr FileId kRootDirectoryId = 1;
+inline constexpr std::size_t kMaxNameSize = 255;
+inline constexpr std::size_t kMaxPathSize = 4095;
+inline constexpr std::uint32_t kMinStripeSize = 4 * kKiB;
+inline constexpr std::uint32_t kMaxStripeSize = 1 * kGiB;
+
+enum class FileType : std::uint8_t { kRegular, kDirectory, kSymlink };
+
+// `path` relative to the file `base`. A leading '/' starts at the root, and an empty `path` is
+// `base` itself. So {.path = "/a/b"}, {parent, "name"} and {id} are all valid.
+struct PathReference {
+  FileId base = kRootDirectoryId;
+  std::string path;
+  SF_FIELDS(base, path)
+};
+
+// The last committed truncate of a file. All 0 if there was none.
+struct LastTruncate {
+  Revision revision = 0;
+  // The truncate before it. Its versions were taken after `previous_revision` was committed.
+  Revision previous_revision = 0;
+  std::uint64_t size = 0;
+  SF_FIELDS(revision, previous_revision, size)
+};
+
+// Everything about a file except its size, which the storage servers know.
+struct FileInfo {
+  FileId id = 0;
+  FileType type = FileType::kRegular;
+  std::uint32_t mode = 0;  // Permission bits only (07777).
+  std::uint32_t uid = 0;
+  std::uint32_t gid = 0;
+  std::int64_t access_time_ns = 0;
+  std::int64_t modification_time_ns = 0;
+  std::int64_t change_time_ns = 0;
+  // Counts the changes of `mode`, `uid` and `gid`.
+  std::uint64_t permission_version = 0;
+  FileId parent = 0;  // 0 for an orphan: a file that is unlinked but still open.
+  std::string name;
+  Layout layout;  // Of a regular file.
+  std::string symlink_target;
+  LastTruncate last_truncate;
+  // When the file got its name. 0 unless the file was found through that name.
+  Revision entry_revision = 0;
+  SF_FIELDS(id, type, mode, uid, gid, access_time_ns, modification_time_ns, change_time_ns,
+            permission_version, parent, name, layout, symlink_target, last_truncate, entry_revision)
+};
+
+// Serves lookup, stat, open, readlink, and the layout of a file id.
+struct LookupRequest {
+  static constexpr MessageType kType = 128;
+  using Reply = FileInfo;
+  PathReference path;
+  // For the last component. Earlier ones are always followed, within the cluster's namespace.
+  bool follows_symlink = false;
+  SF_FIELDS(path, follows_symlink)
+};
+
+struct CreateReply {
+  FileInfo file;
+  bool is_created = false;
+  SF_FIELDS(file, is_created)
+};
+
+// Serves creat, mkdir and symlink.
+struct CreateRequest {
+  static constexpr MessageType kType = 129;
+  using Reply = CreateReply;
+  PathReference path;
+  FileType type = FileType::kRegular;
+  // If false and `type` is kRegular, a symlink is followed and an existing regular file returned.
+  bool is_exclusive = true;
+  std::uint32_t mode = 0644;
+  std::uint32_t uid = 0;
+  std::uint32_t gid = 0;
+  std::uint32_t stripe_size = 0;   // 0: 64 KiB.
+  std::uint32_t stripe_count = 0;  // 0: 64. Limited to the number of usable servers.
+  std::string symlink_target;
+  RequestId request_id;
+  SF_FIELDS(path, type, is_exclusive, mode, uid, gid, stripe_size, stripe_count, symlink_target,
+            request_id)
+};
+
+// What a client saw under a name. All 0 if the name did not exist. A delayed mutation that is
+// conditional on it cannot apply to a file that was created, renamed or truncated since.
+struct EntryVersion {
+  Revision entry_revision = 0;
+  Revision truncate_revision = 0;
+  bool operator==(const EntryVersion&) const = default;
+  SF_FIELDS(entry_revision, truncate_revision)
+};
+
+inline EntryVersion GetEntryVersion(const FileInfo& file) {
+  return {file.entry_revision, file.last_truncate.revision};
+}
+
+// The file that lost its name, or 0.
+struct RemoveReply {
+  FileId removed_file = 0;
+  SF_FIELDS(removed_file)
+};
+
+// Serves unlink and rmdir. Use MetaClient::Remove, which fills in `expected`.
+struct RemoveRequest {
+  static constexpr MessageType kType = 130;
+  using Reply = RemoveReply;
+  PathReference path;
+  bool is_directory = false;
+  // If not 0, a removed regular file lives on as an orphan until this session releases it or ends.
+  SessionId orphan_session = 0;
+  EntryVersion expected;
+  RequestId request_id;
+  SF_FIELDS(path, is_directory, orphan_session, expected, request_id)
+};
+
+// Use MetaClient::Rename, which fills in the expected versions.
+struct RenameRequest {
+  static constexpr MessageType kType = 131;
+  using Reply = RemoveReply;
+  PathReference source;
+  PathReference target;
+  bool allows_replace = true;
+  SessionId orphan_session = 0;  // For the replaced file.
+  EntryVersion expected_source;
+  EntryVersion expected_target;
+  RequestId request_id;
+  SF_FIELDS(source, target, allows_replace, orphan_session, expected_source, expected_target,
+            request_id)
+};
+
+// Deletes an orphan. Does nothing if `session` does not hold it.
+struct ReleaseOrphanRequest {
+  static constexpr MessageType kType = 132;
+  using Reply = EmptyReply;
+  SessionId session = 0;
+  FileId file = 0;
+  SF_FIELDS(session, file)
+};
+
+// Use MetaClient::SetAttributes, which fills in `expected_permission_version`.
+struct SetAttributesRequest {
+  static constexpr MessageType kType = 133;
+  using Reply = FileInfo;
+  FileId file = 0;
+  std::optional<std::uint32_t> mode;
+  std::optional<std::uint32_t> uid;
+  std::optional<std::uint32_t> gid;
+  std::optional<std::int64_t> access_time_ns;
+  std::optional<std::int64_t> modification_time_ns;
+  // Checked if `mode`, `uid` or `gid` is set.
+  std::uint64_t expected_permission_version = 0;
+  RequestId request_id;
+  SF_FIELDS(file, mode, uid, gid, access_time_ns, modification_time_ns, expected_permission_version,
+            request_id)
+};
+
+struct TruncateReply {
+  // False if the file's last truncate was not `expected_revision`.
+  bool is_committed = false;
+  LastTruncate last_truncate;
+  SF_FIELDS(is_committed, last_truncate)
+};
+
+// Commits a truncate, appends it to the event log and sets the modification time.
+struct TruncateRequest {
+  static constexpr MessageType kType = 134;
+  using Reply = TruncateReply;
+  FileId file = 0;
+  // `last_truncate.revision`, as read before `versions` were taken.
+  Revision expected_revision = 0;
+  std::uint64_t size = 0;
+  std::vector<Version> versions;  // One for each of `layout.servers`, in that order.
+  RequestId request_id;
+  SF_FIELDS(file, expected_revision, size, versions, request_id)
+};
+
+struct DirectoryEntry {
+  std::string name;
+  FileId id = 0;
+  FileType type = FileType::kRegular;
+  SF_FIELDS(name, id, type)
+};
+
+struct DirectoryPage {
+  FileId directory = 0;
+  FileId parent = 0;
+  std::vector<DirectoryEntry> entries;  // In byte order, without "." and "..".
+  bool has_more = false;
+  SF_FIELDS(directory, parent, entries, has_more)
+};
+
+struct ReadDirectoryRequest {
+  static constexpr MessageType kType = 135;
+  using Reply = DirectoryPage;
+  PathReference path;
+  std::string after_name;  // The last name of the previous page.
+  SF_FIELDS(path, after_name)
+};
+
+struct ListedFile {
+  FileId id = 0;
+  Layout layout;
+  std::string path;  // Empty for an orphan, and without `includes_paths`.
+  SF_FIELDS(id, layout, path)
+};
+
+struct FilePage {
+  std::vector<ListedFile> files;  // May be empty although more follow.
+  FileId next_id = 0;             // `first_id` of the next page; 0 after the last page.
+  SF_FIELDS(files, next_id)
+};
+
+// Lists the regular files, orphans included, by id.
+struct ListFilesRequest {
+  static constexpr MessageType kType = 136;
+  using Reply = FilePage;
+  FileId first_id = 0;
+  ServerId server = kNoServer;  // If set, only files whose server set has it.
+  bool includes_paths = false;
+  SF_FIELDS(first_id, server, includes_paths)
+};
+
+}  // namespace stripeflow
