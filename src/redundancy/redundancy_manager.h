@@ -6,7 +6,7 @@
 
 #include "base/event_loop.h"
 #include "net/service.h"
-#include "protocol/fragment.h"
+#include "protocol/data_messages.h"
 #include "redundancy/redundancy_host.h"
 #include "store/store.h"
 
@@ -65,6 +65,9 @@ class RedundancyManager {
   // Store::Append without suspending in between.
   Status CheckFence(const Dependency& dependency) const;
   Status CheckFence(const ParityGroup& group) const;
+  // CheckFence for a location record. Also returns kRetryError while an earlier record for the same
+  // fragment is being revoked.
+  Status CheckLocation(FileId file, const FragmentLocation& location) const;
 
   // Whether the disk is proven current for every file. Otherwise a read or size query must first
   // call WaitUntilProven, which returns kRetryError at `deadline`.
@@ -74,7 +77,7 @@ class RedundancyManager {
   // Returns the verified data of a fragment of this home that is kMissing, kRemote, or kStored with
   // a checksum error, from its delegate or from parity. Missing and damaged data is also stored.
   // EAGAIN: look the range up again and retry. EIO: more was lost than parity covers.
-  Task<Result<SharedBytes>> RecoverFragment(FileId file, FragmentEntry entry);
+  Task<Result<SharedBytes>> RecoverFragment(FileId file, FragmentEntry entry, TimePoint deadline);
 
   // Call after a client's fragment or location record has committed, also as a delegate.
   void NoteFragment(FileId file, const FragmentKey& key);
