@@ -34,7 +34,7 @@ class STRIPEFLOW_EXPORT Operation {
   explicit Operation(std::shared_ptr<internal::OperationState> state) : state_(std::move(state)) {}
 
   bool IsDone() const;
-  // Returns the byte count of a read or write, or the size for GetSizeAsync.
+  // Returns the byte count of a read or write, the size for GetSizeAsync, otherwise 0.
   Result<std::uint64_t> Wait() const;
   // Returns IsDone. It returns early if a signal handler ran on the calling thread.
   bool WaitFor(std::chrono::nanoseconds timeout) const;
@@ -84,6 +84,10 @@ class STRIPEFLOW_EXPORT File {
                       CompletionHandler on_done = nullptr) const;
   Operation GetSizeAsync(const CallOptions& options = {},
                          CompletionHandler on_done = nullptr) const;
+  Operation TruncateAsync(std::uint64_t size, const CallOptions& options = {},
+                          CompletionHandler on_done = nullptr) const;
+  Operation ExtendAsync(std::uint64_t size, const CallOptions& options = {},
+                        CompletionHandler on_done = nullptr) const;
 
  private:
   std::shared_ptr<internal::OpenFileState> state_;
