@@ -24,7 +24,7 @@ inline constexpr int kFencedError = EKEYEXPIRED;
 struct LoadReport {
   // Expected time from a new request's arrival to its completion, in this direction.
   std::uint32_t queue_delay_us = 0;
-  // Measured service rate while busy. 0 if unknown.
+  // The service rate, measured while at least 1 MiB was outstanding. 0 if that never happened.
   std::uint32_t rate_kib_per_s = 0;
   SF_FIELDS(queue_delay_us, rate_kib_per_s)
 };
@@ -64,8 +64,8 @@ struct WriteRequest {
   std::uint32_t chunk_count = 0;
   std::uint32_t byte_count = 0;
   std::uint32_t timeout_ms = 0;
-  // How long the call has been running. Older calls are served first, so a retry keeps its
-  // position.
+  // How long this slice of the call has been running. Older ones are served first, so a retry keeps
+  // its position.
   std::uint32_t age_us = 0;
   // A parity flow finishes a call, so it is scheduled ahead of new data.
   bool is_parity = false;
@@ -180,13 +180,15 @@ struct ReadRequest {
   SF_FIELDS(file, extents, credit_count, timeout_ms, age_us, prefers_referrals)
 };
 
-// A range of flow offsets whose bytes are in the payload. `crc` is the writer's checksum when the
-// piece is a whole fragment; otherwise the server computed it after verifying the fragment.
+// A range of flow offsets whose bytes are in the payload. If `version` is not 0, the piece is a
+// whole fragment of that version and `crc` is the writer's checksum. Otherwise the server computed
+// `crc` after verifying the fragments that it copied from.
 struct ReadPiece {
   std::uint32_t flow_offset = 0;
   std::uint32_t size = 0;
   std::uint32_t crc = 0;
-  SF_FIELDS(flow_offset, size, crc)
+  Version version = 0;
+  SF_FIELDS(flow_offset, size, crc, version)
 };
 
 // A range of flow offsets that the client gets from `entry`'s delegate or parity group.
@@ -230,6 +232,19 @@ struct FetchParityRequest {
   FileReference file;
   FragmentKey member;
   SF_FIELDS(file, member)
+};
+
+struct PingReply {
+  LoadReport write_load;
+  LoadReport read_load;
+  SF_FIELDS(write_load, read_load)
+};
+
+// Answered at once, also without a lease.
+struct PingRequest {
+  static constexpr MessageType kType = 33;
+  using Reply = PingReply;
+  SF_FIELDS()
 };
 
 }  // namespace stripeflow
