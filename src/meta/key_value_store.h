@@ -58,7 +58,7 @@ struct Transaction {
 
 struct TransactionResult {
   bool is_applied = false;
-  // The store's revision afterwards. It is at least that of the transaction's writes.
+  // The store's revision afterwards, which is that of the transaction's writes.
   Revision revision = 0;
   std::vector<RangeResult> ranges;  // One for each read, if `is_applied`.
 };
@@ -68,8 +68,9 @@ class KeyValueStore {
  public:
   virtual ~KeyValueStore() = default;
 
-  // Linearizable, and finishes in bounded time. After kMetaUnavailableError the transaction may
-  // have been applied, or may still be applied at any later time.
+  // Linearizable, and finishes in bounded time. Copies of the transaction may be executed earlier
+  // or at any later time, so a result without `is_applied` proves nothing, like the error
+  // kMetaUnavailableError. Writes should falsify one of the transaction's own comparisons.
   virtual Task<Result<TransactionResult>> Execute(Transaction transaction) = 0;
 };
 

@@ -2,6 +2,8 @@
 
 #include <iterator>
 
+#include "base/scope_exit.h"
+
 namespace stripeflow {
 namespace {
 
@@ -88,6 +90,17 @@ Task<Result<FileInfo>> MetaClient::SetAttributes(SetAttributesRequest request, T
   }
 }
 
+Task<Result<RegisterReply>> MetaClient::Register(RegisterRequest request, TimePoint deadline) {
+  while (true) {
+    SF_CO_ASSIGN_OR_RETURN(const auto view, co_await GetView(Duration::zero(), deadline));
+    const ServerInfo* server = view->FindServer(request.server);
+    request.expected_incarnation = server != nullptr ? server->incarnation : 0;
+    Result<RegisterReply> reply = co_await Call(request, deadline);
+    if (reply.ok()) UpdateView(reply->view);
+    if (reply.status().code() != kPreconditionError) co_return reply;
+  }
+}
+
 Task<Result<std::vector<DirectoryEntry>>> MetaClient::ReadDirectory(PathReference path,
                                                                     TimePoint deadline) {
   std::vector<DirectoryEntry> entries;
@@ -120,11 +133,10 @@ Task<Result<std::shared_ptr<const ClusterView>>> MetaClient::GetView(Duration ma
 
 Task<Status> MetaClient::FetchView(TimePoint deadline) {
   is_fetching_view_ = true;
-  const auto end_fetch = [](MetaClient* client) {
-    client->is_fetching_view_ = false;
-    client->view_fetch_ended_.NotifyAll();
-  };
-  const std::unique_ptr<MetaClient, decltype(end_fetch)> guard(this, end_fetch);
+  const ScopeExit end_fetch([this] {
+    is_fetching_view_ = false;
+    view_fetch_ended_.NotifyAll();
+  });
   const std::uint64_t request_number = ++view_request_count_;
   const TimePoint request_time = loop_.Now();
   const GetClusterViewRequest request;

@@ -45,6 +45,7 @@ class MetaClient {
   Task<Result<RemoveReply>> Remove(RemoveRequest request, TimePoint deadline);
   Task<Result<RemoveReply>> Rename(RenameRequest request, TimePoint deadline);
   Task<Result<FileInfo>> SetAttributes(SetAttributesRequest request, TimePoint deadline);
+  Task<Result<RegisterReply>> Register(RegisterRequest request, TimePoint deadline);
 
   // Returns all pages of a directory.
   Task<Result<std::vector<DirectoryEntry>>> ReadDirectory(PathReference path, TimePoint deadline);

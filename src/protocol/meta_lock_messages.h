@@ -11,8 +11,8 @@
 // Client sessions and cluster-wide advisory locks. Use them through MetaSession.
 namespace stripeflow {
 
-// Locks of different kinds never conflict, as on Linux.
-enum class LockKind : std::uint8_t { kFcntl, kFlock };
+// Locks of different kinds never conflict, as on Linux. kAppend serializes O_APPEND writes.
+enum class LockKind : std::uint8_t { kFcntl, kFlock, kAppend };
 enum class LockMode : std::uint8_t { kUnlocked, kShared, kExclusive };
 
 inline constexpr std::uint64_t kLockToEnd = std::numeric_limits<std::uint64_t>::max();

@@ -42,12 +42,15 @@ struct ServerInfo {
   bool is_live = false;
   // From the registration of a stale disk until the server reports that it has recovered.
   bool is_degraded = false;
+  // It has a PendingRepair, which every degraded server of a cluster with parity has.
+  bool needs_repair = false;
   // New layouts leave it out.
   bool is_draining = false;
   // 0 while the server may hold a lease. Otherwise it has answered nothing since this revision,
   // and it gets a newer view before it answers again.
   Revision expired_revision = 0;
-  SF_FIELDS(id, address, incarnation, is_live, is_degraded, is_draining, expired_revision)
+  SF_FIELDS(id, address, incarnation, is_live, is_degraded, needs_repair, is_draining,
+            expired_revision)
 };
 
 struct ClusterView {
@@ -83,9 +86,21 @@ struct ServerProgress {
 
 enum class DiskState : std::uint8_t {
   kNew,      // The first registration of this server id.
-  kCurrent,  // At the position of a clean shutdown, and not degraded.
+  kCurrent,  // At the position of a clean shutdown.
   kUnclean,  // At or past the published position.
   kStale,    // Another disk than last time, before the published position, or with lost records.
+};
+
+// What a server with parity must do after an unclean shutdown or on a stale disk. It outlasts
+// restarts, until a heartbeat has `is_recovered`.
+struct PendingRepair {
+  // The disk holds everything that was acknowledged at or before this position.
+  LogPosition position = 0;
+  // The disk is known to lack acknowledged records.
+  bool is_stale = false;
+  // Peers that have had no lease since before `position`, so they hold nothing that the disk lacks.
+  std::vector<ServerId> skipped_peers;
+  SF_FIELDS(position, is_stale, skipped_peers)
 };
 
 struct RegisterReply {
@@ -93,11 +108,13 @@ struct RegisterReply {
   DiskState disk_state = DiskState::kNew;
   // The last that earlier incarnations published. For kNew, `event_revision` is where to start.
   ServerProgress published;
+  std::optional<PendingRepair> repair;
   ClusterView view;  // Includes this registration.
-  SF_FIELDS(incarnation, disk_state, published, view)
+  SF_FIELDS(incarnation, disk_state, published, repair, view)
 };
 
-// Assigns the next incarnation. It grants no lease: the first heartbeat does.
+// Assigns the next incarnation. It grants no lease: the first heartbeat does. Use
+// MetaClient::Register, which fills in `expected_incarnation`.
 //
 // EADDRINUSE while another process may hold the lease; repeat the call for twice the lease
 // duration before giving up. EMEDIUMTYPE for a disk of another cluster, a removed server, and a
@@ -117,9 +134,12 @@ struct RegisterRequest {
   bool has_lost_records = false;
   // Admits a stale disk without parity. The server must then mark its files as damaged.
   bool accepts_data_loss = false;
+  // The last incarnation, as the process saw it; 0 for a new server. A delayed request of a process
+  // that has died therefore cannot supersede its successor.
+  std::optional<Incarnation> expected_incarnation;
   RequestId request_id;
   SF_FIELDS(server, address, cluster_id, disk_id, lock_identity, position, has_lost_records,
-            accepts_data_loss, request_id)
+            accepts_data_loss, expected_incarnation, request_id)
 };
 
 // A deletion or a truncate, as the update that each server of the file's server set merges.
@@ -165,7 +185,8 @@ struct HeartbeatRequest {
   ServerProgress progress;
   Revision known_view_revision = 0;
   Revision events_after_revision = 0;
-  // Clears `is_degraded`: rebuild and re-protection have finished in this incarnation.
+  // Ends the PendingRepair and `is_degraded`. Rebuild and re-protection have finished in this
+  // incarnation, at or before `progress.position`.
   bool is_recovered = false;
   SF_FIELDS(server, incarnation, progress, known_view_revision, events_after_revision, is_recovered)
 };

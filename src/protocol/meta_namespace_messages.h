@@ -57,7 +57,7 @@ struct FileInfo {
   Layout layout;  // Of a regular file.
   std::string symlink_target;
   LastTruncate last_truncate;
-  // When the file got its name. 0 unless the file was found through that name.
+  // When the file got its name.
   Revision entry_revision = 0;
   SF_FIELDS(id, type, mode, uid, gid, access_time_ns, modification_time_ns, change_time_ns,
             permission_version, parent, name, layout, symlink_target, last_truncate, entry_revision)
@@ -101,14 +101,15 @@ struct CreateRequest {
 // What a client saw under a name. All 0 if the name did not exist. A delayed mutation that is
 // conditional on it cannot apply to a file that was created, renamed or truncated since.
 struct EntryVersion {
+  FileId file = 0;
   Revision entry_revision = 0;
   Revision truncate_revision = 0;
   bool operator==(const EntryVersion&) const = default;
-  SF_FIELDS(entry_revision, truncate_revision)
+  SF_FIELDS(file, entry_revision, truncate_revision)
 };
 
 inline EntryVersion GetEntryVersion(const FileInfo& file) {
-  return {file.entry_revision, file.last_truncate.revision};
+  return {file.id, file.entry_revision, file.last_truncate.revision};
 }
 
 // The file that lost its name, or 0.
@@ -164,11 +165,13 @@ struct SetAttributesRequest {
   std::optional<std::uint32_t> gid;
   std::optional<std::int64_t> access_time_ns;
   std::optional<std::int64_t> modification_time_ns;
+  // `modification_time_ns` is only a lower bound. Thousands of writers can send this at once.
+  bool raises_modification_time = false;
   // Checked if `mode`, `uid` or `gid` is set.
   std::uint64_t expected_permission_version = 0;
   RequestId request_id;
-  SF_FIELDS(file, mode, uid, gid, access_time_ns, modification_time_ns, expected_permission_version,
-            request_id)
+  SF_FIELDS(file, mode, uid, gid, access_time_ns, modification_time_ns, raises_modification_time,
+            expected_permission_version, request_id)
 };
 
 struct TruncateReply {
@@ -235,6 +238,16 @@ struct ListFilesRequest {
   ServerId server = kNoServer;  // If set, only files whose server set has it.
   bool includes_paths = false;
   SF_FIELDS(first_id, server, includes_paths)
+};
+
+inline constexpr std::size_t kMaxLayoutRequestCount = 128;
+
+// The reply has those of `files` that exist, orphans included, without paths.
+struct GetLayoutsRequest {
+  static constexpr MessageType kType = 137;
+  using Reply = FilePage;
+  std::vector<FileId> files;
+  SF_FIELDS(files)
 };
 
 }  // namespace stripeflow

@@ -1,0 +1,15 @@
+find_package(OpenSSL REQUIRED)
+find_program(PROTOC protoc REQUIRED)
+pkg_check_modules(GRPC REQUIRED IMPORTED_TARGET grpc++ protobuf-lite)
+
+set(generated_directory ${PROJECT_BINARY_DIR}/generated)
+file(MAKE_DIRECTORY ${generated_directory})
+add_custom_command(
+  OUTPUT ${generated_directory}/etcd_kv.pb.cc ${generated_directory}/etcd_kv.pb.h
+  COMMAND ${PROTOC} --cpp_out=${generated_directory} -I${CMAKE_CURRENT_SOURCE_DIR} etcd_kv.proto
+  DEPENDS etcd_kv.proto)
+
+stripeflow_add_module(etcd sf_protocol)
+target_sources(sf_etcd PRIVATE ${generated_directory}/etcd_kv.pb.cc)
+target_include_directories(sf_etcd SYSTEM PRIVATE ${generated_directory})
+target_link_libraries(sf_etcd PRIVATE OpenSSL::Crypto PkgConfig::GRPC)

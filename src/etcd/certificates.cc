@@ -1,0 +1,157 @@
+#include "etcd/certificates.h"
+
+#include <arpa/inet.h>
+#include <openssl/err.h>
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <memory>
+
+#include "base/text_file.h"
+#include "meta/key_value_store.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr int kValidityDayCount = 30 * 365;
+
+template <auto kFree>
+struct Deleter {
+  void operator()(auto* object) const { kFree(object); }
+};
+using KeyPointer = std::unique_ptr<EVP_PKEY, Deleter<EVP_PKEY_free>>;
+using CertificatePointer = std::unique_ptr<X509, Deleter<X509_free>>;
+using Extensions = std::vector<std::pair<int, std::string>>;
+
+struct Identity {
+  KeyPointer key;
+  CertificatePointer certificate;
+};
+
+Status MakeOpenSslError(std::string_view operation) {
+  const char* reason = ERR_reason_error_string(ERR_get_error());
+  return MakeError(EIO, "{}: {}", operation, reason != nullptr ? reason : "OpenSSL error");
+}
+
+bool AddExtension(X509* certificate, X509* issuer, int name, const std::string& value) {
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
+  const std::unique_ptr<X509_EXTENSION, Deleter<X509_EXTENSION_free>> extension(
+      X509V3_EXT_nconf_nid(nullptr, &context, name, value.c_str()));
+  return extension && X509_add_ext(certificate, extension.get(), -1) == 1;
+}
+
+// Self-signed if `issuer` is null.
+Result<Identity> CreateIdentity(const char* common_name, const Extensions& extensions,
+                                const Identity* issuer) {
+  Identity identity{KeyPointer(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256")),
+                    CertificatePointer(X509_new())};
+  X509* certificate = identity.certificate.get();
+  const Identity& signer = issuer != nullptr ? *issuer : identity;
+  const bool is_created =
+      identity.key && certificate != nullptr && X509_set_version(certificate, X509_VERSION_3) &&
+      ASN1_INTEGER_set(X509_get_serialNumber(certificate), issuer != nullptr ? 2 : 1) &&
+      X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr) &&
+      X509_time_adj_ex(X509_getm_notAfter(certificate), kValidityDayCount, 0, nullptr) &&
+      X509_set_pubkey(certificate, identity.key.get()) &&
+      X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_ASC,
+                                 reinterpret_cast<const unsigned char*>(common_name), -1, -1, 0) &&
+      X509_set_issuer_name(certificate, X509_get_subject_name(signer.certificate.get())) &&
+      std::ranges::all_of(extensions,
+                          [&](const auto& extension) {
+                            return AddExtension(certificate, signer.certificate.get(),
+                                                extension.first, extension.second);
+                          }) &&
+      X509_sign(certificate, signer.key.get(), EVP_sha256()) > 0;
+  if (!is_created) return MakeOpenSslError(fmt::format("create the certificate {}", common_name));
+  return identity;
+}
+
+Result<std::string> FormatAlternativeNames(const std::vector<std::string>& hosts) {
+  std::string names = fmt::format("DNS:{},DNS:localhost,IP:127.0.0.1,IP:::1", kEtcdServerName);
+  for (const std::string& host : hosts) {
+    in6_addr address{};
+    const bool is_address = inet_pton(AF_INET, host.c_str(), &address) == 1 ||
+                            inet_pton(AF_INET6, host.c_str(), &address) == 1;
+    const bool is_name = !host.empty() && std::ranges::all_of(host, [](unsigned char character) {
+      return std::isalnum(character) != 0 || character == '-' || character == '.';
+    });
+    if (!is_address && !is_name) {
+      return MakeError(EINVAL, "host='{}' is neither a host name nor an IP address", host);
+    }
+    names += fmt::format(",{}:{}", is_address ? "IP" : "DNS", host);
+  }
+  return names;
+}
+
+template <typename Writer>
+Status WritePemFile(const std::string& path, Writer write) {
+  const std::unique_ptr<BIO, Deleter<BIO_free>> buffer(BIO_new(BIO_s_mem()));
+  if (!buffer || write(buffer.get()) != 1) return MakeOpenSslError("encode " + path);
+  char* data = nullptr;
+  const auto size = static_cast<std::size_t>(BIO_get_mem_data(buffer.get(), &data));
+  return WriteTextFile(path, {data, size}, 0600);
+}
+
+Status WriteCertificate(const std::string& path, const Identity& identity) {
+  return WritePemFile(
+      path, [&](BIO* output) { return PEM_write_bio_X509(output, identity.certificate.get()); });
+}
+
+}  // namespace
+
+Status CreateCertificates(const std::string& directory, const std::vector<std::string>& hosts) {
+  SF_ASSIGN_OR_RETURN(const std::string names, FormatAlternativeNames(hosts));
+  const CertificatePaths paths(directory);
+  if (access(paths.authority.c_str(), F_OK) == 0) return MakeSystemError(paths.authority, EEXIST);
+  if (mkdir(directory.c_str(), 0700) != 0 && errno != EEXIST) {
+    return MakeSystemError("create " + directory);
+  }
+  const Extensions authority_extensions = {{NID_basic_constraints, "critical,CA:TRUE"},
+                                           {NID_key_usage, "critical,keyCertSign"},
+                                           {NID_subject_key_identifier, "hash"}};
+  const Extensions member_extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
+                                        {NID_key_usage, "critical,digitalSignature"},
+                                        {NID_ext_key_usage, "serverAuth,clientAuth"},
+                                        {NID_authority_key_identifier, "keyid"},
+                                        {NID_subject_alt_name, names}};
+  SF_ASSIGN_OR_RETURN(const Identity authority,
+                      CreateIdentity("stripeflow-authority", authority_extensions, nullptr));
+  SF_ASSIGN_OR_RETURN(const Identity member,
+                      CreateIdentity(kEtcdServerName, member_extensions, &authority));
+  SF_RETURN_IF_ERROR(WritePemFile(paths.private_key, [&](BIO* output) {
+    return PEM_write_bio_PrivateKey(output, member.key.get(), nullptr, nullptr, 0, nullptr,
+                                    nullptr);
+  }));
+  SF_RETURN_IF_ERROR(WriteCertificate(paths.certificate, member));
+  // Written last, so that an interrupted call can be repeated.
+  return WriteCertificate(paths.authority, authority);
+}
+
+std::vector<std::string> GetEtcdArguments(const std::string& certificate_directory) {
+  const CertificatePaths paths(certificate_directory);
+  std::vector<std::string> arguments = {
+      fmt::format("--max-txn-ops={}", kMaxTransactionOperationCount),
+      fmt::format("--max-request-bytes={}", 8 * kMiB),
+      fmt::format("--quota-backend-bytes={}", 8 * kGiB),
+      "--auto-compaction-mode=periodic",
+      "--auto-compaction-retention=1m",
+      "--snapshot-count=10000",
+      "--pre-vote",
+      "--enable-grpc-gateway=false",
+      "--logger=zap",
+      "--log-level=warn"};
+  for (const char* prefix : {"--", "--peer-"}) {
+    arguments.push_back(fmt::format("{}cert-file={}", prefix, paths.certificate));
+    arguments.push_back(fmt::format("{}key-file={}", prefix, paths.private_key));
+    arguments.push_back(fmt::format("{}trusted-ca-file={}", prefix, paths.authority));
+    arguments.push_back(fmt::format("{}client-cert-auth", prefix));
+  }
+  return arguments;
+}
+
+}  // namespace stripeflow
