@@ -1,0 +1,67 @@
+#include "simulator/drive.h"
+
+#include "simulator/simulated_disk.h"
+#include "simulator/simulated_index.h"
+
+namespace stripeflow::simulator {
+namespace {
+
+// Runs each job, and later its completion, after a random delay.
+class SimulatedExecutor final : public Executor {
+ public:
+  SimulatedExecutor(EventLoop& loop, Random& random) : loop_(loop), random_(random) {}
+
+  void Run(Callback work, Callback on_done) override {
+    const auto job = jobs_.emplace(jobs_.end(), loop_, std::move(work), std::move(on_done));
+    job->timer.StartAfter(GenerateDelay(), [this, job] {
+      job->work();
+      job->timer.StartAfter(GenerateDelay(), [this, job] {
+        JobList finished;  // `on_done` may destroy this executor.
+        finished.splice(finished.end(), jobs_, job);
+        job->on_done();
+      });
+    });
+  }
+
+ private:
+  struct Job {
+    Job(EventLoop& loop, Callback job_work, Callback job_on_done)
+        : timer(loop), work(std::move(job_work)), on_done(std::move(job_on_done)) {}
+    Timer timer;
+    Callback work;
+    Callback on_done;
+  };
+  using JobList = std::list<Job>;
+
+  Duration GenerateDelay() { return random_.GenerateSkewed(1us, 1ms); }
+
+  EventLoop& loop_;
+  Random& random_;
+  JobList jobs_;
+};
+
+}  // namespace
+
+StoreDevices Drive::OpenDevices(EventLoop& loop) {
+  Random& random = scheduler_.random();
+  return {.disk = std::make_unique<SimulatedDisk>(loop, *this),
+          .index = std::make_unique<SimulatedIndex>(contents_.index, options_, random),
+          .executor = std::make_unique<SimulatedExecutor>(loop, random)};
+}
+
+void Drive::LosePower() {
+  contents_.log.DropWriteCache(scheduler_.random());
+  DropUnflushedBatches(contents_.index, scheduler_.random());
+}
+
+void Drive::FlipRandomBit() {
+  Random& random = scheduler_.random();
+  const std::vector<std::uint64_t> offsets = contents_.log.ListDurableBlocks();
+  if (offsets.empty()) return;
+  const std::uint64_t block_offset = random.Choose(offsets);
+  // Headers are at the start of a block, and its end is often padding.
+  const std::uint64_t offset = block_offset + random.GenerateSkewed(0, kBlockSize - 1);
+  contents_.log.FlipBit(offset, static_cast<int>(random.GenerateBelow(8)));
+}
+
+}  // namespace stripeflow::simulator

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <list>
+
+#include "simulator/drive.h"
+#include "store/disk.h"
+
+namespace stripeflow::simulator {
+
+// The Disk of a Drive. It aborts if a buffer is misaligned, or changes during its write.
+class SimulatedDisk final : public Disk {
+ public:
+  SimulatedDisk(EventLoop& loop, Drive& drive)
+      : loop_(loop), drive_(drive), random_(drive.scheduler_.random()) {}
+  ~SimulatedDisk() override;
+
+  void Read(std::uint64_t offset, std::vector<MutableByteView> buffers,
+            Completion on_done) override;
+  void Write(std::uint64_t offset, std::vector<ByteView> buffers, Completion on_done) override;
+  void Flush(Completion on_done) override;
+  void Allocate(std::uint64_t offset, std::uint64_t size, Completion on_done) override;
+
+ private:
+  struct Operation {
+    explicit Operation(EventLoop& loop) : timer(loop) {}
+    Timer timer;
+    Completion on_done;
+    // Of a write.
+    std::uint64_t offset = 0;
+    ByteVector data;
+  };
+
+  // Runs `execute` and then `on_done` once the drive has had time for `size` bytes.
+  Operation& Submit(std::size_t size, Function<Status(Operation&)> execute, Completion on_done);
+
+  EventLoop& loop_;
+  Drive& drive_;
+  Random& random_;
+  TimePoint idle_time_;
+  std::list<Operation> operations_;
+};
+
+}  // namespace stripeflow::simulator
