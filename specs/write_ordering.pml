@@ -40,9 +40,13 @@ proctype Writer(byte value) {
   :: d_step { // READY, then the data.
        attempt_count < ATTEMPT_COUNT ->
        attempt_count++;
-       last_version++;
-#ifdef NEW_VERSION_ON_RETRY
+#if defined(VERSION_AT_COMMIT)
+       writes[value].version = 1; // Replaced on arrival.
+#elif defined(NEW_VERSION_ON_RETRY)
        writes[value].version = 0;
+       last_version++;
+#else
+       last_version++;
 #endif
        if
        :: writes[value].version == 0 -> writes[value].version = last_version
