@@ -16,7 +16,7 @@ struct PutFragment {
   SF_FIELDS(file, entry)
 };
 
-// Has the parity as its data.
+// Has the parity as its data. Replaces a group with the same id.
 struct PutGroup {
   FileId file = 0;
   ParityGroup group;
@@ -31,6 +31,7 @@ struct UpdateFile {
   SF_FIELDS(file, update)
 };
 
+// Freeing an absent fragment or group succeeds.
 struct FreeFragment {
   FileId file = 0;
   FragmentKey key;
@@ -47,7 +48,7 @@ struct FreeGroup {
 enum class Variable : std::uint8_t {
   kEventRevision,    // File events up to this revision are applied.
   kVersionFloor,     // Writes below this version are refused.
-  kCatchUpPosition,  // One more than the position from which an unfinished catch-up scans, or 0.
+  kStablePosition,   // Owned by the catch-up.
 };
 
 struct SetVariable {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <optional>
 #include <vector>
 
@@ -18,6 +17,7 @@ struct StoreIdentity {
   ServerId server_id = 0;
   // Random, chosen when the disk is formatted.
   std::uint64_t disk_id = 0;
+  bool operator==(const StoreIdentity&) const = default;
   SF_FIELDS(cluster_id, server_id, disk_id)
 };
 
@@ -32,6 +32,8 @@ struct AppendRequest {
   // soon as the store no longer needs the bytes. Block-aligned data is written without a copy.
   SharedBytes data;
   IoPriority priority = IoPriority::kForeground;
+  // For a size mark: it neither overtakes queued data nor commits if that data fails for space.
+  bool follows_queued_data = false;
   // Runs from the loop once the record is flushed and visible to queries, or has failed.
   Function<void(Result<Commit>)> on_commit;
 };
@@ -43,17 +45,20 @@ struct DataAddress {
   std::uint32_t offset = 0;
   std::uint32_t size = 0;
   std::uint32_t crc = 0;
+  bool operator==(const DataAddress&) const = default;
   SF_FIELDS(generation, segment, offset, size, crc)
 };
 
 struct StoredFragment {
   FragmentEntry entry;
   DataAddress address;  // Only for kStored.
+  SF_FIELDS(entry, address)
 };
 
 struct StoredGroup {
   ParityGroup group;
   DataAddress address;
+  SF_FIELDS(group, address)
 };
 
 // One member of a group that this server holds.
@@ -66,7 +71,8 @@ struct StoredMember {
 struct FileListing {
   FileId file = 0;
   FileState state;
-  SF_FIELDS(file, state)
+  LogPosition position = 0;  // Of the file's latest record.
+  SF_FIELDS(file, state, position)
 };
 
 // A consistent view of some ranges of one home's part of a file.
@@ -104,7 +110,8 @@ class Store {
   // Whether recovery found acknowledged records that it could not read. GetPosition is then the
   // position before the first of them.
   virtual bool HasLostRecords() const = 0;
-  // Formats an empty disk with `identity`, and makes `incarnation` durable. Call before appending.
+  // Formats an empty disk with `identity`, and makes `incarnation` durable. Incarnation 0 only
+  // formats. Appends need another call, with an incarnation above every earlier one.
   virtual Task<Status> Start(StoreIdentity identity, Incarnation incarnation) = 0;
   // Commits what is pending, refuses later appends and records a clean shutdown.
   virtual Task<Status> Close() = 0;
@@ -114,6 +121,8 @@ class Store {
   // The position of the latest committed batch; 0 for an empty disk.
   virtual LogPosition GetPosition() const = 0;
   virtual std::uint64_t GetVariable(Variable variable) const = 0;
+  // An upper bound of `home_position` over the members of `home` in all groups ever committed.
+  virtual LogPosition GetMaxMemberPosition(ServerId home) const = 0;
   virtual StoreStatistics GetStatistics() const = 0;
 
   // A record without data uses a reserve, so it also works on a full disk. It commits no earlier
@@ -136,8 +145,9 @@ class Store {
   virtual Task<Result<std::optional<StoredGroup>>> GetGroup(FileId file, GroupId group) = 0;
 
   // Ordered scans from an inclusive start, of at most `limit` items. Fewer means the end.
-  // Every file that has any record, and every deleted file.
-  virtual Task<Result<std::vector<FileListing>>> ListFiles(FileId start, std::size_t limit) = 0;
+  // Every file, deleted or not, that has a record at or after `min_position`.
+  virtual Task<Result<std::vector<FileListing>>> ListFiles(FileId start, std::size_t limit,
+                                                           LogPosition min_position = 0) = 0;
   // Continues through later homes, which are the fragments held as a delegate.
   virtual Task<Result<std::vector<StoredFragment>>> ListFragments(FileId file, FragmentKey start,
                                                                   std::size_t limit) = 0;
