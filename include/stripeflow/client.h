@@ -106,7 +106,7 @@ class STRIPEFLOW_EXPORT Client {
   Result<File> OpenHandle(std::string_view handle) const;
 
   // Does not follow a symbolic link in the last component. The size is exact.
-  Result<FileInfo> Stat(std::string_view path) const;
+  Result<FileAttributes> Stat(std::string_view path) const;
   Result<std::vector<DirectoryEntryInfo>> ListDirectory(std::string_view path) const;
   Status MakeDirectory(std::string_view path, std::uint32_t mode = 0755) const;
   Status RemoveDirectory(std::string_view path) const;

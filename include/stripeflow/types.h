@@ -59,7 +59,7 @@ struct OpenOptions {
   std::uint32_t stripe_count = 0;
 };
 
-struct FileInfo {
+struct FileAttributes {
   std::uint64_t id = 0;
   std::uint32_t mode = 0;  // Type and permissions, as in st_mode.
   std::uint32_t uid = 0;
