@@ -96,11 +96,13 @@ enum class DiskState : std::uint8_t {
 struct PendingRepair {
   // The disk holds everything that was acknowledged at or before this position.
   LogPosition position = 0;
-  // The disk is known to lack acknowledged records.
-  bool is_stale = false;
+  // The latest registration of a stale disk, or 0 if there was none.
+  Incarnation stale_incarnation = 0;
+  // Files that existed at that registration have lower ids, and no later file does.
+  FileId file_id_limit = 0;
   // Peers that have had no lease since before `position`, so they hold nothing that the disk lacks.
   std::vector<ServerId> skipped_peers;
-  SF_FIELDS(position, is_stale, skipped_peers)
+  SF_FIELDS(position, stale_incarnation, file_id_limit, skipped_peers)
 };
 
 struct RegisterReply {
