@@ -2,12 +2,12 @@
 
 namespace stripeflow {
 
-AcceptedSession::AcceptedSession(EventLoop& loop, Owner& owner, std::uint64_t id,
-                                 std::unique_ptr<Socket> socket)
+AcceptedSession::AcceptedSession(EventLoop& loop, TransferBatcher& batcher, Owner& owner,
+                                 std::uint64_t id, std::unique_ptr<Socket> socket)
     : owner_(owner),
       id_(id),
       peer_address_(socket->GetPeerAddress()),
-      connection_(Connection::Create(loop, std::move(socket), *this)),
+      connection_(Connection::Create(loop, std::move(socket), *this, &batcher)),
       challenge_{.identity = owner.options().identity} {
   loop.FillSecureRandom(challenge_.nonce);
   connection_->send_queue().Push(Challenge::kType, 0, Encode(challenge_), {});

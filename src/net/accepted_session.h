@@ -27,7 +27,8 @@ class AcceptedSession final : public Session,
   static constexpr int kStallCheckCount = 4;
 
   // `owner` must outlive the session, or close it first.
-  AcceptedSession(EventLoop& loop, Owner& owner, std::uint64_t id, std::unique_ptr<Socket> socket);
+  AcceptedSession(EventLoop& loop, TransferBatcher& batcher, Owner& owner, std::uint64_t id,
+                  std::unique_ptr<Socket> socket);
 
   // Counting checks instead of time keeps a pause of this process from closing its sessions.
   void CheckProgress();

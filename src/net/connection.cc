@@ -17,20 +17,23 @@ constexpr std::size_t kReceiveQuantum = 512 * kKiB;
 }  // namespace
 
 std::shared_ptr<Connection> Connection::Create(EventLoop& loop, std::unique_ptr<Socket> socket,
-                                               Handler& handler) {
-  auto connection = std::make_shared<Connection>(loop, std::move(socket), handler);
+                                               Handler& handler, TransferBatcher* batcher) {
+  auto connection = std::make_shared<Connection>(loop, std::move(socket), handler, batcher);
   connection->socket_->SetEventHandler(
       [self = connection.get()](bool is_readable, bool is_writable) {
         const auto reference = self->shared_from_this();
         self->is_writable_ |= is_writable;
         if (is_writable) self->ScheduleFlush();
-        if (is_readable) self->Receive();
+        if (!is_readable) return;
+        if (self->IsBatching()) return self->ScheduleReceive();
+        self->Receive();
       });
   return connection;
 }
 
-Connection::Connection(EventLoop& loop, std::unique_ptr<Socket> socket, Handler& handler)
-    : loop_(loop), socket_(std::move(socket)), handler_(handler) {}
+Connection::Connection(EventLoop& loop, std::unique_ptr<Socket> socket, Handler& handler,
+                       TransferBatcher* batcher)
+    : loop_(loop), socket_(std::move(socket)), handler_(handler), batcher_(batcher) {}
 
 void Connection::Close() {
   socket_.reset();
@@ -41,39 +44,63 @@ void Connection::Close() {
 void Connection::ScheduleFlush() {
   if (is_flush_scheduled_ || !is_writable_ || send_queue_.empty()) return;
   is_flush_scheduled_ = true;
+  if (IsBatching()) return batcher_->AddWriter(shared_from_this());
   loop_.Defer([reference = weak_from_this()] {
-    if (const auto self = reference.lock()) self->Flush();
+    const auto self = reference.lock();
+    if (!self) return;
+    self->Flush();
+    self->is_flush_scheduled_ = false;
   });
 }
 
 void Connection::Flush() {
-  if (!socket_) return;
-  const Status status = send_queue_.WriteTo(*socket_);
+  while (FinishWrite(WriteSocket())) continue;
+}
+
+SendQueue::WriteOutcome Connection::WriteSocket() const {
+  if (!socket_ || send_queue_.empty()) return {};
+  return send_queue_.WriteTo(*socket_);
+}
+
+bool Connection::FinishWrite(const SendQueue::WriteOutcome& outcome) {
+  if (!socket_) return false;
+  if (!outcome.status.ok()) {
+    // The peer may have sent the reason before it closed the connection.
+    Receive();
+    if (socket_) handler_.OnFailure(outcome.status);
+    return false;
+  }
+  is_writable_ = !outcome.is_socket_full;
+  send_queue_.Consume(outcome.size);
+  return is_writable_ && !send_queue_.empty();
+}
+
+void Connection::FinishBatchedWrite(const SendQueue::WriteOutcome& outcome) {
   is_flush_scheduled_ = false;
-  is_writable_ = send_queue_.empty();
-  if (status.ok()) return;
-  // The peer may have sent the reason before it closed the connection.
-  Receive();
-  if (socket_) handler_.OnFailure(status);
+  if (FinishWrite(outcome)) ScheduleFlush();
+}
+
+void Connection::ScheduleReceive() {
+  if (std::exchange(is_receive_scheduled_, true)) return;
+  if (IsBatching()) return batcher_->AddReader(shared_from_this());
+  loop_.Defer([reference = weak_from_this()] {
+    if (const auto self = reference.lock()) {
+      self->is_receive_scheduled_ = false;
+      self->Receive();
+    }
+  });
 }
 
 void Connection::Receive() {
   const std::uint64_t start_size = total_received_size_;
-  while (socket_ && ReceiveOnce()) {
-    if (total_received_size_ - start_size < kReceiveQuantum) continue;
-    if (std::exchange(is_receive_scheduled_, true)) return;
-    loop_.Defer([reference = weak_from_this()] {
-      if (const auto self = reference.lock()) {
-        self->is_receive_scheduled_ = false;
-        self->Receive();
-      }
-    });
-    return;
+  std::array<std::byte, kScratchSize> scratch;
+  while (FinishRead(ReadSocket(scratch))) {
+    if (total_received_size_ - start_size >= kReceiveQuantum) return ScheduleReceive();
   }
 }
 
-bool Connection::ReceiveOnce() {
-  std::array<std::byte, kScratchSize> scratch;
+Connection::ReadOutcome Connection::ReadSocket(MutableByteView scratch) const {
+  if (!socket_) return {};
   std::array<iovec, kMaxReceiveBufferCount + 1> buffers;
   const std::size_t direct_count = std::min(payload_buffers_.size(), kMaxReceiveBufferCount);
   std::size_t direct_size = 0;
@@ -82,20 +109,35 @@ bool Connection::ReceiveOnce() {
     buffers[index] = {buffer.data(), buffer.size()};
     direct_size += buffer.size();
   }
-  const std::size_t scratch_size = std::min(kScratchSize, kLookaheadSize + payload_remaining_size_ -
-                                                              direct_size + partial_prefix_.size());
+  const std::size_t scratch_size =
+      std::min(scratch.size(),
+               kLookaheadSize + payload_remaining_size_ - direct_size + partial_prefix_.size());
   buffers[direct_count] = {scratch.data(), scratch_size};
 
   const Result<std::size_t> received = socket_->Read(std::span(buffers).first(direct_count + 1));
-  if (!received.ok()) {
-    handler_.OnFailure(received.status());
+  if (!received.ok()) return {received.status()};
+  const std::size_t received_direct_size = std::min(*received, direct_size);
+  return {{},
+          received_direct_size,
+          scratch.first(*received - received_direct_size),
+          *received == direct_size + scratch_size};
+}
+
+bool Connection::FinishRead(const ReadOutcome& outcome) {
+  if (!socket_) return false;
+  if (!outcome.status.ok()) {
+    handler_.OnFailure(outcome.status);
     return false;
   }
-  total_received_size_ += *received;
-  const std::size_t received_direct_size = std::min(*received, direct_size);
-  if (received_direct_size > 0) ConsumePayload(nullptr, received_direct_size);
-  ConsumeInput(std::span(scratch).first(*received - received_direct_size));
-  return *received == direct_size + scratch_size;
+  total_received_size_ += outcome.direct_size + outcome.input.size();
+  if (outcome.direct_size > 0) ConsumePayload(nullptr, outcome.direct_size);
+  ConsumeInput(outcome.input);
+  return socket_ && outcome.may_have_more;
+}
+
+void Connection::FinishBatchedRead(const ReadOutcome& outcome) {
+  is_receive_scheduled_ = false;
+  if (FinishRead(outcome)) ScheduleReceive();
 }
 
 void Connection::ConsumeInput(ByteView input) {

@@ -7,6 +7,7 @@
 #include "net/handshake.h"
 #include "net/network.h"
 #include "net/send_queue.h"
+#include "net/transfer_batcher.h"
 
 namespace stripeflow {
 
@@ -24,9 +25,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
     virtual void OnFailure(const Status& error) = 0;
   };
 
+  // `batcher`, if any, must outlive the connection or its Close.
   static std::shared_ptr<Connection> Create(EventLoop& loop, std::unique_ptr<Socket> socket,
-                                            Handler& handler);
-  Connection(EventLoop& loop, std::unique_ptr<Socket> socket, Handler& handler);
+                                            Handler& handler, TransferBatcher* batcher = nullptr);
+  Connection(EventLoop& loop, std::unique_ptr<Socket> socket, Handler& handler,
+             TransferBatcher* batcher);
 
   // Until this call, only frames of handshake size are accepted.
   void AllowLargeFrames() { allows_large_frames_ = true; }
@@ -44,9 +47,27 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::uint64_t total_received_size() const { return total_received_size_; }
 
  private:
+  friend class TransferBatcher;
+
+  struct ReadOutcome {
+    Status status;
+    std::size_t direct_size = 0;  // Received into the payload buffers.
+    ByteView input;               // What followed, in the scratch buffer.
+    bool may_have_more = false;
+  };
+
+  // These two only make the system call, so they may run on another thread while the loop waits.
+  ReadOutcome ReadSocket(MutableByteView scratch) const;
+  SendQueue::WriteOutcome WriteSocket() const;
+  // These return whether to repeat the system call.
+  bool FinishRead(const ReadOutcome& outcome);
+  bool FinishWrite(const SendQueue::WriteOutcome& outcome);
+  void FinishBatchedRead(const ReadOutcome& outcome);
+  void FinishBatchedWrite(const SendQueue::WriteOutcome& outcome);
+
+  bool IsBatching() const { return batcher_ != nullptr && batcher_->IsActive(); }
+  void ScheduleReceive();
   void Receive();
-  // Returns whether the socket may have more bytes.
-  bool ReceiveOnce();
   void ConsumeInput(ByteView input);
   ByteView ConsumePrefix(ByteView input);
   Result<std::size_t> GetPrefixSize(ByteView start) const;
@@ -57,6 +78,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   EventLoop& loop_;
   std::unique_ptr<Socket> socket_;  // Null after Close.
   Handler& handler_;
+  TransferBatcher* batcher_;
   bool allows_large_frames_ = false;
 
   SendQueue send_queue_;

@@ -44,6 +44,14 @@ class Network {
                                                    AcceptHandler on_accept) = 0;
   // Returns at once. A failure to connect is reported here or by the first Read or Write.
   virtual Result<std::unique_ptr<Socket>> Connect(const std::string& address) = 0;
+
+  // Whether the event loop is saturated and RunInParallel has threads to relieve it.
+  virtual bool NeedsParallelTransfers() const { return false; }
+  // Calls `transfer(0)` to `transfer(count - 1)`, possibly on several threads, and waits for them.
+  // Each call may read or write one socket that no other call uses.
+  virtual void RunInParallel(std::size_t count, const Function<void(std::size_t)>& transfer) {
+    for (std::size_t index = 0; index < count; ++index) transfer(index);
+  }
 };
 
 }  // namespace stripeflow

@@ -61,17 +61,14 @@ void SendQueue::RemoveFrames(StreamId stream_id, bool only_with_payload) {
   frames_.erase(std::remove_if(first_unsent, frames_.end(), remove), frames_.end());
 }
 
-Status SendQueue::WriteTo(Socket& socket) {
-  while (!frames_.empty()) {
-    std::array<iovec, kMaxBufferCount> storage;
-    const auto buffers = std::span(storage).first(GatherBuffers(storage));
-    std::size_t requested_size = 0;
-    for (const iovec& buffer : buffers) requested_size += buffer.iov_len;
-    SF_ASSIGN_OR_RETURN(const std::size_t sent_size, socket.Write(buffers));
-    Consume(sent_size);
-    if (sent_size < requested_size) break;
-  }
-  return {};
+SendQueue::WriteOutcome SendQueue::WriteTo(Socket& socket) const {
+  std::array<iovec, kMaxBufferCount> storage;
+  const auto buffers = std::span(storage).first(GatherBuffers(storage));
+  std::size_t requested_size = 0;
+  for (const iovec& buffer : buffers) requested_size += buffer.iov_len;
+  const Result<std::size_t> sent_size = socket.Write(buffers);
+  if (!sent_size.ok()) return {sent_size.status()};
+  return {{}, *sent_size, *sent_size < requested_size};
 }
 
 std::size_t SendQueue::GatherBuffers(std::span<iovec> buffers) const {

@@ -10,14 +10,21 @@ namespace stripeflow {
 // The unsent frames of one connection.
 class SendQueue {
  public:
+  struct WriteOutcome {
+    Status status;
+    std::size_t size = 0;
+    bool is_socket_full = false;
+  };
+
   void Push(MessageType type, StreamId stream_id, ByteView body, Payload payload);
   // Moves the frames of `other`, none of which may be partly sent, to the end of this queue.
   void Splice(SendQueue& other);
   // Removes the stream's frames: all of them, or only those with a payload. A partly sent frame
   // stays, with a private copy of its payload.
   void RemoveFrames(StreamId stream_id, bool only_with_payload);
-  // Writes until the queue is empty or the socket is full.
-  Status WriteTo(Socket& socket);
+  // Offers the front of the queue to `socket` once. Pass the outcome's size to Consume.
+  WriteOutcome WriteTo(Socket& socket) const;
+  void Consume(std::size_t size);
 
   bool empty() const { return frames_.empty(); }
   std::size_t size() const { return size_; }
@@ -33,7 +40,6 @@ class SendQueue {
   };
 
   std::size_t GatherBuffers(std::span<iovec> buffers) const;
-  void Consume(std::size_t size);
 
   std::deque<QueuedFrame> frames_;
   std::size_t front_sent_size_ = 0;

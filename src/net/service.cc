@@ -12,8 +12,8 @@ class ListeningService final : public Service, public AcceptedSession::Owner {
  public:
   using Pointer = AcceptedSession::Pointer;
 
-  ListeningService(EventLoop& loop, ServiceOptions options)
-      : loop_(loop), options_(std::move(options)) {}
+  ListeningService(EventLoop& loop, Network& network, ServiceOptions options)
+      : loop_(loop), options_(std::move(options)), batcher_(loop, network) {}
   ~ListeningService() override {
     calls_.CancelAll();
     while (!sessions_.empty()) sessions_.begin()->second->Close({ESHUTDOWN, "shutdown"});
@@ -64,7 +64,8 @@ class ListeningService final : public Service, public AcceptedSession::Owner {
   void Accept(std::unique_ptr<Socket> socket) {
     if (sessions_.size() >= options_.max_session_count) return;
     const std::uint64_t id = ++last_session_id_;
-    sessions_.emplace(id, std::make_shared<AcceptedSession>(loop_, *this, id, std::move(socket)));
+    sessions_.emplace(
+        id, std::make_shared<AcceptedSession>(loop_, batcher_, *this, id, std::move(socket)));
     ScheduleProgressCheck();
   }
 
@@ -135,6 +136,7 @@ class ListeningService final : public Service, public AcceptedSession::Owner {
 
   EventLoop& loop_;
   ServiceOptions options_;
+  TransferBatcher batcher_;
   std::unordered_map<MessageType, Route> routes_;
   Function<void(const SessionPtr&, const Status&)> on_close_;
   Function<Status()> check_reply_;
@@ -150,7 +152,7 @@ class ListeningService final : public Service, public AcceptedSession::Owner {
 
 Result<std::unique_ptr<Service>> Service::Create(EventLoop& loop, Network& network,
                                                  ServiceOptions options) {
-  auto service = std::make_unique<ListeningService>(loop, std::move(options));
+  auto service = std::make_unique<ListeningService>(loop, network, std::move(options));
   SF_RETURN_IF_ERROR(service->Listen(network));
   return service;
 }

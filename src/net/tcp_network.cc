@@ -5,6 +5,7 @@
 #include <future>
 #include <list>
 
+#include "net/parallel_runner.h"
 #include "net/tcp_socket.h"
 
 namespace stripeflow {
@@ -65,7 +66,7 @@ class TcpListener final : public Listener {
 
 class TcpNetwork final : public Network {
  public:
-  explicit TcpNetwork(EpollLoop& loop) : loop_(loop) {}
+  TcpNetwork(EpollLoop& loop, std::size_t thread_count) : loop_(loop), runner_(thread_count - 1) {}
 
   Result<std::unique_ptr<Listener>> Listen(const std::string& address,
                                            AcceptHandler on_accept) override {
@@ -95,6 +96,13 @@ class TcpNetwork final : public Network {
     return socket;
   }
 
+  bool NeedsParallelTransfers() const override {
+    return runner_.has_helpers() && loop_.is_saturated();
+  }
+  void RunInParallel(std::size_t count, const Function<void(std::size_t)>& transfer) override {
+    runner_.Run(count, transfer);
+  }
+
  private:
   Status StartLookup(const std::string& address, TcpSocket& socket) {
     lookups_.remove_if(
@@ -115,13 +123,15 @@ class TcpNetwork final : public Network {
   }
 
   EpollLoop& loop_;
+  ParallelRunner runner_;
   std::list<std::future<void>> lookups_;  // Their destructors wait for the threads.
 };
 
 }  // namespace
 
-std::unique_ptr<Network> CreateTcpNetwork(EpollLoop& loop) {
-  return std::make_unique<TcpNetwork>(loop);
+std::unique_ptr<Network> CreateTcpNetwork(EpollLoop& loop, std::size_t thread_count) {
+  SF_CHECK(thread_count > 0);
+  return std::make_unique<TcpNetwork>(loop, thread_count);
 }
 
 Status ValidateAddress(const std::string& address) { return SplitAddress(address).status(); }

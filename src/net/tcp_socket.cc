@@ -88,8 +88,9 @@ void TcpSocket::Fail(Status error) {
   DeferReadEvent();
 }
 
+// Posted, because Read may run on a helper thread.
 void TcpSocket::DeferReadEvent() {
-  loop_.Defer(lifetime_.Bind([this] { Notify(/*is_readable=*/true, /*is_writable=*/false); }));
+  loop_.Post(lifetime_.Bind([this] { Notify(/*is_readable=*/true, /*is_writable=*/false); }));
 }
 
 void TcpSocket::SetEventHandler(Function<void(bool, bool)> handler) {

@@ -46,7 +46,29 @@ struct IgnoringHandler : StreamHandler {
   void OnError(const Status& /*error*/) override {}
 };
 
-class TransportTest : public ::testing::Test {
+// Batches transfers whether or not the loop is saturated.
+class AlwaysParallelNetwork final : public Network {
+ public:
+  explicit AlwaysParallelNetwork(EpollLoop& loop) : network_(CreateTcpNetwork(loop, 4)) {}
+
+  Result<std::unique_ptr<Listener>> Listen(const std::string& address,
+                                           AcceptHandler on_accept) override {
+    return network_->Listen(address, std::move(on_accept));
+  }
+  Result<std::unique_ptr<Socket>> Connect(const std::string& address) override {
+    return network_->Connect(address);
+  }
+  bool NeedsParallelTransfers() const override { return true; }
+  void RunInParallel(std::size_t count, const Function<void(std::size_t)>& transfer) override {
+    network_->RunInParallel(count, transfer);
+  }
+
+ private:
+  std::unique_ptr<Network> network_;
+};
+
+// The parameter selects parallel transfers.
+class TransportTest : public ::testing::TestWithParam<bool> {
  protected:
   void SetUp() override { StartService("127.0.0.1:0"); }
 
@@ -98,19 +120,22 @@ class TransportTest : public ::testing::Test {
   }
 
   std::unique_ptr<EpollLoop> loop_ = *EpollLoop::Create();
-  std::unique_ptr<Network> network_ = CreateTcpNetwork(*loop_);
+  std::unique_ptr<Network> network_ =
+      GetParam() ? std::make_unique<AlwaysParallelNetwork>(*loop_) : CreateTcpNetwork(*loop_);
   SecretKey key_{std::byte{1}};
   Duration stall_timeout_ = 10min;
   std::unique_ptr<Service> service_;
 };
 
-TEST_F(TransportTest, ConcurrentCallsOfEverySizeGetTheirOwnReplies) {
-  const auto channel = Connect({0, key_});
+TEST_P(TransportTest, ConcurrentCallsOfEverySizeGetTheirOwnReplies) {
+  std::vector<std::unique_ptr<Channel>> channels(40);
+  for (auto& channel : channels) channel = Connect({0, key_});
   std::mt19937 random(1);
   const auto check_echo = [&](std::size_t text_size, std::uint32_t payload_size) -> Task<bool> {
     const EchoRequest request{std::string(text_size, 'x'), payload_size};
     ByteVector payload;
-    const auto reply = co_await channel->Call(request, GetDeadline(), &payload);
+    Channel& channel = *channels[random() % channels.size()];
+    const auto reply = co_await channel.Call(request, GetDeadline(), &payload);
     co_return reply.ok() && reply->text == request.text&& payload == MakeBytes(payload_size);
   };
   std::vector<Task<bool>> calls;
@@ -121,13 +146,13 @@ TEST_F(TransportTest, ConcurrentCallsOfEverySizeGetTheirOwnReplies) {
   EXPECT_THAT(loop_->RunTask(WhenAll(std::move(calls))), ::testing::Each(true));
 }
 
-TEST_F(TransportTest, WrongKeyIsRefused) {
+TEST_P(TransportTest, WrongKeyIsRefused) {
   const auto reply = Call(*Connect({0, SecretKey{}}), EchoRequest{});
   EXPECT_EQ(reply.status().code(), EACCES);
   EXPECT_THAT(reply.status().message(), HasSubstr("authentication failed"));
 }
 
-TEST_F(TransportTest, TicketCannotMakePrivilegedCalls) {
+TEST_P(TransportTest, TicketCannotMakePrivilegedCalls) {
   Credentials ticket = IssueTicket(key_, 5);
   EXPECT_TRUE(Call(*Connect(ticket), EchoRequest{}).ok());
   EXPECT_EQ(Call(*Connect(ticket), PrivilegedRequest{}).status().code(), EACCES);
@@ -135,11 +160,11 @@ TEST_F(TransportTest, TicketCannotMakePrivilegedCalls) {
   EXPECT_EQ(Call(*Connect(ticket), EchoRequest{}).status().code(), EACCES);
 }
 
-TEST_F(TransportTest, AnotherServerAtTheAddressIsAConnectionError) {
+TEST_P(TransportTest, AnotherServerAtTheAddressIsAConnectionError) {
   EXPECT_TRUE(IsConnectionError(Call(*Connect({0, key_}, 8), EchoRequest{}).status()));
 }
 
-TEST_F(TransportTest, ChannelReconnectsAfterRestartAndResolvesHostNames) {
+TEST_P(TransportTest, ChannelReconnectsAfterRestartAndResolvesHostNames) {
   const std::string address = service_->GetAddress();
   Channel channel(*loop_, *network_, {0, key_}, "localhost" + address.substr(address.find(':')));
   ASSERT_TRUE(Call(channel, EchoRequest{}).ok());
@@ -149,14 +174,14 @@ TEST_F(TransportTest, ChannelReconnectsAfterRestartAndResolvesHostNames) {
   EXPECT_TRUE(Call(channel, EchoRequest{}).ok());
 }
 
-TEST_F(TransportTest, TimeoutLeavesTheConnectionUsable) {
+TEST_P(TransportTest, TimeoutLeavesTheConnectionUsable) {
   const auto channel = Connect({0, key_});
   const EchoRequest slow{.delay_ms = 600'000};
   EXPECT_EQ(loop_->RunTask(channel->Call(slow, loop_->Now() + 20ms)).status().code(), ETIMEDOUT);
   EXPECT_EQ(Call(*channel, EchoRequest{"next"})->text, "next");
 }
 
-TEST_F(TransportTest, ClosedStreamNoLongerRefersToItsPayload) {
+TEST_P(TransportTest, ClosedStreamNoLongerRefersToItsPayload) {
   const ByteVector expected = MakeBytes(kMaxPayloadSize);
   ByteVector source = expected;
   ByteVector received(expected.size());
@@ -182,20 +207,22 @@ TEST_F(TransportTest, ClosedStreamNoLongerRefersToItsPayload) {
   EXPECT_LT(received_count, kSentCount);
 }
 
-TEST_F(TransportTest, OversizedFrameIsRefusedFromItsHeader) {
+TEST_P(TransportTest, OversizedFrameIsRefusedFromItsHeader) {
   const FrameHeader header{.type = 2, .body_size = 1U << 30};
   EXPECT_TRUE(IsClosedAfterSending(std::as_bytes(std::span(&header, 1))));
 }
 
-TEST_F(TransportTest, ForeignProtocolIsRefused) {
+TEST_P(TransportTest, ForeignProtocolIsRefused) {
   EXPECT_TRUE(IsClosedAfterSending(AsBytes("GET / HTTP/1.1\r\nHost: localhost\r\n\r\n")));
 }
 
-TEST_F(TransportTest, StalledHandshakeIsClosed) {
+TEST_P(TransportTest, StalledHandshakeIsClosed) {
   stall_timeout_ = 40ms;
   StartService("127.0.0.1:0");
   EXPECT_TRUE(IsClosedAfterSending(AsBytes("S")));
 }
+
+INSTANTIATE_TEST_SUITE_P(SerialAndParallel, TransportTest, ::testing::Bool());
 
 TEST(AddressTest, MalformedAddressesAreRefused) {
   EXPECT_TRUE(ValidateAddress("[::1]:80").ok());

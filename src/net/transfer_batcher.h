@@ -1,0 +1,42 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "net/network.h"
+
+namespace stripeflow {
+
+class Connection;
+
+// Collects the socket reads and writes that many connections need in one loop iteration, and runs
+// their system calls on several threads. The loop waits for them and then processes the results, so
+// protocol code stays single-threaded and no buffer is in use between callbacks.
+class TransferBatcher {
+ public:
+  TransferBatcher(EventLoop& loop, Network& network) : loop_(loop), network_(network) {}
+
+  // Otherwise connections transfer at once, which costs less CPU time in total.
+  bool IsActive() const { return network_.NeedsParallelTransfers(); }
+  void AddReader(std::shared_ptr<Connection> connection);
+  void AddWriter(std::shared_ptr<Connection> connection);
+
+ private:
+  using ConnectionList = std::deque<std::shared_ptr<Connection>>;
+
+  void ScheduleBatch();
+  void ReadBatch();
+  void WriteBatch();
+
+  EventLoop& loop_;
+  Network& network_;
+  ConnectionList readers_;
+  ConnectionList writers_;
+  ByteVector scratch_;
+  bool is_scheduled_ = false;
+  LifetimeGuard guard_;
+};
+
+}  // namespace stripeflow
