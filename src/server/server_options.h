@@ -15,7 +15,7 @@ struct FlowOptions {
   // The preallocated receive buffers. An eighth of them is reserved for parity flows.
   std::size_t write_pool_size = 64 * kMiB;
   // Read data that is being loaded or waits for a socket. Keep it below the store's cache size.
-  std::size_t read_pool_size = 32 * kMiB;
+  std::size_t read_pool_size = 64 * kMiB;
   // The most buffers that one flow holds.
   std::uint32_t ring_depth = kDefaultRingDepth;
   // Bounds on admitted flows, for each direction. A request past either gets Busy.
@@ -25,6 +25,9 @@ struct FlowOptions {
   Duration credit_timeout = 500ms;
 };
 
+// Returns EINVAL if `options` cannot work with the cluster's `chunk_size`.
+Status ValidateFlowOptions(const FlowOptions& options, std::size_t chunk_size);
+
 struct ServerOptions {
   ServerId server_id = 0;
   std::string listen_address = "127.0.0.1:0";
@@ -32,8 +35,13 @@ struct ServerOptions {
   std::string advertised_address;
   std::vector<std::string> meta_addresses;
   SecretKey cluster_key{};
-  // Takes over `server_id` from another disk or host, once that process's lease has expired.
+  // Refuses to start unless the cluster already has `server_id`.
   bool is_replacement = false;
+  // Admits a stale disk in a cluster without parity. The lost data then reads as EIO.
+  bool accepts_data_loss = false;
+  // DirectoryStore::lock_id. A restart with the same value need not wait for the old lease to
+  // expire.
+  std::string lock_id;
   // Only reported in ServerStatus; the endpoint itself is a MetricsEndpoint.
   std::string metrics_address;
   // A connection is closed after this long without progress in the middle of a frame.

@@ -7,6 +7,7 @@
 #include "base/task.h"
 #include "net/network.h"
 #include "protocol/status_messages.h"
+#include "server/server_metrics.h"
 #include "server/server_options.h"
 #include "store/store.h"
 
@@ -31,6 +32,7 @@ class StorageServer {
   void RequestStop();
 
   ServerStatus GetStatus() const;
+  ServerMetrics GetMetrics() const;
 
  private:
   class Implementation;

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <limits>
+
+#include "server/rate_meter.h"
+
+namespace stripeflow {
+
+// Limits the chunks queued in a slow store to what it commits in kMaxDelay. Beyond that, a write
+// waits in the scheduler, where the oldest call goes first and a client can still hand it off.
+class BacklogLimiter {
+ public:
+  static constexpr Duration kMaxDelay = 500ms;
+  static constexpr std::uint32_t kMinChunkCount = 32;
+
+  explicit BacklogLimiter(const Clock& clock) : clock_(clock), commit_rate_(clock) {}
+
+  // Returns the `start_time` for FinishAppend.
+  TimePoint StartAppend() {
+    ++pending_count_;
+    commit_rate_.SetBusy(true);
+    return clock_.Now();
+  }
+  void FinishAppend(TimePoint start_time) {
+    mean_latency_ += (clock_.Now() - start_time - mean_latency_) / kMinChunkCount;
+    commit_rate_.RecordCompletion(1);
+    commit_rate_.SetBusy(--pending_count_ > 0);
+  }
+
+  std::uint32_t GetChunkLimit() const {
+    constexpr double kNoLimit = std::numeric_limits<std::int32_t>::max();
+    // While the latency is low, the batches are small and the rate says little about the disk.
+    if (mean_latency_ < kMaxDelay / 2) return kNoLimit;
+    return static_cast<std::uint32_t>(std::clamp<double>(
+        commit_rate_.GetRate() * ToSeconds(kMaxDelay), kMinChunkCount, kNoLimit));
+  }
+
+ private:
+  const Clock& clock_;
+  RateMeter commit_rate_;
+  std::uint64_t pending_count_ = 0;
+  Duration mean_latency_{};
+};
+
+}  // namespace stripeflow

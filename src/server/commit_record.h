@@ -1,0 +1,16 @@
+#pragma once
+
+#include "base/async.h"
+#include "store/store.h"
+
+namespace stripeflow {
+
+// Appends a record without data as soon as the task starts, and waits until it is durable.
+inline Task<Result<Commit>> CommitRecord(EventLoop& loop, Store& store, Record record) {
+  const Promise<Result<Commit>> outcome(loop);
+  store.Append({.record = std::move(record),
+                .on_commit = [outcome](Result<Commit> commit) { outcome.Set(std::move(commit)); }});
+  co_return co_await outcome.Wait();
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,105 @@
+#include "server/control_service.h"
+
+#include <algorithm>
+
+#include "server/commit_record.h"
+
+namespace stripeflow {
+namespace {
+
+template <typename Reply>
+Task<Result<Reply>> ReturnError(Status error) {
+  co_return error;
+}
+
+}  // namespace
+
+template <typename Request>
+void ControlService::RegisterHandler(
+    Task<Result<typename Request::Reply>> (ControlService::*method)(Request), bool is_write) {
+  context_.service.HandleCalls<Request>(
+      Access::kAnyTicket, [this, method, is_write](CallContext& call, Request request) {
+        Status status = context_.CheckAccess(*call.session, request.file, is_write);
+        if (!status.ok()) return ReturnError<typename Request::Reply>(std::move(status));
+        return (this->*method)(std::move(request));
+      });
+}
+
+ControlService::ControlService(const ServerContext& context, FileEventApplier& events,
+                               Function<LoadReport()> get_load)
+    : context_(context), events_(events), get_load_(std::move(get_load)) {
+  RegisterHandler(&ControlService::GrantVersion, /*is_write=*/true);
+  RegisterHandler(&ControlService::CommitMark, /*is_write=*/true);
+  RegisterHandler(&ControlService::CommitLocations, /*is_write=*/true);
+  RegisterHandler(&ControlService::GetSize, /*is_write=*/false);
+}
+
+Task<Result<VersionGrant>> ControlService::GrantVersion(VersionRequest request) {
+  co_return context_.versions.GrantVersion(request.file.id, request.is_truncate);
+}
+
+Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request) {
+  SF_CO_RETURN_IF_ERROR(context_.CheckMark(request.mark));
+  for (const Dependency& dependency : request.dependencies) {
+    SF_CO_RETURN_IF_ERROR(context_.redundancy.CheckFence(dependency));
+  }
+  Record record = UpdateFile{request.file.id, {.marks = {request.mark}}};
+  SF_CO_ASSIGN_OR_RETURN(const Commit commit,
+                         co_await CommitRecord(context_.loop, context_.store, std::move(record)));
+  co_return WriteAck{commit.position, commit.truncate_revision, get_load_()};
+}
+
+Task<Result<WriteAck>> ControlService::CommitLocations(LocationRequest request) {
+  if (request.locations.empty() || request.locations.size() > kMaxFlowChunkCount) {
+    co_return MakeError(EINVAL, "location_count={} is not between 1 and {}",
+                        request.locations.size(), kMaxFlowChunkCount);
+  }
+  std::vector<Task<Result<Commit>>> appends;
+  for (FragmentLocation& location : request.locations) {
+    SF_CO_RETURN_IF_ERROR(CheckLocation(request.file.id, location));
+    appends.push_back(CommitLocation(request.file.id, std::move(location)));
+  }
+  const std::vector<Result<Commit>> commits = co_await WhenAll(std::move(appends));
+  WriteAck ack{.load = get_load_()};
+  for (const Result<Commit>& commit : commits) {
+    SF_CO_RETURN_IF_ERROR(commit);
+    ack.position = std::max(ack.position, commit->position);
+    ack.truncate_revision = std::max(ack.truncate_revision, commit->truncate_revision);
+  }
+  co_return ack;
+}
+
+Status ControlService::CheckLocation(FileId file, const FragmentLocation& location) const {
+  if (location.fragment.home != context_.server_id ||
+      location.delegate.server == context_.server_id) {
+    return MakeError(EINVAL, "a location with home={} and delegate={} was sent to server={}",
+                     location.fragment.home, location.delegate.server, context_.server_id);
+  }
+  SF_RETURN_IF_ERROR(context_.CheckFragment(location.fragment));
+  return context_.redundancy.CheckLocation(file, location);
+}
+
+Task<Result<Commit>> ControlService::CommitLocation(FileId file, FragmentLocation location) {
+  Record record =
+      PutFragment{file, {location.fragment, FragmentState::kRemote, location.delegate.server}};
+  Result<Commit> commit = co_await CommitRecord(context_.loop, context_.store, std::move(record));
+  if (commit.ok()) {
+    handed_off_size_ += location.fragment.GetSize();
+    context_.redundancy.NoteFragment(file, location.fragment.GetKey());
+  }
+  co_return commit;
+}
+
+Task<Result<SizeReply>> ControlService::GetSize(SizeRequest request) {
+  const FileId file = request.file.id;
+  if (!context_.redundancy.IsProven()) {
+    SF_CO_RETURN_IF_ERROR(co_await context_.WaitUntilProven(file));
+  }
+  SF_CO_RETURN_IF_ERROR(co_await events_.WaitForRevision(request.min_revision));
+  SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context_.store.GetFileState(file));
+  if (state.is_deleted) co_return MakeError(ESTALE, "the file is deleted");
+  co_return SizeReply{state.GetSize(), state.GetTruncateRevision(),
+                      state.IsSizeDamaged(context_.server_id)};
+}
+
+}  // namespace stripeflow

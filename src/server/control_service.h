@@ -1,0 +1,38 @@
+#pragma once
+
+#include "server/file_event_applier.h"
+#include "server/server_context.h"
+
+namespace stripeflow {
+
+// Handles the calls without bulk data: versions, size marks, location records and size queries.
+// They use no flow buffer, so no backlog of reads or writes delays them (I4). The service's reply
+// check verifies the lease after each has chosen its answer.
+class ControlService {
+ public:
+  // Registers the handlers. `get_load` reports the load of the write flows.
+  ControlService(const ServerContext& context, FileEventApplier& events,
+                 Function<LoadReport()> get_load);
+
+  std::uint64_t handed_off_size() const { return handed_off_size_; }
+
+ private:
+  template <typename Request>
+  void RegisterHandler(Task<Result<typename Request::Reply>> (ControlService::*method)(Request),
+                       bool is_write);
+
+  Task<Result<VersionGrant>> GrantVersion(VersionRequest request);
+  Task<Result<WriteAck>> CommitMark(MarkRequest request);
+  Task<Result<WriteAck>> CommitLocations(LocationRequest request);
+  Task<Result<SizeReply>> GetSize(SizeRequest request);
+
+  Status CheckLocation(FileId file, const FragmentLocation& location) const;
+  Task<Result<Commit>> CommitLocation(FileId file, FragmentLocation location);
+
+  const ServerContext& context_;
+  FileEventApplier& events_;
+  Function<LoadReport()> get_load_;
+  std::uint64_t handed_off_size_ = 0;
+};
+
+}  // namespace stripeflow

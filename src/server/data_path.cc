@@ -1,0 +1,122 @@
+#include "server/data_path.h"
+
+#include <spdlog/spdlog.h>
+
+#include "server/commit_record.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr int kFloorUpdateCountPerLifetime = 16;
+
+// The margin covers the error between a client's clock rate and the server's.
+Duration GetFloorDelay(const ClusterSettings& settings) {
+  return settings.GetVersionLifetime() * 9 / 8;
+}
+
+std::vector<PeerInfo> ListPeers(const ClusterView& view) {
+  std::vector<PeerInfo> peers;
+  peers.reserve(view.servers.size());
+  for (const ServerInfo& server : view.servers) {
+    peers.push_back(
+        {server.id, server.incarnation, server.address, server.is_live, server.needs_repair});
+  }
+  return peers;
+}
+
+RedundancyOptions MakeRedundancyOptions(const ServerOptions& options,
+                                        const RegisterReply& registration) {
+  const ClusterSettings& settings = registration.view.settings;
+  return {.server_id = options.server_id,
+          .incarnation = registration.incarnation,
+          .cluster_key = options.cluster_key,
+          .chunk_size = settings.chunk_size,
+          .version_lifetime = settings.GetVersionLifetime(),
+          .repair_order = registration.repair};
+}
+
+// Connections that the client ended are routine.
+void LogClosedSession(ServerId server_id, const Session& session, const Status& reason) {
+  if (reason.code() == ECONNRESET || reason.code() == EPIPE) return;
+  spdlog::warn("server {}: closed the connection from {}: {}", server_id, session.GetPeerAddress(),
+               reason.message());
+}
+
+}  // namespace
+
+DataPath::DataPath(const Dependencies& dependencies, const ServerOptions& options,
+                   const RegisterReply& registration, std::shared_ptr<BufferPool> write_pool)
+    : loop_(dependencies.meta.loop()),
+      store_(dependencies.store),
+      membership_(dependencies.membership),
+      events_(dependencies.events),
+      versions_(loop_, registration.incarnation, store_.GetVariable(Variable::kVersionFloor),
+                GetFloorDelay(registration.view.settings)),
+      redundancy_(loop_, dependencies.network, dependencies.service, store_, dependencies.meta,
+                  *this, MakeRedundancyOptions(options, registration),
+                  ListPeers(membership_.view())),
+      context_{loop_,
+               dependencies.service,
+               store_,
+               membership_.lease(),
+               versions_,
+               redundancy_,
+               options.server_id,
+               registration.view.settings.chunk_size,
+               options.cluster_key},
+      writes_(context_, options.flows, std::move(write_pool)),
+      reads_(context_, options.flows),
+      control_(context_, events_, [this] { return writes_.scheduler().GetLoadReport(); }) {
+  RegisterSharedHandlers(dependencies.service);
+  tasks_.Spawn(LogVersionFloor(registration.view.settings.GetVersionLifetime() /
+                               kFloorUpdateCountPerLifetime));
+}
+
+void DataPath::RegisterSharedHandlers(Service& service) {
+  service.SetReplyCheck([this] { return context_.lease.Check(); });
+  service.SetCloseHandler([this](const SessionPtr& session, const Status& reason) {
+    LogClosedSession(context_.server_id, *session, reason);
+    writes_.scheduler().RemoveSession(*session);
+    reads_.scheduler().RemoveSession(*session);
+  });
+  service.HandleFrames(Cancel::kType, Access::kAnyTicket,
+                       [this](const SessionPtr& session, const Frame& frame) {
+                         writes_.CancelFlow(*session, frame.stream_id);
+                         reads_.CancelFlow(*session, frame.stream_id);
+                       });
+  service.HandleFrames(PingRequest::kType, Access::kAnyTicket,
+                       [this](const SessionPtr& session, const Frame& frame) {
+                         session->SendReply(frame.stream_id,
+                                            PingReply{writes_.scheduler().GetLoadReport(),
+                                                      reads_.scheduler().GetLoadReport()});
+                       });
+}
+
+// A failed append fails the store, which ends the server.
+Task<> DataPath::LogVersionFloor(Duration interval) {
+  while (true) {
+    co_await SleepFor(loop_, interval);
+    const Version floor = versions_.AdvanceFloor();
+    if (floor == GetVersionFloor()) continue;
+    Record record = SetVariable{Variable::kVersionFloor, floor};
+    const Result<Commit> commit = co_await CommitRecord(loop_, store_, std::move(record));
+    if (!commit.ok()) co_return;
+  }
+}
+
+void DataPath::UpdatePeers(const ClusterView& view) { redundancy_.UpdatePeers(ListPeers(view)); }
+
+void DataPath::CollectMetrics(ServerMetrics& metrics) const {
+  metrics.write_latencies = writes_.scheduler().latencies();
+  metrics.read_latencies = reads_.scheduler().latencies();
+  metrics.redundancy = redundancy_.GetStatistics();
+  ServerStatus& status = metrics.status;
+  status.revoked_credit_count = writes_.revoked_credit_count();
+  status.writes = writes_.scheduler().GetStatus();
+  status.reads = reads_.scheduler().GetStatus();
+  status.handoff = {control_.handed_off_size(), writes_.delegated_size(),
+                    metrics.redundancy.returned_bytes};
+  status.rebuild = {metrics.redundancy.rebuilt_bytes, metrics.redundancy.remaining_bytes};
+}
+
+}  // namespace stripeflow

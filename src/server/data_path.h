@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+
+#include "server/control_service.h"
+#include "server/membership.h"
+#include "server/read_service.h"
+#include "server/server_metrics.h"
+#include "server/write_service.h"
+
+namespace stripeflow {
+
+// Everything that answers clients and peers for one incarnation. Destroy the service first.
+class DataPath final : private RedundancyHost {
+ public:
+  struct Dependencies {
+    Network& network;
+    Service& service;
+    Store& store;
+    MetaClient& meta;
+    Membership& membership;
+    FileEventApplier& events;
+  };
+
+  // Registers the handlers of every data message and starts the background work.
+  DataPath(const Dependencies& dependencies, const ServerOptions& options,
+           const RegisterReply& registration, std::shared_ptr<BufferPool> write_pool);
+
+  void UpdatePeers(const ClusterView& view);
+  void NoteTruncate(FileId file) { redundancy_.NoteTruncate(file); }
+  // Fills in the flow, handoff and redundancy fields.
+  void CollectMetrics(ServerMetrics& metrics) const;
+
+ private:
+  Version AllocateVersion() override { return versions_.IssueVersion(); }
+  Version GetVersionFloor() const override { return store_.GetVariable(Variable::kVersionFloor); }
+  Task<Status> SyncFileEvents() override { return events_.Synchronize(); }
+  Task<Status> FinishRepair() override { return membership_.FinishRepair(); }
+
+  void RegisterSharedHandlers(Service& service);
+  Task<> LogVersionFloor(Duration interval);
+
+  EventLoop& loop_;
+  Store& store_;
+  Membership& membership_;
+  FileEventApplier& events_;
+  VersionAuthority versions_;
+  RedundancyManager redundancy_;
+  const ServerContext context_;
+  WriteService writes_;
+  ReadService reads_;
+  ControlService control_;
+  TaskScope tasks_;
+};
+
+}  // namespace stripeflow

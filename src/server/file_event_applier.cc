@@ -1,0 +1,103 @@
+#include "server/file_event_applier.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/data_messages.h"
+#include "server/commit_record.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr Duration kSynchronizeTimeout = 5s;
+constexpr Duration kRetryDelay = 500ms;
+
+}  // namespace
+
+FileEventApplier::FileEventApplier(MetaClient& meta, Store& store, ServerId server_id,
+                                   Revision revision, Function<void(FileId)> on_truncate)
+    : meta_(meta),
+      store_(store),
+      server_id_(server_id),
+      applied_revision_(revision),
+      on_truncate_(std::move(on_truncate)),
+      pass_finished_(meta.loop()) {}
+
+void FileEventApplier::NotePage(const FileEventPage& page) {
+  if (page.events.empty()) applied_revision_ = std::max(applied_revision_, page.through_revision);
+  if (!page.events.empty() || page.has_more) RequestPass();
+}
+
+Task<Status> FileEventApplier::Synchronize() {
+  const TimePoint deadline = meta_.loop().Now() + kSynchronizeTimeout;
+  RequestPass();
+  const std::uint64_t request_number = request_count_;
+  while (served_count_ < request_number) {
+    const bool is_notified = co_await pass_finished_.WaitUntil(deadline);
+    if (!is_notified) {
+      co_return MakeError(kRetryError, "file events after revision={} are not applied yet",
+                          applied_revision_);
+    }
+  }
+  co_return Status();
+}
+
+Task<Status> FileEventApplier::WaitForRevision(Revision revision) {
+  if (revision <= applied_revision_) co_return Status();
+  co_return co_await Synchronize();
+}
+
+void FileEventApplier::RequestPass() {
+  ++request_count_;
+  if (worker_.size() == 0) worker_.Spawn(RunPasses());
+}
+
+Task<> FileEventApplier::RunPasses() {
+  while (served_count_ < request_count_) {
+    const std::uint64_t request_count = request_count_;
+    const Status status = co_await ApplyNewEvents();
+    if (status.ok()) {
+      served_count_ = request_count;
+      pass_finished_.NotifyAll();
+    } else {
+      spdlog::warn("server {}: cannot apply file events: {}", server_id_, status.message());
+      co_await SleepFor(meta_.loop(), kRetryDelay);
+    }
+  }
+}
+
+Task<Status> FileEventApplier::ApplyNewEvents() {
+  for (bool has_more = true; has_more;) {
+    const GetFileEventsRequest request{server_id_, applied_revision_};
+    SF_CO_ASSIGN_OR_RETURN(FileEventPage page,
+                           co_await meta_.Call(request, meta_.loop().Now() + kSynchronizeTimeout));
+    has_more = page.has_more;
+    SF_CO_RETURN_IF_ERROR(co_await ApplyPage(std::move(page)));
+  }
+  co_return Status();
+}
+
+Task<Status> FileEventApplier::ApplyPage(FileEventPage page) {
+  std::vector<Task<Status>> updates;
+  for (FileEvent& event : page.events) updates.push_back(ApplyEvent(std::move(event)));
+  const std::vector<Status> results = co_await WhenAll(std::move(updates));
+  for (const Status& result : results) SF_CO_RETURN_IF_ERROR(result);
+  applied_revision_ = std::max(applied_revision_, page.through_revision);
+  if (!results.empty()) {
+    // Nothing waits for it: losing it only repeats events.
+    const auto revision = static_cast<std::uint64_t>(applied_revision_);
+    store_.Append({.record = SetVariable{Variable::kEventRevision, revision},
+                   .on_commit = [](const Result<Commit>& /*commit*/) {}});
+  }
+  co_return Status();
+}
+
+Task<Status> FileEventApplier::ApplyEvent(FileEvent event) {
+  const bool is_truncate = !event.update.is_deleted;
+  Record record = UpdateFile{event.file, std::move(event.update)};
+  const Result<Commit> commit = co_await CommitRecord(meta_.loop(), store_, std::move(record));
+  if (commit.status().code() == ESTALE) co_return Status();
+  if (commit.ok() && is_truncate) on_truncate_(event.file);
+  co_return commit.status();
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "base/async.h"
+#include "meta_client/meta_client.h"
+#include "store/store.h"
+
+namespace stripeflow {
+
+// Applies the metadata service's deletions and truncates to the store, in revision order. Applying
+// an event again changes nothing, so after a crash it resumes from the last logged revision.
+class FileEventApplier {
+ public:
+  // Events up to `revision` are applied. `on_truncate` runs after a truncate has committed.
+  FileEventApplier(MetaClient& meta, Store& store, ServerId server_id, Revision revision,
+                   Function<void(FileId)> on_truncate);
+
+  // The events up to this revision are durable.
+  Revision applied_revision() const { return applied_revision_; }
+  // Takes a page that was requested after an earlier value of applied_revision.
+  void NotePage(const FileEventPage& page);
+
+  // Applies every event that was committed before the call. Concurrent calls share their requests.
+  // Returns kRetryError if that takes more than a few seconds.
+  Task<Status> Synchronize();
+  // Synchronize, unless the events up to `revision` are already applied.
+  Task<Status> WaitForRevision(Revision revision);
+  // Cancels the work in progress, so that the store can be closed.
+  void Stop() { worker_.CancelAll(); }
+
+ private:
+  void RequestPass();
+  Task<> RunPasses();
+  Task<Status> ApplyNewEvents();
+  Task<Status> ApplyPage(FileEventPage page);
+  Task<Status> ApplyEvent(FileEvent event);
+
+  MetaClient& meta_;
+  Store& store_;
+  const ServerId server_id_;
+  Revision applied_revision_;
+  Function<void(FileId)> on_truncate_;
+  // A pass serves the requests that were made before it started.
+  std::uint64_t request_count_ = 0;
+  std::uint64_t served_count_ = 0;
+  Condition pass_finished_;
+  TaskScope worker_;
+};
+
+}  // namespace stripeflow

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <memory>
+#include <set>
+#include <unordered_map>
+
+#include "protocol/status_messages.h"
+#include "server/backlog_limiter.h"
+#include "server/flow.h"
+#include "server/latency_histogram.h"
+#include "server/rate_meter.h"
+#include "server/server_options.h"
+
+namespace stripeflow {
+
+// Admits the flows of one direction and lends them a fixed number of buffers (I2, I3). The oldest
+// call is served first, so overload finishes calls one after another and starves none. Reads and
+// writes have separate schedulers (I4).
+class FlowScheduler {
+ public:
+  // Takes back the buffers of a peer that makes no progress while other flows need them.
+  using StallHandler = Function<void(FlowPeer&)>;
+
+  FlowScheduler(EventLoop& loop, const FlowOptions& options, std::size_t pool_size,
+                std::size_t buffer_size, StallHandler on_stall);
+  ~FlowScheduler();
+
+  // Admits `flow`, or answers Busy. A stream id that is in use closes the session.
+  void AdmitFlow(const SessionPtr& session, std::shared_ptr<Flow> flow);
+  void SendBusy(Session& session, StreamId stream_id);
+  // Return null if there is none.
+  FlowPeer* FindPeer(const Session& session) const;
+  Flow* FindFlow(const Session& session, StreamId stream_id) const;
+
+  // Queues `flow` if it has demand. Call it when the demand may have grown.
+  void RequestBuffers(Flow& flow);
+  void ReleaseBuffers(Flow& flow, std::uint32_t count);
+  // Bracket the time for which `count` granted buffers wait for the peer.
+  void StartAwaitingPeer(Flow& flow, std::uint32_t count);
+  void StopAwaitingPeer(Flow& flow, std::uint32_t count);
+  // The peer has sent or received a chunk. The stall timeout adapts to how long that takes, so that
+  // a slow link is not mistaken for paused clients.
+  void RecordPeerProgress(FlowPeer& peer);
+  // `byte_count` more bytes of `flow` are durable or sent.
+  void RecordTransfer(Flow& flow, std::uint64_t byte_count);
+
+  // These end `flow` and may destroy it. They do nothing if it has already ended.
+  void CompleteFlow(Flow& flow);
+  void FailFlow(Flow& flow, const Status& error);
+  void CancelFlow(Flow& flow);
+  void RemoveSession(const Session& session);
+
+  // Whether a peer stalled in the last few seconds, so that more of them may be paused.
+  bool HasRecentStall() const { return loop_.Now() < stall_suspicion_end_; }
+  std::uint32_t ring_depth() const { return ring_depth_; }
+  // It sets no limit unless the flows report their appends to it.
+  BacklogLimiter& backlog() { return backlog_; }
+  LoadReport GetLoadReport() const;
+  // GetLoadReport, for a message to the peer of `flow`.
+  LoadReport ReportLoad(Flow& flow) const;
+  FlowStatus GetStatus() const;
+  const LatencyHistogram& latencies() const { return latencies_; }
+  std::weak_ptr<void> GetToken() const { return guard_.GetToken(); }
+
+ private:
+  struct ServiceOrder {
+    bool operator()(const Flow* left, const Flow* right) const;
+  };
+
+  bool EvictYoungerFlow(const Flow& flow);
+  void EndFlow(Flow& flow);
+  void Dequeue(Flow& flow);
+  void ScheduleDispatch();
+  void DispatchBuffers();
+  void SetRemainingSize(std::uint64_t size);
+  Duration GetQueueDelay() const;
+  Duration GetStallTimeout() const;
+  void SendQueuedNotice(Flow& flow);
+  void StartScanTimer();
+  void ScanFlows();
+
+  EventLoop& loop_;
+  const FlowOptions options_;
+  const std::size_t buffer_size_;
+  const std::uint32_t buffer_count_;
+  const StallHandler on_stall_;
+  const std::uint32_t reserved_count_;
+  const std::uint32_t session_buffer_limit_;
+  const std::uint32_t ring_depth_;
+
+  std::unordered_map<std::uint64_t, std::shared_ptr<FlowPeer>> peers_;
+  std::set<Flow*, ServiceOrder> queue_;
+  std::uint64_t last_sequence_number_ = 0;
+  std::uint64_t remaining_size_ = 0;
+  std::uint32_t used_count_ = 0;
+  // As of the last scan: buffers that wait for idle peers, and so are not the store's backlog.
+  std::uint32_t idle_count_ = 0;
+  bool is_dispatch_scheduled_ = false;
+  bool is_pool_exhausted_ = false;
+  Duration mean_peer_delay_{};
+  TimePoint stall_suspicion_end_;
+
+  RateMeter service_rate_;
+  BacklogLimiter backlog_;
+  FlowStatus counters_;
+  LatencyHistogram latencies_;
+  Timer scan_timer_;
+  LifetimeGuard guard_;
+};
+
+}  // namespace stripeflow

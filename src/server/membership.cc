@@ -1,0 +1,77 @@
+#include "server/membership.h"
+
+#include <spdlog/spdlog.h>
+
+namespace stripeflow {
+namespace {
+
+constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kShutDownTimeout = 3s;
+
+}  // namespace
+
+Membership::Membership(MetaClient& meta, Store& store, FileEventApplier& events, ServerId server_id,
+                       const RegisterReply& registration,
+                       Function<void(const ClusterView&)> on_view)
+    : meta_(meta),
+      loop_(meta.loop()),
+      store_(store),
+      events_(events),
+      server_id_(server_id),
+      incarnation_(registration.incarnation),
+      view_(registration.view),
+      on_view_(std::move(on_view)),
+      lease_(loop_) {}
+
+Task<Status> Membership::RenewLease() {
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    Status status = co_await SendHeartbeat(/*is_recovered=*/false);
+    if (status.ok() && !is_first_attempt) spdlog::info("server {}: lease renewed", server_id_);
+    if (status.ok() || status.code() == kSupersededError) co_return status;
+    if (is_first_attempt) {
+      spdlog::warn("server {}: cannot renew the lease: {}", server_id_, status.message());
+    }
+    co_await SleepFor(loop_, kRetryDelay);
+  }
+}
+
+Task<Status> Membership::KeepLease() {
+  const Duration interval = std::min(kHeartbeatInterval, view_.settings.GetLeaseDuration() / 4);
+  // Servers that start together would otherwise keep sending their heartbeats together.
+  TimePoint next_time = loop_.Now() + AddJitter(loop_, interval);
+  while (true) {
+    co_await SleepUntil(loop_, next_time);
+    next_time = loop_.Now() + interval;
+    SF_CO_RETURN_IF_ERROR(co_await RenewLease());
+  }
+}
+
+Task<Status> Membership::FinishRepair() { return SendHeartbeat(/*is_recovered=*/true); }
+
+Task<Status> Membership::SendHeartbeat(bool is_recovered) {
+  const HeartbeatRequest request{
+      server_id_,  incarnation_, GetProgress(), view_.revision, events_.applied_revision(),
+      is_recovered};
+  const Duration lease_duration = view_.settings.GetLeaseDuration();
+  const TimePoint send_time = loop_.Now();
+  SF_CO_ASSIGN_OR_RETURN(HeartbeatReply reply,
+                         co_await meta_.Call(request, send_time + lease_duration / 2));
+  if (reply.view && reply.view->revision > view_.revision) {
+    view_ = std::move(*reply.view);
+    on_view_(view_);
+  }
+  lease_.ExtendTo(send_time + lease_duration);
+  events_.NotePage(reply.events);
+  co_return Status();
+}
+
+Task<Status> Membership::ShutDown() {
+  const ShutDownRequest request{server_id_, incarnation_, GetProgress()};
+  co_return (co_await meta_.Call(request, loop_.Now() + kShutDownTimeout)).status();
+}
+
+ServerProgress Membership::GetProgress() const {
+  return {store_.GetPosition(), view_.revision, events_.applied_revision()};
+}
+
+}  // namespace stripeflow

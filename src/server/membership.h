@@ -1,0 +1,45 @@
+#pragma once
+
+#include "meta_client/meta_client.h"
+#include "server/file_event_applier.h"
+#include "server/lease.h"
+#include "store/store.h"
+
+namespace stripeflow {
+
+// One incarnation's standing with the metadata service: its lease, its published progress and its
+// view of the other servers.
+class Membership {
+ public:
+  // `on_view` runs for each newer view, before the lease that came with it is usable.
+  Membership(MetaClient& meta, Store& store, FileEventApplier& events, ServerId server_id,
+             const RegisterReply& registration, Function<void(const ClusterView&)> on_view);
+
+  Lease& lease() { return lease_; }
+  const Lease& lease() const { return lease_; }
+  const ClusterView& view() const { return view_; }
+
+  // Sends heartbeats until one succeeds. Fails only if this incarnation is superseded.
+  Task<Status> RenewLease();
+  // Renews the lease periodically, and returns the error that ends this incarnation.
+  Task<Status> KeepLease();
+  Task<Status> FinishRepair();
+  // Publishes the end of the log. Call it after Store::Close.
+  Task<Status> ShutDown();
+
+ private:
+  Task<Status> SendHeartbeat(bool is_recovered);
+  ServerProgress GetProgress() const;
+
+  MetaClient& meta_;
+  EventLoop& loop_;
+  Store& store_;
+  FileEventApplier& events_;
+  const ServerId server_id_;
+  const Incarnation incarnation_;
+  ClusterView view_;
+  Function<void(const ClusterView&)> on_view_;
+  Lease lease_;
+};
+
+}  // namespace stripeflow

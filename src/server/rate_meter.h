@@ -1,0 +1,37 @@
+#pragma once
+
+#include "base/event_loop.h"
+
+namespace stripeflow {
+
+// Estimates a service rate over the last few hundred milliseconds of busy time. Idle time does not
+// count, so the rate reflects the resource and not the demand. It keeps its value while idle.
+class RateMeter {
+ public:
+  explicit RateMeter(const Clock& clock) : clock_(clock) {}
+
+  void SetBusy(bool is_busy);
+  // Counts completed work, unless the resource is idle.
+  void RecordCompletion(double amount);
+  // Amount per second, or 0 before the first completion.
+  double GetRate() const;
+
+ private:
+  void DecaySums();
+
+  const Clock& clock_;
+  bool is_busy_ = false;
+  TimePoint update_time_;
+  // Exponentially decayed.
+  double busy_seconds_ = 0;
+  double amount_ = 0;
+};
+
+inline double ToSeconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+inline std::uint64_t ToMicroseconds(Duration duration) {
+  return static_cast<std::uint64_t>(duration / 1us);
+}
+
+}  // namespace stripeflow

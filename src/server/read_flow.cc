@@ -1,0 +1,121 @@
+#include "server/read_flow.h"
+
+#include <algorithm>
+
+namespace stripeflow {
+
+// Lives in the send queue with its frame, so it is destroyed when the socket has taken the frame or
+// the session has closed.
+class ReadFlow::SentChunk {
+ public:
+  SentChunk(ReadFlow& flow, std::size_t size)
+      : reservation_(flow.resources_.scheduler, flow), size_(size) {}
+  ~SentChunk() {
+    if (reservation_.GetScheduler()) static_cast<ReadFlow&>(reservation_.flow()).OnChunkSent(size_);
+  }
+
+ private:
+  BufferReservation reservation_;
+  std::size_t size_;
+};
+
+ReadFlow::ReadFlow(ReadResources& resources, StreamId stream_id, ReadRequest request,
+                   std::uint64_t size)
+    : Flow({.stream_id = stream_id,
+            // Referrals cost no disk time, so they are not load.
+            .byte_count = request.prefers_referrals ? 0 : size,
+            .age = request.age_us * 1us,
+            .timeout = request.timeout_ms * 1ms,
+            .is_urgent = request.prefers_referrals}),
+      resources_(resources),
+      file_(request.file.id),
+      prefers_referrals_(request.prefers_referrals),
+      extents_(std::move(request.extents)),
+      credit_count_(std::min(request.credit_count, kMaxFlowChunkCount)),
+      unloaded_count_(DivideRoundingUp(size, resources.context.chunk_size)),
+      unsent_count_(unloaded_count_) {}
+
+void ReadFlow::AddCredits(std::uint32_t count) {
+  credit_count_ = std::min(credit_count_ + std::min(count, kMaxFlowChunkCount), kMaxFlowChunkCount);
+  resources_.scheduler.RequestBuffers(*this);
+}
+
+// Waits for half of the ring, so that a lookup and a disk read cover several chunks.
+std::uint32_t ReadFlow::GetDemand() const {
+  const std::uint32_t ring_depth = resources_.scheduler.ring_depth();
+  const std::uint32_t free_count = ring_depth - buffer_count();
+  const std::uint32_t needed_count = std::min(unloaded_count_, credit_count_);
+  if (free_count >= needed_count) return needed_count;
+  return 2 * free_count >= ring_depth ? free_count : 0;
+}
+
+void ReadFlow::OnGrant(std::uint32_t count) {
+  credit_count_ -= count;
+  unloaded_count_ -= count;
+  resources_.loads.Spawn(LoadWindow(TakeWindow(count), windows_.emplace(windows_.end())));
+}
+
+ReadWindow ReadFlow::TakeWindow(std::uint32_t chunk_count) {
+  ReadWindow window{file_, {}, next_flow_offset_, chunk_count, prefers_referrals_};
+  std::uint64_t free_size = chunk_count * resources_.context.chunk_size;
+  next_flow_offset_ += free_size;
+  while (free_size > 0 && next_extent_index_ < extents_.size()) {
+    Extent& extent = extents_[next_extent_index_];
+    const std::uint64_t size = std::min(free_size, extent.size);
+    window.ranges.push_back({extent.offset, size});
+    extent = {extent.offset + size, extent.size - size};
+    free_size -= size;
+    if (extent.size == 0) ++next_extent_index_;
+  }
+  return window;
+}
+
+Task<> ReadFlow::LoadWindow(ReadWindow window, WindowSlot slot) {
+  const std::shared_ptr<Flow> owner = shared_from_this();
+  FlowScheduler& scheduler = resources_.scheduler;
+  const std::uint32_t chunk_count = window.chunk_count;
+  Result<std::vector<LoadedChunk>> chunks =
+      co_await LoadChunks(resources_.context, std::move(window));
+  Status status = resources_.context.lease.Check();
+  if (status.ok()) status = chunks.status();
+  if (!status.ok()) scheduler.FailFlow(*this, status);
+  if (!is_active()) co_return scheduler.ReleaseBuffers(*this, chunk_count);
+  *slot = std::move(*chunks);
+  SendLoadedWindows();
+}
+
+void ReadFlow::SendLoadedWindows() {
+  while (!windows_.empty() && !windows_.front().empty()) {
+    std::vector<LoadedChunk> chunks = std::move(windows_.front());
+    windows_.pop_front();
+    for (LoadedChunk& chunk : chunks) SendChunk(std::move(chunk));
+  }
+}
+
+void ReadFlow::SendChunk(LoadedChunk chunk) {
+  std::size_t size = 0;
+  for (const ReadPiece& piece : chunk.message.pieces) size += piece.size;
+  chunk.message.load = resources_.scheduler.ReportLoad(*this);
+  chunk.payload.push_back({{}, std::make_shared<SentChunk>(*this, size)});
+  resources_.scheduler.StartAwaitingPeer(*this, 1);
+  session().Send(stream_id(), chunk.message, std::move(chunk.payload));
+}
+
+void ReadFlow::OnChunkSent(std::size_t size) {
+  FlowScheduler& scheduler = resources_.scheduler;
+  scheduler.StopAwaitingPeer(*this, 1);
+  if (!session().is_open()) return;
+  scheduler.RecordPeerProgress(peer());
+  scheduler.RecordTransfer(*this, size);
+  if (--unsent_count_ == 0) scheduler.CompleteFlow(*this);
+}
+
+void ReadFlow::OnEnd() {
+  resources_.extent_count -= extents_.size();
+  std::uint32_t loaded_count = 0;
+  for (const std::vector<LoadedChunk>& chunks : windows_) loaded_count += chunks.size();
+  windows_.clear();
+  if (loaded_count > 0) resources_.scheduler.ReleaseBuffers(*this, loaded_count);
+}
+
+}  // namespace stripeflow

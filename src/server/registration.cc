@@ -1,0 +1,107 @@
+#include "server/registration.h"
+
+#include <spdlog/spdlog.h>
+
+#include "net/socket_address.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr Duration kCallTimeout = 10s;
+constexpr Duration kRetryDelay = 250ms;
+
+Task<Result<ClusterView>> WaitForView(MetaClient& meta, ServerId server_id) {
+  const GetClusterViewRequest request;
+  while (true) {
+    Result<ClusterView> view = co_await meta.Call(request, meta.loop().Now() + kCallTimeout);
+    if (view.status().code() != ETIMEDOUT) co_return view;
+    spdlog::warn("server {}: waiting for the metadata service: {}", server_id,
+                 view.status().message());
+  }
+}
+
+Status CheckIdentity(const StoreIdentity& identity, std::uint64_t cluster_id, ServerId server_id) {
+  if (identity.cluster_id != cluster_id) {
+    return MakeError(EMEDIUMTYPE, "the disk belongs to cluster_id={:#x}, not to cluster_id={:#x}",
+                     identity.cluster_id, cluster_id);
+  }
+  if (identity.server_id != server_id) {
+    return MakeError(EMEDIUMTYPE, "the disk belongs to server={}, not to server={}",
+                     identity.server_id, server_id);
+  }
+  return {};
+}
+
+// The disk is formatted first, so that a crash after the registration finds the registered disk id.
+Task<Result<StoreIdentity>> PrepareDisk(EventLoop& loop, Store& store, std::uint64_t cluster_id,
+                                        ServerId server_id) {
+  if (const std::optional<StoreIdentity> identity = store.GetIdentity()) {
+    SF_CO_RETURN_IF_ERROR(CheckIdentity(*identity, cluster_id, server_id));
+    co_return *identity;
+  }
+  const StoreIdentity identity{cluster_id, server_id, loop.GenerateRandom()};
+  SF_CO_RETURN_IF_ERROR(co_await store.Start(identity, /*incarnation=*/0));
+  co_return identity;
+}
+
+Task<Result<RegisterReply>> TakeIncarnation(MetaClient& meta, const RegisterRequest& request,
+                                            Duration lease_duration) {
+  EventLoop& loop = meta.loop();
+  std::optional<TimePoint> lease_deadline;
+  while (true) {
+    Result<RegisterReply> reply = co_await meta.Register(request, loop.Now() + kCallTimeout);
+    const int code = reply.status().code();
+    if (code == ETIMEDOUT) {
+      // Without etcd, the earlier process's lease does not expire either.
+      lease_deadline.reset();
+    } else if (code != EADDRINUSE || (lease_deadline && loop.Now() >= *lease_deadline)) {
+      co_return reply;
+    }
+    if (!lease_deadline) {
+      spdlog::info("server {}: waiting to register: {}", request.server, reply.status().message());
+      lease_deadline = loop.Now() + 3 * lease_duration;
+    }
+    co_await SleepFor(loop, kRetryDelay);
+  }
+}
+
+}  // namespace
+
+Result<std::string> GetAdvertisedAddress(const std::string& advertised_address,
+                                         const std::string& bound_address) {
+  const std::string& address = advertised_address.empty() ? bound_address : advertised_address;
+  SF_ASSIGN_OR_RETURN(const HostAndPort parts, SplitAddress(address));
+  if (parts.host == "0.0.0.0" || parts.host == "::") {
+    return MakeError(EINVAL, "clients cannot connect to the wildcard address {}: set --advertise",
+                     address);
+  }
+  if (parts.port != "0") return address;
+  return address.substr(0, address.rfind(':')) + bound_address.substr(bound_address.rfind(':'));
+}
+
+Task<Result<RegisterReply>> RegisterServer(MetaClient& meta, Store& store,
+                                           const ServerOptions& options,
+                                           std::string bound_address) {
+  RegisterRequest request{.server = options.server_id,
+                          .lock_identity = options.lock_id,
+                          .position = store.GetPosition(),
+                          .has_lost_records = store.HasLostRecords(),
+                          .accepts_data_loss = options.accepts_data_loss};
+  SF_CO_ASSIGN_OR_RETURN(request.address,
+                         GetAdvertisedAddress(options.advertised_address, bound_address));
+  SF_CO_ASSIGN_OR_RETURN(const ClusterView view, co_await WaitForView(meta, options.server_id));
+  if (options.is_replacement && view.FindServer(options.server_id) == nullptr) {
+    co_return MakeError(ENXIO, "the cluster has no server={} to replace", options.server_id);
+  }
+  SF_CO_ASSIGN_OR_RETURN(
+      const StoreIdentity identity,
+      co_await PrepareDisk(meta.loop(), store, view.settings.cluster_id, options.server_id));
+  request.cluster_id = identity.cluster_id;
+  request.disk_id = identity.disk_id;
+  SF_CO_ASSIGN_OR_RETURN(RegisterReply reply,
+                         co_await TakeIncarnation(meta, request, view.settings.GetLeaseDuration()));
+  SF_CO_RETURN_IF_ERROR(co_await store.Start(identity, reply.incarnation));
+  co_return reply;
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,34 @@
+#include "server/server_context.h"
+
+namespace stripeflow {
+namespace {
+
+// Short, because a waiting read holds buffers. The client retries.
+constexpr Duration kProofTimeout = 500ms;
+
+}  // namespace
+
+Status ServerContext::CheckAccess(const Session& session, const FileReference& file,
+                                  bool is_write) const {
+  SF_RETURN_IF_ERROR(CheckCapability(cluster_key, session.ticket_id(), file, is_write));
+  return lease.Check();
+}
+
+Task<Status> ServerContext::WaitUntilProven(FileId file) const {
+  return redundancy.WaitUntilProven(file, loop.Now() + kProofTimeout);
+}
+
+Status ServerContext::CheckFragment(const Fragment& fragment) const {
+  SF_RETURN_IF_ERROR(ValidateFragment(fragment, chunk_size));
+  if (fragment.tag != 0) return MakeError(EINVAL, "fragment tag={} is not 0", fragment.tag);
+  return fragment.home == server_id ? versions.CheckWritable(fragment.version) : Status();
+}
+
+Status ServerContext::CheckMark(const SizeMark& mark) const {
+  if (mark.end > kMaxFileSize) {
+    return MakeError(EFBIG, "size mark end={} exceeds {}", mark.end, kMaxFileSize);
+  }
+  return mark.home == server_id ? versions.CheckIssued(mark.version) : Status();
+}
+
+}  // namespace stripeflow

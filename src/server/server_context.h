@@ -1,0 +1,42 @@
+#pragma once
+
+#include "net/service.h"
+#include "protocol/capability.h"
+#include "redundancy/redundancy_manager.h"
+#include "server/lease.h"
+#include "server/version_authority.h"
+#include "store/store.h"
+
+namespace stripeflow {
+
+// What the request handlers of one registered server share.
+struct ServerContext {
+  EventLoop& loop;
+  Service& service;
+  Store& store;
+  const Lease& lease;
+  VersionAuthority& versions;
+  RedundancyManager& redundancy;
+  ServerId server_id = 0;
+  std::size_t chunk_size = 0;
+  SecretKey cluster_key{};
+
+  // Whether `session` may use `file` now: it has the capability, and this server has its lease.
+  Status CheckAccess(const Session& session, const FileReference& file, bool is_write) const;
+  // Returns kRetryError unless the disk is soon proven current for `file` (I11).
+  Task<Status> WaitUntilProven(FileId file) const;
+  // Checks a client's descriptor, and its version if this server is the home.
+  Status CheckFragment(const Fragment& fragment) const;
+  Status CheckMark(const SizeMark& mark) const;
+};
+
+// Decodes the body of `frame`. A malformed body closes `session`.
+template <typename Message>
+std::optional<Message> DecodeOrClose(Session& session, const Frame& frame) {
+  Result<Message> message = Decode<Message>(frame.body);
+  if (message.ok()) return std::move(*message);
+  session.Close(message.status().WithContext(fmt::format("message type={}", frame.type)));
+  return std::nullopt;
+}
+
+}  // namespace stripeflow

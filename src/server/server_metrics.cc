@@ -1,0 +1,148 @@
+#include "server/server_metrics.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "server/rate_meter.h"
+
+namespace stripeflow {
+namespace {
+
+using prometheus::ClientMetric;
+using prometheus::MetricType;
+
+constexpr double kSecondsPerMicrosecond = 1e-6;
+
+// Collects samples into families. Each sample has the label `server`, and the one of SetLabel.
+class MetricList {
+ public:
+  explicit MetricList(ServerId server) : labels_{{"server", std::to_string(server)}} {}
+
+  void SetLabel(std::string name, std::string_view value) {
+    ClearLabel();
+    labels_.push_back({std::move(name), std::string(value)});
+  }
+  void ClearLabel() { labels_.resize(1); }
+
+  // A name that ends in "_total" is a counter, and any other a gauge.
+  void AddValue(std::string_view name, std::string help, double value) {
+    if (name.ends_with("_total")) {
+      AddSample(name, std::move(help), MetricType::Counter).counter.value = value;
+    } else {
+      AddSample(name, std::move(help), MetricType::Gauge).gauge.value = value;
+    }
+  }
+
+  void AddHistogram(std::string_view name, std::string help, const LatencyHistogram& latencies) {
+    auto& histogram = AddSample(name, std::move(help), MetricType::Histogram).histogram;
+    histogram.sample_sum = ToSeconds(latencies.total_latency);
+    for (std::size_t index = 0; index < latencies.bucket_counts.size(); ++index) {
+      histogram.sample_count += latencies.bucket_counts[index];
+      const bool is_bounded = index < LatencyHistogram::kUpperBounds.size();
+      histogram.bucket.push_back(
+          {histogram.sample_count, is_bounded ? ToSeconds(LatencyHistogram::kUpperBounds[index])
+                                              : std::numeric_limits<double>::infinity()});
+    }
+  }
+
+  std::string Serialize() const { return prometheus::TextSerializer().Serialize(families_); }
+
+ private:
+  ClientMetric& AddSample(std::string_view name, std::string help, MetricType type) {
+    const std::string full_name = "stripeflow_" + std::string(name);
+    auto family = std::ranges::find(families_, full_name, &prometheus::MetricFamily::name);
+    if (family == families_.end()) {
+      family = families_.insert(family, {full_name, std::move(help), type, {}});
+    }
+    return family->metric.emplace_back(ClientMetric{.label = labels_});
+  }
+
+  std::vector<ClientMetric::Label> labels_;
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+void AddProcessMetrics(MetricList& list, const ServerStatus& status) {
+  list.SetLabel("state", GetStateName(status.state));
+  list.AddValue("state", "1 for the current state", 1);
+  list.ClearLabel();
+  list.AddValue("healthy", "1 if the state is healthy", status.state == ServerState::kHealthy);
+  list.AddValue("incarnation", "Starts of this server id", status.incarnation);
+  list.AddValue("uptime_seconds", "Time since the start",
+                status.uptime_us * kSecondsPerMicrosecond);
+  list.AddValue("connections", "Open connections", status.session_count);
+  list.AddValue("revoked_credits_total", "Write credits revoked from stalled clients",
+                status.revoked_credit_count);
+}
+
+void AddFlowMetrics(MetricList& list, std::string_view direction, const FlowStatus& flows,
+                    const LatencyHistogram& latencies) {
+  list.SetLabel("direction", direction);
+  list.AddValue("flow_bytes_total", "Committed or sent payload", flows.byte_count);
+  list.AddValue("flows_completed_total", "Flows that finished", flows.completed_count);
+  list.AddValue("flows_failed_total", "Flows that failed or were cancelled", flows.failed_count);
+  list.AddValue("flows_busy_total", "Requests answered with BUSY", flows.busy_count);
+  list.AddValue("flows_active", "Admitted flows", flows.active_count);
+  list.AddValue("pool_used_bytes", "Buffers lent to flows", flows.buffer_used_bytes);
+  list.AddValue("pool_capacity_bytes", "Size of the buffer pool", flows.buffer_capacity_bytes);
+  list.AddValue("queue_delay_seconds", "Expected completion time of a new request",
+                flows.load.queue_delay_us * kSecondsPerMicrosecond);
+  list.AddValue("service_rate_bytes_per_second", "Throughput while saturated",
+                flows.load.rate_kib_per_s * kKiB);
+  list.AddHistogram("flow_latency_seconds", "Time from request to last answer", latencies);
+  list.ClearLabel();
+}
+
+void AddDiskMetrics(MetricList& list, const SpaceStatus& space, const DiskStatus& disk) {
+  list.AddValue("space_capacity_bytes", "Size limit of the log", space.capacity_bytes);
+  list.AddValue("space_used_bytes", "Live records", space.used_bytes);
+  list.AddValue("space_available_bytes", "Space for new data", space.available_bytes);
+  list.AddValue("disk_written_bytes_total", "Log writes", disk.written_bytes);
+  list.AddValue("disk_read_bytes_total", "Log reads", disk.read_bytes);
+  list.AddValue("disk_cleaned_bytes_total", "Live data moved by cleaning", disk.cleaned_bytes);
+  list.AddValue("disk_flushes_total", "Flushes", disk.flush_count);
+  list.AddValue("disk_flush_seconds_total", "Time in flushes",
+                disk.flush_time_us * kSecondsPerMicrosecond);
+  list.AddValue("disk_write_busy_seconds_total", "Time with a write or flush in progress",
+                disk.write_busy_time_us * kSecondsPerMicrosecond);
+  list.AddValue("disk_read_busy_seconds_total", "Time with a read in progress",
+                disk.read_busy_time_us * kSecondsPerMicrosecond);
+  list.AddValue("cache_hits_total", "Reads served from the cache", disk.cache_hit_count);
+  list.AddValue("cache_misses_total", "Reads that waited for the disk", disk.cache_miss_count);
+  list.AddValue("checksum_errors_total", "Damaged records found", disk.checksum_error_count);
+}
+
+void AddRedundancyMetrics(MetricList& list, const HandoffStatus& handoff,
+                          const RedundancyStatistics& statistics) {
+  list.AddValue("handed_off_bytes_total", "Data of this home that went to delegates",
+                handoff.handed_off_bytes);
+  list.AddValue("delegated_bytes_total", "Data accepted for other homes", handoff.delegated_bytes);
+  list.AddValue("returned_bytes_total", "Data pulled back from delegates", handoff.returned_bytes);
+  list.AddValue("rebuilt_bytes_total", "Missing data restored", statistics.rebuilt_bytes);
+  list.AddValue("rebuild_remaining_bytes", "Missing data not yet restored",
+                statistics.remaining_bytes);
+  list.AddValue("rebuild_remaining_files", "Files not yet protected again",
+                statistics.remaining_file_count);
+  list.AddValue("repaired_bytes_total", "Damaged data replaced", statistics.repaired_bytes);
+  list.AddValue("protected_bytes_total", "Parity computed here", statistics.protected_bytes);
+  list.AddValue("freed_bytes_total", "Obsolete data and parity freed", statistics.freed_bytes);
+  list.AddValue("unrecoverable_fragments", "Fragments known to be lost",
+                statistics.unrecoverable_fragment_count);
+}
+
+}  // namespace
+
+std::string FormatMetrics(const ServerMetrics& metrics) {
+  const ServerStatus& status = metrics.status;
+  MetricList list(status.server_id);
+  AddProcessMetrics(list, status);
+  AddFlowMetrics(list, "write", status.writes, metrics.write_latencies);
+  AddFlowMetrics(list, "read", status.reads, metrics.read_latencies);
+  AddDiskMetrics(list, status.space, status.disk);
+  AddRedundancyMetrics(list, status.handoff, metrics.redundancy);
+  return list.Serialize();
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,23 @@
+#include "server/server_options.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr std::size_t kMinBufferCount = 8;
+constexpr std::size_t kMaxBufferCount = 1 << 20;
+
+Status ValidatePoolSize(std::string_view name, std::size_t size, std::size_t chunk_size) {
+  if (size / chunk_size >= kMinBufferCount && size / chunk_size <= kMaxBufferCount) return {};
+  return MakeError(EINVAL, "{}={} is not between {} and {} times chunk_size={}", name, size,
+                   kMinBufferCount, kMaxBufferCount, chunk_size);
+}
+
+}  // namespace
+
+Status ValidateFlowOptions(const FlowOptions& options, std::size_t chunk_size) {
+  if (options.ring_depth == 0) return MakeError(EINVAL, "ring_depth=0 must be positive");
+  SF_RETURN_IF_ERROR(ValidatePoolSize("write_pool_size", options.write_pool_size, chunk_size));
+  return ValidatePoolSize("read_pool_size", options.read_pool_size, chunk_size);
+}
+
+}  // namespace stripeflow

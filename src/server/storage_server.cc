@@ -1,0 +1,190 @@
+#include "server/storage_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include "server/data_path.h"
+#include "server/registration.h"
+
+namespace stripeflow {
+namespace {
+
+DiskStatus GetDiskStatus(const StoreStatistics& statistics) {
+  return {.written_bytes = statistics.written_bytes,
+          .read_bytes = statistics.read_bytes,
+          .cleaned_bytes = statistics.cleaned_bytes,
+          .flush_count = statistics.flush_count,
+          .flush_time_us = ToMicroseconds(statistics.flush_time),
+          .write_busy_time_us = ToMicroseconds(statistics.write_busy_time),
+          .read_busy_time_us = ToMicroseconds(statistics.read_busy_time),
+          .cache_hit_count = statistics.cache_hit_count,
+          .cache_miss_count = statistics.cache_miss_count,
+          .checksum_error_count = statistics.checksum_error_count};
+}
+
+}  // namespace
+
+class StorageServer::Implementation {
+ public:
+  Implementation(EventLoop& loop, Network& network, Store& store, ServerOptions options)
+      : loop_(loop),
+        network_(network),
+        store_(store),
+        options_(std::move(options)),
+        start_time_(loop.Now()),
+        outcome_(loop) {}
+
+  Task<Status> Run() {
+    store_.SetFailureHandler(
+        guard_.Bind([this](const Status& error) { End(error.WithContext("the disk failed")); }));
+    tasks_.Spawn(Serve(), [this](Status error) { End(std::move(error)); });
+    const Status status = co_await outcome_.Wait();
+    tasks_.CancelAll();
+    service_.reset();
+    data_path_.reset();
+    if (events_) events_->Stop();
+    SF_CO_RETURN_IF_ERROR(status);
+    co_return co_await ShutDown();
+  }
+
+  // The first outcome counts. Nothing is answered after it.
+  void End(Status outcome) {
+    if (end_state_) return;
+    end_state_ = outcome.ok() ? ServerState::kStopping : ServerState::kFailed;
+    if (membership_) membership_->lease().Release();
+    outcome_.Set(std::move(outcome));
+  }
+
+  ServerMetrics GetMetrics() const {
+    const StoreStatistics statistics = store_.GetStatistics();
+    ServerMetrics metrics;
+    ServerStatus& status = metrics.status;
+    status.server_id = options_.server_id;
+    status.incarnation = incarnation_;
+    status.uptime_us = ToMicroseconds(loop_.Now() - start_time_);
+    status.metrics_address = options_.metrics_address;
+    status.session_count = service_ ? service_->GetSessionCount() : 0;
+    status.space = {statistics.capacity_bytes, statistics.used_bytes, statistics.available_bytes};
+    status.disk = GetDiskStatus(statistics);
+    if (data_path_) data_path_->CollectMetrics(metrics);
+    status.state = GetState(metrics.redundancy.phase);
+    return metrics;
+  }
+
+ private:
+  // Returns only with an error.
+  Task<Status> Serve() {
+    SF_CO_RETURN_IF_ERROR(Listen());
+    SF_CO_ASSIGN_OR_RETURN(
+        const RegisterReply registration,
+        co_await RegisterServer(*meta_, store_, options_, service_->GetAddress()));
+    Join(registration);
+    SF_CO_RETURN_IF_ERROR(co_await membership_->RenewLease());
+    tasks_.Spawn(OpenDataPath(registration), [this](Status status) {
+      if (!status.ok()) End(std::move(status));
+    });
+    co_return co_await membership_->KeepLease();
+  }
+
+  Status Listen() {
+    if (options_.meta_addresses.empty()) return MakeError(EINVAL, "meta_addresses is empty");
+    SF_ASSIGN_OR_RETURN(service_, Service::Create(loop_, network_,
+                                                  {.listen_address = options_.listen_address,
+                                                   .cluster_key = options_.cluster_key,
+                                                   .identity = {options_.server_id, 0},
+                                                   .stall_timeout = options_.stall_timeout}));
+    // Not a call, because calls need the lease.
+    service_->HandleFrames(StatusRequest::kType, Access::kPrivileged,
+                           [this](const SessionPtr& session, const Frame& frame) {
+                             session->SendReply(frame.stream_id, GetMetrics().status);
+                           });
+    meta_.emplace(loop_, network_, Credentials{.secret = options_.cluster_key},
+                  options_.meta_addresses);
+    return {};
+  }
+
+  void Join(const RegisterReply& registration) {
+    incarnation_ = registration.incarnation;
+    const Revision event_revision =
+        registration.disk_state == DiskState::kNew
+            ? registration.published.event_revision
+            : static_cast<Revision>(store_.GetVariable(Variable::kEventRevision));
+    events_.emplace(*meta_, store_, options_.server_id, event_revision, [this](FileId file) {
+      if (data_path_) data_path_->NoteTruncate(file);
+    });
+    membership_.emplace(*meta_, store_, *events_, options_.server_id, registration,
+                        [this](const ClusterView& view) {
+                          if (data_path_) data_path_->UpdatePeers(view);
+                        });
+  }
+
+  // Deletions and truncates from the downtime are applied before the first answer.
+  Task<Status> OpenDataPath(RegisterReply registration) {
+    const std::size_t chunk_size = registration.view.settings.chunk_size;
+    SF_CO_RETURN_IF_ERROR(ValidateFlowOptions(options_.flows, chunk_size));
+    SF_CO_ASSIGN_OR_RETURN(
+        auto pool, BufferPool::Create(options_.flows.write_pool_size / chunk_size, chunk_size));
+    for (bool is_synchronized = false; !is_synchronized;) {
+      const Status status = co_await events_->Synchronize();
+      is_synchronized = status.ok();
+    }
+    data_path_.emplace(
+        DataPath::Dependencies{network_, *service_, store_, *meta_, *membership_, *events_},
+        options_, registration, std::move(pool));
+    service_->SetIdentity({options_.server_id, incarnation_});
+    spdlog::info("server {}: serving on {} as incarnation {}", options_.server_id,
+                 service_->GetAddress(), incarnation_);
+    co_return Status();
+  }
+
+  Task<Status> ShutDown() {
+    if (!membership_) co_return Status();
+    SF_CO_RETURN_IF_ERROR(co_await store_.Close());
+    const Status status = co_await membership_->ShutDown();
+    if (!status.ok()) {
+      spdlog::warn("server {}: the next start will count as unclean: {}", options_.server_id,
+                   status.message());
+    }
+    co_return Status();
+  }
+
+  ServerState GetState(RedundancyPhase phase) const {
+    if (end_state_) return *end_state_;
+    if (!data_path_) return ServerState::kStarting;
+    if (!membership_->lease().IsValid()) return ServerState::kNoLease;
+    if (phase == RedundancyPhase::kCatchingUp) return ServerState::kCatchingUp;
+    return phase == RedundancyPhase::kRebuilding ? ServerState::kRebuilding : ServerState::kHealthy;
+  }
+
+  EventLoop& loop_;
+  Network& network_;
+  Store& store_;
+  const ServerOptions options_;
+  const TimePoint start_time_;
+  Incarnation incarnation_ = 0;
+  std::optional<ServerState> end_state_;
+  Promise<Status> outcome_;
+
+  // Each of these uses the ones before it, and the service's handlers use them all.
+  std::optional<MetaClient> meta_;
+  std::optional<FileEventApplier> events_;
+  std::optional<Membership> membership_;
+  std::optional<DataPath> data_path_;
+  std::unique_ptr<Service> service_;
+  TaskScope tasks_;
+  LifetimeGuard guard_;
+};
+
+StorageServer::StorageServer(EventLoop& loop, Network& network, Store& store, ServerOptions options)
+    : implementation_(std::make_unique<Implementation>(loop, network, store, std::move(options))) {}
+
+StorageServer::~StorageServer() = default;
+
+Task<Status> StorageServer::Run() { return implementation_->Run(); }
+
+void StorageServer::RequestStop() { implementation_->End(Status()); }
+
+ServerStatus StorageServer::GetStatus() const { return GetMetrics().status; }
+
+ServerMetrics StorageServer::GetMetrics() const { return implementation_->GetMetrics(); }
+
+}  // namespace stripeflow

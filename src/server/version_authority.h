@@ -1,0 +1,49 @@
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "base/event_loop.h"
+#include "protocol/data_messages.h"
+
+namespace stripeflow {
+
+// Issues one incarnation's versions (I5) and maintains the version floor. Nothing here is
+// recovered from the log: a new incarnation starts above every version of the earlier ones.
+class VersionAuthority {
+ public:
+  // `floor` is the durable floor. A version stays valid for at least `lifetime` after its grant.
+  VersionAuthority(const Clock& clock, Incarnation incarnation, Version floor, Duration lifetime);
+
+  // Returns a version above all earlier ones. After `is_truncate`, later grants for `file` have a
+  // `mark_version` of at least that version.
+  VersionGrant GrantVersion(FileId file, bool is_truncate = false);
+  Version IssueVersion() { return ++last_version_; }
+  Version last_version() const { return last_version_; }
+
+  // Returns EINVAL for a version that this server cannot have issued yet.
+  Status CheckIssued(Version version) const;
+  // CheckIssued, and ETIMEDOUT below the floor.
+  Status CheckWritable(Version version) const;
+
+  // Raises the floor over the versions that have outlived `lifetime`, and returns it. Call it
+  // periodically, and log the result after the call, so that it follows every accepted write.
+  Version AdvanceFloor();
+
+ private:
+  struct Sample {
+    TimePoint time;
+    Version next_version = 0;
+  };
+  // A collision only makes marks merge less often.
+  static constexpr std::size_t kTruncateTableSize = 4093;
+
+  const Clock& clock_;
+  const Duration lifetime_;
+  Version last_version_;
+  Version floor_;
+  std::deque<Sample> samples_;
+  std::array<Version, kTruncateTableSize> mark_versions_{};
+};
+
+}  // namespace stripeflow

@@ -1,0 +1,207 @@
+#include "server/write_flow.h"
+
+#include <algorithm>
+
+#include "base/crc32c.h"
+
+namespace stripeflow {
+namespace {
+
+Status CheckPayload(ByteView data, std::uint64_t expected_size, std::uint32_t expected_crc) {
+  if (data.size() != expected_size) {
+    return MakeError(EINVAL, "payload_size={} differs from the descriptor's size={}", data.size(),
+                     expected_size);
+  }
+  const std::uint32_t crc = ComputeCrc32c(data);
+  if (crc == expected_crc) return {};
+  return MakeError(kRetryError, "received data has crc={:#010x}, expected crc={:#010x}", crc,
+                   expected_crc);
+}
+
+}  // namespace
+
+// One received payload. The store shares it, and may outlive the server.
+class WriteFlow::Chunk {
+ public:
+  Chunk(WriteFlow& flow, std::size_t size)
+      : reservation_(flow.resources_.scheduler, flow),
+        pool_(flow.resources_.pool),
+        data_(pool_->AcquireBuffer(), size) {}
+  ~Chunk() { pool_->ReleaseBuffer(data_.data()); }
+
+  MutableByteView data() const { return data_; }
+  // Null once the server is destroyed.
+  WriteFlow* GetFlow() const {
+    return reservation_.GetScheduler() ? static_cast<WriteFlow*>(&reservation_.flow()) : nullptr;
+  }
+
+  std::optional<FragmentKey> key;  // Nullopt for parity.
+  TimePoint append_time;
+
+ private:
+  BufferReservation reservation_;
+  std::shared_ptr<BufferPool> pool_;
+  MutableByteView data_;
+};
+
+WriteFlow::WriteFlow(WriteResources& resources, StreamId stream_id, const WriteRequest& request)
+    : Flow({.stream_id = stream_id,
+            .byte_count = request.byte_count,
+            .age = request.age_us * 1us,
+            .timeout = request.timeout_ms * 1ms,
+            .is_urgent = request.is_parity}),
+      resources_(resources),
+      file_(request.file.id),
+      is_parity_(request.is_parity),
+      mark_(request.mark),
+      chunk_count_(request.chunk_count),
+      ungranted_count_(request.chunk_count),
+      unreceived_count_(request.chunk_count) {}
+
+std::uint32_t WriteFlow::GetDemand() const {
+  const FlowScheduler& scheduler = resources_.scheduler;
+  // While clients are pausing, a flow gets its ring only after its first chunk has shown that this
+  // client runs. A paused one then holds one buffer instead of a ring.
+  const bool is_unconfirmed = unreceived_count_ == chunk_count_ && scheduler.HasRecentStall();
+  const std::uint32_t limit = is_unconfirmed ? 1 : scheduler.ring_depth();
+  return std::min(ungranted_count_, limit - std::min(limit, buffer_count()));
+}
+
+void WriteFlow::OnGrant(std::uint32_t count) {
+  FlowScheduler& scheduler = resources_.scheduler;
+  if (const Status status = resources_.context.lease.Check(); !status.ok()) {
+    scheduler.FailFlow(*this, status);
+    return scheduler.ReleaseBuffers(*this, count);
+  }
+  ungranted_count_ -= count;
+  credit_count_ += count;
+  scheduler.StartAwaitingPeer(*this, count);
+  if (has_started()) return session().Send(stream_id(), Credit{count});
+  const VersionGrant grant = resources_.context.versions.GrantVersion(file_);
+  if (mark_ && mark_->version == 0) mark_->version = grant.mark_version;
+  session().Send(stream_id(), Ready{grant, count, scheduler.ReportLoad(*this)});
+}
+
+MutableByteView WriteFlow::StartReceiving(std::size_t size) {
+  --credit_count_;
+  receiving_chunk_ = std::make_shared<Chunk>(*this, size);
+  return receiving_chunk_->data();
+}
+
+std::shared_ptr<WriteFlow::Chunk> WriteFlow::TakeReceivingChunk() {
+  resources_.scheduler.StopAwaitingPeer(*this, 1);
+  return std::move(receiving_chunk_);
+}
+
+void WriteFlow::FinishReceiving(const Frame& frame) {
+  FlowScheduler& scheduler = resources_.scheduler;
+  std::shared_ptr<Chunk> chunk = TakeReceivingChunk();
+  scheduler.RecordPeerProgress(peer());
+  --unreceived_count_;
+  Result<Record> record = MakeRecord(frame, chunk->data());
+  if (!record.ok()) return scheduler.FailFlow(*this, record.status());
+  AppendChunk(std::move(*record), std::move(chunk));
+  // The mark may share the last chunk's flush only if no chunk can fail without it (I7).
+  if (unreceived_count_ == 0 && mark_ && !may_run_out_of_space_) AppendMark();
+  scheduler.RequestBuffers(*this);
+}
+
+// The append must follow these checks without a suspension: fences and the version floor rely on
+// every accepted record being in the log's queue.
+Result<Record> WriteFlow::MakeRecord(const Frame& frame, ByteView data) const {
+  SF_RETURN_IF_ERROR(resources_.context.lease.Check());
+  if (frame.type == ParityData::kType) {
+    SF_ASSIGN_OR_RETURN(ParityData message, Decode<ParityData>(frame.body));
+    return MakeParityRecord(std::move(message.group), data);
+  }
+  SF_ASSIGN_OR_RETURN(FragmentData message, Decode<FragmentData>(frame.body));
+  return MakeFragmentRecord(std::move(message.fragment), data);
+}
+
+Result<Record> WriteFlow::MakeFragmentRecord(Fragment fragment, ByteView data) const {
+  if (is_parity_) return MakeError(EINVAL, "a flow with is_parity carries a fragment");
+  SF_RETURN_IF_ERROR(resources_.context.CheckFragment(fragment));
+  SF_RETURN_IF_ERROR(CheckPayload(data, fragment.GetSize(), fragment.crc));
+  return PutFragment{file_, {std::move(fragment)}};
+}
+
+Result<Record> WriteFlow::MakeParityRecord(ParityGroup group, ByteView data) const {
+  const ServerContext& context = resources_.context;
+  SF_RETURN_IF_ERROR(ValidateGroup(group, context.server_id, context.chunk_size));
+  SF_RETURN_IF_ERROR(CheckPayload(data, group.GetSize(), group.crc));
+  SF_RETURN_IF_ERROR(context.redundancy.CheckFence(group));
+  return PutGroup{file_, std::move(group)};
+}
+
+void WriteFlow::AppendChunk(Record record, std::shared_ptr<Chunk> chunk) {
+  const ServerContext& context = resources_.context;
+  const ByteView data = chunk->data();
+  if (const auto* put = std::get_if<PutFragment>(&record))
+    chunk->key = put->entry.fragment.GetKey();
+  may_run_out_of_space_ |= mark_ && !context.store.HasFreeSpace(data.size());
+  ++pending_append_count_;
+  chunk->append_time = resources_.scheduler.backlog().StartAppend();
+  auto on_commit = [chunk](Result<Commit> commit) {
+    if (WriteFlow* flow = chunk->GetFlow()) flow->OnChunkCommit(*chunk, commit);
+  };
+  context.store.Append({.record = std::move(record),
+                        .data = {data, std::move(chunk)},
+                        .on_commit = std::move(on_commit)});
+}
+
+void WriteFlow::OnChunkCommit(const Chunk& chunk, const Result<Commit>& commit) {
+  const ServerContext& context = resources_.context;
+  resources_.scheduler.backlog().FinishAppend(chunk.append_time);
+  if (commit.ok()) resources_.scheduler.RecordTransfer(*this, chunk.data().size());
+  if (commit.ok() && chunk.key) {
+    if (chunk.key->home != context.server_id) resources_.delegated_size += chunk.data().size();
+    context.redundancy.NoteFragment(file_, *chunk.key);
+  }
+  OnCommit(commit);
+}
+
+void WriteFlow::AppendMark() {
+  UpdateFile record{file_, {.marks = {*std::exchange(mark_, std::nullopt)}}};
+  ++pending_append_count_;
+  auto on_commit = [token = resources_.scheduler.GetToken(),
+                    flow = shared_from_this()](Result<Commit> commit) {
+    if (!token.expired()) static_cast<WriteFlow&>(*flow).OnCommit(commit);
+  };
+  resources_.context.store.Append({.record = std::move(record),
+                                   .on_commit = std::move(on_commit),
+                                   .follows_queued_data = true});
+}
+
+void WriteFlow::OnCommit(const Result<Commit>& commit) {
+  --pending_append_count_;
+  if (!is_active()) return;
+  FlowScheduler& scheduler = resources_.scheduler;
+  if (commit.ok()) {
+    ack_.position = std::max(ack_.position, commit->position);
+    ack_.truncate_revision = std::max(ack_.truncate_revision, commit->truncate_revision);
+    if (unreceived_count_ > 0 || pending_append_count_ > 0) return;
+  }
+  const Status lease_status = resources_.context.lease.Check();
+  if (!lease_status.ok()) return scheduler.FailFlow(*this, lease_status);
+  if (!commit.ok()) return scheduler.FailFlow(*this, commit.status());
+  if (mark_) return AppendMark();
+  ack_.load = scheduler.ReportLoad(*this);
+  session().Send(stream_id(), ack_);
+  scheduler.CompleteFlow(*this);
+}
+
+void WriteFlow::DropCredits() {
+  if (credit_count_ == 0) return;
+  resources_.scheduler.StopAwaitingPeer(*this, credit_count_);
+  resources_.scheduler.ReleaseBuffers(*this, std::exchange(credit_count_, 0));
+}
+
+void WriteFlow::OnEnd() {
+  peer().late_credit_count += credit_count_;
+  DropCredits();
+  if (!is_receiving()) return;
+  session().DiscardPayload();
+  TakeReceivingChunk();
+}
+
+}  // namespace stripeflow

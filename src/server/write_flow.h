@@ -1,0 +1,68 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "server/buffer_pool.h"
+#include "server/flow_scheduler.h"
+#include "server/server_context.h"
+
+namespace stripeflow {
+
+// What the write flows of one server share.
+struct WriteResources {
+  const ServerContext& context;
+  std::shared_ptr<BufferPool> pool;
+  FlowScheduler scheduler;
+  std::uint64_t delegated_size = 0;
+};
+
+// The server's side of one write: Ready with the version, chunks under credits, WriteAck. A credit
+// is a reserved buffer (I1), which is released when its chunk has committed.
+class WriteFlow final : public Flow {
+ public:
+  // `request` is validated.
+  WriteFlow(WriteResources& resources, StreamId stream_id, const WriteRequest& request);
+
+  std::uint32_t credit_count() const { return credit_count_; }
+  bool needs_credits() const { return ungranted_count_ > 0; }
+  // Spends a credit and returns the buffer for a payload of `size` bytes, at most one chunk.
+  MutableByteView StartReceiving(std::size_t size);
+  bool is_receiving() const { return receiving_chunk_ != nullptr; }
+  // Verifies and appends the chunk of StartReceiving.
+  void FinishReceiving(const Frame& frame);
+  // The client sends no further data, so its unused credits cannot arrive late.
+  void DropCredits();
+
+  std::uint32_t GetDemand() const override;
+  void OnGrant(std::uint32_t count) override;
+  void OnEnd() override;
+
+ private:
+  class Chunk;
+
+  std::shared_ptr<Chunk> TakeReceivingChunk();
+  Result<Record> MakeRecord(const Frame& frame, ByteView data) const;
+  Result<Record> MakeFragmentRecord(Fragment fragment, ByteView data) const;
+  Result<Record> MakeParityRecord(ParityGroup group, ByteView data) const;
+  void AppendChunk(Record record, std::shared_ptr<Chunk> chunk);
+  void OnChunkCommit(const Chunk& chunk, const Result<Commit>& commit);
+  void AppendMark();
+  void OnCommit(const Result<Commit>& commit);
+
+  WriteResources& resources_;
+  const FileId file_;
+  const bool is_parity_;
+  std::optional<SizeMark> mark_;  // Reset once it is appended.
+  const std::uint32_t chunk_count_;
+  std::uint32_t ungranted_count_;
+  std::uint32_t unreceived_count_;
+  std::uint32_t credit_count_ = 0;
+  std::uint32_t pending_append_count_ = 0;
+  // Whether an appended chunk may yet fail for lack of space.
+  bool may_run_out_of_space_ = false;
+  std::shared_ptr<Chunk> receiving_chunk_;
+  WriteAck ack_;
+};
+
+}  // namespace stripeflow
