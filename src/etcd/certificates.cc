@@ -12,7 +12,7 @@
 #include <memory>
 
 #include "base/text_file.h"
-#include "meta/key_value_store.h"
+#include "etcd/key_value_store.h"
 
 namespace stripeflow {
 namespace {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/event_loop.h"
-#include "meta/key_value_store.h"
+#include "etcd/key_value_store.h"
 
 namespace stripeflow {
 

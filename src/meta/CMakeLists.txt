@@ -1,1 +1,2 @@
-stripeflow_add_module(meta sf_protocol)
+find_package(spdlog REQUIRED)
+stripeflow_add_module(meta sf_etcd sf_protocol spdlog::spdlog)

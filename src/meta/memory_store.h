@@ -4,7 +4,7 @@
 #include <string>
 
 #include "base/event_loop.h"
-#include "meta/key_value_store.h"
+#include "etcd/key_value_store.h"
 
 namespace stripeflow {
 

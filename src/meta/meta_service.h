@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/event_loop.h"
-#include "meta/key_value_store.h"
+#include "etcd/key_value_store.h"
 #include "net/credentials.h"
 #include "net/network.h"
 #include "protocol/meta_messages.h"

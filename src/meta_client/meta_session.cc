@@ -1,14 +1,6 @@
 #include "meta_client/meta_session.h"
 
 namespace stripeflow {
-namespace {
-
-Status MakeSessionLostError(SessionId session) {
-  return MakeError(kSessionLostError, "session={:x} has expired and its locks are released",
-                   session);
-}
-
-}  // namespace
 
 MetaSession::MetaSession(MetaClient& client)
     : client_(client),

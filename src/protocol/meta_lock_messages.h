@@ -30,6 +30,11 @@ struct FileLock {
   SF_FIELDS(kind, mode, start, end, owner, pid, session)
 };
 
+inline Status MakeSessionLostError(SessionId session) {
+  return MakeError(kSessionLostError, "session={:x} has expired and its locks are released",
+                   session);
+}
+
 struct OpenSessionReply {
   std::uint32_t lease_duration_ms = 0;
   SF_FIELDS(lease_duration_ms)

@@ -1,0 +1,97 @@
+#include <spdlog/spdlog.h>
+
+#include "cli/command.h"
+#include "cli/signals.h"
+#include "etcd/etcd_store.h"
+#include "meta/meta_service.h"
+#include "net/tcp_network.h"
+
+namespace stripeflow {
+namespace {
+
+Status AssignMilliseconds(const OptionSet& options, std::string_view name, Duration duration,
+                          std::optional<std::uint32_t>& target) {
+  if (!options.IsAssigned(name)) return {};
+  if (duration > std::chrono::hours(24)) return MakeError(EINVAL, "--{} exceeds 24 hours", name);
+  target = static_cast<std::uint32_t>(duration / 1ms);
+  return {};
+}
+
+class MetaCommand final : public Command {
+ public:
+  void DefineOptions(OptionSet& options) override {
+    options.AddString("listen", listen_address_, "Address to listen on")
+        .SetValueName("HOST:PORT")
+        .Require();
+    options.AddStringList("etcd", etcd_addresses_, "Client addresses of the etcd members")
+        .SetValueName("HOST:PORT,...")
+        .Require();
+    options.AddPath("tls-dir", certificate_directory_, "Directory with the certificates for etcd")
+        .Require();
+    options.AddPath("key-file", key_file_, "File with the cluster key").Require();
+    options.AddChoice("redundancy", settings_.redundancy,
+                      {{"parity", Redundancy::kParity}, {"none", Redundancy::kNone}},
+                      "Protection against the loss of a disk");
+    options.AddSize("chunk-size", settings_.chunk_size, "Largest fragment of a write");
+    options.AddDuration("version-lifetime", version_lifetime_,
+                        "Longest time that one slice of a write may take");
+    options.AddDuration("lease-duration", lease_duration_,
+                        "Time for which a silent server or lock holder keeps its lease");
+  }
+
+  Status Run(const OptionSet& options) override {
+    SF_ASSIGN_OR_RETURN(MetaServiceOptions service_options, MakeServiceOptions(options));
+    SF_ASSIGN_OR_RETURN(const auto loop, EpollLoop::Create());
+    SF_ASSIGN_OR_RETURN(const auto signals,
+                        TerminationHandler::Create(*loop, [&] { loop->Stop(); }));
+    const auto network = CreateTcpNetwork(*loop);
+    SF_ASSIGN_OR_RETURN(const auto store,
+                        CreateEtcdStore(*loop, etcd_addresses_, certificate_directory_));
+    Result<std::unique_ptr<MetaService>> service = nullptr;
+    TaskScope startup;
+    startup.Spawn(MetaService::Create(*loop, *network, *store, std::move(service_options)),
+                  [&](Result<std::unique_ptr<MetaService>> result) {
+                    service = std::move(result);
+                    if (!service.ok()) return loop->Stop();
+                    spdlog::info("metadata service listening on {}", (*service)->GetAddress());
+                  });
+    loop->Run();
+    return service.status();
+  }
+
+ private:
+  Result<MetaServiceOptions> MakeServiceOptions(const OptionSet& options) const {
+    MetaServiceOptions result{.listen_address = listen_address_};
+    SF_RETURN_IF_ERROR(ValidateAddress(listen_address_));
+    SF_ASSIGN_OR_RETURN(result.cluster_key, ReadKeyFile(key_file_));
+    if (options.IsAssigned("redundancy")) result.redundancy = settings_.redundancy;
+    if (options.IsAssigned("chunk-size")) result.chunk_size = settings_.chunk_size;
+    SF_RETURN_IF_ERROR(AssignMilliseconds(options, "version-lifetime", version_lifetime_,
+                                          result.version_lifetime_ms));
+    SF_RETURN_IF_ERROR(
+        AssignMilliseconds(options, "lease-duration", lease_duration_, result.lease_duration_ms));
+    return result;
+  }
+
+  std::string listen_address_;
+  std::vector<std::string> etcd_addresses_;
+  std::string certificate_directory_;
+  std::string key_file_;
+  ClusterSettings settings_;
+  Duration version_lifetime_ = settings_.GetVersionLifetime();
+  Duration lease_duration_ = settings_.GetLeaseDuration();
+};
+
+const CommandRegistration<MetaCommand> kRegistration(
+    {.name = "meta",
+     .summary = "Run a metadata service",
+     .details = "The service keeps all state in etcd, so several can run at once. The first one "
+                "stores --redundancy, --chunk-size, --version-lifetime and --lease-duration; a "
+                "later one refuses to start if it is given other values.",
+     .examples = {"stripeflow meta --config /etc/stripeflow/meta.toml",
+                  "stripeflow meta --listen 10.0.0.1:7400 --etcd 10.0.0.1:2379,10.0.0.2:2379 "
+                  "--tls-dir tls --key-file cluster.key"},
+     .has_config_file = true});
+
+}  // namespace
+}  // namespace stripeflow

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "base/async.h"
+#include "etcd/key_value_store.h"
+
+namespace stripeflow::meta {
+
+// Merges concurrent transactions, because etcd's cost is mostly per request. Reads are merged with
+// reads and writes with writes, while earlier batches are in flight, so an idle store adds no
+// delay. A transaction that compares a key that its batch already writes is not applied.
+class BatchingStore final : public KeyValueStore {
+ public:
+  // At most this many transactions share a revision.
+  static constexpr std::size_t kMaxBatchSize = 256;
+
+  BatchingStore(EventLoop& loop, KeyValueStore& store) : loop_(loop), store_(store) {}
+
+  Task<Result<TransactionResult>> Execute(Transaction transaction) override;
+
+ private:
+  struct Request {
+    Transaction transaction;
+    Promise<Result<TransactionResult>> result;
+  };
+  using Batch = std::vector<Request>;
+  struct Queue {
+    Task<> (BatchingStore::*execute_batch)(Batch);
+    std::deque<Request> requests;
+    std::size_t worker_count = 0;
+  };
+
+  Task<> DrainQueue(Queue& queue);
+  Task<> ExecuteReads(Batch batch);
+  Task<> ExecuteWrites(Batch batch);
+  Task<> ExecuteAlone(Request request);
+
+  EventLoop& loop_;
+  KeyValueStore& store_;
+  Queue reads_{&BatchingStore::ExecuteReads};
+  Queue writes_{&BatchingStore::ExecuteWrites};
+  TaskScope tasks_;
+};
+
+}  // namespace stripeflow::meta

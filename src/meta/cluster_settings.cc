@@ -1,0 +1,78 @@
+#include "meta/cluster_settings.h"
+
+#include <bit>
+
+namespace stripeflow::meta {
+namespace {
+
+constexpr Duration kMinLeaseDuration = 2 * kHeartbeatInterval;
+
+ClusterSettings ApplyOptions(ClusterSettings settings, const MetaServiceOptions& options) {
+  settings.redundancy = options.redundancy.value_or(settings.redundancy);
+  settings.chunk_size = options.chunk_size.value_or(settings.chunk_size);
+  settings.version_lifetime_ms = options.version_lifetime_ms.value_or(settings.version_lifetime_ms);
+  settings.lease_duration_ms = options.lease_duration_ms.value_or(settings.lease_duration_ms);
+  return settings;
+}
+
+std::string FormatSettings(const ClusterSettings& settings) {
+  return fmt::format("redundancy={} chunk_size={} version_lifetime={}ms lease_duration={}ms",
+                     settings.redundancy == Redundancy::kParity ? "parity" : "none",
+                     settings.chunk_size, settings.version_lifetime_ms, settings.lease_duration_ms);
+}
+
+Status ValidateSettings(const ClusterSettings& settings) {
+  if (!std::has_single_bit(settings.chunk_size) || settings.chunk_size < kBlockSize ||
+      settings.chunk_size > kMaxPayloadSize) {
+    return MakeError(EINVAL, "chunk_size={} is not a power of two from {} to {}",
+                     settings.chunk_size, kBlockSize, kMaxPayloadSize);
+  }
+  if (settings.GetLeaseDuration() < kMinLeaseDuration) {
+    return MakeError(EINVAL, "lease_duration={}ms is below {}ms", settings.lease_duration_ms,
+                     kMinLeaseDuration / 1ms);
+  }
+  if (settings.version_lifetime_ms == 0) return MakeError(EINVAL, "version_lifetime is 0");
+  return {};
+}
+
+ClusterSettings CreateCluster(Operation& operation, EventLoop& loop, ClusterSettings settings) {
+  loop.FillSecureRandom(std::as_writable_bytes(std::span(&settings.cluster_id, 1)));
+  settings.cluster_id |= 1;
+  const std::int64_t now_ns = loop.GetUnixTimeNs();
+  operation.Watch(kFormatKey, 0);
+  operation.transaction().puts.push_back({kFormatKey, std::to_string(kFormatVersion)});
+  operation.Write(kSettingsKey, settings);
+  operation.Write(kMembershipKey, Marker());
+  operation.Write(kFiles.GetKey(kRootDirectoryId), FileInfo{.id = kRootDirectoryId,
+                                                            .type = FileType::kDirectory,
+                                                            .mode = 01777,
+                                                            .access_time_ns = now_ns,
+                                                            .parent = kRootDirectoryId});
+  operation.Write(kDirectoryTimes.GetKey(kRootDirectoryId), DirectoryTimes{now_ns, now_ns});
+  return settings;
+}
+
+}  // namespace
+
+Task<Result<ClusterSettings>> LoadOrCreateSettings(Operation& operation, EventLoop& loop,
+                                                   const MetaServiceOptions& options) {
+  const ClusterSettings initial = ApplyOptions({}, options);
+  SF_CO_RETURN_IF_ERROR(ValidateSettings(initial));
+  const KeyRange format_range{kFormatKey};
+  SF_CO_ASSIGN_OR_RETURN(const auto format, co_await ReadRange(operation.store(), format_range));
+  if (format.entries.empty()) co_return CreateCluster(operation, loop, initial);
+  if (format.entries[0].value != std::to_string(kFormatVersion)) {
+    co_return MakeError(EPROTONOSUPPORT,
+                        "etcd holds format_version={}, but this release supports only {}",
+                        format.entries[0].value, kFormatVersion);
+  }
+  SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await operation.Read<ClusterSettings>(kSettingsKey));
+  const ClusterSettings requested = ApplyOptions(stored.value, options);
+  if (requested.GetFields() != stored.value.GetFields()) {
+    co_return MakeError(EINVAL, "the cluster was created with {}, which cannot be changed to {}",
+                        FormatSettings(stored.value), FormatSettings(requested));
+  }
+  co_return stored.value;
+}
+
+}  // namespace stripeflow::meta

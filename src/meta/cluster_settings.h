@@ -1,0 +1,14 @@
+#pragma once
+
+#include "meta/meta_service.h"
+#include "meta/operation.h"
+
+namespace stripeflow::meta {
+
+// Returns the stored settings. In an empty store it first writes them, with the format version and
+// the root directory. EPROTONOSUPPORT for another format version, and EINVAL if `options` are
+// invalid or contradict the stored settings.
+Task<Result<ClusterSettings>> LoadOrCreateSettings(Operation& operation, EventLoop& loop,
+                                                   const MetaServiceOptions& options);
+
+}  // namespace stripeflow::meta

@@ -1,0 +1,243 @@
+#include "meta/directory_tree.h"
+
+#include <sys/stat.h>
+
+#include "meta/placement.h"
+
+namespace stripeflow::meta {
+namespace {
+
+// A rename watches every ancestor of its target.
+constexpr std::size_t kMaxRenameDepth = kMaxTransactionOperationCount / 2;
+
+Status ValidateCreateRequest(const CreateRequest& request) {
+  if (request.type > FileType::kSymlink) {
+    return MakeError(EINVAL, "unknown file type={}", static_cast<int>(request.type));
+  }
+  const std::string& target = request.symlink_target;
+  if (request.type != FileType::kSymlink) {
+    return target.empty() ? Status() : MakeError(EINVAL, "only a symlink has a symlink_target");
+  }
+  if (target.empty()) return MakeError(ENOENT, "symlink_target is empty");
+  if (target.size() > kMaxPathSize) {
+    return MakeError(ENAMETOOLONG, "symlink_target size={} exceeds {}", target.size(),
+                     kMaxPathSize);
+  }
+  if (target.find('\0') != std::string::npos) {
+    return MakeError(EINVAL, "symlink_target contains a null byte");
+  }
+  return {};
+}
+
+// Reads the directory that is to get a new entry, and watches only that it exists.
+Task<Result<FileInfo>> ReadParent(Operation& operation, const PathReference& path, FileId id) {
+  const std::string key = kFiles.GetKey(id);
+  SF_CO_ASSIGN_OR_RETURN(auto parent, co_await ReadValue<FileInfo>(operation.store(), key));
+  if (!parent.exists()) co_return MakePathError(ENOENT, path);
+  if (parent.value.type != FileType::kDirectory) co_return MakePathError(ENOTDIR, path);
+  operation.Watch(key, Comparison::kAnyExisting);
+  co_return std::move(parent.value);
+}
+
+// Resolves a path whose last entry is to be removed or replaced.
+Task<Result<ResolvedPath>> ResolveEntry(Operation& operation, const PathReference& path) {
+  Result<ResolvedPath> resolved = co_await ResolvePath(operation, path, /*follows_symlink=*/false);
+  if (resolved.ok() && resolved->name.empty()) {
+    co_return MakeError(EINVAL, "path='{}' does not end in a file name", path.path);
+  }
+  co_return resolved;
+}
+
+Status CheckEntryVersion(const EntryVersion& actual, const EntryVersion& expected,
+                         const PathReference& path) {
+  if (actual == expected) return {};
+  return MakeError(kPreconditionError, "{} has changed since the client read it", path.path);
+}
+
+// Watches the ancestors of `new_parent`, so that concurrent renames cannot form a cycle together.
+Task<Status> CheckNoCycle(Operation& operation, const RenameRequest& request, FileId directory,
+                          FileId new_parent) {
+  FileId ancestor = new_parent;
+  for (std::size_t depth = 0; ancestor != kRootDirectoryId; ++depth) {
+    if (ancestor == directory) {
+      co_return MakeError(EINVAL, "cannot move {} into its own subtree at {}", request.source.path,
+                          request.target.path);
+    }
+    if (depth == kMaxRenameDepth) co_return MakePathError(ENAMETOOLONG, request.target);
+    SF_CO_ASSIGN_OR_RETURN(const auto file,
+                           co_await operation.Read<FileInfo>(kFiles.GetKey(ancestor)));
+    if (!file.exists()) co_return MakeConflictError();
+    ancestor = file.value.parent;
+  }
+  co_return Status();
+}
+
+Task<Status> CheckEmpty(Operation& operation, const PathReference& path, FileId directory) {
+  // Every new entry rewrites this key.
+  SF_CO_RETURN_IF_ERROR(co_await operation.Read<DirectoryTimes>(kDirectoryTimes.GetKey(directory)));
+  const KeyRange range = kEntries.GetChildRange(directory, 1);
+  SF_CO_ASSIGN_OR_RETURN(const RangeResult first, co_await ReadRange(operation.store(), range));
+  co_return first.entries.empty() ? Status() : MakePathError(ENOTEMPTY, path);
+}
+
+}  // namespace
+
+Task<Result<CreateReply>> DirectoryTree::Create(Operation& operation,
+                                                const CreateRequest& request) {
+  SF_CO_RETURN_IF_ERROR(ValidateCreateRequest(request));
+  const bool opens_existing = !request.is_exclusive && request.type == FileType::kRegular;
+  SF_CO_ASSIGN_OR_RETURN(const ResolvedPath resolved,
+                         co_await ResolvePath(operation, request.path, opens_existing));
+  CreateReply reply{.is_created = resolved.id == 0};
+  if (!reply.is_created) {
+    if (!opens_existing) co_return MakePathError(EEXIST, request.path);
+    SF_CO_ASSIGN_OR_RETURN(reply.file, co_await ReadFile(operation, request.path, resolved));
+    // Like a lookup, an open takes effect at its read and conflicts with nothing.
+    operation.DiscardWatches();
+    if (reply.file.type == FileType::kDirectory) co_return MakePathError(EISDIR, request.path);
+    co_return reply;
+  }
+  if (resolved.name.empty()) co_return MakePathError(ENOENT, request.path);
+  if (resolved.has_trailing_slash && request.type != FileType::kDirectory) {
+    co_return MakePathError(EISDIR, request.path);
+  }
+  SF_CO_ASSIGN_OR_RETURN(reply.file, co_await MakeFile(operation, request, resolved));
+  LinkFile(operation, reply.file, resolved);
+  if (request.type == FileType::kDirectory) TouchDirectory(operation, reply.file.id);
+  co_return reply;
+}
+
+Task<Result<FileInfo>> DirectoryTree::MakeFile(Operation& operation, const CreateRequest& request,
+                                               const ResolvedPath& resolved) {
+  auto view_task = views_.GetCurrentView();
+  view_task.Start();
+  SF_CO_ASSIGN_OR_RETURN(const FileInfo parent,
+                         co_await ReadParent(operation, request.path, resolved.parent));
+  SF_CO_ASSIGN_OR_RETURN(const auto view, co_await view_task);
+  const std::int64_t now_ns = clock_.GetUnixTimeNs();
+  FileInfo file{.type = request.type,
+                .mode = request.mode & ALLPERMS,
+                .uid = request.uid,
+                .gid = request.gid,
+                .access_time_ns = now_ns,
+                .modification_time_ns = now_ns,
+                .symlink_target = request.symlink_target};
+  SF_CO_ASSIGN_OR_RETURN(file.id, co_await file_ids_.Allocate(view->revision));
+  if ((parent.mode & S_ISGID) != 0) {
+    file.gid = parent.gid;
+    if (file.type == FileType::kDirectory) file.mode |= S_ISGID;
+  }
+  if (file.type == FileType::kRegular) {
+    SF_CO_ASSIGN_OR_RETURN(file.layout,
+                           ChooseLayout(*view, file.id, request.stripe_size, request.stripe_count));
+    operation.Watch(kMembershipKey, view->revision);
+  }
+  co_return file;
+}
+
+Task<Result<RemoveReply>> DirectoryTree::Remove(Operation& operation,
+                                                const RemoveRequest& request) {
+  SF_CO_ASSIGN_OR_RETURN(const ResolvedPath resolved,
+                         co_await ResolveEntry(operation, request.path));
+  SF_CO_ASSIGN_OR_RETURN(const FileInfo file, co_await ReadFile(operation, request.path, resolved));
+  SF_CO_RETURN_IF_ERROR(CheckEntryVersion(GetEntryVersion(file), request.expected, request.path));
+  SF_CO_RETURN_IF_ERROR(co_await UnlinkFile(operation, request.path, file, request.is_directory,
+                                            request.orphan_session));
+  DeleteEntry(operation, resolved);
+  co_return RemoveReply{file.id};
+}
+
+Task<Result<RemoveReply>> DirectoryTree::Rename(Operation& operation,
+                                                const RenameRequest& request) {
+  SF_CO_ASSIGN_OR_RETURN(const ResolvedPath source,
+                         co_await ResolveEntry(operation, request.source));
+  SF_CO_ASSIGN_OR_RETURN(const ResolvedPath target,
+                         co_await ResolveEntry(operation, request.target));
+  SF_CO_ASSIGN_OR_RETURN(FileInfo file, co_await ReadFile(operation, request.source, source));
+  SF_CO_RETURN_IF_ERROR(
+      CheckEntryVersion(GetEntryVersion(file), request.expected_source, request.source));
+  if (target.id != 0 && !request.allows_replace) co_return MakePathError(EEXIST, request.target);
+  if (target.id == file.id) co_return RemoveReply();
+  const bool is_directory = file.type == FileType::kDirectory;
+  if (target.has_trailing_slash && !is_directory) co_return MakePathError(ENOTDIR, request.target);
+  SF_CO_RETURN_IF_ERROR(co_await ReadParent(operation, request.target, target.parent));
+  if (is_directory && target.parent != source.parent) {
+    SF_CO_RETURN_IF_ERROR(co_await CheckNoCycle(operation, request, file.id, target.parent));
+  }
+  FileInfo replaced;
+  if (target.id != 0) {
+    SF_CO_ASSIGN_OR_RETURN(replaced, co_await ReadFile(operation, request.target, target));
+    SF_CO_RETURN_IF_ERROR(co_await UnlinkFile(operation, request.target, replaced, is_directory,
+                                              request.orphan_session));
+  }
+  SF_CO_RETURN_IF_ERROR(
+      CheckEntryVersion(GetEntryVersion(replaced), request.expected_target, request.target));
+  DeleteEntry(operation, source);
+  LinkFile(operation, file, target);
+  co_return RemoveReply{target.id};
+}
+
+Task<Result<EmptyReply>> DirectoryTree::ReleaseOrphan(Operation& operation,
+                                                      const ReleaseOrphanRequest& request) {
+  const std::string key = kOrphans.GetKey(request.session, request.file);
+  SF_CO_ASSIGN_OR_RETURN(const auto orphan, co_await operation.Read<Marker>(key));
+  if (!orphan.exists()) co_return EmptyReply();
+  SF_CO_ASSIGN_OR_RETURN(const auto file,
+                         co_await operation.Read<FileInfo>(kFiles.GetKey(request.file)));
+  if (file.exists()) DeleteFile(operation, file.value);
+  operation.Delete(key);
+  co_return EmptyReply();
+}
+
+void DirectoryTree::LinkFile(Operation& operation, FileInfo& file, const ResolvedPath& resolved) {
+  file.parent = resolved.parent;
+  file.name = resolved.name;
+  file.entry_revision = kCommitRevision;
+  file.change_time_ns = clock_.GetUnixTimeNs();
+  operation.Write(kFiles.GetKey(file.id), file);
+  operation.Write(kEntries.GetKey(file.parent, file.name), EntryRecord{file.id, file.type});
+  TouchDirectory(operation, file.parent);
+}
+
+void DirectoryTree::DeleteEntry(Operation& operation, const ResolvedPath& resolved) {
+  operation.Delete(kEntries.GetKey(resolved.parent, resolved.name));
+  TouchDirectory(operation, resolved.parent);
+}
+
+Task<Status> DirectoryTree::UnlinkFile(Operation& operation, const PathReference& path,
+                                       FileInfo file, bool expects_directory,
+                                       SessionId orphan_session) {
+  if ((file.type == FileType::kDirectory) != expects_directory) {
+    co_return MakePathError(expects_directory ? ENOTDIR : EISDIR, path);
+  }
+  if (expects_directory) SF_CO_RETURN_IF_ERROR(co_await CheckEmpty(operation, path, file.id));
+  if (file.type == FileType::kRegular && orphan_session != 0) {
+    const std::string key = kSessions.GetKey(orphan_session);
+    SF_CO_ASSIGN_OR_RETURN(const auto session,
+                           co_await ReadValue<SessionRecord>(operation.store(), key));
+    if (session.exists()) {
+      file.parent = 0;
+      file.name.clear();
+      file.change_time_ns = clock_.GetUnixTimeNs();
+      operation.Watch(key, Comparison::kAnyExisting);
+      operation.Write(kFiles.GetKey(file.id), file);
+      operation.Write(kOrphans.GetKey(orphan_session, file.id), Marker());
+      co_return Status();
+    }
+  }
+  DeleteFile(operation, file);
+  co_return Status();
+}
+
+void DirectoryTree::DeleteFile(Operation& operation, const FileInfo& file) {
+  operation.Delete(kFiles.GetKey(file.id));
+  if (file.type == FileType::kDirectory) operation.Delete(kDirectoryTimes.GetKey(file.id));
+  if (file.type == FileType::kRegular) events_.Append(operation, {file.id, file.layout.servers});
+}
+
+void DirectoryTree::TouchDirectory(Operation& operation, FileId id) {
+  const std::int64_t now_ns = clock_.GetUnixTimeNs();
+  operation.Write(kDirectoryTimes.GetKey(id), DirectoryTimes{now_ns, now_ns});
+}
+
+}  // namespace stripeflow::meta

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "meta/event_log.h"
+#include "meta/file_id_allocator.h"
+#include "meta/path_resolver.h"
+#include "meta/view_cache.h"
+
+namespace stripeflow::meta {
+
+// The calls that give files their names and take them away.
+class DirectoryTree {
+ public:
+  DirectoryTree(OperationRunner& runner, ViewCache& views, EventLog& events)
+      : clock_(runner.loop()), views_(views), events_(events), file_ids_(runner) {}
+
+  Task<Result<CreateReply>> Create(Operation& operation, const CreateRequest& request);
+  Task<Result<RemoveReply>> Remove(Operation& operation, const RemoveRequest& request);
+  Task<Result<RemoveReply>> Rename(Operation& operation, const RenameRequest& request);
+  Task<Result<EmptyReply>> ReleaseOrphan(Operation& operation, const ReleaseOrphanRequest& request);
+
+ private:
+  Task<Result<FileInfo>> MakeFile(Operation& operation, const CreateRequest& request,
+                                  const ResolvedPath& resolved);
+  // Buffers the record of `file` and its entry.
+  void LinkFile(Operation& operation, FileInfo& file, const ResolvedPath& resolved);
+  void DeleteEntry(Operation& operation, const ResolvedPath& resolved);
+  // Deletes a file that loses its name, or makes it an orphan.
+  Task<Status> UnlinkFile(Operation& operation, const PathReference& path, FileInfo file,
+                          bool expects_directory, SessionId orphan_session);
+  void DeleteFile(Operation& operation, const FileInfo& file);
+  void TouchDirectory(Operation& operation, FileId id);
+
+  const Clock& clock_;
+  ViewCache& views_;
+  EventLog& events_;
+  FileIdAllocator file_ids_;
+};
+
+}  // namespace stripeflow::meta

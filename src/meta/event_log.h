@@ -1,0 +1,48 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "meta/operation.h"
+
+namespace stripeflow::meta {
+
+// The revision-ordered log of deletions and truncates.
+//
+// A transaction does not know its own revision, and a shared counter would make all deletions
+// conflict. So an event is first written to kNewEvents, and later moved to its revision in kEvents.
+// Readers merge both tables, and share a cache of the log's tail.
+class EventLog {
+ public:
+  explicit EventLog(OperationRunner& runner) : runner_(runner), load_mutex_(runner.loop(), 1) {}
+
+  void Append(Operation& operation, const EventRecord& event);
+  Task<Result<FileEventPage>> Read(ServerId server, Revision after_revision);
+
+  // Moves the new events to their revisions.
+  Task<Status> SortNewEvents();
+  // Deletes the sorted events that every server has applied.
+  Task<Result<EmptyReply>> Trim(Operation& operation);
+
+ private:
+  struct Event {
+    Revision revision = 0;
+    EventRecord record;
+  };
+  // All events in (`start_revision`, `end_revision`].
+  struct Window {
+    Revision start_revision = 0;
+    Revision end_revision = 0;
+    std::deque<Event> events;
+  };
+
+  Task<Result<Window>> LoadWindow(Revision start_revision);
+  Task<Status> ExtendTail(Revision last_revision);
+  static FileEventPage BuildPage(const Window& window, ServerId server, Revision after_revision);
+
+  OperationRunner& runner_;
+  Semaphore load_mutex_;
+  Window tail_;
+};
+
+}  // namespace stripeflow::meta

@@ -1,0 +1,81 @@
+#include "meta/file_attributes.h"
+
+#include <sys/stat.h>
+
+#include "meta/file_queries.h"
+#include "meta/path_resolver.h"
+
+namespace stripeflow::meta {
+namespace {
+
+Result<Truncate> MakeTruncate(const Layout& layout, const TruncateRequest& request) {
+  if (request.size > kMaxFileSize) {
+    return MakeError(EFBIG, "size={} exceeds {}", request.size, kMaxFileSize);
+  }
+  if (request.versions.size() != layout.servers.size()) {
+    return MakeError(EINVAL, "version_count={} differs from server_count={}",
+                     request.versions.size(), layout.servers.size());
+  }
+  Truncate truncate{.size = request.size};
+  for (std::uint32_t index = 0; index < layout.servers.size(); ++index) {
+    truncate.boundaries.push_back(
+        {layout.servers[index], request.versions[index], layout.GetLocalSize(index, request.size)});
+  }
+  return truncate;
+}
+
+}  // namespace
+
+Task<Result<FileInfo>> FileAttributes::Set(Operation& operation,
+                                           const SetAttributesRequest& request) {
+  SF_CO_ASSIGN_OR_RETURN(FileInfo file, co_await ReadFile(operation, request.file));
+  SF_CO_RETURN_IF_ERROR(co_await AddDirectoryTimes(operation, file));
+  const std::int64_t now_ns = clock_.GetUnixTimeNs();
+  const bool sets_permissions = request.mode || request.uid || request.gid;
+  if (sets_permissions && file.permission_version++ != request.expected_permission_version) {
+    co_return MakeError(kPreconditionError, "the mode or owner of file={} has changed", file.id);
+  }
+  std::optional<std::int64_t> modification_time_ns = request.modification_time_ns;
+  if (modification_time_ns && request.raises_modification_time) {
+    if (*modification_time_ns <= file.modification_time_ns) {
+      modification_time_ns.reset();
+    } else if (operation.is_retry()) {
+      // The current time also satisfies the other writers that contend for this file.
+      modification_time_ns = std::max(*modification_time_ns, now_ns);
+    }
+    if (!modification_time_ns && !sets_permissions && !request.access_time_ns) co_return file;
+  }
+  file.mode = request.mode.value_or(file.mode) & ALLPERMS;
+  file.uid = request.uid.value_or(file.uid);
+  file.gid = request.gid.value_or(file.gid);
+  file.access_time_ns = request.access_time_ns.value_or(file.access_time_ns);
+  file.modification_time_ns = modification_time_ns.value_or(file.modification_time_ns);
+  file.change_time_ns = now_ns;
+  operation.Write(kFiles.GetKey(file.id), file);
+  if (file.type == FileType::kDirectory && modification_time_ns) {
+    operation.Write(kDirectoryTimes.GetKey(file.id), DirectoryTimes{*modification_time_ns, now_ns});
+  }
+  co_return file;
+}
+
+Task<Result<TruncateReply>> FileAttributes::CommitTruncate(Operation& operation,
+                                                           const TruncateRequest& request) {
+  SF_CO_ASSIGN_OR_RETURN(FileInfo file, co_await ReadFile(operation, request.file));
+  if (file.type != FileType::kRegular) {
+    co_return MakeError(file.type == FileType::kDirectory ? EISDIR : EINVAL,
+                        "file={} is not a regular file", file.id);
+  }
+  SF_CO_ASSIGN_OR_RETURN(Truncate truncate, MakeTruncate(file.layout, request));
+  if (file.last_truncate.revision != request.expected_revision) {
+    // The refusal stays true whatever happens to the file, so it needs no watch.
+    operation.DiscardWatches();
+    co_return TruncateReply{false, file.last_truncate};
+  }
+  file.last_truncate = {kCommitRevision, request.expected_revision, request.size};
+  file.modification_time_ns = file.change_time_ns = clock_.GetUnixTimeNs();
+  operation.Write(kFiles.GetKey(file.id), file);
+  events_.Append(operation, {file.id, file.layout.servers, std::move(truncate)});
+  co_return TruncateReply{true, file.last_truncate};
+}
+
+}  // namespace stripeflow::meta

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "meta/event_log.h"
+
+namespace stripeflow::meta {
+
+// The calls that change a file without changing its name.
+class FileAttributes {
+ public:
+  FileAttributes(const Clock& clock, EventLog& events) : clock_(clock), events_(events) {}
+
+  Task<Result<FileInfo>> Set(Operation& operation, const SetAttributesRequest& request);
+  Task<Result<TruncateReply>> CommitTruncate(Operation& operation, const TruncateRequest& request);
+
+ private:
+  const Clock& clock_;
+  EventLog& events_;
+};
+
+}  // namespace stripeflow::meta

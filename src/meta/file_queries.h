@@ -1,0 +1,17 @@
+#pragma once
+
+#include "meta/operation.h"
+
+// The calls that only read the namespace.
+namespace stripeflow::meta {
+
+Task<Result<FileInfo>> LookUpFile(Operation& operation, const LookupRequest& request);
+Task<Result<DirectoryPage>> ReadDirectory(Operation& operation,
+                                          const ReadDirectoryRequest& request);
+Task<Result<FilePage>> ListFiles(Operation& operation, const ListFilesRequest& request);
+Task<Result<FilePage>> GetLayouts(Operation& operation, const GetLayoutsRequest& request);
+
+// Fills in the times of a directory, which are stored apart from its record.
+Task<Status> AddDirectoryTimes(Operation& operation, FileInfo& file);
+
+}  // namespace stripeflow::meta

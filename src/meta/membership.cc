@@ -1,0 +1,189 @@
+#include "meta/membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include "meta/file_queries.h"
+#include "meta/registration.h"
+
+namespace stripeflow::meta {
+namespace {
+
+// Long enough for a heartbeat that has to fail over from a paused service.
+constexpr Duration kLivenessTimeout = 3 * kHeartbeatInterval;
+
+Task<Result<ServerRecord>> ReadServer(Operation& operation, ServerId id) {
+  SF_CO_ASSIGN_OR_RETURN(auto stored, co_await operation.Read<ServerRecord>(kServers.GetKey(id)));
+  if (!stored.exists()) co_return MakeError(ENXIO, "server={} is not registered", id);
+  co_return std::move(stored.value);
+}
+
+// Buffers `progress` and returns the server's record, if `incarnation` is the latest.
+Task<Result<ServerRecord>> PublishProgress(Operation& operation, ServerId id,
+                                           Incarnation incarnation, ServerProgress progress) {
+  const std::string key = kServerLeases.GetKey(id);
+  auto lease_task = operation.Read<ServerProgress>(key);
+  lease_task.Start();
+  SF_CO_ASSIGN_OR_RETURN(auto stored, co_await operation.Read<ServerRecord>(kServers.GetKey(id)));
+  SF_CO_ASSIGN_OR_RETURN(const auto lease, co_await lease_task);
+  if (!stored.exists() || stored.value.is_removed) {
+    co_return MakeError(kSupersededError, "server={} is not a member of the cluster", id);
+  }
+  if (stored.value.incarnation != incarnation) {
+    co_return MakeError(kSupersededError, "incarnation={} of server={} is superseded by {} at {}",
+                        incarnation, id, stored.value.incarnation, stored.value.address);
+  }
+  // Requests can arrive out of order.
+  if (progress.position < lease.value.position) progress = lease.value;
+  progress.view_revision = std::max(progress.view_revision, lease.value.view_revision);
+  progress.event_revision = std::max(progress.event_revision, lease.value.event_revision);
+  operation.Write(key, progress);
+  co_return std::move(stored.value);
+}
+
+Task<Result<Revision>> RenewLease(Operation& operation, const HeartbeatRequest& request) {
+  SF_CO_ASSIGN_OR_RETURN(
+      ServerRecord record,
+      co_await PublishProgress(operation, request.server, request.incarnation, request.progress));
+  if (record.is_shut_down) {
+    co_return MakeError(kSupersededError, "server={} has shut down", request.server);
+  }
+  const bool ends_repair = request.is_recovered && (record.repair || record.is_degraded);
+  if (ends_repair) {
+    record.repair.reset();
+    record.is_degraded = false;
+  }
+  if (ends_repair || !record.is_live) {
+    record.is_live = true;
+    record.is_expired = false;
+    WriteServer(operation, request.server, record);
+  }
+  co_return kCommitRevision;
+}
+
+Task<Result<bool>> WriteDownState(Operation& operation, ServerId id, Revision lease_revision,
+                                  bool is_expired) {
+  SF_CO_ASSIGN_OR_RETURN(const auto lease,
+                         co_await operation.Read<ServerProgress>(kServerLeases.GetKey(id)));
+  if (lease.revision != lease_revision) co_return false;
+  SF_CO_ASSIGN_OR_RETURN(ServerRecord record, co_await ReadServer(operation, id));
+  if (record.is_expired || (!record.is_live && !is_expired)) co_return false;
+  record.is_live = false;
+  record.is_expired = is_expired;
+  WriteServer(operation, id, record);
+  co_return true;
+}
+
+}  // namespace
+
+Membership::Membership(OperationRunner& runner, ViewCache& views, EventLog& events)
+    : runner_(runner),
+      views_(views),
+      events_(events),
+      tracker_(runner.loop(), views.settings().GetLeaseDuration()) {}
+
+Task<Result<RegisterReply>> Membership::Register(RegisterRequest request) {
+  auto registration = runner_.RunOnce<RegisterReply>(request.request_id, [&](Operation& operation) {
+    return RegisterServer(operation, views_, request);
+  });
+  SF_CO_ASSIGN_OR_RETURN(RegisterReply reply, co_await registration);
+  spdlog::info("server={} registered with incarnation={}", request.server, reply.incarnation);
+  SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views_.GetCurrentView());
+  reply.view = *view;
+  co_return reply;
+}
+
+Task<Result<HeartbeatReply>> Membership::HandleHeartbeat(std::uint64_t connection_id,
+                                                         HeartbeatRequest request) {
+  last_renewals_.try_emplace(connection_id);
+  auto renewal =
+      runner_.Run<Revision>([&](Operation& operation) { return RenewLease(operation, request); });
+  SF_CO_ASSIGN_OR_RETURN(const Revision revision, co_await renewal);
+  if (last_renewals_.contains(connection_id))
+    last_renewals_[connection_id] = {request.server, revision};
+  // Read after the renewal, so that the view has every registration that preceded it.
+  auto view_task = views_.GetCurrentView();
+  view_task.Start();
+  HeartbeatReply reply;
+  SF_CO_ASSIGN_OR_RETURN(reply.events,
+                         co_await events_.Read(request.server, request.events_after_revision));
+  SF_CO_ASSIGN_OR_RETURN(const auto view, co_await view_task);
+  if (view->revision > request.known_view_revision) reply.view = *view;
+  co_return reply;
+}
+
+Task<Status> Membership::HandleDisconnect(std::uint64_t connection_id) {
+  const auto entry = last_renewals_.extract(connection_id);
+  if (entry.empty() || entry.mapped().revision == 0) co_return Status();
+  co_return co_await MarkDown(entry.mapped(), /*is_expired=*/false);
+}
+
+Task<Status> Membership::CheckLeases() {
+  SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views_.GetCurrentView());
+  const KeyRange range = kServerLeases.GetRange();
+  SF_CO_ASSIGN_OR_RETURN(const RangeResult leases, co_await ReadRange(runner_.store(), range));
+  tracker_.Update(leases.entries);
+  std::vector<Task<Status>> updates;
+  for (const KeyValue& lease : leases.entries) {
+    const ServerInfo* server =
+        view->FindServer(static_cast<ServerId>(kServerLeases.ParseId(lease.key)));
+    if (server == nullptr || server->expired_revision != 0) continue;
+    const bool is_expired = tracker_.IsExpired(lease.key);
+    if (is_expired || (server->is_live && tracker_.GetIdleTime(lease.key) > kLivenessTimeout)) {
+      updates.push_back(MarkDown({server->id, lease.revision}, is_expired));
+    }
+  }
+  co_return co_await WhenAllSucceed(std::move(updates));
+}
+
+Task<Status> Membership::MarkDown(Renewal renewal, bool is_expired) {
+  auto update = runner_.Run<bool>([&](Operation& operation) {
+    return WriteDownState(operation, renewal.server, renewal.revision, is_expired);
+  });
+  SF_CO_ASSIGN_OR_RETURN(const bool is_changed, co_await update);
+  if (is_changed) {
+    spdlog::info("server={} {}", renewal.server, is_expired ? "has lost its lease" : "is not live");
+  }
+  co_return Status();
+}
+
+Task<Result<EmptyReply>> ShutDownServer(Operation& operation, const ShutDownRequest& request) {
+  SF_CO_ASSIGN_OR_RETURN(
+      ServerRecord record,
+      co_await PublishProgress(operation, request.server, request.incarnation, request.progress));
+  record.is_live = false;
+  record.is_expired = record.is_shut_down = true;
+  WriteServer(operation, request.server, record);
+  co_return EmptyReply();
+}
+
+Task<Result<EmptyReply>> SetDraining(Operation& operation, const SetDrainingRequest& request) {
+  SF_CO_ASSIGN_OR_RETURN(ServerRecord record, co_await ReadServer(operation, request.server));
+  if (record.is_removed) co_return MakeError(ENXIO, "server={} was removed", request.server);
+  record.is_draining = request.is_draining;
+  WriteServer(operation, request.server, record);
+  co_return EmptyReply();
+}
+
+Task<Result<EmptyReply>> RemoveServer(Operation& operation, const RemoveServerRequest& request) {
+  SF_CO_ASSIGN_OR_RETURN(ServerRecord record, co_await ReadServer(operation, request.server));
+  if (record.is_removed) co_return EmptyReply();
+  if (!record.is_draining) {
+    co_return MakeError(ENOTEMPTY, "server={} must be drained first", request.server);
+  }
+  // No file is placed on the server while its watched record says that it is draining.
+  ListFilesRequest listing{.server = request.server};
+  do {
+    SF_CO_ASSIGN_OR_RETURN(const FilePage page, co_await ListFiles(operation, listing));
+    if (!page.files.empty()) {
+      co_return MakeError(ENOTEMPTY, "server={} is still in the server set of file={}",
+                          request.server, page.files[0].id);
+    }
+    listing.first_id = page.next_id;
+  } while (listing.first_id != 0);
+  record.is_removed = true;
+  WriteServer(operation, request.server, record);
+  operation.Delete(kServerLeases.GetKey(request.server));
+  co_return EmptyReply();
+}
+
+}  // namespace stripeflow::meta

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+
+#include "meta/event_log.h"
+#include "meta/lease_tracker.h"
+#include "meta/view_cache.h"
+
+namespace stripeflow::meta {
+
+// The leases and states of the storage servers.
+class Membership {
+ public:
+  Membership(OperationRunner& runner, ViewCache& views, EventLog& events);
+
+  Task<Result<RegisterReply>> Register(RegisterRequest request);
+  // `connection_id` identifies the connection on which the request arrived.
+  Task<Result<HeartbeatReply>> HandleHeartbeat(std::uint64_t connection_id,
+                                               HeartbeatRequest request);
+  // A server whose last heartbeat used this connection has probably died, so it stops being live.
+  Task<Status> HandleDisconnect(std::uint64_t connection_id);
+  // Marks silent servers as not live, and later as expired.
+  Task<Status> CheckLeases();
+
+ private:
+  struct Renewal {
+    ServerId server = 0;
+    Revision revision = 0;
+  };
+
+  // Does nothing if the server has renewed its lease since `renewal`.
+  Task<Status> MarkDown(Renewal renewal, bool is_expired);
+
+  OperationRunner& runner_;
+  ViewCache& views_;
+  EventLog& events_;
+  LeaseTracker tracker_;
+  std::map<std::uint64_t, Renewal> last_renewals_;  // By connection id.
+};
+
+Task<Result<EmptyReply>> ShutDownServer(Operation& operation, const ShutDownRequest& request);
+Task<Result<EmptyReply>> SetDraining(Operation& operation, const SetDrainingRequest& request);
+Task<Result<EmptyReply>> RemoveServer(Operation& operation, const RemoveServerRequest& request);
+
+}  // namespace stripeflow::meta

@@ -1,0 +1,43 @@
+#include "meta/operation.h"
+
+namespace stripeflow::meta {
+namespace {
+
+constexpr Duration kConflictTimeout = 5s;
+constexpr std::size_t kImmediateRetryCount = 2;
+
+}  // namespace
+
+Task<Result<RangeResult>> ReadRange(KeyValueStore& store, KeyRange range) {
+  Transaction transaction;
+  transaction.reads.push_back(std::move(range));
+  SF_CO_ASSIGN_OR_RETURN(TransactionResult result, co_await store.Execute(std::move(transaction)));
+  co_return std::move(result.ranges[0]);
+}
+
+Task<Status> WhenAllSucceed(std::vector<Task<Status>> tasks) {
+  const std::vector<Status> results = co_await WhenAll(std::move(tasks));
+  for (const Status& result : results) SF_CO_RETURN_IF_ERROR(result);
+  co_return Status();
+}
+
+Task<Result<Revision>> Operation::Commit() {
+  SF_CO_ASSIGN_OR_RETURN(const TransactionResult result,
+                         co_await store_.Execute(std::move(transaction_)));
+  if (!result.is_applied) co_return MakeConflictError();
+  co_return result.revision;
+}
+
+Task<Status> OperationRunner::BackOff(TimePoint start_time, std::size_t conflict_count) {
+  if (conflict_count < kImmediateRetryCount) co_return Status();
+  if (loop_.Now() - start_time > kConflictTimeout) {
+    co_return MakeError(kMetaUnavailableError, "too much contention: conflict_count={}",
+                        conflict_count);
+  }
+  const Duration limit =
+      1ms * (1 << std::min<std::size_t>(conflict_count - kImmediateRetryCount, 5));
+  co_await SleepFor(loop_, AddJitter(loop_, limit));
+  co_return Status();
+}
+
+}  // namespace stripeflow::meta

@@ -1,0 +1,153 @@
+#pragma once
+
+#include <string>
+
+#include "base/async.h"
+#include "etcd/key_value_store.h"
+#include "meta/schema.h"
+
+namespace stripeflow::meta {
+
+// What an operation has read is outdated. OperationRunner starts the operation again.
+inline Status MakeConflictError() { return {ERESTART, "conflict with a concurrent operation"}; }
+inline bool IsConflict(const Status& error) { return error.code() == ERESTART; }
+
+// The value of a key, or the default value with `revision` 0 if the key is missing.
+template <typename T>
+struct Stored {
+  T value{};
+  Revision revision = 0;
+  bool exists() const { return revision != 0; }
+};
+
+Task<Result<RangeResult>> ReadRange(KeyValueStore& store, KeyRange range);
+
+// Runs `tasks` concurrently and returns the first error, if any.
+Task<Status> WhenAllSucceed(std::vector<Task<Status>> tasks);
+
+template <typename T>
+Task<Result<Stored<T>>> ReadValue(KeyValueStore& store, std::string key) {
+  KeyRange range{std::move(key)};
+  SF_CO_ASSIGN_OR_RETURN(const RangeResult result, co_await ReadRange(store, std::move(range)));
+  Stored<T> stored;
+  if (result.entries.empty()) co_return stored;
+  SF_CO_ASSIGN_OR_RETURN(stored.value, DecodeValue<T>(result.entries[0]));
+  stored.revision = result.entries[0].revision;
+  co_return stored;
+}
+
+// One attempt at an optimistic transaction. It buffers writes, which are committed only if the
+// watched keys are unchanged. Reads do not see the buffered writes.
+class Operation {
+ public:
+  Operation(KeyValueStore& store, bool is_retry) : store_(store), is_retry_(is_retry) {}
+
+  KeyValueStore& store() const { return store_; }
+  bool is_retry() const { return is_retry_; }
+  Transaction& transaction() { return transaction_; }
+
+  // Reads and watches `key`.
+  template <typename T>
+  Task<Result<Stored<T>>> Read(std::string key) {
+    Result<Stored<T>> stored = co_await ReadValue<T>(store_, key);
+    if (stored.ok()) Watch(std::move(key), stored->revision);
+    co_return stored;
+  }
+  void Watch(std::string key, Revision revision) {
+    transaction_.comparisons.push_back({std::move(key), revision});
+  }
+  // Replaces an earlier Write of `key`.
+  template <typename T>
+  void Write(std::string key, const T& value) {
+    std::erase_if(transaction_.puts, [&](const Put& put) { return put.key == key; });
+    transaction_.puts.push_back({std::move(key), EncodeValue(value)});
+  }
+  void Delete(std::string key) { transaction_.deletions.push_back({std::move(key)}); }
+  void DiscardWatches() { transaction_.comparisons.clear(); }
+  void DiscardWrites() {
+    transaction_.puts.clear();
+    transaction_.deletions.clear();
+  }
+
+  // Returns the revision of the writes, or a conflict error.
+  Task<Result<Revision>> Commit();
+
+ private:
+  KeyValueStore& store_;
+  bool is_retry_;
+  Transaction transaction_;
+};
+
+// Runs operations until they commit without a conflict.
+class OperationRunner {
+ public:
+  template <typename Reply>
+  using Body = Function<Task<Result<Reply>>(Operation&)>;
+
+  OperationRunner(EventLoop& loop, KeyValueStore& store) : loop_(loop), store_(store) {}
+
+  EventLoop& loop() const { return loop_; }
+  KeyValueStore& store() const { return store_; }
+
+  // For reads, and for writes that may be applied twice. After an error nothing is written.
+  template <typename Reply>
+  Task<Result<Reply>> Run(Body<Reply> body) {
+    return Repeat<Reply>(std::move(body), std::nullopt);
+  }
+  // Stores the outcome with the writes. Every copy of the request gets that outcome, even an error.
+  template <typename Reply>
+  Task<Result<Reply>> RunOnce(RequestId id, Body<Reply> body) {
+    return Repeat<Reply>(std::move(body), kRequests.GetKey(id.client_id, id.sequence));
+  }
+
+ private:
+  template <typename Reply>
+  Task<Result<Reply>> Repeat(Body<Reply> body, std::optional<std::string> request_key) {
+    const TimePoint start_time = loop_.Now();
+    for (std::size_t conflict_count = 0;; ++conflict_count) {
+      Operation operation(store_, conflict_count > 0);
+      Result<Reply> reply = co_await body(operation);
+      if (request_key && IsFinal(reply.status())) {
+        reply = co_await CommitOnce(operation, *request_key, std::move(reply));
+      } else if (reply.ok() && operation.transaction().has_writes()) {
+        reply = co_await Commit(operation, std::move(reply));
+      }
+      if (!IsConflict(reply.status())) co_return reply;
+      SF_CO_RETURN_IF_ERROR(co_await BackOff(start_time, conflict_count));
+    }
+  }
+
+  template <typename Reply>
+  static Task<Result<Reply>> Commit(Operation& operation, Result<Reply> reply) {
+    SF_CO_ASSIGN_OR_RETURN(const Revision revision, co_await operation.Commit());
+    if (reply.ok()) ResolveRevision(*reply, revision);
+    co_return reply;
+  }
+
+  template <typename Reply>
+  Task<Result<Reply>> CommitOnce(Operation& operation, std::string key, Result<Reply> reply) {
+    if (!reply.ok()) operation.DiscardWrites();
+    operation.Watch(key, 0);
+    operation.Write(key,
+                    RequestRecord{reply.status().code(),
+                                  reply.ok() ? EncodeValue(*reply) : reply.status().message()});
+    reply = co_await Commit(operation, std::move(reply));
+    if (!IsConflict(reply.status())) co_return reply;
+    SF_CO_ASSIGN_OR_RETURN(const auto record, co_await ReadValue<RequestRecord>(store_, key));
+    if (!record.exists()) co_return reply;
+    if (record.value.error_code != 0)
+      co_return Status(record.value.error_code, record.value.content);
+    co_return DecodeValue<Reply>({key, record.value.content, record.revision});
+  }
+
+  // Whether `status` is an outcome that the client gets, rather than a reason to try again.
+  static bool IsFinal(const Status& status) {
+    return !IsConflict(status) && status.code() != kMetaUnavailableError;
+  }
+  Task<Status> BackOff(TimePoint start_time, std::size_t conflict_count);
+
+  EventLoop& loop_;
+  KeyValueStore& store_;
+};
+
+}  // namespace stripeflow::meta

@@ -1,0 +1,59 @@
+#include "meta/placement.h"
+
+#include <numeric>
+
+namespace stripeflow::meta {
+namespace {
+
+constexpr std::uint32_t kDefaultStripeSize = 64 * kKiB;
+constexpr std::uint32_t kDefaultStripeCount = 64;
+
+// A delegate; with parity also a holder, and another for when the first is slow.
+std::size_t GetSpareCount(Redundancy redundancy) {
+  return redundancy == Redundancy::kParity ? 3 : 1;
+}
+
+// Consecutive files start one stripe width apart, so they overlap little. The step is coprime to
+// `server_count`, so every server starts equally many.
+std::size_t GetStartIndex(FileId id, std::size_t stripe_count, std::size_t server_count) {
+  std::size_t step = stripe_count;
+  while (std::gcd(step, server_count) != 1) ++step;
+  return id % server_count * step % server_count;
+}
+
+}  // namespace
+
+Result<Layout> ChooseLayout(const ClusterView& view, FileId id, std::uint32_t stripe_size,
+                            std::uint32_t stripe_count) {
+  Layout layout{.stripe_size = stripe_size != 0 ? stripe_size : kDefaultStripeSize,
+                .redundancy = view.settings.redundancy};
+  if (layout.stripe_size % kMinStripeSize != 0 || layout.stripe_size > kMaxStripeSize) {
+    return MakeError(EINVAL, "stripe_size={} is not a multiple of {} up to {}", stripe_size,
+                     kMinStripeSize, kMaxStripeSize);
+  }
+  if (stripe_count > kMaxServerSetSize) {
+    return MakeError(EINVAL, "stripe_count={} exceeds {}", stripe_count, kMaxServerSetSize);
+  }
+  std::vector<ServerId> usable;
+  for (const ServerInfo& server : view.servers) {
+    if (server.is_live && !server.is_draining) usable.push_back(server.id);
+  }
+  const std::size_t required_count = layout.redundancy == Redundancy::kParity ? 2 : 1;
+  if (usable.size() < required_count) {
+    return MakeError(kMetaUnavailableError,
+                     "a new file needs {} storage servers that are live and not draining, but the "
+                     "cluster has {}",
+                     required_count, usable.size());
+  }
+  layout.stripe_count = std::min(stripe_count != 0 ? stripe_count : kDefaultStripeCount,
+                                 static_cast<std::uint32_t>(usable.size()));
+  const std::size_t set_size = std::min(
+      {layout.stripe_count + GetSpareCount(layout.redundancy), usable.size(), kMaxServerSetSize});
+  const std::size_t start_index = GetStartIndex(id, layout.stripe_count, usable.size());
+  for (std::size_t index = 0; index < set_size; ++index) {
+    layout.servers.push_back(usable[(start_index + index) % usable.size()]);
+  }
+  return layout;
+}
+
+}  // namespace stripeflow::meta

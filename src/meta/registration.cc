@@ -1,0 +1,144 @@
+#include "meta/registration.h"
+
+#include "net/tcp_network.h"
+
+namespace stripeflow::meta {
+namespace {
+
+constexpr std::size_t kMaxTextSize = 256;
+
+Status ValidateRequest(const RegisterRequest& request, const ClusterSettings& settings) {
+  if (request.server == kNoServer) return MakeError(EINVAL, "server={} is reserved", kNoServer);
+  if (std::max(request.address.size(), request.lock_identity.size()) > kMaxTextSize) {
+    return MakeError(EINVAL, "address or lock_identity exceeds {} bytes", kMaxTextSize);
+  }
+  if (request.cluster_id != settings.cluster_id) {
+    return MakeError(EMEDIUMTYPE, "the disk belongs to cluster_id={:x}, not to cluster_id={:x}",
+                     request.cluster_id, settings.cluster_id);
+  }
+  return ValidateAddress(request.address);
+}
+
+Status CheckPredecessor(const RegisterRequest& request, const Stored<ServerRecord>& stored) {
+  const ServerRecord& record = stored.value;
+  if (record.is_removed) {
+    return MakeError(EMEDIUMTYPE, "server={} was removed from the cluster; choose a new id",
+                     request.server);
+  }
+  if (request.expected_incarnation.value_or(record.incarnation) != record.incarnation) {
+    return MakeError(kPreconditionError, "server={} has registered again", request.server);
+  }
+  const bool holds_same_lock =
+      !request.lock_identity.empty() && request.lock_identity == record.lock_identity;
+  if (stored.exists() && !record.is_expired && !holds_same_lock) {
+    return MakeError(EADDRINUSE, "the process at {} still holds the lease of server={}",
+                     record.address, request.server);
+  }
+  return {};
+}
+
+// Returns why the disk lacks acknowledged records, or an empty string.
+std::string ExplainStaleness(const RegisterRequest& request, const ServerRecord& record,
+                             const ServerProgress& published) {
+  if (request.disk_id != record.disk_id) return "it is empty or has been replaced";
+  if (request.has_lost_records) return "its log is damaged";
+  if (request.position >= published.position) return "";
+  return fmt::format("its log ends at position={:x}, before the published position={:x}",
+                     request.position, published.position);
+}
+
+// Starts or extends the repair of an unclean or stale disk.
+void OrderRepair(ServerRecord& record, const RegisterRequest& request, const RegisterReply& reply,
+                 FileId next_file_id) {
+  if (!record.repair) {
+    record.repair = PendingRepair{.position = request.position};
+    record.repair_view_revision = reply.published.view_revision;
+  }
+  record.repair->position = std::min(record.repair->position, request.position);
+  if (reply.disk_state != DiskState::kStale) return;
+  record.repair->stale_incarnation = reply.incarnation;
+  record.repair->file_id_limit = next_file_id;
+  record.repair_view_revision = 0;
+}
+
+std::vector<ServerId> FindSkippedPeers(const ClusterView& view, ServerId server,
+                                       Revision view_revision) {
+  std::vector<ServerId> peers;
+  for (const ServerInfo& peer : view.servers) {
+    if (peer.id != server && peer.expired_revision != 0 && peer.expired_revision <= view_revision) {
+      peers.push_back(peer.id);
+    }
+  }
+  return peers;
+}
+
+Result<DiskState> ClassifyDisk(const RegisterRequest& request, const ServerRecord& record,
+                               const ServerProgress& published, Redundancy redundancy) {
+  const std::string staleness = ExplainStaleness(request, record, published);
+  if (staleness.empty()) return record.is_shut_down ? DiskState::kCurrent : DiskState::kUnclean;
+  if (redundancy == Redundancy::kParity || request.accepts_data_loss) return DiskState::kStale;
+  return MakeError(EMEDIUMTYPE,
+                   "the disk of server={} is stale: {}. With redundancy=none its data cannot be "
+                   "rebuilt; restore the current disk",
+                   request.server, staleness);
+}
+
+}  // namespace
+
+Task<Result<RegisterReply>> RegisterServer(Operation& operation, ViewCache& views,
+                                           const RegisterRequest& request) {
+  SF_CO_RETURN_IF_ERROR(ValidateRequest(request, views.settings()));
+  const Redundancy redundancy = views.settings().redundancy;
+  const std::string lease_key = kServerLeases.GetKey(request.server);
+  SF_CO_ASSIGN_OR_RETURN(auto stored,
+                         co_await operation.Read<ServerRecord>(kServers.GetKey(request.server)));
+  SF_CO_RETURN_IF_ERROR(CheckPredecessor(request, stored));
+  SF_CO_ASSIGN_OR_RETURN(const auto lease, co_await operation.Read<ServerProgress>(lease_key));
+  ServerRecord& record = stored.value;
+  RegisterReply reply{
+      .incarnation = std::max(record.incarnation, GetIncarnation(request.position)) + 1,
+      .published = lease.value};
+  if (reply.incarnation > kMaxIncarnation) {
+    co_return MakeError(EOVERFLOW, "server={} has used all of its incarnations", request.server);
+  }
+  if (stored.exists()) {
+    SF_CO_ASSIGN_OR_RETURN(reply.disk_state,
+                           ClassifyDisk(request, record, lease.value, redundancy));
+  } else {
+    SF_CO_ASSIGN_OR_RETURN(const auto last,
+                           co_await ReadValue<Marker>(operation.store(), kLastEventKey));
+    reply.published.event_revision = last.revision;
+  }
+
+  ServerProgress progress = reply.published;
+  Stored<FileId> next_file_id;
+  if (reply.disk_state == DiskState::kStale) {
+    SF_CO_ASSIGN_OR_RETURN(next_file_id, co_await operation.Read<FileId>(kNextFileIdKey));
+    record.is_degraded = true;
+    // Keeps the event log until the server has replayed it.
+    progress = {.position = progress.position};
+  }
+  if (redundancy == Redundancy::kParity && reply.disk_state >= DiskState::kUnclean) {
+    OrderRepair(record, request, reply, next_file_id.value);
+  }
+  reply.repair = record.repair;
+  if (reply.repair) {
+    // A skipped peer must see this registration before it gets a lease again.
+    SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views.GetCurrentView());
+    reply.repair->skipped_peers =
+        FindSkippedPeers(*view, request.server, record.repair_view_revision);
+    for (const ServerId peer : reply.repair->skipped_peers) {
+      operation.Watch(kServers.GetKey(peer), view->FindServer(peer)->expired_revision);
+    }
+  }
+  record.address = request.address;
+  record.incarnation = reply.incarnation;
+  record.disk_id = request.disk_id;
+  record.lock_identity = request.lock_identity;
+  record.is_live = record.is_expired = record.is_shut_down = false;
+  WriteServer(operation, request.server, record);
+  operation.Write(lease_key, progress);
+  co_return reply;
+}
+
+}  // namespace stripeflow::meta

@@ -1,0 +1,155 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "etcd/key_value_store.h"
+#include "protocol/meta_messages.h"
+
+// The keys and values in etcd. docs/metadata.md describes them.
+namespace stripeflow::meta {
+
+// Increase it with any change to a key or to a stored type, including the stored replies.
+inline constexpr std::uint32_t kFormatVersion = 1;
+
+// In a stored value or reply: the revision of the transaction that writes it.
+inline constexpr Revision kCommitRevision = -1;
+
+// The keys that start with `prefix`. Ids follow it as 16 hexadecimal digits, so they sort by value.
+struct Table {
+  std::string_view prefix;
+
+  std::string GetKey(std::uint64_t id) const;
+  std::string GetKey(std::uint64_t first_id, std::uint64_t second_id) const;
+  std::string GetKey(std::uint64_t id, std::string_view name) const;
+  // All keys, starting at `first_id`.
+  KeyRange GetRange(std::uint64_t first_id = 0, std::uint32_t limit = 0) const;
+  // The keys whose first id is `id`.
+  KeyRange GetChildRange(std::uint64_t id, std::uint32_t limit = 0) const;
+
+  // `key` must come from GetKey.
+  std::uint64_t ParseId(std::string_view key, std::size_t id_index = 0) const;
+  std::string_view ParseName(std::string_view key) const;
+};
+
+// Returns the first possible key after `key`.
+inline std::string GetNextKey(std::string key) { return std::move(key) + '\0'; }
+
+inline constexpr const char* kFormatKey = "/stripeflow/format";            // Decimal text.
+inline constexpr const char* kSettingsKey = "/stripeflow/settings";        // ClusterSettings.
+inline constexpr const char* kNextFileIdKey = "/stripeflow/next_file_id";  // FileId.
+inline constexpr const char* kMembershipKey = "/stripeflow/membership";    // Marker.
+inline constexpr const char* kLastEventKey = "/stripeflow/last_event";     // Marker.
+
+inline constexpr Table kFiles{"/stripeflow/file/"};             // File id: FileInfo.
+inline constexpr Table kEntries{"/stripeflow/entry/"};          // Directory id, name: EntryRecord.
+inline constexpr Table kDirectoryTimes{"/stripeflow/time/"};    // Directory id: DirectoryTimes.
+inline constexpr Table kRequests{"/stripeflow/request/"};       // RequestId: RequestRecord.
+inline constexpr Table kNewEvents{"/stripeflow/new_event/"};    // File id, random: EventRecord.
+inline constexpr Table kEvents{"/stripeflow/event/"};           // Revision, file id: EventRecord.
+inline constexpr Table kServers{"/stripeflow/server/"};         // Server id: ServerRecord.
+inline constexpr Table kServerLeases{"/stripeflow/progress/"};  // Server id: ServerProgress.
+inline constexpr Table kSessions{"/stripeflow/session/"};       // Session id: SessionRecord.
+inline constexpr Table kSessionLeases{"/stripeflow/lease/"};    // Session id: SessionLease.
+inline constexpr Table kOrphans{"/stripeflow/orphan/"};         // Session id, file id: Marker.
+inline constexpr Table kLockedFiles{"/stripeflow/locked/"};     // Session id, file id: Marker.
+inline constexpr Table kLocks{"/stripeflow/lock/"};             // File id: vector of FileLock.
+
+// The value of a key that matters only by its existence or its revision.
+struct Marker {
+  SF_FIELDS()
+};
+
+struct EntryRecord {
+  FileId id = 0;
+  FileType type = FileType::kRegular;
+  SF_FIELDS(id, type)
+};
+
+// Written without a comparison by every change to the directory's entries, so that such changes do
+// not conflict with each other.
+struct DirectoryTimes {
+  std::int64_t modification_time_ns = 0;
+  std::int64_t change_time_ns = 0;
+  SF_FIELDS(modification_time_ns, change_time_ns)
+};
+
+// The outcome of a mutation: the encoded reply, or the message of an error.
+struct RequestRecord {
+  std::int32_t error_code = 0;
+  std::string content;
+  SF_FIELDS(error_code, content)
+};
+
+struct EventRecord {
+  FileId file = 0;
+  std::vector<ServerId> servers;
+  std::optional<Truncate> truncate;  // Without its revision. Unset for a deletion.
+  SF_FIELDS(file, servers, truncate)
+};
+
+struct ServerRecord {
+  std::string address;
+  Incarnation incarnation = 0;
+  std::uint64_t disk_id = 0;
+  std::string lock_identity;
+  bool is_live = false;
+  bool is_expired = false;
+  bool is_shut_down = false;
+  bool is_degraded = false;
+  bool is_draining = false;
+  bool is_removed = false;
+  std::optional<PendingRepair> repair;
+  // The `view_revision` that was published when `repair` began.
+  Revision repair_view_revision = 0;
+  SF_FIELDS(address, incarnation, disk_id, lock_identity, is_live, is_expired, is_shut_down,
+            is_degraded, is_draining, is_removed, repair, repair_view_revision)
+};
+
+// Exists while the session is open.
+struct SessionRecord {
+  std::uint64_t last_lock_sequence = 0;
+  LockReply last_lock_reply;
+  SF_FIELDS(last_lock_sequence, last_lock_reply)
+};
+
+// Rewritten by each renewal, and deleted once an ended session's locks and orphans are released.
+struct SessionLease {
+  bool is_ended = false;
+  SF_FIELDS(is_ended)
+};
+
+// Replace kCommitRevision with `revision`.
+inline void ResolveRevision(Revision& value, Revision revision) {
+  if (value == kCommitRevision) value = revision;
+}
+inline void ResolveRevision(FileInfo& file, Revision revision) {
+  ResolveRevision(file.entry_revision, revision);
+  ResolveRevision(file.last_truncate.revision, revision);
+}
+inline void ResolveRevision(CreateReply& reply, Revision revision) {
+  ResolveRevision(reply.file, revision);
+}
+inline void ResolveRevision(TruncateReply& reply, Revision revision) {
+  ResolveRevision(reply.last_truncate.revision, revision);
+}
+template <typename T>
+void ResolveRevision(T& /*value*/, Revision /*revision*/) {}
+
+template <typename T>
+std::string EncodeValue(const T& value) {
+  return std::string(AsString(Encode(value)));
+}
+
+template <typename T>
+Result<T> DecodeValue(const KeyValue& entry) {
+  Result<T> value = Decode<T>(AsBytes(entry.value));
+  if (!value.ok()) return MakeError(EIO, "etcd key={}: {}", entry.key, value.status().message());
+  ResolveRevision(*value, entry.revision);
+  return value;
+}
+
+}  // namespace stripeflow::meta

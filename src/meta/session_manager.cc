@@ -1,0 +1,108 @@
+#include "meta/session_manager.h"
+
+namespace stripeflow::meta {
+namespace {
+
+constexpr std::uint32_t kReleaseBatchSize = 128;
+
+// Returns whether the session has ended and is not yet cleaned up.
+Task<Result<bool>> WriteSessionEnd(Operation& operation, SessionId id,
+                                   std::optional<Revision> lease_revision) {
+  const std::string key = kSessionLeases.GetKey(id);
+  SF_CO_ASSIGN_OR_RETURN(const auto lease, co_await operation.Read<SessionLease>(key));
+  if (lease.value.is_ended) co_return true;
+  if (!lease.exists() || lease_revision.value_or(lease.revision) != lease.revision) co_return false;
+  operation.Write(key, SessionLease{.is_ended = true});
+  operation.Delete(kSessions.GetKey(id));
+  co_return true;
+}
+
+}  // namespace
+
+SessionManager::SessionManager(OperationRunner& runner, const ClusterSettings& settings,
+                               DirectoryTree& tree, LockManager& locks)
+    : runner_(runner),
+      lease_duration_ms_(settings.lease_duration_ms),
+      tree_(tree),
+      locks_(locks),
+      tracker_(runner.loop(), settings.GetLeaseDuration()) {}
+
+Task<Result<OpenSessionReply>> SessionManager::Open(Operation& operation,
+                                                    const OpenSessionRequest& request) const {
+  const std::string key = kSessionLeases.GetKey(request.session);
+  SF_CO_ASSIGN_OR_RETURN(const auto lease, co_await operation.Read<SessionLease>(key));
+  if (request.session == 0 || lease.exists()) {
+    co_return MakeError(EEXIST, "session={:x} is reserved or in use", request.session);
+  }
+  operation.Write(key, SessionLease());
+  operation.Write(kSessions.GetKey(request.session), SessionRecord());
+  co_return OpenSessionReply{lease_duration_ms_};
+}
+
+Task<Result<EmptyReply>> RenewSession(Operation& operation, const RenewSessionRequest& request) {
+  const std::string key = kSessionLeases.GetKey(request.session);
+  SF_CO_ASSIGN_OR_RETURN(const auto lease, co_await operation.Read<SessionLease>(key));
+  if (!lease.exists() || lease.value.is_ended) co_return MakeSessionLostError(request.session);
+  operation.Write(key, lease.value);
+  co_return EmptyReply();
+}
+
+Task<Result<EmptyReply>> SessionManager::Close(CloseSessionRequest request) {
+  SF_CO_RETURN_IF_ERROR(co_await EndSession(request.session, std::nullopt));
+  co_return EmptyReply();
+}
+
+Task<Status> SessionManager::CheckLeases() {
+  const KeyRange range = kSessionLeases.GetRange();
+  SF_CO_ASSIGN_OR_RETURN(const RangeResult leases, co_await ReadRange(runner_.store(), range));
+  tracker_.Update(leases.entries);
+  for (const KeyValue& entry : leases.entries) {
+    SF_CO_ASSIGN_OR_RETURN(const SessionLease lease, DecodeValue<SessionLease>(entry));
+    const SessionId id = kSessionLeases.ParseId(entry.key);
+    if ((lease.is_ended || tracker_.IsExpired(entry.key)) && ending_sessions_.insert(id).second) {
+      // After a failure, the next check starts it again.
+      tasks_.Spawn(EndSession(id, entry.revision),
+                   [this, id](const Status& /*result*/) { ending_sessions_.erase(id); });
+    }
+  }
+  co_return Status();
+}
+
+Task<Status> SessionManager::EndSession(SessionId id, std::optional<Revision> lease_revision) {
+  auto end = runner_.Run<bool>(
+      [&](Operation& operation) { return WriteSessionEnd(operation, id, lease_revision); });
+  SF_CO_ASSIGN_OR_RETURN(const bool is_ended, co_await end);
+  if (!is_ended) co_return Status();
+  auto locks =
+      ReleaseAll(kLockedFiles, id, [&](FileId file) { return locks_.ReleaseLocks(id, file); });
+  SF_CO_RETURN_IF_ERROR(co_await locks);
+  auto orphans = ReleaseAll(kOrphans, id, [&](FileId file) { return ReleaseOrphan(id, file); });
+  SF_CO_RETURN_IF_ERROR(co_await orphans);
+  const Transaction deletion{.deletions = {{kSessionLeases.GetKey(id)}}};
+  const Result<TransactionResult> result = co_await runner_.store().Execute(deletion);
+  co_return result.status();
+}
+
+Task<Status> SessionManager::ReleaseAll(const Table& table, SessionId id,
+                                        Function<Task<Status>(FileId)> release) {
+  const KeyRange range = table.GetChildRange(id, kReleaseBatchSize);
+  while (true) {
+    SF_CO_ASSIGN_OR_RETURN(const RangeResult page, co_await ReadRange(runner_.store(), range));
+    std::vector<Task<Status>> releases;
+    releases.reserve(page.entries.size());
+    for (const KeyValue& entry : page.entries)
+      releases.push_back(release(table.ParseId(entry.key, 1)));
+    SF_CO_RETURN_IF_ERROR(co_await WhenAllSucceed(std::move(releases)));
+    if (!page.has_more) co_return Status();
+  }
+}
+
+Task<Status> SessionManager::ReleaseOrphan(SessionId id, FileId file) {
+  const ReleaseOrphanRequest request{id, file};
+  auto release = runner_.Run<EmptyReply>(
+      [&](Operation& operation) { return tree_.ReleaseOrphan(operation, request); });
+  const Result<EmptyReply> reply = co_await release;
+  co_return reply.status();
+}
+
+}  // namespace stripeflow::meta

@@ -1,0 +1,44 @@
+#include "meta/view_cache.h"
+
+namespace stripeflow::meta {
+
+void WriteServer(Operation& operation, ServerId id, const ServerRecord& record) {
+  operation.Write(kServers.GetKey(id), record);
+  operation.Write(kMembershipKey, Marker());
+}
+
+ViewCache::ViewCache(EventLoop& loop, KeyValueStore& store, const ClusterSettings& settings)
+    : store_(store),
+      view_(std::make_shared<const ClusterView>(ClusterView{.settings = settings})),
+      reload_mutex_(loop, 1) {}
+
+Task<Result<std::shared_ptr<const ClusterView>>> ViewCache::GetCurrentView() {
+  SF_CO_ASSIGN_OR_RETURN(const auto marker, co_await ReadValue<Marker>(store_, kMembershipKey));
+  if (view_->revision >= marker.revision) co_return view_;
+  const Semaphore::Permit permit = co_await reload_mutex_.Acquire();
+  if (view_->revision < marker.revision) SF_CO_RETURN_IF_ERROR(co_await Reload());
+  co_return view_;
+}
+
+Task<Status> ViewCache::Reload() {
+  const Transaction read{.reads = {{kMembershipKey}, kServers.GetRange()}};
+  SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(read));
+  ClusterView view{.settings = settings()};
+  for (const KeyValue& marker : result.ranges[0].entries) view.revision = marker.revision;
+  for (const KeyValue& entry : result.ranges[1].entries) {
+    SF_CO_ASSIGN_OR_RETURN(const ServerRecord record, DecodeValue<ServerRecord>(entry));
+    if (record.is_removed) continue;
+    view.servers.push_back({.id = static_cast<ServerId>(kServers.ParseId(entry.key)),
+                            .address = record.address,
+                            .incarnation = record.incarnation,
+                            .is_live = record.is_live,
+                            .is_degraded = record.is_degraded,
+                            .needs_repair = record.repair.has_value(),
+                            .is_draining = record.is_draining,
+                            .expired_revision = record.is_expired ? entry.revision : 0});
+  }
+  view_ = std::make_shared<const ClusterView>(std::move(view));
+  co_return Status();
+}
+
+}  // namespace stripeflow::meta

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+
+#include "meta/operation.h"
+
+namespace stripeflow::meta {
+
+// Buffers a change to a server's record, and thereby to the cluster view.
+void WriteServer(Operation& operation, ServerId id, const ServerRecord& record);
+
+// The cluster view. While it is unchanged, checking it costs the read of one key.
+class ViewCache {
+ public:
+  ViewCache(EventLoop& loop, KeyValueStore& store, const ClusterSettings& settings);
+
+  const ClusterSettings& settings() const { return view_->settings; }
+  // Returns a view with every change that was committed before the call.
+  Task<Result<std::shared_ptr<const ClusterView>>> GetCurrentView();
+
+ private:
+  Task<Status> Reload();
+
+  KeyValueStore& store_;
+  std::shared_ptr<const ClusterView> view_;
+  Semaphore reload_mutex_;
+};
+
+}  // namespace stripeflow::meta
