@@ -56,12 +56,17 @@ void BlockDevice::FlipBit(std::uint64_t offset, int bit_index) {
   durable_blocks_[block_offset] = visible_blocks_[block_offset] = block;
 }
 
-std::vector<std::uint64_t> BlockDevice::ListDurableBlocks() const {
+void BlockDevice::FlipRandomBit(const BlockDevice& snapshot, Random& random) {
   std::vector<std::uint64_t> offsets;
-  for (const auto& [offset, block] : durable_blocks_) {
-    if (visible_blocks_.at(offset) == block) offsets.push_back(offset);
+  for (const auto& [offset, block] : snapshot.durable_blocks_) {
+    const auto visible = visible_blocks_.find(offset);
+    if (visible != visible_blocks_.end() && visible->second == block) offsets.push_back(offset);
   }
-  return offsets;
+  if (offsets.empty()) return;
+  const std::uint64_t block_offset = random.Choose(offsets);
+  // Headers are at the start of a block, and its end is often padding.
+  const std::uint64_t offset = block_offset + random.GenerateSkewed(0, kBlockSize - 1);
+  FlipBit(offset, static_cast<int>(random.GenerateBelow(8)));
 }
 
 BlockDevice::BlockMap BlockDevice::SplitIntoBlocks(std::uint64_t offset, ByteView source) {

@@ -28,8 +28,8 @@ class BlockDevice {
   void DropWriteCache(Random& random);
 
   void FlipBit(std::uint64_t offset, int bit_index);
-  // The offsets of the durable blocks that no unflushed write replaces.
-  std::vector<std::uint64_t> ListDurableBlocks() const;
+  // Flips a bit in a block that is durable in `snapshot` and not written since, if there is one.
+  void FlipRandomBit(const BlockDevice& snapshot, Random& random);
 
  private:
   using Block = std::array<std::byte, kBlockSize>;

@@ -54,14 +54,6 @@ void Drive::LosePower() {
   DropUnflushedBatches(contents_.index, scheduler_.random());
 }
 
-void Drive::FlipRandomBit() {
-  Random& random = scheduler_.random();
-  const std::vector<std::uint64_t> offsets = contents_.log.ListDurableBlocks();
-  if (offsets.empty()) return;
-  const std::uint64_t block_offset = random.Choose(offsets);
-  // Headers are at the start of a block, and its end is often padding.
-  const std::uint64_t offset = block_offset + random.GenerateSkewed(0, kBlockSize - 1);
-  contents_.log.FlipBit(offset, static_cast<int>(random.GenerateBelow(8)));
-}
+void Drive::FlipRandomBit() { contents_.log.FlipRandomBit(contents_.log, scheduler_.random()); }
 
 }  // namespace stripeflow::simulator

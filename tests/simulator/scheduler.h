@@ -1,8 +1,8 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <queue>
+#include <string_view>
 #include <unordered_map>
 #include <vector>
 
@@ -28,6 +28,9 @@ class Scheduler {
   // Equal in two runs only if they had the same events and the same AddToTrace calls.
   std::uint64_t trace_hash() const { return trace_hash_; }
   void AddToTrace(std::uint64_t value);
+  // For logs: the name of the process whose callback is running, or an empty string.
+  std::string_view running_process() const { return running_process_; }
+  void set_running_process(std::string_view name) { running_process_ = name; }
 
   // Events run outside every process, so they may pause or destroy one. Events with equal times
   // run in the order of these calls.
@@ -64,6 +67,7 @@ class Scheduler {
   Random random_;
   // Not the epoch, so that a default TimePoint is in the distant past, as it is on a real host.
   TimePoint now_{std::chrono::hours(1000)};
+  std::string_view running_process_;
   EventId last_id_ = 0;
   std::uint64_t step_count_ = 0;
   std::uint64_t trace_hash_ = 0;

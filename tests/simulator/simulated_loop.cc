@@ -55,11 +55,13 @@ void SimulatedLoop::ScheduleTurn() {
 void SimulatedLoop::RunTurn() {
   constexpr std::uint64_t kMaxCallbackCountPerTurn = 16;
   std::uint64_t callback_count = scheduler_.random().GenerateBetween(1, kMaxCallbackCountPerTurn);
+  scheduler_.set_running_process(name_);
   while (callback_count-- > 0 && !is_paused_ && !ready_callbacks_.empty()) {
     const Callback callback = std::move(ready_callbacks_.front());
     ready_callbacks_.pop_front();
     callback();
   }
+  scheduler_.set_running_process({});
   turn_event_ = 0;
   ScheduleTurn();
 }

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <string>
 
 #include "base/event_loop.h"
 #include "simulator/scheduler.h"
@@ -12,10 +13,10 @@ namespace stripeflow::simulator {
 // which must not happen inside one of them.
 class SimulatedLoop final : public EventLoop {
  public:
-  explicit SimulatedLoop(Scheduler& scheduler) : scheduler_(scheduler) {}
+  explicit SimulatedLoop(Scheduler& scheduler, std::string name = {})
+      : scheduler_(scheduler), name_(std::move(name)) {}
   ~SimulatedLoop() override;
 
-  Scheduler& scheduler() const { return scheduler_; }
   // Like SIGSTOP and SIGCONT: time advances, but no callback runs.
   void Pause() { is_paused_ = true; }
   void Resume();
@@ -46,6 +47,7 @@ class SimulatedLoop final : public EventLoop {
   void RunTimer(TimerId id);
 
   Scheduler& scheduler_;
+  const std::string name_;
   Duration scheduling_delay_ = kDefaultSchedulingDelay;
   bool is_paused_ = false;
   Scheduler::EventId turn_event_ = 0;

@@ -37,7 +37,7 @@ class Process {
   Process(Simulator& simulator, std::string host)
       : fabric_(simulator.fabric()),
         host_(std::move(host)),
-        loop_(simulator),
+        loop_(simulator, host_),
         network_(fabric_, loop_, host_) {
     fabric_.SetPowered(host_, true);
   }
