@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/executor.h"
+#include "base/file_descriptor.h"
 #include "store/disk.h"
 #include "store/index.h"
 #include "store/store.h"
@@ -10,7 +11,10 @@
 
 namespace stripeflow {
 
+// Destroyed in reverse order.
 struct StoreDevices {
+  // Optional. Held for as long as the devices are open.
+  FileDescriptor lock;
   std::unique_ptr<Disk> disk;
   std::unique_ptr<Index> index;
   // Runs every call of `index`.

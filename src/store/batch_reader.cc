@@ -1,0 +1,44 @@
+#include "store/batch_reader.h"
+
+namespace stripeflow {
+namespace {
+
+// Enough for the header of a large batch.
+constexpr std::size_t kMinReadSize = 16 * kKiB;
+constexpr std::size_t kReadAheadSize = 256 * kKiB;
+
+}  // namespace
+
+Task<Result<std::optional<LogBatch>>> BatchReader::ReadBatch(LogCursor cursor) {
+  const std::uint32_t max_size = geometry_.segment_size - cursor.offset;
+  SF_CO_ASSIGN_OR_RETURN(SharedBytes bytes, co_await ReadBytes(cursor.segment, cursor.offset,
+                                                               cursor.offset + kBlockSize));
+  const std::size_t envelope_size = GetEnvelopeSize(bytes.view);
+  if (envelope_size > std::min<std::size_t>(max_size, kMaxBatchSize)) co_return std::nullopt;
+  SF_CO_ASSIGN_OR_RETURN(
+      bytes, co_await ReadBytes(cursor.segment, cursor.offset, cursor.offset + envelope_size));
+  std::optional<LogBatch> batch = DecodeBatch(bytes.view, max_size);
+  if (!batch) co_return std::nullopt;
+  cursor.previous_position = batch->header.start.previous_position;
+  if (batch->header.log_id != geometry_.log_id || batch->header.start != cursor) {
+    co_return std::nullopt;
+  }
+  previous_batch_size_ = batch->size;
+  co_return batch;
+}
+
+Task<Result<SharedBytes>> BatchReader::ReadBytes(std::uint32_t segment, std::uint32_t begin,
+                                                 std::uint32_t end) {
+  const std::uint64_t offset = geometry_.GetDiskOffset(segment, begin);
+  const std::size_t size = end - begin;
+  if (offset < window_offset_ || offset + size > window_offset_ + window_.view.size()) {
+    const std::size_t ahead_size =
+        std::min<std::size_t>(previous_batch_size_ < kReadAheadSize ? kReadAheadSize : kMinReadSize,
+                              geometry_.segment_size - begin);
+    SF_CO_ASSIGN_OR_RETURN(window_, co_await device_.ReadRange(offset, std::max(size, ahead_size)));
+    window_offset_ = offset;
+  }
+  co_return SharedBytes{window_.view.subspan(offset - window_offset_, size), window_.owner};
+}
+
+}  // namespace stripeflow

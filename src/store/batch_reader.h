@@ -1,0 +1,29 @@
+#pragma once
+
+#include "store/log_device.h"
+
+namespace stripeflow {
+
+// Reads batch headers in log order, several at a time where batches are small. The part of the log
+// that it reads must not change meanwhile.
+class BatchReader {
+ public:
+  BatchReader(LogDevice& device, const LogGeometry& geometry)
+      : device_(device), geometry_(geometry) {}
+
+  // Returns nullopt unless an intact header of this log and generation is at `cursor`. It does not
+  // compare `previous_position`.
+  Task<Result<std::optional<LogBatch>>> ReadBatch(LogCursor cursor);
+  // Returns the unverified bytes from `begin` up to `end` of `segment`.
+  Task<Result<SharedBytes>> ReadBytes(std::uint32_t segment, std::uint32_t begin,
+                                      std::uint32_t end);
+
+ private:
+  LogDevice& device_;
+  const LogGeometry geometry_;
+  SharedBytes window_;
+  std::uint64_t window_offset_ = 0;
+  std::uint32_t previous_batch_size_ = 0;
+};
+
+}  // namespace stripeflow

@@ -1,0 +1,148 @@
+#include "store/file_disk.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/file_descriptor.h"
+#include "base/thread_pool.h"
+
+namespace stripeflow {
+namespace {
+
+// Above the number of operations that the store issues at once, so that none waits for a thread.
+constexpr std::size_t kMaxThreadCount = 32;
+// Allocate leaves this much of the file system to the index: a 32nd, at most 1 GiB.
+constexpr std::uint64_t kHeadroomDivisor = 32;
+constexpr std::uint64_t kMaxHeadroom = 1 * kGiB;
+
+// Adjacent buffers become one element.
+template <typename View>
+std::vector<iovec> MakeIoVectors(const std::vector<View>& buffers) {
+  std::vector<iovec> vectors;
+  const std::byte* previous_end = nullptr;
+  for (const View& buffer : buffers) {
+    if (buffer.data() == previous_end) {
+      vectors.back().iov_len += buffer.size();
+    } else {
+      vectors.push_back({const_cast<std::byte*>(buffer.data()), buffer.size()});
+    }
+    previous_end = buffer.data() + buffer.size();
+  }
+  return vectors;
+}
+
+// Calls preadv or pwritev until it has transferred everything or returns 0. Leaves the remainder
+// in `vectors`. Returns false on an error, with errno set.
+bool TransferVectors(decltype(&::preadv) transfer, int descriptor, std::uint64_t offset,
+                     std::span<iovec>& vectors) {
+  while (!vectors.empty()) {
+    const ssize_t result = transfer(descriptor, vectors.data(), static_cast<int>(vectors.size()),
+                                    static_cast<off_t>(offset));
+    if (result < 0 && errno == EINTR) continue;
+    if (result <= 0) return result == 0;
+    offset += result;
+    for (auto remaining = static_cast<std::size_t>(result); remaining > 0;) {
+      iovec& first = vectors.front();
+      const std::size_t size = std::min(remaining, first.iov_len);
+      first = {static_cast<std::byte*>(first.iov_base) + size, first.iov_len - size};
+      remaining -= size;
+      if (first.iov_len == 0) vectors = vectors.subspan(1);
+    }
+  }
+  return true;
+}
+
+class FileDisk final : public Disk {
+ public:
+  FileDisk(EventLoop& loop, FileDescriptor file, std::string path)
+      : file_(std::move(file)), path_(std::move(path)), pool_(loop, "disk", kMaxThreadCount) {}
+
+  void Read(std::uint64_t offset, std::vector<MutableByteView> buffers,
+            Completion on_done) override {
+    Submit(std::move(on_done), [this, offset, vectors = MakeIoVectors(buffers)]() mutable {
+      std::span<iovec> remainder = vectors;
+      if (!TransferVectors(::preadv, file_.get(), offset, remainder)) {
+        return DescribeError("read", offset, errno);
+      }
+      for (const iovec& vector : remainder) std::memset(vector.iov_base, 0, vector.iov_len);
+      return Status();
+    });
+  }
+
+  void Write(std::uint64_t offset, std::vector<ByteView> buffers, Completion on_done) override {
+    Submit(std::move(on_done), [this, offset, vectors = MakeIoVectors(buffers)]() mutable {
+      std::span<iovec> remainder = vectors;
+      if (!TransferVectors(::pwritev, file_.get(), offset, remainder)) {
+        return DescribeError("write", offset, errno);
+      }
+      return remainder.empty() ? Status() : DescribeError("write", offset, EIO);
+    });
+  }
+
+  void Flush(Completion on_done) override {
+    Submit(std::move(on_done), [this] {
+      return ::fdatasync(file_.get()) == 0 ? Status() : MakeSystemError("fdatasync " + path_);
+    });
+  }
+
+  void Allocate(std::uint64_t offset, std::uint64_t size, Completion on_done) override {
+    Submit(std::move(on_done), [this, offset, size] { return AllocateRange(offset, size); });
+  }
+
+ private:
+  template <typename Operation>
+  void Submit(Completion on_done, Operation operation) {
+    auto status = std::make_shared<Status>();
+    pool_.Run([status, operation = std::move(operation)]() mutable { *status = operation(); },
+              [status, on_done = std::move(on_done)] { on_done(std::move(*status)); });
+  }
+
+  Status DescribeError(std::string_view operation, std::uint64_t offset, int code) const {
+    return MakeSystemError(fmt::format("{} {} at offset={}", operation, path_, offset), code);
+  }
+
+  Status AllocateRange(std::uint64_t offset, std::uint64_t size) const {
+    struct stat file = {};
+    struct statvfs space = {};
+    if (::fstat(file_.get(), &file) != 0 || ::fstatvfs(file_.get(), &space) != 0) {
+      return DescribeError("allocate", offset, errno);
+    }
+    const std::uint64_t end = offset + size;
+    const std::uint64_t growth = end - std::min<std::uint64_t>(end, file.st_size);
+    const std::uint64_t headroom =
+        std::min(kMaxHeadroom, space.f_blocks * space.f_frsize / kHeadroomDivisor);
+    if (growth > 0 && space.f_blocks > 0 && space.f_bavail * space.f_frsize < growth + headroom) {
+      return DescribeError("allocate", offset, ENOSPC);
+    }
+    while (::fallocate(file_.get(), 0, static_cast<off_t>(offset), static_cast<off_t>(size)) != 0) {
+      // Without fallocate, the check of the free space above is the only protection.
+      if (errno == EOPNOTSUPP) break;
+      if (errno != EINTR) return DescribeError("allocate", offset, errno);
+    }
+    return {};
+  }
+
+  const FileDescriptor file_;
+  const std::string path_;
+  ThreadPool pool_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Disk>> OpenFileDisk(EventLoop& loop, const std::filesystem::path& path) {
+  FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (!file.is_valid()) return MakeSystemError("open " + path.string());
+  if (::fcntl(file.get(), F_SETFL, O_DIRECT) != 0) {
+    if (errno != EINVAL) return MakeSystemError("enable direct I/O on " + path.string());
+    // After a failed flush, the page cache can hold clean pages that never reached the disk.
+    ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+  return std::make_unique<FileDisk>(loop, std::move(file), path.string());
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,97 @@
+#include "store/index_committer.h"
+
+#include <algorithm>
+
+namespace stripeflow {
+namespace {
+
+// About a millisecond of work, which a commit may have to wait for.
+constexpr std::size_t kRecordsPerPurge = 512;
+
+template <typename Key>
+std::uint64_t GetOrZero(const std::map<Key, std::uint64_t>& values, Key key) {
+  const auto found = values.find(key);
+  return found != values.end() ? found->second : 0;
+}
+
+}  // namespace
+
+struct IndexCommitter::Update {
+  // Empty for a purge.
+  FlushedBatches flushed;
+  std::optional<Result<IndexChanges>> changes;
+};
+
+IndexCommitter::IndexCommitter(Executor& executor, Index& index,
+                               const index_queries::Summary& summary, SegmentTable& segments,
+                               Listener& listener)
+    : executor_(executor),
+      segments_(segments),
+      listener_(listener),
+      updater_(std::make_shared<IndexUpdater>(index, summary)),
+      position_(summary.head->cursor.previous_position),
+      variables_(summary.variables),
+      member_positions_(summary.member_positions) {}
+
+std::uint64_t IndexCommitter::GetVariable(Variable variable) const {
+  return GetOrZero(variables_, variable);
+}
+
+LogPosition IndexCommitter::GetMaxMemberPosition(ServerId home) const {
+  return GetOrZero(member_positions_, home);
+}
+
+void IndexCommitter::Enqueue(FlushedBatches flushed) {
+  std::ranges::move(flushed.batches, std::back_inserter(queued_.batches));
+  std::ranges::move(flushed.tickets, std::back_inserter(queued_.tickets));
+  StartUpdate();
+}
+
+void IndexCommitter::StartUpdate() {
+  if (is_running_ || !failure_.ok() || (queued_.batches.empty() && !needs_purge_)) return;
+  is_running_ = true;
+  was_last_update_purge_ = needs_purge_ && (queued_.batches.empty() || !was_last_update_purge_);
+  const auto update = std::make_shared<Update>();
+  if (!was_last_update_purge_) update->flushed = std::exchange(queued_, {});
+  executor_.Run(
+      [update, updater = updater_] {
+        const std::vector<LogBatch>& batches = update->flushed.batches;
+        update->changes =
+            batches.empty() ? updater->Purge(kRecordsPerPurge) : updater->Apply(batches);
+      },
+      [this, update] { FinishUpdate(*update); });
+}
+
+void IndexCommitter::FinishUpdate(Update& update) {
+  is_running_ = false;
+  Result<IndexChanges>& changes = *update.changes;
+  std::vector<AppendTicket>& tickets = update.flushed.tickets;
+  if (!changes.ok()) {
+    failure_ = changes.status();
+    listener_.HandleFailure(failure_);
+    std::ranges::move(queued_.tickets, std::back_inserter(tickets));
+    queued_ = {};
+    for (AppendTicket& ticket : tickets) listener_.FinishAppend(std::move(ticket), failure_);
+    return;
+  }
+  RecordChanges(*changes);
+  for (const LogBatch& batch : update.flushed.batches) applied_size_ += batch.size;
+  StartUpdate();
+  for (std::size_t index = 0; index < tickets.size(); ++index) {
+    listener_.FinishAppend(std::move(tickets[index]), std::move(changes->outcomes[index]));
+  }
+  listener_.HandleIndexUpdate();
+}
+
+void IndexCommitter::RecordChanges(const IndexChanges& changes) {
+  for (const SegmentUsage& usage : changes.segments) segments_.UpdateUsage(usage);
+  for (const auto& [variable, value] : changes.variables) variables_[variable] = value;
+  for (const auto& [home, position] : changes.member_positions) member_positions_[home] = position;
+  needs_purge_ = changes.needs_purge;
+  if (changes.cursor) {
+    segments_.AdvanceHead(*changes.cursor);
+    position_ = changes.cursor->previous_position;
+  }
+}
+
+}  // namespace stripeflow

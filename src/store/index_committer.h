@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+
+#include "base/executor.h"
+#include "store/index_updater.h"
+#include "store/log_writer.h"
+
+namespace stripeflow {
+
+// Applies flushed batches to the index, off the loop and in order, which commits their records.
+// Between batches it purges deleted files. It mirrors the index's small tables in memory.
+class IndexCommitter {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void FinishAppend(AppendTicket ticket, Result<Commit> outcome) = 0;
+    virtual void HandleIndexUpdate() = 0;
+    virtual void HandleFailure(const Status& status) = 0;
+  };
+
+  IndexCommitter(Executor& executor, Index& index, const index_queries::Summary& summary,
+                 SegmentTable& segments, Listener& listener);
+
+  LogPosition position() const { return position_; }
+  // The log bytes applied since the start.
+  std::uint64_t applied_size() const { return applied_size_; }
+  // Whether deleted files may still hold space.
+  bool is_purging() const { return needs_purge_; }
+  bool is_idle() const { return !is_running_; }
+  std::uint64_t GetVariable(Variable variable) const;
+  LogPosition GetMaxMemberPosition(ServerId home) const;
+
+  // Resumes the purges that an earlier run left unfinished.
+  void Start() { StartUpdate(); }
+  void Enqueue(FlushedBatches flushed);
+
+ private:
+  struct Update;
+
+  void StartUpdate();
+  void FinishUpdate(Update& update);
+  void RecordChanges(const IndexChanges& changes);
+
+  Executor& executor_;
+  SegmentTable& segments_;
+  Listener& listener_;
+  const std::shared_ptr<IndexUpdater> updater_;
+  FlushedBatches queued_;
+  Status failure_;
+  bool is_running_ = false;
+  bool needs_purge_ = true;
+  bool was_last_update_purge_ = false;
+
+  LogPosition position_;
+  std::uint64_t applied_size_ = 0;
+  std::map<Variable, std::uint64_t> variables_;
+  std::map<ServerId, LogPosition> member_positions_;
+};
+
+}  // namespace stripeflow

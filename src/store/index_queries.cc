@@ -1,0 +1,208 @@
+#include "store/index_queries.h"
+
+#include <algorithm>
+#include <set>
+
+namespace stripeflow::index_queries {
+namespace {
+
+template <typename T, typename Visit>
+Status ScanAll(IndexSnapshot& snapshot, std::string_view begin, std::string_view end, Visit visit) {
+  return ScanValues<T>(snapshot, begin, end, [&](std::string_view key, T value) {
+    visit(key, std::move(value));
+    return true;
+  });
+}
+
+template <typename T, typename Visit>
+Status ScanKeySpace(IndexSnapshot& snapshot, KeySpace space, Visit visit) {
+  return ScanAll<T>(snapshot, MakeKey(space), GetPrefixEnd(MakeKey(space)), visit);
+}
+
+Result<FileEntry> GetFileEntry(IndexSnapshot& snapshot, FileId file) {
+  SF_ASSIGN_OR_RETURN(auto entry, GetValue<FileEntry>(snapshot, MakeKey(KeySpace::kFile, file)));
+  return std::move(entry).value_or(FileEntry{});
+}
+
+// The records of a deleted file stay in the index until they are purged, so every query hides them.
+template <typename T>
+Result<std::optional<T>> GetRecord(IndexSnapshot& snapshot, FileId file, const std::string& key) {
+  SF_ASSIGN_OR_RETURN(const FileEntry entry, GetFileEntry(snapshot, file));
+  if (entry.state.is_deleted) return std::optional<T>();
+  return GetValue<T>(snapshot, key);
+}
+
+template <typename T, typename... Start>
+Result<std::vector<T>> ListRecords(IndexSnapshot& snapshot, FileId file, RecordKind kind,
+                                   std::size_t limit, const Start&... start) {
+  SF_ASSIGN_OR_RETURN(const FileEntry entry, GetFileEntry(snapshot, file));
+  std::vector<T> records;
+  if (entry.state.is_deleted || limit == 0) return records;
+  SF_RETURN_IF_ERROR(ScanValues<T>(snapshot, MakeRecordKey(file, kind, start...),
+                                   GetPrefixEnd(MakeRecordKey(file, kind)),
+                                   [&](std::string_view, T record) {
+                                     records.push_back(std::move(record));
+                                     return records.size() < limit;
+                                   }));
+  return records;
+}
+
+// Returns the disjoint ranges in which a run that overlaps one of `ranges` can start.
+std::vector<Extent> GetSearchRanges(const std::vector<Extent>& ranges, std::uint64_t max_run_size) {
+  std::vector<Extent> searched;
+  if (max_run_size == 0) return searched;
+  for (const Extent& range : ranges) {
+    const std::uint64_t begin = range.offset - std::min(range.offset, max_run_size - 1);
+    if (searched.empty() || begin > searched.back().end()) searched.push_back({begin, 0});
+    Extent& last = searched.back();
+    last.size = std::max(last.end(), range.end()) - last.offset;
+  }
+  return searched;
+}
+
+bool HasOverlap(const Fragment& fragment, const std::vector<Extent>& ranges) {
+  return std::ranges::any_of(fragment.extents, [&](const Extent& extent) {
+    auto range = std::ranges::upper_bound(ranges, extent.offset, {}, &Extent::end);
+    while (range != ranges.end() && range->size == 0) ++range;
+    return range != ranges.end() && range->offset < extent.end();
+  });
+}
+
+template <typename T, typename Visit>
+Status ScanRanges(IndexSnapshot& snapshot, FileId file, RecordKind kind, ServerId home,
+                  const std::vector<Extent>& ranges, Visit visit) {
+  for (const Extent& range : ranges) {
+    SF_RETURN_IF_ERROR(ScanAll<T>(snapshot, MakeRecordKey(file, kind, home, range.offset),
+                                  MakeRecordKey(file, kind, home, range.end()), visit));
+  }
+  return {};
+}
+
+FragmentKey GetKey(const StoredFragment& stored) { return stored.entry.fragment.GetKey(); }
+
+// Adds the fragments that have an alias in `searched` to `fragments`, and keeps them in key order.
+Status AddAliasedFragments(IndexSnapshot& snapshot, FileId file, ServerId home,
+                           const std::vector<Extent>& searched,
+                           std::vector<StoredFragment>& fragments) {
+  std::set<FragmentKey> keys;
+  SF_RETURN_IF_ERROR(
+      ScanRanges<FragmentKey>(snapshot, file, RecordKind::kAlias, home, searched,
+                              [&](std::string_view, const FragmentKey& key) { keys.insert(key); }));
+  for (const StoredFragment& stored : fragments) keys.erase(GetKey(stored));
+  for (const FragmentKey& key : keys) {
+    SF_ASSIGN_OR_RETURN(
+        auto stored,
+        GetValue<StoredFragment>(snapshot, MakeRecordKey(file, RecordKind::kFragment, key)));
+    if (!stored) return MakeError(EIO, "index: an alias of file={} has no fragment", file);
+    fragments.push_back(std::move(*stored));
+  }
+  std::ranges::sort(fragments, {}, GetKey);
+  return {};
+}
+
+template <typename Stored>
+Result<bool> IsStoredAt(IndexSnapshot& snapshot, const Record& record, const DataAddress& address) {
+  SF_ASSIGN_OR_RETURN(const auto stored, GetValue<Stored>(snapshot, MakeDataKey(record)));
+  return stored && stored->address == address;
+}
+
+}  // namespace
+
+Result<Summary> LoadSummary(IndexSnapshot& snapshot) {
+  Summary summary;
+  SF_ASSIGN_OR_RETURN(summary.head, GetValue<IndexHead>(snapshot, MakeKey(KeySpace::kHead)));
+  SF_RETURN_IF_ERROR(ScanKeySpace<std::uint64_t>(
+      snapshot, KeySpace::kVariable, [&](std::string_view key, std::uint64_t value) {
+        summary.variables[static_cast<Variable>(ParseFirstKeyPart(key))] = value;
+      }));
+  SF_RETURN_IF_ERROR(ScanKeySpace<LogPosition>(
+      snapshot, KeySpace::kHome, [&](std::string_view key, LogPosition position) {
+        summary.member_positions[static_cast<ServerId>(ParseFirstKeyPart(key))] = position;
+      }));
+  SF_RETURN_IF_ERROR(ScanKeySpace<SegmentUsage>(
+      snapshot, KeySpace::kSegment,
+      [&](std::string_view, const SegmentUsage& usage) { summary.segments.push_back(usage); }));
+  return summary;
+}
+
+Result<FileState> GetFileState(IndexSnapshot& snapshot, FileId file) {
+  SF_ASSIGN_OR_RETURN(FileEntry entry, GetFileEntry(snapshot, file));
+  return std::move(entry.state);
+}
+
+Result<RangeSnapshot> FindFragments(IndexSnapshot& snapshot, FileId file, ServerId home,
+                                    const std::vector<Extent>& ranges) {
+  SF_ASSIGN_OR_RETURN(FileEntry entry, GetFileEntry(snapshot, file));
+  RangeSnapshot found{.state = std::move(entry.state)};
+  if (found.state.is_deleted) return found;
+  const std::vector<Extent> searched = GetSearchRanges(ranges, entry.max_run_size);
+  SF_RETURN_IF_ERROR(ScanRanges<StoredFragment>(snapshot, file, RecordKind::kFragment, home,
+                                                searched,
+                                                [&](std::string_view, StoredFragment stored) {
+                                                  found.fragments.push_back(std::move(stored));
+                                                }));
+  if (entry.has_aliases) {
+    SF_RETURN_IF_ERROR(AddAliasedFragments(snapshot, file, home, searched, found.fragments));
+  }
+  std::erase_if(found.fragments, [&](const StoredFragment& stored) {
+    return !HasOverlap(stored.entry.fragment, ranges);
+  });
+  return found;
+}
+
+Result<std::optional<StoredFragment>> GetFragment(IndexSnapshot& snapshot, FileId file,
+                                                  const FragmentKey& key) {
+  return GetRecord<StoredFragment>(snapshot, file, MakeRecordKey(file, RecordKind::kFragment, key));
+}
+
+Result<std::optional<StoredGroup>> GetGroup(IndexSnapshot& snapshot, FileId file, GroupId group) {
+  return GetRecord<StoredGroup>(snapshot, file, MakeRecordKey(file, RecordKind::kGroup, group));
+}
+
+Result<std::vector<FileListing>> ListFiles(IndexSnapshot& snapshot, FileId start, std::size_t limit,
+                                           LogPosition min_position) {
+  std::vector<FileListing> files;
+  if (limit == 0) return files;
+  SF_RETURN_IF_ERROR(ScanValues<FileEntry>(
+      snapshot, MakeKey(KeySpace::kFile, start), GetPrefixEnd(MakeKey(KeySpace::kFile)),
+      [&](std::string_view key, FileEntry entry) {
+        if (entry.position >= min_position) {
+          files.push_back({ParseFirstKeyPart(key), std::move(entry.state), entry.position});
+        }
+        return files.size() < limit;
+      }));
+  return files;
+}
+
+Result<std::vector<StoredFragment>> ListFragments(IndexSnapshot& snapshot, FileId file,
+                                                  const FragmentKey& start, std::size_t limit) {
+  return ListRecords<StoredFragment>(snapshot, file, RecordKind::kFragment, limit, start);
+}
+
+Result<std::vector<StoredGroup>> ListGroups(IndexSnapshot& snapshot, FileId file, GroupId start,
+                                            std::size_t limit) {
+  return ListRecords<StoredGroup>(snapshot, file, RecordKind::kGroup, limit, start);
+}
+
+Result<std::vector<StoredMember>> ListMembers(IndexSnapshot& snapshot, FileId file,
+                                              const FragmentKey& start, GroupId start_group,
+                                              std::size_t limit) {
+  return ListRecords<StoredMember>(snapshot, file, RecordKind::kMember, limit, start, start_group);
+}
+
+Result<std::vector<LogEntry>> FindLiveEntries(IndexSnapshot& snapshot, const LogBatch& batch) {
+  std::vector<LogEntry> live_entries;
+  for (std::size_t index = 0; index < batch.addresses.size(); ++index) {
+    const LogEntry& entry = batch.header.entries[index];
+    const DataAddress& address = batch.addresses[index];
+    if (entry.data_size == 0) continue;
+    SF_ASSIGN_OR_RETURN(const bool is_live,
+                        std::holds_alternative<PutGroup>(entry.record)
+                            ? IsStoredAt<StoredGroup>(snapshot, entry.record, address)
+                            : IsStoredAt<StoredFragment>(snapshot, entry.record, address));
+    if (is_live) live_entries.emplace_back(entry).source = address;
+  }
+  return live_entries;
+}
+
+}  // namespace stripeflow::index_queries

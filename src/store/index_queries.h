@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "store/index_schema.h"
+
+// The blocking reads of the index. Those named like a method of Store have its contract.
+namespace stripeflow::index_queries {
+
+// What the store keeps in memory.
+struct Summary {
+  std::optional<IndexHead> head;
+  std::map<Variable, std::uint64_t> variables;
+  std::map<ServerId, LogPosition> member_positions;
+  std::vector<SegmentUsage> segments;
+};
+Result<Summary> LoadSummary(IndexSnapshot& snapshot);
+
+Result<FileState> GetFileState(IndexSnapshot& snapshot, FileId file);
+Result<RangeSnapshot> FindFragments(IndexSnapshot& snapshot, FileId file, ServerId home,
+                                    const std::vector<Extent>& ranges);
+Result<std::optional<StoredFragment>> GetFragment(IndexSnapshot& snapshot, FileId file,
+                                                  const FragmentKey& key);
+Result<std::optional<StoredGroup>> GetGroup(IndexSnapshot& snapshot, FileId file, GroupId group);
+Result<std::vector<FileListing>> ListFiles(IndexSnapshot& snapshot, FileId start, std::size_t limit,
+                                           LogPosition min_position);
+Result<std::vector<StoredFragment>> ListFragments(IndexSnapshot& snapshot, FileId file,
+                                                  const FragmentKey& start, std::size_t limit);
+Result<std::vector<StoredGroup>> ListGroups(IndexSnapshot& snapshot, FileId file, GroupId start,
+                                            std::size_t limit);
+Result<std::vector<StoredMember>> ListMembers(IndexSnapshot& snapshot, FileId file,
+                                              const FragmentKey& start, GroupId start_group,
+                                              std::size_t limit);
+
+// Returns the entries of `batch` whose data the index still refers to, with `source` set to it.
+Result<std::vector<LogEntry>> FindLiveEntries(IndexSnapshot& snapshot, const LogBatch& batch);
+
+}  // namespace stripeflow::index_queries

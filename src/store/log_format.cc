@@ -1,0 +1,165 @@
+#include "store/log_format.h"
+
+#include <algorithm>
+
+#include "base/crc32c.h"
+
+namespace stripeflow {
+namespace {
+
+// Upper bounds of the encoded sizes, without the extents.
+constexpr std::uint64_t kEntryCharge = 80;
+constexpr std::uint64_t kMemberCharge = 64;
+static_assert(kMaxFragmentOverhead >= kEntryCharge + kMaxFragmentExtentCount * sizeof(Extent));
+
+std::uint32_t LoadInteger(ByteView bytes, std::size_t offset) {
+  std::uint32_t value = 0;
+  std::memcpy(&value, bytes.data() + offset, sizeof(value));
+  return value;
+}
+
+void StoreInteger(MutableByteView bytes, std::size_t offset, std::uint32_t value) {
+  std::memcpy(bytes.data() + offset, &value, sizeof(value));
+}
+
+// Returns the end of the packed data, relative to the batch.
+std::uint64_t GetPackedEnd(const BatchHeader& header, std::size_t envelope_size) {
+  std::uint64_t end = envelope_size;
+  for (const LogEntry& entry : header.entries) end += entry.is_aligned ? 0 : entry.data_size;
+  return end;
+}
+
+// Assigns the addresses. Returns nullopt if the batch would exceed `max_size`.
+std::optional<LogBatch> LayOutBatch(BatchHeader header, std::size_t envelope_size,
+                                    std::size_t max_size) {
+  LogBatch batch;
+  batch.addresses.reserve(header.entries.size());
+  std::uint64_t packed_end = envelope_size;
+  std::uint64_t aligned_end = RoundUp(GetPackedEnd(header, envelope_size), kBlockSize);
+  for (const LogEntry& entry : header.entries) {
+    std::uint64_t& end = entry.is_aligned ? aligned_end : packed_end;
+    batch.addresses.push_back({.generation = header.start.generation,
+                               .segment = header.start.segment,
+                               .offset = static_cast<std::uint32_t>(header.start.offset + end),
+                               .size = entry.data_size,
+                               .crc = DescribeData(entry.record).value_or(DataDescription{}).crc});
+    end += entry.data_size;
+  }
+  if (aligned_end > max_size) return std::nullopt;
+  batch.size = static_cast<std::uint32_t>(aligned_end);
+  batch.header = std::move(header);
+  return batch;
+}
+
+// `max_size` is the distance from the batch to the end of its segment.
+bool HasValidSuccessor(const LogBatch& batch, std::size_t max_size) {
+  const LogCursor& start = batch.header.start;
+  const LogCursor& next = batch.header.next;
+  if (next.previous_position <= start.previous_position) return false;
+  if (next.segment != start.segment) {
+    return next.segment < kMaxSegmentCount && next.generation == start.generation + 1 &&
+           next.offset == 0;
+  }
+  return next.generation == start.generation && next.offset == start.offset + batch.size &&
+         batch.size < max_size;
+}
+
+}  // namespace
+
+bool IsWellFormed(const LogEntry& entry) {
+  const auto* put = std::get_if<PutFragment>(&entry.record);
+  if (put != nullptr && put->entry.fragment.extents.empty()) return false;
+  if (const auto* parity = std::get_if<PutGroup>(&entry.record)) {
+    const auto has_no_extents = [](const GroupMember& member) {
+      return member.fragment.extents.empty();
+    };
+    if (std::ranges::any_of(parity->group.members, has_no_extents)) return false;
+  }
+  const std::optional<DataDescription> data = DescribeData(entry.record);
+  if (!data) return entry.data_size == 0 && !entry.source;
+  return entry.data_size != 0 && entry.data_size == data->size &&
+         (!entry.is_aligned || data->size % kBlockSize == 0);
+}
+
+BatchSizer::BatchSizer() : packed_size_(kEnvelopePrefixSize + Encode(BatchHeader{}).size()) {}
+
+void BatchSizer::Add(const LogEntry& entry, std::size_t encoded_size) {
+  packed_size_ += encoded_size;
+  (entry.is_aligned ? aligned_size_ : packed_size_) += entry.data_size;
+}
+
+EncodedBatch EncodeBatch(BatchHeader header, const std::vector<SharedBytes>& data) {
+  const ByteVector payload = Encode(header);
+  BlockBuffer head(GetPackedEnd(header, kEnvelopePrefixSize + payload.size()));
+  const std::size_t envelope_size = WriteEnvelope(payload, head.view());
+  MutableByteView remainder = head.view().subspan(envelope_size);
+  for (std::size_t index = 0; index < data.size(); ++index) {
+    const ByteView bytes = data[index].view;
+    if (header.entries[index].is_aligned || bytes.empty()) continue;
+    std::memcpy(remainder.data(), bytes.data(), bytes.size());
+    remainder = remainder.subspan(bytes.size());
+  }
+  std::memset(remainder.data(), 0, remainder.size());
+  return {*LayOutBatch(std::move(header), envelope_size, SIZE_MAX), std::move(head)};
+}
+
+std::optional<LogBatch> DecodeBatch(ByteView bytes, std::size_t max_size) {
+  const std::optional<ByteView> payload = OpenEnvelope(bytes);
+  if (!payload) return std::nullopt;
+  Result<BatchHeader> header = Decode<BatchHeader>(*payload);
+  if (!header.ok() || !std::ranges::all_of(header->entries, IsWellFormed)) return std::nullopt;
+  std::optional<LogBatch> batch = LayOutBatch(
+      std::move(*header), kEnvelopePrefixSize + payload->size(), std::min(max_size, kMaxBatchSize));
+  return batch && HasValidSuccessor(*batch, max_size) ? std::move(batch) : std::nullopt;
+}
+
+std::size_t WriteEnvelope(ByteView payload, MutableByteView output) {
+  const std::size_t size = kEnvelopePrefixSize + payload.size();
+  SF_CHECK(size <= output.size());
+  StoreInteger(output, 4, static_cast<std::uint32_t>(payload.size()));
+  std::ranges::copy(payload, output.begin() + kEnvelopePrefixSize);
+  StoreInteger(output, 0, ComputeCrc32c(output.subspan(4, size - 4)));
+  return size;
+}
+
+std::size_t GetEnvelopeSize(ByteView bytes) {
+  return kEnvelopePrefixSize + (bytes.size() < kEnvelopePrefixSize ? 0 : LoadInteger(bytes, 4));
+}
+
+std::optional<ByteView> OpenEnvelope(ByteView bytes) {
+  const std::size_t size = GetEnvelopeSize(bytes);
+  if (size > bytes.size() || ComputeCrc32c(bytes.subspan(4, size - 4)) != LoadInteger(bytes, 0)) {
+    return std::nullopt;
+  }
+  return bytes.subspan(kEnvelopePrefixSize, size - kEnvelopePrefixSize);
+}
+
+std::optional<DataDescription> DescribeData(const Record& record) {
+  if (const auto* put = std::get_if<PutFragment>(&record)) {
+    if (put->entry.state != FragmentState::kStored) return std::nullopt;
+    return DataDescription{put->entry.fragment.GetSize(), put->entry.fragment.crc};
+  }
+  if (const auto* put = std::get_if<PutGroup>(&record)) {
+    return DataDescription{put->group.GetSize(), put->group.crc};
+  }
+  return std::nullopt;
+}
+
+std::uint64_t GetCharge(const Fragment& fragment) {
+  return fragment.GetSize() + kEntryCharge + fragment.extents.size() * sizeof(Extent);
+}
+
+std::uint64_t GetCharge(const ParityGroup& group) {
+  std::uint64_t charge = group.GetSize() + kEntryCharge;
+  for (const GroupMember& member : group.members) {
+    charge += kMemberCharge + member.fragment.extents.size() * sizeof(Extent);
+  }
+  return charge;
+}
+
+std::uint64_t GetCharge(const Record& record) {
+  if (const auto* put = std::get_if<PutGroup>(&record)) return GetCharge(put->group);
+  return DescribeData(record) ? GetCharge(std::get<PutFragment>(record).entry.fragment) : 0;
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,325 @@
+#include "store/log_reader.h"
+
+#include <algorithm>
+
+#include "base/crc32c.h"
+
+namespace stripeflow {
+namespace {
+
+// The measurements behind these values are in journal/read-prefetch.md.
+constexpr std::size_t kMaxReadCount = 16;
+constexpr std::size_t kMaxReadingSize = 4 * kMiB;
+constexpr std::size_t kMaxReadSize = 1 * kMiB;
+// Requests this close are merged, which bridges a batch header.
+constexpr std::uint32_t kMaxMergeGap = 4 * kBlockSize;
+// Requests that have waited this long get every second read.
+constexpr Duration kOverdueTime = 500ms;
+constexpr std::size_t kMaxBackgroundReadCount = 4;
+constexpr std::size_t kMinSlotCount = 16;
+constexpr Duration kIdleTime = 10s;
+
+constexpr std::uint32_t RoundDownToBlock(std::uint32_t offset) {
+  return offset - offset % kBlockSize;
+}
+
+std::uint32_t GetBlockEnd(const DataAddress& address) {
+  return RoundUp(address.offset + address.size, kBlockSize);
+}
+
+Status MakeMovedError(const DataAddress& address) {
+  return MakeError(EAGAIN, "segment={} no longer has generation={}", address.segment,
+                   address.generation);
+}
+
+std::shared_ptr<ReadCache> MakeCache(const StoreOptions& options) {
+  const std::size_t slot_size = RoundUp(options.chunk_size, kBlockSize);
+  return std::make_shared<ReadCache>(slot_size,
+                                     std::max(options.read_cache_size / slot_size, kMinSlotCount));
+}
+
+}  // namespace
+
+// Keeps one slot in the cache.
+class LogReader::Pin {
+ public:
+  Pin(LogReader& reader, Slot& slot)
+      : reader_(reader), token_(reader.guard_.GetToken()), cache_(reader.cache_), slot_(slot) {
+    cache_->Pin(slot_);
+  }
+  Pin(const Pin&) = delete;
+  Pin& operator=(const Pin&) = delete;
+  ~Pin() {
+    cache_->Unpin(slot_);
+    if (!token_.expired()) reader_.Schedule();
+  }
+
+  Slot& slot() const { return slot_; }
+  // Data that spans slots is copied, and the copy then counts as this slot.
+  ByteVector copy;
+
+ private:
+  LogReader& reader_;
+  const std::weak_ptr<void> token_;
+  const std::shared_ptr<ReadCache> cache_;
+  Slot& slot_;
+};
+
+struct LogReader::Request {
+  Request(EventLoop& loop, const DataAddress& source)
+      : address(source), arrival_time(loop.Now()), done(loop) {}
+
+  const DataAddress address;
+  const TimePoint arrival_time;
+  const Promise<Result<SharedBytes>> done;
+  std::list<RequestMap::iterator>::iterator arrival_position;
+  std::vector<std::shared_ptr<Pin>> pins;
+  std::size_t loading_count = 0;
+  Status status;
+};
+
+LogReader::LogReader(EventLoop& loop, LogDevice& device, const LogGeometry& geometry,
+                     const SegmentTable& segments, const StoreOptions& options)
+    : loop_(loop),
+      device_(device),
+      geometry_(geometry),
+      segments_(segments),
+      cache_(MakeCache(options)),
+      background_reads_(loop, kMaxBackgroundReadCount),
+      idle_timer_(loop) {}
+
+LogReader::~LogReader() { cache_->DropWaiters(); }
+
+Task<Result<SharedBytes>> LogReader::ReadThroughCache(DataAddress address) {
+  if (!segments_.Contains(address)) co_return MakeMovedError(address);
+  const auto request = std::make_shared<Request>(loop_, address);
+  if (Attach(request)) {
+    ++hit_count_;
+  } else {
+    ++miss_count_;
+    const auto position = pending_.emplace(LogOffset{address.generation, address.offset}, request);
+    request->arrival_position = arrival_order_.insert(arrival_order_.end(), position);
+    Schedule();
+  }
+  co_return co_await request->done.Wait();
+}
+
+Task<Result<SharedBytes>> LogReader::ReadInBackground(DataAddress address) {
+  const Semaphore::Permit permit = co_await background_reads_.Acquire();
+  if (!segments_.Contains(address)) co_return MakeMovedError(address);
+  const std::uint64_t offset = geometry_.GetDiskOffset(address.segment, address.offset);
+  SF_CO_ASSIGN_OR_RETURN(SharedBytes bytes, co_await device_.ReadRange(offset, address.size));
+  SF_CO_RETURN_IF_ERROR(Verify(address, bytes.view));
+  co_return bytes;
+}
+
+bool LogReader::IsCached(const DataAddress& address) const {
+  const std::vector<Slot*> slots = FindSlots(address);
+  return !slots.empty() && std::ranges::none_of(slots, &Slot::is_loading);
+}
+
+void LogReader::ReportStatistics(StoreStatistics& statistics) const {
+  statistics.cache_hit_count = hit_count_;
+  statistics.cache_miss_count = miss_count_;
+  statistics.checksum_error_count = checksum_error_count_;
+}
+
+std::vector<ReadCache::Slot*> LogReader::FindSlots(const DataAddress& address) const {
+  std::vector<Slot*> slots;
+  for (std::uint32_t offset = address.offset; offset < address.offset + address.size;) {
+    Slot* slot = cache_->FindFirst({address.generation, offset});
+    if (slot == nullptr || slot->start.offset > offset) return {};
+    slots.push_back(slot);
+    offset = slot->end();
+  }
+  return slots;
+}
+
+bool LogReader::Attach(const RequestPointer& request) {
+  const std::vector<Slot*> slots = FindSlots(request->address);
+  if (slots.empty()) return false;
+  for (Slot* slot : slots) {
+    request->pins.push_back(std::make_shared<Pin>(*this, *slot));
+    if (!slot->is_loading) continue;
+    ++request->loading_count;
+    slot->waiters.emplace_back([this, request](const Status& status) {
+      if (!status.ok()) request->status = status;
+      if (--request->loading_count == 0) Complete(*request);
+    });
+  }
+  if (request->loading_count == 0) Complete(*request);
+  return true;
+}
+
+void LogReader::Complete(Request& request) {
+  const std::vector<std::shared_ptr<Pin>> pins = std::move(request.pins);
+  const DataAddress& address = request.address;
+  ByteVector& copy = pins.front()->copy;
+  if (pins.size() > 1) copy.reserve(address.size);
+  ByteView bytes;
+  for (const std::shared_ptr<Pin>& pin : pins) {
+    Slot& slot = pin->slot();
+    const std::uint32_t begin = std::max(address.offset, slot.start.offset);
+    const std::uint32_t end = std::min(address.offset + address.size, slot.end());
+    bytes = slot.bytes().subspan(begin - slot.start.offset, end - begin);
+    slot.unread_size -= end - begin;
+    if (pins.size() > 1) copy.insert(copy.end(), bytes.begin(), bytes.end());
+  }
+  if (pins.size() > 1) bytes = copy;
+  if (request.status.ok()) request.status = Verify(address, bytes);
+  if (request.status.ok()) return request.done.Set(SharedBytes{bytes, pins.front()});
+  for (const std::shared_ptr<Pin>& pin : pins) cache_->Invalidate(pin->slot());
+  request.done.Set(request.status);
+}
+
+// A segment can be reused while it is read. Such a read is never delivered.
+Status LogReader::Verify(const DataAddress& address, ByteView bytes) {
+  if (!segments_.Contains(address)) return MakeMovedError(address);
+  const std::uint32_t crc = ComputeCrc32c(bytes);
+  if (crc == address.crc) return {};
+  ++checksum_error_count_;
+  return MakeError(EIO, "checksum error in segment={} at offset={}: crc={:#x}, expected {:#x}",
+                   address.segment, address.offset, crc, address.crc);
+}
+
+void LogReader::Schedule() {
+  if (pending_.empty() || std::exchange(is_scheduled_, true)) return;
+  loop_.Defer(guard_.Bind([this] { StartReads(); }));
+}
+
+void LogReader::StartReads() {
+  while (!pending_.empty() && read_count_ < kMaxReadCount && reading_size_ < kMaxReadingSize) {
+    const auto position = ChooseRequest();
+    const RequestPointer request = position->second;
+    if (!segments_.Contains(request->address)) {
+      Dequeue(position);
+      request->done.Set(MakeMovedError(request->address));
+    } else if (Attach(request)) {
+      Dequeue(position);
+    } else if (!LoadRequest(request->address)) {
+      break;
+    }
+  }
+  is_scheduled_ = false;
+  if (!idle_timer_.is_pending()) ReleaseMemoryWhenIdle();
+}
+
+LogReader::RequestMap::iterator LogReader::ChooseRequest() {
+  const auto oldest = arrival_order_.front();
+  was_last_read_overdue_ =
+      !was_last_read_overdue_ && loop_.Now() - oldest->second->arrival_time > kOverdueTime;
+  return was_last_read_overdue_ ? oldest : pending_.begin();
+}
+
+LogReader::RequestMap::iterator LogReader::Dequeue(RequestMap::iterator position) {
+  arrival_order_.erase(position->second->arrival_position);
+  return pending_.erase(position);
+}
+
+bool LogReader::LoadRequest(const DataAddress& address) {
+  // Finds the gaps between the cached parts, and pins those parts while the gaps get slots.
+  const Range whole = {RoundDownToBlock(address.offset), GetBlockEnd(address)};
+  std::vector<Range> gaps;
+  std::list<Pin> pins;
+  std::size_t needed_count = 0;
+  for (std::uint32_t offset = whole.begin; offset < whole.end;) {
+    Slot* slot = cache_->FindFirst({address.generation, offset});
+    const std::uint32_t gap_end =
+        slot != nullptr ? std::min(slot->start.offset, whole.end) : whole.end;
+    if (gap_end > offset) {
+      gaps.push_back({offset, gap_end});
+      needed_count += DivideRoundingUp(gap_end - offset, cache_->slot_size());
+    }
+    if (gap_end == whole.end) break;
+    pins.emplace_back(*this, *slot);
+    offset = slot->end();
+  }
+  const std::size_t free_count = cache_->slot_count() - cache_->pinned_count();
+  if (needed_count > free_count) {
+    // Unless a later Unpin makes room, the request's own parts are what fills the cache.
+    if (cache_->pinned_count() > pins.size()) return false;
+    pins.clear();
+    cache_->Clear();
+    return cache_->pinned_count() == 0;
+  }
+  // One read takes at most a quarter of the spare slots, one of which rounding can cost.
+  const std::size_t spare_count = (free_count - needed_count) / (4 * gaps.size());
+  Range covered = whole;
+  for (const Range& gap : gaps) {
+    const Range range =
+        spare_count < 2 ? gap : ExtendRead(address, gap, (spare_count - 1) * cache_->slot_size());
+    StartRead(address, range, gap.begin);
+    covered = {std::min(covered.begin, range.begin), std::max(covered.end, range.end)};
+  }
+  AttachCovered(address.generation, covered);
+  return true;
+}
+
+// Adds the prefetch window and the pending neighbours to `gap`, up to the nearest cached slots and
+// by at most `max_size`.
+LogReader::Range LogReader::ExtendRead(const DataAddress& address, Range gap,
+                                       std::size_t max_size) const {
+  const std::uint64_t generation = address.generation;
+  const auto max_growth = static_cast<std::uint32_t>(std::min(max_size, kMaxReadSize));
+  const Slot* next_slot = cache_->FindFirst({generation, gap.end});
+  std::uint32_t max_end = std::max(gap.end, segments_.GetReadableEnd(address.segment));
+  if (next_slot != nullptr) max_end = std::min(max_end, next_slot->start.offset);
+  const std::uint32_t min_begin = cache_->FindPreviousEnd({generation, gap.begin});
+
+  Range range = gap;
+  if (const std::uint32_t window = std::min(policy_.window_size(), max_growth); window != 0) {
+    // A short distance to the previous slot would otherwise need an operation of its own.
+    const std::uint32_t aligned_begin = gap.begin - gap.begin % window;
+    range.begin = gap.begin - min_begin < window ? min_begin : aligned_begin;
+    range.end = std::min(max_end, std::max(gap.end, range.begin + window));
+  }
+  max_end = std::min(max_end, std::max(range.end, range.begin + max_growth));
+  for (auto next = pending_.upper_bound({generation, address.offset});
+       next != pending_.end() && next->first <= LogOffset{generation, range.end + kMaxMergeGap};
+       ++next) {
+    const std::uint32_t end = GetBlockEnd(next->second->address);
+    if (end > max_end) break;
+    range.end = std::max(range.end, end);
+  }
+  return range;
+}
+
+// Slots are cut at `anchor` and at multiples of their size from it, so that full chunks do not
+// span two slots.
+void LogReader::StartRead(const DataAddress& address, Range range, std::uint32_t anchor) {
+  const auto slot_size = static_cast<std::uint32_t>(cache_->slot_size());
+  std::vector<Slot*> slots;
+  std::vector<MutableByteView> buffers;
+  for (std::uint32_t offset = range.begin; offset < range.end; offset = slots.back()->end()) {
+    const std::uint32_t lead_size = offset < anchor ? (anchor - offset) % slot_size : 0;
+    const std::uint32_t size = std::min(lead_size != 0 ? lead_size : slot_size, range.end - offset);
+    slots.push_back(&cache_->Insert({address.generation, offset}, size));
+    buffers.push_back(slots.back()->bytes());
+  }
+  const std::uint32_t size = range.end - range.begin;
+  ++read_count_;
+  reading_size_ += size;
+  device_.Read(geometry_.GetDiskOffset(address.segment, range.begin), std::move(buffers),
+               [this, size, slots = std::move(slots)](const Status& status) {
+                 --read_count_;
+                 reading_size_ -= size;
+                 for (Slot* slot : slots) cache_->FinishLoading(*slot, status);
+                 Schedule();
+               });
+}
+
+void LogReader::AttachCovered(std::uint64_t generation, Range range) {
+  auto position = pending_.lower_bound({generation, range.begin});
+  while (position != pending_.end() && position->first < LogOffset{generation, range.end}) {
+    position = Attach(position->second) ? Dequeue(position) : std::next(position);
+  }
+}
+
+void LogReader::ReleaseMemoryWhenIdle() {
+  idle_timer_.StartAfter(kIdleTime, [this, request_count = hit_count_ + miss_count_] {
+    if (hit_count_ + miss_count_ == request_count) return cache_->Clear();
+    ReleaseMemoryWhenIdle();
+  });
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+
+#include "base/async.h"
+#include "store/log_device.h"
+#include "store/prefetch_policy.h"
+#include "store/read_cache.h"
+#include "store/segment_table.h"
+
+namespace stripeflow {
+
+// Reads and verifies the data of records. Foreground reads wait in log order, so that neighbours
+// share a disk operation and readers that have fallen behind in the log catch up with the others.
+class LogReader {
+ public:
+  LogReader(EventLoop& loop, LogDevice& device, const LogGeometry& geometry,
+            const SegmentTable& segments, const StoreOptions& options);
+  ~LogReader();
+
+  // See Store::ReadData and Store::IsCached.
+  Task<Result<SharedBytes>> ReadThroughCache(DataAddress address);
+  Task<Result<SharedBytes>> ReadInBackground(DataAddress address);
+  bool IsCached(const DataAddress& address) const;
+
+  // Fills in the cache and checksum counters.
+  void ReportStatistics(StoreStatistics& statistics) const;
+
+ private:
+  using Slot = ReadCache::Slot;
+  struct Request;
+  using RequestPointer = std::shared_ptr<Request>;
+  using RequestMap = std::multimap<LogOffset, RequestPointer>;
+  struct Range {
+    std::uint32_t begin = 0;
+    std::uint32_t end = 0;
+  };
+  class Pin;
+
+  // The slots that hold or are loading all of `address`, in order; otherwise none.
+  std::vector<Slot*> FindSlots(const DataAddress& address) const;
+  bool Attach(const RequestPointer& request);
+  void Complete(Request& request);
+  Status Verify(const DataAddress& address, ByteView bytes);
+
+  void Schedule();
+  void StartReads();
+  RequestMap::iterator ChooseRequest();
+  RequestMap::iterator Dequeue(RequestMap::iterator position);
+  // Returns false if the cache has no room for the request's data.
+  bool LoadRequest(const DataAddress& address);
+  Range ExtendRead(const DataAddress& address, Range gap, std::size_t max_size) const;
+  void StartRead(const DataAddress& address, Range range, std::uint32_t anchor);
+  void AttachCovered(std::uint64_t generation, Range range);
+  void ReleaseMemoryWhenIdle();
+
+  EventLoop& loop_;
+  LogDevice& device_;
+  const LogGeometry geometry_;
+  const SegmentTable& segments_;
+  // Shared with the pins, which may outlive the store.
+  const std::shared_ptr<ReadCache> cache_;
+  PrefetchPolicy policy_;
+
+  RequestMap pending_;
+  std::list<RequestMap::iterator> arrival_order_;
+  bool was_last_read_overdue_ = false;
+  std::size_t read_count_ = 0;
+  std::size_t reading_size_ = 0;
+  bool is_scheduled_ = false;
+  Semaphore background_reads_;
+  Timer idle_timer_;
+
+  std::uint64_t hit_count_ = 0;
+  std::uint64_t miss_count_ = 0;
+  std::uint64_t checksum_error_count_ = 0;
+  LifetimeGuard guard_;
+};
+
+}  // namespace stripeflow

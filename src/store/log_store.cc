@@ -1,0 +1,345 @@
+#include <spdlog/spdlog.h>
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "store/log_reader.h"
+#include "store/open_store.h"
+#include "store/recovery.h"
+#include "store/space_manager.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr std::size_t kLookupJobCount = 2;
+constexpr std::size_t kListingJobCount = 1;
+
+bool IsBlockAligned(ByteView bytes) {
+  return !bytes.empty() && bytes.size() % kBlockSize == 0 &&
+         reinterpret_cast<std::uintptr_t>(bytes.data()) % kBlockSize == 0;
+}
+
+PendingAppend MakePendingAppend(LogEntry entry, SharedBytes data, CommitHandler on_commit) {
+  entry.data_size = static_cast<std::uint32_t>(data.view.size());
+  entry.is_aligned = IsBlockAligned(data.view);
+  const std::size_t encoded_size = Encode(entry).size();
+  return {.entry = std::move(entry),
+          .encoded_size = encoded_size,
+          .data = std::move(data),
+          .ticket = {.on_commit = std::move(on_commit)}};
+}
+
+// Connects the parts of the store, and admits appends against the usable space. A record passes
+// through LogWriter and IndexCommitter, and always ends in FinishAppend.
+class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listener {
+ public:
+  LogStore(EventLoop& loop, StoreDevices devices, const StoreOptions& options,
+           const RecoveredLog& log)
+      : loop_(loop),
+        devices_(std::move(devices)),
+        options_(options),
+        geometry_{log.superblock.log_id, log.superblock.segment_size},
+        has_lost_records_(log.has_lost_records),
+        was_closed_cleanly_(log.superblock.is_closed_cleanly && !log.has_lost_records),
+        append_finished_(loop),
+        device_(loop, *devices_.disk),
+        segments_(options, geometry_.segment_size, log.summary.segments, log.summary.head->cursor),
+        superblock_(loop, device_, log.superblock, BindFailureHandler()),
+        lookups_(loop, *devices_.executor, *devices_.index, kLookupJobCount, BindFailureHandler()),
+        listings_(loop, *devices_.executor, *devices_.index, kListingJobCount,
+                  BindFailureHandler()),
+        reader_(loop, device_, geometry_, segments_, options),
+        writer_(loop, device_, geometry_, segments_, log.summary.head->cursor, *this),
+        committer_(*devices_.executor, *devices_.index, log.summary, segments_, *this),
+        cleaner_(loop, device_, geometry_, listings_, std::bind_front(&LogStore::AppendMove, this)),
+        space_({loop, *devices_.executor, *devices_.index, device_, segments_, superblock_, writer_,
+                committer_, cleaner_, *this},
+               geometry_, options) {}
+
+  // Operations in progress use buffers that the other members own.
+  ~LogStore() override { devices_.disk.reset(); }
+
+  std::optional<StoreIdentity> GetIdentity() const override {
+    const Superblock& superblock = superblock_.superblock();
+    return superblock.sequence != 0 ? std::optional(superblock.identity) : std::nullopt;
+  }
+  bool WasClosedCleanly() const override { return was_closed_cleanly_; }
+  bool HasLostRecords() const override { return has_lost_records_; }
+
+  Task<Status> Start(StoreIdentity identity, Incarnation incarnation) override {
+    SF_CO_RETURN_IF_ERROR(ValidateStart(identity, incarnation));
+    SF_CO_RETURN_IF_ERROR(co_await superblock_.RecordState(identity, incarnation, false));
+    if (incarnation == 0) co_return Status();
+    state_ = State::kRunning;
+    writer_.SetIncarnation(incarnation);
+    committer_.Start();
+    co_return Status();
+  }
+
+  Task<Status> Close() override {
+    if (std::exchange(state_, State::kClosed) != State::kRunning) co_return failure_;
+    // Pending records may need the cleaner, and the cleaner's own records must then commit too.
+    co_await WaitForPendingAppends();
+    space_.Stop();
+    co_await WaitForPendingAppends();
+    SF_CO_RETURN_IF_ERROR(failure_);
+    SF_CO_RETURN_IF_ERROR(co_await space_.WriteCheckpoint());
+    const Superblock& superblock = superblock_.superblock();
+    co_return co_await superblock_.RecordState(superblock.identity, superblock.incarnation, true);
+  }
+
+  void SetFailureHandler(Function<void(const Status&)> handler) override {
+    on_failure_ = std::move(handler);
+    if (!failure_.ok()) ReportFailure();
+  }
+
+  LogPosition GetPosition() const override { return committer_.position(); }
+  std::uint64_t GetVariable(Variable variable) const override {
+    return committer_.GetVariable(variable);
+  }
+  LogPosition GetMaxMemberPosition(ServerId home) const override {
+    return committer_.GetMaxMemberPosition(home);
+  }
+
+  StoreStatistics GetStatistics() const override {
+    StoreStatistics statistics;
+    statistics.used_bytes = segments_.live_size();
+    statistics.capacity_bytes = std::max(segments_.GetUsableSize(), statistics.used_bytes);
+    statistics.available_bytes = statistics.capacity_bytes - statistics.used_bytes;
+    statistics.cleaned_bytes = cleaner_.moved_size();
+    device_.ReportStatistics(statistics);
+    reader_.ReportStatistics(statistics);
+    return statistics;
+  }
+
+  void Append(AppendRequest request) override {
+    PendingAppend append = MakePendingAppend({std::move(request.record)}, std::move(request.data),
+                                             std::move(request.on_commit));
+    append.priority = request.priority;
+    append.follows_queued_data = request.follows_queued_data;
+    TrackAppend(append.ticket);
+    if (Status status = ValidateAppend(append); !status.ok()) {
+      return RejectAppend(std::move(append.ticket), std::move(status));
+    }
+    unadmitted_.push_back(std::move(append));
+    AdmitAppends();
+  }
+
+  bool HasFreeSpace(std::uint64_t size) const override {
+    return unadmitted_.empty() && CanReserve(size + kMaxFragmentOverhead);
+  }
+
+  Task<> WaitForPendingAppends() override { return WaitForEpoch(epoch_++); }
+
+  Task<Result<FileState>> GetFileState(FileId file) override {
+    return RunQuery(lookups_, index_queries::GetFileState, file);
+  }
+  Task<Result<RangeSnapshot>> FindFragments(FileId file, ServerId home,
+                                            std::vector<Extent> ranges) override {
+    return RunQuery(lookups_, index_queries::FindFragments, file, home, std::move(ranges));
+  }
+  Task<Result<std::optional<StoredFragment>>> GetFragment(FileId file, FragmentKey key) override {
+    return RunQuery(lookups_, index_queries::GetFragment, file, key);
+  }
+  Task<Result<std::optional<StoredGroup>>> GetGroup(FileId file, GroupId group) override {
+    return RunQuery(lookups_, index_queries::GetGroup, file, group);
+  }
+  Task<Result<std::vector<FileListing>>> ListFiles(FileId start, std::size_t limit,
+                                                   LogPosition min_position) override {
+    return RunQuery(listings_, index_queries::ListFiles, start, limit, min_position);
+  }
+  Task<Result<std::vector<StoredFragment>>> ListFragments(FileId file, FragmentKey start,
+                                                          std::size_t limit) override {
+    return RunQuery(listings_, index_queries::ListFragments, file, start, limit);
+  }
+  Task<Result<std::vector<StoredGroup>>> ListGroups(FileId file, GroupId start,
+                                                    std::size_t limit) override {
+    return RunQuery(listings_, index_queries::ListGroups, file, start, limit);
+  }
+  Task<Result<std::vector<StoredMember>>> ListMembers(FileId file, FragmentKey start,
+                                                      GroupId start_group,
+                                                      std::size_t limit) override {
+    return RunQuery(listings_, index_queries::ListMembers, file, start, start_group, limit);
+  }
+
+  Task<Result<SharedBytes>> ReadData(DataAddress address, IoPriority priority) override {
+    return priority == IoPriority::kForeground ? reader_.ReadThroughCache(address)
+                                               : reader_.ReadInBackground(address);
+  }
+  bool IsCached(const DataAddress& address) const override { return reader_.IsCached(address); }
+
+ private:
+  enum class State : std::uint8_t { kRecovered, kRunning, kClosed };
+
+  template <typename Query, typename... Arguments>
+  static Task<std::invoke_result_t<Query, IndexSnapshot&, Arguments...>> RunQuery(
+      QueryRunner& runner, Query query, Arguments... arguments) {
+    return runner.Run([query, ... arguments = std::move(arguments)](IndexSnapshot& snapshot) {
+      return query(snapshot, arguments...);
+    });
+  }
+
+  Status ValidateStart(const StoreIdentity& identity, Incarnation incarnation) const {
+    if (state_ != State::kRecovered) return MakeError(EINVAL, "the store was already started");
+    const Superblock& superblock = superblock_.superblock();
+    if (GetIdentity().value_or(identity) != identity) {
+      return MakeError(EINVAL, "the disk belongs to server={} of cluster={:#x}",
+                       superblock.identity.server_id, superblock.identity.cluster_id);
+    }
+    if (incarnation > kMaxIncarnation ||
+        (superblock.incarnation != 0 && incarnation <= superblock.incarnation)) {
+      return MakeError(EINVAL, "incarnation={} does not follow the disk's incarnation={}",
+                       incarnation, superblock.incarnation);
+    }
+    return failure_;
+  }
+
+  Status ValidateAppend(const PendingAppend& append) const {
+    SF_RETURN_IF_ERROR(failure_);
+    if (state_ != State::kRunning) return MakeError(ESHUTDOWN, "the store is not running");
+    if (!IsWellFormed(append.entry) || append.data.view.size() > options_.chunk_size) {
+      return MakeError(EINVAL, "data size={} does not match the record or exceeds chunk_size={}",
+                       append.data.view.size(), options_.chunk_size);
+    }
+    if (append.GetSize() > writer_.GetMaxRecordSize()) {
+      return MakeError(EMSGSIZE, "record size={} exceeds the limit of {}", append.GetSize(),
+                       writer_.GetMaxRecordSize());
+    }
+    return {};
+  }
+
+  bool CanReserve(std::uint64_t charge) const {
+    return segments_.live_size() + reserved_size_ + charge <= segments_.GetUsableSize();
+  }
+
+  // In order. Data that does not fit waits only for the purge of deleted files.
+  void AdmitAppends() {
+    for (; !unadmitted_.empty(); unadmitted_.pop_front()) {
+      PendingAppend& append = unadmitted_.front();
+      const std::uint64_t charge = GetCharge(append.entry.record);
+      if (!failure_.ok()) {
+        RejectAppend(std::move(append.ticket), failure_);
+      } else if (charge == 0 || CanReserve(charge)) {
+        reserved_size_ += append.ticket.charge = charge;
+        writer_.Append(std::move(append));
+      } else if (committer_.is_purging()) {
+        return;
+      } else {
+        RejectAppend(std::move(append.ticket),
+                     MakeError(ENOSPC, "the disk is full: used={} of capacity={} bytes",
+                               segments_.live_size() + reserved_size_, segments_.GetUsableSize()));
+      }
+    }
+  }
+
+  void AppendMove(LogEntry entry, SharedBytes data, CommitHandler on_commit) {
+    PendingAppend append =
+        MakePendingAppend(std::move(entry), std::move(data), std::move(on_commit));
+    TrackAppend(append.ticket);
+    if (space_.is_stopped()) {
+      return RejectAppend(std::move(append.ticket), MakeError(ESHUTDOWN, "the store has stopped"));
+    }
+    writer_.Append(std::move(append));
+  }
+
+  void TrackAppend(AppendTicket& ticket) { ++pending_counts_[ticket.epoch = epoch_]; }
+
+  void RejectAppend(AppendTicket ticket, Status status) {
+    loop_.Defer(guard_.Bind([this, ticket = std::move(ticket), status]() mutable {
+      FinishAppend(std::move(ticket), status);
+    }));
+  }
+
+  void FinishAppend(AppendTicket ticket, Result<Commit> outcome) override {
+    reserved_size_ -= ticket.charge;
+    if (--pending_counts_[ticket.epoch] == 0) {
+      pending_counts_.erase(ticket.epoch);
+      append_finished_.NotifyAll();
+    }
+    if (ticket.on_commit) ticket.on_commit(std::move(outcome));
+  }
+
+  Task<> WaitForEpoch(std::uint64_t epoch) {
+    while (!pending_counts_.empty() && pending_counts_.begin()->first <= epoch) {
+      co_await append_finished_.Wait();
+    }
+  }
+
+  void HandleFlushed(FlushedBatches flushed) override {
+    const LogPosition position = flushed.batches.back().header.position();
+    committer_.Enqueue(std::move(flushed));
+    superblock_.RecordProgress(position, 0);
+  }
+
+  void HandleSpaceDemand() override { space_.Update(); }
+
+  void HandleIndexUpdate() override {
+    AdmitAppends();
+    space_.Update();
+  }
+
+  void HandleFailure(const Status& status) override {
+    if (!failure_.ok()) return;
+    failure_ = Status(EIO, "the store has failed: " + status.message());
+    spdlog::error("{}", failure_.message());
+    space_.Stop();
+    for (AppendTicket& ticket : writer_.Stop()) RejectAppend(std::move(ticket), failure_);
+    AdmitAppends();
+    ReportFailure();
+  }
+
+  Function<void(const Status&)> BindFailureHandler() {
+    return [this](const Status& status) { HandleFailure(status); };
+  }
+
+  // The handler may destroy the store.
+  void ReportFailure() {
+    if (!on_failure_) return;
+    loop_.Defer(
+        guard_.Bind([handler = std::move(on_failure_), status = failure_] { handler(status); }));
+  }
+
+  EventLoop& loop_;
+  StoreDevices devices_;
+  const StoreOptions options_;
+  const LogGeometry geometry_;
+  const bool has_lost_records_;
+  const bool was_closed_cleanly_;
+  State state_ = State::kRecovered;
+  Status failure_;
+  Function<void(const Status&)> on_failure_;
+
+  std::deque<PendingAppend> unadmitted_;
+  std::uint64_t reserved_size_ = 0;
+  std::uint64_t epoch_ = 0;
+  std::map<std::uint64_t, std::size_t> pending_counts_;
+  Condition append_finished_;
+
+  LogDevice device_;
+  SegmentTable segments_;
+  SuperblockWriter superblock_;
+  QueryRunner lookups_;
+  QueryRunner listings_;
+  LogReader reader_;
+  LogWriter writer_;
+  IndexCommitter committer_;
+  SegmentCleaner cleaner_;
+  SpaceManager space_;
+  LifetimeGuard guard_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Store>>> OpenStore(EventLoop& loop, StoreDevices devices,
+                                               StoreOptions options) {
+  SF_CO_ASSIGN_OR_RETURN(const std::uint32_t segment_size, ChooseSegmentSize(options));
+  SF_CO_ASSIGN_OR_RETURN(
+      const RecoveredLog log,
+      co_await RecoverLog(loop, *devices.disk, *devices.index, *devices.executor, segment_size));
+  options.segment_size = log.superblock.segment_size;
+  SF_CO_RETURN_IF_ERROR(ChooseSegmentSize(options));
+  co_return std::make_unique<LogStore>(loop, std::move(devices), options, log);
+}
+
+}  // namespace stripeflow

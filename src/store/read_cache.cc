@@ -1,0 +1,99 @@
+#include "store/read_cache.h"
+
+namespace stripeflow {
+namespace {
+
+// Delivered slots are kept, for data that many clients read, up to this fraction of the cache.
+constexpr std::size_t kDeliveredDivisor = 8;
+// A batch header and padding are never read, so this much may remain of a delivered slot.
+constexpr std::int64_t kMaxUnreadSize = 2 * kBlockSize;
+
+}  // namespace
+
+ReadCache::Slot* ReadCache::FindFirst(LogOffset position) const {
+  auto next = index_.upper_bound(position);
+  if (next != index_.begin()) {
+    Slot* previous = std::prev(next)->second;
+    if (previous->start.generation == position.generation && previous->end() > position.offset) {
+      return previous;
+    }
+  }
+  return next != index_.end() && next->first.generation == position.generation ? next->second
+                                                                               : nullptr;
+}
+
+std::uint32_t ReadCache::FindPreviousEnd(LogOffset position) const {
+  const auto next = index_.lower_bound(position);
+  if (next == index_.begin()) return 0;
+  const Slot& previous = *std::prev(next)->second;
+  return previous.start.generation == position.generation ? previous.end() : 0;
+}
+
+ReadCache::Slot& ReadCache::Insert(LogOffset start, std::uint32_t size) {
+  SF_CHECK(size <= slot_size_ && pinned_.size() < slot_count_);
+  const bool is_full = pinned_.size() + prefetched_.size() + delivered_.size() == slot_count_;
+  std::unique_ptr<BlockBuffer> buffer;
+  if (delivered_.size() > (is_full ? 0 : slot_count_ / kDeliveredDivisor)) {
+    buffer = Evict(delivered_);
+  } else {
+    buffer = is_full ? Evict(prefetched_) : std::make_unique<BlockBuffer>(slot_size_);
+  }
+  Slot& slot = pinned_.emplace_back();
+  slot.start = start;
+  slot.unread_size = slot.size = size;
+  slot.buffer = std::move(buffer);
+  slot.pin_count = 1;
+  slot.list = &pinned_;
+  slot.position = std::prev(pinned_.end());
+  index_.emplace(start, &slot);
+  return slot;
+}
+
+std::unique_ptr<BlockBuffer> ReadCache::Evict(std::list<Slot>& list) {
+  std::unique_ptr<BlockBuffer> buffer = std::move(list.front().buffer);
+  index_.erase(list.front().start);
+  list.pop_front();
+  return buffer;
+}
+
+void ReadCache::MoveTo(std::list<Slot>& list, Slot& slot) {
+  list.splice(list.end(), *std::exchange(slot.list, &list), slot.position);
+}
+
+void ReadCache::FinishLoading(Slot& slot, const Status& status) {
+  slot.is_loading = false;
+  if (!status.ok()) Invalidate(slot);
+  for (const auto& waiter : std::exchange(slot.waiters, {})) waiter(status);
+  Unpin(slot);
+}
+
+void ReadCache::DropWaiters() {
+  // Destroying a waiter can unpin slots, so it must wait until the iteration has ended.
+  std::vector<decltype(Slot::waiters)> waiters;
+  for (Slot& slot : pinned_) waiters.push_back(std::move(slot.waiters));
+}
+
+void ReadCache::Pin(Slot& slot) {
+  if (slot.pin_count++ == 0) MoveTo(pinned_, slot);
+}
+
+void ReadCache::Unpin(Slot& slot) {
+  if (--slot.pin_count > 0) return;
+  if (!slot.is_indexed) {
+    pinned_.erase(slot.position);
+    return;
+  }
+  const bool is_delivered = slot.unread_size <= kMaxUnreadSize && slot.unread_size < slot.size;
+  MoveTo(is_delivered ? delivered_ : prefetched_, slot);
+}
+
+void ReadCache::Invalidate(Slot& slot) {
+  if (std::exchange(slot.is_indexed, false)) index_.erase(slot.start);
+}
+
+void ReadCache::Clear() {
+  while (!prefetched_.empty()) Evict(prefetched_);
+  while (!delivered_.empty()) Evict(delivered_);
+}
+
+}  // namespace stripeflow

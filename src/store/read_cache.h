@@ -1,0 +1,87 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "base/function.h"
+#include "base/result.h"
+#include "store/block_buffer.h"
+
+namespace stripeflow {
+
+// An offset in one use of a segment. Keys sort in log order.
+struct LogOffset {
+  std::uint64_t generation = 0;
+  std::uint32_t offset = 0;
+  auto operator<=>(const LogOffset&) const = default;
+};
+
+// Caches disjoint block ranges of the log in a bounded number of equal slots.
+//
+// A restart reads each byte once, so a slot whose bytes have been delivered is worth less than a
+// prefetched one: it is evicted first, and such slots take only a small part of the cache.
+class ReadCache {
+ public:
+  struct Slot {
+    LogOffset start;
+    std::uint32_t size = 0;
+    // The bytes that no reader has asked for yet.
+    std::int64_t unread_size = 0;
+    bool is_loading = true;
+    // Run when loading ends.
+    std::vector<Function<void(const Status&)>> waiters;
+
+    std::uint32_t end() const { return start.offset + size; }
+    MutableByteView bytes() const { return buffer->view().first(size); }
+
+   private:
+    friend class ReadCache;
+    std::unique_ptr<BlockBuffer> buffer;
+    std::size_t pin_count = 0;
+    bool is_indexed = true;
+    std::list<Slot>* list = nullptr;
+    std::list<Slot>::iterator position;
+  };
+
+  ReadCache(std::size_t slot_size, std::size_t slot_count)
+      : slot_size_(slot_size), slot_count_(slot_count) {}
+
+  std::size_t slot_size() const { return slot_size_; }
+  std::size_t slot_count() const { return slot_count_; }
+  std::size_t pinned_count() const { return pinned_.size(); }
+
+  // The first slot of the same generation that ends after `position`, or null.
+  Slot* FindFirst(LogOffset position) const;
+  // The end of the last slot of the same generation that starts before `position`, or 0.
+  std::uint32_t FindPreviousEnd(LogOffset position) const;
+  // Adds a pinned, loading slot for a range that is not cached. Not all slots may be pinned.
+  Slot& Insert(LogOffset start, std::uint32_t size);
+
+  // Runs the waiters and releases the pin of Insert. After an error the slot is dropped.
+  void FinishLoading(Slot& slot, const Status& status);
+  // Destroys the waiters of all loading slots.
+  void DropWaiters();
+
+  void Pin(Slot& slot);
+  void Unpin(Slot& slot);
+  // Keeps later lookups from finding the pinned `slot`.
+  void Invalidate(Slot& slot);
+  // Frees the memory of all slots that are not pinned.
+  void Clear();
+
+ private:
+  void MoveTo(std::list<Slot>& list, Slot& slot);
+  std::unique_ptr<BlockBuffer> Evict(std::list<Slot>& list);
+
+  const std::size_t slot_size_;
+  const std::size_t slot_count_;
+  std::map<LogOffset, Slot*> index_;
+  // Each slot is in one list, the least recently used first.
+  std::list<Slot> pinned_;
+  std::list<Slot> prefetched_;
+  std::list<Slot> delivered_;
+};
+
+}  // namespace stripeflow

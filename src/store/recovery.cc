@@ -1,0 +1,154 @@
+#include "store/recovery.h"
+
+#include <spdlog/spdlog.h>
+
+#include <deque>
+
+#include "base/crc32c.h"
+#include "store/batch_reader.h"
+#include "store/index_updater.h"
+#include "store/run_on_executor.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr std::size_t kEntriesPerUpdate = 4096;
+
+Status CheckIndexMatchesLog(const Superblock& superblock, const std::optional<IndexHead>& head) {
+  if (head && head->log_id != superblock.log_id) {
+    return MakeError(EIO, "the index belongs to another log, or the log is missing");
+  }
+  const LogPosition position = head ? head->cursor.previous_position : 0;
+  if (position < superblock.checkpoint_position) {
+    return MakeError(EIO,
+                     "the index is missing or outdated: position={:#x}, expected at least {:#x}",
+                     position, superblock.checkpoint_position);
+  }
+  if (GetIncarnation(position) > superblock.incarnation) {
+    return MakeError(EIO, "the log is older than the index: incarnation={}, expected at least {}",
+                     superblock.incarnation, GetIncarnation(position));
+  }
+  return {};
+}
+
+class Recovery {
+ public:
+  Recovery(EventLoop& loop, Disk& disk, Index& index, Executor& executor)
+      : loop_(loop), device_(loop, disk), index_(index), executor_(executor) {}
+
+  Task<Result<RecoveredLog>> Run(std::uint32_t segment_size) {
+    RecoveredLog log;
+    SF_CO_ASSIGN_OR_RETURN(log.superblock, co_await LoadSuperblock(segment_size));
+    SF_CO_ASSIGN_OR_RETURN(log.summary, co_await LoadSummary());
+    SF_CO_RETURN_IF_ERROR(CheckIndexMatchesLog(log.superblock, log.summary.head));
+    flushed_position_ = log.superblock.flushed_position;
+    if (log.superblock.sequence != 0) {
+      // What a killed process wrote is readable, but it must be durable before anyone sees it.
+      SF_CO_RETURN_IF_ERROR(co_await device_.WaitForFlush(0s));
+      SF_CO_RETURN_IF_ERROR(co_await Replay(log));
+      SF_CO_ASSIGN_OR_RETURN(log.summary, co_await LoadSummary());
+    }
+    if (!log.summary.head) log.summary.head = IndexHead{log.superblock.log_id};
+    const LogPosition position = log.summary.head->cursor.previous_position;
+    log.has_lost_records = position < flushed_position_;
+    if (log.has_lost_records) {
+      spdlog::error("the log is damaged: it ends at position={:#x}, but position={:#x} was flushed",
+                    position, flushed_position_);
+    }
+    log.superblock.flushed_position = std::max(flushed_position_, position);
+    log.superblock.checkpoint_position = position;
+    co_return log;
+  }
+
+ private:
+  Task<Result<Superblock>> LoadSuperblock(std::uint32_t segment_size) {
+    SF_CO_ASSIGN_OR_RETURN(const SharedBytes blocks,
+                           co_await device_.ReadRange(0, kSuperblockCopyCount * kBlockSize));
+    SF_CO_ASSIGN_OR_RETURN(const std::optional<Superblock> stored, DecodeSuperblock(blocks.view));
+    if (stored) co_return *stored;
+    Superblock superblock{.segment_size = segment_size};
+    loop_.FillSecureRandom(std::as_writable_bytes(std::span(&superblock.log_id, 1)));
+    co_return superblock;
+  }
+
+  // Flushes the index first, so that every segment which the summary shows as empty can be reused.
+  Task<Result<index_queries::Summary>> LoadSummary() {
+    return RunOnExecutor(loop_, executor_, [&index = index_]() -> Result<index_queries::Summary> {
+      SF_RETURN_IF_ERROR(index.Flush());
+      return index_queries::LoadSummary(*index.TakeSnapshot());
+    });
+  }
+
+  Task<Status> Replay(const RecoveredLog& log) {
+    updater_ = std::make_shared<IndexUpdater>(index_, log.summary);
+    const LogGeometry geometry{log.superblock.log_id, log.superblock.segment_size};
+    BatchReader reader(device_, geometry);
+    // Batches that no later header, nor the superblock, has yet shown to be flushed.
+    std::deque<LogBatch> unproven;
+    LogCursor cursor = log.summary.head.value_or(IndexHead{}).cursor;
+    while (true) {
+      SF_CO_ASSIGN_OR_RETURN(std::optional<LogBatch> batch, co_await reader.ReadBatch(cursor));
+      if (!batch || batch->header.start != cursor) break;
+      cursor = batch->header.next;
+      flushed_position_ = std::max(flushed_position_, batch->header.flushed_position);
+      unproven.push_back(std::move(*batch));
+      // Damage to the data of a flushed batch is not a torn write: reading that data gives EIO.
+      while (!unproven.empty() && unproven.front().header.position() <= flushed_position_) {
+        SF_CO_RETURN_IF_ERROR(co_await Accept(unproven.front()));
+        unproven.pop_front();
+      }
+    }
+    for (LogBatch& batch : unproven) {
+      SF_CO_ASSIGN_OR_RETURN(const bool is_complete, co_await VerifyData(reader, batch));
+      if (!is_complete) break;
+      SF_CO_RETURN_IF_ERROR(co_await Accept(batch));
+    }
+    co_return co_await ApplyAccepted();
+  }
+
+  static Task<Result<bool>> VerifyData(BatchReader& reader, const LogBatch& batch) {
+    const LogCursor& start = batch.header.start;
+    SF_CO_ASSIGN_OR_RETURN(
+        const SharedBytes bytes,
+        co_await reader.ReadBytes(start.segment, start.offset, start.offset + batch.size));
+    for (const DataAddress& address : batch.addresses) {
+      const ByteView data = bytes.view.subspan(address.offset - start.offset, address.size);
+      if (!data.empty() && ComputeCrc32c(data) != address.crc) co_return false;
+    }
+    co_return true;
+  }
+
+  Task<Status> Accept(LogBatch& batch) {
+    accepted_entry_count_ += 1 + batch.header.entries.size();
+    accepted_.push_back(std::move(batch));
+    if (accepted_entry_count_ < kEntriesPerUpdate) co_return Status();
+    co_return co_await ApplyAccepted();
+  }
+
+  Task<Status> ApplyAccepted() {
+    accepted_entry_count_ = 0;
+    return RunOnExecutor(loop_, executor_,
+                         [updater = updater_, batches = std::exchange(accepted_, {})]() -> Status {
+                           return updater->Apply(batches).status();
+                         });
+  }
+
+  EventLoop& loop_;
+  LogDevice device_;
+  Index& index_;
+  Executor& executor_;
+  std::shared_ptr<IndexUpdater> updater_;
+  LogPosition flushed_position_ = 0;
+  std::vector<LogBatch> accepted_;
+  std::size_t accepted_entry_count_ = 0;
+};
+
+}  // namespace
+
+Task<Result<RecoveredLog>> RecoverLog(EventLoop& loop, Disk& disk, Index& index, Executor& executor,
+                                      std::uint32_t segment_size) {
+  Recovery recovery(loop, disk, index, executor);
+  co_return co_await recovery.Run(segment_size);
+}
+
+}  // namespace stripeflow

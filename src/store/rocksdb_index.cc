@@ -1,0 +1,140 @@
+#include "store/rocksdb_index.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+#include <spdlog/spdlog.h>
+
+#include <array>
+#include <cstdio>
+
+#include "base/bytes.h"
+
+namespace stripeflow {
+namespace {
+
+Status ConvertStatus(const rocksdb::Status& status) {
+  return status.ok() ? Status() : MakeError(EIO, "index: {}", status.ToString());
+}
+
+// Replaces RocksDB's log file, whose writes would compete with the data for the disk.
+class ErrorLogger final : public rocksdb::Logger {
+ public:
+  ErrorLogger() : rocksdb::Logger(rocksdb::ERROR_LEVEL) {}
+
+  void Logv(const char* /*format*/, va_list /*arguments*/) override {}
+  void Logv(rocksdb::InfoLogLevel level, const char* format, va_list arguments) override {
+    if (level != rocksdb::ERROR_LEVEL && level != rocksdb::FATAL_LEVEL) return;
+    std::array<char, 512> text{};
+    std::vsnprintf(text.data(), text.size(), format, arguments);
+    spdlog::error("index: {}", text.data());
+  }
+};
+
+class RocksDbSnapshot final : public IndexSnapshot {
+ public:
+  explicit RocksDbSnapshot(rocksdb::DB& database) : database_(database) {
+    options_.snapshot = database_.GetSnapshot();
+  }
+  ~RocksDbSnapshot() override { database_.ReleaseSnapshot(options_.snapshot); }
+
+  Result<std::optional<std::string>> Get(std::string_view key) override {
+    std::string value;
+    const rocksdb::Status status = database_.Get(options_, key, &value);
+    if (status.IsNotFound()) return std::optional<std::string>();
+    SF_RETURN_IF_ERROR(ConvertStatus(status));
+    return std::optional(std::move(value));
+  }
+
+  Status Scan(std::string_view begin, std::string_view end, const Visitor& visitor) override {
+    // The bound keeps a scan from stepping over the tombstones of a deleted neighbouring file.
+    const rocksdb::Slice upper_bound(end);
+    rocksdb::ReadOptions options = options_;
+    options.iterate_upper_bound = &upper_bound;
+    const std::unique_ptr<rocksdb::Iterator> iterator(database_.NewIterator(options));
+    for (iterator->Seek(begin); iterator->Valid(); iterator->Next()) {
+      if (!visitor(iterator->key().ToStringView(), iterator->value().ToStringView())) break;
+    }
+    return ConvertStatus(iterator->status());
+  }
+
+ private:
+  rocksdb::DB& database_;
+  rocksdb::ReadOptions options_;
+};
+
+class RocksDbIndex final : public Index {
+ public:
+  explicit RocksDbIndex(rocksdb::DB* database) : database_(database) {}
+
+  std::unique_ptr<IndexSnapshot> TakeSnapshot() override {
+    return std::make_unique<RocksDbSnapshot>(*database_);
+  }
+
+  Status Write(const IndexBatch& batch) override {
+    rocksdb::WriteBatch updates;
+    for (const auto& [key, value] : batch) {
+      SF_RETURN_IF_ERROR(ConvertStatus(value ? updates.Put(key, *value) : updates.Delete(key)));
+    }
+    rocksdb::WriteOptions options;
+    options.disableWAL = true;
+    return ConvertStatus(database_->Write(options, &updates));
+  }
+
+  Status Flush() override { return ConvertStatus(database_->Flush(rocksdb::FlushOptions())); }
+
+ private:
+  std::unique_ptr<rocksdb::DB> database_;
+};
+
+// Index and filter blocks are partitioned and cached, so memory does not grow with the entry count.
+rocksdb::BlockBasedTableOptions MakeTableOptions(std::size_t cache_size) {
+  rocksdb::BlockBasedTableOptions table;
+  table.block_cache = rocksdb::NewLRUCache(cache_size, /*num_shard_bits=*/2);
+  table.block_size = 8 * kKiB;
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(/*bits_per_key=*/10));
+  table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table.partition_filters = true;
+  table.cache_index_and_filter_blocks = true;
+  return table;
+}
+
+rocksdb::Options MakeOptions(std::size_t cache_size) {
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  options.info_log = std::make_shared<ErrorLogger>();
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(MakeTableOptions(cache_size)));
+  options.compression = rocksdb::kNoCompression;
+  options.write_buffer_size = cache_size / 4;
+  options.memtable_whole_key_filtering = true;
+  options.memtable_prefix_bloom_size_ratio = 0.02;
+  options.allow_concurrent_memtable_write = false;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.max_bytes_for_level_base = 64 * kMiB;
+  options.target_file_size_base = 32 * kMiB;
+  options.max_open_files = 512;
+  options.table_cache_numshardbits = 2;
+  options.max_file_opening_threads = 1;
+  options.max_manifest_file_size = 16 * kMiB;
+  // The defaults preallocate space for a write-ahead log that stays empty, and start a timer job.
+  options.allow_fallocate = false;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  // The log replays whatever is not flushed, and an error must stop the store, not be retried.
+  options.avoid_flush_during_shutdown = true;
+  options.max_bgerror_resume_count = 0;
+  return options;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Index>> OpenRocksDbIndex(const std::filesystem::path& directory,
+                                                std::size_t cache_size) {
+  rocksdb::DB* database = nullptr;
+  SF_RETURN_IF_ERROR(
+      ConvertStatus(rocksdb::DB::Open(MakeOptions(cache_size), directory.string(), &database)));
+  return std::make_unique<RocksDbIndex>(database);
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,165 @@
+#include "store/segment_table.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace stripeflow {
+namespace {
+
+// Data may take the third last free segment and control records the second last. The last one is
+// for the cleaner, which needs at most one to empty another.
+constexpr std::size_t kFreeCountForControl = 2;
+// The free segments above, and the head.
+constexpr std::uint32_t kReservedCount = SegmentTable::kFreeCountForData + 1;
+constexpr std::uint64_t kMinSegmentCount = 2 * kReservedCount;
+
+constexpr std::uint64_t kPreferredSegmentSize = 8 * kMiB;
+constexpr std::uint64_t kMaxSegmentSize = 1 * kGiB;
+
+std::uint64_t GetMinSegmentSize(std::size_t chunk_size) {
+  return std::bit_ceil(std::max(8 * chunk_size, 16 * kBlockSize));
+}
+
+}  // namespace
+
+Result<std::uint32_t> ChooseSegmentSize(const StoreOptions& options) {
+  if (options.chunk_size == 0 || options.chunk_size > kMaxChunkSize) {
+    return MakeError(EINVAL, "chunk_size={} is not between 1 and {}", options.chunk_size,
+                     kMaxChunkSize);
+  }
+  const std::uint64_t min_size = GetMinSegmentSize(options.chunk_size);
+  std::uint64_t size = options.segment_size;
+  if (size == 0) {
+    // From 64 to 65,536 segments: a small reserve on small disks, a small table on large ones.
+    size = std::min(std::bit_floor(options.capacity / 64), kPreferredSegmentSize);
+    size = std::max({size, 2 * min_size, std::bit_ceil(options.capacity / 65536)});
+    size = std::min(size, kMaxSegmentSize);
+  }
+  if (size < min_size || size > kMaxSegmentSize || size % kBlockSize != 0) {
+    return MakeError(
+        EINVAL,
+        "segment_size={} is not a multiple of {} between {} and {}, as chunk_size={} requires",
+        size, kBlockSize, min_size, kMaxSegmentSize, options.chunk_size);
+  }
+  if (options.capacity < kMinSegmentCount * size) {
+    return MakeError(EINVAL, "capacity={} is below the minimum of {} bytes", options.capacity,
+                     kMinSegmentCount * size);
+  }
+  return static_cast<std::uint32_t>(size);
+}
+
+SegmentTable::SegmentTable(const StoreOptions& options, std::uint32_t segment_size,
+                           const std::vector<SegmentUsage>& usages, const LogCursor& head)
+    : segment_size_(segment_size),
+      payload_size_(segment_size - segment_size / 32 - options.chunk_size - 4 * kBlockSize),
+      configured_count_(std::min(options.capacity / segment_size, kMaxSegmentCount)),
+      max_count_(configured_count_),
+      segments_(head.segment + 1),
+      open_{head.segment},
+      head_(head) {
+  for (const SegmentUsage& usage : usages) {
+    if (usage.segment >= segments_.size()) segments_.resize(usage.segment + 1);
+    if (usage.live_size == 0) continue;
+    segments_[usage.segment] = {usage.generation, static_cast<std::uint32_t>(usage.live_size),
+                                State::kSealed};
+    live_size_ += usage.live_size;
+  }
+  segments_[head.segment].generation = head.generation;
+  segments_[head.segment].state = State::kOpen;
+  for (std::uint32_t segment = 0; segment < segments_.size(); ++segment) {
+    if (segments_[segment].state == State::kFree) free_.insert(segment);
+  }
+}
+
+std::uint64_t SegmentTable::GetUsableSize() const {
+  return (std::max({max_count_, allocated_count(), kReservedCount}) - kReservedCount) *
+         payload_size_;
+}
+
+bool SegmentTable::CanWrite(SpaceClass space_class) const {
+  if (space_class == SpaceClass::kData) return free_.size() >= kFreeCountForData;
+  // A store without data needs no reserve, so an idle server allocates nothing.
+  return space_class == SpaceClass::kRelocation || free_.size() >= kFreeCountForControl ||
+         live_size_ == 0;
+}
+
+bool SegmentTable::Contains(const DataAddress& address) const {
+  return address.segment < segments_.size() && address.generation != 0 &&
+         segments_[address.segment].generation == address.generation;
+}
+
+std::uint32_t SegmentTable::GetReadableEnd(std::uint32_t segment) const {
+  if (segment == head_.segment) return head_.offset;
+  return segments_[segment].state == State::kOpen ? 0 : segment_size_;
+}
+
+std::optional<std::uint32_t> SegmentTable::Open(std::uint64_t generation) {
+  if (free_.empty()) return std::nullopt;
+  const std::uint32_t segment = free_.extract(free_.begin()).value();
+  segments_[segment] = {.generation = generation, .state = State::kOpen};
+  open_.push_back(segment);
+  return segment;
+}
+
+void SegmentTable::UpdateUsage(const SegmentUsage& usage) {
+  Segment& segment = segments_.at(usage.segment);
+  live_size_ += usage.live_size - segment.live_size;
+  segment.live_size = static_cast<std::uint32_t>(usage.live_size);
+  MarkDeadIfEmpty(usage.segment);
+}
+
+void SegmentTable::AdvanceHead(const LogCursor& head) {
+  head_ = head;
+  while (open_.front() != head.segment) {
+    segments_[open_.front()].state = State::kSealed;
+    MarkDeadIfEmpty(open_.front());
+    open_.erase(open_.begin());
+  }
+}
+
+void SegmentTable::MarkDeadIfEmpty(std::uint32_t segment) {
+  State& state = segments_[segment].state;
+  if (segments_[segment].live_size != 0) return;
+  if (state != State::kSealed && state != State::kQuarantined) return;
+  state = State::kDead;
+  dead_.push_back(segment);
+  ++dead_count_;
+}
+
+void SegmentTable::Release(const std::vector<std::uint32_t>& segments) {
+  for (const std::uint32_t segment : segments) segments_[segment] = {};
+  free_.insert(segments.begin(), segments.end());
+  dead_count_ -= segments.size();
+}
+
+void SegmentTable::AddSegments(std::uint32_t count) {
+  for (; count > 0; --count) {
+    free_.insert(allocated_count());
+    segments_.emplace_back();
+  }
+}
+
+void SegmentTable::SetGrowthEnabled(bool is_enabled) {
+  max_count_ = is_enabled ? configured_count_ : 0;
+}
+
+std::optional<SegmentUsage> SegmentTable::ChooseVictim(bool is_urgent) const {
+  std::optional<SegmentUsage> victim;
+  std::uint64_t limit = is_urgent ? payload_size_ + 1 : payload_size_ * 3 / 4;
+  for (std::uint32_t index = 0; index < segments_.size(); ++index) {
+    const Segment& segment = segments_[index];
+    if (segment.state != State::kSealed || segment.live_size >= limit) continue;
+    victim = {index, segment.generation, segment.live_size};
+    limit = segment.live_size;
+  }
+  return victim;
+}
+
+bool SegmentTable::Quarantine(const SegmentUsage& victim) {
+  Segment& segment = segments_[victim.segment];
+  if (segment.generation != victim.generation || segment.state != State::kSealed) return false;
+  segment.state = State::kQuarantined;
+  return true;
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,151 @@
+#include "store/space_manager.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "store/run_on_executor.h"
+
+namespace stripeflow {
+namespace {
+
+// While space is plentiful, dead segments are released this often.
+constexpr Duration kReleaseInterval = 1s;
+// After the file system was full.
+constexpr Duration kGrowthRetryDelay = 1s;
+
+}  // namespace
+
+SpaceManager::SpaceManager(Parts parts, const LogGeometry& geometry, const StoreOptions& options)
+    : parts_(parts),
+      geometry_(geometry),
+      options_(options),
+      checkpoint_time_(parts.loop.Now()),
+      checkpoint_timer_(parts.loop),
+      growth_timer_(parts.loop) {}
+
+void SpaceManager::Update() {
+  if (is_stopped_) return;
+  CheckpointIfDue();
+  GrowIfDue();
+  CleanIfDue();
+  FailIfStalled();
+}
+
+// Grows with the log, so that a small store stays small and a busy one never waits.
+std::size_t SpaceManager::GetFreeTarget() const {
+  return SegmentTable::kFreeCountForData + 1 +
+         std::min<std::size_t>(parts_.segments.allocated_count() / 16, 32);
+}
+
+void SpaceManager::StartJob(bool& is_running, Task<Status> job) {
+  is_running = true;
+  jobs_.Spawn(std::move(job), [this, &is_running](const Status& status) {
+    is_running = false;
+    if (!status.ok()) return parts_.listener.HandleFailure(status);
+    parts_.writer.Resume();
+    Update();
+  });
+}
+
+void SpaceManager::CheckpointIfDue() {
+  if (is_checkpointing_) return;
+  Duration interval = Duration::max();
+  if (parts_.committer.applied_size() - checkpoint_applied_size_ >= options_.checkpoint_size) {
+    interval = options_.checkpoint_interval;
+  }
+  if (parts_.segments.dead_count() > 0) {
+    const bool is_space_low = parts_.segments.free_count() < GetFreeTarget();
+    interval = is_space_low ? 0s : std::min(interval, kReleaseInterval);
+  }
+  if (interval == Duration::max()) return;
+  if (parts_.loop.Now() >= checkpoint_time_ + interval) {
+    StartJob(is_checkpointing_, WriteCheckpoint());
+  } else if (!checkpoint_timer_.is_pending()) {
+    checkpoint_timer_.StartAfter(std::min(interval, kReleaseInterval), [this] { Update(); });
+  }
+}
+
+Task<Status> SpaceManager::WriteCheckpoint() {
+  const std::vector<std::uint32_t> dead_segments = parts_.segments.TakeDeadSegments();
+  const LogPosition position = parts_.committer.position();
+  checkpoint_time_ = parts_.loop.Now();
+  checkpoint_applied_size_ = parts_.committer.applied_size();
+  Task<Status> flush = RunOnExecutor(parts_.loop, parts_.executor,
+                                     [&index = parts_.index] { return index.Flush(); });
+  SF_CO_RETURN_IF_ERROR(co_await flush);
+  parts_.segments.Release(dead_segments);
+  parts_.superblock.RecordProgress(position, position);
+  co_return Status();
+}
+
+void SpaceManager::GrowIfDue() {
+  const SegmentTable& segments = parts_.segments;
+  const std::size_t available_count = segments.free_count() + segments.dead_count();
+  const bool has_demand = parts_.writer.is_blocked() || segments.live_size() > 0;
+  const std::size_t target = GetFreeTarget();
+  if (is_growing_ || !has_demand || available_count >= target || segments.GetGrowthLimit() == 0) {
+    return;
+  }
+  // Overshoots, because fallocate waits for the file's direct I/O to drain.
+  const std::size_t count = 2 * target - SegmentTable::kFreeCountForData - 1 - available_count;
+  StartJob(is_growing_, Grow(std::min<std::size_t>(count, segments.GetGrowthLimit())));
+}
+
+Task<Status> SpaceManager::Grow(std::uint32_t count) {
+  for (; count > 0; count /= 2) {
+    const std::uint32_t total_count = parts_.segments.allocated_count() + count;
+    const std::uint64_t offset = geometry_.GetDiskOffset(confirmed_count_, 0);
+    const Status status =
+        co_await parts_.device.Allocate(offset, geometry_.GetDiskOffset(total_count, 0) - offset);
+    if (status.ok()) {
+      parts_.segments.AddSegments(count);
+      confirmed_count_ = total_count;
+      co_return status;
+    }
+    if (status.code() != ENOSPC && status.code() != EDQUOT && status.code() != EFBIG) {
+      co_return status;
+    }
+  }
+  parts_.segments.SetGrowthEnabled(false);
+  growth_timer_.StartAfter(kGrowthRetryDelay, [this] { parts_.segments.SetGrowthEnabled(true); });
+  co_return Status();
+}
+
+void SpaceManager::CleanIfDue() {
+  const SegmentTable& segments = parts_.segments;
+  const std::size_t available_count = segments.free_count() + segments.dead_count();
+  // A purge frees space without moving anything.
+  if (is_cleaning_ || parts_.committer.is_purging() || segments.GetGrowthLimit() > 0 ||
+      available_count >= GetFreeTarget()) {
+    return;
+  }
+  const bool is_urgent =
+      parts_.writer.is_blocked() && available_count < SegmentTable::kFreeCountForData;
+  if (const std::optional<SegmentUsage> victim = segments.ChooseVictim(is_urgent)) {
+    StartJob(is_cleaning_, Clean(*victim));
+  }
+}
+
+Task<Status> SpaceManager::Clean(SegmentUsage victim) {
+  const Status status = co_await parts_.cleaner.Clean(victim);
+  // A segment that died meanwhile may have been reused, which explains any error.
+  if (parts_.segments.Quarantine(victim) && !is_stopped_) {
+    spdlog::error("segment={} cannot be cleaned: {}", victim.segment, status.message());
+  }
+  co_return Status();
+}
+
+void SpaceManager::FailIfStalled() {
+  LogWriter& writer = parts_.writer;
+  const bool can_progress = is_checkpointing_ || is_growing_ ||
+                            (is_cleaning_ && !writer.is_exhausted()) ||
+                            !parts_.committer.is_idle() || !writer.is_idle();
+  if (!writer.is_blocked() || can_progress) return;
+  for (AppendTicket& ticket : writer.TakeBlocked()) {
+    parts_.listener.FinishAppend(std::move(ticket),
+                                 MakeError(ENOSPC, "the disk is full: no segment can be freed"));
+  }
+}
+
+}  // namespace stripeflow

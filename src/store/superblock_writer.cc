@@ -1,0 +1,72 @@
+#include "store/superblock_writer.h"
+
+namespace stripeflow {
+namespace {
+
+// Bounds how long the latest acknowledged batch is indistinguishable from a torn one.
+constexpr Duration kProgressInterval = 50ms;
+
+}  // namespace
+
+SuperblockWriter::SuperblockWriter(EventLoop& loop, LogDevice& device, const Superblock& superblock,
+                                   Function<void(const Status&)> on_failure)
+    : loop_(loop),
+      device_(device),
+      superblock_(superblock),
+      on_failure_(std::move(on_failure)),
+      mutex_(loop, 1) {}
+
+void SuperblockWriter::RecordProgress(LogPosition flushed_position,
+                                      LogPosition checkpoint_position) {
+  for (const auto& [target, value] :
+       {std::pair(&superblock_.flushed_position, flushed_position),
+        std::pair(&superblock_.checkpoint_position, checkpoint_position)}) {
+    has_unwritten_progress_ |= value > *target;
+    *target = std::max(*target, value);
+  }
+  if (has_unwritten_progress_ && progress_task_.size() == 0) progress_task_.Spawn(WriteProgress());
+}
+
+Task<> SuperblockWriter::WriteProgress() {
+  while (has_unwritten_progress_) {
+    const TimePoint next_time = loop_.Now() + kProgressInterval;
+    Semaphore::Permit lock = co_await mutex_.Acquire();
+    if (!has_unwritten_progress_) co_return;
+    const Status status = co_await WriteCopy(kProgressInterval);
+    if (!status.ok()) {
+      on_failure_(status);
+      co_return;
+    }
+    lock.reset();
+    co_await SleepUntil(loop_, next_time);
+  }
+}
+
+Task<Status> SuperblockWriter::RecordState(StoreIdentity identity, Incarnation incarnation,
+                                           bool is_closed_cleanly) {
+  // Ends the wait of a background update for a flush that it can share.
+  if (progress_task_.size() != 0) device_.Flush(0s, [](const Status&) {});
+  const Semaphore::Permit lock = co_await mutex_.Acquire();
+  superblock_.identity = identity;
+  superblock_.incarnation = incarnation;
+  superblock_.is_closed_cleanly = is_closed_cleanly;
+  for (std::size_t copy = 0; copy < kSuperblockCopyCount; ++copy) {
+    SF_CO_RETURN_IF_ERROR(co_await WriteCopy(0s));
+  }
+  co_return Status();
+}
+
+Task<Status> SuperblockWriter::WriteCopy(Duration max_flush_delay) {
+  has_unwritten_progress_ = false;
+  ++superblock_.sequence;
+  BlockBuffer block(kBlockSize);
+  EncodeSuperblock(superblock_, block.view());
+  const ByteView bytes = block.view();
+  const Promise<Status> written(loop_);
+  device_.Write(GetSuperblockOffset(superblock_.sequence), {bytes},
+                [written, block = std::move(block)](Status status) { written.Set(status); });
+  SF_CO_RETURN_IF_ERROR(co_await written.Wait());
+  co_return co_await device_.WaitForFlush(max_flush_delay);
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "base/async.h"
+#include "store/log_device.h"
+#include "store/superblock.h"
+
+namespace stripeflow {
+
+// Updates the superblock. One copy is overwritten only while the other is flushed.
+class SuperblockWriter {
+ public:
+  // `on_failure` receives the errors of background updates.
+  SuperblockWriter(EventLoop& loop, LogDevice& device, const Superblock& superblock,
+                   Function<void(const Status&)> on_failure);
+
+  const Superblock& superblock() const { return superblock_; }
+
+  // Raises the positions in the background, a few times a second, sharing the log's flushes.
+  void RecordProgress(LogPosition flushed_position, LogPosition checkpoint_position);
+  // Makes the state durable in both copies, so that damage to one cannot bring back an older state.
+  Task<Status> RecordState(StoreIdentity identity, Incarnation incarnation, bool is_closed_cleanly);
+
+ private:
+  Task<> WriteProgress();
+  Task<Status> WriteCopy(Duration max_flush_delay);
+
+  EventLoop& loop_;
+  LogDevice& device_;
+  Superblock superblock_;
+  Function<void(const Status&)> on_failure_;
+  bool has_unwritten_progress_ = false;
+  Semaphore mutex_;
+  TaskScope progress_task_;
+};
+
+}  // namespace stripeflow
