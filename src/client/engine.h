@@ -14,6 +14,7 @@
 namespace stripeflow {
 
 class MetaClient;
+struct EngineContext;
 struct EngineFile;
 using EngineFilePtr = std::shared_ptr<EngineFile>;
 
@@ -46,7 +47,7 @@ class ClientEngine {
   ~ClientEngine();
 
   // Contacts no service. Returns EINVAL for a malformed layout.
-  Result<EngineFilePtr> OpenFile(FileHandle handle);
+  static Result<EngineFilePtr> OpenFile(FileHandle handle);
 
   // Overlapping writes to one file id take effect in the order in which their tasks were started.
   Task<Status> Write(EngineFilePtr file, std::vector<WriteExtent> extents, TimePoint deadline);
@@ -61,8 +62,7 @@ class ClientEngine {
   const ClientStatistics& statistics() const;
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  std::unique_ptr<EngineContext> context_;
 };
 
 }  // namespace stripeflow

@@ -1,0 +1,1 @@
+stripeflow_add_module(client sf_meta_client sf_protocol)

@@ -1,0 +1,53 @@
+#include "client/call.h"
+
+#include <map>
+
+#include "client/server_request.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr std::size_t kMaxNamedServerCount = 3;
+
+}  // namespace
+
+std::size_t Call::GetFlowChunkCount() const {
+  return std::clamp<std::size_t>(
+      options().slice_size_per_server / servers().GetSettings().chunk_size, 1, kMaxFlowChunkCount);
+}
+
+Task<Status> Call::RunWithinVersionLifetime(Task<Status> task) {
+  const TimePoint expiry = loop().Now() + servers().GetSettings().GetVersionLifetime();
+  RunningTask<Status> running(loop(), std::move(task));
+  const bool is_done = co_await running.WaitUntil(expiry);
+  if (is_done && loop().Now() < expiry) co_return running.TakeResult();
+  co_return DescribeTimeout(
+      fmt::format("version_lifetime_ms={} exceeded", servers().GetSettings().version_lifetime_ms));
+}
+
+void Call::RecordFailover(const Status& error) {
+  last_failover_ = error.message();
+  ++statistics().retry_count;
+}
+
+Status Call::DescribeTimeout(std::string_view reason) const {
+  // The oldest request of each server, with unresponsive servers first.
+  std::map<std::pair<bool, ServerId>, const ServerRequest*> oldest_requests;
+  for (const ServerRequest* request : requests_) {
+    ServerLink& link = request->link();
+    oldest_requests.try_emplace({link.CheckResponsive(), link.id()}, request);
+  }
+  std::string message(reason);
+  std::size_t named_count = 0;
+  for (const auto& entry : oldest_requests) {
+    if (named_count++ == kMaxNamedServerCount) {
+      message += fmt::format("; {} more servers", oldest_requests.size() - kMaxNamedServerCount);
+      break;
+    }
+    message += "; " + entry.second->Describe();
+  }
+  if (!last_failover_.empty()) message += "; last failover: " + last_failover_;
+  return {ETIMEDOUT, message};
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <list>
+#include <string>
+
+#include "base/task_group.h"
+#include "client/engine.h"
+#include "client/server_pool.h"
+#include "client/write_order.h"
+
+namespace stripeflow {
+
+class ServerRequest;
+
+// The highest truncate revision that any reply carried, and a lower bound of the size since then.
+struct KnownSize {
+  void Merge(Revision revision, std::uint64_t lower_bound) {
+    if (revision > truncate_revision) *this = {revision, 0};
+    if (revision == truncate_revision) size = std::max(size, lower_bound);
+  }
+
+  Revision truncate_revision = 0;
+  std::uint64_t size = 0;
+};
+
+struct EngineFile {
+  FileHandle handle;
+  KnownSize known_size;
+};
+
+// The state that all calls of one engine share.
+struct EngineContext {
+  MetaClient& meta;
+  ServerPool servers;
+  WriteOrder write_order;
+  ClientStatistics statistics;
+};
+
+// One call in progress. Its steps retry without limit; the deadline ends them by cancellation.
+class Call {
+ public:
+  // `name` is for error messages, and outlives the call like `engine`.
+  Call(EngineContext& engine, EngineFilePtr file, const char* name, TimePoint deadline)
+      : engine_(engine), file_(std::move(file)), name_(name), deadline_(deadline) {}
+  Call(const Call&) = delete;
+  Call& operator=(const Call&) = delete;
+
+  EngineContext& engine() const { return engine_; }
+  EventLoop& loop() const { return engine_.servers.loop(); }
+  ServerPool& servers() const { return engine_.servers; }
+  ClientStatistics& statistics() const { return engine_.statistics; }
+  const EngineOptions& options() const { return engine_.servers.options(); }
+  const FileReference& file() const { return file_->handle.reference; }
+  const Layout& layout() const { return file_->handle.layout; }
+  bool has_parity() const { return layout().redundancy == Redundancy::kParity; }
+  KnownSize& known_size() const { return file_->known_size; }
+  TimePoint deadline() const { return deadline_; }
+
+  // The most chunks in one flow.
+  std::size_t GetFlowChunkCount() const;
+
+  // Runs the whole call. `T` is Status or a Result. Errors name the call and the file.
+  template <typename T>
+  Task<T> Run(Task<T> task) {
+    RunningTask<T> running(loop(), std::move(task));
+    const bool is_done = co_await running.WaitUntil(deadline_);
+    T result = is_done ? running.TakeResult() : T(DescribeTimeout("deadline exceeded"));
+    if (result.ok()) co_return result;
+    co_return GetStatus(result).WithContext(fmt::format("{} of file {}", name_, file().id));
+  }
+
+  // Runs a step that uses versions. Servers free what is older than the version lifetime, so the
+  // step is cancelled then and never succeeds later.
+  Task<Status> RunWithinVersionLifetime(Task<Status> task);
+
+  // Records why work moved away from a server, for the message of a later timeout.
+  void RecordFailover(const Status& error);
+
+ private:
+  friend class ServerRequest;
+
+  // Names the servers that the call is waiting for.
+  Status DescribeTimeout(std::string_view reason) const;
+
+  EngineContext& engine_;
+  EngineFilePtr file_;
+  const char* name_;
+  TimePoint deadline_;
+  std::list<const ServerRequest*> requests_;
+  std::string last_failover_;
+};
+
+}  // namespace stripeflow

@@ -1,0 +1,71 @@
+#include "client/engine.h"
+
+#include <set>
+
+#include "client/file_size.h"
+#include "client/read_call.h"
+#include "client/write_call.h"
+
+namespace stripeflow {
+namespace {
+
+Status ValidateLayout(const Layout& layout) {
+  const std::size_t server_count = layout.servers.size();
+  const std::size_t min_server_count = layout.redundancy == Redundancy::kParity ? 2 : 1;
+  const std::set<ServerId> distinct_servers(layout.servers.begin(), layout.servers.end());
+  if (layout.stripe_size == 0 || layout.stripe_count == 0 || layout.stripe_count > server_count ||
+      server_count < min_server_count || server_count > kMaxServerSetSize ||
+      distinct_servers.size() != server_count || layout.redundancy > Redundancy::kParity) {
+    return MakeError(EINVAL, "layout with stripe_size={}, stripe_count={} and {} servers is invalid",
+                     layout.stripe_size, layout.stripe_count, server_count);
+  }
+  return {};
+}
+
+}  // namespace
+
+ClientEngine::ClientEngine(EventLoop& loop, Network& network, MetaClient& meta,
+                           const Credentials& credentials, const EngineOptions& options)
+    : context_(new EngineContext{.meta = meta,
+                                 .servers = ServerPool(loop, network, meta, credentials, options),
+                                 .write_order = WriteOrder(loop)}) {
+  SF_CHECK(options.max_slice_count > 0);
+}
+
+ClientEngine::~ClientEngine() = default;
+
+Result<EngineFilePtr> ClientEngine::OpenFile(FileHandle handle) {
+  SF_RETURN_IF_ERROR(ValidateLayout(handle.layout));
+  return std::make_shared<EngineFile>(EngineFile{.handle = std::move(handle)});
+}
+
+Task<Status> ClientEngine::Write(EngineFilePtr file, std::vector<WriteExtent> extents,
+                                 TimePoint deadline) {
+  Call call(*context_, std::move(file), "write", deadline);
+  co_return co_await call.Run(RunWrite(call, std::move(extents)));
+}
+
+Task<Result<std::uint64_t>> ClientEngine::Read(EngineFilePtr file, std::vector<ReadExtent> extents,
+                                               TimePoint deadline) {
+  Call call(*context_, std::move(file), "read", deadline);
+  co_return co_await call.Run(RunRead(call, std::move(extents)));
+}
+
+Task<Result<std::uint64_t>> ClientEngine::GetSize(EngineFilePtr file, TimePoint deadline) {
+  Call call(*context_, std::move(file), "size query", deadline);
+  co_return co_await call.Run(RunGetSize(call));
+}
+
+Task<Status> ClientEngine::Truncate(EngineFilePtr file, std::uint64_t size, TimePoint deadline) {
+  Call call(*context_, std::move(file), "truncate", deadline);
+  co_return co_await call.Run(RunTruncate(call, size));
+}
+
+Task<Status> ClientEngine::Extend(EngineFilePtr file, std::uint64_t size, TimePoint deadline) {
+  Call call(*context_, std::move(file), "extension", deadline);
+  co_return co_await call.Run(RunExtend(call, size));
+}
+
+const ClientStatistics& ClientEngine::statistics() const { return context_->statistics; }
+
+}  // namespace stripeflow

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "protocol/layout.h"
+#include "stripeflow/types.h"
+
+// Turns the extents of a call into a *normalized* list: ascending, disjoint and without empty
+// extents.
+namespace stripeflow {
+
+template <typename ExtentType>
+std::uint64_t GetEnd(const ExtentType& extent) {
+  return extent.offset + extent.data.size();
+}
+
+template <typename ExtentType>
+std::uint64_t GetTotalSize(const std::vector<ExtentType>& extents) {
+  std::uint64_t size = 0;
+  for (const ExtentType& extent : extents) size += extent.data.size();
+  return size;
+}
+
+// Where extents overlap, the later one wins. Returns EFBIG for an extent past kMaxFileSize.
+Result<std::vector<WriteExtent>> NormalizeWriteExtents(std::vector<WriteExtent> extents);
+
+// Both lists must be normalized.
+bool DoExtentsOverlap(std::span<const WriteExtent> left, std::span<const WriteExtent> right);
+
+// A read whose overlapping bytes are fetched once and then copied.
+struct NormalizedRead {
+  struct Copy {
+    ByteView source;
+    MutableByteView target;
+  };
+
+  // Call after `extents` have been filled.
+  void CopyOverlaps() const;
+
+  std::vector<ReadExtent> extents;
+  std::vector<Copy> copies;
+  // The requested bytes below the file size, overlapping ones included.
+  std::uint64_t byte_count = 0;
+};
+
+// Leaves out the bytes at or past `file_size`, which is at most kMaxFileSize.
+NormalizedRead NormalizeReadExtents(std::vector<ReadExtent> extents, std::uint64_t file_size);
+
+// Returns the end of the last requested byte, at most kMaxFileSize, or 0 if there is none.
+std::uint64_t GetReadEnd(const std::vector<ReadExtent>& extents);
+
+}  // namespace stripeflow

@@ -1,0 +1,176 @@
+#include "client/file_size.h"
+
+#include <algorithm>
+
+#include "client/mark_writer.h"
+#include "client/server_request.h"
+
+namespace stripeflow {
+namespace {
+
+// Repeats the request while the server's answer is older than a truncate that this client knows.
+Task<Result<SizeReply>> FetchCurrentSize(Call& call, ServerId server) {
+  KnownSize& known = call.known_size();
+  for (int lag_count = 0;; ++lag_count) {
+    const SizeRequest request{call.file(), known.truncate_revision};
+    SF_CO_ASSIGN_OR_RETURN(const SizeReply reply,
+                           co_await CallServer(call, server, "size query", request));
+    if (reply.size > kMaxFileSize) {
+      co_return MakeError(EPROTO, "server {} reported size={}", server, reply.size);
+    }
+    known.Merge(reply.truncate_revision, reply.size);
+    if (reply.truncate_revision >= request.min_revision) co_return reply;
+    co_await SleepFor(call.loop(), ComputeBackoff(call.loop(), lag_count));
+  }
+}
+
+// One question to every server of the set. The replies are merged into the call's known size.
+class SizeRound {
+ public:
+  SizeRound(Call& call, std::uint64_t sufficient_size)
+      : call_(call),
+        sufficient_size_(sufficient_size),
+        pending_servers_(call.layout().servers),
+        spare_count_(call.has_parity() ? 1 : 0),
+        changed_(call.loop()) {}
+
+  // Returns false if a truncate made some of the replies obsolete.
+  Task<Result<bool>> Run() {
+    const TimePoint start_time = call_.loop().Now();
+    for (const ServerId server : call_.layout().servers) queries_.Spawn(Query(server));
+    while (!CanFinish()) co_await changed_.Wait();
+    if (!IsSufficient() && error_.ok() && !pending_servers_.empty()) {
+      co_await WaitForLastServer(call_.loop().Now() - start_time);
+    }
+    if (IsSufficient()) co_return true;
+    SF_CO_RETURN_IF_ERROR(error_);
+    if (min_revision_ < call_.known_size().truncate_revision) co_return false;
+    if (damaged_server_ == kNoServer) co_return true;
+    co_return MakeError(EIO, "server {} lost size marks; the size is at least {}", damaged_server_,
+                        call_.known_size().size);
+  }
+
+ private:
+  static constexpr Duration kMinGracePeriod = 20ms;
+
+  bool IsSufficient() const { return call_.known_size().size >= sufficient_size_; }
+  bool CanFinish() const {
+    return IsSufficient() || !error_.ok() || pending_servers_.size() <= spare_count_;
+  }
+
+  // The last server adds nothing that was acknowledged, but it may have the only copy of a failed
+  // write's mark. Waiting briefly keeps the size stable in a healthy cluster.
+  Task<> WaitForLastServer(Duration elapsed) {
+    ServerLink& link = call_.servers().GetLink(pending_servers_[0]);
+    if (!link.CheckResponsive()) co_return;
+    const bool is_notified =
+        co_await changed_.WaitUntil(call_.loop().Now() + kMinGracePeriod + elapsed);
+    if (!is_notified) link.MarkUnresponsive();
+  }
+
+  Task<> Query(ServerId server) {
+    const Result<SizeReply> reply = co_await FetchCurrentSize(call_, server);
+    std::erase(pending_servers_, server);
+    if (reply.ok()) {
+      min_revision_ = std::min(min_revision_, reply->truncate_revision);
+      if (reply->is_damaged) damaged_server_ = server;
+    } else if (reply.status().code() == EIO && spare_count_ > 0) {
+      --spare_count_;
+    } else if (error_.ok()) {
+      error_ = reply.status();
+    }
+    if (CanFinish()) changed_.NotifyAll();
+  }
+
+  Call& call_;
+  std::uint64_t sufficient_size_;
+  std::vector<ServerId> pending_servers_;
+  std::size_t spare_count_;  // How many more servers may be missed.
+  Revision min_revision_ = INT64_MAX;
+  ServerId damaged_server_ = kNoServer;
+  Status error_;
+  Condition changed_;
+  TaskScope queries_;
+};
+
+Status ValidateSize(std::uint64_t size) {
+  if (size <= kMaxFileSize) return {};
+  return MakeError(EFBIG, "size={} exceeds max_file_size={}", size, kMaxFileSize);
+}
+
+Task<Status> FetchTruncateVersion(Call& call, ServerId server, Version& version) {
+  SF_CO_ASSIGN_OR_RETURN(const VersionGrant grant,
+                         co_await FetchVersion(call, server, /*is_truncate=*/true));
+  version = grant.version;
+  co_return Status();
+}
+
+// Returns the revision of a committed truncate to `size` that began after this call did.
+Task<Result<Revision>> CommitTruncate(Call& call, std::uint64_t size) {
+  MetaClient& meta = call.engine().meta;
+  const LookupRequest lookup{.path = {.base = call.file().id}};
+  SF_CO_ASSIGN_OR_RETURN(const FileInfo file, co_await meta.Call(lookup, call.deadline()));
+  const Revision initial_revision = file.last_truncate.revision;
+  const std::vector<ServerId>& servers = call.layout().servers;
+  TruncateRequest request{.file = file.id, .expected_revision = initial_revision, .size = size};
+  request.versions.resize(servers.size());
+  for (;;) {
+    TaskGroup fetches(call.loop());
+    for (std::size_t index = 0; index < servers.size(); ++index) {
+      fetches.Spawn(FetchTruncateVersion(call, servers[index], request.versions[index]));
+    }
+    SF_CO_RETURN_IF_ERROR(co_await fetches.Wait());
+    SF_CO_ASSIGN_OR_RETURN(const TruncateReply reply, co_await meta.Call(request, call.deadline()));
+    const LastTruncate& last = reply.last_truncate;
+    // Adopting another client's equal truncate lets thousands of ranks finish in two rounds.
+    const bool is_adopted = last.size == size && last.previous_revision > initial_revision;
+    if (reply.is_committed || is_adopted) co_return last.revision;
+    request.expected_revision = last.revision;
+  }
+}
+
+}  // namespace
+
+Task<Result<KnownSize>> QuerySize(Call& call, std::uint64_t sufficient_size) {
+  SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
+  while (call.known_size().size < sufficient_size) {
+    SizeRound round(call, sufficient_size);
+    SF_CO_ASSIGN_OR_RETURN(const bool is_consistent, co_await round.Run());
+    if (is_consistent) break;
+  }
+  co_return call.known_size();
+}
+
+Task<Status> ApplyTruncates(Call& call, ServerId server, Revision revision) {
+  call.known_size().Merge(revision, 0);
+  const Result<SizeReply> reply = co_await FetchCurrentSize(call, server);
+  co_return reply.status();
+}
+
+Task<Result<std::uint64_t>> RunGetSize(Call& call) {
+  SF_CO_ASSIGN_OR_RETURN(const KnownSize known, co_await QuerySize(call, kExactSize));
+  co_return known.size;
+}
+
+Task<Status> RunTruncate(Call& call, std::uint64_t size) {
+  SF_CO_RETURN_IF_ERROR(ValidateSize(size));
+  SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
+  SF_CO_ASSIGN_OR_RETURN(const Revision revision, co_await CommitTruncate(call, size));
+  TaskGroup updates(call.loop());
+  for (const ServerId server : call.layout().servers) {
+    updates.Spawn(ApplyTruncates(call, server, revision));
+  }
+  co_return co_await updates.Wait();
+}
+
+Task<Status> RunExtend(Call& call, std::uint64_t size) {
+  SF_CO_RETURN_IF_ERROR(ValidateSize(size));
+  if (size == 0) co_return Status();
+  SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
+  SizeMark mark{.home = call.layout().servers[call.layout().GetStripeIndex(size - 1)], .end = size};
+  SF_CO_ASSIGN_OR_RETURN(const VersionGrant grant, co_await FetchVersion(call, mark.home));
+  mark.version = grant.mark_version;
+  co_return co_await WriteSizeMark(call, mark);
+}
+
+}  // namespace stripeflow

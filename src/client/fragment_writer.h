@@ -1,0 +1,21 @@
+#pragma once
+
+#include <span>
+
+#include "client/server_request.h"
+#include "client/write_slice.h"
+
+// Each function returns once its fragments are durable, and records the acknowledgement in them.
+namespace stripeflow {
+
+// Takes the share's version with its flow, unless it has one.
+Task<Status> WriteShareToHome(WriteSlice& slice, PendingShare& share);
+
+// The fragment has its version.
+Task<Status> WriteFragmentToHome(WriteSlice& slice, PendingFragment& fragment);
+
+// Gives up when `delegate` is down. The home does not know the location yet.
+Task<Status> WriteFragmentToDelegate(WriteSlice& slice, PendingFragment& fragment,
+                                     ServerId delegate);
+
+}  // namespace stripeflow

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+namespace stripeflow {
+
+struct FragmentIndex {
+  std::size_t share_index = 0;
+  std::size_t row_index = 0;  // Within the share.
+  bool operator==(const FragmentIndex&) const = default;
+};
+
+// Divides the fragments of one slice into parity groups of similar size. Share `n` has
+// `fragment_counts[n]` fragments. A group has at most one fragment of each share and at most
+// `max_member_count` in all.
+//
+// Members are neighbors in the file, so that a reader often has a whole group in its buffer. Rows
+// start at share `rotation`, which spreads the servers that are left over as holders.
+std::vector<std::vector<FragmentIndex>> PlanGroups(const std::vector<std::size_t>& fragment_counts,
+                                                   std::size_t max_member_count,
+                                                   std::size_t rotation);
+
+}  // namespace stripeflow

@@ -1,0 +1,90 @@
+#include "client/handoff.h"
+
+#include "client/fragment_writer.h"
+#include "client/server_selector.h"
+#include "client/straggler_watch.h"
+
+namespace stripeflow {
+namespace {
+
+// A delegate outside the fragment's group keeps that group whole; otherwise it is split later.
+ServerId ChooseDelegate(Call& call, const PendingFragment& fragment) {
+  const std::vector<ServerId> candidates =
+      ExcludeServers(ListPreferredServers(call), {fragment.member.fragment.home});
+  if (fragment.group == nullptr) return ChooseServer(call, candidates);
+  if (candidates.size() < 2) return kNoServer;  // The parity needs one of them.
+  std::vector<ServerId> group_servers = fragment.group->ListMemberServers();
+  group_servers.push_back(fragment.group->holder);
+  const std::vector<ServerId> outside = ExcludeServers(candidates, std::move(group_servers));
+  return ChooseServer(call, outside.empty() ? candidates : outside);
+}
+
+// Falls back on the home, which the call needs anyway.
+Task<Status> WriteToAnyDelegate(WriteSlice& slice, PendingFragment& fragment) {
+  Call& call = slice.call;
+  const ServerId delegate = ChooseDelegate(call, fragment);
+  if (delegate != kNoServer) {
+    // Reserves the server against the delegates of the group's other members.
+    fragment.member.delegate = Dependency{.server = delegate};
+    StragglerDetector& loads = call.servers().write_stragglers();
+    const Duration queue_delay = std::max(loads.GetExpectedTime(delegate), loads.GetMedianDelay());
+    const Status status = co_await RunWithFailoverTimeout(
+        call, delegate, WriteFragmentToDelegate(slice, fragment, delegate),
+        2 * (queue_delay + call.servers().GetFailoverTimeout()));
+    if (status.ok()) co_return status;
+    call.RecordFailover(status);
+  }
+  co_return co_await WriteFragmentToHome(slice, fragment);
+}
+
+Task<Status> CommitLocations(WriteSlice& slice, PendingShare& share) {
+  LocationRequest request{.file = slice.call.file()};
+  for (const PendingFragment& fragment : share.fragments) {
+    const GroupMember& member = fragment.member;
+    if (member.delegate) request.locations.push_back({member.fragment, *member.delegate});
+  }
+  if (request.locations.empty()) co_return Status();
+  const Result<WriteAck> ack = co_await CallServer(slice.call, share.home, "location", request);
+  // A delegate has restarted and may have lost the data.
+  if (ack.status().code() == kFencedError) co_return co_await WriteShareToHome(slice, share);
+  SF_CO_RETURN_IF_ERROR(ack);
+  slice.call.servers().write_stragglers().AddReport(share.home, ack->load);
+  for (PendingFragment& fragment : share.fragments) {
+    if (!fragment.member.delegate) continue;
+    fragment.member.home_position = ack->position;
+    slice.call.statistics().handoff_byte_count += fragment.member.fragment.GetSize();
+  }
+  co_return Status();
+}
+
+Task<Status> HandOffShare(WriteSlice& slice, PendingShare& share) {
+  share.mark_end.reset();
+  if (!share.grant) {
+    SF_CO_ASSIGN_OR_RETURN(const VersionGrant grant, co_await FetchVersion(slice.call, share.home));
+    share.AcceptGrant(grant);
+  }
+  TaskGroup transfers(slice.call.loop());
+  for (PendingFragment& fragment : share.fragments) {
+    transfers.Spawn(WriteToAnyDelegate(slice, fragment));
+  }
+  SF_CO_RETURN_IF_ERROR(co_await transfers.Wait());
+  co_return co_await CommitLocations(slice, share);
+}
+
+}  // namespace
+
+Task<Status> WriteShare(WriteSlice& slice, PendingShare& share) {
+  Call& call = slice.call;
+  co_await share.order->WaitForPredecessors(share.stripe_index);
+  const std::size_t min_server_count = call.has_parity() ? 3 : 2;
+  if (!call.options().avoids_stragglers || call.layout().servers.size() < min_server_count) {
+    co_return co_await WriteShareToHome(slice, share);
+  }
+  const WatchedFlow flow{call.servers().write_stragglers(), share.home, share.size,
+                         share.has_sent_data};
+  std::optional<Status> status = co_await RunUnlessSlow(call, flow, WriteShareToHome(slice, share));
+  if (status) co_return std::move(*status);
+  co_return co_await HandOffShare(slice, share);
+}
+
+}  // namespace stripeflow

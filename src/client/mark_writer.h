@@ -1,0 +1,10 @@
+#pragma once
+
+#include "client/call.h"
+
+namespace stripeflow {
+
+// Makes `mark` durable at its home and, with parity, at one more responsive server.
+Task<Status> WriteSizeMark(Call& call, SizeMark mark);
+
+}  // namespace stripeflow

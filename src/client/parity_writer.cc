@@ -1,0 +1,119 @@
+#include "client/parity_writer.h"
+
+#include <algorithm>
+#include <array>
+
+#include "client/fragment_writer.h"
+#include "client/server_selector.h"
+#include "client/write_flow.h"
+
+namespace stripeflow {
+namespace {
+
+class ParityFlow final : public WriteFlow {
+ public:
+  ParityFlow(ServerRequest& request, const PendingGroup& group)
+      : WriteFlow(request), group_(group) {}
+
+  Task<Result<LogPosition>> Run(TimePoint start_time) {
+    const auto size = static_cast<std::uint32_t>(GetSize());
+    return Transfer({.chunk_count = 1, .byte_count = size, .is_parity = true}, start_time);
+  }
+
+ private:
+  bool IsMirror() const { return group_.fragments.size() == 1; }
+  std::size_t GetSize() const {
+    return IsMirror() ? group_.fragments[0]->member.fragment.GetSize() : group_.parity.size();
+  }
+  void SendChunk(std::size_t /*chunk_index*/) override {
+    ParityData message;
+    message.group.id = call().loop().GenerateRandom();
+    message.group.members.reserve(group_.fragments.size());
+    for (const PendingFragment* fragment : group_.fragments) {
+      message.group.members.push_back(fragment->member);
+    }
+    const PendingFragment& first = *group_.fragments[0];
+    message.group.crc = IsMirror() ? first.member.fragment.crc : ComputeCrc32c(group_.parity);
+    Send(message, IsMirror() ? BorrowPayload(first.buffers) : Payload{{group_.parity, nullptr}});
+    call().statistics().parity_byte_count += GetSize();
+  }
+
+  const PendingGroup& group_;
+};
+
+Task<Status> SendParity(WriteSlice& slice, const PendingGroup& group, ServerId holder) {
+  ServerRequest request(slice.call, holder, "parity", RetryPolicy::kOnlyBusy);
+  for (;;) {
+    ParityFlow flow(request, group);
+    const Result<LogPosition> position = co_await flow.Run(slice.start_time);
+    if (position.ok()) co_return Status();
+    SF_CO_RETURN_IF_ERROR(co_await request.WaitForRetry(position.status()));
+  }
+}
+
+Task<Status> ResendIfFenced(WriteSlice& slice, PendingFragment& fragment) {
+  const GroupMember& member = fragment.member;
+  if (!member.delegate) {
+    SF_CO_ASSIGN_OR_RETURN(const Incarnation incarnation,
+                           co_await FetchIncarnation(slice.call, member.fragment.home));
+    if (incarnation == GetIncarnation(member.home_position)) co_return Status();
+  }
+  co_return co_await WriteFragmentToHome(slice, fragment);
+}
+
+Task<Status> ResendFencedMembers(WriteSlice& slice, PendingGroup& group) {
+  TaskGroup members(slice.call.loop());
+  for (PendingFragment* fragment : group.fragments) members.Spawn(ResendIfFenced(slice, *fragment));
+  co_return co_await members.Wait();
+}
+
+// Freeing relies on a resent group having a subset of the members that it was first sent with.
+Task<Status> WriteHalves(WriteSlice& slice, const PendingGroup& group) {
+  const auto middle = group.fragments.begin() + group.fragments.size() / 2;
+  std::array<PendingGroup, 2> halves;
+  halves[0].fragments.assign(group.fragments.begin(), middle);
+  halves[1].fragments.assign(middle, group.fragments.end());
+  TaskGroup writes(slice.call.loop());
+  for (PendingGroup& half : halves) {
+    half.holder = group.holder;
+    for (const PendingFragment* fragment : half.fragments) half.AddToParity(*fragment);
+    writes.Spawn(WriteParity(slice, half));
+  }
+  co_return co_await writes.Wait();
+}
+
+bool HasDuplicates(std::vector<ServerId> servers) {
+  std::ranges::sort(servers);
+  return std::ranges::adjacent_find(servers) != servers.end();
+}
+
+}  // namespace
+
+Task<Status> WriteParity(WriteSlice& slice, PendingGroup& group) {
+  Call& call = slice.call;
+  ServerSelector selector(call);
+  for (int fence_count = 0;;) {
+    const std::vector<ServerId> member_servers = group.ListMemberServers();
+    const std::vector<ServerId> preferred = selector.ListPreferred(member_servers);
+    if (HasDuplicates(member_servers) || (preferred.empty() && group.fragments.size() > 1)) {
+      co_return co_await WriteHalves(slice, group);
+    }
+    if (preferred.empty()) {
+      SF_CO_ASSIGN_OR_RETURN(group.holder, co_await selector.ChooseFallback(member_servers));
+    } else if (std::ranges::find(preferred, group.holder) == preferred.end()) {
+      group.holder = ChooseServer(call, preferred);
+    }
+    const Status status = co_await RunWithFailoverTimeout(
+        call, group.holder, SendParity(slice, group, group.holder), selector.GetTimeout());
+    if (status.ok()) co_return status;
+    if (status.code() == kFencedError) {
+      call.RecordFailover(status);
+      co_await SleepFor(call.loop(), ComputeBackoff(call.loop(), fence_count++));
+      SF_CO_RETURN_IF_ERROR(co_await ResendFencedMembers(slice, group));
+    } else {
+      SF_CO_RETURN_IF_ERROR(selector.RecordFailure(group.holder, status));
+    }
+  }
+}
+
+}  // namespace stripeflow

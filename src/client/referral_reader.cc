@@ -1,0 +1,173 @@
+#include "client/referral_reader.h"
+
+#include <algorithm>
+#include <map>
+
+#include "client/server_request.h"
+#include "client/server_selector.h"
+
+namespace stripeflow {
+namespace {
+
+Status VerifyFragment(const Fragment& fragment, ByteView data, ServerId source) {
+  if (data.size() == fragment.GetSize() && ComputeCrc32c(data) == fragment.crc) return {};
+  return MakeError(EIO, "fragment at local offset={} of server {}, from server {}, is damaged",
+                   fragment.extents[0].offset, fragment.home, source);
+}
+
+// Calls a server that the read can do without, and gives up if it is down or overdue.
+template <typename Message>
+Task<Result<typename Message::Reply>> CallOptionalSource(Call& call, ServerId server,
+                                                         Message message, ByteVector& payload) {
+  const std::vector<ServerId>& servers = call.layout().servers;
+  if (std::ranges::find(servers, server) == servers.end() ||
+      !call.servers().GetLink(server).CheckResponsive()) {
+    co_return MakeError(kRetryError, "server {} is unavailable", server);
+  }
+  StragglerDetector& loads = call.servers().read_stragglers();
+  const Duration timeout = 1s + 3 * std::max(loads.GetExpectedTime(server), loads.GetMedianDelay());
+  co_return co_await RunWithFailoverTimeout(
+      call, server, CallServer(call, server, "fetch", message, RetryPolicy::kOnlyBusy, &payload),
+      timeout);
+}
+
+Task<Result<ByteVector>> FetchCopy(Call& call, ServerId server, const Fragment& fragment) {
+  const FetchFragmentRequest request{.file = call.file(), .key = fragment.GetKey()};
+  ByteVector data;
+  SF_CO_RETURN_IF_ERROR(co_await CallOptionalSource(call, server, request, data));
+  SF_CO_RETURN_IF_ERROR(VerifyFragment(fragment, data, server));
+  co_return data;
+}
+
+Task<Result<ByteVector>> FetchFromHome(Call& call, const Fragment& fragment) {
+  const FetchFragmentRequest request{call.file(), fragment.GetKey(), /*allows_recovery=*/true};
+  ByteVector data;
+  SF_CO_RETURN_IF_ERROR(
+      co_await CallServer(call, fragment.home, "fetch", request, RetryPolicy::kAlways, &data));
+  SF_CO_RETURN_IF_ERROR(VerifyFragment(fragment, data, fragment.home));
+  co_return data;
+}
+
+std::uint64_t ToLocalOffset(const ReadShare& share, std::uint64_t flow_offset) {
+  for (const Extent& extent : share.extents) {
+    if (flow_offset < extent.size) return extent.offset + flow_offset;
+    flow_offset -= extent.size;
+  }
+  return kMaxFileSize;
+}
+
+// Returns where the slice has received `fragment`, or nothing. It compares versions because equal
+// checksums prove nothing about blocks that embed their own CRC32C.
+Task<PayloadBuffers> FindInSlice(ReadSlice& slice, const Fragment& fragment) {
+  const auto share = std::ranges::find(slice.shares, fragment.home, &ReadShare::home);
+  if (share == slice.shares.end()) co_return PayloadBuffers();
+  while (!share->is_flow_complete) co_await slice.flow_completed.Wait();
+  for (const ReadPiece& piece : share->pieces) {
+    if (piece.version == fragment.version && piece.crc == fragment.crc &&
+        piece.size == fragment.GetSize() &&
+        ToLocalOffset(*share, piece.flow_offset) == fragment.extents[0].offset) {
+      co_return share->buffer.GetRange(piece.flow_offset, piece.size);
+    }
+  }
+  co_return PayloadBuffers();
+}
+
+ServerId GetLikelySource(const GroupMember& member) {
+  return member.delegate ? member.delegate->server : member.fragment.home;
+}
+
+Task<Status> FetchAndXorMember(Call& call, const GroupMember& member, ByteVector& target) {
+  Result<ByteVector> data = co_await FetchCopy(call, GetLikelySource(member), member.fragment);
+  if (!data.ok() && member.delegate) {
+    data = co_await FetchCopy(call, member.fragment.home, member.fragment);
+  }
+  if (data.ok()) XorInto(target, *data);
+  co_return data.status();
+}
+
+bool IsHomeFaster(Call& call, const FragmentEntry& entry,
+                  const std::vector<const GroupMember*>& members_to_fetch) {
+  if (entry.state != FragmentState::kStored) return false;
+  const StragglerDetector& loads = call.servers().read_stragglers();
+  const std::uint64_t size = entry.fragment.GetSize();
+  // Charging every source for all fetched bytes accounts for the load that they add.
+  return std::ranges::any_of(members_to_fetch, [&](const GroupMember* member) {
+    return loads.GetExpectedTime(GetLikelySource(*member), members_to_fetch.size() * size) >
+           loads.GetExpectedTime(entry.fragment.home, size);
+  });
+}
+
+Task<Result<ByteVector>> Reconstruct(ReadSlice& slice, const FragmentEntry& entry) {
+  Call& call = slice.call;
+  const Fragment& fragment = entry.fragment;
+  const FetchParityRequest request{call.file(), fragment.GetKey()};
+  ByteVector data;
+  SF_CO_ASSIGN_OR_RETURN(const ParityGroup group,
+                         co_await CallOptionalSource(call, fragment.holder_hint, request, data));
+  SF_CO_RETURN_IF_ERROR(ValidateGroup(group, fragment.holder_hint, data.size()));
+  std::vector<const GroupMember*> members_to_fetch;
+  for (const GroupMember& member : group.members) {
+    if (member.fragment.GetKey() == request.member) continue;
+    const PayloadBuffers buffers = co_await FindInSlice(slice, member.fragment);
+    if (buffers.empty()) members_to_fetch.push_back(&member);
+    XorScatteredInto(data, buffers);
+  }
+  if (IsHomeFaster(call, entry, members_to_fetch)) co_return Status(kRetryError, "too costly");
+  TaskGroup fetches(call.loop());
+  for (const GroupMember* member : members_to_fetch) {
+    fetches.Spawn(FetchAndXorMember(call, *member, data));
+  }
+  SF_CO_RETURN_IF_ERROR(co_await fetches.Wait());
+  data.resize(fragment.GetSize());
+  SF_CO_RETURN_IF_ERROR(VerifyFragment(fragment, data, fragment.holder_hint));
+  call.statistics().reconstructed_byte_count += data.size();
+  co_return data;
+}
+
+Task<Result<ByteVector>> LoadFragment(ReadSlice& slice, const FragmentEntry& entry) {
+  if (entry.state == FragmentState::kRemote) {
+    Result<ByteVector> data = co_await FetchCopy(slice.call, entry.delegate, entry.fragment);
+    if (data.ok()) co_return data;
+  }
+  if (slice.call.has_parity()) {
+    Result<ByteVector> data = co_await Reconstruct(slice, entry);
+    if (data.ok()) co_return data;
+  }
+  co_return co_await FetchFromHome(slice.call, entry.fragment);
+}
+
+// All `referrals` name the same fragment.
+Task<Status> ResolveFragment(ReadSlice& slice, const ReadShare& share,
+                             const std::vector<const ReadReferral*>& referrals) {
+  SF_CO_ASSIGN_OR_RETURN(const ByteVector data, co_await LoadFragment(slice, referrals[0]->entry));
+  for (const ReadReferral* referral : referrals) {
+    if (referral->entry.fragment != referrals[0]->entry.fragment) {
+      co_return MakeError(EPROTO, "server {} sent two fragments with one key", share.home);
+    }
+    const std::byte* source = data.data() + referral->fragment_offset;
+    for (MutableByteView target : share.buffer.GetRange(referral->flow_offset, referral->size)) {
+      std::copy_n(source, target.size(), target.begin());
+      source += target.size();
+    }
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Status> ResolveReferrals(ReadSlice& slice, ReadShare& share) {
+  std::map<FragmentKey, std::vector<const ReadReferral*>> referrals_by_key;
+  for (const ReadReferral& referral : share.referrals) {
+    referrals_by_key[referral.entry.fragment.GetKey()].push_back(&referral);
+  }
+  // A range of many small writes has many fragments, each of which may need a whole group.
+  const std::size_t max_fragment_count = 2 * slice.call.GetFlowChunkCount();
+  TaskGroup fragments(slice.call.loop());
+  for (const auto& entry : referrals_by_key) {
+    SF_CO_RETURN_IF_ERROR(co_await fragments.Wait(max_fragment_count - 1));
+    fragments.Spawn(ResolveFragment(slice, share, entry.second));
+  }
+  co_return co_await fragments.Wait();
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "client/read_slice.h"
+
+namespace stripeflow {
+
+// Fills the ranges of `share.referrals`. Each fragment comes from the first source that works: its
+// delegate; its parity group, if that is faster than its home; its home. Group members that the
+// slice has read anyway are taken from the caller's buffer.
+//
+// Returns ENOENT if a fragment was replaced after the referral; the share must be read again.
+Task<Status> ResolveReferrals(ReadSlice& slice, ReadShare& share);
+
+}  // namespace stripeflow

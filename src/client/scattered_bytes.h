@@ -1,0 +1,58 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/crc32c.h"
+#include "base/xor.h"
+
+// Operations on the concatenation of several buffers.
+namespace stripeflow {
+
+template <typename View>
+std::uint32_t ComputeScatteredCrc(const std::vector<View>& buffers) {
+  std::uint32_t crc = 0;
+  for (const View& buffer : buffers) crc = ComputeCrc32c(buffer, crc);
+  return crc;
+}
+
+// `target` must be at least as long as `buffers` together.
+template <typename View>
+void XorScatteredInto(MutableByteView target, const std::vector<View>& buffers) {
+  for (const View& buffer : buffers) {
+    XorInto(target, buffer);
+    target = target.subspan(buffer.size());
+  }
+}
+
+// Addresses several buffers by offsets into their concatenation.
+class ScatterBuffer {
+ public:
+  explicit ScatterBuffer(std::vector<MutableByteView> buffers) : buffers_(std::move(buffers)) {
+    ends_.reserve(buffers_.size());
+    for (const MutableByteView buffer : buffers_) ends_.push_back(size() + buffer.size());
+  }
+
+  std::size_t size() const { return ends_.empty() ? 0 : ends_.back(); }
+
+  // The range must lie within `size()`.
+  std::vector<MutableByteView> GetRange(std::size_t offset, std::size_t size) const {
+    std::vector<MutableByteView> range;
+    const std::size_t end = offset + size;
+    for (auto index = std::ranges::upper_bound(ends_, offset) - ends_.begin(); offset < end;
+         ++index) {
+      const MutableByteView rest = buffers_[index].last(ends_[index] - offset);
+      range.push_back(rest.first(std::min(rest.size(), end - offset)));
+      offset += range.back().size();
+    }
+    return range;
+  }
+
+ private:
+  std::vector<MutableByteView> buffers_;
+  std::vector<std::size_t> ends_;
+};
+
+}  // namespace stripeflow

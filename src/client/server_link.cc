@@ -1,0 +1,114 @@
+#include "client/server_link.h"
+
+#include <algorithm>
+
+#include "client/server_pool.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr std::size_t kMinBacklogSize = 32 * kKiB;
+constexpr Duration kMaxBacklogAge = 20ms;
+
+}  // namespace
+
+Duration ComputeBackoff(EventLoop& loop, int failure_count) {
+  return AddJitter(loop, 10ms * (1 << std::min(failure_count, 6)));
+}
+
+ServerLink::ServerLink(ServerPool& pool, ServerId id, const std::string& address)
+    : pool_(pool),
+      loop_(pool.loop()),
+      id_(id),
+      channel_(loop_, pool.network(), pool.credentials(), address, id),
+      windows_{Semaphore(loop_, kWindowSize), Semaphore(loop_, kWindowSize),
+               Semaphore(loop_, kWindowSize)},
+      probe_ended_(loop_),
+      silence_timer_(loop_) {}
+
+Task<Semaphore::Permit> ServerLink::AcquireFlowPermit(FlowKind kind) {
+  Semaphore::Permit permit = co_await windows_[static_cast<std::size_t>(kind)].Acquire();
+  while (kind == FlowKind::kWrite && HasBacklog()) {
+    const Duration backlog_age = loop_.Now() - backlog_start_time_;
+    if (backlog_age < kMaxBacklogAge) break;
+    co_await SleepFor(loop_, std::min<Duration>(backlog_age / 16, 250ms));
+  }
+  co_return permit;
+}
+
+bool ServerLink::HasBacklog() const { return channel_.GetUnsentSize() >= kMinBacklogSize; }
+
+void ServerLink::RecordChunk() {
+  if (!HasBacklog()) backlog_start_time_ = loop_.Now();
+}
+
+void ServerLink::BeginRequest() {
+  if (request_count_++ > 0) return;
+  silence_start_time_ = loop_.Now();
+  if (!silence_timer_.is_pending()) CheckSilence();
+}
+
+void ServerLink::CheckSilence() {
+  if (request_count_ == 0) return;
+  const Duration interval = pool_.options().probe_interval;
+  if (loop_.Now() >= silence_start_time_ + interval) {
+    silence_start_time_ = loop_.Now();
+    StartProbe();
+  }
+  silence_timer_.StartAt(silence_start_time_ + interval, [this] { CheckSilence(); });
+}
+
+void ServerLink::RecordReply() {
+  ++reply_count_;
+  silence_start_time_ = loop_.Now();
+  is_responsive_ = true;
+  failure_count_ = 0;
+}
+
+TimePoint ServerLink::RecordConnectionFailure() {
+  is_responsive_ = false;
+  if (reconnect_time_ <= loop_.Now()) {
+    reconnect_time_ = loop_.Now() + ComputeBackoff(loop_, failure_count_++);
+    pool_.RefreshView();
+  }
+  return reconnect_time_;
+}
+
+bool ServerLink::CheckResponsive() {
+  if (!is_responsive_ && reconnect_time_ <= loop_.Now()) StartProbe();
+  return is_responsive_;
+}
+
+void ServerLink::MarkUnresponsive() {
+  is_responsive_ = false;
+  StartProbe();
+}
+
+void ServerLink::StartProbe() {
+  if (!std::exchange(is_probing_, true)) probes_.Spawn(RunProbe());
+}
+
+Task<> ServerLink::Probe() {
+  StartProbe();
+  if (is_probing_) co_await probe_ended_.Wait();
+}
+
+Task<> ServerLink::RunProbe() {
+  // The timeout grows so that a congested link is not reconnected forever.
+  const Duration timeout = pool_.options().probe_interval * std::min(failure_count_ + 1, 4);
+  const std::uint64_t initial_reply_count = reply_count_;
+  const PingRequest request;
+  const Result<PingReply> reply = co_await channel_.Call(request, loop_.Now() + timeout);
+  if (reply.ok()) {
+    RecordReply();
+    pool_.write_stragglers().AddReport(id_, reply->write_load);
+    pool_.read_stragglers().AddReport(id_, reply->read_load);
+  } else if (reply_count_ == initial_reply_count) {
+    if (reply.status().code() == ETIMEDOUT) channel_.Disconnect("no reply to a probe");
+    RecordConnectionFailure();
+  }
+  is_probing_ = false;
+  probe_ended_.NotifyAll();
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/async.h"
+#include "net/channel.h"
+#include "protocol/data_messages.h"
+
+namespace stripeflow {
+
+class ServerPool;
+
+// Each kind has its own window, so that a backlog of one never delays another.
+enum class FlowKind : std::uint8_t { kWrite, kParity, kRead };
+
+// The connection to one storage server, with its windows and liveness. It sends nothing while no
+// request is open.
+class ServerLink {
+ public:
+  // The most flows of one kind that are open at once.
+  static constexpr std::size_t kWindowSize = 16;
+
+  ServerLink(ServerPool& pool, ServerId id, const std::string& address);
+
+  ServerId id() const { return id_; }
+  Channel& channel() { return channel_; }
+
+  // Waits for room in the window. A write also waits while granted data is backing up, so that the
+  // server does not lend buffers that this client cannot fill.
+  Task<Semaphore::Permit> AcquireFlowPermit(FlowKind kind);
+  // Call before sending a chunk.
+  void RecordChunk();
+
+  // While a request is open, a silent connection is probed, and replaced if it is dead.
+  void BeginRequest();
+  void EndRequest() { --request_count_; }
+  void RecordReply();
+  // Returns the time of the next connection attempt, which all waiting requests share.
+  TimePoint RecordConnectionFailure();
+
+  // False from a connection failure or MarkUnresponsive until the next reply. Asking starts a probe
+  // if one is due.
+  bool CheckResponsive();
+  void MarkUnresponsive();
+
+  // Asks for new load reports, unless a probe is already in flight.
+  void StartProbe();
+  // Waits until that probe has been answered or has failed.
+  Task<> Probe();
+
+ private:
+  void CheckSilence();
+  Task<> RunProbe();
+  bool HasBacklog() const;
+
+  ServerPool& pool_;
+  EventLoop& loop_;
+  ServerId id_;
+  Channel channel_;
+  std::array<Semaphore, 3> windows_;
+  TimePoint backlog_start_time_;
+
+  std::size_t request_count_ = 0;
+  TimePoint silence_start_time_;
+  bool is_responsive_ = true;
+  int failure_count_ = 0;  // Since the last reply.
+  TimePoint reconnect_time_;
+  std::uint64_t reply_count_ = 0;
+  bool is_probing_ = false;
+  Condition probe_ended_;
+  Timer silence_timer_;
+  TaskScope probes_;
+};
+
+// Returns a jittered delay that starts at 10 ms and doubles with `failure_count`, up to 640 ms.
+Duration ComputeBackoff(EventLoop& loop, int failure_count);
+
+}  // namespace stripeflow

@@ -1,0 +1,78 @@
+#include "client/server_pool.h"
+
+#include <algorithm>
+
+namespace stripeflow {
+namespace {
+
+constexpr Duration kRefreshInterval = 1s;
+constexpr Duration kRefreshTimeout = 30s;
+constexpr Duration kMinFailoverTimeout = 50ms;
+
+}  // namespace
+
+ServerPool::ServerPool(EventLoop& loop, Network& network, MetaClient& meta,
+                       const Credentials& credentials, const EngineOptions& options)
+    : loop_(loop),
+      network_(network),
+      meta_(meta),
+      credentials_(credentials),
+      options_(options),
+      write_stragglers_(loop),
+      read_stragglers_(loop) {}
+
+Task<Status> ServerPool::LoadView(TimePoint deadline) {
+  if (!meta_.cached_view()) {
+    SF_CO_RETURN_IF_ERROR(co_await meta_.GetView(Duration::max(), deadline));
+  }
+  co_return Status();
+}
+
+void ServerPool::RefreshView() {
+  is_refresh_requested_ = true;
+  if (refreshes_.size() == 0) refreshes_.Spawn(RunRefresh());
+}
+
+Task<> ServerPool::RunRefresh() {
+  while (std::exchange(is_refresh_requested_, false)) {
+    const auto view = co_await meta_.GetView(Duration::zero(), loop_.Now() + kRefreshTimeout);
+    // After a failure, the requests that still cannot connect ask again.
+    if (view.ok()) UpdateAddresses();
+    co_await SleepFor(loop_, AddJitter(loop_, kRefreshInterval));
+  }
+}
+
+void ServerPool::UpdateAddresses() {
+  for (auto& entry : links_) {
+    const ServerInfo* server = meta_.cached_view()->FindServer(entry.first);
+    if (server != nullptr) entry.second.channel().SetAddress(server->address);
+  }
+}
+
+ServerLink& ServerPool::GetLink(ServerId server) {
+  if (const auto found = links_.find(server); found != links_.end()) return found->second;
+  // For a server that is newer than the view, connecting fails, which refreshes the view.
+  const ServerInfo* info = meta_.cached_view()->FindServer(server);
+  const std::string address = info != nullptr ? info->address : "";
+  ServerLink& link = links_.try_emplace(server, *this, server, address).first->second;
+  if (info == nullptr || !info->is_live) link.MarkUnresponsive();
+  return link;
+}
+
+bool ServerPool::IsPreferred(ServerId server) {
+  return GetLink(server).CheckResponsive() &&
+         !(options_.avoids_stragglers && write_stragglers_.IsSlow(server));
+}
+
+void ServerPool::RecordCommitLatency(ServerId server, Duration latency) {
+  if (write_stragglers_.IsSlow(server)) return;
+  // The cap keeps a paused server's one long sample from raising the timeout for all.
+  const Duration average = commit_latency_.value_or(latency);
+  commit_latency_ = average + (std::min(latency, 2 * GetFailoverTimeout()) - average) / 8;
+}
+
+Duration ServerPool::GetFailoverTimeout() const {
+  return kMinFailoverTimeout + 3 * commit_latency_.value_or(kMinFailoverTimeout);
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+
+#include "client/engine.h"
+#include "client/server_link.h"
+#include "client/straggler_detector.h"
+#include "meta_client/meta_client.h"
+
+namespace stripeflow {
+
+// What one engine knows about the storage servers: addresses, links and load. It asks the metadata
+// service only for the first view and after connection failures.
+class ServerPool {
+ public:
+  ServerPool(EventLoop& loop, Network& network, MetaClient& meta, const Credentials& credentials,
+             const EngineOptions& options);
+
+  EventLoop& loop() const { return loop_; }
+  Network& network() const { return network_; }
+  const Credentials& credentials() const { return credentials_; }
+  const EngineOptions& options() const { return options_; }
+  StragglerDetector& write_stragglers() { return write_stragglers_; }
+  StragglerDetector& read_stragglers() { return read_stragglers_; }
+
+  // Returns at once if there is a view. GetLink and GetSettings need one.
+  Task<Status> LoadView(TimePoint deadline);
+  // Updates the addresses in the background, at a limited rate.
+  void RefreshView();
+  const ClusterSettings& GetSettings() const { return meta_.cached_view()->settings; }
+  ServerLink& GetLink(ServerId server);
+
+  // Whether to pick `server` for work that another server could do instead.
+  bool IsPreferred(ServerId server);
+  // Records the time from sending a record to `server` until it was acknowledged.
+  void RecordCommitLatency(ServerId server, Duration latency);
+  // The time after which such work moves to another server.
+  Duration GetFailoverTimeout() const;
+
+ private:
+  Task<> RunRefresh();
+  void UpdateAddresses();
+
+  EventLoop& loop_;
+  Network& network_;
+  MetaClient& meta_;
+  Credentials credentials_;
+  EngineOptions options_;
+  StragglerDetector write_stragglers_;
+  StragglerDetector read_stragglers_;
+  std::optional<Duration> commit_latency_;  // A moving average.
+  std::map<ServerId, ServerLink> links_;
+  bool is_refresh_requested_ = false;
+  TaskScope refreshes_;
+};
+
+}  // namespace stripeflow

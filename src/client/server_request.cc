@@ -1,0 +1,63 @@
+#include "client/server_request.h"
+
+#include <algorithm>
+
+namespace stripeflow {
+
+bool IsTransientError(const Status& error) {
+  return IsConnectionError(error) || error.code() == kRetryError || error.code() == EBUSY;
+}
+
+ServerRequest::ServerRequest(Call& call, ServerId server, const char* purpose, RetryPolicy policy)
+    : call_(call),
+      link_(call.servers().GetLink(server)),
+      purpose_(purpose),
+      policy_(policy),
+      position_(call.requests_.insert(call.requests_.end(), this)) {
+  link_.BeginRequest();
+}
+
+ServerRequest::~ServerRequest() {
+  link_.EndRequest();
+  call_.requests_.erase(position_);
+}
+
+Task<Status> ServerRequest::WaitForRetry(Status error) {
+  last_error_ = std::move(error);
+  EventLoop& loop = call_.loop();
+  TimePoint retry_time;
+  if (IsConnectionError(last_error_)) {
+    retry_time = link_.RecordConnectionFailure();
+  } else {
+    link_.RecordReply();
+    const Duration requested_delay = AddJitter(loop, 2 * std::exchange(retry_delay_, {}));
+    retry_time = loop.Now() + std::max(requested_delay, ComputeBackoff(loop, failure_count_++));
+  }
+  const bool is_busy = last_error_.code() == EBUSY;
+  if (!is_busy && (policy_ == RetryPolicy::kOnlyBusy || !IsTransientError(last_error_))) {
+    co_return Status(last_error_.code(), Describe());
+  }
+  ++(is_busy ? call_.statistics().busy_count : call_.statistics().retry_count);
+  co_await SleepUntil(loop, retry_time);
+  co_return Status();
+}
+
+std::string ServerRequest::Describe() const {
+  return fmt::format("{} on server {} at {}: {}", purpose_, link_.id(), link_.channel().address(),
+                     last_error_.ok() ? "no answer" : last_error_.message());
+}
+
+Task<Result<Incarnation>> FetchIncarnation(Call& call, ServerId server, RetryPolicy policy) {
+  const PingRequest request;
+  for (;;) {
+    SF_CO_RETURN_IF_ERROR(co_await CallServer(call, server, "probe", request, policy));
+    const auto identity = call.servers().GetLink(server).channel().GetIdentity();
+    if (identity) co_return identity->incarnation;
+  }
+}
+
+Task<Result<VersionGrant>> FetchVersion(Call& call, ServerId home, bool is_truncate) {
+  return CallServer(call, home, "version request", VersionRequest{call.file(), is_truncate});
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,63 @@
+#include "client/server_selector.h"
+
+#include <algorithm>
+
+#include "client/server_request.h"
+
+namespace stripeflow {
+
+std::vector<ServerId> ListPreferredServers(Call& call) {
+  std::vector<ServerId> servers = call.layout().servers;
+  std::erase_if(servers, [&](ServerId server) { return !call.servers().IsPreferred(server); });
+  return servers;
+}
+
+std::vector<ServerId> ExcludeServers(std::vector<ServerId> servers,
+                                     std::vector<ServerId> excluded) {
+  std::ranges::sort(excluded);
+  std::erase_if(servers,
+                [&](ServerId server) { return std::ranges::binary_search(excluded, server); });
+  return servers;
+}
+
+ServerId ChooseServer(Call& call, const std::vector<ServerId>& candidates) {
+  if (candidates.empty()) return kNoServer;
+  const ServerId first = candidates[call.loop().GenerateRandom() % candidates.size()];
+  const ServerId second = candidates[call.loop().GenerateRandom() % candidates.size()];
+  const StragglerDetector& loads = call.servers().write_stragglers();
+  return loads.GetExpectedTime(second) < loads.GetExpectedTime(first) ? second : first;
+}
+
+std::vector<ServerId> ServerSelector::ListPreferred(const std::vector<ServerId>& excluded) const {
+  return ExcludeServers(ExcludeServers(ListPreferredServers(call_), excluded), failed_servers_);
+}
+
+Task<Result<ServerId>> ServerSelector::ChooseFallback(std::vector<ServerId> excluded) {
+  const std::vector<ServerId> eligible = ExcludeServers(call_.layout().servers, excluded);
+  std::vector<ServerId> untried = ExcludeServers(eligible, failed_servers_);
+  if (untried.empty()) {
+    if (!std::exchange(has_transient_failure_, false)) co_return last_error_;
+    co_await SleepFor(call_.loop(), ComputeBackoff(call_.loop(), round_count_++));
+    failed_servers_.clear();
+    untried = eligible;
+  }
+  co_return ChooseServer(call_, untried);
+}
+
+Duration ServerSelector::GetTimeout() const {
+  return call_.servers().GetFailoverTimeout() * (1 << std::min(timeout_count_, 10));
+}
+
+Status ServerSelector::RecordFailure(ServerId server, const Status& error) {
+  const bool is_transient = IsTransientError(error);
+  const bool is_disk_error = error.code() == ENOSPC || error.code() == EIO;
+  if (!is_transient && !is_disk_error) return error;
+  failed_servers_.push_back(server);
+  last_error_ = error;
+  call_.RecordFailover(error);
+  has_transient_failure_ |= is_transient;
+  if (error.code() == kRetryError) ++timeout_count_;
+  return {};
+}
+
+}  // namespace stripeflow

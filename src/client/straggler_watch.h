@@ -1,0 +1,21 @@
+#pragma once
+
+#include <optional>
+
+#include "client/call.h"
+
+namespace stripeflow {
+
+struct WatchedFlow {
+  StragglerDetector& stragglers;  // For the flow's direction.
+  ServerId home = 0;
+  std::uint64_t size = 0;
+  // Once data moves, the flow is abandoned only if it is overdue.
+  const bool& has_progress;
+};
+
+// Runs `task`, a flow to its home, and returns its outcome. If the home should be bypassed, now or
+// while the flow waits, it cancels the task and returns nullopt.
+Task<std::optional<Status>> RunUnlessSlow(Call& call, WatchedFlow flow, Task<Status> task);
+
+}  // namespace stripeflow

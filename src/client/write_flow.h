@@ -1,0 +1,35 @@
+#pragma once
+
+#include "client/client_flow.h"
+
+namespace stripeflow {
+
+// One attempt of a write flow: request, Ready, one chunk for each credit, WriteAck. A subclass
+// supplies the chunks.
+class WriteFlow : public ClientFlow {
+ protected:
+  explicit WriteFlow(ServerRequest& request)
+      : ClientFlow(request, request.call().servers().write_stragglers()) {}
+
+  // Waits for the window, runs the flow and returns the position of its acknowledgement.
+  Task<Result<LogPosition>> Transfer(WriteRequest message, TimePoint start_time);
+
+  // Runs once, before the first chunk.
+  virtual void AcceptGrant(const VersionGrant& /*grant*/) {}
+  virtual void SendChunk(std::size_t chunk_index) = 0;
+
+ private:
+  Status HandleFrame(const Frame& frame) final;
+  void UseCredits(std::uint32_t credit_count);
+
+  std::size_t chunk_count_ = 0;
+  std::size_t sent_count_ = 0;
+  bool is_ready_ = false;
+  TimePoint last_send_time_;
+  LogPosition position_ = 0;
+};
+
+// Returns a payload that refers to `buffers` without owning them.
+Payload BorrowPayload(std::span<const ByteView> buffers);
+
+}  // namespace stripeflow
