@@ -2,6 +2,7 @@
 
 #include <sys/uio.h>
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <string>
@@ -23,8 +24,8 @@ class OpenFileState;
 class OperationState;
 }  // namespace internal
 
-// Runs once, on an I/O thread, before Operation::Wait returns. It must not block or destroy the
-// last handle of its client. It may start asynchronous calls.
+// Runs once, on an I/O thread, before Operation::Wait returns. It must not block or throw.
+// It may start asynchronous calls.
 using CompletionHandler = std::function<void(const Result<std::uint64_t>& byte_count)>;
 
 // An asynchronous call. Its buffers must stay valid until it is done, and are never accessed after
@@ -130,7 +131,7 @@ std::vector<ExtentType> MakeExtents(std::uint64_t offset, std::span<const iovec>
   extents.reserve(buffers.size());
   for (const iovec& buffer : buffers) {
     extents.push_back({offset, {static_cast<std::byte*>(buffer.iov_base), buffer.iov_len}});
-    offset += buffer.iov_len;
+    offset += std::min<std::uint64_t>(buffer.iov_len, UINT64_MAX - offset);  // Never wraps.
   }
   return extents;
 }

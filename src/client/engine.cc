@@ -16,7 +16,8 @@ Status ValidateLayout(const Layout& layout) {
   if (layout.stripe_size == 0 || layout.stripe_count == 0 || layout.stripe_count > server_count ||
       server_count < min_server_count || server_count > kMaxServerSetSize ||
       distinct_servers.size() != server_count || layout.redundancy > Redundancy::kParity) {
-    return MakeError(EINVAL, "layout with stripe_size={}, stripe_count={} and {} servers is invalid",
+    return MakeError(EINVAL,
+                     "layout with stripe_size={}, stripe_count={} and {} servers is invalid",
                      layout.stripe_size, layout.stripe_count, server_count);
   }
   return {};

@@ -33,8 +33,8 @@ void Overwrite(std::map<std::uint64_t, WriteExtent>& visible, const WriteExtent&
 
 ReadExtent ClipExtent(const ReadExtent& extent, std::uint64_t file_size) {
   if (extent.offset >= file_size) return {};
-  return {extent.offset,
-          extent.data.first(std::min<std::uint64_t>(extent.data.size(), file_size - extent.offset))};
+  return {extent.offset, extent.data.first(std::min<std::uint64_t>(extent.data.size(),
+                                                                   file_size - extent.offset))};
 }
 
 }  // namespace

@@ -23,7 +23,8 @@ Task<Status> SendMark(Call& call, ServerId server, MarkRequest request, RetryPol
 // either server or incarnation sends both again.
 class MirroredMarkWriter {
  public:
-  MirroredMarkWriter(Call& call, const SizeMark& mark) : call_(call), mark_(mark), selector_(call) {}
+  MirroredMarkWriter(Call& call, const SizeMark& mark)
+      : call_(call), mark_(mark), selector_(call) {}
 
   Task<Status> Run() {
     for (;;) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/crc32c.h"
 #include "client/fragment_writer.h"
 #include "client/server_selector.h"
 #include "client/write_flow.h"

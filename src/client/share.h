@@ -31,8 +31,8 @@ class Share {
     std::vector<std::uint32_t> share_numbers(layout.stripe_count);  // Index plus 1.
     for (const ExtentType& extent : extents) {
       const std::uint64_t first_unit = extent.offset / layout.stripe_size;
-      const std::uint64_t last_unit = std::min((GetEnd(extent) - 1) / layout.stripe_size,
-                                               first_unit + layout.stripe_count - 1);
+      const std::uint64_t last_unit =
+          std::min((GetEnd(extent) - 1) / layout.stripe_size, first_unit + layout.stripe_count - 1);
       for (std::uint64_t unit = first_unit; unit <= last_unit; ++unit) {
         const auto stripe_index = static_cast<std::uint32_t>(unit % layout.stripe_count);
         if (share_numbers[stripe_index] == 0) {

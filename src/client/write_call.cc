@@ -62,7 +62,8 @@ class WriteCall {
         mark_.version = share.grant->mark_version;
       }
     }
-    if (unwritten_size_ == 0 && !slice.shares[0].mark_end) tasks_.Spawn(WriteSizeMark(call_, mark_));
+    if (unwritten_size_ == 0 && !slice.shares[0].mark_end)
+      tasks_.Spawn(WriteSizeMark(call_, mark_));
   }
 
   Call& call_;

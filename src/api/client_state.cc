@@ -1,0 +1,79 @@
+#include "api/client_state.h"
+
+#include <algorithm>
+
+#include "config/client_config.h"
+#include "net/tcp_network.h"
+
+namespace stripeflow::internal {
+namespace {
+
+// Keeps deadlines far from overflow.
+Duration ClampTimeout(std::chrono::milliseconds timeout) {
+  return std::clamp<std::chrono::milliseconds>(timeout, 0ms, std::chrono::years(10));
+}
+
+Result<ClientConfig> ResolveConfig(const ClientOptions& options) {
+  ClientConfig config;
+  if (!options.config_path.empty() || options.meta_addresses.empty()) {
+    SF_ASSIGN_OR_RETURN(config, LoadClientConfig(options.config_path));
+  }
+  if (!options.meta_addresses.empty()) config.meta_addresses = options.meta_addresses;
+  if (!options.key_file.empty()) config.key_file = options.key_file;
+  if (options.timeout) config.timeout = ClampTimeout(*options.timeout);
+  for (const std::string& address : config.meta_addresses) {
+    SF_RETURN_IF_ERROR(ValidateAddress(address));
+  }
+  return config;
+}
+
+Result<Credentials> LoadCredentials(const ClientOptions& options, const ClientConfig& config) {
+  if (!options.ticket.empty()) {
+    Result<Credentials> ticket = Decode<Credentials>(AsBytes(options.ticket));
+    if (!ticket.ok()) return MakeError(EINVAL, "ticket: {}", ticket.status().message());
+    return ticket;
+  }
+  if (config.key_file.empty()) return MakeError(EINVAL, "neither key_file nor ticket is set");
+  SF_ASSIGN_OR_RETURN(const SecretKey key, ReadKeyFile(config.key_file));
+  return Credentials{.secret = key};
+}
+
+}  // namespace
+
+Result<std::shared_ptr<ClientState>> ClientState::Create(const ClientOptions& options) {
+  SF_ASSIGN_OR_RETURN(const ClientConfig config, ResolveConfig(options));
+  IoThreadOptions thread_options{.meta_addresses = config.meta_addresses};
+  SF_ASSIGN_OR_RETURN(thread_options.credentials, LoadCredentials(options, config));
+  thread_options.engine.avoids_stragglers = options.avoids_stragglers.value_or(true);
+  SF_ASSIGN_OR_RETURN(std::unique_ptr<IoThread> thread, IoThread::Create(thread_options));
+  return std::shared_ptr<ClientState>(
+      new ClientState(std::move(thread), config.timeout.value_or(kDefaultCallTimeout)), Destroy);
+}
+
+void ClientState::Destroy(ClientState* state) {
+  // A forked child has no I/O thread to join, and shares the epoll instance with its parent.
+  if (!state->CheckProcess().ok()) return;
+  if (IoThread::IsCurrent()) {
+    // A completion handler released the last handle, and a thread cannot join itself.
+    std::thread([state] { delete state; }).detach();
+  } else {
+    delete state;
+  }
+}
+
+Status ClientState::CheckProcess() const {
+  return process_id_ == ::getpid() ? Status() : MakeForkError();
+}
+
+TimePoint ClientState::GetDeadline(const CallOptions& options) const {
+  return thread_->loop().Now() + (options.timeout ? ClampTimeout(*options.timeout) : timeout_);
+}
+
+Operation ClientState::Start(IoThread::Job job, CompletionHandler on_done) {
+  if (Status status = CheckProcess(); !status.ok()) {
+    return MakeFailedOperation(std::move(status), std::move(on_done));
+  }
+  return thread_->Start(std::move(job), std::move(on_done));
+}
+
+}  // namespace stripeflow::internal

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "api/io_thread.h"
+
+namespace stripeflow::internal {
+
+// What the handles of one client share. Thread-safe.
+class ClientState {
+ public:
+  // Reads the configuration and starts the first I/O thread.
+  static Result<std::shared_ptr<ClientState>> Create(const ClientOptions& options);
+
+  // EBADF in a forked child.
+  Status CheckProcess() const;
+  TimePoint GetDeadline(const CallOptions& options = {}) const;
+
+  Operation Start(IoThread::Job job, CompletionHandler on_done = nullptr);
+
+  // Runs `make_task(IoThread&)`, which returns Task<T>, and waits for it. `T` is Status or a
+  // Result.
+  template <typename T, typename MakeTask>
+  T Run(MakeTask make_task) {
+    SF_RETURN_IF_ERROR(IoThread::CheckCanBlock());
+    std::optional<T> result;
+    const auto job = [&](IoThread& thread) { return StoreResult(make_task(thread), result); };
+    const Result<std::uint64_t> outcome = Start(job).Wait();
+    return result ? std::move(*result) : T(outcome.status());
+  }
+
+ private:
+  ClientState(std::unique_ptr<IoThread> thread, Duration timeout)
+      : timeout_(timeout), thread_(std::move(thread)) {}
+  static void Destroy(ClientState* state);
+
+  template <typename T>
+  static Task<Result<std::uint64_t>> StoreResult(Task<T> task, std::optional<T>& result) {
+    T value = co_await task;
+    result.emplace(std::move(value));
+    co_return std::uint64_t{0};
+  }
+
+  const pid_t process_id_ = ::getpid();
+  const Duration timeout_;
+  const std::unique_ptr<IoThread> thread_;
+};
+
+class OpenFileState {
+ public:
+  std::shared_ptr<ClientState> client;
+  EngineFilePtr file;
+  FileId id = 0;
+  bool can_write = false;
+};
+
+}  // namespace stripeflow::internal

@@ -1,0 +1,131 @@
+#include "api/client_state.h"
+#include "client/extent_list.h"
+
+namespace stripeflow {
+namespace {
+
+using internal::IoThread;
+using internal::OpenFileState;
+
+Task<Result<std::uint64_t>> RejectReadOnly(FileId file) {
+  co_return MakeError(EBADF, "file {} is not open for writing", file);
+}
+
+Task<Result<std::uint64_t>> ReturnOnSuccess(Task<Status> task, std::uint64_t value) {
+  SF_CO_RETURN_IF_ERROR(co_await task);
+  co_return value;
+}
+
+// Starts `modify(engine, file, deadline)`, whose success is reported as `byte_count`.
+template <typename Modify>
+Operation StartModification(const OpenFileState& state, const CallOptions& options,
+                            CompletionHandler on_done, std::uint64_t byte_count, Modify modify) {
+  if (!state.can_write) {
+    return state.client->Start([id = state.id](IoThread&) { return RejectReadOnly(id); },
+                               std::move(on_done));
+  }
+  return state.client->Start(
+      [file = state.file, deadline = state.client->GetDeadline(options), byte_count,
+       modify = std::move(modify)](IoThread& thread) mutable {
+        return ReturnOnSuccess(modify(thread.engine(), file, deadline), byte_count);
+      },
+      std::move(on_done));
+}
+
+// Checks first, so that no call is left running on the caller's buffers.
+template <typename Start>
+Result<std::uint64_t> StartAndWait(Start start) {
+  SF_RETURN_IF_ERROR(IoThread::CheckCanBlock());
+  return start().Wait();
+}
+
+}  // namespace
+
+std::uint64_t File::id() const { return state_->id; }
+
+Status File::Write(std::uint64_t offset, std::span<const std::byte> data,
+                   const CallOptions& options) const {
+  return WriteExtents({{offset, data}}, options);
+}
+
+Status File::WriteVector(std::uint64_t offset, std::span<const iovec> buffers,
+                         const CallOptions& options) const {
+  return WriteExtents(MakeExtents<WriteExtent>(offset, buffers), options);
+}
+
+Status File::WriteExtents(std::vector<WriteExtent> extents, const CallOptions& options) const {
+  return StartAndWait([&] { return WriteAsync(std::move(extents), options); }).status();
+}
+
+Result<std::uint64_t> File::Read(std::uint64_t offset, std::span<std::byte> data,
+                                 const CallOptions& options) const {
+  return ReadExtents({{offset, data}}, options);
+}
+
+Result<std::uint64_t> File::ReadVector(std::uint64_t offset, std::span<const iovec> buffers,
+                                       const CallOptions& options) const {
+  return ReadExtents(MakeExtents<ReadExtent>(offset, buffers), options);
+}
+
+Result<std::uint64_t> File::ReadExtents(std::vector<ReadExtent> extents,
+                                        const CallOptions& options) const {
+  return StartAndWait([&] { return ReadAsync(std::move(extents), options); });
+}
+
+Result<std::uint64_t> File::GetSize(const CallOptions& options) const {
+  return StartAndWait([&] { return GetSizeAsync(options); });
+}
+
+Status File::Truncate(std::uint64_t size, const CallOptions& options) const {
+  return StartAndWait([&] { return TruncateAsync(size, options); }).status();
+}
+
+Status File::Extend(std::uint64_t size, const CallOptions& options) const {
+  return StartAndWait([&] { return ExtendAsync(size, options); }).status();
+}
+
+Operation File::WriteAsync(std::vector<WriteExtent> extents, const CallOptions& options,
+                           CompletionHandler on_done) const {
+  const std::uint64_t byte_count = GetTotalSize(extents);
+  return StartModification(*state_, options, std::move(on_done), byte_count,
+                           [extents = std::move(extents)](ClientEngine& engine, EngineFilePtr file,
+                                                          TimePoint deadline) mutable {
+                             return engine.Write(std::move(file), std::move(extents), deadline);
+                           });
+}
+
+Operation File::ReadAsync(std::vector<ReadExtent> extents, const CallOptions& options,
+                          CompletionHandler on_done) const {
+  return state_->client->Start(
+      [file = state_->file, extents = std::move(extents),
+       deadline = state_->client->GetDeadline(options)](IoThread& thread) mutable {
+        return thread.engine().Read(file, std::move(extents), deadline);
+      },
+      std::move(on_done));
+}
+
+Operation File::GetSizeAsync(const CallOptions& options, CompletionHandler on_done) const {
+  return state_->client->Start(
+      [file = state_->file, deadline = state_->client->GetDeadline(options)](IoThread& thread) {
+        return thread.engine().GetSize(file, deadline);
+      },
+      std::move(on_done));
+}
+
+Operation File::TruncateAsync(std::uint64_t size, const CallOptions& options,
+                              CompletionHandler on_done) const {
+  return StartModification(*state_, options, std::move(on_done), 0,
+                           [size](ClientEngine& engine, EngineFilePtr file, TimePoint deadline) {
+                             return engine.Truncate(std::move(file), size, deadline);
+                           });
+}
+
+Operation File::ExtendAsync(std::uint64_t size, const CallOptions& options,
+                            CompletionHandler on_done) const {
+  return StartModification(*state_, options, std::move(on_done), 0,
+                           [size](ClientEngine& engine, EngineFilePtr file, TimePoint deadline) {
+                             return engine.Extend(std::move(file), size, deadline);
+                           });
+}
+
+}  // namespace stripeflow
