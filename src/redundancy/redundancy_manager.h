@@ -2,11 +2,11 @@
 
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "base/event_loop.h"
 #include "net/service.h"
 #include "protocol/data_messages.h"
+#include "protocol/meta_membership_messages.h"
 #include "redundancy/redundancy_host.h"
 #include "store/store.h"
 
@@ -22,7 +22,7 @@ struct RedundancyOptions {
   // The longest time from a write's first request to its acknowledgement.
   Duration version_lifetime = 15min;
   // Nullopt for a new server, after a clean shutdown, and without parity.
-  std::optional<RepairOrder> repair_order;
+  std::optional<PendingRepair> repair_order;
   // A written range is checked for overwritten data after this long without a write to it.
   Duration quiet_period = 1s;
   // The most fragments per home that one step of a scan holds in memory.
@@ -40,7 +40,7 @@ struct RedundancyStatistics {
   std::uint64_t returned_bytes = 0;                // Handed-off data pulled back from delegates.
   std::uint64_t repaired_bytes = 0;                // Data replaced after a checksum error.
   std::uint64_t protected_bytes = 0;               // Parity that this server computed and stored.
-  std::uint64_t freed_bytes = 0;                   // Overwritten data, obsolete parity and orphans.
+  std::uint64_t freed_record_count = 0;            // Overwritten data, obsolete parity and orphans.
   std::uint64_t unrecoverable_fragment_count = 0;  // Currently known; reads of them fail with EIO.
 };
 
@@ -50,23 +50,25 @@ class RedundancyManager {
  public:
   // Registers the handlers of FetchFragmentRequest, FetchParityRequest and the peer messages, and
   // starts the background work. Call it after registration and Store::Start, before accepting a
-  // write. `peers` is a cluster view that was read at or after the registration. The service's
+  // write. `view` was read at or after the registration. The service's
   // reply check must verify the lease.
   RedundancyManager(EventLoop& loop, Network& network, Service& service, Store& store,
                     MetaClient& meta, RedundancyHost& host, RedundancyOptions options,
-                    const std::vector<PeerInfo>& peers);
+                    const ClusterView& view);
   ~RedundancyManager();
 
   // Call with every new cluster view. After the lease was lost, call it with a view that was read
   // at or after the new grant, before answering again.
-  void UpdatePeers(const std::vector<PeerInfo>& peers);
+  void UpdatePeers(const ClusterView& view);
 
   // Return kFencedError if a dependency is outdated, this server's own included. On success, call
   // Store::Append without suspending in between.
   Status CheckFence(const Dependency& dependency) const;
   Status CheckFence(const ParityGroup& group) const;
-  // CheckFence for a location record. Also returns kRetryError while an earlier record for the same
-  // fragment is being revoked.
+  // Call in the same way before appending a client's fragment. Returns kRetryError while a location
+  // record with the same key is being revoked.
+  Status CheckFragment(FileId file, const FragmentKey& key) const;
+  // CheckFragment and CheckFence, for a location record.
   Status CheckLocation(FileId file, const FragmentLocation& location) const;
 
   // Whether the disk is proven current for every file. Otherwise a read or size query must first
@@ -76,7 +78,8 @@ class RedundancyManager {
 
   // Returns the verified data of a fragment of this home that is kMissing, kRemote, or kStored with
   // a checksum error, from its delegate or from parity. Missing and damaged data is also stored.
-  // EAGAIN: look the range up again and retry. EIO: more was lost than parity covers.
+  // kRetryError, also at `deadline`: look the range up again. EIO: more was lost than parity
+  // covers.
   Task<Result<SharedBytes>> RecoverFragment(FileId file, FragmentEntry entry, TimePoint deadline);
 
   // Call after a client's fragment or location record has committed, also as a delegate.

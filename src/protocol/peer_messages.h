@@ -1,0 +1,303 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <vector>
+
+#include "protocol/data_messages.h"
+
+// Calls between storage servers, and from the commands that check redundancy. All need the cluster
+// key.
+namespace stripeflow {
+
+// A file's truncates come first in a scan, by revision, then its marks, then its members, by key.
+struct ScanCursor {
+  FileId file = 0;
+  Revision truncate_revision = 0;
+  FragmentKey member;
+  SF_FIELDS(file, truncate_revision, member)
+};
+
+// One file can span several pages.
+struct ScannedFile {
+  FileId file = 0;
+  FileState state;
+  // The requester's fragments in the peer's groups, as kMissing or kRemote.
+  std::vector<FragmentEntry> members;
+  SF_FIELDS(file, state, members)
+};
+
+struct ScanReply {
+  std::vector<ScannedFile> files;
+  std::optional<ScanCursor> next;
+  // The peer has lost records too, and their repair is unfinished.
+  bool has_lost_records = false;
+  SF_FIELDS(files, next, has_lost_records)
+};
+
+// Fences the requester's earlier incarnations, and returns what their disk may have lost after
+// `position`. A peer answers even while it is unproven.
+struct ScanRequest {
+  static constexpr MessageType kType = 64;
+  using Reply = ScanReply;
+  Dependency requester;
+  LogPosition position = 0;
+  // Asks for all files, with truncates and tombstones. Otherwise only recently written files.
+  bool is_stale = false;
+  ScanCursor cursor;
+  SF_FIELDS(requester, position, is_stale, cursor)
+};
+
+// The reply's payload is the fragment, which the holder reconstructs from its parity. ENOENT if no
+// group has the fragment, EIO if the parity or another member is lost.
+struct ReconstructRequest {
+  static constexpr MessageType kType = 65;
+  using Reply = EmptyReply;
+  FileId file = 0;
+  FragmentKey key;
+  bool is_background = false;
+  SF_FIELDS(file, key, is_background)
+};
+
+struct ProbeReply {
+  Incarnation incarnation = 0;
+  bool has_lost_records = false;
+  bool has_copy = false;  // The fragment itself or a group that has it.
+  SF_FIELDS(incarnation, has_lost_records, has_copy)
+};
+
+// Fences the earlier incarnations of `delegate`, then looks for a handed-off fragment.
+struct ProbeRequest {
+  static constexpr MessageType kType = 66;
+  using Reply = ProbeReply;
+  FileId file = 0;
+  FragmentKey key;
+  Dependency delegate;
+  SF_FIELDS(file, key, delegate)
+};
+
+struct KeyList {
+  std::vector<FragmentKey> keys;
+  SF_FIELDS(keys)
+};
+
+// From a delegate to a home. The reply has those of `keys` that the delegate may free.
+struct ReleaseRequest {
+  static constexpr MessageType kType = 67;
+  using Reply = KeyList;
+  FileId file = 0;
+  std::vector<FragmentKey> keys;
+  SF_FIELDS(file, keys)
+};
+
+// A FragmentKey without its home: a position in every home's part of a file.
+struct WindowBound {
+  std::uint64_t offset = 0;
+  Version version = 0;
+  std::uint64_t tag = 0;
+  auto operator<=>(const WindowBound&) const = default;
+  SF_FIELDS(offset, version, tag)
+
+  static WindowBound FromKey(const FragmentKey& key) { return {key.offset, key.version, key.tag}; }
+  FragmentKey ToKey(ServerId home) const { return {home, offset, version, tag}; }
+};
+inline constexpr WindowBound kEndOfFile{std::numeric_limits<std::uint64_t>::max()};
+
+struct WindowRange {
+  WindowBound start;
+  WindowBound end = kEndOfFile;  // Exclusive.
+  SF_FIELDS(start, end)
+};
+
+struct ReconcileReply {
+  WindowBound next;
+  // Some dead fragments can be freed only after the version floor has passed them.
+  bool waits_for_floor = false;
+  SF_FIELDS(next, waits_for_floor)
+};
+
+// Asks a file's coordinator to protect the live fragments and free the dead ones in one window
+// from `range.start`. The caller continues from `next`.
+struct ReconcileRequest {
+  static constexpr MessageType kType = 68;
+  using Reply = ReconcileReply;
+  FileId file = 0;
+  WindowRange range;
+  // A pass that began less than this long ago satisfies the request.
+  std::uint64_t max_age_us = 0;
+  SF_FIELDS(file, range, max_age_us)
+};
+
+// Names one pass over one window. A server refuses it with kFencedError once it has opened a later
+// pass of the file, or knows that one of `dependencies` has restarted.
+struct PassToken {
+  FileId file = 0;
+  Version id = 0;  // A version of the coordinator.
+  std::vector<Dependency> dependencies;
+  SF_FIELDS(file, id, dependencies)
+};
+
+struct WindowFragment {
+  FragmentEntry entry;
+  // Includes every byte that a read would take from this fragment. Empty if it is dead.
+  std::vector<Extent> live_extents;
+  bool is_readable = false;  // Stored at its home, and not known to be damaged.
+  SF_FIELDS(entry, live_extents, is_readable)
+};
+
+// One home's fragments with keys from the requested start to `end`, and the fragments outside that
+// range which hide their bytes. The latter are reported as wholly live.
+struct Window {
+  WindowBound end;
+  std::vector<WindowFragment> fragments;
+  Incarnation incarnation = 0;
+  Version version_floor = 0;
+  SF_FIELDS(end, fragments, incarnation, version_floor)
+};
+
+// Starts a pass at one server. The token's only dependency is the coordinator.
+struct OpenWindowRequest {
+  static constexpr MessageType kType = 69;
+  using Reply = Window;
+  PassToken token;
+  WindowRange range;
+  std::uint32_t max_fragment_count = 0;
+  SF_FIELDS(token, range, max_fragment_count)
+};
+
+struct KeyRange {
+  FragmentKey start;
+  FragmentKey end;  // Exclusive.
+  SF_FIELDS(start, end)
+};
+
+struct GroupPage {
+  std::vector<ParityGroup> groups;
+  std::optional<FragmentKey> next;  // Members from this key on were not searched.
+  SF_FIELDS(groups, next)
+};
+
+// Lists the holder's groups that have a member in one of the ascending `ranges`.
+struct ListGroupsRequest {
+  static constexpr MessageType kType = 70;
+  using Reply = GroupPage;
+  PassToken token;
+  std::vector<KeyRange> ranges;
+  SF_FIELDS(token, ranges)
+};
+
+enum class RestoreOutcome : std::uint8_t { kAbsent, kReadable, kUnrecoverable };
+
+struct RestoreReply {
+  std::vector<RestoreOutcome> outcomes;  // One for each key.
+  SF_FIELDS(outcomes)
+};
+
+// Makes the home store those of its fragments that are missing, remote or damaged.
+struct RestoreRequest {
+  static constexpr MessageType kType = 71;
+  using Reply = RestoreReply;
+  PassToken token;
+  std::vector<FragmentKey> keys;
+  SF_FIELDS(token, keys)
+};
+
+struct TrimOrder {
+  FragmentKey key;
+  std::vector<Extent> live_extents;
+  SF_FIELDS(key, live_extents)
+};
+
+struct TrimReply {
+  std::vector<Fragment> copies;  // One for each order.
+  LogPosition position = 0;      // Covers the copies and everything else that the home stores.
+  SF_FIELDS(copies, position)
+};
+
+// Makes the home store a copy of the live extents of each fragment.
+struct TrimRequest {
+  static constexpr MessageType kType = 72;
+  using Reply = TrimReply;
+  PassToken token;
+  std::vector<TrimOrder> orders;
+  SF_FIELDS(token, orders)
+};
+
+// Makes the holder fetch the members, and store their parity as a new group.
+struct BuildGroupRequest {
+  static constexpr MessageType kType = 73;
+  using Reply = EmptyReply;
+  PassToken token;
+  std::vector<GroupMember> members;
+  SF_FIELDS(token, members)
+};
+
+struct FreeRequest {
+  static constexpr MessageType kType = 74;
+  using Reply = EmptyReply;
+  PassToken token;
+  std::vector<GroupId> groups;
+  std::vector<FragmentKey> fragments;
+  SF_FIELDS(token, groups, fragments)
+};
+
+// Tells a delegate that the home has freed these fragments.
+struct FreeCopiesRequest {
+  static constexpr MessageType kType = 75;
+  using Reply = EmptyReply;
+  FileId file = 0;
+  std::vector<FragmentKey> keys;
+  SF_FIELDS(file, keys)
+};
+
+// A file's fragments come first in a scrub, by key, then its groups, by id.
+struct ScrubCursor {
+  FileId file = 0;
+  FragmentKey fragment;
+  std::optional<GroupId> group;
+  SF_FIELDS(file, fragment, group)
+};
+
+struct ScrubCounts {
+  std::uint64_t verified_bytes = 0;
+  std::uint64_t repaired_count = 0;
+  std::uint64_t unrecoverable_count = 0;
+  SF_FIELDS(verified_bytes, repaired_count, unrecoverable_count)
+
+  void Add(const ScrubCounts& other) {
+    verified_bytes += other.verified_bytes;
+    repaired_count += other.repaired_count;
+    unrecoverable_count += other.unrecoverable_count;
+  }
+};
+
+struct ScrubReply {
+  ScrubCounts counts;
+  std::optional<ScrubCursor> next;
+  SF_FIELDS(counts, next)
+};
+
+// Reads one page of records from the disk, and repairs those that fail their checksum.
+struct ScrubRequest {
+  static constexpr MessageType kType = 76;
+  using Reply = ScrubReply;
+  ScrubCursor cursor;
+  SF_FIELDS(cursor)
+};
+
+struct DamagedFilePage {
+  std::vector<FileId> files;
+  std::optional<FileId> next;
+  SF_FIELDS(files, next)
+};
+
+// Lists the files of which this server is known to have lost bytes or marks.
+struct ListDamagedRequest {
+  static constexpr MessageType kType = 77;
+  using Reply = DamagedFilePage;
+  FileId start = 0;
+  SF_FIELDS(start)
+};
+
+}  // namespace stripeflow

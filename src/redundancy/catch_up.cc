@@ -1,0 +1,188 @@
+#include "redundancy/catch_up.h"
+
+#include <spdlog/spdlog.h>
+
+#include "redundancy/store_access.h"
+#include "redundancy/task_helpers.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr std::size_t kConcurrentScanCount = 32;
+constexpr std::size_t kConcurrentFileCount = 128;
+
+// Whether the records that `server` has lost may be unknown to everyone, given `lossy_servers`.
+bool HasLostTooMuch(const Layout& layout, ServerId server,
+                    const std::set<ServerId>& lossy_servers) {
+  if (layout.redundancy == Redundancy::kNone) return lossy_servers.contains(server);
+  return std::ranges::any_of(layout.servers, [&](ServerId peer) {
+    return peer != server && lossy_servers.contains(peer);
+  });
+}
+
+}  // namespace
+
+CatchUp::CatchUp(RedundancyContext& context)
+    : context_(context),
+      peer_scanned_(context.loop),
+      scan_permits_(context.loop, kConcurrentScanCount),
+      damage_mutex_(context.loop, 1) {
+  const std::optional<PendingRepair>& order = context.options.repair_order;
+  if (!order) return;
+  context.has_lost_records = order->stale_incarnation != 0;
+  for (const ServerId peer : context.peers.ListIds()) unscanned_peers_.insert(peer);
+  for (const ServerId peer : order->skipped_peers) unscanned_peers_.erase(peer);
+  unscanned_peers_.insert(context.server_id());
+  tasks_.Spawn(Run());
+}
+
+Task<Status> CatchUp::WaitUntilProven(FileId file, TimePoint deadline) {
+  if (IsProven()) co_return Status();
+  const Result<LayoutPtr> layout = co_await context_.layouts.GetLayout(file);
+  if (layout.status().code() == ESTALE) co_return layout.status();
+  if (!layout.ok()) co_return Status(kRetryError, layout.status().message());
+  while (const std::optional<ServerId> peer = FindUnscannedPeer(**layout)) {
+    const bool is_notified = co_await peer_scanned_.WaitUntil(deadline);
+    if (!is_notified) {
+      co_return MakeError(kRetryError, "server={} is catching up and waits for server={}",
+                          context_.server_id(), *peer);
+    }
+  }
+  co_return Status();
+}
+
+Task<> CatchUp::WaitUntilAllProven() {
+  while (!IsProven()) co_await peer_scanned_.Wait();
+}
+
+std::optional<ServerId> CatchUp::FindUnscannedPeer(const Layout& layout) const {
+  std::optional<ServerId> found;
+  if (unscanned_peers_.contains(context_.server_id())) found = context_.server_id();
+  for (const ServerId server : layout.servers) {
+    if (server != context_.server_id() && unscanned_peers_.contains(server)) return server;
+  }
+  return found;
+}
+
+Task<> CatchUp::Run() {
+  co_await SleepFor(context_.loop, 0s);  // The host may still be under construction.
+  // Events come first: one that leaves the log before this call has reached every peer.
+  const auto apply_events = [this] { return context_.host.SyncFileEvents(); };
+  co_await RetryUntilDone(context_.loop, "the replay of file events", apply_events);
+  if (context_.has_lost_records) unmarked_lossy_servers_.insert(context_.server_id());
+  co_await FinishScan(context_.server_id());
+  // Starting after this server's id spreads the scans of a cluster that restarts all at once.
+  std::vector<ServerId> peers(unscanned_peers_.begin(), unscanned_peers_.end());
+  std::ranges::rotate(peers, std::ranges::upper_bound(peers, context_.server_id()));
+  for (const ServerId peer : peers) tasks_.Spawn(ScanPeer(peer));
+}
+
+Task<> CatchUp::ScanPeer(ServerId peer) {
+  std::optional<ScanCursor> cursor = ScanCursor();
+  const auto scan_pages = [&] { return ScanPages(peer, cursor); };
+  co_await RetryUntilDone(context_.loop, fmt::format("the scan of server={}", peer), scan_pages);
+  co_await FinishScan(peer);
+}
+
+Task<> CatchUp::FinishScan(ServerId peer) {
+  const auto mark_files = [this] { return MarkDamagedFiles(); };
+  co_await RetryUntilDone(context_.loop, "the marking of damaged files", mark_files);
+  unscanned_peers_.erase(peer);
+  peer_scanned_.NotifyAll();
+}
+
+Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor) {
+  const PendingRepair& order = *context_.options.repair_order;
+  const Semaphore::Permit permit = co_await scan_permits_.Acquire();
+  // A server is removed from the cluster only when no file has it in its server set.
+  while (cursor && context_.peers.Contains(peer)) {
+    const ScanRequest request{{context_.server_id(), context_.options.incarnation},
+                              order.position,
+                              order.stale_incarnation != 0,
+                              *cursor};
+    SF_CO_ASSIGN_OR_RETURN(const ScanReply reply,
+                           co_await context_.peers.Call(peer, request, kIndexCallTimeout));
+    if (reply.has_lost_records) unmarked_lossy_servers_.insert(peer);
+    const auto apply_file = [&](std::size_t index) -> Task<Status> {
+      const Status status = co_await ApplyFile(reply.files[index]);
+      co_return status.code() == ESTALE ? Status() : status;
+    };
+    SF_CO_RETURN_IF_ERROR(
+        co_await TryForEach(reply.files.size(), kConcurrentFileCount, apply_file));
+    cursor = reply.next;
+  }
+  co_return Status();
+}
+
+Task<Status> CatchUp::ApplyFile(const ScannedFile& scanned) {
+  const FileId file = scanned.file;
+  if (context_.options.repair_order->stale_incarnation == 0) recent_files_.insert(file);
+  std::vector<Record> records;
+  if (scanned.state != FileState()) {
+    SF_CO_ASSIGN_OR_RETURN(FileState state, co_await context_.store.GetFileState(file));
+    if (state.Merge(scanned.state)) {
+      SF_CO_ASSIGN_OR_RETURN(const bool belongs, co_await BelongsToServerSet(scanned));
+      if (belongs) records.emplace_back(UpdateFile{file, scanned.state});
+    }
+  }
+  for (const FragmentEntry& entry : scanned.members) {
+    SF_CO_RETURN_IF_ERROR(ValidateFragment(entry.fragment, context_.options.chunk_size));
+    SF_CO_ASSIGN_OR_RETURN(const auto stored,
+                           co_await context_.store.GetFragment(file, entry.fragment.GetKey()));
+    if (!stored) records.emplace_back(PutFragment{file, entry});
+    const bool is_missing = (stored ? stored->entry : entry).state == FragmentState::kMissing;
+    if (is_missing) context_.statistics.remaining_bytes += entry.fragment.GetSize();
+    context_.has_lost_records |= !stored || is_missing;
+  }
+  co_return co_await AppendRecords(context_, std::move(records));
+}
+
+Task<Result<bool>> CatchUp::BelongsToServerSet(const ScannedFile& scanned) {
+  // A deleted file has no layout any more, and its tombstone does no harm elsewhere.
+  if (scanned.state.is_deleted || !scanned.members.empty()) co_return true;
+  SF_CO_ASSIGN_OR_RETURN(const auto local, co_await context_.store.ListFiles(scanned.file, 1));
+  if (!local.empty() && local.front().file == scanned.file) co_return true;
+  const Result<LayoutPtr> layout = co_await context_.layouts.GetLayout(scanned.file);
+  // Deleted after the peer listed it. Until the event arrives here, the size must stay right.
+  if (layout.status().code() == ESTALE) {
+    const Record deletion = UpdateFile{scanned.file, {.is_deleted = true}};
+    SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, deletion));
+  }
+  SF_CO_RETURN_IF_ERROR(layout);
+  co_return IsInServerSet(**layout, context_.server_id());
+}
+
+Task<Status> CatchUp::MarkDamagedFiles() {
+  const Semaphore::Permit lock = co_await damage_mutex_.Acquire();
+  if (!context_.has_lost_records || unmarked_lossy_servers_.empty()) co_return Status();
+  const std::set<ServerId> peers = unmarked_lossy_servers_;
+  const PendingRepair& order = *context_.options.repair_order;
+  const bool is_stale = order.stale_incarnation != 0;
+  const FileState damage{.damage_version = MakeStamp(
+                             is_stale ? order.stale_incarnation : context_.options.incarnation, 0)};
+  std::size_t file_count = 0;
+  FileId first_id = 0;
+  do {
+    SF_CO_ASSIGN_OR_RETURN(const FilePage page,
+                           co_await context_.layouts.ListFiles(context_.server_id(), first_id));
+    const auto mark_file = [&](std::size_t index) -> Task<Status> {
+      const ListedFile& file = page.files[index];
+      if (is_stale && file.id >= order.file_id_limit) co_return Status();
+      if (!HasLostTooMuch(file.layout, context_.server_id(), peers)) co_return Status();
+      ++file_count;
+      const Record record = UpdateFile{file.id, damage};
+      const Status status = co_await AppendRecord(context_, record);
+      co_return status.code() == ESTALE ? Status() : status;
+    };
+    SF_CO_RETURN_IF_ERROR(co_await TryForEach(page.files.size(), page.files.size(), mark_file));
+    first_id = page.next_id;
+  } while (first_id != 0);
+  if (file_count != 0) {
+    spdlog::error("more is lost than parity covers, with server={}: file_count={} are damaged",
+                  fmt::join(peers, ","), file_count);
+  }
+  for (const ServerId peer : peers) unmarked_lossy_servers_.erase(peer);
+  co_return Status();
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <set>
+
+#include "protocol/peer_messages.h"
+#include "redundancy/context.h"
+
+namespace stripeflow {
+
+// Proves this server's disk current (I11): collects from every peer the descriptors, marks and file
+// events that the disk may have lost. A file is proven once its own server set has been scanned.
+class CatchUp {
+ public:
+  // Does nothing without a PendingRepair.
+  explicit CatchUp(RedundancyContext& context);
+
+  bool IsProven() const { return unscanned_peers_.empty(); }
+  // kRetryError at `deadline`, and ESTALE for a deleted file.
+  Task<Status> WaitUntilProven(FileId file, TimePoint deadline);
+  // For calls from peers, which retry.
+  Task<Status> WaitBrieflyUntilProven(FileId file) {
+    return WaitUntilProven(file, context_.loop.Now() + 2s);
+  }
+  Task<> WaitUntilAllProven();
+
+  // The files that peers have written recently. Not collected for a stale disk.
+  std::set<FileId> TakeRecentFiles() { return std::exchange(recent_files_, {}); }
+
+ private:
+  Task<> Run();
+  Task<> ScanPeer(ServerId peer);
+  Task<> FinishScan(ServerId peer);
+  // Advances `cursor`, which is nullopt after the last page.
+  Task<Status> ScanPages(ServerId peer, std::optional<ScanCursor>& cursor);
+  Task<Status> ApplyFile(const ScannedFile& scanned);
+  Task<Result<bool>> BelongsToServerSet(const ScannedFile& scanned);
+  // Marks the files that this server shares with a peer that has lost records too, and those
+  // without parity.
+  Task<Status> MarkDamagedFiles();
+  std::optional<ServerId> FindUnscannedPeer(const Layout& layout) const;
+
+  RedundancyContext& context_;
+  // Includes this server until the file events are applied, which no file can do without.
+  std::set<ServerId> unscanned_peers_;
+  std::set<ServerId> unmarked_lossy_servers_;
+  std::set<FileId> recent_files_;
+  Condition peer_scanned_;
+  Semaphore scan_permits_;
+  Semaphore damage_mutex_;
+  TaskScope tasks_;
+};
+
+}  // namespace stripeflow

@@ -1,0 +1,199 @@
+#include "redundancy/change_tracker.h"
+
+#include <spdlog/spdlog.h>
+
+#include "redundancy/coordinator.h"
+#include "redundancy/fragment_window.h"
+#include "redundancy/task_helpers.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr std::uint64_t kBucketSize = 16 * kMiB;
+constexpr std::size_t kMaxJobCount = 131072;
+constexpr std::size_t kMaxBatchSize = 1024;
+constexpr std::size_t kConcurrentJobCount = 8;
+constexpr std::size_t kConcurrentPullCount = 16;
+// In quiet periods: how long a job waits for its range, or the server, to become quiet.
+constexpr int kMaxDeferralCount = 30;
+constexpr int kMaxRetryDelayCount = 16;
+// Below this fraction of free space, reclaiming it is more urgent than the clients' throughput.
+constexpr double kLowSpaceFraction = 0.1;
+
+}  // namespace
+
+ChangeTracker::ChangeTracker(RedundancyContext& context, CatchUp& catch_up,
+                             FragmentRecovery& recovery, DelegatedCopies& copies)
+    : context_(context),
+      catch_up_(catch_up),
+      recovery_(recovery),
+      copies_(copies),
+      job_added_(context.loop) {
+  tasks_.Spawn(RunDueJobs());
+  tasks_.Spawn(SweepFiles());
+}
+
+void ChangeTracker::NoteFragment(FileId file, const FragmentKey& key) {
+  const JobKey job = key.home == context_.server_id()
+                         ? JobKey{file, JobKind::kExamine, key.offset / kBucketSize}
+                         : JobKey{file, JobKind::kRelease};
+  AddJob(job, context_.loop.Now(), context_.options.quiet_period);
+}
+
+void ChangeTracker::NoteTruncate(FileId file) {
+  AddJob({file, JobKind::kExamine}, context_.loop.Now(), context_.options.quiet_period);
+}
+
+void ChangeTracker::RequestReconciliation(FileId file) {
+  AddJob({file, JobKind::kReconcile}, context_.loop.Now(), context_.options.quiet_period);
+}
+
+void ChangeTracker::AddJob(const JobKey& key, TimePoint change_time, Duration delay) {
+  if (jobs_.size() >= kMaxJobCount && !jobs_.contains(key)) {
+    needs_sweep_ = true;
+    return;
+  }
+  if (jobs_.empty()) job_added_.NotifyAll();
+  const TimePoint now = context_.loop.Now();
+  Job& job = jobs_.try_emplace(key, Job{now, change_time}).first->second;
+  job.change_time = std::max(job.change_time, change_time);
+  job.due_time =
+      std::min(now + delay, job.creation_time + kMaxDeferralCount * context_.options.quiet_period);
+  job.retry_delay = {};
+}
+
+bool ChangeTracker::IsDue(const Job& job, bool is_busy) const {
+  const TimePoint now = context_.loop.Now();
+  if (now < job.due_time) return false;
+  return !is_busy || now - job.creation_time >= kMaxDeferralCount * context_.options.quiet_period;
+}
+
+Task<> ChangeTracker::RunDueJobs() {
+  JobKey cursor{};
+  while (true) {
+    while (jobs_.empty()) co_await job_added_.Wait();
+    const StoreStatistics space = context_.store.GetStatistics();
+    const bool is_busy = context_.throttle.IsForegroundActive() &&
+                         space.available_bytes > kLowSpaceFraction * space.capacity_bytes;
+    std::vector<JobKey> batch;
+    auto job = jobs_.lower_bound(cursor);
+    for (; job != jobs_.end() && batch.size() < kMaxBatchSize; ++job) {
+      if (IsDue(job->second, is_busy)) batch.push_back(job->first);
+    }
+    cursor = job != jobs_.end() ? job->first : JobKey{};
+    const auto run_job = [&](std::size_t index) { return RunJob(batch[index]); };
+    co_await ForEachConcurrently(batch.size(), is_busy ? 1 : kConcurrentJobCount, run_job);
+    co_await SleepFor(context_.loop, batch.empty() ? context_.options.quiet_period / 4 : 0s);
+  }
+}
+
+Task<> ChangeTracker::RunJob(JobKey key) {
+  const TimePoint start_time = context_.loop.Now();
+  const Duration quiet_period = context_.options.quiet_period;
+  Job job = jobs_.extract(key).mapped();
+  job.retry_delay =
+      std::clamp(2 * job.retry_delay, quiet_period, kMaxRetryDelayCount * quiet_period);
+  Task<JobResult> task = key.kind == JobKind::kExamine     ? Examine(key, job)
+                         : key.kind == JobKind::kReconcile ? Reconcile(key, job)
+                                                           : Release(key, job);
+  const JobResult result = co_await task;
+  if (!result.ok()) {
+    spdlog::debug("background work on file={} failed: {}", key.file, result.status().message());
+  }
+  if (result.ok() ? result->has_value() : result.status().code() != ESTALE) {
+    job.due_time = context_.loop.Now() + (result.ok() ? **result : job.retry_delay);
+    job.creation_time = job.due_time;
+    // A pass that has left work undone does not satisfy the next request.
+    if (result.ok()) job.change_time = job.due_time - quiet_period;
+    jobs_.try_emplace(key, job);
+  }
+  if (key.kind != JobKind::kReconcile) co_await context_.throttle.YieldToForeground(start_time);
+}
+
+Task<ChangeTracker::JobResult> ChangeTracker::Examine(JobKey key, Job job) {
+  SF_CO_RETURN_IF_ERROR(co_await catch_up_.WaitUntilProven(key.file, context_.loop.Now()));
+  WindowRange range = GetRange(key.bucket);
+  bool is_at_home = true;
+  while (range.start < range.end) {
+    const TimePoint start_time = context_.loop.Now();
+    SF_CO_ASSIGN_OR_RETURN(const LocalWindow window,
+                           co_await ListWindow(context_.store, key.file, context_.server_id(),
+                                               range, context_.options.page_size));
+    for (const std::uint64_t offset : window.overlap_offsets) {
+      AddJob({key.file, JobKind::kReconcile, offset / kBucketSize}, job.change_time, 0s);
+    }
+    SF_CO_ASSIGN_OR_RETURN(const bool is_pulled,
+                           co_await PullFragments(key.file, window.fragments));
+    is_at_home &= is_pulled;
+    range.start = window.end;
+    if (range.start < range.end) co_await context_.throttle.YieldToForeground(start_time);
+  }
+  co_return is_at_home ? std::nullopt : std::optional(job.retry_delay);
+}
+
+Task<Result<bool>> ChangeTracker::PullFragments(FileId file,
+                                                const std::vector<WindowFragment>& window) {
+  bool is_at_home = true;
+  const auto pull = [&](std::size_t index) -> Task<Status> {
+    const FragmentEntry& entry = window[index].entry;
+    if (entry.state == FragmentState::kStored) co_return Status();
+    // An unfinished rebuild restores the missing fragments itself, and the reconciler frees dead
+    // ones.
+    if (entry.state == FragmentState::kMissing &&
+        (context_.has_lost_records || window[index].live_extents.empty())) {
+      co_return Status();
+    }
+    if (context_.throttle.IsForegroundActive()) {
+      is_at_home = false;
+      co_return Status();
+    }
+    const Result<RestoreOutcome> outcome =
+        co_await recovery_.Restore(file, entry.fragment.GetKey());
+    co_return outcome.status();
+  };
+  SF_CO_RETURN_IF_ERROR(co_await TryForEach(window.size(), kConcurrentPullCount, pull));
+  co_return is_at_home;
+}
+
+Task<ChangeTracker::JobResult> ChangeTracker::Reconcile(JobKey key, Job job) {
+  ReconcileProgress progress{GetRange(key.bucket)};
+  SF_CO_RETURN_IF_ERROR(co_await ReconcileRange(context_, key.file, job.change_time, progress));
+  // The group of a write in flight arrives soon; only a failed write has to wait for the floor.
+  const bool is_old = job.retry_delay == kMaxRetryDelayCount * context_.options.quiet_period;
+  const Duration delay =
+      is_old ? std::max(job.retry_delay, context_.options.version_lifetime / 8) : job.retry_delay;
+  co_return progress.waits_for_floor ? std::optional(delay) : std::nullopt;
+}
+
+Task<ChangeTracker::JobResult> ChangeTracker::Release(JobKey key, Job job) {
+  const auto is_rewritten = [this, key] { return jobs_.contains(key); };
+  SF_CO_ASSIGN_OR_RETURN(const bool has_copies,
+                         co_await copies_.ReleaseCopies(key.file, is_rewritten));
+  co_return has_copies ? std::optional(job.retry_delay) : std::nullopt;
+}
+
+WindowRange ChangeTracker::GetRange(std::uint64_t bucket) {
+  if (bucket == kAllBuckets) return {};
+  return {{bucket * kBucketSize}, {(bucket + 1) * kBucketSize}};
+}
+
+Task<> ChangeTracker::SweepFiles() {
+  const Duration quiet_period = context_.options.quiet_period;
+  const std::size_t limit = context_.options.page_size;
+  std::optional<FileId> cursor;
+  while (true) {
+    co_await SleepFor(context_.loop, quiet_period);
+    if (!cursor && std::exchange(needs_sweep_, false)) cursor = 0;
+    if (!cursor || jobs_.size() > kMaxJobCount / 2) continue;
+    const auto files = co_await context_.store.ListFiles(*cursor, limit);
+    if (!files.ok()) continue;
+    for (const FileListing& listing : *files) {
+      if (listing.state.is_deleted) continue;
+      AddJob({listing.file, JobKind::kExamine}, context_.loop.Now(), quiet_period);
+      AddJob({listing.file, JobKind::kRelease}, context_.loop.Now(), quiet_period);
+    }
+    cursor = files->size() < limit ? std::nullopt : std::optional(files->back().file + 1);
+  }
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+
+#include "redundancy/delegated_copies.h"
+#include "redundancy/fragment_recovery.h"
+
+namespace stripeflow {
+
+// Remembers which ranges clients have changed, and examines each once it is quiet: overlaps go to
+// the file's coordinator, handed-off data is pulled home, and a delegate's copies are released. A
+// checkpoint without overwrites costs one local index scan. The jobs exist only in memory, so a
+// slow sweep of all files follows every start.
+class ChangeTracker {
+ public:
+  ChangeTracker(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery,
+                DelegatedCopies& copies);
+
+  void NoteFragment(FileId file, const FragmentKey& key);
+  void NoteTruncate(FileId file);
+  // Reconciles all of `file`, even without overlaps.
+  void RequestReconciliation(FileId file);
+
+ private:
+  enum class JobKind : std::uint8_t { kExamine, kReconcile, kRelease };
+  // A bucket is a fixed range of local offsets.
+  static constexpr std::uint64_t kAllBuckets = std::numeric_limits<std::uint64_t>::max();
+  struct JobKey {
+    FileId file = 0;
+    JobKind kind = JobKind::kExamine;
+    std::uint64_t bucket = kAllBuckets;
+    auto operator<=>(const JobKey&) const = default;
+  };
+  struct Job {
+    TimePoint creation_time;
+    TimePoint change_time;  // Of the latest change.
+    TimePoint due_time;
+    Duration retry_delay{};
+  };
+  // The delay after which a job must run again, or nullopt if it is finished.
+  using JobResult = Result<std::optional<Duration>>;
+
+  static WindowRange GetRange(std::uint64_t bucket);
+  void AddJob(const JobKey& key, TimePoint change_time, Duration delay);
+  bool IsDue(const Job& job, bool is_busy) const;
+  Task<> RunDueJobs();
+  Task<> RunJob(JobKey key);
+  Task<JobResult> Examine(JobKey key, Job job);
+  // Returns whether every fragment of `window` is now at home, or lost for good.
+  Task<Result<bool>> PullFragments(FileId file, const std::vector<WindowFragment>& window);
+  Task<JobResult> Reconcile(JobKey key, Job job);
+  Task<JobResult> Release(JobKey key, Job job);
+  Task<> SweepFiles();
+
+  RedundancyContext& context_;
+  CatchUp& catch_up_;
+  FragmentRecovery& recovery_;
+  DelegatedCopies& copies_;
+  std::map<JobKey, Job> jobs_;
+  // Set when a job is dropped because `jobs_` is full.
+  bool needs_sweep_ = true;
+  Condition job_added_;
+  TaskScope tasks_;
+};
+
+}  // namespace stripeflow

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "redundancy/layout_cache.h"
+#include "redundancy/peer_table.h"
+#include "redundancy/redundancy_manager.h"
+#include "redundancy/throttle.h"
+
+namespace stripeflow {
+
+// What the components of one RedundancyManager share.
+struct RedundancyContext {
+  EventLoop& loop;
+  Service& service;
+  Store& store;
+  MetaClient& meta;
+  RedundancyHost& host;
+  const RedundancyOptions options;
+  PeerTable peers;
+  LayoutCache layouts;
+  Throttle throttle;
+  RedundancyStatistics statistics;
+  // This disk is known to have lost acknowledged records, and their repair is unfinished.
+  bool has_lost_records = false;
+
+  ServerId server_id() const { return options.server_id; }
+
+  // Serves a privileged call with `component.*method`, which takes the request and, if it attaches
+  // a payload, the CallContext.
+  template <typename Component, typename Request>
+  void HandleCalls(Component& component,
+                   Task<Result<typename Request::Reply>> (Component::*method)(Request)) {
+    service.HandleCalls<Request>(Access::kPrivileged,
+                                 [&component, method](CallContext&, Request request) {
+                                   return (component.*method)(std::move(request));
+                                 });
+  }
+  template <typename Component, typename Request>
+  void HandleCalls(Component& component,
+                   Task<Result<typename Request::Reply>> (Component::*method)(CallContext&,
+                                                                              Request),
+                   Access access) {
+    service.HandleCalls<Request>(access, [&component, method](CallContext& call, Request request) {
+      return (component.*method)(call, std::move(request));
+    });
+  }
+};
+
+}  // namespace stripeflow

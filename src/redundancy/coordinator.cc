@@ -1,0 +1,100 @@
+#include "redundancy/coordinator.h"
+
+#include "base/scope_exit.h"
+#include "redundancy/window_pass.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr std::size_t kConcurrentPassCount = 8;
+constexpr std::size_t kMaxFinishedPassCount = 65536;
+// A pass continues after its caller has timed out, and then satisfies the caller's next request.
+constexpr Duration kReconcileTimeout = 2 * kDataCallTimeout;
+
+}  // namespace
+
+Coordinator::Coordinator(RedundancyContext& context)
+    : context_(context),
+      file_unlocked_(context.loop),
+      pass_permits_(context.loop, kConcurrentPassCount) {
+  context.HandleCalls(*this, &Coordinator::HandleReconcile);
+}
+
+Task<Result<ReconcileReply>> Coordinator::HandleReconcile(ReconcileRequest request) {
+  const FileId file = request.file;
+  if (request.range.start >= request.range.end) {
+    co_return MakeError(EINVAL, "the range from offset={} is empty", request.range.start.offset);
+  }
+  const auto max_age_us = std::min<std::uint64_t>(request.max_age_us, Duration::max() / 2us);
+  const TimePoint min_time = context_.loop.Now() - std::chrono::microseconds(max_age_us);
+  while (true) {
+    const FinishedPass* finished = FindFinishedPass(file, request.range.start, min_time);
+    if (finished != nullptr) co_return finished->reply;
+    if (locked_files_.insert(file).second) break;
+    co_await file_unlocked_.Wait();
+  }
+  const ScopeExit unlock_file([this, file] {
+    locked_files_.erase(file);
+    file_unlocked_.NotifyAll();
+  });
+  const Semaphore::Permit permit = co_await pass_permits_.Acquire();
+  const TimePoint start_time = context_.loop.Now();
+  SF_CO_ASSIGN_OR_RETURN(const ReconcileReply reply, co_await RunPass(file, request.range));
+  RecordFinishedPass(file, {request.range.start, start_time, reply});
+  co_return reply;
+}
+
+// Freeing comes before compaction, which needs free space.
+Task<Result<ReconcileReply>> Coordinator::RunPass(FileId file, WindowRange range) {
+  SF_CO_ASSIGN_OR_RETURN(const LayoutPtr layout, co_await context_.layouts.GetLayout(file));
+  if (layout->redundancy == Redundancy::kParity && layout->servers[0] != context_.server_id()) {
+    co_return MakeError(EINVAL, "the coordinator of file={} is server={}", file,
+                        layout->servers[0]);
+  }
+  WindowPass pass(context_, file, layout);
+  SF_CO_RETURN_IF_ERROR(co_await pass.Collect(range));
+  const WindowPlan protection = PlanProtection(pass.state());
+  ReconcileReply reply{pass.end(), protection.waits_for_floor};
+  SF_CO_RETURN_IF_ERROR(co_await pass.Execute(protection));
+  if (!HasDeadBytes(pass.state())) co_return reply;
+  if (!protection.IsEmpty()) SF_CO_RETURN_IF_ERROR(co_await pass.Collect(range));
+  const WindowPlan compaction = PlanCompaction(pass.state());
+  SF_CO_RETURN_IF_ERROR(co_await pass.Execute(compaction));
+  reply.next = std::min(reply.next, pass.end());
+  co_return reply;
+}
+
+const Coordinator::FinishedPass* Coordinator::FindFinishedPass(FileId file, WindowBound start,
+                                                               TimePoint min_time) const {
+  const auto found = finished_passes_.upper_bound({file, start});
+  if (found == finished_passes_.end() || found->first.first != file) return nullptr;
+  const FinishedPass& pass = found->second;
+  return pass.start <= start && pass.start_time > min_time ? &pass : nullptr;
+}
+
+void Coordinator::RecordFinishedPass(FileId file, const FinishedPass& pass) {
+  if (finished_passes_.size() >= kMaxFinishedPassCount) finished_passes_.clear();
+  finished_passes_.erase(finished_passes_.upper_bound({file, pass.start}),
+                         finished_passes_.upper_bound({file, pass.reply.next}));
+  finished_passes_[{file, pass.reply.next}] = pass;
+}
+
+Task<Status> ReconcileRange(RedundancyContext& context, FileId file, TimePoint change_time,
+                            ReconcileProgress& progress) {
+  SF_CO_ASSIGN_OR_RETURN(const LayoutPtr layout, co_await context.layouts.GetLayout(file));
+  const ServerId coordinator =
+      layout->redundancy == Redundancy::kParity ? layout->servers[0] : context.server_id();
+  while (progress.range.start < progress.range.end) {
+    const TimePoint start_time = context.loop.Now();
+    const ReconcileRequest request{file, progress.range,
+                                   static_cast<std::uint64_t>((start_time - change_time) / 1us)};
+    SF_CO_ASSIGN_OR_RETURN(const ReconcileReply reply,
+                           co_await context.peers.Call(coordinator, request, kReconcileTimeout));
+    progress.range.start = reply.next;
+    progress.waits_for_floor |= reply.waits_for_floor;
+    co_await context.throttle.YieldToForeground(start_time);
+  }
+  co_return Status();
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,143 @@
+#include "redundancy/fetch_service.h"
+
+#include "redundancy/member_fetch.h"
+#include "redundancy/store_access.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr std::size_t kReadPermitCount = 128;
+constexpr std::size_t kRecoveryPermitCount = 64;
+constexpr std::size_t kReconstructPermitCount = 32;
+// A session with more unsent bytes than this gets no more permits, so one client that stops
+// reading cannot take them all.
+constexpr std::size_t kMaxUnsentSize = 2 * kMiB;
+
+IoPriority GetPriority(bool is_background) {
+  return is_background ? IoPriority::kBackground : IoPriority::kForeground;
+}
+
+// Attaches `data` to the reply, and keeps `permit` until the data is sent.
+void SetReplyPayload(CallContext& call, SharedBytes data, std::shared_ptr<void> permit) {
+  using Owners = std::pair<std::shared_ptr<const void>, std::shared_ptr<void>>;
+  call.reply_payload = {
+      {data.view, std::make_shared<const Owners>(std::move(data.owner), std::move(permit))}};
+}
+
+Status MakeNoGroupError(FileId file, const FragmentKey& key) {
+  return MakeError(ENOENT, "file={} has no group with home={} and offset={} on this server", file,
+                   key.home, key.offset);
+}
+
+}  // namespace
+
+FetchService::ReplyBudget::ReplyBudget(EventLoop& loop, std::size_t permit_count)
+    : foreground_permits_(std::make_shared<Semaphore>(loop, permit_count)),
+      background_permits_(std::make_shared<Semaphore>(loop, permit_count)) {}
+
+Task<Result<std::shared_ptr<void>>> FetchService::ReplyBudget::Acquire(const Session& session,
+                                                                       IoPriority priority) {
+  struct SharedPermit {
+    std::shared_ptr<Semaphore> semaphore;
+    Semaphore::Permit permit;
+  };
+  const auto shared = std::make_shared<SharedPermit>();
+  shared->semaphore =
+      priority == IoPriority::kForeground ? foreground_permits_ : background_permits_;
+  shared->permit = co_await shared->semaphore->Acquire();
+  if (!session.is_open()) co_return MakeError(ENOTCONN, "the session is closed");
+  if (!session.is_privileged() && session.GetUnsentSize() > kMaxUnsentSize) {
+    co_return MakeError(EBUSY, "unsent_size={} exceeds {}", session.GetUnsentSize(),
+                        kMaxUnsentSize);
+  }
+  co_return std::shared_ptr<void>(shared);
+}
+
+FetchService::FetchService(RedundancyContext& context, FragmentRecovery& recovery)
+    : context_(context),
+      recovery_(recovery),
+      peer_read_budget_(context.loop, kReadPermitCount),
+      client_read_budget_(context.loop, kReadPermitCount),
+      recovery_budget_(context.loop, kRecoveryPermitCount),
+      reconstruct_budget_(context.loop, kReconstructPermitCount) {
+  context.HandleCalls(*this, &FetchService::HandleFetchFragment, Access::kAnyTicket);
+  context.HandleCalls(*this, &FetchService::HandleFetchParity, Access::kAnyTicket);
+  context.HandleCalls(*this, &FetchService::HandleReconstruct, Access::kPrivileged);
+}
+
+Task<Result<EmptyReply>> FetchService::HandleFetchFragment(CallContext& call,
+                                                           FetchFragmentRequest request) {
+  SF_CO_RETURN_IF_ERROR(CheckCapability(context_.options.cluster_key, call.session->ticket_id(),
+                                        request.file, /*is_write=*/false));
+  const IoPriority priority = GetPriority(request.is_background);
+  if (!request.is_background) context_.throttle.NoteForegroundRequest();
+  ReplyBudget& read_budget =
+      call.session->is_privileged() ? peer_read_budget_ : client_read_budget_;
+  ReplyBudget& budget = request.allows_recovery ? recovery_budget_ : read_budget;
+  SF_CO_ASSIGN_OR_RETURN(auto permit, co_await budget.Acquire(*call.session, priority));
+  Task<Result<SharedBytes>> read =
+      request.allows_recovery
+          ? recovery_.ReadOrRecover(request.file.id, request.key, priority)
+          : ReadFragmentData(context_.store, request.file.id, request.key, priority);
+  SF_CO_ASSIGN_OR_RETURN(SharedBytes data, co_await read);
+  SetReplyPayload(call, std::move(data), std::move(permit));
+  co_return EmptyReply{};
+}
+
+Task<Result<ParityGroup>> FetchService::HandleFetchParity(CallContext& call,
+                                                          FetchParityRequest request) {
+  SF_CO_RETURN_IF_ERROR(CheckCapability(context_.options.cluster_key, call.session->ticket_id(),
+                                        request.file, /*is_write=*/false));
+  const FileId file = request.file.id;
+  const IoPriority priority = IoPriority::kForeground;
+  SF_CO_ASSIGN_OR_RETURN(auto permit,
+                         co_await client_read_budget_.Acquire(*call.session, priority));
+  SF_CO_ASSIGN_OR_RETURN(auto groups, co_await FindGroups(context_.store, file, request.member));
+  if (groups.empty()) co_return MakeNoGroupError(file, request.member);
+  SF_CO_ASSIGN_OR_RETURN(SharedBytes parity,
+                         co_await ReadParityData(context_.store, file, groups[0].id, priority));
+  SetReplyPayload(call, std::move(parity), std::move(permit));
+  co_return std::move(groups[0]);
+}
+
+Task<Result<EmptyReply>> FetchService::HandleReconstruct(CallContext& call,
+                                                         ReconstructRequest request) {
+  const IoPriority priority = GetPriority(request.is_background);
+  SF_CO_ASSIGN_OR_RETURN(auto groups,
+                         co_await FindGroups(context_.store, request.file, request.key));
+  if (groups.empty()) co_return MakeNoGroupError(request.file, request.key);
+  SF_CO_ASSIGN_OR_RETURN(auto permit,
+                         co_await reconstruct_budget_.Acquire(*call.session, priority));
+  Status error = MakeError(EIO, "the parity group has lost a second member");
+  for (ParityGroup& group : groups) {
+    Result<ByteVector> data =
+        co_await ReconstructMember(request.file, std::move(group), request.key, priority);
+    if (data.ok()) {
+      SetReplyPayload(call, ShareBytes(std::move(*data)), std::move(permit));
+      co_return EmptyReply{};
+    }
+    // Only the caller's own timeout may look like one.
+    if (!IsLossError(data.status())) error = Status(kRetryError, data.status().message());
+  }
+  co_return error;
+}
+
+Task<Result<ByteVector>> FetchService::ReconstructMember(FileId file, ParityGroup group,
+                                                         FragmentKey key, IoPriority priority) {
+  const auto target = std::ranges::find(
+      group.members, key, [](const GroupMember& member) { return member.fragment.GetKey(); });
+  if (target == group.members.end()) co_return MakeNoGroupError(file, key);
+  const Fragment fragment = target->fragment;
+  group.members.erase(target);
+  SF_CO_ASSIGN_OR_RETURN(SharedBytes parity,
+                         co_await ReadParityData(context_.store, file, group.id, priority));
+  ByteVector data(parity.view.begin(), parity.view.end());
+  parity = {};  // Unpins the cache before waiting for other servers.
+  const FetchOptions options{priority};
+  SF_CO_RETURN_IF_ERROR(co_await XorMembers(context_.peers, file, group.members, options, data));
+  data.resize(fragment.GetSize());
+  SF_CO_RETURN_IF_ERROR(VerifyFragmentData(fragment, data));
+  co_return data;
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,209 @@
+#include "redundancy/fragment_recovery.h"
+
+#include <spdlog/spdlog.h>
+
+#include "redundancy/member_fetch.h"
+#include "redundancy/store_access.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr std::size_t kForegroundRecoveryCount = 64;
+constexpr std::size_t kBackgroundRecoveryCount = 128;
+constexpr std::size_t kMaxUnrecoverableCount = 65536;
+// Longer than the holder waits for the other members, so that its own error arrives first.
+constexpr Duration kReconstructTimeout = 3 * kFetchTimeout;
+// With parity to fall back on, a read does not wait long for a delegate.
+constexpr Duration kForegroundDelegateTimeout = 2s;
+// A search of the server set can miss a group that the reconciler replaces meanwhile.
+constexpr int kSearchCount = 2;
+
+// Combines the errors of alternative sources. Data is lost only if it is lost in all of them, and
+// ENOENT remains only if none has a record of it.
+void MergeError(Status& merged, const Status& error) {
+  if (merged.ok() || merged.code() == ENOENT || (merged.code() == EIO && !IsLossError(error))) {
+    merged = error;
+  }
+}
+
+}  // namespace
+
+FragmentRecovery::FragmentRecovery(RedundancyContext& context, LocationRevoker& revoker)
+    : context_(context),
+      revoker_(revoker),
+      foreground_permits_(context.loop, kForegroundRecoveryCount),
+      background_permits_(context.loop, kBackgroundRecoveryCount) {}
+
+Task<Result<SharedBytes>> FragmentRecovery::Recover(FileId file, FragmentEntry entry,
+                                                    IoPriority priority) {
+  const bool is_background = priority == IoPriority::kBackground;
+  Semaphore& permits = is_background ? background_permits_ : foreground_permits_;
+  const Semaphore::Permit permit = co_await permits.Acquire();
+  Result<ByteVector> fetched = co_await FetchData(file, entry, priority);
+  if (!fetched.ok()) {
+    const Status& error = fetched.status();
+    if (error.code() == ESTALE) co_return error;
+    if (!IsLossError(error)) co_return Status(kRetryError, error.message());
+    SF_CO_RETURN_IF_ERROR(co_await CheckUnchanged(file, entry));
+    RecordUnrecoverable(file, entry.fragment.GetKey(), error);
+    co_return MakeError(EIO, "local_offset={} is lost and cannot be reconstructed: {}",
+                        entry.fragment.extents.front().offset, error.message());
+  }
+  const SharedBytes data = ShareBytes(std::move(*fetched));
+  // A handoff relieves a slow home, so reads leave the data with the delegate.
+  if (is_background || entry.state != FragmentState::kRemote) {
+    const Status stored = co_await StoreData(file, entry, data, priority);
+    if (is_background) SF_CO_RETURN_IF_ERROR(stored);
+  }
+  co_return data;
+}
+
+Task<Result<SharedBytes>> FragmentRecovery::ReadOrRecover(FileId file, FragmentKey key,
+                                                          IoPriority priority) {
+  Result<SharedBytes> data = co_await ReadFragmentData(context_.store, file, key, priority);
+  if (data.ok() || !IsLossError(data.status()) || key.home != context_.server_id()) co_return data;
+  SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await context_.store.GetFragment(file, key));
+  if (!stored)
+    co_return MakeError(ENOENT, "file={} has no fragment at offset={}", file, key.offset);
+  if (data.status().code() == ENOENT && stored->entry.state == FragmentState::kStored) {
+    co_return co_await ReadFragmentData(context_.store, file, key, priority);
+  }
+  co_return co_await Recover(file, stored->entry, priority);
+}
+
+Task<Result<RestoreOutcome>> FragmentRecovery::Restore(FileId file, FragmentKey key) {
+  SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await context_.store.GetFragment(file, key));
+  if (!stored) co_return RestoreOutcome::kAbsent;
+  if (IsReadable(file, stored->entry)) co_return RestoreOutcome::kReadable;
+  const Result<SharedBytes> data = co_await Recover(file, stored->entry, IoPriority::kBackground);
+  if (data.ok()) co_return RestoreOutcome::kReadable;
+  if (data.status().code() == EIO) co_return RestoreOutcome::kUnrecoverable;
+  co_return data.status();
+}
+
+Task<Result<ByteVector>> FragmentRecovery::FetchData(FileId file, const FragmentEntry& entry,
+                                                     IoPriority priority) {
+  SF_CO_ASSIGN_OR_RETURN(const LayoutPtr layout, co_await context_.layouts.GetLayout(file));
+  const bool has_parity = layout->redundancy == Redundancy::kParity;
+  const bool is_remote = entry.state == FragmentState::kRemote;
+  Status error;
+  if (is_remote) {
+    FetchOptions options{priority};
+    if (has_parity && priority == IoPriority::kForeground) {
+      options.timeout = kForegroundDelegateTimeout;
+    }
+    Result<ByteVector> data =
+        co_await FetchFragment(context_.peers, entry.delegate, file, entry.fragment, options);
+    if (data.ok() || !has_parity) co_return data;
+    error = data.status();
+  }
+  if (!has_parity) co_return MakeError(EIO, "file={} has no parity", file);
+  for (int search = 0; search < kSearchCount; ++search) {
+    Result<ByteVector> data = co_await Reconstruct(file, *layout, entry.fragment, priority);
+    if (data.ok()) co_return data;
+    MergeError(error, data.status());
+    if (!IsLossError(error)) break;
+  }
+  if (is_remote && error.code() == ENOENT) {
+    // Whatever the outcome, the caller starts again from the index.
+    const Status revoked = co_await revoker_.Revoke(file, *layout, entry);
+    co_return MakeError(kRetryError, "delegate={} lost an unacknowledged write{}{}", entry.delegate,
+                        revoked.ok() ? "" : ": ", revoked.message());
+  }
+  co_return error;
+}
+
+Task<Result<ByteVector>> FragmentRecovery::Reconstruct(FileId file, const Layout& layout,
+                                                       const Fragment& fragment,
+                                                       IoPriority priority) {
+  const ReconstructRequest request{file, fragment.GetKey(), priority == IoPriority::kBackground};
+  Status error = MakeError(ENOENT, "no parity group has the fragment");
+  std::optional<ByteVector> result;
+  Condition attempt_ended(context_.loop);
+  TaskScope attempts;
+  const auto ask_holder = [&](ServerId holder) -> Task<> {
+    ByteVector data;
+    const auto reply = co_await context_.peers.Call(holder, request, kReconstructTimeout, &data);
+    const Status status = reply.ok() ? VerifyFragmentData(fragment, data) : reply.status();
+    if (status.ok()) {
+      result = std::move(data);
+    } else if (status.code() != ENOENT) {
+      MergeError(error, status);
+    }
+    attempt_ended.NotifyAll();
+  };
+  if (IsInServerSet(layout, fragment.holder_hint)) co_await ask_holder(fragment.holder_hint);
+  for (const ServerId server : layout.servers) {
+    if (!result && server != fragment.home && server != fragment.holder_hint) {
+      attempts.Spawn(ask_holder(server));
+    }
+  }
+  while (!result && attempts.size() != 0) co_await attempt_ended.Wait();
+  attempts.CancelAll();
+  if (result) co_return std::move(*result);
+  co_return error;
+}
+
+Task<Status> FragmentRecovery::StoreData(FileId file, const FragmentEntry& entry, SharedBytes data,
+                                         IoPriority priority) {
+  SF_CO_RETURN_IF_ERROR(co_await CheckUnchanged(file, entry));
+  const Record record = PutFragment{file, {entry.fragment}};
+  SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, record, data, priority));
+  ForgetUnrecoverable(file, entry.fragment.GetKey());
+  RedundancyStatistics& statistics = context_.statistics;
+  const std::uint64_t size = data.view.size();
+  if (entry.state == FragmentState::kStored) {
+    statistics.repaired_bytes += size;
+    spdlog::warn("repaired file={} at local_offset={} after a checksum error", file,
+                 entry.fragment.extents.front().offset);
+  } else if (entry.state == FragmentState::kRemote) {
+    statistics.returned_bytes += size;
+  } else {
+    statistics.rebuilt_bytes += size;
+    statistics.remaining_bytes -= std::min(size, statistics.remaining_bytes);
+  }
+  co_return Status();
+}
+
+Task<Status> FragmentRecovery::CheckUnchanged(FileId file, const FragmentEntry& entry) {
+  const FragmentKey key = entry.fragment.GetKey();
+  SF_CO_ASSIGN_OR_RETURN(const auto current, co_await context_.store.GetFragment(file, key));
+  if (current && current->entry.state == entry.state) co_return Status();
+  co_return MakeError(EAGAIN, "the fragment at offset={} changed during its recovery", key.offset);
+}
+
+bool FragmentRecovery::IsReadable(FileId file, const FragmentEntry& entry) const {
+  if (entry.state != FragmentState::kStored) return false;
+  const auto found = unrecoverable_.find(file);
+  return found == unrecoverable_.end() || !found->second.contains(entry.fragment.GetKey());
+}
+
+std::vector<FragmentKey> FragmentRecovery::ListUnrecoverable(FileId file) const {
+  const auto found = unrecoverable_.find(file);
+  if (found == unrecoverable_.end()) return {};
+  return {found->second.begin(), found->second.end()};
+}
+
+void FragmentRecovery::RecordUnrecoverable(FileId file, const FragmentKey& key,
+                                           const Status& cause) {
+  std::set<FragmentKey>& keys = unrecoverable_[file];
+  if (keys.empty()) {
+    spdlog::error("file={} has lost data at local_offset={}: {}", file, key.offset,
+                  cause.message());
+  }
+  std::uint64_t& count = context_.statistics.unrecoverable_fragment_count;
+  if (count >= kMaxUnrecoverableCount && !keys.empty()) {
+    keys.erase(keys.begin());
+    --count;
+  }
+  if (keys.insert(key).second) ++count;
+}
+
+void FragmentRecovery::ForgetUnrecoverable(FileId file, const FragmentKey& key) {
+  const auto found = unrecoverable_.find(file);
+  if (found == unrecoverable_.end()) return;
+  context_.statistics.unrecoverable_fragment_count -= found->second.erase(key);
+  if (found->second.empty()) unrecoverable_.erase(found);
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "redundancy/location_revoker.h"
+
+namespace stripeflow {
+
+// Gets the data of this home's fragments that are missing, remote or damaged.
+class FragmentRecovery {
+ public:
+  FragmentRecovery(RedundancyContext& context, LocationRevoker& revoker);
+
+  // See RedundancyManager::RecoverFragment. Background recovery also stores remote data.
+  Task<Result<SharedBytes>> Recover(FileId file, FragmentEntry entry, IoPriority priority);
+  // Returns the data from this disk if it is intact, and recovers it otherwise. ENOENT if there is
+  // no such fragment.
+  Task<Result<SharedBytes>> ReadOrRecover(FileId file, FragmentKey key, IoPriority priority);
+  // Makes this home store the fragment. Fails only if a later attempt may succeed.
+  Task<Result<RestoreOutcome>> Restore(FileId file, FragmentKey key);
+
+  // Whether the entry is kStored, and not known to be damaged.
+  bool IsReadable(FileId file, const FragmentEntry& entry) const;
+  // The fragments whose last recovery failed with EIO. Past a bound, only one is kept per file.
+  std::vector<FragmentKey> ListUnrecoverable(FileId file) const;
+  void ForgetUnrecoverable(FileId file, const FragmentKey& key);
+
+ private:
+  Task<Result<ByteVector>> FetchData(FileId file, const FragmentEntry& entry, IoPriority priority);
+  Task<Result<ByteVector>> Reconstruct(FileId file, const Layout& layout, const Fragment& fragment,
+                                       IoPriority priority);
+  Task<Status> StoreData(FileId file, const FragmentEntry& entry, SharedBytes data,
+                         IoPriority priority);
+  // EAGAIN if the index no longer has `entry` in the same state.
+  Task<Status> CheckUnchanged(FileId file, const FragmentEntry& entry);
+  void RecordUnrecoverable(FileId file, const FragmentKey& key, const Status& cause);
+
+  RedundancyContext& context_;
+  LocationRevoker& revoker_;
+  Semaphore foreground_permits_;
+  Semaphore background_permits_;
+  std::map<FileId, std::set<FragmentKey>> unrecoverable_;
+};
+
+}  // namespace stripeflow

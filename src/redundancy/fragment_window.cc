@@ -1,0 +1,119 @@
+#include "redundancy/fragment_window.h"
+
+#include <algorithm>
+
+#include "redundancy/winner_sweep.h"
+
+namespace stripeflow {
+namespace {
+
+// For the fragments in the range, and again for those that hide them.
+constexpr std::size_t kMaxExtentCount = 4096;
+
+void AppendExtent(std::vector<Extent>& extents, std::uint64_t start, std::uint64_t end) {
+  if (extents.empty() || start > extents.back().end()) {
+    extents.push_back({start, end - start});
+  } else {
+    extents.back().size = std::max(extents.back().end(), end) - extents.back().offset;
+  }
+}
+
+std::vector<Extent> GetUnion(const std::vector<StoredFragment>& fragments) {
+  std::vector<Extent> extents;
+  for (const StoredFragment& stored : fragments) {
+    const std::vector<Extent>& added = stored.entry.fragment.extents;
+    extents.insert(extents.end(), added.begin(), added.end());
+  }
+  std::ranges::sort(extents, {}, &Extent::offset);
+  std::vector<Extent> ranges;
+  for (const Extent& extent : extents) AppendExtent(ranges, extent.offset, extent.end());
+  return ranges;
+}
+
+// Drops the fragments that do not belong in the window, and returns the end of the window.
+WindowBound CutWindow(std::vector<StoredFragment>& fragments, ServerId home, WindowBound end,
+                      std::size_t limit) {
+  std::size_t count = 0;
+  for (std::size_t extent_count = 0; count < fragments.size(); ++count) {
+    const Fragment& fragment = fragments[count].entry.fragment;
+    if (fragment.GetKey() >= end.ToKey(home)) break;
+    extent_count += fragment.extents.size();
+    if (count == limit || extent_count > kMaxExtentCount) {
+      end = WindowBound::FromKey(fragment.GetKey());
+      break;
+    }
+  }
+  fragments.resize(count);
+  return end;
+}
+
+// Returns, for each fragment of `snapshot`, the parts of `ranges` that it provides.
+std::vector<std::vector<Extent>> FindLiveExtents(const RangeSnapshot& snapshot, ServerId home,
+                                                 const std::vector<Extent>& ranges) {
+  std::vector<std::vector<Extent>> live_extents(snapshot.fragments.size());
+  WinnerSweep sweep(snapshot, home);
+  for (const Extent& range : ranges) {
+    for (std::uint64_t offset = range.offset; offset < range.end();) {
+      std::uint64_t end = range.end();
+      const WinnerSweep::Candidate* winner = sweep.FindWinner(offset, end);
+      if (winner != nullptr) AppendExtent(live_extents[winner->fragment_index], offset, end);
+      offset = end;
+    }
+  }
+  return live_extents;
+}
+
+// Returns false if too many fragments outside `listed` hide its bytes.
+bool DescribeFragments(const std::vector<StoredFragment>& listed, RangeSnapshot snapshot,
+                       std::vector<std::vector<Extent>> live_extents, LocalWindow& window) {
+  const auto get_key = [](const StoredFragment& stored) { return stored.entry.fragment.GetKey(); };
+  std::size_t hiding_extent_count = 0;
+  for (std::size_t index = 0; index < snapshot.fragments.size(); ++index) {
+    FragmentEntry& entry = snapshot.fragments[index].entry;
+    std::vector<Extent>& live = live_extents[index];
+    const FragmentKey key = entry.fragment.GetKey();
+    const bool is_listed = std::ranges::binary_search(listed, key, {}, get_key);
+    if (SumSizes(live) != entry.fragment.GetSize()) window.overlap_offsets.push_back(key.offset);
+    if (!is_listed && live.empty()) continue;
+    if (!is_listed) hiding_extent_count += entry.fragment.extents.size();
+    if (!is_listed || live.size() > kMaxFragmentExtentCount) live = entry.fragment.extents;
+    window.fragments.push_back({std::move(entry), std::move(live)});
+  }
+  return hiding_extent_count <= kMaxExtentCount;
+}
+
+}  // namespace
+
+Task<Result<LocalWindow>> ListWindow(Store& store, FileId file, ServerId home, WindowRange range,
+                                     std::size_t limit) {
+  SF_CO_ASSIGN_OR_RETURN(std::vector<StoredFragment> listed,
+                         co_await store.ListFragments(file, range.start.ToKey(home), limit + 1));
+  while (true) {
+    range.end = CutWindow(listed, home, range.end, limit);
+    LocalWindow window{range.end};
+    if (listed.empty()) co_return window;
+    const std::vector<Extent> ranges = GetUnion(listed);
+    SF_CO_ASSIGN_OR_RETURN(RangeSnapshot snapshot,
+                           co_await store.FindFragments(file, home, ranges));
+    if (snapshot.state.is_deleted) co_return MakeError(ESTALE, "file={} is deleted", file);
+    auto live_extents = FindLiveExtents(snapshot, home, ranges);
+    if (DescribeFragments(listed, std::move(snapshot), std::move(live_extents), window)) {
+      co_return window;
+    }
+    if (listed.size() == 1) {
+      // Thousands of tiny writes hide this one fragment. It stays until larger ones replace them.
+      const FragmentEntry& entry = listed.front().entry;
+      window.fragments.assign(1, WindowFragment{entry, entry.fragment.extents});
+      co_return window;
+    }
+    limit = listed.size() / 2;
+  }
+}
+
+std::uint64_t SumSizes(const std::vector<Extent>& extents) {
+  std::uint64_t size = 0;
+  for (const Extent& extent : extents) size += extent.size;
+  return size;
+}
+
+}  // namespace stripeflow

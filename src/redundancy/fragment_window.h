@@ -1,0 +1,25 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/peer_messages.h"
+#include "store/store.h"
+
+namespace stripeflow {
+
+struct LocalWindow {
+  WindowBound end;
+  // See Window. `is_readable` is not set.
+  std::vector<WindowFragment> fragments;
+  // The first offsets of the fragments, in or outside the range, that may have dead bytes.
+  std::vector<std::uint64_t> overlap_offsets;
+};
+
+// Lists at most `limit` fragments of `home` from `range.start`, and finds their live bytes. The
+// result always fits one message. ESTALE for a deleted file.
+Task<Result<LocalWindow>> ListWindow(Store& store, FileId file, ServerId home, WindowRange range,
+                                     std::size_t limit);
+
+std::uint64_t SumSizes(const std::vector<Extent>& extents);
+
+}  // namespace stripeflow

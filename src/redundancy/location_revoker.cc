@@ -1,0 +1,73 @@
+#include "redundancy/location_revoker.h"
+
+#include "base/scope_exit.h"
+#include "redundancy/store_access.h"
+#include "redundancy/task_helpers.h"
+
+namespace stripeflow {
+
+LocationRevoker::LocationRevoker(RedundancyContext& context) : context_(context) {
+  context.HandleCalls(*this, &LocationRevoker::HandleProbe);
+}
+
+Status LocationRevoker::CheckNotRevoking(FileId file, const FragmentKey& key) const {
+  if (!revoking_.contains({file, key})) return {};
+  return MakeError(kRetryError, "the location at local_offset={} is being revoked", key.offset);
+}
+
+Task<Status> LocationRevoker::Revoke(FileId file, const Layout& layout,
+                                     const FragmentEntry& entry) {
+  const FragmentKey key = entry.fragment.GetKey();
+  SF_CO_RETURN_IF_ERROR(CheckNotRevoking(file, key));
+  revoking_.emplace(file, key);
+  const ScopeExit end_revocation([&] { revoking_.erase({file, key}); });
+  co_await context_.store.WaitForPendingAppends();
+  SF_CO_ASSIGN_OR_RETURN(const bool is_damaged, co_await ProbeServerSet(file, layout, entry));
+  if (is_damaged) {
+    const Record damage = UpdateFile{file, {.damage_version = key.version + 1}};
+    SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, damage));
+  }
+  SF_CO_ASSIGN_OR_RETURN(const auto current, co_await context_.store.GetFragment(file, key));
+  if (!current || current->entry.state != FragmentState::kRemote ||
+      current->entry.delegate != entry.delegate) {
+    co_return Status();
+  }
+  const Record revocation = FreeFragment{file, key};
+  co_return co_await AppendRecord(context_, revocation);
+}
+
+Task<Result<bool>> LocationRevoker::ProbeServerSet(FileId file, const Layout& layout,
+                                                   const FragmentEntry& entry) {
+  ProbeRequest request{file, entry.fragment.GetKey(), {.server = entry.delegate}};
+  bool has_lost_records = false;
+  const auto probe_server = [&](ServerId server) -> Task<Status> {
+    SF_CO_ASSIGN_OR_RETURN(const ProbeReply reply,
+                           co_await context_.peers.Call(server, request, kIndexCallTimeout));
+    if (reply.has_copy)
+      co_return MakeError(EEXIST, "server={} has the fragment or its parity", server);
+    if (server == entry.delegate) {
+      request.delegate.incarnation = reply.incarnation;
+    } else {
+      has_lost_records |= reply.has_lost_records;
+    }
+    co_return Status();
+  };
+  SF_CO_RETURN_IF_ERROR(co_await probe_server(entry.delegate));
+  const auto probe_index = [&](std::size_t index) { return probe_server(layout.servers[index]); };
+  SF_CO_RETURN_IF_ERROR(
+      co_await TryForEach(layout.servers.size(), layout.servers.size(), probe_index));
+  co_return has_lost_records;
+}
+
+Task<Result<ProbeReply>> LocationRevoker::HandleProbe(ProbeRequest request) {
+  Store& store = context_.store;
+  context_.peers.RaiseFence(request.delegate);
+  co_await store.WaitForPendingAppends();
+  SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await store.GetFragment(request.file, request.key));
+  SF_CO_ASSIGN_OR_RETURN(const auto groups, co_await FindGroups(store, request.file, request.key));
+  const bool has_data = stored && stored->entry.state == FragmentState::kStored;
+  co_return ProbeReply{context_.options.incarnation, context_.has_lost_records,
+                       has_data || !groups.empty()};
+}
+
+}  // namespace stripeflow

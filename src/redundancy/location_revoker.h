@@ -1,0 +1,33 @@
+#pragma once
+
+#include <set>
+
+#include "protocol/peer_messages.h"
+#include "redundancy/context.h"
+
+namespace stripeflow {
+
+// Removes a location record whose delegate lost the data before any parity existed. Such a write
+// was never acknowledged, so its bytes return to their old value instead of failing with EIO.
+class LocationRevoker {
+ public:
+  explicit LocationRevoker(RedundancyContext& context);
+
+  // Returns kRetryError while a client's record for this fragment would race with its revocation.
+  Status CheckNotRevoking(FileId file, const FragmentKey& key) const;
+
+  // Frees the kRemote `entry` unless the fragment or a group with it exists somewhere, which gives
+  // EEXIST. If a second server has lost records, they may have included that group: the file is
+  // then marked as damaged first.
+  Task<Status> Revoke(FileId file, const Layout& layout, const FragmentEntry& entry);
+
+ private:
+  Task<Result<ProbeReply>> HandleProbe(ProbeRequest request);
+  // Returns whether a server other than the delegate has lost records.
+  Task<Result<bool>> ProbeServerSet(FileId file, const Layout& layout, const FragmentEntry& entry);
+
+  RedundancyContext& context_;
+  std::set<std::pair<FileId, FragmentKey>> revoking_;
+};
+
+}  // namespace stripeflow

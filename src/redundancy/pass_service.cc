@@ -1,0 +1,203 @@
+#include "redundancy/pass_service.h"
+
+#include <set>
+
+#include "base/crc32c.h"
+#include "redundancy/fragment_window.h"
+#include "redundancy/member_fetch.h"
+#include "redundancy/store_access.h"
+#include "redundancy/task_helpers.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr std::size_t kMaxOpenPassCount = 16384;
+constexpr std::size_t kMemberPageSize = 64;
+constexpr std::size_t kMaxGroupPageSize = 512 * kKiB;
+constexpr std::size_t kConcurrentFragmentCount = 64;
+constexpr std::size_t kConcurrentBuildCount = 32;
+
+// Returns the bytes of `extents` from the `data` of `fragment`.
+Result<ByteVector> CopyExtents(const Fragment& fragment, ByteView data,
+                               const std::vector<Extent>& extents) {
+  ByteVector copy;
+  auto source = fragment.extents.begin();
+  std::uint64_t source_start = 0;  // In `data`.
+  for (const Extent& extent : extents) {
+    for (std::uint64_t offset = extent.offset; offset < extent.end();) {
+      while (source != fragment.extents.end() && source->end() <= offset) {
+        source_start += source++->size;
+      }
+      if (source == fragment.extents.end() || source->offset > offset) {
+        return MakeError(EINVAL, "offset={} is outside the fragment", offset);
+      }
+      const ByteView part = data.subspan(source_start + offset - source->offset,
+                                         std::min(extent.end(), source->end()) - offset);
+      copy.insert(copy.end(), part.begin(), part.end());
+      offset += part.size();
+    }
+  }
+  return copy;
+}
+
+}  // namespace
+
+PassService::PassService(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery)
+    : context_(context),
+      catch_up_(catch_up),
+      recovery_(recovery),
+      trim_permits_(context.loop, kConcurrentFragmentCount),
+      build_permits_(context.loop, kConcurrentBuildCount) {
+  context.HandleCalls(*this, &PassService::HandleOpenWindow);
+  context.HandleCalls(*this, &PassService::HandleListGroups);
+  context.HandleCalls(*this, &PassService::HandleRestore);
+  context.HandleCalls(*this, &PassService::HandleTrim);
+  context.HandleCalls(*this, &PassService::HandleBuildGroup);
+  context.HandleCalls(*this, &PassService::HandleFree);
+}
+
+Status PassService::CheckToken(const PassToken& token) const {
+  const auto open_pass = open_passes_.find(token.file);
+  if (open_pass == open_passes_.end() || open_pass->second != token.id) {
+    return MakeError(kFencedError, "pass={} of file={} is not open", token.id, token.file);
+  }
+  for (const Dependency& dependency : token.dependencies) {
+    SF_RETURN_IF_ERROR(context_.peers.CheckFence(dependency));
+  }
+  return {};
+}
+
+Task<Result<Window>> PassService::HandleOpenWindow(OpenWindowRequest request) {
+  const FileId file = request.token.file;
+  SF_CO_RETURN_IF_ERROR(co_await catch_up_.WaitBrieflyUntilProven(file));
+  if (open_passes_.size() >= kMaxOpenPassCount) open_passes_.erase(open_passes_.begin());
+  open_passes_[file] = std::max(open_passes_[file], request.token.id);
+  SF_CO_RETURN_IF_ERROR(CheckToken(request.token));
+  // After the wait, neither an earlier pass nor a write below the floor can change the listing.
+  const Version version_floor = context_.host.GetVersionFloor();
+  co_await context_.store.WaitForPendingAppends();
+  const auto limit =
+      std::clamp<std::size_t>(request.max_fragment_count, 1, context_.options.page_size);
+  SF_CO_ASSIGN_OR_RETURN(
+      LocalWindow local,
+      co_await ListWindow(context_.store, file, context_.server_id(), request.range, limit));
+  for (WindowFragment& fragment : local.fragments) {
+    fragment.is_readable = recovery_.IsReadable(file, fragment.entry);
+  }
+  co_return Window{local.end, std::move(local.fragments), context_.options.incarnation,
+                   version_floor};
+}
+
+Task<Result<GroupPage>> PassService::HandleListGroups(ListGroupsRequest request) {
+  SF_CO_RETURN_IF_ERROR(CheckToken(request.token));
+  const FileId file = request.token.file;
+  GroupPage page;
+  std::set<GroupId> seen_ids;
+  std::size_t page_size = 0;
+  std::pair<FragmentKey, GroupId> cursor;
+  auto range = request.ranges.begin();
+  while (range != request.ranges.end()) {
+    cursor = std::max(cursor, {range->start, 0});
+    SF_CO_ASSIGN_OR_RETURN(
+        const auto members,
+        co_await context_.store.ListMembers(file, cursor.first, cursor.second, kMemberPageSize));
+    for (const StoredMember& stored : members) {
+      const FragmentKey key = stored.member.fragment.GetKey();
+      // A page ends only between keys, so the next one makes progress.
+      if (page_size >= kMaxGroupPageSize && key != cursor.first) {
+        page.next = key;
+        co_return page;
+      }
+      cursor = {key, stored.group};
+      while (range != request.ranges.end() && range->end <= key) ++range;
+      if (range == request.ranges.end()) break;
+      if (key < range->start || !seen_ids.insert(stored.group).second) continue;
+      SF_CO_ASSIGN_OR_RETURN(auto group, co_await context_.store.GetGroup(file, stored.group));
+      if (!group) continue;
+      page_size += Encode(group->group).size();
+      page.groups.push_back(std::move(group->group));
+    }
+    if (members.size() < kMemberPageSize) break;
+  }
+  co_return page;
+}
+
+Task<Result<RestoreReply>> PassService::HandleRestore(RestoreRequest request) {
+  SF_CO_RETURN_IF_ERROR(CheckToken(request.token));
+  RestoreReply reply;
+  reply.outcomes.resize(request.keys.size());
+  const auto restore = [&](std::size_t index) -> Task<Status> {
+    SF_CO_ASSIGN_OR_RETURN(reply.outcomes[index],
+                           co_await recovery_.Restore(request.token.file, request.keys[index]));
+    co_return Status();
+  };
+  SF_CO_RETURN_IF_ERROR(
+      co_await TryForEach(request.keys.size(), kConcurrentFragmentCount, restore));
+  co_return reply;
+}
+
+Task<Result<TrimReply>> PassService::HandleTrim(TrimRequest request) {
+  SF_CO_RETURN_IF_ERROR(CheckToken(request.token));
+  TrimReply reply;
+  reply.copies.resize(request.orders.size());
+  const auto trim = [&](std::size_t index) -> Task<Status> {
+    SF_CO_ASSIGN_OR_RETURN(reply.copies[index],
+                           co_await StoreTrimmedCopy(request.token, request.orders[index]));
+    co_return Status();
+  };
+  SF_CO_RETURN_IF_ERROR(co_await TryForEach(request.orders.size(), kConcurrentFragmentCount, trim));
+  reply.position = context_.store.GetPosition();
+  co_return reply;
+}
+
+Task<Result<Fragment>> PassService::StoreTrimmedCopy(const PassToken& token,
+                                                     const TrimOrder& order) {
+  const Semaphore::Permit permit = co_await trim_permits_.Acquire();
+  SF_CO_ASSIGN_OR_RETURN(const auto original,
+                         co_await context_.store.GetFragment(token.file, order.key));
+  if (!original) co_return MakeError(ENOENT, "no fragment to trim at offset={}", order.key.offset);
+  Fragment copy{
+      .home = order.key.home, .version = order.key.version, .extents = order.live_extents};
+  SF_CO_RETURN_IF_ERROR(ValidateFragment(copy, context_.options.chunk_size));
+  SF_CO_ASSIGN_OR_RETURN(SharedBytes data, co_await recovery_.ReadOrRecover(
+                                               token.file, order.key, IoPriority::kBackground));
+  SF_CO_ASSIGN_OR_RETURN(ByteVector live_data,
+                         CopyExtents(original->entry.fragment, data.view, copy.extents));
+  data = ShareBytes(std::move(live_data));
+  copy.tag = context_.host.AllocateVersion();
+  copy.crc = ComputeCrc32c(data.view);
+  const Record record = PutFragment{token.file, {copy}};
+  SF_CO_RETURN_IF_ERROR(CheckToken(token));
+  SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, record, data));
+  co_return copy;
+}
+
+Task<Result<EmptyReply>> PassService::HandleBuildGroup(BuildGroupRequest request) {
+  ParityGroup group{context_.loop.GenerateRandom(), std::move(request.members)};
+  SF_CO_RETURN_IF_ERROR(ValidateGroup(group, context_.server_id(), context_.options.chunk_size));
+  const Semaphore::Permit permit = co_await build_permits_.Acquire();
+  SF_CO_RETURN_IF_ERROR(CheckToken(request.token));
+  SF_CO_ASSIGN_OR_RETURN(const SharedBytes parity,
+                         co_await ComputeParity(context_.peers, request.token.file, group));
+  group.crc = ComputeCrc32c(parity.view);
+  const Record record = PutGroup{request.token.file, std::move(group)};
+  SF_CO_RETURN_IF_ERROR(CheckToken(request.token));
+  SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, record, parity));
+  context_.statistics.protected_bytes += parity.view.size();
+  co_return EmptyReply{};
+}
+
+Task<Result<EmptyReply>> PassService::HandleFree(FreeRequest request) {
+  const FileId file = request.token.file;
+  std::vector<Record> records;
+  records.reserve(request.groups.size() + request.fragments.size());
+  for (const GroupId id : request.groups) records.emplace_back(FreeGroup{file, id});
+  for (const FragmentKey& key : request.fragments) records.emplace_back(FreeFragment{file, key});
+  SF_CO_RETURN_IF_ERROR(CheckToken(request.token));
+  SF_CO_RETURN_IF_ERROR(co_await AppendRecords(context_, std::move(records)));
+  for (const FragmentKey& key : request.fragments) recovery_.ForgetUnrecoverable(file, key);
+  context_.statistics.freed_record_count += request.groups.size() + request.fragments.size();
+  co_return EmptyReply{};
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,76 @@
+#include "redundancy/peer_table.h"
+
+#include <algorithm>
+
+#include "protocol/data_messages.h"
+
+namespace stripeflow {
+namespace {
+
+// A catch-up contacts every server once, so a large cluster would otherwise keep a full mesh.
+constexpr std::size_t kMaxIdleChannelCount = 128;
+
+}  // namespace
+
+PeerTable::PeerTable(EventLoop& loop, Network& network, const SecretKey& cluster_key,
+                     const ClusterView& view)
+    : loop_(loop), network_(network), credentials_{.secret = cluster_key} {
+  Update(view);
+}
+
+void PeerTable::Update(const ClusterView& view) {
+  addresses_.clear();
+  for (const ServerInfo& peer : view.servers) {
+    addresses_.emplace(peer.id, peer.address);
+    RaiseFence({peer.id, peer.incarnation});
+    const auto channel = channels_.find(peer.id);
+    if (channel != channels_.end()) channel->second->SetAddress(peer.address);
+  }
+}
+
+std::vector<ServerId> PeerTable::ListIds() const {
+  std::vector<ServerId> ids;
+  ids.reserve(addresses_.size());
+  for (const auto& [id, address] : addresses_) ids.push_back(id);
+  return ids;
+}
+
+void PeerTable::RaiseFence(const Dependency& current) {
+  Incarnation& fence = fences_[current.server];
+  fence = std::max(fence, current.incarnation);
+}
+
+Status PeerTable::CheckFence(const Dependency& dependency) const {
+  const auto fence = fences_.find(dependency.server);
+  if (fence == fences_.end() || fence->second <= dependency.incarnation) return {};
+  return MakeError(kFencedError, "server={} has restarted: incarnation={} is older than {}",
+                   dependency.server, dependency.incarnation, fence->second);
+}
+
+Task<Result<ByteVector>> PeerTable::CallEncoded(ServerId server, MessageType type, ByteVector body,
+                                                Duration timeout, ByteVector* payload) {
+  const auto peer = addresses_.find(server);
+  if (peer == addresses_.end()) {
+    co_return MakeError(ENOTCONN, "server={} is not in the cluster view", server);
+  }
+  const std::shared_ptr<Channel> channel = GetChannel(server, peer->second);
+  Result<ByteVector> reply =
+      co_await channel->CallEncoded(type, std::move(body), loop_.Now() + timeout, payload);
+  if (reply.ok()) co_return reply;
+  // After a partition, a new connection succeeds long before TCP retransmits on the old one.
+  if (reply.status().code() == ETIMEDOUT) channel->Disconnect("a call timed out");
+  co_return reply.status().WithContext(fmt::format("server={}", server));
+}
+
+std::shared_ptr<Channel> PeerTable::GetChannel(ServerId server, const std::string& address) {
+  if (const auto found = channels_.find(server); found != channels_.end()) return found->second;
+  if (channels_.size() >= kMaxIdleChannelCount) {
+    const auto idle = std::ranges::find_if(
+        channels_, [](const auto& entry) { return entry.second.use_count() == 1; });
+    if (idle != channels_.end()) channels_.erase(idle);
+  }
+  return channels_[server] =
+             std::make_shared<Channel>(loop_, network_, credentials_, address, server);
+}
+
+}  // namespace stripeflow

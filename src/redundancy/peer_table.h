@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "net/channel.h"
+#include "protocol/fragment.h"
+#include "protocol/meta_membership_messages.h"
+
+namespace stripeflow {
+
+// For a call that reads or writes only the index, and for one that may move a window of data.
+inline constexpr Duration kIndexCallTimeout = 10s;
+inline constexpr Duration kDataCallTimeout = 2min;
+
+// The other servers: their addresses, their fences and the connections to them. This server is
+// listed too, and is called like any other.
+class PeerTable {
+ public:
+  PeerTable(EventLoop& loop, Network& network, const SecretKey& cluster_key,
+            const ClusterView& view);
+
+  void Update(const ClusterView& view);
+  bool Contains(ServerId server) const { return addresses_.contains(server); }
+  std::vector<ServerId> ListIds() const;
+
+  // From now on, dependencies on earlier incarnations of `current.server` are refused.
+  void RaiseFence(const Dependency& current);
+  Status CheckFence(const Dependency& dependency) const;
+
+  // One attempt. Errors name the server.
+  template <typename Request>
+  Task<Result<typename Request::Reply>> Call(ServerId server, const Request& request,
+                                             Duration timeout, ByteVector* payload = nullptr) {
+    return Channel::DecodeReply<typename Request::Reply>(
+        CallEncoded(server, Request::kType, Encode(request), timeout, payload));
+  }
+
+ private:
+  Task<Result<ByteVector>> CallEncoded(ServerId server, MessageType type, ByteVector body,
+                                       Duration timeout, ByteVector* payload);
+  std::shared_ptr<Channel> GetChannel(ServerId server, const std::string& address);
+
+  EventLoop& loop_;
+  Network& network_;
+  Credentials credentials_;
+  std::map<ServerId, std::string> addresses_;
+  std::map<ServerId, Incarnation> fences_;
+  std::map<ServerId, std::shared_ptr<Channel>> channels_;  // Each call holds a reference.
+};
+
+}  // namespace stripeflow

@@ -1,0 +1,125 @@
+#include "redundancy/rebuild.h"
+
+#include <spdlog/spdlog.h>
+
+#include "redundancy/coordinator.h"
+#include "redundancy/fragment_window.h"
+#include "redundancy/task_helpers.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr std::size_t kRestoreFileCount = 16;
+constexpr std::size_t kProtectFileCount = 16;
+constexpr std::size_t kRestoreFragmentCount = 128;
+
+double GetSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+}  // namespace
+
+Rebuild::Rebuild(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery)
+    : context_(context),
+      catch_up_(catch_up),
+      recovery_(recovery),
+      start_time_(context.loop.Now()),
+      is_done_(!context.options.repair_order),
+      restore_permits_(context.loop, kRestoreFragmentCount) {
+  if (!is_done_) tasks_.Spawn(Run());
+}
+
+Task<> Rebuild::Run() {
+  EventLoop& loop = context_.loop;
+  RedundancyStatistics& statistics = context_.statistics;
+  co_await catch_up_.WaitUntilAllProven();
+  spdlog::info("caught up after {:.3f} s: missing_bytes={}", GetSeconds(loop.Now() - start_time_),
+               statistics.remaining_bytes);
+  recent_files_ = catch_up_.TakeRecentFiles();
+  statistics.remaining_file_count = recent_files_.size();
+  if (context_.has_lost_records) {
+    statistics.remaining_file_count =
+        co_await ForEachAffectedFile(&Rebuild::RestoreFile, kRestoreFileCount);
+    spdlog::info("rebuilt after {:.3f} s: rebuilt_bytes={}", GetSeconds(loop.Now() - start_time_),
+                 statistics.rebuilt_bytes);
+  }
+  statistics.remaining_bytes = 0;
+  const std::uint64_t file_count =
+      co_await ForEachAffectedFile(&Rebuild::ProtectFile, kProtectFileCount);
+  const auto finish_repair = [this] { return context_.host.FinishRepair(); };
+  co_await RetryUntilDone(loop, "the end of the repair", finish_repair);
+  spdlog::info("protected after {:.3f} s: file_count={}", GetSeconds(loop.Now() - start_time_),
+               file_count);
+  statistics.remaining_file_count = 0;
+  recent_files_.clear();
+  context_.has_lost_records = false;
+  is_done_ = true;
+}
+
+Task<std::uint64_t> Rebuild::ForEachAffectedFile(FileStep step, std::size_t concurrency) {
+  const PendingRepair& order = *context_.options.repair_order;
+  const bool is_stale = order.stale_incarnation != 0;
+  std::uint64_t file_count = 0;
+  FileId first_id = 0;
+  do {
+    if (!is_stale) {
+      const auto recent = recent_files_.lower_bound(first_id);
+      if (recent == recent_files_.end()) break;
+      first_id = *recent;
+    }
+    FilePage page;
+    const auto list_page = [&]() -> Task<Status> {
+      SF_CO_ASSIGN_OR_RETURN(page,
+                             co_await context_.layouts.ListFiles(context_.server_id(), first_id));
+      co_return Status();
+    };
+    co_await RetryUntilDone(context_.loop, "the listing of files", list_page);
+    std::erase_if(page.files, [&](const ListedFile& file) {
+      return file.layout.redundancy != Redundancy::kParity ||
+             (!is_stale && !recent_files_.contains(file.id));
+    });
+    const auto run_step = [&](std::size_t index) { return (this->*step)(page.files[index].id); };
+    co_await ForEachConcurrently(page.files.size(), concurrency, run_step);
+    file_count += page.files.size();
+    first_id = page.next_id;
+  } while (first_id != 0);
+  co_return file_count;
+}
+
+Task<> Rebuild::RestoreFile(FileId file) {
+  WindowRange range;
+  const auto restore_range = [&] { return RestoreRange(file, range); };
+  co_await RetryUntilDone(context_.loop, fmt::format("the rebuild of file={}", file),
+                          restore_range);
+}
+
+Task<Status> Rebuild::RestoreRange(FileId file, WindowRange& range) {
+  while (range.start < range.end) {
+    SF_CO_ASSIGN_OR_RETURN(const LocalWindow window,
+                           co_await ListWindow(context_.store, file, context_.server_id(), range,
+                                               context_.options.page_size));
+    const auto restore_fragment = [&](std::size_t index) -> Task<Status> {
+      const WindowFragment& fragment = window.fragments[index];
+      if (fragment.entry.state != FragmentState::kMissing || fragment.live_extents.empty()) {
+        co_return Status();
+      }
+      const Semaphore::Permit permit = co_await restore_permits_.Acquire();
+      const TimePoint start_time = context_.loop.Now();
+      const auto outcome = co_await recovery_.Restore(file, fragment.entry.fragment.GetKey());
+      co_await context_.throttle.YieldToForeground(start_time);
+      co_return outcome.status();
+    };
+    SF_CO_RETURN_IF_ERROR(
+        co_await TryForEach(window.fragments.size(), kRestoreFragmentCount, restore_fragment));
+    range.start = window.end;
+  }
+  co_return Status();
+}
+
+Task<> Rebuild::ProtectFile(FileId file) {
+  ReconcileProgress progress;
+  const auto reconcile = [&] { return ReconcileRange(context_, file, start_time_, progress); };
+  co_await RetryUntilDone(context_.loop, fmt::format("the protection of file={}", file), reconcile);
+  std::uint64_t& remaining_count = context_.statistics.remaining_file_count;
+  if (remaining_count != 0) --remaining_count;
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,101 @@
+#include "redundancy/redundancy_manager.h"
+
+#include "redundancy/coordinator.h"
+#include "redundancy/fetch_service.h"
+#include "redundancy/pass_service.h"
+#include "redundancy/rebuild.h"
+#include "redundancy/scan_service.h"
+#include "redundancy/scrubber.h"
+
+namespace stripeflow {
+
+// Each member uses only earlier ones.
+struct RedundancyManager::Components {
+  RedundancyContext context;
+  LocationRevoker revoker{context};
+  FragmentRecovery recovery{context, revoker};
+  FetchService fetch_service{context, recovery};
+  ScanService scan_service{context};
+  CatchUp catch_up{context};
+  PassService pass_service{context, catch_up, recovery};
+  Coordinator coordinator{context};
+  DelegatedCopies copies{context, catch_up};
+  ChangeTracker tracker{context, catch_up, recovery, copies};
+  Scrubber scrubber{context, catch_up, recovery, tracker};
+  Rebuild rebuild{context, catch_up, recovery};
+};
+
+RedundancyManager::RedundancyManager(EventLoop& loop, Network& network, Service& service,
+                                     Store& store, MetaClient& meta, RedundancyHost& host,
+                                     RedundancyOptions options, const ClusterView& view)
+    // NOLINTNEXTLINE(modernize-make-unique): it cannot initialize an aggregate in place.
+    : components_(new Components{{loop, service, store, meta, host, options,
+                                  PeerTable(loop, network, options.cluster_key, view),
+                                  LayoutCache(meta), Throttle(loop)}}) {}
+
+RedundancyManager::~RedundancyManager() = default;
+
+void RedundancyManager::UpdatePeers(const ClusterView& view) {
+  components_->context.peers.Update(view);
+}
+
+Status RedundancyManager::CheckFence(const Dependency& dependency) const {
+  return components_->context.peers.CheckFence(dependency);
+}
+
+Status RedundancyManager::CheckFence(const ParityGroup& group) const {
+  for (const GroupMember& member : group.members) {
+    SF_RETURN_IF_ERROR(
+        CheckFence(Dependency{member.fragment.home, GetIncarnation(member.home_position)}));
+    if (member.delegate) SF_RETURN_IF_ERROR(CheckFence(*member.delegate));
+  }
+  return {};
+}
+
+Status RedundancyManager::CheckFragment(FileId file, const FragmentKey& key) const {
+  return components_->revoker.CheckNotRevoking(file, key);
+}
+
+Status RedundancyManager::CheckLocation(FileId file, const FragmentLocation& location) const {
+  SF_RETURN_IF_ERROR(CheckFragment(file, location.fragment.GetKey()));
+  return CheckFence(location.delegate);
+}
+
+bool RedundancyManager::IsProven() const { return components_->catch_up.IsProven(); }
+
+Task<Status> RedundancyManager::WaitUntilProven(FileId file, TimePoint deadline) {
+  return components_->catch_up.WaitUntilProven(file, deadline);
+}
+
+Task<Result<SharedBytes>> RedundancyManager::RecoverFragment(FileId file, FragmentEntry entry,
+                                                             TimePoint deadline) {
+  const Promise<Result<SharedBytes>> recovered(components_->context.loop);
+  TaskScope recovery;
+  recovery.Spawn(components_->recovery.Recover(file, std::move(entry), IoPriority::kForeground),
+                 [recovered](Result<SharedBytes> data) { recovered.Set(std::move(data)); });
+  std::optional<Result<SharedBytes>> data = co_await recovered.WaitUntil(deadline);
+  if (!data)
+    co_return MakeError(kRetryError, "a fragment of file={} was not recovered in time", file);
+  co_return std::move(*data);
+}
+
+void RedundancyManager::NoteFragment(FileId file, const FragmentKey& key) {
+  components_->context.throttle.NoteForegroundRequest();
+  components_->tracker.NoteFragment(file, key);
+}
+
+void RedundancyManager::NoteTruncate(FileId file) { components_->tracker.NoteTruncate(file); }
+
+void RedundancyManager::NoteForegroundRequest() {
+  components_->context.throttle.NoteForegroundRequest();
+}
+
+RedundancyStatistics RedundancyManager::GetStatistics() const {
+  RedundancyStatistics statistics = components_->context.statistics;
+  if (!components_->rebuild.is_done()) {
+    statistics.phase = IsProven() ? RedundancyPhase::kRebuilding : RedundancyPhase::kCatchingUp;
+  }
+  return statistics;
+}
+
+}  // namespace stripeflow

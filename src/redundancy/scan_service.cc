@@ -1,0 +1,169 @@
+#include "redundancy/scan_service.h"
+
+#include <deque>
+
+#include "redundancy/store_access.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr std::size_t kConcurrentScanCount = 8;
+constexpr std::size_t kMaxReplySize = 256 * kKiB;
+// Bounds the time of one call, which may find nothing to report among the members that it visits.
+constexpr std::size_t kMaxPageCountPerCall = 128;
+constexpr std::size_t kMinMemberPageSize = 32;
+// Added to the version lifetime: covers a lease and the delay until a position is published.
+constexpr int kStableSlackLeaseCount = 4;
+constexpr int kStableSampleCount = 8;
+
+// Builds one reply. Each Add method returns false once it has set `reply_.next`.
+class ScanPageBuilder {
+ public:
+  ScanPageBuilder(RedundancyContext& context, const ScanRequest& request)
+      : context_(context),
+        request_(request),
+        has_members_(context.store.GetMaxMemberPosition(request.requester.server) >
+                     request.position) {}
+
+  Task<Result<ScanReply>> Build() {
+    Store& store = context_.store;
+    const std::size_t limit = context_.options.page_size;
+    const LogPosition min_position =
+        request_.is_stale ? 0 : store.GetVariable(Variable::kStablePosition);
+    SF_CO_ASSIGN_OR_RETURN(const std::vector<FileListing> files,
+                           co_await store.ListFiles(request_.cursor.file, limit, min_position));
+    for (const FileListing& listing : files) {
+      if (listing.state.is_deleted && !request_.is_stale) continue;
+      ScanCursor cursor{listing.file};
+      if (listing.file == request_.cursor.file) cursor = request_.cursor;
+      if (!AddState(listing.state, cursor)) break;
+      if (has_members_ && !listing.state.is_deleted) {
+        SF_CO_ASSIGN_OR_RETURN(const bool has_room, co_await AddMembers(cursor));
+        if (!has_room) break;
+      }
+    }
+    if (!reply_.next && files.size() == limit) reply_.next = ScanCursor{files.back().file + 1};
+    reply_.has_lost_records = context_.has_lost_records;
+    co_return std::move(reply_);
+  }
+
+ private:
+  bool CheckRoom(const ScanCursor& cursor) {
+    if (size_ < kMaxReplySize && page_count_ < kMaxPageCountPerCall) return true;
+    reply_.next = cursor;
+    return false;
+  }
+
+  bool AddState(const FileState& state, ScanCursor& cursor) {
+    if (!CheckRoom(cursor)) return false;
+    FileState& output = reply_.files.emplace_back(ScannedFile{cursor.file}).state;
+    output.is_deleted = state.is_deleted;
+    // After an unclean shutdown, the event log still has every truncate that the disk lacks.
+    for (const Truncate& truncate : state.truncates) {
+      if (!request_.is_stale || truncate.revision < cursor.truncate_revision) continue;
+      if (!CheckRoom(cursor)) return false;
+      output.truncates.push_back(truncate);
+      size_ += Encode(truncate).size();
+      cursor.truncate_revision = truncate.revision + 1;
+    }
+    output.marks = state.marks;
+    size_ += state.marks.size() * sizeof(SizeMark);
+    return true;
+  }
+
+  Task<Result<bool>> AddMembers(ScanCursor cursor) {
+    const ServerId home = request_.requester.server;
+    const LogPosition current_start = MakeStamp(request_.requester.incarnation, 0);
+    cursor.member = std::max(cursor.member, FragmentKey{home});
+    GroupId start_group = 0;
+    // The listing continues into later homes, so the pages start small.
+    for (std::size_t limit = kMinMemberPageSize; CheckRoom(cursor); ++page_count_) {
+      SF_CO_ASSIGN_OR_RETURN(
+          const auto members,
+          co_await context_.store.ListMembers(cursor.file, cursor.member, start_group, limit));
+      for (const StoredMember& stored : members) {
+        const GroupMember& member = stored.member;
+        if (member.fragment.home != home) co_return true;
+        cursor.member = member.fragment.GetKey();
+        start_group = stored.group;
+        if (!CheckRoom(cursor)) co_return false;
+        if (member.home_position > request_.position && member.home_position < current_start) {
+          AddMember(member);
+        }
+      }
+      if (members.size() < limit) co_return true;
+      limit = std::max(limit, std::min(2 * limit, context_.options.page_size));
+    }
+    co_return false;
+  }
+
+  void AddMember(const GroupMember& member) {
+    FragmentEntry entry{member.fragment, FragmentState::kMissing};
+    entry.fragment.holder_hint = context_.server_id();
+    if (member.delegate) {
+      entry.state = FragmentState::kRemote;
+      entry.delegate = member.delegate->server;
+    }
+    std::vector<FragmentEntry>& members = reply_.files.back().members;
+    if (!members.empty() && members.back().fragment == entry.fragment) return;
+    size_ += sizeof(entry) + entry.fragment.extents.size() * sizeof(Extent);
+    members.push_back(std::move(entry));
+  }
+
+  RedundancyContext& context_;
+  const ScanRequest& request_;
+  const bool has_members_;  // False after a plain crash, which loses nothing.
+  ScanReply reply_;
+  std::size_t size_ = 0;
+  std::size_t page_count_ = 0;
+};
+
+}  // namespace
+
+ScanService::ScanService(RedundancyContext& context)
+    : context_(context), permits_(context.loop, kConcurrentScanCount) {
+  context.HandleCalls(*this, &ScanService::HandleScan);
+  tasks_.Spawn(AdvanceStablePosition());
+}
+
+Task<Result<ScanReply>> ScanService::HandleScan(ScanRequest request) {
+  context_.peers.RaiseFence(request.requester);
+  // A later page follows a first page, or a restart of this server, which ends its appends too.
+  if (request.cursor.file == 0) co_await context_.store.WaitForPendingAppends();
+  const Semaphore::Permit permit = co_await permits_.Acquire();
+  ScanPageBuilder builder(context_, request);
+  co_return co_await builder.Build();
+}
+
+Task<> ScanService::AdvanceStablePosition() {
+  const auto& view = context_.meta.cached_view();
+  const Duration lease_duration = (view ? view->settings : ClusterSettings()).GetLeaseDuration();
+  const Duration delay =
+      context_.options.version_lifetime + kStableSlackLeaseCount * lease_duration;
+  std::deque<LogPosition> samples;
+  LogPosition logged_position = 0;  // Includes the record that stored the variable.
+  while (true) {
+    samples.push_back(context_.store.GetPosition());
+    co_await SleepFor(context_.loop, delay / kStableSampleCount);
+    if (samples.size() < kStableSampleCount) continue;
+    const LogPosition sample = samples.front();
+    samples.pop_front();
+    if (sample <= context_.store.GetVariable(Variable::kStablePosition)) continue;
+    if (sample == logged_position) continue;
+    const bool are_current = co_await AreAllServersCurrent();
+    if (!are_current) continue;
+    const bool is_idle = context_.store.GetPosition() == sample;
+    const Record record = SetVariable{Variable::kStablePosition, sample + 1};
+    const Status status = co_await AppendRecord(context_, record);
+    if (status.ok() && is_idle) logged_position = context_.store.GetPosition();
+  }
+}
+
+Task<bool> ScanService::AreAllServersCurrent() {
+  const auto view = co_await context_.meta.GetView(0s, context_.loop.Now() + kMetaCallTimeout);
+  co_return view.ok() && std::ranges::all_of((*view)->servers, [](const ServerInfo& server) {
+    return server.is_live && !server.needs_repair;
+  });
+}
+
+}  // namespace stripeflow

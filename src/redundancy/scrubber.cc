@@ -1,0 +1,154 @@
+#include "redundancy/scrubber.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/crc32c.h"
+#include "redundancy/fragment_window.h"
+#include "redundancy/member_fetch.h"
+#include "redundancy/store_access.h"
+#include "redundancy/task_helpers.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr std::size_t kConcurrentReadCount = 16;
+
+}  // namespace
+
+Scrubber::Scrubber(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery,
+                   ChangeTracker& tracker)
+    : context_(context), catch_up_(catch_up), recovery_(recovery), tracker_(tracker) {
+  context.HandleCalls(*this, &Scrubber::HandleScrub);
+  context.HandleCalls(*this, &Scrubber::HandleListDamaged);
+}
+
+Task<Result<ScrubReply>> Scrubber::HandleScrub(ScrubRequest request) {
+  const TimePoint start_time = context_.loop.Now();
+  ScrubReply reply{.next = request.cursor};
+  SF_CO_ASSIGN_OR_RETURN(const auto files, co_await context_.store.ListFiles(
+                                               request.cursor.file, context_.options.page_size));
+  if (files.empty()) co_return ScrubReply{};
+  const auto listing = std::ranges::find_if(
+      files, [](const FileListing& candidate) { return !candidate.state.is_deleted; });
+  if (listing == files.end()) co_return ScrubReply{.next = ScrubCursor{files.back().file + 1}};
+  const FileId file = listing->file;
+  if (file != request.cursor.file) reply.next = ScrubCursor{file};
+  Status status = co_await catch_up_.WaitBrieflyUntilProven(file);
+  if (status.ok() && !reply.next->group) status = co_await ScrubFragments(reply);
+  if (status.ok() && reply.next->group) status = co_await ScrubGroups(reply);
+  if (status.code() == ESTALE) co_return ScrubReply{.next = ScrubCursor{file + 1}};
+  SF_CO_RETURN_IF_ERROR(status);
+  // This also protects the data of failed writes, which nothing else looks for.
+  if (reply.next->file != file) tracker_.RequestReconciliation(file);
+  co_await context_.throttle.YieldToForeground(start_time);
+  co_return reply;
+}
+
+Task<Status> Scrubber::ScrubFragments(ScrubReply& reply) {
+  ScrubCursor& cursor = *reply.next;
+  const std::size_t limit = context_.options.page_size;
+  SF_CO_ASSIGN_OR_RETURN(const auto fragments, co_await context_.store.ListFragments(
+                                                   cursor.file, cursor.fragment, limit));
+  const auto scrub = [&](std::size_t index) {
+    return ScrubFragment(cursor.file, fragments[index].entry, reply.counts);
+  };
+  SF_CO_RETURN_IF_ERROR(co_await TryForEach(fragments.size(), kConcurrentReadCount, scrub));
+  if (fragments.size() < limit) {
+    cursor.group = 0;
+  } else {
+    cursor.fragment = GetNextKey(fragments.back().entry.fragment.GetKey());
+  }
+  co_return Status();
+}
+
+Task<Status> Scrubber::ScrubGroups(ScrubReply& reply) {
+  ScrubCursor& cursor = *reply.next;
+  const std::size_t limit = context_.options.page_size;
+  SF_CO_ASSIGN_OR_RETURN(const auto groups,
+                         co_await context_.store.ListGroups(cursor.file, *cursor.group, limit));
+  const auto scrub = [&](std::size_t index) {
+    return ScrubGroup(cursor.file, groups[index].group, reply.counts);
+  };
+  SF_CO_RETURN_IF_ERROR(co_await TryForEach(groups.size(), kConcurrentReadCount, scrub));
+  if (groups.size() < limit || groups.back().group.id == std::numeric_limits<GroupId>::max()) {
+    cursor = ScrubCursor{cursor.file + 1};
+  } else {
+    cursor.group = groups.back().group.id + 1;
+  }
+  co_return Status();
+}
+
+// A delegate's copy is verified when its home pulls it back, which the home's scrub does.
+Task<Status> Scrubber::ScrubFragment(FileId file, const FragmentEntry& entry, ScrubCounts& counts) {
+  const FragmentKey key = entry.fragment.GetKey();
+  if (key.home != context_.server_id()) co_return Status();
+  if (entry.state == FragmentState::kStored) {
+    const Result<SharedBytes> data =
+        co_await ReadFragmentData(context_.store, file, key, IoPriority::kBackground);
+    if (data.ok()) counts.verified_bytes += data->view.size();
+    if (data.ok() || data.status().code() == ENOENT) co_return Status();
+    if (data.status().code() != EIO) co_return data.status();
+  }
+  const Result<SharedBytes> data = co_await recovery_.Recover(file, entry, IoPriority::kBackground);
+  if (data.status().code() == EIO) {
+    ++counts.unrecoverable_count;
+    co_return Status();
+  }
+  SF_CO_RETURN_IF_ERROR(data);
+  counts.verified_bytes += data->view.size();
+  if (entry.state != FragmentState::kRemote) ++counts.repaired_count;
+  co_return Status();
+}
+
+Task<Status> Scrubber::ScrubGroup(FileId file, const ParityGroup& group, ScrubCounts& counts) {
+  Result<SharedBytes> parity =
+      co_await ReadParityData(context_.store, file, group.id, IoPriority::kBackground);
+  if (parity.ok()) counts.verified_bytes += parity->view.size();
+  if (parity.ok() || parity.status().code() == ENOENT) co_return Status();
+  if (parity.status().code() != EIO) co_return parity.status();
+  parity = co_await ComputeParity(context_.peers, file, group);
+  // The reconciler replaces a group that lacks a member, and the member's home reports any loss.
+  if (IsLossError(parity.status())) co_return Status();
+  SF_CO_RETURN_IF_ERROR(parity);
+  ParityGroup repaired = group;
+  repaired.crc = ComputeCrc32c(parity->view);
+  const Record record = PutGroup{file, std::move(repaired)};
+  SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, record, *parity));
+  spdlog::warn("repaired group={} of file={} after a checksum error", group.id, file);
+  context_.statistics.repaired_bytes += parity->view.size();
+  counts.verified_bytes += parity->view.size();
+  ++counts.repaired_count;
+  co_return Status();
+}
+
+Task<Result<DamagedFilePage>> Scrubber::HandleListDamaged(ListDamagedRequest request) {
+  if (!catch_up_.IsProven()) co_return MakeError(kRetryError, "the server is still catching up");
+  const std::size_t limit = context_.options.page_size;
+  SF_CO_ASSIGN_OR_RETURN(const auto files, co_await context_.store.ListFiles(request.start, limit));
+  DamagedFilePage page;
+  for (const FileListing& listing : files) {
+    const FileState& state = listing.state;
+    SF_CO_ASSIGN_OR_RETURN(const bool has_lost_fragment,
+                           co_await HasLostLiveFragment(listing.file));
+    const bool is_marked = state.damage_version != 0 &&
+                           state.GetVisibleEnd(context_.server_id(), state.damage_version) != 0;
+    if (is_marked || has_lost_fragment) page.files.push_back(listing.file);
+  }
+  if (files.size() == limit) page.next = files.back().file + 1;
+  co_return page;
+}
+
+Task<Result<bool>> Scrubber::HasLostLiveFragment(FileId file) {
+  for (const FragmentKey& key : recovery_.ListUnrecoverable(file)) {
+    const WindowRange range{WindowBound::FromKey(key), WindowBound::FromKey(GetNextKey(key))};
+    SF_CO_ASSIGN_OR_RETURN(const LocalWindow window,
+                           co_await ListWindow(context_.store, file, key.home, range, 1));
+    for (const WindowFragment& fragment : window.fragments) {
+      if (fragment.entry.fragment.GetKey() == key && !fragment.live_extents.empty()) co_return true;
+    }
+    if (window.fragments.empty()) recovery_.ForgetUnrecoverable(file, key);
+  }
+  co_return false;
+}
+
+}  // namespace stripeflow

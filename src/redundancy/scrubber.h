@@ -1,0 +1,30 @@
+#pragma once
+
+#include "redundancy/change_tracker.h"
+
+namespace stripeflow {
+
+// Serves `stripeflow scrub` and `stripeflow damaged`. The commands hold the cursors.
+class Scrubber {
+ public:
+  Scrubber(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery,
+           ChangeTracker& tracker);
+
+ private:
+  Task<Result<ScrubReply>> HandleScrub(ScrubRequest request);
+  // These scrub one page from `reply.next`, and advance it.
+  Task<Status> ScrubFragments(ScrubReply& reply);
+  Task<Status> ScrubGroups(ScrubReply& reply);
+  Task<Status> ScrubFragment(FileId file, const FragmentEntry& entry, ScrubCounts& counts);
+  Task<Status> ScrubGroup(FileId file, const ParityGroup& group, ScrubCounts& counts);
+
+  Task<Result<DamagedFilePage>> HandleListDamaged(ListDamagedRequest request);
+  Task<Result<bool>> HasLostLiveFragment(FileId file);
+
+  RedundancyContext& context_;
+  CatchUp& catch_up_;
+  FragmentRecovery& recovery_;
+  ChangeTracker& tracker_;
+};
+
+}  // namespace stripeflow

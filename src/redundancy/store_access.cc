@@ -1,0 +1,67 @@
+#include "redundancy/store_access.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr int kMaxLookupCount = 8;
+// More groups than this for one fragment are duplicates that the reconciler has yet to delete.
+constexpr std::size_t kMaxGroupCountPerFragment = 16;
+
+}  // namespace
+
+Task<Status> AppendRecord(RedundancyContext& context, Record record, SharedBytes data,
+                          IoPriority priority) {
+  const Promise<Status> committed(context.loop);
+  context.store.Append(
+      {.record = std::move(record),
+       .data = std::move(data),
+       .priority = priority,
+       .on_commit = [committed](Result<Commit> commit) { committed.Set(commit.status()); }});
+  co_return co_await committed.Wait();
+}
+
+Task<Status> AppendRecords(RedundancyContext& context, std::vector<Record> records) {
+  std::vector<Task<Status>> appends;
+  appends.reserve(records.size());
+  for (Record& record : records) appends.push_back(AppendRecord(context, std::move(record)));
+  const std::vector<Status> statuses = co_await WhenAll(std::move(appends));
+  for (const Status& status : statuses) SF_CO_RETURN_IF_ERROR(status);
+  co_return Status();
+}
+
+Task<Result<SharedBytes>> ReadFragmentData(Store& store, FileId file, FragmentKey key,
+                                           IoPriority priority) {
+  for (int attempt = 1;; ++attempt) {
+    SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await store.GetFragment(file, key));
+    if (!stored || stored->entry.state != FragmentState::kStored) {
+      co_return MakeError(ENOENT, "file={} has no stored fragment with home={} and offset={}", file,
+                          key.home, key.offset);
+    }
+    Result<SharedBytes> data = co_await store.ReadData(stored->address, priority);
+    if (data.status().code() != EAGAIN || attempt == kMaxLookupCount) co_return data;
+  }
+}
+
+Task<Result<SharedBytes>> ReadParityData(Store& store, FileId file, GroupId group,
+                                         IoPriority priority) {
+  for (int attempt = 1;; ++attempt) {
+    SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await store.GetGroup(file, group));
+    if (!stored) co_return MakeError(ENOENT, "file={} has no group={}", file, group);
+    Result<SharedBytes> data = co_await store.ReadData(stored->address, priority);
+    if (data.status().code() != EAGAIN || attempt == kMaxLookupCount) co_return data;
+  }
+}
+
+Task<Result<std::vector<ParityGroup>>> FindGroups(Store& store, FileId file, FragmentKey member) {
+  SF_CO_ASSIGN_OR_RETURN(const std::vector<StoredMember> members,
+                         co_await store.ListMembers(file, member, 0, kMaxGroupCountPerFragment));
+  std::vector<ParityGroup> groups;
+  for (const StoredMember& candidate : members) {
+    if (candidate.member.fragment.GetKey() != member) break;
+    SF_CO_ASSIGN_OR_RETURN(auto stored, co_await store.GetGroup(file, candidate.group));
+    if (stored) groups.push_back(std::move(stored->group));
+  }
+  co_return groups;
+}
+
+}  // namespace stripeflow

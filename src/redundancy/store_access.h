@@ -1,0 +1,32 @@
+#pragma once
+
+#include <vector>
+
+#include "redundancy/context.h"
+
+// Awaitable forms of store operations.
+namespace stripeflow {
+
+// These append before their first suspension, so a check just before the co_await still holds.
+Task<Status> AppendRecord(RedundancyContext& context, Record record, SharedBytes data = {},
+                          IoPriority priority = IoPriority::kBackground);
+// For records without data.
+Task<Status> AppendRecords(RedundancyContext& context, std::vector<Record> records);
+
+// These look a record up again if cleaning moves it. ENOENT if this server does not have the data,
+// EIO if it is damaged.
+Task<Result<SharedBytes>> ReadFragmentData(Store& store, FileId file, FragmentKey key,
+                                           IoPriority priority);
+Task<Result<SharedBytes>> ReadParityData(Store& store, FileId file, GroupId group,
+                                         IoPriority priority);
+
+// This holder's groups that have `member`.
+Task<Result<std::vector<ParityGroup>>> FindGroups(Store& store, FileId file, FragmentKey member);
+
+// The smallest key above `key`.
+inline FragmentKey GetNextKey(FragmentKey key) {
+  ++key.tag;
+  return key;
+}
+
+}  // namespace stripeflow

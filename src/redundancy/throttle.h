@@ -1,0 +1,39 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "base/async.h"
+
+namespace stripeflow {
+
+// Makes background work yield to clients. While they are active, each background task works for an
+// eighth of the time, so it slows down further when its own requests queue behind theirs.
+class Throttle {
+ public:
+  explicit Throttle(EventLoop& loop) : loop_(loop) {}
+
+  void NoteForegroundRequest() { last_request_time_ = loop_.Now(); }
+  bool IsForegroundActive() const {
+    return last_request_time_ && loop_.Now() - *last_request_time_ < kIdleTime;
+  }
+
+  // Call after a step of work that began at `start_time`.
+  Task<> YieldToForeground(TimePoint start_time) const {
+    const TimePoint end_time =
+        loop_.Now() + std::min(kPauseFactor * (loop_.Now() - start_time), kMaxPause);
+    while (IsForegroundActive() && loop_.Now() < end_time) {
+      co_await SleepUntil(loop_, std::min(end_time, *last_request_time_ + kIdleTime));
+    }
+  }
+
+ private:
+  static constexpr Duration kIdleTime = 500ms;
+  static constexpr int kPauseFactor = 7;
+  static constexpr Duration kMaxPause = 5s;
+
+  EventLoop& loop_;
+  std::optional<TimePoint> last_request_time_;
+};
+
+}  // namespace stripeflow

@@ -1,0 +1,229 @@
+#include "redundancy/window_pass.h"
+
+#include <algorithm>
+#include <set>
+
+#include "redundancy/store_access.h"
+#include "redundancy/task_helpers.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr std::size_t kConcurrentCallCount = 64;
+constexpr std::size_t kConcurrentBuildCount = 64;
+constexpr std::size_t kMaxKeyCountPerCall = 4096;
+// Bounds the descriptors of one window for server sets of any size.
+constexpr std::size_t kFullPageServerCount = 64;
+
+template <typename Value, typename Visitor>
+Task<Status> TryForEachServer(const std::map<ServerId, Value>& values, const Visitor& visit) {
+  auto next = values.begin();
+  const auto visit_next = [&](std::size_t /*index*/) {
+    const auto current = next++;
+    return visit(current->first, current->second);
+  };
+  co_return co_await TryForEach(values.size(), kConcurrentCallCount, visit_next);
+}
+
+Status CheckCount(std::size_t actual, std::size_t expected) {
+  if (actual == expected) return {};
+  return MakeError(EPROTO, "a reply has item_count={} instead of {}", actual, expected);
+}
+
+}  // namespace
+
+WindowPass::WindowPass(RedundancyContext& context, FileId file, LayoutPtr layout)
+    : context_(context),
+      layout_(std::move(layout)),
+      servers_(layout_->redundancy == Redundancy::kParity ? layout_->servers
+                                                          : std::vector{context.server_id()}),
+      token_{file} {}
+
+Task<Status> WindowPass::Collect(WindowRange range) {
+  state_ = {.max_member_count = std::min<std::size_t>(
+                {kMaxGroupMemberCount, servers_.size() - 1, layout_->stripe_count})};
+  SF_CO_ASSIGN_OR_RETURN(const std::vector<KeyRange> ranges, co_await CollectFragments(range));
+  if (state_.max_member_count != 0) {
+    const auto collect = [&](std::size_t index) { return CollectGroups(servers_[index], ranges); };
+    SF_CO_RETURN_IF_ERROR(co_await TryForEach(servers_.size(), kConcurrentCallCount, collect));
+  }
+  co_return co_await RestoreFragments();
+}
+
+Task<Result<std::vector<KeyRange>>> WindowPass::CollectFragments(WindowRange range) {
+  token_.id = context_.host.AllocateVersion();
+  token_.dependencies.assign(1, Dependency{context_.server_id(), context_.options.incarnation});
+  const std::size_t page_size = context_.options.page_size;
+  const auto limit = static_cast<std::uint32_t>(
+      std::clamp<std::size_t>(page_size * kFullPageServerCount / servers_.size(), 1, page_size));
+  const OpenWindowRequest request{token_, range, limit};
+  token_.dependencies.clear();
+  end_ = range.end;
+  std::vector<KeyRange> ranges;
+  const auto open_window = [&](std::size_t index) -> Task<Status> {
+    const ServerId home = servers_[index];
+    SF_CO_ASSIGN_OR_RETURN(Window window,
+                           co_await context_.peers.Call(home, request, kIndexCallTimeout));
+    token_.dependencies.push_back({home, window.incarnation});
+    end_ = std::min(end_, window.end);
+    const KeyRange listed{range.start.ToKey(home), window.end.ToKey(home)};
+    ranges.push_back(listed);
+    for (WindowFragment& fragment : window.fragments) {
+      SF_CO_RETURN_IF_ERROR(ValidateFragment(fragment.entry.fragment, context_.options.chunk_size));
+      const FragmentKey key = fragment.entry.fragment.GetKey();
+      if (key < listed.start || key >= listed.end) ranges.push_back({key, GetNextKey(key)});
+      state_.fragments[key] = {std::move(fragment), key.version < window.version_floor};
+    }
+    co_return Status();
+  };
+  SF_CO_RETURN_IF_ERROR(co_await TryForEach(servers_.size(), kConcurrentCallCount, open_window));
+  std::ranges::sort(ranges, {}, &KeyRange::start);
+  co_return ranges;
+}
+
+Task<Status> WindowPass::CollectGroups(ServerId holder, const std::vector<KeyRange>& ranges) {
+  std::set<GroupId> seen_ids;
+  FragmentKey cursor;
+  while (true) {
+    const auto first = std::ranges::upper_bound(ranges, cursor, {}, &KeyRange::end);
+    if (first == ranges.end()) co_return Status();
+    const auto count = std::min<std::size_t>(ranges.end() - first, kMaxKeyCountPerCall);
+    ListGroupsRequest request{token_, {first, first + count}};
+    request.ranges.front().start = std::max(first->start, cursor);
+    SF_CO_ASSIGN_OR_RETURN(GroupPage page,
+                           co_await context_.peers.Call(holder, request, kIndexCallTimeout));
+    for (ParityGroup& group : page.groups) {
+      SF_CO_RETURN_IF_ERROR(ValidateGroup(group, holder, context_.options.chunk_size));
+      if (seen_ids.insert(group.id).second) state_.groups.push_back({holder, std::move(group)});
+    }
+    cursor = page.next.value_or(request.ranges.back().end);
+  }
+}
+
+// The homes are asked after the holders: a group follows its members, so a member that is absent
+// now has been freed.
+Task<Status> WindowPass::RestoreFragments() {
+  for (const HeldGroup& held : state_.groups) {
+    for (const GroupMember& member : held.group.members) {
+      const FragmentKey key = member.fragment.GetKey();
+      if (state_.fragments.contains(key) || !IsInServerSet(*layout_, key.home)) continue;
+      state_.fragments[key] = {{{member.fragment}, member.fragment.extents}, false, true};
+    }
+  }
+  std::map<ServerId, std::vector<FragmentKey>> keys;
+  for (const auto& [key, known] : state_.fragments) {
+    if (!known.is_readable && !known.live_extents.empty()) keys[key.home].push_back(key);
+  }
+  const auto restore = [this](ServerId home, const std::vector<FragmentKey>& home_keys) {
+    return RestoreAtHome(home, home_keys);
+  };
+  co_return co_await TryForEachServer(keys, restore);
+}
+
+Task<Status> WindowPass::RestoreAtHome(ServerId home, const std::vector<FragmentKey>& keys) {
+  for (auto first = keys.begin(); first != keys.end();) {
+    const auto last = first + std::min<std::size_t>(keys.end() - first, context_.options.page_size);
+    const RestoreRequest request{token_, {first, last}};
+    SF_CO_ASSIGN_OR_RETURN(const RestoreReply reply,
+                           co_await context_.peers.Call(home, request, kDataCallTimeout));
+    SF_CO_RETURN_IF_ERROR(CheckCount(reply.outcomes.size(), request.keys.size()));
+    for (const RestoreOutcome outcome : reply.outcomes) {
+      const auto known = state_.fragments.find(*first++);
+      known->second.is_readable = outcome == RestoreOutcome::kReadable;
+      if (outcome != RestoreOutcome::kAbsent) continue;
+      // Its location was revoked, so the bytes that it hid are live again.
+      if (!known->second.is_outside) co_return MakeError(kRetryError, "a live fragment is gone");
+      state_.fragments.erase(known);
+    }
+  }
+  co_return Status();
+}
+
+Task<Status> WindowPass::Execute(const WindowPlan& plan) {
+  SF_CO_ASSIGN_OR_RETURN(const TrimResults trimmed, co_await TrimFragments(plan));
+  const auto build = [&](std::size_t index) { return BuildGroup(plan.new_groups[index], trimmed); };
+  SF_CO_RETURN_IF_ERROR(co_await TryForEach(plan.new_groups.size(), kConcurrentBuildCount, build));
+  SF_CO_RETURN_IF_ERROR(co_await FreeGroups(plan));
+  co_return co_await FreeFragments(plan);
+}
+
+Task<Result<WindowPass::TrimResults>> WindowPass::TrimFragments(const WindowPlan& plan) {
+  std::map<ServerId, std::vector<TrimOrder>> orders;
+  for (const TrimOrder& order : plan.trims) orders[order.key.home].push_back(order);
+  // Every home of a new group is asked, for its position.
+  for (const std::vector<PlannedMember>& members : plan.new_groups) {
+    for (const PlannedMember& member : members) orders.try_emplace(member.key.home);
+  }
+  TrimResults results;
+  const auto trim = [&](ServerId home, const std::vector<TrimOrder>& home_orders) -> Task<Status> {
+    const TrimRequest request{token_, home_orders};
+    SF_CO_ASSIGN_OR_RETURN(TrimReply reply,
+                           co_await context_.peers.Call(home, request, kDataCallTimeout));
+    SF_CO_RETURN_IF_ERROR(CheckCount(reply.copies.size(), home_orders.size()));
+    for (std::size_t index = 0; index < home_orders.size(); ++index) {
+      results.copies[home_orders[index].key] = std::move(reply.copies[index]);
+    }
+    results.positions[home] = reply.position;
+    co_return Status();
+  };
+  SF_CO_RETURN_IF_ERROR(co_await TryForEachServer(orders, trim));
+  co_return results;
+}
+
+Task<Status> WindowPass::BuildGroup(const std::vector<PlannedMember>& members,
+                                    const TrimResults& trimmed) {
+  const TimePoint start_time = context_.loop.Now();
+  BuildGroupRequest request{token_};
+  std::vector<ServerId> holders = servers_;
+  for (const PlannedMember& member : members) {
+    const auto copy = trimmed.copies.find(member.key);
+    const Fragment& fragment = copy != trimmed.copies.end()
+                                   ? copy->second
+                                   : state_.fragments.at(member.key).entry.fragment;
+    request.members.push_back(
+        {fragment, trimmed.positions.at(fragment.home), std::nullopt, member.is_provisional});
+    std::erase(holders, fragment.home);
+  }
+  const ServerId holder = holders[context_.loop.GenerateRandom() % holders.size()];
+  SF_CO_RETURN_IF_ERROR(co_await context_.peers.Call(holder, request, kDataCallTimeout));
+  co_await context_.throttle.YieldToForeground(start_time);
+  co_return Status();
+}
+
+Task<Status> WindowPass::FreeGroups(const WindowPlan& plan) {
+  std::map<ServerId, FreeRequest> requests;
+  for (const std::size_t index : plan.freed_groups) {
+    const HeldGroup& held = state_.groups[index];
+    if (!requests.contains(held.holder)) requests[held.holder].token = token_;
+    requests[held.holder].groups.push_back(held.group.id);
+  }
+  co_return co_await SendAll(requests);
+}
+
+Task<Status> WindowPass::FreeFragments(const WindowPlan& plan) {
+  std::map<ServerId, FreeRequest> requests;
+  std::map<ServerId, FreeCopiesRequest> delegate_requests;
+  for (const FragmentKey& key : plan.freed_fragments) {
+    if (!requests.contains(key.home)) requests[key.home].token = token_;
+    requests[key.home].fragments.push_back(key);
+    const FragmentEntry& entry = state_.fragments.at(key).entry;
+    if (entry.state != FragmentState::kRemote) continue;
+    delegate_requests[entry.delegate].file = token_.file;
+    delegate_requests[entry.delegate].keys.push_back(key);
+  }
+  SF_CO_RETURN_IF_ERROR(co_await SendAll(requests));
+  // A delegate that misses this frees its copies below the home's version floor.
+  std::ignore = co_await SendAll(delegate_requests);
+  co_return Status();
+}
+
+template <typename Request>
+Task<Status> WindowPass::SendAll(const std::map<ServerId, Request>& requests) {
+  const auto send = [this](ServerId server, const Request& request) -> Task<Status> {
+    const auto reply = co_await context_.peers.Call(server, request, kIndexCallTimeout);
+    co_return reply.status();
+  };
+  co_return co_await TryForEachServer(requests, send);
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "redundancy/context.h"
+#include "redundancy/window_plan.h"
+
+namespace stripeflow {
+
+// The coordinator's side of one pass over one window of a file. With parity it needs every server
+// of the server set; without, only this one. It may fail or be cancelled at any step.
+class WindowPass {
+ public:
+  WindowPass(RedundancyContext& context, FileId file, LayoutPtr layout);
+
+  // Starts a new pass, and collects the descriptors from `range.start` to `end()`.
+  Task<Status> Collect(WindowRange range);
+  const WindowState& state() const { return state_; }
+  WindowBound end() const { return end_; }
+
+  // `plan` must come from `state()`. Collect again before the next plan.
+  Task<Status> Execute(const WindowPlan& plan);
+
+ private:
+  // What the homes returned for the members of new groups.
+  struct TrimResults {
+    std::map<FragmentKey, Fragment> copies;  // By the key of the original.
+    std::map<ServerId, LogPosition> positions;
+  };
+
+  // Returns the ascending key ranges that contain the collected fragments.
+  Task<Result<std::vector<KeyRange>>> CollectFragments(WindowRange range);
+  Task<Status> CollectGroups(ServerId holder, const std::vector<KeyRange>& ranges);
+  Task<Status> RestoreFragments();
+  Task<Status> RestoreAtHome(ServerId home, const std::vector<FragmentKey>& keys);
+
+  Task<Result<TrimResults>> TrimFragments(const WindowPlan& plan);
+  Task<Status> BuildGroup(const std::vector<PlannedMember>& members, const TrimResults& trimmed);
+  Task<Status> FreeGroups(const WindowPlan& plan);
+  Task<Status> FreeFragments(const WindowPlan& plan);
+  template <typename Request>
+  Task<Status> SendAll(const std::map<ServerId, Request>& requests);
+
+  RedundancyContext& context_;
+  const LayoutPtr layout_;
+  const std::vector<ServerId> servers_;
+  PassToken token_;
+  WindowState state_;
+  WindowBound end_;
+};
+
+}  // namespace stripeflow

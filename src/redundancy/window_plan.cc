@@ -1,0 +1,202 @@
+#include "redundancy/window_plan.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "redundancy/fragment_window.h"
+
+namespace stripeflow {
+namespace {
+
+// A group or fragment is rewritten when it takes this much more space than necessary, and only if
+// the whole window shrinks by the second fraction.
+constexpr double kMaxWasteRatio = 1.08;
+constexpr double kMinSavedFraction = 0.04;
+
+bool HaveCommonBytes(const std::vector<Extent>& left, const std::vector<Extent>& right) {
+  auto other = right.begin();
+  for (const Extent& extent : left) {
+    while (other != right.end() && other->end() <= extent.offset) ++other;
+    if (other != right.end() && other->offset < extent.end()) return true;
+  }
+  return false;
+}
+
+class Planner {
+ public:
+  Planner(const WindowState& state, bool compacts) : state_(state), compacts_(compacts) {
+    for (const auto& [key, known] : state.fragments) {
+      const bool is_final = state.max_member_count == 0 || known.is_below_floor || key.tag != 0;
+      items_.emplace_hint(items_.end(), key, Item{&known, SumSizes(known.live_extents), is_final});
+    }
+    KeepBytesBehindUnreadableFragments();
+    for (const HeldGroup& held : state.groups) {
+      for (const GroupMember& member : held.group.members) {
+        if (Item* item = FindItem(member)) item->is_final |= !member.is_provisional;
+      }
+    }
+    for (const std::size_t index : SortGroupsByPreference()) DecideGroup(index);
+    for (auto& [key, item] : items_) DecideFragment(key, item);
+    FormGroups();
+  }
+
+  WindowPlan TakePlan() { return std::move(plan_); }
+  std::int64_t saved_bytes() const { return saved_bytes_; }
+
+ private:
+  struct Item {
+    const KnownFragment* known = nullptr;
+    std::uint64_t live_size = 0;
+    // No writer can still add a group with this fragment and mates that the pass has not seen.
+    bool is_final = false;
+    bool is_protected = false;
+    bool is_in_kept_group = false;
+    bool is_in_freed_group = false;
+
+    std::uint64_t GetSize() const { return known->entry.fragment.GetSize(); }
+  };
+  struct Unprotected {
+    PlannedMember member;
+    std::uint64_t size = 0;
+  };
+
+  Item* FindItem(const GroupMember& member) {
+    const auto found = items_.find(member.fragment.GetKey());
+    return found == items_.end() ? nullptr : &found->second;
+  }
+
+  // An unreadable fragment cannot be protected, so it does not replace what it hides.
+  void KeepBytesBehindUnreadableFragments() {
+    for (const auto& [key, known] : state_.fragments) {
+      if (known.is_readable || known.live_extents.empty()) continue;
+      const auto end = items_.lower_bound({key.home, known.live_extents.back().end()});
+      for (auto hidden = items_.lower_bound({key.home}); hidden != end; ++hidden) {
+        Item& item = hidden->second;
+        if (HaveCommonBytes(item.known->entry.fragment.extents, known.live_extents)) {
+          item.live_size = item.GetSize();
+        }
+      }
+    }
+  }
+
+  std::vector<std::size_t> SortGroupsByPreference() const {
+    std::vector<std::size_t> indexes(state_.groups.size());
+    std::iota(indexes.begin(), indexes.end(), 0);
+    std::ranges::stable_sort(indexes, std::greater(), [this](std::size_t index) {
+      const std::vector<GroupMember>& members = state_.groups[index].group.members;
+      return std::pair(std::ranges::none_of(members, &GroupMember::is_provisional), members.size());
+    });
+    return indexes;
+  }
+
+  void DecideGroup(std::size_t index) {
+    const ParityGroup& group = state_.groups[index].group;
+    bool is_complete = true;
+    bool is_useful = false;
+    // The last record of a live fragment that is lost. Without it, the loss could become a hole.
+    bool is_pinned = false;
+    for (const GroupMember& member : group.members) {
+      const Item* item = FindItem(member);
+      is_complete &= item != nullptr && item->known->is_readable;
+      if (item == nullptr || item->live_size == 0) continue;
+      is_useful |= !item->is_protected;
+      is_pinned |= !item->known->is_readable;
+    }
+    const bool protects = is_complete && is_useful && !(compacts_ && IsWasteful(group));
+    const bool is_kept = protects || is_pinned;
+    for (const GroupMember& member : group.members) {
+      Item* item = FindItem(member);
+      if (item == nullptr) continue;
+      item->is_protected |= protects;
+      item->is_in_kept_group |= is_kept;
+      item->is_in_freed_group |= !is_kept;
+    }
+    if (is_kept) return;
+    plan_.freed_groups.push_back(index);
+    saved_bytes_ += group.GetSize();
+  }
+
+  // `group` must be complete.
+  bool IsWasteful(const ParityGroup& group) {
+    std::uint64_t used_size = group.GetSize();
+    double needed_size = 0;
+    for (const GroupMember& member : group.members) {
+      const Item& item = *FindItem(member);
+      const std::uint64_t size = item.is_final ? item.live_size : item.GetSize();
+      used_size += item.GetSize();
+      needed_size += size + (item.is_protected ? 0.0 : 1.0 * size / state_.max_member_count);
+    }
+    return used_size > kMaxWasteRatio * needed_size;
+  }
+
+  void DecideFragment(const FragmentKey& key, const Item& item) {
+    const bool can_free = item.is_final && !item.is_in_kept_group;
+    plan_.waits_for_floor |= !item.is_final && item.live_size < item.GetSize();
+    if (item.live_size == 0) {
+      if (can_free) FreeFragment(key, item.GetSize());
+      return;
+    }
+    if (item.is_protected || !item.known->is_readable) return;
+    if (item.known->is_outside && !item.is_in_freed_group) return;
+    std::uint64_t size = item.GetSize();
+    if (compacts_ && can_free && size > kMaxWasteRatio * item.live_size) {
+      plan_.trims.push_back({key, item.known->live_extents});
+      FreeFragment(key, size - item.live_size);
+      size = item.live_size;
+    }
+    if (state_.max_member_count != 0) unprotected_.push_back({{key, !item.is_final}, size});
+  }
+
+  void FreeFragment(const FragmentKey& key, std::uint64_t saved_size) {
+    plan_.freed_fragments.push_back(key);
+    saved_bytes_ += saved_size;
+  }
+
+  // Parity is as large as the largest member, so members of similar sizes go together.
+  void FormGroups() {
+    std::ranges::stable_sort(unprotected_, [](const Unprotected& left, const Unprotected& right) {
+      return std::tie(right.size, left.member.key.offset) <
+             std::tie(left.size, right.member.key.offset);
+    });
+    auto& groups = plan_.new_groups;
+    std::map<ServerId, std::size_t> next_indexes;  // Each home's groups have increasing indexes.
+    for (const Unprotected& fragment : unprotected_) {
+      std::size_t& index = next_indexes[fragment.member.key.home];
+      while (index < groups.size() && groups[index].size() == state_.max_member_count) ++index;
+      if (index == groups.size()) {
+        groups.emplace_back();
+        saved_bytes_ -= fragment.size;
+      }
+      groups[index++].push_back(fragment.member);
+    }
+  }
+
+  const WindowState& state_;
+  const bool compacts_;
+  std::map<FragmentKey, Item> items_;
+  std::vector<Unprotected> unprotected_;
+  WindowPlan plan_;
+  std::int64_t saved_bytes_ = 0;
+};
+
+}  // namespace
+
+WindowPlan PlanProtection(const WindowState& state) {
+  return Planner(state, /*compacts=*/false).TakePlan();
+}
+
+WindowPlan PlanCompaction(const WindowState& state) {
+  std::uint64_t window_size = 0;
+  for (const auto& [key, known] : state.fragments) window_size += known.entry.fragment.GetSize();
+  Planner planner(state, /*compacts=*/true);
+  if (planner.saved_bytes() < kMinSavedFraction * window_size) return {};
+  return planner.TakePlan();
+}
+
+bool HasDeadBytes(const WindowState& state) {
+  return std::ranges::any_of(state.fragments, [](const auto& entry) {
+    return SumSizes(entry.second.live_extents) < entry.second.entry.fragment.GetSize();
+  });
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "protocol/peer_messages.h"
+
+// The reconciler's decisions, as a pure function of the descriptors in one window.
+namespace stripeflow {
+
+struct KnownFragment : WindowFragment {
+  bool is_below_floor = false;
+  // Known only as a member of a group in the window, so its other groups are unknown.
+  bool is_outside = false;
+};
+
+struct HeldGroup {
+  ServerId holder = 0;
+  ParityGroup group;
+};
+
+struct WindowState {
+  // A member of `groups` that is not here does not exist.
+  std::map<FragmentKey, KnownFragment> fragments;
+  // Includes every group with a member that is not `is_outside`.
+  std::vector<HeldGroup> groups;
+  // 0 without parity.
+  std::size_t max_member_count = 0;
+};
+
+struct PlannedMember {
+  FragmentKey key;  // Stands for the copy if the fragment is trimmed.
+  bool is_provisional = false;
+};
+
+// The steps run in this order, each only after the previous one has succeeded (I14).
+struct WindowPlan {
+  std::vector<TrimOrder> trims;
+  std::vector<std::vector<PlannedMember>> new_groups;
+  std::vector<std::size_t> freed_groups;  // Indexes into WindowState::groups.
+  std::vector<FragmentKey> freed_fragments;
+  bool waits_for_floor = false;
+
+  bool IsEmpty() const {
+    return new_groups.empty() && freed_groups.empty() && freed_fragments.empty();
+  }
+};
+
+// Protects every live fragment, and frees the groups and fragments that nothing needs.
+WindowPlan PlanProtection(const WindowState& state);
+
+// Also trims fragments and replaces groups that are partly dead or narrow. The plan is empty if
+// that would save little space.
+WindowPlan PlanCompaction(const WindowState& state);
+
+bool HasDeadBytes(const WindowState& state);
+
+}  // namespace stripeflow
