@@ -36,9 +36,15 @@ struct ClientOptions {
   std::string ticket;
   // The timeout of calls that do not set their own. Default: 10 minutes.
   std::optional<std::chrono::milliseconds> timeout;
-  // The most I/O threads to use. The first starts at once, the others when a call is large enough.
-  // Default: a quarter of the available CPUs, from 1 to 4.
+
+  // A setting below that is not set comes from the environment variable of its name, such as
+  // STRIPEFLOW_MAX_THREAD_COUNT, and otherwise has its default.
+
+  // The most I/O threads. The first starts at once, the others when large calls keep it busy.
+  // Default: half of the CPUs that the process may use, from 1 to 4.
   std::optional<unsigned> max_thread_count;
+  // The slices of one call that are in flight. A slice has 512 KiB for each server. Default: 4.
+  std::optional<unsigned> max_slice_count;
   // Whether to write to delegates, and read from parity, when a server is slow. Default: true.
   std::optional<bool> avoids_stragglers;
 };

@@ -1,6 +1,7 @@
 #include <sys/stat.h>
 
 #include "api/client_state.h"
+#include "api/worker_threads.h"
 
 namespace stripeflow {
 namespace {
@@ -89,10 +90,6 @@ FileAttributes ToAttributes(const FileInfo& file) {
     attributes.servers = file.layout.servers;
   }
   return attributes;
-}
-
-Task<Result<ClientStatistics>> CopyStatistics(IoThread& thread) {
-  co_return thread.engine().statistics();
 }
 
 }  // namespace
@@ -204,7 +201,8 @@ Status Client::SetAttributes(std::string_view path, const AttributeUpdate& updat
 }
 
 ClientStatistics Client::GetStatistics() const {
-  const auto statistics = state_->Run<Result<ClientStatistics>>(CopyStatistics);
+  const auto statistics = state_->Run<Result<ClientStatistics>>(
+      [](IoThread& thread) { return thread.workers().CollectStatistics(); });
   return statistics.ok() ? *statistics : ClientStatistics();
 }
 

@@ -1,8 +1,12 @@
 #include "api/client_state.h"
 
+#include <sched.h>
+
 #include <algorithm>
+#include <cstdlib>
 
 #include "config/client_config.h"
+#include "config/units.h"
 #include "net/tcp_network.h"
 
 namespace stripeflow::internal {
@@ -11,6 +15,42 @@ namespace {
 // Keeps deadlines far from overflow.
 Duration ClampTimeout(std::chrono::milliseconds timeout) {
   return std::clamp<std::chrono::milliseconds>(timeout, 0ms, std::chrono::years(10));
+}
+
+std::size_t GetDefaultThreadCount() {
+  cpu_set_t cpus;
+  // The call fails if the host has more CPUs than the set can hold.
+  const bool is_known = ::sched_getaffinity(0, sizeof(cpus), &cpus) == 0;
+  return std::clamp(is_known ? CPU_COUNT(&cpus) / 2 : CPU_SETSIZE, 1, 4);
+}
+
+// Returns `option` if it is set, otherwise the environment variable `name`, otherwise `fallback`.
+Result<std::uint64_t> ResolveSetting(std::optional<std::uint64_t> option, const char* name,
+                                     std::uint64_t fallback, std::uint64_t minimum,
+                                     std::uint64_t maximum) {
+  const char* text = std::getenv(name);
+  if (!option && text != nullptr) {
+    const Result<std::uint64_t> parsed = ParseUnsigned(text);
+    if (!parsed.ok()) return parsed.status().WithContext(name);
+    option = *parsed;
+  }
+  const std::uint64_t value = option.value_or(fallback);
+  if (value >= minimum && value <= maximum) return value;
+  return MakeError(EINVAL, "{}={} is not between {} and {}", name, value, minimum, maximum);
+}
+
+Status ResolveTuning(const ClientOptions& options, IoThreadOptions& resolved) {
+  EngineOptions& engine = resolved.engine;
+  SF_ASSIGN_OR_RETURN(resolved.max_thread_count,
+                      ResolveSetting(options.max_thread_count, "STRIPEFLOW_MAX_THREAD_COUNT",
+                                     GetDefaultThreadCount(), 1, 64));
+  SF_ASSIGN_OR_RETURN(engine.max_slice_count,
+                      ResolveSetting(options.max_slice_count, "STRIPEFLOW_MAX_SLICE_COUNT",
+                                     engine.max_slice_count, 1, 256));
+  SF_ASSIGN_OR_RETURN(
+      engine.avoids_stragglers,
+      ResolveSetting(options.avoids_stragglers, "STRIPEFLOW_AVOIDS_STRAGGLERS", 1, 0, 1));
+  return {};
 }
 
 Result<ClientConfig> ResolveConfig(const ClientOptions& options) {
@@ -44,7 +84,7 @@ Result<std::shared_ptr<ClientState>> ClientState::Create(const ClientOptions& op
   SF_ASSIGN_OR_RETURN(const ClientConfig config, ResolveConfig(options));
   IoThreadOptions thread_options{.meta_addresses = config.meta_addresses};
   SF_ASSIGN_OR_RETURN(thread_options.credentials, LoadCredentials(options, config));
-  thread_options.engine.avoids_stragglers = options.avoids_stragglers.value_or(true);
+  SF_RETURN_IF_ERROR(ResolveTuning(options, thread_options));
   SF_ASSIGN_OR_RETURN(std::unique_ptr<IoThread> thread, IoThread::Create(thread_options));
   return std::shared_ptr<ClientState>(
       new ClientState(std::move(thread), config.timeout.value_or(kDefaultCallTimeout)), Destroy);

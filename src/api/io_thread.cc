@@ -5,6 +5,7 @@
 #include <csignal>
 #include <system_error>
 
+#include "api/worker_threads.h"
 #include "base/scope_exit.h"
 #include "net/tcp_network.h"
 
@@ -26,7 +27,10 @@ IoThread::IoThread(std::unique_ptr<EpollLoop> loop, const IoThreadOptions& optio
     : loop_(std::move(loop)),
       network_(CreateTcpNetwork(*loop_)),
       meta_(*loop_, *network_, options.credentials, options.meta_addresses),
-      engine_(*loop_, *network_, meta_, options.credentials, options.engine) {}
+      workers_(std::make_unique<WorkerThreads>(*this, options)),
+      engine_(*loop_, *network_, meta_, options.credentials, options.engine, workers_.get()) {
+  if (options.view) meta_.UpdateView(*options.view);
+}
 
 Status IoThread::StartThread() {
   // The new thread inherits the mask, so no signal can reach it in between.

@@ -12,8 +12,8 @@ constexpr std::size_t kMaxNamedServerCount = 3;
 }  // namespace
 
 std::size_t Call::GetFlowChunkCount() const {
-  return std::clamp<std::size_t>(
-      options().slice_size_per_server / servers().GetSettings().chunk_size, 1, kMaxFlowChunkCount);
+  return std::clamp<std::size_t>(options().slice_size_per_server / GetChunkSize(), 1,
+                                 kMaxFlowChunkCount);
 }
 
 Task<Status> Call::RunWithinVersionLifetime(Task<Status> task) {

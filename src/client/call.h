@@ -6,6 +6,7 @@
 #include "base/task_group.h"
 #include "client/engine.h"
 #include "client/server_pool.h"
+#include "client/worker_pool.h"
 #include "client/write_order.h"
 
 namespace stripeflow {
@@ -33,6 +34,7 @@ struct EngineContext {
   MetaClient& meta;
   ServerPool servers;
   WriteOrder write_order;
+  WorkerPool* workers = nullptr;  // Optional.
   ClientStatistics statistics;
 };
 
@@ -56,6 +58,7 @@ class Call {
   KnownSize& known_size() const { return file_->known_size; }
   TimePoint deadline() const { return deadline_; }
 
+  std::size_t GetChunkSize() const { return servers().GetSettings().chunk_size; }
   // The most chunks in one flow.
   std::size_t GetFlowChunkCount() const;
 

@@ -26,10 +26,12 @@ Status ValidateLayout(const Layout& layout) {
 }  // namespace
 
 ClientEngine::ClientEngine(EventLoop& loop, Network& network, MetaClient& meta,
-                           const Credentials& credentials, const EngineOptions& options)
+                           const Credentials& credentials, const EngineOptions& options,
+                           WorkerPool* workers)
     : context_(new EngineContext{.meta = meta,
                                  .servers = ServerPool(loop, network, meta, credentials, options),
-                                 .write_order = WriteOrder(loop)}) {
+                                 .write_order = WriteOrder(loop),
+                                 .workers = workers}) {
   SF_CHECK(options.max_slice_count > 0);
 }
 

@@ -14,6 +14,7 @@
 namespace stripeflow {
 
 class MetaClient;
+class WorkerPool;
 struct EngineContext;
 struct EngineFile;
 using EngineFilePtr = std::shared_ptr<EngineFile>;
@@ -41,9 +42,10 @@ struct EngineOptions {
 // `deadline`.
 class ClientEngine {
  public:
-  // `meta` supplies the cluster view and commits truncates. It must outlive the engine.
+  // `meta` supplies the cluster view and commits truncates. It must outlive the engine, like
+  // the optional `workers`.
   ClientEngine(EventLoop& loop, Network& network, MetaClient& meta, const Credentials& credentials,
-               const EngineOptions& options = {});
+               const EngineOptions& options = {}, WorkerPool* workers = nullptr);
   ~ClientEngine();
 
   // Contacts no service. Returns EINVAL for a malformed layout.
@@ -60,6 +62,8 @@ class ClientEngine {
   Task<Status> Extend(EngineFilePtr file, std::uint64_t size, TimePoint deadline);
 
   const ClientStatistics& statistics() const;
+  // For the jobs of a WorkerPool.
+  EngineContext& context() { return *context_; }
 
  private:
   std::unique_ptr<EngineContext> context_;

@@ -21,7 +21,7 @@ class ReadFlow final : public ClientFlow {
       : ClientFlow(request, slice.call.servers().read_stragglers()),
         slice_(slice),
         share_(share),
-        chunk_size_(slice.call.servers().GetSettings().chunk_size) {}
+        chunk_size_(slice.call.GetChunkSize()) {}
 
   Task<Status> Run(bool prefers_referrals) {
     share_.pieces.clear();

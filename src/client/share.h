@@ -52,20 +52,27 @@ class Share {
   // Removes and returns as many bytes as fit both limits. Adjacent extents are merged.
   SharePart<View> Take(std::size_t max_size, std::size_t max_extent_count) {
     SharePart<View> part;
-    while (part.size < max_size && part.size < remaining_size_) {
-      Run& run = runs_[run_index_];
-      if (part.extents.empty() || part.extents.back().end() != run.local.offset) {
+    while (part.size < max_size && remaining_size_ > 0) {
+      const std::uint64_t local_offset = runs_[run_index_].local.offset;
+      if (part.extents.empty() || part.extents.back().end() != local_offset) {
         if (part.extents.size() == max_extent_count) break;
-        part.extents.push_back({run.local.offset, 0});
+        part.extents.push_back({local_offset, 0});
       }
-      const View buffer = TakeBuffer(run, max_size - part.size);
+      const View buffer = TakeNext(max_size - part.size).data;
       part.buffers.push_back(buffer);
       part.extents.back().size += buffer.size();
       part.size += buffer.size();
-      if (run.local.size == 0) ++run_index_;
     }
-    remaining_size_ -= part.size;
     return part;
+  }
+
+  // Removes at most `max_size` bytes, appends them to `extents` and returns their count.
+  std::uint64_t TakeExtents(std::size_t max_size, std::vector<ExtentType>& extents) {
+    std::uint64_t size = 0;
+    while (size < max_size && remaining_size_ > 0) {
+      size += extents.emplace_back(TakeNext(max_size - size)).data.size();
+    }
+    return size;
   }
 
  private:
@@ -85,13 +92,16 @@ class Share {
     remaining_size_ += size;
   }
 
-  // Removes bytes from the front of `run`, up to the end of their stripe unit.
-  View TakeBuffer(Run& run, std::uint64_t max_size) const {
+  // Removes the next bytes, up to the end of their run or stripe unit.
+  ExtentType TakeNext(std::uint64_t max_size) {
+    Run& run = runs_[run_index_];
     const std::uint64_t unit_rest = layout_->stripe_size - run.local.offset % layout_->stripe_size;
     const std::uint64_t size = std::min({run.local.size, unit_rest, max_size});
     const std::uint64_t file_offset = layout_->ToFileOffset(stripe_index_, run.local.offset);
     run.local = {run.local.offset + size, run.local.size - size};
-    return run.source->data.subspan(file_offset - run.source->offset, size);
+    if (run.local.size == 0) ++run_index_;
+    remaining_size_ -= size;
+    return {file_offset, run.source->data.subspan(file_offset - run.source->offset, size)};
   }
 
   const Layout* layout_;

@@ -3,6 +3,7 @@
 #include "client/handoff.h"
 #include "client/mark_writer.h"
 #include "client/parity_writer.h"
+#include "client/slice_dispatcher.h"
 #include "client/write_slice.h"
 
 namespace stripeflow {
@@ -10,12 +11,13 @@ namespace {
 
 class WriteCall {
  public:
-  // `extents` are normalized and not empty.
-  WriteCall(Call& call, const std::vector<WriteExtent>& extents)
+  // `extents` are normalized and not empty. Without `writes_mark` this is a slice of a larger call.
+  WriteCall(Call& call, const std::vector<WriteExtent>& extents, bool writes_mark)
       : call_(call),
-        shares_(Share<WriteExtent>::Split(call.layout(), extents)),
+        writes_mark_(writes_mark),
+        dispatcher_(call, extents),
         order_(call.engine().write_order, call.file().id, extents, GetShareSizes()),
-        unwritten_size_(GetTotalSize(extents)),
+        total_size_(GetTotalSize(extents)),
         tasks_(call.loop()) {
     const Layout& layout = call.layout();
     mark_.end = GetEnd(extents.back());
@@ -24,9 +26,10 @@ class WriteCall {
 
   Task<Status> Run() {
     SF_CO_RETURN_IF_ERROR(co_await call_.servers().LoadView(call_.deadline()));
-    while (!shares_.empty()) {
-      SF_CO_RETURN_IF_ERROR(co_await tasks_.Wait(call_.options().max_slice_count - 1));
-      tasks_.Spawn(call_.RunWithinVersionLifetime(WriteNextSlice()));
+    while (!dispatcher_.is_finished()) {
+      SF_CO_ASSIGN_OR_RETURN(const std::size_t worker, co_await dispatcher_.WaitForWorker(tasks_));
+      tasks_.Spawn(worker == 0 ? call_.RunWithinVersionLifetime(WriteNextSlice())
+                               : WriteNextSliceOnWorker(worker));
     }
     co_return co_await tasks_.Wait();
   }
@@ -34,45 +37,84 @@ class WriteCall {
  private:
   std::vector<std::uint64_t> GetShareSizes() const {
     std::vector<std::uint64_t> sizes(call_.layout().stripe_count);
-    for (const auto& share : shares_) sizes[share.stripe_index()] = share.remaining_size();
+    for (const auto& share : dispatcher_.shares()) {
+      sizes[share.stripe_index()] = share.remaining_size();
+    }
     return sizes;
   }
 
+  bool IsLastByteTaken(const Share<WriteExtent>& share) const {
+    return share.home() == mark_.home && share.remaining_size() == 0;
+  }
+
   Task<Status> WriteNextSlice() {
-    WriteSlice slice(call_, shares_, order_);
-    const std::size_t slice_index = slice_count_++;
-    if (!call_.has_parity() && slice_index == 0 && shares_.empty() && slice.shares.size() == 1) {
+    WriteSlice slice{call_, call_.loop().Now()};
+    slice.shares.reserve(dispatcher_.shares().size());
+    const PendingShare* last_share = nullptr;
+    dispatcher_.TakeSlice([&](Share<WriteExtent>& source, std::size_t chunk_count) {
+      slice.AddShare(source, chunk_count, order_);
+      if (IsLastByteTaken(source)) last_share = &slice.shares.back();
+    });
+    if (call_.has_parity()) {
+      slice.PlanParity();
+    } else if (writes_mark_ && slice.shares[0].size == total_size_) {
       slice.shares[0].mark_end = mark_.end;
     }
+
     TaskGroup steps(call_.loop());
     for (PendingShare& share : slice.shares) steps.Spawn(WriteShare(slice, share));
     SF_CO_RETURN_IF_ERROR(co_await steps.Wait());
     for (PendingGroup& group : slice.groups) steps.Spawn(WriteParity(slice, group));
-    RecordDurableData(slice, slice_index);
+    if (last_share != nullptr && last_share->grant) mark_.version = last_share->grant->mark_version;
+    if (slice.shares[0].mark_end) writes_mark_ = false;
+    for (const PendingShare& share : slice.shares) {
+      call_.statistics().written_byte_count += share.size;
+      AddDurableBytes(share.size);
+    }
     co_return co_await steps.Wait();
   }
 
-  void RecordDurableData(const WriteSlice& slice, std::size_t slice_index) {
-    for (const PendingShare& share : slice.shares) {
-      unwritten_size_ -= share.size;
-      call_.statistics().written_byte_count += share.size;
-      // The home's last slice has the write's last byte.
-      if (share.home == mark_.home && share.grant && slice_index >= mark_slice_index_) {
-        mark_slice_index_ = slice_index;
-        mark_.version = share.grant->mark_version;
-      }
+  Task<Status> WriteNextSliceOnWorker(std::size_t worker_index) {
+    std::vector<WriteExtent> extents;
+    std::vector<std::pair<std::uint32_t, std::uint64_t>> sizes_by_stripe;
+    bool has_last_byte = false;
+    dispatcher_.TakeSlice([&](Share<WriteExtent>& source, std::size_t chunk_count) {
+      sizes_by_stripe.emplace_back(source.stripe_index(),
+                                   source.TakeExtents(chunk_count * call_.GetChunkSize(), extents));
+      has_last_byte |= IsLastByteTaken(source);
+    });
+    for (const auto& share : sizes_by_stripe) co_await order_.WaitForPredecessors(share.first);
+    SF_CO_ASSIGN_OR_RETURN(
+        const Version mark_version,
+        co_await dispatcher_.RunOnWorker(worker_index, std::move(extents), WriteWithoutMark));
+    if (has_last_byte) mark_.version = mark_version;
+    for (const auto& share : sizes_by_stripe) {
+      order_.AddVersionedBytes(share.first, share.second);
+      AddDurableBytes(share.second);
     }
-    if (unwritten_size_ == 0 && !slice.shares[0].mark_end)
-      tasks_.Spawn(WriteSizeMark(call_, mark_));
+    co_return Status();
+  }
+
+  // Returns the version for a mark at the end of `extents`.
+  static Task<Result<Version>> WriteWithoutMark(Call& call,
+                                                const std::vector<WriteExtent>& extents) {
+    WriteCall write(call, extents, /*writes_mark=*/false);
+    SF_CO_RETURN_IF_ERROR(co_await write.Run());
+    co_return write.mark_.version;
+  }
+
+  void AddDurableBytes(std::uint64_t size) {
+    durable_size_ += size;
+    if (durable_size_ == total_size_ && writes_mark_) tasks_.Spawn(WriteSizeMark(call_, mark_));
   }
 
   Call& call_;
-  std::vector<Share<WriteExtent>> shares_;  // The unfinished ones.
+  bool writes_mark_;
+  SliceDispatcher<WriteExtent> dispatcher_;
   WriteOrder::Entry order_;
-  std::uint64_t unwritten_size_;
-  std::size_t slice_count_ = 0;
+  std::uint64_t total_size_;
+  std::uint64_t durable_size_ = 0;
   SizeMark mark_;
-  std::size_t mark_slice_index_ = 0;
   TaskGroup tasks_;
 };
 
@@ -81,7 +123,7 @@ class WriteCall {
 Task<Status> RunWrite(Call& call, std::vector<WriteExtent> extents) {
   SF_CO_ASSIGN_OR_RETURN(extents, NormalizeWriteExtents(std::move(extents)));
   if (extents.empty()) co_return Status();
-  WriteCall write(call, extents);
+  WriteCall write(call, extents, /*writes_mark=*/true);
   co_return co_await write.Run();
 }
 

@@ -9,48 +9,11 @@
 namespace stripeflow {
 namespace {
 
-PendingShare TakeShare(Call& call, Share<WriteExtent>& source, WriteOrder::Entry& order) {
-  const std::size_t chunk_size = call.servers().GetSettings().chunk_size;
-  const std::size_t max_fragment_count = call.GetFlowChunkCount();
-  PendingShare share{.home = source.home(), .stripe_index = source.stripe_index(), .order = &order};
-  while (source.remaining_size() > 0 && share.fragments.size() < max_fragment_count) {
-    SharePart<ByteView> part = source.Take(chunk_size, kMaxFragmentExtentCount);
-    PendingFragment& fragment = share.fragments.emplace_back();
-    fragment.member.fragment = {.home = share.home, .extents = std::move(part.extents)};
-    fragment.buffers = std::move(part.buffers);
-    share.size += part.size;
-  }
-  return share;
-}
-
 // Each member needs a preferred server, as its home or its delegate, and so does the parity.
 std::size_t GetMaxMemberCount(std::size_t preferred_count, std::size_t server_count) {
   // When most servers seem to be in trouble, smaller groups would only add to the load.
   const std::size_t usable_count = std::max(preferred_count, server_count / 2 + 1);
   return std::min(usable_count - 1, kMaxGroupMemberCount);
-}
-
-void PlanParity(WriteSlice& slice) {
-  Call& call = slice.call;
-  const std::vector<ServerId> preferred = ListPreferredServers(call);
-  std::vector<std::size_t> fragment_counts;
-  fragment_counts.reserve(slice.shares.size());
-  for (const PendingShare& share : slice.shares) fragment_counts.push_back(share.fragments.size());
-  const auto plan =
-      PlanGroups(fragment_counts, GetMaxMemberCount(preferred.size(), call.layout().servers.size()),
-                 call.loop().GenerateRandom());
-  slice.groups.resize(plan.size());
-  for (std::size_t group_index = 0; group_index < plan.size(); ++group_index) {
-    PendingGroup& group = slice.groups[group_index];
-    for (const FragmentIndex& index : plan[group_index]) {
-      group.fragments.push_back(&slice.shares[index.share_index].fragments[index.row_index]);
-    }
-    group.holder = ChooseServer(call, ExcludeServers(preferred, group.ListMemberServers()));
-    for (PendingFragment* fragment : group.fragments) {
-      fragment->group = &group;
-      fragment->member.fragment.holder_hint = group.holder;
-    }
-  }
 }
 
 }  // namespace
@@ -84,13 +47,39 @@ void PendingShare::AcceptGrant(const VersionGrant& new_grant) {
   order->AddVersionedBytes(stripe_index, size);
 }
 
-WriteSlice::WriteSlice(Call& call, std::vector<Share<WriteExtent>>& call_shares,
-                       WriteOrder::Entry& order)
-    : call(call), start_time(call.loop().Now()) {
-  shares.reserve(call_shares.size());
-  for (Share<WriteExtent>& source : call_shares) shares.push_back(TakeShare(call, source, order));
-  std::erase_if(call_shares, [](const auto& source) { return source.remaining_size() == 0; });
-  if (call.has_parity()) PlanParity(*this);
+void WriteSlice::AddShare(Share<WriteExtent>& source, std::size_t max_fragment_count,
+                          WriteOrder::Entry& order) {
+  PendingShare share{.home = source.home(), .stripe_index = source.stripe_index(), .order = &order};
+  while (source.remaining_size() > 0 && share.fragments.size() < max_fragment_count) {
+    SharePart<ByteView> part = source.Take(call.GetChunkSize(), kMaxFragmentExtentCount);
+    PendingFragment& fragment = share.fragments.emplace_back();
+    fragment.member.fragment = {.home = share.home, .extents = std::move(part.extents)};
+    fragment.buffers = std::move(part.buffers);
+    share.size += part.size;
+  }
+  shares.push_back(std::move(share));
+}
+
+void WriteSlice::PlanParity() {
+  const std::vector<ServerId> preferred = ListPreferredServers(call);
+  std::vector<std::size_t> fragment_counts;
+  fragment_counts.reserve(shares.size());
+  for (const PendingShare& share : shares) fragment_counts.push_back(share.fragments.size());
+  const auto plan =
+      PlanGroups(fragment_counts, GetMaxMemberCount(preferred.size(), call.layout().servers.size()),
+                 call.loop().GenerateRandom());
+  groups.resize(plan.size());
+  for (std::size_t group_index = 0; group_index < plan.size(); ++group_index) {
+    PendingGroup& group = groups[group_index];
+    for (const FragmentIndex& index : plan[group_index]) {
+      group.fragments.push_back(&shares[index.share_index].fragments[index.row_index]);
+    }
+    group.holder = ChooseServer(call, ExcludeServers(preferred, group.ListMemberServers()));
+    for (PendingFragment* fragment : group.fragments) {
+      fragment->group = &group;
+      fragment->member.fragment.holder_hint = group.holder;
+    }
+  }
 }
 
 }  // namespace stripeflow

@@ -51,10 +51,11 @@ struct PendingShare {
 };
 
 struct WriteSlice {
-  // Takes the next fragments of each unfinished share, and plans their parity groups.
-  WriteSlice(Call& call, std::vector<Share<WriteExtent>>& call_shares, WriteOrder::Entry& order);
-  WriteSlice(const WriteSlice&) = delete;
-  WriteSlice& operator=(const WriteSlice&) = delete;
+  // Takes the next fragments of `source`.
+  void AddShare(Share<WriteExtent>& source, std::size_t max_fragment_count,
+                WriteOrder::Entry& order);
+  // Call it after the last AddShare: groups and fragments point to each other.
+  void PlanParity();
 
   Call& call;
   TimePoint start_time;
