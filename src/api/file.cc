@@ -86,7 +86,7 @@ Status File::Extend(std::uint64_t size, const CallOptions& options) const {
 
 Operation File::WriteAsync(std::vector<WriteExtent> extents, const CallOptions& options,
                            CompletionHandler on_done) const {
-  const std::uint64_t byte_count = GetTotalSize(extents);
+  const std::uint64_t byte_count = client::GetTotalSize(extents);
   return StartModification(*state_, options, std::move(on_done), byte_count,
                            [extents = std::move(extents)](ClientEngine& engine, EngineFilePtr file,
                                                           TimePoint deadline) mutable {

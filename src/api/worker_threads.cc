@@ -76,7 +76,7 @@ Task<Result<std::uint64_t>> WorkerThreads::Run(std::size_t worker_index, Job job
 Task<Result<ClientStatistics>> WorkerThreads::CollectStatistics() {
   ClientStatistics total = owner_.engine().statistics();
   for (std::size_t worker_index = 1; worker_index <= threads_.size(); ++worker_index) {
-    auto task = Run(worker_index, [&total](EngineContext& engine) {
+    auto task = Run(worker_index, [&total](client::EngineContext& engine) {
       return AddStatistics(engine.statistics, total);
     });
     SF_CO_RETURN_IF_ERROR(co_await task);

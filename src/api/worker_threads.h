@@ -10,7 +10,7 @@ namespace stripeflow::internal {
 
 // The additional I/O threads of a client. They start, and are used, only while the first thread is
 // short of CPU time. Only that thread may call this object.
-class WorkerThreads final : public WorkerPool {
+class WorkerThreads final : public client::WorkerPool {
  public:
   WorkerThreads(IoThread& owner, const IoThreadOptions& options);
 

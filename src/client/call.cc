@@ -4,7 +4,7 @@
 
 #include "client/server_request.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 namespace {
 
 constexpr std::size_t kMaxNamedServerCount = 3;
@@ -50,4 +50,4 @@ Status Call::DescribeTimeout(std::string_view reason) const {
   return {ETIMEDOUT, message};
 }
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

@@ -9,7 +9,7 @@
 #include "client/worker_pool.h"
 #include "client/write_order.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 
 class ServerRequest;
 
@@ -93,4 +93,4 @@ class Call {
   std::string last_failover_;
 };
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

@@ -1,6 +1,6 @@
 #include "client/client_flow.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 
 void ClientFlow::OnFrame(const Frame& frame) {
   link().RecordReply();
@@ -45,4 +45,4 @@ void ClientFlow::Close(bool cancels) {
   link().channel().CloseStream(std::exchange(stream_id_, 0));
 }
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

@@ -4,7 +4,7 @@
 
 #include "client/server_request.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 
 // One attempt of a write or read flow. Destroying an unfinished flow cancels it at the server and
 // drops every reference to its buffers.
@@ -63,4 +63,4 @@ class ClientFlow : public StreamHandler {
   Condition finished_;
 };
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

@@ -7,6 +7,11 @@
 #include "client/write_call.h"
 
 namespace stripeflow {
+
+using client::Call;
+using client::EngineContext;
+using client::EngineFile;
+
 namespace {
 
 Status ValidateLayout(const Layout& layout) {
@@ -27,11 +32,12 @@ Status ValidateLayout(const Layout& layout) {
 
 ClientEngine::ClientEngine(EventLoop& loop, Network& network, MetaClient& meta,
                            const Credentials& credentials, const EngineOptions& options,
-                           WorkerPool* workers)
-    : context_(new EngineContext{.meta = meta,
-                                 .servers = ServerPool(loop, network, meta, credentials, options),
-                                 .write_order = WriteOrder(loop),
-                                 .workers = workers}) {
+                           client::WorkerPool* workers)
+    : context_(new EngineContext{
+          .meta = meta,
+          .servers = client::ServerPool(loop, network, meta, credentials, options),
+          .write_order = client::WriteOrder(loop),
+          .workers = workers}) {
   SF_CHECK(options.max_slice_count > 0);
 }
 

@@ -14,10 +14,12 @@
 namespace stripeflow {
 
 class MetaClient;
+namespace client {
 class WorkerPool;
 struct EngineContext;
 struct EngineFile;
-using EngineFilePtr = std::shared_ptr<EngineFile>;
+}  // namespace client
+using EngineFilePtr = std::shared_ptr<client::EngineFile>;
 
 // Longer than the 160 s that 2,000 processes can queue on one server.
 inline constexpr Duration kDefaultCallTimeout = 10min;
@@ -45,7 +47,7 @@ class ClientEngine {
   // `meta` supplies the cluster view and commits truncates. It must outlive the engine, like
   // the optional `workers`.
   ClientEngine(EventLoop& loop, Network& network, MetaClient& meta, const Credentials& credentials,
-               const EngineOptions& options = {}, WorkerPool* workers = nullptr);
+               const EngineOptions& options = {}, client::WorkerPool* workers = nullptr);
   ~ClientEngine();
 
   // Contacts no service. Returns EINVAL for a malformed layout.
@@ -63,10 +65,10 @@ class ClientEngine {
 
   const ClientStatistics& statistics() const;
   // For the jobs of a WorkerPool.
-  EngineContext& context() { return *context_; }
+  client::EngineContext& context() { return *context_; }
 
  private:
-  std::unique_ptr<EngineContext> context_;
+  std::unique_ptr<client::EngineContext> context_;
 };
 
 }  // namespace stripeflow

@@ -4,7 +4,7 @@
 #include <cstring>
 #include <map>
 
-namespace stripeflow {
+namespace stripeflow::client {
 namespace {
 
 bool IsNormalized(const std::vector<WriteExtent>& extents) {
@@ -105,4 +105,4 @@ std::uint64_t GetReadEnd(const std::vector<ReadExtent>& extents) {
   return end;
 }
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

@@ -11,7 +11,7 @@
 
 // Turns the extents of a call into a *normalized* list: ascending, disjoint and without empty
 // extents.
-namespace stripeflow {
+namespace stripeflow::client {
 
 template <typename ExtentType>
 std::uint64_t GetEnd(const ExtentType& extent) {
@@ -53,4 +53,4 @@ NormalizedRead NormalizeReadExtents(std::vector<ReadExtent> extents, std::uint64
 // Returns the end of the last requested byte, at most kMaxFileSize, or 0 if there is none.
 std::uint64_t GetReadEnd(const std::vector<ReadExtent>& extents);
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

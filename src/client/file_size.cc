@@ -5,7 +5,7 @@
 #include "client/mark_writer.h"
 #include "client/server_request.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 namespace {
 
 // Repeats the request while the server's answer is older than a truncate that this client knows.
@@ -173,4 +173,4 @@ Task<Status> RunExtend(Call& call, std::uint64_t size) {
   co_return co_await WriteSizeMark(call, mark);
 }
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

@@ -5,7 +5,7 @@
 #include "client/call.h"
 
 // The calls that read or change a file's size.
-namespace stripeflow {
+namespace stripeflow::client {
 
 inline constexpr std::uint64_t kExactSize = UINT64_MAX;
 
@@ -20,4 +20,4 @@ Task<Result<std::uint64_t>> RunGetSize(Call& call);
 Task<Status> RunTruncate(Call& call, std::uint64_t size);
 Task<Status> RunExtend(Call& call, std::uint64_t size);
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

@@ -5,7 +5,7 @@
 #include "client/scattered_bytes.h"
 #include "client/write_flow.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 namespace {
 
 class FragmentFlow final : public WriteFlow {
@@ -93,4 +93,4 @@ Task<Status> WriteFragmentToDelegate(WriteSlice& slice, PendingFragment& fragmen
   co_return Status();
 }
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

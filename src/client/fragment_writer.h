@@ -6,7 +6,7 @@
 #include "client/write_slice.h"
 
 // Each function returns once its fragments are durable, and records the acknowledgement in them.
-namespace stripeflow {
+namespace stripeflow::client {
 
 // Takes the share's version with its flow, unless it has one.
 Task<Status> WriteShareToHome(WriteSlice& slice, PendingShare& share);
@@ -18,4 +18,4 @@ Task<Status> WriteFragmentToHome(WriteSlice& slice, PendingFragment& fragment);
 Task<Status> WriteFragmentToDelegate(WriteSlice& slice, PendingFragment& fragment,
                                      ServerId delegate);
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

@@ -5,7 +5,7 @@
 
 #include "base/bytes.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 
 std::vector<std::vector<FragmentIndex>> PlanGroups(const std::vector<std::size_t>& fragment_counts,
                                                    std::size_t max_member_count,
@@ -33,4 +33,4 @@ std::vector<std::vector<FragmentIndex>> PlanGroups(const std::vector<std::size_t
   return groups;
 }
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

@@ -3,7 +3,7 @@
 #include <cstddef>
 #include <vector>
 
-namespace stripeflow {
+namespace stripeflow::client {
 
 struct FragmentIndex {
   std::size_t share_index = 0;
@@ -21,4 +21,4 @@ std::vector<std::vector<FragmentIndex>> PlanGroups(const std::vector<std::size_t
                                                    std::size_t max_member_count,
                                                    std::size_t rotation);
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

@@ -4,7 +4,7 @@
 #include "client/server_selector.h"
 #include "client/straggler_watch.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 namespace {
 
 // A delegate outside the fragment's group keeps that group whole; otherwise it is split later.
@@ -87,4 +87,4 @@ Task<Status> WriteShare(WriteSlice& slice, PendingShare& share) {
   co_return co_await HandOffShare(slice, share);
 }
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

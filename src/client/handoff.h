@@ -2,10 +2,10 @@
 
 #include "client/write_slice.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 
 // Makes a share durable at its home or, if that is slow, at delegates with location records at the
 // home. The version always comes from the home. A handoff clears `share.mark_end`.
 Task<Status> WriteShare(WriteSlice& slice, PendingShare& share);
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

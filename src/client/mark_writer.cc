@@ -5,7 +5,7 @@
 #include "client/server_request.h"
 #include "client/server_selector.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 namespace {
 
 Task<Status> SendMark(Call& call, ServerId server, MarkRequest request, RetryPolicy policy) {
@@ -98,4 +98,4 @@ Task<Status> WriteSizeMark(Call& call, SizeMark mark) {
       SendMark(call, mark.home, request, RetryPolicy::kAlways));
 }
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

@@ -2,9 +2,9 @@
 
 #include "client/call.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 
 // Makes `mark` durable at its home and, with parity, at one more responsive server.
 Task<Status> WriteSizeMark(Call& call, SizeMark mark);
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

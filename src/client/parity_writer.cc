@@ -8,7 +8,7 @@
 #include "client/server_selector.h"
 #include "client/write_flow.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 namespace {
 
 class ParityFlow final : public WriteFlow {
@@ -117,4 +117,4 @@ Task<Status> WriteParity(WriteSlice& slice, PendingGroup& group) {
   }
 }
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

@@ -2,11 +2,11 @@
 
 #include "client/write_slice.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 
 // Makes the parity of `group`, whose members are all acknowledged, durable on a server outside it.
 // A holder that is slow or down is replaced. If no good holder is left, the group is split, so that
 // its own servers become eligible. Members whose acknowledgement was fenced are sent again.
 Task<Status> WriteParity(WriteSlice& slice, PendingGroup& group);
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

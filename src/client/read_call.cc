@@ -6,7 +6,7 @@
 #include "client/slice_dispatcher.h"
 #include "client/straggler_watch.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 namespace {
 
 constexpr std::size_t kMaxFlowExtentCount = 1024;
@@ -102,4 +102,4 @@ Task<Result<std::uint64_t>> RunRead(Call& call, std::vector<ReadExtent> extents)
   }
 }
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

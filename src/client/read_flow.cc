@@ -5,7 +5,7 @@
 #include "client/client_flow.h"
 #include "client/file_size.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 namespace {
 
 // Internal: the home has not applied a truncate that the size reflects.
@@ -149,4 +149,4 @@ Task<Status> ReadFromHome(ReadSlice& slice, ReadShare& share, bool prefers_refer
   }
 }
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

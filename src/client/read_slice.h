@@ -6,7 +6,7 @@
 #include "client/scattered_bytes.h"
 #include "client/share.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 
 // Internal: the file was truncated after the read took its size, so the read starts again.
 inline constexpr int kTruncatedError = ERESTART;
@@ -36,4 +36,4 @@ struct ReadSlice {
   Condition flow_completed;
 };
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

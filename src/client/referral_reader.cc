@@ -6,7 +6,7 @@
 #include "client/server_request.h"
 #include "client/server_selector.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 namespace {
 
 Status VerifyFragment(const Fragment& fragment, ByteView data, ServerId source) {
@@ -170,4 +170,4 @@ Task<Status> ResolveReferrals(ReadSlice& slice, ReadShare& share) {
   co_return co_await fragments.Wait();
 }
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

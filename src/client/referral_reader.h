@@ -2,7 +2,7 @@
 
 #include "client/read_slice.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 
 // Fills the ranges of `share.referrals`. Each fragment comes from the first source that works: its
 // delegate; its parity group, if that is faster than its home; its home. Group members that the
@@ -11,4 +11,4 @@ namespace stripeflow {
 // Returns ENOENT if a fragment was replaced after the referral; the share must be read again.
 Task<Status> ResolveReferrals(ReadSlice& slice, ReadShare& share);
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

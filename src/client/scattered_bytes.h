@@ -9,7 +9,7 @@
 #include "base/xor.h"
 
 // Operations on the concatenation of several buffers.
-namespace stripeflow {
+namespace stripeflow::client {
 
 template <typename View>
 std::uint32_t ComputeScatteredCrc(const std::vector<View>& buffers) {
@@ -55,4 +55,4 @@ class ScatterBuffer {
   std::vector<std::size_t> ends_;
 };
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

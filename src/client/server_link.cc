@@ -4,7 +4,7 @@
 
 #include "client/server_pool.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 namespace {
 
 constexpr std::size_t kMinBacklogSize = 32 * kKiB;
@@ -111,4 +111,4 @@ Task<> ServerLink::RunProbe() {
   probe_ended_.NotifyAll();
 }
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

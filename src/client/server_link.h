@@ -7,7 +7,7 @@
 #include "net/channel.h"
 #include "protocol/data_messages.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 
 class ServerPool;
 
@@ -76,4 +76,4 @@ class ServerLink {
 // Returns a jittered delay that starts at 10 ms and doubles with `failure_count`, up to 640 ms.
 Duration ComputeBackoff(EventLoop& loop, int failure_count);
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

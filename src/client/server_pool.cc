@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace stripeflow {
+namespace stripeflow::client {
 namespace {
 
 constexpr Duration kRefreshInterval = 1s;
@@ -75,4 +75,4 @@ Duration ServerPool::GetFailoverTimeout() const {
   return kMinFailoverTimeout + 3 * commit_latency_.value_or(kMinFailoverTimeout);
 }
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

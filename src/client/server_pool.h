@@ -7,7 +7,7 @@
 #include "client/straggler_detector.h"
 #include "meta_client/meta_client.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 
 // What one engine knows about the storage servers: addresses, links and load. It asks the metadata
 // service only for the first view and after connection failures.
@@ -54,4 +54,4 @@ class ServerPool {
   TaskScope refreshes_;
 };
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

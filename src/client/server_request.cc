@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace stripeflow {
+namespace stripeflow::client {
 
 bool IsTransientError(const Status& error) {
   return IsConnectionError(error) || error.code() == kRetryError || error.code() == EBUSY;
@@ -60,4 +60,4 @@ Task<Result<VersionGrant>> FetchVersion(Call& call, ServerId home, bool is_trunc
   return CallServer(call, home, "version request", VersionRequest{call.file(), is_truncate});
 }
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

@@ -5,7 +5,7 @@
 
 #include "client/call.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 
 enum class RetryPolicy : std::uint8_t {
   kAlways,    // Only this server can serve the request.
@@ -70,4 +70,4 @@ Task<Result<Incarnation>> FetchIncarnation(Call& call, ServerId server,
 // Takes a version from `home` without a flow.
 Task<Result<VersionGrant>> FetchVersion(Call& call, ServerId home, bool is_truncate = false);
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

@@ -4,7 +4,7 @@
 
 #include "client/server_request.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 
 std::vector<ServerId> ListPreferredServers(Call& call) {
   std::vector<ServerId> servers = call.layout().servers;
@@ -60,4 +60,4 @@ Status ServerSelector::RecordFailure(ServerId server, const Status& error) {
   return {};
 }
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

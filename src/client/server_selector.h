@@ -6,7 +6,7 @@
 
 // Chooses servers for work that any server of a file's set can do: parity, the second copy of a
 // size mark, and handed-off data.
-namespace stripeflow {
+namespace stripeflow::client {
 
 // Returns the responsive servers of the set that are not slow, in layout order.
 std::vector<ServerId> ListPreferredServers(Call& call);
@@ -53,4 +53,4 @@ class ServerSelector {
   int round_count_ = 0;
 };
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

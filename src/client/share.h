@@ -8,7 +8,7 @@
 #include "client/extent_list.h"
 #include "protocol/layout.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 
 // Consecutive bytes of a share: their local extents, and the same bytes in the caller's memory.
 template <typename View>
@@ -111,4 +111,4 @@ class Share {
   std::uint64_t remaining_size_ = 0;
 };
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

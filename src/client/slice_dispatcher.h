@@ -6,7 +6,7 @@
 #include "client/call.h"
 #include "client/share.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 
 // Cuts one call into slices, and decides how many run at once and on which worker.
 template <typename ExtentType>
@@ -82,4 +82,4 @@ class SliceDispatcher {
   std::size_t slice_number_ = 0;
 };
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-namespace stripeflow {
+namespace stripeflow::client {
 namespace {
 
 // Fractions of the median rate. The gap between them prevents flapping.
@@ -79,4 +79,4 @@ const StragglerDetector::Load& StragglerDetector::GetMedian() {
   return median_;
 }
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

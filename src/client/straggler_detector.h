@@ -6,7 +6,7 @@
 #include "base/event_loop.h"
 #include "protocol/data_messages.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 
 // Finds slow servers by comparing their latest load reports for one direction. A long queue alone
 // is not slow: a server is slow when its queue is longer and its service rate lower than the
@@ -52,4 +52,4 @@ class StragglerDetector {
   bool is_median_current_ = true;
 };
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

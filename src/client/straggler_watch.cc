@@ -4,7 +4,7 @@
 
 #include "client/server_request.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 namespace {
 
 constexpr Duration kMinCheckInterval = 25ms;
@@ -50,4 +50,4 @@ Task<std::optional<Status>> RunUnlessSlow(Call& call, WatchedFlow flow, Task<Sta
   }
 }
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

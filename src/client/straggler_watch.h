@@ -4,7 +4,7 @@
 
 #include "client/call.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 
 struct WatchedFlow {
   StragglerDetector& stragglers;  // For the flow's direction.
@@ -18,4 +18,4 @@ struct WatchedFlow {
 // while the flow waits, it cancels the task and returns nullopt.
 Task<std::optional<Status>> RunUnlessSlow(Call& call, WatchedFlow flow, Task<Status> task);
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

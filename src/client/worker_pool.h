@@ -7,7 +7,7 @@
 #include "base/result.h"
 #include "base/task.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 
 struct EngineContext;
 
@@ -27,4 +27,4 @@ class WorkerPool {
   virtual Task<Result<std::uint64_t>> Run(std::size_t worker_index, Job job) = 0;
 };
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

@@ -6,7 +6,7 @@
 #include "client/slice_dispatcher.h"
 #include "client/write_slice.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 namespace {
 
 class WriteCall {
@@ -127,4 +127,4 @@ Task<Status> RunWrite(Call& call, std::vector<WriteExtent> extents) {
   co_return co_await write.Run();
 }
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

@@ -1,6 +1,6 @@
 #include "client/write_flow.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 
 Task<Result<LogPosition>> WriteFlow::Transfer(WriteRequest message, TimePoint start_time) {
   const FlowKind kind = message.is_parity ? FlowKind::kParity : FlowKind::kWrite;
@@ -47,4 +47,4 @@ Payload BorrowPayload(std::span<const ByteView> buffers) {
   return payload;
 }
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

@@ -2,7 +2,7 @@
 
 #include "client/client_flow.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 
 // One attempt of a write flow: request, Ready, one chunk for each credit, WriteAck. A subclass
 // supplies the chunks.
@@ -32,4 +32,4 @@ class WriteFlow : public ClientFlow {
 // Returns a payload that refers to `buffers` without owning them.
 Payload BorrowPayload(std::span<const ByteView> buffers);
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

@@ -2,7 +2,7 @@
 
 #include "client/extent_list.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 
 WriteOrder::Entry::Entry(WriteOrder& order, FileId file, std::span<const WriteExtent> extents,
                          std::vector<std::uint64_t> share_sizes)
@@ -45,4 +45,4 @@ WriteOrder::Entry* WriteOrder::Entry::FindPredecessor(std::uint32_t stripe_index
   return nullptr;
 }
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

@@ -10,7 +10,7 @@
 #include "protocol/layout.h"
 #include "stripeflow/types.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 
 // Orders the overlapping writes of one client. A write asks a home for a version only after every
 // earlier overlapping write has all its versions from that home, so other homes never delay it.
@@ -50,4 +50,4 @@ class WriteOrder {
   std::map<FileId, std::list<Entry*>> entries_by_file_;
 };
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

@@ -6,7 +6,7 @@
 #include "client/scattered_bytes.h"
 #include "client/server_selector.h"
 
-namespace stripeflow {
+namespace stripeflow::client {
 namespace {
 
 // Each member needs a preferred server, as its home or its delegate, and so does the parity.
@@ -82,4 +82,4 @@ void WriteSlice::PlanParity() {
   }
 }
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client

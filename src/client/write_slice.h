@@ -7,7 +7,7 @@
 #include "client/share.h"
 
 // The fragments and parity groups of one slice of a write.
-namespace stripeflow {
+namespace stripeflow::client {
 
 struct PendingGroup;
 
@@ -63,4 +63,4 @@ struct WriteSlice {
   std::vector<PendingGroup> groups;
 };
 
-}  // namespace stripeflow
+}  // namespace stripeflow::client
