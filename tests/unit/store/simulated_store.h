@@ -1,0 +1,115 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <memory>
+
+#include "simulator/drive.h"
+#include "simulator/simulator.h"
+#include "store/log_device.h"
+#include "unit/store/test_records.h"
+
+// Evaluates a Status or Result, and shows its message on failure.
+#define EXPECT_OK(...) EXPECT_EQ(::stripeflow::GetStatus(__VA_ARGS__).message(), "")
+#define ASSERT_OK(...) ASSERT_EQ(::stripeflow::GetStatus(__VA_ARGS__).message(), "")
+#define EXPECT_ERROR(expected_code, ...) \
+  EXPECT_EQ(::stripeflow::GetStatus(__VA_ARGS__).code(), expected_code)
+
+namespace stripeflow::store_test {
+
+inline constexpr std::size_t kChunkSize = 8 * kKiB;
+inline constexpr std::uint32_t kSegmentSize = 128 * kKiB;
+
+// A small store on a simulated drive, with blocking calls.
+class SimulatedStore {
+ public:
+  explicit SimulatedStore(std::uint64_t seed = 1) : simulator(seed), drive(simulator) {}
+
+  template <typename T>
+  T RunTask(Task<T> task) {
+    return simulator.RunTask(std::move(task));
+  }
+  EventLoop& loop() { return process_->loop(); }
+
+  // Ends the current process, if any, and recovers the store in a new one.
+  Status Open() {
+    Kill();
+    process_ = std::make_unique<simulator::Process>(simulator, "server");
+    SF_ASSIGN_OR_RETURN(store, RunTask(OpenStore(loop(), drive.OpenDevices(loop()), options)));
+    return {};
+  }
+  Status Restart() {
+    SF_RETURN_IF_ERROR(Open());
+    return RunTask(store->Start(kIdentity, ++incarnation));
+  }
+  void Kill() {
+    store.reset();
+    process_.reset();
+  }
+  void LosePower() {
+    Kill();
+    drive.LosePower();
+  }
+  // Also drops the index updates since the last checkpoint, so that recovery must replay them all.
+  void LosePowerAndIndexUpdates(const simulator::IndexContents& checkpoint) {
+    LosePower();
+    drive.contents().index = checkpoint;
+  }
+
+  Result<Commit> Append(Record record) { return RunTask(AppendRecord(loop(), *store, std::move(record))); }
+  // Appends all at once, and returns the first error.
+  template <typename T>
+  Status AppendAll(const std::vector<T>& records) {
+    std::vector<Task<Result<Commit>>> appends;
+    appends.reserve(records.size());
+    for (const T& record : records) appends.push_back(AppendRecord(loop(), *store, record));
+    for (const Result<Commit>& commit : RunTask(WhenAll(std::move(appends)))) SF_RETURN_IF_ERROR(commit);
+    return {};
+  }
+  Status Verify(const PutFragment& expected) { return RunTask(VerifyFragment(*store, expected)); }
+  // Reads all at once, and returns the first error.
+  Status VerifyAll(const std::vector<PutFragment>& fragments) {
+    std::vector<Task<Status>> reads;
+    reads.reserve(fragments.size());
+    for (const PutFragment& fragment : fragments) reads.push_back(VerifyFragment(*store, fragment));
+    for (const Status& status : RunTask(WhenAll(std::move(reads)))) SF_RETURN_IF_ERROR(status);
+    return {};
+  }
+  DataAddress GetAddress(const PutFragment& put) {
+    return RunTask(store->GetFragment(put.file, put.entry.fragment.GetKey()))->value().address;
+  }
+  void FlipBit(std::uint32_t segment, std::uint32_t offset) {
+    const LogGeometry geometry{.segment_size = options.segment_size};
+    drive.contents().log.FlipBit(geometry.GetDiskOffset(segment, offset), 0);
+  }
+
+  simulator::Simulator simulator;
+  simulator::Drive drive;
+  StoreOptions options = {.capacity = 32 * kSegmentSize,
+                          .chunk_size = kChunkSize,
+                          .segment_size = kSegmentSize,
+                          .read_cache_size = 64 * kChunkSize};
+  Incarnation incarnation = 0;
+
+ private:
+  std::unique_ptr<simulator::Process> process_;
+
+ public:
+  std::unique_ptr<Store> store;
+};
+
+class StoreTest : public testing::Test, public SimulatedStore {
+ protected:
+  void SetUp() override { ASSERT_OK(Restart()); }
+};
+
+// Consecutive full chunks of `file`, with versions that differ between files.
+inline std::vector<PutFragment> MakeChunks(FileId file, std::size_t count) {
+  std::vector<PutFragment> chunks;
+  for (std::size_t index = 0; index < count; ++index) {
+    chunks.push_back(MakeFragment(file, (file << 20) + index, {{index * kChunkSize, kChunkSize}}));
+  }
+  return chunks;
+}
+
+}  // namespace stripeflow::store_test

@@ -1,0 +1,95 @@
+#include "unit/store/simulated_store.h"
+
+namespace stripeflow::store_test {
+namespace {
+
+class SpaceTest : public StoreTest {
+ protected:
+  // Alternates between files 1 and 2 until ENOSPC. Returns the chunks of file 2.
+  std::vector<PutFragment> FillDisk() {
+    const std::size_t max_count = options.capacity / kChunkSize;
+    const std::vector<PutFragment> first = MakeChunks(1, max_count);
+    std::vector<PutFragment> second = MakeChunks(2, max_count);
+    std::size_t count = 0;
+    Status status;
+    while ((status = AppendAll<PutFragment>({first.at(count), second.at(count)})).ok()) ++count;
+    EXPECT_ERROR(ENOSPC, status);
+    second.resize(count);
+    return second;
+  }
+};
+
+TEST_F(SpaceTest, AStoreWithoutDataAllocatesNothing) {
+  ASSERT_OK(Append(SetVariable{Variable::kEventRevision, 1}));
+  simulator.RunFor(10s);
+  EXPECT_EQ(drive.contents().allocated_size, 0);
+}
+
+TEST_F(SpaceTest, AFullDiskAcceptsADeletionAndThenData) {
+  const std::vector<PutFragment> survivors = FillDisk();
+  EXPECT_LT(store->GetStatistics().available_bytes, 2 * kChunkSize);
+  EXPECT_FALSE(store->HasFreeSpace(kChunkSize));
+  ASSERT_OK(Append(MakeDeletion(1)));
+  const std::vector<PutFragment> added = MakeChunks(3, survivors.size());
+  ASSERT_OK(AppendAll(added));
+  EXPECT_GT(store->GetStatistics().cleaned_bytes, 0);
+  LosePower();
+  ASSERT_OK(Restart());
+  EXPECT_OK(VerifyAll(survivors));
+  EXPECT_OK(VerifyAll(added));
+}
+
+TEST_F(SpaceTest, AFullDiskAcceptsAnyNumberOfControlRecords) {
+  const std::vector<PutFragment> survivors = FillDisk();
+  for (std::uint64_t end = 1; end <= 2 * options.capacity / kBlockSize; ++end) {
+    ASSERT_OK(Append(MakeMark(1, end)));
+  }
+  EXPECT_OK(VerifyAll(survivors));
+}
+
+TEST_F(SpaceTest, AFullFileSystemGivesEnospcUntilItHasRoom) {
+  drive.options().capacity = kFirstSegmentOffset + 12 * kSegmentSize;
+  const std::vector<PutFragment> survivors = FillDisk();
+  EXPECT_OK(Append(MakeMark(1, 1)));
+  drive.options().capacity *= 2;
+  simulator.RunFor(2s);
+  EXPECT_OK(AppendAll(MakeChunks(3, 100)));
+  EXPECT_OK(VerifyAll(survivors));
+}
+
+TEST_F(SpaceTest, RotatingFilesReuseSegmentsWithoutCleaning) {
+  for (FileId file = 1; file <= 30; ++file) {
+    ASSERT_OK(AppendAll(MakeChunks(file, 100)));
+    ASSERT_OK(Append(MakeDeletion(file - 1)));
+  }
+  EXPECT_EQ(store->GetStatistics().cleaned_bytes, 0);
+  EXPECT_LT(drive.contents().allocated_size, options.capacity);
+  EXPECT_OK(VerifyAll(MakeChunks(30, 100)));
+}
+
+TEST_F(SpaceTest, AnAddressInAReusedSegmentGivesEagain) {
+  ASSERT_OK(AppendAll(MakeChunks(1, 50)));
+  const DataAddress address = GetAddress(MakeChunks(1, 1)[0]);
+  ASSERT_OK(RunTask(store->ReadData(address, IoPriority::kForeground)));
+  ASSERT_OK(Append(MakeDeletion(1)));
+  simulator.RunFor(2s);
+  EXPECT_ERROR(EAGAIN, RunTask(store->ReadData(address, IoPriority::kForeground)));
+  EXPECT_ERROR(EAGAIN, RunTask(store->ReadData(address, IoPriority::kBackground)));
+}
+
+TEST_F(SpaceTest, CleaningKeepsDamageDetectableAndSkipsAnUnreadableSegment) {
+  std::vector<PutFragment> survivors = FillDisk();
+  const PutFragment damaged = survivors[survivors.size() / 2];
+  survivors.erase(survivors.begin() + survivors.size() / 2);
+  const DataAddress address = GetAddress(damaged);
+  FlipBit(address.segment, address.offset);
+  FlipBit(GetAddress(survivors.front()).segment, 20);
+  ASSERT_OK(Append(MakeDeletion(1)));
+  ASSERT_OK(AppendAll(MakeChunks(3, survivors.size() * 9 / 10)));
+  EXPECT_NE(GetAddress(damaged), address);
+  EXPECT_ERROR(EIO, Verify(damaged));
+  EXPECT_OK(VerifyAll(survivors));
+}
+
+}  // namespace
+}  // namespace stripeflow::store_test
