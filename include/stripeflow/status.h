@@ -40,7 +40,7 @@ class [[nodiscard]] Result {
            !std::is_same_v<std::decay_t<U>, Result> && std::is_convertible_v<U, T>)
       // NOLINTNEXTLINE(bugprone-forwarding-reference-overload): the constraint excludes Result.
       Result(U&& value)
-      : value_(std::forward<U>(value)) {}
+      : value_(std::in_place, std::forward<U>(value)) {}
   Result(Status error) : status_(std::move(error)) {
     if (status_.ok()) std::abort();
   }
