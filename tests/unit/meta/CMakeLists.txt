@@ -1,0 +1,1 @@
+stripeflow_add_test(meta sf_meta sf_meta_client sf_simulator)

@@ -1,0 +1,73 @@
+#include <set>
+
+#include "unit/meta/meta_fixture.h"
+
+namespace stripeflow::meta {
+namespace {
+
+class EventLogTest : public MetaFixture {
+ protected:
+  EventLogTest() : MetaFixture(Redundancy::kNone) { StartServers(4); }
+
+  Task<FileInfo> CreateAndRemove(std::string name, std::uint32_t stripe_count) {
+    const CreateRequest create{.path = {.path = name}, .stripe_count = stripe_count};
+    const Result<CreateReply> created = co_await client_->meta.Call(create, GetDeadline());
+    const RemoveRequest remove{create.path};
+    const Result<RemoveReply> removed = co_await client_->meta.Remove(remove, GetDeadline());
+    EXPECT_TRUE(removed.ok());
+    co_return created->file;
+  }
+};
+
+TEST_F(EventLogTest, EachServerGetsItsEventsOnceAndInOrder) {
+  std::vector<Task<FileInfo>> tasks;
+  for (int index = 0; index < 10000; ++index)
+    tasks.push_back(CreateAndRemove(std::to_string(index), 1));
+  std::multiset<FileId> expected;
+  for (const FileInfo& file : RunTask(WhenAll(std::move(tasks)))) {
+    if (std::ranges::count(file.layout.servers, 2) > 0) expected.insert(file.id);
+  }
+  ASSERT_NEAR(expected.size(), 5000, 100);
+  // First with some events still unsorted, then with all of them sorted.
+  for (int round = 0; round < 2; ++round) {
+    const std::vector<FileEvent> events = ReadEvents(2);
+    EXPECT_TRUE(std::ranges::is_sorted(events, {}, &FileEvent::revision));
+    std::multiset<FileId> files;
+    for (const FileEvent& event : events) files.insert(event.file);
+    EXPECT_EQ(files, expected);
+    simulator_.RunFor(3s);
+  }
+  EXPECT_EQ(CountKeys(kNewEvents), 0);
+}
+
+TEST_F(EventLogTest, HeartbeatCarriesOnlyLaterEvents) {
+  RunTask(CreateAndRemove("first", 4));
+  HeartbeatRequest heartbeat = heartbeats_[0];
+  heartbeat.events_after_revision = Call(heartbeat)->events.through_revision;
+  const FileId second = RunTask(CreateAndRemove("second", 4)).id;
+  const FileEventPage page = Call(heartbeat)->events;
+  ASSERT_EQ(page.events.size(), 1);
+  EXPECT_EQ(page.events[0].file, second);
+  EXPECT_FALSE(page.has_more);
+  EXPECT_EQ(Register(MakeRegistration(9))->published.event_revision, page.through_revision);
+  EXPECT_EQ(GetCode(GetFileEventsRequest{0, -1}), EINVAL);
+}
+
+TEST_F(EventLogTest, EventIsTrimmedOnceEveryServerHasAppliedIt) {
+  RunTask(CreateAndRemove("first", 4));
+  RunTask(CreateAndRemove("second", 4));
+  const std::vector<FileEvent> events = ReadEvents(0);
+  for (const ServerId server : {0, 1, 2})
+    heartbeats_[server].progress.event_revision = events[1].revision;
+  simulator_.RunFor(5s);
+  EXPECT_EQ(CountKeys(kEvents), 2);
+  heartbeats_[3].progress.event_revision = events[0].revision;
+  simulator_.RunFor(5s);
+  EXPECT_EQ(CountKeys(kEvents), 1);
+  heartbeats_[3].progress.event_revision = events[1].revision;
+  simulator_.RunFor(5s);
+  EXPECT_EQ(CountKeys(kEvents), 0);
+}
+
+}  // namespace
+}  // namespace stripeflow::meta

@@ -1,0 +1,47 @@
+#include "meta/placement.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+namespace stripeflow::meta {
+namespace {
+
+ClusterView MakeView(ServerId server_count, Redundancy redundancy = Redundancy::kParity) {
+  ClusterView view{.settings = {.redundancy = redundancy}};
+  for (ServerId id = 0; id < server_count; ++id)
+    view.servers.push_back({.id = id, .is_live = true});
+  return view;
+}
+
+TEST(PlacementTest, ServerSetHasTheStripeAndDistinctSpares) {
+  const Layout wide = *ChooseLayout(MakeView(1000), 7, 0, 0);
+  EXPECT_EQ(wide.stripe_size, 64 * kKiB);
+  EXPECT_EQ(wide.stripe_count, 64);
+  EXPECT_EQ(std::set(wide.servers.begin(), wide.servers.end()).size(), 67);
+  EXPECT_EQ(ChooseLayout(MakeView(16), 7, 0, 1)->servers.size(), 4);
+  EXPECT_EQ(ChooseLayout(MakeView(16, Redundancy::kNone), 7, 0, 1)->servers.size(), 2);
+  EXPECT_EQ(ChooseLayout(MakeView(2), 7, 0, 8)->stripe_count, 2);
+}
+
+TEST(PlacementTest, ConsecutiveFilesStartOnEveryServer) {
+  for (const ServerId server_count : {2, 16, 64, 128, 1000}) {
+    const ClusterView view = MakeView(server_count);
+    std::set<ServerId> first_servers;
+    for (FileId id = 5000; id < 5000 + server_count; ++id) {
+      first_servers.insert(ChooseLayout(view, id, 0, 0)->servers[0]);
+    }
+    EXPECT_EQ(first_servers.size(), server_count);
+  }
+}
+
+TEST(PlacementTest, InvalidParametersAreRefused) {
+  EXPECT_EQ(ChooseLayout(MakeView(4), 7, 1000, 0).status().code(), EINVAL);
+  EXPECT_EQ(ChooseLayout(MakeView(4), 7, 2 * kMaxStripeSize, 0).status().code(), EINVAL);
+  EXPECT_EQ(ChooseLayout(MakeView(4), 7, 0, kMaxServerSetSize + 1).status().code(), EINVAL);
+  EXPECT_EQ(ChooseLayout(MakeView(0, Redundancy::kNone), 7, 0, 0).status().code(),
+            kMetaUnavailableError);
+}
+
+}  // namespace
+}  // namespace stripeflow::meta
