@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "server/commit_record.h"
+#include "store/commit_record.h"
 
 namespace stripeflow {
 namespace {

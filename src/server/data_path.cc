@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "server/commit_record.h"
+#include "store/commit_record.h"
 
 namespace stripeflow {
 namespace {
@@ -12,16 +12,6 @@ constexpr int kFloorUpdateCountPerLifetime = 16;
 // The margin covers the error between a client's clock rate and the server's.
 Duration GetFloorDelay(const ClusterSettings& settings) {
   return settings.GetVersionLifetime() * 9 / 8;
-}
-
-std::vector<PeerInfo> ListPeers(const ClusterView& view) {
-  std::vector<PeerInfo> peers;
-  peers.reserve(view.servers.size());
-  for (const ServerInfo& server : view.servers) {
-    peers.push_back(
-        {server.id, server.incarnation, server.address, server.is_live, server.needs_repair});
-  }
-  return peers;
 }
 
 RedundancyOptions MakeRedundancyOptions(const ServerOptions& options,
@@ -53,8 +43,7 @@ DataPath::DataPath(const Dependencies& dependencies, const ServerOptions& option
       versions_(loop_, registration.incarnation, store_.GetVariable(Variable::kVersionFloor),
                 GetFloorDelay(registration.view.settings)),
       redundancy_(loop_, dependencies.network, dependencies.service, store_, dependencies.meta,
-                  *this, MakeRedundancyOptions(options, registration),
-                  ListPeers(membership_.view())),
+                  *this, MakeRedundancyOptions(options, registration), membership_.view()),
       context_{loop_,
                dependencies.service,
                store_,
@@ -104,7 +93,7 @@ Task<> DataPath::LogVersionFloor(Duration interval) {
   }
 }
 
-void DataPath::UpdatePeers(const ClusterView& view) { redundancy_.UpdatePeers(ListPeers(view)); }
+void DataPath::UpdatePeers(const ClusterView& view) { redundancy_.UpdatePeers(view); }
 
 void DataPath::CollectMetrics(ServerMetrics& metrics) const {
   metrics.write_latencies = writes_.scheduler().latencies();

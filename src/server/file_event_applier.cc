@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "protocol/data_messages.h"
-#include "server/commit_record.h"
+#include "store/commit_record.h"
 
 namespace stripeflow {
 namespace {

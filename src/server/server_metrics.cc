@@ -127,7 +127,8 @@ void AddRedundancyMetrics(MetricList& list, const HandoffStatus& handoff,
                 statistics.remaining_file_count);
   list.AddValue("repaired_bytes_total", "Damaged data replaced", statistics.repaired_bytes);
   list.AddValue("protected_bytes_total", "Parity computed here", statistics.protected_bytes);
-  list.AddValue("freed_bytes_total", "Obsolete data and parity freed", statistics.freed_bytes);
+  list.AddValue("freed_records_total", "Obsolete fragments and parity freed",
+                statistics.freed_record_count);
   list.AddValue("unrecoverable_fragments", "Fragments known to be lost",
                 statistics.unrecoverable_fragment_count);
 }

@@ -122,6 +122,7 @@ Result<Record> WriteFlow::MakeFragmentRecord(Fragment fragment, ByteView data) c
   if (is_parity_) return MakeError(EINVAL, "a flow with is_parity carries a fragment");
   SF_RETURN_IF_ERROR(resources_.context.CheckFragment(fragment));
   SF_RETURN_IF_ERROR(CheckPayload(data, fragment.GetSize(), fragment.crc));
+  SF_RETURN_IF_ERROR(resources_.context.redundancy.CheckFragment(file_, fragment.GetKey()));
   return PutFragment{file_, {std::move(fragment)}};
 }
 
@@ -168,8 +169,8 @@ void WriteFlow::AppendMark() {
     if (!token.expired()) static_cast<WriteFlow&>(*flow).OnCommit(commit);
   };
   resources_.context.store.Append({.record = std::move(record),
-                                   .on_commit = std::move(on_commit),
-                                   .follows_queued_data = true});
+                                   .follows_queued_data = true,
+                                   .on_commit = std::move(on_commit)});
 }
 
 void WriteFlow::OnCommit(const Result<Commit>& commit) {

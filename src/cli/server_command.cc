@@ -1,0 +1,122 @@
+#include <spdlog/spdlog.h>
+
+#include "cli/command.h"
+#include "cli/signals.h"
+#include "net/tcp_network.h"
+#include "server/metrics_endpoint.h"
+#include "server/storage_server.h"
+#include "store/data_directory.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr std::uint32_t kMaxRingDepth = 64;
+constexpr std::size_t kMaxNetworkThreadCount = 64;
+
+class ServerCommand : public Command {
+ public:
+  void DefineOptions(OptionSet& options) override {
+    options.AddInteger("id", server_options_.server_id, "Server id", 0, kNoServer - 1).Require();
+    options.AddPath("data-directory", data_directory_, "Directory on this server's disk").Require();
+    options.AddSize("capacity", store_options_.capacity, "Size limit of the log", 1);
+    options.AddStringList("meta", server_options_.meta_addresses, "Metadata services")
+        .SetValueName("HOST:PORT,...")
+        .Require();
+    options.AddPath("key-file", key_file_, "File with the cluster key").Require();
+    options.AddString("listen", server_options_.listen_address, "Address to bind")
+        .SetValueName("HOST:PORT");
+    options
+        .AddString("advertise", server_options_.advertised_address,
+                   "Address for clients, if it is not the bound one; port 0 is the bound port")
+        .SetValueName("HOST:PORT");
+    options.AddString("metrics-listen", metrics_address_, "Address of /metrics and /health, or off")
+        .SetValueName("HOST:PORT");
+    options.AddSize("pool-size", server_options_.flows.write_pool_size, "Memory for write buffers");
+    options.AddSize("cache-size", store_options_.read_cache_size,
+                    "Memory for the read cache; reads in progress use up to half of it");
+    options.AddInteger("ring-depth", server_options_.flows.ring_depth, "Buffers for each flow", 1,
+                       kMaxRingDepth);
+    options.AddInteger("network-threads", network_thread_count_,
+                       "Threads for socket calls while the event loop is saturated", 1,
+                       kMaxNetworkThreadCount);
+  }
+
+  Status Run(const OptionSet& /*options*/) override {
+    SF_ASSIGN_OR_RETURN(server_options_.cluster_key, ReadKeyFile(key_file_));
+    for (const std::string& address : server_options_.meta_addresses) {
+      SF_RETURN_IF_ERROR(ValidateAddress(address).WithContext("--meta"));
+    }
+    server_options_.flows.read_pool_size = store_options_.read_cache_size / 2;
+    SF_ASSIGN_OR_RETURN(const auto loop, EpollLoop::Create());
+    return RunServer(*loop).WithContext(fmt::format("server {}", server_options_.server_id));
+  }
+
+ protected:
+  ServerOptions server_options_;
+
+ private:
+  Status RunServer(EpollLoop& loop) {
+    StorageServer* running_server = nullptr;
+    bool is_stop_requested = false;
+    SF_ASSIGN_OR_RETURN(const auto signals, TerminationHandler::Create(loop, [&] {
+                          is_stop_requested = true;
+                          if (running_server != nullptr) running_server->RequestStop();
+                        }));
+    const std::unique_ptr<Network> network = CreateTcpNetwork(loop, network_thread_count_);
+    SF_ASSIGN_OR_RETURN(const DirectoryStore directory,
+                        loop.RunTask(OpenDataDirectory(loop, data_directory_, store_options_)));
+    if (is_stop_requested) return {};
+    server_options_.lock_id = directory.lock_id;
+
+    std::unique_ptr<MetricsEndpoint> endpoint;
+    if (metrics_address_ != "off") {
+      SF_ASSIGN_OR_RETURN(endpoint, MetricsEndpoint::Create(loop, metrics_address_, [&] {
+                            return running_server->GetMetrics();
+                          }));
+      server_options_.metrics_address = endpoint->address();
+      spdlog::info("server {}: metrics on http://{}/metrics", server_options_.server_id,
+                   endpoint->address());
+    }
+    StorageServer server(loop, *network, *directory.store, server_options_);
+    running_server = &server;
+    return loop.RunTask(server.Run());
+  }
+
+  StoreOptions store_options_;
+  std::size_t network_thread_count_ = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 4U);
+  std::string data_directory_;
+  std::string key_file_;
+  std::string metrics_address_ = "127.0.0.1:0";
+};
+
+class ReplaceServerCommand final : public ServerCommand {
+ public:
+  void DefineOptions(OptionSet& options) override {
+    ServerCommand::DefineOptions(options);
+    server_options_.is_replacement = true;
+    options.AddFlag("accept-data-loss", server_options_.accepts_data_loss,
+                    "Without parity: admit the disk, and answer EIO for the data that is lost");
+  }
+};
+
+const CommandRegistration<ServerCommand> kServerRegistration({
+    .name = "server",
+    .summary = "Run a storage server",
+    .details = "Serves one disk in the foreground. SIGTERM or SIGINT stops it cleanly.",
+    .examples = {"stripeflow server --config /etc/stripeflow/server-0.toml",
+                 "stripeflow server --id 3 --data-directory /data/3 --capacity 8TB "
+                 "--listen 10.0.0.13:7400 --meta 10.0.0.1:7300 --key-file cluster.key"},
+    .has_config_file = true,
+});
+
+const CommandRegistration<ReplaceServerCommand> kReplaceRegistration({
+    .name = "server replace",
+    .summary = "Run a storage server that takes over an existing server id",
+    .details = "Waits until the old process's lease has expired, then serves and rebuilds the old "
+               "disk's data from parity. Afterwards, start it as `stripeflow server`.",
+    .examples = {"stripeflow server replace --config /etc/stripeflow/server-3.toml"},
+    .has_config_file = true,
+});
+
+}  // namespace
+}  // namespace stripeflow

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "base/async.h"
+#include "store/store.h"
+
+namespace stripeflow {
+
+// Appends a record as soon as the task starts, and waits until it is durable.
+inline Task<Result<Commit>> CommitRecord(EventLoop& loop, Store& store, Record record,
+                                         SharedBytes data = {},
+                                         IoPriority priority = IoPriority::kForeground) {
+  const Promise<Result<Commit>> outcome(loop);
+  store.Append({.record = std::move(record),
+                .data = std::move(data),
+                .priority = priority,
+                .on_commit = [outcome](Result<Commit> commit) { outcome.Set(std::move(commit)); }});
+  co_return co_await outcome.Wait();
+}
+
+}  // namespace stripeflow

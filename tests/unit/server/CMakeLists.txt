@@ -1,0 +1,1 @@
+stripeflow_add_test(server sf_meta sf_server sf_simulator)

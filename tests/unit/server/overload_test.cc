@@ -1,0 +1,216 @@
+#include <algorithm>
+
+#include "unit/server/server_fixture.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr std::size_t kCallSize = 8 * kTestChunkSize;
+constexpr std::size_t kDiskRate = 8 * kMiB;
+
+// All times are virtual, so they are exact for the seed and independent of the machine.
+class OverloadTest : public ServerFixture {
+ protected:
+  void StartCappedCluster() {
+    StartCluster();
+    drive_.options().bytes_per_second = kDiskRate;
+    data_ = GenerateData(kCallSize);
+  }
+
+  // Starts one call on a new client, and appends its index to `finish_order_` when it succeeds.
+  void StartWriter(Duration age = {}) {
+    WriteRequest request = MakeWriteRequest(file_, kCallSize);
+    request.age_us = age / 1us;
+    const std::size_t index = writer_count_++;
+    scope_.Spawn(AddClient().Write(request, index * kCallSize, data_),
+                 [this, index](const Result<WriteAck>& ack) {
+                   EXPECT_TRUE(ack.ok()) << ack.status().message();
+                   finish_order_.push_back(index);
+                 });
+  }
+
+  Duration WaitForWriters() {
+    const TimePoint start_time = simulator_.Now();
+    EXPECT_TRUE(simulator_.RunUntil([&] { return finish_order_.size() == writer_count_; }));
+    return simulator_.Now() - start_time;
+  }
+
+  // The client sends `request` and is paused before it sees the answer.
+  template <typename Request>
+  void StartPausedClients(std::size_t count, const Request& request) {
+    for (std::size_t index = 0; index < count; ++index) {
+      RawClient& client = AddClient();
+      ASSERT_TRUE(Run(client.Call(PingRequest{})).ok());
+      paused_streams_.emplace_back(client.channel()).Send(request);
+      simulator_.RunFor(10us);
+      client.process().Pause();
+    }
+  }
+
+  std::string data_;
+  std::size_t writer_count_ = 0;
+  std::vector<std::size_t> finish_order_;
+  std::list<RawStream> paused_streams_;
+  TaskScope scope_;
+};
+
+TEST_F(OverloadTest, CallsFinishInArrivalOrderWithinThePool) {
+  constexpr std::size_t kWriterCount = 400;
+  StartCappedCluster();
+  std::uint64_t max_used_size = 0;
+  for (std::size_t index = 0; index < kWriterCount; ++index) {
+    StartWriter();
+    simulator_.RunFor(2ms);
+    max_used_size = std::max(max_used_size, GetStatus().writes.buffer_used_bytes);
+  }
+  WaitForWriters();
+  EXPECT_LE(max_used_size, options_.flows.write_pool_size);
+  EXPECT_EQ(GetStatus().revoked_credit_count, 0U);
+  for (std::size_t position = 0; position < kWriterCount; ++position) {
+    EXPECT_NEAR(finish_order_[position], position, kTestBufferCount / kDefaultRingDepth);
+  }
+}
+
+TEST_F(OverloadTest, RetryKeepsItsQueuePosition) {
+  StartCappedCluster();
+  for (int index = 0; index < 100; ++index) StartWriter();
+  simulator_.RunFor(10ms);
+  StartWriter(/*age=*/1s);
+  WaitForWriters();
+  EXPECT_LT(std::ranges::find(finish_order_, 100) - finish_order_.begin(), 20);
+}
+
+TEST_F(OverloadTest, QueuedFlowLearnsDelayAndRate) {
+  StartCappedCluster();
+  for (int index = 0; index < 200; ++index) StartWriter();
+  simulator_.RunFor(1s);
+  RawStream stream(client_.channel());
+  const TimePoint start_time = simulator_.Now();
+  OpenWrite(stream, MakeWriteRequest(file_, 1));
+  const double wait_us = (simulator_.Now() - start_time) / 1us;
+  ASSERT_EQ(stream.queued_notices().size(), 1U);
+  EXPECT_NEAR(stream.queued_notices()[0].queue_delay_us, wait_us, wait_us / 2);
+  EXPECT_NEAR(stream.queued_notices()[0].rate_kib_per_s * kKiB, kDiskRate, kDiskRate / 3);
+}
+
+TEST_F(OverloadTest, FullTableAnswersBusyAndAdmitsOlderCall) {
+  options_.flows.max_flow_count = 20;
+  options_.flows.credit_timeout = 1min;
+  StartCappedCluster();
+  StartPausedClients(19, MakeWriteRequest(file_, kCallSize));
+  RawStream youngest(client_.channel());
+  youngest.Send(MakeWriteRequest(file_, kCallSize));
+  RawStream refused(client_.channel());
+  refused.Send(MakeWriteRequest(file_, kCallSize));
+  EXPECT_GT(Run(refused.Receive<Busy>())->retry_after_us, 0U);
+
+  WriteRequest old_request = MakeWriteRequest(file_, kCallSize);
+  old_request.age_us = 1'000'000;
+  RawStream retry(client_.channel());
+  retry.Send(old_request);
+  EXPECT_TRUE(Run(youngest.Receive<Busy>()).ok());
+  EXPECT_EQ(GetStatus().writes.active_count, 20U);
+  EXPECT_EQ(GetStatus().writes.busy_count, 2U);
+}
+
+TEST_F(OverloadTest, OneConnectionCannotTakeAllFlowsOrBuffers) {
+  options_.flows.max_flow_count_per_session = 10;
+  StartCappedCluster();
+  for (int index = 0; index < 11; ++index) {
+    paused_streams_.emplace_back(client_.channel()).Send(MakeWriteRequest(file_, kCallSize));
+  }
+  EXPECT_TRUE(Run(paused_streams_.back().Receive<Busy>()).ok());
+  StartWriter();
+  EXPECT_LT(WaitForWriters(), options_.flows.credit_timeout);
+}
+
+TEST_F(OverloadTest, PausedWritersLoseTheirCreditsAndOthersProceed) {
+  options_.flows.write_pool_size = 1024 * kTestChunkSize;
+  StartCappedCluster();
+  StartPausedClients(500, MakeWriteRequest(file_, kCallSize));
+  StartWriter();
+  EXPECT_LT(WaitForWriters(), 2 * options_.flows.credit_timeout);
+  EXPECT_GT(GetStatus().revoked_credit_count, 0U);
+}
+
+TEST_F(OverloadTest, LateDataOnRevokedCreditIsDrainedAndAnsweredRetry) {
+  StartCappedCluster();
+  RawStream stream(client_.channel());
+  const Ready ready = OpenWrite(stream, MakeWriteRequest(file_, kCallSize));
+  client_.process().Pause();
+  StartPausedClients(10, MakeWriteRequest(file_, kCallSize));
+  ASSERT_TRUE(simulator_.RunUntil([&] { return GetStatus().revoked_credit_count > 0; }));
+  const std::uint32_t session_count = GetStatus().session_count;
+
+  simulator_.fabric().PartitionOneWay("server", "client");
+  client_.process().Resume();
+  const std::uint64_t received_size = simulator_.fabric().GetReceivedSize("server");
+  stream.SendFragment(ready.grant.version, 0, GenerateData(kTestChunkSize));
+  simulator_.RunFor(10ms);
+  simulator_.fabric().HealAll();
+  EXPECT_EQ(Run(stream.Receive<WriteAck>()).status().code(), kRetryError);
+  EXPECT_GT(simulator_.fabric().GetReceivedSize("server"), received_size + kTestChunkSize);
+  EXPECT_EQ(GetStatus().session_count, session_count);
+  EXPECT_EQ(Read(0, 1), std::string(1, '\0'));
+}
+
+TEST_F(OverloadTest, UnusedCreditsAreKeptWhileNobodyWaits) {
+  StartCappedCluster();
+  RawStream stream(client_.channel());
+  const Ready ready = OpenWrite(stream, MakeWriteRequest(file_, 1));
+  simulator_.RunFor(30s);
+  stream.SendFragment(ready.grant.version, 0, "x");
+  EXPECT_TRUE(Run(stream.Receive<WriteAck>()).ok());
+}
+
+TEST_F(OverloadTest, SlowLinkIsNotMistakenForPausedClients) {
+  StartCappedCluster();
+  simulator_.fabric().SetBandwidth("server", 512 * kKiB);
+  for (int index = 0; index < 40; ++index) StartWriter();
+  WaitForWriters();
+  EXPECT_EQ(GetStatus().revoked_credit_count, 0U);
+}
+
+TEST_F(OverloadTest, ReadersThatStopReadingAreClosedAndOthersProceed) {
+  simulator_.fabric().options().socket_buffer_size = kTestChunkSize;
+  options_.flows.read_pool_size = 1024 * kTestChunkSize;
+  StartCappedCluster();
+  Write(0, data_);
+  StartPausedClients(300, MakeReadRequest(file_, {0, kCallSize}, kDefaultRingDepth));
+  EXPECT_LE(GetStatus().reads.buffer_used_bytes, options_.flows.read_pool_size);
+  const TimePoint start_time = simulator_.Now();
+  EXPECT_TRUE(Read(0, kCallSize) == data_);
+  EXPECT_LT(simulator_.Now() - start_time, 4 * options_.flows.credit_timeout);
+  simulator_.RunFor(2 * options_.stall_timeout);
+  EXPECT_EQ(GetStatus().reads.buffer_used_bytes, 0U);
+  EXPECT_EQ(GetStatus().session_count, 1U);
+}
+
+TEST_F(OverloadTest, WriteBacklogDelaysNeitherReadsNorControlCallsNorParity) {
+  StartCappedCluster();
+  Write(1000 * kCallSize, "data");
+  for (int index = 0; index < 400; ++index) StartWriter();
+  simulator_.RunFor(100ms);
+  EXPECT_EQ(Read(1000 * kCallSize, 4), "data");
+  EXPECT_EQ(GetSize(), 1000 * kCallSize + 4);
+  EXPECT_TRUE(Run(client_.Call(MarkRequest{{file_}, {0, MakeStamp(1, 0), 1}})).ok());
+  WriteRequest parity_request = MakeWriteRequest(file_, 1);
+  parity_request.is_parity = true;
+  RawStream parity(client_.channel());
+  OpenWrite(parity, parity_request);
+  EXPECT_LT(finish_order_.size(), 50U);
+}
+
+TEST_F(OverloadTest, ReadBacklogDoesNotDelayWrites) {
+  simulator_.fabric().options().socket_buffer_size = kTestChunkSize;
+  options_.flows.credit_timeout = 1min;
+  StartCappedCluster();
+  Write(0, data_);
+  StartPausedClients(50, MakeReadRequest(file_, {0, kCallSize}, kDefaultRingDepth));
+  StartWriter();
+  EXPECT_LT(WaitForWriters(), 1s);
+  EXPECT_EQ(GetStatus().reads.active_count, 50U);
+}
+
+}  // namespace
+}  // namespace stripeflow
