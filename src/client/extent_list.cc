@@ -32,7 +32,7 @@ void Overwrite(std::map<std::uint64_t, WriteExtent>& visible, const WriteExtent&
 }
 
 ReadExtent ClipExtent(const ReadExtent& extent, std::uint64_t file_size) {
-  if (extent.offset >= file_size) return {};
+  if (extent.offset >= file_size || extent.data.empty()) return {};
   return {extent.offset, extent.data.first(std::min<std::uint64_t>(extent.data.size(),
                                                                    file_size - extent.offset))};
 }

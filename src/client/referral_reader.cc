@@ -1,19 +1,15 @@
 #include "client/referral_reader.h"
 
 #include <algorithm>
+#include <functional>
 #include <map>
 
 #include "client/server_request.h"
 #include "client/server_selector.h"
+#include "protocol/member_xor.h"
 
 namespace stripeflow::client {
 namespace {
-
-Status VerifyFragment(const Fragment& fragment, ByteView data, ServerId source) {
-  if (data.size() == fragment.GetSize() && ComputeCrc32c(data) == fragment.crc) return {};
-  return MakeError(EIO, "fragment at local offset={} of server {}, from server {}, is damaged",
-                   fragment.extents[0].offset, fragment.home, source);
-}
 
 // Calls a server that the read can do without, and gives up if it is down or overdue.
 template <typename Message>
@@ -35,7 +31,7 @@ Task<Result<ByteVector>> FetchCopy(Call& call, ServerId server, const Fragment& 
   const FetchFragmentRequest request{.file = call.file(), .key = fragment.GetKey()};
   ByteVector data;
   SF_CO_RETURN_IF_ERROR(co_await CallOptionalSource(call, server, request, data));
-  SF_CO_RETURN_IF_ERROR(VerifyFragment(fragment, data, server));
+  SF_CO_RETURN_IF_ERROR(CheckFragmentData(fragment, data));
   co_return data;
 }
 
@@ -44,7 +40,7 @@ Task<Result<ByteVector>> FetchFromHome(Call& call, const Fragment& fragment) {
   ByteVector data;
   SF_CO_RETURN_IF_ERROR(
       co_await CallServer(call, fragment.home, "fetch", request, RetryPolicy::kAlways, &data));
-  SF_CO_RETURN_IF_ERROR(VerifyFragment(fragment, data, fragment.home));
+  SF_CO_RETURN_IF_ERROR(CheckFragmentData(fragment, data));
   co_return data;
 }
 
@@ -76,23 +72,14 @@ ServerId GetLikelySource(const GroupMember& member) {
   return member.delegate ? member.delegate->server : member.fragment.home;
 }
 
-Task<Status> FetchAndXorMember(Call& call, const GroupMember& member, ByteVector& target) {
-  Result<ByteVector> data = co_await FetchCopy(call, GetLikelySource(member), member.fragment);
-  if (!data.ok() && member.delegate) {
-    data = co_await FetchCopy(call, member.fragment.home, member.fragment);
-  }
-  if (data.ok()) XorInto(target, *data);
-  co_return data.status();
-}
-
 bool IsHomeFaster(Call& call, const FragmentEntry& entry,
-                  const std::vector<const GroupMember*>& members_to_fetch) {
+                  const std::vector<GroupMember>& members_to_fetch) {
   if (entry.state != FragmentState::kStored) return false;
   const StragglerDetector& loads = call.servers().read_stragglers();
   const std::uint64_t size = entry.fragment.GetSize();
   // Charging every source for all fetched bytes accounts for the load that they add.
-  return std::ranges::any_of(members_to_fetch, [&](const GroupMember* member) {
-    return loads.GetExpectedTime(GetLikelySource(*member), members_to_fetch.size() * size) >
+  return std::ranges::any_of(members_to_fetch, [&](const GroupMember& member) {
+    return loads.GetExpectedTime(GetLikelySource(member), members_to_fetch.size() * size) >
            loads.GetExpectedTime(entry.fragment.home, size);
   });
 }
@@ -105,21 +92,19 @@ Task<Result<ByteVector>> Reconstruct(ReadSlice& slice, const FragmentEntry& entr
   SF_CO_ASSIGN_OR_RETURN(const ParityGroup group,
                          co_await CallOptionalSource(call, fragment.holder_hint, request, data));
   SF_CO_RETURN_IF_ERROR(ValidateGroup(group, fragment.holder_hint, data.size()));
-  std::vector<const GroupMember*> members_to_fetch;
+  std::vector<GroupMember> members_to_fetch;
   for (const GroupMember& member : group.members) {
     if (member.fragment.GetKey() == request.member) continue;
     const PayloadBuffers buffers = co_await FindInSlice(slice, member.fragment);
-    if (buffers.empty()) members_to_fetch.push_back(&member);
+    if (buffers.empty()) members_to_fetch.push_back(member);
     XorScatteredInto(data, buffers);
   }
   if (IsHomeFaster(call, entry, members_to_fetch)) co_return Status(kRetryError, "too costly");
-  TaskGroup fetches(call.loop());
-  for (const GroupMember* member : members_to_fetch) {
-    fetches.Spawn(FetchAndXorMember(call, *member, data));
-  }
-  SF_CO_RETURN_IF_ERROR(co_await fetches.Wait());
+  const FragmentFetcher fetch = std::bind_front(FetchCopy, std::ref(call));
+  SF_CO_RETURN_IF_ERROR(
+      co_await XorMembers(call.loop(), members_to_fetch, kMaxGroupMemberCount, fetch, data));
   data.resize(fragment.GetSize());
-  SF_CO_RETURN_IF_ERROR(VerifyFragment(fragment, data, fragment.holder_hint));
+  SF_CO_RETURN_IF_ERROR(CheckFragmentData(fragment, data));
   call.statistics().reconstructed_byte_count += data.size();
   co_return data;
 }

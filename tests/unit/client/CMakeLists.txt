@@ -1,0 +1,1 @@
+stripeflow_add_test(client sf_client sf_simulator)
