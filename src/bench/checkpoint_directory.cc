@@ -1,0 +1,80 @@
+#include "bench/checkpoint_directory.h"
+
+#include "tools/file_tree.h"
+#include "tools/parallel.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr const char* kManifestName = "stripeflow-bench.manifest";
+
+bool IsValid(const Workload& workload) {
+  return workload.pattern <= Pattern::kStrided && workload.rank_count > 0 &&
+         workload.transfer_size > 0 && workload.total_size > 0;
+}
+
+}  // namespace
+
+Result<CheckpointDirectory> CheckpointDirectory::Connect(const BenchOptions& options,
+                                                         std::uint64_t seed, int open_flags) {
+  const std::string name =
+      options.phase ? options.name : fmt::format("{}-{:016x}", options.name, seed);
+  const std::optional<std::string> cluster_path = ParseClusterPath(options.directory);
+  if (!cluster_path) {
+    return CheckpointDirectory(CreateLocalFileSystem(open_flags), JoinPath(options.directory, name));
+  }
+  ClientOptions client_options = options.client;
+  client_options.timeout = std::chrono::ceil<std::chrono::milliseconds>(options.timeout);
+  SF_ASSIGN_OR_RETURN(auto file_system, ConnectClusterFileSystem(client_options));
+  return CheckpointDirectory(std::move(file_system), JoinPath(*cluster_path, name));
+}
+
+Status CheckpointDirectory::Prepare() const {
+  const Status status = file_system_->MakeDirectory(path_, 0755);
+  return status.code() == EEXIST ? RemoveFiles() : status;
+}
+
+Status CheckpointDirectory::WriteManifest(const Checkpoint& checkpoint) const {
+  SF_ASSIGN_OR_RETURN(
+      const auto file,
+      file_system_->Open(GetFilePath(kManifestName),
+                         {.can_write = true, .creates = true, .stripe_count = 1}));
+  SF_RETURN_IF_ERROR(file->Write(0, Encode(checkpoint)));
+  return file->Flush();
+}
+
+Result<Checkpoint> CheckpointDirectory::ReadManifest() const {
+  const std::string path = GetFilePath(kManifestName);
+  const auto file = file_system_->Open(path, {});
+  if (file.status().code() == ENOENT) {
+    return MakeError(ENOENT, "{} holds no complete checkpoint; run --phase write first",
+                     file_system_->FormatPath(path_));
+  }
+  SF_RETURN_IF_ERROR(file);
+  ByteVector bytes(kBlockSize);
+  SF_ASSIGN_OR_RETURN(const std::uint64_t size, (*file)->Read(0, bytes));
+  Result<Checkpoint> checkpoint = Decode<Checkpoint>(ByteView(bytes).first(size));
+  if (checkpoint.ok() && IsValid(checkpoint->writers)) return checkpoint;
+  return MakeError(EINVAL, "{} is not a valid manifest", file_system_->FormatPath(path));
+}
+
+Status CheckpointDirectory::Remove() const {
+  SF_RETURN_IF_ERROR(RemoveFiles());
+  return file_system_->RemoveDirectory(path_);
+}
+
+Status CheckpointDirectory::RemoveFiles() const {
+  SF_ASSIGN_OR_RETURN(const auto entries, file_system_->ListDirectory(path_));
+  for (const DirectoryEntryInfo& entry : entries) {
+    if (!Checkpoint::IsFileName(entry.name)) {
+      return MakeError(EEXIST, "{} was not created by the benchmark; choose another --name",
+                       file_system_->FormatPath(GetFilePath(entry.name)));
+    }
+  }
+  SF_RETURN_IF_ERROR(IgnoreError(file_system_->Unlink(GetFilePath(kManifestName)), ENOENT));
+  return RunInParallel(entries.size(), kMetadataConcurrency, [&](std::size_t index) {
+    return IgnoreError(file_system_->Unlink(GetFilePath(entries[index].name)), ENOENT);
+  });
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,1 @@
+stripeflow_add_module(tools sf_api sf_base)

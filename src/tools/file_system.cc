@@ -1,0 +1,31 @@
+#include "tools/file_system.h"
+
+#include <filesystem>
+
+namespace stripeflow {
+namespace {
+
+std::filesystem::path TrimTrailingSlashes(const std::string& path) {
+  const std::size_t last_index = path.find_last_not_of('/');
+  return last_index == std::string::npos ? path : path.substr(0, last_index + 1);
+}
+
+}  // namespace
+
+std::optional<std::string> ParseClusterPath(std::string_view text) {
+  if (!text.starts_with(kClusterPrefix)) return std::nullopt;
+  return JoinPath("/", std::string(text.substr(kClusterPrefix.size())));
+}
+
+std::string JoinPath(const std::string& directory, const std::string& name) {
+  return std::filesystem::path(directory) / name;
+}
+
+std::string GetBaseName(const std::string& path) { return TrimTrailingSlashes(path).filename(); }
+
+std::string GetParentPath(const std::string& path) {
+  const std::string parent = TrimTrailingSlashes(path).parent_path();
+  return parent.empty() ? "." : parent;
+}
+
+}  // namespace stripeflow

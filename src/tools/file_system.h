@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "stripeflow/client.h"
+
+// One blocking, thread-safe interface to the cluster and to local directories, for the file tools
+// and the benchmark. Errors name the path.
+namespace stripeflow {
+
+inline constexpr std::string_view kClusterPrefix = "sf:";
+
+class FileAccess {
+ public:
+  virtual ~FileAccess() = default;
+
+  // Reads fewer bytes than requested only at the end of the file.
+  virtual Result<std::uint64_t> Read(std::uint64_t offset, MutableByteView data) = 0;
+  virtual Status Write(std::uint64_t offset, ByteView data) = 0;
+  // Raises the size to `size`, which is not below the current size.
+  virtual Status Extend(std::uint64_t size) = 0;
+  // Makes the written bytes durable.
+  virtual Status Flush() = 0;
+  // Returns false only if the range is known to be a hole.
+  virtual bool MayHaveData(std::uint64_t /*offset*/, std::uint64_t /*size*/) { return true; }
+  // Evicts the file's clean pages from this host's cache.
+  virtual void DropCache() {}
+};
+
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  // Returns `path` as users write it.
+  virtual std::string FormatPath(const std::string& path) const = 0;
+  virtual Result<std::unique_ptr<FileAccess>> Open(const std::string& path,
+                                                   const OpenOptions& options) = 0;
+  // Does not follow a symbolic link in the last component.
+  virtual Result<FileInfo> Stat(const std::string& path) = 0;
+  virtual Result<std::vector<DirectoryEntryInfo>> ListDirectory(const std::string& path) = 0;
+  virtual Status MakeDirectory(const std::string& path, std::uint32_t mode) = 0;
+  virtual Status RemoveDirectory(const std::string& path) = 0;
+  virtual Status Unlink(const std::string& path) = 0;
+  virtual Status Rename(const std::string& source_path, const std::string& target_path) = 0;
+  virtual Status CreateSymlink(const std::string& target, const std::string& path) = 0;
+  virtual Result<std::string> ReadSymlink(const std::string& path) = 0;
+  virtual Status SetAttributes(const std::string& path, const AttributeUpdate& update) = 0;
+  virtual ClientStatistics GetStatistics() const { return {}; }
+};
+
+// `extra_open_flags`, such as O_DIRECT, apply to every file. Pipes and devices ignore offsets and
+// must be accessed sequentially.
+std::unique_ptr<FileSystem> CreateLocalFileSystem(int extra_open_flags = 0);
+Result<std::unique_ptr<FileSystem>> ConnectClusterFileSystem(const ClientOptions& options);
+
+// Returns the absolute path that "sf:/path" or "sf:path" names, or nullopt without that prefix.
+std::optional<std::string> ParseClusterPath(std::string_view text);
+
+std::string JoinPath(const std::string& directory, const std::string& name);
+// Both ignore trailing slashes.
+std::string GetBaseName(const std::string& path);
+std::string GetParentPath(const std::string& path);
+
+}  // namespace stripeflow

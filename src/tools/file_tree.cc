@@ -1,0 +1,86 @@
+#include "tools/file_tree.h"
+
+#include <sys/stat.h>
+
+#include <random>
+
+#include "tools/parallel.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr int kMaxSymlinkCount = 40;
+
+}  // namespace
+
+Result<std::vector<TreeEntry>> ListTree(FileSystem& file_system, const std::string& path) {
+  std::vector<TreeEntry> tree;
+  std::vector<std::string> level = {""};
+  while (!level.empty()) {
+    std::vector<std::vector<DirectoryEntryInfo>> listings(level.size());
+    SF_RETURN_IF_ERROR(RunInParallel(level.size(), kMetadataConcurrency, [&](std::size_t index) {
+      SF_ASSIGN_OR_RETURN(listings[index], file_system.ListDirectory(JoinPath(path, level[index])));
+      return Status();
+    }));
+    std::vector<std::string> next_level;
+    for (std::size_t index = 0; index < level.size(); ++index) {
+      for (const DirectoryEntryInfo& entry : listings[index]) {
+        tree.push_back({JoinPath(level[index], entry.name), entry.type});
+        if (S_ISDIR(entry.type)) next_level.push_back(tree.back().relative_path);
+      }
+    }
+    level = std::move(next_level);
+  }
+  return tree;
+}
+
+Status RemoveTree(FileSystem& file_system, const std::string& path) {
+  const Status status = file_system.Unlink(path);
+  if (status.code() != EISDIR) return status;
+  SF_ASSIGN_OR_RETURN(const std::vector<TreeEntry> tree, ListTree(file_system, path));
+  SF_RETURN_IF_ERROR(RunInParallel(tree.size(), kMetadataConcurrency, [&](std::size_t index) {
+    if (S_ISDIR(tree[index].type)) return Status();
+    return IgnoreError(file_system.Unlink(JoinPath(path, tree[index].relative_path)), ENOENT);
+  }));
+  for (auto entry = tree.rbegin(); entry != tree.rend(); ++entry) {
+    if (!S_ISDIR(entry->type)) continue;
+    SF_RETURN_IF_ERROR(file_system.RemoveDirectory(JoinPath(path, entry->relative_path)));
+  }
+  return file_system.RemoveDirectory(path);
+}
+
+Status MakeDirectories(FileSystem& file_system, const std::string& path, std::uint32_t mode) {
+  SF_ASSIGN_OR_RETURN(bool is_directory, IsDirectory(file_system, path));
+  if (is_directory) return {};
+  const std::string parent = GetParentPath(path);
+  if (parent != path) SF_RETURN_IF_ERROR(MakeDirectories(file_system, parent, mode));
+  const Status status = file_system.MakeDirectory(path, mode);
+  if (status.code() != EEXIST) return status;
+  SF_ASSIGN_OR_RETURN(is_directory, IsDirectory(file_system, path));
+  return is_directory ? Status() : status;
+}
+
+Result<std::string> FollowSymlinks(FileSystem& file_system, std::string path) {
+  for (int link_count = 0; link_count < kMaxSymlinkCount; ++link_count) {
+    const Result<std::string> target = file_system.ReadSymlink(path);
+    if (target.status().code() == EINVAL || target.status().code() == ENOENT) return path;
+    SF_RETURN_IF_ERROR(target);
+    path = JoinPath(GetParentPath(path), *target);
+  }
+  return MakeSystemError(file_system.FormatPath(path), ELOOP);
+}
+
+Result<bool> IsDirectory(FileSystem& file_system, const std::string& path) {
+  // Unlike Stat of the path itself, this needs no size query if the path is a regular file.
+  const Status status = file_system.Stat(JoinPath(path, ".")).status();
+  if (status.code() == ENOENT || status.code() == ENOTDIR) return false;
+  SF_RETURN_IF_ERROR(status);
+  return true;
+}
+
+std::string MakeTemporaryPath(const std::string& path) {
+  thread_local std::random_device random;
+  return JoinPath(GetParentPath(path), fmt::format(".stripeflow-{:08x}{:08x}", random(), random()));
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "tools/file_system.h"
+
+namespace stripeflow {
+
+// The number of concurrent metadata calls in operations on many files.
+inline constexpr std::size_t kMetadataConcurrency = 32;
+
+struct TreeEntry {
+  std::string relative_path;
+  std::uint32_t type = 0;  // As in st_mode & S_IFMT.
+};
+
+// Lists everything below the directory `path`, each directory before its contents. Symbolic links
+// are not followed.
+Result<std::vector<TreeEntry>> ListTree(FileSystem& file_system, const std::string& path);
+
+// Removes `path` and, if it is a directory, everything below it.
+Status RemoveTree(FileSystem& file_system, const std::string& path);
+
+// Creates the directory `path` and its missing ancestors.
+Status MakeDirectories(FileSystem& file_system, const std::string& path, std::uint32_t mode = 0755);
+
+// Follows symbolic links in the last component. The returned path need not exist.
+Result<std::string> FollowSymlinks(FileSystem& file_system, std::string path);
+
+// Whether `path` is a directory or a symbolic link to one. A missing path is not an error.
+Result<bool> IsDirectory(FileSystem& file_system, const std::string& path);
+
+// Returns an unused hidden name in the directory of `path`, for a file that will replace it.
+std::string MakeTemporaryPath(const std::string& path);
+
+// Converts the error `code` to success.
+inline Status IgnoreError(const Status& status, int code) {
+  return status.code() == code ? Status() : status;
+}
+
+}  // namespace stripeflow

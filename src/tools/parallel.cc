@@ -1,0 +1,29 @@
+#include "tools/parallel.h"
+
+#include <algorithm>
+#include <atomic>
+#include <thread>
+#include <vector>
+
+namespace stripeflow {
+
+Status RunInParallel(std::size_t count, std::size_t thread_count,
+                     const std::function<Status(std::size_t index)>& run) {
+  std::atomic<std::size_t> next_index = 0;
+  std::atomic<bool> has_failed = false;
+  Status first_error;
+  const auto run_worker = [&] {
+    for (std::size_t index = next_index++; index < count && !has_failed; index = next_index++) {
+      Status status = run(index);
+      if (!status.ok() && !has_failed.exchange(true)) first_error = std::move(status);
+    }
+  };
+  {
+    std::vector<std::jthread> workers;
+    while (workers.size() + 1 < std::min(count, thread_count)) workers.emplace_back(run_worker);
+    run_worker();
+  }
+  return first_error;
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+
+#include "base/result.h"
+
+namespace stripeflow {
+
+// Runs `run(0)` to `run(count - 1)`, started in that order, on at most `thread_count` threads.
+// After the first error no further index starts, and that error is returned.
+Status RunInParallel(std::size_t count, std::size_t thread_count,
+                     const std::function<Status(std::size_t index)>& run);
+
+}  // namespace stripeflow
