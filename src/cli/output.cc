@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cctype>
 #include <cstdio>
 #include <nlohmann/json.hpp>
 #include <utility>
@@ -20,6 +21,18 @@ std::string EscapeControlCharacters(std::string_view text) {
     }
   }
   return escaped;
+}
+
+std::string QuoteForShell(std::string_view text) {
+  const auto is_plain = [](unsigned char character) {
+    return std::isalnum(character) != 0 || std::string_view("/._-:+").find(character) != std::string_view::npos;
+  };
+  if (!text.empty() && std::ranges::all_of(text, is_plain)) return std::string(text);
+  std::string quoted = "'";
+  for (const char character : text) {
+    quoted += character == '\'' ? std::string("'\\''") : std::string(1, character);
+  }
+  return quoted + '\'';
 }
 
 void PrintMessage(std::string_view message) {

@@ -12,6 +12,9 @@ using Json = nlohmann::ordered_json;
 // Replaces control characters with \xNN, so that file names cannot drive the terminal.
 std::string EscapeControlCharacters(std::string_view text);
 
+// Returns `text` as one word of a POSIX shell command.
+std::string QuoteForShell(std::string_view text);
+
 // Prints "stripeflow: <message>" to the standard error stream.
 void PrintMessage(std::string_view message);
 

@@ -1,5 +1,5 @@
 find_package(tomlplusplus REQUIRED)
-stripeflow_add_module(config sf_base)
+stripeflow_add_module(config sf_net)
 # Header-only use keeps the client library free of a runtime dependency on toml++.
 target_include_directories(
   sf_config SYSTEM

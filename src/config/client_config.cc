@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "config/options.h"
+#include "net/tcp_network.h"
 
 namespace stripeflow {
 namespace {
@@ -37,6 +38,9 @@ Result<ClientConfig> LoadClientConfig(const std::string& path) {
     if (option.is_required && !option.is_assigned) {
       return MakeError(EINVAL, "{}: missing key {}", config_path, option.GetKey());
     }
+  }
+  for (const std::string& address : config.meta_addresses) {
+    SF_RETURN_IF_ERROR(ValidateAddress(address).WithContext(config_path + ": meta"));
   }
   if (options.IsAssigned("timeout")) config.timeout = timeout;
   return config;

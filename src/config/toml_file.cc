@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/text_file.h"
+#include "config/units.h"
 
 namespace stripeflow {
 namespace {
@@ -37,6 +38,22 @@ Result<std::vector<std::string>> FormatValues(const toml::node& node) {
   return values;
 }
 
+std::string FormatTomlValue(const std::string& text) {
+  const Result<std::uint64_t> number = ParseUnsigned(text);
+  if (number.ok() && std::to_string(static_cast<std::int64_t>(*number)) == text) return text;
+  std::string quoted = "\"";
+  for (const char character : text) {
+    const auto code = static_cast<unsigned char>(character);
+    if (code < 0x20 || code == 0x7f) {
+      quoted += fmt::format("\\u{:04X}", code);
+      continue;
+    }
+    if (character == '"' || character == '\\') quoted += '\\';
+    quoted += character;
+  }
+  return quoted + '"';
+}
+
 }  // namespace
 
 Result<std::vector<TomlEntry>> ReadTomlFile(const std::string& path) {
@@ -58,24 +75,51 @@ Result<std::vector<TomlEntry>> ReadTomlFile(const std::string& path) {
   return entries;
 }
 
-std::string QuoteToml(std::string_view text) {
-  std::string quoted = "\"";
-  for (const char character : text) {
-    const auto code = static_cast<unsigned char>(character);
-    if (code < 0x20 || code == 0x7f) {
-      quoted += fmt::format("\\u{:04X}", code);
-      continue;
-    }
-    if (character == '"' || character == '\\') quoted += '\\';
-    quoted += character;
-  }
-  return quoted + '"';
+Result<ConfigFile> ConfigFile::Load(std::string path) {
+  ConfigFile file(std::move(path));
+  Result<std::vector<TomlEntry>> entries = ReadTomlFile(file.path_);
+  if (entries.status().code() == ENOENT) return file;
+  SF_ASSIGN_OR_RETURN(file.entries_, std::move(entries));
+  return file;
 }
 
-std::string QuoteTomlList(const std::vector<std::string>& texts) {
-  std::vector<std::string> quoted;
-  std::ranges::transform(texts, std::back_inserter(quoted), QuoteToml);
-  return fmt::format("[{}]", fmt::join(quoted, ", "));
+std::vector<std::string> ConfigFile::GetList(const std::string& key) const {
+  const auto entry = std::ranges::find(entries_, key, &TomlEntry::key);
+  return entry == entries_.end() ? std::vector<std::string>() : entry->values;
+}
+
+std::string ConfigFile::Get(const std::string& key) const {
+  const std::vector<std::string> values = GetList(key);
+  return values.empty() ? "" : values.front();
+}
+
+void ConfigFile::Set(const std::string& key, std::string value) {
+  SetEntry({key, {std::move(value)}, false});
+}
+
+void ConfigFile::SetList(const std::string& key, std::vector<std::string> values) {
+  SetEntry({key, std::move(values), true});
+}
+
+void ConfigFile::SetEntry(TomlEntry entry) {
+  const auto existing = std::ranges::find(entries_, entry.key, &TomlEntry::key);
+  if (existing != entries_.end() && existing->values == entry.values) return;
+  (existing == entries_.end() ? entries_.emplace_back() : *existing) = std::move(entry);
+  is_modified_ = true;
+}
+
+Status ConfigFile::Save() {
+  if (!is_modified_) return {};
+  std::string text;
+  for (const TomlEntry& entry : entries_) {
+    std::vector<std::string> values;
+    std::ranges::transform(entry.values, std::back_inserter(values), FormatTomlValue);
+    text += fmt::format(fmt::runtime(entry.is_array ? "{} = [{}]\n" : "{} = {}\n"), entry.key,
+                        fmt::join(values, ", "));
+  }
+  SF_RETURN_IF_ERROR(WriteTextFile(path_, text));
+  is_modified_ = false;
+  return {};
 }
 
 }  // namespace stripeflow

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "base/result.h"
@@ -20,8 +19,27 @@ struct TomlEntry {
 // Returns the entries in file order. Errors name the file and the line.
 Result<std::vector<TomlEntry>> ReadTomlFile(const std::string& path);
 
-// Return a TOML string and a TOML array of strings.
-std::string QuoteToml(std::string_view text);
-std::string QuoteTomlList(const std::vector<std::string>& texts);
+// Edits the keys of a generated configuration file. Saving drops comments.
+class ConfigFile {
+ public:
+  // A missing file has no keys.
+  static Result<ConfigFile> Load(std::string path);
+
+  // Empty if `key` is missing.
+  std::vector<std::string> GetList(const std::string& key) const;
+  std::string Get(const std::string& key) const;
+  void Set(const std::string& key, std::string value);
+  void SetList(const std::string& key, std::vector<std::string> values);
+  // Does nothing if no value has changed.
+  Status Save();
+
+ private:
+  explicit ConfigFile(std::string path) : path_(std::move(path)) {}
+  void SetEntry(TomlEntry entry);
+
+  std::string path_;
+  std::vector<TomlEntry> entries_;
+  bool is_modified_ = false;
+};
 
 }  // namespace stripeflow

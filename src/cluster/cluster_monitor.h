@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "config/client_config.h"
+#include "meta_client/meta_client.h"
+#include "net/epoll_loop.h"
+#include "protocol/status_messages.h"
+
+namespace stripeflow {
+
+struct ServerSnapshot {
+  // "healthy" only if the server answers and has nothing left to catch up or rebuild.
+  std::string_view GetState() const;
+  // Whether it answers writes, reads and size queries.
+  bool IsServing() const;
+
+  ServerInfo info;
+  Result<ServerStatus> status;
+  // Whether it takes several times as long as its peers; see MarkSlowServers.
+  bool is_slow = false;
+};
+
+struct ClusterSnapshot {
+  ClusterSettings settings;
+  std::vector<ServerSnapshot> servers;  // By id.
+  // If this is an error, the list of servers is the last one that was received.
+  Status metadata_status;
+};
+
+// Sets `is_slow` where a server's queue delay is over 4 times the median and its service rate is
+// below half the median, in either direction.
+void MarkSlowServers(std::vector<ServerSnapshot>& servers);
+
+// An administrator's blocking connection to a cluster. Not thread-safe.
+class ClusterMonitor {
+ public:
+  // `config_path` is as for LoadClientConfig. Connections are opened on first use.
+  static Result<std::unique_ptr<ClusterMonitor>> Create(const std::string& config_path);
+
+  // Fetches the view and then every server's status, waiting up to `timeout` for each step.
+  ClusterSnapshot TakeSnapshot(Duration timeout);
+  // Asks only the metadata service at `address` for the view.
+  Status ProbeMeta(const std::string& address, Duration timeout);
+
+  // Sends any request of protocol/meta_messages.h.
+  template <typename Request>
+  Result<typename Request::Reply> CallMeta(const Request& request, Duration timeout) {
+    return loop_->RunTask(meta_.Call(request, loop_->Now() + timeout));
+  }
+
+  const ClientConfig& config() const { return config_; }
+
+ private:
+  ClusterMonitor(ClientConfig config, const SecretKey& key, std::unique_ptr<EpollLoop> loop);
+  Task<ServerSnapshot> QueryServer(ServerInfo info, TimePoint deadline);
+
+  const ClientConfig config_;
+  const Credentials credentials_;
+  const std::unique_ptr<EpollLoop> loop_;
+  const std::unique_ptr<Network> network_;
+  MetaClient meta_;
+  ClusterView view_;
+  std::map<ServerId, Channel> channels_;
+};
+
+}  // namespace stripeflow

@@ -1,0 +1,120 @@
+#include "cluster/configuration.h"
+
+#include <unistd.h>
+
+#include "cluster/port_reservation.h"
+#include "config/toml_file.h"
+#include "etcd/certificates.h"
+#include "net/credentials.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr const char* kKeyFileName = "cluster.key";
+constexpr const char* kCertificateDirectoryName = "tls";
+
+using ConfigLists = std::map<std::string, std::vector<std::string>>;
+
+Status UpdateFile(const std::string& path, const ConfigValues& values, const ConfigLists& lists) {
+  SF_ASSIGN_OR_RETURN(ConfigFile file, ConfigFile::Load(path));
+  for (const auto& [key, value] : values) file.Set(key, value);
+  for (const auto& [key, list] : lists) file.SetList(key, list);
+  return file.Save();
+}
+
+// Adds an option that stores its value in `values` in canonical form, so that values compare equal.
+template <typename Parser, typename Formatter>
+void AddSetting(OptionSet& options, ConfigValues& values, const std::string& name,
+                const std::string& value_name, const std::string& help, Parser parse,
+                Formatter format) {
+  options.AddValue(name, value_name, "", help,
+                   [=, &values, key = Option{.name = name}.GetKey()](const std::string& text) {
+                     SF_ASSIGN_OR_RETURN(const auto value, parse(text));
+                     values[key] = format(value);
+                     return Status();
+                   });
+}
+
+Result<std::string> ParseRedundancy(const std::string& text) {
+  if (text == "parity" || text == "none") return text;
+  return MakeError(EINVAL, "\"{}\" is not one of parity, none", text);
+}
+
+}  // namespace
+
+void ProcessSettings::DefineOptions(OptionSet& options) {
+  const auto add_size = [&](ConfigValues& values, const char* name, const char* help) {
+    AddSetting(options, values, name, "SIZE", help, ParseSize, FormatExactSize);
+  };
+  const auto add_duration = [&](const char* name, const char* help) {
+    AddSetting(options, meta, name, "DURATION", help, ParseDuration, FormatExactDuration);
+  };
+  AddSetting(options, meta, "redundancy", "parity|none",
+             "Whether data survives the loss of a disk (default: parity, or none with one server)",
+             ParseRedundancy, std::identity());
+  add_size(meta, "chunk-size", "Largest unit of a flow; see \"meta --help\"");
+  add_duration("lease-duration", "Lease of servers and lock holders; see \"meta --help\"");
+  add_duration("version-lifetime", "Longest time that a write may take; see \"meta --help\"");
+  add_size(server, "capacity", "Size limit of each server's data");
+  add_size(server, "pool-size", "Each server's write buffers; see \"server --help\"");
+  add_size(server, "cache-size", "Each server's read cache; see \"server --help\"");
+  AddSetting(options, server, "ring-depth", "N", "Buffers for each flow; see \"server --help\"",
+             ParseUnsigned, [](std::uint64_t value) { return std::to_string(value); });
+}
+
+Status ProcessSettings::ResolveRedundancy(std::size_t server_count) {
+  const auto entry = meta.try_emplace("redundancy", server_count > 1 ? "parity" : "none").first;
+  if (server_count > 1 || entry->second == "none") return {};
+  return MakeError(EINVAL, "--redundancy parity needs at least 2 servers");
+}
+
+Status CreateSecrets(const ClusterDirectory& directory, const MetadataAddresses& addresses) {
+  const std::string key_path = directory.GetPath(kKeyFileName);
+  if (::access(key_path.c_str(), F_OK) != 0) SF_RETURN_IF_ERROR(CreateKeyFile(key_path));
+  std::vector<std::string> hosts;
+  std::ranges::transform(addresses.etcd, std::back_inserter(hosts), GetHost);
+  for (std::string& host : hosts) std::erase_if(host, [](char letter) { return letter == '[' || letter == ']'; });
+  const Status status = CreateCertificates(directory.GetPath(kCertificateDirectoryName), hosts);
+  return status.code() == EEXIST ? Status() : status;
+}
+
+Status UpdateConfig(const ClusterDirectory& directory, ProcessName name, const ConfigValues& values) {
+  return UpdateFile(directory.GetConfigPath(name), values, {});
+}
+
+Status WriteAddresses(const ClusterDirectory& directory, const MetadataAddresses& addresses) {
+  for (std::uint32_t index = 0; index < addresses.etcd.size(); ++index) {
+    SF_RETURN_IF_ERROR(UpdateFile(directory.GetConfigPath({Role::kEtcd, index}),
+                                  {{"index", std::to_string(index)},
+                                   {"bind", addresses.bind_host},
+                                   {"tls_dir", kCertificateDirectoryName}},
+                                  {{"members", addresses.etcd}, {"peers", addresses.etcd_peers}}));
+  }
+  for (std::uint32_t index = 0; index < addresses.meta.size(); ++index) {
+    SF_RETURN_IF_ERROR(
+        UpdateFile(directory.GetConfigPath({Role::kMeta, index}),
+                   {{"listen", addresses.bind_host + ':' + GetPort(addresses.meta[index])},
+                    {"key_file", kKeyFileName},
+                    {"tls_dir", kCertificateDirectoryName}},
+                   {{"etcd", addresses.etcd}}));
+  }
+  std::vector<std::string> paths;
+  for (const ProcessName server : directory.ListProcesses(Role::kServer)) {
+    paths.push_back(directory.GetConfigPath(server));
+  }
+  paths.push_back(directory.GetClientConfigPath());
+  for (const std::string& path : paths) {
+    SF_RETURN_IF_ERROR(UpdateFile(path, {{"key_file", kKeyFileName}}, {{"meta", addresses.meta}}));
+  }
+  return {};
+}
+
+Result<MetadataAddresses> ReadAddresses(const ClusterDirectory& directory) {
+  SF_ASSIGN_OR_RETURN(const ConfigFile client, ConfigFile::Load(directory.GetClientConfigPath()));
+  SF_ASSIGN_OR_RETURN(const ConfigFile etcd,
+                      ConfigFile::Load(directory.GetConfigPath({Role::kEtcd, 0})));
+  return MetadataAddresses{etcd.Get("bind"), etcd.GetList("members"), etcd.GetList("peers"),
+                           client.GetList("meta")};
+}
+
+}  // namespace stripeflow

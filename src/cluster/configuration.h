@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cluster/cluster_directory.h"
+#include "config/options.h"
+
+// Writes the configuration files of a cluster, local or on several hosts. Existing files keep the
+// keys that are not mentioned.
+namespace stripeflow {
+
+// Values by TOML key.
+using ConfigValues = std::map<std::string, std::string>;
+
+// Options that are passed on to every process of a role.
+struct ProcessSettings {
+  void DefineOptions(OptionSet& options);
+  // Selects the default redundancy for `server_count` servers, or checks the chosen one.
+  Status ResolveRedundancy(std::size_t server_count);
+
+  ConfigValues meta;  // Fixed once the cluster has started.
+  ConfigValues server;
+};
+
+// All addresses are "host:port".
+struct MetadataAddresses {
+  // The IP address on which the processes listen.
+  std::string bind_host;
+  std::vector<std::string> etcd;
+  std::vector<std::string> etcd_peers;
+  std::vector<std::string> meta;
+};
+
+// Creates the cluster key and etcd's certificates, unless they exist.
+Status CreateSecrets(const ClusterDirectory& directory, const MetadataAddresses& addresses);
+
+Status UpdateConfig(const ClusterDirectory& directory, ProcessName name, const ConfigValues& values);
+
+// Creates the files of the etcd members and metadata services, stores `addresses` in these and in
+// the storage servers' files, and finally writes client.toml.
+Status WriteAddresses(const ClusterDirectory& directory, const MetadataAddresses& addresses);
+Result<MetadataAddresses> ReadAddresses(const ClusterDirectory& directory);
+
+}  // namespace stripeflow

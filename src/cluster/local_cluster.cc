@@ -1,0 +1,210 @@
+#include "cluster/local_cluster.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <filesystem>
+#include <thread>
+
+#include "cluster/cluster_monitor.h"
+#include "cluster/daemon.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr std::array kRoles = {Role::kEtcd, Role::kMeta, Role::kServer};
+constexpr Duration kPollInterval = 25ms;
+constexpr Duration kProbeTimeout = 1s;
+constexpr Duration kServerStopTimeout = 30s;
+// A stopping etcd leader waits for a successor, in vain if all members stop. Its log is durable.
+constexpr Duration kMetadataStopTimeout = 2s;
+
+Result<FileDescriptor> LockDirectory(const ClusterDirectory& directory) {
+  FileDescriptor lock(::open(directory.path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (lock.is_valid() && ::flock(lock.get(), LOCK_EX) == 0) return lock;
+  return MakeSystemError("cannot lock " + directory.path());
+}
+
+Status CreateDirectories(const std::string& path) {
+  std::error_code error;
+  std::filesystem::create_directories(path, error);
+  return error ? MakeSystemError("cannot create the directory " + path, error.value()) : Status();
+}
+
+std::vector<Daemon> ListDaemons(const ClusterDirectory& directory, Role role) {
+  std::vector<Daemon> daemons;
+  for (const ProcessName name : directory.ListProcesses(role)) daemons.emplace_back(directory, name);
+  return daemons;
+}
+
+bool IsStopped(const ClusterDirectory& directory) {
+  return std::ranges::none_of(kRoles, [&](Role role) {
+    return std::ranges::any_of(ListDaemons(directory, role),
+                               [](const Daemon& daemon) { return daemon.FindPid().has_value(); });
+  });
+}
+
+Status StopProcesses(const ClusterDirectory& directory) {
+  SF_RETURN_IF_ERROR(StopDaemons(ListDaemons(directory, Role::kServer), kServerStopTimeout));
+  SF_RETURN_IF_ERROR(StopDaemons(ListDaemons(directory, Role::kMeta), kMetadataStopTimeout));
+  return StopDaemons(ListDaemons(directory, Role::kEtcd), kMetadataStopTimeout);
+}
+
+// Starts a cluster's processes, each at most once, and waits until they serve.
+class Launcher {
+ public:
+  Launcher(const ClusterDirectory& directory, const std::string& executable, Duration timeout)
+      : directory_(directory),
+        executable_(executable),
+        timeout_(timeout),
+        deadline_(std::chrono::steady_clock::now() + timeout) {}
+
+  Status Run() {
+    SF_ASSIGN_OR_RETURN(monitor_, ClusterMonitor::Create(directory_.GetClientConfigPath()));
+    AddProcesses(Role::kEtcd);
+    AddProcesses(Role::kMeta);
+    SF_RETURN_IF_ERROR(WaitUntilReady(&Launcher::CheckMetadata));
+    AddProcesses(Role::kServer);
+    SF_RETURN_IF_ERROR(WaitUntilReady(&Launcher::CheckServers));
+    // Each metadata service now has every server in its view, for the layouts of new files.
+    return WaitUntilReady(&Launcher::CheckMetadata);
+  }
+
+ private:
+  struct Process {
+    Daemon daemon;
+    bool is_started = false;
+  };
+
+  void AddProcesses(Role role) {
+    for (Daemon& daemon : ListDaemons(directory_, role)) processes_.push_back({std::move(daemon)});
+  }
+
+  // A process that was killed just before this command may still have been running at the previous
+  // call, so each call can start processes.
+  Status SuperviseProcesses() {
+    Status failure;
+    for (Process& process : processes_) {
+      if (process.daemon.FindPid()) continue;
+      if (!std::exchange(process.is_started, true)) {
+        SF_RETURN_IF_ERROR(process.daemon.Start(executable_));
+      } else if (failure.ok()) {
+        failure = MakeError(ECHILD, "{} exited: {}", process.daemon.name().ToString(),
+                            process.daemon.DescribeLog());
+      }
+    }
+    return failure;
+  }
+
+  Status WaitUntilReady(Status (Launcher::*check)()) {
+    while (true) {
+      SF_RETURN_IF_ERROR(SuperviseProcesses());
+      const Status status = (this->*check)();
+      if (status.ok()) return {};
+      if (std::chrono::steady_clock::now() > deadline_) {
+        return MakeError(ETIMEDOUT, "not serving after --timeout {}: {}; the logs are in {}",
+                         FormatExactDuration(timeout_), status.message(),
+                         directory_.GetPath("logs"));
+      }
+      std::this_thread::sleep_for(kPollInterval);
+    }
+  }
+
+  Status CheckMetadata() {
+    for (const std::string& address : monitor_->config().meta_addresses) {
+      SF_RETURN_IF_ERROR(monitor_->ProbeMeta(address, kProbeTimeout).WithContext("metadata service"));
+    }
+    return {};
+  }
+
+  Status CheckServers() {
+    const ClusterSnapshot snapshot = monitor_->TakeSnapshot(kProbeTimeout);
+    SF_RETURN_IF_ERROR(snapshot.metadata_status);
+    for (const ProcessName name : directory_.ListProcesses(Role::kServer)) {
+      const auto server = std::ranges::find(snapshot.servers, name.index,
+                                            [](const auto& entry) { return entry.info.id; });
+      if (server == snapshot.servers.end()) {
+        return MakeError(EAGAIN, "{} has not registered", name.ToString());
+      }
+      if (!server->IsServing()) {
+        return MakeError(EAGAIN, "{} is {}", name.ToString(), server->GetState());
+      }
+    }
+    return {};
+  }
+
+  const ClusterDirectory& directory_;
+  const std::string& executable_;
+  const Duration timeout_;
+  const TimePoint deadline_;
+  std::unique_ptr<ClusterMonitor> monitor_;
+  std::vector<Process> processes_;
+};
+
+// Returns the data directories that do not exist yet.
+Result<std::vector<std::string>> ListMissingDataDirectories(const ClusterDirectory& directory) {
+  std::vector<std::string> paths;
+  for (const Role role : {Role::kEtcd, Role::kServer}) {
+    for (const ProcessName name : directory.ListProcesses(role)) {
+      SF_ASSIGN_OR_RETURN(std::string path, directory.GetDataDirectory(name));
+      if (::access(path.c_str(), F_OK) != 0 && errno == ENOENT) paths.push_back(std::move(path));
+    }
+  }
+  return paths;
+}
+
+// Undoes a failed creation, so that the command can be repeated with other options.
+void RemoveNewCluster(const ClusterDirectory& directory, std::vector<std::string> created_paths) {
+  if (!StopProcesses(directory).ok()) return;
+  created_paths.push_back(directory.GetClientConfigPath());
+  for (const Role role : kRoles) {
+    for (const ProcessName name : directory.ListProcesses(role)) {
+      created_paths.push_back(directory.GetConfigPath(name));
+    }
+  }
+  std::error_code ignored;
+  for (const std::string& path : created_paths) std::filesystem::remove_all(path, ignored);
+}
+
+Status CreateCluster(const ClusterDirectory& directory, const LocalLayout& layout,
+                     Launcher& launcher) {
+  for (const Role role : kRoles) {
+    const std::vector<ProcessName> names = directory.ListProcesses(role);
+    if (names.empty()) continue;
+    return MakeError(EEXIST, "{} exists, but {} is missing", directory.GetConfigPath(names.front()),
+                     directory.GetClientConfigPath());
+  }
+  SF_RETURN_IF_ERROR(CreateDirectories(directory.GetPath("run")));
+  PortReservation ports;
+  std::vector<std::string> created_paths;
+  Status status = [&] {
+    SF_RETURN_IF_ERROR(CreateLocalLayout(directory, layout, ports));
+    SF_ASSIGN_OR_RETURN(created_paths, ListMissingDataDirectories(directory));
+    return launcher.Run();
+  }();
+  if (!status.ok()) RemoveNewCluster(directory, std::move(created_paths));
+  return status;
+}
+
+}  // namespace
+
+Status StartLocalCluster(const ClusterDirectory& directory, const LocalLayout& layout,
+                         const std::string& executable, Duration timeout) {
+  SF_RETURN_IF_ERROR(CreateDirectories(directory.path()));
+  SF_ASSIGN_OR_RETURN(const FileDescriptor lock, LockDirectory(directory));
+  SF_RETURN_IF_ERROR(CreateDirectories(directory.GetPath("logs")));
+  Launcher launcher(directory, executable, timeout);
+  if (!directory.HasCluster()) return CreateCluster(directory, layout, launcher);
+  SF_RETURN_IF_ERROR(directory.CheckLocalCluster());
+  PortReservation ports;
+  SF_RETURN_IF_ERROR(UpdateLocalLayout(directory, layout, IsStopped(directory), ports));
+  return launcher.Run();
+}
+
+Status StopLocalCluster(const ClusterDirectory& directory) {
+  SF_RETURN_IF_ERROR(directory.CheckLocalCluster());
+  SF_ASSIGN_OR_RETURN(const FileDescriptor lock, LockDirectory(directory));
+  return StopProcesses(directory);
+}
+
+}  // namespace stripeflow
