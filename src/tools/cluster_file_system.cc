@@ -44,7 +44,7 @@ class ClusterFileSystem final : public FileSystem {
     SF_ASSIGN_OR_RETURN(File file, AddPath(client_.Open(path, options), FormatPath(path)));
     return std::make_unique<ClusterFile>(std::move(file), FormatPath(path));
   }
-  Result<FileInfo> Stat(const std::string& path) override {
+  Result<FileAttributes> Stat(const std::string& path) override {
     return AddPath(client_.Stat(path), FormatPath(path));
   }
   Result<std::vector<DirectoryEntryInfo>> ListDirectory(const std::string& path) override {

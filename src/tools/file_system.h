@@ -42,7 +42,7 @@ class FileSystem {
   virtual Result<std::unique_ptr<FileAccess>> Open(const std::string& path,
                                                    const OpenOptions& options) = 0;
   // Does not follow a symbolic link in the last component.
-  virtual Result<FileInfo> Stat(const std::string& path) = 0;
+  virtual Result<FileAttributes> Stat(const std::string& path) = 0;
   virtual Result<std::vector<DirectoryEntryInfo>> ListDirectory(const std::string& path) = 0;
   virtual Status MakeDirectory(const std::string& path, std::uint32_t mode) = 0;
   virtual Status RemoveDirectory(const std::string& path) = 0;

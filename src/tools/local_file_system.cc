@@ -95,10 +95,10 @@ class LocalFileSystem final : public FileSystem {
     return std::make_unique<LocalFile>(std::move(file), path);
   }
 
-  Result<FileInfo> Stat(const std::string& path) override {
+  Result<FileAttributes> Stat(const std::string& path) override {
     struct stat status {};
     SF_RETURN_IF_ERROR(CheckCall(::lstat(path.c_str(), &status), "access", path));
-    return FileInfo{.id = status.st_ino,
+    return FileAttributes{.id = status.st_ino,
                     .mode = status.st_mode,
                     .uid = status.st_uid,
                     .gid = status.st_gid,
@@ -113,7 +113,7 @@ class LocalFileSystem final : public FileSystem {
     std::error_code error;
     for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
          entry.increment(error)) {
-      const Result<FileInfo> info = Stat(entry->path());
+      const Result<FileAttributes> info = Stat(entry->path());
       if (info.status().code() == ENOENT) continue;
       SF_RETURN_IF_ERROR(info);
       entries.push_back({entry->path().filename(), info->id, info->mode & S_IFMT});

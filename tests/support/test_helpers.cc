@@ -1,0 +1,52 @@
+#include "support/test_helpers.h"
+
+#include <filesystem>
+#include <thread>
+
+#include "bench/data_generator.h"
+
+namespace stripeflow::test {
+
+bool WaitUntil(const std::function<bool()>& predicate, Duration timeout, Duration interval) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  while (!predicate()) {
+    if (std::chrono::steady_clock::now() >= deadline) return false;
+    std::this_thread::sleep_for(interval);
+  }
+  return true;
+}
+
+ByteVector GenerateBytes(std::size_t size, std::uint64_t seed) {
+  ByteVector bytes(size);
+  DataGenerator(seed).Fill(0, bytes);
+  return bytes;
+}
+
+nlohmann::json ParseJsonOutput(const CommandResult& result) {
+  if (!result.ok()) throw std::runtime_error(::testing::PrintToString(result));
+  const std::size_t line_offset = result.output.rfind('\n', result.output.size() - 2) + 1;
+  return nlohmann::json::parse(result.output.substr(line_offset));
+}
+
+::testing::AssertionResult IsOk(const CommandResult& result) {
+  return ::testing::AssertionResult(result.ok()) << result;
+}
+
+::testing::AssertionResult FailsWith(const CommandResult& result, const std::string& text) {
+  const bool is_error = result.exit_status == 1 || result.exit_status == 2;
+  return ::testing::AssertionResult(is_error && result.error_output.find(text) != std::string::npos)
+         << result;
+}
+
+TemporaryDirectory::TemporaryDirectory()
+    : path_(std::filesystem::canonical(std::filesystem::temp_directory_path()) /
+            "stripeflow-test-XXXXXX") {
+  SF_CHECK(::mkdtemp(path_.data()) != nullptr);
+}
+
+TemporaryDirectory::~TemporaryDirectory() {
+  std::error_code ignored;
+  std::filesystem::remove_all(path_, ignored);
+}
+
+}  // namespace stripeflow::test
