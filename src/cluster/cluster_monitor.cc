@@ -53,6 +53,12 @@ bool ServerSnapshot::IsServing() const {
          (status->state == ServerState::kHealthy || status->state == ServerState::kRebuilding);
 }
 
+const ServerSnapshot* ClusterSnapshot::FindServer(ServerId id) const {
+  const auto server = std::ranges::lower_bound(
+      servers, id, {}, [](const ServerSnapshot& entry) { return entry.info.id; });
+  return server != servers.end() && server->info.id == id ? &*server : nullptr;
+}
+
 void MarkSlowServers(std::vector<ServerSnapshot>& servers) {
   MarkSlowInDirection(servers, &ServerStatus::writes);
   MarkSlowInDirection(servers, &ServerStatus::reads);

@@ -26,6 +26,9 @@ struct ServerSnapshot {
 };
 
 struct ClusterSnapshot {
+  // Null if there is no such server.
+  const ServerSnapshot* FindServer(ServerId id) const;
+
   ClusterSettings settings;
   std::vector<ServerSnapshot> servers;  // By id.
   // If this is an error, the list of servers is the last one that was received.

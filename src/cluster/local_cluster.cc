@@ -121,11 +121,8 @@ class Launcher {
     const ClusterSnapshot snapshot = monitor_->TakeSnapshot(kProbeTimeout);
     SF_RETURN_IF_ERROR(snapshot.metadata_status);
     for (const ProcessName name : directory_.ListProcesses(Role::kServer)) {
-      const auto server = std::ranges::find(snapshot.servers, name.index,
-                                            [](const auto& entry) { return entry.info.id; });
-      if (server == snapshot.servers.end()) {
-        return MakeError(EAGAIN, "{} has not registered", name.ToString());
-      }
+      const ServerSnapshot* server = snapshot.FindServer(name.index);
+      if (server == nullptr) return MakeError(EAGAIN, "{} has not registered", name.ToString());
       if (!server->IsServing()) {
         return MakeError(EAGAIN, "{} is {}", name.ToString(), server->GetState());
       }

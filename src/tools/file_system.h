@@ -15,6 +15,8 @@
 namespace stripeflow {
 
 inline constexpr std::string_view kClusterPrefix = "sf:";
+inline constexpr const char* kStandardInputPath = "/dev/stdin";
+inline constexpr const char* kStandardOutputPath = "/dev/stdout";
 
 class FileAccess {
  public:
@@ -51,10 +53,12 @@ class FileSystem {
   virtual Status CreateSymlink(const std::string& target, const std::string& path) = 0;
   virtual Result<std::string> ReadSymlink(const std::string& path) = 0;
   virtual Status SetAttributes(const std::string& path, const AttributeUpdate& update) = 0;
+  // Whether `path` leads to a pipe or a device, or is one of the standard streams under /dev.
+  virtual bool IsStream(const std::string& /*path*/) { return false; }
   virtual ClientStatistics GetStatistics() const { return {}; }
 };
 
-// `extra_open_flags`, such as O_DIRECT, apply to every file. Pipes and devices ignore offsets and
+// `extra_open_flags`, such as O_DIRECT, apply to every file. Streams ignore offsets and
 // must be accessed sequentially.
 std::unique_ptr<FileSystem> CreateLocalFileSystem(int extra_open_flags = 0);
 Result<std::unique_ptr<FileSystem>> ConnectClusterFileSystem(const ClientOptions& options);

@@ -13,7 +13,7 @@ constexpr int kMaxSymlinkCount = 40;
 
 }  // namespace
 
-Result<std::vector<TreeEntry>> ListTree(FileSystem& file_system, const std::string& path) {
+Result<std::vector<TreeEntry>> ListTree(FileSystem& file_system, const std::string& path, bool is_recursive) {
   std::vector<TreeEntry> tree;
   std::vector<std::string> level = {""};
   while (!level.empty()) {
@@ -26,7 +26,7 @@ Result<std::vector<TreeEntry>> ListTree(FileSystem& file_system, const std::stri
     for (std::size_t index = 0; index < level.size(); ++index) {
       for (const DirectoryEntryInfo& entry : listings[index]) {
         tree.push_back({JoinPath(level[index], entry.name), entry.type});
-        if (S_ISDIR(entry.type)) next_level.push_back(tree.back().relative_path);
+        if (is_recursive && S_ISDIR(entry.type)) next_level.push_back(tree.back().relative_path);
       }
     }
     level = std::move(next_level);

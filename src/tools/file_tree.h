@@ -15,9 +15,9 @@ struct TreeEntry {
   std::uint32_t type = 0;  // As in st_mode & S_IFMT.
 };
 
-// Lists everything below the directory `path`, each directory before its contents. Symbolic links
-// are not followed.
-Result<std::vector<TreeEntry>> ListTree(FileSystem& file_system, const std::string& path);
+// Lists the directory `path` and, if `is_recursive`, everything below it, each directory before its
+// contents. Symbolic links are not followed.
+Result<std::vector<TreeEntry>> ListTree(FileSystem& file_system, const std::string& path, bool is_recursive = true);
 
 // Removes `path` and, if it is a directory, everything below it.
 Status RemoveTree(FileSystem& file_system, const std::string& path);

@@ -30,12 +30,19 @@ timespec ToTimespec(std::optional<std::int64_t> time_ns) {
   return {seconds.count(), (time - seconds).count()};
 }
 
+// Reopening a redirected stream by its path would lose its position and O_APPEND.
+std::optional<int> FindStandardStream(const std::string& path) {
+  if (path == kStandardInputPath) return STDIN_FILENO;
+  if (path == kStandardOutputPath) return STDOUT_FILENO;
+  return std::nullopt;
+}
+
 class LocalFile final : public FileAccess {
  public:
   LocalFile(FileDescriptor file, std::string path)
       : file_(std::move(file)),
         path_(std::move(path)),
-        is_seekable_(::lseek(file_.get(), 0, SEEK_CUR) >= 0) {}
+        is_seekable_(!FindStandardStream(path_) && ::lseek(file_.get(), 0, SEEK_CUR) >= 0) {}
 
   Result<std::uint64_t> Read(std::uint64_t offset, MutableByteView data) override {
     std::uint64_t read_size = 0;
@@ -90,7 +97,9 @@ class LocalFileSystem final : public FileSystem {
                                            const OpenOptions& options) override {
     const int flags = (options.can_write ? O_WRONLY : O_RDONLY) | (options.creates ? O_CREAT : 0) |
                       (options.is_exclusive ? O_EXCL : 0) | (options.truncates ? O_TRUNC : 0);
-    FileDescriptor file(::open(path.c_str(), flags | extra_open_flags_ | O_CLOEXEC, options.mode));
+    const std::optional<int> stream = FindStandardStream(path);
+    FileDescriptor file(stream ? ::fcntl(*stream, F_DUPFD_CLOEXEC, 0)
+                               : ::open(path.c_str(), flags | extra_open_flags_ | O_CLOEXEC, options.mode));
     SF_RETURN_IF_ERROR(CheckCall(file.get(), "open", path));
     return std::make_unique<LocalFile>(std::move(file), path);
   }
@@ -157,6 +166,12 @@ class LocalFileSystem final : public FileSystem {
     const std::array times = {ToTimespec(update.access_time_ns),
                               ToTimespec(update.modification_time_ns)};
     return CheckCall(::utimensat(AT_FDCWD, path.c_str(), times.data(), 0), "set the times of", path);
+  }
+
+  bool IsStream(const std::string& path) override {
+    struct stat status {};
+    return FindStandardStream(path) || (::stat(path.c_str(), &status) == 0 &&
+                                        !S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode));
   }
 
  private:

@@ -1,0 +1,62 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/command.h"
+#include "cli/server_description.h"
+
+namespace stripeflow {
+namespace {
+
+std::vector<std::string> FormatRow(std::string label, const SpaceStatus& space) {
+  return {std::move(label), FormatSize(space.capacity_bytes), FormatSize(space.used_bytes),
+          FormatSize(space.available_bytes), FormatUsedPercent(space)};
+}
+
+class DiskFreeCommand final : public Command {
+ public:
+  void DefineOptions(OptionSet& options) override {
+    AddClientConfigOption(options, config_path_);
+    AddJsonOption(options, is_json_);
+  }
+
+  Status Run(const OptionSet& /*options*/) override {
+    SF_ASSIGN_OR_RETURN(const auto monitor, ClusterMonitor::Create(config_path_));
+    const ClusterSnapshot snapshot = monitor->TakeSnapshot(kStatusTimeout);
+    SF_RETURN_IF_ERROR(snapshot.metadata_status);
+
+    SpaceStatus total;
+    Json servers = Json::array();
+    std::vector<std::vector<std::string>> rows = {{"SERVER", "CAPACITY", "USED", "AVAILABLE", "USE"}};
+    for (const ServerSnapshot& server : snapshot.servers) {
+      Json& description = servers.emplace_back(Json{{"id", server.info.id}, {"state", server.GetState()}});
+      if (!server.status.ok()) {
+        rows.push_back({std::to_string(server.info.id), std::string(server.GetState())});
+        continue;
+      }
+      const SpaceStatus& space = server.status->space;
+      description.update(DescribeSpace(space));
+      rows.push_back(FormatRow(std::to_string(server.info.id), space));
+      total.capacity_bytes += space.capacity_bytes;
+      total.used_bytes += space.used_bytes;
+      total.available_bytes += space.available_bytes;
+    }
+    rows.push_back(FormatRow("total", total));
+    Json report = DescribeSpace(total);
+    report["servers"] = std::move(servers);
+    is_json_ ? PrintJson(report) : fmt::print("{}", FormatTable("lrrrr", rows));
+    return {};
+  }
+
+ private:
+  std::string config_path_;
+  bool is_json_ = false;
+};
+
+const CommandRegistration<DiskFreeCommand> kRegistration({
+    .name = "df",
+    .summary = "Show the used and available space of each server",
+    .details = "Used space includes parity. The total covers the servers that answer.",
+    .examples = {"stripeflow df", "stripeflow df --json | jq .available_bytes"},
+});
+
+}  // namespace
+}  // namespace stripeflow

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "cli/command.h"
+#include "tools/file_system.h"
+
+namespace stripeflow {
+
+// A command that works on the cluster's files.
+class FileCommand : public Command {
+ protected:
+  // Adds --config, --timeout and --json.
+  void DefineCommonOptions(OptionSet& options);
+  // Connects on the first call.
+  Result<FileSystem*> GetCluster(const OptionSet& options);
+  // For commands that take only cluster paths, where "sf:" is optional.
+  static std::string ToClusterPath(const std::string& operand);
+  static std::uint32_t GetUmask();
+
+  bool is_json() const { return is_json_; }
+
+ private:
+  std::string config_path_;
+  Duration timeout_ = 1min;
+  bool is_json_ = false;
+  std::unique_ptr<FileSystem> cluster_;
+};
+
+}  // namespace stripeflow

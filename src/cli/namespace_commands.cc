@@ -1,0 +1,135 @@
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "cli/file_command.h"
+#include "cli/output.h"
+#include "tools/file_tree.h"
+
+namespace stripeflow {
+namespace {
+
+// Applies one change to each operand, and continues after an error as the POSIX utilities do.
+class ChangeCommand : public FileCommand {
+ public:
+  Status Run(const OptionSet& options) final {
+    SF_ASSIGN_OR_RETURN(FileSystem* const cluster, GetCluster(options));
+    Status failure;
+    Json changed_paths = Json::array();
+    for (const std::string& operand : operands_) {
+      const std::string path = ToClusterPath(operand);
+      Status status = ChangePath(*cluster, path);
+      if (status.ok()) {
+        changed_paths.push_back(path);
+        continue;
+      }
+      if (!failure.ok()) PrintMessage(failure.message());
+      failure = std::move(status);
+    }
+    if (is_json()) PrintJson({{"paths", std::move(changed_paths)}});
+    return failure;
+  }
+
+ protected:
+  virtual Status ChangePath(FileSystem& cluster, const std::string& path) = 0;
+
+  std::vector<std::string> operands_;
+};
+
+class RemoveCommand final : public ChangeCommand {
+ public:
+  void DefineOptions(OptionSet& options) override {
+    options.AddPathList("PATH", operands_, "Files to remove").MakeOperand().Require();
+    options.AddFlag("recursive", is_recursive_, "Remove directories and their contents")
+        .SetShortName('r');
+    options.AddFlag("force", ignores_missing_, "Ignore paths that do not exist").SetShortName('f');
+    DefineCommonOptions(options);
+  }
+
+ private:
+  Status ChangePath(FileSystem& cluster, const std::string& path) override {
+    const std::string name = GetBaseName(path);
+    if (name.empty() || name == "." || name == "..") {
+      return MakeError(EINVAL, "refusing to remove {}", cluster.FormatPath(path));
+    }
+    const Status status = is_recursive_ ? RemoveTree(cluster, path) : cluster.Unlink(path);
+    if (status.code() == EISDIR) {
+      return MakeError(EISDIR, "{} is a directory; pass -r to remove it", cluster.FormatPath(path));
+    }
+    return ignores_missing_ ? IgnoreError(status, ENOENT) : status;
+  }
+
+  bool is_recursive_ = false;
+  bool ignores_missing_ = false;
+};
+
+class MakeDirectoryCommand final : public ChangeCommand {
+ public:
+  void DefineOptions(OptionSet& options) override {
+    options.AddPathList("PATH", operands_, "Directories to create").MakeOperand().Require();
+    options.AddFlag("parents", creates_parents_, "Create missing parents; accept existing ones")
+        .SetShortName('p');
+    DefineCommonOptions(options);
+  }
+
+ private:
+  Status ChangePath(FileSystem& cluster, const std::string& path) override {
+    const std::uint32_t mode = 0777 & ~GetUmask();
+    return creates_parents_ ? MakeDirectories(cluster, path, mode)
+                            : cluster.MakeDirectory(path, mode);
+  }
+
+  bool creates_parents_ = false;
+};
+
+class MoveCommand final : public ChangeCommand {
+ public:
+  void DefineOptions(OptionSet& options) override {
+    options.AddPathList("SOURCE", operands_, "Cluster paths, written sf:/path").MakeOperand().Require();
+    options.AddPath("DESTINATION", destination_, "New name, or a directory").MakeOperand().Require();
+    DefineCommonOptions(options);
+  }
+
+ private:
+  Status ChangePath(FileSystem& cluster, const std::string& path) override {
+    // Without this check, a path that is meant as a local one would name a cluster file.
+    const std::optional<std::string> destination = ParseClusterPath(destination_);
+    if (!destination || !std::ranges::all_of(operands_, [](const std::string& operand) {
+          return operand.starts_with(kClusterPrefix);
+        })) {
+      return MakeError(EXDEV, "every path must start with sf:; use cp for local files");
+    }
+    SF_ASSIGN_OR_RETURN(const bool is_directory, IsDirectory(cluster, *destination));
+    const std::string target = is_directory ? JoinPath(*destination, GetBaseName(path)) : *destination;
+    if (!is_directory && operands_.size() > 1) {
+      return MakeError(ENOTDIR, "{} is not a directory", destination_);
+    }
+    if (!targets_.insert(target).second) {
+      return MakeError(EEXIST, "two sources would be moved to {}", cluster.FormatPath(target));
+    }
+    return cluster.Rename(path, target);
+  }
+
+  std::string destination_;
+  std::set<std::string> targets_;
+};
+
+const CommandRegistration<RemoveCommand> kRemoveRegistration({
+    .name = "rm",
+    .summary = "Remove files or directories from the cluster",
+    .examples = {"stripeflow rm sf:/run7/restart.nc", "stripeflow rm -r sf:/run6"},
+});
+
+const CommandRegistration<MakeDirectoryCommand> kMakeDirectoryRegistration({
+    .name = "mkdir",
+    .summary = "Create directories in the cluster",
+    .examples = {"stripeflow mkdir -p sf:/run7/checkpoints"},
+});
+
+const CommandRegistration<MoveCommand> kMoveRegistration({
+    .name = "mv",
+    .summary = "Rename files or directories within the cluster, atomically",
+    .examples = {"stripeflow mv sf:/run7/restart.tmp sf:/run7/restart.nc"},
+});
+
+}  // namespace
+}  // namespace stripeflow

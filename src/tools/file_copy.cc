@@ -1,0 +1,203 @@
+#include "tools/file_copy.h"
+
+#include <algorithm>
+#include <atomic>
+#include <cstring>
+#include <future>
+#include <mutex>
+
+#include "tools/file_tree.h"
+#include "tools/parallel.h"
+
+namespace stripeflow {
+namespace {
+
+// A block covers a full stripe of 64 servers, so that its parity costs little.
+constexpr std::size_t kCopyBlockSize = 4 * kMiB;
+constexpr std::size_t kCopyConcurrency = 32;
+// Shorter runs of zeros are written, because each hole splits a call.
+constexpr std::size_t kMinHoleSize = 1 * kMiB;
+
+bool IsZero(ByteView data) {
+  return data.front() == std::byte{0} &&
+         std::memcmp(data.data(), data.data() + 1, data.size() - 1) == 0;
+}
+
+// A file under a temporary name. It is removed unless Commit succeeds.
+class ReplacementFile {
+ public:
+  ReplacementFile(const FileCopy& copy, const CopyOptions& options)
+      : copy_(copy), options_(options), path_(MakeTemporaryPath(copy.target.path)) {}
+  ReplacementFile(const ReplacementFile&) = delete;
+  ReplacementFile& operator=(const ReplacementFile&) = delete;
+  ~ReplacementFile() {
+    if (file_) std::ignore = file_system().Unlink(path_);
+  }
+
+  Status Create() {
+    auto file = file_system().Open(path_, {.can_write = true,
+                                           .creates = true,
+                                           .is_exclusive = true,
+                                           .mode = copy_.attributes.mode & 0777 & ~options_.umask,
+                                           .stripe_size = options_.stripe_size,
+                                           .stripe_count = options_.stripe_count});
+    if (!file.ok()) return file.status().WithContext("cannot create " + copy_.target.ToString());
+    file_ = std::move(*file);
+    return {};
+  }
+
+  // Thread-safe.
+  Status WriteSparsely(std::uint64_t offset, ByteView data) {
+    std::size_t run_start = 0;
+    for (std::size_t index = 0; index + kMinHoleSize <= data.size(); index += kMinHoleSize) {
+      if (!IsZero(data.subspan(index, kMinHoleSize))) continue;
+      SF_RETURN_IF_ERROR(Write(offset + run_start, data.subspan(run_start, index - run_start)));
+      run_start = index + kMinHoleSize;
+    }
+    return Write(offset + run_start, data.subspan(run_start));
+  }
+
+  Status Commit(std::uint64_t size) {
+    if (written_size_ < size) SF_RETURN_IF_ERROR(file_->Extend(size));
+    SF_RETURN_IF_ERROR(file_->Flush());
+    if (options_.preserves_attributes) {
+      SF_RETURN_IF_ERROR(
+          file_system().SetAttributes(path_, GetCopyAttributes(copy_.attributes, options_)));
+    }
+    SF_RETURN_IF_ERROR(file_system().Rename(path_, copy_.target.path));
+    file_.reset();
+    return {};
+  }
+
+ private:
+  Status Write(std::uint64_t offset, ByteView data) {
+    if (data.empty()) return {};
+    written_size_ += data.size();
+    return file_->Write(offset, data).WithContext("cannot write " + copy_.target.ToString());
+  }
+  FileSystem& file_system() const { return *copy_.target.file_system; }
+
+  const FileCopy& copy_;
+  const CopyOptions& options_;
+  const std::string path_;
+  std::unique_ptr<FileAccess> file_;
+  std::atomic<std::uint64_t> written_size_ = 0;
+};
+
+// The copy of one file, whose blocks any threads copy. The first block opens the files and the last
+// one commits, so the number of open files is bounded by the number of threads.
+class BlockCopier {
+ public:
+  static std::uint64_t GetBlockCount(const FileCopy& copy) {
+    return std::max<std::uint64_t>(DivideRoundingUp(copy.attributes.size, kCopyBlockSize), 1);
+  }
+
+  // Returns the size of the block.
+  Result<std::uint64_t> CopyBlock(const FileCopy& copy, std::uint64_t block_index,
+                                  const CopyOptions& options) {
+    std::call_once(open_flag_, [&] { open_status_ = Open(copy, options); });
+    SF_RETURN_IF_ERROR(open_status_);
+    const std::uint64_t offset = block_index * kCopyBlockSize;
+    const std::size_t size = std::min<std::uint64_t>(kCopyBlockSize, copy.attributes.size - offset);
+    if (size > 0 && source_->MayHaveData(offset, size)) {
+      thread_local const auto buffer = std::make_unique_for_overwrite<std::byte[]>(kCopyBlockSize);
+      SF_ASSIGN_OR_RETURN(const std::uint64_t read_size, source_->Read(offset, {buffer.get(), size}));
+      if (read_size != size) return MakeSizeChangeError(copy);
+      SF_RETURN_IF_ERROR(target_->WriteSparsely(offset, {buffer.get(), size}));
+    }
+    if (++copied_block_count_ == GetBlockCount(copy)) SF_RETURN_IF_ERROR(Commit(copy));
+    return size;
+  }
+
+ private:
+  static Status MakeSizeChangeError(const FileCopy& copy) {
+    return MakeError(EAGAIN, "{} changed from size={} during the copy", copy.source.ToString(),
+                     copy.attributes.size);
+  }
+
+  Status Open(const FileCopy& copy, const CopyOptions& options) {
+    SF_ASSIGN_OR_RETURN(source_, copy.source.file_system->Open(copy.source.path, {}));
+    target_ = std::make_unique<ReplacementFile>(copy, options);
+    return target_->Create();
+  }
+
+  Status Commit(const FileCopy& copy) {
+    std::byte extra_byte{};
+    SF_ASSIGN_OR_RETURN(const std::uint64_t extra_size,
+                        source_->Read(copy.attributes.size, {&extra_byte, 1}));
+    if (extra_size > 0) return MakeSizeChangeError(copy);
+    SF_RETURN_IF_ERROR(target_->Commit(copy.attributes.size));
+    source_.reset();
+    target_.reset();
+    return {};
+  }
+
+  std::once_flag open_flag_;
+  Status open_status_;
+  std::unique_ptr<FileAccess> source_;
+  std::unique_ptr<ReplacementFile> target_;
+  std::atomic<std::uint64_t> copied_block_count_ = 0;
+};
+
+// Reads each block of `source` while the previous one is written. Returns the byte count.
+Result<std::uint64_t> TransferBlocks(FileAccess& source, const CopyOptions& options,
+                                     const std::function<Status(std::uint64_t, ByteView)>& write) {
+  std::array<ByteVector, 2> buffers = {ByteVector(kCopyBlockSize), ByteVector(kCopyBlockSize)};
+  std::future<Status> pending_write;
+  for (std::uint64_t offset = 0;; std::swap(buffers[0], buffers[1])) {
+    SF_ASSIGN_OR_RETURN(const std::uint64_t size, source.Read(offset, buffers[0]));
+    if (pending_write.valid()) SF_RETURN_IF_ERROR(pending_write.get());
+    SF_RETURN_IF_ERROR(options.on_progress(offset, 0));
+    if (size == 0) return offset;
+    pending_write = std::async(std::launch::async, write, offset, ByteView(buffers[0]).first(size));
+    offset += size;
+  }
+}
+
+}  // namespace
+
+Status CopyFiles(const std::vector<FileCopy>& files, const CopyOptions& options) {
+  std::vector<std::uint64_t> first_block_indexes = {0};
+  std::uint64_t total_size = 0;
+  for (const FileCopy& file : files) {
+    first_block_indexes.push_back(first_block_indexes.back() + BlockCopier::GetBlockCount(file));
+    total_size += file.attributes.size;
+  }
+  std::vector<BlockCopier> copiers(files.size());
+  std::atomic<std::uint64_t> copied_size = 0;
+  return RunInParallel(first_block_indexes.back(), kCopyConcurrency, [&](std::size_t block_index) {
+    const std::size_t index =
+        std::ranges::upper_bound(first_block_indexes, block_index) - first_block_indexes.begin() - 1;
+    SF_ASSIGN_OR_RETURN(
+        const std::uint64_t size,
+        copiers[index].CopyBlock(files[index], block_index - first_block_indexes[index], options));
+    return options.on_progress(copied_size += size, total_size);
+  });
+}
+
+Result<std::uint64_t> CopyStream(const FileCopy& copy, bool is_target_regular,
+                                 const CopyOptions& options) {
+  SF_ASSIGN_OR_RETURN(const auto source, copy.source.file_system->Open(copy.source.path, {}));
+  if (!is_target_regular) {
+    SF_ASSIGN_OR_RETURN(const auto target,
+                        copy.target.file_system->Open(copy.target.path, {.can_write = true}));
+    return TransferBlocks(*source, options, std::bind_front(&FileAccess::Write, target.get()));
+  }
+  ReplacementFile target(copy, options);
+  SF_RETURN_IF_ERROR(target.Create());
+  SF_ASSIGN_OR_RETURN(
+      const std::uint64_t size,
+      TransferBlocks(*source, options, std::bind_front(&ReplacementFile::WriteSparsely, &target)));
+  SF_RETURN_IF_ERROR(target.Commit(size));
+  return size;
+}
+
+AttributeUpdate GetCopyAttributes(const FileAttributes& source, const CopyOptions& options) {
+  // The copy belongs to the caller, so set-user-ID and set-group-ID bits are never copied.
+  if (!options.preserves_attributes) return {.mode = source.mode & 0777 & ~options.umask};
+  return {.mode = source.mode & 01777,
+          .access_time_ns = source.access_time_ns,
+          .modification_time_ns = source.modification_time_ns};
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "tools/file_system.h"
+
+namespace stripeflow {
+
+struct Location {
+  FileSystem* file_system = nullptr;
+  std::string path;
+
+  std::string ToString() const { return file_system->FormatPath(path); }
+};
+
+struct CopyOptions {
+  // Copies the exact mode and the times, instead of the permission bits less `umask`.
+  bool preserves_attributes = false;
+  std::uint32_t umask = 022;
+  // For new files in the cluster. 0 selects the default.
+  std::uint32_t stripe_size = 0;
+  std::uint32_t stripe_count = 0;
+  // Runs on any thread, after each block. An error cancels the copy.
+  std::function<Status(std::uint64_t copied_size, std::uint64_t total_size)> on_progress;
+};
+
+struct FileCopy {
+  Location source;
+  Location target;
+  FileAttributes attributes;  // Of the source.
+};
+
+// Copies regular files, several blocks at a time across all of them. Each is written under a
+// temporary name and renamed when it is complete and durable, so a failure never damages an
+// existing target, even if that is the source under another name. Blocks of zeros become holes.
+Status CopyFiles(const std::vector<FileCopy>& files, const CopyOptions& options);
+
+// Copies sequentially, for a source or target that is a pipe or a device. A regular target is
+// replaced as in CopyFiles. Returns the byte count.
+Result<std::uint64_t> CopyStream(const FileCopy& copy, bool is_target_regular,
+                                 const CopyOptions& options);
+
+// The attributes that a copy of `source` gets after its contents are complete.
+AttributeUpdate GetCopyAttributes(const FileAttributes& source, const CopyOptions& options);
+
+}  // namespace stripeflow
