@@ -87,7 +87,8 @@ Status Benchmark::CreateRendezvous() {
 
 Status Benchmark::PrepareCheckpoint() {
   checkpoint_ = {options_.workload, loop_.GenerateRandom()};
-  SF_ASSIGN_OR_RETURN(const auto directory, CheckpointDirectory::Connect(options_, checkpoint_.seed));
+  SF_ASSIGN_OR_RETURN(const auto directory,
+                      CheckpointDirectory::Connect(options_, checkpoint_.seed));
   if (options_.phase == Phase::kRead) {
     SF_ASSIGN_OR_RETURN(checkpoint_, directory.ReadManifest());
     return {};
@@ -101,7 +102,8 @@ Status Benchmark::FinishCheckpoint(bool is_complete) const {
   if (options_.phase && !is_complete) return {};
   BenchOptions options = options_;
   if (!is_complete) options.timeout = std::min(options.timeout, kFailedCleanupTimeout);
-  SF_ASSIGN_OR_RETURN(const auto directory, CheckpointDirectory::Connect(options, checkpoint_.seed));
+  SF_ASSIGN_OR_RETURN(const auto directory,
+                      CheckpointDirectory::Connect(options, checkpoint_.seed));
   return options.phase ? directory.WriteManifest(checkpoint_) : directory.Remove();
 }
 
@@ -136,7 +138,8 @@ Task<Status> Benchmark::WaitForRanks(Phase phase, RankGroup& ranks,
     co_await SleepFor(loop_, kPollInterval);
     SF_CO_RETURN_IF_ERROR(rendezvous_->GetFailure());
     SF_CO_RETURN_IF_ERROR(ranks.CheckRanks().WithContext(GetPhaseName(phase)));
-    const std::uint64_t transferred_size = rendezvous_->ExchangeProgress(ranks.GetTransferredSize());
+    const std::uint64_t transferred_size =
+        rendezvous_->ExchangeProgress(ranks.GetTransferredSize());
     if (is_coordinator() && ranks.GetTransferredSize() > 0) {
       observer_.on_progress(phase, transferred_size);
     }
@@ -154,12 +157,15 @@ Task<Status> Benchmark::WaitForRanks(Phase phase, RankGroup& ranks,
 // A POSIX file system could otherwise serve the restart from this host's page cache.
 Status Benchmark::DropCachedPages() const {
   if (ParseClusterPath(options_.directory)) return {};
-  SF_ASSIGN_OR_RETURN(const auto directory, CheckpointDirectory::Connect(options_, checkpoint_.seed));
+  SF_ASSIGN_OR_RETURN(const auto directory,
+                      CheckpointDirectory::Connect(options_, checkpoint_.seed));
   const Workload& writers = checkpoint_.writers;
-  const std::uint64_t file_count = writers.pattern == Pattern::kFilePerProcess ? writers.rank_count : 1;
+  const std::uint64_t file_count =
+      writers.pattern == Pattern::kFilePerProcess ? writers.rank_count : 1;
   // Only the files that this host wrote can be in its cache.
   const std::uint64_t first_index = file_count * options_.host_index / options_.host_count;
-  const std::uint64_t end_index = DivideRoundingUp(file_count * (options_.host_index + 1), options_.host_count);
+  const std::uint64_t end_index =
+      DivideRoundingUp(file_count * (options_.host_index + 1), options_.host_count);
   for (std::uint64_t index = first_index; index < end_index; ++index) {
     const auto file =
         directory.file_system().Open(directory.GetFilePath(checkpoint_.GetFileName(index)), {});

@@ -21,7 +21,8 @@ Result<CheckpointDirectory> CheckpointDirectory::Connect(const BenchOptions& opt
       options.phase ? options.name : fmt::format("{}-{:016x}", options.name, seed);
   const std::optional<std::string> cluster_path = ParseClusterPath(options.directory);
   if (!cluster_path) {
-    return CheckpointDirectory(CreateLocalFileSystem(open_flags), JoinPath(options.directory, name));
+    return CheckpointDirectory(CreateLocalFileSystem(open_flags),
+                               JoinPath(options.directory, name));
   }
   ClientOptions client_options = options.client;
   client_options.timeout = std::chrono::ceil<std::chrono::milliseconds>(options.timeout);
@@ -35,10 +36,9 @@ Status CheckpointDirectory::Prepare() const {
 }
 
 Status CheckpointDirectory::WriteManifest(const Checkpoint& checkpoint) const {
-  SF_ASSIGN_OR_RETURN(
-      const auto file,
-      file_system_->Open(GetFilePath(kManifestName),
-                         {.can_write = true, .creates = true, .stripe_count = 1}));
+  SF_ASSIGN_OR_RETURN(const auto file,
+                      file_system_->Open(GetFilePath(kManifestName),
+                                         {.can_write = true, .creates = true, .stripe_count = 1}));
   SF_RETURN_IF_ERROR(file->Write(0, Encode(checkpoint)));
   return file->Flush();
 }

@@ -21,12 +21,10 @@ class Coordinator final : public Rendezvous {
   }
 
   Status Listen(Network& network, const SecretKey& key) {
-    SF_ASSIGN_OR_RETURN(
-        service_,
-        Service::Create(loop_, network,
-                        {.listen_address = options_.coordinator_address,
-                         .cluster_key = key,
-                         .stall_timeout = kHostTimeout}));
+    SF_ASSIGN_OR_RETURN(service_, Service::Create(loop_, network,
+                                                  {.listen_address = options_.coordinator_address,
+                                                   .cluster_key = key,
+                                                   .stall_timeout = kHostTimeout}));
     service_->HandleCalls<BenchJoinRequest>(Access::kPrivileged,
                                             std::bind_front(&Coordinator::HandleJoin, this));
     service_->HandleCalls<BenchBarrierRequest>(Access::kPrivileged,

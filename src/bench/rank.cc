@@ -63,9 +63,9 @@ class Rank {
   // Does what an application has done before its checkpoint starts.
   Status Prepare() {
     const BenchOptions& options = task_.options;
-    SF_ASSIGN_OR_RETURN(directory_, CheckpointDirectory::Connect(
-                                        options, task_.checkpoint.seed,
-                                        options.uses_direct_io ? O_DIRECT : 0));
+    SF_ASSIGN_OR_RETURN(directory_,
+                        CheckpointDirectory::Connect(options, task_.checkpoint.seed,
+                                                     options.uses_direct_io ? O_DIRECT : 0));
     call_ = calls_.TakeNext();
     if (!call_) return {};
     const std::size_t size = std::min(options.workload.transfer_size, options.workload.total_size);

@@ -93,11 +93,10 @@ Status RankGroup::CheckRanks() {
   int wait_status = 0;
   const auto entry = rank_by_pid_.extract(::waitpid(-1, &wait_status, WNOHANG));
   if (!entry) return {};
-  const std::string cause =
-      WIFSIGNALED(wait_status)
-          ? fmt::format("was ended by signal {} ({})", WTERMSIG(wait_status),
-                        ::strsignal(WTERMSIG(wait_status)))
-          : fmt::format("exited with status {}", WEXITSTATUS(wait_status));
+  const std::string cause = WIFSIGNALED(wait_status)
+                                ? fmt::format("was ended by signal {} ({})", WTERMSIG(wait_status),
+                                              ::strsignal(WTERMSIG(wait_status)))
+                                : fmt::format("exited with status {}", WEXITSTATUS(wait_status));
   return MakeError(ECHILD, "rank {} (pid {}) {}", entry.mapped(), entry.key(), cause);
 }
 

@@ -45,7 +45,8 @@ std::optional<FileCall> CallSequence::TakeNext() {
     end_offset_ = std::min(offset_ + workload_.transfer_size, workload_.total_size);
     next_transfer_index_ += transfer_step_;
   }
-  FileCall call{.file_offset = offset_, .checkpoint_offset = offset_, .size = end_offset_ - offset_};
+  FileCall call{
+      .file_offset = offset_, .checkpoint_offset = offset_, .size = end_offset_ - offset_};
   if (writers_.pattern == Pattern::kFilePerProcess) {
     call.file_index = FindWriter(offset_);
     call.file_offset -= writers_.GetRankOffset(call.file_index);

@@ -69,8 +69,8 @@ void PrintPhase(Phase phase, const PhaseReport& report) {
              FormatSize(totals.byte_count), phase == Phase::kWrite ? "durable" : "verified",
              FormatDuration(report.GetElapsedTime()));
   fmt::print("       call latency: p50 {}, p99 {}, max {}\n",
-             FormatDuration(latencies.GetQuantile(0.5)), FormatDuration(latencies.GetQuantile(0.99)),
-             FormatDuration(latencies.GetQuantile(1)));
+             FormatDuration(latencies.GetQuantile(0.5)),
+             FormatDuration(latencies.GetQuantile(0.99)), FormatDuration(latencies.GetQuantile(1)));
   fmt::print("       ranks finished: first {}, median {}, last {}; client CPU {}\n",
              FormatDuration(first_finish), FormatDuration(median_finish),
              FormatDuration(last_finish), FormatDuration(Duration(totals.cpu_time_ns)));
@@ -99,7 +99,8 @@ class BenchCommand final : public Command {
     const bool is_restart = bench_.phase == Phase::kRead;
     bench_.inherits_pattern = is_restart && !options.IsAssigned("pattern");
     bench_.inherits_total_size = is_restart && !options.IsAssigned("total-size");
-    if (options.IsAssigned("avoid-stragglers")) bench_.client.avoids_stragglers = avoids_stragglers_;
+    if (options.IsAssigned("avoid-stragglers"))
+      bench_.client.avoids_stragglers = avoids_stragglers_;
 
     SF_ASSIGN_OR_RETURN(const auto loop, EpollLoop::Create());
     const std::unique_ptr<Network> network = CreateTcpNetwork(*loop);
@@ -198,7 +199,8 @@ class BenchCommand final : public Command {
   bool is_json_ = false;
   const Workload* workload_ = nullptr;
   std::optional<ProgressBar> progress_;
-  Json figures_ = {{"write_mib_per_s", nullptr}, {"read_mib_per_s", nullptr}, {"verified_bytes", 0}};
+  Json figures_ = {
+      {"write_mib_per_s", nullptr}, {"read_mib_per_s", nullptr}, {"verified_bytes", 0}};
 };
 
 const CommandRegistration<BenchCommand> kRegistration({

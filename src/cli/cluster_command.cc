@@ -31,8 +31,8 @@ class UpCommand final : public Command {
 
   Status Run(const OptionSet& /*options*/) override {
     const ClusterDirectory directory(path_);
-    SF_RETURN_IF_ERROR(StartLocalCluster(directory, layout_,
-                                         std::filesystem::read_symlink("/proc/self/exe"), timeout_));
+    SF_RETURN_IF_ERROR(StartLocalCluster(
+        directory, layout_, std::filesystem::read_symlink("/proc/self/exe"), timeout_));
     const std::size_t server_count = directory.ListProcesses(Role::kServer).size();
     if (is_json_) {
       PrintJson({{"config", directory.GetClientConfigPath()}, {"server_count", server_count}});

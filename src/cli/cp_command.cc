@@ -35,7 +35,8 @@ class CopyCommand final : public FileCommand {
     for (const std::string& source : sources_) {
       SF_ASSIGN_OR_RETURN(sources.emplace_back(), Locate(source, kStandardInputPath, options));
     }
-    SF_ASSIGN_OR_RETURN(const Location destination, Locate(destination_, kStandardOutputPath, options));
+    SF_ASSIGN_OR_RETURN(const Location destination,
+                        Locate(destination_, kStandardOutputPath, options));
 
     const auto start_time = std::chrono::steady_clock::now();
     SF_ASSIGN_OR_RETURN(const CopySummary summary, Copy(sources, destination));

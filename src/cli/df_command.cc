@@ -25,9 +25,11 @@ class DiskFreeCommand final : public Command {
 
     SpaceStatus total;
     Json servers = Json::array();
-    std::vector<std::vector<std::string>> rows = {{"SERVER", "CAPACITY", "USED", "AVAILABLE", "USE"}};
+    std::vector<std::vector<std::string>> rows = {
+        {"SERVER", "CAPACITY", "USED", "AVAILABLE", "USE"}};
     for (const ServerSnapshot& server : snapshot.servers) {
-      Json& description = servers.emplace_back(Json{{"id", server.info.id}, {"state", server.GetState()}});
+      Json& description =
+          servers.emplace_back(Json{{"id", server.info.id}, {"state", server.GetState()}});
       if (!server.status.ok()) {
         rows.push_back({std::to_string(server.info.id), std::string(server.GetState())});
         continue;

@@ -1,6 +1,5 @@
 #include <unistd.h>
 
-
 #include "cli/command.h"
 #include "cluster/port_reservation.h"
 #include "etcd/certificates.h"

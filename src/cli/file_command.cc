@@ -8,14 +8,16 @@ namespace stripeflow {
 
 void FileCommand::DefineCommonOptions(OptionSet& options) {
   AddClientConfigOption(options, config_path_);
-  options.AddDuration("timeout", timeout_, "Timeout of each call, unless client.toml sets one", 1ms);
+  options.AddDuration("timeout", timeout_, "Timeout of each call, unless client.toml sets one",
+                      1ms);
   AddJsonOption(options, is_json_);
 }
 
 Result<FileSystem*> FileCommand::GetCluster(const OptionSet& options) {
   if (cluster_) return cluster_.get();
   SF_ASSIGN_OR_RETURN(const ClientConfig config, LoadClientConfig(config_path_));
-  const Duration timeout = options.IsAssigned("timeout") ? timeout_ : config.timeout.value_or(timeout_);
+  const Duration timeout =
+      options.IsAssigned("timeout") ? timeout_ : config.timeout.value_or(timeout_);
   SF_ASSIGN_OR_RETURN(
       cluster_,
       ConnectClusterFileSystem({.meta_addresses = config.meta_addresses,

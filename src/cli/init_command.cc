@@ -108,7 +108,8 @@ class InitCommand final : public Command {
       const std::vector<std::string>& hosts = role == Role::kServer ? server_hosts_ : meta_hosts_;
       for (std::uint32_t index = 0; index < hosts.size(); ++index) {
         const std::string file_name = ProcessName{role, index}.ToString() + ".toml";
-        processes.push_back({{"host", hosts[index]}, {"role", GetRoleName(role)}, {"config", file_name}});
+        processes.push_back(
+            {{"host", hosts[index]}, {"role", GetRoleName(role)}, {"config", file_name}});
         rows.push_back(
             {hosts[index], fmt::format("stripeflow {} --config {}", GetRoleName(role), file_name)});
       }

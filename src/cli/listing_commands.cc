@@ -35,8 +35,9 @@ std::string FormatMode(std::uint32_t mode) {
 }
 
 std::string FormatTime(std::int64_t time_ns) {
-  return fmt::format("{:%Y-%m-%d %H:%M:%S}",
-                     fmt::localtime(std::chrono::floor<std::chrono::seconds>(Duration(time_ns)).count()));
+  return fmt::format(
+      "{:%Y-%m-%d %H:%M:%S}",
+      fmt::localtime(std::chrono::floor<std::chrono::seconds>(Duration(time_ns)).count()));
 }
 
 Status LoadAttributes(FileSystem& cluster, ListedEntry& entry) {
@@ -49,7 +50,8 @@ Status LoadAttributes(FileSystem& cluster, ListedEntry& entry) {
 
 Json DescribeEntry(const ListedEntry& entry) {
   const FileAttributes& attributes = entry.attributes;
-  Json description = {{"name", entry.name}, {"path", entry.path}, {"type", GetTypeName(attributes.mode)}};
+  Json description = {
+      {"name", entry.name}, {"path", entry.path}, {"type", GetTypeName(attributes.mode)}};
   if (!entry.status.ok()) {
     description["error"] = entry.status.message();
     return description;
@@ -83,12 +85,14 @@ class ListCommand final : public FileCommand {
 
   Status Run(const OptionSet& options) override {
     SF_ASSIGN_OR_RETURN(FileSystem* const cluster, GetCluster(options));
-    for (const std::string& path : paths_) SF_RETURN_IF_ERROR(AddEntries(*cluster, ToClusterPath(path)));
+    for (const std::string& path : paths_)
+      SF_RETURN_IF_ERROR(AddEntries(*cluster, ToClusterPath(path)));
     if (is_long_ || is_json()) {
-      SF_RETURN_IF_ERROR(RunInParallel(entries_.size(), kMetadataConcurrency, [&](std::size_t index) {
-        entries_[index].status = LoadAttributes(*cluster, entries_[index]);
-        return Status();
-      }));
+      SF_RETURN_IF_ERROR(
+          RunInParallel(entries_.size(), kMetadataConcurrency, [&](std::size_t index) {
+            entries_[index].status = LoadAttributes(*cluster, entries_[index]);
+            return Status();
+          }));
       // These were removed after the directory was read.
       std::erase_if(entries_, [](const ListedEntry& entry) {
         return entry.status.code() == ENOENT || entry.status.code() == ESTALE;
@@ -132,10 +136,11 @@ class ListCommand final : public FileCommand {
       } else if (!entry.status.ok()) {
         rows.push_back({"?", "?", "?", "?", "?", entry.name});
       } else {
-        rows.push_back({FormatMode(attributes.mode), std::to_string(attributes.uid),
-                        std::to_string(attributes.gid), std::to_string(attributes.size),
-                        FormatTime(attributes.modification_time_ns),
-                        entry.name + (S_ISLNK(attributes.mode) ? " -> " + entry.symlink_target : "")});
+        rows.push_back(
+            {FormatMode(attributes.mode), std::to_string(attributes.uid),
+             std::to_string(attributes.gid), std::to_string(attributes.size),
+             FormatTime(attributes.modification_time_ns),
+             entry.name + (S_ISLNK(attributes.mode) ? " -> " + entry.symlink_target : "")});
       }
     }
     fmt::print("{}", FormatTable(is_long_ ? "lrrrll" : "l", rows));
@@ -179,10 +184,11 @@ class StatCommand final : public FileCommand {
         {"Changed:", FormatTime(attributes.change_time_ns)}};
     if (S_ISLNK(attributes.mode)) rows.push_back({"Target:", entry.symlink_target});
     if (S_ISREG(attributes.mode)) {
-      rows.insert(rows.end(), {{"Stripe size:", FormatExactSize(attributes.stripe_size)},
-                               {"Stripe count:", std::to_string(attributes.stripe_count)},
-                               {"Redundancy:", attributes.has_parity ? "parity" : "none"},
-                               {"Servers:", fmt::format("{}", fmt::join(attributes.servers, " "))}});
+      rows.insert(rows.end(),
+                  {{"Stripe size:", FormatExactSize(attributes.stripe_size)},
+                   {"Stripe count:", std::to_string(attributes.stripe_count)},
+                   {"Redundancy:", attributes.has_parity ? "parity" : "none"},
+                   {"Servers:", fmt::format("{}", fmt::join(attributes.servers, " "))}});
     }
     fmt::print("{}", FormatTable("ll", rows));
   }

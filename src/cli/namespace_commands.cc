@@ -84,8 +84,12 @@ class MakeDirectoryCommand final : public ChangeCommand {
 class MoveCommand final : public ChangeCommand {
  public:
   void DefineOptions(OptionSet& options) override {
-    options.AddPathList("SOURCE", operands_, "Cluster paths, written sf:/path").MakeOperand().Require();
-    options.AddPath("DESTINATION", destination_, "New name, or a directory").MakeOperand().Require();
+    options.AddPathList("SOURCE", operands_, "Cluster paths, written sf:/path")
+        .MakeOperand()
+        .Require();
+    options.AddPath("DESTINATION", destination_, "New name, or a directory")
+        .MakeOperand()
+        .Require();
     DefineCommonOptions(options);
   }
 
@@ -99,7 +103,8 @@ class MoveCommand final : public ChangeCommand {
       return MakeError(EXDEV, "every path must start with sf:; use cp for local files");
     }
     SF_ASSIGN_OR_RETURN(const bool is_directory, IsDirectory(cluster, *destination));
-    const std::string target = is_directory ? JoinPath(*destination, GetBaseName(path)) : *destination;
+    const std::string target =
+        is_directory ? JoinPath(*destination, GetBaseName(path)) : *destination;
     if (!is_directory && operands_.size() > 1) {
       return MakeError(ENOTDIR, "{} is not a directory", destination_);
     }

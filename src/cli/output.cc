@@ -25,7 +25,8 @@ std::string EscapeControlCharacters(std::string_view text) {
 
 std::string QuoteForShell(std::string_view text) {
   const auto is_plain = [](unsigned char character) {
-    return std::isalnum(character) != 0 || std::string_view("/._-:+").find(character) != std::string_view::npos;
+    return std::isalnum(character) != 0 ||
+           std::string_view("/._-:+").find(character) != std::string_view::npos;
   };
   if (!text.empty() && std::ranges::all_of(text, is_plain)) return std::string(text);
   std::string quoted = "'";

@@ -18,10 +18,9 @@ std::string FormatProgress(std::uint64_t done_size, std::uint64_t total_size, do
   const std::string rate_text = FormatSize(static_cast<std::uint64_t>(rate));
   if (total_size == 0) return fmt::format("{}  {}/s", FormatSize(done_size), rate_text);
   const double fraction = std::min(1.0, static_cast<double>(done_size) / total_size);
-  std::string text = fmt::format("[{:<{}}] {:3.0f}%  {} of {}  {}/s",
-                                 std::string(static_cast<int>(fraction * kBarWidth), '#'), kBarWidth,
-                                 100 * fraction, FormatSize(done_size), FormatSize(total_size),
-                                 rate_text);
+  std::string text = fmt::format(
+      "[{:<{}}] {:3.0f}%  {} of {}  {}/s", std::string(static_cast<int>(fraction * kBarWidth), '#'),
+      kBarWidth, 100 * fraction, FormatSize(done_size), FormatSize(total_size), rate_text);
   if (fraction > 0) text += fmt::format("  {:.0f} s left", seconds * (1 - fraction) / fraction);
   return text;
 }

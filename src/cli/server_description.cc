@@ -21,12 +21,9 @@ Json DescribeFlows(const FlowStatus& flows) {
 }  // namespace
 
 Json DescribeServer(const ServerSnapshot& server) {
-  Json description = {{"id", server.info.id},
-                      {"state", server.GetState()},
-                      {"address", server.info.address},
-                      {"incarnation", server.info.incarnation},
-                      {"is_slow", server.is_slow},
-                      {"is_draining", server.info.is_draining}};
+  Json description = {{"id", server.info.id},           {"state", server.GetState()},
+                      {"address", server.info.address}, {"incarnation", server.info.incarnation},
+                      {"is_slow", server.is_slow},      {"is_draining", server.info.is_draining}};
   if (!server.status.ok()) {
     description["error"] = server.status.status().message();
     return description;

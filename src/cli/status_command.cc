@@ -45,8 +45,9 @@ class StatusCommand final : public Command {
     const bool is_stopped = std::ranges::all_of(
         report["metas"], [](const Json& meta) { return meta["state"] == "stopped"; });
     ClusterSnapshot snapshot =
-        is_stopped ? ClusterSnapshot{.metadata_status = {ENOTCONN, "no metadata service is running"}}
-                   : monitor->TakeSnapshot(kStatusTimeout);
+        is_stopped
+            ? ClusterSnapshot{.metadata_status = {ENOTCONN, "no metadata service is running"}}
+            : monitor->TakeSnapshot(kStatusTimeout);
     if (directory_) {
       AddMissingServers(*directory_, snapshot);
     } else {
@@ -54,7 +55,8 @@ class StatusCommand final : public Command {
     }
     report["servers"] = DescribeServers(snapshot);
     if (snapshot.metadata_status.ok()) {
-      report["redundancy"] = snapshot.settings.redundancy == Redundancy::kParity ? "parity" : "none";
+      report["redundancy"] =
+          snapshot.settings.redundancy == Redundancy::kParity ? "parity" : "none";
     } else {
       report["error"] = snapshot.metadata_status.message();
     }
@@ -112,9 +114,9 @@ class StatusCommand final : public Command {
     std::vector<std::vector<std::string>> rows = {
         {"PROCESS", "STATE", "ADDRESS", "PID", "USED", "CAPACITY", "NOTES"}};
     const auto add_row = [&](Role role, const Json& process) -> std::vector<std::string>& {
-      return rows.emplace_back(std::vector{
-          ProcessName{role, process["id"]}.ToString(), FormatField(process, "state"),
-          FormatField(process, "address"), FormatField(process, "pid")});
+      return rows.emplace_back(
+          std::vector{ProcessName{role, process["id"]}.ToString(), FormatField(process, "state"),
+                      FormatField(process, "address"), FormatField(process, "pid")});
     };
     for (const Json& member : report["etcd"]) add_row(Role::kEtcd, member);
     for (const Json& meta : report["metas"]) add_row(Role::kMeta, meta);
@@ -131,8 +133,8 @@ class StatusCommand final : public Command {
     const std::string summary = report.contains("error")
                                     ? EscapeControlCharacters(FormatField(report, "error"))
                                     : "redundancy: " + FormatField(report, "redundancy");
-    fmt::print("{}\n{} of {} servers are healthy; {}\n", FormatTable("lllrrrl", rows), healthy_count,
-               snapshot.servers.size(), summary);
+    fmt::print("{}\n{} of {} servers are healthy; {}\n", FormatTable("lllrrrl", rows),
+               healthy_count, snapshot.servers.size(), summary);
   }
 
   std::string path_;

@@ -84,7 +84,8 @@ std::vector<std::string> FormatRow(const Activity& activity, double max_mib_per_
 // On a terminal, redraws the screen with as many servers as fit, and highlights the first ones.
 void PrintActivities(std::vector<Activity> activities, const Status& metadata_status) {
   const std::size_t highlighted_count =
-      activities.size() - std::ranges::stable_partition(activities, &Activity::NeedsAttention).size();
+      activities.size() -
+      std::ranges::stable_partition(activities, &Activity::NeedsAttention).size();
   Activity total;
   double max_mib_per_s = 1;
   for (const Activity& activity : activities) {
@@ -93,7 +94,8 @@ void PrintActivities(std::vector<Activity> activities, const Status& metadata_st
     max_mib_per_s = std::max(max_mib_per_s, activity.write_mib_per_s + activity.read_mib_per_s);
   }
   std::vector<std::vector<std::string>> rows = {{"SERVER", "STATE", "THROUGHPUT", "WRITE", "READ",
-                                                 "HANDOFF", "DELAY", "FLUSH", "BUSY/s", "USE", "NOTES"}};
+                                                 "HANDOFF", "DELAY", "FLUSH", "BUSY/s", "USE",
+                                                 "NOTES"}};
   for (const Activity& activity : activities) rows.push_back(FormatRow(activity, max_mib_per_s));
 
   winsize window{};
@@ -153,9 +155,10 @@ class TopCommand final : public Command {
 const CommandRegistration<TopCommand> kRegistration({
     .name = "top",
     .summary = "Show each server's throughput and delay, live",
-    .details = "WRITE, READ and HANDOFF are in MiB/s and include parity. DELAY is the expected time "
-               "of a new request, and FLUSH the mean time of a disk flush. Slow and unhealthy "
-               "servers are listed first, in red.",
+    .details =
+        "WRITE, READ and HANDOFF are in MiB/s and include parity. DELAY is the expected time "
+        "of a new request, and FLUSH the mean time of a disk flush. Slow and unhealthy "
+        "servers are listed first, in red.",
     .examples = {"stripeflow top", "stripeflow top --json --count 10"},
 });
 

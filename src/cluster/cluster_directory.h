@@ -32,8 +32,12 @@ class ClusterDirectory {
   std::string GetPath(const std::string& name) const;
   std::string GetClientConfigPath() const { return GetPath("client.toml"); }
   std::string GetConfigPath(ProcessName name) const { return GetPath(name.ToString() + ".toml"); }
-  std::string GetLogPath(ProcessName name) const { return GetPath("logs/" + name.ToString() + ".log"); }
-  std::string GetPidPath(ProcessName name) const { return GetPath("run/" + name.ToString() + ".pid"); }
+  std::string GetLogPath(ProcessName name) const {
+    return GetPath("logs/" + name.ToString() + ".log");
+  }
+  std::string GetPidPath(ProcessName name) const {
+    return GetPath("run/" + name.ToString() + ".pid");
+  }
   Result<std::string> GetDataDirectory(ProcessName name) const;
 
   // client.toml is written last, so it marks a complete directory.

@@ -68,7 +68,8 @@ Result<std::unique_ptr<ClusterMonitor>> ClusterMonitor::Create(const std::string
   SF_ASSIGN_OR_RETURN(ClientConfig config, LoadClientConfig(config_path));
   SF_ASSIGN_OR_RETURN(const SecretKey key, ReadKeyFile(config.key_file));
   SF_ASSIGN_OR_RETURN(auto loop, EpollLoop::Create());
-  return std::unique_ptr<ClusterMonitor>(new ClusterMonitor(std::move(config), key, std::move(loop)));
+  return std::unique_ptr<ClusterMonitor>(
+      new ClusterMonitor(std::move(config), key, std::move(loop)));
 }
 
 ClusterMonitor::ClusterMonitor(ClientConfig config, const SecretKey& key,
@@ -98,13 +99,17 @@ Status ClusterMonitor::ProbeMeta(const std::string& address, Duration timeout) {
   return loop_->RunTask(channel.Call(GetClusterViewRequest(), loop_->Now() + timeout)).status();
 }
 
-Task<ServerSnapshot> ClusterMonitor::QueryServer(ServerInfo info, TimePoint deadline) {
+Channel& ClusterMonitor::GetChannel(const ServerInfo& server) {
   Channel& channel =
-      channels_.try_emplace(info.id, *loop_, *network_, credentials_, info.address, info.id)
+      channels_.try_emplace(server.id, *loop_, *network_, credentials_, server.address, server.id)
           .first->second;
-  channel.SetAddress(info.address);
+  channel.SetAddress(server.address);
+  return channel;
+}
+
+Task<ServerSnapshot> ClusterMonitor::QueryServer(ServerInfo info, TimePoint deadline) {
   const StatusRequest request;
-  Result<ServerStatus> status = co_await channel.Call(request, deadline);
+  Result<ServerStatus> status = co_await GetChannel(info).Call(request, deadline);
   ServerSnapshot snapshot{std::move(info), std::move(status)};
   co_return snapshot;
 }

@@ -56,7 +56,12 @@ class ClusterMonitor {
     return loop_->RunTask(meta_.Call(request, loop_->Now() + timeout));
   }
 
+  // The channel belongs to `loop()`.
+  Channel& GetChannel(const ServerInfo& server);
+
   const ClientConfig& config() const { return config_; }
+  EpollLoop& loop() { return *loop_; }
+  MetaClient& meta() { return meta_; }
 
  private:
   ClusterMonitor(ClientConfig config, const SecretKey& key, std::unique_ptr<EpollLoop> loop);

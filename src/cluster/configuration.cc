@@ -73,12 +73,14 @@ Status CreateSecrets(const ClusterDirectory& directory, const MetadataAddresses&
   if (::access(key_path.c_str(), F_OK) != 0) SF_RETURN_IF_ERROR(CreateKeyFile(key_path));
   std::vector<std::string> hosts;
   std::ranges::transform(addresses.etcd, std::back_inserter(hosts), GetHost);
-  for (std::string& host : hosts) std::erase_if(host, [](char letter) { return letter == '[' || letter == ']'; });
+  for (std::string& host : hosts)
+    std::erase_if(host, [](char letter) { return letter == '[' || letter == ']'; });
   const Status status = CreateCertificates(directory.GetPath(kCertificateDirectoryName), hosts);
   return status.code() == EEXIST ? Status() : status;
 }
 
-Status UpdateConfig(const ClusterDirectory& directory, ProcessName name, const ConfigValues& values) {
+Status UpdateConfig(const ClusterDirectory& directory, ProcessName name,
+                    const ConfigValues& values) {
   return UpdateFile(directory.GetConfigPath(name), values, {});
 }
 

@@ -36,7 +36,8 @@ struct MetadataAddresses {
 // Creates the cluster key and etcd's certificates, unless they exist.
 Status CreateSecrets(const ClusterDirectory& directory, const MetadataAddresses& addresses);
 
-Status UpdateConfig(const ClusterDirectory& directory, ProcessName name, const ConfigValues& values);
+Status UpdateConfig(const ClusterDirectory& directory, ProcessName name,
+                    const ConfigValues& values);
 
 // Creates the files of the etcd members and metadata services, stores `addresses` in these and in
 // the storage servers' files, and finally writes client.toml.

@@ -56,7 +56,8 @@ Result<pid_t> SpawnInNewSession(std::vector<std::string> arguments, int output_d
   ::posix_spawnattr_setflags(&attributes,
                              POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
   pid_t pid = 0;
-  const int code = ::posix_spawn(&pid, pointers[0], &actions, &attributes, pointers.data(), environ);
+  const int code =
+      ::posix_spawn(&pid, pointers[0], &actions, &attributes, pointers.data(), environ);
   if (code != 0) return MakeSystemError("cannot run " + arguments[0], code);
   return pid;
 }
@@ -110,9 +111,9 @@ Status Daemon::SendSignal(int signal) const {
   // A pidfd that was opened before the second check cannot refer to a later process with that pid.
   const FileDescriptor process(pid ? static_cast<int>(::syscall(SYS_pidfd_open, *pid, 0)) : -1);
   if (!pid || FindPid() != pid) return MakeError(ESRCH, "{} is not running", name_.ToString());
-  const bool is_sent = process.is_valid()
-                           ? ::syscall(SYS_pidfd_send_signal, process.get(), signal, nullptr, 0) == 0
-                           : ::kill(*pid, signal) == 0;
+  const bool is_sent =
+      process.is_valid() ? ::syscall(SYS_pidfd_send_signal, process.get(), signal, nullptr, 0) == 0
+                         : ::kill(*pid, signal) == 0;
   if (is_sent) return {};
   const int code = errno;
   return MakeSystemError(fmt::format("cannot signal {} (pid {})", name_.ToString(), *pid), code);
@@ -154,8 +155,8 @@ Status StopDaemons(const std::vector<Daemon>& daemons, Duration grace_period) {
   };
   const auto find_running = [&](Duration timeout) {
     const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
-    return std::ranges::find_if(daemons,
-                                [&](const Daemon& daemon) { return !daemon.WaitForExit(deadline); });
+    return std::ranges::find_if(
+        daemons, [&](const Daemon& daemon) { return !daemon.WaitForExit(deadline); });
   };
   SF_RETURN_IF_ERROR(send_signal(SIGTERM));
   SF_RETURN_IF_ERROR(send_signal(SIGCONT));

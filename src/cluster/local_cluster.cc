@@ -33,7 +33,8 @@ Status CreateDirectories(const std::string& path) {
 
 std::vector<Daemon> ListDaemons(const ClusterDirectory& directory, Role role) {
   std::vector<Daemon> daemons;
-  for (const ProcessName name : directory.ListProcesses(role)) daemons.emplace_back(directory, name);
+  for (const ProcessName name : directory.ListProcesses(role))
+    daemons.emplace_back(directory, name);
   return daemons;
 }
 
@@ -112,7 +113,8 @@ class Launcher {
 
   Status CheckMetadata() {
     for (const std::string& address : monitor_->config().meta_addresses) {
-      SF_RETURN_IF_ERROR(monitor_->ProbeMeta(address, kProbeTimeout).WithContext("metadata service"));
+      SF_RETURN_IF_ERROR(
+          monitor_->ProbeMeta(address, kProbeTimeout).WithContext("metadata service"));
     }
     return {};
   }

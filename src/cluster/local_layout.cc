@@ -118,7 +118,8 @@ Status CheckFixedSettings(const ClusterDirectory& directory, const LocalLayout& 
   for (const ProcessName server : directory.ListProcesses(Role::kServer)) {
     if (server.index >= layout.disks.size()) break;
     SF_ASSIGN_OR_RETURN(const std::string path, directory.GetDataDirectory(server));
-    SF_RETURN_IF_ERROR(CheckUnchanged("data_directory", path, GetDataDirectory(layout, server.index)));
+    SF_RETURN_IF_ERROR(
+        CheckUnchanged("data_directory", path, GetDataDirectory(layout, server.index)));
   }
   return {};
 }
@@ -127,7 +128,8 @@ Status CheckFixedSettings(const ClusterDirectory& directory, const LocalLayout& 
 
 Status CreateLocalLayout(const ClusterDirectory& directory, LocalLayout layout,
                          PortReservation& ports) {
-  SF_ASSIGN_OR_RETURN(const std::uint32_t server_count, GetServerCount(layout, kDefaultServerCount));
+  SF_ASSIGN_OR_RETURN(const std::uint32_t server_count,
+                      GetServerCount(layout, kDefaultServerCount));
   SF_RETURN_IF_ERROR(layout.settings.ResolveRedundancy(server_count));
   SF_ASSIGN_OR_RETURN(
       const MetadataAddresses addresses,

@@ -75,8 +75,8 @@ Option& OptionSet::AddValue(std::string name, std::string value_name, std::strin
 }
 
 Option& OptionSet::AddFlag(std::string name, bool& target, std::string help) {
-  Option& option = AddChoice(std::move(name), target, {{"true", true}, {"false", false}},
-                             std::move(help));
+  Option& option =
+      AddChoice(std::move(name), target, {{"true", true}, {"false", false}}, std::move(help));
   option.kind = Option::Kind::kFlag;
   return option;
 }
@@ -136,22 +136,21 @@ Option& OptionSet::AddNumber(std::string name, NumberBinding binding, std::strin
   };
   maximum = std::min(maximum, binding.type_maximum);
   const bool has_default = binding.default_value && *binding.default_value >= minimum;
-  return AddValue(std::move(name), is_size ? "SIZE" : "N",
-                  has_default ? format(*binding.default_value) : "", std::move(help),
-                  [=, set_value = std::move(binding.set_value)](const std::string& text) -> Status {
-                    SF_ASSIGN_OR_RETURN(const std::uint64_t value,
-                                        is_size ? ParseSize(text) : ParseUnsigned(text));
-                    if (value < minimum) {
-                      return MakeError(ERANGE, "{} is below the minimum of {}", text,
-                                       format(minimum));
-                    }
-                    if (value > maximum) {
-                      return MakeError(ERANGE, "{} is above the maximum of {}", text,
-                                       format(maximum));
-                    }
-                    set_value(value);
-                    return {};
-                  });
+  return AddValue(
+      std::move(name), is_size ? "SIZE" : "N", has_default ? format(*binding.default_value) : "",
+      std::move(help),
+      [=, set_value = std::move(binding.set_value)](const std::string& text) -> Status {
+        SF_ASSIGN_OR_RETURN(const std::uint64_t value,
+                            is_size ? ParseSize(text) : ParseUnsigned(text));
+        if (value < minimum) {
+          return MakeError(ERANGE, "{} is below the minimum of {}", text, format(minimum));
+        }
+        if (value > maximum) {
+          return MakeError(ERANGE, "{} is above the maximum of {}", text, format(maximum));
+        }
+        set_value(value);
+        return {};
+      });
 }
 
 Option& OptionSet::AddNames(std::string name, std::vector<std::string> names,

@@ -114,7 +114,8 @@ std::string FormatRounded(std::uint64_t value, std::span<const Unit> units) {
 Result<std::uint64_t> ParseUnsigned(std::string_view text) {
   std::uint64_t value = 0;
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-  if (error == std::errc::result_out_of_range) return MakeError(ERANGE, "\"{}\" is too large", text);
+  if (error == std::errc::result_out_of_range)
+    return MakeError(ERANGE, "\"{}\" is too large", text);
   if (error != std::errc() || end != text.data() + text.size()) {
     return MakeError(EINVAL, "\"{}\" is not a non-negative integer", text);
   }
@@ -132,8 +133,9 @@ Result<Duration> ParseDuration(std::string_view text) {
   const Result<std::uint64_t> count =
       ParseQuantity(text, kDurationUnits, kDurationAliases, kMaxDuration);
   if (count.ok()) return Duration(*count);
-  return MakeError(count.status().code(), "\"{}\" is not a duration such as 250ms, 30s or 15min: {}",
-                   text, count.status().message());
+  return MakeError(count.status().code(),
+                   "\"{}\" is not a duration such as 250ms, 30s or 15min: {}", text,
+                   count.status().message());
 }
 
 std::string FormatSize(std::uint64_t size) { return FormatRounded(size, kSizeUnits); }

@@ -101,7 +101,8 @@ class BlockCopier {
     const std::size_t size = std::min<std::uint64_t>(kCopyBlockSize, copy.attributes.size - offset);
     if (size > 0 && source_->MayHaveData(offset, size)) {
       thread_local const auto buffer = std::make_unique_for_overwrite<std::byte[]>(kCopyBlockSize);
-      SF_ASSIGN_OR_RETURN(const std::uint64_t read_size, source_->Read(offset, {buffer.get(), size}));
+      SF_ASSIGN_OR_RETURN(const std::uint64_t read_size,
+                          source_->Read(offset, {buffer.get(), size}));
       if (read_size != size) return MakeSizeChangeError(copy);
       SF_RETURN_IF_ERROR(target_->WriteSparsely(offset, {buffer.get(), size}));
     }
@@ -166,8 +167,8 @@ Status CopyFiles(const std::vector<FileCopy>& files, const CopyOptions& options)
   std::vector<BlockCopier> copiers(files.size());
   std::atomic<std::uint64_t> copied_size = 0;
   return RunInParallel(first_block_indexes.back(), kCopyConcurrency, [&](std::size_t block_index) {
-    const std::size_t index =
-        std::ranges::upper_bound(first_block_indexes, block_index) - first_block_indexes.begin() - 1;
+    const std::size_t index = std::ranges::upper_bound(first_block_indexes, block_index) -
+                              first_block_indexes.begin() - 1;
     SF_ASSIGN_OR_RETURN(
         const std::uint64_t size,
         copiers[index].CopyBlock(files[index], block_index - first_block_indexes[index], options));

@@ -13,7 +13,8 @@ constexpr int kMaxSymlinkCount = 40;
 
 }  // namespace
 
-Result<std::vector<TreeEntry>> ListTree(FileSystem& file_system, const std::string& path, bool is_recursive) {
+Result<std::vector<TreeEntry>> ListTree(FileSystem& file_system, const std::string& path,
+                                        bool is_recursive) {
   std::vector<TreeEntry> tree;
   std::vector<std::string> level = {""};
   while (!level.empty()) {

@@ -17,7 +17,8 @@ struct TreeEntry {
 
 // Lists the directory `path` and, if `is_recursive`, everything below it, each directory before its
 // contents. Symbolic links are not followed.
-Result<std::vector<TreeEntry>> ListTree(FileSystem& file_system, const std::string& path, bool is_recursive = true);
+Result<std::vector<TreeEntry>> ListTree(FileSystem& file_system, const std::string& path,
+                                        bool is_recursive = true);
 
 // Removes `path` and, if it is a directory, everything below it.
 Status RemoveTree(FileSystem& file_system, const std::string& path);

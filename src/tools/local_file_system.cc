@@ -98,8 +98,9 @@ class LocalFileSystem final : public FileSystem {
     const int flags = (options.can_write ? O_WRONLY : O_RDONLY) | (options.creates ? O_CREAT : 0) |
                       (options.is_exclusive ? O_EXCL : 0) | (options.truncates ? O_TRUNC : 0);
     const std::optional<int> stream = FindStandardStream(path);
-    FileDescriptor file(stream ? ::fcntl(*stream, F_DUPFD_CLOEXEC, 0)
-                               : ::open(path.c_str(), flags | extra_open_flags_ | O_CLOEXEC, options.mode));
+    FileDescriptor file(
+        stream ? ::fcntl(*stream, F_DUPFD_CLOEXEC, 0)
+               : ::open(path.c_str(), flags | extra_open_flags_ | O_CLOEXEC, options.mode));
     SF_RETURN_IF_ERROR(CheckCall(file.get(), "open", path));
     return std::make_unique<LocalFile>(std::move(file), path);
   }
@@ -108,13 +109,13 @@ class LocalFileSystem final : public FileSystem {
     struct stat status {};
     SF_RETURN_IF_ERROR(CheckCall(::lstat(path.c_str(), &status), "access", path));
     return FileAttributes{.id = status.st_ino,
-                    .mode = status.st_mode,
-                    .uid = status.st_uid,
-                    .gid = status.st_gid,
-                    .size = static_cast<std::uint64_t>(status.st_size),
-                    .access_time_ns = ToNanoseconds(status.st_atim),
-                    .modification_time_ns = ToNanoseconds(status.st_mtim),
-                    .change_time_ns = ToNanoseconds(status.st_ctim)};
+                          .mode = status.st_mode,
+                          .uid = status.st_uid,
+                          .gid = status.st_gid,
+                          .size = static_cast<std::uint64_t>(status.st_size),
+                          .access_time_ns = ToNanoseconds(status.st_atim),
+                          .modification_time_ns = ToNanoseconds(status.st_mtim),
+                          .change_time_ns = ToNanoseconds(status.st_ctim)};
   }
 
   Result<std::vector<DirectoryEntryInfo>> ListDirectory(const std::string& path) override {
@@ -165,7 +166,8 @@ class LocalFileSystem final : public FileSystem {
     }
     const std::array times = {ToTimespec(update.access_time_ns),
                               ToTimespec(update.modification_time_ns)};
-    return CheckCall(::utimensat(AT_FDCWD, path.c_str(), times.data(), 0), "set the times of", path);
+    return CheckCall(::utimensat(AT_FDCWD, path.c_str(), times.data(), 0), "set the times of",
+                     path);
   }
 
   bool IsStream(const std::string& path) override {

@@ -60,8 +60,9 @@ class CopyPlan {
       if (is_created || options_.preserves_attributes) created_directories.push_back(&directory);
     }
     SF_RETURN_IF_ERROR(CopyFiles(files_, options_));
-    SF_RETURN_IF_ERROR(RunInParallel(symlinks_.size(), kMetadataConcurrency,
-                                     [&](std::size_t index) { return CopySymlink(symlinks_[index]); }));
+    SF_RETURN_IF_ERROR(
+        RunInParallel(symlinks_.size(), kMetadataConcurrency,
+                      [&](std::size_t index) { return CopySymlink(symlinks_[index]); }));
     CopySummary summary{files_.size() + streams_.size(), 0};
     for (const FileCopy& file : files_) summary.byte_count += file.attributes.size;
     for (const auto& [copy, is_target_regular] : streams_) {
@@ -100,7 +101,10 @@ class CopyPlan {
         return MakeError(ENOTSUP, "{} is not a regular file, directory or symbolic link",
                          copy.source.ToString());
       }
-      (S_ISREG(mode) ? files_ : S_ISDIR(mode) ? directories_ : symlinks_).push_back(std::move(copy));
+      (S_ISREG(mode)   ? files_
+       : S_ISDIR(mode) ? directories_
+                       : symlinks_)
+          .push_back(std::move(copy));
     }
     return {};
   }
@@ -119,7 +123,8 @@ class CopyPlan {
 
   static Status CopySymlink(const FileCopy& link) {
     FileSystem& file_system = *link.target.file_system;
-    SF_ASSIGN_OR_RETURN(const std::string text, link.source.file_system->ReadSymlink(link.source.path));
+    SF_ASSIGN_OR_RETURN(const std::string text,
+                        link.source.file_system->ReadSymlink(link.source.path));
     const std::string temporary_path = MakeTemporaryPath(link.target.path);
     SF_RETURN_IF_ERROR(file_system.CreateSymlink(text, temporary_path));
     Status status = file_system.Rename(temporary_path, link.target.path);
@@ -140,7 +145,8 @@ class CopyPlan {
 
 Result<CopySummary> CopyPaths(const std::vector<Location>& sources, const Location& destination,
                               bool is_recursive, const CopyOptions& options) {
-  SF_ASSIGN_OR_RETURN(const bool is_directory, IsDirectory(*destination.file_system, destination.path));
+  SF_ASSIGN_OR_RETURN(const bool is_directory,
+                      IsDirectory(*destination.file_system, destination.path));
   if (!is_directory && (sources.size() > 1 || (destination.path.ends_with('/') && !is_recursive))) {
     return MakeError(ENOTDIR, "{} is not a directory", destination.ToString());
   }

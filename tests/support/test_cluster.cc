@@ -45,7 +45,8 @@ TestCluster::TestCluster(const Arguments& up_arguments)
 TestCluster::~TestCluster() {
   for (const Role role : kRolesInStopOrder) {
     std::vector<Daemon> daemons;
-    for (const ProcessName name : directory_.ListProcesses(role)) daemons.emplace_back(directory_, name);
+    for (const ProcessName name : directory_.ListProcesses(role))
+      daemons.emplace_back(directory_, name);
     EXPECT_TRUE(IsOk(StopDaemons(daemons, Duration::zero())));
   }
   CheckLogs();
@@ -56,7 +57,8 @@ void TestCluster::CheckLogs() const {
   for (const Role role : {Role::kServer, Role::kMeta}) {
     for (const ProcessName name : directory_.ListProcesses(role)) {
       const std::string log = ReadLog(name);
-      for (const char* marker : {"Sanitizer:", "runtime error:", "check failed", "terminate called"}) {
+      for (const char* marker :
+           {"Sanitizer:", "runtime error:", "check failed", "terminate called"}) {
         EXPECT_THAT(log, ::testing::Not(::testing::HasSubstr(marker))) << name.ToString();
       }
       if (!has_failed) continue;
@@ -75,7 +77,9 @@ Client TestCluster::Connect(ClientOptions options) const {
   return GetValue(Client::Connect(options));
 }
 
-CommandResult TestCluster::Run(const Arguments& arguments) const { return Spawn(arguments)->Wait(); }
+CommandResult TestCluster::Run(const Arguments& arguments) const {
+  return Spawn(arguments)->Wait();
+}
 
 std::unique_ptr<Subprocess> TestCluster::Spawn(Arguments arguments) const {
   arguments.insert(arguments.begin(), STRIPEFLOW_EXECUTABLE);
@@ -90,7 +94,8 @@ void TestCluster::WaitUntilHealthy() const {
   nlohmann::json servers;
   const auto is_healthy = [&] {
     servers = GetStatus()["servers"];
-    return std::ranges::all_of(servers, [](const auto& server) { return server["state"] == "healthy"; });
+    return std::ranges::all_of(servers,
+                               [](const auto& server) { return server["state"] == "healthy"; });
   };
   if (!WaitUntil(is_healthy, kCommandTimeout, 200ms)) {
     throw std::runtime_error("the servers are not healthy: " + servers.dump());
@@ -105,7 +110,9 @@ CommandResult TestCluster::TryUp(const Arguments& up_arguments) const {
   return Run(arguments);
 }
 
-void TestCluster::Down() const { ThrowIfFailed(Run({"cluster", "down", "--dir", directory_.path()})); }
+void TestCluster::Down() const {
+  ThrowIfFailed(Run({"cluster", "down", "--dir", directory_.path()}));
+}
 
 void TestCluster::Start(ProcessName name, const Arguments& arguments) const {
   if (FindPid(name)) throw std::runtime_error(name.ToString() + " is already running");
