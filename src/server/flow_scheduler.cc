@@ -148,7 +148,7 @@ void FlowScheduler::RecordPeerProgress(FlowPeer& peer) {
   const TimePoint now = loop_.Now();
   const Duration delay = std::min(now - std::exchange(peer.progress_time, now), GetStallTimeout());
   // Most samples are the gaps within a burst, so the mean rises faster than it falls.
-  mean_peer_delay_ += (delay - mean_peer_delay_) / (delay > mean_peer_delay_ ? 16 : 128);
+  mean_peer_delay_ += (delay - mean_peer_delay_) / (delay > mean_peer_delay_ ? 4 : 128);
 }
 
 void FlowScheduler::RecordTransfer(Flow& flow, std::uint64_t byte_count) {

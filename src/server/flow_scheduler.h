@@ -7,7 +7,7 @@
 #include "protocol/status_messages.h"
 #include "server/backlog_limiter.h"
 #include "server/flow.h"
-#include "server/latency_histogram.h"
+#include "server/latency_buckets.h"
 #include "server/rate_meter.h"
 #include "server/server_options.h"
 
@@ -59,7 +59,7 @@ class FlowScheduler {
   // GetLoadReport, for a message to the peer of `flow`.
   LoadReport ReportLoad(Flow& flow) const;
   FlowStatus GetStatus() const;
-  const LatencyHistogram& latencies() const { return latencies_; }
+  const LatencyBuckets& latencies() const { return latencies_; }
   std::weak_ptr<void> GetToken() const { return guard_.GetToken(); }
 
  private:
@@ -103,7 +103,7 @@ class FlowScheduler {
   RateMeter service_rate_;
   BacklogLimiter backlog_;
   FlowStatus counters_;
-  LatencyHistogram latencies_;
+  LatencyBuckets latencies_;
   Timer scan_timer_;
   LifetimeGuard guard_;
 };

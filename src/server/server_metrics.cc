@@ -36,14 +36,14 @@ class MetricList {
     }
   }
 
-  void AddHistogram(std::string_view name, std::string help, const LatencyHistogram& latencies) {
+  void AddHistogram(std::string_view name, std::string help, const LatencyBuckets& latencies) {
     auto& histogram = AddSample(name, std::move(help), MetricType::Histogram).histogram;
     histogram.sample_sum = ToSeconds(latencies.total_latency);
     for (std::size_t index = 0; index < latencies.bucket_counts.size(); ++index) {
       histogram.sample_count += latencies.bucket_counts[index];
-      const bool is_bounded = index < LatencyHistogram::kUpperBounds.size();
+      const bool is_bounded = index < LatencyBuckets::kUpperBounds.size();
       histogram.bucket.push_back(
-          {histogram.sample_count, is_bounded ? ToSeconds(LatencyHistogram::kUpperBounds[index])
+          {histogram.sample_count, is_bounded ? ToSeconds(LatencyBuckets::kUpperBounds[index])
                                               : std::numeric_limits<double>::infinity()});
     }
   }
@@ -78,7 +78,7 @@ void AddProcessMetrics(MetricList& list, const ServerStatus& status) {
 }
 
 void AddFlowMetrics(MetricList& list, std::string_view direction, const FlowStatus& flows,
-                    const LatencyHistogram& latencies) {
+                    const LatencyBuckets& latencies) {
   list.SetLabel("direction", direction);
   list.AddValue("flow_bytes_total", "Committed or sent payload", flows.byte_count);
   list.AddValue("flows_completed_total", "Flows that finished", flows.completed_count);

@@ -4,15 +4,15 @@
 
 #include "protocol/status_messages.h"
 #include "redundancy/redundancy_manager.h"
-#include "server/latency_histogram.h"
+#include "server/latency_buckets.h"
 
 namespace stripeflow {
 
 // A copy of everything that a server exports, so that it can be formatted on another thread.
 struct ServerMetrics {
   ServerStatus status;
-  LatencyHistogram write_latencies;
-  LatencyHistogram read_latencies;
+  LatencyBuckets write_latencies;
+  LatencyBuckets read_latencies;
   RedundancyStatistics redundancy;
 };
 

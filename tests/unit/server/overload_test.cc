@@ -163,12 +163,20 @@ TEST_F(OverloadTest, UnusedCreditsAreKeptWhileNobodyWaits) {
   EXPECT_TRUE(Run(stream.Receive<WriteAck>()).ok());
 }
 
-TEST_F(OverloadTest, SlowLinkIsNotMistakenForPausedClients) {
+TEST_F(OverloadTest, CreditTimeoutAdaptsToSlowLink) {
   StartCappedCluster();
   simulator_.fabric().SetBandwidth("server", 512 * kKiB);
-  for (int index = 0; index < 40; ++index) StartWriter();
+  // A full pool takes four times the initial timeout to cross this link, so some of these fail.
+  std::vector<Task<Result<WriteAck>>> first_writes;
+  while (first_writes.size() < 20) {
+    first_writes.push_back(AddClient().Write(MakeWriteRequest(file_, kCallSize), 0, data_));
+  }
+  Run(WhenAll(std::move(first_writes)));
+  const std::uint64_t revoked_count = GetStatus().revoked_credit_count;
+  EXPECT_LE(revoked_count, kTestBufferCount);
+  for (int index = 0; index < 100; ++index) StartWriter();
   WaitForWriters();
-  EXPECT_EQ(GetStatus().revoked_credit_count, 0U);
+  EXPECT_EQ(GetStatus().revoked_credit_count, revoked_count);
 }
 
 TEST_F(OverloadTest, ReadersThatStopReadingAreClosedAndOthersProceed) {

@@ -9,7 +9,7 @@
 namespace stripeflow {
 
 // Counts latencies in fixed buckets. It is a plain value, so a snapshot is a copy.
-struct LatencyHistogram {
+struct LatencyBuckets {
   // Inclusive. The last bucket has no bound.
   static constexpr std::array<Duration, 16> kUpperBounds = {
       100us, 250us, 500us, 1ms,   2500us, 5ms,    10ms, 25ms,
