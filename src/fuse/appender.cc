@@ -1,0 +1,64 @@
+#include "fuse/appender.h"
+
+#include "base/scope_exit.h"
+
+namespace stripeflow::mount {
+namespace {
+
+constexpr Duration kIdleTime = 20ms;
+// A mount that appends without pause leaves the lock free for kYieldTime after each kMaxHoldTime.
+constexpr Duration kMaxHoldTime = 500ms;
+constexpr Duration kYieldTime = 50ms;
+
+}  // namespace
+
+Appender::Appender(ClusterLink& link, FileId id, EngineFilePtr file)
+    : link_(link),
+      id_(id),
+      file_(std::move(file)),
+      mutex_(link.loop(), 1),
+      idle_timer_(link.loop()) {}
+
+Task<Status> Appender::Append(ByteView data, SessionId writer_session) {
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  idle_timer_.Cancel();
+  const ScopeExit start_idle_timer(
+      [this] { idle_timer_.StartAfter(kIdleTime, [this] { tasks_.Spawn(ReleaseLock()); }); });
+  SF_CO_RETURN_IF_ERROR(co_await AcquireLock());
+  SF_CO_ASSIGN_OR_RETURN(const std::uint64_t size,
+                         co_await link_.engine().GetSize(file_, link_.GetDeadline()));
+  // Only one session is valid at a time, so after this check `session_` stands for both.
+  SF_CO_RETURN_IF_ERROR(co_await link_.VerifyLocks(writer_session));
+  std::vector<WriteExtent> extents = {{size, data}};
+  co_return co_await link_.WriteUnderLocks(session_, file_, std::move(extents));
+}
+
+Task<> Appender::ReleaseLock() {
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  co_await SendUnlock();
+}
+
+Task<Status> Appender::AcquireLock() {
+  EventLoop& loop = link_.loop();
+  if (loop.Now() < link_.session().GetExpiry(session_)) {
+    if (loop.Now() < grant_time_ + kMaxHoldTime) co_return Status();
+    co_await SendUnlock();
+    co_await SleepFor(loop, kYieldTime);
+  }
+  pin_ = link_.PinSession();
+  const FileLock lock{.kind = LockKind::kAppend, .mode = LockMode::kExclusive};
+  SF_CO_ASSIGN_OR_RETURN(session_, co_await link_.AcquireLock(id_, lock, link_.GetDeadline()));
+  grant_time_ = loop.Now();
+  co_return Status();
+}
+
+Task<> Appender::SendUnlock() {
+  if (!pin_) co_return;
+  session_ = 0;
+  const FileLock lock{.kind = LockKind::kAppend};
+  // Without a deadline it fails only if the session is lost, which also releases the lock.
+  std::ignore = co_await link_.session().SetLock(id_, lock, TimePoint::max());
+  pin_.reset();
+}
+
+}  // namespace stripeflow::mount

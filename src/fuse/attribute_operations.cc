@@ -1,0 +1,188 @@
+#include "fuse/attribute_operations.h"
+
+#include <sys/statvfs.h>
+
+#include <algorithm>
+
+#include "fuse/data_operations.h"
+#include "fuse/mount.h"
+
+namespace stripeflow::mount {
+namespace {
+
+constexpr std::int64_t kNsPerSecond = 1'000'000'000;
+constexpr std::uint64_t kStatBlockSize = 512;
+// Every lookup refreshes a directory's attributes. This only spares the second request that the
+// permission check of the same path walk would make.
+constexpr double kDirectoryAttributeTimeoutSeconds = 0.01;
+constexpr Duration kSizeHintTimeout = 500ms;
+
+timespec ToTimespec(std::int64_t time_ns) {
+  const std::int64_t remainder = (time_ns % kNsPerSecond + kNsPerSecond) % kNsPerSecond;
+  return {(time_ns - remainder) / kNsPerSecond, remainder};
+}
+
+// Clamps to the representable range, from the year 1677 to 2262.
+std::int64_t ToNanoseconds(const timespec& time) {
+  constexpr std::int64_t kMaxSeconds = std::numeric_limits<std::int64_t>::max() / kNsPerSecond - 1;
+  return std::clamp<std::int64_t>(time.tv_sec, -kMaxSeconds, kMaxSeconds) * kNsPerSecond +
+         time.tv_nsec;
+}
+
+void ApplyWriteTime(std::int64_t write_time_ns, FileInfo& info) {
+  if (write_time_ns == 0) return;
+  info.modification_time_ns = write_time_ns;
+  info.change_time_ns = std::max(info.change_time_ns, write_time_ns);
+}
+
+void ReplyAttributes(Request& request, const FileInfo& info, std::uint64_t size) {
+  const fuse_entry_param entry = MakeEntry(info, size);
+  request.Reply(fuse_reply_attr, &entry.attr, entry.attr_timeout);
+}
+
+// The size for a reply that must work while servers are down. The kernel asks again before stat or
+// lseek report a size, but mmap uses this one, so it is exact whenever the servers answer promptly.
+Task<std::uint64_t> QuerySizeHint(Shard& shard, FileNode& node) {
+  const Result<std::uint64_t> size = co_await node.QuerySize(shard.loop().Now() + kSizeHintTimeout);
+  co_return size.ok() ? *size : node.last_known_size;
+}
+
+Task<Status> ReplyRegularEntry(Shard& shard, Request& request, FileInfo info) {
+  SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
+  const std::uint64_t size = co_await QuerySizeHint(shard, *node);
+  ApplyWriteTime(node->GetUnpublishedWriteTime(), info);
+  const fuse_entry_param entry = MakeEntry(info, size);
+  request.Reply(fuse_reply_entry, &entry);
+  co_return Status();
+}
+
+Task<Status> GetRegularAttributes(Shard& shard, Request& request, std::shared_ptr<FileNode> node) {
+  const std::int64_t write_time_ns = node->GetUnpublishedWriteTime();
+  Task<Result<std::uint64_t>> size_query = node->QuerySize(shard.link().GetDeadline());
+  size_query.Start();
+  SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await shard.link().LookUpFile(node->id));
+  SF_CO_ASSIGN_OR_RETURN(const std::uint64_t size, co_await size_query);
+  ApplyWriteTime(write_time_ns, info);
+  ReplyAttributes(request, info, size);
+  co_return Status();
+}
+
+SetAttributesRequest MakeUpdate(FileId id, const struct stat& attributes, int fields,
+                                std::int64_t now_ns) {
+  SetAttributesRequest update{.file = id};
+  if ((fields & FUSE_SET_ATTR_MODE) != 0) update.mode = attributes.st_mode & ALLPERMS;
+  if ((fields & FUSE_SET_ATTR_UID) != 0) update.uid = attributes.st_uid;
+  if ((fields & FUSE_SET_ATTR_GID) != 0) update.gid = attributes.st_gid;
+  if ((fields & FUSE_SET_ATTR_ATIME) != 0) {
+    const bool is_now = (fields & FUSE_SET_ATTR_ATIME_NOW) != 0;
+    update.access_time_ns = is_now ? now_ns : ToNanoseconds(attributes.st_atim);
+  }
+  if ((fields & FUSE_SET_ATTR_MTIME) != 0) {
+    const bool is_now = (fields & FUSE_SET_ATTR_MTIME_NOW) != 0;
+    update.modification_time_ns = is_now ? now_ns : ToNanoseconds(attributes.st_mtim);
+  }
+  return update;
+}
+
+// A truncate sets the modification time by itself.
+Task<Status> TruncateAndReply(Shard& shard, Request& request, SetAttributesRequest update,
+                              std::uint64_t size, std::uint64_t handle_id) {
+  SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node,
+                         co_await shard.files().Load(update.file));
+  SF_CO_RETURN_IF_ERROR(co_await Truncate(shard, request, node, size, handle_id));
+  const bool has_update = update.mode || update.uid || update.gid;
+  Task<Result<FileInfo>> task =
+      has_update ? node->SetAttributes(update) : shard.link().LookUpFile(node->id);
+  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await task);
+  ReplyAttributes(request, info, size);
+  co_return Status();
+}
+
+}  // namespace
+
+mode_t ToTypeBits(FileType type) {
+  if (type == FileType::kDirectory) return S_IFDIR;
+  return type == FileType::kSymlink ? S_IFLNK : S_IFREG;
+}
+
+fuse_entry_param MakeEntry(const FileInfo& info, std::uint64_t size) {
+  fuse_entry_param entry{.ino = info.id};
+  struct stat& attributes = entry.attr;
+  attributes.st_ino = info.id;
+  attributes.st_mode = ToTypeBits(info.type) | info.mode;
+  // 1 tells tools such as find that the link count of a directory is not maintained.
+  attributes.st_nlink = info.parent != 0 || info.type == FileType::kDirectory ? 1 : 0;
+  attributes.st_uid = info.uid;
+  attributes.st_gid = info.gid;
+  attributes.st_size = info.type == FileType::kSymlink ? info.symlink_target.size() : size;
+  attributes.st_blocks = DivideRoundingUp(size, kStatBlockSize);
+  attributes.st_blksize = kMaxTransferSize;
+  attributes.st_atim = ToTimespec(info.access_time_ns);
+  attributes.st_mtim = ToTimespec(info.modification_time_ns);
+  attributes.st_ctim = ToTimespec(info.change_time_ns);
+  if (info.type == FileType::kDirectory) entry.attr_timeout = kDirectoryAttributeTimeoutSeconds;
+  return entry;
+}
+
+Task<Status> LookUp(Shard& shard, Request& request, PathReference path) {
+  const LookupRequest lookup{.path = std::move(path)};
+  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().CallMeta(lookup));
+  if (info.type == FileType::kRegular) {
+    shard.mount().GetShard(info.id).Submit(std::move(request), ReplyRegularEntry, info);
+  } else {
+    const fuse_entry_param entry = MakeEntry(info, 0);
+    request.Reply(fuse_reply_entry, &entry);
+  }
+  co_return Status();
+}
+
+Task<Status> GetAttributes(Shard& shard, Request& request, FileId id) {
+  std::shared_ptr<FileNode> node = shard.files().Find(id);
+  if (!node) {
+    SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().LookUpFile(id));
+    if (info.type != FileType::kRegular) {
+      ReplyAttributes(request, info, 0);
+      co_return Status();
+    }
+    SF_CO_ASSIGN_OR_RETURN(node, shard.files().Update(info));
+  }
+  co_return co_await GetRegularAttributes(shard, request, node);
+}
+
+Task<Status> SetAttributes(Shard& shard, Request& request, FileId id, struct stat attributes,
+                           int fields, std::uint64_t handle_id) {
+  const SetAttributesRequest update =
+      MakeUpdate(id, attributes, fields, shard.loop().GetUnixTimeNs());
+  if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
+    co_return co_await TruncateAndReply(shard, request, update, attributes.st_size, handle_id);
+  }
+  std::shared_ptr<FileNode> node = shard.files().Find(id);
+  Task<Result<FileInfo>> task =
+      node ? node->SetAttributes(update)
+           : shard.link().meta().SetAttributes(update, shard.link().GetDeadline());
+  SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await task);
+  std::uint64_t size = 0;
+  if (info.type == FileType::kRegular) {
+    SF_CO_ASSIGN_OR_RETURN(node, shard.files().Update(info));
+    size = co_await QuerySizeHint(shard, *node);
+    ApplyWriteTime(node->GetUnpublishedWriteTime(), info);
+  }
+  ReplyAttributes(request, info, size);
+  co_return Status();
+}
+
+Task<Status> GetFileSystemStatus(Shard& shard, Request& request) {
+  const SpaceStatus space = co_await shard.space_monitor().GetSpace();
+  struct statvfs status {};
+  status.f_bsize = kMaxTransferSize;
+  status.f_frsize = kBlockSize;
+  status.f_blocks = space.capacity_bytes / kBlockSize;
+  status.f_bfree =
+      (space.capacity_bytes - std::min(space.used_bytes, space.capacity_bytes)) / kBlockSize;
+  status.f_bavail = space.available_bytes / kBlockSize;
+  status.f_namemax = kMaxNameSize;
+  request.Reply(fuse_reply_statfs, &status);
+  co_return Status();
+}
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include "fuse/shard.h"
+
+// The kernel caches no name and no attribute of a regular file, so mounts never disagree.
+namespace stripeflow::mount {
+
+// Returns the file type bits of st_mode.
+mode_t ToTypeBits(FileType type);
+fuse_entry_param MakeEntry(const FileInfo& info, std::uint64_t size);
+
+Task<Status> LookUp(Shard& shard, Request& request, PathReference path);
+Task<Status> GetAttributes(Shard& shard, Request& request, FileId id);
+// `fields` is a set of FUSE_SET_ATTR bits. `handle_id` is 0 unless the call is ftruncate.
+Task<Status> SetAttributes(Shard& shard, Request& request, FileId id, struct stat attributes,
+                           int fields, std::uint64_t handle_id);
+Task<Status> GetFileSystemStatus(Shard& shard, Request& request);
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,75 @@
+#include "fuse/cluster_link.h"
+
+#include "base/task_group.h"
+
+namespace stripeflow::mount {
+namespace {
+
+constexpr Duration kCloseSessionTimeout = 2s;
+
+Status MakeLostLockError() {
+  return {EIO, "the caller's lock on the file was lost, because the mount's lease expired"};
+}
+
+}  // namespace
+
+ClusterLink::ClusterLink(EventLoop& loop, Network& network, const MountOptions& options)
+    : loop_(loop),
+      timeout_(options.timeout),
+      meta_(loop, network, {.secret = options.cluster_key}, options.meta_addresses),
+      session_(meta_),
+      engine_(loop, network, meta_, {.secret = options.cluster_key}) {}
+
+Task<Result<FileInfo>> ClusterLink::LookUpFile(FileId id) {
+  return CallMeta(LookupRequest{.path = {.base = id}});
+}
+
+SessionPin ClusterLink::PinSession() {
+  was_session_pinned_ = true;
+  return session_pin_;
+}
+
+Task<> ClusterLink::CloseSessionIfIdle() {
+  if (std::exchange(was_session_pinned_, false) || session_pin_.use_count() > 1) co_return;
+  // After a failure the lease expires instead.
+  std::ignore = co_await session_.Close(loop_.Now() + kCloseSessionTimeout);
+}
+
+Task<Result<SessionId>> ClusterLink::AcquireLock(FileId file, FileLock lock,
+                                                 TimePoint wait_deadline,
+                                                 Function<void(bool)> on_waiting) {
+  while (true) {
+    Result<SessionId> session = co_await session_.SetLock(file, lock, GetDeadline());
+    if (session.status().code() != EAGAIN || loop_.Now() >= wait_deadline) co_return session;
+    if (on_waiting) on_waiting(true);
+    const TimePoint deadline = std::min(wait_deadline, GetDeadline());
+    const Status status = co_await session_.WaitForLock(file, lock, deadline);
+    if (on_waiting) on_waiting(false);
+    if (!status.ok() && status.code() != ETIMEDOUT) co_return status;
+  }
+}
+
+Task<Status> ClusterLink::VerifyLocks(SessionId session) {
+  if (session == 0) co_return Status();
+  const Result<TimePoint> expiry = co_await session_.WaitUntilValid(session, GetDeadline());
+  co_return expiry.ok() ? Status() : MakeLostLockError();
+}
+
+Task<Status> ClusterLink::WriteUnderLocks(SessionId session, EngineFilePtr file,
+                                          std::vector<WriteExtent> extents) {
+  Task<Status> write = engine_.Write(std::move(file), std::move(extents), GetDeadline());
+  if (session == 0) co_return co_await write;
+
+  if (session_.GetExpiry(session) <= loop_.Now()) co_return MakeLostLockError();
+  RunningTask<Status> running_write(loop_, std::move(write));
+  while (true) {
+    const TimePoint expiry = session_.GetExpiry(session);
+    if (expiry <= loop_.Now()) co_return MakeLostLockError();
+    const bool is_done = co_await running_write.WaitUntil(expiry);
+    if (is_done) break;
+  }
+  SF_CO_RETURN_IF_ERROR(running_write.TakeResult());
+  co_return co_await VerifyLocks(session);
+}
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+
+#include "base/async.h"
+#include "client/engine.h"
+#include "fuse/mount_options.h"
+#include "meta_client/meta_session.h"
+
+namespace stripeflow::mount {
+
+// Keeps a session from being closed as idle. It may be copied to and destroyed on any thread.
+using SessionPin = std::shared_ptr<const void>;
+
+// One event loop's connections to the metadata service and the storage servers.
+class ClusterLink {
+ public:
+  ClusterLink(EventLoop& loop, Network& network, const MountOptions& options);
+
+  EventLoop& loop() { return loop_; }
+  MetaClient& meta() { return meta_; }
+  MetaSession& session() { return session_; }
+  ClientEngine& engine() { return engine_; }
+  TimePoint GetDeadline() const { return loop_.Now() + timeout_; }
+
+  template <typename MetaRequest>
+  Task<Result<typename MetaRequest::Reply>> CallMeta(const MetaRequest& request) {
+    return meta_.Call(request, GetDeadline());
+  }
+  Task<Result<FileInfo>> LookUpFile(FileId id);
+
+  // Hold the pin before using the session and for as long as it owns a lock or an orphan.
+  SessionPin PinSession();
+  // Closes the session if it was not pinned since the previous call. Renewals are writes to etcd,
+  // so idle mounts must not keep sessions.
+  Task<> CloseSessionIfIdle();
+
+  // Acquires `lock`, waiting for conflicting locks until `wait_deadline`, and then returns EAGAIN.
+  // `on_waiting` is told when the call enters and leaves a phase in which it acquires nothing.
+  Task<Result<SessionId>> AcquireLock(FileId file, FileLock lock, TimePoint wait_deadline,
+                                      Function<void(bool is_waiting)> on_waiting = nullptr);
+
+  // Returns EIO if the locks of `session` are lost. Waits while that is unknown. The functions
+  // below accept 0, for a caller that holds no lock.
+  Task<Status> VerifyLocks(SessionId session);
+  // Writes, but fails with EIO unless the locks of `session` are held from start to end. The write
+  // starts when the task does, and is cancelled when the lease runs out.
+  Task<Status> WriteUnderLocks(SessionId session, EngineFilePtr file,
+                               std::vector<WriteExtent> extents);
+
+ private:
+  EventLoop& loop_;
+  Duration timeout_;
+  MetaClient meta_;
+  MetaSession session_;
+  ClientEngine engine_;
+  SessionPin session_pin_ = std::make_shared<char>();
+  bool was_session_pinned_ = false;
+};
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,111 @@
+#include "fuse/data_operations.h"
+
+#include "fuse/caller.h"
+#include "fuse/mount.h"
+
+namespace stripeflow::mount {
+namespace {
+
+bool MayBuffer(const Handle& handle, const WriteCall& call) {
+  return handle.job.uses_write_behind && call.data.size() < kWriteBehindSizeLimit &&
+         (call.flags & (O_APPEND | O_DSYNC | O_DIRECT)) == 0;
+}
+
+// Returns the session that holds the locks of `accessor`, or 0. Fails if they are lost.
+Task<Result<SessionId>> VerifyLocks(Shard& shard, const FileNode& node, Accessor accessor) {
+  const SessionId session = node.lock_holders.FindSession(accessor, shard.link().session());
+  SF_CO_RETURN_IF_ERROR(co_await shard.link().VerifyLocks(session));
+  co_return session;
+}
+
+Task<Status> WriteData(Shard& shard, const Handle& handle, const WriteCall& call) {
+  FileNode& node = *handle.node;
+  SF_CO_RETURN_IF_ERROR(handle.GetBufferedWriteStatus());
+  SF_CO_ASSIGN_OR_RETURN(const SessionId session, co_await VerifyLocks(shard, node, call.accessor));
+  if (MayBuffer(handle, call)) {
+    const bool is_buffered = co_await node.write_behind.Add(call.offset, call.data, session);
+    if (is_buffered) co_return Status();
+  }
+  co_await node.write_behind.Drain();
+  if ((call.flags & O_APPEND) != 0) co_return co_await node.appender.Append(call.data, session);
+  std::vector<WriteExtent> extents = {{call.offset, call.data}};
+  co_return co_await shard.link().WriteUnderLocks(session, node.file, std::move(extents));
+}
+
+// Calls ClientEngine::Truncate or ClientEngine::Extend after the earlier writes.
+template <typename Method>
+Task<Status> ChangeSize(Shard& shard, FileNode& node, std::uint64_t handle_id, Method method,
+                        std::uint64_t size) {
+  co_await node.write_behind.Drain();
+  const Accessor accessor{.handle_id = handle_id};
+  SF_CO_RETURN_IF_ERROR(co_await VerifyLocks(shard, node, accessor));
+  Task<Status> change =
+      (shard.link().engine().*method)(node.file, size, shard.link().GetDeadline());
+  co_return co_await change;
+}
+
+}  // namespace
+
+Task<Status> Read(Shard& shard, Request& request, std::uint64_t handle_id, Extent extent) {
+  if (extent.size > kMaxTransferSize) {
+    co_return MakeError(EIO, "read size={} exceeds {}", extent.size, kMaxTransferSize);
+  }
+  const Handle& handle = shard.files().GetHandle(handle_id);
+  FileNode& node = *handle.node;
+  // A buffered write changes no byte past its end.
+  if (extent.offset < node.write_behind.GetEndOffset()) co_await node.write_behind.Drain();
+  const RequestBufferPool::Buffer buffer = shard.mount().buffers().Acquire();
+  const MutableByteView data(buffer.get(), extent.size);
+  std::vector<ReadExtent> extents = {{extent.offset, data}};
+  const Result<std::uint64_t> size = co_await shard.link().engine().Read(
+      node.file, std::move(extents), shard.link().GetDeadline());
+  if (size.ok()) request.ReplyBytes(data.first(*size));
+  co_return ReportIfFailed(size.status(), "read", request, node, nullptr);
+}
+
+Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
+  const Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
+  const Status status = co_await WriteData(shard, handle, call);
+  if (!status.ok()) co_return ReportIfFailed(status, "write", request, *handle.node, &handle);
+  handle.node->RecordWrite(call.offset + call.data.size());
+  request.Reply(fuse_reply_write, call.data.size());
+  co_return Status();
+}
+
+Task<Status> Allocate(Shard& shard, Request& request, std::uint64_t handle_id, int mode,
+                      Extent extent) {
+  if (mode != 0) co_return MakeError(EOPNOTSUPP, "fallocate mode={:#x} is not supported", mode);
+  const Handle& handle = shard.files().GetHandle(handle_id);
+  FileNode& node = *handle.node;
+  const Status status =
+      co_await ChangeSize(shard, node, handle_id, &ClientEngine::Extend, extent.end());
+  if (status.ok()) node.RecordWrite(extent.end());
+  co_return ReportIfFailed(status, "fallocate", request, node, &handle);
+}
+
+Task<Status> Truncate(Shard& shard, const Request& request, std::shared_ptr<FileNode> node,
+                      std::uint64_t size, std::uint64_t handle_id) {
+  const Status status = co_await ChangeSize(shard, *node, handle_id, &ClientEngine::Truncate, size);
+  if (status.ok()) {
+    node->last_known_size = size;
+    // Otherwise stat would report the time of an earlier write.
+    if (node->GetUnpublishedWriteTime() != 0) node->RecordWrite(size);
+  }
+  co_return ReportIfFailed(status, "truncate", request, *node, nullptr);
+}
+
+Status ReportIfFailed(const Status& status, std::string_view operation, const Request& request,
+                      const FileNode& node, const Handle* handle) {
+  if (status.ok()) return {};
+  const pid_t pid = request.caller().pid;
+  Status failure = status.WithContext(
+      fmt::format("{} of {} (file={}) by pid={}", operation, node.name, node.id, pid));
+  const std::string caller_job = ReadJobSettings(pid).job_id;
+  ReportJobFailure(caller_job, failure.message());
+  if (handle != nullptr && handle->job.job_id != caller_job) {
+    ReportJobFailure(handle->job.job_id, failure.message());
+  }
+  return failure;
+}
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string_view>
+
+#include "fuse/request_reader.h"
+#include "fuse/shard.h"
+
+namespace stripeflow::mount {
+
+struct WriteCall {
+  Accessor accessor;
+  std::uint64_t offset = 0;
+  ByteView data;  // Inside `buffer`.
+  int flags = 0;  // The descriptor's current status flags.
+  RequestBufferPool::Buffer buffer;
+};
+
+Task<Status> Read(Shard& shard, Request& request, std::uint64_t handle_id, Extent extent);
+Task<Status> Write(Shard& shard, Request& request, WriteCall call);
+// Serves fallocate.
+Task<Status> Allocate(Shard& shard, Request& request, std::uint64_t handle_id, int mode,
+                      Extent extent);
+// Part of setattr, so it does not reply. `handle_id` may be 0.
+Task<Status> Truncate(Shard& shard, const Request& request, std::shared_ptr<FileNode> node,
+                      std::uint64_t size, std::uint64_t handle_id);
+
+// Returns `status` with the file's name. A failure is also reported to the jobs of the caller and
+// of `handle`, which may be null.
+Status ReportIfFailed(const Status& status, std::string_view operation, const Request& request,
+                      const FileNode& node, const Handle* handle);
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,95 @@
+#include "fuse/file_node.h"
+
+#include <algorithm>
+
+namespace stripeflow::mount {
+namespace {
+
+constexpr std::int64_t kMaxClockSkewNs = Duration(1s).count();
+
+}  // namespace
+
+FileNode::FileNode(ClusterLink& link, WriteBehindBudget& budget, const FileInfo& info,
+                   EngineFilePtr engine_file)
+    : id(info.id),
+      layout(info.layout),
+      file(std::move(engine_file)),
+      appender(link, id, file),
+      write_behind(link, budget, file, [this] { UpdateSharedStates(); }),
+      link_(link),
+      attribute_mutex_(link.loop(), 1) {}
+
+Task<Result<std::uint64_t>> FileNode::QuerySize(TimePoint deadline) {
+  // Taken first, because a batch may finish after the servers have answered.
+  const std::uint64_t buffered_end = write_behind.GetEndOffset();
+  SF_CO_ASSIGN_OR_RETURN(const std::uint64_t size, co_await link_.engine().GetSize(file, deadline));
+  last_known_size = std::max(size, buffered_end);
+  co_return last_known_size;
+}
+
+void FileNode::RecordWrite(std::uint64_t end_offset) {
+  last_known_size = std::max(last_known_size, end_offset);
+  unpublished_write_time_ns_ = link_.loop().GetUnixTimeNs();
+}
+
+std::int64_t FileNode::GetUnpublishedWriteTime() {
+  for (const auto& [user, attached] : users_) {
+    if (!attached.can_write) continue;
+    const std::int64_t time_ns = attached.state->write_time_ns.exchange(0);
+    unpublished_write_time_ns_ =
+        std::max(unpublished_write_time_ns_, std::min(time_ns, link_.loop().GetUnixTimeNs()));
+  }
+  return unpublished_write_time_ns_;
+}
+
+Task<Status> FileNode::PublishWriteTime() {
+  const Semaphore::Permit permit = co_await attribute_mutex_.Acquire();
+  const std::int64_t time_ns = GetUnpublishedWriteTime();
+  if (time_ns == 0) co_return Status();
+  // This keeps the time of a later write through another mount, but not a time in the future.
+  SetAttributesRequest request{
+      .file = id, .modification_time_ns = time_ns, .raises_modification_time = true};
+  Result<FileInfo> info = co_await link_.CallMeta(request);
+  if (info.ok() && info->modification_time_ns > link_.loop().GetUnixTimeNs() + kMaxClockSkewNs) {
+    request.raises_modification_time = false;
+    info = co_await link_.CallMeta(request);
+  }
+  if (!info.ok() && info.status().code() != ESTALE) co_return info.status();
+  if (unpublished_write_time_ns_ == time_ns) unpublished_write_time_ns_ = 0;
+  co_return Status();
+}
+
+Task<Result<FileInfo>> FileNode::SetAttributes(SetAttributesRequest request) {
+  const Semaphore::Permit permit = co_await attribute_mutex_.Acquire();
+  const std::int64_t time_ns = GetUnpublishedWriteTime();
+  Result<FileInfo> info = co_await link_.meta().SetAttributes(request, link_.GetDeadline());
+  if (info.ok() && request.modification_time_ns && unpublished_write_time_ns_ == time_ns) {
+    unpublished_write_time_ns_ = 0;
+  }
+  co_return info;
+}
+
+Result<SharedFileState*> FileNode::AttachUser(User& user, bool can_write) {
+  if (!users_.contains(&user)) {
+    SF_ASSIGN_OR_RETURN(users_[&user].state, user.AcquireState(id));
+    UpdateSharedStates();
+  }
+  AttachedUser& attached = users_[&user];
+  attached.can_write |= can_write;
+  return attached.state.get();
+}
+
+void FileNode::DetachUsers() {
+  GetUnpublishedWriteTime();
+  users_.clear();
+}
+
+void FileNode::UpdateSharedStates() {
+  for (const auto& [user, attached] : users_) {
+    attached.state->lock_deadline_ns =
+        lock_holders.GetExpiry(link_.session()).time_since_epoch().count();
+    attached.state->has_buffered_writes = !write_behind.is_empty();
+  }
+}
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <fcntl.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "fuse/appender.h"
+#include "fuse/lock_holders.h"
+#include "fuse/user_table.h"
+#include "fuse/write_behind.h"
+#include "mount_protocol/job.h"
+
+namespace stripeflow::mount {
+
+// A file that has lost its name and lives on until it is released.
+struct Orphan {
+  SessionId session = 0;
+  SessionPin pin;
+};
+
+// The state of a regular file that is open or was recently used. It belongs to one shard.
+class FileNode {
+ public:
+  FileNode(ClusterLink& link, WriteBehindBudget& budget, const FileInfo& info, EngineFilePtr file);
+
+  // Returns the exact size, including buffered writes.
+  Task<Result<std::uint64_t>> QuerySize(TimePoint deadline);
+  void RecordWrite(std::uint64_t end_offset);
+
+  // A write only notes its time. This returns the latest such time that the metadata service does
+  // not have yet, or 0.
+  std::int64_t GetUnpublishedWriteTime();
+  // Stores that time as the modification time.
+  Task<Status> PublishWriteTime();
+  // Applies `request`. Its modification time, if any, supersedes the unpublished write time.
+  Task<Result<FileInfo>> SetAttributes(SetAttributesRequest request);
+
+  // Returns the state that `user`'s preload libraries share, until DetachUsers.
+  Result<SharedFileState*> AttachUser(User& user, bool can_write);
+  void DetachUsers();
+  // Copies the lock deadline and the write-behind state to the shared states.
+  void UpdateSharedStates();
+
+  const FileId id;
+  const Layout layout;
+  const EngineFilePtr file;
+  std::string name;  // For messages.
+  std::uint64_t last_known_size = 0;
+  std::size_t open_count = 0;
+  bool is_unlinked = false;
+  std::optional<Orphan> orphan;
+  LockHolders lock_holders;
+  Appender appender;
+  WriteBehindBuffer write_behind;
+
+ private:
+  struct AttachedUser {
+    User::StateLease state;
+    bool can_write = false;
+  };
+
+  ClusterLink& link_;
+  std::int64_t unpublished_write_time_ns_ = 0;
+  Semaphore attribute_mutex_;
+  std::map<const User*, AttachedUser> users_;
+};
+
+// An open file description. The kernel releases it after all its other requests have their replies.
+struct Handle {
+  bool can_write() const { return (flags & O_ACCMODE) != O_RDONLY; }
+  // Returns the failure of any buffered write to the file since this handle was opened.
+  Status GetBufferedWriteStatus() const {
+    const bool has_failed = can_write() && node->write_behind.failure_count() != failure_count;
+    return has_failed ? node->write_behind.last_failure() : Status();
+  }
+
+  std::uint64_t id = 0;
+  std::shared_ptr<FileNode> node;
+  int flags = 0;
+  JobSettings job;  // Of the process that opened it for writing.
+  std::uint64_t failure_count = 0;
+};
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,54 @@
+#include "fuse/file_table.h"
+
+namespace stripeflow::mount {
+
+FileTable::FileTable(ClusterLink& link, std::size_t write_behind_size)
+    : link_(link), budget_{.capacity = write_behind_size} {}
+
+std::shared_ptr<FileNode> FileTable::Find(FileId id) const {
+  const auto entry = nodes_.find(id);
+  return entry == nodes_.end() ? nullptr : entry->second;
+}
+
+Result<std::shared_ptr<FileNode>> FileTable::Update(const FileInfo& info) {
+  std::shared_ptr<FileNode> node = Find(info.id);
+  if (!node) {
+    if (nodes_.size() >= eviction_threshold_) {
+      std::erase_if(nodes_, [](const auto& entry) { return entry.second.use_count() == 1; });
+      eviction_threshold_ = nodes_.size() + kMaxCachedCount;
+    }
+    SF_ASSIGN_OR_RETURN(EngineFilePtr file, link_.engine().OpenFile({{info.id}, info.layout}));
+    node = std::make_shared<FileNode>(link_, budget_, info, std::move(file));
+    nodes_.emplace(info.id, node);
+  }
+  if (info.parent == 0) {
+    node->is_unlinked = true;
+  } else {
+    node->name = info.name;
+  }
+  return node;
+}
+
+Task<Result<std::shared_ptr<FileNode>>> FileTable::Load(FileId id) {
+  if (std::shared_ptr<FileNode> node = Find(id)) co_return node;
+  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await link_.LookUpFile(id));
+  co_return Update(info);
+}
+
+Handle& FileTable::OpenHandle(std::shared_ptr<FileNode> node, int flags, JobSettings job) {
+  if (node->open_count++ == 0) open_nodes_.emplace(node->id, node);
+  const std::uint64_t failure_count = node->write_behind.failure_count();
+  const std::uint64_t id = ++last_handle_id_;
+  return handles_[id] = {id, std::move(node), flags, std::move(job), failure_count};
+}
+
+void FileTable::CloseHandle(std::uint64_t handle_id) {
+  FileNode& node = *GetHandle(handle_id).node;
+  if (--node.open_count == 0) {
+    node.DetachUsers();
+    open_nodes_.erase(node.id);
+  }
+  handles_.erase(handle_id);
+}
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,186 @@
+#include "fuse/handle_operations.h"
+
+#include <linux/fuse.h>
+
+#include "fuse/attribute_operations.h"
+#include "fuse/data_operations.h"
+#include "fuse/lock_operations.h"
+#include "fuse/mount.h"
+#include "fuse/namespace_operations.h"
+
+namespace stripeflow::mount {
+namespace {
+
+// How long close waits for the metadata service. The work continues in the background.
+constexpr Duration kCloseTimeout = 5s;
+// FOPEN_PARALLEL_DIRECT_WRITES of Linux 6.2. Older kernels ignore it.
+constexpr std::uint32_t kParallelDirectWrites = 1 << 6;
+
+// libfuse 3.14 cannot set kParallelDirectWrites, so these replies use the kernel's structures.
+fuse_open_out MakeOpenReply(const Handle& handle) {
+  return {.fh = handle.id, .open_flags = FOPEN_DIRECT_IO | kParallelDirectWrites};
+}
+
+fuse_entry_out MakeEntryReply(const FileInfo& info) {
+  const struct stat source = MakeEntry(info, 0).attr;
+  fuse_entry_out entry{.nodeid = info.id};
+  entry.attr.ino = source.st_ino;
+  entry.attr.atime = source.st_atim.tv_sec;
+  entry.attr.mtime = source.st_mtim.tv_sec;
+  entry.attr.ctime = source.st_ctim.tv_sec;
+  entry.attr.mode = source.st_mode;
+  entry.attr.nlink = source.st_nlink;
+  entry.attr.uid = source.st_uid;
+  entry.attr.gid = source.st_gid;
+  entry.attr.blksize = source.st_blksize;
+  return entry;
+}
+
+Handle& OpenHandle(Shard& shard, std::shared_ptr<FileNode> node, int flags, JobSettings job) {
+  job.uses_write_behind |= shard.options().uses_write_behind;
+  return shard.files().OpenHandle(std::move(node), flags, std::move(job));
+}
+
+// Finishes the buffered writes first, since they may rely on the locks.
+Task<Status> ReleaseLocksAfterWrites(Shard& shard, std::shared_ptr<FileNode> node,
+                                     std::vector<LockHolders::Key> owners) {
+  co_await node->write_behind.Drain();
+  for (const LockHolders::Key& owner : owners) co_await ReleaseAllLocks(shard, *node, owner);
+  co_return Status();
+}
+
+Task<Status> PublishWriteTime(std::shared_ptr<FileNode> node) {
+  co_return co_await node->PublishWriteTime();
+}
+
+Task<Status> FinishRelease(Shard& shard, std::shared_ptr<FileNode> node, std::uint64_t handle_id) {
+  std::optional<Orphan> orphan;
+  if (node->open_count == 0) orphan.swap(node->orphan);
+  std::vector<LockHolders::Key> owners = node->lock_holders.FindByHandle(handle_id);
+  std::ignore = co_await ReleaseLocksAfterWrites(shard, node, std::move(owners));
+  if (node->open_count == 0) co_await node->appender.ReleaseLock();
+  if (orphan) co_return co_await ReleaseOrphan(shard, node->id, *orphan);
+  co_return co_await node->PublishWriteTime();
+}
+
+void CloseHandle(Shard& shard, std::uint64_t handle_id) {
+  const std::shared_ptr<FileNode> node = shard.files().GetHandle(handle_id).node;
+  shard.files().CloseHandle(handle_id);
+  shard.RunDetached(FinishRelease(shard, node, handle_id));
+}
+
+template <typename Reply>
+void ReplyOrClose(Shard& shard, Request& request, const Handle& handle, const Reply& reply) {
+  if (!request.ReplyBytes(std::as_bytes(std::span(&reply, 1)))) CloseHandle(shard, handle.id);
+}
+
+Task<Status> OpenCreated(Shard& shard, Request& request, FileInfo info, int flags,
+                         JobSettings job) {
+  SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
+  const Handle& handle = OpenHandle(shard, node, flags, std::move(job));
+  const struct {
+    fuse_entry_out entry;
+    fuse_open_out open;
+  } reply{MakeEntryReply(info), MakeOpenReply(handle)};
+  ReplyOrClose(shard, request, handle, reply);
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Status> Open(Shard& shard, Request& request, FileId id, int flags, JobSettings job) {
+  SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, co_await shard.files().Load(id));
+  // On ESTALE the kernel resolves the path once more.
+  if (node->is_unlinked && node->open_count == 0) {
+    co_return MakeError(ESTALE, "file={} was removed", id);
+  }
+  const Handle& handle = OpenHandle(shard, node, flags, std::move(job));
+  ReplyOrClose(shard, request, handle, MakeOpenReply(handle));
+  co_return Status();
+}
+
+Task<Status> Create(Shard& shard, Request& request, PathReference path, mode_t mode, int flags,
+                    JobSettings job) {
+  const Result<FileInfo> info = co_await CreateFile(shard, request, path, mode);
+  if (info.status().code() == EEXIST && (flags & O_EXCL) == 0) {
+    // Another mount was first. The kernel skips the permission check for a file that this request
+    // returns, so make it resolve the path again and open the file in the normal way.
+    co_return Status(ESTALE, info.status().message());
+  }
+  if (!info.ok()) co_return info.status();
+  shard.mount().GetShard(info->id).Submit(std::move(request), OpenCreated, *info, flags, job);
+  co_return Status();
+}
+
+Task<Status> Flush(Shard& shard, Request& request, Accessor accessor) {
+  request.SetInterruptPolicy(InterruptPolicy::kTerminationOrExit);
+  const Handle& handle = shard.files().GetHandle(accessor.handle_id);
+  const std::shared_ptr<FileNode> node = handle.node;
+  std::vector<Promise<Status>> steps;
+  const LockHolders::Key owner(LockKind::kFcntl, accessor.owner);
+  if (node->lock_holders.Contains(owner)) {
+    steps.push_back(shard.RunDetached(ReleaseLocksAfterWrites(shard, node, {owner})));
+  }
+  if (handle.can_write()) {
+    if (node->GetUnpublishedWriteTime() != 0) {
+      steps.push_back(shard.RunDetached(PublishWriteTime(node)));
+    }
+    co_await node->write_behind.Drain();
+  }
+  const TimePoint deadline = shard.loop().Now() + kCloseTimeout;
+  for (const Promise<Status>& step : steps) std::ignore = co_await step.WaitUntil(deadline);
+  co_return ReportIfFailed(handle.GetBufferedWriteStatus(), "close", request, *node, &handle);
+}
+
+Task<Status> Synchronize(Shard& shard, Request& request, std::uint64_t handle_id,
+                         bool is_data_only) {
+  const Handle& handle = shard.files().GetHandle(handle_id);
+  FileNode& node = *handle.node;
+  const std::uint64_t failure_count = node.write_behind.failure_count();
+  co_await node.write_behind.Drain();
+  Status status = node.write_behind.failure_count() != failure_count
+                      ? node.write_behind.last_failure()
+                      : handle.GetBufferedWriteStatus();
+  if (status.ok() && !is_data_only) status = co_await node.PublishWriteTime();
+  co_return ReportIfFailed(status, "fsync", request, node, &handle);
+}
+
+Task<Status> Release(Shard& shard, Request& /*request*/, std::uint64_t handle_id) {
+  CloseHandle(shard, handle_id);
+  co_return Status();
+}
+
+Task<Status> Attach(Shard& shard, Request& request, std::uint64_t handle_id) {
+  const Handle& handle = shard.files().GetHandle(handle_id);
+  FileNode& node = *handle.node;
+  const MountOptions& options = shard.options();
+  SF_CO_ASSIGN_OR_RETURN(User* const user,
+                         shard.mount().users().FindOrCreate(request.caller().uid));
+  SF_CO_ASSIGN_OR_RETURN(const SharedFileState* state, node.AttachUser(*user, handle.can_write()));
+  const Capability capability =
+      IssueCapability(options.cluster_key, user->ticket().ticket_id, node.id, handle.can_write());
+  Attachment attachment{
+      .meta_addresses = options.meta_addresses,
+      .ticket = EncodeTicket(user->ticket()),
+      .file_handle = EncodeFileHandle({{node.id, capability}, node.layout}),
+      .can_write = handle.can_write(),
+      .uses_write_behind = handle.job.uses_write_behind,
+      .timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(options.timeout).count()};
+  user->DescribeState(*state, attachment);
+  const ByteVector encoded = Encode(attachment);
+  if (encoded.size() > sizeof(AttachmentBuffer)) {
+    co_return MakeError(EIO, "the attachment of size={} is too large", encoded.size());
+  }
+  request.Reply(fuse_reply_ioctl, static_cast<int>(encoded.size()), encoded.data(), encoded.size());
+  co_return Status();
+}
+
+Task<Status> DrainBufferedWrites(Shard& shard, Request& request, std::uint64_t handle_id) {
+  const Handle& handle = shard.files().GetHandle(handle_id);
+  co_await handle.node->write_behind.Drain();
+  SF_CO_RETURN_IF_ERROR(handle.GetBufferedWriteStatus());
+  request.Reply(fuse_reply_ioctl, 0, nullptr, 0);
+  co_return Status();
+}
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,86 @@
+#include "fuse/lock_holders.h"
+
+#include <algorithm>
+
+namespace stripeflow::mount {
+namespace {
+
+void SubtractRange(std::map<std::uint64_t, std::uint64_t>& ends_by_start, std::uint64_t start,
+                   std::uint64_t end) {
+  auto range = ends_by_start.lower_bound(start);
+  if (range != ends_by_start.begin() && std::prev(range)->second > start) --range;
+  while (range != ends_by_start.end() && range->first < end) {
+    const auto [range_start, range_end] = *range;
+    range = ends_by_start.erase(range);
+    if (range_start < start) ends_by_start.emplace(range_start, start);
+    if (range_end > end) ends_by_start.emplace(end, range_end);
+  }
+}
+
+}  // namespace
+
+void LockHolders::BeginRequest(const FileLock& lock, std::uint64_t handle_id, SessionPin pin) {
+  Holder& holder = holders_[GetHolderKey(lock)];
+  holder.handle_id = handle_id;
+  holder.pin = std::move(pin);
+  ++holder.unanswered_count;
+}
+
+void LockHolders::AbortRequest(const FileLock& lock) {
+  const auto entry = holders_.find(GetHolderKey(lock));
+  if (entry == holders_.end()) return;
+  Holder& holder = entry->second;
+  if (holder.unanswered_count > 0) --holder.unanswered_count;
+  if (holder.unanswered_count == 0 && holder.ends_by_start.empty()) holders_.erase(entry);
+}
+
+void LockHolders::CommitRequest(const FileLock& lock, SessionId session) {
+  const auto entry = holders_.find(GetHolderKey(lock));
+  if (entry == holders_.end()) return;
+  Holder& holder = entry->second;
+  // An owner with ranges from a lost session stays lost until it has unlocked them all.
+  if (holder.ends_by_start.empty()) holder.session = session;
+  SubtractRange(holder.ends_by_start, lock.start, lock.end);
+  if (lock.mode != LockMode::kUnlocked) holder.ends_by_start.emplace(lock.start, lock.end);
+  AbortRequest(lock);
+}
+
+SessionPin LockHolders::Remove(const Key& key) {
+  auto node = holders_.extract(key);
+  return node ? std::move(node.mapped().pin) : nullptr;
+}
+
+SessionId LockHolders::FindSession(const Key& key) const {
+  const auto entry = holders_.find(key);
+  return entry == holders_.end() || entry->second.ends_by_start.empty() ? 0 : entry->second.session;
+}
+
+SessionId LockHolders::FindSession(const Accessor& accessor, const MetaSession& session) const {
+  SessionId found = 0;
+  for (const auto& [key, holder] : holders_) {
+    const bool is_match = key.second == accessor.owner || holder.handle_id == accessor.handle_id;
+    if (!is_match || holder.ends_by_start.empty()) continue;
+    if (found == 0 || session.GetExpiry(holder.session) < session.GetExpiry(found)) {
+      found = holder.session;
+    }
+  }
+  return found;
+}
+
+std::vector<LockHolders::Key> LockHolders::FindByHandle(std::uint64_t handle_id) const {
+  std::vector<Key> keys;
+  for (const auto& [key, holder] : holders_) {
+    if (holder.handle_id == handle_id) keys.push_back(key);
+  }
+  return keys;
+}
+
+TimePoint LockHolders::GetExpiry(const MetaSession& session) const {
+  TimePoint expiry = TimePoint::max();
+  for (const auto& [key, holder] : holders_) {
+    if (!holder.ends_by_start.empty()) expiry = std::min(expiry, session.GetExpiry(holder.session));
+  }
+  return expiry;
+}
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "fuse/cluster_link.h"
+
+namespace stripeflow::mount {
+
+// Who makes a call.
+struct Accessor {
+  std::uint64_t handle_id = 0;  // The open file description.
+  std::uint64_t owner = 0;      // The kernel's lock owner: for a write, the process.
+};
+
+// This mount's record of who holds locks on one file, and under which session. The metadata service
+// decides conflicts. This record tells whose writes must fail when a session is lost.
+class LockHolders {
+ public:
+  using Key = std::pair<LockKind, std::uint64_t>;  // With the lock owner.
+
+  // Notes a request that may be granted even if no reply arrives.
+  void BeginRequest(const FileLock& lock, std::uint64_t handle_id, SessionPin pin);
+  // Notes that such a request was refused.
+  void AbortRequest(const FileLock& lock);
+  // Notes that `session` has applied such a request, which may be an unlock.
+  void CommitRequest(const FileLock& lock, SessionId session);
+  // Drops the record of an owner, whose locks the caller must then release.
+  SessionPin Remove(const Key& key);
+
+  bool Contains(const Key& key) const { return holders_.contains(key); }
+  // Returns the session under which `key` holds any range, or 0.
+  SessionId FindSession(const Key& key) const;
+  // Returns the session with the earliest expiry among the locks that `accessor` holds or that were
+  // taken through its handle, or 0.
+  SessionId FindSession(const Accessor& accessor, const MetaSession& session) const;
+  // Returns the owners whose latest request came through `handle_id`.
+  std::vector<Key> FindByHandle(std::uint64_t handle_id) const;
+  // Returns the earliest expiry of any lock, or TimePoint::max().
+  TimePoint GetExpiry(const MetaSession& session) const;
+
+ private:
+  struct Holder {
+    std::uint64_t handle_id = 0;
+    SessionId session = 0;
+    std::map<std::uint64_t, std::uint64_t> ends_by_start;  // Disjoint ranges.
+    std::size_t unanswered_count = 0;
+    SessionPin pin;
+  };
+
+  std::map<Key, Holder> holders_;
+};
+
+inline LockHolders::Key GetHolderKey(const FileLock& lock) { return {lock.kind, lock.owner}; }
+
+}  // namespace stripeflow::mount

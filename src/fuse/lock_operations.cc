@@ -1,0 +1,137 @@
+#include "fuse/lock_operations.h"
+
+#include <sys/file.h>
+
+#include "fuse/data_operations.h"
+
+namespace stripeflow::mount {
+namespace {
+
+// The kernel reports the last close of a file after close has returned. So a non-blocking flock
+// waits this long for a lock that its holder may already have given up.
+constexpr Duration kReleaseGracePeriod = 250ms;
+
+FileLock MakeUnlock(const LockHolders::Key& owner) {
+  return {.kind = owner.first, .owner = owner.second};
+}
+
+Task<Status> CheckNotLost(Shard& shard, const Request& request, const Handle& handle,
+                          SessionId session) {
+  const Status status = co_await shard.link().VerifyLocks(session);
+  if (status.ok()) co_return Status();
+  co_return ReportIfFailed({ENOLCK, status.message()}, "lock", request, *handle.node, &handle);
+}
+
+Task<Status> Unlock(Shard& shard, const Request& request, const Handle& handle, FileLock lock) {
+  FileNode& node = *handle.node;
+  if (!node.lock_holders.Contains(GetHolderKey(lock))) co_return Status();
+  co_await node.write_behind.Drain();
+  const SessionId session = node.lock_holders.FindSession(GetHolderKey(lock));
+  const Status lease_status = co_await CheckNotLost(shard, request, handle, session);
+  node.lock_holders.BeginRequest(lock, handle.id, shard.link().PinSession());
+  const Result<SessionId> result =
+      co_await shard.link().session().SetLock(node.id, lock, shard.link().GetDeadline());
+  if (!result.ok() && result.status().code() != kSessionLostError) co_return result.status();
+  node.lock_holders.CommitRequest(lock, session);
+  node.UpdateSharedStates();
+  co_return lease_status;
+}
+
+Task<Status> Lock(Shard& shard, Request& request, const Handle& handle, FileLock lock,
+                  TimePoint wait_deadline) {
+  FileNode& node = *handle.node;
+  const SessionId held_session = node.lock_holders.FindSession(GetHolderKey(lock));
+  SF_CO_RETURN_IF_ERROR(co_await CheckNotLost(shard, request, handle, held_session));
+  // A downgrade lets readers in.
+  if (held_session != 0 && lock.mode == LockMode::kShared) co_await node.write_behind.Drain();
+
+  node.lock_holders.BeginRequest(lock, handle.id, shard.link().PinSession());
+  const bool is_blocking = wait_deadline == TimePoint::max();
+  Task<Result<SessionId>> acquisition = shard.link().AcquireLock(
+      node.id, lock, wait_deadline, [&request, is_blocking](bool is_waiting) {
+        request.SetInterruptPolicy(is_waiting && is_blocking ? InterruptPolicy::kAnySignal
+                                                             : InterruptPolicy::kTermination);
+      });
+  const Result<SessionId> session = co_await acquisition;
+  if (session.status().code() == EAGAIN) node.lock_holders.AbortRequest(lock);
+  if (!session.ok()) co_return session.status();
+  node.lock_holders.CommitRequest(lock, *session);
+  node.UpdateSharedStates();
+  co_return Status();
+}
+
+Task<Status> ApplyLock(Shard& shard, Request& request, const Handle& handle, FileLock lock,
+                       bool waits) {
+  if (lock.mode == LockMode::kUnlocked) co_return co_await Unlock(shard, request, handle, lock);
+  TimePoint wait_deadline = waits ? TimePoint::max() : TimePoint::min();
+  if (lock.kind == LockKind::kFlock) {
+    wait_deadline = std::max(wait_deadline, shard.loop().Now() + kReleaseGracePeriod);
+    if (handle.node->lock_holders.FindSession(GetHolderKey(lock)) != 0) {
+      // As on a local file system, a conversion that conflicts gives up the old lock. Otherwise two
+      // holders that both upgrade would wait for each other.
+      const Status status = co_await Lock(shard, request, handle, lock, TimePoint::min());
+      if (status.code() != EAGAIN) co_return status;
+      const FileLock unlock = MakeUnlock(GetHolderKey(lock));
+      SF_CO_RETURN_IF_ERROR(co_await Unlock(shard, request, handle, unlock));
+    }
+  }
+  co_return co_await Lock(shard, request, handle, lock, wait_deadline);
+}
+
+}  // namespace
+
+FileLock ConvertFcntlLock(const struct flock& range, std::uint64_t owner) {
+  const auto start = static_cast<std::uint64_t>(range.l_start);
+  FileLock lock{.start = start,
+                .end = range.l_len == 0 ? kLockToEnd : start + range.l_len,
+                .owner = owner,
+                .pid = static_cast<std::uint32_t>(range.l_pid)};
+  if (range.l_type == F_RDLCK) lock.mode = LockMode::kShared;
+  if (range.l_type == F_WRLCK) lock.mode = LockMode::kExclusive;
+  return lock;
+}
+
+FileLock ConvertFlockOperation(int operation, std::uint64_t owner) {
+  FileLock lock = MakeUnlock({LockKind::kFlock, owner});
+  if ((operation & LOCK_SH) != 0) lock.mode = LockMode::kShared;
+  if ((operation & LOCK_EX) != 0) lock.mode = LockMode::kExclusive;
+  return lock;
+}
+
+Task<Status> TestLock(Shard& shard, Request& request, FileId id, FileLock lock) {
+  MetaSession& session = shard.link().session();
+  SF_CO_ASSIGN_OR_RETURN(const std::optional<FileLock> conflict,
+                         co_await session.TestLock(id, lock, shard.link().GetDeadline()));
+  struct flock range {};
+  range.l_type = F_UNLCK;
+  if (conflict) {
+    range.l_type = conflict->mode == LockMode::kShared ? F_RDLCK : F_WRLCK;
+    range.l_start = conflict->start;
+    range.l_len = conflict->end == kLockToEnd ? 0 : conflict->end - conflict->start;
+    // The process id of another mount's holder may belong to another host.
+    const bool is_local = session.GetExpiry(conflict->session) != TimePoint::min();
+    range.l_pid = is_local ? conflict->pid : 0;
+  }
+  request.Reply(fuse_reply_lock, &range);
+  co_return Status();
+}
+
+Task<Status> SetLock(Shard& shard, Request& request, std::uint64_t handle_id, FileLock lock,
+                     bool waits) {
+  const Status status =
+      co_await ApplyLock(shard, request, shard.files().GetHandle(handle_id), lock, waits);
+  // EAGAIN from any other operation becomes EIO.
+  if (status.code() == EAGAIN) request.ReplyStatus(EAGAIN);
+  co_return status;
+}
+
+Task<> ReleaseAllLocks(Shard& shard, FileNode& node, LockHolders::Key owner) {
+  const SessionPin pin = node.lock_holders.Remove(owner);
+  if (!pin) co_return;
+  node.UpdateSharedStates();
+  const FileLock unlock = MakeUnlock(owner);
+  // Without a deadline it fails only if the session is lost, which also releases the locks.
+  std::ignore = co_await shard.link().session().SetLock(node.id, unlock, TimePoint::max());
+}
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <fcntl.h>
+
+#include "fuse/shard.h"
+
+// fcntl and flock locks, which the metadata service grants for the whole cluster.
+namespace stripeflow::mount {
+
+// libfuse passes `range` relative to the start of the file.
+FileLock ConvertFcntlLock(const struct flock& range, std::uint64_t owner);
+FileLock ConvertFlockOperation(int operation, std::uint64_t owner);
+
+Task<Status> TestLock(Shard& shard, Request& request, FileId id, FileLock lock);
+// Locks or unlocks. Returns ENOLCK to an owner that has lost a lock, until it has unlocked all its
+// ranges or closed the file.
+Task<Status> SetLock(Shard& shard, Request& request, std::uint64_t handle_id, FileLock lock,
+                     bool waits);
+
+// Returns when all locks of `owner` are released or lost.
+Task<> ReleaseAllLocks(Shard& shard, FileNode& node, LockHolders::Key owner);
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,103 @@
+#include "fuse/mount.h"
+
+#include <sys/stat.h>
+
+#include <array>
+
+#include "fuse/operation_table.h"
+
+namespace stripeflow::mount {
+namespace {
+
+constexpr Duration kConnectTimeout = 10s;
+constexpr Duration kHousekeepingInterval = 1s;
+// A reader may block while it reads a caller's environment.
+constexpr std::size_t kMinReaderCount = 2;
+
+Status CheckMountPoint(const std::string& path) {
+  struct stat attributes {};
+  if (::stat(path.c_str(), &attributes) != 0) {
+    if (errno != ENOTCONN) return MakeSystemError(fmt::format("mount point {}", path));
+    return MakeError(ENOTCONN, "{0} is a dead mount: run fusermount3 -u {0}", path);
+  }
+  if (!S_ISDIR(attributes.st_mode)) {
+    return MakeSystemError(fmt::format("mount point {}", path), ENOTDIR);
+  }
+  return {};
+}
+
+std::string FormatKernelOptions(const MountOptions& options) {
+  // With default_permissions the kernel checks every access against the file's mode and owner.
+  return fmt::format("fsname=stripeflow,subtype=stripeflow,default_permissions,noatime{}{}",
+                     options.allows_other_users ? ",allow_other" : "",
+                     options.is_read_only ? ",ro" : "");
+}
+
+}  // namespace
+
+void Mount::SessionDeleter::operator()(fuse_session* session) const {
+  fuse_session_unmount(session);
+  fuse_session_destroy(session);
+}
+
+Result<std::unique_ptr<Mount>> Mount::Create(EventLoop& loop, MountOptions options,
+                                             Callback on_unmounted) {
+  SF_RETURN_IF_ERROR(CheckMountPoint(options.mount_point));
+  std::unique_ptr<Mount> mount(new Mount(loop, std::move(options)));
+  SF_RETURN_IF_ERROR(mount->CreateShards());
+  SF_RETURN_IF_ERROR(mount->MountSession());
+  for (const auto& shard : mount->shards_) shard->Start();
+  mount->reader_ = std::make_unique<RequestReader>(
+      mount->session_.get(), mount->buffers_, std::max(kMinReaderCount, mount->shards_.size()),
+      [&loop, callback = std::make_shared<Callback>(std::move(on_unmounted))] {
+        loop.Post([callback] { (*callback)(); });
+      });
+  mount->RunHousekeeping();
+  return mount;
+}
+
+Mount::Mount(EventLoop& loop, MountOptions options)
+    : options_(std::move(options)), housekeeping_timer_(loop), users_(options_.cluster_key) {}
+
+Mount::~Mount() {
+  reader_.reset();
+  // Shards post to each other, so all must stop before any is destroyed.
+  for (const auto& shard : shards_) shard->RequestStop();
+  for (const auto& shard : shards_) shard->Join();
+}
+
+Shard& Mount::GetShard(FileId file) {
+  constexpr std::uint64_t kFibonacciMultiplier = 0x9E3779B97F4A7C15;
+  return *shards_[(file * kFibonacciMultiplier >> 32) * shards_.size() >> 32];
+}
+
+Status Mount::CreateShards() {
+  while (shards_.size() < options_.shard_count) {
+    SF_ASSIGN_OR_RETURN(std::unique_ptr<EpollLoop> loop, EpollLoop::Create());
+    shards_.push_back(std::make_unique<Shard>(*this, options_, std::move(loop)));
+  }
+  return shards_.front()->CheckConnection(std::min(kConnectTimeout, options_.timeout));
+}
+
+Status Mount::MountSession() {
+  std::string program = "stripeflow";
+  std::string kernel_options = "-o" + FormatKernelOptions(options_);
+  std::array words = {program.data(), kernel_options.data()};
+  fuse_args arguments = FUSE_ARGS_INIT(words.size(), words.data());
+  const fuse_lowlevel_ops operations = MakeOperationTable();
+  session_.reset(fuse_session_new(&arguments, &operations, sizeof(operations), this));
+  fuse_opt_free_args(&arguments);
+  if (!session_ || fuse_session_mount(session_.get(), options_.mount_point.c_str()) != 0) {
+    return MakeError(EIO, "cannot mount {}: FUSE needs fusermount3 and access to /dev/fuse",
+                     options_.mount_point);
+  }
+  return {};
+}
+
+void Mount::RunHousekeeping() {
+  users_.RenewHeartbeats();
+  buffers_.Trim();
+  housekeeping_timer_.StartAfter(kHousekeepingInterval, [this] { RunHousekeeping(); });
+}
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "fuse/mount_options.h"
+#include "fuse/request_reader.h"
+#include "fuse/shard.h"
+#include "fuse/user_table.h"
+
+namespace stripeflow::mount {
+
+// A mounted file system. Destruction finishes buffered writes, releases locks and unmounts it.
+class Mount {
+ public:
+  // Returns once the file system is mounted. The caller runs `loop` for as long as the mount
+  // exists. `on_unmounted` runs on it when someone else has unmounted the file system.
+  static Result<std::unique_ptr<Mount>> Create(EventLoop& loop, MountOptions options,
+                                               Callback on_unmounted);
+  ~Mount();
+
+  // These are thread-safe.
+  Shard& GetShard(FileId file);
+  UserTable& users() { return users_; }
+  RequestBufferPool& buffers() { return buffers_; }
+
+ private:
+  struct SessionDeleter {
+    void operator()(fuse_session* session) const;
+  };
+
+  Mount(EventLoop& loop, MountOptions options);
+  Status CreateShards();
+  Status MountSession();
+  void RunHousekeeping();
+
+  const MountOptions options_;
+  Timer housekeeping_timer_;
+  RequestBufferPool buffers_;
+  UserTable users_;
+  std::unique_ptr<fuse_session, SessionDeleter> session_;
+  std::vector<std::unique_ptr<Shard>> shards_;
+  std::unique_ptr<RequestReader> reader_;
+};
+
+}  // namespace stripeflow::mount

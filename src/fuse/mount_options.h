@@ -1,0 +1,30 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "client/engine.h"
+#include "net/credentials.h"
+
+namespace stripeflow::mount {
+
+struct MountOptions {
+  std::string mount_point;
+  std::vector<std::string> meta_addresses;
+  SecretKey cluster_key{};
+  Duration timeout = kDefaultCallTimeout;
+  std::size_t shard_count = 1;
+  bool allows_other_users = false;
+  bool is_read_only = false;
+  // Lets small writes return before they are durable, which multiplies their throughput. Off
+  // because many programs ignore the errors of close, where a failure then appears. Use it for
+  // programs that write a few KiB at a time. See journal/write-behind.md.
+  bool uses_write_behind = false;
+  std::size_t write_behind_size = 256 * kMiB;
+  // The layout of new files. 0 selects the cluster's default.
+  std::uint32_t stripe_size = 0;
+  std::uint32_t stripe_count = 0;
+};
+
+}  // namespace stripeflow::mount

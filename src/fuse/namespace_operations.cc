@@ -1,0 +1,109 @@
+#include "fuse/namespace_operations.h"
+
+#include <cstdio>
+
+#include "fuse/attribute_operations.h"
+#include "fuse/mount.h"
+
+namespace stripeflow::mount {
+namespace {
+
+Result<FileType> ToFileType(mode_t mode) {
+  if (S_ISREG(mode)) return FileType::kRegular;
+  if (S_ISDIR(mode)) return FileType::kDirectory;
+  if (S_ISLNK(mode)) return FileType::kSymlink;
+  return MakeError(EPERM, "the file type of mode={:o} is not supported", mode);
+}
+
+// Runs on the file's shard, which alone knows whether the file is open.
+void AdoptOrphan(Shard& shard, FileId id, const Orphan& orphan) {
+  const std::shared_ptr<FileNode> node = shard.files().Find(id);
+  if (node) node->is_unlinked = true;
+  if (node && node->open_count != 0) {
+    node->orphan = orphan;
+  } else {
+    shard.RunDetached(ReleaseOrphan(shard, id, orphan));
+  }
+}
+
+// Sends a RemoveRequest or RenameRequest. The file that loses its name always becomes an orphan
+// first, so that opening a file needs no call to the metadata service.
+template <typename MetaRequest>
+Task<Status> RemoveName(Shard& shard, MetaRequest request,
+                        Task<Result<RemoveReply>> (MetaClient::*send)(MetaRequest, TimePoint)) {
+  ClusterLink& link = shard.link();
+  Orphan orphan{.pin = link.PinSession()};
+  SF_CO_ASSIGN_OR_RETURN(orphan.session, co_await link.session().Open(link.GetDeadline()));
+  request.orphan_session = orphan.session;
+  SF_CO_ASSIGN_OR_RETURN(const RemoveReply reply,
+                         co_await (link.meta().*send)(request, link.GetDeadline()));
+  if (const FileId id = reply.removed_file) {
+    Shard& owner = shard.mount().GetShard(id);
+    owner.Post([&owner, id, orphan] { AdoptOrphan(owner, id, orphan); });
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Result<FileInfo>> CreateFile(Shard& shard, const Request& request, PathReference path,
+                                  mode_t mode, std::string symlink_target) {
+  SF_CO_ASSIGN_OR_RETURN(const FileType type, ToFileType(mode));
+  const CreateRequest create{.path = std::move(path),
+                             .type = type,
+                             .mode = mode & ALLPERMS,
+                             .uid = request.caller().uid,
+                             .gid = request.caller().gid,
+                             .stripe_size = shard.options().stripe_size,
+                             .stripe_count = shard.options().stripe_count,
+                             .symlink_target = std::move(symlink_target)};
+  SF_CO_ASSIGN_OR_RETURN(CreateReply reply, co_await shard.link().CallMeta(create));
+  co_return std::move(reply.file);
+}
+
+Task<Status> MakeNode(Shard& shard, Request& request, PathReference path, mode_t mode,
+                      std::string symlink_target) {
+  SF_CO_ASSIGN_OR_RETURN(const FileInfo info,
+                         co_await CreateFile(shard, request, path, mode, symlink_target));
+  const fuse_entry_param entry = MakeEntry(info, 0);
+  request.Reply(fuse_reply_entry, &entry);
+  co_return Status();
+}
+
+Task<Status> ReadSymlink(Shard& shard, Request& request, FileId id) {
+  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().LookUpFile(id));
+  request.Reply(fuse_reply_readlink, info.symlink_target.c_str());
+  co_return Status();
+}
+
+Task<Status> Unlink(Shard& shard, Request& /*request*/, PathReference path) {
+  const RemoveRequest remove{.path = std::move(path)};
+  return shard.RunDetached(RemoveName(shard, remove, &MetaClient::Remove)).Wait();
+}
+
+Task<Status> RemoveDirectory(Shard& shard, Request& /*request*/, PathReference path) {
+  const RemoveRequest remove{.path = std::move(path), .is_directory = true};
+  const Result<RemoveReply> reply =
+      co_await shard.link().meta().Remove(remove, shard.link().GetDeadline());
+  co_return reply.status();
+}
+
+Task<Status> Rename(Shard& shard, Request& /*request*/, PathReference source, PathReference target,
+                    unsigned flags) {
+  if ((flags & ~RENAME_NOREPLACE) != 0) {
+    co_return MakeError(EINVAL, "rename flags={:#x} are not supported", flags);
+  }
+  const RenameRequest rename{
+      .source = std::move(source), .target = std::move(target), .allows_replace = flags == 0};
+  const Promise<Status> done = shard.RunDetached(RemoveName(shard, rename, &MetaClient::Rename));
+  co_return co_await done.Wait();
+}
+
+Task<Status> ReleaseOrphan(Shard& shard, FileId id, Orphan orphan) {
+  const ReleaseOrphanRequest release{.session = orphan.session, .file = id};
+  // After a failure the file is deleted when the session ends.
+  const Result<EmptyReply> reply = co_await shard.link().CallMeta(release);
+  co_return reply.status();
+}
+
+}  // namespace stripeflow::mount

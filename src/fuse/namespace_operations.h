@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+
+#include "fuse/shard.h"
+
+namespace stripeflow::mount {
+
+// Creates a name that must not exist, owned by the caller. `mode` has the file type bits.
+Task<Result<FileInfo>> CreateFile(Shard& shard, const Request& request, PathReference path,
+                                  mode_t mode, std::string symlink_target = {});
+
+// Serves mknod, mkdir and symlink.
+Task<Status> MakeNode(Shard& shard, Request& request, PathReference path, mode_t mode,
+                      std::string symlink_target);
+Task<Status> ReadSymlink(Shard& shard, Request& request, FileId id);
+Task<Status> Unlink(Shard& shard, Request& request, PathReference path);
+Task<Status> RemoveDirectory(Shard& shard, Request& request, PathReference path);
+Task<Status> Rename(Shard& shard, Request& request, PathReference source, PathReference target,
+                    unsigned flags);
+
+// Deletes the data of a file that has neither a name nor a handle.
+Task<Status> ReleaseOrphan(Shard& shard, FileId id, Orphan orphan);
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,190 @@
+#include "fuse/operation_table.h"
+
+#include <sys/file.h>
+
+#include "fuse/attribute_operations.h"
+#include "fuse/caller.h"
+#include "fuse/data_operations.h"
+#include "fuse/directory_operations.h"
+#include "fuse/handle_operations.h"
+#include "fuse/lock_operations.h"
+#include "fuse/mount.h"
+#include "fuse/namespace_operations.h"
+
+namespace stripeflow::mount {
+namespace {
+
+// Inode numbers are file ids. They are never reused, so the mount needs no table of them and
+// ignores the kernel's lookup counts.
+static_assert(FUSE_ROOT_ID == kRootDirectoryId);
+
+// Bounds the requests of O_DIRECT asynchronous I/O and of read-ahead for mmap.
+constexpr unsigned kMaxBackgroundRequestCount = 256;
+
+template <typename Operation, typename... Arguments>
+void Submit(fuse_req_t raw, FileId id, Operation operation, Arguments... arguments) {
+  Mount& mount = *static_cast<Mount*>(fuse_req_userdata(raw));
+  mount.GetShard(id).Submit(Request(raw), operation, std::move(arguments)...);
+}
+
+JobSettings ReadWriterJob(fuse_req_t raw, int flags) {
+  return (flags & O_ACCMODE) == O_RDONLY ? JobSettings() : ReadJobSettings(fuse_req_ctx(raw)->pid);
+}
+
+Extent MakeExtent(off_t offset, std::uint64_t size) {
+  return {static_cast<std::uint64_t>(offset), size};
+}
+
+void Initialize(void* /*mount*/, fuse_conn_info* connection) {
+  // Left out: ATOMIC_O_TRUNC and HANDLE_KILLPRIV, so that the kernel sends setattr for both, and
+  // READDIRPLUS, whose attributes would expire at once.
+  connection->want = connection->capable &
+                     (FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_AUTO_INVAL_DATA |
+                      FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_PARALLEL_DIROPS);
+  connection->max_write = kMaxTransferSize;
+  connection->max_background = kMaxBackgroundRequestCount;
+}
+
+void AddAttributeOperations(fuse_lowlevel_ops& table) {
+  table.lookup = [](fuse_req_t raw, fuse_ino_t parent, const char* name) {
+    Submit(raw, parent, LookUp, PathReference{parent, name});
+  };
+  table.getattr = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* /*file*/) {
+    Submit(raw, id, GetAttributes, id);
+  };
+  table.setattr = [](fuse_req_t raw, fuse_ino_t id, struct stat* attributes, int fields,
+                     fuse_file_info* file) {
+    Submit(raw, id, SetAttributes, id, *attributes, fields, file != nullptr ? file->fh : 0);
+  };
+  table.statfs = [](fuse_req_t raw, fuse_ino_t /*id*/) {
+    Submit(raw, kRootDirectoryId, GetFileSystemStatus);
+  };
+}
+
+void AddNamespaceOperations(fuse_lowlevel_ops& table) {
+  table.mknod = [](fuse_req_t raw, fuse_ino_t parent, const char* name, mode_t mode, dev_t) {
+    Submit(raw, parent, MakeNode, PathReference{parent, name}, mode, std::string());
+  };
+  table.mkdir = [](fuse_req_t raw, fuse_ino_t parent, const char* name, mode_t mode) {
+    Submit(raw, parent, MakeNode, PathReference{parent, name}, S_IFDIR | mode, std::string());
+  };
+  table.symlink = [](fuse_req_t raw, const char* target, fuse_ino_t parent, const char* name) {
+    Submit(raw, parent, MakeNode, PathReference{parent, name}, S_IFLNK | ACCESSPERMS,
+           std::string(target));
+  };
+  table.link = [](fuse_req_t raw, fuse_ino_t, fuse_ino_t, const char*) {
+    fuse_reply_err(raw, EPERM);
+  };
+  table.readlink = [](fuse_req_t raw, fuse_ino_t id) { Submit(raw, id, ReadSymlink, id); };
+  table.unlink = [](fuse_req_t raw, fuse_ino_t parent, const char* name) {
+    Submit(raw, parent, Unlink, PathReference{parent, name});
+  };
+  table.rmdir = [](fuse_req_t raw, fuse_ino_t parent, const char* name) {
+    Submit(raw, parent, RemoveDirectory, PathReference{parent, name});
+  };
+  table.rename = [](fuse_req_t raw, fuse_ino_t parent, const char* name, fuse_ino_t new_parent,
+                    const char* new_name, unsigned flags) {
+    Submit(raw, parent, Rename, PathReference{parent, name}, PathReference{new_parent, new_name},
+           flags);
+  };
+}
+
+void AddDirectoryOperations(fuse_lowlevel_ops& table) {
+  table.opendir = [](fuse_req_t raw, fuse_ino_t /*id*/, fuse_file_info* file) {
+    auto* cursor = new DirectoryCursor;
+    file->fh = reinterpret_cast<std::uintptr_t>(cursor);
+    if (fuse_reply_open(raw, file) != 0) delete cursor;
+  };
+  table.readdir = [](fuse_req_t raw, fuse_ino_t id, size_t size, off_t offset,
+                     fuse_file_info* file) {
+    Submit(raw, id, ReadDirectory, id, reinterpret_cast<DirectoryCursor*>(file->fh), offset, size);
+  };
+  table.releasedir = [](fuse_req_t raw, fuse_ino_t /*id*/, fuse_file_info* file) {
+    delete reinterpret_cast<DirectoryCursor*>(file->fh);
+    fuse_reply_err(raw, 0);
+  };
+}
+
+void ServeIoctl(fuse_req_t raw, fuse_ino_t id, unsigned command, void* /*argument*/,
+                fuse_file_info* file, unsigned flags, const void* /*input*/, size_t /*input_size*/,
+                size_t /*output_size*/) {
+  const bool is_regular = (flags & FUSE_IOCTL_DIR) == 0;
+  if (command == kProbeIoctl) {
+    fuse_reply_ioctl(raw, kAttachmentProtocolVersion, nullptr, 0);
+  } else if (is_regular && command == kAttachIoctl) {
+    Submit(raw, id, Attach, file->fh);
+  } else if (is_regular && command == kDrainIoctl) {
+    Submit(raw, id, DrainBufferedWrites, file->fh);
+  } else {
+    fuse_reply_err(raw, ENOTTY);
+  }
+}
+
+void AddHandleOperations(fuse_lowlevel_ops& table) {
+  table.open = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
+    Submit(raw, id, Open, id, file->flags, ReadWriterJob(raw, file->flags));
+  };
+  table.create = [](fuse_req_t raw, fuse_ino_t parent, const char* name, mode_t mode,
+                    fuse_file_info* file) {
+    Submit(raw, parent, Create, PathReference{parent, name}, mode, file->flags,
+           ReadWriterJob(raw, file->flags));
+  };
+  table.flush = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
+    Submit(raw, id, Flush, Accessor{file->fh, file->lock_owner});
+  };
+  table.fsync = [](fuse_req_t raw, fuse_ino_t id, int is_data_only, fuse_file_info* file) {
+    Submit(raw, id, Synchronize, file->fh, is_data_only != 0);
+  };
+  table.release = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
+    Submit(raw, id, Release, file->fh);
+  };
+  table.ioctl = ServeIoctl;
+}
+
+void AddDataOperations(fuse_lowlevel_ops& table) {
+  table.read = [](fuse_req_t raw, fuse_ino_t id, size_t size, off_t offset, fuse_file_info* file) {
+    Submit(raw, id, Read, file->fh, MakeExtent(offset, size));
+  };
+  table.write = [](fuse_req_t raw, fuse_ino_t id, const char* data, size_t size, off_t offset,
+                   fuse_file_info* file) {
+    Submit(raw, id, Write,
+           WriteCall{.accessor = {file->fh, file->lock_owner},
+                     .offset = static_cast<std::uint64_t>(offset),
+                     .data = AsBytes({data, size}),
+                     .flags = file->flags,
+                     .buffer = RequestReader::TakeCurrentBuffer()});
+  };
+  table.fallocate = [](fuse_req_t raw, fuse_ino_t id, int mode, off_t offset, off_t size,
+                       fuse_file_info* file) {
+    Submit(raw, id, Allocate, file->fh, mode, MakeExtent(offset, size));
+  };
+}
+
+void AddLockOperations(fuse_lowlevel_ops& table) {
+  table.getlk = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file, struct flock* range) {
+    Submit(raw, id, TestLock, id, ConvertFcntlLock(*range, file->lock_owner));
+  };
+  table.setlk = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file, struct flock* range,
+                   int waits) {
+    Submit(raw, id, SetLock, file->fh, ConvertFcntlLock(*range, file->lock_owner), waits != 0);
+  };
+  table.flock = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file, int operation) {
+    Submit(raw, id, SetLock, file->fh, ConvertFlockOperation(operation, file->lock_owner),
+           (operation & LOCK_NB) == 0);
+  };
+}
+
+}  // namespace
+
+fuse_lowlevel_ops MakeOperationTable() {
+  fuse_lowlevel_ops table{.init = Initialize};
+  AddAttributeOperations(table);
+  AddNamespaceOperations(table);
+  AddDirectoryOperations(table);
+  AddHandleOperations(table);
+  AddDataOperations(table);
+  AddLockOperations(table);
+  return table;
+}
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,28 @@
+#include "fuse/request.h"
+
+#include <algorithm>
+
+#include "fuse/caller.h"
+#include "mount_protocol/system_call.h"
+
+namespace stripeflow::mount {
+
+bool Request::ShouldInterrupt(Duration wait_time) const {
+  if (!is_pending()) return false;
+  // The kernel sends its notice once, for the first signal of any kind.
+  const bool has_signal = fuse_req_interrupted(raw_) != 0;
+  if (has_signal && interrupt_policy_ == InterruptPolicy::kAnySignal) return true;
+  const bool is_delay_over = wait_time >= kInterruptDelay;
+  const bool may_be_exiting = interrupt_policy_ == InterruptPolicy::kTerminationOrExit;
+  if (!has_signal && !(may_be_exiting && is_delay_over)) return false;
+
+  const std::optional<SignalSet> pending = ReadPendingSignals(caller_.pid);
+  if (!pending) return has_signal && is_delay_over;
+  // The kernel adds SIGKILL to every thread when any signal is about to end the process.
+  if (pending->Contains(SIGKILL)) return true;
+  return is_delay_over && std::ranges::any_of(kInterruptingSignals, [&](int signal) {
+           return pending->Contains(signal);
+         });
+}
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <cstdint>
+#include <utility>
+
+#include "base/event_loop.h"
+
+namespace stripeflow::mount {
+
+enum class InterruptPolicy : std::uint8_t {
+  // Fatal signals, and kInterruptingSignals after kInterruptDelay.
+  kTermination,
+  // The same, without the kernel's notice, which it does not send for a process that is exiting.
+  kTerminationOrExit,
+  // For the wait of a blocking lock.
+  kAnySignal,
+};
+
+// A request of the kernel. It gets exactly one reply: EIO on destruction if there was none before.
+class Request {
+ public:
+  explicit Request(fuse_req_t raw) : raw_(raw), caller_(*fuse_req_ctx(raw)) {}
+  Request(Request&& other) noexcept
+      : raw_(std::exchange(other.raw_, nullptr)), caller_(other.caller_) {}
+  ~Request() {
+    if (is_pending()) ReplyStatus(EIO);
+  }
+
+  bool is_pending() const { return raw_ != nullptr; }
+  const fuse_ctx& caller() const { return caller_; }
+
+  void SetInterruptPolicy(InterruptPolicy policy) { interrupt_policy_ = policy; }
+  // Whether to cancel the request, which has waited for `wait_time`, and reply EINTR.
+  bool ShouldInterrupt(Duration wait_time) const;
+
+  // Calls one of the fuse_reply functions. Returns false if the kernel no longer expects a reply.
+  template <typename ReplyFunction, typename... Arguments>
+  bool Reply(ReplyFunction reply, Arguments... arguments) {
+    return reply(std::exchange(raw_, nullptr), arguments...) == 0;
+  }
+  // `error` is an errno value or 0.
+  void ReplyStatus(int error) { Reply(fuse_reply_err, error); }
+  bool ReplyBytes(ByteView bytes) {
+    return Reply(fuse_reply_buf, AsString(bytes).data(), bytes.size());
+  }
+
+ private:
+  fuse_req_t raw_;
+  fuse_ctx caller_;
+  InterruptPolicy interrupt_policy_ = InterruptPolicy::kTermination;
+};
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,76 @@
+#include "fuse/request_reader.h"
+
+#include <algorithm>
+#include <csignal>
+
+#include "base/event_loop.h"
+
+namespace stripeflow::mount {
+namespace {
+
+// Makes a blocked read of the device return EINTR. Its default action is to do nothing.
+constexpr int kWakeupSignal = SIGURG;
+
+thread_local RequestBufferPool::Buffer current_buffer;
+
+}  // namespace
+
+RequestBufferPool::Buffer RequestBufferPool::Acquire() {
+  const std::scoped_lock lock(mutex_);
+  if (idle_buffers_.empty()) return {new std::byte[kBufferSize], {this}};
+  Buffer buffer(idle_buffers_.back().release(), {this});
+  idle_buffers_.pop_back();
+  min_idle_count_ = std::min(min_idle_count_, idle_buffers_.size());
+  return buffer;
+}
+
+void RequestBufferPool::Release(std::byte* data) {
+  const std::scoped_lock lock(mutex_);
+  idle_buffers_.emplace_back(data);
+}
+
+void RequestBufferPool::Trim() {
+  const std::scoped_lock lock(mutex_);
+  idle_buffers_.resize(idle_buffers_.size() - min_idle_count_);
+  min_idle_count_ = idle_buffers_.size();
+}
+
+RequestReader::RequestReader(fuse_session* session, RequestBufferPool& buffers,
+                             std::size_t thread_count, Callback on_end)
+    : session_(session),
+      buffers_(buffers),
+      on_end_(std::move(on_end)),
+      running_count_(thread_count) {
+  struct sigaction action {};
+  action.sa_handler = [](int /*signal*/) {};
+  ::sigaction(kWakeupSignal, &action, nullptr);
+  while (threads_.size() < thread_count) threads_.emplace_back([this] { ReadRequests(); });
+}
+
+RequestReader::~RequestReader() {
+  is_stopping_ = true;
+  // A signal is lost if it arrives just before the read, so repeat it.
+  while (running_count_ != 0) {
+    for (std::jthread& thread : threads_) ::pthread_kill(thread.native_handle(), kWakeupSignal);
+    std::this_thread::sleep_for(1ms);
+  }
+}
+
+RequestBufferPool::Buffer RequestReader::TakeCurrentBuffer() { return std::move(current_buffer); }
+
+void RequestReader::ReadRequests() {
+  ::pthread_setname_np(::pthread_self(), "sf-fuse-reader");
+  while (!is_stopping_) {
+    if (!current_buffer) current_buffer = buffers_.Acquire();
+    fuse_buf request{.mem = current_buffer.get()};
+    const int size = fuse_session_receive_buf(session_, &request);
+    if (size == -EINTR || size == -EAGAIN) continue;
+    if (size <= 0) break;
+    fuse_session_process_buf(session_, &request);
+  }
+  current_buffer.reset();
+  on_end_();
+  --running_count_;
+}
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/function.h"
+
+namespace stripeflow::mount {
+
+// The largest read or write request. The kernel splits larger calls.
+inline constexpr std::size_t kMaxTransferSize = kMiB;
+
+// Buffers that hold one request or reply each. The number in use is bounded by the number of
+// threads that are inside a system call on the mount. Thread-safe; it must outlive its buffers.
+class RequestBufferPool {
+ public:
+  // libfuse reserves a page for the header.
+  static constexpr std::size_t kBufferSize = kMaxTransferSize + kBlockSize;
+
+  struct Releaser {
+    void operator()(std::byte* data) const { pool->Release(data); }
+    RequestBufferPool* pool = nullptr;
+  };
+  using Buffer = std::unique_ptr<std::byte, Releaser>;
+
+  Buffer Acquire();
+  // Frees the buffers that were not needed since the previous call.
+  void Trim();
+
+ private:
+  void Release(std::byte* data);
+
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<std::byte[]>> idle_buffers_;
+  std::size_t min_idle_count_ = 0;
+};
+
+// Threads that read requests from the kernel and call the session's operations.
+class RequestReader {
+ public:
+  // `on_end` runs on each thread when it stops, which it does by itself after an unmount.
+  RequestReader(fuse_session* session, RequestBufferPool& buffers, std::size_t thread_count,
+                Callback on_end);
+  ~RequestReader();
+
+  // Takes the buffer of the request that the calling thread is processing, so that its payload
+  // stays valid after the operation has returned.
+  static RequestBufferPool::Buffer TakeCurrentBuffer();
+
+ private:
+  void ReadRequests();
+
+  fuse_session* session_;
+  RequestBufferPool& buffers_;
+  Callback on_end_;
+  std::atomic<bool> is_stopping_ = false;
+  std::atomic<std::size_t> running_count_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,122 @@
+#include "fuse/shard.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/task_group.h"
+#include "mount_protocol/system_call.h"
+#include "net/tcp_network.h"
+
+namespace stripeflow::mount {
+namespace {
+
+constexpr Duration kLockRefreshInterval = 100ms;
+constexpr Duration kMaintenanceInterval = 10s;
+constexpr Duration kShutdownTimeout = 10s;
+constexpr Duration kCloseSessionTimeout = 2s;
+
+}  // namespace
+
+Shard::Shard(Mount& mount, const MountOptions& options, std::unique_ptr<EpollLoop> loop)
+    : mount_(mount),
+      options_(options),
+      loop_(std::move(loop)),
+      network_(CreateTcpNetwork(*loop_)),
+      link_(*loop_, *network_, options),
+      files_(link_, options.write_behind_size / options.shard_count),
+      space_monitor_(link_, *network_, {.secret = options.cluster_key}) {}
+
+Status Shard::CheckConnection(Duration timeout) {
+  return loop_->RunTask(link_.meta().GetView(Duration::zero(), loop_->Now() + timeout)).status();
+}
+
+void Shard::Start() {
+  thread_ = std::jthread([this] {
+    ::pthread_setname_np(::pthread_self(), "sf-fuse-shard");
+    periodic_tasks_.Spawn(RefreshLockDeadlines());
+    periodic_tasks_.Spawn(RunMaintenance());
+    loop_->Run();
+    const Status status = loop_->RunTask(Shutdown());
+    if (!status.ok()) spdlog::warn("cannot close the session: {}", status.message());
+  });
+}
+
+void Shard::RequestStop() { loop_->Stop(); }
+
+void Shard::Join() {
+  if (thread_.joinable()) thread_.join();
+}
+
+Promise<Status> Shard::RunDetached(Task<Status> task) {
+  const Promise<Status> promise(*loop_);
+  detached_tasks_.Spawn(std::move(task), [promise](Status status) { promise.Set(status); });
+  return promise;
+}
+
+void Shard::Serve(Request request, BoundOperation operation) {
+  if (!is_stopping_) requests_.Spawn(RunRequest(std::move(request), std::move(operation)));
+}
+
+Task<> Shard::RunRequest(Request request, BoundOperation operation) {
+  // The operation's task is destroyed before the reply, so that it cannot act after it.
+  const Status status = co_await WaitUnlessInterrupted(request, operation(request));
+  if (!request.is_pending()) co_return;
+  const int error = status.ok() ? 0 : ToErrno(status);
+  if (error == EIO)
+    spdlog::error("request of pid={}: {:?}", request.caller().pid, status.message());
+  request.ReplyStatus(error);
+}
+
+Task<Status> Shard::WaitUnlessInterrupted(const Request& request, Task<Status> task) {
+  const TimePoint start_time = loop_->Now();
+  RunningTask<Status> running_task(*loop_, std::move(task));
+  while (true) {
+    const bool is_done = co_await running_task.WaitUntil(loop_->Now() + kInterruptPollInterval);
+    if (is_done) co_return running_task.TakeResult();
+    if (request.ShouldInterrupt(loop_->Now() - start_time)) co_return Status(EINTR, "interrupted");
+  }
+}
+
+Task<> Shard::RefreshLockDeadlines() {
+  while (true) {
+    co_await SleepFor(*loop_, kLockRefreshInterval);
+    for (const auto& entry : files_.open_nodes()) entry.second->UpdateSharedStates();
+  }
+}
+
+Task<> Shard::RunMaintenance() {
+  while (true) {
+    co_await SleepFor(*loop_, AddJitter(*loop_, kMaintenanceInterval));
+    co_await link_.CloseSessionIfIdle();
+    const FileTable::NodeMap nodes = files_.open_nodes();
+    // A failure leaves the time unpublished until the next round.
+    for (const auto& entry : nodes) std::ignore = co_await entry.second->PublishWriteTime();
+  }
+}
+
+Task<> Shard::FlushOpenFiles() {
+  const FileTable::NodeMap nodes = files_.open_nodes();
+  for (const auto& entry : nodes) {
+    // Ends the direct access of the preload libraries before the session gives up their locks.
+    entry.second->DetachUsers();
+  }
+  for (const auto& entry : nodes) {
+    co_await entry.second->write_behind.Drain();
+    std::ignore = co_await entry.second->PublishWriteTime();
+  }
+}
+
+Task<Status> Shard::Shutdown() {
+  is_stopping_ = true;
+  requests_.CancelAll();
+  periodic_tasks_.CancelAll();
+  const TimePoint deadline = loop_->Now() + kShutdownTimeout;
+  Task<> flush = FlushOpenFiles();
+  flush.Start();
+  while ((!flush.is_done() || detached_tasks_.size() != 0) && loop_->Now() < deadline) {
+    co_await SleepFor(*loop_, 1ms);
+  }
+  if (!flush.is_done()) spdlog::error("stopping before all open files were flushed");
+  co_return co_await link_.session().Close(loop_->Now() + kCloseSessionTimeout);
+}
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <memory>
+#include <thread>
+#include <tuple>
+
+#include "fuse/file_table.h"
+#include "fuse/request.h"
+#include "fuse/space_monitor.h"
+#include "net/epoll_loop.h"
+
+namespace stripeflow::mount {
+
+class Mount;
+
+// A thread with an event loop and its own connections. All requests for one file go to one shard,
+// so the state of a file needs no mutex. Only Post and Submit are thread-safe.
+class Shard {
+ public:
+  // An operation either replies to the request, moves it to another shard, or returns the status
+  // for the reply. It is cancelled when the caller is interrupted.
+  template <typename... Parameters>
+  using Operation = Task<Status> (*)(Shard& shard, Request& request, Parameters... parameters);
+
+  Shard(Mount& mount, const MountOptions& options, std::unique_ptr<EpollLoop> loop);
+
+  // Checks that the metadata service answers. Call it before Start.
+  Status CheckConnection(Duration timeout);
+  void Start();
+  // Makes the thread cancel its requests, finish buffered writes, close its session and exit.
+  void RequestStop();
+  void Join();
+
+  void Post(Callback callback) { loop_->Post(std::move(callback)); }
+  template <typename... Parameters, typename... Arguments>
+  void Submit(Request request, Operation<Parameters...> operation, Arguments... arguments) {
+    Post([this, request = std::move(request), operation,
+          stored = std::tuple(std::move(arguments)...)]() mutable {
+      Serve(std::move(request), [this, operation,
+                                 stored = std::move(stored)](Request& own) mutable {
+        return std::apply(
+            [&](auto&... values) { return operation(*this, own, std::move(values)...); }, stored);
+      });
+    });
+  }
+
+  // Runs `task` to its end, even if the operation that waits for the returned promise is cancelled.
+  Promise<Status> RunDetached(Task<Status> task);
+
+  Mount& mount() { return mount_; }
+  const MountOptions& options() const { return options_; }
+  EventLoop& loop() { return *loop_; }
+  ClusterLink& link() { return link_; }
+  FileTable& files() { return files_; }
+  SpaceMonitor& space_monitor() { return space_monitor_; }
+
+ private:
+  using BoundOperation = Function<Task<Status>(Request&)>;
+
+  void Serve(Request request, BoundOperation operation);
+  Task<> RunRequest(Request request, BoundOperation operation);
+  Task<Status> WaitUnlessInterrupted(const Request& request, Task<Status> task);
+  Task<> RefreshLockDeadlines();
+  Task<> RunMaintenance();
+  Task<> FlushOpenFiles();
+  Task<Status> Shutdown();
+
+  Mount& mount_;
+  const MountOptions& options_;
+  std::unique_ptr<EpollLoop> loop_;
+  std::unique_ptr<Network> network_;
+  ClusterLink link_;
+  FileTable files_;
+  SpaceMonitor space_monitor_;
+  bool is_stopping_ = false;
+  TaskScope periodic_tasks_;
+  TaskScope detached_tasks_;
+  TaskScope requests_;
+  std::jthread thread_;
+};
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,60 @@
+#include "fuse/space_monitor.h"
+
+namespace stripeflow::mount {
+namespace {
+
+constexpr Duration kMaxAge = 1s;
+constexpr Duration kSurveyTimeout = 5s;
+constexpr Duration kMaxWaitTime = 500ms;
+
+}  // namespace
+
+SpaceMonitor::SpaceMonitor(ClusterLink& link, Network& network, const Credentials& credentials)
+    : link_(link), network_(network), credentials_(credentials), survey_ended_(link.loop()) {}
+
+Task<SpaceStatus> SpaceMonitor::GetSpace() {
+  const TimePoint now = link_.loop().Now();
+  if (!is_surveying_ && now - kMaxAge > survey_start_time_) {
+    survey_start_time_ = now;
+    tasks_.Spawn(SurveyServers());
+  }
+  if (is_surveying_) co_await survey_ended_.WaitUntil(survey_start_time_ + kMaxWaitTime);
+  SpaceStatus total;
+  for (const auto& [id, server] : servers_) {
+    total.capacity_bytes += server.space.capacity_bytes;
+    total.used_bytes += server.space.used_bytes;
+    total.available_bytes += server.space.available_bytes;
+  }
+  co_return total;
+}
+
+Task<> SpaceMonitor::SurveyServers() {
+  is_surveying_ = true;
+  const auto view = co_await link_.meta().GetView(kMaxAge, survey_start_time_ + kSurveyTimeout);
+  if (view.ok()) {
+    std::erase_if(servers_, [&](const auto& entry) { return !(*view)->FindServer(entry.first); });
+    std::vector<Task<>> queries;
+    for (const ServerInfo& info : (*view)->servers) {
+      if (!info.is_live) continue;
+      Server& server = servers_[info.id];
+      if (!server.channel) {
+        server.channel =
+            std::make_unique<Channel>(link_.loop(), network_, credentials_, info.address, info.id);
+      }
+      server.channel->SetAddress(info.address);
+      queries.push_back(QueryServer(server));
+    }
+    co_await WhenAll(std::move(queries));
+  }
+  is_surveying_ = false;
+  survey_ended_.NotifyAll();
+}
+
+Task<> SpaceMonitor::QueryServer(Server& server) {
+  const StatusRequest request;
+  const Result<ServerStatus> status =
+      co_await server.channel->Call(request, survey_start_time_ + kSurveyTimeout);
+  if (status.ok()) server.space = status->space;
+}
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "fuse/cluster_link.h"
+#include "protocol/status_messages.h"
+
+namespace stripeflow::mount {
+
+// Answers statfs. MPI-IO calls it from every rank at every open, so calls share one survey of the
+// servers, and a server that does not answer counts with its last figures.
+class SpaceMonitor {
+ public:
+  SpaceMonitor(ClusterLink& link, Network& network, const Credentials& credentials);
+
+  // Returns the sum over all servers.
+  Task<SpaceStatus> GetSpace();
+
+ private:
+  struct Server {
+    std::unique_ptr<Channel> channel;
+    SpaceStatus space;
+  };
+
+  Task<> SurveyServers();
+  Task<> QueryServer(Server& server);
+
+  ClusterLink& link_;
+  Network& network_;
+  Credentials credentials_;
+  std::map<ServerId, Server> servers_;
+  TimePoint survey_start_time_ = TimePoint::min();
+  bool is_surveying_ = false;
+  Condition survey_ended_;
+  TaskScope tasks_;
+};
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,101 @@
+#include "fuse/write_behind.h"
+
+#include <algorithm>
+
+namespace stripeflow::mount {
+namespace {
+
+constexpr std::size_t kMaxBatchSize = 4 * kMiB;
+constexpr std::size_t kMaxRunCount = 4096;
+constexpr std::size_t kMaxSizePerFile = 4 * kMaxBatchSize;
+constexpr Duration kMaxBatchAge = 100ms;
+// Charged for each write, so that tiny writes cannot exceed the budget with their bookkeeping.
+constexpr std::size_t kOverheadSize = 64;
+
+}  // namespace
+
+WriteBehindBuffer::WriteBehindBuffer(ClusterLink& link, WriteBehindBudget& budget,
+                                     EngineFilePtr file, Callback on_change)
+    : link_(link),
+      budget_(budget),
+      file_(std::move(file)),
+      on_change_(std::move(on_change)),
+      submit_timer_(link.loop()),
+      batch_finished_(link.loop()) {}
+
+Task<bool> WriteBehindBuffer::Add(std::uint64_t offset, ByteView data, SessionId session) {
+  while (!HasSpace(data.size() + kOverheadSize)) {
+    if (batches_.empty()) co_return false;
+    if (batches_.begin()->first == open_number_) {
+      SubmitOpenBatch();
+    } else {
+      co_await batch_finished_.Wait();
+    }
+  }
+  Append(offset, data, session);
+  co_return true;
+}
+
+Task<> WriteBehindBuffer::Drain() {
+  SubmitOpenBatch();
+  const std::uint64_t end_number = open_number_;
+  while (!batches_.empty() && batches_.begin()->first < end_number) co_await batch_finished_.Wait();
+}
+
+std::uint64_t WriteBehindBuffer::GetEndOffset() const {
+  std::uint64_t end_offset = 0;
+  for (const auto& entry : batches_) end_offset = std::max(end_offset, entry.second.end_offset);
+  return end_offset;
+}
+
+bool WriteBehindBuffer::HasSpace(std::size_t size) const {
+  return used_size_ + size <= kMaxSizePerFile && budget_.used_size + size <= budget_.capacity;
+}
+
+void WriteBehindBuffer::Append(std::uint64_t offset, ByteView data, SessionId session) {
+  const auto open_batch = batches_.find(open_number_);
+  if (open_batch != batches_.end() && open_batch->second.session != session) SubmitOpenBatch();
+  const bool was_empty = batches_.empty();
+  Batch& batch = batches_[open_number_];
+  if (was_empty) on_change_();
+  if (batch.runs.empty()) submit_timer_.StartAfter(kMaxBatchAge, [this] { SubmitOpenBatch(); });
+
+  if (batch.runs.empty() || batch.runs.back().offset + batch.runs.back().data.size() != offset) {
+    batch.runs.push_back({.offset = offset});
+  }
+  ByteVector& run_data = batch.runs.back().data;
+  run_data.insert(run_data.end(), data.begin(), data.end());
+  batch.session = session;
+  batch.end_offset = std::max(batch.end_offset, offset + data.size());
+  const std::size_t size = data.size() + kOverheadSize;
+  batch.size += size;
+  used_size_ += size;
+  budget_.used_size += size;
+  if (batch.size >= kMaxBatchSize || batch.runs.size() >= kMaxRunCount) SubmitOpenBatch();
+}
+
+void WriteBehindBuffer::SubmitOpenBatch() {
+  if (!batches_.contains(open_number_)) return;
+  submit_timer_.Cancel();
+  // The engine applies overlapping writes in the order in which they start.
+  tasks_.Spawn(WriteBatch(open_number_++));
+}
+
+Task<> WriteBehindBuffer::WriteBatch(std::uint64_t number) {
+  const Batch& batch = batches_.at(number);
+  std::vector<WriteExtent> extents;
+  extents.reserve(batch.runs.size());
+  for (const Run& run : batch.runs) extents.push_back({run.offset, run.data});
+  const Status status = co_await link_.WriteUnderLocks(batch.session, file_, std::move(extents));
+  if (!status.ok()) {
+    ++failure_count_;
+    last_failure_ = status.WithContext("an earlier buffered write failed");
+  }
+  used_size_ -= batch.size;
+  budget_.used_size -= batch.size;
+  batches_.erase(number);
+  if (batches_.empty()) on_change_();
+  batch_finished_.NotifyAll();
+}
+
+}  // namespace stripeflow::mount

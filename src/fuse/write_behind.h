@@ -1,0 +1,68 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "fuse/cluster_link.h"
+
+namespace stripeflow::mount {
+
+// The memory that the write-behind buffers of one event loop share.
+struct WriteBehindBudget {
+  std::size_t capacity = 0;
+  std::size_t used_size = 0;
+};
+
+// Gathers one file's small writes into extent lists and writes those in the background, in order.
+class WriteBehindBuffer {
+ public:
+  // `on_change` runs when the result of is_empty changes.
+  WriteBehindBuffer(ClusterLink& link, WriteBehindBudget& budget, EngineFilePtr file,
+                    Callback on_change);
+
+  // Copies `data`, after waiting for this file's earlier writes if the budget is used up. Returns
+  // false if other files use the whole budget; this buffer is then empty. `session` holds the
+  // writer's locks, or is 0.
+  Task<bool> Add(std::uint64_t offset, ByteView data, SessionId session);
+  // Waits until the writes that were added before this call are durable or have failed.
+  Task<> Drain();
+
+  bool is_empty() const { return batches_.empty(); }
+  // The highest end offset of the unfinished writes, or 0.
+  std::uint64_t GetEndOffset() const;
+  std::uint64_t failure_count() const { return failure_count_; }
+  const Status& last_failure() const { return last_failure_; }
+
+ private:
+  struct Run {
+    std::uint64_t offset = 0;
+    ByteVector data;
+  };
+  struct Batch {
+    std::vector<Run> runs;
+    std::size_t size = 0;  // As charged to the budget.
+    std::uint64_t end_offset = 0;
+    SessionId session = 0;
+  };
+
+  bool HasSpace(std::size_t size) const;
+  void Append(std::uint64_t offset, ByteView data, SessionId session);
+  void SubmitOpenBatch();
+  Task<> WriteBatch(std::uint64_t number);
+
+  ClusterLink& link_;
+  WriteBehindBudget& budget_;
+  EngineFilePtr file_;
+  Callback on_change_;
+  // By number. The one with `open_number_`, if present, is still being filled.
+  std::map<std::uint64_t, Batch> batches_;
+  std::uint64_t open_number_ = 0;
+  std::size_t used_size_ = 0;
+  std::uint64_t failure_count_ = 0;
+  Status last_failure_;
+  Timer submit_timer_;
+  Condition batch_finished_;
+  TaskScope tasks_;
+};
+
+}  // namespace stripeflow::mount

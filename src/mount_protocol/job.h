@@ -1,0 +1,51 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/file_descriptor.h"
+#include "base/result.h"
+
+// A job is the process tree of one `stripeflow run`. Its environment names a datagram socket, to
+// which the mount and the preload library report I/O that finally failed.
+namespace stripeflow {
+
+inline constexpr const char* kJobVariable = "STRIPEFLOW_JOB";
+inline constexpr const char* kWriteBehindVariable = "STRIPEFLOW_WRITE_BEHIND";
+
+struct JobSettings {
+  std::string job_id;  // Empty outside a job.
+  bool uses_write_behind = false;
+};
+
+// Parses the contents of /proc/PID/environ.
+JobSettings ParseJobSettings(std::string_view environment);
+
+// Sends `message` to the job's listener without blocking. Does nothing if `job_id` is malformed or
+// the job has ended.
+void ReportJobFailure(std::string_view job_id, std::string_view message);
+
+// Receives the reports of one job.
+class JobListener {
+ public:
+  static Result<JobListener> Create();
+
+  const std::string& job_id() const { return job_id_; }
+  // Readable when a report is queued.
+  int descriptor() const { return socket_.get(); }
+  // Returns the next report without blocking. Reports from users other than this process's user and
+  // root are dropped, unless this process runs as root.
+  std::optional<std::string> ReceiveReport();
+
+ private:
+  JobListener(std::string job_id, FileDescriptor socket)
+      : job_id_(std::move(job_id)), socket_(std::move(socket)) {}
+
+  std::string job_id_;
+  FileDescriptor socket_;
+};
+
+}  // namespace stripeflow

@@ -1,0 +1,77 @@
+// copy_file_range, which the kernel would split into serial requests to the mount.
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <memory>
+
+#include "base/bytes.h"
+#include "preload/direct_io.h"
+#include "preload/next_function.h"
+
+namespace stripeflow::preload {
+namespace {
+
+// A call copies at most this much. Callers repeat after a short count.
+constexpr std::size_t kMaxCopySize = 32 * kMiB;
+
+bool IsRegularFile(int descriptor) {
+  struct statx attributes {};
+  return ::statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE, &attributes) ==
+             0 &&
+         S_ISREG(attributes.stx_mode);
+}
+
+// The kernel handles copies within one file, and reports the errors of invalid calls.
+bool IsEligible(int source, int target, std::size_t size, unsigned flags) {
+  if (flags != 0 || size == 0 || IdentifyFile(source, size) == IdentifyFile(target, size)) {
+    return false;
+  }
+  const int target_flags = ::fcntl(target, F_GETFL);
+  return (target_flags & O_APPEND) == 0 && (target_flags & O_ACCMODE) != O_RDONLY &&
+         IsRegularFile(source) && IsRegularFile(target);
+}
+
+off_t GetOffset(int descriptor, const off_t* offset) {
+  return offset != nullptr ? *offset : ::lseek(descriptor, 0, SEEK_CUR);
+}
+
+void AdvanceOffset(int descriptor, off_t* offset, ssize_t distance) {
+  if (offset != nullptr) {
+    *offset += distance;
+  } else {
+    ::lseek(descriptor, distance, SEEK_CUR);
+  }
+}
+
+ssize_t CopyRange(int source, off_t* source_offset, int target, off_t* target_offset,
+                  std::size_t size) {
+  const std::unique_ptr<std::byte[]> buffer(new (std::nothrow) std::byte[size]);
+  if (!buffer) {
+    errno = ENOMEM;
+    return -1;
+  }
+  const ssize_t read_size = ::pread(source, buffer.get(), size, GetOffset(source, source_offset));
+  if (read_size <= 0) return read_size;
+  const ssize_t written_size =
+      ::pwrite(target, buffer.get(), read_size, GetOffset(target, target_offset));
+  if (written_size <= 0) return written_size;
+  AdvanceOffset(source, source_offset, written_size);
+  AdvanceOffset(target, target_offset, written_size);
+  return written_size;
+}
+
+}  // namespace
+}  // namespace stripeflow::preload
+
+extern "C" ssize_t copy_file_range(int source, off64_t* source_offset, int target,
+                                   off64_t* target_offset, size_t size, unsigned flags) {
+  namespace preload = stripeflow::preload;
+  if (!preload::IsEligible(source, target, size, flags)) {
+    return SF_NEXT(copy_file_range)(source, source_offset, target, target_offset, size, flags);
+  }
+  return preload::CopyRange(source, source_offset, target, target_offset,
+                            std::min(size, preload::kMaxCopySize));
+}
