@@ -188,7 +188,9 @@ void LogReader::Schedule() {
 }
 
 void LogReader::StartReads() {
-  while (!pending_.empty() && read_count_ < kMaxReadCount && reading_size_ < kMaxReadingSize) {
+  const std::size_t max_size =
+      std::min(kMaxReadingSize, cache_->slot_count() * cache_->slot_size() / 4);
+  while (!pending_.empty() && read_count_ < kMaxReadCount && reading_size_ < max_size) {
     const auto position = ChooseRequest();
     const RequestPointer request = position->second;
     if (!segments_.Contains(request->address)) {

@@ -131,6 +131,10 @@ rocksdb::Options MakeOptions(std::size_t cache_size) {
 
 Result<std::unique_ptr<Index>> OpenRocksDbIndex(const std::filesystem::path& directory,
                                                 std::size_t cache_size) {
+  // RocksDB would create it too, but logs an error first.
+  std::error_code error;
+  std::filesystem::create_directory(directory, error);
+  if (error) return MakeSystemError("create " + directory.string(), error.value());
   rocksdb::DB* database = nullptr;
   SF_RETURN_IF_ERROR(
       ConvertStatus(rocksdb::DB::Open(MakeOptions(cache_size), directory.string(), &database)));

@@ -59,7 +59,8 @@ class ModelCheck : SimulatedStore {
     if (choice >= 130 && !live_.empty()) return UseLiveRecord(choice < 165);
     ++last_id_;
     if (choice < 20) return StartAppend(last_id_, MakeMark(file, last_id_));
-    if (choice < 35) return StartAppend(last_id_, MakeGroup(file, last_id_, GenerateSize(), {1, 2}));
+    if (choice < 35)
+      return StartAppend(last_id_, MakeGroup(file, last_id_, GenerateSize(), {1, 2}));
     std::vector<Extent> extents = {{random_.GenerateSkewed(1, kMiB), GenerateSize()}};
     for (int count = random_.Choose({0, 0, 3}); count > 0 && extents[0].size > 10; --count) {
       extents[0].size -= 10;
@@ -96,7 +97,8 @@ class ModelCheck : SimulatedStore {
     uncertain_.emplace(id, record);
     AppendRequest request = MakeRequest(record);
     if (random_.Draw(0.1)) request.priority = IoPriority::kBackground;
-    const bool must_fit = request.data.view.empty() || store->HasFreeSpace(request.data.view.size());
+    const bool must_fit =
+        request.data.view.empty() || store->HasFreeSpace(request.data.view.size());
     request.on_commit = [this, id, must_fit](const Result<Commit>& commit) {
       const int code = commit.status().code();
       has_failed_ |= code == EIO;
@@ -160,7 +162,8 @@ class ModelCheck : SimulatedStore {
       EXPECT_OK(RunTask(VerifyRecord(record)));
       used_bytes += GetCharge(record);
     }
-    EXPECT_TRUE(simulator.RunUntil([&] { return store->GetStatistics().used_bytes == used_bytes; }));
+    EXPECT_TRUE(
+        simulator.RunUntil([&] { return store->GetStatistics().used_bytes == used_bytes; }));
     for (FileId file = 0; file < first_file_ + kFileCount; ++file) {
       const FileState state = *RunTask(store->GetFileState(file));
       EXPECT_EQ(state.is_deleted, deleted_.contains(file));
@@ -182,7 +185,8 @@ class ModelCheck : SimulatedStore {
     }
     std::multiset<Version> actual;
     const Result<RangeSnapshot> found = RunTask(store->FindFragments(file, kHome, {range}));
-    for (const StoredFragment& stored : found->fragments) actual.insert(stored.entry.fragment.version);
+    for (const StoredFragment& stored : found->fragments)
+      actual.insert(stored.entry.fragment.version);
     EXPECT_EQ(actual, expected);
   }
 

@@ -29,10 +29,9 @@ class RecordsTest : public StoreTest {
 };
 
 TEST_F(RecordsTest, FindsExactlyTheOverlappingFragments) {
-  ASSERT_OK(AppendAll<PutFragment>({MakeFragment(1, 1, {{0, 100}}),
-                                    MakeFragment(1, 2, {{100, kChunkSize}}),
-                                    MakeFragment(1, 3, {{50, 10}, {9000, 10}}),
-                                    MakeFragment(2, 4, {{0, 100}})}));
+  ASSERT_OK(AppendAll<PutFragment>(
+      {MakeFragment(1, 1, {{0, 100}}), MakeFragment(1, 2, {{100, kChunkSize}}),
+       MakeFragment(1, 3, {{50, 10}, {9000, 10}}), MakeFragment(2, 4, {{0, 100}})}));
   EXPECT_THAT(FindVersions({{99, 1}}), ElementsAre(1));
   EXPECT_THAT(FindVersions({{kChunkSize + 99, 1}}), ElementsAre(2));
   EXPECT_THAT(FindVersions({{kChunkSize + 100, 100}}), IsEmpty());
@@ -62,7 +61,8 @@ TEST_F(RecordsTest, AWeakerStateNeverReplacesAStrongerOne) {
 }
 
 TEST_F(RecordsTest, ADuplicateTakesNoMoreSpace) {
-  const std::vector<Record> records = {MakeFragment(1, 1, {{0, 100}}), MakeGroup(1, 5, 100, {1, 2})};
+  const std::vector<Record> records = {MakeFragment(1, 1, {{0, 100}}),
+                                       MakeGroup(1, 5, 100, {1, 2})};
   ASSERT_OK(AppendAll(records));
   const std::uint64_t used_bytes = store->GetStatistics().used_bytes;
   ASSERT_OK(AppendAll(records));
@@ -86,7 +86,8 @@ TEST_F(RecordsTest, ListsTheFilesChangedSinceAPosition) {
   ASSERT_OK(AppendAll<Record>({MakeMark(1, 10), MakeMark(2, 10), MakeDeletion(UINT64_MAX)}));
   const Result<Commit> commit = Append(MakeFragment(2, 1, {{0, 1}}));
   EXPECT_EQ(RunTask(store->ListFiles(0, 10))->size(), 3);
-  const Result<std::vector<FileListing>> changed = RunTask(store->ListFiles(0, 1, commit->position));
+  const Result<std::vector<FileListing>> changed =
+      RunTask(store->ListFiles(0, 1, commit->position));
   ASSERT_EQ(changed->size(), 1);
   EXPECT_EQ(changed->front().file, 2);
   EXPECT_EQ(changed->front().position, commit->position);

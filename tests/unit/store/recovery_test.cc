@@ -17,11 +17,15 @@ class RecoveryTest : public StoreTest {
       addresses_.push_back(GetAddress(chunk));
     }
   }
-  void DamageData(std::size_t index) { FlipBit(addresses_[index].segment, addresses_[index].offset); }
+  void DamageData(std::size_t index) {
+    FlipBit(addresses_[index].segment, addresses_[index].offset);
+  }
   void DamageHeader(std::size_t index) {
     FlipBit(addresses_[index].segment, addresses_[index].offset - kBlockSize + 20);
   }
-  void DamageSuperblock(std::size_t copy) { drive.contents().log.FlipBit(copy * kBlockSize + 30, 0); }
+  void DamageSuperblock(std::size_t copy) {
+    drive.contents().log.FlipBit(copy * kBlockSize + 30, 0);
+  }
 
   const std::vector<PutFragment> chunks_ = MakeChunks(1, 4);
   std::vector<LogPosition> positions_;

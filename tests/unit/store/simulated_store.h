@@ -56,14 +56,17 @@ class SimulatedStore {
     drive.contents().index = checkpoint;
   }
 
-  Result<Commit> Append(Record record) { return RunTask(AppendRecord(loop(), *store, std::move(record))); }
+  Result<Commit> Append(Record record) {
+    return RunTask(AppendRecord(loop(), *store, std::move(record)));
+  }
   // Appends all at once, and returns the first error.
   template <typename T>
   Status AppendAll(const std::vector<T>& records) {
     std::vector<Task<Result<Commit>>> appends;
     appends.reserve(records.size());
     for (const T& record : records) appends.push_back(AppendRecord(loop(), *store, record));
-    for (const Result<Commit>& commit : RunTask(WhenAll(std::move(appends)))) SF_RETURN_IF_ERROR(commit);
+    for (const Result<Commit>& commit : RunTask(WhenAll(std::move(appends))))
+      SF_RETURN_IF_ERROR(commit);
     return {};
   }
   Status Verify(const PutFragment& expected) { return RunTask(VerifyFragment(*store, expected)); }
