@@ -14,9 +14,13 @@ namespace stripeflow::meta {
 // Readers merge both tables, and share a cache of the log's tail.
 class EventLog {
  public:
-  explicit EventLog(OperationRunner& runner) : runner_(runner), load_mutex_(runner.loop(), 1) {}
+  // `unbatched_store` is the store below the runner's BatchingStore.
+  EventLog(OperationRunner& runner, KeyValueStore& unbatched_store)
+      : runner_(runner), unbatched_store_(unbatched_store), load_mutex_(runner.loop(), 1) {}
 
   void Append(Operation& operation, const EventRecord& event);
+  // A server is ahead of the log only after etcd was restored from a backup. The call then fails
+  // until the store's revision has passed `after_revision`, so that the server skips no new event.
   Task<Result<FileEventPage>> Read(ServerId server, Revision after_revision);
 
   // Moves the new events to their revisions.
@@ -36,11 +40,13 @@ class EventLog {
     std::deque<Event> events;
   };
 
+  Task<Status> AdvanceRevision(Revision target_revision);
   Task<Result<Window>> LoadWindow(Revision start_revision);
   Task<Status> ExtendTail(Revision last_revision);
   static FileEventPage BuildPage(const Window& window, ServerId server, Revision after_revision);
 
   OperationRunner& runner_;
+  KeyValueStore& unbatched_store_;
   Semaphore load_mutex_;
   Window tail_;
 };

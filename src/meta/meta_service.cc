@@ -28,7 +28,7 @@ class RunningService final : public MetaService {
       : store_(loop, store),
         runner_(loop, store_),
         views_(loop, store_, settings),
-        events_(runner_),
+        events_(runner_, store),
         tree_(runner_, views_, events_),
         attributes_(loop, events_),
         membership_(runner_, views_, events_),

@@ -25,7 +25,7 @@ Status CheckPredecessor(const RegisterRequest& request, const Stored<ServerRecor
     return MakeError(EMEDIUMTYPE, "server={} was removed from the cluster; choose a new id",
                      request.server);
   }
-  if (request.expected_incarnation.value_or(record.incarnation) != record.incarnation) {
+  if (request.expected_incarnation != record.incarnation) {
     return MakeError(kPreconditionError, "server={} has registered again", request.server);
   }
   const bool holds_same_lock =

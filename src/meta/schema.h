@@ -43,6 +43,7 @@ inline constexpr const char* kSettingsKey = "/stripeflow/settings";        // Cl
 inline constexpr const char* kNextFileIdKey = "/stripeflow/next_file_id";  // FileId.
 inline constexpr const char* kMembershipKey = "/stripeflow/membership";    // Marker.
 inline constexpr const char* kLastEventKey = "/stripeflow/last_event";     // Marker.
+inline constexpr const char* kRevisionFillerKey = "/stripeflow/filler";    // Never read.
 
 inline constexpr Table kFiles{"/stripeflow/file/"};             // File id: FileInfo.
 inline constexpr Table kEntries{"/stripeflow/entry/"};          // Directory id, name: EntryRecord.

@@ -138,7 +138,7 @@ struct RegisterRequest {
   bool accepts_data_loss = false;
   // The last incarnation, as the process saw it; 0 for a new server. A delayed request of a process
   // that has died therefore cannot supersede its successor.
-  std::optional<Incarnation> expected_incarnation;
+  Incarnation expected_incarnation = 0;
   RequestId request_id;
   SF_FIELDS(server, address, cluster_id, disk_id, lock_identity, position, has_lost_records,
             accepts_data_loss, expected_incarnation, request_id)

@@ -86,8 +86,7 @@ TEST_F(RetryTest, DelayedTruncateYieldsToANewerOne) {
 }
 
 TEST_F(RetryTest, DelayedRegistrationDoesNotSupersedeItsSuccessor) {
-  RegisterRequest request = MakeRegistration(5);
-  request.expected_incarnation = 0;
+  const RegisterRequest request = MakeRegistration(5);
   SendDelayed(request);
   ASSERT_EQ(Register(request)->incarnation, 1);
   DeliverDelayed();
