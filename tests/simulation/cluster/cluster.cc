@@ -1,0 +1,72 @@
+#include "simulation/cluster/cluster.h"
+
+#include <algorithm>
+
+namespace stripeflow::simulation {
+
+Cluster::Cluster(std::uint64_t seed, const ClusterConfig& cluster_config)
+    : Environment(seed, cluster_config), control_process_(simulator, "control") {
+  simulator.fabric().options() = config.fabric;
+  simulator.random().Fill(cluster_key);
+  const auto database = std::make_shared<MemoryDatabase>();
+  for (std::uint32_t index = 0; index < config.meta_count; ++index) {
+    metas_.push_back(std::make_unique<MetaNode>(*this, fmt::format("meta{}", index), database));
+    meta_addresses.push_back(metas_.back()->GetAddress());
+  }
+  for (ServerId id = 0; id < config.server_count; ++id) {
+    servers_.push_back(std::make_unique<ServerNode>(*this, fmt::format("server{}", id), id));
+  }
+  for (std::uint32_t index = 0; index < config.client_count; ++index) {
+    clients_.push_back(std::make_unique<ClientNode>(*this, fmt::format("client{}", index)));
+  }
+  for (Node* node : ListNodes()) node->Start();
+}
+
+std::vector<Node*> Cluster::ListNodes() const {
+  std::vector<Node*> nodes;
+  for (const auto& meta : metas_) nodes.push_back(meta.get());
+  for (const auto& server : servers_) nodes.push_back(server.get());
+  for (const auto& client : clients_) nodes.push_back(client.get());
+  return nodes;
+}
+
+void Cluster::ReplaceServer(ServerId id) {
+  replaced_servers_.push_back(std::move(servers_[id]));
+  const std::string host = fmt::format("server{}-{}", id, replaced_servers_.size());
+  servers_[id] = std::make_unique<ServerNode>(*this, host, id);
+  servers_[id]->options().is_replacement = true;
+  servers_[id]->Start();
+  history.allowances().is_disk_damaged = true;
+}
+
+bool Cluster::IsHealthy() const {
+  return std::ranges::all_of(servers_, [](const auto& server) {
+    return server->GetStatus().state == ServerState::kHealthy;
+  });
+}
+
+bool Cluster::RunUntil(const Function<bool()>& is_done, Duration timeout, std::string_view goal) {
+  const TimePoint deadline = simulator.Now() + timeout;
+  while (!history.violation() && !is_done()) {
+    if (simulator.Now() >= deadline) {
+      std::string states;
+      for (const auto& server : servers_) {
+        states += fmt::format(" {}={}", server->host(),
+                              server->is_running() ? GetStateName(server->GetStatus().state) : "down");
+      }
+      history.ReportViolation(fmt::format("no progress: {} within {} s;{}", goal, timeout / 1s, states));
+    }
+    simulator.RunFor(20ms);
+  }
+  return !history.violation();
+}
+
+void Cluster::RunFor(Duration duration) {
+  std::ignore = simulator.RunUntil([this] { return history.violation().has_value(); }, duration);
+}
+
+bool Cluster::RunUntilHealthy() {
+  return RunUntil([this] { return IsHealthy(); }, 5min, "expected healthy servers");
+}
+
+}  // namespace stripeflow::simulation

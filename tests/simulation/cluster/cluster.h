@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "simulation/cluster/client_node.h"
+#include "simulation/cluster/meta_node.h"
+#include "simulation/cluster/server_node.h"
+
+namespace stripeflow::simulation {
+
+// The production metadata services, storage servers and clients, in one simulator.
+class Cluster : public Environment {
+ public:
+  template <typename T>
+  using NodeList = std::vector<std::unique_ptr<T>>;
+
+  // Starts every node. The servers are not registered yet.
+  Cluster(std::uint64_t seed, const ClusterConfig& cluster_config);
+
+  const NodeList<MetaNode>& metas() const { return metas_; }
+  const NodeList<ServerNode>& servers() const { return servers_; }  // By server id.
+  const NodeList<ServerNode>& replaced_servers() const { return replaced_servers_; }
+  const NodeList<ClientNode>& clients() const { return clients_; }
+  std::vector<Node*> ListNodes() const;
+  // The loop of a process that no fault affects.
+  EventLoop& control_loop() { return control_process_.loop(); }
+
+  // Starts server `id` on a new host with an empty drive. The old process is left as it is.
+  void ReplaceServer(ServerId id);
+  // Whether every server has a lease, and has finished its catch-up, rebuild and re-protection.
+  bool IsHealthy() const;
+  // Runs until `is_done`, which is checked every few milliseconds. Returns false at the first
+  // violation. After `timeout` it reports the violation that `goal` was not reached.
+  bool RunUntil(const Function<bool()>& is_done, Duration timeout, std::string_view goal);
+  bool RunUntilHealthy();
+  // Stops early at a violation.
+  void RunFor(Duration duration);
+  // Runs `task` of a client. Aborts if it does not finish, since every call has a deadline.
+  template <typename T>
+  T Run(Task<T> task) {
+    return simulator.RunTask(std::move(task));
+  }
+
+ private:
+  simulator::Process control_process_;
+  NodeList<MetaNode> metas_;
+  NodeList<ServerNode> servers_;
+  NodeList<ServerNode> replaced_servers_;
+  NodeList<ClientNode> clients_;
+};
+
+}  // namespace stripeflow::simulation

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "client/engine.h"
+#include "server/server_options.h"
+#include "simulation/cluster/coverage.h"
+#include "simulation/cluster/virtual_time_log.h"
+#include "simulation/oracle/history.h"
+#include "simulator/drive.h"
+#include "simulator/simulator.h"
+
+namespace stripeflow::simulation {
+
+// The defaults are small, so that little data reaches every limit.
+struct ClusterConfig {
+  std::uint32_t server_count = 4;
+  std::uint32_t meta_count = 2;
+  std::uint32_t client_count = 2;
+  Redundancy redundancy = Redundancy::kParity;
+  std::uint32_t chunk_size = 4 * kKiB;
+  Duration lease_duration = 4s;
+  Duration version_lifetime = 30s;
+  Duration stall_timeout = 5s;
+  simulator::FabricOptions fabric;
+  simulator::DriveOptions drive;
+  StoreOptions store = {.capacity = 16 * kMiB,
+                        .segment_size = 128 * kKiB,
+                        .read_cache_size = 256 * kKiB,
+                        .index_cache_size = 64 * kKiB,
+                        .checkpoint_size = 256 * kKiB,
+                        .checkpoint_interval = 1s};
+  FlowOptions flows = {.write_pool_size = 128 * kKiB, .read_pool_size = 128 * kKiB};
+  EngineOptions engine;
+};
+
+// What all nodes of a cluster share.
+struct Environment {
+  Environment(std::uint64_t seed, ClusterConfig cluster_config)
+      : simulator(seed), config(std::move(cluster_config)) {}
+
+  simulator::Simulator simulator;
+  const VirtualTimeLog log{simulator};
+  const ClusterConfig config;
+  SecretKey cluster_key{};
+  std::vector<std::string> meta_addresses;
+  History history;
+  Coverage coverage;
+};
+
+}  // namespace stripeflow::simulation

@@ -1,0 +1,49 @@
+#include "simulation/cluster/meta_node.h"
+
+#include "base/async.h"
+
+namespace stripeflow::simulation {
+
+void MetaNode::CreateProgram() {
+  const ClusterConfig& config = environment().config;
+  MetaServiceOptions options = {.listen_address = GetAddress(),
+                                .cluster_key = environment().cluster_key,
+                                .redundancy = config.redundancy,
+                                .chunk_size = config.chunk_size,
+                                .version_lifetime_ms = config.version_lifetime / 1ms,
+                                .lease_duration_ms = config.lease_duration / 1ms};
+  scope_.Spawn(MetaService::Create(process().loop(), process().network(), *this, options),
+               [this](Result<std::unique_ptr<MetaService>> service) {
+                 environment().history.Expect(service.status(), host());
+                 if (service.ok()) service_ = std::move(*service);
+               });
+}
+
+void MetaNode::DestroyProgram() {
+  scope_.CancelAll();
+  service_.reset();
+}
+
+Task<Result<TransactionResult>> MetaNode::Execute(Transaction transaction) {
+  simulator::Simulator& simulator = environment().simulator;
+  simulator::Random& random = simulator.random();
+  EventLoop& loop = process().loop();
+  const bool fails = random.Draw(etcd_options_.error_probability);
+  const Duration max_delay = fails ? etcd_options_.max_late_delay : etcd_options_.max_latency;
+
+  // The transaction is on its way, so it is applied even if this process dies.
+  const auto result = std::make_shared<std::optional<Result<TransactionResult>>>();
+  const Duration request_delay = random.GenerateSkewed(10us, max_delay);
+  if (!fails || random.Draw(0.5)) {
+    simulator.ScheduleAfter(request_delay,
+                            [database = database_, transaction = std::move(transaction), result] {
+                              *result = database->Apply(transaction);
+                            });
+  }
+  co_await SleepFor(loop, random.GenerateSkewed(10us, etcd_options_.max_latency));
+  if (fails) co_return MakeError(kMetaUnavailableError, "simulated etcd timeout");
+  co_await SleepFor(loop, request_delay);
+  co_return std::move(**result);
+}
+
+}  // namespace stripeflow::simulation

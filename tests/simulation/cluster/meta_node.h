@@ -1,0 +1,39 @@
+#pragma once
+
+#include "meta/memory_store.h"
+#include "meta/meta_service.h"
+#include "simulation/cluster/node.h"
+
+namespace stripeflow::simulation {
+
+// The faults between a metadata service and etcd.
+struct EtcdOptions {
+  Duration max_latency = 2ms;
+  // That a transaction fails. It is then applied before the error, up to `max_late_delay` after it,
+  // or never.
+  double error_probability = 0;
+  Duration max_late_delay = 10s;
+};
+
+// A metadata service over the in-memory etcd.
+class MetaNode final : public Node, private KeyValueStore {
+ public:
+  MetaNode(Environment& environment, std::string host, std::shared_ptr<MemoryDatabase> database)
+      : Node(environment, std::move(host)), database_(std::move(database)) {}
+  ~MetaNode() override { Kill(); }
+
+  std::string GetAddress() const { return host() + ":7000"; }
+  EtcdOptions& etcd_options() { return etcd_options_; }
+
+ private:
+  void CreateProgram() override;
+  void DestroyProgram() override;
+  Task<Result<TransactionResult>> Execute(Transaction transaction) override;
+
+  std::shared_ptr<MemoryDatabase> database_;
+  EtcdOptions etcd_options_;
+  std::unique_ptr<MetaService> service_;
+  TaskScope scope_;
+};
+
+}  // namespace stripeflow::simulation

@@ -1,0 +1,75 @@
+#include "simulation/cluster/server_node.h"
+
+#include <spdlog/spdlog.h>
+
+namespace stripeflow::simulation {
+
+ServerNode::ServerNode(Environment& environment, std::string host, ServerId id)
+    : Node(environment, std::move(host)), drive_(environment.simulator) {
+  drive_.options() = environment.config.drive;
+  options_.server_id = id;
+  options_.listen_address = this->host() + ":7001";
+  options_.meta_addresses = environment.meta_addresses;
+  options_.cluster_key = environment.cluster_key;
+  options_.lock_id = this->host();
+  options_.stall_timeout = environment.config.stall_timeout;
+  options_.flows = environment.config.flows;
+}
+
+void ServerNode::CutPower() {
+  Node::CutPower();
+  drive_.LosePower();
+  options_.lock_id += '+';  // The lock's name includes the boot id.
+}
+
+void ServerNode::InjectIoErrors(double simulator::DriveOptions::*field, double probability) {
+  spdlog::info("{}: I/O error probability {}", host(), probability);
+  drive_.options().*field = probability;
+  has_had_io_errors_ = environment().history.allowances().has_io_errors = true;
+}
+
+void ServerNode::RequestStop() {
+  spdlog::info("{}: stop", host());
+  if (server_) server_->RequestStop();
+}
+
+void ServerNode::ReplaceDrive(simulator::DriveContents contents) {
+  Kill();
+  spdlog::info("{}: drive {}", host(), contents.log.last_write_id() == 0 ? "wiped" : "rolled back");
+  drive_.contents() = std::move(contents);
+  drive_.LosePower();
+  environment().history.allowances().is_disk_damaged = true;
+}
+
+void ServerNode::CreateProgram() {
+  exit_status_.reset();
+  scope_.Spawn(RunServer(), [this](Status status) { HandleExit(std::move(status)); });
+}
+
+void ServerNode::DestroyProgram() {
+  if (server_) environment().coverage.AddServer(server_->GetStatus());
+  environment().simulator.Cancel(exit_event_);
+  scope_.CancelAll();
+  server_.reset();
+  store_.reset();
+}
+
+Task<Status> ServerNode::RunServer() {
+  EventLoop& loop = process().loop();
+  StoreOptions store_options = environment().config.store;
+  store_options.chunk_size = environment().config.chunk_size;
+  Task<Result<std::unique_ptr<Store>>> open =
+      OpenStore(loop, drive_.OpenDevices(loop), store_options);
+  SF_CO_ASSIGN_OR_RETURN(store_, co_await open);
+  server_ = std::make_unique<StorageServer>(loop, process().network(), *store_, options_);
+  co_return co_await server_->Run();
+}
+
+void ServerNode::HandleExit(Status status) {
+  spdlog::info("{}: exit with code {} {}", host(), status.code(), status.message());
+  exit_status_ = std::move(status);
+  process().Pause();
+  exit_event_ = environment().simulator.ScheduleAfter(0s, [this] { Kill(); });
+}
+
+}  // namespace stripeflow::simulation

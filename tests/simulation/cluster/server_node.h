@@ -1,0 +1,51 @@
+#pragma once
+
+#include <optional>
+
+#include "server/storage_server.h"
+#include "simulation/cluster/node.h"
+
+namespace stripeflow::simulation {
+
+// A storage server and its drive. If the server exits, it stays stopped until Start.
+class ServerNode final : public Node {
+ public:
+  ServerNode(Environment& environment, std::string host, ServerId id);
+  ~ServerNode() override { Kill(); }
+
+  ServerId id() const { return options_.server_id; }
+  simulator::Drive& drive() { return drive_; }
+  // Changes apply at the next start.
+  ServerOptions& options() { return options_; }
+  // Null until the store has recovered.
+  Store* store() const { return store_.get(); }
+  ServerStatus GetStatus() const { return server_ ? server_->GetStatus() : ServerStatus{}; }
+  // Set if the latest process ended by itself.
+  const std::optional<Status>& exit_status() const { return exit_status_; }
+  bool has_had_io_errors() const { return has_had_io_errors_; }
+
+  void CutPower() override;
+  // Sets one of the error probabilities of the drive.
+  void InjectIoErrors(double simulator::DriveOptions::*field, double probability);
+  // Like SIGTERM.
+  void RequestStop();
+  // Kills the server and replaces the contents of its drive.
+  void ReplaceDrive(simulator::DriveContents contents);
+
+ private:
+  void CreateProgram() override;
+  void DestroyProgram() override;
+  Task<Status> RunServer();
+  void HandleExit(Status status);
+
+  simulator::Drive drive_;
+  ServerOptions options_;
+  std::optional<Status> exit_status_;
+  bool has_had_io_errors_ = false;
+  simulator::Scheduler::EventId exit_event_ = 0;
+  std::unique_ptr<Store> store_;
+  std::unique_ptr<StorageServer> server_;
+  TaskScope scope_;
+};
+
+}  // namespace stripeflow::simulation

@@ -1,0 +1,117 @@
+#include "simulation/cluster/space_usage.h"
+#include "simulation/scenario.h"
+
+namespace stripeflow::simulation {
+namespace {
+
+constexpr Extent kRange = {0, 256 * kKiB};
+
+class DiskTest : public RedundancyTest {};
+SF_INSTANTIATE_REDUNDANCY_TEST(DiskTest);
+
+TEST_P(DiskTest, FullDiskGivesEnospcUntilAFileIsDeleted) {
+  config_.store.capacity = 16 * config_.store.segment_size;
+  Scenario scenario(config_);
+  scenario.history.allowances().is_disk_full = true;
+  TrackedFile& file = scenario.CreateFile();
+  Extent extent = kRange;
+  Status status;
+  while ((status = scenario.Run(scenario.client().Write(file, {extent}, kLongTimeout))).ok()) {
+    extent.offset += extent.size;
+  }
+  EXPECT_EQ(status.code(), ENOSPC) << status.message();
+  EXPECT_EQ(scenario.Read(file, {0, extent.end()}, 1).size(), extent.offset);
+
+  SF_EXPECT_OK(scenario.Run(scenario.client().Move("/file", kNoName, kLongTimeout)));
+  scenario.RunFor(3 * kHeartbeatInterval);
+  scenario.Write(scenario.CreateFile(), {0, extent.offset / 2});
+}
+
+TEST_P(DiskTest, FailedFlushIsNeverAcknowledged) {
+  Scenario scenario(config_);
+  TrackedFile& file = scenario.CreateFile();
+  scenario.Write(file, kRange);
+  ServerNode& server = scenario.GetHome(file, 0);
+  server.InjectIoErrors(&simulator::DriveOptions::flush_error_probability, 1);
+  EXPECT_FALSE(scenario.Run(scenario.client().Write(file, {kRange}, 5s)).ok());
+  server.InjectIoErrors(&simulator::DriveOptions::flush_error_probability, 0);
+  server.CutPower();
+  server.Start();
+  EXPECT_EQ(scenario.Read(file, kRange, 1).size(), kRange.size);
+}
+
+TEST_P(DiskTest, OverwrittenSpaceSettlesNearTheLiveSize) {
+  Scenario scenario(config_);
+  TrackedFile& file = scenario.CreateFile();
+  scenario.Write(file, kRange);
+  const SpaceUsage initial = MeasureSpaceUsage(scenario);
+  simulator::Random& random = scenario.simulator.random();
+  for (std::uint64_t written_size = 0; written_size < 20 * kRange.size;) {
+    const std::uint64_t size = random.GenerateBetween(1, 8 * kStripeSize);
+    scenario.Write(file, {random.GenerateBelow(kRange.size - size), size});
+    written_size += size;
+  }
+  scenario.RunFor(4 * config_.version_lifetime);
+  const SpaceUsage usage = MeasureSpaceUsage(scenario);
+  EXPECT_LE(usage.fragment_bytes + usage.parity_bytes,
+            (initial.fragment_bytes + initial.parity_bytes) * 13 / 10)
+      << usage.Describe();
+  EXPECT_EQ(scenario.Read(file, kRange, 1).size(), kRange.size);
+}
+
+TEST(LostDiskTest, EmptyOrOldDiskIsRefusedWithoutParity) {
+  for (const bool is_empty : {false, true}) {
+    Scenario scenario({.redundancy = Redundancy::kNone});
+    TrackedFile& file = scenario.CreateFile();
+    ServerNode& server = scenario.GetHome(file, 0);
+    const simulator::DriveContents snapshot = server.drive().contents();
+    scenario.Write(file, kRange);
+    scenario.RunFor(2 * kHeartbeatInterval);
+    server.ReplaceDrive(is_empty ? simulator::DriveContents() : snapshot);
+    server.Start();
+    EXPECT_EQ(scenario.Run(scenario.client().Read(file, {kRange}, 20s)).status().code(), ETIMEDOUT);
+    ASSERT_TRUE(server.exit_status());
+    EXPECT_EQ(server.exit_status()->code(), EMEDIUMTYPE);
+  }
+}
+
+TEST(LostDiskTest, EveryDiskCanBeLostInTurnAndItsRebuildInterrupted) {
+  Scenario scenario({});
+  TrackedFile& file = scenario.CreateFile();
+  scenario.Write(file, {0, 2 * kRange.size});
+  SF_EXPECT_OK(scenario.Run(scenario.client().Truncate(file, kRange.size - 5, kLongTimeout)));
+  scenario.Write(file, {kRange.size - 1, 1});
+  for (const auto& server : scenario.servers()) {
+    server->ReplaceDrive({});
+    server->Start();
+    ASSERT_TRUE(scenario.simulator.RunUntil(
+        [&] { return server->GetStatus().rebuild.rebuilt_bytes > 0; }));
+    server->CutPower();
+    server->Start();
+    EXPECT_EQ(scenario.Read(file, {0, 2 * kRange.size}, 1).size(), kRange.size);
+    ASSERT_TRUE(scenario.RunUntilHealthy());
+  }
+}
+
+TEST(LostDiskTest, TwoLostDisksGiveEioOnlyForTheirFiles) {
+  Scenario scenario({.server_count = 6});
+  TrackedFile& file = scenario.CreateFile();
+  scenario.Write(file, kRange);
+  scenario.history.allowances().has_lost_data = true;
+  for (const std::uint64_t offset : {0U, kStripeSize}) scenario.GetHome(file, offset).ReplaceDrive({});
+  for (const auto& server : scenario.servers()) server->Start();
+  ASSERT_TRUE(scenario.RunUntilHealthy());
+  EXPECT_EQ(scenario.Run(scenario.client(1).Read(file, {kRange}, kLongTimeout)).status().code(), EIO);
+  EXPECT_EQ(scenario.Read(file, {2 * kStripeSize, kStripeSize}, 1).size(), kStripeSize);
+
+  TrackedFile& new_file = scenario.CreateFile("/new");
+  scenario.Write(new_file, kRange);
+  EXPECT_EQ(scenario.Read(new_file, kRange, 1).size(), kRange.size);
+  SF_EXPECT_OK(scenario.Run(scenario.client().Truncate(file, 0, kLongTimeout)));
+  scenario.Write(file, kRange);
+  EXPECT_EQ(scenario.GetSize(file, 1), kRange.size);
+  EXPECT_EQ(scenario.Read(file, kRange, 1).size(), kRange.size);
+}
+
+}  // namespace
+}  // namespace stripeflow::simulation

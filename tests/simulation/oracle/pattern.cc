@@ -1,0 +1,52 @@
+#include "simulation/oracle/pattern.h"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+namespace stripeflow::simulation {
+namespace {
+
+constexpr std::size_t kWordSize = sizeof(std::uint64_t);
+
+// The finalizer of SplitMix64, with one bit set in every byte.
+std::uint64_t ComputeWord(PatternId pattern, std::uint64_t word_index) {
+  if (pattern == 0) return 0;
+  std::uint64_t word = word_index + pattern * 0x9e3779b97f4a7c15;
+  word = (word ^ (word >> 30)) * 0xbf58476d1ce4e5b9;
+  word = (word ^ (word >> 27)) * 0x94d049bb133111eb;
+  return (word ^ (word >> 31)) | 0x8080808080808080;
+}
+
+}  // namespace
+
+void FillPattern(PatternId pattern, std::uint64_t offset, MutableByteView bytes) {
+  while (!bytes.empty()) {
+    const std::uint64_t word = ComputeWord(pattern, offset / kWordSize) >> (offset % kWordSize * 8);
+    const std::size_t size = std::min(kWordSize - offset % kWordSize, bytes.size());
+    if (size == kWordSize) {
+      std::memcpy(bytes.data(), &word, kWordSize);  // A constant size compiles to one store.
+    } else {
+      std::memcpy(bytes.data(), &word, size);
+    }
+    offset += size;
+    bytes = bytes.subspan(size);
+  }
+}
+
+std::size_t MatchPattern(PatternId pattern, std::uint64_t offset, ByteView bytes) {
+  std::array<std::byte, 256> buffer;
+  std::size_t match_size = 0;
+  while (match_size < bytes.size()) {
+    const auto expected = std::span(buffer).first(std::min(buffer.size(), bytes.size() - match_size));
+    FillPattern(pattern, offset + match_size, expected);
+    const ByteView actual = bytes.subspan(match_size, expected.size());
+    if (AsString(expected) != AsString(actual)) {
+      return match_size + (std::ranges::mismatch(expected, actual).in1 - expected.begin());
+    }
+    match_size += expected.size();
+  }
+  return match_size;
+}
+
+}  // namespace stripeflow::simulation

@@ -1,0 +1,115 @@
+#include "simulation/random_run/fault_injector.h"
+
+namespace stripeflow::simulation {
+
+FaultInjector::FaultInjector(Cluster& cluster, const RunPlan& plan, Workload& workload)
+    : cluster_(cluster),
+      plan_(plan),
+      workload_(workload),
+      random_(cluster.simulator.random()),
+      fabric_(cluster.simulator.fabric()),
+      loop_(cluster.control_loop()),
+      flipping_server_(ChooseServer().id()) {
+  ChooseFaultKinds();
+  scope_.Spawn(InjectFaults());
+  scope_.Spawn(SuperviseServers());
+}
+
+void FaultInjector::ChooseFaultKinds() {
+  const FaultKind transient_kinds[] = {{"crash_server", &FaultInjector::CrashServer},
+                                       {"stop_server", &FaultInjector::StopServer},
+                                       {"cut_all_power", &FaultInjector::CutAllPower},
+                                       {"crash_meta", &FaultInjector::CrashMeta},
+                                       {"crash_client", &FaultInjector::CrashClient},
+                                       {"pause_node", &FaultInjector::PauseNode},
+                                       {"starve_cpu", &FaultInjector::StarveCpu},
+                                       {"partition_link", &FaultInjector::PartitionLink},
+                                       {"isolate_node", &FaultInjector::IsolateNode},
+                                       {"hold_bytes", &FaultInjector::HoldBytes},
+                                       {"drop_connections", &FaultInjector::DropConnections},
+                                       {"slow_link", &FaultInjector::SlowLink},
+                                       {"fail_etcd", &FaultInjector::FailEtcd},
+                                       {"slow_disk", &FaultInjector::SlowDisk},
+                                       {"fail_disk", &FaultInjector::FailDisk}};
+  for (const FaultKind& kind : transient_kinds) {
+    if (random_.Draw(plan_.fault_kind_probability)) kinds_.push_back(kind);
+  }
+  if (plan_.damage == Damage::kBitFlips) {
+    kinds_.insert(kinds_.end(), 3, {"flip_bits", &FaultInjector::FlipBits});
+  } else if (plan_.damage != Damage::kNone) {
+    kinds_.push_back({"wipe_disk", &FaultInjector::WipeDisk});
+    kinds_.push_back({"replace_server", &FaultInjector::ReplaceServer});
+  }
+  if (plan_.damage == Damage::kDiskLoss) {
+    kinds_.insert(kinds_.end(), 2, {"roll_back_disk", &FaultInjector::RollBackDisk});
+  }
+}
+
+Task<> FaultInjector::InjectFaults() {
+  while (!kinds_.empty()) {
+    co_await SleepFor(loop_, random_.GenerateBetween(0s, 2 * plan_.mean_fault_gap));
+    if (is_stopped_) break;
+    const FaultKind& kind = random_.Choose(kinds_);
+    cluster_.coverage.Add(std::string("fault.") + kind.name);
+    faults_.Spawn((this->*kind.inject)());
+  }
+}
+
+Task<> FaultInjector::SuperviseServers() {
+  while (true) {
+    co_await SleepFor(loop_, 500ms);
+    for (const auto& server : cluster_.servers()) {
+      if (server->is_running() || reserved_nodes_.contains(server.get())) continue;
+      if (server->exit_status()) HandleServerExit(*server);
+      server->Start();
+    }
+  }
+}
+
+void FaultInjector::HandleServerExit(ServerNode& server) {
+  const Status status = *server.exit_status();
+  const Allowances& allowances = cluster_.history.allowances();
+  const bool is_corrupt = allowances.has_flipped_bits && server.id() == flipping_server_;
+  if (status.code() == EMEDIUMTYPE && plan_.cluster.redundancy == Redundancy::kNone &&
+      allowances.is_disk_damaged) {
+    cluster_.coverage.Add("server.refused_stale_disk");
+    server.options().accepts_data_loss = true;
+  } else if (status.code() == EIO && is_corrupt) {
+    server.ReplaceDrive({});
+  } else if (status.code() == EIO && server.has_had_io_errors()) {
+    cluster_.coverage.Add("server.exited_after_io_error");
+  } else {
+    cluster_.history.Expect(status, server.host() + " exited");
+  }
+}
+
+FaultInjector::Reservation FaultInjector::Reserve(Node& node) {
+  if (!reserved_nodes_.insert(&node).second) return nullptr;
+  return {&node, [this](Node* reserved) { reserved_nodes_.erase(reserved); }};
+}
+
+Node& FaultInjector::ChooseNode() {
+  const std::vector<Node*> nodes = cluster_.ListNodes();
+  return *random_.Choose(nodes);
+}
+
+// Durations fall on both sides of every timeout, the lease and the version lifetime.
+Task<> FaultInjector::WaitForFaultEnd() {
+  const ClusterConfig& config = plan_.cluster;
+  if (random_.Draw(0.02)) return SleepFor(loop_, 3 * config.version_lifetime);
+  if (random_.Draw(0.4)) return SleepFor(loop_, random_.GenerateSkewed(1ms, 1s));
+  return SleepFor(loop_, random_.GenerateBetween(0s, 2 * config.lease_duration));
+}
+
+// Most states last only while a write is in progress, so faults prefer such moments.
+Task<> FaultInjector::WaitForDiskWrite(ServerNode& server) {
+  const Duration latency = plan_.cluster.drive.max_latency + plan_.cluster.fabric.max_delay;
+  const std::uint64_t write_count = server.drive().write_count();
+  const TimePoint deadline = loop_.Now() + random_.Choose<Duration>({0s, 1s, 1s});
+  while (server.drive().write_count() == write_count && loop_.Now() < deadline) {
+    co_await SleepFor(loop_, latency);
+  }
+  co_await SleepFor(loop_, random_.GenerateSkewed(1us, 8 * latency));
+}
+
+}  // namespace stripeflow::simulation

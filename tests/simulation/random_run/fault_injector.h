@@ -1,0 +1,83 @@
+#pragma once
+
+#include <functional>
+#include <set>
+#include <vector>
+
+#include "base/async.h"
+#include "simulation/cluster/cluster.h"
+#include "simulation/random_run/run_plan.h"
+#include "simulation/random_run/workload.h"
+
+namespace stripeflow::simulation {
+
+// Injects random, overlapping faults, each of which ends by itself. It also acts as the operator
+// and the service manager, which start servers that have exited.
+class FaultInjector {
+ public:
+  FaultInjector(Cluster& cluster, const RunPlan& plan, Workload& workload);
+
+  // Starts no further fault.
+  void Stop() { is_stopped_ = true; }
+  bool has_active_faults() const { return faults_.size() > 0; }
+
+ private:
+  struct FaultKind {
+    const char* name;
+    Task<> (FaultInjector::*inject)();
+  };
+  // Keeps other faults from starting, stopping or pausing a node. Null if it is already reserved.
+  using Reservation = std::unique_ptr<Node, std::function<void(Node*)>>;
+
+  void ChooseFaultKinds();
+  Task<> InjectFaults();
+  Task<> SuperviseServers();
+  void HandleServerExit(ServerNode& server);
+  Reservation Reserve(Node& node);
+  Node& ChooseNode();
+  ServerNode& ChooseServer() { return *random_.Choose(cluster_.servers()); }
+  Task<> WaitForFaultEnd();
+  Task<> WaitForDiskWrite(ServerNode& server);
+
+  // process_faults.cc
+  Task<> CrashServer();
+  Task<> StopServer();
+  Task<> CutAllPower();
+  Task<> CrashMeta();
+  Task<> CrashClient();
+  Task<> PauseNode();
+  Task<> StarveCpu();
+  // network_faults.cc
+  Task<> PartitionLink();
+  Task<> IsolateNode();
+  Task<> HoldBytes();
+  Task<> DropConnections();
+  Task<> SlowLink();
+  Task<> FailEtcd();
+  // disk_faults.cc
+  Task<> SlowDisk();
+  Task<> FailDisk();
+  Task<> WipeDisk();
+  Task<> RollBackDisk();
+  Task<> ReplaceServer();
+  Task<> FlipBits();
+  // Returns false if another disk loss would exceed what the plan permits.
+  bool BeginDiskLoss();
+  Task<> FinishDiskLoss(ServerNode& server);
+
+  Cluster& cluster_;
+  const RunPlan& plan_;
+  Workload& workload_;
+  simulator::Random& random_;
+  simulator::Fabric& fabric_;
+  EventLoop& loop_;
+  std::vector<FaultKind> kinds_;
+  std::set<const Node*> reserved_nodes_;  // Never iterated.
+  const ServerId flipping_server_;
+  bool is_repair_pending_ = false;
+  bool is_stopped_ = false;
+  TaskScope faults_;
+  TaskScope scope_;
+};
+
+}  // namespace stripeflow::simulation

@@ -1,0 +1,97 @@
+#include <spdlog/spdlog.h>
+
+#include "simulation/random_run/fault_injector.h"
+
+namespace stripeflow::simulation {
+namespace {
+
+void Crash(Node& node, simulator::Random& random) {
+  if (random.Draw(0.5)) {
+    node.CutPower();
+  } else {
+    node.Kill();
+  }
+}
+
+}  // namespace
+
+Task<> FaultInjector::CrashServer() {
+  ServerNode& server = ChooseServer();
+  const Reservation reservation = Reserve(server);
+  if (!reservation) co_return;
+  // Later crashes fall into the recovery, the registration or the catch-up.
+  do {
+    co_await WaitForDiskWrite(server);
+    if (!server.is_running()) co_return;
+    Crash(server, random_);
+    co_await WaitForFaultEnd();
+    server.Start();
+  } while (random_.Draw(0.3));
+}
+
+Task<> FaultInjector::StopServer() {
+  ServerNode& server = ChooseServer();
+  const Reservation reservation = Reserve(server);
+  if (!reservation) co_return;
+  co_await WaitForDiskWrite(server);
+  server.RequestStop();
+  co_await WaitForFaultEnd();
+  if (server.exit_status() && server.exit_status()->ok()) cluster_.coverage.Add("server.clean_stop");
+  if (random_.Draw(0.5)) server.CutPower();
+}
+
+Task<> FaultInjector::CutAllPower() {
+  co_await WaitForDiskWrite(ChooseServer());
+  std::vector<Reservation> reservations;
+  for (const auto& server : cluster_.servers()) {
+    reservations.push_back(Reserve(*server));
+    if (reservations.back()) server->CutPower();
+  }
+  // SuperviseServers starts each server once its reservation ends.
+  while (!reservations.empty()) {
+    co_await SleepFor(loop_, random_.GenerateSkewed(1ms, 2s));
+    reservations.pop_back();
+  }
+}
+
+Task<> FaultInjector::CrashMeta() {
+  MetaNode& meta = *random_.Choose(cluster_.metas());
+  const Reservation reservation = Reserve(meta);
+  if (!reservation) co_return;
+  Crash(meta, random_);
+  co_await WaitForFaultEnd();
+  meta.Start();
+}
+
+Task<> FaultInjector::CrashClient() {
+  ClientNode& client = *random_.Choose(cluster_.clients());
+  const Reservation reservation = Reserve(client);
+  if (!reservation) co_return;
+  co_await WaitForDiskWrite(ChooseServer());
+  Crash(client, random_);
+  co_await SleepFor(loop_, random_.GenerateSkewed(1ms, 2s));
+  client.Start();
+  workload_.StartActors(client);
+}
+
+Task<> FaultInjector::PauseNode() {
+  Node& node = ChooseNode();
+  const Reservation reservation = Reserve(node);
+  if (!reservation) co_return;
+  co_await WaitForDiskWrite(ChooseServer());
+  node.SetPaused(true);
+  co_await WaitForFaultEnd();
+  node.SetPaused(false);
+}
+
+Task<> FaultInjector::StarveCpu() {
+  Node& node = ChooseNode();
+  const Reservation reservation = Reserve(node);
+  if (!reservation) co_return;
+  spdlog::info("{}: starved CPU", node.host());
+  node.SetSchedulingDelay(random_.GenerateSkewed(1ms, 100ms));
+  co_await WaitForFaultEnd();
+  node.SetSchedulingDelay(simulator::SimulatedLoop::kDefaultSchedulingDelay);
+}
+
+}  // namespace stripeflow::simulation

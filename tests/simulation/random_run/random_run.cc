@@ -1,0 +1,171 @@
+#include "simulation/random_run/random_run.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "simulation/cluster/space_usage.h"
+#include "simulation/random_run/fault_injector.h"
+
+namespace stripeflow::simulation {
+namespace {
+
+// Without faults, no call comes near it.
+constexpr Duration kCallTimeout = 2min;
+
+class RandomRun {
+ public:
+  explicit RandomRun(std::uint64_t seed)
+      : plan_(GenerateRunPlan(seed)), cluster_(seed, plan_.cluster), workload_(cluster_, plan_) {
+    allowances_.is_disk_full = plan_.has_small_disks;
+  }
+
+  RunResult Run() {
+    spdlog::info("{}", DescribeRunPlan(plan_));
+    for (const auto phase : {&RandomRun::RunWorkloadWithFaults, &RandomRun::VerifyFiles,
+                             &RandomRun::CheckWritesSucceed, &RandomRun::CheckSpaceSettles,
+                             &RandomRun::CheckClientsAgree, &RandomRun::CheckOneMoreDiskLoss,
+                             &RandomRun::CheckDeletionFreesEverything}) {
+      if (!history_.violation()) (this->*phase)();
+    }
+    for (Node* node : cluster_.ListNodes()) node->Kill();
+    cluster_.coverage.Add("simulator.steps", cluster_.simulator.step_count());
+    return {history_.violation(), cluster_.simulator.trace_hash(), cluster_.coverage};
+  }
+
+ private:
+  void RunWorkloadWithFaults() {
+    if (!cluster_.RunUntilHealthy()) return;
+    for (const auto& node : cluster_.clients()) workload_.StartActors(*node);
+    FaultInjector injector(cluster_, plan_, workload_);
+    cluster_.RunFor(plan_.duration);
+    workload_.Stop();
+    injector.Stop();
+    const auto is_quiet = [&] {
+      return !injector.has_active_faults() &&
+             std::ranges::all_of(cluster_.clients(),
+                                 [](const auto& node) { return node->scope().size() == 0; });
+    };
+    if (!cluster_.RunUntil(is_quiet, 10min, "expected the calls and faults to end")) return;
+    spdlog::info("the faults have ended");
+    // Late etcd transactions are applied, and a server that was asked to stop starts again.
+    cluster_.RunFor(EtcdOptions().max_late_delay + 2 * kHeartbeatInterval);
+    cluster_.RunUntilHealthy();
+    allowances_.has_io_errors = false;
+    for (const auto& server : cluster_.replaced_servers()) {
+      if (server->is_running()) history_.ReportViolation(server->host() + " outlived its replacement");
+    }
+  }
+
+  void VerifyFiles() {
+    for (auto& [id, file] : history_.files()) {
+      ExpectNoTimeout(cluster_.Run(ChooseClient().GetSize(file, kCallTimeout)).status());
+      ExpectNoTimeout(ReadFile(ChooseClient(), file).status());
+    }
+  }
+
+  void CheckWritesSucceed() {
+    for (auto& [id, file] : history_.files()) {
+      const std::vector<Extent> extents = workload_.GenerateExtents(file);
+      const Status status = cluster_.Run(ChooseClient().Write(file, extents, kCallTimeout));
+      ExpectNoTimeout(status);
+      if (status.code() == EIO) history_.Expect(status, "a write without faults");
+      if (status.ok() && file.IsDeleted() && extents.front().size > 0) {
+        history_.ReportViolation(fmt::format("deleted file {} accepted a write", id));
+      }
+    }
+  }
+
+  // Data that cannot be read cannot be moved or trimmed, and neither can any on a full disk.
+  void CheckSpaceSettles() {
+    if (allowances_.has_lost_data || allowances_.has_flipped_bits || HasFullDisk()) return;
+    WaitForSpace("expected orphans and overwritten data to be freed", [](const SpaceUsage& usage) {
+      return usage.delegated_bytes == 0 && usage.absent_bytes == 0 &&
+             usage.fragment_bytes <= 2 * usage.visible_bytes &&
+             usage.parity_bytes <= 2 * usage.fragment_bytes;
+    });
+  }
+
+  void CheckClientsAgree() {
+    if (allowances_.is_disk_damaged) return VerifyFiles();
+    for (auto& [id, file] : history_.files()) {
+      const Result<ByteVector> first = ReadFile(ChooseClient(), file);
+      const Result<ByteVector> second = ReadFile(ChooseClient(), file);
+      ExpectNoTimeout(first.status());
+      if (first.ok() != second.ok() || (first.ok() && *first != *second)) {
+        history_.ReportViolation(fmt::format("two reads of the idle file {} differ", id));
+      }
+    }
+  }
+
+  void CheckOneMoreDiskLoss() {
+    if (plan_.cluster.redundancy != Redundancy::kParity || allowances_.has_flipped_bits) return;
+    if (HasFullDisk() || !cluster_.RunUntilHealthy()) return;
+    ServerNode& server = *cluster_.simulator.random().Choose(cluster_.servers());
+    server.ReplaceDrive({});
+    server.Start();
+    VerifyFiles();
+    if (cluster_.RunUntilHealthy()) VerifyFiles();
+  }
+
+  void CheckDeletionFreesEverything() {
+    for (const std::string& name : workload_.names()) {
+      ExpectNoTimeout(cluster_.Run(ChooseClient().Lookup(name, kCallTimeout)));
+      ExpectNoTimeout(cluster_.Run(ChooseClient().Move(name, kNoName, kCallTimeout)));
+    }
+    WaitForSpace("expected empty stores",
+                 [](const SpaceUsage& usage) { return usage == SpaceUsage(); });
+    allowances_ = {};
+    const Result<TrackedFile*> file = cluster_.Run(ChooseClient().Create("/last", 0, 0, kCallTimeout));
+    ExpectNoTimeout(file.status());
+    if (!file.ok()) return;
+    const std::vector<Extent> extents = {{0, 64 * kKiB}};
+    ExpectNoTimeout(cluster_.Run(ChooseClient().Write(**file, extents, kCallTimeout)));
+    ExpectNoTimeout(cluster_.Run(ChooseClient().Read(**file, extents, kCallTimeout)).status());
+  }
+
+  void WaitForSpace(std::string_view goal, bool (*is_reached)(const SpaceUsage&)) {
+    const TimePoint deadline = cluster_.simulator.Now() + 20 * plan_.cluster.version_lifetime;
+    while (!history_.violation()) {
+      const SpaceUsage usage = MeasureSpaceUsage(cluster_);
+      if (is_reached(usage)) return;
+      if (cluster_.simulator.Now() > deadline) {
+        history_.ReportViolation(fmt::format("no progress: {}; {}", goal, usage.Describe()));
+      }
+      cluster_.RunFor(3s);
+    }
+  }
+
+  bool HasFullDisk() const {
+    return std::ranges::any_of(cluster_.servers(), [](const auto& server) {
+      const SpaceStatus space = server->GetStatus().space;
+      return space.available_bytes < space.capacity_bytes / 8;
+    });
+  }
+
+  CheckedClient& ChooseClient() {
+    return cluster_.simulator.random().Choose(cluster_.clients())->client();
+  }
+
+  Result<ByteVector> ReadFile(CheckedClient& client, TrackedFile& file) {
+    const Extent range = workload_.GetActiveRange(file);
+    return cluster_.Run(client.Read(file, {{range.offset, range.size + 1}}, kCallTimeout));
+  }
+
+  // CheckedClient has checked every other error.
+  void ExpectNoTimeout(const Status& status) {
+    if (status.code() == ETIMEDOUT) history_.Expect(status, "no progress without faults");
+  }
+
+  const RunPlan plan_;
+  Cluster cluster_;
+  History& history_ = cluster_.history;
+  Allowances& allowances_ = history_.allowances();
+  Workload workload_;
+};
+
+}  // namespace
+
+RunResult RunSeed(std::uint64_t seed) { return RandomRun(seed).Run(); }
+
+}  // namespace stripeflow::simulation

@@ -1,0 +1,81 @@
+#include "simulation/random_run/run_plan.h"
+
+namespace stripeflow::simulation {
+namespace {
+
+using simulator::Random;
+
+void GenerateHardware(Random& random, ClusterConfig& config) {
+  config.fabric.max_delay = random.Choose<Duration>({200us, 2ms, 20ms});
+  config.fabric.socket_buffer_size = random.Choose({4 * kKiB, 32 * kKiB, 256 * kKiB});
+  config.fabric.short_transfer_probability = random.Choose({0.0, 0.02, 0.2});
+  config.drive.max_latency = random.Choose<Duration>({500us, 5ms, 30ms});
+  config.drive.bytes_per_second = random.Choose<std::uint64_t>({0, 2 * kMiB, 16 * kMiB});
+}
+
+void GenerateLimits(Random& random, ClusterConfig& config) {
+  config.chunk_size = random.Choose({4 * kKiB, 4 * kKiB, 8 * kKiB});
+  config.flows.write_pool_size = random.Choose({8, 16, 64}) * config.chunk_size;
+  config.flows.read_pool_size = random.Choose({8, 16}) * config.chunk_size;
+  config.flows.ring_depth = random.Choose({1, 2, 8});
+  config.flows.max_flow_count = random.Choose({2, 6, 1000});
+  config.flows.max_flow_count_per_session = random.Choose({2, 100});
+  config.flows.credit_timeout = random.Choose<Duration>({50ms, 500ms});
+  config.store.checkpoint_size = random.Choose({32 * kKiB, 256 * kKiB, 4 * kMiB});
+  config.engine.avoids_stragglers = random.Draw(0.85);
+  config.engine.slice_size_per_server = random.Choose({1, 4, 32}) * config.chunk_size;
+  config.engine.max_slice_count = random.Choose({1, 4});
+  config.engine.probe_interval = random.Choose<Duration>({1s, 5s});
+}
+
+void GenerateWorkload(Random& random, RunPlan& plan) {
+  plan.duration = random.Choose<Duration>({5s, 15s, 30s});
+  plan.name_count = random.Choose({1, 2, 5});
+  plan.max_file_size = random.Choose({16 * kKiB, 64 * kKiB, 256 * kKiB});
+  plan.max_call_size = std::min(plan.max_file_size, random.Choose({16 * kKiB, 128 * kKiB}));
+  plan.actor_count_per_client = random.Choose({1, 2, 4});
+  plan.call_count = random.Choose({60, 150, 400});
+  plan.truncate_probability = random.Choose({0.0, 0.03, 0.2});
+  plan.short_timeout_probability = random.Choose({0.0, 0.05, 0.3});
+  plan.moves_files = random.Draw(0.4);
+  plan.has_small_disks = random.Draw(0.3);
+  if (plan.has_small_disks) {
+    plan.cluster.store.capacity = 16 * plan.cluster.store.segment_size;
+    plan.max_file_size *= random.Choose({1, 8});
+  }
+}
+
+Damage GenerateDamage(Random& random, Redundancy redundancy) {
+  if (random.Draw(0.1)) return Damage::kBitFlips;
+  if (random.Draw(0.08)) return Damage::kBeyondRedundancy;
+  return redundancy == Redundancy::kParity && random.Draw(0.55) ? Damage::kDiskLoss : Damage::kNone;
+}
+
+}  // namespace
+
+RunPlan GenerateRunPlan(std::uint64_t seed) {
+  Random random(~seed);  // The run itself uses `seed`.
+  RunPlan plan;
+  ClusterConfig& config = plan.cluster;
+  config.redundancy = random.Draw(0.7) ? Redundancy::kParity : Redundancy::kNone;
+  config.server_count = random.GenerateBetween(config.redundancy == Redundancy::kParity ? 2 : 1, 6);
+  config.meta_count = random.GenerateBetween(1, 3);
+  config.client_count = random.GenerateBetween(1, 4);
+  GenerateHardware(random, config);
+  GenerateLimits(random, config);
+  GenerateWorkload(random, plan);
+  plan.fault_kind_probability = random.Choose({0.15, 0.4, 0.8});
+  plan.mean_fault_gap = random.Choose<Duration>({300ms, 1s, 3s});
+  plan.damage = GenerateDamage(random, config.redundancy);
+  return plan;
+}
+
+std::string DescribeRunPlan(const RunPlan& plan) {
+  constexpr std::array kDamageNames = {"none", "disk-loss", "bit-flips", "beyond-redundancy"};
+  return fmt::format("servers={} parity={} damage={} small_disks={} chunk_size={} call_count={}",
+                     plan.cluster.server_count, plan.cluster.redundancy == Redundancy::kParity,
+                     kDamageNames[static_cast<std::size_t>(plan.damage)], plan.has_small_disks,
+                     plan.cluster.chunk_size, plan.call_count);
+}
+
+}  // namespace stripeflow::simulation

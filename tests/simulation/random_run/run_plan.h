@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "simulation/cluster/cluster_config.h"
+
+namespace stripeflow::simulation {
+
+// What may happen to the contents of disks, besides the loss of unflushed writes.
+enum class Damage : std::uint8_t {
+  kNone,
+  kDiskLoss,          // One disk at a time is wiped, rolled back or replaced. Needs parity.
+  kBitFlips,          // On one server.
+  kBeyondRedundancy,  // Any disks are wiped at any time.
+};
+
+// The parameters of one random run. Each run gets its own, since runs with few kinds of calls and
+// faults reach states that a uniform mix does not.
+struct RunPlan {
+  ClusterConfig cluster;
+  Duration duration{};  // Of the workload and the faults.
+
+  std::uint32_t name_count = 0;
+  std::uint64_t max_file_size = 0;
+  std::uint64_t max_call_size = 0;
+  std::uint32_t actor_count_per_client = 0;
+  std::uint32_t call_count = 0;  // An estimate for all actors together.
+  double truncate_probability = 0;
+  double short_timeout_probability = 0;
+  bool moves_files = false;
+  bool has_small_disks = false;
+
+  double fault_kind_probability = 0;  // That a kind of fault occurs in this run.
+  Duration mean_fault_gap{};
+  Damage damage = Damage::kNone;
+};
+
+RunPlan GenerateRunPlan(std::uint64_t seed);
+std::string DescribeRunPlan(const RunPlan& plan);
+
+}  // namespace stripeflow::simulation

@@ -1,0 +1,151 @@
+#include "simulation/random_run/workload.h"
+
+#include "base/scope_exit.h"
+
+namespace stripeflow::simulation {
+
+// Results are ignored here: CheckedClient has already checked them.
+
+Workload::Workload(Cluster& cluster, const RunPlan& plan)
+    : cluster_(cluster),
+      plan_(plan),
+      random_(cluster.simulator.random()),
+      offset_salt_(random_.Generate()) {
+  for (std::uint32_t index = 0; index < plan.name_count; ++index) {
+    names_.push_back(fmt::format("/file{}", index));
+  }
+}
+
+void Workload::StartActors(ClientNode& node) {
+  for (std::uint32_t index = 0; index < plan_.actor_count_per_client; ++index) {
+    node.scope().Spawn(RunActor(node.client()));
+  }
+}
+
+Extent Workload::GetActiveRange(const TrackedFile& file) const {
+  switch ((file.id() + offset_salt_) % 11) {
+    case 0:
+      return {(std::uint64_t{1} << 32) - plan_.max_file_size / 2, plan_.max_file_size};
+    case 1:
+      return {(std::uint64_t{1} << 45) + 1, plan_.max_file_size};
+    default:
+      return {0, plan_.max_file_size};
+  }
+}
+
+Task<> Workload::RunActor(CheckedClient& client) {
+  while (true) {
+    co_await SleepUntil(client.loop(), GenerateNextCallTime());
+    if (is_stopped_) co_return;
+    TrackedFile* file = ChooseFile();
+    if (file == nullptr || random_.Draw(0.08)) {
+      co_await RunNamespaceCall(client);
+    } else {
+      co_await RunDataCall(client, *file);
+    }
+  }
+}
+
+// Actors mostly wake at shared instants, so that their calls overlap.
+TimePoint Workload::GenerateNextCallTime() {
+  const std::uint32_t actor_count = plan_.actor_count_per_client * plan_.cluster.client_count;
+  const Duration period = plan_.duration * actor_count / plan_.call_count * 2;
+  const TimePoint now = cluster_.simulator.Now();
+  if (random_.Draw(0.5)) return now;
+  return now - now.time_since_epoch() % period + period + random_.GenerateSkewed(1us, period / 4);
+}
+
+Task<> Workload::RunNamespaceCall(CheckedClient& client) {
+  if (std::exchange(is_namespace_call_running_, true)) co_return;
+  const ScopeExit release([this] { is_namespace_call_running_ = false; });
+  const std::string name = random_.Choose(names_);
+  const Duration timeout = GenerateTimeout();
+  if (plan_.moves_files && random_.Draw(0.4)) {
+    const std::string target = random_.Choose(names_);
+    std::ignore = co_await client.Move(name, target == name ? kNoName : target, timeout);
+  } else if (random_.Draw(0.3)) {
+    std::ignore = co_await client.Lookup(name, timeout);
+  } else {
+    const std::uint32_t stripe_size = random_.Choose({4 * kKiB, 4 * kKiB, 8 * kKiB, 32 * kKiB});
+    const std::uint32_t stripe_count = random_.Choose({0, 0, 1, 2, 3});
+    std::ignore = co_await client.Create(name, stripe_size, stripe_count, timeout);
+  }
+}
+
+Task<> Workload::RunDataCall(CheckedClient& client, TrackedFile& file) {
+  const Duration timeout = GenerateTimeout();
+  if (random_.Draw(plan_.truncate_probability)) {
+    const std::uint64_t size = random_.Draw(0.25) ? 0 : GenerateOffset(file);
+    std::ignore = co_await client.Truncate(file, size, timeout);
+  } else if (random_.Draw(0.02)) {
+    std::ignore = co_await client.Extend(file, GenerateOffset(file), timeout);
+  } else if (random_.Draw(0.1)) {
+    std::ignore = co_await client.GetSize(file, timeout);
+  } else if (random_.Draw(0.35)) {
+    std::ignore = co_await client.Read(file, GenerateExtents(file), timeout);
+  } else if (random_.Draw(0.1)) {
+    co_await WriteAsynchronously(client, file);
+  } else {
+    co_await WriteAndVerify(client, file);
+  }
+}
+
+Task<> Workload::WriteAndVerify(CheckedClient& client, TrackedFile& file) {
+  const std::vector<Extent> extents = GenerateExtents(file);
+  recent_file_ = file.id();
+  recent_extents_ = extents;
+  const Status status = co_await client.Write(file, extents, GenerateTimeout());
+  if (random_.Draw(status.ok() ? 0.1 : 0.5)) {
+    std::ignore = co_await client.Read(file, extents, GenerateTimeout());
+  }
+}
+
+Task<> Workload::WriteAsynchronously(CheckedClient& client, TrackedFile& file) {
+  std::vector<Task<>> writes;
+  for (std::uint64_t count = random_.GenerateBetween(2, 4); count > 0; --count) {
+    writes.push_back(WriteAndVerify(client, file));
+  }
+  co_await WhenAll(std::move(writes));
+}
+
+
+// Early files are far busier than late ones. Deleted files are rarely chosen.
+TrackedFile* Workload::ChooseFile() {
+  const bool includes_deleted = random_.Draw(0.03);
+  std::vector<TrackedFile*> files;
+  for (auto& [id, file] : cluster_.history.files()) {
+    if (includes_deleted || !file.MayBeDeleted()) files.push_back(&file);
+  }
+  return files.empty() ? nullptr : files[random_.GenerateSkewed(0, files.size() - 1)];
+}
+
+std::uint64_t Workload::GenerateOffset(const TrackedFile& file) {
+  const Extent range = GetActiveRange(file);
+  const std::uint64_t offset = range.offset + random_.GenerateBelow(range.size);
+  const std::uint64_t alignment = random_.Choose<std::uint64_t>({1, file.handle.layout.stripe_size});
+  return std::max(range.offset, offset - offset % alignment);
+}
+
+std::vector<Extent> Workload::GenerateExtents(const TrackedFile& file) {
+  if (file.id() == recent_file_ && random_.Draw(0.25)) return recent_extents_;
+  if (random_.Draw(0.01)) return {{GenerateOffset(file), 0}};
+  const std::uint64_t end = GetActiveRange(file).end();
+  const std::uint64_t extent_count = random_.Draw(0.15) ? random_.GenerateSkewed(2, 200) : 1;
+  const std::uint64_t max_size = plan_.max_call_size / extent_count;
+  std::vector<Extent> extents;
+  for (std::uint64_t offset = GenerateOffset(file); offset < end && extents.size() < extent_count;) {
+    std::uint64_t size = random_.Draw(0.5) ? random_.GenerateSkewed(1, max_size)
+                                           : random_.GenerateBetween(1, max_size);
+    if (extent_count == 1 && random_.Draw(0.4)) size = RoundUp(size, plan_.cluster.chunk_size);
+    extents.push_back({offset, std::min(size, end - offset)});
+    offset += size + random_.GenerateSkewed(0, 2 * max_size);
+  }
+  return extents;
+}
+
+Duration Workload::GenerateTimeout() {
+  if (random_.Draw(plan_.short_timeout_probability)) return random_.GenerateSkewed(200us, 300ms);
+  return random_.Choose<Duration>({1s, 5s, 20s, 60s});
+}
+
+}  // namespace stripeflow::simulation
