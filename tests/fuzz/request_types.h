@@ -1,0 +1,40 @@
+#pragma once
+
+#include <tuple>
+
+#include "protocol/data_messages.h"
+#include "protocol/meta_messages.h"
+#include "protocol/peer_messages.h"
+#include "protocol/status_messages.h"
+
+namespace stripeflow::fuzz {
+
+// Every message that a storage server accepts.
+using ServerRequests =
+    std::tuple<WriteRequest, FragmentData, ParityData, ReadRequest, Credit, Cancel, VersionRequest,
+               MarkRequest, LocationRequest, SizeRequest, FetchFragmentRequest, FetchParityRequest,
+               PingRequest, StatusRequest, ScanRequest, ReconstructRequest, ProbeRequest,
+               ReleaseRequest, ReconcileRequest, OpenWindowRequest, ListGroupsRequest,
+               RestoreRequest, TrimRequest, BuildGroupRequest, FreeRequest, FreeCopiesRequest,
+               ScrubRequest, ListDamagedRequest>;
+
+// Every message that a metadata service accepts.
+using MetaRequests =
+    std::tuple<LookupRequest, CreateRequest, RemoveRequest, RenameRequest, ReleaseOrphanRequest,
+               SetAttributesRequest, TruncateRequest, ReadDirectoryRequest, ListFilesRequest,
+               GetLayoutsRequest, OpenSessionRequest, RenewSessionRequest, CloseSessionRequest,
+               SetLockRequest, TestLockRequest, GetClusterViewRequest, RegisterRequest,
+               GetFileEventsRequest, HeartbeatRequest, ShutDownRequest, SetDrainingRequest,
+               RemoveServerRequest>;
+
+// Calls `visit` with a default value of the type of `Types` that `selector` selects.
+template <typename Types, typename Visitor>
+void VisitType(std::size_t selector, Visitor visit) {
+  std::size_t index = 0;
+  const auto visit_if_selected = [&](auto value) {
+    if (index++ == selector % std::tuple_size_v<Types>) visit(value);
+  };
+  std::apply([&](auto... values) { (visit_if_selected(values), ...); }, Types());
+}
+
+}  // namespace stripeflow::fuzz
