@@ -166,7 +166,7 @@ struct OpenWindowRequest {
   SF_FIELDS(token, range, max_fragment_count)
 };
 
-struct KeyRange {
+struct FragmentKeyRange {
   FragmentKey start;
   FragmentKey end;  // Exclusive.
   SF_FIELDS(start, end)
@@ -183,7 +183,7 @@ struct ListGroupsRequest {
   static constexpr MessageType kType = 70;
   using Reply = GroupPage;
   PassToken token;
-  std::vector<KeyRange> ranges;
+  std::vector<FragmentKeyRange> ranges;
   SF_FIELDS(token, ranges)
 };
 

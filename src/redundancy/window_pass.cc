@@ -42,7 +42,8 @@ WindowPass::WindowPass(RedundancyContext& context, FileId file, LayoutPtr layout
 Task<Status> WindowPass::Collect(WindowRange range) {
   state_ = {.max_member_count = std::min<std::size_t>(
                 {kMaxGroupMemberCount, servers_.size() - 1, layout_->stripe_count})};
-  SF_CO_ASSIGN_OR_RETURN(const std::vector<KeyRange> ranges, co_await CollectFragments(range));
+  SF_CO_ASSIGN_OR_RETURN(const std::vector<FragmentKeyRange> ranges,
+                         co_await CollectFragments(range));
   if (state_.max_member_count != 0) {
     const auto collect = [&](std::size_t index) { return CollectGroups(servers_[index], ranges); };
     SF_CO_RETURN_IF_ERROR(co_await TryForEach(servers_.size(), kConcurrentCallCount, collect));
@@ -50,7 +51,7 @@ Task<Status> WindowPass::Collect(WindowRange range) {
   co_return co_await RestoreFragments();
 }
 
-Task<Result<std::vector<KeyRange>>> WindowPass::CollectFragments(WindowRange range) {
+Task<Result<std::vector<FragmentKeyRange>>> WindowPass::CollectFragments(WindowRange range) {
   token_.id = context_.host.AllocateVersion();
   token_.dependencies.assign(1, Dependency{context_.server_id(), context_.options.incarnation});
   const std::size_t page_size = context_.options.page_size;
@@ -59,14 +60,14 @@ Task<Result<std::vector<KeyRange>>> WindowPass::CollectFragments(WindowRange ran
   const OpenWindowRequest request{token_, range, limit};
   token_.dependencies.clear();
   end_ = range.end;
-  std::vector<KeyRange> ranges;
+  std::vector<FragmentKeyRange> ranges;
   const auto open_window = [&](std::size_t index) -> Task<Status> {
     const ServerId home = servers_[index];
     SF_CO_ASSIGN_OR_RETURN(Window window,
                            co_await context_.peers.Call(home, request, kIndexCallTimeout));
     token_.dependencies.push_back({home, window.incarnation});
     end_ = std::min(end_, window.end);
-    const KeyRange listed{range.start.ToKey(home), window.end.ToKey(home)};
+    const FragmentKeyRange listed{range.start.ToKey(home), window.end.ToKey(home)};
     ranges.push_back(listed);
     for (WindowFragment& fragment : window.fragments) {
       SF_CO_RETURN_IF_ERROR(ValidateFragment(fragment.entry.fragment, context_.options.chunk_size));
@@ -77,15 +78,16 @@ Task<Result<std::vector<KeyRange>>> WindowPass::CollectFragments(WindowRange ran
     co_return Status();
   };
   SF_CO_RETURN_IF_ERROR(co_await TryForEach(servers_.size(), kConcurrentCallCount, open_window));
-  std::ranges::sort(ranges, {}, &KeyRange::start);
+  std::ranges::sort(ranges, {}, &FragmentKeyRange::start);
   co_return ranges;
 }
 
-Task<Status> WindowPass::CollectGroups(ServerId holder, const std::vector<KeyRange>& ranges) {
+Task<Status> WindowPass::CollectGroups(ServerId holder,
+                                       const std::vector<FragmentKeyRange>& ranges) {
   std::set<GroupId> seen_ids;
   FragmentKey cursor;
   while (true) {
-    const auto first = std::ranges::upper_bound(ranges, cursor, {}, &KeyRange::end);
+    const auto first = std::ranges::upper_bound(ranges, cursor, {}, &FragmentKeyRange::end);
     if (first == ranges.end()) co_return Status();
     const auto count = std::min<std::size_t>(ranges.end() - first, kMaxKeyCountPerCall);
     ListGroupsRequest request{token_, {first, first + count}};

@@ -30,8 +30,8 @@ class WindowPass {
   };
 
   // Returns the ascending key ranges that contain the collected fragments.
-  Task<Result<std::vector<KeyRange>>> CollectFragments(WindowRange range);
-  Task<Status> CollectGroups(ServerId holder, const std::vector<KeyRange>& ranges);
+  Task<Result<std::vector<FragmentKeyRange>>> CollectFragments(WindowRange range);
+  Task<Status> CollectGroups(ServerId holder, const std::vector<FragmentKeyRange>& ranges);
   Task<Status> RestoreFragments();
   Task<Status> RestoreAtHome(ServerId home, const std::vector<FragmentKey>& keys);
 
