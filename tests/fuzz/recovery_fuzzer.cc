@@ -25,7 +25,8 @@ struct Host {
     options.chunk_size = config.chunk_size;
     options.checkpoint_interval = 3s;
     EventLoop& loop = process.loop();
-    SF_ASSIGN_OR_RETURN(store, simulator.RunTask(OpenStore(loop, drive.OpenDevices(loop), options)));
+    SF_ASSIGN_OR_RETURN(store,
+                        simulator.RunTask(OpenStore(loop, drive.OpenDevices(loop), options)));
     return {};
   }
 

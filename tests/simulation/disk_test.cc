@@ -84,8 +84,8 @@ TEST(LostDiskTest, EveryDiskCanBeLostInTurnAndItsRebuildInterrupted) {
   for (const auto& server : scenario.servers()) {
     server->ReplaceDrive({});
     server->Start();
-    ASSERT_TRUE(scenario.simulator.RunUntil(
-        [&] { return server->GetStatus().rebuild.rebuilt_bytes > 0; }));
+    ASSERT_TRUE(
+        scenario.simulator.RunUntil([&] { return server->GetStatus().rebuild.rebuilt_bytes > 0; }));
     server->CutPower();
     server->Start();
     EXPECT_EQ(scenario.Read(file, {0, 2 * kRange.size}, 1).size(), kRange.size);
@@ -98,10 +98,12 @@ TEST(LostDiskTest, TwoLostDisksGiveEioOnlyForTheirFiles) {
   TrackedFile& file = scenario.CreateFile();
   scenario.Write(file, kRange);
   scenario.history.allowances().has_lost_data = true;
-  for (const std::uint64_t offset : {0U, kStripeSize}) scenario.GetHome(file, offset).ReplaceDrive({});
+  for (const std::uint64_t offset : {0U, kStripeSize})
+    scenario.GetHome(file, offset).ReplaceDrive({});
   for (const auto& server : scenario.servers()) server->Start();
   ASSERT_TRUE(scenario.RunUntilHealthy());
-  EXPECT_EQ(scenario.Run(scenario.client(1).Read(file, {kRange}, kLongTimeout)).status().code(), EIO);
+  EXPECT_EQ(scenario.Run(scenario.client(1).Read(file, {kRange}, kLongTimeout)).status().code(),
+            EIO);
   EXPECT_EQ(scenario.Read(file, {2 * kStripeSize, kStripeSize}, 1).size(), kStripeSize);
 
   TrackedFile& new_file = scenario.CreateFile("/new");

@@ -115,7 +115,8 @@ TEST_P(IsolationTest, OverloadIsAnsweredWithBusyAndLosesNothing) {
   std::vector<std::shared_ptr<std::optional<Status>>> writes;
   for (std::size_t index = 0; index < config_.client_count; ++index) {
     const Extent extent = {index * kCallSize, kCallSize};
-    writes.push_back(scenario.Start(scenario.client(index).Write(file, {extent}, kLongTimeout), index));
+    writes.push_back(
+        scenario.Start(scenario.client(index).Write(file, {extent}, kLongTimeout), index));
   }
   for (const auto& write : writes) SF_EXPECT_OK(scenario.Wait(write));
   EXPECT_GT(scenario.servers()[0]->GetStatus().writes.busy_count, 0);

@@ -65,7 +65,8 @@ class DelayedCallTest : public RedundancyTest {
       const auto call = scenario.Start(make_call(scenario.client(), file));
       scenario.RunFor(delay);
       if (call->has_value()) break;
-      for (const Node* node : scenario.ListNodes()) scenario.fabric().HoldBytes("client0", node->host());
+      for (const Node* node : scenario.ListNodes())
+        scenario.fabric().HoldBytes("client0", node->host());
       failure_count += scenario.Wait(call).ok() ? 0 : 1;
       scenario.clients()[0]->Kill();
       // Every other time, the change gets its versions from a later incarnation of one home.
@@ -104,9 +105,9 @@ class DelayedCallTest : public RedundancyTest {
 SF_INSTANTIATE_REDUNDANCY_TEST(DelayedCallTest);
 
 TEST_P(DelayedCallTest, WriteDoesNotReplaceANewerWrite) {
-  DelayAtEachMoment(
-      [](CheckedClient& client, TrackedFile& file) { return client.Write(file, {kRange}, kTimeout); },
-      Overwrite, ExpectWholeFile);
+  DelayAtEachMoment([](CheckedClient& client,
+                       TrackedFile& file) { return client.Write(file, {kRange}, kTimeout); },
+                    Overwrite, ExpectWholeFile);
 }
 
 TEST_P(DelayedCallTest, WriteDoesNotUndoANewerTruncate) {

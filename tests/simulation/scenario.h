@@ -45,11 +45,10 @@ class RedundancyTest : public testing::TestWithParam<Redundancy> {
   ClusterConfig config_ = {.redundancy = GetParam()};
 };
 
-#define SF_INSTANTIATE_REDUNDANCY_TEST(suite)                                                 \
-  INSTANTIATE_TEST_SUITE_P(, suite, testing::Values(Redundancy::kNone, Redundancy::kParity), \
-                           [](const auto& test) {                                             \
-                             return test.param == Redundancy::kNone ? "None" : "Parity";      \
-                           })
+#define SF_INSTANTIATE_REDUNDANCY_TEST(suite)                           \
+  INSTANTIATE_TEST_SUITE_P(                                             \
+      , suite, testing::Values(Redundancy::kNone, Redundancy::kParity), \
+      [](const auto& test) { return test.param == Redundancy::kNone ? "None" : "Parity"; })
 
 }  // namespace stripeflow::simulation
 

@@ -51,10 +51,12 @@ bool Cluster::RunUntil(const Function<bool()>& is_done, Duration timeout, std::s
     if (simulator.Now() >= deadline) {
       std::string states;
       for (const auto& server : servers_) {
-        states += fmt::format(" {}={}", server->host(),
-                              server->is_running() ? GetStateName(server->GetStatus().state) : "down");
+        states +=
+            fmt::format(" {}={}", server->host(),
+                        server->is_running() ? GetStateName(server->GetStatus().state) : "down");
       }
-      history.ReportViolation(fmt::format("no progress: {} within {} s;{}", goal, timeout / 1s, states));
+      history.ReportViolation(
+          fmt::format("no progress: {} within {} s;{}", goal, timeout / 1s, states));
     }
     simulator.RunFor(20ms);
   }

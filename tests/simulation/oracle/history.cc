@@ -21,8 +21,8 @@ TrackedFile& History::AddFile(const std::string& name, FileHandle handle) {
 
 void History::CheckLookup(const std::string& name, FileId id) {
   for (const auto& [file_id, file] : files_) {
-    const bool is_consistent = file_id == id ? file.possible_names.contains(name)
-                                             : file.possible_names != std::set{name};
+    const bool is_consistent =
+        file_id == id ? file.possible_names.contains(name) : file.possible_names != std::set{name};
     if (!is_consistent) {
       ReportViolation(fmt::format("name {} has file id {}, but file {} has one of the names [{}]",
                                   name, id, file_id, fmt::join(file.possible_names, ", ")));

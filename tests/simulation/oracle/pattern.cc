@@ -38,7 +38,8 @@ std::size_t MatchPattern(PatternId pattern, std::uint64_t offset, ByteView bytes
   std::array<std::byte, 256> buffer;
   std::size_t match_size = 0;
   while (match_size < bytes.size()) {
-    const auto expected = std::span(buffer).first(std::min(buffer.size(), bytes.size() - match_size));
+    const auto expected =
+        std::span(buffer).first(std::min(buffer.size(), bytes.size() - match_size));
     FillPattern(pattern, offset + match_size, expected);
     const ByteView actual = bytes.subspan(match_size, expected.size());
     if (AsString(expected) != AsString(actual)) {

@@ -28,8 +28,8 @@ Task<> FaultInjector::IsolateNode() {
 }
 
 Task<> FaultInjector::HoldBytes() {
-  std::string source = random_.Draw(0.7) ? random_.Choose(cluster_.clients())->host()
-                                         : ChooseServer().host();
+  std::string source =
+      random_.Draw(0.7) ? random_.Choose(cluster_.clients())->host() : ChooseServer().host();
   std::string target =
       random_.Draw(0.8) ? ChooseServer().host() : random_.Choose(cluster_.metas())->host();
   if (random_.Draw(0.3)) std::swap(source, target);

@@ -36,7 +36,8 @@ Task<> FaultInjector::StopServer() {
   co_await WaitForDiskWrite(server);
   server.RequestStop();
   co_await WaitForFaultEnd();
-  if (server.exit_status() && server.exit_status()->ok()) cluster_.coverage.Add("server.clean_stop");
+  if (server.exit_status() && server.exit_status()->ok())
+    cluster_.coverage.Add("server.clean_stop");
   if (random_.Draw(0.5)) server.CutPower();
 }
 

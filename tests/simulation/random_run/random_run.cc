@@ -53,7 +53,8 @@ class RandomRun {
     cluster_.RunUntilHealthy();
     allowances_.has_io_errors = false;
     for (const auto& server : cluster_.replaced_servers()) {
-      if (server->is_running()) history_.ReportViolation(server->host() + " outlived its replacement");
+      if (server->is_running())
+        history_.ReportViolation(server->host() + " outlived its replacement");
     }
   }
 
@@ -116,7 +117,8 @@ class RandomRun {
     WaitForSpace("expected empty stores",
                  [](const SpaceUsage& usage) { return usage == SpaceUsage(); });
     allowances_ = {};
-    const Result<TrackedFile*> file = cluster_.Run(ChooseClient().Create("/last", 0, 0, kCallTimeout));
+    const Result<TrackedFile*> file =
+        cluster_.Run(ChooseClient().Create("/last", 0, 0, kCallTimeout));
     ExpectNoTimeout(file.status());
     if (!file.ok()) return;
     const std::vector<Extent> extents = {{0, 64 * kKiB}};

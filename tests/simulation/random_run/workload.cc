@@ -108,7 +108,6 @@ Task<> Workload::WriteAsynchronously(CheckedClient& client, TrackedFile& file) {
   co_await WhenAll(std::move(writes));
 }
 
-
 // Early files are far busier than late ones. Deleted files are rarely chosen.
 TrackedFile* Workload::ChooseFile() {
   const bool includes_deleted = random_.Draw(0.03);
@@ -122,7 +121,8 @@ TrackedFile* Workload::ChooseFile() {
 std::uint64_t Workload::GenerateOffset(const TrackedFile& file) {
   const Extent range = GetActiveRange(file);
   const std::uint64_t offset = range.offset + random_.GenerateBelow(range.size);
-  const std::uint64_t alignment = random_.Choose<std::uint64_t>({1, file.handle.layout.stripe_size});
+  const std::uint64_t alignment =
+      random_.Choose<std::uint64_t>({1, file.handle.layout.stripe_size});
   return std::max(range.offset, offset - offset % alignment);
 }
 
@@ -133,7 +133,8 @@ std::vector<Extent> Workload::GenerateExtents(const TrackedFile& file) {
   const std::uint64_t extent_count = random_.Draw(0.15) ? random_.GenerateSkewed(2, 200) : 1;
   const std::uint64_t max_size = plan_.max_call_size / extent_count;
   std::vector<Extent> extents;
-  for (std::uint64_t offset = GenerateOffset(file); offset < end && extents.size() < extent_count;) {
+  for (std::uint64_t offset = GenerateOffset(file);
+       offset < end && extents.size() < extent_count;) {
     std::uint64_t size = random_.Draw(0.5) ? random_.GenerateSkewed(1, max_size)
                                            : random_.GenerateBetween(1, max_size);
     if (extent_count == 1 && random_.Draw(0.4)) size = RoundUp(size, plan_.cluster.chunk_size);

@@ -72,8 +72,8 @@ int main(int argument_count, char** arguments) {
   stripeflow::simulation::Options options;
   CLI::App app("Runs simulated clusters under random calls and faults, one for each seed.");
   app.option_defaults()->always_capture_default();
-  CLI::Option* replay =
-      app.add_option("--replay", options.replayed_seed, "Run one seed and log its calls and faults");
+  CLI::Option* replay = app.add_option("--replay", options.replayed_seed,
+                                       "Run one seed and log its calls and faults");
   app.add_flag("--list-records", options.lists_records, "Also log the records of the stores")
       ->needs(replay);
   app.add_option("--first-seed", options.first_seed, "The first seed to run");
