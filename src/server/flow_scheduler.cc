@@ -118,7 +118,8 @@ Flow* FlowScheduler::FindFlow(const Session& session, StreamId stream_id) const 
 void FlowScheduler::RequestBuffers(Flow& flow) {
   if (!flow.is_active_ || flow.is_queued_ || flow.GetDemand() == 0) return;
   flow.is_queued_ = true;
-  if (queue_.insert(&flow).first == queue_.begin()) ScheduleDispatch();
+  queue_.insert(&flow);
+  if (*queue_.begin() == &flow) ScheduleDispatch();
 }
 
 void FlowScheduler::ReleaseBuffers(Flow& flow, std::uint32_t count) {

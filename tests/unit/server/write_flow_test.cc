@@ -28,6 +28,14 @@ TEST_F(WriteFlowTest, AcknowledgedDataAndSizeSurvivePowerLoss) {
   EXPECT_TRUE(Read(5, data.size()) == data);
 }
 
+TEST_F(WriteFlowTest, IdleServerGrantsWithinOneRoundTrip) {
+  Write(0, "x");
+  RawStream stream(client_.channel());
+  const TimePoint start_time = simulator_.Now();
+  OpenWrite(stream, MakeWriteRequest(file_, 1));
+  EXPECT_LT(simulator_.Now() - start_time, 10 * simulator_.fabric().options().max_delay);
+}
+
 TEST_F(WriteFlowTest, FlowHoldsAtMostOneRing) {
   RawStream stream(client_.channel());
   const Ready ready = OpenWrite(stream, MakeWriteRequest(file_, 100 * kTestChunkSize));
