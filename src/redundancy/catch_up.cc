@@ -96,10 +96,12 @@ Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor
   const Semaphore::Permit permit = co_await scan_permits_.Acquire();
   // A server is removed from the cluster only when no file has it in its server set.
   while (cursor && context_.peers.Contains(peer)) {
-    // A stale disk may be a copy from the middle of an earlier repair, so its position says nothing.
+    // A stale disk may be a copy from the middle of an earlier repair, so its position says
+    // nothing.
     const bool is_stale = order.stale_incarnation != 0;
     const ScanRequest request{{context_.server_id(), context_.options.incarnation},
-                              is_stale ? 0 : order.position, is_stale,
+                              is_stale ? 0 : order.position,
+                              is_stale,
                               *cursor};
     SF_CO_ASSIGN_OR_RETURN(const ScanReply reply,
                            co_await context_.peers.Call(peer, request, kIndexCallTimeout));

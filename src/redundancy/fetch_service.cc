@@ -134,9 +134,9 @@ Task<Result<ByteVector>> FetchService::ReconstructMember(FileId file, ParityGrou
   ByteVector data(parity.view.begin(), parity.view.end());
   parity = {};  // Unpins the cache before waiting for other servers.
   const FetchOptions options{priority};
-  SF_CO_RETURN_IF_ERROR(co_await XorMembers(context_.peers, file, group.members, options, data));
+  SF_CO_RETURN_IF_ERROR(co_await FetchAndXorMembers(context_, file, group.members, options, data));
   data.resize(fragment.GetSize());
-  SF_CO_RETURN_IF_ERROR(VerifyFragmentData(fragment, data));
+  SF_CO_RETURN_IF_ERROR(CheckFragmentData(fragment, data));
   co_return data;
 }
 

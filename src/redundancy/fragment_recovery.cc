@@ -124,7 +124,7 @@ Task<Result<ByteVector>> FragmentRecovery::Reconstruct(FileId file, const Layout
   const auto ask_holder = [&](ServerId holder) -> Task<> {
     ByteVector data;
     const auto reply = co_await context_.peers.Call(holder, request, kReconstructTimeout, &data);
-    const Status status = reply.ok() ? VerifyFragmentData(fragment, data) : reply.status();
+    const Status status = reply.ok() ? CheckFragmentData(fragment, data) : reply.status();
     if (status.ok()) {
       result = std::move(data);
     } else if (status.code() != ENOENT) {

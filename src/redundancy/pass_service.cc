@@ -178,7 +178,7 @@ Task<Result<EmptyReply>> PassService::HandleBuildGroup(BuildGroupRequest request
   const Semaphore::Permit permit = co_await build_permits_.Acquire();
   SF_CO_RETURN_IF_ERROR(CheckToken(request.token));
   SF_CO_ASSIGN_OR_RETURN(const SharedBytes parity,
-                         co_await ComputeParity(context_.peers, request.token.file, group));
+                         co_await ComputeParity(context_, request.token.file, group));
   group.crc = ComputeCrc32c(parity.view);
   const Record record = PutGroup{request.token.file, std::move(group)};
   SF_CO_RETURN_IF_ERROR(CheckToken(request.token));

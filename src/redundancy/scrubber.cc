@@ -106,7 +106,7 @@ Task<Status> Scrubber::ScrubGroup(FileId file, const ParityGroup& group, ScrubCo
   if (parity.ok()) counts.verified_bytes += parity->view.size();
   if (parity.ok() || parity.status().code() == ENOENT) co_return Status();
   if (parity.status().code() != EIO) co_return parity.status();
-  parity = co_await ComputeParity(context_.peers, file, group);
+  parity = co_await ComputeParity(context_, file, group);
   // The reconciler replaces a group that lacks a member, and the member's home reports any loss.
   if (IsLossError(parity.status())) co_return Status();
   SF_CO_RETURN_IF_ERROR(parity);

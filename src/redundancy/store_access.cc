@@ -1,5 +1,7 @@
 #include "redundancy/store_access.h"
 
+#include "store/commit_record.h"
+
 namespace stripeflow {
 namespace {
 
@@ -11,13 +13,9 @@ constexpr std::size_t kMaxGroupCountPerFragment = 16;
 
 Task<Status> AppendRecord(RedundancyContext& context, Record record, SharedBytes data,
                           IoPriority priority) {
-  const Promise<Status> committed(context.loop);
-  context.store.Append(
-      {.record = std::move(record),
-       .data = std::move(data),
-       .priority = priority,
-       .on_commit = [committed](Result<Commit> commit) { committed.Set(commit.status()); }});
-  co_return co_await committed.Wait();
+  const Result<Commit> commit = co_await CommitRecord(context.loop, context.store,
+                                                      std::move(record), std::move(data), priority);
+  co_return commit.status();
 }
 
 Task<Status> AppendRecords(RedundancyContext& context, std::vector<Record> records) {
