@@ -1,0 +1,1 @@
+stripeflow_add_test(cluster_redundancy sf_test_support)

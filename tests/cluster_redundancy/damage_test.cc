@@ -1,0 +1,131 @@
+#include <algorithm>
+
+#include "cluster_redundancy/disk_faults.h"
+#include "cluster_redundancy/modeled_file.h"
+
+namespace stripeflow::test {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+constexpr std::size_t kUnitSize = 64 * kKiB;
+
+// Returns the error code of reading one stripe unit. A successful read must have the right bytes.
+int ReadUnit(const ModeledFile& file, std::size_t unit_index) {
+  ByteVector actual(kUnitSize);
+  const Result<std::uint64_t> size = file.file().Read(unit_index * kUnitSize, actual);
+  if (size.ok()) {
+    EXPECT_EQ(*size, kUnitSize);
+    EXPECT_TRUE(std::ranges::equal(
+        actual, ByteView(file.contents()).subspan(unit_index * kUnitSize, kUnitSize)));
+  }
+  return size.status().code();
+}
+
+// Damages one stripe unit at its home.
+void FlipBitOfUnit(const TestCluster& cluster, const ModeledFile& file, std::size_t unit_index) {
+  const FileAttributes attributes = GetValue(cluster.Connect().Stat(file.path()));
+  const std::uint32_t home = attributes.servers[unit_index % attributes.stripe_count];
+  cluster.Stop(Server(home));
+  ASSERT_EQ(
+      FlipBits(cluster, home, ByteView(file.contents()).subspan(unit_index * kUnitSize + 99, 32)),
+      1);
+  cluster.Up();
+}
+
+nlohmann::json RunScrub(const TestCluster& cluster) {
+  return ParseJsonOutput(cluster.Run({"scrub", "--json"}));
+}
+
+TEST(DamageTest, ReadRepairsFlippedBit) {
+  const TestCluster cluster(GetClusterArguments(4));
+  ModeledFile file(cluster.Connect(), "/file", 1);
+  file.Write(0, 4 * kMiB);
+  FlipBitOfUnit(cluster, file, 5);
+  EXPECT_TRUE(file.Verify(cluster.Connect()));
+  EXPECT_GT(SumServerField(cluster, "checksum_error_count"), 0);
+  EXPECT_EQ(RunScrub(cluster)["repaired_count"], 0);
+}
+
+TEST(DamageTest, ScrubRepairsDataAndParity) {
+  const TestCluster cluster(GetClusterArguments(2));
+  ModeledFile file(cluster.Connect(), "/file", 1);
+  file.Write(0, 4 * kMiB);
+  // With two servers, parity is a copy: each server has one of these units as data, one as parity.
+  cluster.Stop(Server(0));
+  for (const std::size_t unit_index : {6, 7}) {
+    ASSERT_EQ(FlipBits(cluster, 0, ByteView(file.contents()).subspan(unit_index * kUnitSize, 32)),
+              1);
+  }
+  cluster.Up();
+  const nlohmann::json report = RunScrub(cluster);
+  EXPECT_EQ(report["repaired_count"], 2);
+  EXPECT_EQ(report["verified_bytes"], 8 * kMiB);
+  EXPECT_EQ(RunScrub(cluster)["repaired_count"], 0);
+  EmptyDisks(cluster, {1});
+  EXPECT_TRUE(file.Verify(cluster.Connect()));
+}
+
+TEST(DamageTest, FlippedBitWithoutParityFailsOnlyItsRangeUntilOverwritten) {
+  const TestCluster cluster(GetClusterArguments(2, "none"));
+  ModeledFile file(cluster.Connect(), "/file", 1);
+  file.Write(0, 1 * kMiB);
+  FlipBitOfUnit(cluster, file, 5);
+  EXPECT_TRUE(FailsWith(cluster.Run({"scrub"}), "data is lost"));
+  EXPECT_THAT(ListDamagedPaths(cluster), ElementsAre("/file"));
+  for (std::size_t index = 0; index < 16; ++index) {
+    EXPECT_EQ(ReadUnit(file, index), index == 5 ? EIO : 0);
+  }
+  file.Write(5 * kUnitSize, kUnitSize);
+  EXPECT_TRUE(file.Verify(cluster.Connect()));
+  EXPECT_THAT(ListDamagedPaths(cluster), IsEmpty());
+}
+
+TEST(DamageTest, DoubleLossFailsAffectedRangesAndNothingElse) {
+  const TestCluster cluster(GetClusterArguments(5));
+  const Client client = cluster.Connect();
+  ModeledFile file(client, "/file", 1);
+  file.Write(0, 2 * kMiB);
+  file.Write(0, 2 * kMiB);  // The first values must not come back either.
+  const std::vector<std::uint32_t> servers = GetValue(client.Stat("/file")).servers;
+  EmptyDisks(cluster, {servers[1], servers[3]});
+  cluster.WaitUntilHealthy();
+
+  for (std::size_t index = 0; index < 32; ++index) {
+    EXPECT_EQ(ReadUnit(file, index), index % 5 == 1 || index % 5 == 3 ? EIO : 0) << index;
+  }
+  ModeledFile later_file(client, "/later", 2);
+  later_file.Write(1 * kMiB, 1 * kMiB);
+  EXPECT_TRUE(later_file.Verify(client));
+  EXPECT_THAT(ListDamagedPaths(cluster), ElementsAre("/file"));
+
+  file.Write(kUnitSize, kUnitSize);
+  EXPECT_EQ(ReadUnit(file, 1), 0);
+  file.Truncate(0);
+  file.Write(1 * kMiB, 1 * kMiB);
+  EXPECT_TRUE(file.Verify(client));
+  EXPECT_THAT(ListDamagedPaths(cluster), IsEmpty());
+}
+
+TEST(DamageTest, EmptyDiskWithoutParityIsRefusedUnlessLossIsAccepted) {
+  const TestCluster cluster(GetClusterArguments(3, "none"));
+  const Client client = cluster.Connect();
+  ModeledFile file(client, "/file", 1);
+  file.Write(0, 1 * kMiB);
+  ASSERT_TRUE(file.Verify(client));
+  const ProcessName server = Server(GetValue(client.Stat("/file")).servers[1]);
+  cluster.Kill(server);
+  cluster.WipeDisk(server);
+  EXPECT_FALSE(cluster.TryUp().ok());
+
+  cluster.Start(server, {"replace", "--accept-data-loss"});
+  cluster.WaitUntilHealthy();
+  for (std::size_t index = 0; index < 16; ++index) {
+    EXPECT_EQ(ReadUnit(file, index), index % 3 == 1 ? EIO : 0) << index;
+  }
+  EXPECT_THAT(ListDamagedPaths(cluster), ElementsAre("/file"));
+}
+
+}  // namespace
+}  // namespace stripeflow::test

@@ -1,0 +1,160 @@
+#include "redundancy/window_plan.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+namespace stripeflow {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+constexpr std::uint64_t kSize = 1000;
+
+class WindowPlanTest : public ::testing::Test {
+ protected:
+  // The first `live_size` bytes of the fragment are live.
+  FragmentKey AddFragment(ServerId home, std::uint64_t offset, std::uint64_t live_size = kSize) {
+    const Fragment fragment{.home = home, .version = ++last_version_, .extents = {{offset, kSize}}};
+    KnownFragment& known = state_.fragments[fragment.GetKey()];
+    known.entry.fragment = fragment;
+    known.is_readable = true;
+    if (live_size != 0) known.live_extents = {{offset, live_size}};
+    return fragment.GetKey();
+  }
+  void AddGroup(const std::vector<FragmentKey>& keys, bool is_provisional = false) {
+    ParityGroup& group = state_.groups.emplace_back().group;
+    for (const FragmentKey& key : keys) {
+      group.members.push_back(
+          {.fragment = state_.fragments.at(key).entry.fragment, .is_provisional = is_provisional});
+    }
+  }
+  static std::set<FragmentKey> GetRegroupedKeys(const WindowPlan& plan) {
+    std::set<FragmentKey> keys;
+    for (const auto& members : plan.new_groups) {
+      for (const PlannedMember& member : members) EXPECT_TRUE(keys.insert(member.key).second);
+    }
+    return keys;
+  }
+
+  WindowState state_{.max_member_count = 3};
+  Version last_version_ = 0;
+};
+
+TEST_F(WindowPlanTest, LeavesProtectedLiveDataAlone) {
+  AddGroup({AddFragment(0, 0), AddFragment(1, 0), AddFragment(2, 0)});
+  EXPECT_TRUE(PlanProtection(state_).IsEmpty());
+  EXPECT_TRUE(PlanCompaction(state_).IsEmpty());
+}
+
+TEST_F(WindowPlanTest, GroupsUnprotectedFragmentsOnDistinctHomes) {
+  for (std::uint64_t row = 0; row < 6; ++row) {
+    for (ServerId home = 0; home < 4; ++home) AddFragment(home, row * kSize);
+  }
+  const WindowPlan plan = PlanProtection(state_);
+  EXPECT_THAT(GetRegroupedKeys(plan), SizeIs(24));
+  ASSERT_THAT(plan.new_groups, SizeIs(8));
+  for (const auto& members : plan.new_groups) {
+    std::set<ServerId> homes;
+    for (const PlannedMember& member : members) {
+      homes.insert(member.key.home);
+      EXPECT_TRUE(member.is_provisional);
+    }
+    EXPECT_THAT(homes, SizeIs(3));
+  }
+}
+
+TEST_F(WindowPlanTest, FreesDeadGroupAndProtectsItsReplacement) {
+  const FragmentKey dead = AddFragment(0, 0, 0);
+  const FragmentKey replacement = AddFragment(0, 0);
+  AddGroup({dead});
+  const WindowPlan plan = PlanProtection(state_);
+  EXPECT_THAT(GetRegroupedKeys(plan), ElementsAre(replacement));
+  EXPECT_THAT(plan.freed_groups, ElementsAre(0));
+  EXPECT_THAT(plan.freed_fragments, ElementsAre(dead));
+}
+
+TEST_F(WindowPlanTest, KeepsDeadFragmentThatLiveMateNeeds) {
+  AddGroup({AddFragment(0, 0, 0), AddFragment(1, 0)});
+  EXPECT_TRUE(PlanProtection(state_).IsEmpty());
+}
+
+TEST_F(WindowPlanTest, FreesFragmentWithoutWritersGroupOnlyBelowFloor) {
+  const FragmentKey ungrouped = AddFragment(0, 0, 0);
+  const FragmentKey provisional = AddFragment(1, 0, 0);
+  AddGroup({provisional}, /*is_provisional=*/true);
+  EXPECT_THAT(PlanProtection(state_).freed_fragments, IsEmpty());
+  EXPECT_TRUE(PlanProtection(state_).waits_for_floor);
+
+  for (auto& [key, known] : state_.fragments) known.is_below_floor = true;
+  EXPECT_THAT(PlanProtection(state_).freed_fragments, ElementsAre(ungrouped, provisional));
+  EXPECT_FALSE(PlanProtection(state_).waits_for_floor);
+}
+
+TEST_F(WindowPlanTest, ReplacesGroupThatLacksMember) {
+  const FragmentKey absent = AddFragment(0, 0);
+  const FragmentKey mate = AddFragment(1, 0);
+  AddGroup({absent, mate});
+  state_.fragments.erase(absent);
+  const WindowPlan plan = PlanProtection(state_);
+  EXPECT_THAT(GetRegroupedKeys(plan), ElementsAre(mate));
+  EXPECT_THAT(plan.freed_groups, ElementsAre(0));
+}
+
+TEST_F(WindowPlanTest, KeepsOneOfDuplicateGroupsAndPrefersWriters) {
+  const std::vector<FragmentKey> keys = {AddFragment(0, 0), AddFragment(1, 0)};
+  AddGroup(keys, /*is_provisional=*/true);
+  AddGroup(keys);
+  const WindowPlan plan = PlanProtection(state_);
+  EXPECT_THAT(plan.freed_groups, ElementsAre(0));
+  EXPECT_THAT(plan.new_groups, IsEmpty());
+}
+
+TEST_F(WindowPlanTest, KeepsGroupOfLostFragmentAndWhatItHides) {
+  AddGroup({AddFragment(0, 0, 0)});
+  const FragmentKey lost = AddFragment(0, 0);
+  const FragmentKey mate = AddFragment(1, 0);
+  AddGroup({lost, mate});
+  state_.fragments.at(lost).is_readable = false;
+  const WindowPlan plan = PlanProtection(state_);
+  EXPECT_THAT(GetRegroupedKeys(plan), ElementsAre(mate));
+  EXPECT_THAT(plan.freed_groups, IsEmpty());
+  EXPECT_THAT(plan.freed_fragments, IsEmpty());
+}
+
+TEST_F(WindowPlanTest, CompactionTrimsAndRegroupsSurvivors) {
+  const FragmentKey dead = AddFragment(0, 0, 0);
+  const FragmentKey half_live = AddFragment(1, 0, kSize / 2);
+  const FragmentKey live = AddFragment(2, 0);
+  AddGroup({dead, half_live, live});
+  const WindowPlan plan = PlanCompaction(state_);
+  ASSERT_THAT(plan.trims, SizeIs(1));
+  EXPECT_EQ(plan.trims[0].key, half_live);
+  EXPECT_THAT(plan.trims[0].live_extents, ElementsAre(Extent{0, kSize / 2}));
+  EXPECT_THAT(GetRegroupedKeys(plan), ElementsAre(half_live, live));
+  EXPECT_FALSE(plan.new_groups[0][0].is_provisional);
+  EXPECT_THAT(plan.freed_fragments, ElementsAre(dead, half_live));
+}
+
+TEST_F(WindowPlanTest, CompactionMergesMirrorsOnlyIfThatSavesSpace) {
+  AddGroup({AddFragment(0, 0)});
+  AddGroup({AddFragment(0, kSize)});
+  EXPECT_TRUE(PlanCompaction(state_).IsEmpty());
+  AddGroup({AddFragment(1, 0)});
+  EXPECT_THAT(PlanCompaction(state_).new_groups, SizeIs(2));
+}
+
+TEST_F(WindowPlanTest, WithoutParityFreesAndTrimsAtOnce) {
+  state_.max_member_count = 0;
+  const FragmentKey dead = AddFragment(0, 0, 0);
+  const FragmentKey half_live = AddFragment(0, kSize, kSize / 2);
+  EXPECT_THAT(PlanProtection(state_).freed_fragments, ElementsAre(dead));
+  const WindowPlan plan = PlanCompaction(state_);
+  EXPECT_THAT(plan.freed_fragments, ElementsAre(dead, half_live));
+  EXPECT_THAT(plan.new_groups, IsEmpty());
+}
+
+}  // namespace
+}  // namespace stripeflow
