@@ -42,7 +42,7 @@ class OverloadTest : public ServerFixture {
       RawClient& client = AddClient();
       ASSERT_TRUE(Run(client.Call(PingRequest{})).ok());
       paused_streams_.emplace_back(client.channel()).Send(request);
-      simulator_.RunFor(10us);
+      ASSERT_TRUE(simulator_.RunUntil([&] { return client.channel().GetUnsentSize() == 0; }));
       client.process().Pause();
     }
   }
