@@ -17,7 +17,7 @@ constexpr Duration kMaxRetryDelay = 1s;
 constexpr Duration kMaxQueueDelay = 60min;
 constexpr Duration kStallSuspicionTime = 5s;
 constexpr int kMaxStallTimeoutFactor = 20;
-constexpr std::uint64_t kSaturationSize = 1 * kMiB;
+constexpr std::uint64_t kSaturationChunkCount = 16;
 
 std::uint32_t ClampToUint32(double value) {
   return static_cast<std::uint32_t>(
@@ -238,7 +238,7 @@ void FlowScheduler::DispatchBuffers() {
 
 void FlowScheduler::SetRemainingSize(std::uint64_t size) {
   remaining_size_ = size;
-  service_rate_.SetBusy(size >= kSaturationSize);
+  service_rate_.SetBusy(size >= kSaturationChunkCount * buffer_size_);
 }
 
 Duration FlowScheduler::GetQueueDelay() const {
