@@ -47,7 +47,7 @@ Task<Result<Revision>> RenewLease(Operation& operation, const HeartbeatRequest& 
   if (record.is_shut_down) {
     co_return MakeError(kSupersededError, "server={} has shut down", request.server);
   }
-  const bool ends_repair = request.is_recovered && (record.repair || record.is_degraded);
+  const bool ends_repair = request.is_recovered && record.repair;
   if (ends_repair) {
     record.repair.reset();
     record.is_degraded = false;

@@ -118,7 +118,8 @@ Task<Result<RegisterReply>> RegisterServer(Operation& operation, ViewCache& view
     // Keeps the event log until the server has replayed it.
     progress = {.position = progress.position};
   }
-  if (redundancy == Redundancy::kParity && reply.disk_state >= DiskState::kUnclean) {
+  if (reply.disk_state == DiskState::kStale ||
+      (reply.disk_state == DiskState::kUnclean && redundancy == Redundancy::kParity)) {
     OrderRepair(record, request, reply, next_file_id.value);
   }
   reply.repair = record.repair;

@@ -42,7 +42,7 @@ struct ServerInfo {
   bool is_live = false;
   // From the registration of a stale disk until the server reports that it has recovered.
   bool is_degraded = false;
-  // It has a PendingRepair, which every degraded server of a cluster with parity has.
+  // It has a PendingRepair, as every degraded server has.
   bool needs_repair = false;
   // New layouts leave it out.
   bool is_draining = false;
@@ -91,7 +91,7 @@ enum class DiskState : std::uint8_t {
   kStale,    // Another disk than last time, before the published position, or with lost records.
 };
 
-// What a server with parity must do after an unclean shutdown or on a stale disk. It outlasts
+// What a server must do on a stale disk and, with parity, after an unclean shutdown. It outlasts
 // restarts, until a heartbeat has `is_recovered`.
 struct PendingRepair {
   // The disk holds everything that was acknowledged at or before this position.
@@ -134,7 +134,7 @@ struct RegisterRequest {
   std::string lock_identity;
   LogPosition position = 0;
   bool has_lost_records = false;
-  // Admits a stale disk without parity. The server must then mark its files as damaged.
+  // Admits a stale disk without parity. Its repair marks the files as damaged.
   bool accepts_data_loss = false;
   // The last incarnation, as the process saw it; 0 for a new server. A delayed request of a process
   // that has died therefore cannot supersede its successor.

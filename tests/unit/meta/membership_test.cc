@@ -192,7 +192,7 @@ TEST_F(NoRedundancyTest, StaleDiskIsRefusedUnlessTheLossIsAccepted) {
   EXPECT_EQ(reply.disk_state, DiskState::kUnclean);
   EXPECT_FALSE(reply.repair);
   stale[1].accepts_data_loss = true;
-  EXPECT_EQ(Register(stale[1])->disk_state, DiskState::kStale);
+  EXPECT_EQ(Register(stale[1])->repair.value().stale_incarnation, 3);
 }
 
 TEST_F(MembershipTest, ServiceRefusesOtherSettingsAndFormats) {
