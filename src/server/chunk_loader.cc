@@ -16,10 +16,15 @@ constexpr int kMaxLookupCount = 8;
 constexpr Duration kRecoveryTimeout = 2s;
 constexpr std::size_t kFragmentReadConcurrency = 64;
 // With these bounds a ReadData body stays small, however fragmented the file is.
-constexpr std::size_t kMinUncopiedSize = 4 * kKiB;
+constexpr std::size_t kMinWholeFragmentSize = 4 * kKiB;
 constexpr std::size_t kMaxReferralCount = 32;
 
-enum class Delivery : std::uint8_t { kWholeFragment, kCopy, kReferral };
+enum class Delivery : std::uint8_t {
+  kPinnedFragment,  // A whole fragment, sent from the store's cache.
+  kCopiedFragment,  // A whole fragment, with the writer's checksum.
+  kCopiedBytes,     // Merged with its neighbours under a new checksum.
+  kReferral,
+};
 
 // One attempt to load a window from one snapshot.
 class WindowAssembler {
@@ -45,12 +50,12 @@ class WindowAssembler {
   std::vector<LoadedChunk> TakeChunks() {
     for (auto part = parts_.begin(); part != parts_.end(); ++part) {
       LoadedChunk& chunk = chunks_[GetChunkIndex(*part)];
-      if (part->delivery == Delivery::kWholeFragment) {
+      if (part->delivery == Delivery::kCopiedBytes) {
+        part = AddCopiedRun(chunk, part);
+      } else if (part->delivery != Delivery::kReferral) {
         const Fragment& fragment = GetFragment(*part).entry.fragment;
         AddPiece(chunk, part->segment.offset, fragment.crc, fragment.version,
                  std::move(part->data));
-      } else if (part->delivery == Delivery::kCopy) {
-        part = AddCopiedRun(chunk, part);
       }
     }
     for (LoadedChunk& chunk : chunks_) {
@@ -62,8 +67,8 @@ class WindowAssembler {
  private:
   struct Part {
     ReadSegment segment;
-    Delivery delivery = Delivery::kCopy;
-    SharedBytes data;  // For kWholeFragment.
+    Delivery delivery = Delivery::kCopiedBytes;
+    SharedBytes data;
   };
   using PartIterator = std::vector<Part>::iterator;
 
@@ -92,11 +97,13 @@ class WindowAssembler {
                            segment.fragment_offset, stored.entry});
       return;
     }
-    if (segment.size >= kMinUncopiedSize && segment.size == stored.entry.fragment.GetSize()) {
-      part.delivery = Delivery::kWholeFragment;
-    } else {
-      copy_size_ = segment.offset + segment.size;
+    if (segment.size >= kMinWholeFragmentSize && segment.size == stored.entry.fragment.GetSize()) {
+      // A pin holds a chunk-sized cache slot. With more than one for each chunk, the loads in
+      // progress could pin the whole cache and wait for each other.
+      const bool is_large = 2 * segment.size > context_.chunk_size;
+      part.delivery = is_large ? Delivery::kPinnedFragment : Delivery::kCopiedFragment;
     }
+    if (part.delivery != Delivery::kPinnedFragment) copy_size_ = segment.offset + segment.size;
     unread_parts_.push_back(&part);
   }
 
@@ -129,20 +136,21 @@ class WindowAssembler {
   void FillPart(Part& part, const SharedBytes& data) {
     const ReadSegment& segment = part.segment;
     SF_CHECK(segment.fragment_offset + segment.size <= data.view.size());
-    if (part.delivery == Delivery::kWholeFragment) {
+    if (part.delivery == Delivery::kPinnedFragment) {
       part.data = data;
       return;
     }
     if (!copy_) copy_ = std::make_shared<ByteVector>(copy_size_);
     std::memcpy(copy_->data() + segment.offset, data.view.data() + segment.fragment_offset,
                 segment.size);
+    part.data = {ByteView(*copy_).subspan(segment.offset, segment.size), copy_};
   }
 
   // Sends the copied parts from `first` as one piece, with the holes between them as zeros, and
   // returns the last of them.
   PartIterator AddCopiedRun(LoadedChunk& chunk, PartIterator first) {
     auto last = first;
-    while (last + 1 != parts_.end() && last[1].delivery == Delivery::kCopy &&
+    while (last + 1 != parts_.end() && last[1].delivery == Delivery::kCopiedBytes &&
            GetChunkIndex(last[1]) == GetChunkIndex(*first)) {
       ++last;
     }

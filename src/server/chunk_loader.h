@@ -22,8 +22,8 @@ struct LoadedChunk {
 };
 
 // Resolves `window` against one snapshot of the index and reads its data, reconstructing what is
-// damaged or missing. Whole fragments are sent from the store's cache with the writer's checksum;
-// parts of fragments are copied, so the result never holds more memory than the window's size.
+// damaged or missing. The result pins at most one cache slot for each chunk, and holds at most one
+// copy of the window.
 Task<Result<std::vector<LoadedChunk>>> LoadChunks(const ServerContext& context, ReadWindow window);
 
 }  // namespace stripeflow

@@ -57,6 +57,29 @@ TEST_F(ReadFlowTest, WholeFragmentCarriesWritersChecksumAndVersion) {
   EXPECT_EQ(chunk->pieces[0].version, MakeStamp(1, 1));
 }
 
+TEST_F(ReadFlowTest, SmallScatteredFragmentsCannotPinTheWholeCache) {
+  ASSERT_TRUE(StopServer().ok());
+  store_options_.read_cache_size = 2 * options_.flows.read_pool_size;
+  ASSERT_TRUE(StartServer().ok());
+  constexpr std::size_t kReaderCount = 8;
+  constexpr std::size_t kReadSize = kDefaultRingDepth * kTestChunkSize;
+  constexpr std::size_t kFragmentSize = kTestChunkSize / 4;
+  const std::string data = GenerateData(kReadSize);
+  for (std::size_t offset = 0; offset < kReadSize; offset += kFragmentSize) {
+    for (std::size_t reader = 0; reader < kReaderCount; ++reader) {
+      Write(reader * kReadSize + offset, data.substr(offset, kFragmentSize));
+      Write((kReaderCount + 4 * reader) * kReadSize + 4 * offset, data.substr(0, kTestChunkSize));
+    }
+  }
+  std::vector<Task<Result<std::string>>> reads;
+  for (std::size_t reader = 0; reader < kReaderCount; ++reader) {
+    reads.push_back(AddClient().Read({file_}, {{reader * kReadSize, kReadSize}}));
+  }
+  for (const Result<std::string>& read : Run(WhenAll(std::move(reads)))) {
+    EXPECT_TRUE(read.ok() && *read == data) << read.status().message();
+  }
+}
+
 TEST_F(ReadFlowTest, SendsOneChunkForEachCredit) {
   Write(0, GenerateData(3 * kTestChunkSize));
   RawStream stream(client_.channel());
