@@ -22,13 +22,6 @@ std::string WrapText(std::string line, const std::string& text, std::size_t inde
   return output + line + '\n';
 }
 
-std::string FormatRow(const std::string& term, const std::string& help) {
-  std::string line = "  " + term;
-  const std::string term_line = line.size() + 2 > kHelpColumn ? std::exchange(line, "") + '\n' : "";
-  line.resize(kHelpColumn, ' ');
-  return term_line + WrapText(line, help, kHelpColumn);
-}
-
 std::string FormatTerm(const Option& option) {
   if (option.is_operand) return option.name + (option.kind == Option::Kind::kList ? "..." : "");
   std::string term = option.short_name != 0 ? fmt::format("-{}, ", option.short_name) : "";
@@ -36,54 +29,69 @@ std::string FormatTerm(const Option& option) {
   return option.kind == Option::Kind::kFlag ? term : term + ' ' + option.value_name;
 }
 
-std::string FormatOption(const Option& option) {
-  std::string help = option.help;
-  if (option.is_required && !option.is_operand) help += " (required)";
+HelpRow DescribeOption(const Option& option) {
+  std::string text = option.help;
+  if (option.is_required && !option.is_operand) text += " (required)";
   const bool is_unset_flag = option.kind == Option::Kind::kFlag && option.default_text == "false";
   if (!option.default_text.empty() && !is_unset_flag) {
-    help += fmt::format(" (default: {})", option.default_text);
+    text += fmt::format(" (default: {})", option.default_text);
   }
-  return FormatRow(FormatTerm(option), help);
+  return {FormatTerm(option), text};
+}
+
+std::string FormatSection(const char* heading, const std::vector<HelpRow>& rows) {
+  return rows.empty() ? "" : fmt::format("\n{}:\n{}", heading, FormatHelpRows(rows));
 }
 
 }  // namespace
 
-std::string FormatCommandList(const std::string& group) {
-  std::vector<CommandEntry> entries = GetCommandRegistry();
-  std::ranges::sort(entries, {}, [](const CommandEntry& entry) { return entry.description.name; });
-  std::string rows;
-  for (const CommandEntry& entry : entries) {
-    if (group.empty() || entry.description.name.starts_with(group + ' ')) {
-      rows += FormatRow(entry.description.name, entry.description.summary);
-    }
-  }
-  return rows;
-}
-
-std::string FormatCommandHelp(const CommandDescription& description, OptionSet& options) {
-  std::string usage = fmt::format("Usage: stripeflow {} [OPTION...]", description.name);
-  std::string operand_rows;
-  std::string flag_rows;
+CommandHelp::CommandHelp(const CommandDescription& description, OptionSet& options)
+    : usage(fmt::format("stripeflow {} [OPTION...]", description.name)) {
   if (description.has_config_file) {
-    flag_rows = FormatRow("--config FILE",
-                          "TOML file with any of these options as keys, spelled with _ for -. "
-                          "Flags take precedence");
+    flags.push_back({"--config FILE",
+                     "TOML file with any of these options as keys, spelled with _ for -. Flags take "
+                     "precedence"});
   }
   for (const Option& option : options.entries()) {
-    (option.is_operand ? operand_rows : flag_rows) += FormatOption(option);
+    (option.is_operand ? operands : flags).push_back(DescribeOption(option));
     if (!option.is_operand) continue;
     usage += option.is_required ? ' ' + FormatTerm(option) : " [" + FormatTerm(option) + ']';
   }
-  std::string help = fmt::format("{}\n\n{}.\n", usage, description.summary);
-  if (!description.details.empty()) help += '\n' + WrapText("", description.details, 0);
-  if (!operand_rows.empty()) help += "\nOperands:\n" + operand_rows;
-  help += "\nOptions:\n" + flag_rows + FormatRow("-h, --help", "Print this help");
-  const std::string command_rows = FormatCommandList(description.name);
-  if (!command_rows.empty()) help += "\nCommands:\n" + command_rows;
-  if (!description.examples.empty()) {
-    help += fmt::format("\nExamples:\n  {}\n", fmt::join(description.examples, "\n  "));
+  flags.push_back({"-h, --help", "Print this help"});
+}
+
+std::vector<HelpRow> ListCommands(const std::string& group) {
+  std::vector<HelpRow> rows;
+  for (const CommandEntry& entry : GetCommandRegistry()) {
+    if (group.empty() || entry.description.name.starts_with(group + ' ')) {
+      rows.push_back({entry.description.name, entry.description.summary});
+    }
   }
-  return help;
+  std::ranges::sort(rows, {}, &HelpRow::term);
+  return rows;
+}
+
+std::string FormatHelpRows(const std::vector<HelpRow>& rows) {
+  std::string output;
+  for (const HelpRow& row : rows) {
+    std::string line = "  " + row.term;
+    if (line.size() + 2 > kHelpColumn) output += std::exchange(line, "") + '\n';
+    line.resize(kHelpColumn, ' ');
+    output += WrapText(line, row.text, kHelpColumn);
+  }
+  return output;
+}
+
+std::string FormatCommandHelp(const CommandDescription& description, OptionSet& options) {
+  const CommandHelp help(description, options);
+  std::string text = fmt::format("Usage: {}\n\n{}.\n", help.usage, description.summary);
+  if (!description.details.empty()) text += '\n' + WrapText("", description.details, 0);
+  text += FormatSection("Operands", help.operands) + FormatSection("Options", help.flags) +
+          FormatSection("Commands", ListCommands(description.name));
+  if (!description.examples.empty()) {
+    text += fmt::format("\nExamples:\n  {}\n", fmt::join(description.examples, "\n  "));
+  }
+  return text;
 }
 
 }  // namespace stripeflow

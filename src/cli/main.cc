@@ -54,10 +54,10 @@ int RunWithoutCommand(const std::vector<std::string>& arguments) {
     return 0;
   }
   if (first == "--help" || first == "-h" || first == "help") {
-    fmt::print(arguments.empty() ? stderr : stdout, fmt::runtime(kOverview), FormatCommandList(""));
+    fmt::print(arguments.empty() ? stderr : stdout, fmt::runtime(kOverview), FormatHelpRows(ListCommands("")));
     return arguments.empty() ? kUsageStatus : 0;
   }
-  const std::string rows = first.empty() ? "" : FormatCommandList(first);
+  const std::string rows = first.empty() ? "" : FormatHelpRows(ListCommands(first));
   if (rows.empty()) {
     PrintMessage(fmt::format("unknown command \"{}\"; see \"stripeflow --help\"", first));
     return kUsageStatus;

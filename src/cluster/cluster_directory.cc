@@ -1,9 +1,11 @@
 #include "cluster/cluster_directory.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
+#include <set>
 
 #include "config/toml_file.h"
 #include "config/units.h"
@@ -26,6 +28,10 @@ ClusterDirectory::ClusterDirectory(const std::string& path) {
   std::error_code error;
   path_ = std::filesystem::weakly_canonical(std::filesystem::absolute(path), error);
   if (error) path_ = std::filesystem::absolute(path);
+}
+
+ClusterDirectory ClusterDirectory::FromClientConfig(const std::string& config_path) {
+  return ClusterDirectory(std::filesystem::absolute(config_path).parent_path());
 }
 
 std::string ClusterDirectory::GetPath(const std::string& name) const {
@@ -53,6 +59,19 @@ Status ClusterDirectory::CheckLocalCluster() const {
 
 std::vector<ProcessName> ClusterDirectory::ListProcesses(Role role) const {
   return ListFiles(role, ".toml");
+}
+
+std::vector<std::string> ClusterDirectory::ListDisks() const {
+  std::vector<std::string> paths;
+  std::set<dev_t> devices;
+  for (const ProcessName name : ListProcesses(Role::kServer)) {
+    const Result<std::string> path = GetDataDirectory(name);
+    struct stat status {};
+    if (path.ok() && ::stat(path->c_str(), &status) == 0 && devices.insert(status.st_dev).second) {
+      paths.push_back(*path);
+    }
+  }
+  return paths;
 }
 
 std::uint32_t ClusterDirectory::GetNextServerId() const {

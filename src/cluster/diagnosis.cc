@@ -1,0 +1,179 @@
+#include "cluster/diagnosis.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/resource.h>
+#include <sys/vfs.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "base/file_descriptor.h"
+#include "base/text_file.h"
+#include "cluster/cluster_monitor.h"
+#include "config/units.h"
+
+namespace stripeflow {
+namespace {
+
+// A server needs one descriptor for each client process, and a burst of them connects at once.
+constexpr std::uint64_t kMinDescriptorLimit = 16384;
+constexpr std::uint64_t kMinListenBacklog = 4096;
+constexpr int kFlushSampleCount = 9;
+constexpr Duration kMaxFlushLatency = 50ms;
+constexpr Duration kProbeTimeout = 3s;
+constexpr std::uint64_t kMinAvailablePercent = 10;
+
+Finding MakeFinding(std::string check, bool is_ok, Severity severity, std::string observation,
+                    std::string advice) {
+  return {std::move(check), is_ok ? Severity::kOk : severity, std::move(observation),
+          is_ok ? "" : std::move(advice)};
+}
+
+bool IsInPath(const std::string& program) {
+  const char* path = std::getenv("PATH");
+  std::istringstream directories(path != nullptr ? path : "");
+  for (std::string directory; std::getline(directories, directory, ':');) {
+    if (::access(fmt::format("{}/{}", directory, program).c_str(), X_OK) == 0) return true;
+  }
+  return false;
+}
+
+Finding CheckDescriptorLimit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return MakeFinding("descriptors", limit.rlim_max >= kMinDescriptorLimit, Severity::kWarning,
+                     fmt::format("the hard limit is {}", limit.rlim_max),
+                     fmt::format("a server needs one for each client process: raise nofile in "
+                                 "/etc/security/limits.conf or LimitNOFILE to at least {}",
+                                 kMinDescriptorLimit));
+}
+
+Finding CheckListenBacklog() {
+  const Result<std::string> text = ReadTextFile("/proc/sys/net/core/somaxconn");
+  const Result<std::uint64_t> size =
+      text.ok() ? ParseUnsigned(text->substr(0, text->find('\n'))) : text.status();
+  return MakeFinding("listen backlog", size.ok() && *size >= kMinListenBacklog, Severity::kWarning,
+                     size.ok() ? fmt::format("net.core.somaxconn is {}", *size) : size.status().message(),
+                     fmt::format("on servers, run: sysctl net.core.somaxconn={}", kMinListenBacklog));
+}
+
+Finding CheckFuse() {
+  if (!FileDescriptor(::open("/dev/fuse", O_RDWR | O_CLOEXEC)).is_valid()) {
+    return {"fuse", Severity::kWarning, MakeSystemError("cannot open /dev/fuse").message(),
+            "to mount, run \"modprobe fuse\", or give the container and the user access to /dev/fuse"};
+  }
+  const bool has_helper = IsInPath("fusermount3");
+  return MakeFinding("fuse", has_helper, Severity::kWarning,
+                     has_helper ? "/dev/fuse and fusermount3 are available" : "fusermount3 is not in $PATH",
+                     "to mount, install the package fuse3");
+}
+
+Finding CheckEtcd() {
+  const bool is_installed = IsInPath("etcd");
+  return MakeFinding("etcd", is_installed, Severity::kWarning,
+                     is_installed ? "etcd is in $PATH" : "etcd is not in $PATH",
+                     "on metadata hosts and for \"cluster up\", install the package etcd-server");
+}
+
+// Returns the median time of a block write and its flush.
+Result<Duration> MeasureFlushLatency(const FileDescriptor& file) {
+  alignas(kBlockSize) std::array<std::byte, kBlockSize> block{};
+  std::vector<Duration> latencies;
+  for (int index = 0; index < kFlushSampleCount; ++index) {
+    const auto start_time = std::chrono::steady_clock::now();
+    if (::pwrite(file.get(), block.data(), block.size(), 0) < 0 || ::fdatasync(file.get()) != 0) {
+      return MakeSystemError("cannot write");
+    }
+    latencies.push_back(std::chrono::steady_clock::now() - start_time);
+  }
+  std::ranges::sort(latencies);
+  return latencies[latencies.size() / 2];
+}
+
+void CheckServer(const ServerSnapshot& server, std::vector<Finding>& findings) {
+  const std::string check = fmt::format("server-{}", server.info.id);
+  if (!server.status.ok()) {
+    findings.push_back({check, Severity::kError, server.status.status().message(),
+                        "start the server, or check its advertised address and the firewall"});
+    return;
+  }
+  if (server.GetState() != "healthy") {
+    findings.push_back({check, server.IsServing() ? Severity::kWarning : Severity::kError,
+                        fmt::format("its state is {}", server.GetState()),
+                        "follow it with \"stripeflow top\", and read its log if the state persists"});
+  }
+  if (server.is_slow) {
+    findings.push_back({check, Severity::kWarning, "it is much slower than its peers",
+                        "run \"stripeflow doctor --disks\" on its host, and check its link and CPU"});
+  }
+  const SpaceStatus& space = server.status->space;
+  if (space.available_bytes < space.capacity_bytes / 100 * kMinAvailablePercent) {
+    findings.push_back({check, Severity::kWarning,
+                        fmt::format("only {} is available", FormatSize(space.available_bytes)),
+                        "delete files, or raise its capacity and restart it"});
+  }
+}
+
+}  // namespace
+
+std::vector<Finding> DiagnoseHost() {
+  return {CheckDescriptorLimit(), CheckListenBacklog(), CheckFuse(), CheckEtcd()};
+}
+
+std::vector<Finding> DiagnoseDisk(const std::string& directory) {
+  std::string path = directory + "/.stripeflow-doctor-XXXXXX";
+  const FileDescriptor file(::mkostemp(path.data(), O_CLOEXEC));
+  struct statfs file_system {};
+  if (!file.is_valid() || ::unlink(path.c_str()) != 0 || ::fstatfs(file.get(), &file_system) != 0) {
+    return {{"disk", Severity::kError, MakeSystemError("cannot write to " + directory).message(),
+             "mount the disk and make the directory writable for the server's user"}};
+  }
+  const bool is_memory = file_system.f_type == TMPFS_MAGIC || file_system.f_type == RAMFS_MAGIC;
+  if (is_memory) {
+    return {{"disk", Severity::kWarning, directory + " is in memory",
+             "data there does not survive a reboot: use a disk, except for benchmarks"}};
+  }
+  const bool is_direct = ::fcntl(file.get(), F_SETFL, O_DIRECT) == 0;
+  const Result<Duration> latency = MeasureFlushLatency(file);
+  return {MakeFinding("direct I/O", is_direct, Severity::kWarning,
+                      fmt::format("{} in {}", is_direct ? "supported" : "not supported", directory),
+                      "servers fall back to slower buffered I/O: use ext4 or XFS"),
+          MakeFinding("flush latency", latency.ok() && *latency <= kMaxFlushLatency,
+                      latency.ok() ? Severity::kWarning : Severity::kError,
+                      fmt::format("{} in {}", latency.ok() ? FormatDuration(*latency) : latency.status().message(), directory),
+                      "every write waits for a flush: check the disk's health and load, or use one "
+                      "with a protected write cache")};
+}
+
+std::vector<Finding> DiagnoseCluster(const std::string& config_path) {
+  const Result<std::unique_ptr<ClusterMonitor>> monitor = ClusterMonitor::Create(config_path);
+  if (!monitor.ok()) {
+    // A host may be checked before its cluster exists.
+    const bool is_configured = FindClientConfig(config_path).ok();
+    return {{"configuration", is_configured ? Severity::kError : Severity::kWarning,
+             monitor.status().message(), "the cluster was not checked: correct the configuration"}};
+  }
+  std::vector<Finding> findings;
+  bool has_meta = false;
+  for (const std::string& address : (*monitor)->config().meta_addresses) {
+    const Status status = (*monitor)->ProbeMeta(address, kProbeTimeout);
+    has_meta |= status.ok();
+    findings.push_back(MakeFinding(
+        "meta", status.ok(), Severity::kError, status.ok() ? address + " answers" : status.message(),
+        status.code() == EACCES ? "copy the cluster's key file to this host"
+                                : "start the metadata service and a majority of the etcd members, "
+                                  "or check the firewall"));
+  }
+  if (!has_meta) return findings;
+  const ClusterSnapshot snapshot = (*monitor)->TakeSnapshot(kProbeTimeout);
+  const auto answer_count = std::ranges::count_if(
+      snapshot.servers, [](const ServerSnapshot& server) { return server.status.ok(); });
+  findings.push_back(MakeFinding("servers", answer_count > 0, Severity::kError,
+                                 fmt::format("{} of {} answer", answer_count, snapshot.servers.size()),
+                                 "start the storage servers"));
+  for (const ServerSnapshot& server : snapshot.servers) CheckServer(server, findings);
+  return findings;
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+// Checks of a host and a cluster, each with advice on what to change.
+namespace stripeflow {
+
+enum class Severity : std::uint8_t { kOk, kWarning, kError };
+
+struct Finding {
+  std::string check;
+  Severity severity = Severity::kOk;
+  std::string observation;
+  std::string advice;  // Empty for kOk.
+};
+
+// Descriptor limit, listen backlog, FUSE and etcd.
+std::vector<Finding> DiagnoseHost();
+// Direct I/O and flush latency, measured with a temporary file in `directory`.
+std::vector<Finding> DiagnoseDisk(const std::string& directory);
+// The configuration, the key, and the reachability and health of every process. `config_path` is as
+// for LoadClientConfig.
+std::vector<Finding> DiagnoseCluster(const std::string& config_path);
+
+}  // namespace stripeflow
