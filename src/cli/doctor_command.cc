@@ -65,9 +65,10 @@ class DoctorCommand final : public Command {
 const CommandRegistration<DoctorCommand> kRegistration({
     .name = "doctor",
     .summary = "Check this host and the cluster, and say what to change",
-    .details = "Checks the descriptor limit, the listen backlog, FUSE, direct I/O, flush latency, "
-               "the key, and whether every process is reachable and healthy. Warnings do not change "
-               "the exit status.",
+    .details =
+        "Checks the descriptor limit, the listen backlog, FUSE, direct I/O, flush latency, "
+        "the key, and whether every process is reachable and healthy. Warnings do not change "
+        "the exit status.",
     .examples = {"stripeflow doctor", "stripeflow doctor --disks /var/lib/stripeflow/server-0"},
 });
 

@@ -48,9 +48,10 @@ std::string FormatSection(const char* heading, const std::vector<HelpRow>& rows)
 CommandHelp::CommandHelp(const CommandDescription& description, OptionSet& options)
     : usage(fmt::format("stripeflow {} [OPTION...]", description.name)) {
   if (description.has_config_file) {
-    flags.push_back({"--config FILE",
-                     "TOML file with any of these options as keys, spelled with _ for -. Flags take "
-                     "precedence"});
+    flags.push_back(
+        {"--config FILE",
+         "TOML file with any of these options as keys, spelled with _ for -. Flags take "
+         "precedence"});
   }
   for (const Option& option : options.entries()) {
     (option.is_operand ? operands : flags).push_back(DescribeOption(option));

@@ -54,7 +54,8 @@ int RunWithoutCommand(const std::vector<std::string>& arguments) {
     return 0;
   }
   if (first == "--help" || first == "-h" || first == "help") {
-    fmt::print(arguments.empty() ? stderr : stdout, fmt::runtime(kOverview), FormatHelpRows(ListCommands("")));
+    fmt::print(arguments.empty() ? stderr : stdout, fmt::runtime(kOverview),
+               FormatHelpRows(ListCommands("")));
     return arguments.empty() ? kUsageStatus : 0;
   }
   const std::string rows = first.empty() ? "" : FormatHelpRows(ListCommands(first));

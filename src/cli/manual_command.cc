@@ -39,8 +39,9 @@ std::string GetPageName(std::string command_name) {
 
 std::string FormatPageStart(const std::string& name, const std::string& summary,
                             const std::string& usage) {
-  return fmt::format(".TH {0} 1 \"\" \"Stripeflow {1}\"\n.SH NAME\n{0} \\- {2}\n.SH SYNOPSIS\n{3}\n",
-                     name, STRIPEFLOW_VERSION, summary, EscapeRoff(usage));
+  return fmt::format(
+      ".TH {0} 1 \"\" \"Stripeflow {1}\"\n.SH NAME\n{0} \\- {2}\n.SH SYNOPSIS\n{3}\n", name,
+      STRIPEFLOW_VERSION, summary, EscapeRoff(usage));
 }
 
 std::string FormatSection(const char* heading, const std::vector<HelpRow>& rows) {
@@ -57,7 +58,8 @@ std::string FormatCommandPage(const CommandEntry& entry) {
   OptionSet options;
   command->DefineOptions(options);
   const CommandHelp help(description, options);
-  std::string page = FormatPageStart(GetPageName(description.name), description.summary, help.usage);
+  std::string page =
+      FormatPageStart(GetPageName(description.name), description.summary, help.usage);
   if (!description.details.empty()) {
     page += fmt::format(".SH DESCRIPTION\n{}\n", EscapeRoff(description.details));
   }
@@ -84,7 +86,8 @@ class ManualCommand final : public Command {
   Status Run(const OptionSet& /*options*/) override {
     std::filesystem::create_directories(directory_);
     for (const CommandEntry& entry : GetCommandRegistry()) {
-      const std::string path = fmt::format("{}/{}.1", directory_, GetPageName(entry.description.name));
+      const std::string path =
+          fmt::format("{}/{}.1", directory_, GetPageName(entry.description.name));
       SF_RETURN_IF_ERROR(WriteTextFile(path, FormatCommandPage(entry)));
     }
     return WriteTextFile(directory_ + "/stripeflow.1", FormatOverviewPage());

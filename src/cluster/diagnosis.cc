@@ -53,20 +53,23 @@ Finding CheckListenBacklog() {
   const Result<std::string> text = ReadTextFile("/proc/sys/net/core/somaxconn");
   const Result<std::uint64_t> size =
       text.ok() ? ParseUnsigned(text->substr(0, text->find('\n'))) : text.status();
-  return MakeFinding("listen backlog", size.ok() && *size >= kMinListenBacklog, Severity::kWarning,
-                     size.ok() ? fmt::format("net.core.somaxconn is {}", *size) : size.status().message(),
-                     fmt::format("on servers, run: sysctl net.core.somaxconn={}", kMinListenBacklog));
+  return MakeFinding(
+      "listen backlog", size.ok() && *size >= kMinListenBacklog, Severity::kWarning,
+      size.ok() ? fmt::format("net.core.somaxconn is {}", *size) : size.status().message(),
+      fmt::format("on servers, run: sysctl net.core.somaxconn={}", kMinListenBacklog));
 }
 
 Finding CheckFuse() {
   if (!FileDescriptor(::open("/dev/fuse", O_RDWR | O_CLOEXEC)).is_valid()) {
-    return {"fuse", Severity::kWarning, MakeSystemError("cannot open /dev/fuse").message(),
-            "to mount, run \"modprobe fuse\", or give the container and the user access to /dev/fuse"};
+    return {
+        "fuse", Severity::kWarning, MakeSystemError("cannot open /dev/fuse").message(),
+        "to mount, run \"modprobe fuse\", or give the container and the user access to /dev/fuse"};
   }
   const bool has_helper = IsInPath("fusermount3");
-  return MakeFinding("fuse", has_helper, Severity::kWarning,
-                     has_helper ? "/dev/fuse and fusermount3 are available" : "fusermount3 is not in $PATH",
-                     "to mount, install the package fuse3");
+  return MakeFinding(
+      "fuse", has_helper, Severity::kWarning,
+      has_helper ? "/dev/fuse and fusermount3 are available" : "fusermount3 is not in $PATH",
+      "to mount, install the package fuse3");
 }
 
 Finding CheckEtcd() {
@@ -99,13 +102,15 @@ void CheckServer(const ServerSnapshot& server, std::vector<Finding>& findings) {
     return;
   }
   if (server.GetState() != "healthy") {
-    findings.push_back({check, server.IsServing() ? Severity::kWarning : Severity::kError,
-                        fmt::format("its state is {}", server.GetState()),
-                        "follow it with \"stripeflow top\", and read its log if the state persists"});
+    findings.push_back(
+        {check, server.IsServing() ? Severity::kWarning : Severity::kError,
+         fmt::format("its state is {}", server.GetState()),
+         "follow it with \"stripeflow top\", and read its log if the state persists"});
   }
   if (server.is_slow) {
-    findings.push_back({check, Severity::kWarning, "it is much slower than its peers",
-                        "run \"stripeflow doctor --disks\" on its host, and check its link and CPU"});
+    findings.push_back(
+        {check, Severity::kWarning, "it is much slower than its peers",
+         "run \"stripeflow doctor --disks\" on its host, and check its link and CPU"});
   }
   const SpaceStatus& space = server.status->space;
   if (space.available_bytes < space.capacity_bytes / 100 * kMinAvailablePercent) {
@@ -136,14 +141,17 @@ std::vector<Finding> DiagnoseDisk(const std::string& directory) {
   }
   const bool is_direct = ::fcntl(file.get(), F_SETFL, O_DIRECT) == 0;
   const Result<Duration> latency = MeasureFlushLatency(file);
-  return {MakeFinding("direct I/O", is_direct, Severity::kWarning,
-                      fmt::format("{} in {}", is_direct ? "supported" : "not supported", directory),
-                      "servers fall back to slower buffered I/O: use ext4 or XFS"),
-          MakeFinding("flush latency", latency.ok() && *latency <= kMaxFlushLatency,
-                      latency.ok() ? Severity::kWarning : Severity::kError,
-                      fmt::format("{} in {}", latency.ok() ? FormatDuration(*latency) : latency.status().message(), directory),
-                      "every write waits for a flush: check the disk's health and load, or use one "
-                      "with a protected write cache")};
+  return {
+      MakeFinding("direct I/O", is_direct, Severity::kWarning,
+                  fmt::format("{} in {}", is_direct ? "supported" : "not supported", directory),
+                  "servers fall back to slower buffered I/O: use ext4 or XFS"),
+      MakeFinding("flush latency", latency.ok() && *latency <= kMaxFlushLatency,
+                  latency.ok() ? Severity::kWarning : Severity::kError,
+                  fmt::format("{} in {}",
+                              latency.ok() ? FormatDuration(*latency) : latency.status().message(),
+                              directory),
+                  "every write waits for a flush: check the disk's health and load, or use one "
+                  "with a protected write cache")};
 }
 
 std::vector<Finding> DiagnoseCluster(const std::string& config_path) {
@@ -160,7 +168,8 @@ std::vector<Finding> DiagnoseCluster(const std::string& config_path) {
     const Status status = (*monitor)->ProbeMeta(address, kProbeTimeout);
     has_meta |= status.ok();
     findings.push_back(MakeFinding(
-        "meta", status.ok(), Severity::kError, status.ok() ? address + " answers" : status.message(),
+        "meta", status.ok(), Severity::kError,
+        status.ok() ? address + " answers" : status.message(),
         status.code() == EACCES ? "copy the cluster's key file to this host"
                                 : "start the metadata service and a majority of the etcd members, "
                                   "or check the firewall"));
@@ -169,9 +178,10 @@ std::vector<Finding> DiagnoseCluster(const std::string& config_path) {
   const ClusterSnapshot snapshot = (*monitor)->TakeSnapshot(kProbeTimeout);
   const auto answer_count = std::ranges::count_if(
       snapshot.servers, [](const ServerSnapshot& server) { return server.status.ok(); });
-  findings.push_back(MakeFinding("servers", answer_count > 0, Severity::kError,
-                                 fmt::format("{} of {} answer", answer_count, snapshot.servers.size()),
-                                 "start the storage servers"));
+  findings.push_back(
+      MakeFinding("servers", answer_count > 0, Severity::kError,
+                  fmt::format("{} of {} answer", answer_count, snapshot.servers.size()),
+                  "start the storage servers"));
   for (const ServerSnapshot& server : snapshot.servers) CheckServer(server, findings);
   return findings;
 }
