@@ -14,10 +14,11 @@ void LeaseTracker::Update(const std::vector<KeyValue>& leases) {
   std::map<std::string, Observation> current;
   for (const KeyValue& lease : leases) {
     const auto earlier = observations_.find(lease.key);
-    const bool is_unchanged =
-        earlier != observations_.end() && earlier->second.revision == lease.revision;
-    current.emplace_hint(current.end(), lease.key,
-                         is_unchanged ? earlier->second : Observation{lease.revision, now});
+    Observation observation{lease.revision, now, earlier != observations_.end()};
+    if (observation.is_renewal && earlier->second.revision == lease.revision) {
+      observation = earlier->second;
+    }
+    current.emplace_hint(current.end(), lease.key, observation);
   }
   observations_ = std::move(current);
 }
@@ -29,6 +30,12 @@ Duration LeaseTracker::GetIdleTime(const std::string& key) const {
 bool LeaseTracker::IsExpired(const std::string& key) const {
   // The margin allows for clocks that run at different rates.
   return GetIdleTime(key) > lease_duration_ + lease_duration_ / 10;
+}
+
+bool LeaseTracker::IsBeingRenewed(const std::string& key) const {
+  const auto found = observations_.find(key);
+  return found != observations_.end() && found->second.is_renewal &&
+         clock_.Now() - found->second.first_time < lease_duration_ / 2;
 }
 
 }  // namespace stripeflow::meta

@@ -28,11 +28,14 @@ class LeaseTracker {
   // `key` must be from the last Update.
   Duration GetIdleTime(const std::string& key) const;
   bool IsExpired(const std::string& key) const;
+  // Whether a renewal of `key` was observed within half the lease duration. Any key is allowed.
+  bool IsBeingRenewed(const std::string& key) const;
 
  private:
   struct Observation {
     Revision revision = 0;
     TimePoint first_time;
+    bool is_renewal = false;  // An earlier revision was observed before it.
   };
 
   const Clock& clock_;

@@ -82,14 +82,24 @@ Membership::Membership(OperationRunner& runner, ViewCache& views, EventLog& even
       tracker_(runner.loop(), views.settings().GetLeaseDuration()) {}
 
 Task<Result<RegisterReply>> Membership::Register(RegisterRequest request) {
-  auto registration = runner_.RunOnce<RegisterReply>(request.request_id, [&](Operation& operation) {
-    return RegisterServer(operation, views_, request);
-  });
+  auto registration = runner_.RunOnce<RegisterReply>(
+      request.request_id, [&](Operation& operation) { return TryRegister(operation, request); });
   SF_CO_ASSIGN_OR_RETURN(RegisterReply reply, co_await registration);
   spdlog::info("server={} registered with incarnation={}", request.server, reply.incarnation);
   SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views_.GetCurrentView());
   reply.view = *view;
   co_return reply;
+}
+
+Task<Result<RegisterReply>> Membership::TryRegister(Operation& operation,
+                                                    const RegisterRequest& request) {
+  Result<RegisterReply> reply = co_await RegisterServer(operation, views_, request);
+  if (reply.status().code() != EADDRINUSE ||
+      tracker_.IsBeingRenewed(kServerLeases.GetKey(request.server))) {
+    co_return reply;
+  }
+  co_return MakeError(kMetaUnavailableError, "waiting for a lease to expire: {}",
+                      reply.status().message());
 }
 
 Task<Result<HeartbeatReply>> Membership::HandleHeartbeat(std::uint64_t connection_id,

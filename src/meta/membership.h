@@ -28,6 +28,7 @@ class Membership {
     Revision revision = 0;
   };
 
+  Task<Result<RegisterReply>> TryRegister(Operation& operation, const RegisterRequest& request);
   // Does nothing if the server has renewed its lease since `renewal`.
   Task<Status> MarkDown(Renewal renewal, bool is_expired);
 

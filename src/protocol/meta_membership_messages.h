@@ -118,9 +118,9 @@ struct RegisterReply {
 // Assigns the next incarnation. It grants no lease: the first heartbeat does. Use
 // MetaClient::Register, which fills in `expected_incarnation`.
 //
-// EADDRINUSE while another process may hold the lease; repeat the call for twice the lease
-// duration before giving up. EMEDIUMTYPE for a disk of another cluster, a removed server, and a
-// stale disk in a cluster without parity.
+// The call waits while the lease of a silent process runs out. EADDRINUSE if another process has
+// renewed the lease within half its duration. EMEDIUMTYPE for a disk of another cluster, a removed
+// server, and a stale disk in a cluster without parity.
 struct RegisterRequest {
   static constexpr MessageType kType = 161;
   using Reply = RegisterReply;

@@ -122,6 +122,18 @@ TEST_F(MembershipTest, ReplacementWaitsUntilTheOldLeaseHasEnded) {
   EXPECT_EQ(GetCode(heartbeat), kSupersededError);
 }
 
+TEST_F(MembershipTest, ReplacementOfADeadServerOutlastsRestartsOfTheServices) {
+  StartServers(1);
+  RegisterRequest request = CrashAt(0, MakeStamp(1, 5));
+  request.lock_identity = "after a reboot";
+  simulator_.RunFor(6s);
+  auto registration = client_->meta.Register(request, GetDeadline());
+  registration.Start();
+  for (std::size_t index = 0; index < kServiceCount; ++index)
+    ASSERT_TRUE(StartService(index, {}).ok());
+  EXPECT_EQ(RunTask(std::move(registration))->incarnation, 2);
+}
+
 TEST_F(MembershipTest, OutageOfTheStoreChangesNoServerState) {
   StartServers(3);
   const Revision revision = GetView().revision;

@@ -1,0 +1,1 @@
+stripeflow_add_test(cluster_meta sf_meta sf_meta_client sf_test_support)

@@ -1,0 +1,133 @@
+#include <functional>
+
+#include "cluster_meta/etcd_fixture.h"
+#include "meta/batching_store.h"
+#include "meta/memory_store.h"
+
+namespace stripeflow::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// The contract of KeyValueStore. It uses only keys that start with `prefix`.
+class StoreContract {
+ public:
+  StoreContract(EpollLoop& loop, KeyValueStore& store, std::string prefix)
+      : loop_(loop), store_(store), prefix_(std::move(prefix)) {}
+
+  void Check() {
+    CheckRevisions();
+    CheckComparisons();
+    CheckRanges();
+    CheckConcurrentWrites();
+  }
+
+ private:
+  std::string GetKey(const std::string& name) const { return prefix_ + name; }
+  TransactionResult Execute(const Transaction& transaction) {
+    return GetValue(loop_.RunTask(store_.Execute(transaction)));
+  }
+  RangeResult Read(const KeyRange& range) { return Execute({.reads = {range}}).ranges.at(0); }
+
+  void CheckRevisions() {
+    const std::string binary("\0\xff", 2);
+    const Revision first = Execute({.puts = {{GetKey("a"), binary}, {GetKey("b"), ""}}}).revision;
+    EXPECT_THAT(Read({GetKey("a")}).entries, ElementsAre(KeyValue{GetKey("a"), binary, first}));
+    EXPECT_THAT(Read({GetKey("b")}).entries, ElementsAre(KeyValue{GetKey("b"), "", first}));
+    const TransactionResult second =
+        Execute({.reads = {{GetKey("b")}}, .puts = {{GetKey("b"), "new"}}});
+    EXPECT_GT(second.revision, first);
+    EXPECT_EQ(second.ranges.at(0).entries.at(0).revision, first);
+    EXPECT_EQ(Read({GetKey("b")}).entries.at(0).revision, second.revision);
+  }
+
+  void CheckComparisons() {
+    const std::string key = GetKey("compared");
+    const auto try_put = [&](Revision revision) {
+      return Execute({.comparisons = {{key, revision}}, .puts = {{key, "value"}}});
+    };
+    EXPECT_FALSE(try_put(Comparison::kAnyExisting).is_applied);
+    EXPECT_THAT(Read({key}).entries, IsEmpty());
+    const Revision revision = try_put(0).revision;
+    EXPECT_FALSE(try_put(0).is_applied);
+    EXPECT_TRUE(try_put(revision).is_applied);
+    EXPECT_FALSE(try_put(revision).is_applied);
+    EXPECT_TRUE(try_put(Comparison::kAnyExisting).is_applied);
+    Execute({.deletions = {{key}}});
+    EXPECT_TRUE(try_put(0).is_applied);
+  }
+
+  void CheckRanges() {
+    Execute({.puts = {{GetKey("r/\xff"), ""},
+                      {GetKey("r/1"), ""},
+                      {GetKey("r/2"), ""},
+                      {GetKey("r0"), ""}}});
+    const RangeResult page = Read({GetKey("r/"), GetKey("r0"), 2});
+    ASSERT_EQ(page.entries.size(), 2);
+    EXPECT_EQ(page.entries[1].key, GetKey("r/2"));
+    EXPECT_TRUE(page.has_more);
+    EXPECT_FALSE(Read({GetKey("r/"), GetKey("r0"), 3}).has_more);
+    Execute({.deletions = {{GetKey("r/"), GetKey("r/2")}}});
+    EXPECT_EQ(Read({GetKey("r/"), GetKey("r0")}).entries.size(), 2);
+    EXPECT_THAT(Execute({}).ranges, IsEmpty());
+  }
+
+  // Two transactions compete for each key, and one of them must win.
+  void CheckConcurrentWrites() {
+    constexpr int kKeyCount = 100;
+    Execute({.puts = {{GetKey("c/0"), "taken"}}});
+    std::vector<Task<Result<TransactionResult>>> tasks;
+    for (int index = 0; index < 2 * kKeyCount; ++index) {
+      const std::string key = GetKey(fmt::format("c/{}", index / 2));
+      tasks.push_back(
+          store_.Execute({.comparisons = {{key, 0}},
+                          .puts = {{key, std::to_string(index)}, {GetKey("shared"), ""}}}));
+    }
+    const auto results = loop_.RunTask(WhenAll(std::move(tasks)));
+    for (int index = 0; index < 2 * kKeyCount; ++index) {
+      const KeyValue entry = Read({GetKey(fmt::format("c/{}", index / 2))}).entries.at(0);
+      if (!GetValue(results[index]).is_applied) continue;
+      EXPECT_EQ(entry.value, std::to_string(index));
+      EXPECT_EQ(entry.revision, results[index]->revision);
+    }
+  }
+
+  EpollLoop& loop_;
+  KeyValueStore& store_;
+  std::string prefix_;
+};
+
+void CheckStore(EpollLoop& loop, KeyValueStore& store) {
+  StoreContract(loop, store, "/direct/").Check();
+  meta::BatchingStore batching_store(loop, store);
+  StoreContract(loop, batching_store, "/batched/").Check();
+
+  const auto get_code = [&](const Transaction& transaction) {
+    return loop.RunTask(store.Execute(transaction)).status().code();
+  };
+  EXPECT_EQ(get_code({.puts = {{"/k", "1"}, {"/k", "2"}}}), EINVAL);
+  EXPECT_EQ(get_code({.puts = {{"/k", "1"}}, .deletions = {{"/k"}}}), EINVAL);
+  EXPECT_EQ(get_code({.reads = std::vector(kMaxTransactionOperationCount, KeyRange{"/k"})}), 0);
+  EXPECT_EQ(get_code({.reads = std::vector(kMaxTransactionOperationCount + 1, KeyRange{"/k"})}),
+            EINVAL);
+}
+
+TEST(MemoryStoreTest, MeetsTheContract) {
+  const auto loop = GetValue(EpollLoop::Create());
+  MemoryDatabase database;
+  MemoryStore store(*loop, database);
+  CheckStore(*loop, store);
+}
+
+class EtcdStoreTest : public EtcdFixture {
+ protected:
+  EtcdStoreTest() : EtcdFixture(1) {}
+};
+
+TEST_F(EtcdStoreTest, MeetsTheContract) {
+  CheckStore(*loop_, *ConnectToEtcd(GetCertificateDirectory()));
+}
+
+}  // namespace
+}  // namespace stripeflow::test
