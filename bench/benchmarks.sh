@@ -1,0 +1,143 @@
+# shellcheck shell=bash
+# The workloads of docs/performance.md. Each function sets the variables of measurement.sh.
+# shellcheck disable=SC2034,SC2154,SC2317
+
+readonly REDUNDANCIES=(parity none)
+readonly PROFILES=(flash array)
+readonly CHECKPOINT=(--processes 256 --total-size 8GiB)
+readonly B2_LARGE=(--processes 64 --pattern file-per-process --transfer-size 1MiB --total-size 2GiB)
+readonly B2_STRIDED=(--processes 64 --pattern strided --transfer-size 47008 --total-size 1GiB)
+
+run_b1() {
+  create_capped_disks 16 1024
+  for profile in "${PROFILES[@]}"; do
+    cap_disks "$profile" 100
+    for redundancy in "${REDUNDANCIES[@]}"; do
+      local cluster_options=(--redundancy "$redundancy")
+      for pattern in file-per-process shared; do
+        for size in 1MiB 16MiB; do
+          measure_checkpoint "B1 $profile $redundancy $pattern $size" "${CHECKPOINT[@]}" \
+            --pattern "$pattern" --transfer-size "$size"
+        done
+      done
+      local read_options=(--processes 96)
+      measure_checkpoint "B1 $profile $redundancy file-per-process 1MiB, 96 readers" "${CHECKPOINT[@]}"
+      read_options=()
+    done
+  done
+}
+
+run_b2() {
+  create_capped_disks 8 1024
+  for profile in "${PROFILES[@]}"; do
+    cap_disks "$profile" 100
+    for redundancy in "${REDUNDANCIES[@]}"; do
+      local cluster_options=(--redundancy "$redundancy")
+      measure_checkpoint "B2 $profile $redundancy 1MiB" "${B2_LARGE[@]}"
+      measure_checkpoint "B2 $profile $redundancy strided" "${B2_STRIDED[@]}"
+    done
+  done
+}
+
+# Arguments: DIRECTORY LABEL BENCH_OPTION...
+run_mounted_workloads() {
+  measure_directory "B2 $2 1MiB" "$1" "${B2_LARGE[@]}" "${@:3}"
+  measure_directory "B2 $2 strided" "$1" "${B2_STRIDED[@]}" "${@:3}"
+}
+
+run_b3() {
+  local cluster_options=(--capacity 12GiB)
+  create_plain_disks 1 "$work_directory"
+  measure_raw_rates 8192
+  measure_checkpoint "B3 64 processes 1MiB" --processes 64 --total-size 8GiB
+  measure_checkpoint "B3 4000 processes 64KiB" --processes 4000 --transfer-size 64KiB --total-size 8GiB
+}
+
+run_b4() {
+  create_plain_disks 16 /dev/shm
+  raw_rates='{}'
+  for redundancy in "${REDUNDANCIES[@]}"; do
+    local cluster_options=(--redundancy "$redundancy" --capacity 768MiB)
+    for size in 16MiB 256MiB; do
+      measure_checkpoint "B4 $redundancy $size" --processes 1 --transfer-size "$size" --total-size 8GiB
+    done
+  done
+}
+
+run_b5() {
+  create_capped_disks 1 5120
+  cap_disks flash 100
+  measure_checkpoint "B5 2000 processes 2MiB" --processes 2000 --transfer-size 2MiB --total-size 4000MiB
+}
+
+run_b6() {
+  create_capped_disks 64 640
+  cap_disks flash 25
+  for redundancy in "${REDUNDANCIES[@]}"; do
+    local cluster_options=(--redundancy "$redundancy")
+    measure_checkpoint "B6 $redundancy" --processes 4000 --transfer-size 4MiB --total-size 32000MiB
+  done
+}
+
+run_b7() {
+  local write_fault=slow_first_disk read_fault=slow_first_disk
+  slow_first_disk() { sleep 1 && cap_disk 0 "$profile" 10; }
+  prepare_phase() { cap_disk 0 "$profile" 100; }
+  create_capped_disks 16 1024
+  for profile in "${PROFILES[@]}"; do
+    cap_disks "$profile" 100
+    for pattern in file-per-process shared; do
+      measure_checkpoint "B7 $profile $pattern" "${CHECKPOINT[@]}" --pattern "$pattern" --transfer-size 4MiB
+    done
+    measure_checkpoint "B7 $profile without avoidance" "${CHECKPOINT[@]}" --transfer-size 4MiB \
+      --avoid-stragglers=false
+  done
+  prepare_phase() { :; }
+}
+
+run_b8() {
+  restart_first_server() {
+    sleep 2
+    kill -KILL "$(get_status | jq '.servers[0].pid')"
+    sleep 5
+    start_cluster
+  }
+  create_capped_disks 16 1024
+  cap_disks flash 100
+  measure_checkpoint "B8 healthy" "${CHECKPOINT[@]}" --transfer-size 4MiB
+  local write_fault=restart_first_server read_fault=restart_first_server
+  measure_checkpoint "B8 server down for 5 s" "${CHECKPOINT[@]}" --transfer-size 4MiB
+}
+
+# Keeps two checkpoints while the third is written, which fills 80% of the capacity.
+run_b9() {
+  local cluster_options=(--capacity 1GiB) round write_result reader_pid
+  local workload=(--processes 256 --transfer-size 4MiB --total-size 4GiB)
+  create_capped_disks 16 1280
+  cap_disks flash 100
+  create_cluster
+  "$stripeflow" bench --phase write --name round-0 "${workload[@]}" >/dev/null
+  for round in {1..10}; do
+    "$stripeflow" bench --json --phase read --name "round-$((round - 1))" --skewed-reads \
+      --processes 16 >"$work_directory/cluster/reader.json" &
+    reader_pid=$!
+    write_result=$(run_phase write : --name "round-$round" "${workload[@]}")
+    wait "$reader_pid"
+    record_result "B9 rotation" "$(<"$work_directory/cluster/reader.json")" "$write_result"
+    if ((round >= 2)); then "$stripeflow" rm --recursive "sf:/round-$((round - 2))"; fi
+  done
+}
+
+run_b10() {
+  local workload=(--directory "$work_directory/mount" "${CHECKPOINT[@]}")
+  prepare_phase() { mkdir "$work_directory/mount" && "$stripeflow" mount "$work_directory/mount" >/dev/null; }
+  create_capped_disks 16 1024
+  cap_disks flash 100
+  for size in 1MiB 16MiB; do
+    local launcher=()
+    measure_checkpoint "B10 mount $size" "${workload[@]}" --transfer-size "$size"
+    launcher=("$stripeflow" run --)
+    measure_checkpoint "B10 preload $size" "${workload[@]}" --transfer-size "$size"
+  done
+  prepare_phase() { :; }
+}
