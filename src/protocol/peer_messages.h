@@ -112,9 +112,9 @@ struct WindowRange {
 
 struct ReconcileReply {
   WindowBound next;
-  // Some dead fragments can be freed only after the version floor has passed them.
-  bool waits_for_floor = false;
-  SF_FIELDS(next, waits_for_floor)
+  // Some dead bytes remain until the version floor has passed them, or a disk has free space.
+  bool has_deferred_work = false;
+  SF_FIELDS(next, has_deferred_work)
 };
 
 // Asks a file's coordinator to protect the live fragments and free the dead ones in one window

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "redundancy/fragment_window.h"
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
 
@@ -128,6 +129,7 @@ Task<Status> CatchUp::ApplyFile(const ScannedFile& scanned) {
       if (belongs) records.emplace_back(UpdateFile{file, scanned.state});
     }
   }
+  std::vector<FragmentKey> absent_keys;
   for (const FragmentEntry& entry : scanned.members) {
     SF_CO_RETURN_IF_ERROR(ValidateFragment(entry.fragment, context_.options.chunk_size));
     SF_CO_ASSIGN_OR_RETURN(const auto stored,
@@ -135,9 +137,16 @@ Task<Status> CatchUp::ApplyFile(const ScannedFile& scanned) {
     if (!stored) records.emplace_back(PutFragment{file, entry});
     const bool is_missing = (stored ? stored->entry : entry).state == FragmentState::kMissing;
     if (is_missing) context_.statistics.remaining_bytes += entry.fragment.GetSize();
-    context_.has_lost_records |= !stored || is_missing;
+    if (!stored || is_missing) absent_keys.push_back(entry.fragment.GetKey());
   }
-  co_return co_await AppendRecords(context_, std::move(records));
+  SF_CO_RETURN_IF_ERROR(co_await AppendRecords(context_, std::move(records)));
+  // A dead fragment proves no loss: it may have been freed before a late group listed it.
+  for (auto key = absent_keys.begin(); key != absent_keys.end() && !context_.has_lost_records;
+       ++key) {
+    SF_CO_ASSIGN_OR_RETURN(const bool is_live, co_await IsFragmentLive(context_.store, file, *key));
+    context_.has_lost_records |= is_live;
+  }
+  co_return Status();
 }
 
 Task<Result<bool>> CatchUp::BelongsToServerSet(const ScannedFile& scanned) {

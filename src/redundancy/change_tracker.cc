@@ -162,7 +162,7 @@ Task<ChangeTracker::JobResult> ChangeTracker::Reconcile(JobKey key, Job job) {
   const bool is_old = job.retry_delay == kMaxRetryDelayCount * context_.options.quiet_period;
   const Duration delay =
       is_old ? std::max(job.retry_delay, context_.options.version_lifetime / 8) : job.retry_delay;
-  co_return progress.waits_for_floor ? std::optional(delay) : std::nullopt;
+  co_return progress.has_deferred_work ? std::optional(delay) : std::nullopt;
 }
 
 Task<ChangeTracker::JobResult> ChangeTracker::Release(JobKey key, Job job) {

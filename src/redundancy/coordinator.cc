@@ -55,11 +55,18 @@ Task<Result<ReconcileReply>> Coordinator::RunPass(FileId file, WindowRange range
   SF_CO_RETURN_IF_ERROR(co_await pass.Collect(range));
   const WindowPlan protection = PlanProtection(pass.state());
   ReconcileReply reply{pass.end(), protection.waits_for_floor};
-  SF_CO_RETURN_IF_ERROR(co_await pass.Execute(protection));
+  const Status status = co_await pass.Execute(protection);
+  if (status.code() == ENOSPC) {
+    const WindowPlan freeing = PlanFreeing(pass.state());
+    SF_CO_RETURN_IF_ERROR(co_await pass.Execute(freeing));
+  }
+  SF_CO_RETURN_IF_ERROR(status);
   if (!HasDeadBytes(pass.state())) co_return reply;
   if (!protection.IsEmpty()) SF_CO_RETURN_IF_ERROR(co_await pass.Collect(range));
   const WindowPlan compaction = PlanCompaction(pass.state());
-  SF_CO_RETURN_IF_ERROR(co_await pass.Execute(compaction));
+  const Status compacted = co_await pass.Execute(compaction);
+  if (compacted.code() != ENOSPC) SF_CO_RETURN_IF_ERROR(compacted);
+  reply.has_deferred_work |= !compacted.ok();
   reply.next = std::min(reply.next, pass.end());
   co_return reply;
 }
@@ -91,7 +98,7 @@ Task<Status> ReconcileRange(RedundancyContext& context, FileId file, TimePoint c
     SF_CO_ASSIGN_OR_RETURN(const ReconcileReply reply,
                            co_await context.peers.Call(coordinator, request, kReconcileTimeout));
     progress.range.start = reply.next;
-    progress.waits_for_floor |= reply.waits_for_floor;
+    progress.has_deferred_work |= reply.has_deferred_work;
     co_await context.throttle.YieldToForeground(start_time);
   }
   co_return Status();

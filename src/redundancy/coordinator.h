@@ -37,7 +37,7 @@ class Coordinator {
 
 struct ReconcileProgress {
   WindowRange range;  // What remains.
-  bool waits_for_floor = false;
+  bool has_deferred_work = false;
 };
 
 // Has the coordinator of `file` reconcile `progress.range`, in passes that begin after

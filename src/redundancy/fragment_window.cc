@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "redundancy/store_access.h"
 #include "redundancy/winner_sweep.h"
 
 namespace stripeflow {
@@ -108,6 +109,15 @@ Task<Result<LocalWindow>> ListWindow(Store& store, FileId file, ServerId home, W
     }
     limit = listed.size() / 2;
   }
+}
+
+Task<Result<bool>> IsFragmentLive(Store& store, FileId file, FragmentKey key) {
+  const WindowRange range{WindowBound::FromKey(key), WindowBound::FromKey(GetNextKey(key))};
+  SF_CO_ASSIGN_OR_RETURN(const LocalWindow window,
+                         co_await ListWindow(store, file, key.home, range, 1));
+  co_return std::ranges::any_of(window.fragments, [&](const WindowFragment& fragment) {
+    return fragment.entry.fragment.GetKey() == key && !fragment.live_extents.empty();
+  });
 }
 
 std::uint64_t SumSizes(const std::vector<Extent>& extents) {

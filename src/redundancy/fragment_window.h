@@ -20,6 +20,9 @@ struct LocalWindow {
 Task<Result<LocalWindow>> ListWindow(Store& store, FileId file, ServerId home, WindowRange range,
                                      std::size_t limit);
 
+// Whether the fragment exists, and a read would take any byte from it.
+Task<Result<bool>> IsFragmentLive(Store& store, FileId file, FragmentKey key);
+
 std::uint64_t SumSizes(const std::vector<Extent>& extents);
 
 }  // namespace stripeflow

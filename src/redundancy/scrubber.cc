@@ -140,13 +140,9 @@ Task<Result<DamagedFilePage>> Scrubber::HandleListDamaged(ListDamagedRequest req
 
 Task<Result<bool>> Scrubber::HasLostLiveFragment(FileId file) {
   for (const FragmentKey& key : recovery_.ListUnrecoverable(file)) {
-    const WindowRange range{WindowBound::FromKey(key), WindowBound::FromKey(GetNextKey(key))};
-    SF_CO_ASSIGN_OR_RETURN(const LocalWindow window,
-                           co_await ListWindow(context_.store, file, key.home, range, 1));
-    for (const WindowFragment& fragment : window.fragments) {
-      if (fragment.entry.fragment.GetKey() == key && !fragment.live_extents.empty()) co_return true;
-    }
-    if (window.fragments.empty()) recovery_.ForgetUnrecoverable(file, key);
+    SF_CO_ASSIGN_OR_RETURN(const bool is_live, co_await IsFragmentLive(context_.store, file, key));
+    if (is_live) co_return true;
+    recovery_.ForgetUnrecoverable(file, key);
   }
   co_return false;
 }

@@ -186,10 +186,15 @@ Task<Status> WindowPass::BuildGroup(const std::vector<PlannedMember>& members,
         {fragment, trimmed.positions.at(fragment.home), std::nullopt, member.is_provisional});
     std::erase(holders, fragment.home);
   }
-  const ServerId holder = holders[context_.loop.GenerateRandom() % holders.size()];
-  SF_CO_RETURN_IF_ERROR(co_await context_.peers.Call(holder, request, kDataCallTimeout));
+  std::ranges::rotate(holders, holders.begin() + context_.loop.GenerateRandom() % holders.size());
+  Status status;
+  for (const ServerId holder : holders) {
+    const auto reply = co_await context_.peers.Call(holder, request, kDataCallTimeout);
+    status = reply.status();
+    if (status.code() != ENOSPC) break;
+  }
   co_await context_.throttle.YieldToForeground(start_time);
-  co_return Status();
+  co_return status;
 }
 
 Task<Status> WindowPass::FreeGroups(const WindowPlan& plan) {

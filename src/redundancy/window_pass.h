@@ -19,7 +19,7 @@ class WindowPass {
   const WindowState& state() const { return state_; }
   WindowBound end() const { return end_; }
 
-  // `plan` must come from `state()`. Collect again before the next plan.
+  // `plan` must come from `state()`. Collect again before the next plan, except for PlanFreeing.
   Task<Status> Execute(const WindowPlan& plan);
 
  private:

@@ -22,22 +22,28 @@ bool HaveCommonBytes(const std::vector<Extent>& left, const std::vector<Extent>&
   return false;
 }
 
+enum class Goal : std::uint8_t { kFree, kProtect, kCompact };
+
 class Planner {
  public:
-  Planner(const WindowState& state, bool compacts) : state_(state), compacts_(compacts) {
+  Planner(const WindowState& state, Goal goal) : state_(state), goal_(goal) {
     for (const auto& [key, known] : state.fragments) {
       const bool is_final = state.max_member_count == 0 || known.is_below_floor || key.tag != 0;
       items_.emplace_hint(items_.end(), key, Item{&known, SumSizes(known.live_extents), is_final});
     }
-    KeepBytesBehindUnreadableFragments();
     for (const HeldGroup& held : state.groups) {
+      const bool is_complete = IsComplete(held.group);
       for (const GroupMember& member : held.group.members) {
-        if (Item* item = FindItem(member)) item->is_final |= !member.is_provisional;
+        Item* item = FindItem(member);
+        if (item == nullptr) continue;
+        item->is_final |= !member.is_provisional;
+        item->is_in_complete_group |= is_complete;
       }
     }
+    KeepBytesBehindUnprotectedFragments();
     for (const std::size_t index : SortGroupsByPreference()) DecideGroup(index);
     for (auto& [key, item] : items_) DecideFragment(key, item);
-    FormGroups();
+    if (goal != Goal::kFree) FormGroups();
   }
 
   WindowPlan TakePlan() { return std::move(plan_); }
@@ -49,6 +55,7 @@ class Planner {
     std::uint64_t live_size = 0;
     // No writer can still add a group with this fragment and mates that the pass has not seen.
     bool is_final = false;
+    bool is_in_complete_group = false;
     bool is_protected = false;
     bool is_in_kept_group = false;
     bool is_in_freed_group = false;
@@ -65,10 +72,20 @@ class Planner {
     return found == items_.end() ? nullptr : &found->second;
   }
 
-  // An unreadable fragment cannot be protected, so it does not replace what it hides.
-  void KeepBytesBehindUnreadableFragments() {
-    for (const auto& [key, known] : state_.fragments) {
-      if (known.is_readable || known.live_extents.empty()) continue;
+  bool IsComplete(const ParityGroup& group) {
+    return std::ranges::all_of(group.members, [this](const GroupMember& member) {
+      const Item* item = FindItem(member);
+      return item != nullptr && item->known->is_readable;
+    });
+  }
+
+  // A fragment that this plan cannot protect does not replace what it hides.
+  void KeepBytesBehindUnprotectedFragments() {
+    for (const auto& [key, winner] : items_) {
+      const KnownFragment& known = *winner.known;
+      const bool can_protect =
+          known.is_readable && (goal_ != Goal::kFree || winner.is_in_complete_group);
+      if (can_protect || known.live_extents.empty()) continue;
       const auto end = items_.lower_bound({key.home, known.live_extents.back().end()});
       for (auto hidden = items_.lower_bound({key.home}); hidden != end; ++hidden) {
         Item& item = hidden->second;
@@ -91,18 +108,19 @@ class Planner {
 
   void DecideGroup(std::size_t index) {
     const ParityGroup& group = state_.groups[index].group;
-    bool is_complete = true;
+
     bool is_useful = false;
     // The last record of a live fragment that is lost. Without it, the loss could become a hole.
     bool is_pinned = false;
     for (const GroupMember& member : group.members) {
       const Item* item = FindItem(member);
-      is_complete &= item != nullptr && item->known->is_readable;
+
       if (item == nullptr || item->live_size == 0) continue;
       is_useful |= !item->is_protected;
       is_pinned |= !item->known->is_readable;
     }
-    const bool protects = is_complete && is_useful && !(compacts_ && IsWasteful(group));
+    const bool protects =
+        IsComplete(group) && is_useful && !(goal_ == Goal::kCompact && IsWasteful(group));
     const bool is_kept = protects || is_pinned;
     for (const GroupMember& member : group.members) {
       Item* item = FindItem(member);
@@ -139,7 +157,7 @@ class Planner {
     if (item.is_protected || !item.known->is_readable) return;
     if (item.known->is_outside && !item.is_in_freed_group) return;
     std::uint64_t size = item.GetSize();
-    if (compacts_ && can_free && size > kMaxWasteRatio * item.live_size) {
+    if (goal_ == Goal::kCompact && can_free && size > kMaxWasteRatio * item.live_size) {
       plan_.trims.push_back({key, item.known->live_extents});
       FreeFragment(key, size - item.live_size);
       size = item.live_size;
@@ -172,7 +190,7 @@ class Planner {
   }
 
   const WindowState& state_;
-  const bool compacts_;
+  const Goal goal_;
   std::map<FragmentKey, Item> items_;
   std::vector<Unprotected> unprotected_;
   WindowPlan plan_;
@@ -182,13 +200,15 @@ class Planner {
 }  // namespace
 
 WindowPlan PlanProtection(const WindowState& state) {
-  return Planner(state, /*compacts=*/false).TakePlan();
+  return Planner(state, Goal::kProtect).TakePlan();
 }
+
+WindowPlan PlanFreeing(const WindowState& state) { return Planner(state, Goal::kFree).TakePlan(); }
 
 WindowPlan PlanCompaction(const WindowState& state) {
   std::uint64_t window_size = 0;
   for (const auto& [key, known] : state.fragments) window_size += known.entry.fragment.GetSize();
-  Planner planner(state, /*compacts=*/true);
+  Planner planner(state, Goal::kCompact);
   if (planner.saved_bytes() < kMinSavedFraction * window_size) return {};
   return planner.TakePlan();
 }

@@ -49,6 +49,9 @@ struct WindowPlan {
 // Protects every live fragment, and frees the groups and fragments that nothing needs.
 WindowPlan PlanProtection(const WindowState& state);
 
+// Frees what is dead without any new group, for when the disks are full.
+WindowPlan PlanFreeing(const WindowState& state);
+
 // Also trims fragments and replaces groups that are partly dead or narrow. The plan is empty if
 // that would save little space.
 WindowPlan PlanCompaction(const WindowState& state);

@@ -76,6 +76,18 @@ TEST_F(WindowPlanTest, FreesDeadGroupAndProtectsItsReplacement) {
   EXPECT_THAT(plan.freed_fragments, ElementsAre(dead));
 }
 
+TEST_F(WindowPlanTest, OnFullDisksFreesOnlyWhatProtectedFragmentsHide) {
+  const FragmentKey dead = AddFragment(0, 0, 0);
+  AddGroup({dead});
+  AddGroup({AddFragment(0, 0)});
+  AddGroup({AddFragment(0, kSize, 0)});
+  AddFragment(0, kSize);
+  const WindowPlan plan = PlanFreeing(state_);
+  EXPECT_THAT(plan.new_groups, IsEmpty());
+  EXPECT_THAT(plan.freed_groups, ElementsAre(0));
+  EXPECT_THAT(plan.freed_fragments, ElementsAre(dead));
+}
+
 TEST_F(WindowPlanTest, KeepsDeadFragmentThatLiveMateNeeds) {
   AddGroup({AddFragment(0, 0, 0), AddFragment(1, 0)});
   EXPECT_TRUE(PlanProtection(state_).IsEmpty());
