@@ -19,6 +19,7 @@ find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
 
 stripeflow_add_subdirectories(src)
+include(packaging/Packaging.cmake)
 if(STRIPEFLOW_BUILD_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)

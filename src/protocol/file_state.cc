@@ -1,6 +1,7 @@
 #include "protocol/file_state.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace stripeflow {
 namespace {
@@ -68,6 +69,7 @@ bool FileState::Merge(const FileState& update) {
     damage_version = update.damage_version;
     is_changed = true;
   }
+  if (update.is_sealed) is_changed |= !std::exchange(is_sealed, true);
   return is_changed;
 }
 

@@ -47,8 +47,10 @@ struct FileState {
   // Not 0 after more disks were lost than parity covers: this server may lack bytes and marks below
   // this version of its own. Such bytes read as EIO until they are overwritten or truncated.
   Version damage_version = 0;
+  // The file is being migrated to other servers. No later write is acknowledged.
+  bool is_sealed = false;
   bool operator==(const FileState&) const = default;
-  SF_FIELDS(is_deleted, marks, truncates, damage_version)
+  SF_FIELDS(is_deleted, marks, truncates, damage_version, is_sealed)
 
   // Returns whether this state changed.
   bool Merge(const FileState& update);

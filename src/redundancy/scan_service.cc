@@ -58,6 +58,7 @@ class ScanPageBuilder {
     if (!CheckRoom(cursor)) return false;
     FileState& output = reply_.files.emplace_back(ScannedFile{cursor.file}).state;
     output.is_deleted = state.is_deleted;
+    output.is_sealed = state.is_sealed;
     // After an unclean shutdown, the event log still has every truncate that the disk lacks.
     for (const Truncate& truncate : state.truncates) {
       if (!request_.is_stale || truncate.revision < cursor.truncate_revision) continue;

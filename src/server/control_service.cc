@@ -32,6 +32,9 @@ ControlService::ControlService(const ServerContext& context, FileEventApplier& e
   RegisterHandler(&ControlService::CommitMark, /*is_write=*/true);
   RegisterHandler(&ControlService::CommitLocations, /*is_write=*/true);
   RegisterHandler(&ControlService::GetSize, /*is_write=*/false);
+  context_.service.HandleCalls<SealRequest>(
+      Access::kPrivileged,
+      [this](CallContext& /*call*/, SealRequest request) { return SealFile(request); });
 }
 
 Task<Result<VersionGrant>> ControlService::GrantVersion(VersionRequest request) {
@@ -46,6 +49,7 @@ Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request) {
   Record record = UpdateFile{request.file.id, {.marks = {request.mark}}};
   SF_CO_ASSIGN_OR_RETURN(const Commit commit,
                          co_await CommitRecord(context_.loop, context_.store, std::move(record)));
+  SF_CO_RETURN_IF_ERROR(CheckCommit(commit));
   co_return WriteAck{commit.position, commit.truncate_revision, get_load_()};
 }
 
@@ -62,7 +66,7 @@ Task<Result<WriteAck>> ControlService::CommitLocations(LocationRequest request) 
   const std::vector<Result<Commit>> commits = co_await WhenAll(std::move(appends));
   WriteAck ack{.load = get_load_()};
   for (const Result<Commit>& commit : commits) {
-    SF_CO_RETURN_IF_ERROR(commit);
+    SF_CO_RETURN_IF_ERROR(CheckCommit(commit));
     ack.position = std::max(ack.position, commit->position);
     ack.truncate_revision = std::max(ack.truncate_revision, commit->truncate_revision);
   }
@@ -88,6 +92,12 @@ Task<Result<Commit>> ControlService::CommitLocation(FileId file, FragmentLocatio
     context_.redundancy.NoteFragment(file, location.fragment.GetKey());
   }
   co_return commit;
+}
+
+Task<Result<EmptyReply>> ControlService::SealFile(SealRequest request) {
+  Record record = UpdateFile{request.file, {.is_sealed = true}};
+  SF_CO_RETURN_IF_ERROR(co_await CommitRecord(context_.loop, context_.store, std::move(record)));
+  co_return EmptyReply();
 }
 
 Task<Result<SizeReply>> ControlService::GetSize(SizeRequest request) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/status_messages.h"
 #include "server/file_event_applier.h"
 #include "server/server_context.h"
 
@@ -24,6 +25,7 @@ class ControlService {
   Task<Result<VersionGrant>> GrantVersion(VersionRequest request);
   Task<Result<WriteAck>> CommitMark(MarkRequest request);
   Task<Result<WriteAck>> CommitLocations(LocationRequest request);
+  Task<Result<EmptyReply>> SealFile(SealRequest request);
   Task<Result<SizeReply>> GetSize(SizeRequest request);
 
   Status CheckLocation(FileId file, const FragmentLocation& location) const;

@@ -30,6 +30,12 @@ struct ServerContext {
   Status CheckMark(const SizeMark& mark) const;
 };
 
+// Whether a client's record may be acknowledged: it is durable and precedes any seal of its file.
+inline Status CheckCommit(const Result<Commit>& commit) {
+  if (!commit.ok() || !commit->is_sealed) return commit.status();
+  return MakeError(EROFS, "the file is being migrated from a draining server; open it again later");
+}
+
 // Decodes the body of `frame`. A malformed body closes `session`.
 template <typename Message>
 std::optional<Message> DecodeOrClose(Session& session, const Frame& frame) {

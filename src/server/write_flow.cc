@@ -177,14 +177,15 @@ void WriteFlow::OnCommit(const Result<Commit>& commit) {
   --pending_append_count_;
   if (!is_active()) return;
   FlowScheduler& scheduler = resources_.scheduler;
-  if (commit.ok()) {
+  const Status commit_status = CheckCommit(commit);
+  if (commit_status.ok()) {
     ack_.position = std::max(ack_.position, commit->position);
     ack_.truncate_revision = std::max(ack_.truncate_revision, commit->truncate_revision);
     if (unreceived_count_ > 0 || pending_append_count_ > 0) return;
   }
   const Status lease_status = resources_.context.lease.Check();
   if (!lease_status.ok()) return scheduler.FailFlow(*this, lease_status);
-  if (!commit.ok()) return scheduler.FailFlow(*this, commit.status());
+  if (!commit_status.ok()) return scheduler.FailFlow(*this, commit_status);
   if (mark_) return AppendMark();
   ack_.load = scheduler.ReportLoad(*this);
   session().Send(stream_id(), ack_);

@@ -146,6 +146,7 @@ Status IndexUpdater::ApplyEntry(const LogEntry& entry, const DataAddress& addres
       if (std::exchange(file->position, position) != position)
         changed_files_.push_back(record.file);
       outcome->truncate_revision = file->state.GetTruncateRevision();
+      outcome->is_sealed = file->state.is_sealed;
     } else {
       Save(MakeKey(KeySpace::kVariable, record.variable), record.value);
       changes_.variables[record.variable] = record.value;

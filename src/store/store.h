@@ -23,7 +23,9 @@ struct StoreIdentity {
 
 struct Commit {
   LogPosition position = 0;
-  Revision truncate_revision = 0;  // Of the record's file.
+  // Of the record's file.
+  Revision truncate_revision = 0;
+  bool is_sealed = false;
 };
 
 struct AppendRequest {
