@@ -28,9 +28,8 @@ Task<Status> WriteToAnyDelegate(WriteSlice& slice, PendingFragment& fragment) {
     fragment.member.delegate = Dependency{.server = delegate};
     StragglerDetector& loads = call.servers().write_stragglers();
     const Duration queue_delay = std::max(loads.GetExpectedTime(delegate), loads.GetMedianDelay());
-    const Status status = co_await RunWithFailoverTimeout(
-        call, delegate, WriteFragmentToDelegate(slice, fragment, delegate),
-        2 * (queue_delay + call.servers().GetFailoverTimeout()));
+    FailoverWatch watch(call, delegate, loads, queue_delay + call.servers().GetCommitTimeout());
+    Status status = co_await watch.Run(WriteFragmentToDelegate(slice, fragment, delegate));
     if (status.ok()) co_return status;
     call.RecordFailover(status);
   }

@@ -32,8 +32,8 @@ class MirroredMarkWriter {
                              co_await GetDependency(mark_.home, RetryPolicy::kAlways));
       SF_CO_ASSIGN_OR_RETURN(const ServerId mirror, co_await ChooseMirror());
       std::optional<RunningTask<Status>> home_copy;
-      Status status = co_await RunWithFailoverTimeout(
-          call_, mirror, SendCopies(home, mirror, home_copy), selector_.GetTimeout());
+      FailoverWatch watch = selector_.MakeWatch(mirror);
+      Status status = co_await watch.Run(SendCopies(home, mirror, home_copy));
       if (status.ok() && home_copy) {
         status = co_await home_copy->Wait();
         if (status.code() != kFencedError) co_return status;

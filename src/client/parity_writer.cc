@@ -104,8 +104,8 @@ Task<Status> WriteParity(WriteSlice& slice, PendingGroup& group) {
     } else if (std::ranges::find(preferred, group.holder) == preferred.end()) {
       group.holder = ChooseServer(call, preferred);
     }
-    const Status status = co_await RunWithFailoverTimeout(
-        call, group.holder, SendParity(slice, group, group.holder), selector.GetTimeout());
+    FailoverWatch watch = selector.MakeWatch(group.holder);
+    Status status = co_await watch.Run(SendParity(slice, group, group.holder));
     if (status.ok()) co_return status;
     if (status.code() == kFencedError) {
       call.RecordFailover(status);

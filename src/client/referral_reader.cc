@@ -11,6 +11,8 @@
 namespace stripeflow::client {
 namespace {
 
+constexpr Duration kMinFetchTimeout = 250ms;
+
 // Calls a server that the read can do without, and gives up if it is down or overdue.
 template <typename Message>
 Task<Result<typename Message::Reply>> CallOptionalSource(Call& call, ServerId server,
@@ -21,10 +23,10 @@ Task<Result<typename Message::Reply>> CallOptionalSource(Call& call, ServerId se
     co_return MakeError(kRetryError, "server {} is unavailable", server);
   }
   StragglerDetector& loads = call.servers().read_stragglers();
-  const Duration timeout = 1s + 3 * std::max(loads.GetExpectedTime(server), loads.GetMedianDelay());
-  co_return co_await RunWithFailoverTimeout(
-      call, server, CallServer(call, server, "fetch", message, RetryPolicy::kOnlyBusy, &payload),
-      timeout);
+  const Duration queue_delay = std::max(loads.GetExpectedTime(server), loads.GetMedianDelay());
+  FailoverWatch watch(call, server, loads, kMinFetchTimeout + 2 * queue_delay);
+  co_return co_await watch.Run(
+      CallServer(call, server, "fetch", message, RetryPolicy::kOnlyBusy, &payload));
 }
 
 Task<Result<ByteVector>> FetchCopy(Call& call, ServerId server, const Fragment& fragment) {
@@ -118,6 +120,8 @@ Task<Result<ByteVector>> LoadFragment(ReadSlice& slice, const FragmentEntry& ent
     Result<ByteVector> data = co_await Reconstruct(slice, entry);
     if (data.ok()) co_return data;
   }
+  // Unlike a fetch, a flow is queued fairly and counts in the load that the home reports.
+  if (entry.state == FragmentState::kStored) co_return Status(ENOENT, "not reconstructed");
   co_return co_await FetchFromHome(slice.call, entry.fragment);
 }
 

@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kRefreshInterval = 1s;
 constexpr Duration kRefreshTimeout = 30s;
-constexpr Duration kMinFailoverTimeout = 50ms;
+constexpr Duration kMinCommitTimeout = 25ms;
 
 }  // namespace
 
@@ -68,11 +68,10 @@ void ServerPool::RecordCommitLatency(ServerId server, Duration latency) {
   if (write_stragglers_.IsSlow(server)) return;
   // The cap keeps a paused server's one long sample from raising the timeout for all.
   const Duration average = commit_latency_.value_or(latency);
-  commit_latency_ = average + (std::min(latency, 2 * GetFailoverTimeout()) - average) / 8;
+  commit_latency_ = average + (std::min(latency, 4 * GetCommitTimeout()) - average) / 8;
 }
 
-Duration ServerPool::GetFailoverTimeout() const {
-  return kMinFailoverTimeout + 3 * commit_latency_.value_or(kMinFailoverTimeout);
+Duration ServerPool::GetCommitTimeout() const { return kMinCommitTimeout + 2 * commit_latency_.value_or(Duration());
 }
 
 }  // namespace stripeflow::client

@@ -34,8 +34,8 @@ class ServerPool {
   bool IsPreferred(ServerId server);
   // Records the time from sending a record to `server` until it was acknowledged.
   void RecordCommitLatency(ServerId server, Duration latency);
-  // The time after which such work moves to another server.
-  Duration GetFailoverTimeout() const;
+  // The time that such a commit rarely exceeds.
+Duration GetCommitTimeout() const;
 
  private:
   Task<> RunRefresh();

@@ -5,6 +5,13 @@
 #include "client/server_request.h"
 
 namespace stripeflow::client {
+namespace {
+
+constexpr Duration kMinProbeTimeout = 100ms;
+// A server whose disk hangs still answers probes.
+constexpr Duration kMinHangTime = 2s;
+
+}  // namespace
 
 std::vector<ServerId> ListPreferredServers(Call& call) {
   std::vector<ServerId> servers = call.layout().servers;
@@ -28,6 +35,22 @@ ServerId ChooseServer(Call& call, const std::vector<ServerId>& candidates) {
   return loads.GetExpectedTime(second) < loads.GetExpectedTime(first) ? second : first;
 }
 
+TimePoint FailoverWatch::StartProbe() {
+  initial_reply_count_ = link_.reply_count();
+  link_.StartProbe();
+  return call_.loop().Now() + kMinProbeTimeout + interval_ / 2;
+}
+
+Status FailoverWatch::CheckServer() {
+  const Duration elapsed = call_.loop().Now() - start_time_;
+  if (link_.reply_count() == initial_reply_count_) {
+    link_.MarkUnresponsive();
+  } else if (!stragglers_.IsSlow(link_.id()) && elapsed < kMinHangTime + 8 * interval_) {
+    return {};
+  }
+  return MakeError(kRetryError, "no answer from server {} within {} ms", link_.id(), elapsed / 1ms);
+}
+
 std::vector<ServerId> ServerSelector::ListPreferred(const std::vector<ServerId>& excluded) const {
   return ExcludeServers(ExcludeServers(ListPreferredServers(call_), excluded), failed_servers_);
 }
@@ -44,8 +67,10 @@ Task<Result<ServerId>> ServerSelector::ChooseFallback(std::vector<ServerId> excl
   co_return ChooseServer(call_, untried);
 }
 
-Duration ServerSelector::GetTimeout() const {
-  return call_.servers().GetFailoverTimeout() * (1 << std::min(timeout_count_, 10));
+FailoverWatch ServerSelector::MakeWatch(ServerId server) const {
+  ServerPool& servers = call_.servers();
+  return {call_, server, servers.write_stragglers(),
+          servers.GetCommitTimeout() * (1 << std::min(timeout_count_, 10))};
 }
 
 Status ServerSelector::RecordFailure(ServerId server, const Status& error) {

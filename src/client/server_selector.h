@@ -18,16 +18,40 @@ std::vector<ServerId> ExcludeServers(std::vector<ServerId> servers, std::vector<
 // the least loaded would send every client to the same server.
 ServerId ChooseServer(Call& call, const std::vector<ServerId>& candidates);
 
-// Runs `task`, which depends only on `server`. After `timeout` it cancels the task, marks the
-// server unresponsive and returns kRetryError. `T` is Status or a Result.
-template <typename T>
-Task<T> RunWithFailoverTimeout(Call& call, ServerId server, Task<T> task, Duration timeout) {
-  RunningTask<T> running(call.loop(), std::move(task));
-  const bool is_done = co_await running.WaitUntil(call.loop().Now() + timeout);
-  if (is_done) co_return running.TakeResult();
-  call.servers().GetLink(server).MarkUnresponsive();
-  co_return MakeError(kRetryError, "no answer from server {} within {} ms", server, timeout / 1ms);
-}
+// Decides when to stop waiting for a server that a call can do without. A server that is merely as
+// busy as the others answers probes, and keeps the work: moving it would add to the load.
+class FailoverWatch {
+ public:
+  // `stragglers` is for the direction of the work, which normally takes less than `interval`.
+  FailoverWatch(Call& call, ServerId server, StragglerDetector& stragglers, Duration interval)
+      : call_(call), link_(call.servers().GetLink(server)), stragglers_(stragglers),
+        interval_(interval), start_time_(call.loop().Now()) {}
+
+  // Runs `task`, or cancels it and returns kRetryError. `T` is Status or a Result.
+  template <typename T>
+  Task<T> Run(Task<T> task) {
+    EventLoop& loop = call_.loop();
+    RunningTask<T> running(loop, std::move(task));
+    for (;;) {
+      bool is_done = co_await running.WaitUntil(loop.Now() + interval_);
+      if (!is_done) is_done = co_await running.WaitUntil(StartProbe());
+      if (is_done) co_return running.TakeResult();
+      SF_CO_RETURN_IF_ERROR(CheckServer());
+    }
+  }
+
+ private:
+  // Returns when the probe's reply is due.
+  TimePoint StartProbe();
+  Status CheckServer();
+
+  Call& call_;
+  ServerLink& link_;
+  StragglerDetector& stragglers_;
+  Duration interval_;
+  TimePoint start_time_;
+  std::uint64_t initial_reply_count_ = 0;
+};
 
 // Tracks the servers that were tried for one record.
 class ServerSelector {
@@ -39,8 +63,8 @@ class ServerSelector {
   // Returns any server but `excluded` that has not failed. When all have, it starts again after a
   // delay, or returns the last error if no failure was transient.
   Task<Result<ServerId>> ChooseFallback(std::vector<ServerId> excluded);
-  // Doubles with each failure, so that a cluster that is slow everywhere still finishes.
-  Duration GetTimeout() const;
+  // Its interval doubles with each failure, so that a cluster that is slow everywhere still finishes.
+  FailoverWatch MakeWatch(ServerId server) const;
   // Returns `error` if no other server can succeed either.
   Status RecordFailure(ServerId server, const Status& error);
 

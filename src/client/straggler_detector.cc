@@ -7,8 +7,10 @@ namespace stripeflow::client {
 namespace {
 
 // Fractions of the median rate. The gap between them prevents flapping.
-constexpr double kSlowRateFraction = 0.5;
-constexpr double kRecoveredRateFraction = 0.8;
+constexpr double kSlowRateFraction = 0.45;
+constexpr double kRecoveredRateFraction = 0.7;
+// How long the median of unchanged reports is reused.
+constexpr Duration kMedianLifetime = 10ms;
 
 template <typename T>
 T SelectElement(std::vector<T>& values, std::size_t rank) {
@@ -23,34 +25,43 @@ Duration StragglerDetector::Load::GetExpectedTime(std::uint64_t size) const {
   return delay + std::chrono::duration_cast<Duration>(size / bytes_per_second * 1s);
 }
 
+bool StragglerDetector::Load::IsSlowerThan(const Load& median) const {
+  if (bytes_per_second == 0) return false;
+  // Servers that were never saturated report no rate; only a far longer queue is evidence then.
+  if (median.bytes_per_second == 0) return delay > 4 * (median.delay + kDelayMargin);
+  return bytes_per_second < kSlowRateFraction * median.bytes_per_second &&
+         delay > median.delay / 2 + kDelayMargin;
+}
+
 void StragglerDetector::AddReport(ServerId server, const LoadReport& load) {
   Server& state = servers_[server];
   state.load = {std::chrono::microseconds(load.queue_delay_us),
                 static_cast<double>(load.rate_kib_per_s) * kKiB};
   state.report_time = clock_.Now();
-  is_median_current_ = false;
+  median_expiry_ = {};
 }
 
 bool StragglerDetector::IsSlow(ServerId server) {
   const auto found = servers_.find(server);
   if (found == servers_.end()) return false;
   Server& state = found->second;
-  const Load& load = state.load;
-  if (load.delay <= kDelayMargin && state.slow_until == TimePoint()) return false;
-
+  if (state.load.delay <= kDelayMargin && state.slow_until == TimePoint()) return false;
+  const TimePoint now = clock_.Now();
   const Load& median = GetMedian();
-  const bool has_rates = load.bytes_per_second > 0 && median.bytes_per_second > 0;
-  const double rate_fraction = has_rates ? load.bytes_per_second / median.bytes_per_second : 0;
-  // Servers that were never saturated report no rate; only a far longer queue is evidence then.
-  const bool has_slow_report =
-      has_rates ? rate_fraction < kSlowRateFraction && load.delay > median.delay + kDelayMargin
-                : load.delay > 4 * (median.delay + kDelayMargin);
-  if (has_slow_report) {
-    state.slow_until = state.report_time + std::max(kMinSlowDuration, load.delay);
-  } else if (rate_fraction > kRecoveredRateFraction || state.slow_until <= clock_.Now()) {
+  if (state.load.IsSlowerThan(median)) {
+    if (has_current_median_ && now - state.report_time <= kMaxReportAge) {
+      state.slow_until = state.report_time + kSlowDuration;
+    }
+  } else if (median.bytes_per_second > 0 &&
+             state.load.bytes_per_second > kRecoveredRateFraction * median.bytes_per_second) {
     state.slow_until = {};
   }
-  return clock_.Now() < state.slow_until;
+  return now < state.slow_until;
+}
+
+bool StragglerDetector::IsSuspect(ServerId server) {
+  const auto found = servers_.find(server);
+  return found != servers_.end() && found->second.load.IsSlowerThan(GetMedian());
 }
 
 bool StragglerDetector::ShouldBypass(ServerId server, std::uint64_t size) {
@@ -63,11 +74,25 @@ Duration StragglerDetector::GetExpectedTime(ServerId server, std::uint64_t size)
   return found == servers_.end() ? Duration() : found->second.load.GetExpectedTime(size);
 }
 
+bool StragglerDetector::HasCurrentMedian() {
+  GetMedian();
+  return has_current_median_;
+}
+
 const StragglerDetector::Load& StragglerDetector::GetMedian() {
-  if (std::exchange(is_median_current_, true)) return median_;
+  const TimePoint now = clock_.Now();
+  if (now < median_expiry_ || servers_.empty()) return median_;
+  median_expiry_ = now + kMedianLifetime;
+  const auto is_current = [&](const auto& entry) {
+    return now - entry.second.report_time <= kMaxReportAge;
+  };
+  const std::size_t current_count = std::ranges::count_if(servers_, is_current);
+  has_current_median_ = current_count >= std::min(kSampleSize, servers_.size());
+
   std::vector<Duration> delays;
   std::vector<double> rates;
   for (const auto& entry : servers_) {
+    if (has_current_median_ && !is_current(entry)) continue;
     const Load& load = entry.second.load;
     delays.push_back(load.delay);
     if (load.bytes_per_second > 0) rates.push_back(load.bytes_per_second);

@@ -9,20 +9,26 @@
 namespace stripeflow::client {
 
 // Finds slow servers by comparing their latest load reports for one direction. A long queue alone
-// is not slow: a server is slow when its queue is longer and its service rate lower than the
-// median's. It needs no history, so a new process can use it during its first call.
+// is not slow: a server is slow when it has a queue and its service rate is far below the
+// median. It needs no history, so a new process can use it during its first call.
 class StragglerDetector {
  public:
   // A server whose expected time is within this margin of the median's keeps its requests.
   static constexpr Duration kDelayMargin = 30ms;
-  // A server stays slow for at least this long after its last slow report.
-  static constexpr Duration kMinSlowDuration = 3s;
+  // A server stays slow for this long after its last slow report, unless its rate recovers.
+  static constexpr Duration kSlowDuration = 30s;
+  // A server becomes slow only in a comparison of this many reports of at most this age. Loads from
+  // different times differ on every server.
+  static constexpr std::size_t kSampleSize = 5;
+  static constexpr Duration kMaxReportAge = 500ms;
 
   explicit StragglerDetector(const Clock& clock) : clock_(clock) {}
 
   void AddReport(ServerId server, const LoadReport& load);
 
   bool IsSlow(ServerId server);
+// Whether the latest reports, however old, suggest that `server` is slow.
+bool IsSuspect(ServerId server);
   // Whether `server` is slow and would finish `size` more bytes later than the median server. A
   // slow server with a short queue is not bypassed, so it keeps the share that it can sustain.
   bool ShouldBypass(ServerId server, std::uint64_t size);
@@ -30,12 +36,15 @@ class StragglerDetector {
   // The time that `server` needs for its queue and `size` more bytes. 0 if it never reported.
   Duration GetExpectedTime(ServerId server, std::uint64_t size = 0) const;
   Duration GetMedianDelay() { return GetMedian().delay; }
-  std::size_t server_count() const { return servers_.size(); }
+  bool HasCurrentMedian();
+std::size_t server_count() const { return servers_.size(); }
 
  private:
   struct Load {
     Duration GetExpectedTime(std::uint64_t size) const;
-    Duration delay{};
+    bool IsSlowerThan(const Load& median) const;
+
+Duration delay{};
     double bytes_per_second = 0;  // 0 if unknown.
   };
   struct Server {
@@ -49,7 +58,8 @@ class StragglerDetector {
   const Clock& clock_;
   std::map<ServerId, Server> servers_;
   Load median_;
-  bool is_median_current_ = true;
+  TimePoint median_expiry_;
+bool has_current_median_ = false;
 };
 
 }  // namespace stripeflow::client

@@ -8,18 +8,22 @@ namespace stripeflow::client {
 namespace {
 
 constexpr Duration kMinCheckInterval = 25ms;
-constexpr Duration kMaxCheckInterval = 1s;
+// The reports that one check requests are still current at the next.
+constexpr Duration kMaxCheckInterval = StragglerDetector::kMaxReportAge * 4 / 5;
 constexpr Duration kMinOverdueTime = 100ms;
-constexpr std::size_t kMinSampleCount = 5;
 
-// A process whose calls touch few servers has nothing to compare the home with.
-void SampleOtherServers(Call& call, const WatchedFlow& flow) {
+// Asks the home for a new report, and other servers if too few have reported recently.
+void RequestReports(Call& call, const WatchedFlow& flow) {
+  ServerLink& home = call.servers().GetLink(flow.home);
+  if (home.CheckResponsive()) home.StartProbe();
   const std::vector<ServerId>& servers = call.layout().servers;
-  const std::size_t sample_count = std::min(kMinSampleCount, servers.size());
-  if (flow.stragglers.server_count() >= sample_count) return;
+  // One more than needed, because a server may be down.
+  const std::size_t count = std::min(StragglerDetector::kSampleSize + 1, servers.size());
+  if (flow.stragglers.HasCurrentMedian() && flow.stragglers.server_count() >= count) return;
   const std::size_t first_index = call.loop().GenerateRandom() % servers.size();
-  for (std::size_t index = first_index; index < first_index + sample_count; ++index) {
-    call.servers().GetLink(servers[index % servers.size()]).StartProbe();
+  for (std::size_t index = first_index; index < first_index + count; ++index) {
+    ServerLink& link = call.servers().GetLink(servers[index % servers.size()]);
+    if (link.CheckResponsive()) link.StartProbe();
   }
 }
 
@@ -42,11 +46,13 @@ Task<std::optional<Status>> RunUnlessSlow(Call& call, WatchedFlow flow, Task<Sta
     if (is_done) co_return running.TakeResult();
     elapsed = loop.Now() - start_time;
     const bool is_overdue = elapsed > 2 * flow.stragglers.GetMedianDelay() + kMinOverdueTime;
-    if ((is_overdue || !flow.has_progress) && flow.stragglers.ShouldBypass(flow.home, flow.size)) {
-      co_return std::nullopt;
-    }
-    if (is_overdue && link.CheckResponsive()) link.StartProbe();
-    if (elapsed > kMinOverdueTime) SampleOtherServers(call, flow);
+    if (flow.has_progress && !is_overdue) continue;
+    if (flow.stragglers.ShouldBypass(flow.home, flow.size)) co_return std::nullopt;
+    // The only server that a process knows is the median, however slow it is.
+    const bool is_unmatched = elapsed > kMinOverdueTime && flow.stragglers.server_count() < 3;
+    const bool is_unconfirmed =
+        flow.stragglers.IsSuspect(flow.home) && !flow.stragglers.IsSlow(flow.home);
+    if (is_overdue || is_unmatched || is_unconfirmed) RequestReports(call, flow);
   }
 }
 

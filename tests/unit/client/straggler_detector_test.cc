@@ -92,7 +92,18 @@ TEST_F(StragglerDetectorTest, RecoveryNeedsAClearlyHigherRate) {
   ASSERT_TRUE(detector_.IsSlow(3));
   Report(3, 1s, 60);
   EXPECT_TRUE(detector_.IsSlow(3));
-  Report(3, 1s, 90);
+  Report(3, 1s, 80);
+  EXPECT_FALSE(detector_.IsSlow(3));
+}
+
+TEST_F(StragglerDetectorTest, OldReportsOfOtherServersOnlyRaiseSuspicion) {
+  ReportAll(0ms, 0);
+  clock_.Advance(1s);
+  Report(3, 2s, 100);
+  EXPECT_TRUE(detector_.IsSuspect(3));
+  EXPECT_FALSE(detector_.IsSlow(3));
+  for (ServerId server = 4; server < 9; ++server) Report(server, 2s, 100);
+  EXPECT_FALSE(detector_.IsSuspect(3));
   EXPECT_FALSE(detector_.IsSlow(3));
 }
 
@@ -100,7 +111,7 @@ TEST_F(StragglerDetectorTest, OldReportExpires) {
   ReportAll(200ms, 100);
   Report(3, 1s, 10);
   ASSERT_TRUE(detector_.IsSlow(3));
-  clock_.Advance(StragglerDetector::kMinSlowDuration);
+  clock_.Advance(StragglerDetector::kSlowDuration);
   EXPECT_FALSE(detector_.IsSlow(3));
 }
 
