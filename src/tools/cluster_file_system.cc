@@ -26,6 +26,7 @@ class ClusterFile final : public FileAccess {
   Status Extend(std::uint64_t size) override { return AddPath(file_.Extend(size), display_path_); }
   // Every write is durable when it returns.
   Status Flush() override { return {}; }
+  bool HasId(std::uint64_t id) const override { return file_.id() == id; }
 
  private:
   const File file_;

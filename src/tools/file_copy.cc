@@ -118,6 +118,9 @@ class BlockCopier {
 
   Status Open(const FileCopy& copy, const CopyOptions& options) {
     SF_ASSIGN_OR_RETURN(source_, copy.source.file_system->Open(copy.source.path, {}));
+    if (!source_->HasId(copy.attributes.id)) {
+      return MakeError(EAGAIN, "{} was replaced during the copy", copy.source.ToString());
+    }
     target_ = std::make_unique<ReplacementFile>(copy, options);
     return target_->Create();
   }

@@ -29,6 +29,8 @@ class FileAccess {
   virtual Status Extend(std::uint64_t size) = 0;
   // Makes the written bytes durable.
   virtual Status Flush() = 0;
+  // Whether this is the file with FileAttributes::id `id`. True if that cannot be told.
+  virtual bool HasId(std::uint64_t /*id*/) const { return true; }
   // Returns false only if the range is known to be a hole.
   virtual bool MayHaveData(std::uint64_t /*offset*/, std::uint64_t /*size*/) { return true; }
   // Evicts the file's clean pages from this host's cache.

@@ -1,0 +1,114 @@
+#include <atomic>
+#include <nlohmann/json.hpp>
+
+#include "cli/command.h"
+#include "cli/output.h"
+#include "cli/progress.h"
+#include "cli/signals.h"
+#include "cluster/cluster_directory.h"
+#include "cluster/drain.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr Duration kCallTimeout = 1min;
+// A further pass picks up the files that were renamed or truncated during the previous one.
+constexpr int kMaxPassCount = 5;
+constexpr std::size_t kMaxPrintedFileCount = 10;
+
+class DrainCommand final : public Command {
+ public:
+  void DefineOptions(OptionSet& options) override {
+    options.AddInteger("id", server_id_, "Server id", 0, kNoServer - 1).Require();
+    options.AddFlag("migrate", migrates_, "Copy the server's files to the other servers now");
+    options.AddFlag("cancel", cancels_, "Let new files use the server again");
+    AddClientConfigOption(options, config_path_);
+    AddJsonOption(options, is_json_);
+  }
+
+  Status Run(const OptionSet& /*options*/) override {
+    if (migrates_ && cancels_) return MakeError(EINVAL, "--migrate contradicts --cancel");
+    SF_ASSIGN_OR_RETURN(config_path_, FindClientConfig(config_path_));
+    SF_ASSIGN_OR_RETURN(monitor_, ClusterMonitor::Create(config_path_));
+    SF_RETURN_IF_ERROR(monitor_->CallMeta(SetDrainingRequest{server_id_, !cancels_}, kCallTimeout));
+    if (cancels_) {
+      PrintResult("active", "New files use it again.");
+      return {};
+    }
+    SF_ASSIGN_OR_RETURN(files_, ListFilesOfServer(*monitor_, server_id_));
+    if (migrates_) SF_RETURN_IF_ERROR(MigrateFiles());
+    if (files_.empty()) return RemoveServer();
+    PrintResult("draining", fmt::format("{} files still use it. Repeat this command once they are "
+                                        "deleted, or pass --migrate.", files_.size()));
+    if (!migrates_) return {};
+    return MakeError(EBUSY, "{} files keep changing, or are unlinked but still open", files_.size());
+  }
+
+ private:
+  Status MigrateFiles() {
+    SF_ASSIGN_OR_RETURN(const auto cluster, ConnectClusterFileSystem({.config_path = config_path_}));
+    ProgressBar progress("migrate");
+    std::uint64_t earlier_size = 0;
+    std::atomic<std::uint64_t> file_size = 0;
+    const auto show_progress = [&](std::uint64_t copied_size) {
+      file_size = copied_size;
+      progress.Update(earlier_size + copied_size, 0);
+      return Status();
+    };
+    // A signal takes effect between files, because a sealed file is read-only until it is replaced.
+    CatchTerminationSignals();
+    for (int pass = 0; pass < kMaxPassCount && !files_.empty(); ++pass) {
+      for (const ListedFile& file : files_) {
+        if (IsTerminationRequested()) return MakeError(EINTR, "interrupted by a signal");
+        if (file.path.empty()) continue;
+        Status status = MigrateFile(*monitor_, *cluster, file, show_progress);
+        if (!status.ok() && status.code() != EAGAIN) return status;
+        earlier_size += file_size.exchange(0);
+      }
+      SF_ASSIGN_OR_RETURN(files_, ListFilesOfServer(*monitor_, server_id_));
+    }
+    return {};
+  }
+
+  Status RemoveServer() {
+    SF_RETURN_IF_ERROR(monitor_->CallMeta(RemoveServerRequest{server_id_}, kCallTimeout));
+    // "cluster up" would otherwise start it again.
+    const auto directory = ClusterDirectory::FromClientConfig(config_path_);
+    if (directory.CheckLocalCluster().ok()) SF_RETURN_IF_ERROR(directory.MarkServerRemoved(server_id_));
+    PrintResult("removed", "Its process exits, and its data directory can be deleted.");
+    return {};
+  }
+
+  void PrintResult(const char* state, const std::string& advice) const {
+    std::vector<std::string> paths;
+    paths.reserve(files_.size());
+    for (const ListedFile& file : files_) {
+      paths.push_back(file.path.empty() ? fmt::format("(unlinked, id {})", file.id) : file.path);
+    }
+    if (is_json_) return PrintJson({{"id", server_id_}, {"state", state}, {"files", paths}});
+    fmt::print("Server {} is {}. {}\n", server_id_, state, advice);
+    paths.resize(std::min(paths.size(), kMaxPrintedFileCount));
+    for (const std::string& path : paths) fmt::print("  {}\n", EscapeControlCharacters(path));
+  }
+
+  ServerId server_id_ = 0;
+  bool migrates_ = false;
+  bool cancels_ = false;
+  std::string config_path_;
+  bool is_json_ = false;
+  std::unique_ptr<ClusterMonitor> monitor_;
+  std::vector<ListedFile> files_;
+};
+
+const CommandRegistration<DrainCommand> kRegistration({
+    .name = "server drain",
+    .summary = "Move new and existing files off a storage server, and remove it",
+    .details = "New files leave the server out at once. The server is removed when no file uses it. "
+               "--migrate replaces each file by a copy: a program that has the file open gets an "
+               "error and must open it again, and no acknowledged write is lost. If a migration "
+               "fails, that file stays read-only until the command is repeated.",
+    .examples = {"stripeflow server drain --id 3", "stripeflow server drain --id 3 --migrate"},
+});
+
+}  // namespace
+}  // namespace stripeflow

@@ -1,0 +1,118 @@
+#include "cluster/drain.h"
+
+#include "config/units.h"
+#include "tools/file_copy.h"
+#include "tools/file_tree.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr Duration kCallTimeout = 1min;
+constexpr Duration kSnapshotTimeout = 10s;
+
+// Refuses what would predictably fail after the seal.
+Status CheckCluster(const ClusterSnapshot& snapshot, const ListedFile& file, std::uint64_t size) {
+  SF_RETURN_IF_ERROR(snapshot.metadata_status);
+  for (const ServerId id : file.layout.servers) {
+    const ServerSnapshot* server = snapshot.FindServer(id);
+    if (server == nullptr || server->GetState() != "healthy") {
+      return MakeError(EHOSTDOWN, "server {} is not healthy; restart or replace it first", id);
+    }
+  }
+  std::uint64_t server_count = 0;
+  std::uint64_t min_available_size = kMaxFileSize;
+  for (const ServerSnapshot& server : snapshot.servers) {
+    if (server.info.is_draining || !server.IsServing()) continue;
+    ++server_count;
+    min_available_size = std::min(min_available_size, server.status->space.available_bytes);
+  }
+  const std::uint64_t parity_count = file.layout.redundancy == Redundancy::kParity ? 1 : 0;
+  if (server_count <= parity_count) {
+    return MakeError(ENOSPC, "{} servers are not draining, and the file needs {}", server_count,
+                     parity_count + 1);
+  }
+  const std::uint64_t data_count = std::min<std::uint64_t>(server_count - parity_count, file.layout.stripe_count);
+  if (size / data_count <= min_available_size) return {};
+  return MakeError(ENOSPC, "a copy needs {} on each server, and one has only {}",
+                   FormatSize(size / data_count), FormatSize(min_available_size));
+}
+
+Status SealFile(ClusterMonitor& monitor, const ClusterSnapshot& snapshot, const ListedFile& file) {
+  const SealRequest request{file.id};
+  std::vector<Task<Result<EmptyReply>>> calls;
+  calls.reserve(file.layout.servers.size());
+  for (const ServerId id : file.layout.servers) {
+    Channel& channel = monitor.GetChannel(snapshot.FindServer(id)->info);
+    calls.push_back(channel.Call(request, monitor.loop().Now() + kCallTimeout));
+  }
+  for (const Result<EmptyReply>& reply : monitor.loop().RunTask(WhenAll(std::move(calls)))) {
+    SF_RETURN_IF_ERROR(reply);
+  }
+  return {};
+}
+
+Result<FileInfo> LookUpFile(ClusterMonitor& monitor, PathReference path) {
+  return monitor.CallMeta(LookupRequest{std::move(path)}, kCallTimeout);
+}
+
+// The rename fails if `original` has been renamed or truncated since it was looked up.
+Status ReplaceFile(ClusterMonitor& monitor, FileSystem& cluster, const FileInfo& original,
+                   const std::string& copy_path) {
+  SF_ASSIGN_OR_RETURN(const FileInfo latest, LookUpFile(monitor, {original.id}));
+  SF_RETURN_IF_ERROR(cluster.SetAttributes(
+      copy_path, {latest.mode, latest.uid, latest.gid, latest.access_time_ns, latest.modification_time_ns}));
+  SF_ASSIGN_OR_RETURN(const FileInfo copy, LookUpFile(monitor, {.path = copy_path}));
+  const RenameRequest request{.source = {copy.parent, copy.name},
+                              .target = {original.parent, original.name},
+                              .expected_source = GetEntryVersion(copy),
+                              .expected_target = GetEntryVersion(original)};
+  return monitor.CallMeta(request, kCallTimeout).status();
+}
+
+Status SealAndReplace(ClusterMonitor& monitor, FileSystem& cluster, const ListedFile& file,
+                      const CopyOptions& options) {
+  SF_ASSIGN_OR_RETURN(FileAttributes attributes, cluster.Stat(file.path));
+  const ClusterSnapshot snapshot = monitor.TakeSnapshot(kSnapshotTimeout);
+  SF_RETURN_IF_ERROR(CheckCluster(snapshot, file, attributes.size));
+  SF_RETURN_IF_ERROR(SealFile(monitor, snapshot, file));
+
+  SF_ASSIGN_OR_RETURN(const FileInfo original, LookUpFile(monitor, {file.id}));
+  SF_ASSIGN_OR_RETURN(attributes, cluster.Stat(file.path));
+  if (attributes.id != file.id || original.parent == 0) return MakeError(EAGAIN, "it was renamed");
+  const std::string copy_path = MakeTemporaryPath(file.path);
+  SF_RETURN_IF_ERROR(CopyFiles({{{&cluster, file.path}, {&cluster, copy_path}, attributes}}, options));
+  Status status = ReplaceFile(monitor, cluster, original, copy_path);
+  if (!status.ok()) std::ignore = cluster.Unlink(copy_path);
+  return status;
+}
+
+}  // namespace
+
+Result<std::vector<ListedFile>> ListFilesOfServer(ClusterMonitor& monitor, ServerId server) {
+  std::vector<ListedFile> files;
+  ListFilesRequest request{.server = server, .includes_paths = true};
+  do {
+    SF_ASSIGN_OR_RETURN(FilePage page, monitor.CallMeta(request, kCallTimeout));
+    std::ranges::move(page.files, std::back_inserter(files));
+    request.first_id = page.next_id;
+  } while (request.first_id != 0);
+  return files;
+}
+
+Status MigrateFile(ClusterMonitor& monitor, FileSystem& cluster, const ListedFile& file,
+                   const std::function<Status(std::uint64_t copied_size)>& on_progress) {
+  // The copy stays private until it has its owner.
+  const CopyOptions options{.umask = 0077,
+                            .stripe_size = file.layout.stripe_size,
+                            .stripe_count = file.layout.stripe_count,
+                            .on_progress = [&](std::uint64_t copied_size, std::uint64_t /*total*/) {
+                              return on_progress(copied_size);
+                            }};
+  const Status status = SealAndReplace(monitor, cluster, file, options);
+  if (status.ok() || LookUpFile(monitor, {file.id}).status().code() == ESTALE) return {};
+  const bool is_changed = status.code() == kPreconditionError || status.code() == ENOENT;
+  return Status(is_changed ? EAGAIN : status.code(), status.message())
+      .WithContext("cannot migrate " + cluster.FormatPath(file.path));
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,1 @@
+stripeflow_add_test(cluster sf_test_support)

@@ -1,0 +1,101 @@
+#include <future>
+
+#include "support/test_cluster.h"
+
+namespace stripeflow::test {
+namespace {
+
+using ::testing::Contains;
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+constexpr OpenOptions kCreate = {.can_write = true, .creates = true};
+
+ByteVector ReadFile(const Client& client, const std::string& path) {
+  const File file = GetValue(client.Open(path));
+  ByteVector bytes(GetValue(file.GetSize()));
+  bytes.resize(GetValue(file.Read(0, bytes)));
+  return bytes;
+}
+
+nlohmann::json Drain(const TestCluster& cluster, Arguments arguments) {
+  arguments.insert(arguments.begin(), {"server", "drain", "--json", "--id"});
+  return ParseJsonOutput(cluster.Run(arguments));
+}
+
+TEST(DrainTest, AServerIsAddedAndAnotherOneRemoved) {
+  const TestCluster cluster({"--servers", "2"});
+  const Client client = cluster.Connect();
+  const ByteVector data = GenerateBytes(9 * kMiB + 1, 1);
+  ASSERT_TRUE(IsOk(GetValue(client.Open("/old", kCreate)).Write(0, data)));
+  ASSERT_TRUE(IsOk(client.SetAttributes("/old", {.mode = 02640, .uid = 12, .modification_time_ns = 5})));
+  EXPECT_TRUE(FailsWith(cluster.Run({"server", "drain", "--id", "9"}), "9"));
+  EXPECT_EQ(Drain(cluster, {"0"})["files"], nlohmann::json({"/old"}));
+  EXPECT_TRUE(FailsWith(cluster.Run({"server", "drain", "--id", "0", "--migrate"}), "needs 2"));
+  EXPECT_EQ(Drain(cluster, {"0", "--cancel"})["state"], "active");
+
+  cluster.Up({"--servers", "3", "--capacity", "1GiB"});
+  EXPECT_EQ(Drain(cluster, {"0", "--migrate"})["state"], "removed");
+  EXPECT_TRUE(WaitUntil([&] { return !cluster.FindPid(Server(0)); }));
+  cluster.Up();
+  EXPECT_EQ(cluster.GetStatus()["servers"].size(), 2U);
+  EXPECT_TRUE(ReadFile(client, "/old") == data);
+  const FileAttributes attributes = GetValue(client.Stat("/old"));
+  EXPECT_THAT(attributes.servers, Not(Contains(0)));
+  EXPECT_EQ(attributes.mode & 07777, 02640U);
+  EXPECT_EQ(attributes.uid, 12U);
+  EXPECT_EQ(attributes.modification_time_ns, 5);
+  EXPECT_EQ(cluster.Run({"ls"}).output, "old\n");
+}
+
+TEST(DrainTest, MigrationKeepsEveryAcknowledgedConcurrentWrite) {
+  const TestCluster cluster({"--servers", "3"});
+  const Client client = cluster.Connect();
+  const File file = GetValue(client.Open("/busy", kCreate));
+  ByteVector expected = GenerateBytes(32 * kMiB, 0);
+  ASSERT_TRUE(IsOk(file.Write(0, expected)));
+
+  // Overwrites leave the size unchanged, so only the seal can keep them from being lost.
+  constexpr std::size_t kWriteSize = 100;
+  std::size_t offset = 0;
+  std::future<Status> writer = std::async(std::launch::async, [&] {
+    for (; offset + kWriteSize <= expected.size(); offset += kWriteSize) {
+      const ByteVector data = GenerateBytes(kWriteSize, offset + 1);
+      SF_RETURN_IF_ERROR(file.Write(offset, data));
+      std::ranges::copy(data, &expected[offset]);
+    }
+    return Status();
+  });
+  EXPECT_EQ(Drain(cluster, {"1", "--migrate"})["state"], "removed");
+  ASSERT_EQ(writer.get().code(), EROFS);
+
+  const ByteVector actual = ReadFile(client, "/busy");
+  ASSERT_EQ(actual.size(), expected.size());
+  // The failed write may have taken effect.
+  std::copy_n(&actual[offset], kWriteSize, &expected[offset]);
+  EXPECT_TRUE(actual == expected);
+}
+
+TEST(MonitoringTest, TopAndDoctorNameAStoppedServer) {
+  const TestCluster cluster({"--servers", "3"});
+  EXPECT_TRUE(IsOk(cluster.Run({"doctor"})));
+  cluster.Kill(Server(2));
+  const CommandResult doctor = cluster.Run({"doctor"});
+  EXPECT_TRUE(FailsWith(doctor, "1 of"));
+  EXPECT_THAT(doctor.output, ::testing::ContainsRegex("error +server-2"));
+  EXPECT_THAT(cluster.Run({"top", "-n", "1", "--interval", "100ms"}).output,
+              ::testing::ContainsRegex("NOTES\n +2  unreachable"));
+  EXPECT_THAT(cluster.Run({"cluster", "status"}).output, HasSubstr("2 of 3 servers are healthy"));
+}
+
+TEST(MonitoringTest, TopShowsTheWriteRate) {
+  const TestCluster cluster({"--servers", "1"});
+  const auto bench = cluster.Spawn({"bench", "--processes", "1", "--transfer-size", "100"});
+  EXPECT_TRUE(WaitUntil([&] {
+    const CommandResult top = cluster.Run({"top", "-n", "1", "--interval", "200ms", "--json"});
+    return ParseJsonOutput(top)["servers"][0]["write_mib_per_s"] > 0;
+  }));
+}
+
+}  // namespace
+}  // namespace stripeflow::test

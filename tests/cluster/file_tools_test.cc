@@ -1,0 +1,106 @@
+#include <filesystem>
+#include <fstream>
+
+#include "support/test_cluster.h"
+
+namespace stripeflow::test {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::HasSubstr;
+
+class FileToolsTest : public ::testing::Test {
+ protected:
+  std::string WriteLocalFile(const std::string& name, std::size_t size, std::uint64_t seed = 1) const {
+    std::string path = cluster_.GetScratchPath(name);
+    fs::create_directories(fs::path(path).parent_path());
+    std::ofstream(path) << AsString(GenerateBytes(size, seed));
+    return path;
+  }
+  // `script` gets the executable as $0 and `argument` as $1.
+  CommandResult RunScript(const std::string& script, const std::string& argument) const {
+    return RunCommand({"bash", "-o", "pipefail", "-ec", script, STRIPEFLOW_EXECUTABLE, argument},
+                      {cluster_.GetConfigVariable()});
+  }
+  CommandResult CompareWithCluster(const std::string& local_path, const std::string& cluster_path) const {
+    return RunScript(fmt::format(R"("$0" cp {} - | cmp - "$1")", cluster_path), local_path);
+  }
+
+  const TestCluster cluster_{{"--servers", "2", "--capacity", "128MiB"}};
+};
+
+TEST_F(FileToolsTest, ATreeSurvivesARoundTrip) {
+  const std::string tree = cluster_.GetScratchPath("tree");
+  for (int index = 0; index < 60; ++index) WriteLocalFile(fmt::format("tree/d{}/f{}", index % 7, index), index * 101, index);
+  WriteLocalFile("tree/[a,b] \n-\xff", 10);
+  const std::string large_path = WriteLocalFile("tree/large", 13 * kMiB + 1);
+  fs::permissions(large_path, fs::perms{0750});
+  fs::last_write_time(large_path, fs::last_write_time(large_path) - 1000min);
+  fs::create_directory(tree + "/empty");
+  fs::create_symlink("d0/missing", tree + "/link");
+
+  EXPECT_TRUE(FailsWith(cluster_.Run({"cp", tree, "sf:/"}), "pass -r"));
+  EXPECT_EQ(ParseJsonOutput(cluster_.Run({"cp", "-rp", tree, "sf:/", "--json"}))["files"], 62);
+  ASSERT_TRUE(IsOk(cluster_.Run({"cp", "-rp", "sf:/tree", "sf:/second"})));
+  const std::string copy = cluster_.GetScratchPath("copy");
+  ASSERT_TRUE(IsOk(cluster_.Run({"cp", "-rp", "sf:/second", copy})));
+  EXPECT_TRUE(IsOk(RunCommand({"diff", "-r", "--no-dereference", tree, copy})));
+  EXPECT_EQ(fs::status(copy + "/large").permissions(), fs::perms{0750});
+  EXPECT_TRUE(fs::last_write_time(copy + "/large") == fs::last_write_time(large_path));
+
+  EXPECT_TRUE(FailsWith(cluster_.Run({"rm", "sf:/tree"}), "pass -r"));
+  EXPECT_TRUE(FailsWith(cluster_.Run({"rm", "-r", "sf:/"}), "refusing"));
+  ASSERT_TRUE(IsOk(cluster_.Run({"rm", "-r", "sf:/tree", "sf:/second/"})));
+  EXPECT_EQ(cluster_.Run({"ls"}).output, "");
+}
+
+TEST_F(FileToolsTest, HolesAreNotStored) {
+  const std::string path = WriteLocalFile("sparse", 1000);
+  fs::resize_file(path, 200 * kMiB);
+  std::ofstream(path, std::ios::app) << "middle";
+  fs::resize_file(path, 400 * kMiB + 1);
+  ASSERT_TRUE(IsOk(cluster_.Run({"cp", path, "sf:/sparse"})));
+  EXPECT_LT(ParseJsonOutput(cluster_.Run({"df", "--json"}))["used_bytes"], 16 * kMiB);
+  EXPECT_TRUE(IsOk(CompareWithCluster(path, "sf:/sparse")));
+}
+
+TEST_F(FileToolsTest, AFailedCopyOrACopyOntoItselfKeepsTheTarget) {
+  const std::string path = WriteLocalFile("small", 5 * kMiB);
+  ASSERT_TRUE(IsOk(cluster_.Run({"cp", path, "sf:/file"})));
+  EXPECT_TRUE(IsOk(cluster_.Run({"cp", "sf:/file", "sf:/./file"})));
+  EXPECT_TRUE(IsOk(cluster_.Run({"cp", path, path})));
+  EXPECT_TRUE(FailsWith(cluster_.Run({"cp", WriteLocalFile("large", 140 * kMiB), "sf:/file"}), "cannot write sf:/file"));
+  EXPECT_EQ(fs::file_size(path), 5 * kMiB);
+  EXPECT_TRUE(IsOk(CompareWithCluster(path, "sf:/file")));
+  EXPECT_EQ(cluster_.Run({"ls"}).output, "file\n");
+}
+
+TEST_F(FileToolsTest, PipesAndDevicesAreStreamed) {
+  const std::string path = WriteLocalFile("input", 9 * kMiB + 5);
+  ASSERT_TRUE(IsOk(RunScript(R"(cat "$1" | "$0" cp - sf:/piped)", path)));
+  EXPECT_TRUE(IsOk(CompareWithCluster(path, "sf:/piped")));
+  EXPECT_TRUE(IsOk(RunScript(R"("$0" cp sf:/piped /dev/stdout >>"$1")", path)));
+  EXPECT_EQ(fs::file_size(path), 2 * (9 * kMiB + 5));
+}
+
+TEST_F(FileToolsTest, NamespaceCommandsReportWhatTheyDid) {
+  ASSERT_TRUE(IsOk(cluster_.Run({"mkdir", "-p", "sf:/a/b", "sf:/a"})));
+  EXPECT_TRUE(FailsWith(cluster_.Run({"mkdir", "sf:/a"}), "/a"));
+  const std::string path = WriteLocalFile("na\x1bme", 123);
+  ASSERT_TRUE(IsOk(cluster_.Run({"cp", path, "sf:/a/b/", "--stripe-size", "1MiB"})));
+  EXPECT_TRUE(FailsWith(cluster_.Run({"cp", path, "sf:/missing/"}), "not a directory"));
+  ASSERT_TRUE(IsOk(cluster_.Run({"mv", "sf:/a/b", "sf:/c"})));
+  EXPECT_TRUE(FailsWith(cluster_.Run({"mv", "sf:/c", "local"}), "must start with sf:"));
+
+  EXPECT_EQ(cluster_.Run({"ls", "-R"}).output, "a\nc\nc/na\\x1bme\n");
+  EXPECT_THAT(cluster_.Run({"ls", "-l", "sf:/c"}).output, HasSubstr(" 123 "));
+  const nlohmann::json entry = ParseJsonOutput(cluster_.Run({"ls", "sf:/c", "--json"}))["entries"][0];
+  EXPECT_EQ(entry["name"], "na\x1bme");
+  EXPECT_EQ(entry["stripe_size"], kMiB);
+  EXPECT_TRUE(FailsWith(cluster_.Run({"stat", "sf:/absent"}), "/absent"));
+  EXPECT_TRUE(FailsWith(cluster_.Run({"rm", "sf:/absent"}), "/absent"));
+  EXPECT_TRUE(IsOk(cluster_.Run({"rm", "-f", "sf:/absent"})));
+}
+
+}  // namespace
+}  // namespace stripeflow::test

@@ -1,0 +1,138 @@
+#include <csignal>
+#include <filesystem>
+
+#include "base/text_file.h"
+#include "config/client_config.h"
+#include "net/tcp_network.h"
+#include "support/test_cluster.h"
+
+namespace stripeflow::test {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+const Arguments kWritePhase = {"bench", "--phase", "write", "--processes", "4", "--total-size", "8MiB"};
+const Arguments kReadPhase = {"bench", "--phase", "read", "--processes", "3"};
+
+TEST(LifecycleTest, StatusListsEachServerAndUpRestartsOnlyTheStoppedOnes) {
+  const TestCluster cluster({"--servers", "3"});
+  const nlohmann::json before = cluster.GetStatus()["servers"];
+  ASSERT_EQ(before.size(), 3U);
+  for (std::uint32_t id = 0; id < 3; ++id) {
+    EXPECT_EQ(before[id]["id"], id);
+    EXPECT_EQ(before[id]["state"], "healthy");
+    EXPECT_EQ(before[id]["pid"], cluster.FindPid(Server(id)).value());
+    EXPECT_TRUE(std::filesystem::is_directory(before[id]["data_directory"].get<std::string>()));
+  }
+  cluster.Kill(Server(1));
+  cluster.Pause(Server(2));
+  const nlohmann::json during = cluster.GetStatus()["servers"];
+  EXPECT_EQ(during[1]["state"], "stopped");
+  EXPECT_TRUE(during[1]["pid"].is_null());
+  EXPECT_EQ(during[2]["state"], "unreachable");
+
+  cluster.Resume(Server(2));
+  cluster.Up();
+  cluster.WaitUntilHealthy();
+  const nlohmann::json after = cluster.GetStatus()["servers"];
+  EXPECT_EQ(after[0]["pid"], before[0]["pid"]);
+  EXPECT_NE(after[1]["pid"], before[1]["pid"]);
+}
+
+TEST(LifecycleTest, DataSurvivesKillingEveryProcess) {
+  const TestCluster cluster({"--servers", "3"});
+  ASSERT_TRUE(IsOk(cluster.Run(kWritePhase)));
+  // The processes may still be exiting when `cluster up` first looks at them.
+  for (const ProcessName name : {Server(0), Server(1), Server(2), Meta(0), Etcd(0)}) {
+    ASSERT_EQ(::kill(cluster.FindPid(name).value(), SIGKILL), 0);
+  }
+  cluster.Up();
+  EXPECT_TRUE(IsOk(cluster.Run(kReadPhase)));
+}
+
+TEST(LifecycleTest, AStoppedClusterRestartsAlthoughItsPortIsTaken) {
+  const TestCluster cluster({"--servers", "1"});
+  ASSERT_TRUE(IsOk(cluster.Run(kWritePhase)));
+  cluster.Down();
+  cluster.Down();
+  EXPECT_EQ(cluster.GetStatus()["servers"][0]["state"], "stopped");
+  const auto loop = GetValue(EpollLoop::Create());
+  const auto network = CreateTcpNetwork(*loop);
+  const std::string address = GetValue(LoadClientConfig(cluster.GetConfigPath())).meta_addresses[0];
+  const auto listener = GetValue(network->Listen(address, [](std::unique_ptr<Socket>) {}));
+  cluster.Up();
+  EXPECT_TRUE(IsOk(cluster.Run(kReadPhase)));
+}
+
+TEST(LifecycleTest, DownNeverSignalsAProcessThatReusesAPid) {
+  const TestCluster cluster({"--servers", "1"});
+  cluster.Kill(Server(0));
+  Subprocess unrelated({"sleep", "600"});
+  const std::string pid_path = cluster.directory().GetPidPath(Server(0));
+  std::string record = GetValue(ReadTextFile(pid_path));
+  record.replace(0, record.find('\n'), std::to_string(unrelated.pid()));
+  ASSERT_TRUE(IsOk(WriteTextFile(pid_path, record)));
+  cluster.Down();
+  EXPECT_TRUE(unrelated.IsRunning());
+}
+
+TEST(LifecycleTest, DownInACopiedDirectoryLeavesTheOriginalRunning) {
+  const TestCluster cluster({"--servers", "1"});
+  const std::string copy_path = cluster.GetScratchPath("copy");
+  std::filesystem::copy(cluster.directory().path(), copy_path, std::filesystem::copy_options::none);
+  std::filesystem::copy(cluster.directory().GetPath("run"), copy_path + "/run");
+  ASSERT_TRUE(IsOk(RunStripeflow({"cluster", "down", "--dir", copy_path})));
+  EXPECT_TRUE(cluster.FindPid(Server(0)));
+}
+
+TEST(LifecycleTest, UpNamesTheCauseOfARefusedServerAndKeepsTheOthers) {
+  const TestCluster cluster({"--servers", "2", "--redundancy", "none", "--lease-duration", "2s"});
+  ASSERT_TRUE(IsOk(cluster.Run(kWritePhase)));
+  cluster.Stop(Server(1));
+  cluster.WipeDisk(Server(1));
+  const CommandResult result = cluster.TryUp();
+  EXPECT_TRUE(FailsWith(result, "server-1 exited: "));
+  EXPECT_THAT(result.error_output, HasSubstr("disk"));
+  EXPECT_TRUE(cluster.FindPid(Server(0)));
+}
+
+TEST(LifecycleTest, UpRefusesToChangeFixedSettings) {
+  const TestCluster cluster({"--servers", "2"});
+  EXPECT_TRUE(FailsWith(cluster.TryUp({"--redundancy", "none"}), "redundancy=parity"));
+  EXPECT_TRUE(FailsWith(cluster.TryUp({"--servers", "1"}), "server drain"));
+  EXPECT_TRUE(FailsWith(cluster.TryUp({"--etcd-members", "3"}), "etcd_members=1"));
+  EXPECT_TRUE(IsOk(cluster.TryUp({"--servers", "2", "--redundancy", "parity"})));
+}
+
+TEST(LifecycleTest, AFailedCreationLeavesNothingRunningAndCanBeRepeated) {
+  const TemporaryDirectory directory;
+  const Arguments up = {"cluster", "up", "--dir", directory.path(), "--servers", "2", "--capacity", "1"};
+  EXPECT_TRUE(FailsWith(RunStripeflow(up), "capacity"));
+  EXPECT_THAT(RunCommand({"ps", "-eww", "-o", "args"}).output, Not(HasSubstr(directory.path())));
+  EXPECT_TRUE(FailsWith(RunStripeflow(up, {"PATH=/nonexistent"}), "etcd-server"));
+}
+
+TEST(LifecycleTest, DisksHoldTheDataAndPathsMayContainAnyCharacter) {
+  const TemporaryDirectory disks;
+  const std::string first_disk = disks.GetPath("a \"b\" $c");
+  const TestCluster cluster({"--disks", first_disk + ',' + disks.GetPath("second")});
+  ASSERT_TRUE(IsOk(cluster.Run(kWritePhase)));
+  const nlohmann::json servers = cluster.GetStatus()["servers"];
+  ASSERT_EQ(servers.size(), 2U);
+  EXPECT_THAT(servers[0]["data_directory"].get<std::string>(), ::testing::StartsWith(first_disk));
+  EXPECT_GT(servers[0]["used_bytes"], 0);
+}
+
+TEST(LifecycleTest, ReplicatedMetadataSurvivesTheLossOfOneOfEach) {
+  const TestCluster cluster({"--servers", "2", "--metas", "2", "--etcd-members", "3"});
+  ASSERT_TRUE(IsOk(cluster.Run(kWritePhase)));
+  cluster.Kill(Etcd(0));
+  cluster.Kill(Meta(0));
+  EXPECT_TRUE(IsOk(cluster.Run(kReadPhase)));
+  cluster.Up();
+  EXPECT_EQ(cluster.GetStatus()["metas"][0]["state"], "healthy");
+}
+
+}  // namespace
+}  // namespace stripeflow::test

@@ -1,0 +1,1 @@
+stripeflow_add_test(cluster_unit sf_cluster sf_test_support)

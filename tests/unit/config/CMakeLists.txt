@@ -1,0 +1,1 @@
+stripeflow_add_test(config sf_config sf_test_support)
