@@ -216,7 +216,7 @@ const CommandRegistration<BenchCommand> kRegistration({
                  "--processes 48",
                  "stripeflow bench --directory /mnt/scratch --fsync-per-write --json",
                  "stripeflow bench --processes 4000 --hosts 250 --host-index $SLURM_PROCID "
-                 "--coordinator node0:7600"},
+                 "--coordinator client0:7600"},
 });
 
 }  // namespace

@@ -39,14 +39,17 @@ class DrainCommand final : public Command {
     if (migrates_) SF_RETURN_IF_ERROR(MigrateFiles());
     if (files_.empty()) return RemoveServer();
     PrintResult("draining", fmt::format("{} files still use it. Repeat this command once they are "
-                                        "deleted, or pass --migrate.", files_.size()));
+                                        "deleted, or pass --migrate.",
+                                        files_.size()));
     if (!migrates_) return {};
-    return MakeError(EBUSY, "{} files keep changing, or are unlinked but still open", files_.size());
+    return MakeError(EBUSY, "{} files keep changing, or are unlinked but still open",
+                     files_.size());
   }
 
  private:
   Status MigrateFiles() {
-    SF_ASSIGN_OR_RETURN(const auto cluster, ConnectClusterFileSystem({.config_path = config_path_}));
+    SF_ASSIGN_OR_RETURN(const auto cluster,
+                        ConnectClusterFileSystem({.config_path = config_path_}));
     ProgressBar progress("migrate");
     std::uint64_t earlier_size = 0;
     std::atomic<std::uint64_t> file_size = 0;
@@ -74,7 +77,8 @@ class DrainCommand final : public Command {
     SF_RETURN_IF_ERROR(monitor_->CallMeta(RemoveServerRequest{server_id_}, kCallTimeout));
     // "cluster up" would otherwise start it again.
     const auto directory = ClusterDirectory::FromClientConfig(config_path_);
-    if (directory.CheckLocalCluster().ok()) SF_RETURN_IF_ERROR(directory.MarkServerRemoved(server_id_));
+    if (directory.CheckLocalCluster().ok())
+      SF_RETURN_IF_ERROR(directory.MarkServerRemoved(server_id_));
     PrintResult("removed", "Its process exits, and its data directory can be deleted.");
     return {};
   }
@@ -103,10 +107,11 @@ class DrainCommand final : public Command {
 const CommandRegistration<DrainCommand> kRegistration({
     .name = "server drain",
     .summary = "Move new and existing files off a storage server, and remove it",
-    .details = "New files leave the server out at once. The server is removed when no file uses it. "
-               "--migrate replaces each file by a copy: a program that has the file open gets an "
-               "error and must open it again, and no acknowledged write is lost. If a migration "
-               "fails, that file stays read-only until the command is repeated.",
+    .details =
+        "New files leave the server out at once. The server is removed when no file uses it. "
+        "--migrate replaces each file by a copy: a program that has the file open gets an "
+        "error and must open it again, and no acknowledged write is lost. If a migration "
+        "fails, that file stays read-only until the command is repeated.",
     .examples = {"stripeflow server drain --id 3", "stripeflow server drain --id 3 --migrate"},
 });
 

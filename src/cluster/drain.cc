@@ -31,7 +31,8 @@ Status CheckCluster(const ClusterSnapshot& snapshot, const ListedFile& file, std
     return MakeError(ENOSPC, "{} servers are not draining, and the file needs {}", server_count,
                      parity_count + 1);
   }
-  const std::uint64_t data_count = std::min<std::uint64_t>(server_count - parity_count, file.layout.stripe_count);
+  const std::uint64_t data_count =
+      std::min<std::uint64_t>(server_count - parity_count, file.layout.stripe_count);
   if (size / data_count <= min_available_size) return {};
   return MakeError(ENOSPC, "a copy needs {} on each server, and one has only {}",
                    FormatSize(size / data_count), FormatSize(min_available_size));
@@ -60,7 +61,8 @@ Status ReplaceFile(ClusterMonitor& monitor, FileSystem& cluster, const FileInfo&
                    const std::string& copy_path) {
   SF_ASSIGN_OR_RETURN(const FileInfo latest, LookUpFile(monitor, {original.id}));
   SF_RETURN_IF_ERROR(cluster.SetAttributes(
-      copy_path, {latest.mode, latest.uid, latest.gid, latest.access_time_ns, latest.modification_time_ns}));
+      copy_path,
+      {latest.mode, latest.uid, latest.gid, latest.access_time_ns, latest.modification_time_ns}));
   SF_ASSIGN_OR_RETURN(const FileInfo copy, LookUpFile(monitor, {.path = copy_path}));
   const RenameRequest request{.source = {copy.parent, copy.name},
                               .target = {original.parent, original.name},
@@ -80,7 +82,8 @@ Status SealAndReplace(ClusterMonitor& monitor, FileSystem& cluster, const Listed
   SF_ASSIGN_OR_RETURN(attributes, cluster.Stat(file.path));
   if (attributes.id != file.id || original.parent == 0) return MakeError(EAGAIN, "it was renamed");
   const std::string copy_path = MakeTemporaryPath(file.path);
-  SF_RETURN_IF_ERROR(CopyFiles({{{&cluster, file.path}, {&cluster, copy_path}, attributes}}, options));
+  SF_RETURN_IF_ERROR(
+      CopyFiles({{{&cluster, file.path}, {&cluster, copy_path}, attributes}}, options));
   Status status = ReplaceFile(monitor, cluster, original, copy_path);
   if (!status.ok()) std::ignore = cluster.Unlink(copy_path);
   return status;

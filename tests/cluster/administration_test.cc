@@ -28,7 +28,8 @@ TEST(DrainTest, AServerIsAddedAndAnotherOneRemoved) {
   const Client client = cluster.Connect();
   const ByteVector data = GenerateBytes(9 * kMiB + 1, 1);
   ASSERT_TRUE(IsOk(GetValue(client.Open("/old", kCreate)).Write(0, data)));
-  ASSERT_TRUE(IsOk(client.SetAttributes("/old", {.mode = 02640, .uid = 12, .modification_time_ns = 5})));
+  ASSERT_TRUE(
+      IsOk(client.SetAttributes("/old", {.mode = 02640, .uid = 12, .modification_time_ns = 5})));
   EXPECT_TRUE(FailsWith(cluster.Run({"server", "drain", "--id", "9"}), "9"));
   EXPECT_EQ(Drain(cluster, {"0"})["files"], nlohmann::json({"/old"}));
   EXPECT_TRUE(FailsWith(cluster.Run({"server", "drain", "--id", "0", "--migrate"}), "needs 2"));

@@ -13,7 +13,8 @@ using ::testing::IsEmpty;
 std::vector<pid_t> WaitForChildren(const Subprocess& process, std::size_t count) {
   std::vector<pid_t> pids;
   EXPECT_TRUE(WaitUntil([&] {
-    std::istringstream words(RunCommand({"ps", "-o", "pid=", "--ppid", std::to_string(process.pid())}).output);
+    std::istringstream words(
+        RunCommand({"ps", "-o", "pid=", "--ppid", std::to_string(process.pid())}).output);
     pids.assign(std::istream_iterator<pid_t>(words), {});
     return pids.size() == count;
   }));
@@ -26,14 +27,15 @@ bool HasExited(pid_t pid) {
 }
 
 // A run that outlasts the test.
-const Arguments kLongRun = {"bench", "--processes", "4", "--transfer-size", "1", "--total-size", "1GiB"};
+const Arguments kLongRun = {"bench", "--processes",  "4",   "--transfer-size",
+                            "1",     "--total-size", "1GiB"};
 
 TEST(BenchTest, VerifiesEachPatternAndRemovesItsFiles) {
   const TestCluster cluster;
   for (const char* pattern : {"file-per-process", "shared", "strided"}) {
     const nlohmann::json result =
-        ParseJsonOutput(cluster.Run({"bench", "--pattern", pattern, "--processes", "7", "--transfer-size",
-                                     "47008", "--total-size", "5MB", "--json"}));
+        ParseJsonOutput(cluster.Run({"bench", "--pattern", pattern, "--processes", "7",
+                                     "--transfer-size", "47008", "--total-size", "5MB", "--json"}));
     EXPECT_EQ(result["verified_bytes"], 5'000'000) << pattern;
     EXPECT_EQ(result["write_calls"], 107);
     EXPECT_GT(result["write_mib_per_s"], 0);
@@ -45,30 +47,35 @@ TEST(BenchTest, VerifiesEachPatternAndRemovesItsFiles) {
 
 TEST(BenchTest, ASeparateReadPhaseDetectsChangedAndMissingBytes) {
   const TestCluster cluster({"--servers", "2"});
-  ASSERT_TRUE(IsOk(cluster.Run({"bench", "--phase", "write", "--processes", "3", "--total-size", "9MiB"})));
-  const Arguments read = {"bench", "--phase", "read", "--processes", "2", "--transfer-size", "2MiB", "--json"};
+  ASSERT_TRUE(
+      IsOk(cluster.Run({"bench", "--phase", "write", "--processes", "3", "--total-size", "9MiB"})));
+  const Arguments read = {"bench", "--phase",         "read", "--processes",
+                          "2",     "--transfer-size", "2MiB", "--json"};
   EXPECT_EQ(ParseJsonOutput(cluster.Run(read))["verified_bytes"], 9 * kMiB);
   EXPECT_TRUE(FailsWith(cluster.Run({"bench", "--phase", "read", "--total-size", "1GiB"}), "9MiB"));
 
-  const File file = GetValue(cluster.Connect().Open("/bench/stripeflow-bench.1", {.can_write = true}));
+  const File file =
+      GetValue(cluster.Connect().Open("/bench/stripeflow-bench.1", {.can_write = true}));
   std::array<std::byte, 1> byte{};
   ASSERT_TRUE(IsOk(file.Read(1234567, byte)));
   byte[0] ^= std::byte{1};
   ASSERT_TRUE(IsOk(file.Write(1234567, byte)));
-  EXPECT_TRUE(FailsWith(cluster.Run(read), "mismatch in sf:/bench/stripeflow-bench.1 at offset=1234567"));
+  EXPECT_TRUE(
+      FailsWith(cluster.Run(read), "mismatch in sf:/bench/stripeflow-bench.1 at offset=1234567"));
   ASSERT_TRUE(IsOk(file.Truncate(1000)));
   EXPECT_TRUE(FailsWith(cluster.Run(read), "short read"));
 }
 
 TEST(BenchTest, PosixModeKeepsFilesThatItDidNotCreate) {
   const TemporaryDirectory directory;
-  const Arguments write = {"bench", "--directory", directory.path(), "--phase", "write",
-                           "--total-size", "2MiB", "--fsync-per-write"};
+  const Arguments write = {"bench", "--directory",  directory.path(), "--phase",
+                           "write", "--total-size", "2MiB",           "--fsync-per-write"};
   ASSERT_TRUE(IsOk(RunStripeflow(write)));
   ASSERT_TRUE(IsOk(RunStripeflow(write)));
   ASSERT_TRUE(IsOk(WriteTextFile(directory.GetPath("bench/notes"), "keep")));
   EXPECT_TRUE(FailsWith(RunStripeflow(write), "notes was not created by the benchmark"));
-  const CommandResult read = RunStripeflow({"bench", "--directory", directory.path(), "--phase", "read", "--json"});
+  const CommandResult read =
+      RunStripeflow({"bench", "--directory", directory.path(), "--phase", "read", "--json"});
   EXPECT_EQ(ParseJsonOutput(read)["verified_bytes"], 2 * kMiB);
 }
 
@@ -92,8 +99,9 @@ TEST(BenchTest, NoRankOutlivesADeadRankOrItsParent) {
 TEST(BenchTest, AFailedCallNamesTheServer) {
   const TestCluster cluster({"--servers", "2"});
   cluster.Pause(Server(1));
-  EXPECT_TRUE(FailsWith(cluster.Run({"bench", "--processes", "2", "--total-size", "4MiB", "--timeout", "2s"}),
-                        "server 1"));
+  EXPECT_TRUE(FailsWith(
+      cluster.Run({"bench", "--processes", "2", "--total-size", "4MiB", "--timeout", "2s"}),
+      "server 1"));
 }
 
 class MultiHostBenchTest : public ::testing::Test {

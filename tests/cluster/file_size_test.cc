@@ -33,7 +33,8 @@ TEST_P(FileSizeTest, SparseFilesHaveExactSizesAndZeroHolesAcrossRestarts) {
   for (const std::uint64_t offset : offsets) {
     SCOPED_TRACE(offset);
     const std::string path = fmt::format("/{}", offset);
-    EXPECT_EQ(ParseJsonOutput(cluster.Run({"stat", "sf:" + path, "--json"}))["size"], offset + data.size());
+    EXPECT_EQ(ParseJsonOutput(cluster.Run({"stat", "sf:" + path, "--json"}))["size"],
+              offset + data.size());
     const File file = GetValue(reader.Open(path));
     const std::uint64_t hole_size = std::min<std::uint64_t>(offset, 300'000);
     ByteVector expected(hole_size);

@@ -11,7 +11,8 @@ using ::testing::HasSubstr;
 
 class FileToolsTest : public ::testing::Test {
  protected:
-  std::string WriteLocalFile(const std::string& name, std::size_t size, std::uint64_t seed = 1) const {
+  std::string WriteLocalFile(const std::string& name, std::size_t size,
+                             std::uint64_t seed = 1) const {
     std::string path = cluster_.GetScratchPath(name);
     fs::create_directories(fs::path(path).parent_path());
     std::ofstream(path) << AsString(GenerateBytes(size, seed));
@@ -22,7 +23,8 @@ class FileToolsTest : public ::testing::Test {
     return RunCommand({"bash", "-o", "pipefail", "-ec", script, STRIPEFLOW_EXECUTABLE, argument},
                       {cluster_.GetConfigVariable()});
   }
-  CommandResult CompareWithCluster(const std::string& local_path, const std::string& cluster_path) const {
+  CommandResult CompareWithCluster(const std::string& local_path,
+                                   const std::string& cluster_path) const {
     return RunScript(fmt::format(R"("$0" cp {} - | cmp - "$1")", cluster_path), local_path);
   }
 
@@ -31,7 +33,8 @@ class FileToolsTest : public ::testing::Test {
 
 TEST_F(FileToolsTest, ATreeSurvivesARoundTrip) {
   const std::string tree = cluster_.GetScratchPath("tree");
-  for (int index = 0; index < 60; ++index) WriteLocalFile(fmt::format("tree/d{}/f{}", index % 7, index), index * 101, index);
+  for (int index = 0; index < 60; ++index)
+    WriteLocalFile(fmt::format("tree/d{}/f{}", index % 7, index), index * 101, index);
   WriteLocalFile("tree/[a,b] \n-\xff", 10);
   const std::string large_path = WriteLocalFile("tree/large", 13 * kMiB + 1);
   fs::permissions(large_path, fs::perms{0750});
@@ -69,7 +72,8 @@ TEST_F(FileToolsTest, AFailedCopyOrACopyOntoItselfKeepsTheTarget) {
   ASSERT_TRUE(IsOk(cluster_.Run({"cp", path, "sf:/file"})));
   EXPECT_TRUE(IsOk(cluster_.Run({"cp", "sf:/file", "sf:/./file"})));
   EXPECT_TRUE(IsOk(cluster_.Run({"cp", path, path})));
-  EXPECT_TRUE(FailsWith(cluster_.Run({"cp", WriteLocalFile("large", 140 * kMiB), "sf:/file"}), "cannot write sf:/file"));
+  EXPECT_TRUE(FailsWith(cluster_.Run({"cp", WriteLocalFile("large", 140 * kMiB), "sf:/file"}),
+                        "cannot write sf:/file"));
   EXPECT_EQ(fs::file_size(path), 5 * kMiB);
   EXPECT_TRUE(IsOk(CompareWithCluster(path, "sf:/file")));
   EXPECT_EQ(cluster_.Run({"ls"}).output, "file\n");
@@ -94,7 +98,8 @@ TEST_F(FileToolsTest, NamespaceCommandsReportWhatTheyDid) {
 
   EXPECT_EQ(cluster_.Run({"ls", "-R"}).output, "a\nc\nc/na\\x1bme\n");
   EXPECT_THAT(cluster_.Run({"ls", "-l", "sf:/c"}).output, HasSubstr(" 123 "));
-  const nlohmann::json entry = ParseJsonOutput(cluster_.Run({"ls", "sf:/c", "--json"}))["entries"][0];
+  const nlohmann::json entry =
+      ParseJsonOutput(cluster_.Run({"ls", "sf:/c", "--json"}))["entries"][0];
   EXPECT_EQ(entry["name"], "na\x1bme");
   EXPECT_EQ(entry["stripe_size"], kMiB);
   EXPECT_TRUE(FailsWith(cluster_.Run({"stat", "sf:/absent"}), "/absent"));

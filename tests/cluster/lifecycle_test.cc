@@ -12,7 +12,8 @@ namespace {
 using ::testing::HasSubstr;
 using ::testing::Not;
 
-const Arguments kWritePhase = {"bench", "--phase", "write", "--processes", "4", "--total-size", "8MiB"};
+const Arguments kWritePhase = {"bench", "--phase",      "write", "--processes",
+                               "4",     "--total-size", "8MiB"};
 const Arguments kReadPhase = {"bench", "--phase", "read", "--processes", "3"};
 
 TEST(LifecycleTest, StatusListsEachServerAndUpRestartsOnlyTheStoppedOnes) {
@@ -107,7 +108,8 @@ TEST(LifecycleTest, UpRefusesToChangeFixedSettings) {
 
 TEST(LifecycleTest, AFailedCreationLeavesNothingRunningAndCanBeRepeated) {
   const TemporaryDirectory directory;
-  const Arguments up = {"cluster", "up", "--dir", directory.path(), "--servers", "2", "--capacity", "1"};
+  const Arguments up = {"cluster",   "up", "--dir",      directory.path(),
+                        "--servers", "2",  "--capacity", "1"};
   EXPECT_TRUE(FailsWith(RunStripeflow(up), "capacity"));
   EXPECT_THAT(RunCommand({"ps", "-eww", "-o", "args"}).output, Not(HasSubstr(directory.path())));
   EXPECT_TRUE(FailsWith(RunStripeflow(up, {"PATH=/nonexistent"}), "etcd-server"));

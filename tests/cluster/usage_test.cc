@@ -17,7 +17,8 @@ TEST(UsageTest, BadArgumentsNameTheCause) {
       {{"cluster", "up"}, "--dir is required"},
       {{"cluster", "up", "--dir"}, "--dir"},
       {{"cluster", "up", "--dir", path, "--sever", "4"}, "unknown option --sever"},
-      {{"cluster", "up", "--dir", path, "--servers", "0"}, "--servers: 0 is below the minimum of 1"},
+      {{"cluster", "up", "--dir", path, "--servers", "0"},
+       "--servers: 0 is below the minimum of 1"},
       {{"cluster", "up", "--dir", path, "--servers", "-3"}, "\"-3\" is not a non-negative integer"},
       {{"cluster", "up", "--dir", path, "--capacity", "5 furlongs"}, "unknown unit \"furlongs\""},
       {{"cluster", "up", "--dir", path, "--redundancy", "raid"}, "\"raid\" is not one of"},
@@ -38,7 +39,8 @@ TEST(UsageTest, BadArgumentsNameTheCause) {
       {{"ls", "--config", path}, "Is a directory"},
       {{"server", "--config", path + "/missing.toml"}, "missing.toml: No such file"}};
   for (const auto& [arguments, message] : expected_messages) {
-    EXPECT_TRUE(FailsWith(RunStripeflow(arguments), message)) << ::testing::PrintToString(arguments);
+    EXPECT_TRUE(FailsWith(RunStripeflow(arguments), message))
+        << ::testing::PrintToString(arguments);
   }
 }
 
@@ -46,8 +48,10 @@ TEST(UsageTest, ABadConfigFileIsReportedWithItsLine) {
   const TemporaryDirectory directory;
   const std::string path = directory.GetPath("bad.toml");
   ASSERT_TRUE(IsOk(WriteTextFile(path, "id = 3\ncapacity = \"lots\"\n")));
-  EXPECT_TRUE(FailsWith(RunStripeflow({"server", "--config", path}), path + ":2: capacity: \"lots\""));
-  EXPECT_TRUE(FailsWith(RunStripeflow({"df"}, {"STRIPEFLOW_CONFIG=" + path}), path + ":1: id: unknown key"));
+  EXPECT_TRUE(
+      FailsWith(RunStripeflow({"server", "--config", path}), path + ":2: capacity: \"lots\""));
+  EXPECT_TRUE(FailsWith(RunStripeflow({"df"}, {"STRIPEFLOW_CONFIG=" + path}),
+                        path + ":1: id: unknown key"));
 }
 
 TEST(UsageTest, EveryCommandHasHelpWithExamples) {
@@ -57,7 +61,8 @@ TEST(UsageTest, EveryCommandHasHelpWithExamples) {
     if (!line.starts_with("  ") || line[2] == ' ') continue;
     const std::string name = line.substr(2, line.find("  ", 2) - 2);
     std::istringstream words(name + " --help");
-    const CommandResult help = RunStripeflow(Arguments(std::istream_iterator<std::string>(words), {}));
+    const CommandResult help =
+        RunStripeflow(Arguments(std::istream_iterator<std::string>(words), {}));
     EXPECT_TRUE(IsOk(help));
     EXPECT_THAT(help.output, ::testing::StartsWith("Usage: stripeflow " + name));
     EXPECT_THAT(help.output, HasSubstr("\nExamples:\n")) << name;
@@ -70,7 +75,8 @@ TEST(UsageTest, AnUnreachableClusterOrAWrongKeyIsAnError) {
   const TestCluster cluster({"--servers", "1"});
   const std::string config_path = cluster.GetScratchPath("client.toml");
   ASSERT_TRUE(IsOk(WriteTextFile(config_path, GetValue(ReadTextFile(cluster.GetConfigPath())))));
-  ASSERT_TRUE(IsOk(WriteTextFile(cluster.GetScratchPath("cluster.key"), std::string(64, '1'), 0600)));
+  ASSERT_TRUE(
+      IsOk(WriteTextFile(cluster.GetScratchPath("cluster.key"), std::string(64, '1'), 0600)));
   EXPECT_TRUE(FailsWith(cluster.Run({"ls", "--config", config_path}), "key"));
   cluster.Stop(Meta(0));
   EXPECT_TRUE(FailsWith(cluster.Run({"ls", "--timeout", "300ms"}), "Connection refused"));

@@ -18,8 +18,10 @@ ByteMap MapBytes(const Checkpoint& checkpoint, const Workload& workload) {
       EXPECT_GT(call->size, 0U);
       EXPECT_LE(call->size, workload.transfer_size);
       for (std::uint64_t index = 0; index < call->size; ++index) {
-        EXPECT_TRUE(bytes.insert({{call->file_index, call->file_offset + index},
-                                  call->checkpoint_offset + index}).second);
+        EXPECT_TRUE(bytes
+                        .insert({{call->file_index, call->file_offset + index},
+                                 call->checkpoint_offset + index})
+                        .second);
       }
     }
   }

@@ -12,7 +12,8 @@ std::vector<ServerId> FindSlowServers(const std::vector<LoadReport>& loads) {
   std::vector<ServerSnapshot> servers;
   servers.reserve(loads.size());
   for (const LoadReport& load : loads) {
-    servers.push_back({{.id = static_cast<ServerId>(servers.size())}, ServerStatus{.writes = {.load = load}}});
+    servers.push_back(
+        {{.id = static_cast<ServerId>(servers.size())}, ServerStatus{.writes = {.load = load}}});
   }
   MarkSlowServers(servers);
   std::vector<ServerId> ids;

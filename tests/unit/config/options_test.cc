@@ -35,7 +35,8 @@ class ConfigFileTest : public ::testing::Test {
 };
 
 TEST_F(ConfigFileTest, AssignsKeysAndResolvesPathsAgainstTheFile) {
-  ASSERT_TRUE(IsOk(Load("\xEF\xBB\xBFpool_size = '64 MiB'\r\nkey_file = 'k'\r\nmeta = ['a:1', 'b:2']")));
+  ASSERT_TRUE(
+      IsOk(Load("\xEF\xBB\xBFpool_size = '64 MiB'\r\nkey_file = 'k'\r\nmeta = ['a:1', 'b:2']")));
   EXPECT_EQ(pool_size_, 64 * kMiB);
   EXPECT_EQ(ring_depth_, 8);
   EXPECT_EQ(key_file_, directory_.GetPath("k"));
@@ -65,7 +66,8 @@ TEST_F(ConfigFileTest, ErrorsNameTheFileLineKeyAndValue) {
 }
 
 TEST_F(ConfigFileTest, SavedValuesLoadUnchanged) {
-  const std::vector<std::string> values = {"a \"b\"\\\n\x7f", "007", "12", "18446744073709551615", "é"};
+  const std::vector<std::string> values = {"a \"b\"\\\n\x7f", "007", "12", "18446744073709551615",
+                                           "é"};
   ConfigFile file = GetValue(ConfigFile::Load(path_));
   file.SetList("meta", values);
   ASSERT_TRUE(IsOk(file.Save()));

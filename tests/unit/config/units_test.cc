@@ -7,17 +7,26 @@ namespace {
 
 TEST(ParseSizeTest, AcceptsEveryDocumentedSpelling) {
   const std::map<std::string, std::uint64_t> expected_sizes = {
-      {"0", 0},           {"47008", 47008},   {"64KiB", 64 * kKiB},
-      {"1 MiB", kMiB},    {"16g", 16 * kGiB}, {"30TB", 30'000'000'000'000},
-      {"1.5k", 1536},     {" 2mib ", 2 * kMiB}, {"7 B", 7},
-      {"0.001kB", 1},     {"8191PiB", std::uint64_t{8191} << 50}};
-  for (const auto& [text, size] : expected_sizes) EXPECT_EQ(GetValue(ParseSize(text)), size) << text;
+      {"0", 0},
+      {"47008", 47008},
+      {"64KiB", 64 * kKiB},
+      {"1 MiB", kMiB},
+      {"16g", 16 * kGiB},
+      {"30TB", 30'000'000'000'000},
+      {"1.5k", 1536},
+      {" 2mib ", 2 * kMiB},
+      {"7 B", 7},
+      {"0.001kB", 1},
+      {"8191PiB", std::uint64_t{8191} << 50}};
+  for (const auto& [text, size] : expected_sizes)
+    EXPECT_EQ(GetValue(ParseSize(text)), size) << text;
 }
 
 TEST(ParseSizeTest, NamesTheTextThatItRejects) {
   for (const char* text : {"", "-1", "MiB", "1.5", "1,000", "1.2.3k", "4 parsecs", "1e6", "0x10",
                            "8192PiB", "99999999999999999999", "1 MiB 2"}) {
-    EXPECT_THAT(ParseSize(text).status().message(), ::testing::StartsWith(fmt::format("\"{}\"", text)));
+    EXPECT_THAT(ParseSize(text).status().message(),
+                ::testing::StartsWith(fmt::format("\"{}\"", text)));
   }
 }
 
