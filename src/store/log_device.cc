@@ -110,13 +110,12 @@ void LogDevice::RecordOutcome(const Status& status) {
 }
 
 void LogDevice::ReportStatistics(StoreStatistics& statistics) const {
-  const TimePoint now = loop_.Now();
   statistics.written_bytes = written_bytes_;
   statistics.read_bytes = read_bytes_;
   statistics.flush_count = flush_count_;
   statistics.flush_time = flush_time_;
-  statistics.write_busy_time = write_timer_.GetTotal(now);
-  statistics.read_busy_time = read_timer_.GetTotal(now);
+  statistics.write_busy_time = GetWriteBusyTime();
+  statistics.read_busy_time = GetReadBusyTime();
 }
 
 }  // namespace stripeflow

@@ -38,6 +38,8 @@ class LogDevice {
   void Flush(Duration max_delay, Disk::Completion on_done);
   Task<Status> WaitForFlush(Duration max_delay);
 
+  Duration GetWriteBusyTime() const { return write_timer_.GetTotal(loop_.Now()); }
+  Duration GetReadBusyTime() const { return read_timer_.GetTotal(loop_.Now()); }
   // Fills in the byte counts, the flush count and the times.
   void ReportStatistics(StoreStatistics& statistics) const;
 

@@ -162,7 +162,9 @@ void LogReader::Complete(Request& request) {
     const std::uint32_t begin = std::max(address.offset, slot.start.offset);
     const std::uint32_t end = std::min(address.offset + address.size, slot.end());
     bytes = slot.bytes().subspan(begin - slot.start.offset, end - begin);
-    slot.unread_size -= end - begin;
+    const std::uint32_t new_size = std::min(slot.unread_size, end - begin);
+    slot.unread_size -= new_size;
+    policy_.RecordDelivery(new_size);
     if (pins.size() > 1) copy.insert(copy.end(), bytes.begin(), bytes.end());
   }
   if (pins.size() > 1) bytes = copy;
@@ -257,31 +259,33 @@ bool LogReader::LoadRequest(const DataAddress& address) {
   return true;
 }
 
-// Adds the prefetch window and the pending neighbours to `gap`, up to the nearest cached slots and
-// by at most `max_size`.
+// Adds the pending neighbours to `gap`, and then prefetches if it is still short. It stops at the
+// nearest cached slots, and adds at most `max_size`.
 LogReader::Range LogReader::ExtendRead(const DataAddress& address, Range gap,
                                        std::size_t max_size) const {
   const std::uint64_t generation = address.generation;
-  const auto max_growth = static_cast<std::uint32_t>(std::min(max_size, kMaxReadSize));
+  const auto size_limit = static_cast<std::uint32_t>(std::min(max_size, kMaxReadSize));
   const Slot* next_slot = cache_->FindFirst({generation, gap.end});
-  std::uint32_t max_end = std::max(gap.end, segments_.GetReadableEnd(address.segment));
+  std::uint32_t max_end =
+      std::min(segments_.GetReadableEnd(address.segment), gap.begin + size_limit);
   if (next_slot != nullptr) max_end = std::min(max_end, next_slot->start.offset);
-  const std::uint32_t min_begin = cache_->FindPreviousEnd({generation, gap.begin});
 
   Range range = gap;
-  if (const std::uint32_t window = std::min(policy_.window_size(), max_growth); window != 0) {
-    // A short distance to the previous slot would otherwise need an operation of its own.
-    const std::uint32_t aligned_begin = gap.begin - gap.begin % window;
-    range.begin = gap.begin - min_begin < window ? min_begin : aligned_begin;
-    range.end = std::min(max_end, std::max(gap.end, range.begin + window));
-  }
-  max_end = std::min(max_end, std::max(range.end, range.begin + max_growth));
   for (auto next = pending_.upper_bound({generation, address.offset});
        next != pending_.end() && next->first <= LogOffset{generation, range.end + kMaxMergeGap};
        ++next) {
     const std::uint32_t end = GetBlockEnd(next->second->address);
     if (end > max_end) break;
     range.end = std::max(range.end, end);
+  }
+
+  const std::uint32_t min_size = std::min(policy_.min_read_size(), size_limit);
+  // A short distance to the previous slot would otherwise need an operation of its own.
+  const std::uint32_t previous_end = cache_->FindPreviousEnd({generation, gap.begin});
+  if (range.end - previous_end <= min_size) range.begin = previous_end;
+  range.end = std::max(range.end, std::min(max_end, range.begin + min_size));
+  if (range.end - range.begin < min_size && range.begin != previous_end) {
+    range.begin = range.end - std::min(min_size, range.end - previous_end);
   }
   return range;
 }
@@ -305,6 +309,7 @@ void LogReader::StartRead(const DataAddress& address, Range range, std::uint32_t
                [this, size, slots = std::move(slots)](const Status& status) {
                  --read_count_;
                  reading_size_ -= size;
+                 policy_.RecordDiskRead(size, device_.GetReadBusyTime());
                  for (Slot* slot : slots) cache_->FinishLoading(*slot, status);
                  Schedule();
                });

@@ -15,14 +15,18 @@ namespace {
 constexpr std::size_t kLookupJobCount = 2;
 constexpr std::size_t kListingJobCount = 1;
 
-bool IsBlockAligned(ByteView bytes) {
-  return !bytes.empty() && bytes.size() % kBlockSize == 0 &&
-         reinterpret_cast<std::uintptr_t>(bytes.data()) % kBlockSize == 0;
+SharedBytes AlignAddress(SharedBytes data) {
+  if (reinterpret_cast<std::uintptr_t>(data.view.data()) % kBlockSize == 0) return data;
+  const auto copy = std::make_shared<BlockBuffer>(data.view.size());
+  std::ranges::copy(data.view, copy->view().begin());
+  return {copy->view(), copy};
 }
 
 PendingAppend MakePendingAppend(LogEntry entry, SharedBytes data, CommitHandler on_commit) {
   entry.data_size = static_cast<std::uint32_t>(data.view.size());
-  entry.is_aligned = IsBlockAligned(data.view);
+  // The layout depends on the size alone, never on an address, so that a simulation replays.
+  entry.is_aligned = entry.data_size != 0 && entry.data_size % kBlockSize == 0;
+  if (entry.is_aligned) data = AlignAddress(std::move(data));
   const std::size_t encoded_size = Encode(entry).size();
   return {.entry = std::move(entry),
           .encoded_size = encoded_size,

@@ -6,9 +6,10 @@ namespace stripeflow {
 namespace {
 
 // The measurements behind these values are in journal/batch-policy.md.
-constexpr std::size_t kMaxWriteCount = 2;
-constexpr std::size_t kMinOverlappingSize = 1 * kMiB;
-constexpr std::size_t kTargetBatchSize = 2 * kMiB;
+constexpr std::size_t kMaxEarlyWriteCount = 2;
+constexpr std::size_t kMaxWriteCount = 5;
+constexpr std::size_t kTargetBatchSize = 2560 * kKiB;
+static_assert(kTargetBatchSize / kBlockSize <= Disk::kMaxBufferCount);
 // Bounds the headers in memory, and the data that recovery must verify.
 constexpr std::size_t kMaxUnflushedBatchCount = 64;
 
@@ -31,7 +32,8 @@ LogWriter::LogWriter(EventLoop& loop, LogDevice& device, const LogGeometry& geom
       segments_(segments),
       listener_(listener),
       cursor_(head),
-      flushed_position_(head.previous_position) {}
+      flushed_position_(head.previous_position),
+      commit_timer_(loop) {}
 
 std::size_t LogWriter::GetMaxRecordSize() const {
   return std::min<std::size_t>(geometry_.segment_size, kMaxBatchSize) - 3 * kBlockSize;
@@ -39,62 +41,86 @@ std::size_t LogWriter::GetMaxRecordSize() const {
 
 void LogWriter::Append(PendingAppend append) {
   queue_.Push(std::move(append));
+  pacer_.RecordArrival(loop_.Now());
   Resume();
 }
 
 void LogWriter::Resume() {
   // Deferring gathers the records of all events that are ready now.
-  if (!std::exchange(is_scheduled_, true)) loop_.Defer(guard_.Bind([this] { WriteBatches(); }));
+  if (!std::exchange(is_scheduled_, true)) loop_.Defer(guard_.Bind([this] { Advance(); }));
 }
 
-bool LogWriter::ShouldWrite() const {
-  if (is_stopped_ || queue_.empty()) return false;
-  return unflushed_.empty() ||
-         (queue_.size() >= kMinOverlappingSize && write_count_ < kMaxWriteCount &&
-          unflushed_.size() < kMaxUnflushedBatchCount);
-}
-
-void LogWriter::WriteBatches() {
+void LogWriter::Advance() {
   is_scheduled_ = is_blocked_ = is_exhausted_ = false;
+  if (is_stopped_) return;
   const std::uint64_t generation = cursor_.generation;
-  while (!is_blocked_ && ShouldWrite()) {
-    Selection selection = SelectRecords();
-    LogCursor next = cursor_;
-    const std::optional<std::uint32_t> segment =
-        selection.ends_segment ? segments_.Open(cursor_.generation + 1) : std::nullopt;
-    if (segment) {
-      next = {.generation = cursor_.generation + 1, .segment = *segment};
-    } else {
-      next.offset += selection.sizer.GetSize();
-      is_blocked_ = selection.entries.empty();
-      is_exhausted_ = is_blocked_ && selection.ends_segment;
-    }
-    if (!is_blocked_) WriteBatch(std::move(selection), next);
-  }
+  while (ShouldWriteEarly()) WriteNextBatch();
+  StartCommitIfDue();
+  FlushIfWritten();
   if (is_blocked_ || cursor_.generation != generation) listener_.HandleSpaceDemand();
+}
+
+bool LogWriter::CanWrite(std::size_t max_write_count) const {
+  return !is_blocked_ && !queue_.empty() && write_count_ < max_write_count &&
+         unflushed_.size() < kMaxUnflushedBatchCount;
+}
+
+bool LogWriter::ShouldWriteEarly() const {
+  return CanWrite(kMaxEarlyWriteCount) && queue_.size() >= pacer_.GetEarlyWriteSize() &&
+         (pacer_.ShouldOverlap() || (committing_count_ == 0 && !IsCommitFull()));
+}
+
+void LogWriter::StartCommitIfDue() {
+  if (committing_count_ != 0 || (unflushed_.empty() && queue_.empty())) return;
+  const TimePoint due_time = pacer_.GetDueTime();
+  if (loop_.Now() < due_time && !IsCommitFull()) {
+    if (!commit_timer_.is_pending()) commit_timer_.StartAt(due_time, [this] { Resume(); });
+    return;
+  }
+  commit_timer_.Cancel();
+  while (CanWrite(kMaxWriteCount) && !IsCommitFull()) WriteNextBatch();
+  if (unflushed_.empty()) return;
+  committing_count_ = unflushed_.size();
+  uncommitted_size_ = 0;
+  pacer_.StartCommit();
+}
+
+void LogWriter::WriteNextBatch() {
+  Selection selection = SelectRecords();
+  LogCursor next = cursor_;
+  const std::optional<std::uint32_t> segment =
+      selection.ends_segment ? segments_.Open(cursor_.generation + 1) : std::nullopt;
+  if (segment) {
+    next = {.generation = cursor_.generation + 1, .segment = *segment};
+  } else {
+    next.offset += selection.sizer.GetSize();
+    is_blocked_ = selection.entries.empty();
+    is_exhausted_ = is_blocked_ && selection.ends_segment;
+  }
+  if (!is_blocked_) WriteBatch(std::move(selection), next);
 }
 
 LogWriter::Selection LogWriter::SelectRecords() {
   // The last block of a segment is kept for a batch without entries that leads to the next one.
   const std::size_t free_size = geometry_.segment_size - cursor_.offset - kBlockSize;
+  const std::size_t target_size = std::min(kTargetBatchSize, pacer_.GetMaxCommitSize());
   Selection selection;
   while (const PendingAppend* candidate = queue_.Peek(segments_)) {
     BatchSizer sizer = selection.sizer;
     sizer.Add(candidate->entry, candidate->encoded_size);
     selection.ends_segment = sizer.GetSize() > free_size;
-    if (selection.ends_segment) break;
-    if (sizer.GetSize() > kTargetBatchSize && !selection.entries.empty()) break;
+    if (selection.ends_segment || sizer.GetSize() > kMaxBatchSize) break;
     selection.sizer = sizer;
     PendingAppend append = queue_.Pop();
     selection.entries.push_back(std::move(append.entry));
     selection.data.push_back(std::move(append.data));
     selection.tickets.push_back(std::move(append.ticket));
+    if (sizer.GetSize() >= target_size) break;
   }
   return selection;
 }
 
 void LogWriter::WriteBatch(Selection selection, const LogCursor& next) {
-  static_assert(kTargetBatchSize / kBlockSize <= Disk::kMaxBufferCount);
   BatchHeader header{geometry_.log_id, cursor_, next, flushed_position_,
                      std::move(selection.entries)};
   header.next.previous_position = ++last_position_;
@@ -110,6 +136,7 @@ void LogWriter::WriteBatch(Selection selection, const LogCursor& next) {
       selection.data[index] = {};
     }
   }
+  uncommitted_size_ += encoded.batch.size;
   unflushed_.push_back({std::move(encoded.batch), std::move(selection.tickets)});
   ++write_count_;
   device_.Write(offset, std::move(buffers),
@@ -124,31 +151,39 @@ void LogWriter::FinishWrite(LogPosition position, const Status& status) {
   if (is_stopped_) return;
   if (!status.ok()) return listener_.HandleFailure(status);
   --write_count_;
-  unflushed_[position - unflushed_.front().batch.header.position()].is_written = true;
-  FlushWrittenBatches();
+  UnflushedBatch& written = unflushed_[position - unflushed_.front().batch.header.position()];
+  written.is_written = true;
+  unmeasured_size_ += written.batch.size;
+  FlushIfWritten();
   Resume();
 }
 
-void LogWriter::FlushWrittenBatches() {
+void LogWriter::FlushIfWritten() {
+  if (is_flushing_ || committing_count_ == 0) return;
   const auto first_unwritten = std::ranges::find(unflushed_, false, &UnflushedBatch::is_written);
-  const auto batch_count = static_cast<std::size_t>(first_unwritten - unflushed_.begin());
-  if (is_flushing_ || batch_count == 0) return;
+  const auto written_count = static_cast<std::size_t>(first_unwritten - unflushed_.begin());
+  if (written_count < committing_count_) return;
+  committing_count_ = written_count;
   is_flushing_ = true;
   device_.Flush(0s,
-                [this, batch_count](const Status& status) { FinishFlush(batch_count, status); });
+                [this, start = loop_.Now()](const Status& status) { FinishCommit(start, status); });
 }
 
-void LogWriter::FinishFlush(std::size_t batch_count, const Status& status) {
+void LogWriter::FinishCommit(TimePoint flush_start, const Status& status) {
   if (is_stopped_) return;
   if (!status.ok()) return listener_.HandleFailure(status);
   is_flushing_ = false;
+  const Duration busy_time = device_.GetWriteBusyTime();
+  const TimePoint now = loop_.Now();
+  pacer_.FinishCommit(now, {.written_size = std::exchange(unmeasured_size_, 0),
+                            .busy_time = busy_time - std::exchange(measured_busy_time_, busy_time),
+                            .flush_time = now - flush_start});
   FlushedBatches flushed;
-  for (; batch_count > 0; --batch_count, unflushed_.pop_front()) {
+  for (; committing_count_ > 0; --committing_count_, unflushed_.pop_front()) {
     flushed.batches.push_back(std::move(unflushed_.front().batch));
     std::ranges::move(unflushed_.front().tickets, std::back_inserter(flushed.tickets));
   }
   flushed_position_ = flushed.batches.back().header.position();
-  FlushWrittenBatches();
   Resume();
   listener_.HandleFlushed(std::move(flushed));
 }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "store/append_queue.h"
+#include "store/commit_pacer.h"
 #include "store/log_device.h"
 
 namespace stripeflow {
@@ -14,9 +15,9 @@ struct FlushedBatches {
   std::vector<AppendTicket> tickets;
 };
 
-// Group commit: gathers queued records into batches, writes each with one disk operation and
-// flushes them. An idle writer sends a single record at once. While the disk is busy, it starts
-// only batches that are large enough to be worth an operation, and those overlap the flush.
+// Group commit: gathers queued records into batches, and writes each with one disk operation. Large
+// batches are written early, on a fast disk also during a flush. A commit writes the remainder of
+// the queue and then flushes; CommitPacer decides when.
 class LogWriter {
  public:
   class Listener {
@@ -58,13 +59,17 @@ class LogWriter {
   };
   struct Selection;
 
-  void WriteBatches();
-  bool ShouldWrite() const;
+  void Advance();
+  bool CanWrite(std::size_t max_write_count) const;
+  bool ShouldWriteEarly() const;
+  bool IsCommitFull() const { return uncommitted_size_ >= pacer_.GetMaxCommitSize(); }
+  void WriteNextBatch();
+  void StartCommitIfDue();
   Selection SelectRecords();
   void WriteBatch(Selection selection, const LogCursor& next);
   void FinishWrite(LogPosition position, const Status& status);
-  void FlushWrittenBatches();
-  void FinishFlush(std::size_t batch_count, const Status& status);
+  void FlushIfWritten();
+  void FinishCommit(TimePoint flush_start, const Status& status);
 
   EventLoop& loop_;
   LogDevice& device_;
@@ -78,6 +83,14 @@ class LogWriter {
   LogPosition flushed_position_;
   std::deque<UnflushedBatch> unflushed_;
   std::size_t write_count_ = 0;
+  // The commit in progress covers this many of `unflushed_`; 0 if there is none.
+  std::size_t committing_count_ = 0;
+  // The size of the batches that no commit covers yet.
+  std::size_t uncommitted_size_ = 0;
+  CommitPacer pacer_;
+  std::uint64_t unmeasured_size_ = 0;
+  Duration measured_busy_time_{};
+  Timer commit_timer_;
   bool is_flushing_ = false;
   bool is_scheduled_ = false;
   bool is_blocked_ = false;

@@ -6,7 +6,7 @@ namespace {
 // Delivered slots are kept, for data that many clients read, up to this fraction of the cache.
 constexpr std::size_t kDeliveredDivisor = 8;
 // A batch header and padding are never read, so this much may remain of a delivered slot.
-constexpr std::int64_t kMaxUnreadSize = 2 * kBlockSize;
+constexpr std::uint32_t kMaxUnreadSize = 2 * kBlockSize;
 
 }  // namespace
 

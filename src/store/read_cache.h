@@ -28,7 +28,7 @@ class ReadCache {
     LogOffset start;
     std::uint32_t size = 0;
     // The bytes that no reader has asked for yet.
-    std::int64_t unread_size = 0;
+    std::uint32_t unread_size = 0;
     bool is_loading = true;
     // Run when loading ends.
     std::vector<Function<void(const Status&)>> waiters;

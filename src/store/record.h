@@ -46,9 +46,10 @@ struct FreeGroup {
 
 // Server-wide durable values, initially 0.
 enum class Variable : std::uint8_t {
-  kEventRevision,   // File events up to this revision are applied.
-  kVersionFloor,    // Writes below this version are refused.
-  kStablePosition,  // Owned by the catch-up.
+  kEventRevision,    // File events up to this revision are applied.
+  kVersionFloor,     // Writes below this version are refused.
+  kStablePosition,   // Owned by the catch-up.
+  kLostFileIdLimit,  // Tombstones of files with lower ids may be lost on every server.
 };
 
 struct SetVariable {

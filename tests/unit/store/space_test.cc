@@ -63,7 +63,7 @@ TEST_F(SpaceTest, RotatingFilesReuseSegmentsWithoutCleaning) {
     ASSERT_OK(Append(MakeDeletion(file - 1)));
   }
   EXPECT_EQ(store->GetStatistics().cleaned_bytes, 0);
-  EXPECT_LT(drive.contents().allocated_size, options.capacity);
+  EXPECT_LT(drive.contents().allocated_size, kFirstSegmentOffset + options.capacity);
   EXPECT_OK(VerifyAll(MakeChunks(30, 100)));
 }
 
