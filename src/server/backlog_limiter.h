@@ -8,7 +8,7 @@
 
 namespace stripeflow {
 
-// Limits the chunks queued in a slow store to what it commits in kMaxDelay. Beyond that, a write
+// Limits the chunks queued in a slow store to what it commits in kMaxDelay. Beyond that, a flow
 // waits in the scheduler, where the oldest call goes first and a client can still hand it off.
 class BacklogLimiter {
  public:
@@ -17,16 +17,18 @@ class BacklogLimiter {
 
   explicit BacklogLimiter(const Clock& clock) : clock_(clock), commit_rate_(clock) {}
 
-  // Returns the `start_time` for FinishAppend.
-  TimePoint StartAppend() {
-    ++pending_count_;
-    commit_rate_.SetBusy(true);
+  // Returns the `start_time` for FinishTransfer.
+  TimePoint StartTransfer(std::uint32_t chunk_count = 1) {
+    pending_count_ += chunk_count;
+    commit_rate_.SetBusy(pending_count_ > 0);
     return clock_.Now();
   }
-  void FinishAppend(TimePoint start_time) {
-    mean_latency_ += (clock_.Now() - start_time - mean_latency_) / kMinChunkCount;
-    commit_rate_.RecordCompletion(1);
-    commit_rate_.SetBusy(--pending_count_ > 0);
+  void FinishTransfer(TimePoint start_time, std::uint32_t chunk_count = 1) {
+    const std::int64_t weight = std::min(chunk_count, kMinChunkCount);
+    mean_latency_ += (clock_.Now() - start_time - mean_latency_) * weight / kMinChunkCount;
+    commit_rate_.RecordCompletion(chunk_count);
+    pending_count_ -= chunk_count;
+    commit_rate_.SetBusy(pending_count_ > 0);
   }
 
   std::uint32_t GetChunkLimit() const {

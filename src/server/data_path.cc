@@ -22,7 +22,8 @@ RedundancyOptions MakeRedundancyOptions(const ServerOptions& options,
           .cluster_key = options.cluster_key,
           .chunk_size = settings.chunk_size,
           .version_lifetime = settings.GetVersionLifetime(),
-          .repair_order = registration.repair};
+          .repair_order = registration.repair,
+          .page_size = options.scan_page_size};
 }
 
 // Connections that the client ended are routine.

@@ -127,6 +127,7 @@ void FlowScheduler::ReleaseBuffers(Flow& flow, std::uint32_t count) {
   flow.buffer_count_ -= count;
   peer.buffer_count -= count;
   used_count_ -= count;
+  if (!flow.is_active_) SetRemainingSize(remaining_size_ - count * buffer_size_);
   if (peer.has_deferred_flows && peer.buffer_count + ring_depth_ <= session_buffer_limit_) {
     peer.has_deferred_flows = false;
     for (const auto& entry : peer.flows) RequestBuffers(*entry.second);
@@ -154,7 +155,7 @@ void FlowScheduler::RecordPeerProgress(FlowPeer& peer) {
 
 void FlowScheduler::RecordTransfer(Flow& flow, std::uint64_t byte_count) {
   counters_.byte_count += byte_count;
-  if (!flow.is_active_) return;
+  if (!flow.is_active_) return service_rate_.RecordCompletion(static_cast<double>(byte_count));
   const std::uint64_t size = std::min(byte_count, flow.remaining_size_);
   flow.remaining_size_ -= size;
   service_rate_.RecordCompletion(static_cast<double>(size));
@@ -192,7 +193,8 @@ void FlowScheduler::EndFlow(Flow& flow) {
   Dequeue(flow);
   flow.is_active_ = false;
   --counters_.active_count;
-  SetRemainingSize(remaining_size_ - flow.remaining_size_);
+  // The disk still works on the buffers of a cancelled flow, so they remain load until released.
+  SetRemainingSize(remaining_size_ - flow.remaining_size_ + flow.buffer_count_ * buffer_size_);
   flow.peer().flows.erase(flow.stream_id());
   flow.OnEnd();
   ScheduleDispatch();
@@ -300,7 +302,7 @@ void FlowScheduler::ScanFlows() {
 
 LoadReport FlowScheduler::GetLoadReport() const {
   return {static_cast<std::uint32_t>(ToMicroseconds(GetQueueDelay())),
-          ClampToUint32(std::ceil(service_rate_.GetRate() / kKiB))};
+          service_rate_.IsSettled() ? ClampToUint32(std::ceil(service_rate_.GetRate() / kKiB)) : 0};
 }
 
 LoadReport FlowScheduler::ReportLoad(Flow& flow) const {

@@ -53,7 +53,7 @@ class FlowScheduler {
   // Whether a peer stalled in the last few seconds, so that more of them may be paused.
   bool HasRecentStall() const { return loop_.Now() < stall_suspicion_end_; }
   std::uint32_t ring_depth() const { return ring_depth_; }
-  // It sets no limit unless the flows report their appends to it.
+  // It sets no limit unless the flows report their disk transfers to it.
   BacklogLimiter& backlog() { return backlog_; }
   LoadReport GetLoadReport() const;
   // GetLoadReport, for a message to the peer of `flow`.

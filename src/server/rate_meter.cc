@@ -6,7 +6,9 @@
 namespace stripeflow {
 namespace {
 
-constexpr double kDecaySeconds = 0.3;
+constexpr double kDecaySeconds = 0.5;
+// The first completions are late and few, because connections are still being set up.
+constexpr double kSettlingSeconds = 0.75;
 // Keeps the ratio of the sums defined across a long idle period or a stalled disk.
 constexpr double kMinDecayFactor = 1e-3;
 constexpr double kMinBusySeconds = 1e-6;
@@ -36,11 +38,14 @@ double RateMeter::GetRate() const {
   return amount_ / std::max(busy_seconds_ + wait_seconds, kMinBusySeconds);
 }
 
+bool RateMeter::IsSettled() const { return total_busy_seconds_ >= kSettlingSeconds; }
+
 void RateMeter::DecaySums() {
   const TimePoint now = clock_.Now();
   const double elapsed_seconds = ToSeconds(now - std::exchange(update_time_, now));
   const double factor = std::max(std::exp(-elapsed_seconds / kDecaySeconds), kMinDecayFactor);
   amount_ *= factor;
+  if (is_busy_) total_busy_seconds_ += elapsed_seconds;
   busy_seconds_ = busy_seconds_ * factor + (is_busy_ ? elapsed_seconds : 0);
 }
 

@@ -15,6 +15,8 @@ class RateMeter {
   void RecordCompletion(double amount);
   // Amount per second, or 0 before the first completion.
   double GetRate() const;
+  // Whether the rate rests on enough busy time to be compared with that of another server.
+  bool IsSettled() const;
 
  private:
   void DecaySums();
@@ -25,6 +27,8 @@ class RateMeter {
   // Exponentially decayed.
   double busy_seconds_ = 0;
   double amount_ = 0;
+  // Not decayed.
+  double total_busy_seconds_ = 0;
 };
 
 inline double ToSeconds(Duration duration) {

@@ -74,8 +74,14 @@ Task<> ReadFlow::LoadWindow(ReadWindow window, WindowSlot slot) {
   const std::shared_ptr<Flow> owner = shared_from_this();
   FlowScheduler& scheduler = resources_.scheduler;
   const std::uint32_t chunk_count = window.chunk_count;
+  // Referrals need no disk time.
+  const std::uint32_t disk_chunk_count = prefers_referrals_ ? 0 : chunk_count;
+  const TimePoint start_time = scheduler.backlog().StartTransfer(disk_chunk_count);
   Result<std::vector<LoadedChunk>> chunks =
       co_await LoadChunks(resources_.context, std::move(window));
+  scheduler.backlog().FinishTransfer(start_time, disk_chunk_count);
+  if (!is_active())
+    scheduler.RecordTransfer(*this, disk_chunk_count * resources_.context.chunk_size);
   Status status = resources_.context.lease.Check();
   if (status.ok()) status = chunks.status();
   if (!status.ok()) scheduler.FailFlow(*this, status);

@@ -47,6 +47,8 @@ struct ServerOptions {
   // A connection is closed after this long without progress in the middle of a frame.
   Duration stall_timeout = 20s;
   FlowOptions flows;
+  // The most fragments per home in one step of a catch-up, rebuild or reconciliation.
+  std::size_t scan_page_size = 512;
 };
 
 }  // namespace stripeflow

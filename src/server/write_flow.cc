@@ -141,7 +141,7 @@ void WriteFlow::AppendChunk(Record record, std::shared_ptr<Chunk> chunk) {
     chunk->key = put->entry.fragment.GetKey();
   may_run_out_of_space_ |= mark_ && !context.store.HasFreeSpace(data.size());
   ++pending_append_count_;
-  chunk->append_time = resources_.scheduler.backlog().StartAppend();
+  chunk->append_time = resources_.scheduler.backlog().StartTransfer();
   auto on_commit = [chunk](Result<Commit> commit) {
     if (WriteFlow* flow = chunk->GetFlow()) flow->OnChunkCommit(*chunk, commit);
   };
@@ -152,7 +152,7 @@ void WriteFlow::AppendChunk(Record record, std::shared_ptr<Chunk> chunk) {
 
 void WriteFlow::OnChunkCommit(const Chunk& chunk, const Result<Commit>& commit) {
   const ServerContext& context = resources_.context;
-  resources_.scheduler.backlog().FinishAppend(chunk.append_time);
+  resources_.scheduler.backlog().FinishTransfer(chunk.append_time);
   if (commit.ok()) resources_.scheduler.RecordTransfer(*this, chunk.data().size());
   if (commit.ok() && chunk.key) {
     if (chunk.key->home != context.server_id) resources_.delegated_size += chunk.data().size();

@@ -139,7 +139,7 @@ TEST_F(MembershipTest, StopsWhileMetadataServiceIsUnreachable) {
 
 TEST(AdvertisedAddressTest, FillsInBoundPortAndRefusesWildcard) {
   EXPECT_EQ(*GetAdvertisedAddress("", "10.0.0.1:7400"), "10.0.0.1:7400");
-  EXPECT_EQ(*GetAdvertisedAddress("node1:0", "0.0.0.0:7400"), "node1:7400");
+  EXPECT_EQ(*GetAdvertisedAddress("storage-1:0", "0.0.0.0:7400"), "storage-1:7400");
   EXPECT_EQ(*GetAdvertisedAddress("[::1]:9", "[::]:7400"), "[::1]:9");
   EXPECT_THAT(GetAdvertisedAddress("", "0.0.0.0:7400").status().message(),
               HasSubstr("--advertise"));
