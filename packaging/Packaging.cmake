@@ -12,15 +12,15 @@ install(TARGETS stripeflow_shared EXPORT stripeflow_targets LIBRARY NAMELINK_COM
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs TYPE DOC)
 install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC OPTIONAL)
 
-# The manual pages and units depend on the built executable and on the final prefix.
 install(CODE "
-  set(executable \"$<TARGET_FILE:stripeflow_executable>\")
-  set(generated \"${generated}\")
-  set(packaging \"${packaging}\")
-  set(BINARY_DIRECTORY \"\${CMAKE_INSTALL_PREFIX}/${CMAKE_INSTALL_BINDIR}\")
-  include(\"${packaging}/GenerateAtInstall.cmake\")")
+  file(REMOVE_RECURSE \"${generated}/man1\")
+  execute_process(COMMAND \"$<TARGET_FILE:stripeflow_executable>\" manual --dir \"${generated}/man1\"
+                  COMMAND_ERROR_IS_FATAL ANY)
+  execute_process(COMMAND gzip --best --no-name --recursive \"${generated}/man1\"
+                  COMMAND_ERROR_IS_FATAL ANY)")
 install(DIRECTORY ${generated}/man1 TYPE MAN)
-install(DIRECTORY ${generated}/system DESTINATION lib/systemd)
+install(DIRECTORY ${packaging}/systemd/ DESTINATION lib/systemd/system
+        FILES_MATCHING PATTERN "*.service")
 install(FILES ${packaging}/systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME stripeflow.conf)
 
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/stripeflow TYPE INCLUDE COMPONENT dev)
