@@ -80,7 +80,7 @@ Task<Status> WriteShare(WriteSlice& slice, PendingShare& share) {
     co_return co_await WriteShareToHome(slice, share);
   }
   const WatchedFlow flow{call.servers().write_stragglers(), share.home, share.size,
-                         share.has_sent_data};
+                         share.has_sent_data, slice.flow_counts};
   std::optional<Status> status = co_await RunUnlessSlow(call, flow, WriteShareToHome(slice, share));
   if (status) co_return std::move(*status);
   co_return co_await HandOffShare(slice, share);

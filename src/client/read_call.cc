@@ -15,7 +15,7 @@ constexpr int kMaxRereadCount = 16;
 Task<Status> ReadAroundSlowHome(ReadSlice& slice, ReadShare& share) {
   Call& call = slice.call;
   const WatchedFlow flow{call.servers().read_stragglers(), share.home, share.buffer.size(),
-                         share.has_received_data};
+                         share.has_received_data, slice.flow_counts};
   std::optional<Status> status =
       co_await RunUnlessSlow(call, flow, ReadFromHome(slice, share, /*prefers_referrals=*/false));
   if (status) co_return std::move(*status);

@@ -5,6 +5,7 @@
 #include "client/call.h"
 #include "client/scattered_bytes.h"
 #include "client/share.h"
+#include "client/straggler_watch.h"
 
 namespace stripeflow::client {
 
@@ -34,6 +35,7 @@ struct ReadSlice {
   Revision truncate_revision = 0;
   std::vector<ReadShare> shares;
   Condition flow_completed;
+  FlowCounts flow_counts;
 };
 
 }  // namespace stripeflow::client

@@ -112,17 +112,22 @@ Task<Result<ByteVector>> Reconstruct(ReadSlice& slice, const FragmentEntry& entr
 }
 
 Task<Result<ByteVector>> LoadFragment(ReadSlice& slice, const FragmentEntry& entry) {
-  if (entry.state == FragmentState::kRemote) {
-    Result<ByteVector> data = co_await FetchCopy(slice.call, entry.delegate, entry.fragment);
+  Call& call = slice.call;
+  const bool is_remote = entry.state == FragmentState::kRemote;
+  const bool avoids_delegate =
+      is_remote && call.has_parity() && call.options().avoids_stragglers &&
+      call.servers().read_stragglers().ShouldBypass(entry.delegate, entry.fragment.GetSize());
+  if (is_remote && !avoids_delegate) {
+    Result<ByteVector> data = co_await FetchCopy(call, entry.delegate, entry.fragment);
     if (data.ok()) co_return data;
   }
-  if (slice.call.has_parity()) {
+  if (call.has_parity()) {
     Result<ByteVector> data = co_await Reconstruct(slice, entry);
     if (data.ok()) co_return data;
   }
   // Unlike a fetch, a flow is queued fairly and counts in the load that the home reports.
   if (entry.state == FragmentState::kStored) co_return Status(ENOENT, "not reconstructed");
-  co_return co_await FetchFromHome(slice.call, entry.fragment);
+  co_return co_await FetchFromHome(call, entry.fragment);
 }
 
 // All `referrals` name the same fragment.

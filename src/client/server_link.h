@@ -36,7 +36,7 @@ class ServerLink {
   void BeginRequest();
   void EndRequest() { --request_count_; }
   void RecordReply();
-std::uint64_t reply_count() const { return reply_count_; }
+  std::uint64_t reply_count() const { return reply_count_; }
   // Returns the time of the next connection attempt, which all waiting requests share.
   TimePoint RecordConnectionFailure();
 

@@ -71,7 +71,8 @@ void ServerPool::RecordCommitLatency(ServerId server, Duration latency) {
   commit_latency_ = average + (std::min(latency, 4 * GetCommitTimeout()) - average) / 8;
 }
 
-Duration ServerPool::GetCommitTimeout() const { return kMinCommitTimeout + 2 * commit_latency_.value_or(Duration());
+Duration ServerPool::GetCommitTimeout() const {
+  return kMinCommitTimeout + 2 * commit_latency_.value_or(Duration());
 }
 
 }  // namespace stripeflow::client

@@ -35,7 +35,7 @@ class ServerPool {
   // Records the time from sending a record to `server` until it was acknowledged.
   void RecordCommitLatency(ServerId server, Duration latency);
   // The time that such a commit rarely exceeds.
-Duration GetCommitTimeout() const;
+  Duration GetCommitTimeout() const;
 
  private:
   Task<> RunRefresh();

@@ -24,8 +24,11 @@ class FailoverWatch {
  public:
   // `stragglers` is for the direction of the work, which normally takes less than `interval`.
   FailoverWatch(Call& call, ServerId server, StragglerDetector& stragglers, Duration interval)
-      : call_(call), link_(call.servers().GetLink(server)), stragglers_(stragglers),
-        interval_(interval), start_time_(call.loop().Now()) {}
+      : call_(call),
+        link_(call.servers().GetLink(server)),
+        stragglers_(stragglers),
+        interval_(interval),
+        start_time_(call.loop().Now()) {}
 
   // Runs `task`, or cancels it and returns kRetryError. `T` is Status or a Result.
   template <typename T>
@@ -63,7 +66,8 @@ class ServerSelector {
   // Returns any server but `excluded` that has not failed. When all have, it starts again after a
   // delay, or returns the last error if no failure was transient.
   Task<Result<ServerId>> ChooseFallback(std::vector<ServerId> excluded);
-  // Its interval doubles with each failure, so that a cluster that is slow everywhere still finishes.
+  // Its interval doubles with each failure, so that a cluster that is slow everywhere still
+  // finishes.
   FailoverWatch MakeWatch(ServerId server) const;
   // Returns `error` if no other server can succeed either.
   Status RecordFailure(ServerId server, const Status& error);

@@ -27,8 +27,8 @@ class StragglerDetector {
   void AddReport(ServerId server, const LoadReport& load);
 
   bool IsSlow(ServerId server);
-// Whether the latest reports, however old, suggest that `server` is slow.
-bool IsSuspect(ServerId server);
+  // Whether the latest reports, however old, suggest that `server` is slow.
+  bool IsSuspect(ServerId server);
   // Whether `server` is slow and would finish `size` more bytes later than the median server. A
   // slow server with a short queue is not bypassed, so it keeps the share that it can sustain.
   bool ShouldBypass(ServerId server, std::uint64_t size);
@@ -37,14 +37,14 @@ bool IsSuspect(ServerId server);
   Duration GetExpectedTime(ServerId server, std::uint64_t size = 0) const;
   Duration GetMedianDelay() { return GetMedian().delay; }
   bool HasCurrentMedian();
-std::size_t server_count() const { return servers_.size(); }
+  std::size_t server_count() const { return servers_.size(); }
 
  private:
   struct Load {
     Duration GetExpectedTime(std::uint64_t size) const;
     bool IsSlowerThan(const Load& median) const;
 
-Duration delay{};
+    Duration delay{};
     double bytes_per_second = 0;  // 0 if unknown.
   };
   struct Server {
@@ -59,7 +59,7 @@ Duration delay{};
   std::map<ServerId, Server> servers_;
   Load median_;
   TimePoint median_expiry_;
-bool has_current_median_ = false;
+  bool has_current_median_ = false;
 };
 
 }  // namespace stripeflow::client

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/scope_exit.h"
 #include "client/server_request.h"
 
 namespace stripeflow::client {
@@ -32,6 +33,8 @@ void RequestReports(Call& call, const WatchedFlow& flow) {
 Task<std::optional<Status>> RunUnlessSlow(Call& call, WatchedFlow flow, Task<Status> task) {
   EventLoop& loop = call.loop();
   ServerLink& link = call.servers().GetLink(flow.home);
+  ++flow.slice_flows.started_count;
+  const ScopeExit count_flow([&flow] { ++flow.slice_flows.finished_count; });
   if (flow.stragglers.IsSlow(flow.home)) {
     // All clients regulate this queue together, which works only with a current report.
     const ServerRequest request(call, flow.home, "probe");
@@ -46,13 +49,18 @@ Task<std::optional<Status>> RunUnlessSlow(Call& call, WatchedFlow flow, Task<Sta
     if (is_done) co_return running.TakeResult();
     elapsed = loop.Now() - start_time;
     const bool is_overdue = elapsed > 2 * flow.stragglers.GetMedianDelay() + kMinOverdueTime;
-    if (flow.has_progress && !is_overdue) continue;
-    if (flow.stragglers.ShouldBypass(flow.home, flow.size)) co_return std::nullopt;
-    // The only server that a process knows is the median, however slow it is.
-    const bool is_unmatched = elapsed > kMinOverdueTime && flow.stragglers.server_count() < 3;
-    const bool is_unconfirmed =
-        flow.stragglers.IsSuspect(flow.home) && !flow.stragglers.IsSlow(flow.home);
-    if (is_overdue || is_unmatched || is_unconfirmed) RequestReports(call, flow);
+    const bool is_slow = flow.stragglers.IsSlow(flow.home);
+    if (is_slow && is_overdue) co_return std::nullopt;
+    if (!flow.has_progress && flow.stragglers.ShouldBypass(flow.home, flow.size)) {
+      co_return std::nullopt;
+    }
+    // The median is uninformative once the other flows have stopped reporting, and in a process
+    // that knows hardly any other server.
+    const bool lacks_reports = elapsed > kMinOverdueTime && (flow.slice_flows.IsNearlyFinished() ||
+                                                             flow.stragglers.server_count() < 3);
+    if (is_overdue || lacks_reports || (!is_slow && flow.stragglers.IsSuspect(flow.home))) {
+      RequestReports(call, flow);
+    }
   }
 }
 

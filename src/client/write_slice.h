@@ -5,6 +5,7 @@
 
 #include "client/call.h"
 #include "client/share.h"
+#include "client/straggler_watch.h"
 
 // The fragments and parity groups of one slice of a write.
 namespace stripeflow::client {
@@ -61,6 +62,7 @@ struct WriteSlice {
   TimePoint start_time;
   std::vector<PendingShare> shares;
   std::vector<PendingGroup> groups;
+  FlowCounts flow_counts;
 };
 
 }  // namespace stripeflow::client
