@@ -51,12 +51,15 @@ run each with simulated servers that only register and send heartbeats:
 
 ## Failover, measured
 
-`FailoverTest` runs six clients through create, rename and unlink (about 50 to 90 ms a cycle, at a
-load average of about 70) and pauses or kills each process in turn. One run; no call failed.
+`FailoverTest` runs six clients through create, rename and unlink, and pauses or kills each of the
+three processes in turn. One run, at a load average of about 90; no call failed.
 
-| Fault | Longest cycle |
+| Fault | Longest cycle for each process (ms) |
 |---|---|
-| etcd member paused | 453, 470 and 1,208 ms (the last fits an election) |
-| etcd member killed | 86 ms; each had just been paused, so it was probably not the leader |
-| Service paused | 793 ms, of which 750 ms is the delay before the client tries the next |
-| Service killed | 81 ms |
+| etcd member paused | 1,467; 485; 1,486 |
+| etcd member killed | 1,696; 134; 1,472 |
+| Service paused | 795; 830; 843 |
+| Service killed | 157; 153; 112 |
+
+The times above a second fit etcd's election timeout. A paused service costs the 750 ms after which
+a client tries the next one.

@@ -25,7 +25,6 @@ struct KeyRange {
   std::string key;
   std::string end;
   std::uint32_t limit = 0;  // For reads: at most this many keys, unless 0.
-  auto operator<=>(const KeyRange&) const = default;
 };
 
 struct RangeResult {

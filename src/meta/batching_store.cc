@@ -108,10 +108,15 @@ Task<> BatchingStore::DrainQueue(Queue& queue) {
 
 Task<> BatchingStore::ExecuteReads(Batch batch) {
   Transaction merged;
-  std::map<KeyRange, std::size_t> indexes;
+  const auto get_identity = [](const KeyRange& range) {
+    return std::tuple<std::string_view, std::string_view, std::uint32_t>(range.key, range.end,
+                                                                         range.limit);
+  };
+  std::map<decltype(get_identity({})), std::size_t> indexes;
   for (const Request& request : batch) {
     for (const KeyRange& range : request.transaction.reads) {
-      if (indexes.try_emplace(range, merged.reads.size()).second) merged.reads.push_back(range);
+      if (indexes.try_emplace(get_identity(range), merged.reads.size()).second)
+        merged.reads.push_back(range);
     }
   }
   const Result<TransactionResult> result = co_await store_.Execute(std::move(merged));
@@ -122,7 +127,7 @@ Task<> BatchingStore::ExecuteReads(Batch batch) {
     }
     TransactionResult share{result->is_applied, result->revision};
     for (const KeyRange& range : request.transaction.reads) {
-      share.ranges.push_back(result->ranges[indexes[range]]);
+      share.ranges.push_back(result->ranges[indexes[get_identity(range)]]);
     }
     request.result.Set(std::move(share));
   }

@@ -21,8 +21,7 @@ class EventLogTest : public MetaFixture {
 
 TEST_F(EventLogTest, EachServerGetsItsEventsOnceAndInOrder) {
   std::vector<Task<FileInfo>> tasks;
-  for (int index = 0; index < 10000; ++index)
-    tasks.push_back(CreateAndRemove(std::to_string(index), 1));
+  while (tasks.size() < 10000) tasks.push_back(CreateAndRemove(std::to_string(tasks.size()), 1));
   std::multiset<FileId> expected;
   for (const FileInfo& file : RunTask(WhenAll(std::move(tasks)))) {
     if (std::ranges::count(file.layout.servers, 2) > 0) expected.insert(file.id);
