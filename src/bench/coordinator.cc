@@ -84,6 +84,11 @@ class Coordinator final : public Rendezvous {
   Task<Result<Checkpoint>> HandleJoin(CallContext& context, BenchJoinRequest request) {
     const std::string expected_options = FormatCommonOptions(options_);
     const std::uint32_t index = request.host_index;
+    if (barrier_count_ > 0 ||
+        (!failure_.ok() && index < hosts_.size() && hosts_[index].has_joined)) {
+      co_return MakeError(kPreviousRunError, "its run has already started with host_index={}",
+                          index);
+    }
     if (request.common_options != expected_options || index >= hosts_.size()) {
       Fail(MakeError(EINVAL, "host {} has the options [{}], but host 0 has [{}]", index,
                      request.common_options, expected_options));

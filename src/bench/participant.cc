@@ -9,6 +9,10 @@ namespace {
 constexpr Duration kConnectInterval = 500ms;
 constexpr Duration kLeaveTimeout = 5s;
 
+bool IsRetryable(const Status& status) {
+  return IsConnectionError(status) || status.code() == kPreviousRunError;
+}
+
 class Participant final : public Rendezvous {
  public:
   Participant(EventLoop& loop, Network& network, const BenchOptions& options, const SecretKey& key)
@@ -21,7 +25,9 @@ class Participant final : public Rendezvous {
     const TimePoint deadline = loop_.Now() + options_.join_timeout;
     Result<Checkpoint> checkpoint = co_await WaitForReply(channel_.Call(request, deadline));
     // The launcher may start the coordinator last.
-    while (IsConnectionError(checkpoint.status()) && loop_.Now() + kConnectInterval < deadline) {
+    while (IsRetryable(checkpoint.status()) && loop_.Now() + kConnectInterval < deadline) {
+      // An open connection would delay the exit of a previous run's coordinator.
+      channel_.Disconnect("waiting for the coordinator");
       co_await SleepFor(loop_, AddJitter(loop_, kConnectInterval));
       checkpoint = co_await WaitForReply(channel_.Call(request, deadline));
     }

@@ -25,6 +25,9 @@ inline std::string FormatCommonOptions(const BenchOptions& options) {
       options.sample_interval.count());
 }
 
+// The coordinator still belongs to the previous run on this address. The host should retry.
+inline constexpr int kPreviousRunError = EALREADY;
+
 // Binds the connection to `host_index`. It is answered at once.
 struct BenchJoinRequest {
   static constexpr MessageType kType = 256;

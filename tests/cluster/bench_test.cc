@@ -137,6 +137,18 @@ TEST_F(MultiHostBenchTest, ADeadHostEndsTheOthers) {
   EXPECT_TRUE(FailsWith(hosts[2]->Wait(), "host 1 disconnected"));
 }
 
+TEST_F(MultiHostBenchTest, AHostOfTheNextRunWaitsForItsOwnCoordinator) {
+  const std::array first_run = {StartHost(0, kLongRun), StartHost(1, kLongRun),
+                                StartHost(2, kLongRun)};
+  WaitForChildren(*first_run[0], 1);
+  const Arguments run = {"bench", "--processes", "3", "--total-size", "3MiB"};
+  const std::array early_hosts = {StartHost(1, run), StartHost(2, run)};
+  EXPECT_FALSE(WaitUntil([&] { return !early_hosts[0]->IsRunning(); }, 1s));
+  first_run[0]->SendSignal(SIGTERM);
+  EXPECT_TRUE(FailsWith(first_run[0]->Wait(), "interrupted"));
+  EXPECT_TRUE(IsOk(StartHost(0, run)->Wait()));
+}
+
 TEST_F(MultiHostBenchTest, DifferentOptionsAndMissingHostsAreErrors) {
   const auto coordinator = StartHost(0, {"bench", "--processes", "6"});
   EXPECT_TRUE(FailsWith(StartHost(1, {"bench", "--processes", "9"})->Wait(), "processes=6"));
