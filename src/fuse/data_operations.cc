@@ -18,10 +18,25 @@ Task<Result<SessionId>> VerifyLocks(Shard& shard, const FileNode& node, Accessor
   co_return session;
 }
 
+// The kernel leaves this to the file system for a direct write.
+Task<Status> ClearPrivilegeBits(ClusterLink& link, FileNode& node) {
+  const auto clear_bits = [](std::uint32_t mode) {
+    return mode & ~(S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0));
+  };
+  if (clear_bits(node.last_known_mode) == node.last_known_mode) co_return Status();
+  SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await link.LookUpFile(node.id));
+  const SetAttributesRequest update{.file = node.id, .mode = clear_bits(info.mode)};
+  SF_CO_ASSIGN_OR_RETURN(info, co_await node.SetAttributes(update));
+  node.last_known_mode = info.mode;
+  co_return Status();
+}
+
 Task<Status> WriteData(Shard& shard, const Handle& handle, const WriteCall& call) {
   FileNode& node = *handle.node;
   SF_CO_RETURN_IF_ERROR(handle.GetBufferedWriteStatus());
   SF_CO_ASSIGN_OR_RETURN(const SessionId session, co_await VerifyLocks(shard, node, call.accessor));
+  if (call.clears_privileges)
+    SF_CO_RETURN_IF_ERROR(co_await ClearPrivilegeBits(shard.link(), node));
   if (MayBuffer(handle, call)) {
     const bool is_buffered = co_await node.write_behind.Add(call.offset, call.data, session);
     if (is_buffered) co_return Status();
@@ -30,6 +45,19 @@ Task<Status> WriteData(Shard& shard, const Handle& handle, const WriteCall& call
   if ((call.flags & O_APPEND) != 0) co_return co_await node.appender.Append(call.data, session);
   std::vector<WriteExtent> extents = {{call.offset, call.data}};
   co_return co_await shard.link().WriteUnderLocks(session, node.file, std::move(extents));
+}
+
+// Returns the part of `buffer` that was filled.
+Task<Result<ByteView>> ReadData(Shard& shard, const Request& request, std::uint64_t handle_id,
+                                Extent extent, std::byte* buffer) {
+  FileNode& node = *shard.files().GetHandle(handle_id).node;
+  // A buffered write changes no byte past its end.
+  if (extent.offset < node.write_behind.GetEndOffset()) co_await node.write_behind.Drain();
+  std::vector<ReadExtent> extents = {{extent.offset, {buffer, extent.size}}};
+  const Result<std::uint64_t> size = co_await shard.link().engine().Read(
+      node.file, std::move(extents), shard.link().GetDeadline());
+  if (!size.ok()) co_return ReportIfFailed(size.status(), "read", request, node, nullptr);
+  co_return ByteView(buffer, *size);
 }
 
 // Calls ClientEngine::Truncate or ClientEngine::Extend after the earlier writes.
@@ -50,17 +78,25 @@ Task<Status> Read(Shard& shard, Request& request, std::uint64_t handle_id, Exten
   if (extent.size > kMaxTransferSize) {
     co_return MakeError(EIO, "read size={} exceeds {}", extent.size, kMaxTransferSize);
   }
-  const Handle& handle = shard.files().GetHandle(handle_id);
-  FileNode& node = *handle.node;
-  // A buffered write changes no byte past its end.
-  if (extent.offset < node.write_behind.GetEndOffset()) co_await node.write_behind.Drain();
   const RequestBufferPool::Buffer buffer = shard.mount().buffers().Acquire();
-  const MutableByteView data(buffer.get(), extent.size);
-  std::vector<ReadExtent> extents = {{extent.offset, data}};
-  const Result<std::uint64_t> size = co_await shard.link().engine().Read(
-      node.file, std::move(extents), shard.link().GetDeadline());
-  if (size.ok()) request.ReplyBytes(data.first(*size));
-  co_return ReportIfFailed(size.status(), "read", request, node, nullptr);
+  SF_CO_ASSIGN_OR_RETURN(const ByteView data,
+                         co_await ReadData(shard, request, handle_id, extent, buffer.get()));
+  request.ReplyBytes(data);
+  co_return Status();
+}
+
+Task<Status> Copy(Shard& shard, Request& request, std::uint64_t source_handle_id, Extent source,
+                  FileId target, WriteCall write) {
+  source.size = std::min(source.size, kMaxTransferSize);
+  write.buffer = shard.mount().buffers().Acquire();
+  SF_CO_ASSIGN_OR_RETURN(
+      write.data, co_await ReadData(shard, request, source_handle_id, source, write.buffer.get()));
+  if (write.data.empty()) {
+    request.Reply(fuse_reply_write, 0);
+  } else {
+    shard.mount().GetShard(target).Submit(std::move(request), Write, std::move(write));
+  }
+  co_return Status();
 }
 
 Task<Status> Write(Shard& shard, Request& request, WriteCall call) {

@@ -10,13 +10,18 @@ namespace stripeflow::mount {
 struct WriteCall {
   Accessor accessor;
   std::uint64_t offset = 0;
-  ByteView data;  // Inside `buffer`.
-  int flags = 0;  // The descriptor's current status flags.
+  ByteView data;                   // Inside `buffer`.
+  int flags = 0;                   // The descriptor's current status flags.
+  bool clears_privileges = false;  // The caller lacks CAP_FSETID.
   RequestBufferPool::Buffer buffer;
 };
 
 Task<Status> Read(Shard& shard, Request& request, std::uint64_t handle_id, Extent extent);
 Task<Status> Write(Shard& shard, Request& request, WriteCall call);
+// Serves copy_file_range, which the kernel would otherwise serve from its page cache. It runs on
+// the source's shard and copies at most kMaxTransferSize. `write` has no data yet.
+Task<Status> Copy(Shard& shard, Request& request, std::uint64_t source_handle_id, Extent source,
+                  FileId target, WriteCall write);
 // Serves fallocate.
 Task<Status> Allocate(Shard& shard, Request& request, std::uint64_t handle_id, int mode,
                       Extent extent);

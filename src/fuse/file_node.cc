@@ -88,7 +88,7 @@ void FileNode::UpdateSharedStates() {
   for (const auto& [user, attached] : users_) {
     attached.state->lock_deadline_ns =
         lock_holders.GetExpiry(link_.session()).time_since_epoch().count();
-    attached.state->has_buffered_writes = !write_behind.is_empty();
+    attached.state->needs_drain = !write_behind.is_empty() || write_behind.failure_count() != 0;
   }
 }
 

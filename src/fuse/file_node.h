@@ -48,6 +48,7 @@ class FileNode {
   const Layout layout;
   const EngineFilePtr file;
   std::string name;  // For messages.
+  std::uint32_t last_known_mode = 0;
   std::uint64_t last_known_size = 0;
   std::size_t open_count = 0;
   bool is_unlinked = false;

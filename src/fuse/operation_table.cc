@@ -1,6 +1,9 @@
 #include "fuse/operation_table.h"
 
+#include <linux/fuse.h>
 #include <sys/file.h>
+
+#include <cstring>
 
 #include "fuse/attribute_operations.h"
 #include "fuse/caller.h"
@@ -33,6 +36,13 @@ JobSettings ReadWriterJob(fuse_req_t raw, int flags) {
 
 Extent MakeExtent(off_t offset, std::uint64_t size) {
   return {static_cast<std::uint64_t>(offset), size};
+}
+
+// libfuse does not pass this flag on, but `data` directly follows the kernel's header.
+bool MustClearPrivileges(const char* data) {
+  fuse_write_in header{};
+  std::memcpy(&header, data - sizeof(header), sizeof(header));
+  return (header.write_flags & FUSE_WRITE_KILL_PRIV) != 0;
 }
 
 void Initialize(void* /*mount*/, fuse_conn_info* connection) {
@@ -152,7 +162,15 @@ void AddDataOperations(fuse_lowlevel_ops& table) {
                      .offset = static_cast<std::uint64_t>(offset),
                      .data = AsBytes({data, size}),
                      .flags = file->flags,
+                     .clears_privileges = MustClearPrivileges(data),
                      .buffer = RequestReader::TakeCurrentBuffer()});
+  };
+  table.copy_file_range = [](fuse_req_t raw, fuse_ino_t source, off_t source_offset,
+                             fuse_file_info* source_file, fuse_ino_t target, off_t target_offset,
+                             fuse_file_info* target_file, size_t size, int /*flags*/) {
+    Submit(raw, source, Copy, source_file->fh, MakeExtent(source_offset, size), target,
+           WriteCall{.accessor = {target_file->fh},
+                     .offset = static_cast<std::uint64_t>(target_offset)});
   };
   table.fallocate = [](fuse_req_t raw, fuse_ino_t id, int mode, off_t offset, off_t size,
                        fuse_file_info* file) {

@@ -30,8 +30,8 @@ struct SharedFileState {
   // When the earliest lease of a lock on the file expires. From then on only the mount knows who
   // may write.
   std::atomic<std::int64_t> lock_deadline_ns;
-  // Whether the mount has accepted writes that are not yet durable.
-  std::atomic<bool> has_buffered_writes;
+  // Whether the mount has accepted writes that are not yet durable, or that have failed.
+  std::atomic<bool> needs_drain;
   // The Unix time of the latest direct write. The only field that the user's processes write.
   std::atomic<std::int64_t> write_time_ns;
 };
@@ -68,7 +68,7 @@ inline constexpr unsigned kIoctlType = 0xF5;
 inline constexpr unsigned kProbeIoctl = _IO(kIoctlType, 0xA0);
 // Stores an encoded Attachment, limited to the descriptor's access mode, and returns its size.
 inline constexpr unsigned kAttachIoctl = _IOR(kIoctlType, 0xA1, AttachmentBuffer);
-// Returns 0 when the writes that the mount had buffered for the file have finished.
+// Waits for the file's buffered writes. Fails if one has failed since the descriptor was opened.
 inline constexpr unsigned kDrainIoctl = _IO(kIoctlType, 0xA2);
 
 // CLOCK_BOOTTIME, which all processes of a host share and which advances during a suspension.

@@ -1,6 +1,7 @@
-// copy_file_range, which the kernel would split into serial requests to the mount.
+// copy_file_range and sendfile, which the kernel would split into serial requests to the mount.
 
 #include <fcntl.h>
+#include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -25,8 +26,8 @@ bool IsRegularFile(int descriptor) {
 }
 
 // The kernel handles copies within one file, and reports the errors of invalid calls.
-bool IsEligible(int source, int target, std::size_t size, unsigned flags) {
-  if (flags != 0 || size == 0 || IdentifyFile(source, size) == IdentifyFile(target, size)) {
+bool IsEligible(int source, int target, std::size_t size) {
+  if (size == 0 || IdentifyFile(source, size) == IdentifyFile(target, size)) {
     return false;
   }
   const int target_flags = ::fcntl(target, F_GETFL);
@@ -48,6 +49,7 @@ void AdvanceOffset(int descriptor, off_t* offset, ssize_t distance) {
 
 ssize_t CopyRange(int source, off_t* source_offset, int target, off_t* target_offset,
                   std::size_t size) {
+  size = std::min(size, kMaxCopySize);
   const std::unique_ptr<std::byte[]> buffer(new (std::nothrow) std::byte[size]);
   if (!buffer) {
     errno = ENOMEM;
@@ -66,12 +68,25 @@ ssize_t CopyRange(int source, off_t* source_offset, int target, off_t* target_of
 }  // namespace
 }  // namespace stripeflow::preload
 
-extern "C" ssize_t copy_file_range(int source, off64_t* source_offset, int target,
-                                   off64_t* target_offset, size_t size, unsigned flags) {
-  namespace preload = stripeflow::preload;
-  if (!preload::IsEligible(source, target, size, flags)) {
-    return SF_NEXT(copy_file_range)(source, source_offset, target, target_offset, size, flags);
+namespace preload = stripeflow::preload;
+
+extern "C" {
+
+ssize_t copy_file_range(int source, off64_t* source_offset, int target, off64_t* target_offset,
+                        size_t size, unsigned flags) {
+  if (flags == 0 && preload::IsEligible(source, target, size)) {
+    return preload::CopyRange(source, source_offset, target, target_offset, size);
   }
-  return preload::CopyRange(source, source_offset, target, target_offset,
-                            std::min(size, preload::kMaxCopySize));
+  return SF_NEXT(copy_file_range)(source, source_offset, target, target_offset, size, flags);
 }
+
+ssize_t sendfile(int target, int source, off_t* source_offset, size_t size) {
+  if (preload::IsEligible(source, target, size)) {
+    return preload::CopyRange(source, source_offset, target, nullptr, size);
+  }
+  return SF_NEXT(sendfile)(target, source, source_offset, size);
+}
+
+[[gnu::alias("sendfile")]] ssize_t sendfile64(int, int, off64_t*, size_t);
+
+}  // extern "C"

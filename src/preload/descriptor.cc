@@ -40,11 +40,14 @@ std::optional<FileKey> QueryKernel(int descriptor) {
   struct statx attributes {};
   // AT_STATX_DONT_SYNC answers from the kernel's inode, without a request to the file system.
   if (::statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC,
-              STATX_TYPE | STATX_INO | STATX_MNT_ID | kStatxUniqueMountId, &attributes) != 0) {
+              STATX_TYPE | STATX_MODE | STATX_INO | STATX_MNT_ID | kStatxUniqueMountId,
+              &attributes) != 0) {
     return std::nullopt;
   }
   // FUSE mounts have an anonymous device, whose major number is 0.
   if (!S_ISREG(attributes.stx_mode) || attributes.stx_dev_major != 0) return std::nullopt;
+  // A write may have to clear these bits, which only the mount can do.
+  if ((attributes.stx_mode & (S_ISUID | S_ISGID)) != 0) return std::nullopt;
   const std::uint64_t mount_key =
       attributes.stx_mnt_id << kMinorBitCount | attributes.stx_dev_minor;
   if (!IsStripeflowMount(descriptor, mount_key)) return std::nullopt;

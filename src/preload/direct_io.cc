@@ -59,7 +59,7 @@ bool MayHaveLostLock(const DataCall& call, const AttachedFile& file) {
 bool BypassWriteBehind(const DataCall& call, std::size_t size, const AttachedFile& file) {
   const bool is_small = size < kWriteBehindSizeLimit;
   if (is_small && call.is_write && file.attachment.uses_write_behind) return false;
-  if (!file.shared_state().has_buffered_writes) return true;
+  if (!file.shared_state().needs_drain) return true;
   return !is_small && ::ioctl(call.descriptor, kDrainIoctl) == 0;
 }
 

@@ -1,0 +1,145 @@
+#include <sys/time.h>
+
+#include <filesystem>
+
+#include "mount/support/file_helpers.h"
+#include "mount/support/mount_fixture.h"
+
+namespace stripeflow::test {
+namespace {
+
+// Large enough to touch every server.
+constexpr std::size_t kWideSize = 256 * kKiB;
+
+void InstallEmptyHandler(int signal) {
+  struct sigaction action {};
+  action.sa_handler = [](int /*signal*/) {};
+  ::sigaction(signal, &action, nullptr);
+}
+
+// Without parity, every wide call needs every server.
+class FaultTest : public MountFixture {
+ protected:
+  Arguments GetClusterArguments() const override {
+    return {"--servers", "3", "--redundancy", "none"};
+  }
+
+  const std::string text_ = GenerateText(kWideSize, 1);
+};
+
+TEST_F(FaultTest, AcknowledgedWritesSurviveTheLossOfTheMountAndAllServers) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  WriteAt(file, 0, text_);
+  first_mount().Kill();
+  for (std::uint32_t id = 0; id < 3; ++id) cluster().Kill(Server(id));
+  cluster().Up();
+  EXPECT_TRUE(ReadWholeFile(GetSecondPath("file")) == text_);
+}
+
+TEST_F(FaultTest, AWriteWaitsThroughAServerRestartAndHarmlessSignals) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  cluster().Kill(Server(1));
+  ChildProcess writer([&] {
+    InstallEmptyHandler(SIGALRM);
+    const itimerval timer{.it_interval = {0, 10'000}, .it_value = {0, 10'000}};
+    ::setitimer(ITIMER_REAL, &timer, nullptr);
+    return TryWriteAt(file, 0, text_);
+  });
+  EXPECT_EQ(writer.Wait(2s), -1);
+  cluster().Up();
+  EXPECT_EQ(writer.Wait(), 0);
+  EXPECT_TRUE(ReadWholeFile(GetSecondPath("file")) == text_);
+}
+
+TEST_F(FaultTest, SignalsEndCallsThatWaitForAPausedServer) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  WriteAt(file, 0, text_);
+  cluster().Pause(Server(1));
+  ChildProcess killed_writer([&] { return TryWriteAt(file, 0, text_); });
+  ChildProcess terminated_reader([&] { return ReadAt(file, 0, kWideSize).empty(); });
+  ChildProcess terminated_stat([&] { return GetAttributes(file).st_size == 0; });
+  ChildProcess interrupted_writer([&] {
+    InstallEmptyHandler(SIGINT);
+    return TryWriteAt(file, 0, text_);
+  });
+  ASSERT_EQ(killed_writer.Wait(2s), -1);
+  ::kill(killed_writer.pid(), SIGKILL);
+  ::kill(terminated_reader.pid(), SIGTERM);
+  ::kill(terminated_stat.pid(), SIGTERM);
+  ::kill(interrupted_writer.pid(), SIGINT);
+  EXPECT_EQ(killed_writer.Wait(), 128 + SIGKILL);
+  EXPECT_EQ(terminated_reader.Wait(), 128 + SIGTERM);
+  EXPECT_EQ(terminated_stat.Wait(), 128 + SIGTERM);
+  EXPECT_EQ(interrupted_writer.Wait(), EINTR);
+
+  // Calls on names need no server.
+  std::filesystem::rename(GetPath("file"), GetPath("renamed"));
+  cluster().Resume(Server(1));
+  EXPECT_TRUE(ReadWholeFile(GetSecondPath("renamed")) == text_);
+}
+
+TEST_F(FaultTest, DataCallsNeedNoMetadataService) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  WriteAt(file, 0, text_);
+  cluster().Pause(Meta(0));
+  WriteAt(file, kWideSize, text_);
+  EXPECT_TRUE(ReadAt(file, kWideSize, kWideSize) == text_);
+  cluster().Resume(Meta(0));
+}
+
+class TimeoutTest : public FaultTest {
+  Arguments GetMountArguments() const override { return {"--timeout", "4s"}; }
+};
+
+TEST_F(TimeoutTest, AFailedWriteReturnsEioAndChangesNeitherOffsetNorSize) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  cluster().Kill(Server(1));
+  EXPECT_EQ(GetErrno(::write(file.get(), text_.data(), kWideSize)), EIO);
+  EXPECT_EQ(::lseek(file.get(), 0, SEEK_CUR), 0);
+  cluster().Up();
+  EXPECT_EQ(GetAttributes(GetSecondPath("file")).st_size, 0);
+}
+
+class WriteBehindTest : public FaultTest {
+  Arguments GetMountArguments() const override {
+    return {"--timeout", "4s", "--write-behind", "--write-behind-size", "2MiB"};
+  }
+};
+
+TEST_F(WriteBehindTest, BufferedWritesBecomeDurableWithoutAFurtherCall) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  WriteAt(file, 10, "text");
+  EXPECT_EQ(GetAttributes(file).st_size, 14);
+  EXPECT_TRUE(WaitUntil([&] { return GetAttributes(GetSecondPath("file")).st_size == 14; }));
+}
+
+TEST_F(WriteBehindTest, AFailureIsReportedByEveryLaterWriteFsyncAndClose) {
+  FileDescriptor file = OpenFile(GetPath("file"));
+  cluster().Kill(Server(1));
+  EXPECT_EQ(TryWriteAt(file, 0, text_), 0);
+  EXPECT_EQ(GetErrno(::fsync(file.get())), EIO);
+  cluster().Up();
+  EXPECT_EQ(TryWriteAt(file, 0, "small"), EIO);
+  EXPECT_EQ(TryWriteAt(file, 0, GenerateText(kMiB, 2)), EIO);
+  EXPECT_EQ(GetErrno(::fsync(file.get())), EIO);
+  EXPECT_EQ(GetErrno(::close(file.Release())), EIO);
+
+  file = OpenFile(GetPath("file"));
+  WriteAt(file, 0, text_);
+  EXPECT_EQ(::close(file.Release()), 0);
+  EXPECT_TRUE(ReadWholeFile(GetSecondPath("file")) == text_);
+}
+
+TEST_F(WriteBehindTest, AWriterStopsAtTheMemoryLimit) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  cluster().Kill(Server(1));
+  std::size_t accepted_size = 0;
+  while (accepted_size < 64 * kMiB && TryWriteAt(file, accepted_size, text_) == 0) {
+    accepted_size += kWideSize;
+  }
+  EXPECT_GT(accepted_size, 0);
+  EXPECT_LE(accepted_size, 2 * kMiB);
+}
+
+}  // namespace
+}  // namespace stripeflow::test

@@ -1,0 +1,160 @@
+#include <sys/file.h>
+#include <sys/time.h>
+
+#include <list>
+
+#include "mount/support/file_helpers.h"
+#include "mount/support/mount_fixture.h"
+
+namespace stripeflow::test {
+namespace {
+
+using LockTest = MountFixture;
+
+int Flock(const FileDescriptor& file, int operation) {
+  return GetErrno(::flock(file.get(), operation));
+}
+
+// Returns the lock that would prevent an exclusive lock on the whole file.
+struct flock FindConflict(const FileDescriptor& file) {
+  struct flock range {};
+  range.l_type = F_WRLCK;
+  EXPECT_EQ(::fcntl(file.get(), F_GETLK, &range), 0);
+  return range;
+}
+
+TEST_F(LockTest, RangeLocksConflictBetweenMounts) {
+  const FileDescriptor first = OpenFile(GetPath("file"));
+  const FileDescriptor second = OpenFile(GetSecondPath("file"));
+  ASSERT_EQ(SetRangeLock(first, F_WRLCK, 100, 100), 0);
+  const struct flock conflict = FindConflict(second);
+  EXPECT_EQ(conflict.l_type, F_WRLCK);
+  EXPECT_EQ(conflict.l_start, 100);
+  EXPECT_EQ(conflict.l_len, 100);
+  EXPECT_EQ(SetRangeLock(second, F_RDLCK, 199, 0), EAGAIN);
+  EXPECT_EQ(SetRangeLock(second, F_WRLCK, 200, 0), 0);
+
+  ASSERT_EQ(SetRangeLock(first, F_UNLCK, 140, 20), 0);
+  EXPECT_EQ(SetRangeLock(second, F_WRLCK, 140, 21), EAGAIN);
+  EXPECT_EQ(SetRangeLock(second, F_WRLCK, 140, 20), 0);
+  ASSERT_EQ(SetRangeLock(first, F_RDLCK, 100, 40), 0);
+  EXPECT_EQ(SetRangeLock(second, F_RDLCK, 100, 40), 0);
+
+  // Closing any descriptor of the file releases the process's locks.
+  OpenFile(GetPath("file"));
+  EXPECT_EQ(SetRangeLock(second, F_WRLCK, 0, 0), 0);
+}
+
+TEST_F(LockTest, FlockAndOpenFileLocksBelongToTheOpenFile) {
+  FileDescriptor first = OpenFile(GetPath("file"));
+  const FileDescriptor second = OpenFile(GetSecondPath("file"));
+  ASSERT_EQ(Flock(first, LOCK_SH), 0);
+  ASSERT_EQ(Flock(second, LOCK_SH), 0);
+  EXPECT_EQ(Flock(second, LOCK_EX | LOCK_NB), EAGAIN);
+  ASSERT_EQ(Flock(first, LOCK_EX), 0);
+  ASSERT_EQ(SetRangeLock(first, F_WRLCK, 0, 1, F_OFD_SETLK), 0);
+  EXPECT_EQ(Flock(OpenFile(GetPath("file")), LOCK_SH | LOCK_NB), EAGAIN);
+  EXPECT_EQ(SetRangeLock(second, F_WRLCK, 0, 1), EAGAIN);
+
+  first = FileDescriptor();
+  EXPECT_EQ(Flock(second, LOCK_EX), 0);
+  EXPECT_EQ(SetRangeLock(second, F_WRLCK, 0, 1, F_SETLKW), 0);
+}
+
+TEST_F(LockTest, LocksAreReleasedWhenTheirProcessIsKilled) {
+  const FileDescriptor second = OpenFile(GetSecondPath("file"));
+  ChildProcess holder([&] {
+    const FileDescriptor file = OpenFile(GetPath("file"));
+    Flock(file, LOCK_EX);
+    SetRangeLock(file, F_WRLCK, 0, 0);
+    return ::pause();
+  });
+  ASSERT_TRUE(WaitUntil([&] { return FindConflict(second).l_type == F_WRLCK; }));
+  EXPECT_EQ(FindConflict(OpenFile(GetPath("file"))).l_pid, holder.pid());
+  ::kill(holder.pid(), SIGKILL);
+  EXPECT_EQ(SetRangeLock(second, F_WRLCK, 0, 0, F_SETLKW), 0);
+  EXPECT_EQ(Flock(second, LOCK_EX), 0);
+}
+
+TEST_F(LockTest, AnySignalInterruptsAWaitForALock) {
+  const FileDescriptor holder = OpenFile(GetSecondPath("file"));
+  ASSERT_EQ(SetRangeLock(holder, F_WRLCK, 0, 0), 0);
+  ChildProcess waiter([&] {
+    struct sigaction action {};
+    action.sa_handler = [](int /*signal*/) {};
+    ::sigaction(SIGALRM, &action, nullptr);
+    const itimerval timer{.it_interval = {0, 200'000}, .it_value = {0, 200'000}};
+    ::setitimer(ITIMER_REAL, &timer, nullptr);
+    return SetRangeLock(OpenFile(GetPath("file")), F_WRLCK, 0, 0, F_SETLKW);
+  });
+  EXPECT_EQ(waiter.Wait(), EINTR);
+}
+
+class WriteBehindLockTest : public MountFixture {
+  Arguments GetMountArguments() const override { return {"--write-behind"}; }
+};
+
+TEST_F(WriteBehindLockTest, NoIncrementOfALockedCounterIsLost) {
+  constexpr int kProcessCount = 4;
+  constexpr int kIncrementCount = 25;
+  WriteWholeFile(GetPath("counter"), "0");
+  std::list<ChildProcess> processes;
+  for (int rank = 0; rank < kProcessCount; ++rank) {
+    processes.emplace_back([&] {
+      const FileDescriptor file =
+          OpenFile(rank % 2 == 0 ? GetPath("counter") : GetSecondPath("counter"));
+      for (int index = 0; index < kIncrementCount; ++index) {
+        if (SetRangeLock(file, F_WRLCK, 0, 0, F_SETLKW) != 0) return 1;
+        WriteAt(file, 0, std::to_string(std::stoi(ReadAt(file, 0, 10)) + 1));
+        if (SetRangeLock(file, F_UNLCK, 0, 0) != 0) return 2;
+      }
+      return 0;
+    });
+  }
+  for (ChildProcess& process : processes) EXPECT_EQ(process.Wait(), 0);
+  EXPECT_EQ(ReadWholeFile(GetPath("counter")), std::to_string(kProcessCount * kIncrementCount));
+}
+
+class LockLeaseTest : public MountFixture {
+  Arguments GetClusterArguments() const override {
+    return {"--servers", "3", "--lease-duration", "3s"};
+  }
+};
+
+TEST_F(LockLeaseTest, LocksAreReleasedWhenTheirMountIsKilled) {
+  const FileDescriptor first = OpenFile(GetPath("file"));
+  ASSERT_EQ(SetRangeLock(first, F_WRLCK, 0, 0), 0);
+  WriteAt(first, 0, "holder");
+  first_mount().Kill();
+  const FileDescriptor second = OpenFile(GetSecondPath("file"));
+  EXPECT_EQ(SetRangeLock(second, F_WRLCK, 0, 0, F_SETLKW), 0);
+  EXPECT_EQ(TryWriteAt(first, 0, "stale!"), ENOTCONN);
+  EXPECT_EQ(ReadAt(second, 0, 100), "holder");
+}
+
+TEST_F(LockLeaseTest, AHolderThatLostItsLockCannotWriteUntilItUnlocks) {
+  const FileDescriptor first = OpenFile(GetPath("file"));
+  const FileDescriptor same_process = OpenFile(GetPath("file"));
+  const FileDescriptor second = OpenFile(GetSecondPath("file"));
+  ASSERT_EQ(SetRangeLock(first, F_WRLCK, 0, 10), 0);
+  WriteAt(first, 0, "first");
+
+  first_mount().Pause();
+  EXPECT_EQ(SetRangeLock(second, F_WRLCK, 0, 10, F_SETLKW), 0);
+  WriteAt(second, 0, "second");
+  first_mount().Resume();
+
+  EXPECT_EQ(TryWriteAt(first, 0, "stale"), EIO);
+  EXPECT_EQ(TryWriteAt(same_process, 0, "stale"), EIO);
+  EXPECT_EQ(GetErrno(::ftruncate(first.get(), 0)), EIO);
+  EXPECT_EQ(SetRangeLock(first, F_WRLCK, 20, 10), ENOLCK);
+  EXPECT_EQ(ChildProcess([&] { return TryWriteAt(OpenFile(GetPath("file")), 6, "+"); }).Wait(), 0);
+  EXPECT_EQ(ReadAt(second, 0, 100), "second+");
+
+  EXPECT_EQ(SetRangeLock(first, F_UNLCK, 0, 10), ENOLCK);
+  EXPECT_EQ(SetRangeLock(first, F_WRLCK, 20, 10), 0);
+  EXPECT_EQ(TryWriteAt(first, 20, "again"), 0);
+}
+
+}  // namespace
+}  // namespace stripeflow::test

@@ -1,0 +1,168 @@
+#include <dirent.h>
+#include <sys/statvfs.h>
+#include <sys/xattr.h>
+
+#include <filesystem>
+#include <set>
+#include <thread>
+
+#include "mount/support/file_helpers.h"
+#include "mount/support/mount_fixture.h"
+
+namespace stripeflow::test {
+namespace {
+
+namespace fs = std::filesystem;
+using NamespaceTest = MountFixture;
+
+int Rename(const std::string& source, const std::string& target, unsigned flags = 0) {
+  return GetErrno(::renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str(), flags));
+}
+
+TEST_F(NamespaceTest, ChangesAreVisibleOnTheOtherMountAtOnce) {
+  EXPECT_EQ(TryOpen(GetSecondPath("directory/file"), O_RDONLY), ENOENT);
+  fs::create_directory(GetPath("directory"));
+  WriteWholeFile(GetPath("directory/file"), "first");
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("directory/file")), "first");
+
+  WriteWholeFile(GetPath("replacement"), "the second");
+  ASSERT_EQ(Rename(GetPath("replacement"), GetPath("directory/file")), 0);
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("directory/file")), "the second");
+
+  ASSERT_EQ(Rename(GetPath("directory"), GetPath("moved")), 0);
+  EXPECT_FALSE(fs::exists(GetSecondPath("directory")));
+  fs::create_symlink("moved/file", GetPath("link"));
+  EXPECT_EQ(fs::read_symlink(GetSecondPath("link")), "moved/file");
+  EXPECT_EQ(GetAttributes(GetSecondPath("link")).st_size, 10);
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("link")), "the second");
+
+  fs::remove(GetPath("moved/file"));
+  EXPECT_EQ(TryOpen(GetSecondPath("link"), O_RDONLY), ENOENT);
+  EXPECT_TRUE(fs::remove(GetSecondPath("moved")));
+}
+
+TEST_F(NamespaceTest, ReturnsTheStandardErrors) {
+  const std::string file = GetPath("file");
+  const std::string directory = GetPath("directory");
+  WriteWholeFile(file, "");
+  fs::create_directories(directory + "/child");
+  EXPECT_EQ(TryOpen(file, O_CREAT | O_EXCL), EEXIST);
+  EXPECT_EQ(TryOpen(file + "/child", O_RDONLY), ENOTDIR);
+  EXPECT_EQ(TryOpen(GetPath(std::string(256, 'n')), O_CREAT), ENAMETOOLONG);
+  EXPECT_EQ(TryOpen(GetPath(std::string(255, 'n')), O_CREAT), 0);
+  EXPECT_EQ(GetErrno(::rmdir(directory.c_str())), ENOTEMPTY);
+  EXPECT_EQ(Rename(file, directory), EISDIR);
+  EXPECT_EQ(Rename(directory, directory + "/child/cycle"), EINVAL);
+  EXPECT_EQ(Rename(directory + "/child", file, RENAME_NOREPLACE), EEXIST);
+
+  EXPECT_EQ(Rename(file, directory, RENAME_EXCHANGE), EINVAL);
+  EXPECT_EQ(GetErrno(::link(file.c_str(), GetPath("link").c_str())), EPERM);
+  EXPECT_EQ(GetErrno(::mkfifo(GetPath("fifo").c_str(), 0644)), EPERM);
+  EXPECT_EQ(GetErrno(::setxattr(file.c_str(), "user.name", "x", 1, 0)), EOPNOTSUPP);
+  EXPECT_EQ(TryOpen(directory, O_TMPFILE | O_RDWR), EOPNOTSUPP);
+}
+
+TEST_F(NamespaceTest, ListsADirectoryOfSeveralPagesAndRewinds) {
+  std::multiset<std::string> expected = {".", ".."};
+  for (int index = 0; index < 1100; ++index) {
+    const std::string name = fmt::format("{:0100}", index);
+    fs::create_symlink("target", GetPath(name));
+    expected.insert(name);
+  }
+  const std::unique_ptr<DIR, int (*)(DIR*)> directory(::opendir(GetSecondPath("").c_str()),
+                                                      ::closedir);
+  const auto read_names = [&] {
+    std::multiset<std::string> names;
+    while (const dirent* entry = ::readdir(directory.get())) names.insert(entry->d_name);
+    return names;
+  };
+  EXPECT_EQ(read_names(), expected);
+  WriteWholeFile(GetPath("new"), "");
+  expected.insert("new");
+  ::rewinddir(directory.get());
+  EXPECT_EQ(read_names(), expected);
+}
+
+TEST_F(NamespaceTest, RacingCreatesOnTwoMountsOpenTheSameFile) {
+  constexpr int kFileCount = 40;
+  const auto write_byte = [](const std::string& prefix, off_t offset) {
+    for (int index = 0; index < kFileCount; ++index) {
+      WriteAt(OpenFile(prefix + std::to_string(index)), offset, std::to_string(offset));
+    }
+    return 0;
+  };
+  ChildProcess child([&] { return write_byte(GetSecondPath("file"), 1); });
+  write_byte(GetPath("file"), 0);
+  ASSERT_EQ(child.Wait(), 0);
+  for (int index = 0; index < kFileCount; ++index) {
+    EXPECT_EQ(ReadWholeFile(GetPath("file" + std::to_string(index))), "01");
+  }
+}
+
+TEST_F(NamespaceTest, AnUnlinkedOrReplacedFileLivesUntilItsLastClose) {
+  FileDescriptor unlinked = OpenFile(GetPath("unlinked"));
+  const FileDescriptor replaced = OpenFile(GetPath("replaced"));
+  const FileDescriptor remote = OpenFile(GetSecondPath("unlinked"));
+  WriteAt(unlinked, 0, "before");
+  WriteAt(replaced, 0, "old");
+  fs::remove(GetPath("unlinked"));
+  WriteWholeFile(GetPath("new"), "new");
+  ASSERT_EQ(Rename(GetPath("new"), GetPath("replaced")), 0);
+
+  // Servers learn of deletions within a second.
+  std::this_thread::sleep_for(2s);
+  WriteAt(unlinked, 6, " and after");
+  EXPECT_EQ(::ftruncate(unlinked.get(), 10), 0);
+  EXPECT_EQ(ReadAt(unlinked, 0, 100), "before and");
+  EXPECT_EQ(GetAttributes(unlinked).st_nlink, 0);
+  EXPECT_EQ(ReadAt(replaced, 0, 100), "old");
+  EXPECT_EQ(std::distance(fs::directory_iterator(GetSecondPath("")), {}), 1);
+
+  unlinked = FileDescriptor();
+  char byte = 0;
+  EXPECT_TRUE(WaitUntil([&] { return GetErrno(::pread(remote.get(), &byte, 1, 0)) == ESTALE; }));
+}
+
+TEST_F(NamespaceTest, ModificationTimeFollowsWritesAndExplicitChanges) {
+  constexpr time_t kOldTime = 1'000'000'000;
+  constexpr time_t kFutureTime = 4'000'000'000;
+  const auto set_time = [](const FileDescriptor& file, time_t seconds) {
+    const std::array<timespec, 2> times = {{{seconds, 7}, {seconds, 7}}};
+    ASSERT_EQ(::futimens(file.get(), times.data()), 0);
+  };
+  for (const time_t time : {kOldTime, kFutureTime}) {
+    {
+      const FileDescriptor file = OpenFile(GetPath("file"));
+      WriteAt(file, 0, "as tar does: write, set the time, close");
+      set_time(file, time);
+    }
+    EXPECT_EQ(GetAttributes(GetSecondPath("file")).st_mtime, time);
+    EXPECT_EQ(GetAttributes(GetSecondPath("file")).st_mtim.tv_nsec, 7);
+
+    const auto is_recent =
+        ::testing::AllOf(::testing::Ge(std::time(nullptr)), ::testing::Lt(kFutureTime));
+    {
+      const FileDescriptor file = OpenFile(GetPath("file"));
+      WriteAt(file, 0, "x");
+      EXPECT_THAT(GetAttributes(file).st_mtime, is_recent);
+    }
+    EXPECT_THAT(GetAttributes(GetSecondPath("file")).st_mtime, is_recent);
+  }
+}
+
+TEST_F(NamespaceTest, StatfsReportsTheSpaceOfAllServers) {
+  const auto get_available_size = [this] {
+    struct statvfs status {};
+    EXPECT_EQ(::statvfs(GetPath("").c_str(), &status), 0);
+    EXPECT_LE(status.f_blocks * status.f_frsize, 3 * kGiB);
+    EXPECT_EQ(status.f_namemax, 255);
+    return status.f_bavail * status.f_frsize;
+  };
+  ASSERT_TRUE(WaitUntil([&] { return get_available_size() > kGiB; }));
+  const std::uint64_t initial_size = get_available_size();
+  WriteWholeFile(GetPath("file"), GenerateText(32 * kMiB, 1));
+  EXPECT_TRUE(WaitUntil([&] { return get_available_size() <= initial_size - 16 * kMiB; }));
+}
+
+}  // namespace
+}  // namespace stripeflow::test

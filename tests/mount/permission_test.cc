@@ -1,0 +1,83 @@
+#include <grp.h>
+
+#include <filesystem>
+
+#include "mount/support/file_helpers.h"
+#include "mount/support/mount_fixture.h"
+
+namespace stripeflow::test {
+namespace {
+
+constexpr uid_t kUser = 60'001;
+constexpr gid_t kGroup = 60'002;
+constexpr gid_t kSupplementaryGroup = 60'003;
+
+class PermissionTest : public MountFixture {
+ protected:
+  void SetUp() override {
+    if (::geteuid() != 0) GTEST_SKIP() << "changing the user needs root";
+    MountFixture::SetUp();
+  }
+
+  static int RunAsUser(const std::function<int()>& function) {
+    return ChildProcess([&] {
+             const bool is_changed = ::setgroups(1, &kSupplementaryGroup) == 0 &&
+                                     ::setgid(kGroup) == 0 && ::setuid(kUser) == 0;
+             return is_changed ? function() : -1;
+           })
+        .Wait();
+  }
+  static int OpenAsUser(const std::string& path, int flags) {
+    return RunAsUser([&] { return TryOpen(path, flags); });
+  }
+};
+
+TEST_F(PermissionTest, ModeAndOwnerDecideAccessOnEveryMount) {
+  const std::string path = GetPath("file");
+  const std::string second_path = GetSecondPath("file");
+  WriteWholeFile(second_path, "text");
+  EXPECT_EQ(OpenAsUser(path, O_RDONLY), 0);
+  EXPECT_EQ(OpenAsUser(path, O_WRONLY), EACCES);
+  EXPECT_EQ(RunAsUser([&] { return GetErrno(::truncate(path.c_str(), 0)); }), EACCES);
+  EXPECT_EQ(RunAsUser([&] { return GetErrno(::chmod(path.c_str(), 0666)); }), EPERM);
+  ASSERT_EQ(::chmod(second_path.c_str(), 0660), 0);
+  EXPECT_EQ(OpenAsUser(path, O_RDONLY), EACCES);
+  ASSERT_EQ(::chown(second_path.c_str(), 0, kSupplementaryGroup), 0);
+  EXPECT_EQ(OpenAsUser(path, O_RDWR), 0);
+
+  ASSERT_EQ(::mkdir(GetSecondPath("directory").c_str(), 0755), 0);
+  EXPECT_EQ(OpenAsUser(GetPath("directory/file"), O_CREAT), EACCES);
+  WriteWholeFile(GetSecondPath("directory/file"), "text");
+  EXPECT_EQ(OpenAsUser(GetPath("directory/file"), O_RDONLY), 0);
+  ASSERT_EQ(::chmod(GetSecondPath("directory").c_str(), 0700), 0);
+  EXPECT_EQ(OpenAsUser(GetPath("directory/file"), O_RDONLY), EACCES);
+}
+
+TEST_F(PermissionTest, AUserWithoutTheKeyOwnsAndWritesItsFiles) {
+  const std::string directory = GetPath("directory");
+  std::filesystem::create_directory(directory);
+  ASSERT_EQ(::chown(directory.c_str(), 0, kSupplementaryGroup), 0);
+  ASSERT_EQ(::chmod(directory.c_str(), S_ISGID | S_ISVTX | 0777), 0);
+  WriteWholeFile(directory + "/of_root", "");
+  const std::string text = GenerateText(3 * kMiB, 1);
+  EXPECT_EQ(RunAsUser([&] {
+              WriteWholeFile(directory + "/file", text);
+              if (ReadWholeFile(directory + "/file") != text) return 0;
+              return GetErrno(::unlink((directory + "/of_root").c_str()));
+            }),
+            EPERM);
+  const struct stat attributes = GetAttributes(GetSecondPath("directory/file"));
+  EXPECT_EQ(attributes.st_uid, kUser);
+  EXPECT_EQ(attributes.st_gid, kSupplementaryGroup);
+  EXPECT_TRUE(ReadWholeFile(GetSecondPath("directory/file")) == text);
+}
+
+TEST_F(PermissionTest, AWriteByAnotherUserClearsTheSetUserIdBit) {
+  WriteWholeFile(GetPath("program"), "text");
+  ASSERT_EQ(::chmod(GetPath("program").c_str(), S_ISUID | 0777), 0);
+  EXPECT_EQ(RunAsUser([&] { return TryWriteAt(OpenFile(GetPath("program")), 0, "x"); }), 0);
+  EXPECT_EQ(GetAttributes(GetSecondPath("program")).st_mode & ALLPERMS, 0777);
+}
+
+}  // namespace
+}  // namespace stripeflow::test

@@ -1,0 +1,1 @@
+stripeflow_add_test(preload stripeflow_preload sf_mount_test_support)

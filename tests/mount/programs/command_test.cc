@@ -1,0 +1,90 @@
+// The `run` and `mount` commands.
+
+#include "mount/programs/program_fixture.h"
+
+namespace stripeflow::test {
+namespace {
+
+using ::testing::ContainsRegex;
+using ::testing::HasSubstr;
+
+constexpr int kIoFailureStatus = 74;
+
+class FailedIoTest : public ProgramFixture {
+ protected:
+  Arguments GetClusterArguments() const override {
+    return {"--servers", "3", "--redundancy", "none"};
+  }
+  Arguments GetMountArguments() const override { return {"--timeout", "4s"}; }
+
+  // Runs a shell that opens a file, kills a server, ignores the failure of a write to all servers,
+  // and then runs `last_command`.
+  CommandResult RunFailingJob(const std::string& launcher, const std::string& last_command) {
+    return RunScript(fmt::format(R"sh({} sh -c 'exec 3> "$FIRST/output"
+                                                kill -KILL {}
+                                                dd if=/dev/zero bs=256k count=1 >&3
+                                                {}')sh",
+                                 launcher, cluster().FindPid(Server(1)).value(), last_command));
+  }
+};
+
+TEST_P(FailedIoTest, RunFailsAJobThatIgnoresAFailedWrite) {
+  const CommandResult result = RunFailingJob("$RUN --", "true");
+  EXPECT_EQ(result.exit_status, kIoFailureStatus) << result;
+  EXPECT_THAT(result.error_output, ContainsRegex("stripeflow: I/O failed: .*output.*server 1"));
+}
+
+TEST_P(FailedIoTest, RunFailsAroundMpirun) {
+  const CommandResult result = RunFailingJob("$RUN -- mpirun -n 1", "true");
+  EXPECT_EQ(result.exit_status, kIoFailureStatus) << result;
+}
+
+TEST_P(FailedIoTest, AbortOnErrorEndsTheJob) {
+  const CommandResult result = RunFailingJob("$RUN --abort-on-error --", "exec sleep 1000");
+  EXPECT_EQ(result.exit_status, 128 + SIGTERM) << result;
+}
+
+INSTANTIATE_TEST_SUITE_P(Programs, FailedIoTest,
+                         ::testing::Values(Interface::kMount, Interface::kPreload,
+                                           Interface::kWriteBehind),
+                         ::testing::PrintToStringParamName());
+
+TEST(RunCommandTest, PassesOnArgumentsExitStatusAndSignals) {
+  const auto run = [](Arguments arguments) {
+    arguments.insert(arguments.begin(), {"run", "--no-preload", "--"});
+    return RunStripeflow(arguments);
+  };
+  EXPECT_EQ(run({"printf", "%s|", "a,b", "", "--help", "[c]"}).output, "a,b||--help|[c]|");
+  EXPECT_EQ(run({"sh", "-c", "exit 7"}).exit_status, 7);
+  EXPECT_EQ(run({"sh", "-c", "kill -TERM $PPID; exec sleep 1000"}).exit_status, 128 + SIGTERM);
+  const CommandResult missing = run({"no-such-program"});
+  EXPECT_EQ(missing.exit_status, 127);
+  EXPECT_THAT(missing.error_output, HasSubstr("no-such-program: No such file"));
+}
+
+using MountCommandTest = MountFixture;
+
+TEST_F(MountCommandTest, ReturnsOnceMountedAndHonorsReadOnly) {
+  WriteWholeFile(GetPath("file"), "text");
+  const TemporaryDirectory directory;
+  ASSERT_TRUE(IsOk(cluster().Run({"mount", "--read-only", directory.path()})));
+  EXPECT_EQ(TryOpen(directory.GetPath("file"), O_RDONLY), 0);
+  EXPECT_EQ(TryOpen(directory.GetPath("file"), O_WRONLY), EROFS);
+  EXPECT_TRUE(IsOk(RunCommand({"fusermount3", "-u", "-z", directory.path()})));
+}
+
+TEST_F(MountCommandTest, NamesTheCauseOfAFailure) {
+  const TemporaryDirectory directory;
+  EXPECT_TRUE(FailsWith(cluster().Run({"mount", directory.GetPath("missing")}), "No such file"));
+  EXPECT_TRUE(FailsWith(cluster().Run({"mount", cluster().GetConfigPath()}), "Not a directory"));
+  EXPECT_TRUE(
+      FailsWith(cluster().Run({"mount", "--stripe-size", "1", directory.path()}), "--stripe-size"));
+  first_mount().Kill();
+  EXPECT_TRUE(FailsWith(cluster().Run({"mount", first_mount().path()}), "is a dead mount"));
+  cluster().Down();
+  EXPECT_TRUE(FailsWith(cluster().Run({"mount", "--timeout", "1s", directory.path()}), "meta"));
+  EXPECT_FALSE(IsMounted(directory.path()));
+}
+
+}  // namespace
+}  // namespace stripeflow::test

@@ -1,0 +1,2 @@
+stripeflow_add_module(mount_test_support sf_test_support)
+add_dependencies(sf_mount_test_support stripeflow_preload)

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <csignal>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "support/test_cluster.h"
+
+namespace stripeflow::test {
+
+// A `stripeflow mount` process on a temporary directory. Construction throws on failure.
+class TestMount {
+ public:
+  TestMount(const TestCluster& cluster, const Arguments& arguments);
+  // Fails the test unless the process exits cleanly or was killed with Kill.
+  ~TestMount();
+
+  const std::string& path() const { return directory_.path(); }
+  std::string GetPath(const std::string& name) const { return directory_.GetPath(name); }
+
+  // The bytes that the process has read and written, which include all data of the kernel.
+  std::uint64_t GetTransferredSize() const;
+
+  void Pause() { process_->SendSignal(SIGSTOP); }
+  void Resume() { process_->SendSignal(SIGCONT); }
+  void Kill();
+
+ private:
+  TemporaryDirectory directory_;
+  std::unique_ptr<Subprocess> process_;
+  bool is_killed_ = false;
+};
+
+// Returns whether a file system is mounted on `path`, without accessing it.
+bool IsMounted(const std::string& path);
+
+// A cluster with two mounts, which stand for two hosts.
+class MountFixture : public ::testing::Test {
+ protected:
+  void SetUp() override;
+  virtual Arguments GetClusterArguments() const { return {"--servers", "3"}; }
+  // For the first mount. The second has the defaults.
+  virtual Arguments GetMountArguments() const { return {}; }
+
+  TestCluster& cluster() { return *cluster_; }
+  TestMount& first_mount() { return *first_mount_; }
+  std::string GetPath(const std::string& name) const { return first_mount_->GetPath(name); }
+  std::string GetSecondPath(const std::string& name) const { return second_mount_->GetPath(name); }
+
+ private:
+  std::optional<TestCluster> cluster_;
+  std::optional<TestMount> first_mount_;
+  std::optional<TestMount> second_mount_;
+};
+
+}  // namespace stripeflow::test

@@ -1,0 +1,1 @@
+stripeflow_add_test(fuse sf_fuse)
