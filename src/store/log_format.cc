@@ -8,7 +8,7 @@ namespace stripeflow {
 namespace {
 
 // Upper bounds of the encoded sizes, without the extents.
-constexpr std::uint64_t kEntryCharge = 80;
+constexpr std::uint64_t kEntryCharge = 88;
 constexpr std::uint64_t kMemberCharge = 64;
 static_assert(kMaxFragmentOverhead >= kEntryCharge + kMaxFragmentExtentCount * sizeof(Extent));
 
@@ -27,6 +27,26 @@ std::uint64_t GetPackedEnd(const BatchHeader& header, std::size_t envelope_size)
   std::uint64_t end = envelope_size;
   for (const LogEntry& entry : header.entries) end += entry.is_aligned ? 0 : entry.data_size;
   return end;
+}
+
+// Considers only the entries with the given alignment, whose data is contiguous.
+void AssignNeighbours(LogBatch& batch, bool is_aligned) {
+  std::vector<DataAddress*> neighbours;
+  const auto finish_range = [&] {
+    for (DataAddress* address : neighbours) {
+      address->neighbours_begin = neighbours.front()->offset;
+      address->neighbours_end = neighbours.back()->offset + neighbours.back()->size;
+    }
+    neighbours.clear();
+  };
+  std::size_t kind = 0;
+  for (std::size_t index = 0; index < batch.addresses.size(); ++index) {
+    const LogEntry& entry = batch.header.entries[index];
+    if (entry.data_size == 0 || entry.is_aligned != is_aligned) continue;
+    if (std::exchange(kind, entry.record.index()) != entry.record.index()) finish_range();
+    neighbours.push_back(&batch.addresses[index]);
+  }
+  finish_range();
 }
 
 // Assigns the addresses. Returns nullopt if the batch would exceed `max_size`.
@@ -48,6 +68,7 @@ std::optional<LogBatch> LayOutBatch(BatchHeader header, std::size_t envelope_siz
   if (aligned_end > max_size) return std::nullopt;
   batch.size = static_cast<std::uint32_t>(aligned_end);
   batch.header = std::move(header);
+  for (const bool is_aligned : {false, true}) AssignNeighbours(batch, is_aligned);
   return batch;
 }
 

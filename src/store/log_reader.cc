@@ -260,33 +260,42 @@ bool LogReader::LoadRequest(const DataAddress& address) {
 }
 
 // Adds the pending neighbours to `gap`, and then prefetches if it is still short. It stops at the
-// nearest cached slots, and adds at most `max_size`.
+// nearest cached slots, and the result is larger than `max_size` only if `gap` is.
 LogReader::Range LogReader::ExtendRead(const DataAddress& address, Range gap,
                                        std::size_t max_size) const {
   const std::uint64_t generation = address.generation;
   const auto size_limit = static_cast<std::uint32_t>(std::min(max_size, kMaxReadSize));
-  const Slot* next_slot = cache_->FindFirst({generation, gap.end});
-  std::uint32_t max_end =
-      std::min(segments_.GetReadableEnd(address.segment), gap.begin + size_limit);
-  if (next_slot != nullptr) max_end = std::min(max_end, next_slot->start.offset);
+  Range limits = {cache_->FindPreviousEnd({generation, gap.begin}),
+                  segments_.GetReadableEnd(address.segment)};
+  if (const Slot* next = cache_->FindFirst({generation, gap.end})) limits.end = next->start.offset;
 
   Range range = gap;
   for (auto next = pending_.upper_bound({generation, address.offset});
        next != pending_.end() && next->first <= LogOffset{generation, range.end + kMaxMergeGap};
        ++next) {
     const std::uint32_t end = GetBlockEnd(next->second->address);
-    if (end > max_end) break;
+    if (end > std::min(limits.end, range.begin + size_limit)) break;
     range.end = std::max(range.end, end);
   }
 
-  const std::uint32_t min_size = std::min(policy_.min_read_size(), size_limit);
-  // A short distance to the previous slot would otherwise need an operation of its own.
-  const std::uint32_t previous_end = cache_->FindPreviousEnd({generation, gap.begin});
-  if (range.end - previous_end <= min_size) range.begin = previous_end;
-  range.end = std::max(range.end, std::min(max_end, range.begin + min_size));
-  if (range.end - range.begin < min_size && range.begin != previous_end) {
-    range.begin = range.end - std::min(min_size, range.end - previous_end);
+  const std::uint32_t min_size =
+      std::min(policy_.min_read_size(), RoundDownToBlock(size_limit / 2));
+  // Parity is rarely read, so it is skipped unless that would leave only short reads.
+  if (address.neighbours_end - address.neighbours_begin >= min_size / 2) {
+    limits.begin = std::max(limits.begin, RoundDownToBlock(address.neighbours_begin));
+    limits.end = std::min<std::uint32_t>(limits.end, RoundUp(address.neighbours_end, kBlockSize));
   }
+  return Widen(range, {limits.begin, std::max(limits.end, range.end)}, min_size);
+}
+
+// Grows `range` to `size` within `limits`, forward if possible, and to less than twice `size`.
+LogReader::Range LogReader::Widen(Range range, Range limits, std::uint32_t size) {
+  if (range.end - range.begin >= size) return range;
+  range.end = std::min(limits.end, range.begin + size);
+  range.begin = range.end - std::min(size, range.end - limits.begin);
+  // A short remainder would need an operation of its own.
+  if (range.begin - limits.begin < size / 2) range.begin = limits.begin;
+  if (limits.end - range.end < size / 2) range.end = limits.end;
   return range;
 }
 

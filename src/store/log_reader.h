@@ -52,6 +52,7 @@ class LogReader {
   // Returns false if the cache has no room for the request's data.
   bool LoadRequest(const DataAddress& address);
   Range ExtendRead(const DataAddress& address, Range gap, std::size_t max_size) const;
+  static Range Widen(Range range, Range limits, std::uint32_t size);
   void StartRead(const DataAddress& address, Range range, std::uint32_t anchor);
   void AttachCovered(std::uint64_t generation, Range range);
   void ReleaseMemoryWhenIdle();

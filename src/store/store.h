@@ -47,8 +47,12 @@ struct DataAddress {
   std::uint32_t offset = 0;
   std::uint32_t size = 0;
   std::uint32_t crc = 0;
+  // The adjacent data of the same kind (fragments or parity) in the batch: what is worth
+  // prefetching.
+  std::uint32_t neighbours_begin = 0;
+  std::uint32_t neighbours_end = 0;
   bool operator==(const DataAddress&) const = default;
-  SF_FIELDS(generation, segment, offset, size, crc)
+  SF_FIELDS(generation, segment, offset, size, crc, neighbours_begin, neighbours_end)
 };
 
 struct StoredFragment {
