@@ -13,11 +13,15 @@ Task<> FaultInjector::SlowDisk() {
   ServerNode& server = ChooseServer();
   DriveOptions& options = server.drive().options();
   spdlog::info("{}: slow disk", server.host());
-  options.bytes_per_second = random_.GenerateSkewed(32 * kKiB, 512 * kKiB);
+  options.bytes_per_second = random_.GenerateSkewed(16 * kKiB, 256 * kKiB);
   options.max_latency = random_.GenerateSkewed(20ms, 300ms);
   co_await SleepFor(loop_, random_.GenerateBetween(1s, 15s));
   options.bytes_per_second = plan_.cluster.drive.bytes_per_second;
   options.max_latency = plan_.cluster.drive.max_latency;
+}
+
+Task<> FaultInjector::KeepOneDiskSlow() {
+  while (!is_stopped_) co_await SlowDisk();
 }
 
 Task<> FaultInjector::FailDisk() {
@@ -82,7 +86,9 @@ Task<> FaultInjector::ReplaceServer() {
   ServerNode& old_server = ChooseServer();
   const Reservation reservation = Reserve(old_server);
   co_await WaitForDiskWrite(old_server);
-  if (!reservation || !BeginDiskLoss()) co_return;
+  // A process that has not registered yet would compete with the new one as an equal.
+  if (!reservation || old_server.GetStatus().state == ServerState::kStarting) co_return;
+  if (!BeginDiskLoss()) co_return;
   // The old process either stops running or, worse, keeps its clients but loses its lease.
   if (random_.Draw(0.5)) old_server.SetPaused(true);
   for (const auto& meta : cluster_.metas()) fabric_.Partition(old_server.host(), meta->host());

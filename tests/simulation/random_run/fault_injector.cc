@@ -1,5 +1,7 @@
 #include "simulation/random_run/fault_injector.h"
 
+#include <algorithm>
+
 namespace stripeflow::simulation {
 
 FaultInjector::FaultInjector(Cluster& cluster, const RunPlan& plan, Workload& workload)
@@ -12,6 +14,7 @@ FaultInjector::FaultInjector(Cluster& cluster, const RunPlan& plan, Workload& wo
       flipping_server_(ChooseServer().id()) {
   ChooseFaultKinds();
   scope_.Spawn(InjectFaults());
+  if (plan.has_straggler) faults_.Spawn(KeepOneDiskSlow());
   scope_.Spawn(SuperviseServers());
 }
 
@@ -22,6 +25,7 @@ void FaultInjector::ChooseFaultKinds() {
                                        {"crash_meta", &FaultInjector::CrashMeta},
                                        {"crash_client", &FaultInjector::CrashClient},
                                        {"pause_node", &FaultInjector::PauseNode},
+                                       {"pause_all_clients", &FaultInjector::PauseAllClients},
                                        {"starve_cpu", &FaultInjector::StarveCpu},
                                        {"partition_link", &FaultInjector::PartitionLink},
                                        {"isolate_node", &FaultInjector::IsolateNode},
@@ -78,9 +82,17 @@ void FaultInjector::HandleServerExit(ServerNode& server) {
     server.ReplaceDrive({});
   } else if (status.code() == EIO && server.has_had_io_errors()) {
     cluster_.coverage.Add("server.exited_after_io_error");
+  } else if (status.code() == EADDRINUSE && IsPredecessorRunning(server.id())) {
+    cluster_.coverage.Add("server.refused_beside_predecessor");
   } else {
     cluster_.history.Expect(status, server.host() + " exited");
   }
+}
+
+bool FaultInjector::IsPredecessorRunning(ServerId id) const {
+  return std::ranges::any_of(cluster_.replaced_servers(), [id](const auto& server) {
+    return server->id() == id && server->is_running();
+  });
 }
 
 FaultInjector::Reservation FaultInjector::Reserve(Node& node) {

@@ -33,6 +33,7 @@ class FaultInjector {
   Task<> InjectFaults();
   Task<> SuperviseServers();
   void HandleServerExit(ServerNode& server);
+  bool IsPredecessorRunning(ServerId id) const;
   Reservation Reserve(Node& node);
   Node& ChooseNode();
   ServerNode& ChooseServer() { return *random_.Choose(cluster_.servers()); }
@@ -46,6 +47,7 @@ class FaultInjector {
   Task<> CrashMeta();
   Task<> CrashClient();
   Task<> PauseNode();
+  Task<> PauseAllClients();
   Task<> StarveCpu();
   // network_faults.cc
   Task<> PartitionLink();
@@ -56,6 +58,7 @@ class FaultInjector {
   Task<> FailEtcd();
   // disk_faults.cc
   Task<> SlowDisk();
+  Task<> KeepOneDiskSlow();
   Task<> FailDisk();
   Task<> WipeDisk();
   Task<> RollBackDisk();

@@ -85,6 +85,20 @@ Task<> FaultInjector::PauseNode() {
   node.SetPaused(false);
 }
 
+// Only several clients together can hold a server's whole pool.
+Task<> FaultInjector::PauseAllClients() {
+  co_await WaitForDiskWrite(ChooseServer());
+  std::vector<Reservation> reservations;
+  for (const auto& client : cluster_.clients()) {
+    if (Reservation reservation = Reserve(*client)) reservations.push_back(std::move(reservation));
+  }
+  for (const Reservation& client : reservations) client->SetPaused(true);
+  for (const Reservation& client : reservations) {
+    co_await SleepFor(loop_, random_.GenerateSkewed(10ms, 1s));
+    client->SetPaused(false);
+  }
+}
+
 Task<> FaultInjector::StarveCpu() {
   Node& node = ChooseNode();
   const Reservation reservation = Reserve(node);

@@ -60,10 +60,16 @@ RunPlan GenerateRunPlan(std::uint64_t seed) {
   config.redundancy = random.Draw(0.7) ? Redundancy::kParity : Redundancy::kNone;
   config.server_count = random.GenerateBetween(config.redundancy == Redundancy::kParity ? 2 : 1, 6);
   config.meta_count = random.GenerateBetween(1, 3);
-  config.client_count = random.GenerateBetween(1, 4);
+  config.client_count = random.Choose({1, 2, 2, 3, 4, 8});
   GenerateHardware(random, config);
   GenerateLimits(random, config);
   GenerateWorkload(random, plan);
+  plan.has_straggler = random.Draw(0.3);
+  if (plan.has_straggler) {
+    // A server is recognized as slow only when it has a backlog.
+    plan.max_file_size = std::max(plan.max_file_size, 256 * kKiB);
+    plan.max_call_size = 256 * kKiB;
+  }
   plan.fault_kind_probability = random.Choose({0.15, 0.4, 0.8});
   plan.mean_fault_gap = random.Choose<Duration>({300ms, 1s, 3s});
   plan.damage = GenerateDamage(random, config.redundancy);
