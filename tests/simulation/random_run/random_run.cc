@@ -50,7 +50,7 @@ class RandomRun {
     spdlog::info("the faults have ended");
     // Late etcd transactions are applied, and a server that was asked to stop starts again.
     cluster_.RunFor(EtcdOptions().max_late_delay + 2 * kHeartbeatInterval);
-    cluster_.RunUntilHealthy();
+    WaitForServers();
     allowances_.has_io_errors = false;
     for (const auto& server : cluster_.replaced_servers()) {
       if (server->is_running())
@@ -101,12 +101,14 @@ class RandomRun {
 
   void CheckOneMoreDiskLoss() {
     if (plan_.cluster.redundancy != Redundancy::kParity || allowances_.has_flipped_bits) return;
-    if (HasFullDisk() || !cluster_.RunUntilHealthy()) return;
+    WaitForServers();
+    if (!cluster_.IsHealthy() || HasFullDisk()) return;
     ServerNode& server = *cluster_.simulator.random().Choose(cluster_.servers());
     server.ReplaceDrive({});
     server.Start();
     VerifyFiles();
-    if (cluster_.RunUntilHealthy()) VerifyFiles();
+    WaitForServers();
+    VerifyFiles();
   }
 
   void CheckDeletionFreesEverything() {
@@ -116,6 +118,7 @@ class RandomRun {
     }
     WaitForSpace("expected empty stores",
                  [](const SpaceUsage& usage) { return usage == SpaceUsage(); });
+    if (!cluster_.RunUntilHealthy()) return;
     allowances_ = {};
     const Result<TrackedFile*> file =
         cluster_.Run(ChooseClient().Create("/last", 0, 0, kCallTimeout));
@@ -124,6 +127,19 @@ class RandomRun {
     const std::vector<Extent> extents = {{0, 64 * kKiB}};
     ExpectNoTimeout(cluster_.Run(ChooseClient().Write(**file, extents, kCallTimeout)));
     ExpectNoTimeout(cluster_.Run(ChooseClient().Read(**file, extents, kCallTimeout)).status());
+  }
+
+  // A repair needs space, so with a full disk it may be unfinished until files are deleted.
+  void WaitForServers() {
+    const auto is_serving = [](const auto& server) {
+      const ServerState state = server->GetStatus().state;
+      return state == ServerState::kHealthy || state == ServerState::kRebuilding;
+    };
+    const auto is_ready = [&] {
+      return cluster_.IsHealthy() ||
+             (HasFullDisk() && std::ranges::all_of(cluster_.servers(), is_serving));
+    };
+    cluster_.RunUntil(is_ready, 5min, "expected healthy servers");
   }
 
   void WaitForSpace(std::string_view goal, bool (*is_reached)(const SpaceUsage&)) {
