@@ -20,7 +20,8 @@ TEST_P(DiskTest, FullDiskGivesEnospcUntilAFileIsDeleted) {
     extent.offset += extent.size;
   }
   EXPECT_EQ(status.code(), ENOSPC) << status.message();
-  EXPECT_EQ(scenario.Read(file, {0, extent.end()}, 1).size(), extent.offset);
+  // A write that fails on its parity has all its bytes in place, and may have extended the file.
+  EXPECT_GE(scenario.Read(file, {0, extent.end()}, 1).size(), extent.offset);
 
   SF_EXPECT_OK(scenario.Run(scenario.client().Move("/file", kNoName, kLongTimeout)));
   scenario.RunFor(3 * kHeartbeatInterval);

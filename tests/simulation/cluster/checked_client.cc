@@ -20,7 +20,9 @@ class CallBuffer {
     for (const Extent& extent : extents) size += extent.size;
     bytes_.assign(size, kUnsetByte);
   }
-  ~CallBuffer() { explicit_bzero(bytes_.data(), bytes_.size()); }
+  ~CallBuffer() {
+    if (!bytes_.empty()) explicit_bzero(bytes_.data(), bytes_.size());
+  }
 
   ByteView bytes() const { return bytes_; }
   std::vector<ReadExtent> ListInRandomOrder(simulator::Random& random) {

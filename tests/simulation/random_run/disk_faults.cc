@@ -91,7 +91,6 @@ Task<> FaultInjector::ReplaceServer() {
   if (!BeginDiskLoss()) co_return;
   // The old process either stops running or, worse, keeps its clients but loses its lease.
   if (random_.Draw(0.5)) old_server.SetPaused(true);
-  for (const auto& meta : cluster_.metas()) fabric_.Partition(old_server.host(), meta->host());
   const Incarnation old_incarnation = old_server.GetStatus().incarnation;
   cluster_.ReplaceServer(old_server.id());
   ServerNode& new_server = *cluster_.servers()[old_server.id()];
@@ -99,7 +98,11 @@ Task<> FaultInjector::ReplaceServer() {
   const auto is_registered = [&] {
     return cluster_.servers()[old_server.id()]->GetStatus().incarnation > old_incarnation;
   };
-  while (!is_registered()) co_await SleepFor(loop_, 100ms);
+  while (!is_registered()) {
+    // Repeated, because the end of another partition may heal these links.
+    for (const auto& meta : cluster_.metas()) fabric_.Partition(old_server.host(), meta->host());
+    co_await SleepFor(loop_, 100ms);
+  }
   co_await WaitForFaultEnd();
   old_server.SetPaused(false);
   co_await WaitForFaultEnd();

@@ -89,6 +89,7 @@ class RandomRun {
 
   void CheckClientsAgree() {
     if (allowances_.is_disk_damaged) return VerifyFiles();
+    cluster_.RunFor(5s);  // A write that failed with ENOSPC may still have data in transit.
     for (auto& [id, file] : history_.files()) {
       const Result<ByteVector> first = ReadFile(ChooseClient(), file);
       const Result<ByteVector> second = ReadFile(ChooseClient(), file);
