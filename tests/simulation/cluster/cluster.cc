@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/peer_messages.h"
+
 namespace stripeflow::simulation {
 
 Cluster::Cluster(std::uint64_t seed, const ClusterConfig& cluster_config)
@@ -61,6 +63,21 @@ bool Cluster::RunUntil(const Function<bool()>& is_done, Duration timeout, std::s
     simulator.RunFor(20ms);
   }
   return !history.violation();
+}
+
+Status Cluster::Scrub() {
+  for (const auto& server : servers_) {
+    Channel channel(control_loop(), control_process_.network(), {.secret = cluster_key},
+                    server->options().listen_address);
+    for (std::optional<ScrubCursor> cursor = ScrubCursor(); cursor;) {
+      const Result<ScrubReply> reply =
+          Run(channel.Call(ScrubRequest{*cursor}, simulator.Now() + 2min));
+      SF_RETURN_IF_ERROR(reply.status().WithContext(server->host()));
+      coverage.Add("server.scrub_repairs", reply->counts.repaired_count);
+      cursor = reply->next;
+    }
+  }
+  return {};
 }
 
 void Cluster::RunFor(Duration duration) {

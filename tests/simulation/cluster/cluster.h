@@ -34,6 +34,8 @@ class Cluster : public Environment {
   // violation. After `timeout` it reports the violation that `goal` was not reached.
   bool RunUntil(const Function<bool()>& is_done, Duration timeout, std::string_view goal);
   bool RunUntilHealthy();
+  // Has every server verify and repair all its records, like `stripeflow scrub`.
+  Status Scrub();
   // Stops early at a violation.
   void RunFor(Duration duration);
   // Runs `task` of a client. Aborts if it does not finish, since every call has a deadline.

@@ -24,6 +24,7 @@ struct ClusterConfig {
   Duration lease_duration = 4s;
   Duration version_lifetime = 30s;
   Duration stall_timeout = 5s;
+  std::size_t scan_page_size = 16;
   simulator::FabricOptions fabric;
   simulator::DriveOptions drive;
   StoreOptions store = {.capacity = 16 * kMiB,

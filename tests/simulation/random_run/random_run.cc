@@ -101,9 +101,14 @@ class RandomRun {
   }
 
   void CheckOneMoreDiskLoss() {
-    if (plan_.cluster.redundancy != Redundancy::kParity || allowances_.has_flipped_bits) return;
+    if (plan_.cluster.redundancy != Redundancy::kParity) return;
     WaitForServers();
     if (!cluster_.IsHealthy() || HasFullDisk()) return;
+    if (allowances_.has_flipped_bits) {
+      const Status status = cluster_.Scrub();
+      if (status.code() == ENOSPC && allowances_.is_disk_full) return;
+      history_.Expect(status, "scrub");
+    }
     ServerNode& server = *cluster_.simulator.random().Choose(cluster_.servers());
     server.ReplaceDrive({});
     server.Start();

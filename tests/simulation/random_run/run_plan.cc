@@ -21,6 +21,9 @@ void GenerateLimits(Random& random, ClusterConfig& config) {
   config.flows.max_flow_count = random.Choose({2, 6, 1000});
   config.flows.max_flow_count_per_session = random.Choose({2, 100});
   config.flows.credit_timeout = random.Choose<Duration>({50ms, 500ms});
+  config.scan_page_size = random.Choose({1, 3, 16, 512});
+  config.lease_duration = random.Choose<Duration>({2s, 4s});
+  config.version_lifetime = random.Choose<Duration>({10s, 30s});
   config.store.checkpoint_size = random.Choose({32 * kKiB, 256 * kKiB, 4 * kMiB});
   config.engine.avoids_stragglers = random.Draw(0.85);
   config.engine.slice_size_per_server = random.Choose({1, 4, 32}) * config.chunk_size;
@@ -40,7 +43,9 @@ void GenerateWorkload(Random& random, RunPlan& plan) {
   plan.moves_files = random.Draw(0.4);
   plan.has_small_disks = random.Draw(0.3);
   if (plan.has_small_disks) {
-    plan.cluster.store.capacity = 16 * plan.cluster.store.segment_size;
+    // The limit is either the store's own, or that of the file system below it.
+    (random.Draw(0.7) ? plan.cluster.store.capacity : plan.cluster.drive.capacity) =
+        16 * plan.cluster.store.segment_size;
     plan.max_file_size *= random.Choose({1, 8});
   }
 }
@@ -59,6 +64,7 @@ RunPlan GenerateRunPlan(std::uint64_t seed) {
   ClusterConfig& config = plan.cluster;
   config.redundancy = random.Draw(0.7) ? Redundancy::kParity : Redundancy::kNone;
   config.server_count = random.GenerateBetween(config.redundancy == Redundancy::kParity ? 2 : 1, 6);
+  if (random.Draw(0.03)) config.server_count = 12;
   config.meta_count = random.GenerateBetween(1, 3);
   config.client_count = random.Choose({1, 2, 2, 3, 4, 8});
   GenerateHardware(random, config);
