@@ -5,6 +5,7 @@
 namespace stripeflow {
 namespace {
 
+constexpr std::uint32_t kLargeReadSize = 512 * kKiB;
 // Busy time. A sample ends with a completion, so it spans whole periods of an IOPS quota.
 constexpr Duration kSampleTime = 180ms;
 constexpr double kMinUsedFraction = 0.97;
@@ -15,6 +16,8 @@ constexpr double kSizeMargin = 1.25;
 constexpr std::uint32_t kMaxSettledSampleCount = 128;
 
 }  // namespace
+
+PrefetchPolicy::PrefetchPolicy() : min_read_size_(kLargeReadSize) {}
 
 void PrefetchPolicy::RecordDiskRead(std::uint64_t size, Duration busy_time) {
   const std::chrono::duration<double> elapsed = busy_time - sample_.start_busy_time;

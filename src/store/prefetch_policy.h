@@ -14,7 +14,7 @@ namespace stripeflow {
 // operations. See journal/read-prefetch.md.
 class PrefetchPolicy {
  public:
-  static constexpr std::uint32_t kLargeReadSize = 512 * kKiB;
+  PrefetchPolicy();
 
   // 0 disables prefetching.
   std::uint32_t min_read_size() const { return min_read_size_; }
@@ -37,7 +37,7 @@ class PrefetchPolicy {
   void Settle(const Sample& sample, double byte_rate);
 
   Phase phase_ = Phase::kLarge;
-  std::uint32_t min_read_size_ = kLargeReadSize;
+  std::uint32_t min_read_size_;
   Sample sample_;
   double large_byte_rate_ = 0;
   // Doubles with each comparison, so that comparisons cost less and less.
