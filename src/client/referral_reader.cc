@@ -86,17 +86,46 @@ bool IsHomeFaster(Call& call, const FragmentEntry& entry,
   });
 }
 
+struct FetchedParity {
+  ParityGroup group;
+  ByteVector data;
+};
+
+Task<Result<FetchedParity>> FetchParity(Call& call, ServerId holder, const Fragment& member) {
+  const FetchParityRequest request{call.file(), member.GetKey()};
+  FetchedParity parity;
+  SF_CO_ASSIGN_OR_RETURN(parity.group,
+                         co_await CallOptionalSource(call, holder, request, parity.data));
+  SF_CO_RETURN_IF_ERROR(ValidateGroup(parity.group, holder, parity.data.size()));
+  co_return parity;
+}
+
+// The hint is wrong after a failover or a regrouping; then all other servers are asked.
+Task<Result<FetchedParity>> FindParity(Call& call, const Fragment& member) {
+  Result<FetchedParity> hinted = co_await FetchParity(call, member.holder_hint, member);
+  if (hinted.status().code() != ENOENT) co_return hinted;
+  const std::vector<ServerId> servers =
+      ExcludeServers(call.layout().servers, {member.home, member.holder_hint});
+  if (servers.empty()) co_return hinted;
+  const Promise<Result<FetchedParity>> found(call.loop());
+  std::size_t pending_count = servers.size();
+  TaskScope fetches;
+  for (const ServerId server : servers) {
+    fetches.Spawn(FetchParity(call, server, member), [&](Result<FetchedParity> parity) {
+      if (--pending_count == 0 || parity.ok()) found.Set(std::move(parity));
+    });
+  }
+  co_return co_await found.Wait();
+}
+
 Task<Result<ByteVector>> Reconstruct(ReadSlice& slice, const FragmentEntry& entry) {
   Call& call = slice.call;
   const Fragment& fragment = entry.fragment;
-  const FetchParityRequest request{call.file(), fragment.GetKey()};
-  ByteVector data;
-  SF_CO_ASSIGN_OR_RETURN(const ParityGroup group,
-                         co_await CallOptionalSource(call, fragment.holder_hint, request, data));
-  SF_CO_RETURN_IF_ERROR(ValidateGroup(group, fragment.holder_hint, data.size()));
+  SF_CO_ASSIGN_OR_RETURN(FetchedParity parity, co_await FindParity(call, fragment));
+  ByteVector data = std::move(parity.data);
   std::vector<GroupMember> members_to_fetch;
-  for (const GroupMember& member : group.members) {
-    if (member.fragment.GetKey() == request.member) continue;
+  for (const GroupMember& member : parity.group.members) {
+    if (member.fragment.GetKey() == fragment.GetKey()) continue;
     const PayloadBuffers buffers = co_await FindInSlice(slice, member.fragment);
     if (buffers.empty()) members_to_fetch.push_back(member);
     XorScatteredInto(data, buffers);
