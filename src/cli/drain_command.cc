@@ -21,6 +21,7 @@ class DrainCommand final : public Command {
   void DefineOptions(OptionSet& options) override {
     options.AddInteger("id", server_id_, "Server id", 0, kNoServer - 1).Require();
     options.AddFlag("migrate", migrates_, "Copy the server's files to the other servers now");
+    options.AddFlag("keep", keeps_server_, "Do not remove the server, even if no file uses it");
     options.AddFlag("cancel", cancels_, "Let new files use the server again");
     AddClientConfigOption(options, config_path_);
     AddJsonOption(options, is_json_);
@@ -37,7 +38,11 @@ class DrainCommand final : public Command {
     }
     SF_ASSIGN_OR_RETURN(files_, ListFilesOfServer(*monitor_, server_id_));
     if (migrates_) SF_RETURN_IF_ERROR(MigrateFiles());
-    if (files_.empty()) return RemoveServer();
+    if (files_.empty() && !keeps_server_) return RemoveServer();
+    if (files_.empty()) {
+      PrintResult("draining", "No file uses it.");
+      return {};
+    }
     PrintResult("draining", fmt::format("{} files still use it. Repeat this command once they are "
                                         "deleted, or pass --migrate.",
                                         files_.size()));
@@ -97,6 +102,7 @@ class DrainCommand final : public Command {
 
   ServerId server_id_ = 0;
   bool migrates_ = false;
+  bool keeps_server_ = false;
   bool cancels_ = false;
   std::string config_path_;
   bool is_json_ = false;

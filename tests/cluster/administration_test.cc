@@ -27,6 +27,8 @@ TEST(DrainTest, AServerIsAddedAndAnotherOneRemoved) {
   const TestCluster cluster({"--servers", "2"});
   const Client client = cluster.Connect();
   const ByteVector data = GenerateBytes(9 * kMiB + 1, 1);
+  EXPECT_EQ(Drain(cluster, {"1", "--keep"})["state"], "draining");
+  EXPECT_EQ(Drain(cluster, {"1", "--cancel"})["state"], "active");
   ASSERT_TRUE(IsOk(GetValue(client.Open("/old", kCreate)).Write(0, data)));
   ASSERT_TRUE(
       IsOk(client.SetAttributes("/old", {.mode = 02640, .uid = 12, .modification_time_ns = 5})));

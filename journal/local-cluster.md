@@ -1,0 +1,29 @@
+# Starting a cluster on one host
+
+## Problem
+
+Tests start dozens of clusters at once and kill their processes at will. A port collision or a signal
+to the wrong process would look like a fault of the file system.
+
+## Decisions
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Ports of etcd and `meta` | Binding port 0 and closing it: another cluster, or any outgoing connection, can take the port first, also during a restart. | A random port below the ephemeral range, bound exclusively and only then marked `SO_REUSEADDR`. The child can bind it, and a second `cluster up` cannot. Servers use port 0 and publish their address. |
+| Is a process running? | The pid alone: it is reused. A lock that the daemon inherits: it identifies no process to signal. | Pid, start time, boot id and the directory's inode, checked again after `pidfd_open`. The inode keeps `cluster down` in a copied directory from stopping the original. |
+| When is it gone? | State `Z`: the main thread becomes a zombie while other threads still hold the disk's lock. | State `Z` with one thread. |
+| `kill -9`, then `cluster up` at once | Deciding once what to start: the dying process still counts as running. | The readiness loop starts any process that it has not started yet. |
+| Where is the configuration? | One cluster file, expanded at each start: a second format, and edits to a process's settings are lost. | The processes' own files, the same that `cluster init` writes for several hosts. |
+| Supervision | A supervisor process would restart what a fault test has killed. | None. Sites use systemd. |
+
+## Figures
+
+On a shared, busy 32-core machine, one run each: `cluster up` took 0.75 s with 4 servers, and 1.7 s with
+64 servers on tmpfs; `cluster down` took 0.9 s for the 64.
+
+## Command-line parsing
+
+CLI11 is header-only and slow to compile, and the client library reads `client.toml` without needing
+it. Commands therefore declare their options in an `OptionSet`, which serves flags, TOML keys, `--help`
+and the manual pages; one file includes CLI11. Operands bypass CLI11, because version 2.1 splits an
+argument such as `[a,b]` into a list.
