@@ -54,3 +54,11 @@ gRPC, chosen without a measurement. The gateway is a proxy in front of the same 
 base64 for our binary keys and values. The service uses one call, `Txn`, so its `.proto` file has
 70 lines and needs no generated stub. The price is gRPC's threads and libraries in the executable;
 the client library does not link it.
+
+Debian's Abseil has deadlock detection on, which showed up in ThreadSanitizer's reports. We guessed
+that it caused the 2 ms round trip. It does not. Turning it off, in three alternating pairs of runs
+with one etcd member at a load average of about 80, took a lookup from 4.6, 3.0 and 4.7 ms to 2.8,
+2.6 and 4.0 ms, and made no difference to 4,000 creates that the noise did not hide. It stays off.
+
+gRPC and its dependencies are not instrumented, so ThreadSanitizer builds suppress reports from
+inside them.

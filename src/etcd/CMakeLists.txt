@@ -1,6 +1,6 @@
 find_package(OpenSSL REQUIRED)
 find_program(PROTOC protoc REQUIRED)
-pkg_check_modules(GRPC REQUIRED IMPORTED_TARGET grpc++ protobuf-lite)
+pkg_check_modules(GRPC REQUIRED IMPORTED_TARGET absl_synchronization grpc++ protobuf-lite)
 
 set(generated_directory ${PROJECT_BINARY_DIR}/generated)
 file(MAKE_DIRECTORY ${generated_directory})

@@ -1,5 +1,6 @@
 #include "etcd/etcd_store.h"
 
+#include <absl/synchronization/mutex.h>
 #include <etcd_kv.pb.h>
 #include <grpcpp/generic/generic_stub.h>
 #include <grpcpp/grpcpp.h>
@@ -197,7 +198,22 @@ Result<std::unique_ptr<KeyValueStore>> CreateEtcdStore(EventLoop& loop,
   SF_ASSIGN_OR_RETURN(certificates.pem_private_key, ReadTextFile(paths.private_key));
   // gRPC would trust the system's authorities instead.
   if (certificates.pem_root_certs.empty()) return MakeError(EINVAL, "{} is empty", paths.authority);
+  // Debian builds Abseil with a debugging aid that records a stack trace at each lock in gRPC.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   return std::make_unique<EtcdStore>(loop, addresses, certificates);
 }
 
 }  // namespace stripeflow
+
+#ifdef __SANITIZE_THREAD__
+// ThreadSanitizer cannot see the synchronization inside gRPC's uninstrumented libraries.
+extern "C" const char* __tsan_default_suppressions() {
+  return "called_from_lib:libgrpc.so\n"
+         "called_from_lib:libgpr.so\n"
+         "called_from_lib:libssl.so\n"
+         "called_from_lib:libcrypto.so\n"
+         "race:libgrpc\n"
+         "race:libabsl\n"
+         "race:grpc::\n";
+}
+#endif
