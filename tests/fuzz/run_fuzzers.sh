@@ -11,9 +11,12 @@ build_directory=$1
 duration_s=$2
 source_directory=$(realpath "$(dirname "$0")/../..")
 
+# Not all of `undefined`: clang 14 cannot compile coroutines with its `function` check.
+undefined=alignment,bounds,builtin,float-cast-overflow,integer-divide-by-zero,nonnull-attribute,null
+undefined+=,pointer-overflow,shift,signed-integer-overflow
 cmake -S "$source_directory" -B "$build_directory" -G Ninja --log-level=WARNING \
   -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++ \
-  -DSTRIPEFLOW_SANITIZE=address,undefined,fuzzer-no-link
+  -DSTRIPEFLOW_SANITIZE="address,$undefined,fuzzer-no-link"
 cmake --build "$build_directory" --target fuzzers \
   --parallel "${JOB_COUNT:-$("$source_directory/scripts/get-job-count")}"
 

@@ -66,12 +66,14 @@ bool Cluster::RunUntil(const Function<bool()>& is_done, Duration timeout, std::s
 }
 
 Status Cluster::Scrub() {
+  const TimePoint deadline = simulator.Now() + 10min;
   for (const auto& server : servers_) {
     Channel channel(control_loop(), control_process_.network(), {.secret = cluster_key},
                     server->options().listen_address);
     for (std::optional<ScrubCursor> cursor = ScrubCursor(); cursor;) {
       const Result<ScrubReply> reply =
-          Run(channel.Call(ScrubRequest{*cursor}, simulator.Now() + 2min));
+          Run(channel.Call(ScrubRequest{*cursor}, deadline));
+      if (reply.status().code() == kRetryError && simulator.Now() < deadline) continue;
       SF_RETURN_IF_ERROR(reply.status().WithContext(server->host()));
       coverage.Add("server.scrub_repairs", reply->counts.repaired_count);
       cursor = reply->next;
