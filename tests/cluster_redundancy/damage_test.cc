@@ -91,6 +91,9 @@ TEST(DamageTest, DoubleLossFailsAffectedRangesAndNothingElse) {
   const std::vector<std::uint32_t> servers = GetValue(client.Stat("/file")).servers;
   EmptyDisks(cluster, {servers[1], servers[3]});
   cluster.WaitUntilHealthy();
+  // The knowledge of the damage outlasts the next loss.
+  EmptyDisks(cluster, {servers[1]});
+  cluster.WaitUntilHealthy();
 
   for (std::size_t index = 0; index < 32; ++index) {
     EXPECT_EQ(ReadUnit(file, index), index % 5 == 1 || index % 5 == 3 ? EIO : 0) << index;

@@ -71,8 +71,7 @@ Status Cluster::Scrub() {
     Channel channel(control_loop(), control_process_.network(), {.secret = cluster_key},
                     server->options().listen_address);
     for (std::optional<ScrubCursor> cursor = ScrubCursor(); cursor;) {
-      const Result<ScrubReply> reply =
-          Run(channel.Call(ScrubRequest{*cursor}, deadline));
+      const Result<ScrubReply> reply = Run(channel.Call(ScrubRequest{*cursor}, deadline));
       if (reply.status().code() == kRetryError && simulator.Now() < deadline) continue;
       SF_RETURN_IF_ERROR(reply.status().WithContext(server->host()));
       coverage.Add("server.scrub_repairs", reply->counts.repaired_count);

@@ -31,7 +31,7 @@ struct RunPlan {
   bool moves_files = false;
   bool has_small_disks = false;
 
-  bool has_straggler = false;  // Some disk is slow most of the time.
+  bool has_straggler = false;         // Some disk is slow most of the time.
   double fault_kind_probability = 0;  // That a kind of fault occurs in this run.
   Duration mean_fault_gap{};
   Damage damage = Damage::kNone;

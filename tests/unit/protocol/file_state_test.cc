@@ -51,7 +51,7 @@ TEST(FileStateTest, DeletionIsFinal) {
 }
 
 TEST(FileStateTest, LaterTruncateEndsSizeDamage) {
-  FileState state{.truncates = {{1, 5, {{0, 3, 5}}}}, .damage_version = 4};
+  FileState state{.truncates = {{1, 5, {{0, 3, 5}}}}, .damage_marks = {{0, 4}}};
   EXPECT_TRUE(state.IsSizeDamaged(0));
   state.Merge({.truncates = {{2, 9, {{0, 6, 9}}}}});
   EXPECT_FALSE(state.IsSizeDamaged(0));

@@ -1,0 +1,131 @@
+#include <algorithm>
+
+#include "simulation/cluster/space_usage.h"
+#include "simulation/scenario.h"
+
+namespace stripeflow::simulation {
+namespace {
+
+constexpr Extent kRange = {0, 1 * kMiB};
+
+// A cluster in which client 0 has started to overwrite a file whose first home is slow.
+struct Handoff {
+  explicit Handoff(Redundancy redundancy)
+      : scenario({.server_count = 5,
+                  .redundancy = redundancy,
+                  .engine = {.slice_size_per_server = 32 * kKiB}}) {
+    scenario.Write(file, kRange);
+    home.drive().options().bytes_per_second = 32 * kKiB;
+    write = scenario.Start(scenario.client().Write(file, {kRange}, kLongTimeout));
+  }
+
+  ServerNode& GetBusiestDelegate() {
+    return **std::ranges::max_element(scenario.servers(), {}, [](const auto& server) {
+      return server->GetStatus().handoff.delegated_bytes;
+    });
+  }
+  // Returns the simulator's step count at that moment.
+  std::uint64_t RunUntil(const Function<bool()>& is_done) {
+    EXPECT_TRUE(scenario.simulator.RunUntil(std::ref(is_done)));
+    return scenario.simulator.step_count();
+  }
+
+  Scenario scenario;
+  TrackedFile& file = scenario.CreateFile();
+  ServerNode& home = scenario.GetHome(file, 0);
+  std::shared_ptr<std::optional<Status>> write;
+};
+
+void ExpectRightBytesAndNoOrphans(Handoff& handoff) {
+  Scenario& scenario = handoff.scenario;
+  if (scenario.clients()[0]->is_running()) SF_EXPECT_OK(scenario.Wait(handoff.write));
+  scenario.Read(handoff.file, kRange, 1);
+  ASSERT_TRUE(scenario.RunUntilHealthy());
+  scenario.RunFor(5 * scenario.config.version_lifetime);
+  const SpaceUsage usage = MeasureSpaceUsage(scenario);
+  EXPECT_EQ(usage.delegated_bytes + usage.absent_bytes, 0) << usage.Describe();
+  EXPECT_LE(usage.fragment_bytes, kRange.size * 13 / 10) << usage.Describe();
+  scenario.Read(handoff.file, kRange, 1);
+}
+
+// A run without faults shows which steps lie between the first data at a delegate, the end of the
+// call, and the return of the data. The same run is then repeated with a fault at each of many.
+void InjectAtEachStage(Redundancy redundancy, const Function<void(Handoff&)>& inject) {
+  constexpr std::uint64_t kStepCountPerStage = 12;
+  std::vector<std::uint64_t> stage_ends;
+  {
+    Handoff run(redundancy);
+    stage_ends = {run.RunUntil([&] {
+                    return run.GetBusiestDelegate().GetStatus().handoff.delegated_bytes > 0;
+                  }),
+                  run.RunUntil([&] { return run.write->has_value(); }), run.RunUntil([&] {
+                    const HandoffStatus status = run.home.GetStatus().handoff;
+                    return status.returned_bytes > status.handed_off_bytes * 3 / 4;
+                  })};
+    ASSERT_FALSE(testing::Test::HasFailure());
+  }
+  for (std::size_t stage = 1; stage < stage_ends.size(); ++stage) {
+    const std::uint64_t stride =
+        (stage_ends[stage] - stage_ends[stage - 1]) / kStepCountPerStage + 1;
+    for (std::uint64_t step = stage_ends[stage - 1]; step < stage_ends[stage]; step += stride) {
+      SCOPED_TRACE(step);
+      Handoff run(redundancy);
+      run.RunUntil([&] { return run.scenario.simulator.step_count() >= step; });
+      inject(run);
+      ExpectRightBytesAndNoOrphans(run);
+    }
+  }
+}
+
+void CyclePower(ServerNode& server) {
+  server.CutPower();
+  server.Start();
+}
+
+void WipeDisk(ServerNode& server) {
+  server.ReplaceDrive({});
+  server.Start();
+}
+
+class HandoffFaultTest : public RedundancyTest {};
+SF_INSTANTIATE_REDUNDANCY_TEST(HandoffFaultTest);
+
+TEST_P(HandoffFaultTest, ClientCrashes) {
+  InjectAtEachStage(GetParam(), [](Handoff& run) { run.scenario.clients()[0]->CutPower(); });
+}
+
+TEST_P(HandoffFaultTest, HomeCrashes) {
+  InjectAtEachStage(GetParam(), [](Handoff& run) { CyclePower(run.home); });
+}
+
+TEST_P(HandoffFaultTest, DelegateCrashes) {
+  InjectAtEachStage(GetParam(), [](Handoff& run) { CyclePower(run.GetBusiestDelegate()); });
+}
+
+TEST_P(HandoffFaultTest, AnotherClientOverwrites) {
+  InjectAtEachStage(GetParam(), [](Handoff& run) { run.scenario.Write(run.file, kRange, 1); });
+}
+
+TEST_P(HandoffFaultTest, AnotherClientTruncates) {
+  InjectAtEachStage(GetParam(), [](Handoff& run) {
+    SF_EXPECT_OK(run.scenario.Run(run.scenario.client(1).Truncate(run.file, 100, kLongTimeout)));
+  });
+}
+
+TEST(HandoffDiskLossTest, HomeLosesItsDisk) {
+  InjectAtEachStage(Redundancy::kParity, [](Handoff& run) { WipeDisk(run.home); });
+}
+
+TEST(HandoffDiskLossTest, DelegateLosesItsDisk) {
+  InjectAtEachStage(Redundancy::kParity, [](Handoff& run) { WipeDisk(run.GetBusiestDelegate()); });
+}
+
+TEST(HandoffDiskLossTest, DelegateLosesItsDiskAndTheClientCrashes) {
+  InjectAtEachStage(Redundancy::kParity, [](Handoff& run) {
+    run.scenario.clients()[0]->Kill();
+    WipeDisk(run.GetBusiestDelegate());
+  });
+}
+
+}  // namespace
+}  // namespace stripeflow::simulation
