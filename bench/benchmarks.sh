@@ -71,7 +71,7 @@ run_b5() {
 }
 
 run_b6() {
-  create_capped_disks 64 640
+  create_capped_disks 64 832
   cap_disks flash 25
   for redundancy in "${REDUNDANCIES[@]}"; do
     local cluster_options=(--redundancy "$redundancy")
