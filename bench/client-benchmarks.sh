@@ -58,7 +58,7 @@ run_rivals() {
   measure_checkpoint "rivals: no remedy" "${workload[@]}" --avoid-stragglers=false
   STRIPEFLOW_MAX_SLICE_COUNT=16 measure_checkpoint "rivals: deeper windows" "${workload[@]}" \
     --avoid-stragglers=false
-  prepare_phase() { cap_first_disks 1 100 && "$stripeflow" server drain 0 >/dev/null; }
+  prepare_phase() { cap_first_disks 1 100 && "$stripeflow" server drain --id 0 >/dev/null; }
   measure_checkpoint "rivals: left out of new files" "${workload[@]}" --avoid-stragglers=false
   prepare_phase() { :; }
 }

@@ -27,10 +27,18 @@ class FragmentFlow final : public WriteFlow {
   }
 
  private:
-  void AcceptGrant(const VersionGrant& grant) override {
-    if (share_ == nullptr) return;
+  Status AcceptGrant(const VersionGrant& grant) override {
+    if (share_ == nullptr) return {};
     share_->AcceptGrant(grant);
+    // The report in Ready counts every earlier request, so clients that decide on it never
+    // overfill the home together.
+    StragglerDetector& stragglers = call().servers().write_stragglers();
+    if (share_->can_hand_off && stragglers.ShouldBypass(share_->home, 0) &&
+        !stragglers.StartTrial(share_->home, share_->size)) {
+      return {kBypassedError, "the home is slow"};
+    }
     share_->has_sent_data = true;
+    return {};
   }
   void SendChunk(std::size_t chunk_index) override {
     PendingFragment& fragment = fragments_[chunk_index];

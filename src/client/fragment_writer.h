@@ -8,7 +8,8 @@
 // Each function returns once its fragments are durable, and records the acknowledgement in them.
 namespace stripeflow::client {
 
-// Takes the share's version with its flow, unless it has one.
+// Takes the share's version with its flow, unless it has one. With `share.can_hand_off` it returns
+// kBypassedError instead of sending data to a home that should be bypassed.
 Task<Status> WriteShareToHome(WriteSlice& slice, PendingShare& share);
 
 // The fragment has its version.

@@ -57,6 +57,7 @@ Task<Status> CommitLocations(WriteSlice& slice, PendingShare& share) {
 }
 
 Task<Status> HandOffShare(WriteSlice& slice, PendingShare& share) {
+  share.can_hand_off = false;
   share.mark_end.reset();
   if (!share.grant) {
     SF_CO_ASSIGN_OR_RETURN(const VersionGrant grant, co_await FetchVersion(slice.call, share.home));
@@ -79,10 +80,11 @@ Task<Status> WriteShare(WriteSlice& slice, PendingShare& share) {
   if (!call.options().avoids_stragglers || call.layout().servers.size() < min_server_count) {
     co_return co_await WriteShareToHome(slice, share);
   }
+  share.can_hand_off = true;
   const WatchedFlow flow{call.servers().write_stragglers(), share.home, share.size,
                          share.has_sent_data, slice.flow_counts};
-  std::optional<Status> status = co_await RunUnlessSlow(call, flow, WriteShareToHome(slice, share));
-  if (status) co_return std::move(*status);
+  Status status = co_await RunUnlessSlow(call, flow, WriteShareToHome(slice, share));
+  if (status.code() != kBypassedError) co_return status;
   co_return co_await HandOffShare(slice, share);
 }
 

@@ -3,6 +3,7 @@
 #include "client/file_size.h"
 #include "client/read_flow.h"
 #include "client/referral_reader.h"
+#include "client/server_request.h"
 #include "client/slice_dispatcher.h"
 #include "client/straggler_watch.h"
 
@@ -16,9 +17,17 @@ Task<Status> ReadAroundSlowHome(ReadSlice& slice, ReadShare& share) {
   Call& call = slice.call;
   const WatchedFlow flow{call.servers().read_stragglers(), share.home, share.buffer.size(),
                          share.has_received_data, slice.flow_counts};
-  std::optional<Status> status =
-      co_await RunUnlessSlow(call, flow, ReadFromHome(slice, share, /*prefers_referrals=*/false));
-  if (status) co_return std::move(*status);
+  if (flow.stragglers.IsSlow(share.home)) {
+    // A read that has reached the disk cannot be cancelled, so the home's load is checked first.
+    const ServerRequest request(call, share.home, "probe");
+    co_await request.link().Probe();
+  }
+  if (!flow.stragglers.ShouldBypass(share.home, flow.size) ||
+      flow.stragglers.StartTrial(share.home, flow.size)) {
+    Status status =
+        co_await RunUnlessSlow(call, flow, ReadFromHome(slice, share, /*prefers_referrals=*/false));
+    if (status.code() != kBypassedError) co_return status;
+  }
   co_return co_await ReadFromHome(slice, share, /*prefers_referrals=*/true);
 }
 

@@ -9,6 +9,7 @@ namespace {
 // Fractions of the median rate. The gap between them prevents flapping.
 constexpr double kSlowRateFraction = 0.45;
 constexpr double kRecoveredRateFraction = 0.7;
+constexpr Duration kTrialInterval = 2s;
 // How long the median of unchanged reports is reused.
 constexpr Duration kMedianLifetime = 10ms;
 
@@ -66,7 +67,17 @@ bool StragglerDetector::IsSuspect(ServerId server) {
 
 bool StragglerDetector::ShouldBypass(ServerId server, std::uint64_t size) {
   return IsSlow(server) &&
-         GetExpectedTime(server, size) > GetMedian().GetExpectedTime(size) + kDelayMargin;
+         GetExpectedTime(server, size) > GetMedian().GetExpectedTime(size) / 2 + kDelayMargin;
+}
+
+bool StragglerDetector::StartTrial(ServerId server, std::uint64_t size) {
+  Server& state = servers_[server];
+  // The report may already count the flow itself.
+  const Duration flow_time = state.load.GetExpectedTime(size) - state.load.delay;
+  if (state.load.delay > flow_time + kDelayMargin || clock_.Now() < state.next_trial_time)
+    return false;
+  state.next_trial_time = clock_.Now() + std::max(kTrialInterval, 10 * flow_time);
+  return true;
 }
 
 Duration StragglerDetector::GetExpectedTime(ServerId server, std::uint64_t size) const {

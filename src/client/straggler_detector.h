@@ -13,7 +13,7 @@ namespace stripeflow::client {
 // median. It needs no history, so a new process can use it during its first call.
 class StragglerDetector {
  public:
-  // A server whose expected time is within this margin of the median's keeps its requests.
+  // Differences in expected time below this are noise.
   static constexpr Duration kDelayMargin = 30ms;
   // A server stays slow for this long after its last slow report, unless its rate recovers.
   static constexpr Duration kSlowDuration = 30s;
@@ -29,9 +29,15 @@ class StragglerDetector {
   bool IsSlow(ServerId server);
   // Whether the latest reports, however old, suggest that `server` is slow.
   bool IsSuspect(ServerId server);
-  // Whether `server` is slow and would finish `size` more bytes later than the median server. A
-  // slow server with a short queue is not bypassed, so it keeps the share that it can sustain.
+  // Whether `server` is slow and would need over half of the median server's time for its queue and
+  // `size` more bytes. With a shorter queue it is not bypassed, so it keeps the share that it can
+  // sustain, and the small records that every call needs from it do not wait long.
   bool ShouldBypass(ServerId server, std::uint64_t size);
+
+  // Whether to give `server` a flow of `size` bytes in spite of ShouldBypass. An idle server gets
+  // one
+  // now and then, because it cannot otherwise measure that it has recovered.
+  bool StartTrial(ServerId server, std::uint64_t size);
 
   // The time that `server` needs for its queue and `size` more bytes. 0 if it never reported.
   Duration GetExpectedTime(ServerId server, std::uint64_t size = 0) const;
@@ -51,6 +57,7 @@ class StragglerDetector {
     Load load;
     TimePoint report_time;
     TimePoint slow_until;
+    TimePoint next_trial_time;
   };
 
   const Load& GetMedian();

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/scope_exit.h"
-#include "client/server_request.h"
 
 namespace stripeflow::client {
 namespace {
@@ -30,17 +29,10 @@ void RequestReports(Call& call, const WatchedFlow& flow) {
 
 }  // namespace
 
-Task<std::optional<Status>> RunUnlessSlow(Call& call, WatchedFlow flow, Task<Status> task) {
+Task<Status> RunUnlessSlow(Call& call, WatchedFlow flow, Task<Status> task) {
   EventLoop& loop = call.loop();
-  ServerLink& link = call.servers().GetLink(flow.home);
   ++flow.slice_flows.started_count;
   const ScopeExit count_flow([&flow] { ++flow.slice_flows.finished_count; });
-  if (flow.stragglers.IsSlow(flow.home)) {
-    // All clients regulate this queue together, which works only with a current report.
-    const ServerRequest request(call, flow.home, "probe");
-    co_await link.Probe();
-    if (flow.stragglers.ShouldBypass(flow.home, flow.size)) co_return std::nullopt;
-  }
   const TimePoint start_time = loop.Now();
   RunningTask<Status> running(loop, std::move(task));
   for (Duration elapsed{};;) {
@@ -50,9 +42,9 @@ Task<std::optional<Status>> RunUnlessSlow(Call& call, WatchedFlow flow, Task<Sta
     elapsed = loop.Now() - start_time;
     const bool is_overdue = elapsed > 2 * flow.stragglers.GetMedianDelay() + kMinOverdueTime;
     const bool is_slow = flow.stragglers.IsSlow(flow.home);
-    if (is_slow && is_overdue) co_return std::nullopt;
-    if (!flow.has_progress && flow.stragglers.ShouldBypass(flow.home, flow.size)) {
-      co_return std::nullopt;
+    if (is_slow && (is_overdue ||
+                    (!flow.has_progress && flow.stragglers.ShouldBypass(flow.home, flow.size)))) {
+      co_return Status(kBypassedError, "the home is slow");
     }
     // The median is uninformative once the other flows have stopped reporting, and in a process
     // that knows hardly any other server.

@@ -1,10 +1,11 @@
 #pragma once
 
-#include <optional>
-
 #include "client/call.h"
 
 namespace stripeflow::client {
+
+// Internal: the flow was abandoned because its home is slow.
+inline constexpr int kBypassedError = ETIME;
 
 // Counts the flows of one slice.
 struct FlowCounts {
@@ -26,8 +27,8 @@ struct WatchedFlow {
   FlowCounts& slice_flows;
 };
 
-// Runs `task`, a flow to its home, and returns its outcome. If the home should be bypassed, now or
-// while the flow waits, it cancels the task and returns nullopt.
-Task<std::optional<Status>> RunUnlessSlow(Call& call, WatchedFlow flow, Task<Status> task);
+// Runs `task`, a flow to its home, and returns its outcome. If the home should be bypassed
+// while the flow waits, it cancels the task and returns kBypassedError.
+Task<Status> RunUnlessSlow(Call& call, WatchedFlow flow, Task<Status> task);
 
 }  // namespace stripeflow::client

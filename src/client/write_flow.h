@@ -14,8 +14,8 @@ class WriteFlow : public ClientFlow {
   // Waits for the window, runs the flow and returns the position of its acknowledgement.
   Task<Result<LogPosition>> Transfer(WriteRequest message, TimePoint start_time);
 
-  // Runs once, before the first chunk.
-  virtual void AcceptGrant(const VersionGrant& /*grant*/) {}
+  // Runs once, before the first chunk. An error cancels the flow.
+  virtual Status AcceptGrant(const VersionGrant& /*grant*/) { return {}; }
   virtual void SendChunk(std::size_t chunk_index) = 0;
 
  private:

@@ -48,6 +48,7 @@ struct PendingShare {
   std::optional<VersionGrant> grant;
   // Set if the share's flow is the whole write, without parity, and so carries its size mark.
   std::optional<std::uint64_t> mark_end;
+  bool can_hand_off = false;
   bool has_sent_data = false;
 };
 
