@@ -51,7 +51,8 @@ FlowScheduler::FlowScheduler(EventLoop& loop, const FlowOptions& options, std::s
       reserved_count_(buffer_count_ / 8),
       session_buffer_limit_(std::max(buffer_count_ / 4, 1U)),
       ring_depth_(std::min(options.ring_depth, session_buffer_limit_)),
-      service_rate_(loop),
+      service_rate_(loop, /*decays_while_idle=*/false),
+      unsaturated_rate_(loop),
       backlog_(loop),
       scan_timer_(loop) {}
 
@@ -155,10 +156,10 @@ void FlowScheduler::RecordPeerProgress(FlowPeer& peer) {
 
 void FlowScheduler::RecordTransfer(Flow& flow, std::uint64_t byte_count) {
   counters_.byte_count += byte_count;
-  if (!flow.is_active_) return service_rate_.RecordCompletion(static_cast<double>(byte_count));
+  if (!flow.is_active_) return RecordCompletion(byte_count);
   const std::uint64_t size = std::min(byte_count, flow.remaining_size_);
   flow.remaining_size_ -= size;
-  service_rate_.RecordCompletion(static_cast<double>(size));
+  RecordCompletion(size);
   SetRemainingSize(remaining_size_ - size);
 }
 
@@ -241,10 +242,22 @@ void FlowScheduler::DispatchBuffers() {
 void FlowScheduler::SetRemainingSize(std::uint64_t size) {
   remaining_size_ = size;
   service_rate_.SetBusy(size >= kSaturationChunkCount * buffer_size_);
+  unsaturated_rate_.SetBusy(size > 0);
+}
+
+void FlowScheduler::RecordCompletion(std::uint64_t size) {
+  service_rate_.RecordCompletion(static_cast<double>(size));
+  unsaturated_rate_.RecordCompletion(static_cast<double>(size));
+}
+
+// A recovered straggler is never saturated while clients bypass it, so its old rate would stay.
+double FlowScheduler::GetServiceRate() const {
+  const double rate = service_rate_.GetRate();
+  return rate == 0 ? 0 : std::max(rate, unsaturated_rate_.GetRate());
 }
 
 Duration FlowScheduler::GetQueueDelay() const {
-  const double byte_rate = service_rate_.GetRate();
+  const double byte_rate = GetServiceRate();
   if (byte_rate == 0) return {};
   const std::chrono::duration<double> delay(
       std::min(static_cast<double>(remaining_size_) / byte_rate, ToSeconds(kMaxQueueDelay)));
@@ -302,7 +315,7 @@ void FlowScheduler::ScanFlows() {
 
 LoadReport FlowScheduler::GetLoadReport() const {
   return {static_cast<std::uint32_t>(ToMicroseconds(GetQueueDelay())),
-          service_rate_.IsSettled() ? ClampToUint32(std::ceil(service_rate_.GetRate() / kKiB)) : 0};
+          service_rate_.IsSettled() ? ClampToUint32(std::ceil(GetServiceRate() / kKiB)) : 0};
 }
 
 LoadReport FlowScheduler::ReportLoad(Flow& flow) const {

@@ -73,6 +73,8 @@ class FlowScheduler {
   void ScheduleDispatch();
   void DispatchBuffers();
   void SetRemainingSize(std::uint64_t size);
+  void RecordCompletion(std::uint64_t size);
+  double GetServiceRate() const;
   Duration GetQueueDelay() const;
   Duration GetStallTimeout() const;
   void SendQueuedNotice(Flow& flow);
@@ -101,6 +103,7 @@ class FlowScheduler {
   TimePoint stall_suspicion_end_;
 
   RateMeter service_rate_;
+  RateMeter unsaturated_rate_;  // A lower bound of the service rate, measured under any load.
   BacklogLimiter backlog_;
   FlowStatus counters_;
   LatencyBuckets latencies_;

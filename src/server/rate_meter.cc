@@ -43,6 +43,7 @@ bool RateMeter::IsSettled() const { return total_busy_seconds_ >= kSettlingSecon
 void RateMeter::DecaySums() {
   const TimePoint now = clock_.Now();
   const double elapsed_seconds = ToSeconds(now - std::exchange(update_time_, now));
+  if (!is_busy_ && !decays_while_idle_) return;
   const double factor = std::max(std::exp(-elapsed_seconds / kDecaySeconds), kMinDecayFactor);
   amount_ *= factor;
   if (is_busy_) total_busy_seconds_ += elapsed_seconds;

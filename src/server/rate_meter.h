@@ -8,7 +8,10 @@ namespace stripeflow {
 // count, so the rate reflects the resource and not the demand. It keeps its value while idle.
 class RateMeter {
  public:
-  explicit RateMeter(const Clock& clock) : clock_(clock) {}
+  // With `decays_while_idle` the first work after an idle period replaces the estimate, which is
+  // then far too low until that work completes.
+  explicit RateMeter(const Clock& clock, bool decays_while_idle = true)
+      : clock_(clock), decays_while_idle_(decays_while_idle) {}
 
   void SetBusy(bool is_busy);
   // Counts completed work, unless the resource is idle.
@@ -22,6 +25,7 @@ class RateMeter {
   void DecaySums();
 
   const Clock& clock_;
+  const bool decays_while_idle_;
   bool is_busy_ = false;
   TimePoint update_time_;
   // Exponentially decayed.

@@ -1,0 +1,182 @@
+#include "simulation/scenario.h"
+
+// A small checkpoint whose calls take as long as a real one's. Times are virtual, so these tests
+// can compare throughputs on any machine. The history checks every byte that is read.
+namespace stripeflow::simulation {
+namespace {
+
+constexpr std::uint64_t kDiskRate = 2 * kMiB;
+constexpr std::uint32_t kServerCount = 8;
+constexpr std::uint64_t kCallSize = 4 * kServerCount * kStripeSize;
+// The commit that is in progress when a disk slows down takes 2.5 s.
+constexpr Duration kSettlingTime = 6s;
+constexpr Duration kMeasuredTime = 4s;
+
+ClusterConfig MakeConfig(Redundancy redundancy) {
+  ClusterConfig config = {
+      .server_count = kServerCount, .client_count = 48, .redundancy = redundancy};
+  config.drive.bytes_per_second = kDiskRate;
+  config.store.capacity = 128 * kMiB;
+  config.store.segment_size = 1 * kMiB;
+  config.store.read_cache_size = 2 * kMiB;
+  config.flows = {.write_pool_size = 1 * kMiB, .read_pool_size = 512 * kKiB};
+  return config;
+}
+
+// Each client writes or reads its own file, one call after another, until Stop.
+class Checkpoint {
+ public:
+  explicit Checkpoint(const ClusterConfig& config) : scenario_(config) {
+    for (std::size_t rank = 0; rank < config.client_count; ++rank) {
+      files_.push_back(&scenario_.CreateFile(fmt::format("/rank-{}", rank)));
+    }
+    file_sizes_.resize(files_.size());
+  }
+  ~Checkpoint() { Stop(); }
+
+  Scenario& scenario() { return scenario_; }
+  ServerNode& straggler() { return *scenario_.servers()[3]; }
+  void SetDiskRate(std::uint64_t rate) { straggler().drive().options().bytes_per_second = rate; }
+
+  void StartWriting() { StartRanks(&Checkpoint::WriteFile); }
+  void StartReading() { StartRanks(&Checkpoint::ReadFile); }
+  void Stop() {
+    is_running_ = false;
+    for (const auto& rank : std::exchange(ranks_, {})) SF_EXPECT_OK(scenario_.Wait(rank));
+  }
+
+  // Returns the fraction of the disks' total healthy rate, once the cluster has settled.
+  double MeasureEfficiency() {
+    scenario_.RunFor(kSettlingTime);
+    const std::uint64_t initial_count = byte_count_;
+    scenario_.RunFor(kMeasuredTime);
+    return static_cast<double>(byte_count_ - initial_count) / (kMeasuredTime / 1s) /
+           (kDiskRate * kServerCount);
+  }
+
+  std::uint64_t SumStatistic(std::uint64_t ClientStatistics::*field) {
+    std::uint64_t sum = 0;
+    for (const auto& node : scenario_.clients()) sum += node->client().statistics().*field;
+    return sum;
+  }
+
+  void VerifyFiles() {
+    for (std::size_t rank = 0; rank < files_.size(); rank += 8) {
+      EXPECT_EQ(scenario_.Read(*files_[rank], {0, file_sizes_[rank]}).size(), file_sizes_[rank]);
+    }
+  }
+
+ private:
+  void StartRanks(Task<Status> (Checkpoint::*run)(std::size_t)) {
+    is_running_ = true;
+    for (std::size_t rank = 0; rank < files_.size(); ++rank) {
+      ranks_.push_back(scenario_.Start((this->*run)(rank), rank));
+    }
+  }
+
+  Task<Status> WriteFile(std::size_t rank) {
+    for (; is_running_; byte_count_ += kCallSize) {
+      const std::vector<Extent> extents = {{file_sizes_[rank], kCallSize}};
+      SF_CO_RETURN_IF_ERROR(
+          co_await scenario_.client(rank).Write(*files_[rank], extents, kLongTimeout));
+      file_sizes_[rank] += kCallSize;
+    }
+    co_return Status();
+  }
+
+  Task<Status> ReadFile(std::size_t rank) {
+    const std::size_t owner = (rank + 1) % files_.size();
+    for (std::uint64_t offset = 0; is_running_; offset += kCallSize, byte_count_ += kCallSize) {
+      const std::vector<Extent> extents = {{offset % file_sizes_[owner], kCallSize}};
+      SF_CO_RETURN_IF_ERROR(
+          co_await scenario_.client(rank).Read(*files_[owner], extents, kLongTimeout));
+    }
+    co_return Status();
+  }
+
+  Scenario scenario_;
+  std::vector<TrackedFile*> files_;
+  std::vector<std::uint64_t> file_sizes_;
+  std::vector<std::shared_ptr<std::optional<Status>>> ranks_;
+  std::uint64_t byte_count_ = 0;
+  bool is_running_ = false;
+};
+
+class StragglerTest : public RedundancyTest {
+ protected:
+  // Returns the write throughput after `slow_down` as a fraction of that before.
+  static double MeasureWriteRatio(Checkpoint& checkpoint, const Callback& slow_down) {
+    checkpoint.StartWriting();
+    const double healthy_efficiency = checkpoint.MeasureEfficiency();
+    EXPECT_EQ(checkpoint.SumStatistic(&ClientStatistics::handoff_byte_count), 0U);
+    slow_down();
+    const double ratio = checkpoint.MeasureEfficiency() / healthy_efficiency;
+    RecordProperty("ratio", fmt::format("{:.3f} of {:.3f}", ratio, healthy_efficiency));
+    return ratio;
+  }
+
+  // The seven other disks and a tenth are 89% of eight; smaller parity groups cost up to 5% more.
+  static constexpr double kMinRatio = 0.75;
+  Checkpoint checkpoint_{MakeConfig(GetParam())};
+};
+SF_INSTANTIATE_REDUNDANCY_TEST(StragglerTest);
+
+TEST_P(StragglerTest, SlowDiskKeepsItsShareAndRecovers) {
+  EXPECT_GT(MeasureWriteRatio(checkpoint_, [&] { checkpoint_.SetDiskRate(kDiskRate / 10); }),
+            kMinRatio);
+  const auto get_home_size = [&] { return checkpoint_.straggler().GetStatus().writes.byte_count; };
+  const std::uint64_t initial_home_size = get_home_size();
+  checkpoint_.scenario().RunFor(2s);
+  EXPECT_GT(get_home_size() - initial_home_size, kDiskRate / 10 / 2);
+
+  checkpoint_.SetDiskRate(kDiskRate);
+  checkpoint_.scenario().RunFor(kSettlingTime);
+  const std::uint64_t handoff_size =
+      checkpoint_.SumStatistic(&ClientStatistics::handoff_byte_count);
+  checkpoint_.scenario().RunFor(1s);
+  EXPECT_EQ(checkpoint_.SumStatistic(&ClientStatistics::handoff_byte_count), handoff_size);
+  checkpoint_.Stop();
+  checkpoint_.VerifyFiles();
+}
+
+TEST_P(StragglerTest, SlowLink) {
+  const auto slow_down = [&] {
+    checkpoint_.scenario().fabric().SetBandwidth(checkpoint_.straggler().host(), kDiskRate / 5);
+  };
+  EXPECT_GT(MeasureWriteRatio(checkpoint_, slow_down), kMinRatio);
+}
+
+TEST_P(StragglerTest, DiskThatIsSlowFromTheStart) {
+  checkpoint_.SetDiskRate(kDiskRate / 10);
+  checkpoint_.StartWriting();
+  const double efficiency = checkpoint_.MeasureEfficiency();
+  RecordProperty("ratio", fmt::format("{:.3f}", efficiency));
+  EXPECT_GT(efficiency, 0.55);
+}
+
+TEST(StragglerSwitchTest, WithoutAvoidanceTheSlowDiskSetsTheThroughput) {
+  ClusterConfig config = MakeConfig(Redundancy::kNone);
+  config.engine.avoids_stragglers = false;
+  Checkpoint checkpoint(config);
+  checkpoint.SetDiskRate(kDiskRate / 10);
+  checkpoint.StartWriting();
+  EXPECT_LT(checkpoint.MeasureEfficiency(), 0.2);
+  EXPECT_EQ(checkpoint.SumStatistic(&ClientStatistics::handoff_byte_count), 0U);
+}
+
+TEST(StragglerReadTest, RestartReconstructsAroundASlowDisk) {
+  Checkpoint checkpoint(MakeConfig(Redundancy::kParity));
+  checkpoint.StartWriting();
+  checkpoint.scenario().RunFor(6s);
+  checkpoint.Stop();
+  checkpoint.StartReading();
+  const double healthy_efficiency = checkpoint.MeasureEfficiency();
+  EXPECT_EQ(checkpoint.SumStatistic(&ClientStatistics::reconstructed_byte_count), 0U);
+  checkpoint.SetDiskRate(kDiskRate / 10);
+  const double ratio = checkpoint.MeasureEfficiency() / healthy_efficiency;
+  RecordProperty("ratio", fmt::format("{:.3f} of {:.3f}", ratio, healthy_efficiency));
+  EXPECT_GT(ratio, 0.7);
+}
+
+}  // namespace
+}  // namespace stripeflow::simulation
