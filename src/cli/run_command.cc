@@ -26,9 +26,11 @@ constexpr std::array kForwardedSignals = {SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGU
 
 // Applied unless the variable is already set.
 constexpr std::array<std::pair<const char*, const char*>, 2> kDefaultVariables = {{
-    // gfortran otherwise writes 128 KiB at a time, each write waiting for its acknowledgement.
-    {"GFORTRAN_UNFORMATTED_BUFFER_SIZE", "16777216"},
-    {"GFORTRAN_FORMATTED_BUFFER_SIZE", "1048576"},
+    // gfortran otherwise transfers 128 KiB at a time. This is one stripe of 64 servers.
+    {"GFORTRAN_UNFORMATTED_BUFFER_SIZE", "4194304"},
+    // Prefers ROMIO, if Open MPI has it. OMPIO ignores I/O errors, creates a file for each rank at
+    // each open, and makes a system call for each piece of an independent strided transfer.
+    {"OMPI_MCA_io_ompio_priority", "1"},
 }};
 
 // The library is in lib/ of a build tree, and in a subdirectory of it in a Debian package.

@@ -16,6 +16,7 @@ constexpr std::uint64_t kStatBlockSize = 512;
 // permission check of the same path walk would make.
 constexpr double kDirectoryAttributeTimeoutSeconds = 0.01;
 constexpr Duration kSizeHintTimeout = 500ms;
+constexpr Duration kLookupResultLifetime = 10ms;
 
 timespec ToTimespec(std::int64_t time_ns) {
   const std::int64_t remainder = (time_ns % kNsPerSecond + kNsPerSecond) % kNsPerSecond;
@@ -42,21 +43,47 @@ void ReplyAttributes(Request& request, const FileInfo& info, std::uint64_t size)
 
 // The size for a reply that must work while servers are down. The kernel asks again before stat or
 // lseek report a size, but mmap uses this one, so it is exact whenever the servers answer promptly.
-Task<std::uint64_t> QuerySizeHint(Shard& shard, FileNode& node) {
-  const Result<std::uint64_t> size = co_await node.QuerySize(shard.loop().Now() + kSizeHintTimeout);
-  co_return size.ok() ? *size : node.last_known_size;
+Task<Result<std::uint64_t>> QuerySizeHint(Shard& shard, FileNode& node) {
+  return node.QuerySize(shard.loop().Now() + kSizeHintTimeout);
 }
 
 Task<Status> ReplyRegularEntry(Shard& shard, Request& request, FileInfo info) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
-  const std::uint64_t size = co_await QuerySizeHint(shard, *node);
+  const Result<std::uint64_t> size = co_await QuerySizeHint(shard, *node);
   ApplyWriteTime(node->GetUnpublishedWriteTime(), info);
-  const fuse_entry_param entry = MakeEntry(info, size);
+  const fuse_entry_param entry = MakeEntry(info, size.ok() ? *size : node->last_known_size);
   request.Reply(fuse_reply_entry, &entry);
+  node->last_lookup.reset();
+  if (size.ok() && request.caller().pid != 0) {
+    node->last_lookup = LookupResult{std::move(info), *size, request.caller().pid,
+                                     shard.loop().Now() + kLookupResultLifetime};
+  }
+  co_return Status();
+}
+
+// While the file is not open here, a thread reaches it only through a path. So its getattr belongs
+// to the same system call as its latest lookup, whose result is as fresh as that call needs.
+bool ReplyFromLookup(Shard& shard, Request& request, FileNode& node) {
+  if (!node.last_lookup || node.last_lookup->thread_id != request.caller().pid) return false;
+  const LookupResult lookup = *std::exchange(node.last_lookup, std::nullopt);
+  if (node.open_count != 0 || shard.loop().Now() >= lookup.expiry) return false;
+  ReplyAttributes(request, lookup.info, lookup.size);
+  return true;
+}
+
+Task<Status> SetRegularAttributes(Shard& shard, Request& request, std::shared_ptr<FileNode> node,
+                                  SetAttributesRequest update) {
+  Task<Result<std::uint64_t>> size_query = QuerySizeHint(shard, *node);
+  size_query.Start();
+  SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await node->SetAttributes(update));
+  const Result<std::uint64_t> size = co_await size_query;
+  ApplyWriteTime(node->GetUnpublishedWriteTime(), info);
+  ReplyAttributes(request, info, size.ok() ? *size : node->last_known_size);
   co_return Status();
 }
 
 Task<Status> GetRegularAttributes(Shard& shard, Request& request, std::shared_ptr<FileNode> node) {
+  if (ReplyFromLookup(shard, request, *node)) co_return Status();
   const std::int64_t write_time_ns = node->GetUnpublishedWriteTime();
   Task<Result<std::uint64_t>> size_query = node->QuerySize(shard.link().GetDeadline());
   size_query.Start();
@@ -156,18 +183,14 @@ Task<Status> SetAttributes(Shard& shard, Request& request, FileId id, struct sta
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
     co_return co_await TruncateAndReply(shard, request, update, attributes.st_size, handle_id);
   }
-  std::shared_ptr<FileNode> node = shard.files().Find(id);
-  Task<Result<FileInfo>> task =
-      node ? node->SetAttributes(update)
-           : shard.link().meta().SetAttributes(update, shard.link().GetDeadline());
-  SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await task);
-  std::uint64_t size = 0;
-  if (info.type == FileType::kRegular) {
-    SF_CO_ASSIGN_OR_RETURN(node, shard.files().Update(info));
-    size = co_await QuerySizeHint(shard, *node);
-    ApplyWriteTime(node->GetUnpublishedWriteTime(), info);
+  if (const std::shared_ptr<FileNode> node = shard.files().Find(id)) {
+    co_return co_await SetRegularAttributes(shard, request, node, update);
   }
-  ReplyAttributes(request, info, size);
+  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().meta().SetAttributes(
+                                                  update, shard.link().GetDeadline()));
+  // A regular file gets here only if its node was evicted since the lookup.
+  if (info.type == FileType::kRegular) co_return co_await GetAttributes(shard, request, id);
+  ReplyAttributes(request, info, 0);
   co_return Status();
 }
 

@@ -7,8 +7,7 @@ namespace stripeflow::mount {
 namespace {
 
 bool MayBuffer(const Handle& handle, const WriteCall& call) {
-  return handle.job.uses_write_behind && call.data.size() < kWriteBehindSizeLimit &&
-         (call.flags & (O_APPEND | O_DSYNC | O_DIRECT)) == 0;
+  return handle.job.uses_write_behind && (call.flags & (O_APPEND | O_DSYNC | O_DIRECT)) == 0;
 }
 
 // Returns the session that holds the locks of `accessor`, or 0. Fails if they are lost.
@@ -24,11 +23,10 @@ Task<Status> ClearPrivilegeBits(ClusterLink& link, FileNode& node) {
     return mode & ~(S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0));
   };
   if (clear_bits(node.last_known_mode) == node.last_known_mode) co_return Status();
-  SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await link.LookUpFile(node.id));
+  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await link.LookUpFile(node.id));
   const SetAttributesRequest update{.file = node.id, .mode = clear_bits(info.mode)};
-  SF_CO_ASSIGN_OR_RETURN(info, co_await node.SetAttributes(update));
-  node.last_known_mode = info.mode;
-  co_return Status();
+  const Result<FileInfo> updated = co_await node.SetAttributes(update);
+  co_return updated.status();
 }
 
 Task<Status> WriteData(Shard& shard, const Handle& handle, const WriteCall& call) {

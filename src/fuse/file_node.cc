@@ -63,6 +63,7 @@ Task<Result<FileInfo>> FileNode::SetAttributes(SetAttributesRequest request) {
   const Semaphore::Permit permit = co_await attribute_mutex_.Acquire();
   const std::int64_t time_ns = GetUnpublishedWriteTime();
   Result<FileInfo> info = co_await link_.meta().SetAttributes(request, link_.GetDeadline());
+  if (info.ok()) last_known_mode = info->mode;
   if (info.ok() && request.modification_time_ns && unpublished_write_time_ns_ == time_ns) {
     unpublished_write_time_ns_ = 0;
   }

@@ -21,6 +21,14 @@ struct Orphan {
   SessionPin pin;
 };
 
+// What a lookup found, kept for the getattr request that follows in the same system call.
+struct LookupResult {
+  FileInfo info;
+  std::uint64_t size = 0;
+  pid_t thread_id = 0;
+  TimePoint expiry;
+};
+
 // The state of a regular file that is open or was recently used. It belongs to one shard.
 class FileNode {
  public:
@@ -50,6 +58,7 @@ class FileNode {
   std::string name;  // For messages.
   std::uint32_t last_known_mode = 0;
   std::uint64_t last_known_size = 0;
+  std::optional<LookupResult> last_lookup;
   std::size_t open_count = 0;
   bool is_unlinked = false;
   std::optional<Orphan> orphan;

@@ -37,6 +37,7 @@ Task<Result<std::shared_ptr<FileNode>>> FileTable::Load(FileId id) {
 }
 
 Handle& FileTable::OpenHandle(std::shared_ptr<FileNode> node, int flags, JobSettings job) {
+  node->last_lookup.reset();
   if (node->open_count++ == 0) open_nodes_.emplace(node->id, node);
   const std::uint64_t failure_count = node->write_behind.failure_count();
   const std::uint64_t id = ++last_handle_id_;

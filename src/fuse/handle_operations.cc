@@ -42,10 +42,10 @@ Handle& OpenHandle(Shard& shard, std::shared_ptr<FileNode> node, int flags, JobS
 }
 
 // Finishes the buffered writes first, since they may rely on the locks.
-Task<Status> ReleaseLocksAfterWrites(Shard& shard, std::shared_ptr<FileNode> node,
-                                     std::vector<LockHolders::Key> owners) {
+Task<Status> ReleaseProcessLocks(Shard& shard, std::shared_ptr<FileNode> node,
+                                 LockHolders::Key owner) {
   co_await node->write_behind.Drain();
-  for (const LockHolders::Key& owner : owners) co_await ReleaseAllLocks(shard, *node, owner);
+  co_await ReleaseAllLocks(shard, *node, owner);
   co_return Status();
 }
 
@@ -56,8 +56,11 @@ Task<Status> PublishWriteTime(std::shared_ptr<FileNode> node) {
 Task<Status> FinishRelease(Shard& shard, std::shared_ptr<FileNode> node, std::uint64_t handle_id) {
   std::optional<Orphan> orphan;
   if (node->open_count == 0) orphan.swap(node->orphan);
-  std::vector<LockHolders::Key> owners = node->lock_holders.FindByHandle(handle_id);
-  std::ignore = co_await ReleaseLocksAfterWrites(shard, node, std::move(owners));
+  co_await node->write_behind.Drain();
+  // The kernel may reuse the lock owner for a new handle at any suspension.
+  while (const auto owner = node->lock_holders.FindByHandle(handle_id)) {
+    co_await ReleaseAllLocks(shard, *node, *owner);
+  }
   if (node->open_count == 0) co_await node->appender.ReleaseLock();
   if (orphan) co_return co_await ReleaseOrphan(shard, node->id, *orphan);
   co_return co_await node->PublishWriteTime();
@@ -119,7 +122,7 @@ Task<Status> Flush(Shard& shard, Request& request, Accessor accessor) {
   std::vector<Promise<Status>> steps;
   const LockHolders::Key owner(LockKind::kFcntl, accessor.owner);
   if (node->lock_holders.Contains(owner)) {
-    steps.push_back(shard.RunDetached(ReleaseLocksAfterWrites(shard, node, {owner})));
+    steps.push_back(shard.RunDetached(ReleaseProcessLocks(shard, node, owner)));
   }
   if (handle.can_write()) {
     if (node->GetUnpublishedWriteTime() != 0) {

@@ -67,12 +67,11 @@ SessionId LockHolders::FindSession(const Accessor& accessor, const MetaSession& 
   return found;
 }
 
-std::vector<LockHolders::Key> LockHolders::FindByHandle(std::uint64_t handle_id) const {
-  std::vector<Key> keys;
+std::optional<LockHolders::Key> LockHolders::FindByHandle(std::uint64_t handle_id) const {
   for (const auto& [key, holder] : holders_) {
-    if (holder.handle_id == handle_id) keys.push_back(key);
+    if (holder.handle_id == handle_id) return key;
   }
-  return keys;
+  return std::nullopt;
 }
 
 TimePoint LockHolders::GetExpiry(const MetaSession& session) const {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <utility>
-#include <vector>
 
 #include "fuse/cluster_link.h"
 
@@ -35,8 +35,8 @@ class LockHolders {
   // Returns the session with the earliest expiry among the locks that `accessor` holds or that were
   // taken through its handle, or 0.
   SessionId FindSession(const Accessor& accessor, const MetaSession& session) const;
-  // Returns the owners whose latest request came through `handle_id`.
-  std::vector<Key> FindByHandle(std::uint64_t handle_id) const;
+  // Returns an owner whose latest request came through `handle_id`.
+  std::optional<Key> FindByHandle(std::uint64_t handle_id) const;
   // Returns the earliest expiry of any lock, or TimePoint::max().
   TimePoint GetExpiry(const MetaSession& session) const;
 

@@ -61,6 +61,7 @@ Mount::Mount(EventLoop& loop, MountOptions options)
 
 Mount::~Mount() {
   reader_.reset();
+  users_.EndHeartbeats();
   // Shards post to each other, so all must stop before any is destroyed.
   for (const auto& shard : shards_) shard->RequestStop();
   for (const auto& shard : shards_) shard->Join();

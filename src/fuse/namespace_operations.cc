@@ -27,7 +27,8 @@ void AdoptOrphan(Shard& shard, FileId id, const Orphan& orphan) {
 }
 
 // Sends a RemoveRequest or RenameRequest. The file that loses its name always becomes an orphan
-// first, so that opening a file needs no call to the metadata service.
+// first, so that opening a file needs no call to the metadata service. If the request is cancelled
+// after it was applied, the orphan is deleted when the session ends.
 template <typename MetaRequest>
 Task<Status> RemoveName(Shard& shard, MetaRequest request,
                         Task<Result<RemoveReply>> (MetaClient::*send)(MetaRequest, TimePoint)) {
@@ -78,7 +79,7 @@ Task<Status> ReadSymlink(Shard& shard, Request& request, FileId id) {
 
 Task<Status> Unlink(Shard& shard, Request& /*request*/, PathReference path) {
   const RemoveRequest remove{.path = std::move(path)};
-  return shard.RunDetached(RemoveName(shard, remove, &MetaClient::Remove)).Wait();
+  return RemoveName(shard, remove, &MetaClient::Remove);
 }
 
 Task<Status> RemoveDirectory(Shard& shard, Request& /*request*/, PathReference path) {
@@ -95,8 +96,7 @@ Task<Status> Rename(Shard& shard, Request& /*request*/, PathReference source, Pa
   }
   const RenameRequest rename{
       .source = std::move(source), .target = std::move(target), .allows_replace = flags == 0};
-  const Promise<Status> done = shard.RunDetached(RemoveName(shard, rename, &MetaClient::Rename));
-  co_return co_await done.Wait();
+  co_return co_await RemoveName(shard, rename, &MetaClient::Rename);
 }
 
 Task<Status> ReleaseOrphan(Shard& shard, FileId id, Orphan orphan) {

@@ -9,7 +9,7 @@
 namespace stripeflow::mount {
 namespace {
 
-constexpr Duration kLockRefreshInterval = 100ms;
+constexpr Duration kLockRefreshInterval = 250ms;
 constexpr Duration kMaintenanceInterval = 10s;
 constexpr Duration kShutdownTimeout = 10s;
 constexpr Duration kCloseSessionTimeout = 2s;
@@ -95,10 +95,6 @@ Task<> Shard::RunMaintenance() {
 
 Task<> Shard::FlushOpenFiles() {
   const FileTable::NodeMap nodes = files_.open_nodes();
-  for (const auto& entry : nodes) {
-    // Ends the direct access of the preload libraries before the session gives up their locks.
-    entry.second->DetachUsers();
-  }
   for (const auto& entry : nodes) {
     co_await entry.second->write_behind.Drain();
     std::ignore = co_await entry.second->PublishWriteTime();

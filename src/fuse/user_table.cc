@@ -3,7 +3,6 @@
 #include <sys/random.h>
 #include <sys/shm.h>
 
-#include "base/event_loop.h"
 #include "base/scope_exit.h"
 
 namespace stripeflow::mount {
@@ -42,13 +41,10 @@ Result<std::unique_ptr<User>> User::Create(uid_t uid, const SecretKey& cluster_k
 User::User(Credentials ticket, int segment_id, SharedSegment* segment, std::uint64_t nonce)
     : ticket_(ticket), segment_id_(segment_id), segment_(segment), nonce_(nonce) {
   segment_->nonce = nonce_;
-  RenewHeartbeat();
+  SetHeartbeat(kHeartbeatLifetime);
 }
 
-User::~User() {
-  segment_->heartbeat_deadline_ns = 0;
-  ::shmdt(segment_);
-}
+User::~User() { ::shmdt(segment_); }
 
 Result<User::StateLease> User::AcquireState(FileId file) {
   const std::scoped_lock lock(mutex_);
@@ -77,8 +73,8 @@ void User::DescribeState(const SharedFileState& state, Attachment& attachment) c
   attachment.file_index = &state - segment_->files.data();
 }
 
-void User::RenewHeartbeat() {
-  segment_->heartbeat_deadline_ns = ReadBootClockNs() + kHeartbeatLifetime.count();
+void User::SetHeartbeat(Duration lifetime) {
+  segment_->heartbeat_deadline_ns = ReadBootClockNs() + lifetime.count();
 }
 
 Result<User*> UserTable::FindOrCreate(uid_t uid) {
@@ -89,9 +85,13 @@ Result<User*> UserTable::FindOrCreate(uid_t uid) {
   return users_[uid].get();
 }
 
-void UserTable::RenewHeartbeats() {
+void UserTable::RenewHeartbeats() { SetHeartbeats(kHeartbeatLifetime); }
+
+void UserTable::EndHeartbeats() { SetHeartbeats(Duration::zero()); }
+
+void UserTable::SetHeartbeats(Duration lifetime) {
   const std::scoped_lock lock(mutex_);
-  for (const auto& entry : users_) entry.second->RenewHeartbeat();
+  for (const auto& entry : users_) entry.second->SetHeartbeat(lifetime);
 }
 
 }  // namespace stripeflow::mount

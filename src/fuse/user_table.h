@@ -7,6 +7,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/event_loop.h"
 #include "mount_protocol/attachment.h"
 #include "net/credentials.h"
 #include "protocol/layout.h"
@@ -31,7 +32,7 @@ class User {
   Result<StateLease> AcquireState(FileId file);
   // Sets the fields of `attachment` that locate `state`.
   void DescribeState(const SharedFileState& state, Attachment& attachment) const;
-  void RenewHeartbeat();
+  void SetHeartbeat(Duration lifetime);
 
  private:
   User(Credentials ticket, int segment_id, SharedSegment* segment, std::uint64_t nonce);
@@ -54,8 +55,12 @@ class UserTable {
   Result<User*> FindOrCreate(uid_t uid);
   // Call it every second.
   void RenewHeartbeats();
+  // Stops the direct access of the preload libraries, before the mount gives up their locks.
+  void EndHeartbeats();
 
  private:
+  void SetHeartbeats(Duration lifetime);
+
   const SecretKey cluster_key_;
   std::mutex mutex_;
   std::map<uid_t, std::unique_ptr<User>> users_;

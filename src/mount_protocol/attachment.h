@@ -20,9 +20,6 @@ inline constexpr int kAttachmentProtocolVersion = 0x53460001;
 // A time on the clock of ReadBootClockNs that never arrives.
 inline constexpr std::int64_t kNoDeadline = std::numeric_limits<std::int64_t>::max();
 
-// Under write-behind, the mount buffers writes below this size.
-inline constexpr std::size_t kWriteBehindSizeLimit = 512 * kKiB;
-
 // The state of one open file that the mount and one user's processes share.
 struct SharedFileState {
   // 0 once the file's last descriptor on the mount is closed.

@@ -40,11 +40,6 @@ int Submit(aiocb* block, bool is_write) {
   return is_write ? SF_NEXT(aio_write)(block) : SF_NEXT(aio_read)(block);
 }
 
-int FailWith(int error) {
-  errno = error;
-  return -1;
-}
-
 int Suspend(std::span<const aiocb* const> blocks, const timespec* timeout) {
   AioPool* pool = Pool::Find();
   const auto is_in_pool = [&](const aiocb* block) {

@@ -51,10 +51,7 @@ ssize_t CopyRange(int source, off_t* source_offset, int target, off_t* target_of
                   std::size_t size) {
   size = std::min(size, kMaxCopySize);
   const std::unique_ptr<std::byte[]> buffer(new (std::nothrow) std::byte[size]);
-  if (!buffer) {
-    errno = ENOMEM;
-    return -1;
-  }
+  if (!buffer) return FailWith(ENOMEM);
   const ssize_t read_size = ::pread(source, buffer.get(), size, GetOffset(source, source_offset));
   if (read_size <= 0) return read_size;
   const ssize_t written_size =

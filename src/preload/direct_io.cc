@@ -11,11 +11,15 @@
 #include "mount_protocol/system_call.h"
 #include "preload/attachment_cache.h"
 #include "preload/client_thread.h"
+#include "preload/next_function.h"
 #include "preload/process_local.h"
 #include "preload/signal_guard.h"
 
 namespace stripeflow::preload {
 namespace {
+
+// Under write-behind, smaller writes go to the mount's buffer.
+constexpr std::size_t kWriteBehindSizeLimit = 512 * kKiB;
 
 // Differs from getpid() in a child that skipped the fork handlers, such as one from vfork. That
 // child shares or has copied this library's state, and must not change it.
@@ -51,7 +55,9 @@ bool IsEligible(const DataCall& call, std::size_t size) {
 }
 
 bool MayHaveLostLock(const DataCall& call, const AttachedFile& file) {
-  return call.is_write && ReadBootClockNs() >= file.shared_state().lock_deadline_ns;
+  const std::int64_t deadline_ns = file.shared_state().lock_deadline_ns;
+  return call.is_write && deadline_ns != kNoDeadline &&
+         (ReadBootClockNs() >= deadline_ns || !file.IsCurrent());
 }
 
 // Returns false if the mount's write-behind buffer has to serve the call. Otherwise the buffer
@@ -63,46 +69,70 @@ bool BypassWriteBehind(const DataCall& call, std::size_t size, const AttachedFil
   return !is_small && ::ioctl(call.descriptor, kDrainIoctl) == 0;
 }
 
-std::optional<Result<std::uint64_t>> RunTransfer(const DataCall& call, std::uint64_t offset,
-                                                 const std::shared_ptr<const AttachedFile>& file,
-                                                 const SignalGuard& signal_guard) {
+std::shared_ptr<const AttachedFile> AttachFile(const DataCall& call, const FileKey& key) {
+  const SignalGuard signal_guard;
+  return ProcessLocal<AttachmentCache>::GetOrCreate().Attach(call.descriptor, key, call.is_write);
+}
+
+// Returns like the system call, or nullopt if the mount has to repeat the call.
+std::optional<ssize_t> TransferDirectly(const DataCall& call, off_t offset,
+                                        const std::shared_ptr<const AttachedFile>& file) {
+  const SignalGuard signal_guard;
   const std::int64_t interrupt_time_ns = ReadBootClockNs() + kInterruptDelay.count();
   const auto should_cancel = [&] {
     return (signal_guard.PollPendingSignals() && ReadBootClockNs() >= interrupt_time_ns) ||
            MayHaveLostLock(call, *file);
   };
-  std::optional<Result<std::uint64_t>> result = ProcessLocal<ClientThread>::GetOrCreate().Execute(
-      {file, call.is_write, offset, call.buffers}, should_cancel);
-  if (call.is_write) file->shared_state().write_time_ns = ReadUnixClockNs();
-  // The mount repeats the write, and fails it if this process held the lock.
-  if (MayHaveLostLock(call, *file)) return std::nullopt;
-  if (result && result->status().code() == ECANCELED) return Status(EINTR, "interrupted");
+  const std::optional<Result<std::uint64_t>> result =
+      ProcessLocal<ClientThread>::GetOrCreate().Execute(
+          {file, call.is_write, static_cast<std::uint64_t>(offset), call.buffers}, should_cancel);
+  // Only the mount knows whether this process held the lock.
+  if (!result || MayHaveLostLock(call, *file)) return std::nullopt;
+  if (result->ok()) {
+    if (call.is_write) file->shared_state().write_time_ns = ReadUnixClockNs();
+    return static_cast<ssize_t>(**result);
+  }
+  if (result->status().code() == ECANCELED) {
+    if (!signal_guard.PollPendingSignals()) return std::nullopt;
+    return FailWith(EINTR);
+  }
+  ReportFailure(call, result->status().message());
+  return FailWith(ToErrno(result->status()));
+}
+
+ssize_t TransferThroughMount(const DataCall& call, off_t offset) {
+  const auto transfer = call.is_write ? SF_NEXT(pwritev) : SF_NEXT(preadv);
+  const ssize_t result =
+      transfer(call.descriptor, call.buffers.data(), static_cast<int>(call.buffers.size()), offset);
+  if (result < 0) ReportIfMountIsDead(call);
   return result;
 }
 
-std::optional<Result<std::uint64_t>> RunOnServers(const DataCall& call, const FileKey& key) {
+// Moves the file offset back from `end` after a short or failed call.
+void ReturnUnusedRange(const DataCall& call, off_t end, off_t unused_size) {
+  // If another writer has taken the next range, its data must not be overwritten.
+  if (call.is_write && ::lseek(call.descriptor, 0, SEEK_CUR) != end) return;
+  ::lseek(call.descriptor, -unused_size, SEEK_CUR);
+}
+
+std::optional<ssize_t> RunCall(const DataCall& call, const FileKey& key) {
   const std::size_t size = GetTotalSize(call.buffers);
   if (!IsEligible(call, size)) return std::nullopt;
-  const SignalGuard signal_guard;
-  const std::shared_ptr<const AttachedFile> file =
-      ProcessLocal<AttachmentCache>::GetOrCreate().Attach(call.descriptor, key, call.is_write);
+  const std::shared_ptr<const AttachedFile> file = AttachFile(call, key);
   if (!file || MayHaveLostLock(call, *file) || !BypassWriteBehind(call, size, *file)) {
     return std::nullopt;
   }
-
   // The kernel keeps the file offset and advances it atomically, so threads and processes that
   // share it get disjoint ranges.
   const auto distance = static_cast<off_t>(size);
   const off_t end =
       call.offset ? *call.offset + distance : ::lseek(call.descriptor, distance, SEEK_CUR);
   if (end < 0) return std::nullopt;
-  std::optional<Result<std::uint64_t>> result =
-      RunTransfer(call, end - distance, file, signal_guard);
-  const off_t unused_size = distance - static_cast<off_t>(result && result->ok() ? **result : 0);
-  if (!call.offset && unused_size != 0) ::lseek(call.descriptor, -unused_size, SEEK_CUR);
-
-  if (result && !result->ok() && result->status().code() != EINTR) {
-    ReportFailure(call, result->status().message());
+  const std::optional<ssize_t> direct_result = TransferDirectly(call, end - distance, file);
+  const ssize_t result =
+      direct_result ? *direct_result : TransferThroughMount(call, end - distance);
+  if (!call.offset && result != distance) {
+    ReturnUnusedRange(call, end, distance - std::max<ssize_t>(result, 0));
   }
   return result;
 }
@@ -119,10 +149,9 @@ std::size_t GetTotalSize(std::span<const iovec> buffers) {
 
 std::optional<ssize_t> TryDirectCall(const DataCall& call, const FileKey& key) {
   const int saved_errno = errno;
-  const std::optional<Result<std::uint64_t>> result = RunOnServers(call, key);
-  errno = result && !result->ok() ? ToErrno(result->status()) : saved_errno;
-  if (!result) return std::nullopt;
-  return result->ok() ? static_cast<ssize_t>(**result) : -1;
+  const std::optional<ssize_t> result = RunCall(call, key);
+  if (result != -1) errno = saved_errno;
+  return result;
 }
 
 void ReportIfMountIsDead(const DataCall& call) {

@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 
 #include <atomic>
+#include <cerrno>
 
 namespace stripeflow::preload {
 
@@ -15,6 +16,12 @@ FunctionPointer ResolveNext(std::atomic<void*>& cache, const char* name) {
     cache.store(address, std::memory_order_relaxed);
   }
   return reinterpret_cast<FunctionPointer>(address);
+}
+
+// Returns what a failed C library function does.
+inline int FailWith(int error) {
+  errno = error;
+  return -1;
 }
 
 }  // namespace stripeflow::preload

@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include <algorithm>
+#include <cerrno>
 
 #include "mount_protocol/system_call.h"
 
@@ -33,8 +34,10 @@ SignalGuard::SignalGuard() {
 }
 
 SignalGuard::~SignalGuard() {
+  const int saved_errno = errno;
   ::pthread_setcancelstate(original_cancel_state_, nullptr);
   ::pthread_sigmask(SIG_SETMASK, &original_mask_, nullptr);
+  errno = saved_errno;
 }
 
 bool SignalGuard::PollPendingSignals() const {

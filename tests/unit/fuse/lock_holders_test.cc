@@ -1,6 +1,6 @@
 #include "fuse/lock_holders.h"
 
-#include <gmock/gmock.h>
+#include <gtest/gtest.h>
 
 #include <bitset>
 #include <random>
@@ -40,7 +40,7 @@ TEST(LockHoldersTest, AnUnansweredRequestIsKeptForTheReleaseAtClose) {
   holders.BeginRequest(lock, kHandleId, std::make_shared<char>());
   ApplyLock(holders, {}, kSession);
   EXPECT_EQ(holders.FindSession(kOwner), 0);
-  EXPECT_THAT(holders.FindByHandle(kHandleId), ::testing::ElementsAre(kOwner));
+  EXPECT_EQ(holders.FindByHandle(kHandleId), kOwner);
   EXPECT_NE(holders.Remove(kOwner), nullptr);
   EXPECT_FALSE(holders.Contains(kOwner));
 }
