@@ -87,6 +87,7 @@ Status AcceptedSession::Authenticate(const Frame& frame) {
   is_authenticated_ = true;
   ticket_id_ = response.ticket_id;
   connection_->AllowLargeFrames();
+  connection_->EnablePayloadChecksums();
   Send(0, Welcome{proofs.service});
   return {};
 }

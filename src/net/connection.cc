@@ -14,6 +14,16 @@ constexpr std::size_t kMaxReceiveBufferCount = 256;
 // A connection yields to the others after receiving this much.
 constexpr std::size_t kReceiveQuantum = 512 * kKiB;
 
+// Continues `crc` over the first `size` bytes of `buffers`.
+std::uint32_t ExtendCrc(std::uint32_t crc, std::span<const iovec> buffers, std::size_t size) {
+  for (auto buffer = buffers.begin(); size > 0; ++buffer) {
+    const std::size_t part_size = std::min(size, buffer->iov_len);
+    crc = ComputeCrc32c({static_cast<const std::byte*>(buffer->iov_base), part_size}, crc);
+    size -= part_size;
+  }
+  return crc;
+}
+
 }  // namespace
 
 std::shared_ptr<Connection> Connection::Create(EventLoop& loop, std::unique_ptr<Socket> socket,
@@ -117,10 +127,12 @@ Connection::ReadOutcome Connection::ReadSocket(MutableByteView scratch) const {
   const Result<std::size_t> received = socket_->Read(std::span(buffers).first(direct_count + 1));
   if (!received.ok()) return {received.status()};
   const std::size_t received_direct_size = std::min(*received, direct_size);
-  return {{},
-          received_direct_size,
-          scratch.first(*received - received_direct_size),
-          *received == direct_size + scratch_size};
+  return {.direct_size = received_direct_size,
+          .payload_crc = checksums_payloads_
+                             ? ExtendCrc(frame_.payload_crc, buffers, received_direct_size)
+                             : 0,
+          .input = scratch.first(*received - received_direct_size),
+          .may_have_more = *received == direct_size + scratch_size};
 }
 
 bool Connection::FinishRead(const ReadOutcome& outcome) {
@@ -130,7 +142,10 @@ bool Connection::FinishRead(const ReadOutcome& outcome) {
     return false;
   }
   total_received_size_ += outcome.direct_size + outcome.input.size();
-  if (outcome.direct_size > 0) ConsumePayload(nullptr, outcome.direct_size);
+  if (outcome.direct_size > 0) {
+    frame_.payload_crc = outcome.payload_crc;
+    ConsumePayload(nullptr, outcome.direct_size);
+  }
   ConsumeInput(outcome.input);
   return socket_ && outcome.may_have_more;
 }
@@ -147,6 +162,8 @@ void Connection::ConsumeInput(ByteView input) {
       continue;
     }
     const std::size_t size = std::min(input.size(), payload_remaining_size_);
+    if (checksums_payloads_)
+      frame_.payload_crc = ComputeCrc32c(input.first(size), frame_.payload_crc);
     ConsumePayload(input.data(), size);
     input = input.subspan(size);
   }

@@ -33,6 +33,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Until this call, only frames of handshake size are accepted.
   void AllowLargeFrames() { allows_large_frames_ = true; }
+  // Sets Frame::payload_crc, on the receiving thread and while the bytes are in its cache.
+  void EnablePayloadChecksums() { checksums_payloads_ = true; }
   void Close();
 
   SendQueue& send_queue() { return send_queue_; }
@@ -51,8 +53,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   struct ReadOutcome {
     Status status;
-    std::size_t direct_size = 0;  // Received into the payload buffers.
-    ByteView input;               // What followed, in the scratch buffer.
+    std::size_t direct_size = 0;    // Received into the payload buffers.
+    std::uint32_t payload_crc = 0;  // Through those bytes.
+    ByteView input;                 // What followed, in the scratch buffer.
     bool may_have_more = false;
   };
 
@@ -80,6 +83,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Handler& handler_;
   TransferBatcher* batcher_;
   bool allows_large_frames_ = false;
+  bool checksums_payloads_ = false;
 
   SendQueue send_queue_;
   bool is_flush_scheduled_ = false;

@@ -42,6 +42,8 @@ struct Frame {
   StreamId stream_id = 0;
   ByteView body;
   std::uint32_t payload_size = 0;
+  // CRC32C of a payload that a Service has received into buffers.
+  std::uint32_t payload_crc = 0;
 };
 
 // Bulk data to send without copying. Borrowed parts must stay valid until the frame is sent or its

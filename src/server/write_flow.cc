@@ -2,20 +2,17 @@
 
 #include <algorithm>
 
-#include "base/crc32c.h"
-
 namespace stripeflow {
 namespace {
 
-Status CheckPayload(ByteView data, std::uint64_t expected_size, std::uint32_t expected_crc) {
-  if (data.size() != expected_size) {
-    return MakeError(EINVAL, "payload_size={} differs from the descriptor's size={}", data.size(),
-                     expected_size);
+Status CheckPayload(const Frame& frame, std::uint64_t expected_size, std::uint32_t expected_crc) {
+  if (frame.payload_size != expected_size) {
+    return MakeError(EINVAL, "payload_size={} differs from the descriptor's size={}",
+                     frame.payload_size, expected_size);
   }
-  const std::uint32_t crc = ComputeCrc32c(data);
-  if (crc == expected_crc) return {};
-  return MakeError(kRetryError, "received data has crc={:#010x}, expected crc={:#010x}", crc,
-                   expected_crc);
+  if (frame.payload_crc == expected_crc) return {};
+  return MakeError(kRetryError, "received data has crc={:#010x}, expected crc={:#010x}",
+                   frame.payload_crc, expected_crc);
 }
 
 }  // namespace
@@ -98,7 +95,7 @@ void WriteFlow::FinishReceiving(const Frame& frame) {
   std::shared_ptr<Chunk> chunk = TakeReceivingChunk();
   scheduler.RecordPeerProgress(peer());
   --unreceived_count_;
-  Result<Record> record = MakeRecord(frame, chunk->data());
+  Result<Record> record = MakeRecord(frame);
   if (!record.ok()) return scheduler.FailFlow(*this, record.status());
   AppendChunk(std::move(*record), std::move(chunk));
   // The mark may share the last chunk's flush only if no chunk can fail without it (I7).
@@ -108,28 +105,28 @@ void WriteFlow::FinishReceiving(const Frame& frame) {
 
 // The append must follow these checks without a suspension: fences and the version floor rely on
 // every accepted record being in the log's queue.
-Result<Record> WriteFlow::MakeRecord(const Frame& frame, ByteView data) const {
+Result<Record> WriteFlow::MakeRecord(const Frame& frame) const {
   SF_RETURN_IF_ERROR(resources_.context.lease.Check());
   if (frame.type == ParityData::kType) {
     SF_ASSIGN_OR_RETURN(ParityData message, Decode<ParityData>(frame.body));
-    return MakeParityRecord(std::move(message.group), data);
+    return MakeParityRecord(std::move(message.group), frame);
   }
   SF_ASSIGN_OR_RETURN(FragmentData message, Decode<FragmentData>(frame.body));
-  return MakeFragmentRecord(std::move(message.fragment), data);
+  return MakeFragmentRecord(std::move(message.fragment), frame);
 }
 
-Result<Record> WriteFlow::MakeFragmentRecord(Fragment fragment, ByteView data) const {
+Result<Record> WriteFlow::MakeFragmentRecord(Fragment fragment, const Frame& frame) const {
   if (is_parity_) return MakeError(EINVAL, "a flow with is_parity carries a fragment");
   SF_RETURN_IF_ERROR(resources_.context.CheckFragment(fragment));
-  SF_RETURN_IF_ERROR(CheckPayload(data, fragment.GetSize(), fragment.crc));
+  SF_RETURN_IF_ERROR(CheckPayload(frame, fragment.GetSize(), fragment.crc));
   SF_RETURN_IF_ERROR(resources_.context.redundancy.CheckFragment(file_, fragment.GetKey()));
   return PutFragment{file_, {std::move(fragment)}};
 }
 
-Result<Record> WriteFlow::MakeParityRecord(ParityGroup group, ByteView data) const {
+Result<Record> WriteFlow::MakeParityRecord(ParityGroup group, const Frame& frame) const {
   const ServerContext& context = resources_.context;
   SF_RETURN_IF_ERROR(ValidateGroup(group, context.server_id, context.chunk_size));
-  SF_RETURN_IF_ERROR(CheckPayload(data, group.GetSize(), group.crc));
+  SF_RETURN_IF_ERROR(CheckPayload(frame, group.GetSize(), group.crc));
   SF_RETURN_IF_ERROR(context.redundancy.CheckFence(group));
   return PutGroup{file_, std::move(group)};
 }

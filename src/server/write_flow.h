@@ -42,9 +42,9 @@ class WriteFlow final : public Flow {
   class Chunk;
 
   std::shared_ptr<Chunk> TakeReceivingChunk();
-  Result<Record> MakeRecord(const Frame& frame, ByteView data) const;
-  Result<Record> MakeFragmentRecord(Fragment fragment, ByteView data) const;
-  Result<Record> MakeParityRecord(ParityGroup group, ByteView data) const;
+  Result<Record> MakeRecord(const Frame& frame) const;
+  Result<Record> MakeFragmentRecord(Fragment fragment, const Frame& frame) const;
+  Result<Record> MakeParityRecord(ParityGroup group, const Frame& frame) const;
   void AppendChunk(Record record, std::shared_ptr<Chunk> chunk);
   void OnChunkCommit(const Chunk& chunk, const Result<Commit>& commit);
   void AppendMark();
