@@ -49,6 +49,17 @@ bool AddMark(std::vector<SizeMark>& marks, const SizeMark& update) {
   return true;
 }
 
+bool AddDamage(std::vector<DamageMark>& marks, const DamageMark& update) {
+  auto known = std::ranges::lower_bound(marks, update.server, {}, &DamageMark::server);
+  if (known == marks.end() || known->server != update.server) {
+    marks.insert(known, update);
+    return true;
+  }
+  if (known->version >= update.version) return false;
+  known->version = update.version;
+  return true;
+}
+
 }  // namespace
 
 bool FileState::Merge(const FileState& update) {
@@ -65,10 +76,7 @@ bool FileState::Merge(const FileState& update) {
   for (const SizeMark& mark : update.marks) {
     if (!IsTruncated(truncates, mark)) is_changed |= AddMark(marks, mark);
   }
-  if (update.damage_version > damage_version) {
-    damage_version = update.damage_version;
-    is_changed = true;
-  }
+  for (const DamageMark& mark : update.damage_marks) is_changed |= AddDamage(damage_marks, mark);
   if (update.is_sealed) is_changed |= !std::exchange(is_sealed, true);
   return is_changed;
 }
@@ -92,7 +100,13 @@ std::uint64_t FileState::GetVisibleEnd(ServerId home, Version version) const {
   return FindLaterBoundary(*first_later, home, version)->local_size;
 }
 
+Version FileState::GetDamageVersion(ServerId server) const {
+  const auto mark = std::ranges::find(damage_marks, server, &DamageMark::server);
+  return mark == damage_marks.end() ? 0 : mark->version;
+}
+
 bool FileState::IsSizeDamaged(ServerId server) const {
+  const Version damage_version = GetDamageVersion(server);
   return damage_version != 0 && GetVisibleEnd(server, damage_version) == kMaxFileSize;
 }
 

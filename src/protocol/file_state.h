@@ -38,19 +38,27 @@ struct Truncate {
   SF_FIELDS(revision, size, boundaries)
 };
 
+// States that more was lost than parity covers: `server` may lack bytes and size marks below its
+// `version`. Such bytes read as EIO until they are overwritten or truncated. A second server keeps
+// a copy, so that the mark outlasts the next lost disk.
+struct DamageMark {
+  ServerId server = 0;
+  Version version = 0;
+  bool operator==(const DamageMark&) const = default;
+  SF_FIELDS(server, version)
+};
+
 // What one server knows about a file besides its fragments and groups. Merge is commutative,
 // associative and idempotent, so every update is a small FileState, in any order.
 struct FileState {
   bool is_deleted = false;
-  std::vector<SizeMark> marks;      // Clamped by `truncates`; none dominates another.
-  std::vector<Truncate> truncates;  // By revision; sizes increase.
-  // Not 0 after more disks were lost than parity covers: this server may lack bytes and marks below
-  // this version of its own. Such bytes read as EIO until they are overwritten or truncated.
-  Version damage_version = 0;
+  std::vector<SizeMark> marks;           // Clamped by `truncates`; none dominates another.
+  std::vector<Truncate> truncates;       // By revision; sizes increase.
+  std::vector<DamageMark> damage_marks;  // By server, at most one for each.
   // The file is being migrated to other servers. No later write is acknowledged.
   bool is_sealed = false;
   bool operator==(const FileState&) const = default;
-  SF_FIELDS(is_deleted, marks, truncates, damage_version, is_sealed)
+  SF_FIELDS(is_deleted, marks, truncates, damage_marks, is_sealed)
 
   // Returns whether this state changed.
   bool Merge(const FileState& update);
@@ -61,6 +69,8 @@ struct FileState {
   // The local offset from which truncates hide the bytes that `home` wrote with `version`, or
   // kMaxFileSize.
   std::uint64_t GetVisibleEnd(ServerId home, Version version) const;
+  // 0 if `server` has no damage mark.
+  Version GetDamageVersion(ServerId server) const;
   // Whether `server` may have lost marks that no later truncate has replaced.
   bool IsSizeDamaged(ServerId server) const;
 };

@@ -33,7 +33,8 @@ struct ScanReply {
   std::optional<ScanCursor> next;
   // The peer has lost records too, and their repair is unfinished.
   bool has_lost_records = false;
-  SF_FIELDS(files, next, has_lost_records)
+  FileId lost_file_id_limit = 0;  // The peer's Variable::kLostFileIdLimit.
+  SF_FIELDS(files, next, has_lost_records, lost_file_id_limit)
 };
 
 // Fences the requester's earlier incarnations, and returns what their disk may have lost after
@@ -75,6 +76,15 @@ struct ProbeRequest {
   FragmentKey key;
   Dependency delegate;
   SF_FIELDS(file, key, delegate)
+};
+
+// Stores a copy of another server's damage mark.
+struct DamageRequest {
+  static constexpr MessageType kType = 78;
+  using Reply = EmptyReply;
+  FileId file = 0;
+  DamageMark mark;
+  SF_FIELDS(file, mark)
 };
 
 struct KeyList {

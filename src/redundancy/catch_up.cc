@@ -1,7 +1,5 @@
 #include "redundancy/catch_up.h"
 
-#include <spdlog/spdlog.h>
-
 #include "redundancy/fragment_window.h"
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
@@ -12,22 +10,13 @@ namespace {
 constexpr std::size_t kConcurrentScanCount = 32;
 constexpr std::size_t kConcurrentFileCount = 128;
 
-// Whether the records that `server` has lost may be unknown to everyone, given `lossy_servers`.
-bool HasLostTooMuch(const Layout& layout, ServerId server,
-                    const std::set<ServerId>& lossy_servers) {
-  if (layout.redundancy == Redundancy::kNone) return lossy_servers.contains(server);
-  return std::ranges::any_of(layout.servers, [&](ServerId peer) {
-    return peer != server && lossy_servers.contains(peer);
-  });
-}
-
 }  // namespace
 
-CatchUp::CatchUp(RedundancyContext& context)
+CatchUp::CatchUp(RedundancyContext& context, DamageMarker& marker)
     : context_(context),
+      marker_(marker),
       peer_scanned_(context.loop),
-      scan_permits_(context.loop, kConcurrentScanCount),
-      damage_mutex_(context.loop, 1) {
+      scan_permits_(context.loop, kConcurrentScanCount) {
   const std::optional<PendingRepair>& order = context.options.repair_order;
   if (!order) return;
   context.has_lost_records = order->stale_incarnation != 0;
@@ -70,7 +59,7 @@ Task<> CatchUp::Run() {
   // Events come first: one that leaves the log before this call has reached every peer.
   const auto apply_events = [this] { return context_.host.SyncFileEvents(); };
   co_await RetryUntilDone(context_.loop, "the replay of file events", apply_events);
-  if (context_.has_lost_records) unmarked_lossy_servers_.insert(context_.server_id());
+
   co_await FinishScan(context_.server_id());
   // Starting after this server's id spreads the scans of a cluster that restarts all at once.
   std::vector<ServerId> peers(unscanned_peers_.begin(), unscanned_peers_.end());
@@ -86,7 +75,7 @@ Task<> CatchUp::ScanPeer(ServerId peer) {
 }
 
 Task<> CatchUp::FinishScan(ServerId peer) {
-  const auto mark_files = [this] { return MarkDamagedFiles(); };
+  const auto mark_files = [this] { return marker_.MarkSharedFiles(); };
   co_await RetryUntilDone(context_.loop, "the marking of damaged files", mark_files);
   unscanned_peers_.erase(peer);
   peer_scanned_.NotifyAll();
@@ -106,7 +95,8 @@ Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor
                               *cursor};
     SF_CO_ASSIGN_OR_RETURN(const ScanReply reply,
                            co_await context_.peers.Call(peer, request, kIndexCallTimeout));
-    if (reply.has_lost_records) unmarked_lossy_servers_.insert(peer);
+    if (reply.has_lost_records) marker_.AddLossyPeer(peer);
+    SF_CO_RETURN_IF_ERROR(co_await marker_.RaiseLostFileIdLimit(reply.lost_file_id_limit));
     const auto apply_file = [&](std::size_t index) -> Task<Status> {
       const Status status = co_await ApplyFile(reply.files[index]);
       co_return status.code() == ESTALE ? Status() : status;
@@ -162,39 +152,6 @@ Task<Result<bool>> CatchUp::BelongsToServerSet(const ScannedFile& scanned) {
   }
   SF_CO_RETURN_IF_ERROR(layout);
   co_return IsInServerSet(**layout, context_.server_id());
-}
-
-Task<Status> CatchUp::MarkDamagedFiles() {
-  const Semaphore::Permit lock = co_await damage_mutex_.Acquire();
-  if (!context_.has_lost_records || unmarked_lossy_servers_.empty()) co_return Status();
-  const std::set<ServerId> peers = unmarked_lossy_servers_;
-  const PendingRepair& order = *context_.options.repair_order;
-  const bool is_stale = order.stale_incarnation != 0;
-  const FileState damage{.damage_version = MakeStamp(
-                             is_stale ? order.stale_incarnation : context_.options.incarnation, 0)};
-  std::size_t file_count = 0;
-  FileId first_id = 0;
-  do {
-    SF_CO_ASSIGN_OR_RETURN(const FilePage page,
-                           co_await context_.layouts.ListFiles(context_.server_id(), first_id));
-    const auto mark_file = [&](std::size_t index) -> Task<Status> {
-      const ListedFile& file = page.files[index];
-      if (is_stale && file.id >= order.file_id_limit) co_return Status();
-      if (!HasLostTooMuch(file.layout, context_.server_id(), peers)) co_return Status();
-      ++file_count;
-      const Record record = UpdateFile{file.id, damage};
-      const Status status = co_await AppendRecord(context_, record);
-      co_return status.code() == ESTALE ? Status() : status;
-    };
-    SF_CO_RETURN_IF_ERROR(co_await TryForEach(page.files.size(), page.files.size(), mark_file));
-    first_id = page.next_id;
-  } while (first_id != 0);
-  if (file_count != 0) {
-    spdlog::error("more is lost than parity covers, with server={}: file_count={} are damaged",
-                  fmt::join(peers, ","), file_count);
-  }
-  for (const ServerId peer : peers) unmarked_lossy_servers_.erase(peer);
-  co_return Status();
 }
 
 }  // namespace stripeflow

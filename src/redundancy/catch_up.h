@@ -3,7 +3,7 @@
 #include <set>
 
 #include "protocol/peer_messages.h"
-#include "redundancy/context.h"
+#include "redundancy/damage_marker.h"
 
 namespace stripeflow {
 
@@ -12,7 +12,7 @@ namespace stripeflow {
 class CatchUp {
  public:
   // Does nothing without a PendingRepair.
-  explicit CatchUp(RedundancyContext& context);
+  CatchUp(RedundancyContext& context, DamageMarker& marker);
 
   bool IsProven() const { return unscanned_peers_.empty(); }
   // kRetryError at `deadline`, and ESTALE for a deleted file.
@@ -34,19 +34,17 @@ class CatchUp {
   Task<Status> ScanPages(ServerId peer, std::optional<ScanCursor>& cursor);
   Task<Status> ApplyFile(const ScannedFile& scanned);
   Task<Result<bool>> BelongsToServerSet(const ScannedFile& scanned);
-  // Marks the files that this server shares with a peer that has lost records too, and those
-  // without parity.
-  Task<Status> MarkDamagedFiles();
   std::optional<ServerId> FindUnscannedPeer(const Layout& layout) const;
 
   RedundancyContext& context_;
+  DamageMarker& marker_;
   // Includes this server until the file events are applied, which no file can do without.
   std::set<ServerId> unscanned_peers_;
-  std::set<ServerId> unmarked_lossy_servers_;
+
   std::set<FileId> recent_files_;
   Condition peer_scanned_;
   Semaphore scan_permits_;
-  Semaphore damage_mutex_;
+
   TaskScope tasks_;
 };
 

@@ -15,6 +15,7 @@ struct RedundancyContext {
   MetaClient& meta;
   RedundancyHost& host;
   const RedundancyOptions options;
+  const ClusterSettings settings;
   PeerTable peers;
   LayoutCache layouts;
   Throttle throttle;

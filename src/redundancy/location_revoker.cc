@@ -6,7 +6,8 @@
 
 namespace stripeflow {
 
-LocationRevoker::LocationRevoker(RedundancyContext& context) : context_(context) {
+LocationRevoker::LocationRevoker(RedundancyContext& context, DamageMarker& marker)
+    : context_(context), marker_(marker) {
   context.HandleCalls(*this, &LocationRevoker::HandleProbe);
 }
 
@@ -24,8 +25,8 @@ Task<Status> LocationRevoker::Revoke(FileId file, const Layout& layout,
   co_await context_.store.WaitForPendingAppends();
   SF_CO_ASSIGN_OR_RETURN(const bool is_damaged, co_await ProbeServerSet(file, layout, entry));
   if (is_damaged) {
-    const Record damage = UpdateFile{file, {.damage_version = key.version + 1}};
-    SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, damage));
+    std::vector<ServerId> peers(1, entry.delegate);
+    SF_CO_RETURN_IF_ERROR(co_await marker_.MarkFile(file, key.version + 1, std::move(peers)));
   }
   SF_CO_ASSIGN_OR_RETURN(const auto current, co_await context_.store.GetFragment(file, key));
   if (!current || current->entry.state != FragmentState::kRemote ||

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "protocol/peer_messages.h"
-#include "redundancy/context.h"
+#include "redundancy/damage_marker.h"
 
 namespace stripeflow {
 
@@ -11,7 +11,7 @@ namespace stripeflow {
 // was never acknowledged, so its bytes return to their old value instead of failing with EIO.
 class LocationRevoker {
  public:
-  explicit LocationRevoker(RedundancyContext& context);
+  LocationRevoker(RedundancyContext& context, DamageMarker& marker);
 
   // Returns kRetryError while a client's record for this fragment would race with its revocation.
   Status CheckNotRevoking(FileId file, const FragmentKey& key) const;
@@ -27,6 +27,7 @@ class LocationRevoker {
   Task<Result<bool>> ProbeServerSet(FileId file, const Layout& layout, const FragmentEntry& entry);
 
   RedundancyContext& context_;
+  DamageMarker& marker_;
   std::set<std::pair<FileId, FragmentKey>> revoking_;
 };
 

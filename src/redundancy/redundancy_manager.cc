@@ -12,11 +12,12 @@ namespace stripeflow {
 // Each member uses only earlier ones.
 struct RedundancyManager::Components {
   RedundancyContext context;
-  LocationRevoker revoker{context};
+  DamageMarker marker{context};
+  LocationRevoker revoker{context, marker};
   FragmentRecovery recovery{context, revoker};
   FetchService fetch_service{context, recovery};
   ScanService scan_service{context};
-  CatchUp catch_up{context};
+  CatchUp catch_up{context, marker};
   PassService pass_service{context, catch_up, recovery};
   Coordinator coordinator{context};
   DelegatedCopies copies{context, catch_up};
@@ -29,7 +30,7 @@ RedundancyManager::RedundancyManager(EventLoop& loop, Network& network, Service&
                                      Store& store, MetaClient& meta, RedundancyHost& host,
                                      RedundancyOptions options, const ClusterView& view)
     // NOLINTNEXTLINE(modernize-make-unique): it cannot initialize an aggregate in place.
-    : components_(new Components{{loop, service, store, meta, host, options,
+    : components_(new Components{{loop, service, store, meta, host, options, view.settings,
                                   PeerTable(loop, network, options.cluster_key, view),
                                   LayoutCache(meta), Throttle(loop)}}) {}
 
@@ -61,10 +62,13 @@ Status RedundancyManager::CheckLocation(FileId file, const FragmentLocation& loc
   return CheckFence(location.delegate);
 }
 
-bool RedundancyManager::IsProven() const { return components_->catch_up.IsProven(); }
+bool RedundancyManager::IsProven() const {
+  return components_->catch_up.IsProven() && !components_->marker.MayLackTombstones();
+}
 
 Task<Status> RedundancyManager::WaitUntilProven(FileId file, TimePoint deadline) {
-  return components_->catch_up.WaitUntilProven(file, deadline);
+  SF_CO_RETURN_IF_ERROR(co_await components_->catch_up.WaitUntilProven(file, deadline));
+  co_return co_await components_->marker.CheckFileExists(file);
 }
 
 Task<Result<SharedBytes>> RedundancyManager::RecoverFragment(FileId file, FragmentEntry entry,
@@ -93,7 +97,8 @@ void RedundancyManager::NoteForegroundRequest() {
 RedundancyStatistics RedundancyManager::GetStatistics() const {
   RedundancyStatistics statistics = components_->context.statistics;
   if (!components_->rebuild.is_done()) {
-    statistics.phase = IsProven() ? RedundancyPhase::kRebuilding : RedundancyPhase::kCatchingUp;
+    statistics.phase = components_->catch_up.IsProven() ? RedundancyPhase::kRebuilding
+                                                        : RedundancyPhase::kCatchingUp;
   }
   return statistics;
 }

@@ -44,6 +44,7 @@ class ScanPageBuilder {
     }
     if (!reply_.next && files.size() == limit) reply_.next = ScanCursor{files.back().file + 1};
     reply_.has_lost_records = context_.has_lost_records;
+    reply_.lost_file_id_limit = store.GetVariable(Variable::kLostFileIdLimit);
     co_return std::move(reply_);
   }
 
@@ -68,7 +69,8 @@ class ScanPageBuilder {
       cursor.truncate_revision = truncate.revision + 1;
     }
     output.marks = state.marks;
-    size_ += state.marks.size() * sizeof(SizeMark);
+    output.damage_marks = state.damage_marks;
+    size_ += (state.marks.size() + state.damage_marks.size()) * sizeof(SizeMark);
     return true;
   }
 
@@ -137,10 +139,8 @@ Task<Result<ScanReply>> ScanService::HandleScan(ScanRequest request) {
 }
 
 Task<> ScanService::AdvanceStablePosition() {
-  const auto& view = context_.meta.cached_view();
-  const Duration lease_duration = (view ? view->settings : ClusterSettings()).GetLeaseDuration();
-  const Duration delay =
-      context_.options.version_lifetime + kStableSlackLeaseCount * lease_duration;
+  const Duration delay = context_.settings.GetVersionLifetime() +
+                         kStableSlackLeaseCount * context_.settings.GetLeaseDuration();
   std::deque<LogPosition> samples;
   LogPosition logged_position = 0;  // Includes the record that stored the variable.
   while (true) {

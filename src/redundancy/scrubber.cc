@@ -130,8 +130,9 @@ Task<Result<DamagedFilePage>> Scrubber::HandleListDamaged(ListDamagedRequest req
     const FileState& state = listing.state;
     SF_CO_ASSIGN_OR_RETURN(const bool has_lost_fragment,
                            co_await HasLostLiveFragment(listing.file));
-    const bool is_marked = state.damage_version != 0 &&
-                           state.GetVisibleEnd(context_.server_id(), state.damage_version) != 0;
+    const Version damage_version = state.GetDamageVersion(context_.server_id());
+    const bool is_marked =
+        damage_version != 0 && state.GetVisibleEnd(context_.server_id(), damage_version) != 0;
     if (is_marked || has_lost_fragment) page.files.push_back(listing.file);
   }
   if (files.size() == limit) page.next = files.back().file + 1;

@@ -27,7 +27,8 @@ Result<std::vector<ReadSegment>> PlanRead(const RangeSnapshot& snapshot, ServerI
                                           std::span<const Extent> ranges, std::size_t chunk_size) {
   const FileState& state = snapshot.state;
   if (state.is_deleted) return MakeError(ESTALE, "the file is deleted");
-  const std::uint64_t damage_end = state.GetVisibleEnd(home, state.damage_version);
+  const Version damage_version = state.GetDamageVersion(home);
+  const std::uint64_t damage_end = state.GetVisibleEnd(home, damage_version);
   WinnerSweep sweep(snapshot, home);
   std::vector<ReadSegment> segments;
   std::uint32_t output_offset = 0;
@@ -35,8 +36,7 @@ Result<std::vector<ReadSegment>> PlanRead(const RangeSnapshot& snapshot, ServerI
     for (std::uint64_t offset = range.offset; offset < range.end();) {
       std::uint64_t end = std::min(range.end(), offset + chunk_size - output_offset % chunk_size);
       const WinnerSweep::Candidate* winner = sweep.FindWinner(offset, end);
-      if ((winner ? winner->entry->fragment.version : 0) < state.damage_version &&
-          offset < damage_end) {
+      if ((winner ? winner->entry->fragment.version : 0) < damage_version && offset < damage_end) {
         return MakeError(EIO, "local_offset={} was on a lost disk and cannot be reconstructed",
                          offset);
       }

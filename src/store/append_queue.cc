@@ -15,7 +15,7 @@ bool EndsWriteCall(const Record& record) {
   }
   if (const auto* file = std::get_if<UpdateFile>(&record)) {
     const FileState& update = file->update;
-    return !update.is_deleted && update.truncates.empty() && update.damage_version == 0;
+    return !update.is_deleted && update.truncates.empty() && update.damage_marks.empty();
   }
   return std::holds_alternative<PutGroup>(record);
 }
