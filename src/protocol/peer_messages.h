@@ -25,7 +25,11 @@ struct ScannedFile {
   FileState state;
   // The requester's fragments in the peer's groups, as kMissing or kRemote.
   std::vector<FragmentEntry> members;
-  SF_FIELDS(file, state, members)
+  // After a crash, a peer with marks looks up the layout. That is two lookups per file, however
+  // many servers have restarted. An excluded requester is not in the server set, and gets no state.
+  ServerId coordinator = kNoServer;
+  bool is_excluded = false;
+  SF_FIELDS(file, state, members, coordinator, is_excluded)
 };
 
 struct ScanReply {

@@ -45,6 +45,16 @@ Task<> CatchUp::WaitUntilAllProven() {
   while (!IsProven()) co_await peer_scanned_.Wait();
 }
 
+std::vector<AffectedFile> CatchUp::TakeRecentFiles() {
+  std::vector<AffectedFile> files;
+  for (const auto& [file, coordinator] : recent_files_) {
+    if (!excluded_files_.contains(file)) files.push_back({file, coordinator});
+  }
+  recent_files_.clear();
+  excluded_files_.clear();
+  return files;
+}
+
 std::optional<ServerId> CatchUp::FindUnscannedPeer(const Layout& layout) const {
   std::optional<ServerId> found;
   if (unscanned_peers_.contains(context_.server_id())) found = context_.server_id();
@@ -110,7 +120,11 @@ Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor
 
 Task<Status> CatchUp::ApplyFile(const ScannedFile& scanned) {
   const FileId file = scanned.file;
-  if (context_.options.repair_order->stale_incarnation == 0) recent_files_.insert(file);
+  if (context_.options.repair_order->stale_incarnation == 0) {
+    ServerId& coordinator = recent_files_.try_emplace(file, kNoServer).first->second;
+    coordinator = std::min(coordinator, scanned.coordinator);
+    if (scanned.is_excluded) excluded_files_.insert(file);
+  }
   std::vector<Record> records;
   if (scanned.state != FileState()) {
     SF_CO_ASSIGN_OR_RETURN(FileState state, co_await context_.store.GetFileState(file));
@@ -141,7 +155,9 @@ Task<Status> CatchUp::ApplyFile(const ScannedFile& scanned) {
 
 Task<Result<bool>> CatchUp::BelongsToServerSet(const ScannedFile& scanned) {
   // A deleted file has no layout any more, and its tombstone does no harm elsewhere.
-  if (scanned.state.is_deleted || !scanned.members.empty()) co_return true;
+  if (scanned.state.is_deleted || !scanned.members.empty() || scanned.coordinator != kNoServer) {
+    co_return true;
+  }
   SF_CO_ASSIGN_OR_RETURN(const auto local, co_await context_.store.ListFiles(scanned.file, 1));
   if (!local.empty() && local.front().file == scanned.file) co_return true;
   const Result<LayoutPtr> layout = co_await context_.layouts.GetLayout(scanned.file);

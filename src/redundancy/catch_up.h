@@ -1,11 +1,18 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "protocol/peer_messages.h"
 #include "redundancy/damage_marker.h"
 
 namespace stripeflow {
+
+// A file of which this server may have lost records.
+struct AffectedFile {
+  FileId id = 0;
+  ServerId coordinator = kNoServer;  // If no peer has told, this server may not be in the set.
+};
 
 // Proves this server's disk current (I11): collects from every peer the descriptors, marks and file
 // events that the disk may have lost. A file is proven once its own server set has been scanned.
@@ -24,7 +31,7 @@ class CatchUp {
   Task<> WaitUntilAllProven();
 
   // The files that peers have written recently. Not collected for a stale disk.
-  std::set<FileId> TakeRecentFiles() { return std::exchange(recent_files_, {}); }
+  std::vector<AffectedFile> TakeRecentFiles();
 
  private:
   Task<> Run();
@@ -41,7 +48,8 @@ class CatchUp {
   // Includes this server until the file events are applied, which no file can do without.
   std::set<ServerId> unscanned_peers_;
 
-  std::set<FileId> recent_files_;
+  std::map<FileId, ServerId> recent_files_;  // With their coordinators.
+  std::set<FileId> excluded_files_;
   Condition peer_scanned_;
   Semaphore scan_permits_;
 

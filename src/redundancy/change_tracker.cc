@@ -156,8 +156,11 @@ Task<Result<bool>> ChangeTracker::PullFragments(FileId file,
 }
 
 Task<ChangeTracker::JobResult> ChangeTracker::Reconcile(JobKey key, Job job) {
+  SF_CO_ASSIGN_OR_RETURN(const LayoutPtr layout, co_await context_.layouts.GetLayout(key.file));
+  const ServerId coordinator = GetCoordinator(*layout, context_.server_id());
   ReconcileProgress progress{GetRange(key.bucket)};
-  SF_CO_RETURN_IF_ERROR(co_await ReconcileRange(context_, key.file, job.change_time, progress));
+  SF_CO_RETURN_IF_ERROR(
+      co_await ReconcileRange(context_, key.file, coordinator, job.change_time, progress));
   // The group of a write in flight arrives soon; only a failed write has to wait for the floor.
   const bool is_old = job.retry_delay == kMaxRetryDelayCount * context_.options.quiet_period;
   const Duration delay =

@@ -47,9 +47,9 @@ Task<Result<ReconcileReply>> Coordinator::HandleReconcile(ReconcileRequest reque
 // Freeing comes before compaction, which needs free space.
 Task<Result<ReconcileReply>> Coordinator::RunPass(FileId file, WindowRange range) {
   SF_CO_ASSIGN_OR_RETURN(const LayoutPtr layout, co_await context_.layouts.GetLayout(file));
-  if (layout->redundancy == Redundancy::kParity && layout->servers[0] != context_.server_id()) {
-    co_return MakeError(EINVAL, "the coordinator of file={} is server={}", file,
-                        layout->servers[0]);
+  const ServerId coordinator = GetCoordinator(*layout, context_.server_id());
+  if (coordinator != context_.server_id()) {
+    co_return MakeError(EINVAL, "the coordinator of file={} is server={}", file, coordinator);
   }
   WindowPass pass(context_, file, layout);
   SF_CO_RETURN_IF_ERROR(co_await pass.Collect(range));
@@ -86,11 +86,8 @@ void Coordinator::RecordFinishedPass(FileId file, const FinishedPass& pass) {
   finished_passes_[{file, pass.reply.next}] = pass;
 }
 
-Task<Status> ReconcileRange(RedundancyContext& context, FileId file, TimePoint change_time,
-                            ReconcileProgress& progress) {
-  SF_CO_ASSIGN_OR_RETURN(const LayoutPtr layout, co_await context.layouts.GetLayout(file));
-  const ServerId coordinator =
-      layout->redundancy == Redundancy::kParity ? layout->servers[0] : context.server_id();
+Task<Status> ReconcileRange(RedundancyContext& context, FileId file, ServerId coordinator,
+                            TimePoint change_time, ReconcileProgress& progress) {
   while (progress.range.start < progress.range.end) {
     const TimePoint start_time = context.loop.Now();
     const ReconcileRequest request{file, progress.range,

@@ -42,7 +42,7 @@ struct ReconcileProgress {
 
 // Has the coordinator of `file` reconcile `progress.range`, in passes that begin after
 // `change_time`. After an error, a new call continues from `progress`.
-Task<Status> ReconcileRange(RedundancyContext& context, FileId file, TimePoint change_time,
-                            ReconcileProgress& progress);
+Task<Status> ReconcileRange(RedundancyContext& context, FileId file, ServerId coordinator,
+                            TimePoint change_time, ReconcileProgress& progress);
 
 }  // namespace stripeflow

@@ -11,11 +11,37 @@ constexpr std::size_t kMaxCachedLayoutCount = 8192;
 
 Task<Result<LayoutPtr>> LayoutCache::GetLayout(FileId file) {
   if (const auto found = layouts_.find(file); found != layouts_.end()) co_return found->second;
-  const LookupRequest request{.path = {.base = file}};
-  SF_CO_ASSIGN_OR_RETURN(FileInfo info,
-                         co_await meta_.Call(request, meta_.loop().Now() + kMetaCallTimeout));
-  if (info.layout.servers.empty()) co_return MakeError(ESTALE, "file={} has no layout", file);
-  co_return Insert(file, std::move(info.layout));
+  Lookup& slot = lookups_[file];
+  if (!slot) slot = std::make_shared<Lookup::element_type>();
+  const Lookup lookup = slot;
+  if (tasks_.size() == 0) tasks_.Spawn(RunLookups());
+  while (!lookup->has_value()) co_await lookup_ended_.Wait();
+  co_return **lookup;
+}
+
+// One call at a time: servers that all restart at once must leave capacity for their heartbeats.
+Task<> LayoutCache::RunLookups() {
+  co_await SleepFor(meta_.loop(), 0s);
+  while (!lookups_.empty()) {
+    GetLayoutsRequest request;
+    for (const auto& [file, lookup] : lookups_) {
+      if (request.files.size() == kMaxLayoutRequestCount) break;
+      request.files.push_back(file);
+    }
+    const Result<FilePage> page =
+        co_await meta_.Call(request, meta_.loop().Now() + kMetaCallTimeout);
+    for (const FileId file : request.files) {
+      lookups_.extract(file).mapped()->emplace(TakeLayout(page, file));
+    }
+    lookup_ended_.NotifyAll();
+  }
+}
+
+Result<LayoutPtr> LayoutCache::TakeLayout(const Result<FilePage>& page, FileId file) {
+  SF_RETURN_IF_ERROR(page);
+  const auto found = std::ranges::find(page->files, file, &ListedFile::id);
+  if (found == page->files.end()) return MakeError(ESTALE, "file={} is deleted", file);
+  return Insert(file, found->layout);
 }
 
 Task<Result<FilePage>> LayoutCache::ListFiles(ServerId server, FileId first_id) {
@@ -29,6 +55,10 @@ Task<Result<FilePage>> LayoutCache::ListFiles(ServerId server, FileId first_id) 
 LayoutPtr LayoutCache::Insert(FileId file, Layout layout) {
   if (layouts_.size() >= kMaxCachedLayoutCount) layouts_.erase(layouts_.begin());
   return layouts_[file] = std::make_shared<const Layout>(std::move(layout));
+}
+
+ServerId GetCoordinator(const Layout& layout, ServerId home) {
+  return layout.redundancy == Redundancy::kParity ? layout.servers.front() : home;
 }
 
 bool IsInServerSet(const Layout& layout, ServerId server) {

@@ -55,39 +55,34 @@ Task<> Rebuild::Run() {
 }
 
 Task<std::uint64_t> Rebuild::ForEachAffectedFile(FileStep step, std::size_t concurrency) {
-  const PendingRepair& order = *context_.options.repair_order;
-  const bool is_stale = order.stale_incarnation != 0;
+  if (context_.options.repair_order->stale_incarnation == 0) {
+    const auto run_step = [&](std::size_t index) { return (this->*step)(recent_files_[index]); };
+    co_await ForEachConcurrently(recent_files_.size(), concurrency, run_step);
+    co_return recent_files_.size();
+  }
   std::uint64_t file_count = 0;
-  FileId first_id = 0;
+  FilePage page;
+  const auto list_next_page = [&]() -> Task<Status> {
+    SF_CO_ASSIGN_OR_RETURN(page,
+                           co_await context_.layouts.ListFiles(context_.server_id(), page.next_id));
+    co_return Status();
+  };
+  const auto run_step = [&](std::size_t index) {
+    const ListedFile& file = page.files[index];
+    return (this->*step)({file.id, GetCoordinator(file.layout, context_.server_id())});
+  };
   do {
-    if (!is_stale) {
-      const auto recent = recent_files_.lower_bound(first_id);
-      if (recent == recent_files_.end()) break;
-      first_id = *recent;
-    }
-    FilePage page;
-    const auto list_page = [&]() -> Task<Status> {
-      SF_CO_ASSIGN_OR_RETURN(page,
-                             co_await context_.layouts.ListFiles(context_.server_id(), first_id));
-      co_return Status();
-    };
-    co_await RetryUntilDone(context_.loop, "the listing of files", list_page);
-    std::erase_if(page.files, [&](const ListedFile& file) {
-      return file.layout.redundancy != Redundancy::kParity ||
-             (!is_stale && !recent_files_.contains(file.id));
-    });
-    const auto run_step = [&](std::size_t index) { return (this->*step)(page.files[index].id); };
+    co_await RetryUntilDone(context_.loop, "the listing of files", list_next_page);
     co_await ForEachConcurrently(page.files.size(), concurrency, run_step);
     file_count += page.files.size();
-    first_id = page.next_id;
-  } while (first_id != 0);
+  } while (page.next_id != 0);
   co_return file_count;
 }
 
-Task<> Rebuild::RestoreFile(FileId file) {
+Task<> Rebuild::RestoreFile(AffectedFile file) {
   WindowRange range;
-  const auto restore_range = [&] { return RestoreRange(file, range); };
-  co_await RetryUntilDone(context_.loop, fmt::format("the rebuild of file={}", file),
+  const auto restore_range = [&] { return RestoreRange(file.id, range); };
+  co_await RetryUntilDone(context_.loop, fmt::format("the rebuild of file={}", file.id),
                           restore_range);
 }
 
@@ -114,10 +109,18 @@ Task<Status> Rebuild::RestoreRange(FileId file, WindowRange& range) {
   co_return Status();
 }
 
-Task<> Rebuild::ProtectFile(FileId file) {
+Task<> Rebuild::ProtectFile(AffectedFile file) {
   ReconcileProgress progress;
-  const auto reconcile = [&] { return ReconcileRange(context_, file, start_time_, progress); };
-  co_await RetryUntilDone(context_.loop, fmt::format("the protection of file={}", file), reconcile);
+  const auto reconcile = [&]() -> Task<Status> {
+    if (file.coordinator == kNoServer) {
+      SF_CO_ASSIGN_OR_RETURN(const LayoutPtr layout, co_await context_.layouts.GetLayout(file.id));
+      if (!IsInServerSet(*layout, context_.server_id())) co_return Status();
+      file.coordinator = GetCoordinator(*layout, context_.server_id());
+    }
+    co_return co_await ReconcileRange(context_, file.id, file.coordinator, start_time_, progress);
+  };
+  co_await RetryUntilDone(context_.loop, fmt::format("the protection of file={}", file.id),
+                          reconcile);
   std::uint64_t& remaining_count = context_.statistics.remaining_file_count;
   if (remaining_count != 0) --remaining_count;
 }

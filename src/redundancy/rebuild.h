@@ -16,22 +16,22 @@ class Rebuild {
   bool is_done() const { return is_done_; }
 
  private:
-  using FileStep = Task<> (Rebuild::*)(FileId);
+  using FileStep = Task<> (Rebuild::*)(AffectedFile);
 
   Task<> Run();
   // Runs `step` for each file that may have lost records, and returns the number of files.
   Task<std::uint64_t> ForEachAffectedFile(FileStep step, std::size_t concurrency);
-  Task<> RestoreFile(FileId file);
+  Task<> RestoreFile(AffectedFile file);
   // Advances `range.start`.
   Task<Status> RestoreRange(FileId file, WindowRange& range);
-  Task<> ProtectFile(FileId file);
+  Task<> ProtectFile(AffectedFile file);
 
   RedundancyContext& context_;
   CatchUp& catch_up_;
   FragmentRecovery& recovery_;
   const TimePoint start_time_;
   bool is_done_;
-  std::set<FileId> recent_files_;
+  std::vector<AffectedFile> recent_files_;
   Semaphore restore_permits_;
   TaskScope tasks_;
 };

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "redundancy/store_access.h"
+#include "redundancy/task_helpers.h"
 
 namespace stripeflow {
 namespace {
@@ -43,12 +44,31 @@ class ScanPageBuilder {
       }
     }
     if (!reply_.next && files.size() == limit) reply_.next = ScanCursor{files.back().file + 1};
+    const auto check_layout = [this](std::size_t index) {
+      return CheckLayout(reply_.files[index]);
+    };
+    SF_CO_RETURN_IF_ERROR(co_await TryForEach(reply_.files.size(), limit, check_layout));
     reply_.has_lost_records = context_.has_lost_records;
     reply_.lost_file_id_limit = store.GetVariable(Variable::kLostFileIdLimit);
     co_return std::move(reply_);
   }
 
  private:
+  Task<Status> CheckLayout(ScannedFile& scanned) {
+    if (request_.is_stale || scanned.state.marks.empty()) co_return Status();
+    const Result<LayoutPtr> layout = co_await context_.layouts.GetLayout(scanned.file);
+    if (layout.status().code() == ESTALE) {
+      scanned.state = {.is_deleted = true};
+      co_return Status();
+    }
+    SF_CO_RETURN_IF_ERROR(layout);
+    const ServerId requester = request_.requester.server;
+    scanned.coordinator = GetCoordinator(**layout, requester);
+    scanned.is_excluded = !IsInServerSet(**layout, requester);
+    if (scanned.is_excluded) scanned.state = {};
+    co_return Status();
+  }
+
   bool CheckRoom(const ScanCursor& cursor) {
     if (size_ < kMaxReplySize && page_count_ < kMaxPageCountPerCall) return true;
     reply_.next = cursor;
