@@ -73,7 +73,7 @@ Task<> CatchUp::Run() {
   co_await FinishScan(context_.server_id());
   // Starting after this server's id spreads the scans of a cluster that restarts all at once.
   std::vector<ServerId> peers(unscanned_peers_.begin(), unscanned_peers_.end());
-  std::ranges::rotate(peers, std::ranges::upper_bound(peers, context_.server_id()));
+  std::rotate(peers.begin(), std::ranges::upper_bound(peers, context_.server_id()), peers.end());
   for (const ServerId peer : peers) tasks_.Spawn(ScanPeer(peer));
 }
 

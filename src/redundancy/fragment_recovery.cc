@@ -75,8 +75,12 @@ Task<Result<RestoreOutcome>> FragmentRecovery::Restore(FileId file, FragmentKey 
   SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await context_.store.GetFragment(file, key));
   if (!stored) co_return RestoreOutcome::kAbsent;
   if (IsReadable(file, stored->entry)) co_return RestoreOutcome::kReadable;
-  const Result<SharedBytes> data = co_await Recover(file, stored->entry, IoPriority::kBackground);
-  if (data.ok()) co_return RestoreOutcome::kReadable;
+  // The disk is tried first, because the read error that made it unreadable may be transient.
+  const Result<SharedBytes> data = co_await ReadOrRecover(file, key, IoPriority::kBackground);
+  if (data.ok()) {
+    ForgetUnrecoverable(file, key);
+    co_return RestoreOutcome::kReadable;
+  }
   if (data.status().code() == EIO) co_return RestoreOutcome::kUnrecoverable;
   co_return data.status();
 }

@@ -32,6 +32,9 @@ Task<Result<SharedBytes>> ReadFragmentData(Store& store, FileId file, FragmentKe
   for (int attempt = 1;; ++attempt) {
     SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await store.GetFragment(file, key));
     if (!stored || stored->entry.state != FragmentState::kStored) {
+      // A delegate or a mate may apply a deletion before the home does. That is no loss.
+      SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await store.GetFileState(file));
+      if (state.is_deleted) co_return MakeError(ESTALE, "file={} is deleted", file);
       co_return MakeError(ENOENT, "file={} has no stored fragment with home={} and offset={}", file,
                           key.home, key.offset);
     }

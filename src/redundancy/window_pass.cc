@@ -186,7 +186,8 @@ Task<Status> WindowPass::BuildGroup(const std::vector<PlannedMember>& members,
         {fragment, trimmed.positions.at(fragment.home), std::nullopt, member.is_provisional});
     std::erase(holders, fragment.home);
   }
-  std::ranges::rotate(holders, holders.begin() + context_.loop.GenerateRandom() % holders.size());
+  const std::size_t first_index = context_.loop.GenerateRandom() % holders.size();
+  std::rotate(holders.begin(), holders.begin() + first_index, holders.end());
   Status status;
   for (const ServerId holder : holders) {
     const auto reply = co_await context_.peers.Call(holder, request, kDataCallTimeout);
