@@ -95,12 +95,11 @@ Task<Result<RegisterReply>> RegisterServer(Operation& operation, ViewCache& view
   SF_CO_RETURN_IF_ERROR(CheckPredecessor(request, stored));
   SF_CO_ASSIGN_OR_RETURN(const auto lease, co_await operation.Read<ServerProgress>(lease_key));
   ServerRecord& record = stored.value;
-  RegisterReply reply{
-      .incarnation = std::max(record.incarnation, GetIncarnation(request.position)) + 1,
-      .published = lease.value};
-  if (reply.incarnation > kMaxIncarnation) {
+  const Incarnation last_incarnation = std::max(record.incarnation, request.disk_incarnation);
+  if (last_incarnation >= kMaxIncarnation) {
     co_return MakeError(EOVERFLOW, "server={} has used all of its incarnations", request.server);
   }
+  RegisterReply reply{.incarnation = last_incarnation + 1, .published = lease.value};
   if (stored.exists()) {
     SF_CO_ASSIGN_OR_RETURN(reply.disk_state,
                            ClassifyDisk(request, record, lease.value, redundancy));

@@ -132,6 +132,8 @@ struct RegisterRequest {
   // Names the exclusive lock that the process holds: boot id, device and inode of the locked file.
   // If it equals the previous process's, that process is dead and its lease is not waited for.
   std::string lock_identity;
+  // From the superblock. It exceeds etcd's after etcd was restored from a backup.
+  Incarnation disk_incarnation = 0;
   LogPosition position = 0;
   bool has_lost_records = false;
   // Admits a stale disk without parity. Its repair marks the files as damaged.
@@ -140,7 +142,7 @@ struct RegisterRequest {
   // that has died therefore cannot supersede its successor.
   Incarnation expected_incarnation = 0;
   RequestId request_id;
-  SF_FIELDS(server, address, cluster_id, disk_id, lock_identity, position, has_lost_records,
+  SF_FIELDS(server, address, cluster_id, disk_id, lock_identity, disk_incarnation, position, has_lost_records,
             accepts_data_loss, expected_incarnation, request_id)
 };
 

@@ -84,6 +84,7 @@ Task<Result<RegisterReply>> RegisterServer(MetaClient& meta, Store& store,
                                            std::string bound_address) {
   RegisterRequest request{.server = options.server_id,
                           .lock_identity = options.lock_id,
+                          .disk_incarnation = store.GetLastIncarnation(),
                           .position = store.GetPosition(),
                           .has_lost_records = store.HasLostRecords(),
                           .accepts_data_loss = options.accepts_data_loss};

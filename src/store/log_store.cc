@@ -69,6 +69,7 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
     return superblock.sequence != 0 ? std::optional(superblock.identity) : std::nullopt;
   }
   bool WasClosedCleanly() const override { return was_closed_cleanly_; }
+  Incarnation GetLastIncarnation() const override { return superblock_.superblock().incarnation; }
   bool HasLostRecords() const override { return has_lost_records_; }
 
   Task<Status> Start(StoreIdentity identity, Incarnation incarnation) override {

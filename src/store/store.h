@@ -111,6 +111,8 @@ class Store {
 
   // Nullopt for an empty disk.
   virtual std::optional<StoreIdentity> GetIdentity() const = 0;
+  // The highest incarnation that Start has made durable, even if it appended nothing.
+  virtual Incarnation GetLastIncarnation() const = 0;
   // Whether the previous run ended with Close.
   virtual bool WasClosedCleanly() const = 0;
   // Whether recovery found acknowledged records that it could not read. GetPosition is then the

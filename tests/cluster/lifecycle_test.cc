@@ -66,6 +66,24 @@ TEST(LifecycleTest, AStoppedClusterRestartsAlthoughItsPortIsTaken) {
   EXPECT_TRUE(IsOk(cluster.Run(kReadPhase)));
 }
 
+TEST(LifecycleTest, ServersRejoinAfterEtcdIsRestoredFromAnOlderBackup) {
+  const TestCluster cluster({"--servers", "2"});
+  ASSERT_TRUE(IsOk(cluster.Run(kWritePhase)));
+  cluster.Down();
+  const std::string backup_path = cluster.GetScratchPath("backup");
+  ASSERT_TRUE(IsOk(RunCommand({"cp", "-a", cluster.GetDataDirectory(Etcd(0)), backup_path})));
+  // Idle incarnations leave no record in the log, only in the superblock.
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    cluster.Up();
+    cluster.Down();
+  }
+  cluster.WipeDisk(Etcd(0));
+  std::filesystem::rename(backup_path, cluster.GetDataDirectory(Etcd(0)));
+  cluster.Up();
+  EXPECT_TRUE(IsOk(cluster.Run(kReadPhase)));
+  EXPECT_TRUE(IsOk(cluster.Run({"bench", "--total-size", "16MiB"})));
+}
+
 TEST(LifecycleTest, DownNeverSignalsAProcessThatReusesAPid) {
   const TestCluster cluster({"--servers", "1"});
   cluster.Kill(Server(0));
