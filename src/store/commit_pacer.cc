@@ -5,9 +5,9 @@
 namespace stripeflow {
 namespace {
 
-// A flush stalls when it takes this many times the median.
+// A commit stalls when it takes this many times the median, beyond what its size explains.
 constexpr int kStallFactor = 4;
-// The flushes in the moving averages: enough to span several periods of a quota.
+// The commits in the moving averages: enough to span several periods of a quota.
 constexpr int kAverageCount = 32;
 // In percent of the mean stall time: the longest wait, and the pause in arrivals that ends it.
 constexpr int kWaitPercent = 600;
@@ -42,17 +42,21 @@ void CommitPacer::StartCommit() {
   wait_start_time_ = TimePoint::max();
 }
 
-void CommitPacer::FinishCommit(TimePoint now, const Measurement& measurement) {
-  const double seconds = std::chrono::duration<double>(measurement.busy_time).count();
+void CommitPacer::FinishCommit(TimePoint now, std::uint64_t written_size, Duration busy_time) {
+  const double seconds = std::chrono::duration<double>(busy_time).count();
   const double decay = kRateDecaySeconds / (kRateDecaySeconds + seconds);
-  recent_size_ = recent_size_ * decay + static_cast<double>(measurement.written_size);
+  const auto size = static_cast<double>(written_size);
+  recent_size_ = recent_size_ * decay + size;
   recent_seconds_ = recent_seconds_ * decay + seconds;
 
-  const Duration stall_time = measurement.flush_time - kStallFactor * median_flush_time_;
+  // Linux charges a file system's journal writes without delaying them, so it is the next data
+  // write that stalls. The whole commit is therefore measured, not only its flush.
+  const auto transfer_time = std::chrono::duration_cast<Duration>(1s * (size / GetByteRate()));
+  const Duration stall_time = busy_time - transfer_time - kStallFactor * median_busy_time_;
   mean_stall_time_ += (std::max(stall_time, Duration()) - mean_stall_time_) / kAverageCount;
   // Steps of equal size in both directions converge on the median.
-  const Duration step = median_flush_time_ / 8;
-  median_flush_time_ += measurement.flush_time > median_flush_time_ ? step + Duration(1) : -step;
+  const Duration step = median_busy_time_ / 8;
+  median_busy_time_ += busy_time > median_busy_time_ ? step + Duration(1) : -step;
 
   if (wait_start_time_ == TimePoint::max()) return;
   // Records arrived during the commit, so there are concurrent writers.
@@ -70,7 +74,7 @@ TimePoint CommitPacer::GetDueTime() const {
 }
 
 double CommitPacer::GetByteRate() const {
-  return recent_seconds_ > 0 ? recent_size_ / recent_seconds_ : kMinOverlapRate;
+  return recent_size_ > 0 && recent_seconds_ > 0 ? recent_size_ / recent_seconds_ : kMinOverlapRate;
 }
 
 std::size_t CommitPacer::GetMaxCommitSize() const {

@@ -10,21 +10,15 @@ namespace stripeflow {
 // See journal/batch-policy.md.
 //
 // A disk with an IOPS quota is fast until the quota is spent and then stalls, so committing
-// whatever has arrived spends the quota on small batches. Where flushes stall, a commit therefore
+// whatever has arrived spends the quota on small batches. Where commits stall, a commit therefore
 // waits while records keep arriving. It does not wait on other disks, or when waiting has gathered
 // nothing.
 class CommitPacer {
  public:
-  struct Measurement {
-    std::uint64_t written_size = 0;
-    // The time with a write or flush in progress, since the previous commit.
-    Duration busy_time{};
-    Duration flush_time{};
-  };
-
   void RecordArrival(TimePoint now);
   void StartCommit();
-  void FinishCommit(TimePoint now, const Measurement& measurement);
+  // Both values count from the previous commit. The disk is busy during a write or a flush.
+  void FinishCommit(TimePoint now, std::uint64_t written_size, Duration busy_time);
 
   // When to commit the records that are waiting.
   TimePoint GetDueTime() const;
@@ -41,8 +35,8 @@ class CommitPacer {
   // Sums that decay with busy time.
   double recent_size_ = 0;
   double recent_seconds_ = 0;
-  Duration median_flush_time_ = 1ms;
-  // The mean, over all flushes, of the time far above the median.
+  Duration median_busy_time_ = 1ms;
+  // The mean, over all commits, of the time far above the median.
   Duration mean_stall_time_{};
 
   // A wait starts with the first arrival, or with the end of the previous commit if that is later.

@@ -165,19 +165,16 @@ void LogWriter::FlushIfWritten() {
   if (written_count < committing_count_) return;
   committing_count_ = written_count;
   is_flushing_ = true;
-  device_.Flush(0s,
-                [this, start = loop_.Now()](const Status& status) { FinishCommit(start, status); });
+  device_.Flush(0s, [this](const Status& status) { FinishCommit(status); });
 }
 
-void LogWriter::FinishCommit(TimePoint flush_start, const Status& status) {
+void LogWriter::FinishCommit(const Status& status) {
   if (is_stopped_) return;
   if (!status.ok()) return listener_.HandleFailure(status);
   is_flushing_ = false;
   const Duration busy_time = device_.GetWriteBusyTime();
-  const TimePoint now = loop_.Now();
-  pacer_.FinishCommit(now, {.written_size = std::exchange(unmeasured_size_, 0),
-                            .busy_time = busy_time - std::exchange(measured_busy_time_, busy_time),
-                            .flush_time = now - flush_start});
+  pacer_.FinishCommit(loop_.Now(), std::exchange(unmeasured_size_, 0),
+                      busy_time - std::exchange(measured_busy_time_, busy_time));
   FlushedBatches flushed;
   for (; committing_count_ > 0; --committing_count_, unflushed_.pop_front()) {
     flushed.batches.push_back(std::move(unflushed_.front().batch));

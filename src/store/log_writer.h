@@ -69,7 +69,7 @@ class LogWriter {
   void WriteBatch(Selection selection, const LogCursor& next);
   void FinishWrite(LogPosition position, const Status& status);
   void FlushIfWritten();
-  void FinishCommit(TimePoint flush_start, const Status& status);
+  void FinishCommit(const Status& status);
 
   EventLoop& loop_;
   LogDevice& device_;

@@ -10,6 +10,7 @@
 #include "base/crc32c.h"
 #include "net/epoll_loop.h"
 #include "store/block_buffer.h"
+#include "store/commit_record.h"
 #include "store/data_directory.h"
 
 namespace stripeflow {
@@ -125,11 +126,7 @@ class Benchmark {
   }
 
   Task<> Append(Record record, SharedBytes data = {}) {
-    const Promise<Commit> done(loop_);
-    store_->Append({.record = std::move(record),
-                    .data = std::move(data),
-                    .on_commit = [done](Result<Commit> commit) { done.Set(GetOrExit(commit)); }});
-    co_await done.Wait();
+    GetOrExit(co_await CommitRecord(loop_, *store_, std::move(record), std::move(data)));
   }
 
   // Stands for the network and for the other servers of a call.

@@ -59,24 +59,13 @@ class SimulatedStore {
   Result<Commit> Append(Record record) {
     return RunTask(AppendRecord(loop(), *store, std::move(record)));
   }
-  // Appends all at once, and returns the first error.
   template <typename T>
   Status AppendAll(const std::vector<T>& records) {
-    std::vector<Task<Result<Commit>>> appends;
-    appends.reserve(records.size());
-    for (const T& record : records) appends.push_back(AppendRecord(loop(), *store, record));
-    for (const Result<Commit>& commit : RunTask(WhenAll(std::move(appends))))
-      SF_RETURN_IF_ERROR(commit);
-    return {};
+    return RunTask(AppendRecords(loop(), *store, {records.begin(), records.end()}));
   }
   Status Verify(const PutFragment& expected) { return RunTask(VerifyFragment(*store, expected)); }
-  // Reads all at once, and returns the first error.
   Status VerifyAll(const std::vector<PutFragment>& fragments) {
-    std::vector<Task<Status>> reads;
-    reads.reserve(fragments.size());
-    for (const PutFragment& fragment : fragments) reads.push_back(VerifyFragment(*store, fragment));
-    for (const Status& status : RunTask(WhenAll(std::move(reads)))) SF_RETURN_IF_ERROR(status);
-    return {};
+    return RunTask(VerifyFragments(*store, fragments));
   }
   DataAddress GetAddress(const PutFragment& put) {
     return RunTask(store->GetFragment(put.file, put.entry.fragment.GetKey()))->value().address;

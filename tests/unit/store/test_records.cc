@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <random>
 
-#include "base/async.h"
 #include "base/crc32c.h"
 #include "store/block_buffer.h"
+#include "store/commit_record.h"
 
 namespace stripeflow::store_test {
 namespace {
@@ -22,6 +22,13 @@ Task<Status> VerifyData(Store& store, Lookup look_up, SharedBytes expected, IoPr
     if (AsString(data->view) == AsString(expected.view)) co_return Status();
     co_return MakeError(EBADMSG, "the store returned wrong bytes");
   }
+}
+
+template <typename T>
+Task<Status> GetFirstError(std::vector<Task<T>> tasks) {
+  const std::vector<T> outcomes = co_await WhenAll(std::move(tasks));
+  for (const T& outcome : outcomes) SF_CO_RETURN_IF_ERROR(outcome);
+  co_return Status();
 }
 
 }  // namespace
@@ -70,11 +77,22 @@ AppendRequest MakeRequest(Record record) {
 }
 
 Task<Result<Commit>> AppendRecord(EventLoop& loop, Store& store, Record record) {
-  const Promise<Result<Commit>> done(loop);
   AppendRequest request = MakeRequest(std::move(record));
-  request.on_commit = [done](Result<Commit> commit) { done.Set(std::move(commit)); };
-  store.Append(std::move(request));
-  return done.Wait();
+  return CommitRecord(loop, store, std::move(request.record), std::move(request.data));
+}
+
+Task<Status> AppendRecords(EventLoop& loop, Store& store, std::vector<Record> records) {
+  std::vector<Task<Result<Commit>>> appends;
+  appends.reserve(records.size());
+  for (Record& record : records) appends.push_back(AppendRecord(loop, store, std::move(record)));
+  return GetFirstError(std::move(appends));
+}
+
+Task<Status> VerifyFragments(Store& store, std::vector<PutFragment> fragments) {
+  std::vector<Task<Status>> reads;
+  reads.reserve(fragments.size());
+  for (const PutFragment& fragment : fragments) reads.push_back(VerifyFragment(store, fragment));
+  return GetFirstError(std::move(reads));
 }
 
 Task<Status> VerifyFragment(Store& store, PutFragment expected, IoPriority priority) {

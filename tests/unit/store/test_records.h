@@ -22,9 +22,13 @@ UpdateFile MakeDeletion(FileId file);
 // Adds the data that MakeFragment or MakeGroup described.
 AppendRequest MakeRequest(Record record);
 Task<Result<Commit>> AppendRecord(EventLoop& loop, Store& store, Record record);
+// Appends all at once, and returns the first error.
+Task<Status> AppendRecords(EventLoop& loop, Store& store, std::vector<Record> records);
 // Looks the fragment up and compares its data. ENOENT: there is no such entry.
 Task<Status> VerifyFragment(Store& store, PutFragment expected,
                             IoPriority priority = IoPriority::kForeground);
+// Reads all at once, and returns the first error.
+Task<Status> VerifyFragments(Store& store, std::vector<PutFragment> fragments);
 Task<Status> VerifyGroup(Store& store, PutGroup expected);
 
 }  // namespace stripeflow::store_test
