@@ -39,14 +39,8 @@ class DrainCommand final : public Command {
     SF_ASSIGN_OR_RETURN(files_, ListFilesOfServer(*monitor_, server_id_));
     if (migrates_) SF_RETURN_IF_ERROR(MigrateFiles());
     if (files_.empty() && !keeps_server_) return RemoveServer();
-    if (files_.empty()) {
-      PrintResult("draining", "No file uses it.");
-      return {};
-    }
-    PrintResult("draining", fmt::format("{} files still use it. Repeat this command once they are "
-                                        "deleted, or pass --migrate.",
-                                        files_.size()));
-    if (!migrates_) return {};
+    PrintResult("draining", fmt::format("Files that use it: {}", files_.size()));
+    if (files_.empty() || !migrates_) return {};
     return MakeError(EBUSY, "{} files keep changing, or are unlinked but still open",
                      files_.size());
   }
@@ -113,11 +107,11 @@ class DrainCommand final : public Command {
 const CommandRegistration<DrainCommand> kRegistration({
     .name = "server drain",
     .summary = "Move new and existing files off a storage server, and remove it",
-    .details =
-        "New files leave the server out at once. The server is removed when no file uses it. "
-        "--migrate replaces each file by a copy: a program that has the file open gets an "
-        "error and must open it again, and no acknowledged write is lost. If a migration "
-        "fails, that file stays read-only until the command is repeated.",
+    .details = "New files leave the server out at once. The server is removed if no file uses it; "
+               "otherwise repeat the command later. --migrate replaces each file by a copy: a "
+               "program that has the file open gets an "
+               "error and must open it again, and no acknowledged write is lost. If a migration "
+               "fails, that file stays read-only until the command is repeated.",
     .examples = {"stripeflow server drain --id 3", "stripeflow server drain --id 3 --migrate"},
 });
 

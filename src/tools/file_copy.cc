@@ -1,5 +1,7 @@
 #include "tools/file_copy.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <atomic>
 #include <cstring>
@@ -35,10 +37,18 @@ class ReplacementFile {
   }
 
   Status Create() {
+    const Result<FileAttributes> existing = file_system().Stat(copy_.target.path);
+    if (existing.ok() && S_ISDIR(existing->mode)) {
+      return MakeSystemError("cannot replace " + copy_.target.ToString(), EISDIR);
+    }
+    if (existing.ok() && S_ISREG(existing->mode)) replaced_attributes_ = *existing;
+    // If the target exists or cannot be examined, its permissions may be stricter than the
+    // source's.
+    const std::uint32_t mask = existing.status().code() == ENOENT ? options_.umask : 0077;
     auto file = file_system().Open(path_, {.can_write = true,
                                            .creates = true,
                                            .is_exclusive = true,
-                                           .mode = copy_.attributes.mode & 0777 & ~options_.umask,
+                                           .mode = copy_.attributes.mode & 0777 & ~mask,
                                            .stripe_size = options_.stripe_size,
                                            .stripe_count = options_.stripe_count});
     if (!file.ok()) return file.status().WithContext("cannot create " + copy_.target.ToString());
@@ -60,16 +70,28 @@ class ReplacementFile {
   Status Commit(std::uint64_t size) {
     if (written_size_ < size) SF_RETURN_IF_ERROR(file_->Extend(size));
     SF_RETURN_IF_ERROR(file_->Flush());
-    if (options_.preserves_attributes) {
-      SF_RETURN_IF_ERROR(
-          file_system().SetAttributes(path_, GetCopyAttributes(copy_.attributes, options_)));
-    }
+    SF_RETURN_IF_ERROR(SetFinalAttributes());
     SF_RETURN_IF_ERROR(file_system().Rename(path_, copy_.target.path));
     file_.reset();
     return {};
   }
 
  private:
+  // As with cp(1), a replaced file keeps its owner, and its mode unless that is being copied.
+  Status SetFinalAttributes() {
+    if (replaced_attributes_) {
+      const AttributeUpdate owner{.uid = replaced_attributes_->uid,
+                                  .gid = replaced_attributes_->gid};
+      const Status status = file_system().SetAttributes(path_, owner);
+      SF_RETURN_IF_ERROR(IgnoreError(status, EPERM));
+      // Without the old group, its permissions would go to another one.
+      const std::uint32_t mode = replaced_attributes_->mode & (status.ok() ? 0777 : 0707);
+      SF_RETURN_IF_ERROR(file_system().SetAttributes(path_, {.mode = mode}));
+    }
+    if (!options_.preserves_attributes) return {};
+    return file_system().SetAttributes(path_, GetCopyAttributes(copy_.attributes, options_));
+  }
+
   Status Write(std::uint64_t offset, ByteView data) {
     if (data.empty()) return {};
     written_size_ += data.size();
@@ -80,6 +102,7 @@ class ReplacementFile {
   const FileCopy& copy_;
   const CopyOptions& options_;
   const std::string path_;
+  std::optional<FileAttributes> replaced_attributes_;
   std::unique_ptr<FileAccess> file_;
   std::atomic<std::uint64_t> written_size_ = 0;
 };

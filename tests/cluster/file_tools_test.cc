@@ -79,6 +79,24 @@ TEST_F(FileToolsTest, AFailedCopyOrACopyOntoItselfKeepsTheTarget) {
   EXPECT_EQ(cluster_.Run({"ls"}).output, "file\n");
 }
 
+TEST_F(FileToolsTest, AReplacedFileKeepsItsOwnerAndMode) {
+  const std::string source = WriteLocalFile("source", 10);
+  const std::string target = WriteLocalFile("target", 20);
+  fs::permissions(source, fs::perms{0644});
+  fs::permissions(target, fs::perms{0600});
+  const Client client = cluster_.Connect();
+  ASSERT_TRUE(IsOk(cluster_.Run({"cp", target, "sf:/target"})));
+  ASSERT_TRUE(IsOk(client.SetAttributes("/target", {.mode = 0660, .uid = 7, .gid = 8})));
+
+  ASSERT_TRUE(IsOk(cluster_.Run({"cp", source, "sf:/target"})));
+  ASSERT_TRUE(IsOk(cluster_.Run({"cp", "sf:/target", target})));
+  const FileAttributes attributes = GetValue(client.Stat("/target"));
+  EXPECT_EQ(std::tuple(attributes.mode & 0777, attributes.uid, attributes.gid),
+            std::tuple(0660, 7, 8));
+  EXPECT_EQ(fs::status(target).permissions(), fs::perms{0600});
+  EXPECT_EQ(fs::file_size(target), 10U);
+}
+
 TEST_F(FileToolsTest, PipesAndDevicesAreStreamed) {
   const std::string path = WriteLocalFile("input", 9 * kMiB + 5);
   ASSERT_TRUE(IsOk(RunScript(R"(cat "$1" | "$0" cp - sf:/piped)", path)));
