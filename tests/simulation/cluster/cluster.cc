@@ -65,20 +65,24 @@ bool Cluster::RunUntil(const Function<bool()>& is_done, Duration timeout, std::s
   return !history.violation();
 }
 
-Status Cluster::Scrub() {
-  const TimePoint deadline = simulator.Now() + 10min;
-  for (const auto& server : servers_) {
-    Channel channel(control_loop(), control_process_.network(), {.secret = cluster_key},
-                    server->options().listen_address);
+Task<Status> Cluster::Scrub(TimePoint deadline) {
+  const Credentials credentials = {.secret = cluster_key};
+  for (ServerId id = 0; id < servers_.size(); ++id) {
+    Channel channel(control_loop(), control_process_.network(), credentials,
+                    servers_[id]->options().listen_address);
     for (std::optional<ScrubCursor> cursor = ScrubCursor(); cursor;) {
-      const Result<ScrubReply> reply = Run(channel.Call(ScrubRequest{*cursor}, deadline));
-      if (reply.status().code() == kRetryError && simulator.Now() < deadline) continue;
-      SF_RETURN_IF_ERROR(reply.status().WithContext(server->host()));
+      const ScrubRequest request = {*cursor};
+      const Result<ScrubReply> reply = co_await channel.Call(request, deadline);
+      if (reply.status().code() == kRetryError) {
+        co_await SleepFor(control_loop(), 100ms);
+        continue;
+      }
+      SF_CO_RETURN_IF_ERROR(reply.status().WithContext(servers_[id]->host()));
       coverage.Add("server.scrub_repairs", reply->counts.repaired_count);
       cursor = reply->next;
     }
   }
-  return {};
+  co_return Status();
 }
 
 void Cluster::RunFor(Duration duration) {

@@ -35,7 +35,7 @@ class Cluster : public Environment {
   bool RunUntil(const Function<bool()>& is_done, Duration timeout, std::string_view goal);
   bool RunUntilHealthy();
   // Has every server verify and repair all its records, like `stripeflow scrub`.
-  Status Scrub();
+  Task<Status> Scrub(TimePoint deadline);
   // Stops early at a violation.
   void RunFor(Duration duration);
   // Runs `task` of a client. Aborts if it does not finish, since every call has a deadline.

@@ -34,34 +34,39 @@ Task<> FaultInjector::FailDisk() {
   server.InjectIoErrors(probability, 0);
 }
 
-bool FaultInjector::BeginDiskLoss() {
-  if (plan_.damage == Damage::kDiskLoss) return !std::exchange(is_repair_pending_, true);
-  cluster_.history.allowances().has_lost_data = true;
+// A server may lose its disk again during its repair, since that is still one loss.
+bool FaultInjector::BeginDiskLoss(ServerId id) {
+  if (plan_.damage == Damage::kBeyondRedundancy) {
+    cluster_.history.allowances().has_lost_data = true;
+    return true;
+  }
+  if (repairing_server_ != kNoServer && repairing_server_ != id) return false;
+  cluster_.coverage.Add("disk.losses");
+  cluster_.coverage.Add("disk.losses_during_repair", repairing_server_ == id);
+  repairing_server_ = id;
   return true;
 }
 
-Task<> FaultInjector::FinishDiskLoss(ServerNode& server) {
-  cluster_.coverage.Add("disk.losses");
-  // Other faults may have replaced `server`, but only beyond the redundancy.
-  while (!is_stopped_ && server.GetStatus().state != ServerState::kHealthy) {
-    co_await SleepFor(loop_, 50ms);
+Task<> FaultInjector::WatchRepairs() {
+  while (!is_stopped_) {
+    if (repairing_server_ != kNoServer &&
+        cluster_.servers()[repairing_server_]->GetStatus().state == ServerState::kHealthy) {
+      cluster_.coverage.Add("disk.repairs_under_load");
+      repairing_server_ = kNoServer;
+    }
+    co_await SleepFor(loop_, 20ms);
   }
-  if (is_stopped_) co_return;
-  cluster_.coverage.Add("disk.repairs_under_load");
-  is_repair_pending_ = false;
 }
 
 Task<> FaultInjector::WipeDisk() {
   ServerNode& server = ChooseServer();
-  Reservation reservation = Reserve(server);
+  const Reservation reservation = Reserve(server);
   co_await WaitForDiskWrite(server);
-  if (!reservation || !BeginDiskLoss()) co_return;
+  if (!reservation || !BeginDiskLoss(server.id())) co_return;
   if (random_.Draw(0.5)) server.CutPower();
   server.ReplaceDrive({});
   co_await WaitForFaultEnd();
   server.Start();
-  reservation.reset();
-  co_await FinishDiskLoss(server);
 }
 
 Task<> FaultInjector::RollBackDisk() {
@@ -69,17 +74,16 @@ Task<> FaultInjector::RollBackDisk() {
   co_await WaitForDiskWrite(server);
   spdlog::info("{}: snapshot", server.host());
   DriveContents snapshot = server.drive().contents();
-  co_await SleepFor(loop_, random_.GenerateSkewed(5ms, 8s));
-  Reservation reservation = Reserve(server);
-  if (!reservation || cluster_.servers()[server.id()].get() != &server || !BeginDiskLoss()) {
+  co_await SleepFor(loop_, random_.GenerateSkewed(5ms, plan_.duration));
+  const Reservation reservation = Reserve(server);
+  if (!reservation || cluster_.servers()[server.id()].get() != &server ||
+      !BeginDiskLoss(server.id())) {
     co_return;
   }
   if (random_.Draw(0.5)) server.CutPower();
   server.ReplaceDrive(std::move(snapshot));
   co_await WaitForFaultEnd();
   server.Start();
-  reservation.reset();
-  co_await FinishDiskLoss(server);
 }
 
 Task<> FaultInjector::ReplaceServer() {
@@ -88,13 +92,11 @@ Task<> FaultInjector::ReplaceServer() {
   co_await WaitForDiskWrite(old_server);
   // A process that has not registered yet would compete with the new one as an equal.
   if (!reservation || old_server.GetStatus().state == ServerState::kStarting) co_return;
-  if (!BeginDiskLoss()) co_return;
+  if (!BeginDiskLoss(old_server.id())) co_return;
   // The old process either stops running or, worse, keeps its clients but loses its lease.
   if (random_.Draw(0.5)) old_server.SetPaused(true);
   const Incarnation old_incarnation = old_server.GetStatus().incarnation;
   cluster_.ReplaceServer(old_server.id());
-  ServerNode& new_server = *cluster_.servers()[old_server.id()];
-  faults_.Spawn(FinishDiskLoss(new_server));
   const auto is_registered = [&] {
     return cluster_.servers()[old_server.id()]->GetStatus().incarnation > old_incarnation;
   };
@@ -130,5 +132,8 @@ Task<> FaultInjector::FlipBits() {
     log.FlipRandomBit(earlier_log, random_);
   }
 }
+
+// Other faults may make it fail. It must not change what clients see.
+Task<> FaultInjector::StartScrub() { std::ignore = co_await cluster_.Scrub(loop_.Now() + 5s); }
 
 }  // namespace stripeflow::simulation

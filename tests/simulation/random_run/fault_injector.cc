@@ -15,6 +15,7 @@ FaultInjector::FaultInjector(Cluster& cluster, const RunPlan& plan, Workload& wo
   ChooseFaultKinds();
   scope_.Spawn(InjectFaults());
   if (plan.has_straggler) faults_.Spawn(KeepOneDiskSlow());
+  if (plan.damage == Damage::kDiskLoss) scope_.Spawn(WatchRepairs());
   scope_.Spawn(SuperviseServers());
 }
 
@@ -34,7 +35,8 @@ void FaultInjector::ChooseFaultKinds() {
                                        {"slow_link", &FaultInjector::SlowLink},
                                        {"fail_etcd", &FaultInjector::FailEtcd},
                                        {"slow_disk", &FaultInjector::SlowDisk},
-                                       {"fail_disk", &FaultInjector::FailDisk}};
+                                       {"fail_disk", &FaultInjector::FailDisk},
+                                       {"scrub", &FaultInjector::StartScrub}};
   for (const FaultKind& kind : transient_kinds) {
     if (random_.Draw(plan_.fault_kind_probability)) kinds_.push_back(kind);
   }
@@ -107,10 +109,14 @@ Node& FaultInjector::ChooseNode() {
 
 // Durations fall on both sides of every timeout, the lease and the version lifetime.
 Task<> FaultInjector::WaitForFaultEnd() {
-  const ClusterConfig& config = plan_.cluster;
-  if (random_.Draw(0.02)) return SleepFor(loop_, 3 * config.version_lifetime);
-  if (random_.Draw(0.4)) return SleepFor(loop_, random_.GenerateSkewed(1ms, 1s));
-  return SleepFor(loop_, random_.GenerateBetween(0s, 2 * config.lease_duration));
+  // Such a fault is in about one run in five.
+  const double long_fault_probability = 0.2 * plan_.mean_fault_gap / plan_.duration;
+  if (random_.Draw(long_fault_probability)) {
+    return SleepFor(loop_, 3 * plan_.cluster.version_lifetime);
+  }
+  if (random_.Draw(0.4))
+    return SleepFor(loop_, random_.GenerateSkewed(1ms, plan_.max_fault_duration));
+  return SleepFor(loop_, random_.GenerateBetween(0s, plan_.max_fault_duration));
 }
 
 // Most states last only while a write is in progress, so faults prefer such moments.

@@ -32,6 +32,7 @@ class FaultInjector {
   void ChooseFaultKinds();
   Task<> InjectFaults();
   Task<> SuperviseServers();
+  Task<> WatchRepairs();
   void HandleServerExit(ServerNode& server);
   bool IsPredecessorRunning(ServerId id) const;
   Reservation Reserve(Node& node);
@@ -64,9 +65,9 @@ class FaultInjector {
   Task<> RollBackDisk();
   Task<> ReplaceServer();
   Task<> FlipBits();
+  Task<> StartScrub();
   // Returns false if another disk loss would exceed what the plan permits.
-  bool BeginDiskLoss();
-  Task<> FinishDiskLoss(ServerNode& server);
+  bool BeginDiskLoss(ServerId id);
 
   Cluster& cluster_;
   const RunPlan& plan_;
@@ -77,7 +78,7 @@ class FaultInjector {
   std::vector<FaultKind> kinds_;
   std::set<const Node*> reserved_nodes_;  // Never iterated.
   const ServerId flipping_server_;
-  bool is_repair_pending_ = false;
+  ServerId repairing_server_ = kNoServer;  // It has lost its disk and is not healthy yet.
   bool is_stopped_ = false;
   TaskScope faults_;
   TaskScope scope_;

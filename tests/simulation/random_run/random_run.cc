@@ -22,10 +22,11 @@ class RandomRun {
 
   RunResult Run() {
     spdlog::info("{}", DescribeRunPlan(plan_));
-    for (const auto phase : {&RandomRun::RunWorkloadWithFaults, &RandomRun::VerifyFiles,
-                             &RandomRun::CheckWritesSucceed, &RandomRun::CheckSpaceSettles,
-                             &RandomRun::CheckClientsAgree, &RandomRun::CheckOneMoreDiskLoss,
-                             &RandomRun::CheckDeletionFreesEverything}) {
+    for (const auto phase :
+         {&RandomRun::RunWorkloadWithFaults, &RandomRun::CheckBuffersAreFree,
+          &RandomRun::VerifyFiles, &RandomRun::CheckWritesSucceed, &RandomRun::CheckSpaceSettles,
+          &RandomRun::CheckClientsAgree, &RandomRun::CheckOneMoreDiskLoss,
+          &RandomRun::CheckDeletionFreesEverything}) {
       if (!history_.violation()) (this->*phase)();
     }
     for (Node* node : cluster_.ListNodes()) node->Kill();
@@ -56,6 +57,17 @@ class RandomRun {
       if (server->is_running())
         history_.ReportViolation(server->host() + " outlived its replacement");
     }
+  }
+
+  // A leaked flow or buffer would shrink the server's capacity for good.
+  void CheckBuffersAreFree() {
+    const auto is_idle = [](const auto& server) {
+      const ServerStatus status = server->GetStatus();
+      return status.writes.active_count + status.writes.buffer_used_bytes == 0 &&
+             status.reads.active_count + status.reads.buffer_used_bytes == 0;
+    };
+    cluster_.RunUntil([&] { return std::ranges::all_of(cluster_.servers(), is_idle); }, 5min,
+                      "expected no flows and free buffers");
   }
 
   void VerifyFiles() {
@@ -105,7 +117,7 @@ class RandomRun {
     WaitForServers();
     if (!cluster_.IsHealthy() || HasFullDisk()) return;
     if (allowances_.has_flipped_bits) {
-      const Status status = cluster_.Scrub();
+      const Status status = cluster_.Run(cluster_.Scrub(cluster_.simulator.Now() + 10min));
       if (status.code() == ENOSPC && allowances_.is_disk_full) return;
       history_.Expect(status, "scrub");
     }

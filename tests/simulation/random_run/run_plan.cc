@@ -78,6 +78,14 @@ RunPlan GenerateRunPlan(std::uint64_t seed) {
   }
   plan.fault_kind_probability = random.Choose({0.15, 0.4, 0.8});
   plan.mean_fault_gap = random.Choose<Duration>({300ms, 1s, 3s});
+  plan.max_fault_duration = 2 * config.lease_duration;
+  // Many short faults, under calls that never pause, interleave with each other's recovery.
+  if (random.Draw(0.3)) {
+    plan.duration = 4s;
+    plan.call_count = 400;
+    plan.mean_fault_gap = random.Choose<Duration>({30ms, 100ms});
+    plan.max_fault_duration = random.Choose<Duration>({100ms, 500ms});
+  }
   plan.damage = GenerateDamage(random, config.redundancy);
   return plan;
 }

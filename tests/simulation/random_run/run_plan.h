@@ -34,6 +34,7 @@ struct RunPlan {
   bool has_straggler = false;         // Some disk is slow most of the time.
   double fault_kind_probability = 0;  // That a kind of fault occurs in this run.
   Duration mean_fault_gap{};
+  Duration max_fault_duration{};  // A few faults last far longer.
   Damage damage = Damage::kNone;
 };
 
