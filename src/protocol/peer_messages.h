@@ -244,7 +244,10 @@ struct BuildGroupRequest {
   using Reply = EmptyReply;
   PassToken token;
   std::vector<GroupMember> members;
-  SF_FIELDS(token, members)
+  // The only member is lost. Its descriptor is kept with parity that fails its checksum, so that
+  // the home still knows of the loss after losing its disk.
+  bool is_placeholder = false;
+  SF_FIELDS(token, members, is_placeholder)
 };
 
 struct FreeRequest {

@@ -135,7 +135,7 @@ Task<Status> CatchUp::ApplyFile(const ScannedFile& scanned) {
   }
   std::vector<FragmentKey> absent_keys;
   for (const FragmentEntry& entry : scanned.members) {
-    SF_CO_RETURN_IF_ERROR(ValidateFragment(entry.fragment, context_.options.chunk_size));
+    SF_CO_RETURN_IF_ERROR(ValidateFragment(entry.fragment, context_.settings.chunk_size));
     SF_CO_ASSIGN_OR_RETURN(const auto stored,
                            co_await context_.store.GetFragment(file, entry.fragment.GetKey()));
     if (!stored) records.emplace_back(PutFragment{file, entry});

@@ -17,8 +17,12 @@ constexpr std::size_t kConcurrentPullCount = 16;
 // In quiet periods: how long a job waits for its range, or the server, to become quiet.
 constexpr int kMaxDeferralCount = 30;
 constexpr int kMaxRetryDelayCount = 16;
+// A job does not wait while the server writes more than this fraction of its free space.
+constexpr double kMaxWrittenFraction = 0.125;
 // Below this fraction of free space, reclaiming it is more urgent than the clients' throughput.
-constexpr double kLowSpaceFraction = 0.1;
+constexpr double kLowSpaceFraction = 0.25;
+// Writes stop waiting for passes that make no progress.
+constexpr Duration kMaxReclamationStall = 5s;
 
 }  // namespace
 
@@ -29,6 +33,7 @@ ChangeTracker::ChangeTracker(RedundancyContext& context, CatchUp& catch_up,
       recovery_(recovery),
       copies_(copies),
       job_added_(context.loop) {
+  context.throttle.SetUrgencyCheck([this] { return IsReclamationUrgent(); });
   tasks_.Spawn(RunDueJobs());
   tasks_.Spawn(SweepFiles());
 }
@@ -38,6 +43,9 @@ void ChangeTracker::NoteFragment(FileId file, const FragmentKey& key) {
                          ? JobKey{file, JobKind::kExamine, key.offset / kBucketSize}
                          : JobKey{file, JobKind::kRelease};
   AddJob(job, context_.loop.Now(), context_.options.quiet_period);
+  // A small disk can fill up between two periodic searches.
+  noted_bytes_ += context_.settings.chunk_size;
+  if (noted_bytes_ > kMaxWrittenFraction * space_.available_bytes) job_added_.NotifyAll();
 }
 
 void ChangeTracker::NoteTruncate(FileId file) {
@@ -53,37 +61,60 @@ void ChangeTracker::AddJob(const JobKey& key, TimePoint change_time, Duration de
     needs_sweep_ = true;
     return;
   }
-  if (jobs_.empty()) job_added_.NotifyAll();
+  if (jobs_.empty()) {
+    space_ = context_.store.GetStatistics();
+    job_added_.NotifyAll();
+  }
   const TimePoint now = context_.loop.Now();
-  Job& job = jobs_.try_emplace(key, Job{now, change_time}).first->second;
+  Job& job =
+      jobs_.try_emplace(key, Job{.creation_time = now, .written_bytes = space_.written_bytes})
+          .first->second;
   job.change_time = std::max(job.change_time, change_time);
   job.due_time =
       std::min(now + delay, job.creation_time + kMaxDeferralCount * context_.options.quiet_period);
   job.retry_delay = {};
 }
 
-bool ChangeTracker::IsDue(const Job& job, bool is_busy) const {
+Status ChangeTracker::CheckSpace() const {
+  if (!IsReclamationUrgent()) return {};
+  return MakeError(kRetryError, "the disk is nearly full, and overwritten data is being freed");
+}
+
+bool ChangeTracker::IsReclamationUrgent() const {
+  if (unreclaimed_.empty() || context_.loop.Now() - reclamation_time_ > kMaxReclamationStall) {
+    return false;
+  }
+  const StoreStatistics space = context_.store.GetStatistics();
+  return space.available_bytes < kLowSpaceFraction * space.capacity_bytes;
+}
+
+bool ChangeTracker::IsDue(const JobKey& key, const Job& job) const {
+  const bool is_filling_disk =
+      space_.written_bytes - job.written_bytes > kMaxWrittenFraction * space_.available_bytes;
+  if (is_filling_disk && job.retry_delay == Duration::zero()) return true;
   const TimePoint now = context_.loop.Now();
   if (now < job.due_time) return false;
-  return !is_busy || now - job.creation_time >= kMaxDeferralCount * context_.options.quiet_period;
+  return !context_.throttle.IsForegroundActive() || unreclaimed_.contains(key) ||
+         now - job.creation_time >= kMaxDeferralCount * context_.options.quiet_period;
 }
 
 Task<> ChangeTracker::RunDueJobs() {
   JobKey cursor{};
   while (true) {
     while (jobs_.empty()) co_await job_added_.Wait();
-    const StoreStatistics space = context_.store.GetStatistics();
-    const bool is_busy = context_.throttle.IsForegroundActive() &&
-                         space.available_bytes > kLowSpaceFraction * space.capacity_bytes;
+    space_ = context_.store.GetStatistics();
+    noted_bytes_ = 0;
     std::vector<JobKey> batch;
     auto job = jobs_.lower_bound(cursor);
     for (; job != jobs_.end() && batch.size() < kMaxBatchSize; ++job) {
-      if (IsDue(job->second, is_busy)) batch.push_back(job->first);
+      if (IsDue(job->first, job->second)) batch.push_back(job->first);
     }
     cursor = job != jobs_.end() ? job->first : JobKey{};
     const auto run_job = [&](std::size_t index) { return RunJob(batch[index]); };
+    const bool is_busy = context_.throttle.IsForegroundActive() && !IsReclamationUrgent();
     co_await ForEachConcurrently(batch.size(), is_busy ? 1 : kConcurrentJobCount, run_job);
-    co_await SleepFor(context_.loop, batch.empty() ? context_.options.quiet_period / 4 : 0s);
+    const Duration delay = batch.empty() ? context_.options.quiet_period / 4 : 0s;
+    co_await job_added_.WaitUntil(context_.loop.Now() + delay);
   }
 }
 
@@ -97,12 +128,14 @@ Task<> ChangeTracker::RunJob(JobKey key) {
                          : key.kind == JobKind::kReconcile ? Reconcile(key, job)
                                                            : Release(key, job);
   const JobResult result = co_await task;
+  if (unreclaimed_.erase(key) != 0 && result.ok()) reclamation_time_ = context_.loop.Now();
   if (!result.ok()) {
     spdlog::debug("background work on file={} failed: {}", key.file, result.status().message());
   }
   if (result.ok() ? result->has_value() : result.status().code() != ESTALE) {
     job.due_time = context_.loop.Now() + (result.ok() ? **result : job.retry_delay);
     job.creation_time = job.due_time;
+    job.written_bytes = space_.written_bytes;
     // A pass that has left work undone does not satisfy the next request.
     if (result.ok()) job.change_time = job.due_time - quiet_period;
     jobs_.try_emplace(key, job);
@@ -120,7 +153,11 @@ Task<ChangeTracker::JobResult> ChangeTracker::Examine(JobKey key, Job job) {
                            co_await ListWindow(context_.store, key.file, context_.server_id(),
                                                range, context_.options.page_size));
     for (const std::uint64_t offset : window.overlap_offsets) {
-      AddJob({key.file, JobKind::kReconcile, offset / kBucketSize}, job.change_time, 0s);
+      const JobKey overlap{key.file, JobKind::kReconcile, offset / kBucketSize};
+      AddJob(overlap, job.change_time, 0s);
+      if (jobs_.contains(overlap) && unreclaimed_.insert(overlap).second) {
+        reclamation_time_ = context_.loop.Now();
+      }
     }
     SF_CO_ASSIGN_OR_RETURN(const bool is_pulled,
                            co_await PullFragments(key.file, window.fragments));
@@ -157,6 +194,12 @@ Task<Result<bool>> ChangeTracker::PullFragments(FileId file,
 
 Task<ChangeTracker::JobResult> ChangeTracker::Reconcile(JobKey key, Job job) {
   SF_CO_ASSIGN_OR_RETURN(const LayoutPtr layout, co_await context_.layouts.GetLayout(key.file));
+  // A pass would wait for its timeout, and delay the jobs of other files.
+  for (const ServerId server : layout->servers) {
+    if (layout->redundancy == Redundancy::kParity && !context_.peers.IsLive(server)) {
+      co_return MakeError(kRetryError, "server={} is down", server);
+    }
+  }
   const ServerId coordinator = GetCoordinator(*layout, context_.server_id());
   ReconcileProgress progress{GetRange(key.bucket)};
   SF_CO_RETURN_IF_ERROR(
@@ -164,7 +207,7 @@ Task<ChangeTracker::JobResult> ChangeTracker::Reconcile(JobKey key, Job job) {
   // The group of a write in flight arrives soon; only a failed write has to wait for the floor.
   const bool is_old = job.retry_delay == kMaxRetryDelayCount * context_.options.quiet_period;
   const Duration delay =
-      is_old ? std::max(job.retry_delay, context_.options.version_lifetime / 8) : job.retry_delay;
+      is_old ? std::max(job.retry_delay, context_.settings.GetVersionLifetime() / 8) : job.retry_delay;
   co_return progress.has_deferred_work ? std::optional(delay) : std::nullopt;
 }
 

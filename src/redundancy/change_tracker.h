@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "redundancy/delegated_copies.h"
 #include "redundancy/fragment_recovery.h"
@@ -20,6 +21,8 @@ class ChangeTracker {
   void NoteTruncate(FileId file);
   // Reconciles all of `file`, even without overlaps.
   void RequestReconciliation(FileId file);
+  // See RedundancyManager::CheckSpace.
+  Status CheckSpace() const;
 
  private:
   enum class JobKind : std::uint8_t { kExamine, kReconcile, kRelease };
@@ -35,14 +38,16 @@ class ChangeTracker {
     TimePoint creation_time;
     TimePoint change_time;  // Of the latest change.
     TimePoint due_time;
-    Duration retry_delay{};
+    Duration retry_delay{};           // 0 until the job has run.
+    std::uint64_t written_bytes = 0;  // The store's counter at `creation_time`.
   };
   // The delay after which a job must run again, or nullopt if it is finished.
   using JobResult = Result<std::optional<Duration>>;
 
   static WindowRange GetRange(std::uint64_t bucket);
   void AddJob(const JobKey& key, TimePoint change_time, Duration delay);
-  bool IsDue(const Job& job, bool is_busy) const;
+  bool IsDue(const JobKey& key, const Job& job) const;
+  bool IsReclamationUrgent() const;
   Task<> RunDueJobs();
   Task<> RunJob(JobKey key);
   Task<JobResult> Examine(JobKey key, Job job);
@@ -57,8 +62,13 @@ class ChangeTracker {
   FragmentRecovery& recovery_;
   DelegatedCopies& copies_;
   std::map<JobKey, Job> jobs_;
+  // The kReconcile jobs for overlaps whose first run has not ended, and when that set last changed.
+  std::set<JobKey> unreclaimed_;
+  TimePoint reclamation_time_;
+  StoreStatistics space_;  // As of the last search for due jobs.
   // Set when a job is dropped because `jobs_` is full.
   bool needs_sweep_ = true;
+  std::uint64_t noted_bytes_ = 0;  // At most this much was written since then.
   Condition job_added_;
   TaskScope tasks_;
 };

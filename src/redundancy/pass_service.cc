@@ -16,6 +16,8 @@ constexpr std::size_t kMemberPageSize = 64;
 constexpr std::size_t kMaxGroupPageSize = 512 * kKiB;
 constexpr std::size_t kConcurrentFragmentCount = 64;
 constexpr std::size_t kConcurrentBuildCount = 32;
+// An original is freed only after its trimmed copy has parity, so copies must not fill the disk.
+constexpr double kParityReserveFraction = 0.02;
 
 // Returns the bytes of `extents` from the `data` of `fragment`.
 Result<ByteVector> CopyExtents(const Fragment& fragment, ByteView data,
@@ -153,12 +155,17 @@ Task<Result<TrimReply>> PassService::HandleTrim(TrimRequest request) {
 Task<Result<Fragment>> PassService::StoreTrimmedCopy(const PassToken& token,
                                                      const TrimOrder& order) {
   const Semaphore::Permit permit = co_await trim_permits_.Acquire();
+  const StoreStatistics space = context_.store.GetStatistics();
+  if (space.available_bytes < kParityReserveFraction * space.capacity_bytes) {
+    co_return MakeError(ENOSPC, "available_bytes={} are too few for a copy and its parity",
+                        space.available_bytes);
+  }
   SF_CO_ASSIGN_OR_RETURN(const auto original,
                          co_await context_.store.GetFragment(token.file, order.key));
   if (!original) co_return MakeError(ENOENT, "no fragment to trim at offset={}", order.key.offset);
   Fragment copy{
       .home = order.key.home, .version = order.key.version, .extents = order.live_extents};
-  SF_CO_RETURN_IF_ERROR(ValidateFragment(copy, context_.options.chunk_size));
+  SF_CO_RETURN_IF_ERROR(ValidateFragment(copy, context_.settings.chunk_size));
   SF_CO_ASSIGN_OR_RETURN(SharedBytes data, co_await recovery_.ReadOrRecover(
                                                token.file, order.key, IoPriority::kBackground));
   SF_CO_ASSIGN_OR_RETURN(ByteVector live_data,
@@ -174,11 +181,13 @@ Task<Result<Fragment>> PassService::StoreTrimmedCopy(const PassToken& token,
 
 Task<Result<EmptyReply>> PassService::HandleBuildGroup(BuildGroupRequest request) {
   ParityGroup group{context_.loop.GenerateRandom(), std::move(request.members)};
-  SF_CO_RETURN_IF_ERROR(ValidateGroup(group, context_.server_id(), context_.options.chunk_size));
+  SF_CO_RETURN_IF_ERROR(ValidateGroup(group, context_.server_id(), context_.settings.chunk_size));
   const Semaphore::Permit permit = co_await build_permits_.Acquire();
   SF_CO_RETURN_IF_ERROR(CheckToken(request.token));
-  SF_CO_ASSIGN_OR_RETURN(const SharedBytes parity,
-                         co_await ComputeParity(context_, request.token.file, group));
+  SharedBytes parity = ShareBytes(ByteVector(request.is_placeholder ? group.GetSize() : 0));
+  if (!request.is_placeholder) {
+    SF_CO_ASSIGN_OR_RETURN(parity, co_await ComputeParity(context_, request.token.file, group));
+  }
   group.crc = ComputeCrc32c(parity.view);
   const Record record = PutGroup{request.token.file, std::move(group)};
   SF_CO_RETURN_IF_ERROR(CheckToken(request.token));

@@ -19,9 +19,9 @@ PeerTable::PeerTable(EventLoop& loop, Network& network, const SecretKey& cluster
 }
 
 void PeerTable::Update(const ClusterView& view) {
-  addresses_.clear();
+  servers_.clear();
   for (const ServerInfo& peer : view.servers) {
-    addresses_.emplace(peer.id, peer.address);
+    servers_.emplace(peer.id, peer);
     RaiseFence({peer.id, peer.incarnation});
     const auto channel = channels_.find(peer.id);
     if (channel != channels_.end()) channel->second->SetAddress(peer.address);
@@ -30,8 +30,8 @@ void PeerTable::Update(const ClusterView& view) {
 
 std::vector<ServerId> PeerTable::ListIds() const {
   std::vector<ServerId> ids;
-  ids.reserve(addresses_.size());
-  for (const auto& [id, address] : addresses_) ids.push_back(id);
+  ids.reserve(servers_.size());
+  for (const auto& [id, peer] : servers_) ids.push_back(id);
   return ids;
 }
 
@@ -49,11 +49,11 @@ Status PeerTable::CheckFence(const Dependency& dependency) const {
 
 Task<Result<ByteVector>> PeerTable::CallEncoded(ServerId server, MessageType type, ByteVector body,
                                                 Duration timeout, ByteVector* payload) {
-  const auto peer = addresses_.find(server);
-  if (peer == addresses_.end()) {
+  const auto peer = servers_.find(server);
+  if (peer == servers_.end()) {
     co_return MakeError(ENOTCONN, "server={} is not in the cluster view", server);
   }
-  const std::shared_ptr<Channel> channel = GetChannel(server, peer->second);
+  const std::shared_ptr<Channel> channel = GetChannel(peer->second);
   Result<ByteVector> reply =
       co_await channel->CallEncoded(type, std::move(body), loop_.Now() + timeout, payload);
   if (reply.ok()) co_return reply;
@@ -62,15 +62,15 @@ Task<Result<ByteVector>> PeerTable::CallEncoded(ServerId server, MessageType typ
   co_return reply.status().WithContext(fmt::format("server={}", server));
 }
 
-std::shared_ptr<Channel> PeerTable::GetChannel(ServerId server, const std::string& address) {
-  if (const auto found = channels_.find(server); found != channels_.end()) return found->second;
+std::shared_ptr<Channel> PeerTable::GetChannel(const ServerInfo& peer) {
+  if (const auto found = channels_.find(peer.id); found != channels_.end()) return found->second;
   if (channels_.size() >= kMaxIdleChannelCount) {
     const auto idle = std::ranges::find_if(
         channels_, [](const auto& entry) { return entry.second.use_count() == 1; });
     if (idle != channels_.end()) channels_.erase(idle);
   }
-  return channels_[server] =
-             std::make_shared<Channel>(loop_, network_, credentials_, address, server);
+  return channels_[peer.id] =
+             std::make_shared<Channel>(loop_, network_, credentials_, peer.address, peer.id);
 }
 
 }  // namespace stripeflow

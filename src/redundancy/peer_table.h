@@ -22,7 +22,9 @@ class PeerTable {
             const ClusterView& view);
 
   void Update(const ClusterView& view);
-  bool Contains(ServerId server) const { return addresses_.contains(server); }
+  bool Contains(ServerId server) const { return servers_.contains(server); }
+  // Only a hint; see ServerInfo::is_live.
+  bool IsLive(ServerId server) const { return Contains(server) && servers_.at(server).is_live; }
   std::vector<ServerId> ListIds() const;
 
   // From now on, dependencies on earlier incarnations of `current.server` are refused.
@@ -40,12 +42,12 @@ class PeerTable {
  private:
   Task<Result<ByteVector>> CallEncoded(ServerId server, MessageType type, ByteVector body,
                                        Duration timeout, ByteVector* payload);
-  std::shared_ptr<Channel> GetChannel(ServerId server, const std::string& address);
+  std::shared_ptr<Channel> GetChannel(const ServerInfo& peer);
 
   EventLoop& loop_;
   Network& network_;
   Credentials credentials_;
-  std::map<ServerId, std::string> addresses_;
+  std::map<ServerId, ServerInfo> servers_;
   std::map<ServerId, Incarnation> fences_;
   std::map<ServerId, std::shared_ptr<Channel>> channels_;  // Each call holds a reference.
 };

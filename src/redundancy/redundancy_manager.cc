@@ -62,6 +62,8 @@ Status RedundancyManager::CheckLocation(FileId file, const FragmentLocation& loc
   return CheckFence(location.delegate);
 }
 
+Status RedundancyManager::CheckSpace() const { return components_->tracker.CheckSpace(); }
+
 bool RedundancyManager::IsProven() const {
   return components_->catch_up.IsProven() && !components_->marker.MayLackTombstones();
 }

@@ -18,9 +18,6 @@ struct RedundancyOptions {
   ServerId server_id = 0;
   Incarnation incarnation = 0;
   SecretKey cluster_key{};
-  std::size_t chunk_size = kDefaultChunkSize;
-  // The longest time from a write's first request to its acknowledgement.
-  Duration version_lifetime = 15min;
   // Nullopt for a new server, after a clean shutdown, and without parity.
   std::optional<PendingRepair> repair_order;
   // A written range is checked for overwritten data after this long without a write to it.
@@ -70,6 +67,10 @@ class RedundancyManager {
   Status CheckFragment(FileId file, const FragmentKey& key) const;
   // CheckFragment and CheckFence, for a location record.
   Status CheckLocation(FileId file, const FragmentLocation& location) const;
+
+  // Call before admitting a flow of new data. Returns kRetryError while the disk is nearly full and
+  // overwritten data is about to be freed, so that rewriting a file does not end in ENOSPC.
+  Status CheckSpace() const;
 
   // Whether the disk is proven current for every file. Otherwise a read or size query must first
   // call WaitUntilProven, which returns kRetryError at `deadline`.

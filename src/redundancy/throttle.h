@@ -18,22 +18,27 @@ class Throttle {
     return last_request_time_ && loop_.Now() - *last_request_time_ < kIdleTime;
   }
 
+  // Nothing yields while `is_urgent` returns true.
+  void SetUrgencyCheck(Function<bool()> is_urgent) { is_urgent_ = std::move(is_urgent); }
+
   // Call after a step of work that began at `start_time`.
   Task<> YieldToForeground(TimePoint start_time) const {
     const TimePoint end_time =
         loop_.Now() + std::min(kPauseFactor * (loop_.Now() - start_time), kMaxPause);
-    while (IsForegroundActive() && loop_.Now() < end_time) {
-      co_await SleepUntil(loop_, std::min(end_time, *last_request_time_ + kIdleTime));
+    while (IsForegroundActive() && loop_.Now() < end_time && !is_urgent_()) {
+      co_await SleepUntil(loop_, std::min(end_time, loop_.Now() + kCheckInterval));
     }
   }
 
  private:
   static constexpr Duration kIdleTime = 500ms;
+  static constexpr Duration kCheckInterval = 50ms;
   static constexpr int kPauseFactor = 7;
   static constexpr Duration kMaxPause = 5s;
 
   EventLoop& loop_;
   std::optional<TimePoint> last_request_time_;
+  Function<bool()> is_urgent_ = [] { return false; };
 };
 
 }  // namespace stripeflow

@@ -70,7 +70,7 @@ Task<Result<std::vector<FragmentKeyRange>>> WindowPass::CollectFragments(WindowR
     const FragmentKeyRange listed{range.start.ToKey(home), window.end.ToKey(home)};
     ranges.push_back(listed);
     for (WindowFragment& fragment : window.fragments) {
-      SF_CO_RETURN_IF_ERROR(ValidateFragment(fragment.entry.fragment, context_.options.chunk_size));
+      SF_CO_RETURN_IF_ERROR(ValidateFragment(fragment.entry.fragment, context_.settings.chunk_size));
       const FragmentKey key = fragment.entry.fragment.GetKey();
       if (key < listed.start || key >= listed.end) ranges.push_back({key, GetNextKey(key)});
       state_.fragments[key] = {std::move(fragment), key.version < window.version_floor};
@@ -95,7 +95,7 @@ Task<Status> WindowPass::CollectGroups(ServerId holder,
     SF_CO_ASSIGN_OR_RETURN(GroupPage page,
                            co_await context_.peers.Call(holder, request, kIndexCallTimeout));
     for (ParityGroup& group : page.groups) {
-      SF_CO_RETURN_IF_ERROR(ValidateGroup(group, holder, context_.options.chunk_size));
+      SF_CO_RETURN_IF_ERROR(ValidateGroup(group, holder, context_.settings.chunk_size));
       if (seen_ids.insert(group.id).second) state_.groups.push_back({holder, std::move(group)});
     }
     cursor = page.next.value_or(request.ranges.back().end);
@@ -175,7 +175,8 @@ Task<Result<WindowPass::TrimResults>> WindowPass::TrimFragments(const WindowPlan
 Task<Status> WindowPass::BuildGroup(const std::vector<PlannedMember>& members,
                                     const TrimResults& trimmed) {
   const TimePoint start_time = context_.loop.Now();
-  BuildGroupRequest request{token_};
+  BuildGroupRequest request{
+      .token = token_, .is_placeholder = !state_.fragments.at(members.front().key).is_readable};
   std::vector<ServerId> holders = servers_;
   for (const PlannedMember& member : members) {
     const auto copy = trimmed.copies.find(member.key);

@@ -73,7 +73,9 @@ class Planner {
   }
 
   bool IsComplete(const ParityGroup& group) {
-    return std::ranges::all_of(group.members, [this](const GroupMember& member) {
+    const bool is_placeholder =
+        group.members.size() == 1 && group.crc != group.members[0].fragment.crc;
+    return !is_placeholder && std::ranges::all_of(group.members, [this](const GroupMember& member) {
       const Item* item = FindItem(member);
       return item != nullptr && item->known->is_readable;
     });
@@ -154,8 +156,14 @@ class Planner {
       if (can_free) FreeFragment(key, item.GetSize());
       return;
     }
-    if (item.is_protected || !item.known->is_readable) return;
-    if (item.known->is_outside && !item.is_in_freed_group) return;
+    if (item.is_protected || (item.known->is_outside && !item.is_in_freed_group)) return;
+    if (!item.known->is_readable) {
+      if (state_.max_member_count != 0 && !item.is_in_kept_group &&
+          !item.known->live_extents.empty()) {
+        unrecorded_.push_back({key, !item.is_final});
+      }
+      return;
+    }
     std::uint64_t size = item.GetSize();
     if (goal_ == Goal::kCompact && can_free && size > kMaxWasteRatio * item.live_size) {
       plan_.trims.push_back({key, item.known->live_extents});
@@ -187,12 +195,14 @@ class Planner {
       }
       groups[index++].push_back(fragment.member);
     }
+    for (const PlannedMember& lost : unrecorded_) groups.push_back({lost});
   }
 
   const WindowState& state_;
   const Goal goal_;
   std::map<FragmentKey, Item> items_;
   std::vector<Unprotected> unprotected_;
+  std::vector<PlannedMember> unrecorded_;  // Live and lost, and in no group.
   WindowPlan plan_;
   std::int64_t saved_bytes_ = 0;
 };

@@ -36,6 +36,7 @@ struct PlannedMember {
 // The steps run in this order, each only after the previous one has succeeded (I14).
 struct WindowPlan {
   std::vector<TrimOrder> trims;
+  // A group whose only member is unreadable is a placeholder; see BuildGroupRequest.
   std::vector<std::vector<PlannedMember>> new_groups;
   std::vector<std::size_t> freed_groups;  // Indexes into WindowState::groups.
   std::vector<FragmentKey> freed_fragments;

@@ -16,12 +16,10 @@ Duration GetFloorDelay(const ClusterSettings& settings) {
 
 RedundancyOptions MakeRedundancyOptions(const ServerOptions& options,
                                         const RegisterReply& registration) {
-  const ClusterSettings& settings = registration.view.settings;
   return {.server_id = options.server_id,
           .incarnation = registration.incarnation,
           .cluster_key = options.cluster_key,
-          .chunk_size = settings.chunk_size,
-          .version_lifetime = settings.GetVersionLifetime(),
+
           .repair_order = registration.repair,
           .page_size = options.scan_page_size};
 }

@@ -41,6 +41,7 @@ Status WriteService::CheckRequest(const Session& session, const WriteRequest& re
     return MakeError(EINVAL, "byte_count={} exceeds chunk_count={} times chunk_size={}",
                      request.byte_count, request.chunk_count, context.chunk_size);
   }
+  if (!request.is_parity) SF_RETURN_IF_ERROR(context.redundancy.CheckSpace());
   if (!request.mark) return {};
   SizeMark mark = *request.mark;
   if (mark.home != context.server_id) {

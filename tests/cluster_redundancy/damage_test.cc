@@ -67,6 +67,23 @@ TEST(DamageTest, ScrubRepairsDataAndParity) {
   EXPECT_TRUE(file.Verify(cluster.Connect()));
 }
 
+TEST(DamageTest, LostFragmentStaysAnErrorAcrossLaterDiskLosses) {
+  const TestCluster cluster(GetClusterArguments(2));
+  const Client client = cluster.Connect();
+  ModeledFile file(client, "/file", 1);
+  file.Write(0, 1 * kMiB);
+  const std::vector<std::uint32_t> servers = GetValue(client.Stat("/file")).servers;
+  FlipBitOfUnit(cluster, file, 4);
+  for (const std::uint32_t server : {servers[1], servers[0]}) {
+    EmptyDisks(cluster, {server});
+    cluster.WaitUntilHealthy();
+    for (std::size_t index = 0; index < 16; ++index) {
+      EXPECT_EQ(ReadUnit(file, index), index == 4 ? EIO : 0) << index;
+    }
+    EXPECT_THAT(ListDamagedPaths(cluster), ElementsAre("/file"));
+  }
+}
+
 TEST(DamageTest, FlippedBitWithoutParityFailsOnlyItsRangeUntilOverwritten) {
   const TestCluster cluster(GetClusterArguments(2, "none"));
   ModeledFile file(cluster.Connect(), "/file", 1);

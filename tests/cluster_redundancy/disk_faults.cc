@@ -14,9 +14,11 @@ void CopyContents(const std::string& source, const std::string& target) {
 
 }  // namespace
 
-Arguments GetClusterArguments(int server_count, const std::string& redundancy) {
-  return {"--servers", std::to_string(server_count), "--redundancy",
-          redundancy,  "--lease-duration",           "4s"};
+Arguments GetClusterArguments(int server_count, const std::string& redundancy,
+                              std::uint64_t capacity) {
+  return {"--servers",  std::to_string(server_count), "--redundancy",
+          redundancy,   "--lease-duration",           "4s",
+          "--capacity", std::to_string(capacity)};
 }
 
 void EmptyDisks(const TestCluster& cluster, const std::vector<std::uint32_t>& servers) {

@@ -9,7 +9,8 @@
 namespace stripeflow::test {
 
 // Options of `cluster up`, with a lease that a replacement does not wait long for.
-Arguments GetClusterArguments(int server_count, const std::string& redundancy = "parity");
+Arguments GetClusterArguments(int server_count, const std::string& redundancy = "parity",
+                              std::uint64_t capacity = 1 * kGiB);
 
 // Kills the servers, empties their disks and starts them again.
 void EmptyDisks(const TestCluster& cluster, const std::vector<std::uint32_t>& servers);

@@ -5,6 +5,7 @@ namespace stripeflow::test {
 namespace {
 
 constexpr int kServerCount = 5;
+constexpr std::uint64_t kCapacity = 128 * kMiB;
 constexpr std::size_t kFileSize = 16 * kMiB;
 // Tombstones and variables.
 constexpr std::size_t kMaxEmptySize = 64 * kKiB;
@@ -24,7 +25,7 @@ class SpaceTest : public ::testing::TestWithParam<std::tuple<std::string, std::s
     return ::testing::AssertionFailure() << "used_bytes=" << used_size << " exceeds " << limit;
   }
 
-  TestCluster cluster_{GetClusterArguments(kServerCount, std::get<0>(GetParam()))};
+  TestCluster cluster_{GetClusterArguments(kServerCount, std::get<0>(GetParam()), kCapacity)};
 };
 
 TEST_P(SpaceTest, SettlesAfterOverwritesTruncateAndDeletion) {
@@ -48,6 +49,15 @@ TEST_P(SpaceTest, SettlesAfterOverwritesTruncateAndDeletion) {
 
   ASSERT_TRUE(IsOk(client.Unlink("/file")));
   EXPECT_TRUE(WaitUntilUsedSizeIsBelow(kMaxEmptySize));
+}
+
+TEST_P(SpaceTest, RewritingWithoutPauseNeverFillsTheDisks) {
+  const File file =
+      GetValue(cluster_.Connect().Open("/file", {.can_write = true, .creates = true}));
+  const ByteVector data = GenerateBytes(kFileSize + 1, 1);
+  for (std::uint64_t size = 0; size < 2 * kServerCount * kCapacity; size += data.size()) {
+    ASSERT_TRUE(IsOk(file.Write(size / data.size() % 3 * std::get<1>(GetParam()), data))) << size;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(, SpaceTest,

@@ -136,6 +136,21 @@ TEST_F(WindowPlanTest, KeepsGroupOfLostFragmentAndWhatItHides) {
   EXPECT_THAT(plan.freed_fragments, IsEmpty());
 }
 
+TEST_F(WindowPlanTest, RecordsLostFragmentInPlaceholderThatProtectsNothing) {
+  const FragmentKey lost = AddFragment(0, 0);
+  AddFragment(1, 0);
+  state_.fragments.at(lost).is_readable = false;
+  const WindowPlan plan = PlanProtection(state_);
+  ASSERT_THAT(plan.new_groups, ElementsAre(SizeIs(1), SizeIs(1)));
+  EXPECT_EQ(plan.new_groups[1][0].key, lost);
+
+  AddGroup({lost});
+  state_.groups[0].group.crc = 1;
+  EXPECT_FALSE(GetRegroupedKeys(PlanProtection(state_)).contains(lost));
+  state_.fragments.at(lost).is_readable = true;
+  EXPECT_TRUE(GetRegroupedKeys(PlanProtection(state_)).contains(lost));
+}
+
 TEST_F(WindowPlanTest, CompactionTrimsAndRegroupsSurvivors) {
   const FragmentKey dead = AddFragment(0, 0, 0);
   const FragmentKey half_live = AddFragment(1, 0, kSize / 2);
