@@ -84,8 +84,9 @@ std::vector<std::string> FormatRow(const Activity& activity, double max_mib_per_
 // On a terminal, redraws the screen with as many servers as fit, and highlights the first ones.
 void PrintActivities(std::vector<Activity> activities, const Status& metadata_status) {
   const std::size_t highlighted_count =
-      activities.size() -
-      std::ranges::stable_partition(activities, &Activity::NeedsAttention).size();
+      std::stable_partition(activities.begin(), activities.end(),
+                            std::mem_fn(&Activity::NeedsAttention)) -
+      activities.begin();
   Activity total;
   double max_mib_per_s = 1;
   for (const Activity& activity : activities) {

@@ -31,7 +31,7 @@ Result<std::uint32_t> GetServerCount(const LocalLayout& layout, std::uint32_t de
 }
 
 std::string GetDataDirectory(const LocalLayout& layout, std::uint32_t id) {
-  const std::string name = ProcessName{Role::kServer, id}.ToString();
+  std::string name = ProcessName{Role::kServer, id}.ToString();
   if (layout.disks.empty()) return name;
   return ClusterDirectory(layout.disks[id]).GetPath("stripeflow-" + name);
 }

@@ -36,7 +36,7 @@ Result<std::vector<TreeEntry>> ListTree(FileSystem& file_system, const std::stri
 }
 
 Status RemoveTree(FileSystem& file_system, const std::string& path) {
-  const Status status = file_system.Unlink(path);
+  Status status = file_system.Unlink(path);
   if (status.code() != EISDIR) return status;
   SF_ASSIGN_OR_RETURN(const std::vector<TreeEntry> tree, ListTree(file_system, path));
   SF_RETURN_IF_ERROR(RunInParallel(tree.size(), kMetadataConcurrency, [&](std::size_t index) {
@@ -55,7 +55,7 @@ Status MakeDirectories(FileSystem& file_system, const std::string& path, std::ui
   if (is_directory) return {};
   const std::string parent = GetParentPath(path);
   if (parent != path) SF_RETURN_IF_ERROR(MakeDirectories(file_system, parent, mode));
-  const Status status = file_system.MakeDirectory(path, mode);
+  Status status = file_system.MakeDirectory(path, mode);
   if (status.code() != EEXIST) return status;
   SF_ASSIGN_OR_RETURN(is_directory, IsDirectory(file_system, path));
   return is_directory ? Status() : status;

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <set>
 
 #include "tools/file_tree.h"
@@ -70,10 +71,10 @@ class CopyPlan {
       summary.byte_count += size;
     }
     // Children come first, because a directory's final mode may deny access to them.
-    for (auto entry = created_directories.rbegin(); entry != created_directories.rend(); ++entry) {
-      const FileCopy& directory = **entry;
-      SF_RETURN_IF_ERROR(directory.target.file_system->SetAttributes(
-          directory.target.path, GetCopyAttributes(directory.attributes, options_)));
+    std::ranges::reverse(created_directories);
+    for (const FileCopy* directory : created_directories) {
+      SF_RETURN_IF_ERROR(directory->target.file_system->SetAttributes(
+          directory->target.path, GetCopyAttributes(directory->attributes, options_)));
     }
     return summary;
   }
