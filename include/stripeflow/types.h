@@ -41,7 +41,7 @@ struct ClientOptions {
   // STRIPEFLOW_MAX_THREAD_COUNT, and otherwise has its default.
 
   // The most I/O threads. The first starts at once, the others when large calls keep it busy.
-  // Default: half of the CPUs that the process may use, from 1 to 4.
+  // Default: half of the CPUs that the process may use, from 1 to 8.
   std::optional<unsigned> max_thread_count;
   // The slices of one call that are in flight. A slice has 512 KiB for each server. Default: 4.
   std::optional<unsigned> max_slice_count;

@@ -21,7 +21,7 @@ std::size_t GetDefaultThreadCount() {
   cpu_set_t cpus;
   // The call fails if the host has more CPUs than the set can hold.
   const bool is_known = ::sched_getaffinity(0, sizeof(cpus), &cpus) == 0;
-  return std::clamp(is_known ? CPU_COUNT(&cpus) / 2 : CPU_SETSIZE, 1, 4);
+  return std::clamp(is_known ? CPU_COUNT(&cpus) / 2 : CPU_SETSIZE, 1, 8);
 }
 
 // Returns `option` if it is set, otherwise the environment variable `name`, otherwise `fallback`.

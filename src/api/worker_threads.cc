@@ -9,8 +9,10 @@ namespace stripeflow::internal {
 namespace {
 
 constexpr Duration kSampleInterval = 20ms;
-// All threads are used while they would need this fraction of one CPU together.
-constexpr double kMinUtilization = 0.5;
+// Fractions of one CPU that the first thread uses when the others are added and dropped. With
+// workers it waits for them most of the time, so the second is far lower.
+constexpr double kStartUtilization = 0.4;
+constexpr double kStopUtilization = 0.05;
 
 Duration GetThreadCpuTime() {
   timespec time{};
@@ -40,7 +42,8 @@ std::size_t WorkerThreads::GetActiveCount() {
   sample_time_ += elapsed;
   const Duration cpu_time = GetThreadCpuTime();
   const Duration used_time = cpu_time - std::exchange(sample_cpu_time_, cpu_time);
-  if (used_time * active_count_ < elapsed * kMinUtilization) return active_count_ = 1;
+  const double min_utilization = active_count_ == 1 ? kStartUtilization : kStopUtilization;
+  if (used_time < elapsed * min_utilization) return active_count_ = 1;
   StartThreads();
   return active_count_ = threads_.size() + 1;
 }
