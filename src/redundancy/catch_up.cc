@@ -27,7 +27,11 @@ CatchUp::CatchUp(RedundancyContext& context, DamageMarker& marker)
 }
 
 Task<Status> CatchUp::WaitUntilProven(FileId file, TimePoint deadline) {
-  if (IsProven()) co_return Status();
+  if (!IsProven()) SF_CO_RETURN_IF_ERROR(co_await WaitUntilScanned(file, deadline));
+  co_return co_await marker_.RestoreTombstone(file);
+}
+
+Task<Status> CatchUp::WaitUntilScanned(FileId file, TimePoint deadline) {
   const Result<LayoutPtr> layout = co_await context_.layouts.GetLayout(file);
   if (layout.status().code() == ESTALE) co_return layout.status();
   if (!layout.ok()) co_return Status(kRetryError, layout.status().message());

@@ -34,6 +34,7 @@ class CatchUp {
   std::vector<AffectedFile> TakeRecentFiles();
 
  private:
+  Task<Status> WaitUntilScanned(FileId file, TimePoint deadline);
   Task<> Run();
   Task<> ScanPeer(ServerId peer);
   Task<> FinishScan(ServerId peer);

@@ -206,8 +206,9 @@ Task<ChangeTracker::JobResult> ChangeTracker::Reconcile(JobKey key, Job job) {
       co_await ReconcileRange(context_, key.file, coordinator, job.change_time, progress));
   // The group of a write in flight arrives soon; only a failed write has to wait for the floor.
   const bool is_old = job.retry_delay == kMaxRetryDelayCount * context_.options.quiet_period;
-  const Duration delay =
-      is_old ? std::max(job.retry_delay, context_.settings.GetVersionLifetime() / 8) : job.retry_delay;
+  const Duration delay = is_old
+                             ? std::max(job.retry_delay, context_.settings.GetVersionLifetime() / 8)
+                             : job.retry_delay;
   co_return progress.has_deferred_work ? std::optional(delay) : std::nullopt;
 }
 

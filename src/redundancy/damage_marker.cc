@@ -9,6 +9,7 @@ namespace stripeflow {
 namespace {
 
 constexpr std::size_t kConcurrentFileCount = 256;
+constexpr std::size_t kMaxCheckedFileCount = 65536;
 
 }  // namespace
 
@@ -88,11 +89,26 @@ Task<Status> DamageMarker::RaiseLostFileIdLimit(FileId limit) {
 }
 
 // A cached layout is evidence enough: a deletion after this server's start arrives as an event.
-Task<Status> DamageMarker::CheckFileExists(FileId file) {
-  if (file >= GetLostFileIdLimit()) co_return Status();
+Task<Status> DamageMarker::RestoreTombstone(FileId file) {
+  if (file >= GetLostFileIdLimit() || checked_files_.contains(file)) co_return Status();
   const Result<LayoutPtr> layout = co_await context_.layouts.GetLayout(file);
-  if (layout.ok() || layout.status().code() == ESTALE) co_return layout.status();
-  co_return Status(kRetryError, layout.status().message());
+  if (layout.status().code() == ESTALE) {
+    const Record deletion = UpdateFile{file, {.is_deleted = true}};
+    const Status status = co_await AppendRecord(context_, deletion);
+    if (status.code() != ESTALE) SF_CO_RETURN_IF_ERROR(status);
+  } else if (!layout.ok()) {
+    co_return Status(kRetryError, layout.status().message());
+  }
+  if (checked_files_.size() >= kMaxCheckedFileCount) checked_files_.erase(checked_files_.begin());
+  checked_files_.insert(file);
+  co_return Status();
+}
+
+Status DamageMarker::CheckTombstoneRestored(FileId file) {
+  if (file >= GetLostFileIdLimit() || checked_files_.contains(file)) return {};
+  if (tasks_.size() < kConcurrentFileCount)
+    tasks_.Spawn(RestoreTombstone(file), [](const Status&) {});
+  return MakeError(kRetryError, "the server is checking that file={} still exists", file);
 }
 
 }  // namespace stripeflow

@@ -24,8 +24,10 @@ class DamageMarker {
   // Whether every copy of some deleted file's tombstone may be lost.
   bool MayLackTombstones() const { return GetLostFileIdLimit() != 0; }
   Task<Status> RaiseLostFileIdLimit(FileId limit);
-  // Returns ESTALE if `file` is such a file.
-  Task<Status> CheckFileExists(FileId file);
+  // If `file` is such a file, stores its tombstone again, so that the store answers ESTALE.
+  Task<Status> RestoreTombstone(FileId file);
+  // Returns kRetryError until RestoreTombstone, which it starts, has finished for `file`.
+  Status CheckTombstoneRestored(FileId file);
 
  private:
   Task<Result<EmptyReply>> HandleDamage(DamageRequest request);
@@ -39,6 +41,8 @@ class DamageMarker {
   bool needs_marks_without_parity_;
   Semaphore marking_mutex_;
   Semaphore limit_mutex_;
+  std::set<FileId> checked_files_;  // A bounded cache.
+  TaskScope tasks_;
 };
 
 }  // namespace stripeflow

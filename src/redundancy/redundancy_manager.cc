@@ -54,6 +54,7 @@ Status RedundancyManager::CheckFence(const ParityGroup& group) const {
 }
 
 Status RedundancyManager::CheckFragment(FileId file, const FragmentKey& key) const {
+  SF_RETURN_IF_ERROR(components_->marker.CheckTombstoneRestored(file));
   return components_->revoker.CheckNotRevoking(file, key);
 }
 
@@ -69,8 +70,7 @@ bool RedundancyManager::IsProven() const {
 }
 
 Task<Status> RedundancyManager::WaitUntilProven(FileId file, TimePoint deadline) {
-  SF_CO_RETURN_IF_ERROR(co_await components_->catch_up.WaitUntilProven(file, deadline));
-  co_return co_await components_->marker.CheckFileExists(file);
+  return components_->catch_up.WaitUntilProven(file, deadline);
 }
 
 Task<Result<SharedBytes>> RedundancyManager::RecoverFragment(FileId file, FragmentEntry entry,

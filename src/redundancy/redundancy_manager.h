@@ -63,7 +63,7 @@ class RedundancyManager {
   Status CheckFence(const Dependency& dependency) const;
   Status CheckFence(const ParityGroup& group) const;
   // Call in the same way before appending a client's fragment. Returns kRetryError while a location
-  // record with the same key is being revoked.
+  // record with the same key is being revoked, or the file's tombstone may be lost.
   Status CheckFragment(FileId file, const FragmentKey& key) const;
   // CheckFragment and CheckFence, for a location record.
   Status CheckLocation(FileId file, const FragmentLocation& location) const;

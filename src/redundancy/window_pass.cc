@@ -70,7 +70,8 @@ Task<Result<std::vector<FragmentKeyRange>>> WindowPass::CollectFragments(WindowR
     const FragmentKeyRange listed{range.start.ToKey(home), window.end.ToKey(home)};
     ranges.push_back(listed);
     for (WindowFragment& fragment : window.fragments) {
-      SF_CO_RETURN_IF_ERROR(ValidateFragment(fragment.entry.fragment, context_.settings.chunk_size));
+      SF_CO_RETURN_IF_ERROR(
+          ValidateFragment(fragment.entry.fragment, context_.settings.chunk_size));
       const FragmentKey key = fragment.entry.fragment.GetKey();
       if (key < listed.start || key >= listed.end) ranges.push_back({key, GetNextKey(key)});
       state_.fragments[key] = {std::move(fragment), key.version < window.version_floor};
