@@ -318,7 +318,7 @@ void LogReader::StartRead(const DataAddress& address, Range range, std::uint32_t
                [this, size, slots = std::move(slots)](const Status& status) {
                  --read_count_;
                  reading_size_ -= size;
-                 policy_.RecordDiskRead(size, device_.GetReadBusyTime());
+                 policy_.RecordDiskRead(size, loop_.Now(), device_.GetReadBusyTime());
                  for (Slot* slot : slots) cache_->FinishLoading(*slot, status);
                  Schedule();
                });

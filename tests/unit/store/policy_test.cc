@@ -67,7 +67,7 @@ double MeasureReadSize(Duration operation_time, bool is_prefetch_used) {
   for (Duration busy_time{}; busy_time < 1min; ++read_count) {
     const std::size_t size = std::max<std::size_t>(kRecordSize, policy.min_read_size());
     busy_time += std::max<Duration>(operation_time, Duration(10ms) * size / kMiB);
-    policy.RecordDiskRead(size, busy_time);
+    policy.RecordDiskRead(size, TimePoint(busy_time), busy_time);
     policy.RecordDelivery(is_prefetch_used ? size : kRecordSize);
     total_size += static_cast<double>(size);
   }
