@@ -7,6 +7,8 @@
 namespace stripeflow {
 namespace {
 
+// A range of one file that is this long is worth a read of its own.
+constexpr std::size_t kMinFileRangeSize = 256 * kKiB;
 // Upper bounds of the encoded sizes, without the extents.
 constexpr std::uint64_t kEntryCharge = 88;
 constexpr std::uint64_t kMemberCharge = 64;
@@ -29,24 +31,43 @@ std::uint64_t GetPackedEnd(const BatchHeader& header, std::size_t envelope_size)
   return end;
 }
 
-// Considers only the entries with the given alignment, whose data is contiguous.
-void AssignNeighbours(LogBatch& batch, bool is_aligned) {
-  std::vector<DataAddress*> neighbours;
-  const auto finish_range = [&] {
-    for (DataAddress* address : neighbours) {
-      address->neighbours_begin = neighbours.front()->offset;
-      address->neighbours_end = neighbours.back()->offset + neighbours.back()->size;
+bool HaveSameKind(const LogEntry& left, const LogEntry& right) {
+  return left.record.index() == right.record.index();
+}
+
+bool AreConsecutiveInFile(const LogEntry& left, const LogEntry& right) {
+  const auto* first = std::get_if<PutFragment>(&left.record);
+  const auto* second = std::get_if<PutFragment>(&right.record);
+  return first != nullptr && second != nullptr && first->file == second->file &&
+         first->entry.fragment.extents.back().end() ==
+             second->entry.fragment.extents.front().offset;
+}
+
+// Makes neighbours of each sequence of entries that `are_related` and have at least `min_size`.
+// `indexes` name entries whose data is contiguous.
+void AssignNeighbours(LogBatch& batch, const std::vector<std::size_t>& indexes,
+                      bool (*are_related)(const LogEntry&, const LogEntry&), std::size_t min_size) {
+  const std::vector<LogEntry>& entries = batch.header.entries;
+  for (auto first = indexes.begin(), end = first; first != indexes.end(); first = end) {
+    for (++end; end != indexes.end() && are_related(entries[end[-1]], entries[*end]);) ++end;
+    const std::uint32_t begin_offset = batch.addresses[*first].offset;
+    const std::uint32_t end_offset = batch.addresses[end[-1]].offset + entries[end[-1]].data_size;
+    if (end_offset - begin_offset < min_size) continue;
+    for (const std::size_t index : std::span(first, end)) {
+      batch.addresses[index].neighbours_begin = begin_offset;
+      batch.addresses[index].neighbours_end = end_offset;
     }
-    neighbours.clear();
-  };
-  std::size_t kind = 0;
+  }
+}
+
+void AssignNeighbours(LogBatch& batch, bool is_aligned) {
+  std::vector<std::size_t> indexes;
   for (std::size_t index = 0; index < batch.addresses.size(); ++index) {
     const LogEntry& entry = batch.header.entries[index];
-    if (entry.data_size == 0 || entry.is_aligned != is_aligned) continue;
-    if (std::exchange(kind, entry.record.index()) != entry.record.index()) finish_range();
-    neighbours.push_back(&batch.addresses[index]);
+    if (entry.data_size != 0 && entry.is_aligned == is_aligned) indexes.push_back(index);
   }
-  finish_range();
+  AssignNeighbours(batch, indexes, HaveSameKind, 0);
+  AssignNeighbours(batch, indexes, AreConsecutiveInFile, kMinFileRangeSize);
 }
 
 // Assigns the addresses. Returns nullopt if the batch would exceed `max_size`.

@@ -42,7 +42,8 @@ void PrefetchPolicy::FinishSample(const Sample& sample, Duration elapsed, Durati
   const double byte_rate = loaded_size / std::chrono::duration<double>(elapsed).count();
   // A quota allows a burst after an idle period, so only a rate that lasts counts as the peak.
   const double previous_byte_rate = std::exchange(previous_byte_rate_, byte_rate);
-  const double lasting_rate = previous_byte_rate > 0 ? std::min(byte_rate, previous_byte_rate) : byte_rate;
+  const double lasting_rate =
+      previous_byte_rate > 0 ? std::min(byte_rate, previous_byte_rate) : byte_rate;
   peak_byte_rate_ = std::max(peak_byte_rate_ * kPeakDecay, lasting_rate);
 
   if (remaining_sample_count_ == 0) return StopIfUnused(sample.delivered_size / loaded_size);

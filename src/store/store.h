@@ -47,8 +47,8 @@ struct DataAddress {
   std::uint32_t offset = 0;
   std::uint32_t size = 0;
   std::uint32_t crc = 0;
-  // The adjacent data of the same kind (fragments or parity) in the batch: what is worth
-  // prefetching.
+  // What is worth prefetching: a long range of the same file, or else the adjacent data of the same
+  // kind (fragments or parity) in the batch.
   std::uint32_t neighbours_begin = 0;
   std::uint32_t neighbours_end = 0;
   bool operator==(const DataAddress&) const = default;

@@ -146,6 +146,13 @@ TEST_F(RecordsTest, ConcurrentAppendsShareAFlushAndAreSortedByFile) {
   EXPECT_EQ(GetAddress(second[1]).offset, offset + 5 * kChunkSize);
 }
 
+TEST_F(RecordsTest, TheNeighboursOfAFragmentExcludeParity) {
+  const std::vector<PutFragment> chunks = MakeChunks(1, 2);
+  ASSERT_OK(AppendAll<Record>({chunks[0], MakeGroup(1, 5, kChunkSize, {1}), chunks[1]}));
+  EXPECT_EQ(GetAddress(chunks[1]).neighbours_begin, GetAddress(chunks[0]).offset);
+  EXPECT_EQ(GetAddress(chunks[0]).neighbours_end, GetAddress(chunks[1]).offset + kChunkSize);
+}
+
 TEST_F(RecordsTest, ReleasesABufferBeforeItsFlush) {
   AppendRequest request = MakeRequest(MakeChunks(1, 1)[0]);
   const std::weak_ptr<const void> buffer = request.data.owner;
