@@ -27,3 +27,11 @@ CLI11 is header-only and slow to compile, and the client library reads `client.t
 it. Commands therefore declare their options in an `OptionSet`, which serves flags, TOML keys, `--help`
 and the manual pages; one file includes CLI11. Operands bypass CLI11, because version 2.1 splits an
 argument such as `[a,b]` into a list.
+
+## Naming the slow server
+
+Wrong guess: that a slow server shows as a long queue. With one of six 40 MiB/s disks capped at 4 MiB/s,
+the first rule (queue delay over 4 times the median) named nobody: the slow server reported a delay of
+0 and its peers 60 to 240 ms, because clients had already handed off about 88% of its writes. `top`
+and `cluster status` now compare two samples, and name a server whose writes are mostly handed off, or
+whose service rate is under a quarter of the median while it moves data.

@@ -41,7 +41,10 @@ std::string FormatTime(std::int64_t time_ns) {
 }
 
 Status LoadAttributes(FileSystem& cluster, ListedEntry& entry) {
-  SF_ASSIGN_OR_RETURN(entry.attributes, cluster.Stat(entry.path));
+  Result<FileAttributes> attributes = cluster.Stat(entry.path);
+  // The file may have been removed or replaced between the lookup and the size query.
+  if (attributes.status().code() == ESTALE) attributes = cluster.Stat(entry.path);
+  SF_ASSIGN_OR_RETURN(entry.attributes, std::move(attributes));
   if (S_ISLNK(entry.attributes.mode)) {
     SF_ASSIGN_OR_RETURN(entry.symlink_target, cluster.ReadSymlink(entry.path));
   }
@@ -94,9 +97,7 @@ class ListCommand final : public FileCommand {
             return Status();
           }));
       // These were removed after the directory was read.
-      std::erase_if(entries_, [](const ListedEntry& entry) {
-        return entry.status.code() == ENOENT || entry.status.code() == ESTALE;
-      });
+      std::erase_if(entries_, [](const ListedEntry& entry) { return entry.status.code() == ENOENT; });
     }
     is_json() ? PrintAsJson() : PrintAsText();
     for (const ListedEntry& entry : entries_) SF_RETURN_IF_ERROR(entry.status);

@@ -29,12 +29,10 @@ struct Activity {
 
 Activity MeasureActivity(const ServerSnapshot& server, const ClusterSnapshot& previous_snapshot) {
   Activity activity{&server};
-  const ServerSnapshot* previous = previous_snapshot.FindServer(server.info.id);
-  if (!server.status.ok() || previous == nullptr || !previous->status.ok()) return activity;
+  const ServerStatus* earlier_status = previous_snapshot.FindEarlierStatus(server);
+  if (earlier_status == nullptr) return activity;
   const ServerStatus& now = *server.status;
-  const ServerStatus& before = *previous->status;
-  // Counters restart with the process.
-  if (now.incarnation != before.incarnation || now.uptime_us <= before.uptime_us) return activity;
+  const ServerStatus& before = *earlier_status;
 
   const double seconds = ToSeconds(std::chrono::microseconds(now.uptime_us - before.uptime_us));
   const auto get_rate = [&](std::uint64_t count) { return static_cast<double>(count) / seconds; };
@@ -133,6 +131,7 @@ class TopCommand final : public Command {
     for (std::uint64_t count = 0; count != update_count_; ++count) {
       std::this_thread::sleep_for(interval_);
       ClusterSnapshot snapshot = monitor->TakeSnapshot(kStatusTimeout);
+      MarkSlowServers(previous, snapshot);
       std::vector<Activity> activities;
       activities.reserve(snapshot.servers.size());
       for (const ServerSnapshot& server : snapshot.servers) {

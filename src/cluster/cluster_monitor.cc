@@ -1,39 +1,36 @@
 #include "cluster/cluster_monitor.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "net/tcp_network.h"
 
 namespace stripeflow {
 namespace {
 
-constexpr std::uint64_t kSlowDelayFactor = 4;
-constexpr std::uint64_t kSlowRateFactor = 2;
-// Shorter delays are scheduling noise.
-constexpr std::uint64_t kMinSlowDelayUs = 50'000;
+constexpr std::uint64_t kSlowRateFactor = 4;
+constexpr Duration kLoadSampleInterval = 500ms;
 
-void MarkSlowInDirection(std::vector<ServerSnapshot>& servers, FlowStatus ServerStatus::*flows) {
-  std::vector<std::uint64_t> delays;
+// Over the servers that have measured a rate. Of two, it is the faster one's.
+std::uint64_t GetMedianRate(const ClusterSnapshot& snapshot, FlowStatus ServerStatus::*flows) {
   std::vector<std::uint64_t> rates;
-  for (const ServerSnapshot& server : servers) {
-    if (!server.status.ok()) continue;
-    delays.push_back((*server.status.*flows).load.queue_delay_us);
-    rates.push_back((*server.status.*flows).load.rate_kib_per_s);
+  for (const ServerSnapshot& server : snapshot.servers) {
+    const std::uint64_t rate = server.status.ok() ? (*server.status.*flows).load.rate_kib_per_s : 0;
+    if (rate > 0) rates.push_back(rate);
   }
-  if (delays.empty()) return;
-  // With two servers, both medians are the better one's.
-  std::ranges::sort(delays);
-  std::ranges::sort(rates, std::greater());
-  const std::uint64_t median_delay = delays[(delays.size() - 1) / 2];
-  const std::uint64_t median_rate = rates[(rates.size() - 1) / 2];
-  for (ServerSnapshot& server : servers) {
-    if (!server.status.ok()) continue;
-    const LoadReport& load = (*server.status.*flows).load;
-    // A rate of 0 means that the median server has never had a backlog.
-    server.is_slow |=
-        load.queue_delay_us > std::max(kSlowDelayFactor * median_delay, kMinSlowDelayUs) &&
-        (median_rate == 0 || load.rate_kib_per_s * kSlowRateFactor < median_rate);
-  }
+  std::ranges::sort(rates);
+  return rates.empty() ? 0 : rates[rates.size() / 2];
+}
+
+// An idle server keeps reporting its last rate, which may be out of date.
+bool HasLowRate(const FlowStatus& before, const FlowStatus& now, std::uint64_t median_rate) {
+  const std::uint64_t rate = now.load.rate_kib_per_s;
+  return now.byte_count > before.byte_count && rate > 0 && rate * kSlowRateFactor < median_rate;
+}
+
+bool HasActiveFlows(const ServerSnapshot& server) {
+  return server.status.ok() &&
+         server.status->writes.active_count + server.status->reads.active_count > 0;
 }
 
 }  // namespace
@@ -59,9 +56,26 @@ const ServerSnapshot* ClusterSnapshot::FindServer(ServerId id) const {
   return server != servers.end() && server->info.id == id ? &*server : nullptr;
 }
 
-void MarkSlowServers(std::vector<ServerSnapshot>& servers) {
-  MarkSlowInDirection(servers, &ServerStatus::writes);
-  MarkSlowInDirection(servers, &ServerStatus::reads);
+const ServerStatus* ClusterSnapshot::FindEarlierStatus(const ServerSnapshot& later) const {
+  const ServerSnapshot* server = FindServer(later.info.id);
+  const bool is_same_process = server != nullptr && server->status.ok() && later.status.ok() &&
+                               server->status->incarnation == later.status->incarnation &&
+                               server->status->uptime_us < later.status->uptime_us;
+  return is_same_process ? &*server->status : nullptr;
+}
+
+void MarkSlowServers(const ClusterSnapshot& previous, ClusterSnapshot& snapshot) {
+  const std::uint64_t write_rate = GetMedianRate(snapshot, &ServerStatus::writes);
+  const std::uint64_t read_rate = GetMedianRate(snapshot, &ServerStatus::reads);
+  for (ServerSnapshot& server : snapshot.servers) {
+    const ServerStatus* before = previous.FindEarlierStatus(server);
+    if (before == nullptr) continue;
+    const ServerStatus& now = *server.status;
+    server.is_slow = now.handoff.handed_off_bytes - before->handoff.handed_off_bytes >
+                         now.writes.byte_count - before->writes.byte_count ||
+                     HasLowRate(before->writes, now.writes, write_rate) ||
+                     HasLowRate(before->reads, now.reads, read_rate);
+  }
 }
 
 Result<std::unique_ptr<ClusterMonitor>> ClusterMonitor::Create(const std::string& config_path) {
@@ -88,9 +102,15 @@ ClusterSnapshot ClusterMonitor::TakeSnapshot(Duration timeout) {
   for (const ServerInfo& info : view_.servers) {
     queries.push_back(QueryServer(info, loop_->Now() + timeout));
   }
-  ClusterSnapshot snapshot{view_.settings, loop_->RunTask(WhenAll(std::move(queries))),
-                           view.status()};
-  MarkSlowServers(snapshot.servers);
+  return {view_.settings, loop_->RunTask(WhenAll(std::move(queries))), view.status()};
+}
+
+ClusterSnapshot ClusterMonitor::TakeSnapshotWithLoad(Duration timeout) {
+  ClusterSnapshot previous = TakeSnapshot(timeout);
+  if (std::ranges::none_of(previous.servers, HasActiveFlows)) return previous;
+  std::this_thread::sleep_for(kLoadSampleInterval);
+  ClusterSnapshot snapshot = TakeSnapshot(timeout);
+  MarkSlowServers(previous, snapshot);
   return snapshot;
 }
 

@@ -21,13 +21,15 @@ struct ServerSnapshot {
 
   ServerInfo info;
   Result<ServerStatus> status;
-  // Whether it takes several times as long as its peers; see MarkSlowServers.
+  // See MarkSlowServers.
   bool is_slow = false;
 };
 
 struct ClusterSnapshot {
   // Null if there is no such server.
   const ServerSnapshot* FindServer(ServerId id) const;
+  // The status in this snapshot of the same process as `later`, or null.
+  const ServerStatus* FindEarlierStatus(const ServerSnapshot& later) const;
 
   ClusterSettings settings;
   std::vector<ServerSnapshot> servers;  // By id.
@@ -35,9 +37,10 @@ struct ClusterSnapshot {
   Status metadata_status;
 };
 
-// Sets `is_slow` where a server's queue delay is over 4 times the median and its service rate is
-// below half the median, in either direction.
-void MarkSlowServers(std::vector<ServerSnapshot>& servers);
+// Sets `is_slow` for each server that, since `previous`, had most of its writes handed off, or
+// moved data at under a quarter of the median service rate. Queue delay is no criterion, because
+// handoff keeps a slow server's queue short.
+void MarkSlowServers(const ClusterSnapshot& previous, ClusterSnapshot& snapshot);
 
 // An administrator's blocking connection to a cluster. Not thread-safe.
 class ClusterMonitor {
@@ -47,6 +50,8 @@ class ClusterMonitor {
 
   // Fetches the view and then every server's status, waiting up to `timeout` for each step.
   ClusterSnapshot TakeSnapshot(Duration timeout);
+  // As TakeSnapshot, but under load it takes a second one a moment later, to mark slow servers.
+  ClusterSnapshot TakeSnapshotWithLoad(Duration timeout);
   // Asks only the metadata service at `address` for the view.
   Status ProbeMeta(const std::string& address, Duration timeout);
 

@@ -175,7 +175,7 @@ std::vector<Finding> DiagnoseCluster(const std::string& config_path) {
                                   "or check the firewall"));
   }
   if (!has_meta) return findings;
-  const ClusterSnapshot snapshot = (*monitor)->TakeSnapshot(kProbeTimeout);
+  const ClusterSnapshot snapshot = (*monitor)->TakeSnapshotWithLoad(kProbeTimeout);
   const auto answer_count = std::ranges::count_if(
       snapshot.servers, [](const ServerSnapshot& server) { return server.status.ok(); });
   findings.push_back(
