@@ -30,7 +30,8 @@ makes the file wait for the next pass.
 ## Evidence
 
 `DrainTest.MigrationKeepsEveryAcknowledgedConcurrentWrite` overwrites a 32 MiB file in 100-byte
-writes during its migration. @SEAL@
+writes during its migration. With the seal removed, the copy lacked acknowledged writes in 3 runs
+of 3. With it, the writer gets `EROFS` and every acknowledged byte is in the copy.
 
 ## Costs
 

@@ -97,7 +97,8 @@ class ListCommand final : public FileCommand {
             return Status();
           }));
       // These were removed after the directory was read.
-      std::erase_if(entries_, [](const ListedEntry& entry) { return entry.status.code() == ENOENT; });
+      std::erase_if(entries_,
+                    [](const ListedEntry& entry) { return entry.status.code() == ENOENT; });
     }
     is_json() ? PrintAsJson() : PrintAsText();
     for (const ListedEntry& entry : entries_) SF_RETURN_IF_ERROR(entry.status);

@@ -70,7 +70,7 @@ TEST(DrainTest, MigrationKeepsEveryAcknowledgedConcurrentWrite) {
     return Status();
   });
   EXPECT_EQ(Drain(cluster, {"1", "--migrate"})["state"], "removed");
-  ASSERT_EQ(writer.get().code(), EROFS);
+  EXPECT_EQ(writer.get().code(), EROFS);
 
   const ByteVector actual = ReadFile(client, "/busy");
   ASSERT_EQ(actual.size(), expected.size());
