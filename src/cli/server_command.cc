@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/signals.h"
+#include "net/socket_address.h"
 #include "net/tcp_network.h"
 #include "server/metrics_endpoint.h"
 #include "server/storage_server.h"
@@ -46,6 +47,8 @@ class ServerCommand : public Command {
     for (const std::string& address : server_options_.meta_addresses) {
       SF_RETURN_IF_ERROR(ValidateAddress(address).WithContext("--meta"));
     }
+    // Otherwise every client process would look up every server's name.
+    server_options_.advertised_address = MakeAddressNumeric(server_options_.advertised_address);
     server_options_.flows.read_pool_size = store_options_.read_cache_size / 2;
     SF_ASSIGN_OR_RETURN(const auto loop, EpollLoop::Create());
     return RunServer(*loop).WithContext(fmt::format("server {}", server_options_.server_id));

@@ -60,4 +60,11 @@ Result<SocketAddress> ResolveAddress(const std::string& address, bool allows_loo
   return resolved;
 }
 
+std::string MakeAddressNumeric(const std::string& address) {
+  const Result<SocketAddress> resolved = ResolveAddress(address, /*allows_lookup=*/true);
+  if (!resolved.ok()) return address;
+  std::string numeric = resolved->ToString();
+  return numeric.starts_with("127.") || numeric.starts_with("[::1]") ? address : numeric;
+}
+
 }  // namespace stripeflow

@@ -28,4 +28,8 @@ Result<HostAndPort> SplitAddress(const std::string& address);
 // Prefers IPv4. With `allows_lookup`, host names are resolved and the call may block.
 Result<SocketAddress> ResolveAddress(const std::string& address, bool allows_lookup);
 
+// Returns `address` with its host name replaced by a numeric address, and may block. The name stays
+// if it is unknown here or resolves to loopback, as a host's own name often does.
+std::string MakeAddressNumeric(const std::string& address);
+
 }  // namespace stripeflow

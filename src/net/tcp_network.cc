@@ -2,9 +2,7 @@
 
 #include <sys/epoll.h>
 
-#include <future>
-#include <list>
-
+#include "base/thread_pool.h"
 #include "net/parallel_runner.h"
 #include "net/tcp_socket.h"
 
@@ -12,6 +10,7 @@ namespace stripeflow {
 namespace {
 
 constexpr int kListenBacklog = 65535;  // The kernel clamps it to net.core.somaxconn.
+constexpr std::size_t kMaxLookupThreadCount = 4;
 constexpr int kAcceptBatchSize = 128;
 constexpr Duration kAcceptRetryDelay = 100ms;
 
@@ -91,7 +90,7 @@ class TcpNetwork final : public Network {
     if (const auto numeric = ResolveAddress(address, /*allows_lookup=*/false); numeric.ok()) {
       socket->Connect(numeric);
     } else {
-      SF_RETURN_IF_ERROR(StartLookup(address, *socket));
+      StartLookup(address, *socket);
     }
     return socket;
   }
@@ -104,27 +103,16 @@ class TcpNetwork final : public Network {
   }
 
  private:
-  Status StartLookup(const std::string& address, TcpSocket& socket) {
-    lookups_.remove_if(
-        [](const auto& lookup) { return lookup.wait_for(0s) == std::future_status::ready; });
-    auto connect = socket.lifetime().Bind(
-        [&socket](const Result<SocketAddress>& resolved) { socket.Connect(resolved); });
-    try {
-      lookups_.push_back(std::async(std::launch::async, [this, address, connect] {
-        loop_.Post([connect = connect,
-                    resolved = ResolveAddress(address, /*allows_lookup=*/true)]() mutable {
-          connect(resolved);
-        });
-      }));
-    } catch (const std::system_error& error) {
-      return MakeSystemError("cannot start a name lookup thread", error.code().value());
-    }
-    return {};
+  void StartLookup(const std::string& address, TcpSocket& socket) {
+    const auto resolved = std::make_shared<std::optional<Result<SocketAddress>>>();
+    lookups_.Run(
+        [address, resolved] { *resolved = ResolveAddress(address, /*allows_lookup=*/true); },
+        socket.lifetime().Bind([&socket, resolved] { socket.Connect(**resolved); }));
   }
 
   EpollLoop& loop_;
   ParallelRunner runner_;
-  std::list<std::future<void>> lookups_;  // Their destructors wait for the threads.
+  ThreadPool lookups_{loop_, "sf-lookup", kMaxLookupThreadCount};
 };
 
 }  // namespace

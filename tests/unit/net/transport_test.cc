@@ -7,6 +7,7 @@
 #include "net/channel.h"
 #include "net/frame_header.h"
 #include "net/service.h"
+#include "net/socket_address.h"
 #include "net/tcp_network.h"
 
 namespace stripeflow {
@@ -223,6 +224,12 @@ TEST_P(TransportTest, StalledHandshakeIsClosed) {
 }
 
 INSTANTIATE_TEST_SUITE_P(SerialAndParallel, TransportTest, ::testing::Bool());
+
+TEST(AddressTest, NameOfLoopbackIsNotMadeNumeric) {
+  EXPECT_EQ(MakeAddressNumeric("localhost:7"), "localhost:7");
+  EXPECT_EQ(MakeAddressNumeric("10.1:0"), "10.0.0.1:0");
+  EXPECT_EQ(MakeAddressNumeric(""), "");
+}
 
 TEST(AddressTest, MalformedAddressesAreRefused) {
   EXPECT_TRUE(ValidateAddress("[::1]:80").ok());

@@ -54,7 +54,7 @@ class OverloadTest : public ServerFixture {
   TaskScope scope_;
 };
 
-TEST_F(OverloadTest, CallsFinishInArrivalOrderWithinThePool) {
+TEST_F(OverloadTest, CallsStartInArrivalOrderAndFinishWithinTwoPools) {
   constexpr std::size_t kWriterCount = 400;
   StartCappedCluster();
   std::uint64_t max_used_size = 0;
@@ -66,8 +66,13 @@ TEST_F(OverloadTest, CallsFinishInArrivalOrderWithinThePool) {
   WaitForWriters();
   EXPECT_LE(max_used_size, options_.flows.write_pool_size);
   EXPECT_EQ(GetStatus().revoked_credit_count, 0U);
-  for (std::size_t position = 0; position < kWriterCount; ++position) {
-    EXPECT_NEAR(finish_order_[position], position, kTestBufferCount / kDefaultRingDepth);
+  for (std::size_t index = 0; index < kWriterCount; ++index) {
+    // Versions are assigned at Ready, so they record the order of service.
+    RawStream stream(client_.channel());
+    stream.Send(MakeReadRequest(file_, {index * kCallSize, kTestChunkSize}, 1));
+    EXPECT_EQ(Run(stream.Receive<ReadData>())->pieces.at(0).version, MakeStamp(1, index + 1));
+    // The store reorders the appends of one round, and a late chunk joins the next round.
+    EXPECT_NEAR(finish_order_[index], index, 2 * kTestBufferCount / kDefaultRingDepth);
   }
 }
 
