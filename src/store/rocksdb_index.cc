@@ -105,7 +105,7 @@ rocksdb::Options MakeOptions(std::size_t cache_size) {
   options.create_if_missing = true;
   options.info_log = std::make_shared<ErrorLogger>();
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(MakeTableOptions(cache_size)));
-  options.compression = rocksdb::kNoCompression;
+  options.compression = rocksdb::kLZ4Compression;
   options.write_buffer_size = cache_size / 4;
   options.memtable_whole_key_filtering = true;
   options.memtable_prefix_bloom_size_ratio = 0.02;

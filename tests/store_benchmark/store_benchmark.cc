@@ -29,6 +29,7 @@ struct Settings {
   std::size_t buffer_count = 1024;
   std::uint64_t total_size = 512 * kMiB;
   std::uint64_t jitter_us = 1000;
+  bool is_index_only = false;
 };
 
 template <typename T>
@@ -139,6 +140,11 @@ class Benchmark {
     SharedBytes data{data_.view().first(settings_.record_size)};
     data.owner = std::make_shared<Semaphore::Permit>(co_await buffers_.Acquire());
     PutFragment put{file, {{.version = 1, .extents = {{offset, data.view.size()}}, .crc = crc_}}};
+    if (settings_.is_index_only) {
+      put.entry.state = FragmentState::kRemote;
+      put.entry.fragment.crc = static_cast<std::uint32_t>(loop_.GenerateRandom());
+      data = {};
+    }
     co_await Append(std::move(put), std::move(data));
   }
 
@@ -177,7 +183,7 @@ class Benchmark {
       SF_CHECK(found.fragments.size() == settings_.records_per_call);
       std::vector<Task<>> reads;
       for (const StoredFragment& stored : found.fragments)
-        reads.push_back(ReadRecord(stored.address));
+        if (!settings_.is_index_only) reads.push_back(ReadRecord(stored.address));
       co_await WhenAll(std::move(reads));
       latencies_.push_back(loop_.Now() - start);
     }
@@ -207,6 +213,7 @@ void AddOptions(CLI::App& app, Settings& settings) {
   app.add_option("--buffers", settings.buffer_count)->check(CLI::PositiveNumber);
   app.add_option("--total-size", settings.total_size)->transform(size);
   app.add_option("--jitter-us", settings.jitter_us, "The longest pause between two calls");
+  app.add_flag("--index-only", settings.is_index_only, "Write location records instead of data");
   app.add_option("--capacity", settings.store.capacity)->transform(size);
   app.add_option("--read-cache-size", settings.store.read_cache_size)->transform(size);
 }
