@@ -1,0 +1,37 @@
+#pragma once
+
+#include "base/event_loop.h"
+#include "check/checked_file.h"
+#include "check/random.h"
+
+namespace stripeflow::check {
+
+// Draws one worker's calls.
+class CallGenerator {
+ public:
+  // Write ids count up from `first_write_id`. `uses_library` adds extent lists, short timeouts and
+  // cancellations.
+  CallGenerator(Random random, WriteId first_write_id, Duration timeout, bool uses_library)
+      : random_(random),
+        next_write_id_(first_write_id),
+        timeout_ms_(timeout / 1ms),
+        uses_library_(uses_library) {}
+
+  Call DrawFileCall(const CheckedFile& file);
+  // Returns a call with the usual timeout, and with a new write id if it is a write.
+  Call CreateCall(CallKind kind, const std::string& path, std::vector<Range> ranges = {});
+
+  Random& random() { return random_; }
+
+ private:
+  CallKind DrawKind(const CheckedFile& file);
+  Range DrawRange(Range region);
+  std::vector<Range> DrawRanges(Range region, bool may_overlap);
+
+  Random random_;
+  WriteId next_write_id_;
+  const std::uint64_t timeout_ms_;
+  const bool uses_library_;
+};
+
+}  // namespace stripeflow::check

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/event_loop.h"
+
+namespace stripeflow::check {
+
+struct CheckOptions {
+  // The path of the `stripeflow` executable, which runs the workers.
+  std::string executable;
+  std::string config_path;
+  // If not empty, the workers make POSIX calls on these mounts in turn.
+  std::vector<std::string> mount_paths;
+  // The absolute path, within the cluster, of a directory that the check creates.
+  std::string directory;
+  std::uint64_t seed = 1;
+  std::uint32_t worker_count = 8;
+  std::uint32_t shared_file_count = 12;
+  std::uint64_t file_size = 8 * kMiB;
+  Duration duration = 30s;
+  Duration call_interval = 0s;
+  Duration call_timeout = 3s;
+  // The timeout of calls before the faults start and after they have stopped.
+  Duration recovery_timeout = 5min;
+
+  bool uses_mounts() const { return !mount_paths.empty(); }
+};
+
+}  // namespace stripeflow::check

@@ -1,0 +1,50 @@
+#include "check/checked_caller.h"
+
+namespace stripeflow::check {
+
+Outcome CheckedCaller::MakeCall(const Call& call, int allowed_error_code) {
+  const Recorder::WallTime begin_time = std::chrono::system_clock::now();
+  Outcome outcome = executor_.Execute(call);
+  recorder_.RecordCall(worker_index_, begin_time, call, outcome);
+  if (!outcome.ok() && outcome.error_code != allowed_error_code &&
+      !IsAllowedError(call, outcome.error_code)) {
+    ReportViolation(call, "unexpected error " + DescribeOutcome(outcome));
+  }
+  return outcome;
+}
+
+Outcome CheckedCaller::MakeFileCall(const Call& call, FileHistory& history) {
+  if (call.kind == CallKind::kRead || call.kind == CallKind::kGetSize) {
+    const FileHistory::Time begin_time = history.BeginQuery();
+    Outcome outcome = MakeCall(call);
+    CheckQuery(call, outcome, history.EndQuery(begin_time, call.ranges));
+    return outcome;
+  }
+  const auto mutation = history.BeginMutation(call);
+  Outcome outcome = MakeCall(call);
+  history.EndMutation(*mutation, outcome.ok());
+  return outcome;
+}
+
+void CheckedCaller::CheckQuery(const Call& call, const Outcome& outcome,
+                               const Expectation& expectation) {
+  if (!outcome.ok()) return;
+  const auto violation = call.kind == CallKind::kRead
+                             ? FindReadViolation(expectation, outcome.data)
+                             : FindSizeViolation(expectation, outcome.value);
+  if (violation) ReportViolation(call, *violation);
+}
+
+void CheckedCaller::ReportViolation(const Call& call, const std::string& explanation) {
+  recorder_.RecordViolation(
+      fmt::format("worker={} {}: {}", worker_index_, DescribeCall(call), explanation));
+}
+
+bool CheckedCaller::IsAllowedError(const Call& call, int error_code) const {
+  if (requires_success_) return false;
+  if (error_code == ECANCELED) return call.cancel_delay_us != 0;
+  if (error_code == ENOSPC) return call.kind == CallKind::kWrite || call.kind == CallKind::kExtend;
+  return error_code == ETIMEDOUT || error_code == kWorkerKilledError;
+}
+
+}  // namespace stripeflow::check

@@ -1,0 +1,166 @@
+#include "check/workload.h"
+
+#include <atomic>
+
+#include "config/units.h"
+
+namespace stripeflow::check {
+namespace {
+
+constexpr WriteId kWriteIdsPerWorker = 100'000'000;
+constexpr WriteId kWriteIdsPerRun = 10'000 * kWriteIdsPerWorker;
+
+// Concurrent checks with equal seeds must not write equal data, so this is not seeded.
+WriteId DrawFirstWriteId() { return (std::random_device{}() % 1'000'000 + 1) * kWriteIdsPerRun; }
+
+std::vector<std::string> GetWorkerArguments(const CheckOptions& options, std::size_t index) {
+  std::vector<std::string> arguments = {options.executable, "check", "worker",
+                                        "--timeout=" + FormatExactDuration(options.call_timeout)};
+  if (options.uses_mounts()) {
+    arguments.push_back("--mount=" + options.mount_paths[index % options.mount_paths.size()]);
+  } else {
+    arguments.push_back("--config=" + options.config_path);
+  }
+  return arguments;
+}
+
+}  // namespace
+
+Workload::Worker::Worker(const CheckOptions& options, std::size_t worker_index,
+                         WriteId first_write_id, Recorder& recorder)
+    : index(worker_index),
+      process(GetWorkerArguments(options, index), options.recovery_timeout),
+      caller(index, process, recorder),
+      generator(Random(options.seed, index), first_write_id, options.call_timeout,
+                !options.uses_mounts()),
+      namespace_cycle(fmt::format("{}/worker-{}", options.directory, index), generator, caller,
+                      options.uses_mounts()) {}
+
+Workload::Workload(CheckOptions options, Recorder& recorder)
+    : options_(std::move(options)), recorder_(recorder), next_write_id_(DrawFirstWriteId()) {
+  for (std::size_t index = 0; index < options_.shared_file_count + options_.worker_count; ++index) {
+    const char* name = index < options_.shared_file_count ? "shared" : "private";
+    files_.emplace_back(fmt::format("{}/{}-{}", options_.directory, name, index), index,
+                        options_.file_size, options_.uses_mounts());
+  }
+  for (std::size_t index = 0; index < options_.worker_count; ++index) {
+    workers_.emplace_back(options_, index, next_write_id_ += kWriteIdsPerWorker, recorder_);
+  }
+}
+
+Status Workload::CreateFiles() {
+  Outcome outcome;
+  RunWithoutFaults(1, [&](Worker& worker, std::size_t) {
+    outcome = worker.process.Execute(
+        worker.generator.CreateCall(CallKind::kMakeDirectory, options_.directory));
+  });
+  if (!outcome.ok()) {
+    return MakeError(outcome.error_code, "cannot create the directory {}: {}", options_.directory,
+                     outcome.error_message);
+  }
+  RunWithoutFaults(files_.size(), [&](Worker& worker, std::size_t index) {
+    Call call = worker.generator.CreateCall(CallKind::kCreate, files_[index].path);
+    call.stripe_size = files_[index].stripe_size;
+    call.stripe_count = files_[index].stripe_count;
+    worker.caller.MakeCall(call);
+  });
+  return {};
+}
+
+void Workload::StartCalls() {
+  for (Worker& worker : workers_) {
+    threads_.emplace_back(
+        [this, &worker](const std::stop_token& stop) { MakeRandomCalls(worker, stop); });
+  }
+}
+
+void Workload::SignalWorker(std::size_t worker_index, int signal) {
+  workers_.at(worker_index).process.SendSignal(signal);
+}
+
+void Workload::StopCalls() {
+  for (std::jthread& thread : threads_) thread.request_stop();
+  threads_.clear();
+}
+
+void Workload::CheckRecovery() {
+  CheckQueries(ListExpectedQueries());
+  RunWithoutFaults(files_.size(), [&](Worker& worker, std::size_t index) {
+    CheckedFile& file = files_[index];
+    const Range range{1, file.regions[0].size / 8};
+    for (const CallKind kind : {CallKind::kWrite, CallKind::kRead}) {
+      worker.caller.MakeFileCall(worker.generator.CreateCall(kind, file.path, {range}),
+                                 file.history);
+    }
+  });
+}
+
+std::vector<ExpectedQuery> Workload::ListExpectedQueries() {
+  std::vector<ExpectedQuery> queries;
+  for (CheckedFile& file : files_) {
+    const auto add_query = [&](CallKind kind, const std::vector<Range>& ranges) {
+      queries.push_back({{.kind = kind, .path = file.path, .ranges = ranges},
+                         file.history.EndQuery(file.history.BeginQuery(), ranges)});
+    };
+    add_query(CallKind::kGetSize, {});
+    for (const Range& range : file.ListReadRanges()) add_query(CallKind::kRead, {range});
+  }
+  return queries;
+}
+
+void Workload::CheckQueries(std::vector<ExpectedQuery> queries) {
+  RunWithoutFaults(queries.size(), [&](Worker& worker, std::size_t index) {
+    auto& [call, expectation] = queries[index];
+    call.timeout_ms = options_.recovery_timeout / 1ms;
+    worker.caller.CheckQuery(call, worker.caller.MakeCall(call), expectation);
+  });
+}
+
+void Workload::RemoveFiles() {
+  std::vector<std::string> paths;
+  for (Worker& worker : workers_) {
+    std::ranges::move(worker.namespace_cycle.ListPaths(), std::back_inserter(paths));
+  }
+  for (const CheckedFile& file : files_) paths.push_back(file.path);
+  workers_.clear();
+  RunWithoutFaults(paths.size(), [&](Worker& worker, std::size_t index) {
+    worker.caller.MakeCall(worker.generator.CreateCall(CallKind::kUnlink, paths[index]), ENOENT);
+  });
+  // A create that timed out may have been applied since.
+  RunWithoutFaults(1, [&](Worker& worker, std::size_t) {
+    worker.caller.MakeCall(
+        worker.generator.CreateCall(CallKind::kRemoveDirectory, options_.directory), ENOTEMPTY);
+  });
+}
+
+void Workload::MakeRandomCalls(Worker& worker, const std::stop_token& stop) {
+  Random& random = worker.generator.random();
+  while (!stop.stop_requested()) {
+    if (random.DrawPercent(4)) {
+      worker.namespace_cycle.RunStep();
+    } else {
+      CheckedFile& file = random.DrawPercent(20)
+                              ? files_[options_.shared_file_count + worker.index]
+                              : files_[random.DrawLogUniform(1, options_.shared_file_count) - 1];
+      worker.caller.MakeFileCall(worker.generator.DrawFileCall(file), file.history);
+    }
+    std::this_thread::sleep_for(options_.call_interval);
+  }
+}
+
+void Workload::RunWithoutFaults(std::size_t count,
+                                const std::function<void(Worker&, std::size_t)>& visit) {
+  CheckOptions options = options_;
+  options.call_timeout = options.recovery_timeout;
+  std::atomic<std::size_t> next_index = 0;
+  std::vector<std::jthread> threads;
+  for (std::size_t index = 0; index < std::min<std::size_t>(count, options.worker_count); ++index) {
+    threads.emplace_back([&, index, first_write_id = next_write_id_ += kWriteIdsPerWorker] {
+      Worker worker(options, index, first_write_id, recorder_);
+      worker.caller.set_requires_success(true);
+      for (std::size_t item = next_index++; item < count; item = next_index++) visit(worker, item);
+    });
+  }
+}
+
+}  // namespace stripeflow::check

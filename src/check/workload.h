@@ -1,0 +1,69 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <stop_token>
+#include <thread>
+#include <vector>
+
+#include "check/call_generator.h"
+#include "check/check_options.h"
+#include "check/checked_caller.h"
+#include "check/namespace_cycle.h"
+#include "check/worker_process.h"
+
+namespace stripeflow::check {
+
+// A read or size query with the results that it may have once no mutation is in progress.
+struct ExpectedQuery {
+  Call call;
+  Expectation expectation;
+  SF_FIELDS(call, expectation)
+};
+
+// The worker processes and files of one check. Each worker has a thread that draws its calls and
+// checks their results. The methods are listed in the order of their use.
+class Workload {
+ public:
+  Workload(CheckOptions options, Recorder& recorder);
+
+  // Fails if the directory exists, so that no file of another user is modified.
+  Status CreateFiles();
+  void StartCalls();
+  void SignalWorker(std::size_t worker_index, int signal);
+  // Waits for the calls in progress.
+  void StopCalls();
+  // Reads all files, overwrites part of each and reads that. Every call must succeed.
+  void CheckRecovery();
+  // The queries that cover all files.
+  std::vector<ExpectedQuery> ListExpectedQueries();
+  void CheckQueries(std::vector<ExpectedQuery> queries);
+  void RemoveFiles();
+
+ private:
+  struct Worker {
+    Worker(const CheckOptions& options, std::size_t worker_index, WriteId first_write_id,
+           Recorder& recorder);
+
+    const std::size_t index;
+    WorkerProcess process;
+    CheckedCaller caller;
+    CallGenerator generator;
+    NamespaceCycle namespace_cycle;
+  };
+
+  void MakeRandomCalls(Worker& worker, const std::stop_token& stop);
+  // Calls `visit` for each index below `count`, on new worker processes whose calls have the
+  // recovery timeout and must succeed.
+  void RunWithoutFaults(std::size_t count, const std::function<void(Worker&, std::size_t)>& visit);
+
+  const CheckOptions options_;
+  Recorder& recorder_;
+  WriteId next_write_id_;
+  // The shared files by descending popularity, then one private file for each worker.
+  std::deque<CheckedFile> files_;
+  std::deque<Worker> workers_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace stripeflow::check

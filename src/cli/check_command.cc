@@ -1,0 +1,181 @@
+#include <csignal>
+#include <filesystem>
+#include <nlohmann/json.hpp>
+
+#include "check/saved_queries.h"
+#include "check/workload.h"
+#include "cli/command.h"
+#include "cli/output.h"
+#include "cli/signals.h"
+#include "config/client_config.h"
+#include "config/units.h"
+
+namespace stripeflow::check {
+namespace {
+
+using Counts = std::map<std::string, std::uint64_t>;
+
+std::uint64_t SumCounts(const Counts& counts) {
+  std::uint64_t sum = 0;
+  for (const auto& entry : counts) sum += entry.second;
+  return sum;
+}
+
+std::string FormatCounts(const Counts& counts) {
+  std::vector<std::string> parts;
+  for (const auto& [name, count] : counts) parts.push_back(fmt::format("{} {}", name, count));
+  if (parts.empty()) return "0";
+  return fmt::format("{} ({})", SumCounts(counts), fmt::join(parts, ", "));
+}
+
+void PrintReport(const Report& report, bool is_json) {
+  for (const std::string& violation : report.violations) PrintMessage("violation: " + violation);
+  if (is_json) {
+    PrintJson({{"operation_count", SumCounts(report.call_counts)},
+               {"error_count", SumCounts(report.error_counts)},
+               {"fault_count", SumCounts(report.fault_counts)},
+               {"violation_count", report.violation_count},
+               {"written_bytes", report.written_byte_count},
+               {"checked_bytes", report.checked_byte_count},
+               {"operations", report.call_counts},
+               {"errors", report.error_counts},
+               {"faults", report.fault_counts},
+               {"violations", report.violations}});
+    return;
+  }
+  fmt::print("operations: {}\nerrors:     {}\nfaults:     {}\n", FormatCounts(report.call_counts),
+             FormatCounts(report.error_counts), FormatCounts(report.fault_counts));
+  fmt::print("written:    {}\nchecked:    {}\nviolations: {}\n",
+             FormatSize(report.written_byte_count), FormatSize(report.checked_byte_count),
+             report.violation_count);
+}
+
+class CheckCommand final : public Command {
+ public:
+  void DefineOptions(OptionSet& options) override {
+    AddClientConfigOption(options, options_.config_path);
+    options.AddPathList(
+        "mounts", options_.mount_paths,
+        "Make POSIX calls on these mounts of one cluster, instead of library calls");
+    options.AddString("directory", options_.directory,
+                      "New directory in the cluster for the files; default: /check-RANDOM");
+    options.AddDuration("duration", options_.duration, "Time during which random calls are made");
+    options.AddInteger("processes", options_.worker_count, "Worker processes", 1, 1000);
+    options.AddInteger("shared-files", options_.shared_file_count, "Files that all workers use", 1,
+                       1000);
+    options.AddSize("file-size", options_.file_size, "Size of the dense part of each file",
+                    64 * kKiB, 1024 * kMiB);
+    options.AddInteger("seed", options_.seed, "Seed of the calls and faults");
+    options.AddDuration("call-interval", options_.call_interval,
+                        "Delay between a worker's calls, to limit the load");
+    options.AddDuration("timeout", options_.call_timeout, "Timeout of most library calls", 1ms);
+    options.AddDuration("recovery-timeout", options_.recovery_timeout,
+                        "Timeout of the first and last calls, which must succeed", 1ms);
+    options.AddPath("history", history_path_, "New file that gets one line for each call");
+    options.AddFlag("keep", keeps_files_, "Keep the files, with their expected contents");
+    options.AddFlag("verify", only_verifies_, "Only read the --directory that --keep left");
+    AddJsonOption(options, is_json_);
+  }
+
+  Status Run(const OptionSet& /*options*/) override {
+    SF_RETURN_IF_ERROR(ResolveOptions());
+    if (!history_path_.empty()) SF_RETURN_IF_ERROR(recorder_.OpenHistory(history_path_));
+    const Status status = only_verifies_ ? VerifyFiles() : RunWorkload();
+    const Report report = recorder_.GetReport();
+    if (status.ok() || !report.call_counts.empty()) PrintReport(report, is_json_);
+    if (!status.ok() || report.violation_count == 0) return status;
+    return MakeError(EIO, "violation_count={}; the files remain in {}", report.violation_count,
+                     options_.directory);
+  }
+
+ private:
+  Status ResolveOptions() {
+    if (only_verifies_ && options_.directory.empty()) return {EINVAL, "--verify needs --directory"};
+    if (options_.directory.empty()) {
+      options_.directory = fmt::format("/check-{:08x}", std::random_device{}());
+    }
+    if (options_.directory.starts_with("sf:")) options_.directory.erase(0, 3);
+    if (!options_.directory.starts_with('/')) options_.directory.insert(0, 1, '/');
+    options_.executable = std::filesystem::read_symlink("/proc/self/exe");
+    if (options_.uses_mounts() && !keeps_files_ && !only_verifies_) return {};
+    SF_ASSIGN_OR_RETURN(options_.config_path, FindClientConfig(options_.config_path));
+    return LoadClientConfig(options_.config_path).status();
+  }
+
+  Status VerifyFiles() {
+    SF_ASSIGN_OR_RETURN(std::vector<ExpectedQuery> queries, LoadQueries(options_));
+    Workload(options_, recorder_).CheckQueries(std::move(queries));
+    return {};
+  }
+
+  Status RunWorkload() {
+    Workload workload(options_, recorder_);
+    SF_RETURN_IF_ERROR(workload.CreateFiles());
+    CatchTerminationSignals();
+    const auto end_time = std::chrono::steady_clock::now() + options_.duration;
+    const auto is_finished = [&] {
+      return IsTerminationRequested() || std::chrono::steady_clock::now() >= end_time ||
+             HasViolation();
+    };
+    workload.StartCalls();
+    while (!is_finished()) std::this_thread::sleep_for(50ms);
+    workload.StopCalls();
+    workload.CheckRecovery();
+    if (keeps_files_) return SaveQueries(options_, workload.ListExpectedQueries());
+    if (!HasViolation()) workload.RemoveFiles();
+    return {};
+  }
+
+  bool HasViolation() const { return recorder_.GetReport().violation_count != 0; }
+
+  CheckOptions options_;
+  std::string history_path_;
+  bool keeps_files_ = false;
+  bool only_verifies_ = false;
+  bool is_json_ = false;
+  Recorder recorder_;
+};
+
+class WorkerCommand final : public Command {
+ public:
+  void DefineOptions(OptionSet& options) override {
+    AddClientConfigOption(options, config_path_);
+    options.AddPath("mount", mount_path_, "Make POSIX calls on this mount");
+    options.AddDuration("timeout", timeout_, "Timeout of namespace calls", 1ms);
+  }
+
+  Status Run(const OptionSet& /*options*/) override {
+    // The terminal sends SIGINT to the whole process group. The parent ends the check.
+    std::signal(SIGINT, SIG_IGN);
+    std::signal(SIGTERM, SIG_IGN);
+    return ServeCalls(*(mount_path_.empty() ? CreateLibraryExecutor(config_path_, timeout_)
+                                            : CreatePosixExecutor(mount_path_)));
+  }
+
+ private:
+  std::string config_path_;
+  std::string mount_path_;
+  Duration timeout_ = 1min;
+};
+
+const CommandRegistration<CheckCommand> kRegistration({
+    .name = "check",
+    .summary = "Check every byte and size of a random workload against the guarantees",
+    .details = "Worker processes make random calls on new files, and each result is compared with "
+               "the calls that preceded or overlapped it. Timeouts are allowed until --duration "
+               "has passed; then all files are read, and every call must succeed. The first "
+               "violation ends the random calls, and the exit status is 1.",
+    .examples = {"stripeflow check --duration 5min --json",
+                 "stripeflow check --mounts /mnt/first,/mnt/second",
+                 "stripeflow check --directory /host7 --keep",
+                 "stripeflow check --directory /host7 --verify"},
+});
+
+const CommandRegistration<WorkerCommand> kWorkerRegistration({
+    .name = "check worker",
+    .summary = "Run one worker process of \"check\", which starts it",
+    .examples = {"stripeflow check worker --config client.toml"},
+});
+
+}  // namespace
+}  // namespace stripeflow::check
