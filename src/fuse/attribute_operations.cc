@@ -47,6 +47,20 @@ Task<Result<std::uint64_t>> QuerySizeHint(Shard& shard, FileNode& node) {
   return node.QuerySize(shard.loop().Now() + kSizeHintTimeout);
 }
 
+Task<Result<FileInfo>> ResolveName(Shard& shard, PathReference path) {
+  NameHints& hints = shard.name_hints();
+  if (const std::optional<FileId> id = hints.Find(path.base, path.path)) {
+    Result<FileInfo> info = co_await shard.link().LookUpFile(*id);
+    if (info.ok() && info->parent == path.base && info->name == path.path) co_return info;
+    if (!info.ok() && info.status().code() != ESTALE) co_return info;
+    hints.Remove(path.base, path.path);
+  }
+  const LookupRequest lookup{.path = path};
+  Result<FileInfo> info = co_await shard.link().CallMeta(lookup);
+  if (info.ok()) hints.Add(path.base, path.path, info->id);
+  co_return info;
+}
+
 Task<Status> ReplyRegularEntry(Shard& shard, Request& request, FileInfo info) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
   const Result<std::uint64_t> size = co_await QuerySizeHint(shard, *node);
@@ -54,19 +68,16 @@ Task<Status> ReplyRegularEntry(Shard& shard, Request& request, FileInfo info) {
   const fuse_entry_param entry = MakeEntry(info, size.ok() ? *size : node->last_known_size);
   request.Reply(fuse_reply_entry, &entry);
   node->last_lookup.reset();
-  if (size.ok() && request.caller().pid != 0) {
-    node->last_lookup = LookupResult{std::move(info), *size, request.caller().pid,
-                                     shard.loop().Now() + kLookupResultLifetime};
-  }
+  // While the file is not open here, a thread reaches it only through a path. So its next getattr
+  // belongs to this system call, or follows a newer lookup.
+  if (size.ok() && node->open_count == 0) SaveLookupResult(shard, request, *node, info, *size);
   co_return Status();
 }
 
-// While the file is not open here, a thread reaches it only through a path. So its getattr belongs
-// to the same system call as its latest lookup, whose result is as fresh as that call needs.
 bool ReplyFromLookup(Shard& shard, Request& request, FileNode& node) {
   if (!node.last_lookup || node.last_lookup->thread_id != request.caller().pid) return false;
   const LookupResult lookup = *std::exchange(node.last_lookup, std::nullopt);
-  if (node.open_count != 0 || shard.loop().Now() >= lookup.expiry) return false;
+  if (node.open_count != lookup.open_count || shard.loop().Now() >= lookup.expiry) return false;
   ReplyAttributes(request, lookup.info, lookup.size);
   return true;
 }
@@ -151,9 +162,16 @@ fuse_entry_param MakeEntry(const FileInfo& info, std::uint64_t size) {
   return entry;
 }
 
+void SaveLookupResult(Shard& shard, const Request& request, FileNode& node, const FileInfo& info,
+                      std::uint64_t size) {
+  const pid_t thread_id = request.caller().pid;
+  if (thread_id == 0) return;
+  node.last_lookup = {info, size, thread_id, node.open_count,
+                      shard.loop().Now() + kLookupResultLifetime};
+}
+
 Task<Status> LookUp(Shard& shard, Request& request, PathReference path) {
-  const LookupRequest lookup{.path = std::move(path)};
-  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().CallMeta(lookup));
+  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await ResolveName(shard, path));
   if (info.type == FileType::kRegular) {
     shard.mount().GetShard(info.id).Submit(std::move(request), ReplyRegularEntry, info);
   } else {

@@ -10,6 +10,9 @@ namespace stripeflow::mount {
 // Returns the file type bits of st_mode.
 mode_t ToTypeBits(FileType type);
 fuse_entry_param MakeEntry(const FileInfo& info, std::uint64_t size);
+// Lets the caller's next getattr use this result, which must then be part of the same system call.
+void SaveLookupResult(Shard& shard, const Request& request, FileNode& node, const FileInfo& info,
+                      std::uint64_t size);
 
 Task<Status> LookUp(Shard& shard, Request& request, PathReference path);
 Task<Status> GetAttributes(Shard& shard, Request& request, FileId id);

@@ -21,11 +21,13 @@ struct Orphan {
   SessionPin pin;
 };
 
-// What a lookup found, kept for the getattr request that follows in the same system call.
+// What a lookup or create returned, kept for the getattr request that follows in the same system
+// call.
 struct LookupResult {
   FileInfo info;
   std::uint64_t size = 0;
   pid_t thread_id = 0;
+  std::size_t open_count = 0;
   TimePoint expiry;
 };
 

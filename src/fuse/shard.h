@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "fuse/file_table.h"
+#include "fuse/name_hints.h"
 #include "fuse/request.h"
 #include "fuse/space_monitor.h"
 #include "net/epoll_loop.h"
@@ -52,6 +53,7 @@ class Shard {
   EventLoop& loop() { return *loop_; }
   ClusterLink& link() { return link_; }
   FileTable& files() { return files_; }
+  NameHints& name_hints() { return name_hints_; }
   SpaceMonitor& space_monitor() { return space_monitor_; }
 
  private:
@@ -71,6 +73,7 @@ class Shard {
   std::unique_ptr<Network> network_;
   ClusterLink link_;
   FileTable files_;
+  NameHints name_hints_;
   SpaceMonitor space_monitor_;
   bool is_stopping_ = false;
   TaskScope periodic_tasks_;
