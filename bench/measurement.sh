@@ -131,7 +131,8 @@ is_selected() { [[ $1 =~ ${FILTER:-.} ]]; }
 
 # Arguments: LABEL JSON...
 record_result() {
-  jq --compact-output --slurp --arg name "$1" '{$name} + add' <<<"$raw_rates ${*:2}" |
+  jq --compact-output --slurp --arg name "$1" '{$name} + (map(del(.[] | nulls)) | add)' \
+    <<<"$raw_rates ${*:2}" |
     tee --append "$results_path" |
     jq --raw-output '"\(.name): write \(.write_mib_per_s | round), read \(.read_mib_per_s | round) MiB/s"'
 }
