@@ -115,7 +115,7 @@ void LogDevice::ReportStatistics(StoreStatistics& statistics) const {
   statistics.flush_count = flush_count_;
   statistics.flush_time = flush_time_;
   statistics.write_busy_time = GetWriteBusyTime();
-  statistics.read_busy_time = GetReadBusyTime();
+  statistics.read_busy_time = read_timer_.GetTotal(loop_.Now());
 }
 
 }  // namespace stripeflow

@@ -39,7 +39,6 @@ class LogDevice {
   Task<Status> WaitForFlush(Duration max_delay);
 
   Duration GetWriteBusyTime() const { return write_timer_.GetTotal(loop_.Now()); }
-  Duration GetReadBusyTime() const { return read_timer_.GetTotal(loop_.Now()); }
   // Fills in the byte counts, the flush count and the times.
   void ReportStatistics(StoreStatistics& statistics) const;
 

@@ -279,7 +279,7 @@ LogReader::Range LogReader::ExtendRead(const DataAddress& address, Range gap,
   }
 
   const std::uint32_t min_size =
-      std::min(policy_.min_read_size(), RoundDownToBlock(size_limit / 2));
+      std::min(policy_.GetMinReadSize(), RoundDownToBlock(size_limit / 2));
   // Parity is rarely read, so it is skipped unless that would leave only short reads.
   if (address.neighbours_end - address.neighbours_begin >= min_size / 2) {
     limits.begin = std::max(limits.begin, RoundDownToBlock(address.neighbours_begin));
@@ -318,7 +318,7 @@ void LogReader::StartRead(const DataAddress& address, Range range, std::uint32_t
                [this, size, slots = std::move(slots)](const Status& status) {
                  --read_count_;
                  reading_size_ -= size;
-                 policy_.RecordDiskRead(size, loop_.Now(), device_.GetReadBusyTime());
+                 policy_.RecordDiskRead(size, loop_.Now());
                  for (Slot* slot : slots) cache_->FinishLoading(*slot, status);
                  Schedule();
                });

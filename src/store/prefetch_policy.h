@@ -6,44 +6,50 @@
 
 namespace stripeflow {
 
-// Chooses the size to which a short read of the log is extended.
-//
-// It prefetches generously while readers use what is prefetched. Once they do not, it stops. If the
-// disk is then saturated below its peak byte rate, it is limited by operations, and prefetching
-// resumes up to the size that costs no time: bandwidth / IOPS. See journal/read-prefetch.md.
+// Decides whether short reads of the log are extended, by comparing the useful byte rate with and
+// without prefetching. It starts without, and tries the other mode at growing intervals, so a disk
+// that is limited by bandwidth wastes almost nothing. See journal/read-prefetch.md.
 class PrefetchPolicy {
  public:
   PrefetchPolicy();
 
-  // 0 disables prefetching.
-  std::uint32_t min_read_size() const { return min_read_size_; }
+  // The size to which a read is extended; 0 while prefetching is off.
+  std::uint32_t GetMinReadSize() const;
 
-  // Call on completion. `busy_time` is the total time so far with a read in progress.
-  void RecordDiskRead(std::uint64_t size, TimePoint now, Duration busy_time);
+  // Call on completion.
+  void RecordDiskRead(std::uint64_t size, TimePoint now);
   // For bytes that a reader asks for the first time since they were loaded.
   void RecordDelivery(std::uint64_t size) { sample_.delivered_size += size; }
 
  private:
   struct Sample {
     TimePoint start_time;
-    Duration start_busy_time{};
     std::uint64_t read_count = 0;
     std::uint64_t loaded_size = 0;
     std::uint64_t delivered_size = 0;
   };
+  // In bytes per second.
+  struct Rates {
+    double loaded = 0;
+    double useful = 0;
+    bool has_waste = false;
+  };
 
-  void FinishSample(const Sample& sample, Duration elapsed, Duration busy_time);
-  void StopIfUnused(double used_fraction);
+  void ContinueMode(const Rates& rates);
+  void ContinueTrial(const Rates& rates);
+  void EndTrial(bool has_won, const Rates& rates);
 
-  std::uint32_t min_read_size_;
+  bool is_prefetching_ = false;
   Sample sample_;
-  double previous_byte_rate_ = 0;
-  double peak_byte_rate_ = 0;
-  bool was_poorly_used_ = false;
-  // The samples until the next trial of generous prefetching; 0 during a trial.
-  std::uint32_t remaining_sample_count_ = 0;
-  // Doubles with each failed trial, so that trials cost less and less.
+  // The useful rates of the last two samples outside a trial.
+  double latest_rate_ = 0;
+  double earlier_rate_ = 0;
+  // The useful rate of the mode that the last trial chose.
+  double chosen_rate_ = 0;
+  // In samples. `trial_length_` is 0 outside a trial.
+  std::uint32_t trial_length_ = 0;
   std::uint32_t trial_interval_;
+  std::uint32_t mode_length_ = 0;
 };
 
 }  // namespace stripeflow

@@ -57,33 +57,43 @@ TEST_F(CommitPacerTest, CommitsShrinkWhenTheDiskSlowsDown) {
   EXPECT_LT(pacer_.GetMaxCommitSize(), 2 * kMiB);
 }
 
-// Reads 64 KiB records for a minute from a disk of 100 MiB/s, on which an operation takes at least
-// `operation_time`. Returns the mean size of a read.
-double MeasureReadSize(Duration operation_time, bool is_prefetch_used) {
-  constexpr std::size_t kRecordSize = 64 * kKiB;
-  PrefetchPolicy policy;
-  double total_size = 0;
-  int read_count = 0;
-  for (Duration busy_time{}; busy_time < 1min; ++read_count) {
-    const std::size_t size = std::max<std::size_t>(kRecordSize, policy.min_read_size());
-    busy_time += std::max<Duration>(operation_time, Duration(10ms) * size / kMiB);
-    policy.RecordDiskRead(size, TimePoint(busy_time), busy_time);
-    policy.RecordDelivery(is_prefetch_used ? size : kRecordSize);
-    total_size += static_cast<double>(size);
+class PrefetchPolicyTest : public testing::Test {
+ protected:
+  static constexpr std::size_t kRecordSize = 64 * kKiB;
+
+  // Reads records for `duration` from a disk of 100 MiB/s, on which an operation takes at least
+  // `operation_time`. Returns the delivered MiB/s.
+  double MeasureRate(Duration duration, Duration operation_time, double used_fraction) {
+    double delivered_size = 0;
+    for (const TimePoint end = now_ + duration; now_ < end;) {
+      const std::size_t size = std::max<std::size_t>(kRecordSize, policy_.GetMinReadSize());
+      now_ += std::max<Duration>(operation_time, Duration(10ms) * size / kMiB);
+      policy_.RecordDiskRead(size, now_);
+      const double used_size = kRecordSize + used_fraction * (size - kRecordSize);
+      policy_.RecordDelivery(static_cast<std::uint64_t>(used_size));
+      delivered_size += used_size;
+    }
+    return delivered_size / kMiB / (duration / 1s);
   }
-  return total_size / read_count;
+
+  PrefetchPolicy policy_;
+  TimePoint now_{1000s};
+};
+
+TEST_F(PrefetchPolicyTest, PrefetchesWhereOperationsAreScarce) {
+  EXPECT_GT(MeasureRate(1min, 2500us, 1), 99);
+  EXPECT_GT(MeasureRate(1min, 2500us, 0.5), 54);
 }
 
-TEST(PrefetchPolicyTest, KeepsLargeReadsWhileTheyAreUsed) {
-  EXPECT_EQ(MeasureReadSize(100us, true), 512 * kKiB);
+TEST_F(PrefetchPolicyTest, WastesLittleWhereBandwidthIsScarce) {
+  EXPECT_GT(MeasureRate(1min, 100us, 0), 98);
+  EXPECT_GT(MeasureRate(1min, 100us, 0.85), 99);
 }
 
-TEST(PrefetchPolicyTest, StopsUnusedPrefetchThatCostsBandwidth) {
-  EXPECT_LT(MeasureReadSize(100us, false), 66 * kKiB);
-}
-
-TEST(PrefetchPolicyTest, KeepsUnusedPrefetchThatIsFree) {
-  EXPECT_NEAR(MeasureReadSize(2500us, false), 300 * kKiB, 50 * kKiB);
+TEST_F(PrefetchPolicyTest, FollowsAChangeOfTheWorkload) {
+  EXPECT_GT(MeasureRate(1min, 2500us, 1), 99);
+  EXPECT_GT(MeasureRate(10s, 2500us, 0), 22);
+  EXPECT_GT(MeasureRate(5min, 2500us, 1), 90);
 }
 
 }  // namespace
