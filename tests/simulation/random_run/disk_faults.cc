@@ -9,6 +9,18 @@ namespace stripeflow::simulation {
 using simulator::DriveContents;
 using simulator::DriveOptions;
 
+namespace {
+
+// Whether `server` has committed a batch that `snapshot` lacks: it has more writes than can be in
+// progress or belong to the superblock.
+bool IsAheadOf(ServerNode& server, const DriveContents& snapshot) {
+  constexpr std::uint64_t kMinWriteCount = 20;
+  return server.drive().contents().log.last_write_id() >
+         snapshot.log.last_write_id() + kMinWriteCount;
+}
+
+}  // namespace
+
 Task<> FaultInjector::SlowDisk() {
   ServerNode& server = ChooseServer();
   DriveOptions& options = server.drive().options();
@@ -69,6 +81,20 @@ Task<> FaultInjector::WipeDisk() {
   server.Start();
 }
 
+bool FaultInjector::IsDamageRepairable() const {
+  return plan_.cluster.redundancy == Redundancy::kParity &&
+         plan_.damage != Damage::kBeyondRedundancy;
+}
+
+// Beyond the redundancy, only etcd can reveal that a disk lacks its latest records, and only those
+// before the position that the server has published. A lease shows that it has done so.
+Task<bool> FaultInjector::WaitUntilPositionIsPublished(ServerNode& server) {
+  if (IsDamageRepairable()) co_return true;
+  if (server.GetStatus().state != ServerState::kHealthy) co_return false;
+  co_await SleepFor(loop_, plan_.cluster.lease_duration + 1s);
+  co_return server.GetStatus().state == ServerState::kHealthy;
+}
+
 Task<> FaultInjector::RollBackDisk() {
   ServerNode& server = ChooseServer();
   co_await WaitForDiskWrite(server);
@@ -76,10 +102,10 @@ Task<> FaultInjector::RollBackDisk() {
   DriveContents snapshot = server.drive().contents();
   co_await SleepFor(loop_, random_.GenerateSkewed(5ms, plan_.duration));
   const Reservation reservation = Reserve(server);
-  if (!reservation || cluster_.servers()[server.id()].get() != &server ||
-      !BeginDiskLoss(server.id())) {
-    co_return;
-  }
+  if (!reservation || cluster_.servers()[server.id()].get() != &server) co_return;
+  if (plan_.damage == Damage::kBeyondRedundancy && !IsAheadOf(server, snapshot)) co_return;
+  const bool is_detectable = co_await WaitUntilPositionIsPublished(server);
+  if (!is_detectable || !BeginDiskLoss(server.id())) co_return;
   if (random_.Draw(0.5)) server.CutPower();
   server.ReplaceDrive(std::move(snapshot));
   co_await WaitForFaultEnd();
@@ -111,22 +137,17 @@ Task<> FaultInjector::ReplaceServer() {
   for (const auto& meta : cluster_.metas()) fabric_.Heal(old_server.host(), meta->host());
 }
 
-// Without parity, damage to the last batch before a crash cannot be told from a torn write. So the
-// bits are flipped in blocks that were durable a moment earlier, on a server that kept running.
 Task<> FaultInjector::FlipBits() {
   ServerNode& server = *cluster_.servers()[flipping_server_];
   const Reservation reservation = Reserve(server);
   if (!reservation) co_return;
   simulator::BlockDevice& log = server.drive().contents().log;
   const simulator::BlockDevice earlier_log = log;
-  const bool has_parity = plan_.cluster.redundancy == Redundancy::kParity;
-  if (!has_parity) {
-    co_await SleepFor(loop_, 3s);
-    if (server.GetStatus().state != ServerState::kHealthy) co_return;
-  }
+  const bool is_detectable = co_await WaitUntilPositionIsPublished(server);
+  if (!is_detectable) co_return;
   Allowances& allowances = cluster_.history.allowances();
   allowances.is_disk_damaged = allowances.has_flipped_bits = true;
-  allowances.has_lost_data |= !has_parity;
+  allowances.has_lost_data |= !IsDamageRepairable();
   spdlog::info("{}: flipped bits", server.host());
   for (std::uint64_t count = random_.GenerateSkewed(1, 30); count > 0; --count) {
     log.FlipRandomBit(earlier_log, random_);

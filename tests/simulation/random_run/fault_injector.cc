@@ -45,9 +45,10 @@ void FaultInjector::ChooseFaultKinds() {
   } else if (plan_.damage != Damage::kNone) {
     kinds_.push_back({"wipe_disk", &FaultInjector::WipeDisk});
     kinds_.push_back({"replace_server", &FaultInjector::ReplaceServer});
-  }
-  if (plan_.damage == Damage::kDiskLoss) {
     kinds_.insert(kinds_.end(), 2, {"roll_back_disk", &FaultInjector::RollBackDisk});
+  }
+  if (plan_.damage == Damage::kBeyondRedundancy && random_.Draw(0.5)) {
+    kinds_.push_back({"flip_bits", &FaultInjector::FlipBits});
   }
 }
 

@@ -32,6 +32,8 @@ class FaultInjector {
   void ChooseFaultKinds();
   Task<> InjectFaults();
   Task<> SuperviseServers();
+  bool IsDamageRepairable() const;
+  Task<bool> WaitUntilPositionIsPublished(ServerNode& server);
   Task<> WatchRepairs();
   void HandleServerExit(ServerNode& server);
   bool IsPredecessorRunning(ServerId id) const;

@@ -52,7 +52,7 @@ void GenerateWorkload(Random& random, RunPlan& plan) {
 
 Damage GenerateDamage(Random& random, Redundancy redundancy) {
   if (random.Draw(0.1)) return Damage::kBitFlips;
-  if (random.Draw(0.08)) return Damage::kBeyondRedundancy;
+  if (random.Draw(0.15)) return Damage::kBeyondRedundancy;
   return redundancy == Redundancy::kParity && random.Draw(0.55) ? Damage::kDiskLoss : Damage::kNone;
 }
 

@@ -12,7 +12,7 @@ enum class Damage : std::uint8_t {
   kNone,
   kDiskLoss,          // One disk at a time is wiped, rolled back or replaced. Needs parity.
   kBitFlips,          // On one server.
-  kBeyondRedundancy,  // Any disks are wiped at any time.
+  kBeyondRedundancy,  // Any disks are lost at any time, and one has flipped bits.
 };
 
 // The parameters of one random run. Each run gets its own, since runs with few kinds of calls and
