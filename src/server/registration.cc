@@ -47,19 +47,21 @@ Task<Result<StoreIdentity>> PrepareDisk(EventLoop& loop, Store& store, std::uint
 Task<Result<RegisterReply>> TakeIncarnation(MetaClient& meta, const RegisterRequest& request,
                                             Duration lease_duration) {
   EventLoop& loop = meta.loop();
-  std::optional<TimePoint> lease_deadline;
+  // Refusals are counted, not timed: one call may wait long for the metadata service, and a delayed
+  // heartbeat of a dead process looks like a renewal once.
+  const std::int64_t max_refusal_count = 3 * lease_duration / kRetryDelay;
+  std::int64_t refusal_count = 0;
   while (true) {
     Result<RegisterReply> reply = co_await meta.Register(request, loop.Now() + kCallTimeout);
     const int code = reply.status().code();
     if (code == ETIMEDOUT) {
       // Without etcd, the earlier process's lease does not expire either.
-      lease_deadline.reset();
-    } else if (code != EADDRINUSE || (lease_deadline && loop.Now() >= *lease_deadline)) {
+      refusal_count = 0;
+    } else if (code != EADDRINUSE || ++refusal_count > max_refusal_count) {
       co_return reply;
     }
-    if (!lease_deadline) {
+    if (refusal_count <= 1) {
       spdlog::info("server {}: waiting to register: {}", request.server, reply.status().message());
-      lease_deadline = loop.Now() + 3 * lease_duration;
     }
     co_await SleepFor(loop, kRetryDelay);
   }
