@@ -108,6 +108,11 @@ Task<Result<ByteVector>> FragmentRecovery::FetchData(FileId file, const Fragment
     MergeError(error, data.status());
     if (!IsLossError(error)) break;
   }
+  if (entry.fragment.tag != 0 && IsLossError(error)) {
+    Result<ByteVector> data = co_await RepeatTrim(file, entry.fragment, priority);
+    if (data.ok()) co_return data;
+    MergeError(error, data.status());
+  }
   if (is_remote && error.code() == ENOENT) {
     // Whatever the outcome, the caller starts again from the index.
     const Status revoked = co_await revoker_.Revoke(file, *layout, entry);
@@ -145,6 +150,30 @@ Task<Result<ByteVector>> FragmentRecovery::Reconstruct(FileId file, const Layout
   while (!result && attempts.size() != 0) co_await attempt_ended.Wait();
   attempts.CancelAll();
   if (result) co_return std::move(*result);
+  co_return error;
+}
+
+Task<Result<ByteVector>> FragmentRecovery::RepeatTrim(FileId file, const Fragment& copy,
+                                                      IoPriority priority) {
+  SF_CO_ASSIGN_OR_RETURN(const RangeSnapshot snapshot,
+                         co_await context_.store.FindFragments(file, copy.home, copy.extents));
+  Status error = MakeError(ENOENT, "the trimmed copy has neither parity nor an original");
+  for (const StoredFragment& stored : snapshot.fragments) {
+    const Fragment& original = stored.entry.fragment;
+    if (original.version != copy.version || original.tag >= copy.tag) continue;
+    Result<SharedBytes> source =
+        co_await ReadFragmentData(context_.store, file, original.GetKey(), priority);
+    if (!source.ok()) {
+      Result<ByteVector> fetched = co_await FetchData(file, stored.entry, priority);
+      if (!fetched.ok()) {
+        MergeError(error, fetched.status());
+        continue;
+      }
+      source = ShareBytes(std::move(*fetched));
+    }
+    Result<ByteVector> data = CopyExtents(original, source->view, copy.extents);
+    if (data.ok() && CheckFragmentData(copy, *data).ok()) co_return data;
+  }
   co_return error;
 }
 

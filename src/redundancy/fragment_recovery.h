@@ -30,6 +30,8 @@ class FragmentRecovery {
   Task<Result<ByteVector>> FetchData(FileId file, const FragmentEntry& entry, IoPriority priority);
   Task<Result<ByteVector>> Reconstruct(FileId file, const Layout& layout, const Fragment& fragment,
                                        IoPriority priority);
+  // Cuts a trimmed copy from its original again. The original stays until the copy has parity.
+  Task<Result<ByteVector>> RepeatTrim(FileId file, const Fragment& copy, IoPriority priority);
   Task<Status> StoreData(FileId file, const FragmentEntry& entry, SharedBytes data,
                          IoPriority priority);
   // EAGAIN if the index no longer has `entry` in the same state.

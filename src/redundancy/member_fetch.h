@@ -29,4 +29,8 @@ Task<Status> FetchAndXorMembers(RedundancyContext& context, FileId file,
 Task<Result<SharedBytes>> ComputeParity(RedundancyContext& context, FileId file,
                                         const ParityGroup& group);
 
+// Returns the bytes of `extents` from the `data` of `fragment`.
+Result<ByteVector> CopyExtents(const Fragment& fragment, ByteView data,
+                               const std::vector<Extent>& extents);
+
 }  // namespace stripeflow

@@ -19,29 +19,6 @@ constexpr std::size_t kConcurrentBuildCount = 32;
 // An original is freed only after its trimmed copy has parity, so copies must not fill the disk.
 constexpr double kParityReserveFraction = 0.02;
 
-// Returns the bytes of `extents` from the `data` of `fragment`.
-Result<ByteVector> CopyExtents(const Fragment& fragment, ByteView data,
-                               const std::vector<Extent>& extents) {
-  ByteVector copy;
-  auto source = fragment.extents.begin();
-  std::uint64_t source_start = 0;  // In `data`.
-  for (const Extent& extent : extents) {
-    for (std::uint64_t offset = extent.offset; offset < extent.end();) {
-      while (source != fragment.extents.end() && source->end() <= offset) {
-        source_start += source++->size;
-      }
-      if (source == fragment.extents.end() || source->offset > offset) {
-        return MakeError(EINVAL, "offset={} is outside the fragment", offset);
-      }
-      const ByteView part = data.subspan(source_start + offset - source->offset,
-                                         std::min(extent.end(), source->end()) - offset);
-      copy.insert(copy.end(), part.begin(), part.end());
-      offset += part.size();
-    }
-  }
-  return copy;
-}
-
 }  // namespace
 
 PassService::PassService(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery)
