@@ -72,7 +72,9 @@ SegmentTable::SegmentTable(const StoreOptions& options, std::uint32_t segment_si
 }
 
 std::uint64_t SegmentTable::GetUsableSize() const {
-  return (std::max({max_count_, allocated_count(), kReservedCount}) - kReservedCount) *
+  // A quarantined segment cannot be cleaned, so its free space is unusable until all of it is dead.
+  const std::uint32_t unusable_count = kReservedCount + quarantined_count_;
+  return (std::max({max_count_, allocated_count(), unusable_count}) - unusable_count) *
          payload_size_;
 }
 
@@ -121,6 +123,7 @@ void SegmentTable::MarkDeadIfEmpty(std::uint32_t segment) {
   State& state = segments_[segment].state;
   if (segments_[segment].live_size != 0) return;
   if (state != State::kSealed && state != State::kQuarantined) return;
+  if (state == State::kQuarantined) --quarantined_count_;
   state = State::kDead;
   dead_.push_back(segment);
   ++dead_count_;
@@ -159,6 +162,7 @@ bool SegmentTable::Quarantine(const SegmentUsage& victim) {
   Segment& segment = segments_[victim.segment];
   if (segment.generation != victim.generation || segment.state != State::kSealed) return false;
   segment.state = State::kQuarantined;
+  ++quarantined_count_;
   return true;
 }
 

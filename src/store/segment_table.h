@@ -85,6 +85,7 @@ class SegmentTable {
   std::vector<std::uint32_t> dead_;
   // Includes the segments that were taken but not yet released.
   std::size_t dead_count_ = 0;
+  std::uint32_t quarantined_count_ = 0;
   std::uint64_t live_size_ = 0;
   LogCursor head_;
 };
