@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/event_loop.h"
+#include "cluster/local_layout.h"
 
 namespace stripeflow::check {
 
@@ -26,6 +27,17 @@ struct CheckOptions {
   Duration call_timeout = 3s;
   // The timeout of calls before the faults start and after they have stopped.
   Duration recovery_timeout = 5min;
+  bool keeps_files = false;
+
+  // If not empty, a cluster is created in this new directory, and the rest applies to it.
+  std::string cluster_path;
+  LocalLayout layout;
+  std::uint32_t mount_count = 0;
+  // Empty for all faults.
+  std::vector<std::string> fault_names;
+  // The mean time between two faults of one group.
+  Duration fault_interval = 4s;
+  std::uint64_t max_server_memory = 1024 * kMiB;
 
   bool uses_mounts() const { return !mount_paths.empty(); }
 };

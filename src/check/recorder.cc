@@ -57,6 +57,16 @@ void Recorder::RecordEvent(const std::string& text) {
   history_.flush();
 }
 
+void Recorder::RecordServerMemory(std::uint64_t size) {
+  const std::lock_guard lock(mutex_);
+  report_.peak_server_memory = std::max(report_.peak_server_memory, size);
+}
+
+bool Recorder::HasViolation() const {
+  const std::lock_guard lock(mutex_);
+  return report_.violation_count != 0;
+}
+
 Report Recorder::GetReport() const {
   const std::lock_guard lock(mutex_);
   return report_;

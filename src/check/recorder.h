@@ -17,6 +17,7 @@ struct Report {
   std::map<std::string, std::uint64_t> fault_counts;  // By kind.
   std::uint64_t written_byte_count = 0;
   std::uint64_t checked_byte_count = 0;
+  std::uint64_t peak_server_memory = 0;  // 0 if it was not measured.
   std::uint64_t violation_count = 0;
   std::vector<std::string> violations;  // The first ones.
 };
@@ -34,7 +35,9 @@ class Recorder {
   void RecordFault(const std::string& kind, const std::string& target);
   void RecordViolation(const std::string& explanation);
   void RecordEvent(const std::string& text);
+  void RecordServerMemory(std::uint64_t size);
 
+  bool HasViolation() const;
   Report GetReport() const;
 
  private:

@@ -1,11 +1,11 @@
 #include "check/worker_process.h"
 
 #include <poll.h>
-#include <spawn.h>
 #include <sys/socket.h>
-#include <sys/wait.h>
 
 #include <csignal>
+
+#include "check/child_process.h"
 
 namespace stripeflow::check {
 namespace {
@@ -76,21 +76,8 @@ Status WorkerProcess::Start() {
   }
   FileDescriptor own_socket(sockets[0]);
   const FileDescriptor child_socket(sockets[1]);
-  std::vector<char*> pointers;
-  pointers.reserve(arguments_.size() + 1);
-  for (const std::string& word : arguments_) pointers.push_back(const_cast<char*>(word.c_str()));
-  pointers.push_back(nullptr);
-
-  posix_spawn_file_actions_t actions;
-  ::posix_spawn_file_actions_init(&actions);
-  ::posix_spawn_file_actions_adddup2(&actions, child_socket.get(), STDIN_FILENO);
   const std::lock_guard lock(mutex_);
-  const int error = ::posix_spawn(&pid_, pointers[0], &actions, nullptr, pointers.data(), environ);
-  ::posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) {
-    pid_ = 0;
-    return MakeSystemError("cannot start " + arguments_[0], error);
-  }
+  SF_ASSIGN_OR_RETURN(pid_, SpawnProcess(arguments_, child_socket.get()));
   is_killed_ = false;
   socket_ = std::move(own_socket);
   return {};
@@ -114,8 +101,7 @@ Outcome WorkerProcess::Stop() {
   lock.unlock();
   socket_ = FileDescriptor();
   ::kill(pid, SIGKILL);
-  int status = 0;
-  TEMP_FAILURE_RETRY(::waitpid(pid, &status, 0));
+  const int status = WaitForProcess(pid);
   if (is_killed) return {kWorkerKilledError, "the worker was killed"};
   return {ECHILD, fmt::format("the worker exited with wait status {:#x}", status)};
 }

@@ -1,6 +1,7 @@
 #include "check/workload.h"
 
 #include <atomic>
+#include <csignal>
 
 #include "config/units.h"
 
@@ -80,6 +81,12 @@ void Workload::SignalWorker(std::size_t worker_index, int signal) {
 
 void Workload::StopCalls() {
   for (std::jthread& thread : threads_) thread.request_stop();
+  threads_.clear();
+}
+
+void Workload::AbortCalls() {
+  for (std::jthread& thread : threads_) thread.request_stop();
+  for (Worker& worker : workers_) worker.process.SendSignal(SIGKILL);
   threads_.clear();
 }
 

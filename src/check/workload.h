@@ -33,6 +33,8 @@ class Workload {
   void SignalWorker(std::size_t worker_index, int signal);
   // Waits for the calls in progress.
   void StopCalls();
+  // Kills the workers instead of waiting.
+  void AbortCalls();
   // Reads all files, overwrites part of each and reads that. Every call must succeed.
   void CheckRecovery();
   // The queries that cover all files.

@@ -1,9 +1,10 @@
 #include <csignal>
 #include <filesystem>
 #include <nlohmann/json.hpp>
+#include <random>
 
-#include "check/saved_queries.h"
-#include "check/workload.h"
+#include "check/check_run.h"
+#include "check/worker_process.h"
 #include "cli/command.h"
 #include "cli/output.h"
 #include "cli/signals.h"
@@ -37,6 +38,7 @@ void PrintReport(const Report& report, bool is_json) {
                {"violation_count", report.violation_count},
                {"written_bytes", report.written_byte_count},
                {"checked_bytes", report.checked_byte_count},
+               {"peak_server_memory_bytes", report.peak_server_memory},
                {"operations", report.call_counts},
                {"errors", report.error_counts},
                {"faults", report.fault_counts},
@@ -48,6 +50,8 @@ void PrintReport(const Report& report, bool is_json) {
   fmt::print("written:    {}\nchecked:    {}\nviolations: {}\n",
              FormatSize(report.written_byte_count), FormatSize(report.checked_byte_count),
              report.violation_count);
+  if (report.peak_server_memory == 0) return;
+  fmt::print("peak server memory: {}\n", FormatSize(report.peak_server_memory));
 }
 
 class CheckCommand final : public Command {
@@ -72,23 +76,60 @@ class CheckCommand final : public Command {
     options.AddDuration("recovery-timeout", options_.recovery_timeout,
                         "Timeout of the first and last calls, which must succeed", 1ms);
     options.AddPath("history", history_path_, "New file that gets one line for each call");
-    options.AddFlag("keep", keeps_files_, "Keep the files, with their expected contents");
+    options.AddFlag("keep", options_.keeps_files, "Keep the files, with their expected contents");
     options.AddFlag("verify", only_verifies_, "Only read the --directory that --keep left");
     AddJsonOption(options, is_json_);
+    DefineFaultOptions(options);
   }
 
-  Status Run(const OptionSet& /*options*/) override {
+  Status Run(const OptionSet& options) override {
+    SF_RETURN_IF_ERROR(CheckMode(options));
     SF_RETURN_IF_ERROR(ResolveOptions());
     if (!history_path_.empty()) SF_RETURN_IF_ERROR(recorder_.OpenHistory(history_path_));
-    const Status status = only_verifies_ ? VerifyFiles() : RunWorkload();
+    if (!only_verifies_) CatchTerminationSignals();
+    const Status status = only_verifies_ ? VerifyKeptFiles(options_, recorder_)
+                                         : RunCheck(options_, recorder_, IsTerminationRequested);
     const Report report = recorder_.GetReport();
     if (status.ok() || !report.call_counts.empty()) PrintReport(report, is_json_);
     if (!status.ok() || report.violation_count == 0) return status;
     return MakeError(EIO, "violation_count={}; the files remain in {}", report.violation_count,
-                     options_.directory);
+                     options_.cluster_path.empty() ? options_.directory : options_.cluster_path);
   }
 
  private:
+  void DefineFaultOptions(OptionSet& options) {
+    options.AddPath("new-cluster", options_.cluster_path,
+                    "Create a cluster in this new local directory, and inject faults into it. "
+                    "The options below need this one");
+    const std::size_t first_index = options.entries().size();
+    options.AddStringList("faults", options_.fault_names, "The kinds of fault (default: all)");
+    options.AddDuration("fault-interval", options_.fault_interval,
+                        "Mean time between faults of each group");
+    options.AddInteger("mount-count", options_.mount_count, "Make POSIX calls on this many mounts",
+                       0, 16);
+    options.AddSize("max-server-memory", options_.max_server_memory,
+                    "A server with more resident memory is a violation");
+    options.AddInteger("servers", options_.layout.server_count, "Storage servers (default: 6)", 3,
+                       64);
+    options_.layout.settings.DefineOptions(options);
+    for (std::size_t index = first_index; index < options.entries().size(); ++index) {
+      fault_options_.push_back(&options.entries()[index]);
+    }
+  }
+
+  Status CheckMode(const OptionSet& options) const {
+    if (options_.cluster_path.empty()) {
+      const auto option = std::ranges::find_if(fault_options_, &Option::is_assigned);
+      if (option == fault_options_.end()) return {};
+      return MakeError(EINVAL, "--{} needs --new-cluster", (*option)->name);
+    }
+    for (const char* name : {"config", "mounts", "verify"}) {
+      if (options.IsAssigned(name))
+        return MakeError(EINVAL, "--{} contradicts --new-cluster", name);
+    }
+    return {};
+  }
+
   Status ResolveOptions() {
     if (only_verifies_ && options_.directory.empty()) return {EINVAL, "--verify needs --directory"};
     if (options_.directory.empty()) {
@@ -97,40 +138,15 @@ class CheckCommand final : public Command {
     if (options_.directory.starts_with("sf:")) options_.directory.erase(0, 3);
     if (!options_.directory.starts_with('/')) options_.directory.insert(0, 1, '/');
     options_.executable = std::filesystem::read_symlink("/proc/self/exe");
-    if (options_.uses_mounts() && !keeps_files_ && !only_verifies_) return {};
+    if (!options_.cluster_path.empty()) return {};
+    if (options_.uses_mounts() && !options_.keeps_files && !only_verifies_) return {};
     SF_ASSIGN_OR_RETURN(options_.config_path, FindClientConfig(options_.config_path));
     return LoadClientConfig(options_.config_path).status();
   }
 
-  Status VerifyFiles() {
-    SF_ASSIGN_OR_RETURN(std::vector<ExpectedQuery> queries, LoadQueries(options_));
-    Workload(options_, recorder_).CheckQueries(std::move(queries));
-    return {};
-  }
-
-  Status RunWorkload() {
-    Workload workload(options_, recorder_);
-    SF_RETURN_IF_ERROR(workload.CreateFiles());
-    CatchTerminationSignals();
-    const auto end_time = std::chrono::steady_clock::now() + options_.duration;
-    const auto is_finished = [&] {
-      return IsTerminationRequested() || std::chrono::steady_clock::now() >= end_time ||
-             HasViolation();
-    };
-    workload.StartCalls();
-    while (!is_finished()) std::this_thread::sleep_for(50ms);
-    workload.StopCalls();
-    workload.CheckRecovery();
-    if (keeps_files_) return SaveQueries(options_, workload.ListExpectedQueries());
-    if (!HasViolation()) workload.RemoveFiles();
-    return {};
-  }
-
-  bool HasViolation() const { return recorder_.GetReport().violation_count != 0; }
-
   CheckOptions options_;
+  std::vector<const Option*> fault_options_;
   std::string history_path_;
-  bool keeps_files_ = false;
   bool only_verifies_ = false;
   bool is_json_ = false;
   Recorder recorder_;
@@ -166,6 +182,7 @@ const CommandRegistration<CheckCommand> kRegistration({
                "has passed; then all files are read, and every call must succeed. The first "
                "violation ends the random calls, and the exit status is 1.",
     .examples = {"stripeflow check --duration 5min --json",
+                 "stripeflow check --new-cluster /tmp/faults --duration 30min",
                  "stripeflow check --mounts /mnt/first,/mnt/second",
                  "stripeflow check --directory /host7 --keep",
                  "stripeflow check --directory /host7 --verify"},

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "check/check_options.h"
+#include "check/disposable_cluster.h"
+#include "check/random.h"
+#include "check/workload.h"
+
+namespace stripeflow::check {
+
+// Faults of one group have common targets and run one at a time. Different groups overlap.
+enum class FaultGroup : std::uint8_t { kServer, kNetwork, kMetadata, kClient };
+
+struct FaultContext {
+  const CheckOptions& options;
+  DisposableCluster& cluster;
+  Workload& workload;
+  Recorder& recorder;
+  Random random;
+  const char* fault_name = nullptr;
+};
+
+struct Fault {
+  const char* name;
+  FaultGroup group;
+  // Injects and records the fault, and undoes it after a random time. An error is a violation.
+  Status (*inject)(FaultContext&);
+  // Whether no fault of another group may overlap it.
+  bool is_exclusive = false;
+  bool needs_parity = false;
+};
+
+std::span<const Fault> ListFaults();
+
+}  // namespace stripeflow::check

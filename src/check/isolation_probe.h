@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string>
+
+#include "base/event_loop.h"
+#include "base/result.h"
+#include "stripeflow/client.h"
+
+namespace stripeflow::check {
+
+// Checks that a server that does not answer delays only the calls that have bytes on it, even in
+// the same client and file.
+class IsolationProbe {
+ public:
+  // Creates a file that is striped over the live servers. Each call has the timeout `timeout`.
+  static Result<IsolationProbe> Create(const std::string& config_path, Duration timeout);
+
+  // While the server `unavailable_id` does not answer: starts a write to it, then writes and reads
+  // one stripe unit of each other server.
+  Status CallOtherServers(std::uint32_t unavailable_id) const;
+
+ private:
+  IsolationProbe(File file, FileAttributes attributes)
+      : file_(std::move(file)), attributes_(std::move(attributes)) {}
+
+  Status WriteAndReadUnit(std::uint32_t unit_index) const;
+
+  File file_;
+  FileAttributes attributes_;
+};
+
+}  // namespace stripeflow::check
