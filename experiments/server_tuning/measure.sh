@@ -4,6 +4,7 @@
 #
 # usage: measure.sh STRIPEFLOW NEW_DIRECTORY [KEY=INTEGER]... [BENCH_OPTION]...
 # A KEY is chunk_size or a key of the server's configuration file, such as ring_depth.
+# With DISK set, the server's data goes into a new directory there.
 set -euo pipefail
 
 readonly stripeflow=$1 directory=$2
@@ -43,8 +44,9 @@ measure_phase() {
 }
 
 mkdir "$directory"
-trap 'run_cluster_command down; rm -rf "$directory"' EXIT
-run_cluster_command up --servers 1 --redundancy none "${cluster_options[@]}"
+data_directory=$(mktemp --directory --tmpdir="${DISK:-$directory}")
+trap 'run_cluster_command down; rm -r "$data_directory" "$directory"' EXIT
+run_cluster_command up --disks "$data_directory" --redundancy none "${cluster_options[@]}"
 run_cluster_command down
 printf '%s\n' "${server_settings[@]}" >>"$directory/server-0.toml"
 measure_phase write "$@"
