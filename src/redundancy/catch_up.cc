@@ -72,7 +72,7 @@ Task<> CatchUp::Run() {
   co_await SleepFor(context_.loop, 0s);  // The host may still be under construction.
   // Events come first: one that leaves the log before this call has reached every peer.
   const auto apply_events = [this] { return context_.host.SyncFileEvents(); };
-  co_await RetryUntilDone(context_.loop, "the replay of file events", apply_events);
+  co_await RetryUntilDone(context_, "the replay of file events", apply_events);
 
   co_await FinishScan(context_.server_id());
   // Starting after this server's id spreads the scans of a cluster that restarts all at once.
@@ -84,13 +84,13 @@ Task<> CatchUp::Run() {
 Task<> CatchUp::ScanPeer(ServerId peer) {
   std::optional<ScanCursor> cursor = ScanCursor();
   const auto scan_pages = [&] { return ScanPages(peer, cursor); };
-  co_await RetryUntilDone(context_.loop, fmt::format("the scan of server={}", peer), scan_pages);
+  co_await RetryUntilDone(context_, fmt::format("the scan of server={}", peer), scan_pages);
   co_await FinishScan(peer);
 }
 
 Task<> CatchUp::FinishScan(ServerId peer) {
   const auto mark_files = [this] { return marker_.MarkSharedFiles(); };
-  co_await RetryUntilDone(context_.loop, "the marking of damaged files", mark_files);
+  co_await RetryUntilDone(context_, "the marking of damaged files", mark_files);
   unscanned_peers_.erase(peer);
   peer_scanned_.NotifyAll();
 }

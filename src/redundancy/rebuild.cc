@@ -45,7 +45,7 @@ Task<> Rebuild::Run() {
   const std::uint64_t file_count =
       co_await ForEachAffectedFile(&Rebuild::ProtectFile, kProtectFileCount);
   const auto finish_repair = [this] { return context_.host.FinishRepair(); };
-  co_await RetryUntilDone(loop, "the end of the repair", finish_repair);
+  co_await RetryUntilDone(context_, "the end of the repair", finish_repair);
   spdlog::info("protected after {:.3f} s: file_count={}", GetSeconds(loop.Now() - start_time_),
                file_count);
   statistics.remaining_file_count = 0;
@@ -72,7 +72,7 @@ Task<std::uint64_t> Rebuild::ForEachAffectedFile(FileStep step, std::size_t conc
     return (this->*step)({file.id, GetCoordinator(file.layout, context_.server_id())});
   };
   do {
-    co_await RetryUntilDone(context_.loop, "the listing of files", list_next_page);
+    co_await RetryUntilDone(context_, "the listing of files", list_next_page);
     co_await ForEachConcurrently(page.files.size(), concurrency, run_step);
     file_count += page.files.size();
   } while (page.next_id != 0);
@@ -82,8 +82,7 @@ Task<std::uint64_t> Rebuild::ForEachAffectedFile(FileStep step, std::size_t conc
 Task<> Rebuild::RestoreFile(AffectedFile file) {
   WindowRange range;
   const auto restore_range = [&] { return RestoreRange(file.id, range); };
-  co_await RetryUntilDone(context_.loop, fmt::format("the rebuild of file={}", file.id),
-                          restore_range);
+  co_await RetryUntilDone(context_, fmt::format("the rebuild of file={}", file.id), restore_range);
 }
 
 Task<Status> Rebuild::RestoreRange(FileId file, WindowRange& range) {
@@ -119,8 +118,7 @@ Task<> Rebuild::ProtectFile(AffectedFile file) {
     }
     co_return co_await ReconcileRange(context_, file.id, file.coordinator, start_time_, progress);
   };
-  co_await RetryUntilDone(context_.loop, fmt::format("the protection of file={}", file.id),
-                          reconcile);
+  co_await RetryUntilDone(context_, fmt::format("the protection of file={}", file.id), reconcile);
   std::uint64_t& remaining_count = context_.statistics.remaining_file_count;
   if (remaining_count != 0) --remaining_count;
 }

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kFirstRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 1s;
 constexpr Duration kFirstLogDelay = 10s;
+constexpr Duration kLogInterval = 1min;
 
 }  // namespace
 
@@ -25,15 +26,16 @@ Task<Status> TryForEach(std::size_t count, std::size_t concurrency,
   co_return first_error;
 }
 
-Task<> RetryUntilDone(EventLoop& loop, std::string description, Function<Task<Status>()> attempt) {
+Task<> RetryUntilDone(RedundancyContext& context, std::string description,
+                      Function<Task<Status>()> attempt) {
+  EventLoop& loop = context.loop;
   const TimePoint start_time = loop.Now();
-  Duration log_delay = kFirstLogDelay;
   for (Duration delay = kFirstRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
     const Status status = co_await attempt();
     if (status.ok() || status.code() == ESTALE) co_return;
-    if (loop.Now() - start_time >= log_delay) {
+    if (loop.Now() >= std::max(start_time + kFirstLogDelay, context.next_warning_time)) {
       spdlog::warn("{} is still waiting: {}", description, status.message());
-      log_delay = 4 * (loop.Now() - start_time);
+      context.next_warning_time = loop.Now() + kLogInterval;
     }
     co_await SleepFor(loop, AddJitter(loop, delay));
   }

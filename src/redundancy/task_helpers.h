@@ -2,8 +2,7 @@
 
 #include <string>
 
-#include "base/async.h"
-#include "base/result.h"
+#include "redundancy/context.h"
 
 namespace stripeflow {
 
@@ -14,6 +13,7 @@ Task<Status> TryForEach(std::size_t count, std::size_t concurrency,
 
 // Repeats `attempt`, with exponential backoff, until it succeeds or returns ESTALE, which means
 // that its file is deleted. Persistent errors are logged with `description`.
-Task<> RetryUntilDone(EventLoop& loop, std::string description, Function<Task<Status>()> attempt);
+Task<> RetryUntilDone(RedundancyContext& context, std::string description,
+                      Function<Task<Status>()> attempt);
 
 }  // namespace stripeflow
