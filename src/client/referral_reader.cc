@@ -12,6 +12,8 @@ namespace stripeflow::client {
 namespace {
 
 constexpr Duration kMinFetchTimeout = 250ms;
+// The disk time of a single fetch, with its prefetch, relative to that of a chunk in a flow.
+constexpr double kFetchCost = 8;
 
 // Calls a server that the read can do without, and gives up if it is down or overdue.
 template <typename Message>
@@ -74,16 +76,19 @@ ServerId GetLikelySource(const GroupMember& member) {
   return member.delegate ? member.delegate->server : member.fragment.home;
 }
 
-bool IsHomeFaster(Call& call, const FragmentEntry& entry,
-                  const std::vector<GroupMember>& members_to_fetch) {
-  if (entry.state != FragmentState::kStored) return false;
-  const StragglerDetector& loads = call.servers().read_stragglers();
-  const std::uint64_t size = entry.fragment.GetSize();
-  // Charging every source for all fetched bytes accounts for the load that they add.
-  return std::ranges::any_of(members_to_fetch, [&](const GroupMember& member) {
-    return loads.GetExpectedTime(GetLikelySource(member), members_to_fetch.size() * size) >
-           loads.GetExpectedTime(entry.fragment.home, size);
-  });
+// Without reconstruction the job runs at the slow server's fraction of the normal rate. With it,
+// the other servers also read the parity and `members_to_fetch` for each of that server's
+// fragments.
+bool IsReconstructionFaster(Call& call, ServerId slow_server,
+                            const std::vector<GroupMember>& members_to_fetch) {
+  StragglerDetector& loads = call.servers().read_stragglers();
+  const auto is_slow = [&](const GroupMember& member) {
+    return loads.IsSlow(GetLikelySource(member));
+  };
+  const double added_load =
+      kFetchCost * (members_to_fetch.size() + 1) / call.layout().servers.size();
+  return loads.GetRateFraction(slow_server) * (1 + added_load) < 1 &&
+         std::ranges::none_of(members_to_fetch, is_slow);
 }
 
 struct FetchedParity {
@@ -118,9 +123,10 @@ Task<Result<FetchedParity>> FindParity(Call& call, const Fragment& member) {
   co_return co_await found.Wait();
 }
 
-Task<Result<ByteVector>> Reconstruct(ReadSlice& slice, const FragmentEntry& entry) {
+// `slow_server` has the fragment too, unless it is kNoServer.
+Task<Result<ByteVector>> Reconstruct(ReadSlice& slice, const Fragment& fragment,
+                                     ServerId slow_server) {
   Call& call = slice.call;
-  const Fragment& fragment = entry.fragment;
   SF_CO_ASSIGN_OR_RETURN(FetchedParity parity, co_await FindParity(call, fragment));
   ByteVector data = std::move(parity.data);
   std::vector<GroupMember> members_to_fetch;
@@ -130,7 +136,9 @@ Task<Result<ByteVector>> Reconstruct(ReadSlice& slice, const FragmentEntry& entr
     if (buffers.empty()) members_to_fetch.push_back(member);
     XorScatteredInto(data, buffers);
   }
-  if (IsHomeFaster(call, entry, members_to_fetch)) co_return Status(kRetryError, "too costly");
+  if (slow_server != kNoServer && !IsReconstructionFaster(call, slow_server, members_to_fetch)) {
+    co_return Status(kRetryError, "reconstruction is slower than the direct read");
+  }
   const FragmentFetcher fetch = std::bind_front(FetchCopy, std::ref(call));
   SF_CO_RETURN_IF_ERROR(
       co_await XorMembers(call.loop(), members_to_fetch, kMaxGroupMemberCount, fetch, data));
@@ -151,7 +159,9 @@ Task<Result<ByteVector>> LoadFragment(ReadSlice& slice, const FragmentEntry& ent
     if (data.ok()) co_return data;
   }
   if (call.has_parity()) {
-    Result<ByteVector> data = co_await Reconstruct(slice, entry);
+    ServerId slow_server = avoids_delegate ? entry.delegate : kNoServer;
+    if (entry.state == FragmentState::kStored) slow_server = entry.fragment.home;
+    Result<ByteVector> data = co_await Reconstruct(slice, entry.fragment, slow_server);
     if (data.ok()) co_return data;
   }
   // Unlike a fetch, a flow is queued fairly and counts in the load that the home reports.

@@ -8,7 +8,7 @@ namespace {
 
 // Fractions of the median rate. The gap between them prevents flapping.
 constexpr double kSlowRateFraction = 0.45;
-constexpr double kRecoveredRateFraction = 0.7;
+constexpr double kRecoveredRateFraction = 0.6;
 constexpr Duration kTrialInterval = 2s;
 // How long the median of unchanged reports is reused.
 constexpr Duration kMedianLifetime = 10ms;
@@ -46,18 +46,36 @@ bool StragglerDetector::IsSlow(ServerId server) {
   const auto found = servers_.find(server);
   if (found == servers_.end()) return false;
   Server& state = found->second;
-  if (state.load.delay <= kDelayMargin && state.slow_until == TimePoint()) return false;
   const TimePoint now = clock_.Now();
+  const bool is_slow = now < state.slow_until;
+  if (state.load.delay <= kDelayMargin && !is_slow) {
+    state.first_slow_time.reset();
+    return false;
+  }
   const Load& median = GetMedian();
-  if (state.load.IsSlowerThan(median)) {
-    if (has_current_median_ && now - state.report_time <= kMaxReportAge) {
+  if (!state.load.IsSlowerThan(median)) {
+    state.first_slow_time.reset();
+    if (GetRateFraction(server) > kRecoveredRateFraction) state.slow_until = {};
+  } else if (has_current_median_ && now - state.report_time <= kMaxReportAge) {
+    if (state.report_time - state.last_slow_time > kMaxConfirmationTime)
+      state.first_slow_time.reset();
+    state.last_slow_time = state.report_time;
+    if (!state.first_slow_time) state.first_slow_time = state.report_time;
+    // Waiting costs nothing while the other servers have queues too.
+    const Duration confirmation_time =
+        std::clamp(median.delay, kMinConfirmationTime, kMaxConfirmationTime);
+    if (is_slow || state.report_time - *state.first_slow_time >= confirmation_time) {
       state.slow_until = state.report_time + kSlowDuration;
     }
-  } else if (median.bytes_per_second > 0 &&
-             state.load.bytes_per_second > kRecoveredRateFraction * median.bytes_per_second) {
-    state.slow_until = {};
   }
   return now < state.slow_until;
+}
+
+double StragglerDetector::GetRateFraction(ServerId server) {
+  const auto found = servers_.find(server);
+  const double median_rate = GetMedian().bytes_per_second;
+  if (found == servers_.end() || median_rate == 0) return 0;
+  return found->second.load.bytes_per_second / median_rate;
 }
 
 bool StragglerDetector::IsSuspect(ServerId server) {

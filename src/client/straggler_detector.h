@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 
 #include "base/event_loop.h"
 #include "protocol/data_messages.h"
@@ -10,7 +11,7 @@ namespace stripeflow::client {
 
 // Finds slow servers by comparing their latest load reports for one direction. A long queue alone
 // is not slow: a server is slow when it has a queue and its service rate is far below the
-// median. It needs no history, so a new process can use it during its first call.
+// median. A new process can use it during its first call.
 class StragglerDetector {
  public:
   // Differences in expected time below this are noise.
@@ -21,6 +22,10 @@ class StragglerDetector {
   // different times differ on every server.
   static constexpr std::size_t kSampleSize = 5;
   static constexpr Duration kMaxReportAge = 500ms;
+  // Its reports must stay slow for the median delay, within these bounds. Rates scatter widely
+  // during the first seconds of a large job.
+  static constexpr Duration kMinConfirmationTime = 500ms;
+  static constexpr Duration kMaxConfirmationTime = 5s;
 
   explicit StragglerDetector(const Clock& clock) : clock_(clock) {}
 
@@ -41,6 +46,8 @@ class StragglerDetector {
 
   // The time that `server` needs for its queue and `size` more bytes. 0 if it never reported.
   Duration GetExpectedTime(ServerId server, std::uint64_t size = 0) const;
+  // The rate of `server` over the median rate. 0 if either is unknown.
+  double GetRateFraction(ServerId server);
   Duration GetMedianDelay() { return GetMedian().delay; }
   bool HasCurrentMedian();
   std::size_t server_count() const { return servers_.size(); }
@@ -56,6 +63,9 @@ class StragglerDetector {
   struct Server {
     Load load;
     TimePoint report_time;
+    // Of the current run of slow reports.
+    std::optional<TimePoint> first_slow_time;
+    TimePoint last_slow_time;
     TimePoint slow_until;
     TimePoint next_trial_time;
   };

@@ -26,6 +26,17 @@ class StragglerDetectorTest : public testing::Test {
   void ReportAll(Duration delay, std::uint32_t mib_per_s) {
     for (ServerId server = 0; server < kServerCount; ++server) Report(server, delay, mib_per_s);
   }
+  // Repeats the reports until any slow ones are confirmed: `delay` and `mib_per_s` from server 3,
+  // `other_delay` and `other_mib_per_s` from the others.
+  void ReportForLong(Duration delay, std::uint32_t mib_per_s, Duration other_delay = 200ms,
+                     std::uint32_t other_mib_per_s = 100) {
+    for (Duration time{}; time <= StragglerDetector::kMaxConfirmationTime; time += 250ms) {
+      clock_.Advance(250ms);
+      ReportAll(other_delay, other_mib_per_s);
+      Report(3, delay, mib_per_s);
+      detector_.IsSlow(3);
+    }
+  }
   std::vector<ServerId> ListSlowServers() {
     std::vector<ServerId> servers;
     for (ServerId server = 0; server < kServerCount; ++server) {
@@ -39,26 +50,37 @@ class StragglerDetectorTest : public testing::Test {
 };
 
 TEST_F(StragglerDetectorTest, EquallyBusyServersAreNotSlow) {
-  ReportAll(160s, 100);
+  ReportForLong(160s, 100, 160s);
   EXPECT_TRUE(ListSlowServers().empty());
 }
 
 TEST_F(StragglerDetectorTest, LongQueueAtFullRateIsNotSlow) {
-  ReportAll(20ms, 100);
-  Report(3, 2s, 95);
+  ReportForLong(4s, 80, 20ms);
   EXPECT_TRUE(ListSlowServers().empty());
 }
 
 TEST_F(StragglerDetectorTest, LowRateWithoutAQueueIsNotSlow) {
-  ReportAll(200ms, 100);
-  Report(3, 100ms, 10);
+  ReportForLong(100ms, 10);
   EXPECT_TRUE(ListSlowServers().empty());
 }
 
-TEST_F(StragglerDetectorTest, OneReportOfEachServerSuffices) {
-  ReportAll(200ms, 100);
-  for (const ServerId server : {1, 5, 9}) Report(server, 500ms, 10);
-  EXPECT_EQ(ListSlowServers(), (std::vector<ServerId>{1, 5, 9}));
+TEST_F(StragglerDetectorTest, SlowReportsAreConfirmedAfterTheMedianDelay) {
+  for (Duration time{}; time <= 3s; time += 250ms) {
+    ReportAll(3s, 100);
+    for (const ServerId server : {1, 5, 9}) Report(server, 30s, 10);
+    const std::vector<ServerId> expected = {1, 5, 9};
+    EXPECT_EQ(ListSlowServers(), time < 3s ? std::vector<ServerId>() : expected);
+    clock_.Advance(250ms);
+  }
+}
+
+TEST_F(StragglerDetectorTest, IntermittentLowRateIsNotSlow) {
+  for (int round = 0; round < 40; ++round) {
+    clock_.Advance(250ms);
+    ReportAll(1s, 100);
+    Report(3, 4s, round % 4 == 0 ? 70 : 20);
+    EXPECT_FALSE(detector_.IsSlow(3));
+  }
 }
 
 TEST_F(StragglerDetectorTest, SingleServerIsNeverSlow) {
@@ -67,15 +89,14 @@ TEST_F(StragglerDetectorTest, SingleServerIsNeverSlow) {
 }
 
 TEST_F(StragglerDetectorTest, UnsaturatedPeersNeedAFarLongerQueue) {
-  ReportAll(0ms, 0);
-  Report(3, 60ms, 10);
+  ReportForLong(60ms, 10, 0ms, 0);
   EXPECT_FALSE(detector_.IsSlow(3));
-  Report(3, 500ms, 10);
+  ReportForLong(500ms, 10, 0ms, 0);
   EXPECT_TRUE(detector_.IsSlow(3));
 }
 
 TEST_F(StragglerDetectorTest, SlowServerKeepsWorkWhileItsQueueIsShort) {
-  ReportAll(200ms, 100);
+  ReportForLong(400ms, 10);
   for (int round = 0; round < 20; ++round) {
     Report(3, 400ms, 10);
     EXPECT_TRUE(detector_.ShouldBypass(3, kFlowSize));
@@ -87,10 +108,9 @@ TEST_F(StragglerDetectorTest, SlowServerKeepsWorkWhileItsQueueIsShort) {
 }
 
 TEST_F(StragglerDetectorTest, RecoveryNeedsAClearlyHigherRate) {
-  ReportAll(200ms, 100);
-  Report(3, 1s, 10);
+  ReportForLong(1s, 10);
   ASSERT_TRUE(detector_.IsSlow(3));
-  Report(3, 1s, 60);
+  Report(3, 1s, 55);
   EXPECT_TRUE(detector_.IsSlow(3));
   Report(3, 1s, 80);
   EXPECT_FALSE(detector_.IsSlow(3));
@@ -108,8 +128,7 @@ TEST_F(StragglerDetectorTest, OldReportsOfOtherServersOnlyRaiseSuspicion) {
 }
 
 TEST_F(StragglerDetectorTest, OldReportExpires) {
-  ReportAll(200ms, 100);
-  Report(3, 1s, 10);
+  ReportForLong(1s, 10);
   ASSERT_TRUE(detector_.IsSlow(3));
   clock_.Advance(StragglerDetector::kSlowDuration);
   EXPECT_FALSE(detector_.IsSlow(3));
