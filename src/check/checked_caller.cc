@@ -17,7 +17,11 @@ Outcome CheckedCaller::MakeFileCall(const Call& call, FileHistory& history) {
   if (call.kind == CallKind::kRead || call.kind == CallKind::kGetSize) {
     const FileHistory::Time begin_time = history.BeginQuery();
     Outcome outcome = MakeCall(call);
-    CheckQuery(call, outcome, history.EndQuery(begin_time, call.ranges));
+    const Expectation expectation = history.EndQuery(begin_time, call.ranges);
+    CheckQuery(call, outcome, expectation);
+    for (const auto& [range, write_ids] : FindWinners(expectation, outcome.data)) {
+      history.ObserveWinner(begin_time, range, write_ids.front());
+    }
     return outcome;
   }
   const auto mutation = history.BeginMutation(call);

@@ -100,4 +100,20 @@ std::optional<std::string> FindReadViolation(const Expectation& expectation,
   return std::nullopt;
 }
 
+std::vector<ExpectedRange> FindWinners(const Expectation& expectation, std::string_view data) {
+  std::vector<ExpectedRange> winners;
+  for (const auto& [range, write_ids] : expectation.ranges) {
+    const std::string_view part = data.substr(0, range.size);
+    data.remove_prefix(part.size());
+    // A shorter part may match another write by chance.
+    if (write_ids.size() < 2 || part.size() < 2 * kWordSize) continue;
+    for (const WriteId id : write_ids) {
+      ExpectedRange winner{{range.offset, part.size()}, {id}};
+      // Zeros do not tell which truncate made them.
+      if (id != kHoleId && !FindRangeViolation(winner, part)) winners.push_back(std::move(winner));
+    }
+  }
+  return winners;
+}
+
 }  // namespace stripeflow::check

@@ -32,4 +32,8 @@ std::optional<std::string> FindSizeViolation(const Expectation& expectation, std
 // `data` is what the read returned, so its size is the read's byte count.
 std::optional<std::string> FindReadViolation(const Expectation& expectation, std::string_view data);
 
+// Returns the ranges that allow several writes and in which `data` is all of one, each with that
+// id.
+std::vector<ExpectedRange> FindWinners(const Expectation& expectation, std::string_view data);
+
 }  // namespace stripeflow::check

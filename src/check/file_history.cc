@@ -59,6 +59,23 @@ Expectation FileHistory::EndQuery(Time begin_time, const std::vector<Range>& ran
   return expectation;
 }
 
+void FileHistory::ObserveWinner(Time begin_time, Range range, WriteId id) {
+  const std::lock_guard lock(mutex_);
+  const auto end = SplitAt(range.end());
+  ++now_;
+  for (auto segment = SplitAt(range.offset); segment != end; ++segment) {
+    Candidates& candidates = segment->second;
+    const bool has_winner = std::ranges::any_of(candidates, [&](const Candidate& candidate) {
+      return candidate.mutation->write_id == id && candidate.mutation->IsAcknowledgedAt(begin_time);
+    });
+    if (!has_winner) continue;
+    for (auto& [mutation, expiry_time] : candidates) {
+      if (mutation->write_id == id || !mutation->IsAcknowledgedAt(begin_time)) continue;
+      expiry_time = std::min(expiry_time, now_);
+    }
+  }
+}
+
 std::size_t FileHistory::GetEntryCount() const {
   const std::lock_guard lock(mutex_);
   std::size_t count = sizes_.size();
@@ -112,7 +129,7 @@ std::uint64_t FileHistory::GetMinimumSize(Time begin_time) const {
   }
   std::uint64_t minimum_size = 0;
   for (const auto& [mutation, expiry_time] : sizes_) {
-    if (!mutation->is_acknowledged || mutation->end_time > begin_time) continue;
+    if (!mutation->IsAcknowledgedAt(begin_time)) continue;
     std::uint64_t size = mutation->size;
     for (const Mutation* truncate : truncates) {
       if (truncate->end_time > mutation->begin_time) size = std::min(size, truncate->size);
@@ -128,8 +145,8 @@ void FileHistory::AddAllowedSizes(Time begin_time, Expectation& expectation) con
   for (const auto& [mutation, expiry_time] : sizes_) {
     if (expiry_time < begin_time || mutation->size < minimum_size) continue;
     sizes.insert(mutation->size);
-    const bool is_complete = mutation->is_acknowledged && mutation->end_time < begin_time;
-    if (splits_calls_ && !is_complete) expectation.allows_intermediate_sizes = true;
+    expectation.allows_intermediate_sizes |=
+        splits_calls_ && !mutation->IsAcknowledgedAt(begin_time);
   }
   expectation.sizes.assign(sizes.begin(), sizes.end());
 }

@@ -31,6 +31,8 @@ class FileHistory {
     Time begin_time = 0;
     Time end_time = kNever;
     bool is_acknowledged = false;
+
+    bool IsAcknowledgedAt(Time time) const { return is_acknowledged && end_time < time; }
   };
 
   // `splits_calls`: whether the interface may split a call into several, as the kernel does for a
@@ -44,6 +46,10 @@ class FileHistory {
   // A query is a read of `ranges`, or a size query with no ranges.
   Time BeginQuery();
   Expectation EndQuery(Time begin_time, const std::vector<Range>& ranges);
+
+  // Reports that the query that began at `begin_time` returned write `id` in all of `range`. If
+  // both were acknowledged before then, an overlapping write has lost and must not return.
+  void ObserveWinner(Time begin_time, Range range, WriteId id);
 
   // The number of entries in memory.
   std::size_t GetEntryCount() const;

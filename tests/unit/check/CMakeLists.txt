@@ -1,0 +1,1 @@
+stripeflow_add_test(check sf_check sf_test_support)
