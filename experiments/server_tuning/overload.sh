@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs 2,000 processes against one server and samples that server each second: throughput, resident
-# memory and kernel socket memory. From second 8 to second 16 of each phase, PAUSED_COUNT processes
-# are stopped. See journal/admission-and-scheduling.md.
+# memory and kernel socket memory. In the middle of each phase, PAUSED_COUNT processes are stopped
+# for 8 samples. See journal/admission-and-scheduling.md.
 #
 # usage: overload.sh STRIPEFLOW NEW_DIRECTORY CAPPED_DISK_DIRECTORY PAUSED_COUNT
 set -euo pipefail
@@ -17,7 +17,7 @@ get_socket_memory() {
 }
 
 run_phase() {
-  local phase=$1 pid port bench_pid paused_pids=() second=0
+  local phase=$1 pid port bench_pid paused_pids=() sample_count=0 transferred_mib
   pid=$(get_server_field .pid)
   port=$(get_server_field '.address | split(":")[-1]')
   "$stripeflow" bench --config "$directory/client.toml" --phase "$phase" --json --processes 2000 \
@@ -25,14 +25,14 @@ run_phase() {
   bench_pid=$!
   echo "$phase: time_s transferred_mib rss_mib socket_mib"
   while sleep 1 && kill -0 "$bench_pid" 2>/dev/null; do
-    if ((++second == 8 && paused_count > 0)); then
+    transferred_mib=$(get_server_field ".${phase}s.bytes / 1048576 | round")
+    if ((transferred_mib >= 500 && paused_count > 0 && sample_count++ == 0)); then
       mapfile -t paused_pids < <(pgrep --parent "$bench_pid" | shuf --head-count "$paused_count")
       kill -STOP "${paused_pids[@]}"
-    elif ((second == 16 && paused_count > 0)); then
+    elif ((sample_count == 9)); then
       kill -CONT "${paused_pids[@]}"
     fi
-    get_server_field " | \"\(now * 10 % 10000 / 10) \(.${phase}s.bytes / 1048576 | round)\"" | tr '\n' ' '
-    echo "$(($(awk '/^VmRSS/ { print $2 }' "/proc/$pid/status") >> 10)) $(($(get_socket_memory "$port") >> 20))"
+    echo "$(date +%s.%1N) $transferred_mib $(($(awk '/^VmRSS/ { print $2 }' "/proc/$pid/status") >> 10)) $(($(get_socket_memory "$port") >> 20))"
   done
   wait "$bench_pid"
   jq --compact-output "with_entries(select(.key | test(\"^${phase}_(mib|latency|retry|busy)\")))" \

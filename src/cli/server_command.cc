@@ -1,10 +1,12 @@
 #include <spdlog/spdlog.h>
 
+#include "base/scope_exit.h"
 #include "cli/command.h"
 #include "cli/signals.h"
 #include "net/socket_address.h"
 #include "net/tcp_network.h"
 #include "server/metrics_endpoint.h"
+#include "server/registration.h"
 #include "server/storage_server.h"
 #include "store/data_directory.h"
 
@@ -47,6 +49,7 @@ class ServerCommand : public Command {
     for (const std::string& address : server_options_.meta_addresses) {
       SF_RETURN_IF_ERROR(ValidateAddress(address).WithContext("--meta"));
     }
+    SF_RETURN_IF_ERROR(ValidateAddress(server_options_.listen_address).WithContext("--listen"));
     // Otherwise every client process would look up every server's name.
     server_options_.advertised_address = MakeAddressNumeric(server_options_.advertised_address);
     server_options_.flows.read_pool_size = store_options_.read_cache_size / 2;
@@ -59,32 +62,52 @@ class ServerCommand : public Command {
 
  private:
   Status RunServer(EpollLoop& loop) {
-    StorageServer* running_server = nullptr;
-    bool is_stop_requested = false;
+    const Promise<Status> outcome(loop);
     SF_ASSIGN_OR_RETURN(const auto signals, TerminationHandler::Create(loop, [&] {
-                          is_stop_requested = true;
-                          if (running_server != nullptr) running_server->RequestStop();
+                          if (server_ == nullptr) return outcome.Set(Status());
+                          server_->RequestStop();
                         }));
     const std::unique_ptr<Network> network = CreateTcpNetwork(loop, network_thread_count_);
-    SF_ASSIGN_OR_RETURN(const DirectoryStore directory,
-                        loop.RunTask(OpenDataDirectory(loop, data_directory_, store_options_)));
-    if (is_stop_requested) return {};
-    server_options_.lock_id = directory.lock_id;
-
-    std::unique_ptr<MetricsEndpoint> endpoint;
-    if (metrics_address_ != "off") {
-      SF_ASSIGN_OR_RETURN(endpoint, MetricsEndpoint::Create(loop, metrics_address_, [&] {
-                            return running_server->GetMetrics();
-                          }));
-      server_options_.metrics_address = endpoint->address();
-      spdlog::info("server {}: metrics on http://{}/metrics", server_options_.server_id,
-                   endpoint->address());
-    }
-    StorageServer server(loop, *network, *directory.store, server_options_);
-    running_server = &server;
-    return loop.RunTask(server.Run());
+    SF_ASSIGN_OR_RETURN(const auto endpoint, StartMetricsEndpoint(loop));
+    TaskScope scope;
+    scope.Spawn(Serve(loop, *network), [&](Status status) { outcome.Set(std::move(status)); });
+    return loop.RunTask(outcome.Wait());
   }
 
+  // Returns null if the endpoint is off.
+  Result<std::unique_ptr<MetricsEndpoint>> StartMetricsEndpoint(EventLoop& loop) {
+    if (metrics_address_ == "off") return std::unique_ptr<MetricsEndpoint>();
+    SF_ASSIGN_OR_RETURN(auto endpoint, MetricsEndpoint::Create(loop, metrics_address_, [this] {
+                          if (server_ != nullptr) return server_->GetMetrics();
+                          return ServerMetrics{.status = {.server_id = server_options_.server_id}};
+                        }));
+    server_options_.metrics_address = endpoint->address();
+    spdlog::info("server {}: metrics on http://{}/metrics", server_options_.server_id,
+                 endpoint->address());
+    return endpoint;
+  }
+
+  // The store's segments and cache slots depend on the cluster's chunk size.
+  Task<Result<std::size_t>> FetchChunkSize(EventLoop& loop, Network& network) const {
+    MetaClient meta(loop, network, {.secret = server_options_.cluster_key},
+                    server_options_.meta_addresses);
+    SF_CO_ASSIGN_OR_RETURN(const ClusterView view,
+                           co_await WaitForView(meta, server_options_.server_id));
+    co_return view.settings.chunk_size;
+  }
+
+  Task<Status> Serve(EventLoop& loop, Network& network) {
+    SF_CO_ASSIGN_OR_RETURN(store_options_.chunk_size, co_await FetchChunkSize(loop, network));
+    SF_CO_ASSIGN_OR_RETURN(const DirectoryStore directory,
+                           co_await OpenDataDirectory(loop, data_directory_, store_options_));
+    server_options_.lock_id = directory.lock_id;
+    StorageServer server(loop, network, *directory.store, server_options_);
+    server_ = &server;
+    const ScopeExit forget_server([this] { server_ = nullptr; });
+    co_return co_await server.Run();
+  }
+
+  StorageServer* server_ = nullptr;  // While it runs.
   StoreOptions store_options_;
   std::size_t network_thread_count_ = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 4U);
   std::string data_directory_;

@@ -10,16 +10,6 @@ namespace {
 constexpr Duration kCallTimeout = 10s;
 constexpr Duration kRetryDelay = 250ms;
 
-Task<Result<ClusterView>> WaitForView(MetaClient& meta, ServerId server_id) {
-  const GetClusterViewRequest request;
-  while (true) {
-    Result<ClusterView> view = co_await meta.Call(request, meta.loop().Now() + kCallTimeout);
-    if (view.status().code() != ETIMEDOUT) co_return view;
-    spdlog::warn("server {}: waiting for the metadata service: {}", server_id,
-                 view.status().message());
-  }
-}
-
 Status CheckIdentity(const StoreIdentity& identity, std::uint64_t cluster_id, ServerId server_id) {
   if (identity.cluster_id != cluster_id) {
     return MakeError(EMEDIUMTYPE, "the disk belongs to cluster_id={:#x}, not to cluster_id={:#x}",
@@ -68,6 +58,16 @@ Task<Result<RegisterReply>> TakeIncarnation(MetaClient& meta, const RegisterRequ
 }
 
 }  // namespace
+
+Task<Result<ClusterView>> WaitForView(MetaClient& meta, ServerId server_id) {
+  const GetClusterViewRequest request;
+  while (true) {
+    Result<ClusterView> view = co_await meta.Call(request, meta.loop().Now() + kCallTimeout);
+    if (view.status().code() != ETIMEDOUT) co_return view;
+    spdlog::warn("server {}: waiting for the metadata service: {}", server_id,
+                 view.status().message());
+  }
+}
 
 Result<std::string> GetAdvertisedAddress(const std::string& advertised_address,
                                          const std::string& bound_address) {

@@ -14,6 +14,9 @@ namespace stripeflow {
 Task<Result<RegisterReply>> RegisterServer(MetaClient& meta, Store& store,
                                            const ServerOptions& options, std::string bound_address);
 
+// Retries while the metadata service is unreachable. `server_id` is for the log.
+Task<Result<ClusterView>> WaitForView(MetaClient& meta, ServerId server_id);
+
 // Returns the address that clients use, or EINVAL if they could not connect to it.
 Result<std::string> GetAdvertisedAddress(const std::string& advertised_address,
                                          const std::string& bound_address);
