@@ -1,6 +1,8 @@
 #include "net/tcp_network.h"
 
+#include <fcntl.h>
 #include <sys/epoll.h>
+#include <sys/resource.h>
 
 #include "base/thread_pool.h"
 #include "net/parallel_runner.h"
@@ -13,6 +15,18 @@ constexpr int kListenBacklog = 65535;  // The kernel clamps it to net.core.somax
 constexpr std::size_t kMaxLookupThreadCount = 4;
 constexpr int kAcceptBatchSize = 128;
 constexpr Duration kAcceptRetryDelay = 100ms;
+
+// For the index's files and for outgoing connections. A store that cannot open a file fails.
+constexpr rlim_t kReservedDescriptorCount = 1024;
+
+// Whether the lowest free descriptor is below the reserved ones, which are the highest numbers.
+bool HasUnreservedDescriptor(int open_descriptor) {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  const FileDescriptor lowest(::fcntl(open_descriptor, F_DUPFD_CLOEXEC, 0));
+  const rlim_t reserved_count = std::min(kReservedDescriptorCount, limit.rlim_cur / 2);
+  return lowest.is_valid() && lowest.get() + reserved_count < limit.rlim_cur;
+}
 
 class TcpListener final : public Listener {
  public:
@@ -36,8 +50,9 @@ class TcpListener final : public Listener {
 
  private:
   void AcceptBatch() {
-    Duration delay{};
-    for (int count = 0; count < kAcceptBatchSize; ++count) {
+    int count = 0;
+    // Without descriptors or memory, connections wait in the backlog.
+    for (; count < kAcceptBatchSize && HasUnreservedDescriptor(descriptor_.get()); ++count) {
       SocketAddress peer;
       FileDescriptor descriptor(
           ::accept4(descriptor_.get(), peer.get(), &peer.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
@@ -48,11 +63,10 @@ class TcpListener final : public Listener {
       } else if (errno == EAGAIN) {
         return;
       } else if (errno != ECONNABORTED) {
-        // Out of descriptors or memory: connections wait in the backlog.
-        delay = kAcceptRetryDelay;
         break;
       }
     }
+    const Duration delay = count == kAcceptBatchSize ? Duration() : kAcceptRetryDelay;
     retry_timer_.StartAfter(delay, [this] { AcceptBatch(); });
   }
 
