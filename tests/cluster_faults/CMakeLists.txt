@@ -1,0 +1,2 @@
+stripeflow_add_test(cluster_faults sf_test_support sf_net)
+add_dependencies(cluster_faults_test stripeflow_preload)

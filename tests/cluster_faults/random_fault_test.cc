@@ -1,0 +1,52 @@
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "support/test_cluster.h"
+
+namespace stripeflow::test {
+namespace {
+
+// Runs `stripeflow <prefix> check` with its own cluster, and expects no violation.
+void ExpectCheckPasses(Arguments prefix, const Arguments& arguments) {
+  const TemporaryDirectory directory;
+  const std::string cluster_path = directory.GetPath("cluster");
+  prefix.insert(prefix.end(), {"check", "--new-cluster", cluster_path, "--json", "--duration=25s",
+                               "--servers=4", "--processes=4", "--file-size=4MiB",
+                               "--fault-interval=1s", "--call-interval=10ms"});
+  prefix.insert(prefix.end(), arguments.begin(), arguments.end());
+  const nlohmann::json report = ParseJsonOutput(RunStripeflow(prefix));
+  EXPECT_EQ(report["violation_count"], 0);
+  EXPECT_GT(report["fault_count"], 0);
+  EXPECT_GT(report["written_bytes"], 0);
+  EXPECT_GT(report["checked_bytes"], 0);
+  EXPECT_FALSE(std::filesystem::exists(cluster_path));
+}
+
+TEST(RandomFaultTest, WithParity) { ExpectCheckPasses({}, {"--seed=1"}); }
+
+TEST(RandomFaultTest, WithoutParity) { ExpectCheckPasses({}, {"--seed=2", "--redundancy=none"}); }
+
+TEST(RandomFaultTest, LostDisks) {
+  ExpectCheckPasses({}, {"--seed=3", "--faults=empty-disk,roll-back-disk,kill-client"});
+}
+
+TEST(RandomFaultTest, PausedServerDelaysOnlyItsOwnCalls) {
+  ExpectCheckPasses({}, {"--seed=4", "--faults=probe-isolation"});
+}
+
+class RandomFaultMountTest : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    if (::access("/dev/fuse", R_OK | W_OK) != 0) GTEST_SKIP() << "/dev/fuse is not accessible";
+  }
+};
+
+TEST_F(RandomFaultMountTest, TwoMounts) { ExpectCheckPasses({}, {"--seed=5", "--mount-count=2"}); }
+
+TEST_F(RandomFaultMountTest, TwoMountsWithThePreloadLibrary) {
+  ExpectCheckPasses({"run", "--", STRIPEFLOW_EXECUTABLE}, {"--seed=6", "--mount-count=2"});
+}
+
+}  // namespace
+}  // namespace stripeflow::test
