@@ -19,23 +19,29 @@ Task<Status> SendMark(Call& call, ServerId server, MarkRequest request, RetryPol
   co_return Status();
 }
 
-// Writes the two copies of a mark. Each names the incarnations of both servers, so a change of
-// either server or incarnation sends both again.
+// Returns the first of `servers` after `server`, so that one home's marks merge on the same
+// servers.
+ServerId FindSuccessor(const std::vector<ServerId>& servers, ServerId server) {
+  return std::ranges::min(servers, {}, [&](ServerId id) { return id - server; });
+}
+
+// Writes the two copies of a mark, to `primary` and to a mirror that can be replaced. Each names
+// the incarnations of both servers, so a change of either server or incarnation sends both again.
 class MirroredMarkWriter {
  public:
-  MirroredMarkWriter(Call& call, const SizeMark& mark)
-      : call_(call), mark_(mark), selector_(call) {}
+  MirroredMarkWriter(Call& call, const SizeMark& mark, ServerId primary)
+      : call_(call), mark_(mark), primary_(primary), selector_(call) {}
 
   Task<Status> Run() {
     for (;;) {
-      SF_CO_ASSIGN_OR_RETURN(const Dependency home,
-                             co_await GetDependency(mark_.home, RetryPolicy::kAlways));
+      SF_CO_ASSIGN_OR_RETURN(const Dependency primary,
+                             co_await GetDependency(primary_, RetryPolicy::kAlways));
       SF_CO_ASSIGN_OR_RETURN(const ServerId mirror, co_await ChooseMirror());
-      std::optional<RunningTask<Status>> home_copy;
+      std::optional<RunningTask<Status>> primary_copy;
       FailoverWatch watch = selector_.MakeWatch(mirror);
-      Status status = co_await watch.Run(SendCopies(home, mirror, home_copy));
-      if (status.ok() && home_copy) {
-        status = co_await home_copy->Wait();
+      Status status = co_await watch.Run(SendCopies(primary, mirror, primary_copy));
+      if (status.ok() && primary_copy) {
+        status = co_await primary_copy->Wait();
         if (status.code() != kFencedError) co_return status;
       }
       if (status.code() == kFencedError) {
@@ -48,12 +54,11 @@ class MirroredMarkWriter {
   }
 
  private:
-  // Takes the home's successor where possible, so that a home's marks merge on one server.
   Task<Result<ServerId>> ChooseMirror() {
-    const std::vector<ServerId> excluded(1, mark_.home);
+    const std::vector<ServerId> excluded(1, primary_);
     const std::vector<ServerId> preferred = selector_.ListPreferred(excluded);
     if (preferred.empty()) co_return co_await selector_.ChooseFallback(excluded);
-    co_return std::ranges::min(preferred, {}, [&](ServerId id) { return id - mark_.home; });
+    co_return FindSuccessor(preferred, primary_);
   }
 
   // After a fence, the connection's identity may be that of a dead process.
@@ -69,33 +74,55 @@ class MirroredMarkWriter {
     co_return dependency;
   }
 
-  // Starts the home's copy in `home_copy`, and returns the outcome of the mirror's.
-  Task<Status> SendCopies(Dependency home, ServerId mirror,
-                          std::optional<RunningTask<Status>>& home_copy) {
-    MarkRequest request{.file = call_.file(), .mark = mark_, .dependencies = {home}};
+  // Starts the primary's copy in `primary_copy`, and returns the outcome of the mirror's.
+  Task<Status> SendCopies(Dependency primary, ServerId mirror,
+                          std::optional<RunningTask<Status>>& primary_copy) {
+    MarkRequest request{.file = call_.file(), .mark = mark_, .dependencies = {primary}};
     SF_CO_ASSIGN_OR_RETURN(const Dependency dependency,
                            co_await GetDependency(mirror, RetryPolicy::kOnlyBusy));
     request.dependencies.push_back(dependency);
-    home_copy.emplace(call_.loop(), SendMark(call_, home.server, request, RetryPolicy::kAlways));
+    primary_copy.emplace(call_.loop(),
+                         SendMark(call_, primary.server, request, RetryPolicy::kAlways));
     co_return co_await SendMark(call_, mirror, request, RetryPolicy::kOnlyBusy);
   }
 
   Call& call_;
   SizeMark mark_;
+  ServerId primary_;
   ServerSelector selector_;
   int fence_count_ = 0;
 };
 
+Task<Status> WriteCopies(Call& call, SizeMark mark, ServerId primary) {
+  if (call.has_parity()) {
+    MirroredMarkWriter writer(call, mark, primary);
+    co_return co_await writer.Run();
+  }
+  const MarkRequest request{.file = call.file(), .mark = mark};
+  co_return co_await SendMark(call, primary, request, RetryPolicy::kAlways);
+}
+
+// Any server of the set can hold a mark. With aligned calls, all marks of a file have one home, and
+// that file's writer would otherwise finish long after the others if the home is slow.
+Task<Status> WriteAroundSlowHome(Call& call, SizeMark mark) {
+  ServerPool& servers = call.servers();
+  if (call.options().avoids_stragglers && servers.write_stragglers().IsSlow(mark.home)) {
+    const std::vector<ServerId> preferred = ListPreferredServers(call);
+    if (preferred.size() >= (call.has_parity() ? 2 : 1)) {
+      const ServerId primary = FindSuccessor(preferred, mark.home);
+      FailoverWatch watch(call, primary, servers.write_stragglers(), servers.GetCommitTimeout());
+      Status status = co_await watch.Run(WriteCopies(call, mark, primary));
+      if (status.ok()) co_return status;
+      call.RecordFailover(status);
+    }
+  }
+  co_return co_await WriteCopies(call, mark, mark.home);
+}
+
 }  // namespace
 
 Task<Status> WriteSizeMark(Call& call, SizeMark mark) {
-  if (call.has_parity()) {
-    MirroredMarkWriter writer(call, mark);
-    co_return co_await call.RunWithinVersionLifetime(writer.Run());
-  }
-  const MarkRequest request{.file = call.file(), .mark = mark};
-  co_return co_await call.RunWithinVersionLifetime(
-      SendMark(call, mark.home, request, RetryPolicy::kAlways));
+  return call.RunWithinVersionLifetime(WriteAroundSlowHome(call, mark));
 }
 
 }  // namespace stripeflow::client
