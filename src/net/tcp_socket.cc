@@ -13,8 +13,11 @@ struct SocketOption {
   int value;
 };
 
-constexpr std::array<SocketOption, 6> kSocketOptions = {{
+constexpr std::array<SocketOption, 7> kSocketOptions = {{
     {IPPROTO_TCP, TCP_NODELAY, 1},
+    // With the 64 KiB segments of loopback, a new connection's window can fall below one segment
+    // without the receiver announcing more, and the sender then waits for its probe timer.
+    {IPPROTO_TCP, TCP_MAXSEG, 16 * kKiB},
     // Bounds the kernel memory of a peer that stops reading, and the data ahead of a control frame.
     {IPPROTO_TCP, TCP_NOTSENT_LOWAT, 256 * kKiB},
     // A peer whose host is gone is detected within a minute, whether or not data is in flight.
