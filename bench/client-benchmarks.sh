@@ -9,17 +9,17 @@ cap_first_disks() {
 }
 
 # Runs each straggler scenario whose label passes FILTER. Arguments: SERVER_COUNT MIB_PER_S
+# A slow restart follows a healthy write; otherwise little of the data would be on the slow disk.
 measure_stragglers() {
-  local rate=$2 slow_rate=$((($2 + 5) / 10)) slow_count write_fault read_fault prefix
+  local rate=$2 slow_rate=$((($2 + 5) / 10)) slow_count write_fault read_fault prefix phase
   local workload=(--processes 256 --transfer-size 4MiB --total-size "$(($1 * rate * 20))MiB")
   slow_in_mid_run() { sleep 4 && cap_first_disks "$slow_count" "$slow_rate"; }
   slow_from_start() { cap_first_disks "$slow_count" "$slow_rate"; }
   slow_and_recover() { slow_in_mid_run && sleep 6 && cap_first_disks "$slow_count" "$rate"; }
-  # Arguments: LABEL FAULT_FUNCTION SLOW_COUNT BENCH_OPTION...
+  # Arguments: LABEL WRITE_FAULT READ_FAULT SLOW_COUNT BENCH_OPTION...
   measure_scenario() {
-    write_fault=$2 read_fault=$2 slow_count=$3
-    measure_checkpoint "$prefix $1" "${workload[@]}" "${@:4}"
-    cap_first_disks 3 "$rate"
+    write_fault=$2 read_fault=$3 slow_count=$4
+    measure_checkpoint "$prefix $1" "${workload[@]}" "${@:5}"
   }
   prepare_phase() { cap_first_disks 3 "$rate"; }
 
@@ -28,19 +28,29 @@ measure_stragglers() {
     cap_disks "$profile" "$rate"
     prefix="straggler $1 $profile"
     local cluster_options=()
-    measure_scenario healthy : 0
-    measure_scenario "healthy, avoidance off" : 0 --avoid-stragglers=false
-    measure_scenario mid-run slow_in_mid_run 1
-    measure_scenario "mid-run, shared" slow_in_mid_run 1 --pattern shared
-    measure_scenario "from the start" slow_from_start 1
-    measure_scenario recovering slow_and_recover 1
-    measure_scenario "three slow" slow_in_mid_run 3
+    measure_scenario healthy : : 0
+    measure_scenario "healthy, avoidance off" : : 0 --avoid-stragglers=false
+    for phase in write read; do
+      measure_slow_phase "mid-run" slow_in_mid_run 1
+      measure_slow_phase "mid-run, shared" slow_in_mid_run 1 --pattern shared
+      measure_slow_phase "from the start" slow_from_start 1
+      measure_slow_phase "recovering" slow_and_recover 1
+      measure_slow_phase "three slow" slow_in_mid_run 3
+    done
     cluster_options=(--redundancy none)
-    measure_scenario "none, healthy" : 0
-    write_fault=slow_in_mid_run read_fault=: slow_count=1
-    measure_checkpoint "$prefix none, write only" "${workload[@]}"
+    measure_scenario "none, healthy" : : 0
+    measure_scenario "none, write mid-run" slow_in_mid_run : 1
   done
   prepare_phase() { :; }
+}
+
+# Applies the fault to $phase. Arguments: LABEL FAULT_FUNCTION SLOW_COUNT BENCH_OPTION...
+measure_slow_phase() {
+  if [[ $phase == write ]]; then
+    measure_scenario "write $1" "$2" : "${@:3}"
+  else
+    measure_scenario "read $1" : "$2" "${@:3}"
+  fi
 }
 
 run_stragglers16() { measure_stragglers 16 100; }
