@@ -1,11 +1,14 @@
 #include "fuse/attribute_operations.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/statvfs.h>
 
 #include <algorithm>
 
+#include "base/scope_exit.h"
 #include "fuse/data_operations.h"
 #include "fuse/mount.h"
+#include "store/run_on_executor.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -44,7 +47,11 @@ void ReplyAttributes(Request& request, const FileInfo& info, std::uint64_t size)
 // The size for a reply that must work while servers are down. The kernel asks again before stat or
 // lseek report a size, but mmap uses this one, so it is exact whenever the servers answer promptly.
 Task<Result<std::uint64_t>> QuerySizeHint(Shard& shard, FileNode& node) {
-  return node.QuerySize(shard.loop().Now() + kSizeHintTimeout);
+  while (true) {
+    Result<std::uint64_t> size = co_await node.QuerySize(shard.loop().Now() + kSizeHintTimeout);
+    // The kernel would keep an inexact size in preference to that of an overlapping getattr.
+    if (size.status().code() != ETIMEDOUT || node.pending_getattr_count == 0) co_return size;
+  }
 }
 
 Task<Result<FileInfo>> ResolveName(Shard& shard, PathReference path) {
@@ -66,6 +73,7 @@ Task<Status> ReplyRegularEntry(Shard& shard, Request& request, FileInfo info) {
   const Result<std::uint64_t> size = co_await QuerySizeHint(shard, *node);
   ApplyWriteTime(node->GetUnpublishedWriteTime(), info);
   const fuse_entry_param entry = MakeEntry(info, size.ok() ? *size : node->last_known_size);
+  node->reported_sizes.Add(entry.attr.st_size);
   request.Reply(fuse_reply_entry, &entry);
   node->last_lookup.reset();
   // While the file is not open here, a thread reaches it only through a path. So its next getattr
@@ -93,13 +101,32 @@ Task<Status> SetRegularAttributes(Shard& shard, Request& request, std::shared_pt
   co_return Status();
 }
 
-Task<Status> GetRegularAttributes(Shard& shard, Request& request, std::shared_ptr<FileNode> node) {
+// See kernel_size.h.
+Task<> PrepareSeek(Shard& shard, pid_t thread_id, FileNode& node, std::uint64_t size) {
+  if (node.reported_sizes.HasOtherThan(size) || node.pending_query_count != 0) {
+    node.reported_sizes = {};
+    Task<bool> refresh = RunOnExecutor(shard.loop(), shard.executor(), [thread_id, id = node.id] {
+      return RefreshKernelSize(thread_id, id);
+    });
+    const bool is_refreshed = co_await refresh;
+    if (!is_refreshed)
+      spdlog::warn("cannot refresh the size of file={} for pid={}", node.id, thread_id);
+  }
+}
+
+Task<Status> GetRegularAttributes(Shard& shard, Request& request, std::shared_ptr<FileNode> node,
+                                  bool is_for_seek) {
   if (ReplyFromLookup(shard, request, *node)) co_return Status();
+  ++node->pending_getattr_count;
+  const ScopeExit end_getattr([&node] { --node->pending_getattr_count; });
   const std::int64_t write_time_ns = node->GetUnpublishedWriteTime();
-  Task<Result<std::uint64_t>> size_query = node->QuerySize(shard.link().GetDeadline());
-  size_query.Start();
-  SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await shard.link().LookUpFile(node->id));
-  SF_CO_ASSIGN_OR_RETURN(const std::uint64_t size, co_await size_query);
+  Task<Result<FileInfo>> lookup = shard.link().LookUpFile(node->id);
+  lookup.Start();
+  SF_CO_ASSIGN_OR_RETURN(const std::uint64_t size,
+                         co_await node->QuerySize(shard.link().GetDeadline()));
+  if (!is_for_seek) node->reported_sizes.Add(size);
+  SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await lookup);
+  if (is_for_seek) co_await PrepareSeek(shard, request.caller().pid, *node, size);
   ApplyWriteTime(write_time_ns, info);
   ReplyAttributes(request, info, size);
   co_return Status();
@@ -181,7 +208,7 @@ Task<Status> LookUp(Shard& shard, Request& request, PathReference path) {
   co_return Status();
 }
 
-Task<Status> GetAttributes(Shard& shard, Request& request, FileId id) {
+Task<Status> GetAttributes(Shard& shard, Request& request, FileId id, bool is_for_seek) {
   std::shared_ptr<FileNode> node = shard.files().Find(id);
   if (!node) {
     SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().LookUpFile(id));
@@ -191,7 +218,7 @@ Task<Status> GetAttributes(Shard& shard, Request& request, FileId id) {
     }
     SF_CO_ASSIGN_OR_RETURN(node, shard.files().Update(info));
   }
-  co_return co_await GetRegularAttributes(shard, request, node);
+  co_return co_await GetRegularAttributes(shard, request, node, is_for_seek);
 }
 
 Task<Status> SetAttributes(Shard& shard, Request& request, FileId id, struct stat attributes,
@@ -207,7 +234,7 @@ Task<Status> SetAttributes(Shard& shard, Request& request, FileId id, struct sta
   SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().meta().SetAttributes(
                                                   update, shard.link().GetDeadline()));
   // A regular file gets here only if its node was evicted since the lookup.
-  if (info.type == FileType::kRegular) co_return co_await GetAttributes(shard, request, id);
+  if (info.type == FileType::kRegular) co_return co_await GetAttributes(shard, request, id, false);
   ReplyAttributes(request, info, 0);
   co_return Status();
 }

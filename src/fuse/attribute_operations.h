@@ -15,7 +15,8 @@ void SaveLookupResult(Shard& shard, const Request& request, FileNode& node, cons
                       std::uint64_t size);
 
 Task<Status> LookUp(Shard& shard, Request& request, PathReference path);
-Task<Status> GetAttributes(Shard& shard, Request& request, FileId id);
+// The kernel names a handle only for lseek, not for fstat.
+Task<Status> GetAttributes(Shard& shard, Request& request, FileId id, bool is_for_seek);
 // `fields` is a set of FUSE_SET_ATTR bits. `handle_id` is 0 unless the call is ftruncate.
 Task<Status> SetAttributes(Shard& shard, Request& request, FileId id, struct stat attributes,
                            int fields, std::uint64_t handle_id);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/scope_exit.h"
+
 namespace stripeflow::mount {
 namespace {
 
@@ -20,6 +22,8 @@ FileNode::FileNode(ClusterLink& link, WriteBehindBudget& budget, const FileInfo&
       attribute_mutex_(link.loop(), 1) {}
 
 Task<Result<std::uint64_t>> FileNode::QuerySize(TimePoint deadline) {
+  ++pending_query_count;
+  const ScopeExit end_query([this] { --pending_query_count; });
   // Taken first, because a batch may finish after the servers have answered.
   const std::uint64_t buffered_end = write_behind.GetEndOffset();
   SF_CO_ASSIGN_OR_RETURN(const std::uint64_t size, co_await link_.engine().GetSize(file, deadline));

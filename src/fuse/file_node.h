@@ -8,6 +8,7 @@
 #include <string>
 
 #include "fuse/appender.h"
+#include "fuse/kernel_size.h"
 #include "fuse/lock_holders.h"
 #include "fuse/user_table.h"
 #include "fuse/write_behind.h"
@@ -62,6 +63,9 @@ class FileNode {
   std::uint64_t last_known_size = 0;
   std::optional<LookupResult> last_lookup;
   std::size_t open_count = 0;
+  std::size_t pending_getattr_count = 0;
+  std::size_t pending_query_count = 0;  // Of QuerySize.
+  ReportedSizes reported_sizes;
   bool is_unlinked = false;
   std::optional<Orphan> orphan;
   LockHolders lock_holders;

@@ -35,11 +35,6 @@ std::string FormatKernelOptions(const MountOptions& options) {
 
 }  // namespace
 
-void Mount::SessionDeleter::operator()(fuse_session* session) const {
-  fuse_session_unmount(session);
-  fuse_session_destroy(session);
-}
-
 Result<std::unique_ptr<Mount>> Mount::Create(EventLoop& loop, MountOptions options,
                                              Callback on_unmounted) {
   SF_RETURN_IF_ERROR(CheckMountPoint(options.mount_point));
@@ -65,6 +60,11 @@ Mount::~Mount() {
   // Shards post to each other, so all must stop before any is destroyed.
   for (const auto& shard : shards_) shard->RequestStop();
   for (const auto& shard : shards_) shard->Join();
+  // This ends the requests of the shards' own executors, which their destructors wait for.
+  if (session_) {
+    fuse_session_exit(session_.get());
+    fuse_session_unmount(session_.get());
+  }
 }
 
 Shard& Mount::GetShard(FileId file) {

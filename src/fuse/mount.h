@@ -25,10 +25,6 @@ class Mount {
   RequestBufferPool& buffers() { return buffers_; }
 
  private:
-  struct SessionDeleter {
-    void operator()(fuse_session* session) const;
-  };
-
   Mount(EventLoop& loop, MountOptions options);
   Status CreateShards();
   Status MountSession();
@@ -38,7 +34,7 @@ class Mount {
   Timer housekeeping_timer_;
   RequestBufferPool buffers_;
   UserTable users_;
-  std::unique_ptr<fuse_session, SessionDeleter> session_;
+  std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};
   std::vector<std::unique_ptr<Shard>> shards_;
   std::unique_ptr<RequestReader> reader_;
 };

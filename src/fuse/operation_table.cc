@@ -59,8 +59,8 @@ void AddAttributeOperations(fuse_lowlevel_ops& table) {
   table.lookup = [](fuse_req_t raw, fuse_ino_t parent, const char* name) {
     Submit(raw, parent, LookUp, PathReference{parent, name});
   };
-  table.getattr = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* /*file*/) {
-    Submit(raw, id, GetAttributes, id);
+  table.getattr = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
+    Submit(raw, id, GetAttributes, id, file != nullptr);
   };
   table.setattr = [](fuse_req_t raw, fuse_ino_t id, struct stat* attributes, int fields,
                      fuse_file_info* file) {

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kLockRefreshInterval = 250ms;
 constexpr Duration kMaintenanceInterval = 10s;
+constexpr std::size_t kMaxExecutorThreadCount = 64;
 constexpr Duration kShutdownTimeout = 10s;
 constexpr Duration kCloseSessionTimeout = 2s;
 
@@ -23,7 +24,8 @@ Shard::Shard(Mount& mount, const MountOptions& options, std::unique_ptr<EpollLoo
       network_(CreateTcpNetwork(*loop_)),
       link_(*loop_, *network_, options),
       files_(link_, options.write_behind_size / options.shard_count),
-      space_monitor_(link_, *network_, {.secret = options.cluster_key}) {}
+      space_monitor_(link_, *network_, {.secret = options.cluster_key}),
+      executor_(*loop_, "sf-fuse-refresh", kMaxExecutorThreadCount) {}
 
 Status Shard::CheckConnection(Duration timeout) {
   return loop_->RunTask(link_.meta().GetView(Duration::zero(), loop_->Now() + timeout)).status();
@@ -47,7 +49,7 @@ void Shard::Join() {
 }
 
 Promise<Status> Shard::RunDetached(Task<Status> task) {
-  const Promise<Status> promise(*loop_);
+  Promise<Status> promise(*loop_);
   detached_tasks_.Spawn(std::move(task), [promise](Status status) { promise.Set(status); });
   return promise;
 }

@@ -4,6 +4,7 @@
 #include <thread>
 #include <tuple>
 
+#include "base/thread_pool.h"
 #include "fuse/file_table.h"
 #include "fuse/name_hints.h"
 #include "fuse/request.h"
@@ -53,6 +54,7 @@ class Shard {
   EventLoop& loop() { return *loop_; }
   ClusterLink& link() { return link_; }
   FileTable& files() { return files_; }
+  Executor& executor() { return executor_; }
   NameHints& name_hints() { return name_hints_; }
   SpaceMonitor& space_monitor() { return space_monitor_; }
 
@@ -75,6 +77,7 @@ class Shard {
   FileTable files_;
   NameHints name_hints_;
   SpaceMonitor space_monitor_;
+  ThreadPool executor_;
   bool is_stopping_ = false;
   TaskScope periodic_tasks_;
   TaskScope detached_tasks_;

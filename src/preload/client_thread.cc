@@ -1,10 +1,8 @@
 #include "preload/client_thread.h"
 
-#include <fcntl.h>
-#include <sched.h>
-#include <sys/syscall.h>
-#include <unistd.h>
+#include <pthread.h>
 
+#include "mount_protocol/private_descriptors.h"
 #include "mount_protocol/system_call.h"
 
 namespace stripeflow::preload {
@@ -13,17 +11,6 @@ namespace {
 constexpr auto kConnectTimeout = 20s;
 constexpr Duration kReconnectDelay = 10s;
 constexpr std::size_t kMaxOpenFileCount = 4096;
-
-// Gives the calling thread a descriptor table that holds only /dev/null as the standard streams.
-bool IsolateDescriptors() {
-  if (::syscall(SYS_close_range, 0U, ~0U, CLOSE_RANGE_UNSHARE) != 0) {
-    // Linux before 5.9.
-    if (::unshare(CLONE_FILES) != 0) return false;
-    ::closefrom(0);
-  }
-  for (int descriptor = 0; descriptor <= STDERR_FILENO; ++descriptor) ::open("/dev/null", O_RDWR);
-  return true;
-}
 
 }  // namespace
 

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <compare>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <tuple>
 
 // Tells descriptors of Stripeflow mounts from all others. Only the negative answer is cached: if it
 // is stale the call goes through the mount, which is still correct. The positive answer comes from
@@ -14,7 +14,10 @@ namespace stripeflow::preload {
 struct FileKey {
   std::uint64_t mount_key = 0;
   std::uint64_t file_id = 0;
-  auto operator<=>(const FileKey&) const = default;
+  bool operator==(const FileKey&) const = default;
+  bool operator<(const FileKey& other) const {
+    return std::tie(mount_key, file_id) < std::tie(other.mount_key, other.file_id);
+  }
 };
 
 // Returns the file that `descriptor` refers to, if it is a regular file of a Stripeflow mount. A
