@@ -5,10 +5,10 @@
 
 #include <algorithm>
 
+#include "base/run_on_executor.h"
 #include "base/scope_exit.h"
 #include "fuse/data_operations.h"
 #include "fuse/mount.h"
-#include "store/run_on_executor.h"
 
 namespace stripeflow::mount {
 namespace {

@@ -5,9 +5,9 @@
 #include <deque>
 
 #include "base/crc32c.h"
+#include "base/run_on_executor.h"
 #include "store/batch_reader.h"
 #include "store/index_updater.h"
-#include "store/run_on_executor.h"
 
 namespace stripeflow {
 namespace {

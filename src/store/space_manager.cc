@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "store/run_on_executor.h"
+#include "base/run_on_executor.h"
 
 namespace stripeflow {
 namespace {
