@@ -67,9 +67,9 @@ bool Cluster::RunUntil(const Function<bool()>& is_done, Duration timeout, std::s
 
 Task<Status> Cluster::Scrub(TimePoint deadline) {
   const Credentials credentials = {.secret = cluster_key};
-  for (ServerId id = 0; id < servers_.size(); ++id) {
+  for (const auto& server : servers_) {
     Channel channel(control_loop(), control_process_.network(), credentials,
-                    servers_[id]->options().listen_address);
+                    server->options().listen_address);
     for (std::optional<ScrubCursor> cursor = ScrubCursor(); cursor;) {
       const ScrubRequest request = {*cursor};
       const Result<ScrubReply> reply = co_await channel.Call(request, deadline);
@@ -77,7 +77,7 @@ Task<Status> Cluster::Scrub(TimePoint deadline) {
         co_await SleepFor(control_loop(), 100ms);
         continue;
       }
-      SF_CO_RETURN_IF_ERROR(reply.status().WithContext(servers_[id]->host()));
+      SF_CO_RETURN_IF_ERROR(reply.status().WithContext(server->host()));
       coverage.Add("server.scrub_repairs", reply->counts.repaired_count);
       cursor = reply->next;
     }

@@ -39,8 +39,8 @@ struct ClusterConfig {
 
 // What all nodes of a cluster share.
 struct Environment {
-  Environment(std::uint64_t seed, ClusterConfig cluster_config)
-      : simulator(seed), config(std::move(cluster_config)) {}
+  Environment(std::uint64_t seed, const ClusterConfig& cluster_config)
+      : simulator(seed), config(cluster_config) {}
 
   simulator::Simulator simulator;
   const VirtualTimeLog log{simulator};

@@ -79,7 +79,8 @@ std::vector<FileOracle::Entry*> FileOracle::ListByteCandidates(const Query& quer
                                                                std::uint64_t offset) {
   std::vector<Entry*> candidates;
   std::vector<const Entry*> later_effective_entries;
-  for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
+  for (std::size_t index = entries_.size(); index-- > 0;) {
+    Entry* entry = &entries_[index];
     if (!SetsByte(*entry, offset)) continue;
     Tick read_time = kNever;
     for (const Observation& observation : entry->observations) {
@@ -90,9 +91,9 @@ std::vector<FileOracle::Entry*> FileOracle::ListByteCandidates(const Query& quer
              (entry->type == Type::kWrite && later->type == Type::kWrite &&
               entry->client_id == later->client_id);
     };
-    if (std::ranges::none_of(later_effective_entries, supersedes)) candidates.push_back(&*entry);
+    if (std::ranges::none_of(later_effective_entries, supersedes)) candidates.push_back(entry);
     if (IsAcknowledgedBefore(*entry, query) || (query.is_monotonic && read_time < query.start)) {
-      later_effective_entries.push_back(&*entry);
+      later_effective_entries.push_back(entry);
     }
   }
   return candidates;
