@@ -16,6 +16,11 @@ to the wrong process would look like a fault of the file system.
 | Where is the configuration? | One cluster file, expanded at each start: a second format, and edits to a process's settings are lost. | The processes' own files, the same that `cluster init` writes for several hosts. |
 | Supervision | A supervisor process would restart what a fault test has killed. | None. Sites use systemd. |
 
+The first version checked a restarting cluster's ports with `SO_REUSEADDR`, and did not hold them. With
+many clusters on the host, one test failed with `EADDRINUSE`; 81 restart cycles did not reproduce it.
+The one race found by reading is that this check cannot see another cluster's reservation. Each
+reservation now also binds an abstract socket name for its port, and a restart holds its ports too.
+
 ## Figures
 
 On a shared, busy 32-core machine, one run each: `cluster up` took 0.75 s with 4 servers, and 1.7 s with

@@ -87,7 +87,7 @@ Status ReplaceTakenPorts(MetadataAddresses& addresses, PortReservation& ports) {
   if (addresses.etcd_peers.size() == 1) lists.push_back(&addresses.etcd_peers);
   for (std::vector<std::string>* list : lists) {
     for (std::string& address : *list) {
-      if (IsLoopbackPortFree(address)) continue;
+      if (ports.ReclaimAddress(address)) continue;
       SF_ASSIGN_OR_RETURN(const std::vector<std::string> replacement, ports.ReserveAddresses(1));
       address = replacement.front();
     }

@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 #include <sys/socket.h>
+#include <sys/un.h>
 
 #include <random>
 
@@ -37,7 +38,7 @@ Result<std::vector<std::string>> PortReservation::ReserveAddresses(std::size_t c
     const std::uint16_t port = std::uniform_int_distribution(kMinPort, kMaxPort)(random);
     FileDescriptor socket = CreateSocket();
     // The bind is exclusive because reuse is allowed only afterwards.
-    if (BindLoopback(socket, port) && AllowAddressReuse(socket)) {
+    if (BindLoopback(socket, port) && AllowAddressReuse(socket) && LockPort(port)) {
       sockets_.push_back(std::move(socket));
       addresses.push_back(fmt::format("127.0.0.1:{}", port));
     } else if (attempt_count >= kMaxAttemptCount) {
@@ -47,10 +48,29 @@ Result<std::vector<std::string>> PortReservation::ReserveAddresses(std::size_t c
   return addresses;
 }
 
-bool IsLoopbackPortFree(const std::string& address) {
+bool PortReservation::ReclaimAddress(const std::string& address) {
   const Result<std::uint64_t> port = ParseUnsigned(GetPort(address));
-  const FileDescriptor socket = CreateSocket();
-  return port.ok() && AllowAddressReuse(socket) && BindLoopback(socket, *port);
+  FileDescriptor socket = CreateSocket();
+  // An exclusive bind would fail on the previous listener's connections in TIME_WAIT.
+  if (!port.ok() || !AllowAddressReuse(socket) || !BindLoopback(socket, *port) ||
+      !LockPort(*port)) {
+    return false;
+  }
+  sockets_.push_back(std::move(socket));
+  return true;
+}
+
+// A bind with reuse does not notice another reservation. A name in the abstract socket namespace
+// does, and it has the same scope as a port.
+bool PortReservation::LockPort(std::uint16_t port) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  fmt::format_to(address.sun_path + 1, "stripeflow-port-{}", port);
+  FileDescriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) {
+    return false;
+  }
+  sockets_.push_back(std::move(socket));
+  return true;
 }
 
 std::string GetHost(const std::string& address) { return address.substr(0, address.rfind(':')); }

@@ -15,13 +15,14 @@ class PortReservation {
   // Returns `count` addresses. Their ports are below the kernel's default range for outgoing
   // connections, so they stay free while a process restarts.
   Result<std::vector<std::string>> ReserveAddresses(std::size_t count);
+  // Reserves the port of an earlier ReserveAddresses again. Returns false if it is in use.
+  bool ReclaimAddress(const std::string& address);
 
  private:
+  bool LockPort(std::uint16_t port);
+
   std::vector<FileDescriptor> sockets_;
 };
-
-// Whether a process could now listen on the loopback port of `address`.
-bool IsLoopbackPortFree(const std::string& address);
 
 // Splits "host:port". An IPv6 host keeps its brackets.
 std::string GetHost(const std::string& address);
