@@ -4,17 +4,9 @@
 #include <cstring>
 #include <random>
 
+#include "base/mix_bits.h"
+
 namespace stripeflow {
-namespace {
-
-// The SplitMix64 finalizer.
-std::uint64_t MixBits(std::uint64_t value) {
-  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
-  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
-  return value ^ (value >> 31);
-}
-
-}  // namespace
 
 DataGenerator::DataGenerator(std::uint64_t seed) : seed_(MixBits(seed)) {
   std::ranges::generate(table_, std::mt19937_64(seed));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <limits>
 #include <optional>
@@ -140,7 +141,32 @@ struct ReconcileRequest {
   WindowRange range;
   // A pass that began less than this long ago satisfies the request.
   std::uint64_t max_age_us = 0;
-  SF_FIELDS(file, range, max_age_us)
+  // Skips the parts in which digests show that every fragment is in exactly one complete group.
+  bool skips_protected = false;
+  SF_FIELDS(file, range, max_age_us, skips_protected)
+};
+
+// A bucket is a fixed range of local offsets. A fragment belongs to that of its first offset.
+inline constexpr std::uint64_t kBucketSize = 16 * kMiB;
+inline constexpr std::size_t kDigestBucketCount = 64;
+
+struct DigestReply {
+  // The hashes of the server's own fragments' keys, less those of its groups' members. Over the
+  // server set they add up to 0 if the fragments and the members are the same.
+  std::array<std::uint64_t, kDigestBucketCount> digests{};
+  // The server has no fragment or member from the end of these buckets to this local offset.
+  std::uint64_t next_offset = kEndOfFile.offset;
+  // False if there were too many records to finish in one call.
+  bool is_complete = true;
+  SF_FIELDS(digests, next_offset, is_complete)
+};
+
+struct DigestRequest {
+  static constexpr MessageType kType = 79;
+  using Reply = DigestReply;
+  FileId file = 0;
+  std::uint64_t first_bucket = 0;
+  SF_FIELDS(file, first_bucket)
 };
 
 // Names one pass over one window. A server refuses it with kFencedError once it has opened a later

@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::size_t kConcurrentScanCount = 32;
 constexpr std::size_t kConcurrentFileCount = 128;
+constexpr std::size_t kConcurrentLookupCount = 16;
 
 }  // namespace
 
@@ -138,7 +139,8 @@ Task<Status> CatchUp::ApplyFile(const ScannedFile& scanned) {
     }
   }
   std::vector<FragmentKey> absent_keys;
-  for (const FragmentEntry& entry : scanned.members) {
+  const auto check_member = [&](std::size_t index) -> Task<Status> {
+    const FragmentEntry& entry = scanned.members[index];
     SF_CO_RETURN_IF_ERROR(ValidateFragment(entry.fragment, context_.settings.chunk_size));
     SF_CO_ASSIGN_OR_RETURN(const auto stored,
                            co_await context_.store.GetFragment(file, entry.fragment.GetKey()));
@@ -146,7 +148,10 @@ Task<Status> CatchUp::ApplyFile(const ScannedFile& scanned) {
     const bool is_missing = (stored ? stored->entry : entry).state == FragmentState::kMissing;
     if (is_missing) context_.statistics.remaining_bytes += entry.fragment.GetSize();
     if (!stored || is_missing) absent_keys.push_back(entry.fragment.GetKey());
-  }
+    co_return Status();
+  };
+  SF_CO_RETURN_IF_ERROR(
+      co_await TryForEach(scanned.members.size(), kConcurrentLookupCount, check_member));
   SF_CO_RETURN_IF_ERROR(co_await AppendRecords(context_, std::move(records)));
   // A dead fragment proves no loss: it may have been freed before a late group listed it.
   for (auto key = absent_keys.begin(); key != absent_keys.end() && !context_.has_lost_records;

@@ -9,7 +9,6 @@
 namespace stripeflow {
 namespace {
 
-constexpr std::uint64_t kBucketSize = 16 * kMiB;
 constexpr std::size_t kMaxJobCount = 131072;
 constexpr std::size_t kMaxBatchSize = 1024;
 constexpr std::size_t kConcurrentJobCount = 8;

@@ -26,7 +26,7 @@ class ChangeTracker {
 
  private:
   enum class JobKind : std::uint8_t { kExamine, kReconcile, kRelease };
-  // A bucket is a fixed range of local offsets.
+
   static constexpr std::uint64_t kAllBuckets = std::numeric_limits<std::uint64_t>::max();
   struct JobKey {
     FileId file = 0;

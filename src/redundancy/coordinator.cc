@@ -13,8 +13,9 @@ constexpr Duration kReconcileTimeout = 2 * kDataCallTimeout;
 
 }  // namespace
 
-Coordinator::Coordinator(RedundancyContext& context)
+Coordinator::Coordinator(RedundancyContext& context, DigestService& digests)
     : context_(context),
+      digests_(digests),
       file_unlocked_(context.loop),
       pass_permits_(context.loop, kConcurrentPassCount) {
   context.HandleCalls(*this, &Coordinator::HandleReconcile);
@@ -28,7 +29,7 @@ Task<Result<ReconcileReply>> Coordinator::HandleReconcile(ReconcileRequest reque
   const auto max_age_us = std::min<std::uint64_t>(request.max_age_us, Duration::max() / 2us);
   const TimePoint min_time = context_.loop.Now() - std::chrono::microseconds(max_age_us);
   while (true) {
-    const FinishedPass* finished = FindFinishedPass(file, request.range.start, min_time);
+    const FinishedPass* finished = FindFinishedPass(request, min_time);
     if (finished != nullptr) co_return finished->reply;
     if (locked_files_.insert(file).second) break;
     co_await file_unlocked_.Wait();
@@ -39,19 +40,34 @@ Task<Result<ReconcileReply>> Coordinator::HandleReconcile(ReconcileRequest reque
   });
   const Semaphore::Permit permit = co_await pass_permits_.Acquire();
   const TimePoint start_time = context_.loop.Now();
-  SF_CO_ASSIGN_OR_RETURN(const ReconcileReply reply, co_await RunPass(file, request.range));
-  RecordFinishedPass(file, {request.range.start, start_time, reply});
+  SF_CO_ASSIGN_OR_RETURN(const ReconcileReply reply, co_await ReconcileWindow(request));
+  RecordFinishedPass(file, {request.range.start, start_time, request.skips_protected, reply});
   co_return reply;
 }
 
-// Freeing comes before compaction, which needs free space.
-Task<Result<ReconcileReply>> Coordinator::RunPass(FileId file, WindowRange range) {
+Task<Result<ReconcileReply>> Coordinator::ReconcileWindow(const ReconcileRequest& request) {
+  const FileId file = request.file;
   SF_CO_ASSIGN_OR_RETURN(const LayoutPtr layout, co_await context_.layouts.GetLayout(file));
   const ServerId coordinator = GetCoordinator(*layout, context_.server_id());
   if (coordinator != context_.server_id()) {
     co_return MakeError(EINVAL, "the coordinator of file={} is server={}", file, coordinator);
   }
-  WindowPass pass(context_, file, layout);
+  WindowRange range = request.range;
+  if (request.skips_protected) {
+    SF_CO_ASSIGN_OR_RETURN(range, co_await digests_.FindUnprotectedRange(file, layout, range));
+    if (range.start == range.end) co_return ReconcileReply{range.end};
+  }
+  const TimePoint start_time = context_.loop.Now();
+  const Result<ReconcileReply> reply = co_await RunPass(file, layout, range);
+  // Pausing here, with the file locked, slows the passes down however many servers ask for them.
+  co_await context_.throttle.YieldToForeground(start_time);
+  co_return reply;
+}
+
+// Freeing comes before compaction, which needs free space.
+Task<Result<ReconcileReply>> Coordinator::RunPass(FileId file, LayoutPtr layout,
+                                                  WindowRange range) {
+  WindowPass pass(context_, file, std::move(layout));
   SF_CO_RETURN_IF_ERROR(co_await pass.Collect(range));
   const WindowPlan protection = PlanProtection(pass.state());
   ReconcileReply reply{pass.end(), protection.waits_for_floor};
@@ -71,11 +87,13 @@ Task<Result<ReconcileReply>> Coordinator::RunPass(FileId file, WindowRange range
   co_return reply;
 }
 
-const Coordinator::FinishedPass* Coordinator::FindFinishedPass(FileId file, WindowBound start,
+const Coordinator::FinishedPass* Coordinator::FindFinishedPass(const ReconcileRequest& request,
                                                                TimePoint min_time) const {
-  const auto found = finished_passes_.upper_bound({file, start});
-  if (found == finished_passes_.end() || found->first.first != file) return nullptr;
+  const WindowBound start = request.range.start;
+  const auto found = finished_passes_.upper_bound({request.file, start});
+  if (found == finished_passes_.end() || found->first.first != request.file) return nullptr;
   const FinishedPass& pass = found->second;
+  if (pass.skips_protected && !request.skips_protected) return nullptr;
   return pass.start <= start && pass.start_time > min_time ? &pass : nullptr;
 }
 
@@ -89,14 +107,13 @@ void Coordinator::RecordFinishedPass(FileId file, const FinishedPass& pass) {
 Task<Status> ReconcileRange(RedundancyContext& context, FileId file, ServerId coordinator,
                             TimePoint change_time, ReconcileProgress& progress) {
   while (progress.range.start < progress.range.end) {
-    const TimePoint start_time = context.loop.Now();
-    const ReconcileRequest request{file, progress.range,
-                                   static_cast<std::uint64_t>((start_time - change_time) / 1us)};
+    const ReconcileRequest request{
+        file, progress.range, static_cast<std::uint64_t>((context.loop.Now() - change_time) / 1us),
+        progress.skips_protected};
     SF_CO_ASSIGN_OR_RETURN(const ReconcileReply reply,
                            co_await context.peers.Call(coordinator, request, kReconcileTimeout));
     progress.range.start = reply.next;
     progress.has_deferred_work |= reply.has_deferred_work;
-    co_await context.throttle.YieldToForeground(start_time);
   }
   co_return Status();
 }

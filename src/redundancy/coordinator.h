@@ -3,8 +3,7 @@
 #include <map>
 #include <set>
 
-#include "protocol/peer_messages.h"
-#include "redundancy/context.h"
+#include "redundancy/digest_service.h"
 
 namespace stripeflow {
 
@@ -13,22 +12,25 @@ namespace stripeflow {
 // passes window by window, so a coordinator's crash loses no work that is still needed.
 class Coordinator {
  public:
-  explicit Coordinator(RedundancyContext& context);
+  Coordinator(RedundancyContext& context, DigestService& digests);
 
  private:
   struct FinishedPass {
     WindowBound start;
     TimePoint start_time;
+    bool skips_protected = false;
     ReconcileReply reply;
   };
 
   Task<Result<ReconcileReply>> HandleReconcile(ReconcileRequest request);
-  Task<Result<ReconcileReply>> RunPass(FileId file, WindowRange range);
+  Task<Result<ReconcileReply>> ReconcileWindow(const ReconcileRequest& request);
+  Task<Result<ReconcileReply>> RunPass(FileId file, LayoutPtr layout, WindowRange range);
   // Every home reports the same overwrite, and every restarted server the same file.
-  const FinishedPass* FindFinishedPass(FileId file, WindowBound start, TimePoint min_time) const;
+  const FinishedPass* FindFinishedPass(const ReconcileRequest& request, TimePoint min_time) const;
   void RecordFinishedPass(FileId file, const FinishedPass& pass);
 
   RedundancyContext& context_;
+  DigestService& digests_;
   std::set<FileId> locked_files_;
   Condition file_unlocked_;
   Semaphore pass_permits_;
@@ -36,7 +38,8 @@ class Coordinator {
 };
 
 struct ReconcileProgress {
-  WindowRange range;  // What remains.
+  WindowRange range;             // What remains.
+  bool skips_protected = false;  // See ReconcileRequest.
   bool has_deferred_work = false;
 };
 

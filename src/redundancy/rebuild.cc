@@ -109,7 +109,9 @@ Task<Status> Rebuild::RestoreRange(FileId file, WindowRange& range) {
 }
 
 Task<> Rebuild::ProtectFile(AffectedFile file) {
-  ReconcileProgress progress;
+  // A stale disk has lost parity everywhere, so digests would only add work.
+  ReconcileProgress progress{.skips_protected =
+                                 context_.options.repair_order->stale_incarnation == 0};
   const auto reconcile = [&]() -> Task<Status> {
     if (file.coordinator == kNoServer) {
       SF_CO_ASSIGN_OR_RETURN(const LayoutPtr layout, co_await context_.layouts.GetLayout(file.id));

@@ -19,7 +19,8 @@ struct RedundancyManager::Components {
   ScanService scan_service{context};
   CatchUp catch_up{context, marker};
   PassService pass_service{context, catch_up, recovery};
-  Coordinator coordinator{context};
+  DigestService digests{context, catch_up};
+  Coordinator coordinator{context, digests};
   DelegatedCopies copies{context, catch_up};
   ChangeTracker tracker{context, catch_up, recovery, copies};
   Scrubber scrubber{context, catch_up, recovery, tracker};
