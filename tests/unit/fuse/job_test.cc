@@ -5,7 +5,7 @@
 namespace stripeflow {
 namespace {
 
-using std::string_literals::operator""s;
+using namespace std::string_literals;
 
 TEST(JobTest, ParsesOnlyWellFormedVariables) {
   const JobSettings settings = ParseJobSettings(

@@ -1,0 +1,71 @@
+# The FUSE mount
+
+## Problem
+
+The mount must never show stale data or sizes, must keep thousands of calls waiting without a thread
+each, and must let any of them be interrupted.
+
+## Structure
+
+| Option | Verdict |
+|---|---|
+| libfuse's thread pool with blocking client calls | Not built. A waiting call holds a thread, so one dead server can occupy the pool. |
+| Reader threads that call the thread-safe client library | Not built. Locks, write-behind and appends would need mutexes and callbacks, and cancellation is asynchronous. |
+| **Reader threads that pass each request to one of a few event loops, chosen by file id** | Chosen. A file's state has one thread, and an interrupt destroys a coroutine before the reply is sent. The price: one shared file is limited to one loop on each host. |
+
+Inode numbers are file ids, so there is no inode table. `open` makes no metadata call of its own: to
+keep unlinked files alive, `unlink` always creates an orphan, which the mount releases at once unless
+the file is open there. Registering every open in etcd would also protect other mounts' descriptors, at
+one write for each of 4,000 ranks.
+
+## Extending writes to a shared file stay serial
+
+`FOPEN_PARALLEL_DIRECT_WRITES` applies only below the kernel's file size. Eight fio processes writing
+interleaved 47,008-byte records, three alternating runs on a very busy machine:
+
+| Case | Writes a second |
+|---|---|
+| Mount, extending | 168, 138, 160 |
+| Mount, within the size | 943, 658, 1,015 |
+| Preload library, extending (short runs that include connecting) | 314, 456, 772 |
+
+No safe way around it was found. Reporting an inflated size to the kernel breaks `SEEK_END` and `mmap`,
+which read it from the inode. A separate kernel inode for each open makes open files look deleted. The
+remedies are the preload library, write-behind, or setting the size first.
+
+## Zero timeouts are not enough for fresh sizes
+
+I assumed that with `attr_timeout = 0` every size comes from the servers. But `lseek(SEEK_END)` reads
+the inode after its request, and the kernel discards a reply when any other reply for the inode was
+applied meanwhile, even an older one. With four threads calling `fstat` and a writer on another mount,
+**92 of 500** seeks returned a stale size.
+
+| Option | Result |
+|---|---|
+| Serve `SEEK_END` with `fstat` in the preload library | 0 of 500, but nothing for stdio or the mount alone. Removed. |
+| Hold back older replies while a newer request waits | Not built: a request that is still in the kernel's queue leaves a window. |
+| `FUSE_NOTIFY_STORE` | Not built: it can only grow the size. |
+| **When another size may be in flight, the mount calls `statx` on the caller's descriptor before it replies** | 0 of 1,000. Two more round trips, only after the size has changed. |
+
+For the same reason a lookup carries the true size although `stat` would ask again: a placeholder 0
+could displace the real size while the file is mapped.
+
+The page cache is a second leak. `sendfile` returned the previous contents on a `direct_io` descriptor,
+and the kernel's own `copy_file_range` takes the same path. The mount now serves `copy_file_range`, and the library `sendfile`;
+`splice` and `mmap` are consistent as of `open`.
+
+## Signals
+
+The kernel sends an interrupt for any signal, including a profiler's timer, and programs do not expect
+`EINTR` from a regular file. So the mount reads the caller's pending signals from `/proc` and gives up
+only for those that mean termination.
+
+The first version finished an interrupted `unlink` in the background, so as not to leak its orphan.
+With the metadata service down, that could have removed a later file of the same name. It is now
+cancelled, and a leaked orphan ends with the session.
+
+## Metadata round trips
+
+Nothing is cached, so the cost of a path is its serial reads in etcd. Three changes keep the answers
+exact and remove some: the getattr that follows a lookup in the same system call reuses its result, so
+does the one after a create, and a known name is verified by file id, which is one read instead of two.
