@@ -65,6 +65,11 @@ FetchService::FetchService(RedundancyContext& context, FragmentRecovery& recover
   context.HandleCalls(*this, &FetchService::HandleReconstruct, Access::kPrivileged);
 }
 
+// Only foreground reads are cached and prefetched, which a rebuild needs on a disk with few IOPS.
+IoPriority FetchService::GetDiskPriority(IoPriority priority) const {
+  return context_.throttle.IsForegroundActive() ? priority : IoPriority::kForeground;
+}
+
 Task<Result<EmptyReply>> FetchService::HandleFetchFragment(CallContext& call,
                                                            FetchFragmentRequest request) {
   SF_CO_RETURN_IF_ERROR(CheckCapability(context_.options.cluster_key, call.session->ticket_id(),
@@ -76,9 +81,9 @@ Task<Result<EmptyReply>> FetchService::HandleFetchFragment(CallContext& call,
   ReplyBudget& budget = request.allows_recovery ? recovery_budget_ : read_budget;
   SF_CO_ASSIGN_OR_RETURN(auto permit, co_await budget.Acquire(*call.session, priority));
   Task<Result<SharedBytes>> read =
-      request.allows_recovery
-          ? recovery_.ReadOrRecover(request.file.id, request.key, priority)
-          : ReadFragmentData(context_.store, request.file.id, request.key, priority);
+      request.allows_recovery ? recovery_.ReadOrRecover(request.file.id, request.key, priority)
+                              : ReadFragmentData(context_.store, request.file.id, request.key,
+                                                 GetDiskPriority(priority));
   SF_CO_ASSIGN_OR_RETURN(SharedBytes data, co_await read);
   SetReplyPayload(call, std::move(data), std::move(permit));
   co_return EmptyReply{};
@@ -129,8 +134,8 @@ Task<Result<ByteVector>> FetchService::ReconstructMember(FileId file, ParityGrou
   if (target == group.members.end()) co_return MakeNoGroupError(file, key);
   const Fragment fragment = target->fragment;
   group.members.erase(target);
-  SF_CO_ASSIGN_OR_RETURN(SharedBytes parity,
-                         co_await ReadParityData(context_.store, file, group.id, priority));
+  SF_CO_ASSIGN_OR_RETURN(SharedBytes parity, co_await ReadParityData(context_.store, file, group.id,
+                                                                     GetDiskPriority(priority)));
   ByteVector data(parity.view.begin(), parity.view.end());
   parity = {};  // Unpins the cache before waiting for other servers.
   const FetchOptions options{priority};

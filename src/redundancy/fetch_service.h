@@ -34,6 +34,8 @@ class FetchService {
   Task<Result<ByteVector>> ReconstructMember(FileId file, ParityGroup group, FragmentKey key,
                                              IoPriority priority);
 
+  IoPriority GetDiskPriority(IoPriority priority) const;
+
   RedundancyContext& context_;
   FragmentRecovery& recovery_;
   ReplyBudget peer_read_budget_;
