@@ -1,0 +1,87 @@
+# Catch-up after a crash or a lost disk
+
+## Problem
+
+A server must not answer from a disk that lacks acknowledged records (I11). A rollback to a copy
+taken moments earlier cannot be told from a crash, so every unclean start has to ask the peers. That
+must be cheap, because the common case is a power loss of all servers followed by the restart read.
+
+The starting design had a scan with fences, parity sent after the data's acknowledgement, and a
+catch-up position in the server's own log. It had not been model-checked.
+
+## Holes found, and how
+
+| Hole | Found by | Fix |
+|---|---|---|
+| A crash between the new incarnation's first batch and the logged catch-up position advances the position past the lost records. | Reasoning; `POSITION_NOT_KEPT` in `specs/catch_up.pml` confirms it | The pending repair is in etcd, written by the registration's transaction. |
+| A copy taken during an earlier repair has a recent position but lacks older records. | The model, on its first complete run | A stale disk is scanned from position 0. |
+| A rollback that looks like a crash also loses parity, and nothing replaced it. | Reasoning; `PROTECT_ONLY_IF_STALE` | Every unclean start re-protects recently written files. |
+| A group that arrives late can list a fragment that was freed. The scan took its absence as a loss, so two plain crashes marked files as damaged. | Simulator, about 1 seed in 3,000 | Only an absent *live* fragment is a loss. |
+| The mark of a double loss had one copy. The next lost disk erased it, and reads returned zeros. | Simulator, 2 seeds in 1,500 | Marks name their server, and the other damaged server keeps a copy. |
+| An unrecoverable fragment whose parity was lost too had no record besides its home's. | Reasoning, and the simulator at 2 seeds in 25,000 | A placeholder group keeps its descriptor. |
+| When every tombstone of a file was lost, the file read as empty and accepted writes. | Simulator | After such a loss, a server asks the metadata service once about each older file. |
+| A delegate loses its disk before the write has parity, and the location record gives `EIO` for bytes that should have their old value. | Design review of the handoff model | The home fences the delegate everywhere, checks for a group, and revokes the record. |
+
+The first model had two holders, and a breadth-first search of it passed 19 million states
+unfinished. One holder shows the same faults, and allows four faults in 5 million states.
+
+## Making the common case cheap
+
+All figures are from one busy 32-core machine (load average 50 to 260), with disks in memory unless a
+cap is named. They are single runs unless a range is given.
+
+**Members.** A holder keeps the highest position of each home over all its groups. After a plain
+crash that is at most the disk's position, so no member is scanned. One killed server of 64, with
+4,000 recent files, answers reads after 0.24 to 0.50 s.
+
+**Layouts.** The first version looked up each recent file's layout on each restarted server. We had
+estimated that as harmless. It starved the heartbeats, so servers lost their leases:
+
+| All servers killed | Caught up, slowest server |
+|---|---|
+| 64 servers, 1,000 files, one lookup per server and file | 33.1 s |
+| The same; the two peers with a file's marks look it up, in batches | 1.9 s |
+| 64 servers, 4,000 files | 7.7 s |
+| 256 servers, 1,000 files | 5.1 s |
+| 1,000 servers, 256 files (a million connections on one host) | 28.2 s |
+
+Batching and moving the lookups were applied together, and not measured apart.
+
+**Re-protection.** Options for finding the parity that an undetected rollback lost:
+
+1. Reconcile every recently written file. Built first. All descriptors go through the file's
+   coordinator. On 64 separate machines, one shared file of 188 GiB kept all servers `rebuilding` for
+   over 45 s, and the restart read ran at 76% of the disks' bandwidth. Each requester paused for the
+   clients, but 64 requesters together never let the coordinator pause.
+2. Ask each fragment's hinted holder. Not built: hints are wrong after a switch or a regrouping.
+3. Let a holder acknowledge a group with old members only after its next heartbeat, so that only the
+   last seconds are in doubt. Not built: it needs a change to the write path, and an index by time.
+4. **Compare digests.** Chosen. Each server sums the hashes of its fragments and subtracts those of
+   its groups' members, for each 16 MiB of local offsets. Only a range whose total is not 0 gets a
+   pass. Each server pauses for its own clients.
+
+With 16 servers and one file of 524,288 fragments, alternating three times, all servers were
+protected 4.9 to 5.7 s after their start with option 1, and after 1.9 to 2.1 s with option 4. The
+cost is still an index scan of the recently written *files*, not only of their recent writes.
+
+## Rebuild
+
+| Disks | Rebuilt | Rate |
+|---|---|---|
+| 64 at 25 MiB/s | 64 MiB | 22 to 23 MiB/s from the server's start, 5 runs |
+| 8 at 100 MiB/s | 320 MiB | 98 MiB/s |
+| 8 at 100 MiB/s and 400 IOPS, peers reading one fragment at a time | 192 MiB | 25 MiB/s, 3 runs |
+| The same, with the read cache's prefetch while clients are idle (chosen) | 192 MiB | 56 to 63 MiB/s, 3 runs, not alternated |
+
+The limit is the new disk, or the peers' IOPS. With 8 disks at 100 MiB/s, alternating three times, a
+checkpoint wrote 655 to 687 MiB/s alone and 647 to 654 MiB/s during a rebuild.
+
+Replacing the parity of a lost disk still passes every descriptor of a file through its coordinator,
+one window at a time. For one shared file of many terabytes we expect that to take about as long as
+the rebuild; it was not measured at that size.
+
+## Double loss
+
+We wanted `EIO` only for the fragments that are really lost. That is not possible: the lost parity
+records were the only evidence of which writes existed, so any byte of the two homes may have had a
+newer value. Both servers therefore mark all their bytes of the shared files.
