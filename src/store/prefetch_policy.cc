@@ -14,6 +14,8 @@ constexpr double kMinGain = 1.1;
 constexpr double kMinUsedFraction = 0.97;
 // A rate below this fraction of the chosen one means that the workload has changed.
 constexpr double kChangeFraction = 0.6;
+// Applied for each sample without prefetching, so the peak follows a new workload in seconds.
+constexpr double kPeakDecayFactor = 0.9;
 // In samples. Prefetched data is used later, so that mode gets more than one.
 constexpr std::uint32_t kMaxTrialLength = 3;
 constexpr std::uint32_t kMinTrialInterval = 2;
@@ -35,6 +37,9 @@ void PrefetchPolicy::RecordDiskRead(std::uint64_t size, TimePoint now) {
     // Without prefetching, deliveries would also count what an earlier mode has loaded.
     rates.useful = is_prefetching_ ? sample.delivered_size / elapsed.count() : rates.loaded;
     rates.has_waste = rates.useful < kMinUsedFraction * rates.loaded;
+    if (!is_prefetching_) {
+      peak_demand_rate_ = std::max(rates.loaded, kPeakDecayFactor * peak_demand_rate_);
+    }
     if (trial_length_ == 0) {
       ContinueMode(rates);
     } else {
@@ -52,6 +57,8 @@ void PrefetchPolicy::ContinueMode(const Rates& rates) {
   if (is_prefetching_ && !rates.has_waste) {
     mode_length_ = 0;
     chosen_rate_ = std::min(latest_rate_, earlier_rate_);
+  } else if (is_prefetching_ && std::max(latest_rate_, earlier_rate_) < peak_demand_rate_) {
+    EndTrial(false, rates);
   } else if (++mode_length_ >= trial_interval_ || has_workload_changed) {
     is_prefetching_ = !is_prefetching_;
     trial_length_ = 1;
@@ -61,7 +68,8 @@ void PrefetchPolicy::ContinueMode(const Rates& rates) {
 void PrefetchPolicy::ContinueTrial(const Rates& rates) {
   const double mode_rate = (latest_rate_ + earlier_rate_) / 2;
   if (!is_prefetching_) return EndTrial(mode_rate < kMinGain * rates.useful, rates);
-  if (rates.useful >= kMinGain * mode_rate || !rates.has_waste) return EndTrial(true, rates);
+  const bool is_faster = rates.useful >= kMinGain * std::max(mode_rate, peak_demand_rate_);
+  if (is_faster || !rates.has_waste) return EndTrial(true, rates);
   // Unless larger reads load more bytes per second, prefetching cannot gain anything.
   if (rates.loaded < kMinGain * mode_rate || ++trial_length_ > kMaxTrialLength)
     EndTrial(false, rates);

@@ -46,6 +46,9 @@ class PrefetchPolicy {
   double earlier_rate_ = 0;
   // The useful rate of the mode that the last trial chose.
   double chosen_rate_ = 0;
+  // The best recent rate without prefetching. Wasteful prefetching ends when it falls below this,
+  // because a short trial behind a backlog of large reads underestimates the other mode.
+  double peak_demand_rate_ = 0;
   // In samples. `trial_length_` is 0 outside a trial.
   std::uint32_t trial_length_ = 0;
   std::uint32_t trial_interval_;
