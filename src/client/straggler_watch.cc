@@ -12,6 +12,13 @@ constexpr Duration kMinCheckInterval = 25ms;
 constexpr Duration kMaxCheckInterval = StragglerDetector::kMaxReportAge * 4 / 5;
 constexpr Duration kMinOverdueTime = 100ms;
 
+// A check wakes the process, so checks are rare while long queues are normal.
+Duration GetCheckInterval(const WatchedFlow& flow, Duration elapsed) {
+  const Duration normal_delay =
+      flow.stragglers.IsSlow(flow.home) ? Duration() : flow.stragglers.GetMedianDelay();
+  return std::clamp(std::max(elapsed, normal_delay) / 2, kMinCheckInterval, kMaxCheckInterval);
+}
+
 // Asks the home for a new report, and other servers if too few have reported recently.
 void RequestReports(Call& call, const WatchedFlow& flow) {
   ServerLink& home = call.servers().GetLink(flow.home);
@@ -36,8 +43,7 @@ Task<Status> RunUnlessSlow(Call& call, WatchedFlow flow, Task<Status> task) {
   const TimePoint start_time = loop.Now();
   RunningTask<Status> running(loop, std::move(task));
   for (Duration elapsed{};;) {
-    const Duration interval = std::clamp(elapsed / 2, kMinCheckInterval, kMaxCheckInterval);
-    const bool is_done = co_await running.WaitUntil(loop.Now() + interval);
+    const bool is_done = co_await running.WaitUntil(loop.Now() + GetCheckInterval(flow, elapsed));
     if (is_done) co_return running.TakeResult();
     elapsed = loop.Now() - start_time;
     const bool is_overdue = elapsed > 2 * flow.stragglers.GetMedianDelay() + kMinOverdueTime;
