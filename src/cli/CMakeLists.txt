@@ -6,8 +6,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(stripeflow_executable ${sources})
 set_target_properties(stripeflow_executable PROPERTIES OUTPUT_NAME stripeflow)
 target_compile_definitions(stripeflow_executable PRIVATE STRIPEFLOW_VERSION="${PROJECT_VERSION}")
-target_link_libraries(stripeflow_executable PRIVATE sf_config sf_net CLI11::CLI11
-                                                    nlohmann_json::nlohmann_json spdlog::spdlog)
-foreach(module bench check client cluster fuse meta meta_client protocol redundancy server store tools)
-  target_link_libraries(stripeflow_executable PRIVATE $<TARGET_NAME_IF_EXISTS:sf_${module}>)
-endforeach()
+target_link_libraries(
+  stripeflow_executable
+  PRIVATE sf_bench sf_check sf_cluster sf_config sf_fuse sf_meta sf_server sf_tools CLI11::CLI11
+          nlohmann_json::nlohmann_json spdlog::spdlog)
