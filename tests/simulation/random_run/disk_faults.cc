@@ -37,10 +37,16 @@ Task<> FaultInjector::KeepOneDiskSlow() {
 }
 
 Task<> FaultInjector::FailDisk() {
-  ServerNode& server = ChooseServer();
-  const auto probability = random_.Choose(
+  return InjectIoErrors(random_.Choose(
       {&DriveOptions::flush_error_probability, &DriveOptions::write_error_probability,
-       &DriveOptions::read_error_probability, &DriveOptions::index_error_probability});
+       &DriveOptions::read_error_probability, &DriveOptions::index_error_probability}));
+}
+
+// The server keeps running, so a repair meets these errors on the disks that it needs.
+Task<> FaultInjector::FailReads() { return InjectIoErrors(&DriveOptions::read_error_probability); }
+
+Task<> FaultInjector::InjectIoErrors(double DriveOptions::*probability) {
+  ServerNode& server = ChooseServer();
   server.InjectIoErrors(probability, random_.Choose({0.05, 0.5}));
   co_await SleepFor(loop_, random_.GenerateSkewed(100ms, 3s));
   server.InjectIoErrors(probability, 0);

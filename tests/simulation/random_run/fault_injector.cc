@@ -47,6 +47,9 @@ void FaultInjector::ChooseFaultKinds() {
     kinds_.push_back({"replace_server", &FaultInjector::ReplaceServer});
     kinds_.insert(kinds_.end(), 2, {"roll_back_disk", &FaultInjector::RollBackDisk});
   }
+  if (plan_.damage == Damage::kDiskLoss && random_.Draw(0.2)) {
+    kinds_.insert(kinds_.end(), 3, {"fail_reads", &FaultInjector::FailReads});
+  }
   if (plan_.damage == Damage::kBeyondRedundancy && random_.Draw(0.5)) {
     kinds_.push_back({"flip_bits", &FaultInjector::FlipBits});
   }

@@ -63,6 +63,8 @@ class FaultInjector {
   Task<> SlowDisk();
   Task<> KeepOneDiskSlow();
   Task<> FailDisk();
+  Task<> FailReads();
+  Task<> InjectIoErrors(double simulator::DriveOptions::*probability);
   Task<> WipeDisk();
   Task<> RollBackDisk();
   Task<> ReplaceServer();
