@@ -129,7 +129,9 @@ struct ReconcileReply {
   WindowBound next;
   // Some dead bytes remain until the version floor has passed them, or a disk has free space.
   bool has_deferred_work = false;
-  SF_FIELDS(next, has_deferred_work)
+  // A live fragment could be neither read nor reconstructed, so it is not protected.
+  bool has_unreadable_data = false;
+  SF_FIELDS(next, has_deferred_work, has_unreadable_data)
 };
 
 // Asks a file's coordinator to protect the live fragments and free the dead ones in one window

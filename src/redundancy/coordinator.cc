@@ -70,7 +70,7 @@ Task<Result<ReconcileReply>> Coordinator::RunPass(FileId file, LayoutPtr layout,
   WindowPass pass(context_, file, std::move(layout));
   SF_CO_RETURN_IF_ERROR(co_await pass.Collect(range));
   const WindowPlan protection = PlanProtection(pass.state());
-  ReconcileReply reply{pass.end(), protection.waits_for_floor};
+  ReconcileReply reply{pass.end(), protection.waits_for_floor, HasUnreadableData(pass.state())};
   const Status status = co_await pass.Execute(protection);
   if (status.code() == ENOSPC) {
     const WindowPlan freeing = PlanFreeing(pass.state());
@@ -114,6 +114,7 @@ Task<Status> ReconcileRange(RedundancyContext& context, FileId file, ServerId co
                            co_await context.peers.Call(coordinator, request, kReconcileTimeout));
     progress.range.start = reply.next;
     progress.has_deferred_work |= reply.has_deferred_work;
+    progress.has_unreadable_data |= reply.has_unreadable_data;
   }
   co_return Status();
 }

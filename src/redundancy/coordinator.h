@@ -41,6 +41,7 @@ struct ReconcileProgress {
   WindowRange range;             // What remains.
   bool skips_protected = false;  // See ReconcileRequest.
   bool has_deferred_work = false;
+  bool has_unreadable_data = false;
 };
 
 // Has the coordinator of `file` reconcile `progress.range`, in passes that begin after

@@ -11,6 +11,8 @@ namespace {
 
 constexpr std::size_t kRestoreFileCount = 16;
 constexpr std::size_t kProtectFileCount = 16;
+constexpr Duration kFirstRetryDelay = 1s;
+constexpr Duration kLastRetryDelay = 8s;
 constexpr std::size_t kRestoreFragmentCount = 128;
 
 double GetSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
@@ -44,6 +46,7 @@ Task<> Rebuild::Run() {
   statistics.remaining_bytes = 0;
   const std::uint64_t file_count =
       co_await ForEachAffectedFile(&Rebuild::ProtectFile, kProtectFileCount);
+  co_await RetryUnreadableFiles();
   const auto finish_repair = [this] { return context_.host.FinishRepair(); };
   co_await RetryUntilDone(context_, "the end of the repair", finish_repair);
   spdlog::info("protected after {:.3f} s: file_count={}", GetSeconds(loop.Now() - start_time_),
@@ -118,11 +121,25 @@ Task<> Rebuild::ProtectFile(AffectedFile file) {
       if (!IsInServerSet(*layout, context_.server_id())) co_return Status();
       file.coordinator = GetCoordinator(*layout, context_.server_id());
     }
-    co_return co_await ReconcileRange(context_, file.id, file.coordinator, start_time_, progress);
+    co_return co_await ReconcileRange(context_, file.id, file.coordinator, min_pass_time_,
+                                      progress);
   };
   co_await RetryUntilDone(context_, fmt::format("the protection of file={}", file.id), reconcile);
+  if (progress.has_unreadable_data) unreadable_files_.push_back(file);
   std::uint64_t& remaining_count = context_.statistics.remaining_file_count;
   if (remaining_count != 0) --remaining_count;
+}
+
+Task<> Rebuild::RetryUnreadableFiles() {
+  for (Duration delay = kFirstRetryDelay; delay <= kLastRetryDelay; delay *= 2) {
+    const std::vector<AffectedFile> files = std::exchange(unreadable_files_, {});
+    if (files.empty()) break;
+    co_await SleepFor(context_.loop, delay);
+    min_pass_time_ = context_.loop.Now();
+    const auto protect_file = [&](std::size_t index) { return ProtectFile(files[index]); };
+    co_await ForEachConcurrently(files.size(), kProtectFileCount, protect_file);
+  }
+  unreadable_files_.clear();
 }
 
 }  // namespace stripeflow

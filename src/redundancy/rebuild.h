@@ -25,13 +25,17 @@ class Rebuild {
   // Advances `range.start`.
   Task<Status> RestoreRange(FileId file, WindowRange& range);
   Task<> ProtectFile(AffectedFile file);
+  // A read error may be transient, so data counts as lost only after several passes.
+  Task<> RetryUnreadableFiles();
 
   RedundancyContext& context_;
   CatchUp& catch_up_;
   FragmentRecovery& recovery_;
   const TimePoint start_time_;
+  TimePoint min_pass_time_ = start_time_;  // Earlier passes do not count.
   bool is_done_;
   std::vector<AffectedFile> recent_files_;
+  std::vector<AffectedFile> unreadable_files_;
   Semaphore restore_permits_;
   TaskScope tasks_;
 };

@@ -223,6 +223,12 @@ WindowPlan PlanCompaction(const WindowState& state) {
   return planner.TakePlan();
 }
 
+bool HasUnreadableData(const WindowState& state) {
+  return std::ranges::any_of(state.fragments, [](const auto& entry) {
+    return !entry.second.is_readable && !entry.second.live_extents.empty();
+  });
+}
+
 bool HasDeadBytes(const WindowState& state) {
   return std::ranges::any_of(state.fragments, [](const auto& entry) {
     return SumSizes(entry.second.live_extents) < entry.second.entry.fragment.GetSize();

@@ -58,5 +58,6 @@ WindowPlan PlanFreeing(const WindowState& state);
 WindowPlan PlanCompaction(const WindowState& state);
 
 bool HasDeadBytes(const WindowState& state);
+bool HasUnreadableData(const WindowState& state);
 
 }  // namespace stripeflow

@@ -94,6 +94,22 @@ TEST(LostDiskTest, EveryDiskCanBeLostInTurnAndItsRebuildInterrupted) {
   }
 }
 
+TEST(LostDiskTest, TransientReadErrorsDuringARepairLeaveNothingUnprotected) {
+  Scenario scenario({});
+  TrackedFile& file = scenario.CreateFile();
+  scenario.Write(file, kRange);
+  ServerNode& failing_server = *scenario.servers()[1];
+  failing_server.InjectIoErrors(&simulator::DriveOptions::read_error_probability, 1);
+  scenario.servers()[0]->ReplaceDrive({});
+  scenario.servers()[0]->Start();
+  scenario.RunFor(3s);
+  failing_server.InjectIoErrors(&simulator::DriveOptions::read_error_probability, 0);
+  ASSERT_TRUE(scenario.RunUntilHealthy());
+  failing_server.ReplaceDrive({});
+  failing_server.Start();
+  EXPECT_EQ(scenario.Read(file, kRange, 1).size(), kRange.size);
+}
+
 TEST(LostDiskTest, TwoLostDisksGiveEioOnlyForTheirFiles) {
   Scenario scenario({.server_count = 6});
   TrackedFile& file = scenario.CreateFile();
