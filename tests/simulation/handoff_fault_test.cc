@@ -29,6 +29,19 @@ struct Handoff {
     EXPECT_TRUE(scenario.simulator.RunUntil(std::ref(is_done)));
     return scenario.simulator.step_count();
   }
+  // Returns the step at which the home pulls its last fragment back.
+  std::uint64_t FindLastReturnStep() {
+    std::uint64_t step = 0;
+    std::uint64_t returned_bytes = 0;
+    const auto has_returned_more = [&] {
+      return home.GetStatus().handoff.returned_bytes > returned_bytes;
+    };
+    while (scenario.simulator.RunUntil(has_returned_more, 1min)) {
+      step = scenario.simulator.step_count();
+      returned_bytes = home.GetStatus().handoff.returned_bytes;
+    }
+    return step;
+  }
 
   Scenario scenario;
   TrackedFile& file = scenario.CreateFile();
@@ -58,11 +71,8 @@ void InjectAtEachStage(Redundancy redundancy, const Function<void(Handoff&)>& in
     stage_ends = {run.RunUntil([&] {
                     return run.GetBusiestDelegate().GetStatus().handoff.delegated_bytes > 0;
                   }),
-                  run.RunUntil([&] { return run.write->has_value(); }), run.RunUntil([&] {
-                    const HandoffStatus status = run.home.GetStatus().handoff;
-                    return status.returned_bytes > status.handed_off_bytes * 3 / 4;
-                  })};
-    ASSERT_FALSE(testing::Test::HasFailure());
+                  run.RunUntil([&] { return run.write->has_value(); }), run.FindLastReturnStep()};
+    ASSERT_GT(run.home.GetStatus().handoff.returned_bytes, 0);
   }
   for (std::size_t stage = 1; stage < stage_ends.size(); ++stage) {
     const std::uint64_t stride =
