@@ -1,0 +1,121 @@
+# Checking the promises in a deterministic simulator
+
+## Problem
+
+The promises fail in rare orders of events: a parity record that arrives after its fragment was
+freed, a disk that is lost between two acknowledgements. Real processes reach such an order once in
+hours, and never twice. All modules were written at the same time, so the first check of how they fit
+together had to be fast and had to give a cause, not only a symptom.
+
+## Design
+
+**The production code runs unchanged.** Protocol logic gets its `EventLoop`, `Network`, `Disk`,
+`Index`, `Executor` and `KeyValueStore` as arguments. The simulator implements those six, and
+nothing else. A crash is the destruction of the objects at an arbitrary callback, so under ASan every
+crash also tests object lifetimes.
+
+**The network is a byte stream, not a message queue.** Framing, short reads, the handshake and
+back-pressure are then production code too. A partition delays bytes, as TCP does, instead of losing
+them. That is what makes a failed write's data arrive after its call has returned.
+
+**Each seed has its own plan** (swarm testing): a subset of the faults, a mix of calls, and limits.
+Faults wait for a disk write to start and then for a random delay, since most states last only
+milliseconds.
+
+**One process per seed.** An abort, a sanitizer report or an endless loop is then that seed's
+failure, and the other seeds go on.
+
+### The oracle
+
+| Option | Why it was not enough |
+|---|---|
+| Compare with one reference file | Has no answer for concurrent or failed writes. |
+| "Old or new" for each failed write | Accepts a failed write that lands on top of a newer one, which is the bug that versions exist to prevent. |
+| A linearizability search | Writes are ordered per server and not atomically, so a correct history is not linearizable as a whole. |
+| **A register for each byte**, checked at each read | Chosen. Every byte identifies its write, so no search is needed. |
+
+"Returned before the other started" alone cannot see a new version on retry, because the retried
+call is still running. The oracle therefore also counts a write as settled once a read has seen it.
+In the same way, a size that only a failed write explains counts as a read of all its bytes; that is
+what finds a size mark before its data.
+
+The first three options were rejected on paper, not built.
+
+### Coverage counters
+
+The first 3,000 seeds passed most checks, but three counters were 0.
+
+| Path | Cause | Change | Count in the next 2,000 seeds |
+|---|---|---|---|
+| Handoff, and the return of handed-off data | A server measured its rate only with 1 MiB outstanding, which tiny clusters never reach. | 16 chunks instead, which is the same by default; 30% of runs keep one disk slow. | 65 MB and 34 MB |
+| Credit revocation | One session holds at most a quarter of the pool, and runs had at most four clients. | Up to eight clients, and a fault that pauses them all. | 31 |
+
+Without the counters, handoff would have been reported as tested.
+
+### Seeded bugs
+
+A patch script that rebuilds a copy of the tree would take minutes. Instead CMake replaces one line in
+a copy of one source file and links it ahead of the library, so the five bugs run in CI.
+
+| Bug | Failed seeds | What was reported |
+|---|---|---|
+| Size mark before data | 4 of the first 20 | Zeros below the size. |
+| No checksum | 4 of the first 56 | Garbage, and zeros. |
+| Acknowledge before flush | 4 of the first 16, with no flush at all | EIO without damage; a log older than its index. |
+| New version on retry | 2 of 400 | An overwritten write returned. |
+| No fence | 1 of 400 | Zeros after a lost disk. |
+
+The last two show the resolution: a bug that needs three events within milliseconds appeared once in
+a few hundred seeds. Since then, 30% of the runs have a fault every 30 to 100 ms, and the same two
+were first caught at seeds 52 and 89. That is one sample each, after other changes too.
+
+## Bugs found
+
+Rates are those of the batch that found the bug.
+
+| Symptom | Rate | Cause | Fix |
+|---|---|---|---|
+| Crash in the reconciler | Almost every seed | Two structs named `KeyRange` in one executable. | Renamed one. |
+| Every call took 100 ms | Every call; seen in a directed test | `insert(...).first == begin()` evaluated `begin()` first, so dispatch waited for a timer. | Two statements. |
+| **Zeros and size 0** after `--accept-data-loss` | 37 in 3,000 | Without parity no repair was ordered, so no file was marked as damaged. | A stale disk always gets a repair. |
+| **Permanent EIO** after two plain crashes | 2 in 7,000 | A late parity record listed a fragment that its home had freed. The catch-up took that for a loss, and two "lossy" servers marked the file. | Dead members are no evidence of a loss. |
+| **Zeros** after a double loss and one more | 4 in 8,000 | The damage mark had one copy, on the damaged server. | A second copy. |
+| **Size 0, or an acknowledged write**, for a deleted file | 1 in 3,000 | Every copy of its tombstone was lost. | A server that has lost a disk asks the metadata service. |
+| **Zeros** for a fragment that had given EIO | 2 in 25,000 | Its parity was lost and its data flipped, so only its home knew of it. Then the home lost its disk. | Another server keeps its descriptor. |
+| **Permanent EIO** after one flipped bit | 1 in 25,000 | A trimmed copy wins reads before it has parity, although its original is still protected. | The copy is cut from the original again. |
+| Unprotected data, and space never freed | 2 in 9,000 | One transient read error marked a fragment as lost until the next restart. | The disk is read again. |
+| **An older value**, or EIO, after two losses with a repair between them | 1 in 3,000 | Transient read errors on another disk made the repair skip fragments, and it ended as if they were protected. | Four more passes over unreadable data, and the fixes for a sticky read error and a lone descriptor. |
+| EIO instead of ESTALE | 1 in 9,000 | A delegate applied an unlink before the home did. | The delegate answers ESTALE. |
+| Calls ran until their deadline | 1 in 2,000 | A server had lost a truncate, so clients kept asking it as a laggard. | It answers EIO. |
+| A restarted server exited | 2% | It waited three leases for its dead predecessor, but a restart of the metadata service restarts that wait. | The service distinguishes a silent lease from a renewed one. |
+| The same | 1 in 25,000 | A delayed heartbeat of the dead process looked like a renewal. | Refusals are counted, not timed. |
+| A repair never ended | 2 in 25,000 | Segments with a damaged header cannot be cleaned, but counted as free space. | They count as unusable. |
+| A seed did not replay | 1 of the 20 in the replay test | The layout of a batch depended on whether `malloc` had returned an aligned address. | It depends on sizes alone. |
+
+Every wrong answer needed faults on two disks, which is the code that the models cover least. None
+came from write ordering, size marks or truncate.
+
+The older value was in the very first batch, and was nearly missed: it was one line among 108
+failures, and the seed passed when it was replayed, because replay was not yet exact. It came back in
+1 of 400 replays of the old commit under different heap layouts. Exact replay is worth its test.
+
+Writing `specs/handoff.pml` found one gap before any code ran: a location record whose delegate loses
+its disk before the parity exists would give EIO for a write that was never acknowledged. The home
+now revokes such a record.
+
+## Mistakes in the checks
+
+These failed on a correct system, and were corrected without accepting any further result of a read.
+
+- Two reads of an idle file differed, because a write that had just failed with ENOSPC still had data
+  in transit. The comparison now waits for it.
+- Servers stayed in `rebuilding` on a full disk. Parity needs space, so the check now requires health
+  only after the files are deleted.
+- A replacement server was refused, because the end of an unrelated partition had reconnected the old
+  process to etcd. The partition is now renewed.
+- A directed test expected the size to be unchanged after ENOSPC. A write that fails on its parity has
+  all its bytes in place, and may extend the file.
+- A handoff scenario waited until three quarters of the handed-off bytes had returned, but some of
+  them had also reached the home directly. It now watches for the last return.
+- The first truncate model had 20 million states and took 56 s. Atomic steps for the ghost variables,
+  and a reader that resets its own, gave 1.5 million and 5 s.
