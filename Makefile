@@ -3,9 +3,10 @@
 BUILD_DIRECTORY ?= build
 PREFIX ?= /usr/local
 # One job for each core, but at most one for each 1.5 GiB of memory.
-JOB_COUNT ?= $(shell scripts/get-job-count)
+JOB_COUNT := $(or $(JOB_COUNT),$(shell scripts/get-job-count))
 # Tests start whole clusters, so fewer of them run at once.
 TEST_JOB_COUNT ?= $(shell echo $$(( ($(JOB_COUNT) + 2) / 3 + 1 )))
+export JOB_COUNT
 CTEST_OPTIONS ?=
 COMMA := ,
 

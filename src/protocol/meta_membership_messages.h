@@ -142,8 +142,8 @@ struct RegisterRequest {
   // that has died therefore cannot supersede its successor.
   Incarnation expected_incarnation = 0;
   RequestId request_id;
-  SF_FIELDS(server, address, cluster_id, disk_id, lock_identity, disk_incarnation, position, has_lost_records,
-            accepts_data_loss, expected_incarnation, request_id)
+  SF_FIELDS(server, address, cluster_id, disk_id, lock_identity, disk_incarnation, position,
+            has_lost_records, accepts_data_loss, expected_incarnation, request_id)
 };
 
 // A deletion or a truncate, as the update that each server of the file's server set merges.

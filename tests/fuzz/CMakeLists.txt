@@ -18,5 +18,6 @@ endforeach()
 if(NOT STRIPEFLOW_SANITIZE)
   add_test(NAME Fuzz.ShortRun COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_fuzzers.sh
                                       ${PROJECT_BINARY_DIR}/fuzz 20)
-  set_tests_properties(Fuzz.ShortRun PROPERTIES LABELS fuzz TIMEOUT 3600 PROCESSORS 4)
+  # The cost makes CTest start this test, the longest, first.
+  set_tests_properties(Fuzz.ShortRun PROPERTIES LABELS fuzz TIMEOUT 3600 PROCESSORS 4 COST 1000)
 endif()
