@@ -122,10 +122,15 @@ Task<Status> GetRegularAttributes(Shard& shard, Request& request, std::shared_pt
   const std::int64_t write_time_ns = node->GetUnpublishedWriteTime();
   Task<Result<FileInfo>> lookup = shard.link().LookUpFile(node->id);
   lookup.Start();
-  SF_CO_ASSIGN_OR_RETURN(const std::uint64_t size,
-                         co_await node->QuerySize(shard.link().GetDeadline()));
+  const std::uint64_t resize_count = node->resizes.finished_count();
+  SF_CO_ASSIGN_OR_RETURN(std::uint64_t size, co_await node->QuerySize(shard.link().GetDeadline()));
   if (!is_for_seek) node->reported_sizes.Add(size);
   SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await lookup);
+  if (node->resizes.HasResizedSince(resize_count)) {
+    co_await node->resizes.WaitForCurrentResize();
+    SF_CO_ASSIGN_OR_RETURN(size, co_await node->QuerySize(shard.link().GetDeadline()));
+    if (!is_for_seek) node->reported_sizes.Add(size);
+  }
   if (is_for_seek) co_await PrepareSeek(shard, request.caller().pid, *node, size);
   ApplyWriteTime(write_time_ns, info);
   ReplyAttributes(request, info, size);
@@ -154,6 +159,7 @@ Task<Status> TruncateAndReply(Shard& shard, Request& request, SetAttributesReque
                               std::uint64_t size, std::uint64_t handle_id) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node,
                          co_await shard.files().Load(update.file));
+  const auto resize = node->resizes.BeginResize();
   SF_CO_RETURN_IF_ERROR(co_await Truncate(shard, request, node, size, handle_id));
   const bool has_update = update.mode || update.uid || update.gid;
   Task<Result<FileInfo>> task =

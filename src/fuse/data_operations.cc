@@ -111,6 +111,7 @@ Task<Status> Allocate(Shard& shard, Request& request, std::uint64_t handle_id, i
   if (mode != 0) co_return MakeError(EOPNOTSUPP, "fallocate mode={:#x} is not supported", mode);
   const Handle& handle = shard.files().GetHandle(handle_id);
   FileNode& node = *handle.node;
+  const auto resize = node.resizes.BeginResize();
   const Status status =
       co_await ChangeSize(shard, node, handle_id, &ClientEngine::Extend, extent.end());
   if (status.ok()) node.RecordWrite(extent.end());

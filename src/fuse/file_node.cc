@@ -16,6 +16,7 @@ FileNode::FileNode(ClusterLink& link, WriteBehindBudget& budget, const FileInfo&
     : id(info.id),
       layout(info.layout),
       file(std::move(engine_file)),
+      resizes(link.loop()),
       appender(link, id, file),
       write_behind(link, budget, file, [this] { UpdateSharedStates(); }),
       link_(link),

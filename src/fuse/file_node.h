@@ -10,6 +10,7 @@
 #include "fuse/appender.h"
 #include "fuse/kernel_size.h"
 #include "fuse/lock_holders.h"
+#include "fuse/resize_tracker.h"
 #include "fuse/user_table.h"
 #include "fuse/write_behind.h"
 #include "mount_protocol/job.h"
@@ -66,6 +67,7 @@ class FileNode {
   std::size_t pending_getattr_count = 0;
   std::size_t pending_query_count = 0;  // Of QuerySize.
   ReportedSizes reported_sizes;
+  ResizeTracker resizes;
   bool is_unlinked = false;
   std::optional<Orphan> orphan;
   LockHolders lock_holders;

@@ -51,6 +51,21 @@ TEST_F(FaultTest, AWriteWaitsThroughAServerRestartAndHarmlessSignals) {
   EXPECT_TRUE(ReadWholeFile(GetSecondPath("file")) == text_);
 }
 
+// With parity, a paused server blocks a truncate but not a size query.
+TEST_F(MountFixture, StatDuringATruncateSeesAnotherMountsWrite) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  WriteAt(file, 0, GenerateText(100, 1));
+  WriteAt(OpenFile(GetSecondPath("file")), 100, GenerateText(100, 2));
+  cluster().Pause(Server(1));
+  ChildProcess truncate([&] { return GetErrno(::ftruncate(file.get(), 150)); });
+  EXPECT_EQ(truncate.Wait(1s), -1);
+  ChildProcess query([&] { return static_cast<int>(GetAttributes(file).st_size); });
+  query.Wait(1s);
+  cluster().Resume(Server(1));
+  EXPECT_EQ(truncate.Wait(), 0);
+  EXPECT_THAT(query.Wait(), ::testing::AnyOf(150, 200));
+}
+
 TEST_F(FaultTest, SignalsEndCallsThatWaitForAPausedServer) {
   const FileDescriptor file = OpenFile(GetPath("file"));
   WriteAt(file, 0, text_);
