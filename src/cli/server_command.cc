@@ -1,5 +1,8 @@
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
+#include "base/descriptor_limit.h"
 #include "base/scope_exit.h"
 #include "cli/command.h"
 #include "cli/signals.h"
@@ -15,6 +18,13 @@ namespace {
 
 constexpr std::uint32_t kMaxRingDepth = 64;
 constexpr std::size_t kMaxNetworkThreadCount = 64;
+
+// Leaves descriptors for the connections to peers and for the index, which stops the server if it
+// cannot create a file.
+std::size_t GetSessionLimit() {
+  const std::uint64_t limit = GetDescriptorLimit();
+  return limit - std::min(limit / 2, std::clamp<std::uint64_t>(limit / 4, 64, 2048));
+}
 
 class ServerCommand : public Command {
  public:
@@ -52,6 +62,8 @@ class ServerCommand : public Command {
     SF_RETURN_IF_ERROR(ValidateAddress(server_options_.listen_address).WithContext("--listen"));
     // Otherwise every client process would look up every server's name.
     server_options_.advertised_address = MakeAddressNumeric(server_options_.advertised_address);
+    server_options_.max_session_count =
+        std::min(server_options_.max_session_count, GetSessionLimit());
     server_options_.flows.read_pool_size = store_options_.read_cache_size / 2;
     SF_ASSIGN_OR_RETURN(const auto loop, EpollLoop::Create());
     return RunServer(*loop).WithContext(fmt::format("server {}", server_options_.server_id));

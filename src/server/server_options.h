@@ -44,6 +44,8 @@ struct ServerOptions {
   std::string lock_id;
   // Only reported in ServerStatus; the endpoint itself is a MetricsEndpoint.
   std::string metrics_address;
+  // Further connections are closed at once.
+  std::size_t max_session_count = 65536;
   // A connection is closed after this long without progress in the middle of a frame.
   Duration stall_timeout = 20s;
   FlowOptions flows;

@@ -91,6 +91,7 @@ class StorageServer::Implementation {
                                                   {.listen_address = options_.listen_address,
                                                    .cluster_key = options_.cluster_key,
                                                    .identity = {options_.server_id, 0},
+                                                   .max_session_count = options_.max_session_count,
                                                    .stall_timeout = options_.stall_timeout}));
     // Not a call, because calls need the lease.
     service_->HandleFrames(StatusRequest::kType, Access::kPrivileged,

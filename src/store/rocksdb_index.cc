@@ -6,10 +6,12 @@
 #include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdio>
 
 #include "base/bytes.h"
+#include "base/descriptor_limit.h"
 
 namespace stripeflow {
 namespace {
@@ -113,7 +115,8 @@ rocksdb::Options MakeOptions(std::size_t cache_size) {
   options.level_compaction_dynamic_level_bytes = true;
   options.max_bytes_for_level_base = 64 * kMiB;
   options.target_file_size_base = 32 * kMiB;
-  options.max_open_files = 512;
+  options.max_open_files =
+      static_cast<int>(std::clamp<std::uint64_t>(GetDescriptorLimit() / 16, 20, 512));
   options.table_cache_numshardbits = 2;
   options.max_file_opening_threads = 1;
   options.max_manifest_file_size = 16 * kMiB;

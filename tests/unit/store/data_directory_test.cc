@@ -118,8 +118,8 @@ TEST_F(DataDirectoryTest, ADamagedIndexIsAnErrorAndNeverAHole) {
 
 TEST_F(DataDirectoryTest, OpensTheSampleOfFormatVersion1) {
   fs::create_directories(path_);
-  ASSERT_TRUE(test::IsOk(
-      test::RunCommand({"tar", "-xf", SAMPLE_DIRECTORY "/store_v1.tar.gz", "-C", path_})));
+  const fs::path archive = fs::path(SAMPLE_DIRECTORY) / "store_v1.tar.gz";
+  ASSERT_TRUE(test::IsOk(test::RunCommand({"tar", "-xf", archive, "-C", path_})));
   options_ = kSampleOptions;
   ASSERT_OK(Open());
   EXPECT_EQ(store().GetIdentity(), kIdentity);
