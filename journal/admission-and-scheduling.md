@@ -1,0 +1,59 @@
+# Admission and scheduling
+
+## Problem
+
+2,000 processes can ask one 100 MiB/s disk for 20 s of work at once. Memory must stay flat, no
+process may starve, and paused clients must not stall the others.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Order | Oldest slice first; a retry carries its age | Round robin by chunk: all calls finish late and together, and each file's runs in the log shrink to one chunk |
+| Age of what | One slice | The whole call: a call of many GiB would outrank every small call until it ends |
+| Table full | The newest waiting flow gets BUSY if an older one arrives | Refusing the newcomer: a refused client could lose for ever |
+| One greedy connection | At most a quarter of the pool and 512 flows | No limit: one slow link could hold every buffer |
+| Slow disk | Lend only what it commits in 500 ms | The whole pool: 6 s of queue at 10 MiB/s, which can no longer be reordered or handed off |
+| When to revoke | Only while flows wait for an exhausted pool | Always: it punishes a descheduled client when nobody gains |
+| Timeouts | One scan each 100 ms | Timers for each flow: several tree operations for each 64 KiB |
+
+The rejected options were ruled out by argument and not built.
+
+Writes and reads have separate schedulers and pools. Size queries, marks and versions use neither.
+Parity flows go first and have an eighth of the pool to themselves, because they end a call.
+
+## Paused clients
+
+A paused client's queued request still gets a ring, and holds it for the 500 ms timeout. With 500
+such clients and 896 buffers that is five timeouts in a row. So for 5 s after any revocation, a new
+flow gets one credit, and the rest of its ring once its first chunk arrives. In the simulator a
+writer behind 500 paused clients then waits less than two timeouts. Doing this always would split
+each flow's first chunk from the others in the log, so it is conditional.
+
+A slow link looks like paused clients: credits stay unused for seconds. The timeout is therefore
+four times a moving mean of the peers' delays, from 0.5 to 10 s. We guessed that this would prevent
+all false revocations. It does not: when a link slows down suddenly, the first timeout fires before
+any long delay has been seen. Up to one pool of data is sent twice, and after that none
+(`OverloadTest.CreditTimeoutAdaptsToSlowLink`).
+
+## Measurements
+
+`experiments/server_tuning/overload.sh`: 2,000 processes, two 1 MiB calls each, one disk capped at
+100 MiB/s. In each phase 400 processes are stopped for about 15 s. One run, on a busy machine.
+
+| Phase | MiB/s, whole phase | Server RSS | Server socket memory | Maximum latency | Retries |
+|---|--:|--:|--:|--:|--:|
+| Write | 98.6 | 91 to 109 MiB | at most 5 MiB | 26.0 s | 738 |
+| Read | 93.6 | 148 to 165 MiB | 44 MiB while stopped, otherwise below 1 | 23.7 s | 510 |
+
+- A call waits 20 s by arithmetic (2,000 MiB outstanding), and the stopped processes account for the
+  rest. In an earlier run, whose processes were stopped only at the start, the median write took
+  19.9 s and the slowest 20.6 s. Its read phase ran at 96.7 MiB/s.
+- RSS rises by 18 MiB over 4,000 MiB of writes. We attribute that to the index's write buffer, but
+  did not run long enough to see it level off.
+- While readers are stopped, the others get about 85 MiB/s: the disk also reads for the stopped
+  ones, whose sockets keep about 110 KiB each until they are closed.
+
+At a quarter of the scale model (64 disks of 8 MiB/s, 1,000 processes, two 4 MiB calls each,
+parity; one run, busy machine), write and restart both reached 92% of the caps, with no BUSY and no
+retry.
