@@ -68,7 +68,7 @@ cost is still an index scan of the recently written *files*, not only of their r
 
 | Disks | Rebuilt | Rate |
 |---|---|---|
-| 64 at 25 MiB/s | 64 MiB | 22 to 23 MiB/s from the server's start, 5 runs |
+| 64 at 25 MiB/s | 64 MiB | 22 to 24 MiB/s from the server's start, 5 runs |
 | 8 at 100 MiB/s | 320 MiB | 98 MiB/s |
 | 8 at 100 MiB/s and 400 IOPS, peers reading one fragment at a time | 192 MiB | 25 MiB/s, 3 runs |
 | The same, with the read cache's prefetch while clients are idle (chosen) | 192 MiB | 56 to 63 MiB/s, 3 runs, not alternated |
