@@ -83,6 +83,7 @@ Rates are those of the batch that found the bug.
 | **Size 0, or an acknowledged write**, for a deleted file | 1 in 3,000 | Every copy of its tombstone was lost. | A server that has lost a disk asks the metadata service. |
 | **Zeros** for a fragment that had given EIO | 2 in 25,000 | Its parity was lost and its data flipped, so only its home knew of it. Then the home lost its disk. | Another server keeps its descriptor. |
 | **Permanent EIO** after one flipped bit | 1 in 25,000 | A trimmed copy wins reads before it has parity, although its original is still protected. | The copy is cut from the original again. |
+| **Permanent EIO** after one rolled-back disk | 1 in 20,000 | The old disk listed a location that had since been freed. Revoking it, the home counted its own loss as the second one. | Only other servers count. |
 | Unprotected data, and space never freed | 2 in 9,000 | One transient read error marked a fragment as lost until the next restart. | The disk is read again. |
 | **An older value**, or EIO, after two losses with a repair between them | 1 in 3,000 | Transient read errors on another disk made the repair skip fragments, and it ended as if they were protected. | Four more passes over unreadable data, and the fixes for a sticky read error and a lone descriptor. |
 | EIO instead of ESTALE | 1 in 9,000 | A delegate applied an unlink before the home did. | The delegate answers ESTALE. |

@@ -48,7 +48,8 @@ Task<Result<bool>> LocationRevoker::ProbeServerSet(FileId file, const Layout& la
       co_return MakeError(EEXIST, "server={} has the fragment or its parity", server);
     if (server == entry.delegate) {
       request.delegate.incarnation = reply.incarnation;
-    } else {
+    } else if (server != context_.server_id()) {
+      // The home never holds the group, and its rolled-back disk may list a freed fragment.
       has_lost_records |= reply.has_lost_records;
     }
     co_return Status();

@@ -23,7 +23,7 @@ class LocationRevoker {
 
  private:
   Task<Result<ProbeReply>> HandleProbe(ProbeRequest request);
-  // Returns whether a server other than the delegate has lost records.
+  // Returns whether a server other than the home and the delegate has lost records.
   Task<Result<bool>> ProbeServerSet(FileId file, const Layout& layout, const FragmentEntry& entry);
 
   RedundancyContext& context_;
