@@ -1,0 +1,43 @@
+# The index: RocksDB against LMDB
+
+## Problem
+
+One checkpoint puts 7 million fragments on a server, in 4,000 interleaved key sequences. The index must
+live on disk behind bounded memory, take little of the disk's bandwidth, recover to a consistent earlier
+state after a power loss without a flush for each commit, and report damage instead of returning a hole.
+
+## Options
+
+Both were built behind `Index`; LMDB is `experiments/store/lmdb_index.cc`. It runs with `MDB_NOSYNC`,
+which favours it. The figures are from `store_benchmark` with 4,000 writers, on a busy machine.
+
+| | RocksDB, no write-ahead log | LMDB |
+|---|---|---|
+| CPU s/GB, 3 GiB of 64 KiB writes, three alternating runs | 0.66, 0.71, 0.49 | 0.48, 0.39, 0.45 |
+| CPU s/GB, reading them | 0.85, 0.87, 0.66 | 0.46, 0.44, 0.61 |
+| 1 million entries (`--index-only`, one run): bytes written, log included | 310 MB | 1,846 MB |
+| Size of the index | 30 MiB | 256 MiB |
+| Peak RSS | 98 MiB | 291 MiB, with the mapped pages |
+| Damage | Block checksums | No checksums |
+| Power loss without a flush for each commit | Keeps a prefix of the batches | Can corrupt the tree |
+
+LMDB needs about a third less CPU, which was not expected. It lost on the rest: it rewrites a page for
+each active file between two flushes, 3% of the data's bytes where RocksDB and the log's headers
+together need 0.5%, and a flipped bit in one of its pages could hide a fragment.
+
+## Decisions
+
+- The log is the index's write-ahead log. Every write to the index includes the log cursor, so whatever
+  prefix survives says where to replay from. The superblock holds a lower bound of that cursor, which
+  exposes a missing or rolled-back index.
+- Index and filter blocks are partitioned and share the 32 MiB block cache.
+- Updates run on one thread, in log order. Queries that arrive together share a job and a snapshot.
+- A fragment can have 128 extents anywhere in a file. Starting each search at the widest fragment's
+  span would make one sparse write slow down every read, so each further run of extents has an alias.
+- Deleting a file writes a tombstone. Its entries are removed 512 at a time between commits.
+
+## Remaining cost
+
+The profile is flat. In a write and read of 3 GiB, inserting into the memtable takes 11% of the CPU
+time, searches 13% and the checksum of reads 6%. With millions of entries, the lookup that detects a
+duplicate fragment takes 18% of the index-only benchmark, and compaction as much again.
