@@ -9,6 +9,9 @@ namespace {
 // Fractions of the median rate. The gap between them prevents flapping.
 constexpr double kSlowRateFraction = 0.45;
 constexpr double kRecoveredRateFraction = 0.6;
+// A server with a weak CPU falls below kSlowRateFraction during a connection storm, and bypassing
+// it then adds to its load. Only a rate below this fraction is confirmed quickly.
+constexpr double kVerySlowRateFraction = 0.2;
 constexpr Duration kTrialInterval = 2s;
 // How long the median of unchanged reports is reused.
 constexpr Duration kMedianLifetime = 10ms;
@@ -26,12 +29,18 @@ Duration StragglerDetector::Load::GetExpectedTime(std::uint64_t size) const {
   return delay + std::chrono::duration_cast<Duration>(size / bytes_per_second * 1s);
 }
 
-bool StragglerDetector::Load::IsSlowerThan(const Load& median) const {
+bool StragglerDetector::Load::IsSlowerThan(const Load& median, double rate_fraction) const {
   if (bytes_per_second == 0) return false;
   // Servers that were never saturated report no rate; only a far longer queue is evidence then.
   if (median.bytes_per_second == 0) return delay > 4 * (median.delay + kDelayMargin);
-  return bytes_per_second < kSlowRateFraction * median.bytes_per_second &&
+  return bytes_per_second < rate_fraction * median.bytes_per_second &&
          delay > median.delay / 2 + kDelayMargin;
+}
+
+Duration StragglerDetector::ReportRun::Extend(TimePoint report_time) {
+  if (!first_time || report_time - last_time > kMaxConfirmationTime) first_time = report_time;
+  last_time = report_time;
+  return last_time - *first_time;
 }
 
 void StragglerDetector::AddReport(ServerId server, const LoadReport& load) {
@@ -49,24 +58,24 @@ bool StragglerDetector::IsSlow(ServerId server) {
   const TimePoint now = clock_.Now();
   const bool is_slow = now < state.slow_until;
   if (state.load.delay <= kDelayMargin && !is_slow) {
-    state.first_slow_time.reset();
+    state.slow_run = state.very_slow_run = {};
     return false;
   }
   const Load& median = GetMedian();
-  if (!state.load.IsSlowerThan(median)) {
-    state.first_slow_time.reset();
+  const bool is_very_slow = state.load.IsSlowerThan(median, kVerySlowRateFraction);
+  if (!is_very_slow) state.very_slow_run = {};
+  if (!state.load.IsSlowerThan(median, kSlowRateFraction)) {
+    state.slow_run = {};
     if (GetRateFraction(server) > kRecoveredRateFraction) state.slow_until = {};
   } else if (has_current_median_ && now - state.report_time <= kMaxReportAge) {
-    if (state.report_time - state.last_slow_time > kMaxConfirmationTime)
-      state.first_slow_time.reset();
-    state.last_slow_time = state.report_time;
-    if (!state.first_slow_time) state.first_slow_time = state.report_time;
+    const bool is_persistent =
+        state.slow_run.Extend(state.report_time) >=
+        std::clamp(3 * state.load.delay, kMinConfirmationTime, kMaxConfirmationTime);
     // Waiting costs nothing while the other servers have queues too.
-    const Duration confirmation_time =
-        std::clamp(median.delay, kMinConfirmationTime, kMaxConfirmationTime);
-    if (is_slow || state.report_time - *state.first_slow_time >= confirmation_time) {
-      state.slow_until = state.report_time + kSlowDuration;
-    }
+    const bool is_severe = is_very_slow && state.very_slow_run.Extend(state.report_time) >=
+                                               std::clamp(median.delay, kMinConfirmationTime,
+                                                          kMaxConfirmationTime / 3);
+    if (is_slow || is_persistent || is_severe) state.slow_until = state.report_time + kSlowDuration;
   }
   return now < state.slow_until;
 }
@@ -80,7 +89,22 @@ double StragglerDetector::GetRateFraction(ServerId server) {
 
 bool StragglerDetector::IsSuspect(ServerId server) {
   const auto found = servers_.find(server);
-  return found != servers_.end() && found->second.load.IsSlowerThan(GetMedian());
+  return found != servers_.end() &&
+         found->second.load.IsSlowerThan(GetMedian(), kVerySlowRateFraction);
+}
+
+void StragglerDetector::RecordFlowTime(ServerId server, Duration flow_time) {
+  const auto found = servers_.find(server);
+  if (found != servers_.end()) found->second.last_flow_time = flow_time;
+}
+
+bool StragglerDetector::NeedsReport(ServerId server, Duration wait_time) {
+  const auto found = servers_.find(server);
+  // A probe would wait behind the request whose answer brings the first report.
+  if (found == servers_.end()) return false;
+  const Server& state = found->second;
+  return GetRateFraction(server) < kVerySlowRateFraction ||
+         wait_time > 2 * std::max(state.load.delay, state.last_flow_time);
 }
 
 bool StragglerDetector::ShouldBypass(ServerId server, std::uint64_t size) {

@@ -22,17 +22,21 @@ class StragglerDetector {
   // different times differ on every server.
   static constexpr std::size_t kSampleSize = 5;
   static constexpr Duration kMaxReportAge = 500ms;
-  // Its reports must stay slow for the median delay, within these bounds. Rates scatter widely
-  // during the first seconds of a large job.
+  // Its reports must stay slow for a time that grows with the queues, within these bounds. Rates
+  // scatter widely during the first seconds of a large job.
   static constexpr Duration kMinConfirmationTime = 500ms;
-  static constexpr Duration kMaxConfirmationTime = 5s;
+  static constexpr Duration kMaxConfirmationTime = 15s;
 
   explicit StragglerDetector(const Clock& clock) : clock_(clock) {}
 
   void AddReport(ServerId server, const LoadReport& load);
+  void RecordFlowTime(ServerId server, Duration flow_time);
 
+  // Whether a flow that has waited for `wait_time` justifies a probe: the rate of `server` is
+  // unknown or very low, or the wait far exceeds both its reported delay and its previous flow.
+  bool NeedsReport(ServerId server, Duration wait_time);
   bool IsSlow(ServerId server);
-  // Whether the latest reports, however old, suggest that `server` is slow.
+  // Whether the latest reports, however old, suggest that `server` is very slow.
   bool IsSuspect(ServerId server);
   // Whether `server` is slow and would need over half of the median server's time for its queue and
   // `size` more bytes. With a shorter queue it is not bypassed, so it keeps the share that it can
@@ -40,8 +44,7 @@ class StragglerDetector {
   bool ShouldBypass(ServerId server, std::uint64_t size);
 
   // Whether to give `server` a flow of `size` bytes in spite of ShouldBypass. An idle server gets
-  // one
-  // now and then, because it cannot otherwise measure that it has recovered.
+  // one now and then, because it cannot otherwise measure that it has recovered.
   bool StartTrial(ServerId server, std::uint64_t size);
 
   // The time that `server` needs for its queue and `size` more bytes. 0 if it never reported.
@@ -55,17 +58,25 @@ class StragglerDetector {
  private:
   struct Load {
     Duration GetExpectedTime(std::uint64_t size) const;
-    bool IsSlowerThan(const Load& median) const;
+    bool IsSlowerThan(const Load& median, double rate_fraction) const;
 
     Duration delay{};
     double bytes_per_second = 0;  // 0 if unknown.
   };
+  // Consecutive reports below a rate threshold.
+  struct ReportRun {
+    // Adds a report and returns the duration of the run.
+    Duration Extend(TimePoint report_time);
+
+    std::optional<TimePoint> first_time;
+    TimePoint last_time;
+  };
   struct Server {
     Load load;
     TimePoint report_time;
-    // Of the current run of slow reports.
-    std::optional<TimePoint> first_slow_time;
-    TimePoint last_slow_time;
+    Duration last_flow_time{};
+    ReportRun slow_run;
+    ReportRun very_slow_run;
     TimePoint slow_until;
     TimePoint next_trial_time;
   };
