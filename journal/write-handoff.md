@@ -29,8 +29,9 @@ The home keeps a flow while its queue is short. No client needs to know the othe
 These are fractions of healthy in the simulator, 3 to 6 s after the drop; both changes were made
 together. Probing failed because the slow server's commits synchronize the clients: all saw the same
 empty queue and all sent their data. The report in Ready counts every earlier request. Once the commit
-that was in progress at the drop has ended (2.5 s in that setup), the second design gives 90% / 87 to
-89% for the disk.
+that was in progress at the drop has ended (2.5 s in that setup), the second design gives 83 to 90% / 87 to
+89% for the disk, depending on the commit. With two slow disks of eight it gives 73% / 75%, against a
+ceiling of 78%.
 
 ## Every call still needs the slow disk
 

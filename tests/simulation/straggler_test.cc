@@ -146,6 +146,17 @@ TEST_P(StragglerTest, SlowLink) {
   EXPECT_GT(MeasureWriteRatio(checkpoint_, slow_down), kMinRatio);
 }
 
+TEST_P(StragglerTest, TwoSlowDisks) {
+  const auto slow_down = [&] {
+    checkpoint_.SetDiskRate(kDiskRate / 10);
+    checkpoint_.scenario().servers()[6]->drive().options().bytes_per_second = kDiskRate / 10;
+  };
+  // Six disks and two tenths are 78% of eight.
+  EXPECT_GT(MeasureWriteRatio(checkpoint_, slow_down), 0.6);
+  checkpoint_.Stop();
+  checkpoint_.VerifyFiles();
+}
+
 TEST_P(StragglerTest, DiskThatIsSlowFromTheStart) {
   checkpoint_.SetDiskRate(kDiskRate / 10);
   checkpoint_.StartWriting();
