@@ -96,7 +96,7 @@ Status ProbeIsolation(FaultContext& context) {
                       IsolationProbe::Create(context.options.config_path, kProbeTimeout));
   const ProcessName server = DrawProcess(context, Role::kServer);
   SF_RETURN_IF_ERROR(context.cluster.SendSignal(server, SIGSTOP));
-  const Status status = probe.CallOtherServers(server.index);
+  Status status = probe.CallOtherServers(server.index);
   SF_RETURN_IF_ERROR(context.cluster.SendSignal(server, SIGCONT));
   return status;
 }

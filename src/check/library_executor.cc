@@ -85,7 +85,7 @@ class LibraryExecutor final : public Executor {
   Result<File> OpenFile(const Call& call) {
     const auto entry = files_.find(call.path);
     if (entry != files_.end() && !call.reopens) return entry->second;
-    SF_ASSIGN_OR_RETURN(const File file,
+    SF_ASSIGN_OR_RETURN(File file,
                         client_->Open(call.path, {.can_write = true,
                                                   .creates = call.kind == CallKind::kCreate,
                                                   .stripe_size = call.stripe_size,
