@@ -24,6 +24,7 @@ a healthy write is 742 MiB/s at 4 MiB calls.
 | 2,601 failovers and 16% parity in a healthy run | A holder was replaced after 3 times the mean commit latency, which the start of a run always exceeds. Each replacement split a group. | Probe first; a holder that answers keeps the work. | 0 failovers; 7.0 to 8.6% parity |
 | A healthy server reported 458 of 1,950 KiB/s after an idle period (simulator) | The rate's sums decayed while idle, so the rate read almost 0 until the first commit. | They decay only with busy time. | Not measured alone |
 | 64 virtual machines, 4,000 processes: 3.7% handed off; restart 2,520 against 5,120 MiB/s without avoidance | Single low reports flagged servers; the member fetches then lowered others' rates. | Reports must stay slow for the median delay (0.5 to 5 s). Reconstruction must pay. | Restart 3,200 to 3,600: better, but not solved by this change |
+| The same run after that change | Suspected: all 4,000 calls wait at one server and probe it, which slows a weak CPU further. | Flows probe only a very slow or overdue home; rates of 20 to 45% are confirmed for up to 15 s. | See `docs/performance.md` |
 
 Wrong guess: that one report from each server would be enough. It is, on 16 servers after the first
 second; it is not with 4,000 processes.

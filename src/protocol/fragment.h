@@ -20,6 +20,7 @@ struct FragmentKey {
   std::uint64_t offset = 0;  // Local offset of the first extent.
   Version version = 0;
   std::uint64_t tag = 0;
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 flags the generated comparison with 0.
   auto operator<=>(const FragmentKey&) const = default;
   SF_FIELDS(home, offset, version, tag)
 };
