@@ -87,8 +87,8 @@ class CheckCommand final : public Command {
     SF_RETURN_IF_ERROR(ResolveOptions());
     if (!history_path_.empty()) SF_RETURN_IF_ERROR(recorder_.OpenHistory(history_path_));
     if (!only_verifies_) CatchTerminationSignals();
-    const Status status = only_verifies_ ? VerifyKeptFiles(options_, recorder_)
-                                         : RunCheck(options_, recorder_, IsTerminationRequested);
+    Status status = only_verifies_ ? VerifyKeptFiles(options_, recorder_)
+                                   : RunCheck(options_, recorder_, IsTerminationRequested);
     const Report report = recorder_.GetReport();
     if (status.ok() || !report.call_counts.empty()) PrintReport(report, is_json_);
     if (!status.ok() || report.violation_count == 0) return status;
