@@ -88,6 +88,7 @@ Samples of the write phase with 4,000 processes and four threads, on a busy mach
 | Index thread | 13% |
 | Disk threads | 6% |
 
-No single function is large. The serial part is about 25 µs for each flow, and the helpers are idle
-during it, so fork-join cannot pass about 2.5 GB/s. The next steps would be sends that overlap the
-loop's work, fewer allocations for each flow, and read checksums on the disk threads.
+No single function is large. By these shares the serial part is about 25 µs for each flow, and the
+helpers are idle during it, so fork-join cannot pass about 2.5 GB/s. The next steps would be sends
+that overlap the loop's work, fewer allocations for each flow, and read checksums on the disk
+threads.

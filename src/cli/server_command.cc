@@ -40,7 +40,8 @@ class ServerCommand : public Command {
         .SetValueName("HOST:PORT");
     options
         .AddString("advertise", server_options_.advertised_address,
-                   "Address for clients, if it is not the bound one; port 0 is the bound port")
+                   "Address for clients, if not the bound one. A name is resolved at the start, "
+                   "and port 0 is the bound port")
         .SetValueName("HOST:PORT");
     options.AddString("metrics-listen", metrics_address_, "Address of /metrics and /health, or off")
         .SetValueName("HOST:PORT");
