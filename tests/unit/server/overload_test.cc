@@ -72,7 +72,7 @@ TEST_F(OverloadTest, CallsStartInArrivalOrderAndFinishWithinTwoPools) {
     stream.Send(MakeReadRequest(file_, {index * kCallSize, kTestChunkSize}, 1));
     EXPECT_EQ(Run(stream.Receive<ReadData>())->pieces.at(0).version, MakeStamp(1, index + 1));
     // The store reorders the appends of one round, and a late chunk joins the next round.
-    EXPECT_NEAR(finish_order_[index], index, 2 * kTestBufferCount / kDefaultRingDepth);
+    EXPECT_NEAR(finish_order_[index], index, 2.0 * kTestBufferCount / kDefaultRingDepth);
   }
 }
 
@@ -95,7 +95,7 @@ TEST_F(OverloadTest, QueuedFlowLearnsDelayAndRate) {
   const double wait_us = (simulator_.Now() - start_time) / 1us;
   ASSERT_EQ(stream.queued_notices().size(), 1U);
   EXPECT_NEAR(stream.queued_notices()[0].queue_delay_us, wait_us, wait_us / 2);
-  EXPECT_NEAR(stream.queued_notices()[0].rate_kib_per_s * kKiB, kDiskRate, kDiskRate / 3);
+  EXPECT_NEAR(stream.queued_notices()[0].rate_kib_per_s * kKiB, kDiskRate, kDiskRate / 3.0);
 }
 
 TEST_F(OverloadTest, FullTableAnswersBusyAndAdmitsOlderCall) {
