@@ -21,6 +21,7 @@ catch-up position in the server's own log. It had not been model-checked.
 | An unrecoverable fragment whose parity was lost too had no record besides its home's. | Reasoning, and the simulator at 2 seeds in 25,000 | A placeholder group keeps its descriptor. |
 | When every tombstone of a file was lost, the file read as empty and accepted writes. | Simulator | After such a loss, a server asks the metadata service once about each older file. |
 | A delegate loses its disk before the write has parity, and the location record gives `EIO` for bytes that should have their old value. | Design review of the handoff model | The home fences the delegate everywhere, checks for a group, and revokes the record. |
+| That revocation took the home's own lost disk for a second loss, and marked a file as damaged because a dead fragment's group had been freed. | History checker on real processes, with handoff | Only a live fragment, and a loss at a possible holder, mark the file. |
 
 The first model had two holders, and a breadth-first search of it passed 19 million states
 unfinished. One holder shows the same faults, and allows four faults in 5 million states.

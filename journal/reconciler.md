@@ -67,3 +67,7 @@ on a disk that is three quarters full, new writes wait while known overwritten d
 test writes twice the cluster's capacity without an error. We did not make writes wait for ranges
 that are merely unexamined: a checkpoint on a nearly full disk would stop and go, and the retries on
 a full disk could replace `ENOSPC` with a timeout.
+
+The test then failed once under AddressSanitizer. The probable cause: writes waited at most 5 s, and
+a coordinator with free space could pause for as long after each pass, with the file locked. Now it
+pauses once for all callers, before a pass, and writes wait up to 15 s.

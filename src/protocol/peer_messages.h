@@ -111,6 +111,7 @@ struct WindowBound {
   std::uint64_t offset = 0;
   Version version = 0;
   std::uint64_t tag = 0;
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang 14 misreads the generated comparison with 0.
   auto operator<=>(const WindowBound&) const = default;
   SF_FIELDS(offset, version, tag)
 

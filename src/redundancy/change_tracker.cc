@@ -20,8 +20,8 @@ constexpr int kMaxRetryDelayCount = 16;
 constexpr double kMaxWrittenFraction = 0.125;
 // Below this fraction of free space, reclaiming it is more urgent than the clients' throughput.
 constexpr double kLowSpaceFraction = 0.25;
-// Writes stop waiting for passes that make no progress.
-constexpr Duration kMaxReclamationStall = 5s;
+// Writes stop waiting for passes that make no progress. Longer than a coordinator's pause.
+constexpr Duration kMaxReclamationStall = 15s;
 
 }  // namespace
 

@@ -32,6 +32,7 @@ class ChangeTracker {
     FileId file = 0;
     JobKind kind = JobKind::kExamine;
     std::uint64_t bucket = kAllBuckets;
+    // NOLINTNEXTLINE(modernize-use-nullptr): clang 14 misreads the generated comparison with 0.
     auto operator<=>(const JobKey&) const = default;
   };
   struct Job {

@@ -39,6 +39,8 @@ Task<Result<ReconcileReply>> Coordinator::HandleReconcile(ReconcileRequest reque
     file_unlocked_.NotifyAll();
   });
   const Semaphore::Permit permit = co_await pass_permits_.Acquire();
+  // One pause for all callers. The pass after it satisfies those that have arrived meanwhile.
+  co_await context_.throttle.PauseUntil(resume_time_);
   const TimePoint start_time = context_.loop.Now();
   SF_CO_ASSIGN_OR_RETURN(const ReconcileReply reply, co_await ReconcileWindow(request));
   RecordFinishedPass(file, {request.range.start, start_time, request.skips_protected, reply});
@@ -59,8 +61,7 @@ Task<Result<ReconcileReply>> Coordinator::ReconcileWindow(const ReconcileRequest
   }
   const TimePoint start_time = context_.loop.Now();
   const Result<ReconcileReply> reply = co_await RunPass(file, layout, range);
-  // Pausing here, with the file locked, slows the passes down however many servers ask for them.
-  co_await context_.throttle.YieldToForeground(start_time);
+  resume_time_ = std::max(resume_time_, context_.throttle.GetResumeTime(start_time));
   co_return reply;
 }
 

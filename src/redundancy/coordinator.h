@@ -34,6 +34,7 @@ class Coordinator {
   std::set<FileId> locked_files_;
   Condition file_unlocked_;
   Semaphore pass_permits_;
+  TimePoint resume_time_;  // While clients are active, no pass starts earlier.
   std::map<std::pair<FileId, WindowBound>, FinishedPass> finished_passes_;  // By the window's end.
 };
 

@@ -1,6 +1,7 @@
 #include "redundancy/location_revoker.h"
 
 #include "base/scope_exit.h"
+#include "redundancy/fragment_window.h"
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
 
@@ -24,7 +25,9 @@ Task<Status> LocationRevoker::Revoke(FileId file, const Layout& layout,
   const ScopeExit end_revocation([&] { revoking_.erase({file, key}); });
   co_await context_.store.WaitForPendingAppends();
   SF_CO_ASSIGN_OR_RETURN(const bool is_damaged, co_await ProbeServerSet(file, layout, entry));
-  if (is_damaged) {
+  // A dead fragment's group may have been freed rather than lost, and no read needs its bytes.
+  SF_CO_ASSIGN_OR_RETURN(const bool is_live, co_await IsFragmentLive(context_.store, file, key));
+  if (is_damaged && is_live) {
     std::vector<ServerId> peers(1, entry.delegate);
     SF_CO_RETURN_IF_ERROR(co_await marker_.MarkFile(file, key.version + 1, std::move(peers)));
   }

@@ -23,8 +23,14 @@ class Throttle {
 
   // Call after a step of work that began at `start_time`.
   Task<> YieldToForeground(TimePoint start_time) const {
-    const TimePoint end_time =
-        loop_.Now() + std::min(kPauseFactor * (loop_.Now() - start_time), kMaxPause);
+    return PauseUntil(GetResumeTime(start_time));
+  }
+
+  // The two halves of YieldToForeground, for work that replies before its pause.
+  TimePoint GetResumeTime(TimePoint start_time) const {
+    return loop_.Now() + std::min(kPauseFactor * (loop_.Now() - start_time), kMaxPause);
+  }
+  Task<> PauseUntil(TimePoint end_time) const {
     while (IsForegroundActive() && loop_.Now() < end_time && !is_urgent_()) {
       co_await SleepUntil(loop_, std::min(end_time, loop_.Now() + kCheckInterval));
     }

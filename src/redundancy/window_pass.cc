@@ -175,7 +175,6 @@ Task<Result<WindowPass::TrimResults>> WindowPass::TrimFragments(const WindowPlan
 
 Task<Status> WindowPass::BuildGroup(const std::vector<PlannedMember>& members,
                                     const TrimResults& trimmed) {
-  const TimePoint start_time = context_.loop.Now();
   BuildGroupRequest request{
       .token = token_, .is_placeholder = !state_.fragments.at(members.front().key).is_readable};
   std::vector<ServerId> holders = servers_;
@@ -196,7 +195,7 @@ Task<Status> WindowPass::BuildGroup(const std::vector<PlannedMember>& members,
     status = reply.status();
     if (status.code() != ENOSPC) break;
   }
-  co_await context_.throttle.YieldToForeground(start_time);
+
   co_return status;
 }
 
