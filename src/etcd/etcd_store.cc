@@ -10,6 +10,7 @@
 #include "base/failover.h"
 #include "base/scope_exit.h"
 #include "base/text_file.h"
+#include "base/tsan_suppressions.h"
 #include "etcd/certificates.h"
 #include "net/tcp_network.h"
 #include "protocol/meta_types.h"
@@ -204,16 +205,3 @@ Result<std::unique_ptr<KeyValueStore>> CreateEtcdStore(EventLoop& loop,
 }
 
 }  // namespace stripeflow
-
-#ifdef __SANITIZE_THREAD__
-// ThreadSanitizer cannot see the synchronization inside gRPC's uninstrumented libraries.
-extern "C" const char* __tsan_default_suppressions() {
-  return "called_from_lib:libgrpc.so\n"
-         "called_from_lib:libgpr.so\n"
-         "called_from_lib:libssl.so\n"
-         "called_from_lib:libcrypto.so\n"
-         "race:libgrpc\n"
-         "race:libabsl\n"
-         "race:grpc::\n";
-}
-#endif

@@ -12,6 +12,7 @@
 
 #include "base/bytes.h"
 #include "base/descriptor_limit.h"
+#include "base/tsan_suppressions.h"
 
 namespace stripeflow {
 namespace {
