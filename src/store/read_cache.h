@@ -15,6 +15,7 @@ namespace stripeflow {
 struct LogOffset {
   std::uint64_t generation = 0;
   std::uint32_t offset = 0;
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 flags the generated comparison with 0.
   auto operator<=>(const LogOffset&) const = default;
 };
 
