@@ -69,3 +69,15 @@ cancelled, and a leaked orphan ends with the session.
 Nothing is cached, so the cost of a path is its serial reads in etcd. Three changes keep the answers
 exact and remove some: the getattr that follows a lookup in the same system call reuses its result, so
 does the one after a create, and a known name is verified by file id, which is one read instead of two.
+The last two together took `ls -l` of 100 files from 4.3, 3.8, 3.7 and 4.5 s to 3.3, 2.7, 3.2 and 2.9 s
+(alternating, on a very busy machine); `ls` exercises only the last. The first was not measured alone
+with enough runs. A quiet machine still needs 10 ms for each file. Caching names would remove most of
+that, and was rejected because a restart on another host must see a checkpoint's rename at once.
+
+## Creates in one directory
+
+The kernel holds the directory's lock during a create, so 256 processes on one host create their files
+one after another. On an overloaded machine that halved a checkpoint (491 against 1,114 MiB/s, one
+run). On a quiet one the early ranks fill the disks meanwhile, and the mount reaches 98% of the C API
+(86% in the worst of three runs). Creating through an ioctl from the preload library would avoid the
+lock, but also the kernel's permission checks and read-only bind mounts, so it was not built.
