@@ -86,6 +86,7 @@ Rates are those of the batch that found the bug.
 | **Permanent EIO** after one rolled-back disk | 1 in 20,000 | The old disk listed a location that had since been freed. Revoking it, the home counted its own loss as the second one. | Only other servers count. |
 | Unprotected data, and space never freed | 2 in 9,000 | One transient read error marked a fragment as lost until the next restart. | The disk is read again. |
 | **An older value**, or EIO, after two losses with a repair between them | 1 in 3,000 | Transient read errors on another disk made the repair skip fragments, and it ended as if they were protected. | Four more passes over unreadable data, and the fixes for a sticky read error and a lone descriptor. |
+| EIO for the bytes of a failed write, after one lost disk | 1 in 30,000 | A transient read error outside a repair left them with a descriptor but no parity. | Such a pass is repeated too. |
 | EIO instead of ESTALE | 1 in 9,000 | A delegate applied an unlink before the home did. | The delegate answers ESTALE. |
 | Calls ran until their deadline | 1 in 2,000 | A server had lost a truncate, so clients kept asking it as a laggard. | It answers EIO. |
 | A restarted server exited | 2% | It waited three leases for its dead predecessor, but a restart of the metadata service restarts that wait. | The service distinguishes a silent lease from a renewed one. |
@@ -106,10 +107,13 @@ now revokes such a record.
 
 ## Mistakes in the checks
 
-These failed on a correct system, and were corrected without accepting any further result of a read.
+These failed on a correct system. No correction accepts another byte or size.
 
 - Two reads of an idle file differed, because a write that had just failed with ENOSPC still had data
   in transit. The comparison now waits for it.
+- A flipped bit in a write without parity may give EIO. The check asked whether the write was
+  unacknowledged when the read returned, but a read can overlap the acknowledgement. It now asks about
+  the start of the read. This is the one correction that accepts another error.
 - Servers stayed in `rebuilding` on a full disk. Parity needs space, so the check now requires health
   only after the files are deleted.
 - A replacement server was refused, because the end of an unrelated partition had reconnected the old

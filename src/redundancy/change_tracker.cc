@@ -208,7 +208,9 @@ Task<ChangeTracker::JobResult> ChangeTracker::Reconcile(JobKey key, Job job) {
   const Duration delay = is_old
                              ? std::max(job.retry_delay, context_.settings.GetVersionLifetime() / 8)
                              : job.retry_delay;
-  co_return progress.has_deferred_work ? std::optional(delay) : std::nullopt;
+  // A read error may be transient, so unreadable data gets a few more passes.
+  const bool needs_pass = progress.has_deferred_work || (progress.has_unreadable_data && !is_old);
+  co_return needs_pass ? std::optional(delay) : std::nullopt;
 }
 
 Task<ChangeTracker::JobResult> ChangeTracker::Release(JobKey key, Job job) {

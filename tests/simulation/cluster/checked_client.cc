@@ -112,7 +112,7 @@ Task<Result<ByteVector>> CheckedClient::Read(TrackedFile& file, std::vector<Exte
       OpenFile(file), buffer.ListInRandomOrder(environment_.simulator.random()), call.deadline);
   const bool is_unrepairable = size.status().code() == EIO &&
                                history_.allowances().has_flipped_bits &&
-                               file.oracle.HasUnacknowledgedWrite(extents);
+                               file.oracle.HasUnacknowledgedWrite(extents, call.start);
   FinishCall(call, size.status(), is_unrepairable || IsPermitted(file, size.status()));
   if (!size.ok()) co_return size.status();
   SF_CHECK(*size <= buffer.bytes().size());

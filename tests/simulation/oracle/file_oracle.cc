@@ -186,14 +186,15 @@ std::vector<FileOracle::Entry*> FileOracle::ListSizeCandidates(const Query& quer
   return candidates;
 }
 
-bool FileOracle::HasUnacknowledgedWrite(const std::vector<Extent>& ranges) const {
+bool FileOracle::HasUnacknowledgedWrite(const std::vector<Extent>& ranges, Tick time) const {
   const auto overlaps_ranges = [&](const Extent& extent) {
     return std::ranges::any_of(ranges, [&](const Extent& range) {
       return extent.offset < range.end() && range.offset < extent.end();
     });
   };
   return std::ranges::any_of(entries_, [&](const Entry& entry) {
-    return !entry.is_acknowledged && std::ranges::any_of(entry.extents, overlaps_ranges);
+    return !IsAcknowledgedBefore(entry, {.start = time}) &&
+           std::ranges::any_of(entry.extents, overlaps_ranges);
   });
 }
 

@@ -56,7 +56,8 @@ class FileOracle {
   // The query has shown that the size is from `minimum` to `maximum`.
   Status CheckSize(const Query& query, std::uint64_t minimum, std::uint64_t maximum);
 
-  bool HasUnacknowledgedWrite(const std::vector<Extent>& ranges) const;
+  // Whether `ranges` overlap a write that was not yet acknowledged at `time`.
+  bool HasUnacknowledgedWrite(const std::vector<Extent>& ranges, Tick time) const;
 
  private:
   struct Observation {
