@@ -1,10 +1,15 @@
 # The tests in this directory run twice: through the mount alone, and with the preload library
-# linked in, which interposes just as LD_PRELOAD does and also works under sanitizers.
+# linked in, which interposes just as LD_PRELOAD does and also works under AddressSanitizer.
 add_subdirectory(support)
 add_subdirectory(programs)
-add_subdirectory(preload)
 
 stripeflow_add_test(mount sf_mount_test_support)
+
+# ThreadSanitizer assumes one descriptor table for each process, and allows no thread after a fork.
+if(STRIPEFLOW_SANITIZE MATCHES thread)
+  return()
+endif()
+add_subdirectory(preload)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(mount_preloaded_test ${sources})
