@@ -86,7 +86,8 @@ class CheckCommand final : public Command {
     SF_RETURN_IF_ERROR(CheckMode(options));
     SF_RETURN_IF_ERROR(ResolveOptions());
     if (!history_path_.empty()) SF_RETURN_IF_ERROR(recorder_.OpenHistory(history_path_));
-    if (!only_verifies_) CatchTerminationSignals();
+    // timeout(1) sends its signal twice, and an exit would leave the new cluster running.
+    if (!only_verifies_) CatchTerminationSignals(/*exits_on_repeat=*/options_.cluster_path.empty());
     Status status = only_verifies_ ? VerifyKeptFiles(options_, recorder_)
                                    : RunCheck(options_, recorder_, IsTerminationRequested);
     const Report report = recorder_.GetReport();

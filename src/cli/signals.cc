@@ -40,10 +40,10 @@ TerminationHandler::TerminationHandler(EpollLoop& loop, FileDescriptor signals,
 
 TerminationHandler::~TerminationHandler() { loop_.Unwatch(signals_.get(), watch_id_); }
 
-void CatchTerminationSignals() {
+void CatchTerminationSignals(bool exits_on_repeat) {
   struct sigaction action {};
   action.sa_handler = [](int /*signal*/) { is_termination_requested = true; };
-  action.sa_flags = SA_RESETHAND | SA_RESTART;
+  action.sa_flags = SA_RESTART | (exits_on_repeat ? SA_RESETHAND : 0);
   ::sigaction(SIGTERM, &action, nullptr);
   ::sigaction(SIGINT, &action, nullptr);
 }

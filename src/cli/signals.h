@@ -26,8 +26,8 @@ class TerminationHandler {
 };
 
 // For commands without an event loop. After CatchTerminationSignals, the first SIGTERM or SIGINT
-// only sets the flag, and a second one ends the process.
-void CatchTerminationSignals();
+// only sets the flag, and a second one ends the process if `exits_on_repeat`.
+void CatchTerminationSignals(bool exits_on_repeat = true);
 bool IsTerminationRequested();
 
 }  // namespace stripeflow
