@@ -126,6 +126,32 @@ TEST(HandoffDiskLossTest, HomeLosesItsDisk) {
   InjectAtEachStage(Redundancy::kParity, [](Handoff& run) { WipeDisk(run.home); });
 }
 
+// The dead location record has no data and no group. That is no evidence of a double loss.
+TEST(HandoffDiskLossTest, DeadLocationRecordOutlastsTwoRepairs) {
+  Handoff run(Redundancy::kParity);
+  Scenario& scenario = run.scenario;
+  run.RunUntil([&] { return run.home.GetStatus().handoff.handed_off_bytes > 0; });
+  scenario.clients()[0]->Kill();
+  run.home.drive().options().bytes_per_second = 0;
+  ServerNode& delegate = run.GetBusiestDelegate();
+  scenario.Write(run.file, kRange, 1);
+  WipeDisk(delegate);
+  // Reads keep the home from pulling the record until the second repair.
+  while (!scenario.IsHealthy()) {
+    scenario.Read(run.file, {0, 1}, 1);
+    scenario.RunFor(200ms);
+  }
+  const auto other = std::ranges::find_if(scenario.servers(), [&](const auto& server) {
+    return server.get() != &delegate && server.get() != &run.home;
+  });
+  (*other)->drive().options().bytes_per_second = 8 * kKiB;
+  WipeDisk(**other);
+  scenario.RunFor(20s);
+  (*other)->drive().options().bytes_per_second = 0;
+  ExpectRightBytesAndNoOrphans(run);
+  SF_EXPECT_OK(scenario.Run(scenario.client(1).GetSize(run.file, kLongTimeout)));
+}
+
 TEST(HandoffDiskLossTest, DelegateLosesItsDisk) {
   InjectAtEachStage(Redundancy::kParity, [](Handoff& run) { WipeDisk(run.GetBusiestDelegate()); });
 }
