@@ -85,8 +85,9 @@ Rates are those of the batch that found the bug.
 | **Permanent EIO** after one flipped bit | 1 in 25,000 | A trimmed copy wins reads before it has parity, although its original is still protected. | The copy is cut from the original again. |
 | **Permanent EIO** after one rolled-back disk | 1 in 20,000 | The old disk listed a location that had since been freed. Revoking it, the home counted its own loss as the second one. | Only other servers count. |
 | Unprotected data, and space never freed | 2 in 9,000 | One transient read error marked a fragment as lost until the next restart. | The disk is read again. |
-| **An older value**, or EIO, after two losses with a repair between them | 1 in 3,000 | Transient read errors on another disk made the repair skip fragments, and it ended as if they were protected. | Four more passes over unreadable data, and the fixes for a sticky read error and a lone descriptor. |
+| **An older value**, or EIO, after two losses with a repair between them | 1 in 3,000 | Transient read errors on another disk made the repair skip fragments, and it ended as if they were protected. | More passes over unreadable data, and the fixes for a sticky read error and a lone descriptor. |
 | EIO for the bytes of a failed write, after one lost disk | 1 in 30,000 | A transient read error outside a repair left them with a descriptor but no parity. | Such a pass is repeated too. |
+| A repair after a triple loss took over 300 s | 1 in 40,000 | The first form of those extra passes always made four, however long each took. | They are bounded by time. |
 | EIO instead of ESTALE | 1 in 9,000 | A delegate applied an unlink before the home did. | The delegate answers ESTALE. |
 | Calls ran until their deadline | 1 in 2,000 | A server had lost a truncate, so clients kept asking it as a laggard. | It answers EIO. |
 | A restarted server exited | 2% | It waited three leases for its dead predecessor, but a restart of the metadata service restarts that wait. | The service distinguishes a silent lease from a renewed one. |

@@ -12,7 +12,7 @@ namespace {
 constexpr std::size_t kRestoreFileCount = 16;
 constexpr std::size_t kProtectFileCount = 16;
 constexpr Duration kFirstRetryDelay = 1s;
-constexpr Duration kLastRetryDelay = 8s;
+constexpr Duration kRetryDuration = 15s;
 constexpr std::size_t kRestoreFragmentCount = 128;
 
 double GetSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
@@ -131,7 +131,9 @@ Task<> Rebuild::ProtectFile(AffectedFile file) {
 }
 
 Task<> Rebuild::RetryUnreadableFiles() {
-  for (Duration delay = kFirstRetryDelay; delay <= kLastRetryDelay; delay *= 2) {
+  // Bounded by time, because a pass over data that is really lost can take long.
+  const TimePoint deadline = context_.loop.Now() + kRetryDuration;
+  for (Duration delay = kFirstRetryDelay; context_.loop.Now() < deadline; delay *= 2) {
     const std::vector<AffectedFile> files = std::exchange(unreadable_files_, {});
     if (files.empty()) break;
     co_await SleepFor(context_.loop, delay);
