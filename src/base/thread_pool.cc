@@ -4,8 +4,6 @@
 
 #include <system_error>
 
-#include "base/result.h"
-
 namespace stripeflow {
 
 ThreadPool::ThreadPool(EventLoop& loop, std::string name, std::size_t max_thread_count)
@@ -25,17 +23,23 @@ void ThreadPool::Run(Callback work, Callback on_done) {
   queued_.push_back({std::move(work), std::move(on_done)});
   const std::size_t job_count = queued_.size() + running_count_;
   lock.unlock();
-  if (job_count > threads_.size() && threads_.size() < max_thread_count_) StartThread();
+  if (job_count > threads_.size() && threads_.size() < max_thread_count_) {
+    // At the host's thread limit, the existing threads run the job.
+    const Status status = StartThread();
+    SF_CHECK(status.ok() || !threads_.empty());
+  }
   job_available_.notify_one();
 }
 
-void ThreadPool::StartThread() {
+Status ThreadPool::EnsureThread() { return threads_.empty() ? StartThread() : Status(); }
+
+Status ThreadPool::StartThread() {
   try {
     threads_.emplace_back([this] { RunJobs(); });
-  } catch (const std::system_error&) {
-    // At the host's thread limit, the existing threads run the job.
-    SF_CHECK(!threads_.empty());
+  } catch (const std::system_error& error) {
+    return MakeSystemError("cannot start the thread " + name_, error.code().value());
   }
+  return {};
 }
 
 void ThreadPool::RunJobs() {

@@ -9,6 +9,7 @@
 
 #include "base/event_loop.h"
 #include "base/executor.h"
+#include "base/result.h"
 
 namespace stripeflow {
 
@@ -20,6 +21,9 @@ class ThreadPool final : public Executor {
   ThreadPool(EventLoop& loop, std::string name, std::size_t max_thread_count);
   ~ThreadPool() override;
 
+  // Starts the first thread, unless there is one. Run aborts if it has no thread and cannot start
+  // one, so call this first where that must be an error.
+  Status EnsureThread();
   void Run(Callback work, Callback on_done) override;
 
  private:
@@ -28,7 +32,7 @@ class ThreadPool final : public Executor {
     Callback on_done;
   };
 
-  void StartThread();
+  Status StartThread();
   void RunJobs();
   void DeliverCompletions();
 

@@ -104,6 +104,7 @@ class TcpNetwork final : public Network {
     if (const auto numeric = ResolveAddress(address, /*allows_lookup=*/false); numeric.ok()) {
       socket->Connect(numeric);
     } else {
+      SF_RETURN_IF_ERROR(lookups_.EnsureThread().WithContext("cannot look up " + address));
       StartLookup(address, *socket);
     }
     return socket;
