@@ -125,3 +125,19 @@ These failed on a correct system. No correction accepts another byte or size.
   them had also reached the home directly. It now watches for the last return.
 - The first truncate model had 20 million states and took 56 s. Atomic steps for the ghost variables,
   and a reader that resets its own, gave 1.5 million and 5 s.
+
+## Results
+
+On a shared, overloaded 32-core machine, with about 0.1 s of CPU time for each seed:
+
+| Run | Failures |
+|---|---|
+| The first 3,000 seeds | 108 |
+| 25,000 seeds, after the first round of fixes | 16 |
+| 40,000 seeds, after the second | 4: three bugs and one mistake in the checks, all in the tables above |
+| 900 s each of the service fuzzer (11,621 inputs) and the recovery fuzzer (61,810) | 0 |
+| 60 s each of the decoder fuzzer (2.9 million) and the transport fuzzer (419,000) | 0 |
+
+Every larger batch has found something new, so rarer bugs probably remain. The service fuzzer starts a
+cluster for each input, and at about 15 inputs a second it is shallow. Under ASan and UBSan a seed
+takes about 1.5 s, much of it in the allocator.
