@@ -50,6 +50,9 @@ The first 3,000 seeds passed most checks, but three counters were 0.
 | Handoff, and the return of handed-off data | A server measured its rate only with 1 MiB outstanding, which tiny clusters never reach. | 16 chunks instead, which is the same by default; 30% of runs keep one disk slow. | 65 MB and 34 MB |
 | Credit revocation | One session holds at most a quarter of the pool, and runs had at most four clients. | Up to eight clients, and a fault that pauses them all. | 31 |
 
+Revocation was still rare: six batches of 1,000 seeds had from 0 to 30. A plan for it, with small pools
+and frequent pauses in 5% of the runs, gave 115 in 1,000 seeds.
+
 Without the counters, handoff would have been reported as tested.
 
 ### Seeded bugs

@@ -40,6 +40,9 @@ void FaultInjector::ChooseFaultKinds() {
   for (const FaultKind& kind : transient_kinds) {
     if (random_.Draw(plan_.fault_kind_probability)) kinds_.push_back(kind);
   }
+  if (plan_.stalls_clients) {
+    kinds_.insert(kinds_.end(), 8, {"pause_all_clients", &FaultInjector::PauseAllClients});
+  }
   if (plan_.damage == Damage::kBitFlips) {
     kinds_.insert(kinds_.end(), 3, {"flip_bits", &FaultInjector::FlipBits});
   } else if (plan_.damage != Damage::kNone) {

@@ -87,6 +87,14 @@ RunPlan GenerateRunPlan(std::uint64_t seed) {
     plan.max_fault_duration = random.Choose<Duration>({100ms, 500ms});
   }
   plan.damage = GenerateDamage(random, config.redundancy);
+  plan.stalls_clients = config.client_count == 8 && random.Draw(0.3);
+  if (plan.stalls_clients) {
+    // Credits are revoked only when paused clients hold a whole pool that another one waits for.
+    config.flows = {.write_pool_size = 8 * config.chunk_size,
+                    .read_pool_size = 8 * config.chunk_size,
+                    .credit_timeout = 20ms};
+    plan.max_file_size = plan.max_call_size = 256 * kKiB;
+  }
   return plan;
 }
 

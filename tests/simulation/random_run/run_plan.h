@@ -32,6 +32,7 @@ struct RunPlan {
   bool has_small_disks = false;
 
   bool has_straggler = false;         // Some disk is slow most of the time.
+  bool stalls_clients = false;        // Many clients are often paused while they hold credits.
   double fault_kind_probability = 0;  // That a kind of fault occurs in this run.
   Duration mean_fault_gap{};
   Duration max_fault_duration{};  // A few faults last far longer.
