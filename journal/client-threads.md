@@ -46,3 +46,6 @@ Alternating runs on a busy machine:
 |---|---|---|
 | 64 KiB | 630, 759, 692 | 126, 58, 122 |
 | 16 KiB | 861, 878, 1,138 | 58, 31, 34 |
+
+On the quiet machine, 16 MiB reads then reached 2,464, 2,976 and 2,834 MiB/s with 1, 4 and 8 threads
+(medians of three).

@@ -14,19 +14,18 @@ for another. It was not built.
 
 ## Measurements
 
-16 servers on memory-backed storage, single runs on a busy shared 32-core machine, so differences
-below about 20% are noise. The parity bytes are exact. `bench/run-suite OUT parity` runs these
-workloads.
+`bench/run-suite OUT parity`; quiet machine, 16 servers on memory-backed storage,
+loopback, 1 run each. Cells are parity / `none`.
 
-| Processes, pattern, call | Parity bytes | Write MiB/s, parity / `none` | p50 ms | Client CPU s/GB |
-|---|---|---|---|---|
-| 1, 8 KiB | 100% | 3.6 / 13.3 | 1.5 / 0.2 | 53 / 11 |
-| 1, 47,008 B | 82% | 21 / 29 | 1.6 / 1.1 | 9.5 / 6.5 |
-| 1, 1 MiB | 13% | 130 / 113 | 6.7 / 7.3 | 2.3 / 2.1 |
-| 16, strided, 47,008 B | 82% | 95 / 130 | 6.3 / 3.9 | 11.7 / 7.5 |
-| 16, file per process, 1 MiB | 13% | 552 / 520 | 26 / 26 | 2.6 / 1.9 |
-| 16, shared, 1 MiB | 13% | 525 / 504 | 27 / 27 | 2.5 / 2.0 |
-| 16, file per process, 16 MiB | 7% | 1,503 / 1,960 | 134 / 113 | 1.15 / 0.76 |
+| Processes, pattern, call | Parity bytes | Write MiB/s | Write p50 ms | Client CPU s/GB | Read p50 ms |
+|---|---|---|---|---|---|
+| 1, 8 KiB | 100% | 6.8 / 16.0 | 1.15 / 0.46 | 43 / 17 | 0.33 / 0.30 |
+| 1, 47,008 B | 82% | 33 / 48 | 1.34 / 0.97 | 9.3 / 5.5 | 0.59 / 0.46 |
+| 1, 1 MiB | 13% | 345 / 439 | 2.8 / 2.2 | 1.8 / 1.5 | 1.2 / 1.2 |
+| 16, strided, 47,008 B | 82% | 307 / 410 | 2.2 / 1.7 | 11.2 / 6.9 | 0.82 / 0.82 |
+| 16, file per process, 1 MiB | 13% | 2,515 / 2,871 | 6.0 / 5.1 | 2.1 / 2.0 | 3.2 / 4.3 |
+| 16, shared, 1 MiB | 13% | 2,517 / 2,562 | 5.9 / 5.8 | 2.1 / 2.1 | 3.3 / 3.6 |
+| 16, file per process, 16 MiB | 9% | 4,731 / 4,849 | 44 / 41 | 1.6 / 1.5 | 29 / 33 |
 
 A 1 MiB call on 16 servers touches all of them, so no server is left for one group's parity and it
 needs two groups. Calls below a stripe unit are mirrored; extent lists and write-behind avoid that.

@@ -54,6 +54,14 @@ Runs of only 7 to 8 s, so the transient is a large part of them. 4 MiB calls, bu
 | Slow disk, array profile, before the mark change (healthy 717 and 795) | 576 (80%) | 3.4, 3.7 | 749 (94%) | 2.6, 3.1 |
 | Server's link at 42 Mbit/s with a 1 MB queue (healthy 719 and 795) | 380 (53%) | 10.2, 11.6 | 696 (88%) | 2.0, 3.3 |
 
+**These figures did not survive the fix for 4,000 processes.** After the changes that made checks and
+probes rarer and confirmation longer ([detection](straggler-detection.md)), the same setup with the drop
+at 2 s gave, in three runs each: write 537, 503, 518 MiB/s (71%) and restart 538, 463, 543 (69%); on
+the array profile 466, 424, 425 (59%) and 572, 585, 556 (72%). The maximum latency doubled to 8 to
+10 s. Throughput is low for the first 3 s and then at the healthy level, and some ranks finish late. The
+changes were not measured separately. Fast detection and immunity to false positives at full fan-in
+are an unresolved trade-off; a verdict from the server itself, sent with its replies, would need no probes.
+
 **The slow link is a miss for writes.** The likely cause: before its rate falls, the server has
 granted its whole pool, up to 12 s of that link, and cancellations, probes and location records queue
 behind that data on the same connections. Two remedies were considered and not built. Limiting granted but
