@@ -33,12 +33,16 @@ acknowledged concurrent writes won, the other must not return, for example after
 | `fstat` on one mount returned a size from before another mount's acknowledged write: 5 times in about 4,000 size queries. | Each time a truncate was in progress on the same mount. `strace` showed the right size in the mount's reply: Linux 7.3 then reports its cached size instead. | The reply waits for the truncate, and the size is queried again. |
 | Permanent `EIO` after one emptied disk, with handoffs. | The rebuilt home had an obsolete location record. Its revocation took the home's own loss for the loss of a parity holder, and marked the file as damaged. | The home does not count. |
 | Permanent `EIO` on an intact server, after three disks were emptied in turn. | A dead location record outlived its delegate's repair, and was revoked during the next one. | Only a live record can mark a file. |
-| No healthy cluster within 60 s, twice, with 4 KiB chunks on a busy machine. | Protection yields to clients, and its work grows with the number of fragments. | None. The check's default is 5 minutes. |
+| No healthy cluster within 60 s, three times, with 4 KiB chunks on a busy machine. | Protection yields to clients, and its pauses were nested. | One pause for each coordinator. That configuration was not run again. |
 
 The `fstat` fix leaves a window. The kernel sets its flag before it sends the truncate, so a reply
 that is already on its way is still ignored. Refreshing the inode with a nested `statx` before each
 reply whose size has changed would close it, at the cost of a thread and two more queries. A store
 notification can raise the inode's size but not lower it. Neither was built.
+
+These came from 76 runs of 60 to 90 s on a busy machine, with 684,000 calls, 5,600 faults and 126 GiB
+checked; 9 runs failed. No run returned a wrong byte. After both `EIO` fixes, the configuration that
+had exposed them passed 10 minutes: 70,688 calls and 423 faults, among them 16 emptied disks.
 
 ## Wrong guesses
 
