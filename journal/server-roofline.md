@@ -75,6 +75,26 @@ Commit 57e1e70, 3 interleaved runs, on another instance of the machine:
   server's samples off the event loop, but its gain was not measured alone.
 - The two tables were not run alternately, so their difference is not attributed.
 
+## The cost of 16 KiB segments
+
+The two tables above suggested a regression, so the commits were run alternately: 64 x 1 MiB, 4 GiB
+for each phase, 3 runs. The variants change one option in `net/tcp_socket.cc`, for clients and server.
+
+| Commit | Variant | Write GB/s | CPU s/GB | Read GB/s | CPU s/GB |
+|---|---|--:|--:|--:|--:|
+| 9b6f608 | default | 1.92 (1.91 to 2.02) | 0.73 | 1.45 (1.40 to 1.51) | 0.91 |
+| fd9f057 | default | 1.91 (1.76 to 1.91) | 0.82 | 1.33 (1.22 to 1.54) | 0.99 |
+| | no `TCP_MAXSEG` | 2.09 (1.88 to 2.12) | 0.73 | 1.44 (1.31 to 1.52) | 0.92 |
+| | `TCP_NOTSENT_LOWAT` of 2 MiB | 1.84 (1.75 to 1.84) | 0.85 | 1.35 (1.19 to 1.42) | 0.99 |
+
+- The drop in write throughput from 1.95 to 1.71 GB/s did not reproduce. CPU per GB written rose by 12%.
+- Without `TCP_MAXSEG`, write CPU returns to the old figure, and writes were 6 to 11% faster in each
+  round. The ranges of the reads overlap.
+- The option stays: without it about 1% of 16 MiB reads stall for over 100 ms on loopback, and the
+  gain is far from closing the gap to the target. It does not limit a network with an MTU of 9,000
+  bytes or less.
+- A larger `TCP_NOTSENT_LOWAT` gains nothing.
+
 ## Where the rest goes
 
 Samples of the write phase with 4,000 processes and four threads, on a busy machine:
