@@ -40,3 +40,11 @@ the first rule (queue delay over 4 times the median) named nobody: the slow serv
 0 and its peers 60 to 240 ms, because clients had already handed off about 88% of its writes. `top`
 and `cluster status` now compare two samples, and name a server whose writes are mostly handed off, or
 whose service rate is under a quarter of the median while it moves data.
+
+## Unexplained failure
+
+`FailoverTest.AnyEtcdMemberMayBePausedOrKilled` failed once in a full test run: after the third member
+was killed, two members refused connections for a minute, so one that had been restarted was no longer
+running. Its log was not kept. 276 further runs, 20 or 36 at a time, all passed. Either etcd exited by
+itself after SIGKILL, or another cluster took one of its ports, which nothing holds while a single
+process is down. The fixture now prints etcd's logs after a failure too.

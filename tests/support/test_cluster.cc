@@ -54,7 +54,7 @@ TestCluster::~TestCluster() {
 
 void TestCluster::CheckLogs() const {
   const bool has_failed = ::testing::Test::HasFailure() || std::uncaught_exceptions() > 0;
-  for (const Role role : {Role::kServer, Role::kMeta}) {
+  for (const Role role : kRolesInStopOrder) {
     for (const ProcessName name : directory_.ListProcesses(role)) {
       const std::string log = ReadLog(name);
       for (const char* marker :
