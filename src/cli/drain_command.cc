@@ -5,7 +5,7 @@
 #include "cli/output.h"
 #include "cli/progress.h"
 #include "cli/signals.h"
-#include "cluster/cluster_directory.h"
+#include "cluster/daemon.h"
 #include "cluster/drain.h"
 
 namespace stripeflow {
@@ -74,10 +74,13 @@ class DrainCommand final : public Command {
 
   Status RemoveServer() {
     SF_RETURN_IF_ERROR(monitor_->CallMeta(RemoveServerRequest{server_id_}, kCallTimeout));
-    // "cluster up" would otherwise start it again.
     const auto directory = ClusterDirectory::FromClientConfig(config_path_);
-    if (directory.CheckLocalCluster().ok())
+    if (directory.CheckLocalCluster().ok()) {
+      // "cluster up" must not start it again, and "cluster down" will no longer know it.
+      const Daemon server(directory, {Role::kServer, server_id_});
+      SF_RETURN_IF_ERROR(StopDaemons({server}, Duration::zero()));
       SF_RETURN_IF_ERROR(directory.MarkServerRemoved(server_id_));
+    }
     PrintResult("removed", "Its process exits, and its data directory can be deleted.");
     return {};
   }

@@ -39,7 +39,7 @@ TEST(DrainTest, AServerIsAddedAndAnotherOneRemoved) {
 
   cluster.Up({"--servers", "3", "--capacity", "1GiB"});
   EXPECT_EQ(Drain(cluster, {"0", "--migrate"})["state"], "removed");
-  EXPECT_TRUE(WaitUntil([&] { return !cluster.FindPid(Server(0)); }));
+  EXPECT_FALSE(cluster.FindPid(Server(0)));
   cluster.Up();
   EXPECT_EQ(cluster.GetStatus()["servers"].size(), 2U);
   EXPECT_TRUE(ReadFile(client, "/old") == data);
