@@ -19,6 +19,7 @@ endfunction()
 
 # Builds the current directory's sources as the GoogleTest executable `<name>_test`, whose tests
 # have the CTest label `<name>`. The remaining arguments are its dependencies.
+# The caller may set `test_properties` to further CTest properties.
 function(stripeflow_add_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   add_executable(${name}_test ${sources})
@@ -27,5 +28,5 @@ function(stripeflow_add_test name)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       PROPERTIES LABELS ${name} TIMEOUT 900)
+                       PROPERTIES LABELS ${name} TIMEOUT 900 ${test_properties})
 endfunction()
