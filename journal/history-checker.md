@@ -61,3 +61,26 @@ had exposed them passed 10 minutes: 70,688 calls and 423 faults, among them 16 e
 
 Flipped bits and power loss are left to the simulator and to directed tests. A library worker makes
 one call at a time, so concurrent calls in one client are checked only through the mounts.
+
+## The 30-minute runs
+
+On one host, on commit 787fcab:
+
+| Run | Minutes | Calls | Faults | GiB checked | Violations |
+|---|--:|--:|--:|--:|--:|
+| Parity | 30 | 295,472 | 1,164 | 81 | 0 |
+| `none` | 30 | 298,868 | 1,316 | 83 | 0 |
+| Handoffs and emptied disks | 10 | 70,688 | 423 | 19 | 0 |
+| Two mounts (`--seed 13 --servers 4 --mount-count 2 --call-interval 20ms`) | 16 | 95,320 | 652 | 29 | **1, open** |
+
+The violation is a size. A truncate to 6,109,489 ran for 6 s. During it, a write that ends at 6,214,361
+returned, and then a write that ends at 6,608,486 began and returned. Afterwards the size was 6,214,361,
+which no serial order gives. The likely cause, from the history alone: the truncate took its version from
+the first write's last home before that write, and from the second's after it, so only the second mark
+was clamped. A fix must make the truncate's versions a consistent cut, for example by taking them again
+when the slowest server answered late. The check was left as strict as it was.
+
+On separate machines, commit a2dad9c, 20 hosts checked 15,646 calls for 2 minutes beside a checkpoint of
+4,000 processes, with no violation. The faults were a power loss of one server, a partition of a server and
+a metadata host, and a power loss of all 64 servers. A 30-minute run on separate machines was started, but
+the machines became unavailable before its result could be read.

@@ -144,3 +144,10 @@ On a shared, overloaded 32-core machine, with about 0.1 s of CPU time for each s
 Every larger batch has found something new, so rarer bugs probably remain. The service fuzzer starts a
 cluster for each input, and at about 15 inputs a second it is shallow. Under ASan and UBSan a seed
 takes about 1.5 s, much of it in the allocator.
+
+## Open failure
+
+Seeds 100,001 to 145,000 on commit ec44b00 gave one failure, not yet diagnosed. Seed 144093 (5 servers,
+parity, disks lost one at a time, 4 KiB chunks) gets `EIO` from a read: "lost and cannot be reconstructed:
+no parity group has the fragment". Replay it on that commit with `simulate --replay 144093`. The full
+100,000 seeds have not been run.
