@@ -147,10 +147,10 @@ takes about 1.5 s, much of it in the allocator.
 
 ## Open failure
 
-Seeds 100,001 to 150,000 on commit ec44b00 gave one failure, not yet diagnosed. Seed 144093 (5 servers,
-parity, disks lost one at a time, 4 KiB chunks) gets `EIO` from a read: "lost and cannot be reconstructed:
-no parity group has the fragment". Replay it on that commit with `simulate --replay 144093`. The full
-100,000 seeds have not been run.
+Seeds 100,001 to 200,000 on commit ec44b00 gave three failures, not yet diagnosed: 144093, 180277 and
+191741. Each has parity, 4 KiB chunks and disks lost one at a time, and gets `EIO` from a read: "lost and
+cannot be reconstructed: no parity group has the fragment". No seed returned a wrong byte or size. Replay
+one on that commit with `simulate --replay SEED`.
 
-In that run server 3 is rolled back at 2.0 s and reports itself protected at 7.4 s. Server 0 is then rolled
+In seed 144093, server 3 is rolled back at 2.0 s and reports itself protected at 7.4 s. Server 0 is then rolled
 back three times, and at 21.9 s its rebuild logs that the group on server 1 "has lost a second member".
