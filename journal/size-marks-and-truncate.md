@@ -44,7 +44,31 @@ Two further consequences:
   pushed. A client that dies after its commit then needs no special case, and a process with only a
   capability cannot forge a truncate.
 
+## The versions must be a consistent cut
+
+The history checker found a size that no serial order gives ([history-checker.md](history-checker.md)).
+A truncate took its version from server A, a write with its last byte on A ran and returned, a second
+write with its last byte on B ran and returned, and only then did the truncate's request reach B. The
+first write survived, and the later one was truncated. We had assumed that per-server order was enough,
+as it is for bytes; but the size is one value with marks on many servers. `specs/truncate.pml` missed it
+because it checks each write against the truncate, and not two writes against each other.
+
+| Option | Why not |
+|---|---|
+| Lock the file's writes on every server, then take the versions | A paused server or client would block writes that miss it (promise 5). |
+| Take the versions again when a server answered late | Only narrows the window, and needs clocks. |
+| Two rounds, repeated until no write falls between them | Safe, but a file that is written continuously is never truncated. |
+| **Two rounds; a repeated attempt also holds the file's writes for a bounded time** | Chosen. |
+
+If no server gave a write a version between its two answers, the first versions all describe the instant
+between the rounds. Safety does not depend on the hold, which only gives progress. The first attempt has
+none, so a truncate that waits for a paused server delays nobody. The hold then doubles from 4 ms to
+2 s, and expires by itself. A held write gets `EBUSY`, so it keeps no buffer. `specs/truncate_cut.pml`
+verifies the rule, and fails without the second round or with a restart that forgets the writes.
+
 ## Cost
+
+A truncate costs one more round trip to its servers.
 
 A file keeps each truncate that no later one undercuts. A program that appends and truncates to the
 new size in a loop adds one entry for each iteration, until it truncates to a smaller size.

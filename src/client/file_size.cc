@@ -4,6 +4,7 @@
 
 #include "client/mark_writer.h"
 #include "client/server_request.h"
+#include "client/truncate_versions.h"
 
 namespace stripeflow::client {
 namespace {
@@ -98,28 +99,15 @@ Status ValidateSize(std::uint64_t size) {
   return MakeError(EFBIG, "size={} exceeds max_file_size={}", size, kMaxFileSize);
 }
 
-Task<Status> FetchTruncateVersion(Call& call, ServerId server, Version& version) {
-  SF_CO_ASSIGN_OR_RETURN(const VersionGrant grant,
-                         co_await FetchVersion(call, server, /*is_truncate=*/true));
-  version = grant.version;
-  co_return Status();
-}
-
 // Returns the revision of a committed truncate to `size` that began after this call did.
 Task<Result<Revision>> CommitTruncate(Call& call, std::uint64_t size) {
   MetaClient& meta = call.engine().meta;
   const LookupRequest lookup{.path = {.base = call.file().id}};
   SF_CO_ASSIGN_OR_RETURN(const FileInfo file, co_await meta.Call(lookup, call.deadline()));
   const Revision initial_revision = file.last_truncate.revision;
-  const std::vector<ServerId>& servers = call.layout().servers;
   TruncateRequest request{.file = file.id, .expected_revision = initial_revision, .size = size};
-  request.versions.resize(servers.size());
   for (;;) {
-    TaskGroup fetches(call.loop());
-    for (std::size_t index = 0; index < servers.size(); ++index) {
-      fetches.Spawn(FetchTruncateVersion(call, servers[index], request.versions[index]));
-    }
-    SF_CO_RETURN_IF_ERROR(co_await fetches.Wait());
+    SF_CO_ASSIGN_OR_RETURN(request.versions, co_await FetchTruncateVersions(call));
     SF_CO_ASSIGN_OR_RETURN(const TruncateReply reply, co_await meta.Call(request, call.deadline()));
     const LastTruncate& last = reply.last_truncate;
     // Adopting another client's equal truncate lets thousands of ranks finish in two rounds.

@@ -56,8 +56,8 @@ Task<Result<Incarnation>> FetchIncarnation(Call& call, ServerId server, RetryPol
   }
 }
 
-Task<Result<VersionGrant>> FetchVersion(Call& call, ServerId home, bool is_truncate) {
-  return CallServer(call, home, "version request", VersionRequest{call.file(), is_truncate});
+Task<Result<VersionGrant>> FetchVersion(Call& call, ServerId home) {
+  return CallServer(call, home, "version request", VersionRequest{call.file()});
 }
 
 }  // namespace stripeflow::client

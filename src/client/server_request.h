@@ -68,6 +68,6 @@ Task<Result<Incarnation>> FetchIncarnation(Call& call, ServerId server,
                                            RetryPolicy policy = RetryPolicy::kAlways);
 
 // Takes a version from `home` without a flow.
-Task<Result<VersionGrant>> FetchVersion(Call& call, ServerId home, bool is_truncate = false);
+Task<Result<VersionGrant>> FetchVersion(Call& call, ServerId home);
 
 }  // namespace stripeflow::client

@@ -113,14 +113,32 @@ struct WriteAck {
   SF_FIELDS(position, truncate_revision, load)
 };
 
-// Takes a version without a flow: for a handoff, an extension or a truncate.
+// Takes a write's version without a flow: for a handoff or an extension.
 struct VersionRequest {
   static constexpr MessageType kType = 25;
   using Reply = VersionGrant;
   FileReference file;
-  // Later grants for this file have a `mark_version` of at least the returned `version`.
-  bool is_truncate = false;
-  SF_FIELDS(file, is_truncate)
+  SF_FIELDS(file)
+};
+
+inline constexpr std::uint32_t kMaxWriteHoldMs = 2000;
+
+struct TruncateGrant {
+  // Later writes of the file have a `mark_version` of at least this.
+  Version version = 0;
+  // An upper bound of the versions that writes of the file have received.
+  Version last_write_version = 0;
+  SF_FIELDS(version, last_write_version)
+};
+
+// Takes a truncate's version.
+struct TruncateVersionRequest {
+  static constexpr MessageType kType = 34;
+  using Reply = TruncateGrant;
+  FileReference file;
+  // For this time, at most kMaxWriteHoldMs, writes of the file get EBUSY instead of a version.
+  std::uint32_t write_hold_ms = 0;
+  SF_FIELDS(file, write_hold_ms)
 };
 
 // Logs a size mark. With parity it goes to the home and to one other server, and `dependencies`

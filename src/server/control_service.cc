@@ -28,7 +28,8 @@ void ControlService::RegisterHandler(
 ControlService::ControlService(const ServerContext& context, FileEventApplier& events,
                                Function<LoadReport()> get_load)
     : context_(context), events_(events), get_load_(std::move(get_load)) {
-  RegisterHandler(&ControlService::GrantVersion, /*is_write=*/true);
+  RegisterHandler(&ControlService::GrantWriteVersion, /*is_write=*/true);
+  RegisterHandler(&ControlService::GrantTruncateVersion, /*is_write=*/true);
   RegisterHandler(&ControlService::CommitMark, /*is_write=*/true);
   RegisterHandler(&ControlService::CommitLocations, /*is_write=*/true);
   RegisterHandler(&ControlService::GetSize, /*is_write=*/false);
@@ -37,8 +38,16 @@ ControlService::ControlService(const ServerContext& context, FileEventApplier& e
       [this](CallContext& /*call*/, SealRequest request) { return SealFile(request); });
 }
 
-Task<Result<VersionGrant>> ControlService::GrantVersion(VersionRequest request) {
-  co_return context_.versions.GrantVersion(request.file.id, request.is_truncate);
+Task<Result<VersionGrant>> ControlService::GrantWriteVersion(VersionRequest request) {
+  co_return context_.versions.GrantWriteVersion(request.file.id);
+}
+
+Task<Result<TruncateGrant>> ControlService::GrantTruncateVersion(TruncateVersionRequest request) {
+  if (request.write_hold_ms > kMaxWriteHoldMs) {
+    co_return MakeError(EINVAL, "write_hold_ms={} exceeds {}", request.write_hold_ms,
+                        kMaxWriteHoldMs);
+  }
+  co_return context_.versions.GrantTruncateVersion(request.file.id, request.write_hold_ms * 1ms);
 }
 
 Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request) {

@@ -22,7 +22,8 @@ class ControlService {
   void RegisterHandler(Task<Result<typename Request::Reply>> (ControlService::*method)(Request),
                        bool is_write);
 
-  Task<Result<VersionGrant>> GrantVersion(VersionRequest request);
+  Task<Result<VersionGrant>> GrantWriteVersion(VersionRequest request);
+  Task<Result<TruncateGrant>> GrantTruncateVersion(TruncateVersionRequest request);
   Task<Result<WriteAck>> CommitMark(MarkRequest request);
   Task<Result<WriteAck>> CommitLocations(LocationRequest request);
   Task<Result<EmptyReply>> SealFile(SealRequest request);

@@ -16,11 +16,33 @@ VersionAuthority::VersionAuthority(const Clock& clock, Incarnation incarnation, 
   samples_.push_back({clock_.Now(), last_version_ + 1});
 }
 
-VersionGrant VersionAuthority::GrantVersion(FileId file, bool is_truncate) {
-  Version& mark_version = mark_versions_[file % kTruncateTableSize];
-  const Version version = IssueVersion();
-  if (is_truncate) mark_version = version;
-  return {version, mark_version};
+Result<VersionGrant> VersionAuthority::GrantWriteVersion(FileId file) {
+  if (const auto entry = truncated_files_.find(file); entry != truncated_files_.end()) {
+    if (clock_.Now() < entry->second.write_hold_end) {
+      return MakeError(EBUSY, "a truncate of file={} is taking its versions", file);
+    }
+    entry->second.last_write_version = last_version_ + 1;
+  }
+  return VersionGrant{IssueVersion(), mark_versions_[file % kTruncateTableSize]};
+}
+
+TruncateGrant VersionAuthority::GrantTruncateVersion(FileId file, Duration write_hold) {
+  TruncatedFile& state = TrackTruncatedFile(file);
+  state.write_hold_end = std::max(state.write_hold_end, clock_.Now() + write_hold);
+  mark_versions_[file % kTruncateTableSize] = IssueVersion();
+  return {last_version_, state.last_write_version};
+}
+
+VersionAuthority::TruncatedFile& VersionAuthority::TrackTruncatedFile(FileId file) {
+  // Any earlier version may have gone to a write of a file that was not tracked.
+  const auto [entry, is_new] =
+      truncated_files_.try_emplace(file, TruncatedFile{.last_write_version = last_version_});
+  if (is_new) eviction_queue_.push_back(file);
+  if (eviction_queue_.size() > kMaxTruncatedFileCount) {
+    truncated_files_.erase(eviction_queue_.front());
+    eviction_queue_.pop_front();
+  }
+  return entry->second;
 }
 
 Status VersionAuthority::CheckIssued(Version version) const {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <deque>
+#include <unordered_map>
 
 #include "base/event_loop.h"
 #include "protocol/data_messages.h"
@@ -15,9 +16,10 @@ class VersionAuthority {
   // `floor` is the durable floor. A version stays valid for at least `lifetime` after its grant.
   VersionAuthority(const Clock& clock, Incarnation incarnation, Version floor, Duration lifetime);
 
-  // Returns a version above all earlier ones. After `is_truncate`, later grants for `file` have a
-  // `mark_version` of at least that version.
-  VersionGrant GrantVersion(FileId file, bool is_truncate = false);
+  // Each returns a version above all earlier ones. GrantWriteVersion returns EBUSY instead during
+  // the `write_hold` of a truncate of the same file.
+  Result<VersionGrant> GrantWriteVersion(FileId file);
+  TruncateGrant GrantTruncateVersion(FileId file, Duration write_hold);
   Version IssueVersion() { return ++last_version_; }
   Version last_version() const { return last_version_; }
 
@@ -35,8 +37,16 @@ class VersionAuthority {
     TimePoint time;
     Version next_version = 0;
   };
+  struct TruncatedFile {
+    Version last_write_version = 0;
+    TimePoint write_hold_end;
+  };
   // A collision only makes marks merge less often.
   static constexpr std::size_t kTruncateTableSize = 4093;
+  // An eviction can only make a truncate take its versions again.
+  static constexpr std::size_t kMaxTruncatedFileCount = 16384;
+
+  TruncatedFile& TrackTruncatedFile(FileId file);
 
   const Clock& clock_;
   const Duration lifetime_;
@@ -44,6 +54,8 @@ class VersionAuthority {
   Version floor_;
   std::deque<Sample> samples_;
   std::array<Version, kTruncateTableSize> mark_versions_{};
+  std::unordered_map<FileId, TruncatedFile> truncated_files_;
+  std::deque<FileId> eviction_queue_;
 };
 
 }  // namespace stripeflow

@@ -66,17 +66,29 @@ std::uint32_t WriteFlow::GetDemand() const {
 
 void WriteFlow::OnGrant(std::uint32_t count) {
   FlowScheduler& scheduler = resources_.scheduler;
-  if (const Status status = resources_.context.lease.Check(); !status.ok()) {
+  if (const Status status = SendCredits(count); !status.ok()) {
     scheduler.FailFlow(*this, status);
-    return scheduler.ReleaseBuffers(*this, count);
+    scheduler.ReleaseBuffers(*this, count);
+  }
+}
+
+Status WriteFlow::SendCredits(std::uint32_t count) {
+  FlowScheduler& scheduler = resources_.scheduler;
+  SF_RETURN_IF_ERROR(resources_.context.lease.Check());
+  VersionGrant grant;
+  if (!has_started()) {
+    SF_ASSIGN_OR_RETURN(grant, resources_.context.versions.GrantWriteVersion(file_));
+    if (mark_ && mark_->version == 0) mark_->version = grant.mark_version;
   }
   ungranted_count_ -= count;
   credit_count_ += count;
   scheduler.StartAwaitingPeer(*this, count);
-  if (has_started()) return session().Send(stream_id(), Credit{count});
-  const VersionGrant grant = resources_.context.versions.GrantVersion(file_);
-  if (mark_ && mark_->version == 0) mark_->version = grant.mark_version;
-  session().Send(stream_id(), Ready{grant, count, scheduler.ReportLoad(*this)});
+  if (has_started()) {
+    session().Send(stream_id(), Credit{count});
+  } else {
+    session().Send(stream_id(), Ready{grant, count, scheduler.ReportLoad(*this)});
+  }
+  return {};
 }
 
 MutableByteView WriteFlow::StartReceiving(std::size_t size) {

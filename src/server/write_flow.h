@@ -41,6 +41,8 @@ class WriteFlow final : public Flow {
  private:
   class Chunk;
 
+  // The first credits go out in Ready, with the version. On error none is sent.
+  Status SendCredits(std::uint32_t count);
   std::shared_ptr<Chunk> TakeReceivingChunk();
   Result<Record> MakeRecord(const Frame& frame) const;
   Result<Record> MakeFragmentRecord(Fragment fragment, const Frame& frame) const;

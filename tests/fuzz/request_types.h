@@ -12,11 +12,11 @@ namespace stripeflow::fuzz {
 // Every message that a storage server accepts.
 using ServerRequests =
     std::tuple<WriteRequest, FragmentData, ParityData, ReadRequest, Credit, Cancel, VersionRequest,
-               MarkRequest, LocationRequest, SizeRequest, FetchFragmentRequest, FetchParityRequest,
-               PingRequest, StatusRequest, ScanRequest, ReconstructRequest, ProbeRequest,
-               ReleaseRequest, ReconcileRequest, OpenWindowRequest, ListGroupsRequest,
-               RestoreRequest, TrimRequest, BuildGroupRequest, FreeRequest, FreeCopiesRequest,
-               ScrubRequest, ListDamagedRequest>;
+               TruncateVersionRequest, MarkRequest, LocationRequest, SizeRequest,
+               FetchFragmentRequest, FetchParityRequest, PingRequest, StatusRequest, ScanRequest,
+               ReconstructRequest, ProbeRequest, ReleaseRequest, ReconcileRequest,
+               OpenWindowRequest, ListGroupsRequest, RestoreRequest, TrimRequest, BuildGroupRequest,
+               FreeRequest, FreeCopiesRequest, ScrubRequest, ListDamagedRequest>;
 
 // Every message that a metadata service accepts.
 using MetaRequests =

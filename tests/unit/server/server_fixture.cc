@@ -91,7 +91,7 @@ FileId ServerFixture::CreateFile(const std::string& name) {
 void ServerFixture::TruncateFile(std::uint64_t size) {
   const TimePoint deadline = simulator_.Now() + 1min;
   const FileInfo file = GetValue(Run(meta_.Call(LookupRequest{{file_}}, deadline)));
-  const VersionGrant grant = GetValue(Run(client_.Call(VersionRequest{{file_}, true})));
+  const TruncateGrant grant = GetValue(Run(client_.Call(TruncateVersionRequest{{file_}})));
   const TruncateRequest request{file_, file.last_truncate.revision, size, {grant.version}};
   const Revision revision = GetValue(Run(meta_.Call(request, deadline))).last_truncate.revision;
   EXPECT_EQ(GetValue(Run(client_.Call(SizeRequest{{file_}, revision}))).truncate_revision,
