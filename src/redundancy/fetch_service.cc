@@ -121,6 +121,7 @@ Task<Result<EmptyReply>> FetchService::HandleReconstruct(CallContext& call,
       SetReplyPayload(call, ShareBytes(std::move(*data)), std::move(permit));
       co_return EmptyReply{};
     }
+    if (data.status().code() == ESTALE) co_return data.status();
     // Only the caller's own timeout may look like one.
     if (!IsLossError(data.status())) error = Status(kRetryError, data.status().message());
   }

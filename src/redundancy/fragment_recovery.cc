@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "redundancy/fragment_window.h"
 #include "redundancy/member_fetch.h"
 #include "redundancy/store_access.h"
 
@@ -19,9 +20,10 @@ constexpr Duration kForegroundDelegateTimeout = 2s;
 constexpr int kSearchCount = 2;
 
 // Combines the errors of alternative sources. Data is lost only if it is lost in all of them, and
-// ENOENT remains only if none has a record of it.
+// ENOENT remains only if none has a record of it. ESTALE from any of them is final.
 void MergeError(Status& merged, const Status& error) {
-  if (merged.ok() || merged.code() == ENOENT || (merged.code() == EIO && !IsLossError(error))) {
+  if (merged.ok() || merged.code() == ENOENT || error.code() == ESTALE ||
+      (merged.code() == EIO && !IsLossError(error))) {
     merged = error;
   }
 }
@@ -40,15 +42,7 @@ Task<Result<SharedBytes>> FragmentRecovery::Recover(FileId file, FragmentEntry e
   Semaphore& permits = is_background ? background_permits_ : foreground_permits_;
   const Semaphore::Permit permit = co_await permits.Acquire();
   Result<ByteVector> fetched = co_await FetchData(file, entry, priority);
-  if (!fetched.ok()) {
-    const Status& error = fetched.status();
-    if (error.code() == ESTALE) co_return error;
-    if (!IsLossError(error)) co_return Status(kRetryError, error.message());
-    SF_CO_RETURN_IF_ERROR(co_await CheckUnchanged(file, entry));
-    RecordUnrecoverable(file, entry.fragment.GetKey(), error);
-    co_return MakeError(EIO, "local_offset={} is lost and cannot be reconstructed: {}",
-                        entry.fragment.extents.front().offset, error.message());
-  }
+  if (!fetched.ok()) co_return co_await ClassifyFailure(file, entry, fetched.status());
   const SharedBytes data = ShareBytes(std::move(*fetched));
   // A handoff relieves a slow home, so reads leave the data with the delegate.
   if (is_background || entry.state != FragmentState::kRemote) {
@@ -56,6 +50,27 @@ Task<Result<SharedBytes>> FragmentRecovery::Recover(FileId file, FragmentEntry e
     if (is_background) SF_CO_RETURN_IF_ERROR(stored);
   }
   co_return data;
+}
+
+Task<Status> FragmentRecovery::ClassifyFailure(FileId file, const FragmentEntry& entry,
+                                               Status error) {
+  if (error.code() == ESTALE) co_return error;
+  if (!IsLossError(error)) co_return Status(kRetryError, error.message());
+  const FragmentKey key = entry.fragment.GetKey();
+  // The reconciler frees the groups of a dead fragment before the fragment itself.
+  SF_CO_ASSIGN_OR_RETURN(const bool is_live, co_await IsFragmentLive(context_.store, file, key));
+  SF_CO_RETURN_IF_ERROR(co_await CheckUnchanged(file, entry));
+  if (is_live && !unrecoverable_.contains(file)) {
+    spdlog::error("file={} has lost data at local_offset={}: {}", file, key.offset,
+                  error.message());
+  }
+  RecordUnrecoverable(file, key);
+  if (!is_live) {
+    co_return MakeError(ENOENT, "the fragment at local_offset={} is overwritten or truncated",
+                        key.offset);
+  }
+  co_return MakeError(EIO, "local_offset={} is lost and cannot be reconstructed: {}", key.offset,
+                      error.message());
 }
 
 Task<Result<SharedBytes>> FragmentRecovery::ReadOrRecover(FileId file, FragmentKey key,
@@ -81,8 +96,9 @@ Task<Result<RestoreOutcome>> FragmentRecovery::Restore(FileId file, FragmentKey 
     ForgetUnrecoverable(file, key);
     co_return RestoreOutcome::kReadable;
   }
-  if (data.status().code() == EIO) co_return RestoreOutcome::kUnrecoverable;
-  co_return data.status();
+  if (!IsLossError(data.status())) co_return data.status();
+  SF_CO_RETURN_IF_ERROR(co_await CheckUnchanged(file, stored->entry));
+  co_return RestoreOutcome::kUnrecoverable;
 }
 
 Task<Result<ByteVector>> FragmentRecovery::FetchData(FileId file, const FragmentEntry& entry,
@@ -217,13 +233,8 @@ std::vector<FragmentKey> FragmentRecovery::ListUnrecoverable(FileId file) const 
   return {found->second.begin(), found->second.end()};
 }
 
-void FragmentRecovery::RecordUnrecoverable(FileId file, const FragmentKey& key,
-                                           const Status& cause) {
+void FragmentRecovery::RecordUnrecoverable(FileId file, const FragmentKey& key) {
   std::set<FragmentKey>& keys = unrecoverable_[file];
-  if (keys.empty()) {
-    spdlog::error("file={} has lost data at local_offset={}: {}", file, key.offset,
-                  cause.message());
-  }
   std::uint64_t& count = context_.statistics.unrecoverable_fragment_count;
   if (count >= kMaxUnrecoverableCount && !keys.empty()) {
     keys.erase(keys.begin());

@@ -13,6 +13,7 @@ class FragmentRecovery {
   FragmentRecovery(RedundancyContext& context, LocationRevoker& revoker);
 
   // See RedundancyManager::RecoverFragment. Background recovery also stores remote data.
+  // ENOENT if the data is gone but no read needs it any more.
   Task<Result<SharedBytes>> Recover(FileId file, FragmentEntry entry, IoPriority priority);
   // Returns the data from this disk if it is intact, and recovers it otherwise. ENOENT if there is
   // no such fragment.
@@ -22,7 +23,7 @@ class FragmentRecovery {
 
   // Whether the entry is kStored, and not known to be damaged.
   bool IsReadable(FileId file, const FragmentEntry& entry) const;
-  // The fragments whose last recovery failed with EIO. Past a bound, only one is kept per file.
+  // The fragments whose last recovery found no data. Past a bound, only one is kept per file.
   std::vector<FragmentKey> ListUnrecoverable(FileId file) const;
   void ForgetUnrecoverable(FileId file, const FragmentKey& key);
 
@@ -32,11 +33,13 @@ class FragmentRecovery {
                                        IoPriority priority);
   // Cuts a trimmed copy from its original again. The original stays until the copy has parity.
   Task<Result<ByteVector>> RepeatTrim(FileId file, const Fragment& copy, IoPriority priority);
+  // Turns an `error` of FetchData into that of Recover, and records a loss.
+  Task<Status> ClassifyFailure(FileId file, const FragmentEntry& entry, Status error);
   Task<Status> StoreData(FileId file, const FragmentEntry& entry, SharedBytes data,
                          IoPriority priority);
   // EAGAIN if the index no longer has `entry` in the same state.
   Task<Status> CheckUnchanged(FileId file, const FragmentEntry& entry);
-  void RecordUnrecoverable(FileId file, const FragmentKey& key, const Status& cause);
+  void RecordUnrecoverable(FileId file, const FragmentKey& key);
 
   RedundancyContext& context_;
   LocationRevoker& revoker_;

@@ -81,8 +81,10 @@ Task<Result<SharedBytes>> RedundancyManager::RecoverFragment(FileId file, Fragme
   recovery.Spawn(components_->recovery.Recover(file, std::move(entry), IoPriority::kForeground),
                  [recovered](Result<SharedBytes> data) { recovered.Set(std::move(data)); });
   std::optional<Result<SharedBytes>> data = co_await recovered.WaitUntil(deadline);
-  if (!data)
+  if (!data) {
     co_return MakeError(kRetryError, "a fragment of file={} was not recovered in time", file);
+  }
+  if (data->status().code() == ENOENT) co_return Status(kRetryError, data->status().message());
   co_return std::move(*data);
 }
 

@@ -90,8 +90,8 @@ Task<Status> Scrubber::ScrubFragment(FileId file, const FragmentEntry& entry, Sc
     if (data.status().code() != EIO) co_return data.status();
   }
   const Result<SharedBytes> data = co_await recovery_.Recover(file, entry, IoPriority::kBackground);
-  if (data.status().code() == EIO) {
-    ++counts.unrecoverable_count;
+  if (IsLossError(data.status())) {
+    if (data.status().code() == EIO) ++counts.unrecoverable_count;
     co_return Status();
   }
   SF_CO_RETURN_IF_ERROR(data);

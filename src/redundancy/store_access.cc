@@ -9,6 +9,13 @@ constexpr int kMaxLookupCount = 8;
 // More groups than this for one fragment are duplicates that the reconciler has yet to delete.
 constexpr std::size_t kMaxGroupCountPerFragment = 16;
 
+// Call after a lookup has found nothing. Servers apply a deletion at different times, so the caller
+// may not know of it yet, and must not take the absence for a loss.
+Task<Status> CheckNotDeleted(Store& store, FileId file) {
+  SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await store.GetFileState(file));
+  co_return state.is_deleted ? MakeError(ESTALE, "file={} is deleted", file) : Status();
+}
+
 }  // namespace
 
 Task<Status> AppendRecord(RedundancyContext& context, Record record, SharedBytes data,
@@ -32,9 +39,7 @@ Task<Result<SharedBytes>> ReadFragmentData(Store& store, FileId file, FragmentKe
   for (int attempt = 1;; ++attempt) {
     SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await store.GetFragment(file, key));
     if (!stored || stored->entry.state != FragmentState::kStored) {
-      // A delegate or a mate may apply a deletion before the home does. That is no loss.
-      SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await store.GetFileState(file));
-      if (state.is_deleted) co_return MakeError(ESTALE, "file={} is deleted", file);
+      SF_CO_RETURN_IF_ERROR(co_await CheckNotDeleted(store, file));
       co_return MakeError(ENOENT, "file={} has no stored fragment with home={} and offset={}", file,
                           key.home, key.offset);
     }
@@ -47,7 +52,10 @@ Task<Result<SharedBytes>> ReadParityData(Store& store, FileId file, GroupId grou
                                          IoPriority priority) {
   for (int attempt = 1;; ++attempt) {
     SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await store.GetGroup(file, group));
-    if (!stored) co_return MakeError(ENOENT, "file={} has no group={}", file, group);
+    if (!stored) {
+      SF_CO_RETURN_IF_ERROR(co_await CheckNotDeleted(store, file));
+      co_return MakeError(ENOENT, "file={} has no group={}", file, group);
+    }
     Result<SharedBytes> data = co_await store.ReadData(stored->address, priority);
     if (data.status().code() != EAGAIN || attempt == kMaxLookupCount) co_return data;
   }
@@ -62,6 +70,7 @@ Task<Result<std::vector<ParityGroup>>> FindGroups(Store& store, FileId file, Fra
     SF_CO_ASSIGN_OR_RETURN(auto stored, co_await store.GetGroup(file, candidate.group));
     if (stored) groups.push_back(std::move(stored->group));
   }
+  if (groups.empty()) SF_CO_RETURN_IF_ERROR(co_await CheckNotDeleted(store, file));
   co_return groups;
 }
 

@@ -14,13 +14,13 @@ Task<Status> AppendRecord(RedundancyContext& context, Record record, SharedBytes
 Task<Status> AppendRecords(RedundancyContext& context, std::vector<Record> records);
 
 // These look a record up again if cleaning moves it. ENOENT if this server does not have the data,
-// EIO if it is damaged.
+// EIO if it is damaged, ESTALE if the file is deleted.
 Task<Result<SharedBytes>> ReadFragmentData(Store& store, FileId file, FragmentKey key,
                                            IoPriority priority);
 Task<Result<SharedBytes>> ReadParityData(Store& store, FileId file, GroupId group,
                                          IoPriority priority);
 
-// This holder's groups that have `member`.
+// This holder's groups that have `member`. ESTALE if the file is deleted.
 Task<Result<std::vector<ParityGroup>>> FindGroups(Store& store, FileId file, FragmentKey member);
 
 // The smallest key above `key`.

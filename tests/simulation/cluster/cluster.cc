@@ -66,13 +66,10 @@ bool Cluster::RunUntil(const Function<bool()>& is_done, Duration timeout, std::s
 }
 
 Task<Status> Cluster::Scrub(TimePoint deadline) {
-  const Credentials credentials = {.secret = cluster_key};
   for (const auto& server : servers_) {
-    Channel channel(control_loop(), control_process_.network(), credentials,
-                    server->options().listen_address);
     for (std::optional<ScrubCursor> cursor = ScrubCursor(); cursor;) {
       const ScrubRequest request = {*cursor};
-      const Result<ScrubReply> reply = co_await channel.Call(request, deadline);
+      const Result<ScrubReply> reply = co_await CallServer(*server, request, deadline);
       if (reply.status().code() == kRetryError) {
         co_await SleepFor(control_loop(), 100ms);
         continue;

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "net/channel.h"
 #include "simulation/cluster/client_node.h"
 #include "simulation/cluster/meta_node.h"
 #include "simulation/cluster/server_node.h"
@@ -34,6 +35,15 @@ class Cluster : public Environment {
   // violation. After `timeout` it reports the violation that `goal` was not reached.
   bool RunUntil(const Function<bool()>& is_done, Duration timeout, std::string_view goal);
   bool RunUntilHealthy();
+  // Sends one request with the cluster key, from a host that no fault affects.
+  template <typename Request>
+  Task<Result<typename Request::Reply>> CallServer(ServerNode& server, Request request,
+                                                   TimePoint deadline) {
+    const Credentials credentials = {.secret = cluster_key};
+    Channel channel(control_loop(), control_process_.network(), credentials,
+                    server.options().listen_address);
+    co_return co_await channel.Call(request, deadline);
+  }
   // Has every server verify and repair all its records, like `stripeflow scrub`.
   Task<Status> Scrub(TimePoint deadline);
   // Stops early at a violation.
