@@ -79,22 +79,6 @@ run_b6() {
   done
 }
 
-run_b7() {
-  local write_fault=slow_first_disk read_fault=slow_first_disk
-  slow_first_disk() { sleep 1 && cap_disk 0 "$profile" 10; }
-  prepare_phase() { cap_disk 0 "$profile" 100; }
-  create_capped_disks 16 1024
-  for profile in "${PROFILES[@]}"; do
-    cap_disks "$profile" 100
-    for pattern in file-per-process shared; do
-      measure_checkpoint "B7 $profile $pattern" "${CHECKPOINT[@]}" --pattern "$pattern" --transfer-size 4MiB
-    done
-    measure_checkpoint "B7 $profile without avoidance" "${CHECKPOINT[@]}" --transfer-size 4MiB \
-      --avoid-stragglers=false
-  done
-  prepare_phase() { :; }
-}
-
 run_b8() {
   restart_first_server() {
     sleep 2

@@ -120,6 +120,7 @@ run_phase() {
   fault_pid=$!
   result=$("${launcher[@]}" "$stripeflow" bench --json --phase "$phase" "$@") || return
   wait "$fault_pid"
+  finish_phase
   jq --arg phase "$phase" --argjson before "$before" --argjson after "$(get_server_usage)" '
     with_entries(select(.key | test("^(\($phase)_|sample_)"))) | .["\($phase)_bytes"] as $bytes | . + {
       "\($phase)_server_cpu_s_per_gb": (($after.cpu_seconds - $before.cpu_seconds) / $bytes * 1e9),
@@ -137,8 +138,9 @@ record_result() {
     jq --raw-output '"\(.name): write \(.write_mib_per_s | round), read \(.read_mib_per_s | round) MiB/s"'
 }
 
-# Runs after each start of the cluster. Benchmarks redefine it.
+# These run after each start of the cluster, and after each phase. Benchmarks redefine them.
 prepare_phase() { :; }
+finish_phase() { :; }
 
 # Writes a checkpoint to a new cluster, restarts every server to empty its cache, and reads it back.
 # Arguments: LABEL BENCH_OPTION...
