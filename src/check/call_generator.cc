@@ -3,7 +3,6 @@
 namespace stripeflow::check {
 namespace {
 
-constexpr std::uint64_t kMaxCallSize = 8 * kMiB;
 constexpr std::uint64_t kAlignment = 64 * kKiB;
 constexpr std::uint64_t kMaxExtentCount = 200;
 
@@ -38,14 +37,15 @@ Call CallGenerator::CreateCall(CallKind kind, const std::string& path, std::vect
 
 CallKind CallGenerator::DrawKind(const CheckedFile& file) {
   const std::uint64_t percentile = random_.DrawUniform(0, 99);
-  if (percentile < 4 && file.gets_truncates) return CallKind::kTruncate;
-  if (percentile == 4) return CallKind::kExtend;
-  if (percentile < 15) return CallKind::kGetSize;
-  return percentile < 55 ? CallKind::kWrite : CallKind::kRead;
+  std::uint64_t limit = file.gets_truncates ? mix_.truncate_percent : 0;
+  if (percentile < limit) return CallKind::kTruncate;
+  if (percentile < (limit += mix_.extend_percent)) return CallKind::kExtend;
+  if (percentile < (limit += mix_.size_query_percent)) return CallKind::kGetSize;
+  return percentile < limit + mix_.write_percent ? CallKind::kWrite : CallKind::kRead;
 }
 
 Range CallGenerator::DrawRange(Range region) {
-  const std::uint64_t max_size = std::min(kMaxCallSize, region.size);
+  const std::uint64_t max_size = std::min(mix_.max_call_size, region.size);
   const std::uint64_t size = random_.DrawLogUniform(random_.DrawPercent(20) ? 1 : kKiB, max_size);
   // A third of the calls compete for the start of the region.
   const std::uint64_t max_offset = (region.size - size) / (random_.DrawPercent(33) ? 32 : 1);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/event_loop.h"
+#include "check/check_options.h"
 #include "check/checked_file.h"
 #include "check/random.h"
 
@@ -9,13 +9,14 @@ namespace stripeflow::check {
 // Draws one worker's calls.
 class CallGenerator {
  public:
-  // Write ids count up from `first_write_id`. `uses_library` adds extent lists, short timeouts and
-  // cancellations.
-  CallGenerator(Random random, WriteId first_write_id, Duration timeout, bool uses_library)
-      : random_(random),
-        next_write_id_(first_write_id),
-        timeout_ms_(timeout / 1ms),
-        uses_library_(uses_library) {}
+  // Write ids count up from `first_write_id`. Library calls also get extent lists, short timeouts
+  // and cancellations.
+  CallGenerator(const CheckOptions& options, Random random, WriteId first_write_id)
+      : mix_(options.call_mix),
+        timeout_ms_(options.call_timeout / 1ms),
+        uses_library_(!options.uses_mounts()),
+        random_(random),
+        next_write_id_(first_write_id) {}
 
   Call DrawFileCall(const CheckedFile& file);
   // Returns a call with the usual timeout, and with a new write id if it is a write.
@@ -28,10 +29,11 @@ class CallGenerator {
   Range DrawRange(Range region);
   std::vector<Range> DrawRanges(Range region, bool may_overlap);
 
-  Random random_;
-  WriteId next_write_id_;
+  const CallMix mix_;
   const std::uint64_t timeout_ms_;
   const bool uses_library_;
+  Random random_;
+  WriteId next_write_id_;
 };
 
 }  // namespace stripeflow::check

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/event_loop.h"
+#include "check/call_mix.h"
 #include "cluster/local_layout.h"
 
 namespace stripeflow::check {
@@ -19,7 +20,10 @@ struct CheckOptions {
   // The absolute path, within the cluster, of a directory that the check creates.
   std::string directory;
   std::uint64_t seed = 1;
-  std::uint32_t worker_count = 8;
+  std::uint32_t process_count = 8;
+  // The workers of one process make concurrent calls on one client and the same open files.
+  std::uint32_t workers_per_process = 2;
+  CallMix call_mix = kDataCallMix;
   std::uint32_t shared_file_count = 12;
   std::uint64_t file_size = 8 * kMiB;
   Duration duration = 30s;
@@ -39,6 +43,7 @@ struct CheckOptions {
   Duration fault_interval = 4s;
   std::uint64_t max_server_memory = 1024 * kMiB;
 
+  std::size_t GetWorkerCount() const { return std::size_t{process_count} * workers_per_process; }
   bool uses_mounts() const { return !mount_paths.empty(); }
 };
 

@@ -19,6 +19,9 @@ Outcome CheckedCaller::MakeFileCall(const Call& call, FileHistory& history) {
     Outcome outcome = MakeCall(call);
     const Expectation expectation = history.EndQuery(begin_time, call.ranges);
     CheckQuery(call, outcome, expectation);
+    if (call.kind == CallKind::kGetSize && outcome.ok()) {
+      history.ObserveSize(begin_time, outcome.value);
+    }
     for (const auto& [range, write_ids] : FindWinners(expectation, outcome.data)) {
       history.ObserveWinner(begin_time, range, write_ids.front());
     }

@@ -12,14 +12,13 @@ constexpr std::array<std::uint32_t, 7> kStripeCounts = {0, 0, 0, 1, 0, 2, 0};
 
 }  // namespace
 
-CheckedFile::CheckedFile(std::string file_path, std::size_t index, std::uint64_t dense_size,
-                         bool splits_calls)
+CheckedFile::CheckedFile(std::string file_path, std::size_t index, const CheckOptions& options)
     : path(std::move(file_path)),
       stripe_size(kStripeSizes[index % kStripeSizes.size()]),
       stripe_count(kStripeCounts[index % kStripeCounts.size()]),
-      gets_truncates(index % 2 == 0),
-      regions{{0, dense_size}},
-      history(splits_calls) {
+      gets_truncates(index % options.call_mix.truncated_file_period == 0),
+      regions{{0, options.file_size}},
+      history(/*splits_calls=*/options.uses_mounts()) {
   if (index % 3 != 1) return;
   for (const int exponent : {32, 45}) {
     regions.push_back({(std::uint64_t{1} << exponent) - kFarRegionSize / 2, kFarRegionSize});

@@ -4,14 +4,14 @@
 #include <vector>
 
 #include "check/call.h"
+#include "check/check_options.h"
 #include "check/file_history.h"
 
 namespace stripeflow::check {
 
 // A file of the workload. `index` selects its layout and the calls that it gets.
 struct CheckedFile {
-  CheckedFile(std::string file_path, std::size_t index, std::uint64_t dense_size,
-              bool splits_calls);
+  CheckedFile(std::string file_path, std::size_t index, const CheckOptions& options);
 
   // The reads that together cover all regions.
   std::vector<Range> ListReadRanges() const;
@@ -19,7 +19,6 @@ struct CheckedFile {
   std::string path;
   std::uint32_t stripe_size = 0;
   std::uint32_t stripe_count = 0;
-  // Files without truncates keep old data for longer, which exposes a lost disk.
   bool gets_truncates = false;
   // Where calls go: the dense start of the file, and for a sparse file also two far ranges.
   std::vector<Range> regions;

@@ -1,20 +1,33 @@
 #include "check/child_process.h"
 
+#include <fcntl.h>
 #include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 namespace stripeflow::check {
 
-Result<pid_t> SpawnProcess(const std::vector<std::string>& arguments, int input) {
+Result<pid_t> SpawnProcess(const std::vector<std::string>& arguments,
+                           std::span<const FileDescriptor> descriptors) {
   std::vector<char*> pointers;
   pointers.reserve(arguments.size() + 1);
   for (const std::string& word : arguments) pointers.push_back(const_cast<char*>(word.c_str()));
   pointers.push_back(nullptr);
 
+  // The copies are above the target numbers, so that no dup2 closes the source of a later one.
+  const int end_descriptor = kFirstInheritedDescriptor + static_cast<int>(descriptors.size());
+  std::vector<FileDescriptor> copies;
+  for (const FileDescriptor& descriptor : descriptors) {
+    copies.emplace_back(::fcntl(descriptor.get(), F_DUPFD_CLOEXEC, end_descriptor));
+    if (!copies.back().is_valid()) return MakeSystemError("cannot start " + arguments[0]);
+  }
+
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);
-  if (input != STDIN_FILENO) ::posix_spawn_file_actions_adddup2(&actions, input, STDIN_FILENO);
+  ::posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
+  for (int target = kFirstInheritedDescriptor; const FileDescriptor& copy : copies) {
+    ::posix_spawn_file_actions_adddup2(&actions, copy.get(), target++);
+  }
   pid_t pid = 0;
   const int error = ::posix_spawnp(&pid, pointers[0], &actions, nullptr, pointers.data(), environ);
   ::posix_spawn_file_actions_destroy(&actions);
@@ -29,7 +42,7 @@ int WaitForProcess(pid_t pid) {
 }
 
 Status RunProgram(const std::vector<std::string>& arguments) {
-  SF_ASSIGN_OR_RETURN(const pid_t pid, SpawnProcess(arguments, STDIN_FILENO));
+  SF_ASSIGN_OR_RETURN(const pid_t pid, SpawnProcess(arguments, {}));
   const int status = WaitForProcess(pid);
   if (status == 0) return {};
   return MakeError(ECHILD, "\"{}\" ended with wait status {:#x}", fmt::join(arguments, " "),

@@ -2,15 +2,21 @@
 
 #include <sys/types.h>
 
+#include <span>
 #include <string>
 #include <vector>
 
+#include "base/file_descriptor.h"
 #include "base/result.h"
 
 namespace stripeflow::check {
 
-// Starts `arguments`, whose first word is searched in $PATH, with `input` as its standard input.
-Result<pid_t> SpawnProcess(const std::vector<std::string>& arguments, int input);
+inline constexpr int kFirstInheritedDescriptor = 3;
+
+// Starts `arguments`, whose first word is searched in $PATH. It inherits `descriptors` under
+// consecutive numbers from kFirstInheritedDescriptor, and its standard output is discarded.
+Result<pid_t> SpawnProcess(const std::vector<std::string>& arguments,
+                           std::span<const FileDescriptor> descriptors);
 
 // Returns the wait status.
 int WaitForProcess(pid_t pid);

@@ -8,7 +8,7 @@
 
 namespace stripeflow::check {
 
-// Makes calls through one interface of the file system. Not thread-safe.
+// Makes calls through one interface of the file system. Thread-safe.
 class Executor {
  public:
   virtual ~Executor() = default;

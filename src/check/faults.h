@@ -1,26 +1,13 @@
 #pragma once
 
 #include <span>
-#include <string>
 
-#include "check/check_options.h"
-#include "check/disposable_cluster.h"
-#include "check/random.h"
-#include "check/workload.h"
+#include "check/fault_context.h"
 
 namespace stripeflow::check {
 
 // Faults of one group have common targets and run one at a time. Different groups overlap.
 enum class FaultGroup : std::uint8_t { kServer, kNetwork, kMetadata, kClient };
-
-struct FaultContext {
-  const CheckOptions& options;
-  DisposableCluster& cluster;
-  Workload& workload;
-  Recorder& recorder;
-  Random random;
-  const char* fault_name = nullptr;
-};
 
 struct Fault {
   const char* name;

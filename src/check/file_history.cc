@@ -76,6 +76,34 @@ void FileHistory::ObserveWinner(Time begin_time, Range range, WriteId id) {
   }
 }
 
+void FileHistory::ObserveSize(Time begin_time, std::uint64_t size) {
+  const std::lock_guard lock(mutex_);
+  bool has_winner = false;
+  for (const auto& [mutation, expiry_time] : sizes_) {
+    if (expiry_time < begin_time) continue;
+    if (!mutation->IsAcknowledgedAt(begin_time)) return;
+    has_winner |= mutation->size == size && expiry_time == kNever;
+  }
+  if (!has_winner || size < GetMinimumSize(begin_time)) return;
+  ++now_;
+  for (auto& [mutation, expiry_time] : sizes_) {
+    if (mutation->size != size) expiry_time = std::min(expiry_time, now_);
+  }
+}
+
+std::set<WriteId> FileHistory::ListAcknowledgedWrites() const {
+  const std::lock_guard lock(mutex_);
+  std::set<WriteId> ids;
+  for (const auto& segment : segments_) {
+    for (const auto& [mutation, expiry_time] : segment.second) {
+      if (mutation->is_acknowledged && mutation->kind == CallKind::kWrite) {
+        ids.insert(mutation->write_id);
+      }
+    }
+  }
+  return ids;
+}
+
 std::size_t FileHistory::GetEntryCount() const {
   const std::lock_guard lock(mutex_);
   std::size_t count = sizes_.size();

@@ -51,6 +51,12 @@ class FileHistory {
   // both were acknowledged before then, an overlapping write has lost and must not return.
   void ObserveWinner(Time begin_time, Range range, WriteId id);
 
+  // Reports that the size query that began at `begin_time` returned `size`. If all mutations were
+  // acknowledged before then, the size must not change until the next one.
+  void ObserveSize(Time begin_time, std::uint64_t size);
+
+  // The acknowledged writes that may still be visible.
+  std::set<WriteId> ListAcknowledgedWrites() const;
   // The number of entries in memory.
   std::size_t GetEntryCount() const;
 

@@ -1,6 +1,5 @@
-#include <map>
-
 #include "check/executor.h"
+#include "check/open_file_table.h"
 #include "stripeflow/client.h"
 
 namespace stripeflow::check {
@@ -44,10 +43,15 @@ class LibraryExecutor final : public Executor {
   }
 
  private:
+  Status ConnectOnce() {
+    const std::lock_guard lock(connect_mutex_);
+    if (client_) return {};
+    SF_ASSIGN_OR_RETURN(client_, Client::Connect(options_));
+    return {};
+  }
+
   Result<std::uint64_t> Dispatch(const Call& call, std::span<std::byte> buffer) {
-    if (!client_) {
-      SF_ASSIGN_OR_RETURN(client_, Client::Connect(options_));
-    }
+    SF_RETURN_IF_ERROR(ConnectOnce());
     switch (call.kind) {
       case CallKind::kRename:
         return ToResult(client_->Rename(call.path, call.target_path));
@@ -63,7 +67,9 @@ class LibraryExecutor final : public Executor {
   }
 
   Result<std::uint64_t> CallFile(const Call& call, std::span<std::byte> buffer) {
-    SF_ASSIGN_OR_RETURN(const File file, OpenFile(call));
+    SF_ASSIGN_OR_RETURN(const auto shared_file,
+                        files_.GetFile(call, [&] { return OpenFile(call); }));
+    const File& file = *shared_file;
     const CallOptions options{.timeout = std::chrono::milliseconds(call.timeout_ms)};
     switch (call.kind) {
       case CallKind::kWrite:
@@ -83,20 +89,16 @@ class LibraryExecutor final : public Executor {
   }
 
   Result<File> OpenFile(const Call& call) {
-    const auto entry = files_.find(call.path);
-    if (entry != files_.end() && !call.reopens) return entry->second;
-    SF_ASSIGN_OR_RETURN(File file,
-                        client_->Open(call.path, {.can_write = true,
-                                                  .creates = call.kind == CallKind::kCreate,
-                                                  .stripe_size = call.stripe_size,
-                                                  .stripe_count = call.stripe_count}));
-    if (!call.reopens) files_.emplace(call.path, file);
-    return file;
+    return client_->Open(call.path, {.can_write = true,
+                                     .creates = call.kind == CallKind::kCreate,
+                                     .stripe_size = call.stripe_size,
+                                     .stripe_count = call.stripe_count});
   }
 
   const ClientOptions options_;
+  std::mutex connect_mutex_;
   std::optional<Client> client_;
-  std::map<std::string, File> files_;
+  OpenFileTable<File> files_;
 };
 
 }  // namespace

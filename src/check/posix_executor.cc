@@ -2,10 +2,10 @@
 #include <sys/stat.h>
 
 #include <cstdio>
-#include <map>
 
 #include "base/file_descriptor.h"
 #include "check/executor.h"
+#include "check/open_file_table.h"
 
 namespace stripeflow::check {
 namespace {
@@ -60,6 +60,13 @@ Result<std::uint64_t> CallFile(int descriptor, const Call& call, std::string& bu
   }
 }
 
+Result<FileDescriptor> OpenFile(const std::string& path, const Call& call) {
+  const int flags = O_RDWR | O_CLOEXEC | (call.kind == CallKind::kCreate ? O_CREAT : 0);
+  FileDescriptor file(::open(path.c_str(), flags, 0644));
+  if (!file.is_valid()) return MakeSystemError("open");
+  return file;
+}
+
 class PosixExecutor final : public Executor {
  public:
   explicit PosixExecutor(std::string mount_path) : mount_path_(std::move(mount_path)) {}
@@ -85,18 +92,13 @@ class PosixExecutor final : public Executor {
       default:
         break;
     }
-    FileDescriptor temporary;
-    FileDescriptor& file = call.reopens ? temporary : files_[path];
-    if (!file.is_valid()) {
-      const int flags = O_RDWR | O_CLOEXEC | (call.kind == CallKind::kCreate ? O_CREAT : 0);
-      file = FileDescriptor(::open(path.c_str(), flags, 0644));
-      if (!file.is_valid()) return MakeSystemError("open");
-    }
-    return CallFile(file.get(), call, buffer);
+    SF_ASSIGN_OR_RETURN(const auto file,
+                        files_.GetFile(call, [&] { return OpenFile(path, call); }));
+    return CallFile(file->get(), call, buffer);
   }
 
   const std::string mount_path_;
-  std::map<std::string, FileDescriptor> files_;
+  OpenFileTable<FileDescriptor> files_;
 };
 
 }  // namespace

@@ -14,6 +14,9 @@ namespace {
 constexpr std::size_t kTransferSize = 128 * kKiB;
 constexpr std::size_t kSlowTransferSize = 8 * kKiB;
 constexpr std::chrono::milliseconds kPollInterval = 20ms;
+// Few transfers are delayed, so that whole calls complete during one delay.
+constexpr std::uint64_t kJitterPercent = 3;
+constexpr std::uint64_t kMaxJitterMs = 100;
 
 void EnableOption(int socket, int level, int option) {
   const int value = 1;
@@ -42,6 +45,7 @@ Result<std::unique_ptr<Relay>> Relay::Create(const std::string& listen_address,
 Relay::Relay(FileDescriptor listener, const SocketAddress& target_address)
     : listener_(std::move(listener)),
       target_address_(target_address),
+      random_(std::random_device{}(), 0),
       thread_([this](const std::stop_token& stop) { Run(stop); }) {}
 
 void Relay::Run(const std::stop_token& stop) {
@@ -72,7 +76,14 @@ void Relay::AcceptConnection() {
 
 void Relay::WaitForSockets(LinkCondition condition) const {
   std::vector<pollfd> requests = {{listener_.get(), POLLIN}};
+  const TimePoint now = std::chrono::steady_clock::now();
+  std::chrono::milliseconds timeout = kPollInterval;
   const auto add_request = [&](const Endpoint& source, const Endpoint& target) {
+    if (source.send_time > now) {
+      timeout =
+          std::min(timeout, std::chrono::ceil<std::chrono::milliseconds>(source.send_time - now));
+      return;
+    }
     requests.push_back(source.buffer.empty() ? pollfd{source.socket.get(), POLLIN}
                                              : pollfd{target.socket.get(), POLLOUT});
   };
@@ -80,10 +91,11 @@ void Relay::WaitForSockets(LinkCondition condition) const {
     if (!condition.blocks_requests) add_request(client, target);
     if (!condition.blocks_replies) add_request(target, client);
   }
-  ::poll(requests.data(), requests.size(), kPollInterval.count());
+  ::poll(requests.data(), requests.size(), static_cast<int>(timeout.count()));
 }
 
 bool Relay::Forward(Endpoint& source, Endpoint& target, LinkCondition condition) {
+  const TimePoint now = std::chrono::steady_clock::now();
   if (source.buffer.empty()) {
     std::array<char, kTransferSize> bytes;
     const ssize_t count =
@@ -91,7 +103,11 @@ bool Relay::Forward(Endpoint& source, Endpoint& target, LinkCondition condition)
                condition.is_slow ? kSlowTransferSize : kTransferSize, MSG_DONTWAIT);
     if (count <= 0) return count < 0 && errno == EAGAIN;
     source.buffer.assign(bytes.data(), count);
+    if (condition.has_jitter && random_.DrawPercent(kJitterPercent)) {
+      source.send_time = now + random_.DrawUniform(1, kMaxJitterMs) * 1ms;
+    }
   }
+  if (source.send_time > now) return true;
   const ssize_t count = ::send(target.socket.get(), source.buffer.data(), source.buffer.size(),
                                MSG_DONTWAIT | MSG_NOSIGNAL);
   if (count < 0) return errno == EAGAIN;

@@ -9,11 +9,13 @@
 
 #include "base/event_loop.h"
 #include "base/file_descriptor.h"
+#include "check/random.h"
 #include "net/socket_address.h"
 
 namespace stripeflow::check {
 
-struct LinkCondition {
+// The alignment makes an atomic of it lock-free.
+struct alignas(8) LinkCondition {
   // Blocked bytes are not lost. They arrive once the block ends, even if their sender has given up.
   bool blocks_requests = false;
   bool blocks_replies = false;
@@ -21,6 +23,8 @@ struct LinkCondition {
   bool is_slow = false;
   // Closes the connections, including new ones.
   bool drops_connections = false;
+  // Delays some transfers by a random time, so that connections overtake each other.
+  bool has_jitter = false;
 };
 
 // Forwards the TCP connections of one address to another on its own thread, so that network faults
@@ -38,6 +42,7 @@ class Relay {
   struct Endpoint {
     FileDescriptor socket;
     std::string buffer;
+    TimePoint send_time;
   };
   // The client's endpoint, then the target's.
   using Connection = std::array<Endpoint, 2>;
@@ -48,12 +53,13 @@ class Relay {
   void AcceptConnection();
   void WaitForSockets(LinkCondition condition) const;
   // Returns false if the connection has ended.
-  static bool Forward(Endpoint& source, Endpoint& target, LinkCondition condition);
+  bool Forward(Endpoint& source, Endpoint& target, LinkCondition condition);
 
   const FileDescriptor listener_;
   const SocketAddress target_address_;
   std::atomic<LinkCondition> condition_;
   std::list<Connection> connections_;
+  Random random_;
   std::jthread thread_;
 };
 

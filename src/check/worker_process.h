@@ -1,12 +1,11 @@
 #pragma once
 
-#include <sys/types.h>
-
+#include <memory>
 #include <mutex>
 #include <string>
 #include <vector>
 
-#include "base/file_descriptor.h"
+#include "base/event_loop.h"
 #include "check/executor.h"
 
 namespace stripeflow::check {
@@ -15,10 +14,11 @@ namespace stripeflow::check {
 // A call restarts the process if it has exited.
 class WorkerProcess final : public Executor {
  public:
-  // `arguments` is a command line that runs ServeCalls. A call that has no outcome `hang_timeout`
-  // after its own timeout fails with EDEADLK.
-  WorkerProcess(std::vector<std::string> arguments, Duration hang_timeout);
-  ~WorkerProcess() override;
+  // `arguments` is a command line that runs ServeCalls with the same `thread_count`, which is the
+  // limit of concurrent calls. A call that has no outcome `hang_timeout` after its own timeout
+  // fails with EDEADLK.
+  WorkerProcess(std::vector<std::string> arguments, std::size_t thread_count,
+                Duration hang_timeout);
 
   // Returns kWorkerKilledError after SendSignal(SIGKILL), or ECHILD if the process exited
   // otherwise.
@@ -27,20 +27,19 @@ class WorkerProcess final : public Executor {
   void SendSignal(int signal);
 
  private:
-  Status Start();
-  Result<Outcome> Exchange(const Call& call);
-  // Returns the outcome of the call that was in progress.
-  Outcome Stop();
+  class Child;
+
+  Result<std::shared_ptr<Child>> GetRunningChild();
 
   const std::vector<std::string> arguments_;
+  const std::size_t thread_count_;
   const Duration hang_timeout_;
-  FileDescriptor socket_;
   std::mutex mutex_;
-  pid_t pid_ = 0;
-  bool is_killed_ = false;
+  std::shared_ptr<Child> child_;
 };
 
-// Executes the calls that arrive on the standard input, a socket, until it is closed.
-Status ServeCalls(Executor& executor);
+// Executes the calls that arrive on `thread_count` inherited sockets, each on its own thread, until
+// they are closed.
+Status ServeCalls(Executor& executor, std::size_t thread_count);
 
 }  // namespace stripeflow::check

@@ -14,47 +14,58 @@ constexpr WriteId kWriteIdsPerRun = 10'000 * kWriteIdsPerWorker;
 // Concurrent checks with equal seeds must not write equal data, so this is not seeded.
 WriteId DrawFirstWriteId() { return (std::random_device{}() % 1'000'000 + 1) * kWriteIdsPerRun; }
 
-std::vector<std::string> GetWorkerArguments(const CheckOptions& options, std::size_t index) {
+std::unique_ptr<WorkerProcess> CreateProcess(const CheckOptions& options, std::size_t index) {
   std::vector<std::string> arguments = {options.executable, "check", "worker",
+                                        fmt::format("--threads={}", options.workers_per_process),
                                         "--timeout=" + FormatExactDuration(options.call_timeout)};
   if (options.uses_mounts()) {
     arguments.push_back("--mount=" + options.mount_paths[index % options.mount_paths.size()]);
   } else {
     arguments.push_back("--config=" + options.config_path);
   }
-  return arguments;
+  return std::make_unique<WorkerProcess>(std::move(arguments), options.workers_per_process,
+                                         options.recovery_timeout);
+}
+
+// The options of the calls before the faults start and after they have stopped.
+CheckOptions GetRecoveryOptions(CheckOptions options) {
+  options.call_timeout = options.recovery_timeout;
+  options.workers_per_process = 1;
+  return options;
 }
 
 }  // namespace
 
 Workload::Worker::Worker(const CheckOptions& options, std::size_t worker_index,
-                         WriteId first_write_id, Recorder& recorder)
+                         WriteId first_write_id, Executor& executor, Recorder& recorder)
     : index(worker_index),
-      process(GetWorkerArguments(options, index), options.recovery_timeout),
-      caller(index, process, recorder),
-      generator(Random(options.seed, index), first_write_id, options.call_timeout,
-                !options.uses_mounts()),
+      caller(index, executor, recorder),
+      generator(options, Random(options.seed, index), first_write_id),
       namespace_cycle(fmt::format("{}/worker-{}", options.directory, index), generator, caller,
                       options.uses_mounts()) {}
 
 Workload::Workload(CheckOptions options, Recorder& recorder)
     : options_(std::move(options)), recorder_(recorder), next_write_id_(DrawFirstWriteId()) {
-  for (std::size_t index = 0; index < options_.shared_file_count + options_.worker_count; ++index) {
+  const std::size_t worker_count = options_.GetWorkerCount();
+  for (std::size_t index = 0; index < options_.shared_file_count + worker_count; ++index) {
     const char* name = index < options_.shared_file_count ? "shared" : "private";
-    files_.emplace_back(fmt::format("{}/{}-{}", options_.directory, name, index), index,
-                        options_.file_size, options_.uses_mounts());
+    files_.emplace_back(fmt::format("{}/{}-{}", options_.directory, name, index), index, options_);
   }
-  for (std::size_t index = 0; index < options_.worker_count; ++index) {
-    workers_.emplace_back(options_, index, next_write_id_ += kWriteIdsPerWorker, recorder_);
+  for (std::size_t index = 0; index < options_.process_count; ++index) {
+    processes_.push_back(CreateProcess(options_, index));
+  }
+  for (std::size_t index = 0; index < worker_count; ++index) {
+    workers_.emplace_back(options_, index, next_write_id_ += kWriteIdsPerWorker,
+                          *processes_[index / options_.workers_per_process], recorder_);
   }
 }
 
 Status Workload::CreateFiles() {
-  Outcome outcome;
-  RunWithoutFaults(1, [&](Worker& worker, std::size_t) {
-    outcome = worker.process.Execute(
-        worker.generator.CreateCall(CallKind::kMakeDirectory, options_.directory));
-  });
+  const Outcome outcome =
+      CreateProcess(GetRecoveryOptions(options_), 0)
+          ->Execute({.kind = CallKind::kMakeDirectory,
+                     .path = options_.directory,
+                     .timeout_ms = static_cast<std::uint64_t>(options_.recovery_timeout / 1ms)});
   if (!outcome.ok()) {
     return MakeError(outcome.error_code, "cannot create the directory {}: {}", options_.directory,
                      outcome.error_message);
@@ -75,8 +86,16 @@ void Workload::StartCalls() {
   }
 }
 
-void Workload::SignalWorker(std::size_t worker_index, int signal) {
-  workers_.at(worker_index).process.SendSignal(signal);
+void Workload::SignalProcess(std::size_t process_index, int signal) {
+  processes_.at(process_index)->SendSignal(signal);
+}
+
+PatternMatcher Workload::CreateAcknowledgedDataMatcher() const {
+  std::vector<WriteId> ids;
+  for (const CheckedFile& file : files_) {
+    std::ranges::copy(file.history.ListAcknowledgedWrites(), std::back_inserter(ids));
+  }
+  return {ids, options_.file_size};
 }
 
 void Workload::StopCalls() {
@@ -86,7 +105,7 @@ void Workload::StopCalls() {
 
 void Workload::AbortCalls() {
   for (std::jthread& thread : threads_) thread.request_stop();
-  for (Worker& worker : workers_) worker.process.SendSignal(SIGKILL);
+  for (const auto& process : processes_) process->SendSignal(SIGKILL);
   threads_.clear();
 }
 
@@ -130,6 +149,7 @@ void Workload::RemoveFiles() {
   }
   for (const CheckedFile& file : files_) paths.push_back(file.path);
   workers_.clear();
+  processes_.clear();
   RunWithoutFaults(paths.size(), [&](Worker& worker, std::size_t index) {
     worker.caller.MakeCall(worker.generator.CreateCall(CallKind::kUnlink, paths[index]), ENOENT);
   });
@@ -157,13 +177,14 @@ void Workload::MakeRandomCalls(Worker& worker, const std::stop_token& stop) {
 
 void Workload::RunWithoutFaults(std::size_t count,
                                 const std::function<void(Worker&, std::size_t)>& visit) {
-  CheckOptions options = options_;
-  options.call_timeout = options.recovery_timeout;
+  const CheckOptions options = GetRecoveryOptions(options_);
   std::atomic<std::size_t> next_index = 0;
   std::vector<std::jthread> threads;
-  for (std::size_t index = 0; index < std::min<std::size_t>(count, options.worker_count); ++index) {
+  for (std::size_t index = 0; index < std::min<std::size_t>(count, options.process_count);
+       ++index) {
     threads.emplace_back([&, index, first_write_id = next_write_id_ += kWriteIdsPerWorker] {
-      Worker worker(options, index, first_write_id, recorder_);
+      const std::unique_ptr<WorkerProcess> process = CreateProcess(options, index);
+      Worker worker(options, index, first_write_id, *process, recorder_);
       worker.caller.set_requires_success(true);
       for (std::size_t item = next_index++; item < count; item = next_index++) visit(worker, item);
     });

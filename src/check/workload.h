@@ -21,8 +21,9 @@ struct ExpectedQuery {
   SF_FIELDS(call, expectation)
 };
 
-// The worker processes and files of one check. Each worker has a thread that draws its calls and
-// checks their results. The methods are listed in the order of their use.
+// The worker processes and files of one check. A worker is one thread of such a process, and a
+// thread here that draws its calls and checks their results. The methods are listed in the order of
+// their use.
 class Workload {
  public:
   Workload(CheckOptions options, Recorder& recorder);
@@ -30,7 +31,9 @@ class Workload {
   // Fails if the directory exists, so that no file of another user is modified.
   Status CreateFiles();
   void StartCalls();
-  void SignalWorker(std::size_t worker_index, int signal);
+  void SignalProcess(std::size_t process_index, int signal);
+  // Recognizes the data of the acknowledged writes that may still be visible.
+  PatternMatcher CreateAcknowledgedDataMatcher() const;
   // Waits for the calls in progress.
   void StopCalls();
   // Kills the workers instead of waiting.
@@ -45,10 +48,9 @@ class Workload {
  private:
   struct Worker {
     Worker(const CheckOptions& options, std::size_t worker_index, WriteId first_write_id,
-           Recorder& recorder);
+           Executor& executor, Recorder& recorder);
 
     const std::size_t index;
-    WorkerProcess process;
     CheckedCaller caller;
     CallGenerator generator;
     NamespaceCycle namespace_cycle;
@@ -64,6 +66,7 @@ class Workload {
   WriteId next_write_id_;
   // The shared files by descending popularity, then one private file for each worker.
   std::deque<CheckedFile> files_;
+  std::vector<std::unique_ptr<WorkerProcess>> processes_;
   std::deque<Worker> workers_;
   std::vector<std::jthread> threads_;
 };

@@ -14,6 +14,8 @@
 namespace stripeflow::check {
 namespace {
 
+constexpr std::uint64_t kMaxThreadCount = 8;
+
 using Counts = std::map<std::string, std::uint64_t>;
 
 std::uint64_t SumCounts(const Counts& counts) {
@@ -64,7 +66,12 @@ class CheckCommand final : public Command {
     options.AddString("directory", options_.directory,
                       "New directory in the cluster for the files; default: /check-RANDOM");
     options.AddDuration("duration", options_.duration, "Time during which random calls are made");
-    options.AddInteger("processes", options_.worker_count, "Worker processes", 1, 1000);
+    options.AddInteger("processes", options_.process_count, "Worker processes", 1, 1000);
+    options.AddInteger("threads", options_.workers_per_process, "Concurrent calls of each process",
+                       1, kMaxThreadCount);
+    options.AddChoice("call-mix", options_.call_mix,
+                      {{"data", kDataCallMix}, {"sizes", kSizeCallMix}},
+                      "Mostly reads and writes, or truncates that race short writes");
     options.AddInteger("shared-files", options_.shared_file_count, "Files that all workers use", 1,
                        1000);
     options.AddSize("file-size", options_.file_size, "Size of the dense part of each file",
@@ -125,8 +132,8 @@ class CheckCommand final : public Command {
       return MakeError(EINVAL, "--{} needs --new-cluster", (*option)->name);
     }
     for (const char* name : {"config", "mounts", "verify"}) {
-      if (options.IsAssigned(name))
-        return MakeError(EINVAL, "--{} contradicts --new-cluster", name);
+      if (!options.IsAssigned(name)) continue;
+      return MakeError(EINVAL, "--{} contradicts --new-cluster", name);
     }
     return {};
   }
@@ -158,6 +165,7 @@ class WorkerCommand final : public Command {
   void DefineOptions(OptionSet& options) override {
     AddClientConfigOption(options, config_path_);
     options.AddPath("mount", mount_path_, "Make POSIX calls on this mount");
+    options.AddInteger("threads", thread_count_, "Concurrent calls", 1, kMaxThreadCount);
     options.AddDuration("timeout", timeout_, "Timeout of namespace calls", 1ms);
   }
 
@@ -166,12 +174,14 @@ class WorkerCommand final : public Command {
     std::signal(SIGINT, SIG_IGN);
     std::signal(SIGTERM, SIG_IGN);
     return ServeCalls(*(mount_path_.empty() ? CreateLibraryExecutor(config_path_, timeout_)
-                                            : CreatePosixExecutor(mount_path_)));
+                                            : CreatePosixExecutor(mount_path_)),
+                      thread_count_);
   }
 
  private:
   std::string config_path_;
   std::string mount_path_;
+  std::uint32_t thread_count_ = 1;
   Duration timeout_ = 1min;
 };
 

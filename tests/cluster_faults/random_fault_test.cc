@@ -31,6 +31,15 @@ TEST(RandomFaultTest, LostDisks) {
   ExpectCheckPasses({}, {"--seed=3", "--faults=empty-disk,roll-back-disk,kill-client"});
 }
 
+TEST(RandomFaultTest, FlippedBits) {
+  ExpectCheckPasses({}, {"--seed=7", "--faults=flip-bits,kill-client"});
+}
+
+TEST(RandomFaultTest, WritesRaceTruncates) {
+  ExpectCheckPasses({}, {"--seed=8", "--faults=jitter", "--fault-interval=0s", "--call-mix=sizes",
+                         "--shared-files=2", "--processes=8", "--call-interval=0s"});
+}
+
 TEST(RandomFaultTest, PausedServerDelaysOnlyItsOwnCalls) {
   ExpectCheckPasses({}, {"--seed=4", "--faults=probe-isolation"});
 }

@@ -154,6 +154,24 @@ TEST_F(HistoryTest, SizeIsTheLargestAcknowledgedEndSinceTheLastTruncate) {
   EXPECT_THAT(ListAcceptedSizes(), ElementsAre(20));
 }
 
+TEST_F(HistoryTest, WinnerOfAWriteAndAConcurrentTruncateMustNotChange) {
+  const auto truncate = history_.BeginMutation(CreateTruncate(10));
+  Acknowledge(CreateWrite(1, {0, 300}));
+  EXPECT_THAT(ListAcceptedSizes(), ElementsAre(10, 300));
+  history_.EndMutation(*truncate, true);
+  EXPECT_TRUE(AcceptsOutcome({.kind = CallKind::kGetSize}, {.value = 300}));
+  EXPECT_THAT(ListAcceptedSizes(), ElementsAre(300));
+}
+
+TEST_F(HistoryTest, TruncateMustNotCutALaterWriteAndSpareAnEarlierOne) {
+  const auto truncate = history_.BeginMutation(CreateTruncate(10));
+  Acknowledge(CreateWrite(1, {0, 200}));
+  Acknowledge(CreateWrite(2, {250, 50}));
+  history_.EndMutation(*truncate, true);
+  EXPECT_FALSE(AcceptsOutcome({.kind = CallKind::kGetSize}, {.value = 200}));
+  EXPECT_TRUE(AcceptsOutcome({.kind = CallKind::kGetSize}, {.value = 10}));
+}
+
 TEST_F(HistoryTest, FailedTruncateMustNotCutALaterWrite) {
   Acknowledge(CreateWrite(1, {0, 300}));
   Fail(CreateTruncate(10));

@@ -26,7 +26,7 @@ bool FindsViolation(std::optional<CallKind> lost_kind) {
   LossyExecutor executor(lost_kind);
   Recorder recorder;
   CheckedCaller caller(0, executor, recorder);
-  CallGenerator generator(Random(1, 0), 1, 1s, /*uses_library=*/false);
+  CallGenerator generator(CheckOptions(), Random(1, 0), /*first_write_id=*/1);
   NamespaceCycle cycle("/worker", generator, caller, /*splits_calls=*/false);
   for (int step_count = 0; step_count < 30; ++step_count) cycle.RunStep();
   return recorder.HasViolation();

@@ -1,0 +1,105 @@
+#include "check/disk_faults.h"
+
+#include <csignal>
+#include <filesystem>
+
+#include "check/bit_flips.h"
+#include "check/child_process.h"
+
+namespace stripeflow::check {
+namespace {
+
+constexpr std::size_t kFlipSampleCount = 2000;
+
+struct TargetDisk {
+  ProcessName server;
+  std::string path;
+};
+
+Result<TargetDisk> DrawDisk(FaultContext& context) {
+  SF_RETURN_IF_ERROR(context.WaitUntilHealthy());
+  const ProcessName server = context.DrawProcess(Role::kServer);
+  SF_ASSIGN_OR_RETURN(std::string path, context.cluster.directory().GetDataDirectory(server));
+  return TargetDisk{server, std::move(path)};
+}
+
+// The server takes another directory for a new disk, and the same directory for its own after a
+// crash, so `keeps_directory` selects its path through registration and catch-up.
+Status ReplaceContents(const std::string& path, const std::optional<std::string>& source_path,
+                       bool keeps_directory) {
+  namespace fs = std::filesystem;
+  try {
+    for (const auto& entry : fs::directory_iterator(path)) fs::remove_all(entry);
+    if (!keeps_directory) fs::remove(path);
+    if (!source_path) return {};
+    if (!keeps_directory) {
+      fs::rename(*source_path, path);
+      return {};
+    }
+    for (const auto& entry : fs::directory_iterator(*source_path)) {
+      fs::rename(entry, path / entry.path().filename());
+    }
+    fs::remove(*source_path);
+    return {};
+  } catch (const fs::filesystem_error& error) {
+    return {error.code().value(), error.what()};
+  }
+}
+
+// Kills the server, and restarts it with the contents of the directory `source_path`, or with none.
+Status ReplaceDisk(FaultContext& context, const TargetDisk& disk,
+                   const std::optional<std::string>& source_path) {
+  SF_RETURN_IF_ERROR(context.cluster.StopProcess(disk.server, SIGKILL));
+  SF_RETURN_IF_ERROR(
+      ReplaceContents(disk.path, source_path, /*keeps_directory=*/context.random.DrawPercent(50)));
+  return context.cluster.StartProcess(disk.server);
+}
+
+// A fault of another group can interrupt a scrub.
+Status ScrubUntilComplete(FaultContext& context) {
+  const CheckOptions& options = context.options;
+  const TimePoint deadline = std::chrono::steady_clock::now() + options.recovery_timeout;
+  while (true) {
+    SF_RETURN_IF_ERROR(context.WaitUntilHealthy());
+    Status status =
+        RunProgram({options.executable, "scrub", "--json", "--config", options.config_path});
+    if (status.ok() || std::chrono::steady_clock::now() > deadline) return status;
+  }
+}
+
+}  // namespace
+
+Status EmptyDisk(FaultContext& context) {
+  SF_ASSIGN_OR_RETURN(const TargetDisk disk, DrawDisk(context));
+  return ReplaceDisk(context, disk, std::nullopt);
+}
+
+Status RollBackDisk(FaultContext& context) {
+  SF_ASSIGN_OR_RETURN(const TargetDisk disk, DrawDisk(context));
+  const std::string copy_path = disk.path + ".copy";
+  SF_RETURN_IF_ERROR(context.cluster.SendSignal(disk.server, SIGSTOP));
+  // The signal is asynchronous, and so are the disk writes that the server has submitted.
+  std::this_thread::sleep_for(200ms);
+  const Status copy_status = RunProgram({"cp", "-a", "--sparse=always", disk.path, copy_path});
+  SF_RETURN_IF_ERROR(context.cluster.SendSignal(disk.server, SIGCONT));
+  SF_RETURN_IF_ERROR(copy_status);
+  context.SleepRandomly();
+  return ReplaceDisk(context, disk, copy_path);
+}
+
+Status CorruptDisk(FaultContext& context) {
+  SF_ASSIGN_OR_RETURN(const TargetDisk disk, DrawDisk(context));
+  const int signal = context.random.DrawPercent(50) ? SIGKILL : SIGTERM;
+  SF_RETURN_IF_ERROR(context.cluster.StopProcess(disk.server, signal));
+  // The bytes of a failed write may have no parity, so a flip there could justify EIO.
+  const PatternMatcher matcher = context.workload.CreateAcknowledgedDataMatcher();
+  SF_ASSIGN_OR_RETURN(const std::size_t flipped_count,
+                      FlipBits(disk.path + "/log", matcher, kFlipSampleCount, context.random));
+  context.recorder.RecordEvent(
+      fmt::format("FAULT {} flipped_count={}", context.fault_name, flipped_count));
+  SF_RETURN_IF_ERROR(context.cluster.StartProcess(disk.server));
+  context.SleepRandomly();
+  return ScrubUntilComplete(context);
+}
+
+}  // namespace stripeflow::check

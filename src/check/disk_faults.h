@@ -1,0 +1,16 @@
+#pragma once
+
+#include "check/fault_context.h"
+
+// Faults that parity must cover. Each waits until the cluster is healthy, and then affects the disk
+// of one server, which it restarts.
+namespace stripeflow::check {
+
+Status EmptyDisk(FaultContext& context);
+// Restores a copy that was taken a random time earlier.
+Status RollBackDisk(FaultContext& context);
+// Flips bits in acknowledged data, leaves them to the reads for a random time, and then requires a
+// scrub to repair the rest.
+Status CorruptDisk(FaultContext& context);
+
+}  // namespace stripeflow::check
