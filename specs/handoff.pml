@@ -1,12 +1,14 @@
 // One handed-off write of one byte, with parity, against a later direct overwrite or truncate. The
-// client may stop at any step, and its messages arrive later or never. The home pulls the data
-// back, and the delegate frees its copy when the home permits it. The home and the delegate crash,
-// and one disk is lost; after the repair, a second one is.
+// client may stop at any step, and its messages arrive later or never. So does the data that it sent
+// to the home before the handoff. The home pulls the data back, and the delegate frees its copy
+// when the home permits it. The home and the delegate crash, and one disk is lost; after the
+// repair, a second one is.
 //
 // Properties:
-// - A location record points at durable data, unless a disk was lost.
+// - A location record points at durable data, unless the delegate's disk was lost.
 // - After the acknowledgement, a proven home always has a source for the data.
 // - The handed-off write never wins against a write that started after it returned.
+// - Once all work has ended, neither a delegated copy nor a location record is left.
 //
 // weakened: LOCATION_BEFORE_FLUSH    The delegate acknowledges data that is not flushed.
 // weakened: VERSION_FROM_DELEGATE    The client uses the version of the delegate's READY.
@@ -14,6 +16,9 @@
 // weakened: RELEASE_WHILE_PENDING    It does so without waiting for its pending appends.
 // weakened: RELEASE_BEFORE_PULL_FLUSH  It releases a fragment whose pulled copy is not flushed.
 // weakened: NO_DELEGATE_FENCE        The holder accepts parity that names an old delegate.
+// weakened: NO_HOME_FENCE            The home accepts a location for a version of an old disk.
+// weakened: LOCATION_REPLACES_DATA   A location record replaces data that the home has stored.
+// weakened: NO_ORPHAN_RELEASE        The home releases only the fragments that it has stored.
 
 mtype = { kNone, kRemote, kStored, kMissing };
 
@@ -35,12 +40,12 @@ byte delegate_incarnation;
 bool is_parity_durable;
 
 // The client and its messages. An acknowledgement carries the sender's incarnation.
-byte version;
-bool is_data_sent, is_location_sent, is_parity_sent;
+byte version, version_incarnation;
+bool is_direct_data_sent, is_data_sent, is_location_sent, is_parity_sent;
 bool is_data_acked, is_location_acked;
 byte acked_delegate_incarnation, acked_home_incarnation;
 
-bool is_returned, is_acknowledged; // Ghosts.
+bool is_returned, is_acknowledged, is_freed; // Ghosts.
 byte loss_count;
 bool is_repaired = true;
 
@@ -56,6 +61,8 @@ active proctype Client() {
 #else
     version = last_version;
 #endif
+    version_incarnation = home_incarnation;
+    is_direct_data_sent = true;
     is_data_sent = true
   };
   if
@@ -74,12 +81,15 @@ timeout_expired:
 }
 
 active proctype Overwrite() {
-  d_step {
-    is_returned ->
-    last_version++;
-    overwrite_version = last_version;
-    assert(overwrite_version > version)
-  }
+  if
+  :: d_step {
+       is_returned ->
+       last_version++;
+       overwrite_version = last_version;
+       assert(overwrite_version > version)
+     }
+  :: skip
+  fi
 }
 
 inline AcknowledgeData() {
@@ -108,7 +118,7 @@ active proctype Delegate() {
        is_release_sent = false;
        is_data_durable = false
      }
-  :: is_data_pending = false // Crash.
+  :: d_step { is_data_pending -> is_data_pending = false } // Crash.
   od
 }
 
@@ -116,6 +126,8 @@ active proctype Delegate() {
 #define IS_ORPHAN (entry == kNone && pending_entry == kNone)
 #elif defined(RELEASE_WHILE_PENDING)
 #define IS_ORPHAN (entry == kNone && is_floor_passed)
+#elif defined(NO_ORPHAN_RELEASE)
+#define IS_ORPHAN false
 #else
 #define IS_ORPHAN (entry == kNone && pending_entry == kNone && is_floor_passed)
 #endif
@@ -126,16 +138,29 @@ active proctype Delegate() {
 #endif
 #define CAN_RELEASE (is_home_proven && (IS_ORPHAN || IS_PULLED))
 
+#ifdef NO_HOME_FENCE
+#define IS_VERSION_CURRENT true
+#else
+#define IS_VERSION_CURRENT (version_incarnation == home_incarnation)
+#endif
+
 active proctype Home() {
   do
-  :: d_step { // A location record is refused below the floor, or if it names an old delegate.
-       is_location_sent ->
+  :: d_step { // A location record is refused below the floor, or after either server restarted.
+       is_location_sent && pending_entry == kNone ->
        is_location_sent = false;
        if
-       :: !is_floor_passed && acked_delegate_incarnation == delegate_incarnation ->
+       :: !is_floor_passed && IS_VERSION_CURRENT &&
+          acked_delegate_incarnation == delegate_incarnation ->
           pending_entry = kRemote
        :: else
        fi
+     }
+  :: is_direct_data_sent -> is_direct_data_sent = false // It never arrives.
+  :: d_step {
+       is_direct_data_sent && pending_entry == kNone && !is_floor_passed ->
+       is_direct_data_sent = false;
+       pending_entry = kStored
      }
   :: d_step { // Flush.
        pending_entry != kNone ->
@@ -145,7 +170,11 @@ active proctype Home() {
           acked_home_incarnation = home_incarnation
        :: else
        fi;
+#ifdef LOCATION_REPLACES_DATA
        entry = pending_entry;
+#else
+       entry = (entry == kStored -> kStored : pending_entry);
+#endif
        pending_entry = kNone
      }
   :: d_step { // Pull the data back, or reconstruct it.
@@ -164,9 +193,16 @@ active proctype Home() {
        :: else
        fi
      }
-  :: d_step { is_data_durable && CAN_RELEASE -> is_release_sent = true }
-  :: version != 0 -> is_floor_passed = true
-  :: pending_entry = kNone // Crash.
+  :: d_step { // The overwrite or truncate is protected. freeing.pml has the steps of this.
+       overwrite_version != 0 && is_floor_passed && pending_entry == kNone && !is_freed ->
+       is_freed = true;
+       is_parity_durable = false;
+       is_parity_sent = false;
+       entry = kNone
+     }
+  :: d_step { is_data_durable && !is_release_sent && CAN_RELEASE -> is_release_sent = true }
+  :: d_step { version != 0 && !is_floor_passed -> is_floor_passed = true }
+  :: d_step { pending_entry != kNone -> pending_entry = kNone } // Crash.
   od
 }
 
@@ -217,7 +253,11 @@ active proctype Disks() {
 
 active proctype Monitor() {
   d_step {
-    assert(entry != kRemote || is_data_durable || loss_count > 0);
-    assert(!is_acknowledged || !is_home_proven || HAS_SOURCE)
+    assert(entry != kRemote || is_data_durable || delegate_incarnation > 0);
+    assert(!is_acknowledged || !is_home_proven || is_freed || HAS_SOURCE)
   }
+}
+
+active proctype LeakMonitor() {
+  timeout -> assert(!is_data_durable && entry != kRemote)
 }

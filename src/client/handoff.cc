@@ -44,7 +44,7 @@ Task<Status> CommitLocations(WriteSlice& slice, PendingShare& share) {
   }
   if (request.locations.empty()) co_return Status();
   const Result<WriteAck> ack = co_await CallServer(slice.call, share.home, "location", request);
-  // A delegate has restarted and may have lost the data.
+  // The home or a delegate has restarted, so the delegated copies may be gone.
   if (ack.status().code() == kFencedError) co_return co_await WriteShareToHome(slice, share);
   SF_CO_RETURN_IF_ERROR(ack);
   slice.call.servers().write_stragglers().AddReport(share.home, ack->load);

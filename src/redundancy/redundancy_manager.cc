@@ -61,6 +61,9 @@ Status RedundancyManager::CheckFragment(FileId file, const FragmentKey& key) con
 
 Status RedundancyManager::CheckLocation(FileId file, const FragmentLocation& location) const {
   SF_RETURN_IF_ERROR(CheckFragment(file, location.fragment.GetKey()));
+  // An earlier incarnation may have stored the data, released the copy and then lost its disk.
+  SF_RETURN_IF_ERROR(
+      CheckFence(Dependency{location.fragment.home, GetIncarnation(location.fragment.version)}));
   return CheckFence(location.delegate);
 }
 

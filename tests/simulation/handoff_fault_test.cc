@@ -97,6 +97,23 @@ void WipeDisk(ServerNode& server) {
   server.Start();
 }
 
+// Discards what `server` writes during the next second.
+void RollBackDisk(Handoff& run, ServerNode& server) {
+  simulator::DriveContents snapshot = server.drive().contents();
+  run.scenario.RunFor(1s);
+  server.ReplaceDrive(std::move(snapshot));
+  server.Start();
+}
+
+// Applies `inject` to `server` while `call` of client 1 is in progress.
+void RaceWithFault(Handoff& run, Task<Status> call, ServerNode& server,
+                   void (*inject)(ServerNode&)) {
+  const auto status = run.scenario.Start(std::move(call), 1);
+  run.scenario.RunFor(run.scenario.simulator.random().GenerateSkewed(100us, 500ms));
+  inject(server);
+  SF_EXPECT_OK(run.scenario.Wait(status));
+}
+
 class HandoffFaultTest : public RedundancyTest {};
 SF_INSTANTIATE_REDUNDANCY_TEST(HandoffFaultTest);
 
@@ -120,6 +137,43 @@ TEST_P(HandoffFaultTest, AnotherClientTruncates) {
   InjectAtEachStage(GetParam(), [](Handoff& run) {
     SF_EXPECT_OK(run.scenario.Run(run.scenario.client(1).Truncate(run.file, 100, kLongTimeout)));
   });
+}
+
+TEST_P(HandoffFaultTest, DelegateCrashesDuringAnOverwrite) {
+  InjectAtEachStage(GetParam(), [](Handoff& run) {
+    RaceWithFault(run, run.scenario.client(1).Write(run.file, {kRange}, kLongTimeout),
+                  run.GetBusiestDelegate(), CyclePower);
+  });
+}
+
+TEST_P(HandoffFaultTest, HomeCrashesDuringATruncate) {
+  InjectAtEachStage(GetParam(), [](Handoff& run) {
+    RaceWithFault(run, run.scenario.client(1).Truncate(run.file, kRange.size / 2, kLongTimeout),
+                  run.home, CyclePower);
+  });
+}
+
+TEST(HandoffDiskLossTest, HomeLosesItsDiskDuringAnOverwrite) {
+  InjectAtEachStage(Redundancy::kParity, [](Handoff& run) {
+    RaceWithFault(run, run.scenario.client(1).Write(run.file, {kRange}, kLongTimeout), run.home,
+                  WipeDisk);
+  });
+}
+
+TEST(HandoffDiskLossTest, DelegateLosesItsDiskDuringATruncate) {
+  InjectAtEachStage(Redundancy::kParity, [](Handoff& run) {
+    RaceWithFault(run, run.scenario.client(1).Truncate(run.file, kRange.size / 2, kLongTimeout),
+                  run.GetBusiestDelegate(), WipeDisk);
+  });
+}
+
+TEST(HandoffDiskLossTest, HomeIsRolledBack) {
+  InjectAtEachStage(Redundancy::kParity, [](Handoff& run) { RollBackDisk(run, run.home); });
+}
+
+TEST(HandoffDiskLossTest, DelegateIsRolledBack) {
+  InjectAtEachStage(Redundancy::kParity,
+                    [](Handoff& run) { RollBackDisk(run, run.GetBusiestDelegate()); });
 }
 
 TEST(HandoffDiskLossTest, HomeLosesItsDisk) {

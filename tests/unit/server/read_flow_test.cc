@@ -154,5 +154,13 @@ TEST_F(ReadFlowTest, LocationRecordBecomesReferral) {
   EXPECT_EQ(GetStatus().handoff.handed_off_bytes, 4U);
 }
 
+TEST_F(ReadFlowTest, LocationRecordWithAVersionOfAnEarlierIncarnationIsFenced) {
+  const Version version = Run(client_.Call(VersionRequest{{file_}}))->version;
+  ASSERT_TRUE(StopServer().ok());
+  ASSERT_TRUE(StartServer().ok());
+  const LocationRequest request{{file_}, {{MakeFragment(version, 0, "data"), {1, 1}}}};
+  EXPECT_EQ(Run(client_.Call(request)).status().code(), kFencedError);
+}
+
 }  // namespace
 }  // namespace stripeflow
