@@ -36,6 +36,22 @@ together need 0.5%, and a flipped bit in one of its pages could hide a fragment.
   span would make one sparse write slow down every read, so each further run of extents has an alias.
 - Deleting a file writes a tombstone. Its entries are removed 512 at a time between commits.
 
+## A damaged index
+
+At first a damaged index stopped the server until an operator emptied its disk. RocksDB verifies a
+block only when it reads it, so a restart succeeded and then stopped at the same block again.
+
+| Option | Result |
+|---|---|
+| Scan all segments, in generation order | Rejected: size marks, truncates, tombstones and frees have no data, so the cleaner drops them. The result could not be proven complete, and would show a short file or a hole. |
+| Let the cleaner carry those records forward | Not built: it changes the format, and the log would need its own garbage collection for them. It is what a server without parity needs in order to rebuild after segments were reused. |
+| Verify every block after each unclean start | Rejected: restart time would grow with the index. |
+| **Replay the chain from its first batch; if it is cut, count the disk as stale** | Chosen. A marker file carries a running server's finding to the next opening. |
+
+The proof of completeness had a gap: a segment could be reused before the superblock's periodic update
+had passed it, and the cut chain would then look like a torn tail. A checkpoint now waits for the
+superblock before it releases segments.
+
 ## Remaining cost
 
 The profile is flat. In a write and read of 3 GiB, inserting into the memtable takes 11% of the CPU

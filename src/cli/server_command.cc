@@ -100,19 +100,34 @@ class ServerCommand : public Command {
     return endpoint;
   }
 
-  // The store's segments and cache slots depend on the cluster's chunk size.
-  Task<Result<std::size_t>> FetchChunkSize(EventLoop& loop, Network& network) const {
+  Task<Result<ClusterSettings>> FetchSettings(EventLoop& loop, Network& network) const {
     MetaClient meta(loop, network, {.secret = server_options_.cluster_key},
                     server_options_.meta_addresses);
     SF_CO_ASSIGN_OR_RETURN(const ClusterView view,
                            co_await WaitForView(meta, server_options_.server_id));
-    co_return view.settings.chunk_size;
+    co_return view.settings;
   }
 
   Task<Status> Serve(EventLoop& loop, Network& network) {
-    SF_CO_ASSIGN_OR_RETURN(store_options_.chunk_size, co_await FetchChunkSize(loop, network));
-    SF_CO_ASSIGN_OR_RETURN(const DirectoryStore directory,
-                           co_await OpenDataDirectory(loop, data_directory_, store_options_));
+    SF_CO_ASSIGN_OR_RETURN(const ClusterSettings settings, co_await FetchSettings(loop, network));
+    store_options_.chunk_size = settings.chunk_size;
+    std::optional<LossPermit> loss_permit;
+    if (settings.redundancy == Redundancy::kParity || server_options_.accepts_data_loss) {
+      loss_permit = {settings.cluster_id, server_options_.server_id};
+    }
+    while (true) {
+      SF_CO_ASSIGN_OR_RETURN(
+          const DirectoryStore directory,
+          co_await OpenDataDirectory(loop, data_directory_, store_options_, loss_permit));
+      const Status status = co_await ServeDirectory(loop, network, directory);
+      if (status.code() != kIndexDamagedError) co_return status;
+      // The operator accepted the loss at the start, not a later one.
+      if (settings.redundancy != Redundancy::kParity) loss_permit.reset();
+      server_options_.accepts_data_loss = false;
+    }
+  }
+
+  Task<Status> ServeDirectory(EventLoop& loop, Network& network, const DirectoryStore& directory) {
     server_options_.lock_id = directory.lock_id;
     StorageServer server(loop, network, *directory.store, server_options_);
     server_ = &server;

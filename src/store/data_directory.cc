@@ -1,6 +1,7 @@
 #include "store/data_directory.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 
@@ -51,28 +52,97 @@ Status SyncDirectory(const FileDescriptor& directory) {
   return {};
 }
 
-Task<Result<DirectoryStore>> LockAndOpen(EventLoop& loop, std::filesystem::path directory,
-                                         StoreOptions options) {
-  SF_CO_ASSIGN_OR_RETURN(FileDescriptor lock, LockDirectory(directory));
-  DirectoryStore opened;
-  SF_CO_ASSIGN_OR_RETURN(opened.lock_id, GetLockId(lock));
-  StoreDevices devices;
-  SF_CO_ASSIGN_OR_RETURN(devices.disk, OpenFileDisk(loop, directory / "log"));
-  SF_CO_ASSIGN_OR_RETURN(devices.index,
-                         OpenRocksDbIndex(directory / "index", options.index_cache_size));
-  SF_CO_RETURN_IF_ERROR(SyncDirectory(lock));
-  devices.executor = std::make_unique<ThreadPool>(loop, "index", kIndexThreadCount);
-  devices.lock = std::move(lock);
-  Task<Result<std::unique_ptr<Store>>> opening = OpenStore(loop, std::move(devices), options);
-  SF_CO_ASSIGN_OR_RETURN(opened.store, co_await opening);
-  co_return opened;
+Status RemoveIndex(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::remove_all(path, error);
+  return error ? MakeSystemError("remove " + path.string(), error.value()) : Status();
 }
+
+bool IsLossPermitted(const std::optional<LossPermit>& permit,
+                     const std::optional<StoreIdentity>& identity) {
+  return permit && (!identity || (identity->cluster_id == permit->cluster_id &&
+                                  identity->server_id == permit->server_id));
+}
+
+class DirectoryOpener {
+ public:
+  DirectoryOpener(EventLoop& loop, const std::filesystem::path& directory,
+                  const StoreOptions& options, const std::optional<LossPermit>& loss_permit)
+      : loop_(loop),
+        directory_(directory),
+        index_path_(directory / "index"),
+        new_index_path_(directory / "index.new"),
+        options_(options),
+        loss_permit_(loss_permit) {}
+
+  Task<Result<DirectoryStore>> Open() {
+    SF_CO_ASSIGN_OR_RETURN(lock_, LockDirectory(directory_));
+    DirectoryStore opened;
+    SF_CO_ASSIGN_OR_RETURN(opened.lock_id, GetLockId(lock_));
+    SF_CO_RETURN_IF_ERROR(RemoveIndex(new_index_path_));
+    Result<std::unique_ptr<Store>> store = co_await OpenWithIndex(index_path_);
+    if (store.status().code() == kIndexDamagedError) {
+      const std::string damage = store.status().message();
+      spdlog::error("{}; rebuilding the index from the log", damage);
+      const Status status = co_await RebuildIndex();
+      if (!status.ok()) co_return MakeError(EIO, "{}: {}", damage, status.message());
+      store = co_await OpenWithIndex(index_path_);
+    }
+    SF_CO_ASSIGN_OR_RETURN(opened.store, std::move(store));
+    co_return opened;
+  }
+
+ private:
+  Task<Result<std::unique_ptr<Store>>> OpenWithIndex(std::filesystem::path index_path) {
+    StoreDevices devices;
+    // The lock lasts while any duplicate is open.
+    devices.lock = FileDescriptor(::fcntl(lock_.get(), F_DUPFD_CLOEXEC, 0));
+    if (!devices.lock.is_valid()) co_return MakeSystemError("duplicate the directory's lock");
+    SF_CO_ASSIGN_OR_RETURN(devices.disk, OpenFileDisk(loop_, directory_ / "log"));
+    SF_CO_ASSIGN_OR_RETURN(devices.index, OpenRocksDbIndex(index_path, options_.index_cache_size));
+    SF_CO_RETURN_IF_ERROR(SyncDirectory(lock_));
+    devices.executor = std::make_unique<ThreadPool>(loop_, "index", kIndexThreadCount);
+    Task<Result<std::unique_ptr<Store>>> opening = OpenStore(loop_, std::move(devices), options_);
+    co_return co_await opening;
+  }
+
+  // Replays the log into a second index first, because the damaged one may be all that an operator
+  // has to salvage from. After a permitted loss, it leaves no index.
+  Task<Status> RebuildIndex() {
+    SF_CO_ASSIGN_OR_RETURN(std::unique_ptr<Store> store, co_await OpenWithIndex(new_index_path_));
+    const std::optional<StoreIdentity> identity = store->GetIdentity();
+    const bool is_complete = identity && !store->HasLostRecords();
+    store.reset();
+    if (is_complete) co_return InstallNewIndex();
+    SF_CO_RETURN_IF_ERROR(RemoveIndex(new_index_path_));
+    if (IsLossPermitted(loss_permit_, identity)) co_return RemoveIndex(index_path_);
+    co_return MakeError(EIO,
+                        "the log no longer has all records, so the index cannot be rebuilt. "
+                        "Restore the disk, or run `stripeflow server replace --accept-data-loss`");
+  }
+
+  Status InstallNewIndex() const {
+    SF_RETURN_IF_ERROR(RemoveIndex(index_path_));
+    if (::rename(new_index_path_.c_str(), index_path_.c_str()) == 0) return {};
+    return MakeSystemError("rename " + new_index_path_.string());
+  }
+
+  EventLoop& loop_;
+  const std::filesystem::path directory_;
+  const std::filesystem::path index_path_;
+  const std::filesystem::path new_index_path_;
+  const StoreOptions options_;
+  const std::optional<LossPermit> loss_permit_;
+  FileDescriptor lock_;
+};
 
 }  // namespace
 
 Task<Result<DirectoryStore>> OpenDataDirectory(EventLoop& loop, std::filesystem::path directory,
-                                               StoreOptions options) {
-  Result<DirectoryStore> opened = co_await LockAndOpen(loop, directory, options);
+                                               StoreOptions options,
+                                               std::optional<LossPermit> loss_permit) {
+  DirectoryOpener opener(loop, directory, options, loss_permit);
+  Result<DirectoryStore> opened = co_await opener.Open();
   if (opened.ok()) co_return opened;
   co_return opened.status().WithContext("data directory " + directory.string());
 }

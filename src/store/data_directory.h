@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "store/store.h"
@@ -17,9 +18,20 @@ struct DirectoryStore {
   std::string lock_id;
 };
 
+// The server whose records may be given up, because parity restores them or the operator accepts
+// it.
+struct LossPermit {
+  std::uint64_t cluster_id = 0;
+  ServerId server_id = 0;
+};
+
 // Creates `directory` if needed, locks it and recovers its store. It blocks the loop while it opens
 // the files, so call it before serving. EBUSY: another process holds the lock. See also OpenStore.
+//
+// A damaged index is rebuilt from the log. If the log no longer has every record, the store opens
+// with HasLostRecords if `loss_permit` names its server; otherwise the index is kept, with EIO.
 Task<Result<DirectoryStore>> OpenDataDirectory(EventLoop& loop, std::filesystem::path directory,
-                                               StoreOptions options);
+                                               StoreOptions options,
+                                               std::optional<LossPermit> loss_permit = {});
 
 }  // namespace stripeflow

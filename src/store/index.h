@@ -28,7 +28,7 @@ class IndexSnapshot {
 };
 
 // An ordered key-value store without a write-ahead log. Its methods block and are thread-safe.
-// Damage gives an error, never a missing key or an older value.
+// Damage gives kIndexDamagedError or EIO, never a missing key or an older value.
 class Index {
  public:
   virtual ~Index() = default;

@@ -71,7 +71,7 @@ void IndexCommitter::FinishUpdate(Update& update) {
     listener_.HandleFailure(failure_);
     std::ranges::move(queued_.tickets, std::back_inserter(tickets));
     queued_ = {};
-    for (AppendTicket& ticket : tickets) listener_.FinishAppend(std::move(ticket), failure_);
+    for (AppendTicket& ticket : tickets) listener_.RejectAppend(std::move(ticket), failure_);
     return;
   }
   RecordChanges(*changes);

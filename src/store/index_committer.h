@@ -16,6 +16,8 @@ class IndexCommitter {
    public:
     virtual ~Listener() = default;
     virtual void FinishAppend(AppendTicket ticket, Result<Commit> outcome) = 0;
+    // Like FinishAppend, but later, from the loop.
+    virtual void RejectAppend(AppendTicket ticket, Status status) = 0;
     virtual void HandleIndexUpdate() = 0;
     virtual void HandleFailure(const Status& status) = 0;
   };

@@ -250,7 +250,7 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
 
   void TrackAppend(AppendTicket& ticket) { ++pending_counts_[ticket.epoch = epoch_]; }
 
-  void RejectAppend(AppendTicket ticket, Status status) {
+  void RejectAppend(AppendTicket ticket, Status status) override {
     loop_.Defer(guard_.Bind([this, ticket = std::move(ticket), status]() mutable {
       FinishAppend(std::move(ticket), status);
     }));
@@ -274,7 +274,7 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
   void HandleFlushed(FlushedBatches flushed) override {
     const LogPosition position = flushed.batches.back().header.position();
     committer_.Enqueue(std::move(flushed));
-    superblock_.RecordProgress(position, 0);
+    superblock_.RecordProgress(position);
   }
 
   void HandleSpaceDemand() override { space_.Update(); }
@@ -286,12 +286,14 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
 
   void HandleFailure(const Status& status) override {
     if (!failure_.ok()) return;
+    is_index_damaged_ = status.code() == kIndexDamagedError;
     failure_ = Status(EIO, "the store has failed: " + status.message());
     spdlog::error("{}", failure_.message());
+    // First, so that the server stops before it passes the error to a client that could retry.
+    ReportFailure();
     space_.Stop();
     for (AppendTicket& ticket : writer_.Stop()) RejectAppend(std::move(ticket), failure_);
     AdmitAppends();
-    ReportFailure();
   }
 
   Function<void(const Status&)> BindFailureHandler() {
@@ -301,8 +303,8 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
   // The handler may destroy the store.
   void ReportFailure() {
     if (!on_failure_) return;
-    loop_.Defer(
-        guard_.Bind([handler = std::move(on_failure_), status = failure_] { handler(status); }));
+    const Status status(is_index_damaged_ ? kIndexDamagedError : EIO, failure_.message());
+    loop_.Defer(guard_.Bind([handler = std::move(on_failure_), status] { handler(status); }));
   }
 
   EventLoop& loop_;
@@ -313,6 +315,7 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
   const bool was_closed_cleanly_;
   State state_ = State::kRecovered;
   Status failure_;
+  bool is_index_damaged_ = false;
   Function<void(const Status&)> on_failure_;
 
   std::deque<PendingAppend> unadmitted_;

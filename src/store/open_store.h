@@ -22,7 +22,9 @@ struct StoreDevices {
 };
 
 // Recovers the log store on `devices`. An empty disk stays unformatted until Store::Start.
-// EINVAL: bad options. ENOTSUP: unknown format version. EIO: the superblock or index is damaged.
+// An empty index is rebuilt from the log; Store::HasLostRecords tells whether that fell short.
+// EINVAL: bad options. ENOTSUP: unknown format version. EIO: the superblock is damaged.
+// kIndexDamagedError: the index is damaged, outdated or of another log.
 Task<Result<std::unique_ptr<Store>>> OpenStore(EventLoop& loop, StoreDevices devices,
                                                StoreOptions options);
 

@@ -34,7 +34,8 @@ void QueryRunner::StartJobs() {
         },
         [this, job] {
           for (const auto& query : *job) {
-            if (const Status status = query->Deliver(); !status.ok()) on_failure_(status);
+            if (!query->GetStatus().ok()) on_failure_(query->GetStatus());
+            query->Deliver();
           }
           ++idle_job_count_;
           StartJobs();

@@ -14,7 +14,7 @@ namespace stripeflow {
 // which is taken after they arrived.
 class QueryRunner {
  public:
-  // `on_failure` receives the error of any query.
+  // `on_failure` receives the error of any query, before its waiter does.
   QueryRunner(EventLoop& loop, Executor& executor, Index& index, std::size_t max_job_count,
               Function<void(const Status&)> on_failure);
 
@@ -30,19 +30,17 @@ class QueryRunner {
   struct PendingQuery {
     virtual ~PendingQuery() = default;
     virtual void Execute(IndexSnapshot& snapshot) = 0;
-    // Passes the result to the waiter and returns its status.
-    virtual Status Deliver() = 0;
+    virtual const Status& GetStatus() const = 0;
+    // Passes the result to the waiter.
+    virtual void Deliver() = 0;
   };
   template <typename Query, typename T>
   struct TypedQuery final : PendingQuery {
     TypedQuery(Query source, Promise<T> promise)
         : query(std::move(source)), done(std::move(promise)) {}
     void Execute(IndexSnapshot& snapshot) override { result.emplace(query(snapshot)); }
-    Status Deliver() override {
-      Status status = result->status();
-      done.Set(std::move(*result));
-      return status;
-    }
+    const Status& GetStatus() const override { return result->status(); }
+    void Deliver() override { done.Set(std::move(*result)); }
     Query query;
     Promise<T> done;
     std::optional<T> result;

@@ -14,18 +14,19 @@ namespace {
 
 constexpr std::size_t kEntriesPerUpdate = 4096;
 
-Status CheckIndexMatchesLog(const Superblock& superblock, const std::optional<IndexHead>& head) {
-  if (head && head->log_id != superblock.log_id) {
-    return MakeError(EIO, "the index belongs to another log, or the log is missing");
+Status CheckIndexMatchesLog(const Superblock& superblock, const IndexHead& head) {
+  if (head.log_id != superblock.log_id) {
+    return MakeError(kIndexDamagedError, "the index belongs to another log, or the log is missing");
   }
-  const LogPosition position = head ? head->cursor.previous_position : 0;
+  const LogPosition position = head.cursor.previous_position;
   if (position < superblock.checkpoint_position) {
-    return MakeError(EIO,
-                     "the index is missing or outdated: position={:#x}, expected at least {:#x}",
-                     position, superblock.checkpoint_position);
+    return MakeError(kIndexDamagedError,
+                     "the index is outdated: position={:#x}, expected at least {:#x}", position,
+                     superblock.checkpoint_position);
   }
   if (GetIncarnation(position) > superblock.incarnation) {
-    return MakeError(EIO, "the log is older than the index: incarnation={}, expected at least {}",
+    return MakeError(kIndexDamagedError,
+                     "the log is older than the index: incarnation={}, expected at least {}",
                      superblock.incarnation, GetIncarnation(position));
   }
   return {};
@@ -40,7 +41,11 @@ class Recovery {
     RecoveredLog log;
     SF_CO_ASSIGN_OR_RETURN(log.superblock, co_await LoadSuperblock(segment_size));
     SF_CO_ASSIGN_OR_RETURN(log.summary, co_await LoadSummary());
-    SF_CO_RETURN_IF_ERROR(CheckIndexMatchesLog(log.superblock, log.summary.head));
+    if (log.summary.head) {
+      SF_CO_RETURN_IF_ERROR(CheckIndexMatchesLog(log.superblock, *log.summary.head));
+    } else if (log.superblock.checkpoint_position != 0) {
+      spdlog::warn("the index is empty: replaying the log from its first batch");
+    }
     flushed_position_ = log.superblock.flushed_position;
     if (log.superblock.sequence != 0) {
       // What a killed process wrote is readable, but it must be durable before anyone sees it.
@@ -52,8 +57,9 @@ class Recovery {
     const LogPosition position = log.summary.head->cursor.previous_position;
     log.has_lost_records = position < flushed_position_;
     if (log.has_lost_records) {
-      spdlog::error("the log is damaged: it ends at position={:#x}, but position={:#x} was flushed",
-                    position, flushed_position_);
+      spdlog::error(
+          "records are lost: replay ends at position={:#x}, but position={:#x} was flushed",
+          position, flushed_position_);
     }
     log.superblock.flushed_position = std::max(flushed_position_, position);
     log.superblock.checkpoint_position = position;

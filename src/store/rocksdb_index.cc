@@ -9,17 +9,40 @@
 #include <algorithm>
 #include <array>
 #include <cstdio>
+#include <fstream>
 
 #include "base/bytes.h"
 #include "base/descriptor_limit.h"
 #include "base/tsan_suppressions.h"
+#include "store/store.h"
 
 namespace stripeflow {
 namespace {
 
-Status ConvertStatus(const rocksdb::Status& status) {
-  return status.ok() ? Status() : MakeError(EIO, "index: {}", status.ToString());
-}
+// Converts the errors of one database. Opening it does not read its data blocks, so damage that is
+// found later is recorded in a marker file for the next start.
+class ErrorConverter {
+ public:
+  explicit ErrorConverter(const std::filesystem::path& directory)
+      : marker_path_(directory / "DAMAGED") {}
+
+  Status Convert(const rocksdb::Status& status) const {
+    if (status.ok()) return {};
+    // Other errors, such as a full file system or a lack of descriptors, leave the files intact.
+    const bool is_damaged = status.IsCorruption() || status.IsPathNotFound();
+    const bool is_marked = is_damaged && std::ofstream(marker_path_).is_open();
+    return MakeError(is_marked ? kIndexDamagedError : EIO, "index: {}", status.ToString());
+  }
+
+  Status CheckMarker() const {
+    std::error_code error;
+    if (!std::filesystem::exists(marker_path_, error)) return {};
+    return MakeError(kIndexDamagedError, "index: {} records earlier damage", marker_path_.string());
+  }
+
+ private:
+  const std::filesystem::path marker_path_;
+};
 
 // Replaces RocksDB's log file, whose writes would compete with the data for the disk.
 class ErrorLogger final : public rocksdb::Logger {
@@ -37,7 +60,8 @@ class ErrorLogger final : public rocksdb::Logger {
 
 class RocksDbSnapshot final : public IndexSnapshot {
  public:
-  explicit RocksDbSnapshot(rocksdb::DB& database) : database_(database) {
+  RocksDbSnapshot(rocksdb::DB& database, const ErrorConverter& errors)
+      : database_(database), errors_(errors) {
     options_.snapshot = database_.GetSnapshot();
   }
   ~RocksDbSnapshot() override { database_.ReleaseSnapshot(options_.snapshot); }
@@ -46,7 +70,7 @@ class RocksDbSnapshot final : public IndexSnapshot {
     std::string value;
     const rocksdb::Status status = database_.Get(options_, key, &value);
     if (status.IsNotFound()) return std::optional<std::string>();
-    SF_RETURN_IF_ERROR(ConvertStatus(status));
+    SF_RETURN_IF_ERROR(errors_.Convert(status));
     return std::optional(std::move(value));
   }
 
@@ -59,36 +83,39 @@ class RocksDbSnapshot final : public IndexSnapshot {
     for (iterator->Seek(begin); iterator->Valid(); iterator->Next()) {
       if (!visitor(iterator->key().ToStringView(), iterator->value().ToStringView())) break;
     }
-    return ConvertStatus(iterator->status());
+    return errors_.Convert(iterator->status());
   }
 
  private:
   rocksdb::DB& database_;
+  const ErrorConverter& errors_;
   rocksdb::ReadOptions options_;
 };
 
 class RocksDbIndex final : public Index {
  public:
-  explicit RocksDbIndex(rocksdb::DB* database) : database_(database) {}
+  RocksDbIndex(rocksdb::DB* database, ErrorConverter errors)
+      : database_(database), errors_(std::move(errors)) {}
 
   std::unique_ptr<IndexSnapshot> TakeSnapshot() override {
-    return std::make_unique<RocksDbSnapshot>(*database_);
+    return std::make_unique<RocksDbSnapshot>(*database_, errors_);
   }
 
   Status Write(const IndexBatch& batch) override {
     rocksdb::WriteBatch updates;
     for (const auto& [key, value] : batch) {
-      SF_RETURN_IF_ERROR(ConvertStatus(value ? updates.Put(key, *value) : updates.Delete(key)));
+      SF_RETURN_IF_ERROR(errors_.Convert(value ? updates.Put(key, *value) : updates.Delete(key)));
     }
     rocksdb::WriteOptions options;
     options.disableWAL = true;
-    return ConvertStatus(database_->Write(options, &updates));
+    return errors_.Convert(database_->Write(options, &updates));
   }
 
-  Status Flush() override { return ConvertStatus(database_->Flush(rocksdb::FlushOptions())); }
+  Status Flush() override { return errors_.Convert(database_->Flush(rocksdb::FlushOptions())); }
 
  private:
   std::unique_ptr<rocksdb::DB> database_;
+  const ErrorConverter errors_;
 };
 
 // Index and filter blocks are partitioned and cached, so memory does not grow with the entry count.
@@ -139,10 +166,12 @@ Result<std::unique_ptr<Index>> OpenRocksDbIndex(const std::filesystem::path& dir
   std::error_code error;
   std::filesystem::create_directory(directory, error);
   if (error) return MakeSystemError("create " + directory.string(), error.value());
+  const ErrorConverter errors(directory);
+  SF_RETURN_IF_ERROR(errors.CheckMarker());
   rocksdb::DB* database = nullptr;
   SF_RETURN_IF_ERROR(
-      ConvertStatus(rocksdb::DB::Open(MakeOptions(cache_size), directory.string(), &database)));
-  return std::make_unique<RocksDbIndex>(database);
+      errors.Convert(rocksdb::DB::Open(MakeOptions(cache_size), directory.string(), &database)));
+  return std::make_unique<RocksDbIndex>(database, errors);
 }
 
 }  // namespace stripeflow

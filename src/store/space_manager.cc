@@ -74,8 +74,10 @@ Task<Status> SpaceManager::WriteCheckpoint() {
   Task<Status> flush = RunOnExecutor(parts_.loop, parts_.executor,
                                      [&index = parts_.index] { return index.Flush(); });
   SF_CO_RETURN_IF_ERROR(co_await flush);
+  // Reusing a segment cuts the chain of batches. A replay into an empty index must then end before
+  // the superblock's `flushed_position`, or it would pass as complete.
+  SF_CO_RETURN_IF_ERROR(co_await parts_.superblock.RecordCheckpoint(position));
   parts_.segments.Release(dead_segments);
-  parts_.superblock.RecordProgress(position, position);
   co_return Status();
 }
 

@@ -9,6 +9,9 @@
 
 namespace stripeflow {
 
+// The index is damaged, or does not match the log. OpenDataDirectory rebuilds it.
+inline constexpr int kIndexDamagedError = EUCLEAN;
+
 enum class IoPriority : std::uint8_t { kForeground, kBackground };
 
 // Binds a disk to one server of one cluster.
@@ -123,7 +126,8 @@ class Store {
   virtual Task<Status> Start(StoreIdentity identity, Incarnation incarnation) = 0;
   // Commits what is pending, refuses later appends and records a clean shutdown.
   virtual Task<Status> Close() = 0;
-  // Called once, after a failed write or flush or an index error. Every later append fails.
+  // Called once, after a failed write or flush or an index error. Every later append fails. After
+  // kIndexDamagedError, opening the data directory again repairs the store.
   virtual void SetFailureHandler(Function<void(const Status&)> handler) = 0;
 
   // The position of the latest committed batch; 0 for an empty disk.

@@ -16,15 +16,11 @@ SuperblockWriter::SuperblockWriter(EventLoop& loop, LogDevice& device, const Sup
       on_failure_(std::move(on_failure)),
       mutex_(loop, 1) {}
 
-void SuperblockWriter::RecordProgress(LogPosition flushed_position,
-                                      LogPosition checkpoint_position) {
-  for (const auto& [target, value] :
-       {std::pair(&superblock_.flushed_position, flushed_position),
-        std::pair(&superblock_.checkpoint_position, checkpoint_position)}) {
-    has_unwritten_progress_ |= value > *target;
-    *target = std::max(*target, value);
-  }
-  if (has_unwritten_progress_ && progress_task_.size() == 0) progress_task_.Spawn(WriteProgress());
+void SuperblockWriter::RecordProgress(LogPosition flushed_position) {
+  if (flushed_position <= superblock_.flushed_position) return;
+  superblock_.flushed_position = flushed_position;
+  has_unwritten_progress_ = true;
+  if (progress_task_.size() == 0) progress_task_.Spawn(WriteProgress());
 }
 
 Task<> SuperblockWriter::WriteProgress() {
@@ -42,11 +38,21 @@ Task<> SuperblockWriter::WriteProgress() {
   }
 }
 
-Task<Status> SuperblockWriter::RecordState(StoreIdentity identity, Incarnation incarnation,
-                                           bool is_closed_cleanly) {
+Task<Semaphore::Permit> SuperblockWriter::LockWithoutDelay() {
   // Ends the wait of a background update for a flush that it can share.
   if (progress_task_.size() != 0) device_.Flush(0s, [](const Status&) {});
-  const Semaphore::Permit lock = co_await mutex_.Acquire();
+  return mutex_.Acquire();
+}
+
+Task<Status> SuperblockWriter::RecordCheckpoint(LogPosition checkpoint_position) {
+  const Semaphore::Permit lock = co_await LockWithoutDelay();
+  superblock_.checkpoint_position = std::max(superblock_.checkpoint_position, checkpoint_position);
+  co_return co_await WriteCopy(0s);
+}
+
+Task<Status> SuperblockWriter::RecordState(StoreIdentity identity, Incarnation incarnation,
+                                           bool is_closed_cleanly) {
+  const Semaphore::Permit lock = co_await LockWithoutDelay();
   superblock_.identity = identity;
   superblock_.incarnation = incarnation;
   superblock_.is_closed_cleanly = is_closed_cleanly;

@@ -15,13 +15,16 @@ class SuperblockWriter {
 
   const Superblock& superblock() const { return superblock_; }
 
-  // Raises the positions in the background, a few times a second, sharing the log's flushes.
-  void RecordProgress(LogPosition flushed_position, LogPosition checkpoint_position);
+  // Raises `flushed_position` in the background, a few times a second, sharing the log's flushes.
+  void RecordProgress(LogPosition flushed_position);
+  // Raises `checkpoint_position`, and makes it durable together with the recorded progress.
+  Task<Status> RecordCheckpoint(LogPosition checkpoint_position);
   // Makes the state durable in both copies, so that damage to one cannot bring back an older state.
   Task<Status> RecordState(StoreIdentity identity, Incarnation incarnation, bool is_closed_cleanly);
 
  private:
   Task<> WriteProgress();
+  Task<Semaphore::Permit> LockWithoutDelay();
   Task<Status> WriteCopy(Duration max_flush_delay);
 
   EventLoop& loop_;

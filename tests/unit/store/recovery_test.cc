@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "store/superblock.h"
 #include "unit/store/simulated_store.h"
 
@@ -150,15 +152,46 @@ TEST_F(RecoveryTest, ReplaysOnlyWhatFollowsTheCheckpoint) {
   EXPECT_OK(VerifyAll(chunks));
 }
 
-TEST_F(RecoveryTest, RefusesAMissingIndexOrLog) {
+TEST_F(RecoveryTest, RefusesAnOutdatedIndexAndAMissingLog) {
+  ASSERT_OK(Append(MakeMark(1, 1)));
+  const simulator::IndexContents outdated = {.entries = drive.contents().index.entries};
   AppendChunks();
   ASSERT_OK(RunTask(store->Close()));
-  Kill();
-  const simulator::DriveContents intact = drive.contents();
-  drive.contents().index = {};
-  EXPECT_THAT(Open().message(), HasSubstr("the index is missing or outdated"));
-  drive.contents() = {.index = intact.index};
+  LosePowerAndIndexUpdates(outdated);
+  EXPECT_THAT(Open().message(), HasSubstr("the index is outdated"));
+  drive.contents() = {.index = outdated};
   EXPECT_THAT(Open().message(), HasSubstr("the log is missing"));
+}
+
+TEST_F(RecoveryTest, RebuildsAnEmptyIndexFromTheWholeLog) {
+  const std::vector<PutFragment> chunks = MakeChunks(1, 100);
+  ASSERT_OK(AppendAll(chunks));
+  ASSERT_OK(RunTask(store->Close()));
+  LosePowerAndIndexUpdates({});
+  ASSERT_OK(Restart());
+  EXPECT_FALSE(store->HasLostRecords());
+  EXPECT_OK(VerifyAll(chunks));
+}
+
+// Crashes at every stage of the reuse of segments, before the superblock's periodic update too.
+TEST(RebuildTest, AnEmptyIndexIsRebuiltWholeOrReportsLostRecords) {
+  std::set<bool> outcomes;
+  for (FileId last_file = 1; last_file <= 12; ++last_file) {
+    SimulatedStore server(last_file);
+    server.drive.options().max_latency = 30us;
+    ASSERT_OK(server.Restart());
+    ASSERT_OK(server.AppendAll(MakeChunks(100, 20)));
+    for (FileId file = 1; file <= last_file; ++file) {
+      ASSERT_OK(server.AppendAll(MakeChunks(file, 40)));
+      ASSERT_OK(server.Append(MakeDeletion(file - 1)));
+    }
+    server.LosePowerAndIndexUpdates({});
+    ASSERT_OK(server.Restart());
+    outcomes.insert(server.store->HasLostRecords());
+    if (server.store->HasLostRecords()) continue;
+    EXPECT_OK(server.VerifyAll(MakeChunks(last_file, 40))) << last_file;
+  }
+  EXPECT_EQ(outcomes.size(), 2);
 }
 
 TEST_F(RecoveryTest, NeedsOneIntactSuperblock) {

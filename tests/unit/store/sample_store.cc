@@ -22,4 +22,32 @@ std::vector<Record> MakeSampleRecords(FileId file) {
           SetVariable{Variable::kEventRevision, file}};
 }
 
+std::vector<Record> MakeCleanedSampleRecords() {
+  std::vector<Record> records = MakeSampleRecords(kCheckpointedFile);
+  PutFragment missing = MakeFragment(3, 1, {{0, 10}});
+  missing.entry.state = FragmentState::kMissing;
+  PutFragment delegated = MakeFragment(3, 2, {{10, 20}});
+  delegated.entry.fragment.home = 8;
+  delegated.entry.fragment.tag = 5;
+  delegated.entry.fragment.holder_hint = 6;
+  PutGroup group = MakeGroup(3, 7, 4 * kKiB, {1, 2});
+  group.group.members[0].delegate = Dependency{.server = 4, .incarnation = 2};
+  group.group.members[1].is_provisional = true;
+  records.insert(
+      records.end(),
+      {missing, delegated, group, UpdateFile{3, {.damage_marks = {{kHome, 9}}, .is_sealed = true}},
+       SetVariable{Variable::kVersionFloor, 11}, SetVariable{Variable::kStablePosition, 12},
+       SetVariable{Variable::kLostFileIdLimit, 13}});
+  for (std::uint64_t index = 1; index <= 300; ++index) {
+    const PutFragment put = MakeFragment(4, index, {{index * 100, 50}});
+    records.emplace_back(put);
+    if (index % 3 == 0) {
+      records.emplace_back(MakeMark(4, put.entry.fragment.extents[0].end()));
+    } else {
+      records.emplace_back(FreeFragment{4, put.entry.fragment.GetKey()});
+    }
+  }
+  return records;
+}
+
 }  // namespace stripeflow::store_test

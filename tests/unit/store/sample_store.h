@@ -15,4 +15,8 @@ inline constexpr FileId kReplayedFile = 2;
 // One record of every kind, in commit order. They also create and delete the file `file` + 100.
 std::vector<Record> MakeSampleRecords(FileId file);
 
+// The records of the `cleaned` sample, in commit order. They add the remaining fragment states,
+// file states and variables, and then fill the log several times, so that segments are cleaned.
+std::vector<Record> MakeCleanedSampleRecords();
+
 }  // namespace stripeflow::store_test

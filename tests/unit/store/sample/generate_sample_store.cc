@@ -1,4 +1,4 @@
-// Writes a sample of the current disk format. docs/disk-format.md says how to archive it.
+// Writes the samples of the current disk format. docs/disk-format.md says how to archive them.
 
 #include "net/epoll_loop.h"
 #include "store/data_directory.h"
@@ -7,22 +7,29 @@
 namespace stripeflow::store_test {
 namespace {
 
-Task<Status> WriteSample(EventLoop& loop, std::filesystem::path directory) {
-  for (const FileId file : {kCheckpointedFile, kReplayedFile}) {
-    SF_CO_ASSIGN_OR_RETURN(const DirectoryStore opened,
-                           co_await OpenDataDirectory(loop, directory, kSampleOptions));
-    SF_CO_RETURN_IF_ERROR(co_await opened.store->Start(kIdentity, file));
-    for (const Record& record : MakeSampleRecords(file)) {
-      SF_CO_RETURN_IF_ERROR(co_await AppendRecord(loop, *opened.store, record));
-    }
-    if (file == kCheckpointedFile) SF_CO_RETURN_IF_ERROR(co_await opened.store->Close());
+// One run of a server that commits each record by itself. Only its first run ends cleanly.
+Task<Result<StoreStatistics>> WriteRecords(EventLoop& loop, std::filesystem::path directory,
+                                           Incarnation incarnation, std::vector<Record> records) {
+  SF_CO_ASSIGN_OR_RETURN(const DirectoryStore opened,
+                         co_await OpenDataDirectory(loop, directory, kSampleOptions));
+  SF_CO_RETURN_IF_ERROR(co_await opened.store->Start(kIdentity, incarnation));
+  for (const Record& record : records) {
+    SF_CO_RETURN_IF_ERROR(co_await AppendRecord(loop, *opened.store, record));
   }
-  co_return Status();
+  if (incarnation == 1) SF_CO_RETURN_IF_ERROR(co_await opened.store->Close());
+  co_return opened.store->GetStatistics();
 }
 
-Status GenerateSample(const std::filesystem::path& directory) {
+Status GenerateSamples(const std::filesystem::path& directory) {
   SF_ASSIGN_OR_RETURN(const std::unique_ptr<EpollLoop> loop, EpollLoop::Create());
-  return loop->RunTask(WriteSample(*loop, directory));
+  for (const FileId file : {kCheckpointedFile, kReplayedFile}) {
+    SF_RETURN_IF_ERROR(
+        loop->RunTask(WriteRecords(*loop, directory / "crashed", file, MakeSampleRecords(file))));
+  }
+  SF_ASSIGN_OR_RETURN(
+      const StoreStatistics statistics,
+      loop->RunTask(WriteRecords(*loop, directory / "cleaned", 1, MakeCleanedSampleRecords())));
+  return statistics.cleaned_bytes > 0 ? Status() : MakeError(EINVAL, "no record was cleaned");
 }
 
 }  // namespace
@@ -30,7 +37,7 @@ Status GenerateSample(const std::filesystem::path& directory) {
 
 int main(int argc, char** argv) {
   const stripeflow::Status status =
-      argc == 2 ? stripeflow::store_test::GenerateSample(argv[1])
+      argc == 2 ? stripeflow::store_test::GenerateSamples(argv[1])
                 : stripeflow::MakeError(EINVAL, "usage: generate_sample_store NEW_DIRECTORY");
   if (!status.ok()) fmt::print(stderr, "{}\n", status.message());
   return status.ok() ? 0 : 1;
