@@ -100,29 +100,35 @@ class ServerCommand : public Command {
     return endpoint;
   }
 
-  Task<Result<ClusterSettings>> FetchSettings(EventLoop& loop, Network& network) const {
+  Task<Result<ClusterView>> FetchView(EventLoop& loop, Network& network) const {
     MetaClient meta(loop, network, {.secret = server_options_.cluster_key},
                     server_options_.meta_addresses);
-    SF_CO_ASSIGN_OR_RETURN(const ClusterView view,
-                           co_await WaitForView(meta, server_options_.server_id));
-    co_return view.settings;
+    co_return co_await WaitForView(meta, server_options_.server_id);
   }
 
+  // Giving up this disk's records while another disk is being rebuilt would be a double loss.
+  std::optional<LossPermit> GetLossPermit(const ClusterView& view) const {
+    const ServerId id = server_options_.server_id;
+    const bool is_covered = view.settings.redundancy == Redundancy::kParity &&
+                            std::ranges::none_of(view.servers, [id](const ServerInfo& server) {
+                              return server.id != id && server.is_degraded;
+                            });
+    if (!is_covered && !server_options_.accepts_data_loss) return std::nullopt;
+    return LossPermit{view.settings.cluster_id, id};
+  }
+
+  // Opening the directory again rebuilds an index that turned out to be damaged.
   Task<Status> Serve(EventLoop& loop, Network& network) {
-    SF_CO_ASSIGN_OR_RETURN(const ClusterSettings settings, co_await FetchSettings(loop, network));
-    store_options_.chunk_size = settings.chunk_size;
-    std::optional<LossPermit> loss_permit;
-    if (settings.redundancy == Redundancy::kParity || server_options_.accepts_data_loss) {
-      loss_permit = {settings.cluster_id, server_options_.server_id};
-    }
     while (true) {
+      SF_CO_ASSIGN_OR_RETURN(const ClusterView view, co_await FetchView(loop, network));
+      store_options_.chunk_size = view.settings.chunk_size;
+      const std::optional<LossPermit> loss_permit = GetLossPermit(view);
       SF_CO_ASSIGN_OR_RETURN(
           const DirectoryStore directory,
           co_await OpenDataDirectory(loop, data_directory_, store_options_, loss_permit));
       const Status status = co_await ServeDirectory(loop, network, directory);
       if (status.code() != kIndexDamagedError) co_return status;
-      // The operator accepted the loss at the start, not a later one.
-      if (settings.redundancy != Redundancy::kParity) loss_permit.reset();
+      // The operator accepted the loss that existed at the start, not a later one.
       server_options_.accepts_data_loss = false;
     }
   }

@@ -117,8 +117,9 @@ class DirectoryOpener {
     SF_CO_RETURN_IF_ERROR(RemoveIndex(new_index_path_));
     if (IsLossPermitted(loss_permit_, identity)) co_return RemoveIndex(index_path_);
     co_return MakeError(EIO,
-                        "the log no longer has all records, so the index cannot be rebuilt. "
-                        "Restore the disk, or run `stripeflow server replace --accept-data-loss`");
+                        "the log no longer has all records, so the index cannot be rebuilt. With "
+                        "parity, start again once no other server is degraded. Otherwise restore "
+                        "the disk, or run `stripeflow server replace --accept-data-loss`");
   }
 
   Status InstallNewIndex() const {

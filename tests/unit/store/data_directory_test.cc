@@ -1,5 +1,6 @@
 #include <fstream>
 
+#include "support/index_damage.h"
 #include "unit/store/data_directory_fixture.h"
 
 namespace stripeflow::store_test {
@@ -59,16 +60,6 @@ class DamagedIndexTest : public DataDirectoryTest {
     ASSERT_OK(RunTask(store().Close()));
     opened_ = {};
   }
-  // Flips a bit in the middle of each file of the index whose name contains `name_part`.
-  void DamageIndexFiles(std::string_view name_part) const {
-    for (const fs::directory_entry& entry : fs::directory_iterator(path_ / "index")) {
-      if (entry.path().filename().string().find(name_part) == std::string::npos) continue;
-      std::fstream file(entry.path(), std::ios::in | std::ios::out | std::ios::binary);
-      const auto offset = static_cast<std::streamoff>(entry.file_size() / 2);
-      const int value = file.seekg(offset).get();
-      file.seekp(offset).put(static_cast<char>(value ^ 1));
-    }
-  }
   Status Verify() { return RunTask(VerifyFragments(store(), chunks_)); }
 
   const std::vector<PutFragment> chunks_ = MakeChunks(1, 100);
@@ -85,8 +76,9 @@ TEST_F(DamagedIndexTest, ADeletedIndexIsRebuilt) {
 TEST_F(DamagedIndexTest, DamageThatOpeningFindsIsRepaired) {
   for (const char* name_part : {"MANIFEST", "CURRENT", ".sst"}) {
     SCOPED_TRACE(name_part);
+    path_ = parent_.GetPath(name_part);
     WriteAndClose(0);
-    DamageIndexFiles(name_part);
+    test::DamageIndexFiles(path_, name_part);
     ASSERT_OK(Restart());
     EXPECT_FALSE(store().HasLostRecords());
     EXPECT_OK(Verify());
@@ -105,7 +97,7 @@ TEST_F(DamagedIndexTest, DamageThatAQueryFindsStopsTheStoreAndIsRepairedByOpenin
   ASSERT_OK(Write(fragments));
   ASSERT_OK(RunTask(store().Close()));
   opened_ = {};
-  DamageIndexFiles(".sst");
+  test::DamageIndexFiles(path_, ".sst");
   ASSERT_OK(Restart());
   Status failure;
   store().SetFailureHandler([&](const Status& status) { failure = status; });
@@ -118,7 +110,7 @@ TEST_F(DamagedIndexTest, DamageThatAQueryFindsStopsTheStoreAndIsRepairedByOpenin
 
 TEST_F(DamagedIndexTest, AfterSegmentsWereReusedOnlyAPermitDiscardsTheIndex) {
   WriteAndClose(4);
-  DamageIndexFiles("MANIFEST");
+  test::DamageIndexFiles(path_, "MANIFEST");
   EXPECT_THAT(Open().message(), HasSubstr("the index cannot be rebuilt"));
   loss_permit_ = {kIdentity.cluster_id + 1, kIdentity.server_id};
   EXPECT_ERROR(EIO, Open());
