@@ -42,9 +42,10 @@ class Promise {
   explicit Promise(EventLoop& loop) : state_(std::make_shared<State>(loop)) {}
 
   // Only the first call has an effect.
-  void Set(T value) const {
+  template <typename Source = T>
+  void Set(Source&& value) const {
     if (state_->value) return;
-    state_->value.emplace(std::move(value));
+    state_->value.emplace(std::forward<Source>(value));
     state_->condition.NotifyAll();
   }
   bool is_set() const { return state_->value.has_value(); }

@@ -17,7 +17,7 @@ AcceptedSession::AcceptedSession(EventLoop& loop, TransferBatcher& batcher, Owne
 bool AcceptedSession::StallDetector::IsStalled(bool is_waiting, std::uint64_t total_size) {
   const bool has_progress = std::exchange(last_total_size, total_size) != total_size;
   check_count = is_waiting && !has_progress ? check_count + 1 : 0;
-  return check_count >= kStallCheckCount;
+  return check_count > kStallCheckCount;
 }
 
 void AcceptedSession::CheckProgress() {

@@ -23,7 +23,8 @@ class AcceptedSession final : public Session,
     virtual void OnClose(const Pointer& session, const Status& reason) = 0;
   };
 
-  // How many consecutive CheckProgress calls without progress close the session.
+  // A session is closed after this many whole intervals between CheckProgress calls without
+  // progress.
   static constexpr int kStallCheckCount = 4;
 
   // `owner` must outlive the session, or close it first.

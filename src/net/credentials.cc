@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include "base/file_descriptor.h"
+#include "base/text_file.h"
 
 namespace stripeflow {
 namespace {
@@ -56,7 +57,7 @@ Status CreateKeyFile(const std::string& path) {
       ::fsync(file.get()) != 0) {
     return MakeSystemError(context);
   }
-  return {};
+  return SyncParentDirectory(path);
 }
 
 Result<SecretKey> ReadKeyFile(const std::string& path) {

@@ -2,8 +2,8 @@
 
 #include <fcntl.h>
 #include <sys/epoll.h>
-#include <sys/resource.h>
 
+#include "base/descriptor_limit.h"
 #include "base/thread_pool.h"
 #include "net/parallel_runner.h"
 #include "net/tcp_socket.h"
@@ -17,15 +17,14 @@ constexpr int kAcceptBatchSize = 128;
 constexpr Duration kAcceptRetryDelay = 100ms;
 
 // For the index's files and for outgoing connections. A store that cannot open a file fails.
-constexpr rlim_t kReservedDescriptorCount = 1024;
+constexpr std::uint64_t kReservedDescriptorCount = 1024;
 
 // Whether the lowest free descriptor is below the reserved ones, which are the highest numbers.
 bool HasUnreservedDescriptor(int open_descriptor) {
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
+  const std::uint64_t limit = GetDescriptorLimit();
   const FileDescriptor lowest(::fcntl(open_descriptor, F_DUPFD_CLOEXEC, 0));
-  const rlim_t reserved_count = std::min(kReservedDescriptorCount, limit.rlim_cur / 2);
-  return lowest.is_valid() && lowest.get() + reserved_count < limit.rlim_cur;
+  const std::uint64_t reserved_count = std::min(kReservedDescriptorCount, limit / 2);
+  return lowest.is_valid() && lowest.get() + reserved_count < limit;
 }
 
 class TcpListener final : public Listener {

@@ -27,6 +27,14 @@ constexpr std::array<SocketOption, 7> kSocketOptions = {{
     {IPPROTO_TCP, TCP_USER_TIMEOUT, 60'000},
 }};
 
+// TCP_RTO_MAX_MS, which Linux has since 6.15. Without it, the retransmission timeout doubles up to
+// 120 s, so a connection stays silent for about as long again as its link was down or congested.
+constexpr SocketOption kMaxRetransmissionTimeout = {IPPROTO_TCP, 44, 2'000};
+
+bool SetOption(int descriptor, const SocketOption& option) {
+  return ::setsockopt(descriptor, option.level, option.name, &option.value, sizeof(int)) == 0;
+}
+
 msghdr MakeMessage(std::span<const iovec> buffers) {
   msghdr message{};
   message.msg_iov = const_cast<iovec*>(buffers.data());
@@ -46,10 +54,10 @@ Result<FileDescriptor> OpenTcpSocket(int family) {
   FileDescriptor descriptor(::socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!descriptor.is_valid()) return MakeSystemError("socket");
   for (const SocketOption& option : kSocketOptions) {
-    if (::setsockopt(descriptor.get(), option.level, option.name, &option.value, sizeof(int)) !=
-        0) {
-      return MakeSystemError("setsockopt");
-    }
+    if (!SetOption(descriptor.get(), option)) return MakeSystemError("setsockopt");
+  }
+  if (!SetOption(descriptor.get(), kMaxRetransmissionTimeout) && errno != ENOPROTOOPT) {
+    return MakeSystemError("setsockopt");
   }
   return descriptor;
 }

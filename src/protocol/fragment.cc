@@ -10,25 +10,30 @@ std::uint64_t Fragment::GetSize() const {
   return size;
 }
 
+Result<std::uint64_t> ValidateExtents(std::span<const Extent> extents, std::uint64_t max_size) {
+  std::uint64_t size = 0;
+  std::uint64_t previous_end = 0;
+  for (const Extent& extent : extents) {
+    if (extent.size > max_size - size) {
+      return MakeError(EINVAL, "the sum of the extents' sizes exceeds max_size={}", max_size);
+    }
+    if (extent.size == 0 || extent.offset < previous_end ||
+        extent.offset > kMaxFileSize - extent.size) {
+      return MakeError(EINVAL, "extent with offset={} and size={} is invalid after end={}",
+                       extent.offset, extent.size, previous_end);
+    }
+    size += extent.size;
+    previous_end = extent.end();
+  }
+  return size;
+}
+
 Status ValidateFragment(const Fragment& fragment, std::size_t chunk_size) {
   if (fragment.extents.empty() || fragment.extents.size() > kMaxFragmentExtentCount) {
     return MakeError(EINVAL, "extent_count={} is not between 1 and {}", fragment.extents.size(),
                      kMaxFragmentExtentCount);
   }
-  std::uint64_t previous_end = 0;
-  for (const Extent& extent : fragment.extents) {
-    if (extent.size == 0 || extent.size > chunk_size || extent.offset < previous_end ||
-        extent.offset > kMaxFileSize - extent.size) {
-      return MakeError(EINVAL, "extent with offset={} and size={} is invalid after end={}",
-                       extent.offset, extent.size, previous_end);
-    }
-    previous_end = extent.end();
-  }
-  if (fragment.GetSize() > chunk_size) {
-    return MakeError(EINVAL, "fragment size={} exceeds chunk_size={}", fragment.GetSize(),
-                     chunk_size);
-  }
-  return {};
+  return ValidateExtents(fragment.extents, chunk_size).status();
 }
 
 std::uint64_t ParityGroup::GetSize() const {

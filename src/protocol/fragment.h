@@ -44,6 +44,10 @@ struct Fragment {
   std::uint64_t GetSize() const;
 };
 
+// Returns the total size of `extents`, or EINVAL unless each is not empty, they are ascending and
+// disjoint, and they add up to at most `max_size`.
+Result<std::uint64_t> ValidateExtents(std::span<const Extent> extents, std::uint64_t max_size);
+
 // Checks a descriptor from the wire against the rules above and `chunk_size`.
 Status ValidateFragment(const Fragment& fragment, std::size_t chunk_size);
 

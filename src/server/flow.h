@@ -20,6 +20,9 @@ struct FlowPeer {
   // The part of `buffer_count` that waits for the peer to send or to receive.
   std::uint32_t awaited_count = 0;
   TimePoint progress_time;
+  // A lower bound of the stall timeout, which doubles with each stall of this peer. Otherwise a
+  // peer that is slower than the others would lose its buffers on every retry.
+  Duration min_stall_timeout{};
   // Unused credits of ended flows. The peer may have sent their data before it saw the end.
   std::uint64_t late_credit_count = 0;
   std::uint32_t reported_delay_us = 0;

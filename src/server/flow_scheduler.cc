@@ -149,7 +149,10 @@ void FlowScheduler::StopAwaitingPeer(Flow& flow, std::uint32_t count) {
 
 void FlowScheduler::RecordPeerProgress(FlowPeer& peer) {
   const TimePoint now = loop_.Now();
-  const Duration delay = std::min(now - std::exchange(peer.progress_time, now), GetStallTimeout());
+  const Duration peer_delay = now - std::exchange(peer.progress_time, now);
+  if (2 * peer_delay < options_.credit_timeout)
+    peer.min_stall_timeout -= peer.min_stall_timeout / 32;
+  const Duration delay = std::min(peer_delay, GetStallTimeout(peer));
   // Most samples are the gaps within a burst, so the mean rises faster than it falls.
   mean_peer_delay_ += (delay - mean_peer_delay_) / (delay > mean_peer_delay_ ? 4 : 128);
 }
@@ -264,8 +267,8 @@ Duration FlowScheduler::GetQueueDelay() const {
   return std::chrono::duration_cast<Duration>(delay);
 }
 
-Duration FlowScheduler::GetStallTimeout() const {
-  return std::clamp(4 * mean_peer_delay_, options_.credit_timeout,
+Duration FlowScheduler::GetStallTimeout(const FlowPeer& peer) const {
+  return std::clamp(std::max(4 * mean_peer_delay_, peer.min_stall_timeout), options_.credit_timeout,
                     kMaxStallTimeoutFactor * options_.credit_timeout);
 }
 
@@ -285,14 +288,16 @@ void FlowScheduler::StartScanTimer() {
 void FlowScheduler::ScanFlows() {
   const TimePoint now = loop_.Now();
   const bool needs_buffers = is_pool_exhausted_ && !queue_.empty();
-  const TimePoint stall_time = needs_buffers ? now - GetStallTimeout() : TimePoint::min();
   std::vector<std::shared_ptr<Flow>> expired_flows;
   std::vector<FlowPeer*> stalled_peers;
   idle_count_ = 0;
   for (const auto& entry : peers_) {
     FlowPeer& peer = *entry.second;
     if (now - peer.progress_time >= kScanInterval) idle_count_ += peer.awaited_count;
-    if (peer.awaited_count > 0 && peer.progress_time <= stall_time) stalled_peers.push_back(&peer);
+    if (needs_buffers && peer.awaited_count > 0 &&
+        now - peer.progress_time >= GetStallTimeout(peer)) {
+      stalled_peers.push_back(&peer);
+    }
     for (const auto& [stream_id, flow] : peer.flows) {
       if (now >= flow->deadline()) {
         expired_flows.push_back(flow);
@@ -306,6 +311,7 @@ void FlowScheduler::ScanFlows() {
              MakeError(ETIMEDOUT, "flow exceeded timeout_ms={}", flow->parameters_.timeout / 1ms));
   }
   for (FlowPeer* peer : stalled_peers) {
+    peer->min_stall_timeout = 2 * GetStallTimeout(*peer);
     on_stall_(*peer);
     stall_suspicion_end_ = now + kStallSuspicionTime;
   }

@@ -76,7 +76,7 @@ class FlowScheduler {
   void RecordCompletion(std::uint64_t size);
   double GetServiceRate() const;
   Duration GetQueueDelay() const;
-  Duration GetStallTimeout() const;
+  Duration GetStallTimeout(const FlowPeer& peer) const;
   void SendQueuedNotice(Flow& flow);
   void StartScanTimer();
   void ScanFlows();

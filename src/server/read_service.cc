@@ -46,22 +46,7 @@ Result<std::uint64_t> ReadService::CheckRequest(const Session& session,
   const ServerContext& context = resources_.context;
   SF_RETURN_IF_ERROR(context.CheckAccess(session, request.file, /*is_write=*/false));
   if (request.extents.empty()) return MakeError(EINVAL, "extent_count=0 in a read request");
-  const std::uint64_t max_size = kMaxFlowChunkCount * context.chunk_size;
-  std::uint64_t size = 0;
-  std::uint64_t previous_end = 0;
-  for (const Extent& extent : request.extents) {
-    if (extent.size > max_size - size) {
-      return MakeError(EINVAL, "the extents of a read request exceed max_size={}", max_size);
-    }
-    if (extent.size == 0 || extent.offset < previous_end ||
-        extent.offset > kMaxFileSize - extent.size) {
-      return MakeError(EINVAL, "extent with offset={} and size={} is invalid after end={}",
-                       extent.offset, extent.size, previous_end);
-    }
-    size += extent.size;
-    previous_end = extent.end();
-  }
-  return size;
+  return ValidateExtents(request.extents, kMaxFlowChunkCount * context.chunk_size);
 }
 
 void ReadService::AddCredits(Session& session, const Frame& frame) {

@@ -184,6 +184,21 @@ TEST_F(OverloadTest, CreditTimeoutAdaptsToSlowLink) {
   EXPECT_EQ(GetStatus().revoked_credit_count, revoked_count);
 }
 
+TEST_F(OverloadTest, SlowClientAmongFastOnesIsNotStarved) {
+  StartCappedCluster();
+  RawClient slow_client(simulator_, "slow", credentials_);
+  // One chunk takes 2 s, four times the timeout that the other clients' delays give.
+  simulator_.fabric().SetBandwidth("slow", kTestChunkSize / 2);
+  WriteRequest request = MakeWriteRequest(file_, kTestChunkSize);
+  request.age_us = 60'000'000;
+  for (int index = 0; index < 1000; ++index) StartWriter();
+  int attempt_count = 1;
+  while (!Run(slow_client.Write(request, 0, data_.substr(0, kTestChunkSize))).ok()) ++attempt_count;
+  EXPECT_GT(attempt_count, 1);
+  EXPECT_LE(attempt_count, 5);
+  EXPECT_LT(finish_order_.size(), writer_count_);
+}
+
 TEST_F(OverloadTest, ReadersThatStopReadingAreClosedAndOthersProceed) {
   simulator_.fabric().options().socket_buffer_size = kTestChunkSize;
   options_.flows.read_pool_size = 1024 * kTestChunkSize;
