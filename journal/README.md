@@ -8,6 +8,7 @@ Current figures are in [docs/performance.md](../docs/performance.md) and [docs/s
 - [The flow protocol](flow-protocol.md)
 - [Size marks, truncates and what a server may forget](size-marks-and-truncate.md)
 - [Admission and scheduling](admission-and-scheduling.md)
+- [Timeouts that fire under honest load](timeouts-under-load.md)
 - [The handshake against inline data for small writes](inline-writes.md)
 - [The server's roofline, and network threads](server-roofline.md)
 - [Ring depth and chunk size](server-tuning.md)

@@ -16,6 +16,13 @@ using std::chrono_literals::operator""ms;
 using std::chrono_literals::operator""s;
 using std::chrono_literals::operator""min;
 
+inline double ToSeconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+inline std::uint64_t ToMicroseconds(Duration duration) {
+  return static_cast<std::uint64_t>(duration / 1us);
+}
+
 class Clock {
  public:
   virtual ~Clock() = default;

@@ -29,8 +29,4 @@ std::string FormatExactDuration(Duration duration);
 // Returns a rounded duration for display, such as "12.3 ms".
 std::string FormatDuration(Duration duration);
 
-inline double ToSeconds(Duration duration) {
-  return std::chrono::duration<double>(duration).count();
-}
-
 }  // namespace stripeflow

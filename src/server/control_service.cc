@@ -52,6 +52,10 @@ Task<Result<TruncateGrant>> ControlService::GrantTruncateVersion(TruncateVersion
 
 Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request) {
   SF_CO_RETURN_IF_ERROR(context_.CheckMark(request.mark));
+  if (request.dependencies.size() > kMaxServerSetSize) {
+    co_return MakeError(EINVAL, "dependency_count={} exceeds {}", request.dependencies.size(),
+                        kMaxServerSetSize);
+  }
   for (const Dependency& dependency : request.dependencies) {
     SF_CO_RETURN_IF_ERROR(context_.redundancy.CheckFence(dependency));
   }

@@ -35,11 +35,4 @@ class RateMeter {
   double total_busy_seconds_ = 0;
 };
 
-inline double ToSeconds(Duration duration) {
-  return std::chrono::duration<double>(duration).count();
-}
-inline std::uint64_t ToMicroseconds(Duration duration) {
-  return static_cast<std::uint64_t>(duration / 1us);
-}
-
 }  // namespace stripeflow

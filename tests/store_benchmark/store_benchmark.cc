@@ -39,8 +39,6 @@ T GetOrExit(Result<T> result) {
   std::exit(1);
 }
 
-double ToSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
 rusage GetUsage() {
   rusage usage = {};
   getrusage(RUSAGE_SELF, &usage);
