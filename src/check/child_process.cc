@@ -5,6 +5,8 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <fstream>
+
 namespace stripeflow::check {
 
 Result<pid_t> SpawnProcess(const std::vector<std::string>& arguments,
@@ -39,6 +41,13 @@ int WaitForProcess(pid_t pid) {
   int status = 0;
   TEMP_FAILURE_RETRY(::waitpid(pid, &status, 0));
   return status;
+}
+
+std::uint64_t GetResidentSize(pid_t pid) {
+  std::uint64_t total_page_count = 0;
+  std::uint64_t resident_page_count = 0;
+  std::ifstream(fmt::format("/proc/{}/statm", pid)) >> total_page_count >> resident_page_count;
+  return resident_page_count * ::sysconf(_SC_PAGESIZE);
 }
 
 Status RunProgram(const std::vector<std::string>& arguments) {

@@ -21,6 +21,9 @@ Result<pid_t> SpawnProcess(const std::vector<std::string>& arguments,
 // Returns the wait status.
 int WaitForProcess(pid_t pid);
 
+// In bytes; 0 if the process has exited.
+std::uint64_t GetResidentSize(pid_t pid);
+
 // Returns an error unless the program exits with status 0.
 Status RunProgram(const std::vector<std::string>& arguments);
 

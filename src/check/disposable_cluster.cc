@@ -4,7 +4,6 @@
 #include <sys/wait.h>
 
 #include <csignal>
-#include <fstream>
 
 #include "check/child_process.h"
 #include "cluster/cluster_monitor.h"
@@ -29,13 +28,6 @@ void ApplyDefaults(LocalLayout& layout) {
   layout.settings.meta.insert({"lease_duration", "5s"});
   layout.settings.server.insert(
       {{"capacity", "1GiB"}, {"pool_size", "8MiB"}, {"cache_size", "16MiB"}});
-}
-
-std::uint64_t GetResidentSize(pid_t pid) {
-  std::uint64_t total_page_count = 0;
-  std::uint64_t resident_page_count = 0;
-  std::ifstream(fmt::format("/proc/{}/statm", pid)) >> total_page_count >> resident_page_count;
-  return resident_page_count * ::sysconf(_SC_PAGESIZE);
 }
 
 Status CheckHealth(const ClusterSnapshot& snapshot, std::size_t server_count) {

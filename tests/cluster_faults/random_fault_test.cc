@@ -54,6 +54,9 @@ class RandomFaultMountTest : public ::testing::Test {
 TEST_F(RandomFaultMountTest, TwoMounts) { ExpectCheckPasses({}, {"--seed=5", "--mount-count=2"}); }
 
 TEST_F(RandomFaultMountTest, TwoMountsWithThePreloadLibrary) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "ThreadSanitizer does not support the preload library's descriptor tables";
+#endif
   ExpectCheckPasses({"run", "--", STRIPEFLOW_EXECUTABLE}, {"--seed=6", "--mount-count=2"});
 }
 
