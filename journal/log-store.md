@@ -56,6 +56,9 @@ The figures above 100 come from the cap's initial burst. The price of the log is
 
 - The layout of a batch depended on whether `malloc` happened to return an aligned address, so
   simulations did not replay. It now depends only on sizes.
+- The cleaner moves damaged data with its original checksum. After a crash within 100 ms, recovery took
+  that batch for a torn one, and discarded the acknowledged records in and behind it. It now checks
+  the source of a move that does not match.
 - A segment with a damaged header cannot be cleaned, but its free space still counted as usable.
 - Client connections could take every file descriptor, and the index's next flush would then stop the
   server. Connections now leave a reserve.

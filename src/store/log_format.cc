@@ -119,6 +119,7 @@ bool IsWellFormed(const LogEntry& entry) {
   }
   const std::optional<DataDescription> data = DescribeData(entry.record);
   if (!data) return entry.data_size == 0 && !entry.source;
+  if (entry.source && entry.source->size != entry.data_size) return false;
   return entry.data_size != 0 && entry.data_size == data->size &&
          (!entry.is_aligned || data->size % kBlockSize == 0);
 }

@@ -117,9 +117,17 @@ class Recovery {
     SF_CO_ASSIGN_OR_RETURN(
         const SharedBytes bytes,
         co_await reader.ReadBytes(start.segment, start.offset, start.offset + batch.size));
-    for (const DataAddress& address : batch.addresses) {
+    for (std::size_t index = 0; index < batch.addresses.size(); ++index) {
+      const DataAddress& address = batch.addresses[index];
       const ByteView data = bytes.view.subspan(address.offset - start.offset, address.size);
-      if (!data.empty() && ComputeCrc32c(data) != address.crc) co_return false;
+      if (data.empty() || ComputeCrc32c(data) == address.crc) continue;
+      const std::optional<DataAddress>& source = batch.header.entries[index].source;
+      if (!source) co_return false;
+      // The cleaner also moves damaged data, so only an intact source shows that the copy is torn.
+      SF_CO_ASSIGN_OR_RETURN(const SharedBytes original,
+                             co_await reader.ReadBytes(source->segment, source->offset,
+                                                       source->offset + source->size));
+      if (ComputeCrc32c(original.view) == address.crc) co_return false;
     }
     co_return true;
   }

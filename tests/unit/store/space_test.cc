@@ -91,5 +91,21 @@ TEST_F(SpaceTest, CleaningKeepsDamageDetectableAndSkipsAnUnreadableSegment) {
   EXPECT_OK(VerifyAll(survivors));
 }
 
+TEST_F(SpaceTest, ACommittedBatchThatMovesDamagedDataIsNotTakenForATornWrite) {
+  for (const PutFragment& survivor : FillDisk()) {
+    const DataAddress address = GetAddress(survivor);
+    FlipBit(address.segment, address.offset);
+  }
+  ASSERT_OK(Restart());
+  const simulator::IndexContents checkpoint = drive.contents().index;
+  const LogPosition deletion_position = Append(MakeDeletion(1))->position;
+  ASSERT_TRUE(simulator.RunUntil([&] { return store->GetPosition() > deletion_position; }));
+  ASSERT_GT(store->GetStatistics().cleaned_bytes, 0);
+  const LogPosition position = store->GetPosition();
+  LosePowerAndIndexUpdates(checkpoint);
+  ASSERT_OK(Restart());
+  EXPECT_GE(store->GetPosition(), position);
+}
+
 }  // namespace
 }  // namespace stripeflow::store_test
