@@ -76,6 +76,21 @@ Task<> FaultInjector::WatchRepairs() {
   }
 }
 
+// The next loss shows at once whatever a repair has left unprotected.
+Task<> FaultInjector::LoseDisksInTurn() {
+  while (!is_stopped_) {
+    co_await SleepFor(loop_, random_.GenerateSkewed(10ms, 1s));
+    if (random_.Draw(0.5)) {
+      co_await RollBackDiskBy(1s);
+    } else if (random_.Draw(0.9)) {
+      co_await WipeDisk();
+    } else {
+      co_await ReplaceServer();
+    }
+    while (!is_stopped_ && repairing_server_ != kNoServer) co_await SleepFor(loop_, 10ms);
+  }
+}
+
 Task<> FaultInjector::WipeDisk() {
   ServerNode& server = ChooseServer();
   const Reservation reservation = Reserve(server);
@@ -101,12 +116,12 @@ Task<bool> FaultInjector::WaitUntilPositionIsPublished(ServerNode& server) {
   co_return server.GetStatus().state == ServerState::kHealthy;
 }
 
-Task<> FaultInjector::RollBackDisk() {
+Task<> FaultInjector::RollBackDiskBy(Duration max_age) {
   ServerNode& server = ChooseServer();
   co_await WaitForDiskWrite(server);
   spdlog::info("{}: snapshot", server.host());
   DriveContents snapshot = server.drive().contents();
-  co_await SleepFor(loop_, random_.GenerateSkewed(5ms, plan_.duration));
+  co_await SleepFor(loop_, random_.GenerateSkewed(5ms, max_age));
   const Reservation reservation = Reserve(server);
   if (!reservation || cluster_.servers()[server.id()].get() != &server) co_return;
   if (plan_.damage == Damage::kBeyondRedundancy && !IsAheadOf(server, snapshot)) co_return;

@@ -15,6 +15,7 @@ FaultInjector::FaultInjector(Cluster& cluster, const RunPlan& plan, Workload& wo
   ChooseFaultKinds();
   scope_.Spawn(InjectFaults());
   if (plan.has_straggler) faults_.Spawn(KeepOneDiskSlow());
+  if (plan.loses_disks_in_turn) faults_.Spawn(LoseDisksInTurn());
   if (plan.damage == Damage::kDiskLoss) scope_.Spawn(WatchRepairs());
   scope_.Spawn(SuperviseServers());
 }
@@ -43,7 +44,10 @@ void FaultInjector::ChooseFaultKinds() {
   if (plan_.stalls_clients) {
     kinds_.insert(kinds_.end(), 8, {"pause_all_clients", &FaultInjector::PauseAllClients});
   }
-  if (plan_.damage == Damage::kBitFlips) {
+  if (plan_.loses_disks_in_turn) {
+    kinds_.insert(kinds_.end(), 2, {"crash_during_repair", &FaultInjector::CrashDuringRepair});
+    kinds_.push_back({"roll_back_disk", &FaultInjector::RollBackDisk});
+  } else if (plan_.damage == Damage::kBitFlips) {
     kinds_.insert(kinds_.end(), 3, {"flip_bits", &FaultInjector::FlipBits});
   } else if (plan_.damage != Damage::kNone) {
     kinds_.push_back({"wipe_disk", &FaultInjector::WipeDisk});

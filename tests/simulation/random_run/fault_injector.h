@@ -44,7 +44,9 @@ class FaultInjector {
   Task<> WaitForDiskWrite(ServerNode& server);
 
   // process_faults.cc
-  Task<> CrashServer();
+  Task<> CrashServer() { return CrashAndRestart(ChooseServer()); }
+  Task<> CrashDuringRepair();
+  Task<> CrashAndRestart(ServerNode& server);
   Task<> StopServer();
   Task<> CutAllPower();
   Task<> CrashMeta();
@@ -65,8 +67,10 @@ class FaultInjector {
   Task<> FailDisk();
   Task<> FailReads();
   Task<> InjectIoErrors(double simulator::DriveOptions::*probability);
+  Task<> LoseDisksInTurn();
   Task<> WipeDisk();
-  Task<> RollBackDisk();
+  Task<> RollBackDisk() { return RollBackDiskBy(plan_.duration); }
+  Task<> RollBackDiskBy(Duration max_age);
   Task<> ReplaceServer();
   Task<> FlipBits();
   Task<> StartScrub();

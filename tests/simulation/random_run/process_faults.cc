@@ -1,5 +1,7 @@
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "simulation/random_run/fault_injector.h"
 
 namespace stripeflow::simulation {
@@ -15,8 +17,25 @@ void Crash(Node& node, simulator::Random& random) {
 
 }  // namespace
 
-Task<> FaultInjector::CrashServer() {
-  ServerNode& server = ChooseServer();
+// Crashes the server that is repairing its disk, or one that it may rely on.
+Task<> FaultInjector::CrashDuringRepair() {
+  const auto is_repairing = [](const auto& server) {
+    const ServerState state = server->GetStatus().state;
+    return state == ServerState::kCatchingUp || state == ServerState::kRebuilding;
+  };
+  const auto& servers = cluster_.servers();
+  const TimePoint deadline = loop_.Now() + plan_.mean_fault_gap;
+  while (loop_.Now() < deadline) {
+    const auto repairing = std::ranges::find_if(servers, is_repairing);
+    if (repairing != servers.end()) {
+      ServerNode& server = random_.Draw(0.5) ? **repairing : ChooseServer();
+      co_return co_await CrashAndRestart(server);
+    }
+    co_await SleepFor(loop_, 10ms);
+  }
+}
+
+Task<> FaultInjector::CrashAndRestart(ServerNode& server) {
   const Reservation reservation = Reserve(server);
   if (!reservation) co_return;
   // Later crashes fall into the recovery, the registration or the catch-up.

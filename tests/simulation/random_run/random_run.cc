@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "simulation/cluster/protection_audit.h"
 #include "simulation/cluster/space_usage.h"
 #include "simulation/random_run/fault_injector.h"
 
@@ -15,8 +16,10 @@ constexpr Duration kCallTimeout = 2min;
 
 class RandomRun {
  public:
-  explicit RandomRun(std::uint64_t seed)
-      : plan_(GenerateRunPlan(seed)), cluster_(seed, plan_.cluster), workload_(cluster_, plan_) {
+  RandomRun(std::uint64_t seed, Focus focus)
+      : plan_(GenerateRunPlan(seed, focus)),
+        cluster_(seed, plan_.cluster),
+        workload_(cluster_, plan_) {
     allowances_.is_disk_full = plan_.has_small_disks;
   }
 
@@ -121,12 +124,25 @@ class RandomRun {
       if (status.code() == ENOSPC && allowances_.is_disk_full) return;
       history_.Expect(status, "scrub");
     }
+    if (!allowances_.has_lost_data) ExpectProtection();
     ServerNode& server = *cluster_.simulator.random().Choose(cluster_.servers());
     server.ReplaceDrive({});
     server.Start();
     VerifyFiles();
     WaitForServers();
     VerifyFiles();
+  }
+
+  // A pass that runs between the listings of two servers can make protected data look unprotected.
+  // A real gap is still there in the next audit.
+  void ExpectProtection() {
+    Status previous_status = AuditProtection(cluster_);
+    while (!previous_status.ok()) {
+      cluster_.RunFor(1s);
+      Status status = AuditProtection(cluster_);
+      if (status.message() == previous_status.message()) return history_.Expect(status, "audit");
+      previous_status = std::move(status);
+    }
   }
 
   void CheckDeletionFreesEverything() {
@@ -202,6 +218,6 @@ class RandomRun {
 
 }  // namespace
 
-RunResult RunSeed(std::uint64_t seed) { return RandomRun(seed).Run(); }
+RunResult RunSeed(std::uint64_t seed, Focus focus) { return RandomRun(seed, focus).Run(); }
 
 }  // namespace stripeflow::simulation

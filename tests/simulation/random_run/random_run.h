@@ -5,6 +5,7 @@
 #include <string>
 
 #include "simulation/cluster/coverage.h"
+#include "simulation/random_run/run_plan.h"
 
 namespace stripeflow::simulation {
 
@@ -19,6 +20,6 @@ struct RunResult {
 // the data survives one more lost disk, and that space is reclaimed.
 //
 // It logs the calls and faults to spdlog's default logger, with their virtual times.
-RunResult RunSeed(std::uint64_t seed);
+RunResult RunSeed(std::uint64_t seed, Focus focus = Focus::kAny);
 
 }  // namespace stripeflow::simulation

@@ -56,10 +56,7 @@ Damage GenerateDamage(Random& random, Redundancy redundancy) {
   return redundancy == Redundancy::kParity && random.Draw(0.55) ? Damage::kDiskLoss : Damage::kNone;
 }
 
-}  // namespace
-
-RunPlan GenerateRunPlan(std::uint64_t seed) {
-  Random random(~seed);  // The run itself uses `seed`.
+RunPlan GenerateGeneralPlan(Random& random) {
   RunPlan plan;
   ClusterConfig& config = plan.cluster;
   config.redundancy = random.Draw(0.7) ? Redundancy::kParity : Redundancy::kNone;
@@ -98,12 +95,45 @@ RunPlan GenerateRunPlan(std::uint64_t seed) {
   return plan;
 }
 
+// Short leases and faults fit many repairs into a run, and calls overlap each of them.
+void FocusOnRepair(Random& random, RunPlan& plan) {
+  ClusterConfig& config = plan.cluster;
+  config.redundancy = Redundancy::kParity;
+  config.server_count = random.Choose({2, 3, 3, 4, 4, 5, 6});
+  config.lease_duration = 2s;
+  config.version_lifetime = 10s;
+  config.drive.max_latency = std::min<Duration>(config.drive.max_latency, 5ms);
+  config.fabric.max_delay = std::min<Duration>(config.fabric.max_delay, 2ms);
+  plan.damage = random.Draw(0.9) ? Damage::kDiskLoss : Damage::kBeyondRedundancy;
+  plan.loses_disks_in_turn = true;
+  plan.duration = random.Choose<Duration>({10s, 20s, 40s});
+  plan.call_count = random.Choose({200, 600});
+  plan.truncate_probability = random.Choose({0.0, 0.05, 0.2});
+  plan.short_timeout_probability = random.Choose({0.05, 0.3});
+  plan.namespace_probability = random.Choose({0.02, 0.08});
+  plan.fault_kind_probability = random.Choose({0.05, 0.2});
+  plan.mean_fault_gap = random.Choose<Duration>({500ms, 2s, 5s});
+  plan.max_fault_duration = random.Choose<Duration>({20ms, 200ms, 1s});
+}
+
+}  // namespace
+
+RunPlan GenerateRunPlan(std::uint64_t seed, Focus focus) {
+  Random random(~seed);  // The run itself uses `seed`.
+  RunPlan plan = GenerateGeneralPlan(random);
+  const bool draws_repair = random.Draw(0.25);
+  if (focus == Focus::kRepair || (focus == Focus::kAny && draws_repair))
+    FocusOnRepair(random, plan);
+  return plan;
+}
+
 std::string DescribeRunPlan(const RunPlan& plan) {
   constexpr std::array kDamageNames = {"none", "disk-loss", "bit-flips", "beyond-redundancy"};
-  return fmt::format("servers={} parity={} damage={} small_disks={} chunk_size={} call_count={}",
-                     plan.cluster.server_count, plan.cluster.redundancy == Redundancy::kParity,
-                     kDamageNames[static_cast<std::size_t>(plan.damage)], plan.has_small_disks,
-                     plan.cluster.chunk_size, plan.call_count);
+  return fmt::format(
+      "servers={} parity={} damage={} in_turn={} small_disks={} chunk_size={} call_count={}",
+      plan.cluster.server_count, plan.cluster.redundancy == Redundancy::kParity,
+      kDamageNames[static_cast<std::size_t>(plan.damage)], plan.loses_disks_in_turn,
+      plan.has_small_disks, plan.cluster.chunk_size, plan.call_count);
 }
 
 }  // namespace stripeflow::simulation

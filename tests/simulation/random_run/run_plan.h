@@ -15,6 +15,13 @@ enum class Damage : std::uint8_t {
   kBeyondRedundancy,  // Any disks are lost at any time, and one has flipped bits.
 };
 
+// Selects the distribution of plans.
+enum class Focus : std::uint8_t {
+  kAny,      // The seed selects one of the others.
+  kGeneral,  // All faults are about equally likely.
+  kRepair,   // Parity, and one lost disk after another, with few other faults at a high rate.
+};
+
 // The parameters of one random run. Each run gets its own, since runs with few kinds of calls and
 // faults reach states that a uniform mix does not.
 struct RunPlan {
@@ -28,6 +35,7 @@ struct RunPlan {
   std::uint32_t call_count = 0;  // An estimate for all actors together.
   double truncate_probability = 0;
   double short_timeout_probability = 0;
+  double namespace_probability = 0.08;
   bool moves_files = false;
   bool has_small_disks = false;
 
@@ -37,9 +45,11 @@ struct RunPlan {
   Duration mean_fault_gap{};
   Duration max_fault_duration{};  // A few faults last far longer.
   Damage damage = Damage::kNone;
+  // A disk is lost soon after each repair, and crashes interrupt the repairs.
+  bool loses_disks_in_turn = false;
 };
 
-RunPlan GenerateRunPlan(std::uint64_t seed);
+RunPlan GenerateRunPlan(std::uint64_t seed, Focus focus);
 std::string DescribeRunPlan(const RunPlan& plan);
 
 }  // namespace stripeflow::simulation

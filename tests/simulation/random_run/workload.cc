@@ -38,7 +38,7 @@ Task<> Workload::RunActor(CheckedClient& client) {
     co_await SleepUntil(client.loop(), GenerateNextCallTime());
     if (is_stopped_) co_return;
     TrackedFile* file = ChooseFile();
-    if (file == nullptr || random_.Draw(0.08)) {
+    if (file == nullptr || random_.Draw(plan_.namespace_probability)) {
       co_await RunNamespaceCall(client);
     } else {
       co_await RunDataCall(client, *file);

@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <map>
 
 #include "simulation/random_run/run_plan.h"
 #include "simulation/runner/seed_pool.h"
@@ -17,6 +18,7 @@ unsigned GetCpuCount() {
 
 struct Options {
   std::optional<std::uint64_t> replayed_seed;
+  Focus focus = Focus::kAny;
   bool lists_records = false;
   std::uint64_t first_seed = 1;
   std::uint64_t seed_count = 100;
@@ -28,7 +30,7 @@ struct Options {
 
 int ReplaySeed(const Options& options) {
   spdlog::set_level(options.lists_records ? spdlog::level::trace : spdlog::level::debug);
-  const RunResult result = RunSeed(*options.replayed_seed);
+  const RunResult result = RunSeed(*options.replayed_seed, options.focus);
   fmt::print("seed {}: {}; trace_hash={:016x}\n", *options.replayed_seed,
              result.violation.value_or("passed"), result.trace_hash);
   return result.violation ? EXIT_FAILURE : EXIT_SUCCESS;
@@ -51,13 +53,13 @@ int RunManySeeds(const Options& options) {
   Coverage coverage;
   std::uint64_t finished_count = 0;
   std::uint64_t failure_count = 0;
-  RunSeeds(options.first_seed, seed_count, options.job_count,
+  RunSeeds(options.first_seed, seed_count, options.focus, options.job_count,
            [&](std::uint64_t seed, const RunResult& result) {
              ++finished_count;
              for (const auto& [name, count] : result.coverage.counts()) coverage.Add(name, count);
              if (!result.violation) return true;
-             fmt::print("seed {} ({}): {}\n", seed, DescribeRunPlan(GenerateRunPlan(seed)),
-                        *result.violation);
+             fmt::print("seed {} ({}): {}\n", seed,
+                        DescribeRunPlan(GenerateRunPlan(seed, options.focus)), *result.violation);
              return ++failure_count < options.max_failure_count;
            });
   const bool is_covered = !options.checks_coverage || CheckCoverage(coverage);
@@ -69,6 +71,7 @@ int RunManySeeds(const Options& options) {
 }  // namespace stripeflow::simulation
 
 int main(int argument_count, char** arguments) {
+  using stripeflow::simulation::Focus;
   stripeflow::simulation::Options options;
   CLI::App app("Runs simulated clusters under random calls and faults, one for each seed.");
   app.option_defaults()->always_capture_default();
@@ -76,6 +79,10 @@ int main(int argument_count, char** arguments) {
                                        "Run one seed and log its calls and faults");
   app.add_flag("--list-records", options.lists_records, "Also log the records of the stores")
       ->needs(replay);
+  const std::map<std::string, Focus> focus_names = {
+      {"any", Focus::kAny}, {"general", Focus::kGeneral}, {"repair", Focus::kRepair}};
+  app.add_option("--focus", options.focus, "The kind of plan. A replay needs the same value")
+      ->transform(CLI::CheckedTransformer(focus_names));
   app.add_option("--first-seed", options.first_seed, "The first seed to run");
   app.add_option("--seeds", options.seed_count, "The number of seeds");
   app.add_option("--seeds-per-job", options.seed_count_per_job, "Run at least this many per job");

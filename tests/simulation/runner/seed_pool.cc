@@ -30,11 +30,11 @@ struct Child {
   FileDescriptor result_file;
 };
 
-[[noreturn]] void RunChild(const Child& child) {
+[[noreturn]] void RunChild(const Child& child, Focus focus) {
   const rlimit cpu_limit = {kMaxCpuSeconds, kMaxCpuSeconds + 1};
   setrlimit(RLIMIT_CPU, &cpu_limit);
   {
-    const RunResult result = RunSeed(child.seed);
+    const RunResult result = RunSeed(child.seed, focus);
     EncodedResult encoded = {result.violation, result.trace_hash};
     for (const auto& [name, count] : result.coverage.counts()) {
       encoded.counter_names.push_back(name);
@@ -63,7 +63,7 @@ RunResult CollectResult(const Child& child, int wait_status) {
 
 }  // namespace
 
-void RunSeeds(std::uint64_t first_seed, std::uint64_t seed_count, unsigned job_count,
+void RunSeeds(std::uint64_t first_seed, std::uint64_t seed_count, Focus focus, unsigned job_count,
               const Function<bool(std::uint64_t, const RunResult&)>& on_result) {
   std::map<pid_t, Child> children;
   std::uint64_t started_count = 0;
@@ -73,7 +73,7 @@ void RunSeeds(std::uint64_t first_seed, std::uint64_t seed_count, unsigned job_c
       std::fflush(stdout);
       const pid_t pid = fork();
       SF_CHECK(pid >= 0);
-      if (pid == 0) RunChild(child);
+      if (pid == 0) RunChild(child, focus);
       children.emplace(pid, std::move(child));
       continue;
     }

@@ -1,0 +1,82 @@
+#include "simulation/cluster/protection_audit.h"
+
+#include <algorithm>
+#include <set>
+
+#include "redundancy/winner_sweep.h"
+#include "simulation/cluster/store_contents.h"
+
+namespace stripeflow::simulation {
+namespace {
+
+using KeySet = std::set<std::pair<FileId, FragmentKey>>;
+
+// The members of the groups whose members all have their data on some server.
+KeySet FindProtectedFragments(const std::vector<FileRecords>& all_records) {
+  KeySet stored_keys;
+  for (const FileRecords& records : all_records) {
+    for (const StoredFragment& stored : records.fragments) {
+      if (stored.entry.state != FragmentState::kStored) continue;
+      stored_keys.emplace(records.file, stored.entry.fragment.GetKey());
+    }
+  }
+  KeySet protected_keys;
+  for (const FileRecords& records : all_records) {
+    for (const StoredGroup& stored : records.groups) {
+      KeySet keys;
+      for (const GroupMember& member : stored.group.members) {
+        keys.emplace(records.file, member.fragment.GetKey());
+      }
+      if (std::ranges::includes(stored_keys, keys)) protected_keys.merge(keys);
+    }
+  }
+  return protected_keys;
+}
+
+Version GetVersion(const WinnerSweep::Candidate* winner) {
+  return winner != nullptr ? winner->entry->fragment.version : 0;
+}
+
+// Compares the versions that a read finds now with those that it would find after a rebuild.
+Status AuditHome(const FileRecords& records, const TrackedFile& file,
+                 const KeySet& protected_keys) {
+  RangeSnapshot current{records.state};
+  RangeSnapshot rebuilt{records.state};
+  for (const StoredFragment& stored : records.fragments) {
+    const FragmentKey key = stored.entry.fragment.GetKey();
+    if (key.home != records.server) continue;
+    current.fragments.push_back(stored);
+    if (protected_keys.contains({records.file, key})) rebuilt.fragments.push_back(stored);
+  }
+  const Layout& layout = file.handle.layout;
+  const std::uint32_t stripe_index =
+      std::ranges::find(layout.servers, records.server) - layout.servers.begin();
+  WinnerSweep current_sweep(current, records.server);
+  WinnerSweep rebuilt_sweep(rebuilt, records.server);
+  for (std::uint64_t offset = 0, end = 0; offset < kMaxFileSize; offset = end) {
+    end = kMaxFileSize;
+    const Version version = GetVersion(current_sweep.FindWinner(offset, end));
+    if (version == GetVersion(rebuilt_sweep.FindWinner(offset, end))) continue;
+    end = std::min(end, RoundUp(offset + 1, layout.stripe_size));
+    const Extent range = {layout.ToFileOffset(stripe_index, offset), end - offset};
+    if (file.oracle.HasUnacknowledgedWrite({range}, kNever)) continue;
+    return MakeError(EIO, "file={} [{},{}) has no parity: home={} local_offset={} version={:x}",
+                     records.file, range.offset, range.end(), records.server, offset, version);
+  }
+  return {};
+}
+
+}  // namespace
+
+Status AuditProtection(Cluster& cluster) {
+  const std::vector<FileRecords> all_records = ListAllRecords(cluster);
+  const KeySet protected_keys = FindProtectedFragments(all_records);
+  for (const FileRecords& records : all_records) {
+    const auto file = cluster.history.files().find(records.file);
+    if (file == cluster.history.files().end() || file->second.MayBeDeleted()) continue;
+    SF_RETURN_IF_ERROR(AuditHome(records, file->second, protected_keys));
+  }
+  return {};
+}
+
+}  // namespace stripeflow::simulation

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "simulation/cluster/cluster.h"
+
+namespace stripeflow::simulation {
+
+// Checks the indexes for what one more lost disk, whichever it is, would take (I13): every visible
+// byte of an acknowledged write must be in a group whose members all exist. The cluster must be
+// healthy and idle, with parity.
+Status AuditProtection(Cluster& cluster);
+
+}  // namespace stripeflow::simulation
