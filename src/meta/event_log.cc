@@ -34,6 +34,25 @@ void EventLog::Append(Operation& operation, const EventRecord& event) {
   operation.Write(kLastEventKey, Marker());
 }
 
+Task<Result<Revision>> EventLog::AppendBarrier() {
+  const Transaction marker{.puts = {{kLastEventKey, EncodeValue(Marker())}}};
+  SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await unbatched_store_.Execute(marker));
+  co_return result.revision;
+}
+
+Task<Result<Revision>> EventLog::ReadAppliedRevision() {
+  SF_CO_ASSIGN_OR_RETURN(const auto last,
+                         co_await ReadValue<Marker>(runner_.store(), kLastEventKey));
+  const KeyRange lease_range = kServerLeases.GetRange();
+  SF_CO_ASSIGN_OR_RETURN(const auto leases, co_await ReadRange(runner_.store(), lease_range));
+  Revision applied_revision = last.revision;
+  for (const KeyValue& entry : leases.entries) {
+    SF_CO_ASSIGN_OR_RETURN(const ServerProgress progress, DecodeValue<ServerProgress>(entry));
+    applied_revision = std::min(applied_revision, progress.event_revision);
+  }
+  co_return applied_revision;
+}
+
 Task<Result<FileEventPage>> EventLog::Read(ServerId server, Revision after_revision) {
   if (after_revision < 0)
     co_return MakeError(EINVAL, "after_revision={} is negative", after_revision);
@@ -71,9 +90,8 @@ Task<Status> EventLog::AdvanceRevision(Revision target_revision) {
     SF_CO_RETURN_IF_ERROR(results.back());
     revision = results.back()->revision;
   }
-  const Transaction marker{.puts = {{kLastEventKey, EncodeValue(Marker())}}};
-  const Result<TransactionResult> result = co_await unbatched_store_.Execute(marker);
-  co_return result.status();
+  const Result<Revision> barrier = co_await AppendBarrier();
+  co_return barrier.status();
 }
 
 Task<Status> EventLog::ExtendTail(Revision last_revision) {
@@ -158,15 +176,7 @@ Task<Result<EmptyReply>> EventLog::Trim(Operation& operation) {
   if (first.entries.empty()) co_return EmptyReply();
   // The registration of a stale disk lowers its server's `event_revision`.
   SF_CO_RETURN_IF_ERROR(co_await operation.Read<Marker>(kMembershipKey));
-  SF_CO_ASSIGN_OR_RETURN(const auto last,
-                         co_await ReadValue<Marker>(operation.store(), kLastEventKey));
-  const KeyRange lease_range = kServerLeases.GetRange();
-  SF_CO_ASSIGN_OR_RETURN(const auto leases, co_await ReadRange(operation.store(), lease_range));
-  Revision applied_revision = last.revision;
-  for (const KeyValue& entry : leases.entries) {
-    SF_CO_ASSIGN_OR_RETURN(const ServerProgress progress, DecodeValue<ServerProgress>(entry));
-    applied_revision = std::min(applied_revision, progress.event_revision);
-  }
+  SF_CO_ASSIGN_OR_RETURN(const Revision applied_revision, co_await ReadAppliedRevision());
   const std::string end_key = kEvents.GetKey(applied_revision + 1);
   if (first.entries[0].key < end_key) {
     operation.transaction().deletions.push_back({first.entries[0].key, end_key});

@@ -19,6 +19,10 @@ class EventLog {
       : runner_(runner), unbatched_store_(unbatched_store), load_mutex_(runner.loop(), 1) {}
 
   void Append(Operation& operation, const EventRecord& event);
+  // Extends the log to a new revision, without an event, and returns it.
+  Task<Result<Revision>> AppendBarrier();
+  // The revision up to which every server has reported the log as applied.
+  Task<Result<Revision>> ReadAppliedRevision();
   // A server is ahead of the log only after etcd was restored from a backup. The call then fails
   // until the store's revision has passed `after_revision`, so that the server skips no new event.
   Task<Result<FileEventPage>> Read(ServerId server, Revision after_revision);

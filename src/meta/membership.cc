@@ -127,6 +127,18 @@ Task<Status> Membership::HandleDisconnect(std::uint64_t connection_id) {
   co_return co_await MarkDown(entry.mapped(), /*is_expired=*/false);
 }
 
+Task<Result<ProgressBarrierReply>> Membership::CreateProgressBarrier() {
+  ProgressBarrierReply reply;
+  SF_CO_ASSIGN_OR_RETURN(reply.new_barrier, co_await events_.AppendBarrier());
+  SF_CO_ASSIGN_OR_RETURN(const Revision applied_revision, co_await events_.ReadAppliedRevision());
+  // Read last: a server that has restarted publishes positions beyond what its repair still needs.
+  SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views_.GetCurrentView());
+  if (std::ranges::none_of(view->servers, &ServerInfo::needs_repair)) {
+    reply.passed_barrier = applied_revision;
+  }
+  co_return reply;
+}
+
 Task<Status> Membership::CheckLeases() {
   SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views_.GetCurrentView());
   const KeyRange range = kServerLeases.GetRange();

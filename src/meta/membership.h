@@ -19,6 +19,7 @@ class Membership {
                                                HeartbeatRequest request);
   // A server whose last heartbeat used this connection has probably died, so it stops being live.
   Task<Status> HandleDisconnect(std::uint64_t connection_id);
+  Task<Result<ProgressBarrierReply>> CreateProgressBarrier();
   // Marks silent servers as not live, and later as expired.
   Task<Status> CheckLeases();
 

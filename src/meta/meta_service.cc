@@ -63,6 +63,8 @@ class RunningService final : public MetaService {
     RouteOperation<SetDrainingRequest>(SetDraining);
     RouteOperation<RemoveServerRequest>(RemoveServer);
     Route<RegisterRequest>(std::bind_front(&Membership::Register, &membership_));
+    Route<ProgressBarrierRequest>(
+        [this](ProgressBarrierRequest) { return membership_.CreateProgressBarrier(); });
     Route<GetFileEventsRequest>([this](GetFileEventsRequest request) {
       return events_.Read(request.server, request.after_revision);
     });

@@ -206,6 +206,22 @@ struct ShutDownRequest {
   SF_FIELDS(server, incarnation, progress)
 };
 
+struct ProgressBarrierReply {
+  Revision new_barrier = 0;
+  // For each barrier up to this one, every server has published a position that it took after the
+  // barrier's creation. 0 while any server has a PendingRepair.
+  Revision passed_barrier = 0;
+  SF_FIELDS(new_barrier, passed_barrier)
+};
+
+// Creates a barrier: a revision of the event log without an event, which the servers then report as
+// `ServerProgress::event_revision`.
+struct ProgressBarrierRequest {
+  static constexpr MessageType kType = 169;
+  using Reply = ProgressBarrierReply;
+  SF_FIELDS()
+};
+
 // ENXIO if there is no such server.
 struct SetDrainingRequest {
   static constexpr MessageType kType = 165;

@@ -4,6 +4,7 @@
 
 #include "redundancy/coordinator.h"
 #include "redundancy/fragment_window.h"
+#include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
 
 namespace stripeflow {
@@ -121,8 +122,11 @@ Task<> Rebuild::ProtectFile(AffectedFile file) {
       if (!IsInServerSet(*layout, context_.server_id())) co_return Status();
       file.coordinator = GetCoordinator(*layout, context_.server_id());
     }
-    co_return co_await ReconcileRange(context_, file.id, file.coordinator, min_pass_time_,
-                                      progress);
+    SF_CO_RETURN_IF_ERROR(
+        co_await ReconcileRange(context_, file.id, file.coordinator, min_pass_time_, progress));
+    // Makes the file recent, in case a holder loses the new parity in an undetected rollback.
+    const Record record = UpdateFile{file.id};
+    co_return co_await AppendRecord(context_, record);
   };
   co_await RetryUntilDone(context_, fmt::format("the protection of file={}", file.id), reconcile);
   if (progress.has_unreadable_data) unreadable_files_.push_back(file);

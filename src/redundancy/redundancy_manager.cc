@@ -6,6 +6,7 @@
 #include "redundancy/rebuild.h"
 #include "redundancy/scan_service.h"
 #include "redundancy/scrubber.h"
+#include "redundancy/stable_position.h"
 
 namespace stripeflow {
 
@@ -17,6 +18,7 @@ struct RedundancyManager::Components {
   FragmentRecovery recovery{context, revoker};
   FetchService fetch_service{context, recovery};
   ScanService scan_service{context};
+  StablePosition stable_position{context};
   CatchUp catch_up{context, marker};
   PassService pass_service{context, catch_up, recovery};
   DigestService digests{context, catch_up};

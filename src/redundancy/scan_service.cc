@@ -1,8 +1,5 @@
 #include "redundancy/scan_service.h"
 
-#include <deque>
-
-#include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
 
 namespace stripeflow {
@@ -13,9 +10,6 @@ constexpr std::size_t kMaxReplySize = 256 * kKiB;
 // Bounds the time of one call, which may find nothing to report among the members that it visits.
 constexpr std::size_t kMaxPageCountPerCall = 128;
 constexpr std::size_t kMinMemberPageSize = 32;
-// Added to the version lifetime: covers a lease and the delay until a position is published.
-constexpr int kStableSlackLeaseCount = 4;
-constexpr int kStableSampleCount = 8;
 
 // Builds one reply. Each Add method returns false once it has set `reply_.next`.
 class ScanPageBuilder {
@@ -146,7 +140,6 @@ class ScanPageBuilder {
 ScanService::ScanService(RedundancyContext& context)
     : context_(context), permits_(context.loop, kConcurrentScanCount) {
   context.HandleCalls(*this, &ScanService::HandleScan);
-  tasks_.Spawn(AdvanceStablePosition());
 }
 
 Task<Result<ScanReply>> ScanService::HandleScan(ScanRequest request) {
@@ -156,35 +149,6 @@ Task<Result<ScanReply>> ScanService::HandleScan(ScanRequest request) {
   const Semaphore::Permit permit = co_await permits_.Acquire();
   ScanPageBuilder builder(context_, request);
   co_return co_await builder.Build();
-}
-
-Task<> ScanService::AdvanceStablePosition() {
-  const Duration delay = context_.settings.GetVersionLifetime() +
-                         kStableSlackLeaseCount * context_.settings.GetLeaseDuration();
-  std::deque<LogPosition> samples;
-  LogPosition logged_position = 0;  // Includes the record that stored the variable.
-  while (true) {
-    samples.push_back(context_.store.GetPosition());
-    co_await SleepFor(context_.loop, delay / kStableSampleCount);
-    if (samples.size() < kStableSampleCount) continue;
-    const LogPosition sample = samples.front();
-    samples.pop_front();
-    if (sample <= context_.store.GetVariable(Variable::kStablePosition)) continue;
-    if (sample == logged_position) continue;
-    const bool are_current = co_await AreAllServersCurrent();
-    if (!are_current) continue;
-    const bool is_idle = context_.store.GetPosition() == sample;
-    const Record record = SetVariable{Variable::kStablePosition, sample + 1};
-    const Status status = co_await AppendRecord(context_, record);
-    if (status.ok() && is_idle) logged_position = context_.store.GetPosition();
-  }
-}
-
-Task<bool> ScanService::AreAllServersCurrent() {
-  const auto view = co_await context_.meta.GetView(0s, context_.loop.Now() + kMetaCallTimeout);
-  co_return view.ok() && std::ranges::all_of((*view)->servers, [](const ServerInfo& server) {
-    return server.is_live && !server.needs_repair;
-  });
 }
 
 }  // namespace stripeflow

@@ -5,22 +5,16 @@
 
 namespace stripeflow {
 
-// Answers the catch-up scans of peers, and maintains Variable::kStablePosition, which limits the
-// scan after an unclean shutdown to recently written files. A record of this server before that
-// position belongs to a write whose other records are all before their servers' published
-// positions.
+// Answers the catch-up scans of peers.
 class ScanService {
  public:
   explicit ScanService(RedundancyContext& context);
 
  private:
   Task<Result<ScanReply>> HandleScan(ScanRequest request);
-  Task<> AdvanceStablePosition();
-  Task<bool> AreAllServersCurrent();
 
   RedundancyContext& context_;
   Semaphore permits_;
-  TaskScope tasks_;
 };
 
 }  // namespace stripeflow

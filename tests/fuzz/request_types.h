@@ -25,7 +25,7 @@ using MetaRequests =
                GetLayoutsRequest, OpenSessionRequest, RenewSessionRequest, CloseSessionRequest,
                SetLockRequest, TestLockRequest, GetClusterViewRequest, RegisterRequest,
                GetFileEventsRequest, HeartbeatRequest, ShutDownRequest, SetDrainingRequest,
-               RemoveServerRequest>;
+               ProgressBarrierRequest, RemoveServerRequest>;
 
 // Calls `visit` with a default value of the type of `Types` that `selector` selects.
 template <typename Types, typename Visitor>

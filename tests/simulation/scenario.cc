@@ -53,6 +53,12 @@ std::uint64_t Scenario::GetSize(TrackedFile& file, std::size_t client_index) {
   return size.ok() ? *size : 0;
 }
 
+void Scenario::RepairDisk(ServerNode& server, simulator::DriveContents contents) {
+  server.ReplaceDrive(std::move(contents));
+  server.Start();
+  EXPECT_TRUE(RunUntilHealthy());
+}
+
 Status Scenario::Wait(const std::shared_ptr<std::optional<Status>>& status) {
   EXPECT_TRUE(simulator.RunUntil([&] { return status->has_value(); }));
   return status->value_or(MakeError(ECANCELED, "the call did not return"));

@@ -25,6 +25,8 @@ class Scenario : public Cluster {
   void Write(TrackedFile& file, Extent extent, std::size_t client_index = 0);
   ByteVector Read(TrackedFile& file, Extent extent, std::size_t client_index = 0);
   std::uint64_t GetSize(TrackedFile& file, std::size_t client_index = 0);
+  // Restarts `server` on `contents`, and runs until the cluster is healthy.
+  void RepairDisk(ServerNode& server, simulator::DriveContents contents);
 
   // Starts a call in the background. The result is set when it returns.
   template <typename T>

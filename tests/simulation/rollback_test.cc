@@ -1,0 +1,97 @@
+#include <algorithm>
+
+#include "simulation/cluster/protection_audit.h"
+#include "simulation/cluster/store_contents.h"
+#include "simulation/scenario.h"
+
+// Rollbacks to a copy that is not older than the server's published position. They look like a
+// crash, so only the peers can reveal what was lost.
+namespace stripeflow::simulation {
+namespace {
+
+constexpr Extent kRange = {0, 64 * kKiB};
+
+bool HasStablePositionPassed(ServerNode& server, LogPosition position) {
+  return server.store()->GetVariable(Variable::kStablePosition) > position;
+}
+
+// The cluster must have exactly one group.
+ServerNode& FindHolder(Scenario& scenario) {
+  const std::vector<FileRecords> all_records = ListAllRecords(scenario);
+  const auto holder = std::ranges::find_if(
+      all_records, [](const FileRecords& records) { return !records.groups.empty(); });
+  SF_CHECK(holder != all_records.end());
+  return *scenario.servers()[holder->server];
+}
+
+TEST(UndetectedRollbackTest, WriteBeforeALongMetadataOutageComesBack) {
+  Scenario scenario({.meta_count = 1});
+  TrackedFile& file = scenario.CreateFile();
+  scenario.Write(file, kRange);
+  ServerNode& server = scenario.GetHome(file, 0);
+  const simulator::DriveContents snapshot = server.drive().contents();
+  scenario.metas()[0]->SetPaused(true);
+  scenario.Write(file, {0, kStripeSize});
+  server.CutPower();
+  server.ReplaceDrive(snapshot);
+  scenario.RunFor(3 * scenario.config.version_lifetime);
+  scenario.metas()[0]->SetPaused(false);
+  scenario.RunFor(scenario.config.version_lifetime);
+  server.Start();
+  EXPECT_EQ(scenario.Read(file, kRange, 1).size(), kRange.size);
+}
+
+// Restarts the holder on `contents`. Returns the disk of the next holder from before it got the
+// parity, unless the reconciler has chosen the same server again.
+std::optional<simulator::DriveContents> MoveParity(Scenario& scenario,
+                                                   simulator::DriveContents contents) {
+  ServerNode& old_holder = FindHolder(scenario);
+  std::vector<simulator::DriveContents> snapshots;
+  for (const auto& server : scenario.servers()) snapshots.push_back(server->drive().contents());
+  scenario.RepairDisk(old_holder, std::move(contents));
+  ServerNode& holder = FindHolder(scenario);
+  if (&holder == &old_holder) return std::nullopt;
+  return snapshots[holder.id()];
+}
+
+// A file of one fragment has no recent record except the parity that a repair has built.
+TEST(UndetectedRollbackTest, ParityFromARepairIsBuiltAgain) {
+  int audit_count = 0;
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    Scenario scenario({.server_count = 8}, seed);
+    scenario.Write(scenario.CreateFile(), {0, kStripeSize});
+    // Gives every server the file's size mark, so that no later scan adds a record.
+    for (const auto& server : scenario.servers()) scenario.RepairDisk(*server, {});
+    const auto stale_snapshot = MoveParity(scenario, {});
+    if (!stale_snapshot) continue;
+    scenario.RunFor(10 * scenario.config.version_lifetime);
+    const auto recent_snapshot = MoveParity(scenario, *stale_snapshot);
+    if (!recent_snapshot) continue;
+    scenario.RepairDisk(FindHolder(scenario), *recent_snapshot);
+    SF_EXPECT_OK(AuditProtection(scenario));
+    ++audit_count;
+  }
+  EXPECT_GT(audit_count, 0);
+}
+
+TEST(StablePositionTest, AdvancesOnlyWhileEveryServerPublishesItsPosition) {
+  Scenario scenario({});
+  TrackedFile& file = scenario.CreateFile();
+  scenario.Write(file, kRange);
+  ServerNode& server = *scenario.servers()[0];
+  const LogPosition position = server.store()->GetPosition();
+  scenario.servers()[1]->SetPaused(true);
+  scenario.RunFor(5 * scenario.config.version_lifetime);
+  EXPECT_FALSE(HasStablePositionPassed(server, position));
+  scenario.servers()[1]->SetPaused(false);
+  scenario.RunFor(scenario.config.version_lifetime);
+  EXPECT_TRUE(HasStablePositionPassed(server, position));
+
+  scenario.RunFor(5 * scenario.config.version_lifetime);
+  const std::uint64_t idle_write_count = server.drive().write_count();
+  scenario.RunFor(5 * scenario.config.version_lifetime);
+  EXPECT_EQ(server.drive().write_count(), idle_write_count);
+}
+
+}  // namespace
+}  // namespace stripeflow::simulation
