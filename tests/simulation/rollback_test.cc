@@ -62,9 +62,10 @@ TEST(UndetectedRollbackTest, ParityFromARepairIsBuiltAgain) {
     scenario.Write(scenario.CreateFile(), {0, kStripeSize});
     // Gives every server the file's size mark, so that no later scan adds a record.
     for (const auto& server : scenario.servers()) scenario.RepairDisk(*server, {});
+    scenario.RunFor(3 * scenario.config.version_lifetime);
     const auto stale_snapshot = MoveParity(scenario, {});
     if (!stale_snapshot) continue;
-    scenario.RunFor(10 * scenario.config.version_lifetime);
+    scenario.RunFor(3 * scenario.config.version_lifetime);
     const auto recent_snapshot = MoveParity(scenario, *stale_snapshot);
     if (!recent_snapshot) continue;
     scenario.RepairDisk(FindHolder(scenario), *recent_snapshot);
