@@ -31,9 +31,9 @@ struct EngineOptions {
   std::size_t slice_size_per_server = 512 * kKiB;
   // The slices of one call that are in flight.
   std::size_t max_slice_count = 4;
-  // A connection with open requests is probed after this long without a frame, and replaced if the
-  // probe is not answered in the same time.
-  Duration probe_interval = 5s;
+  // A connection with open requests is probed after this long without a frame. If no byte moves for
+  // the same time again, it is replaced as soon as the server accepts a new connection.
+  Duration probe_interval = 3s;
 };
 
 // The client's protocol logic, on one event loop. Not thread-safe.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/connection_watchdog.h"
 #include "client/server_pool.h"
 
 namespace stripeflow::client {
@@ -93,18 +94,31 @@ Task<> ServerLink::Probe() {
   if (is_probing_) co_await probe_ended_.Wait();
 }
 
+Task<> ServerLink::ReportProbeTimeouts(std::uint64_t initial_reply_count) {
+  for (;;) {
+    co_await SleepFor(loop_, pool_.options().probe_interval);
+    if (reply_count_ == initial_reply_count) {
+      is_responsive_ = false;
+      pool_.RefreshView();  // The server may have moved to another host.
+    }
+    probe_ended_.NotifyAll();
+  }
+}
+
 Task<> ServerLink::RunProbe() {
-  // The timeout grows so that a congested link is not reconnected forever.
-  const Duration timeout = pool_.options().probe_interval * std::min(failure_count_ + 1, 4);
   const std::uint64_t initial_reply_count = reply_count_;
   const PingRequest request;
-  const Result<PingReply> reply = co_await channel_.Call(request, loop_.Now() + timeout);
+  Task<Result<PingReply>> ping = channel_.Call(request, TimePoint::max());
+  ping.Start();
+  TaskScope watchers;
+  watchers.Spawn(DisconnectIfDead(channel_, pool_.options().probe_interval));
+  watchers.Spawn(ReportProbeTimeouts(initial_reply_count));
+  const Result<PingReply> reply = co_await ping;
   if (reply.ok()) {
     RecordReply();
     pool_.write_stragglers().AddReport(id_, reply->write_load);
     pool_.read_stragglers().AddReport(id_, reply->read_load);
   } else if (reply_count_ == initial_reply_count) {
-    if (reply.status().code() == ETIMEDOUT) channel_.Disconnect("no reply to a probe");
     RecordConnectionFailure();
   }
   is_probing_ = false;

@@ -47,12 +47,13 @@ class ServerLink {
 
   // Asks for new load reports, unless a probe is already in flight.
   void StartProbe();
-  // Waits until that probe has been answered or has failed.
+  // Waits until that probe has been answered or has failed, for at most the probe interval.
   Task<> Probe();
 
  private:
   void CheckSilence();
   Task<> RunProbe();
+  Task<> ReportProbeTimeouts(std::uint64_t initial_reply_count);
   bool HasBacklog() const;
 
   ServerPool& pool_;

@@ -2,13 +2,13 @@
 
 #include "base/async.h"
 #include "base/scope_exit.h"
-#include "net/connection.h"
+#include "net/connector.h"
 
 namespace stripeflow {
 namespace {
 
-// Bounds the kernel's exponential backoff of connection attempts.
-constexpr Duration kHandshakeTimeout = 10s;
+// As long as the kernel waits for a silent peer. Connector shortens the wait after an outage.
+constexpr Duration kHandshakeTimeout = 60s;
 // Requests for a peer that does not read are dropped with the connection at this size.
 constexpr std::size_t kMaxBacklogSize = 64 * kMiB;
 
@@ -54,9 +54,6 @@ class Channel::Implementation final : public Connection::Handler {
         credentials_(credentials),
         address_(std::move(address)),
         server_id_(server_id) {}
-  ~Implementation() override {
-    if (connection_) connection_->Close();
-  }
 
   StreamId OpenStream(StreamHandler& handler) {
     const StreamId id = ++last_stream_id_;
@@ -68,13 +65,13 @@ class Channel::Implementation final : public Connection::Handler {
   void CloseStream(StreamId id, bool keeps_control_frames) {
     if (streams_.erase(id) == 0 || !IsCurrent(id)) return;
     GetSendQueue().RemoveFrames(id, keeps_control_frames);
-    if (connection_->GetReceivingStream() == id) connection_->DiscardPayload();
+    if (connection_ && connection_->GetReceivingStream() == id) connection_->DiscardPayload();
   }
 
   void SendFrame(StreamId id, MessageType type, ByteView body, Payload payload) {
     if (!IsCurrent(id) || !streams_.contains(id)) return;
     GetSendQueue().Push(type, id, body, std::move(payload));
-    connection_->ScheduleFlush();
+    if (connection_) connection_->ScheduleFlush();
     if (GetSendQueue().size_without_payloads() > kMaxBacklogSize) {
       OnFailure(MakeError(ENOBUFS, "more than {} bytes of requests are unsent", kMaxBacklogSize));
     }
@@ -100,7 +97,8 @@ class Channel::Implementation final : public Connection::Handler {
     last_failed_stream_id_ = last_stream_id_;
     handshake_timer_.Cancel();
     early_frames_ = {};
-    if (const auto connection = std::exchange(connection_, nullptr)) connection->Close();
+    connection_ = nullptr;
+    connector_.reset();
     state_changed_.NotifyAll();
     loop_.Defer(lifetime_.Bind([this, last_id = last_stream_id_, error = last_error_] {
       while (!streams_.empty() && streams_.begin()->first <= last_id) {
@@ -116,16 +114,13 @@ class Channel::Implementation final : public Connection::Handler {
   // Whether the stream was opened on the current connection.
   bool IsCurrent(StreamId id) const { return id > last_failed_stream_id_; }
 
-  SendQueue& GetSendQueue() {
-    return state_ <= State::kAwaitingChallenge ? early_frames_ : connection_->send_queue();
-  }
+  SendQueue& GetSendQueue() { return connection_ ? connection_->send_queue() : early_frames_; }
 
   void Connect() {
     if (state_ != State::kDisconnected) return;
-    auto socket = network_.Connect(address_);
-    if (!socket.ok()) return OnFailure(socket.status());
+    connector_ = std::make_unique<Connector>(loop_, network_, address_, *this);
+    if (const Status status = connector_->Start(); !status.ok()) return OnFailure(status);
     state_ = State::kAwaitingChallenge;
-    connection_ = Connection::Create(loop_, std::move(*socket), *this);
     handshake_timer_.StartAfter(kHandshakeTimeout,
                                 [this] { OnFailure(MakeError(ETIMEDOUT, "handshake timeout")); });
   }
@@ -183,6 +178,7 @@ class Channel::Implementation final : public Connection::Handler {
     response.proof = proofs.client;
     expected_proof_ = proofs.service;
     state_ = State::kAwaitingWelcome;
+    connection_ = connector_->connection();
     connection_->send_queue().Push(Response::kType, 0, Encode(response), {});
     connection_->send_queue().Splice(early_frames_);
     connection_->ScheduleFlush();
@@ -196,8 +192,9 @@ class Channel::Implementation final : public Connection::Handler {
   std::optional<std::uint32_t> server_id_;
 
   State state_ = State::kDisconnected;
-  std::shared_ptr<Connection> connection_;
-  SendQueue early_frames_;  // Sent after the Response.
+  std::unique_ptr<Connector> connector_;  // Null while disconnected.
+  Connection* connection_ = nullptr;      // The connector's, from the Challenge on.
+  SendQueue early_frames_;                // Sent after the Response.
   ServiceIdentity identity_;
   Mac expected_proof_{};
   Status last_error_;
@@ -219,6 +216,12 @@ Channel::Channel(EventLoop& loop, Network& network, Credentials credentials, std
 
 Channel::~Channel() = default;
 
+std::unique_ptr<Channel> Channel::Clone() const {
+  const Implementation& original = *implementation_;
+  return std::make_unique<Channel>(original.loop_, original.network_, original.credentials_,
+                                   original.address_, original.server_id_);
+}
+
 EventLoop& Channel::loop() const { return implementation_->loop_; }
 
 const std::string& Channel::address() const { return implementation_->address_; }
@@ -230,7 +233,7 @@ void Channel::SetAddress(const std::string& address) {
 }
 
 void Channel::Disconnect(const std::string& reason) {
-  if (implementation_->connection_) implementation_->OnFailure({ENOTCONN, reason});
+  if (implementation_->connector_) implementation_->OnFailure({ENOTCONN, reason});
 }
 
 std::optional<ServiceIdentity> Channel::GetIdentity() const {
@@ -243,6 +246,15 @@ Task<Result<ServiceIdentity>> Channel::WaitUntilConnected(TimePoint deadline) {
 }
 
 std::size_t Channel::GetUnsentSize() const { return implementation_->GetSendQueue().size(); }
+
+Channel::Progress Channel::GetProgress() const {
+  Connection* connection = implementation_->connection_;
+  if (connection == nullptr) return {};
+  const SendQueue& queue = connection->send_queue();
+  return {.received_size = connection->total_received_size(),
+          .queued_size = queue.total_sent_size() + queue.size(),
+          .delivered_size = queue.total_sent_size() - connection->GetUnacknowledgedSize()};
+}
 
 StreamId Channel::OpenStream(StreamHandler& handler) {
   return implementation_->OpenStream(handler);

@@ -34,11 +34,21 @@ inline bool IsConnectionError(const Status& error) { return error.code() == ENOT
 // a stream is opened, and again after a failure. It never resends a frame.
 class Channel {
  public:
+  // Byte counts of the current connection. They are 0 until the peer's Challenge has arrived.
+  struct Progress {
+    std::uint64_t received_size = 0;
+    std::uint64_t queued_size = 0;
+    std::uint64_t delivered_size = 0;  // Of `queued_size`; acknowledged by the peer's host.
+  };
+
   // With `server_id`, a peer that is not that storage server is a connection failure.
   Channel(EventLoop& loop, Network& network, Credentials credentials, std::string address,
           std::optional<std::uint32_t> server_id = std::nullopt);
   // Open streams get no callback. Cancel tasks that use the channel first.
   ~Channel();
+
+  // Returns an unconnected channel to the same peer.
+  std::unique_ptr<Channel> Clone() const;
 
   EventLoop& loop() const;
   const std::string& address() const;
@@ -51,6 +61,7 @@ class Channel {
   Task<Result<ServiceIdentity>> WaitUntilConnected(TimePoint deadline);
   // Bytes that are queued but not yet accepted by the socket.
   std::size_t GetUnsentSize() const;
+  Progress GetProgress() const;
 
   StreamId OpenStream(StreamHandler& handler);
   // Drops the stream's unsent frames that have a payload and stops referring to its payloads,

@@ -33,6 +33,7 @@ std::shared_ptr<Connection> Connection::Create(EventLoop& loop, std::unique_ptr<
       [self = connection.get()](bool is_readable, bool is_writable) {
         const auto reference = self->shared_from_this();
         self->is_writable_ |= is_writable;
+        self->is_connected_ |= is_writable;
         if (is_writable) self->ScheduleFlush();
         if (!is_readable) return;
         if (self->IsBatching()) return self->ScheduleReceive();

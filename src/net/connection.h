@@ -47,6 +47,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void DiscardPayload() { payload_buffers_.clear(); }
   bool is_in_frame() const { return !partial_prefix_.empty() || payload_remaining_size_ > 0; }
   std::uint64_t total_received_size() const { return total_received_size_; }
+  // Whether the socket has reported that the peer's host accepted the connection.
+  bool is_connected() const { return is_connected_; }
+  std::size_t GetUnacknowledgedSize() const {
+    return socket_ ? socket_->GetUnacknowledgedSize() : 0;
+  }
 
  private:
   friend class TransferBatcher;
@@ -88,6 +93,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   SendQueue send_queue_;
   bool is_flush_scheduled_ = false;
   bool is_writable_ = true;
+  bool is_connected_ = false;
 
   ByteVector partial_prefix_;  // An incomplete header and body.
   Frame frame_;

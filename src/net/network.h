@@ -24,6 +24,8 @@ class Socket {
   virtual Result<std::size_t> Read(std::span<const iovec> buffers) = 0;
   virtual Result<std::size_t> Write(std::span<const iovec> buffers) = 0;
   virtual std::string GetPeerAddress() const = 0;
+  // The written bytes that the peer's host has not acknowledged, or 0 if that is unknown.
+  virtual std::size_t GetUnacknowledgedSize() const { return 0; }
 };
 
 // Accepts connections until it is destroyed.

@@ -1,8 +1,10 @@
 #include "net/tcp_socket.h"
 
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 
 namespace stripeflow {
 namespace {
@@ -129,6 +131,11 @@ Result<std::size_t> TcpSocket::Write(std::span<const iovec> buffers) {
   if (!descriptor_.is_valid()) return std::size_t{0};
   const msghdr message = MakeMessage(buffers);
   return ConvertResult(::sendmsg(descriptor_.get(), &message, MSG_NOSIGNAL), "send");
+}
+
+std::size_t TcpSocket::GetUnacknowledgedSize() const {
+  int size = 0;
+  return ::ioctl(descriptor_.get(), SIOCOUTQ, &size) == 0 ? size : 0;
 }
 
 }  // namespace stripeflow

@@ -28,6 +28,7 @@ class TcpSocket final : public Socket {
   Result<std::size_t> Read(std::span<const iovec> buffers) override;
   Result<std::size_t> Write(std::span<const iovec> buffers) override;
   std::string GetPeerAddress() const override { return peer_address_; }
+  std::size_t GetUnacknowledgedSize() const override;
 
  private:
   Status StartConnecting(const Result<SocketAddress>& address);

@@ -126,6 +126,12 @@ void Endpoint::Close() {
   RemoveIfFinished();
 }
 
+std::size_t Endpoint::GetUndeliveredSize() const {
+  std::size_t size = 0;
+  for (const Segment& segment : sent_segments_) size += segment.bytes.size();
+  return size;
+}
+
 bool Endpoint::Connects(const Fabric::Host* local, const Fabric::Host* remote) const {
   return (local == nullptr || local == &host_) && (remote == nullptr || remote == &peer_->host_);
 }
@@ -156,7 +162,8 @@ void Endpoint::LosePower() {
 
 void Endpoint::Send(SegmentType type, ByteVector bytes) {
   if (type == SegmentType::kClose && std::exchange(is_close_sent_, true)) return;
-  const TimePoint arrival_time = fabric_.ComputeArrivalTime(host_, peer_->host_, bytes.size());
+  TimePoint arrival_time = fabric_.ComputeArrivalTime(host_, peer_->host_, bytes.size());
+  if (type == SegmentType::kConnect) arrival_time += host_.connect_delay;
   sent_segments_.push_back({type, arrival_time, std::move(bytes)});
   ScheduleDelivery();
 }

@@ -23,6 +23,7 @@ class Endpoint : public std::enable_shared_from_this<Endpoint> {
   Result<std::size_t> Write(std::span<const iovec> buffers);
   void Close();
   const std::string& GetPeerAddress() const { return peer_->address_; }
+  std::size_t GetUndeliveredSize() const;
 
   bool Connects(const Fabric::Host* local, const Fabric::Host* remote) const;
   void SetHeld(bool is_held);

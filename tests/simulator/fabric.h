@@ -49,6 +49,10 @@ class Fabric {
   void DropConnections(const std::string& first, const std::string& second);
   // Limits what `host` sends and, separately, what it receives. 0 is unlimited.
   void SetBandwidth(const std::string& host, std::uint64_t bytes_per_second);
+  // Delays the first segment of each connection that `host` opens from now on.
+  void SetConnectDelay(const std::string& host, Duration delay) {
+    hosts_[host].connect_delay = delay;
+  }
   // A host without power sends nothing, so its peers do not see its connections close.
   void SetPowered(const std::string& host, bool is_powered);
 
@@ -63,6 +67,7 @@ class Fabric {
     bool is_powered = true;
     std::set<const Host*> unreachable_hosts;  // Never iterated.
     std::uint64_t bytes_per_second = 0;
+    Duration connect_delay{};
     TimePoint send_idle_time;
     TimePoint receive_idle_time;
     std::uint64_t received_size = 0;

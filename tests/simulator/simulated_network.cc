@@ -23,6 +23,7 @@ class SimulatedSocket final : public Socket {
     return endpoint_->Write(buffers);
   }
   std::string GetPeerAddress() const override { return endpoint_->GetPeerAddress(); }
+  std::size_t GetUnacknowledgedSize() const override { return endpoint_->GetUndeliveredSize(); }
 
  private:
   void QueueEvent(bool is_readable, bool is_writable) {
