@@ -47,3 +47,52 @@ run_parity() {
     done
   done
 }
+
+# Moves `stripeflow bench` to a network namespace that reaches the cluster's loopback addresses
+# through the delay line. Arguments: DELAY_LINE_OPTION...
+start_delay_line() {
+  "$(dirname "$stripeflow")/../tests/bin/delay_line" cluster_side client_side "$@" &
+  network_pids=($!)
+  unshare --net sleep infinity &
+  network_pids+=($!)
+  launcher=(nsenter "--net=/proc/$!/ns/net")
+  sleep 0.5 # Lets the delay line open every queue before its device leaves this namespace.
+  ip link set client_side netns "${network_pids[1]}"
+  configure_device cluster_side 10.77.0.1 10.77.0.2
+  configure_device client_side 10.77.0.2 127.0.0.1 "${launcher[@]}"
+}
+
+# Arguments: DEVICE ADDRESS PEER_ADDRESS LAUNCHER...
+configure_device() {
+  "${@:4}" sysctl --quiet "net.ipv4.conf.$1.route_localnet=1"
+  "${@:4}" ip address add "$2" peer "$3" dev "$1"
+  "${@:4}" ip link set "$1" mtu 65000 txqueuelen 10000 up
+}
+
+stop_delay_line() {
+  kill "${network_pids[@]}"
+  wait "${network_pids[@]}" || true
+  launcher=()
+}
+
+# Slow connection attempts, and outages in which every packet is lost.
+run_network_faults() {
+  local profile=flash workload=(--processes 32 --transfer-size 1MiB --total-size 640MiB --timeout 90s)
+  drop_packets() {
+    sleep 2 && ip route add blackhole 10.77.0.2 table local
+    sleep "$seconds" && ip route delete blackhole 10.77.0.2 table local
+  }
+  create_capped_disks 8 200
+  cap_disks flash 20
+  for seconds in 0 3 6 12; do
+    start_delay_line --syn-delay-ms $((seconds * 1000))
+    measure_checkpoint "network: SYN delayed by $seconds s" "${workload[@]}"
+    stop_delay_line
+  done
+  start_delay_line
+  for seconds in 4 7 14 27; do
+    write_fault=drop_packets read_fault=drop_packets \
+      measure_checkpoint "network: outage of $seconds s" "${workload[@]}"
+  done
+  stop_delay_line
+}
