@@ -1,8 +1,5 @@
 #include "client/fragment_writer.h"
 
-#include <algorithm>
-
-#include "client/scattered_bytes.h"
 #include "client/write_flow.h"
 
 namespace stripeflow::client {
@@ -50,11 +47,6 @@ class FragmentFlow final : public WriteFlow {
   PendingShare* share_;
 };
 
-bool IsModified(const PendingFragment& fragment) {
-  return fragment.is_sealed &&
-         ComputeScatteredCrc(fragment.buffers) != fragment.member.fragment.crc;
-}
-
 Task<Result<LogPosition>> SendFragments(WriteSlice& slice, ServerRequest& request,
                                         std::span<PendingFragment> fragments, PendingShare* share) {
   for (;;) {
@@ -62,8 +54,10 @@ Task<Result<LogPosition>> SendFragments(WriteSlice& slice, ServerRequest& reques
     const Result<LogPosition> position = co_await flow.Run(slice.start_time);
     if (position.ok()) co_return position;
     // The server answers a wrong checksum with kRetryError, and this one would never pass.
-    if (position.status().code() == kRetryError && std::ranges::any_of(fragments, IsModified)) {
-      co_return MakeError(EINVAL, "the buffer was modified during the write");
+    if (position.status().code() == kRetryError) {
+      for (const PendingFragment& fragment : fragments) {
+        SF_CO_RETURN_IF_ERROR(fragment.CheckUnmodified());
+      }
     }
     SF_CO_RETURN_IF_ERROR(co_await request.WaitForRetry(position.status()));
   }

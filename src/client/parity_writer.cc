@@ -48,6 +48,10 @@ Task<Status> SendParity(WriteSlice& slice, const PendingGroup& group, ServerId h
     ParityFlow flow(request, group);
     const Result<LogPosition> position = co_await flow.Run(slice.start_time);
     if (position.ok()) co_return Status();
+    // A mirror is sent from the caller's buffer, and a wrong checksum is answered with kRetryError.
+    if (group.fragments.size() == 1 && position.status().code() == kRetryError) {
+      SF_CO_RETURN_IF_ERROR(group.fragments[0]->CheckUnmodified());
+    }
     SF_CO_RETURN_IF_ERROR(co_await request.WaitForRetry(position.status()));
   }
 }
@@ -77,7 +81,11 @@ Task<Status> WriteHalves(WriteSlice& slice, const PendingGroup& group) {
   TaskGroup writes(slice.call.loop());
   for (PendingGroup& half : halves) {
     half.holder = group.holder;
-    for (const PendingFragment* fragment : half.fragments) half.AddToParity(*fragment);
+    for (const PendingFragment* fragment : half.fragments) {
+      half.AddToParity(*fragment);
+      // Parity of other bytes than the stored ones would protect no member of the group.
+      SF_CO_RETURN_IF_ERROR(fragment->CheckUnmodified());
+    }
     writes.Spawn(WriteParity(slice, half));
   }
   co_return co_await writes.Wait();

@@ -24,6 +24,11 @@ void PendingFragment::Seal() {
   if (group != nullptr) group->AddToParity(*this);
 }
 
+Status PendingFragment::CheckUnmodified() const {
+  if (!is_sealed || ComputeScatteredCrc(buffers) == member.fragment.crc) return {};
+  return MakeError(EINVAL, "the buffer was modified during the write");
+}
+
 void PendingGroup::AddToParity(const PendingFragment& fragment) {
   if (fragments.size() == 1) return;
   parity.resize(std::max<std::size_t>(parity.size(), fragment.member.fragment.GetSize()));

@@ -16,6 +16,8 @@ struct PendingFragment {
   // Computes the checksum and adds the bytes to the group's parity, on the first call. That is just
   // before they are sent, so the caller's memory is loaded into the cache only once.
   void Seal();
+  // Returns EINVAL if the caller has changed the bytes since Seal.
+  Status CheckUnmodified() const;
 
   // The descriptor, and where it was last acknowledged.
   GroupMember member;

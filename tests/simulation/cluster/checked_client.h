@@ -20,6 +20,8 @@ class CheckedClient {
 
   EventLoop& loop() const { return loop_; }
   MetaClient& meta() { return meta_; }
+  // Its calls bypass the history.
+  ClientEngine& engine() { return engine_; }
   const ClientStatistics& statistics() const { return engine_.statistics(); }
 
   Task<Status> Write(TrackedFile& file, std::vector<Extent> extents, Duration timeout);
