@@ -52,13 +52,15 @@ typedef int (*sf_entry_visitor)(void* context, const char* name, uint32_t type);
 /* Describes the calling thread's last failure. Valid until its next call of this API. */
 const char* sf_get_error_message(void);
 
-/* With `config_path` NULL, the environment variable STRIPEFLOW_CONFIG names the file. */
+/* With `config_path` NULL, the environment variable STRIPEFLOW_CONFIG names the file. Its default
+ * is /etc/stripeflow/client.toml. */
 int sf_connect(const char* config_path, sf_client** client);
-/* Open files stay usable. NULL is ignored. */
+/* Open files stay usable. Once they are closed too, unfinished operations end with ECANCELED. NULL
+ * is ignored. */
 void sf_disconnect(sf_client* client);
 
-/* `flags` are O_RDONLY, O_WRONLY or O_RDWR, with O_CREAT, O_EXCL and O_TRUNC. `layout` may be
- * NULL. */
+/* `flags` are O_RDONLY, O_WRONLY or O_RDWR, with O_CREAT, O_EXCL and O_TRUNC. Every open file can
+ * be read. `mode` and `layout`, which may be NULL, apply to a new file. */
 int sf_open(sf_client* client, const char* path, int flags, uint32_t mode, const sf_layout* layout,
             sf_file** file);
 /* Writes are durable when they return, so closing cannot fail. NULL is ignored. */
@@ -81,7 +83,8 @@ int sf_start_read(sf_file* file, const sf_extent* extents, size_t count, sf_oper
 int sf_is_done(const sf_operation* operation);
 /* Ends the call with ECANCELED unless it finishes first. sf_wait is still required. */
 void sf_cancel(sf_operation* operation);
-/* Waits for the call, frees `operation` and returns the call's result. */
+/* Waits for the call, frees `operation` and returns the call's result. In a completion handler of
+ * the C++ API it returns -EDEADLK for an unfinished call, and frees nothing. */
 int64_t sf_wait(sf_operation* operation);
 
 int64_t sf_get_size(sf_file* file);
@@ -95,6 +98,7 @@ int sf_rmdir(sf_client* client, const char* path);
 int sf_unlink(sf_client* client, const char* path);
 int sf_rename(sf_client* client, const char* source_path, const char* target_path);
 int sf_chmod(sf_client* client, const char* path, uint32_t mode);
+/* An id of -1 stays unchanged. */
 int sf_chown(sf_client* client, const char* path, uint32_t uid, uint32_t gid);
 int sf_set_times(sf_client* client, const char* path, int64_t access_time_ns,
                  int64_t modification_time_ns);

@@ -5,6 +5,7 @@
 #include <new>
 
 #include "base/result.h"
+#include "client/extent_list.h"
 #include "stripeflow/client.h"
 #include "stripeflow/stripeflow.h"
 
@@ -56,36 +57,55 @@ auto Invoke(std::initializer_list<const void*> required, Body body)
 }
 
 Status CheckBuffer(const void* data, std::size_t size) {
-  if (data == nullptr && size > 0)
-    return MakeError(EFAULT, "a list or buffer of size={} is NULL", size);
-  if (size > SSIZE_MAX) return MakeError(EINVAL, "size={} exceeds SSIZE_MAX", size);
-  return {};
+  if (data != nullptr || size == 0) return {};
+  return MakeError(EFAULT, "a buffer of size={} is NULL", size);
+}
+
+template <typename Element>
+Result<std::span<const Element>> ToSpan(const Element* elements, std::size_t count) {
+  if (elements == nullptr && count > 0)
+    return MakeError(EFAULT, "a list of count={} is NULL", count);
+  if (count > SSIZE_MAX / sizeof(Element)) return MakeError(EINVAL, "count={} is too large", count);
+  return std::span(elements, count);
+}
+
+// A call returns its byte count as an int64_t.
+template <typename ExtentType>
+Result<std::vector<ExtentType>> CheckExtents(std::vector<ExtentType> extents) {
+  std::size_t total_size = 0;
+  for (const ExtentType& extent : extents) {
+    SF_RETURN_IF_ERROR(CheckBuffer(extent.data.data(), extent.data.size()));
+    if (extent.data.size() > SSIZE_MAX - total_size) {
+      return MakeError(EINVAL, "size={} makes the call's total size exceed SSIZE_MAX",
+                       extent.data.size());
+    }
+    total_size += extent.data.size();
+  }
+  return extents;
 }
 
 template <typename ExtentType>
 Result<std::vector<ExtentType>> ConvertExtents(const sf_extent* extents, std::size_t count) {
-  SF_RETURN_IF_ERROR(CheckBuffer(extents, count));
+  SF_ASSIGN_OR_RETURN(const std::span<const sf_extent> list, ToSpan(extents, count));
   std::vector<ExtentType> result;
-  for (const sf_extent& extent : std::span(extents, count)) {
-    SF_RETURN_IF_ERROR(CheckBuffer(extent.data, extent.size));
+  for (const sf_extent& extent : list) {
     result.push_back({extent.offset, {static_cast<std::byte*>(extent.data), extent.size}});
   }
-  return result;
+  return CheckExtents(std::move(result));
 }
 
 template <typename ExtentType>
 Result<std::vector<ExtentType>> ConvertBuffers(const iovec* buffers, std::size_t count,
                                                std::uint64_t offset) {
-  SF_RETURN_IF_ERROR(CheckBuffer(buffers, count));
-  for (const iovec& buffer : std::span(buffers, count)) {
-    SF_RETURN_IF_ERROR(CheckBuffer(buffer.iov_base, buffer.iov_len));
-  }
-  return MakeExtents<ExtentType>(offset, {buffers, count});
+  SF_ASSIGN_OR_RETURN(const std::span<const iovec> list, ToSpan(buffers, count));
+  return CheckExtents(MakeExtents<ExtentType>(offset, list));
 }
 
 Result<std::uint64_t> Transfer(const sf_file& file, Result<std::vector<WriteExtent>> extents) {
   SF_RETURN_IF_ERROR(extents);
-  return file.file.WriteAsync(std::move(*extents), file.GetOptions()).Wait();
+  const std::uint64_t size = client::GetTotalSize(*extents);
+  SF_RETURN_IF_ERROR(file.file.WriteExtents(std::move(*extents), file.GetOptions()));
+  return size;
 }
 
 Result<std::uint64_t> Transfer(const sf_file& file, Result<std::vector<ReadExtent>> extents) {
@@ -118,6 +138,11 @@ Result<OpenOptions> ConvertFlags(int flags, std::uint32_t mode, const sf_layout*
                      .mode = mode,
                      .stripe_size = layout != nullptr ? layout->stripe_size : 0,
                      .stripe_count = layout != nullptr ? layout->stripe_count : 0};
+}
+
+// As in chown(2), -1 leaves the id unchanged.
+std::optional<std::uint32_t> ConvertOwnerId(std::uint32_t id) {
+  return id == UINT32_MAX ? std::nullopt : std::optional(id);
 }
 
 int SetAttributes(sf_client* client, const char* path, const AttributeUpdate& update) {
@@ -209,8 +234,12 @@ void sf_cancel(sf_operation* operation) {
 }
 
 int64_t sf_wait(sf_operation* operation) {
-  const std::unique_ptr<sf_operation> owner(operation);
-  return Invoke({operation}, [&] { return operation->operation->Wait(); });
+  return Invoke({operation}, [&] {
+    Result<std::uint64_t> result = operation->operation->Wait();
+    // After EDEADLK the call is still running, and the caller needs the handle to wait again.
+    if (result.status().code() != EDEADLK) delete operation;
+    return result;
+  });
 }
 
 int64_t sf_get_size(sf_file* file) {
@@ -274,7 +303,7 @@ int sf_chmod(sf_client* client, const char* path, uint32_t mode) {
 }
 
 int sf_chown(sf_client* client, const char* path, uint32_t uid, uint32_t gid) {
-  return SetAttributes(client, path, {.uid = uid, .gid = gid});
+  return SetAttributes(client, path, {.uid = ConvertOwnerId(uid), .gid = ConvertOwnerId(gid)});
 }
 
 int sf_set_times(sf_client* client, const char* path, int64_t access_time_ns,

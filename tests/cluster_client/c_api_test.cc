@@ -67,6 +67,65 @@ TEST_F(CApiTest, BadArgumentsReturnAnErrorWithItsCause) {
   EXPECT_EQ(sf_get_size(file_), 0);
 }
 
+TEST_F(CApiTest, SizesCountsAndOffsetsAreChecked) {
+  char byte = 'x';
+  const sf_extent huge[] = {{0, &byte, SSIZE_MAX}, {0, &byte, SSIZE_MAX}};
+  EXPECT_EQ(sf_read_extents(file_, huge, 2), -EINVAL);
+  EXPECT_THAT(sf_get_error_message(), HasSubstr("total size"));
+  EXPECT_EQ(sf_pwrite(file_, &byte, SIZE_MAX, 0), -EINVAL);
+  const iovec buffer = {&byte, 1};
+  EXPECT_EQ(sf_pwritev(file_, &buffer, SSIZE_MAX, 0), -EINVAL);
+  EXPECT_THAT(sf_get_error_message(), HasSubstr("count="));
+  EXPECT_EQ(sf_preadv(file_, nullptr, 1, 0), -EFAULT);
+  EXPECT_EQ(sf_write_extents(file_, nullptr, 0), 0);
+  EXPECT_EQ(sf_pwrite(file_, &byte, 1, UINT64_MAX), -EFBIG);
+  EXPECT_EQ(sf_pread(file_, &byte, 1, UINT64_MAX), 0);
+  EXPECT_EQ(sf_truncate(file_, UINT64_MAX), -EFBIG);
+  EXPECT_EQ(sf_extend(file_, UINT64_MAX), -EFBIG);
+  EXPECT_EQ(sf_get_size(file_), 0);
+}
+
+TEST_F(CApiTest, PathsAndLayoutsAreChecked) {
+  sf_file* file = nullptr;
+  const auto open = [&](const std::string& path, int flags, sf_layout layout = {}) {
+    return sf_open(client_, path.c_str(), flags, 0644, &layout, &file);
+  };
+  EXPECT_EQ(open("", O_RDONLY), -EINVAL);
+  EXPECT_EQ(open("/", O_RDONLY), -EISDIR);
+  EXPECT_EQ(open("/file/", O_RDONLY), -ENOTDIR);
+  EXPECT_EQ(open("/file", O_RDONLY | O_TRUNC), -EINVAL);
+  EXPECT_EQ(open("/" + std::string(256, 'x'), O_RDWR | O_CREAT), -ENAMETOOLONG);
+  EXPECT_EQ(open("/" + std::string(100'000, 'x'), O_RDWR | O_CREAT), -ENAMETOOLONG);
+  EXPECT_EQ(open("/new", O_RDWR | O_CREAT, {.stripe_size = 1000}), -EINVAL);
+  EXPECT_THAT(sf_get_error_message(), HasSubstr("stripe_size=1000"));
+  EXPECT_EQ(open("/new", O_RDWR | O_CREAT, {.stripe_count = UINT32_MAX}), -EINVAL);
+  EXPECT_EQ(file, nullptr);
+  EXPECT_EQ(sf_rmdir(client_, "/"), -EINVAL);
+  EXPECT_EQ(sf_rename(client_, "/file", "/absent/file"), -ENOENT);
+  EXPECT_EQ(sf_list_directory(client_, "/", nullptr, nullptr), -EINVAL);
+  EXPECT_EQ(sf_wait(nullptr), -EINVAL);
+}
+
+TEST_F(CApiTest, OwnerIdOfMinusOneStaysUnchanged) {
+  ASSERT_EQ(sf_chown(client_, "/file", 12, 34), 0);
+  ASSERT_EQ(sf_chown(client_, "/file", -1, 56), 0);
+  sf_file_info info;
+  ASSERT_EQ(sf_stat(client_, "/file", &info), 0);
+  EXPECT_EQ(std::tuple(info.uid, info.gid), std::tuple(12, 56));
+}
+
+TEST_F(CApiTest, WriteInACompletionHandlerIsRefusedBeforeItStarts) {
+  const File file = GetValue(cluster_.Connect().Open("/file"));
+  std::int64_t result = 0;
+  const auto write = [&](const auto& /*size*/) { result = sf_pwrite(file_, "x", 1, 0); };
+  ASSERT_TRUE(IsOk(file.GetSizeAsync({}, write).Wait()));
+  EXPECT_EQ(result, -EDEADLK);
+  char byte = '-';
+  ASSERT_EQ(sf_pwrite(file_, "y", 1, 1), 1);
+  ASSERT_EQ(sf_pread(file_, &byte, 1, 0), 1);
+  EXPECT_EQ(byte, '\0');
+}
+
 TEST_F(CApiTest, TimeoutAppliesToLaterCalls) {
   cluster_.Pause(Server(0));
   ASSERT_EQ(sf_set_timeout(file_, 200), 0);
