@@ -1,12 +1,9 @@
 #include "fuse/attribute_operations.h"
 
-#include <spdlog/spdlog.h>
 #include <sys/statvfs.h>
 
 #include <algorithm>
 
-#include "base/run_on_executor.h"
-#include "base/scope_exit.h"
 #include "fuse/data_operations.h"
 #include "fuse/mount.h"
 
@@ -18,6 +15,8 @@ constexpr std::uint64_t kStatBlockSize = 512;
 // Every lookup refreshes a directory's attributes. This only spares the second request that the
 // permission check of the same path walk would make.
 constexpr double kDirectoryAttributeTimeoutSeconds = 0.01;
+// Lookup and setattr must work while servers are down. The kernel asks again before stat or lseek
+// report a size, but mmap uses theirs, so it is exact whenever the servers answer within this time.
 constexpr Duration kSizeHintTimeout = 500ms;
 constexpr Duration kLookupResultLifetime = 10ms;
 
@@ -44,16 +43,6 @@ void ReplyAttributes(Request& request, const FileInfo& info, std::uint64_t size)
   request.Reply(fuse_reply_attr, &entry.attr, entry.attr_timeout);
 }
 
-// The size for a reply that must work while servers are down. The kernel asks again before stat or
-// lseek report a size, but mmap uses this one, so it is exact whenever the servers answer promptly.
-Task<Result<std::uint64_t>> QuerySizeHint(Shard& shard, FileNode& node) {
-  while (true) {
-    Result<std::uint64_t> size = co_await node.QuerySize(shard.loop().Now() + kSizeHintTimeout);
-    // The kernel would keep an inexact size in preference to that of an overlapping getattr.
-    if (size.status().code() != ETIMEDOUT || node.pending_getattr_count == 0) co_return size;
-  }
-}
-
 Task<Result<FileInfo>> ResolveName(Shard& shard, PathReference path) {
   NameHints& hints = shard.name_hints();
   if (const std::optional<FileId> id = hints.Find(path.base, path.path)) {
@@ -70,70 +59,66 @@ Task<Result<FileInfo>> ResolveName(Shard& shard, PathReference path) {
 
 Task<Status> ReplyRegularEntry(Shard& shard, Request& request, FileInfo info) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
-  const Result<std::uint64_t> size = co_await QuerySizeHint(shard, *node);
+  const Status query = co_await node->QuerySize(shard.loop().Now() + kSizeHintTimeout);
   ApplyWriteTime(node->GetUnpublishedWriteTime(), info);
-  const fuse_entry_param entry = MakeEntry(info, size.ok() ? *size : node->last_known_size);
-  node->reported_sizes.Add(entry.attr.st_size);
+  const fuse_entry_param entry = MakeEntry(info, node->last_known_size);
+  node->kernel_size.RecordReply(node->last_known_size);
   request.Reply(fuse_reply_entry, &entry);
   node->last_lookup.reset();
   // While the file is not open here, a thread reaches it only through a path. So its next getattr
   // belongs to this system call, or follows a newer lookup.
-  if (size.ok() && node->open_count == 0) SaveLookupResult(shard, request, *node, info, *size);
+  if (query.ok() && node->open_count == 0) SaveLookupResult(shard, request, *node, info);
   co_return Status();
 }
 
-bool ReplyFromLookup(Shard& shard, Request& request, FileNode& node) {
-  if (!node.last_lookup || node.last_lookup->thread_id != request.caller().pid) return false;
-  const LookupResult lookup = *std::exchange(node.last_lookup, std::nullopt);
-  if (node.open_count != lookup.open_count || shard.loop().Now() >= lookup.expiry) return false;
-  ReplyAttributes(request, lookup.info, lookup.size);
-  return true;
+std::optional<FileInfo> TakeLookupResult(Shard& shard, const Request& request, FileNode& node) {
+  if (!node.last_lookup || node.last_lookup->thread_id != request.caller().pid) return std::nullopt;
+  LookupResult lookup = *std::exchange(node.last_lookup, std::nullopt);
+  if (node.open_count != lookup.open_count || shard.loop().Now() >= lookup.expiry)
+    return std::nullopt;
+  return std::move(lookup.info);
 }
 
-Task<Status> SetRegularAttributes(Shard& shard, Request& request, std::shared_ptr<FileNode> node,
-                                  SetAttributesRequest update) {
-  Task<Result<std::uint64_t>> size_query = QuerySizeHint(shard, *node);
-  size_query.Start();
-  SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await node->SetAttributes(update));
-  const Result<std::uint64_t> size = co_await size_query;
-  ApplyWriteTime(node->GetUnpublishedWriteTime(), info);
-  ReplyAttributes(request, info, size.ok() ? *size : node->last_known_size);
-  co_return Status();
-}
-
-// See kernel_size.h.
-Task<> PrepareSeek(Shard& shard, pid_t thread_id, FileNode& node, std::uint64_t size) {
-  if (node.reported_sizes.HasOtherThan(size) || node.pending_query_count != 0) {
-    node.reported_sizes = {};
-    Task<bool> refresh = RunOnExecutor(shard.loop(), shard.executor(), [thread_id, id = node.id] {
-      return RefreshKernelSize(thread_id, id);
-    });
-    const bool is_refreshed = co_await refresh;
-    if (!is_refreshed)
-      spdlog::warn("cannot refresh the size of file={} for pid={}", node.id, thread_id);
-  }
+// Also updates the node's queried size.
+Task<Result<FileInfo>> FetchAttributes(Shard& shard, const Request& request, FileNode& node) {
+  if (std::optional<FileInfo> info = TakeLookupResult(shard, request, node)) co_return *info;
+  const std::int64_t write_time_ns = node.GetUnpublishedWriteTime();
+  Task<Result<FileInfo>> lookup = shard.link().LookUpFile(node.id);
+  lookup.Start();
+  SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(shard.link().GetDeadline()));
+  SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await lookup);
+  ApplyWriteTime(write_time_ns, info);
+  co_return info;
 }
 
 Task<Status> GetRegularAttributes(Shard& shard, Request& request, std::shared_ptr<FileNode> node,
                                   bool is_for_seek) {
-  if (ReplyFromLookup(shard, request, *node)) co_return Status();
-  ++node->pending_getattr_count;
-  const ScopeExit end_getattr([&node] { --node->pending_getattr_count; });
-  const std::int64_t write_time_ns = node->GetUnpublishedWriteTime();
-  Task<Result<FileInfo>> lookup = shard.link().LookUpFile(node->id);
-  lookup.Start();
-  const std::uint64_t resize_count = node->resizes.finished_count();
-  SF_CO_ASSIGN_OR_RETURN(std::uint64_t size, co_await node->QuerySize(shard.link().GetDeadline()));
-  if (!is_for_seek) node->reported_sizes.Add(size);
-  SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await lookup);
-  if (node->resizes.HasResizedSince(resize_count)) {
-    co_await node->resizes.WaitForCurrentResize();
-    SF_CO_ASSIGN_OR_RETURN(size, co_await node->QuerySize(shard.link().GetDeadline()));
-    if (!is_for_seek) node->reported_sizes.Add(size);
+  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await FetchAttributes(shard, request, *node));
+  KernelSize& kernel_size = node->kernel_size;
+  const bool is_refresh = kernel_size.IsRefreshThread(request.caller().pid);
+  if (!is_refresh) co_await kernel_size.WaitUntilIdle();
+  const std::uint64_t size = node->queried_size();
+  if (is_for_seek) {
+    co_await kernel_size.PrepareSeek(size, request.caller().pid);
+  } else if (!is_refresh) {
+    co_await kernel_size.PrepareStat(size, node->open_count != 0);
   }
-  if (is_for_seek) co_await PrepareSeek(shard, request.caller().pid, *node, size);
-  ApplyWriteTime(write_time_ns, info);
+  kernel_size.RecordReply(size);
   ReplyAttributes(request, info, size);
+  co_return Status();
+}
+
+// Replies to setattr with the result of `update`, and with the size if it arrives by `deadline`.
+Task<Status> ReplyUpdated(Request& request, std::shared_ptr<FileNode> node,
+                          Task<Result<FileInfo>> update, TimePoint deadline) {
+  Task<Status> query = node->QuerySize(deadline);
+  query.Start();
+  SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await update);
+  std::ignore = co_await query;
+  ApplyWriteTime(node->GetUnpublishedWriteTime(), info);
+  co_await node->kernel_size.WaitUntilIdle();
+  node->kernel_size.RecordSetattrReply(node->last_known_size, request.caller().pid);
+  ReplyAttributes(request, info, node->last_known_size);
   co_return Status();
 }
 
@@ -159,14 +144,11 @@ Task<Status> TruncateAndReply(Shard& shard, Request& request, SetAttributesReque
                               std::uint64_t size, std::uint64_t handle_id) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node,
                          co_await shard.files().Load(update.file));
-  const auto resize = node->resizes.BeginResize();
   SF_CO_RETURN_IF_ERROR(co_await Truncate(shard, request, node, size, handle_id));
   const bool has_update = update.mode || update.uid || update.gid;
   Task<Result<FileInfo>> task =
       has_update ? node->SetAttributes(update) : shard.link().LookUpFile(node->id);
-  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await task);
-  ReplyAttributes(request, info, size);
-  co_return Status();
+  co_return co_await ReplyUpdated(request, node, std::move(task), shard.link().GetDeadline());
 }
 
 }  // namespace
@@ -195,12 +177,10 @@ fuse_entry_param MakeEntry(const FileInfo& info, std::uint64_t size) {
   return entry;
 }
 
-void SaveLookupResult(Shard& shard, const Request& request, FileNode& node, const FileInfo& info,
-                      std::uint64_t size) {
+void SaveLookupResult(Shard& shard, const Request& request, FileNode& node, const FileInfo& info) {
   const pid_t thread_id = request.caller().pid;
   if (thread_id == 0) return;
-  node.last_lookup = {info, size, thread_id, node.open_count,
-                      shard.loop().Now() + kLookupResultLifetime};
+  node.last_lookup = {info, thread_id, node.open_count, shard.loop().Now() + kLookupResultLifetime};
 }
 
 Task<Status> LookUp(Shard& shard, Request& request, PathReference path) {
@@ -234,15 +214,22 @@ Task<Status> SetAttributes(Shard& shard, Request& request, FileId id, struct sta
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
     co_return co_await TruncateAndReply(shard, request, update, attributes.st_size, handle_id);
   }
-  if (const std::shared_ptr<FileNode> node = shard.files().Find(id)) {
-    co_return co_await SetRegularAttributes(shard, request, node, update);
+  std::shared_ptr<FileNode> node = shard.files().Find(id);
+  Task<Result<FileInfo>> task =
+      node ? node->SetAttributes(update)
+           : shard.link().meta().SetAttributes(update, shard.link().GetDeadline());
+  if (!node) {
+    SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await task);
+    if (info.type != FileType::kRegular) {
+      ReplyAttributes(request, info, 0);
+      co_return Status();
+    }
+    // Its node was evicted since the lookup.
+    SF_CO_ASSIGN_OR_RETURN(node, shard.files().Update(info));
+    task = shard.link().LookUpFile(id);
   }
-  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().meta().SetAttributes(
-                                                  update, shard.link().GetDeadline()));
-  // A regular file gets here only if its node was evicted since the lookup.
-  if (info.type == FileType::kRegular) co_return co_await GetAttributes(shard, request, id, false);
-  ReplyAttributes(request, info, 0);
-  co_return Status();
+  co_return co_await ReplyUpdated(request, node, std::move(task),
+                                  shard.loop().Now() + kSizeHintTimeout);
 }
 
 Task<Status> GetFileSystemStatus(Shard& shard, Request& request) {

@@ -1,7 +1,10 @@
 #include "fuse/caller.h"
 
 #include <cstdlib>
+#include <sstream>
+#include <thread>
 
+#include "base/event_loop.h"
 #include "base/text_file.h"
 
 namespace stripeflow::mount {
@@ -15,6 +18,18 @@ std::uint64_t ParseSignalMask(const std::string& status, std::string_view field)
   return std::strtoull(status.c_str() + status.find(':', position) + 1, nullptr, 16);
 }
 
+// Returns the thread's time in user mode, in clock ticks, or nullopt unless it is runnable.
+std::optional<std::string> ReadUserTimeIfRunnable(pid_t thread_id) {
+  constexpr int kUserTimeIndex = 11;  // Counted from the state, which follows the command name.
+  const Result<std::string> text = ReadTextFile(fmt::format("/proc/{0}/task/{0}/stat", thread_id));
+  if (!text.ok()) return std::nullopt;
+  std::istringstream fields(text->substr(text->rfind(')') + 1));
+  std::string field;
+  if (!(fields >> field) || field != "R") return std::nullopt;
+  for (int index = 0; index < kUserTimeIndex; ++index) fields >> field;
+  return field;
+}
+
 }  // namespace
 
 std::optional<SignalSet> ReadPendingSignals(pid_t thread_id) {
@@ -22,6 +37,16 @@ std::optional<SignalSet> ReadPendingSignals(pid_t thread_id) {
   if (!status.ok()) return std::nullopt;
   return SignalSet((ParseSignalMask(*status, "SigPnd") | ParseSignalMask(*status, "ShdPnd")) &
                    ~ParseSignalMask(*status, "SigBlk"));
+}
+
+void WaitUntilReplyIsProcessed(pid_t thread_id) {
+  if (thread_id == 0) return;
+  // A reply makes the thread runnable, and it stores the attributes before it sleeps again or
+  // returns to user mode.
+  const std::optional<std::string> user_time = ReadUserTimeIfRunnable(thread_id);
+  while (user_time && ReadUserTimeIfRunnable(thread_id) == user_time) {
+    std::this_thread::sleep_for(1ms);
+  }
 }
 
 JobSettings ReadJobSettings(pid_t thread_id) {

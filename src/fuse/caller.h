@@ -23,6 +23,9 @@ class SignalSet {
 // Returns the signals that are pending and not blocked.
 std::optional<SignalSet> ReadPendingSignals(pid_t thread_id);
 
+// Blocks until the kernel has finished with the last reply that was sent to `thread_id`.
+void WaitUntilReplyIsProcessed(pid_t thread_id);
+
 // Returns the defaults if the environment is not readable.
 JobSettings ReadJobSettings(pid_t thread_id);
 

@@ -99,6 +99,7 @@ Task<Status> Copy(Shard& shard, Request& request, std::uint64_t source_handle_id
 
 Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
   const Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
+  handle.node->kernel_size.RecordWrite(call.offset + call.data.size());
   const Status status = co_await WriteData(shard, handle, call);
   if (!status.ok()) co_return ReportIfFailed(status, "write", request, *handle.node, &handle);
   handle.node->RecordWrite(call.offset + call.data.size());
@@ -111,7 +112,7 @@ Task<Status> Allocate(Shard& shard, Request& request, std::uint64_t handle_id, i
   if (mode != 0) co_return MakeError(EOPNOTSUPP, "fallocate mode={:#x} is not supported", mode);
   const Handle& handle = shard.files().GetHandle(handle_id);
   FileNode& node = *handle.node;
-  const auto resize = node.resizes.BeginResize();
+  node.kernel_size.RecordWrite(extent.end());
   const Status status =
       co_await ChangeSize(shard, node, handle_id, &ClientEngine::Extend, extent.end());
   if (status.ok()) node.RecordWrite(extent.end());

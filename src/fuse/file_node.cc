@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/scope_exit.h"
-
 namespace stripeflow::mount {
 namespace {
 
@@ -11,25 +9,28 @@ constexpr std::int64_t kMaxClockSkewNs = Duration(1s).count();
 
 }  // namespace
 
-FileNode::FileNode(ClusterLink& link, WriteBehindBudget& budget, const FileInfo& info,
-                   EngineFilePtr engine_file)
+FileNode::FileNode(ClusterLink& link, const KernelAccess& kernel, WriteBehindBudget& budget,
+                   const FileInfo& info, EngineFilePtr engine_file)
     : id(info.id),
       layout(info.layout),
       file(std::move(engine_file)),
-      resizes(link.loop()),
+      kernel_size(kernel, id),
       appender(link, id, file),
       write_behind(link, budget, file, [this] { UpdateSharedStates(); }),
       link_(link),
       attribute_mutex_(link.loop(), 1) {}
 
-Task<Result<std::uint64_t>> FileNode::QuerySize(TimePoint deadline) {
-  ++pending_query_count;
-  const ScopeExit end_query([this] { --pending_query_count; });
+Task<Status> FileNode::QuerySize(TimePoint deadline) {
+  const std::uint64_t query_number = ++query_count_;
   // Taken first, because a batch may finish after the servers have answered.
   const std::uint64_t buffered_end = write_behind.GetEndOffset();
   SF_CO_ASSIGN_OR_RETURN(const std::uint64_t size, co_await link_.engine().GetSize(file, deadline));
-  last_known_size = std::max(size, buffered_end);
-  co_return last_known_size;
+  if (query_number > last_finished_query_) {
+    last_finished_query_ = query_number;
+    queried_size_ = std::max(size, buffered_end);
+    last_known_size = queried_size_;
+  }
+  co_return Status();
 }
 
 void FileNode::RecordWrite(std::uint64_t end_offset) {

@@ -10,7 +10,6 @@
 #include "fuse/appender.h"
 #include "fuse/kernel_size.h"
 #include "fuse/lock_holders.h"
-#include "fuse/resize_tracker.h"
 #include "fuse/user_table.h"
 #include "fuse/write_behind.h"
 #include "mount_protocol/job.h"
@@ -27,7 +26,6 @@ struct Orphan {
 // call.
 struct LookupResult {
   FileInfo info;
-  std::uint64_t size = 0;
   pid_t thread_id = 0;
   std::size_t open_count = 0;
   TimePoint expiry;
@@ -36,10 +34,14 @@ struct LookupResult {
 // The state of a regular file that is open or was recently used. It belongs to one shard.
 class FileNode {
  public:
-  FileNode(ClusterLink& link, WriteBehindBudget& budget, const FileInfo& info, EngineFilePtr file);
+  FileNode(ClusterLink& link, const KernelAccess& kernel, WriteBehindBudget& budget,
+           const FileInfo& info, EngineFilePtr file);
 
-  // Returns the exact size, including buffered writes.
-  Task<Result<std::uint64_t>> QuerySize(TimePoint deadline);
+  // Updates queried_size.
+  Task<Status> QuerySize(TimePoint deadline);
+  // The exact size, including buffered writes, according to the finished query that began last. It
+  // is valid for every caller whose own query has finished, and never becomes older.
+  std::uint64_t queried_size() const { return queried_size_; }
   void RecordWrite(std::uint64_t end_offset);
 
   // A write only notes its time. This returns the latest such time that the metadata service does
@@ -61,13 +63,10 @@ class FileNode {
   const EngineFilePtr file;
   std::string name;  // For messages.
   std::uint32_t last_known_mode = 0;
-  std::uint64_t last_known_size = 0;
+  std::uint64_t last_known_size = 0;  // For replies that cannot wait for a query.
   std::optional<LookupResult> last_lookup;
   std::size_t open_count = 0;
-  std::size_t pending_getattr_count = 0;
-  std::size_t pending_query_count = 0;  // Of QuerySize.
-  ReportedSizes reported_sizes;
-  ResizeTracker resizes;
+  KernelSize kernel_size;
   bool is_unlinked = false;
   std::optional<Orphan> orphan;
   LockHolders lock_holders;
@@ -81,6 +80,9 @@ class FileNode {
   };
 
   ClusterLink& link_;
+  std::uint64_t query_count_ = 0;
+  std::uint64_t last_finished_query_ = 0;
+  std::uint64_t queried_size_ = 0;
   std::int64_t unpublished_write_time_ns_ = 0;
   Semaphore attribute_mutex_;
   std::map<const User*, AttachedUser> users_;

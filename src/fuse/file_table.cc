@@ -2,8 +2,8 @@
 
 namespace stripeflow::mount {
 
-FileTable::FileTable(ClusterLink& link, std::size_t write_behind_size)
-    : link_(link), budget_{.capacity = write_behind_size} {}
+FileTable::FileTable(ClusterLink& link, const KernelAccess& kernel, std::size_t write_behind_size)
+    : link_(link), kernel_(kernel), budget_{.capacity = write_behind_size} {}
 
 std::shared_ptr<FileNode> FileTable::Find(FileId id) const {
   const auto entry = nodes_.find(id);
@@ -18,7 +18,7 @@ Result<std::shared_ptr<FileNode>> FileTable::Update(const FileInfo& info) {
       eviction_threshold_ = nodes_.size() + kMaxCachedCount;
     }
     SF_ASSIGN_OR_RETURN(EngineFilePtr file, link_.engine().OpenFile({{info.id}, info.layout}));
-    node = std::make_shared<FileNode>(link_, budget_, info, std::move(file));
+    node = std::make_shared<FileNode>(link_, kernel_, budget_, info, std::move(file));
     nodes_.emplace(info.id, node);
   }
   node->last_known_mode = info.mode;

@@ -13,7 +13,7 @@ class FileTable {
  public:
   using NodeMap = std::unordered_map<FileId, std::shared_ptr<FileNode>>;
 
-  FileTable(ClusterLink& link, std::size_t write_behind_size);
+  FileTable(ClusterLink& link, const KernelAccess& kernel, std::size_t write_behind_size);
 
   std::shared_ptr<FileNode> Find(FileId id) const;
   // Returns the node of the regular file `info`, which is created if necessary.
@@ -31,6 +31,7 @@ class FileTable {
   static constexpr std::size_t kMaxCachedCount = 2048;
 
   ClusterLink& link_;
+  KernelAccess kernel_;
   WriteBehindBudget budget_;
   NodeMap nodes_;
   NodeMap open_nodes_;

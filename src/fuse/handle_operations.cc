@@ -81,8 +81,9 @@ Task<Status> OpenCreated(Shard& shard, Request& request, FileInfo info, int flag
                          JobSettings job) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
   const Handle& handle = OpenHandle(shard, node, flags, std::move(job));
+  node->kernel_size.RecordEmptyInode();
   // The kernel's permission check asks for the attributes before open returns.
-  SaveLookupResult(shard, request, *node, info, 0);
+  SaveLookupResult(shard, request, *node, info);
   const struct {
     fuse_entry_out entry;
     fuse_open_out open;

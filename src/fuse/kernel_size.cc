@@ -1,44 +1,89 @@
 #include "fuse/kernel_size.h"
 
-#include <fcntl.h>
-#include <fmt/format.h>
-#include <sys/stat.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
 
-#include <filesystem>
-#include <thread>
+#include <algorithm>
+#include <csignal>
 
-#include "mount_protocol/private_descriptors.h"
+#include "base/run_on_executor.h"
+#include "fuse/caller.h"
 
 namespace stripeflow::mount {
-namespace {
 
-bool QueryThroughDescriptors(pid_t thread_id, FileId file) {
-  bool is_found = false;
-  std::error_code error;
-  std::filesystem::directory_iterator link(fmt::format("/proc/{}/fd", thread_id), error);
-  for (; !error && link != std::filesystem::directory_iterator(); link.increment(error)) {
-    struct statx attributes {};
-    const auto query = [&](int flags) {
-      return ::statx(AT_FDCWD, link->path().c_str(), flags, STATX_INO | STATX_SIZE, &attributes) ==
-             0;
-    };
-    if (!query(AT_STATX_DONT_SYNC) || attributes.stx_ino != file) continue;
-    // An older reply may still displace the first answer, but none can displace the second.
-    is_found |= query(AT_STATX_FORCE_SYNC) && query(AT_STATX_FORCE_SYNC);
-  }
-  return is_found;
+KernelSize::KernelSize(const KernelAccess& access, FileId file)
+    : access_(access), file_(file), update_ended_(access.loop) {}
+
+void KernelSize::RecordReply(std::uint64_t size) {
+  lower_bound_ = std::min(lower_bound_, size);
+  upper_bound_ = std::max(upper_bound_, size);
 }
 
-}  // namespace
+void KernelSize::RecordSetattrReply(std::uint64_t size, pid_t thread_id) {
+  RecordReply(size);
+  // The inode's lock, which setattr holds, proves that the previous reply was processed.
+  setattr_thread_id_ = thread_id;
+}
 
-bool RefreshKernelSize(pid_t thread_id, FileId file) {
-  bool is_refreshed = false;
-  // If this process is killed, a thread that waits for the mount ends only when the FUSE device is
-  // closed. So that thread must not hold it open.
-  std::thread([&] {
-    is_refreshed = IsolateDescriptors() && QueryThroughDescriptors(thread_id, file);
-  }).join();
-  return is_refreshed;
+void KernelSize::RecordWrite(std::uint64_t end_offset) {
+  upper_bound_ = std::max(upper_bound_, end_offset);
+  // A write holds that lock too.
+  setattr_thread_id_ = 0;
+}
+
+bool KernelSize::IsRefreshThread(pid_t thread_id) const {
+  return is_updating_ && thread_id != 0 && ::tgkill(::getpid(), thread_id, 0) == 0;
+}
+
+Task<> KernelSize::WaitUntilIdle() {
+  while (is_updating_) co_await update_ended_.Wait();
+}
+
+Task<> KernelSize::PrepareStat(std::uint64_t size, bool is_open) {
+  if (size <= lower_bound_) co_return;
+  Task<> update = RunUpdate([inode = KernelInode(access_.connection, file_), size, is_open,
+                             old_size = std::exchange(lower_bound_, size),
+                             setattr_thread_id = std::exchange(setattr_thread_id_, 0)] {
+    // The kernel never discards a setattr reply, so a late one would undo this update.
+    WaitUntilReplyIsProcessed(setattr_thread_id);
+    // A cached page has zeros past the old size. The next open drops all pages.
+    return (is_open ? inode.DiscardPages(old_size) : inode.DiscardPendingReplies()) &&
+           inode.RaiseSize(size);
+  });
+  RecordReply(size);
+  co_await update;
+}
+
+Task<> KernelSize::PrepareSeek(std::uint64_t size, pid_t thread_id) {
+  // lseek holds the inode's lock, so no write or setattr is in progress.
+  setattr_thread_id_ = 0;
+  if (upper_bound_ <= size) co_return co_await PrepareStat(size, true);
+  lower_bound_ = size;
+  upper_bound_ = size;
+  Task<> update = RunUpdate([inode = KernelInode(access_.connection, file_), size, thread_id] {
+    if (inode.RefreshSize(size, thread_id)) return true;
+    // Only a file that has shrunk then depends on the reply.
+    inode.RaiseSize(size);
+    return false;
+  });
+  co_await update;
+}
+
+Task<> KernelSize::RunUpdate(Function<bool()> update) {
+  is_updating_ = true;
+  const Promise<bool> done(access_.loop);
+  updates_.Spawn(RunOnExecutor(access_.loop, access_.executor, std::move(update)),
+                 [this, done](bool is_updated) {
+                   if (!is_updated) {
+                     spdlog::warn("cannot update the kernel's size of file={}", file_);
+                     lower_bound_ = 0;
+                     upper_bound_ = kUnknown;
+                   }
+                   is_updating_ = false;
+                   done.Set(is_updated);
+                   update_ended_.NotifyAll();
+                 });
+  co_await done.Wait();
 }
 
 }  // namespace stripeflow::mount

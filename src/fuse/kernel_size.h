@@ -1,36 +1,67 @@
 #pragma once
 
-#include <sys/types.h>
-
-#include <algorithm>
 #include <cstdint>
 #include <limits>
 
-#include "protocol/layout.h"
+#include "base/async.h"
+#include "base/executor.h"
+#include "fuse/kernel_inode.h"
 
-// lseek with SEEK_END sends a getattr request and then uses the size in the kernel's inode. But the
-// kernel discards the reply if it has applied another one since it sent the request, even an older
-// one. So when such a reply may have had another size, the mount refreshes the inode itself before
-// it answers.
 namespace stripeflow::mount {
 
-// The sizes of one file that the kernel has been sent since the last such lseek.
-class ReportedSizes {
- public:
-  void Add(std::uint64_t size) {
-    min_size_ = std::min(min_size_, size);
-    max_size_ = std::max(max_size_, size);
-  }
-  bool HasOtherThan(std::uint64_t size) const { return min_size_ < size || max_size_ > size; }
-
- private:
-  std::uint64_t min_size_ = std::numeric_limits<std::uint64_t>::max();
-  std::uint64_t max_size_ = 0;
+// What the mount can do to the kernel from one shard.
+struct KernelAccess {
+  EventLoop& loop;
+  Executor& executor;
+  const KernelConnection& connection;
 };
 
-// Makes the kernel store a size for `file` that was queried after this call began, through a
-// descriptor of `thread_id`. It blocks on requests to this mount, so it must not run on a shard.
-// Returns false if that thread's descriptors are not accessible.
-bool RefreshKernelSize(pid_t thread_id, FileId file);
+// Keeps the size in the kernel's inode of one file from giving a wrong answer. A correct getattr
+// reply is not enough (journal/kernel-size.md):
+//
+// - The kernel discards the reply if the inode has changed since the request, or during a truncate.
+// - lseek with SEEK_END then uses the inode's size.
+// - During an extending truncate or fallocate, stat returns at most the inode's size. The mount
+//   learns of such a call too late, so every stat must expect one.
+//
+// This class tracks bounds on that size, which include the replies that the kernel has yet to
+// process, and corrects the inode before a reply whose size the bounds do not guarantee.
+class KernelSize {
+ public:
+  KernelSize(const KernelAccess& access, FileId file);
+
+  // For a file that this mount is creating.
+  void RecordEmptyInode() { upper_bound_ = 0; }
+  // Call one of these before each reply that carries the size or can extend the inode.
+  void RecordReply(std::uint64_t size);
+  void RecordSetattrReply(std::uint64_t size, pid_t thread_id);
+  void RecordWrite(std::uint64_t end_offset);
+
+  // Whether `thread_id` is the thread of PrepareSeek. Its getattr needs only RecordReply.
+  bool IsRefreshThread(pid_t thread_id) const;
+  // Await it before choosing the size of any other getattr or setattr reply, and do not suspend
+  // between that and the next call on this object.
+  Task<> WaitUntilIdle();
+  // Makes the inode's size at least `size`.
+  Task<> PrepareStat(std::uint64_t size, bool is_open);
+  // Makes the inode's size `size` or a newer one. `thread_id` is in lseek.
+  Task<> PrepareSeek(std::uint64_t size, pid_t thread_id);
+
+ private:
+  static constexpr std::uint64_t kUnknown = std::numeric_limits<std::uint64_t>::max();
+
+  // `update` runs to its end even if the returned task is cancelled.
+  Task<> RunUpdate(Function<bool()> update);
+
+  KernelAccess access_;
+  FileId file_;
+  // The kernel may still have the inode from before this object existed.
+  std::uint64_t lower_bound_ = 0;
+  std::uint64_t upper_bound_ = kUnknown;
+  pid_t setattr_thread_id_ = 0;  // It may not have processed its reply yet.
+  bool is_updating_ = false;
+  Condition update_ended_;
+  TaskScope updates_;
+};
 
 }  // namespace stripeflow::mount

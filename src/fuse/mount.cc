@@ -1,6 +1,7 @@
 #include "fuse/mount.h"
 
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <array>
 
@@ -92,6 +93,11 @@ Status Mount::MountSession() {
     return MakeError(EIO, "cannot mount {}: FUSE needs fusermount3 and access to /dev/fuse",
                      options_.mount_point);
   }
+  struct statx root {};
+  if (::statx(AT_FDCWD, options_.mount_point.c_str(), AT_STATX_DONT_SYNC, 0, &root) != 0) {
+    return MakeSystemError(fmt::format("statx of {}", options_.mount_point));
+  }
+  connection_ = {fuse_session_fd(session_.get()), makedev(root.stx_dev_major, root.stx_dev_minor)};
   return {};
 }
 

@@ -21,6 +21,7 @@ class Mount {
 
   // These are thread-safe.
   Shard& GetShard(FileId file);
+  const KernelConnection& connection() const { return connection_; }
   UserTable& users() { return users_; }
   RequestBufferPool& buffers() { return buffers_; }
 
@@ -35,6 +36,7 @@ class Mount {
   RequestBufferPool buffers_;
   UserTable users_;
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};
+  KernelConnection connection_;
   std::vector<std::unique_ptr<Shard>> shards_;
   std::unique_ptr<RequestReader> reader_;
 };

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/task_group.h"
+#include "fuse/mount.h"
 #include "mount_protocol/system_call.h"
 #include "net/tcp_network.h"
 
@@ -23,9 +24,10 @@ Shard::Shard(Mount& mount, const MountOptions& options, std::unique_ptr<EpollLoo
       loop_(std::move(loop)),
       network_(CreateTcpNetwork(*loop_)),
       link_(*loop_, *network_, options),
-      files_(link_, options.write_behind_size / options.shard_count),
-      space_monitor_(link_, *network_, {.secret = options.cluster_key}),
-      executor_(*loop_, "sf-fuse-refresh", kMaxExecutorThreadCount) {}
+      executor_(*loop_, "sf-fuse-inode", kMaxExecutorThreadCount),
+      files_(link_, {*loop_, executor_, mount.connection()},
+             options.write_behind_size / options.shard_count),
+      space_monitor_(link_, *network_, {.secret = options.cluster_key}) {}
 
 Status Shard::CheckConnection(Duration timeout) {
   return loop_->RunTask(link_.meta().GetView(Duration::zero(), loop_->Now() + timeout)).status();

@@ -54,7 +54,6 @@ class Shard {
   EventLoop& loop() { return *loop_; }
   ClusterLink& link() { return link_; }
   FileTable& files() { return files_; }
-  Executor& executor() { return executor_; }
   NameHints& name_hints() { return name_hints_; }
   SpaceMonitor& space_monitor() { return space_monitor_; }
 
@@ -74,10 +73,10 @@ class Shard {
   std::unique_ptr<EpollLoop> loop_;
   std::unique_ptr<Network> network_;
   ClusterLink link_;
+  ThreadPool executor_;
   FileTable files_;
   NameHints name_hints_;
   SpaceMonitor space_monitor_;
-  ThreadPool executor_;
   bool is_stopping_ = false;
   TaskScope periodic_tasks_;
   TaskScope detached_tasks_;

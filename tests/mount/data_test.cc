@@ -5,7 +5,6 @@
 #include <list>
 #include <random>
 #include <sstream>
-#include <thread>
 
 #include "mount/support/file_helpers.h"
 #include "mount/support/mount_fixture.h"
@@ -30,23 +29,6 @@ TEST_F(DataTest, AnOpenDescriptorOnAnotherMountSeesEveryChange) {
     ASSERT_EQ(::ftruncate(writer.get(), std::ssize(expected)), 0);
     ASSERT_TRUE(ReadAt(reader, 0, kMiB) == expected);
     ASSERT_EQ(GetAttributes(reader).st_size, std::ssize(expected));
-  }
-}
-
-TEST_F(DataTest, SeekEndIsExactWhileOtherThreadsQueryTheFile) {
-  const FileDescriptor writer = OpenFile(GetSecondPath("file"));
-  const FileDescriptor reader = OpenFile(GetPath("file"));
-  std::array<std::jthread, 4> threads;
-  for (std::jthread& thread : threads) {
-    thread = std::jthread([&](const std::stop_token& stop) {
-      while (!stop.stop_requested()) GetAttributes(reader);
-    });
-  }
-  for (off_t size = 1; size <= 50; ++size) {
-    WriteAt(writer, size, "x");
-    ASSERT_EQ(::lseek(reader.get(), 0, SEEK_END), size + 1);
-    ASSERT_EQ(::ftruncate(writer.get(), size), 0);
-    ASSERT_EQ(::lseek(reader.get(), 0, SEEK_END), size);
   }
 }
 

@@ -60,10 +60,9 @@ TEST_F(MountFixture, StatDuringATruncateSeesAnotherMountsWrite) {
   ChildProcess truncate([&] { return GetErrno(::ftruncate(file.get(), 150)); });
   EXPECT_EQ(truncate.Wait(1s), -1);
   ChildProcess query([&] { return static_cast<int>(GetAttributes(file).st_size); });
-  query.Wait(1s);
+  EXPECT_EQ(query.Wait(), 200);
   cluster().Resume(Server(1));
   EXPECT_EQ(truncate.Wait(), 0);
-  EXPECT_THAT(query.Wait(), ::testing::AnyOf(150, 200));
 }
 
 TEST_F(FaultTest, SignalsEndCallsThatWaitForAPausedServer) {

@@ -1,0 +1,101 @@
+#include "fuse/kernel_inode.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/fuse.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <array>
+#include <filesystem>
+#include <optional>
+#include <thread>
+
+#include "mount_protocol/private_descriptors.h"
+
+namespace stripeflow::mount {
+namespace {
+
+// Sends `body`, followed by `unreadable_size` bytes at a null pointer. Returns errno or 0.
+template <typename Body>
+int SendNotification(int descriptor, fuse_notify_code code, Body body,
+                     std::uint32_t unreadable_size = 0) {
+  fuse_out_header header{.len = static_cast<std::uint32_t>(sizeof(header) + sizeof(body)),
+                         .error = code};
+  header.len += unreadable_size;
+  const std::array<iovec, 3> parts = {
+      {{&header, sizeof(header)}, {&body, sizeof(body)}, {nullptr, unreadable_size}}};
+  // Not writev, in which a sanitizer would report the null pointer.
+  return ::syscall(SYS_writev, descriptor, parts.data(), parts.size()) < 0 ? errno : 0;
+}
+
+std::optional<struct statx> QueryAttributes(const std::string& path, int flags) {
+  struct statx attributes {};
+  if (::statx(AT_FDCWD, path.c_str(), flags, STATX_INO | STATX_SIZE, &attributes) != 0) {
+    return std::nullopt;
+  }
+  return attributes;
+}
+
+std::optional<std::uint64_t> QuerySize(const std::string& path, int flags) {
+  const std::optional<struct statx> attributes = QueryAttributes(path, flags);
+  return attributes ? std::optional<std::uint64_t>(attributes->stx_size) : std::nullopt;
+}
+
+std::optional<std::string> FindDescriptorLink(pid_t thread_id, dev_t device, FileId file) {
+  std::error_code error;
+  std::filesystem::directory_iterator link(fmt::format("/proc/{}/fd", thread_id), error);
+  for (; !error && link != std::filesystem::directory_iterator(); link.increment(error)) {
+    const std::optional<struct statx> found = QueryAttributes(link->path(), AT_STATX_DONT_SYNC);
+    if (found && found->stx_ino == file &&
+        makedev(found->stx_dev_major, found->stx_dev_minor) == device) {
+      return link->path();
+    }
+  }
+  return std::nullopt;
+}
+
+// The completion of an asynchronous write also makes the kernel discard a reply.
+bool QueryUntilApplied(const std::string& path) {
+  while (const std::optional<std::uint64_t> size = QuerySize(path, AT_STATX_FORCE_SYNC)) {
+    if (QuerySize(path, AT_STATX_DONT_SYNC) == size) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+bool KernelInode::DiscardPendingReplies() const { return Invalidate(-1); }
+
+bool KernelInode::DiscardPages(std::uint64_t offset) const {
+  return Invalidate(static_cast<std::int64_t>(offset));
+}
+
+bool KernelInode::RaiseSize(std::uint64_t size) const {
+  if (size == 0) return true;
+  // FUSE_NOTIFY_STORE extends the inode before it copies its data, of which it needs one byte. That
+  // byte is unreadable, so that no cached page changes.
+  const fuse_notify_store_out store{.nodeid = file_, .offset = size - 1, .size = 1};
+  return SendNotification(connection_.descriptor, FUSE_NOTIFY_STORE, store, store.size) == EFAULT;
+}
+
+bool KernelInode::RefreshSize(std::uint64_t size, pid_t thread_id) const {
+  const std::optional<std::string> path = FindDescriptorLink(thread_id, connection_.device, file_);
+  if (!path || !DiscardPendingReplies()) return false;
+  if (QuerySize(*path, AT_STATX_DONT_SYNC) == size) return true;
+  bool is_refreshed = false;
+  // If this process is killed, a thread that waits for the mount ends only when the FUSE device is
+  // closed. So that thread must not hold it open.
+  std::thread([&] { is_refreshed = IsolateDescriptors() && QueryUntilApplied(*path); }).join();
+  return is_refreshed;
+}
+
+bool KernelInode::Invalidate(std::int64_t offset) const {
+  const fuse_notify_inval_inode_out range{.ino = file_, .off = offset};
+  return SendNotification(connection_.descriptor, FUSE_NOTIFY_INVAL_INODE, range) == 0;
+}
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,142 @@
+#include <pthread.h>
+#include <sched.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
+#include <array>
+#include <atomic>
+#include <future>
+#include <thread>
+
+#include "mount/support/file_helpers.h"
+#include "mount/support/mount_fixture.h"
+
+// Sizes on a mount whose kernel inode is changed by other calls at the same time.
+namespace stripeflow::test {
+namespace {
+
+using SizeTest = MountFixture;
+
+void PinToCpu(int cpu) {
+  cpu_set_t cpus;
+  CPU_ZERO(&cpus);
+  CPU_SET(cpu, &cpus);
+  ASSERT_EQ(::sched_setaffinity(0, sizeof(cpus), &cpus), 0);
+}
+
+bool UseRealTimePriority() {
+  const sched_param parameters{.sched_priority = 1};
+  return ::pthread_setschedparam(::pthread_self(), SCHED_FIFO, &parameters) == 0;
+}
+
+// Returns the size from an fstat whose thread processes its reply only after `resize` has begun.
+off_t StatBeforeResize(TestMount& mount, const FileDescriptor& file,
+                       const std::function<int()>& resize) {
+  const int cpu = ::sched_getcpu();
+  mount.Pause();
+  std::future<off_t> size = std::async(std::launch::async, [&] {
+    PinToCpu(cpu);
+    return GetAttributes(file).st_size;
+  });
+  std::this_thread::sleep_for(50ms);
+  std::jthread([&] {
+    PinToCpu(cpu);
+    EXPECT_TRUE(UseRealTimePriority());
+    mount.Resume();
+    const auto end_time = std::chrono::steady_clock::now() + 200ms;
+    while (std::chrono::steady_clock::now() < end_time) continue;
+    EXPECT_EQ(resize(), 0);
+  }).join();
+  return size.get();
+}
+
+TEST_F(SizeTest, StatIsExactWhenAResizeBeginsAfterItsReplyWasSent) {
+  if (!std::async(std::launch::async, UseRealTimePriority).get()) {
+    GTEST_SKIP() << "delaying a thread needs SCHED_FIFO";
+  }
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  const FileDescriptor writer = OpenFile(GetSecondPath("file"));
+  for (off_t size = 100; size <= 600; size += 100) {
+    WriteAt(writer, size - 1, "x");
+    const auto resize = [&] {
+      return size % 200 == 0 ? ::ftruncate(file.get(), size) : ::fallocate(file.get(), 0, 0, size);
+    };
+    EXPECT_EQ(StatBeforeResize(first_mount(), file, resize), size);
+  }
+}
+
+// A write that completes makes the kernel discard the getattr replies that overlap it.
+TEST_F(SizeTest, CopiesAndMappingsReachTheSizeOfAStatThatOverlappedWrites) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  const FileDescriptor writer = OpenFile(GetSecondPath("file"));
+  const FileDescriptor copy = OpenFile(GetPath("copy"));
+  WriteAt(file, 0, "-");
+  const auto* mapping =
+      static_cast<char*>(::mmap(nullptr, kMiB, PROT_READ, MAP_PRIVATE, file.get(), 0));
+  ASSERT_NE(mapping, MAP_FAILED);
+  std::array<std::jthread, 4> threads;
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&](const std::stop_token& stop) {
+      // The preload library does not serve a raw system call.
+      while (!stop.stop_requested()) ::syscall(SYS_pwrite64, file.get(), "-", 1, 0);
+    });
+  }
+  for (off64_t size = 4097; size < 64 * 1024; size += 2048) {
+    WriteAt(writer, size - 1, "x");
+    ASSERT_EQ(GetAttributes(file).st_size, size);
+    off64_t offset = size - 1;
+    ASSERT_EQ(::copy_file_range(file.get(), &offset, copy.get(), nullptr, 1, 0), 1);
+    ASSERT_EQ(mapping[size - 1], 'x');
+  }
+  ::munmap(const_cast<char*>(mapping), kMiB);
+}
+
+TEST_F(SizeTest, SeekEndIsExactWhileOtherThreadsQueryTheFile) {
+  const FileDescriptor writer = OpenFile(GetSecondPath("file"));
+  const FileDescriptor reader = OpenFile(GetPath("file"));
+  std::array<std::jthread, 4> threads;
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) GetAttributes(reader);
+    });
+  }
+  for (off_t size = 1; size <= 50; ++size) {
+    WriteAt(writer, size, "x");
+    ASSERT_EQ(::lseek(reader.get(), 0, SEEK_END), size + 1);
+    ASSERT_EQ(::ftruncate(writer.get(), size), 0);
+    ASSERT_EQ(::lseek(reader.get(), 0, SEEK_END), size);
+  }
+}
+
+TEST_F(SizeTest, SizesAndAppendsFollowExtendingWritesOfTwoMountsDuringOtherCalls) {
+  const std::array files = {OpenFile(GetPath("file")), OpenFile(GetSecondPath("file"))};
+  const FileDescriptor appender = OpenFile(GetPath("file"), O_WRONLY | O_APPEND);
+  const int file = files[0].get();
+  std::atomic<off_t> size = 1;
+  WriteAt(files[0], 0, "-");
+  const std::vector<std::function<void()>> calls = {
+      [&] { GetAttributes(GetPath("file")); }, [&] { EXPECT_EQ(::fchmod(file, 0644), 0); },
+      [&] { EXPECT_EQ(::fallocate(file, 0, 0, size), 0); }, [&] { WriteAt(files[0], 0, "-"); }};
+  std::vector<std::jthread> threads;
+  threads.reserve(calls.size());
+  for (const auto& call : calls) {
+    threads.emplace_back([&call](const std::stop_token& stop) {
+      while (!stop.stop_requested()) call();
+    });
+  }
+  for (int round = 0; round < 60; ++round) {
+    WriteAt(files[round % 2], size, "w");
+    ++size;
+    if (round % 3 == 0) {
+      ASSERT_EQ(GetAttributes(files[0]).st_size, size);
+    } else if (round % 3 == 1) {
+      ASSERT_EQ(::lseek(file, 0, SEEK_END), size);
+    } else {
+      ASSERT_EQ(::write(appender.get(), "a", 1), 1);
+      ASSERT_EQ(ReadAt(files[0], size++ - 1, 3), "wa");
+    }
+  }
+}
+
+}  // namespace
+}  // namespace stripeflow::test
