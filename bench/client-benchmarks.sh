@@ -51,9 +51,10 @@ run_parity() {
 # Moves `stripeflow bench` to a network namespace that reaches the cluster's loopback addresses
 # through the delay line. Arguments: DELAY_LINE_OPTION...
 start_delay_line() {
-  "$(dirname "$stripeflow")/../tests/bin/delay_line" cluster_side client_side "$@" &
+  local ends_with_script=(setpriv --pdeathsig TERM)
+  "${ends_with_script[@]}" "${stripeflow%/*}/../tests/bin/delay_line" cluster_side client_side "$@" &
   network_pids=($!)
-  unshare --net sleep infinity &
+  "${ends_with_script[@]}" unshare --net sleep infinity &
   network_pids+=($!)
   launcher=(nsenter "--net=/proc/$!/ns/net")
   sleep 0.5 # Lets the delay line open every queue before its device leaves this namespace.
