@@ -54,26 +54,40 @@ class OverloadTest : public ServerFixture {
   TaskScope scope_;
 };
 
-TEST_F(OverloadTest, CallsStartInArrivalOrderAndFinishWithinTwoPools) {
-  constexpr std::size_t kWriterCount = 400;
-  StartCappedCluster();
-  std::uint64_t max_used_size = 0;
-  for (std::size_t index = 0; index < kWriterCount; ++index) {
-    StartWriter();
-    simulator_.RunFor(2ms);
-    max_used_size = std::max(max_used_size, GetStatus().writes.buffer_used_bytes);
+// The store reorders the appends of one round, which has at most one pool of data.
+class ServiceOrderTest : public OverloadTest {
+ protected:
+  void ExpectCallsStartInOrderAndFinishWithin(double round_count) {
+    constexpr std::size_t kWriterCount = 400;
+    StartCappedCluster();
+    std::uint64_t max_used_size = 0;
+    for (std::size_t index = 0; index < kWriterCount; ++index) {
+      StartWriter();
+      simulator_.RunFor(2ms);
+      max_used_size = std::max(max_used_size, GetStatus().writes.buffer_used_bytes);
+    }
+    WaitForWriters();
+    EXPECT_LE(max_used_size, options_.flows.write_pool_size);
+    EXPECT_EQ(GetStatus().revoked_credit_count, 0U);
+    for (std::size_t index = 0; index < kWriterCount; ++index) {
+      // Versions are assigned at Ready, so they record the order of service.
+      RawStream stream(client_.channel());
+      stream.Send(MakeReadRequest(file_, {index * kCallSize, kTestChunkSize}, 1));
+      EXPECT_EQ(Run(stream.Receive<ReadData>())->pieces.at(0).version, MakeStamp(1, index + 1));
+      EXPECT_NEAR(finish_order_[index], index, round_count * kTestBufferCount / kDefaultRingDepth);
+    }
   }
-  WaitForWriters();
-  EXPECT_LE(max_used_size, options_.flows.write_pool_size);
-  EXPECT_EQ(GetStatus().revoked_credit_count, 0U);
-  for (std::size_t index = 0; index < kWriterCount; ++index) {
-    // Versions are assigned at Ready, so they record the order of service.
-    RawStream stream(client_.channel());
-    stream.Send(MakeReadRequest(file_, {index * kCallSize, kTestChunkSize}, 1));
-    EXPECT_EQ(Run(stream.Receive<ReadData>())->pieces.at(0).version, MakeStamp(1, index + 1));
-    // The store reorders the appends of one round, and a late chunk joins the next round.
-    EXPECT_NEAR(finish_order_[index], index, 2.0 * kTestBufferCount / kDefaultRingDepth);
-  }
+};
+
+TEST_F(ServiceOrderTest, WithConstantNetworkDelayCallsFinishWithinOnePool) {
+  simulator::FabricOptions& network = simulator_.fabric().options();
+  network.max_delay = network.min_delay;
+  network.short_transfer_probability = 0;
+  ExpectCallsStartInOrderAndFinishWithin(/*round_count=*/1);
+}
+
+TEST_F(ServiceOrderTest, LateChunkDelaysItsCallByOneMorePool) {
+  ExpectCallsStartInOrderAndFinishWithin(/*round_count=*/2);
 }
 
 TEST_F(OverloadTest, RetryKeepsItsQueuePosition) {
