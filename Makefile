@@ -52,6 +52,7 @@ test-tsan: test-dependencies
 
 package: all
 	scripts/install-dependencies package
+	rm -f $(BUILD_DIRECTORY)/stripeflow*.deb
 	cd $(BUILD_DIRECTORY) && cpack
 
 install: all

@@ -28,7 +28,7 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples DESTINATION share/doc/stripeflo
 install(EXPORT stripeflow_targets NAMESPACE stripeflow:: FILE stripeflow-config.cmake
         DESTINATION ${cmake_package_directory} COMPONENT dev)
 write_basic_package_version_file(${generated}/stripeflow-config-version.cmake
-                                 COMPATIBILITY SameMinorVersion)
+                                 COMPATIBILITY SameMajorVersion)
 install(FILES ${generated}/stripeflow-config-version.cmake DESTINATION ${cmake_package_directory}
         COMPONENT dev)
 file(RELATIVE_PATH PKG_CONFIG_PREFIX /${CMAKE_INSTALL_LIBDIR}/pkgconfig /)
@@ -48,7 +48,7 @@ set(CPACK_DEBIAN_RUNTIME_PACKAGE_SECTION admin)
 set(CPACK_DEBIAN_RUNTIME_DESCRIPTION
     "Storage server, metadata service, mount, tools and client libraries.")
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_RUNTIME_PACKAGE_DEPENDS "etcd-server (>= 3.4), fuse3")
+set(CPACK_DEBIAN_RUNTIME_PACKAGE_DEPENDS "etcd-server (>= 3.4.23), fuse3")
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_SUGGESTS "etcd-client, jq")
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_CONTROL_EXTRA ${packaging}/debian/postinst)
 set(CPACK_DEBIAN_DEV_PACKAGE_SECTION libdevel)

@@ -59,7 +59,6 @@ class DisposableCluster {
 
   const ClusterDirectory directory_;
   const std::string executable_;
-  // Held for the whole run, so that no other program takes the port of a killed process.
   PortReservation ports_;
   std::vector<std::string> mount_paths_;
   std::mutex mutex_;

@@ -1,7 +1,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "cli/command.h"
+#include "cli/monitor_command.h"
 #include "cli/output.h"
 #include "cli/server_paging.h"
 #include "protocol/peer_messages.h"
@@ -9,45 +9,37 @@
 namespace stripeflow {
 namespace {
 
-constexpr Duration kMetaTimeout = 30s;
-
-// Returns those of `ids` that still exist, with their paths.
-Result<std::vector<ListedFile>> FindPaths(ClusterMonitor& monitor, const std::set<FileId>& ids) {
-  std::vector<ListedFile> files;
-  for (auto id = ids.begin(); id != ids.end();) {
-    const ListFilesRequest request{.first_id = *id, .includes_paths = true};
-    SF_ASSIGN_OR_RETURN(FilePage page, monitor.CallMeta(request, kMetaTimeout));
-    for (ListedFile& file : page.files) {
-      if (ids.contains(file.id)) files.push_back(std::move(file));
-    }
-    id = page.next_id == 0 ? ids.end() : ids.lower_bound(page.next_id);
-  }
-  return files;
-}
-
-class DamagedCommand final : public Command {
- public:
-  void DefineOptions(OptionSet& options) override {
-    AddClientConfigOption(options, config_path_);
-    AddJsonOption(options, is_json_);
-  }
-
-  Status Run(const OptionSet& /*options*/) override {
-    SF_ASSIGN_OR_RETURN(const auto monitor, ClusterMonitor::Create(config_path_));
+class DamagedCommand final : public MonitorCommand {
+ private:
+  Status RunOnCluster(ClusterMonitor& monitor) override {
     SF_ASSIGN_OR_RETURN(const ClusterView view,
-                        monitor->CallMeta(GetClusterViewRequest(), kMetaTimeout));
+                        monitor.CallMeta(GetClusterViewRequest(), kMetaTimeout));
     std::set<FileId> ids;
-    const Status status = CallPagesOnServers<ListDamagedRequest>(
-        *monitor, view.servers, [&](const DamagedFilePage& page) {
+    const Status status =
+        CallPagesOnServers<ListDamagedRequest>(monitor, view.servers, [&](const FileIdPage& page) {
           ids.insert(page.files.begin(), page.files.end());
           return page.next ? std::optional(ListDamagedRequest{*page.next}) : std::nullopt;
         });
-    SF_ASSIGN_OR_RETURN(const std::vector<ListedFile> files, FindPaths(*monitor, ids));
-    is_json_ ? PrintJsonReport(files, status.ok()) : PrintPaths(files);
+    SF_ASSIGN_OR_RETURN(const std::vector<ListedFile> files, FindPaths(monitor, ids));
+    is_json() ? PrintJsonReport(files, status.ok()) : PrintPaths(files);
     return status.WithContext("the list is incomplete");
   }
 
- private:
+  // Returns those of `ids` that still exist, with their paths.
+  static Result<std::vector<ListedFile>> FindPaths(ClusterMonitor& monitor,
+                                                   const std::set<FileId>& ids) {
+    std::vector<ListedFile> files;
+    for (auto id = ids.begin(); id != ids.end();) {
+      const ListFilesRequest request{.first_id = *id, .includes_paths = true};
+      SF_ASSIGN_OR_RETURN(FilePage page, monitor.CallMeta(request, kMetaTimeout));
+      for (ListedFile& file : page.files) {
+        if (ids.contains(file.id)) files.push_back(std::move(file));
+      }
+      id = page.next_id == 0 ? ids.end() : ids.lower_bound(page.next_id);
+    }
+    return files;
+  }
+
   static void PrintJsonReport(const std::vector<ListedFile>& files, bool is_complete) {
     Json report = {{"files", Json::array()}, {"is_complete", is_complete}};
     for (const ListedFile& file : files) {
@@ -63,9 +55,6 @@ class DamagedCommand final : public Command {
     }
     if (files.empty()) PrintMessage("no file is known to be damaged");
   }
-
-  std::string config_path_;
-  bool is_json_ = false;
 };
 
 const CommandRegistration<DamagedCommand> kRegistration({

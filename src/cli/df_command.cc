@@ -1,6 +1,6 @@
 #include <nlohmann/json.hpp>
 
-#include "cli/command.h"
+#include "cli/monitor_command.h"
 #include "cli/server_description.h"
 
 namespace stripeflow {
@@ -11,16 +11,10 @@ std::vector<std::string> FormatRow(std::string label, const SpaceStatus& space) 
           FormatSize(space.available_bytes), FormatUsedPercent(space)};
 }
 
-class DiskFreeCommand final : public Command {
- public:
-  void DefineOptions(OptionSet& options) override {
-    AddClientConfigOption(options, config_path_);
-    AddJsonOption(options, is_json_);
-  }
-
-  Status Run(const OptionSet& /*options*/) override {
-    SF_ASSIGN_OR_RETURN(const auto monitor, ClusterMonitor::Create(config_path_));
-    const ClusterSnapshot snapshot = monitor->TakeSnapshot(kStatusTimeout);
+class DiskFreeCommand final : public MonitorCommand {
+ private:
+  Status RunOnCluster(ClusterMonitor& monitor) override {
+    const ClusterSnapshot snapshot = monitor.TakeSnapshot(kStatusTimeout);
     SF_RETURN_IF_ERROR(snapshot.metadata_status);
 
     SpaceStatus total;
@@ -44,13 +38,9 @@ class DiskFreeCommand final : public Command {
     rows.push_back(FormatRow("total", total));
     Json report = DescribeSpace(total);
     report["servers"] = std::move(servers);
-    is_json_ ? PrintJson(report) : fmt::print("{}", FormatTable("lrrrr", rows));
+    is_json() ? PrintJson(report) : fmt::print("{}", FormatTable("lrrrr", rows));
     return {};
   }
-
- private:
-  std::string config_path_;
-  bool is_json_ = false;
 };
 
 const CommandRegistration<DiskFreeCommand> kRegistration({

@@ -1,7 +1,7 @@
 #include <atomic>
 #include <nlohmann/json.hpp>
 
-#include "cli/command.h"
+#include "cli/monitor_command.h"
 #include "cli/output.h"
 #include "cli/progress.h"
 #include "cli/signals.h"
@@ -11,44 +11,40 @@
 namespace stripeflow {
 namespace {
 
-constexpr Duration kCallTimeout = 1min;
 // A further pass picks up the files that were renamed or truncated during the previous one.
 constexpr int kMaxPassCount = 5;
 constexpr std::size_t kMaxPrintedFileCount = 10;
 
-class DrainCommand final : public Command {
+class DrainCommand final : public MonitorCommand {
  public:
   void DefineOptions(OptionSet& options) override {
     options.AddInteger("id", server_id_, "Server id", 0, kNoServer - 1).Require();
     options.AddFlag("migrate", migrates_, "Copy the server's files to the other servers now");
     options.AddFlag("keep", keeps_server_, "Do not remove the server, even if no file uses it");
     options.AddFlag("cancel", cancels_, "Let new files use the server again");
-    AddClientConfigOption(options, config_path_);
-    AddJsonOption(options, is_json_);
+    MonitorCommand::DefineOptions(options);
   }
 
-  Status Run(const OptionSet& /*options*/) override {
+ private:
+  Status RunOnCluster(ClusterMonitor& monitor) override {
     if (migrates_ && cancels_) return MakeError(EINVAL, "--migrate contradicts --cancel");
-    SF_ASSIGN_OR_RETURN(config_path_, FindClientConfig(config_path_));
-    SF_ASSIGN_OR_RETURN(monitor_, ClusterMonitor::Create(config_path_));
-    SF_RETURN_IF_ERROR(monitor_->CallMeta(SetDrainingRequest{server_id_, !cancels_}, kCallTimeout));
+    SF_RETURN_IF_ERROR(monitor.CallMeta(SetDrainingRequest{server_id_, !cancels_}, kMetaTimeout));
     if (cancels_) {
       PrintResult("active", "New files use it again.");
       return {};
     }
-    SF_ASSIGN_OR_RETURN(files_, ListFilesOfServer(*monitor_, server_id_));
-    if (migrates_) SF_RETURN_IF_ERROR(MigrateFiles());
-    if (files_.empty() && !keeps_server_) return RemoveServer();
+    SF_ASSIGN_OR_RETURN(files_, ListFilesOfServer(monitor, server_id_));
+    if (migrates_) SF_RETURN_IF_ERROR(MigrateFiles(monitor));
+    if (files_.empty() && !keeps_server_) return RemoveServer(monitor);
     PrintResult("draining", fmt::format("Files that use it: {}", files_.size()));
     if (files_.empty() || !migrates_) return {};
     return MakeError(EBUSY, "{} files keep changing, or are unlinked but still open",
                      files_.size());
   }
 
- private:
-  Status MigrateFiles() {
+  Status MigrateFiles(ClusterMonitor& monitor) {
     SF_ASSIGN_OR_RETURN(const auto cluster,
-                        ConnectClusterFileSystem({.config_path = config_path_}));
+                        ConnectClusterFileSystem({.config_path = config_path()}));
     ProgressBar progress("migrate");
     std::uint64_t earlier_size = 0;
     std::atomic<std::uint64_t> file_size = 0;
@@ -63,18 +59,18 @@ class DrainCommand final : public Command {
       for (const ListedFile& file : files_) {
         if (IsTerminationRequested()) return MakeError(EINTR, "interrupted by a signal");
         if (file.path.empty()) continue;
-        Status status = MigrateFile(*monitor_, *cluster, file, show_progress);
+        Status status = MigrateFile(monitor, *cluster, file, show_progress);
         if (!status.ok() && status.code() != EAGAIN) return status;
         earlier_size += file_size.exchange(0);
       }
-      SF_ASSIGN_OR_RETURN(files_, ListFilesOfServer(*monitor_, server_id_));
+      SF_ASSIGN_OR_RETURN(files_, ListFilesOfServer(monitor, server_id_));
     }
     return {};
   }
 
-  Status RemoveServer() {
-    SF_RETURN_IF_ERROR(monitor_->CallMeta(RemoveServerRequest{server_id_}, kCallTimeout));
-    const auto directory = ClusterDirectory::FromClientConfig(config_path_);
+  Status RemoveServer(ClusterMonitor& monitor) {
+    SF_RETURN_IF_ERROR(monitor.CallMeta(RemoveServerRequest{server_id_}, kMetaTimeout));
+    const auto directory = ClusterDirectory::FromClientConfig(config_path());
     if (directory.CheckLocalCluster().ok()) {
       // "cluster up" must not start it again, and "cluster down" will no longer know it.
       const Daemon server(directory, {Role::kServer, server_id_});
@@ -91,7 +87,7 @@ class DrainCommand final : public Command {
     for (const ListedFile& file : files_) {
       paths.push_back(file.path.empty() ? fmt::format("(unlinked, id {})", file.id) : file.path);
     }
-    if (is_json_) return PrintJson({{"id", server_id_}, {"state", state}, {"files", paths}});
+    if (is_json()) return PrintJson({{"id", server_id_}, {"state", state}, {"files", paths}});
     fmt::print("Server {} is {}. {}\n", server_id_, state, advice);
     paths.resize(std::min(paths.size(), kMaxPrintedFileCount));
     for (const std::string& path : paths) fmt::print("  {}\n", EscapeControlCharacters(path));
@@ -101,9 +97,6 @@ class DrainCommand final : public Command {
   bool migrates_ = false;
   bool keeps_server_ = false;
   bool cancels_ = false;
-  std::string config_path_;
-  bool is_json_ = false;
-  std::unique_ptr<ClusterMonitor> monitor_;
   std::vector<ListedFile> files_;
 };
 

@@ -13,6 +13,7 @@ constexpr std::uint32_t kMaxPort = 65535;
 // Offsets from the base port. The n-th server of a host uses its offsets plus n.
 constexpr std::uint32_t kEtcdPortOffset = 1;
 constexpr std::uint32_t kEtcdPeerPortOffset = 2;
+constexpr std::uint32_t kMetaMetricsPortOffset = 3;
 constexpr std::uint32_t kServerPortOffset = 100;
 constexpr std::uint32_t kMetricsPortOffset = 200;
 constexpr std::uint32_t kMaxServerCountPerHost = 100;
@@ -34,7 +35,8 @@ class InitCommand final : public Command {
     options.AddString("bind", bind_host_, "IP address on which all processes listen")
         .SetValueName("IP");
     options.AddInteger("base-port", base_port_,
-                       "Port of the metadata service. etcd uses +1 and +2, and a host's servers "
+                       "Port of the metadata service. etcd uses +1 and +2, the service's metrics "
+                       "+3, and a host's servers "
                        "use +100 and up, with their metrics on +200 and up",
                        1, kMaxPort - kMetricsPortOffset - kMaxServerCountPerHost);
     settings_.DefineOptions(options);
@@ -54,7 +56,9 @@ class InitCommand final : public Command {
       addresses.etcd_peers.push_back(FormatAddress(meta_hosts_[index], kEtcdPeerPortOffset));
       const ProcessName etcd{Role::kEtcd, index};
       SF_RETURN_IF_ERROR(UpdateConfig(directory, etcd, {{"data_directory", GetDataPath(etcd)}}));
-      SF_RETURN_IF_ERROR(UpdateConfig(directory, {Role::kMeta, index}, settings_.meta));
+      ConfigValues values = settings_.meta;
+      values.emplace("metrics_listen", FormatAddress(bind_host_, kMetaMetricsPortOffset));
+      SF_RETURN_IF_ERROR(UpdateConfig(directory, {Role::kMeta, index}, values));
     }
     SF_RETURN_IF_ERROR(WriteServerConfigs(directory));
     SF_RETURN_IF_ERROR(CreateSecrets(directory, addresses));

@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/command.h"
+#include "cli/metrics_option.h"
 #include "cli/signals.h"
 #include "etcd/etcd_store.h"
 #include "meta/meta_service.h"
@@ -29,6 +30,7 @@ class MetaCommand final : public Command {
     options.AddPath("tls-dir", certificate_directory_, "Directory with the certificates for etcd")
         .Require();
     options.AddPath("key-file", key_file_, "File with the cluster key").Require();
+    metrics_option_.Define(options);
     options.AddChoice("redundancy", settings_.redundancy,
                       {{"parity", Redundancy::kParity}, {"none", Redundancy::kNone}},
                       "Protection against the loss of a disk");
@@ -48,6 +50,10 @@ class MetaCommand final : public Command {
     SF_ASSIGN_OR_RETURN(const auto store,
                         CreateEtcdStore(*loop, etcd_addresses_, certificate_directory_));
     Result<std::unique_ptr<MetaService>> service = nullptr;
+    const auto collect_metrics = [&] {
+      return service.ok() && *service ? (*service)->CollectMetrics() : MetricList("starting");
+    };
+    SF_ASSIGN_OR_RETURN(const auto endpoint, metrics_option_.StartEndpoint(*loop, collect_metrics));
     TaskScope startup;
     startup.Spawn(MetaService::Create(*loop, *network, *store, std::move(service_options)),
                   [&](Result<std::unique_ptr<MetaService>> result) {
@@ -62,7 +68,7 @@ class MetaCommand final : public Command {
  private:
   Result<MetaServiceOptions> MakeServiceOptions(const OptionSet& options) const {
     MetaServiceOptions result{.listen_address = listen_address_};
-    SF_RETURN_IF_ERROR(ValidateAddress(listen_address_));
+    SF_RETURN_IF_ERROR(ValidateAddress(listen_address_).WithContext("--listen"));
     SF_ASSIGN_OR_RETURN(result.cluster_key, ReadKeyFile(key_file_));
     if (options.IsAssigned("redundancy")) result.redundancy = settings_.redundancy;
     if (options.IsAssigned("chunk-size")) result.chunk_size = settings_.chunk_size;
@@ -77,6 +83,7 @@ class MetaCommand final : public Command {
   std::vector<std::string> etcd_addresses_;
   std::string certificate_directory_;
   std::string key_file_;
+  MetricsOption metrics_option_;
   ClusterSettings settings_;
   Duration version_lifetime_ = settings_.GetVersionLifetime();
   Duration lease_duration_ = settings_.GetLeaseDuration();
@@ -88,8 +95,8 @@ const CommandRegistration<MetaCommand> kRegistration(
      .details = "The service keeps all state in etcd, so several can run at once. The first one "
                 "stores --redundancy, --chunk-size, --version-lifetime and --lease-duration; a "
                 "later one refuses to start if it is given other values.",
-     .examples = {"stripeflow meta --config /etc/stripeflow/meta.toml",
-                  "stripeflow meta --listen 10.0.0.1:7400 --etcd 10.0.0.1:2379,10.0.0.2:2379 "
+     .examples = {"stripeflow meta --config /etc/stripeflow/meta-0.toml",
+                  "stripeflow meta --listen 10.0.0.1:7300 --etcd 10.0.0.1:7301,10.0.0.2:7301 "
                   "--tls-dir tls --key-file cluster.key"},
      .has_config_file = true});
 

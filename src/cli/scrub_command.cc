@@ -1,6 +1,6 @@
 #include <nlohmann/json.hpp>
 
-#include "cli/command.h"
+#include "cli/monitor_command.h"
 #include "cli/output.h"
 #include "cli/progress.h"
 #include "cli/server_paging.h"
@@ -10,19 +10,13 @@
 namespace stripeflow {
 namespace {
 
-class ScrubCommand final : public Command {
- public:
-  void DefineOptions(OptionSet& options) override {
-    AddClientConfigOption(options, config_path_);
-    AddJsonOption(options, is_json_);
-  }
-
-  Status Run(const OptionSet& /*options*/) override {
-    SF_ASSIGN_OR_RETURN(const auto monitor, ClusterMonitor::Create(config_path_));
-    const ClusterSnapshot snapshot = monitor->TakeSnapshot(10s);
+class ScrubCommand final : public MonitorCommand {
+ private:
+  Status RunOnCluster(ClusterMonitor& monitor) override {
+    const ClusterSnapshot snapshot = monitor.TakeSnapshot(10s);
     SF_RETURN_IF_ERROR(snapshot.metadata_status);
-    const Status status = ScrubServers(*monitor, snapshot);
-    if (is_json_) {
+    const Status status = ScrubServers(monitor, snapshot);
+    if (is_json()) {
       PrintJson({{"verified_bytes", counts_.verified_bytes},
                  {"repaired_count", counts_.repaired_count},
                  {"unrecoverable_count", counts_.unrecoverable_count},
@@ -37,7 +31,6 @@ class ScrubCommand final : public Command {
     return {EIO, "data is lost; `stripeflow damaged` lists the affected files"};
   }
 
- private:
   Status ScrubServers(ClusterMonitor& monitor, const ClusterSnapshot& snapshot) {
     std::vector<ServerInfo> servers;
     std::uint64_t used_bytes = 0;
@@ -45,7 +38,7 @@ class ScrubCommand final : public Command {
       servers.push_back(server.info);
       if (server.status.ok()) used_bytes += server.status->space.used_bytes;
     }
-    ProgressBar progress("scrub", /*is_enabled=*/!is_json_);
+    ProgressBar progress("scrub");
     return CallPagesOnServers<ScrubRequest>(monitor, servers, [&](const ScrubReply& reply) {
       counts_.Add(reply.counts);
       progress.Update(counts_.verified_bytes, std::max(used_bytes, counts_.verified_bytes));
@@ -53,8 +46,6 @@ class ScrubCommand final : public Command {
     });
   }
 
-  std::string config_path_;
-  bool is_json_ = false;
   ScrubCounts counts_;
 };
 

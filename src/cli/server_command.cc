@@ -5,10 +5,10 @@
 #include "base/descriptor_limit.h"
 #include "base/scope_exit.h"
 #include "cli/command.h"
+#include "cli/metrics_option.h"
 #include "cli/signals.h"
 #include "net/socket_address.h"
 #include "net/tcp_network.h"
-#include "server/metrics_endpoint.h"
 #include "server/registration.h"
 #include "server/storage_server.h"
 #include "store/data_directory.h"
@@ -43,8 +43,7 @@ class ServerCommand : public Command {
                    "Address for clients, if not the bound one. A name is resolved at the start, "
                    "and port 0 is the bound port")
         .SetValueName("HOST:PORT");
-    options.AddString("metrics-listen", metrics_address_, "Address of /metrics and /health, or off")
-        .SetValueName("HOST:PORT");
+    metrics_option_.Define(options);
     options.AddSize("pool-size", server_options_.flows.write_pool_size, "Memory for write buffers");
     options.AddSize("cache-size", store_options_.read_cache_size,
                     "Memory for the read cache; reads in progress use up to half of it");
@@ -81,23 +80,17 @@ class ServerCommand : public Command {
                           server_->RequestStop();
                         }));
     const std::unique_ptr<Network> network = CreateTcpNetwork(loop, network_thread_count_);
-    SF_ASSIGN_OR_RETURN(const auto endpoint, StartMetricsEndpoint(loop));
+    SF_ASSIGN_OR_RETURN(const auto endpoint,
+                        metrics_option_.StartEndpoint(loop, [this] { return CollectMetrics(); }));
+    if (endpoint) server_options_.metrics_address = endpoint->address();
     TaskScope scope;
     scope.Spawn(Serve(loop, *network), [&](Status status) { outcome.Set(std::move(status)); });
     return loop.RunTask(outcome.Wait());
   }
 
-  // Returns null if the endpoint is off.
-  Result<std::unique_ptr<MetricsEndpoint>> StartMetricsEndpoint(EventLoop& loop) {
-    if (metrics_address_ == "off") return std::unique_ptr<MetricsEndpoint>();
-    SF_ASSIGN_OR_RETURN(auto endpoint, MetricsEndpoint::Create(loop, metrics_address_, [this] {
-                          if (server_ != nullptr) return server_->GetMetrics();
-                          return ServerMetrics{.status = {.server_id = server_options_.server_id}};
-                        }));
-    server_options_.metrics_address = endpoint->address();
-    spdlog::info("server {}: metrics on http://{}/metrics", server_options_.server_id,
-                 endpoint->address());
-    return endpoint;
+  MetricList CollectMetrics() const {
+    if (server_ != nullptr) return ListMetrics(server_->GetMetrics());
+    return ListMetrics({.status = {.server_id = server_options_.server_id}});
   }
 
   Task<Result<ClusterView>> FetchView(EventLoop& loop, Network& network) const {
@@ -146,7 +139,7 @@ class ServerCommand : public Command {
   std::size_t network_thread_count_ = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 4U);
   std::string data_directory_;
   std::string key_file_;
-  std::string metrics_address_ = "127.0.0.1:0";
+  MetricsOption metrics_option_;
 };
 
 class ReplaceServerCommand final : public ServerCommand {

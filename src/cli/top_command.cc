@@ -5,7 +5,7 @@
 #include <sstream>
 #include <thread>
 
-#include "cli/command.h"
+#include "cli/monitor_command.h"
 #include "cli/server_description.h"
 
 namespace stripeflow {
@@ -115,41 +115,37 @@ void PrintActivities(std::vector<Activity> activities, const Status& metadata_st
   fmt::print("{}{}", screen, is_terminal ? "" : "\n");
 }
 
-class TopCommand final : public Command {
+class TopCommand final : public MonitorCommand {
  public:
   void DefineOptions(OptionSet& options) override {
     options.AddDuration("interval", interval_, "Time between updates", 100ms);
     options.AddInteger("count", update_count_, "Exit after this many updates", 1).SetShortName('n');
-    AddClientConfigOption(options, config_path_);
-    AddJsonOption(options, is_json_);
+    MonitorCommand::DefineOptions(options);
   }
 
-  Status Run(const OptionSet& /*options*/) override {
-    SF_ASSIGN_OR_RETURN(const auto monitor, ClusterMonitor::Create(config_path_));
-    ClusterSnapshot previous = monitor->TakeSnapshot(kStatusTimeout);
+ private:
+  Status RunOnCluster(ClusterMonitor& monitor) override {
+    ClusterSnapshot previous = monitor.TakeSnapshot(kStatusTimeout);
     SF_RETURN_IF_ERROR(previous.metadata_status);
     for (std::uint64_t count = 0; count != update_count_; ++count) {
       std::this_thread::sleep_for(interval_);
-      ClusterSnapshot snapshot = monitor->TakeSnapshot(kStatusTimeout);
+      ClusterSnapshot snapshot = monitor.TakeSnapshot(kStatusTimeout);
       MarkSlowServers(previous, snapshot);
       std::vector<Activity> activities;
       activities.reserve(snapshot.servers.size());
       for (const ServerSnapshot& server : snapshot.servers) {
         activities.push_back(MeasureActivity(server, previous));
       }
-      is_json_ ? PrintJson(DescribeActivities(activities))
-               : PrintActivities(activities, snapshot.metadata_status);
+      is_json() ? PrintJson(DescribeActivities(activities))
+                : PrintActivities(activities, snapshot.metadata_status);
       std::fflush(stdout);
       previous = std::move(snapshot);
     }
     return {};
   }
 
- private:
   Duration interval_ = 1s;
   std::optional<std::uint64_t> update_count_;
-  std::string config_path_;
-  bool is_json_ = false;
 };
 
 const CommandRegistration<TopCommand> kRegistration({

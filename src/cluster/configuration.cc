@@ -2,10 +2,10 @@
 
 #include <unistd.h>
 
-#include "cluster/port_reservation.h"
 #include "config/toml_file.h"
 #include "etcd/certificates.h"
 #include "net/credentials.h"
+#include "net/socket_address.h"
 
 namespace stripeflow {
 namespace {
@@ -72,9 +72,10 @@ Status CreateSecrets(const ClusterDirectory& directory, const MetadataAddresses&
   const std::string key_path = directory.GetPath(kKeyFileName);
   if (::access(key_path.c_str(), F_OK) != 0) SF_RETURN_IF_ERROR(CreateKeyFile(key_path));
   std::vector<std::string> hosts;
-  std::ranges::transform(addresses.etcd, std::back_inserter(hosts), GetHost);
-  for (std::string& host : hosts)
-    std::erase_if(host, [](char letter) { return letter == '[' || letter == ']'; });
+  for (const std::string& address : addresses.etcd) {
+    SF_ASSIGN_OR_RETURN(HostAndPort parts, SplitAddress(address));
+    hosts.push_back(std::move(parts.host));
+  }
   const Status status = CreateCertificates(directory.GetPath(kCertificateDirectoryName), hosts);
   return status.code() == EEXIST ? Status() : status;
 }
@@ -93,12 +94,12 @@ Status WriteAddresses(const ClusterDirectory& directory, const MetadataAddresses
                                   {{"members", addresses.etcd}, {"peers", addresses.etcd_peers}}));
   }
   for (std::uint32_t index = 0; index < addresses.meta.size(); ++index) {
-    SF_RETURN_IF_ERROR(
-        UpdateFile(directory.GetConfigPath({Role::kMeta, index}),
-                   {{"listen", addresses.bind_host + ':' + GetPort(addresses.meta[index])},
-                    {"key_file", kKeyFileName},
-                    {"tls_dir", kCertificateDirectoryName}},
-                   {{"etcd", addresses.etcd}}));
+    SF_ASSIGN_OR_RETURN(const HostAndPort meta, SplitAddress(addresses.meta[index]));
+    SF_RETURN_IF_ERROR(UpdateFile(directory.GetConfigPath({Role::kMeta, index}),
+                                  {{"listen", addresses.bind_host + ':' + meta.port},
+                                   {"key_file", kKeyFileName},
+                                   {"tls_dir", kCertificateDirectoryName}},
+                                  {{"etcd", addresses.etcd}}));
   }
   std::vector<std::string> paths;
   for (const ProcessName server : directory.ListProcesses(Role::kServer)) {

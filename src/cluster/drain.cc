@@ -56,7 +56,8 @@ Result<FileInfo> LookUpFile(ClusterMonitor& monitor, PathReference path) {
   return monitor.CallMeta(LookupRequest{std::move(path)}, kCallTimeout);
 }
 
-// The rename fails if `original` has been renamed or truncated since it was looked up.
+// The rename fails if `original` has been renamed or truncated since it was looked up, or gets
+// another mode or owner than its copy.
 Status ReplaceFile(ClusterMonitor& monitor, FileSystem& cluster, const FileInfo& original,
                    const std::string& copy_path) {
   SF_ASSIGN_OR_RETURN(const FileInfo latest, LookUpFile(monitor, {original.id}));
@@ -67,7 +68,8 @@ Status ReplaceFile(ClusterMonitor& monitor, FileSystem& cluster, const FileInfo&
   const RenameRequest request{.source = {copy.parent, copy.name},
                               .target = {original.parent, original.name},
                               .expected_source = GetEntryVersion(copy),
-                              .expected_target = GetEntryVersion(original)};
+                              .expected_target = GetEntryVersion(original),
+                              .expected_target_permission_version = latest.permission_version};
   return monitor.CallMeta(request, kCallTimeout).status();
 }
 

@@ -16,7 +16,8 @@ Result<std::vector<ListedFile>> ListFilesOfServer(ClusterMonitor& monitor, Serve
 // seal makes concurrent writes fail instead of being lost, and it is permanent: after an error the
 // file stays read-only until a later call succeeds.
 //
-// Returns EAGAIN if the file was renamed or truncated meanwhile, and success if it was removed.
+// Returns EAGAIN if the file was renamed, truncated or given new permissions meanwhile, and success
+// if it was removed.
 Status MigrateFile(ClusterMonitor& monitor, FileSystem& cluster, const ListedFile& file,
                    const std::function<Status(std::uint64_t copied_size)>& on_progress);
 

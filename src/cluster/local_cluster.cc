@@ -195,8 +195,7 @@ Status StartLocalCluster(const ClusterDirectory& directory, const LocalLayout& l
   Launcher launcher(directory, executable, timeout);
   if (!directory.HasCluster()) return CreateCluster(directory, layout, launcher);
   SF_RETURN_IF_ERROR(directory.CheckLocalCluster());
-  PortReservation ports;
-  SF_RETURN_IF_ERROR(UpdateLocalLayout(directory, layout, IsStopped(directory), ports));
+  SF_RETURN_IF_ERROR(UpdateLocalLayout(directory, layout, IsStopped(directory)));
   return launcher.Run();
 }
 

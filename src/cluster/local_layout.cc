@@ -74,14 +74,15 @@ Status AddServers(const ClusterDirectory& directory, const LocalLayout& layout,
 
 Result<MetadataAddresses> ReserveAddresses(PortReservation& ports, std::size_t etcd_count,
                                            std::size_t meta_count) {
-  MetadataAddresses addresses{.bind_host = "127.0.0.1"};
+  MetadataAddresses addresses{.bind_host = ports.host()};
   SF_ASSIGN_OR_RETURN(addresses.etcd, ports.ReserveAddresses(etcd_count));
   SF_ASSIGN_OR_RETURN(addresses.etcd_peers, ports.ReserveAddresses(etcd_count));
   SF_ASSIGN_OR_RETURN(addresses.meta, ports.ReserveAddresses(meta_count));
   return addresses;
 }
 
-Status ReplaceTakenPorts(MetadataAddresses& addresses, PortReservation& ports) {
+Status ReplaceTakenPorts(MetadataAddresses& addresses) {
+  PortReservation ports(addresses.bind_host);
   std::vector lists = {&addresses.meta, &addresses.etcd};
   // Members find each other through the peer addresses that are stored in their data.
   if (addresses.etcd_peers.size() == 1) lists.push_back(&addresses.etcd_peers);
@@ -147,7 +148,7 @@ Status CreateLocalLayout(const ClusterDirectory& directory, LocalLayout layout,
 }
 
 Status UpdateLocalLayout(const ClusterDirectory& directory, const LocalLayout& layout,
-                         bool is_stopped, PortReservation& ports) {
+                         bool is_stopped) {
   const std::uint32_t next_id = directory.GetNextServerId();
   SF_ASSIGN_OR_RETURN(const std::uint32_t server_count, GetServerCount(layout, next_id));
   if (server_count < next_id) {
@@ -163,7 +164,7 @@ Status UpdateLocalLayout(const ClusterDirectory& directory, const LocalLayout& l
   SF_RETURN_IF_ERROR(AddServers(directory, layout, next_id, server_count));
 
   SF_ASSIGN_OR_RETURN(MetadataAddresses addresses, ReadAddresses(directory));
-  if (is_stopped) SF_RETURN_IF_ERROR(ReplaceTakenPorts(addresses, ports));
+  if (is_stopped) SF_RETURN_IF_ERROR(ReplaceTakenPorts(addresses));
   return WriteAddresses(directory, addresses);
 }
 

@@ -22,13 +22,13 @@ struct LocalLayout {
   ProcessSettings settings;
 };
 
-// Writes the files of a new cluster, whose ports `ports` then holds.
+// Writes the files of a new cluster, with addresses from `ports`.
 Status CreateLocalLayout(const ClusterDirectory& directory, LocalLayout layout,
                          PortReservation& ports);
 
 // Adds servers and applies server settings. Fails if `layout` contradicts what cannot change. If
 // `is_stopped`, ports that another program has taken are replaced.
 Status UpdateLocalLayout(const ClusterDirectory& directory, const LocalLayout& layout,
-                         bool is_stopped, PortReservation& ports);
+                         bool is_stopped);
 
 }  // namespace stripeflow

@@ -1,80 +1,55 @@
 #include "cluster/port_reservation.h"
 
-#include <netinet/in.h>
 #include <sys/socket.h>
-#include <sys/un.h>
 
 #include <random>
 
-#include "config/units.h"
+#include "base/file_descriptor.h"
+#include "net/socket_address.h"
 
 namespace stripeflow {
 namespace {
 
-constexpr std::uint16_t kMinPort = 10000;
-constexpr std::uint16_t kMaxPort = 32767;
+constexpr int kMinPort = 10000;
+constexpr int kMaxPort = 32767;
 constexpr int kMaxAttemptCount = 1000;
 
-bool AllowAddressReuse(const FileDescriptor& socket) {
+int GenerateInteger(int minimum, int maximum) {
+  std::random_device random;
+  return std::uniform_int_distribution(minimum, maximum)(random);
+}
+
+// As for the later listener, an earlier one's connections in TIME_WAIT are no obstacle.
+bool CanBind(const std::string& address) {
+  const Result<SocketAddress> resolved = ResolveAddress(address, /*allows_lookup=*/true);
+  if (!resolved.ok()) return false;
+  const FileDescriptor socket(::socket(resolved->storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
   const int is_enabled = 1;
-  return ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled)) == 0;
-}
-
-bool BindLoopback(const FileDescriptor& socket, std::uint16_t port) {
-  const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
-  return ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
-}
-
-FileDescriptor CreateSocket() {
-  return FileDescriptor(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
+  return ::bind(socket.get(), resolved->get(), resolved->size) == 0;
 }
 
 }  // namespace
 
+PortReservation::PortReservation()
+    : host_(fmt::format("127.{}.{}.{}", GenerateInteger(1, 254), GenerateInteger(1, 254),
+                        GenerateInteger(1, 254))) {}
+
 Result<std::vector<std::string>> PortReservation::ReserveAddresses(std::size_t count) {
-  std::random_device random;
   std::vector<std::string> addresses;
-  for (int attempt_count = 0; addresses.size() < count; ++attempt_count) {
-    const std::uint16_t port = std::uniform_int_distribution(kMinPort, kMaxPort)(random);
-    FileDescriptor socket = CreateSocket();
-    // The bind is exclusive because reuse is allowed only afterwards.
-    if (BindLoopback(socket, port) && AllowAddressReuse(socket) && LockPort(port)) {
-      sockets_.push_back(std::move(socket));
-      addresses.push_back(fmt::format("127.0.0.1:{}", port));
-    } else if (attempt_count >= kMaxAttemptCount) {
-      return MakeSystemError("cannot bind a port on 127.0.0.1");
+  for (int failure_count = 0; addresses.size() < count;) {
+    std::string address = fmt::format("{}:{}", host_, GenerateInteger(kMinPort, kMaxPort));
+    if (ReclaimAddress(address)) {
+      addresses.push_back(std::move(address));
+    } else if (++failure_count == kMaxAttemptCount) {
+      return MakeSystemError("cannot bind a port on " + host_);
     }
   }
   return addresses;
 }
 
 bool PortReservation::ReclaimAddress(const std::string& address) {
-  const Result<std::uint64_t> port = ParseUnsigned(GetPort(address));
-  FileDescriptor socket = CreateSocket();
-  // An exclusive bind would fail on the previous listener's connections in TIME_WAIT.
-  if (!port.ok() || !AllowAddressReuse(socket) || !BindLoopback(socket, *port) ||
-      !LockPort(*port)) {
-    return false;
-  }
-  sockets_.push_back(std::move(socket));
-  return true;
+  return CanBind(address) && addresses_.insert(address).second;
 }
-
-// A bind with reuse does not notice another reservation. A name in the abstract socket namespace
-// does, and it has the same scope as a port.
-bool PortReservation::LockPort(std::uint16_t port) {
-  sockaddr_un address{.sun_family = AF_UNIX};
-  fmt::format_to(address.sun_path + 1, "stripeflow-port-{}", port);
-  FileDescriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) {
-    return false;
-  }
-  sockets_.push_back(std::move(socket));
-  return true;
-}
-
-std::string GetHost(const std::string& address) { return address.substr(0, address.rfind(':')); }
-
-std::string GetPort(const std::string& address) { return address.substr(address.rfind(':') + 1); }
 
 }  // namespace stripeflow

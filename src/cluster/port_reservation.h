@@ -1,31 +1,34 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
-#include "base/file_descriptor.h"
 #include "base/result.h"
 
 namespace stripeflow {
 
-// Holds loopback ports until the processes that will listen on them have started. A listener with
-// SO_REUSEADDR can bind a reserved port; another reservation cannot.
+// Chooses the addresses of one cluster on this host.
+//
+// Nothing holds the port of a process while it restarts. So each cluster has its own random address
+// in 127.0.0.0/8, on which neither another cluster nor an outgoing connection, whose source is
+// 127.0.0.1, can take a port.
 class PortReservation {
  public:
-  // Returns `count` addresses. Their ports are below the kernel's default range for outgoing
-  // connections, so they stay free while a process restarts.
+  PortReservation();
+  // For an existing cluster.
+  explicit PortReservation(std::string host) : host_(std::move(host)) {}
+
+  const std::string& host() const { return host_; }
+  // Returns `count` new "host:port" addresses. Their ports are below the kernel's default range for
+  // binds to port 0, which a listener on all addresses may use.
   Result<std::vector<std::string>> ReserveAddresses(std::size_t count);
-  // Reserves the port of an earlier ReserveAddresses again. Returns false if it is in use.
+  // Reserves an address of an earlier ReserveAddresses again. Returns false if it is in use.
   bool ReclaimAddress(const std::string& address);
 
  private:
-  bool LockPort(std::uint16_t port);
-
-  std::vector<FileDescriptor> sockets_;
+  std::string host_;
+  std::set<std::string> addresses_;
 };
-
-// Splits "host:port". An IPv6 host keeps its brackets.
-std::string GetHost(const std::string& address);
-std::string GetPort(const std::string& address);
 
 }  // namespace stripeflow

@@ -1,4 +1,6 @@
+find_package(nlohmann_json REQUIRED)
 find_package(OpenSSL REQUIRED)
+find_package(spdlog REQUIRED)
 find_program(PROTOC protoc REQUIRED)
 pkg_check_modules(GRPC REQUIRED IMPORTED_TARGET absl_synchronization grpc++ protobuf-lite)
 
@@ -12,4 +14,5 @@ add_custom_command(
 stripeflow_add_module(etcd sf_protocol)
 target_sources(sf_etcd PRIVATE ${generated_directory}/etcd_kv.pb.cc)
 target_include_directories(sf_etcd SYSTEM PRIVATE ${generated_directory})
-target_link_libraries(sf_etcd PRIVATE OpenSSL::Crypto PkgConfig::GRPC)
+target_link_libraries(sf_etcd PRIVATE sf_http nlohmann_json::nlohmann_json OpenSSL::Crypto
+                                      PkgConfig::GRPC spdlog::spdlog)

@@ -12,7 +12,6 @@
 #include <memory>
 
 #include "base/text_file.h"
-#include "etcd/key_value_store.h"
 
 namespace stripeflow {
 namespace {
@@ -130,28 +129,6 @@ Status CreateCertificates(const std::string& directory, const std::vector<std::s
   SF_RETURN_IF_ERROR(WriteCertificate(paths.certificate, member));
   // Written last, so that an interrupted call can be repeated.
   return WriteCertificate(paths.authority, authority);
-}
-
-std::vector<std::string> GetEtcdArguments(const std::string& certificate_directory) {
-  const CertificatePaths paths(certificate_directory);
-  std::vector<std::string> arguments = {
-      fmt::format("--max-txn-ops={}", kMaxTransactionOperationCount),
-      fmt::format("--max-request-bytes={}", 8 * kMiB),
-      fmt::format("--quota-backend-bytes={}", 8 * kGiB),
-      "--auto-compaction-mode=periodic",
-      "--auto-compaction-retention=1m",
-      "--snapshot-count=10000",
-      "--pre-vote",
-      "--enable-grpc-gateway=false",
-      "--logger=zap",
-      "--log-level=warn"};
-  for (const char* prefix : {"--", "--peer-"}) {
-    arguments.push_back(fmt::format("{}cert-file={}", prefix, paths.certificate));
-    arguments.push_back(fmt::format("{}key-file={}", prefix, paths.private_key));
-    arguments.push_back(fmt::format("{}trusted-ca-file={}", prefix, paths.authority));
-    arguments.push_back(fmt::format("{}client-cert-auth", prefix));
-  }
-  return arguments;
 }
 
 }  // namespace stripeflow

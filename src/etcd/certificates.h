@@ -28,7 +28,4 @@ struct CertificatePaths {
 // EEXIST if `directory` has certificates.
 Status CreateCertificates(const std::string& directory, const std::vector<std::string>& hosts);
 
-// The flags that every etcd member needs, apart from its name, data directory and URLs.
-std::vector<std::string> GetEtcdArguments(const std::string& certificate_directory);
-
 }  // namespace stripeflow

@@ -20,8 +20,7 @@ namespace {
 
 constexpr const char* kTransactionMethod = "/etcdserverpb.KV/Txn";
 constexpr Duration kHedgeDelay = 400ms;
-// A follower loses the proposals that it forwards to a dead leader, and reports that only after 7
-// s.
+// A follower loses the proposals that it forwards to a dead leader, and reports that 7 s later.
 constexpr Duration kFirstAttemptTimeout = 1s;
 constexpr Duration kTransactionTimeout = 12s;
 

@@ -172,6 +172,11 @@ Task<Result<RemoveReply>> DirectoryTree::Rename(Operation& operation,
   }
   SF_CO_RETURN_IF_ERROR(
       CheckEntryVersion(GetEntryVersion(replaced), request.expected_target, request.target));
+  if (request.expected_target_permission_version.value_or(replaced.permission_version) !=
+      replaced.permission_version) {
+    co_return MakeError(kPreconditionError, "the mode or owner of {} has changed",
+                        request.target.path);
+  }
   DeleteEntry(operation, source);
   LinkFile(operation, file, target);
   co_return RemoveReply{target.id};
@@ -186,6 +191,19 @@ Task<Result<EmptyReply>> DirectoryTree::ReleaseOrphan(Operation& operation,
                          co_await operation.Read<FileInfo>(kFiles.GetKey(request.file)));
   if (file.exists()) DeleteFile(operation, file.value);
   operation.Delete(key);
+  co_return EmptyReply();
+}
+
+Task<Result<EmptyReply>> DirectoryTree::DeleteUnknownFile(Operation& operation,
+                                                          const DeleteUnknownFileRequest& request) {
+  if (request.servers.size() > kMaxServerSetSize) {
+    co_return MakeError(EINVAL, "server_count={} exceeds {}", request.servers.size(),
+                        kMaxServerSetSize);
+  }
+  SF_CO_ASSIGN_OR_RETURN(const auto file,
+                         co_await operation.Read<FileInfo>(kFiles.GetKey(request.file)));
+  if (file.exists()) co_return MakeError(EEXIST, "file={} exists", request.file);
+  events_.Append(operation, {request.file, request.servers});
   co_return EmptyReply();
 }
 

@@ -17,6 +17,8 @@ class DirectoryTree {
   Task<Result<RemoveReply>> Remove(Operation& operation, const RemoveRequest& request);
   Task<Result<RemoveReply>> Rename(Operation& operation, const RenameRequest& request);
   Task<Result<EmptyReply>> ReleaseOrphan(Operation& operation, const ReleaseOrphanRequest& request);
+  Task<Result<EmptyReply>> DeleteUnknownFile(Operation& operation,
+                                             const DeleteUnknownFileRequest& request);
 
  private:
   Task<Result<FileInfo>> MakeFile(Operation& operation, const CreateRequest& request,

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <functional>
+#include <map>
 
 #include "meta/batching_store.h"
 #include "meta/cluster_settings.h"
@@ -10,6 +11,7 @@
 #include "meta/file_queries.h"
 #include "meta/membership.h"
 #include "meta/request_expiry.h"
+#include "meta/service_metrics.h"
 #include "meta/session_manager.h"
 #include "net/service.h"
 
@@ -25,10 +27,11 @@ class RunningService final : public MetaService {
  public:
   RunningService(EventLoop& loop, KeyValueStore& store, const ClusterSettings& settings,
                  std::unique_ptr<Service> service)
-      : store_(loop, store),
+      : measured_store_(loop, store),
+        store_(loop, measured_store_),
         runner_(loop, store_),
         views_(loop, store_, settings),
-        events_(runner_, store),
+        events_(runner_, measured_store_),
         tree_(runner_, views_, events_),
         attributes_(loop, events_),
         membership_(runner_, views_, events_),
@@ -44,34 +47,53 @@ class RunningService final : public MetaService {
 
   std::string GetAddress() const override { return service_->GetAddress(); }
 
+  MetricList CollectMetrics() const override {
+    MetricList list(measured_store_.IsAvailable() ? "healthy" : "no-etcd");
+    list.AddValue("connections", "Open connections", service_->GetSessionCount());
+    AddViewMetrics(list, views_.cached_view());
+    measured_store_.AddMetrics(list);
+    for (const auto& [name, counter] : call_counters_) {
+      list.SetLabel("call", name);
+      counter.AddMetrics(list, "meta_call");
+    }
+    return list;
+  }
+
  private:
   void RouteNamespaceCalls() {
-    RouteOperation<LookupRequest>(LookUpFile);
-    RouteOperation<ReadDirectoryRequest>(ReadDirectory);
-    RouteOperation<ListFilesRequest>(ListFiles);
-    RouteOperation<GetLayoutsRequest>(GetLayouts);
-    RouteOperation<CreateRequest>(std::bind_front(&DirectoryTree::Create, &tree_));
-    RouteOperation<RemoveRequest>(std::bind_front(&DirectoryTree::Remove, &tree_));
-    RouteOperation<RenameRequest>(std::bind_front(&DirectoryTree::Rename, &tree_));
-    RouteOperation<ReleaseOrphanRequest>(std::bind_front(&DirectoryTree::ReleaseOrphan, &tree_));
-    RouteOperation<SetAttributesRequest>(std::bind_front(&FileAttributes::Set, &attributes_));
-    RouteOperation<TruncateRequest>(std::bind_front(&FileAttributes::CommitTruncate, &attributes_));
+    RouteOperation<LookupRequest>("lookup", LookUpFile);
+    RouteOperation<ReadDirectoryRequest>("read_directory", ReadDirectory);
+    RouteOperation<ListFilesRequest>("list_files", ListFiles);
+    RouteOperation<GetLayoutsRequest>("get_layouts", GetLayouts);
+    RouteOperation<CreateRequest>("create", std::bind_front(&DirectoryTree::Create, &tree_));
+    RouteOperation<RemoveRequest>("remove", std::bind_front(&DirectoryTree::Remove, &tree_));
+    RouteOperation<RenameRequest>("rename", std::bind_front(&DirectoryTree::Rename, &tree_));
+    RouteOperation<ReleaseOrphanRequest>("release_orphan",
+                                         std::bind_front(&DirectoryTree::ReleaseOrphan, &tree_));
+    RouteOperation<DeleteUnknownFileRequest>(
+        "delete_unknown_file", std::bind_front(&DirectoryTree::DeleteUnknownFile, &tree_));
+    RouteOperation<SetAttributesRequest>("set_attributes",
+                                         std::bind_front(&FileAttributes::Set, &attributes_));
+    RouteOperation<TruncateRequest>("truncate",
+                                    std::bind_front(&FileAttributes::CommitTruncate, &attributes_));
   }
 
   void RouteMembershipCalls() {
-    RouteOperation<ShutDownRequest>(ShutDownServer);
-    RouteOperation<SetDrainingRequest>(SetDraining);
-    RouteOperation<RemoveServerRequest>(RemoveServer);
-    Route<RegisterRequest>(std::bind_front(&Membership::Register, &membership_));
-    Route<ProgressBarrierRequest>(
-        [this](ProgressBarrierRequest) { return membership_.CreateProgressBarrier(); });
-    Route<GetFileEventsRequest>([this](GetFileEventsRequest request) {
+    RouteOperation<ShutDownRequest>("shut_down", ShutDownServer);
+    RouteOperation<SetDrainingRequest>("set_draining", SetDraining);
+    RouteOperation<RemoveServerRequest>("remove_server", RemoveServer);
+    Route<RegisterRequest>("register", std::bind_front(&Membership::Register, &membership_));
+    Route<ProgressBarrierRequest>("progress_barrier", [this](ProgressBarrierRequest) {
+      return membership_.CreateProgressBarrier();
+    });
+    Route<GetFileEventsRequest>("get_file_events", [this](GetFileEventsRequest request) {
       return events_.Read(request.server, request.after_revision);
     });
-    service_->HandleCalls<GetClusterViewRequest>(
-        Access::kAnyTicket, [this](CallContext&, GetClusterViewRequest) { return CopyView(); });
-    service_->HandleCalls<HeartbeatRequest>(
-        Access::kPrivileged, [this](CallContext& context, HeartbeatRequest request) {
+    RouteCall<GetClusterViewRequest>(
+        "get_cluster_view", Access::kAnyTicket,
+        [this](CallContext&, GetClusterViewRequest) { return CopyView(); });
+    RouteCall<HeartbeatRequest>(
+        "heartbeat", Access::kPrivileged, [this](CallContext& context, HeartbeatRequest request) {
           return membership_.HandleHeartbeat(context.session->id(), request);
         });
     service_->SetCloseHandler([this](const SessionPtr& session, const Status& /*reason*/) {
@@ -80,11 +102,13 @@ class RunningService final : public MetaService {
   }
 
   void RouteLockCalls() {
-    RouteOperation<OpenSessionRequest>(std::bind_front(&SessionManager::Open, &sessions_));
-    RouteOperation<RenewSessionRequest>(RenewSession);
-    Route<CloseSessionRequest>(std::bind_front(&SessionManager::Close, &sessions_));
-    Route<SetLockRequest>(std::bind_front(&LockManager::SetLock, &locks_));
-    Route<TestLockRequest>(std::bind_front(&LockManager::TestLock, &locks_));
+    RouteOperation<OpenSessionRequest>("open_session",
+                                       std::bind_front(&SessionManager::Open, &sessions_));
+    RouteOperation<RenewSessionRequest>("renew_session", RenewSession);
+    Route<CloseSessionRequest>("close_session",
+                               std::bind_front(&SessionManager::Close, &sessions_));
+    Route<SetLockRequest>("set_lock", std::bind_front(&LockManager::SetLock, &locks_));
+    Route<TestLockRequest>("test_lock", std::bind_front(&LockManager::TestLock, &locks_));
   }
 
   // Every service does all maintenance. Each step is conditional, so no leader is needed.
@@ -97,18 +121,27 @@ class RunningService final : public MetaService {
         Repeat(RequestExpiry::kInterval, [this] { return request_expiry_.DeleteOldRequests(); }));
   }
 
+  // `name` labels the call's metrics. `handler` is as for Service::HandleCalls.
+  template <typename Request, typename Handler>
+  void RouteCall(std::string_view name, Access access, Handler handler) {
+    service_->HandleCalls<Request>(access, [this, &counter = call_counters_[name], handler](
+                                               CallContext& context, Request request) {
+      return counter.Measure(runner_.loop(), handler(context, std::move(request)));
+    });
+  }
+
   // `handler` has the signature Task<Result<Request::Reply>>(Request).
   template <typename Request, typename Handler>
-  void Route(Handler handler) {
-    service_->HandleCalls<Request>(Access::kPrivileged, [handler](CallContext&, Request request) {
+  void Route(std::string_view name, Handler handler) {
+    RouteCall<Request>(name, Access::kPrivileged, [handler](CallContext&, Request request) {
       return handler(std::move(request));
     });
   }
 
   // `body` has the signature Task<Result<Request::Reply>>(Operation&, const Request&).
   template <typename Request, typename Body>
-  void RouteOperation(Body body) {
-    Route<Request>([this, body](Request request) {
+  void RouteOperation(std::string_view name, Body body) {
+    Route<Request>(name, [this, body](Request request) {
       using Reply = typename Request::Reply;
       if constexpr (requires { request.request_id; }) {
         const RequestId id = request.request_id;
@@ -148,6 +181,7 @@ class RunningService final : public MetaService {
     if (!status.ok()) spdlog::warn("maintenance failed: {}", status.message());
   }
 
+  MeasuredStore measured_store_;
   BatchingStore store_;
   OperationRunner runner_;
   ViewCache views_;
@@ -158,6 +192,7 @@ class RunningService final : public MetaService {
   LockManager locks_;
   SessionManager sessions_;
   RequestExpiry request_expiry_;
+  std::map<std::string_view, CallCounter> call_counters_;
   TaskScope tasks_;
   std::unique_ptr<Service> service_;
 };

@@ -6,6 +6,7 @@
 
 #include "base/event_loop.h"
 #include "etcd/key_value_store.h"
+#include "monitoring/metric_list.h"
 #include "net/credentials.h"
 #include "net/network.h"
 #include "protocol/meta_messages.h"
@@ -35,6 +36,8 @@ class MetaService {
   virtual ~MetaService() = default;
 
   virtual std::string GetAddress() const = 0;
+  // The state is "healthy", or "no-etcd" while the store does not answer.
+  virtual MetricList CollectMetrics() const = 0;
 };
 
 }  // namespace stripeflow

@@ -15,6 +15,8 @@ class ViewCache {
   ViewCache(EventLoop& loop, KeyValueStore& store, const ClusterSettings& settings);
 
   const ClusterSettings& settings() const { return view_->settings; }
+  // The view of the last GetCurrentView.
+  const ClusterView& cached_view() const { return *view_; }
   // Returns a view with every change that was committed before the call.
   Task<Result<std::shared_ptr<const ClusterView>>> GetCurrentView();
 

@@ -141,9 +141,11 @@ struct RenameRequest {
   SessionId orphan_session = 0;  // For the replaced file.
   EntryVersion expected_source;
   EntryVersion expected_target;
+  // For a source that is a copy of the target, with its mode and owner.
+  std::optional<std::uint64_t> expected_target_permission_version;
   RequestId request_id;
   SF_FIELDS(source, target, allows_replace, orphan_session, expected_source, expected_target,
-            request_id)
+            expected_target_permission_version, request_id)
 };
 
 // Deletes an orphan. Does nothing if `session` does not hold it.
@@ -248,6 +250,16 @@ struct GetLayoutsRequest {
   using Reply = FilePage;
   std::vector<FileId> files;
   SF_FIELDS(files)
+};
+
+// Makes `servers` delete the data of a file that has no metadata, because etcd was restored from an
+// earlier backup. EEXIST if the file has metadata.
+struct DeleteUnknownFileRequest {
+  static constexpr MessageType kType = 138;
+  using Reply = EmptyReply;
+  FileId file = 0;
+  std::vector<ServerId> servers;
+  SF_FIELDS(file, servers)
 };
 
 }  // namespace stripeflow

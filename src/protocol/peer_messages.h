@@ -332,7 +332,7 @@ struct ScrubRequest {
   SF_FIELDS(cursor)
 };
 
-struct DamagedFilePage {
+struct FileIdPage {
   std::vector<FileId> files;
   std::optional<FileId> next;
   SF_FIELDS(files, next)
@@ -341,7 +341,15 @@ struct DamagedFilePage {
 // Lists the files of which this server is known to have lost bytes or marks.
 struct ListDamagedRequest {
   static constexpr MessageType kType = 77;
-  using Reply = DamagedFilePage;
+  using Reply = FileIdPage;
+  FileId start = 0;
+  SF_FIELDS(start)
+};
+
+// Lists the files of which this server has records, apart from the deleted ones.
+struct ListStoredFilesRequest {
+  static constexpr MessageType kType = 95;
+  using Reply = FileIdPage;
   FileId start = 0;
   SF_FIELDS(start)
 };

@@ -20,6 +20,7 @@ Scrubber::Scrubber(RedundancyContext& context, CatchUp& catch_up, FragmentRecove
     : context_(context), catch_up_(catch_up), recovery_(recovery), tracker_(tracker) {
   context.HandleCalls(*this, &Scrubber::HandleScrub);
   context.HandleCalls(*this, &Scrubber::HandleListDamaged);
+  context.HandleCalls(*this, &Scrubber::HandleListStoredFiles);
 }
 
 Task<Result<ScrubReply>> Scrubber::HandleScrub(ScrubRequest request) {
@@ -123,11 +124,11 @@ Task<Status> Scrubber::ScrubGroup(FileId file, const ParityGroup& group, ScrubCo
   co_return Status();
 }
 
-Task<Result<DamagedFilePage>> Scrubber::HandleListDamaged(ListDamagedRequest request) {
+Task<Result<FileIdPage>> Scrubber::HandleListDamaged(ListDamagedRequest request) {
   if (!catch_up_.IsProven()) co_return MakeError(kRetryError, "the server is still catching up");
   const std::size_t limit = context_.options.page_size;
   SF_CO_ASSIGN_OR_RETURN(const auto files, co_await context_.store.ListFiles(request.start, limit));
-  DamagedFilePage page;
+  FileIdPage page;
   for (const FileListing& listing : files) {
     const FileState& state = listing.state;
     SF_CO_ASSIGN_OR_RETURN(const bool has_lost_fragment,
@@ -148,6 +149,18 @@ Task<Result<bool>> Scrubber::HasLostLiveFragment(FileId file) {
     recovery_.ForgetUnrecoverable(file, key);
   }
   co_return false;
+}
+
+Task<Result<FileIdPage>> Scrubber::HandleListStoredFiles(ListStoredFilesRequest request) {
+  if (!catch_up_.IsProven()) co_return MakeError(kRetryError, "the server is still catching up");
+  const std::size_t limit = context_.options.page_size;
+  SF_CO_ASSIGN_OR_RETURN(const auto files, co_await context_.store.ListFiles(request.start, limit));
+  FileIdPage page;
+  for (const FileListing& listing : files) {
+    if (!listing.state.is_deleted) page.files.push_back(listing.file);
+  }
+  if (files.size() == limit) page.next = files.back().file + 1;
+  co_return page;
 }
 
 }  // namespace stripeflow

@@ -4,7 +4,7 @@
 
 namespace stripeflow {
 
-// Serves `stripeflow scrub` and `stripeflow damaged`. The commands hold the cursors.
+// Serves `stripeflow scrub`, `damaged` and `reclaim`. The commands hold the cursors.
 class Scrubber {
  public:
   Scrubber(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery,
@@ -18,8 +18,9 @@ class Scrubber {
   Task<Status> ScrubFragment(FileId file, const FragmentEntry& entry, ScrubCounts& counts);
   Task<Status> ScrubGroup(FileId file, const ParityGroup& group, ScrubCounts& counts);
 
-  Task<Result<DamagedFilePage>> HandleListDamaged(ListDamagedRequest request);
+  Task<Result<FileIdPage>> HandleListDamaged(ListDamagedRequest request);
   Task<Result<bool>> HasLostLiveFragment(FileId file);
+  Task<Result<FileIdPage>> HandleListStoredFiles(ListStoredFilesRequest request);
 
   RedundancyContext& context_;
   CatchUp& catch_up_;

@@ -4,10 +4,10 @@
 #include <set>
 #include <unordered_map>
 
+#include "monitoring/latency_buckets.h"
 #include "protocol/status_messages.h"
 #include "server/backlog_limiter.h"
 #include "server/flow.h"
-#include "server/latency_buckets.h"
 #include "server/rate_meter.h"
 #include "server/server_options.h"
 

@@ -1,74 +1,11 @@
 #include "server/server_metrics.h"
 
-#include <prometheus/metric_family.h>
-#include <prometheus/text_serializer.h>
-
-#include <algorithm>
-#include <limits>
-
-#include "server/rate_meter.h"
-
 namespace stripeflow {
 namespace {
 
-using prometheus::ClientMetric;
-using prometheus::MetricType;
-
 constexpr double kSecondsPerMicrosecond = 1e-6;
 
-// Collects samples into families. Each sample has the label `server`, and the one of SetLabel.
-class MetricList {
- public:
-  explicit MetricList(ServerId server) : labels_{{"server", std::to_string(server)}} {}
-
-  void SetLabel(std::string name, std::string_view value) {
-    ClearLabel();
-    labels_.push_back({std::move(name), std::string(value)});
-  }
-  void ClearLabel() { labels_.resize(1); }
-
-  // A name that ends in "_total" is a counter, and any other a gauge.
-  void AddValue(std::string_view name, std::string help, double value) {
-    if (name.ends_with("_total")) {
-      AddSample(name, std::move(help), MetricType::Counter).counter.value = value;
-    } else {
-      AddSample(name, std::move(help), MetricType::Gauge).gauge.value = value;
-    }
-  }
-
-  void AddHistogram(std::string_view name, std::string help, const LatencyBuckets& latencies) {
-    auto& histogram = AddSample(name, std::move(help), MetricType::Histogram).histogram;
-    histogram.sample_sum = ToSeconds(latencies.total_latency);
-    for (std::size_t index = 0; index < latencies.bucket_counts.size(); ++index) {
-      histogram.sample_count += latencies.bucket_counts[index];
-      const bool is_bounded = index < LatencyBuckets::kUpperBounds.size();
-      histogram.bucket.push_back(
-          {histogram.sample_count, is_bounded ? ToSeconds(LatencyBuckets::kUpperBounds[index])
-                                              : std::numeric_limits<double>::infinity()});
-    }
-  }
-
-  std::string Serialize() const { return prometheus::TextSerializer().Serialize(families_); }
-
- private:
-  ClientMetric& AddSample(std::string_view name, std::string help, MetricType type) {
-    const std::string full_name = "stripeflow_" + std::string(name);
-    auto family = std::ranges::find(families_, full_name, &prometheus::MetricFamily::name);
-    if (family == families_.end()) {
-      family = families_.insert(family, {full_name, std::move(help), type, {}});
-    }
-    return family->metric.emplace_back(ClientMetric{.label = labels_});
-  }
-
-  std::vector<ClientMetric::Label> labels_;
-  std::vector<prometheus::MetricFamily> families_;
-};
-
 void AddProcessMetrics(MetricList& list, const ServerStatus& status) {
-  list.SetLabel("state", GetStateName(status.state));
-  list.AddValue("state", "1 for the current state", 1);
-  list.ClearLabel();
-  list.AddValue("healthy", "1 if the state is healthy", status.state == ServerState::kHealthy);
   list.AddValue("incarnation", "Starts of this server id", status.incarnation);
   list.AddValue("uptime_seconds", "Time since the start",
                 status.uptime_us * kSecondsPerMicrosecond);
@@ -135,15 +72,15 @@ void AddRedundancyMetrics(MetricList& list, const HandoffStatus& handoff,
 
 }  // namespace
 
-std::string FormatMetrics(const ServerMetrics& metrics) {
+MetricList ListMetrics(const ServerMetrics& metrics) {
   const ServerStatus& status = metrics.status;
-  MetricList list(status.server_id);
+  MetricList list(GetStateName(status.state), {{"server", std::to_string(status.server_id)}});
   AddProcessMetrics(list, status);
   AddFlowMetrics(list, "write", status.writes, metrics.write_latencies);
   AddFlowMetrics(list, "read", status.reads, metrics.read_latencies);
   AddDiskMetrics(list, status.space, status.disk);
   AddRedundancyMetrics(list, status.handoff, metrics.redundancy);
-  return list.Serialize();
+  return list;
 }
 
 }  // namespace stripeflow

@@ -1,14 +1,12 @@
 #pragma once
 
-#include <string>
-
+#include "monitoring/metric_list.h"
 #include "protocol/status_messages.h"
 #include "redundancy/redundancy_manager.h"
-#include "server/latency_buckets.h"
 
 namespace stripeflow {
 
-// A copy of everything that a server exports, so that it can be formatted on another thread.
+// Everything that a server exports.
 struct ServerMetrics {
   ServerStatus status;
   LatencyBuckets write_latencies;
@@ -16,7 +14,6 @@ struct ServerMetrics {
   RedundancyStatistics redundancy;
 };
 
-// Returns the Prometheus text format.
-std::string FormatMetrics(const ServerMetrics& metrics);
+MetricList ListMetrics(const ServerMetrics& metrics);
 
 }  // namespace stripeflow

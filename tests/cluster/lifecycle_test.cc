@@ -16,6 +16,20 @@ const Arguments kWritePhase = {"bench", "--phase",      "write", "--processes",
                                "4",     "--total-size", "8MiB"};
 const Arguments kReadPhase = {"bench", "--phase", "read", "--processes", "3"};
 
+// Leaves the cluster stopped.
+void BackUpEtcd(const TestCluster& cluster) {
+  cluster.Down();
+  ASSERT_TRUE(IsOk(RunCommand(
+      {"cp", "-a", cluster.GetDataDirectory(Etcd(0)), cluster.GetScratchPath("backup")})));
+}
+
+void RestoreEtcd(const TestCluster& cluster) {
+  cluster.Down();
+  cluster.WipeDisk(Etcd(0));
+  std::filesystem::rename(cluster.GetScratchPath("backup"), cluster.GetDataDirectory(Etcd(0)));
+  cluster.Up();
+}
+
 TEST(LifecycleTest, StatusListsEachServerAndUpRestartsOnlyTheStoppedOnes) {
   const TestCluster cluster({"--servers", "3"});
   const nlohmann::json before = cluster.GetStatus()["servers"];
@@ -69,19 +83,39 @@ TEST(LifecycleTest, AStoppedClusterRestartsAlthoughItsPortIsTaken) {
 TEST(LifecycleTest, ServersRejoinAfterEtcdIsRestoredFromAnOlderBackup) {
   const TestCluster cluster({"--servers", "2"});
   ASSERT_TRUE(IsOk(cluster.Run(kWritePhase)));
-  cluster.Down();
-  const std::string backup_path = cluster.GetScratchPath("backup");
-  ASSERT_TRUE(IsOk(RunCommand({"cp", "-a", cluster.GetDataDirectory(Etcd(0)), backup_path})));
+  BackUpEtcd(cluster);
   // Idle incarnations leave no record in the log, only in the superblock.
   for (int restart_count = 0; restart_count < 2; ++restart_count) {
     cluster.Up();
     cluster.Down();
   }
-  cluster.WipeDisk(Etcd(0));
-  std::filesystem::rename(backup_path, cluster.GetDataDirectory(Etcd(0)));
-  cluster.Up();
+  RestoreEtcd(cluster);
   EXPECT_TRUE(IsOk(cluster.Run(kReadPhase)));
   EXPECT_TRUE(IsOk(cluster.Run({"bench", "--total-size", "16MiB"})));
+}
+
+TEST(LifecycleTest, ReclaimFreesOnlyTheFilesThatARestoreRemoved) {
+  const TestCluster cluster({"--servers", "2"});
+  const auto get_used_size = [&] {
+    return ParseJsonOutput(cluster.Run({"df", "--json"}))["used_bytes"].get<std::uint64_t>();
+  };
+  const auto count_unknown_files = [&] {
+    return ParseJsonOutput(cluster.Run({"reclaim", "--json"}))["unknown_file_count"];
+  };
+  ASSERT_TRUE(IsOk(cluster.Run(kWritePhase)));
+  const std::uint64_t used_size = get_used_size();
+  BackUpEtcd(cluster);
+  cluster.Up();
+  ASSERT_TRUE(IsOk(GetValue(cluster.Connect().Open("/later", {.can_write = true, .creates = true}))
+                       .Write(0, GenerateBytes(4 * kMiB, 1))));
+  RestoreEtcd(cluster);
+
+  EXPECT_EQ(count_unknown_files(), 1);
+  EXPECT_GT(get_used_size(), used_size + 4 * kMiB);
+  ASSERT_TRUE(IsOk(cluster.Run({"reclaim", "--delete"})));
+  EXPECT_TRUE(WaitUntil([&] { return get_used_size() < used_size + kMiB; }));
+  EXPECT_EQ(count_unknown_files(), 0);
+  EXPECT_TRUE(IsOk(cluster.Run(kReadPhase)));
 }
 
 TEST(LifecycleTest, DownNeverSignalsAProcessThatReusesAPid) {

@@ -2,7 +2,7 @@
 
 #include "cluster_meta/etcd_fixture.h"
 #include "meta/batching_store.h"
-#include "meta/memory_store.h"
+#include "simulator/memory_store.h"
 
 namespace stripeflow::test {
 namespace {

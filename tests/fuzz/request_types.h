@@ -16,7 +16,8 @@ using ServerRequests =
                FetchFragmentRequest, FetchParityRequest, PingRequest, StatusRequest, ScanRequest,
                ReconstructRequest, ProbeRequest, ReleaseRequest, ReconcileRequest,
                OpenWindowRequest, ListGroupsRequest, RestoreRequest, TrimRequest, BuildGroupRequest,
-               FreeRequest, FreeCopiesRequest, ScrubRequest, ListDamagedRequest>;
+               FreeRequest, FreeCopiesRequest, ScrubRequest, ListDamagedRequest,
+               ListStoredFilesRequest>;
 
 // Every message that a metadata service accepts.
 using MetaRequests =
@@ -25,7 +26,7 @@ using MetaRequests =
                GetLayoutsRequest, OpenSessionRequest, RenewSessionRequest, CloseSessionRequest,
                SetLockRequest, TestLockRequest, GetClusterViewRequest, RegisterRequest,
                GetFileEventsRequest, HeartbeatRequest, ShutDownRequest, SetDrainingRequest,
-               ProgressBarrierRequest, RemoveServerRequest>;
+               ProgressBarrierRequest, RemoveServerRequest, DeleteUnknownFileRequest>;
 
 // Calls `visit` with a default value of the type of `Types` that `selector` selects.
 template <typename Types, typename Visitor>

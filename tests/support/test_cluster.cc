@@ -12,10 +12,6 @@ namespace {
 
 constexpr std::array kRolesInStopOrder = {Role::kServer, Role::kMeta, Role::kEtcd};
 constexpr std::size_t kPrintedLogSize = 1500;
-// Arguments: the test's pid, the executable and the root directory.
-constexpr const char* kWatchdogScript = R"(
-  while kill -0 "$0"; do sleep 1; done
-  "$1" cluster down --dir "$2/cluster" && rm -rf --one-file-system "$2")";
 
 template <typename Outcome>
 void ThrowIfFailed(const Outcome& outcome) {
@@ -32,11 +28,7 @@ void EndProcess(const Daemon& daemon, int signal) {
 
 }  // namespace
 
-TestCluster::TestCluster(const Arguments& up_arguments)
-    : directory_(root_.GetPath("cluster")),
-      watchdog_(std::make_unique<Subprocess>(Arguments{"setsid", "sh", "-c", kWatchdogScript,
-                                                       std::to_string(::getpid()),
-                                                       STRIPEFLOW_EXECUTABLE, root_.path()})) {
+TestCluster::TestCluster(const Arguments& up_arguments) : directory_(root_.GetPath("cluster")) {
   Arguments arguments = {"--capacity", "1GiB"};
   arguments.insert(arguments.end(), up_arguments.begin(), up_arguments.end());
   Up(arguments);

@@ -15,7 +15,7 @@ inline ProcessName Meta(std::uint32_t index) { return {Role::kMeta, index}; }
 inline ProcessName Etcd(std::uint32_t index) { return {Role::kEtcd, index}; }
 
 // A cluster of real processes in a temporary directory. A method that fails throws, which fails the
-// test with its cause. The cluster is removed on destruction, and also if the test process dies.
+// test with its cause. The cluster is removed on destruction.
 //
 //   TestCluster cluster({"--servers", "4", "--lease-duration", "2s"});
 //   const Client client = cluster.Connect();
@@ -69,7 +69,6 @@ class TestCluster {
 
   TemporaryDirectory root_;
   ClusterDirectory directory_;
-  std::unique_ptr<Subprocess> watchdog_;
 };
 
 }  // namespace stripeflow::test

@@ -4,8 +4,20 @@
 #include <thread>
 
 #include "bench/data_generator.h"
+#include "support/reaper.h"
 
 namespace stripeflow::test {
+namespace {
+
+class ReaperEnvironment final : public ::testing::Environment {
+ public:
+  void SetUp() override { StartReaper(); }
+};
+
+// This file is linked into every test executable that starts a process.
+const auto* const kReaperEnvironment = ::testing::AddGlobalTestEnvironment(new ReaperEnvironment);
+
+}  // namespace
 
 bool WaitUntil(const std::function<bool()>& predicate, Duration timeout, Duration interval) {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
@@ -39,8 +51,7 @@ nlohmann::json ParseJsonOutput(const CommandResult& result) {
 }
 
 TemporaryDirectory::TemporaryDirectory()
-    : path_(std::filesystem::canonical(std::filesystem::temp_directory_path()) /
-            "stripeflow-test-XXXXXX") {
+    : path_(std::filesystem::temp_directory_path() / "XXXXXX") {
   SF_CHECK(::mkdtemp(path_.data()) != nullptr);
 }
 

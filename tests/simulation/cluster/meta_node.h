@@ -1,8 +1,8 @@
 #pragma once
 
-#include "meta/memory_store.h"
 #include "meta/meta_service.h"
 #include "simulation/cluster/node.h"
+#include "simulator/memory_store.h"
 
 namespace stripeflow::simulation {
 

@@ -8,29 +8,26 @@
 namespace stripeflow::test {
 namespace {
 
-TEST(PortReservationTest, ReservationsNeverShareAPort) {
-  std::array<PortReservation, 2> reservations;
-  std::set<std::string> addresses;
-  // Independent random choices of this many ports would collide 3.5 times on average.
-  for (PortReservation& reservation : reservations) {
-    for (const std::string& address : GetValue(reservation.ReserveAddresses(200))) {
-      EXPECT_TRUE(addresses.insert(address).second) << address;
-    }
-  }
+TEST(PortReservationTest, AReservationNeverRepeatsAPort) {
+  // Independent random choices of this many ports would collide 22 times on average.
+  const std::vector<std::string> addresses = GetValue(PortReservation().ReserveAddresses(1000));
+  EXPECT_EQ(std::set(addresses.begin(), addresses.end()).size(), addresses.size());
 }
 
-TEST(PortReservationTest, AListenerButNoOtherClusterCanTakeAReservedPort) {
-  std::optional<PortReservation> reservation(std::in_place);
-  const std::string address = GetValue(reservation->ReserveAddresses(1)).front();
-  EXPECT_FALSE(PortReservation().ReclaimAddress(address));
-
+TEST(PortReservationTest, OnlyAListenerOnTheSameAddressTakesAPort) {
+  PortReservation reservation;
+  const std::string address = GetValue(reservation.ReserveAddresses(1)).front();
+  const std::string port = address.substr(address.rfind(':'));
   const auto loop = GetValue(EpollLoop::Create());
   const auto network = CreateTcpNetwork(*loop);
-  auto listener = GetValue(network->Listen(address, [](std::unique_ptr<Socket>) {}));
-  reservation.reset();
-  EXPECT_FALSE(PortReservation().ReclaimAddress(address));
-  listener.reset();
-  EXPECT_TRUE(PortReservation().ReclaimAddress(address));
+  const auto listen = [&](const std::string& listen_address) {
+    return GetValue(network->Listen(listen_address, [](std::unique_ptr<Socket>) {}));
+  };
+
+  const auto other_cluster = listen(PortReservation().host() + port);
+  EXPECT_TRUE(PortReservation(reservation.host()).ReclaimAddress(address));
+  const auto listener = listen(address);
+  EXPECT_FALSE(PortReservation(reservation.host()).ReclaimAddress(address));
 }
 
 }  // namespace

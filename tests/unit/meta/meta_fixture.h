@@ -8,10 +8,10 @@
 #include <string>
 #include <vector>
 
-#include "meta/memory_store.h"
 #include "meta/meta_service.h"
 #include "meta/schema.h"
 #include "meta_client/meta_client.h"
+#include "simulator/memory_store.h"
 #include "simulator/simulator.h"
 
 namespace stripeflow::meta {

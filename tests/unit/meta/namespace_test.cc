@@ -225,5 +225,26 @@ TEST_F(NamespaceTest, FileIdsAreNotReusedAfterRestarts) {
   }
 }
 
+TEST_F(NamespaceTest, ACopyDoesNotReplaceAFileWhoseModeHasChanged) {
+  const FileInfo original = *Create("/original");
+  const RenameRequest request{.source = {.path = "/copy"},
+                              .target = {.path = "/original"},
+                              .expected_source = GetEntryVersion(*Create("/copy")),
+                              .expected_target = GetEntryVersion(original),
+                              .expected_target_permission_version = original.permission_version};
+  ASSERT_EQ(GetCode(SetAttributesRequest{.file = original.id, .mode = 0600}), 0);
+  EXPECT_EQ(GetCode(request), kPreconditionError);
+}
+
+TEST_F(NamespaceTest, OnlyAFileWithoutMetadataIsDeletedAsUnknown) {
+  const FileId id = Create("/known")->id;
+  EXPECT_EQ(GetCode(DeleteUnknownFileRequest{id, {0}}), EEXIST);
+  EXPECT_EQ(GetCode(DeleteUnknownFileRequest{id + 1, {0}}), 0);
+  const std::vector<FileEvent> events = ReadEvents(0);
+  ASSERT_EQ(events.size(), 1);
+  EXPECT_EQ(events[0].file, id + 1);
+  EXPECT_TRUE(events[0].update.is_deleted);
+}
+
 }  // namespace
 }  // namespace stripeflow::meta

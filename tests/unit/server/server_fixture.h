@@ -6,11 +6,11 @@
 #include <memory>
 #include <optional>
 
-#include "meta/memory_store.h"
 #include "meta/meta_service.h"
 #include "meta_client/meta_client.h"
 #include "server/storage_server.h"
 #include "simulator/drive.h"
+#include "simulator/memory_store.h"
 #include "unit/server/raw_client.h"
 
 namespace stripeflow {

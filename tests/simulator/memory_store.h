@@ -8,7 +8,7 @@
 
 namespace stripeflow {
 
-// The contents of an etcd cluster, in memory, for tests and the simulator.
+// The contents of an etcd cluster, in memory.
 class MemoryDatabase {
  public:
   // EINVAL for a transaction that etcd would refuse.

@@ -1,10 +1,11 @@
-#include "server/metrics_endpoint.h"
+#include "monitoring/metrics_endpoint.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <httplib.h>
 
 #include "net/epoll_loop.h"
+#include "server/server_metrics.h"
 
 namespace stripeflow {
 namespace {
@@ -27,7 +28,7 @@ class MetricsEndpointTest : public testing::Test {
   const std::unique_ptr<EpollLoop> loop_ = *EpollLoop::Create();
   ServerMetrics metrics_;
   const std::unique_ptr<MetricsEndpoint> endpoint_ =
-      *MetricsEndpoint::Create(*loop_, "127.0.0.1:0", [this] { return metrics_; });
+      *MetricsEndpoint::Create(*loop_, "127.0.0.1:0", [this] { return ListMetrics(metrics_); });
 };
 
 TEST_F(MetricsEndpointTest, HealthFollowsState) {
@@ -60,7 +61,7 @@ TEST_F(MetricsEndpointTest, ExportsCountersAndCumulativeHistograms) {
 
 TEST_F(MetricsEndpointTest, PortInUseIsAnError) {
   const auto second =
-      MetricsEndpoint::Create(*loop_, endpoint_->address(), [] { return ServerMetrics(); });
+      MetricsEndpoint::Create(*loop_, endpoint_->address(), [] { return MetricList("starting"); });
   EXPECT_EQ(second.status().code(), EADDRINUSE);
 }
 

@@ -1,4 +1,4 @@
-#include "meta/memory_store.h"
+#include "simulator/memory_store.h"
 
 #include <algorithm>
 #include <set>

@@ -1,0 +1,80 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/monitor_command.h"
+#include "cli/output.h"
+#include "cli/server_paging.h"
+#include "protocol/peer_messages.h"
+
+namespace stripeflow {
+namespace {
+
+class ReclaimCommand final : public MonitorCommand {
+ public:
+  void DefineOptions(OptionSet& options) override {
+    options.AddFlag("delete", deletes_, "Delete the data, instead of only counting the files");
+    MonitorCommand::DefineOptions(options);
+  }
+
+ private:
+  // The servers that store each file.
+  using StoredFiles = std::map<FileId, std::vector<ServerId>>;
+
+  Status RunOnCluster(ClusterMonitor& monitor) override {
+    SF_ASSIGN_OR_RETURN(StoredFiles files, ListStoredFiles(monitor));
+    SF_RETURN_IF_ERROR(EraseKnownFiles(monitor, files));
+    if (deletes_) SF_RETURN_IF_ERROR(DeleteFiles(monitor, files));
+    if (is_json()) {
+      PrintJson({{"unknown_file_count", files.size()}, {"is_deleted", deletes_}});
+    } else {
+      fmt::print("Files with data but no metadata: {}{}\n", files.size(),
+                 deletes_ && !files.empty() ? " (now deleted)" : "");
+    }
+    return {};
+  }
+
+  static Result<StoredFiles> ListStoredFiles(ClusterMonitor& monitor) {
+    SF_ASSIGN_OR_RETURN(const ClusterView view,
+                        monitor.CallMeta(GetClusterViewRequest(), kMetaTimeout));
+    StoredFiles files;
+    for (const ServerInfo& server : view.servers) {
+      SF_RETURN_IF_ERROR(CallPagesOnServers<ListStoredFilesRequest>(
+          monitor, {server}, [&](const FileIdPage& page) {
+            for (const FileId file : page.files) files[file].push_back(server.id);
+            return page.next ? std::optional(ListStoredFilesRequest{*page.next}) : std::nullopt;
+          }));
+    }
+    return files;
+  }
+
+  // A file's metadata precedes its data, so this listing has every stored file that still exists.
+  static Status EraseKnownFiles(ClusterMonitor& monitor, StoredFiles& files) {
+    ListFilesRequest request;
+    do {
+      SF_ASSIGN_OR_RETURN(const FilePage page, monitor.CallMeta(request, kMetaTimeout));
+      for (const ListedFile& file : page.files) files.erase(file.id);
+      request.first_id = page.next_id;
+    } while (request.first_id != 0);
+    return {};
+  }
+
+  static Status DeleteFiles(ClusterMonitor& monitor, const StoredFiles& files) {
+    for (const auto& [file, servers] : files) {
+      SF_RETURN_IF_ERROR(monitor.CallMeta(DeleteUnknownFileRequest{file, servers}, kMetaTimeout));
+    }
+    return {};
+  }
+
+  bool deletes_ = false;
+};
+
+const CommandRegistration<ReclaimCommand> kRegistration({
+    .name = "reclaim",
+    .summary = "Free the space of files that an etcd restore has removed",
+    .details = "The storage servers keep the data of the files that were created after the backup. "
+               "Only a newer backup can make that data reachable again, and not after --delete. A "
+               "file that was removed in the last seconds may be counted too.",
+    .examples = {"stripeflow reclaim", "stripeflow reclaim --delete"},
+});
+
+}  // namespace
+}  // namespace stripeflow

@@ -1,0 +1,53 @@
+#include "meta/service_metrics.h"
+
+#include <algorithm>
+
+namespace stripeflow::meta {
+namespace {
+
+// Longer than an election in etcd.
+constexpr Duration kAvailabilityTimeout = 3s;
+
+}  // namespace
+
+void CallCounter::AddMetrics(MetricList& list, std::string_view prefix) const {
+  list.AddHistogram(fmt::format("{}_latency_seconds", prefix), "Time from request to reply",
+                    latencies_);
+  list.AddValue(fmt::format("{}_unavailable_total", prefix), "Requests that must be repeated",
+                unavailable_count_);
+}
+
+Task<Result<TransactionResult>> MeasuredStore::Execute(Transaction transaction) {
+  CallCounter& counter = transaction.has_writes() ? writes_ : reads_;
+  Result<TransactionResult> result =
+      co_await counter.Measure(clock_, store_.Execute(std::move(transaction)));
+  if (result.ok()) answer_time_ = clock_.Now();
+  co_return result;
+}
+
+bool MeasuredStore::IsAvailable() const {
+  return clock_.Now() - answer_time_ < kAvailabilityTimeout;
+}
+
+void MeasuredStore::AddMetrics(MetricList& list) const {
+  list.SetLabel("direction", "read");
+  reads_.AddMetrics(list, "etcd");
+  list.SetLabel("direction", "write");
+  writes_.AddMetrics(list, "etcd");
+  list.ClearLabel();
+}
+
+void AddViewMetrics(MetricList& list, const ClusterView& view) {
+  const auto count_servers = [&](bool ServerInfo::*condition) {
+    return std::ranges::count(view.servers, true, condition);
+  };
+  list.AddValue("servers", "Registered storage servers", view.servers.size());
+  list.AddValue("servers_live", "Servers that send heartbeats",
+                count_servers(&ServerInfo::is_live));
+  list.AddValue("servers_degraded", "Servers whose rebuild is unfinished",
+                count_servers(&ServerInfo::is_degraded));
+  list.AddValue("servers_draining", "Servers that get no new files",
+                count_servers(&ServerInfo::is_draining));
+}
+
+}  // namespace stripeflow::meta

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <prometheus/metric_family.h>
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "monitoring/latency_buckets.h"
+
+namespace stripeflow {
+
+// The health and the Prometheus samples of a process at one moment. Each name gets the prefix
+// "stripeflow_". Each sample has the labels of the constructor, and the one of SetLabel.
+class MetricList {
+ public:
+  using Label = prometheus::ClientMetric::Label;
+
+  // Adds the samples `state` and `healthy`. Only the state "healthy" is healthy.
+  explicit MetricList(std::string_view state, std::vector<Label> labels = {});
+
+  const std::string& state() const { return state_; }
+  bool is_healthy() const { return state_ == "healthy"; }
+
+  void SetLabel(std::string name, std::string_view value);
+  void ClearLabel() { labels_.resize(fixed_label_count_); }
+  // A name that ends in "_total" is a counter, and any other a gauge.
+  void AddValue(std::string_view name, std::string help, double value);
+  void AddHistogram(std::string_view name, std::string help, const LatencyBuckets& latencies);
+
+  // Returns the Prometheus text format.
+  std::string Serialize() const;
+
+ private:
+  prometheus::ClientMetric& AddSample(std::string_view name, std::string help,
+                                      prometheus::MetricType type);
+
+  std::string state_;
+  std::vector<Label> labels_;
+  std::size_t fixed_label_count_;
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+}  // namespace stripeflow

@@ -1,0 +1,73 @@
+#include <filesystem>
+
+#include "cluster/cluster_monitor.h"
+#include "support/test_cluster.h"
+
+namespace stripeflow::test {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Starts this build on the etcd and server directories that a release left after a crash.
+// sample/generate-sample-cluster describes them.
+class UpgradeTest : public ::testing::TestWithParam<const char*> {
+ protected:
+  UpgradeTest() {
+    cluster_.Down();
+    for (const ProcessName name : {Etcd(0), Server(0), Server(1), Server(2), Server(3)}) {
+      cluster_.WipeDisk(name);
+    }
+    const std::string sample =
+        fmt::format("{}/cluster-{}.tar.xz", STRIPEFLOW_SAMPLE_DIRECTORY, GetParam());
+    EXPECT_TRUE(IsOk(RunCommand({"tar", "-xpf", sample, "-C", cluster_.directory().path()})));
+    cluster_.Up();
+    cluster_.WaitUntilHealthy();
+  }
+
+  void ExpectFilesAreIntact() const {
+    const std::string copy = cluster_.GetScratchPath("copy");
+    fs::remove_all(copy);
+    ASSERT_TRUE(IsOk(cluster_.Run({"cp", "-rp", "sf:/.", copy})));
+    EXPECT_TRUE(IsOk(RunCommand({"diff", "-r", "--no-dereference", expected_, copy})));
+    EXPECT_EQ(fs::status(copy + "/directory/replaced").permissions(), fs::perms{0640});
+  }
+
+  const TestCluster cluster_{{"--servers", "4", "--capacity", "16MiB", "--lease-duration", "5s"}};
+  const std::string expected_ = cluster_.directory().GetPath("expected");
+};
+
+TEST_P(UpgradeTest, FilesKeepTheirBytesAndTheirParity) {
+  ExpectFilesAreIntact();
+  cluster_.Stop(Server(1));
+  cluster_.WipeDisk(Server(1));
+  cluster_.Up();
+  cluster_.WaitUntilHealthy();
+  ExpectFilesAreIntact();
+
+  const File file = GetValue(cluster_.Connect().Open("/truncated", {.can_write = true}));
+  for (const std::uint64_t size : {50'000, 400'000}) {
+    ASSERT_TRUE(IsOk(file.Truncate(size)));
+    fs::resize_file(expected_ + "/truncated", size);
+  }
+  ExpectFilesAreIntact();
+}
+
+TEST_P(UpgradeTest, TheLockAndTheOrphanOfADeadMountAreReleased) {
+  EXPECT_EQ(cluster_.GetStatus()["servers"][3]["is_draining"], true);
+  const auto monitor = GetValue(ClusterMonitor::Create(cluster_.GetConfigPath()));
+  const TestLockRequest lock{.file = GetValue(cluster_.Connect().Stat("/overwritten")).id,
+                             .lock = {.kind = LockKind::kFlock, .mode = LockMode::kExclusive}};
+  constexpr std::size_t kNamedFileCount = 5;
+  EXPECT_TRUE(WaitUntil([&] {
+    return !GetValue(monitor->CallMeta(lock, 1min)).conflict &&
+           GetValue(monitor->CallMeta(ListFilesRequest(), 1min)).files.size() == kNamedFileCount;
+  }));
+  EXPECT_TRUE(WaitUntil([&] {
+    return ParseJsonOutput(cluster_.Run({"reclaim", "--json"}))["unknown_file_count"] == 0;
+  }));
+}
+
+INSTANTIATE_TEST_SUITE_P(Releases, UpgradeTest, ::testing::Values("0.1.0"));
+
+}  // namespace
+}  // namespace stripeflow::test

@@ -1,0 +1,1 @@
+stripeflow_add_test(monitoring sf_server)
