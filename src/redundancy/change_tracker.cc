@@ -80,9 +80,11 @@ Status ChangeTracker::CheckSpace() const {
 }
 
 bool ChangeTracker::IsReclamationUrgent() const {
-  if (unreclaimed_.empty() || context_.loop.Now() - reclamation_time_ > kMaxReclamationStall) {
-    return false;
-  }
+  if (unreclaimed_.empty()) return false;
+  // A write that waits for longer than the version lifetime fails.
+  const Duration max_stall =
+      std::min(kMaxReclamationStall, context_.settings.GetVersionLifetime() / 2);
+  if (context_.loop.Now() - reclamation_time_ > max_stall) return false;
   const StoreStatistics space = context_.store.GetStatistics();
   return space.available_bytes < kLowSpaceFraction * space.capacity_bytes;
 }

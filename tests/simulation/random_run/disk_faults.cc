@@ -21,15 +21,19 @@ bool IsAheadOf(ServerNode& server, const DriveContents& snapshot) {
 
 }  // namespace
 
-Task<> FaultInjector::SlowDisk() {
-  ServerNode& server = ChooseServer();
+Task<> FaultInjector::SlowDiskOf(ServerNode& server, Duration duration) {
   DriveOptions& options = server.drive().options();
   spdlog::info("{}: slow disk", server.host());
   options.bytes_per_second = random_.GenerateSkewed(16 * kKiB, 256 * kKiB);
   options.max_latency = random_.GenerateSkewed(20ms, 300ms);
-  co_await SleepFor(loop_, random_.GenerateBetween(1s, 15s));
+  co_await SleepFor(loop_, duration);
   options.bytes_per_second = plan_.cluster.drive.bytes_per_second;
   options.max_latency = plan_.cluster.drive.max_latency;
+}
+
+Task<> FaultInjector::SlowDisk() {
+  ServerNode& server = ChooseServer();
+  return SlowDiskOf(server, random_.GenerateBetween(1s, 15s));
 }
 
 Task<> FaultInjector::KeepOneDiskSlow() {
@@ -87,17 +91,32 @@ Task<> FaultInjector::LoseDisksInTurn() {
     } else {
       co_await ReplaceServer();
     }
-    while (!is_stopped_ && repairing_server_ != kNoServer) co_await SleepFor(loop_, 10ms);
+    if (repairing_server_ != kNoServer) co_await LoadRepair(*cluster_.servers()[repairing_server_]);
   }
 }
 
-Task<> FaultInjector::WipeDisk() {
+// Without a slow disk and a burst of calls, few calls would meet missing data.
+Task<> FaultInjector::LoadRepair(ServerNode& server) {
+  const ServerState burst_state = random_.Choose(
+      {ServerState::kCatchingUp, ServerState::kRebuilding, ServerState::kRebuilding});
+  const auto is_repairing = [&] { return !is_stopped_ && repairing_server_ == server.id(); };
+  if (random_.Draw(0.5)) faults_.Spawn(SlowDiskOf(server, random_.GenerateBetween(1s, 6s)));
+  while (is_repairing() && server.GetStatus().state != burst_state) co_await SleepFor(loop_, 2ms);
+  workload_.StartBurst();
+  while (is_repairing()) co_await SleepFor(loop_, 10ms);
+}
+
+Task<> FaultInjector::EraseDrive(bool keeps_log) {
   ServerNode& server = ChooseServer();
   const Reservation reservation = Reserve(server);
   co_await WaitForDiskWrite(server);
   if (!reservation || !BeginDiskLoss(server.id())) co_return;
   if (random_.Draw(0.5)) server.CutPower();
-  server.ReplaceDrive({});
+  server.Kill();
+  DriveContents contents = keeps_log ? server.drive().contents() : DriveContents();
+  contents.index = {};
+  has_wiped_index_ |= keeps_log;
+  server.ReplaceDrive(std::move(contents));
   co_await WaitForFaultEnd();
   server.Start();
 }

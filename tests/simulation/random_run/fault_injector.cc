@@ -25,6 +25,7 @@ void FaultInjector::ChooseFaultKinds() {
                                        {"stop_server", &FaultInjector::StopServer},
                                        {"cut_all_power", &FaultInjector::CutAllPower},
                                        {"crash_meta", &FaultInjector::CrashMeta},
+                                       {"pause_all_metas", &FaultInjector::PauseAllMetas},
                                        {"crash_client", &FaultInjector::CrashClient},
                                        {"pause_node", &FaultInjector::PauseNode},
                                        {"pause_all_clients", &FaultInjector::PauseAllClients},
@@ -53,6 +54,9 @@ void FaultInjector::ChooseFaultKinds() {
     kinds_.push_back({"wipe_disk", &FaultInjector::WipeDisk});
     kinds_.push_back({"replace_server", &FaultInjector::ReplaceServer});
     kinds_.insert(kinds_.end(), 2, {"roll_back_disk", &FaultInjector::RollBackDisk});
+  }
+  if (plan_.damage == Damage::kDiskLoss && random_.Draw(0.3)) {
+    kinds_.push_back({"wipe_index", &FaultInjector::WipeIndex});
   }
   if (plan_.damage == Damage::kDiskLoss && random_.Draw(0.2)) {
     kinds_.insert(kinds_.end(), 3, {"fail_reads", &FaultInjector::FailReads});
@@ -93,6 +97,9 @@ void FaultInjector::HandleServerExit(ServerNode& server) {
     server.options().accepts_data_loss = true;
   } else if (status.code() == EIO && is_corrupt) {
     server.ReplaceDrive({});
+  } else if (status.code() == kIndexDamagedError && has_wiped_index_) {
+    // A crash has interrupted the replay into the empty index. OpenDataDirectory does the same.
+    server.drive().contents().index = {};
   } else if (status.code() == EIO && server.has_had_io_errors()) {
     cluster_.coverage.Add("server.exited_after_io_error");
   } else if (status.code() == EADDRINUSE && IsPredecessorRunning(server.id())) {

@@ -38,6 +38,15 @@ class FaultInjector {
   void HandleServerExit(ServerNode& server);
   bool IsPredecessorRunning(ServerId id) const;
   Reservation Reserve(Node& node);
+  // Leaves out the nodes that are already reserved.
+  template <typename T>
+  std::vector<Reservation> ReserveAll(const Cluster::NodeList<T>& nodes) {
+    std::vector<Reservation> reservations;
+    for (const auto& node : nodes) {
+      if (Reservation reservation = Reserve(*node)) reservations.push_back(std::move(reservation));
+    }
+    return reservations;
+  }
   Node& ChooseNode();
   ServerNode& ChooseServer() { return *random_.Choose(cluster_.servers()); }
   Task<> WaitForFaultEnd();
@@ -50,6 +59,7 @@ class FaultInjector {
   Task<> StopServer();
   Task<> CutAllPower();
   Task<> CrashMeta();
+  Task<> PauseAllMetas();
   Task<> CrashClient();
   Task<> PauseNode();
   Task<> PauseAllClients();
@@ -63,12 +73,16 @@ class FaultInjector {
   Task<> FailEtcd();
   // disk_faults.cc
   Task<> SlowDisk();
+  Task<> SlowDiskOf(ServerNode& server, Duration duration);
   Task<> KeepOneDiskSlow();
   Task<> FailDisk();
   Task<> FailReads();
   Task<> InjectIoErrors(double simulator::DriveOptions::*probability);
   Task<> LoseDisksInTurn();
-  Task<> WipeDisk();
+  Task<> LoadRepair(ServerNode& server);
+  Task<> WipeDisk() { return EraseDrive(/*keeps_log=*/false); }
+  Task<> WipeIndex() { return EraseDrive(/*keeps_log=*/true); }
+  Task<> EraseDrive(bool keeps_log);
   Task<> RollBackDisk() { return RollBackDiskBy(plan_.duration); }
   Task<> RollBackDiskBy(Duration max_age);
   Task<> ReplaceServer();
@@ -87,6 +101,7 @@ class FaultInjector {
   std::set<const Node*> reserved_nodes_;  // Never iterated.
   const ServerId flipping_server_;
   ServerId repairing_server_ = kNoServer;  // It has lost its disk and is not healthy yet.
+  bool has_wiped_index_ = false;
   bool is_stopped_ = false;
   TaskScope faults_;
   TaskScope scope_;

@@ -83,6 +83,15 @@ Task<> FaultInjector::CrashMeta() {
   meta.Start();
 }
 
+// No server publishes its position meanwhile, and none is reported as down.
+Task<> FaultInjector::PauseAllMetas() {
+  const std::vector<Reservation> metas = ReserveAll(cluster_.metas());
+  for (const Reservation& meta : metas) meta->SetPaused(true);
+  co_await WaitForFaultEnd();
+  if (random_.Draw(0.2)) co_await SleepFor(loop_, 2 * plan_.cluster.version_lifetime);
+  for (const Reservation& meta : metas) meta->SetPaused(false);
+}
+
 Task<> FaultInjector::CrashClient() {
   ClientNode& client = *random_.Choose(cluster_.clients());
   const Reservation reservation = Reserve(client);
@@ -107,10 +116,7 @@ Task<> FaultInjector::PauseNode() {
 // Only several clients together can hold a server's whole pool.
 Task<> FaultInjector::PauseAllClients() {
   co_await WaitForDiskWrite(ChooseServer());
-  std::vector<Reservation> reservations;
-  for (const auto& client : cluster_.clients()) {
-    if (Reservation reservation = Reserve(*client)) reservations.push_back(std::move(reservation));
-  }
+  const std::vector<Reservation> reservations = ReserveAll(cluster_.clients());
   for (const Reservation& client : reservations) client->SetPaused(true);
   for (const Reservation& client : reservations) {
     co_await SleepFor(loop_, random_.GenerateSkewed(10ms, 1s));

@@ -106,11 +106,15 @@ void FocusOnRepair(Random& random, RunPlan& plan) {
   config.fabric.max_delay = std::min<Duration>(config.fabric.max_delay, 2ms);
   plan.damage = random.Draw(0.9) ? Damage::kDiskLoss : Damage::kBeyondRedundancy;
   plan.loses_disks_in_turn = true;
+  // Overwritten data stays while any server is down, which here is much of the time.
+  if (!plan.has_small_disks) config.store.capacity = 128 * kMiB;
   plan.duration = random.Choose<Duration>({10s, 20s, 40s});
   plan.call_count = random.Choose({200, 600});
   plan.truncate_probability = random.Choose({0.0, 0.05, 0.2});
   plan.short_timeout_probability = random.Choose({0.05, 0.3});
-  plan.namespace_probability = random.Choose({0.02, 0.08});
+  plan.namespace_probability = random.Choose({0.01, 0.05});
+  plan.moves_files = random.Draw(0.6);
+  plan.read_across_deletion_probability = 0.7;
   plan.fault_kind_probability = random.Choose({0.05, 0.2});
   plan.mean_fault_gap = random.Choose<Duration>({500ms, 2s, 5s});
   plan.max_fault_duration = random.Choose<Duration>({20ms, 200ms, 1s});

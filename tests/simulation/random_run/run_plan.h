@@ -37,6 +37,7 @@ struct RunPlan {
   double short_timeout_probability = 0;
   double namespace_probability = 0.08;
   bool moves_files = false;
+  double read_across_deletion_probability = 0;
   bool has_small_disks = false;
 
   bool has_straggler = false;         // Some disk is slow most of the time.

@@ -37,13 +37,22 @@ Task<> Workload::RunActor(CheckedClient& client) {
   while (true) {
     co_await SleepUntil(client.loop(), GenerateNextCallTime());
     if (is_stopped_) co_return;
-    TrackedFile* file = ChooseFile();
-    if (file == nullptr || random_.Draw(plan_.namespace_probability)) {
-      co_await RunNamespaceCall(client);
-    } else {
-      co_await RunDataCall(client, *file);
-    }
+    co_await RunCall(client, plan_.namespace_probability);
   }
+}
+
+void Workload::StartBurst() {
+  for (std::uint64_t count = random_.GenerateSkewed(1, 16); count > 0 && !is_stopped_; --count) {
+    ClientNode& node = *random_.Choose(cluster_.clients());
+    if (node.is_running())
+      node.scope().Spawn(RunCall(node.client(), /*namespace_probability=*/0.3));
+  }
+}
+
+Task<> Workload::RunCall(CheckedClient& client, double namespace_probability) {
+  TrackedFile* file = ChooseFile();
+  if (file == nullptr || random_.Draw(namespace_probability)) return RunNamespaceCall(client);
+  return RunDataCall(client, *file);
 }
 
 // Actors mostly wake at shared instants, so that their calls overlap.
@@ -62,7 +71,15 @@ Task<> Workload::RunNamespaceCall(CheckedClient& client) {
   const Duration timeout = GenerateTimeout();
   if (plan_.moves_files && random_.Draw(0.4)) {
     const std::string target = random_.Choose(names_);
+    TaskScope readers;
+    TrackedFile* file = FindFile(target);
+    if (file != nullptr && random_.Draw(plan_.read_across_deletion_probability)) {
+      for (int count = 0; count < 4; ++count) readers.Spawn(ReadRepeatedly(client, *file));
+      co_await SleepFor(client.loop(), random_.GenerateSkewed(5ms, 100ms));
+    }
     std::ignore = co_await client.Move(name, target == name ? kNoName : target, timeout);
+    // The servers apply a deletion at different times within this interval.
+    if (readers.size() != 0) co_await SleepFor(client.loop(), kHeartbeatInterval);
   } else if (random_.Draw(0.3)) {
     std::ignore = co_await client.Lookup(name, timeout);
   } else {
@@ -106,6 +123,24 @@ Task<> Workload::WriteAsynchronously(CheckedClient& client, TrackedFile& file) {
     writes.push_back(WriteAndVerify(client, file));
   }
   co_await WhenAll(std::move(writes));
+}
+
+// Single bytes below the size, so that each read involves only one home.
+Task<> Workload::ReadRepeatedly(CheckedClient& client, TrackedFile& file) {
+  const std::uint64_t start = GetActiveRange(file).offset;
+  const Result<std::uint64_t> size = co_await client.GetSize(file, GenerateTimeout());
+  while (size.ok() && *size > start) {
+    const std::vector<Extent> extents = {{random_.GenerateBetween(start, *size - 1), 1}};
+    std::ignore = co_await client.Read(file, extents, GenerateTimeout());
+    co_await SleepFor(client.loop(), random_.GenerateBetween(5ms, 80ms));
+  }
+}
+
+TrackedFile* Workload::FindFile(const std::string& name) {
+  for (auto& [id, file] : cluster_.history.files()) {
+    if (file.possible_names.contains(name)) return &file;
+  }
+  return nullptr;
 }
 
 // Early files are far busier than late ones. Deleted files are rarely chosen.

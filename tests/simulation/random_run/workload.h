@@ -16,6 +16,8 @@ class Workload {
 
   // Call it after each start of `node`.
   void StartActors(ClientNode& node);
+  // Starts a few more calls at once.
+  void StartBurst();
   // Each actor ends after its current call.
   void Stop() { is_stopped_ = true; }
 
@@ -26,10 +28,13 @@ class Workload {
 
  private:
   Task<> RunActor(CheckedClient& client);
+  Task<> RunCall(CheckedClient& client, double namespace_probability);
   Task<> RunNamespaceCall(CheckedClient& client);
   Task<> RunDataCall(CheckedClient& client, TrackedFile& file);
   Task<> WriteAndVerify(CheckedClient& client, TrackedFile& file);
   Task<> WriteAsynchronously(CheckedClient& client, TrackedFile& file);
+  Task<> ReadRepeatedly(CheckedClient& client, TrackedFile& file);
+  TrackedFile* FindFile(const std::string& name);
   TrackedFile* ChooseFile();
   std::uint64_t GenerateOffset(const TrackedFile& file);
   Duration GenerateTimeout();
