@@ -9,9 +9,11 @@ void ClientFlow::OnFrame(const Frame& frame) {
 }
 
 Status ClientFlow::DispatchFrame(const Frame& frame) {
-  if (frame.type == Queued::kType) {
-    SF_ASSIGN_OR_RETURN(const Queued queued, Decode<Queued>(frame.body));
-    RecordLoad(queued.load);
+  if (frame.type == Bypass::kType && allows_bypass_) {
+    SF_ASSIGN_OR_RETURN(const Bypass bypass, Decode<Bypass>(frame.body));
+    RecordLoad(bypass.load);
+    if (bypass.grant) AcceptGrant(*bypass.grant);
+    Finish({kBypassedError, "the server is slow"}, /*cancels=*/false);
     return {};
   }
   if (frame.type == Busy::kType) {

@@ -15,17 +15,18 @@ class ClientFlow : public StreamHandler {
   ~ClientFlow() override { Close(/*cancels=*/true); }
 
  protected:
-  ClientFlow(ServerRequest& request, StragglerDetector& stragglers)
-      : request_(request), stragglers_(stragglers), finished_(request.call().loop()) {}
+  ClientFlow(ServerRequest& request, LoadTable& loads)
+      : request_(request), loads_(loads), finished_(request.call().loop()) {}
 
   // Sends a WriteRequest or ReadRequest, which has waited since `start_time`, and returns the
-  // flow's outcome. Busy is EBUSY.
+  // flow's outcome. Busy is EBUSY, and Bypass is kBypassedError.
   template <typename Message>
   Task<Status> Open(Message& message, TimePoint start_time) {
     const TimePoint now = call().loop().Now();
     message.file = call().file();
     message.timeout_ms = ToWireDuration<std::chrono::milliseconds>(call().deadline() - now);
     message.age_us = ToWireDuration<std::chrono::microseconds>(now - start_time);
+    allows_bypass_ = message.allows_bypass;
     stream_id_ = link().channel().OpenStream(*this);
     Send(message);
     return WaitForOutcome();
@@ -37,9 +38,11 @@ class ClientFlow : public StreamHandler {
 
   // Handles a frame of the subclass's own types. An error ends the flow.
   virtual Status HandleFrame(const Frame& frame) = 0;
+  // Receives the version of a write flow, before its first chunk or with a Bypass.
+  virtual void AcceptGrant(const VersionGrant& /*grant*/) {}
   void Succeed();
   void Fail(Status error);
-  void RecordLoad(const LoadReport& load) { stragglers_.AddReport(link().id(), load); }
+  void RecordLoad(const LoadReport& load) { loads_.AddReport(link().id(), load); }
   Call& call() const { return request_.call(); }
   ServerLink& link() const { return request_.link(); }
 
@@ -57,8 +60,9 @@ class ClientFlow : public StreamHandler {
   void Close(bool cancels);
 
   ServerRequest& request_;
-  StragglerDetector& stragglers_;
+  LoadTable& loads_;
   StreamId stream_id_ = 0;
+  bool allows_bypass_ = false;
   std::optional<Status> outcome_;
   Condition finished_;
 };

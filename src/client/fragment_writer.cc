@@ -11,8 +11,9 @@ class FragmentFlow final : public WriteFlow {
   FragmentFlow(ServerRequest& request, std::span<PendingFragment> fragments, PendingShare* share)
       : WriteFlow(request), fragments_(fragments), share_(share) {}
 
-  Task<Result<LogPosition>> Run(TimePoint start_time) {
-    WriteRequest message{.chunk_count = static_cast<std::uint32_t>(fragments_.size())};
+  Task<Result<LogPosition>> Run(TimePoint start_time, bool allows_bypass) {
+    WriteRequest message{.chunk_count = static_cast<std::uint32_t>(fragments_.size()),
+                         .allows_bypass = allows_bypass};
     for (const PendingFragment& fragment : fragments_) {
       message.byte_count += fragment.member.fragment.GetSize();
     }
@@ -24,18 +25,8 @@ class FragmentFlow final : public WriteFlow {
   }
 
  private:
-  Status AcceptGrant(const VersionGrant& grant) override {
-    if (share_ == nullptr) return {};
-    share_->AcceptGrant(grant);
-    // The report in Ready counts every earlier request, so clients that decide on it never
-    // overfill the home together.
-    StragglerDetector& stragglers = call().servers().write_stragglers();
-    if (share_->can_hand_off && stragglers.ShouldBypass(share_->home, 0) &&
-        !stragglers.StartTrial(share_->home, share_->size)) {
-      return {kBypassedError, "the home is slow"};
-    }
-    share_->has_sent_data = true;
-    return {};
+  void AcceptGrant(const VersionGrant& grant) override {
+    if (share_ != nullptr) share_->AcceptGrant(grant);
   }
   void SendChunk(std::size_t chunk_index) override {
     PendingFragment& fragment = fragments_[chunk_index];
@@ -48,10 +39,11 @@ class FragmentFlow final : public WriteFlow {
 };
 
 Task<Result<LogPosition>> SendFragments(WriteSlice& slice, ServerRequest& request,
-                                        std::span<PendingFragment> fragments, PendingShare* share) {
+                                        std::span<PendingFragment> fragments, PendingShare* share,
+                                        bool allows_bypass) {
   for (;;) {
     FragmentFlow flow(request, fragments, share);
-    const Result<LogPosition> position = co_await flow.Run(slice.start_time);
+    const Result<LogPosition> position = co_await flow.Run(slice.start_time, allows_bypass);
     if (position.ok()) co_return position;
     // The server answers a wrong checksum with kRetryError, and this one would never pass.
     if (position.status().code() == kRetryError) {
@@ -64,10 +56,10 @@ Task<Result<LogPosition>> SendFragments(WriteSlice& slice, ServerRequest& reques
 }
 
 Task<Status> WriteToHome(WriteSlice& slice, std::span<PendingFragment> fragments,
-                         PendingShare* share) {
+                         PendingShare* share, bool allows_bypass) {
   ServerRequest request(slice.call, fragments[0].member.fragment.home, "data");
   SF_CO_ASSIGN_OR_RETURN(const LogPosition position,
-                         co_await SendFragments(slice, request, fragments, share));
+                         co_await SendFragments(slice, request, fragments, share, allows_bypass));
   for (PendingFragment& fragment : fragments) {
     fragment.member.home_position = position;
     fragment.member.delegate.reset();
@@ -77,20 +69,21 @@ Task<Status> WriteToHome(WriteSlice& slice, std::span<PendingFragment> fragments
 
 }  // namespace
 
-Task<Status> WriteShareToHome(WriteSlice& slice, PendingShare& share) {
-  return WriteToHome(slice, share.fragments, &share);
+Task<Status> WriteShareToHome(WriteSlice& slice, PendingShare& share, bool allows_bypass) {
+  return WriteToHome(slice, share.fragments, &share, allows_bypass);
 }
 
 Task<Status> WriteFragmentToHome(WriteSlice& slice, PendingFragment& fragment) {
-  return WriteToHome(slice, {&fragment, 1}, nullptr);
+  return WriteToHome(slice, {&fragment, 1}, nullptr, /*allows_bypass=*/false);
 }
 
 Task<Status> WriteFragmentToDelegate(WriteSlice& slice, PendingFragment& fragment,
                                      ServerId delegate) {
   ServerRequest request(slice.call, delegate, "handoff", RetryPolicy::kOnlyBusy);
   const std::span<PendingFragment> fragments(&fragment, 1);
-  SF_CO_ASSIGN_OR_RETURN(const LogPosition position,
-                         co_await SendFragments(slice, request, fragments, nullptr));
+  SF_CO_ASSIGN_OR_RETURN(
+      const LogPosition position,
+      co_await SendFragments(slice, request, fragments, nullptr, /*allows_bypass=*/true));
   fragment.member.delegate = Dependency{delegate, GetIncarnation(position)};
   co_return Status();
 }

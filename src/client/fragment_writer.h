@@ -8,14 +8,14 @@
 // Each function returns once its fragments are durable, and records the acknowledgement in them.
 namespace stripeflow::client {
 
-// Takes the share's version with its flow, unless it has one. With `share.can_hand_off` it returns
-// kBypassedError instead of sending data to a home that should be bypassed.
-Task<Status> WriteShareToHome(WriteSlice& slice, PendingShare& share);
+// Takes the share's version with its flow, unless it has one. With `allows_bypass` a slow home
+// can make it return kBypassedError.
+Task<Status> WriteShareToHome(WriteSlice& slice, PendingShare& share, bool allows_bypass);
 
 // The fragment has its version.
 Task<Status> WriteFragmentToHome(WriteSlice& slice, PendingFragment& fragment);
 
-// Gives up when `delegate` is down. The home does not know the location yet.
+// Gives up when `delegate` is down or slow. The home does not know the location yet.
 Task<Status> WriteFragmentToDelegate(WriteSlice& slice, PendingFragment& fragment,
                                      ServerId delegate);
 

@@ -2,7 +2,6 @@
 
 #include "client/fragment_writer.h"
 #include "client/server_selector.h"
-#include "client/straggler_watch.h"
 
 namespace stripeflow::client {
 namespace {
@@ -19,19 +18,19 @@ ServerId ChooseDelegate(Call& call, const PendingFragment& fragment) {
   return ChooseServer(call, outside.empty() ? candidates : outside);
 }
 
-// Falls back on the home, which the call needs anyway.
+// Falls back on the home, which the call needs anyway. A delegate that is slow itself is replaced.
 Task<Status> WriteToAnyDelegate(WriteSlice& slice, PendingFragment& fragment) {
   Call& call = slice.call;
-  const ServerId delegate = ChooseDelegate(call, fragment);
-  if (delegate != kNoServer) {
+  for (ServerId delegate; (delegate = ChooseDelegate(call, fragment)) != kNoServer;) {
     // Reserves the server against the delegates of the group's other members.
     fragment.member.delegate = Dependency{.server = delegate};
-    StragglerDetector& loads = call.servers().write_stragglers();
-    const Duration queue_delay = std::max(loads.GetExpectedTime(delegate), loads.GetMedianDelay());
-    FailoverWatch watch(call, delegate, loads, queue_delay + call.servers().GetCommitTimeout());
+    LoadTable& loads = call.servers().write_loads();
+    FailoverWatch watch(call, delegate, loads,
+                        loads.GetQueueDelay(delegate) + call.servers().GetCommitTimeout());
     Status status = co_await watch.Run(WriteFragmentToDelegate(slice, fragment, delegate));
     if (status.ok()) co_return status;
     call.RecordFailover(status);
+    if (status.code() != kBypassedError) break;
   }
   co_return co_await WriteFragmentToHome(slice, fragment);
 }
@@ -45,9 +44,11 @@ Task<Status> CommitLocations(WriteSlice& slice, PendingShare& share) {
   if (request.locations.empty()) co_return Status();
   const Result<WriteAck> ack = co_await CallServer(slice.call, share.home, "location", request);
   // The home or a delegate has restarted, so the delegated copies may be gone.
-  if (ack.status().code() == kFencedError) co_return co_await WriteShareToHome(slice, share);
+  if (ack.status().code() == kFencedError) {
+    co_return co_await WriteShareToHome(slice, share, /*allows_bypass=*/false);
+  }
   SF_CO_RETURN_IF_ERROR(ack);
-  slice.call.servers().write_stragglers().AddReport(share.home, ack->load);
+  slice.call.servers().write_loads().AddReport(share.home, ack->load);
   for (PendingFragment& fragment : share.fragments) {
     if (!fragment.member.delegate) continue;
     fragment.member.home_position = ack->position;
@@ -57,7 +58,6 @@ Task<Status> CommitLocations(WriteSlice& slice, PendingShare& share) {
 }
 
 Task<Status> HandOffShare(WriteSlice& slice, PendingShare& share) {
-  share.can_hand_off = false;
   share.mark_end.reset();
   if (!share.grant) {
     SF_CO_ASSIGN_OR_RETURN(const VersionGrant grant, co_await FetchVersion(slice.call, share.home));
@@ -77,13 +77,9 @@ Task<Status> WriteShare(WriteSlice& slice, PendingShare& share) {
   Call& call = slice.call;
   co_await share.order->WaitForPredecessors(share.stripe_index);
   const std::size_t min_server_count = call.has_parity() ? 3 : 2;
-  if (!call.options().avoids_stragglers || call.layout().servers.size() < min_server_count) {
-    co_return co_await WriteShareToHome(slice, share);
-  }
-  share.can_hand_off = true;
-  const WatchedFlow flow{call.servers().write_stragglers(), share.home, share.size,
-                         share.has_sent_data, slice.flow_counts};
-  Status status = co_await RunUnlessSlow(call, flow, WriteShareToHome(slice, share));
+  const bool allows_bypass =
+      call.options().avoids_stragglers && call.layout().servers.size() >= min_server_count;
+  Status status = co_await WriteShareToHome(slice, share, allows_bypass);
   if (status.code() != kBypassedError) co_return status;
   co_return co_await HandOffShare(slice, share);
 }

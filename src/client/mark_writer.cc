@@ -106,11 +106,11 @@ Task<Status> WriteCopies(Call& call, SizeMark mark, ServerId primary) {
 // that file's writer would otherwise finish long after the others if the home is slow.
 Task<Status> WriteAroundSlowHome(Call& call, SizeMark mark) {
   ServerPool& servers = call.servers();
-  if (call.options().avoids_stragglers && servers.write_stragglers().IsSlow(mark.home)) {
+  if (call.options().avoids_stragglers && servers.write_loads().IsSlow(mark.home)) {
     const std::vector<ServerId> preferred = ListPreferredServers(call);
     if (preferred.size() >= (call.has_parity() ? 2 : 1)) {
       const ServerId primary = FindSuccessor(preferred, mark.home);
-      FailoverWatch watch(call, primary, servers.write_stragglers(), servers.GetCommitTimeout());
+      FailoverWatch watch(call, primary, servers.write_loads(), servers.GetCommitTimeout());
       Status status = co_await watch.Run(WriteCopies(call, mark, primary));
       if (status.ok()) co_return status;
       call.RecordFailover(status);

@@ -16,9 +16,11 @@ class ParityFlow final : public WriteFlow {
   ParityFlow(ServerRequest& request, const PendingGroup& group)
       : WriteFlow(request), group_(group) {}
 
-  Task<Result<LogPosition>> Run(TimePoint start_time) {
+  Task<Result<LogPosition>> Run(TimePoint start_time, bool allows_bypass) {
     const auto size = static_cast<std::uint32_t>(GetSize());
-    return Transfer({.chunk_count = 1, .byte_count = size, .is_parity = true}, start_time);
+    return Transfer(
+        {.chunk_count = 1, .byte_count = size, .is_parity = true, .allows_bypass = allows_bypass},
+        start_time);
   }
 
  private:
@@ -42,11 +44,12 @@ class ParityFlow final : public WriteFlow {
   const PendingGroup& group_;
 };
 
-Task<Status> SendParity(WriteSlice& slice, const PendingGroup& group, ServerId holder) {
+Task<Status> SendParity(WriteSlice& slice, const PendingGroup& group, ServerId holder,
+                        bool allows_bypass) {
   ServerRequest request(slice.call, holder, "parity", RetryPolicy::kOnlyBusy);
   for (;;) {
     ParityFlow flow(request, group);
-    const Result<LogPosition> position = co_await flow.Run(slice.start_time);
+    const Result<LogPosition> position = co_await flow.Run(slice.start_time, allows_bypass);
     if (position.ok()) co_return Status();
     // A mirror is sent from the caller's buffer, and a wrong checksum is answered with kRetryError.
     if (group.fragments.size() == 1 && position.status().code() == kRetryError) {
@@ -113,7 +116,8 @@ Task<Status> WriteParity(WriteSlice& slice, PendingGroup& group) {
       group.holder = ChooseServer(call, preferred);
     }
     FailoverWatch watch = selector.MakeWatch(group.holder);
-    Status status = co_await watch.Run(SendParity(slice, group, group.holder));
+    const bool allows_bypass = call.options().avoids_stragglers && !preferred.empty();
+    Status status = co_await watch.Run(SendParity(slice, group, group.holder, allows_bypass));
     if (status.ok()) co_return status;
     if (status.code() == kFencedError) {
       call.RecordFailover(status);

@@ -5,7 +5,6 @@
 #include "client/referral_reader.h"
 #include "client/server_request.h"
 #include "client/slice_dispatcher.h"
-#include "client/straggler_watch.h"
 
 namespace stripeflow::client {
 namespace {
@@ -14,21 +13,9 @@ constexpr std::size_t kMaxFlowExtentCount = 1024;
 constexpr int kMaxRereadCount = 16;
 
 Task<Status> ReadAroundSlowHome(ReadSlice& slice, ReadShare& share) {
-  Call& call = slice.call;
-  const WatchedFlow flow{call.servers().read_stragglers(), share.home, share.buffer.size(),
-                         share.has_received_data, slice.flow_counts};
-  if (flow.stragglers.IsSlow(share.home)) {
-    // A read that has reached the disk cannot be cancelled, so the home's load is checked first.
-    const ServerRequest request(call, share.home, "probe");
-    co_await request.link().Probe();
-  }
-  if (!flow.stragglers.ShouldBypass(share.home, flow.size) ||
-      flow.stragglers.StartTrial(share.home, flow.size)) {
-    Status status =
-        co_await RunUnlessSlow(call, flow, ReadFromHome(slice, share, /*prefers_referrals=*/false));
-    if (status.code() != kBypassedError) co_return status;
-  }
-  co_return co_await ReadFromHome(slice, share, /*prefers_referrals=*/true);
+  Status status = co_await ReadFromHome(slice, share, ReadMode::kDirectUnlessSlow);
+  if (status.code() != kBypassedError) co_return status;
+  co_return co_await ReadFromHome(slice, share, ReadMode::kReferrals);
 }
 
 Task<Status> FillShare(ReadSlice& slice, ReadShare& share) {
@@ -37,7 +24,7 @@ Task<Status> FillShare(ReadSlice& slice, ReadShare& share) {
     share.is_flow_complete = false;
     Task<Status> flow = can_bypass && reread_count == 0
                             ? ReadAroundSlowHome(slice, share)
-                            : ReadFromHome(slice, share, /*prefers_referrals=*/false);
+                            : ReadFromHome(slice, share, ReadMode::kDirect);
     SF_CO_RETURN_IF_ERROR(co_await flow);
     share.is_flow_complete = true;
     slice.flow_completed.NotifyAll();

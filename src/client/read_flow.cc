@@ -18,16 +18,18 @@ constexpr int kMaxChecksumErrorCount = 3;
 class ReadFlow final : public ClientFlow {
  public:
   ReadFlow(ServerRequest& request, const ReadSlice& slice, ReadShare& share)
-      : ClientFlow(request, slice.call.servers().read_stragglers()),
+      : ClientFlow(request, slice.call.servers().read_loads()),
         slice_(slice),
         share_(share),
         chunk_size_(slice.call.GetChunkSize()) {}
 
-  Task<Status> Run(bool prefers_referrals) {
+  Task<Status> Run(ReadMode mode) {
     share_.pieces.clear();
     share_.referrals.clear();
     const Semaphore::Permit permit = co_await link().AcquireFlowPermit(FlowKind::kRead);
-    ReadRequest message{.extents = share_.extents, .prefers_referrals = prefers_referrals};
+    ReadRequest message{.extents = share_.extents,
+                        .prefers_referrals = mode == ReadMode::kReferrals,
+                        .allows_bypass = mode == ReadMode::kDirectUnlessSlow};
     message.credit_count = DivideRoundingUp(share_.buffer.size(), chunk_size_);
     co_return co_await Open(message, slice_.start_time);
   }
@@ -55,7 +57,6 @@ class ReadFlow final : public ClientFlow {
       share_.pieces.push_back(piece);
     }
     std::ranges::move(chunk_.referrals, std::back_inserter(share_.referrals));
-    share_.has_received_data = true;
     chunk_offset_ = GetChunkEnd();
     if (chunk_offset_ == share_.buffer.size()) Succeed();
     return {};
@@ -130,11 +131,11 @@ class ReadFlow final : public ClientFlow {
 
 }  // namespace
 
-Task<Status> ReadFromHome(ReadSlice& slice, ReadShare& share, bool prefers_referrals) {
+Task<Status> ReadFromHome(ReadSlice& slice, ReadShare& share, ReadMode mode) {
   ServerRequest request(slice.call, share.home, "data");
   for (int checksum_error_count = 0;;) {
     ReadFlow flow(request, slice, share);
-    Status status = co_await flow.Run(prefers_referrals);
+    Status status = co_await flow.Run(mode);
     if (status.ok()) co_return status;
     if (status.code() == kLaggingError) {
       SF_CO_RETURN_IF_ERROR(

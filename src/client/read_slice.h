@@ -5,7 +5,6 @@
 #include "client/call.h"
 #include "client/scattered_bytes.h"
 #include "client/share.h"
-#include "client/straggler_watch.h"
 
 namespace stripeflow::client {
 
@@ -24,7 +23,6 @@ struct ReadShare {
   // What the flow has delivered.
   std::vector<ReadPiece> pieces;
   std::vector<ReadReferral> referrals;
-  bool has_received_data = false;
   bool is_flow_complete = false;
 };
 
@@ -35,7 +33,6 @@ struct ReadSlice {
   Revision truncate_revision = 0;
   std::vector<ReadShare> shares;
   Condition flow_completed;
-  FlowCounts flow_counts;
 };
 
 }  // namespace stripeflow::client

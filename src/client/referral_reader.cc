@@ -24,9 +24,8 @@ Task<Result<typename Message::Reply>> CallOptionalSource(Call& call, ServerId se
       !call.servers().GetLink(server).CheckResponsive()) {
     co_return MakeError(kRetryError, "server {} is unavailable", server);
   }
-  StragglerDetector& loads = call.servers().read_stragglers();
-  const Duration queue_delay = std::max(loads.GetExpectedTime(server), loads.GetMedianDelay());
-  FailoverWatch watch(call, server, loads, kMinFetchTimeout + 2 * queue_delay);
+  LoadTable& loads = call.servers().read_loads();
+  FailoverWatch watch(call, server, loads, kMinFetchTimeout + 2 * loads.GetQueueDelay(server));
   co_return co_await watch.Run(
       CallServer(call, server, "fetch", message, RetryPolicy::kOnlyBusy, &payload));
 }
@@ -81,7 +80,7 @@ ServerId GetLikelySource(const GroupMember& member) {
 // fragments.
 bool IsReconstructionFaster(Call& call, ServerId slow_server,
                             const std::vector<GroupMember>& members_to_fetch) {
-  StragglerDetector& loads = call.servers().read_stragglers();
+  LoadTable& loads = call.servers().read_loads();
   const auto is_slow = [&](const GroupMember& member) {
     return loads.IsSlow(GetLikelySource(member));
   };
@@ -151,9 +150,8 @@ Task<Result<ByteVector>> Reconstruct(ReadSlice& slice, const Fragment& fragment,
 Task<Result<ByteVector>> LoadFragment(ReadSlice& slice, const FragmentEntry& entry) {
   Call& call = slice.call;
   const bool is_remote = entry.state == FragmentState::kRemote;
-  const bool avoids_delegate =
-      is_remote && call.has_parity() && call.options().avoids_stragglers &&
-      call.servers().read_stragglers().ShouldBypass(entry.delegate, entry.fragment.GetSize());
+  const bool avoids_delegate = is_remote && call.has_parity() && call.options().avoids_stragglers &&
+                               call.servers().read_loads().IsSlow(entry.delegate);
   if (is_remote && !avoids_delegate) {
     Result<ByteVector> data = co_await FetchCopy(call, entry.delegate, entry.fragment);
     if (data.ok()) co_return data;

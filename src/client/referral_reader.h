@@ -8,7 +8,7 @@ namespace stripeflow::client {
 // delegate; its parity group, if that is faster than its home; its home. Group members that the
 // slice has read anyway are taken from the caller's buffer.
 //
-// Returns ENOENT if the share must be read again without `prefers_referrals`: a fragment was
+// Returns ENOENT if the share must be read again directly: a fragment was
 // replaced after the referral, or its home is the best source after all.
 Task<Status> ResolveReferrals(ReadSlice& slice, ReadShare& share);
 

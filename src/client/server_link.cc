@@ -116,8 +116,8 @@ Task<> ServerLink::RunProbe() {
   const Result<PingReply> reply = co_await ping;
   if (reply.ok()) {
     RecordReply();
-    pool_.write_stragglers().AddReport(id_, reply->write_load);
-    pool_.read_stragglers().AddReport(id_, reply->read_load);
+    pool_.write_loads().AddReport(id_, reply->write_load);
+    pool_.read_loads().AddReport(id_, reply->read_load);
   } else if (reply_count_ == initial_reply_count) {
     RecordConnectionFailure();
   }

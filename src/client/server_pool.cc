@@ -18,8 +18,8 @@ ServerPool::ServerPool(EventLoop& loop, Network& network, MetaClient& meta,
       meta_(meta),
       credentials_(credentials),
       options_(options),
-      write_stragglers_(loop),
-      read_stragglers_(loop) {}
+      write_loads_(loop),
+      read_loads_(loop) {}
 
 Task<Status> ServerPool::LoadView(TimePoint deadline) {
   if (!meta_.cached_view()) {
@@ -61,11 +61,11 @@ ServerLink& ServerPool::GetLink(ServerId server) {
 
 bool ServerPool::IsPreferred(ServerId server) {
   return GetLink(server).CheckResponsive() &&
-         !(options_.avoids_stragglers && write_stragglers_.IsSlow(server));
+         !(options_.avoids_stragglers && write_loads_.IsSlow(server));
 }
 
 void ServerPool::RecordCommitLatency(ServerId server, Duration latency) {
-  if (write_stragglers_.IsSlow(server)) return;
+  if (write_loads_.IsSlow(server)) return;
   // The cap keeps a paused server's one long sample from raising the timeout for all.
   const Duration average = commit_latency_.value_or(latency);
   commit_latency_ = average + (std::min(latency, 4 * GetCommitTimeout()) - average) / 8;

@@ -3,8 +3,8 @@
 #include <map>
 
 #include "client/engine.h"
+#include "client/load_table.h"
 #include "client/server_link.h"
-#include "client/straggler_detector.h"
 #include "meta_client/meta_client.h"
 
 namespace stripeflow::client {
@@ -20,8 +20,8 @@ class ServerPool {
   Network& network() const { return network_; }
   const Credentials& credentials() const { return credentials_; }
   const EngineOptions& options() const { return options_; }
-  StragglerDetector& write_stragglers() { return write_stragglers_; }
-  StragglerDetector& read_stragglers() { return read_stragglers_; }
+  LoadTable& write_loads() { return write_loads_; }
+  LoadTable& read_loads() { return read_loads_; }
 
   // Returns at once if there is a view. GetLink and GetSettings need one.
   Task<Status> LoadView(TimePoint deadline);
@@ -46,8 +46,8 @@ class ServerPool {
   MetaClient& meta_;
   Credentials credentials_;
   EngineOptions options_;
-  StragglerDetector write_stragglers_;
-  StragglerDetector read_stragglers_;
+  LoadTable write_loads_;
+  LoadTable read_loads_;
   std::optional<Duration> commit_latency_;  // A moving average.
   std::map<ServerId, ServerLink> links_;
   bool is_refresh_requested_ = false;

@@ -31,8 +31,8 @@ ServerId ChooseServer(Call& call, const std::vector<ServerId>& candidates) {
   if (candidates.empty()) return kNoServer;
   const ServerId first = candidates[call.loop().GenerateRandom() % candidates.size()];
   const ServerId second = candidates[call.loop().GenerateRandom() % candidates.size()];
-  const StragglerDetector& loads = call.servers().write_stragglers();
-  return loads.GetExpectedTime(second) < loads.GetExpectedTime(first) ? second : first;
+  const LoadTable& loads = call.servers().write_loads();
+  return loads.GetQueueDelay(second) < loads.GetQueueDelay(first) ? second : first;
 }
 
 TimePoint FailoverWatch::StartProbe() {
@@ -45,7 +45,7 @@ Status FailoverWatch::CheckServer() {
   const Duration elapsed = call_.loop().Now() - start_time_;
   if (link_.reply_count() == initial_reply_count_) {
     link_.MarkUnresponsive();
-  } else if (!stragglers_.IsSlow(link_.id()) && elapsed < kMinHangTime + 8 * interval_) {
+  } else if (!loads_.IsSlow(link_.id()) && elapsed < kMinHangTime + 8 * interval_) {
     return {};
   }
   return MakeError(kRetryError, "no answer from server {} within {} ms", link_.id(), elapsed / 1ms);
@@ -69,12 +69,12 @@ Task<Result<ServerId>> ServerSelector::ChooseFallback(std::vector<ServerId> excl
 
 FailoverWatch ServerSelector::MakeWatch(ServerId server) const {
   ServerPool& servers = call_.servers();
-  return {call_, server, servers.write_stragglers(),
+  return {call_, server, servers.write_loads(),
           servers.GetCommitTimeout() * (1 << std::min(timeout_count_, 10))};
 }
 
 Status ServerSelector::RecordFailure(ServerId server, const Status& error) {
-  const bool is_transient = IsTransientError(error);
+  const bool is_transient = IsTransientError(error) || error.code() == kBypassedError;
   const bool is_disk_error = error.code() == ENOSPC || error.code() == EIO;
   if (!is_transient && !is_disk_error) return error;
   failed_servers_.push_back(server);

@@ -22,11 +22,11 @@ ServerId ChooseServer(Call& call, const std::vector<ServerId>& candidates);
 // busy as the others answers probes, and keeps the work: moving it would add to the load.
 class FailoverWatch {
  public:
-  // `stragglers` is for the direction of the work, which normally takes less than `interval`.
-  FailoverWatch(Call& call, ServerId server, StragglerDetector& stragglers, Duration interval)
+  // `loads` is for the direction of the work, which normally takes less than `interval`.
+  FailoverWatch(Call& call, ServerId server, LoadTable& loads, Duration interval)
       : call_(call),
         link_(call.servers().GetLink(server)),
-        stragglers_(stragglers),
+        loads_(loads),
         interval_(interval),
         start_time_(call.loop().Now()) {}
 
@@ -50,7 +50,7 @@ class FailoverWatch {
 
   Call& call_;
   ServerLink& link_;
-  StragglerDetector& stragglers_;
+  LoadTable& loads_;
   Duration interval_;
   TimePoint start_time_;
   std::uint64_t initial_reply_count_ = 0;

@@ -15,7 +15,7 @@ Status WriteFlow::HandleFrame(const Frame& frame) {
     SF_ASSIGN_OR_RETURN(const Ready ready, Decode<Ready>(frame.body));
     is_ready_ = true;
     RecordLoad(ready.load);
-    SF_RETURN_IF_ERROR(AcceptGrant(ready.grant));
+    AcceptGrant(ready.grant);
     UseCredits(ready.credit_count);
   } else if (frame.type == Credit::kType && is_ready_) {
     SF_ASSIGN_OR_RETURN(const Credit credit, Decode<Credit>(frame.body));

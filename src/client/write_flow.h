@@ -9,13 +9,11 @@ namespace stripeflow::client {
 class WriteFlow : public ClientFlow {
  protected:
   explicit WriteFlow(ServerRequest& request)
-      : ClientFlow(request, request.call().servers().write_stragglers()) {}
+      : ClientFlow(request, request.call().servers().write_loads()) {}
 
   // Waits for the window, runs the flow and returns the position of its acknowledgement.
   Task<Result<LogPosition>> Transfer(WriteRequest message, TimePoint start_time);
 
-  // Runs once, before the first chunk. An error cancels the flow.
-  virtual Status AcceptGrant(const VersionGrant& /*grant*/) { return {}; }
   virtual void SendChunk(std::size_t chunk_index) = 0;
 
  private:

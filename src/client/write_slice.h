@@ -5,7 +5,6 @@
 
 #include "client/call.h"
 #include "client/share.h"
-#include "client/straggler_watch.h"
 
 // The fragments and parity groups of one slice of a write.
 namespace stripeflow::client {
@@ -50,8 +49,6 @@ struct PendingShare {
   std::optional<VersionGrant> grant;
   // Set if the share's flow is the whole write, without parity, and so carries its size mark.
   std::optional<std::uint64_t> mark_end;
-  bool can_hand_off = false;
-  bool has_sent_data = false;
 };
 
 struct WriteSlice {
@@ -65,7 +62,6 @@ struct WriteSlice {
   TimePoint start_time;
   std::vector<PendingShare> shares;
   std::vector<PendingGroup> groups;
-  FlowCounts flow_counts;
 };
 
 }  // namespace stripeflow::client

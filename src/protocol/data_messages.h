@@ -20,13 +20,18 @@ inline constexpr int kRetryError = EAGAIN;
 // A Dependency is outdated. The client sends the data it depends on again, with the same version.
 inline constexpr int kFencedError = EKEYEXPIRED;
 
-// The server's load, from which clients detect stragglers.
+// The server's load in one direction.
 struct LoadReport {
-  // Expected time from a new request's arrival to its completion, in this direction.
+  // Whether the server has found its rate to be far below that of other servers.
+  bool IsSlow() const { return peer_rate_kib_per_s != 0; }
+
+  // Expected time from a new request's arrival to its completion.
   std::uint32_t queue_delay_us = 0;
-  // The service rate, measured while at least 1 MiB was outstanding. 0 if that never happened.
+  // The service rate while there was work, or 0 if there never was any.
   std::uint32_t rate_kib_per_s = 0;
-  SF_FIELDS(queue_delay_us, rate_kib_per_s)
+  // The median rate of other servers while this one is slow, and otherwise 0.
+  std::uint32_t peer_rate_kib_per_s = 0;
+  SF_FIELDS(queue_delay_us, rate_kib_per_s, peer_rate_kib_per_s)
 };
 
 // Ends a flow that was not admitted.
@@ -50,13 +55,6 @@ struct Cancel {
   SF_FIELDS()
 };
 
-// From the server: the flow is admitted but will wait long for buffers.
-struct Queued {
-  static constexpr MessageType kType = 19;
-  LoadReport load;
-  SF_FIELDS(load)
-};
-
 // Opens a write flow of FragmentData or ParityData chunks: Ready, chunks under credits, WriteAck.
 struct WriteRequest {
   static constexpr MessageType kType = 20;
@@ -72,7 +70,9 @@ struct WriteRequest {
   // Logged after the last chunk, when this flow is the whole write and there is no parity. A
   // `version` of 0 stands for the `mark_version` of this flow's Ready.
   std::optional<SizeMark> mark;
-  SF_FIELDS(file, chunk_count, byte_count, timeout_ms, age_us, is_parity, mark)
+  // The client can store the chunks on other servers, so a slow server may answer Bypass.
+  bool allows_bypass = false;
+  SF_FIELDS(file, chunk_count, byte_count, timeout_ms, age_us, is_parity, mark, allows_bypass)
 };
 
 struct VersionGrant {
@@ -88,6 +88,16 @@ struct Ready {
   std::uint32_t credit_count = 0;
   LoadReport load;
   SF_FIELDS(grant, credit_count, load)
+};
+
+// From a slow server: ends a flow with `allows_bypass` at any stage. Chunks that were sent may
+// still be committed.
+struct Bypass {
+  static constexpr MessageType kType = 19;
+  LoadReport load;
+  // For a write flow of fragments that has had no Ready. It saves a VersionRequest.
+  std::optional<VersionGrant> grant;
+  SF_FIELDS(load, grant)
 };
 
 // The payload is the fragment's data. The receiver is its home or a delegate.
@@ -193,9 +203,11 @@ struct ReadRequest {
   std::uint32_t credit_count = 0;
   std::uint32_t timeout_ms = 0;
   std::uint32_t age_us = 0;
-  // Asks for referrals instead of data that is not cached, so that the client can reconstruct it.
+  // Asks for referrals instead of data, so that the client can reconstruct it.
   bool prefers_referrals = false;
-  SF_FIELDS(file, extents, credit_count, timeout_ms, age_us, prefers_referrals)
+  // The client can reconstruct the data, so a slow server may answer Bypass.
+  bool allows_bypass = false;
+  SF_FIELDS(file, extents, credit_count, timeout_ms, age_us, prefers_referrals, allows_bypass)
 };
 
 // A range of flow offsets whose bytes are in the payload. If `version` is not 0, the piece is a

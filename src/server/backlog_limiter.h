@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <limits>
 
-#include "server/rate_meter.h"
+#include "server/load_meter.h"
 
 namespace stripeflow {
 
@@ -15,34 +15,30 @@ class BacklogLimiter {
   static constexpr Duration kMaxDelay = 500ms;
   static constexpr std::uint32_t kMinChunkCount = 32;
 
-  explicit BacklogLimiter(const Clock& clock) : clock_(clock), commit_rate_(clock) {}
+  explicit BacklogLimiter(const Clock& clock) : clock_(clock), chunks_(clock, 1) {}
 
   // Returns the `start_time` for FinishTransfer.
   TimePoint StartTransfer(std::uint32_t chunk_count = 1) {
-    pending_count_ += chunk_count;
-    commit_rate_.SetBusy(pending_count_ > 0);
+    chunks_.AddBacklog(chunk_count);
     return clock_.Now();
   }
   void FinishTransfer(TimePoint start_time, std::uint32_t chunk_count = 1) {
     const std::int64_t weight = std::min(chunk_count, kMinChunkCount);
     mean_latency_ += (clock_.Now() - start_time - mean_latency_) * weight / kMinChunkCount;
-    commit_rate_.RecordCompletion(chunk_count);
-    pending_count_ -= chunk_count;
-    commit_rate_.SetBusy(pending_count_ > 0);
+    chunks_.CompleteBacklog(chunk_count);
   }
 
   std::uint32_t GetChunkLimit() const {
     constexpr double kNoLimit = std::numeric_limits<std::int32_t>::max();
     // While the latency is low, the batches are small and the rate says little about the disk.
     if (mean_latency_ < kMaxDelay / 2) return kNoLimit;
-    return static_cast<std::uint32_t>(std::clamp<double>(
-        commit_rate_.GetRate() * ToSeconds(kMaxDelay), kMinChunkCount, kNoLimit));
+    return static_cast<std::uint32_t>(
+        std::clamp<double>(chunks_.GetRate() * ToSeconds(kMaxDelay), kMinChunkCount, kNoLimit));
   }
 
  private:
   const Clock& clock_;
-  RateMeter commit_rate_;
-  std::uint64_t pending_count_ = 0;
+  LoadMeter chunks_;  // Counts chunks instead of bytes.
   Duration mean_latency_{};
 };
 

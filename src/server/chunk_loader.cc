@@ -84,7 +84,7 @@ class WindowAssembler {
     const FragmentEntry& entry = stored.entry;
     if (entry.state == FragmentState::kRemote) return true;
     return window_.prefers_referrals && entry.state == FragmentState::kStored &&
-           entry.fragment.holder_hint != kNoServer && !context_.store.IsCached(stored.address);
+           entry.fragment.holder_hint != kNoServer;
   }
 
   void AddPart(const ReadSegment& segment) {

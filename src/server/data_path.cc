@@ -43,12 +43,15 @@ DataPath::DataPath(const Dependencies& dependencies, const ServerOptions& option
                 GetFloorDelay(registration.view.settings)),
       redundancy_(loop_, dependencies.network, dependencies.service, store_, dependencies.meta,
                   *this, MakeRedundancyOptions(options, registration), membership_.view()),
+      peer_loads_(loop_, dependencies.network, options.cluster_key, options.server_id,
+                  membership_.view()),
       context_{loop_,
                dependencies.service,
                store_,
                membership_.lease(),
                versions_,
                redundancy_,
+               peer_loads_,
                options.server_id,
                registration.view.settings.chunk_size,
                options.cluster_key},
@@ -92,7 +95,10 @@ Task<> DataPath::LogVersionFloor(Duration interval) {
   }
 }
 
-void DataPath::UpdatePeers(const ClusterView& view) { redundancy_.UpdatePeers(view); }
+void DataPath::UpdatePeers(const ClusterView& view) {
+  redundancy_.UpdatePeers(view);
+  peer_loads_.UpdatePeers(view);
+}
 
 void DataPath::CollectMetrics(ServerMetrics& metrics) const {
   metrics.write_latencies = writes_.scheduler().latencies();

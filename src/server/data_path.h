@@ -46,6 +46,7 @@ class DataPath final : private RedundancyHost {
   FileEventApplier& events_;
   VersionAuthority versions_;
   RedundancyManager redundancy_;
+  PeerLoadSampler peer_loads_;
   const ServerContext context_;
   WriteService writes_;
   ReadService reads_;

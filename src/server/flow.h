@@ -3,9 +3,11 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "base/event_loop.h"
 #include "net/service.h"
+#include "protocol/data_messages.h"
 
 namespace stripeflow {
 
@@ -25,7 +27,6 @@ struct FlowPeer {
   Duration min_stall_timeout{};
   // Unused credits of ended flows. The peer may have sent their data before it saw the end.
   std::uint64_t late_credit_count = 0;
-  std::uint32_t reported_delay_us = 0;
   // Whether a flow left the queue because the session was at its buffer limit.
   bool has_deferred_flows = false;
 };
@@ -37,6 +38,7 @@ struct FlowParameters {
   Duration timeout{};
   // Served first, and may use the reserved buffers.
   bool is_urgent = false;
+  bool allows_bypass = false;
 };
 
 // One admitted write or read. The FlowScheduler owns it until it ends.
@@ -52,6 +54,8 @@ class Flow : public std::enable_shared_from_this<Flow> {
   virtual void OnGrant(std::uint32_t count) = 0;
   // The flow has ended, for any reason. Releases the buffers that only wait for the peer.
   virtual void OnEnd() = 0;
+  // Returns the version for a Bypass, if the flow needs one. The flow may not be admitted yet.
+  virtual std::optional<VersionGrant> GrantBypassVersion() { return std::nullopt; }
 
   Session& session() const { return *peer_->session; }
   FlowPeer& peer() const { return *peer_; }
@@ -68,7 +72,6 @@ class Flow : public std::enable_shared_from_this<Flow> {
   std::shared_ptr<FlowPeer> peer_;
   std::uint64_t sequence_number_ = 0;
   TimePoint arrival_time_;
-  TimePoint next_notice_time_;
   std::uint64_t remaining_size_;
   std::uint32_t buffer_count_ = 0;
   bool is_active_ = false;

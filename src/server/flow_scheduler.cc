@@ -1,8 +1,6 @@
 #include "server/flow_scheduler.h"
 
 #include <algorithm>
-#include <cmath>
-#include <limits>
 #include <tuple>
 #include <vector>
 
@@ -10,19 +8,10 @@ namespace stripeflow {
 namespace {
 
 constexpr Duration kScanInterval = 100ms;
-constexpr Duration kMinReportedDelay = 20ms;
-constexpr Duration kMinNoticeDelay = 250ms;
 constexpr Duration kMinRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 1s;
-constexpr Duration kMaxQueueDelay = 60min;
 constexpr Duration kStallSuspicionTime = 5s;
 constexpr int kMaxStallTimeoutFactor = 20;
-constexpr std::uint64_t kSaturationChunkCount = 16;
-
-std::uint32_t ClampToUint32(double value) {
-  return static_cast<std::uint32_t>(
-      std::min<double>(value, std::numeric_limits<std::uint32_t>::max()));
-}
 
 }  // namespace
 
@@ -42,7 +31,8 @@ bool FlowScheduler::ServiceOrder::operator()(const Flow* left, const Flow* right
 }
 
 FlowScheduler::FlowScheduler(EventLoop& loop, const FlowOptions& options, std::size_t pool_size,
-                             std::size_t buffer_size, StallHandler on_stall)
+                             std::size_t buffer_size, StallHandler on_stall,
+                             StragglerDetector::PeerLoadSource get_peer_load)
     : loop_(loop),
       options_(options),
       buffer_size_(buffer_size),
@@ -51,8 +41,8 @@ FlowScheduler::FlowScheduler(EventLoop& loop, const FlowOptions& options, std::s
       reserved_count_(buffer_count_ / 8),
       session_buffer_limit_(std::max(buffer_count_ / 4, 1U)),
       ring_depth_(std::min(options.ring_depth, session_buffer_limit_)),
-      service_rate_(loop, /*decays_while_idle=*/false),
-      unsaturated_rate_(loop),
+      load_(loop, buffer_size),
+      stragglers_(loop, load_, std::move(get_peer_load)),
       backlog_(loop),
       scan_timer_(loop) {}
 
@@ -66,6 +56,10 @@ void FlowScheduler::AdmitFlow(const SessionPtr& session, std::shared_ptr<Flow> f
   if (peer->flows.contains(flow->stream_id())) {
     return session->Close(MakeError(EPROTO, "stream_id={} is in use", flow->stream_id()));
   }
+  StartScanTimer();
+  if (flow->parameters_.allows_bypass && stragglers_.DecideBypass(flow->remaining_size_)) {
+    return SendBypass(*session, *flow);
+  }
   flow->sequence_number_ = ++last_sequence_number_;
   flow->arrival_time_ = loop_.Now();
   if (peer->flows.size() >= options_.max_flow_count_per_session ||
@@ -76,16 +70,8 @@ void FlowScheduler::AdmitFlow(const SessionPtr& session, std::shared_ptr<Flow> f
   flow->is_active_ = true;
   peer->flows.emplace(flow->stream_id(), flow);
   ++counters_.active_count;
-  const Duration delay = GetQueueDelay();
-  SetRemainingSize(remaining_size_ + flow->remaining_size_);
-  flow->next_notice_time_ = flow->arrival_time_ + std::max(kMinNoticeDelay, 2 * delay);
-  // Each notice wakes a client, so one is sent only when it tells that client something new.
-  if (!flow->parameters_.is_urgent && delay >= kMinReportedDelay &&
-      2 * delay > 3 * (peer->reported_delay_us * 1us)) {
-    SendQueuedNotice(*flow);
-  }
+  load_.AddBacklog(flow->remaining_size_);
   RequestBuffers(*flow);
-  StartScanTimer();
 }
 
 // A refused client retries with its age, so it eventually displaces a newer flow.
@@ -100,7 +86,7 @@ bool FlowScheduler::EvictYoungerFlow(const Flow& flow) {
 
 void FlowScheduler::SendBusy(Session& session, StreamId stream_id) {
   ++counters_.busy_count;
-  const Duration delay = std::clamp(GetQueueDelay() / 4, kMinRetryDelay, kMaxRetryDelay);
+  const Duration delay = std::clamp(load_.GetLoad().delay / 4, kMinRetryDelay, kMaxRetryDelay);
   session.Send(stream_id, Busy{static_cast<std::uint32_t>(ToMicroseconds(delay)), GetLoadReport()});
 }
 
@@ -128,7 +114,7 @@ void FlowScheduler::ReleaseBuffers(Flow& flow, std::uint32_t count) {
   flow.buffer_count_ -= count;
   peer.buffer_count -= count;
   used_count_ -= count;
-  if (!flow.is_active_) SetRemainingSize(remaining_size_ - count * buffer_size_);
+  if (!flow.is_active_) TrimBacklog(flow);
   if (peer.has_deferred_flows && peer.buffer_count + ring_depth_ <= session_buffer_limit_) {
     peer.has_deferred_flows = false;
     for (const auto& entry : peer.flows) RequestBuffers(*entry.second);
@@ -159,11 +145,9 @@ void FlowScheduler::RecordPeerProgress(FlowPeer& peer) {
 
 void FlowScheduler::RecordTransfer(Flow& flow, std::uint64_t byte_count) {
   counters_.byte_count += byte_count;
-  if (!flow.is_active_) return RecordCompletion(byte_count);
   const std::uint64_t size = std::min(byte_count, flow.remaining_size_);
   flow.remaining_size_ -= size;
-  RecordCompletion(size);
-  SetRemainingSize(remaining_size_ - size);
+  load_.CompleteBacklog(size);
 }
 
 void FlowScheduler::CompleteFlow(Flow& flow) {
@@ -197,11 +181,16 @@ void FlowScheduler::EndFlow(Flow& flow) {
   Dequeue(flow);
   flow.is_active_ = false;
   --counters_.active_count;
-  // The disk still works on the buffers of a cancelled flow, so they remain load until released.
-  SetRemainingSize(remaining_size_ - flow.remaining_size_ + flow.buffer_count_ * buffer_size_);
+  TrimBacklog(flow);
   flow.peer().flows.erase(flow.stream_id());
   flow.OnEnd();
   ScheduleDispatch();
+}
+
+// The disk still works on the buffers of an ended flow, so they remain load until released.
+void FlowScheduler::TrimBacklog(Flow& flow) {
+  const std::uint64_t size = std::min(flow.remaining_size_, flow.buffer_count_ * buffer_size_);
+  load_.CancelBacklog(std::exchange(flow.remaining_size_, size) - size);
 }
 
 void FlowScheduler::Dequeue(Flow& flow) {
@@ -242,41 +231,27 @@ void FlowScheduler::DispatchBuffers() {
   is_dispatch_scheduled_ = false;
 }
 
-void FlowScheduler::SetRemainingSize(std::uint64_t size) {
-  remaining_size_ = size;
-  service_rate_.SetBusy(size >= kSaturationChunkCount * buffer_size_);
-  unsaturated_rate_.SetBusy(size > 0);
-}
-
-void FlowScheduler::RecordCompletion(std::uint64_t size) {
-  service_rate_.RecordCompletion(static_cast<double>(size));
-  unsaturated_rate_.RecordCompletion(static_cast<double>(size));
-}
-
-// A recovered straggler is never saturated while clients bypass it, so its old rate would stay.
-double FlowScheduler::GetServiceRate() const {
-  const double rate = service_rate_.GetRate();
-  return rate == 0 ? 0 : std::max(rate, unsaturated_rate_.GetRate());
-}
-
-Duration FlowScheduler::GetQueueDelay() const {
-  const double byte_rate = GetServiceRate();
-  if (byte_rate == 0) return {};
-  const std::chrono::duration<double> delay(
-      std::min(static_cast<double>(remaining_size_) / byte_rate, ToSeconds(kMaxQueueDelay)));
-  return std::chrono::duration_cast<Duration>(delay);
-}
-
 Duration FlowScheduler::GetStallTimeout(const FlowPeer& peer) const {
   return std::clamp(std::max(4 * mean_peer_delay_, peer.min_stall_timeout), options_.credit_timeout,
                     kMaxStallTimeoutFactor * options_.credit_timeout);
 }
 
-// The next one is due when the wait has far exceeded this estimate.
-void FlowScheduler::SendQueuedNotice(Flow& flow) {
-  const TimePoint now = loop_.Now();
-  flow.next_notice_time_ = now + 2 * std::max(GetQueueDelay(), now - flow.arrival_time_);
-  flow.session().Send(flow.stream_id(), Queued{ReportLoad(flow)});
+void FlowScheduler::SendBypass(Session& session, Flow& flow) {
+  session.Send(flow.stream_id(), Bypass{GetLoadReport(), flow.GrantBypassVersion()});
+}
+
+void FlowScheduler::BypassAdmittedFlows() {
+  std::vector<std::shared_ptr<Flow>> flows;
+  for (const auto& entry : peers_) {
+    for (const auto& [stream_id, flow] : entry.second->flows) {
+      if (flow->parameters_.allows_bypass) flows.push_back(flow);
+    }
+  }
+  for (const std::shared_ptr<Flow>& flow : flows) {
+    if (!flow->is_active_) continue;
+    SendBypass(flow->session(), *flow);
+    EndFlow(*flow);
+  }
 }
 
 void FlowScheduler::StartScanTimer() {
@@ -299,11 +274,7 @@ void FlowScheduler::ScanFlows() {
       stalled_peers.push_back(&peer);
     }
     for (const auto& [stream_id, flow] : peer.flows) {
-      if (now >= flow->deadline()) {
-        expired_flows.push_back(flow);
-      } else if (!flow->has_started_ && now >= flow->next_notice_time_) {
-        SendQueuedNotice(*flow);
-      }
+      if (now >= flow->deadline()) expired_flows.push_back(flow);
     }
   }
   for (const std::shared_ptr<Flow>& flow : expired_flows) {
@@ -315,19 +286,10 @@ void FlowScheduler::ScanFlows() {
     on_stall_(*peer);
     stall_suspicion_end_ = now + kStallSuspicionTime;
   }
+  stragglers_.Update();
+  if (stragglers_.IsBacklogExcessive()) BypassAdmittedFlows();
   ScheduleDispatch();
   if (counters_.active_count > 0) StartScanTimer();
-}
-
-LoadReport FlowScheduler::GetLoadReport() const {
-  return {static_cast<std::uint32_t>(ToMicroseconds(GetQueueDelay())),
-          service_rate_.IsSettled() ? ClampToUint32(std::ceil(GetServiceRate() / kKiB)) : 0};
-}
-
-LoadReport FlowScheduler::ReportLoad(Flow& flow) const {
-  const LoadReport report = GetLoadReport();
-  flow.peer().reported_delay_us = report.queue_delay_us;
-  return report;
 }
 
 FlowStatus FlowScheduler::GetStatus() const {

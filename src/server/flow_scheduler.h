@@ -8,8 +8,8 @@
 #include "protocol/status_messages.h"
 #include "server/backlog_limiter.h"
 #include "server/flow.h"
-#include "server/rate_meter.h"
 #include "server/server_options.h"
+#include "server/straggler_detector.h"
 
 namespace stripeflow {
 
@@ -22,10 +22,11 @@ class FlowScheduler {
   using StallHandler = Function<void(FlowPeer&)>;
 
   FlowScheduler(EventLoop& loop, const FlowOptions& options, std::size_t pool_size,
-                std::size_t buffer_size, StallHandler on_stall);
+                std::size_t buffer_size, StallHandler on_stall,
+                StragglerDetector::PeerLoadSource get_peer_load);
   ~FlowScheduler();
 
-  // Admits `flow`, or answers Busy. A stream id that is in use closes the session.
+  // Admits `flow`, or answers Busy or Bypass. A stream id that is in use closes the session.
   void AdmitFlow(const SessionPtr& session, std::shared_ptr<Flow> flow);
   void SendBusy(Session& session, StreamId stream_id);
   // Return null if there is none.
@@ -55,9 +56,7 @@ class FlowScheduler {
   std::uint32_t ring_depth() const { return ring_depth_; }
   // It sets no limit unless the flows report their disk transfers to it.
   BacklogLimiter& backlog() { return backlog_; }
-  LoadReport GetLoadReport() const;
-  // GetLoadReport, for a message to the peer of `flow`.
-  LoadReport ReportLoad(Flow& flow) const;
+  LoadReport GetLoadReport() const { return stragglers_.GetReport(); }
   FlowStatus GetStatus() const;
   const LatencyBuckets& latencies() const { return latencies_; }
   std::weak_ptr<void> GetToken() const { return guard_.GetToken(); }
@@ -69,15 +68,13 @@ class FlowScheduler {
 
   bool EvictYoungerFlow(const Flow& flow);
   void EndFlow(Flow& flow);
+  void TrimBacklog(Flow& flow);
   void Dequeue(Flow& flow);
   void ScheduleDispatch();
   void DispatchBuffers();
-  void SetRemainingSize(std::uint64_t size);
-  void RecordCompletion(std::uint64_t size);
-  double GetServiceRate() const;
-  Duration GetQueueDelay() const;
   Duration GetStallTimeout(const FlowPeer& peer) const;
-  void SendQueuedNotice(Flow& flow);
+  void SendBypass(Session& session, Flow& flow);
+  void BypassAdmittedFlows();
   void StartScanTimer();
   void ScanFlows();
 
@@ -93,7 +90,6 @@ class FlowScheduler {
   std::unordered_map<std::uint64_t, std::shared_ptr<FlowPeer>> peers_;
   std::set<Flow*, ServiceOrder> queue_;
   std::uint64_t last_sequence_number_ = 0;
-  std::uint64_t remaining_size_ = 0;
   std::uint32_t used_count_ = 0;
   // As of the last scan: buffers that wait for idle peers, and so are not the store's backlog.
   std::uint32_t idle_count_ = 0;
@@ -102,8 +98,8 @@ class FlowScheduler {
   Duration mean_peer_delay_{};
   TimePoint stall_suspicion_end_;
 
-  RateMeter service_rate_;
-  RateMeter unsaturated_rate_;  // A lower bound of the service rate, measured under any load.
+  LoadMeter load_;
+  StragglerDetector stragglers_;
   BacklogLimiter backlog_;
   FlowStatus counters_;
   LatencyBuckets latencies_;

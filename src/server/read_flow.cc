@@ -26,7 +26,8 @@ ReadFlow::ReadFlow(ReadResources& resources, StreamId stream_id, ReadRequest req
             .byte_count = request.prefers_referrals ? 0 : size,
             .age = request.age_us * 1us,
             .timeout = request.timeout_ms * 1ms,
-            .is_urgent = request.prefers_referrals}),
+            .is_urgent = request.prefers_referrals,
+            .allows_bypass = request.allows_bypass}),
       resources_(resources),
       file_(request.file.id),
       prefers_referrals_(request.prefers_referrals),
@@ -101,7 +102,7 @@ void ReadFlow::SendLoadedWindows() {
 void ReadFlow::SendChunk(LoadedChunk chunk) {
   std::size_t size = 0;
   for (const ReadPiece& piece : chunk.message.pieces) size += piece.size;
-  chunk.message.load = resources_.scheduler.ReportLoad(*this);
+  chunk.message.load = resources_.scheduler.GetLoadReport();
   chunk.payload.push_back({{}, std::make_shared<SentChunk>(*this, size)});
   resources_.scheduler.StartAwaitingPeer(*this, 1);
   session().Send(stream_id(), chunk.message, std::move(chunk.payload));

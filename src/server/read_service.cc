@@ -16,7 +16,8 @@ void CloseStalledReader(FlowPeer& peer) {
 ReadService::ReadService(const ServerContext& context, const FlowOptions& options)
     : resources_{.context = context,
                  .scheduler = FlowScheduler(context.loop, options, options.read_pool_size,
-                                            context.chunk_size, CloseStalledReader)} {
+                                            context.chunk_size, CloseStalledReader,
+                                            context.peer_loads.MakeSource(&PingReply::read_load))} {
   context.service.HandleFrames(
       ReadRequest::kType, Access::kAnyTicket,
       [this](const SessionPtr& session, const Frame& frame) { OpenFlow(session, frame); });

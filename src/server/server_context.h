@@ -4,6 +4,7 @@
 #include "protocol/capability.h"
 #include "redundancy/redundancy_manager.h"
 #include "server/lease.h"
+#include "server/peer_load_sampler.h"
 #include "server/version_authority.h"
 #include "store/store.h"
 
@@ -17,6 +18,7 @@ struct ServerContext {
   const Lease& lease;
   VersionAuthority& versions;
   RedundancyManager& redundancy;
+  PeerLoadSampler& peer_loads;
   ServerId server_id = 0;
   std::size_t chunk_size = 0;
   SecretKey cluster_key{};

@@ -26,8 +26,9 @@ void AddFlowMetrics(MetricList& list, std::string_view direction, const FlowStat
   list.AddValue("pool_capacity_bytes", "Size of the buffer pool", flows.buffer_capacity_bytes);
   list.AddValue("queue_delay_seconds", "Expected completion time of a new request",
                 flows.load.queue_delay_us * kSecondsPerMicrosecond);
-  list.AddValue("service_rate_bytes_per_second", "Throughput while saturated",
+  list.AddValue("service_rate_bytes_per_second", "Throughput while there is work",
                 flows.load.rate_kib_per_s * kKiB);
+  list.AddValue("slow", "1 while clients are told to bypass this server", flows.load.IsSlow());
   list.AddHistogram("flow_latency_seconds", "Time from request to last answer", latencies);
   list.ClearLabel();
 }

@@ -46,7 +46,8 @@ WriteFlow::WriteFlow(WriteResources& resources, StreamId stream_id, const WriteR
             .byte_count = request.byte_count,
             .age = request.age_us * 1us,
             .timeout = request.timeout_ms * 1ms,
-            .is_urgent = request.is_parity}),
+            .is_urgent = request.is_parity,
+            .allows_bypass = request.allows_bypass}),
       resources_(resources),
       file_(request.file.id),
       is_parity_(request.is_parity),
@@ -86,9 +87,15 @@ Status WriteFlow::SendCredits(std::uint32_t count) {
   if (has_started()) {
     session().Send(stream_id(), Credit{count});
   } else {
-    session().Send(stream_id(), Ready{grant, count, scheduler.ReportLoad(*this)});
+    session().Send(stream_id(), Ready{grant, count, scheduler.GetLoadReport()});
   }
   return {};
+}
+
+std::optional<VersionGrant> WriteFlow::GrantBypassVersion() {
+  if (is_parity_ || has_started() || !resources_.context.lease.Check().ok()) return std::nullopt;
+  const Result<VersionGrant> grant = resources_.context.versions.GrantWriteVersion(file_);
+  return grant.ok() ? std::optional(*grant) : std::nullopt;
 }
 
 MutableByteView WriteFlow::StartReceiving(std::size_t size) {
@@ -196,7 +203,7 @@ void WriteFlow::OnCommit(const Result<Commit>& commit) {
   if (!lease_status.ok()) return scheduler.FailFlow(*this, lease_status);
   if (!commit_status.ok()) return scheduler.FailFlow(*this, commit_status);
   if (mark_) return AppendMark();
-  ack_.load = scheduler.ReportLoad(*this);
+  ack_.load = scheduler.GetLoadReport();
   session().Send(stream_id(), ack_);
   scheduler.CompleteFlow(*this);
 }

@@ -37,6 +37,7 @@ class WriteFlow final : public Flow {
   std::uint32_t GetDemand() const override;
   void OnGrant(std::uint32_t count) override;
   void OnEnd() override;
+  std::optional<VersionGrant> GrantBypassVersion() override;
 
  private:
   class Chunk;

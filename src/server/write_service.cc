@@ -5,8 +5,10 @@ namespace stripeflow {
 WriteService::WriteService(const ServerContext& context, const FlowOptions& options,
                            std::shared_ptr<BufferPool> pool)
     : resources_{context, std::move(pool),
-                 FlowScheduler(context.loop, options, options.write_pool_size, context.chunk_size,
-                               [this](FlowPeer& peer) { RevokeCredits(peer); })} {
+                 FlowScheduler(
+                     context.loop, options, options.write_pool_size, context.chunk_size,
+                     [this](FlowPeer& peer) { RevokeCredits(peer); },
+                     context.peer_loads.MakeSource(&PingReply::write_load))} {
   context.service.HandleFrames(
       WriteRequest::kType, Access::kAnyTicket,
       [this](const SessionPtr& session, const Frame& frame) { OpenFlow(session, frame); });

@@ -8,7 +8,7 @@
 namespace stripeflow::fuzz {
 namespace {
 
-using OtherTypes = std::tuple<Busy, Queued, Ready, WriteAck, ReadData, ErrorMessage, Record>;
+using OtherTypes = std::tuple<Busy, Bypass, Ready, WriteAck, ReadData, ErrorMessage, Record>;
 using AllTypes = decltype(std::tuple_cat(ServerRequests(), MetaRequests(), OtherTypes()));
 
 template <typename T>

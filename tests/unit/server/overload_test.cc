@@ -99,17 +99,17 @@ TEST_F(OverloadTest, RetryKeepsItsQueuePosition) {
   EXPECT_LT(std::ranges::find(finish_order_, 100) - finish_order_.begin(), 20);
 }
 
-TEST_F(OverloadTest, QueuedFlowLearnsDelayAndRate) {
+TEST_F(OverloadTest, LoadReportPredictsDelayAndRate) {
   StartCappedCluster();
   for (int index = 0; index < 200; ++index) StartWriter();
   simulator_.RunFor(1s);
+  const LoadReport load = Run(client_.Call(PingRequest{}))->write_load;
   RawStream stream(client_.channel());
   const TimePoint start_time = simulator_.Now();
   OpenWrite(stream, MakeWriteRequest(file_, 1));
   const double wait_us = (simulator_.Now() - start_time) / 1us;
-  ASSERT_EQ(stream.queued_notices().size(), 1U);
-  EXPECT_NEAR(stream.queued_notices()[0].queue_delay_us, wait_us, wait_us / 2);
-  EXPECT_NEAR(stream.queued_notices()[0].rate_kib_per_s * kKiB, kDiskRate, kDiskRate / 3.0);
+  EXPECT_NEAR(load.queue_delay_us, wait_us, wait_us / 2);
+  EXPECT_NEAR(load.rate_kib_per_s * kKiB, kDiskRate, kDiskRate / 3.0);
 }
 
 TEST_F(OverloadTest, FullTableAnswersBusyAndAdmitsOlderCall) {

@@ -51,8 +51,6 @@ PayloadBuffers RawStream::GetPayloadBuffers(const Frame& frame) {
 }
 
 void RawStream::OnFrame(const Frame& frame) {
-  if (frame.type == Queued::kType)
-    return queued_notices_.push_back(Decode<Queued>(frame.body)->load);
   frames_.push_back(
       {frame.type, {frame.body.begin(), frame.body.end()}, std::exchange(payload_, {})});
   changed_.NotifyAll();

@@ -28,14 +28,13 @@ class RawStream final : private StreamHandler {
   // Sends `data` at local `offset` of server 0.
   void SendFragment(Version version, std::uint64_t offset, const std::string& data);
 
-  // Returns the next frame other than Queued. Busy is EBUSY, and any other type is EPROTO.
+  // Returns the next frame. Busy is EBUSY, and any other type is EPROTO.
   template <typename Message>
   Task<Result<Message>> Receive(std::string* payload = nullptr) {
     return Channel::DecodeReply<Message>(ReceiveBody(Message::kType, payload));
   }
   bool has_frame() const { return !frames_.empty(); }
   const std::optional<Status>& error() const { return error_; }
-  const std::vector<LoadReport>& queued_notices() const { return queued_notices_; }
 
  private:
   struct ReceivedFrame {
@@ -53,7 +52,6 @@ class RawStream final : private StreamHandler {
   const StreamId id_;
   std::string payload_;
   std::deque<ReceivedFrame> frames_;
-  std::vector<LoadReport> queued_notices_;
   std::optional<Status> error_;
   Condition changed_;
 };

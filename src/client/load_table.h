@@ -1,0 +1,49 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "base/event_loop.h"
+#include "protocol/data_messages.h"
+
+namespace stripeflow::client {
+
+// Internal: a slow server ended the flow with Bypass.
+inline constexpr int kBypassedError = ETIME;
+
+// The latest load report of each server, for one direction.
+class LoadTable {
+ public:
+  explicit LoadTable(const Clock& clock) : clock_(clock) {}
+
+  void AddReport(ServerId server, const LoadReport& report) {
+    entries_[server] = {report, clock_.Now()};
+  }
+  bool IsSlow(ServerId server) const { return GetReport(server).IsSlow(); }
+  Duration GetQueueDelay(ServerId server) const { return GetReport(server).queue_delay_us * 1us; }
+  // The rate of `server` as a fraction of its peers' rate, or 1 unless it is slow.
+  double GetRateFraction(ServerId server) const {
+    const LoadReport report = GetReport(server);
+    return report.IsSlow() ? 1.0 * report.rate_kib_per_s / report.peer_rate_kib_per_s : 1;
+  }
+
+ private:
+  // A server that gets no work sends no reports, so it would otherwise be avoided forever.
+  static constexpr Duration kMaxReportAge = 30s;
+
+  struct Entry {
+    LoadReport report;
+    TimePoint time;
+  };
+
+  LoadReport GetReport(ServerId server) const {
+    const auto entry = entries_.find(server);
+    const bool is_current =
+        entry != entries_.end() && clock_.Now() - entry->second.time <= kMaxReportAge;
+    return is_current ? entry->second.report : LoadReport();
+  }
+
+  const Clock& clock_;
+  std::unordered_map<ServerId, Entry> entries_;
+};
+
+}  // namespace stripeflow::client

@@ -1,0 +1,96 @@
+#include "server/straggler_detector.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+namespace stripeflow {
+namespace {
+
+// A fraction of the peers' rate, and how long the rate must stay beyond it.
+struct RateThreshold {
+  double fraction = 0;
+  Duration confirmation_time{};
+};
+constexpr RateThreshold kVeryLowRate{0.25, 300ms};
+// A server with a weak CPU falls below this for a few seconds during a connection storm.
+constexpr RateThreshold kLowRate{0.5, 5s};
+// The gap above kLowRate prevents flapping.
+constexpr RateThreshold kRecoveredRate{0.7, 1s};
+
+// A shorter queue costs a call less than a handoff would.
+constexpr Duration kMinSlowDelay = 100ms;
+constexpr Duration kDelayMargin = 25ms;
+// A server stops being slow when it has bypassed no flow for this long.
+constexpr Duration kSlowDuration = 5s;
+// A server whose flows are all too large for its delay limit spends this share of its time on
+// them anyway, because it cannot otherwise measure that it has recovered.
+constexpr int kTrialTimeDivisor = 20;
+constexpr Duration kMaxTrialInterval = 10s;
+constexpr Duration kMaxUpdateInterval = 2s;
+
+std::uint32_t ToKibPerSecond(const Load& load) {
+  return static_cast<std::uint32_t>(std::min<double>(std::ceil(load.bytes_per_second / kKiB),
+                                                     std::numeric_limits<std::uint32_t>::max()));
+}
+
+}  // namespace
+
+bool StragglerDetector::ConditionTimer::Update(bool condition, TimePoint now, Duration duration) {
+  if (now - std::exchange(update_time_, now) > kMaxUpdateInterval || !condition)
+    start_time_.reset();
+  if (condition && !start_time_) start_time_ = now;
+  return condition && now - *start_time_ >= duration;
+}
+
+void StragglerDetector::Update() {
+  const TimePoint now = clock_.Now();
+  const Load load = load_.GetLoad();
+  std::optional<Load> peer_load;
+  if (IsSlow() || load.delay > kMinSlowDelay) peer_load = get_peer_load_();
+  if (peer_load) peer_load_ = *peer_load;
+
+  const double fraction = peer_load ? load.bytes_per_second / peer_load->bytes_per_second : 1;
+  const bool is_behind = load_.IsSettled() && load.delay > 2 * peer_load_.delay + kMinSlowDelay;
+  const auto is_below = [&](ConditionTimer& timer, const RateThreshold& threshold) {
+    return timer.Update(is_behind && fraction < threshold.fraction, now,
+                        threshold.confirmation_time);
+  };
+  const bool is_low = is_below(low_rate_, kLowRate);
+  if (is_below(very_low_rate_, kVeryLowRate) || is_low) slow_end_time_ = now + kSlowDuration;
+  if (recovered_rate_.Update(fraction > kRecoveredRate.fraction, now,
+                             kRecoveredRate.confirmation_time)) {
+    slow_end_time_ = {};
+  }
+}
+
+bool StragglerDetector::DecideBypass(std::uint64_t size) {
+  if (!IsSlow()) return false;
+  const TimePoint now = clock_.Now();
+  const Duration delay = load_.GetLoad(size).delay;
+  const bool is_trial =
+      load_.GetLoad().delay == Duration::zero() &&
+      now - last_admission_time_ > std::min(kTrialTimeDivisor * delay, kMaxTrialInterval);
+  if (delay <= GetDelayLimit() || is_trial) {
+    last_admission_time_ = now;
+    return false;
+  }
+  slow_end_time_ = now + kSlowDuration;
+  return true;
+}
+
+bool StragglerDetector::IsBacklogExcessive() const {
+  return IsSlow() && load_.GetLoad().delay > 2 * GetDelayLimit() + 4 * kMinSlowDelay;
+}
+
+LoadReport StragglerDetector::GetReport() const {
+  const Load load = load_.GetLoad();
+  const bool is_slow = IsSlow();
+  return {.queue_delay_us = static_cast<std::uint32_t>(ToMicroseconds(load.delay)),
+          .rate_kib_per_s = ToKibPerSecond(load),
+          .peer_rate_kib_per_s = is_slow ? ToKibPerSecond(peer_load_) : 0};
+}
+
+Duration StragglerDetector::GetDelayLimit() const { return peer_load_.delay + kDelayMargin; }
+
+}  // namespace stripeflow
