@@ -3,18 +3,16 @@
 #include <spdlog/spdlog.h>
 
 #include "redundancy/coordinator.h"
-#include "redundancy/fragment_window.h"
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
 
 namespace stripeflow {
 namespace {
 
-constexpr std::size_t kRestoreFileCount = 16;
+constexpr std::size_t kQueueFileCount = 16;
 constexpr std::size_t kProtectFileCount = 16;
 constexpr Duration kFirstRetryDelay = 1s;
 constexpr Duration kRetryDuration = 15s;
-constexpr std::size_t kRestoreFragmentCount = 128;
 
 double GetSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
@@ -23,10 +21,9 @@ double GetSeconds(Duration duration) { return std::chrono::duration<double>(dura
 Rebuild::Rebuild(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery)
     : context_(context),
       catch_up_(catch_up),
-      recovery_(recovery),
       start_time_(context.loop.Now()),
       is_done_(!context.options.repair_order),
-      restore_permits_(context.loop, kRestoreFragmentCount) {
+      restore_queue_(context, recovery) {
   if (!is_done_) tasks_.Spawn(Run());
 }
 
@@ -40,7 +37,8 @@ Task<> Rebuild::Run() {
   statistics.remaining_file_count = recent_files_.size();
   if (context_.has_lost_records) {
     statistics.remaining_file_count =
-        co_await ForEachAffectedFile(&Rebuild::RestoreFile, kRestoreFileCount);
+        co_await ForEachAffectedFile(&Rebuild::QueueFile, kQueueFileCount);
+    co_await restore_queue_.Drain();
     spdlog::info("rebuilt after {:.3f} s: rebuilt_bytes={}", GetSeconds(loop.Now() - start_time_),
                  statistics.rebuilt_bytes);
   }
@@ -83,34 +81,7 @@ Task<std::uint64_t> Rebuild::ForEachAffectedFile(FileStep step, std::size_t conc
   co_return file_count;
 }
 
-Task<> Rebuild::RestoreFile(AffectedFile file) {
-  WindowRange range;
-  const auto restore_range = [&] { return RestoreRange(file.id, range); };
-  co_await RetryUntilDone(context_, fmt::format("the rebuild of file={}", file.id), restore_range);
-}
-
-Task<Status> Rebuild::RestoreRange(FileId file, WindowRange& range) {
-  while (range.start < range.end) {
-    SF_CO_ASSIGN_OR_RETURN(const LocalWindow window,
-                           co_await ListWindow(context_.store, file, context_.server_id(), range,
-                                               context_.options.page_size));
-    const auto restore_fragment = [&](std::size_t index) -> Task<Status> {
-      const WindowFragment& fragment = window.fragments[index];
-      if (fragment.entry.state != FragmentState::kMissing || fragment.live_extents.empty()) {
-        co_return Status();
-      }
-      const Semaphore::Permit permit = co_await restore_permits_.Acquire();
-      const TimePoint start_time = context_.loop.Now();
-      const auto outcome = co_await recovery_.Restore(file, fragment.entry.fragment.GetKey());
-      co_await context_.throttle.YieldToForeground(start_time);
-      co_return outcome.status();
-    };
-    SF_CO_RETURN_IF_ERROR(
-        co_await TryForEach(window.fragments.size(), kRestoreFragmentCount, restore_fragment));
-    range.start = window.end;
-  }
-  co_return Status();
-}
+Task<> Rebuild::QueueFile(AffectedFile file) { return restore_queue_.AddFile(file.id); }
 
 Task<> Rebuild::ProtectFile(AffectedFile file) {
   // A stale disk has lost parity everywhere, so digests would only add work.

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "redundancy/catch_up.h"
-#include "redundancy/fragment_recovery.h"
+#include "redundancy/restore_queue.h"
 
 namespace stripeflow {
 
@@ -21,22 +21,19 @@ class Rebuild {
   Task<> Run();
   // Runs `step` for each file that may have lost records, and returns the number of files.
   Task<std::uint64_t> ForEachAffectedFile(FileStep step, std::size_t concurrency);
-  Task<> RestoreFile(AffectedFile file);
-  // Advances `range.start`.
-  Task<Status> RestoreRange(FileId file, WindowRange& range);
+  Task<> QueueFile(AffectedFile file);
   Task<> ProtectFile(AffectedFile file);
   // A read error may be transient, so data counts as lost only after several passes.
   Task<> RetryUnreadableFiles();
 
   RedundancyContext& context_;
   CatchUp& catch_up_;
-  FragmentRecovery& recovery_;
   const TimePoint start_time_;
   TimePoint min_pass_time_ = start_time_;  // Earlier passes do not count.
   bool is_done_;
   std::vector<AffectedFile> recent_files_;
   std::vector<AffectedFile> unreadable_files_;
-  Semaphore restore_permits_;
+  RestoreQueue restore_queue_;
   TaskScope tasks_;
 };
 
