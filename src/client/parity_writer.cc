@@ -13,8 +13,7 @@ namespace {
 
 class ParityFlow final : public WriteFlow {
  public:
-  ParityFlow(ServerRequest& request, const PendingGroup& group)
-      : WriteFlow(request), group_(group) {}
+  ParityFlow(ServerRequest& request, PendingGroup& group) : WriteFlow(request), group_(group) {}
 
   Task<Result<LogPosition>> Run(TimePoint start_time, bool allows_bypass) {
     const auto size = static_cast<std::uint32_t>(GetSize());
@@ -29,7 +28,7 @@ class ParityFlow final : public WriteFlow {
     return IsMirror() ? group_.fragments[0]->member.fragment.GetSize() : group_.parity.size();
   }
   void SendChunk(std::size_t /*chunk_index*/) override {
-    ParityData message;
+    ParityData message{.is_resent = std::exchange(group_.was_sent, true)};
     message.group.id = call().loop().GenerateRandom();
     message.group.members.reserve(group_.fragments.size());
     for (const PendingFragment* fragment : group_.fragments) {
@@ -41,10 +40,10 @@ class ParityFlow final : public WriteFlow {
     call().statistics().parity_byte_count += GetSize();
   }
 
-  const PendingGroup& group_;
+  PendingGroup& group_;
 };
 
-Task<Status> SendParity(WriteSlice& slice, const PendingGroup& group, ServerId holder,
+Task<Status> SendParity(WriteSlice& slice, PendingGroup& group, ServerId holder,
                         bool allows_bypass) {
   ServerRequest request(slice.call, holder, "parity", RetryPolicy::kOnlyBusy);
   for (;;) {
@@ -84,6 +83,7 @@ Task<Status> WriteHalves(WriteSlice& slice, const PendingGroup& group) {
   TaskGroup writes(slice.call.loop());
   for (PendingGroup& half : halves) {
     half.holder = group.holder;
+    half.was_sent = group.was_sent;
     for (const PendingFragment* fragment : half.fragments) {
       half.AddToParity(*fragment);
       // Parity of other bytes than the stored ones would protect no member of the group.

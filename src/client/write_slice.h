@@ -32,6 +32,7 @@ struct PendingGroup {
   std::vector<ServerId> ListMemberServers() const;
 
   std::vector<PendingFragment*> fragments;
+  bool was_sent = false;
   ServerId holder = kNoServer;  // The planned one.
   ByteVector parity;
 };

@@ -111,7 +111,9 @@ struct FragmentData {
 struct ParityData {
   static constexpr MessageType kType = 23;
   ParityGroup group;
-  SF_FIELDS(group)
+  // An earlier attempt may have stored these members too, so the reconciler looks for a duplicate.
+  bool is_resent = false;
+  SF_FIELDS(group, is_resent)
 };
 
 // Everything in the flow or call is durable and visible.

@@ -47,6 +47,17 @@ void ChangeTracker::NoteFragment(FileId file, const FragmentKey& key) {
   if (noted_bytes_ > kMaxWrittenFraction * space_.available_bytes) job_added_.NotifyAll();
 }
 
+// The pass waits until the first copy, which may be stuck at a paused holder, has had time to
+// arrive.
+void ChangeTracker::NoteResentGroup(FileId file, const FragmentKey& member) {
+  const JobKey key{file, JobKind::kDeduplicate, member.offset / kBucketSize};
+  AddJob(key, context_.loop.Now(), 0s);
+  const auto job = jobs_.find(key);
+  if (job == jobs_.end()) return;
+  job->second.creation_time = job->second.due_time =
+      context_.loop.Now() + context_.settings.GetVersionLifetime();
+}
+
 void ChangeTracker::NoteTruncate(FileId file) {
   AddJob({file, JobKind::kExamine}, context_.loop.Now(), context_.options.quiet_period);
 }
@@ -125,10 +136,7 @@ Task<> ChangeTracker::RunJob(JobKey key) {
   Job job = jobs_.extract(key).mapped();
   job.retry_delay =
       std::clamp(2 * job.retry_delay, quiet_period, kMaxRetryDelayCount * quiet_period);
-  Task<JobResult> task = key.kind == JobKind::kExamine     ? Examine(key, job)
-                         : key.kind == JobKind::kReconcile ? Reconcile(key, job)
-                                                           : Release(key, job);
-  const JobResult result = co_await task;
+  const JobResult result = co_await StartJob(key, job);
   if (unreclaimed_.erase(key) != 0 && result.ok()) reclamation_time_ = context_.loop.Now();
   if (!result.ok()) {
     spdlog::debug("background work on file={} failed: {}", key.file, result.status().message());
@@ -139,9 +147,19 @@ Task<> ChangeTracker::RunJob(JobKey key) {
     job.written_bytes = space_.written_bytes;
     // A pass that has left work undone does not satisfy the next request.
     if (result.ok()) job.change_time = job.due_time - quiet_period;
-    jobs_.try_emplace(key, job);
+    Job& next = jobs_.try_emplace(key, job).first->second;
+    if (!result.ok()) next.change_time = std::max(next.change_time, job.change_time);
   }
-  if (key.kind != JobKind::kReconcile) co_await context_.throttle.YieldToForeground(start_time);
+  // The coordinator pauses for the other kinds.
+  if (key.kind == JobKind::kExamine || key.kind == JobKind::kRelease) {
+    co_await context_.throttle.YieldToForeground(start_time);
+  }
+}
+
+Task<ChangeTracker::JobResult> ChangeTracker::StartJob(const JobKey& key, const Job& job) {
+  if (key.kind == JobKind::kExamine) return Examine(key, job);
+  if (key.kind == JobKind::kRelease) return Release(key, job);
+  return Reconcile(key, job);
 }
 
 Task<ChangeTracker::JobResult> ChangeTracker::Examine(JobKey key, Job job) {

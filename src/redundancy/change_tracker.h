@@ -18,6 +18,7 @@ class ChangeTracker {
                 DelegatedCopies& copies);
 
   void NoteFragment(FileId file, const FragmentKey& key);
+  void NoteResentGroup(FileId file, const FragmentKey& member);
   void NoteTruncate(FileId file);
   // Reconciles all of `file`, even without overlaps.
   void RequestReconciliation(FileId file);
@@ -25,7 +26,7 @@ class ChangeTracker {
   Status CheckSpace() const;
 
  private:
-  enum class JobKind : std::uint8_t { kExamine, kReconcile, kRelease };
+  enum class JobKind : std::uint8_t { kExamine, kReconcile, kDeduplicate, kRelease };
 
   static constexpr std::uint64_t kAllBuckets = std::numeric_limits<std::uint64_t>::max();
   struct JobKey {
@@ -51,6 +52,7 @@ class ChangeTracker {
   bool IsReclamationUrgent() const;
   Task<> RunDueJobs();
   Task<> RunJob(JobKey key);
+  Task<JobResult> StartJob(const JobKey& key, const Job& job);
   Task<JobResult> Examine(JobKey key, Job job);
   // Returns whether every fragment of `window` is now at home, or lost for good.
   Task<Result<bool>> PullFragments(FileId file, const std::vector<WindowFragment>& window);

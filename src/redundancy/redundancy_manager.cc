@@ -98,6 +98,10 @@ void RedundancyManager::NoteFragment(FileId file, const FragmentKey& key) {
   components_->tracker.NoteFragment(file, key);
 }
 
+void RedundancyManager::NoteResentGroup(FileId file, const ParityGroup& group) {
+  components_->tracker.NoteResentGroup(file, group.members.front().fragment.GetKey());
+}
+
 void RedundancyManager::NoteTruncate(FileId file) { components_->tracker.NoteTruncate(file); }
 
 void RedundancyManager::NoteForegroundRequest() {

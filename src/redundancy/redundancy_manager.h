@@ -85,6 +85,8 @@ class RedundancyManager {
 
   // Call after a client's fragment or location record has committed, also as a delegate.
   void NoteFragment(FileId file, const FragmentKey& key);
+  // Call for a group that its writer may also have stored under another id.
+  void NoteResentGroup(FileId file, const ParityGroup& group);
   // Call after a truncate has committed.
   void NoteTruncate(FileId file);
   // Call for each client read or write flow. Background work yields to them.

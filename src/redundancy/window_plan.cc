@@ -87,7 +87,8 @@ class Planner {
       const KnownFragment& known = *winner.known;
       const bool can_protect =
           known.is_readable && (goal_ != Goal::kFree || winner.is_in_complete_group);
-      if (can_protect || known.live_extents.empty()) continue;
+      // Whatever hides a fragment of the window is in the window too.
+      if (can_protect || known.is_outside || known.live_extents.empty()) continue;
       const auto end = items_.lower_bound({key.home, known.live_extents.back().end()});
       for (auto hidden = items_.lower_bound({key.home}); hidden != end; ++hidden) {
         Item& item = hidden->second;
@@ -110,13 +111,11 @@ class Planner {
 
   void DecideGroup(std::size_t index) {
     const ParityGroup& group = state_.groups[index].group;
-
     bool is_useful = false;
     // The last record of a live fragment that is lost. Without it, the loss could become a hole.
     bool is_pinned = false;
     for (const GroupMember& member : group.members) {
       const Item* item = FindItem(member);
-
       if (item == nullptr || item->live_size == 0) continue;
       is_useful |= !item->is_protected;
       is_pinned |= !item->known->is_readable;
@@ -153,7 +152,10 @@ class Planner {
     const bool can_free = item.is_final && !item.is_in_kept_group;
     plan_.waits_for_floor |= !item.is_final && item.live_size < item.GetSize();
     if (item.live_size == 0) {
-      if (can_free) FreeFragment(key, item.GetSize());
+      // A group cannot use a missing member, and would otherwise be kept for its sake in the
+      // windows of its other members.
+      const bool is_missing = item.known->entry.state == FragmentState::kMissing;
+      if (can_free || (item.is_final && is_missing)) FreeFragment(key, item.GetSize());
       return;
     }
     if (item.is_protected || (item.known->is_outside && !item.is_in_freed_group)) return;
@@ -225,7 +227,8 @@ WindowPlan PlanCompaction(const WindowState& state) {
 
 bool HasUnreadableData(const WindowState& state) {
   return std::ranges::any_of(state.fragments, [](const auto& entry) {
-    return !entry.second.is_readable && !entry.second.live_extents.empty();
+    const KnownFragment& known = entry.second;
+    return !known.is_outside && !known.is_readable && !known.live_extents.empty();
   });
 }
 

@@ -10,7 +10,8 @@ namespace stripeflow {
 
 struct KnownFragment : WindowFragment {
   bool is_below_floor = false;
-  // Known only as a member of a group in the window, so its other groups are unknown.
+  // Known only as a member of a group in the window, so its other groups are unknown, and all its
+  // bytes count as live.
   bool is_outside = false;
 };
 

@@ -128,7 +128,7 @@ Result<Record> WriteFlow::MakeRecord(const Frame& frame) const {
   SF_RETURN_IF_ERROR(resources_.context.lease.Check());
   if (frame.type == ParityData::kType) {
     SF_ASSIGN_OR_RETURN(ParityData message, Decode<ParityData>(frame.body));
-    return MakeParityRecord(std::move(message.group), frame);
+    return MakeParityRecord(std::move(message), frame);
   }
   SF_ASSIGN_OR_RETURN(FragmentData message, Decode<FragmentData>(frame.body));
   return MakeFragmentRecord(std::move(message.fragment), frame);
@@ -142,11 +142,13 @@ Result<Record> WriteFlow::MakeFragmentRecord(Fragment fragment, const Frame& fra
   return PutFragment{file_, {std::move(fragment)}};
 }
 
-Result<Record> WriteFlow::MakeParityRecord(ParityGroup group, const Frame& frame) const {
+Result<Record> WriteFlow::MakeParityRecord(ParityData message, const Frame& frame) const {
+  ParityGroup& group = message.group;
   const ServerContext& context = resources_.context;
   SF_RETURN_IF_ERROR(ValidateGroup(group, context.server_id, context.chunk_size));
   SF_RETURN_IF_ERROR(CheckPayload(frame, group.GetSize(), group.crc));
   SF_RETURN_IF_ERROR(context.redundancy.CheckFence(group));
+  if (message.is_resent) context.redundancy.NoteResentGroup(file_, group);
   return PutGroup{file_, std::move(group)};
 }
 

@@ -47,7 +47,7 @@ class WriteFlow final : public Flow {
   std::shared_ptr<Chunk> TakeReceivingChunk();
   Result<Record> MakeRecord(const Frame& frame) const;
   Result<Record> MakeFragmentRecord(Fragment fragment, const Frame& frame) const;
-  Result<Record> MakeParityRecord(ParityGroup group, const Frame& frame) const;
+  Result<Record> MakeParityRecord(ParityData message, const Frame& frame) const;
   void AppendChunk(Record record, std::shared_ptr<Chunk> chunk);
   void OnChunkCommit(const Chunk& chunk, const Result<Commit>& commit);
   void AppendMark();

@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "simulation/cluster/space_usage.h"
 #include "simulation/scenario.h"
 
@@ -58,6 +60,31 @@ TEST_P(DiskTest, OverwrittenSpaceSettlesNearTheLiveSize) {
             (initial.fragment_bytes + initial.parity_bytes) * 13 / 10)
       << usage.Describe();
   EXPECT_EQ(scenario.Read(file, kRange, 1).size(), kRange.size);
+}
+
+TEST(DuplicateParityTest, GroupThatWasResentAroundAPausedHolderIsFreed) {
+  Scenario scenario({});
+  TrackedFile& file = scenario.CreateFile();
+  scenario.RunFor(5s);  // The sweep after the start is over.
+  const auto write =
+      scenario.Start(scenario.client().Write(file, {{0, kStripeSize}}, kLongTimeout));
+  const auto find_holder = [&] {
+    return std::ranges::find_if(scenario.servers(), [&](const auto& server) {
+      return server.get() != &scenario.GetHome(file, 0) &&
+             server->GetStatus().writes.active_count > 0;
+    });
+  };
+  ASSERT_TRUE(
+      scenario.simulator.RunUntil([&] { return find_holder() != scenario.servers().end(); }));
+  ServerNode& holder = **find_holder();
+  scenario.RunFor(50us);  // The credit is on its way.
+  holder.SetPaused(true);
+  SF_EXPECT_OK(scenario.Wait(write));
+  holder.SetPaused(false);
+  scenario.RunFor(1s);
+  ASSERT_EQ(MeasureSpaceUsage(scenario).parity_bytes, 2 * kStripeSize);
+  scenario.RunFor(2 * scenario.config.version_lifetime);
+  EXPECT_EQ(MeasureSpaceUsage(scenario).parity_bytes, kStripeSize);
 }
 
 TEST(LostDiskTest, EmptyOrOldDiskIsRefusedWithoutParity) {

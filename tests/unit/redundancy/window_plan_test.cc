@@ -136,6 +136,23 @@ TEST_F(WindowPlanTest, KeepsGroupOfLostFragmentAndWhatItHides) {
   EXPECT_THAT(plan.freed_fragments, IsEmpty());
 }
 
+// Each of two dead members is outside in the other's window, where it counts as live and lost.
+TEST_F(WindowPlanTest, LostMembersOfDifferentWindowsDoNotKeepEachOther) {
+  const FragmentKey missing = AddFragment(0, 0, 0);
+  const FragmentKey outside = AddFragment(1, 0);
+  const FragmentKey overwritten = AddFragment(1, 0, 0);
+  AddGroup({missing, outside});
+  AddGroup({overwritten});
+  state_.fragments.at(missing).entry.state = FragmentState::kMissing;
+  state_.fragments.at(missing).is_readable = false;
+  state_.fragments.at(outside).is_readable = false;
+  state_.fragments.at(outside).is_outside = true;
+  const WindowPlan plan = PlanProtection(state_);
+  EXPECT_THAT(plan.freed_groups, ElementsAre(1));
+  EXPECT_THAT(plan.freed_fragments, ElementsAre(missing, overwritten));
+  EXPECT_FALSE(HasUnreadableData(state_));
+}
+
 TEST_F(WindowPlanTest, RecordsLostFragmentInPlaceholderThatProtectsNothing) {
   const FragmentKey lost = AddFragment(0, 0);
   AddFragment(1, 0);
