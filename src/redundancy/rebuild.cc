@@ -46,7 +46,7 @@ Task<> Rebuild::Run() {
   const std::uint64_t file_count =
       co_await ForEachAffectedFile(&Rebuild::ProtectFile, kProtectFileCount);
   co_await RetryUnreadableFiles();
-  const auto finish_repair = [this] { return context_.host.FinishRepair(); };
+  const auto finish_repair = [this] { return FinishRepair(); };
   co_await RetryUntilDone(context_, "the end of the repair", finish_repair);
   spdlog::info("protected after {:.3f} s: file_count={}", GetSeconds(loop.Now() - start_time_),
                file_count);
@@ -54,6 +54,15 @@ Task<> Rebuild::Run() {
   recent_files_.clear();
   context_.has_lost_records = false;
   is_done_ = true;
+}
+
+// A stale disk that has got no record since would still end before the published position, and
+// count as lost again at the next start. So this appends a record that changes nothing.
+Task<Status> Rebuild::FinishRepair() {
+  const Variable variable = Variable::kStablePosition;
+  const Record record = SetVariable{variable, context_.store.GetVariable(variable)};
+  SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, record));
+  co_return co_await context_.host.FinishRepair();
 }
 
 Task<std::uint64_t> Rebuild::ForEachAffectedFile(FileStep step, std::size_t concurrency) {

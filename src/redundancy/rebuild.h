@@ -19,6 +19,7 @@ class Rebuild {
   using FileStep = Task<> (Rebuild::*)(AffectedFile);
 
   Task<> Run();
+  Task<Status> FinishRepair();
   // Runs `step` for each file that may have lost records, and returns the number of files.
   Task<std::uint64_t> ForEachAffectedFile(FileStep step, std::size_t concurrency);
   Task<> QueueFile(AffectedFile file);

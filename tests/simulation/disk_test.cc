@@ -2,6 +2,7 @@
 
 #include "simulation/cluster/space_usage.h"
 #include "simulation/scenario.h"
+#include "store/commit_record.h"
 
 namespace stripeflow::simulation {
 namespace {
@@ -119,6 +120,21 @@ TEST(LostDiskTest, EveryDiskCanBeLostInTurnAndItsRebuildInterrupted) {
     EXPECT_EQ(scenario.Read(file, {0, 2 * kRange.size}, 1).size(), kRange.size);
     ASSERT_TRUE(scenario.RunUntilHealthy());
   }
+}
+
+TEST(LostDiskTest, RepairThatRestoresNothingIsNotRepeatedAtTheNextStart) {
+  Scenario scenario({});
+  ServerNode& server = *scenario.servers()[0];
+  SF_EXPECT_OK(scenario.Run(CommitRecord(scenario.control_loop(), *server.store(),
+                                         SetVariable{Variable::kStablePosition, 0})));
+  scenario.RunFor(2 * kHeartbeatInterval);
+  scenario.RepairDisk(server, {});
+  TrackedFile& file = scenario.CreateFile();
+  server.Kill();
+  scenario.servers()[1]->ReplaceDrive({});
+  scenario.servers()[1]->Start();
+  server.Start();
+  EXPECT_EQ(scenario.GetSize(file), 0);
 }
 
 TEST(LostDiskTest, TransientReadErrorsDuringARepairLeaveNothingUnprotected) {
