@@ -40,8 +40,10 @@ Task<Result<FileInfo>> ReadParent(Operation& operation, const PathReference& pat
 }
 
 // Resolves a path whose last entry is to be removed or replaced.
-Task<Result<ResolvedPath>> ResolveEntry(Operation& operation, const PathReference& path) {
-  Result<ResolvedPath> resolved = co_await ResolvePath(operation, path, /*follows_symlink=*/false);
+Task<Result<ResolvedPath>> ResolveEntry(Operation& operation, PathHints& hints,
+                                        const PathReference& path) {
+  Result<ResolvedPath> resolved =
+      co_await ResolvePath(operation, hints, path, /*follows_symlink=*/false);
   if (resolved.ok() && resolved->name.empty()) {
     co_return MakeError(EINVAL, "path='{}' does not end in a file name", path.path);
   }
@@ -85,9 +87,12 @@ Task<Status> CheckEmpty(Operation& operation, const PathReference& path, FileId 
 Task<Result<CreateReply>> DirectoryTree::Create(Operation& operation,
                                                 const CreateRequest& request) {
   SF_CO_RETURN_IF_ERROR(ValidateCreateRequest(request));
+  std::vector<KeyRange> keys = {{kMembershipKey}};
+  hints_.PredictKeys(request.path, /*is_linked=*/true, keys);
+  SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::move(keys)));
   const bool opens_existing = !request.is_exclusive && request.type == FileType::kRegular;
   SF_CO_ASSIGN_OR_RETURN(const ResolvedPath resolved,
-                         co_await ResolvePath(operation, request.path, opens_existing));
+                         co_await ResolvePath(operation, hints_, request.path, opens_existing));
   CreateReply reply{.is_created = resolved.id == 0};
   if (!reply.is_created) {
     if (!opens_existing) co_return MakePathError(EEXIST, request.path);
@@ -109,7 +114,7 @@ Task<Result<CreateReply>> DirectoryTree::Create(Operation& operation,
 
 Task<Result<FileInfo>> DirectoryTree::MakeFile(Operation& operation, const CreateRequest& request,
                                                const ResolvedPath& resolved) {
-  auto view_task = views_.GetCurrentView();
+  auto view_task = views_.GetCurrentView(operation.store());
   view_task.Start();
   SF_CO_ASSIGN_OR_RETURN(const FileInfo parent,
                          co_await ReadParent(operation, request.path, resolved.parent));
@@ -137,8 +142,9 @@ Task<Result<FileInfo>> DirectoryTree::MakeFile(Operation& operation, const Creat
 
 Task<Result<RemoveReply>> DirectoryTree::Remove(Operation& operation,
                                                 const RemoveRequest& request) {
+  SF_CO_RETURN_IF_ERROR(co_await PrefetchPath(operation, hints_, request.path));
   SF_CO_ASSIGN_OR_RETURN(const ResolvedPath resolved,
-                         co_await ResolveEntry(operation, request.path));
+                         co_await ResolveEntry(operation, hints_, request.path));
   SF_CO_ASSIGN_OR_RETURN(const FileInfo file, co_await ReadFile(operation, request.path, resolved));
   SF_CO_RETURN_IF_ERROR(CheckEntryVersion(GetEntryVersion(file), request.expected, request.path));
   SF_CO_RETURN_IF_ERROR(co_await UnlinkFile(operation, request.path, file, request.is_directory,
@@ -149,10 +155,14 @@ Task<Result<RemoveReply>> DirectoryTree::Remove(Operation& operation,
 
 Task<Result<RemoveReply>> DirectoryTree::Rename(Operation& operation,
                                                 const RenameRequest& request) {
+  std::vector<KeyRange> keys;
+  hints_.PredictKeys(request.source, /*is_linked=*/false, keys);
+  hints_.PredictKeys(request.target, /*is_linked=*/true, keys);
+  SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::move(keys)));
   SF_CO_ASSIGN_OR_RETURN(const ResolvedPath source,
-                         co_await ResolveEntry(operation, request.source));
+                         co_await ResolveEntry(operation, hints_, request.source));
   SF_CO_ASSIGN_OR_RETURN(const ResolvedPath target,
-                         co_await ResolveEntry(operation, request.target));
+                         co_await ResolveEntry(operation, hints_, request.target));
   SF_CO_ASSIGN_OR_RETURN(FileInfo file, co_await ReadFile(operation, request.source, source));
   SF_CO_RETURN_IF_ERROR(
       CheckEntryVersion(GetEntryVersion(file), request.expected_source, request.source));
@@ -213,12 +223,17 @@ void DirectoryTree::LinkFile(Operation& operation, FileInfo& file, const Resolve
   file.entry_revision = kCommitRevision;
   file.change_time_ns = clock_.GetUnixTimeNs();
   operation.Write(kFiles.GetKey(file.id), file);
-  operation.Write(kEntries.GetKey(file.parent, file.name), EntryRecord{file.id, file.type});
+  const std::string key = kEntries.GetKey(file.parent, file.name);
+  const EntryRecord entry{file.id, file.type};
+  operation.Write(key, entry);
+  hints_.Record(key, entry);
   TouchDirectory(operation, file.parent);
 }
 
 void DirectoryTree::DeleteEntry(Operation& operation, const ResolvedPath& resolved) {
-  operation.Delete(kEntries.GetKey(resolved.parent, resolved.name));
+  const std::string key = kEntries.GetKey(resolved.parent, resolved.name);
+  operation.Delete(key);
+  hints_.Record(key, {});
   TouchDirectory(operation, resolved.parent);
 }
 

@@ -10,8 +10,8 @@ namespace stripeflow::meta {
 // The calls that give files their names and take them away.
 class DirectoryTree {
  public:
-  DirectoryTree(OperationRunner& runner, ViewCache& views, EventLog& events)
-      : clock_(runner.loop()), views_(views), events_(events), file_ids_(runner) {}
+  DirectoryTree(OperationRunner& runner, ViewCache& views, EventLog& events, PathHints& hints)
+      : clock_(runner.loop()), views_(views), events_(events), hints_(hints), file_ids_(runner) {}
 
   Task<Result<CreateReply>> Create(Operation& operation, const CreateRequest& request);
   Task<Result<RemoveReply>> Remove(Operation& operation, const RemoveRequest& request);
@@ -35,6 +35,7 @@ class DirectoryTree {
   const Clock& clock_;
   ViewCache& views_;
   EventLog& events_;
+  PathHints& hints_;
   FileIdAllocator file_ids_;
 };
 

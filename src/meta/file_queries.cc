@@ -53,20 +53,24 @@ Task<Status> AddDirectoryTimes(Operation& operation, FileInfo& file) {
   co_return Status();
 }
 
-Task<Result<FileInfo>> LookUpFile(Operation& operation, const LookupRequest& request) {
+Task<Result<FileInfo>> LookUpFile(PathHints& hints, Operation& operation,
+                                  const LookupRequest& request) {
   const bool follows_symlink = request.follows_symlink || request.path.path.ends_with('/');
+  SF_CO_RETURN_IF_ERROR(co_await PrefetchPath(operation, hints, request.path));
   SF_CO_ASSIGN_OR_RETURN(const ResolvedPath resolved,
-                         co_await ResolvePath(operation, request.path, follows_symlink));
+                         co_await ResolvePath(operation, hints, request.path, follows_symlink));
   SF_CO_ASSIGN_OR_RETURN(FileInfo file, co_await ReadFile(operation, request.path, resolved));
   SF_CO_RETURN_IF_ERROR(co_await AddDirectoryTimes(operation, file));
   co_return file;
 }
 
-Task<Result<DirectoryPage>> ReadDirectory(Operation& operation,
+Task<Result<DirectoryPage>> ReadDirectory(PathHints& hints, Operation& operation,
                                           const ReadDirectoryRequest& request) {
   if (request.after_name.size() > kMaxNameSize) co_return MakePathError(ENAMETOOLONG, request.path);
-  SF_CO_ASSIGN_OR_RETURN(const ResolvedPath resolved,
-                         co_await ResolvePath(operation, request.path, /*follows_symlink=*/true));
+  SF_CO_RETURN_IF_ERROR(co_await PrefetchPath(operation, hints, request.path));
+  SF_CO_ASSIGN_OR_RETURN(
+      const ResolvedPath resolved,
+      co_await ResolvePath(operation, hints, request.path, /*follows_symlink=*/true));
   SF_CO_ASSIGN_OR_RETURN(const FileInfo file, co_await ReadFile(operation, request.path, resolved));
   if (file.type != FileType::kDirectory) co_return MakePathError(ENOTDIR, request.path);
   KeyRange range = kEntries.GetChildRange(file.id, kPageEntryCount);
@@ -75,6 +79,7 @@ Task<Result<DirectoryPage>> ReadDirectory(Operation& operation,
   DirectoryPage page{.directory = file.id, .parent = file.parent, .has_more = result.has_more};
   for (const KeyValue& entry : result.entries) {
     SF_CO_ASSIGN_OR_RETURN(const EntryRecord record, DecodeValue<EntryRecord>(entry));
+    hints.Record(entry.key, record);
     page.entries.push_back({std::string(kEntries.ParseName(entry.key)), record.id, record.type});
   }
   co_return page;

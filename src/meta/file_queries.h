@@ -1,12 +1,14 @@
 #pragma once
 
 #include "meta/operation.h"
+#include "meta/path_hints.h"
 
 // The calls that only read the namespace.
 namespace stripeflow::meta {
 
-Task<Result<FileInfo>> LookUpFile(Operation& operation, const LookupRequest& request);
-Task<Result<DirectoryPage>> ReadDirectory(Operation& operation,
+Task<Result<FileInfo>> LookUpFile(PathHints& hints, Operation& operation,
+                                  const LookupRequest& request);
+Task<Result<DirectoryPage>> ReadDirectory(PathHints& hints, Operation& operation,
                                           const ReadDirectoryRequest& request);
 Task<Result<FilePage>> ListFiles(Operation& operation, const ListFilesRequest& request);
 Task<Result<FilePage>> GetLayouts(Operation& operation, const GetLayoutsRequest& request);

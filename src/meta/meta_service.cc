@@ -32,7 +32,7 @@ class RunningService final : public MetaService {
         runner_(loop, store_),
         views_(loop, store_, settings),
         events_(runner_, measured_store_),
-        tree_(runner_, views_, events_),
+        tree_(runner_, views_, events_, hints_),
         attributes_(loop, events_),
         membership_(runner_, views_, events_),
         locks_(runner_),
@@ -61,8 +61,9 @@ class RunningService final : public MetaService {
 
  private:
   void RouteNamespaceCalls() {
-    RouteOperation<LookupRequest>("lookup", LookUpFile);
-    RouteOperation<ReadDirectoryRequest>("read_directory", ReadDirectory);
+    RouteOperation<LookupRequest>("lookup", std::bind_front(LookUpFile, std::ref(hints_)));
+    RouteOperation<ReadDirectoryRequest>("read_directory",
+                                         std::bind_front(ReadDirectory, std::ref(hints_)));
     RouteOperation<ListFilesRequest>("list_files", ListFiles);
     RouteOperation<GetLayoutsRequest>("get_layouts", GetLayouts);
     RouteOperation<CreateRequest>("create", std::bind_front(&DirectoryTree::Create, &tree_));
@@ -186,6 +187,7 @@ class RunningService final : public MetaService {
   OperationRunner runner_;
   ViewCache views_;
   EventLog events_;
+  PathHints hints_;
   DirectoryTree tree_;
   FileAttributes attributes_;
   Membership membership_;

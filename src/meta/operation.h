@@ -5,6 +5,7 @@
 #include "base/async.h"
 #include "etcd/key_value_store.h"
 #include "meta/schema.h"
+#include "meta/snapshot_store.h"
 
 namespace stripeflow::meta {
 
@@ -42,7 +43,7 @@ class Operation {
  public:
   Operation(KeyValueStore& store, bool is_retry) : store_(store), is_retry_(is_retry) {}
 
-  KeyValueStore& store() const { return store_; }
+  SnapshotStore& store() { return store_; }
   bool is_retry() const { return is_retry_; }
   Transaction& transaction() { return transaction_; }
 
@@ -73,7 +74,7 @@ class Operation {
   Task<Result<Revision>> Commit();
 
  private:
-  KeyValueStore& store_;
+  SnapshotStore store_;
   bool is_retry_;
   Transaction transaction_;
 };

@@ -10,8 +10,9 @@ constexpr std::size_t kMaxSymlinkCount = 40;
 
 class PathWalk {
  public:
-  PathWalk(Operation& operation, const PathReference& path, bool follows_symlink)
+  PathWalk(Operation& operation, PathHints& hints, const PathReference& path, bool follows_symlink)
       : operation_(operation),
+        hints_(hints),
         path_(path),
         follows_symlink_(follows_symlink),
         current_(path.base) {}
@@ -30,6 +31,7 @@ class PathWalk {
       const std::string key = kEntries.GetKey(current_, name);
       SF_CO_ASSIGN_OR_RETURN(const auto entry,
                              co_await ReadValue<EntryRecord>(operation_.store(), key));
+      hints_.Record(key, entry.value);
       const bool is_last = components_.empty();
       if (entry.value.type == FileType::kSymlink && (!is_last || follows_symlink_)) {
         SF_CO_RETURN_IF_ERROR(co_await FollowSymlink(entry.value.id));
@@ -86,6 +88,7 @@ class PathWalk {
   }
 
   Operation& operation_;
+  PathHints& hints_;
   const PathReference& path_;
   bool follows_symlink_;
   FileId current_;
@@ -101,9 +104,15 @@ Status MakePathError(int code, const PathReference& path) {
   return MakeSystemError(path.path, code);
 }
 
-Task<Result<ResolvedPath>> ResolvePath(Operation& operation, const PathReference& path,
-                                       bool follows_symlink) {
-  PathWalk walk(operation, path, follows_symlink);
+Task<Status> PrefetchPath(Operation& operation, const PathHints& hints, const PathReference& path) {
+  std::vector<KeyRange> keys;
+  hints.PredictKeys(path, /*is_linked=*/false, keys);
+  return operation.store().Prefetch(std::move(keys));
+}
+
+Task<Result<ResolvedPath>> ResolvePath(Operation& operation, PathHints& hints,
+                                       const PathReference& path, bool follows_symlink) {
+  PathWalk walk(operation, hints, path, follows_symlink);
   co_return co_await walk.Run();
 }
 

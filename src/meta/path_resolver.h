@@ -3,6 +3,7 @@
 #include <string>
 
 #include "meta/operation.h"
+#include "meta/path_hints.h"
 
 namespace stripeflow::meta {
 
@@ -18,10 +19,13 @@ struct ResolvedPath {
 // Returns "<path>: <strerror(code)>".
 Status MakePathError(int code, const PathReference& path);
 
+// Reads in one round trip what ResolvePath and ReadFile are likely to need.
+Task<Status> PrefetchPath(Operation& operation, const PathHints& hints, const PathReference& path);
+
 // Resolves `path` as path_resolution(7) describes. Only the last entry is watched, and only it may
-// be missing.
-Task<Result<ResolvedPath>> ResolvePath(Operation& operation, const PathReference& path,
-                                       bool follows_symlink);
+// be missing. The entries that it reads are recorded in `hints`.
+Task<Result<ResolvedPath>> ResolvePath(Operation& operation, PathHints& hints,
+                                       const PathReference& path, bool follows_symlink);
 
 // Reads and watches a file's record. ESTALE if it does not exist.
 Task<Result<FileInfo>> ReadFile(Operation& operation, FileId id);

@@ -12,8 +12,8 @@ ViewCache::ViewCache(EventLoop& loop, KeyValueStore& store, const ClusterSetting
       view_(std::make_shared<const ClusterView>(ClusterView{.settings = settings})),
       reload_mutex_(loop, 1) {}
 
-Task<Result<std::shared_ptr<const ClusterView>>> ViewCache::GetCurrentView() {
-  SF_CO_ASSIGN_OR_RETURN(const auto marker, co_await ReadValue<Marker>(store_, kMembershipKey));
+Task<Result<std::shared_ptr<const ClusterView>>> ViewCache::GetCurrentView(KeyValueStore& store) {
+  SF_CO_ASSIGN_OR_RETURN(const auto marker, co_await ReadValue<Marker>(store, kMembershipKey));
   if (view_->revision >= marker.revision) co_return view_;
   const Semaphore::Permit permit = co_await reload_mutex_.Acquire();
   if (view_->revision < marker.revision) SF_CO_RETURN_IF_ERROR(co_await Reload());

@@ -18,7 +18,11 @@ class ViewCache {
   // The view of the last GetCurrentView.
   const ClusterView& cached_view() const { return *view_; }
   // Returns a view with every change that was committed before the call.
-  Task<Result<std::shared_ptr<const ClusterView>>> GetCurrentView();
+  Task<Result<std::shared_ptr<const ClusterView>>> GetCurrentView() {
+    return GetCurrentView(store_);
+  }
+  // The same, as of a read from `store`, which may be an operation's snapshot.
+  Task<Result<std::shared_ptr<const ClusterView>>> GetCurrentView(KeyValueStore& store);
 
  private:
   Task<Status> Reload();

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "etcd/key_value_store.h"
+
+namespace stripeflow::meta {
+
+// Saves the round trips of one operation, by reading the keys that it is likely to need at once.
+// Reads of single keys are answered from that snapshot until a transaction needs anything else, so
+// no read sees an earlier state than the read before it.
+class SnapshotStore final : public KeyValueStore {
+ public:
+  explicit SnapshotStore(KeyValueStore& store) : store_(store) {}
+
+  Task<Status> Prefetch(std::vector<KeyRange> keys);
+  Task<Result<TransactionResult>> Execute(Transaction transaction) override;
+
+ private:
+  KeyValueStore& store_;
+  Revision revision_ = 0;
+  std::map<std::string, RangeResult> snapshot_;
+};
+
+}  // namespace stripeflow::meta
