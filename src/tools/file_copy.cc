@@ -16,7 +16,9 @@ namespace {
 
 // A block covers a full stripe of 64 servers, so that its parity costs little.
 constexpr std::size_t kCopyBlockSize = 4 * kMiB;
-constexpr std::size_t kCopyConcurrency = 32;
+constexpr std::size_t kBlockConcurrency = 32;
+// The time of a smaller file goes into its metadata calls, so more of them are copied at once.
+constexpr std::size_t kSmallFileSize = kCopyBlockSize * kBlockConcurrency / kMetadataConcurrency;
 // Shorter runs of zeros are written, because each hole splits a call.
 constexpr std::size_t kMinHoleSize = 1 * kMiB;
 
@@ -123,11 +125,12 @@ class BlockCopier {
     const std::uint64_t offset = block_index * kCopyBlockSize;
     const std::size_t size = std::min<std::uint64_t>(kCopyBlockSize, copy.attributes.size - offset);
     if (size > 0 && source_->MayHaveData(offset, size)) {
-      thread_local const auto buffer = std::make_unique_for_overwrite<std::byte[]>(kCopyBlockSize);
+      thread_local ByteVector buffer;
+      if (buffer.size() < size) buffer.resize(size);
       SF_ASSIGN_OR_RETURN(const std::uint64_t read_size,
-                          source_->Read(offset, {buffer.get(), size}));
+                          source_->Read(offset, {buffer.data(), size}));
       if (read_size != size) return MakeSizeChangeError(copy);
-      SF_RETURN_IF_ERROR(target_->WriteSparsely(offset, {buffer.get(), size}));
+      SF_RETURN_IF_ERROR(target_->WriteSparsely(offset, {buffer.data(), size}));
     }
     if (++copied_block_count_ == GetBlockCount(copy)) SF_RETURN_IF_ERROR(Commit(copy));
     return size;
@@ -181,25 +184,41 @@ Result<std::uint64_t> TransferBlocks(FileAccess& source, const CopyOptions& opti
   }
 }
 
-}  // namespace
-
-Status CopyFiles(const std::vector<FileCopy>& files, const CopyOptions& options) {
+// `add_progress` gets the size of each block that was copied.
+Status CopyBlocks(const std::vector<const FileCopy*>& files, std::size_t concurrency,
+                  const CopyOptions& options,
+                  const std::function<Status(std::uint64_t)>& add_progress) {
   std::vector<std::uint64_t> first_block_indexes = {0};
-  std::uint64_t total_size = 0;
-  for (const FileCopy& file : files) {
-    first_block_indexes.push_back(first_block_indexes.back() + BlockCopier::GetBlockCount(file));
-    total_size += file.attributes.size;
+  for (const FileCopy* file : files) {
+    first_block_indexes.push_back(first_block_indexes.back() + BlockCopier::GetBlockCount(*file));
   }
   std::vector<BlockCopier> copiers(files.size());
-  std::atomic<std::uint64_t> copied_size = 0;
-  return RunInParallel(first_block_indexes.back(), kCopyConcurrency, [&](std::size_t block_index) {
+  return RunInParallel(first_block_indexes.back(), concurrency, [&](std::size_t block_index) {
     const std::size_t index = std::ranges::upper_bound(first_block_indexes, block_index) -
                               first_block_indexes.begin() - 1;
     SF_ASSIGN_OR_RETURN(
         const std::uint64_t size,
-        copiers[index].CopyBlock(files[index], block_index - first_block_indexes[index], options));
-    return options.on_progress(copied_size += size, total_size);
+        copiers[index].CopyBlock(*files[index], block_index - first_block_indexes[index], options));
+    return add_progress(size);
   });
+}
+
+}  // namespace
+
+Status CopyFiles(const std::vector<FileCopy>& files, const CopyOptions& options) {
+  std::vector<const FileCopy*> small_files;
+  std::vector<const FileCopy*> large_files;
+  std::uint64_t total_size = 0;
+  for (const FileCopy& file : files) {
+    (file.attributes.size <= kSmallFileSize ? small_files : large_files).push_back(&file);
+    total_size += file.attributes.size;
+  }
+  std::atomic<std::uint64_t> copied_size = 0;
+  const auto add_progress = [&](std::uint64_t size) {
+    return options.on_progress(copied_size += size, total_size);
+  };
+  SF_RETURN_IF_ERROR(CopyBlocks(small_files, kMetadataConcurrency, options, add_progress));
+  return CopyBlocks(large_files, kBlockConcurrency, options, add_progress);
 }
 
 Result<std::uint64_t> CopyStream(const FileCopy& copy, bool is_target_regular,

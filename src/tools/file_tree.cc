@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <random>
 
 #include "tools/parallel.h"
@@ -17,7 +18,7 @@ Result<std::vector<TreeEntry>> ListTree(FileSystem& file_system, const std::stri
                                         bool is_recursive) {
   std::vector<TreeEntry> tree;
   std::vector<std::string> level = {""};
-  while (!level.empty()) {
+  for (std::size_t depth = 1; !level.empty(); ++depth) {
     std::vector<std::vector<DirectoryEntryInfo>> listings(level.size());
     SF_RETURN_IF_ERROR(RunInParallel(level.size(), kMetadataConcurrency, [&](std::size_t index) {
       SF_ASSIGN_OR_RETURN(listings[index], file_system.ListDirectory(JoinPath(path, level[index])));
@@ -26,7 +27,7 @@ Result<std::vector<TreeEntry>> ListTree(FileSystem& file_system, const std::stri
     std::vector<std::string> next_level;
     for (std::size_t index = 0; index < level.size(); ++index) {
       for (const DirectoryEntryInfo& entry : listings[index]) {
-        tree.push_back({JoinPath(level[index], entry.name), entry.type});
+        tree.push_back({JoinPath(level[index], entry.name), entry.type, depth});
         if (is_recursive && S_ISDIR(entry.type)) next_level.push_back(tree.back().relative_path);
       }
     }
@@ -38,15 +39,17 @@ Result<std::vector<TreeEntry>> ListTree(FileSystem& file_system, const std::stri
 Status RemoveTree(FileSystem& file_system, const std::string& path) {
   Status status = file_system.Unlink(path);
   if (status.code() != EISDIR) return status;
-  SF_ASSIGN_OR_RETURN(const std::vector<TreeEntry> tree, ListTree(file_system, path));
-  SF_RETURN_IF_ERROR(RunInParallel(tree.size(), kMetadataConcurrency, [&](std::size_t index) {
-    if (S_ISDIR(tree[index].type)) return Status();
-    return IgnoreError(file_system.Unlink(JoinPath(path, tree[index].relative_path)), ENOENT);
-  }));
-  for (auto entry = tree.rbegin(); entry != tree.rend(); ++entry) {
-    if (!S_ISDIR(entry->type)) continue;
-    SF_RETURN_IF_ERROR(file_system.RemoveDirectory(JoinPath(path, entry->relative_path)));
-  }
+  SF_ASSIGN_OR_RETURN(std::vector<TreeEntry> tree, ListTree(file_system, path));
+  std::ranges::reverse(tree);
+  const auto remove_entry = [&](std::size_t index) {
+    const std::string child = JoinPath(path, tree[index].relative_path);
+    const bool is_directory = S_ISDIR(tree[index].type);
+    return IgnoreError(
+        is_directory ? file_system.RemoveDirectory(child) : file_system.Unlink(child), ENOENT);
+  };
+  SF_RETURN_IF_ERROR(RunInStages(
+      tree.size(), kMetadataConcurrency, [&](std::size_t index) { return tree[index].depth; },
+      remove_entry));
   return file_system.RemoveDirectory(path);
 }
 

@@ -7,16 +7,18 @@
 
 namespace stripeflow {
 
-// The number of concurrent metadata calls in operations on many files.
-inline constexpr std::size_t kMetadataConcurrency = 32;
+// The number of concurrent metadata calls in operations on many files. The metadata service merges
+// them into few transactions.
+inline constexpr std::size_t kMetadataConcurrency = 256;
 
 struct TreeEntry {
   std::string relative_path;
   std::uint32_t type = 0;  // As in st_mode & S_IFMT.
+  std::size_t depth = 0;   // 1 for the entries of the listed directory.
 };
 
-// Lists the directory `path` and, if `is_recursive`, everything below it, each directory before its
-// contents. Symbolic links are not followed.
+// Lists the directory `path` and, if `is_recursive`, everything below it, ordered by depth.
+// Symbolic links are not followed.
 Result<std::vector<TreeEntry>> ListTree(FileSystem& file_system, const std::string& path,
                                         bool is_recursive = true);
 

@@ -26,4 +26,15 @@ Status RunInParallel(std::size_t count, std::size_t thread_count,
   return first_error;
 }
 
+Status RunInStages(std::size_t count, std::size_t thread_count,
+                   const std::function<std::size_t(std::size_t index)>& get_stage,
+                   const std::function<Status(std::size_t index)>& run) {
+  for (std::size_t begin = 0, end = 0; begin < count; begin = end) {
+    while (end < count && get_stage(end) == get_stage(begin)) ++end;
+    SF_RETURN_IF_ERROR(RunInParallel(end - begin, thread_count,
+                                     [&](std::size_t index) { return run(begin + index); }));
+  }
+  return {};
+}
+
 }  // namespace stripeflow

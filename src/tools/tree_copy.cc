@@ -55,11 +55,7 @@ class CopyPlan {
   }
 
   Result<CopySummary> Execute() {
-    std::vector<const FileCopy*> created_directories;
-    for (const FileCopy& directory : directories_) {
-      SF_ASSIGN_OR_RETURN(const bool is_created, CreateDirectory(directory));
-      if (is_created || options_.preserves_attributes) created_directories.push_back(&directory);
-    }
+    SF_RETURN_IF_ERROR(ForEachDirectory(&CopyPlan::CreateDirectory));
     SF_RETURN_IF_ERROR(CopyFiles(files_, options_));
     SF_RETURN_IF_ERROR(
         RunInParallel(symlinks_.size(), kMetadataConcurrency,
@@ -71,15 +67,18 @@ class CopyPlan {
       summary.byte_count += size;
     }
     // Children come first, because a directory's final mode may deny access to them.
-    std::ranges::reverse(created_directories);
-    for (const FileCopy* directory : created_directories) {
-      SF_RETURN_IF_ERROR(directory->target.file_system->SetAttributes(
-          directory->target.path, GetCopyAttributes(directory->attributes, options_)));
-    }
+    std::ranges::reverse(directories_);
+    SF_RETURN_IF_ERROR(ForEachDirectory(&CopyPlan::SetDirectoryAttributes));
     return summary;
   }
 
  private:
+  struct Directory {
+    FileCopy copy;
+    std::size_t depth = 0;
+    bool is_created = false;
+  };
+
   // The tree is listed completely first, so a target inside it does not make the copy endless.
   Status AddTree(const FileCopy& root) {
     if (!is_recursive_) {
@@ -95,31 +94,46 @@ class CopyPlan {
       SF_ASSIGN_OR_RETURN(copy.attributes, file_system.Stat(copy.source.path));
       return options_.on_progress(0, 0);
     }));
-    directories_.push_back(root);
-    for (FileCopy& copy : copies) {
+    directories_.push_back({root});
+    for (std::size_t index = 0; index < tree.size(); ++index) {
+      FileCopy& copy = copies[index];
       const std::uint32_t mode = copy.attributes.mode;
-      if (!S_ISDIR(mode) && !S_ISREG(mode) && !S_ISLNK(mode)) {
+      if (S_ISDIR(mode)) {
+        directories_.push_back({std::move(copy), tree[index].depth});
+      } else if (S_ISREG(mode) || S_ISLNK(mode)) {
+        (S_ISREG(mode) ? files_ : symlinks_).push_back(std::move(copy));
+      } else {
         return MakeError(ENOTSUP, "{} is not a regular file, directory or symbolic link",
                          copy.source.ToString());
       }
-      (S_ISREG(mode)   ? files_
-       : S_ISDIR(mode) ? directories_
-                       : symlinks_)
-          .push_back(std::move(copy));
     }
     return {};
   }
 
-  // Returns false if the directory already exists.
-  Result<bool> CreateDirectory(const FileCopy& directory) const {
-    FileSystem& file_system = *directory.target.file_system;
-    const Status status = file_system.MakeDirectory(directory.target.path, S_IRWXU);
-    if (status.ok()) return true;
+  // In the order of `directories_`, but those of one depth concurrently.
+  Status ForEachDirectory(Status (CopyPlan::*step)(Directory&) const) {
+    return RunInStages(
+        directories_.size(), kMetadataConcurrency,
+        [&](std::size_t index) { return directories_[index].depth; },
+        [&](std::size_t index) { return (this->*step)(directories_[index]); });
+  }
+
+  Status CreateDirectory(Directory& directory) const {
+    const Location& target = directory.copy.target;
+    Status status = target.file_system->MakeDirectory(target.path, S_IRWXU);
+    directory.is_created = status.ok();
     if (status.code() != EEXIST) return status;
-    SF_ASSIGN_OR_RETURN(const bool is_directory, IsDirectory(file_system, directory.target.path));
-    if (is_directory) return false;
-    return MakeError(ENOTDIR, "cannot replace the file {} with the directory {}",
-                     directory.target.ToString(), directory.source.ToString());
+    SF_ASSIGN_OR_RETURN(const bool is_directory, IsDirectory(*target.file_system, target.path));
+    if (is_directory) return {};
+    return MakeError(ENOTDIR, "cannot replace the file {} with the directory {}", target.ToString(),
+                     directory.copy.source.ToString());
+  }
+
+  Status SetDirectoryAttributes(Directory& directory) const {
+    if (!directory.is_created && !options_.preserves_attributes) return {};
+    const FileCopy& copy = directory.copy;
+    return copy.target.file_system->SetAttributes(copy.target.path,
+                                                  GetCopyAttributes(copy.attributes, options_));
   }
 
   static Status CopySymlink(const FileCopy& link) {
@@ -136,7 +150,7 @@ class CopyPlan {
   const bool is_recursive_;
   const CopyOptions& options_;
   std::set<std::string> target_paths_;
-  std::vector<FileCopy> directories_;  // Each before its children.
+  std::vector<Directory> directories_;  // Each before its children.
   std::vector<FileCopy> files_;
   std::vector<FileCopy> symlinks_;
   std::vector<std::pair<FileCopy, bool>> streams_;  // With whether the target is a regular file.
