@@ -94,6 +94,12 @@ Result<Duration> MeasureFlushLatency(const FileDescriptor& file) {
   return latencies[latencies.size() / 2];
 }
 
+const char* GetMetaAdvice(const Status& error) {
+  if (error.code() == EACCES) return "copy the cluster's key file to this host";
+  if (error.code() == EPROTONOSUPPORT) return "install the same release on every host, and restart";
+  return "start the metadata service and a majority of the etcd members, or check the firewall";
+}
+
 void CheckServer(const ServerSnapshot& server, std::vector<Finding>& findings) {
   const std::string check = fmt::format("server-{}", server.info.id);
   if (!server.status.ok()) {
@@ -167,12 +173,9 @@ std::vector<Finding> DiagnoseCluster(const std::string& config_path) {
   for (const std::string& address : (*monitor)->config().meta_addresses) {
     const Status status = (*monitor)->ProbeMeta(address, kProbeTimeout);
     has_meta |= status.ok();
-    findings.push_back(MakeFinding(
-        "meta", status.ok(), Severity::kError,
-        status.ok() ? address + " answers" : status.message(),
-        status.code() == EACCES ? "copy the cluster's key file to this host"
-                                : "start the metadata service and a majority of the etcd members, "
-                                  "or check the firewall"));
+    findings.push_back(MakeFinding("meta", status.ok(), Severity::kError,
+                                   status.ok() ? address + " answers" : status.message(),
+                                   GetMetaAdvice(status)));
   }
   if (!has_meta) return findings;
   const ClusterSnapshot snapshot = (*monitor)->TakeSnapshotWithLoad(kProbeTimeout);

@@ -50,6 +50,12 @@ Task<Result<ResolvedPath>> ResolveEntry(Operation& operation, PathHints& hints,
   co_return resolved;
 }
 
+// The keys that UnlinkFile reads for `orphan_session`.
+std::vector<KeyRange> ListSessionKeys(SessionId orphan_session) {
+  if (orphan_session == 0) return {};
+  return {{kSessions.GetKey(orphan_session)}};
+}
+
 Status CheckEntryVersion(const EntryVersion& actual, const EntryVersion& expected,
                          const PathReference& path) {
   if (actual == expected) return {};
@@ -142,7 +148,9 @@ Task<Result<FileInfo>> DirectoryTree::MakeFile(Operation& operation, const Creat
 
 Task<Result<RemoveReply>> DirectoryTree::Remove(Operation& operation,
                                                 const RemoveRequest& request) {
-  SF_CO_RETURN_IF_ERROR(co_await PrefetchPath(operation, hints_, request.path));
+  std::vector<KeyRange> keys = ListSessionKeys(request.orphan_session);
+  hints_.PredictKeys(request.path, /*is_linked=*/false, keys);
+  SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::move(keys)));
   SF_CO_ASSIGN_OR_RETURN(const ResolvedPath resolved,
                          co_await ResolveEntry(operation, hints_, request.path));
   SF_CO_ASSIGN_OR_RETURN(const FileInfo file, co_await ReadFile(operation, request.path, resolved));
@@ -155,7 +163,7 @@ Task<Result<RemoveReply>> DirectoryTree::Remove(Operation& operation,
 
 Task<Result<RemoveReply>> DirectoryTree::Rename(Operation& operation,
                                                 const RenameRequest& request) {
-  std::vector<KeyRange> keys;
+  std::vector<KeyRange> keys = ListSessionKeys(request.orphan_session);
   hints_.PredictKeys(request.source, /*is_linked=*/false, keys);
   hints_.PredictKeys(request.target, /*is_linked=*/true, keys);
   SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::move(keys)));
@@ -195,6 +203,8 @@ Task<Result<RemoveReply>> DirectoryTree::Rename(Operation& operation,
 Task<Result<EmptyReply>> DirectoryTree::ReleaseOrphan(Operation& operation,
                                                       const ReleaseOrphanRequest& request) {
   const std::string key = kOrphans.GetKey(request.session, request.file);
+  std::vector<KeyRange> keys = {{key}, {kFiles.GetKey(request.file)}};
+  SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::move(keys)));
   SF_CO_ASSIGN_OR_RETURN(const auto orphan, co_await operation.Read<Marker>(key));
   if (!orphan.exists()) co_return EmptyReply();
   SF_CO_ASSIGN_OR_RETURN(const auto file,

@@ -40,6 +40,12 @@ class PathBuilder {
   std::map<FileId, FileInfo> directories_;
 };
 
+Task<Status> PrefetchPath(Operation& operation, const PathHints& hints, const PathReference& path) {
+  std::vector<KeyRange> keys;
+  hints.PredictKeys(path, /*is_linked=*/false, keys);
+  return operation.store().Prefetch(std::move(keys));
+}
+
 }  // namespace
 
 Task<Status> AddDirectoryTimes(Operation& operation, FileInfo& file) {

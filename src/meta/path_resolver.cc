@@ -104,12 +104,6 @@ Status MakePathError(int code, const PathReference& path) {
   return MakeSystemError(path.path, code);
 }
 
-Task<Status> PrefetchPath(Operation& operation, const PathHints& hints, const PathReference& path) {
-  std::vector<KeyRange> keys;
-  hints.PredictKeys(path, /*is_linked=*/false, keys);
-  return operation.store().Prefetch(std::move(keys));
-}
-
 Task<Result<ResolvedPath>> ResolvePath(Operation& operation, PathHints& hints,
                                        const PathReference& path, bool follows_symlink) {
   PathWalk walk(operation, hints, path, follows_symlink);

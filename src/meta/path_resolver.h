@@ -19,9 +19,6 @@ struct ResolvedPath {
 // Returns "<path>: <strerror(code)>".
 Status MakePathError(int code, const PathReference& path);
 
-// Reads in one round trip what ResolvePath and ReadFile are likely to need.
-Task<Status> PrefetchPath(Operation& operation, const PathHints& hints, const PathReference& path);
-
 // Resolves `path` as path_resolution(7) describes. Only the last entry is watched, and only it may
 // be missing. The entries that it reads are recorded in `hints`.
 Task<Result<ResolvedPath>> ResolvePath(Operation& operation, PathHints& hints,
