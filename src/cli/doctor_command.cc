@@ -26,10 +26,15 @@ class DoctorCommand final : public Command {
 
   Status Run(const OptionSet& /*options*/) override {
     std::vector<Finding> findings = DiagnoseHost();
-    for (const std::string& disk : disks_.empty() ? FindLocalDisks() : disks_) {
-      std::ranges::move(DiagnoseDisk(disk), std::back_inserter(findings));
+    const auto add_findings = [&](const std::vector<Finding>& more) {
+      findings.insert(findings.end(), more.begin(), more.end());
+    };
+    for (const std::string& disk : disks_) add_findings(DiagnoseDisk(disk));
+    if (const Result<std::string> path = FindClientConfig(config_path_);
+        path.ok() && disks_.empty()) {
+      add_findings(DiagnoseServerDisks(ClusterDirectory::FromClientConfig(*path)));
     }
-    std::ranges::move(DiagnoseCluster(config_path_), std::back_inserter(findings));
+    add_findings(DiagnoseCluster(config_path_));
     PrintFindings(findings);
     const auto error_count = std::ranges::count(findings, Severity::kError, &Finding::severity);
     if (error_count == 0) return {};
@@ -37,12 +42,6 @@ class DoctorCommand final : public Command {
   }
 
  private:
-  std::vector<std::string> FindLocalDisks() const {
-    const Result<std::string> config_path = FindClientConfig(config_path_);
-    if (!config_path.ok()) return {};
-    return ClusterDirectory::FromClientConfig(*config_path).ListDisks();
-  }
-
   void PrintFindings(const std::vector<Finding>& findings) const {
     Json checks = Json::array();
     std::vector<std::vector<std::string>> rows;
@@ -67,6 +66,7 @@ const CommandRegistration<DoctorCommand> kRegistration({
     .summary = "Check this host and the cluster, and say what to change",
     .details =
         "Checks the descriptor limit, the listen backlog, FUSE, direct I/O, flush latency, "
+        "capacity, "
         "the key, and whether every process is reachable and healthy. Warnings do not change "
         "the exit status.",
     .examples = {"stripeflow doctor", "stripeflow doctor --disks /var/lib/stripeflow/server-0"},

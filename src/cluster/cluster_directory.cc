@@ -1,11 +1,9 @@
 #include "cluster/cluster_directory.h"
 
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
-#include <set>
 
 #include "config/toml_file.h"
 #include "config/units.h"
@@ -59,19 +57,6 @@ Status ClusterDirectory::CheckLocalCluster() const {
 
 std::vector<ProcessName> ClusterDirectory::ListProcesses(Role role) const {
   return ListFiles(role, ".toml");
-}
-
-std::vector<std::string> ClusterDirectory::ListDisks() const {
-  std::vector<std::string> paths;
-  std::set<dev_t> devices;
-  for (const ProcessName name : ListProcesses(Role::kServer)) {
-    const Result<std::string> path = GetDataDirectory(name);
-    struct stat status {};
-    if (path.ok() && ::stat(path->c_str(), &status) == 0 && devices.insert(status.st_dev).second) {
-      paths.push_back(*path);
-    }
-  }
-  return paths;
 }
 
 std::uint32_t ClusterDirectory::GetNextServerId() const {

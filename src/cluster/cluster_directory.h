@@ -47,8 +47,6 @@ class ClusterDirectory {
   Status CheckLocalCluster() const;
   // Ordered by index.
   std::vector<ProcessName> ListProcesses(Role role) const;
-  // Returns one existing data directory of a storage server for each file system.
-  std::vector<std::string> ListDisks() const;
   // One more than the highest id, including those of removed servers.
   std::uint32_t GetNextServerId() const;
   // Makes ListProcesses leave the server out. Its id is not reused.

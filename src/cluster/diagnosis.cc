@@ -3,14 +3,17 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
+#include <map>
 #include <sstream>
 
 #include "base/file_descriptor.h"
 #include "base/text_file.h"
 #include "cluster/cluster_monitor.h"
+#include "config/toml_file.h"
 #include "config/units.h"
 
 namespace stripeflow {
@@ -158,6 +161,40 @@ std::vector<Finding> DiagnoseDisk(const std::string& directory) {
                               directory),
                   "every write waits for a flush: check the disk's health and load, or use one "
                   "with a protected write cache")};
+}
+
+std::vector<Finding> DiagnoseServerDisks(const ClusterDirectory& directory) {
+  struct FileSystemUse {
+    std::string path;
+    std::uint64_t size = 0;
+    std::uint64_t capacity = 0;
+  };
+  std::map<dev_t, FileSystemUse> uses;
+  for (const ProcessName server : directory.ListProcesses(Role::kServer)) {
+    const Result<ConfigFile> config = ConfigFile::Load(directory.GetConfigPath(server));
+    const Result<std::string> path = directory.GetDataDirectory(server);
+    struct stat status {};
+    struct statfs space {};
+    if (!config.ok() || !path.ok() || ::stat(path->c_str(), &status) != 0 ||
+        ::statfs(path->c_str(), &space) != 0) {
+      continue;
+    }
+    const Result<std::uint64_t> capacity = ParseSize(config->Get("capacity"));
+    FileSystemUse& use =
+        uses.try_emplace(status.st_dev, FileSystemUse{*path, space.f_blocks * space.f_frsize})
+            .first->second;
+    if (capacity.ok()) use.capacity += *capacity;
+  }
+  std::vector<Finding> findings;
+  for (const auto& [device, use] : uses) {
+    std::ranges::move(DiagnoseDisk(use.path), std::back_inserter(findings));
+    findings.push_back(MakeFinding(
+        "capacity", use.capacity < use.size, Severity::kWarning,
+        fmt::format("{} on the file system of {}, which has {}", FormatSize(use.capacity), use.path,
+                    FormatSize(use.size)),
+        "mount the right disk, or lower the capacity to 95% of the file system's size"));
+  }
+  return findings;
 }
 
 std::vector<Finding> DiagnoseCluster(const std::string& config_path) {

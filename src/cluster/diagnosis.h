@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "cluster/cluster_directory.h"
+
 // Checks of a host and a cluster, each with advice on what to change.
 namespace stripeflow {
 
@@ -20,6 +22,9 @@ struct Finding {
 std::vector<Finding> DiagnoseHost();
 // Direct I/O and flush latency, measured with a temporary file in `directory`.
 std::vector<Finding> DiagnoseDisk(const std::string& directory);
+// The same for each file system of this host that has data of a server of `directory`, and whether
+// the capacities of those servers fit into it.
+std::vector<Finding> DiagnoseServerDisks(const ClusterDirectory& directory);
 // The configuration, the key, and the reachability and health of every process. `config_path` is as
 // for LoadClientConfig.
 std::vector<Finding> DiagnoseCluster(const std::string& config_path);

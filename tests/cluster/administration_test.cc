@@ -91,6 +91,13 @@ TEST(MonitoringTest, TopAndDoctorNameAStoppedServer) {
   EXPECT_THAT(cluster.Run({"cluster", "status"}).output, HasSubstr("2 of 3 servers are healthy"));
 }
 
+TEST(MonitoringTest, DoctorWarnsOfACapacityAboveTheFileSystemsSize) {
+  const TestCluster cluster({"--servers", "1"});
+  EXPECT_THAT(cluster.Run({"doctor"}).output, ::testing::ContainsRegex("ok +capacity"));
+  cluster.Up({"--capacity", "1PB"});
+  EXPECT_THAT(cluster.Run({"doctor"}).output, ::testing::ContainsRegex("warning +capacity"));
+}
+
 TEST(MonitoringTest, TopShowsTheWriteRate) {
   const TestCluster cluster({"--servers", "1"});
   const auto bench = cluster.Spawn({"bench", "--processes", "1", "--transfer-size", "100"});
