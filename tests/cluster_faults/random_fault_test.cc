@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "cluster_faults/sanitizers.h"
 #include "support/test_cluster.h"
 
 namespace stripeflow::test {
@@ -54,9 +55,7 @@ class RandomFaultMountTest : public ::testing::Test {
 TEST_F(RandomFaultMountTest, TwoMounts) { ExpectCheckPasses({}, {"--seed=5", "--mount-count=2"}); }
 
 TEST_F(RandomFaultMountTest, TwoMountsWithThePreloadLibrary) {
-#ifdef __SANITIZE_THREAD__
-  GTEST_SKIP() << "ThreadSanitizer does not support the preload library's descriptor tables";
-#endif
+  if (kIsSanitized) GTEST_SKIP() << "a sanitized library cannot be preloaded into etcd or cp";
   ExpectCheckPasses({"run", "--", STRIPEFLOW_EXECUTABLE}, {"--seed=6", "--mount-count=2"});
 }
 
