@@ -253,7 +253,9 @@ struct FetchFragmentRequest {
   // fragment is ENOENT, or EIO if it is damaged.
   bool allows_recovery = false;
   bool is_background = false;
-  SF_FIELDS(file, key, allows_recovery, is_background)
+  // Part of a rebuild, which reads the log in about its order.
+  bool is_sequential = false;
+  SF_FIELDS(file, key, allows_recovery, is_background, is_sequential)
 };
 
 // The reply is a group of this holder that has `member`, and its payload is the verified parity.

@@ -65,9 +65,12 @@ FetchService::FetchService(RedundancyContext& context, FragmentRecovery& recover
   context.HandleCalls(*this, &FetchService::HandleReconstruct, Access::kPrivileged);
 }
 
-// Only foreground reads are cached and prefetched, which a rebuild needs on a disk with few IOPS.
-IoPriority FetchService::GetDiskPriority(IoPriority priority) const {
-  return context_.throttle.IsForegroundActive() ? priority : IoPriority::kForeground;
+// Background reads are neither cached nor prefetched, which a repair needs on a disk with few IOPS.
+// The store's own policy cannot see that: a peer gains nothing from prefetching while another one
+// holds the rebuild back.
+IoPriority FetchService::GetDiskPriority(IoPriority priority, bool is_sequential) const {
+  if (context_.throttle.IsForegroundActive()) return priority;
+  return is_sequential ? IoPriority::kSequential : IoPriority::kForeground;
 }
 
 Task<Result<EmptyReply>> FetchService::HandleFetchFragment(CallContext& call,
@@ -83,7 +86,7 @@ Task<Result<EmptyReply>> FetchService::HandleFetchFragment(CallContext& call,
   Task<Result<SharedBytes>> read =
       request.allows_recovery ? recovery_.ReadOrRecover(request.file.id, request.key, priority)
                               : ReadFragmentData(context_.store, request.file.id, request.key,
-                                                 GetDiskPriority(priority));
+                                                 GetDiskPriority(priority, request.is_sequential));
   SF_CO_ASSIGN_OR_RETURN(SharedBytes data, co_await read);
   SetReplyPayload(call, std::move(data), std::move(permit));
   co_return EmptyReply{};
@@ -135,11 +138,13 @@ Task<Result<ByteVector>> FetchService::ReconstructMember(FileId file, ParityGrou
   if (target == group.members.end()) co_return MakeNoGroupError(file, key);
   const Fragment fragment = target->fragment;
   group.members.erase(target);
-  SF_CO_ASSIGN_OR_RETURN(SharedBytes parity, co_await ReadParityData(context_.store, file, group.id,
-                                                                     GetDiskPriority(priority)));
+  const FetchOptions options{.priority = priority,
+                             .is_sequential = priority == IoPriority::kBackground};
+  const IoPriority disk_priority = GetDiskPriority(priority, options.is_sequential);
+  SF_CO_ASSIGN_OR_RETURN(SharedBytes parity,
+                         co_await ReadParityData(context_.store, file, group.id, disk_priority));
   ByteVector data(parity.view.begin(), parity.view.end());
   parity = {};  // Unpins the cache before waiting for other servers.
-  const FetchOptions options{priority};
   SF_CO_RETURN_IF_ERROR(co_await FetchAndXorMembers(context_, file, group.members, options, data));
   data.resize(fragment.GetSize());
   SF_CO_RETURN_IF_ERROR(CheckFragmentData(fragment, data));

@@ -34,7 +34,7 @@ class FetchService {
   Task<Result<ByteVector>> ReconstructMember(FileId file, ParityGroup group, FragmentKey key,
                                              IoPriority priority);
 
-  IoPriority GetDiskPriority(IoPriority priority) const;
+  IoPriority GetDiskPriority(IoPriority priority, bool is_sequential) const;
 
   RedundancyContext& context_;
   FragmentRecovery& recovery_;

@@ -12,7 +12,8 @@ Task<Result<ByteVector>> FetchFragment(PeerTable& peers, ServerId server, FileId
   const FetchFragmentRequest request{{.id = file},
                                      fragment.GetKey(),
                                      options.allows_recovery,
-                                     options.priority == IoPriority::kBackground};
+                                     options.priority == IoPriority::kBackground,
+                                     options.is_sequential};
   ByteVector data;
   SF_CO_RETURN_IF_ERROR(co_await peers.Call(server, request, options.timeout, &data));
   SF_CO_RETURN_IF_ERROR(CheckFragmentData(fragment, data));

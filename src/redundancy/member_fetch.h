@@ -12,7 +12,9 @@ inline constexpr Duration kFetchTimeout = 10s;
 
 struct FetchOptions {
   IoPriority priority = IoPriority::kBackground;
-  bool allows_recovery = false;  // See FetchFragmentRequest.
+  // See FetchFragmentRequest.
+  bool allows_recovery = false;
+  bool is_sequential = false;
   Duration timeout = kFetchTimeout;
 };
 

@@ -74,6 +74,7 @@ struct LogReader::Request {
   const Promise<Result<SharedBytes>> done;
   std::list<RequestMap::iterator>::iterator arrival_position;
   std::vector<std::shared_ptr<Pin>> pins;
+  bool is_sequential = false;
   std::size_t loading_count = 0;
   Status status;
 };
@@ -90,9 +91,10 @@ LogReader::LogReader(EventLoop& loop, LogDevice& device, const LogGeometry& geom
 
 LogReader::~LogReader() { cache_->DropWaiters(); }
 
-Task<Result<SharedBytes>> LogReader::ReadThroughCache(DataAddress address) {
+Task<Result<SharedBytes>> LogReader::ReadThroughCache(DataAddress address, bool is_sequential) {
   if (!segments_.Contains(address)) co_return MakeMovedError(address);
   const auto request = std::make_shared<Request>(loop_, address);
+  request->is_sequential = is_sequential;
   if (Attach(request)) {
     ++hit_count_;
   } else {
@@ -200,7 +202,7 @@ void LogReader::StartReads() {
       request->done.Set(MakeMovedError(request->address));
     } else if (Attach(request)) {
       Dequeue(position);
-    } else if (!LoadRequest(request->address)) {
+    } else if (!LoadRequest(*request)) {
       break;
     }
   }
@@ -220,7 +222,8 @@ LogReader::RequestMap::iterator LogReader::Dequeue(RequestMap::iterator position
   return pending_.erase(position);
 }
 
-bool LogReader::LoadRequest(const DataAddress& address) {
+bool LogReader::LoadRequest(const Request& request) {
+  const DataAddress& address = request.address;
   // Finds the gaps between the cached parts, and pins those parts while the gaps get slots.
   const Range whole = {RoundDownToBlock(address.offset), GetBlockEnd(address)};
   std::vector<Range> gaps;
@@ -251,7 +254,7 @@ bool LogReader::LoadRequest(const DataAddress& address) {
   Range covered = whole;
   for (const Range& gap : gaps) {
     const Range range =
-        spare_count < 2 ? gap : ExtendRead(address, gap, (spare_count - 1) * cache_->slot_size());
+        spare_count < 2 ? gap : ExtendRead(request, gap, (spare_count - 1) * cache_->slot_size());
     StartRead(address, range, gap.begin);
     covered = {std::min(covered.begin, range.begin), std::max(covered.end, range.end)};
   }
@@ -261,8 +264,9 @@ bool LogReader::LoadRequest(const DataAddress& address) {
 
 // Adds the pending neighbours to `gap`, and then prefetches if it is still short. It stops at the
 // nearest cached slots, and the result is larger than `max_size` only if `gap` is.
-LogReader::Range LogReader::ExtendRead(const DataAddress& address, Range gap,
+LogReader::Range LogReader::ExtendRead(const Request& request, Range gap,
                                        std::size_t max_size) const {
+  const DataAddress& address = request.address;
   const std::uint64_t generation = address.generation;
   const auto size_limit = static_cast<std::uint32_t>(std::min(max_size, kMaxReadSize));
   Range limits = {cache_->FindPreviousEnd({generation, gap.begin}),
@@ -279,7 +283,7 @@ LogReader::Range LogReader::ExtendRead(const DataAddress& address, Range gap,
   }
 
   const std::uint32_t min_size =
-      std::min(policy_.GetMinReadSize(), RoundDownToBlock(size_limit / 2));
+      std::min(policy_.GetMinReadSize(request.is_sequential), RoundDownToBlock(size_limit / 2));
   // Parity is rarely read, so it is skipped unless that would leave only short reads.
   if (address.neighbours_end - address.neighbours_begin >= min_size / 2) {
     limits.begin = std::max(limits.begin, RoundDownToBlock(address.neighbours_begin));

@@ -21,7 +21,7 @@ class LogReader {
   ~LogReader();
 
   // See Store::ReadData and Store::IsCached.
-  Task<Result<SharedBytes>> ReadThroughCache(DataAddress address);
+  Task<Result<SharedBytes>> ReadThroughCache(DataAddress address, bool is_sequential);
   Task<Result<SharedBytes>> ReadInBackground(DataAddress address);
   bool IsCached(const DataAddress& address) const;
 
@@ -50,8 +50,8 @@ class LogReader {
   RequestMap::iterator ChooseRequest();
   RequestMap::iterator Dequeue(RequestMap::iterator position);
   // Returns false if the cache has no room for the request's data.
-  bool LoadRequest(const DataAddress& address);
-  Range ExtendRead(const DataAddress& address, Range gap, std::size_t max_size) const;
+  bool LoadRequest(const Request& request);
+  Range ExtendRead(const Request& request, Range gap, std::size_t max_size) const;
   static Range Widen(Range range, Range limits, std::uint32_t size);
   void StartRead(const DataAddress& address, Range range, std::uint32_t anchor);
   void AttachCovered(std::uint64_t generation, Range range);

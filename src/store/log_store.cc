@@ -169,8 +169,8 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
   }
 
   Task<Result<SharedBytes>> ReadData(DataAddress address, IoPriority priority) override {
-    return priority == IoPriority::kForeground ? reader_.ReadThroughCache(address)
-                                               : reader_.ReadInBackground(address);
+    if (priority == IoPriority::kBackground) return reader_.ReadInBackground(address);
+    return reader_.ReadThroughCache(address, /*is_sequential=*/priority == IoPriority::kSequential);
   }
   bool IsCached(const DataAddress& address) const override { return reader_.IsCached(address); }
 

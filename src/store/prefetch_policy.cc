@@ -26,7 +26,9 @@ constexpr std::uint32_t kTrialIntervalFactor = 6;
 
 PrefetchPolicy::PrefetchPolicy() : trial_interval_(kMinTrialInterval) {}
 
-std::uint32_t PrefetchPolicy::GetMinReadSize() const { return is_prefetching_ ? kPrefetchSize : 0; }
+std::uint32_t PrefetchPolicy::GetMinReadSize(bool is_sequential) const {
+  return is_prefetching_ || is_sequential ? kPrefetchSize : 0;
+}
 
 void PrefetchPolicy::RecordDiskRead(std::uint64_t size, TimePoint now) {
   if (sample_.read_count == 0) sample_ = {.start_time = now};

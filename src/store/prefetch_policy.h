@@ -13,8 +13,9 @@ class PrefetchPolicy {
  public:
   PrefetchPolicy();
 
-  // The size to which a read is extended; 0 while prefetching is off.
-  std::uint32_t GetMinReadSize() const;
+  // The size to which a read is extended; 0 while prefetching is off, unless the read is known to
+  // be sequential.
+  std::uint32_t GetMinReadSize(bool is_sequential = false) const;
 
   // Call on completion.
   void RecordDiskRead(std::uint64_t size, TimePoint now);

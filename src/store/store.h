@@ -12,7 +12,13 @@ namespace stripeflow {
 // The index is damaged, or does not match the log. OpenDataDirectory rebuilds it.
 inline constexpr int kIndexDamagedError = EUCLEAN;
 
-enum class IoPriority : std::uint8_t { kForeground, kBackground };
+enum class IoPriority : std::uint8_t {
+  kForeground,
+  kBackground,
+  // For reads only: a foreground read that always prefetches, because the caller reads much of the
+  // log in about its order.
+  kSequential,
+};
 
 // Binds a disk to one server of one cluster.
 struct StoreIdentity {
