@@ -25,10 +25,18 @@ Parity flows go first and have an eighth of the pool to themselves, because they
 ## Paused clients
 
 A paused client's queued request still gets a ring, and holds it for the 500 ms timeout. With 500
-such clients and 896 buffers that is five timeouts in a row. So for 5 s after any revocation, a new
-flow gets one credit, and the rest of its ring once its first chunk arrives. In the simulator a
-writer behind 500 paused clients then waits less than two timeouts. Doing this always would split
-each flow's first chunk from the others in the log, so it is conditional.
+such clients and 896 buffers that is five timeouts in a row.
+
+The first remedy gave a new write flow one credit, for 5 s after any revocation, and the rest of its
+ring once its first chunk arrived. It could not work for reads, whose first chunks the kernel accepts
+even from a paused reader: behind 500 readers that stopped with four flows each, another client
+waited 10.4 s, and the disk loaded a ring for each of them in vain.
+
+Now a stall makes the server probe every waiting client, and skip it until it answers. All paused
+clients together then cost one timeout and one pool of loads, in both directions
+(`OverloadTest.ManyPausedReadersCostOneTimeoutAndOnePoolOfLoads`). A probe wakes each waiting client, so
+they are sent only while idle peers hold an eighth of the pool. Answering `Busy` instead would have
+needed no new message, but would count as a refusal and add the client's backoff.
 
 A slow link looks like paused clients: credits stay unused for seconds. The timeout is therefore
 four times a moving mean of the peers' delays, from 0.5 to 10 s. We guessed that this would prevent

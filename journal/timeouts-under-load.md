@@ -40,3 +40,5 @@ simulator, a client that needs 2 s for a chunk failed 8 times and finished after
 Each peer now also has its own lower bound, which doubles with each of its stalls, up to 10 s, and decays
 with each prompt chunk. `OverloadTest.SlowClientAmongFastOnesIsNotStarved` requires success within 5
 attempts. A paused client costs no more than before, because its first stall ends all of its flows.
+A stalled reader loses its connection, and that bound with it, so a new connection starts from the age
+of its first request, which includes the earlier attempts.

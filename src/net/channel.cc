@@ -138,6 +138,10 @@ class Channel::Implementation final : public Connection::Handler {
       if (!status.ok()) OnFailure(status);
       return;
     }
+    if (frame.type == LivenessProbe::kType) {
+      connection_->send_queue().Push(LivenessProbe::kType, 0, {}, {});
+      return connection_->ScheduleFlush();
+    }
     const auto stream = streams_.find(frame.stream_id);
     if (stream == streams_.end() || !IsCurrent(frame.stream_id)) return;
     StreamHandler& handler = *stream->second;

@@ -31,6 +31,12 @@ struct ErrorMessage {
   SF_FIELDS(code, message)
 };
 
+// From the accepting side, on stream 0. A Channel sends it back, which shows that its process runs.
+struct LivenessProbe {
+  static constexpr MessageType kType = 6;
+  SF_FIELDS()
+};
+
 struct EmptyReply {
   SF_FIELDS()
 };

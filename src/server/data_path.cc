@@ -75,6 +75,11 @@ void DataPath::RegisterSharedHandlers(Service& service) {
                          writes_.CancelFlow(*session, frame.stream_id);
                          reads_.CancelFlow(*session, frame.stream_id);
                        });
+  service.HandleFrames(LivenessProbe::kType, Access::kAnyTicket,
+                       [this](const SessionPtr& session, const Frame& /*frame*/) {
+                         writes_.scheduler().RecordProbeAnswer(*session);
+                         reads_.scheduler().RecordProbeAnswer(*session);
+                       });
   service.HandleFrames(PingRequest::kType, Access::kAnyTicket,
                        [this](const SessionPtr& session, const Frame& frame) {
                          session->SendReply(frame.stream_id,

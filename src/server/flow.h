@@ -25,9 +25,11 @@ struct FlowPeer {
   // A lower bound of the stall timeout, which doubles with each stall of this peer. Otherwise a
   // peer that is slower than the others would lose its buffers on every retry.
   Duration min_stall_timeout{};
+  // Set while a LivenessProbe is unanswered. The peer's flows get no buffers meanwhile.
+  std::optional<TimePoint> probe_time;
   // Unused credits of ended flows. The peer may have sent their data before it saw the end.
   std::uint64_t late_credit_count = 0;
-  // Whether a flow left the queue because the session was at its buffer limit.
+  // Whether a flow left the queue because the session was at its buffer limit or was probed.
   bool has_deferred_flows = false;
 };
 

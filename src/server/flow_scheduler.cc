@@ -10,7 +10,8 @@ namespace {
 constexpr Duration kScanInterval = 100ms;
 constexpr Duration kMinRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 1s;
-constexpr Duration kStallSuspicionTime = 5s;
+// Waiting peers are probed after a stall if idle peers hold this fraction of the pool.
+constexpr std::uint32_t kProbeIdleDivisor = 8;
 constexpr int kMaxStallTimeoutFactor = 20;
 
 }  // namespace
@@ -52,7 +53,11 @@ FlowScheduler::~FlowScheduler() {
 
 void FlowScheduler::AdmitFlow(const SessionPtr& session, std::shared_ptr<Flow> flow) {
   std::shared_ptr<FlowPeer>& peer = peers_[session->id()];
-  if (!peer) peer = std::make_shared<FlowPeer>(FlowPeer{.session = session});
+  if (!peer) {
+    // A stalled reader loses its session, so the age of its retry stands for its earlier stalls.
+    peer = std::make_shared<FlowPeer>(
+        FlowPeer{.session = session, .min_stall_timeout = flow->parameters_.age});
+  }
   if (peer->flows.contains(flow->stream_id())) {
     return session->Close(MakeError(EPROTO, "stream_id={} is in use", flow->stream_id()));
   }
@@ -115,12 +120,19 @@ void FlowScheduler::ReleaseBuffers(Flow& flow, std::uint32_t count) {
   peer.buffer_count -= count;
   used_count_ -= count;
   if (!flow.is_active_) TrimBacklog(flow);
-  if (peer.has_deferred_flows && peer.buffer_count + ring_depth_ <= session_buffer_limit_) {
-    peer.has_deferred_flows = false;
-    for (const auto& entry : peer.flows) RequestBuffers(*entry.second);
-  }
+  if (peer.buffer_count + ring_depth_ <= session_buffer_limit_) RequeueDeferredFlows(peer);
   RequestBuffers(flow);
   ScheduleDispatch();
+}
+
+void FlowScheduler::RequeueDeferredFlows(FlowPeer& peer) {
+  if (!std::exchange(peer.has_deferred_flows, false)) return;
+  for (const auto& entry : peer.flows) RequestBuffers(*entry.second);
+}
+
+void FlowScheduler::RecordProbeAnswer(const Session& session) {
+  FlowPeer* peer = FindPeer(session);
+  if (peer != nullptr && std::exchange(peer->probe_time, std::nullopt)) RequeueDeferredFlows(*peer);
 }
 
 void FlowScheduler::StartAwaitingPeer(Flow& flow, std::uint32_t count) {
@@ -210,7 +222,7 @@ void FlowScheduler::DispatchBuffers() {
     Flow& flow = **queue_.begin();
     FlowPeer& peer = flow.peer();
     const std::uint32_t count = flow.GetDemand();
-    if (count == 0 || peer.buffer_count + count > session_buffer_limit_) {
+    if (count == 0 || peer.probe_time || peer.buffer_count + count > session_buffer_limit_) {
       peer.has_deferred_flows |= count != 0;
       Dequeue(flow);
       continue;
@@ -233,7 +245,11 @@ void FlowScheduler::DispatchBuffers() {
 
 Duration FlowScheduler::GetStallTimeout(const FlowPeer& peer) const {
   return std::clamp(std::max(4 * mean_peer_delay_, peer.min_stall_timeout), options_.credit_timeout,
-                    kMaxStallTimeoutFactor * options_.credit_timeout);
+                    GetMaxStallTimeout());
+}
+
+Duration FlowScheduler::GetMaxStallTimeout() const {
+  return kMaxStallTimeoutFactor * options_.credit_timeout;
 }
 
 void FlowScheduler::SendBypass(Session& session, Flow& flow) {
@@ -259,6 +275,26 @@ void FlowScheduler::StartScanTimer() {
   scan_timer_.StartAfter(std::min(kScanInterval, options_.credit_timeout), [this] { ScanFlows(); });
 }
 
+bool FlowScheduler::IsStalled(const FlowPeer& peer, TimePoint now, bool needs_buffers) const {
+  if (peer.probe_time && !peer.flows.empty() && now - *peer.probe_time >= GetMaxStallTimeout()) {
+    return true;
+  }
+  return needs_buffers && peer.awaited_count > 0 &&
+         now - peer.progress_time >= GetStallTimeout(peer);
+}
+
+// Clients often pause together. Each would otherwise take its turn at holding buffers for a
+// timeout, and a reader's data would be loaded in vain.
+void FlowScheduler::ProbeWaitingPeers() {
+  const TimePoint now = loop_.Now();
+  for (const auto& entry : peers_) {
+    FlowPeer& peer = *entry.second;
+    if (peer.flows.empty() || peer.buffer_count > 0 || peer.probe_time) continue;
+    peer.probe_time = now;
+    peer.session->Send(0, LivenessProbe());
+  }
+}
+
 // One periodic scan replaces several timers for each flow.
 void FlowScheduler::ScanFlows() {
   const TimePoint now = loop_.Now();
@@ -269,10 +305,7 @@ void FlowScheduler::ScanFlows() {
   for (const auto& entry : peers_) {
     FlowPeer& peer = *entry.second;
     if (now - peer.progress_time >= kScanInterval) idle_count_ += peer.awaited_count;
-    if (needs_buffers && peer.awaited_count > 0 &&
-        now - peer.progress_time >= GetStallTimeout(peer)) {
-      stalled_peers.push_back(&peer);
-    }
+    if (IsStalled(peer, now, needs_buffers)) stalled_peers.push_back(&peer);
     for (const auto& [stream_id, flow] : peer.flows) {
       if (now >= flow->deadline()) expired_flows.push_back(flow);
     }
@@ -284,7 +317,9 @@ void FlowScheduler::ScanFlows() {
   for (FlowPeer* peer : stalled_peers) {
     peer->min_stall_timeout = 2 * GetStallTimeout(*peer);
     on_stall_(*peer);
-    stall_suspicion_end_ = now + kStallSuspicionTime;
+  }
+  if (!stalled_peers.empty() && idle_count_ >= buffer_count_ / kProbeIdleDivisor) {
+    ProbeWaitingPeers();
   }
   stragglers_.Update();
   if (stragglers_.IsBacklogExcessive()) BypassAdmittedFlows();

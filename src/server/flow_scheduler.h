@@ -42,6 +42,8 @@ class FlowScheduler {
   // The peer has sent or received a chunk. The stall timeout adapts to how long that takes, so that
   // a slow link is not mistaken for paused clients.
   void RecordPeerProgress(FlowPeer& peer);
+  // The peer has sent a LivenessProbe back.
+  void RecordProbeAnswer(const Session& session);
   // `byte_count` more bytes of `flow` are durable or sent.
   void RecordTransfer(Flow& flow, std::uint64_t byte_count);
 
@@ -51,8 +53,6 @@ class FlowScheduler {
   void CancelFlow(Flow& flow);
   void RemoveSession(const Session& session);
 
-  // Whether a peer stalled in the last few seconds, so that more of them may be paused.
-  bool HasRecentStall() const { return loop_.Now() < stall_suspicion_end_; }
   std::uint32_t ring_depth() const { return ring_depth_; }
   // It sets no limit unless the flows report their disk transfers to it.
   BacklogLimiter& backlog() { return backlog_; }
@@ -70,9 +70,13 @@ class FlowScheduler {
   void EndFlow(Flow& flow);
   void TrimBacklog(Flow& flow);
   void Dequeue(Flow& flow);
+  void RequeueDeferredFlows(FlowPeer& peer);
   void ScheduleDispatch();
   void DispatchBuffers();
   Duration GetStallTimeout(const FlowPeer& peer) const;
+  Duration GetMaxStallTimeout() const;
+  bool IsStalled(const FlowPeer& peer, TimePoint now, bool needs_buffers) const;
+  void ProbeWaitingPeers();
   void SendBypass(Session& session, Flow& flow);
   void BypassAdmittedFlows();
   void StartScanTimer();
@@ -96,7 +100,6 @@ class FlowScheduler {
   bool is_dispatch_scheduled_ = false;
   bool is_pool_exhausted_ = false;
   Duration mean_peer_delay_{};
-  TimePoint stall_suspicion_end_;
 
   LoadMeter load_;
   StragglerDetector stragglers_;

@@ -57,12 +57,7 @@ WriteFlow::WriteFlow(WriteResources& resources, StreamId stream_id, const WriteR
       unreceived_count_(request.chunk_count) {}
 
 std::uint32_t WriteFlow::GetDemand() const {
-  const FlowScheduler& scheduler = resources_.scheduler;
-  // While clients are pausing, a flow gets its ring only after its first chunk has shown that this
-  // client runs. A paused one then holds one buffer instead of a ring.
-  const bool is_unconfirmed = unreceived_count_ == chunk_count_ && scheduler.HasRecentStall();
-  const std::uint32_t limit = is_unconfirmed ? 1 : scheduler.ring_depth();
-  return std::min(ungranted_count_, limit - std::min(limit, buffer_count()));
+  return std::min(ungranted_count_, resources_.scheduler.ring_depth() - buffer_count());
 }
 
 void WriteFlow::OnGrant(std::uint32_t count) {

@@ -201,13 +201,19 @@ TEST_F(OverloadTest, CreditTimeoutAdaptsToSlowLink) {
 TEST_F(OverloadTest, SlowClientAmongFastOnesIsNotStarved) {
   StartCappedCluster();
   RawClient slow_client(simulator_, "slow", credentials_);
+  ASSERT_TRUE(Run(slow_client.Call(PingRequest{})).ok());
   // One chunk takes 2 s, four times the timeout that the other clients' delays give.
   simulator_.fabric().SetBandwidth("slow", kTestChunkSize / 2);
   WriteRequest request = MakeWriteRequest(file_, kTestChunkSize);
-  request.age_us = 60'000'000;
+  const TimePoint start_time = simulator_.Now();
+  // The slow call is the oldest one, so it is at the front of the queue on every attempt.
+  request.age_us = 100'000;
   for (int index = 0; index < 1000; ++index) StartWriter();
   int attempt_count = 1;
-  while (!Run(slow_client.Write(request, 0, data_.substr(0, kTestChunkSize))).ok()) ++attempt_count;
+  while (!Run(slow_client.Write(request, 0, data_.substr(0, kTestChunkSize))).ok()) {
+    ++attempt_count;
+    request.age_us = ToMicroseconds(simulator_.Now() - start_time + 100ms);
+  }
   EXPECT_GT(attempt_count, 1);
   EXPECT_LE(attempt_count, 5);
   EXPECT_LT(finish_order_.size(), writer_count_);
@@ -226,6 +232,41 @@ TEST_F(OverloadTest, ReadersThatStopReadingAreClosedAndOthersProceed) {
   simulator_.RunFor(2 * options_.stall_timeout);
   EXPECT_EQ(GetStatus().reads.buffer_used_bytes, 0U);
   EXPECT_EQ(GetStatus().session_count, 1U);
+}
+
+TEST_F(OverloadTest, ManyPausedReadersCostOneTimeoutAndOnePoolOfLoads) {
+  simulator_.fabric().options().socket_buffer_size = kTestChunkSize;
+  StartCappedCluster();
+  Write(0, data_);
+  StartPausedClients(300, MakeReadRequest(file_, {0, kCallSize}, kDefaultRingDepth));
+  const TimePoint start_time = simulator_.Now();
+  EXPECT_TRUE(Read(0, kCallSize) == data_);
+  EXPECT_LT(simulator_.Now() - start_time, 2 * options_.flows.credit_timeout);
+  const DiskStatus disk = GetStatus().disk;
+  EXPECT_LT(disk.cache_hit_count + disk.cache_miss_count, 2 * kTestBufferCount);
+}
+
+TEST_F(OverloadTest, ProbedClientIsServedOnceItResumes) {
+  StartCappedCluster();
+  StartPausedClients(100, MakeWriteRequest(file_, kCallSize));
+  simulator_.RunFor(2s);
+  EXPECT_LE(GetStatus().revoked_credit_count, kTestBufferCount);
+  other_clients_.back().process().Resume();
+  EXPECT_TRUE(Run(paused_streams_.back().Receive<Ready>()).ok());
+}
+
+TEST_F(OverloadTest, ReaderThatRetriesOnANewConnectionGetsALongerTimeout) {
+  simulator_.fabric().options().socket_buffer_size = kTestChunkSize;
+  StartCappedCluster();
+  Write(0, data_);
+  ReadRequest request = MakeReadRequest(file_, {0, kCallSize}, kDefaultRingDepth);
+  request.age_us = 4'000'000;
+  StartPausedClients(10, request);
+  const std::uint32_t session_count = GetStatus().session_count;
+  simulator_.RunFor(3s);
+  EXPECT_EQ(GetStatus().session_count, session_count);
+  simulator_.RunFor(2s);
+  EXPECT_LT(GetStatus().session_count, session_count);
 }
 
 TEST_F(OverloadTest, WriteBacklogDelaysNeitherReadsNorControlCallsNorParity) {
