@@ -4,6 +4,8 @@
 
 #include <system_error>
 
+#include "base/system_clock.h"
+
 namespace stripeflow {
 
 ThreadPool::ThreadPool(EventLoop& loop, std::string name, std::size_t max_thread_count)
@@ -32,6 +34,15 @@ void ThreadPool::Run(Callback work, Callback on_done) {
 }
 
 Status ThreadPool::EnsureThread() { return threads_.empty() ? StartThread() : Status(); }
+
+Duration ThreadPool::GetCpuTime() {
+  Duration total{};
+  for (std::thread& thread : threads_) {
+    clockid_t clock{};
+    if (pthread_getcpuclockid(thread.native_handle(), &clock) == 0) total += ReadClock(clock);
+  }
+  return total;
+}
 
 Status ThreadPool::StartThread() {
   try {

@@ -24,6 +24,8 @@ class ThreadPool final : public Executor {
   // Starts the first thread, unless there is one. Run aborts if it has no thread and cannot start
   // one, so call this first where that must be an error.
   Status EnsureThread();
+  // The CPU time that its threads have used.
+  Duration GetCpuTime();
   void Run(Callback work, Callback on_done) override;
 
  private:

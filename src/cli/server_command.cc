@@ -9,6 +9,7 @@
 #include "cli/signals.h"
 #include "net/socket_address.h"
 #include "net/tcp_network.h"
+#include "net/threaded_tcp_network.h"
 #include "server/registration.h"
 #include "server/storage_server.h"
 #include "store/data_directory.h"
@@ -49,9 +50,10 @@ class ServerCommand : public Command {
                     "Memory for the read cache; reads in progress use up to half of it");
     options.AddInteger("ring-depth", server_options_.flows.ring_depth, "Buffers for each flow", 1,
                        kMaxRingDepth);
-    options.AddInteger("network-threads", network_thread_count_,
-                       "Threads for socket calls while the event loop is saturated", 1,
-                       kMaxNetworkThreadCount);
+    options.AddInteger(
+        "network-threads", network_thread_count_,
+        "Threads that take over the sockets while the event loop is saturated; 1 for none", 1,
+        kMaxNetworkThreadCount);
   }
 
   Status Run(const OptionSet& /*options*/) override {
@@ -79,7 +81,8 @@ class ServerCommand : public Command {
                           if (server_ == nullptr) return outcome.Set(Status());
                           server_->RequestStop();
                         }));
-    const std::unique_ptr<Network> network = CreateTcpNetwork(loop, network_thread_count_);
+    const std::unique_ptr<Network> network =
+        CreateThreadedTcpNetwork(loop, {network_thread_count_});
     SF_ASSIGN_OR_RETURN(const auto endpoint,
                         metrics_option_.StartEndpoint(loop, [this] { return CollectMetrics(); }));
     if (endpoint) server_options_.metrics_address = endpoint->address();

@@ -1,95 +1,111 @@
 #include "net/accepted_session.h"
 
+#include <algorithm>
+
 namespace stripeflow {
 
-AcceptedSession::AcceptedSession(EventLoop& loop, TransferBatcher& batcher, Owner& owner,
-                                 std::uint64_t id, std::unique_ptr<Socket> socket)
+AcceptedSession::AcceptedSession(Owner& owner, SocketShard& shard, const ServiceOptions& options,
+                                 std::uint64_t id)
     : owner_(owner),
+      shard_(shard),
       id_(id),
-      peer_address_(socket->GetPeerAddress()),
-      connection_(Connection::Create(loop, std::move(socket), *this, &batcher)),
-      challenge_{.identity = owner.options().identity} {
-  loop.FillSecureRandom(challenge_.nonce);
-  connection_->send_queue().Push(Challenge::kType, 0, Encode(challenge_), {});
-  connection_->ScheduleFlush();
+      connection_(shard, *this, {options.cluster_key, options.identity, options.max_backlog_size}) {
 }
 
-bool AcceptedSession::StallDetector::IsStalled(bool is_waiting, std::uint64_t total_size) {
-  const bool has_progress = std::exchange(last_total_size, total_size) != total_size;
-  check_count = is_waiting && !has_progress ? check_count + 1 : 0;
-  return check_count > kStallCheckCount;
+void AcceptedSession::Start(std::unique_ptr<Socket> socket) {
+  peer_address_ = socket->GetPeerAddress();
+  shard_.TransferSocket(std::move(socket), [this](std::unique_ptr<Socket> moved_socket) {
+    connection_.Start(std::move(moved_socket));
+  });
 }
 
-void AcceptedSession::CheckProgress() {
-  if (!is_open()) return;
-  const SendQueue& queue = connection_->send_queue();
-  const std::uint64_t received_size = is_authenticated_ ? connection_->total_received_size() : 0;
-  if (receive_stall_.IsStalled(!is_authenticated_ || connection_->is_in_frame(), received_size)) {
-    Close(MakeError(ETIMEDOUT, "the peer stalled in the handshake or inside a frame"));
-  } else if (send_stall_.IsStalled(!queue.empty(), queue.total_sent_size())) {
-    Close(MakeError(ETIMEDOUT, "the peer stopped reading with {} bytes unsent", queue.size()));
-  }
-}
-
-std::size_t AcceptedSession::GetUnsentSize() const {
-  return is_open() ? connection_->send_queue().size() : 0;
+void AcceptedSession::Abort() {
+  is_open_ = false;
+  connection_.Close();
+  ReleaseLentMemory();
 }
 
 void AcceptedSession::Close(const Status& reason) {
-  if (!is_open()) return;
-  const Pointer self = shared_from_this();
-  std::exchange(connection_, nullptr)->Close();
-  owner_.OnClose(self, reason);
+  if (!std::exchange(is_open_, false)) return;
+  shard_.PushCommand([this] {
+    connection_.Close();
+    shard_.PushEvent([this] {
+      ReleaseLentMemory();
+      owner_.OnRelease(*this);
+    });
+  });
+  owner_.OnClose(shared_from_this(), reason);
 }
 
-void AcceptedSession::DiscardPayload() {
-  if (is_open()) connection_->DiscardPayload();
+void AcceptedSession::ReleaseLentMemory() {
+  lent_buffers_.clear();
+  lent_payloads_.clear();
 }
 
-void AcceptedSession::SendFrame(StreamId id, MessageType type, ByteView body, Payload payload) {
-  if (!is_open()) return;
+void AcceptedSession::CheckProgress() {
+  if (is_open_) shard_.PushCommand([this] { connection_.CheckProgress(); });
+}
+
+std::size_t AcceptedSession::GetUnsentSize() const {
+  std::size_t size = 0;
+  for (const Payload& payload : lent_payloads_) {
+    for (const SharedBytes& part : payload) size += part.view.size();
+  }
+  return size;
+}
+
+void AcceptedSession::SendFrame(StreamId id, MessageType type, ByteVector body, Payload payload) {
+  if (!is_open_) return;
   if (body.size() > kMaxBodySize) {
     return SendError(id,
                      MakeError(EMSGSIZE, "reply size={} exceeds {}", body.size(), kMaxBodySize));
   }
-  SendQueue& queue = connection_->send_queue();
-  queue.Push(type, id, body, std::move(payload));
-  connection_->ScheduleFlush();
-  if (queue.size_without_payloads() > owner_.options().max_backlog_size) {
-    Close(MakeError(ENOBUFS, "unsent replies exceed max_backlog_size={}",
-                    owner_.options().max_backlog_size));
-  }
+  Payload borrowed;
+  borrowed.reserve(payload.size());
+  for (const SharedBytes& part : payload) borrowed.push_back({part.view, nullptr});
+  if (!payload.empty()) lent_payloads_.push_back(std::move(payload));
+  shard_.PushCommand(
+      [this, id, type, body = std::move(body), borrowed = std::move(borrowed)]() mutable {
+        connection_.SendFrame(id, type, body, std::move(borrowed));
+      });
 }
 
-PayloadBuffers AcceptedSession::GetPayloadBuffers(const Frame& frame) {
-  return owner_.GetPayloadBuffers(shared_from_this(), frame);
+void AcceptedSession::OnPayloadsSent(std::size_t count) {
+  // Releasing a payload's owner may send another frame, so the list is updated first.
+  std::list<Payload> sent;
+  sent.splice(sent.end(), lent_payloads_, lent_payloads_.begin(),
+              std::next(lent_payloads_.begin(), count));
 }
 
-void AcceptedSession::OnFrame(const Frame& frame) {
-  const Pointer self = shared_from_this();
-  if (is_authenticated_) return owner_.OnFrame(self, frame);
-  const Status status = Authenticate(frame);
-  if (status.ok()) return;
-  SendError(0, status);
-  if (const auto connection = connection_) connection->Flush();
-  Close(status);
+void AcceptedSession::PostBuffer(StreamId id, MutableByteView buffer, std::shared_ptr<void> owner) {
+  if (!is_open_) return;
+  lent_buffers_.push_back({buffer.data(), std::move(owner)});
+  shard_.PushCommand([this, id, buffer] { connection_.PostBuffer(id, buffer); });
 }
 
-Status AcceptedSession::Authenticate(const Frame& frame) {
-  SF_ASSIGN_OR_RETURN(const Response response, DecodeHandshakeFrame<Response>(frame));
-  const SecretKey& key = owner_.options().cluster_key;
-  const SecretKey secret =
-      response.ticket_id == 0 ? key : IssueTicket(key, response.ticket_id).secret;
-  const HandshakeProofs proofs = ComputeProofs(secret, challenge_, response.nonce);
-  if (!AreMacsEqual(response.proof, proofs.client)) {
-    return MakeError(EACCES, "authentication failed: the key is not this cluster's key");
-  }
+void AcceptedSession::RevokeBuffers(StreamId id, bool expects_late_data) {
+  if (!is_open_) return;
+  shard_.PushCommand(
+      [this, id, expects_late_data] { connection_.RevokeBuffers(id, expects_late_data); });
+}
+
+std::shared_ptr<void> AcceptedSession::TakeBuffer(const std::byte* address) {
+  const auto buffer = std::ranges::find(lent_buffers_, address, &LentBuffer::address);
+  SF_CHECK(buffer != lent_buffers_.end());
+  std::shared_ptr<void> owner = std::move(buffer->owner);
+  lent_buffers_.erase(buffer);
+  return owner;
+}
+
+void AcceptedSession::OnAuthenticated(std::uint64_t ticket_id) {
   is_authenticated_ = true;
-  ticket_id_ = response.ticket_id;
-  connection_->AllowLargeFrames();
-  connection_->EnablePayloadChecksums();
-  Send(0, Welcome{proofs.service});
-  return {};
+  ticket_id_ = ticket_id;
+}
+
+void AcceptedSession::OnFrame(Frame frame, const std::byte* payload_address) {
+  if (!is_open_) return;
+  if (payload_address != nullptr) frame.buffer_owner = TakeBuffer(payload_address);
+  owner_.OnFrame(shared_from_this(), frame);
 }
 
 }  // namespace stripeflow

@@ -1,15 +1,19 @@
 #pragma once
 
+#include <list>
 #include <memory>
+#include <vector>
 
-#include "net/connection.h"
+#include "net/accepted_connection.h"
 #include "net/service.h"
 
 namespace stripeflow {
 
-// The Session of a Service: authenticates its peer, then passes frames to the service.
+// The Session of a Service: the part of an accepted connection that runs on the main loop. It
+// drives its AcceptedConnection through commands, and holds the owners of the payloads and buffers
+// that the connection borrows, so that they are only ever released on the main loop.
 class AcceptedSession final : public Session,
-                              public Connection::Handler,
+                              private AcceptedConnection::Listener,
                               public std::enable_shared_from_this<AcceptedSession> {
  public:
   using Pointer = std::shared_ptr<AcceptedSession>;
@@ -17,56 +21,61 @@ class AcceptedSession final : public Session,
   class Owner {
    public:
     virtual ~Owner() = default;
-    virtual const ServiceOptions& options() const = 0;
-    virtual PayloadBuffers GetPayloadBuffers(const Pointer& session, const Frame& frame) = 0;
     virtual void OnFrame(const Pointer& session, const Frame& frame) = 0;
     virtual void OnClose(const Pointer& session, const Status& reason) = 0;
+    // The last command and event of a closed session have run. Keep the session until then.
+    virtual void OnRelease(const AcceptedSession& session) = 0;
   };
 
-  // A session is closed after this many whole intervals between CheckProgress calls without
-  // progress.
-  static constexpr int kStallCheckCount = 4;
+  // `owner` and `shard` must outlive the session, or its Abort.
+  AcceptedSession(Owner& owner, SocketShard& shard, const ServiceOptions& options,
+                  std::uint64_t id);
 
-  // `owner` must outlive the session, or close it first.
-  AcceptedSession(EventLoop& loop, TransferBatcher& batcher, Owner& owner, std::uint64_t id,
-                  std::unique_ptr<Socket> socket);
-
-  // Counting checks instead of time keeps a pause of this process from closing its sessions.
+  // Call it first. The owner may be called before it returns.
+  void Start(std::unique_ptr<Socket> socket);
+  // Closes the session and releases what it holds, without telling the owner. Stop the shard first.
+  void Abort();
   void CheckProgress();
   bool is_authenticated() const { return is_authenticated_; }
 
   std::uint64_t id() const override { return id_; }
   std::uint64_t ticket_id() const override { return ticket_id_; }
-  bool is_open() const override { return connection_ != nullptr; }
+  bool is_open() const override { return is_open_; }
   std::string GetPeerAddress() const override { return peer_address_; }
   std::size_t GetUnsentSize() const override;
   void Close(const Status& reason) override;
-  void DiscardPayload() override;
-  void SendFrame(StreamId id, MessageType type, ByteView body, Payload payload) override;
+  void PostBuffer(StreamId id, MutableByteView buffer, std::shared_ptr<void> owner) override;
+  void RevokeBuffers(StreamId id, bool expects_late_data) override;
+  void SendFrame(StreamId id, MessageType type, ByteVector body, Payload payload) override;
 
   std::size_t call_count = 0;  // Maintained by the owner.
 
  private:
-  struct StallDetector {
-    bool IsStalled(bool is_waiting, std::uint64_t total_size);
-    std::uint64_t last_total_size = 0;
-    int check_count = 0;
+  struct LentBuffer {
+    const std::byte* address = nullptr;
+    std::shared_ptr<void> owner;
   };
 
-  PayloadBuffers GetPayloadBuffers(const Frame& frame) override;
-  void OnFrame(const Frame& frame) override;
+  void OnAuthenticated(std::uint64_t ticket_id) override;
+  void OnFrame(Frame frame, const std::byte* payload_address) override;
+  void OnBufferRevoked(const std::byte* address) override { TakeBuffer(address); }
+  void OnPayloadsSent(std::size_t count) override;
   void OnFailure(const Status& error) override { Close(error); }
-  Status Authenticate(const Frame& frame);
+
+  std::shared_ptr<void> TakeBuffer(const std::byte* address);
+  void ReleaseLentMemory();
 
   Owner& owner_;
-  std::uint64_t id_;
-  std::string peer_address_;
-  std::shared_ptr<Connection> connection_;
-  Challenge challenge_;
+  SocketShard& shard_;
+  const std::uint64_t id_;
+  bool is_open_ = true;
   bool is_authenticated_ = false;
   std::uint64_t ticket_id_ = 0;
-  StallDetector receive_stall_;
-  StallDetector send_stall_;
+  std::vector<LentBuffer> lent_buffers_;
+  std::list<Payload> lent_payloads_;
+  std::string peer_address_;
+  // Used only by commands.
+  AcceptedConnection connection_;
 };
 
 }  // namespace stripeflow

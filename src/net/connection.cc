@@ -83,6 +83,7 @@ bool Connection::FinishWrite(const SendQueue::WriteOutcome& outcome) {
   }
   is_writable_ = !outcome.is_socket_full;
   send_queue_.Consume(outcome.size);
+  if (socket_ && outcome.size > 0) handler_.OnSent();
   return is_writable_ && !send_queue_.empty();
 }
 

@@ -21,6 +21,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     virtual ~Handler() = default;
     virtual PayloadBuffers GetPayloadBuffers(const Frame& frame) = 0;
     virtual void OnFrame(const Frame& frame) = 0;
+    // The socket has accepted bytes of the send queue.
+    virtual void OnSent() {}
     // The socket failed or the peer broke the framing. The handler must call Close.
     virtual void OnFailure(const Status& error) = 0;
   };

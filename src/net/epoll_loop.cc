@@ -6,7 +6,8 @@
 
 #include <algorithm>
 #include <array>
-#include <ctime>
+
+#include "base/system_clock.h"
 
 namespace stripeflow {
 namespace {
@@ -17,12 +18,6 @@ constexpr int kDeferredRoundCount = 4;
 constexpr Duration kLoadSampleTime = 20ms;
 constexpr int kSaturatedBusyPercent = 85;
 constexpr int kRelievedBusyPercent = 50;
-
-Duration ReadClock(clockid_t clock) {
-  timespec time{};
-  ::clock_gettime(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
 
 }  // namespace
 
@@ -66,15 +61,26 @@ void EpollLoop::Stop() {
 }
 
 void EpollLoop::RunOnce() {
-  PollDescriptors();
+  PollDescriptors(/*may_wait=*/true);
   RunTimers();
   RunDeferred();
 }
 
-void EpollLoop::PollDescriptors() {
+void EpollLoop::RunReadyEvents() {
+  PollDescriptors(/*may_wait=*/false);
+  RunQueuedCallbacks();
+}
+
+void EpollLoop::RunQueuedCallbacks() {
+  TakePosted();
+  RunDeferred();
+  if (!deferred_.empty()) ::eventfd_write(wakeup_.get(), 1);
+}
+
+void EpollLoop::PollDescriptors(bool may_wait) {
   const TimePoint now = Now();
   int timeout_ms = -1;
-  if (!deferred_.empty()) {
+  if (!may_wait || !deferred_.empty()) {
     timeout_ms = 0;
   } else if (!timers_.empty()) {
     const Duration delay =

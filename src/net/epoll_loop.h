@@ -38,6 +38,12 @@ class EpollLoop final : public EventLoop {
     return std::move(*result);
   }
 
+  // For another loop that runs this one, without its timers. The descriptor is readable while
+  // RunReadyEvents has work. Neither method waits, and the second does not poll the descriptors.
+  int descriptor() const { return epoll_.get(); }
+  void RunReadyEvents();
+  void RunQueuedCallbacks();
+
   // Calls `handler` for `epoll_events` on `descriptor`. Call Unwatch before closing it.
   Result<WatchId> Watch(int descriptor, std::uint32_t epoll_events, EventHandler handler);
   void Unwatch(int descriptor, WatchId id);
@@ -57,7 +63,7 @@ class EpollLoop final : public EventLoop {
  private:
   EpollLoop(FileDescriptor epoll, FileDescriptor wakeup);
   void RunOnce();
-  void PollDescriptors();
+  void PollDescriptors(bool may_wait);
   void RecordPoll(TimePoint start_time);
   void RunTimers();
   void RunDeferred();

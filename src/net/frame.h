@@ -50,6 +50,8 @@ struct Frame {
   std::uint32_t payload_size = 0;
   // CRC32C of a payload that a Service has received into buffers.
   std::uint32_t payload_crc = 0;
+  // The `owner` of Session::PostBuffer, if that buffer holds the payload.
+  std::shared_ptr<void> buffer_owner;
 };
 
 // Bulk data to send without copying. Borrowed parts must stay valid until the frame is sent or its

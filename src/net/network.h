@@ -5,8 +5,9 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <vector>
 
-#include "base/function.h"
+#include "base/event_loop.h"
 #include "base/result.h"
 
 namespace stripeflow {
@@ -36,16 +37,41 @@ class Listener {
   virtual std::string GetAddress() const = 0;
 };
 
+// A second event loop, for sockets. It has its own thread while the Network's loop, the *main
+// loop*, is saturated. Otherwise the main loop's thread runs it, so that a light load pays for no
+// wake-ups. Its callbacks may not start timers. Call the methods on the main loop.
+class NetworkThread {
+ public:
+  using AcceptHandler = Function<void(std::unique_ptr<Socket>)>;
+
+  // Destroy its sockets first, after Stop.
+  virtual ~NetworkThread() = default;
+
+  virtual EventLoop& loop() = 0;
+  // Whether it has its own thread. Its callbacks may call this too: it never changes during one.
+  virtual bool is_running() const = 0;
+  // Runs `callback` on this loop, in the order of the calls, and at once unless is_running.
+  virtual void Dispatch(Callback callback) = 0;
+  // Dispatches a call to `on_arrival` with `socket`, which a listener has just accepted.
+  virtual void TransferSocket(std::unique_ptr<Socket> socket, AcceptHandler on_arrival) = 0;
+  // Waits for the running callbacks. No others run afterwards.
+  virtual void Stop() = 0;
+};
+
 // Addresses have the form "host:port". A Network belongs to one event loop.
 class Network {
  public:
-  using AcceptHandler = Function<void(std::unique_ptr<Socket>)>;
+  using AcceptHandler = NetworkThread::AcceptHandler;
 
   virtual ~Network() = default;
   virtual Result<std::unique_ptr<Listener>> Listen(const std::string& address,
                                                    AcceptHandler on_accept) = 0;
   // Returns at once. A failure to connect is reported here or by the first Read or Write.
   virtual Result<std::unique_ptr<Socket>> Connect(const std::string& address) = 0;
+  // The threads for the sockets of one Service. With none, they stay on this network's loop.
+  virtual Result<std::vector<std::unique_ptr<NetworkThread>>> CreateThreads() {
+    return std::vector<std::unique_ptr<NetworkThread>>();
+  }
 
   // Whether the event loop is saturated and RunInParallel has threads to relieve it.
   virtual bool NeedsParallelTransfers() const { return false; }

@@ -1,5 +1,6 @@
 #include "net/service.h"
 
+#include <deque>
 #include <map>
 #include <unordered_map>
 
@@ -12,14 +13,18 @@ class ListeningService final : public Service, public AcceptedSession::Owner {
  public:
   using Pointer = AcceptedSession::Pointer;
 
-  ListeningService(EventLoop& loop, Network& network, ServiceOptions options)
-      : loop_(loop), options_(std::move(options)), batcher_(loop, network) {}
+  ListeningService(EventLoop& loop, ServiceOptions options)
+      : loop_(loop), options_(std::move(options)) {}
   ~ListeningService() override {
+    for (SocketShard& shard : shards_) shard.Stop();
     calls_.CancelAll();
-    while (!sessions_.empty()) sessions_.begin()->second->Close({ESHUTDOWN, "shutdown"});
+    for (const auto& entry : sessions_) entry.second->Abort();
   }
 
   Status Listen(Network& network) {
+    SF_ASSIGN_OR_RETURN(auto threads, network.CreateThreads());
+    for (auto& thread : threads) shards_.emplace_back(loop_, std::move(thread));
+    if (shards_.empty()) shards_.emplace_back(loop_, nullptr);
     SF_ASSIGN_OR_RETURN(
         listener_, network.Listen(options_.listen_address, [this](std::unique_ptr<Socket> socket) {
           Accept(std::move(socket));
@@ -36,15 +41,15 @@ class ListeningService final : public Service, public AcceptedSession::Owner {
   void SetReplyCheck(Function<Status()> check) override { check_reply_ = std::move(check); }
 
   void HandleFrames(MessageType type, Access access, FrameHandler on_frame,
-                    PayloadHandler get_buffers) override {
-    AddRoute(type, {access, std::move(on_frame), std::move(get_buffers), nullptr});
+                    bool accepts_payload) override {
+    AddRoute(type, {access, std::move(on_frame), accepts_payload, nullptr});
   }
 
  private:
   struct Route {
     Access access;
     FrameHandler on_frame;
-    PayloadHandler get_buffers;
+    bool accepts_payload;
     CallHandler on_call;
 
     bool Admits(const Session& session) const {
@@ -53,7 +58,7 @@ class ListeningService final : public Service, public AcceptedSession::Owner {
   };
 
   void HandleEncodedCalls(MessageType type, Access access, CallHandler handler) override {
-    AddRoute(type, {access, nullptr, nullptr, std::move(handler)});
+    AddRoute(type, {access, nullptr, false, std::move(handler)});
   }
 
   void AddRoute(MessageType type, Route route) {
@@ -64,32 +69,20 @@ class ListeningService final : public Service, public AcceptedSession::Owner {
   void Accept(std::unique_ptr<Socket> socket) {
     if (sessions_.size() >= options_.max_session_count) return;
     const std::uint64_t id = ++last_session_id_;
-    sessions_.emplace(
-        id, std::make_shared<AcceptedSession>(loop_, batcher_, *this, id, std::move(socket)));
+    SocketShard& shard = shards_[id % shards_.size()];
+    const auto session = std::make_shared<AcceptedSession>(*this, shard, options_, id);
+    sessions_.emplace(id, session);
+    session->Start(std::move(socket));
     ScheduleProgressCheck();
   }
 
   void ScheduleProgressCheck() {
     if (progress_timer_.is_pending() || sessions_.empty()) return;
-    progress_timer_.StartAfter(options_.stall_timeout / AcceptedSession::kStallCheckCount, [this] {
-      for (auto entry = sessions_.begin(); entry != sessions_.end();) {
-        const Pointer session = entry->second;
-        session->CheckProgress();
-        entry = sessions_.upper_bound(session->id());
-      }
-      ScheduleProgressCheck();
-    });
-  }
-
-  const ServiceOptions& options() const override { return options_; }
-
-  PayloadBuffers GetPayloadBuffers(const Pointer& session, const Frame& frame) override {
-    const auto route = routes_.find(frame.type);
-    if (route != routes_.end() && route->second.get_buffers && route->second.Admits(*session)) {
-      return route->second.get_buffers(session, frame);
-    }
-    session->Close(MakeError(EPROTO, "unexpected payload in message type={}", frame.type));
-    return {};
+    progress_timer_.StartAfter(options_.stall_timeout / AcceptedConnection::kStallCheckCount,
+                               [this] {
+                                 for (const auto& entry : sessions_) entry.second->CheckProgress();
+                                 ScheduleProgressCheck();
+                               });
   }
 
   void OnFrame(const Pointer& session, const Frame& frame) override {
@@ -98,7 +91,9 @@ class ListeningService final : public Service, public AcceptedSession::Owner {
       return session->Close(MakeError(EPROTO, "unknown message type={}", frame.type));
     }
     const Route& route = entry->second;
-    if (!route.Admits(*session)) {
+    if (frame.payload_size > 0 && !route.accepts_payload) {
+      session->Close(MakeError(EPROTO, "unexpected payload in message type={}", frame.type));
+    } else if (!route.Admits(*session)) {
       session->SendError(frame.stream_id,
                          MakeError(EACCES, "message type={} requires the cluster key", frame.type));
     } else if (route.on_frame) {
@@ -115,28 +110,33 @@ class ListeningService final : public Service, public AcceptedSession::Owner {
   Task<> RunCall(const CallHandler& handler, Pointer session, Frame frame) {
     ++session->call_count;
     CallContext context{session, {}};
-    const Result<ByteVector> reply = co_await handler(context, frame.body);
+    Result<ByteVector> reply = co_await handler(context, frame.body);
     --session->call_count;
     Status status = check_reply_ ? check_reply_() : Status();
     if (status.ok()) status = reply.status();
     if (status.ok()) {
-      session->SendFrame(frame.stream_id, kReplyType, *reply, std::move(context.reply_payload));
+      session->SendFrame(frame.stream_id, kReplyType, std::move(*reply),
+                         std::move(context.reply_payload));
     } else {
       session->SendError(frame.stream_id, status);
     }
   }
 
   void OnClose(const Pointer& session, const Status& reason) override {
-    sessions_.erase(session->id());
     if (!session->is_authenticated()) return;
     loop_.Defer(lifetime_.Bind([this, session, reason] {
       if (on_close_) on_close_(session, reason);
     }));
   }
 
+  void OnRelease(const AcceptedSession& session) override {
+    const std::uint64_t id = session.id();
+    sessions_.erase(id);
+  }
+
   EventLoop& loop_;
   ServiceOptions options_;
-  TransferBatcher batcher_;
+  std::deque<SocketShard> shards_;
   std::unordered_map<MessageType, Route> routes_;
   Function<void(const SessionPtr&, const Status&)> on_close_;
   Function<Status()> check_reply_;
@@ -152,7 +152,7 @@ class ListeningService final : public Service, public AcceptedSession::Owner {
 
 Result<std::unique_ptr<Service>> Service::Create(EventLoop& loop, Network& network,
                                                  ServiceOptions options) {
-  auto service = std::make_unique<ListeningService>(loop, network, std::move(options));
+  auto service = std::make_unique<ListeningService>(loop, std::move(options));
   SF_RETURN_IF_ERROR(service->Listen(network));
   return service;
 }

@@ -25,15 +25,20 @@ class Session {
   bool is_privileged() const { return ticket_id() == 0; }
   virtual bool is_open() const = 0;
   virtual std::string GetPeerAddress() const = 0;
+  // The size of the payloads that the socket has not accepted.
   virtual std::size_t GetUnsentSize() const = 0;
-  // Releases payloads and receive buffers at once. The close handler runs later, from the loop.
+  // The close handler runs later, from the loop, and so does the release of payloads and buffers.
   virtual void Close(const Status& reason) = 0;
-  // Discards the rest of the payload being received, so that its buffers can be reused. The frame
-  // is still delivered.
-  virtual void DiscardPayload() = 0;
+
+  // Lets the peer send one payload of at most `buffer.size()` bytes on the stream (I1). Any other
+  // payload closes the session. `owner` keeps the buffer valid, and comes back with the frame.
+  virtual void PostBuffer(StreamId id, MutableByteView buffer, std::shared_ptr<void> owner) = 0;
+  // Soon releases the stream's unfilled buffers; a frame that has just filled one still arrives.
+  // With `expects_late_data`, their payloads are discarded and their frames have no buffer.
+  virtual void RevokeBuffers(StreamId id, bool expects_late_data) = 0;
 
   // The owners of `payload` are released when the socket has accepted their bytes.
-  virtual void SendFrame(StreamId id, MessageType type, ByteView body, Payload payload) = 0;
+  virtual void SendFrame(StreamId id, MessageType type, ByteVector body, Payload payload) = 0;
   template <typename Message>
   void Send(StreamId id, const Message& message, Payload payload = {}) {
     SendFrame(id, Message::kType, Encode(message), std::move(payload));
@@ -72,11 +77,11 @@ struct CallContext {
 };
 
 // Accepts and authenticates connections, and dispatches their frames by message type. A frame of an
-// unknown type, or with a payload that no handler expects, closes its session.
+// unknown type, or with a payload that no handler expects, closes its session. Handlers run on the
+// service's loop, and the sockets on the network's threads, if it has any.
 class Service {
  public:
   using FrameHandler = Function<void(const SessionPtr&, const Frame&)>;
-  using PayloadHandler = Function<PayloadBuffers(const SessionPtr&, const Frame&)>;
 
   static Result<std::unique_ptr<Service>> Create(EventLoop& loop, Network& network,
                                                  ServiceOptions options);
@@ -91,10 +96,9 @@ class Service {
   // Runs after a call's handler and before its reply is sent. An error replaces the reply.
   virtual void SetReplyCheck(Function<Status()> check) = 0;
 
-  // `get_buffers` runs before the payload is received, and may close the session. The buffers must
-  // stay valid until `on_frame` or the close handler runs.
+  // With `accepts_payload`, the frames may have a payload for a buffer of Session::PostBuffer.
   virtual void HandleFrames(MessageType type, Access access, FrameHandler on_frame,
-                            PayloadHandler get_buffers = nullptr) = 0;
+                            bool accepts_payload = false) = 0;
 
   // `handler` has the signature Task<Result<Request::Reply>>(CallContext&, Request). It runs to
   // completion even if the session closes.

@@ -96,6 +96,11 @@ void TcpSocket::Attach(FileDescriptor descriptor) {
   watch_ = *watch;
 }
 
+FileDescriptor TcpSocket::Detach() {
+  if (watch_ != 0) loop_.Unwatch(descriptor_.get(), std::exchange(watch_, 0));
+  return std::move(descriptor_);
+}
+
 void TcpSocket::Fail(Status error) {
   error_ = std::move(error);
   DeferReadEvent();

@@ -22,6 +22,8 @@ class TcpSocket final : public Socket {
   // Failures, including that of `address`, are reported by Read and Write.
   void Connect(const Result<SocketAddress>& address);
   void Attach(FileDescriptor descriptor);
+  // Returns the descriptor of Attach. The socket is not usable afterwards.
+  FileDescriptor Detach();
   const LifetimeGuard& lifetime() const { return lifetime_; }
 
   void SetEventHandler(Function<void(bool, bool)> handler) override;

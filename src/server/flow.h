@@ -27,8 +27,6 @@ struct FlowPeer {
   Duration min_stall_timeout{};
   // Set while a LivenessProbe is unanswered. The peer's flows get no buffers meanwhile.
   std::optional<TimePoint> probe_time;
-  // Unused credits of ended flows. The peer may have sent their data before it saw the end.
-  std::uint64_t late_credit_count = 0;
   // Whether a flow left the queue because the session was at its buffer limit or was probed.
   bool has_deferred_flows = false;
 };
@@ -54,7 +52,7 @@ class Flow : public std::enable_shared_from_this<Flow> {
   virtual std::uint32_t GetDemand() const = 0;
   // Takes `count` buffers. Each must be released through the scheduler, also after the end.
   virtual void OnGrant(std::uint32_t count) = 0;
-  // The flow has ended, for any reason. Releases the buffers that only wait for the peer.
+  // The flow has ended, for any reason. Gives up the buffers that only wait for the peer.
   virtual void OnEnd() = 0;
   // Returns the version for a Bypass, if the flow needs one. The flow may not be admitted yet.
   virtual std::optional<VersionGrant> GrantBypassVersion() { return std::nullopt; }

@@ -17,16 +17,18 @@ Status CheckPayload(const Frame& frame, std::uint64_t expected_size, std::uint32
 
 }  // namespace
 
-// One received payload. The store shares it, and may outlive the server.
+// The buffer of one credit. The session holds it until its payload has arrived, and then the store,
+// which may outlive the server.
 class WriteFlow::Chunk {
  public:
-  Chunk(WriteFlow& flow, std::size_t size)
+  explicit Chunk(WriteFlow& flow)
       : reservation_(flow.resources_.scheduler, flow),
         pool_(flow.resources_.pool),
-        data_(pool_->AcquireBuffer(), size) {}
+        data_(pool_->AcquireBuffer(), flow.resources_.context.chunk_size) {}
   ~Chunk() { pool_->ReleaseBuffer(data_.data()); }
 
   MutableByteView data() const { return data_; }
+  void Shrink(std::size_t size) { data_ = data_.first(size); }
   // Null once the server is destroyed.
   WriteFlow* GetFlow() const {
     return reservation_.GetScheduler() ? static_cast<WriteFlow*>(&reservation_.flow()) : nullptr;
@@ -79,6 +81,11 @@ Status WriteFlow::SendCredits(std::uint32_t count) {
   ungranted_count_ -= count;
   credit_count_ += count;
   scheduler.StartAwaitingPeer(*this, count);
+  for (std::uint32_t index = 0; index < count; ++index) {
+    auto chunk = std::make_shared<Chunk>(*this);
+    const MutableByteView buffer = chunk->data();
+    session().PostBuffer(stream_id(), buffer, std::move(chunk));
+  }
   if (has_started()) {
     session().Send(stream_id(), Credit{count});
   } else {
@@ -93,20 +100,17 @@ std::optional<VersionGrant> WriteFlow::GrantBypassVersion() {
   return grant.ok() ? std::optional(*grant) : std::nullopt;
 }
 
-MutableByteView WriteFlow::StartReceiving(std::size_t size) {
-  --credit_count_;
-  receiving_chunk_ = std::make_shared<Chunk>(*this, size);
-  return receiving_chunk_->data();
+void WriteFlow::ReceiveChunk(const Frame& frame) {
+  auto chunk = std::static_pointer_cast<Chunk>(frame.buffer_owner);
+  chunk->Shrink(frame.payload_size);
+  WriteFlow* flow = chunk->GetFlow();
+  if (flow != nullptr && flow->is_active()) flow->AcceptChunk(std::move(chunk), frame);
 }
 
-std::shared_ptr<WriteFlow::Chunk> WriteFlow::TakeReceivingChunk() {
-  resources_.scheduler.StopAwaitingPeer(*this, 1);
-  return std::move(receiving_chunk_);
-}
-
-void WriteFlow::FinishReceiving(const Frame& frame) {
+void WriteFlow::AcceptChunk(std::shared_ptr<Chunk> chunk, const Frame& frame) {
   FlowScheduler& scheduler = resources_.scheduler;
-  std::shared_ptr<Chunk> chunk = TakeReceivingChunk();
+  --credit_count_;
+  scheduler.StopAwaitingPeer(*this, 1);
   scheduler.RecordPeerProgress(peer());
   --unreceived_count_;
   Result<Record> record = MakeRecord(frame);
@@ -205,18 +209,10 @@ void WriteFlow::OnCommit(const Result<Commit>& commit) {
   scheduler.CompleteFlow(*this);
 }
 
-void WriteFlow::DropCredits() {
+void WriteFlow::RevokeCredits(bool expects_late_data) {
   if (credit_count_ == 0) return;
-  resources_.scheduler.StopAwaitingPeer(*this, credit_count_);
-  resources_.scheduler.ReleaseBuffers(*this, std::exchange(credit_count_, 0));
-}
-
-void WriteFlow::OnEnd() {
-  peer().late_credit_count += credit_count_;
-  DropCredits();
-  if (!is_receiving()) return;
-  session().DiscardPayload();
-  TakeReceivingChunk();
+  resources_.scheduler.StopAwaitingPeer(*this, std::exchange(credit_count_, 0));
+  session().RevokeBuffers(stream_id(), expects_late_data);
 }
 
 }  // namespace stripeflow

@@ -18,7 +18,7 @@ struct WriteResources {
 };
 
 // The server's side of one write: Ready with the version, chunks under credits, WriteAck. A credit
-// is a reserved buffer (I1), which is released when its chunk has committed.
+// is a posted buffer (I1), which is released when its chunk has committed.
 class WriteFlow final : public Flow {
  public:
   // `request` is validated.
@@ -26,17 +26,15 @@ class WriteFlow final : public Flow {
 
   std::uint32_t credit_count() const { return credit_count_; }
   bool needs_credits() const { return ungranted_count_ > 0; }
-  // Spends a credit and returns the buffer for a payload of `size` bytes, at most one chunk.
-  MutableByteView StartReceiving(std::size_t size);
-  bool is_receiving() const { return receiving_chunk_ != nullptr; }
-  // Verifies and appends the chunk of StartReceiving.
-  void FinishReceiving(const Frame& frame);
-  // The client sends no further data, so its unused credits cannot arrive late.
-  void DropCredits();
+  // Verifies and appends the payload of `frame`, which is in a buffer of a write flow, unless that
+  // flow has ended.
+  static void ReceiveChunk(const Frame& frame);
+  // The client may have used a credit before it learns of this, unless it has cancelled the flow.
+  void RevokeCredits(bool expects_late_data);
 
   std::uint32_t GetDemand() const override;
   void OnGrant(std::uint32_t count) override;
-  void OnEnd() override;
+  void OnEnd() override { RevokeCredits(/*expects_late_data=*/true); }
   std::optional<VersionGrant> GrantBypassVersion() override;
 
  private:
@@ -44,7 +42,7 @@ class WriteFlow final : public Flow {
 
   // The first credits go out in Ready, with the version. On error none is sent.
   Status SendCredits(std::uint32_t count);
-  std::shared_ptr<Chunk> TakeReceivingChunk();
+  void AcceptChunk(std::shared_ptr<Chunk> chunk, const Frame& frame);
   Result<Record> MakeRecord(const Frame& frame) const;
   Result<Record> MakeFragmentRecord(Fragment fragment, const Frame& frame) const;
   Result<Record> MakeParityRecord(ParityData message, const Frame& frame) const;
@@ -64,7 +62,6 @@ class WriteFlow final : public Flow {
   std::uint32_t pending_append_count_ = 0;
   // Whether an appended chunk may yet fail for lack of space.
   bool may_run_out_of_space_ = false;
-  std::shared_ptr<Chunk> receiving_chunk_;
   WriteAck ack_;
 };
 

@@ -16,9 +16,7 @@ WriteService::WriteService(const ServerContext& context, const FlowOptions& opti
     context.service.HandleFrames(
         type, Access::kAnyTicket,
         [this](const SessionPtr& session, const Frame& frame) { ReceiveChunk(*session, frame); },
-        [this](const SessionPtr& session, const Frame& frame) {
-          return GetChunkBuffer(*session, frame);
-        });
+        /*accepts_payload=*/true);
   }
 }
 
@@ -54,48 +52,24 @@ Status WriteService::CheckRequest(const Session& session, const WriteRequest& re
   return context.CheckMark(mark);
 }
 
-WriteFlow* WriteService::FindFlow(const Session& session, StreamId stream_id) const {
-  return static_cast<WriteFlow*>(resources_.scheduler.FindFlow(session, stream_id));
-}
-
-PayloadBuffers WriteService::GetChunkBuffer(Session& session, const Frame& frame) {
-  const std::size_t chunk_size = resources_.context.chunk_size;
-  if (frame.payload_size > chunk_size) {
-    session.Close(
-        MakeError(EPROTO, "payload_size={} exceeds chunk_size={}", frame.payload_size, chunk_size));
-    return {};
-  }
-  WriteFlow* flow = FindFlow(session, frame.stream_id);
-  if (flow != nullptr && flow->credit_count() > 0)
-    return {flow->StartReceiving(frame.payload_size)};
-  FlowPeer* peer = scheduler().FindPeer(session);
-  if (flow == nullptr && peer != nullptr && peer->late_credit_count > 0) {
-    // The error that ended the flow has already answered this chunk.
-    --peer->late_credit_count;
-    scheduler().RecordPeerProgress(*peer);
-  } else {
-    session.Close(MakeError(EPROTO, "data without a credit on stream_id={}", frame.stream_id));
-  }
-  return {};
-}
-
 void WriteService::ReceiveChunk(Session& session, const Frame& frame) {
   if (frame.payload_size == 0) return session.Close(MakeError(EPROTO, "chunk without a payload"));
-  WriteFlow* flow = FindFlow(session, frame.stream_id);
-  if (flow != nullptr && flow->is_receiving()) flow->FinishReceiving(frame);
+  if (frame.buffer_owner) return WriteFlow::ReceiveChunk(frame);
+  // Late data on a revoked credit. The error that ended its flow has already answered it.
+  if (FlowPeer* peer = scheduler().FindPeer(session)) scheduler().RecordPeerProgress(*peer);
 }
 
 void WriteService::CancelFlow(const Session& session, StreamId stream_id) {
-  WriteFlow* flow = FindFlow(session, stream_id);
+  auto* flow = static_cast<WriteFlow*>(scheduler().FindFlow(session, stream_id));
   if (flow == nullptr) return;
-  flow->DropCredits();
+  flow->RevokeCredits(/*expects_late_data=*/false);
   scheduler().CancelFlow(*flow);
 }
 
 void WriteService::RevokeCredits(FlowPeer& peer) {
   for (auto entry = peer.flows.begin(); entry != peer.flows.end();) {
     auto& flow = static_cast<WriteFlow&>(*(entry++)->second);
-    const std::uint32_t count = flow.credit_count() + (flow.is_receiving() ? 1 : 0);
+    const std::uint32_t count = flow.credit_count();
     // The peer's queued flows end too, or each would hold buffers for another timeout.
     if (count == 0 && !flow.needs_credits()) continue;
     revoked_credit_count_ += count;

@@ -23,8 +23,6 @@ class WriteService {
  private:
   void OpenFlow(const SessionPtr& session, const Frame& frame);
   Status CheckRequest(const Session& session, const WriteRequest& request) const;
-  WriteFlow* FindFlow(const Session& session, StreamId stream_id) const;
-  PayloadBuffers GetChunkBuffer(Session& session, const Frame& frame);
   void ReceiveChunk(Session& session, const Frame& frame);
   void RevokeCredits(FlowPeer& peer);
 

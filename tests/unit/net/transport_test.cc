@@ -2,13 +2,16 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <thread>
 
 #include "base/async.h"
+#include "base/scope_exit.h"
 #include "net/channel.h"
 #include "net/frame_header.h"
 #include "net/service.h"
 #include "net/socket_address.h"
 #include "net/tcp_network.h"
+#include "net/threaded_tcp_network.h"
 
 namespace stripeflow {
 namespace {
@@ -42,34 +45,24 @@ ByteVector MakeBytes(std::size_t size) {
   return bytes;
 }
 
+std::weak_ptr<ByteVector> PostVector(Session& session, StreamId stream, std::size_t size) {
+  const auto buffer = std::make_shared<ByteVector>(size);
+  session.PostBuffer(stream, *buffer, buffer);
+  return buffer;
+}
+
 struct IgnoringHandler : StreamHandler {
   void OnFrame(const Frame& /*frame*/) override {}
   void OnError(const Status& /*error*/) override {}
 };
 
-// Batches transfers whether or not the loop is saturated.
-class AlwaysParallelNetwork final : public Network {
- public:
-  explicit AlwaysParallelNetwork(EpollLoop& loop) : network_(CreateTcpNetwork(loop, 4)) {}
+// Threads start within 20 ms of any activity, and the second variant stops them every 100 ms.
+constexpr NetworkThreadOptions kPermanentThreads = {3, /*start_percent=*/0, /*stop_percent=*/0};
+constexpr NetworkThreadOptions kAlternatingThreads = {3, /*start_percent=*/0,
+                                                      /*stop_percent=*/1000};
+constexpr NetworkThreadOptions kUnstartedThreads = {3, /*start_percent=*/1000};
 
-  Result<std::unique_ptr<Listener>> Listen(const std::string& address,
-                                           AcceptHandler on_accept) override {
-    return network_->Listen(address, std::move(on_accept));
-  }
-  Result<std::unique_ptr<Socket>> Connect(const std::string& address) override {
-    return network_->Connect(address);
-  }
-  bool NeedsParallelTransfers() const override { return true; }
-  void RunInParallel(std::size_t count, const Function<void(std::size_t)>& transfer) override {
-    network_->RunInParallel(count, transfer);
-  }
-
- private:
-  std::unique_ptr<Network> network_;
-};
-
-// The parameter selects parallel transfers.
-class TransportTest : public ::testing::TestWithParam<bool> {
+class TransportTest : public ::testing::TestWithParam<NetworkThreadOptions> {
  protected:
   void SetUp() override { StartService("127.0.0.1:0"); }
 
@@ -82,6 +75,7 @@ class TransportTest : public ::testing::TestWithParam<bool> {
     service_->HandleCalls<EchoRequest>(
         Access::kAnyTicket,
         [this](CallContext& context, EchoRequest request) -> Task<Result<EchoRequest>> {
+          last_session_ = context.session;
           co_await SleepFor(*loop_, request.delay_ms * 1ms);
           context.reply_payload.push_back(ShareBytes(MakeBytes(request.payload_size)));
           co_return request;
@@ -102,6 +96,12 @@ class TransportTest : public ::testing::TestWithParam<bool> {
   }
   TimePoint GetDeadline() const { return loop_->Now() + 30s; }
 
+  // Returns the service's side of `channel`.
+  SessionPtr GetSession(Channel& channel) {
+    EXPECT_TRUE(Call(channel, EchoRequest{}).ok());
+    return last_session_.lock();
+  }
+
   Task<bool> WaitUntil(Function<bool()> predicate) {
     const TimePoint deadline = GetDeadline();
     while (!predicate() && loop_->Now() < deadline) co_await SleepFor(*loop_, 1ms);
@@ -121,10 +121,10 @@ class TransportTest : public ::testing::TestWithParam<bool> {
   }
 
   std::unique_ptr<EpollLoop> loop_ = *EpollLoop::Create();
-  std::unique_ptr<Network> network_ =
-      GetParam() ? std::make_unique<AlwaysParallelNetwork>(*loop_) : CreateTcpNetwork(*loop_);
+  std::unique_ptr<Network> network_ = CreateThreadedTcpNetwork(*loop_, GetParam());
   SecretKey key_{std::byte{1}};
   Duration stall_timeout_ = 10min;
+  std::weak_ptr<Session> last_session_;
   std::unique_ptr<Service> service_;
 };
 
@@ -185,27 +185,95 @@ TEST_P(TransportTest, TimeoutLeavesTheConnectionUsable) {
 TEST_P(TransportTest, ClosedStreamNoLongerRefersToItsPayload) {
   const ByteVector expected = MakeBytes(kMaxPayloadSize);
   ByteVector source = expected;
-  ByteVector received(expected.size());
   const auto channel = Connect({0, key_});
+  const SessionPtr session = GetSession(*channel);
   IgnoringHandler handler;
   const StreamId stream = channel->OpenStream(handler);
   int received_count = 0;
   service_->HandleFrames(
       Upload::kType, Access::kPrivileged,
-      [&](const SessionPtr&, const Frame&) {
+      [&](const SessionPtr&, const Frame& frame) {
         ++received_count;
-        EXPECT_TRUE(received == expected);
+        EXPECT_TRUE(*static_cast<ByteVector*>(frame.buffer_owner.get()) == expected);
       },
-      [&](const SessionPtr&, const Frame&) {
-        channel->CloseStream(stream);
-        std::fill(source.begin(), source.end(), std::byte{0});
-        return PayloadBuffers{received};
-      });
+      /*accepts_payload=*/true);
   constexpr int kSentCount = 100;
+  for (int index = 0; index < kSentCount; ++index) PostVector(*session, stream, expected.size());
+  ASSERT_TRUE(Call(*channel, EchoRequest{}).ok());
   for (int index = 0; index < kSentCount; ++index) channel->Send(stream, Upload{}, {{source}});
-  ASSERT_TRUE(loop_->RunTask(WaitUntil([&] { return received_count > 0; })));
+  // This follows the first flush, which ends inside a frame.
+  loop_->Defer([&] {
+    channel->CloseStream(stream);
+    std::fill(source.begin(), source.end(), std::byte{0});
+  });
   EXPECT_TRUE(Call(*channel, EchoRequest{}).ok());
+  EXPECT_GT(received_count, 0);
   EXPECT_LT(received_count, kSentCount);
+}
+
+TEST_P(TransportTest, RevokedBufferAllowsOneDiscardedPayload) {
+  const auto channel = Connect({0, key_});
+  const SessionPtr session = GetSession(*channel);
+  IgnoringHandler handler;
+  const StreamId stream = channel->OpenStream(handler);
+  std::vector<bool> has_buffers;
+  service_->HandleFrames(
+      Upload::kType, Access::kPrivileged,
+      [&](const SessionPtr&, const Frame& frame) {
+        has_buffers.push_back(frame.buffer_owner != nullptr);
+      },
+      /*accepts_payload=*/true);
+  const std::weak_ptr<ByteVector> buffer = PostVector(*session, stream, kKiB);
+  session->RevokeBuffers(stream, /*expects_late_data=*/true);
+  ASSERT_TRUE(loop_->RunTask(WaitUntil([&] { return buffer.expired(); })));
+
+  channel->Send(stream, Upload{}, {ShareBytes(MakeBytes(kKiB))});
+  EXPECT_TRUE(Call(*channel, EchoRequest{}).ok());
+  channel->Send(stream, Upload{}, {ShareBytes(MakeBytes(kKiB))});
+  EXPECT_TRUE(IsConnectionError(Call(*channel, EchoRequest{}).status()));
+  EXPECT_THAT(has_buffers, ::testing::ElementsAre(false));
+}
+
+TEST_P(TransportTest, FramesKeepTheirOrderAndOwnersAreReleasedOnTheLoop) {
+  struct CountingHandler : IgnoringHandler {
+    void OnFrame(const Frame& frame) override {
+      EXPECT_EQ(Decode<EchoRequest>(frame.body)->payload_size, reply_count++);
+    }
+    std::uint32_t reply_count = 0;
+  } handler;
+  std::uint32_t released_count = 0;
+  const auto count_release = [&, loop_thread = std::this_thread::get_id()] {
+    EXPECT_EQ(std::this_thread::get_id(), loop_thread);
+    ++released_count;
+  };
+  service_->HandleFrames(
+      Upload::kType, Access::kPrivileged, [&](const SessionPtr& session, const Frame& frame) {
+        const auto owner = std::make_shared<ScopeExit<decltype(count_release)>>(count_release);
+        session->SendReply(frame.stream_id, *Decode<EchoRequest>(frame.body),
+                           {{AsBytes("x"), owner}});
+      });
+  const auto channel = Connect({0, key_});
+  const StreamId stream = channel->OpenStream(handler);
+  std::uint32_t sent_count = 0;
+  // Long enough for alternating threads to start and stop several times.
+  const TimePoint end_time = loop_->Now() + 500ms;
+  ASSERT_TRUE(loop_->RunTask(WaitUntil([&] {
+    while (loop_->Now() < end_time && sent_count < handler.reply_count + 20'000) {
+      channel->SendFrame(stream, Upload::kType, Encode(EchoRequest{.payload_size = sent_count++}),
+                         {});
+    }
+    return handler.reply_count == sent_count && released_count == sent_count;
+  })));
+}
+
+TEST_P(TransportTest, DestroyedServiceReleasesItsBuffersAtOnce) {
+  const auto channel = Connect({0, key_});
+  const SessionPtr session = GetSession(*channel);
+  const std::weak_ptr<ByteVector> buffer = PostVector(*session, 1, kKiB);
+  ASSERT_TRUE(Call(*channel, EchoRequest{.delay_ms = 30}).ok());
+  service_.reset();
+  EXPECT_TRUE(buffer.expired());
+  EXPECT_FALSE(session->is_open());
 }
 
 TEST_P(TransportTest, OversizedFrameIsRefusedFromItsHeader) {
@@ -223,7 +291,9 @@ TEST_P(TransportTest, StalledHandshakeIsClosed) {
   EXPECT_TRUE(IsClosedAfterSending(AsBytes("S")));
 }
 
-INSTANTIATE_TEST_SUITE_P(SerialAndParallel, TransportTest, ::testing::Bool());
+INSTANTIATE_TEST_SUITE_P(ThreadModes, TransportTest,
+                         ::testing::Values(NetworkThreadOptions(), kUnstartedThreads,
+                                           kPermanentThreads, kAlternatingThreads));
 
 TEST(AddressTest, NameOfLoopbackIsNotMadeNumeric) {
   EXPECT_EQ(MakeAddressNumeric("localhost:7"), "localhost:7");

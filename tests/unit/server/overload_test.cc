@@ -205,14 +205,13 @@ TEST_F(OverloadTest, SlowClientAmongFastOnesIsNotStarved) {
   // One chunk takes 2 s, four times the timeout that the other clients' delays give.
   simulator_.fabric().SetBandwidth("slow", kTestChunkSize / 2);
   WriteRequest request = MakeWriteRequest(file_, kTestChunkSize);
-  const TimePoint start_time = simulator_.Now();
   // The slow call is the oldest one, so it is at the front of the queue on every attempt.
   request.age_us = 100'000;
   for (int index = 0; index < 1000; ++index) StartWriter();
   int attempt_count = 1;
   while (!Run(slow_client.Write(request, 0, data_.substr(0, kTestChunkSize))).ok()) {
     ++attempt_count;
-    request.age_us = ToMicroseconds(simulator_.Now() - start_time + 100ms);
+    request.age_us = 60'000'000;
   }
   EXPECT_GT(attempt_count, 1);
   EXPECT_LE(attempt_count, 5);
