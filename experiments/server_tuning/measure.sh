@@ -24,6 +24,13 @@ run_cluster_command() { "$stripeflow" cluster "$@" --dir "$directory" >/dev/null
 
 get_cpu_ticks() { awk '{ print $14 + $15 }' "/proc/$1/stat"; }
 
+# Prints the CPU seconds of each kind of thread since the start of the process.
+get_thread_seconds() {
+  awk -v ticks_per_s="$(getconf CLK_TCK)" '{ ticks[$2] += $14 + $15 } END {
+    for (name in ticks) if (ticks[name] > 9) printf " %s=%.1f", name, ticks[name] / ticks_per_s
+  }' "/proc/$1/task/"*/stat | tr -d '()'
+}
+
 measure_phase() {
   local phase=$1 pid start_ticks result
   shift
@@ -32,14 +39,14 @@ measure_phase() {
   start_ticks=$(get_cpu_ticks "$pid")
   result=$("$stripeflow" bench --config "$directory/client.toml" --phase "$phase" --json "$@")
   jq --raw-output --arg phase "$phase" --argjson ticks "$(($(get_cpu_ticks "$pid") - start_ticks))" \
-    --argjson ticks_per_s "$(getconf CLK_TCK)" \
+    --arg thread_seconds "$(get_thread_seconds "$pid")" --argjson ticks_per_s "$(getconf CLK_TCK)" \
     --argjson rss_kib "$(awk '/^VmHWM/ { print $2 }' "/proc/$pid/status")" '
     def round3: . * 1000 | round / 1000;
     (.[$phase + "_bytes"] / 1e9) as $gigabytes | .[$phase + "_latency_ms"] as $latency
     | "\($phase) gb_per_s=\($gigabytes / .[$phase + "_seconds"] | round3)"
       + " cpu_s_per_gb=\($ticks / $ticks_per_s / $gigabytes | round3)"
       + " p50_ms=\($latency.p50 | round3) p99_ms=\($latency.p99 | round3)"
-      + " rss_mib=\($rss_kib / 1024 | round)"' <<<"$result"
+      + " rss_mib=\($rss_kib / 1024 | round)\($thread_seconds)"' <<<"$result"
   run_cluster_command down
 }
 
