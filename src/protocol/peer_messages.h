@@ -20,6 +20,8 @@ struct ScanCursor {
   SF_FIELDS(file, truncate_revision, member)
 };
 
+inline constexpr std::size_t kMaxRecentRangeCount = 64;
+
 // One file can span several pages.
 struct ScannedFile {
   FileId file = 0;
@@ -30,7 +32,10 @@ struct ScannedFile {
   // many servers have restarted. An excluded requester is not in the server set, and gets no state.
   ServerId coordinator = kNoServer;
   bool is_excluded = false;
-  SF_FIELDS(file, state, members, coordinator, is_excluded)
+  // After a crash: the first local offsets of the fragments whose parity the requester may have
+  // lost.
+  std::vector<Extent> recent_ranges;
+  SF_FIELDS(file, state, members, coordinator, is_excluded, recent_ranges)
 };
 
 struct ScanReply {
@@ -169,7 +174,8 @@ struct DigestRequest {
   using Reply = DigestReply;
   FileId file = 0;
   std::uint64_t first_bucket = 0;
-  SF_FIELDS(file, first_bucket)
+  std::uint32_t bucket_count = kDigestBucketCount;  // At most the default.
+  SF_FIELDS(file, first_bucket, bucket_count)
 };
 
 // Names one pass over one window. A server refuses it with kFencedError once it has opened a later
@@ -285,7 +291,9 @@ struct FreeRequest {
   PassToken token;
   std::vector<GroupId> groups;
   std::vector<FragmentKey> fragments;
-  SF_FIELDS(token, groups, fragments)
+  // Covers the first offsets of all fragments on whose protection the pass has relied.
+  Extent offsets;
+  SF_FIELDS(token, groups, fragments, offsets)
 };
 
 // Tells a delegate that the home has freed these fragments.

@@ -1,5 +1,6 @@
 #include "redundancy/catch_up.h"
 
+#include "redundancy/extents.h"
 #include "redundancy/fragment_window.h"
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
@@ -20,7 +21,7 @@ CatchUp::CatchUp(RedundancyContext& context, DamageMarker& marker)
       scan_permits_(context.loop, kConcurrentScanCount) {
   const std::optional<PendingRepair>& order = context.options.repair_order;
   if (!order) return;
-  context.has_lost_records = order->stale_incarnation != 0;
+  context.has_lost_records = context.HasStaleDisk();
   for (const ServerId peer : context.peers.ListIds()) unscanned_peers_.insert(peer);
   for (const ServerId peer : order->skipped_peers) unscanned_peers_.erase(peer);
   unscanned_peers_.insert(context.server_id());
@@ -52,8 +53,8 @@ Task<> CatchUp::WaitUntilAllProven() {
 
 std::vector<AffectedFile> CatchUp::TakeRecentFiles() {
   std::vector<AffectedFile> files;
-  for (const auto& [file, coordinator] : recent_files_) {
-    if (!excluded_files_.contains(file)) files.push_back({file, coordinator});
+  for (auto& [id, file] : recent_files_) {
+    if (!excluded_files_.contains(id)) files.push_back(std::move(file));
   }
   recent_files_.clear();
   excluded_files_.clear();
@@ -103,7 +104,7 @@ Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor
   while (cursor && context_.peers.Contains(peer)) {
     // A stale disk may be a copy from the middle of an earlier repair, so its position says
     // nothing.
-    const bool is_stale = order.stale_incarnation != 0;
+    const bool is_stale = context_.HasStaleDisk();
     const ScanRequest request{{context_.server_id(), context_.options.incarnation},
                               is_stale ? 0 : order.position,
                               is_stale,
@@ -123,13 +124,24 @@ Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor
   co_return Status();
 }
 
+Status CatchUp::AddRecentFile(const ScannedFile& scanned) {
+  if (scanned.is_excluded) excluded_files_.insert(scanned.file);
+  AffectedFile& file =
+      recent_files_.try_emplace(scanned.file, AffectedFile{scanned.file}).first->second;
+  file.coordinator = std::min(file.coordinator, scanned.coordinator);
+  for (const Extent& range : scanned.recent_ranges) {
+    SF_RETURN_IF_ERROR(ValidateOffsets(range));
+    file.ranges.push_back(range);
+  }
+  // The disk was rolled back, and a member that is not restored leaves its group incomplete.
+  if (!scanned.members.empty()) file.ranges.push_back(kAllOffsets);
+  file.ranges = CoverExtents(std::move(file.ranges), kMaxRecentRangeCount);
+  return {};
+}
+
 Task<Status> CatchUp::ApplyFile(const ScannedFile& scanned) {
   const FileId file = scanned.file;
-  if (context_.options.repair_order->stale_incarnation == 0) {
-    ServerId& coordinator = recent_files_.try_emplace(file, kNoServer).first->second;
-    coordinator = std::min(coordinator, scanned.coordinator);
-    if (scanned.is_excluded) excluded_files_.insert(file);
-  }
+  if (!context_.HasStaleDisk()) SF_CO_RETURN_IF_ERROR(AddRecentFile(scanned));
   std::vector<Record> records;
   if (scanned.state != FileState()) {
     SF_CO_ASSIGN_OR_RETURN(FileState state, co_await context_.store.GetFileState(file));

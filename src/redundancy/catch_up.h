@@ -12,6 +12,8 @@ namespace stripeflow {
 struct AffectedFile {
   FileId id = 0;
   ServerId coordinator = kNoServer;  // If no peer has told, this server may not be in the set.
+  // The first offsets of the fragments that may have lost their parity.
+  std::vector<Extent> ranges;
 };
 
 // Proves this server's disk current (I11): collects from every peer the descriptors, marks and file
@@ -40,6 +42,7 @@ class CatchUp {
   Task<> FinishScan(ServerId peer);
   // Advances `cursor`, which is nullopt after the last page.
   Task<Status> ScanPages(ServerId peer, std::optional<ScanCursor>& cursor);
+  Status AddRecentFile(const ScannedFile& scanned);
   Task<Status> ApplyFile(const ScannedFile& scanned);
   Task<Result<bool>> BelongsToServerSet(const ScannedFile& scanned);
   std::optional<ServerId> FindUnscannedPeer(const Layout& layout) const;
@@ -48,12 +51,10 @@ class CatchUp {
   DamageMarker& marker_;
   // Includes this server until the file events are applied, which no file can do without.
   std::set<ServerId> unscanned_peers_;
-
-  std::map<FileId, ServerId> recent_files_;  // With their coordinators.
+  std::map<FileId, AffectedFile> recent_files_;
   std::set<FileId> excluded_files_;
   Condition peer_scanned_;
   Semaphore scan_permits_;
-
   TaskScope tasks_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "redundancy/layout_cache.h"
 #include "redundancy/peer_table.h"
+#include "redundancy/recent_ranges.h"
 #include "redundancy/redundancy_manager.h"
 #include "redundancy/throttle.h"
 
@@ -19,12 +20,17 @@ struct RedundancyContext {
   PeerTable peers;
   LayoutCache layouts;
   Throttle throttle;
+  RecentRanges recent_ranges;
   RedundancyStatistics statistics;
   // This disk is known to have lost acknowledged records, and their repair is unfinished.
   bool has_lost_records = false;
   TimePoint next_warning_time;  // Limits the log messages of RetryUntilDone.
 
   ServerId server_id() const { return options.server_id; }
+  // Whether the pending repair is that of a disk which was found stale, rather than of a crash.
+  bool HasStaleDisk() const {
+    return options.repair_order && options.repair_order->stale_incarnation != 0;
+  }
 
   // Serves a privileged call with `component.*method`, which takes the request and, if it attaches
   // a payload, the CallContext.

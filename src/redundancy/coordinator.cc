@@ -41,13 +41,14 @@ Task<Result<ReconcileReply>> Coordinator::HandleReconcile(ReconcileRequest reque
   const Semaphore::Permit permit = co_await pass_permits_.Acquire();
   // One pause for all callers. The pass after it satisfies those that have arrived meanwhile.
   co_await context_.throttle.PauseUntil(resume_time_);
-  const TimePoint start_time = context_.loop.Now();
-  SF_CO_ASSIGN_OR_RETURN(const ReconcileReply reply, co_await ReconcileWindow(request));
-  RecordFinishedPass(file, {request.range.start, start_time, request.skips_protected, reply});
-  co_return reply;
+  SF_CO_ASSIGN_OR_RETURN(const FinishedPass pass, co_await ReconcileWindow(request));
+  RecordFinishedPass(file, pass);
+  co_return pass.reply;
 }
 
-Task<Result<ReconcileReply>> Coordinator::ReconcileWindow(const ReconcileRequest& request) {
+Task<Result<Coordinator::FinishedPass>> Coordinator::ReconcileWindow(
+    const ReconcileRequest& request) {
+  FinishedPass pass{request.range.start, context_.loop.Now()};
   const FileId file = request.file;
   SF_CO_ASSIGN_OR_RETURN(const LayoutPtr layout, co_await context_.layouts.GetLayout(file));
   const ServerId coordinator = GetCoordinator(*layout, context_.server_id());
@@ -57,12 +58,15 @@ Task<Result<ReconcileReply>> Coordinator::ReconcileWindow(const ReconcileRequest
   WindowRange range = request.range;
   if (request.skips_protected) {
     SF_CO_ASSIGN_OR_RETURN(range, co_await digests_.FindUnprotectedRange(file, layout, range));
-    if (range.start == range.end) co_return ReconcileReply{range.end};
+    pass.has_skipped = range.start != request.range.start;
+    pass.reply.next = range.end;
+    if (range.start == range.end) co_return pass;
   }
   const TimePoint start_time = context_.loop.Now();
   const Result<ReconcileReply> reply = co_await RunPass(file, layout, range);
   resume_time_ = std::max(resume_time_, context_.throttle.GetResumeTime(start_time));
-  co_return reply;
+  SF_CO_ASSIGN_OR_RETURN(pass.reply, reply);
+  co_return pass;
 }
 
 // Freeing comes before compaction, which needs free space.
@@ -94,7 +98,7 @@ const Coordinator::FinishedPass* Coordinator::FindFinishedPass(const ReconcileRe
   const auto found = finished_passes_.upper_bound({request.file, start});
   if (found == finished_passes_.end() || found->first.first != request.file) return nullptr;
   const FinishedPass& pass = found->second;
-  if (pass.skips_protected && !request.skips_protected) return nullptr;
+  if (pass.has_skipped && !request.skips_protected) return nullptr;
   return pass.start <= start && pass.start_time > min_time ? &pass : nullptr;
 }
 

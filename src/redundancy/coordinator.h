@@ -18,12 +18,12 @@ class Coordinator {
   struct FinishedPass {
     WindowBound start;
     TimePoint start_time;
-    bool skips_protected = false;
+    bool has_skipped = false;  // Only digests were compared for some of the range.
     ReconcileReply reply;
   };
 
   Task<Result<ReconcileReply>> HandleReconcile(ReconcileRequest request);
-  Task<Result<ReconcileReply>> ReconcileWindow(const ReconcileRequest& request);
+  Task<Result<FinishedPass>> ReconcileWindow(const ReconcileRequest& request);
   Task<Result<ReconcileReply>> RunPass(FileId file, LayoutPtr layout, WindowRange range);
   // Every home reports the same overwrite, and every restarted server the same file.
   const FinishedPass* FindFinishedPass(const ReconcileRequest& request, TimePoint min_time) const;

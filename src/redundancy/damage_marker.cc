@@ -40,7 +40,7 @@ Task<Status> DamageMarker::MarkSharedFiles() {
 
 Task<Result<std::size_t>> DamageMarker::MarkFiles(const std::set<ServerId>& lossy_peers) {
   const PendingRepair& order = *context_.options.repair_order;
-  const bool is_stale = order.stale_incarnation != 0;
+  const bool is_stale = context_.HasStaleDisk();
   // A restart during the repair must not mark what was written since the loss.
   const Version version =
       MakeStamp(is_stale ? order.stale_incarnation : context_.options.incarnation, 0);
@@ -106,8 +106,9 @@ Task<Status> DamageMarker::RestoreTombstone(FileId file) {
 
 Status DamageMarker::CheckTombstoneRestored(FileId file) {
   if (file >= GetLostFileIdLimit() || checked_files_.contains(file)) return {};
-  if (tasks_.size() < kConcurrentFileCount)
+  if (tasks_.size() < kConcurrentFileCount) {
     tasks_.Spawn(RestoreTombstone(file), [](const Status&) {});
+  }
   return MakeError(kRetryError, "the server is checking that file={} still exists", file);
 }
 

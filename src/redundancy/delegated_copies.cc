@@ -72,6 +72,7 @@ Task<Status> DelegatedCopies::FreeCopies(FileId file, const std::vector<Fragment
     records.emplace_back(FreeFragment{file, key});
   }
   SF_CO_RETURN_IF_ERROR(co_await AppendRecords(context_, std::move(records)));
+  for (const FragmentKey& key : keys) context_.recent_ranges.Note(file, key);
   context_.statistics.freed_record_count += keys.size();
   co_return Status();
 }

@@ -26,7 +26,7 @@ class DigestBuilder {
       : context_(context),
         file_(request.file),
         start_(request.first_bucket * kBucketSize),
-        end_(start_ + kDigestBucketCount * kBucketSize) {}
+        end_(start_ + request.bucket_count * kBucketSize) {}
 
   Task<Result<DigestReply>> Build() {
     SF_CO_RETURN_IF_ERROR(co_await AddFragments());
@@ -107,7 +107,11 @@ DigestService::DigestService(RedundancyContext& context, CatchUp& catch_up)
 
 Task<Result<WindowRange>> DigestService::FindUnprotectedRange(FileId file, LayoutPtr layout,
                                                               WindowRange range) {
-  const DigestRequest request{file, range.start.offset / kBucketSize};
+  const std::uint64_t first_bucket = range.start.offset / kBucketSize;
+  const std::uint64_t bucket_count = range.end.offset / kBucketSize + 1 - first_bucket;
+  const DigestRequest request{
+      file, first_bucket,
+      static_cast<std::uint32_t>(std::min<std::uint64_t>(bucket_count, kDigestBucketCount))};
   DigestReply total;
   const auto add_server = [&](std::size_t index) -> Task<Status> {
     SF_CO_ASSIGN_OR_RETURN(
@@ -138,6 +142,10 @@ Task<Result<WindowRange>> DigestService::FindUnprotectedRange(FileId file, Layou
 Task<Result<DigestReply>> DigestService::HandleDigest(DigestRequest request) {
   if (request.first_bucket > kMaxFileSize / kBucketSize) {
     co_return MakeError(EINVAL, "first_bucket={} is past the largest file", request.first_bucket);
+  }
+  if (request.bucket_count > kDigestBucketCount) {
+    co_return MakeError(EINVAL, "bucket_count={} exceeds {}", request.bucket_count,
+                        kDigestBucketCount);
   }
   SF_CO_RETURN_IF_ERROR(co_await catch_up_.WaitBrieflyUntilProven(request.file));
   // The pause holds the permit, which bounds this server's share however many coordinators ask.

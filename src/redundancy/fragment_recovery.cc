@@ -78,8 +78,9 @@ Task<Result<SharedBytes>> FragmentRecovery::ReadOrRecover(FileId file, FragmentK
   Result<SharedBytes> data = co_await ReadFragmentData(context_.store, file, key, priority);
   if (data.ok() || !IsLossError(data.status()) || key.home != context_.server_id()) co_return data;
   SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await context_.store.GetFragment(file, key));
-  if (!stored)
+  if (!stored) {
     co_return MakeError(ENOENT, "file={} has no fragment at offset={}", file, key.offset);
+  }
   if (data.status().code() == ENOENT && stored->entry.state == FragmentState::kStored) {
     co_return co_await ReadFragmentData(context_.store, file, key, priority);
   }

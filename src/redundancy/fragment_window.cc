@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "redundancy/extents.h"
 #include "redundancy/store_access.h"
 #include "redundancy/winner_sweep.h"
 
@@ -11,24 +12,13 @@ namespace {
 // For the fragments in the range, and again for those that hide them.
 constexpr std::size_t kMaxExtentCount = 4096;
 
-void AppendExtent(std::vector<Extent>& extents, std::uint64_t start, std::uint64_t end) {
-  if (extents.empty() || start > extents.back().end()) {
-    extents.push_back({start, end - start});
-  } else {
-    extents.back().size = std::max(extents.back().end(), end) - extents.back().offset;
-  }
-}
-
 std::vector<Extent> GetUnion(const std::vector<StoredFragment>& fragments) {
   std::vector<Extent> extents;
   for (const StoredFragment& stored : fragments) {
     const std::vector<Extent>& added = stored.entry.fragment.extents;
     extents.insert(extents.end(), added.begin(), added.end());
   }
-  std::ranges::sort(extents, {}, &Extent::offset);
-  std::vector<Extent> ranges;
-  for (const Extent& extent : extents) AppendExtent(ranges, extent.offset, extent.end());
-  return ranges;
+  return CoverExtents(std::move(extents));
 }
 
 // Drops the fragments that do not belong in the window, and returns the end of the window.
@@ -57,7 +47,8 @@ std::vector<std::vector<Extent>> FindLiveExtents(const RangeSnapshot& snapshot, 
     for (std::uint64_t offset = range.offset; offset < range.end();) {
       std::uint64_t end = range.end();
       const WinnerSweep::Candidate* winner = sweep.FindWinner(offset, end);
-      if (winner != nullptr) AppendExtent(live_extents[winner->fragment_index], offset, end);
+      if (winner != nullptr)
+        AppendExtent(live_extents[winner->fragment_index], {offset, end - offset});
       offset = end;
     }
   }
@@ -118,12 +109,6 @@ Task<Result<bool>> IsFragmentLive(Store& store, FileId file, FragmentKey key) {
   co_return std::ranges::any_of(window.fragments, [&](const WindowFragment& fragment) {
     return fragment.entry.fragment.GetKey() == key && !fragment.live_extents.empty();
   });
-}
-
-std::uint64_t SumSizes(const std::vector<Extent>& extents) {
-  std::uint64_t size = 0;
-  for (const Extent& extent : extents) size += extent.size;
-  return size;
 }
 
 }  // namespace stripeflow

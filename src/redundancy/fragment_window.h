@@ -23,6 +23,4 @@ Task<Result<LocalWindow>> ListWindow(Store& store, FileId file, ServerId home, W
 // Whether the fragment exists, and a read would take any byte from it.
 Task<Result<bool>> IsFragmentLive(Store& store, FileId file, FragmentKey key);
 
-std::uint64_t SumSizes(const std::vector<Extent>& extents);
-
 }  // namespace stripeflow

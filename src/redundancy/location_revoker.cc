@@ -47,8 +47,9 @@ Task<Result<bool>> LocationRevoker::ProbeServerSet(FileId file, const Layout& la
   const auto probe_server = [&](ServerId server) -> Task<Status> {
     SF_CO_ASSIGN_OR_RETURN(const ProbeReply reply,
                            co_await context_.peers.Call(server, request, kIndexCallTimeout));
-    if (reply.has_copy)
+    if (reply.has_copy) {
       co_return MakeError(EEXIST, "server={} has the fragment or its parity", server);
+    }
     if (server == entry.delegate) {
       request.delegate.incarnation = reply.incarnation;
     } else if (server != context_.server_id()) {

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/crc32c.h"
+#include "redundancy/extents.h"
 #include "redundancy/fragment_window.h"
 #include "redundancy/member_fetch.h"
 #include "redundancy/store_access.h"
@@ -175,12 +176,14 @@ Task<Result<EmptyReply>> PassService::HandleBuildGroup(BuildGroupRequest request
 
 Task<Result<EmptyReply>> PassService::HandleFree(FreeRequest request) {
   const FileId file = request.token.file;
+  SF_CO_RETURN_IF_ERROR(ValidateOffsets(request.offsets));
   std::vector<Record> records;
   records.reserve(request.groups.size() + request.fragments.size());
   for (const GroupId id : request.groups) records.emplace_back(FreeGroup{file, id});
   for (const FragmentKey& key : request.fragments) records.emplace_back(FreeFragment{file, key});
   SF_CO_RETURN_IF_ERROR(CheckToken(request.token));
   SF_CO_RETURN_IF_ERROR(co_await AppendRecords(context_, std::move(records)));
+  context_.recent_ranges.Note(file, request.offsets);
   for (const FragmentKey& key : request.fragments) recovery_.ForgetUnrecoverable(file, key);
   context_.statistics.freed_record_count += request.groups.size() + request.fragments.size();
   co_return EmptyReply{};

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "redundancy/coordinator.h"
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
 
@@ -66,7 +65,7 @@ Task<Status> Rebuild::FinishRepair() {
 }
 
 Task<std::uint64_t> Rebuild::ForEachAffectedFile(FileStep step, std::size_t concurrency) {
-  if (context_.options.repair_order->stale_incarnation == 0) {
+  if (!context_.HasStaleDisk()) {
     const auto run_step = [&](std::size_t index) { return (this->*step)(recent_files_[index]); };
     co_await ForEachConcurrently(recent_files_.size(), concurrency, run_step);
     co_return recent_files_.size();
@@ -80,7 +79,8 @@ Task<std::uint64_t> Rebuild::ForEachAffectedFile(FileStep step, std::size_t conc
   };
   const auto run_step = [&](std::size_t index) {
     const ListedFile& file = page.files[index];
-    return (this->*step)({file.id, GetCoordinator(file.layout, context_.server_id())});
+    return (this->*step)(
+        {file.id, GetCoordinator(file.layout, context_.server_id()), {kAllOffsets}});
   };
   do {
     co_await RetryUntilDone(context_, "the listing of files", list_next_page);
@@ -94,24 +94,30 @@ Task<> Rebuild::QueueFile(AffectedFile file) { return restore_queue_.AddFile(fil
 
 Task<> Rebuild::ProtectFile(AffectedFile file) {
   // A stale disk has lost parity everywhere, so digests would only add work.
-  ReconcileProgress progress{.skips_protected =
-                                 context_.options.repair_order->stale_incarnation == 0};
-  const auto reconcile = [&]() -> Task<Status> {
-    if (file.coordinator == kNoServer) {
-      SF_CO_ASSIGN_OR_RETURN(const LayoutPtr layout, co_await context_.layouts.GetLayout(file.id));
-      if (!IsInServerSet(*layout, context_.server_id())) co_return Status();
-      file.coordinator = GetCoordinator(*layout, context_.server_id());
-    }
-    SF_CO_RETURN_IF_ERROR(
-        co_await ReconcileRange(context_, file.id, file.coordinator, min_pass_time_, progress));
-    // Makes the file recent, in case a holder loses the new parity in an undetected rollback.
-    const Record record = UpdateFile{file.id};
-    co_return co_await AppendRecord(context_, record);
-  };
-  co_await RetryUntilDone(context_, fmt::format("the protection of file={}", file.id), reconcile);
-  if (progress.has_unreadable_data) unreadable_files_.push_back(file);
+  ReconcileProgress progress{.skips_protected = !context_.HasStaleDisk()};
+  for (const Extent& range : file.ranges) {
+    progress.range = {{range.offset}, {range.end()}};
+    const auto protect = [&] { return ProtectRange(file, progress); };
+    co_await RetryUntilDone(context_, fmt::format("the protection of file={}", file.id), protect);
+  }
+  if (progress.has_unreadable_data) unreadable_files_.push_back(std::move(file));
   std::uint64_t& remaining_count = context_.statistics.remaining_file_count;
   if (remaining_count != 0) --remaining_count;
+}
+
+Task<Status> Rebuild::ProtectRange(AffectedFile& file, ReconcileProgress& progress) {
+  if (file.coordinator == kNoServer) {
+    SF_CO_ASSIGN_OR_RETURN(const LayoutPtr layout, co_await context_.layouts.GetLayout(file.id));
+    if (!IsInServerSet(*layout, context_.server_id())) co_return Status();
+    file.coordinator = GetCoordinator(*layout, context_.server_id());
+  }
+  SF_CO_RETURN_IF_ERROR(
+      co_await ReconcileRange(context_, file.id, file.coordinator, min_pass_time_, progress));
+  // Makes the file recent, in case a holder loses the new parity in an undetected rollback.
+  const Record record = UpdateFile{file.id};
+  SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, record));
+  context_.recent_ranges.NoteEverything();
+  co_return Status();
 }
 
 Task<> Rebuild::RetryUnreadableFiles() {

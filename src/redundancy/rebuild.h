@@ -1,6 +1,7 @@
 #pragma once
 
 #include "redundancy/catch_up.h"
+#include "redundancy/coordinator.h"
 #include "redundancy/restore_queue.h"
 
 namespace stripeflow {
@@ -24,6 +25,7 @@ class Rebuild {
   Task<std::uint64_t> ForEachAffectedFile(FileStep step, std::size_t concurrency);
   Task<> QueueFile(AffectedFile file);
   Task<> ProtectFile(AffectedFile file);
+  Task<Status> ProtectRange(AffectedFile& file, ReconcileProgress& progress);
   // A read error may be transient, so data counts as lost only after several passes.
   Task<> RetryUnreadableFiles();
 

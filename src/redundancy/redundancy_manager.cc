@@ -35,7 +35,7 @@ RedundancyManager::RedundancyManager(EventLoop& loop, Network& network, Service&
     // NOLINTNEXTLINE(modernize-make-unique): it cannot initialize an aggregate in place.
     : components_(new Components{{loop, service, store, meta, host, options, view.settings,
                                   PeerTable(loop, network, options.cluster_key, view),
-                                  LayoutCache(meta), Throttle(loop)}}) {}
+                                  LayoutCache(meta), Throttle(loop), RecentRanges(store)}}) {}
 
 RedundancyManager::~RedundancyManager() = default;
 
@@ -95,6 +95,7 @@ Task<Result<SharedBytes>> RedundancyManager::RecoverFragment(FileId file, Fragme
 
 void RedundancyManager::NoteFragment(FileId file, const FragmentKey& key) {
   components_->context.throttle.NoteForegroundRequest();
+  components_->context.recent_ranges.Note(file, key);
   components_->tracker.NoteFragment(file, key);
 }
 

@@ -71,7 +71,10 @@ class ScanPageBuilder {
 
   bool AddState(const FileState& state, ScanCursor& cursor) {
     if (!CheckRoom(cursor)) return false;
-    FileState& output = reply_.files.emplace_back(ScannedFile{cursor.file}).state;
+    ScannedFile& scanned = reply_.files.emplace_back(ScannedFile{cursor.file});
+    if (!request_.is_stale) scanned.recent_ranges = context_.recent_ranges.ListRanges(cursor.file);
+    size_ += scanned.recent_ranges.size() * sizeof(Extent);
+    FileState& output = scanned.state;
     output.is_deleted = state.is_deleted;
     output.is_sealed = state.is_sealed;
     // After an unclean shutdown, the event log still has every truncate that the disk lacks.

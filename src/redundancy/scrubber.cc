@@ -110,8 +110,9 @@ Task<Status> Scrubber::ScrubGroup(FileId file, const ParityGroup& group, ScrubCo
   parity = co_await ComputeParity(context_, file, group);
   // The reconciler replaces a group that lacks a member, and the member's home reports any loss.
   if (IsLossError(parity.status())) co_return Status();
-  if (!parity.ok() && parity.status().code() != ESTALE)
+  if (!parity.ok() && parity.status().code() != ESTALE) {
     co_return Status(kRetryError, parity.status().message());
+  }
   SF_CO_RETURN_IF_ERROR(parity);
   ParityGroup repaired = group;
   repaired.crc = ComputeCrc32c(parity->view);

@@ -50,7 +50,9 @@ Task<> StablePosition::Advance(LogPosition position) {
   SamplePosition();
   const Record record = SetVariable{Variable::kStablePosition, passed->position + 1};
   const Status status = co_await AppendRecord(context_, record);
-  if (status.ok()) variable_position_ = context_.store.GetPosition();
+  if (!status.ok()) co_return;
+  variable_position_ = context_.store.GetPosition();
+  context_.recent_ranges.EraseStableRanges();
 }
 
 }  // namespace stripeflow

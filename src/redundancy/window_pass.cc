@@ -12,6 +12,8 @@ namespace {
 constexpr std::size_t kConcurrentCallCount = 64;
 constexpr std::size_t kConcurrentBuildCount = 64;
 constexpr std::size_t kMaxKeyCountPerCall = 4096;
+// Bounds the data that one call moves.
+constexpr std::size_t kMaxRestoreCountPerCall = 512;
 // Bounds the descriptors of one window for server sets of any size.
 constexpr std::size_t kFullPageServerCount = 64;
 
@@ -125,7 +127,7 @@ Task<Status> WindowPass::RestoreFragments() {
 
 Task<Status> WindowPass::RestoreAtHome(ServerId home, const std::vector<FragmentKey>& keys) {
   for (auto first = keys.begin(); first != keys.end();) {
-    const auto last = first + std::min<std::size_t>(keys.end() - first, context_.options.page_size);
+    const auto last = first + std::min<std::size_t>(keys.end() - first, kMaxRestoreCountPerCall);
     const RestoreRequest request{token_, {first, last}};
     SF_CO_ASSIGN_OR_RETURN(const RestoreReply reply,
                            co_await context_.peers.Call(home, request, kDataCallTimeout));
@@ -195,26 +197,35 @@ Task<Status> WindowPass::BuildGroup(const std::vector<PlannedMember>& members,
     status = reply.status();
     if (status.code() != ENOSPC) break;
   }
-
   co_return status;
 }
 
+FreeRequest WindowPass::MakeFreeRequest() const {
+  std::uint64_t first_offset = state_.fragments.empty() ? 0 : kMaxFileSize;
+  std::uint64_t last_offset = 0;
+  for (const auto& [key, known] : state_.fragments) {
+    first_offset = std::min(first_offset, key.offset);
+    last_offset = std::max(last_offset, key.offset);
+  }
+  return {.token = token_, .offsets = {first_offset, last_offset + 1 - first_offset}};
+}
+
 Task<Status> WindowPass::FreeGroups(const WindowPlan& plan) {
+  const FreeRequest empty_request = MakeFreeRequest();
   std::map<ServerId, FreeRequest> requests;
   for (const std::size_t index : plan.freed_groups) {
     const HeldGroup& held = state_.groups[index];
-    if (!requests.contains(held.holder)) requests[held.holder].token = token_;
-    requests[held.holder].groups.push_back(held.group.id);
+    requests.try_emplace(held.holder, empty_request).first->second.groups.push_back(held.group.id);
   }
   co_return co_await SendAll(requests);
 }
 
 Task<Status> WindowPass::FreeFragments(const WindowPlan& plan) {
+  const FreeRequest empty_request = MakeFreeRequest();
   std::map<ServerId, FreeRequest> requests;
   std::map<ServerId, FreeCopiesRequest> delegate_requests;
   for (const FragmentKey& key : plan.freed_fragments) {
-    if (!requests.contains(key.home)) requests[key.home].token = token_;
-    requests[key.home].fragments.push_back(key);
+    requests.try_emplace(key.home, empty_request).first->second.fragments.push_back(key);
     const FragmentEntry& entry = state_.fragments.at(key).entry;
     if (entry.state != FragmentState::kRemote) continue;
     delegate_requests[entry.delegate].file = token_.file;

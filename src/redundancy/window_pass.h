@@ -37,6 +37,7 @@ class WindowPass {
 
   Task<Result<TrimResults>> TrimFragments(const WindowPlan& plan);
   Task<Status> BuildGroup(const std::vector<PlannedMember>& members, const TrimResults& trimmed);
+  FreeRequest MakeFreeRequest() const;
   Task<Status> FreeGroups(const WindowPlan& plan);
   Task<Status> FreeFragments(const WindowPlan& plan);
   template <typename Request>

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "redundancy/fragment_window.h"
+#include "redundancy/extents.h"
 
 namespace stripeflow {
 namespace {
@@ -12,15 +12,6 @@ namespace {
 // the whole window shrinks by the second fraction.
 constexpr double kMaxWasteRatio = 1.08;
 constexpr double kMinSavedFraction = 0.04;
-
-bool HaveCommonBytes(const std::vector<Extent>& left, const std::vector<Extent>& right) {
-  auto other = right.begin();
-  for (const Extent& extent : left) {
-    while (other != right.end() && other->end() <= extent.offset) ++other;
-    if (other != right.end() && other->offset < extent.end()) return true;
-  }
-  return false;
-}
 
 enum class Goal : std::uint8_t { kFree, kProtect, kCompact };
 

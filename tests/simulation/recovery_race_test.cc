@@ -10,7 +10,8 @@ constexpr Extent kUnit = {kStripeSize, kStripeSize};
 // A file of one fragment, whose home has lost its disk and scanned its peers. The rebuild waits for
 // the holder, which the home cannot reach.
 struct MissingFragment {
-  MissingFragment() {
+  explicit MissingFragment(std::uint64_t seed = 1)
+      : scenario({.server_count = 6, .lease_duration = 20s}, seed) {
     scenario.Write(file, kUnit);
     scenario.Read(file, kUnit);  // Caches the size, so later reads go only to the home.
     const auto fragments = scenario.Run(home.store()->ListFragments(file.id(), {}, 1));
@@ -27,11 +28,20 @@ struct MissingFragment {
     return scenario.Run(holder->store()->ListGroups(file.id(), 0, 100))->size();
   }
 
-  Scenario scenario{{.server_count = 6, .lease_duration = 20s}};
+  Scenario scenario;
   TrackedFile& file = scenario.CreateFile();
   ServerNode& home = scenario.GetHome(file, kUnit.offset);
+  ServerNode& coordinator = scenario.GetHome(file, 0);
   ServerNode* holder = nullptr;
 };
+
+// The client chooses the holder at random.
+std::uint64_t FindSeedWithDistinctRoles() {
+  for (std::uint64_t seed = 1;; ++seed) {
+    const MissingFragment run(seed);
+    if (run.holder != &run.coordinator) return seed;
+  }
+}
 
 TEST(RecoveryRaceTest, HolderAppliesADeletionBeforeTheHome) {
   MissingFragment run;
@@ -47,10 +57,9 @@ TEST(RecoveryRaceTest, HolderAppliesADeletionBeforeTheHome) {
 }
 
 TEST(RecoveryRaceTest, TruncateFreesTheParityDuringARead) {
-  MissingFragment run;
+  MissingFragment run(FindSeedWithDistinctRoles());
   Scenario& scenario = run.scenario;
-  ServerNode& coordinator = scenario.GetHome(run.file, 0);
-  ASSERT_NE(&coordinator, run.holder);
+  ServerNode& coordinator = run.coordinator;
   const auto read = scenario.Start(scenario.client().Read(run.file, {kUnit}, kLongTimeout));
   scenario.RunFor(10ms);
   SF_EXPECT_OK(scenario.Run(scenario.client(1).Truncate(run.file, 0, kLongTimeout)));

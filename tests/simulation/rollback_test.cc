@@ -1,8 +1,10 @@
 #include <algorithm>
 
 #include "simulation/cluster/protection_audit.h"
+#include "simulation/cluster/space_usage.h"
 #include "simulation/cluster/store_contents.h"
 #include "simulation/scenario.h"
+#include "store/commit_record.h"
 
 // Rollbacks to a copy that is not older than the server's published position. They look like a
 // crash, so only the peers can reveal what was lost.
@@ -22,6 +24,12 @@ ServerNode& FindHolder(Scenario& scenario) {
       all_records, [](const FileRecords& records) { return !records.groups.empty(); });
   SF_CHECK(holder != all_records.end());
   return *scenario.servers()[holder->server];
+}
+
+std::vector<simulator::DriveContents> TakeSnapshots(Scenario& scenario) {
+  std::vector<simulator::DriveContents> snapshots;
+  for (const auto& server : scenario.servers()) snapshots.push_back(server->drive().contents());
+  return snapshots;
 }
 
 TEST(UndetectedRollbackTest, WriteBeforeALongMetadataOutageComesBack) {
@@ -46,8 +54,7 @@ TEST(UndetectedRollbackTest, WriteBeforeALongMetadataOutageComesBack) {
 std::optional<simulator::DriveContents> MoveParity(Scenario& scenario,
                                                    simulator::DriveContents contents) {
   ServerNode& old_holder = FindHolder(scenario);
-  std::vector<simulator::DriveContents> snapshots;
-  for (const auto& server : scenario.servers()) snapshots.push_back(server->drive().contents());
+  const std::vector<simulator::DriveContents> snapshots = TakeSnapshots(scenario);
   scenario.RepairDisk(old_holder, std::move(contents));
   ServerNode& holder = FindHolder(scenario);
   if (&holder == &old_holder) return std::nullopt;
@@ -73,6 +80,27 @@ TEST(UndetectedRollbackTest, ParityFromARepairIsBuiltAgain) {
     ++audit_count;
   }
   EXPECT_GT(audit_count, 0);
+}
+
+// The old range has lost its parity in a way that no crash can cause, so it shows which ranges the
+// repair has looked at.
+TEST(UndetectedRollbackTest, OnlyTheRecentRangesOfAFileAreReconciled) {
+  Scenario scenario({});
+  TrackedFile& file = scenario.CreateFile();
+  scenario.Write(file, {0, kStripeSize});
+  ServerNode& old_holder = FindHolder(scenario);
+  const GroupId group =
+      scenario.Run(old_holder.store()->ListGroups(file.id(), 0, 1))->front().group.id;
+  SF_EXPECT_OK(scenario.Run(
+      CommitRecord(scenario.control_loop(), *old_holder.store(), FreeGroup{file.id(), group})));
+  scenario.RunFor(3 * scenario.config.version_lifetime);
+
+  const std::vector<simulator::DriveContents> snapshots = TakeSnapshots(scenario);
+  const Extent recent_range = {kGiB, 100};
+  scenario.Write(file, recent_range);
+  ServerNode& holder = FindHolder(scenario);
+  scenario.RepairDisk(holder, snapshots[holder.id()]);
+  EXPECT_EQ(MeasureSpaceUsage(scenario).parity_bytes, recent_range.size);
 }
 
 TEST(StablePositionTest, AdvancesOnlyWhileEveryServerPublishesItsPosition) {

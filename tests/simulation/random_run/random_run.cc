@@ -57,8 +57,9 @@ class RandomRun {
     WaitForServers();
     allowances_.has_io_errors = false;
     for (const auto& server : cluster_.replaced_servers()) {
-      if (server->is_running())
+      if (server->is_running()) {
         history_.ReportViolation(server->host() + " outlived its replacement");
+      }
     }
   }
 

@@ -1,0 +1,48 @@
+#include "redundancy/extents.h"
+
+#include <algorithm>
+
+namespace stripeflow {
+
+Status ValidateOffsets(Extent offsets) {
+  if (offsets.size != 0 && offsets.offset <= kMaxFileSize &&
+      offsets.size <= kMaxFileSize - offsets.offset)
+    return {};
+  return MakeError(EINVAL, "the range with offset={} and size={} is invalid", offsets.offset,
+                   offsets.size);
+}
+
+std::uint64_t SumSizes(const std::vector<Extent>& extents) {
+  std::uint64_t size = 0;
+  for (const Extent& extent : extents) size += extent.size;
+  return size;
+}
+
+void AppendExtent(std::vector<Extent>& extents, Extent extent, std::uint64_t max_gap) {
+  if (extents.empty() || extent.offset - std::min(extent.offset, max_gap) > extents.back().end()) {
+    extents.push_back(extent);
+  } else {
+    extents.back().size = std::max(extents.back().end(), extent.end()) - extents.back().offset;
+  }
+}
+
+std::vector<Extent> CoverExtents(std::vector<Extent> extents, std::size_t max_count) {
+  std::ranges::sort(extents, {}, &Extent::offset);
+  for (std::uint64_t max_gap = 0;; max_gap = 2 * max_gap + 1) {
+    std::vector<Extent> joined;
+    for (const Extent& extent : extents) AppendExtent(joined, extent, max_gap);
+    if (joined.size() <= max_count) return joined;
+    extents = std::move(joined);
+  }
+}
+
+bool HaveCommonBytes(const std::vector<Extent>& left, const std::vector<Extent>& right) {
+  auto other = right.begin();
+  for (const Extent& extent : left) {
+    while (other != right.end() && other->end() <= extent.offset) ++other;
+    if (other != right.end() && other->offset < extent.end()) return true;
+  }
+  return false;
+}
+
+}  // namespace stripeflow
