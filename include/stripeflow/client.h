@@ -54,6 +54,11 @@ class STRIPEFLOW_EXPORT File {
 
   std::uint64_t id() const;
 
+  // Returns the same file for a writer whose lock can expire. Its writes, truncates and extensions
+  // call `holds_lock` on an I/O thread after the servers have ordered them, and fail with ENOLCK if
+  // it returns false. So however long they are delayed, they never replace the next holder's data.
+  File WithFence(std::function<bool()> holds_lock) const;
+
   // A write succeeds only when all its bytes are durable and visible to every client. After a
   // failure each byte of its range holds the old or the new value. Extents may be in any order;
   // where they overlap, the later one wins.

@@ -43,6 +43,12 @@ Result<std::uint64_t> StartAndWait(Start start) {
 
 std::uint64_t File::id() const { return state_->id; }
 
+File File::WithFence(std::function<bool()> holds_lock) const {
+  auto state = std::make_shared<OpenFileState>(*state_);
+  state->file = ClientEngine::AddFence(state_->file, std::move(holds_lock));
+  return File(std::move(state));
+}
+
 Status File::Write(std::uint64_t offset, std::span<const std::byte> data,
                    const CallOptions& options) const {
   return WriteExtents({{offset, data}}, options);

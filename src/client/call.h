@@ -27,6 +27,7 @@ struct KnownSize {
 struct EngineFile {
   FileHandle handle;
   KnownSize known_size;
+  std::function<bool()> fence;  // Optional. See File::WithFence.
 };
 
 // The state that all calls of one engine share.
@@ -57,6 +58,12 @@ class Call {
   bool has_parity() const { return layout().redundancy == Redundancy::kParity; }
   KnownSize& known_size() const { return file_->known_size; }
   TimePoint deadline() const { return deadline_; }
+
+  const std::function<bool()>& fence() const { return file_->fence; }
+  // Call it between receiving a version and using it.
+  Status CheckFence() const {
+    return !fence() || fence()() ? Status() : Status(ENOLCK, "the fence rejected the call");
+  }
 
   std::size_t GetChunkSize() const { return servers().GetSettings().chunk_size; }
   // The most chunks in one flow.

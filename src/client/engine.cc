@@ -48,6 +48,10 @@ Result<EngineFilePtr> ClientEngine::OpenFile(FileHandle handle) {
   return std::make_shared<EngineFile>(EngineFile{.handle = std::move(handle)});
 }
 
+EngineFilePtr ClientEngine::AddFence(const EngineFilePtr& file, std::function<bool()> fence) {
+  return std::make_shared<EngineFile>(EngineFile{file->handle, {}, std::move(fence)});
+}
+
 Task<Status> ClientEngine::Write(EngineFilePtr file, std::vector<WriteExtent> extents,
                                  TimePoint deadline) {
   Call call(*context_, std::move(file), "write", deadline);

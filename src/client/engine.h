@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -52,6 +53,8 @@ class ClientEngine {
 
   // Contacts no service. Returns EINVAL for a malformed layout.
   static Result<EngineFilePtr> OpenFile(FileHandle handle);
+  // See File::WithFence. Thread-safe.
+  static EngineFilePtr AddFence(const EngineFilePtr& file, std::function<bool()> fence);
 
   // Overlapping writes to one file id take effect in the order in which their tasks were started.
   Task<Status> Write(EngineFilePtr file, std::vector<WriteExtent> extents, TimePoint deadline);

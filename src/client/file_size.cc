@@ -108,6 +108,7 @@ Task<Result<Revision>> CommitTruncate(Call& call, std::uint64_t size) {
   TruncateRequest request{.file = file.id, .expected_revision = initial_revision, .size = size};
   for (;;) {
     SF_CO_ASSIGN_OR_RETURN(request.versions, co_await FetchTruncateVersions(call));
+    SF_CO_RETURN_IF_ERROR(call.CheckFence());
     SF_CO_ASSIGN_OR_RETURN(const TruncateReply reply, co_await meta.Call(request, call.deadline()));
     const LastTruncate& last = reply.last_truncate;
     // Adopting another client's equal truncate lets thousands of ranks finish in two rounds.
@@ -157,6 +158,7 @@ Task<Status> RunExtend(Call& call, std::uint64_t size) {
   SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
   SizeMark mark{.home = call.layout().servers[call.layout().GetStripeIndex(size - 1)], .end = size};
   SF_CO_ASSIGN_OR_RETURN(const VersionGrant grant, co_await FetchVersion(call, mark.home));
+  SF_CO_RETURN_IF_ERROR(call.CheckFence());
   mark.version = grant.mark_version;
   co_return co_await WriteSizeMark(call, mark);
 }

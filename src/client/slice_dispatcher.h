@@ -55,7 +55,8 @@ class SliceDispatcher {
                                           Run run) {
     // The worker times out first, because only it knows which servers it is waiting for.
     const TimePoint deadline = call_.deadline() - 20ms;
-    auto file = std::make_shared<EngineFile>(EngineFile{{call_.file(), call_.layout()}});
+    auto file =
+        std::make_shared<EngineFile>(EngineFile{{call_.file(), call_.layout()}, {}, call_.fence()});
     return call_.engine().workers->Run(worker_index, [file, extents = std::move(extents), deadline,
                                                       run](EngineContext& engine) mutable {
       return RunSlice(engine, std::move(file), std::move(extents), deadline, run);

@@ -13,6 +13,7 @@ Task<Result<LogPosition>> WriteFlow::Transfer(WriteRequest message, TimePoint st
 Status WriteFlow::HandleFrame(const Frame& frame) {
   if (frame.type == Ready::kType && !is_ready_) {
     SF_ASSIGN_OR_RETURN(const Ready ready, Decode<Ready>(frame.body));
+    SF_RETURN_IF_ERROR(call().CheckFence());
     is_ready_ = true;
     RecordLoad(ready.load);
     AcceptGrant(ready.grant);
