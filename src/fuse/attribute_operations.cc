@@ -43,20 +43,6 @@ void ReplyAttributes(Request& request, const FileInfo& info, std::uint64_t size)
   request.Reply(fuse_reply_attr, &entry.attr, entry.attr_timeout);
 }
 
-Task<Result<FileInfo>> ResolveName(Shard& shard, PathReference path) {
-  NameHints& hints = shard.name_hints();
-  if (const std::optional<FileId> id = hints.Find(path.base, path.path)) {
-    Result<FileInfo> info = co_await shard.link().LookUpFile(*id);
-    if (info.ok() && info->parent == path.base && info->name == path.path) co_return info;
-    if (!info.ok() && info.status().code() != ESTALE) co_return info;
-    hints.Remove(path.base, path.path);
-  }
-  const LookupRequest lookup{.path = path};
-  Result<FileInfo> info = co_await shard.link().CallMeta(lookup);
-  if (info.ok()) hints.Add(path.base, path.path, info->id);
-  co_return info;
-}
-
 Task<Status> ReplyRegularEntry(Shard& shard, Request& request, FileInfo info) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
   const Status query = co_await node->QuerySize(shard.loop().Now() + kSizeHintTimeout);
@@ -87,6 +73,7 @@ Task<Result<FileInfo>> FetchAttributes(Shard& shard, const Request& request, Fil
   lookup.Start();
   SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(shard.link().GetDeadline()));
   SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await lookup);
+  if (node.UpdatePermissions(info)) node.kernel_size.RequestRefresh();
   ApplyWriteTime(write_time_ns, info);
   co_return info;
 }
@@ -144,10 +131,11 @@ Task<Status> TruncateAndReply(Shard& shard, Request& request, SetAttributesReque
                               std::uint64_t size, std::uint64_t handle_id) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node,
                          co_await shard.files().Load(update.file));
+  if (handle_id == 0) SF_CO_RETURN_IF_ERROR(node->RecheckOpen(request.caller(), O_WRONLY));
   SF_CO_RETURN_IF_ERROR(co_await Truncate(shard, request, node, size, handle_id));
   const bool has_update = update.mode || update.uid || update.gid;
-  Task<Result<FileInfo>> task =
-      has_update ? node->SetAttributes(update) : shard.link().LookUpFile(node->id);
+  Task<Result<FileInfo>> task = has_update ? node->SetAttributes(request.caller(), update)
+                                           : shard.link().LookUpFile(node->id);
   co_return co_await ReplyUpdated(request, node, std::move(task), shard.link().GetDeadline());
 }
 
@@ -184,7 +172,8 @@ void SaveLookupResult(Shard& shard, const Request& request, FileNode& node, cons
 }
 
 Task<Status> LookUp(Shard& shard, Request& request, PathReference path) {
-  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await ResolveName(shard, path));
+  const LookupRequest lookup{.path = std::move(path)};
+  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().CallMeta(lookup));
   if (info.type == FileType::kRegular) {
     shard.mount().GetShard(info.id).Submit(std::move(request), ReplyRegularEntry, info);
   } else {
@@ -216,8 +205,8 @@ Task<Status> SetAttributes(Shard& shard, Request& request, FileId id, struct sta
   }
   std::shared_ptr<FileNode> node = shard.files().Find(id);
   Task<Result<FileInfo>> task =
-      node ? node->SetAttributes(update)
-           : shard.link().meta().SetAttributes(update, shard.link().GetDeadline());
+      node ? node->SetAttributes(request.caller(), update)
+           : shard.link().SetAttributes(request.caller(), update, std::nullopt);
   if (!node) {
     SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await task);
     if (info.type != FileType::kRegular) {

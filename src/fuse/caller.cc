@@ -1,6 +1,11 @@
 #include "fuse/caller.h"
 
+#include <fcntl.h>
+#include <sched.h>
+
 #include <cstdlib>
+#include <filesystem>
+#include <iterator>
 #include <sstream>
 #include <thread>
 
@@ -12,10 +17,20 @@ namespace {
 
 constexpr std::size_t kMaxEnvironmentSize = 8 * kMiB;
 
-std::uint64_t ParseSignalMask(const std::string& status, std::string_view field) {
+Result<std::string> ReadStatus(pid_t thread_id) {
+  return ReadTextFile(fmt::format("/proc/{}/status", thread_id));
+}
+
+// Returns the rest of the line that starts with `field` and a colon.
+std::string FindField(const std::string& status, std::string_view field) {
   const std::size_t position = status.find(fmt::format("\n{}:", field));
-  if (position == std::string::npos) return 0;
-  return std::strtoull(status.c_str() + status.find(':', position) + 1, nullptr, 16);
+  if (position == std::string::npos) return {};
+  const std::size_t start = status.find(':', position) + 1;
+  return status.substr(start, status.find('\n', start) - start);
+}
+
+std::uint64_t ParseMask(const std::string& status, std::string_view field) {
+  return std::strtoull(FindField(status, field).c_str(), nullptr, 16);
 }
 
 // Returns the thread's time in user mode, in clock ticks, or nullopt unless it is runnable.
@@ -33,10 +48,17 @@ std::optional<std::string> ReadUserTimeIfRunnable(pid_t thread_id) {
 }  // namespace
 
 std::optional<SignalSet> ReadPendingSignals(pid_t thread_id) {
-  const Result<std::string> status = ReadTextFile(fmt::format("/proc/{}/status", thread_id));
+  const Result<std::string> status = ReadStatus(thread_id);
   if (!status.ok()) return std::nullopt;
-  return SignalSet((ParseSignalMask(*status, "SigPnd") | ParseSignalMask(*status, "ShdPnd")) &
-                   ~ParseSignalMask(*status, "SigBlk"));
+  return SignalSet((ParseMask(*status, "SigPnd") | ParseMask(*status, "ShdPnd")) &
+                   ~ParseMask(*status, "SigBlk"));
+}
+
+std::optional<Privileges> ReadPrivileges(pid_t thread_id) {
+  const Result<std::string> status = ReadStatus(thread_id);
+  if (!status.ok()) return std::nullopt;
+  std::istringstream groups(FindField(*status, "Groups"));
+  return Privileges{{std::istream_iterator<gid_t>(groups), {}}, ParseMask(*status, "CapEff")};
 }
 
 void WaitUntilReplyIsProcessed(pid_t thread_id) {
@@ -53,6 +75,19 @@ JobSettings ReadJobSettings(pid_t thread_id) {
   const Result<std::string> environment =
       ReadTextFile(fmt::format("/proc/{}/environ", thread_id), kMaxEnvironmentSize);
   return environment.ok() ? ParseJobSettings(*environment) : JobSettings();
+}
+
+void ReportToCallerJob(pid_t thread_id, std::string_view job_id, std::string_view message) {
+  if (job_id.empty()) return;
+  ReportJobFailure(job_id, message);
+  const std::string path = fmt::format("/proc/{}/ns/net", thread_id);
+  std::error_code error;
+  if (std::filesystem::equivalent(path, "/proc/self/ns/net", error) || error) return;
+  // Abstract socket addresses belong to a network namespace, and setns affects only its thread.
+  std::thread([&] {
+    const FileDescriptor network(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (::setns(network.get(), CLONE_NEWNET) == 0) ReportJobFailure(job_id, message);
+  }).join();
 }
 
 }  // namespace stripeflow::mount

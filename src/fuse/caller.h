@@ -4,6 +4,8 @@
 
 #include <cstdint>
 #include <optional>
+#include <string_view>
+#include <vector>
 
 #include "mount_protocol/job.h"
 
@@ -23,10 +25,21 @@ class SignalSet {
 // Returns the signals that are pending and not blocked.
 std::optional<SignalSet> ReadPendingSignals(pid_t thread_id);
 
+struct Privileges {
+  std::vector<gid_t> supplementary_groups;
+  std::uint64_t capabilities = 0;  // The effective set, with one bit for each CAP_ constant.
+};
+
+// Returns nullopt if the thread is not visible.
+std::optional<Privileges> ReadPrivileges(pid_t thread_id);
+
 // Blocks until the kernel has finished with the last reply that was sent to `thread_id`.
 void WaitUntilReplyIsProcessed(pid_t thread_id);
 
 // Returns the defaults if the environment is not readable.
 JobSettings ReadJobSettings(pid_t thread_id);
+
+// Calls ReportJobFailure, also in the network namespace of `thread_id` if the mount may enter it.
+void ReportToCallerJob(pid_t thread_id, std::string_view job_id, std::string_view message);
 
 }  // namespace stripeflow::mount

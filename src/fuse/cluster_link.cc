@@ -13,6 +13,10 @@ Status MakeLostLockError() {
 
 }  // namespace
 
+Status ConvertFenceError(Status status) {
+  return status.code() == ENOLCK ? MakeLostLockError() : std::move(status);
+}
+
 ClusterLink::ClusterLink(EventLoop& loop, Network& network, const MountOptions& options)
     : loop_(loop),
       timeout_(options.timeout),
@@ -22,6 +26,22 @@ ClusterLink::ClusterLink(EventLoop& loop, Network& network, const MountOptions& 
 
 Task<Result<FileInfo>> ClusterLink::LookUpFile(FileId id) {
   return CallMeta(LookupRequest{.path = {.base = id}});
+}
+
+Task<Result<FileInfo>> ClusterLink::SetAttributes(fuse_ctx caller, SetAttributesRequest request,
+                                                  std::optional<Permissions> known) {
+  if (!request.mode && !request.uid && !request.gid) co_return co_await CallMeta(request);
+  if (known && !CheckUpdate(caller, *known, request).ok()) known.reset();
+  for (;; known.reset()) {
+    if (!known) {
+      SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await LookUpFile(request.file));
+      known = Permissions::FromFile(info);
+      SF_CO_RETURN_IF_ERROR(CheckUpdate(caller, *known, request));
+    }
+    request.expected_permission_version = known->version;
+    Result<FileInfo> info = co_await CallMeta(request);
+    if (info.status().code() != kPreconditionError) co_return info;
+  }
 }
 
 SessionPin ClusterLink::PinSession() {
@@ -55,9 +75,16 @@ Task<Status> ClusterLink::VerifyLocks(SessionId session) {
   co_return expiry.ok() ? Status() : MakeLostLockError();
 }
 
+EngineFilePtr ClusterLink::FenceFile(SessionId session, EngineFilePtr file) {
+  if (session == 0) return file;
+  return ClientEngine::AddFence(
+      file, [this, session] { return loop_.Now() < session_.GetExpiry(session); });
+}
+
 Task<Status> ClusterLink::WriteUnderLocks(SessionId session, EngineFilePtr file,
                                           std::vector<WriteExtent> extents) {
-  Task<Status> write = engine_.Write(std::move(file), std::move(extents), GetDeadline());
+  Task<Status> write =
+      engine_.Write(FenceFile(session, std::move(file)), std::move(extents), GetDeadline());
   if (session == 0) co_return co_await write;
 
   if (session_.GetExpiry(session) <= loop_.Now()) co_return MakeLostLockError();
@@ -68,7 +95,7 @@ Task<Status> ClusterLink::WriteUnderLocks(SessionId session, EngineFilePtr file,
     const bool is_done = co_await running_write.WaitUntil(expiry);
     if (is_done) break;
   }
-  SF_CO_RETURN_IF_ERROR(running_write.TakeResult());
+  SF_CO_RETURN_IF_ERROR(ConvertFenceError(running_write.TakeResult()));
   co_return co_await VerifyLocks(session);
 }
 

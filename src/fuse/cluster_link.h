@@ -5,12 +5,16 @@
 #include "base/async.h"
 #include "client/engine.h"
 #include "fuse/mount_options.h"
+#include "fuse/permissions.h"
 #include "meta_client/meta_session.h"
 
 namespace stripeflow::mount {
 
 // Keeps a session from being closed as idle. It may be copied to and destroyed on any thread.
 using SessionPin = std::shared_ptr<const void>;
+
+// Turns the failure of a file from ClusterLink::FenceFile into the error for a lost lock.
+Status ConvertFenceError(Status status);
 
 // One event loop's connections to the metadata service and the storage servers.
 class ClusterLink {
@@ -28,6 +32,10 @@ class ClusterLink {
     return meta_.Call(request, GetDeadline());
   }
   Task<Result<FileInfo>> LookUpFile(FileId id);
+  // Applies `request` if the file's current permissions allow `caller` to. Unless they have
+  // changed, `known` saves their lookup.
+  Task<Result<FileInfo>> SetAttributes(fuse_ctx caller, SetAttributesRequest request,
+                                       std::optional<Permissions> known);
 
   // Hold the pin before using the session and for as long as it owns a lock or an orphan.
   SessionPin PinSession();
@@ -43,6 +51,8 @@ class ClusterLink {
   // Returns EIO if the locks of `session` are lost. Waits while that is unknown. The functions
   // below accept 0, for a caller that holds no lock.
   Task<Status> VerifyLocks(SessionId session);
+  // Returns `file`, restricted to changes that are ordered while `session` holds its locks.
+  EngineFilePtr FenceFile(SessionId session, EngineFilePtr file);
   // Writes, but fails with EIO unless the locks of `session` are held from start to end. The write
   // starts when the task does, and is cancelled when the lease runs out.
   Task<Status> WriteUnderLocks(SessionId session, EngineFilePtr file,

@@ -18,23 +18,24 @@ Task<Result<SessionId>> VerifyLocks(Shard& shard, const FileNode& node, Accessor
 }
 
 // The kernel leaves this to the file system for a direct write.
-Task<Status> ClearPrivilegeBits(ClusterLink& link, FileNode& node) {
+Task<Status> ClearPrivilegeBits(ClusterLink& link, const Request& request, FileNode& node) {
   const auto clear_bits = [](std::uint32_t mode) {
     return mode & ~(S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0));
   };
-  if (clear_bits(node.last_known_mode) == node.last_known_mode) co_return Status();
+  if (clear_bits(node.permissions().mode) == node.permissions().mode) co_return Status();
   SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await link.LookUpFile(node.id));
   const SetAttributesRequest update{.file = node.id, .mode = clear_bits(info.mode)};
-  const Result<FileInfo> updated = co_await node.SetAttributes(update);
+  const Result<FileInfo> updated = co_await node.SetAttributes(request.caller(), update);
   co_return updated.status();
 }
 
-Task<Status> WriteData(Shard& shard, const Handle& handle, const WriteCall& call) {
+Task<Status> WriteData(Shard& shard, const Request& request, const Handle& handle,
+                       const WriteCall& call) {
   FileNode& node = *handle.node;
   SF_CO_RETURN_IF_ERROR(handle.GetBufferedWriteStatus());
   SF_CO_ASSIGN_OR_RETURN(const SessionId session, co_await VerifyLocks(shard, node, call.accessor));
   if (call.clears_privileges)
-    SF_CO_RETURN_IF_ERROR(co_await ClearPrivilegeBits(shard.link(), node));
+    SF_CO_RETURN_IF_ERROR(co_await ClearPrivilegeBits(shard.link(), request, node));
   if (MayBuffer(handle, call)) {
     const bool is_buffered = co_await node.write_behind.Add(call.offset, call.data, session);
     if (is_buffered) co_return Status();
@@ -55,6 +56,8 @@ Task<Result<ByteView>> ReadData(Shard& shard, const Request& request, std::uint6
   const Result<std::uint64_t> size = co_await shard.link().engine().Read(
       node.file, std::move(extents), shard.link().GetDeadline());
   if (!size.ok()) co_return ReportIfFailed(size.status(), "read", request, node, nullptr);
+  // A short read of the page cache also sets the size.
+  if (*size < extent.size) node.kernel_size.RecordShortRead(extent.offset + *size);
   co_return ByteView(buffer, *size);
 }
 
@@ -64,10 +67,11 @@ Task<Status> ChangeSize(Shard& shard, FileNode& node, std::uint64_t handle_id, M
                         std::uint64_t size) {
   co_await node.write_behind.Drain();
   const Accessor accessor{.handle_id = handle_id};
-  SF_CO_RETURN_IF_ERROR(co_await VerifyLocks(shard, node, accessor));
+  SF_CO_ASSIGN_OR_RETURN(const SessionId session, co_await VerifyLocks(shard, node, accessor));
+  ClusterLink& link = shard.link();
   Task<Status> change =
-      (shard.link().engine().*method)(node.file, size, shard.link().GetDeadline());
-  co_return co_await change;
+      (link.engine().*method)(link.FenceFile(session, node.file), size, link.GetDeadline());
+  co_return ConvertFenceError(co_await change);
 }
 
 }  // namespace
@@ -99,10 +103,11 @@ Task<Status> Copy(Shard& shard, Request& request, std::uint64_t source_handle_id
 
 Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
   const Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
-  handle.node->kernel_size.RecordWrite(call.offset + call.data.size());
-  const Status status = co_await WriteData(shard, handle, call);
+  const Status status = co_await WriteData(shard, request, handle, call);
   if (!status.ok()) co_return ReportIfFailed(status, "write", request, *handle.node, &handle);
-  handle.node->RecordWrite(call.offset + call.data.size());
+  const std::uint64_t end_offset = call.offset + call.data.size();
+  handle.node->RecordWrite(end_offset);
+  co_await handle.node->kernel_size.PrepareWriteReply(end_offset, request.caller().pid);
   request.Reply(fuse_reply_write, call.data.size());
   co_return Status();
 }
@@ -112,7 +117,7 @@ Task<Status> Allocate(Shard& shard, Request& request, std::uint64_t handle_id, i
   if (mode != 0) co_return MakeError(EOPNOTSUPP, "fallocate mode={:#x} is not supported", mode);
   const Handle& handle = shard.files().GetHandle(handle_id);
   FileNode& node = *handle.node;
-  node.kernel_size.RecordWrite(extent.end());
+  node.kernel_size.RecordExtension(extent.end());
   const Status status =
       co_await ChangeSize(shard, node, handle_id, &ClientEngine::Extend, extent.end());
   if (status.ok()) node.RecordWrite(extent.end());
@@ -137,9 +142,9 @@ Status ReportIfFailed(const Status& status, std::string_view operation, const Re
   Status failure = status.WithContext(
       fmt::format("{} of {} (file={}) by pid={}", operation, node.name, node.id, pid));
   const std::string caller_job = ReadJobSettings(pid).job_id;
-  ReportJobFailure(caller_job, failure.message());
+  ReportToCallerJob(pid, caller_job, failure.message());
   if (handle != nullptr && handle->job.job_id != caller_job) {
-    ReportJobFailure(handle->job.job_id, failure.message());
+    ReportToCallerJob(pid, handle->job.job_id, failure.message());
   }
   return failure;
 }

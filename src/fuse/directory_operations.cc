@@ -50,7 +50,6 @@ Task<Status> ReadDirectory(Shard& shard, Request& request, FileId id, DirectoryC
                                                      entry.name.c_str(), &attributes, offset + 1);
     if (entry_size > max_size - size) break;
     size += entry_size;
-    shard.name_hints().Add(id, entry.name, entry.id);
   }
   request.ReplyBytes(AsBytes(output).first(size));
   co_return Status();

@@ -18,6 +18,7 @@ FileNode::FileNode(ClusterLink& link, const KernelAccess& kernel, WriteBehindBud
       appender(link, id, file),
       write_behind(link, budget, file, [this] { UpdateSharedStates(); }),
       link_(link),
+      permissions_(Permissions::FromFile(info)),
       attribute_mutex_(link.loop(), 1) {}
 
 Task<Status> FileNode::QuerySize(TimePoint deadline) {
@@ -65,15 +66,27 @@ Task<Status> FileNode::PublishWriteTime() {
   co_return Status();
 }
 
-Task<Result<FileInfo>> FileNode::SetAttributes(SetAttributesRequest request) {
+Task<Result<FileInfo>> FileNode::SetAttributes(const fuse_ctx& caller,
+                                               SetAttributesRequest request) {
   const Semaphore::Permit permit = co_await attribute_mutex_.Acquire();
   const std::int64_t time_ns = GetUnpublishedWriteTime();
-  Result<FileInfo> info = co_await link_.meta().SetAttributes(request, link_.GetDeadline());
-  if (info.ok()) last_known_mode = info->mode;
+  Result<FileInfo> info = co_await link_.SetAttributes(caller, request, permissions_);
+  if (info.ok()) UpdatePermissions(*info);
   if (info.ok() && request.modification_time_ns && unpublished_write_time_ns_ == time_ns) {
     unpublished_write_time_ns_ = 0;
   }
   co_return info;
+}
+
+bool FileNode::UpdatePermissions(const FileInfo& info) {
+  if (info.permission_version <= permissions_.version) return false;
+  permissions_ = Permissions::FromFile(info);
+  have_permissions_changed_ = true;
+  return true;
+}
+
+Status FileNode::RecheckOpen(const fuse_ctx& caller, int flags) const {
+  return have_permissions_changed_ ? CheckOpen(caller, permissions_, flags) : Status();
 }
 
 Result<SharedFileState*> FileNode::AttachUser(User& user, bool can_write) {

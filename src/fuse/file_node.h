@@ -10,6 +10,7 @@
 #include "fuse/appender.h"
 #include "fuse/kernel_size.h"
 #include "fuse/lock_holders.h"
+#include "fuse/permissions.h"
 #include "fuse/user_table.h"
 #include "fuse/write_behind.h"
 #include "mount_protocol/job.h"
@@ -49,8 +50,16 @@ class FileNode {
   std::int64_t GetUnpublishedWriteTime();
   // Stores that time as the modification time.
   Task<Status> PublishWriteTime();
-  // Applies `request`. Its modification time, if any, supersedes the unpublished write time.
-  Task<Result<FileInfo>> SetAttributes(SetAttributesRequest request);
+  // Applies `request` for `caller`. Its modification time, if any, supersedes the unpublished write
+  // time.
+  Task<Result<FileInfo>> SetAttributes(const fuse_ctx& caller, SetAttributesRequest request);
+
+  // The newest mode and owner that this mount has seen.
+  const Permissions& permissions() const { return permissions_; }
+  // Returns whether they have changed.
+  bool UpdatePermissions(const FileInfo& info);
+  // Returns EACCES if a change that the kernel may have missed forbids an open with `flags`.
+  Status RecheckOpen(const fuse_ctx& caller, int flags) const;
 
   // Returns the state that `user`'s preload libraries share, until DetachUsers.
   Result<SharedFileState*> AttachUser(User& user, bool can_write);
@@ -61,8 +70,7 @@ class FileNode {
   const FileId id;
   const Layout layout;
   const EngineFilePtr file;
-  std::string name;  // For messages.
-  std::uint32_t last_known_mode = 0;
+  std::string name;                   // For messages.
   std::uint64_t last_known_size = 0;  // For replies that cannot wait for a query.
   std::optional<LookupResult> last_lookup;
   std::size_t open_count = 0;
@@ -80,6 +88,8 @@ class FileNode {
   };
 
   ClusterLink& link_;
+  Permissions permissions_;
+  bool have_permissions_changed_ = false;
   std::uint64_t query_count_ = 0;
   std::uint64_t last_finished_query_ = 0;
   std::uint64_t queried_size_ = 0;

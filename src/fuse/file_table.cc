@@ -21,7 +21,7 @@ Result<std::shared_ptr<FileNode>> FileTable::Update(const FileInfo& info) {
     node = std::make_shared<FileNode>(link_, kernel_, budget_, info, std::move(file));
     nodes_.emplace(info.id, node);
   }
-  node->last_known_mode = info.mode;
+  if (node->UpdatePermissions(info)) node->kernel_size.RequestRefresh();
   if (info.parent == 0) {
     node->is_unlinked = true;
   } else {

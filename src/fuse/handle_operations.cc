@@ -100,6 +100,7 @@ Task<Status> Open(Shard& shard, Request& request, FileId id, int flags, JobSetti
   if (node->is_unlinked && node->open_count == 0) {
     co_return MakeError(ESTALE, "file={} was removed", id);
   }
+  SF_CO_RETURN_IF_ERROR(node->RecheckOpen(request.caller(), flags));
   const Handle& handle = OpenHandle(shard, node, flags, std::move(job));
   ReplyOrClose(shard, request, handle, MakeOpenReply(handle));
   co_return Status();

@@ -11,13 +11,16 @@
 
 #include <array>
 #include <filesystem>
-#include <optional>
 #include <thread>
+#include <tuple>
 
 #include "mount_protocol/private_descriptors.h"
 
 namespace stripeflow::mount {
 namespace {
+
+// More than the asynchronous writes that can complete while lseek holds the inode's lock.
+constexpr int kMaxQueryCount = 300;
 
 // Sends `body`, followed by `unreadable_size` bytes at a null pointer. Returns errno or 0.
 template <typename Body>
@@ -34,15 +37,10 @@ int SendNotification(int descriptor, fuse_notify_code code, Body body,
 
 std::optional<struct statx> QueryAttributes(const std::string& path, int flags) {
   struct statx attributes {};
-  if (::statx(AT_FDCWD, path.c_str(), flags, STATX_INO | STATX_SIZE, &attributes) != 0) {
+  if (::statx(AT_FDCWD, path.c_str(), flags, STATX_BASIC_STATS, &attributes) != 0) {
     return std::nullopt;
   }
   return attributes;
-}
-
-std::optional<std::uint64_t> QuerySize(const std::string& path, int flags) {
-  const std::optional<struct statx> attributes = QueryAttributes(path, flags);
-  return attributes ? std::optional<std::uint64_t>(attributes->stx_size) : std::nullopt;
 }
 
 std::optional<std::string> FindDescriptorLink(pid_t thread_id, dev_t device, FileId file) {
@@ -60,8 +58,15 @@ std::optional<std::string> FindDescriptorLink(pid_t thread_id, dev_t device, Fil
 
 // The completion of an asynchronous write also makes the kernel discard a reply.
 bool QueryUntilApplied(const std::string& path) {
-  while (const std::optional<std::uint64_t> size = QuerySize(path, AT_STATX_FORCE_SYNC)) {
-    if (QuerySize(path, AT_STATX_DONT_SYNC) == size) return true;
+  const auto get_fields = [](const struct statx& attributes) {
+    return std::tuple(attributes.stx_size, attributes.stx_mode, attributes.stx_uid,
+                      attributes.stx_gid);
+  };
+  for (int attempt = 0; attempt < kMaxQueryCount; ++attempt) {
+    const std::optional<struct statx> reply = QueryAttributes(path, AT_STATX_FORCE_SYNC);
+    if (!reply) return false;
+    const std::optional<struct statx> cached = QueryAttributes(path, AT_STATX_DONT_SYNC);
+    if (cached && get_fields(*cached) == get_fields(*reply)) return true;
   }
   return false;
 }
@@ -82,10 +87,11 @@ bool KernelInode::RaiseSize(std::uint64_t size) const {
   return SendNotification(connection_.descriptor, FUSE_NOTIFY_STORE, store, store.size) == EFAULT;
 }
 
-bool KernelInode::RefreshSize(std::uint64_t size, pid_t thread_id) const {
+bool KernelInode::Refresh(pid_t thread_id, std::optional<std::uint64_t> sufficient_size) const {
   const std::optional<std::string> path = FindDescriptorLink(thread_id, connection_.device, file_);
   if (!path || !DiscardPendingReplies()) return false;
-  if (QuerySize(*path, AT_STATX_DONT_SYNC) == size) return true;
+  const std::optional<struct statx> cached = QueryAttributes(*path, AT_STATX_DONT_SYNC);
+  if (cached && cached->stx_size == sufficient_size) return true;
   bool is_refreshed = false;
   // If this process is killed, a thread that waits for the mount ends only when the FUSE device is
   // closed. So that thread must not hold it open.

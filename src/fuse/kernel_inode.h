@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <optional>
 
 #include "protocol/layout.h"
 
@@ -14,7 +15,7 @@ struct KernelConnection {
   dev_t device = 0;     // The st_dev of the mount's files.
 };
 
-// Changes the size in the kernel's inode of one file. These functions may block on requests to the
+// Changes the kernel's inode of one file. These functions may block on requests to the
 // mount, so they must not run on a shard.
 class KernelInode {
  public:
@@ -28,9 +29,10 @@ class KernelInode {
   bool DiscardPages(std::uint64_t offset) const;
   // Sets the size to `size`, unless it is larger already. Also works during a truncate.
   bool RaiseSize(std::uint64_t size) const;
-  // Sets the size to `size` or to the result of a new getattr request, through a descriptor of
-  // `thread_id`. Returns false if that thread's descriptors are not accessible.
-  bool RefreshSize(std::uint64_t size, pid_t thread_id) const;
+  // Makes the kernel apply the reply to a new getattr request, through a descriptor of `thread_id`,
+  // unless its size is `sufficient_size` already. Returns false if that thread's descriptors are
+  // not accessible.
+  bool Refresh(pid_t thread_id, std::optional<std::uint64_t> sufficient_size) const;
 
  private:
   bool Invalidate(std::int64_t offset) const;

@@ -25,14 +25,16 @@ void KernelSize::RecordSetattrReply(std::uint64_t size, pid_t thread_id) {
   setattr_thread_id_ = thread_id;
 }
 
-void KernelSize::RecordWrite(std::uint64_t end_offset) {
+void KernelSize::RecordExtension(std::uint64_t end_offset) {
   upper_bound_ = std::max(upper_bound_, end_offset);
-  // A write holds that lock too.
-  setattr_thread_id_ = 0;
+}
+
+void KernelSize::RecordShortRead(std::uint64_t end_offset) {
+  lower_bound_ = std::min(lower_bound_, end_offset);
 }
 
 bool KernelSize::IsRefreshThread(pid_t thread_id) const {
-  return is_updating_ && thread_id != 0 && ::tgkill(::getpid(), thread_id, 0) == 0;
+  return is_refreshing_ && thread_id != 0 && ::tgkill(::getpid(), thread_id, 0) == 0;
 }
 
 Task<> KernelSize::WaitUntilIdle() {
@@ -60,13 +62,29 @@ Task<> KernelSize::PrepareSeek(std::uint64_t size, pid_t thread_id) {
   if (upper_bound_ <= size) co_return co_await PrepareStat(size, true);
   lower_bound_ = size;
   upper_bound_ = size;
+  is_refreshing_ = true;
   Task<> update = RunUpdate([inode = KernelInode(access_.connection, file_), size, thread_id] {
-    if (inode.RefreshSize(size, thread_id)) return true;
+    if (inode.Refresh(thread_id, size)) return true;
     // Only a file that has shrunk then depends on the reply.
     inode.RaiseSize(size);
     return false;
   });
   co_await update;
+}
+
+Task<> KernelSize::PrepareWriteReply(std::uint64_t end_offset, pid_t thread_id) {
+  // A write that completes during a refresh would make the kernel discard it.
+  if (is_refreshing_ || needs_refresh_) co_await WaitUntilIdle();
+  if (std::exchange(needs_refresh_, false)) {
+    is_refreshing_ = true;
+    Task<> update = RunUpdate([inode = KernelInode(access_.connection, file_), thread_id] {
+      // The next reply that overlaps no write has the same effect, so a failure is only a delay.
+      inode.Refresh(thread_id, std::nullopt);
+      return true;
+    });
+    co_await update;
+  }
+  RecordExtension(end_offset);
 }
 
 Task<> KernelSize::RunUpdate(Function<bool()> update) {
@@ -80,6 +98,7 @@ Task<> KernelSize::RunUpdate(Function<bool()> update) {
                      upper_bound_ = kUnknown;
                    }
                    is_updating_ = false;
+                   is_refreshing_ = false;
                    done.Set(is_updated);
                    update_ended_.NotifyAll();
                  });

@@ -35,9 +35,12 @@ class KernelSize {
   // Call one of these before each reply that carries the size or can extend the inode.
   void RecordReply(std::uint64_t size);
   void RecordSetattrReply(std::uint64_t size, pid_t thread_id);
-  void RecordWrite(std::uint64_t end_offset);
+  void RecordExtension(std::uint64_t end_offset);
+  void RecordShortRead(std::uint64_t end_offset);
+  // For a change that the kernel must see even if writes keep discarding the replies that carry it.
+  void RequestRefresh() { needs_refresh_ = true; }
 
-  // Whether `thread_id` is the thread of PrepareSeek. Its getattr needs only RecordReply.
+  // Whether `thread_id` is the thread that refreshes the inode. Its getattr needs only RecordReply.
   bool IsRefreshThread(pid_t thread_id) const;
   // Await it before choosing the size of any other getattr or setattr reply, and do not suspend
   // between that and the next call on this object.
@@ -46,6 +49,8 @@ class KernelSize {
   Task<> PrepareStat(std::uint64_t size, bool is_open);
   // Makes the inode's size `size` or a newer one. `thread_id` is in lseek.
   Task<> PrepareSeek(std::uint64_t size, pid_t thread_id);
+  // Await it before the reply to a write of `thread_id`.
+  Task<> PrepareWriteReply(std::uint64_t end_offset, pid_t thread_id);
 
  private:
   static constexpr std::uint64_t kUnknown = std::numeric_limits<std::uint64_t>::max();
@@ -59,7 +64,9 @@ class KernelSize {
   std::uint64_t lower_bound_ = 0;
   std::uint64_t upper_bound_ = kUnknown;
   pid_t setattr_thread_id_ = 0;  // It may not have processed its reply yet.
+  bool needs_refresh_ = false;
   bool is_updating_ = false;
+  bool is_refreshing_ = false;  // The update in progress makes getattr requests.
   Condition update_ended_;
   TaskScope updates_;
 };

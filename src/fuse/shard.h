@@ -6,7 +6,6 @@
 
 #include "base/thread_pool.h"
 #include "fuse/file_table.h"
-#include "fuse/name_hints.h"
 #include "fuse/request.h"
 #include "fuse/space_monitor.h"
 #include "net/epoll_loop.h"
@@ -54,7 +53,6 @@ class Shard {
   EventLoop& loop() { return *loop_; }
   ClusterLink& link() { return link_; }
   FileTable& files() { return files_; }
-  NameHints& name_hints() { return name_hints_; }
   SpaceMonitor& space_monitor() { return space_monitor_; }
 
  private:
@@ -75,7 +73,6 @@ class Shard {
   ClusterLink link_;
   ThreadPool executor_;
   FileTable files_;
-  NameHints name_hints_;
   SpaceMonitor space_monitor_;
   bool is_stopping_ = false;
   TaskScope periodic_tasks_;

@@ -22,6 +22,11 @@ bool AttachedFile::IsCurrent() const {
   return shared_state().file_id == file_id && ReadBootClockNs() < segment->heartbeat_deadline_ns;
 }
 
+bool AttachedFile::MayHaveLostLock() const {
+  const std::int64_t deadline_ns = shared_state().lock_deadline_ns;
+  return deadline_ns != kNoDeadline && (ReadBootClockNs() >= deadline_ns || !IsCurrent());
+}
+
 std::shared_ptr<const AttachedFile> AttachmentCache::Attach(int descriptor, const FileKey& key,
                                                             bool is_write) {
   if (auto cached = FindCurrent(key, is_write)) return cached;

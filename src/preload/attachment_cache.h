@@ -18,6 +18,8 @@ struct AttachedFile {
   SharedFileState& shared_state() const { return segment->files[attachment.file_index]; }
   // Whether the mount still runs and has kept the file open since it issued the attachment.
   bool IsCurrent() const;
+  // Whether any lock on the file through this mount may have expired.
+  bool MayHaveLostLock() const;
 };
 
 // Thread-safe.

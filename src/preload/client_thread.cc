@@ -119,8 +119,9 @@ std::optional<File> ClientThread::OpenFile(const std::shared_ptr<const AttachedF
   const Result<File> opened = client->OpenHandle(file->attachment.file_handle);
   if (!opened.ok()) return std::nullopt;
   if (files_.size() >= kMaxOpenFileCount) files_.clear();
-  files_.emplace(file, *opened);
-  return *opened;
+  const File fenced = opened->WithFence([file] { return !file->MayHaveLostLock(); });
+  files_.emplace(file, fenced);
+  return fenced;
 }
 
 std::optional<Client> ClientThread::Connect(const Attachment& attachment) {

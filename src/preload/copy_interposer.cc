@@ -74,6 +74,7 @@ ssize_t copy_file_range(int source, off64_t* source_offset, int target, off64_t*
   if (flags == 0 && preload::IsEligible(source, target, size)) {
     return preload::CopyRange(source, source_offset, target, target_offset, size);
   }
+  preload::SynchronizeKernelFile(source);
   return SF_NEXT(copy_file_range)(source, source_offset, target, target_offset, size, flags);
 }
 
@@ -81,6 +82,7 @@ ssize_t sendfile(int target, int source, off_t* source_offset, size_t size) {
   if (preload::IsEligible(source, target, size)) {
     return preload::CopyRange(source, source_offset, target, nullptr, size);
   }
+  preload::SynchronizeKernelFile(source);
   return SF_NEXT(sendfile)(target, source, source_offset, size);
 }
 

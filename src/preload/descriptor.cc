@@ -70,6 +70,14 @@ std::optional<FileKey> IdentifyFile(int descriptor, std::size_t transfer_size) {
   return key;
 }
 
+void SynchronizeKernelFile(int descriptor) {
+  if (!IdentifyFile(descriptor, kUncachedTransferSize)) return;
+  const int saved_errno = errno;
+  struct stat attributes {};
+  ::fstat(descriptor, &attributes);
+  errno = saved_errno;
+}
+
 void ForgetDescriptor(int descriptor) {
   if (IsCacheable(descriptor)) {
     is_foreign_descriptor[descriptor].store(false, std::memory_order_relaxed);

@@ -55,9 +55,7 @@ bool IsEligible(const DataCall& call, std::size_t size) {
 }
 
 bool MayHaveLostLock(const DataCall& call, const AttachedFile& file) {
-  const std::int64_t deadline_ns = file.shared_state().lock_deadline_ns;
-  return call.is_write && deadline_ns != kNoDeadline &&
-         (ReadBootClockNs() >= deadline_ns || !file.IsCurrent());
+  return call.is_write && file.MayHaveLostLock();
 }
 
 // Returns false if the mount's write-behind buffer has to serve the call. Otherwise the buffer
@@ -87,7 +85,9 @@ std::optional<ssize_t> TransferDirectly(const DataCall& call, off_t offset,
       ProcessLocal<ClientThread>::GetOrCreate().Execute(
           {file, call.is_write, static_cast<std::uint64_t>(offset), call.buffers}, should_cancel);
   // Only the mount knows whether this process held the lock.
-  if (!result || MayHaveLostLock(call, *file)) return std::nullopt;
+  if (!result || result->status().code() == ENOLCK || MayHaveLostLock(call, *file)) {
+    return std::nullopt;
+  }
   if (result->ok()) {
     if (call.is_write) file->shared_state().write_time_ns = ReadUnixClockNs();
     return static_cast<ssize_t>(**result);

@@ -1,6 +1,8 @@
 #include <sys/file.h>
 #include <sys/time.h>
 
+#include <array>
+#include <atomic>
 #include <list>
 
 #include "mount/support/file_helpers.h"
@@ -154,6 +156,44 @@ TEST_F(LockLeaseTest, AHolderThatLostItsLockCannotWriteUntilItUnlocks) {
   EXPECT_EQ(SetRangeLock(first, F_UNLCK, 0, 10), ENOLCK);
   EXPECT_EQ(SetRangeLock(first, F_WRLCK, 20, 10), 0);
   EXPECT_EQ(TryWriteAt(first, 20, "again"), 0);
+}
+
+TEST_F(LockLeaseTest, AFenceRejectsCallsThatTheServersOrderAfterTheLease) {
+  const FileDescriptor second = OpenFile(GetSecondPath("file"));
+  WriteAt(second, 0, "------");
+  const File file = GetValue(cluster().Connect().Open("/file", {.can_write = true}));
+  std::atomic<bool> holds_lock = true;
+  const File fenced = file.WithFence([&] { return holds_lock.load(); });
+  ASSERT_TRUE(IsOk(fenced.Write(0, AsBytes("first"))));
+
+  for (std::uint32_t id = 0; id < 3; ++id) cluster().Pause(Server(id));
+  const std::array operations = {fenced.WriteAsync({{0, AsBytes("stale!")}}),
+                                 fenced.TruncateAsync(1), fenced.ExtendAsync(100)};
+  holds_lock = false;
+  for (std::uint32_t id = 0; id < 3; ++id) cluster().Resume(Server(id));
+  for (const Operation& operation : operations) EXPECT_EQ(operation.Wait().status().code(), ENOLCK);
+  EXPECT_EQ(ReadAt(second, 0, 100), "first-");
+}
+
+// The writer is stopped while it waits for a server, and continues after its lease has expired.
+TEST_F(LockLeaseTest, AWriteThatResumesAfterItsLeaseStoresNothing) {
+  const FileDescriptor second = OpenFile(GetSecondPath("file"));
+  ChildProcess writer([&] {
+    const FileDescriptor file = OpenFile(GetPath("file"));
+    if (SetRangeLock(file, F_WRLCK, 0, 0) != 0) return -1;
+    WriteAt(file, 0, "first");
+    for (std::uint32_t id = 0; id < 3; ++id) cluster().Pause(Server(id));
+    return TryWriteAt(file, 0, "stale");
+  });
+  ASSERT_EQ(writer.Wait(1500ms), -1);
+  ::kill(writer.pid(), SIGSTOP);
+  first_mount().Pause();
+  for (std::uint32_t id = 0; id < 3; ++id) cluster().Resume(Server(id));
+  EXPECT_EQ(SetRangeLock(second, F_WRLCK, 0, 0, F_SETLKW), 0);
+  ::kill(writer.pid(), SIGCONT);
+  first_mount().Resume();
+  EXPECT_EQ(writer.Wait(), EIO);
+  EXPECT_EQ(ReadAt(second, 0, 100), "first");
 }
 
 }  // namespace

@@ -1,6 +1,9 @@
 #include <grp.h>
+#include <sys/syscall.h>
 
+#include <array>
 #include <filesystem>
+#include <thread>
 
 #include "mount/support/file_helpers.h"
 #include "mount/support/mount_fixture.h"
@@ -51,6 +54,35 @@ TEST_F(PermissionTest, ModeAndOwnerDecideAccessOnEveryMount) {
   EXPECT_EQ(OpenAsUser(GetPath("directory/file"), O_RDONLY), 0);
   ASSERT_EQ(::chmod(GetSecondPath("directory").c_str(), 0700), 0);
   EXPECT_EQ(OpenAsUser(GetPath("directory/file"), O_RDONLY), EACCES);
+}
+
+// Each write that completes makes the kernel discard the attributes that it is waiting for.
+TEST_F(PermissionTest, AnotherMountsChangeOfModeAppliesDuringWrites) {
+  const std::string path = GetPath("file");
+  const FileDescriptor file = OpenFile(path);
+  std::array<std::jthread, 8> writers;
+  for (std::jthread& writer : writers) {
+    writer = std::jthread([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) ::syscall(SYS_pwrite64, file.get(), "-", 1, 0);
+    });
+  }
+  for (int round = 0; round < 10; ++round) {
+    ASSERT_EQ(::chmod(GetSecondPath("file").c_str(), 0666), 0);
+    ASSERT_TRUE(WaitUntil([&] { return OpenAsUser(path, O_RDWR) == 0; }, 2s));
+    ASSERT_EQ(::chmod(GetSecondPath("file").c_str(), 0600), 0);
+    const auto truncate = [&] { return GetErrno(::truncate(path.c_str(), 1)); };
+    ASSERT_EQ(round % 2 == 0 ? OpenAsUser(path, O_RDONLY) : RunAsUser(truncate), EACCES);
+  }
+}
+
+TEST_F(PermissionTest, AFormerOwnerCannotChangeTheModeThroughAnOpenDescriptor) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  const auto change_mode = [&] { return GetErrno(::fchmod(file.get(), 0666)); };
+  ASSERT_EQ(::fchown(file.get(), kUser, kGroup), 0);
+  EXPECT_EQ(RunAsUser(change_mode), 0);
+  ASSERT_EQ(::chown(GetSecondPath("file").c_str(), 0, 0), 0);
+  ASSERT_EQ(::chmod(GetSecondPath("file").c_str(), 0600), 0);
+  EXPECT_EQ(RunAsUser(change_mode), EPERM);
 }
 
 TEST_F(PermissionTest, AUserWithoutTheKeyOwnsAndWritesItsFiles) {

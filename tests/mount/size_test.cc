@@ -29,6 +29,19 @@ bool UseRealTimePriority() {
   return ::pthread_setschedparam(::pthread_self(), SCHED_FIFO, &parameters) == 0;
 }
 
+// Returns up to 16 KiB, which the kernel may take from its page cache.
+std::string SpliceAt(const FileDescriptor& file, off64_t offset) {
+  std::array<int, 2> ends{};
+  EXPECT_EQ(::pipe(ends.data()), 0);
+  const FileDescriptor reader(ends[0]);
+  const FileDescriptor writer(ends[1]);
+  const ssize_t size = ::splice(file.get(), &offset, writer.get(), nullptr, 16 * kKiB, 0);
+  EXPECT_GE(size, 0);
+  std::string text(std::max<ssize_t>(size, 0), '?');
+  EXPECT_EQ(::read(reader.get(), text.data(), text.size()), size);
+  return text;
+}
+
 // Returns the size from an fstat whose thread processes its reply only after `resize` has begun.
 off_t StatBeforeResize(TestMount& mount, const FileDescriptor& file,
                        const std::function<int()>& resize) {
@@ -89,6 +102,19 @@ TEST_F(SizeTest, CopiesAndMappingsReachTheSizeOfAStatThatOverlappedWrites) {
     ASSERT_EQ(mapping[size - 1], 'x');
   }
   ::munmap(const_cast<char*>(mapping), kMiB);
+}
+
+// With the preload library, the kernel sees none of these writes.
+TEST_F(SizeTest, AMappingAndASpliceSeeEarlierWritesOnTheSameMount) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  WriteAt(file, 0, "first");
+  void* mapping = ::mmap(nullptr, 5, PROT_READ, MAP_PRIVATE, file.get(), 0);
+  ASSERT_NE(mapping, MAP_FAILED);
+  EXPECT_EQ(std::string_view(static_cast<char*>(mapping), 5), "first");
+  ::munmap(mapping, 5);
+
+  WriteAt(file, 0, "the second");
+  EXPECT_EQ(SpliceAt(file, 0), "the second");
 }
 
 TEST_F(SizeTest, SeekEndIsExactWhileOtherThreadsQueryTheFile) {

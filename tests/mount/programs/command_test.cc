@@ -1,5 +1,6 @@
 // The `run` and `mount` commands.
 
+#include "config/client_config.h"
 #include "mount/programs/program_fixture.h"
 
 namespace stripeflow::test {
@@ -39,6 +40,24 @@ TEST_P(FailedIoTest, RunFailsAroundMpirun) {
   EXPECT_EQ(result.exit_status, kIoFailureStatus) << result;
 }
 
+TEST_P(FailedIoTest, RunFailsInAnotherNetworkNamespaceThanTheMount) {
+  if (::geteuid() != 0) GTEST_SKIP() << "a network namespace needs root";
+  const CommandResult result = RunFailingJob("unshare --net $RUN --", "true");
+  EXPECT_EQ(result.exit_status, kIoFailureStatus) << result;
+}
+
+// The second host is a local shell that inherits no environment, like one from ssh.
+TEST_P(FailedIoTest, RunFailsIfARankOnAnotherHostIgnoresAFailedWrite) {
+  const CommandResult result = RunFailingJob(R"sh(
+    printf '%s\n' '#!/bin/sh' shift 'exec env -i PATH="$PATH" sh -c "$*"' > "$LOCAL/remote_shell"
+    chmod +x "$LOCAL/remote_shell"
+    $RUN -- mpirun --mca plm_rsh_agent "$LOCAL/remote_shell" --mca oob_tcp_if_include lo \
+      --host 127.0.0.2 -x FIRST -n 1)sh",
+                                             "true");
+  EXPECT_EQ(result.exit_status, kIoFailureStatus) << result;
+  EXPECT_THAT(result.error_output, ContainsRegex("stripeflow: I/O failed: .*output"));
+}
+
 TEST_P(FailedIoTest, AbortOnErrorEndsTheJob) {
   const CommandResult result = RunFailingJob("$RUN --abort-on-error --", "exec sleep 1000");
   EXPECT_EQ(result.exit_status, 128 + SIGTERM) << result;
@@ -71,6 +90,32 @@ TEST_F(MountCommandTest, ReturnsOnceMountedAndHonorsReadOnly) {
   EXPECT_EQ(TryOpen(directory.GetPath("file"), O_RDONLY), 0);
   EXPECT_EQ(TryOpen(directory.GetPath("file"), O_WRONLY), EROFS);
   EXPECT_TRUE(IsOk(RunCommand({"fusermount3", "-u", "-z", directory.path()})));
+}
+
+// A private mount namespace gives the user the access to /dev/fuse that distributions grant.
+TEST_F(MountCommandTest, AnUnprivilegedUserMountsWritesSeeksAndUnmounts) {
+  if (::geteuid() != 0) GTEST_SKIP() << "changing the user needs root";
+  ASSERT_EQ(::chmod(GetPath("").c_str(), 0777), 0);
+  const ClientConfig config = GetValue(LoadClientConfig(cluster().GetConfigPath()));
+  const CommandResult result =
+      RunCommand({"unshare", "--mount", "bash", "-euc", R"sh(
+    mount -t tmpfs home /mnt && cd /mnt && mkdir bin lib point
+    mknod --mode 666 device c 10 229 && mount --bind device /dev/fuse
+    cp "$0" bin && cp "$(dirname "$0")/../lib/libstripeflow_preload.so" lib && cp "$1" key
+    printf 'meta = ["%s"]\nkey_file = "/mnt/key"\n' "$2" > client.toml
+    chown -R 65534 .
+    STRIPEFLOW_CONFIG=/mnt/client.toml setpriv --reuid 65534 --regid 65534 --clear-groups sh -euc '
+      bin/stripeflow mount point
+      trap "fusermount3 -u -z point" EXIT
+      echo first > point/file
+      echo second | bin/stripeflow run $0 -- dd of=point/file bs=6 seek=1 status=none
+      tail -c 7 point/file' "$3")sh",
+                  STRIPEFLOW_EXECUTABLE, config.key_file, config.meta_addresses.at(0),
+                  IS_SANITIZED ? "--no-preload" : ""});
+  EXPECT_TRUE(IsOk(result));
+  EXPECT_EQ(result.output, "second\n");
+  EXPECT_EQ(ReadWholeFile(GetPath("file")), "first\nsecond\n");
+  EXPECT_EQ(GetAttributes(GetPath("file")).st_uid, 65534);
 }
 
 TEST_F(MountCommandTest, NamesTheCauseOfAFailure) {
