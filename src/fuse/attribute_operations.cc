@@ -15,8 +15,7 @@ constexpr std::uint64_t kStatBlockSize = 512;
 // Every lookup refreshes a directory's attributes. This only spares the second request that the
 // permission check of the same path walk would make.
 constexpr double kDirectoryAttributeTimeoutSeconds = 0.01;
-// Lookup and setattr must work while servers are down. The kernel asks again before stat or lseek
-// report a size, but mmap uses theirs, so it is exact whenever the servers answer within this time.
+// chmod and its like must work while servers are down, so they wait only this long for the size.
 constexpr Duration kSizeHintTimeout = 500ms;
 constexpr Duration kLookupResultLifetime = 10ms;
 
@@ -45,7 +44,7 @@ void ReplyAttributes(Request& request, const FileInfo& info, std::uint64_t size)
 
 Task<Status> ReplyRegularEntry(Shard& shard, Request& request, FileInfo info) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
-  const Status query = co_await node->QuerySize(shard.loop().Now() + kSizeHintTimeout);
+  // Only the inode gets this size. A getattr follows before stat reports one, and before an open.
   ApplyWriteTime(node->GetUnpublishedWriteTime(), info);
   const fuse_entry_param entry = MakeEntry(info, node->last_known_size);
   node->kernel_size.RecordReply(node->last_known_size);
@@ -53,25 +52,29 @@ Task<Status> ReplyRegularEntry(Shard& shard, Request& request, FileInfo info) {
   node->last_lookup.reset();
   // While the file is not open here, a thread reaches it only through a path. So its next getattr
   // belongs to this system call, or follows a newer lookup.
-  if (query.ok() && node->open_count == 0) SaveLookupResult(shard, request, *node, info);
+  if (node->open_count == 0) SaveLookupResult(shard, request, *node, {info});
   co_return Status();
 }
 
-std::optional<FileInfo> TakeLookupResult(Shard& shard, const Request& request, FileNode& node) {
+std::optional<LookupResult> TakeLookupResult(Shard& shard, const Request& request, FileNode& node) {
   if (!node.last_lookup || node.last_lookup->thread_id != request.caller().pid) return std::nullopt;
   LookupResult lookup = *std::exchange(node.last_lookup, std::nullopt);
   if (node.open_count != lookup.open_count || shard.loop().Now() >= lookup.expiry)
     return std::nullopt;
-  return std::move(lookup.info);
+  return lookup;
 }
 
 // Also updates the node's queried size.
 Task<Result<FileInfo>> FetchAttributes(Shard& shard, const Request& request, FileNode& node) {
-  if (std::optional<FileInfo> info = TakeLookupResult(shard, request, node)) co_return *info;
+  const TimePoint deadline = shard.link().GetDeadline();
+  if (const std::optional<LookupResult> saved = TakeLookupResult(shard, request, node)) {
+    if (!saved->is_new_file) SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(deadline));
+    co_return saved->info;
+  }
   const std::int64_t write_time_ns = node.GetUnpublishedWriteTime();
   Task<Result<FileInfo>> lookup = shard.link().LookUpFile(node.id);
   lookup.Start();
-  SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(shard.link().GetDeadline()));
+  SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(deadline));
   SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await lookup);
   if (node.UpdatePermissions(info)) node.kernel_size.RequestRefresh();
   ApplyWriteTime(write_time_ns, info);
@@ -165,10 +168,11 @@ fuse_entry_param MakeEntry(const FileInfo& info, std::uint64_t size) {
   return entry;
 }
 
-void SaveLookupResult(Shard& shard, const Request& request, FileNode& node, const FileInfo& info) {
-  const pid_t thread_id = request.caller().pid;
-  if (thread_id == 0) return;
-  node.last_lookup = {info, thread_id, node.open_count, shard.loop().Now() + kLookupResultLifetime};
+void SaveLookupResult(Shard& shard, const Request& request, FileNode& node, LookupResult result) {
+  result.thread_id = request.caller().pid;
+  result.open_count = node.open_count;
+  result.expiry = shard.loop().Now() + kLookupResultLifetime;
+  if (result.thread_id != 0) node.last_lookup = std::move(result);
 }
 
 Task<Status> LookUp(Shard& shard, Request& request, PathReference path) {

@@ -11,7 +11,7 @@ namespace stripeflow::mount {
 mode_t ToTypeBits(FileType type);
 fuse_entry_param MakeEntry(const FileInfo& info, std::uint64_t size);
 // Lets the caller's next getattr use this result, which must then be part of the same system call.
-void SaveLookupResult(Shard& shard, const Request& request, FileNode& node, const FileInfo& info);
+void SaveLookupResult(Shard& shard, const Request& request, FileNode& node, LookupResult result);
 
 Task<Status> LookUp(Shard& shard, Request& request, PathReference path);
 // The kernel names a handle only for lseek, not for fstat.

@@ -27,6 +27,7 @@ struct Orphan {
 // call.
 struct LookupResult {
   FileInfo info;
+  bool is_new_file = false;
   pid_t thread_id = 0;
   std::size_t open_count = 0;
   TimePoint expiry;

@@ -83,7 +83,7 @@ Task<Status> OpenCreated(Shard& shard, Request& request, FileInfo info, int flag
   const Handle& handle = OpenHandle(shard, node, flags, std::move(job));
   node->kernel_size.RecordEmptyInode();
   // The kernel's permission check asks for the attributes before open returns.
-  SaveLookupResult(shard, request, *node, info);
+  SaveLookupResult(shard, request, *node, {.info = info, .is_new_file = true});
   const struct {
     fuse_entry_out entry;
     fuse_open_out open;
