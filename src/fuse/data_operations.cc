@@ -29,36 +29,92 @@ Task<Status> ClearPrivilegeBits(ClusterLink& link, const Request& request, FileN
   co_return updated.status();
 }
 
-Task<Status> WriteData(Shard& shard, const Request& request, const Handle& handle,
-                       const WriteCall& call) {
+// Continues `request` with `operation` on `target`, which may be the current shard.
+template <typename... Parameters, typename... Arguments>
+Task<Status> ContinueOn(Shard& target, Shard& shard, Request& request,
+                        Shard::Operation<Parameters...> operation, Arguments... arguments) {
+  if (&target == &shard) co_return co_await operation(shard, request, std::move(arguments)...);
+  target.Submit(std::move(request), operation, std::move(arguments)...);
+  co_return Status();
+}
+
+// Serves the writes that need the file's own shard. Returns false for the others.
+Task<Result<bool>> WriteOnOwnShard(Shard& shard, const Request& request, const Handle& handle,
+                                   const WriteCall& call) {
   FileNode& node = *handle.node;
   SF_CO_RETURN_IF_ERROR(handle.GetBufferedWriteStatus());
   SF_CO_ASSIGN_OR_RETURN(const SessionId session, co_await VerifyLocks(shard, node, call.accessor));
-  if (call.clears_privileges)
+  if (call.clears_privileges) {
     SF_CO_RETURN_IF_ERROR(co_await ClearPrivilegeBits(shard.link(), request, node));
+  }
   if (MayBuffer(handle, call)) {
     const bool is_buffered = co_await node.write_behind.Add(call.offset, call.data, session);
-    if (is_buffered) co_return Status();
+    if (is_buffered) co_return true;
   }
   co_await node.write_behind.Drain();
-  if ((call.flags & O_APPEND) != 0) co_return co_await node.appender.Append(call.data, session);
+  if ((call.flags & O_APPEND) != 0) {
+    SF_CO_RETURN_IF_ERROR(co_await node.appender.Append(call.data, session));
+    co_return true;
+  }
+  if (session == 0) co_return false;
   std::vector<WriteExtent> extents = {{call.offset, call.data}};
-  co_return co_await shard.link().WriteUnderLocks(session, node.file, std::move(extents));
+  SF_CO_RETURN_IF_ERROR(
+      co_await shard.link().WriteUnderLocks(session, node.file, std::move(extents)));
+  co_return true;
+}
+
+Task<Status> FinishWrite(Shard& shard, Request& request, std::uint64_t handle_id, Extent extent,
+                         Status status) {
+  const Handle& handle = shard.files().GetHandle(handle_id);
+  if (!status.ok()) co_return ReportIfFailed(status, "write", request, *handle.node, &handle);
+  handle.node->RecordWrite(extent.end());
+  co_await handle.node->kernel_size.PrepareWriteReply(extent.end(), request.caller().pid);
+  request.Reply(fuse_reply_write, extent.size);
+  co_return Status();
+}
+
+Task<Status> TransferWrite(Shard& shard, Request& request, EngineFilePtr file, WriteCall call,
+                           Shard* owner) {
+  std::vector<WriteExtent> extents = {{call.offset, call.data}};
+  const Status status =
+      co_await shard.link().engine().Write(file, std::move(extents), shard.link().GetDeadline());
+  co_return co_await ContinueOn(*owner, shard, request, FinishWrite, call.accessor.handle_id,
+                                call.GetExtent(), status);
+}
+
+Task<> DrainBeforeRead(FileNode& node, Extent extent) {
+  // A buffered write changes no byte past its end.
+  if (extent.offset < node.write_behind.GetEndOffset()) co_await node.write_behind.Drain();
 }
 
 // Returns the part of `buffer` that was filled.
-Task<Result<ByteView>> ReadData(Shard& shard, const Request& request, std::uint64_t handle_id,
-                                Extent extent, std::byte* buffer) {
-  FileNode& node = *shard.files().GetHandle(handle_id).node;
-  // A buffered write changes no byte past its end.
-  if (extent.offset < node.write_behind.GetEndOffset()) co_await node.write_behind.Drain();
+Task<Result<ByteView>> ReadData(ClusterLink& link, EngineFilePtr file, Extent extent,
+                                std::byte* buffer) {
   std::vector<ReadExtent> extents = {{extent.offset, {buffer, extent.size}}};
-  const Result<std::uint64_t> size = co_await shard.link().engine().Read(
-      node.file, std::move(extents), shard.link().GetDeadline());
-  if (!size.ok()) co_return ReportIfFailed(size.status(), "read", request, node, nullptr);
-  // A short read of the page cache also sets the size.
-  if (*size < extent.size) node.kernel_size.RecordShortRead(extent.offset + *size);
-  co_return ByteView(buffer, *size);
+  SF_CO_ASSIGN_OR_RETURN(const std::uint64_t size,
+                         co_await link.engine().Read(file, std::move(extents), link.GetDeadline()));
+  co_return ByteView(buffer, size);
+}
+
+Task<Status> FailRead(Shard& shard, Request& request, std::uint64_t handle_id, Status status) {
+  co_return ReportIfFailed(status, "read", request, *shard.files().GetHandle(handle_id).node,
+                           nullptr);
+}
+
+Task<Status> TransferRead(Shard& shard, Request& request, EngineFilePtr file, ReadCall call,
+                          Shard* owner) {
+  const RequestBufferPool::Buffer buffer = shard.mount().buffers().Acquire();
+  const Result<ByteView> data = co_await ReadData(shard.link(), file, call.extent, buffer.get());
+  if (!data.ok()) {
+    co_return co_await ContinueOn(*owner, shard, request, FailRead, call.accessor.handle_id,
+                                  data.status());
+  }
+  if (call.fills_page_cache() && data->size() < call.extent.size) {
+    KernelSize& kernel_size = shard.files().GetHandle(call.accessor.handle_id).node->kernel_size;
+    kernel_size.RecordShortRead(call.extent.offset + data->size());
+  }
+  request.ReplyBytes(*data);
+  co_return Status();
 }
 
 // Calls ClientEngine::Truncate or ClientEngine::Extend after the earlier writes.
@@ -76,23 +132,27 @@ Task<Status> ChangeSize(Shard& shard, FileNode& node, std::uint64_t handle_id, M
 
 }  // namespace
 
-Task<Status> Read(Shard& shard, Request& request, std::uint64_t handle_id, Extent extent) {
-  if (extent.size > kMaxTransferSize) {
-    co_return MakeError(EIO, "read size={} exceeds {}", extent.size, kMaxTransferSize);
+Task<Status> Read(Shard& shard, Request& request, ReadCall call) {
+  if (call.extent.size > kMaxTransferSize) {
+    co_return MakeError(EIO, "read size={} exceeds {}", call.extent.size, kMaxTransferSize);
   }
-  const RequestBufferPool::Buffer buffer = shard.mount().buffers().Acquire();
-  SF_CO_ASSIGN_OR_RETURN(const ByteView data,
-                         co_await ReadData(shard, request, handle_id, extent, buffer.get()));
-  request.ReplyBytes(data);
-  co_return Status();
+  const Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
+  co_await DrainBeforeRead(*handle.node, call.extent);
+  const TransferPath path =
+      call.fills_page_cache() ? TransferPath{&shard, handle.node->file} : handle.transfer_path;
+  co_return co_await ContinueOn(*path.shard, shard, request, TransferRead, path.file, call, &shard);
 }
 
 Task<Status> Copy(Shard& shard, Request& request, std::uint64_t source_handle_id, Extent source,
                   FileId target, WriteCall write) {
+  FileNode& node = *shard.files().GetHandle(source_handle_id).node;
   source.size = std::min(source.size, kMaxTransferSize);
   write.buffer = shard.mount().buffers().Acquire();
-  SF_CO_ASSIGN_OR_RETURN(
-      write.data, co_await ReadData(shard, request, source_handle_id, source, write.buffer.get()));
+  co_await DrainBeforeRead(node, source);
+  const Result<ByteView> data =
+      co_await ReadData(shard.link(), node.file, source, write.buffer.get());
+  if (!data.ok()) co_return co_await FailRead(shard, request, source_handle_id, data.status());
+  write.data = *data;
   if (write.data.empty()) {
     request.Reply(fuse_reply_write, 0);
   } else {
@@ -103,13 +163,14 @@ Task<Status> Copy(Shard& shard, Request& request, std::uint64_t source_handle_id
 
 Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
   const Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
-  const Status status = co_await WriteData(shard, request, handle, call);
-  if (!status.ok()) co_return ReportIfFailed(status, "write", request, *handle.node, &handle);
-  const std::uint64_t end_offset = call.offset + call.data.size();
-  handle.node->RecordWrite(end_offset);
-  co_await handle.node->kernel_size.PrepareWriteReply(end_offset, request.caller().pid);
-  request.Reply(fuse_reply_write, call.data.size());
-  co_return Status();
+  const Result<bool> is_written = co_await WriteOnOwnShard(shard, request, handle, call);
+  if (!is_written.ok() || *is_written) {
+    co_return co_await FinishWrite(shard, request, handle.id, call.GetExtent(),
+                                   is_written.status());
+  }
+  const TransferPath& path = handle.transfer_path;
+  co_return co_await ContinueOn(*path.shard, shard, request, TransferWrite, path.file,
+                                std::move(call), &shard);
 }
 
 Task<Status> Allocate(Shard& shard, Request& request, std::uint64_t handle_id, int mode,

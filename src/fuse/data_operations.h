@@ -7,7 +7,17 @@
 
 namespace stripeflow::mount {
 
+struct ReadCall {
+  // Only a direct read names a lock owner.
+  bool fills_page_cache() const { return accessor.owner == 0; }
+
+  Accessor accessor;
+  Extent extent;
+};
+
 struct WriteCall {
+  Extent GetExtent() const { return {offset, data.size()}; }
+
   Accessor accessor;
   std::uint64_t offset = 0;
   ByteView data;                   // Inside `buffer`.
@@ -16,7 +26,7 @@ struct WriteCall {
   RequestBufferPool::Buffer buffer;
 };
 
-Task<Status> Read(Shard& shard, Request& request, std::uint64_t handle_id, Extent extent);
+Task<Status> Read(Shard& shard, Request& request, ReadCall call);
 Task<Status> Write(Shard& shard, Request& request, WriteCall call);
 // Serves copy_file_range, which the kernel would otherwise serve from its page cache. It runs on
 // the source's shard and copies at most kMaxTransferSize. `write` has no data yet.

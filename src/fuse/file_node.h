@@ -99,6 +99,14 @@ class FileNode {
   std::map<const User*, AttachedUser> users_;
 };
 
+class Shard;
+
+// The event loop that transfers a handle's data, and the file for its engine.
+struct TransferPath {
+  Shard* shard = nullptr;
+  EngineFilePtr file;
+};
+
 // An open file description. The kernel releases it after all its other requests have their replies.
 struct Handle {
   bool can_write() const { return (flags & O_ACCMODE) != O_RDONLY; }
@@ -113,6 +121,7 @@ struct Handle {
   int flags = 0;
   JobSettings job;  // Of the process that opened it for writing.
   std::uint64_t failure_count = 0;
+  TransferPath transfer_path;
 };
 
 }  // namespace stripeflow::mount

@@ -36,9 +36,17 @@ fuse_entry_out MakeEntryReply(const FileInfo& info) {
   return entry;
 }
 
-Handle& OpenHandle(Shard& shard, std::shared_ptr<FileNode> node, int flags, JobSettings job) {
+Handle& OpenHandle(Shard& shard, const std::shared_ptr<FileNode>& node, int flags,
+                   JobSettings job) {
   job.uses_write_behind |= shard.options().uses_write_behind;
-  return shard.files().OpenHandle(std::move(node), flags, std::move(job));
+  Handle& handle = shard.files().OpenHandle(node, flags, std::move(job));
+  handle.transfer_path = {&shard, node->file};
+  // One event loop would limit the throughput of a file that many processes share.
+  if (node->open_count > 1) {
+    handle.transfer_path = {&shard.mount().GetShardInRotation(),
+                            *ClientEngine::OpenFile({{node->id}, node->layout})};
+  }
+  return handle;
 }
 
 // Finishes the buffered writes first, since they may rely on the locks.

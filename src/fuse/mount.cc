@@ -73,6 +73,8 @@ Shard& Mount::GetShard(FileId file) {
   return *shards_[(file * kFibonacciMultiplier >> 32) * shards_.size() >> 32];
 }
 
+Shard& Mount::GetShardInRotation() { return *shards_[rotation_index_++ % shards_.size()]; }
+
 Status Mount::CreateShards() {
   while (shards_.size() < options_.shard_count) {
     SF_ASSIGN_OR_RETURN(std::unique_ptr<EpollLoop> loop, EpollLoop::Create());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -21,6 +22,7 @@ class Mount {
 
   // These are thread-safe.
   Shard& GetShard(FileId file);
+  Shard& GetShardInRotation();
   const KernelConnection& connection() const { return connection_; }
   UserTable& users() { return users_; }
   RequestBufferPool& buffers() { return buffers_; }
@@ -38,6 +40,7 @@ class Mount {
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};
   KernelConnection connection_;
   std::vector<std::unique_ptr<Shard>> shards_;
+  std::atomic<std::size_t> rotation_index_ = 0;
   std::unique_ptr<RequestReader> reader_;
 };
 

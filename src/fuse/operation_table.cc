@@ -153,7 +153,7 @@ void AddHandleOperations(fuse_lowlevel_ops& table) {
 
 void AddDataOperations(fuse_lowlevel_ops& table) {
   table.read = [](fuse_req_t raw, fuse_ino_t id, size_t size, off_t offset, fuse_file_info* file) {
-    Submit(raw, id, Read, file->fh, MakeExtent(offset, size));
+    Submit(raw, id, Read, ReadCall{{file->fh, file->lock_owner}, MakeExtent(offset, size)});
   };
   table.write = [](fuse_req_t raw, fuse_ino_t id, const char* data, size_t size, off_t offset,
                    fuse_file_info* file) {

@@ -15,7 +15,8 @@ namespace stripeflow::mount {
 class Mount;
 
 // A thread with an event loop and its own connections. All requests for one file go to one shard,
-// so the state of a file needs no mutex. Only Post and Submit are thread-safe.
+// so the state of a file needs no mutex. Another shard may then transfer the data. Only Post and
+// Submit are thread-safe.
 class Shard {
  public:
   // An operation either replies to the request, moves it to another shard, or returns the status
