@@ -29,9 +29,13 @@ class UringDisk final : public Disk {
     io_uring_queue_exit(&ring_);
   }
 
-  void Read(std::uint64_t offset, std::vector<MutableByteView> buffers,
+  void Read(std::uint64_t offset, std::vector<MutableByteView> buffers, Callback inspect,
             Completion on_done) override {
-    Transfer(IORING_OP_READV, offset, buffers, std::move(on_done));
+    Transfer(IORING_OP_READV, offset, buffers,
+             [inspect = std::move(inspect), on_done = std::move(on_done)](Status status) {
+               if (status.ok()) inspect();
+               on_done(std::move(status));
+             });
   }
   void Write(std::uint64_t offset, std::vector<ByteView> buffers, Completion on_done) override {
     Transfer(IORING_OP_WRITEV, offset, buffers, std::move(on_done));

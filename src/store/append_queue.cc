@@ -49,13 +49,10 @@ void AppendQueue::Push(PendingAppend append) {
 }
 
 void AppendQueue::StartRound() {
-  std::deque<PendingAppend>& next_round = lanes_[kNextRound];
-  std::vector<PendingAppend*> order;
-  order.reserve(next_round.size());
-  for (PendingAppend& append : next_round) order.push_back(&append);
-  std::ranges::stable_sort(order, {}, [](const auto* append) { return GetRoundOrder(*append); });
-  for (PendingAppend* append : order) lanes_[kRound].push_back(std::move(*append));
-  next_round.clear();
+  lanes_[kNextRound].sort([](const PendingAppend& left, const PendingAppend& right) {
+    return GetRoundOrder(left) < GetRoundOrder(right);
+  });
+  lanes_[kRound].swap(lanes_[kNextRound]);
 }
 
 bool AppendQueue::IsWritable(Lane lane, const SegmentTable& segments) const {
@@ -92,7 +89,7 @@ PendingAppend AppendQueue::Pop() {
 std::vector<PendingAppend> AppendQueue::TakeBlocked() {
   std::vector<PendingAppend> taken;
   const auto take_if = [&](auto predicate) {
-    for (std::deque<PendingAppend>& lane : lanes_) {
+    for (std::list<PendingAppend>& lane : lanes_) {
       for (PendingAppend& append : std::exchange(lane, {})) {
         if (predicate(append)) {
           size_ -= append.GetSize();

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <array>
-#include <deque>
+#include <list>
 #include <vector>
 
 #include "store/log_format.h"
@@ -59,7 +59,7 @@ class AppendQueue {
   void StartRound();
   bool IsWritable(Lane lane, const SegmentTable& segments) const;
 
-  std::array<std::deque<PendingAppend>, kLaneCount> lanes_;
+  std::array<std::list<PendingAppend>, kLaneCount> lanes_;
   Lane peeked_lane_ = kRound;
   std::size_t size_ = 0;
   // Positive while background records have had less than their share of the log.

@@ -22,7 +22,8 @@ class Disk {
 
   virtual ~Disk() = default;
 
-  virtual void Read(std::uint64_t offset, std::vector<MutableByteView> buffers,
+  // After a successful read, `inspect` runs before `on_done`, possibly on another thread.
+  virtual void Read(std::uint64_t offset, std::vector<MutableByteView> buffers, Callback inspect,
                     Completion on_done) = 0;
   // Until a later Flush succeeds, a power loss may keep any part of the write.
   virtual void Write(std::uint64_t offset, std::vector<ByteView> buffers, Completion on_done) = 0;

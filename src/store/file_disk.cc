@@ -62,14 +62,16 @@ class FileDisk final : public Disk {
   FileDisk(EventLoop& loop, FileDescriptor file, std::string path)
       : file_(std::move(file)), path_(std::move(path)), pool_(loop, "disk", kMaxThreadCount) {}
 
-  void Read(std::uint64_t offset, std::vector<MutableByteView> buffers,
+  void Read(std::uint64_t offset, std::vector<MutableByteView> buffers, Callback inspect,
             Completion on_done) override {
-    Submit(std::move(on_done), [this, offset, vectors = MakeIoVectors(buffers)]() mutable {
+    Submit(std::move(on_done), [this, offset, vectors = MakeIoVectors(buffers),
+                                inspect = std::move(inspect)]() mutable {
       std::span<iovec> remainder = vectors;
       if (!TransferVectors(::preadv, file_.get(), offset, remainder)) {
         return DescribeError("read", offset, errno);
       }
       for (const iovec& vector : remainder) std::memset(vector.iov_base, 0, vector.iov_len);
+      inspect();
       return Status();
     });
   }

@@ -83,19 +83,21 @@ void IndexUpdater::Save(std::string key, const T& value) {
   writes_.insert_or_assign(std::move(key), EncodeValue(value));
 }
 
-Result<FileEntry*> IndexUpdater::LoadFile(FileId file) {
+Result<IndexUpdater::CachedFile*> IndexUpdater::LoadFile(FileId file) {
   const auto cached = files_.find(file);
   if (cached != files_.end()) return &cached->second;
   SF_ASSIGN_OR_RETURN(const auto bytes, snapshot_->Get(MakeKey(KeySpace::kFile, file)));
   SF_ASSIGN_OR_RETURN(auto entry, DecodeOptionalValue<FileEntry>(bytes));
-  cached_size_ += kCachedFileOverhead + (bytes ? bytes->size() : 0);
-  return &(files_[file] = std::move(entry).value_or(FileEntry{}));
+  CachedFile& loaded = files_[file];
+  loaded = entry ? CachedFile{std::move(*entry), bytes->size()} : CachedFile{.unused_offset = 0};
+  cached_size_ += kCachedFileOverhead + loaded.encoded_size;
+  return &loaded;
 }
 
 void IndexUpdater::SaveFile(FileId file) {
-  std::string value = EncodeValue(files_.at(file));
-  // Overestimates the growth of the cache, which only empties it earlier.
-  cached_size_ += value.size();
+  CachedFile& cached = files_.at(file);
+  std::string value = EncodeValue(cached.entry);
+  cached_size_ += value.size() - std::exchange(cached.encoded_size, value.size());
   writes_.insert_or_assign(MakeKey(KeySpace::kFile, file), std::move(value));
 }
 
@@ -137,16 +139,16 @@ Status IndexUpdater::ApplyEntry(const LogEntry& entry, const DataAddress& addres
   Result<Commit> outcome = Commit{position};
   const auto apply = [&]<typename T>(const T& record) -> Status {
     if constexpr (FileRecord<T>) {
-      SF_ASSIGN_OR_RETURN(FileEntry* const file, LoadFile(record.file));
-      if (file->state.is_deleted) {
+      SF_ASSIGN_OR_RETURN(CachedFile* const file, LoadFile(record.file));
+      if (file->entry.state.is_deleted) {
         outcome = MakeError(ESTALE, "file={} is deleted", record.file);
         return {};
       }
       SF_RETURN_IF_ERROR(ApplyRecord(record, address, *file));
-      if (std::exchange(file->position, position) != position)
+      if (std::exchange(file->entry.position, position) != position)
         changed_files_.push_back(record.file);
-      outcome->truncate_revision = file->state.GetTruncateRevision();
-      outcome->is_sealed = file->state.is_sealed;
+      outcome->truncate_revision = file->entry.state.GetTruncateRevision();
+      outcome->is_sealed = file->entry.state.is_sealed;
     } else {
       Save(MakeKey(KeySpace::kVariable, record.variable), record.value);
       changes_.variables[record.variable] = record.value;
@@ -177,13 +179,15 @@ Status IndexUpdater::MoveData(const LogEntry& entry, const DataAddress& address)
 }
 
 Status IndexUpdater::ApplyRecord(const PutFragment& record, const DataAddress& address,
-                                 FileEntry& file) {
+                                 CachedFile& file) {
   const FragmentKey key = record.entry.fragment.GetKey();
   std::string index_key = MakeRecordKey(record.file, RecordKind::kFragment, key);
-  SF_ASSIGN_OR_RETURN(const auto current, Load<StoredFragment>(index_key));
-  if (current) {
-    if (!CanReplace(record.entry.state, current->entry.state)) return {};
-    RemoveFragment(record.file, *current);
+  if (key.offset >= file.unused_offset) {
+    file.unused_offset = key.offset + 1;
+  } else {
+    SF_ASSIGN_OR_RETURN(const auto current, Load<StoredFragment>(index_key));
+    if (current && !CanReplace(record.entry.state, current->entry.state)) return {};
+    if (current) RemoveFragment(record.file, *current);
   }
   const StoredFragment stored{record.entry, address.size != 0 ? address : DataAddress{}};
   Save(std::move(index_key), stored);
@@ -191,14 +195,14 @@ Status IndexUpdater::ApplyRecord(const PutFragment& record, const DataAddress& a
   for (const Extent& run : SplitIntoRuns(record.entry.fragment)) {
     const bool is_alias = run.offset != key.offset;
     if (is_alias) Save(MakeAliasKey(record.file, key, run), key);
-    file.max_run_size = std::max(file.max_run_size, run.size);
-    file.has_aliases |= is_alias;
+    file.entry.max_run_size = std::max(file.entry.max_run_size, run.size);
+    file.entry.has_aliases |= is_alias;
   }
   return {};
 }
 
 Status IndexUpdater::ApplyRecord(const PutGroup& record, const DataAddress& address,
-                                 FileEntry& /*file*/) {
+                                 CachedFile& /*file*/) {
   const ParityGroup& group = record.group;
   SF_RETURN_IF_ERROR(RemoveGroup(record.file, group.id));
   Save(MakeRecordKey(record.file, RecordKind::kGroup, group.id), StoredGroup{group, address});
@@ -214,9 +218,9 @@ Status IndexUpdater::ApplyRecord(const PutGroup& record, const DataAddress& addr
 }
 
 Status IndexUpdater::ApplyRecord(const UpdateFile& record, const DataAddress& /*address*/,
-                                 FileEntry& file) {
-  file.state.Merge(record.update);
-  if (file.state.is_deleted) {
+                                 CachedFile& file) {
+  file.entry.state.Merge(record.update);
+  if (file.entry.state.is_deleted) {
     Save(MakeKey(KeySpace::kPurge, record.file), MakeKey(KeySpace::kRecord, record.file));
     first_purge_file_ = std::min(record.file, first_purge_file_.value_or(record.file));
   }
@@ -224,7 +228,7 @@ Status IndexUpdater::ApplyRecord(const UpdateFile& record, const DataAddress& /*
 }
 
 Status IndexUpdater::ApplyRecord(const FreeFragment& record, const DataAddress& /*address*/,
-                                 FileEntry& /*file*/) {
+                                 CachedFile& /*file*/) {
   SF_ASSIGN_OR_RETURN(const auto stored, Load<StoredFragment>(MakeRecordKey(
                                              record.file, RecordKind::kFragment, record.key)));
   if (stored) RemoveFragment(record.file, *stored);
@@ -232,7 +236,7 @@ Status IndexUpdater::ApplyRecord(const FreeFragment& record, const DataAddress& 
 }
 
 Status IndexUpdater::ApplyRecord(const FreeGroup& record, const DataAddress& /*address*/,
-                                 FileEntry& /*file*/) {
+                                 CachedFile& /*file*/) {
   return RemoveGroup(record.file, record.group);
 }
 

@@ -33,13 +33,20 @@ class IndexUpdater {
   Result<IndexChanges> Purge(std::size_t limit);
 
  private:
+  struct CachedFile {
+    FileEntry entry;
+    std::size_t encoded_size = 0;
+    // No fragment starts at or after this offset. It is unknown for a file that the index had.
+    std::uint64_t unused_offset = UINT64_MAX;
+  };
+
   template <typename Update>
   Result<IndexChanges> RunUpdate(Update update);
   template <typename T>
   Result<std::optional<T>> Load(const std::string& key);
   template <typename T>
   void Save(std::string key, const T& value);
-  Result<FileEntry*> LoadFile(FileId file);
+  Result<CachedFile*> LoadFile(FileId file);
   void SaveFile(FileId file);
   void AddUsage(const DataAddress& address, std::int64_t charge);
 
@@ -47,11 +54,11 @@ class IndexUpdater {
   Status ApplyEntry(const LogEntry& entry, const DataAddress& address, LogPosition position);
   template <typename Stored>
   Status MoveData(const LogEntry& entry, const DataAddress& address);
-  Status ApplyRecord(const PutFragment& record, const DataAddress& address, FileEntry& file);
-  Status ApplyRecord(const PutGroup& record, const DataAddress& address, FileEntry& file);
-  Status ApplyRecord(const UpdateFile& record, const DataAddress& address, FileEntry& file);
-  Status ApplyRecord(const FreeFragment& record, const DataAddress& address, FileEntry& file);
-  Status ApplyRecord(const FreeGroup& record, const DataAddress& address, FileEntry& file);
+  Status ApplyRecord(const PutFragment& record, const DataAddress& address, CachedFile& file);
+  Status ApplyRecord(const PutGroup& record, const DataAddress& address, CachedFile& file);
+  Status ApplyRecord(const UpdateFile& record, const DataAddress& address, CachedFile& file);
+  Status ApplyRecord(const FreeFragment& record, const DataAddress& address, CachedFile& file);
+  Status ApplyRecord(const FreeGroup& record, const DataAddress& address, CachedFile& file);
   void RemoveFragment(FileId file, const StoredFragment& stored);
   Status RemoveGroup(FileId file, GroupId group);
 
@@ -65,7 +72,7 @@ class IndexUpdater {
   std::unordered_map<std::uint32_t, SegmentUsage> segments_;
   std::map<ServerId, LogPosition> member_positions_;
   // A cache that is emptied between updates when it has outgrown its bound.
-  std::unordered_map<FileId, FileEntry> files_;
+  std::unordered_map<FileId, CachedFile> files_;
   std::size_t cached_size_ = 0;
   // No smaller file awaits a purge; nullopt if none does.
   std::optional<FileId> first_purge_file_ = 0;

@@ -27,22 +27,24 @@ void BusyTimer::End(TimePoint now) {
   if (--count_ == 0) total_ += now - since_;
 }
 
-void LogDevice::Read(std::uint64_t offset, std::vector<MutableByteView> buffers,
+void LogDevice::Read(std::uint64_t offset, std::vector<MutableByteView> buffers, Callback inspect,
                      Disk::Completion on_done) {
   const std::uint64_t size = GetTotalSize(buffers);
   read_timer_.Begin(loop_.Now());
-  disk_.Read(offset, std::move(buffers), [this, size, on_done = std::move(on_done)](Status status) {
-    read_timer_.End(loop_.Now());
-    read_bytes_ += size;
-    on_done(std::move(status));
-  });
+  disk_.Read(offset, std::move(buffers), std::move(inspect),
+             [this, size, on_done = std::move(on_done)](Status status) {
+               read_timer_.End(loop_.Now());
+               read_bytes_ += size;
+               on_done(std::move(status));
+             });
 }
 
 Task<Result<SharedBytes>> LogDevice::ReadRange(std::uint64_t offset, std::size_t size) {
   const std::size_t padding = offset % kBlockSize;
   const auto buffer = std::make_shared<BlockBuffer>(padding + size);
   const Promise<Status> done(loop_);
-  Read(offset - padding, {buffer->view()}, MakeCompletion(done, buffer));
+  Read(
+      offset - padding, {buffer->view()}, [] {}, MakeCompletion(done, buffer));
   SF_CO_RETURN_IF_ERROR(co_await done.Wait());
   co_return SharedBytes{buffer->view().subspan(padding, size), buffer};
 }

@@ -27,7 +27,8 @@ class LogDevice {
  public:
   LogDevice(EventLoop& loop, Disk& disk) : loop_(loop), disk_(disk), flush_timer_(loop) {}
 
-  void Read(std::uint64_t offset, std::vector<MutableByteView> buffers, Disk::Completion on_done);
+  void Read(std::uint64_t offset, std::vector<MutableByteView> buffers, Callback inspect,
+            Disk::Completion on_done);
   // Reads the blocks that cover the range, and returns exactly the range.
   Task<Result<SharedBytes>> ReadRange(std::uint64_t offset, std::size_t size);
   void Write(std::uint64_t offset, std::vector<ByteView> buffers, Disk::Completion on_done);

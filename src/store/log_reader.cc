@@ -111,7 +111,7 @@ Task<Result<SharedBytes>> LogReader::ReadInBackground(DataAddress address) {
   if (!segments_.Contains(address)) co_return MakeMovedError(address);
   const std::uint64_t offset = geometry_.GetDiskOffset(address.segment, address.offset);
   SF_CO_ASSIGN_OR_RETURN(SharedBytes bytes, co_await device_.ReadRange(offset, address.size));
-  SF_CO_RETURN_IF_ERROR(Verify(address, bytes.view));
+  SF_CO_RETURN_IF_ERROR(Verify(address, ComputeCrc32c(bytes.view)));
   co_return bytes;
 }
 
@@ -170,16 +170,20 @@ void LogReader::Complete(Request& request) {
     if (pins.size() > 1) copy.insert(copy.end(), bytes.begin(), bytes.end());
   }
   if (pins.size() > 1) bytes = copy;
-  if (request.status.ok()) request.status = Verify(address, bytes);
+  if (request.status.ok()) {
+    const Slot& first = pins.front()->slot();
+    const bool has_crc =
+        first.crc && first.start.offset == address.offset && first.size == address.size;
+    request.status = Verify(address, has_crc ? *first.crc : ComputeCrc32c(bytes));
+  }
   if (request.status.ok()) return request.done.Set(SharedBytes{bytes, pins.front()});
   for (const std::shared_ptr<Pin>& pin : pins) cache_->Invalidate(pin->slot());
   request.done.Set(request.status);
 }
 
 // A segment can be reused while it is read. Such a read is never delivered.
-Status LogReader::Verify(const DataAddress& address, ByteView bytes) {
+Status LogReader::Verify(const DataAddress& address, std::uint32_t crc) {
   if (!segments_.Contains(address)) return MakeMovedError(address);
-  const std::uint32_t crc = ComputeCrc32c(bytes);
   if (crc == address.crc) return {};
   ++checksum_error_count_;
   return MakeError(EIO, "checksum error in segment={} at offset={}: crc={:#x}, expected {:#x}",
@@ -318,7 +322,12 @@ void LogReader::StartRead(const DataAddress& address, Range range, std::uint32_t
   const std::uint32_t size = range.end - range.begin;
   ++read_count_;
   reading_size_ += size;
+  // Full chunks match their slots, so their checksums can be computed off the loop.
+  auto compute_crcs = [chunks = address.size == slot_size ? slots : std::vector<Slot*>()] {
+    for (Slot* slot : chunks) slot->crc = ComputeCrc32c(slot->bytes());
+  };
   device_.Read(geometry_.GetDiskOffset(address.segment, range.begin), std::move(buffers),
+               std::move(compute_crcs),
                [this, size, slots = std::move(slots)](const Status& status) {
                  --read_count_;
                  reading_size_ -= size;

@@ -43,7 +43,7 @@ class LogReader {
   std::vector<Slot*> FindSlots(const DataAddress& address) const;
   bool Attach(const RequestPointer& request);
   void Complete(Request& request);
-  Status Verify(const DataAddress& address, ByteView bytes);
+  Status Verify(const DataAddress& address, std::uint32_t crc);
 
   void Schedule();
   void StartReads();

@@ -1,5 +1,7 @@
 #include "store/read_cache.h"
 
+#include <algorithm>
+
 namespace stripeflow {
 namespace {
 
@@ -32,16 +34,15 @@ std::uint32_t ReadCache::FindPreviousEnd(LogOffset position) const {
 ReadCache::Slot& ReadCache::Insert(LogOffset start, std::uint32_t size) {
   SF_CHECK(size <= slot_size_ && pinned_.size() < slot_count_);
   const bool is_full = pinned_.size() + prefetched_.size() + delivered_.size() == slot_count_;
-  std::unique_ptr<BlockBuffer> buffer;
   if (delivered_.size() > (is_full ? 0 : slot_count_ / kDeliveredDivisor)) {
-    buffer = Evict(delivered_);
-  } else {
-    buffer = is_full ? Evict(prefetched_) : std::make_unique<BlockBuffer>(slot_size_);
+    Evict(delivered_);
+  } else if (is_full) {
+    Evict(prefetched_);
   }
   Slot& slot = pinned_.emplace_back();
   slot.start = start;
   slot.unread_size = slot.size = size;
-  slot.buffer = std::move(buffer);
+  slot.buffer = TakeBuffer();
   slot.pin_count = 1;
   slot.list = &pinned_;
   slot.position = std::prev(pinned_.end());
@@ -49,11 +50,23 @@ ReadCache::Slot& ReadCache::Insert(LogOffset start, std::uint32_t size) {
   return slot;
 }
 
-std::unique_ptr<BlockBuffer> ReadCache::Evict(std::list<Slot>& list) {
-  std::unique_ptr<BlockBuffer> buffer = std::move(list.front().buffer);
+std::byte* ReadCache::TakeBuffer() {
+  if (free_buffers_.empty()) {
+    const std::size_t count = std::min(DivideRoundingUp(kHugePageSize, slot_size_), slot_count_);
+    slabs_.push_back(BlockBuffer::AllocateOnHugePages(count * slot_size_));
+    for (std::size_t index = count; index-- > 0;) {
+      free_buffers_.push_back(slabs_.back().view().data() + index * slot_size_);
+    }
+  }
+  std::byte* buffer = free_buffers_.back();
+  free_buffers_.pop_back();
+  return buffer;
+}
+
+void ReadCache::Evict(std::list<Slot>& list) {
+  free_buffers_.push_back(list.front().buffer);
   index_.erase(list.front().start);
   list.pop_front();
-  return buffer;
 }
 
 void ReadCache::MoveTo(std::list<Slot>& list, Slot& slot) {
@@ -80,6 +93,7 @@ void ReadCache::Pin(Slot& slot) {
 void ReadCache::Unpin(Slot& slot) {
   if (--slot.pin_count > 0) return;
   if (!slot.is_indexed) {
+    free_buffers_.push_back(slot.buffer);
     pinned_.erase(slot.position);
     return;
   }
@@ -94,6 +108,9 @@ void ReadCache::Invalidate(Slot& slot) {
 void ReadCache::Clear() {
   while (!prefetched_.empty()) Evict(prefetched_);
   while (!delivered_.empty()) Evict(delivered_);
+  if (!pinned_.empty()) return;
+  free_buffers_.clear();
+  slabs_.clear();
 }
 
 }  // namespace stripeflow

@@ -2,7 +2,7 @@
 
 #include <list>
 #include <map>
-#include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/function.h"
@@ -31,15 +31,17 @@ class ReadCache {
     // The bytes that no reader has asked for yet.
     std::uint32_t unread_size = 0;
     bool is_loading = true;
+    // Of all of `bytes()`. The disk's thread may set it while the slot is loading.
+    std::optional<std::uint32_t> crc;
     // Run when loading ends.
     std::vector<Function<void(const Status&)>> waiters;
 
     std::uint32_t end() const { return start.offset + size; }
-    MutableByteView bytes() const { return buffer->view().first(size); }
+    MutableByteView bytes() const { return {buffer, size}; }
 
    private:
     friend class ReadCache;
-    std::unique_ptr<BlockBuffer> buffer;
+    std::byte* buffer = nullptr;
     std::size_t pin_count = 0;
     bool is_indexed = true;
     std::list<Slot>* list = nullptr;
@@ -69,15 +71,19 @@ class ReadCache {
   void Unpin(Slot& slot);
   // Keeps later lookups from finding the pinned `slot`.
   void Invalidate(Slot& slot);
-  // Frees the memory of all slots that are not pinned.
+  // Drops all slots that are not pinned, and frees the memory if none is.
   void Clear();
 
  private:
   void MoveTo(std::list<Slot>& list, Slot& slot);
-  std::unique_ptr<BlockBuffer> Evict(std::list<Slot>& list);
+  void Evict(std::list<Slot>& list);
+  std::byte* TakeBuffer();
 
   const std::size_t slot_size_;
   const std::size_t slot_count_;
+  // Allocated on demand, each for several slots.
+  std::vector<BlockBuffer> slabs_;
+  std::vector<std::byte*> free_buffers_;
   std::map<LogOffset, Slot*> index_;
   // Each slot is in one list, the least recently used first.
   std::list<Slot> pinned_;

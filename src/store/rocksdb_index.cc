@@ -75,21 +75,38 @@ class RocksDbSnapshot final : public IndexSnapshot {
   }
 
   Status Scan(std::string_view begin, std::string_view end, const Visitor& visitor) override {
-    // The bound keeps a scan from stepping over the tombstones of a deleted neighbouring file.
-    const rocksdb::Slice upper_bound(end);
-    rocksdb::ReadOptions options = options_;
-    options.iterate_upper_bound = &upper_bound;
-    const std::unique_ptr<rocksdb::Iterator> iterator(database_.NewIterator(options));
-    for (iterator->Seek(begin); iterator->Valid(); iterator->Next()) {
-      if (!visitor(iterator->key().ToStringView(), iterator->value().ToStringView())) break;
+    // A scan within `visitor` finds no idle cursor and creates its own.
+    std::unique_ptr<Cursor> cursor = idle_cursor_ ? std::move(idle_cursor_) : CreateCursor();
+    cursor->upper_bound = end;
+    rocksdb::Iterator& iterator = *cursor->iterator;
+    for (iterator.Seek(begin); iterator.Valid(); iterator.Next()) {
+      if (!visitor(iterator.key().ToStringView(), iterator.value().ToStringView())) break;
     }
-    return errors_.Convert(iterator->status());
+    idle_cursor_ = std::move(cursor);
+    return errors_.Convert(iterator.status());
   }
 
  private:
+  struct Cursor {
+    // Keeps a scan from stepping over the tombstones of a deleted neighbouring file. The iterator
+    // reads it anew after each Seek.
+    rocksdb::Slice upper_bound;
+    std::unique_ptr<rocksdb::Iterator> iterator;
+  };
+
+  std::unique_ptr<Cursor> CreateCursor() {
+    auto cursor = std::make_unique<Cursor>();
+    rocksdb::ReadOptions options = options_;
+    options.iterate_upper_bound = &cursor->upper_bound;
+    cursor->iterator.reset(database_.NewIterator(options));
+    return cursor;
+  }
+
   rocksdb::DB& database_;
   const ErrorConverter& errors_;
   rocksdb::ReadOptions options_;
+  // Creating an iterator costs as much as a short scan.
+  std::unique_ptr<Cursor> idle_cursor_;
 };
 
 class RocksDbIndex final : public Index {

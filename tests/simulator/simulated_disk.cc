@@ -35,15 +35,17 @@ SimulatedDisk::~SimulatedDisk() {
 }
 
 void SimulatedDisk::Read(std::uint64_t offset, std::vector<MutableByteView> buffers,
-                         Completion on_done) {
+                         Callback inspect, Completion on_done) {
   ++drive_.read_count_;
   const std::size_t size = CheckBuffers(buffers);
-  auto execute = [this, offset, buffers = std::move(buffers)](Operation&) mutable -> Status {
+  auto execute = [this, offset, buffers = std::move(buffers),
+                  inspect = std::move(inspect)](Operation&) mutable -> Status {
     if (random_.Draw(drive_.options_.read_error_probability)) return MakeSystemError("read", EIO);
     for (const MutableByteView buffer : buffers) {
       drive_.contents_.log.Read(offset, buffer);
       offset += buffer.size();
     }
+    inspect();
     return {};
   };
   Submit(size, std::move(execute), std::move(on_done));

@@ -14,7 +14,7 @@ class SimulatedDisk final : public Disk {
       : loop_(loop), drive_(drive), random_(drive.scheduler_.random()) {}
   ~SimulatedDisk() override;
 
-  void Read(std::uint64_t offset, std::vector<MutableByteView> buffers,
+  void Read(std::uint64_t offset, std::vector<MutableByteView> buffers, Callback inspect,
             Completion on_done) override;
   void Write(std::uint64_t offset, std::vector<ByteView> buffers, Completion on_done) override;
   void Flush(Completion on_done) override;

@@ -31,7 +31,10 @@ class DriveTest : public testing::Test {
   }
   std::set<std::byte> ReadDistinctBytes() {
     Block block;
-    EXPECT_TRUE(RunOperation([&](auto on_done) { devices_.disk->Read(0, {block}, on_done); }).ok());
+    EXPECT_TRUE(RunOperation([&](auto on_done) {
+                  devices_.disk->Read(
+                      0, {block}, [] {}, on_done);
+                }).ok());
     return {block.begin(), block.end()};
   }
   void CyclePower() {
