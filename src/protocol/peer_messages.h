@@ -54,7 +54,7 @@ struct ScanRequest {
   using Reply = ScanReply;
   Dependency requester;
   LogPosition position = 0;
-  // Asks for all files, with truncates and tombstones. Otherwise only recently written files.
+  // Asks for all files, with truncates. Otherwise only recently written or deleted files.
   bool is_stale = false;
   ScanCursor cursor;
   SF_FIELDS(requester, position, is_stale, cursor)

@@ -125,7 +125,7 @@ Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor
 }
 
 Status CatchUp::AddRecentFile(const ScannedFile& scanned) {
-  if (scanned.is_excluded) excluded_files_.insert(scanned.file);
+  if (scanned.is_excluded || scanned.state.is_deleted) excluded_files_.insert(scanned.file);
   AffectedFile& file =
       recent_files_.try_emplace(scanned.file, AffectedFile{scanned.file}).first->second;
   file.coordinator = std::min(file.coordinator, scanned.coordinator);

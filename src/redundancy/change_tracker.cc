@@ -134,6 +134,8 @@ Task<> ChangeTracker::RunJob(JobKey key) {
   const TimePoint start_time = context_.loop.Now();
   const Duration quiet_period = context_.options.quiet_period;
   Job job = jobs_.extract(key).mapped();
+  // A repeated job names a future time, and a new change may have made it due before that.
+  job.change_time = std::min(job.change_time, start_time);
   job.retry_delay =
       std::clamp(2 * job.retry_delay, quiet_period, kMaxRetryDelayCount * quiet_period);
   const JobResult result = co_await StartJob(key, job);

@@ -46,7 +46,7 @@ struct ReconcileProgress {
 };
 
 // Has the coordinator of `file` reconcile `progress.range`, in passes that begin after
-// `change_time`. After an error, a new call continues from `progress`.
+// `change_time`, which is not in the future. After an error, a new call continues from `progress`.
 Task<Status> ReconcileRange(RedundancyContext& context, FileId file, ServerId coordinator,
                             TimePoint change_time, ReconcileProgress& progress);
 

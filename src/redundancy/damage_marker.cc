@@ -31,6 +31,8 @@ Task<Status> DamageMarker::MarkSharedFiles() {
   SF_CO_RETURN_IF_ERROR(
       co_await RaiseLostFileIdLimit(context_.options.repair_order->file_id_limit));
   SF_CO_ASSIGN_OR_RETURN(const std::size_t file_count, co_await MarkFiles(peers));
+  // A file that was deleted meanwhile has no mark, so it needs its tombstone before any read.
+  SF_CO_RETURN_IF_ERROR(co_await context_.host.SyncFileEvents());
   spdlog::error("more is lost than parity covers: file_count={} are damaged; lossy_peers=[{}]",
                 file_count, fmt::join(peers, ","));
   for (const ServerId peer : peers) unmarked_peers_.erase(peer);

@@ -28,7 +28,6 @@ class ScanPageBuilder {
     SF_CO_ASSIGN_OR_RETURN(const std::vector<FileListing> files,
                            co_await store.ListFiles(request_.cursor.file, limit, min_position));
     for (const FileListing& listing : files) {
-      if (listing.state.is_deleted && !request_.is_stale) continue;
       ScanCursor cursor{listing.file};
       if (listing.file == request_.cursor.file) cursor = request_.cursor;
       if (!AddState(listing.state, cursor)) break;
@@ -72,7 +71,8 @@ class ScanPageBuilder {
   bool AddState(const FileState& state, ScanCursor& cursor) {
     if (!CheckRoom(cursor)) return false;
     ScannedFile& scanned = reply_.files.emplace_back(ScannedFile{cursor.file});
-    if (!request_.is_stale) scanned.recent_ranges = context_.recent_ranges.ListRanges(cursor.file);
+    if (!request_.is_stale && !state.is_deleted)
+      scanned.recent_ranges = context_.recent_ranges.ListRanges(cursor.file);
     size_ += scanned.recent_ranges.size() * sizeof(Extent);
     FileState& output = scanned.state;
     output.is_deleted = state.is_deleted;

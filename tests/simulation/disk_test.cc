@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "protocol/peer_messages.h"
 #include "simulation/cluster/space_usage.h"
 #include "simulation/scenario.h"
 #include "store/commit_record.h"
@@ -61,6 +62,33 @@ TEST_P(DiskTest, OverwrittenSpaceSettlesNearTheLiveSize) {
             (initial.fragment_bytes + initial.parity_bytes) * 13 / 10)
       << usage.Describe();
   EXPECT_EQ(scenario.Read(file, kRange, 1).size(), kRange.size);
+}
+
+// The fragment of the failed write keeps a job waiting for the version floor. An overwrite makes
+// that job due early, and no earlier pass may satisfy it.
+TEST(ReconcilerTest, OverwriteIsReclaimedWhileAJobWaitsForTheFloor) {
+  Scenario scenario({.version_lifetime = 10min});
+  TrackedFile& file = scenario.CreateFile();
+  const Extent unit = {0, kStripeSize};
+  ServerNode& home = scenario.GetHome(file, 0);
+  scenario.Write(file, unit);
+  StoredFragment orphan =
+      scenario.Run(home.store()->ListFragments(file.id(), {home.id()}, 1))->front();
+  const SharedBytes data =
+      *scenario.Run(home.store()->ReadData(orphan.address, IoPriority::kBackground));
+  ++orphan.entry.fragment.version;
+  SF_EXPECT_OK(scenario.Run(CommitRecord(scenario.control_loop(), *home.store(),
+                                         PutFragment{file.id(), orphan.entry}, data)));
+  for (int count = 0; count < 2; ++count) scenario.Write(file, unit);
+  scenario.RunFor(40s);
+  const Record freeing = FreeFragment{file.id(), orphan.entry.fragment.GetKey()};
+  SF_EXPECT_OK(scenario.Run(CommitRecord(scenario.control_loop(), *home.store(), freeing)));
+  SF_EXPECT_OK(scenario.Run(
+      scenario.CallServer(home, ReconcileRequest{file.id()}, scenario.simulator.Now() + 1s)));
+  const SpaceUsage usage = MeasureSpaceUsage(scenario);
+  scenario.Write(file, unit);
+  scenario.RunFor(3s);
+  EXPECT_EQ(MeasureSpaceUsage(scenario), usage);
 }
 
 TEST(DuplicateParityTest, GroupThatWasResentAroundAPausedHolderIsFreed) {

@@ -84,7 +84,11 @@ Task<> FaultInjector::WatchRepairs() {
 Task<> FaultInjector::LoseDisksInTurn() {
   while (!is_stopped_) {
     co_await SleepFor(loop_, random_.GenerateSkewed(10ms, 1s));
-    if (random_.Draw(0.5)) {
+    if (random_.Draw(0.1)) {
+      // The stable positions advance meanwhile, so the repair relies on what is recent.
+      co_await SleepFor(loop_, 2 * plan_.cluster.version_lifetime);
+      co_await RollBackDiskBy(500ms);
+    } else if (random_.Draw(0.5)) {
       co_await RollBackDiskBy(1s);
     } else if (random_.Draw(0.9)) {
       co_await WipeDisk();
