@@ -1,6 +1,7 @@
 #include "net/socket_address.h"
 
 #include <netdb.h>
+#include <netinet/in.h>
 
 #include <array>
 #include <charconv>
@@ -18,6 +19,14 @@ std::string SocketAddress::ToString() const {
   }
   return storage.ss_family == AF_INET6 ? fmt::format("[{}]:{}", host.data(), port.data())
                                        : fmt::format("{}:{}", host.data(), port.data());
+}
+
+bool SocketAddress::IsLoopback() const {
+  if (storage.ss_family == AF_INET6) {
+    return IN6_IS_ADDR_LOOPBACK(&reinterpret_cast<const sockaddr_in6*>(&storage)->sin6_addr);
+  }
+  const in_addr_t host = ntohl(reinterpret_cast<const sockaddr_in*>(&storage)->sin_addr.s_addr);
+  return host >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
 }
 
 Result<HostAndPort> SplitAddress(const std::string& address) {
@@ -62,9 +71,7 @@ Result<SocketAddress> ResolveAddress(const std::string& address, bool allows_loo
 
 std::string MakeAddressNumeric(const std::string& address) {
   const Result<SocketAddress> resolved = ResolveAddress(address, /*allows_lookup=*/true);
-  if (!resolved.ok()) return address;
-  std::string numeric = resolved->ToString();
-  return numeric.starts_with("127.") || numeric.starts_with("[::1]") ? address : numeric;
+  return resolved.ok() && !resolved->IsLoopback() ? resolved->ToString() : address;
 }
 
 }  // namespace stripeflow

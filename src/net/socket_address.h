@@ -15,6 +15,7 @@ struct SocketAddress {
   sockaddr* get() { return reinterpret_cast<sockaddr*>(&storage); }
   const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
   std::string ToString() const;
+  bool IsLoopback() const;
 };
 
 struct HostAndPort {

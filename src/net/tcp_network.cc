@@ -83,7 +83,7 @@ class TcpNetwork final : public Network {
   Result<std::unique_ptr<Listener>> Listen(const std::string& address,
                                            AcceptHandler on_accept) override {
     SF_ASSIGN_OR_RETURN(const SocketAddress local, ResolveAddress(address, /*allows_lookup=*/true));
-    SF_ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenTcpSocket(local.storage.ss_family));
+    SF_ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenTcpSocket(local));
     const int enabled = 1;
     if (::setsockopt(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled)) != 0 ||
         ::bind(descriptor.get(), local.get(), local.size) != 0 ||

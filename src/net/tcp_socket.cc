@@ -15,11 +15,8 @@ struct SocketOption {
   int value;
 };
 
-constexpr std::array<SocketOption, 7> kSocketOptions = {{
+constexpr std::array<SocketOption, 6> kSocketOptions = {{
     {IPPROTO_TCP, TCP_NODELAY, 1},
-    // With the 64 KiB segments of loopback, a new connection's window can fall below one segment
-    // without the receiver announcing more, and the sender then waits for its probe timer.
-    {IPPROTO_TCP, TCP_MAXSEG, 16 * kKiB},
     // Bounds the kernel memory of a peer that stops reading, and the data ahead of a control frame.
     {IPPROTO_TCP, TCP_NOTSENT_LOWAT, 256 * kKiB},
     // A peer whose host is gone is detected within a minute, whether or not data is in flight.
@@ -37,6 +34,17 @@ bool SetOption(int descriptor, const SocketOption& option) {
   return ::setsockopt(descriptor, option.level, option.name, &option.value, sizeof(int)) == 0;
 }
 
+// BBR takes a busy receiver for a slow link, and then pauses for tens of milliseconds after each
+// large segment (journal/loopback-stalls.md). Loopback has no congestion, so it uses Reno, which
+// does not pace and which every process may select. Other paths keep the site's algorithm.
+bool AvoidPacingStalls(int descriptor, const SocketAddress& address) {
+  if (!address.IsLoopback()) return SetOption(descriptor, {IPPROTO_TCP, TCP_MAXSEG, 16 * kKiB});
+  constexpr std::string_view kAlgorithm = "reno";
+  // Only speed depends on it, and some sandboxes do not have the option.
+  ::setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
+  return true;
+}
+
 msghdr MakeMessage(std::span<const iovec> buffers) {
   msghdr message{};
   message.msg_iov = const_cast<iovec*>(buffers.data());
@@ -52,8 +60,8 @@ Result<std::size_t> ConvertResult(ssize_t result, std::string_view operation) {
 
 }  // namespace
 
-Result<FileDescriptor> OpenTcpSocket(int family) {
-  FileDescriptor descriptor(::socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+Result<FileDescriptor> OpenTcpSocket(const SocketAddress& address) {
+  FileDescriptor descriptor(::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!descriptor.is_valid()) return MakeSystemError("socket");
   for (const SocketOption& option : kSocketOptions) {
     if (!SetOption(descriptor.get(), option)) return MakeSystemError("setsockopt");
@@ -61,6 +69,7 @@ Result<FileDescriptor> OpenTcpSocket(int family) {
   if (!SetOption(descriptor.get(), kMaxRetransmissionTimeout) && errno != ENOPROTOOPT) {
     return MakeSystemError("setsockopt");
   }
+  if (!AvoidPacingStalls(descriptor.get(), address)) return MakeSystemError("setsockopt");
   return descriptor;
 }
 
@@ -77,7 +86,7 @@ void TcpSocket::Connect(const Result<SocketAddress>& address) {
 
 Status TcpSocket::StartConnecting(const Result<SocketAddress>& address) {
   SF_RETURN_IF_ERROR(address);
-  SF_ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenTcpSocket(address->storage.ss_family));
+  SF_ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenTcpSocket(*address));
   if (::connect(descriptor.get(), address->get(), address->size) != 0 && errno != EINPROGRESS) {
     return MakeSystemError("connect");
   }

@@ -9,9 +9,9 @@
 
 namespace stripeflow {
 
-// Returns a non-blocking TCP socket with the options that every connection uses. Accepted sockets
-// inherit them from the listener.
-Result<FileDescriptor> OpenTcpSocket(int family);
+// Returns a non-blocking TCP socket that is to listen on or connect to `address`. Accepted sockets
+// inherit its options.
+Result<FileDescriptor> OpenTcpSocket(const SocketAddress& address);
 
 // A TCP connection. Until Connect or Attach is called, reads and writes would block.
 class TcpSocket final : public Socket {
