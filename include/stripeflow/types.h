@@ -40,10 +40,10 @@ struct ClientOptions {
   // A setting below that is not set comes from the environment variable of its name, such as
   // STRIPEFLOW_MAX_THREAD_COUNT, and otherwise has its default.
 
-  // The most I/O threads. The first starts at once, the others when large calls keep it busy.
+  // The most threads. The I/O thread starts at once, and its helpers when large calls keep it busy.
   // Default: half of the CPUs that the process may use, from 1 to 8.
   std::optional<unsigned> max_thread_count;
-  // The slices of one call that are in flight. A slice has 512 KiB for each server. Default: 4.
+  // The slices of one call that are in flight. A slice has 512 KiB for each server. Default: 8.
   std::optional<unsigned> max_slice_count;
   // Whether to write to delegates, and read from parity, when a server is slow. Default: true.
   std::optional<bool> avoids_stragglers;

@@ -1,7 +1,6 @@
 #include <sys/stat.h>
 
 #include "api/client_state.h"
-#include "api/worker_threads.h"
 
 namespace stripeflow {
 namespace {
@@ -72,6 +71,10 @@ Result<File> MakeFile(std::shared_ptr<ClientState> client, FileHandle handle, bo
   state->can_write = can_write;
   SF_ASSIGN_OR_RETURN(state->file, ClientEngine::OpenFile(std::move(handle)));
   return File(std::move(state));
+}
+
+Task<Result<ClientStatistics>> CopyStatistics(const ClientEngine& engine) {
+  co_return engine.statistics();
 }
 
 FileAttributes ToAttributes(const FileInfo& file) {
@@ -202,7 +205,7 @@ Status Client::SetAttributes(std::string_view path, const AttributeUpdate& updat
 
 ClientStatistics Client::GetStatistics() const {
   const auto statistics = state_->Run<Result<ClientStatistics>>(
-      [](IoThread& thread) { return thread.workers().CollectStatistics(); });
+      [](IoThread& thread) { return CopyStatistics(thread.engine()); });
   return statistics.ok() ? *statistics : ClientStatistics();
 }
 

@@ -1,4 +1,5 @@
 #include "api/client_state.h"
+#include "base/scope_exit.h"
 #include "client/extent_list.h"
 
 namespace stripeflow {
@@ -16,6 +17,14 @@ Task<Result<std::uint64_t>> ReturnOnSuccess(Task<Status> task, std::uint64_t val
   co_return value;
 }
 
+// Runs a read or write of `size` bytes.
+template <typename T>
+Task<T> RunTransfer(IoThread& thread, std::uint64_t size, Task<T> task) {
+  thread.helpers().BeginTransfer(size);
+  const ScopeExit end_transfer([&] { thread.helpers().EndTransfer(size); });
+  co_return co_await task;
+}
+
 // Starts `modify(engine, file, deadline)`, whose success is reported as `byte_count`.
 template <typename Modify>
 Operation StartModification(const OpenFileState& state, const CallOptions& options,
@@ -27,7 +36,8 @@ Operation StartModification(const OpenFileState& state, const CallOptions& optio
   return state.client->Start(
       [file = state.file, deadline = state.client->GetDeadline(options), byte_count,
        modify = std::move(modify)](IoThread& thread) mutable {
-        return ReturnOnSuccess(modify(thread.engine(), file, deadline), byte_count);
+        return ReturnOnSuccess(
+            RunTransfer(thread, byte_count, modify(thread.engine(), file, deadline)), byte_count);
       },
       std::move(on_done));
 }
@@ -105,7 +115,8 @@ Operation File::ReadAsync(std::vector<ReadExtent> extents, const CallOptions& op
   return state_->client->Start(
       [file = state_->file, extents = std::move(extents),
        deadline = state_->client->GetDeadline(options)](IoThread& thread) mutable {
-        return thread.engine().Read(file, std::move(extents), deadline);
+        const std::uint64_t size = client::GetTotalSize(extents);
+        return RunTransfer(thread, size, thread.engine().Read(file, std::move(extents), deadline));
       },
       std::move(on_done));
 }

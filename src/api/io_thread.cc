@@ -5,7 +5,6 @@
 #include <csignal>
 #include <system_error>
 
-#include "api/worker_threads.h"
 #include "base/scope_exit.h"
 #include "net/tcp_network.h"
 
@@ -27,10 +26,8 @@ IoThread::IoThread(std::unique_ptr<EpollLoop> loop, const IoThreadOptions& optio
     : loop_(std::move(loop)),
       network_(CreateTcpNetwork(*loop_)),
       meta_(*loop_, *network_, options.credentials, options.meta_addresses),
-      workers_(std::make_unique<WorkerThreads>(*this, options)),
-      engine_(*loop_, *network_, meta_, options.credentials, options.engine, workers_.get()) {
-  if (options.view) meta_.UpdateView(*options.view);
-}
+      helpers_(*loop_, options.max_thread_count - 1),
+      engine_(*loop_, *network_, meta_, options.credentials, options.engine, &helpers_) {}
 
 Status IoThread::StartThread() {
   // The new thread inherits the mask, so no signal can reach it in between.

@@ -7,6 +7,7 @@
 #include <thread>
 #include <vector>
 
+#include "api/helper_threads.h"
 #include "api/operation_state.h"
 #include "client/engine.h"
 #include "meta_client/meta_client.h"
@@ -14,14 +15,11 @@
 
 namespace stripeflow::internal {
 
-class WorkerThreads;
-
 struct IoThreadOptions {
   std::vector<std::string> meta_addresses;
   Credentials credentials;
   EngineOptions engine;
-  std::size_t max_thread_count = 1;         // This thread and its workers.
-  std::shared_ptr<const ClusterView> view;  // Optional: saves fetching the first one.
+  std::size_t max_thread_count = 1;  // This thread and its helpers.
 };
 
 // A thread that runs one engine and blocks all signals.
@@ -45,7 +43,7 @@ class IoThread {
   // Only for jobs.
   MetaClient& meta() { return meta_; }
   ClientEngine& engine() { return engine_; }
-  WorkerThreads& workers() { return *workers_; }
+  HelperThreads& helpers() { return helpers_; }
 
  private:
   struct RunningJob {
@@ -62,7 +60,7 @@ class IoThread {
   std::unique_ptr<EpollLoop> loop_;
   std::unique_ptr<Network> network_;
   MetaClient meta_;
-  std::unique_ptr<WorkerThreads> workers_;
+  HelperThreads helpers_;
   ClientEngine engine_;
   std::atomic<std::uint64_t> last_job_id_ = 0;
   std::map<std::uint64_t, RunningJob> jobs_;

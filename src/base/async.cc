@@ -28,6 +28,13 @@ Task<> SleepUntil(EventLoop& loop, TimePoint expiry) {
   co_await CaptureHandle(handle);
 }
 
+Task<> YieldToLoop(EventLoop& loop) {
+  std::coroutine_handle<> handle;
+  const LifetimeGuard guard;
+  loop.Defer(guard.Bind([&handle] { handle.resume(); }));
+  co_await CaptureHandle(handle);
+}
+
 // Owned by the waiting coroutine alone, so that cancellation expires every other reference.
 struct Condition::Waiter {
   std::coroutine_handle<> handle;

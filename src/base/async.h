@@ -19,6 +19,9 @@ inline Task<> SleepFor(EventLoop& loop, Duration delay) {
   return SleepUntil(loop, loop.Now() + delay);
 }
 
+// Resumes after the callbacks that are deferred now, without a timer.
+Task<> YieldToLoop(EventLoop& loop);
+
 // A condition variable. Waiters check their predicate again after waking.
 class Condition {
  public:

@@ -6,7 +6,6 @@
 #include "base/task_group.h"
 #include "client/engine.h"
 #include "client/server_pool.h"
-#include "client/worker_pool.h"
 #include "client/write_order.h"
 
 namespace stripeflow::client {
@@ -35,7 +34,6 @@ struct EngineContext {
   MetaClient& meta;
   ServerPool servers;
   WriteOrder write_order;
-  WorkerPool* workers = nullptr;  // Optional.
   ClientStatistics statistics;
 };
 

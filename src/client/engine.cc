@@ -32,12 +32,11 @@ Status ValidateLayout(const Layout& layout) {
 
 ClientEngine::ClientEngine(EventLoop& loop, Network& network, MetaClient& meta,
                            const Credentials& credentials, const EngineOptions& options,
-                           client::WorkerPool* workers)
+                           ParallelExecutor* executor)
     : context_(new EngineContext{
           .meta = meta,
-          .servers = client::ServerPool(loop, network, meta, credentials, options),
-          .write_order = client::WriteOrder(loop),
-          .workers = workers}) {
+          .servers = client::ServerPool(loop, network, meta, credentials, options, executor),
+          .write_order = client::WriteOrder(loop)}) {
   SF_CHECK(options.max_slice_count > 0);
 }
 

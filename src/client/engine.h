@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/event_loop.h"
+#include "base/parallel_executor.h"
 #include "base/result.h"
 #include "base/task.h"
 #include "client/file_handle.h"
@@ -16,7 +17,6 @@ namespace stripeflow {
 
 class MetaClient;
 namespace client {
-class WorkerPool;
 struct EngineContext;
 struct EngineFile;
 }  // namespace client
@@ -31,7 +31,7 @@ struct EngineOptions {
   // A call is cut into slices of about this many bytes for each stripe server.
   std::size_t slice_size_per_server = 512 * kKiB;
   // The slices of one call that are in flight.
-  std::size_t max_slice_count = 4;
+  std::size_t max_slice_count = 8;
   // A connection with open requests is probed after this long without a frame. If no byte moves for
   // the same time again, it is replaced as soon as the server accepts a new connection.
   Duration probe_interval = 3s;
@@ -46,9 +46,9 @@ struct EngineOptions {
 class ClientEngine {
  public:
   // `meta` supplies the cluster view and commits truncates. It must outlive the engine, like
-  // the optional `workers`.
+  // the optional `executor`.
   ClientEngine(EventLoop& loop, Network& network, MetaClient& meta, const Credentials& credentials,
-               const EngineOptions& options = {}, client::WorkerPool* workers = nullptr);
+               const EngineOptions& options = {}, ParallelExecutor* executor = nullptr);
   ~ClientEngine();
 
   // Contacts no service. Returns EINVAL for a malformed layout.
@@ -67,8 +67,6 @@ class ClientEngine {
   Task<Status> Extend(EngineFilePtr file, std::uint64_t size, TimePoint deadline);
 
   const ClientStatistics& statistics() const;
-  // For the jobs of a WorkerPool.
-  client::EngineContext& context() { return *context_; }
 
  private:
   std::unique_ptr<client::EngineContext> context_;

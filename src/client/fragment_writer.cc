@@ -8,10 +8,11 @@ namespace {
 class FragmentFlow final : public WriteFlow {
  public:
   // `share` is set if `fragments` are that whole share, on their way to its home.
-  FragmentFlow(ServerRequest& request, std::span<PendingFragment> fragments, PendingShare* share)
-      : WriteFlow(request), fragments_(fragments), share_(share) {}
+  FragmentFlow(WriteSlice& slice, ServerRequest& request, std::span<PendingFragment> fragments,
+               PendingShare* share)
+      : WriteFlow(request), slice_(slice), fragments_(fragments), share_(share) {}
 
-  Task<Result<LogPosition>> Run(TimePoint start_time, bool allows_bypass) {
+  Task<Result<LogPosition>> Run(bool allows_bypass) {
     WriteRequest message{.chunk_count = static_cast<std::uint32_t>(fragments_.size()),
                          .allows_bypass = allows_bypass};
     for (const PendingFragment& fragment : fragments_) {
@@ -21,7 +22,7 @@ class FragmentFlow final : public WriteFlow {
       message.mark = {share_->home, share_->grant.value_or(VersionGrant()).mark_version,
                       *share_->mark_end};
     }
-    return Transfer(message, start_time);
+    return Transfer(message, slice_.start_time);
   }
 
  private:
@@ -29,11 +30,12 @@ class FragmentFlow final : public WriteFlow {
     if (share_ != nullptr) share_->AcceptGrant(grant);
   }
   void SendChunk(std::size_t chunk_index) override {
-    PendingFragment& fragment = fragments_[chunk_index];
-    fragment.Seal();
+    slice_.Seal();
+    const PendingFragment& fragment = fragments_[chunk_index];
     Send(FragmentData{fragment.member.fragment}, BorrowPayload(fragment.buffers));
   }
 
+  WriteSlice& slice_;
   std::span<PendingFragment> fragments_;
   PendingShare* share_;
 };
@@ -42,11 +44,11 @@ Task<Result<LogPosition>> SendFragments(WriteSlice& slice, ServerRequest& reques
                                         std::span<PendingFragment> fragments, PendingShare* share,
                                         bool allows_bypass) {
   for (;;) {
-    FragmentFlow flow(request, fragments, share);
-    const Result<LogPosition> position = co_await flow.Run(slice.start_time, allows_bypass);
+    FragmentFlow flow(slice, request, fragments, share);
+    const Result<LogPosition> position = co_await flow.Run(allows_bypass);
     if (position.ok()) co_return position;
     // The server answers a wrong checksum with kRetryError, and this one would never pass.
-    if (position.status().code() == kRetryError) {
+    if (position.status().code() == kRetryError && slice.is_sealed) {
       for (const PendingFragment& fragment : fragments) {
         SF_CO_RETURN_IF_ERROR(fragment.CheckUnmodified());
       }

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "base/crc32c.h"
 #include "client/fragment_writer.h"
 #include "client/server_selector.h"
 #include "client/write_flow.h"
@@ -35,7 +34,7 @@ class ParityFlow final : public WriteFlow {
       message.group.members.push_back(fragment->member);
     }
     const PendingFragment& first = *group_.fragments[0];
-    message.group.crc = IsMirror() ? first.member.fragment.crc : ComputeCrc32c(group_.parity);
+    message.group.crc = group_.crc;
     Send(message, IsMirror() ? BorrowPayload(first.buffers) : Payload{{group_.parity, nullptr}});
     call().statistics().parity_byte_count += GetSize();
   }
@@ -89,6 +88,7 @@ Task<Status> WriteHalves(WriteSlice& slice, const PendingGroup& group) {
       // Parity of other bytes than the stored ones would protect no member of the group.
       SF_CO_RETURN_IF_ERROR(fragment->CheckUnmodified());
     }
+    half.FinishParity();
     writes.Spawn(WriteParity(slice, half));
   }
   co_return co_await writes.Wait();

@@ -51,7 +51,11 @@ class ReadFlow final : public ClientFlow {
   Status HandleFrame(const Frame& frame) override {
     if (frame.payload_size == 0) SF_RETURN_IF_ERROR(BeginChunk(frame));
     for (const ReadPiece& piece : chunk_.pieces) {
-      if (ComputeScatteredCrc(share_.buffer.GetRange(piece.flow_offset, piece.size)) != piece.crc) {
+      const std::uint32_t crc =
+          piece.size == frame.payload_size
+              ? frame.payload_crc
+              : ComputeScatteredCrc(share_.buffer.GetRange(piece.flow_offset, piece.size));
+      if (crc != piece.crc) {
         return MakeError(kChecksumError, "received {} bytes with a wrong checksum", piece.size);
       }
       share_.pieces.push_back(piece);

@@ -21,10 +21,9 @@ ServerLink::ServerLink(ServerPool& pool, ServerId id, const std::string& address
     : pool_(pool),
       loop_(pool.loop()),
       id_(id),
-      channel_(loop_, pool.network(), pool.credentials(), address, id),
+      channel_(loop_, pool.network(), pool.credentials(), address, id, &pool.batcher()),
       windows_{Semaphore(loop_, kWindowSize), Semaphore(loop_, kWindowSize),
                Semaphore(loop_, kWindowSize)},
-      probe_ended_(loop_),
       silence_timer_(loop_) {}
 
 Task<Semaphore::Permit> ServerLink::AcquireFlowPermit(FlowKind kind) {
@@ -89,11 +88,6 @@ void ServerLink::StartProbe() {
   if (!std::exchange(is_probing_, true)) probes_.Spawn(RunProbe());
 }
 
-Task<> ServerLink::Probe() {
-  StartProbe();
-  if (is_probing_) co_await probe_ended_.Wait();
-}
-
 Task<> ServerLink::ReportProbeTimeouts(std::uint64_t initial_reply_count) {
   for (;;) {
     co_await SleepFor(loop_, pool_.options().probe_interval);
@@ -101,7 +95,6 @@ Task<> ServerLink::ReportProbeTimeouts(std::uint64_t initial_reply_count) {
       is_responsive_ = false;
       pool_.RefreshView();  // The server may have moved to another host.
     }
-    probe_ended_.NotifyAll();
   }
 }
 
@@ -122,7 +115,6 @@ Task<> ServerLink::RunProbe() {
     RecordConnectionFailure();
   }
   is_probing_ = false;
-  probe_ended_.NotifyAll();
 }
 
 }  // namespace stripeflow::client

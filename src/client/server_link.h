@@ -47,8 +47,6 @@ class ServerLink {
 
   // Asks for new load reports, unless a probe is already in flight.
   void StartProbe();
-  // Waits until that probe has been answered or has failed, for at most the probe interval.
-  Task<> Probe();
 
  private:
   void CheckSilence();
@@ -70,7 +68,6 @@ class ServerLink {
   TimePoint reconnect_time_;
   std::uint64_t reply_count_ = 0;
   bool is_probing_ = false;
-  Condition probe_ended_;
   Timer silence_timer_;
   TaskScope probes_;
 };

@@ -12,12 +12,15 @@ constexpr Duration kMinCommitTimeout = 25ms;
 }  // namespace
 
 ServerPool::ServerPool(EventLoop& loop, Network& network, MetaClient& meta,
-                       const Credentials& credentials, const EngineOptions& options)
+                       const Credentials& credentials, const EngineOptions& options,
+                       ParallelExecutor* executor)
     : loop_(loop),
       network_(network),
       meta_(meta),
       credentials_(credentials),
       options_(options),
+      executor_(executor != nullptr ? *executor : serial_executor_),
+      batcher_(loop, executor_),
       write_loads_(loop),
       read_loads_(loop) {}
 

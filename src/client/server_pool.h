@@ -6,6 +6,7 @@
 #include "client/load_table.h"
 #include "client/server_link.h"
 #include "meta_client/meta_client.h"
+#include "net/transfer_batcher.h"
 
 namespace stripeflow::client {
 
@@ -13,11 +14,14 @@ namespace stripeflow::client {
 // service only for the first view and after connection failures.
 class ServerPool {
  public:
+  // `executor` is optional.
   ServerPool(EventLoop& loop, Network& network, MetaClient& meta, const Credentials& credentials,
-             const EngineOptions& options);
+             const EngineOptions& options, ParallelExecutor* executor);
 
   EventLoop& loop() const { return loop_; }
   Network& network() const { return network_; }
+  ParallelExecutor& executor() const { return executor_; }
+  TransferBatcher& batcher() { return batcher_; }
   const Credentials& credentials() const { return credentials_; }
   const EngineOptions& options() const { return options_; }
   LoadTable& write_loads() { return write_loads_; }
@@ -46,6 +50,9 @@ class ServerPool {
   MetaClient& meta_;
   Credentials credentials_;
   EngineOptions options_;
+  ParallelExecutor serial_executor_;
+  ParallelExecutor& executor_;
+  TransferBatcher batcher_;
   LoadTable write_loads_;
   LoadTable read_loads_;
   std::optional<Duration> commit_latency_;  // A moving average.

@@ -58,21 +58,12 @@ class Share {
         if (part.extents.size() == max_extent_count) break;
         part.extents.push_back({local_offset, 0});
       }
-      const View buffer = TakeNext(max_size - part.size).data;
+      const View buffer = TakeNext(max_size - part.size);
       part.buffers.push_back(buffer);
       part.extents.back().size += buffer.size();
       part.size += buffer.size();
     }
     return part;
-  }
-
-  // Removes at most `max_size` bytes, appends them to `extents` and returns their count.
-  std::uint64_t TakeExtents(std::size_t max_size, std::vector<ExtentType>& extents) {
-    std::uint64_t size = 0;
-    while (size < max_size && remaining_size_ > 0) {
-      size += extents.emplace_back(TakeNext(max_size - size)).data.size();
-    }
-    return size;
   }
 
  private:
@@ -93,7 +84,7 @@ class Share {
   }
 
   // Removes the next bytes, up to the end of their run or stripe unit.
-  ExtentType TakeNext(std::uint64_t max_size) {
+  View TakeNext(std::uint64_t max_size) {
     Run& run = runs_[run_index_];
     const std::uint64_t unit_rest = layout_->stripe_size - run.local.offset % layout_->stripe_size;
     const std::uint64_t size = std::min({run.local.size, unit_rest, max_size});
@@ -101,7 +92,7 @@ class Share {
     run.local = {run.local.offset + size, run.local.size - size};
     if (run.local.size == 0) ++run_index_;
     remaining_size_ -= size;
-    return {file_offset, run.source->data.subspan(file_offset - run.source->offset, size)};
+    return run.source->data.subspan(file_offset - run.source->offset, size);
   }
 
   const Layout* layout_;

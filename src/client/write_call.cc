@@ -3,7 +3,7 @@
 #include "client/handoff.h"
 #include "client/mark_writer.h"
 #include "client/parity_writer.h"
-#include "client/slice_dispatcher.h"
+#include "client/slicer.h"
 #include "client/write_slice.h"
 
 namespace stripeflow::client {
@@ -11,11 +11,10 @@ namespace {
 
 class WriteCall {
  public:
-  // `extents` are normalized and not empty. Without `writes_mark` this is a slice of a larger call.
-  WriteCall(Call& call, const std::vector<WriteExtent>& extents, bool writes_mark)
+  // `extents` are normalized and not empty.
+  WriteCall(Call& call, const std::vector<WriteExtent>& extents)
       : call_(call),
-        writes_mark_(writes_mark),
-        dispatcher_(call, extents),
+        slicer_(call, extents),
         order_(call.engine().write_order, call.file().id, extents, GetShareSizes()),
         total_size_(GetTotalSize(extents)),
         tasks_(call.loop()) {
@@ -26,18 +25,14 @@ class WriteCall {
 
   Task<Status> Run() {
     SF_CO_RETURN_IF_ERROR(co_await call_.servers().LoadView(call_.deadline()));
-    while (!dispatcher_.is_finished()) {
-      SF_CO_ASSIGN_OR_RETURN(const std::size_t worker, co_await dispatcher_.WaitForWorker(tasks_));
-      tasks_.Spawn(worker == 0 ? call_.RunWithinVersionLifetime(WriteNextSlice())
-                               : WriteNextSliceOnWorker(worker));
-    }
-    co_return co_await tasks_.Wait();
+    const auto write_slice = [this] { return call_.RunWithinVersionLifetime(WriteNextSlice()); };
+    co_return co_await slicer_.RunSlices(tasks_, write_slice);
   }
 
  private:
   std::vector<std::uint64_t> GetShareSizes() const {
     std::vector<std::uint64_t> sizes(call_.layout().stripe_count);
-    for (const auto& share : dispatcher_.shares()) {
+    for (const auto& share : slicer_.shares()) {
       sizes[share.stripe_index()] = share.remaining_size();
     }
     return sizes;
@@ -49,20 +44,23 @@ class WriteCall {
 
   Task<Status> WriteNextSlice() {
     WriteSlice slice{call_, call_.loop().Now()};
-    slice.shares.reserve(dispatcher_.shares().size());
+    slice.shares.reserve(slicer_.shares().size());
     const PendingShare* last_share = nullptr;
-    dispatcher_.TakeSlice([&](Share<WriteExtent>& source, std::size_t chunk_count) {
-      slice.AddShare(source, chunk_count, order_);
+    slicer_.TakeSlice([&](Share<WriteExtent>& source) {
+      slice.AddShare(source, order_);
       if (IsLastByteTaken(source)) last_share = &slice.shares.back();
     });
     if (call_.has_parity()) {
       slice.PlanParity();
-    } else if (writes_mark_ && slice.shares[0].size == total_size_) {
+    } else if (slice.shares[0].size == total_size_) {
       slice.shares[0].mark_end = mark_.end;
     }
 
     TaskGroup steps(call_.loop());
     for (PendingShare& share : slice.shares) steps.Spawn(WriteShare(slice, share));
+    // The requests leave first, so that the checksums and parity overlap their round trip.
+    co_await YieldToLoop(call_.loop());
+    slice.Seal();
     SF_CO_RETURN_IF_ERROR(co_await steps.Wait());
     for (PendingGroup& group : slice.groups) steps.Spawn(WriteParity(slice, group));
     if (last_share != nullptr && last_share->grant) mark_.version = last_share->grant->mark_version;
@@ -74,43 +72,14 @@ class WriteCall {
     co_return co_await steps.Wait();
   }
 
-  Task<Status> WriteNextSliceOnWorker(std::size_t worker_index) {
-    std::vector<WriteExtent> extents;
-    std::vector<std::pair<std::uint32_t, std::uint64_t>> sizes_by_stripe;
-    bool has_last_byte = false;
-    dispatcher_.TakeSlice([&](Share<WriteExtent>& source, std::size_t chunk_count) {
-      sizes_by_stripe.emplace_back(source.stripe_index(),
-                                   source.TakeExtents(chunk_count * call_.GetChunkSize(), extents));
-      has_last_byte |= IsLastByteTaken(source);
-    });
-    for (const auto& share : sizes_by_stripe) co_await order_.WaitForPredecessors(share.first);
-    SF_CO_ASSIGN_OR_RETURN(
-        const Version mark_version,
-        co_await dispatcher_.RunOnWorker(worker_index, std::move(extents), WriteWithoutMark));
-    if (has_last_byte) mark_.version = mark_version;
-    for (const auto& share : sizes_by_stripe) {
-      order_.AddVersionedBytes(share.first, share.second);
-      AddDurableBytes(share.second);
-    }
-    co_return Status();
-  }
-
-  // Returns the version for a mark at the end of `extents`.
-  static Task<Result<Version>> WriteWithoutMark(Call& call,
-                                                const std::vector<WriteExtent>& extents) {
-    WriteCall write(call, extents, /*writes_mark=*/false);
-    SF_CO_RETURN_IF_ERROR(co_await write.Run());
-    co_return write.mark_.version;
-  }
-
   void AddDurableBytes(std::uint64_t size) {
     durable_size_ += size;
     if (durable_size_ == total_size_ && writes_mark_) tasks_.Spawn(WriteSizeMark(call_, mark_));
   }
 
   Call& call_;
-  bool writes_mark_;
-  SliceDispatcher<WriteExtent> dispatcher_;
+  bool writes_mark_ = true;  // False once a flow has carried the mark.
+  Slicer<WriteExtent> slicer_;
   WriteOrder::Entry order_;
   std::uint64_t total_size_;
   std::uint64_t durable_size_ = 0;
@@ -123,7 +92,7 @@ class WriteCall {
 Task<Status> RunWrite(Call& call, std::vector<WriteExtent> extents) {
   SF_CO_ASSIGN_OR_RETURN(extents, NormalizeWriteExtents(std::move(extents)));
   if (extents.empty()) co_return Status();
-  WriteCall write(call, extents, /*writes_mark=*/true);
+  WriteCall write(call, extents);
   co_return co_await write.Run();
 }
 

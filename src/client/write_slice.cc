@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/crc32c.h"
 #include "client/group_planner.h"
 #include "client/scattered_bytes.h"
 #include "client/server_selector.h"
@@ -16,16 +17,23 @@ std::size_t GetMaxMemberCount(std::size_t preferred_count, std::size_t server_co
   return std::min(usable_count - 1, kMaxGroupMemberCount);
 }
 
-}  // namespace
-
-void PendingFragment::Seal() {
-  if (std::exchange(is_sealed, true)) return;
-  member.fragment.crc = ComputeScatteredCrc(buffers);
-  if (group != nullptr) group->AddToParity(*this);
+void SetChecksum(PendingFragment& fragment) {
+  fragment.member.fragment.crc = ComputeScatteredCrc(fragment.buffers);
 }
 
+// The checksum comes first: the server then refuses bytes that changed before their XOR.
+void SealGroup(PendingGroup& group) {
+  for (PendingFragment* fragment : group.fragments) {
+    SetChecksum(*fragment);
+    group.AddToParity(*fragment);
+  }
+  group.FinishParity();
+}
+
+}  // namespace
+
 Status PendingFragment::CheckUnmodified() const {
-  if (!is_sealed || ComputeScatteredCrc(buffers) == member.fragment.crc) return {};
+  if (ComputeScatteredCrc(buffers) == member.fragment.crc) return {};
   return MakeError(EINVAL, "the buffer was modified during the write");
 }
 
@@ -33,6 +41,10 @@ void PendingGroup::AddToParity(const PendingFragment& fragment) {
   if (fragments.size() == 1) return;
   parity.resize(std::max<std::size_t>(parity.size(), fragment.member.fragment.GetSize()));
   XorScatteredInto(parity, fragment.buffers);
+}
+
+void PendingGroup::FinishParity() {
+  crc = fragments.size() == 1 ? fragments[0]->member.fragment.crc : ComputeCrc32c(parity);
 }
 
 std::vector<ServerId> PendingGroup::ListMemberServers() const {
@@ -52,10 +64,9 @@ void PendingShare::AcceptGrant(const VersionGrant& new_grant) {
   order->AddVersionedBytes(stripe_index, size);
 }
 
-void WriteSlice::AddShare(Share<WriteExtent>& source, std::size_t max_fragment_count,
-                          WriteOrder::Entry& order) {
+void WriteSlice::AddShare(Share<WriteExtent>& source, WriteOrder::Entry& order) {
   PendingShare share{.home = source.home(), .stripe_index = source.stripe_index(), .order = &order};
-  while (source.remaining_size() > 0 && share.fragments.size() < max_fragment_count) {
+  while (source.remaining_size() > 0 && share.fragments.size() < call.GetFlowChunkCount()) {
     SharePart<ByteView> part = source.Take(call.GetChunkSize(), kMaxFragmentExtentCount);
     PendingFragment& fragment = share.fragments.emplace_back();
     fragment.member.fragment = {.home = share.home, .extents = std::move(part.extents)};
@@ -84,6 +95,18 @@ void WriteSlice::PlanParity() {
       fragment->group = &group;
       fragment->member.fragment.holder_hint = group.holder;
     }
+  }
+}
+
+void WriteSlice::Seal() {
+  if (std::exchange(is_sealed, true)) return;
+  ParallelExecutor& executor = call.servers().executor();
+  if (call.has_parity()) {
+    executor.Run(groups.size(), [&](std::size_t index) { SealGroup(groups[index]); });
+  } else {
+    executor.Run(shares.size(), [&](std::size_t index) {
+      std::ranges::for_each(shares[index].fragments, SetChecksum);
+    });
   }
 }
 

@@ -12,29 +12,28 @@ namespace stripeflow::client {
 struct PendingGroup;
 
 struct PendingFragment {
-  // Computes the checksum and adds the bytes to the group's parity, on the first call. That is just
-  // before they are sent, so the caller's memory is loaded into the cache only once.
-  void Seal();
-  // Returns EINVAL if the caller has changed the bytes since Seal.
+  // Returns EINVAL if the caller has changed the bytes since WriteSlice::Seal.
   Status CheckUnmodified() const;
 
   // The descriptor, and where it was last acknowledged.
   GroupMember member;
   std::vector<ByteView> buffers;
   PendingGroup* group = nullptr;  // Null without parity.
-  bool is_sealed = false;
 };
 
 struct PendingGroup {
-  // XORs a member into `parity`. A group of one needs no copy and has none.
+  // XORs a member into `parity`.
   void AddToParity(const PendingFragment& fragment);
+  // Sets `crc`, once every member has its checksum and is in the parity.
+  void FinishParity();
   // The homes and delegates, with duplicates.
   std::vector<ServerId> ListMemberServers() const;
 
   std::vector<PendingFragment*> fragments;
   bool was_sent = false;
   ServerId holder = kNoServer;  // The planned one.
-  ByteVector parity;
+  ByteVector parity;            // Empty for a group of one, which is sent from the caller's buffer.
+  std::uint32_t crc = 0;
 };
 
 // The fragments of one slice for one home. They have one version.
@@ -54,15 +53,17 @@ struct PendingShare {
 
 struct WriteSlice {
   // Takes the next fragments of `source`.
-  void AddShare(Share<WriteExtent>& source, std::size_t max_fragment_count,
-                WriteOrder::Entry& order);
+  void AddShare(Share<WriteExtent>& source, WriteOrder::Entry& order);
   // Call it after the last AddShare: groups and fragments point to each other.
   void PlanParity();
+  // Computes all checksums and parity, on the first call.
+  void Seal();
 
   Call& call;
   TimePoint start_time;
   std::vector<PendingShare> shares;
   std::vector<PendingGroup> groups;
+  bool is_sealed = false;
 };
 
 }  // namespace stripeflow::client

@@ -48,12 +48,13 @@ class CallHandler final : public StreamHandler {
 class Channel::Implementation final : public Connection::Handler {
  public:
   Implementation(EventLoop& loop, Network& network, Credentials credentials, std::string address,
-                 std::optional<std::uint32_t> server_id)
+                 std::optional<std::uint32_t> server_id, TransferBatcher* batcher)
       : loop_(loop),
         network_(network),
         credentials_(credentials),
         address_(std::move(address)),
-        server_id_(server_id) {}
+        server_id_(server_id),
+        batcher_(batcher) {}
 
   StreamId OpenStream(StreamHandler& handler) {
     const StreamId id = ++last_stream_id_;
@@ -118,7 +119,7 @@ class Channel::Implementation final : public Connection::Handler {
 
   void Connect() {
     if (state_ != State::kDisconnected) return;
-    connector_ = std::make_unique<Connector>(loop_, network_, address_, *this);
+    connector_ = std::make_unique<Connector>(loop_, network_, address_, *this, batcher_);
     if (const Status status = connector_->Start(); !status.ok()) return OnFailure(status);
     state_ = State::kAwaitingChallenge;
     handshake_timer_.StartAfter(kHandshakeTimeout,
@@ -160,6 +161,7 @@ class Channel::Implementation final : public Connection::Handler {
     state_ = State::kOpen;
     handshake_timer_.Cancel();
     connection_->AllowLargeFrames();
+    if (batcher_ != nullptr) connection_->EnablePayloadChecksums();
     state_changed_.NotifyAll();
     return {};
   }
@@ -194,6 +196,7 @@ class Channel::Implementation final : public Connection::Handler {
   Credentials credentials_;
   std::string address_;
   std::optional<std::uint32_t> server_id_;
+  TransferBatcher* batcher_;
 
   State state_ = State::kDisconnected;
   std::unique_ptr<Connector> connector_;  // Null while disconnected.
@@ -214,9 +217,9 @@ class Channel::Implementation final : public Connection::Handler {
 };
 
 Channel::Channel(EventLoop& loop, Network& network, Credentials credentials, std::string address,
-                 std::optional<std::uint32_t> server_id)
+                 std::optional<std::uint32_t> server_id, TransferBatcher* batcher)
     : implementation_(std::make_unique<Implementation>(loop, network, credentials,
-                                                       std::move(address), server_id)) {}
+                                                       std::move(address), server_id, batcher)) {}
 
 Channel::~Channel() = default;
 

@@ -13,6 +13,8 @@
 
 namespace stripeflow {
 
+class TransferBatcher;
+
 // Receives the frames of one stream. Its methods may open and close streams and destroy the
 // handler, but not the channel. They never run inside a call to the channel.
 class StreamHandler {
@@ -41,9 +43,11 @@ class Channel {
     std::uint64_t delivered_size = 0;  // Of `queued_size`; acknowledged by the peer's host.
   };
 
-  // With `server_id`, a peer that is not that storage server is a connection failure.
+  // With `server_id`, a peer that is not that storage server is a connection failure. With
+  // `batcher`, which must outlive the channel, frames have their `payload_crc`.
   Channel(EventLoop& loop, Network& network, Credentials credentials, std::string address,
-          std::optional<std::uint32_t> server_id = std::nullopt);
+          std::optional<std::uint32_t> server_id = std::nullopt,
+          TransferBatcher* batcher = nullptr);
   // Open streams get no callback. Cancel tasks that use the channel first.
   ~Channel();
 

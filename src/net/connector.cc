@@ -16,7 +16,8 @@ class Connector::Attempt final : public Connection::Handler {
   Attempt(Connector& connector, std::unique_ptr<Socket> socket)
       : connector_(connector),
         start_time_(connector.loop_.Now()),
-        connection_(Connection::Create(connector.loop_, std::move(socket), *this)) {}
+        connection_(
+            Connection::Create(connector.loop_, std::move(socket), *this, connector.batcher_)) {}
   ~Attempt() override { connection_->Close(); }
 
   Connection& connection() const { return *connection_; }
@@ -41,8 +42,12 @@ class Connector::Attempt final : public Connection::Handler {
 };
 
 Connector::Connector(EventLoop& loop, Network& network, std::string address,
-                     Connection::Handler& handler)
-    : loop_(loop), network_(network), address_(std::move(address)), handler_(handler) {}
+                     Connection::Handler& handler, TransferBatcher* batcher)
+    : loop_(loop),
+      network_(network),
+      address_(std::move(address)),
+      handler_(handler),
+      batcher_(batcher) {}
 
 Connector::~Connector() = default;
 

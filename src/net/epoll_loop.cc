@@ -15,9 +15,6 @@ namespace {
 constexpr std::size_t kMaxEventCount = 256;
 // Callbacks that deferred callbacks defer run without another poll, up to this depth.
 constexpr int kDeferredRoundCount = 4;
-constexpr Duration kLoadSampleTime = 20ms;
-constexpr int kSaturatedBusyPercent = 85;
-constexpr int kRelievedBusyPercent = 50;
 
 }  // namespace
 
@@ -78,11 +75,11 @@ void EpollLoop::RunQueuedCallbacks() {
 }
 
 void EpollLoop::PollDescriptors(bool may_wait) {
-  const TimePoint now = Now();
   int timeout_ms = -1;
   if (!may_wait || !deferred_.empty()) {
     timeout_ms = 0;
   } else if (!timers_.empty()) {
+    const TimePoint now = Now();
     const Duration delay =
         std::clamp<TimePoint>(timers_.begin()->first.first, now, now + 60s) - now;
     timeout_ms = static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(delay).count());
@@ -90,7 +87,6 @@ void EpollLoop::PollDescriptors(bool may_wait) {
   std::array<epoll_event, kMaxEventCount> events;
   const int event_count = ::epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
   SF_CHECK(event_count >= 0 || errno == EINTR);
-  RecordPoll(now);
   for (int index = 0; index < event_count; ++index) {
     const WatchId id = events[index].data.u64;
     const auto watch = watches_.find(id);
@@ -98,18 +94,6 @@ void EpollLoop::PollDescriptors(bool may_wait) {
     const std::shared_ptr<EventHandler> handler = watch->second;
     (*handler)(events[index].events);
   }
-}
-
-void EpollLoop::RecordPoll(TimePoint start_time) {
-  const TimePoint now = Now();
-  sample_poll_time_ += now - start_time;
-  const Duration sample_time = now - sample_start_time_;
-  if (sample_time < kLoadSampleTime) return;
-  // The lower threshold keeps the state while parallel transfers relieve the loop.
-  const int busy_percent = 100 - static_cast<int>(100 * sample_poll_time_ / sample_time);
-  is_saturated_ = busy_percent >= (is_saturated_ ? kRelievedBusyPercent : kSaturatedBusyPercent);
-  sample_start_time_ = now;
-  sample_poll_time_ = {};
 }
 
 void EpollLoop::RunTimers() {

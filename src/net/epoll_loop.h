@@ -48,8 +48,6 @@ class EpollLoop final : public EventLoop {
   Result<WatchId> Watch(int descriptor, std::uint32_t epoll_events, EventHandler handler);
   void Unwatch(int descriptor, WatchId id);
 
-  // Whether the loop has recently had little idle time.
-  bool is_saturated() const { return is_saturated_; }
 
   TimePoint Now() const override;
   std::int64_t GetUnixTimeNs() const override;
@@ -64,7 +62,6 @@ class EpollLoop final : public EventLoop {
   EpollLoop(FileDescriptor epoll, FileDescriptor wakeup);
   void RunOnce();
   void PollDescriptors(bool may_wait);
-  void RecordPoll(TimePoint start_time);
   void RunTimers();
   void RunDeferred();
   void TakePosted();
@@ -72,9 +69,6 @@ class EpollLoop final : public EventLoop {
   FileDescriptor epoll_;
   FileDescriptor wakeup_;
   bool is_stopping_ = false;
-  bool is_saturated_ = false;
-  TimePoint sample_start_time_ = Now();
-  Duration sample_poll_time_{};
   std::uint64_t last_id_ = 0;
   std::mt19937_64 random_;
   std::unordered_map<WatchId, std::shared_ptr<EventHandler>> watches_;

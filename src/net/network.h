@@ -72,14 +72,6 @@ class Network {
   virtual Result<std::vector<std::unique_ptr<NetworkThread>>> CreateThreads() {
     return std::vector<std::unique_ptr<NetworkThread>>();
   }
-
-  // Whether the event loop is saturated and RunInParallel has threads to relieve it.
-  virtual bool NeedsParallelTransfers() const { return false; }
-  // Calls `transfer(0)` to `transfer(count - 1)`, possibly on several threads, and waits for them.
-  // Each call may read or write one socket that no other call uses.
-  virtual void RunInParallel(std::size_t count, const Function<void(std::size_t)>& transfer) {
-    for (std::size_t index = 0; index < count; ++index) transfer(index);
-  }
 };
 
 }  // namespace stripeflow

@@ -5,7 +5,6 @@
 
 #include "base/descriptor_limit.h"
 #include "base/thread_pool.h"
-#include "net/parallel_runner.h"
 #include "net/tcp_socket.h"
 
 namespace stripeflow {
@@ -78,7 +77,7 @@ class TcpListener final : public Listener {
 
 class TcpNetwork final : public Network {
  public:
-  TcpNetwork(EpollLoop& loop, std::size_t thread_count) : loop_(loop), runner_(thread_count - 1) {}
+  explicit TcpNetwork(EpollLoop& loop) : loop_(loop) {}
 
   Result<std::unique_ptr<Listener>> Listen(const std::string& address,
                                            AcceptHandler on_accept) override {
@@ -109,13 +108,6 @@ class TcpNetwork final : public Network {
     return socket;
   }
 
-  bool NeedsParallelTransfers() const override {
-    return runner_.has_helpers() && loop_.is_saturated();
-  }
-  void RunInParallel(std::size_t count, const Function<void(std::size_t)>& transfer) override {
-    runner_.Run(count, transfer);
-  }
-
  private:
   void StartLookup(const std::string& address, TcpSocket& socket) {
     const auto resolved = std::make_shared<std::optional<Result<SocketAddress>>>();
@@ -125,15 +117,13 @@ class TcpNetwork final : public Network {
   }
 
   EpollLoop& loop_;
-  ParallelRunner runner_;
   ThreadPool lookups_{loop_, "sf-lookup", kMaxLookupThreadCount};
 };
 
 }  // namespace
 
-std::unique_ptr<Network> CreateTcpNetwork(EpollLoop& loop, std::size_t thread_count) {
-  SF_CHECK(thread_count > 0);
-  return std::make_unique<TcpNetwork>(loop, thread_count);
+std::unique_ptr<Network> CreateTcpNetwork(EpollLoop& loop) {
+  return std::make_unique<TcpNetwork>(loop);
 }
 
 Status ValidateAddress(const std::string& address) { return SplitAddress(address).status(); }

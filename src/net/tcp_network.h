@@ -8,9 +8,7 @@
 namespace stripeflow {
 
 // Returns the production network. Host names are resolved on a separate thread.
-// With a `thread_count` above 1, helper threads share a Service's socket calls while `loop` is
-// saturated.
-std::unique_ptr<Network> CreateTcpNetwork(EpollLoop& loop, std::size_t thread_count = 1);
+std::unique_ptr<Network> CreateTcpNetwork(EpollLoop& loop);
 
 // Returns EINVAL unless `address` is "host:port" or "[IPv6 address]:port".
 Status ValidateAddress(const std::string& address);

@@ -44,10 +44,16 @@ void TransferBatcher::ReadBatch() {
   const auto batch = TakeBatch(readers_);
   scratch_.resize(kMaxBatchSize * kScratchSizePerReader);
   std::vector<Connection::ReadOutcome> outcomes(batch.size());
-  network_.RunInParallel(batch.size(), [&](std::size_t index) {
+  const auto read_socket = [&](std::size_t index) {
     outcomes[index] = batch[index]->ReadSocket(
         std::span(scratch_).subspan(index * kScratchSizePerReader, kScratchSizePerReader));
-  });
+  };
+  // Reading a few headers takes less time than waking a thread.
+  if (std::ranges::any_of(batch, &Connection::is_in_frame)) {
+    executor_.Run(batch.size(), read_socket);
+  } else {
+    for (std::size_t index = 0; index < batch.size(); ++index) read_socket(index);
+  }
   for (std::size_t index = 0; index < batch.size(); ++index) {
     batch[index]->FinishBatchedRead(outcomes[index]);
   }
@@ -56,10 +62,15 @@ void TransferBatcher::ReadBatch() {
 void TransferBatcher::WriteBatch() {
   const auto batch = TakeBatch(writers_);
   std::vector<SendQueue::WriteOutcome> outcomes(batch.size());
-  network_.RunInParallel(batch.size(),
-                         [&](std::size_t index) { outcomes[index] = batch[index]->WriteSocket(); });
-  for (std::size_t index = 0; index < batch.size(); ++index) {
-    batch[index]->FinishBatchedWrite(outcomes[index]);
+  executor_.Run(batch.size(),
+                [&](std::size_t index) { outcomes[index] = batch[index]->WriteSocket(); });
+  // A failure runs handlers, which may remove frames from other connections' queues. By then those
+  // queues must have dropped what was sent.
+  for (const bool is_successful : {true, false}) {
+    for (std::size_t index = 0; index < batch.size(); ++index) {
+      if (outcomes[index].status.ok() == is_successful)
+        batch[index]->FinishBatchedWrite(outcomes[index]);
+    }
   }
 }
 

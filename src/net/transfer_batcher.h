@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/event_loop.h"
-#include "net/network.h"
+#include "base/parallel_executor.h"
 
 namespace stripeflow {
 
@@ -16,10 +16,10 @@ class Connection;
 // protocol code stays single-threaded and no buffer is in use between callbacks.
 class TransferBatcher {
  public:
-  TransferBatcher(EventLoop& loop, Network& network) : loop_(loop), network_(network) {}
+  TransferBatcher(EventLoop& loop, ParallelExecutor& executor) : loop_(loop), executor_(executor) {}
 
   // Otherwise connections transfer at once, which costs less CPU time in total.
-  bool IsActive() const { return network_.NeedsParallelTransfers(); }
+  bool IsActive() const { return executor_.IsActive(); }
   void AddReader(std::shared_ptr<Connection> connection);
   void AddWriter(std::shared_ptr<Connection> connection);
 
@@ -31,7 +31,7 @@ class TransferBatcher {
   void WriteBatch();
 
   EventLoop& loop_;
-  Network& network_;
+  ParallelExecutor& executor_;
   ConnectionList readers_;
   ConnectionList writers_;
   ByteVector scratch_;

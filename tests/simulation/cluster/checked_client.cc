@@ -57,8 +57,9 @@ CheckedClient::CheckedClient(Environment& environment, simulator::Process& proce
       id_(history_.NextTick()),
       meta_(loop_, process.network(), {.secret = environment.cluster_key},
             environment.meta_addresses),
+      executor_(loop_, environment.config.batches_transfers),
       engine_(loop_, process.network(), meta_, {.secret = environment.cluster_key},
-              environment.config.engine) {}
+              environment.config.engine, &executor_) {}
 
 CheckedClient::~CheckedClient() { environment_.coverage.AddClient(engine_.statistics()); }
 

@@ -7,6 +7,7 @@
 #include "client/engine.h"
 #include "meta_client/meta_client.h"
 #include "simulation/cluster/cluster_config.h"
+#include "simulation/cluster/simulated_executor.h"
 
 namespace stripeflow::simulation {
 
@@ -63,6 +64,7 @@ class CheckedClient {
   const std::string host_;
   const std::uint64_t id_;
   MetaClient meta_;
+  SimulatedExecutor executor_;
   ClientEngine engine_;
   std::map<FileId, EngineFilePtr> open_files_;
 };

@@ -35,6 +35,8 @@ struct ClusterConfig {
                         .checkpoint_interval = 1s};
   FlowOptions flows = {.write_pool_size = 128 * kKiB, .read_pool_size = 128 * kKiB};
   EngineOptions engine;
+  // Clients gather their socket calls as they do for helper threads.
+  bool batches_transfers = false;
 };
 
 // What all nodes of a cluster share.

@@ -28,6 +28,7 @@ void GenerateLimits(Random& random, ClusterConfig& config) {
   config.engine.avoids_stragglers = random.Draw(0.85);
   config.engine.slice_size_per_server = random.Choose({1, 4, 32}) * config.chunk_size;
   config.engine.max_slice_count = random.Choose({1, 4});
+  config.batches_transfers = random.Draw(0.3);
   config.engine.probe_interval = random.Choose<Duration>({1s, 5s});
 }
 

@@ -179,20 +179,6 @@ TEST(ShareTest, PartsCoverEachByteOnceWithinTheLimits) {
   }
 }
 
-TEST(ShareTest, TakenExtentsReassembleTheCall) {
-  for (int seed = 0; seed < kSeedCount; ++seed) {
-    RandomCall call(seed);
-    const Layout layout = call.DrawLayout();
-    const auto extents = *NormalizeWriteExtents(call.DrawExtents<WriteExtent>(0));
-    std::vector<WriteExtent> taken;
-    for (auto& share : Share<WriteExtent>::Split(layout, extents)) {
-      while (share.remaining_size() > 0) ASSERT_LE(share.TakeExtents(77, taken), 77U);
-    }
-    ASSERT_EQ(GetTotalSize(taken), GetTotalSize(extents)) << "seed=" << seed;
-    ASSERT_EQ(MapBytes(taken), MapBytes(extents)) << "seed=" << seed;
-  }
-}
-
 TEST(ShareTest, ContiguousCallHasOneLocalExtentForEachHome) {
   const Layout layout{.stripe_size = 100, .stripe_count = 3, .servers = {7, 8, 9}};
   const ByteVector data(900);

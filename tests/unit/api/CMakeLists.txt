@@ -1,0 +1,1 @@
+stripeflow_add_test(api sf_api)
