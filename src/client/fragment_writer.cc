@@ -12,7 +12,7 @@ class FragmentFlow final : public WriteFlow {
                PendingShare* share)
       : WriteFlow(request), slice_(slice), fragments_(fragments), share_(share) {}
 
-  Task<Result<LogPosition>> Run(bool allows_bypass) {
+  Task<Result<WriteAck>> Run(bool allows_bypass) {
     WriteRequest message{.chunk_count = static_cast<std::uint32_t>(fragments_.size()),
                          .allows_bypass = allows_bypass};
     for (const PendingFragment& fragment : fragments_) {
@@ -40,32 +40,33 @@ class FragmentFlow final : public WriteFlow {
   PendingShare* share_;
 };
 
-Task<Result<LogPosition>> SendFragments(WriteSlice& slice, ServerRequest& request,
-                                        std::span<PendingFragment> fragments, PendingShare* share,
-                                        bool allows_bypass) {
+Task<Result<WriteAck>> SendFragments(WriteSlice& slice, ServerRequest& request,
+                                     std::span<PendingFragment> fragments, PendingShare* share,
+                                     bool allows_bypass) {
   for (;;) {
     FragmentFlow flow(slice, request, fragments, share);
-    const Result<LogPosition> position = co_await flow.Run(allows_bypass);
-    if (position.ok()) co_return position;
+    const Result<WriteAck> ack = co_await flow.Run(allows_bypass);
+    if (ack.ok()) co_return ack;
     // The server answers a wrong checksum with kRetryError, and this one would never pass.
-    if (position.status().code() == kRetryError && slice.is_sealed) {
+    if (ack.status().code() == kRetryError && slice.is_sealed) {
       for (const PendingFragment& fragment : fragments) {
         SF_CO_RETURN_IF_ERROR(fragment.CheckUnmodified());
       }
     }
-    SF_CO_RETURN_IF_ERROR(co_await request.WaitForRetry(position.status()));
+    SF_CO_RETURN_IF_ERROR(co_await request.WaitForRetry(ack.status()));
   }
 }
 
 Task<Status> WriteToHome(WriteSlice& slice, std::span<PendingFragment> fragments,
                          PendingShare* share, bool allows_bypass) {
   ServerRequest request(slice.call, fragments[0].member.fragment.home, "data");
-  SF_CO_ASSIGN_OR_RETURN(const LogPosition position,
+  SF_CO_ASSIGN_OR_RETURN(const WriteAck ack,
                          co_await SendFragments(slice, request, fragments, share, allows_bypass));
   for (PendingFragment& fragment : fragments) {
-    fragment.member.home_position = position;
+    fragment.member.home_position = ack.position;
     fragment.member.delegate.reset();
   }
+  if (share != nullptr) share->durable_mark = ack.latest_mark;
   co_return Status();
 }
 
@@ -84,9 +85,9 @@ Task<Status> WriteFragmentToDelegate(WriteSlice& slice, PendingFragment& fragmen
   ServerRequest request(slice.call, delegate, "handoff", RetryPolicy::kOnlyBusy);
   const std::span<PendingFragment> fragments(&fragment, 1);
   SF_CO_ASSIGN_OR_RETURN(
-      const LogPosition position,
+      const WriteAck ack,
       co_await SendFragments(slice, request, fragments, nullptr, /*allows_bypass=*/true));
-  fragment.member.delegate = Dependency{delegate, GetIncarnation(position)};
+  fragment.member.delegate = Dependency{delegate, GetIncarnation(ack.position)};
   co_return Status();
 }
 

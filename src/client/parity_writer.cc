@@ -14,7 +14,7 @@ class ParityFlow final : public WriteFlow {
  public:
   ParityFlow(ServerRequest& request, PendingGroup& group) : WriteFlow(request), group_(group) {}
 
-  Task<Result<LogPosition>> Run(TimePoint start_time, bool allows_bypass) {
+  Task<Result<WriteAck>> Run(TimePoint start_time, bool allows_bypass) {
     const auto size = static_cast<std::uint32_t>(GetSize());
     return Transfer(
         {.chunk_count = 1, .byte_count = size, .is_parity = true, .allows_bypass = allows_bypass},
@@ -47,13 +47,13 @@ Task<Status> SendParity(WriteSlice& slice, PendingGroup& group, ServerId holder,
   ServerRequest request(slice.call, holder, "parity", RetryPolicy::kOnlyBusy);
   for (;;) {
     ParityFlow flow(request, group);
-    const Result<LogPosition> position = co_await flow.Run(slice.start_time, allows_bypass);
-    if (position.ok()) co_return Status();
+    const Result<WriteAck> ack = co_await flow.Run(slice.start_time, allows_bypass);
+    if (ack.ok()) co_return Status();
     // A mirror is sent from the caller's buffer, and a wrong checksum is answered with kRetryError.
-    if (group.fragments.size() == 1 && position.status().code() == kRetryError) {
+    if (group.fragments.size() == 1 && ack.status().code() == kRetryError) {
       SF_CO_RETURN_IF_ERROR(group.fragments[0]->CheckUnmodified());
     }
-    SF_CO_RETURN_IF_ERROR(co_await request.WaitForRetry(position.status()));
+    SF_CO_RETURN_IF_ERROR(co_await request.WaitForRetry(ack.status()));
   }
 }
 

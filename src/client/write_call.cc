@@ -63,13 +63,22 @@ class WriteCall {
     slice.Seal();
     SF_CO_RETURN_IF_ERROR(co_await steps.Wait());
     for (PendingGroup& group : slice.groups) steps.Spawn(WriteParity(slice, group));
-    if (last_share != nullptr && last_share->grant) mark_.version = last_share->grant->mark_version;
-    if (slice.shares[0].mark_end) writes_mark_ = false;
+    if (last_share != nullptr) FinishMark(*last_share);
     for (const PendingShare& share : slice.shares) {
       call_.statistics().written_byte_count += share.size;
       AddDurableBytes(share.size);
     }
     co_return co_await steps.Wait();
+  }
+
+  // `share` has the write's last byte, and is acknowledged.
+  void FinishMark(const PendingShare& share) {
+    SF_CHECK(share.grant.has_value());
+    mark_.version = share.grant->mark_version;
+    // With parity, the second copy of the home's mark may be missing. See specs/covered_marks.pml.
+    const bool is_covered =
+        !call_.has_parity() && share.durable_mark && share.durable_mark->Dominates(mark_);
+    writes_mark_ = !share.mark_end && !is_covered;
   }
 
   void AddDurableBytes(std::uint64_t size) {
@@ -78,7 +87,7 @@ class WriteCall {
   }
 
   Call& call_;
-  bool writes_mark_ = true;  // False once a flow has carried the mark.
+  bool writes_mark_ = true;
   Slicer<WriteExtent> slicer_;
   WriteOrder::Entry order_;
   std::uint64_t total_size_;

@@ -2,12 +2,12 @@
 
 namespace stripeflow::client {
 
-Task<Result<LogPosition>> WriteFlow::Transfer(WriteRequest message, TimePoint start_time) {
+Task<Result<WriteAck>> WriteFlow::Transfer(WriteRequest message, TimePoint start_time) {
   const FlowKind kind = message.is_parity ? FlowKind::kParity : FlowKind::kWrite;
   const Semaphore::Permit permit = co_await link().AcquireFlowPermit(kind);
   chunk_count_ = message.chunk_count;
   SF_CO_RETURN_IF_ERROR(co_await Open(message, start_time));
-  co_return position_;
+  co_return ack_;
 }
 
 Status WriteFlow::HandleFrame(const Frame& frame) {
@@ -22,11 +22,10 @@ Status WriteFlow::HandleFrame(const Frame& frame) {
     SF_ASSIGN_OR_RETURN(const Credit credit, Decode<Credit>(frame.body));
     UseCredits(credit.credit_count);
   } else if (frame.type == WriteAck::kType && sent_count_ == chunk_count_) {
-    SF_ASSIGN_OR_RETURN(const WriteAck ack, Decode<WriteAck>(frame.body));
-    RecordLoad(ack.load);
+    SF_ASSIGN_OR_RETURN(ack_, Decode<WriteAck>(frame.body));
+    RecordLoad(ack_.load);
     call().servers().RecordCommitLatency(link().id(), call().loop().Now() - last_send_time_);
-    call().known_size().Merge(ack.truncate_revision, 0);
-    position_ = ack.position;
+    call().known_size().Merge(ack_.truncate_revision, 0);
     Succeed();
   } else {
     return MakeError(EPROTO, "unexpected message type={} after {} of {} chunks", frame.type,

@@ -11,8 +11,8 @@ class WriteFlow : public ClientFlow {
   explicit WriteFlow(ServerRequest& request)
       : ClientFlow(request, request.call().servers().write_loads()) {}
 
-  // Waits for the window, runs the flow and returns the position of its acknowledgement.
-  Task<Result<LogPosition>> Transfer(WriteRequest message, TimePoint start_time);
+  // Waits for the window, runs the flow and returns its acknowledgement.
+  Task<Result<WriteAck>> Transfer(WriteRequest message, TimePoint start_time);
 
   virtual void SendChunk(std::size_t chunk_index) = 0;
 
@@ -24,7 +24,7 @@ class WriteFlow : public ClientFlow {
   std::size_t sent_count_ = 0;
   bool is_ready_ = false;
   TimePoint last_send_time_;
-  LogPosition position_ = 0;
+  WriteAck ack_;
 };
 
 // Returns a payload that refers to `buffers` without owning them.

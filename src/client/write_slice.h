@@ -49,6 +49,8 @@ struct PendingShare {
   std::optional<VersionGrant> grant;
   // Set if the share's flow is the whole write, without parity, and so carries its size mark.
   std::optional<std::uint64_t> mark_end;
+  // A mark that the home had when it acknowledged the share.
+  std::optional<SizeMark> durable_mark;
 };
 
 struct WriteSlice {

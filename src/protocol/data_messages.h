@@ -122,7 +122,10 @@ struct WriteAck {
   LogPosition position = 0;
   Revision truncate_revision = 0;
   LoadReport load;
-  SF_FIELDS(position, truncate_revision, load)
+  // After fragments: a durable mark of their home. Without parity it replaces one that it
+  // dominates.
+  std::optional<SizeMark> latest_mark;
+  SF_FIELDS(position, truncate_revision, load, latest_mark)
 };
 
 // Takes a write's version without a flow: for a handoff or an extension.

@@ -37,13 +37,10 @@ bool IsTruncated(const std::vector<Truncate>& truncates, const SizeMark& mark) {
 }
 
 bool AddMark(std::vector<SizeMark>& marks, const SizeMark& update) {
-  const auto dominates = [](const SizeMark& left, const SizeMark& right) {
-    return left.home == right.home && left.version >= right.version && left.end >= right.end;
-  };
-  if (std::ranges::any_of(marks, [&](const auto& known) { return dominates(known, update); })) {
+  if (std::ranges::any_of(marks, [&](const auto& known) { return known.Dominates(update); })) {
     return false;
   }
-  std::erase_if(marks, [&](const SizeMark& known) { return dominates(update, known); });
+  std::erase_if(marks, [&](const SizeMark& known) { return update.Dominates(known); });
   const auto get_order = [](const SizeMark& mark) { return std::pair(mark.home, mark.version); };
   marks.insert(std::ranges::upper_bound(marks, get_order(update), {}, get_order), update);
   return true;
@@ -85,6 +82,12 @@ std::uint64_t FileState::GetSize() const {
   std::uint64_t size = truncates.empty() ? 0 : truncates.back().size;
   for (const SizeMark& mark : marks) size = std::max(size, mark.end);
   return size;
+}
+
+std::optional<SizeMark> FileState::GetLatestMark(ServerId home) const {
+  const auto next = std::ranges::upper_bound(marks, home, {}, &SizeMark::home);
+  if (next == marks.begin() || next[-1].home != home) return std::nullopt;
+  return next[-1];
 }
 
 Revision FileState::GetTruncateRevision() const {

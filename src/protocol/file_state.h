@@ -16,6 +16,10 @@ struct SizeMark {
   // that a truncate of this file may have taken. Marks between two truncates therefore merge.
   Version version = 0;
   std::uint64_t end = 0;
+  // Whether `other` adds nothing to this mark, whichever truncates apply.
+  bool Dominates(const SizeMark& other) const {
+    return home == other.home && version >= other.version && end >= other.end;
+  }
   bool operator==(const SizeMark&) const = default;
   SF_FIELDS(home, version, end)
 };
@@ -64,6 +68,8 @@ struct FileState {
   bool Merge(const FileState& update);
   // A lower bound of the file size. The maximum over the server set is the size.
   std::uint64_t GetSize() const;
+  // The mark of `home` with the highest version.
+  std::optional<SizeMark> GetLatestMark(ServerId home) const;
   // 0 if the file was never truncated.
   Revision GetTruncateRevision() const;
   // The local offset from which truncates hide the bytes that `home` wrote with `version`, or

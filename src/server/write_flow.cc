@@ -198,6 +198,7 @@ void WriteFlow::OnCommit(const Result<Commit>& commit) {
   if (commit_status.ok()) {
     ack_.position = std::max(ack_.position, commit->position);
     ack_.truncate_revision = std::max(ack_.truncate_revision, commit->truncate_revision);
+    if (commit->latest_mark) ack_.latest_mark = commit->latest_mark;
     if (unreceived_count_ > 0 || pending_append_count_ > 0) return;
   }
   const Status lease_status = resources_.context.lease.Check();

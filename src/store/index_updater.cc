@@ -129,9 +129,21 @@ Status IndexUpdater::ApplyBatch(const LogBatch& batch) {
     SF_RETURN_IF_ERROR(
         ApplyEntry(header.entries[index], batch.addresses[index], header.position()));
   }
+  ReportLatestMarks(header.entries);
   Save(MakeKey(KeySpace::kHead), IndexHead{header.log_id, header.next});
   changes_.cursor = header.next;
   return {};
+}
+
+// Runs after the whole batch, because its marks follow its fragments.
+void IndexUpdater::ReportLatestMarks(const std::vector<LogEntry>& entries) {
+  auto outcome = changes_.outcomes.end() - std::ssize(entries);
+  for (const LogEntry& entry : entries) {
+    Result<Commit>& commit = *outcome++;
+    const auto* put = std::get_if<PutFragment>(&entry.record);
+    if (put == nullptr || entry.source || !commit.ok()) continue;
+    commit->latest_mark = files_.at(put->file).state.GetLatestMark(put->entry.fragment.home);
+  }
 }
 
 Status IndexUpdater::ApplyEntry(const LogEntry& entry, const DataAddress& address,

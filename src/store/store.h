@@ -35,6 +35,8 @@ struct Commit {
   // Of the record's file.
   Revision truncate_revision = 0;
   bool is_sealed = false;
+  // For a fragment: the latest size mark of its home that is durable with it.
+  std::optional<SizeMark> latest_mark;
 };
 
 struct AppendRequest {
