@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Workloads for the client library: I/O threads, few ranks and the cost of parity. Each function sets
+# Workloads for the client library: threads, few ranks, network faults and the cost of parity. Each function sets
 # the variables of measurement.sh.
 # shellcheck disable=SC2034,SC2154,SC2317
 
@@ -10,6 +10,7 @@ create_warm_memory_cluster() {
   create_plain_disks 16 /dev/shm
   create_cluster
   "$stripeflow" bench --processes 16 --total-size 9GiB >/dev/null
+  sleep 2 # Lets the servers free those files.
 }
 
 # Writes and reads on the running cluster. Arguments: LABEL BENCH_OPTION...
@@ -17,7 +18,7 @@ measure_warm() {
   is_selected "$1" || return 0
   for ((repeat = 0; repeat < ${REPEAT_COUNT:-3}; repeat++)); do
     sleep 1 # Lets the servers free the previous run's files.
-    record_result "$1" "$("$stripeflow" bench --json "${@:2}")"
+    record_result "$1" "$("${launcher[@]}" "$stripeflow" bench --json "${@:2}")"
   done
 }
 
@@ -74,6 +75,30 @@ stop_delay_line() {
   kill "${network_pids[@]}"
   wait "${network_pids[@]}" || true
   launcher=()
+}
+
+# Synchronous processes on 16 capped disks, on loopback and with a round trip of 2 ms.
+run_few_ranks() {
+  # Arguments: LABEL
+  measure_rank_counts() {
+    local -A total_sizes=([1 1MiB]=192 [1 16MiB]=1024) # MiB; the default lasts 2 s at the caps.
+    for rank_count in 1 16 64; do
+      for size in 1MiB 16MiB; do
+        measure_warm "few ranks $redundancy $1 $rank_count x $size" --processes "$rank_count" \
+          --transfer-size "$size" --total-size "${total_sizes[$rank_count $size]:-3072}MiB"
+      done
+    done
+  }
+  create_capped_disks 16 640
+  cap_disks flash 100
+  for redundancy in "${REDUNDANCIES[@]}"; do
+    local cluster_options=(--redundancy "$redundancy")
+    create_cluster
+    measure_rank_counts loopback
+    start_delay_line --delay-us 1000 --queue-count 4
+    measure_rank_counts "2 ms"
+    stop_delay_line
+  done
 }
 
 # Slow connection attempts, and outages in which every packet is lost.
