@@ -60,8 +60,8 @@ start_delay_line() {
   launcher=(nsenter "--net=/proc/$!/ns/net")
   sleep 0.5 # Lets the delay line open every queue before its device leaves this namespace.
   ip link set client_side netns "${network_pids[1]}"
-  configure_device cluster_side 10.77.0.1 10.77.0.2
-  configure_device client_side 10.77.0.2 127.0.0.1 "${launcher[@]}"
+  configure_device cluster_side 192.0.2.1 192.0.2.2
+  configure_device client_side 192.0.2.2 127.0.0.1 "${launcher[@]}"
 }
 
 # Arguments: DEVICE ADDRESS PEER_ADDRESS LAUNCHER...
@@ -105,8 +105,8 @@ run_few_ranks() {
 run_network_faults() {
   local profile=flash workload=(--processes 32 --transfer-size 1MiB --total-size 640MiB --timeout 90s)
   drop_packets() {
-    sleep 2 && ip route add blackhole 10.77.0.2 table local
-    sleep "$seconds" && ip route delete blackhole 10.77.0.2 table local
+    sleep 2 && ip route add blackhole 192.0.2.2 table local
+    sleep "$seconds" && ip route delete blackhole 192.0.2.2 table local
   }
   create_capped_disks 8 200
   cap_disks flash 20

@@ -48,7 +48,6 @@ class EpollLoop final : public EventLoop {
   Result<WatchId> Watch(int descriptor, std::uint32_t epoll_events, EventHandler handler);
   void Unwatch(int descriptor, WatchId id);
 
-
   TimePoint Now() const override;
   std::int64_t GetUnixTimeNs() const override;
   void Defer(Callback callback) override;
