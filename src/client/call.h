@@ -57,10 +57,10 @@ class Call {
   KnownSize& known_size() const { return file_->known_size; }
   TimePoint deadline() const { return deadline_; }
 
-  const std::function<bool()>& fence() const { return file_->fence; }
   // Call it between receiving a version and using it.
   Status CheckFence() const {
-    return !fence() || fence()() ? Status() : Status(ENOLCK, "the fence rejected the call");
+    if (!file_->fence || file_->fence()) return {};
+    return {ENOLCK, "the fence rejected the call"};
   }
 
   std::size_t GetChunkSize() const { return servers().GetSettings().chunk_size; }
