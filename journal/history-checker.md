@@ -35,10 +35,7 @@ acknowledged concurrent writes won, the other must not return, for example after
 | Permanent `EIO` on an intact server, after three disks were emptied in turn. | A dead location record outlived its delegate's repair, and was revoked during the next one. | Only a live record can mark a file. |
 | No healthy cluster within 60 s, three times, with 4 KiB chunks on a busy machine. | Protection yields to clients, and its pauses were nested. | One pause for each coordinator. That configuration was not run again. |
 
-The `fstat` fix leaves a window. The kernel sets its flag before it sends the truncate, so a reply
-that is already on its way is still ignored. Refreshing the inode with a nested `statx` before each
-reply whose size has changed would close it, at the cost of a thread and two more queries. A store
-notification can raise the inode's size but not lower it. Neither was built.
+The `fstat` fix left a window, which [kernel-size.md](kernel-size.md) closes.
 
 These came from 76 runs of 60 to 90 s on a busy machine, with 684,000 calls, 5,600 faults and 126 GiB
 checked; 9 runs failed. No run returned a wrong byte. After both `EIO` fixes, the configuration that
@@ -57,10 +54,44 @@ had exposed them passed 10 minutes: 70,688 calls and 423 faults, among them 16 e
   a home pull its data back. So the check reads everything twice: during the last repair,
   and after it.
 
-## Not covered
+## Making a rare race frequent
 
-Flipped bits and power loss are left to the simulator and to directed tests. A library worker makes
-one call at a time, so concurrent calls in one client are checked only through the mounts.
+The size defect [below](#the-30-minute-runs) took 16 minutes to appear. It needs two whole writes between
+the arrivals of a truncate at two servers, and then a size query before the next larger write. A
+paused server does not give that order, since it serves the truncate first when it resumes. So the
+relays got a `jitter` fault, and the workload a mix of short writes, truncates and size queries.
+Runs of at most 30 s against release 0.1.0, on a busy machine:
+
+| Delayed transfers | Truncates | Shared files | Runs that found it | After |
+|---|--:|--:|--:|---|
+| 10%, log-uniform up to 200 ms | 10% | 12 | 1 of 3 | 11 s |
+| 3%, uniform up to 100 ms | 3% | 12 | 1 of 3 | 9 s |
+| The same | 3% | **2** | **5 of 6** | 6 to 20 s |
+
+More truncates were the wrong guess: each one hides the result of the previous one. What counts is the
+number of writes during one truncate, hence few files. `RandomFaultTest.WritesRaceTruncates` runs the
+last row.
+
+## Closing blind spots
+
+| Blind spot | Change |
+|---|---|
+| A library worker made one call at a time. | Each process serves two sockets on two threads, with one client and shared files. |
+| A size could change between two queries, as long as each value was allowed. | Once all calls on a file are acknowledged, the first query fixes the size. |
+| A rolled-back disk was always another directory, which registers as a replacement. | Half of them are restored in the same directory, which looks like a crash. |
+| No flipped bits | `flip-bits` samples 2,000 offsets of a log. Flipping any of them would force the check to accept `EIO` near failed writes, whose bytes may have no parity, and both `EIO` defects above would then pass. So it flips only words of acknowledged writes. It recognizes them without their offset: times the inverse of the offset's factor, a write's words are consecutive integers. |
+| No lost index | `delete-index` |
+
+Still not covered: power loss, flipped bits in headers and in the parity of several members, and
+the order of one client's asynchronous writes. The simulator and directed tests have those.
+
+## Reviews of changed tests
+
+| Change | Verdict |
+|---|---|
+| The simulator accepts `EIO` with flipped bits if a write was unacknowledged when the read *started*. | Sound: the bit can flip and be read before the parity exists. But the rule, before and after, also counted failed writes that had long been overwritten. ORACLE |
+| The finish order in `overload_test.cc` may deviate by two pools instead of one. | Weaker. One pool is tested again, with a constant network delay: the deviation was 5 calls in each of 100 seeds, and the limit is 8. |
+| The metadata failover tests run serially. | Rejected: it hid a race for ports that a user's clusters have too. Each local cluster now has its own loopback address, and the tests run in parallel. |
 
 ## The 30-minute runs
 
@@ -71,14 +102,14 @@ On one host, on commit 787fcab:
 | Parity | 30 | 295,472 | 1,164 | 81 | 0 |
 | `none` | 30 | 298,868 | 1,316 | 83 | 0 |
 | Handoffs and emptied disks | 10 | 70,688 | 423 | 19 | 0 |
-| Two mounts (`--seed 13 --servers 4 --mount-count 2 --call-interval 20ms`) | 16 | 95,320 | 652 | 29 | **1, open** |
+| Two mounts (`--seed 13 --servers 4 --mount-count 2 --call-interval 20ms`) | 16 | 95,320 | 652 | 29 | **1, since fixed** |
 
 The violation is a size. A truncate to 6,109,489 ran for 6 s. During it, a write that ends at 6,214,361
 returned, and then a write that ends at 6,608,486 began and returned. Afterwards the size was 6,214,361,
 which no serial order gives. The likely cause, from the history alone: the truncate took its version from
 the first write's last home before that write, and from the second's after it, so only the second mark
-was clamped. A fix must make the truncate's versions a consistent cut, for example by taking them again
-when the slowest server answered late. The check was left as strict as it was.
+was clamped. That proved right, and the versions are now a
+[consistent cut](size-marks-and-truncate.md).
 
 On separate machines, commit a2dad9c, 20 hosts checked 15,646 calls for 2 minutes beside a checkpoint of
 4,000 processes, with no violation. The faults were a power loss of one server, a partition of a server and

@@ -23,6 +23,11 @@ Result<TargetDisk> DrawDisk(FaultContext& context) {
   return TargetDisk{server, std::move(path)};
 }
 
+// Stops the server with a crash or cleanly.
+Status StopServer(FaultContext& context, ProcessName server) {
+  return context.cluster.StopProcess(server, context.random.DrawPercent(50) ? SIGKILL : SIGTERM);
+}
+
 // The server takes another directory for a new disk, and the same directory for its own after a
 // crash, so `keeps_directory` selects its path through registration and catch-up.
 Status ReplaceContents(const std::string& path, const std::optional<std::string>& source_path,
@@ -74,6 +79,14 @@ Status EmptyDisk(FaultContext& context) {
   return ReplaceDisk(context, disk, std::nullopt);
 }
 
+Status DeleteIndex(FaultContext& context) {
+  SF_ASSIGN_OR_RETURN(const TargetDisk disk, DrawDisk(context));
+  SF_RETURN_IF_ERROR(StopServer(context, disk.server));
+  SF_RETURN_IF_ERROR(
+      ReplaceContents(disk.path + "/index", std::nullopt, /*keeps_directory=*/false));
+  return context.cluster.StartProcess(disk.server);
+}
+
 Status RollBackDisk(FaultContext& context) {
   SF_ASSIGN_OR_RETURN(const TargetDisk disk, DrawDisk(context));
   const std::string copy_path = disk.path + ".copy";
@@ -89,8 +102,7 @@ Status RollBackDisk(FaultContext& context) {
 
 Status CorruptDisk(FaultContext& context) {
   SF_ASSIGN_OR_RETURN(const TargetDisk disk, DrawDisk(context));
-  const int signal = context.random.DrawPercent(50) ? SIGKILL : SIGTERM;
-  SF_RETURN_IF_ERROR(context.cluster.StopProcess(disk.server, signal));
+  SF_RETURN_IF_ERROR(StopServer(context, disk.server));
   // The bytes of a failed write may have no parity, so a flip there could justify EIO.
   const PatternMatcher matcher = context.workload.CreateAcknowledgedDataMatcher();
   SF_ASSIGN_OR_RETURN(const std::size_t flipped_count,

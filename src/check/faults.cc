@@ -105,6 +105,7 @@ constexpr std::array kFaults = std::to_array<Fault>({
     {.name = "probe-isolation", .group = kServer, .inject = ProbeIsolation, .is_exclusive = true},
     {.name = "empty-disk", .group = kServer, .inject = EmptyDisk, .needs_parity = true},
     {.name = "roll-back-disk", .group = kServer, .inject = RollBackDisk, .needs_parity = true},
+    {.name = "delete-index", .group = kServer, .inject = DeleteIndex, .needs_parity = true},
     {.name = "flip-bits", .group = kServer, .inject = CorruptDisk, .needs_parity = true},
     {"partition", kNetwork, DegradeLinks<kBlocked, kBlocked>},
     {"partition-from-meta", kNetwork, DegradeLinks<kNormal, kBlocked>},

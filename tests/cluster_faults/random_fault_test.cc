@@ -32,8 +32,8 @@ TEST(RandomFaultTest, LostDisks) {
   ExpectCheckPasses({}, {"--seed=3", "--faults=empty-disk,roll-back-disk,kill-client"});
 }
 
-TEST(RandomFaultTest, FlippedBits) {
-  ExpectCheckPasses({}, {"--seed=7", "--faults=flip-bits,kill-client"});
+TEST(RandomFaultTest, FlippedBitsAndDeletedIndexes) {
+  ExpectCheckPasses({}, {"--seed=7", "--faults=flip-bits,delete-index,kill-client"});
 }
 
 TEST(RandomFaultTest, WritesRaceTruncates) {
