@@ -16,7 +16,9 @@ void ExpectCheckPasses(Arguments prefix, const Arguments& arguments) {
                                "--servers=4", "--processes=4", "--file-size=4MiB",
                                "--fault-interval=1s", "--call-interval=10ms"});
   prefix.insert(prefix.end(), arguments.begin(), arguments.end());
-  const nlohmann::json report = ParseJsonOutput(RunStripeflow(prefix));
+  // The check sees a process that exits, but not a report in its log.
+  const nlohmann::json report =
+      ParseJsonOutput(RunStripeflow(prefix, {"TSAN_OPTIONS=halt_on_error=1"}));
   EXPECT_EQ(report["violation_count"], 0);
   EXPECT_GT(report["fault_count"], 0);
   EXPECT_GT(report["written_bytes"], 0);
