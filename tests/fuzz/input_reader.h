@@ -11,12 +11,14 @@
 
 namespace stripeflow::fuzz {
 
-// Builds values from a fuzzer's input. Integers are mostly small or extreme, and lists short, so
-// that most messages name something that exists. Past the end, the input reads as zeros.
+// Builds values from a fuzzer's input. Integers are mostly small, known or extreme, and lists
+// short, so that most messages name something that exists. Past the end, the input reads as zeros.
 class InputReader {
  public:
-  InputReader(const std::uint8_t* data, std::size_t size)
-      : input_(std::as_bytes(std::span(data, size))) {}
+  // `known_integers` are ids and versions that exist, which mutation would not find.
+  InputReader(const std::uint8_t* data, std::size_t size,
+              std::vector<std::uint64_t> known_integers = {})
+      : input_(std::as_bytes(std::span(data, size))), known_integers_(std::move(known_integers)) {}
 
   bool is_empty() const { return input_.empty(); }
   ByteView TakeBytes(std::size_t max_size) {
@@ -35,6 +37,9 @@ class InputReader {
  private:
   std::uint64_t TakeInteger() {
     const std::uint8_t selector = TakeByte();
+    if (selector >= 96 && selector < 160 && !known_integers_.empty()) {
+      return known_integers_[selector % known_integers_.size()];
+    }
     if (selector < 160) return selector % 4;
     if (selector < 192) return TakeByte();
     if (selector < 208) return TakeByte() * kKiB;
@@ -69,6 +74,7 @@ class InputReader {
   }
 
   ByteView input_;
+  std::vector<std::uint64_t> known_integers_;
 };
 
 }  // namespace stripeflow::fuzz

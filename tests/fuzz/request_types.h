@@ -17,7 +17,7 @@ using ServerRequests =
                ReconstructRequest, ProbeRequest, ReleaseRequest, ReconcileRequest,
                OpenWindowRequest, ListGroupsRequest, RestoreRequest, TrimRequest, BuildGroupRequest,
                FreeRequest, FreeCopiesRequest, ScrubRequest, ListDamagedRequest,
-               ListStoredFilesRequest>;
+               ListStoredFilesRequest, SealRequest, DamageRequest, DigestRequest>;
 
 // Every message that a metadata service accepts.
 using MetaRequests =

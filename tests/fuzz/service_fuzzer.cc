@@ -66,7 +66,11 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   simulator::Process process(cluster.simulator, "fuzzer");
   Sender server(process, cluster.cluster_key, cluster.servers().front()->options().listen_address);
   Sender meta(process, cluster.cluster_key, cluster.meta_addresses.front());
-  for (InputReader input(data, size); !input.is_empty();) {
+  const FileId id = file.id();
+  // The id is repeated because nearly every request has one.
+  const std::vector<std::uint64_t> known_integers = {
+      id, id, id, id, kChunkSize, MakeStamp(1, 1), MakeStamp(1, 2), MakeStamp(2, 0)};
+  for (InputReader input(data, size, known_integers); !input.is_empty();) {
     if (input.TakeByte() % 4 == 0) {
       meta.SendNext<MetaRequests>(input);
     } else {
