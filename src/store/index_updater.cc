@@ -142,7 +142,8 @@ void IndexUpdater::ReportLatestMarks(const std::vector<LogEntry>& entries) {
     Result<Commit>& commit = *outcome++;
     const auto* put = std::get_if<PutFragment>(&entry.record);
     if (put == nullptr || entry.source || !commit.ok()) continue;
-    commit->latest_mark = files_.at(put->file).state.GetLatestMark(put->entry.fragment.home);
+    const FileState& state = files_.at(put->file).entry.state;
+    commit->latest_mark = state.GetLatestMark(put->entry.fragment.home);
   }
 }
 
