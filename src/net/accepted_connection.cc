@@ -21,6 +21,14 @@ void AcceptedConnection::Close() {
   if (connection_) std::exchange(connection_, nullptr)->Close();
 }
 
+void AcceptedConnection::DiscardOnClose() {
+  if (connection_) connection_->DiscardOnClose();
+}
+
+std::size_t AcceptedConnection::GetUndeliveredSize() const {
+  return connection_ ? connection_->send_queue().size() + connection_->GetUnacknowledgedSize() : 0;
+}
+
 void AcceptedConnection::OnFailure(const Status& error) {
   Close();
   shard_.PushEvent([&listener = listener_, error] { listener.OnFailure(error); });

@@ -41,6 +41,9 @@ class AcceptedConnection final : private Connection::Handler {
   // Sends the Challenge. The other methods do nothing before it, and after Close or a failure.
   void Start(std::unique_ptr<Socket> socket);
   void Close();
+  // See Socket::DiscardOnClose.
+  void DiscardOnClose();
+  std::size_t GetUndeliveredSize() const;
   void SendFrame(StreamId id, MessageType type, ByteView body, Payload payload);
   // See Session::PostBuffer and Session::RevokeBuffers.
   void PostBuffer(StreamId id, MutableByteView buffer);

@@ -37,6 +37,11 @@ void AcceptedSession::Close(const Status& reason) {
   owner_.OnClose(shared_from_this(), reason);
 }
 
+void AcceptedSession::Reset(const Status& reason) {
+  if (is_open_) shard_.PushCommand([this] { connection_.DiscardOnClose(); });
+  Close(reason);
+}
+
 void AcceptedSession::ReleaseLentMemory() {
   lent_buffers_.clear();
   lent_payloads_.clear();
@@ -54,6 +59,15 @@ std::size_t AcceptedSession::GetUnsentSize() const {
   return size;
 }
 
+void AcceptedSession::MeasureUndeliveredSize(Function<void(std::size_t)> on_result) {
+  if (!is_open_) return on_result(0);
+  shard_.PushCommand([this, on_result = std::move(on_result)]() mutable {
+    shard_.PushEvent([on_result = std::move(on_result), size = connection_.GetUndeliveredSize()] {
+      on_result(size);
+    });
+  });
+}
+
 void AcceptedSession::SendFrame(StreamId id, MessageType type, ByteVector body, Payload payload) {
   if (!is_open_) return;
   if (body.size() > kMaxBodySize) {
@@ -62,7 +76,10 @@ void AcceptedSession::SendFrame(StreamId id, MessageType type, ByteVector body, 
   }
   Payload borrowed;
   borrowed.reserve(payload.size());
-  for (const SharedBytes& part : payload) borrowed.push_back({part.view, nullptr});
+  for (const SharedBytes& part : payload) {
+    borrowed.push_back({part.view, nullptr});
+    total_payload_size_ += part.view.size();
+  }
   if (!payload.empty()) lent_payloads_.push_back(std::move(payload));
   shard_.PushCommand(
       [this, id, type, body = std::move(body), borrowed = std::move(borrowed)]() mutable {

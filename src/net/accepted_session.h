@@ -43,7 +43,10 @@ class AcceptedSession final : public Session,
   bool is_open() const override { return is_open_; }
   std::string GetPeerAddress() const override { return peer_address_; }
   std::size_t GetUnsentSize() const override;
+  std::uint64_t total_payload_size() const override { return total_payload_size_; }
+  void MeasureUndeliveredSize(Function<void(std::size_t)> on_result) override;
   void Close(const Status& reason) override;
+  void Reset(const Status& reason) override;
   void PostBuffer(StreamId id, MutableByteView buffer, std::shared_ptr<void> owner) override;
   void RevokeBuffers(StreamId id, bool expects_late_data) override;
   void SendFrame(StreamId id, MessageType type, ByteVector body, Payload payload) override;
@@ -71,6 +74,7 @@ class AcceptedSession final : public Session,
   bool is_open_ = true;
   bool is_authenticated_ = false;
   std::uint64_t ticket_id_ = 0;
+  std::uint64_t total_payload_size_ = 0;
   std::vector<LentBuffer> lent_buffers_;
   std::list<Payload> lent_payloads_;
   std::string peer_address_;

@@ -38,6 +38,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Sets Frame::payload_crc, on the receiving thread and while the bytes are in its cache.
   void EnablePayloadChecksums() { checksums_payloads_ = true; }
   void Close();
+  // See Socket::DiscardOnClose. Only before Close.
+  void DiscardOnClose() { socket_->DiscardOnClose(); }
 
   SendQueue& send_queue() { return send_queue_; }
   // Writes the send queue after the events that are ready now.

@@ -27,6 +27,8 @@ class Socket {
   virtual std::string GetPeerAddress() const = 0;
   // The written bytes that the peer's host has not acknowledged, or 0 if that is unknown.
   virtual std::size_t GetUnacknowledgedSize() const { return 0; }
+  // Makes the destructor reset the connection, which discards the bytes that are not yet delivered.
+  virtual void DiscardOnClose() {}
 };
 
 // Accepts connections until it is destroyed.

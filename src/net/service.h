@@ -27,8 +27,15 @@ class Session {
   virtual std::string GetPeerAddress() const = 0;
   // The size of the payloads that the socket has not accepted.
   virtual std::size_t GetUnsentSize() const = 0;
+  // The size of all payloads that were passed to SendFrame.
+  virtual std::uint64_t total_payload_size() const = 0;
+  // Reports how many bytes of the frames so far the peer's host has not acknowledged; 0 for a
+  // closed session. `on_result` may run inside the call.
+  virtual void MeasureUndeliveredSize(Function<void(std::size_t)> on_result) = 0;
   // The close handler runs later, from the loop, and so does the release of payloads and buffers.
   virtual void Close(const Status& reason) = 0;
+  // Like Close, but also takes the bytes in both sides' socket buffers off the link.
+  virtual void Reset(const Status& reason) = 0;
 
   // Lets the peer send one payload of at most `buffer.size()` bytes on the stream (I1). Any other
   // payload closes the session. `owner` keeps the buffer valid, and comes back with the frame.

@@ -147,6 +147,12 @@ Result<std::size_t> TcpSocket::Write(std::span<const iovec> buffers) {
   return ConvertResult(::sendmsg(descriptor_.get(), &message, MSG_NOSIGNAL), "send");
 }
 
+// After a failure the connection merely closes in order.
+void TcpSocket::DiscardOnClose() {
+  const linger option{.l_onoff = 1, .l_linger = 0};
+  ::setsockopt(descriptor_.get(), SOL_SOCKET, SO_LINGER, &option, sizeof(option));
+}
+
 std::size_t TcpSocket::GetUnacknowledgedSize() const {
   int size = 0;
   return ::ioctl(descriptor_.get(), SIOCOUTQ, &size) == 0 ? size : 0;

@@ -31,6 +31,7 @@ class TcpSocket final : public Socket {
   Result<std::size_t> Write(std::span<const iovec> buffers) override;
   std::string GetPeerAddress() const override { return peer_address_; }
   std::size_t GetUnacknowledgedSize() const override;
+  void DiscardOnClose() override;
 
  private:
   Status StartConnecting(const Result<SocketAddress>& address);

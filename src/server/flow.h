@@ -29,6 +29,7 @@ struct FlowPeer {
   std::optional<TimePoint> probe_time;
   // Whether a flow left the queue because the session was at its buffer limit or was probed.
   bool has_deferred_flows = false;
+  bool allows_bypass = false;  // That of the latest flow.
 };
 
 struct FlowParameters {

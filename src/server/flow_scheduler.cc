@@ -4,6 +4,8 @@
 #include <tuple>
 #include <vector>
 
+#include "server/delivery_tracker.h"
+
 namespace stripeflow {
 namespace {
 
@@ -13,6 +15,14 @@ constexpr Duration kMaxRetryDelay = 1s;
 // Waiting peers are probed after a stall if idle peers hold this fraction of the pool.
 constexpr std::uint32_t kProbeIdleDivisor = 8;
 constexpr int kMaxStallTimeoutFactor = 20;
+
+// Data that is queued for a slow link would delay the Bypass or the client's next request.
+void ResetIfDataIsInTransit(const FlowPeer& peer) {
+  peer.session->MeasureUndeliveredSize(
+      [session = peer.session, is_awaited = peer.awaited_count > 0](std::size_t size) {
+        if (is_awaited || size > kDelayedAckSize) session->Reset({ECONNRESET, "the link is slow"});
+      });
+}
 
 }  // namespace
 
@@ -62,6 +72,7 @@ void FlowScheduler::AdmitFlow(const SessionPtr& session, std::shared_ptr<Flow> f
     return session->Close(MakeError(EPROTO, "stream_id={} is in use", flow->stream_id()));
   }
   StartScanTimer();
+  peer->allows_bypass = flow->parameters_.allows_bypass;
   if (flow->parameters_.allows_bypass && stragglers_.DecideBypass(flow->remaining_size_)) {
     return SendBypass(*session, *flow);
   }
@@ -165,7 +176,9 @@ void FlowScheduler::RecordTransfer(Flow& flow, std::uint64_t byte_count) {
 void FlowScheduler::CompleteFlow(Flow& flow) {
   if (!flow.is_active_) return;
   ++counters_.completed_count;
-  latencies_.Record(loop_.Now() - flow.arrival_time_);
+  const Duration latency = loop_.Now() - flow.arrival_time_;
+  latencies_.Record(latency);
+  if (!flow.parameters_.is_urgent) stragglers_.RecordFlowLatency(latency);
   EndFlow(flow);
 }
 
@@ -259,12 +272,13 @@ void FlowScheduler::SendBypass(Session& session, Flow& flow) {
 void FlowScheduler::BypassAdmittedFlows() {
   std::vector<std::shared_ptr<Flow>> flows;
   for (const auto& entry : peers_) {
-    for (const auto& [stream_id, flow] : entry.second->flows) {
+    const FlowPeer& peer = *entry.second;
+    if (stragglers_.is_link_slow() && peer.allows_bypass) ResetIfDataIsInTransit(peer);
+    for (const auto& [stream_id, flow] : peer.flows) {
       if (flow->parameters_.allows_bypass) flows.push_back(flow);
     }
   }
   for (const std::shared_ptr<Flow>& flow : flows) {
-    if (!flow->is_active_) continue;
     SendBypass(flow->session(), *flow);
     EndFlow(*flow);
   }
@@ -301,9 +315,11 @@ void FlowScheduler::ScanFlows() {
   const bool needs_buffers = is_pool_exhausted_ && !queue_.empty();
   std::vector<std::shared_ptr<Flow>> expired_flows;
   std::vector<FlowPeer*> stalled_peers;
+  std::uint32_t awaited_count = 0;
   idle_count_ = 0;
   for (const auto& entry : peers_) {
     FlowPeer& peer = *entry.second;
+    awaited_count += peer.awaited_count;
     if (now - peer.progress_time >= kScanInterval) idle_count_ += peer.awaited_count;
     if (IsStalled(peer, now, needs_buffers)) stalled_peers.push_back(&peer);
     for (const auto& [stream_id, flow] : peer.flows) {
@@ -321,7 +337,7 @@ void FlowScheduler::ScanFlows() {
   if (!stalled_peers.empty() && idle_count_ >= buffer_count_ / kProbeIdleDivisor) {
     ProbeWaitingPeers();
   }
-  stragglers_.Update();
+  stragglers_.Update({used_count_, awaited_count, idle_count_});
   if (stragglers_.IsBacklogExcessive()) BypassAdmittedFlows();
   ScheduleDispatch();
   if (counters_.active_count > 0) StartScanTimer();

@@ -5,7 +5,7 @@
 namespace stripeflow {
 
 // Lives in the send queue with its frame, so it is destroyed when the socket has taken the frame or
-// the session has closed.
+// the session has closed, unless the DeliveryTracker keeps it longer.
 class ReadFlow::SentChunk {
  public:
   SentChunk(ReadFlow& flow, std::size_t size)
@@ -103,9 +103,12 @@ void ReadFlow::SendChunk(LoadedChunk chunk) {
   std::size_t size = 0;
   for (const ReadPiece& piece : chunk.message.pieces) size += piece.size;
   chunk.message.load = resources_.scheduler.GetLoadReport();
-  chunk.payload.push_back({{}, std::make_shared<SentChunk>(*this, size)});
+  auto sent_chunk = std::make_shared<SentChunk>(*this, size);
+  chunk.payload.push_back({{}, sent_chunk});
   resources_.scheduler.StartAwaitingPeer(*this, 1);
   session().Send(stream_id(), chunk.message, std::move(chunk.payload));
+  resources_.deliveries.TrackChunk(peer().session, std::move(sent_chunk),
+                                   chunk.message.load.IsSlow());
 }
 
 void ReadFlow::OnChunkSent(std::size_t size) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "server/chunk_loader.h"
+#include "server/delivery_tracker.h"
 #include "server/flow_scheduler.h"
 #include "server/server_context.h"
 
@@ -16,12 +17,13 @@ struct ReadResources {
   // The number of extents that the admitted flows hold.
   std::size_t extent_count = 0;
   FlowScheduler scheduler;
+  DeliveryTracker deliveries{context.loop};
   // A load finishes even if its flow ends, because the disk read keeps its memory until then.
   TaskScope loads;
 };
 
 // The server's side of one read. A buffer stands for one chunk, from the start of its load until
-// the socket has accepted it.
+// the socket has accepted it or, on a slow link, delivered it.
 class ReadFlow final : public Flow {
  public:
   // `request` is validated, and its extents add up to `size`.

@@ -21,6 +21,8 @@ constexpr RateThreshold kRecoveredRate{0.7, 1s};
 // A shorter queue costs a call less than a handoff would.
 constexpr Duration kMinSlowDelay = 100ms;
 constexpr Duration kDelayMargin = 25ms;
+// The messages that every call needs share the queue of a slow link, so it must stay short.
+constexpr Duration kMaxLinkDelay = 50ms;
 // A server stops being slow when it has bypassed no flow for this long.
 constexpr Duration kSlowDuration = 5s;
 // A server whose flows are all too large for its delay limit spends this share of its time on
@@ -43,7 +45,24 @@ bool StragglerDetector::ConditionTimer::Update(bool condition, TimePoint now, Du
   return condition && now - *start_time_ >= duration;
 }
 
-void StragglerDetector::Update() {
+void StragglerDetector::RecordFlowLatency(Duration latency) {
+  total_latency_ += latency;
+  ++completed_count_;
+}
+
+// The credits of a paused client are a backlog that is never served, which looks like a low rate.
+// But then the other flows finish promptly, or nothing happens at all.
+void StragglerDetector::Update(const BufferUsage& buffers) {
+  if (completed_count_ > 0 || buffers.used_count > buffers.idle_count) {
+    CompareRates(/*are_flows_late=*/2 * total_latency_ >= completed_count_ * kMinSlowDelay);
+  }
+  total_latency_ = {};
+  completed_count_ = 0;
+  is_link_slow_ &= IsSlow();
+  is_link_slow_ |= IsBacklogExcessive() && 2 * buffers.in_transit_count > buffers.used_count;
+}
+
+void StragglerDetector::CompareRates(bool are_flows_late) {
   const TimePoint now = clock_.Now();
   const Load load = load_.GetLoad();
   std::optional<Load> peer_load;
@@ -51,7 +70,8 @@ void StragglerDetector::Update() {
   if (peer_load) peer_load_ = *peer_load;
 
   const double fraction = peer_load ? load.bytes_per_second / peer_load->bytes_per_second : 1;
-  const bool is_behind = load_.IsSettled() && load.delay > 2 * peer_load_.delay + kMinSlowDelay;
+  const bool is_behind =
+      are_flows_late && load_.IsSettled() && load.delay > 2 * peer_load_.delay + kMinSlowDelay;
   const auto is_below = [&](ConditionTimer& timer, const RateThreshold& threshold) {
     return timer.Update(is_behind && fraction < threshold.fraction, now,
                         threshold.confirmation_time);
@@ -91,6 +111,8 @@ LoadReport StragglerDetector::GetReport() const {
           .peer_rate_kib_per_s = is_slow ? ToKibPerSecond(peer_load_) : 0};
 }
 
-Duration StragglerDetector::GetDelayLimit() const { return peer_load_.delay + kDelayMargin; }
+Duration StragglerDetector::GetDelayLimit() const {
+  return is_link_slow_ ? kMaxLinkDelay : peer_load_.delay + kDelayMargin;
+}
 
 }  // namespace stripeflow

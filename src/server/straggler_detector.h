@@ -16,17 +16,28 @@ class StragglerDetector {
   // while this server has a queue or is slow.
   using PeerLoadSource = Function<std::optional<Load>()>;
 
+  // Each count is a part of the one before it.
+  struct BufferUsage {
+    std::uint32_t used_count = 0;
+    std::uint32_t in_transit_count = 0;  // Their data is on its way from or to a client.
+    std::uint32_t idle_count = 0;        // That client has made no progress lately.
+  };
+
   // `load` must outlive the detector.
   StragglerDetector(const Clock& clock, const LoadMeter& load, PeerLoadSource get_peer_load)
       : clock_(clock), load_(load), get_peer_load_(std::move(get_peer_load)) {}
 
+  // Records the time from the arrival of an ordinary flow to its completion.
+  void RecordFlowLatency(Duration latency);
   // Call it about every 100 ms while there are flows.
-  void Update();
+  void Update(const BufferUsage& buffers);
   // Whether to bypass a new flow of `size` bytes. A slow server keeps the flows that it can finish
   // about as soon as the other servers finish theirs, so it stays busy and delays no call.
   bool DecideBypass(std::uint64_t size);
   // Whether the admitted flows should be bypassed too, because their backlog is far too long.
   bool IsBacklogExcessive() const;
+  // Whether the backlog of a slow server has built up on its link rather than at its disk.
+  bool is_link_slow() const { return is_link_slow_; }
   LoadReport GetReport() const;
 
  private:
@@ -42,17 +53,22 @@ class StragglerDetector {
   };
 
   bool IsSlow() const { return clock_.Now() < slow_end_time_; }
+  void CompareRates(bool are_flows_late);
   Duration GetDelayLimit() const;
 
   const Clock& clock_;
   const LoadMeter& load_;
   const PeerLoadSource get_peer_load_;
   Load peer_load_;
+  // Of the flows that completed since the last update.
+  Duration total_latency_{};
+  std::int64_t completed_count_ = 0;
   ConditionTimer low_rate_;
   ConditionTimer very_low_rate_;
   ConditionTimer recovered_rate_;
   TimePoint slow_end_time_;
   TimePoint last_admission_time_;
+  bool is_link_slow_ = false;
 };
 
 }  // namespace stripeflow

@@ -9,7 +9,10 @@ class SimulatedSocket final : public Socket {
  public:
   SimulatedSocket(EventLoop& loop, std::shared_ptr<Endpoint> endpoint)
       : loop_(loop), endpoint_(std::move(endpoint)) {}
-  ~SimulatedSocket() override { endpoint_->Close(); }
+  ~SimulatedSocket() override {
+    if (discards_on_close_) endpoint_->ResetConnection(ECONNRESET);
+    endpoint_->Close();
+  }
 
   void SetEventHandler(Function<void(bool, bool)> handler) override {
     handler_ = std::make_shared<Function<void(bool, bool)>>(std::move(handler));
@@ -24,6 +27,7 @@ class SimulatedSocket final : public Socket {
   }
   std::string GetPeerAddress() const override { return endpoint_->GetPeerAddress(); }
   std::size_t GetUnacknowledgedSize() const override { return endpoint_->GetUndeliveredSize(); }
+  void DiscardOnClose() override { discards_on_close_ = true; }
 
  private:
   void QueueEvent(bool is_readable, bool is_writable) {
@@ -39,6 +43,7 @@ class SimulatedSocket final : public Socket {
   EventLoop& loop_;
   std::shared_ptr<Endpoint> endpoint_;
   std::shared_ptr<Function<void(bool, bool)>> handler_;
+  bool discards_on_close_ = false;
   bool is_readable_ = false;
   bool is_writable_ = false;
   LifetimeGuard guard_;

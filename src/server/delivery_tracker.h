@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+
+#include "base/event_loop.h"
+#include "base/task.h"
+#include "net/service.h"
+
+namespace stripeflow {
+
+// A receiver may delay the acknowledgement of its last segment by 40 ms, so this many
+// unacknowledged bytes count as delivered.
+inline constexpr std::size_t kDelayedAckSize = 16 * kKiB;
+
+// Makes a slow link visible to the read flows. Socket buffers accept a whole flow at once, so the
+// backlog of such a link would otherwise build up in the kernel, unmeasured and unbounded.
+//
+// It samples how long sent chunks take to arrive. While most are late, it keeps each chunk's owner
+// until the client's host has acknowledged the chunk.
+class DeliveryTracker {
+ public:
+  explicit DeliveryTracker(EventLoop& loop) : loop_(loop) {}
+
+  // Call it right after sending a chunk. `is_forced` keeps `owner` whatever the samples show.
+  void TrackChunk(const SessionPtr& session, std::shared_ptr<void> owner, bool is_forced);
+
+ private:
+  // `end_offset` is the session's `total_payload_size` after the chunk.
+  Task<> SampleDelivery(SessionPtr session, std::uint64_t end_offset);
+  Task<> KeepUntilDelivered(SessionPtr session, std::uint64_t end_offset,
+                            std::shared_ptr<void> owner);
+  Task<bool> CheckDelivered(Session& session, std::uint64_t end_offset);
+
+  EventLoop& loop_;
+  TimePoint next_sample_time_;
+  // Rises with each late sample and falls with each timely one.
+  int late_score_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace stripeflow
