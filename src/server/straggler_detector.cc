@@ -21,6 +21,7 @@ constexpr RateThreshold kRecoveredRate{0.7, 1s};
 // A shorter queue costs a call less than a handoff would.
 constexpr Duration kMinSlowDelay = 100ms;
 constexpr Duration kDelayMargin = 25ms;
+constexpr Duration kPeerDelayHalfLife = 500ms;
 // The messages that every call needs share the queue of a slow link, so it must stay short.
 constexpr Duration kMaxLinkDelay = 50ms;
 // A server stops being slow when it has bypassed no flow for this long.
@@ -53,8 +54,11 @@ void StragglerDetector::RecordFlowLatency(Duration latency) {
 // The credits of a paused client are a backlog that is never served, which looks like a low rate.
 // But then the other flows finish promptly, or nothing happens at all.
 void StragglerDetector::Update(const BufferUsage& buffers) {
+  const bool has_peer_load =
+      (IsSlow() || load_.GetLoad().delay > kMinSlowDelay) && UpdatePeerLoad();
   if (completed_count_ > 0 || buffers.used_count > buffers.idle_count) {
-    CompareRates(/*are_flows_late=*/2 * total_latency_ >= completed_count_ * kMinSlowDelay);
+    CompareRates(has_peer_load ? load_.GetRate() / peer_load_.bytes_per_second : 1,
+                 /*are_flows_late=*/2 * total_latency_ >= completed_count_ * kMinSlowDelay);
   }
   total_latency_ = {};
   completed_count_ = 0;
@@ -62,16 +66,21 @@ void StragglerDetector::Update(const BufferUsage& buffers) {
   is_link_slow_ |= IsBacklogExcessive() && 2 * buffers.in_transit_count > buffers.used_count;
 }
 
-void StragglerDetector::CompareRates(bool are_flows_late) {
-  const TimePoint now = clock_.Now();
-  const Load load = load_.GetLoad();
-  std::optional<Load> peer_load;
-  if (IsSlow() || load.delay > kMinSlowDelay) peer_load = get_peer_load_();
-  if (peer_load) peer_load_ = *peer_load;
+// Calls arrive in waves, so the peers' delay is a decaying maximum of their reports.
+bool StragglerDetector::UpdatePeerLoad() {
+  const std::optional<Load> load = get_peer_load_();
+  if (!load) return false;
+  const Duration age = clock_.Now() - std::exchange(peer_load_time_, clock_.Now());
+  const Duration old_delay = std::chrono::duration_cast<Duration>(
+      peer_load_.delay * std::exp2(-1.0 * age / kPeerDelayHalfLife));
+  peer_load_ = {std::max(load->delay, old_delay), load->bytes_per_second};
+  return true;
+}
 
-  const double fraction = peer_load ? load.bytes_per_second / peer_load->bytes_per_second : 1;
-  const bool is_behind =
-      are_flows_late && load_.IsSettled() && load.delay > 2 * peer_load_.delay + kMinSlowDelay;
+void StragglerDetector::CompareRates(double fraction, bool are_flows_late) {
+  const TimePoint now = clock_.Now();
+  const bool is_behind = are_flows_late && load_.IsSettled() &&
+                         load_.GetLoad().delay > 2 * peer_load_.delay + kMinSlowDelay;
   const auto is_below = [&](ConditionTimer& timer, const RateThreshold& threshold) {
     return timer.Update(is_behind && fraction < threshold.fraction, now,
                         threshold.confirmation_time);

@@ -53,13 +53,17 @@ class StragglerDetector {
   };
 
   bool IsSlow() const { return clock_.Now() < slow_end_time_; }
-  void CompareRates(bool are_flows_late);
+  // Returns whether the load of the peers is known.
+  bool UpdatePeerLoad();
+  // `fraction` is this server's rate over that of its peers.
+  void CompareRates(double fraction, bool are_flows_late);
   Duration GetDelayLimit() const;
 
   const Clock& clock_;
   const LoadMeter& load_;
   const PeerLoadSource get_peer_load_;
   Load peer_load_;
+  TimePoint peer_load_time_;
   // Of the flows that completed since the last update.
   Duration total_latency_{};
   std::int64_t completed_count_ = 0;
