@@ -46,8 +46,10 @@ Task<Status> ReplyRegularEntry(Shard& shard, Request& request, FileInfo info) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
   // Only the inode gets this size. A getattr follows before stat reports one, and before an open.
   ApplyWriteTime(node->GetUnpublishedWriteTime(), info);
-  const fuse_entry_param entry = MakeEntry(info, node->last_known_size);
-  node->kernel_size.RecordReply(node->last_known_size);
+  const std::uint64_t size =
+      node->StaysInflated() ? KernelSize::kInflatedSize : node->last_known_size;
+  const fuse_entry_param entry = MakeEntry(info, size);
+  node->kernel_size.RecordReply(size);
   request.Reply(fuse_reply_entry, &entry);
   node->last_lookup.reset();
   // While the file is not open here, a thread reaches it only through a path. So its next getattr
@@ -85,7 +87,7 @@ Task<Status> GetRegularAttributes(Shard& shard, Request& request, std::shared_pt
                                   bool is_for_seek) {
   SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await FetchAttributes(shard, request, *node));
   KernelSize& kernel_size = node->kernel_size;
-  const bool is_refresh = kernel_size.IsRefreshThread(request.caller().pid);
+  const bool is_refresh = KernelSize::IsRefreshThread(request.caller().pid);
   if (!is_refresh) co_await kernel_size.WaitUntilIdle();
   const std::uint64_t size = node->queried_size();
   if (is_for_seek) {
@@ -93,7 +95,11 @@ Task<Status> GetRegularAttributes(Shard& shard, Request& request, std::shared_pt
   } else if (!is_refresh) {
     co_await kernel_size.PrepareStat(size, node->open_count != 0);
   }
-  kernel_size.RecordReply(size);
+  if (!is_refresh && node->StaysInflated()) {
+    kernel_size.DiscardPendingReplies();
+  } else {
+    kernel_size.RecordReply(size);
+  }
   ReplyAttributes(request, info, size);
   co_return Status();
 }

@@ -38,6 +38,17 @@ Task<Status> ContinueOn(Shard& target, Shard& shard, Request& request,
   co_return Status();
 }
 
+Task<> PrepareInodeForWrite(FileNode& node, pid_t thread_id, WriteCall& call) {
+  // The kernel does not pass RWF_APPEND on.
+  if (node.kernel_size.IsInflatedOffset(call.offset)) call.flags |= O_APPEND;
+  const pid_t last_thread_id = std::exchange(node.last_writer_thread_id, thread_id);
+  if ((call.flags & O_APPEND) != 0) {
+    node.kernel_size.PrepareAppend();
+  } else if (thread_id != 0 && last_thread_id != 0 && thread_id != last_thread_id) {
+    co_await node.kernel_size.Inflate();
+  }
+}
+
 // Serves the writes that need the file's own shard. Returns false for the others.
 Task<Result<bool>> WriteOnOwnShard(Shard& shard, const Request& request, const Handle& handle,
                                    const WriteCall& call) {
@@ -67,7 +78,8 @@ Task<Status> FinishWrite(Shard& shard, Request& request, std::uint64_t handle_id
                          Status status) {
   const Handle& handle = shard.files().GetHandle(handle_id);
   if (!status.ok()) co_return ReportIfFailed(status, "write", request, *handle.node, &handle);
-  handle.node->RecordWrite(extent.end());
+  handle.node->RecordWrite(handle.node->kernel_size.IsInflatedOffset(extent.offset) ? 0
+                                                                                    : extent.end());
   co_await handle.node->kernel_size.PrepareWriteReply(extent.end(), request.caller().pid);
   request.Reply(fuse_reply_write, extent.size);
   co_return Status();
@@ -111,7 +123,8 @@ Task<Status> TransferRead(Shard& shard, Request& request, EngineFilePtr file, Re
   }
   if (call.fills_page_cache() && data->size() < call.extent.size) {
     KernelSize& kernel_size = shard.files().GetHandle(call.accessor.handle_id).node->kernel_size;
-    kernel_size.RecordShortRead(call.extent.offset + data->size());
+    co_await kernel_size.PrepareShortPageRead(call.extent.offset + data->size(),
+                                              request.caller().pid);
   }
   request.ReplyBytes(*data);
   co_return Status();
@@ -163,6 +176,7 @@ Task<Status> Copy(Shard& shard, Request& request, std::uint64_t source_handle_id
 
 Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
   const Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
+  co_await PrepareInodeForWrite(*handle.node, request.caller().pid, call);
   const Result<bool> is_written = co_await WriteOnOwnShard(shard, request, handle, call);
   if (!is_written.ok() || *is_written) {
     co_return co_await FinishWrite(shard, request, handle.id, call.GetExtent(),

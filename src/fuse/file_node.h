@@ -46,6 +46,9 @@ class FileNode {
   std::uint64_t queried_size() const { return queried_size_; }
   void RecordWrite(std::uint64_t end_offset);
 
+  // Whether attributes that the kernel receives now should leave its inode inflated.
+  bool StaysInflated() const { return writer_count != 0 && kernel_size.is_inflated(); }
+
   // A write only notes its time. This returns the latest such time that the metadata service does
   // not have yet, or 0.
   std::int64_t GetUnpublishedWriteTime();
@@ -75,6 +78,8 @@ class FileNode {
   std::uint64_t last_known_size = 0;  // For replies that cannot wait for a query.
   std::optional<LookupResult> last_lookup;
   std::size_t open_count = 0;
+  std::size_t writer_count = 0;  // The handles that are open for writing.
+  pid_t last_writer_thread_id = 0;
   KernelSize kernel_size;
   bool is_unlinked = false;
   std::optional<Orphan> orphan;

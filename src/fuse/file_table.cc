@@ -41,12 +41,17 @@ Handle& FileTable::OpenHandle(std::shared_ptr<FileNode> node, int flags, JobSett
   if (node->open_count++ == 0) open_nodes_.emplace(node->id, node);
   const std::uint64_t failure_count = node->write_behind.failure_count();
   const std::uint64_t id = ++last_handle_id_;
-  return handles_[id] = {id, std::move(node), flags, std::move(job), failure_count};
+  Handle& handle = handles_[id] = {id, std::move(node), flags, std::move(job), failure_count};
+  if (handle.can_write()) ++handle.node->writer_count;
+  return handle;
 }
 
 void FileTable::CloseHandle(std::uint64_t handle_id) {
   FileNode& node = *GetHandle(handle_id).node;
+  if (GetHandle(handle_id).can_write()) --node.writer_count;
   if (--node.open_count == 0) {
+    node.last_writer_thread_id = 0;
+    node.kernel_size.AllowInflation();
     node.DetachUsers();
     open_nodes_.erase(node.id);
   }

@@ -90,6 +90,7 @@ Task<Status> OpenCreated(Shard& shard, Request& request, FileInfo info, int flag
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
   const Handle& handle = OpenHandle(shard, node, flags, std::move(job));
   node->kernel_size.RecordEmptyInode();
+  if ((flags & O_APPEND) != 0) node->kernel_size.PrepareAppend();
   // The kernel's permission check asks for the attributes before open returns.
   SaveLookupResult(shard, request, *node, {.info = info, .is_new_file = true});
   const struct {
@@ -104,11 +105,18 @@ Task<Status> OpenCreated(Shard& shard, Request& request, FileInfo info, int flag
 
 Task<Status> Open(Shard& shard, Request& request, FileId id, int flags, JobSettings job) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, co_await shard.files().Load(id));
+  SF_CO_RETURN_IF_ERROR(node->RecheckOpen(request.caller(), flags));
   // On ESTALE the kernel resolves the path once more.
+  if ((flags & O_APPEND) != 0) {
+    if (!node->kernel_size.PrepareAppend()) co_return MakeError(ESTALE, "file={} is inflated", id);
+  } else if ((flags & O_ACCMODE) != O_RDONLY && node->writer_count != 0 &&
+             request.caller().pid != 0) {
+    // A write that has already queued for the exclusive lock would still run alone.
+    co_await node->kernel_size.Inflate();
+  }
   if (node->is_unlinked && node->open_count == 0) {
     co_return MakeError(ESTALE, "file={} was removed", id);
   }
-  SF_CO_RETURN_IF_ERROR(node->RecheckOpen(request.caller(), flags));
   const Handle& handle = OpenHandle(shard, node, flags, std::move(job));
   ReplyOrClose(shard, request, handle, MakeOpenReply(handle));
   co_return Status();

@@ -11,6 +11,7 @@
 
 #include <array>
 #include <filesystem>
+#include <future>
 #include <thread>
 #include <tuple>
 
@@ -21,6 +22,7 @@ namespace {
 
 // More than the asynchronous writes that can complete while lseek holds the inode's lock.
 constexpr int kMaxQueryCount = 300;
+constexpr std::chrono::microseconds kPollInterval(200);
 
 // Sends `body`, followed by `unreadable_size` bytes at a null pointer. Returns errno or 0.
 template <typename Body>
@@ -71,6 +73,16 @@ bool QueryUntilApplied(const std::string& path) {
   return false;
 }
 
+std::future<bool> StartQueries(const std::string& path) {
+  // If this process is killed, a thread that waits for the mount ends only when the FUSE device is
+  // closed. So that thread must not hold it open.
+  std::packaged_task<bool()> task(
+      [path] { return IsolateDescriptors() && QueryUntilApplied(path); });
+  std::future<bool> result = task.get_future();
+  std::thread(std::move(task)).detach();
+  return result;
+}
+
 }  // namespace
 
 bool KernelInode::DiscardPendingReplies() const { return Invalidate(-1); }
@@ -92,11 +104,20 @@ bool KernelInode::Refresh(pid_t thread_id, std::optional<std::uint64_t> sufficie
   if (!path || !DiscardPendingReplies()) return false;
   const std::optional<struct statx> cached = QueryAttributes(*path, AT_STATX_DONT_SYNC);
   if (cached && cached->stx_size == sufficient_size) return true;
-  bool is_refreshed = false;
-  // If this process is killed, a thread that waits for the mount ends only when the FUSE device is
-  // closed. So that thread must not hold it open.
-  std::thread([&] { is_refreshed = IsolateDescriptors() && QueryUntilApplied(*path); }).join();
-  return is_refreshed;
+  return StartQueries(*path).get();
+}
+
+bool KernelInode::LowerSize(pid_t thread_id, std::uint64_t limit) const {
+  const std::optional<std::string> path = FindDescriptorLink(thread_id, connection_.device, file_);
+  if (!path || !DiscardPendingReplies()) return false;
+  const auto is_lowered = [&] {
+    const std::optional<struct statx> cached = QueryAttributes(*path, AT_STATX_DONT_SYNC);
+    return cached && cached->stx_size < limit;
+  };
+  if (is_lowered()) return true;
+  const std::future<bool> queries = StartQueries(*path);
+  while (queries.wait_for(kPollInterval) == std::future_status::timeout && !is_lowered()) continue;
+  return is_lowered();
 }
 
 bool KernelInode::Invalidate(std::int64_t offset) const {

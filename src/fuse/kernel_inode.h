@@ -33,6 +33,9 @@ class KernelInode {
   // unless its size is `sufficient_size` already. Returns false if that thread's descriptors are
   // not accessible.
   bool Refresh(pid_t thread_id, std::optional<std::uint64_t> sufficient_size) const;
+  // Refreshes until the size is below `limit`. Unlike Refresh, it does not wait for the kernel to
+  // drop the cached pages, so a page may stay locked meanwhile.
+  bool LowerSize(pid_t thread_id, std::uint64_t limit) const;
 
  private:
   bool Invalidate(std::int64_t offset) const;

@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "base/run_on_executor.h"
+#include "base/scope_exit.h"
 #include "fuse/caller.h"
 
 namespace stripeflow::mount {
@@ -22,48 +23,50 @@ void KernelSize::RecordReply(std::uint64_t size) {
 void KernelSize::RecordSetattrReply(std::uint64_t size, pid_t thread_id) {
   RecordReply(size);
   // The inode's lock, which setattr holds, proves that the previous reply was processed.
-  setattr_thread_id_ = thread_id;
+  last_thread_id_ = thread_id;
 }
 
 void KernelSize::RecordExtension(std::uint64_t end_offset) {
   upper_bound_ = std::max(upper_bound_, end_offset);
 }
 
-void KernelSize::RecordShortRead(std::uint64_t end_offset) {
-  lower_bound_ = std::min(lower_bound_, end_offset);
-}
-
-bool KernelSize::IsRefreshThread(pid_t thread_id) const {
-  return is_refreshing_ && thread_id != 0 && ::tgkill(::getpid(), thread_id, 0) == 0;
+bool KernelSize::IsRefreshThread(pid_t thread_id) {
+  return thread_id != 0 && ::tgkill(::getpid(), thread_id, 0) == 0;
 }
 
 Task<> KernelSize::WaitUntilIdle() {
-  while (is_updating_) co_await update_ended_.Wait();
+  while (update_ != Update::kNone) co_await update_ended_.Wait();
 }
 
 Task<> KernelSize::PrepareStat(std::uint64_t size, bool is_open) {
   if (size <= lower_bound_) co_return;
-  Task<> update = RunUpdate([inode = KernelInode(access_.connection, file_), size, is_open,
-                             old_size = std::exchange(lower_bound_, size),
-                             setattr_thread_id = std::exchange(setattr_thread_id_, 0)] {
-    // The kernel never discards a setattr reply, so a late one would undo this update.
-    WaitUntilReplyIsProcessed(setattr_thread_id);
-    // A cached page has zeros past the old size. The next open drops all pages.
-    return (is_open ? inode.DiscardPages(old_size) : inode.DiscardPendingReplies()) &&
-           inode.RaiseSize(size);
-  });
+  Task<> update =
+      RunUpdate(size == kInflatedSize ? Update::kInflation : Update::kRaise,
+                [inode = GetInode(), size, is_open, old_size = std::exchange(lower_bound_, size),
+                 last_thread_id = std::exchange(last_thread_id_, 0)] {
+                  // A late setattr reply would undo this update, and a late lseek would return its
+                  // size.
+                  WaitUntilReplyIsProcessed(last_thread_id);
+                  // A cached page has zeros past the old size. The next open drops all pages.
+                  return (is_open ? inode.DiscardPages(old_size) : inode.DiscardPendingReplies()) &&
+                         inode.RaiseSize(size);
+                });
   RecordReply(size);
   co_await update;
 }
 
 Task<> KernelSize::PrepareSeek(std::uint64_t size, pid_t thread_id) {
   // lseek holds the inode's lock, so no write or setattr is in progress.
-  setattr_thread_id_ = 0;
+  last_thread_id_ = 0;
+  is_seeking_ = true;
+  const ScopeExit end_seek([&] {
+    is_seeking_ = false;
+    last_thread_id_ = thread_id;
+  });
   if (upper_bound_ <= size) co_return co_await PrepareStat(size, true);
   lower_bound_ = size;
   upper_bound_ = size;
-  is_refreshing_ = true;
-  Task<> update = RunUpdate([inode = KernelInode(access_.connection, file_), size, thread_id] {
+  Task<> update = RunUpdate(Update::kRefresh, [inode = GetInode(), size, thread_id] {
     if (inode.Refresh(thread_id, size)) return true;
     // Only a file that has shrunk then depends on the reply.
     inode.RaiseSize(size);
@@ -74,10 +77,12 @@ Task<> KernelSize::PrepareSeek(std::uint64_t size, pid_t thread_id) {
 
 Task<> KernelSize::PrepareWriteReply(std::uint64_t end_offset, pid_t thread_id) {
   // A write that completes during a refresh would make the kernel discard it.
-  if (is_refreshing_ || needs_refresh_) co_await WaitUntilIdle();
+  while (lowering_count_ != 0 || update_ == Update::kRefresh ||
+         (needs_refresh_ && update_ != Update::kNone)) {
+    co_await update_ended_.Wait();
+  }
   if (std::exchange(needs_refresh_, false)) {
-    is_refreshing_ = true;
-    Task<> update = RunUpdate([inode = KernelInode(access_.connection, file_), thread_id] {
+    Task<> update = RunUpdate(Update::kRefresh, [inode = GetInode(), thread_id] {
       // The next reply that overlaps no write has the same effect, so a failure is only a delay.
       inode.Refresh(thread_id, std::nullopt);
       return true;
@@ -87,8 +92,50 @@ Task<> KernelSize::PrepareWriteReply(std::uint64_t end_offset, pid_t thread_id) 
   RecordExtension(end_offset);
 }
 
-Task<> KernelSize::RunUpdate(Function<bool()> update) {
-  is_updating_ = true;
+Task<> KernelSize::PrepareShortPageRead(std::uint64_t end_offset, pid_t thread_id) {
+  // The kernel lowers the size itself, unless a write completes meanwhile. splice would then return
+  // zeros past the end of the file.
+  is_inflation_forbidden_ = true;
+  lower_bound_ = std::min(lower_bound_, end_offset);
+  if (!was_inflated_ || upper_bound_ < kInflatedSize) co_return;
+  // Other updates may be waiting for this page.
+  while (update_ == Update::kInflation) co_await update_ended_.Wait();
+  ++lowering_count_;
+  const ScopeExit end_lowering([this] {
+    --lowering_count_;
+    update_ended_.NotifyAll();
+  });
+  Task<bool> update = RunOnExecutor(
+      access_.loop, access_.executor,
+      [inode = GetInode(), thread_id] { return inode.LowerSize(thread_id, kInflatedSize); });
+  // It fails for a mapping without a descriptor, which then has zeros past the end instead of
+  // SIGBUS.
+  std::ignore = co_await update;
+}
+
+Task<> KernelSize::Inflate() {
+  if (is_inflated() || is_inflation_forbidden_ || is_seeking_ || update_ != Update::kNone)
+    co_return;
+  was_inflated_ = true;
+  needs_lookup_ = true;
+  co_await PrepareStat(kInflatedSize, /*is_open=*/false);
+}
+
+bool KernelSize::PrepareAppend() {
+  is_inflation_forbidden_ = true;
+  if (!std::exchange(needs_lookup_, false)) return true;
+  // A write that overlaps the lookup discards its reply.
+  RequestRefresh();
+  return false;
+}
+
+bool KernelSize::IsInflatedOffset(std::uint64_t offset) const {
+  constexpr std::uint64_t kMaxAppendedSize = std::uint64_t{1} << 40;
+  return was_inflated_ && offset - kInflatedSize < kMaxAppendedSize;
+}
+
+Task<> KernelSize::RunUpdate(Update kind, Function<bool()> update) {
+  update_ = kind;
   const Promise<bool> done(access_.loop);
   updates_.Spawn(RunOnExecutor(access_.loop, access_.executor, std::move(update)),
                  [this, done](bool is_updated) {
@@ -97,8 +144,7 @@ Task<> KernelSize::RunUpdate(Function<bool()> update) {
                      lower_bound_ = 0;
                      upper_bound_ = kUnknown;
                    }
-                   is_updating_ = false;
-                   is_refreshing_ = false;
+                   update_ = Update::kNone;
                    done.Set(is_updated);
                    update_ended_.NotifyAll();
                  });

@@ -26,8 +26,14 @@ struct KernelAccess {
 //
 // This class tracks bounds on that size, which include the replies that the kernel has yet to
 // process, and corrects the inode before a reply whose size the bounds do not guarantee.
+//
+// The kernel also runs the writes that end past the inode's size one at a time. So while several
+// threads write, the inode is *inflated*: its size is kInflatedSize, which no call reports.
 class KernelSize {
  public:
+  // Far from any offset that a program would choose.
+  static constexpr std::uint64_t kInflatedSize = 0x7A5F'3C00'0000'0000;
+
   KernelSize(const KernelAccess& access, FileId file);
 
   // For a file that this mount is creating.
@@ -36,12 +42,11 @@ class KernelSize {
   void RecordReply(std::uint64_t size);
   void RecordSetattrReply(std::uint64_t size, pid_t thread_id);
   void RecordExtension(std::uint64_t end_offset);
-  void RecordShortRead(std::uint64_t end_offset);
   // For a change that the kernel must see even if writes keep discarding the replies that carry it.
   void RequestRefresh() { needs_refresh_ = true; }
 
   // Whether `thread_id` is the thread that refreshes the inode. Its getattr needs only RecordReply.
-  bool IsRefreshThread(pid_t thread_id) const;
+  static bool IsRefreshThread(pid_t thread_id);
   // Await it before choosing the size of any other getattr or setattr reply, and do not suspend
   // between that and the next call on this object.
   Task<> WaitUntilIdle();
@@ -51,22 +56,46 @@ class KernelSize {
   Task<> PrepareSeek(std::uint64_t size, pid_t thread_id);
   // Await it before the reply to a write of `thread_id`.
   Task<> PrepareWriteReply(std::uint64_t end_offset, pid_t thread_id);
+  // Await it before the reply to a read of the page cache that ends with the file, at `end_offset`.
+  Task<> PrepareShortPageRead(std::uint64_t end_offset, pid_t thread_id);
+
+  // Inflates the inode, unless that is forbidden.
+  Task<> Inflate();
+  // The offset after an append comes from the inode's size, so this forbids inflation. Returns
+  // false if the kernel must first look the file up again.
+  bool PrepareAppend();
+  // Call it when the file is no longer open.
+  void AllowInflation() { is_inflation_forbidden_ = false; }
+  // Whether replies should leave the inode inflated.
+  bool is_inflated() const { return lower_bound_ == kInflatedSize && !is_inflation_forbidden_; }
+  // Makes the kernel use the getattr reply that follows for its caller only.
+  void DiscardPendingReplies() const { GetInode().DiscardPendingReplies(); }
+  // Whether the kernel took the `offset` of a write from the inflated inode, for an append.
+  bool IsInflatedOffset(std::uint64_t offset) const;
 
  private:
+  enum class Update : std::uint8_t { kNone, kRaise, kInflation, kRefresh };
+
   static constexpr std::uint64_t kUnknown = std::numeric_limits<std::uint64_t>::max();
 
+  KernelInode GetInode() const { return {access_.connection, file_}; }
   // `update` runs to its end even if the returned task is cancelled.
-  Task<> RunUpdate(Function<bool()> update);
+  Task<> RunUpdate(Update kind, Function<bool()> update);
 
   KernelAccess access_;
   FileId file_;
   // The kernel may still have the inode from before this object existed.
   std::uint64_t lower_bound_ = 0;
   std::uint64_t upper_bound_ = kUnknown;
-  pid_t setattr_thread_id_ = 0;  // It may not have processed its reply yet.
+  // The last thread in setattr or lseek. It may not have processed its reply yet.
+  pid_t last_thread_id_ = 0;
+  bool is_seeking_ = false;
+  bool was_inflated_ = false;
+  bool is_inflation_forbidden_ = false;
   bool needs_refresh_ = false;
-  bool is_updating_ = false;
-  bool is_refreshing_ = false;  // The update in progress makes getattr requests.
+  bool needs_lookup_ = false;
+  Update update_ = Update::kNone;
+  std::size_t lowering_count_ = 0;  // The calls of PrepareShortPageRead in progress.
   Condition update_ended_;
   TaskScope updates_;
 };

@@ -2,6 +2,7 @@
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 
 #include <array>
 #include <atomic>
@@ -162,6 +163,79 @@ TEST_F(SizeTest, SizesAndAppendsFollowExtendingWritesOfTwoMountsDuringOtherCalls
       ASSERT_EQ(ReadAt(files[0], size++ - 1, 3), "wa");
     }
   }
+}
+
+// Two handles for writing make the mount inflate the kernel's inode.
+class SharedWriterTest : public MountFixture {
+ protected:
+  void SetUp() override {
+    MountFixture::SetUp();
+    if (IsSkipped()) return;
+    first_ = OpenFile(GetPath("file"));
+    second_ = OpenFile(GetPath("file"));
+    WriteThroughMount(first_, 0, "text");
+  }
+  static void WriteThroughMount(const FileDescriptor& file, off_t offset, std::string_view text) {
+    ASSERT_EQ(::syscall(SYS_pwrite64, file.get(), text.data(), text.size(), offset),
+              std::ssize(text));
+  }
+  // Overwrites the first byte with its own value until destroyed.
+  std::array<std::jthread, 4> StartWriters() const {
+    std::array<std::jthread, 4> threads;
+    for (std::jthread& thread : threads) {
+      thread = std::jthread([this](const std::stop_token& stop) {
+        while (!stop.stop_requested()) WriteThroughMount(first_, 0, "t");
+      });
+    }
+    return threads;
+  }
+
+  FileDescriptor first_;
+  FileDescriptor second_;
+};
+
+TEST_F(SharedWriterTest, AnExtendingWriteDoesNotWaitForOneThatNeedsAPausedServer) {
+  const FileAttributes status = GetValue(cluster().Connect().Stat("/file"));
+  cluster().Pause(Server(status.servers[0]));
+  ChildProcess blocked([&] { return TryWriteAt(first_, 4, "blocked"); });
+  EXPECT_EQ(blocked.Wait(500ms), -1);
+  ChildProcess other([&] { return TryWriteAt(second_, status.stripe_size, "other"); });
+  EXPECT_EQ(other.Wait(30s), 0);
+  cluster().Resume(Server(status.servers[0]));
+  EXPECT_EQ(blocked.Wait(), 0);
+  EXPECT_EQ(GetAttributes(first_).st_size, status.stripe_size + 5);
+}
+
+TEST_F(SharedWriterTest, StatSeekAndSpliceEndWithTheFile) {
+  const auto writers = StartWriters();
+  for (int round = 0; round < 20; ++round) {
+    ASSERT_EQ(GetAttributes(GetPath("file")).st_size, 4);
+    ASSERT_EQ(GetAttributes(second_).st_size, 4);
+    ASSERT_EQ(::lseek(OpenFile(GetPath("file")).get(), 0, SEEK_END), 4);
+  }
+  EXPECT_EQ(SpliceAt(OpenFile(GetPath("file")), 0), "text");
+}
+
+TEST_F(SharedWriterTest, AnAppendHasTheRightOffset) {
+  const FileDescriptor appender = OpenFile(GetPath("file"), O_WRONLY | O_APPEND);
+  ASSERT_EQ(::write(appender.get(), "+", 1), 1);
+  EXPECT_EQ(::lseek(appender.get(), 0, SEEK_CUR), 5);
+}
+
+TEST_F(SharedWriterTest, AnAppendHasTheRightOffsetDuringOverwrites) {
+  const auto writers = StartWriters();
+  const FileDescriptor appender = OpenFile(GetPath("file"), O_WRONLY | O_APPEND);
+  ASSERT_EQ(::write(appender.get(), "+", 1), 1);
+  EXPECT_EQ(::lseek(appender.get(), 0, SEEK_CUR), 5);
+}
+
+TEST_F(SharedWriterTest, AnAppendThatWasNotAnnouncedAtOpenGoesToTheEnd) {
+  std::string text = "+";
+  const iovec buffer{text.data(), text.size()};
+  ASSERT_EQ(::pwritev2(second_.get(), &buffer, 1, 0, RWF_APPEND), 1);
+  ASSERT_EQ(::fcntl(first_.get(), F_SETFL, O_APPEND), 0);
+  ASSERT_EQ(::write(first_.get(), "!", 1), 1);
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "text+!");
 }
 
 }  // namespace
