@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::int64_t kNsPerSecond = 1'000'000'000;
 constexpr std::uint64_t kStatBlockSize = 512;
+constexpr std::size_t kPreferredTransferSize = kMiB;
 // Every lookup refreshes a directory's attributes. This only spares the second request that the
 // permission check of the same path walk would make.
 constexpr double kDirectoryAttributeTimeoutSeconds = 0.01;
@@ -166,7 +167,7 @@ fuse_entry_param MakeEntry(const FileInfo& info, std::uint64_t size) {
   attributes.st_gid = info.gid;
   attributes.st_size = info.type == FileType::kSymlink ? info.symlink_target.size() : size;
   attributes.st_blocks = DivideRoundingUp(size, kStatBlockSize);
-  attributes.st_blksize = kMaxTransferSize;
+  attributes.st_blksize = kPreferredTransferSize;
   attributes.st_atim = ToTimespec(info.access_time_ns);
   attributes.st_mtim = ToTimespec(info.modification_time_ns);
   attributes.st_ctim = ToTimespec(info.change_time_ns);
@@ -234,7 +235,7 @@ Task<Status> SetAttributes(Shard& shard, Request& request, FileId id, struct sta
 Task<Status> GetFileSystemStatus(Shard& shard, Request& request) {
   const SpaceStatus space = co_await shard.space_monitor().GetSpace();
   struct statvfs status {};
-  status.f_bsize = kMaxTransferSize;
+  status.f_bsize = kPreferredTransferSize;
   status.f_frsize = kBlockSize;
   status.f_blocks = space.capacity_bytes / kBlockSize;
   status.f_bfree =

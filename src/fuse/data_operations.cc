@@ -146,9 +146,9 @@ Task<Status> ChangeSize(Shard& shard, FileNode& node, std::uint64_t handle_id, M
 }  // namespace
 
 Task<Status> Read(Shard& shard, Request& request, ReadCall call) {
-  if (call.extent.size > kMaxTransferSize) {
-    co_return MakeError(EIO, "read size={} exceeds {}", call.extent.size, kMaxTransferSize);
-  }
+  const std::size_t max_size = shard.mount().buffers().max_transfer_size();
+  if (call.extent.size > max_size)
+    co_return MakeError(EIO, "read size={} exceeds {}", call.extent.size, max_size);
   const Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
   co_await DrainBeforeRead(*handle.node, call.extent);
   const TransferPath path =
@@ -159,7 +159,7 @@ Task<Status> Read(Shard& shard, Request& request, ReadCall call) {
 Task<Status> Copy(Shard& shard, Request& request, std::uint64_t source_handle_id, Extent source,
                   FileId target, WriteCall write) {
   FileNode& node = *shard.files().GetHandle(source_handle_id).node;
-  source.size = std::min(source.size, kMaxTransferSize);
+  source.size = std::min(source.size, shard.mount().buffers().max_transfer_size());
   write.buffer = shard.mount().buffers().Acquire();
   co_await DrainBeforeRead(node, source);
   const Result<ByteView> data =

@@ -29,7 +29,7 @@ struct WriteCall {
 Task<Status> Read(Shard& shard, Request& request, ReadCall call);
 Task<Status> Write(Shard& shard, Request& request, WriteCall call);
 // Serves copy_file_range, which the kernel would otherwise serve from its page cache. It runs on
-// the source's shard and copies at most kMaxTransferSize. `write` has no data yet.
+// the source's shard and copies at most one buffer. `write` has no data yet.
 Task<Status> Copy(Shard& shard, Request& request, std::uint64_t source_handle_id, Extent source,
                   FileId target, WriteCall write);
 // Serves fallocate.

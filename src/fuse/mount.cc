@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "fuse/handshake.h"
 #include "fuse/operation_table.h"
 
 namespace stripeflow::mount {
@@ -44,7 +45,7 @@ Result<std::unique_ptr<Mount>> Mount::Create(EventLoop& loop, MountOptions optio
   SF_RETURN_IF_ERROR(mount->MountSession());
   for (const auto& shard : mount->shards_) shard->Start();
   mount->reader_ = std::make_unique<RequestReader>(
-      mount->session_.get(), mount->buffers_, std::max(kMinReaderCount, mount->shards_.size()),
+      mount->session_.get(), *mount->buffers_, std::max(kMinReaderCount, mount->shards_.size()),
       [&loop, callback = std::make_shared<Callback>(std::move(on_unmounted))] {
         loop.Post([callback] { (*callback)(); });
       });
@@ -95,6 +96,8 @@ Status Mount::MountSession() {
     return MakeError(EIO, "cannot mount {}: FUSE needs fusermount3 and access to /dev/fuse",
                      options_.mount_point);
   }
+  SF_ASSIGN_OR_RETURN(const std::size_t max_transfer_size, AnswerInitRequest(session_.get()));
+  buffers_ = std::make_unique<RequestBufferPool>(max_transfer_size);
   struct statx root {};
   if (::statx(AT_FDCWD, options_.mount_point.c_str(), AT_STATX_DONT_SYNC, 0, &root) != 0) {
     return MakeSystemError(fmt::format("statx of {}", options_.mount_point));
@@ -105,7 +108,7 @@ Status Mount::MountSession() {
 
 void Mount::RunHousekeeping() {
   users_.RenewHeartbeats();
-  buffers_.Trim();
+  buffers_->Trim();
   housekeeping_timer_.StartAfter(kHousekeepingInterval, [this] { RunHousekeeping(); });
 }
 

@@ -25,7 +25,7 @@ class Mount {
   Shard& GetShardInRotation();
   const KernelConnection& connection() const { return connection_; }
   UserTable& users() { return users_; }
-  RequestBufferPool& buffers() { return buffers_; }
+  RequestBufferPool& buffers() { return *buffers_; }
 
  private:
   Mount(EventLoop& loop, MountOptions options);
@@ -35,7 +35,7 @@ class Mount {
 
   const MountOptions options_;
   Timer housekeeping_timer_;
-  RequestBufferPool buffers_;
+  std::unique_ptr<RequestBufferPool> buffers_;
   UserTable users_;
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};
   KernelConnection connection_;

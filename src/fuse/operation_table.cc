@@ -21,9 +21,6 @@ namespace {
 // ignores the kernel's lookup counts.
 static_assert(FUSE_ROOT_ID == kRootDirectoryId);
 
-// Bounds the requests of O_DIRECT asynchronous I/O and of read-ahead for mmap.
-constexpr unsigned kMaxBackgroundRequestCount = 256;
-
 template <typename Operation, typename... Arguments>
 void Submit(fuse_req_t raw, FileId id, Operation operation, Arguments... arguments) {
   Mount& mount = *static_cast<Mount*>(fuse_req_userdata(raw));
@@ -43,16 +40,6 @@ bool MustClearPrivileges(const char* data) {
   fuse_write_in header{};
   std::memcpy(&header, data - sizeof(header), sizeof(header));
   return (header.write_flags & FUSE_WRITE_KILL_PRIV) != 0;
-}
-
-void Initialize(void* /*mount*/, fuse_conn_info* connection) {
-  // Left out: ATOMIC_O_TRUNC and HANDLE_KILLPRIV, so that the kernel sends setattr for both, and
-  // READDIRPLUS, whose attributes would expire at once.
-  connection->want = connection->capable &
-                     (FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_AUTO_INVAL_DATA |
-                      FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_PARALLEL_DIROPS);
-  connection->max_write = kMaxTransferSize;
-  connection->max_background = kMaxBackgroundRequestCount;
 }
 
 void AddAttributeOperations(fuse_lowlevel_ops& table) {
@@ -195,7 +182,7 @@ void AddLockOperations(fuse_lowlevel_ops& table) {
 }  // namespace
 
 fuse_lowlevel_ops MakeOperationTable() {
-  fuse_lowlevel_ops table{.init = Initialize};
+  fuse_lowlevel_ops table{};
   AddAttributeOperations(table);
   AddNamespaceOperations(table);
   AddDirectoryOperations(table);

@@ -1,5 +1,7 @@
 #include "fuse/request_reader.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <csignal>
 
@@ -17,7 +19,7 @@ thread_local RequestBufferPool::Buffer current_buffer;
 
 RequestBufferPool::Buffer RequestBufferPool::Acquire() {
   const std::scoped_lock lock(mutex_);
-  if (idle_buffers_.empty()) return {new std::byte[kBufferSize], {this}};
+  if (idle_buffers_.empty()) return {new std::byte[buffer_size()], {this}};
   Buffer buffer(idle_buffers_.back().release(), {this});
   idle_buffers_.pop_back();
   min_idle_count_ = std::min(min_idle_count_, idle_buffers_.size());
@@ -62,10 +64,12 @@ void RequestReader::ReadRequests() {
   ::pthread_setname_np(::pthread_self(), "sf-fuse-reader");
   while (!is_stopping_) {
     if (!current_buffer) current_buffer = buffers_.Acquire();
-    fuse_buf request{.mem = current_buffer.get()};
-    const int size = fuse_session_receive_buf(session_, &request);
-    if (size == -EINTR || size == -EAGAIN) continue;
+    const ssize_t size =
+        ::read(fuse_session_fd(session_), current_buffer.get(), buffers_.buffer_size());
+    // ENOENT means that the request was interrupted, and ENODEV that the file system is unmounted.
+    if (size < 0 && (errno == EINTR || errno == EAGAIN || errno == ENOENT)) continue;
     if (size <= 0) break;
+    const fuse_buf request{.size = static_cast<std::size_t>(size), .mem = current_buffer.get()};
     fuse_session_process_buf(session_, &request);
   }
   current_buffer.reset();

@@ -13,29 +13,35 @@
 
 namespace stripeflow::mount {
 
-// The largest read or write request. The kernel splits larger calls.
-inline constexpr std::size_t kMaxTransferSize = kMiB;
-
 // Buffers that hold one request or reply each. The number in use is bounded by the number of
 // threads that are inside a system call on the mount. Thread-safe; it must outlive its buffers.
 class RequestBufferPool {
  public:
-  // libfuse reserves a page for the header.
-  static constexpr std::size_t kBufferSize = kMaxTransferSize + kBlockSize;
-
   struct Releaser {
     void operator()(std::byte* data) const { pool->Release(data); }
     RequestBufferPool* pool = nullptr;
   };
   using Buffer = std::unique_ptr<std::byte, Releaser>;
 
+  explicit RequestBufferPool(std::size_t max_transfer_size)
+      : max_transfer_size_(max_transfer_size) {}
+
+  // The size of the largest read or write.
+  std::size_t max_transfer_size() const { return max_transfer_size_; }
+  // It includes room for the header of a request.
+  std::size_t buffer_size() const { return max_transfer_size_ + kHeaderSize; }
+
   Buffer Acquire();
   // Frees the buffers that were not needed since the previous call.
   void Trim();
 
  private:
+  // The kernel also rejects a read of less than 8 KiB.
+  static constexpr std::size_t kHeaderSize = 8 * kKiB;
+
   void Release(std::byte* data);
 
+  const std::size_t max_transfer_size_;
   std::mutex mutex_;
   std::vector<std::unique_ptr<std::byte[]>> idle_buffers_;
   std::size_t min_idle_count_ = 0;

@@ -1,0 +1,75 @@
+#include "fuse/handshake.h"
+
+#include <linux/fuse.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "base/bytes.h"
+#include "base/text_file.h"
+
+namespace stripeflow::mount {
+namespace {
+
+// The version of libfuse 3.10, whose structures every later libfuse also uses.
+constexpr std::uint32_t kMinorVersion = 31;
+constexpr std::size_t kDefaultPageLimit = 256;
+// Larger requests would mainly add memory.
+constexpr std::size_t kMaxRequestSize = 16 * kMiB;
+// Bounds the requests of O_DIRECT asynchronous I/O and of read-ahead for mmap.
+constexpr std::uint16_t kMaxBackgroundRequestCount = 256;
+// Left out: ATOMIC_O_TRUNC and HANDLE_KILLPRIV, so that the kernel sends setattr for both, and
+// READDIRPLUS, whose attributes would expire at once.
+constexpr std::uint32_t kFeatures = FUSE_ASYNC_READ | FUSE_ASYNC_DIO | FUSE_AUTO_INVAL_DATA |
+                                    FUSE_BIG_WRITES | FUSE_FLOCK_LOCKS | FUSE_MAX_PAGES |
+                                    FUSE_PARALLEL_DIROPS | FUSE_POSIX_LOCKS;
+
+// Linux 6.13 made the limit configurable.
+std::size_t ReadPageLimit() {
+  const Result<std::string> text = ReadTextFile("/proc/sys/fs/fuse/max_pages_limit");
+  return text.ok() ? std::strtoul(text->c_str(), nullptr, 10) : kDefaultPageLimit;
+}
+
+}  // namespace
+
+Result<std::size_t> AnswerInitRequest(fuse_session* session) {
+  const int descriptor = fuse_session_fd(session);
+  struct {
+    fuse_in_header header;
+    fuse_init_in body;
+    std::byte spare[FUSE_MIN_READ_BUFFER];
+  } request{};
+  const ssize_t request_size = ::read(descriptor, &request, sizeof(request));
+  if (request_size < 0) return MakeSystemError("read FUSE_INIT");
+  if (request.header.opcode != FUSE_INIT || request.body.major != FUSE_KERNEL_VERSION) {
+    return MakeError(EPROTO, "the kernel sent opcode={} with FUSE version={}",
+                     request.header.opcode, request.body.major);
+  }
+
+  const auto page_size = static_cast<std::size_t>(::getpagesize());
+  // A buffer that is not aligned needs one more page.
+  const std::size_t page_count = std::min(ReadPageLimit(), kMaxRequestSize / page_size + 1);
+  const std::size_t max_size = page_count * page_size;
+  const struct {
+    fuse_out_header header;
+    fuse_init_out body;
+  } reply{{.len = sizeof(reply), .unique = request.header.unique},
+          {.major = FUSE_KERNEL_VERSION,
+           .minor = kMinorVersion,
+           .max_readahead = request.body.max_readahead,
+           .flags = request.body.flags & kFeatures,
+           .max_background = kMaxBackgroundRequestCount,
+           .congestion_threshold = kMaxBackgroundRequestCount * 3 / 4,
+           .max_write = static_cast<std::uint32_t>(max_size),
+           .time_gran = 1,
+           .max_pages = static_cast<std::uint16_t>(page_count)}};
+  if (::write(descriptor, &reply, sizeof(reply)) < 0) return MakeSystemError("answer FUSE_INIT");
+
+  // libfuse serves nothing before it has seen this request. The kernel ignores its second reply.
+  const fuse_buf buffer{.size = static_cast<std::size_t>(request_size), .mem = &request};
+  fuse_session_process_buf(session, &buffer);
+  return max_size;
+}
+
+}  // namespace stripeflow::mount
