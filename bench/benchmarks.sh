@@ -111,17 +111,3 @@ run_b9() {
     if ((round >= 2)); then "$stripeflow" rm --recursive "sf:/round-$((round - 2))"; fi
   done
 }
-
-run_b10() {
-  local workload=(--directory "$work_directory/mount" "${CHECKPOINT[@]}")
-  prepare_phase() { mkdir "$work_directory/mount" && "$stripeflow" mount "$work_directory/mount" >/dev/null; }
-  create_capped_disks 16 1024
-  cap_disks flash 100
-  for size in 1MiB 16MiB; do
-    local launcher=()
-    measure_checkpoint "B10 mount $size" "${workload[@]}" --transfer-size "$size"
-    launcher=("$stripeflow" run --)
-    measure_checkpoint "B10 preload $size" "${workload[@]}" --transfer-size "$size"
-  done
-  prepare_phase() { :; }
-}

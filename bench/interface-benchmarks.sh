@@ -1,0 +1,62 @@
+# shellcheck shell=bash
+# The same workloads through the C API, the mount and the preload library.
+# shellcheck disable=SC2034,SC2154,SC2317
+
+readonly PAGE_LIMIT_PATH=/proc/sys/fs/fuse/max_pages_limit
+INTERFACES=(api mount preload)
+# The mount with requests of 16 MiB, which Linux 6.13 added.
+if [[ -w $PAGE_LIMIT_PATH ]]; then INTERFACES+=(mount-16MiB); fi
+
+# The kernel reads its limit once, at the start of a mount. Argument: INTERFACE
+mount_cluster() {
+  local page_limit=
+  mkdir "$work_directory/mount"
+  if [[ $1 == mount-16MiB ]]; then
+    page_limit=$(<"$PAGE_LIMIT_PATH")
+    echo 4097 >"$PAGE_LIMIT_PATH"
+  fi
+  "$stripeflow" mount "$work_directory/mount" >/dev/null || rmdir "$work_directory/mount"
+  if [[ -n $page_limit ]]; then echo "$page_limit" >"$PAGE_LIMIT_PATH"; fi
+  [[ -d $work_directory/mount ]]
+}
+
+# Sets `launcher` and `interface_options`. Argument: INTERFACE
+select_interface() {
+  interface_options=(--directory "$work_directory/mount")
+  launcher=()
+  case $1 in
+    api) interface_options=() ;;
+    preload) launcher=("$stripeflow" run --) ;;
+    write-behind) launcher=("$stripeflow" run --write-behind --) ;;
+  esac
+}
+
+# Calls measure_checkpoint for each interface. Arguments: LABEL BENCH_OPTION...
+measure_interfaces() {
+  local interface interface_options launcher
+  prepare_phase() { mount_cluster "$interface"; }
+  for interface in "${INTERFACES[@]}"; do
+    select_interface "$interface"
+    measure_checkpoint "$1 $interface" "${@:2}" "${interface_options[@]}"
+  done
+  prepare_phase() { :; }
+}
+
+run_b10() {
+  create_capped_disks 16 1024
+  for profile in "${PROFILES[@]}"; do
+    cap_disks "$profile" 100
+    for pattern in file-per-process shared; do
+      for size in 1MiB 16MiB; do
+        measure_interfaces "B10 $profile $pattern $size" "${CHECKPOINT[@]}" --pattern "$pattern" \
+          --transfer-size "$size"
+      done
+    done
+  done
+  local cluster_options=(--capacity 768MiB)
+  create_plain_disks 16 /dev/shm
+  raw_rates='{}'
+  for size in 16MiB 256MiB; do
+    measure_interfaces "B10 one client $size" --processes 1 --transfer-size "$size" --total-size 4GiB
+  done
+}
