@@ -24,7 +24,7 @@ void PeerLoadSampler::UpdatePeers(const ClusterView& view) {
   peers_.Update(view);
   std::vector<ServerId> ids = peers_.ListIds();
   std::erase_if(ids, [this](ServerId id) { return id == server_id_ || !peers_.IsLive(id); });
-  std::ranges::rotate(ids, std::ranges::upper_bound(ids, server_id_));
+  std::rotate(ids.begin(), std::ranges::upper_bound(ids, server_id_), ids.end());
   const std::size_t count = std::min(ids.size(), kMaxPeerCount);
   std::map<ServerId, Sample> samples;
   for (std::size_t index = 0; index < count; ++index) {
