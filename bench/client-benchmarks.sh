@@ -60,11 +60,11 @@ start_delay_line() {
   launcher=(nsenter "--net=/proc/$!/ns/net")
   sleep 0.5 # Lets the delay line open every queue before its device leaves this namespace.
   ip link set client_side netns "${network_pids[1]}"
-  configure_device cluster_side 192.0.2.1 192.0.2.2
-  configure_device client_side 192.0.2.2 127.0.0.1 "${launcher[@]}"
+  configure_device cluster_side 192.0.2.1 192.0.2.2/32
+  configure_device client_side 192.0.2.2 127.0.0.0/8 "${launcher[@]}"
 }
 
-# Arguments: DEVICE ADDRESS PEER_ADDRESS LAUNCHER...
+# Arguments: DEVICE ADDRESS PEER_NETWORK LAUNCHER...
 configure_device() {
   "${@:4}" sysctl --quiet "net.ipv4.conf.$1.route_localnet=1"
   "${@:4}" ip address add "$2" peer "$3" dev "$1"
