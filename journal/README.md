@@ -34,6 +34,7 @@ Current figures are in [docs/performance.md](../docs/performance.md) and [docs/s
 
 - [One client at 3.2 GB/s](client-threads.md)
 - [Keeping a paused server out of other calls](client-isolation.md)
+- [A client's connections on a slow network](connection-timeouts.md)
 - [The FUSE mount](mount.md)
 - [The size in the kernel's inode](kernel-size.md)
 - [How the preload library takes over data calls](preload-library.md)
