@@ -10,7 +10,9 @@ Current figures are in [docs/performance.md](../docs/performance.md) and [docs/s
 - [Admission and scheduling](admission-and-scheduling.md)
 - [Timeouts that fire under honest load](timeouts-under-load.md)
 - [The handshake against inline data for small writes](inline-writes.md)
-- [The server's roofline, and network threads](server-roofline.md)
+- [The server's roofline](server-roofline.md)
+- [Network threads that own their sockets](network-threads.md)
+- [The stalls that 16 KiB segments hid](loopback-stalls.md)
 - [Ring depth and chunk size](server-tuning.md)
 
 ## Store

@@ -62,6 +62,10 @@ any long delay has been seen. Up to one pool of data is sent twice, and after th
 - While readers are stopped, the others get about 85 MiB/s: the disk also reads for the stopped
   ones, whose sockets keep about 110 KiB each until they are closed.
 
+With the probes, the same script gave 99.1 MiB/s for the write and 98.9 for the read (one run, busy
+machine). The slowest calls took 22.6 and 22.4 s, RSS peaked at 110 and 160 MiB, and the sampled socket
+memory at 5 MiB.
+
 At a quarter of the scale model (64 disks of 8 MiB/s, 1,000 processes, two 4 MiB calls each,
 parity; one run, busy machine), write and restart both reached 92% of the caps, with no BUSY and no
 retry.

@@ -39,8 +39,9 @@ They were read for the project's initial survey; this entry relies on its notes.
 
 ## Details that turned out to matter
 
-- **A credit reserves a count, not an address.** The address is chosen when the frame's header
-  arrives, most recently used first. An idle server has 28 MiB resident with a 64 MiB pool.
+- **A credit first reserved a count, not an address,** which was chosen when the frame's header arrived.
+  Network threads need the address beforehand, so it is now chosen with the credit, still most recently
+  used first. An idle server had 28 MiB resident with a 64 MiB pool.
 - **A buffer is released at commit, not when the write call returns.** One counter then bounds both
   memory and the store's queue.
 - **The size mark rides the last chunk's flush** when the flow is the whole write and there is no

@@ -3,8 +3,8 @@
 ## Problem
 
 One server should take 3.1 GB/s at 0.45 CPU s/GB from 64 processes with 1 MiB calls, and 1.56 GB/s
-from 4,000 processes with 64 KiB calls. **Both targets are missed.** This entry says by how much,
-where the time goes, and what was tried.
+from 4,000 processes with 64 KiB calls. This entry has the roofline and the first designs, which
+missed both targets. [network-threads.md](network-threads.md) has the design that replaced them.
 
 All figures are from an otherwise idle 32-core AMD EPYC virtual machine, with the clients on
 loopback and an uncapped disk. They are medians, with the range in parentheses.
@@ -37,7 +37,7 @@ io_uring removes nearly all system calls and is no faster, because the cost is i
 at the system call boundary. For large calls it is 25% slower. The server uses epoll, which also
 works where io_uring is disabled. Multishot receive with provided buffers was not tried.
 
-## Network threads
+## Fork-join helper threads
 
 Sharding connections over several event loops scales best above, but the scheduler, the versions and
 the store would then need locks, and the simulator could no longer run the production code. Instead
@@ -90,7 +90,7 @@ for each phase, 3 runs. The variants change one option in `net/tcp_socket.cc`, f
 - The drop in write throughput from 1.95 to 1.71 GB/s did not reproduce. CPU per GB written rose by 12%.
 - Without `TCP_MAXSEG`, write CPU returns to the old figure, and writes were 6 to 11% faster in each
   round. The ranges of the reads overlap.
-- The option stays: without it about 1% of 16 MiB reads stall for over 100 ms on loopback, and the
+- The option stayed, until the [real cause](loopback-stalls.md) was found: without it about 1% of 16 MiB reads stall for over 100 ms on loopback, and the
   gain is far from closing the gap to the target. It does not limit a network with an MTU of 9,000
   bytes or less.
 - A larger `TCP_NOTSENT_LOWAT` gains nothing.

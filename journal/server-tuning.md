@@ -23,7 +23,19 @@ worth nothing: other flows fill the batch. We expected depth 1 to ruin the resta
 file, but it loses only 5% here, where readers run in the writers' pattern. Depth 16 equals 8 because
 the client cuts flows at 8 chunks, so this does not show what a deeper ring could gain.
 
-The default stays 8.
+A second sweep used 32 KiB chunks, so that one flow of 512 KiB has 16 of them (one process, 512 KiB calls,
+the same disk; medians of 3 runs in MB/s, with the range):
+
+| Depth | Write | Read |
+|--:|--:|--:|
+| 1 | 3 (3 to 3) | 57 (57 to 57) |
+| 2 | 5 (5 to 5) | 67 (66 to 68) |
+| 4 | 10 (10 to 11) | 82 (78 to 82) |
+| 8 | 19 (17 to 21) | 112 (112 to 116) |
+| 16 | 35 (34 to 50) | 114 (113 to 118) |
+
+A lone writer's rate is proportional to the depth until the ring holds its whole flow. A lone reader
+reaches the cap at 8. The default stays 8, which holds a whole flow of the default 64 KiB chunks.
 
 ## Chunk size, with a ring of 8
 
