@@ -76,7 +76,7 @@ TEST(ReconcilerTest, OverwriteIsReclaimedWhileAJobWaitsForTheFloor) {
       scenario.Run(home.store()->ListFragments(file.id(), {home.id()}, 1))->front();
   const SharedBytes data =
       *scenario.Run(home.store()->ReadData(orphan.address, IoPriority::kBackground));
-  ++orphan.entry.fragment.version;
+  --orphan.entry.fragment.version;
   SF_EXPECT_OK(scenario.Run(CommitRecord(scenario.control_loop(), *home.store(),
                                          PutFragment{file.id(), orphan.entry}, data)));
   for (int count = 0; count < 2; ++count) scenario.Write(file, unit);
