@@ -151,7 +151,9 @@ struct ReconcileRequest {
   std::uint64_t max_age_us = 0;
   // Skips the parts in which digests show that every fragment is in exactly one complete group.
   bool skips_protected = false;
-  SF_FIELDS(file, range, max_age_us, skips_protected)
+  // For a repair: it does not compact, nor wait for the pauses after the passes that do.
+  bool is_repair = false;
+  SF_FIELDS(file, range, max_age_us, skips_protected, is_repair)
 };
 
 // A bucket is a fixed range of local offsets. A fragment belongs to that of its first offset.

@@ -124,7 +124,12 @@ Task<> ChangeTracker::RunDueJobs() {
     cursor = job != jobs_.end() ? job->first : JobKey{};
     const auto run_job = [&](std::size_t index) { return RunJob(batch[index]); };
     const bool is_busy = context_.throttle.IsForegroundActive() && !IsReclamationUrgent();
-    co_await ForEachConcurrently(batch.size(), is_busy ? 1 : kConcurrentJobCount, run_job);
+    // A pass mostly waits for other servers, and its coordinator pauses for the clients.
+    const auto passes = std::ranges::stable_partition(batch, &JobKey::IsLocal);
+    const auto run_pass = [&](std::size_t index) { return RunJob(passes[index]); };
+    co_await ForEachConcurrently(batch.size() - passes.size(), is_busy ? 1 : kConcurrentJobCount,
+                                 run_job);
+    co_await ForEachConcurrently(passes.size(), kConcurrentJobCount, run_pass);
     const Duration delay = batch.empty() ? context_.options.quiet_period / 4 : 0s;
     co_await job_added_.WaitUntil(context_.loop.Now() + delay);
   }
@@ -152,10 +157,7 @@ Task<> ChangeTracker::RunJob(JobKey key) {
     Job& next = jobs_.try_emplace(key, job).first->second;
     if (!result.ok()) next.change_time = std::max(next.change_time, job.change_time);
   }
-  // The coordinator pauses for the other kinds.
-  if (key.kind == JobKind::kExamine || key.kind == JobKind::kRelease) {
-    co_await context_.throttle.YieldToForeground(start_time);
-  }
+  if (key.IsLocal()) co_await context_.throttle.YieldToForeground(start_time);
 }
 
 Task<ChangeTracker::JobResult> ChangeTracker::StartJob(const JobKey& key, const Job& job) {

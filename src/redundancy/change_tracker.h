@@ -35,6 +35,8 @@ class ChangeTracker {
     std::uint64_t bucket = kAllBuckets;
     // NOLINTNEXTLINE(modernize-use-nullptr): clang 14 misreads the generated comparison with 0.
     auto operator<=>(const JobKey&) const = default;
+    // Otherwise the coordinator does the work.
+    bool IsLocal() const { return kind == JobKind::kExamine || kind == JobKind::kRelease; }
   };
   struct Job {
     TimePoint creation_time;

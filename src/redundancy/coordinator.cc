@@ -14,10 +14,7 @@ constexpr Duration kReconcileTimeout = 2 * kDataCallTimeout;
 }  // namespace
 
 Coordinator::Coordinator(RedundancyContext& context, DigestService& digests)
-    : context_(context),
-      digests_(digests),
-      file_unlocked_(context.loop),
-      pass_permits_(context.loop, kConcurrentPassCount) {
+    : context_(context), digests_(digests), file_unlocked_(context.loop) {
   context.HandleCalls(*this, &Coordinator::HandleReconcile);
 }
 
@@ -31,16 +28,20 @@ Task<Result<ReconcileReply>> Coordinator::HandleReconcile(ReconcileRequest reque
   while (true) {
     const FinishedPass* finished = FindFinishedPass(request, min_time);
     if (finished != nullptr) co_return finished->reply;
-    if (locked_files_.insert(file).second) break;
-    co_await file_unlocked_.Wait();
+    if (locked_files_.contains(file) || locked_files_.size() >= kConcurrentPassCount) {
+      co_await file_unlocked_.Wait();
+    } else if (context_.throttle.MustPause(GetResumeTime(request))) {
+      // Without the lock. The pass after the pause satisfies all callers that have waited for it.
+      co_await context_.throttle.PauseUntil(GetResumeTime(request));
+    } else {
+      break;
+    }
   }
+  locked_files_.insert(file);
   const ScopeExit unlock_file([this, file] {
     locked_files_.erase(file);
     file_unlocked_.NotifyAll();
   });
-  const Semaphore::Permit permit = co_await pass_permits_.Acquire();
-  // One pause for all callers. The pass after it satisfies those that have arrived meanwhile.
-  co_await context_.throttle.PauseUntil(resume_time_);
   SF_CO_ASSIGN_OR_RETURN(const FinishedPass pass, co_await ReconcileWindow(request));
   RecordFinishedPass(file, pass);
   co_return pass.reply;
@@ -48,7 +49,9 @@ Task<Result<ReconcileReply>> Coordinator::HandleReconcile(ReconcileRequest reque
 
 Task<Result<Coordinator::FinishedPass>> Coordinator::ReconcileWindow(
     const ReconcileRequest& request) {
-  FinishedPass pass{request.range.start, context_.loop.Now()};
+  FinishedPass pass{.start = request.range.start,
+                    .start_time = context_.loop.Now(),
+                    .is_repair = request.is_repair};
   const FileId file = request.file;
   SF_CO_ASSIGN_OR_RETURN(const LayoutPtr layout, co_await context_.layouts.GetLayout(file));
   const ServerId coordinator = GetCoordinator(*layout, context_.server_id());
@@ -63,15 +66,17 @@ Task<Result<Coordinator::FinishedPass>> Coordinator::ReconcileWindow(
     if (range.start == range.end) co_return pass;
   }
   const TimePoint start_time = context_.loop.Now();
-  const Result<ReconcileReply> reply = co_await RunPass(file, layout, range);
-  resume_time_ = std::max(resume_time_, context_.throttle.GetResumeTime(start_time));
+  const Result<ReconcileReply> reply =
+      co_await RunPass(file, layout, range, /*compacts=*/!request.is_repair);
+  TimePoint& resume_time = GetResumeTime(request);
+  resume_time = std::max(resume_time, context_.throttle.GetResumeTime(start_time));
   SF_CO_ASSIGN_OR_RETURN(pass.reply, reply);
   co_return pass;
 }
 
 // Freeing comes before compaction, which needs free space.
-Task<Result<ReconcileReply>> Coordinator::RunPass(FileId file, LayoutPtr layout,
-                                                  WindowRange range) {
+Task<Result<ReconcileReply>> Coordinator::RunPass(FileId file, LayoutPtr layout, WindowRange range,
+                                                  bool compacts) {
   WindowPass pass(context_, file, std::move(layout));
   SF_CO_RETURN_IF_ERROR(co_await pass.Collect(range));
   const WindowPlan protection = PlanProtection(pass.state());
@@ -82,7 +87,7 @@ Task<Result<ReconcileReply>> Coordinator::RunPass(FileId file, LayoutPtr layout,
     SF_CO_RETURN_IF_ERROR(co_await pass.Execute(freeing));
   }
   SF_CO_RETURN_IF_ERROR(status);
-  if (!HasDeadBytes(pass.state())) co_return reply;
+  if (!compacts || !HasDeadBytes(pass.state())) co_return reply;
   if (!protection.IsEmpty()) SF_CO_RETURN_IF_ERROR(co_await pass.Collect(range));
   const WindowPlan compaction = PlanCompaction(pass.state());
   const Status compacted = co_await pass.Execute(compaction);
@@ -99,6 +104,7 @@ const Coordinator::FinishedPass* Coordinator::FindFinishedPass(const ReconcileRe
   if (found == finished_passes_.end() || found->first.first != request.file) return nullptr;
   const FinishedPass& pass = found->second;
   if (pass.has_skipped && !request.skips_protected) return nullptr;
+  if (pass.is_repair && !request.is_repair) return nullptr;
   return pass.start <= start && pass.start_time > min_time ? &pass : nullptr;
 }
 
@@ -114,7 +120,7 @@ Task<Status> ReconcileRange(RedundancyContext& context, FileId file, ServerId co
   while (progress.range.start < progress.range.end) {
     const ReconcileRequest request{
         file, progress.range, static_cast<std::uint64_t>((context.loop.Now() - change_time) / 1us),
-        progress.skips_protected};
+        progress.skips_protected, progress.is_repair};
     SF_CO_ASSIGN_OR_RETURN(const ReconcileReply reply,
                            co_await context.peers.Call(coordinator, request, kReconcileTimeout));
     progress.range.start = reply.next;

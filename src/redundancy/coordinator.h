@@ -19,12 +19,17 @@ class Coordinator {
     WindowBound start;
     TimePoint start_time;
     bool has_skipped = false;  // Only digests were compared for some of the range.
+    bool is_repair = false;
     ReconcileReply reply;
   };
 
   Task<Result<ReconcileReply>> HandleReconcile(ReconcileRequest request);
   Task<Result<FinishedPass>> ReconcileWindow(const ReconcileRequest& request);
-  Task<Result<ReconcileReply>> RunPass(FileId file, LayoutPtr layout, WindowRange range);
+  Task<Result<ReconcileReply>> RunPass(FileId file, LayoutPtr layout, WindowRange range,
+                                       bool compacts);
+  TimePoint& GetResumeTime(const ReconcileRequest& request) {
+    return request.is_repair ? repair_resume_time_ : reclamation_resume_time_;
+  }
   // Every home reports the same overwrite, and every restarted server the same file.
   const FinishedPass* FindFinishedPass(const ReconcileRequest& request, TimePoint min_time) const;
   void RecordFinishedPass(FileId file, const FinishedPass& pass);
@@ -33,14 +38,17 @@ class Coordinator {
   DigestService& digests_;
   std::set<FileId> locked_files_;
   Condition file_unlocked_;
-  Semaphore pass_permits_;
-  TimePoint resume_time_;  // While clients are active, no pass starts earlier.
+  // While clients are active, no pass of that kind starts earlier.
+  TimePoint repair_resume_time_;
+  TimePoint reclamation_resume_time_;
   std::map<std::pair<FileId, WindowBound>, FinishedPass> finished_passes_;  // By the window's end.
 };
 
 struct ReconcileProgress {
-  WindowRange range;             // What remains.
-  bool skips_protected = false;  // See ReconcileRequest.
+  WindowRange range;  // What remains.
+  // See ReconcileRequest.
+  bool skips_protected = false;
+  bool is_repair = false;
   bool has_deferred_work = false;
   bool has_unreadable_data = false;
 };

@@ -94,7 +94,7 @@ Task<> Rebuild::QueueFile(AffectedFile file) { return restore_queue_.AddFile(fil
 
 Task<> Rebuild::ProtectFile(AffectedFile file) {
   // A stale disk has lost parity everywhere, so digests would only add work.
-  ReconcileProgress progress{.skips_protected = !context_.HasStaleDisk()};
+  ReconcileProgress progress{.skips_protected = !context_.HasStaleDisk(), .is_repair = true};
   for (const Extent& range : file.ranges) {
     progress.range = {{range.offset}, {range.end()}};
     const auto protect = [&] { return ProtectRange(file, progress); };

@@ -30,8 +30,11 @@ class Throttle {
   TimePoint GetResumeTime(TimePoint start_time) const {
     return loop_.Now() + std::min(kPauseFactor * (loop_.Now() - start_time), kMaxPause);
   }
+  bool MustPause(TimePoint end_time) const {
+    return IsForegroundActive() && loop_.Now() < end_time && !is_urgent_();
+  }
   Task<> PauseUntil(TimePoint end_time) const {
-    while (IsForegroundActive() && loop_.Now() < end_time && !is_urgent_()) {
+    while (MustPause(end_time)) {
       co_await SleepUntil(loop_, std::min(end_time, loop_.Now() + kCheckInterval));
     }
   }

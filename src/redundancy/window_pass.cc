@@ -175,19 +175,29 @@ Task<Result<WindowPass::TrimResults>> WindowPass::TrimFragments(const WindowPlan
   co_return results;
 }
 
+GroupMember WindowPass::MakeMember(const PlannedMember& planned, const TrimResults& trimmed) const {
+  const KnownFragment& known = state_.fragments.at(planned.key);
+  const auto copy = trimmed.copies.find(planned.key);
+  GroupMember member{.fragment = copy != trimmed.copies.end() ? copy->second : known.entry.fragment,
+                     .home_position = trimmed.positions.at(planned.key.home),
+                     .is_provisional = planned.is_provisional};
+  // The delegate's read error may be transient, so a placeholder keeps the location too. Its holder
+  // must be a third server.
+  if (!known.is_readable && known.entry.state == FragmentState::kRemote && servers_.size() > 2) {
+    member.delegate = Dependency{.server = known.entry.delegate};
+  }
+  return member;
+}
+
 Task<Status> WindowPass::BuildGroup(const std::vector<PlannedMember>& members,
                                     const TrimResults& trimmed) {
   BuildGroupRequest request{
       .token = token_, .is_placeholder = !state_.fragments.at(members.front().key).is_readable};
   std::vector<ServerId> holders = servers_;
   for (const PlannedMember& member : members) {
-    const auto copy = trimmed.copies.find(member.key);
-    const Fragment& fragment = copy != trimmed.copies.end()
-                                   ? copy->second
-                                   : state_.fragments.at(member.key).entry.fragment;
-    request.members.push_back(
-        {fragment, trimmed.positions.at(fragment.home), std::nullopt, member.is_provisional});
-    std::erase(holders, fragment.home);
+    const GroupMember& added = request.members.emplace_back(MakeMember(member, trimmed));
+    std::erase(holders, added.fragment.home);
+    if (added.delegate) std::erase(holders, added.delegate->server);
   }
   const std::size_t first_index = context_.loop.GenerateRandom() % holders.size();
   std::rotate(holders.begin(), holders.begin() + first_index, holders.end());

@@ -36,6 +36,7 @@ class WindowPass {
   Task<Status> RestoreAtHome(ServerId home, const std::vector<FragmentKey>& keys);
 
   Task<Result<TrimResults>> TrimFragments(const WindowPlan& plan);
+  GroupMember MakeMember(const PlannedMember& planned, const TrimResults& trimmed) const;
   Task<Status> BuildGroup(const std::vector<PlannedMember>& members, const TrimResults& trimmed);
   FreeRequest MakeFreeRequest() const;
   Task<Status> FreeGroups(const WindowPlan& plan);

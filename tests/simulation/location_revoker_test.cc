@@ -72,6 +72,27 @@ TEST_F(LocationRevokerTest, LossAtTheHomeItselfIsNoSecondLoss) {
   EXPECT_EQ(scenario_.Read(file_, kRange, 1).size(), kRange.size);
 }
 
+// A pass during the delegate's read errors gives the fragment a placeholder, from which the home
+// learns of it again after losing its disk.
+TEST_F(LocationRevokerTest, UnreadableCopyIsFoundAgainAfterTheHomeLosesItsDisk) {
+  AddLocationRecord(1);
+  StoredFragment copy =
+      scenario_.Run(home_.store()->ListFragments(file_.id(), {home_.id()}, 1))->front();
+  const SharedBytes data =
+      *scenario_.Run(home_.store()->ReadData(copy.address, IoPriority::kBackground));
+  copy.entry.fragment.version = key_.version;
+  SF_EXPECT_OK(scenario_.Run(CommitRecord(scenario_.control_loop(), *delegate_.store(),
+                                          PutFragment{file_.id(), copy.entry}, data)));
+  delegate_.InjectIoErrors(&simulator::DriveOptions::read_error_probability, 1);
+  const ReconcileRequest request{file_.id()};
+  EXPECT_TRUE(
+      scenario_.Run(scenario_.CallServer(delegate_, request, scenario_.simulator.Now() + 1s))
+          ->has_unreadable_data);
+  delegate_.InjectIoErrors(&simulator::DriveOptions::read_error_probability, 0);
+  scenario_.RepairDisk(home_, {});
+  EXPECT_EQ(scenario_.Read(file_, kRange, 1).size(), kRange.size);
+}
+
 TEST_F(LocationRevokerTest, DeadRecordDuringAnotherRepairIsNoLoss) {
   AddLocationRecord(-1);
   RevokeDuringAnotherRepair();
