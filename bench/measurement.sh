@@ -80,6 +80,15 @@ start_cluster() { "$stripeflow" cluster up --dir "$cluster_directory" "$@" >/dev
 stop_cluster() { "$stripeflow" cluster down --dir "$cluster_directory" >/dev/null; }
 get_status() { "$stripeflow" cluster status --dir "$cluster_directory" --json; }
 
+wait_until_healthy() {
+  until get_status | jq --exit-status 'all(.servers[]; .state == "healthy")' >/dev/null; do sleep 0.2; done
+}
+
+# Argument: rebuilt|protected. Prints the seconds after which server 0 logged that step of its repair.
+get_repair_seconds() {
+  grep --only-matching "$1 after [0-9.]*" "$cluster_directory/logs/server-0.log" | awk 'END { print $NF }'
+}
+
 create_cluster() {
   destroy_cluster
   start_cluster --disks "$(IFS=, && echo "${disk_paths[*]}")" "${cluster_options[@]}"
