@@ -92,7 +92,7 @@ Task<Status> GetRegularAttributes(Shard& shard, Request& request, std::shared_pt
   if (!is_refresh) co_await kernel_size.WaitUntilIdle();
   const std::uint64_t size = node->queried_size();
   if (is_for_seek) {
-    co_await kernel_size.PrepareSeek(size, request.caller().pid);
+    SF_CO_RETURN_IF_ERROR(co_await kernel_size.PrepareSeek(size, request.caller().pid));
   } else if (!is_refresh) {
     co_await kernel_size.PrepareStat(size, node->open_count != 0);
   }

@@ -40,22 +40,22 @@ Task<> KernelSize::WaitUntilIdle() {
 
 Task<> KernelSize::PrepareStat(std::uint64_t size, bool is_open) {
   if (size <= lower_bound_) co_return;
+  auto raise_size = [inode = GetInode(), size, is_open,
+                     old_size = std::exchange(lower_bound_, size),
+                     last_thread_id = std::exchange(last_thread_id_, 0)] {
+    // A late setattr reply would undo this update, and a late lseek would return its size.
+    WaitUntilReplyIsProcessed(last_thread_id);
+    // A cached page has zeros past the old size. The next open drops all pages.
+    return (is_open ? inode.DiscardPages(old_size) : inode.DiscardPendingReplies()) &&
+           inode.RaiseSize(size);
+  };
   Task<> update =
-      RunUpdate(size == kInflatedSize ? Update::kInflation : Update::kRaise,
-                [inode = GetInode(), size, is_open, old_size = std::exchange(lower_bound_, size),
-                 last_thread_id = std::exchange(last_thread_id_, 0)] {
-                  // A late setattr reply would undo this update, and a late lseek would return its
-                  // size.
-                  WaitUntilReplyIsProcessed(last_thread_id);
-                  // A cached page has zeros past the old size. The next open drops all pages.
-                  return (is_open ? inode.DiscardPages(old_size) : inode.DiscardPendingReplies()) &&
-                         inode.RaiseSize(size);
-                });
+      RunUpdate(size == kInflatedSize ? Update::kInflation : Update::kRaise, std::move(raise_size));
   RecordReply(size);
   co_await update;
 }
 
-Task<> KernelSize::PrepareSeek(std::uint64_t size, pid_t thread_id) {
+Task<Status> KernelSize::PrepareSeek(std::uint64_t size, pid_t thread_id) {
   // lseek holds the inode's lock, so no write or setattr is in progress.
   last_thread_id_ = 0;
   is_seeking_ = true;
@@ -63,7 +63,10 @@ Task<> KernelSize::PrepareSeek(std::uint64_t size, pid_t thread_id) {
     is_seeking_ = false;
     last_thread_id_ = thread_id;
   });
-  if (upper_bound_ <= size) co_return co_await PrepareStat(size, true);
+  if (upper_bound_ <= size) {
+    co_await PrepareStat(size, /*is_open=*/true);
+    co_return Status();
+  }
   lower_bound_ = size;
   upper_bound_ = size;
   Task<> update = RunUpdate(Update::kRefresh, [inode = GetInode(), size, thread_id] {
@@ -73,6 +76,9 @@ Task<> KernelSize::PrepareSeek(std::uint64_t size, pid_t thread_id) {
     return false;
   });
   co_await update;
+  if (!std::exchange(may_be_inflated_, false) || upper_bound_ != kUnknown) co_return Status();
+  is_inflation_forbidden_ = true;
+  co_return MakeError(EIO, "lseek of file={} needs access to /proc/{}/fd", file_, thread_id);
 }
 
 Task<> KernelSize::PrepareWriteReply(std::uint64_t end_offset, pid_t thread_id) {
@@ -114,16 +120,17 @@ Task<> KernelSize::PrepareShortPageRead(std::uint64_t end_offset, pid_t thread_i
 }
 
 Task<> KernelSize::Inflate() {
-  if (is_inflated() || is_inflation_forbidden_ || is_seeking_ || update_ != Update::kNone)
+  if (is_inflated() || is_inflation_forbidden_ || is_seeking_ || update_ != Update::kNone) {
     co_return;
+  }
   was_inflated_ = true;
-  needs_lookup_ = true;
+  may_be_inflated_ = true;
   co_await PrepareStat(kInflatedSize, /*is_open=*/false);
 }
 
 bool KernelSize::PrepareAppend() {
   is_inflation_forbidden_ = true;
-  if (!std::exchange(needs_lookup_, false)) return true;
+  if (!std::exchange(may_be_inflated_, false)) return true;
   // A write that overlaps the lookup discards its reply.
   RequestRefresh();
   return false;

@@ -5,6 +5,7 @@
 
 #include "base/async.h"
 #include "base/executor.h"
+#include "base/result.h"
 #include "fuse/kernel_inode.h"
 
 namespace stripeflow::mount {
@@ -52,8 +53,9 @@ class KernelSize {
   Task<> WaitUntilIdle();
   // Makes the inode's size at least `size`.
   Task<> PrepareStat(std::uint64_t size, bool is_open);
-  // Makes the inode's size `size` or a newer one. `thread_id` is in lseek.
-  Task<> PrepareSeek(std::uint64_t size, pid_t thread_id);
+  // Makes the inode's size `size` or a newer one. `thread_id` is in lseek. Fails if it cannot, and
+  // the inode may be inflated.
+  Task<Status> PrepareSeek(std::uint64_t size, pid_t thread_id);
   // Await it before the reply to a write of `thread_id`.
   Task<> PrepareWriteReply(std::uint64_t end_offset, pid_t thread_id);
   // Await it before the reply to a read of the page cache that ends with the file, at `end_offset`.
@@ -90,10 +92,10 @@ class KernelSize {
   // The last thread in setattr or lseek. It may not have processed its reply yet.
   pid_t last_thread_id_ = 0;
   bool is_seeking_ = false;
-  bool was_inflated_ = false;
+  bool was_inflated_ = false;     // At any time.
+  bool may_be_inflated_ = false;  // Cleared by an lseek or an append.
   bool is_inflation_forbidden_ = false;
   bool needs_refresh_ = false;
-  bool needs_lookup_ = false;
   Update update_ = Update::kNone;
   std::size_t lowering_count_ = 0;  // The calls of PrepareShortPageRead in progress.
   Condition update_ended_;
