@@ -39,6 +39,7 @@ Current figures are in [docs/performance.md](../docs/performance.md) and [docs/s
 - [A client's connections on a slow network](connection-timeouts.md)
 - [The FUSE mount](mount.md)
 - [The size in the kernel's inode](kernel-size.md)
+- [Shared files and large calls through the mount](shared-file-writes.md)
 - [How the preload library takes over data calls](preload-library.md)
 - [Write-behind](write-behind.md)
 

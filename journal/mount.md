@@ -11,27 +11,12 @@ each, and must let any of them be interrupted.
 |---|---|
 | libfuse's thread pool with blocking client calls | Not built. A waiting call holds a thread, so one dead server can occupy the pool. |
 | Reader threads that call the thread-safe client library | Not built. Locks, write-behind and appends would need mutexes and callbacks, and cancellation is asynchronous. |
-| **Reader threads that pass each request to one of a few event loops, chosen by file id** | Chosen. A file's state has one thread, and an interrupt destroys a coroutine before the reply is sent. The price: one shared file is limited to one loop on each host. |
+| **Reader threads that pass each request to one of a few event loops, chosen by file id** | Chosen. A file's state has one thread, and an interrupt destroys a coroutine before the reply is sent. A shared file's transfers run on [other loops](shared-file-writes.md). |
 
 Inode numbers are file ids, so there is no inode table. `open` makes no metadata call of its own: to
 keep unlinked files alive, `unlink` always creates an orphan, which the mount releases at once unless
 the file is open there. Registering every open in etcd would also protect other mounts' descriptors, at
 one write for each of 4,000 ranks.
-
-## Extending writes to a shared file stay serial
-
-`FOPEN_PARALLEL_DIRECT_WRITES` applies only below the kernel's file size. Eight fio processes writing
-interleaved 47,008-byte records, three alternating runs on a very busy machine:
-
-| Case | Writes a second |
-|---|---|
-| Mount, extending | 168, 138, 160 |
-| Mount, within the size | 943, 658, 1,015 |
-| Preload library, extending (short runs that include connecting) | 314, 456, 772 |
-
-No safe way around it was found. Reporting an inflated size to the kernel breaks `SEEK_END` and `mmap`,
-which read it from the inode. A separate kernel inode for each open makes open files look deleted. The
-remedies are the preload library, write-behind, or setting the size first.
 
 ## Zero timeouts are not enough for fresh sizes
 
@@ -47,12 +32,35 @@ applied meanwhile, even an older one. With four threads calling `fstat` and a wr
 | `FUSE_NOTIFY_STORE` | Not built: it can only grow the size. |
 | **When another size may be in flight, the mount calls `statx` on the caller's descriptor before it replies** | 0 of 1,000. Two more round trips, only after the size has changed. |
 
-For the same reason a lookup carries the true size although `stat` would ask again: a placeholder 0
-could displace the real size while the file is mapped.
+[The size in the kernel's inode](kernel-size.md) continues this.
 
 The page cache is a second leak. `sendfile` returned the previous contents on a `direct_io` descriptor,
 and the kernel's own `copy_file_range` takes the same path. The mount now serves `copy_file_range`, and the library `sendfile`;
 `splice` and `mmap` are consistent as of `open`.
+
+## Stale permissions
+
+The same discarding hides a mode. With eight threads writing, nearly every lookup and getattr reply
+overlaps a completed write, so the kernel checked `open` against the mode from before another mount's
+`chmod`. `fchmod` and `fchown` refresh nothing at all, so a former owner could still call them.
+
+| Option | Verdict |
+|---|---|
+| Drop `default_permissions` and check everything in the mount | Not built. Every path component would need the caller's groups from `/proc`. |
+| Pause writes when a change is seen | Not built. The reply that carries the change would still be discarded. |
+| **Repeat the check in the mount once a file's permissions have changed** | Chosen for refusals. For a wider mode, the next write refreshes the inode through its own descriptor. |
+
+## Fencing a lost lock
+
+A write under a lock was cancelled by a timer at the lease's end, and the preload library polled every
+50 ms. A process that was stopped in between could receive `Ready` first and send its data, under a
+version that may be above the next holder's.
+
+| Option | Verdict |
+|---|---|
+| Servers check a lock token | Not built. It needs durable state for each file on each server, and the data path takes no locks. |
+| The lease's end as the write's deadline | Not built. A write can queue for longer than a lease, and would then never succeed. |
+| **Check the lease after `Ready` and before the data** | Chosen. If the lock is still held then, the version was assigned before any later holder's. It needs no message. |
 
 ## Signals
 

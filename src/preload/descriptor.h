@@ -24,8 +24,8 @@ struct FileKey {
 // large `transfer_size` bypasses the cache.
 std::optional<FileKey> IdentifyFile(int descriptor, std::size_t transfer_size);
 
-// The kernel does not see this library's writes. Call this before a system call that ends at the
-// kernel's size of the file, or that uses its page cache.
+// The kernel does not see this library's writes. Call this before a system call that uses the
+// kernel's size of the file, or its page cache.
 void SynchronizeKernelFile(int descriptor);
 
 // Drops the cached answer for a descriptor that was closed or replaced.

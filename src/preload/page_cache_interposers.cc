@@ -8,14 +8,22 @@
 #include "preload/descriptor.h"
 #include "preload/next_function.h"
 
+namespace {
+
+// Null until this library is initialized. An allocator may call mmap before dlsym can run.
+const auto kNextMmap = SF_NEXT(mmap);
+
+}  // namespace
+
 extern "C" {
 
-// Allocators and sanitizers call this before dlsym works, and before instrumented code can run.
+// A sanitizer calls this before instrumented code can run.
 __attribute__((no_sanitize("address", "undefined"))) void* mmap(void* address, size_t size,
                                                                 int protection, int flags,
                                                                 int descriptor,
                                                                 off_t offset) noexcept {
   if ((flags & MAP_ANONYMOUS) == 0) stripeflow::preload::SynchronizeKernelFile(descriptor);
+  if (kNextMmap != nullptr) return kNextMmap(address, size, protection, flags, descriptor, offset);
   // NOLINTNEXTLINE(performance-no-int-to-ptr): the system call returns an address.
   return reinterpret_cast<void*>(
       ::syscall(SYS_mmap, address, size, protection, flags, descriptor, offset));

@@ -102,6 +102,7 @@ ssize_t pwritev2(int descriptor, const iovec* buffers, int count, off_t offset, 
   const auto system_call = [&] {
     return SF_NEXT(pwritev2)(descriptor, buffers, count, offset, flags);
   };
+  if ((flags & RWF_APPEND) != 0) stripeflow::preload::SynchronizeKernelFile(descriptor);
   if (!AreFlagsRedundant(flags)) return system_call();
   return ExecuteDataCall({descriptor, true, MakeSpan(buffers, count), ParseOffset(offset)},
                          system_call);

@@ -106,7 +106,7 @@ TEST_F(SizeTest, CopiesAndMappingsReachTheSizeOfAStatThatOverlappedWrites) {
 }
 
 // With the preload library, the kernel sees none of these writes.
-TEST_F(SizeTest, AMappingAndASpliceSeeEarlierWritesOnTheSameMount) {
+TEST_F(SizeTest, MappingsSplicesAndAppendsSeeEarlierWritesOnTheSameMount) {
   const FileDescriptor file = OpenFile(GetPath("file"));
   WriteAt(file, 0, "first");
   void* mapping = ::mmap(nullptr, 5, PROT_READ, MAP_PRIVATE, file.get(), 0);
@@ -116,6 +116,12 @@ TEST_F(SizeTest, AMappingAndASpliceSeeEarlierWritesOnTheSameMount) {
 
   WriteAt(file, 0, "the second");
   EXPECT_EQ(SpliceAt(file, 0), "the second");
+
+  WriteAt(file, 10, " and third");
+  std::string text = "!";
+  const iovec buffer{text.data(), text.size()};
+  ASSERT_EQ(::pwritev2(file.get(), &buffer, 1, 0, RWF_APPEND), 1);
+  EXPECT_EQ(ReadAt(file, 0, 100), "the second and third!");
 }
 
 TEST_F(SizeTest, SeekEndIsExactWhileOtherThreadsQueryTheFile) {
