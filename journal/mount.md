@@ -62,6 +62,9 @@ version that may be above the next holder's.
 | The lease's end as the write's deadline | Not built. A write can queue for longer than a lease, and would then never succeed. |
 | **Check the lease after `Ready` and before the data** | Chosen. If the lock is still held then, the version was assigned before any later holder's. It needs no message. |
 
+Without the check, the test that stops a writer past its lease stored the stale bytes in both of two runs with the
+preload library. Through the mount alone it passed, because the timer happened to run first.
+
 ## Signals
 
 The kernel sends an interrupt for any signal, including a profiler's timer, and programs do not expect

@@ -11,6 +11,7 @@
 
 #include "base/text_file.h"
 #include "cli/command.h"
+#include "cli/output.h"
 #include "cli/signals.h"
 #include "config/client_config.h"
 #include "fuse/mount.h"
@@ -44,6 +45,7 @@ class MountCommand final : public Command {
         .MakeOperand()
         .Require();
     AddClientConfigOption(options, config_path_);
+    AddJsonOption(options, is_json_);
     options.AddFlag("foreground", is_foreground_, "Stay in the foreground and log to stderr")
         .SetShortName('f');
     options.AddFlag("allow-other", options_.allows_other_users,
@@ -90,6 +92,10 @@ class MountCommand final : public Command {
     const auto stop = [&loop] { loop->Stop(); };
     SF_ASSIGN_OR_RETURN(const auto termination_handler, TerminationHandler::Create(*loop, stop));
     SF_ASSIGN_OR_RETURN(const auto mount, mount::Mount::Create(*loop, options_, stop));
+    if (is_json_) {
+      PrintJson({{"mount_point", options_.mount_point}, {"pid", ::getpid()}});
+      std::fflush(stdout);
+    }
     SF_RETURN_IF_ERROR(on_mounted());
     spdlog::info("mounted {:?}", options_.mount_point);
     loop->Run();
@@ -124,6 +130,7 @@ class MountCommand final : public Command {
   mount::MountOptions options_;
   std::string config_path_;
   bool is_foreground_ = false;
+  bool is_json_ = false;
   int exit_status_ = 0;
 };
 

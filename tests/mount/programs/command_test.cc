@@ -86,7 +86,9 @@ using MountCommandTest = MountFixture;
 TEST_F(MountCommandTest, ReturnsOnceMountedAndHonorsReadOnly) {
   WriteWholeFile(GetPath("file"), "text");
   const TemporaryDirectory directory;
-  ASSERT_TRUE(IsOk(cluster().Run({"mount", "--read-only", directory.path()})));
+  const CommandResult result = cluster().Run({"mount", "--read-only", "--json", directory.path()});
+  ASSERT_TRUE(IsOk(result));
+  EXPECT_THAT(result.output, HasSubstr(fmt::format(R"("mount_point":"{}")", directory.path())));
   EXPECT_EQ(TryOpen(directory.GetPath("file"), O_RDONLY), 0);
   EXPECT_EQ(TryOpen(directory.GetPath("file"), O_WRONLY), EROFS);
   EXPECT_TRUE(IsOk(RunCommand({"fusermount3", "-u", "-z", directory.path()})));
