@@ -38,8 +38,7 @@ Version GetVersion(const WinnerSweep::Candidate* winner) {
 }
 
 // Compares the versions that a read finds now with those that it would find after a rebuild.
-Status AuditHome(const FileRecords& records, const TrackedFile& file,
-                 const KeySet& protected_keys) {
+Status AuditHome(const FileRecords& records, TrackedFile& file, const KeySet& protected_keys) {
   RangeSnapshot current{records.state};
   RangeSnapshot rebuilt{records.state};
   for (const StoredFragment& stored : records.fragments) {

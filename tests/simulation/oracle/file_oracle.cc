@@ -186,16 +186,19 @@ std::vector<FileOracle::Entry*> FileOracle::ListSizeCandidates(const Query& quer
   return candidates;
 }
 
-bool FileOracle::HasUnacknowledgedWrite(const std::vector<Extent>& ranges, Tick time) const {
-  const auto overlaps_ranges = [&](const Extent& extent) {
-    return std::ranges::any_of(ranges, [&](const Extent& range) {
-      return extent.offset < range.end() && range.offset < extent.end();
-    });
+bool FileOracle::HasUnacknowledgedWrite(const std::vector<Extent>& ranges, Tick time) {
+  const Query query{.start = time, .is_monotonic = false};
+  const auto is_unacknowledged = [&](const Entry* entry) {
+    return entry->type == Type::kWrite && !IsAcknowledgedBefore(*entry, query);
   };
-  return std::ranges::any_of(entries_, [&](const Entry& entry) {
-    return !IsAcknowledgedBefore(entry, {.start = time}) &&
-           std::ranges::any_of(entry.extents, overlaps_ranges);
-  });
+  for (const Extent& range : ranges) {
+    std::uint64_t offset = range.offset;
+    for (const std::uint64_t boundary : ListBoundaries(range)) {
+      if (std::ranges::any_of(ListByteCandidates(query, offset), is_unacknowledged)) return true;
+      offset = boundary;
+    }
+  }
+  return false;
 }
 
 }  // namespace stripeflow::simulation

@@ -56,8 +56,8 @@ class FileOracle {
   // The query has shown that the size is from `minimum` to `maximum`.
   Status CheckSize(const Query& query, std::uint64_t minimum, std::uint64_t maximum);
 
-  // Whether `ranges` overlap a write that was not yet acknowledged at `time`.
-  bool HasUnacknowledgedWrite(const std::vector<Extent>& ranges, Tick time) const;
+  // Whether a read of `ranges` that starts at `time` may see a write that was not yet acknowledged.
+  bool HasUnacknowledgedWrite(const std::vector<Extent>& ranges, Tick time);
 
  private:
   struct Observation {
