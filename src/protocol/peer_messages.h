@@ -137,7 +137,9 @@ struct ReconcileReply {
   bool has_deferred_work = false;
   // A live fragment could be neither read nor reconstructed, so it is not protected.
   bool has_unreadable_data = false;
-  SF_FIELDS(next, has_deferred_work, has_unreadable_data)
+  // The digests differ at least up to here, so the next requests need not compare them again.
+  WindowBound unprotected_end;
+  SF_FIELDS(next, has_deferred_work, has_unreadable_data, unprotected_end)
 };
 
 // Asks a file's coordinator to protect the live fragments and free the dead ones in one window

@@ -71,6 +71,7 @@ Task<Result<Coordinator::FinishedPass>> Coordinator::ReconcileWindow(
   TimePoint& resume_time = GetResumeTime(request);
   resume_time = std::max(resume_time, context_.throttle.GetResumeTime(start_time));
   SF_CO_ASSIGN_OR_RETURN(pass.reply, reply);
+  if (request.skips_protected) pass.reply.unprotected_end = range.end;
   co_return pass;
 }
 
@@ -120,10 +121,12 @@ Task<Status> ReconcileRange(RedundancyContext& context, FileId file, ServerId co
   while (progress.range.start < progress.range.end) {
     const ReconcileRequest request{
         file, progress.range, static_cast<std::uint64_t>((context.loop.Now() - change_time) / 1us),
-        progress.skips_protected, progress.is_repair};
+        progress.skips_protected && progress.range.start >= progress.unprotected_end,
+        progress.is_repair};
     SF_CO_ASSIGN_OR_RETURN(const ReconcileReply reply,
                            co_await context.peers.Call(coordinator, request, kReconcileTimeout));
     progress.range.start = reply.next;
+    progress.unprotected_end = std::max(progress.unprotected_end, reply.unprotected_end);
     progress.has_deferred_work |= reply.has_deferred_work;
     progress.has_unreadable_data |= reply.has_unreadable_data;
   }

@@ -49,6 +49,8 @@ struct ReconcileProgress {
   // See ReconcileRequest.
   bool skips_protected = false;
   bool is_repair = false;
+  // See ReconcileReply.
+  WindowBound unprotected_end;
   bool has_deferred_work = false;
   bool has_unreadable_data = false;
 };
