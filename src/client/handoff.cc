@@ -6,6 +6,9 @@
 namespace stripeflow::client {
 namespace {
 
+// The delegates that are tried for one fragment.
+constexpr int kMaxDelegateCount = 4;
+
 // A delegate outside the fragment's group keeps that group whole; otherwise it is split later.
 ServerId ChooseDelegate(Call& call, const PendingFragment& fragment) {
   const std::vector<ServerId> candidates =
@@ -18,10 +21,12 @@ ServerId ChooseDelegate(Call& call, const PendingFragment& fragment) {
   return ChooseServer(call, outside.empty() ? candidates : outside);
 }
 
-// Falls back on the home, which the call needs anyway. A delegate that is slow itself is replaced.
+// Falls back on the home, which the call needs anyway.
 Task<Status> WriteToAnyDelegate(WriteSlice& slice, PendingFragment& fragment) {
   Call& call = slice.call;
-  for (ServerId delegate; (delegate = ChooseDelegate(call, fragment)) != kNoServer;) {
+  for (int attempt = 0; attempt < kMaxDelegateCount; ++attempt) {
+    const ServerId delegate = ChooseDelegate(call, fragment);
+    if (delegate == kNoServer) break;
     // Reserves the server against the delegates of the group's other members.
     fragment.member.delegate = Dependency{.server = delegate};
     LoadTable& loads = call.servers().write_loads();
@@ -30,7 +35,6 @@ Task<Status> WriteToAnyDelegate(WriteSlice& slice, PendingFragment& fragment) {
     Status status = co_await watch.Run(WriteFragmentToDelegate(slice, fragment, delegate));
     if (status.ok()) co_return status;
     call.RecordFailover(status);
-    if (status.code() != kBypassedError) break;
   }
   co_return co_await WriteFragmentToHome(slice, fragment);
 }

@@ -8,9 +8,9 @@
 
 namespace stripeflow {
 
-// A receiver may delay the acknowledgement of its last segment by 40 ms, so this many
-// unacknowledged bytes count as delivered.
-inline constexpr std::size_t kDelayedAckSize = 16 * kKiB;
+// A receiver may delay the acknowledgement of its last segment by 40 ms, so `size` bytes count as
+// delivered once no more than this is unacknowledged.
+constexpr std::size_t GetAckTolerance(std::size_t size) { return size / 4; }
 
 // Makes a slow link visible to the read flows. Socket buffers accept a whole flow at once, so the
 // backlog of such a link would otherwise build up in the kernel, unmeasured and unbounded.
@@ -21,15 +21,16 @@ class DeliveryTracker {
  public:
   explicit DeliveryTracker(EventLoop& loop) : loop_(loop) {}
 
-  // Call it right after sending a chunk. `is_forced` keeps `owner` whatever the samples show.
-  void TrackChunk(const SessionPtr& session, std::shared_ptr<void> owner, bool is_forced);
+  // Call it right after sending a chunk with `size` bytes of payload. `is_forced` keeps `owner`
+  // whatever the samples show.
+  void TrackChunk(const SessionPtr& session, std::size_t size, std::shared_ptr<void> owner,
+                  bool is_forced);
 
  private:
-  // `end_offset` is the session's `total_payload_size` after the chunk.
-  Task<> SampleDelivery(SessionPtr session, std::uint64_t end_offset);
-  Task<> KeepUntilDelivered(SessionPtr session, std::uint64_t end_offset,
-                            std::shared_ptr<void> owner);
-  Task<bool> CheckDelivered(Session& session, std::uint64_t end_offset);
+  // `offset` is the part of the session's `total_payload_size` that must be delivered.
+  Task<> SampleDelivery(SessionPtr session, std::uint64_t offset);
+  Task<> KeepUntilDelivered(SessionPtr session, std::uint64_t offset, std::shared_ptr<void> owner);
+  Task<bool> CheckDelivered(Session& session, std::uint64_t offset);
 
   EventLoop& loop_;
   TimePoint next_sample_time_;

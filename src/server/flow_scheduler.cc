@@ -17,10 +17,12 @@ constexpr std::uint32_t kProbeIdleDivisor = 8;
 constexpr int kMaxStallTimeoutFactor = 20;
 
 // Data that is queued for a slow link would delay the Bypass or the client's next request.
-void ResetIfDataIsInTransit(const FlowPeer& peer) {
+void ResetIfDataIsInTransit(const FlowPeer& peer, std::size_t chunk_size) {
   peer.session->MeasureUndeliveredSize(
-      [session = peer.session, is_awaited = peer.awaited_count > 0](std::size_t size) {
-        if (is_awaited || size > kDelayedAckSize) session->Reset({ECONNRESET, "the link is slow"});
+      [session = peer.session, is_awaited = peer.awaited_count > 0, chunk_size](std::size_t size) {
+        if (is_awaited || size > GetAckTolerance(chunk_size)) {
+          session->Reset({ECONNRESET, "the link is slow"});
+        }
       });
 }
 
@@ -273,7 +275,9 @@ void FlowScheduler::BypassAdmittedFlows() {
   std::vector<std::shared_ptr<Flow>> flows;
   for (const auto& entry : peers_) {
     const FlowPeer& peer = *entry.second;
-    if (stragglers_.is_link_slow() && peer.allows_bypass) ResetIfDataIsInTransit(peer);
+    if (stragglers_.is_link_slow() && peer.allows_bypass) {
+      ResetIfDataIsInTransit(peer, buffer_size_);
+    }
     for (const auto& [stream_id, flow] : peer.flows) {
       if (flow->parameters_.allows_bypass) flows.push_back(flow);
     }

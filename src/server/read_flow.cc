@@ -107,7 +107,7 @@ void ReadFlow::SendChunk(LoadedChunk chunk) {
   chunk.payload.push_back({{}, sent_chunk});
   resources_.scheduler.StartAwaitingPeer(*this, 1);
   session().Send(stream_id(), chunk.message, std::move(chunk.payload));
-  resources_.deliveries.TrackChunk(peer().session, std::move(sent_chunk),
+  resources_.deliveries.TrackChunk(peer().session, size, std::move(sent_chunk),
                                    chunk.message.load.IsSlow());
 }
 

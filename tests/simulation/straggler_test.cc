@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "simulation/scenario.h"
 
 // A small checkpoint whose calls take as long as a real one's. Times are virtual, so these tests
@@ -26,7 +28,8 @@ ClusterConfig MakeConfig(Redundancy redundancy) {
 // Each client writes or reads its own file, one call after another, until Stop.
 class Checkpoint {
  public:
-  explicit Checkpoint(const ClusterConfig& config) : scenario_(config) {
+  explicit Checkpoint(const ClusterConfig& config, std::uint64_t seed = 1)
+      : scenario_(config, seed) {
     for (std::size_t rank = 0; rank < config.client_count; ++rank) {
       files_.push_back(&scenario_.CreateFile(fmt::format("/rank-{}", rank)));
     }
@@ -37,6 +40,22 @@ class Checkpoint {
   Scenario& scenario() { return scenario_; }
   ServerNode& straggler() { return *scenario_.servers()[3]; }
   void SetDiskRate(std::uint64_t rate) { straggler().drive().options().bytes_per_second = rate; }
+
+  // The link of a healthy server is twice as fast as its disk.
+  void LimitLink() { scenario_.fabric().SetBandwidth(straggler().host(), kDiskRate / 5); }
+  void RemoveFaults() {
+    SetDiskRate(kDiskRate);
+    scenario_.fabric().SetBandwidth(straggler().host(), 0);
+    straggler().SetSchedulingDelay(simulator::SimulatedLoop::kDefaultSchedulingDelay);
+  }
+  std::vector<ServerId> ListSlowServers() const {
+    std::vector<ServerId> ids;
+    for (const auto& server : scenario_.servers()) {
+      const ServerStatus status = server->GetStatus();
+      if (status.writes.load.IsSlow() || status.reads.load.IsSlow()) ids.push_back(server->id());
+    }
+    return ids;
+  }
 
   void StartWriting() { StartRanks(&Checkpoint::WriteFile); }
   void StartReading() { StartRanks(&Checkpoint::ReadFile); }
@@ -140,10 +159,38 @@ TEST_P(StragglerTest, SlowDiskKeepsItsShareAndRecovers) {
 }
 
 TEST_P(StragglerTest, SlowLink) {
-  const auto slow_down = [&] {
-    checkpoint_.scenario().fabric().SetBandwidth(checkpoint_.straggler().host(), kDiskRate / 5);
-  };
-  EXPECT_GT(MeasureWriteRatio(checkpoint_, slow_down), kMinRatio);
+  EXPECT_GT(MeasureWriteRatio(checkpoint_, [&] { checkpoint_.LimitLink(); }), kMinRatio);
+  checkpoint_.Stop();
+  checkpoint_.VerifyFiles();
+}
+
+TEST_P(StragglerTest, OnlyTheSlowServerReportsItWithinTwoSeconds) {
+  const std::array<Callback, 3> faults = {
+      [&] { checkpoint_.SetDiskRate(kDiskRate / 10); }, [&] { checkpoint_.LimitLink(); },
+      [&] { checkpoint_.straggler().SetSchedulingDelay(200ms); }};
+  checkpoint_.StartWriting();
+  for (const Callback& inject : faults) {
+    checkpoint_.scenario().RunFor(kSettlingTime);
+    ASSERT_THAT(checkpoint_.ListSlowServers(), testing::IsEmpty());
+    inject();
+    checkpoint_.scenario().RunFor(2s);
+    EXPECT_THAT(checkpoint_.ListSlowServers(), testing::ElementsAre(checkpoint_.straggler().id()));
+    checkpoint_.RemoveFaults();
+  }
+}
+
+TEST_P(StragglerTest, PausedClientsMakeNoServerSlow) {
+  Scenario& scenario = checkpoint_.scenario();
+  checkpoint_.StartWriting();
+  scenario.RunFor(2s);
+  for (std::size_t index = 1; index < scenario.clients().size(); ++index) {
+    scenario.clients()[index]->SetPaused(true);
+  }
+  for (int step = 0; step < 20; ++step) {
+    scenario.RunFor(200ms);
+    EXPECT_THAT(checkpoint_.ListSlowServers(), testing::IsEmpty());
+  }
+  for (const auto& client : scenario.clients()) client->SetPaused(false);
 }
 
 TEST_P(StragglerTest, TwoSlowDisks) {
@@ -175,18 +222,33 @@ TEST(StragglerSwitchTest, WithoutAvoidanceTheSlowDiskSetsTheThroughput) {
   EXPECT_EQ(checkpoint.SumStatistic(&ClientStatistics::handoff_byte_count), 0U);
 }
 
-TEST(StragglerReadTest, RestartReconstructsAroundASlowDisk) {
-  Checkpoint checkpoint(MakeConfig(Redundancy::kParity));
-  checkpoint.StartWriting();
-  checkpoint.scenario().RunFor(6s);
-  checkpoint.Stop();
-  checkpoint.StartReading();
-  const double healthy_efficiency = checkpoint.MeasureEfficiency();
-  EXPECT_EQ(checkpoint.SumStatistic(&ClientStatistics::reconstructed_byte_count), 0U);
-  checkpoint.SetDiskRate(kDiskRate / 10);
-  const double ratio = checkpoint.MeasureEfficiency() / healthy_efficiency;
-  RecordProperty("ratio", fmt::format("{:.3f} of {:.3f}", ratio, healthy_efficiency));
-  EXPECT_GT(ratio, 0.7);
+// The parameter is the seed.
+class StragglerReadTest : public testing::TestWithParam<int> {
+ protected:
+  // Returns the restart throughput after `slow_down` as a fraction of that before.
+  double MeasureReadRatio(const Callback& slow_down) {
+    checkpoint_.StartWriting();
+    checkpoint_.scenario().RunFor(6s);
+    checkpoint_.Stop();
+    checkpoint_.StartReading();
+    const double healthy_efficiency = checkpoint_.MeasureEfficiency();
+    EXPECT_EQ(checkpoint_.SumStatistic(&ClientStatistics::reconstructed_byte_count), 0U);
+    slow_down();
+    const double ratio = checkpoint_.MeasureEfficiency() / healthy_efficiency;
+    RecordProperty("ratio", fmt::format("{:.3f} of {:.3f}", ratio, healthy_efficiency));
+    return ratio;
+  }
+
+  Checkpoint checkpoint_{MakeConfig(Redundancy::kParity), static_cast<std::uint64_t>(GetParam())};
+};
+INSTANTIATE_TEST_SUITE_P(, StragglerReadTest, testing::Range(1, 9));
+
+TEST_P(StragglerReadTest, RestartReconstructsAroundASlowDisk) {
+  EXPECT_GT(MeasureReadRatio([&] { checkpoint_.SetDiskRate(kDiskRate / 10); }), 0.7);
+}
+
+TEST_P(StragglerReadTest, RestartReconstructsAroundASlowLink) {
+  EXPECT_GT(MeasureReadRatio([&] { checkpoint_.LimitLink(); }), 0.7);
 }
 
 }  // namespace
