@@ -275,7 +275,7 @@ void FlowScheduler::BypassAdmittedFlows() {
   std::vector<std::shared_ptr<Flow>> flows;
   for (const auto& entry : peers_) {
     const FlowPeer& peer = *entry.second;
-    if (stragglers_.is_link_slow() && peer.allows_bypass) {
+    if (stragglers_.IsLimitedByLink() && peer.allows_bypass) {
       ResetIfDataIsInTransit(peer, buffer_size_);
     }
     for (const auto& [stream_id, flow] : peer.flows) {

@@ -12,7 +12,7 @@ struct RateThreshold {
   double fraction = 0;
   Duration confirmation_time{};
 };
-constexpr RateThreshold kVeryLowRate{0.25, 300ms};
+constexpr RateThreshold kVeryLowRate{0.25, 400ms};
 // A server with a weak CPU falls below this for a few seconds during a connection storm.
 constexpr RateThreshold kLowRate{0.5, 5s};
 // The gap above kLowRate prevents flapping.
@@ -22,6 +22,7 @@ constexpr RateThreshold kRecoveredRate{0.7, 1s};
 constexpr Duration kMinSlowDelay = 100ms;
 constexpr Duration kDelayMargin = 25ms;
 constexpr Duration kPeerDelayHalfLife = 500ms;
+constexpr double kBufferSampleWeight = 0.3;
 // The messages that every call needs share the queue of a slow link, so it must stay short.
 constexpr Duration kMaxLinkDelay = 50ms;
 // A server stops being slow when it has bypassed no flow for this long.
@@ -62,8 +63,9 @@ void StragglerDetector::Update(const BufferUsage& buffers) {
   }
   total_latency_ = {};
   completed_count_ = 0;
-  is_link_slow_ &= IsSlow();
-  is_link_slow_ |= IsBacklogExcessive() && 2 * buffers.in_transit_count > buffers.used_count;
+  mean_used_count_ += (buffers.used_count - mean_used_count_) * kBufferSampleWeight;
+  mean_in_transit_count_ +=
+      (buffers.in_transit_count - mean_in_transit_count_) * kBufferSampleWeight;
 }
 
 // Calls arrive in waves, so the peers' delay is a decaying maximum of their reports.
@@ -121,7 +123,7 @@ LoadReport StragglerDetector::GetReport() const {
 }
 
 Duration StragglerDetector::GetDelayLimit() const {
-  return is_link_slow_ ? kMaxLinkDelay : peer_load_.delay + kDelayMargin;
+  return IsLimitedByLink() ? kMaxLinkDelay : peer_load_.delay + kDelayMargin;
 }
 
 }  // namespace stripeflow

@@ -36,8 +36,8 @@ class StragglerDetector {
   bool DecideBypass(std::uint64_t size);
   // Whether the admitted flows should be bypassed too, because their backlog is far too long.
   bool IsBacklogExcessive() const;
-  // Whether the backlog of a slow server has built up on its link rather than at its disk.
-  bool is_link_slow() const { return is_link_slow_; }
+  // Whether most of the backlog has lately been on the link rather than at the disk.
+  bool IsLimitedByLink() const { return 2 * mean_in_transit_count_ > mean_used_count_; }
   LoadReport GetReport() const;
 
  private:
@@ -72,7 +72,8 @@ class StragglerDetector {
   ConditionTimer recovered_rate_;
   TimePoint slow_end_time_;
   TimePoint last_admission_time_;
-  bool is_link_slow_ = false;
+  double mean_used_count_ = 0;
+  double mean_in_transit_count_ = 0;
 };
 
 }  // namespace stripeflow

@@ -86,7 +86,7 @@ TEST_F(StragglerDetectorTest, DropToATenthIsDetectedWithinASecond) {
   ASSERT_EQ(Serve(100, 5s), 5s);
   EXPECT_LT(Serve(10, 20s), 1s);
   EXPECT_TRUE(detector_.IsBacklogExcessive());
-  EXPECT_FALSE(detector_.is_link_slow());
+  EXPECT_FALSE(detector_.IsLimitedByLink());
 }
 
 TEST_F(StragglerDetectorTest, StallIsDetectedButAShortOneIsNot) {
@@ -140,7 +140,7 @@ TEST_F(StragglerDetectorTest, SlowServerKeepsWhatItCanServeWithinThePeersDelay) 
 TEST_F(StragglerDetectorTest, SlowLinkKeepsOnlyAShortQueue) {
   buffers_ = kInTransit;
   StartSlow();
-  EXPECT_TRUE(detector_.is_link_slow());
+  EXPECT_TRUE(detector_.IsLimitedByLink());
   SetBacklog(kMiB);
   EXPECT_TRUE(detector_.DecideBypass(kChunkSize));
   SetBacklog(kChunkSize);
