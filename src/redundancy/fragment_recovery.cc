@@ -11,6 +11,8 @@ namespace {
 
 constexpr std::size_t kForegroundRecoveryCount = 64;
 constexpr std::size_t kBackgroundRecoveryCount = 128;
+// The home's link may be what made it slow, and its heartbeats share that link's queue.
+constexpr std::size_t kPullFetchCount = 4;
 constexpr std::size_t kMaxUnrecoverableCount = 65536;
 // Longer than the holder waits for the other members, so that its own error arrives first.
 constexpr Duration kReconstructTimeout = 3 * kFetchTimeout;
@@ -34,7 +36,8 @@ FragmentRecovery::FragmentRecovery(RedundancyContext& context, LocationRevoker& 
     : context_(context),
       revoker_(revoker),
       foreground_permits_(context.loop, kForegroundRecoveryCount),
-      background_permits_(context.loop, kBackgroundRecoveryCount) {}
+      background_permits_(context.loop, kBackgroundRecoveryCount),
+      pull_permits_(context.loop, kPullFetchCount) {}
 
 Task<Result<SharedBytes>> FragmentRecovery::Recover(FileId file, FragmentEntry entry,
                                                     IoPriority priority) {
@@ -109,6 +112,8 @@ Task<Result<ByteVector>> FragmentRecovery::FetchData(FileId file, const Fragment
   const bool is_remote = entry.state == FragmentState::kRemote;
   Status error;
   if (is_remote) {
+    Semaphore::Permit permit;
+    if (priority == IoPriority::kBackground) permit = co_await pull_permits_.Acquire();
     FetchOptions options{priority};
     if (has_parity && priority == IoPriority::kForeground) {
       options.timeout = kForegroundDelegateTimeout;

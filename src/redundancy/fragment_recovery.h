@@ -45,6 +45,7 @@ class FragmentRecovery {
   LocationRevoker& revoker_;
   Semaphore foreground_permits_;
   Semaphore background_permits_;
+  Semaphore pull_permits_;
   std::map<FileId, std::set<FragmentKey>> unrecoverable_;
 };
 
