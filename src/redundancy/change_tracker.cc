@@ -122,17 +122,23 @@ Task<> ChangeTracker::RunDueJobs() {
       if (IsDue(job->first, job->second)) batch.push_back(job->first);
     }
     cursor = job != jobs_.end() ? job->first : JobKey{};
-    const auto run_job = [&](std::size_t index) { return RunJob(batch[index]); };
-    const bool is_busy = context_.throttle.IsForegroundActive() && !IsReclamationUrgent();
-    // A pass mostly waits for other servers, and its coordinator pauses for the clients.
-    const auto passes = std::ranges::stable_partition(batch, &JobKey::IsLocal);
-    const auto run_pass = [&](std::size_t index) { return RunJob(passes[index]); };
-    co_await ForEachConcurrently(batch.size() - passes.size(), is_busy ? 1 : kConcurrentJobCount,
-                                 run_job);
-    co_await ForEachConcurrently(passes.size(), kConcurrentJobCount, run_pass);
+    co_await RunBatch(batch);
     const Duration delay = batch.empty() ? context_.options.quiet_period / 4 : 0s;
     co_await job_added_.WaitUntil(context_.loop.Now() + delay);
   }
+}
+
+Task<> ChangeTracker::RunBatch(const std::vector<JobKey>& batch) {
+  std::vector<JobKey> local_jobs;
+  std::vector<JobKey> passes;
+  for (const JobKey& key : batch) (key.IsLocal() ? local_jobs : passes).push_back(key);
+  const bool is_busy = context_.throttle.IsForegroundActive() && !IsReclamationUrgent();
+  const std::size_t local_concurrency = is_busy ? 1 : kConcurrentJobCount;
+  const auto run_local_job = [&](std::size_t index) { return RunJob(local_jobs[index]); };
+  co_await ForEachConcurrently(local_jobs.size(), local_concurrency, run_local_job);
+  // A pass mostly waits for other servers, and its coordinator pauses for the clients.
+  const auto run_pass = [&](std::size_t index) { return RunJob(passes[index]); };
+  co_await ForEachConcurrently(passes.size(), kConcurrentJobCount, run_pass);
 }
 
 Task<> ChangeTracker::RunJob(JobKey key) {

@@ -53,6 +53,7 @@ class ChangeTracker {
   bool IsDue(const JobKey& key, const Job& job) const;
   bool IsReclamationUrgent() const;
   Task<> RunDueJobs();
+  Task<> RunBatch(const std::vector<JobKey>& batch);
   Task<> RunJob(JobKey key);
   Task<JobResult> StartJob(const JobKey& key, const Job& job);
   Task<JobResult> Examine(JobKey key, Job job);
