@@ -16,16 +16,19 @@ constexpr Duration kMinFetchTimeout = 250ms;
 constexpr double kFetchCost = 8;
 
 // Calls a server that the read can do without, and gives up if it is down or overdue.
+// `fallback_delay` is what giving up would cost.
 template <typename Message>
 Task<Result<typename Message::Reply>> CallOptionalSource(Call& call, ServerId server,
-                                                         Message message, ByteVector& payload) {
+                                                         Message message, ByteVector& payload,
+                                                         Duration fallback_delay = {}) {
   const std::vector<ServerId>& servers = call.layout().servers;
   if (std::ranges::find(servers, server) == servers.end() ||
       !call.servers().GetLink(server).CheckResponsive()) {
     co_return MakeError(kRetryError, "server {} is unavailable", server);
   }
   LoadTable& loads = call.servers().read_loads();
-  FailoverWatch watch(call, server, loads, kMinFetchTimeout + 2 * loads.GetQueueDelay(server));
+  FailoverWatch watch(call, server, loads,
+                      kMinFetchTimeout + 2 * loads.GetQueueDelay(server) + fallback_delay / 2);
   co_return co_await watch.Run(
       CallServer(call, server, "fetch", message, RetryPolicy::kOnlyBusy, &payload));
 }
@@ -80,6 +83,7 @@ ServerId GetLikelySource(const GroupMember& member) {
 // fragments.
 bool IsReconstructionFaster(Call& call, ServerId slow_server,
                             const std::vector<GroupMember>& members_to_fetch) {
+  if (members_to_fetch.empty()) return true;  // One read replaces another.
   LoadTable& loads = call.servers().read_loads();
   const auto is_slow = [&](const GroupMember& member) {
     return loads.IsSlow(GetLikelySource(member));
@@ -97,9 +101,10 @@ struct FetchedParity {
 
 Task<Result<FetchedParity>> FetchParity(Call& call, ServerId holder, const Fragment& member) {
   const FetchParityRequest request{call.file(), member.GetKey()};
+  const Duration home_delay = call.servers().read_loads().GetQueueDelay(member.home);
   FetchedParity parity;
-  SF_CO_ASSIGN_OR_RETURN(parity.group,
-                         co_await CallOptionalSource(call, holder, request, parity.data));
+  SF_CO_ASSIGN_OR_RETURN(
+      parity.group, co_await CallOptionalSource(call, holder, request, parity.data, home_delay));
   SF_CO_RETURN_IF_ERROR(ValidateGroup(parity.group, holder, parity.data.size()));
   co_return parity;
 }
