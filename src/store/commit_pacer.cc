@@ -6,15 +6,23 @@ namespace stripeflow {
 namespace {
 
 // A commit stalls when it takes this many times the median, beyond what its size explains.
-constexpr int kStallFactor = 4;
-// The commits in the moving averages: enough to span several periods of a quota.
-constexpr int kAverageCount = 32;
-// In percent of the mean stall time: the longest wait, and the pause in arrivals that ends it.
-constexpr int kWaitPercent = 600;
-constexpr int kPausePercent = 150;
-constexpr Duration kMaxWait = 25ms;
-// The resolution of the event loop's timers.
-constexpr Duration kMinPause = 1ms;
+constexpr int kStallFactor = 2;
+constexpr Duration kMinSampleTime = 80ms;
+constexpr Duration kMaxSampleTime = 250ms;
+constexpr std::int64_t kMinSampleCommitCount = 4;
+// A sample with this much stall time has exceeded the quota.
+constexpr int kStalledPercent = 5;
+// How far the interval exceeds the one that the disk sustained.
+constexpr int kMarginPercent = 5;
+// Each further sample without a stall shortens the interval by this much more than the last.
+constexpr int kDecayPermille = 5;
+constexpr Duration kMaxInterval = 25ms;
+// A pause in the arrivals of this part of the interval ends the wait: all writers are waiting.
+constexpr int kPausePercent = 30;
+// The expected interval with zeros, relative to that without.
+constexpr int kFilledIntervalPercent = 55;
+// The resolution of the event loop's timers. The next commit makes up for this much lateness.
+constexpr Duration kTimerResolution = 1ms;
 // Arrivals within this time of the first one count as one event.
 constexpr Duration kEventTime = 200us;
 constexpr std::uint64_t kMaxFutileCount = 4;
@@ -33,11 +41,12 @@ constexpr std::size_t kMaxEarlyWriteSize = 2 * kMiB;
 
 void CommitPacer::RecordArrival(TimePoint now) {
   wait_start_time_ = std::min(wait_start_time_, now);
-  has_wait_gathered_ |= now - wait_start_time_ > kEventTime;
   last_arrival_time_ = now;
+  has_wait_gathered_ |= now - wait_start_time_ > kEventTime;
 }
 
-void CommitPacer::StartCommit() {
+void CommitPacer::StartCommit(TimePoint now) {
+  next_commit_time_ = std::clamp(next_commit_time_, now - kTimerResolution, now) + interval_;
   futile_count_ = std::exchange(has_wait_gathered_, false) ? 0 : futile_count_ + 1;
   wait_start_time_ = TimePoint::max();
 }
@@ -53,7 +62,14 @@ void CommitPacer::FinishCommit(TimePoint now, std::uint64_t written_size, Durati
   // write that stalls. The whole commit is therefore measured, not only its flush.
   const auto transfer_time = std::chrono::duration_cast<Duration>(1s * (size / GetByteRate()));
   const Duration stall_time = busy_time - transfer_time - kStallFactor * median_busy_time_;
-  mean_stall_time_ += (std::max(stall_time, Duration()) - mean_stall_time_) / kAverageCount;
+  sample_.stall_time += std::max(stall_time, Duration());
+  ++sample_.commit_count;
+  sample_.size += written_size;
+  sample_.busy_time += busy_time;
+  const Duration sample_time = stall_time > 0s ? kMinSampleTime : kMaxSampleTime;
+  if (sample_.commit_count >= kMinSampleCommitCount && now - sample_.start_time >= sample_time) {
+    FinishSample(now);
+  }
   // Steps of equal size in both directions converge on the median.
   const Duration step = median_busy_time_ / 8;
   median_busy_time_ += busy_time > median_busy_time_ ? step + Duration(1) : -step;
@@ -61,16 +77,39 @@ void CommitPacer::FinishCommit(TimePoint now, std::uint64_t written_size, Durati
   if (wait_start_time_ == TimePoint::max()) return;
   // Records arrived during the commit, so there are concurrent writers.
   has_wait_gathered_ = true;
-  wait_start_time_ = now;
+  last_arrival_time_ = wait_start_time_ = now;
+}
+
+void CommitPacer::FinishSample(TimePoint now) {
+  const Sample sample = std::exchange(sample_, {.start_time = now});
+  AdaptInterval(sample, now - sample.start_time);
+  ZeroFillPolicy::Load load{.mean_size = sample.size / sample.commit_count,
+                            .mean_busy_time = sample.busy_time / sample.commit_count,
+                            .has_first_write = sample.has_first_write};
+  if (interval_ < kMaxInterval) load.interval = interval_;
+  if (!zero_fill_.Update(now, load)) return;
+  interval_ = interval_ * kFilledIntervalPercent / 100;
+  stalled_interval_ = {};
+}
+
+void CommitPacer::AdaptInterval(const Sample& sample, Duration elapsed) {
+  if (sample.stall_time < elapsed * kStalledPercent / 100) {
+    stalled_interval_ = {};
+    const std::int64_t permille = kDecayPermille * ++smooth_sample_count_;
+    interval_ -= interval_ * std::min<std::int64_t>(permille, 1000) / 1000;
+    return;
+  }
+  smooth_sample_count_ = 0;
+  // Two samples must agree, so that one latency spike changes nothing.
+  const Duration measured = elapsed / sample.commit_count;
+  const Duration sustained = std::min(measured, std::exchange(stalled_interval_, measured));
+  interval_ = std::clamp(sustained * (100 + kMarginPercent) / 100, interval_, kMaxInterval);
 }
 
 TimePoint CommitPacer::GetDueTime() const {
-  const Duration pause = mean_stall_time_ * kPausePercent / 100;
   const bool is_futile = futile_count_ >= kMaxFutileCount && futile_count_ % kRetryInterval != 0;
-  if (wait_start_time_ == TimePoint::max() || pause < kMinPause || is_futile)
-    return TimePoint::min();
-  const Duration wait = std::min<Duration>(mean_stall_time_ * kWaitPercent / 100, kMaxWait);
-  return std::min(wait_start_time_ + wait, std::max(wait_start_time_, last_arrival_time_) + pause);
+  if (interval_ < kTimerResolution || is_futile) return TimePoint::min();
+  return std::min(next_commit_time_, last_arrival_time_ + interval_ * kPausePercent / 100);
 }
 
 double CommitPacer::GetByteRate() const {
@@ -83,7 +122,7 @@ std::size_t CommitPacer::GetMaxCommitSize() const {
 }
 
 std::size_t CommitPacer::GetEarlyWriteSize() const {
-  const auto size = static_cast<std::size_t>(mean_stall_time_ * kMinEarlyWriteSize / 500us);
+  const auto size = static_cast<std::size_t>(interval_ * kMinEarlyWriteSize / 1ms);
   return std::clamp(size, kMinEarlyWriteSize, std::min(kMaxEarlyWriteSize, GetMaxCommitSize()));
 }
 

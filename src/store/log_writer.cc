@@ -9,7 +9,9 @@ namespace {
 constexpr std::size_t kMaxEarlyWriteCount = 2;
 constexpr std::size_t kMaxWriteCount = 5;
 constexpr std::size_t kTargetBatchSize = 2560 * kKiB;
-static_assert(kTargetBatchSize / kBlockSize <= Disk::kMaxBufferCount);
+static_assert(kTargetBatchSize / kBlockSize < Disk::kMaxBufferCount);
+// The zeros behind a batch, where ZeroFillPolicy asks for them.
+constexpr std::size_t kFillSize = kHugePageSize;
 // Bounds the headers in memory, and the data that recovery must verify.
 constexpr std::size_t kMaxUnflushedBatchCount = 64;
 
@@ -33,6 +35,10 @@ LogWriter::LogWriter(EventLoop& loop, LogDevice& device, const LogGeometry& geom
       listener_(listener),
       cursor_(head),
       flushed_position_(head.previous_position),
+      // The lowest free segment is used first, so those that were never written are the last.
+      written_end_(head.segment + 1 == segments.allocated_count()
+                       ? geometry.GetDiskOffset(head.segment, head.offset)
+                       : geometry.GetDiskOffset(segments.allocated_count(), 0)),
       commit_timer_(loop) {}
 
 std::size_t LogWriter::GetMaxRecordSize() const {
@@ -61,7 +67,7 @@ void LogWriter::Advance() {
 }
 
 bool LogWriter::CanWrite(std::size_t max_write_count) const {
-  return !is_blocked_ && !queue_.empty() && write_count_ < max_write_count &&
+  return !is_blocked_ && !is_filling_ && !queue_.empty() && write_count_ < max_write_count &&
          unflushed_.size() < kMaxUnflushedBatchCount;
 }
 
@@ -82,7 +88,7 @@ void LogWriter::StartCommitIfDue() {
   if (unflushed_.empty()) return;
   committing_count_ = unflushed_.size();
   uncommitted_size_ = 0;
-  pacer_.StartCommit();
+  pacer_.StartCommit(loop_.Now());
 }
 
 void LogWriter::WriteNextBatch() {
@@ -136,8 +142,10 @@ void LogWriter::WriteBatch(Selection selection, const LogCursor& next) {
       selection.data[index] = {};
     }
   }
+  const std::size_t fill_size = AddZeros(encoded.batch, buffers);
+  is_filling_ = fill_size != 0;
   uncommitted_size_ += encoded.batch.size;
-  unflushed_.push_back({std::move(encoded.batch), std::move(selection.tickets)});
+  unflushed_.push_back({std::move(encoded.batch), std::move(selection.tickets), fill_size});
   ++write_count_;
   device_.Write(offset, std::move(buffers),
                 [this, position = last_position_, head = std::move(encoded.head),
@@ -147,13 +155,32 @@ void LogWriter::WriteBatch(Selection selection, const LogCursor& next) {
                 });
 }
 
+std::size_t LogWriter::AddZeros(const LogBatch& batch, std::vector<ByteView>& buffers) {
+  const LogCursor& start = batch.header.start;
+  const std::uint32_t batch_end = start.offset + batch.size;
+  const std::uint64_t end = geometry_.GetDiskOffset(start.segment, batch_end);
+  if (end <= written_end_) return 0;
+  pacer_.RecordFirstWrite();
+  const std::size_t max_size = pacer_.ShouldFillWithZeros() ? kFillSize : 0;
+  const std::size_t fill_size = std::min<std::size_t>(max_size, geometry_.segment_size - batch_end);
+  written_end_ = end + fill_size;
+  if (fill_size == 0) return 0;
+  if (!zeros_) {
+    zeros_ = BlockBuffer::AllocateOnHugePages(kFillSize);
+    std::ranges::fill(zeros_->view(), std::byte{0});
+  }
+  buffers.push_back(zeros_->view().first(fill_size));
+  return fill_size;
+}
+
 void LogWriter::FinishWrite(LogPosition position, const Status& status) {
   if (is_stopped_) return;
   if (!status.ok()) return listener_.HandleFailure(status);
   --write_count_;
   UnflushedBatch& written = unflushed_[position - unflushed_.front().batch.header.position()];
   written.is_written = true;
-  unmeasured_size_ += written.batch.size;
+  if (written.fill_size != 0) is_filling_ = false;
+  unmeasured_size_ += written.batch.size + written.fill_size;
   FlushIfWritten();
   Resume();
 }

@@ -55,6 +55,8 @@ class LogWriter {
   struct UnflushedBatch {
     LogBatch batch;
     std::vector<AppendTicket> tickets;
+    // The zeros that are written behind it.
+    std::size_t fill_size = 0;
     bool is_written = false;
   };
   struct Selection;
@@ -67,6 +69,8 @@ class LogWriter {
   void StartCommitIfDue();
   Selection SelectRecords();
   void WriteBatch(Selection selection, const LogCursor& next);
+  // Appends zeros to the `buffers` of `batch` if the pacer asks for them. Returns their size.
+  std::size_t AddZeros(const LogBatch& batch, std::vector<ByteView>& buffers);
   void FinishWrite(LogPosition position, const Status& status);
   void FlushIfWritten();
   void FinishCommit(const Status& status);
@@ -81,6 +85,9 @@ class LogWriter {
   LogCursor cursor_;
   LogPosition last_position_ = 0;
   LogPosition flushed_position_;
+  // The disk offset from which nothing was ever written.
+  std::uint64_t written_end_;
+  std::optional<BlockBuffer> zeros_;
   std::deque<UnflushedBatch> unflushed_;
   std::size_t write_count_ = 0;
   // The commit in progress covers this many of `unflushed_`; 0 if there is none.
@@ -91,6 +98,8 @@ class LogWriter {
   std::uint64_t unmeasured_size_ = 0;
   Duration measured_busy_time_{};
   Timer commit_timer_;
+  // Zeros are being written where the next batch starts, so it must wait.
+  bool is_filling_ = false;
   bool is_flushing_ = false;
   bool is_scheduled_ = false;
   bool is_blocked_ = false;

@@ -1,0 +1,62 @@
+#include "unit/store/simulated_store.h"
+
+namespace stripeflow::store_test {
+namespace {
+
+// Stalls as a disk with a quota does, for as long as the store has written no zeros.
+class StallingStore : public SimulatedStore {
+ public:
+  explicit StallingStore(std::uint64_t seed) : SimulatedStore(seed) {
+    options.segment_size = 4 * kMiB;
+    options.capacity = 128 * kMiB;
+  }
+
+  // Appends about one chunk each millisecond, and some bursts. Returns those that committed.
+  std::vector<PutFragment> AppendUntilPowerLoss(FileId file) {
+    std::vector<PutFragment> committed;
+    std::uint64_t count = 0;
+    for (const PutFragment& chunk : MakeChunks(file, 2500)) {
+      AppendRequest request = MakeRequest(chunk);
+      request.on_commit = [&committed, chunk](const Result<Commit>& commit) {
+        if (commit.ok()) committed.push_back(chunk);
+      };
+      store->Append(std::move(request));
+      ++count;
+      has_filled |= HasWrittenZeros(committed.size());
+      const bool is_stalled = !has_filled && count % 100 >= 15;
+      drive.options().min_latency = is_stalled ? 1ms * (100 - count % 100) : 50us;
+      drive.options().max_latency = drive.options().min_latency + 2ms;
+      if (!has_filled || count % 500 < 50) simulator.RunFor(1ms);
+    }
+    simulator.RunFor(3ms);
+    LosePower();
+    return committed;
+  }
+
+  bool has_filled = false;
+
+ private:
+  // Headers, padding and chunks in flight are less than the margin.
+  bool HasWrittenZeros(std::size_t committed_count) const {
+    return store->GetStatistics().written_bytes > committed_count * kChunkSize * 3 / 2 + kMiB;
+  }
+};
+
+TEST(ZeroFillTest, ZerosNeverReplaceACommittedRecord) {
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    StallingStore server(seed);
+    std::vector<PutFragment> committed;
+    ASSERT_OK(server.Restart());
+    for (FileId file = 1; file <= 2; ++file) {
+      server.has_filled = false;
+      std::ranges::copy(server.AppendUntilPowerLoss(file), std::back_inserter(committed));
+      EXPECT_TRUE(server.has_filled);
+      ASSERT_OK(server.Restart());
+      EXPECT_OK(server.VerifyAll(committed));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace stripeflow::store_test
