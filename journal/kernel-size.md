@@ -42,7 +42,7 @@ with a busy writer, `fstat` returned the right size and `copy_file_range` then e
 |---|---|
 | Delay the reply until truncates finish | Cannot see a truncate that begins later, and makes `stat` wait for a paused server. Removed. |
 | A nested `statx` before the reply | Its reply is discarded in the same cases, and `stat` by path has no descriptor to use. Kept only for `SEEK_END` on a file that may have shrunk. |
-| Always report a huge size to the inode | Breaks `SEEK_END` and the offset after an append. |
+| Always give the inode a huge size | Breaks the offset after an append, and costs every `SEEK_END` a refresh. It is [used for shared files](shared-file-writes.md) only. |
 | **Raise the inode's size with `FUSE_NOTIFY_STORE` before the reply** | Chosen. It is synchronous and never discarded. The smaller of the two sizes is then always one that the file had during the call. |
 
 A store of zero bytes does not extend the inode, and a store of one byte overwrites a mapped page. The

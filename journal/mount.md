@@ -85,6 +85,19 @@ The last two together took `ls -l` of 100 files from 4.3, 3.8, 3.7 and 4.5 s to 
 with enough runs. A quiet machine still needs 10 ms for each file. Caching names would remove most of
 that, and was rejected because a restart on another host must see a checkpoint's rename at once.
 
+The name hints later moved into the metadata service. Two more changes remove calls: a lookup no longer
+queries the size, which the getattr of `stat` or `open` does anyway, and `chmod` and `chown` send the
+permission version that the mount already knows. Files of 4 KiB a second, in three alternating runs on a
+busy machine:
+
+| | `tar -x` | `ls -l` | `cat` | `rm -r` |
+|---|---|---|---|---|
+| Before | 22, 19, 22 | 41, 44, 51 | 33, 36, 34 | 52, 68, 64 |
+| After | 21, 25, 24 | 59, 78, 69 | 34, 42, 41 | 93, 104, 82 |
+
+Only the first change affects `ls` and `rm`. `tar` gained nothing measurable: each file is four serial
+commits in etcd (create, times, owner, mode), which other mounts must see as each call returns.
+
 ## Creates in one directory
 
 The kernel holds the directory's lock during a create, so 256 processes on one host create their files
