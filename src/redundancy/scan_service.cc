@@ -33,6 +33,9 @@ class ScanPageBuilder {
       if (!AddState(listing.state, cursor)) break;
       if (has_members_ && !listing.state.is_deleted) {
         SF_CO_ASSIGN_OR_RETURN(const bool has_room, co_await AddMembers(cursor));
+        // A deletion since the listing has hidden the members.
+        SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await store.GetFileState(listing.file));
+        if (state.is_deleted) reply_.files.back().state = state;
         if (!has_room) break;
       }
     }

@@ -1,4 +1,6 @@
+#include "protocol/peer_messages.h"
 #include "simulation/scenario.h"
+#include "store/commit_record.h"
 
 // A file is unlinked while its home catches up. The home must not take what the other servers have
 // dropped with the file for data that never existed.
@@ -29,6 +31,29 @@ TEST(DeletionRaceTest, AfterAnUndetectedRollback) {
   scenario.RunFor(2 * kHeartbeatInterval);
   scenario.fabric().HealAll();
   EXPECT_EQ(scenario.Wait(read).code(), ESTALE);
+}
+
+// The deletion commits at each moment of a scan, also between its listings of files and of members.
+TEST(DeletionRaceTest, ScanReportsEitherTheMembersOrTheDeletion) {
+  for (Duration delay = 0us; delay < 3ms; delay += 20us) {
+    Scenario scenario({.server_count = 2});
+    TrackedFile& file = scenario.CreateFile();
+    scenario.Write(file, kUnit);
+    ServerNode& holder = scenario.GetHome(file, kStripeSize);
+    const auto delete_file = [&]() -> Task<Result<Commit>> {
+      co_await SleepFor(scenario.control_loop(), delay);
+      const Record deletion = UpdateFile{file.id(), {.is_deleted = true}};
+      co_return co_await CommitRecord(scenario.control_loop(), *holder.store(), deletion);
+    };
+    const auto deletion = scenario.Start(delete_file());
+    const ScanRequest request{.requester = {scenario.GetHome(file, 0).id(), 2}, .is_stale = true};
+    scenario.RunFor(1ms);
+    const auto reply =
+        scenario.Run(scenario.CallServer(holder, request, scenario.simulator.Now() + 1s));
+    SF_EXPECT_OK(scenario.Wait(deletion));
+    const ScannedFile& scanned = reply->files.at(0);
+    EXPECT_TRUE(scanned.state.is_deleted || !scanned.members.empty()) << delay / 1us;
+  }
 }
 
 // The listing of the files to mark as damaged lacks the file.
