@@ -89,7 +89,7 @@ the order of one client's asynchronous writes. The simulator and directed tests 
 
 | Change | Verdict |
 |---|---|
-| The simulator accepts `EIO` with flipped bits if a write was unacknowledged when the read *started*. | Sound: the bit can flip and be read before the parity exists. But the rule, before and after, also counted failed writes that had long been overwritten. ORACLE |
+| The simulator accepts `EIO` with flipped bits if a write was unacknowledged when the read *started*. | Sound: the bit can flip and be read before the parity exists. But the rule, before and after, also counted failed writes that had long been overwritten. It now counts only writes that may still be visible. |
 | The finish order in `overload_test.cc` may deviate by two pools instead of one. | Weaker. One pool is tested again, with a constant network delay: the deviation was 5 calls in each of 100 seeds, and the limit is 8. |
 | The metadata failover tests run serially. | Rejected: it hid a race for ports that a user's clusters have too. Each local cluster now has its own loopback address, and the tests run in parallel. |
 

@@ -85,8 +85,10 @@ bool NamespaceCycle::RunStep(std::size_t step_index) {
       return call_source_file(CallKind::kRead, kTarget, {kFileRange});
     case kUnlinkTarget:
       return caller_.MakeCall(CreateCall(CallKind::kUnlink, kTarget)).ok();
-    default:
+    case kLookUpTarget:
       return ExpectAbsence(kTarget);
+    default:
+      return false;
   }
 }
 
