@@ -38,8 +38,9 @@ The order should have been alternated from the start.
 
 So the gain of the probe change by itself is unknown, and it has a cost. On 16 servers with 7 s phases,
 a slow disk gave 88% (write) and 90% (restart) of healthy in single runs before 0d2ceb8 and d52c632, and
-71% and 69% after them, because detection takes 3 s instead of 1 s. Next: measure those two commits
-separately, on warm links, and keep only the confirmation rule if the probe limits gain nothing.
+71% and 69% after them, because detection takes 3 s instead of 1 s. The probes have since been removed:
+[the slow server now detects itself](straggler-detection.md). The long confirmation of a moderately
+low rate remains.
 
 The cold runs also show a real weakness. When connections time out during the first seconds, a few
 processes wait up to 38 s and finish long after the rest.
@@ -48,7 +49,8 @@ processes wait up to 38 s and finish long after the rest.
 
 With one disk at a tenth from second 13, the median process finished its checkpoint in 52.1 s, as in a
 healthy run, but the last needed 75.7 s. A few percent of the processes made calls of about 10 s each,
-with 87,000 retries. The cause was not found. Ten of the clients were also running the history checker.
+with 87,000 retries. Ten of the clients were also running the history checker. The tail went away with
+[detection by the server](straggler-detection.md), which also gives the likely cause.
 
 ## What did not break
 

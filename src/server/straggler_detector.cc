@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <utility>
 
 namespace stripeflow {
 namespace {
@@ -20,7 +21,10 @@ constexpr RateThreshold kRecoveredRate{0.7, 1s};
 
 // A shorter queue costs a call less than a handoff would.
 constexpr Duration kMinSlowDelay = 100ms;
+constexpr Duration kMinLateLatency = 50ms;
 constexpr Duration kDelayMargin = 25ms;
+// Bypassing an admitted flow wastes the work done for it, so noise in the rate must not cause that.
+constexpr Duration kExcessMargin = 400ms;
 constexpr Duration kPeerDelayHalfLife = 500ms;
 constexpr double kBufferSampleWeight = 0.3;
 // The messages that every call needs share the queue of a slow link, so it must stay short.
@@ -31,6 +35,7 @@ constexpr Duration kSlowDuration = 5s;
 // them anyway, because it cannot otherwise measure that it has recovered.
 constexpr int kTrialTimeDivisor = 20;
 constexpr Duration kMaxTrialInterval = 10s;
+// Evidence does not carry over a longer gap.
 constexpr Duration kMaxUpdateInterval = 2s;
 
 std::uint32_t ToKibPerSecond(const Load& load) {
@@ -41,8 +46,9 @@ std::uint32_t ToKibPerSecond(const Load& load) {
 }  // namespace
 
 bool StragglerDetector::ConditionTimer::Update(bool condition, TimePoint now, Duration duration) {
-  if (now - std::exchange(update_time_, now) > kMaxUpdateInterval || !condition)
+  if (now - std::exchange(update_time_, now) > kMaxUpdateInterval || !condition) {
     start_time_.reset();
+  }
   if (condition && !start_time_) start_time_ = now;
   return condition && now - *start_time_ >= duration;
 }
@@ -59,7 +65,7 @@ void StragglerDetector::Update(const BufferUsage& buffers) {
       (IsSlow() || load_.GetLoad().delay > kMinSlowDelay) && UpdatePeerLoad();
   if (completed_count_ > 0 || buffers.used_count > buffers.idle_count) {
     CompareRates(has_peer_load ? load_.GetRate() / peer_load_.bytes_per_second : 1,
-                 /*are_flows_late=*/2 * total_latency_ >= completed_count_ * kMinSlowDelay);
+                 /*are_flows_late=*/total_latency_ >= completed_count_ * kMinLateLatency);
   }
   total_latency_ = {};
   completed_count_ = 0;
@@ -111,7 +117,7 @@ bool StragglerDetector::DecideBypass(std::uint64_t size) {
 }
 
 bool StragglerDetector::IsBacklogExcessive() const {
-  return IsSlow() && load_.GetLoad().delay > 2 * GetDelayLimit() + 4 * kMinSlowDelay;
+  return IsSlow() && load_.GetLoad().delay > 2 * GetDelayLimit() + kExcessMargin;
 }
 
 LoadReport StragglerDetector::GetReport() const {
