@@ -45,10 +45,8 @@ void ReplyAttributes(Request& request, const FileInfo& info, std::uint64_t size)
 
 Task<Status> ReplyRegularEntry(Shard& shard, Request& request, FileInfo info) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
-  // Only the inode gets this size. A getattr follows before stat reports one, and before an open.
   ApplyWriteTime(node->GetUnpublishedWriteTime(), info);
-  const std::uint64_t size =
-      node->StaysInflated() ? KernelSize::kInflatedSize : node->last_known_size;
+  const std::uint64_t size = node->ChooseLookupSize();
   const fuse_entry_param entry = MakeEntry(info, size);
   node->kernel_size.RecordReply(size);
   request.Reply(fuse_reply_entry, &entry);
@@ -62,8 +60,9 @@ Task<Status> ReplyRegularEntry(Shard& shard, Request& request, FileInfo info) {
 std::optional<LookupResult> TakeLookupResult(Shard& shard, const Request& request, FileNode& node) {
   if (!node.last_lookup || node.last_lookup->thread_id != request.caller().pid) return std::nullopt;
   LookupResult lookup = *std::exchange(node.last_lookup, std::nullopt);
-  if (node.open_count != lookup.open_count || shard.loop().Now() >= lookup.expiry)
+  if (node.open_count != lookup.open_count || shard.loop().Now() >= lookup.expiry) {
     return std::nullopt;
+  }
   return lookup;
 }
 

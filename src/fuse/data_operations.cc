@@ -78,8 +78,7 @@ Task<Status> FinishWrite(Shard& shard, Request& request, std::uint64_t handle_id
                          Status status) {
   const Handle& handle = shard.files().GetHandle(handle_id);
   if (!status.ok()) co_return ReportIfFailed(status, "write", request, *handle.node, &handle);
-  handle.node->RecordWrite(handle.node->kernel_size.IsInflatedOffset(extent.offset) ? 0
-                                                                                    : extent.end());
+  handle.node->RecordWrite(extent.end());
   co_await handle.node->kernel_size.PrepareWriteReply(extent.end(), request.caller().pid);
   request.Reply(fuse_reply_write, extent.size);
   co_return Status();
@@ -147,8 +146,9 @@ Task<Status> ChangeSize(Shard& shard, FileNode& node, std::uint64_t handle_id, M
 
 Task<Status> Read(Shard& shard, Request& request, ReadCall call) {
   const std::size_t max_size = shard.mount().buffers().max_transfer_size();
-  if (call.extent.size > max_size)
+  if (call.extent.size > max_size) {
     co_return MakeError(EIO, "read size={} exceeds {}", call.extent.size, max_size);
+  }
   const Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
   co_await DrainBeforeRead(*handle.node, call.extent);
   const TransferPath path =

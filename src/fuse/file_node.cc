@@ -35,8 +35,16 @@ Task<Status> FileNode::QuerySize(TimePoint deadline) {
 }
 
 void FileNode::RecordWrite(std::uint64_t end_offset) {
-  last_known_size = std::max(last_known_size, end_offset);
+  if (!kernel_size.IsInflatedOffset(end_offset)) {
+    last_known_size = std::max(last_known_size, end_offset);
+  }
   unpublished_write_time_ns_ = link_.loop().GetUnixTimeNs();
+}
+
+std::uint64_t FileNode::ChooseLookupSize() const {
+  if (StaysInflated()) return KernelSize::kInflatedSize;
+  // Above the lower bound, the getattr could not correct the size of a file that has shrunk.
+  return open_count == 0 ? std::min(last_known_size, kernel_size.lower_bound()) : last_known_size;
 }
 
 std::int64_t FileNode::GetUnpublishedWriteTime() {

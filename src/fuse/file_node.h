@@ -49,6 +49,10 @@ class FileNode {
   // Whether attributes that the kernel receives now should leave its inode inflated.
   bool StaysInflated() const { return writer_count != 0 && kernel_size.is_inflated(); }
 
+  // Only the kernel's inode gets the size in a lookup reply. A getattr follows before stat reports
+  // a size, and before an open.
+  std::uint64_t ChooseLookupSize() const;
+
   // A write only notes its time. This returns the latest such time that the metadata service does
   // not have yet, or 0.
   std::int64_t GetUnpublishedWriteTime();

@@ -37,6 +37,8 @@ class KernelSize {
 
   KernelSize(const KernelAccess& access, FileId file);
 
+  std::uint64_t lower_bound() const { return lower_bound_; }
+
   // For a file that this mount is creating.
   void RecordEmptyInode() { upper_bound_ = 0; }
   // Call one of these before each reply that carries the size or can extend the inode.

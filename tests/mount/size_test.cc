@@ -124,6 +124,16 @@ TEST_F(SizeTest, MappingsSplicesAndAppendsSeeEarlierWritesOnTheSameMount) {
   EXPECT_EQ(ReadAt(file, 0, 100), "the second and third!");
 }
 
+TEST_F(SizeTest, AnAppendHasTheRightOffsetAfterAnotherMountReplacedTheContents) {
+  for (const std::size_t size : {10, 200}) {
+    WriteAt(OpenFile(GetPath("file")), 0, GenerateText(100, 1));
+    WriteWholeFile(GetSecondPath("file"), GenerateText(size, 2));
+    const FileDescriptor appender = OpenFile(GetPath("file"), O_WRONLY | O_APPEND);
+    ASSERT_EQ(::write(appender.get(), "+", 1), 1);
+    EXPECT_EQ(::lseek(appender.get(), 0, SEEK_CUR), size + 1);
+  }
+}
+
 TEST_F(SizeTest, SeekEndIsExactWhileOtherThreadsQueryTheFile) {
   const FileDescriptor writer = OpenFile(GetSecondPath("file"));
   const FileDescriptor reader = OpenFile(GetPath("file"));
