@@ -115,11 +115,6 @@ Task<Result<SharedBytes>> LogReader::ReadInBackground(DataAddress address) {
   co_return bytes;
 }
 
-bool LogReader::IsCached(const DataAddress& address) const {
-  const std::vector<Slot*> slots = FindSlots(address);
-  return !slots.empty() && std::ranges::none_of(slots, &Slot::is_loading);
-}
-
 void LogReader::ReportStatistics(StoreStatistics& statistics) const {
   statistics.cache_hit_count = hit_count_;
   statistics.cache_miss_count = miss_count_;

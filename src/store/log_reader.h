@@ -20,10 +20,9 @@ class LogReader {
             const SegmentTable& segments, const StoreOptions& options);
   ~LogReader();
 
-  // See Store::ReadData and Store::IsCached.
+  // See Store::ReadData.
   Task<Result<SharedBytes>> ReadThroughCache(DataAddress address, bool is_sequential);
   Task<Result<SharedBytes>> ReadInBackground(DataAddress address);
-  bool IsCached(const DataAddress& address) const;
 
   // Fills in the cache and checksum counters.
   void ReportStatistics(StoreStatistics& statistics) const;

@@ -172,7 +172,6 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
     if (priority == IoPriority::kBackground) return reader_.ReadInBackground(address);
     return reader_.ReadThroughCache(address, /*is_sequential=*/priority == IoPriority::kSequential);
   }
-  bool IsCached(const DataAddress& address) const override { return reader_.IsCached(address); }
 
  private:
   enum class State : std::uint8_t { kRecovered, kRunning, kClosed };

@@ -182,7 +182,6 @@ class Store {
   // the cache is full of pinned data. EAGAIN: look the record up again. EIO: the data is damaged.
   // Background reads always go to the disk, and do not prefetch.
   virtual Task<Result<SharedBytes>> ReadData(DataAddress address, IoPriority priority) = 0;
-  virtual bool IsCached(const DataAddress& address) const = 0;
 };
 
 }  // namespace stripeflow

@@ -27,17 +27,16 @@ TEST_F(ReadTest, NeighboursShareDiskOperations) {
 }
 
 TEST_F(ReadTest, OnlyForegroundReadsUseTheCache) {
-  ASSERT_OK(RunTask(store->ReadData(addresses_[0], IoPriority::kBackground)));
-  EXPECT_FALSE(store->IsCached(addresses_[0]));
-  ASSERT_OK(RunTask(StartRead(0)));
-  EXPECT_TRUE(store->IsCached(addresses_[0]));
   const std::uint64_t read_count = drive.read_count();
+  ASSERT_OK(RunTask(store->ReadData(addresses_[0], IoPriority::kBackground)));
   ASSERT_OK(RunTask(StartRead(0)));
-  EXPECT_EQ(drive.read_count(), read_count);
+  EXPECT_EQ(drive.read_count(), read_count + 2);
   FlipBit(addresses_[0].segment, addresses_[0].offset);
+  EXPECT_OK(RunTask(StartRead(0)));
   EXPECT_ERROR(EIO, RunTask(store->ReadData(addresses_[0], IoPriority::kBackground)));
+  // An idle cache is emptied.
   simulator.RunFor(1min);
-  EXPECT_FALSE(store->IsCached(addresses_[0]));
+  EXPECT_ERROR(EIO, RunTask(StartRead(0)));
 }
 
 TEST_F(ReadTest, AReadWaitsWhileTheWholeCacheIsPinned) {
