@@ -26,6 +26,19 @@ catch-up position in the server's own log. It had not been model-checked.
 The first model had two holders, and a breadth-first search of it passed 19 million states
 unfinished. One holder shows the same faults, and allows four faults in 5 million states.
 
+## The stable position
+
+After a crash, a peer reports only the files with records at or after its *stable position*. That is
+right only if every server has since published a position, so that a disk which lacks an older record is
+found stale.
+
+| Evidence of that | Result |
+|---|---|
+| The view shows all servers as live. | Built first, and lost an acknowledged write in the simulator. During an outage of the metadata service nobody publishes, and nobody is marked as down. |
+| Each lease was renewed after some moment. | A heartbeat can be delayed without bound, so it may carry an old position. `ANY_LATER_RENEWAL` in `specs/stable_position.pml` fails. |
+| Ask every peer. | A million calls for each period on 1,000 servers. Not built. |
+| **A barrier in the event log** | Chosen. Servers already publish the event revision with their position, so a published revision at or past the barrier proves a position taken after it. No stored format changes. |
+
 ## Making the common case cheap
 
 All figures are from one busy 32-core machine (load average 50 to 260), with disks in memory unless a
@@ -62,8 +75,23 @@ Batching and moving the lookups were applied together, and not measured apart.
    pass. Each server pauses for its own clients.
 
 With 16 servers and one file of 524,288 fragments, alternating three times, all servers were
-protected 4.9 to 5.7 s after their start with option 1, and after 1.9 to 2.1 s with option 4. The
-cost is still an index scan of the recently written *files*, not only of their recent writes.
+protected 4.9 to 5.7 s after their start with option 1, and after 1.9 to 2.1 s with option 4.
+
+**Recent ranges.** The digests still scanned whole files, so one write to an old file of a terabyte cost a
+scan of all its index entries on every server.
+
+| Option | Result |
+|---|---|
+| A digest for each range in the index | Helps after a power loss too, but adds an index write for each file and batch to the write path, and changes the disk format. Not built. |
+| A position for each range in the index | Cheaper, but also a format change. Not built. |
+| **The ranges in each server's memory** | Chosen. It costs one map update for each fragment. A server that has itself restarted reports whole files, so a power loss of all servers gains nothing. |
+
+`bench/measure-reprotection OUT old-file` kills one of 6 servers after a 1 MiB write to an old file of a
+million fragments. On a very busy machine, alternating three times, it was protected after 0.82 to 1.16 s
+before and 0.28 to 0.48 s afterwards. The digests then covered 168 KiB of local offsets; we did not find out
+where the rest of the time goes.
+
+A checkpoint that is younger than `version_lifetime` is recent as a whole, and is still scanned as a whole.
 
 ## Rebuild
 
@@ -72,10 +100,34 @@ cost is still an index scan of the recently written *files*, not only of their r
 | 64 at 25 MiB/s | 64 MiB | 22 to 24 MiB/s from the server's start, 5 runs |
 | 8 at 100 MiB/s | 320 MiB | 98 MiB/s |
 | 8 at 100 MiB/s and 400 IOPS, peers reading one fragment at a time | 192 MiB | 25 MiB/s, 3 runs |
-| The same, with the read cache's prefetch while clients are idle (chosen) | 192 MiB | 56 to 63 MiB/s, 3 runs, not alternated |
+| The same, with the read cache's prefetch while clients are idle | 192 MiB | 56 to 63 MiB/s, 3 runs, not alternated |
 
 The limit is the new disk, or the peers' IOPS. With 8 disks at 100 MiB/s, alternating three times, a
 checkpoint wrote 655 to 687 MiB/s alone and 647 to 654 MiB/s during a rebuild.
+
+### Reading the peers' logs in order
+
+`bench/measure-rebuild`: 8 disks at 100 MiB/s, 4 GiB from 256 processes in 1 MiB calls, 512 MiB rebuilt, busy
+machine. Rates include the 0.2 s of the catch-up.
+
+| Variant, at 400 IOPS | MiB/s | What the peers did |
+|---|---|---|
+| 16 files at a time, by offset | 44, 48, 48; 62 once, on the first rebuild of a new cluster | 1.45 bytes read for each rebuilt byte |
+| In version order across files, alone | 58 (a first rebuild) | |
+| That, with 4 to 8 times the requests in flight | 44 to 58 | Still 400 operations for 30 to 40 MiB/s |
+| Forced prefetch alone, in file order | 62, 63 | Read 1.3 to 1.55 times the rebuilt bytes |
+| **Both** (chosen) | 79, 74, 77 | At their bandwidth cap |
+| Both, with 4 times the requests in flight | 79, 79 | Not kept: it takes four times the memory |
+
+We guessed that the order alone would do, and then that latency was the limit. The disks' counters showed
+that the peers had turned prefetching off. Each store [judges it](read-prefetch.md) by its own useful
+rate, but a rebuild runs at the rate of its slowest peer, so no single trial showed a gain.
+
+The price is on disks without an IOPS limit. Each peer now reads its whole log, of which a rebuild needs
+seven eighths on 8 servers, so the roofline falls to 87%. After the catch-up, that rebuild took 6.2 to
+6.7 s instead of 5.3 to 6.0 s (three alternating runs). We kept it: the loss is about one part in the number
+of servers, and the gain on arrays is 60%. Letting the rebuilding server choose, by the rate that it
+sees, would remove the loss; that was not built.
 
 Replacing the parity of a lost disk still passes every descriptor of a file through its coordinator,
 one window at a time. For one shared file of many terabytes we expect that to take about as long as

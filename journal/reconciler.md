@@ -71,3 +71,27 @@ a full disk could replace `ENOSPC` with a timeout.
 The test then failed once under AddressSanitizer. The probable cause: writes waited at most 5 s, and
 a coordinator with free space could pause for as long after each pass, with the file locked. Now it
 pauses once for all callers, before a pass, and writes wait up to 15 s.
+
+## Steady overwrites
+
+On six one-core machines under 70 MB/s of random overwrites, the repair after a power loss did not end
+until the load did, and 18 GiB were in use for under 1 GiB of live data. We found four causes, and did not
+repeat the run on those machines:
+
+- A home ran one pass at a time while clients were active. A pass mostly waits for flushes, and the
+  coordinator pauses for the clients anyway, so it now runs eight.
+- A repair's passes also compacted, and waited for the pauses that reclamation had earned. They now only
+  protect and free, and have their own pause.
+- Every window of a repair compared the digests again.
+- A cached pass could wrongly satisfy a request; see [the simulator](simulation.md).
+
+`bench/measure-reprotection OUT overwrites` kills all 6 servers in the middle of a minute of the history
+checker's load. On a very busy machine, alternating three times, with all four changes together:
+
+| | Protected after | Used 25 s later | Calls in the minute |
+|---|---|---|---|
+| Before | 5.9, 7.2, 6.3 s | 2,973, 3,057, 2,905 MiB | 32,506, 31,447, 29,536 |
+| After | 3.7, 4.3, 4.1 s | 2,167, 1,705, 1,635 MiB | 31,955, 30,220, 24,777 |
+
+The last run met a load average above 400. In one earlier pair of runs with only the first two changes, the
+repair took 4.3 s instead of 8.5 s, and the used space stayed near 1,500 MiB instead of growing to 3,450.

@@ -98,7 +98,7 @@ Rates are those of the batch that found the bug.
 | A repair never ended | 2 in 25,000 | Segments with a damaged header cannot be cleaned, but counted as free space. | They count as unusable. |
 | A seed did not replay | 1 of the 20 in the replay test | The layout of a batch depended on whether `malloc` had returned an aligned address. | It depends on sizes alone. |
 
-Every wrong answer needed faults on two disks, which is the code that the models cover least. None
+Every wrong answer in this table needed faults on two disks, which is the code that the models cover least. None
 came from write ordering, size marks or truncate.
 
 The older value was in the very first batch, and was nearly missed: it was one line among 108
@@ -145,12 +145,58 @@ Every larger batch has found something new, so rarer bugs probably remain. The s
 cluster for each input, and at about 15 inputs a second it is shallow. Under ASan and UBSan a seed
 takes about 1.5 s, much of it in the allocator.
 
-## Open failure
+## A second mix: one lost disk after another
 
-Seeds 100,001 to 200,000 on commit ec44b00 gave three failures, not yet diagnosed: 144093, 180277 and
-191741. Each has parity, 4 KiB chunks and disks lost one at a time, and gets `EIO` from a read: "lost and
-cannot be reconstructed: no parity group has the fragment". No seed returned a wrong byte or size. Replay
-one on that commit with `simulate --replay SEED`.
+Seeds 100,001 to 200,000 on commit ec44b00 gave three failures with one message: "lost and cannot be
+reconstructed: no parity group has the fragment". We expected a loss of data, and a first reading of
+one log blamed successive rollbacks. That was wrong. A temporary log of every appended record showed
+that each group was intact until the file was unlinked: the holder applied the deletion before the home
+did, and the home took "no group" for a loss. The right answer was `ESTALE`.
 
-In seed 144093, server 3 is rolled back at 2.0 s and reports itself protected at 7.4 s. Server 0 is then rolled
-back three times, and at 21.9 s its rebuild logs that the group on server 1 "has lost a second member".
+Three in 100,000 is too rare to rely on, so a quarter of the seeds now concentrate on repairs
+(`--focus repair`). Each step below was judged by that bug, put back in:
+
+| Plan | Repairs completed under load, per seed | Seeds that find the bug |
+|---|--:|---|
+| The general mix | | 3 of 100,000 |
+| A loss after each repair, with short leases and frequent crashes | 0.5 | Not run |
+| Longer runs and fewer crashes, so that repairs finish | 2.6 | 0 of 2,000 |
+| A slow disk during half of the repairs | | 1 of 2,000 |
+| Reads that race with each unlink; then of single bytes | 2.1 | 1 of 2,000, both times |
+| A burst of calls when the rebuild starts (chosen) | 1.8 | 24 of 8,000: 100 times as many, at about 2.5 times the CPU time for each seed |
+
+The first plan had the highest fault rate and the fewest repairs: each crash made a server wait out its
+lease. The state has to be reached and then *used*; most of the gain came from aiming calls at it.
+
+One more lost disk at the end of a run tests one server of six. An audit of the indexes now checks
+all of them at once.
+
+The new mix, and reading the code around each failure, found these within two hours. Each has a directed
+test that fails without its fix, except where noted.
+
+| Symptom | Found by | Cause | Fix |
+|---|---|---|---|
+| EIO for a read that races with a truncate or overwrite | Reading | A pass frees a dead fragment's group before the fragment. | The read looks the range up again. |
+| **An acknowledged write was lost** | 1 in 1,500 | The [stable position](catch-up.md) advanced on `is_live`, which stays true while the metadata service is down. A rollback by less than a heartbeat then went unnoticed. | A barrier proves that every server has published. |
+| Data without parity | Reading | Parity that a repair had just built was lost in such a rollback, and no server listed the file as recent. | A repair makes the file recent. |
+| **Zeros** for a read that races with an unlink | 1 in about 8,000 | A file that was deleted during a catch-up was missing from the list of files to mark as damaged. | Deletions are applied after the listing. |
+| **Zeros**, likewise | Reading | The scan after a crash left deleted files out. | It reports them. |
+| Members missing from a scan, likewise | Reading | The deletion committed between the listing of the file and that of its members. | The state is read again. |
+| **Permanent EIO** after one lost disk | 1 in 20,000 | A replaced disk that had nothing to restore still ended before the published position, so it counted as lost again at its next start. | A repair appends a record. |
+| Permanent EIO for a failed write's range | 1 in about 10,000 | The placeholder of a handed-off fragment with a transient read error did not name the delegate. | It does. |
+| The same | 1 in about 25,000 | Any pass gave an unreadable fragment a placeholder, although without a pending repair elsewhere it was never acknowledged. | Only during such a repair. |
+| Overwritten data was never freed | 1 in 4,000 | A job that became due early sent a negative age, which any cached pass satisfied. | The age is at least 0. |
+| The same | Reading a failure that the row above may explain too | Two dead, missing members in different windows each counted as live in the other's. | A dead missing member is freed. |
+| Duplicate parity was never freed | 1 in 1,000 | Nothing asked for a pass after a client had sent a group twice. | The client says so. |
+| A repair took over 300 s (no directed test) | 3 in 10,000, all with pages of one fragment | Every window compared the digests again, and lost members were restored one call at a time. | Once for each range; 512 in a call. |
+| A write timed out on a nearly full disk (no directed test) | 1 in 2,000 | It waited 15 s for reclamation, with a `version_lifetime` of 10 s. | At most half the lifetime. |
+
+Four of these bugs, with the first one, have the same root: servers learn of a deletion at different times, and an
+absence looked like a fact about the data.
+
+Two failures were mistakes in the new plan. Disks of 16 MiB filled up with overwritten data, which stays
+while any server is down; they now have 128 MiB, and the runs with small disks still check ENOSPC. And the
+simulated operator did not empty a damaged index again, as the real server does.
+
+A weakness remains. With the notes of [recent ranges](catch-up.md) removed, 2,000 repair seeds still
+passed, because overwrites have nearly every range reconciled anyway. Only a directed test covers that code.

@@ -206,7 +206,8 @@ struct Window {
   std::vector<WindowFragment> fragments;
   Incarnation incarnation = 0;
   Version version_floor = 0;
-  SF_FIELDS(end, fragments, incarnation, version_floor)
+  bool is_repairing = false;  // Parity that its disk may have lost is not replaced yet.
+  SF_FIELDS(end, fragments, incarnation, version_floor, is_repairing)
 };
 
 // Starts a pass at one server. The token's only dependency is the coordinator.

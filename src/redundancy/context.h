@@ -24,6 +24,7 @@ struct RedundancyContext {
   RedundancyStatistics statistics;
   // This disk is known to have lost acknowledged records, and their repair is unfinished.
   bool has_lost_records = false;
+  bool is_repairing = options.repair_order.has_value();
   TimePoint next_warning_time;  // Limits the log messages of RetryUntilDone.
 
   ServerId server_id() const { return options.server_id; }

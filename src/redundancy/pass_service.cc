@@ -65,7 +65,7 @@ Task<Result<Window>> PassService::HandleOpenWindow(OpenWindowRequest request) {
     fragment.is_readable = recovery_.IsReadable(file, fragment.entry);
   }
   co_return Window{local.end, std::move(local.fragments), context_.options.incarnation,
-                   version_floor};
+                   version_floor, context_.is_repairing};
 }
 
 Task<Result<GroupPage>> PassService::HandleListGroups(ListGroupsRequest request) {

@@ -21,9 +21,8 @@ Rebuild::Rebuild(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery
     : context_(context),
       catch_up_(catch_up),
       start_time_(context.loop.Now()),
-      is_done_(!context.options.repair_order),
       restore_queue_(context, recovery) {
-  if (!is_done_) tasks_.Spawn(Run());
+  if (context.is_repairing) tasks_.Spawn(Run());
 }
 
 Task<> Rebuild::Run() {
@@ -52,7 +51,7 @@ Task<> Rebuild::Run() {
   statistics.remaining_file_count = 0;
   recent_files_.clear();
   context_.has_lost_records = false;
-  is_done_ = true;
+  context_.is_repairing = false;
 }
 
 // A stale disk that has got no record since would still end before the published position, and

@@ -14,8 +14,6 @@ class Rebuild {
   // Does nothing without a PendingRepair.
   Rebuild(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery);
 
-  bool is_done() const { return is_done_; }
-
  private:
   using FileStep = Task<> (Rebuild::*)(AffectedFile);
 
@@ -33,7 +31,6 @@ class Rebuild {
   CatchUp& catch_up_;
   const TimePoint start_time_;
   TimePoint min_pass_time_ = start_time_;  // Earlier passes do not count.
-  bool is_done_;
   std::vector<AffectedFile> recent_files_;
   std::vector<AffectedFile> unreadable_files_;
   RestoreQueue restore_queue_;

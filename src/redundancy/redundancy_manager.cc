@@ -111,7 +111,7 @@ void RedundancyManager::NoteForegroundRequest() {
 
 RedundancyStatistics RedundancyManager::GetStatistics() const {
   RedundancyStatistics statistics = components_->context.statistics;
-  if (!components_->rebuild.is_done()) {
+  if (components_->context.is_repairing) {
     statistics.phase = components_->catch_up.IsProven() ? RedundancyPhase::kRebuilding
                                                         : RedundancyPhase::kCatchingUp;
   }

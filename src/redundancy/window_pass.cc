@@ -68,6 +68,7 @@ Task<Result<std::vector<FragmentKeyRange>>> WindowPass::CollectFragments(WindowR
     SF_CO_ASSIGN_OR_RETURN(Window window,
                            co_await context_.peers.Call(home, request, kIndexCallTimeout));
     token_.dependencies.push_back({home, window.incarnation});
+    if (window.is_repairing) state_.repairing_servers.insert(home);
     end_ = std::min(end_, window.end);
     const FragmentKeyRange listed{range.start.ToKey(home), window.end.ToKey(home)};
     ranges.push_back(listed);

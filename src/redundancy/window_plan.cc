@@ -151,7 +151,7 @@ class Planner {
     }
     if (item.is_protected || (item.known->is_outside && !item.is_in_freed_group)) return;
     if (!item.known->is_readable) {
-      if (state_.max_member_count != 0 && !item.is_in_kept_group &&
+      if (MayHaveLostParity(key.home) && !item.is_in_kept_group &&
           !item.known->live_extents.empty()) {
         unrecorded_.push_back({key, !item.is_final});
       }
@@ -164,6 +164,12 @@ class Planner {
       size = item.live_size;
     }
     if (state_.max_member_count != 0) unprotected_.push_back({{key, !item.is_final}, size});
+  }
+
+  // Otherwise a fragment without a group was never acknowledged. It needs no placeholder, with
+  // which its bytes could not return to their old value.
+  bool MayHaveLostParity(ServerId home) const {
+    return state_.repairing_servers.size() > state_.repairing_servers.count(home);
   }
 
   void FreeFragment(const FragmentKey& key, std::uint64_t saved_size) {

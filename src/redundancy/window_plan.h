@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "protocol/peer_messages.h"
@@ -25,6 +26,7 @@ struct WindowState {
   std::map<FragmentKey, KnownFragment> fragments;
   // Includes every group with a member that is not `is_outside`.
   std::vector<HeldGroup> groups;
+  std::set<ServerId> repairing_servers;
   // 0 without parity.
   std::size_t max_member_count = 0;
 };

@@ -72,7 +72,7 @@ TEST_F(LocationRevokerTest, LossAtTheHomeItselfIsNoSecondLoss) {
   EXPECT_EQ(scenario_.Read(file_, kRange, 1).size(), kRange.size);
 }
 
-// A pass during the delegate's read errors gives the fragment a placeholder, from which the home
+// A repair during the delegate's read errors gives the fragment a placeholder, from which the home
 // learns of it again after losing its disk.
 TEST_F(LocationRevokerTest, UnreadableCopyIsFoundAgainAfterTheHomeLosesItsDisk) {
   AddLocationRecord(1);
@@ -84,10 +84,9 @@ TEST_F(LocationRevokerTest, UnreadableCopyIsFoundAgainAfterTheHomeLosesItsDisk) 
   SF_EXPECT_OK(scenario_.Run(CommitRecord(scenario_.control_loop(), *delegate_.store(),
                                           PutFragment{file_.id(), copy.entry}, data)));
   delegate_.InjectIoErrors(&simulator::DriveOptions::read_error_probability, 1);
-  const ReconcileRequest request{file_.id()};
-  EXPECT_TRUE(
-      scenario_.Run(scenario_.CallServer(delegate_, request, scenario_.simulator.Now() + 1s))
-          ->has_unreadable_data);
+  third_server_.Kill();
+  third_server_.Start();
+  scenario_.RunFor(2s);
   delegate_.InjectIoErrors(&simulator::DriveOptions::read_error_probability, 0);
   scenario_.RepairDisk(home_, {});
   EXPECT_EQ(scenario_.Read(file_, kRange, 1).size(), kRange.size);

@@ -153,7 +153,15 @@ TEST_F(WindowPlanTest, LostMembersOfDifferentWindowsDoNotKeepEachOther) {
   EXPECT_FALSE(HasUnreadableData(state_));
 }
 
+TEST_F(WindowPlanTest, RecordsNoLostFragmentWhoseParityCannotHaveBeenLost) {
+  state_.fragments.at(AddFragment(0, 0)).is_readable = false;
+  EXPECT_TRUE(PlanProtection(state_).IsEmpty());
+  state_.repairing_servers = {0};
+  EXPECT_TRUE(PlanProtection(state_).IsEmpty());
+}
+
 TEST_F(WindowPlanTest, RecordsLostFragmentInPlaceholderThatProtectsNothing) {
+  state_.repairing_servers = {2};
   const FragmentKey lost = AddFragment(0, 0);
   AddFragment(1, 0);
   state_.fragments.at(lost).is_readable = false;
