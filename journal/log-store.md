@@ -37,10 +37,9 @@ The figures above 100 come from the cap's initial burst. The price of the log is
   needs a flush. A server without data allocates nothing, and the first write allocates 40 MiB, so
   64 local servers start at once. Free segments that were written before are used first, because
   they halve the operations of a commit.
-- **No zero-filling.** It would give new segments the cost of used ones, but it writes every byte
-  twice. Its best case was measured on a store whose segments had been used once: 47,008-byte strided
-  writes gain 70% on the array and 16% on flash, and still miss the array target
-  ([batch-policy.md](batch-policy.md)). A store in production reaches that state by itself.
+- **Zeros only where operations are scarce.** Zero-filling gives new segments the cost of used ones,
+  but writes every byte twice. It was first rejected outright, and is now decided while the log runs
+  ([batch-policy.md](batch-policy.md#zeros-ahead-of-the-log)).
 - **A chain of batches.** Each header names its own cursor, its predecessor's position and the next
   cursor. Recovery needs no scan, and an intact batch behind a torn one cannot come back after a
   restart, because the new incarnation's positions differ.
