@@ -35,6 +35,7 @@ Current figures are in [docs/performance.md](../docs/performance.md) and [docs/s
 ## Clients
 
 - [One client at 3.2 GB/s](client-threads.md)
+- [Few ranks, and the start of a job](few-ranks.md)
 - [Keeping a paused server out of other calls](client-isolation.md)
 - [A client's connections on a slow network](connection-timeouts.md)
 - [The FUSE mount](mount.md)

@@ -29,5 +29,5 @@ loopback, 1 run each. Cells are parity / `none`.
 
 A 1 MiB call on 16 servers touches all of them, so no server is left for one group's parity and it
 needs two groups. Calls below a stripe unit are mirrored; extent lists and write-behind avoid that.
-The XOR is done with the checksum, just before a fragment is sent, so the caller's memory is loaded
-once and no XOR is left for the final round.
+The XOR is done with the checksum, while the requests are in flight, so no XOR is left for the final
+round. The table is from version 0.1.0.

@@ -66,6 +66,28 @@ none, so a truncate that waits for a paused server delays nobody. The hold then 
 2 s, and expires by itself. A held write gets `EBUSY`, so it keeps no buffer. `specs/truncate_cut.pml`
 verifies the rule, and fails without the second round or with a restart that forgets the writes.
 
+## Omitting a covered mark
+
+Without parity, a write that touches two servers pays a second commit for its mark. 72% of the
+47,008-byte strided calls do. A mark changes nothing if its home already has a durable one with at least
+its version and end, so the home reports its latest mark in `WriteAck`, and the client omits its own.
+The report is taken after the whole batch, which includes the marks that other writers' flows carried.
+
+`specs/covered_marks.pml` verifies the rule (873,315 states). It fails if the version is ignored, if the
+mark is another home's or is not yet flushed, and with parity, where the covering mark may lack its
+second copy. With parity the mark shares the parity's round, so omitting it would save no round anyway.
+
+Quiet machine, 8 disks of 100 MiB/s, 64 processes, no parity; commit fc8737c against e16e2e9, three
+alternating runs. The helper threads of that range are inactive at this call size.
+
+| Profile | Before, MiB/s | After | Median call, ms | Client CPU s/GB |
+|---|---|---|---|---|
+| Flash | 609, 618, 649 | 687, 688, 683 | 4.5 to 3.0 | 6.9 to 5.8 |
+| Array | 122, 116, 120 | 146, 150, 144 | 15.5 to 10.8 | 6.7 to 6.3 |
+
+We hoped for twice the throughput, and got 11% and 22%. The likely reason is that the foremost processes
+still extend the file and need both commits, and the others cannot overtake them without doing the same.
+
 ## Cost
 
 A truncate costs one more round trip to its servers.
