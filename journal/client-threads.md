@@ -64,7 +64,7 @@ parity run on helper threads, by fork and join (`api/helper_threads.h`, `net/tra
 slice's checksums and parity are computed group by group while its requests are in flight, and eight
 slices are in flight instead of four. Those two changes were not measured alone.
 
-Quiet machine, 16 servers on memory-backed storage, parity; commit fc8737c against e16e2e9, three
+Quiet machine, 16 servers on memory-backed storage, parity; commit fc8737c against e16e2e9 (with the build fix of 6dd58a7), three
 alternating runs. MiB/s as median (worst). The CPU time includes generating and verifying the data.
 
 | Processes, call | Write before | Write after | Read before | Read after | Write CPU s/GB | Read CPU s/GB |
@@ -111,7 +111,7 @@ Mean times from the start of the call, in the last variant above. The target all
 | Parity and size mark durable | 6.5 |
 
 The two commits take 3.3 ms, although the storage is memory. Requesting the parity's buffer
-during the first commit would save 0.4 ms, but breaks I3. Running the event loop on the caller's thread
+during the first commit would save 0.5 ms, but breaks I3. Running the event loop on the caller's thread
 would save two wake-ups, but would expose it to the application's signal handlers. Neither was built.
 
 ### CPU time of one thread

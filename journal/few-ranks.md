@@ -3,7 +3,7 @@
 ## Few synchronous processes
 
 A synchronous process has one call in flight, so round trips can leave the disks idle.
-`bench/run-suite OUT few_ranks`: 16 flash disks of 100 MiB/s (raw 1,600), parity, commit e16e2e9, quiet
+`bench/run-suite OUT few_ranks`: 16 flash disks of 100 MiB/s (raw 1,600), parity, commit e16e2e9 (with the build fix of 6dd58a7), quiet
 machine, one run. `tests/delay_line` adds the 2 ms. Reads follow the writes without a restart.
 
 | Processes, call | Write MiB/s: loopback, 2 ms | Median write, ms | Read MiB/s: loopback, 2 ms |

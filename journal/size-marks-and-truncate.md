@@ -77,7 +77,7 @@ The report is taken after the whole batch, which includes the marks that other w
 mark is another home's or is not yet flushed, and with parity, where the covering mark may lack its
 second copy. With parity the mark shares the parity's round, so omitting it would save no round anyway.
 
-Quiet machine, 8 disks of 100 MiB/s, 64 processes, no parity; commit fc8737c against e16e2e9, three
+Quiet machine, 8 disks of 100 MiB/s, 64 processes, no parity; commit fc8737c against e16e2e9 (with the build fix of 6dd58a7), three
 alternating runs. The helper threads of that range are inactive at this call size.
 
 | Profile | Before, MiB/s | After | Median call, ms | Client CPU s/GB |
