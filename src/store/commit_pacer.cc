@@ -19,6 +19,7 @@ constexpr int kDecayPermille = 5;
 constexpr Duration kMaxInterval = 25ms;
 // A pause in the arrivals of this part of the interval ends the wait: all writers are waiting.
 constexpr int kPausePercent = 30;
+constexpr Duration kMaxPause = 4ms;
 // The expected interval with zeros, relative to that without.
 constexpr int kFilledIntervalPercent = 55;
 // The resolution of the event loop's timers. The next commit makes up for this much lateness.
@@ -109,7 +110,8 @@ void CommitPacer::AdaptInterval(const Sample& sample, Duration elapsed) {
 TimePoint CommitPacer::GetDueTime() const {
   const bool is_futile = futile_count_ >= kMaxFutileCount && futile_count_ % kRetryInterval != 0;
   if (interval_ < kTimerResolution || is_futile) return TimePoint::min();
-  return std::min(next_commit_time_, last_arrival_time_ + interval_ * kPausePercent / 100);
+  const Duration pause = std::min(interval_ * kPausePercent / 100, kMaxPause);
+  return std::min(next_commit_time_, last_arrival_time_ + pause);
 }
 
 double CommitPacer::GetByteRate() const {
@@ -122,7 +124,8 @@ std::size_t CommitPacer::GetMaxCommitSize() const {
 }
 
 std::size_t CommitPacer::GetEarlyWriteSize() const {
-  const auto size = static_cast<std::size_t>(interval_ * kMinEarlyWriteSize / 1ms);
+  const Duration interval = std::max(interval_, stalled_interval_);
+  const auto size = static_cast<std::size_t>(interval * kMinEarlyWriteSize / 1ms);
   return std::clamp(size, kMinEarlyWriteSize, std::min(kMaxEarlyWriteSize, GetMaxCommitSize()));
 }
 
