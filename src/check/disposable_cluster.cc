@@ -47,7 +47,7 @@ Result<std::unique_ptr<DisposableCluster>> DisposableCluster::Create(const std::
                                                                      std::string executable,
                                                                      Duration timeout) {
   ApplyDefaults(layout);
-  SF_RETURN_IF_ERROR(layout.settings.ResolveRedundancy(*layout.server_count));
+  SF_RETURN_IF_ERROR(layout.settings.Resolve(*layout.server_count));
   SF_RETURN_IF_ERROR(CreateDirectory(path));
   std::unique_ptr<DisposableCluster> cluster(new DisposableCluster(path, std::move(executable)));
   SF_RETURN_IF_ERROR(cluster->Launch(std::move(layout)));

@@ -25,14 +25,15 @@ class UpCommand final : public Command {
     options.AddInteger("etcd-members", layout_.etcd_count, "Number of etcd members (default: 1)", 1,
                        kMaxMetadataProcessCount);
     layout_.settings.DefineOptions(options);
-    options.AddDuration("timeout", timeout_, "Longest wait until the cluster serves");
+    options.AddDuration("timeout", launch_.timeout, "Longest wait until the cluster serves");
     AddJsonOption(options, is_json_);
   }
 
   Status Run(const OptionSet& /*options*/) override {
     const ClusterDirectory directory(path_);
-    SF_RETURN_IF_ERROR(StartLocalCluster(
-        directory, layout_, std::filesystem::read_symlink("/proc/self/exe"), timeout_));
+    launch_.executable = std::filesystem::read_symlink("/proc/self/exe");
+    launch_.on_wait = [](const std::string& reason) { PrintMessage("waiting: " + reason); };
+    SF_RETURN_IF_ERROR(StartLocalCluster(directory, layout_, launch_));
     const std::size_t server_count = directory.ListProcesses(Role::kServer).size();
     if (is_json_) {
       PrintJson({{"config", directory.GetClientConfigPath()}, {"server_count", server_count}});
@@ -47,7 +48,7 @@ class UpCommand final : public Command {
  private:
   std::string path_;
   LocalLayout layout_;
-  Duration timeout_ = 2min;
+  LaunchOptions launch_;
   bool is_json_ = false;
 };
 

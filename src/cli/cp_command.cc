@@ -58,7 +58,7 @@ class CopyCommand final : public FileCommand {
   }
 
   Result<CopySummary> Copy(const std::vector<Location>& sources, const Location& destination) {
-    ProgressBar progress("cp", !is_quiet_);
+    ProgressBar progress("cp", ProgressUnit::kBytes, !is_quiet_);
     CopyOptions options = copy_options_;
     options.umask = GetUmask();
     options.on_progress = [&](std::uint64_t copied_size, std::uint64_t total_size) {

@@ -1,10 +1,12 @@
 #include <filesystem>
 #include <nlohmann/json.hpp>
+#include <regex>
 
 #include "cli/command.h"
 #include "cli/output.h"
 #include "cluster/configuration.h"
-#include "net/tcp_network.h"
+#include "net/socket_address.h"
+#include "tools/file_tree.h"
 
 namespace stripeflow {
 namespace {
@@ -17,6 +19,12 @@ constexpr std::uint32_t kMetaMetricsPortOffset = 3;
 constexpr std::uint32_t kServerPortOffset = 100;
 constexpr std::uint32_t kMetricsPortOffset = 200;
 constexpr std::uint32_t kMaxServerCountPerHost = 100;
+
+Status ValidateHost(const std::string& host) {
+  static const std::regex kHost(R"([\w.-]{1,253}|\[[[:xdigit:]:.]{2,45}\])");
+  if (std::regex_match(host, kHost)) return {};
+  return MakeError(EINVAL, "\"{}\" is not a host name, an IPv4 address or an [IPv6] address", host);
+}
 
 class InitCommand final : public Command {
  public:
@@ -46,8 +54,8 @@ class InitCommand final : public Command {
   Status Run(const OptionSet& /*options*/) override {
     const ClusterDirectory directory(path_);
     SF_RETURN_IF_ERROR(CheckOptions(directory));
-    SF_RETURN_IF_ERROR(settings_.ResolveRedundancy(server_hosts_.size()));
-    std::filesystem::create_directories(directory.path());
+    SF_RETURN_IF_ERROR(settings_.Resolve(server_hosts_.size()));
+    SF_RETURN_IF_ERROR(MakeDirectories(*CreateLocalFileSystem(), directory.path()));
 
     MetadataAddresses addresses{.bind_host = bind_host_};
     for (std::uint32_t index = 0; index < meta_hosts_.size(); ++index) {
@@ -74,19 +82,21 @@ class InitCommand final : public Command {
     }
     if (!settings_.server.contains("capacity")) return MakeError(EINVAL, "--capacity is required");
     for (const std::string& host : meta_hosts_) {
-      SF_RETURN_IF_ERROR(ValidateAddress(FormatAddress(host, 0)).WithContext("--meta-hosts"));
+      SF_RETURN_IF_ERROR(ValidateHost(host).WithContext("--meta-hosts"));
       if (std::ranges::count(meta_hosts_, host) > 1) {
         return MakeError(EINVAL, "--meta-hosts lists {} twice", host);
       }
     }
     for (const std::string& host : server_hosts_) {
-      SF_RETURN_IF_ERROR(ValidateAddress(FormatAddress(host, 0)).WithContext("--server-hosts"));
+      SF_RETURN_IF_ERROR(ValidateHost(host).WithContext("--server-hosts"));
       if (std::ranges::count(server_hosts_, host) > kMaxServerCountPerHost) {
         return MakeError(EINVAL, "--server-hosts lists {} more than {} times", host,
                          kMaxServerCountPerHost);
       }
     }
-    return ValidateAddress(FormatAddress(bind_host_, 0)).WithContext("--bind");
+    return ResolveAddress(FormatAddress(bind_host_, 0), /*allows_lookup=*/false)
+        .status()
+        .WithContext("--bind");
   }
 
   Status WriteServerConfigs(const ClusterDirectory& directory) const {

@@ -5,6 +5,7 @@
 
 #include "cli/file_command.h"
 #include "cli/output.h"
+#include "cli/progress.h"
 #include "tools/file_tree.h"
 #include "tools/parallel.h"
 
@@ -41,10 +42,7 @@ std::string FormatTime(std::int64_t time_ns) {
 }
 
 Status LoadAttributes(FileSystem& cluster, ListedEntry& entry) {
-  Result<FileAttributes> attributes = cluster.Stat(entry.path);
-  // The file may have been removed or replaced between the lookup and the size query.
-  if (attributes.status().code() == ESTALE) attributes = cluster.Stat(entry.path);
-  SF_ASSIGN_OR_RETURN(entry.attributes, std::move(attributes));
+  SF_ASSIGN_OR_RETURN(entry.attributes, cluster.Stat(entry.path));
   if (S_ISLNK(entry.attributes.mode)) {
     SF_ASSIGN_OR_RETURN(entry.symlink_target, cluster.ReadSymlink(entry.path));
   }
@@ -91,8 +89,10 @@ class ListCommand final : public FileCommand {
     for (const std::string& path : paths_)
       SF_RETURN_IF_ERROR(AddEntries(*cluster, ToClusterPath(path)));
     if (is_long_ || is_json()) {
+      ProgressBar progress("ls", ProgressUnit::kFiles);
       SF_RETURN_IF_ERROR(
           RunInParallel(entries_.size(), kMetadataConcurrency, [&](std::size_t index) {
+            progress.Update(index, entries_.size());
             entries_[index].status = LoadAttributes(*cluster, entries_[index]);
             return Status();
           }));

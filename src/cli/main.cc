@@ -53,7 +53,7 @@ int RunWithoutCommand(const std::vector<std::string>& arguments) {
     fmt::print("stripeflow {}\n", STRIPEFLOW_VERSION);
     return 0;
   }
-  if (first == "--help" || first == "-h" || first == "help") {
+  if (first == "--help" || first == "-h") {
     fmt::print(arguments.empty() ? stderr : stdout, fmt::runtime(kOverview),
                FormatHelpRows(ListCommands("")));
     return arguments.empty() ? kUsageStatus : 0;
@@ -106,6 +106,11 @@ void RaiseDescriptorLimit() {
 int main(int argc, char** argv) {
   stripeflow::RaiseDescriptorLimit();
   std::vector<std::string> arguments(argv + 1, argv + argc);
+  // "help COMMAND" is "COMMAND --help".
+  if (!arguments.empty() && arguments.front() == "help") {
+    arguments.erase(arguments.begin());
+    arguments.emplace_back("--help");
+  }
   const stripeflow::CommandEntry* entry = stripeflow::TakeCommand(arguments);
   try {
     return entry != nullptr ? stripeflow::RunCommand(*entry, arguments)

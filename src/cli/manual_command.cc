@@ -1,8 +1,10 @@
-#include <filesystem>
+#include <nlohmann/json.hpp>
 
 #include "base/text_file.h"
 #include "cli/command.h"
 #include "cli/help.h"
+#include "cli/output.h"
+#include "tools/file_tree.h"
 
 namespace stripeflow {
 namespace {
@@ -81,20 +83,24 @@ class ManualCommand final : public Command {
  public:
   void DefineOptions(OptionSet& options) override {
     options.AddPath("dir", directory_, "Directory for the pages").Require();
+    AddJsonOption(options, is_json_);
   }
 
   Status Run(const OptionSet& /*options*/) override {
-    std::filesystem::create_directories(directory_);
+    SF_RETURN_IF_ERROR(MakeDirectories(*CreateLocalFileSystem(), directory_));
     for (const CommandEntry& entry : GetCommandRegistry()) {
       const std::string path =
           fmt::format("{}/{}.1", directory_, GetPageName(entry.description.name));
       SF_RETURN_IF_ERROR(WriteTextFile(path, FormatCommandPage(entry)));
     }
-    return WriteTextFile(directory_ + "/stripeflow.1", FormatOverviewPage());
+    SF_RETURN_IF_ERROR(WriteTextFile(directory_ + "/stripeflow.1", FormatOverviewPage()));
+    if (is_json_) PrintJson({{"page_count", GetCommandRegistry().size() + 1}});
+    return {};
   }
 
  private:
   std::string directory_;
+  bool is_json_ = false;
 };
 
 const CommandRegistration<ManualCommand> kRegistration({

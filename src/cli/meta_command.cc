@@ -1,7 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/command.h"
-#include "cli/metrics_option.h"
+#include "cli/monitoring_options.h"
 #include "cli/signals.h"
 #include "etcd/etcd_store.h"
 #include "meta/meta_service.h"
@@ -30,7 +30,7 @@ class MetaCommand final : public Command {
     options.AddPath("tls-dir", certificate_directory_, "Directory with the certificates for etcd")
         .Require();
     options.AddPath("key-file", key_file_, "File with the cluster key").Require();
-    metrics_option_.Define(options);
+    monitoring_.Define(options);
     options.AddChoice("redundancy", settings_.redundancy,
                       {{"parity", Redundancy::kParity}, {"none", Redundancy::kNone}},
                       "Protection against the loss of a disk");
@@ -42,6 +42,7 @@ class MetaCommand final : public Command {
   }
 
   Status Run(const OptionSet& options) override {
+    monitoring_.SetLogFormat();
     SF_ASSIGN_OR_RETURN(MetaServiceOptions service_options, MakeServiceOptions(options));
     SF_ASSIGN_OR_RETURN(const auto loop, EpollLoop::Create());
     SF_ASSIGN_OR_RETURN(const auto signals,
@@ -53,7 +54,7 @@ class MetaCommand final : public Command {
     const auto collect_metrics = [&] {
       return service.ok() && *service ? (*service)->CollectMetrics() : MetricList("starting");
     };
-    SF_ASSIGN_OR_RETURN(const auto endpoint, metrics_option_.StartEndpoint(*loop, collect_metrics));
+    SF_ASSIGN_OR_RETURN(const auto endpoint, monitoring_.StartEndpoint(*loop, collect_metrics));
     TaskScope startup;
     startup.Spawn(MetaService::Create(*loop, *network, *store, std::move(service_options)),
                   [&](Result<std::unique_ptr<MetaService>> result) {
@@ -83,7 +84,7 @@ class MetaCommand final : public Command {
   std::vector<std::string> etcd_addresses_;
   std::string certificate_directory_;
   std::string key_file_;
-  MetricsOption metrics_option_;
+  MonitoringOptions monitoring_;
   ClusterSettings settings_;
   Duration version_lifetime_ = settings_.GetVersionLifetime();
   Duration lease_duration_ = settings_.GetLeaseDuration();

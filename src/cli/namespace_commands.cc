@@ -3,6 +3,7 @@
 
 #include "cli/file_command.h"
 #include "cli/output.h"
+#include "cli/progress.h"
 #include "tools/file_tree.h"
 
 namespace stripeflow {
@@ -51,7 +52,10 @@ class RemoveCommand final : public ChangeCommand {
     if (name.empty() || name == "." || name == "..") {
       return MakeError(EINVAL, "refusing to remove {}", cluster.FormatPath(path));
     }
-    const Status status = is_recursive_ ? RemoveTree(cluster, path) : cluster.Unlink(path);
+    ProgressBar progress("rm", ProgressUnit::kFiles);
+    const Status status =
+        is_recursive_ ? RemoveTree(cluster, path, std::bind_front(&ProgressBar::Update, &progress))
+                      : cluster.Unlink(path);
     if (status.code() == EISDIR) {
       return MakeError(EISDIR, "{} is a directory; pass -r to remove it", cluster.FormatPath(path));
     }

@@ -41,9 +41,11 @@ void PrintMessage(std::string_view message) {
   std::fputs(fmt::format("stripeflow: {}\n", EscapeControlCharacters(message)).c_str(), stderr);
 }
 
-void PrintJson(const Json& value) {
-  fmt::print("{}\n", value.dump(-1, ' ', false, Json::error_handler_t::replace));
+std::string FormatJson(const Json& value) {
+  return value.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
+
+void PrintJson(const Json& value) { fmt::print("{}\n", FormatJson(value)); }
 
 std::string FormatTable(std::string_view alignments,
                         const std::vector<std::vector<std::string>>& rows) {

@@ -18,7 +18,8 @@ std::string QuoteForShell(std::string_view text);
 // Prints "stripeflow: <message>" to the standard error stream.
 void PrintMessage(std::string_view message);
 
-// Prints `value` as one line. Bytes that are not valid UTF-8 become U+FFFD.
+// Return and print `value` as one line. Bytes that are not valid UTF-8 become U+FFFD.
+std::string FormatJson(const Json& value);
 void PrintJson(const Json& value);
 
 // Aligns `rows` in columns. `alignments` has one letter for each column: 'l' or 'r'.

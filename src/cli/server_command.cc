@@ -5,7 +5,7 @@
 #include "base/descriptor_limit.h"
 #include "base/scope_exit.h"
 #include "cli/command.h"
-#include "cli/metrics_option.h"
+#include "cli/monitoring_options.h"
 #include "cli/signals.h"
 #include "net/socket_address.h"
 #include "net/tcp_network.h"
@@ -44,7 +44,7 @@ class ServerCommand : public Command {
                    "Address for clients, if not the bound one. A name is resolved at the start, "
                    "and port 0 is the bound port")
         .SetValueName("HOST:PORT");
-    metrics_option_.Define(options);
+    monitoring_.Define(options);
     options.AddSize("pool-size", server_options_.flows.write_pool_size, "Memory for write buffers");
     options.AddSize("cache-size", store_options_.read_cache_size,
                     "Memory for the read cache; reads in progress use up to half of it");
@@ -57,6 +57,7 @@ class ServerCommand : public Command {
   }
 
   Status Run(const OptionSet& /*options*/) override {
+    monitoring_.SetLogFormat();
     SF_ASSIGN_OR_RETURN(server_options_.cluster_key, ReadKeyFile(key_file_));
     for (const std::string& address : server_options_.meta_addresses) {
       SF_RETURN_IF_ERROR(ValidateAddress(address).WithContext("--meta"));
@@ -84,7 +85,7 @@ class ServerCommand : public Command {
     const std::unique_ptr<Network> network =
         CreateThreadedTcpNetwork(loop, {network_thread_count_});
     SF_ASSIGN_OR_RETURN(const auto endpoint,
-                        metrics_option_.StartEndpoint(loop, [this] { return CollectMetrics(); }));
+                        monitoring_.StartEndpoint(loop, [this] { return CollectMetrics(); }));
     if (endpoint) server_options_.metrics_address = endpoint->address();
     TaskScope scope;
     scope.Spawn(Serve(loop, *network), [&](Status status) { outcome.Set(std::move(status)); });
@@ -142,7 +143,7 @@ class ServerCommand : public Command {
   std::size_t network_thread_count_ = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 4U);
   std::string data_directory_;
   std::string key_file_;
-  MetricsOption metrics_option_;
+  MonitoringOptions monitoring_;
 };
 
 class ReplaceServerCommand final : public ServerCommand {

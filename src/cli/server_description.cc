@@ -23,7 +23,7 @@ Json DescribeFlows(const FlowStatus& flows) {
 Json DescribeServer(const ServerSnapshot& server) {
   Json description = {{"id", server.info.id},           {"state", server.GetState()},
                       {"address", server.info.address}, {"incarnation", server.info.incarnation},
-                      {"is_slow", server.is_slow},      {"is_draining", server.info.is_draining}};
+                      {"is_slow", server.IsSlow()},     {"is_draining", server.info.is_draining}};
   if (!server.status.ok()) {
     description["error"] = server.status.status().message();
     return description;
@@ -55,7 +55,7 @@ Json DescribeSpace(const SpaceStatus& space) {
 
 std::string FormatServerNotes(const ServerSnapshot& server) {
   std::vector<std::string> notes;
-  if (server.is_slow) notes.emplace_back("SLOW");
+  if (server.IsSlow()) notes.emplace_back("SLOW");
   if (server.info.is_draining) notes.emplace_back("draining");
   if (server.status.ok()) {
     const ServerStatus& status = *server.status;

@@ -47,7 +47,7 @@ class StatusCommand final : public Command {
     ClusterSnapshot snapshot =
         is_stopped
             ? ClusterSnapshot{.metadata_status = {ENOTCONN, "no metadata service is running"}}
-            : monitor->TakeSnapshotWithLoad(kStatusTimeout);
+            : monitor->TakeSnapshot(kStatusTimeout);
     if (directory_) {
       AddMissingServers(*directory_, snapshot);
     } else {

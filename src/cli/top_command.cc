@@ -24,7 +24,7 @@ struct Activity {
   Duration queue_delay{};
   Duration flush_time{};
 
-  bool NeedsAttention() const { return server->is_slow || server->GetState() != "healthy"; }
+  bool NeedsAttention() const { return server->IsSlow() || server->GetState() != "healthy"; }
 };
 
 Activity MeasureActivity(const ServerSnapshot& server, const ClusterSnapshot& previous_snapshot) {
@@ -130,7 +130,6 @@ class TopCommand final : public MonitorCommand {
     for (std::uint64_t count = 0; count != update_count_; ++count) {
       std::this_thread::sleep_for(interval_);
       ClusterSnapshot snapshot = monitor.TakeSnapshot(kStatusTimeout);
-      MarkSlowServers(previous, snapshot);
       std::vector<Activity> activities;
       activities.reserve(snapshot.servers.size());
       for (const ServerSnapshot& server : snapshot.servers) {

@@ -18,11 +18,11 @@ struct ServerSnapshot {
   std::string_view GetState() const;
   // Whether it answers writes, reads and size queries.
   bool IsServing() const;
+  // Whether it reports that it is much slower than its peers.
+  bool IsSlow() const;
 
   ServerInfo info;
   Result<ServerStatus> status;
-  // See MarkSlowServers.
-  bool is_slow = false;
 };
 
 struct ClusterSnapshot {
@@ -37,11 +37,6 @@ struct ClusterSnapshot {
   Status metadata_status;
 };
 
-// Sets `is_slow` for each server that, since `previous`, had most of its writes handed off, or
-// moved data at under a quarter of the median service rate. Queue delay is no criterion, because
-// handoff keeps a slow server's queue short.
-void MarkSlowServers(const ClusterSnapshot& previous, ClusterSnapshot& snapshot);
-
 // An administrator's blocking connection to a cluster. Not thread-safe.
 class ClusterMonitor {
  public:
@@ -50,8 +45,6 @@ class ClusterMonitor {
 
   // Fetches the view and then every server's status, waiting up to `timeout` for each step.
   ClusterSnapshot TakeSnapshot(Duration timeout);
-  // As TakeSnapshot, but under load it takes a second one a moment later, to mark slow servers.
-  ClusterSnapshot TakeSnapshotWithLoad(Duration timeout);
   // Asks only the metadata service at `address` for the view.
   Status ProbeMeta(const std::string& address, Duration timeout);
 

@@ -4,6 +4,7 @@
 
 #include "config/toml_file.h"
 #include "etcd/certificates.h"
+#include "meta/cluster_settings.h"
 #include "net/credentials.h"
 #include "net/socket_address.h"
 
@@ -40,6 +41,18 @@ Result<std::string> ParseRedundancy(const std::string& text) {
   return MakeError(EINVAL, "\"{}\" is not one of parity, none", text);
 }
 
+// `values` are in canonical form. A value above 32 bits becomes the largest one.
+Status ValidateClusterSettings(const ConfigValues& values) {
+  ClusterSettings settings;
+  const auto clamp = [](std::uint64_t value) { return std::min<std::uint64_t>(value, UINT32_MAX); };
+  for (const auto& [key, text] : values) {
+    if (key == "chunk_size") settings.chunk_size = clamp(*ParseSize(text));
+    if (key == "lease_duration") settings.lease_duration_ms = clamp(*ParseDuration(text) / 1ms);
+    if (key == "version_lifetime") settings.version_lifetime_ms = clamp(*ParseDuration(text) / 1ms);
+  }
+  return meta::ValidateSettings(settings);
+}
+
 }  // namespace
 
 void ProcessSettings::DefineOptions(OptionSet& options) {
@@ -62,7 +75,8 @@ void ProcessSettings::DefineOptions(OptionSet& options) {
              ParseUnsigned, [](std::uint64_t value) { return std::to_string(value); });
 }
 
-Status ProcessSettings::ResolveRedundancy(std::size_t server_count) {
+Status ProcessSettings::Resolve(std::size_t server_count) {
+  SF_RETURN_IF_ERROR(ValidateClusterSettings(meta));
   const auto entry = meta.try_emplace("redundancy", server_count > 1 ? "parity" : "none").first;
   if (server_count > 1 || entry->second == "none") return {};
   return MakeError(EINVAL, "--redundancy parity needs at least 2 servers");

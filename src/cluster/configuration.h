@@ -17,8 +17,8 @@ using ConfigValues = std::map<std::string, std::string>;
 // Options that are passed on to every process of a role.
 struct ProcessSettings {
   void DefineOptions(OptionSet& options);
-  // Selects the default redundancy for `server_count` servers, or checks the chosen one.
-  Status ResolveRedundancy(std::size_t server_count);
+  // Checks the settings of a new cluster, and selects the default redundancy for `server_count`.
+  Status Resolve(std::size_t server_count);
 
   ConfigValues meta;  // Fixed once the cluster has started.
   ConfigValues server;

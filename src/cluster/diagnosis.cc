@@ -116,7 +116,7 @@ void CheckServer(const ServerSnapshot& server, std::vector<Finding>& findings) {
          fmt::format("its state is {}", server.GetState()),
          "follow it with \"stripeflow top\", and read its log if the state persists"});
   }
-  if (server.is_slow) {
+  if (server.IsSlow()) {
     findings.push_back(
         {check, Severity::kWarning, "it is much slower than its peers",
          "run \"stripeflow doctor --disks\" on its host, and check its link and CPU"});
@@ -215,7 +215,7 @@ std::vector<Finding> DiagnoseCluster(const std::string& config_path) {
                                    GetMetaAdvice(status)));
   }
   if (!has_meta) return findings;
-  const ClusterSnapshot snapshot = (*monitor)->TakeSnapshotWithLoad(kProbeTimeout);
+  const ClusterSnapshot snapshot = (*monitor)->TakeSnapshot(kProbeTimeout);
   const auto answer_count = std::ranges::count_if(
       snapshot.servers, [](const ServerSnapshot& server) { return server.status.ok(); });
   findings.push_back(

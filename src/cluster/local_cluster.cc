@@ -8,12 +8,14 @@
 
 #include "cluster/cluster_monitor.h"
 #include "cluster/daemon.h"
+#include "tools/file_tree.h"
 
 namespace stripeflow {
 namespace {
 
 constexpr std::array kRoles = {Role::kEtcd, Role::kMeta, Role::kServer};
 constexpr Duration kPollInterval = 25ms;
+constexpr Duration kReportInterval = 10s;
 constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kServerStopTimeout = 30s;
 // A stopping etcd leader waits for a successor, in vain if all members stop. Its log is durable.
@@ -26,9 +28,7 @@ Result<FileDescriptor> LockDirectory(const ClusterDirectory& directory) {
 }
 
 Status CreateDirectories(const std::string& path) {
-  std::error_code error;
-  std::filesystem::create_directories(path, error);
-  return error ? MakeSystemError("cannot create the directory " + path, error.value()) : Status();
+  return MakeDirectories(*CreateLocalFileSystem(), path);
 }
 
 std::vector<Daemon> ListDaemons(const ClusterDirectory& directory, Role role) {
@@ -54,11 +54,10 @@ Status StopProcesses(const ClusterDirectory& directory) {
 // Starts a cluster's processes, each at most once, and waits until they serve.
 class Launcher {
  public:
-  Launcher(const ClusterDirectory& directory, const std::string& executable, Duration timeout)
+  Launcher(const ClusterDirectory& directory, const LaunchOptions& options)
       : directory_(directory),
-        executable_(executable),
-        timeout_(timeout),
-        deadline_(std::chrono::steady_clock::now() + timeout) {}
+        options_(options),
+        deadline_(std::chrono::steady_clock::now() + options.timeout) {}
 
   Status Run() {
     SF_ASSIGN_OR_RETURN(monitor_, ClusterMonitor::Create(directory_.GetClientConfigPath()));
@@ -88,7 +87,7 @@ class Launcher {
     for (Process& process : processes_) {
       if (process.daemon.FindPid()) continue;
       if (!std::exchange(process.is_started, true)) {
-        SF_RETURN_IF_ERROR(process.daemon.Start(executable_));
+        SF_RETURN_IF_ERROR(process.daemon.Start(options_.executable));
       } else if (failure.ok()) {
         failure = MakeError(ECHILD, "{} exited: {}", process.daemon.name().ToString(),
                             process.daemon.DescribeLog());
@@ -98,13 +97,22 @@ class Launcher {
   }
 
   Status WaitUntilReady(Status (Launcher::*check)()) {
+    TimePoint report_time = std::chrono::steady_clock::now() + kReportInterval;
     while (true) {
       SF_RETURN_IF_ERROR(SuperviseProcesses());
       const Status status = (this->*check)();
       if (status.ok()) return {};
-      if (std::chrono::steady_clock::now() > deadline_) {
+      if (status.code() == EPROTONOSUPPORT) {
+        return status.WithContext("another release is running; run \"cluster down\" first");
+      }
+      const TimePoint now = std::chrono::steady_clock::now();
+      if (now > report_time) {
+        options_.on_wait(status.message());
+        report_time = now + kReportInterval;
+      }
+      if (now > deadline_) {
         return MakeError(ETIMEDOUT, "not serving after --timeout {}: {}; the logs are in {}",
-                         FormatExactDuration(timeout_), status.message(),
+                         FormatExactDuration(options_.timeout), status.message(),
                          directory_.GetPath("logs"));
       }
       std::this_thread::sleep_for(kPollInterval);
@@ -133,8 +141,7 @@ class Launcher {
   }
 
   const ClusterDirectory& directory_;
-  const std::string& executable_;
-  const Duration timeout_;
+  const LaunchOptions& options_;
   const TimePoint deadline_;
   std::unique_ptr<ClusterMonitor> monitor_;
   std::vector<Process> processes_;
@@ -188,11 +195,11 @@ Status CreateCluster(const ClusterDirectory& directory, const LocalLayout& layou
 }  // namespace
 
 Status StartLocalCluster(const ClusterDirectory& directory, const LocalLayout& layout,
-                         const std::string& executable, Duration timeout) {
+                         const LaunchOptions& options) {
   SF_RETURN_IF_ERROR(CreateDirectories(directory.path()));
   SF_ASSIGN_OR_RETURN(const FileDescriptor lock, LockDirectory(directory));
   SF_RETURN_IF_ERROR(CreateDirectories(directory.GetPath("logs")));
-  Launcher launcher(directory, executable, timeout);
+  Launcher launcher(directory, options);
   if (!directory.HasCluster()) return CreateCluster(directory, layout, launcher);
   SF_RETURN_IF_ERROR(directory.CheckLocalCluster());
   SF_RETURN_IF_ERROR(UpdateLocalLayout(directory, layout, IsStopped(directory)));

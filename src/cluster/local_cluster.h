@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "base/event_loop.h"
@@ -9,11 +10,18 @@
 // Starts and stops a cluster on this host. Concurrent calls on one directory run one at a time.
 namespace stripeflow {
 
-// Creates or updates the cluster, starts each process that is not running with `executable`, and
+struct LaunchOptions {
+  std::string executable;
+  Duration timeout = 2min;
+  // Gets the reason of a long wait, every few seconds.
+  std::function<void(const std::string& reason)> on_wait;
+};
+
+// Creates or updates the cluster, starts each process that is not running, and
 // returns once all serve. If a new cluster fails to start it is removed, apart from its logs. In an
 // existing cluster, the processes that did start keep running.
 Status StartLocalCluster(const ClusterDirectory& directory, const LocalLayout& layout,
-                         const std::string& executable, Duration timeout);
+                         const LaunchOptions& options);
 
 // Stops the storage servers cleanly, then the metadata services and etcd. The data stays.
 Status StopLocalCluster(const ClusterDirectory& directory);

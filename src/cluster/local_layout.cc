@@ -131,7 +131,7 @@ Status CreateLocalLayout(const ClusterDirectory& directory, LocalLayout layout,
                          PortReservation& ports) {
   SF_ASSIGN_OR_RETURN(const std::uint32_t server_count,
                       GetServerCount(layout, kDefaultServerCount));
-  SF_RETURN_IF_ERROR(layout.settings.ResolveRedundancy(server_count));
+  SF_RETURN_IF_ERROR(layout.settings.Resolve(server_count));
   SF_ASSIGN_OR_RETURN(
       const MetadataAddresses addresses,
       ReserveAddresses(ports, layout.etcd_count.value_or(1), layout.meta_count.value_or(1)));

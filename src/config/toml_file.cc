@@ -117,6 +117,7 @@ Status ConfigFile::Save() {
     text += fmt::format(fmt::runtime(entry.is_array ? "{} = [{}]\n" : "{} = {}\n"), entry.key,
                         fmt::join(values, ", "));
   }
+  if (!toml::parse(text)) return MakeError(EILSEQ, "{}: a value is not valid UTF-8", path_);
   SF_RETURN_IF_ERROR(WriteTextFile(path_, text));
   is_modified_ = false;
   return {};

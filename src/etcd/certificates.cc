@@ -77,7 +77,8 @@ Result<std::string> FormatAlternativeNames(const std::vector<std::string>& hosts
     const bool is_address = inet_pton(AF_INET, host.c_str(), &address) == 1 ||
                             inet_pton(AF_INET6, host.c_str(), &address) == 1;
     const bool is_name = !host.empty() && std::ranges::all_of(host, [](unsigned char character) {
-      return std::isalnum(character) != 0 || character == '-' || character == '.';
+      return std::isalnum(character) != 0 || character == '-' || character == '_' ||
+             character == '.';
     });
     if (!is_address && !is_name) {
       return MakeError(EINVAL, "host='{}' is neither a host name nor an IP address", host);

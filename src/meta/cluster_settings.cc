@@ -21,20 +21,6 @@ std::string FormatSettings(const ClusterSettings& settings) {
                      settings.chunk_size, settings.version_lifetime_ms, settings.lease_duration_ms);
 }
 
-Status ValidateSettings(const ClusterSettings& settings) {
-  if (!std::has_single_bit(settings.chunk_size) || settings.chunk_size < kBlockSize ||
-      settings.chunk_size > kMaxPayloadSize) {
-    return MakeError(EINVAL, "chunk_size={} is not a power of two from {} to {}",
-                     settings.chunk_size, kBlockSize, kMaxPayloadSize);
-  }
-  if (settings.GetLeaseDuration() < kMinLeaseDuration) {
-    return MakeError(EINVAL, "lease_duration={}ms is below {}ms", settings.lease_duration_ms,
-                     kMinLeaseDuration / 1ms);
-  }
-  if (settings.version_lifetime_ms == 0) return MakeError(EINVAL, "version_lifetime is 0");
-  return {};
-}
-
 ClusterSettings CreateCluster(Operation& operation, EventLoop& loop, ClusterSettings settings) {
   loop.FillSecureRandom(std::as_writable_bytes(std::span(&settings.cluster_id, 1)));
   settings.cluster_id |= 1;
@@ -53,6 +39,20 @@ ClusterSettings CreateCluster(Operation& operation, EventLoop& loop, ClusterSett
 }
 
 }  // namespace
+
+Status ValidateSettings(const ClusterSettings& settings) {
+  if (!std::has_single_bit(settings.chunk_size) || settings.chunk_size < kBlockSize ||
+      settings.chunk_size > kMaxPayloadSize) {
+    return MakeError(EINVAL, "chunk_size={} is not a power of two from {} to {}",
+                     settings.chunk_size, kBlockSize, kMaxPayloadSize);
+  }
+  if (settings.GetLeaseDuration() < kMinLeaseDuration) {
+    return MakeError(EINVAL, "lease_duration={}ms is below {}ms", settings.lease_duration_ms,
+                     kMinLeaseDuration / 1ms);
+  }
+  if (settings.version_lifetime_ms == 0) return MakeError(EINVAL, "version_lifetime is 0");
+  return {};
+}
 
 Task<Result<ClusterSettings>> LoadOrCreateSettings(Operation& operation, EventLoop& loop,
                                                    const MetaServiceOptions& options) {

@@ -5,6 +5,8 @@
 
 namespace stripeflow::meta {
 
+Status ValidateSettings(const ClusterSettings& settings);
+
 // Returns the stored settings. In an empty store it first writes them, with the format version and
 // the root directory. EPROTONOSUPPORT for another format version, and EINVAL if `options` are
 // invalid or contradict the stored settings.

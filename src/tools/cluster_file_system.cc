@@ -61,7 +61,9 @@ class ClusterFileSystem final : public FileSystem {
     return AddPath(client_.Unlink(path), FormatPath(path));
   }
   Status Rename(const std::string& source_path, const std::string& target_path) override {
-    return AddPath(client_.Rename(source_path, target_path), FormatPath(target_path));
+    return client_.Rename(source_path, target_path)
+        .WithContext(fmt::format("cannot rename {} to {}", FormatPath(source_path),
+                                 FormatPath(target_path)));
   }
   Status CreateSymlink(const std::string& target, const std::string& path) override {
     return AddPath(client_.CreateSymlink(target, path), FormatPath(path));

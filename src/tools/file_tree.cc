@@ -36,12 +36,14 @@ Result<std::vector<TreeEntry>> ListTree(FileSystem& file_system, const std::stri
   return tree;
 }
 
-Status RemoveTree(FileSystem& file_system, const std::string& path) {
+Status RemoveTree(FileSystem& file_system, const std::string& path,
+                  const std::function<void(std::size_t, std::size_t)>& on_progress) {
   Status status = file_system.Unlink(path);
   if (status.code() != EISDIR) return status;
   SF_ASSIGN_OR_RETURN(std::vector<TreeEntry> tree, ListTree(file_system, path));
   std::ranges::reverse(tree);
   const auto remove_entry = [&](std::size_t index) {
+    on_progress(index, tree.size());
     const std::string child = JoinPath(path, tree[index].relative_path);
     const bool is_directory = S_ISDIR(tree[index].type);
     return IgnoreError(

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -22,8 +23,10 @@ struct TreeEntry {
 Result<std::vector<TreeEntry>> ListTree(FileSystem& file_system, const std::string& path,
                                         bool is_recursive = true);
 
-// Removes `path` and, if it is a directory, everything below it.
-Status RemoveTree(FileSystem& file_system, const std::string& path);
+// Removes `path` and, if it is a directory, everything below it. `on_progress` runs on any thread.
+Status RemoveTree(
+    FileSystem& file_system, const std::string& path,
+    const std::function<void(std::size_t removed_count, std::size_t total_count)>& on_progress);
 
 // Creates the directory `path` and its missing ancestors.
 Status MakeDirectories(FileSystem& file_system, const std::string& path, std::uint32_t mode = 0755);

@@ -1,3 +1,4 @@
+#include <csignal>
 #include <sstream>
 
 #include "base/text_file.h"
@@ -25,6 +26,13 @@ TEST(UsageTest, BadArgumentsNameTheCause) {
       {{"cluster", "up", "--dir", path, "--servers", "1", "--redundancy", "parity"}, "2 servers"},
       {{"cluster", "up", "--dir", path, "--servers", "3", "--disks", path}, "contradicts --disks"},
       {{"cluster", "up", "--dir", path, "--disks", path + "/no/disk"}, "/no/disk: No such file"},
+      {{"cluster", "up", "--dir", path, "--disks", path + "/\xff"}, "not valid UTF-8"},
+      {{"cluster", "init", "--dir", path, "--meta-hosts", "m", "--server-hosts", "$(s)",
+        "--capacity", "1g"},
+       "\"$(s)\" is not a host name"},
+      {{"cluster", "init", "--dir", path, "--meta-hosts", "m", "--server-hosts", "s", "--capacity",
+        "1g", "--chunk-size", "3"},
+       "chunk_size=3 is not a power of two"},
       {{"cluster", "status", "--dir", path}, "is not a cluster directory"},
       {{"cluster", "down", "--dir", path + "/missing"}, "is not a cluster directory"},
       {{"bench", "--pattern", "random"}, "file-per-process, shared, strided"},
@@ -69,6 +77,22 @@ TEST(UsageTest, EveryCommandHasHelpWithExamples) {
     ++command_count;
   }
   EXPECT_GE(command_count, 20);
+}
+
+TEST(UsageTest, AServiceCanLogJson) {
+  const TestCluster cluster({"--servers", "1"});
+  cluster.Stop(Meta(0));
+  const auto service =
+      cluster.Spawn({"meta", "--json", "--config", cluster.directory().GetConfigPath(Meta(0))});
+  ASSERT_TRUE(IsOk(cluster.Run({"ls"})));
+  service->SendSignal(SIGTERM);
+  const CommandResult result = service->Wait();
+  EXPECT_TRUE(IsOk(result));
+  std::istringstream lines(result.error_output);
+  std::string messages;
+  for (std::string line; std::getline(lines, line);)
+    messages += nlohmann::json::parse(line)["message"].get<std::string>();
+  EXPECT_THAT(messages, HasSubstr("metadata service listening"));
 }
 
 TEST(UsageTest, AnUnreachableClusterOrAWrongKeyIsAnError) {
