@@ -34,6 +34,7 @@ class EtcdCommand final : public Command {
         .Require();
     options.AddPath("tls-dir", member_.certificate_directory, "Directory with the certificates")
         .Require();
+    options.AddSize("quota", member_.quota, "Size limit of the database", kMiB);
     options.AddFlag("join", member_.joins, "Join a running cluster, after \"etcdctl member add\"");
   }
 

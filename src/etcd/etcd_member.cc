@@ -1,6 +1,5 @@
 #include "etcd/etcd_member.h"
 
-#include "base/bytes.h"
 #include "etcd/certificates.h"
 #include "etcd/key_value_store.h"
 #include "net/socket_address.h"
@@ -61,7 +60,7 @@ std::vector<std::string> EtcdMember::GetArguments() const {
       fmt::format("--initial-cluster-state={}", joins ? "existing" : "new"),
       fmt::format("--max-txn-ops={}", kMaxTransactionOperationCount),
       fmt::format("--max-request-bytes={}", 8 * kMiB),
-      fmt::format("--quota-backend-bytes={}", 8 * kGiB),
+      fmt::format("--quota-backend-bytes={}", quota),
       "--auto-compaction-mode=periodic",
       "--auto-compaction-retention=1m",
       "--snapshot-count=10000",

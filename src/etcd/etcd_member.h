@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/result.h"
 
 namespace stripeflow {
@@ -23,6 +24,8 @@ struct EtcdMember {
   std::string bind_host = "127.0.0.1";
   std::string data_directory;
   std::string certificate_directory;
+  // The size of the database at which etcd refuses writes.
+  std::uint64_t quota = 8 * kGiB;
   // It was added to a running cluster. This has no effect once the member has data.
   bool joins = false;
 };
