@@ -48,7 +48,9 @@ Current figures are in [docs/performance.md](../docs/performance.md) and [docs/s
 
 - [Leases without etcd's leases](metadata-leases.md)
 - [4,000 creates at once](metadata-batching.md)
+- [Round trips of a metadata call](metadata-round-trips.md)
 - [Starting a cluster on one host](local-cluster.md)
+- [Upgrades, restores and lost etcd members](upgrade-and-restore.md)
 - [Draining a server](draining.md)
 
 ## Checking and measuring

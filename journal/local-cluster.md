@@ -41,10 +41,28 @@ the first rule (queue delay over 4 times the median) named nobody: the slow serv
 and `cluster status` now compare two samples, and name a server whose writes are mostly handed off, or
 whose service rate is under a quarter of the median while it moves data.
 
-## Unexplained failure
+That rule has since been replaced: a server now [detects its own slowness](straggler-detection.md), and
+the commands only show it.
+
+## A restarted etcd member was gone
 
 `FailoverTest.AnyEtcdMemberMayBePausedOrKilled` failed once in a full test run: after the third member
 was killed, two members refused connections for a minute, so one that had been restarted was no longer
-running. Its log was not kept. 276 further runs, 20 or 36 at a time, all passed. Either etcd exited by
-itself after SIGKILL, or another cluster took one of its ports, which nothing holds while a single
-process is down. The fixture now prints etcd's logs after a failure too.
+running. Its log was not kept, so the cause is not proven. There were two candidates.
+
+| Candidate | Evidence |
+|---|---|
+| etcd exited by itself after SIGKILL | None in 276 further test runs, nor in 2,030 cycles of pause, kill and restart on eight clusters at once. |
+| Its port was taken while it was down | Possible by construction: nothing held the port. Any other cluster could draw it, and on a host with a wider `ip_local_port_range` so could any outgoing connection. |
+
+Running the tests serially hid the second for the tests only. Holding the ports needs a process that
+outlives all others, which a local cluster does not have. So each cluster now draws its own address in
+127.0.0.0/8, where nothing else binds and no connection originates. That also made the exclusive binds
+and the abstract socket names above unnecessary, and the tests run in parallel again.
+
+## Processes that a test leaves
+
+Each test cluster had a watchdog that ran `cluster down` once the test was gone. It was a child of the
+test, so a kill of the test's process tree took it too, and it knew only the processes in the cluster's
+files. A PID namespace would need privileges. Now one detached reaper for each test process kills
+everything that has inherited a marker in its environment, and `ReaperTest` kills a test to show it.

@@ -38,8 +38,8 @@ they include that extra load. To repeat the last row, run `CreateStormTest` with
 `STRIPEFLOW_TEST_RANK_COUNT=4000`.
 
 A single call gains nothing: a create took 11 to 18 ms and a two-component lookup 7 to 11 ms on that
-machine, with one round trip for each path component. A cache of directory entries, validated in the
-final read, would remove those. It has not been tried.
+machine, with one round trip for each path component. [Hints](metadata-round-trips.md) later
+removed those.
 
 ## Storing errors too
 
