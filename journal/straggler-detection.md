@@ -66,7 +66,7 @@ disk then writes duplicates for that long, which costs a tenth of one server's s
 Rejected without building: limiting granted but unreceived bytes at all times, which would throttle a
 healthy server whose clients wake slowly.
 
-One of seven healthy 64-server writes handed off 2.2%, with the 300 ms confirmation, while other
+One of six healthy 64-server writes handed off 2.2%, with the 300 ms confirmation, while other
 programs held the machine at a load average above 400. The servers may well have been starved then.
 
 ## The first design: detection in each client
