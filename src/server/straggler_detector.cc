@@ -34,7 +34,7 @@ constexpr Duration kSlowDuration = 5s;
 // A server whose flows are all too large for its delay limit spends this share of its time on
 // them anyway, because it cannot otherwise measure that it has recovered.
 constexpr int kTrialTimeDivisor = 20;
-constexpr Duration kMaxTrialInterval = 10s;
+constexpr Duration kMaxTrialInterval = 2s;
 // Evidence does not carry over a longer gap.
 constexpr Duration kMaxUpdateInterval = 2s;
 

@@ -32,6 +32,8 @@ constexpr std::uint64_t kRetryInterval = 32;
 constexpr double kRateDecaySeconds = 0.2;
 // Bounds how long a size mark waits behind data on a slow disk.
 constexpr double kMaxCommitSeconds = 0.1;
+// Below this rate, location records and size marks would wait for seconds behind the zeros.
+constexpr double kMinFillRate = 1 * kMiB;
 constexpr double kMinCommitSize = 512 * kKiB;
 constexpr double kMaxCommitSize = 8 * kMiB;
 constexpr std::size_t kMinOverlapRate = 250 * kMiB;
@@ -127,6 +129,10 @@ std::size_t CommitPacer::GetEarlyWriteSize() const {
   const Duration interval = std::max(interval_, stalled_interval_);
   const auto size = static_cast<std::size_t>(interval * kMinEarlyWriteSize / 1ms);
   return std::clamp(size, kMinEarlyWriteSize, std::min(kMaxEarlyWriteSize, GetMaxCommitSize()));
+}
+
+bool CommitPacer::ShouldFillWithZeros() const {
+  return zero_fill_.is_filling() && GetByteRate() >= kMinFillRate;
 }
 
 bool CommitPacer::ShouldOverlap() const { return GetByteRate() >= kMinOverlapRate; }

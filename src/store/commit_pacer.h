@@ -32,7 +32,7 @@ class CommitPacer {
   // Whether to write during a commit. On a slow disk, the flush would queue behind those writes.
   bool ShouldOverlap() const;
   // Whether a first write should add zeros for the next commits to overwrite.
-  bool ShouldFillWithZeros() const { return zero_fill_.is_filling(); }
+  bool ShouldFillWithZeros() const;
 
  private:
   // Consecutive commits. A sample ends with a stall if it can, so it spans whole periods of a
