@@ -188,6 +188,7 @@ test that fails without its fix, except where noted.
 | Overwritten data was never freed | 1 in 4,000 | A job that became due early sent a negative age, which any cached pass satisfied. | The age is at least 0. |
 | The same | Reading a failure that the row above may explain too | Two dead, missing members in different windows each counted as live in the other's. | A dead missing member is freed. |
 | Duplicate parity was never freed | 1 in 1,000 | Nothing asked for a pass after a client had sent a group twice. | The client says so. |
+| A repair never ended, and reads of one range timed out | 1 in about 30,000 | The delegate had lost a fragment, and a copy at a second delegate prevented the revocation. | The home takes that copy. |
 | A repair took over 300 s (no directed test) | 3 in 10,000, all with pages of one fragment | Every window compared the digests again, and lost members were restored one call at a time. | Once for each range; 512 in a call. |
 | A write timed out on a nearly full disk (no directed test) | 1 in 2,000 | It waited 15 s for reclamation, with a `version_lifetime` of 10 s. | At most half the lifetime. |
 

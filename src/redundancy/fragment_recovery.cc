@@ -136,6 +136,8 @@ Task<Result<ByteVector>> FragmentRecovery::FetchData(FileId file, const Fragment
     MergeError(error, data.status());
   }
   if (is_remote && error.code() == ENOENT) {
+    Result<ByteVector> data = co_await FetchOtherCopy(file, *layout, entry, priority);
+    if (data.status().code() != ENOENT) co_return data;
     // Whatever the outcome, the caller starts again from the index.
     const Status revoked = co_await revoker_.Revoke(file, *layout, entry);
     co_return MakeError(kRetryError, "delegate={} lost an unacknowledged write{}{}", entry.delegate,
@@ -172,6 +174,21 @@ Task<Result<ByteVector>> FragmentRecovery::Reconstruct(FileId file, const Layout
   while (!result && attempts.size() != 0) co_await attempt_ended.Wait();
   attempts.CancelAll();
   if (result) co_return std::move(*result);
+  co_return error;
+}
+
+Task<Result<ByteVector>> FragmentRecovery::FetchOtherCopy(FileId file, const Layout& layout,
+                                                          const FragmentEntry& entry,
+                                                          IoPriority priority) {
+  const FetchOptions options{priority};
+  Status error = MakeError(ENOENT, "no other delegate has the fragment");
+  for (const ServerId server : layout.servers) {
+    if (server == entry.fragment.home || server == entry.delegate) continue;
+    Result<ByteVector> data =
+        co_await FetchFragment(context_.peers, server, file, entry.fragment, options);
+    if (data.ok()) co_return data;
+    MergeError(error, data.status());
+  }
   co_return error;
 }
 

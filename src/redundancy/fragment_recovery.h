@@ -31,6 +31,9 @@ class FragmentRecovery {
   Task<Result<ByteVector>> FetchData(FileId file, const FragmentEntry& entry, IoPriority priority);
   Task<Result<ByteVector>> Reconstruct(FileId file, const Layout& layout, const Fragment& fragment,
                                        IoPriority priority);
+  // A client that has changed delegates leaves a second copy, which prevents the revocation.
+  Task<Result<ByteVector>> FetchOtherCopy(FileId file, const Layout& layout,
+                                          const FragmentEntry& entry, IoPriority priority);
   // Cuts a trimmed copy from its original again. The original stays until the copy has parity.
   Task<Result<ByteVector>> RepeatTrim(FileId file, const Fragment& copy, IoPriority priority);
   // Turns an `error` of FetchData into that of Recover, and records a loss.

@@ -29,6 +29,17 @@ class LocationRevokerTest : public testing::Test {
         CommitRecord(scenario_.control_loop(), store, PutFragment{file_.id(), entry})));
   }
 
+  // Stores the data of that record at `server`.
+  void AddCopy(ServerNode& server) {
+    StoredFragment copy =
+        scenario_.Run(home_.store()->ListFragments(file_.id(), {home_.id()}, 1))->front();
+    const SharedBytes data =
+        *scenario_.Run(home_.store()->ReadData(copy.address, IoPriority::kBackground));
+    copy.entry.fragment.version = key_.version;
+    SF_EXPECT_OK(scenario_.Run(CommitRecord(scenario_.control_loop(), *server.store(),
+                                            PutFragment{file_.id(), copy.entry}, data)));
+  }
+
   // The third server stays in its repair, because it cannot reach the file's coordinator.
   void RevokeDuringAnotherRepair() {
     third_server_.ReplaceDrive({});
@@ -76,19 +87,19 @@ TEST_F(LocationRevokerTest, LossAtTheHomeItselfIsNoSecondLoss) {
 // learns of it again after losing its disk.
 TEST_F(LocationRevokerTest, UnreadableCopyIsFoundAgainAfterTheHomeLosesItsDisk) {
   AddLocationRecord(1);
-  StoredFragment copy =
-      scenario_.Run(home_.store()->ListFragments(file_.id(), {home_.id()}, 1))->front();
-  const SharedBytes data =
-      *scenario_.Run(home_.store()->ReadData(copy.address, IoPriority::kBackground));
-  copy.entry.fragment.version = key_.version;
-  SF_EXPECT_OK(scenario_.Run(CommitRecord(scenario_.control_loop(), *delegate_.store(),
-                                          PutFragment{file_.id(), copy.entry}, data)));
+  AddCopy(delegate_);
   delegate_.InjectIoErrors(&simulator::DriveOptions::read_error_probability, 1);
   third_server_.Kill();
   third_server_.Start();
   scenario_.RunFor(2s);
   delegate_.InjectIoErrors(&simulator::DriveOptions::read_error_probability, 0);
   scenario_.RepairDisk(home_, {});
+  EXPECT_EQ(scenario_.Read(file_, kRange, 1).size(), kRange.size);
+}
+
+TEST_F(LocationRevokerTest, CopyAtAnotherDelegateIsUsed) {
+  AddLocationRecord(1);
+  AddCopy(third_server_);
   EXPECT_EQ(scenario_.Read(file_, kRange, 1).size(), kRange.size);
 }
 
