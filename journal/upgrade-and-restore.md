@@ -16,7 +16,9 @@ worked unchanged. What the run and the reading found:
 | A second `make package` left two versions for the guide's `*.deb` | Old packages are removed |
 | `find_package(stripeflow 0.1)` would have rejected 0.2.0 | Compatible within a major version |
 
-The runbook for a full etcd was run only on a database that was not full.
+A full etcd had no way out, because its limit was fixed. With the new `quota` set to 2 MiB, `cp -r`
+filled it, the servers lost their leases, and the runbook restored service with every byte intact. The
+metadata service reported `healthy` meanwhile, since its reads succeeded; it now reports `etcd-full`.
 
 ## Testing an upgrade
 

@@ -48,7 +48,7 @@ class RunningService final : public MetaService {
   std::string GetAddress() const override { return service_->GetAddress(); }
 
   MetricList CollectMetrics() const override {
-    MetricList list(measured_store_.IsAvailable() ? "healthy" : "no-etcd");
+    MetricList list(measured_store_.GetState());
     list.AddValue("connections", "Open connections", service_->GetSessionCount());
     AddViewMetrics(list, views_.cached_view());
     measured_store_.AddMetrics(list);

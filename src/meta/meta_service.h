@@ -36,7 +36,6 @@ class MetaService {
   virtual ~MetaService() = default;
 
   virtual std::string GetAddress() const = 0;
-  // The state is "healthy", or "no-etcd" while the store does not answer.
   virtual MetricList CollectMetrics() const = 0;
 };
 

@@ -22,11 +22,14 @@ Task<Result<TransactionResult>> MeasuredStore::Execute(Transaction transaction) 
   Result<TransactionResult> result =
       co_await counter.Measure(clock_, store_.Execute(std::move(transaction)));
   if (result.ok()) answer_time_ = clock_.Now();
+  if (result.status().code() == ENOSPC) refusal_time_ = clock_.Now();
   co_return result;
 }
 
-bool MeasuredStore::IsAvailable() const {
-  return clock_.Now() - answer_time_ < kAvailabilityTimeout;
+std::string_view MeasuredStore::GetState() const {
+  const TimePoint recent_time = clock_.Now() - kAvailabilityTimeout;
+  if (answer_time_ < recent_time) return "no-etcd";
+  return refusal_time_ > recent_time ? "etcd-full" : "healthy";
 }
 
 void MeasuredStore::AddMetrics(MetricList& list) const {

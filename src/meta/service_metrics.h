@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string_view>
 
 #include "etcd/key_value_store.h"
@@ -37,14 +38,16 @@ class MeasuredStore final : public KeyValueStore {
 
   Task<Result<TransactionResult>> Execute(Transaction transaction) override;
 
-  // False if no transaction has succeeded lately. The lease checks keep the store in use.
-  bool IsAvailable() const;
+  // "no-etcd" if no transaction has succeeded lately, "etcd-full" while puts fail for lack of
+  // space, otherwise "healthy". The lease checks and heartbeats keep the store in use.
+  std::string_view GetState() const;
   void AddMetrics(MetricList& list) const;
 
  private:
   const Clock& clock_;
   KeyValueStore& store_;
   TimePoint answer_time_;
+  std::optional<TimePoint> refusal_time_;  // Of the last ENOSPC.
   CallCounter reads_;
   CallCounter writes_;
 };

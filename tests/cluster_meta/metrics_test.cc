@@ -41,5 +41,17 @@ TEST_F(MetaMetricsTest, HealthFollowsEtcdAndCallsAreCounted) {
   EXPECT_TRUE(WaitForHealth("no-etcd\n503"));
 }
 
+TEST_F(MetaMetricsTest, AFullEtcdIsUnhealthy) {
+  cluster_.Stop(Meta(0));
+  cluster_.Start(Meta(0), {"--metrics-listen", address_});
+  cluster_.Stop(Etcd(0));
+  cluster_.Start(Etcd(0), {"--quota", "1MiB"});
+  const Transaction write{.puts = {{"/filler", std::string(512 * kKiB, 'x')}}};
+  const auto store = ConnectToEtcd(GetCertificateDirectory());
+  EXPECT_TRUE(
+      WaitUntil([&] { return loop_->RunTask(store->Execute(write)).status().code() == ENOSPC; }));
+  EXPECT_TRUE(WaitForHealth("etcd-full\n503"));
+}
+
 }  // namespace
 }  // namespace stripeflow::test
