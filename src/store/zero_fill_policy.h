@@ -31,6 +31,9 @@ class ZeroFillPolicy {
 
  private:
   std::optional<Duration> interval_without_zeros_;
+  // Whether the previous load had a low rate. Two in a row show that operations are scarce.
+  bool was_slow_ = false;
+  bool are_operations_scarce_ = false;
   TimePoint retry_time_;
   Duration retry_delay_;
 };

@@ -13,7 +13,7 @@ namespace {
 class CommitPacerTest : public testing::Test {
  protected:
   static constexpr Duration kPeriod = 100ms;
-  static constexpr std::size_t kCommitSize = 200 * kKiB;
+  static constexpr std::size_t kCommitSize = 100 * kKiB;
   static constexpr std::size_t kFillSize = 2 * kMiB;
 
   struct Totals {
@@ -125,11 +125,17 @@ TEST_F(CommitPacerTest, FillsAGrowingLogWithZerosWhereOperationsAreScarce) {
   EXPECT_GT(RunCommits(20s).commit_count, 20 * 150);
 }
 
-TEST_F(CommitPacerTest, RarelyFillsWithZerosWhereBandwidthIsScarce) {
-  byte_quota_ = 2.5 * kMiB;
+TEST_F(CommitPacerTest, DoesNotFillWithZerosWhereBandwidthIsScarce) {
+  byte_quota_ = 1.8 * kMiB;
+  is_log_growing_ = true;
+  EXPECT_EQ(RunCommits(1min).fill_count, 0);
+}
+
+TEST_F(CommitPacerTest, RarelyFillsWithZerosOnAVerySlowDisk) {
+  byte_quota_ = 1.0 * kMiB;
   is_log_growing_ = true;
   const Totals totals = RunCommits(2min);
-  EXPECT_LT(totals.fill_count * kFillSize, 0.03 * totals.commit_count * kCommitSize);
+  EXPECT_LT(totals.fill_count * kFillSize, 0.06 * totals.commit_count * kCommitSize);
 }
 
 TEST_F(CommitPacerTest, CommitsShrinkWhenTheDiskSlowsDown) {
