@@ -31,3 +31,19 @@ A 1 MiB call on 16 servers touches all of them, so no server is left for one gro
 needs two groups. Calls below a stripe unit are mirrored; extent lists and write-behind avoid that.
 The XOR is done with the checksum, while the requests are in flight, so no XOR is left for the final
 round. The table is from version 0.1.0.
+
+## After the helper threads and covered marks
+
+Only a busy machine was available (load average 130 to 150 on 32 cores; one run each). Its throughput is
+noise: with 16 processes, `none` was often slower than parity. The CPU times are steadier.
+
+| Processes, pattern, call | Client CPU s/GB, parity / `none` | Write p50 ms |
+|---|---|---|
+| 1, 8 KiB | 58 / 18 | 1.5 / 0.43 |
+| 1, 47,008 B | 12.3 / 6.0 | 1.6 / 1.0 |
+| 1, 1 MiB | 2.9 / 2.2 | 5.8 / 5.0 |
+| 1, 16 MiB | 1.1 / 0.74 | 14.7 / 13.1 |
+| 16, strided, 47,008 B | 13.0 / 6.2 | 3.1 / 2.8 |
+| 16, file per process, 1 MiB | 2.5 / 1.8 | 13.1 / 14.9 |
+| 16, shared, 1 MiB | 2.6 / 1.9 | 10.7 / 16.0 |
+| 16, file per process, 16 MiB | 1.1 / 0.65 | 43 / 61 |
