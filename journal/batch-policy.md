@@ -18,7 +18,8 @@ and ten commits of 4 operations spend the quota.
 | Other batch sizes (1.25 to 3.8 MiB), with and without overlap | 429 to 482 MiB/s on a busy machine, no trend: batches rarely reached the limit |
 | Wait for a multiple of the mean commit time, while records keep arriving | 766 to 789 against 580 (busy machine). But it also waits on a disk that is simply slow. |
 | Wait for a multiple of the mean *stall* of flushes | 606 against 572: it never engaged |
-| **Wait for a multiple of the mean stall of whole commits** | chosen; see below |
+| Wait for a multiple of the mean stall of whole commits | the first release; see below |
+| **Keep an interval between commits, just below the sustained rate** | chosen; see [Even spacing](#even-spacing) |
 
 The third option was a wrong guess. Three of a commit's four operations belong to the flush, so the
 stall should have landed there. The likely cause is that Linux charges journal writes without delaying
@@ -29,10 +30,11 @@ commit waits up to 6 mean stalls (at most 25 ms), and starts as soon as arrivals
 limits itself, because waiting removes the stalls. A single writer gains nothing from waiting; after
 four such commits only every 32nd waits.
 
-## What pacing gains alone
+## What the first pacer gained alone
 
 8 disks of 100 MiB/s, 64 processes, no parity, quiet 32-core machine, three alternating runs, MiB/s.
-`experiments/store/build-tunable` builds the executable, and `kWaitPercent=0` turns pacing off.
+`experiments/store/build-tunable` builds an executable whose constants can be set, and
+`kMaxInterval=0` now turns pacing off.
 
 | Workload | Without | With | Target |
 |---|---|---|---|
@@ -45,17 +47,72 @@ four such commits only every 32nd waits.
 With 256 processes on 16 array disks: 1,513, 1,576 and 1,554 without parity; 1,396, 1,390 and 1,390
 with parity at 1 MiB; 1,389, 1,452 and 1,454 with parity at 16 MiB.
 
-## Why strided writes miss
+## Even spacing
+
+The first pacer waited in proportion to the stalls, so it needed stalls to remain. With 47,008-byte
+strided calls every process reaches a stalled disk within a few calls, so one stall stops them all.
+The pacer now learns an interval: after two samples in a row that stalled, the time that a commit took
+in them, plus 5%. Samples without a stall shorten it, faster and faster.
+
+Single runs on the quiet machine: 8 array disks, 64 processes, 1 GiB, MiB/s. They predate the pause rule
+below, and the client's omission of covered size marks. The first pacer reached 102.
+
+| Variant | Array | Flash |
+|---|--:|--:|
+| Learned interval | 125 | 655 |
+| Fixed interval of 11 ms; 14 ms | 115; 125 | |
+| No wait; fixed interval of 1.5 ms; 2.2 ms | | 654; 587; 508 |
+| Learned interval and 1, 2, 4 MiB of zeros | 186, 222, 225 | |
+
+We expected about 230 from spacing alone. That estimate had too few waits for each call (1.3 intervals,
+against 1.8 measured), and too few operations: the kernel counted 4.3 to 5.4 for each commit.
+
+The interval alone lost with 1 MiB calls: 702 on the array, against 784. Where bandwidth is the limit it
+grows until no stall is left, which leaves the disk idle. The first pacer's rule therefore came back: a
+pause in the arrivals (30% of the interval, at most 4 ms) ends the wait. Four alternating runs on a busy
+machine then gave 753 to 778, against 736 to 763 with the first pacer. Committing at 1.5 or 2.5 MiB
+instead did not recover the loss.
+
+## Zeros ahead of the log
+
+A first write to space from `fallocate` also commits the file system's journal. Options:
+
+| Option | Result |
+|---|---|
+| `O_DSYNC`, for forced unit access | The same operations as `fdatasync` ([log-store.md](log-store.md)): the loop devices have no FUA, and Linux does not use it for unwritten extents. |
+| `FALLOC_FL_WRITE_ZEROES` | `EOPNOTSUPP` on every disk that we have. Not built. |
+| Write segments in idle time | Not built: a budget that suits a start covers a short benchmark, not a checkpoint. |
+| **Add 2 MiB of zeros to a batch, where operations are scarce** | Chosen. It needs no further job and no format change, and ends once the log reuses segments. |
+
+The zeros double the bytes, so they start only when small commits are paced at 5 ms or more, and two
+samples in a row wrote under 14 MiB for each busy second. They end when the interval or the busy time of
+a commit exceeds the interval without them. The first version had no condition on the rate: 64 disks of
+25 MiB/s then tried zeros, and wrote 1.07 to 1.10 bytes for each user byte instead of 1.04 to 1.06. With
+one sample and 16 MiB/s, up to a third of the servers of a busy machine still did. A disk that has
+dropped below 1 MiB/s writes none, because its location records waited for seconds behind them.
+
+Array, strided, busy machine, three alternating runs: 106, 106 and 110 before; 220, 221 and 227 with
+spacing, zeros and the omitted marks. Four runs with the condition on the rate gave 187 to 218; in the
+slower ones, some zeros were missing (1.8 bytes for each user byte instead of 1.9).
+
+## Why strided writes still miss
 
 64 synchronous writers have 3 MB in flight. 72% of the calls touch two servers, and then need two
-commits in sequence: the data, then the size mark. If all processes moved in lockstep and every call
-took two commits, 400 IOPS would give 143 MiB/s on new segments (4 operations a commit) and 287 on used
-ones (2). A trace shows about 2.4 commits for each round of calls. The target of 310 needs the size
-mark to leave the critical path, or a disk with forced unit access, on which a commit could be one
-operation.
+commits in sequence: the data, then the size mark. At 2 operations a commit, less the superblock and the
+zeros, 400 IOPS allow about 165 commits a second. The target of 310 MiB/s is 108 rounds of calls a
+second, so a round may take 1.5 commits; it takes about 2.2. The target needs the size mark to leave the
+critical path, or a disk with forced unit access, on which a commit could be one operation.
 
-On flash the limit is the latency of two commits, and their bytes: with the ext4 journal, each disk
-wrote 310 MiB for 256 MiB of data on new segments, against 267 on used ones.
+On flash the limit is the bytes of those commits: with the ext4 journal, each disk wrote 310 MiB for
+256 MiB of data on new segments, against 267 on used ones. That bounds new segments at about 660 MiB/s.
+Zeros cannot help there, and waiting for larger commits loses more than it saves (table above).
+
+## Disk bytes for each user byte
+
+With 4 MiB calls on 64 servers, data and parity take 1.031. The rest is a header block for each batch,
+and the superblock. It falls as the disks fill their batches: 1.043 at 88% of the caps, 1.050 at 85% and
+1.062 at 80% (busy machine, where the clients lack CPU). Packing the header into the data's blocks would
+need a copy of every chunk, and a longer wait on a disk that is not the limit would only add latency.
 
 ## Slow disks
 

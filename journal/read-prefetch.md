@@ -40,6 +40,11 @@ On the virtual machines, a trial without prefetching could run behind a backlog 
 lose wrongly, which kept a few servers at a fifth of their disk. Wasteful prefetching now also ends
 when it falls below the recent peak rate without it. The table predates that fix.
 
+A trial now starts with a sample in which at most a quarter of the bytes are prefetched. That is enough
+to show spare bandwidth. On flash with 192 readers it cut the excess bytes from 4% to 1 or 2% (8 disks,
+3 GiB), and from 2% to 0.5% in `store_benchmark`. The busy machine showed no gain in rate: 734 to 779
+MiB/s, against 764 to 773 before, in three alternating runs.
+
 With parity on the array: 1,551, 1,551 and 1,556. With 16 MiB calls, a shared file and 192 readers:
 1,543, 1,542 and 1,567.
 
@@ -55,6 +60,19 @@ No single-pass layout avoids this. A unit must be durable before the same file's
 one write operation holds at most one unit of each file. Four adjacent units of a file would need four
 writes of 64 KiB, which moves the loss to the checkpoint. Rewriting the log by file while idle would work,
 but doubles the bytes written, and was not built.
+
+Merging pending reads across gaps, instead of prefetching, was tried in `store_benchmark` (one array disk,
+448 MiB, a cache of a quarter of that, 192 readers; single runs):
+
+| Policy | MiB/s | Bytes read for each delivered |
+|---|--:|--:|
+| Neither | 34 | 1.00 |
+| Prefetch | 58, 61 | 1.19, 1.17 |
+| Gaps up to 80, 144, 208, 272, 400 KiB | 52, 59, 60, 77, 60 | 1.07, 1.14, 1.68, 1.19, 1.70 |
+
+No size wins reliably, so it was not adopted. If a random quarter of the units is needed and the cache
+is too small to keep the rest, the best choice of gaps uses up both the operations and the bandwidth at
+63% of the disk.
 
 What does work is a longer run of each file: calls of 16 MiB (above), or a larger stripe. With
 `--stripe-size 512KiB` the same 192 readers reached 99% (8 disks, busy machine).
