@@ -105,3 +105,9 @@ one after another. On an overloaded machine that halved a checkpoint (491 agains
 run). On a quiet one the early ranks fill the disks meanwhile, and the mount reaches 98% of the C API
 (86% in the worst of three runs). Creating through an ioctl from the preload library would avoid the
 lock, but also the kernel's permission checks and read-only bind mounts, so it was not built.
+
+At a load average of 80 to 170, with 128 processes and one run each, the mount wrote a file for each process
+at 51 to 65% of the C API. On the array profile it read them at 38 to 40%, but a shared file at 86 to 99%. The
+likely causes are those serial creates, and that they stagger the ranks in the log, which the servers'
+prefetch relies on. Neither was confirmed, and the quiet run above predates the changes for
+[shared files](shared-file-writes.md).
