@@ -130,7 +130,10 @@ run_rivals() {
   workload+=(--avoid-stragglers=false)
   measure_checkpoint "rivals: no remedy" "${workload[@]}"
   STRIPEFLOW_MAX_SLICE_COUNT=16 measure_checkpoint "rivals: deeper windows" "${workload[@]}"
-  prepare_phase() { "$stripeflow" server drain --id 0 >/dev/null; }
+  # Draining removes the server, so the restart needs no preparation.
+  prepare_phase() {
+    if [[ $(get_status | jq '.servers[0].id') == 0 ]]; then "$stripeflow" server drain --id 0 >/dev/null; fi
+  }
   measure_checkpoint "rivals: left out of new files" "${workload[@]}"
   prepare_phase() { :; }
   finish_phase() { :; }

@@ -10,13 +10,21 @@ The roofline of a healthy write is 742 MiB/s.
 
 ## Decision: the slow server detects itself
 
-| Design | Write | Restart | Slowest call | Slow link, write |
-|---|--:|--:|--:|--:|
-| Each client compares reports, with probes (7 s phases) | 71% | 69% | 9 s | 53% |
-| The server compares itself with its peers (13 s phases) | 93% | 94% | 3 s | 93% |
+Three alternating runs with a slow disk from second 2 of an 11 s phase; MiB/s, against a healthy 729
+(write) and 789 (restart). The two commits differ in other changes too.
 
-The ceiling is 94%. [Handoff](write-handoff.md) has all results. The first design is described below;
-it was removed, because the second wins on every case and has less client code.
+| Design | Write | Slowest call | Restart | Slowest call |
+|---|---|--:|---|--:|
+| Each client compares reports, with probes (62c15a6) | 634, 657, 628 | 8.0 to 8.3 s | 705, 696, 700 | 5.8 to 7.8 s |
+| The server compares itself with its peers (1c7f2f6) | 668, 633, 644 | 3.3 to 3.8 s | 738, 732, 735 | 2.2 to 2.5 s |
+
+In this setup the write gain is within the noise. The first design had given 71% in 7 s phases, and
+I expected that again; I do not know why it gave 87% here. The clear gains are the restart, the slowest
+call, a slow link (write 53% before, 94% now, single runs), and scale: on separate machines the
+write went from 71% (64 servers, 4,000 processes) to 96% (32 servers, 2,000 processes).
+
+[Handoff](write-handoff.md) has all results. The first design is described below. It was removed,
+because the second wins or ties on every case and has less client code.
 
 **Why the first design could not be tuned.** Every client had to confirm the slowdown by itself, from
 several fresh reports of the home and of five peers. That takes probes, and 4,000 waiting clients that
@@ -62,6 +70,15 @@ disk then writes duplicates for that long, which costs a tenth of one server's s
 | One healthy restart in eight reconstructed 1.2 MB (simulator) | One server delivered 12 to 23% of its peers' rate for 0.3 s, probably in a prefetch trial. | Confirmation of 400 ms instead of 300. | None in eight |
 | 64 servers: a few calls took 14 to 21 s | They fell back on the home, behind 28 s of duplicates. For writes, one delegate had missed a probe. For reads, a reconstruction had failed; the reason was not caught. | Four delegates are tried. Parity is awaited for half of the home's delay, and a reconstruction without extra fetches is always taken. | Slowest call 5.9 to 6.8 s, against 5.6 to 6.4 s when healthy |
 | After a slow-link write on 32 machines, the server missed status requests | It pulled its data back with 128 concurrent fetches. | 4 fetches. | Not measured again |
+| Slow from the start: no progress for 5 s in 6 of 16 runs (simulator) | The store took the small commits of location records as a reason to write zeros ahead. | No zeros below 1 MiB/s. Bounding them to 1 s of the rate was not enough. | 0 of 16 |
+| Recovery went unnoticed for 8 s (simulator) | Trials were spaced by 20 times a flow's time at a rate measured during congestion. | At most 2 s apart. | Within 6 s on 8 seeds |
+
+**Time to detection**, until `cluster status` said so, in single runs: a slow disk 1.4 s (write) and 0.6 s
+(restart); a slow link 0.9 s and 2.6 s. A starved CPU takes 2 to 4 s in the simulator, because the
+detector's own timer runs late. A disk's 400 ms window and 400 ms confirmation account for most of it.
+
+**Cost when healthy.** Three alternating runs: write 728, 729, 730 with avoidance and 729, 720, 728
+without; restart 789, 794, 795 and 789, 789, 788. Nothing was bypassed.
 
 Rejected without building: limiting granted but unreceived bytes at all times, which would throttle a
 healthy server whose clients wake slowly.

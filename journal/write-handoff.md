@@ -7,19 +7,20 @@ figures are in virtual time: 8 servers, 48 clients (`tests/simulation/straggler_
 
 ## The rivals
 
-One disk is slow from the start; 32 processes make one 32 MiB call each. Single runs on a busy
-machine; `bench/run-suite OUT rivals` runs the same comparison.
+One disk is slow from the start; 16 processes make two or three 64 MiB calls each, which takes 729 MiB/s
+when healthy. Single runs on a busy machine; `bench/run-suite OUT rivals` runs the comparison.
 
 | Remedy | Write MiB/s | Note |
 |---|---|---|
-| None, window of one slice (512 KiB for each server) | 71 | |
-| Deeper windows: four slices, the whole call | 71 | The slow disk must still write its sixteenth. Windows only hide short stalls. |
-| Slow server left out of new files | 649 | The best, but only for files created after someone noticed. It does nothing for an open checkpoint or a restart. Available as `server drain`. |
-| Handoff | 273 | Its worst case: a healthy run would take 1.5 s, and a new cluster needs about that long to measure and confirm a rate. |
+| None | 65 | |
+| Deeper windows: 16 slices instead of 4 | 65 | The slow disk must still write its sixteenth. Windows only hide short stalls. |
+| Slow server left out of new files | 640 | Only for files created after someone noticed. It does nothing for an open checkpoint or a restart. Available as `server drain`. |
+| Handoff | 573 and 628 | With 2 and 3 GiB. Detection takes a second of these 4 or 5. With detection in the clients, a similar run gave 273. |
 
 ## How much the home keeps
 
-The home keeps a flow while its queue is short. No client needs to know the others' shares.
+The home keeps a flow while its queue is short. It now decides that itself, which follows from this
+earlier comparison of two ways for the client to decide.
 
 | Design | Slow disk, `none` / parity | Slow link, `none` / parity |
 |---|---|---|
@@ -44,32 +45,49 @@ The location record must be durable at the home, so its commit time is in every 
 
 ## Results
 
-Runs of only 7 to 8 s, so the transient is a large part of them. 4 MiB calls, busy machine.
+Single runs on a busy machine with 15 s phases, 4 MiB calls, and the fault 3 s after the launch.
+Percentages are of the healthy run. A slow restart follows a healthy write.
 
-| Case | Write MiB/s | p99, max s | Restart MiB/s | p99, max s |
-|---|---|---|---|---|
-| Healthy (median of 3) | 725 | 1.9, 2.1 | 778 | 1.5, 1.6 |
-| Slow disk, file per process | 635 (88%) | 3.8, 4.1 | 704 (90%) | 3.5, 4.2 |
-| Slow disk, shared file | 622 (86%) | 4.3, 4.8 | 707 (91%) | 3.6, 4.1 |
-| Slow disk, array profile, before the mark change (healthy 717 and 795) | 576 (80%) | 3.4, 3.7 | 749 (94%) | 2.6, 3.1 |
-| Server's link at 42 Mbit/s with a 1 MB queue (healthy 719 and 795) | 380 (53%) | 10.2, 11.6 | 696 (88%) | 2.0, 3.3 |
+| Case | Write MiB/s | Restart MiB/s |
+|---|---|---|
+| 16 disks of 50 MiB/s, 256 processes: healthy | 731 | 792 |
+| Slow disk | 681 (93%) | 735 (93%) |
+| Shared file | 674 (92%) | 744 (94%) |
+| Array profile | 636, 633, 612 (88 to 84%) | 739 (93%) |
+| Slow from the start | 661 (90%) | 733 (93%) |
+| Slow link, 100 ms queue | 691 (94%) | 713 (90%) |
+| A tenth of the CPU time that the server was using (5 s phases) | 109 (15%) | 181 (23%) |
+| One process, 64 MiB calls (7 s phases) | 584 (80%) | 649 (82%) |
+| Array, `none`, 1 MiB calls (10 s phases) | 401 (53%) | |
+| 64 disks of 20 MiB/s, 1,000 processes: one slow | 1,143 (98%) | 1,216 (96%) |
+| Three slow | 1,035 (88%) | about 70 (6%), stopped after 30 s |
+| 32 machines of 100 MiB/s, 2,000 processes, 52 s phases: slow disk | 2,884 (96%) | 3,065 (97%) |
+| Slow link | 2,893 (96%) | 2,901 (92%) |
 
-**These figures did not survive the fix for 4,000 processes.** After the changes that made checks and
-probes rarer and confirmation longer ([detection](straggler-detection.md)), the same setup with the drop
-at 2 s gave, in three runs each: write 537, 503, 518 MiB/s (71%) and restart 538, 463, 543 (69%); on
-the array profile 466, 424, 425 (59%) and 572, 585, 556 (72%). The maximum latency doubled to 8 to
-10 s. Throughput is low for the first 3 s and then at the healthy level, and some ranks finish late. The
-changes were not measured separately. Fast detection and immunity to false positives at full fan-in
-are an unresolved trade-off; a verdict from the server itself, sent with its replies, would need no probes.
+The misses follow from the design, and were not attacked:
 
-**The slow link is a miss for writes.** The likely cause: before its rate falls, the server has
-granted its whole pool, up to 12 s of that link, and cancellations, probes and location records queue
-behind that data on the same connections. Two remedies were considered and not built. Limiting granted but
-unreceived bytes by time also throttles a healthy server whose clients wake slowly. Resetting the
-connection discards the queued data, but a client cannot tell the server's link from its own.
+- **A starved CPU** is detected, and 4.5% of the bytes were handed off. But the home still handles a
+  request, a location record and a commit for each call, which is most of its work for 256 KiB.
+- **Small calls on a slow array.** A healthy 1 MiB call takes 0.3 s. At 20 IOPS a commit takes 0.2 to
+  0.3 s, and a location record waits for about two. Only dropping the home's commit would help, and the
+  home would then no longer be the authority for its bytes.
+- **A restart with three slow servers of 64.** A stripe has two groups, so two of the three share one,
+  and one parity cannot replace both.
 
-A server pinned to a busy core at a lower priority was still fast enough (725 MiB/s, 1% handed off),
-so a starved CPU has not been shown.
+Earlier results, with detection in the clients and 7 s phases: 88% (write) and 90% (restart) at first,
+and 71% and 69% after the probes were limited. A slow link gave 53%. I then rejected resetting its
+connections, because a client cannot tell the server's link from its own. The server can.
+
+## A hole in I15, found by the model
+
+A bypassed flow's data may still reach the home. Once `specs/handoff.pml` included that, spin found
+this sequence: the home stores the data, lets the delegate free its copy, and loses its disk; the
+client's delayed location record then points at nothing, and the acknowledged bytes rest on parity
+alone. The home now refuses a location record whose version is from an earlier incarnation, and the
+client sends the data to it instead. The model also checks that no copy or location record is left.
+
+The history checker reaches handoff through its `slow-server` fault. One 40 s run with that, emptied
+disks, and killed servers and clients handed off over 240 MB, with 37 faults and no violation.
 
 ## Reconstruction
 
