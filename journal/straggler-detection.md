@@ -24,7 +24,8 @@ call, a slow link (write 53% before, 94% now, single runs), and scale: on separa
 write went from 71% (64 servers, 4,000 processes) to 96% (32 servers, 2,000 processes).
 
 [Handoff](write-handoff.md) has all results. The first design is described below. It was removed,
-because the second wins or ties on every case and has less client code.
+because the second wins or ties wherever a server is slow, and has less client code. It has a cost
+on 64 machines, which is described below.
 
 **Why the first design could not be tuned.** Every client had to confirm the slowdown by itself, from
 several fresh reports of the home and of five peers. That takes probes, and 4,000 waiting clients that
@@ -70,7 +71,7 @@ disk then writes duplicates for that long, which costs a tenth of one server's s
 | One healthy restart in eight reconstructed 1.2 MB (simulator) | One server delivered 12 to 23% of its peers' rate for 0.3 s, probably in a prefetch trial. | Confirmation of 400 ms instead of 300. | None in eight |
 | 64 servers: a few calls took 14 to 21 s | They fell back on the home, behind 28 s of duplicates. For writes, one delegate had missed a probe. For reads, a reconstruction had failed; the reason was not caught. | Four delegates are tried. Parity is awaited for half of the home's delay, and a reconstruction without extra fetches is always taken. | Slowest call 5.9 to 6.8 s, against 5.6 to 6.4 s when healthy |
 | After a slow-link write on 32 machines, the server missed status requests | It pulled its data back with 128 concurrent fetches. | 4 fetches. | Not measured again |
-| Slow from the start: no progress for 5 s in 6 of 16 runs (simulator) | The store took the small commits of location records as a reason to write zeros ahead. | No zeros below 1 MiB/s. Bounding them to 1 s of the rate was not enough. | 0 of 16 |
+| Slow from the start: no progress for 5 s in 7 of 16 runs (simulator) | The store took the small commits of location records as a reason to write zeros ahead. | No zeros below 1 MiB/s. Bounding them to 1 s of the rate was not enough. | 0 of 16 |
 | Recovery went unnoticed for 8 s (simulator) | Trials were spaced by 20 times a flow's time at a rate measured during congestion. | At most 2 s apart. | Within 6 s on 8 seeds |
 
 **Time to detection**, until `cluster status` said so, in single runs: a slow disk 1.4 s (write) and 0.6 s
@@ -85,6 +86,18 @@ healthy server whose clients wake slowly.
 
 One of six healthy 64-server writes handed off 2.2%, with the 300 ms confirmation, while other
 programs held the machine at a load average above 400. The servers may well have been starved then.
+
+### Open: false positives on 64 machines
+
+With 64 two-core servers and 4,000 processes (05e39dc), six to eight servers with weak or stolen CPUs
+called themselves slow in healthy checkpoints. 1.7 to 4% of the bytes were handed off, with 27,000 to
+150,000 retries, and the write gave 5,485 to 5,791 MiB/s against 5,925 with the first design. That is
+a cost of 2 to 7%, against a target of 1%. On 32 machines with 2,000 processes nothing was bypassed.
+
+So "a false positive is cheap" holds for a disk, but apparently not for a CPU. My guess, untested: a
+server that is short of CPU leaves data unread in its sockets, which looks like a slow link. It then
+resets connections and keeps only 50 ms of work, and the handshakes and location records cost it more
+CPU. Next: count the resets, and tell the two cases apart by whether the data has reached the socket.
 
 ## The first design: detection in each client
 
