@@ -12,6 +12,7 @@ extern "C" [[gnu::used]] inline const char* __tsan_default_suppressions() {
          "race:libgrpc\n"
          "race:libabsl\n"
          "race:grpc::\n"
+         "called_from_lib:libcpp-httplib.so\n"
          "called_from_lib:librocksdb.so\n"
          "race:librocksdb.so\n";
 }

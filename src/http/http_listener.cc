@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "base/tsan_suppressions.h"
 #include "net/socket_address.h"
 
 namespace stripeflow {
