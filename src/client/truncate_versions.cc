@@ -9,7 +9,8 @@ namespace {
 
 constexpr std::uint32_t kMinWriteHoldMs = 4;
 
-Task<Status> FetchGrant(Call& call, ServerId server, std::uint32_t write_hold_ms, TruncateGrant& grant) {
+Task<Status> FetchGrant(Call& call, ServerId server, std::uint32_t write_hold_ms,
+                        TruncateGrant& grant) {
   const TruncateVersionRequest request{call.file(), write_hold_ms};
   SF_CO_ASSIGN_OR_RETURN(grant, co_await CallServer(call, server, "truncate version", request));
   co_return Status();
@@ -37,7 +38,8 @@ Task<Result<std::vector<Version>>> FetchTruncateVersions(Call& call) {
     std::vector<Version> versions(grants.size());
     std::ranges::transform(grants, versions.begin(), &TruncateGrant::version);
     if (versions.size() == 1) co_return versions;
-    SF_CO_ASSIGN_OR_RETURN(const auto later_grants, co_await FetchGrants(call, /*write_hold_ms=*/0));
+    SF_CO_ASSIGN_OR_RETURN(const auto later_grants,
+                           co_await FetchGrants(call, /*write_hold_ms=*/0));
     const auto is_current = [](Version version, const TruncateGrant& later_grant) {
       return later_grant.last_write_version <= version;
     };
