@@ -91,9 +91,18 @@ a commit exceeds the interval without them. The first version had no condition o
 one sample and 16 MiB/s, up to a third of the servers of a busy machine still did. A disk that has
 dropped below 1 MiB/s writes none, because its location records waited for seconds behind them.
 
-Array, strided, busy machine, three alternating runs: 106, 106 and 110 before; 220, 221 and 227 with
-spacing, zeros and the omitted marks. Four runs with the condition on the rate gave 187 to 218; in the
-slower ones, some zeros were missing (1.8 bytes for each user byte instead of 1.9).
+Quiet machine, three alternating runs, MiB/s. Both builds omit covered size marks, which accounts for
+most of the step from 102 and 557. They also differ by other commits of the same half hour.
+
+| Workload | First pacer | Spacing and zeros | Target |
+|---|---|---|---|
+| Array, 47,008 B strided | 146, 157, 156 | 191, 202, 234 | 310 |
+| Flash, 47,008 B strided | 702, 684, 686 | 682, 691, 705 | 724 |
+| The same with parity | | 369, 369, 358 | 362 |
+| Array, 1 MiB | 797, 766, 774 | 782, 780, 782 | 728 |
+
+The array's runs wrote 1.45, 1.56 and 1.77 bytes for each user byte, so some servers never wrote zeros:
+the condition on the rate is now too strict for this workload.
 
 ## Why strided writes still miss
 
@@ -104,14 +113,15 @@ second, so a round may take 1.5 commits; it takes about 2.2. The target needs th
 critical path, or a disk with forced unit access, on which a commit could be one operation.
 
 On flash the limit is the bytes of those commits: with the ext4 journal, each disk wrote 310 MiB for
-256 MiB of data on new segments, against 267 on used ones. That bounds new segments at about 660 MiB/s.
+256 MiB of data on new segments, against 267 on used ones. That bounded new segments at about 660 MiB/s
+before covered marks were omitted.
 Zeros cannot help there, and waiting for larger commits loses more than it saves (table above).
 
 ## Disk bytes for each user byte
 
 With 4 MiB calls on 64 servers, data and parity take 1.031. The rest is a header block for each batch,
-and the superblock. It falls as the disks fill their batches: 1.043 at 88% of the caps, 1.050 at 85% and
-1.062 at 80% (busy machine, where the clients lack CPU). Packing the header into the data's blocks would
+and the superblock. Three runs on the quiet machine gave 1.038, 1.037 and 1.037. A busy machine, whose
+clients lack CPU, makes smaller batches, and gave 1.043 to 1.062. Packing the header into the data's blocks would
 need a copy of every chunk, and a longer wait on a disk that is not the limit would only add latency.
 
 ## Slow disks
