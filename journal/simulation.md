@@ -201,3 +201,16 @@ simulated operator did not empty a damaged index again, as the real server does.
 
 A weakness remains. With the notes of [recent ranges](catch-up.md) removed, 2,000 repair seeds still
 passed, because overwrites have nearly every range reconciled anyway. Only a directed test covers that code.
+
+## Results with both mixes
+
+On commit 05e39dc, seeds from 6,000,001 with the default focus. We planned 100,000; the machine was
+overloaded, and 70,000 had finished when this was written. None gave a wrong byte, size or error. Two failed
+a check of progress, and **neither is fixed**:
+
+| Seed | Failure | What is known |
+|---|---|---|
+| 6032496 | A repair took over 300 s. | It was freeing about 2,000 overwritten fragments steadily, about one for each home and pass. A repair walks the garbage that it meets, so it takes longer with a backlog. |
+| 6058117 | Overwritten data was not freed within 20 version lifetimes. | One home kept about 60 KiB of dead fragments, and nothing was freed after 24 s. The cause is not diagnosed. |
+
+An earlier batch of 30,000 seeds on commit 71d05b2 had no failure.
