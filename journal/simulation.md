@@ -211,6 +211,6 @@ a check of progress, and **neither is fixed**:
 | Seed | Failure | What is known |
 |---|---|---|
 | 6032496 | A repair took over 300 s. | It was freeing about 2,000 overwritten fragments steadily, about one for each home and pass. A repair walks the garbage that it meets, so it takes longer with a backlog. |
-| 6058117 | Overwritten data was not freed within 20 version lifetimes. | One home kept about 60 KiB of dead fragments, and nothing was freed after 24 s. The cause is not diagnosed. |
+| 6058117 | Overwritten data was not freed within 20 version lifetimes. | One home kept about 60 KiB of dead fragments. It pulled handed-off data back while a pass freed it, and the pulled copy committed after the free. Nothing examines the range again until its next write or the next start. A restore should request that. |
 
 An earlier batch of 30,000 seeds on commit 71d05b2 had no failure.
