@@ -85,7 +85,13 @@ Task<> CatchUp::Run() {
 
 Task<> CatchUp::ScanPeer(ServerId peer) {
   std::optional<ScanCursor> cursor = ScanCursor();
-  const auto scan_pages = [&] { return ScanPages(peer, cursor); };
+  // All servers may be queued at one slow peer. With a fixed timeout, every page could be late.
+  Duration timeout = kIndexCallTimeout;
+  const auto scan_pages = [&]() -> Task<Status> {
+    const Status status = co_await ScanPages(peer, cursor, timeout);
+    if (status.code() == ETIMEDOUT) timeout = std::min(2 * timeout, kDataCallTimeout);
+    co_return status;
+  };
   co_await RetryUntilDone(context_, fmt::format("the scan of server={}", peer), scan_pages);
   co_await FinishScan(peer);
 }
@@ -97,7 +103,8 @@ Task<> CatchUp::FinishScan(ServerId peer) {
   peer_scanned_.NotifyAll();
 }
 
-Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor) {
+Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor,
+                                Duration timeout) {
   const PendingRepair& order = *context_.options.repair_order;
   const Semaphore::Permit permit = co_await scan_permits_.Acquire();
   // A server is removed from the cluster only when no file has it in its server set.
@@ -110,7 +117,7 @@ Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor
                               is_stale,
                               *cursor};
     SF_CO_ASSIGN_OR_RETURN(const ScanReply reply,
-                           co_await context_.peers.Call(peer, request, kIndexCallTimeout));
+                           co_await context_.peers.Call(peer, request, timeout));
     if (reply.has_lost_records) marker_.AddLossyPeer(peer);
     SF_CO_RETURN_IF_ERROR(co_await marker_.RaiseLostFileIdLimit(reply.lost_file_id_limit));
     const auto apply_file = [&](std::size_t index) -> Task<Status> {

@@ -41,7 +41,7 @@ class CatchUp {
   Task<> ScanPeer(ServerId peer);
   Task<> FinishScan(ServerId peer);
   // Advances `cursor`, which is nullopt after the last page.
-  Task<Status> ScanPages(ServerId peer, std::optional<ScanCursor>& cursor);
+  Task<Status> ScanPages(ServerId peer, std::optional<ScanCursor>& cursor, Duration timeout);
   Status AddRecentFile(const ScannedFile& scanned);
   Task<Status> ApplyFile(const ScannedFile& scanned);
   Task<Result<bool>> BelongsToServerSet(const ScannedFile& scanned);

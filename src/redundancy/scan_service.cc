@@ -145,14 +145,16 @@ class ScanPageBuilder {
 
 ScanService::ScanService(RedundancyContext& context)
     : context_(context), permits_(context.loop, kConcurrentScanCount) {
-  context.HandleCalls(*this, &ScanService::HandleScan);
+  context.HandleCalls(*this, &ScanService::HandleScan, Access::kPrivileged);
 }
 
-Task<Result<ScanReply>> ScanService::HandleScan(ScanRequest request) {
+Task<Result<ScanReply>> ScanService::HandleScan(CallContext& call, ScanRequest request) {
   context_.peers.RaiseFence(request.requester);
   // A later page follows a first page, or a restart of this server, which ends its appends too.
   if (request.cursor.file == 0) co_await context_.store.WaitForPendingAppends();
   const Semaphore::Permit permit = co_await permits_.Acquire();
+  // The requester has timed out, and its retry is further back in the queue.
+  if (!call.session->is_open()) co_return MakeError(ENOTCONN, "the session is closed");
   ScanPageBuilder builder(context_, request);
   co_return co_await builder.Build();
 }

@@ -11,7 +11,7 @@ class ScanService {
   explicit ScanService(RedundancyContext& context);
 
  private:
-  Task<Result<ScanReply>> HandleScan(ScanRequest request);
+  Task<Result<ScanReply>> HandleScan(CallContext& call, ScanRequest request);
 
   RedundancyContext& context_;
   Semaphore permits_;
