@@ -61,7 +61,8 @@ Result<std::size_t> ConvertResult(ssize_t result, std::string_view operation) {
 }  // namespace
 
 Result<FileDescriptor> OpenTcpSocket(const SocketAddress& address) {
-  FileDescriptor descriptor(::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  FileDescriptor descriptor(
+      ::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!descriptor.is_valid()) return MakeSystemError("socket");
   for (const SocketOption& option : kSocketOptions) {
     if (!SetOption(descriptor.get(), option)) return MakeSystemError("setsockopt");

@@ -27,8 +27,11 @@ constexpr Duration kDelayMargin = 25ms;
 constexpr Duration kExcessMargin = 400ms;
 constexpr Duration kPeerDelayHalfLife = 500ms;
 constexpr double kBufferSampleWeight = 0.3;
-// The messages that every call needs share the queue of a slow link, so it must stay short.
-constexpr Duration kMaxLinkDelay = 50ms;
+// The messages that every call needs share the queue of a slow link, so it must stay short
+// compared with the peers' queues. A limit below the latency of one flow would lower the measured
+// rate, and with it the admitted bytes, until a healthy server served almost nothing.
+constexpr Duration kMinLinkDelayLimit = 50ms;
+constexpr int kLinkDelayDivisor = 4;
 // A server stops being slow when it has bypassed no flow for this long.
 constexpr Duration kSlowDuration = 5s;
 // A server whose flows are all too large for its delay limit spends this share of its time on
@@ -129,7 +132,8 @@ LoadReport StragglerDetector::GetReport() const {
 }
 
 Duration StragglerDetector::GetDelayLimit() const {
-  return IsLimitedByLink() ? kMaxLinkDelay : peer_load_.delay + kDelayMargin;
+  if (!IsLimitedByLink()) return peer_load_.delay + kDelayMargin;
+  return std::max(kMinLinkDelayLimit, peer_load_.delay / kLinkDelayDivisor);
 }
 
 }  // namespace stripeflow
