@@ -263,7 +263,8 @@ bool LogReader::LoadRequest(const Request& request) {
 
 // Adds the pending neighbours to `gap`, and then prefetches if it is still short. It stops at the
 // nearest cached slots, and the result is larger than `max_size` only if `gap` is.
-LogReader::Range LogReader::ExtendRead(const Request& request, Range gap, std::size_t max_size) {
+LogReader::Range LogReader::ExtendRead(const Request& request, Range gap,
+                                       std::size_t max_size) const {
   const DataAddress& address = request.address;
   const std::uint64_t generation = address.generation;
   const auto size_limit = static_cast<std::uint32_t>(std::min(max_size, kMaxReadSize));
@@ -281,7 +282,7 @@ LogReader::Range LogReader::ExtendRead(const Request& request, Range gap, std::s
   }
 
   const std::uint32_t min_size =
-      std::min(policy_.ChooseMinReadSize(request.is_sequential), RoundDownToBlock(size_limit / 2));
+      std::min(policy_.GetMinReadSize(request.is_sequential), RoundDownToBlock(size_limit / 2));
   // Parity is rarely read, so it is skipped unless that would leave only short reads.
   if (address.neighbours_end - address.neighbours_begin >= min_size / 2) {
     limits.begin = std::max(limits.begin, RoundDownToBlock(address.neighbours_begin));

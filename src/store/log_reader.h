@@ -50,7 +50,7 @@ class LogReader {
   RequestMap::iterator Dequeue(RequestMap::iterator position);
   // Returns false if the cache has no room for the request's data.
   bool LoadRequest(const Request& request);
-  Range ExtendRead(const Request& request, Range gap, std::size_t max_size);
+  Range ExtendRead(const Request& request, Range gap, std::size_t max_size) const;
   static Range Widen(Range range, Range limits, std::uint32_t size);
   void StartRead(const DataAddress& address, Range range, std::uint32_t anchor);
   void AttachCovered(std::uint64_t generation, Range range);

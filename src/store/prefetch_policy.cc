@@ -17,10 +17,7 @@ constexpr double kChangeFraction = 0.6;
 // Applied for each sample without prefetching, so the peak follows a new workload in seconds.
 constexpr double kPeakDecayFactor = 0.9;
 // In samples. Prefetched data is used later, so that mode gets more than one.
-constexpr std::uint32_t kMaxTrialLength = 4;
-// The first sample of a trial prefetches only this fraction of its bytes. That shows whether the
-// disk has bandwidth to spare, and costs little where it has none.
-constexpr std::uint64_t kProbeDivisor = 4;
+constexpr std::uint32_t kMaxTrialLength = 3;
 constexpr std::uint32_t kMinTrialInterval = 2;
 constexpr std::uint32_t kMaxTrialInterval = 256;
 constexpr std::uint32_t kTrialIntervalFactor = 6;
@@ -29,14 +26,8 @@ constexpr std::uint32_t kTrialIntervalFactor = 6;
 
 PrefetchPolicy::PrefetchPolicy() : trial_interval_(kMinTrialInterval) {}
 
-std::uint32_t PrefetchPolicy::ChooseMinReadSize(bool is_sequential) {
-  if (is_sequential) return kPrefetchSize;
-  if (!is_prefetching_) return 0;
-  if (trial_length_ == 1) {
-    if (sample_.probe_size > sample_.loaded_size / kProbeDivisor) return 0;
-    sample_.probe_size += kPrefetchSize;
-  }
-  return kPrefetchSize;
+std::uint32_t PrefetchPolicy::GetMinReadSize(bool is_sequential) const {
+  return is_prefetching_ || is_sequential ? kPrefetchSize : 0;
 }
 
 void PrefetchPolicy::RecordDiskRead(std::uint64_t size, TimePoint now) {

@@ -13,9 +13,9 @@ class PrefetchPolicy {
  public:
   PrefetchPolicy();
 
-  // The size to which the next read is extended; 0 for no prefetching. A read that is known to be
-  // sequential always prefetches.
-  std::uint32_t ChooseMinReadSize(bool is_sequential = false);
+  // The size to which a read is extended; 0 while prefetching is off, unless the read is known to
+  // be sequential.
+  std::uint32_t GetMinReadSize(bool is_sequential = false) const;
 
   // Call on completion.
   void RecordDiskRead(std::uint64_t size, TimePoint now);
@@ -28,7 +28,6 @@ class PrefetchPolicy {
     std::uint64_t read_count = 0;
     std::uint64_t loaded_size = 0;
     std::uint64_t delivered_size = 0;
-    std::uint64_t probe_size = 0;
   };
   // In bytes per second.
   struct Rates {

@@ -16,7 +16,7 @@ class PrefetchPolicyTest : public testing::Test {
   double MeasureRate(Duration duration, Duration operation_time, double used_fraction) {
     double delivered_size = 0;
     for (const TimePoint end = now_ + duration; now_ < end;) {
-      const std::size_t size = std::max<std::size_t>(kRecordSize, policy_.ChooseMinReadSize());
+      const std::size_t size = std::max<std::size_t>(kRecordSize, policy_.GetMinReadSize());
       now_ += std::max<Duration>(operation_time, Duration(10ms) * size / kMiB);
       policy_.RecordDiskRead(size, now_);
       const double used_size = kRecordSize + used_fraction * (size - kRecordSize);
