@@ -40,12 +40,13 @@ On the virtual machines, a trial without prefetching could run behind a backlog 
 lose wrongly, which kept a few servers at a fifth of their disk. Wasteful prefetching now also ends
 when it falls below the recent peak rate without it. The table predates that fix.
 
-A trial now starts with a sample in which at most a quarter of the bytes are prefetched. That is enough
+We tried starting a trial with a sample in which at most a quarter of the bytes are prefetched. That is enough
 to show spare bandwidth. On flash with 192 readers it cut the excess bytes from 4% to 1 or 2% (8 disks,
 3 GiB), and from 2% to 0.5% in `store_benchmark`. The busy machine showed no gain in rate: 734 to 779
 MiB/s, against 764 to 773 before, in three alternating runs. The quiet machine then showed a loss, on
 16 disks with 8 GiB: 1,197, 1,229 and 1,307 MiB/s with 5 to 10% excess bytes, against 1,455 and 1,422
-with 7 and 1%. The two builds also differ by other commits, so the cause is not isolated.
+with 7 and 1%. The two builds also differ by other commits, so the cause is not isolated. The
+sample never showed a gain in rate, so it was removed; the rate was not measured again afterwards.
 
 With parity on the array: 1,551, 1,551 and 1,556. With 16 MiB calls, a shared file and 192 readers:
 1,543, 1,542 and 1,567.

@@ -206,11 +206,11 @@ passed, because overwrites have nearly every range reconciled anyway. Only a dir
 
 On commit 05e39dc, seeds from 6,000,001 with the default focus. We planned 100,000; the machine was
 overloaded, and 70,000 had finished when this was written. None gave a wrong byte, size or error. Two failed
-a check of progress, and **neither is fixed**:
+a check of progress, and **the first is not fixed**:
 
 | Seed | Failure | What is known |
 |---|---|---|
 | 6032496 | A repair took over 300 s. | It was freeing about 2,000 overwritten fragments steadily, about one for each home and pass. A repair walks the garbage that it meets, so it takes longer with a backlog. |
-| 6058117 | Overwritten data was not freed within 20 version lifetimes. | One home kept about 60 KiB of dead fragments. It pulled handed-off data back while a pass freed it, and the pulled copy committed after the free. Nothing examines the range again until its next write or the next start. A restore should request that. |
+| 6058117 | Overwritten data was not freed within 20 version lifetimes. | One home kept about 60 KiB of dead fragments. It pulled handed-off data back while a pass freed it, and the pulled copy committed after the free. Nothing examined the range again until its next write or the next start. The return of a fragment now requests that; no directed test covers it. |
 
 An earlier batch of 30,000 seeds on commit 71d05b2 had no failure.

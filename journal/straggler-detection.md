@@ -87,17 +87,33 @@ healthy server whose clients wake slowly.
 One of six healthy 64-server writes handed off 2.2%, with the 300 ms confirmation, while other
 programs held the machine at a load average above 400. The servers may well have been starved then.
 
-### Open: false positives on 64 machines
+### False positives on 64 machines
 
 With 64 two-core servers and 4,000 processes (05e39dc), six to eight servers with weak or stolen CPUs
 called themselves slow in healthy checkpoints. 1.7 to 4% of the bytes were handed off, with 27,000 to
 150,000 retries, and the write gave 5,485 to 5,791 MiB/s against 5,925 with the first design. That is
 a cost of 2 to 7%, against a target of 1%. On 32 machines with 2,000 processes nothing was bypassed.
 
-So "a false positive is cheap" holds for a disk, but apparently not for a CPU. My guess, untested: a
-server that is short of CPU leaves data unread in its sockets, which looks like a slow link. It then
-resets connections and keeps only 50 ms of work, and the handshakes and location records cost it more
-CPU. Next: count the resets, and tell the two cases apart by whether the data has reached the socket.
+We first blamed weak CPUs. But with avoidance off the same machines wrote 5,983, and all 64 served 89 to
+115 MiB/s: no server was slow. The flagged ones reported 2 to 8 MiB/s with empty queues. A server that is
+flagged in the connection storm has most buffers in transit, so it takes its link for the limit and admits
+only 50 ms of work. When one flow takes about that long, less work gives a lower rate, which admits less
+work, and the server never recovers. The limit is now a quarter of the peers' delay, and at least 50 ms.
+
+| Healthy write, 64 machines | Runs | MiB/s | Handed off | Flagged in mid-run |
+|---|--:|--:|--:|--:|
+| Fixed 50 ms | 4 | 5,485 to 5,805 | 1.7 to 4% | 6 to 8, where sampled |
+| A quarter of the peers' delay | 1 | 5,924 | 0.5% | 0 |
+| Avoidance off | 1 | 5,983 | | |
+
+The runs did not alternate. With the new limit, a write with a slow disk and then a slow link gave 5,843.
+A restart with a slow link was not repeated on machines.
+
+**Open: a rate is only a capacity when the server is saturated.** With three disks at a tenth (05e39dc),
+one of them was never flagged. It held a 26 s queue and set the pace, so its peers' rates fell to 18 MiB/s
+against its 10, and 16 other servers were flagged. The write was stopped at about a fifth of its speed. A
+restart with one slow disk, begun during re-protection, had 12 servers flagged and gave 2,230 MiB/s.
+Next: compare with the peers' recent saturated rate.
 
 ## The first design: detection in each client
 

@@ -32,9 +32,11 @@ void MergeError(Status& merged, const Status& error) {
 
 }  // namespace
 
-FragmentRecovery::FragmentRecovery(RedundancyContext& context, LocationRevoker& revoker)
+FragmentRecovery::FragmentRecovery(RedundancyContext& context, LocationRevoker& revoker,
+                                   ReturnHandler on_return)
     : context_(context),
       revoker_(revoker),
+      on_return_(std::move(on_return)),
       foreground_permits_(context.loop, kForegroundRecoveryCount),
       background_permits_(context.loop, kBackgroundRecoveryCount),
       pull_permits_(context.loop, kPullFetchCount) {}
@@ -230,6 +232,7 @@ Task<Status> FragmentRecovery::StoreData(FileId file, const FragmentEntry& entry
                  entry.fragment.extents.front().offset);
   } else if (entry.state == FragmentState::kRemote) {
     statistics.returned_bytes += size;
+    on_return_(file, entry.fragment.GetKey());
   } else {
     statistics.rebuilt_bytes += size;
     statistics.remaining_bytes -= std::min(size, statistics.remaining_bytes);

@@ -10,7 +10,11 @@ namespace stripeflow {
 // Gets the data of this home's fragments that are missing, remote or damaged.
 class FragmentRecovery {
  public:
-  FragmentRecovery(RedundancyContext& context, LocationRevoker& revoker);
+  // Called when handed-off data has been stored at its home. A pass may have freed the fragment
+  // while that append was pending, so its range must be examined again.
+  using ReturnHandler = Function<void(FileId, const FragmentKey&)>;
+
+  FragmentRecovery(RedundancyContext& context, LocationRevoker& revoker, ReturnHandler on_return);
 
   // See RedundancyManager::RecoverFragment. Background recovery also stores remote data.
   // ENOENT if the data is gone but no read needs it any more.
@@ -46,6 +50,7 @@ class FragmentRecovery {
 
   RedundancyContext& context_;
   LocationRevoker& revoker_;
+  ReturnHandler on_return_;
   Semaphore foreground_permits_;
   Semaphore background_permits_;
   Semaphore pull_permits_;

@@ -15,7 +15,9 @@ struct RedundancyManager::Components {
   RedundancyContext context;
   DamageMarker marker{context};
   LocationRevoker revoker{context, marker};
-  FragmentRecovery recovery{context, revoker};
+  FragmentRecovery recovery{context, revoker, [this](FileId file, const FragmentKey& key) {
+                              tracker.NoteFragment(file, key);
+                            }};
   FetchService fetch_service{context, recovery};
   ScanService scan_service{context};
   StablePosition stable_position{context};
