@@ -42,8 +42,7 @@ rounds of the new commit. That commit also has the store's and the client's chan
 | with BBR and 16 KiB segments | 1.76 (1.70 to 1.82) | 0.92 | 2.22 (2.07 to 2.30) | 1.22 |
 | with mimalloc | 1.98 (1.58 to 2.27) | 0.78 | 2.27 (1.85 to 2.78) | 0.91 |
 
-- **The medians miss both targets.** With 4,000 processes, one run of three exceeded 1.56 GB/s in both
-  directions, and the ranges of old and new overlap. That row needs a repeat on a steady host.
+- With 4,000 processes the ranges of old and new overlap, so that row was repeated on a steady host (below).
 - With 4,000 processes the protocol loop used 1.9 to 3.2 s for the write, against 5.2 to 5.6 s. In the best run
   that is 20 µs for each flow, and 31 µs for a read, so the loop alone would allow 3.3 and 2.1 GB/s.
 - The threads alone gain 23% for writes and 33% for reads with 64 processes, and cost 24% and 11% more CPU.
@@ -54,9 +53,21 @@ rounds of the new commit. That commit also has the store's and the client's chan
 - One process with 8 KiB calls is unchanged: a median write takes 0.85 ms against 0.90, and a read 0.44
   against 0.45.
 
+## On a steady host
+
+Commit 294ee1a alone, 3 runs of 8,000 MiB or 4 GiB; the CPUs waited under 2 s in each round. The old commit was
+not run again. Its one round on a steady host, above, gave 1.07 GB/s in both directions with 4,000 processes.
+
+| Workload | Write GB/s | CPU s/GB | Read GB/s | CPU s/GB |
+|---|--:|--:|--:|--:|
+| 4,000 x 64 KiB | 1.83 (1.75 to 2.03) | 2.05 | 1.78 (1.71 to 1.82) | 2.25 |
+| 64 x 1 MiB | 2.17 (2.16 to 2.37) | 0.80 | 2.53 (2.42 to 2.65) | 0.92 |
+
+**The target for 4,000 processes is met in every run. Both targets for 64 processes are missed.**
+
 ## Where the rest goes
 
-CPU seconds for each GB written by 64 processes, in the best run: network threads 0.40, protocol loop 0.14,
+CPU seconds for each GB written by 64 processes, in the best run of the comparison: network threads 0.40, protocol loop 0.14,
 index 0.05, disk threads 0.05. The bare loop needs 0.25 in all. No function of the protocol loop stands out,
 and wake-ups and context switches took about a quarter of all samples on a busy machine. At 2.2 GB/s no thread
 is saturated, so the commits probably limit the writes; that was not confirmed.
