@@ -56,3 +56,41 @@ with 87,000 retries. Ten of the clients were also running the history checker. T
 
 4,000 creates took at most 1.0 s. A shared file was as fast as a file for each process, so its size
 marks are no hot spot. No server answered `Busy` in the counters that were sampled.
+
+## Version 0.2.0
+
+With detection moved into the servers, 32 servers and 2,000 processes behaved as on one host: no false positive,
+and 92 to 97% with a slow disk or link. Before links were handled (0c6225c), a restart with a slow link gave 36%: lease
+renewals timed out, and the server had 3,465 orphaned sockets. The scaling runs were on 0c6225c (32 servers) and 4bc4285.
+
+64 servers again showed what 32 had not. In order, on 05e39dc unless noted, MiB/s:
+
+| Write | Restart | What happened |
+|--:|--:|---|
+| 5,791 | 5,335 | Cold tunnels. The slowest call took 6 s, against up to 38 s on 0.1.0. |
+| 5,485 | 1,964 | The readers started during the catch-up, which then took 90 to 130 s, with 21 million retries. |
+| 5,805 | 5,697 | Shared file. |
+| 5,366 | 2,230 | One slow disk in each phase. |
+| 5,696 | 5,622 | |
+| 5,983 | 4,111 | The write had avoidance off. The restart had both fixes below and started with the servers; the catch-up took about 30 s. |
+| 5,924 | 3,123 | Both fixes. The restart's first calls waited 31 s, and by my mistake a disk was slowed for its last 25 s. |
+
+**The catch-up collapsed** while all 63 peers waited for the scans of one server. From the code: the 10 s timeout
+included the wait behind other scans, and the server went on building pages for callers that had given up. The timeout now doubles,
+and requests of closed connections are skipped. Waiting reads are still sent again about once a second, and compete for that CPU.
+
+**Healthy writes lost up to 8%** to [false positives](straggler-detection.md#false-positives-on-64-machines).
+
+Open: restarts are 4 to 10 points below those of 0.1.0. These began while every server was
+still re-protecting, and the machines showed up to 20% of stolen CPU time; the causes were not separated. Next:
+alternate the versions on one cluster, with the restart begun once all servers are healthy.
+
+## The history checker on 12 machines
+
+Six servers, three metadata hosts and three client hosts, one of them with two mounts. The faults were power losses of one or all
+servers or metadata hosts, partitions (one way too), pauses, disks at 2 MiB/s, and four emptied disks in each run.
+
+| Commit | Minutes | Calls | Faults | GiB checked | Violations |
+|---|--:|--:|--:|--:|--:|
+| ec06fac | 20 | 331,596 | about 70 | 96 | 0 |
+| 05e39dc | 30 | 572,831 | about 80 | 168 | 0 |
