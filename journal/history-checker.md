@@ -115,3 +115,55 @@ On separate machines, commit a2dad9c, 20 hosts checked 15,646 calls for 2 minute
 4,000 processes, with no violation. The faults were a power loss of one server, a partition of a server and
 a metadata host, and a power loss of all 64 servers. A 30-minute run on separate machines was started, but
 the machines became unavailable before its result could be read.
+
+## Short runs during the work on 0.2.0
+
+113 runs of 60 to 75 s on successive commits, mostly with a few faults at a high rate, made 2,077,269 calls
+under 9,919 faults and checked 283 GiB. The 41 with `--call-mix sizes` found no wrong size after the fix. One
+run failed: with slow servers and emptied disks, a read timed out for good and a repair never ended, because
+a second delegate's copy prevented a revocation. The simulator had found the same message minutes earlier.
+With its fix, 16 runs of such mixes passed; before it, 1 of 8 had failed, so that alone proves little.
+
+## Sanitizers and fuzzers
+
+| Commit | ASan and UBSan | TSan | Reports |
+|---|---|---|---|
+| 62c15a6 | All 672 tests, 400 seeds | All 627 tests, 400 seeds | None. One test that preloads the library could not run, and is now skipped. |
+| 68a8039 | About 700 of 874, stopped for the next row | About 690 of 815 | TSan, inside the uninstrumented HTTP library; now suppressed. |
+| a53acea | 587, without the mount's tests and most scenarios | 525, without the mount's tests and the scenarios | None |
+
+The tests that preload the library into other programs are skipped under both. The four fuzzers ran for 7
+minutes on wire format 2, and the service fuzzer for another 45 CPU minutes, with no failure. Until then that
+fuzzer had never named an existing file, since file ids start at the time; it is now given the id.
+
+## The 30-minute runs on 0.2.0
+
+On one busy host, in parallel, on commit 05e39dc, with `--capacity 512MiB`, two threads in each worker
+process and all faults. Four small changes to the product came later: the scan's timeout, a slow link's
+delay limit, the removal of a prefetch probe, and the examination of a range after its data returns.
+
+| Run | Minutes | Calls | Faults | GiB checked | Violations |
+|---|--:|--:|--:|--:|--:|
+| Two mounts (`--seed 13 --servers 4 --mount-count 2 --call-interval 20ms`) | 18 | 109,455 | 610 | 35 | **2, open** |
+
+### Open defect
+
+In minute 16, two reads of acknowledged bytes failed with `EIO`, and `scrub` reported lost data until the
+range was overwritten. Each disk fault had waited for a healthy cluster, and each `flip-bits` for a clean scrub.
+
+| Time | Event |
+|---|---|
+| 50:08 | Bits flip on server 0. The scrub passes. |
+| 51:35 | Its index is deleted. The replay ends in an incarnation from before the flips, and it catches up. |
+| 51:53 | It is rolled back by a few seconds, and catches up again. |
+| 52:53 | The disk of server 2 is emptied. |
+| 52:57 | Server 0 logs that a live fragment is lost: "no parity group has the fragment". |
+| 53:16 | Bits flip on server 0 again. |
+| 54:10 | A read of that fragment fails. |
+
+The same message appeared twice more, each time within 4 s of a deleted index on that server, which had had
+flipped bits before. The hypothesis: the old part of the log brings back a fragment whose corrupted copy was
+already replaced or freed, so that the scrub never saw it. The catch-up trusts it as stored, and the cluster
+counts as healthy with one bad disk. A fix would verify the data that an incomplete replay indexes. Neither
+the cause nor the fix is confirmed: two runs of 170 s with only `flip-bits` and `delete-index` passed.
+Simulator seed 6089182 on the same commit has similar steps, and replays exactly.
