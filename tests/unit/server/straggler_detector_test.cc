@@ -141,9 +141,10 @@ TEST_F(StragglerDetectorTest, SlowLinkKeepsOnlyAShortQueue) {
   buffers_ = kInTransit;
   StartSlow();
   EXPECT_TRUE(detector_.IsLimitedByLink());
-  SetBacklog(kMiB);
+  // A quarter of the peers' 500 ms is 1.25 MiB at this rate.
+  SetBacklog(1536 * kKiB);
   EXPECT_TRUE(detector_.DecideBypass(kChunkSize));
-  SetBacklog(kChunkSize);
+  SetBacklog(kMiB);
   EXPECT_FALSE(detector_.DecideBypass(kChunkSize));
 }
 
