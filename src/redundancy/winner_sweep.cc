@@ -4,12 +4,12 @@
 
 namespace stripeflow {
 
-// Equal versions hold equal bytes, so the copy that is cheapest to read wins, and then the latest
-// trimmed copy.
+// Equal versions hold equal bytes. The latest trimmed copy wins even if it is missing: a stale disk
+// may still have the original, but the original's group is freed, so damage to it has no repair.
 bool WinnerSweep::HasLowerPrecedence::operator()(const Candidate* left,
                                                  const Candidate* right) const {
   const auto get_precedence = [](const FragmentEntry& entry) {
-    return std::tuple(entry.fragment.version, -static_cast<int>(entry.state), entry.fragment.tag,
+    return std::tuple(entry.fragment.version, entry.fragment.tag, -static_cast<int>(entry.state),
                       entry.fragment.extents.front().offset);
   };
   return get_precedence(*left->entry) < get_precedence(*right->entry);
