@@ -144,7 +144,15 @@ delay limit, the removal of a prefetch probe, and the examination of a range aft
 
 | Run | Minutes | Calls | Faults | GiB checked | Violations |
 |---|--:|--:|--:|--:|--:|
+| Parity (`--seed 11`) | 30 | 195,102 | 1,091 | 55 | **22, open** |
+| `none` (`--seed 12`) | 30 | 798,418 | 1,281 | 230 | 0 |
 | Two mounts (`--seed 13 --servers 4 --mount-count 2 --call-interval 20ms`) | 18 | 109,455 | 610 | 35 | **2, open** |
+
+No run returned a wrong byte or size. The 22 violations with parity are all `ENOSPC`, for the writes that must
+succeed once the faults have stopped. The files hold at most 240 MiB, yet at least two of the six disks of 460 MiB
+were full. The first `ENOSPC` came in minute 26, so overwritten data was freed too slowly or not at all; the
+cause is not diagnosed. The run ended there, before its second read of all files. The mount run had `ENOSPC`
+too. The earlier 30-minute runs had disks of 1 GiB and half the workers.
 
 ### Open defect
 
