@@ -175,3 +175,6 @@ already replaced or freed, so that the scrub never saw it. The catch-up trusts i
 counts as healthy with one bad disk. A fix would verify the data that an incomplete replay indexes. Neither
 the cause nor the fix is confirmed: two runs of 170 s with only `flip-bits` and `delete-index` passed.
 Simulator seed 6089182 on the same commit has similar steps, and replays exactly.
+
+The simulator then showed a cause that fits, and it is [fixed](simulation.md#results-with-both-mixes): the old part of the log
+brings back a corrupt original, which won over its missing trimmed copy. The two-mount run must be repeated to confirm it.
