@@ -154,6 +154,10 @@ were full. The first `ENOSPC` came in minute 26, so overwritten data was freed t
 cause is not diagnosed. The run ended there, before its second read of all files. The mount run had `ENOSPC`
 too. The earlier 30-minute runs had disks of 1 GiB and half the workers.
 
+Restarted without load, that cluster freed almost nothing in 40 s. Every server stayed `rebuilding`, and logged that a file's
+protection waits because one disk is full. So a repair seems to need space for parity before it frees any. Next: let
+a pass free dead data when it cannot build a group.
+
 ### Open defect
 
 In minute 16, two reads of acknowledged bytes failed with `EIO`, and `scrub` reported lost data until the
@@ -178,3 +182,4 @@ Simulator seed 6089182 on the same commit has similar steps, and replays exactly
 
 The simulator then showed a cause that fits, and it is [fixed](simulation.md#results-with-both-mixes): the old part of the log
 brings back a corrupt original, which won over its missing trimmed copy. The two-mount run must be repeated to confirm it.
+On the fixed code, 150 s of `flip-bits`, `delete-index` and `kill-server` gave 112,541 calls, 24 faults and no violation.
