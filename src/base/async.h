@@ -91,7 +91,6 @@ class Semaphore {
   Semaphore(EventLoop& loop, std::size_t permit_count) : loop_(loop), free_count_(permit_count) {}
 
   Task<Permit> Acquire();
-  std::size_t waiter_count() const { return waiters_.size(); }
 
  private:
   struct Waiter;
