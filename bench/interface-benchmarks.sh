@@ -31,18 +31,21 @@ select_interface() {
   esac
 }
 
-# Calls measure_checkpoint for each interface. Arguments: LABEL BENCH_OPTION...
+# Calls measure_checkpoint for each of `interfaces`, alternately. Arguments: LABEL BENCH_OPTION...
 measure_interfaces() {
-  local interface interface_options launcher
+  local interface interface_options launcher round
   prepare_phase() { mount_cluster "$interface"; }
-  for interface in "${INTERFACES[@]}"; do
-    select_interface "$interface"
-    measure_checkpoint "$1 $interface" "${@:2}" "${interface_options[@]}"
+  for ((round = 0; round < ${REPEAT_COUNT:-3}; round++)); do
+    for interface in "${interfaces[@]}"; do
+      select_interface "$interface"
+      REPEAT_COUNT=1 measure_checkpoint "$1 $interface" "${@:2}" "${interface_options[@]}"
+    done
   done
   prepare_phase() { :; }
 }
 
 run_b10() {
+  local interfaces=(api mount preload)
   create_capped_disks 16 1024
   for profile in "${PROFILES[@]}"; do
     cap_disks "$profile" 100
@@ -53,6 +56,7 @@ run_b10() {
       done
     done
   done
+  interfaces=("${INTERFACES[@]}")
   local cluster_options=(--capacity 768MiB)
   create_plain_disks 16 /dev/shm
   raw_rates='{}'
