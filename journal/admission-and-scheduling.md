@@ -44,6 +44,22 @@ all false revocations. It does not: when a link slows down suddenly, the first t
 any long delay has been seen. Up to one pool of data is sent twice, and after that none
 (`OverloadTest.CreditTimeoutAdaptsToSlowLink`).
 
+## Frames outside the pools
+
+Each connection could hold 4 MiB of unsent replies and 1 MiB of an incomplete body for 20 s, so 4,000
+stalled clients could take 20 GiB. Calls in progress were bounded by count alone. The connections of a socket
+loop now share a `FrameBudget`, which needs no lock. The options were compared by argument:
+
+| Past the budget | Verdict |
+|---|---|
+| Stop reading sockets | Breaks I1, and stalled clients block the others until their timeout |
+| Close the connection that grows | Stalled clients keep the budget, and every large call fails for 20 s |
+| Close the largest | Many small stalled clients displace one healthy client with a large reply |
+| Close the oldest | In a burst of healthy clients, no transfer may finish |
+| **Close stalled ones, then the largest, of equal ones the newest** | Chosen. A body counts with its declared size, so a nearly complete one is not the largest |
+
+Replies count only after the socket has refused them, so a burst that the kernel accepts closes nothing.
+
 ## Measurements
 
 `experiments/server_tuning/overload.sh`: 2,000 processes, two 1 MiB calls each, one disk capped at

@@ -19,6 +19,8 @@ void AcceptedConnection::Start(std::unique_ptr<Socket> socket) {
 
 void AcceptedConnection::Close() {
   if (connection_) std::exchange(connection_, nullptr)->Close();
+  receive_account_.Clear();
+  send_account_.Clear();
 }
 
 void AcceptedConnection::DiscardOnClose() {
@@ -58,10 +60,25 @@ void AcceptedConnection::SendFrame(StreamId id, MessageType type, ByteView body,
   queue.Push(type, id, body, std::move(payload));
   if (has_payload) payload_ends_.push_back(queue.total_sent_size() + queue.size());
   connection_->ScheduleFlush();
-  if (queue.size_without_payloads() > options_.max_backlog_size) {
+  if (queue.GetMemorySize() > options_.max_backlog_size) {
     OnFailure(
         MakeError(ENOBUFS, "unsent replies exceed max_backlog_size={}", options_.max_backlog_size));
+  } else if (!connection_->is_writable()) {
+    // Otherwise the flush counts what the socket does not accept.
+    UpdateAccounts();
   }
+}
+
+void AcceptedConnection::UpdateAccounts() {
+  const SendQueue& queue = connection_->send_queue();
+  send_account_.Update(queue.GetMemorySize(), queue.total_sent_size());
+  if (!connection_) return;
+  receive_account_.Update(connection_->GetReceiveMemorySize(), connection_->total_received_size());
+}
+
+void AcceptedConnection::Evict() {
+  DiscardOnClose();
+  OnFailure(MakeError(ENOBUFS, "unsent and partly received frames exceed the service's budget"));
 }
 
 void AcceptedConnection::OnSent() {

@@ -65,9 +65,12 @@ class AcceptedConnection final : private Connection::Handler {
   PayloadBuffers GetPayloadBuffers(const Frame& frame) override;
   void OnFrame(const Frame& frame) override;
   void OnSent() override;
+  void OnTransfer() override { UpdateAccounts(); }
   void OnFailure(const Status& error) override;
   Status Authenticate(const Frame& frame);
   void ReportRevokedBuffer(const std::byte* address);
+  void UpdateAccounts();
+  void Evict();
 
   SocketShard& shard_;
   Listener& listener_;
@@ -85,6 +88,8 @@ class AcceptedConnection final : private Connection::Handler {
   Challenge challenge_;
   StallDetector receive_stall_;
   StallDetector send_stall_;
+  FrameBudget::Account receive_account_{shard_.frame_budget(), [this] { Evict(); }};
+  FrameBudget::Account send_account_{shard_.frame_budget(), [this] { Evict(); }};
 };
 
 }  // namespace stripeflow

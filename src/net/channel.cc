@@ -73,7 +73,7 @@ class Channel::Implementation final : public Connection::Handler {
     if (!IsCurrent(id) || !streams_.contains(id)) return;
     GetSendQueue().Push(type, id, body, std::move(payload));
     if (connection_) connection_->ScheduleFlush();
-    if (GetSendQueue().size_without_payloads() > kMaxBacklogSize) {
+    if (GetSendQueue().GetMemorySize() > kMaxBacklogSize) {
       OnFailure(MakeError(ENOBUFS, "more than {} bytes of requests are unsent", kMaxBacklogSize));
     }
   }

@@ -84,6 +84,7 @@ bool Connection::FinishWrite(const SendQueue::WriteOutcome& outcome) {
   is_writable_ = !outcome.is_socket_full;
   send_queue_.Consume(outcome.size);
   if (socket_ && outcome.size > 0) handler_.OnSent();
+  if (socket_) handler_.OnTransfer();
   return is_writable_ && !send_queue_.empty();
 }
 
@@ -149,6 +150,7 @@ bool Connection::FinishRead(const ReadOutcome& outcome) {
     ConsumePayload(nullptr, outcome.direct_size);
   }
   ConsumeInput(outcome.input);
+  if (socket_) handler_.OnTransfer();
   return socket_ && outcome.may_have_more;
 }
 
@@ -183,6 +185,7 @@ ByteView Connection::ConsumePrefix(ByteView input) {
   if (!is_buffered && taken.size() == *prefix_size) {
     StartFrame(taken);
   } else {
+    partial_prefix_.reserve(*prefix_size);
     partial_prefix_.insert(partial_prefix_.end(), taken.begin(), taken.end());
     // The header may have become complete just now.
     const Result<std::size_t> full_size = GetPrefixSize(partial_prefix_);

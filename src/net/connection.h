@@ -23,6 +23,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     virtual void OnFrame(const Frame& frame) = 0;
     // The socket has accepted bytes of the send queue.
     virtual void OnSent() {}
+    // A read or a write of the socket is finished, even one of no bytes.
+    virtual void OnTransfer() {}
     // The socket failed or the peer broke the framing. The handler must call Close.
     virtual void OnFailure(const Status& error) = 0;
   };
@@ -45,11 +47,17 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Writes the send queue after the events that are ready now.
   void ScheduleFlush();
   void Flush();
+  // False while the socket is full.
+  bool is_writable() const { return is_writable_; }
 
   // The stream whose payload is being received, or 0.
   StreamId GetReceivingStream() const { return payload_remaining_size_ > 0 ? frame_.stream_id : 0; }
   void DiscardPayload() { payload_buffers_.clear(); }
   bool is_in_frame() const { return !partial_prefix_.empty() || payload_remaining_size_ > 0; }
+  // The memory for the header and the body of the frame that is being received.
+  std::size_t GetReceiveMemorySize() const {
+    return partial_prefix_.capacity() + frame_body_.capacity();
+  }
   std::uint64_t total_received_size() const { return total_received_size_; }
   // Whether the socket has reported that the peer's host accepted the connection.
   bool is_connected() const { return is_connected_; }

@@ -28,7 +28,10 @@ class SendQueue {
 
   bool empty() const { return frames_.empty(); }
   std::size_t size() const { return size_; }
-  std::size_t size_without_payloads() const { return size_without_payloads_; }
+  // The memory of the queue, without that of the payloads.
+  std::size_t GetMemorySize() const {
+    return size_without_payloads_ + frames_.size() * sizeof(QueuedFrame);
+  }
   std::uint64_t total_sent_size() const { return total_sent_size_; }
 
  private:

@@ -9,6 +9,13 @@
 namespace stripeflow {
 namespace {
 
+// `max_call_count` bounds the memory of such requests, and large ones never displace them.
+constexpr std::size_t kMaxSmallRequestSize = 1 * kKiB;
+
+std::size_t GetCountedSize(const Frame& request) {
+  return request.body.size() > kMaxSmallRequestSize ? request.body.size() : 0;
+}
+
 class ListeningService final : public Service, public AcceptedSession::Owner {
  public:
   using Pointer = AcceptedSession::Pointer;
@@ -23,8 +30,10 @@ class ListeningService final : public Service, public AcceptedSession::Owner {
 
   Status Listen(Network& network) {
     SF_ASSIGN_OR_RETURN(auto threads, network.CreateThreads());
-    for (auto& thread : threads) shards_.emplace_back(loop_, std::move(thread));
-    if (shards_.empty()) shards_.emplace_back(loop_, nullptr);
+    if (threads.empty()) threads.push_back(nullptr);
+    const std::size_t budget_size = std::max(options_.frame_budget_size / threads.size(),
+                                             options_.max_backlog_size + 2 * kMaxBodySize);
+    for (auto& thread : threads) shards_.emplace_back(loop_, std::move(thread), budget_size);
     SF_ASSIGN_OR_RETURN(
         listener_, network.Listen(options_.listen_address, [this](std::unique_ptr<Socket> socket) {
           Accept(std::move(socket));
@@ -99,7 +108,8 @@ class ListeningService final : public Service, public AcceptedSession::Owner {
     } else if (route.on_frame) {
       route.on_frame(session, frame);
     } else if (calls_.size() >= options_.max_call_count ||
-               session->call_count >= options_.max_call_count_per_session) {
+               session->call_count >= options_.max_call_count_per_session ||
+               total_request_size_ + GetCountedSize(frame) > options_.max_total_request_size) {
       session->SendError(frame.stream_id, MakeError(EBUSY, "too many calls in progress"));
     } else {
       calls_.Spawn(RunCall(route.on_call, session, frame));
@@ -108,10 +118,13 @@ class ListeningService final : public Service, public AcceptedSession::Owner {
 
   // `frame.body` is valid only until the first suspension; the handler decodes it before that.
   Task<> RunCall(const CallHandler& handler, Pointer session, Frame frame) {
+    const std::size_t request_size = GetCountedSize(frame);
+    total_request_size_ += request_size;
     ++session->call_count;
     CallContext context{session, {}};
     Result<ByteVector> reply = co_await handler(context, frame.body);
     --session->call_count;
+    total_request_size_ -= request_size;
     Status status = check_reply_ ? check_reply_() : Status();
     if (status.ok()) status = reply.status();
     if (status.ok()) {
@@ -142,6 +155,7 @@ class ListeningService final : public Service, public AcceptedSession::Owner {
   Function<Status()> check_reply_;
   std::map<std::uint64_t, Pointer> sessions_;
   std::uint64_t last_session_id_ = 0;
+  std::size_t total_request_size_ = 0;
   std::unique_ptr<Listener> listener_;
   Timer progress_timer_{loop_};
   TaskScope calls_;

@@ -65,11 +65,16 @@ struct ServiceOptions {
   SecretKey cluster_key{};
   ServiceIdentity identity;
   std::size_t max_session_count = 65536;
-  // Bounds on calls in progress. A call past either gets EBUSY.
+  // Bounds on calls in progress. A call past any of them gets EBUSY.
   std::size_t max_call_count = 65536;
   std::size_t max_call_count_per_session = 1024;
+  // The total size of their requests. Small ones are not counted.
+  std::size_t max_total_request_size = 32 * kMiB;
   // A session is closed when its unsent frames, without payloads, exceed this size.
   std::size_t max_backlog_size = 4 * kMiB;
+  // For the unsent and partly received frames of all sessions; see FrameBudget. The socket loops
+  // get equal parts, each at least enough for one session.
+  std::size_t frame_budget_size = 64 * kMiB;
   // A session is closed when it makes no progress for this long in the handshake, in the middle of
   // a received frame, or while it has unsent bytes.
   Duration stall_timeout = 20s;

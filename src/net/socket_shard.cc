@@ -16,8 +16,11 @@ void RunBatch(const std::vector<Callback>& batch) {
 
 }  // namespace
 
-SocketShard::SocketShard(EventLoop& main_loop, std::unique_ptr<NetworkThread> thread)
-    : main_loop_(main_loop), thread_(std::move(thread)) {}
+SocketShard::SocketShard(EventLoop& main_loop, std::unique_ptr<NetworkThread> thread,
+                         std::size_t frame_budget_size)
+    : main_loop_(main_loop),
+      thread_(std::move(thread)),
+      frame_budget_(socket_loop(), frame_budget_size) {}
 
 SocketShard::~SocketShard() { Stop(); }
 

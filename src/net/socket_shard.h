@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "net/frame_budget.h"
 #include "net/network.h"
 
 namespace stripeflow {
@@ -15,12 +16,15 @@ namespace stripeflow {
 class SocketShard {
  public:
   // Without `thread`, the socket loop is `main_loop`.
-  SocketShard(EventLoop& main_loop, std::unique_ptr<NetworkThread> thread);
+  SocketShard(EventLoop& main_loop, std::unique_ptr<NetworkThread> thread,
+              std::size_t frame_budget_size);
   SocketShard(const SocketShard&) = delete;
   SocketShard& operator=(const SocketShard&) = delete;
   ~SocketShard();
 
   EventLoop& socket_loop() const { return thread_ ? thread_->loop() : main_loop_; }
+  // For the socket loop.
+  FrameBudget& frame_budget() { return frame_budget_; }
 
   // For the main loop. `on_arrival` runs on the socket loop before any later command.
   void TransferSocket(std::unique_ptr<Socket> socket, Network::AcceptHandler on_arrival);
@@ -46,6 +50,7 @@ class SocketShard {
   // Used by the socket loop.
   alignas(64) Batch events_;
   std::int32_t events_size_ = 0;
+  FrameBudget frame_budget_;
   // The size of the events that are posted and have not run. Far below 0 after Stop.
   std::atomic<std::int32_t> posted_size_ = 0;
   // Disables deferred and posted callbacks. Empty after Stop.

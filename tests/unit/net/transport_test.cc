@@ -8,6 +8,8 @@
 #include "base/scope_exit.h"
 #include "net/channel.h"
 #include "net/frame_header.h"
+#include "net/handshake.h"
+#include "net/send_queue.h"
 #include "net/service.h"
 #include "net/socket_address.h"
 #include "net/tcp_network.h"
@@ -62,6 +64,8 @@ constexpr NetworkThreadOptions kAlternatingThreads = {3, /*start_percent=*/0,
                                                       /*stop_percent=*/1000};
 constexpr NetworkThreadOptions kUnstartedThreads = {3, /*start_percent=*/1000};
 
+const std::size_t kBudgetBodyCount = ServiceOptions().frame_budget_size / kMaxBodySize;
+
 class TransportTest : public ::testing::TestWithParam<NetworkThreadOptions> {
  protected:
   void SetUp() override { StartService("127.0.0.1:0"); }
@@ -108,12 +112,53 @@ class TransportTest : public ::testing::TestWithParam<NetworkThreadOptions> {
     co_return predicate();
   }
 
+  // Returns early if the service closes the connection.
+  void SendBytes(Socket& socket, ByteView bytes) {
+    EXPECT_TRUE(loop_->RunTask(WaitUntil([&] {
+      const iovec output{const_cast<std::byte*>(bytes.data()), bytes.size()};
+      const Result<std::size_t> sent_size = socket.Write({&output, 1});
+      bytes = sent_size.ok() ? bytes.subspan(*sent_size) : ByteView();
+      return bytes.empty();
+    })));
+  }
+
+  template <typename Message>
+  void SendMessage(Socket& socket, const Message& message) {
+    SendQueue queue;
+    queue.Push(Message::kType, 0, Encode(message), {});
+    EXPECT_EQ(queue.WriteTo(socket).size, queue.size());
+  }
+
+  // Returns a socket that has answered the Challenge.
+  std::unique_ptr<Socket> ConnectRawSocket() {
+    auto socket = *network_->Connect(service_->GetAddress());
+    ByteVector frame(kFrameHeaderSize + Encode(Challenge{}).size());
+    MutableByteView unfilled = frame;
+    EXPECT_TRUE(loop_->RunTask(WaitUntil([&] {
+      const iovec input{unfilled.data(), unfilled.size()};
+      if (!unfilled.empty()) unfilled = unfilled.subspan(*socket->Read({&input, 1}));
+      return unfilled.empty();
+    })));
+    const Challenge challenge = *Decode<Challenge>(ByteView(frame).subspan(kFrameHeaderSize));
+    SendMessage(*socket, Response{.proof = ComputeProofs(key_, challenge, {}).client});
+    return socket;
+  }
+
+  // Each stalled session holds at least kMaxBodySize, and `stall_timeout_` closes none of them.
+  void ExpectLargeCallBesideStalledSessions() {
+    ASSERT_TRUE(
+        loop_->RunTask(WaitUntil([&] { return service_->GetSessionCount() <= kBudgetBodyCount; })));
+    const auto channel = Connect({0, key_});
+    EXPECT_TRUE(Call(*channel, EchoRequest{}).ok());
+    const EchoRequest large{std::string(kMaxBodySize - kKiB, 'x')};
+    EXPECT_TRUE(Call(*channel, large).ok());
+  }
+
   // Sends `bytes` on a raw socket and returns whether the service then closes it.
   bool IsClosedAfterSending(ByteView bytes) {
     const auto socket = *network_->Connect(service_->GetAddress());
+    SendBytes(*socket, bytes);
     return loop_->RunTask(WaitUntil([&] {
-      const iovec output{const_cast<std::byte*>(bytes.data()), bytes.size()};
-      if (const auto sent = socket->Write({&output, 1}); sent.ok()) bytes = bytes.subspan(*sent);
       std::array<std::byte, 256> scratch;
       const iovec input{scratch.data(), scratch.size()};
       return !socket->Read({&input, 1}).ok();
@@ -289,6 +334,50 @@ TEST_P(TransportTest, StalledHandshakeIsClosed) {
   stall_timeout_ = 40ms;
   StartService("127.0.0.1:0");
   EXPECT_TRUE(IsClosedAfterSending(AsBytes("S")));
+}
+
+TEST_P(TransportTest, IncompleteBodiesShareOneBudget) {
+  const ByteVector body(kMaxBodySize - 1);
+  const FrameHeader header{.type = EchoRequest::kType, .body_size = kMaxBodySize};
+  std::vector<std::unique_ptr<Socket>> sockets;
+  while (sockets.size() < 2 * kBudgetBodyCount) {
+    Socket& socket = *sockets.emplace_back(ConnectRawSocket());
+    SendBytes(socket, std::as_bytes(std::span(&header, 1)));
+    SendBytes(socket, body);
+  }
+  ExpectLargeCallBesideStalledSessions();
+}
+
+TEST_P(TransportTest, UnreadRepliesShareOneBudget) {
+  std::size_t request_count = 0;
+  // The socket buffers take less than two of the three replies.
+  service_->HandleFrames(
+      Upload::kType, Access::kPrivileged, [&](const SessionPtr& session, const Frame& frame) {
+        ++request_count;
+        for (int index = 0; index < 3; ++index) {
+          session->SendFrame(frame.stream_id, kReplyType, ByteVector(kMaxBodySize), {});
+        }
+      });
+  std::vector<std::unique_ptr<Socket>> sockets;
+  while (sockets.size() < 2 * kBudgetBodyCount) {
+    SendMessage(*sockets.emplace_back(ConnectRawSocket()), Upload{});
+  }
+  ASSERT_TRUE(loop_->RunTask(WaitUntil([&] { return request_count == sockets.size(); })));
+  ExpectLargeCallBesideStalledSessions();
+}
+
+TEST_P(TransportTest, LargeCallsInProgressAreBoundedAndDoNotDisplaceSmallOnes) {
+  const auto channel = Connect({0, key_});
+  const EchoRequest large{.text = std::string(kMaxBodySize - Encode(EchoRequest{}).size(), 'x')};
+  const std::size_t max_count = ServiceOptions().max_total_request_size / kMaxBodySize;
+  IgnoringHandler handler;
+  for (std::size_t index = 0; index < max_count; ++index) {
+    ASSERT_TRUE(Call(*channel, large).ok());
+    channel->Send(channel->OpenStream(handler),
+                  EchoRequest{.text = large.text, .delay_ms = 600'000});
+  }
+  EXPECT_EQ(Call(*channel, large).status().code(), EBUSY);
+  EXPECT_TRUE(Call(*channel, EchoRequest{}).ok());
 }
 
 INSTANTIATE_TEST_SUITE_P(ThreadModes, TransportTest,
