@@ -65,6 +65,12 @@ version that may be above the next holder's.
 Without the check, the test that stops a writer past its lease stored the stale bytes in both of two runs with the
 preload library. Through the mount alone it passed, because the timer happened to run first.
 
+The test of this once read the stale bytes in CI. The fence was not at fault. `SIGSTOP` stops a process only when the
+thread that receives it is scheduled, so the preload library's I/O thread could still answer READY, with the lock valid.
+With the writer's main thread at nice 19, 4 of 48 runs failed, and in all 4 the bytes were stored while the lock was still held.
+The test now waits until every thread has stopped: 0 of 150 such runs fail, and 4 of 4 without the fence. A first guess,
+that the paused servers still answered, was wrong (0 of 1,600).
+
 ## Signals
 
 The kernel sends an interrupt for any signal, including a profiler's timer, and programs do not expect

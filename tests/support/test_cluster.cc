@@ -117,6 +117,7 @@ void TestCluster::Stop(ProcessName name) const { EndProcess({directory_, name}, 
 
 void TestCluster::Pause(ProcessName name) const {
   ThrowIfFailed(Daemon(directory_, name).SendSignal(SIGSTOP));
+  if (const std::optional<pid_t> pid = FindPid(name)) WaitUntilStopped(*pid);
 }
 
 void TestCluster::Resume(ProcessName name) const {

@@ -1,8 +1,10 @@
 #include "support/test_helpers.h"
 
+#include <algorithm>
 #include <filesystem>
 #include <thread>
 
+#include "base/text_file.h"
 #include "bench/data_generator.h"
 #include "support/reaper.h"
 
@@ -17,6 +19,14 @@ class ReaperEnvironment final : public ::testing::Environment {
 // This file is linked into every test executable that starts a process.
 const auto* const kReaperEnvironment = ::testing::AddGlobalTestEnvironment(new ReaperEnvironment);
 
+// A thread in an uninterruptible call, such as a FUSE request, stops when that call returns.
+bool CanRun(const std::filesystem::directory_entry& thread) {
+  const Result<std::string> text = ReadTextFile(thread.path() / "stat");
+  if (!text.ok() || text->empty()) return false;
+  const char state = text->at(text->rfind(')') + 2);
+  return state == 'R' || state == 'S';
+}
+
 }  // namespace
 
 bool WaitUntil(const std::function<bool()>& predicate, Duration timeout, Duration interval) {
@@ -26,6 +36,16 @@ bool WaitUntil(const std::function<bool()>& predicate, Duration timeout, Duratio
     std::this_thread::sleep_for(interval);
   }
   return true;
+}
+
+void WaitUntilStopped(pid_t pid) {
+  const auto is_stopped = [pid] {
+    const std::filesystem::directory_iterator threads(fmt::format("/proc/{}/task", pid));
+    return std::none_of(begin(threads), end(threads), CanRun);
+  };
+  if (!WaitUntil(is_stopped, kCommandTimeout, 1ms)) {
+    throw std::runtime_error(fmt::format("pid={} did not stop", pid));
+  }
 }
 
 ByteVector GenerateBytes(std::size_t size, std::uint64_t seed) {

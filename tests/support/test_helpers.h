@@ -17,6 +17,10 @@ namespace stripeflow::test {
 bool WaitUntil(const std::function<bool()>& predicate, Duration timeout = 2min,
                Duration interval = 50ms);
 
+// Waits until SIGSTOP has taken effect on `pid`. kill(2) returns earlier: the other threads keep
+// running until the thread that receives the signal is scheduled.
+void WaitUntilStopped(pid_t pid);
+
 // Returns incompressible bytes that depend only on `seed`.
 ByteVector GenerateBytes(std::size_t size, std::uint64_t seed);
 

@@ -42,6 +42,11 @@ std::uint64_t TestMount::GetTransferredSize() const {
   return read_size + written_size;
 }
 
+void TestMount::Pause() {
+  process_->SendSignal(SIGSTOP);
+  WaitUntilStopped(process_->pid());
+}
+
 void TestMount::Kill() {
   is_killed_ = true;
   process_->SendSignal(SIGKILL);

@@ -24,7 +24,7 @@ class TestMount {
   // The bytes that the process has read and written, which include all data of the kernel.
   std::uint64_t GetTransferredSize() const;
 
-  void Pause() { process_->SendSignal(SIGSTOP); }
+  void Pause();
   void Resume() { process_->SendSignal(SIGCONT); }
   void Kill();
 
