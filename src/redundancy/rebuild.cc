@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::size_t kQueueFileCount = 16;
 constexpr std::size_t kProtectFileCount = 16;
+constexpr std::size_t kScrubFileCount = 4;
 constexpr Duration kFirstRetryDelay = 1s;
 constexpr Duration kRetryDuration = 15s;
 
@@ -17,9 +18,11 @@ double GetSeconds(Duration duration) { return std::chrono::duration<double>(dura
 
 }  // namespace
 
-Rebuild::Rebuild(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery)
+Rebuild::Rebuild(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery,
+                 Scrubber& scrubber)
     : context_(context),
       catch_up_(catch_up),
+      scrubber_(scrubber),
       start_time_(context.loop.Now()),
       restore_queue_(context, recovery) {
   if (context.is_repairing) tasks_.Spawn(Run());
@@ -44,6 +47,7 @@ Task<> Rebuild::Run() {
   const std::uint64_t file_count =
       co_await ForEachAffectedFile(&Rebuild::ProtectFile, kProtectFileCount);
   co_await RetryUnreadableFiles();
+  if (needs_scrub_) co_await ForEachAffectedFile(&Rebuild::ScrubFile, kScrubFileCount);
   const auto finish_repair = [this] { return FinishRepair(); };
   co_await RetryUntilDone(context_, "the end of the repair", finish_repair);
   spdlog::info("protected after {:.3f} s: file_count={}", GetSeconds(loop.Now() - start_time_),
@@ -90,6 +94,8 @@ Task<std::uint64_t> Rebuild::ForEachAffectedFile(FileStep step, std::size_t conc
 }
 
 Task<> Rebuild::QueueFile(AffectedFile file) { return restore_queue_.AddFile(file.id); }
+
+Task<> Rebuild::ScrubFile(AffectedFile file) { return scrubber_.ScrubFile(file.id); }
 
 Task<> Rebuild::ProtectFile(AffectedFile file) {
   // A stale disk has lost parity everywhere, so digests would only add work.

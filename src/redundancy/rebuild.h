@@ -3,6 +3,7 @@
 #include "redundancy/catch_up.h"
 #include "redundancy/coordinator.h"
 #include "redundancy/restore_queue.h"
+#include "redundancy/scrubber.h"
 
 namespace stripeflow {
 
@@ -12,7 +13,8 @@ namespace stripeflow {
 class Rebuild {
  public:
   // Does nothing without a PendingRepair.
-  Rebuild(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery);
+  Rebuild(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery,
+          Scrubber& scrubber);
 
  private:
   using FileStep = Task<> (Rebuild::*)(AffectedFile);
@@ -22,6 +24,7 @@ class Rebuild {
   // Runs `step` for each file that may have lost records, and returns the number of files.
   Task<std::uint64_t> ForEachAffectedFile(FileStep step, std::size_t concurrency);
   Task<> QueueFile(AffectedFile file);
+  Task<> ScrubFile(AffectedFile file);
   Task<> ProtectFile(AffectedFile file);
   Task<Status> ProtectRange(AffectedFile& file, ReconcileProgress& progress);
   // A read error may be transient, so data counts as lost only after several passes.
@@ -29,6 +32,9 @@ class Rebuild {
 
   RedundancyContext& context_;
   CatchUp& catch_up_;
+  Scrubber& scrubber_;
+  // The records that a stale disk has lost may include repairs of the data that it has kept.
+  const bool needs_scrub_ = context_.HasStaleDisk() && context_.store.GetPosition() != 0;
   const TimePoint start_time_;
   TimePoint min_pass_time_ = start_time_;  // Earlier passes do not count.
   std::vector<AffectedFile> recent_files_;

@@ -28,7 +28,7 @@ struct RedundancyManager::Components {
   DelegatedCopies copies{context, catch_up};
   ChangeTracker tracker{context, catch_up, recovery, copies};
   Scrubber scrubber{context, catch_up, recovery, tracker};
-  Rebuild rebuild{context, catch_up, recovery};
+  Rebuild rebuild{context, catch_up, recovery, scrubber};
 };
 
 RedundancyManager::RedundancyManager(EventLoop& loop, Network& network, Service& service,

@@ -23,8 +23,16 @@ Scrubber::Scrubber(RedundancyContext& context, CatchUp& catch_up, FragmentRecove
   context.HandleCalls(*this, &Scrubber::HandleListStoredFiles);
 }
 
+Task<> Scrubber::ScrubFile(FileId file) {
+  ScrubReply progress{.next = ScrubCursor{file}};
+  const auto scrub_pages = [&]() -> Task<Status> {
+    while (progress.next->file == file) SF_CO_RETURN_IF_ERROR(co_await ScrubPage(progress));
+    co_return Status();
+  };
+  co_await RetryUntilDone(context_, fmt::format("the scrub of file={}", file), scrub_pages);
+}
+
 Task<Result<ScrubReply>> Scrubber::HandleScrub(ScrubRequest request) {
-  const TimePoint start_time = context_.loop.Now();
   ScrubReply reply{.next = request.cursor};
   SF_CO_ASSIGN_OR_RETURN(const auto files, co_await context_.store.ListFiles(
                                                request.cursor.file, context_.options.page_size));
@@ -34,15 +42,21 @@ Task<Result<ScrubReply>> Scrubber::HandleScrub(ScrubRequest request) {
   if (listing == files.end()) co_return ScrubReply{.next = ScrubCursor{files.back().file + 1}};
   const FileId file = listing->file;
   if (file != request.cursor.file) reply.next = ScrubCursor{file};
-  Status status = co_await catch_up_.WaitBrieflyUntilProven(file);
-  if (status.ok() && !reply.next->group) status = co_await ScrubFragments(reply);
-  if (status.ok() && reply.next->group) status = co_await ScrubGroups(reply);
+  const Status status = co_await ScrubPage(reply);
   if (status.code() == ESTALE) co_return ScrubReply{.next = ScrubCursor{file + 1}};
   SF_CO_RETURN_IF_ERROR(status);
   // This also protects the data of failed writes, which nothing else looks for.
   if (reply.next->file != file) tracker_.RequestReconciliation(file);
-  co_await context_.throttle.YieldToForeground(start_time);
   co_return reply;
+}
+
+Task<Status> Scrubber::ScrubPage(ScrubReply& reply) {
+  const TimePoint start_time = context_.loop.Now();
+  SF_CO_RETURN_IF_ERROR(co_await catch_up_.WaitBrieflyUntilProven(reply.next->file));
+  if (!reply.next->group) SF_CO_RETURN_IF_ERROR(co_await ScrubFragments(reply));
+  if (reply.next->group) SF_CO_RETURN_IF_ERROR(co_await ScrubGroups(reply));
+  co_await context_.throttle.YieldToForeground(start_time);
+  co_return Status();
 }
 
 Task<Status> Scrubber::ScrubFragments(ScrubReply& reply) {

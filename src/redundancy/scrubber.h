@@ -10,9 +10,13 @@ class Scrubber {
   Scrubber(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery,
            ChangeTracker& tracker);
 
+  // Verifies and repairs this server's data and parity of `file`, with retries.
+  Task<> ScrubFile(FileId file);
+
  private:
   Task<Result<ScrubReply>> HandleScrub(ScrubRequest request);
   // These scrub one page from `reply.next`, and advance it.
+  Task<Status> ScrubPage(ScrubReply& reply);
   Task<Status> ScrubFragments(ScrubReply& reply);
   Task<Status> ScrubGroups(ScrubReply& reply);
   Task<Status> ScrubFragment(FileId file, const FragmentEntry& entry, ScrubCounts& counts);
