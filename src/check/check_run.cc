@@ -41,6 +41,21 @@ void MonitorProcesses(const CheckOptions& options, DisposableCluster& cluster, R
   }
 }
 
+void CheckFinalState(const CheckOptions& options, DisposableCluster& cluster, Workload& workload,
+                     Recorder& recorder) {
+  const auto expect_success = [&](const Status& status) {
+    if (!status.ok()) recorder.RecordViolation(status.message());
+  };
+  workload.CheckRecovery();
+  expect_success(cluster.WaitUntilHealthy(options.recovery_timeout));
+  workload.CheckQueries(workload.ListExpectedQueries());
+  if (recorder.HasViolation()) return;
+  expect_success(cluster.Scrub(options.recovery_timeout));
+  if (recorder.HasViolation() || options.keeps_files) return;
+  workload.RemoveFiles();
+  expect_success(cluster.WaitUntilEmpty(options.recovery_timeout));
+}
+
 Status RunWithFaults(CheckOptions options, Recorder& recorder,
                      const std::function<bool()>& is_interrupted) {
   const ConfigValues& settings = options.layout.settings.meta;
@@ -70,11 +85,7 @@ Status RunWithFaults(CheckOptions options, Recorder& recorder,
     return {};
   }
   workload.StopCalls();
-  workload.CheckRecovery();
-  if (const Status status = cluster->WaitUntilHealthy(options.recovery_timeout); !status.ok()) {
-    recorder.RecordViolation(status.message());
-  }
-  workload.CheckQueries(workload.ListExpectedQueries());
+  CheckFinalState(options, *cluster, workload, recorder);
   return {};
 }
 

@@ -14,9 +14,11 @@ namespace stripeflow::check {
 inline constexpr int kFirstInheritedDescriptor = 3;
 
 // Starts `arguments`, whose first word is searched in $PATH. It inherits `descriptors` under
-// consecutive numbers from kFirstInheritedDescriptor, and its standard output is discarded.
+// consecutive numbers from kFirstInheritedDescriptor, and its standard output replaces the contents
+// of `output_path`.
 Result<pid_t> SpawnProcess(const std::vector<std::string>& arguments,
-                           std::span<const FileDescriptor> descriptors);
+                           std::span<const FileDescriptor> descriptors,
+                           const std::string& output_path = "/dev/null");
 
 // Returns the wait status.
 int WaitForProcess(pid_t pid);
@@ -25,6 +27,7 @@ int WaitForProcess(pid_t pid);
 std::uint64_t GetResidentSize(pid_t pid);
 
 // Returns an error unless the program exits with status 0.
-Status RunProgram(const std::vector<std::string>& arguments);
+Status RunProgram(const std::vector<std::string>& arguments,
+                  const std::string& output_path = "/dev/null");
 
 }  // namespace stripeflow::check

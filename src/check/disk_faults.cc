@@ -60,18 +60,6 @@ Status ReplaceDisk(FaultContext& context, const TargetDisk& disk,
   return context.cluster.StartProcess(disk.server);
 }
 
-// A fault of another group can interrupt a scrub.
-Status ScrubUntilComplete(FaultContext& context) {
-  const CheckOptions& options = context.options;
-  const TimePoint deadline = std::chrono::steady_clock::now() + options.recovery_timeout;
-  while (true) {
-    SF_RETURN_IF_ERROR(context.WaitUntilHealthy());
-    Status status =
-        RunProgram({options.executable, "scrub", "--json", "--config", options.config_path});
-    if (status.ok() || std::chrono::steady_clock::now() > deadline) return status;
-  }
-}
-
 }  // namespace
 
 Status EmptyDisk(FaultContext& context) {
@@ -111,7 +99,7 @@ Status CorruptDisk(FaultContext& context) {
       fmt::format("FAULT {} flipped_count={}", context.fault_name, flipped_count));
   SF_RETURN_IF_ERROR(context.cluster.StartProcess(disk.server));
   context.SleepRandomly();
-  return ScrubUntilComplete(context);
+  return context.cluster.Scrub(context.options.recovery_timeout);
 }
 
 }  // namespace stripeflow::check

@@ -4,9 +4,10 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <nlohmann/json.hpp>
 
+#include "base/text_file.h"
 #include "check/child_process.h"
-#include "cluster/cluster_monitor.h"
 #include "config/units.h"
 
 namespace stripeflow::check {
@@ -36,6 +37,17 @@ Status CheckHealth(const ClusterSnapshot& snapshot, std::size_t server_count) {
   for (const ServerSnapshot& server : snapshot.servers) {
     if (server.GetState() == "healthy") continue;
     return MakeError(EAGAIN, "server {} is {}", server.info.id, server.GetState());
+  }
+  return {};
+}
+
+Status CheckEmptiness(const ClusterSnapshot& snapshot) {
+  SF_RETURN_IF_ERROR(snapshot.metadata_status);
+  for (const ServerSnapshot& server : snapshot.servers) {
+    SF_RETURN_IF_ERROR(server.status);
+    if (server.status->space.used_bytes == 0) continue;
+    return MakeError(EAGAIN, "server {} has used_bytes={}", server.info.id,
+                     server.status->space.used_bytes);
   }
   return {};
 }
@@ -112,15 +124,44 @@ void DisposableCluster::SetLinkConditions(std::uint32_t server_id, LinkCondition
 }
 
 Status DisposableCluster::WaitUntilHealthy(Duration timeout) {
-  SF_ASSIGN_OR_RETURN(const auto monitor, ClusterMonitor::Create(directory_.GetClientConfigPath()));
   const std::size_t server_count = directory_.ListProcesses(Role::kServer).size();
+  return WaitUntil(
+      [&](const ClusterSnapshot& snapshot) { return CheckHealth(snapshot, server_count); }, timeout,
+      "the cluster is not healthy");
+}
+
+Status DisposableCluster::WaitUntilEmpty(Duration timeout) {
+  return WaitUntil(CheckEmptiness, timeout, "the space of the deleted files has not returned");
+}
+
+Status DisposableCluster::Scrub(Duration timeout) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
+  const std::string report_path = directory_.GetPath("logs/scrub.json");
+  while (true) {
+    SF_RETURN_IF_ERROR(WaitUntilHealthy(timeout));
+    Status status =
+        RunProgram({executable_, "scrub", "--json", "--config", directory_.GetClientConfigPath()},
+                   report_path);
+    SF_ASSIGN_OR_RETURN(const std::string text, ReadTextFile(report_path));
+    const auto report = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
+    // A later attempt would pass once the workload has overwritten the lost data.
+    if (report.is_object() && report["unrecoverable_count"] != 0) {
+      return MakeError(EIO, "a scrub has found lost data: {}", report.dump());
+    }
+    if (status.ok() || std::chrono::steady_clock::now() > deadline) return status;
+  }
+}
+
+Status DisposableCluster::WaitUntil(const Function<Status(const ClusterSnapshot&)>& check,
+                                    Duration timeout, std::string_view failure) {
+  SF_ASSIGN_OR_RETURN(const auto monitor, ClusterMonitor::Create(directory_.GetClientConfigPath()));
   const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
   while (true) {
     SF_RETURN_IF_ERROR(InspectProcesses(UINT64_MAX));
-    const Status status = CheckHealth(monitor->TakeSnapshot(2s), server_count);
+    const Status status = check(monitor->TakeSnapshot(2s));
     if (status.ok()) return {};
     if (std::chrono::steady_clock::now() > deadline) {
-      return status.WithContext("the cluster is not healthy after " + FormatExactDuration(timeout));
+      return status.WithContext(fmt::format("{} after {}", failure, FormatExactDuration(timeout)));
     }
     std::this_thread::sleep_for(100ms);
   }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "check/relay.h"
+#include "cluster/cluster_monitor.h"
 #include "cluster/daemon.h"
 #include "cluster/local_layout.h"
 
@@ -37,6 +38,10 @@ class DisposableCluster {
                          LinkCondition meta_condition);
 
   Status WaitUntilHealthy(Duration timeout);
+  // Waits until no server stores data or parity.
+  Status WaitUntilEmpty(Duration timeout);
+  // Repeats a scrub that a fault has interrupted. Returns EIO if any attempt finds lost data.
+  Status Scrub(Duration timeout);
   // Returns an error if a process has exited without StopProcess, or if a storage server's resident
   // memory exceeds `max_server_memory`. Otherwise returns the largest such memory.
   Result<std::uint64_t> InspectProcesses(std::uint64_t max_server_memory);
@@ -53,6 +58,9 @@ class DisposableCluster {
   DisposableCluster(const std::string& path, std::string executable)
       : directory_(path), executable_(std::move(executable)) {}
 
+  // Polls until `check` succeeds. After `timeout`, returns its error with the context `failure`.
+  Status WaitUntil(const Function<Status(const ClusterSnapshot&)>& check, Duration timeout,
+                   std::string_view failure);
   Status Launch(LocalLayout layout);
   Status AddRelays(Process& server);
   Process& GetProcess(ProcessName name);
