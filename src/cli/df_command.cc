@@ -17,7 +17,7 @@ class DiskFreeCommand final : public MonitorCommand {
     const ClusterSnapshot snapshot = monitor.TakeSnapshot(kStatusTimeout);
     SF_RETURN_IF_ERROR(snapshot.metadata_status);
 
-    SpaceStatus total;
+    std::vector<SpaceStatus> spaces;
     Json servers = Json::array();
     std::vector<std::vector<std::string>> rows = {
         {"SERVER", "CAPACITY", "USED", "AVAILABLE", "USE"}};
@@ -31,10 +31,9 @@ class DiskFreeCommand final : public MonitorCommand {
       const SpaceStatus& space = server.status->space;
       description.update(DescribeSpace(space));
       rows.push_back(FormatRow(std::to_string(server.info.id), space));
-      total.capacity_bytes += space.capacity_bytes;
-      total.used_bytes += space.used_bytes;
-      total.available_bytes += space.available_bytes;
+      spaces.push_back(space);
     }
+    const SpaceStatus total = SumSpace(spaces);
     rows.push_back(FormatRow("total", total));
     Json report = DescribeSpace(total);
     report["servers"] = std::move(servers);
@@ -46,7 +45,8 @@ class DiskFreeCommand final : public MonitorCommand {
 const CommandRegistration<DiskFreeCommand> kRegistration({
     .name = "df",
     .summary = "Show the used and available space of each server",
-    .details = "Used space includes parity. The total covers the servers that answer.",
+    .details = "Used space includes parity. The total covers the servers that answer, and counts "
+               "the free space of a shared file system once.",
     .examples = {"stripeflow df", "stripeflow df --json | jq .available_bytes"},
 });
 

@@ -19,13 +19,10 @@ Task<SpaceStatus> SpaceMonitor::GetSpace() {
     tasks_.Spawn(SurveyServers());
   }
   if (is_surveying_) co_await survey_ended_.WaitUntil(survey_start_time_ + kMaxWaitTime);
-  SpaceStatus total;
-  for (const auto& [id, server] : servers_) {
-    total.capacity_bytes += server.space.capacity_bytes;
-    total.used_bytes += server.space.used_bytes;
-    total.available_bytes += server.space.available_bytes;
-  }
-  co_return total;
+  std::vector<SpaceStatus> spaces;
+  spaces.reserve(servers_.size());
+  for (const auto& [id, server] : servers_) spaces.push_back(server.space);
+  co_return SumSpace(spaces);
 }
 
 Task<> SpaceMonitor::SurveyServers() {

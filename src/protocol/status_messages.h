@@ -6,6 +6,7 @@
 
 #include "net/frame.h"
 #include "protocol/data_messages.h"
+#include "protocol/space_status.h"
 
 // Messages between administration commands and storage servers.
 namespace stripeflow {
@@ -39,13 +40,6 @@ constexpr std::string_view GetStateName(ServerState state) {
   }
   return "unknown";
 }
-
-struct SpaceStatus {
-  std::uint64_t capacity_bytes = 0;
-  std::uint64_t used_bytes = 0;
-  std::uint64_t available_bytes = 0;
-  SF_FIELDS(capacity_bytes, used_bytes, available_bytes)
-};
 
 // One direction of the flow protocol. Counters run from the start of the process.
 struct FlowStatus {

@@ -63,7 +63,8 @@ class StorageServer::Implementation {
     status.uptime_us = ToMicroseconds(loop_.Now() - start_time_);
     status.metrics_address = options_.metrics_address;
     status.session_count = service_ ? service_->GetSessionCount() : 0;
-    status.space = {statistics.capacity_bytes, statistics.used_bytes, statistics.available_bytes};
+    status.space = {statistics.capacity_bytes, statistics.used_bytes, statistics.available_bytes,
+                    statistics.shared_space};
     status.disk = GetDiskStatus(statistics);
     if (data_path_) data_path_->CollectMetrics(metrics);
     status.state = GetState(metrics.redundancy.phase);

@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/function.h"
 #include "base/result.h"
+#include "store/disk_space.h"
 
 namespace stripeflow {
 
@@ -31,6 +32,8 @@ class Disk {
   virtual void Flush(Completion on_done) = 0;
   // Reserves space for the range, so that writing it cannot fail with ENOSPC. Keeps its contents.
   virtual void Allocate(std::uint64_t offset, std::uint64_t size, Completion on_done) = 0;
+  // How much Allocate can reserve according to a recent query, or nullopt if that is unknown.
+  virtual std::optional<DiskSpace> GetSpace() const { return std::nullopt; }
 };
 
 }  // namespace stripeflow

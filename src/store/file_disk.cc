@@ -1,8 +1,6 @@
 #include "store/file_disk.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
-#include <sys/statvfs.h>
 #include <sys/uio.h>
 
 #include <algorithm>
@@ -16,9 +14,7 @@ namespace {
 
 // Above the number of operations that the store issues at once, so that none waits for a thread.
 constexpr std::size_t kMaxThreadCount = 32;
-// Allocate leaves this much of the file system to the index: a 32nd, at most 1 GiB.
-constexpr std::uint64_t kHeadroomDivisor = 32;
-constexpr std::uint64_t kMaxHeadroom = 1 * kGiB;
+constexpr Duration kSpaceQueryInterval = 1s;
 
 // Adjacent buffers become one element.
 template <typename View>
@@ -60,7 +56,13 @@ bool TransferVectors(decltype(&::preadv) transfer, int descriptor, std::uint64_t
 class FileDisk final : public Disk {
  public:
   FileDisk(EventLoop& loop, FileDescriptor file, std::string path)
-      : file_(std::move(file)), path_(std::move(path)), pool_(loop, "disk", kMaxThreadCount) {}
+      : file_(std::move(file)),
+        path_(std::move(path)),
+        space_(QueryDiskSpace(file_.get())),
+        space_timer_(loop),
+        pool_(loop, "disk", kMaxThreadCount) {
+    ScheduleSpaceQuery();
+  }
 
   void Read(std::uint64_t offset, std::vector<MutableByteView> buffers, Callback inspect,
             Completion on_done) override {
@@ -96,7 +98,20 @@ class FileDisk final : public Disk {
     Submit(std::move(on_done), [this, offset, size] { return AllocateRange(offset, size); });
   }
 
+  std::optional<DiskSpace> GetSpace() const override { return space_; }
+
  private:
+  void ScheduleSpaceQuery() {
+    space_timer_.StartAfter(kSpaceQueryInterval, [this] {
+      const auto space = std::make_shared<std::optional<DiskSpace>>();
+      pool_.Run([this, space] { *space = QueryDiskSpace(file_.get()); },
+                [this, space] {
+                  space_ = *space;
+                  ScheduleSpaceQuery();
+                });
+    });
+  }
+
   template <typename Operation>
   void Submit(Completion on_done, Operation operation) {
     auto status = std::make_shared<Status>();
@@ -109,16 +124,8 @@ class FileDisk final : public Disk {
   }
 
   Status AllocateRange(std::uint64_t offset, std::uint64_t size) const {
-    struct stat file = {};
-    struct statvfs space = {};
-    if (::fstat(file_.get(), &file) != 0 || ::fstatvfs(file_.get(), &space) != 0) {
-      return DescribeError("allocate", offset, errno);
-    }
-    const std::uint64_t end = offset + size;
-    const std::uint64_t growth = end - std::min<std::uint64_t>(end, file.st_size);
-    const std::uint64_t headroom =
-        std::min(kMaxHeadroom, space.f_blocks * space.f_frsize / kHeadroomDivisor);
-    if (growth > 0 && space.f_blocks > 0 && space.f_bavail * space.f_frsize < growth + headroom) {
+    const std::optional<DiskSpace> space = QueryDiskSpace(file_.get());
+    if (space && offset + size > space->size + space->free_size) {
       return DescribeError("allocate", offset, ENOSPC);
     }
     while (::fallocate(file_.get(), 0, static_cast<off_t>(offset), static_cast<off_t>(size)) != 0) {
@@ -131,6 +138,8 @@ class FileDisk final : public Disk {
 
   const FileDescriptor file_;
   const std::string path_;
+  std::optional<DiskSpace> space_;
+  Timer space_timer_;
   ThreadPool pool_;
 };
 

@@ -111,6 +111,9 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
     StoreStatistics statistics;
     statistics.used_bytes = segments_.live_size();
     statistics.capacity_bytes = std::max(segments_.GetUsableSize(), statistics.used_bytes);
+    if (const std::optional<DiskSpace> space = devices_.disk->GetSpace()) {
+      LimitCapacity(*space, statistics);
+    }
     statistics.available_bytes = statistics.capacity_bytes - statistics.used_bytes;
     statistics.cleaned_bytes = cleaner_.moved_size();
     device_.ReportStatistics(statistics);
@@ -175,6 +178,22 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
 
  private:
   enum class State : std::uint8_t { kRecovered, kRunning, kClosed };
+
+  // Reduces the capacity in `statistics` to what the file system can provide.
+  void LimitCapacity(const DiskSpace& space, StoreStatistics& statistics) const {
+    const auto get_capacity = [&](std::uint64_t disk_size) {
+      const std::uint64_t log_size = disk_size - std::min(disk_size, kFirstSegmentOffset);
+      return std::max(segments_.GetUsableSize(log_size / geometry_.segment_size),
+                      statistics.used_bytes);
+    };
+    const std::uint64_t allocated_size = get_capacity(space.size);
+    const std::uint64_t max_size = get_capacity(space.size + space.free_size);
+    statistics.capacity_bytes = std::min(statistics.capacity_bytes, max_size);
+    statistics.shared_space = {
+        .file_system_id = space.file_system_id,
+        .free_bytes = max_size - allocated_size,
+        .counted_bytes = std::max(statistics.capacity_bytes, allocated_size) - allocated_size};
+  }
 
   template <typename Query, typename... Arguments>
   static Task<std::invoke_result_t<Query, IndexSnapshot&, Arguments...>> RunQuery(

@@ -71,11 +71,10 @@ SegmentTable::SegmentTable(const StoreOptions& options, std::uint32_t segment_si
   }
 }
 
-std::uint64_t SegmentTable::GetUsableSize() const {
+std::uint64_t SegmentTable::GetUsableSize(std::uint64_t segment_count) const {
   // A quarantined segment cannot be cleaned, so its free space is unusable until all of it is dead.
-  const std::uint32_t unusable_count = kReservedCount + quarantined_count_;
-  return (std::max({max_count_, allocated_count(), unusable_count}) - unusable_count) *
-         payload_size_;
+  const std::uint64_t unusable_count = kReservedCount + quarantined_count_;
+  return (std::max(segment_count, unusable_count) - unusable_count) * payload_size_;
 }
 
 bool SegmentTable::CanWrite(SpaceClass space_class) const {

@@ -28,7 +28,11 @@ class SegmentTable {
   // The sum of the charges of all stored records.
   std::uint64_t live_size() const { return live_size_; }
   // Up to this `live_size`, cleaning can always free a segment.
-  std::uint64_t GetUsableSize() const;
+  std::uint64_t GetUsableSize() const {
+    return GetUsableSize(std::max(max_count_, allocated_count()));
+  }
+  // The same for a log of `segment_count` segments.
+  std::uint64_t GetUsableSize(std::uint64_t segment_count) const;
   std::uint32_t allocated_count() const { return static_cast<std::uint32_t>(segments_.size()); }
   std::size_t free_count() const { return free_.size(); }
   std::size_t dead_count() const { return dead_count_; }

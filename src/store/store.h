@@ -5,6 +5,7 @@
 
 #include "base/event_loop.h"
 #include "base/task.h"
+#include "protocol/space_status.h"
 #include "store/record.h"
 
 namespace stripeflow {
@@ -102,7 +103,8 @@ struct StoreStatistics {
   std::uint64_t capacity_bytes = 0;
   std::uint64_t used_bytes = 0;       // Live records.
   std::uint64_t available_bytes = 0;  // What new data can use, after cleaning.
-  std::uint64_t written_bytes = 0;    // Counters since the start, as the disk saw them.
+  SharedSpace shared_space;
+  std::uint64_t written_bytes = 0;  // Counters since the start, as the disk saw them.
   std::uint64_t read_bytes = 0;
   std::uint64_t cleaned_bytes = 0;
   std::uint64_t flush_count = 0;

@@ -1,5 +1,8 @@
 // The `run` and `mount` commands.
 
+#include <iterator>
+#include <sstream>
+
 #include "config/client_config.h"
 #include "mount/programs/program_fixture.h"
 
@@ -118,6 +121,28 @@ TEST_F(MountCommandTest, AnUnprivilegedUserMountsWritesSeeksAndUnmounts) {
   EXPECT_EQ(result.output, "second\n");
   EXPECT_EQ(ReadWholeFile(GetPath("file")), "first\nsecond\n");
   EXPECT_EQ(GetAttributes(GetPath("file")).st_uid, 65534);
+}
+
+TEST_F(MountCommandTest, TheCapacityIsLimitedByAFileSystemThatTheServersShare) {
+  if (::geteuid() != 0) GTEST_SKIP() << "mounting tmpfs needs root";
+  const TemporaryDirectory directory;
+  const CommandResult result = RunCommand({"unshare", "--mount", "bash", "-euc", R"sh(
+    cd "$1" && mkdir disk point && mount -t tmpfs -o size=256M disk disk && mkdir disk/{0,1,2}
+    trap 'fusermount3 -u -z point; "$0" cluster down --dir cluster >&2' EXIT
+    "$0" cluster up --dir cluster --disks "$1/disk/0,$1/disk/1,$1/disk/2" --capacity 1GiB >&2
+    export STRIPEFLOW_CONFIG=$1/cluster/client.toml
+    "$0" mount point >&2
+    "$0" df --json | jq '.capacity_bytes, .available_bytes, .servers[0].capacity_bytes'
+    df --block-size 1 --output=size,avail point | tail -n 1)sh",
+                                           STRIPEFLOW_EXECUTABLE, directory.path()});
+  ASSERT_TRUE(IsOk(result));
+  std::istringstream output(result.output);
+  const std::vector<std::uint64_t> sizes(std::istream_iterator<std::uint64_t>(output), {});
+  ASSERT_EQ(sizes.size(), 5);
+  for (const std::uint64_t size : sizes) {
+    EXPECT_GT(size, 128 * kMiB);
+    EXPECT_LT(size, 256 * kMiB);
+  }
 }
 
 TEST_F(MountCommandTest, NamesTheCauseOfAFailure) {

@@ -1,0 +1,40 @@
+#include "store/disk_space.h"
+
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+#include <algorithm>
+
+#include "base/text_file.h"
+
+namespace stripeflow {
+namespace {
+
+// The headroom is a 32nd of the file system, at most 1 GiB.
+constexpr std::uint64_t kHeadroomDivisor = 32;
+constexpr std::uint64_t kMaxHeadroom = 1 * kGiB;
+
+// Device numbers are unique only under one running kernel.
+std::uint64_t GetKernelId() {
+  static const Result<std::string> kBootId = ReadTextFile("/proc/sys/kernel/random/boot_id");
+  return std::hash<std::string>()(kBootId.ok() ? *kBootId : "");
+}
+
+}  // namespace
+
+std::optional<DiskSpace> QueryDiskSpace(int descriptor) {
+  struct stat file = {};
+  struct statvfs space = {};
+  if (::fstat(descriptor, &file) != 0 || ::fstatvfs(descriptor, &space) != 0 ||
+      space.f_blocks == 0) {
+    return std::nullopt;
+  }
+  const std::uint64_t free_size = space.f_bavail * space.f_frsize;
+  const std::uint64_t headroom =
+      std::min({free_size, kMaxHeadroom, space.f_blocks * space.f_frsize / kHeadroomDivisor});
+  return DiskSpace{.size = static_cast<std::uint64_t>(file.st_size),
+                   .free_size = free_size - headroom,
+                   .file_system_id = GetKernelId() + space.f_fsid + file.st_dev};
+}
+
+}  // namespace stripeflow
