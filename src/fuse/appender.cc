@@ -1,5 +1,7 @@
 #include "fuse/appender.h"
 
+#include <algorithm>
+
 #include "base/scope_exit.h"
 
 namespace stripeflow::mount {
@@ -19,7 +21,10 @@ Appender::Appender(ClusterLink& link, FileId id, EngineFilePtr file)
       mutex_(link.loop(), 1),
       idle_timer_(link.loop()) {}
 
-Task<Status> Appender::Append(ByteView data, SessionId writer_session) {
+Task<Result<std::uint64_t>> Appender::Write(std::optional<std::uint64_t> offset, ByteView data,
+                                            SessionId writer_session) {
+  ++write_count_;
+  const ScopeExit end_write([this] { --write_count_; });
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   idle_timer_.Cancel();
   const ScopeExit start_idle_timer(
@@ -27,10 +32,24 @@ Task<Status> Appender::Append(ByteView data, SessionId writer_session) {
   SF_CO_RETURN_IF_ERROR(co_await AcquireLock());
   SF_CO_ASSIGN_OR_RETURN(const std::uint64_t size,
                          co_await link_.engine().GetSize(file_, link_.GetDeadline()));
+  const Extent extent{offset.value_or(size), data.size()};
+  if (extent.offset < size) SF_CO_RETURN_IF_ERROR(co_await CheckUnoccupied(extent));
   // Only one session is valid at a time, so after this check `session_` stands for both.
   SF_CO_RETURN_IF_ERROR(co_await link_.VerifyLocks(writer_session));
-  std::vector<WriteExtent> extents = {{size, data}};
-  co_return co_await link_.WriteUnderLocks(session_, file_, std::move(extents));
+  std::vector<WriteExtent> extents = {{extent.offset, data}};
+  SF_CO_RETURN_IF_ERROR(co_await link_.WriteUnderLocks(session_, file_, std::move(extents)));
+  co_return extent.offset;
+}
+
+Task<Status> Appender::CheckUnoccupied(Extent extent) {
+  ByteVector bytes(extent.size);
+  std::vector<ReadExtent> extents = {{extent.offset, bytes}};
+  SF_CO_RETURN_IF_ERROR(
+      co_await link_.engine().Read(file_, std::move(extents), link_.GetDeadline()));
+  if (std::ranges::count(bytes, std::byte{0}) == std::ssize(bytes)) co_return Status();
+  co_return MakeError(ESTALE,
+                      "the call may be an append, and another client has written at offset={}",
+                      extent.offset);
 }
 
 Task<> Appender::ReleaseLock() {

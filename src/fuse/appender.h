@@ -4,18 +4,30 @@
 
 namespace stripeflow::mount {
 
-// Serves O_APPEND writes to one file under a cluster-wide lock, so that appends from different
+// Serves appends to one file under a cluster-wide lock, so that appends from different
 // mounts never overwrite each other. It keeps the lock between appends that follow closely.
 class Appender {
  public:
   Appender(ClusterLink& link, FileId id, EngineFilePtr file);
 
-  // `writer_session` holds the writer's own locks, or is 0.
-  Task<Status> Append(ByteView data, SessionId writer_session);
+  // Returns the offset of `data`. `writer_session` holds the writer's own locks, or is 0.
+  Task<Result<std::uint64_t>> Append(ByteView data, SessionId writer_session) {
+    return Write(std::nullopt, data, writer_session);
+  }
+  // For a write that may be meant as an append. It stores `data` at `offset`, but returns ESTALE
+  // instead if a byte in that range is not zero.
+  Task<Result<std::uint64_t>> WriteUnlessOccupied(std::uint64_t offset, ByteView data,
+                                                  SessionId writer_session) {
+    return Write(offset, data, writer_session);
+  }
+  bool is_busy() const { return write_count_ != 0; }
   // Returns when the lock is released or lost. Await it before destruction.
   Task<> ReleaseLock();
 
  private:
+  Task<Result<std::uint64_t>> Write(std::optional<std::uint64_t> offset, ByteView data,
+                                    SessionId writer_session);
+  Task<Status> CheckUnoccupied(Extent extent);
   Task<Status> AcquireLock();
   Task<> SendUnlock();
 
@@ -23,8 +35,9 @@ class Appender {
   FileId id_;
   EngineFilePtr file_;
   Semaphore mutex_;
-  SessionPin pin_;         // Set while the lock may be held.
-  SessionId session_ = 0;  // Set once the lock is known to be granted.
+  std::size_t write_count_ = 0;  // In progress.
+  SessionPin pin_;               // Set while the lock may be held.
+  SessionId session_ = 0;        // Set once the lock is known to be granted.
   TimePoint grant_time_;
   Timer idle_timer_;
   TaskScope tasks_;

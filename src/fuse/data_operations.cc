@@ -1,13 +1,15 @@
 #include "fuse/data_operations.h"
 
 #include "fuse/caller.h"
+#include "fuse/caller_intent.h"
 #include "fuse/mount.h"
 
 namespace stripeflow::mount {
 namespace {
 
 bool MayBuffer(const Handle& handle, const WriteCall& call) {
-  return handle.job.uses_write_behind && (call.flags & (O_APPEND | O_DSYNC | O_DIRECT)) == 0;
+  return handle.job.uses_write_behind && !call.may_be_append &&
+         (call.flags & (O_APPEND | O_DSYNC | O_DIRECT)) == 0;
 }
 
 // Returns the session that holds the locks of `accessor`, or 0. Fails if they are lost.
@@ -38,19 +40,39 @@ Task<Status> ContinueOn(Shard& target, Shard& shard, Request& request,
   co_return Status();
 }
 
-Task<> PrepareInodeForWrite(FileNode& node, pid_t thread_id, WriteCall& call) {
-  // The kernel does not pass RWF_APPEND on.
-  if (node.kernel_size.IsInflatedOffset(call.offset)) call.flags |= O_APPEND;
+Task<> InflateIfShared(FileNode& node, pid_t thread_id, const WriteCall& call) {
   const pid_t last_thread_id = std::exchange(node.last_writer_thread_id, thread_id);
-  if ((call.flags & O_APPEND) != 0) {
-    node.kernel_size.PrepareAppend();
-  } else if (thread_id != 0 && last_thread_id != 0 && thread_id != last_thread_id) {
-    co_await node.kernel_size.Inflate();
+  const bool is_shared = thread_id != 0 && last_thread_id != 0 && thread_id != last_thread_id;
+  if (is_shared && (call.flags & O_APPEND) == 0) {
+    co_await node.kernel_size.Inflate(node.last_known_size);
   }
 }
 
+Task<Status> Append(Handle& handle, const WriteCall& call, SessionId session) {
+  FileNode& node = *handle.node;
+  SF_CO_ASSIGN_OR_RETURN(const std::uint64_t offset,
+                         co_await node.appender.Append(call.data, session));
+  if (node.kernel_size.IsInflatedOffset(call.offset)) handle.offset_shift = call.offset - offset;
+  co_return Status();
+}
+
+Task<Status> WritePossibleAppend(Shard& shard, FileNode& node, const WriteCall& call,
+                                 SessionId session) {
+  const Result<std::uint64_t> offset =
+      co_await node.appender.WriteUnlessOccupied(call.offset, call.data, session);
+  if (offset.status().code() == ESTALE) {
+    // Lets a retry succeed.
+    SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(shard.link().GetDeadline()));
+    co_await node.kernel_size.WaitUntilIdle();
+    co_await node.kernel_size.PrepareStat(node.queried_size(), /*is_open=*/true);
+  }
+  // The offset of each later write then shows whether it is an append.
+  co_await node.kernel_size.Inflate(node.last_known_size);
+  co_return offset.status();
+}
+
 // Serves the writes that need the file's own shard. Returns false for the others.
-Task<Result<bool>> WriteOnOwnShard(Shard& shard, const Request& request, const Handle& handle,
+Task<Result<bool>> WriteOnOwnShard(Shard& shard, const Request& request, Handle& handle,
                                    const WriteCall& call) {
   FileNode& node = *handle.node;
   SF_CO_RETURN_IF_ERROR(handle.GetBufferedWriteStatus());
@@ -64,7 +86,11 @@ Task<Result<bool>> WriteOnOwnShard(Shard& shard, const Request& request, const H
   }
   co_await node.write_behind.Drain();
   if ((call.flags & O_APPEND) != 0) {
-    SF_CO_RETURN_IF_ERROR(co_await node.appender.Append(call.data, session));
+    SF_CO_RETURN_IF_ERROR(co_await Append(handle, call, session));
+    co_return true;
+  }
+  if (call.may_be_append) {
+    SF_CO_RETURN_IF_ERROR(co_await WritePossibleAppend(shard, node, call, session));
     co_return true;
   }
   if (session == 0) co_return false;
@@ -76,10 +102,14 @@ Task<Result<bool>> WriteOnOwnShard(Shard& shard, const Request& request, const H
 
 Task<Status> FinishWrite(Shard& shard, Request& request, std::uint64_t handle_id, Extent extent,
                          Status status) {
-  const Handle& handle = shard.files().GetHandle(handle_id);
-  if (!status.ok()) co_return ReportIfFailed(status, "write", request, *handle.node, &handle);
+  Handle& handle = shard.files().GetHandle(handle_id);
+  if (!status.ok()) {
+    handle.failed_writer_thread_ids.insert(request.caller().pid);
+    co_return ReportIfFailed(status, "write", request, *handle.node, &handle);
+  }
   handle.node->RecordWrite(extent.end());
-  co_await handle.node->kernel_size.PrepareWriteReply(extent.end(), request.caller().pid);
+  co_await handle.node->kernel_size.PrepareWriteReply(extent.end(), handle.node->last_known_size,
+                                                      request.caller().pid);
   request.Reply(fuse_reply_write, extent.size);
   co_return Status();
 }
@@ -150,6 +180,7 @@ Task<Status> Read(Shard& shard, Request& request, ReadCall call) {
     co_return MakeError(EIO, "read size={} exceeds {}", call.extent.size, max_size);
   }
   const Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
+  call.extent.offset = handle.TranslateOffset(call.extent.offset);
   co_await DrainBeforeRead(*handle.node, call.extent);
   const TransferPath path =
       call.fills_page_cache() ? TransferPath{&shard, handle.node->file} : handle.transfer_path;
@@ -175,8 +206,9 @@ Task<Status> Copy(Shard& shard, Request& request, std::uint64_t source_handle_id
 }
 
 Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
-  const Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
-  co_await PrepareInodeForWrite(*handle.node, request.caller().pid, call);
+  Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
+  co_await ResolveWrite(shard, handle, request.caller().pid, call);
+  co_await InflateIfShared(*handle.node, request.caller().pid, call);
   const Result<bool> is_written = co_await WriteOnOwnShard(shard, request, handle, call);
   if (!is_written.ok() || *is_written) {
     co_return co_await FinishWrite(shard, request, handle.id, call.GetExtent(),
@@ -201,6 +233,11 @@ Task<Status> Allocate(Shard& shard, Request& request, std::uint64_t handle_id, i
 
 Task<Status> Truncate(Shard& shard, const Request& request, std::shared_ptr<FileNode> node,
                       std::uint64_t size, std::uint64_t handle_id) {
+  if (handle_id != 0) {
+    Handle& handle = shard.files().GetHandle(handle_id);
+    SF_CO_RETURN_IF_ERROR(co_await CheckTruncateIsRequested(shard, handle, request.caller().pid));
+    size = handle.TranslateOffset(size);
+  }
   const Status status = co_await ChangeSize(shard, *node, handle_id, &ClientEngine::Truncate, size);
   if (status.ok()) {
     node->last_known_size = size;

@@ -2,6 +2,7 @@
 
 #include <string_view>
 
+#include "fuse/call_kind.h"
 #include "fuse/request_reader.h"
 #include "fuse/shard.h"
 
@@ -20,8 +21,10 @@ struct WriteCall {
 
   Accessor accessor;
   std::uint64_t offset = 0;
-  ByteView data;                   // Inside `buffer`.
-  int flags = 0;                   // The descriptor's current status flags.
+  ByteView data;  // Inside `buffer`.
+  int flags = 0;  // The descriptor's current status flags.
+  CallKind kind = CallKind::kWrite;
+  bool may_be_append = false;
   bool clears_privileges = false;  // The caller lacks CAP_FSETID.
   RequestBufferPool::Buffer buffer;
 };

@@ -23,26 +23,26 @@ FileNode::FileNode(ClusterLink& link, const KernelAccess& kernel, WriteBehindBud
 
 Task<Status> FileNode::QuerySize(TimePoint deadline) {
   const std::uint64_t query_number = ++query_count_;
+  const std::uint64_t write_count = write_count_;
   // Taken first, because a batch may finish after the servers have answered.
   const std::uint64_t buffered_end = write_behind.GetEndOffset();
   SF_CO_ASSIGN_OR_RETURN(const std::uint64_t size, co_await link_.engine().GetSize(file, deadline));
   if (query_number > last_finished_query_) {
     last_finished_query_ = query_number;
     queried_size_ = std::max(size, buffered_end);
-    last_known_size = queried_size_;
+    last_known_size = std::max(queried_size_, write_count == write_count_ ? 0 : last_known_size);
   }
   co_return Status();
 }
 
 void FileNode::RecordWrite(std::uint64_t end_offset) {
-  if (!kernel_size.IsInflatedOffset(end_offset)) {
-    last_known_size = std::max(last_known_size, end_offset);
-  }
+  ++write_count_;
+  last_known_size = std::max(last_known_size, kernel_size.DeflateOffset(end_offset));
   unpublished_write_time_ns_ = link_.loop().GetUnixTimeNs();
 }
 
 std::uint64_t FileNode::ChooseLookupSize() const {
-  if (StaysInflated()) return KernelSize::kInflatedSize;
+  if (StaysInflated()) return kernel_size.lower_bound();
   // Above the lower bound, the getattr could not correct the size of a file that has shrunk.
   return open_count == 0 ? std::min(last_known_size, kernel_size.lower_bound()) : last_known_size;
 }

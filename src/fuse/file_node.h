@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "fuse/appender.h"
@@ -100,6 +101,7 @@ class FileNode {
   ClusterLink& link_;
   Permissions permissions_;
   bool have_permissions_changed_ = false;
+  std::uint64_t write_count_ = 0;
   std::uint64_t query_count_ = 0;
   std::uint64_t last_finished_query_ = 0;
   std::uint64_t queried_size_ = 0;
@@ -124,6 +126,12 @@ struct Handle {
     const bool has_failed = can_write() && node->write_behind.failure_count() != failure_count;
     return has_failed ? node->write_behind.last_failure() : Status();
   }
+  // An append on an inflated inode leaves the descriptor's file offset inflated. This returns the
+  // offset in the file that `offset` of a later call stands for.
+  std::uint64_t TranslateOffset(std::uint64_t offset) const {
+    return node->kernel_size.IsInflatedOffset(offset) ? offset - std::min(offset, offset_shift)
+                                                      : offset;
+  }
 
   std::uint64_t id = 0;
   std::shared_ptr<FileNode> node;
@@ -131,6 +139,10 @@ struct Handle {
   JobSettings job;  // Of the process that opened it for writing.
   std::uint64_t failure_count = 0;
   TransferPath transfer_path;
+  // The kernel's offset of the last append on an inflated inode, less the offset in the file.
+  std::uint64_t offset_shift = 0;
+  bool may_be_asynchronous = false;          // A writer's process uses libaio or io_uring.
+  std::set<pid_t> failed_writer_thread_ids;  // Until their next truncate.
 };
 
 }  // namespace stripeflow::mount

@@ -112,7 +112,7 @@ Task<Status> Open(Shard& shard, Request& request, FileId id, int flags, JobSetti
   } else if ((flags & O_ACCMODE) != O_RDONLY && node->writer_count != 0 &&
              request.caller().pid != 0) {
     // A write that has already queued for the exclusive lock would still run alone.
-    co_await node->kernel_size.Inflate();
+    co_await node->kernel_size.Inflate(node->last_known_size);
   }
   if (node->is_unlinked && node->open_count == 0) {
     co_return MakeError(ESTALE, "file={} was removed", id);

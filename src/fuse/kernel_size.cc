@@ -39,6 +39,7 @@ Task<> KernelSize::WaitUntilIdle() {
 }
 
 Task<> KernelSize::PrepareStat(std::uint64_t size, bool is_open) {
+  if (is_inflated() && size <= kMaxInflatableSize) size += kInflationSize;
   if (size <= lower_bound_) co_return;
   auto raise_size = [inode = GetInode(), size, is_open,
                      old_size = std::exchange(lower_bound_, size),
@@ -49,8 +50,8 @@ Task<> KernelSize::PrepareStat(std::uint64_t size, bool is_open) {
     return (is_open ? inode.DiscardPages(old_size) : inode.DiscardPendingReplies()) &&
            inode.RaiseSize(size);
   };
-  Task<> update =
-      RunUpdate(size == kInflatedSize ? Update::kInflation : Update::kRaise, std::move(raise_size));
+  Task<> update = RunUpdate(IsInflatedOffset(size) ? Update::kInflation : Update::kRaise,
+                            std::move(raise_size));
   RecordReply(size);
   co_await update;
 }
@@ -81,7 +82,8 @@ Task<Status> KernelSize::PrepareSeek(std::uint64_t size, pid_t thread_id) {
   co_return MakeError(EIO, "lseek of file={} needs access to /proc/{}/fd", file_, thread_id);
 }
 
-Task<> KernelSize::PrepareWriteReply(std::uint64_t end_offset, pid_t thread_id) {
+Task<> KernelSize::PrepareWriteReply(std::uint64_t end_offset, const std::uint64_t& file_size,
+                                     pid_t thread_id) {
   // A write that completes during a refresh would make the kernel discard it.
   while (lowering_count_ != 0 || update_ == Update::kRefresh ||
          (needs_refresh_ && update_ != Update::kNone)) {
@@ -96,6 +98,15 @@ Task<> KernelSize::PrepareWriteReply(std::uint64_t end_offset, pid_t thread_id) 
     co_await update;
   }
   RecordExtension(end_offset);
+  if (!is_inflated()) co_return;
+  // The kernel does not see that a write has extended the file. One update serves all that wait.
+  const std::uint64_t file_end_offset = DeflateOffset(end_offset);
+  while (update_ != Update::kNone) {
+    const bool is_sufficient = DeflateOffset(lower_bound_) >= file_end_offset;
+    co_await update_ended_.Wait();
+    if (is_sufficient) co_return;
+  }
+  if (is_inflated()) co_await PrepareStat(file_size, /*is_open=*/true);
 }
 
 Task<> KernelSize::PrepareShortPageRead(std::uint64_t end_offset, pid_t thread_id) {
@@ -103,7 +114,7 @@ Task<> KernelSize::PrepareShortPageRead(std::uint64_t end_offset, pid_t thread_i
   // zeros past the end of the file.
   is_inflation_forbidden_ = true;
   lower_bound_ = std::min(lower_bound_, end_offset);
-  if (!was_inflated_ || upper_bound_ < kInflatedSize) co_return;
+  if (!was_inflated_ || upper_bound_ < kInflationSize) co_return;
   // Other updates may be waiting for this page.
   while (update_ == Update::kInflation) co_await update_ended_.Wait();
   ++lowering_count_;
@@ -113,19 +124,20 @@ Task<> KernelSize::PrepareShortPageRead(std::uint64_t end_offset, pid_t thread_i
   });
   Task<bool> update = RunOnExecutor(
       access_.loop, access_.executor,
-      [inode = GetInode(), thread_id] { return inode.LowerSize(thread_id, kInflatedSize); });
+      [inode = GetInode(), thread_id] { return inode.LowerSize(thread_id, kInflationSize); });
   // It fails for a mapping without a descriptor, which then has zeros past the end instead of
   // SIGBUS.
   std::ignore = co_await update;
 }
 
-Task<> KernelSize::Inflate() {
-  if (is_inflated() || is_inflation_forbidden_ || is_seeking_ || update_ != Update::kNone) {
+Task<> KernelSize::Inflate(std::uint64_t size) {
+  if (is_inflated() || is_inflation_forbidden_ || is_seeking_ || update_ != Update::kNone ||
+      size > kMaxInflatableSize) {
     co_return;
   }
   was_inflated_ = true;
   may_be_inflated_ = true;
-  co_await PrepareStat(kInflatedSize, /*is_open=*/false);
+  co_await PrepareStat(kInflationSize + size, /*is_open=*/false);
 }
 
 bool KernelSize::PrepareAppend() {
@@ -134,11 +146,6 @@ bool KernelSize::PrepareAppend() {
   // A write that overlaps the lookup discards its reply.
   RequestRefresh();
   return false;
-}
-
-bool KernelSize::IsInflatedOffset(std::uint64_t offset) const {
-  constexpr std::uint64_t kMaxAppendedSize = std::uint64_t{1} << 40;
-  return was_inflated_ && offset - kInflatedSize < kMaxAppendedSize;
 }
 
 Task<> KernelSize::RunUpdate(Update kind, Function<bool()> update) {

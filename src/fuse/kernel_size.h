@@ -7,6 +7,7 @@
 #include "base/executor.h"
 #include "base/result.h"
 #include "fuse/kernel_inode.h"
+#include "mount_protocol/inflated_size.h"
 
 namespace stripeflow::mount {
 
@@ -29,12 +30,9 @@ struct KernelAccess {
 // process, and corrects the inode before a reply whose size the bounds do not guarantee.
 //
 // The kernel also runs the writes that end past the inode's size one at a time. So while several
-// threads write, the inode is *inflated*: its size is kInflatedSize, which no call reports.
+// threads write, the inode is *inflated*: its size is the file's size plus kInflationSize.
 class KernelSize {
  public:
-  // Far from any offset that a program would choose.
-  static constexpr std::uint64_t kInflatedSize = 0x7A5F'3C00'0000'0000;
-
   KernelSize(const KernelAccess& access, FileId file);
 
   std::uint64_t lower_bound() const { return lower_bound_; }
@@ -53,29 +51,37 @@ class KernelSize {
   // Await it before choosing the size of any other getattr or setattr reply, and do not suspend
   // between that and the next call on this object.
   Task<> WaitUntilIdle();
-  // Makes the inode's size at least `size`.
+  // Makes the inode's size at least `size`, not counting its inflation.
   Task<> PrepareStat(std::uint64_t size, bool is_open);
   // Makes the inode's size `size` or a newer one. `thread_id` is in lseek. Fails if it cannot, and
   // the inode may be inflated.
   Task<Status> PrepareSeek(std::uint64_t size, pid_t thread_id);
-  // Await it before the reply to a write of `thread_id`.
-  Task<> PrepareWriteReply(std::uint64_t end_offset, pid_t thread_id);
+  // Await it before the reply to a write of `thread_id`. `file_size` includes that write, and
+  // may grow meanwhile.
+  Task<> PrepareWriteReply(std::uint64_t end_offset, const std::uint64_t& file_size,
+                           pid_t thread_id);
   // Await it before the reply to a read of the page cache that ends with the file, at `end_offset`.
   Task<> PrepareShortPageRead(std::uint64_t end_offset, pid_t thread_id);
 
-  // Inflates the inode, unless that is forbidden.
-  Task<> Inflate();
+  // Inflates the inode of a file that has `size` bytes, unless that is forbidden.
+  Task<> Inflate(std::uint64_t size);
   // The offset after an append comes from the inode's size, so this forbids inflation. Returns
   // false if the kernel must first look the file up again.
   bool PrepareAppend();
   // Call it when the file is no longer open.
   void AllowInflation() { is_inflation_forbidden_ = false; }
   // Whether replies should leave the inode inflated.
-  bool is_inflated() const { return lower_bound_ == kInflatedSize && !is_inflation_forbidden_; }
+  bool is_inflated() const { return IsInflatedOffset(lower_bound_) && !is_inflation_forbidden_; }
   // Makes the kernel use the getattr reply that follows for its caller only.
   void DiscardPendingReplies() const { GetInode().DiscardPendingReplies(); }
-  // Whether the kernel took the `offset` of a write from the inflated inode, for an append.
-  bool IsInflatedOffset(std::uint64_t offset) const;
+  // Whether the kernel computed `offset` from the size of the inflated inode.
+  bool IsInflatedOffset(std::uint64_t offset) const {
+    return was_inflated_ && stripeflow::IsInflatedOffset(offset);
+  }
+  // Returns what the kernel would have computed without inflation.
+  std::uint64_t DeflateOffset(std::uint64_t offset) const {
+    return IsInflatedOffset(offset) ? offset - kInflationSize : offset;
+  }
 
  private:
   enum class Update : std::uint8_t { kNone, kRaise, kInflation, kRefresh };

@@ -15,6 +15,12 @@ FileLock MakeUnlock(const LockHolders::Key& owner) {
   return {.kind = owner.first, .owner = owner.second};
 }
 
+// The kernel resolves SEEK_END with the size in its inode.
+void DeflateRange(const FileNode& node, FileLock& lock) {
+  lock.start = node.kernel_size.DeflateOffset(lock.start);
+  lock.end = node.kernel_size.DeflateOffset(lock.end);
+}
+
 Task<Status> CheckNotLost(Shard& shard, const Request& request, const Handle& handle,
                           SessionId session) {
   const Status status = co_await shard.link().VerifyLocks(session);
@@ -99,6 +105,7 @@ FileLock ConvertFlockOperation(int operation, std::uint64_t owner) {
 }
 
 Task<Status> TestLock(Shard& shard, Request& request, FileId id, FileLock lock) {
+  if (const std::shared_ptr<FileNode> node = shard.files().Find(id)) DeflateRange(*node, lock);
   MetaSession& session = shard.link().session();
   SF_CO_ASSIGN_OR_RETURN(const std::optional<FileLock> conflict,
                          co_await session.TestLock(id, lock, shard.link().GetDeadline()));
@@ -118,8 +125,9 @@ Task<Status> TestLock(Shard& shard, Request& request, FileId id, FileLock lock) 
 
 Task<Status> SetLock(Shard& shard, Request& request, std::uint64_t handle_id, FileLock lock,
                      bool waits) {
-  const Status status =
-      co_await ApplyLock(shard, request, shard.files().GetHandle(handle_id), lock, waits);
+  const Handle& handle = shard.files().GetHandle(handle_id);
+  DeflateRange(*handle.node, lock);
+  const Status status = co_await ApplyLock(shard, request, handle, lock, waits);
   // EAGAIN from any other operation becomes EIO.
   if (status.code() == EAGAIN) request.ReplyStatus(EAGAIN);
   co_return status;

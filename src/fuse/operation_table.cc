@@ -149,6 +149,7 @@ void AddDataOperations(fuse_lowlevel_ops& table) {
                      .offset = static_cast<std::uint64_t>(offset),
                      .data = AsBytes({data, size}),
                      .flags = file->flags,
+                     .kind = ReadCallKind(fuse_req_ctx(raw)->pid),
                      .clears_privileges = MustClearPrivileges(data),
                      .buffer = RequestReader::TakeCurrentBuffer()});
   };

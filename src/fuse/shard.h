@@ -52,6 +52,7 @@ class Shard {
   Mount& mount() { return mount_; }
   const MountOptions& options() const { return options_; }
   EventLoop& loop() { return *loop_; }
+  Executor& executor() { return executor_; }
   ClusterLink& link() { return link_; }
   FileTable& files() { return files_; }
   SpaceMonitor& space_monitor() { return space_monitor_; }

@@ -1,12 +1,14 @@
 #include "preload/direct_io.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <array>
 #include <climits>
 #include <cstdlib>
 
+#include "mount_protocol/inflated_size.h"
 #include "mount_protocol/job.h"
 #include "mount_protocol/system_call.h"
 #include "preload/attachment_cache.h"
@@ -52,6 +54,13 @@ bool IsEligible(const DataCall& call, std::size_t size) {
   const int access_mode = flags & O_ACCMODE;
   if (access_mode != O_RDWR && access_mode != (call.is_write ? O_WRONLY : O_RDONLY)) return false;
   return !call.is_write || (flags & O_APPEND) == 0;
+}
+
+// The mount translates an inflated offset, and the kernel applies RLIMIT_FSIZE.
+bool IsEligibleEndOffset(const DataCall& call, std::uint64_t end_offset) {
+  if (IsInflatedOffset(end_offset)) return false;
+  rlimit limit{};
+  return !call.is_write || (::getrlimit(RLIMIT_FSIZE, &limit) == 0 && end_offset <= limit.rlim_cur);
 }
 
 bool MayHaveLostLock(const DataCall& call, const AttachedFile& file) {
@@ -128,7 +137,8 @@ std::optional<ssize_t> RunCall(const DataCall& call, const FileKey& key) {
   const off_t end =
       call.offset ? *call.offset + distance : ::lseek(call.descriptor, distance, SEEK_CUR);
   if (end < 0) return std::nullopt;
-  const std::optional<ssize_t> direct_result = TransferDirectly(call, end - distance, file);
+  const std::optional<ssize_t> direct_result =
+      IsEligibleEndOffset(call, end) ? TransferDirectly(call, end - distance, file) : std::nullopt;
   const ssize_t result =
       direct_result ? *direct_result : TransferThroughMount(call, end - distance);
   if (!call.offset && result != distance) {

@@ -1,6 +1,8 @@
 #include <pthread.h>
 #include <sched.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
@@ -181,6 +183,42 @@ TEST_F(SizeTest, SizesAndAppendsFollowExtendingWritesOfTwoMountsDuringOtherCalls
   }
 }
 
+int GetUnreadSize(const FileDescriptor& file) {
+  int size = -1;
+  EXPECT_EQ(::ioctl(file.get(), FIONREAD, &size), 0);
+  return size;
+}
+
+void ExpectLockFromEndToStartAt(const FileDescriptor& file, const FileDescriptor& other,
+                                off_t size) {
+  struct flock range {
+    .l_type = F_WRLCK, .l_whence = SEEK_END, .l_len = 1
+  };
+  ASSERT_EQ(::fcntl(file.get(), F_SETLK, &range), 0);
+  EXPECT_EQ(SetRangeLock(other, F_WRLCK, size, 1), EAGAIN);
+  EXPECT_EQ(SetRangeLock(other, F_WRLCK, 0, size), 0);
+}
+
+TEST_F(SizeTest, UnreadSizesAndLocksSeeEarlierWritesOnTheSameMount) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  WriteAt(file, 0, "text");
+  EXPECT_EQ(GetUnreadSize(file), 4);
+  WriteAt(file, 4, "more");
+  ExpectLockFromEndToStartAt(file, OpenFile(GetSecondPath("file")), 8);
+}
+
+TEST_F(SizeTest, AWriteStopsAtTheFileSizeLimit) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  ChildProcess child([&] {
+    const rlimit limit{4, 4};
+    ::setrlimit(RLIMIT_FSIZE, &limit);
+    std::signal(SIGXFSZ, SIG_IGN);
+    return ::write(file.get(), "too long", 8) == 4 ? TryWriteAt(file, 4, "x") : 0;
+  });
+  EXPECT_EQ(child.Wait(), EFBIG);
+  EXPECT_EQ(GetAttributes(file).st_size, 4);
+}
+
 // Two handles for writing make the mount inflate the kernel's inode.
 class SharedWriterTest : public MountFixture {
  protected:
@@ -230,6 +268,32 @@ TEST_F(SharedWriterTest, StatSeekAndSpliceEndWithTheFile) {
     ASSERT_EQ(::lseek(OpenFile(GetPath("file")).get(), 0, SEEK_END), 4);
   }
   EXPECT_EQ(SpliceAt(OpenFile(GetPath("file")), 0), "text");
+}
+
+TEST_F(SharedWriterTest, UnreadSizesAndLocksFollowTheFileSize) {
+  const auto writers = StartWriters();
+  EXPECT_EQ(GetUnreadSize(second_), 4);
+  WriteThroughMount(first_, 4, "more");
+  ASSERT_EQ(::lseek(second_.get(), 1, SEEK_SET), 1);
+  EXPECT_EQ(GetUnreadSize(second_), 7);
+  const FileDescriptor other = OpenFile(GetSecondPath("file"));
+  WriteAt(other, 8, "other");
+  ASSERT_EQ(GetAttributes(second_).st_size, 13);
+  EXPECT_EQ(GetUnreadSize(second_), 12);
+  ExpectLockFromEndToStartAt(second_, other, 13);
+}
+
+TEST_F(SharedWriterTest, CallsContinueAtTheFileOffsetAfterAnAppend) {
+  WriteAt(OpenFile(GetSecondPath("file")), 4, " other");
+  std::string text = " abc";
+  const iovec buffer{text.data(), text.size()};
+  ASSERT_EQ(::pwritev2(second_.get(), &buffer, 1, -1, RWF_APPEND), 4);
+  ASSERT_GT(::lseek(second_.get(), -3, SEEK_CUR), 0);
+  ASSERT_EQ(::read(second_.get(), text.data(), 1), 1);
+  EXPECT_EQ(text[0], 'a');
+  ASSERT_EQ(::ftruncate(second_.get(), ::lseek(second_.get(), 0, SEEK_CUR)), 0);
+  ASSERT_EQ(::write(second_.get(), "!", 1), 1);
+  EXPECT_EQ(ReadAt(OpenFile(GetSecondPath("file")), 0, 100), "text other a!");
 }
 
 TEST_F(SharedWriterTest, AnAppendHasTheRightOffset) {

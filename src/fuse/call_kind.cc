@@ -1,0 +1,110 @@
+#include "fuse/call_kind.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/aio_abi.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdlib>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "base/text_file.h"
+
+namespace stripeflow::mount {
+namespace {
+
+constexpr std::uint64_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND of Linux 6.9.
+constexpr std::size_t kMaxMappingListSize = 64 * kMiB;
+
+// The line in /proc/PID/syscall.
+struct SystemCall {
+  std::uint64_t number = 0;
+  std::array<std::uint64_t, 6> arguments{};
+  std::uint64_t stack_pointer = 0;
+};
+
+SystemCall ParseSystemCall(char* text) {
+  const auto take_number = [&] { return std::strtoull(text, &text, 0); };
+  SystemCall call{.number = take_number()};
+  std::ranges::generate(call.arguments, take_number);
+  call.stack_pointer = take_number();
+  return call;
+}
+
+template <typename T>
+bool ReadMemory(pid_t thread_id, const std::vector<iovec>& sources, std::vector<T>& values) {
+  const iovec target{values.data(), values.size() * sizeof(T)};
+  return ::process_vm_readv(thread_id, &target, 1, sources.data(), sources.size(), 0) ==
+         static_cast<ssize_t>(target.iov_len);
+}
+
+// Whether any control block of an io_submit call may have RWF_APPEND.
+bool MaySubmitAppend(pid_t thread_id, const SystemCall& call) {
+  const std::uint64_t block_count = call.arguments[1];
+  if (block_count > UIO_MAXIOV) return true;
+  std::vector<void*> addresses(block_count);
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): it is an address in the caller's process.
+  const iovec list{reinterpret_cast<void*>(call.arguments[2]), block_count * sizeof(void*)};
+  if (!ReadMemory(thread_id, {list}, addresses)) return true;
+  std::vector<iovec> sources;
+  sources.reserve(block_count);
+  for (void* address : addresses) sources.push_back({address, sizeof(iocb)});
+  std::vector<iocb> blocks(block_count);
+  const auto is_append = [](const iocb& block) { return (block.aio_rw_flags & RWF_APPEND) != 0; };
+  return !ReadMemory(thread_id, sources, blocks) || std::ranges::any_of(blocks, is_append);
+}
+
+CallKind ClassifyWriteFlags(std::uint64_t flags) {
+  if ((flags & RWF_APPEND) != 0) return CallKind::kAppend;
+  return (flags & kNoAppendFlag) != 0 ? CallKind::kNoAppend : CallKind::kWrite;
+}
+
+CallKind ClassifySystemCall(pid_t thread_id, const SystemCall& call) {
+  // A worker thread of io_uring has no user stack, and the other registers of its creator.
+  if (call.stack_pointer == 0) return CallKind::kOpaqueSubmit;
+  switch (call.number) {
+    case SYS_write:
+    case SYS_writev:
+    case SYS_pwrite64:
+    case SYS_pwritev:
+    case SYS_sendfile:
+    case SYS_splice:
+    case SYS_copy_file_range:
+      return CallKind::kWrite;
+    case SYS_pwritev2:
+      return ClassifyWriteFlags(call.arguments[5]);
+    case SYS_io_submit:
+      return MaySubmitAppend(thread_id, call) ? CallKind::kOpaqueSubmit : CallKind::kSubmit;
+    case SYS_io_uring_enter:
+      return CallKind::kOpaqueSubmit;
+    case SYS_ftruncate:
+      return CallKind::kTruncate;
+    default:
+      return CallKind::kOther;
+  }
+}
+
+}  // namespace
+
+CallKind ReadCallKind(pid_t thread_id) {
+  const std::string path = fmt::format("/proc/{}/syscall", thread_id);
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<char, 256> text{};
+  if (::read(file.get(), text.data(), text.size() - 1) <= 0) return CallKind::kUnreadable;
+  if (std::string_view(text.data()).starts_with("running")) return CallKind::kRunning;
+  return ClassifySystemCall(thread_id, ParseSystemCall(text.data()));
+}
+
+bool UsesAsynchronousIo(pid_t thread_id) {
+  const Result<std::string> mappings =
+      ReadTextFile(fmt::format("/proc/{}/maps", thread_id), kMaxMappingListSize);
+  return !mappings.ok() || mappings->find("[aio]") != std::string::npos ||
+         mappings->find("[io_uring]") != std::string::npos;
+}
+
+}  // namespace stripeflow::mount

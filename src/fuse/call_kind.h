@@ -1,0 +1,33 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+
+// Some requests do not show what their caller asked for, so the mount reads its system call from
+// /proc (journal/kernel-size.md). These functions may block, so they must not run on a shard.
+namespace stripeflow::mount {
+
+enum class CallKind : std::uint8_t {
+  kWrite,         // A synchronous write with neither of the next two flags.
+  kAppend,        // pwritev2 with RWF_APPEND.
+  kNoAppend,      // pwritev2 with RWF_NOAPPEND.
+  kSubmit,        // io_submit without RWF_APPEND.
+  kOpaqueSubmit,  // Any other io_submit, or io_uring.
+  kTruncate,      // ftruncate.
+  kOther,
+  kRunning,     // The thread does not sleep yet, or does not wait for its request.
+  kUnreadable,  // The mount has no ptrace access to the thread.
+};
+
+inline bool IsSubmission(CallKind kind) {
+  return kind == CallKind::kSubmit || kind == CallKind::kOpaqueSubmit;
+}
+
+// Returns the call that `thread_id` is in now, which may follow that of an asynchronous request.
+CallKind ReadCallKind(pid_t thread_id);
+
+// Whether the process has mapped a ring of libaio or io_uring.
+bool UsesAsynchronousIo(pid_t thread_id);
+
+}  // namespace stripeflow::mount
