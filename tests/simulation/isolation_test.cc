@@ -79,6 +79,7 @@ TEST_P(IsolationTest, ReadBacklogDoesNotStarveWrites) {
   const auto backlog =
       scenario.Start(scenario.client().Read(file, {{0, kBacklogSize}}, kLongTimeout));
   scenario.RunFor(1s);
+  EXPECT_LT(scenario.MeasureTime([&] { scenario.GetSize(file); }) / 1ms, 50);
   EXPECT_LT(scenario.MeasureTime([&] { scenario.Write(file, {kBacklogSize, 100}); }) / 1ms, 2000);
   EXPECT_FALSE(backlog->has_value());
   SF_EXPECT_OK(scenario.Wait(backlog));
