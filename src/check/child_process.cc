@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <thread>
 
 namespace stripeflow::check {
 
@@ -43,6 +44,16 @@ int WaitForProcess(pid_t pid) {
   int status = 0;
   TEMP_FAILURE_RETRY(::waitpid(pid, &status, 0));
   return status;
+}
+
+bool WaitForExit(pid_t pid, Duration timeout) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
+  for (; std::chrono::steady_clock::now() < deadline; std::this_thread::sleep_for(10ms)) {
+    siginfo_t info{};
+    if (::waitid(P_PID, pid, &info, WEXITED | WNOHANG | WNOWAIT) == 0 && info.si_pid == pid)
+      return true;
+  }
+  return false;
 }
 
 std::uint64_t GetResidentSize(pid_t pid) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/event_loop.h"
 #include "base/file_descriptor.h"
 #include "base/result.h"
 
@@ -22,6 +23,9 @@ Result<pid_t> SpawnProcess(const std::vector<std::string>& arguments,
 
 // Returns the wait status.
 int WaitForProcess(pid_t pid);
+
+// Returns false if the child still runs after `timeout`. WaitForProcess must follow.
+bool WaitForExit(pid_t pid, Duration timeout);
 
 // In bytes; 0 if the process has exited.
 std::uint64_t GetResidentSize(pid_t pid);

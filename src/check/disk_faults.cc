@@ -3,6 +3,7 @@
 #include <csignal>
 #include <filesystem>
 
+#include "base/scope_exit.h"
 #include "check/bit_flips.h"
 #include "check/child_process.h"
 
@@ -60,6 +61,27 @@ Status ReplaceDisk(FaultContext& context, const TargetDisk& disk,
   return context.cluster.StartProcess(disk.server);
 }
 
+// Clients can reach the old process throughout, and it learns of its replacement only at the end.
+Status SupersedeProcess(FaultContext& context, ProcessName server, const std::string& new_path) {
+  DisposableCluster& cluster = context.cluster;
+  const Duration timeout = context.options.recovery_timeout;
+  const std::optional<pid_t> old_pid = Daemon(cluster.directory(), server).FindPid();
+  if (!old_pid) return MakeError(ECHILD, "{} exited", server.ToString());
+  const ScopeExit end_old_process([&] {
+    ::kill(*old_pid, SIGKILL);
+    WaitForProcess(*old_pid);
+  });
+  cluster.SetIsolatedFromMeta(server, true);
+  if (context.random.DrawPercent(50)) ::kill(*old_pid, SIGSTOP);
+  SF_RETURN_IF_ERROR(cluster.StartReplacement(server, new_path, timeout));
+  context.SleepRandomly();
+  ::kill(*old_pid, SIGCONT);
+  context.SleepRandomly();
+  cluster.SetIsolatedFromMeta(server, false);
+  if (WaitForExit(*old_pid, timeout)) return {};
+  return MakeError(ETIMEDOUT, "the replaced process of {} has not exited", server.ToString());
+}
+
 }  // namespace
 
 Status EmptyDisk(FaultContext& context) {
@@ -86,6 +108,14 @@ Status RollBackDisk(FaultContext& context) {
   SF_RETURN_IF_ERROR(copy_status);
   context.SleepRandomly();
   return ReplaceDisk(context, disk, copy_path);
+}
+
+Status ReplaceServer(FaultContext& context) {
+  SF_ASSIGN_OR_RETURN(const TargetDisk disk, DrawDisk(context));
+  const std::string new_path = disk.path + ".new";
+  SF_RETURN_IF_ERROR(SupersedeProcess(context, disk.server, new_path));
+  // The new disk moves to the old host, so that later faults reach it.
+  return ReplaceDisk(context, disk, new_path);
 }
 
 Status CorruptDisk(FaultContext& context) {

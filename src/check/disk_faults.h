@@ -13,5 +13,7 @@ Status RollBackDisk(FaultContext& context);
 // Flips bits in acknowledged data, leaves them to the reads for a random time, and then requires a
 // scrub to repair the rest.
 Status CorruptDisk(FaultContext& context);
+// Starts the server on another host with an empty disk, while its old process is cut off or paused.
+Status ReplaceServer(FaultContext& context);
 
 }  // namespace stripeflow::check

@@ -93,6 +93,22 @@ Status DisposableCluster::StartProcess(ProcessName name) {
   return {};
 }
 
+Status DisposableCluster::StartReplacement(ProcessName server, const std::string& data_path,
+                                           Duration timeout) {
+  std::unique_lock lock(mutex_);
+  SF_ASSIGN_OR_RETURN(const auto addresses, ports_.ReserveAddresses(1));
+  SF_RETURN_IF_ERROR(GetProcess(server).daemon.Start(
+      executable_, {"replace", "--data-directory=" + data_path, "--listen=" + addresses[0]}));
+  lock.unlock();
+  const auto check_registration = [&](const ClusterSnapshot& snapshot) {
+    for (const ServerSnapshot& registered : snapshot.servers) {
+      if (registered.info.address == addresses[0]) return Status();
+    }
+    return MakeError(EAGAIN, "no server has address={}", addresses[0]);
+  };
+  return WaitUntil(check_registration, timeout, "the replacement has not registered");
+}
+
 Status DisposableCluster::StopProcess(ProcessName name, int signal) {
   std::unique_lock lock(mutex_);
   GetProcess(name).is_expected_to_run = false;
@@ -120,7 +136,17 @@ void DisposableCluster::SetLinkConditions(std::uint32_t server_id, LinkCondition
   const std::lock_guard lock(mutex_);
   Process& server = GetProcess({Role::kServer, server_id});
   server.data_relay->SetCondition(data_condition);
+  if (server.is_isolated_from_meta) return;
   for (const auto& relay : server.meta_relays) relay->SetCondition(meta_condition);
+}
+
+void DisposableCluster::SetIsolatedFromMeta(ProcessName server, bool is_isolated) {
+  const std::lock_guard lock(mutex_);
+  Process& process = GetProcess(server);
+  process.is_isolated_from_meta = is_isolated;
+  for (const auto& relay : process.meta_relays) {
+    relay->SetCondition(is_isolated ? kBlockedLink : LinkCondition());
+  }
 }
 
 Status DisposableCluster::WaitUntilHealthy(Duration timeout) {

@@ -31,11 +31,16 @@ class DisposableCluster {
   Result<std::string> AddMount();
 
   Status StartProcess(ProcessName name);
+  // Starts a second process for `server`, on `data_path` and without relays, and waits until it has
+  // registered. It takes over the name, so the caller must end the first process.
+  Status StartReplacement(ProcessName server, const std::string& data_path, Duration timeout);
   // Sends `signal` and waits for the exit.
   Status StopProcess(ProcessName name, int signal);
   Status SendSignal(ProcessName name, int signal);
   void SetLinkConditions(std::uint32_t server_id, LinkCondition data_condition,
                          LinkCondition meta_condition);
+  // While `is_isolated`, SetLinkConditions does not affect the links to the metadata services.
+  void SetIsolatedFromMeta(ProcessName server, bool is_isolated);
 
   Status WaitUntilHealthy(Duration timeout);
   // Waits until no server stores data or parity.
@@ -51,6 +56,7 @@ class DisposableCluster {
     Daemon daemon;
     std::vector<std::string> arguments;
     bool is_expected_to_run = false;
+    bool is_isolated_from_meta = false;
     std::unique_ptr<Relay> data_relay;
     std::vector<std::unique_ptr<Relay>> meta_relays;
   };

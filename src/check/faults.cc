@@ -8,7 +8,6 @@
 namespace stripeflow::check {
 namespace {
 
-constexpr LinkCondition kBlocked{.blocks_requests = true, .blocks_replies = true};
 constexpr LinkCondition kDropped{.drops_connections = true};
 // Far above the time of a call, so that only a call that waits for the paused server fails.
 constexpr Duration kProbeTimeout = 1min;
@@ -105,10 +104,11 @@ constexpr std::array kFaults = std::to_array<Fault>({
     {.name = "probe-isolation", .group = kServer, .inject = ProbeIsolation, .is_exclusive = true},
     {.name = "empty-disk", .group = kServer, .inject = EmptyDisk, .needs_parity = true},
     {.name = "roll-back-disk", .group = kServer, .inject = RollBackDisk, .needs_parity = true},
+    {.name = "replace-server", .group = kServer, .inject = ReplaceServer, .needs_parity = true},
     {.name = "delete-index", .group = kServer, .inject = DeleteIndex, .needs_parity = true},
     {.name = "flip-bits", .group = kServer, .inject = CorruptDisk, .needs_parity = true},
-    {"partition", kNetwork, DegradeLinks<kBlocked, kBlocked>},
-    {"partition-from-meta", kNetwork, DegradeLinks<kNormal, kBlocked>},
+    {"partition", kNetwork, DegradeLinks<kBlockedLink, kBlockedLink>},
+    {"partition-from-meta", kNetwork, DegradeLinks<kNormal, kBlockedLink>},
     {"block-requests", kNetwork, DegradeLinks<LinkCondition{.blocks_requests = true}, kNormal>},
     {"block-replies", kNetwork, DegradeLinks<LinkCondition{.blocks_replies = true}, kNormal>},
     {"drop-connections", kNetwork, DegradeLinks<kDropped, kDropped>},

@@ -27,6 +27,8 @@ struct alignas(8) LinkCondition {
   bool has_jitter = false;
 };
 
+inline constexpr LinkCondition kBlockedLink{.blocks_requests = true, .blocks_replies = true};
+
 // Forwards the TCP connections of one address to another on its own thread, so that network faults
 // need no privileges.
 class Relay {

@@ -38,6 +38,10 @@ TEST(RandomFaultTest, FlippedBitsAndDeletedIndexes) {
   ExpectCheckPasses({}, {"--seed=7", "--faults=flip-bits,delete-index,kill-client"});
 }
 
+TEST(RandomFaultTest, ReplacedServers) {
+  ExpectCheckPasses({}, {"--seed=9", "--faults=replace-server,pause-client"});
+}
+
 TEST(RandomFaultTest, WritesRaceTruncates) {
   ExpectCheckPasses({}, {"--seed=8", "--faults=jitter", "--fault-interval=0s", "--call-mix=sizes",
                          "--shared-files=2", "--processes=8", "--call-interval=0s"});
