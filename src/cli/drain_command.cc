@@ -45,6 +45,7 @@ class DrainCommand final : public MonitorCommand {
   Status MigrateFiles(ClusterMonitor& monitor) {
     SF_ASSIGN_OR_RETURN(const auto cluster,
                         ConnectClusterFileSystem({.config_path = config_path()}));
+    SF_RETURN_IF_ERROR(RemoveAbandonedCopies(monitor, *cluster, server_id_));
     ProgressBar progress("migrate");
     std::uint64_t earlier_size = 0;
     std::atomic<std::uint64_t> file_size = 0;
@@ -59,7 +60,7 @@ class DrainCommand final : public MonitorCommand {
       for (const ListedFile& file : files_) {
         if (IsTerminationRequested()) return MakeError(EINTR, "interrupted by a signal");
         if (file.path.empty()) continue;
-        Status status = MigrateFile(monitor, *cluster, file, show_progress);
+        Status status = MigrateFile(monitor, *cluster, server_id_, file, show_progress);
         if (!status.ok() && status.code() != EAGAIN) return status;
         earlier_size += file_size.exchange(0);
       }

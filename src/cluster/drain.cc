@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kCallTimeout = 1min;
 constexpr Duration kSnapshotTimeout = 10s;
 
+std::string GetTemporaryTag(ServerId server) { return fmt::format("drain-{}-", server); }
+
 // Refuses what would predictably fail after the seal.
 Status CheckCluster(const ClusterSnapshot& snapshot, const ListedFile& file, std::uint64_t size) {
   SF_RETURN_IF_ERROR(snapshot.metadata_status);
@@ -83,7 +85,7 @@ Status SealAndReplace(ClusterMonitor& monitor, FileSystem& cluster, const Listed
   SF_ASSIGN_OR_RETURN(const FileInfo original, LookUpFile(monitor, {file.id}));
   SF_ASSIGN_OR_RETURN(attributes, cluster.Stat(file.path));
   if (attributes.id != file.id || original.parent == 0) return MakeError(EAGAIN, "it was renamed");
-  const std::string copy_path = MakeTemporaryPath(file.path);
+  const std::string copy_path = MakeTemporaryPath(file.path, options.temporary_tag);
   SF_RETURN_IF_ERROR(
       CopyFiles({{{&cluster, file.path}, {&cluster, copy_path}, attributes}}, options));
   Status status = ReplaceFile(monitor, cluster, original, copy_path);
@@ -104,12 +106,27 @@ Result<std::vector<ListedFile>> ListFilesOfServer(ClusterMonitor& monitor, Serve
   return files;
 }
 
-Status MigrateFile(ClusterMonitor& monitor, FileSystem& cluster, const ListedFile& file,
+Status RemoveAbandonedCopies(ClusterMonitor& monitor, FileSystem& cluster, ServerId server) {
+  ListFilesRequest request{.includes_paths = true};
+  do {
+    SF_ASSIGN_OR_RETURN(const FilePage page, monitor.CallMeta(request, kCallTimeout));
+    for (const ListedFile& file : page.files) {
+      if (!IsTemporaryPath(file.path, GetTemporaryTag(server))) continue;
+      SF_RETURN_IF_ERROR(IgnoreError(cluster.Unlink(file.path), ENOENT));
+    }
+    request.first_id = page.next_id;
+  } while (request.first_id != 0);
+  return {};
+}
+
+Status MigrateFile(ClusterMonitor& monitor, FileSystem& cluster, ServerId server,
+                   const ListedFile& file,
                    const std::function<Status(std::uint64_t copied_size)>& on_progress) {
   // The copy stays private until it has its owner.
   const CopyOptions options{.umask = 0077,
                             .stripe_size = file.layout.stripe_size,
                             .stripe_count = file.layout.stripe_count,
+                            .temporary_tag = GetTemporaryTag(server),
                             .on_progress = [&](std::uint64_t copied_size, std::uint64_t /*total*/) {
                               return on_progress(copied_size);
                             }};

@@ -31,7 +31,9 @@ bool IsZero(ByteView data) {
 class ReplacementFile {
  public:
   ReplacementFile(const FileCopy& copy, const CopyOptions& options)
-      : copy_(copy), options_(options), path_(MakeTemporaryPath(copy.target.path)) {}
+      : copy_(copy),
+        options_(options),
+        path_(MakeTemporaryPath(copy.target.path, options.temporary_tag)) {}
   ReplacementFile(const ReplacementFile&) = delete;
   ReplacementFile& operator=(const ReplacementFile&) = delete;
   ~ReplacementFile() {

@@ -22,6 +22,7 @@ struct CopyOptions {
   // For new files in the cluster. 0 selects the default.
   std::uint32_t stripe_size = 0;
   std::uint32_t stripe_count = 0;
+  std::string temporary_tag;  // For MakeTemporaryPath.
   // Runs on any thread, after each block. An error cancels the copy.
   std::function<Status(std::uint64_t copied_size, std::uint64_t total_size)> on_progress;
 };

@@ -12,6 +12,10 @@ namespace {
 
 constexpr int kMaxSymlinkCount = 40;
 
+std::string GetTemporaryPrefix(const std::string& path, std::string_view tag) {
+  return JoinPath(GetParentPath(path), fmt::format(".stripeflow-{}", tag));
+}
+
 }  // namespace
 
 Result<std::vector<TreeEntry>> ListTree(FileSystem& file_system, const std::string& path,
@@ -84,9 +88,15 @@ Result<bool> IsDirectory(FileSystem& file_system, const std::string& path) {
   return true;
 }
 
-std::string MakeTemporaryPath(const std::string& path) {
+std::string MakeTemporaryPath(const std::string& path, std::string_view tag) {
   thread_local std::random_device random;
-  return JoinPath(GetParentPath(path), fmt::format(".stripeflow-{:08x}{:08x}", random(), random()));
+  return fmt::format("{}{:08x}{:08x}", GetTemporaryPrefix(path, tag), random(), random());
+}
+
+bool IsTemporaryPath(const std::string& path, std::string_view tag) {
+  constexpr std::size_t kRandomDigitCount = 16;
+  const std::string prefix = GetTemporaryPrefix(path, tag);
+  return path.starts_with(prefix) && path.size() == prefix.size() + kRandomDigitCount;
 }
 
 }  // namespace stripeflow

@@ -38,7 +38,9 @@ Result<std::string> FollowSymlinks(FileSystem& file_system, std::string path);
 Result<bool> IsDirectory(FileSystem& file_system, const std::string& path);
 
 // Returns an unused hidden name in the directory of `path`, for a file that will replace it.
-std::string MakeTemporaryPath(const std::string& path);
+std::string MakeTemporaryPath(const std::string& path, std::string_view tag = "");
+// Whether `path` has the form that MakeTemporaryPath returns for `tag`.
+bool IsTemporaryPath(const std::string& path, std::string_view tag);
 
 // Converts the error `code` to success.
 inline Status IgnoreError(const Status& status, int code) {

@@ -1,3 +1,4 @@
+#include <csignal>
 #include <future>
 
 #include "support/test_cluster.h"
@@ -77,6 +78,25 @@ TEST(DrainTest, MigrationKeepsEveryAcknowledgedConcurrentWrite) {
   // The failed write may have taken effect.
   std::copy_n(&actual[offset], kWriteSize, &expected[offset]);
   EXPECT_TRUE(actual == expected);
+}
+
+TEST(DrainTest, ARepeatedMigrationRemovesTheCopyOfAKilledOne) {
+  const TestCluster cluster({"--servers", "3", "--capacity", "512GiB"});
+  const Client client = cluster.Connect();
+  const File file = GetValue(client.Open("/sparse", kCreate));
+  // Reading this hole takes far longer than the kill.
+  ASSERT_TRUE(IsOk(file.Extend(256 * kGiB)));
+  const auto drain = cluster.Spawn({"server", "drain", "--id", "1", "--migrate"});
+  ASSERT_TRUE(WaitUntil([&] { return GetValue(client.ListDirectory("/")).size() == 2; }));
+  drain->SendSignal(SIGKILL);
+  drain->Wait();
+
+  ASSERT_TRUE(IsOk(client.Unlink("/sparse")));
+  ASSERT_TRUE(IsOk(client.Open("/.stripeflow-drain-1-notes", kCreate)));
+  EXPECT_EQ(Drain(cluster, {"1", "--migrate"})["state"], "removed");
+  EXPECT_THAT(GetValue(client.ListDirectory("/")),
+              ::testing::ElementsAre(
+                  ::testing::Field(&DirectoryEntryInfo::name, ".stripeflow-drain-1-notes")));
 }
 
 TEST(MonitoringTest, TopAndDoctorNameAStoppedServer) {
