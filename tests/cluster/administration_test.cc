@@ -1,6 +1,6 @@
-#include <csignal>
 #include <future>
 
+#include "cluster/drain.h"
 #include "support/test_cluster.h"
 
 namespace stripeflow::test {
@@ -80,23 +80,28 @@ TEST(DrainTest, MigrationKeepsEveryAcknowledgedConcurrentWrite) {
   EXPECT_TRUE(actual == expected);
 }
 
-TEST(DrainTest, ARepeatedMigrationRemovesTheCopyOfAKilledOne) {
-  const TestCluster cluster({"--servers", "3", "--capacity", "512GiB"});
+// The first migration is blocked in its progress handler, as if it had been killed.
+TEST(DrainTest, ARepeatedMigrationRemovesTheCopyOfAnUnfinishedOne) {
+  const TestCluster cluster({"--servers", "3"});
   const Client client = cluster.Connect();
-  const File file = GetValue(client.Open("/sparse", kCreate));
-  // Reading this hole takes far longer than the kill.
-  ASSERT_TRUE(IsOk(file.Extend(256 * kGiB)));
-  const auto drain = cluster.Spawn({"server", "drain", "--id", "1", "--migrate"});
-  ASSERT_TRUE(WaitUntil([&] { return GetValue(client.ListDirectory("/")).size() == 2; }));
-  drain->SendSignal(SIGKILL);
-  drain->Wait();
-
-  ASSERT_TRUE(IsOk(client.Unlink("/sparse")));
+  const ByteVector data = GenerateBytes(5 * kMiB, 1);
+  ASSERT_TRUE(IsOk(GetValue(client.Open("/file", kCreate)).Write(0, data)));
+  const auto monitor = GetValue(ClusterMonitor::Create(cluster.GetConfigPath()));
+  const auto file_system =
+      GetValue(ConnectClusterFileSystem({.config_path = cluster.GetConfigPath()}));
+  const ListedFile file = GetValue(ListFilesOfServer(*monitor, 1)).at(0);
   ASSERT_TRUE(IsOk(client.Open("/.stripeflow-drain-1-notes", kCreate)));
-  EXPECT_EQ(Drain(cluster, {"1", "--migrate"})["state"], "removed");
-  EXPECT_THAT(GetValue(client.ListDirectory("/")),
-              ::testing::ElementsAre(
-                  ::testing::Field(&DirectoryEntryInfo::name, ".stripeflow-drain-1-notes")));
+
+  const auto repeat_migration = [&](std::uint64_t copied_size) {
+    if (copied_size < data.size()) return Status();
+    EXPECT_EQ(GetValue(client.ListDirectory("/")).size(), 3);
+    EXPECT_THAT(Drain(cluster, {"1", "--migrate", "--keep"})["files"], ::testing::IsEmpty());
+    EXPECT_EQ(GetValue(client.ListDirectory("/")).size(), 2);
+    return Status();
+  };
+  EXPECT_TRUE(IsOk(MigrateFile(*monitor, *file_system, 1, file, repeat_migration)));
+  EXPECT_TRUE(ReadFile(client, "/file") == data);
+  EXPECT_THAT(GetValue(client.Stat("/.stripeflow-drain-1-notes")).servers, Not(Contains(1)));
 }
 
 TEST(MonitoringTest, TopAndDoctorNameAStoppedServer) {
