@@ -139,7 +139,9 @@ struct ReconcileReply {
   bool has_unreadable_data = false;
   // The digests differ at least up to here, so the next requests need not compare them again.
   WindowBound unprotected_end;
-  SF_FIELDS(next, has_deferred_work, has_unreadable_data, unprotected_end)
+  // A disk had no room for data or parity, so the pass only freed and must be repeated.
+  bool lacks_space = false;
+  SF_FIELDS(next, has_deferred_work, has_unreadable_data, unprotected_end, lacks_space)
 };
 
 // Asks a file's coordinator to protect the live fragments and free the dead ones in one window
@@ -155,7 +157,10 @@ struct ReconcileRequest {
   bool skips_protected = false;
   // For a repair: it does not compact, nor wait for the pauses after the passes that do.
   bool is_repair = false;
-  SF_FIELDS(file, range, max_age_us, skips_protected, is_repair)
+  // The caller's disk is nearly full, so the pass does not pause for clients, and builds no
+  // parity for a write in flight unless that frees older data.
+  bool is_urgent = false;
+  SF_FIELDS(file, range, max_age_us, skips_protected, is_repair, is_urgent)
 };
 
 // A bucket is a fixed range of local offsets. A fragment belongs to that of its first offset.
@@ -196,7 +201,11 @@ struct WindowFragment {
   // Includes every byte that a read would take from this fragment. Empty if it is dead.
   std::vector<Extent> live_extents;
   bool is_readable = false;  // Stored at its home, and not known to be damaged.
-  SF_FIELDS(entry, live_extents, is_readable)
+  // Only earlier incarnations of the home have acknowledged it, so holders refuse its writer's
+  // group.
+  bool is_fenced = false;
+  bool is_truncated = false;  // It is dead even without the fragments that overlap it.
+  SF_FIELDS(entry, live_extents, is_readable, is_fenced, is_truncated)
 };
 
 // One home's fragments with keys from the requested start to `end`, and the fragments outside that
@@ -206,8 +215,9 @@ struct Window {
   std::vector<WindowFragment> fragments;
   Incarnation incarnation = 0;
   Version version_floor = 0;
-  bool is_repairing = false;  // Parity that its disk may have lost is not replaced yet.
-  SF_FIELDS(end, fragments, incarnation, version_floor, is_repairing)
+  bool is_repairing = false;      // Parity that its disk may have lost is not replaced yet.
+  std::uint64_t spare_bytes = 0;  // What trimmed copies may use.
+  SF_FIELDS(end, fragments, incarnation, version_floor, is_repairing, spare_bytes)
 };
 
 // Starts a pass at one server. The token's only dependency is the coordinator.
@@ -216,8 +226,9 @@ struct OpenWindowRequest {
   using Reply = Window;
   PassToken token;
   WindowRange range;
-  std::uint32_t max_fragment_count = 0;
-  SF_FIELDS(token, range, max_fragment_count)
+  std::uint32_t max_live_count = 0;
+  std::uint32_t max_fragment_count = 0;  // Includes the dead ones.
+  SF_FIELDS(token, range, max_live_count, max_fragment_count)
 };
 
 struct FragmentKeyRange {
@@ -232,7 +243,8 @@ struct GroupPage {
   SF_FIELDS(groups, next)
 };
 
-// Lists the holder's groups that have a member in one of the ascending `ranges`.
+// Fences the incarnations before the token's, and lists the holder's groups that have a member in
+// one of the ascending `ranges`.
 struct ListGroupsRequest {
   static constexpr MessageType kType = 70;
   using Reply = GroupPage;
@@ -241,7 +253,7 @@ struct ListGroupsRequest {
   SF_FIELDS(token, ranges)
 };
 
-enum class RestoreOutcome : std::uint8_t { kAbsent, kReadable, kUnrecoverable };
+enum class RestoreOutcome : std::uint8_t { kAbsent, kReadable, kUnrecoverable, kDiskFull };
 
 struct RestoreReply {
   std::vector<RestoreOutcome> outcomes;  // One for each key.

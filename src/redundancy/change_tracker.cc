@@ -31,9 +31,10 @@ ChangeTracker::ChangeTracker(RedundancyContext& context, CatchUp& catch_up,
       catch_up_(catch_up),
       recovery_(recovery),
       copies_(copies),
-      job_added_(context.loop) {
+      job_added_(context.loop),
+      job_ended_(context.loop) {
   context.throttle.SetUrgencyCheck([this] { return IsReclamationUrgent(); });
-  tasks_.Spawn(RunDueJobs());
+  for (const bool is_local : {true, false}) tasks_.Spawn(RunDueJobs(is_local));
   tasks_.Spawn(SweepFiles());
 }
 
@@ -90,28 +91,69 @@ Status ChangeTracker::CheckSpace() const {
   return MakeError(kRetryError, "the disk is nearly full, and overwritten data is being freed");
 }
 
+std::vector<ChangeTracker::JobKey> ChangeTracker::ListReclamationJobs() const {
+  std::vector<JobKey> keys(running_jobs_.begin(), running_jobs_.end());
+  for (const auto& [key, job] : jobs_) {
+    if (job.error_code != ENOSPC) keys.push_back(key);
+  }
+  std::erase_if(keys, [](const JobKey& key) { return key.kind == JobKind::kRelease; });
+  return keys;
+}
+
+Task<> ChangeTracker::ReclaimNow() {
+  const Job job{.change_time = context_.loop.Now()};
+  for (const bool is_local : {true, false}) {
+    std::vector<JobKey> keys = ListReclamationJobs();
+    std::erase_if(keys, [&](const JobKey& key) { return key.IsLocal() != is_local; });
+    const auto run_job = [&](std::size_t index) -> Task<> {
+      std::ignore = co_await StartJob(keys[index], job);
+    };
+    co_await ForEachConcurrently(keys.size(), kConcurrentJobCount, run_job);
+  }
+}
+
+std::optional<std::vector<std::pair<FileId, WindowRange>>> ChangeTracker::ListPendingRanges()
+    const {
+  if (needs_sweep_ || sweep_cursor_) return std::nullopt;
+  std::set<std::pair<FileId, std::uint64_t>> buckets;
+  for (const JobKey& key : ListReclamationJobs()) buckets.emplace(key.file, key.bucket);
+  std::vector<std::pair<FileId, WindowRange>> ranges;
+  for (const auto& [file, bucket] : buckets) {
+    if (bucket != kAllBuckets && buckets.contains({file, kAllBuckets})) continue;
+    ranges.emplace_back(file, GetRange(bucket));
+  }
+  return ranges;
+}
+
 bool ChangeTracker::IsReclamationUrgent() const {
   if (unreclaimed_.empty()) return false;
   // A write that waits for longer than the version lifetime fails.
   const Duration max_stall =
       std::min(kMaxReclamationStall, context_.settings.GetVersionLifetime() / 2);
   if (context_.loop.Now() - reclamation_time_ > max_stall) return false;
+  return IsSpaceLow();
+}
+
+bool ChangeTracker::IsSpaceLow() const {
   const StoreStatistics space = context_.store.GetStatistics();
   return space.available_bytes < kLowSpaceFraction * space.capacity_bytes;
 }
 
 bool ChangeTracker::IsDue(const JobKey& key, const Job& job) const {
+  if (running_jobs_.contains(key)) return false;
   const bool is_filling_disk =
       space_.written_bytes - job.written_bytes > kMaxWrittenFraction * space_.available_bytes;
   if (is_filling_disk && job.retry_delay == Duration::zero()) return true;
   const TimePoint now = context_.loop.Now();
   if (now < job.due_time) return false;
+  if (!key.IsLocal() && (job.error_code != 0 || IsSpaceLow())) return true;
   return !context_.throttle.IsForegroundActive() || unreclaimed_.contains(key) ||
          now - job.creation_time >= kMaxDeferralCount * context_.options.quiet_period;
 }
 
-Task<> ChangeTracker::RunDueJobs() {
+Task<> ChangeTracker::RunDueJobs(bool is_local) {
   JobKey cursor{};
+  TaskScope started_jobs;
   while (true) {
     while (jobs_.empty()) co_await job_added_.Wait();
     space_ = context_.store.GetStatistics();
@@ -119,26 +161,23 @@ Task<> ChangeTracker::RunDueJobs() {
     std::vector<JobKey> batch;
     auto job = jobs_.lower_bound(cursor);
     for (; job != jobs_.end() && batch.size() < kMaxBatchSize; ++job) {
-      if (IsDue(job->first, job->second)) batch.push_back(job->first);
+      const JobKey& key = job->first;
+      if (key.IsLocal() == is_local && IsDue(key, job->second)) batch.push_back(key);
     }
     cursor = job != jobs_.end() ? job->first : JobKey{};
-    co_await RunBatch(batch);
+    for (const JobKey& key : batch) {
+      started_jobs.Spawn(RunJob(key));
+      while (started_jobs.size() >= GetConcurrency(is_local)) co_await job_ended_.Wait();
+    }
     const Duration delay = batch.empty() ? context_.options.quiet_period / 4 : 0s;
     co_await job_added_.WaitUntil(context_.loop.Now() + delay);
   }
 }
 
-Task<> ChangeTracker::RunBatch(const std::vector<JobKey>& batch) {
-  std::vector<JobKey> local_jobs;
-  std::vector<JobKey> passes;
-  for (const JobKey& key : batch) (key.IsLocal() ? local_jobs : passes).push_back(key);
-  const bool is_busy = context_.throttle.IsForegroundActive() && !IsReclamationUrgent();
-  const std::size_t local_concurrency = is_busy ? 1 : kConcurrentJobCount;
-  const auto run_local_job = [&](std::size_t index) { return RunJob(local_jobs[index]); };
-  co_await ForEachConcurrently(local_jobs.size(), local_concurrency, run_local_job);
-  // A pass mostly waits for other servers, and its coordinator pauses for the clients.
-  const auto run_pass = [&](std::size_t index) { return RunJob(passes[index]); };
-  co_await ForEachConcurrently(passes.size(), kConcurrentJobCount, run_pass);
+// A pass mostly waits for other servers, and its coordinator pauses for the clients.
+std::size_t ChangeTracker::GetConcurrency(bool is_local) const {
+  const bool yields = is_local && context_.throttle.IsForegroundActive() && !IsReclamationUrgent();
+  return yields ? 1 : kConcurrentJobCount;
 }
 
 Task<> ChangeTracker::RunJob(JobKey key) {
@@ -149,7 +188,10 @@ Task<> ChangeTracker::RunJob(JobKey key) {
   job.change_time = std::min(job.change_time, start_time);
   job.retry_delay =
       std::clamp(2 * job.retry_delay, quiet_period, kMaxRetryDelayCount * quiet_period);
+  running_jobs_.insert(key);
   const JobResult result = co_await StartJob(key, job);
+  running_jobs_.erase(key);
+  job.error_code = result.status().code();
   if (unreclaimed_.erase(key) != 0 && result.ok()) reclamation_time_ = context_.loop.Now();
   if (!result.ok()) {
     spdlog::debug("background work on file={} failed: {}", key.file, result.status().message());
@@ -160,10 +202,13 @@ Task<> ChangeTracker::RunJob(JobKey key) {
     job.written_bytes = space_.written_bytes;
     // A pass that has left work undone does not satisfy the next request.
     if (result.ok()) job.change_time = job.due_time - quiet_period;
+    if (jobs_.empty()) job_added_.NotifyAll();
     Job& next = jobs_.try_emplace(key, job).first->second;
     if (!result.ok()) next.change_time = std::max(next.change_time, job.change_time);
   }
   if (key.IsLocal()) co_await context_.throttle.YieldToForeground(start_time);
+  job_ended_.NotifyAll();
+  if (IsReclamationUrgent()) job_added_.NotifyAll();
 }
 
 Task<ChangeTracker::JobResult> ChangeTracker::StartJob(const JobKey& key, const Job& job) {
@@ -215,7 +260,10 @@ Task<Result<bool>> ChangeTracker::PullFragments(FileId file,
     }
     const Result<RestoreOutcome> outcome =
         co_await recovery_.Restore(file, entry.fragment.GetKey());
-    co_return outcome.status();
+    if (outcome.status().code() != ENOSPC) co_return outcome.status();
+    // The later windows may have the overlaps that make room.
+    is_at_home = false;
+    co_return Status();
   };
   SF_CO_RETURN_IF_ERROR(co_await TryForEach(window.size(), kConcurrentPullCount, pull));
   co_return is_at_home;
@@ -230,7 +278,9 @@ Task<ChangeTracker::JobResult> ChangeTracker::Reconcile(JobKey key, Job job) {
     }
   }
   const ServerId coordinator = GetCoordinator(*layout, context_.server_id());
-  ReconcileProgress progress{GetRange(key.bucket)};
+  // RequestReconciliation must protect every fragment.
+  ReconcileProgress progress{.range = GetRange(key.bucket),
+                             .is_urgent = key.bucket != kAllBuckets && IsSpaceLow()};
   SF_CO_RETURN_IF_ERROR(
       co_await ReconcileRange(context_, key.file, coordinator, job.change_time, progress));
   // The group of a write in flight arrives soon; only a failed write has to wait for the floor.
@@ -258,19 +308,18 @@ WindowRange ChangeTracker::GetRange(std::uint64_t bucket) {
 Task<> ChangeTracker::SweepFiles() {
   const Duration quiet_period = context_.options.quiet_period;
   const std::size_t limit = context_.options.page_size;
-  std::optional<FileId> cursor;
   while (true) {
     co_await SleepFor(context_.loop, quiet_period);
-    if (!cursor && std::exchange(needs_sweep_, false)) cursor = 0;
-    if (!cursor || jobs_.size() > kMaxJobCount / 2) continue;
-    const auto files = co_await context_.store.ListFiles(*cursor, limit);
+    if (!sweep_cursor_ && std::exchange(needs_sweep_, false)) sweep_cursor_ = 0;
+    if (!sweep_cursor_ || jobs_.size() > kMaxJobCount / 2) continue;
+    const auto files = co_await context_.store.ListFiles(*sweep_cursor_, limit);
     if (!files.ok()) continue;
     for (const FileListing& listing : *files) {
       if (listing.state.is_deleted) continue;
       AddJob({listing.file, JobKind::kExamine}, context_.loop.Now(), quiet_period);
       AddJob({listing.file, JobKind::kRelease}, context_.loop.Now(), quiet_period);
     }
-    cursor = files->size() < limit ? std::nullopt : std::optional(files->back().file + 1);
+    sweep_cursor_ = files->size() < limit ? std::nullopt : std::optional(files->back().file + 1);
   }
 }
 

@@ -24,6 +24,10 @@ class ChangeTracker {
   void RequestReconciliation(FileId file);
   // See RedundancyManager::CheckSpace.
   Status CheckSpace() const;
+  // The ranges that unfinished jobs may free bytes in, or nullopt until a sweep has found them all.
+  std::optional<std::vector<std::pair<FileId, WindowRange>>> ListPendingRanges() const;
+  // Does the work of those jobs once. They stay scheduled, and retry whatever fails here.
+  Task<> ReclaimNow();
 
  private:
   enum class JobKind : std::uint8_t { kExamine, kReconcile, kDeduplicate, kRelease };
@@ -44,6 +48,7 @@ class ChangeTracker {
     TimePoint due_time;
     Duration retry_delay{};           // 0 until the job has run.
     std::uint64_t written_bytes = 0;  // The store's counter at `creation_time`.
+    int error_code = 0;               // Of its latest run.
   };
   // The delay after which a job must run again, or nullopt if it is finished.
   using JobResult = Result<std::optional<Duration>>;
@@ -51,9 +56,14 @@ class ChangeTracker {
   static WindowRange GetRange(std::uint64_t bucket);
   void AddJob(const JobKey& key, TimePoint change_time, Duration delay);
   bool IsDue(const JobKey& key, const Job& job) const;
+  // Excludes the jobs that wait for space themselves.
+  std::vector<JobKey> ListReclamationJobs() const;
+  bool IsSpaceLow() const;
   bool IsReclamationUrgent() const;
-  Task<> RunDueJobs();
-  Task<> RunBatch(const std::vector<JobKey>& batch);
+  // Local jobs and passes have one loop each, so a pass that waits for a server delays no other
+  // job.
+  Task<> RunDueJobs(bool is_local);
+  std::size_t GetConcurrency(bool is_local) const;
   Task<> RunJob(JobKey key);
   Task<JobResult> StartJob(const JobKey& key, const Job& job);
   Task<JobResult> Examine(JobKey key, Job job);
@@ -68,14 +78,17 @@ class ChangeTracker {
   FragmentRecovery& recovery_;
   DelegatedCopies& copies_;
   std::map<JobKey, Job> jobs_;
+  std::set<JobKey> running_jobs_;
   // The kReconcile jobs for overlaps whose first run has not ended, and when that set last changed.
   std::set<JobKey> unreclaimed_;
   TimePoint reclamation_time_;
-  StoreStatistics space_;  // As of the last search for due jobs.
+  StoreStatistics space_;          // As of the last search for due jobs.
+  std::uint64_t noted_bytes_ = 0;  // At most this much was written since then.
   // Set when a job is dropped because `jobs_` is full.
   bool needs_sweep_ = true;
-  std::uint64_t noted_bytes_ = 0;  // At most this much was written since then.
+  std::optional<FileId> sweep_cursor_;  // Set during a sweep.
   Condition job_added_;
+  Condition job_ended_;
   TaskScope tasks_;
 };
 

@@ -28,6 +28,8 @@ struct RedundancyContext {
   TimePoint next_warning_time;  // Limits the log messages of RetryUntilDone.
 
   ServerId server_id() const { return options.server_id; }
+  // Lower versions are from earlier incarnations.
+  Version GetFirstVersion() const { return MakeStamp(options.incarnation, 0); }
   // Whether the pending repair is that of a disk which was found stale, rather than of a crash.
   bool HasStaleDisk() const {
     return options.repair_order && options.repair_order->stale_incarnation != 0;

@@ -20,13 +20,14 @@ class Coordinator {
     TimePoint start_time;
     bool has_skipped = false;  // Only digests were compared for some of the range.
     bool is_repair = false;
+    bool is_urgent = false;
     ReconcileReply reply;
   };
 
   Task<Result<ReconcileReply>> HandleReconcile(ReconcileRequest request);
   Task<Result<FinishedPass>> ReconcileWindow(const ReconcileRequest& request);
-  Task<Result<ReconcileReply>> RunPass(FileId file, LayoutPtr layout, WindowRange range,
-                                       bool compacts);
+  Task<Result<ReconcileReply>> RunPass(const ReconcileRequest& request, LayoutPtr layout,
+                                       WindowRange range);
   TimePoint& GetResumeTime(const ReconcileRequest& request) {
     return request.is_repair ? repair_resume_time_ : reclamation_resume_time_;
   }
@@ -49,6 +50,7 @@ struct ReconcileProgress {
   // See ReconcileRequest.
   bool skips_protected = false;
   bool is_repair = false;
+  bool is_urgent = false;
   // See ReconcileReply.
   WindowBound unprotected_end;
   bool has_deferred_work = false;

@@ -42,8 +42,9 @@ Task<Result<bool>> DelegatedCopies::ReleaseCopies(FileId file, Function<bool()> 
 
 Task<Result<KeyList>> DelegatedCopies::HandleRelease(ReleaseRequest request) {
   SF_CO_RETURN_IF_ERROR(co_await catch_up_.WaitBrieflyUntilProven(request.file));
-  // After the wait, no location record below the floor can appear.
-  const Version version_floor = context_.host.GetVersionFloor();
+  // After the wait, no location record below the floor or of an earlier incarnation can appear.
+  const Version version_floor =
+      std::max(context_.host.GetVersionFloor(), context_.GetFirstVersion());
   co_await context_.store.WaitForPendingAppends();
   KeyList released;
   for (const FragmentKey& key : request.keys) {

@@ -45,4 +45,20 @@ bool HaveCommonBytes(const std::vector<Extent>& left, const std::vector<Extent>&
   return false;
 }
 
+std::vector<Extent> SubtractExtents(const std::vector<Extent>& left,
+                                    const std::vector<Extent>& right) {
+  std::vector<Extent> difference;
+  auto removed = right.begin();
+  for (const Extent& extent : left) {
+    for (std::uint64_t offset = extent.offset; offset < extent.end();) {
+      while (removed != right.end() && removed->end() <= offset) ++removed;
+      const Extent gap = removed != right.end() ? *removed : Extent{extent.end(), 0};
+      if (offset < gap.offset)
+        difference.push_back({offset, std::min(gap.offset, extent.end()) - offset});
+      offset = gap.end();
+    }
+  }
+  return difference;
+}
+
 }  // namespace stripeflow

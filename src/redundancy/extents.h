@@ -24,5 +24,8 @@ std::vector<Extent> CoverExtents(std::vector<Extent> extents,
 
 // Both lists are ascending and disjoint.
 bool HaveCommonBytes(const std::vector<Extent>& left, const std::vector<Extent>& right);
+// Returns the bytes of `left` that are not in `right`. All three lists are ascending and disjoint.
+std::vector<Extent> SubtractExtents(const std::vector<Extent>& left,
+                                    const std::vector<Extent>& right);
 
 }  // namespace stripeflow

@@ -69,7 +69,11 @@ bool DescribeFragments(const std::vector<StoredFragment>& listed, RangeSnapshot 
     if (!is_listed && live.empty()) continue;
     if (!is_listed) hiding_extent_count += entry.fragment.extents.size();
     if (!is_listed || live.size() > kMaxFragmentExtentCount) live = entry.fragment.extents;
-    window.fragments.push_back({std::move(entry), std::move(live)});
+    if (is_listed && !live.empty()) ++window.live_count;
+    window.dead_bytes += entry.fragment.GetSize() - SumSizes(live);
+    const bool is_truncated = key.offset >= snapshot.state.GetVisibleEnd(key.home, key.version);
+    window.fragments.push_back(
+        {.entry = std::move(entry), .live_extents = std::move(live), .is_truncated = is_truncated});
   }
   return hiding_extent_count <= kMaxExtentCount;
 }
@@ -96,10 +100,28 @@ Task<Result<LocalWindow>> ListWindow(Store& store, FileId file, ServerId home, W
       // Thousands of tiny writes hide this one fragment. It stays until larger ones replace them.
       const FragmentEntry& entry = listed.front().entry;
       window.fragments.assign(1, WindowFragment{entry, entry.fragment.extents});
+      window.live_count = 1;
+      window.dead_bytes = 0;
       co_return window;
     }
     limit = listed.size() / 2;
   }
+}
+
+Task<Result<LocalWindow>> ListExtendedWindow(Store& store, FileId file, ServerId home,
+                                             WindowRange range, std::size_t max_live_count,
+                                             std::size_t max_fragment_count) {
+  std::size_t limit = max_live_count;
+  SF_CO_ASSIGN_OR_RETURN(LocalWindow window, co_await ListWindow(store, file, home, range, limit));
+  while (window.end < range.end && limit < max_fragment_count &&
+         2 * window.live_count <= max_live_count) {
+    limit = std::min(2 * limit, max_fragment_count);
+    SF_CO_ASSIGN_OR_RETURN(LocalWindow longer,
+                           co_await ListWindow(store, file, home, range, limit));
+    if (longer.live_count > max_live_count) break;
+    window = std::move(longer);
+  }
+  co_return window;
 }
 
 Task<Result<bool>> IsFragmentLive(Store& store, FileId file, FragmentKey key) {

@@ -13,12 +13,21 @@ struct LocalWindow {
   std::vector<WindowFragment> fragments;
   // The first offsets of the fragments, in or outside the range, that may have dead bytes.
   std::vector<std::uint64_t> overlap_offsets;
+  // Of the fragments in the range.
+  std::size_t live_count = 0;
+  std::uint64_t dead_bytes = 0;
 };
 
 // Lists at most `limit` fragments of `home` from `range.start`, and finds their live bytes. The
 // result always fits one message. ESTALE for a deleted file.
 Task<Result<LocalWindow>> ListWindow(Store& store, FileId file, ServerId home, WindowRange range,
                                      std::size_t limit);
+
+// Like ListWindow with `max_live_count`, but lists up to `max_fragment_count` fragments while the
+// additional ones are dead. A pass moves no data for those.
+Task<Result<LocalWindow>> ListExtendedWindow(Store& store, FileId file, ServerId home,
+                                             WindowRange range, std::size_t max_live_count,
+                                             std::size_t max_fragment_count);
 
 // Whether the fragment exists, and a read would take any byte from it.
 Task<Result<bool>> IsFragmentLive(Store& store, FileId file, FragmentKey key);

@@ -1,8 +1,7 @@
 #include "redundancy/pass_service.h"
 
-#include <set>
-
 #include "base/crc32c.h"
+#include "base/scope_exit.h"
 #include "redundancy/extents.h"
 #include "redundancy/fragment_window.h"
 #include "redundancy/member_fetch.h"
@@ -17,8 +16,8 @@ constexpr std::size_t kMemberPageSize = 64;
 constexpr std::size_t kMaxGroupPageSize = 512 * kKiB;
 constexpr std::size_t kConcurrentFragmentCount = 64;
 constexpr std::size_t kConcurrentBuildCount = 32;
-// An original is freed only after its trimmed copy has parity, so copies must not fill the disk.
-constexpr double kParityReserveFraction = 0.02;
+constexpr std::size_t kMaxWindowFragmentCount = 2048;
+constexpr std::size_t kMaxResentVersionCount = 65536;
 
 }  // namespace
 
@@ -26,6 +25,7 @@ PassService::PassService(RedundancyContext& context, CatchUp& catch_up, Fragment
     : context_(context),
       catch_up_(catch_up),
       recovery_(recovery),
+      fenced_version_limit_(context.GetFirstVersion()),
       trim_permits_(context.loop, kConcurrentFragmentCount),
       build_permits_(context.loop, kConcurrentBuildCount) {
   context.HandleCalls(*this, &PassService::HandleOpenWindow);
@@ -47,6 +47,34 @@ Status PassService::CheckToken(const PassToken& token) const {
   return {};
 }
 
+bool PassService::IsFenced(Version version) const {
+  return version < fenced_version_limit_ && !resent_versions_.contains(version);
+}
+
+Status PassService::AdmitFragment(FileId file, const FragmentKey& key) {
+  if (key.home != context_.server_id() || key.version >= context_.GetFirstVersion()) return {};
+  if (IsFenced(key.version)) {
+    resent_versions_.insert(key.version);
+    if (resent_versions_.size() > kMaxResentVersionCount) {
+      fenced_version_limit_ = resent_versions_.extract(std::prev(resent_versions_.end())).value();
+    }
+    // Ends the open pass, which may have seen the version as fenced.
+    const auto open_pass = open_passes_.find(file);
+    if (open_pass != open_passes_.end()) ++open_pass->second;
+  }
+  // The fragment could overtake the record that frees it.
+  if (!freeing_keys_.contains({file, key})) return {};
+  return MakeError(kRetryError, "the fragment at local_offset={} is being freed", key.offset);
+}
+
+// An original is freed only after its trimmed copy has parity, so copies leave half of the store's
+// reserve to that.
+std::uint64_t PassService::GetSpareBytes() const {
+  const StoreStatistics space = context_.store.GetStatistics();
+  const std::uint64_t free_bytes = space.available_bytes + space.reserve_bytes;
+  return free_bytes - std::min(free_bytes, GetBackgroundReserve(space.capacity_bytes) / 2);
+}
+
 Task<Result<Window>> PassService::HandleOpenWindow(OpenWindowRequest request) {
   const FileId file = request.token.file;
   SF_CO_RETURN_IF_ERROR(co_await catch_up_.WaitBrieflyUntilProven(file));
@@ -56,20 +84,25 @@ Task<Result<Window>> PassService::HandleOpenWindow(OpenWindowRequest request) {
   // After the wait, neither an earlier pass nor a write below the floor can change the listing.
   const Version version_floor = context_.host.GetVersionFloor();
   co_await context_.store.WaitForPendingAppends();
-  const auto limit =
-      std::clamp<std::size_t>(request.max_fragment_count, 1, context_.options.page_size);
-  SF_CO_ASSIGN_OR_RETURN(
-      LocalWindow local,
-      co_await ListWindow(context_.store, file, context_.server_id(), request.range, limit));
+  const auto max_live_count =
+      std::clamp<std::size_t>(request.max_live_count, 1, context_.options.page_size);
+  const auto max_count = std::min<std::size_t>(request.max_fragment_count, kMaxWindowFragmentCount);
+  SF_CO_ASSIGN_OR_RETURN(LocalWindow local,
+                         co_await ListExtendedWindow(context_.store, file, context_.server_id(),
+                                                     request.range, max_live_count, max_count));
   for (WindowFragment& fragment : local.fragments) {
     fragment.is_readable = recovery_.IsReadable(file, fragment.entry);
+    fragment.is_fenced = IsFenced(fragment.entry.fragment.version);
   }
-  co_return Window{local.end, std::move(local.fragments), context_.options.incarnation,
-                   version_floor, context_.is_repairing};
+  co_return Window{local.end,     std::move(local.fragments), context_.options.incarnation,
+                   version_floor, context_.is_repairing,      GetSpareBytes()};
 }
 
 Task<Result<GroupPage>> PassService::HandleListGroups(ListGroupsRequest request) {
   SF_CO_RETURN_IF_ERROR(CheckToken(request.token));
+  // After the wait, no writer's group with a fenced member can appear.
+  for (const Dependency& current : request.token.dependencies) context_.peers.RaiseFence(current);
+  co_await context_.store.WaitForPendingAppends();
   const FileId file = request.token.file;
   GroupPage page;
   std::set<GroupId> seen_ids;
@@ -107,8 +140,10 @@ Task<Result<RestoreReply>> PassService::HandleRestore(RestoreRequest request) {
   RestoreReply reply;
   reply.outcomes.resize(request.keys.size());
   const auto restore = [&](std::size_t index) -> Task<Status> {
-    SF_CO_ASSIGN_OR_RETURN(reply.outcomes[index],
-                           co_await recovery_.Restore(request.token.file, request.keys[index]));
+    const Result<RestoreOutcome> outcome =
+        co_await recovery_.Restore(request.token.file, request.keys[index]);
+    if (outcome.status().code() != ENOSPC) SF_CO_RETURN_IF_ERROR(outcome.status());
+    reply.outcomes[index] = outcome.ok() ? *outcome : RestoreOutcome::kDiskFull;
     co_return Status();
   };
   SF_CO_RETURN_IF_ERROR(
@@ -133,11 +168,7 @@ Task<Result<TrimReply>> PassService::HandleTrim(TrimRequest request) {
 Task<Result<Fragment>> PassService::StoreTrimmedCopy(const PassToken& token,
                                                      const TrimOrder& order) {
   const Semaphore::Permit permit = co_await trim_permits_.Acquire();
-  const StoreStatistics space = context_.store.GetStatistics();
-  if (space.available_bytes < kParityReserveFraction * space.capacity_bytes) {
-    co_return MakeError(ENOSPC, "available_bytes={} are too few for a copy and its parity",
-                        space.available_bytes);
-  }
+  if (GetSpareBytes() == 0) co_return MakeError(ENOSPC, "no room for a copy and its parity");
   SF_CO_ASSIGN_OR_RETURN(const auto original,
                          co_await context_.store.GetFragment(token.file, order.key));
   if (!original) co_return MakeError(ENOENT, "no fragment to trim at offset={}", order.key.offset);
@@ -182,6 +213,14 @@ Task<Result<EmptyReply>> PassService::HandleFree(FreeRequest request) {
   for (const GroupId id : request.groups) records.emplace_back(FreeGroup{file, id});
   for (const FragmentKey& key : request.fragments) records.emplace_back(FreeFragment{file, key});
   SF_CO_RETURN_IF_ERROR(CheckToken(request.token));
+  std::vector<decltype(freeing_keys_)::iterator> entries;
+  for (const FragmentKey& key : request.fragments) {
+    if (key.version < context_.GetFirstVersion())
+      entries.push_back(freeing_keys_.emplace(file, key));
+  }
+  const ScopeExit erase_entries([&] {
+    for (const auto& entry : entries) freeing_keys_.erase(entry);
+  });
   SF_CO_RETURN_IF_ERROR(co_await AppendRecords(context_, std::move(records)));
   context_.recent_ranges.Note(file, request.offsets);
   for (const FragmentKey& key : request.fragments) recovery_.ForgetUnrecoverable(file, key);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "redundancy/catch_up.h"
 #include "redundancy/fragment_recovery.h"
@@ -12,6 +13,10 @@ class PassService {
  public:
   PassService(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery);
 
+  // Call right before appending a client's fragment. One that is resent after a restart of its home
+  // is no longer fenced (see WindowFragment). Returns kRetryError while a pass is freeing it.
+  Status AdmitFragment(FileId file, const FragmentKey& key);
+
  private:
   Task<Result<Window>> HandleOpenWindow(OpenWindowRequest request);
   Task<Result<GroupPage>> HandleListGroups(ListGroupsRequest request);
@@ -21,6 +26,8 @@ class PassService {
   Task<Result<EmptyReply>> HandleFree(FreeRequest request);
 
   Status CheckToken(const PassToken& token) const;
+  bool IsFenced(Version version) const;
+  std::uint64_t GetSpareBytes() const;
   Task<Result<Fragment>> StoreTrimmedCopy(const PassToken& token, const TrimOrder& order);
 
   RedundancyContext& context_;
@@ -28,6 +35,10 @@ class PassService {
   FragmentRecovery& recovery_;
   // The latest pass of recently reconciled files. A pass whose entry is evicted fails.
   std::map<FileId, Version> open_passes_;
+  // Versions below the limit are fenced, unless a client has sent them to this incarnation.
+  Version fenced_version_limit_;
+  std::set<Version> resent_versions_;
+  std::multiset<std::pair<FileId, FragmentKey>> freeing_keys_;  // Of earlier incarnations.
   Semaphore trim_permits_;
   Semaphore build_permits_;
 };

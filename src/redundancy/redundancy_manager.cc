@@ -2,6 +2,7 @@
 
 #include "redundancy/coordinator.h"
 #include "redundancy/fetch_service.h"
+#include "redundancy/full_disk_check.h"
 #include "redundancy/pass_service.h"
 #include "redundancy/rebuild.h"
 #include "redundancy/scan_service.h"
@@ -27,6 +28,7 @@ struct RedundancyManager::Components {
   Coordinator coordinator{context, digests};
   DelegatedCopies copies{context, catch_up};
   ChangeTracker tracker{context, catch_up, recovery, copies};
+  FullDiskCheck full_disk_check{context, tracker};
   Scrubber scrubber{context, catch_up, recovery, tracker};
   Rebuild rebuild{context, catch_up, recovery, scrubber};
 };
@@ -58,12 +60,13 @@ Status RedundancyManager::CheckFence(const ParityGroup& group) const {
   return {};
 }
 
-Status RedundancyManager::CheckFragment(FileId file, const FragmentKey& key) const {
+Status RedundancyManager::CheckFragment(FileId file, const FragmentKey& key) {
+  SF_RETURN_IF_ERROR(components_->pass_service.AdmitFragment(file, key));
   SF_RETURN_IF_ERROR(components_->marker.CheckTombstoneRestored(file));
   return components_->revoker.CheckNotRevoking(file, key);
 }
 
-Status RedundancyManager::CheckLocation(FileId file, const FragmentLocation& location) const {
+Status RedundancyManager::CheckLocation(FileId file, const FragmentLocation& location) {
   SF_RETURN_IF_ERROR(CheckFragment(file, location.fragment.GetKey()));
   // An earlier incarnation may have stored the data, released the copy and then lost its disk.
   SF_RETURN_IF_ERROR(
@@ -72,6 +75,10 @@ Status RedundancyManager::CheckLocation(FileId file, const FragmentLocation& loc
 }
 
 Status RedundancyManager::CheckSpace() const { return components_->tracker.CheckSpace(); }
+
+Status RedundancyManager::CheckDiskStaysFull(TimePoint start_time, TimePoint deadline) {
+  return components_->full_disk_check.CheckDiskStaysFull(start_time, deadline);
+}
 
 bool RedundancyManager::IsProven() const {
   return components_->catch_up.IsProven() && !components_->marker.MayLackTombstones();
@@ -109,6 +116,14 @@ void RedundancyManager::NoteTruncate(FileId file) { components_->tracker.NoteTru
 
 void RedundancyManager::NoteForegroundRequest() {
   components_->context.throttle.NoteForegroundRequest();
+}
+
+void RedundancyManager::BeginForegroundAppend() {
+  components_->context.throttle.BeginForegroundAppend();
+}
+
+void RedundancyManager::EndForegroundAppend() {
+  components_->context.throttle.EndForegroundAppend();
 }
 
 RedundancyStatistics RedundancyManager::GetStatistics() const {

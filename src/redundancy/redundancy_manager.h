@@ -63,14 +63,18 @@ class RedundancyManager {
   Status CheckFence(const Dependency& dependency) const;
   Status CheckFence(const ParityGroup& group) const;
   // Call in the same way before appending a client's fragment. Returns kRetryError while a location
-  // record with the same key is being revoked, or the file's tombstone may be lost.
-  Status CheckFragment(FileId file, const FragmentKey& key) const;
+  // record with the same key is being revoked, the fragment is being freed, or the file's tombstone
+  // may be lost.
+  Status CheckFragment(FileId file, const FragmentKey& key);
   // CheckFragment and CheckFence, for a location record.
-  Status CheckLocation(FileId file, const FragmentLocation& location) const;
+  Status CheckLocation(FileId file, const FragmentLocation& location);
 
   // Call before admitting a flow of new data. Returns kRetryError while the disk is nearly full and
   // overwritten data is about to be freed, so that rewriting a file does not end in ENOSPC.
   Status CheckSpace() const;
+  // Call after the store has refused a record of a write that began at `start_time` with ENOSPC.
+  // Returns kRetryError while a deletion or reclamation may make room well before `deadline`.
+  Status CheckDiskStaysFull(TimePoint start_time, TimePoint deadline);
 
   // Whether the disk is proven current for every file. Otherwise a read or size query must first
   // call WaitUntilProven, which returns kRetryError at `deadline`.
@@ -91,6 +95,9 @@ class RedundancyManager {
   void NoteTruncate(FileId file);
   // Call for each client read or write flow. Background work yields to them.
   void NoteForegroundRequest();
+  // Call when a client's chunk is appended, and when it has committed or failed.
+  void BeginForegroundAppend();
+  void EndForegroundAppend();
 
   RedundancyStatistics GetStatistics() const;
 

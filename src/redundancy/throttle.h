@@ -14,7 +14,11 @@ class Throttle {
   explicit Throttle(EventLoop& loop) : loop_(loop) {}
 
   void NoteForegroundRequest() { last_request_time_ = loop_.Now(); }
+  // On a slow disk, a client's record can wait for longer than kIdleTime.
+  void BeginForegroundAppend() { ++pending_append_count_; }
+  void EndForegroundAppend() { --pending_append_count_; }
   bool IsForegroundActive() const {
+    if (pending_append_count_ > 0) return true;
     return last_request_time_ && loop_.Now() - *last_request_time_ < kIdleTime;
   }
 
@@ -47,6 +51,7 @@ class Throttle {
 
   EventLoop& loop_;
   std::optional<TimePoint> last_request_time_;
+  std::size_t pending_append_count_ = 0;
   Function<bool()> is_urgent_ = [] { return false; };
 };
 

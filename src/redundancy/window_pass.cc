@@ -34,18 +34,20 @@ Status CheckCount(std::size_t actual, std::size_t expected) {
 
 }  // namespace
 
-WindowPass::WindowPass(RedundancyContext& context, FileId file, LayoutPtr layout)
+WindowPass::WindowPass(RedundancyContext& context, FileId file, LayoutPtr layout, bool is_urgent)
     : context_(context),
       layout_(std::move(layout)),
       servers_(layout_->redundancy == Redundancy::kParity ? layout_->servers
                                                           : std::vector{context.server_id()}),
-      token_{file} {}
+      token_{file},
+      state_{.is_urgent = is_urgent} {}
 
-Task<Status> WindowPass::Collect(WindowRange range) {
-  state_ = {.max_member_count = std::min<std::size_t>(
+Task<Status> WindowPass::Collect(WindowRange range, std::size_t max_live_count) {
+  state_ = {.is_urgent = state_.is_urgent,
+            .max_member_count = std::min<std::size_t>(
                 {kMaxGroupMemberCount, servers_.size() - 1, layout_->stripe_count})};
   SF_CO_ASSIGN_OR_RETURN(const std::vector<FragmentKeyRange> ranges,
-                         co_await CollectFragments(range));
+                         co_await CollectFragments(range, max_live_count));
   if (state_.max_member_count != 0) {
     const auto collect = [&](std::size_t index) { return CollectGroups(servers_[index], ranges); };
     SF_CO_RETURN_IF_ERROR(co_await TryForEach(servers_.size(), kConcurrentCallCount, collect));
@@ -53,13 +55,14 @@ Task<Status> WindowPass::Collect(WindowRange range) {
   co_return co_await RestoreFragments();
 }
 
-Task<Result<std::vector<FragmentKeyRange>>> WindowPass::CollectFragments(WindowRange range) {
+Task<Result<std::vector<FragmentKeyRange>>> WindowPass::CollectFragments(
+    WindowRange range, std::size_t max_live_count) {
   token_.id = context_.host.AllocateVersion();
   token_.dependencies.assign(1, Dependency{context_.server_id(), context_.options.incarnation});
-  const std::size_t page_size = context_.options.page_size;
-  const auto limit = static_cast<std::uint32_t>(
-      std::clamp<std::size_t>(page_size * kFullPageServerCount / servers_.size(), 1, page_size));
-  const OpenWindowRequest request{token_, range, limit};
+  const std::size_t max_count = context_.options.page_size * kFullPageServerCount / servers_.size();
+  const OpenWindowRequest request{token_, range,
+                                  static_cast<std::uint32_t>(std::min(max_live_count, max_count)),
+                                  static_cast<std::uint32_t>(max_count)};
   token_.dependencies.clear();
   end_ = range.end;
   std::vector<FragmentKeyRange> ranges;
@@ -69,6 +72,7 @@ Task<Result<std::vector<FragmentKeyRange>>> WindowPass::CollectFragments(WindowR
                            co_await context_.peers.Call(home, request, kIndexCallTimeout));
     token_.dependencies.push_back({home, window.incarnation});
     if (window.is_repairing) state_.repairing_servers.insert(home);
+    state_.spare_bytes[home] = window.spare_bytes;
     end_ = std::min(end_, window.end);
     const FragmentKeyRange listed{range.start.ToKey(home), window.end.ToKey(home)};
     ranges.push_back(listed);
@@ -136,6 +140,7 @@ Task<Status> WindowPass::RestoreAtHome(ServerId home, const std::vector<Fragment
     for (const RestoreOutcome outcome : reply.outcomes) {
       const auto known = state_.fragments.find(*first++);
       known->second.is_readable = outcome == RestoreOutcome::kReadable;
+      lacks_space_ |= outcome == RestoreOutcome::kDiskFull;
       if (outcome != RestoreOutcome::kAbsent) continue;
       // Its location was revoked, so the bytes that it hid are live again.
       if (!known->second.is_outside) co_return MakeError(kRetryError, "a live fragment is gone");
@@ -190,7 +195,7 @@ GroupMember WindowPass::MakeMember(const PlannedMember& planned, const TrimResul
   return member;
 }
 
-Task<Status> WindowPass::BuildGroup(const std::vector<PlannedMember>& members,
+Task<Status> WindowPass::BuildGroup(std::span<const PlannedMember> members,
                                     const TrimResults& trimmed) {
   BuildGroupRequest request{
       .token = token_, .is_placeholder = !state_.fragments.at(members.front().key).is_readable};
@@ -206,9 +211,13 @@ Task<Status> WindowPass::BuildGroup(const std::vector<PlannedMember>& members,
   for (const ServerId holder : holders) {
     const auto reply = co_await context_.peers.Call(holder, request, kDataCallTimeout);
     status = reply.status();
-    if (status.code() != ENOSPC) break;
+    if (status.code() != ENOSPC) co_return status;
   }
-  co_return status;
+  if (members.size() == 1) co_return status;
+  // The homes of each half are possible holders for the other.
+  const std::size_t half_count = members.size() / 2;
+  SF_CO_RETURN_IF_ERROR(co_await BuildGroup(members.first(half_count), trimmed));
+  co_return co_await BuildGroup(members.subspan(half_count), trimmed);
 }
 
 FreeRequest WindowPass::MakeFreeRequest() const {

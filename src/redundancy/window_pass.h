@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 #include <vector>
 
 #include "redundancy/context.h"
@@ -12,12 +13,15 @@ namespace stripeflow {
 // of the server set; without, only this one. It may fail or be cancelled at any step.
 class WindowPass {
  public:
-  WindowPass(RedundancyContext& context, FileId file, LayoutPtr layout);
+  WindowPass(RedundancyContext& context, FileId file, LayoutPtr layout, bool is_urgent);
 
-  // Starts a new pass, and collects the descriptors from `range.start` to `end()`.
-  Task<Status> Collect(WindowRange range);
+  // Starts a new pass, and collects the descriptors from `range.start` to `end()`. Each home
+  // lists at most `max_live_count` live fragments.
+  Task<Status> Collect(WindowRange range, std::size_t max_live_count);
   const WindowState& state() const { return state_; }
   WindowBound end() const { return end_; }
+  // Whether a home had no room to restore a live fragment. Then only PlanFreeing is valid.
+  bool lacks_space() const { return lacks_space_; }
 
   // `plan` must come from `state()`. Collect again before the next plan, except for PlanFreeing.
   Task<Status> Execute(const WindowPlan& plan);
@@ -30,14 +34,15 @@ class WindowPass {
   };
 
   // Returns the ascending key ranges that contain the collected fragments.
-  Task<Result<std::vector<FragmentKeyRange>>> CollectFragments(WindowRange range);
+  Task<Result<std::vector<FragmentKeyRange>>> CollectFragments(WindowRange range,
+                                                               std::size_t max_live_count);
   Task<Status> CollectGroups(ServerId holder, const std::vector<FragmentKeyRange>& ranges);
   Task<Status> RestoreFragments();
   Task<Status> RestoreAtHome(ServerId home, const std::vector<FragmentKey>& keys);
 
   Task<Result<TrimResults>> TrimFragments(const WindowPlan& plan);
   GroupMember MakeMember(const PlannedMember& planned, const TrimResults& trimmed) const;
-  Task<Status> BuildGroup(const std::vector<PlannedMember>& members, const TrimResults& trimmed);
+  Task<Status> BuildGroup(std::span<const PlannedMember> members, const TrimResults& trimmed);
   FreeRequest MakeFreeRequest() const;
   Task<Status> FreeGroups(const WindowPlan& plan);
   Task<Status> FreeFragments(const WindowPlan& plan);
@@ -50,6 +55,7 @@ class WindowPass {
   PassToken token_;
   WindowState state_;
   WindowBound end_;
+  bool lacks_space_ = false;
 };
 
 }  // namespace stripeflow

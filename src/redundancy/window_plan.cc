@@ -17,7 +17,8 @@ enum class Goal : std::uint8_t { kFree, kProtect, kCompact };
 
 class Planner {
  public:
-  Planner(const WindowState& state, Goal goal) : state_(state), goal_(goal) {
+  Planner(const WindowState& state, Goal goal)
+      : state_(state), goal_(goal), spare_bytes_(state.spare_bytes) {
     for (const auto& [key, known] : state.fragments) {
       const bool is_final = state.max_member_count == 0 || known.is_below_floor || key.tag != 0;
       items_.emplace_hint(items_.end(), key, Item{&known, SumSizes(known.live_extents), is_final});
@@ -52,6 +53,8 @@ class Planner {
     bool is_in_freed_group = false;
 
     std::uint64_t GetSize() const { return known->entry.fragment.GetSize(); }
+    // A fence holds only for this pass, since the writer may send the fragment again.
+    bool AwaitsWriter() const { return !is_final && !known->is_fenced; }
   };
   struct Unprotected {
     PlannedMember member;
@@ -72,7 +75,8 @@ class Planner {
     });
   }
 
-  // A fragment that this plan cannot protect does not replace what it hides.
+  // A fragment that this plan cannot protect does not replace what it hides, down to the latest
+  // protected value of each byte.
   void KeepBytesBehindUnprotectedFragments() {
     for (const auto& [key, winner] : items_) {
       const KnownFragment& known = *winner.known;
@@ -80,14 +84,41 @@ class Planner {
           known.is_readable && (goal_ != Goal::kFree || winner.is_in_complete_group);
       // Whatever hides a fragment of the window is in the window too.
       if (can_protect || known.is_outside || known.live_extents.empty()) continue;
-      const auto end = items_.lower_bound({key.home, known.live_extents.back().end()});
-      for (auto hidden = items_.lower_bound({key.home}); hidden != end; ++hidden) {
-        Item& item = hidden->second;
-        if (HaveCommonBytes(item.known->entry.fragment.extents, known.live_extents)) {
-          item.live_size = item.GetSize();
-        }
+      std::vector<Extent> unprotected_extents = known.live_extents;
+      for (Item* hidden : ListHiddenItems(known)) {
+        const std::vector<Extent>& extents = hidden->known->entry.fragment.extents;
+        if (!HaveCommonBytes(extents, unprotected_extents)) continue;
+        hidden->live_size = hidden->GetSize();
+        if (hidden->is_in_complete_group)
+          unprotected_extents = SubtractExtents(unprotected_extents, extents);
       }
     }
+  }
+
+  // The fragments, `winner` among them, that have dead bytes and overlap its live bytes, latest
+  // first.
+  std::vector<Item*> ListHiddenItems(const KnownFragment& winner) {
+    const ServerId home = winner.entry.fragment.home;
+    std::vector<Item*> hidden_items;
+    const auto end = items_.lower_bound({home, winner.live_extents.back().end()});
+    for (auto entry = items_.lower_bound({home}); entry != end; ++entry) {
+      const KnownFragment& known = *entry->second.known;
+      if (!known.is_truncated &&
+          HaveCommonBytes(known.entry.fragment.extents, winner.live_extents) &&
+          SumSizes(known.live_extents) < entry->second.GetSize()) {
+        hidden_items.push_back(&entry->second);
+      }
+    }
+    std::ranges::stable_sort(hidden_items, std::greater(), [](const Item* item) {
+      return std::pair(item->known->entry.fragment.version, item->known->entry.fragment.tag);
+    });
+    return hidden_items;
+  }
+
+  // Parity for a write that waits for a full disk would take the space that it waits for.
+  bool CanLeaveToWriter(const Item& item) {
+    return state_.is_urgent && item.AwaitsWriter() && !item.is_in_freed_group &&
+           !item.known->live_extents.empty() && ListHiddenItems(*item.known).empty();
   }
 
   std::vector<std::size_t> SortGroupsByPreference() const {
@@ -113,7 +144,8 @@ class Planner {
     }
     const bool protects =
         IsComplete(group) && is_useful && !(goal_ == Goal::kCompact && IsWasteful(group));
-    const bool is_kept = protects || is_pinned;
+    // An incomplete group still protects while the member that is not at home is at its delegate.
+    const bool is_kept = protects || is_pinned || (goal_ == Goal::kFree && is_useful);
     for (const GroupMember& member : group.members) {
       Item* item = FindItem(member);
       if (item == nullptr) continue;
@@ -132,7 +164,7 @@ class Planner {
     double needed_size = 0;
     for (const GroupMember& member : group.members) {
       const Item& item = *FindItem(member);
-      const std::uint64_t size = item.is_final ? item.live_size : item.GetSize();
+      const std::uint64_t size = item.AwaitsWriter() ? item.GetSize() : item.live_size;
       used_size += item.GetSize();
       needed_size += size + (item.is_protected ? 0.0 : 1.0 * size / state_.max_member_count);
     }
@@ -140,13 +172,13 @@ class Planner {
   }
 
   void DecideFragment(const FragmentKey& key, const Item& item) {
-    const bool can_free = item.is_final && !item.is_in_kept_group;
-    plan_.waits_for_floor |= !item.is_final && item.live_size < item.GetSize();
+    const bool can_free = !item.AwaitsWriter() && !item.is_in_kept_group;
+    plan_.waits_for_floor |= item.AwaitsWriter() && !item.known->is_outside;
     if (item.live_size == 0) {
       // A group cannot use a missing member, and would otherwise be kept for its sake in the
       // windows of its other members.
       const bool is_missing = item.known->entry.state == FragmentState::kMissing;
-      if (can_free || (item.is_final && is_missing)) FreeFragment(key, item.GetSize());
+      if (can_free || (!item.AwaitsWriter() && is_missing)) FreeFragment(key, item.GetSize());
       return;
     }
     if (item.is_protected || (item.known->is_outside && !item.is_in_freed_group)) return;
@@ -157,8 +189,11 @@ class Planner {
       }
       return;
     }
+    if (CanLeaveToWriter(item)) return;
     std::uint64_t size = item.GetSize();
-    if (goal_ == Goal::kCompact && can_free && size > kMaxWasteRatio * item.live_size) {
+    if (goal_ == Goal::kCompact && can_free && size > kMaxWasteRatio * item.live_size &&
+        item.live_size <= spare_bytes_[key.home]) {
+      spare_bytes_[key.home] -= item.live_size;
       plan_.trims.push_back({key, item.known->live_extents});
       FreeFragment(key, size - item.live_size);
       size = item.live_size;
@@ -199,6 +234,7 @@ class Planner {
 
   const WindowState& state_;
   const Goal goal_;
+  std::map<ServerId, std::uint64_t> spare_bytes_;
   std::map<FragmentKey, Item> items_;
   std::vector<Unprotected> unprotected_;
   std::vector<PlannedMember> unrecorded_;  // Live and lost, and in no group.

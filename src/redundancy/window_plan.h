@@ -27,6 +27,8 @@ struct WindowState {
   // Includes every group with a member that is not `is_outside`.
   std::vector<HeldGroup> groups;
   std::set<ServerId> repairing_servers;
+  std::map<ServerId, std::uint64_t> spare_bytes;  // See Window.
+  bool is_urgent = false;                         // See ReconcileRequest.
   // 0 without parity.
   std::size_t max_member_count = 0;
 };
@@ -43,6 +45,7 @@ struct WindowPlan {
   std::vector<std::vector<PlannedMember>> new_groups;
   std::vector<std::size_t> freed_groups;  // Indexes into WindowState::groups.
   std::vector<FragmentKey> freed_fragments;
+  // A writer's group may still arrive, and let a later pass free a fragment or a provisional group.
   bool waits_for_floor = false;
 
   bool IsEmpty() const {

@@ -64,6 +64,8 @@ class Flow : public std::enable_shared_from_this<Flow> {
   bool is_active() const { return is_active_; }
   bool has_started() const { return has_started_; }
   std::uint32_t buffer_count() const { return buffer_count_; }
+  // Of the client's first attempt.
+  TimePoint start_time() const { return arrival_time_ - parameters_.age; }
   TimePoint deadline() const { return arrival_time_ + parameters_.timeout; }
 
  private:

@@ -159,6 +159,7 @@ void WriteFlow::AppendChunk(Record record, std::shared_ptr<Chunk> chunk) {
   may_run_out_of_space_ |= mark_ && !context.store.HasFreeSpace(data.size());
   ++pending_append_count_;
   chunk->append_time = resources_.scheduler.backlog().StartTransfer();
+  context.redundancy.BeginForegroundAppend();
   auto on_commit = [chunk](Result<Commit> commit) {
     if (WriteFlow* flow = chunk->GetFlow()) flow->OnChunkCommit(*chunk, commit);
   };
@@ -170,6 +171,7 @@ void WriteFlow::AppendChunk(Record record, std::shared_ptr<Chunk> chunk) {
 void WriteFlow::OnChunkCommit(const Chunk& chunk, const Result<Commit>& commit) {
   const ServerContext& context = resources_.context;
   resources_.scheduler.backlog().FinishTransfer(chunk.append_time);
+  context.redundancy.EndForegroundAppend();
   if (commit.ok()) resources_.scheduler.RecordTransfer(*this, chunk.data().size());
   if (commit.ok() && chunk.key) {
     if (chunk.key->home != context.server_id) resources_.delegated_size += chunk.data().size();
@@ -203,6 +205,11 @@ void WriteFlow::OnCommit(const Result<Commit>& commit) {
   }
   const Status lease_status = resources_.context.lease.Check();
   if (!lease_status.ok()) return scheduler.FailFlow(*this, lease_status);
+  if (commit_status.code() == ENOSPC) {
+    const Status status =
+        resources_.context.redundancy.CheckDiskStaysFull(start_time(), deadline());
+    if (!status.ok()) return scheduler.FailFlow(*this, status);
+  }
   if (!commit_status.ok()) return scheduler.FailFlow(*this, commit_status);
   if (mark_) return AppendMark();
   ack_.load = scheduler.GetLoadReport();

@@ -110,11 +110,14 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
   StoreStatistics GetStatistics() const override {
     StoreStatistics statistics;
     statistics.used_bytes = segments_.live_size();
-    statistics.capacity_bytes = std::max(segments_.GetUsableSize(), statistics.used_bytes);
+    std::uint64_t usable_size = segments_.GetUsableSize();
+    statistics.capacity_bytes = GetClientCapacity(usable_size);
     if (const std::optional<DiskSpace> space = devices_.disk->GetSpace()) {
       LimitCapacity(*space, statistics);
+      usable_size = std::min(usable_size, GetUsableSize(space->size + space->free_size));
     }
     statistics.available_bytes = statistics.capacity_bytes - statistics.used_bytes;
+    statistics.reserve_bytes = usable_size - std::min(usable_size, statistics.capacity_bytes);
     statistics.cleaned_bytes = cleaner_.moved_size();
     device_.ReportStatistics(statistics);
     reader_.ReportStatistics(statistics);
@@ -135,7 +138,7 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
   }
 
   bool HasFreeSpace(std::uint64_t size) const override {
-    return unadmitted_.empty() && CanReserve(size + kMaxFragmentOverhead);
+    return unadmitted_.empty() && CanReserve(size + kMaxFragmentOverhead, IoPriority::kForeground);
   }
 
   Task<> WaitForPendingAppends() override { return WaitForEpoch(epoch_++); }
@@ -179,15 +182,19 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
  private:
   enum class State : std::uint8_t { kRecovered, kRunning, kClosed };
 
+  std::uint64_t GetUsableSize(std::uint64_t disk_size) const {
+    const std::uint64_t log_size = disk_size - std::min(disk_size, kFirstSegmentOffset);
+    return segments_.GetUsableSize(log_size / geometry_.segment_size);
+  }
+
+  std::uint64_t GetClientCapacity(std::uint64_t usable_size) const {
+    return std::max(usable_size - GetBackgroundReserve(usable_size), segments_.live_size());
+  }
+
   // Reduces the capacity in `statistics` to what the file system can provide.
   void LimitCapacity(const DiskSpace& space, StoreStatistics& statistics) const {
-    const auto get_capacity = [&](std::uint64_t disk_size) {
-      const std::uint64_t log_size = disk_size - std::min(disk_size, kFirstSegmentOffset);
-      return std::max(segments_.GetUsableSize(log_size / geometry_.segment_size),
-                      statistics.used_bytes);
-    };
-    const std::uint64_t allocated_size = get_capacity(space.size);
-    const std::uint64_t max_size = get_capacity(space.size + space.free_size);
+    const std::uint64_t allocated_size = GetClientCapacity(GetUsableSize(space.size));
+    const std::uint64_t max_size = GetClientCapacity(GetUsableSize(space.size + space.free_size));
     statistics.capacity_bytes = std::min(statistics.capacity_bytes, max_size);
     statistics.shared_space = {
         .file_system_id = space.file_system_id,
@@ -232,8 +239,13 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
     return {};
   }
 
-  bool CanReserve(std::uint64_t charge) const {
-    return segments_.live_size() + reserved_size_ + charge <= segments_.GetUsableSize();
+  std::uint64_t GetSizeLimit(IoPriority priority) const {
+    const std::uint64_t size = segments_.GetUsableSize();
+    return priority == IoPriority::kBackground ? size : size - GetBackgroundReserve(size);
+  }
+
+  bool CanReserve(std::uint64_t charge, IoPriority priority) const {
+    return segments_.live_size() + reserved_size_ + charge <= GetSizeLimit(priority);
   }
 
   // In order. Data that does not fit waits only for the purge of deleted files.
@@ -243,15 +255,16 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
       const std::uint64_t charge = GetCharge(append.entry.record);
       if (!failure_.ok()) {
         RejectAppend(std::move(append.ticket), failure_);
-      } else if (charge == 0 || CanReserve(charge)) {
+      } else if (charge == 0 || CanReserve(charge, append.priority)) {
         reserved_size_ += append.ticket.charge = charge;
         writer_.Append(std::move(append));
       } else if (committer_.is_purging()) {
         return;
       } else {
-        RejectAppend(std::move(append.ticket),
-                     MakeError(ENOSPC, "the disk is full: used={} of capacity={} bytes",
-                               segments_.live_size() + reserved_size_, segments_.GetUsableSize()));
+        RejectAppend(
+            std::move(append.ticket),
+            MakeError(ENOSPC, "the disk is full: used={} of capacity={} bytes",
+                      segments_.live_size() + reserved_size_, GetSizeLimit(append.priority)));
       }
     }
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -104,6 +105,7 @@ struct StoreStatistics {
   std::uint64_t used_bytes = 0;       // Live records.
   std::uint64_t available_bytes = 0;  // What new data can use, after cleaning.
   SharedSpace shared_space;
+  std::uint64_t reserve_bytes = 0;  // What background records can use beyond `available_bytes`.
   std::uint64_t written_bytes = 0;  // Counters since the start, as the disk saw them.
   std::uint64_t read_bytes = 0;
   std::uint64_t cleaned_bytes = 0;
@@ -115,6 +117,11 @@ struct StoreStatistics {
   std::uint64_t cache_miss_count = 0;
   std::uint64_t checksum_error_count = 0;
 };
+
+// The part of a log with `usable_size` bytes that only background records may use.
+constexpr std::uint64_t GetBackgroundReserve(std::uint64_t usable_size) {
+  return std::min<std::uint64_t>(usable_size / 32, 256 * kMiB);
+}
 
 // One server's durable state. All methods run on one event loop and never block it. Queries see
 // only committed records. Tasks may be cancelled, and must not outlive the store.
@@ -150,8 +157,9 @@ class Store {
   // A record without data uses a reserve, so it also works on a full disk. It commits no earlier
   // than every foreground record appended before it, except that location records and updates with
   // only size marks overtake queued data. A record with data may overtake any record, waits for
-  // cleaning, and fails with ENOSPC if that cannot make room. The caller bounds the number of
-  // pending appends.
+  // cleaning, and fails with ENOSPC if that cannot make room. Background records have more room,
+  // so that repair and compaction work on a disk that is full for clients. The caller bounds the
+  // number of pending appends.
   virtual void Append(AppendRequest request) = 0;
   // Whether a record with `size` bytes of data, appended now, is certain not to fail with ENOSPC.
   virtual bool HasFreeSpace(std::uint64_t size) const = 0;

@@ -13,25 +13,6 @@ constexpr Extent kRange = {0, 256 * kKiB};
 class DiskTest : public RedundancyTest {};
 SF_INSTANTIATE_REDUNDANCY_TEST(DiskTest);
 
-TEST_P(DiskTest, FullDiskGivesEnospcUntilAFileIsDeleted) {
-  config_.store.capacity = 16 * config_.store.segment_size;
-  Scenario scenario(config_);
-  scenario.history.allowances().is_disk_full = true;
-  TrackedFile& file = scenario.CreateFile();
-  Extent extent = kRange;
-  Status status;
-  while ((status = scenario.Run(scenario.client().Write(file, {extent}, kLongTimeout))).ok()) {
-    extent.offset += extent.size;
-  }
-  EXPECT_EQ(status.code(), ENOSPC) << status.message();
-  // A write that fails on its parity has all its bytes in place, and may have extended the file.
-  EXPECT_GE(scenario.Read(file, {0, extent.end()}, 1).size(), extent.offset);
-
-  SF_EXPECT_OK(scenario.Run(scenario.client().Move("/file", kNoName, kLongTimeout)));
-  scenario.RunFor(3 * kHeartbeatInterval);
-  scenario.Write(scenario.CreateFile(), {0, extent.offset / 2});
-}
-
 TEST_P(DiskTest, FailedFlushIsNeverAcknowledged) {
   Scenario scenario(config_);
   TrackedFile& file = scenario.CreateFile();

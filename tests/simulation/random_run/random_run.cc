@@ -20,7 +20,9 @@ class RandomRun {
       : plan_(GenerateRunPlan(seed, focus)),
         cluster_(seed, plan_.cluster),
         workload_(cluster_, plan_) {
-    allowances_.is_disk_full = plan_.has_small_disks;
+    // Overwritten data stays while any server is down, which with disks lost in turn is most of the
+    // time.
+    allowances_.is_disk_full = plan_.has_small_disks || plan_.loses_disks_in_turn;
   }
 
   RunResult Run() {
@@ -56,6 +58,7 @@ class RandomRun {
     cluster_.RunFor(EtcdOptions().max_late_delay + 2 * kHeartbeatInterval);
     WaitForServers();
     allowances_.has_io_errors = false;
+    allowances_.is_disk_full = plan_.has_small_disks;
     for (const auto& server : cluster_.replaced_servers()) {
       if (server->is_running()) {
         history_.ReportViolation(server->host() + " outlived its replacement");
@@ -93,14 +96,18 @@ class RandomRun {
     }
   }
 
-  // Data that cannot be read cannot be moved or trimmed, and neither can any on a full disk.
+  // Data that cannot be read cannot be moved or trimmed.
   void CheckSpaceSettles() {
-    if (allowances_.has_lost_data || allowances_.has_flipped_bits || HasFullDisk()) return;
-    WaitForSpace("expected orphans and overwritten data to be freed", [](const SpaceUsage& usage) {
-      return usage.delegated_bytes == 0 && usage.absent_bytes == 0 &&
-             usage.fragment_bytes <= 2 * usage.visible_bytes &&
-             usage.parity_bytes <= 2 * usage.fragment_bytes;
-    });
+    if (allowances_.has_lost_data || allowances_.has_flipped_bits) return;
+    WaitForSpace("expected orphans and overwritten data to be freed",
+                 [this](const SpaceUsage& usage) {
+                   // A home that is full of live data cannot take back what it has handed off or
+                   // lost.
+                   return usage.delegated_bytes <= usage.absent_bytes &&
+                          (usage.absent_bytes == 0 || HasFullDisk()) &&
+                          usage.fragment_bytes <= 2 * usage.visible_bytes &&
+                          usage.parity_bytes <= 2 * usage.fragment_bytes;
+                 });
   }
 
   void CheckClientsAgree() {
@@ -177,7 +184,7 @@ class RandomRun {
     cluster_.RunUntil(is_ready, 5min, "expected healthy servers");
   }
 
-  void WaitForSpace(std::string_view goal, bool (*is_reached)(const SpaceUsage&)) {
+  void WaitForSpace(std::string_view goal, const Function<bool(const SpaceUsage&)>& is_reached) {
     const TimePoint deadline = cluster_.simulator.Now() + 20 * plan_.cluster.version_lifetime;
     while (!history_.violation()) {
       const SpaceUsage usage = MeasureSpaceUsage(cluster_);

@@ -107,8 +107,6 @@ void FocusOnRepair(Random& random, RunPlan& plan) {
   config.fabric.max_delay = std::min<Duration>(config.fabric.max_delay, 2ms);
   plan.damage = random.Draw(0.9) ? Damage::kDiskLoss : Damage::kBeyondRedundancy;
   plan.loses_disks_in_turn = true;
-  // Overwritten data stays while any server is down, which here is much of the time.
-  if (!plan.has_small_disks) config.store.capacity = 128 * kMiB;
   plan.duration = random.Choose<Duration>({10s, 20s, 40s});
   plan.call_count = random.Choose({200, 600});
   plan.truncate_probability = random.Choose({0.0, 0.05, 0.2});

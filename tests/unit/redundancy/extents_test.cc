@@ -19,5 +19,10 @@ TEST(CoverExtentsTest, FillsTheShortestGapsToMeetTheLimit) {
   EXPECT_THAT(CoverExtents(extents, 1), ElementsAre(Extent{0, kMaxFileSize}));
 }
 
+TEST(SubtractExtentsTest, RemovesPartsOfSeveralExtents) {
+  EXPECT_THAT(SubtractExtents({{0, 10}, {20, 10}, {40, 5}}, {{2, 1}, {8, 15}, {35, 2}}),
+              ElementsAre(Extent{0, 2}, Extent{3, 5}, Extent{23, 7}, Extent{40, 5}));
+}
+
 }  // namespace
 }  // namespace stripeflow

@@ -21,6 +21,7 @@ class WindowPlanTest : public ::testing::Test {
     KnownFragment& known = state_.fragments[fragment.GetKey()];
     known.entry.fragment = fragment;
     known.is_readable = true;
+    state_.spare_bytes[home] += kSize;
     if (live_size != 0) known.live_extents = {{offset, live_size}};
     return fragment.GetKey();
   }
@@ -64,6 +65,49 @@ TEST_F(WindowPlanTest, GroupsUnprotectedFragmentsOnDistinctHomes) {
     }
     EXPECT_THAT(homes, SizeIs(3));
   }
+}
+
+TEST_F(WindowPlanTest, FreesFencedFragmentButGroupsALiveOneProvisionally) {
+  const FragmentKey dead = AddFragment(0, 0, 0);
+  AddFragment(0, 0);
+  for (auto& [key, known] : state_.fragments) known.is_fenced = true;
+  const WindowPlan plan = PlanProtection(state_);
+  EXPECT_THAT(plan.freed_fragments, ElementsAre(dead));
+  EXPECT_TRUE(plan.new_groups.at(0).at(0).is_provisional);
+}
+
+TEST_F(WindowPlanTest, UrgentPlanProtectsAWriteInFlightOnlyIfItHidesData) {
+  state_.is_urgent = true;
+  AddFragment(0, 0, 0);
+  const FragmentKey hiding = AddFragment(0, 0);
+  state_.fragments.at(AddFragment(1, 0, 0)).is_truncated = true;
+  AddFragment(1, 0);
+  EXPECT_THAT(GetRegroupedKeys(PlanProtection(state_)), ElementsAre(hiding));
+}
+
+TEST_F(WindowPlanTest, FreeingKeepsAGroupWhoseDeadMemberIsAtADelegate) {
+  const FragmentKey remote = AddFragment(0, 0, 0);
+  state_.fragments.at(remote).entry.state = FragmentState::kRemote;
+  state_.fragments.at(remote).is_readable = false;
+  AddGroup({remote, AddFragment(1, 0)});
+  EXPECT_TRUE(PlanFreeing(state_).IsEmpty());
+}
+
+TEST_F(WindowPlanTest, FreeingKeepsOnlyTheLatestProtectedValueBehindAnUnprotectedOne) {
+  const FragmentKey oldest = AddFragment(0, 0, 0);
+  AddGroup({oldest});
+  AddGroup({AddFragment(0, 0, 0)});
+  AddFragment(0, 0, 0);
+  AddFragment(0, 0);
+  const WindowPlan plan = PlanFreeing(state_);
+  EXPECT_THAT(plan.freed_groups, ElementsAre(0));
+  EXPECT_THAT(plan.freed_fragments, ElementsAre(oldest));
+}
+
+TEST_F(WindowPlanTest, TrimsOnlyWhatTheHomeHasRoomFor) {
+  for (std::uint64_t row = 0; row < 4; ++row) AddGroup({AddFragment(0, row * kSize, 100)});
+  state_.spare_bytes[0] = 250;
+  EXPECT_THAT(PlanCompaction(state_).trims, SizeIs(2));
 }
 
 TEST_F(WindowPlanTest, FreesDeadGroupAndProtectsItsReplacement) {

@@ -171,6 +171,13 @@ TEST_F(WriteFlowTest, WriteToFullDiskDoesNotExtendFile) {
     status = Run(client_.Write(request, size, data)).status();
     if (status.ok()) size += data.size();
   }
+  // The server first looks for space that is about to be freed.
+  ASSERT_EQ(status.code(), kRetryError) << status.message();
+  while (status.code() == kRetryError && request.age_us < 5'000'000) {
+    simulator_.RunFor(1s);
+    request.age_us += 1'100'000;
+    status = Run(client_.Write(request, size, data)).status();
+  }
   EXPECT_EQ(status.code(), ENOSPC) << status.message();
   EXPECT_EQ(GetSize(), size);
 }

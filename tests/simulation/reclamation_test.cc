@@ -1,0 +1,111 @@
+#include "protocol/peer_messages.h"
+#include "simulation/cluster/protection_audit.h"
+#include "simulation/cluster/space_usage.h"
+#include "simulation/scenario.h"
+#include "store/commit_record.h"
+
+namespace stripeflow::simulation {
+namespace {
+
+constexpr Extent kUnit = {0, kStripeSize};
+constexpr Extent kRange = {0, 96 * kKiB};
+
+// The version floor does not advance during a test.
+class ReclamationTest : public testing::Test {
+ protected:
+  template <typename Request>
+  Result<typename Request::Reply> CallHome(Request request) {
+    return scenario_.Run(scenario_.CallServer(home_, request, scenario_.simulator.Now() + 1min));
+  }
+  void RestartHome() {
+    home_.Kill();
+    home_.Start();
+    ASSERT_TRUE(scenario_.RunUntilHealthy());
+  }
+  std::vector<StoredFragment> ListHomeFragments() {
+    return *scenario_.Run(home_.store()->ListFragments(file_.id(), {home_.id()}, 1000));
+  }
+
+  Scenario scenario_{{.version_lifetime = 600min, .engine = {.avoids_stragglers = false}}};
+  TrackedFile& file_ = scenario_.CreateFile();
+  ServerNode& home_ = scenario_.GetHome(file_, 0);  // Also the coordinator.
+};
+
+// Each lost disk takes writers' groups with it, so their members look like those of failed writes.
+TEST_F(ReclamationTest, SpaceStaysBoundedWhileServersKeepRestarting) {
+  ServerNode& holder = scenario_.GetHome(file_, kStripeSize);
+  for (int round = 0; round < 10; ++round) {
+    scenario_.Write(file_, kRange);
+    scenario_.RepairDisk(holder, {});
+    for (const auto& server : scenario_.servers()) server->Kill();
+    for (const auto& server : scenario_.servers()) server->Start();
+    ASSERT_TRUE(scenario_.RunUntilHealthy());
+  }
+  scenario_.RunFor(10s);
+  EXPECT_EQ(MeasureSpaceUsage(scenario_).fragment_bytes, kRange.size);
+}
+
+// The test acts as the coordinator, whose FreeRequest arrives after the writer has sent the
+// fragment again.
+TEST_F(ReclamationTest, FragmentThatIsResentAfterARestartIsNoLongerFenced) {
+  const std::string client_host = scenario_.clients()[0]->host();
+  for (const auto& server : scenario_.servers()) {
+    if (server.get() != &home_) scenario_.fabric().Partition(client_host, server->host());
+  }
+  const auto write = scenario_.Start(scenario_.client().Write(file_, {kUnit}, 10min));
+  scenario_.RunFor(1s);
+  RestartHome();
+  scenario_.RunFor(5s);
+  PassToken token = {file_.id(), MakeStamp(100, 0)};
+  const WindowFragment listed = CallHome(OpenWindowRequest{token})->fragments.at(0);
+  EXPECT_TRUE(listed.is_fenced);
+
+  scenario_.fabric().HealAll();
+  SF_EXPECT_OK(scenario_.Wait(write));
+  const FreeRequest freeing = {token, {}, {listed.entry.fragment.GetKey()}, kUnit};
+  EXPECT_EQ(CallHome(freeing).status().code(), kFencedError);
+  token.id += 2;
+  EXPECT_FALSE(CallHome(OpenWindowRequest{token})->fragments.at(0).is_fenced);
+}
+
+TEST_F(ReclamationTest, OnePassFreesMoreThanAPageOfDeadFragments) {
+  scenario_.RunFor(5s);  // The sweep after the start is over.
+  const std::size_t count = 8 * scenario_.config.scan_page_size;
+  for (std::size_t index = 0; index < count; ++index) scenario_.Write(file_, kUnit);
+  ASSERT_EQ(ListHomeFragments().size(), count);
+  EXPECT_EQ(CallHome(ReconcileRequest{.file = file_.id(), .is_repair = true})->next, kEndOfFile);
+  EXPECT_EQ(ListHomeFragments().size(), 1);
+}
+
+// A pull can commit after the last pass over its range. Here the location record is put back by the
+// test, and a peer's fetch pulls it.
+TEST_F(ReclamationTest, FragmentThatReturnsAfterItWasFreedIsFreedAgain) {
+  scenario_.RunFor(5s);
+  scenario_.Write(file_, kUnit);
+  const StoredFragment original = ListHomeFragments().at(0);
+  const Fragment& fragment = original.entry.fragment;
+  const SharedBytes data =
+      *scenario_.Run(home_.store()->ReadData(original.address, IoPriority::kBackground));
+  scenario_.Write(file_, kUnit);
+  RestartHome();
+  scenario_.RunFor(10s);
+  ASSERT_EQ(ListHomeFragments().size(), 1);
+
+  ServerNode& delegate = scenario_.GetHome(file_, kStripeSize);
+  const Record copy = PutFragment{file_.id(), {fragment}};
+  const Record location =
+      PutFragment{file_.id(), {fragment, FragmentState::kRemote, delegate.id()}};
+  SF_EXPECT_OK(
+      scenario_.Run(CommitRecord(scenario_.control_loop(), *delegate.store(), copy, data)));
+  SF_EXPECT_OK(scenario_.Run(CommitRecord(scenario_.control_loop(), *home_.store(), location)));
+  SF_EXPECT_OK(CallHome(FetchFragmentRequest{.file = {.id = file_.id()},
+                                             .key = fragment.GetKey(),
+                                             .allows_recovery = true,
+                                             .is_background = true}));
+  ASSERT_EQ(home_.GetStatus().handoff.returned_bytes, kUnit.size);
+  scenario_.RunFor(1min);
+  EXPECT_EQ(ListHomeFragments().size(), 1);
+}
+
+}  // namespace
+}  // namespace stripeflow::simulation
