@@ -68,7 +68,9 @@ measure_raw_rates() {
   local direction jobs=() rates=()
   for path in "${disk_paths[@]}"; do jobs+=(--name=raw "--filename=$path/raw"); done
   for direction in write read; do
-    rates+=("$(fio --output-format=json --rw=$direction --bs=4M "--size=$1M" --direct=1 \
+    # Like the server, fio gets huge pages. Small ones split its requests and understate a fast disk.
+    rates+=("$(GLIBC_TUNABLES=glibc.malloc.hugetlb=1 \
+      fio --output-format=json --rw=$direction --bs=4M "--size=$1M" --direct=1 \
       --ioengine=libaio --iodepth=4 --end_fsync=1 --group_reporting "${jobs[@]}" |
       jq ".jobs[0].$direction.bw_bytes / 1048576")")
   done
