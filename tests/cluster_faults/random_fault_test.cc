@@ -38,8 +38,11 @@ TEST(RandomFaultTest, FlippedBitsAndDeletedIndexes) {
   ExpectCheckPasses({}, {"--seed=7", "--faults=flip-bits,delete-index,kill-client"});
 }
 
+// Many clients overwrite one small file, so that any answer of the old process is outdated.
 TEST(RandomFaultTest, ReplacedServers) {
-  ExpectCheckPasses({}, {"--seed=9", "--faults=replace-server,pause-client"});
+  ExpectCheckPasses({}, {"--seed=9", "--faults=replace-server,pause-client", "--processes=12",
+                         "--threads=1", "--shared-files=1", "--file-size=256KiB",
+                         "--fault-interval=200ms", "--call-interval=50ms", "--lease-duration=2s"});
 }
 
 TEST(RandomFaultTest, WritesRaceTruncates) {
