@@ -20,9 +20,7 @@ class RandomRun {
       : plan_(GenerateRunPlan(seed, focus)),
         cluster_(seed, plan_.cluster),
         workload_(cluster_, plan_) {
-    // Overwritten data stays while any server is down, which with disks lost in turn is most of the
-    // time.
-    allowances_.is_disk_full = plan_.has_small_disks || plan_.loses_disks_in_turn;
+    allowances_.is_disk_full = plan_.has_small_disks || plan_.may_fill_disks_during_faults;
   }
 
   RunResult Run() {

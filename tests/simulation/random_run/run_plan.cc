@@ -117,6 +117,9 @@ void FocusOnRepair(Random& random, RunPlan& plan) {
   plan.fault_kind_probability = random.Choose({0.05, 0.2});
   plan.mean_fault_gap = random.Choose<Duration>({500ms, 2s, 5s});
   plan.max_fault_duration = random.Choose<Duration>({20ms, 200ms, 1s});
+  // Overwritten data stays while any server is down, which here is much of the time.
+  plan.may_fill_disks_during_faults = plan.has_small_disks || random.Draw(0.5);
+  if (!plan.may_fill_disks_during_faults) config.store.capacity = 128 * kMiB;
 }
 
 }  // namespace

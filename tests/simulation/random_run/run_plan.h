@@ -39,6 +39,7 @@ struct RunPlan {
   bool moves_files = false;
   double read_across_deletion_probability = 0;
   bool has_small_disks = false;
+  bool may_fill_disks_during_faults = false;
 
   bool has_straggler = false;         // Some disk is slow most of the time.
   bool stalls_clients = false;        // Many clients are often paused while they hold credits.
