@@ -93,9 +93,7 @@ Task<Status> CheckEmpty(Operation& operation, const PathReference& path, FileId 
 Task<Result<CreateReply>> DirectoryTree::Create(Operation& operation,
                                                 const CreateRequest& request) {
   SF_CO_RETURN_IF_ERROR(ValidateCreateRequest(request));
-  std::vector<KeyRange> keys = {{kMembershipKey}};
-  hints_.PredictKeys(request.path, /*is_linked=*/true, keys);
-  SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::move(keys)));
+  SF_CO_RETURN_IF_ERROR(co_await PrefetchForCreate(operation, request));
   const bool opens_existing = !request.is_exclusive && request.type == FileType::kRegular;
   SF_CO_ASSIGN_OR_RETURN(const ResolvedPath resolved,
                          co_await ResolvePath(operation, hints_, request.path, opens_existing));
@@ -116,6 +114,19 @@ Task<Result<CreateReply>> DirectoryTree::Create(Operation& operation,
   LinkFile(operation, reply.file, resolved);
   if (request.type == FileType::kDirectory) TouchDirectory(operation, reply.file.id);
   co_return reply;
+}
+
+Task<Status> DirectoryTree::PrefetchForCreate(Operation& operation, const CreateRequest& request) {
+  const PathReference& path = request.path;
+  // Only a path of one component can be the key of an entry.
+  if (request.is_exclusive &&
+      records_.Speculate(operation, {kEntries.GetKey(path.base, path.path),
+                                     kFiles.GetKey(path.base), kMembershipKey})) {
+    co_return Status();
+  }
+  std::vector<KeyRange> keys = {{kMembershipKey}};
+  hints_.PredictKeys(path, /*is_linked=*/true, keys);
+  co_return co_await operation.store().Prefetch(std::move(keys));
 }
 
 Task<Result<FileInfo>> DirectoryTree::MakeFile(Operation& operation, const CreateRequest& request,

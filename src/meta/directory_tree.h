@@ -3,6 +3,7 @@
 #include "meta/event_log.h"
 #include "meta/file_id_allocator.h"
 #include "meta/path_resolver.h"
+#include "meta/recording_store.h"
 #include "meta/view_cache.h"
 
 namespace stripeflow::meta {
@@ -10,8 +11,14 @@ namespace stripeflow::meta {
 // The calls that give files their names and take them away.
 class DirectoryTree {
  public:
-  DirectoryTree(OperationRunner& runner, ViewCache& views, EventLog& events, PathHints& hints)
-      : clock_(runner.loop()), views_(views), events_(events), hints_(hints), file_ids_(runner) {}
+  DirectoryTree(OperationRunner& runner, ViewCache& views, EventLog& events, PathHints& hints,
+                RecordingStore& records)
+      : clock_(runner.loop()),
+        views_(views),
+        events_(events),
+        hints_(hints),
+        records_(records),
+        file_ids_(runner) {}
 
   Task<Result<CreateReply>> Create(Operation& operation, const CreateRequest& request);
   Task<Result<RemoveReply>> Remove(Operation& operation, const RemoveRequest& request);
@@ -21,6 +28,7 @@ class DirectoryTree {
                                              const DeleteUnknownFileRequest& request);
 
  private:
+  Task<Status> PrefetchForCreate(Operation& operation, const CreateRequest& request);
   Task<Result<FileInfo>> MakeFile(Operation& operation, const CreateRequest& request,
                                   const ResolvedPath& resolved);
   // Buffers the record of `file` and its entry.
@@ -36,6 +44,7 @@ class DirectoryTree {
   ViewCache& views_;
   EventLog& events_;
   PathHints& hints_;
+  RecordingStore& records_;
   FileIdAllocator file_ids_;
 };
 

@@ -28,6 +28,9 @@ Result<Truncate> MakeTruncate(const Layout& layout, const TruncateRequest& reque
 
 Task<Result<FileInfo>> FileAttributes::Set(Operation& operation,
                                            const SetAttributesRequest& request) {
+  // Many mounts raise the time of a shared file at once, so its record would often be outdated.
+  if (!request.raises_modification_time)
+    records_.Speculate(operation, {kFiles.GetKey(request.file)});
   SF_CO_ASSIGN_OR_RETURN(FileInfo file, co_await ReadFile(operation, request.file));
   SF_CO_RETURN_IF_ERROR(co_await AddDirectoryTimes(operation, file));
   const std::int64_t now_ns = clock_.GetUnixTimeNs();

@@ -1,13 +1,15 @@
 #pragma once
 
 #include "meta/event_log.h"
+#include "meta/recording_store.h"
 
 namespace stripeflow::meta {
 
 // The calls that change a file without changing its name.
 class FileAttributes {
  public:
-  FileAttributes(const Clock& clock, EventLog& events) : clock_(clock), events_(events) {}
+  FileAttributes(const Clock& clock, EventLog& events, RecordingStore& records)
+      : clock_(clock), events_(events), records_(records) {}
 
   Task<Result<FileInfo>> Set(Operation& operation, const SetAttributesRequest& request);
   Task<Result<TruncateReply>> CommitTruncate(Operation& operation, const TruncateRequest& request);
@@ -15,6 +17,7 @@ class FileAttributes {
  private:
   const Clock& clock_;
   EventLog& events_;
+  RecordingStore& records_;
 };
 
 }  // namespace stripeflow::meta

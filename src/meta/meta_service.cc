@@ -28,12 +28,13 @@ class RunningService final : public MetaService {
   RunningService(EventLoop& loop, KeyValueStore& store, const ClusterSettings& settings,
                  std::unique_ptr<Service> service)
       : measured_store_(loop, store),
-        store_(loop, measured_store_),
+        batching_store_(loop, measured_store_),
+        store_(batching_store_),
         runner_(loop, store_),
         views_(loop, store_, settings),
         events_(runner_, measured_store_),
-        tree_(runner_, views_, events_, hints_),
-        attributes_(loop, events_),
+        tree_(runner_, views_, events_, hints_, store_),
+        attributes_(loop, events_, store_),
         membership_(runner_, views_, events_),
         locks_(runner_),
         sessions_(runner_, settings, tree_, locks_),
@@ -183,7 +184,8 @@ class RunningService final : public MetaService {
   }
 
   MeasuredStore measured_store_;
-  BatchingStore store_;
+  BatchingStore batching_store_;
+  RecordingStore store_;
   OperationRunner runner_;
   ViewCache views_;
   EventLog events_;

@@ -16,6 +16,8 @@ class SnapshotStore final : public KeyValueStore {
   explicit SnapshotStore(KeyValueStore& store) : store_(store) {}
 
   Task<Status> Prefetch(std::vector<KeyRange> keys);
+  // Adds `value` to the snapshot without reading it. The caller must verify it.
+  void Assume(const std::string& key, const RangeResult& value) { snapshot_[key] = value; }
   Task<Result<TransactionResult>> Execute(Transaction transaction) override;
 
  private:

@@ -236,6 +236,32 @@ TEST_F(NamespaceTest, ACopyDoesNotReplaceAFileWhoseModeHasChanged) {
   EXPECT_EQ(GetCode(request), kPreconditionError);
 }
 
+// A service starts these mutations from what it last read, without reading again.
+TEST_F(NamespaceTest, AMutationAfterALookupSeesTheChangesThroughAnotherService) {
+  const FileId directory = Create("/directory", FileType::kDirectory)->id;
+  const std::unique_ptr<ClientProcess> first = StartClient("first", 0);
+  const std::unique_ptr<ClientProcess> second = StartClient("second", 1);
+  const auto call = [&](const auto& client, const auto& request) {
+    return RunTask(client->meta.Call(request, GetDeadline()));
+  };
+  const auto prepare_create = [&](const std::string& name) {
+    EXPECT_TRUE(call(first, LookupRequest{.path = {directory}}).ok());
+    EXPECT_EQ(call(first, LookupRequest{.path = {directory, name}}).status().code(), ENOENT);
+    return CreateRequest{.path = {directory, name}};
+  };
+  const FileId file = call(first, prepare_create("file"))->file.id;
+  ASSERT_TRUE(call(second, SetAttributesRequest{.file = file, .mode = 0600}).ok());
+  EXPECT_EQ(call(first, SetAttributesRequest{.file = file, .access_time_ns = 1})->mode, 0600);
+
+  const CreateRequest existing = prepare_create("existing");
+  ASSERT_TRUE(call(second, existing).ok());
+  EXPECT_EQ(call(first, existing).status().code(), EEXIST);
+
+  const CreateRequest inheriting = prepare_create("inheriting");
+  ASSERT_TRUE(call(second, SetAttributesRequest{.file = directory, .mode = 02755, .gid = 7}).ok());
+  EXPECT_EQ(call(first, inheriting)->file.gid, 7);
+}
+
 TEST_F(NamespaceTest, OnlyAFileWithoutMetadataIsDeletedAsUnknown) {
   const FileId id = Create("/known")->id;
   EXPECT_EQ(GetCode(DeleteUnknownFileRequest{id, {0}}), EEXIST);
