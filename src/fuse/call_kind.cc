@@ -84,6 +84,21 @@ CallKind ClassifySystemCall(pid_t thread_id, const SystemCall& call) {
       return CallKind::kOpaqueSubmit;
     case SYS_ftruncate:
       return CallKind::kTruncate;
+#ifdef SYS_open  // Newer architectures have only the calls that take a directory.
+    case SYS_open:
+    case SYS_creat:
+    case SYS_access:
+    case SYS_mkdir:
+    case SYS_unlink:
+#endif
+    case SYS_openat:
+    case SYS_openat2:
+    case SYS_faccessat:
+    case SYS_faccessat2:
+    case SYS_mkdirat:
+    case SYS_unlinkat:
+    case SYS_truncate:
+      return CallKind::kFileOperation;
     default:
       return CallKind::kOther;
   }

@@ -9,12 +9,13 @@
 namespace stripeflow::mount {
 
 enum class CallKind : std::uint8_t {
-  kWrite,         // A synchronous write with neither of the next two flags.
-  kAppend,        // pwritev2 with RWF_APPEND.
-  kNoAppend,      // pwritev2 with RWF_NOAPPEND.
-  kSubmit,        // io_submit without RWF_APPEND.
-  kOpaqueSubmit,  // Any other io_submit, or io_uring.
-  kTruncate,      // ftruncate.
+  kWrite,          // A synchronous write with neither of the next two flags.
+  kAppend,         // pwritev2 with RWF_APPEND.
+  kNoAppend,       // pwritev2 with RWF_NOAPPEND.
+  kSubmit,         // io_submit without RWF_APPEND.
+  kOpaqueSubmit,   // Any other io_submit, or io_uring.
+  kTruncate,       // ftruncate.
+  kFileOperation,  // Such as open or unlink. It needs attributes only to check permissions.
   kOther,
   kRunning,     // The thread does not sleep yet, or does not wait for its request.
   kUnreadable,  // The mount has no ptrace access to the thread.

@@ -53,6 +53,11 @@ Task<> WaitForEarlierAppends(EventLoop& loop, const FileNode& node, std::uint64_
 
 }  // namespace
 
+Task<CallKind> FindCallKind(Shard& shard, pid_t thread_id, CallKind kind) {
+  while (kind == CallKind::kRunning) kind = co_await PollCallKind(shard, thread_id);
+  co_return kind;
+}
+
 Task<> ResolveWrite(Shard& shard, Handle& handle, pid_t thread_id, WriteCall& call) {
   FileNode& node = *handle.node;
   KernelSize& kernel_size = node.kernel_size;
@@ -86,10 +91,13 @@ Task<> ResolveWrite(Shard& shard, Handle& handle, pid_t thread_id, WriteCall& ca
 }
 
 Task<Status> CheckTruncateIsRequested(Shard& shard, Handle& handle, pid_t thread_id) {
-  CallKind kind = CallKind::kRunning;
-  while (kind == CallKind::kRunning) kind = co_await PollCallKind(shard, thread_id);
+  const CallKind kind = co_await FindCallKind(shard, thread_id);
   const bool has_write_failed = handle.failed_writer_thread_ids.erase(thread_id) != 0;
-  if (kind == CallKind::kTruncate || (!IsSubmission(kind) && !has_write_failed)) co_return Status();
+  if (!IsSubmission(kind)) {
+    if (kind == CallKind::kTruncate || !has_write_failed) co_return Status();
+    const bool may_be_asynchronous = co_await MayBeAsynchronous(shard, handle, thread_id);
+    if (!may_be_asynchronous) co_return Status();
+  }
   co_return MakeError(IsSubmission(kind) ? EOPNOTSUPP : ESTALE,
                       "the truncate by pid={} may be the kernel's own", thread_id);
 }

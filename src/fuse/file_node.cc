@@ -28,6 +28,7 @@ Task<Status> FileNode::QuerySize(TimePoint deadline) {
   const std::uint64_t buffered_end = write_behind.GetEndOffset();
   SF_CO_ASSIGN_OR_RETURN(const std::uint64_t size, co_await link_.engine().GetSize(file, deadline));
   if (query_number > last_finished_query_) {
+    is_size_lost = false;
     last_finished_query_ = query_number;
     queried_size_ = std::max(size, buffered_end);
     last_known_size = std::max(queried_size_, write_count == write_count_ ? 0 : last_known_size);

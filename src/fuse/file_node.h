@@ -48,7 +48,9 @@ class FileNode {
   void RecordWrite(std::uint64_t end_offset);
 
   // Whether attributes that the kernel receives now should leave its inode inflated.
-  bool StaysInflated() const { return writer_count != 0 && kernel_size.is_inflated(); }
+  bool StaysInflated() const {
+    return (writer_count != 0 || is_size_lost) && kernel_size.is_inflated();
+  }
 
   // Only the kernel's inode gets the size in a lookup reply. A getattr follows before stat reports
   // a size, and before an open.
@@ -81,6 +83,7 @@ class FileNode {
   const EngineFilePtr file;
   std::string name;                   // For messages.
   std::uint64_t last_known_size = 0;  // For replies that cannot wait for a query.
+  bool is_size_lost = false;          // Until a query succeeds.
   std::optional<LookupResult> last_lookup;
   std::size_t open_count = 0;
   std::size_t writer_count = 0;  // The handles that are open for writing.

@@ -13,8 +13,6 @@ namespace {
 
 constexpr Duration kConnectTimeout = 10s;
 constexpr Duration kHousekeepingInterval = 1s;
-// A reader may block while it reads a caller's environment.
-constexpr std::size_t kMinReaderCount = 2;
 
 Status CheckMountPoint(const std::string& path) {
   struct stat attributes {};
@@ -45,7 +43,7 @@ Result<std::unique_ptr<Mount>> Mount::Create(EventLoop& loop, MountOptions optio
   SF_RETURN_IF_ERROR(mount->MountSession());
   for (const auto& shard : mount->shards_) shard->Start();
   mount->reader_ = std::make_unique<RequestReader>(
-      mount->session_.get(), *mount->buffers_, std::max(kMinReaderCount, mount->shards_.size()),
+      mount->session_.get(), *mount->buffers_, mount->shards_.size(),
       [&loop, callback = std::make_shared<Callback>(std::move(on_unmounted))] {
         loop.Post([callback] { (*callback)(); });
       });
@@ -54,7 +52,10 @@ Result<std::unique_ptr<Mount>> Mount::Create(EventLoop& loop, MountOptions optio
 }
 
 Mount::Mount(EventLoop& loop, MountOptions options)
-    : options_(std::move(options)), housekeeping_timer_(loop), users_(options_.cluster_key) {}
+    : options_(std::move(options)),
+      clock_(loop),
+      housekeeping_timer_(loop),
+      users_(options_.cluster_key) {}
 
 Mount::~Mount() {
   reader_.reset();
@@ -71,17 +72,17 @@ Mount::~Mount() {
 
 Shard& Mount::GetShard(FileId file) {
   constexpr std::uint64_t kFibonacciMultiplier = 0x9E3779B97F4A7C15;
-  return *shards_[(file * kFibonacciMultiplier >> 32) * shards_.size() >> 32];
+  return *shards_[(file * kFibonacciMultiplier >> 32) * options_.shard_count >> 32];
 }
 
-Shard& Mount::GetShardInRotation() { return *shards_[rotation_index_++ % shards_.size()]; }
+Shard& Mount::GetShardInRotation() { return *shards_[rotation_index_++ % options_.shard_count]; }
 
 Status Mount::CreateShards() {
-  while (shards_.size() < options_.shard_count) {
+  while (shards_.size() < options_.shard_count + 1) {
     SF_ASSIGN_OR_RETURN(std::unique_ptr<EpollLoop> loop, EpollLoop::Create());
     shards_.push_back(std::make_unique<Shard>(*this, options_, std::move(loop)));
   }
-  return shards_.front()->CheckConnection(std::min(kConnectTimeout, options_.timeout));
+  return GetNamespaceShard().CheckConnection(std::min(kConnectTimeout, options_.timeout));
 }
 
 Status Mount::MountSession() {
@@ -109,6 +110,7 @@ Status Mount::MountSession() {
 void Mount::RunHousekeeping() {
   users_.RenewHeartbeats();
   buffers_->Trim();
+  directories_.RemoveExpired(clock_.Now());
   housekeeping_timer_.StartAfter(kHousekeepingInterval, [this] { RunHousekeeping(); });
 }
 

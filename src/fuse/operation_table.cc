@@ -21,10 +21,16 @@ namespace {
 // ignores the kernel's lookup counts.
 static_assert(FUSE_ROOT_ID == kRootDirectoryId);
 
+Mount& GetMount(fuse_req_t raw) { return *static_cast<Mount*>(fuse_req_userdata(raw)); }
+
 template <typename Operation, typename... Arguments>
 void Submit(fuse_req_t raw, FileId id, Operation operation, Arguments... arguments) {
-  Mount& mount = *static_cast<Mount*>(fuse_req_userdata(raw));
-  mount.GetShard(id).Submit(Request(raw), operation, std::move(arguments)...);
+  GetMount(raw).GetShard(id).Submit(Request(raw), operation, std::move(arguments)...);
+}
+
+template <typename Operation, typename... Arguments>
+void SubmitToNamespaceShard(fuse_req_t raw, Operation operation, Arguments... arguments) {
+  GetMount(raw).GetNamespaceShard().Submit(Request(raw), operation, std::move(arguments)...);
 }
 
 JobSettings ReadWriterJob(fuse_req_t raw, int flags) {
@@ -44,10 +50,14 @@ bool MustClearPrivileges(const char* data) {
 
 void AddAttributeOperations(fuse_lowlevel_ops& table) {
   table.lookup = [](fuse_req_t raw, fuse_ino_t parent, const char* name) {
-    Submit(raw, parent, LookUp, PathReference{parent, name});
+    SubmitToNamespaceShard(raw, LookUp, PathReference{parent, name});
   };
   table.getattr = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
-    Submit(raw, id, GetAttributes, id, file != nullptr);
+    if (GetMount(raw).directories().IsKnownDirectory(id)) {
+      SubmitToNamespaceShard(raw, GetDirectoryAttributes, id, ReadCallKind(fuse_req_ctx(raw)->pid));
+    } else {
+      Submit(raw, id, GetAttributes, id, file != nullptr);
+    }
   };
   table.setattr = [](fuse_req_t raw, fuse_ino_t id, struct stat* attributes, int fields,
                      fuse_file_info* file) {
@@ -123,8 +133,8 @@ void AddHandleOperations(fuse_lowlevel_ops& table) {
   };
   table.create = [](fuse_req_t raw, fuse_ino_t parent, const char* name, mode_t mode,
                     fuse_file_info* file) {
-    Submit(raw, parent, Create, PathReference{parent, name}, mode, file->flags,
-           ReadWriterJob(raw, file->flags));
+    SubmitToNamespaceShard(raw, Create, PathReference{parent, name}, mode, file->flags,
+                           ReadWriterJob(raw, file->flags));
   };
   table.flush = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
     Submit(raw, id, Flush, Accessor{file->fh, file->lock_owner});

@@ -6,8 +6,8 @@ namespace stripeflow {
 
 int ToErrno(const Status& error) {
   static constexpr std::array kVisibleCodes = {
-      EACCES, EBADF,  EEXIST, EFBIG,   EINTR,     EINVAL, EISDIR,     ELOOP, ENAMETOOLONG,
-      ENOENT, ENOLCK, ENOSPC, ENOTDIR, ENOTEMPTY, ENOTTY, EOPNOTSUPP, EPERM, ESTALE};
+      EACCES, EBADF,  EEXIST,  EFBIG,     EINTR,  EINVAL,     EISDIR, ELOOP, ENAMETOOLONG, ENOENT,
+      ENOLCK, ENOSPC, ENOTDIR, ENOTEMPTY, ENOTTY, EOPNOTSUPP, EPERM,  EROFS, ESTALE};
   return std::ranges::count(kVisibleCodes, error.code()) != 0 ? error.code() : EIO;
 }
 

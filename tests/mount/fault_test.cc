@@ -155,5 +155,29 @@ TEST_F(WriteBehindTest, AWriterStopsAtTheMemoryLimit) {
   EXPECT_LE(accepted_size, 2 * kMiB);
 }
 
+using TwoLostDisksTest = MountFixture;
+
+TEST_F(TwoLostDisksTest, AFileWithoutASizeCanBeReadInPartAndReplaced) {
+  const std::string text = GenerateText(192 * kKiB, 1);
+  WriteWholeFile(GetSecondPath("file"), text);
+  const FileAttributes layout = GetValue(cluster().Connect().Stat("/file"));
+  for (const std::size_t index : {0, 1}) cluster().Kill(Server(layout.servers[index]));
+  for (const std::size_t index : {0, 1}) cluster().WipeDisk(Server(layout.servers[index]));
+  cluster().Up();
+  cluster().WaitUntilHealthy();
+
+  const FileDescriptor file = OpenFile(GetPath("file"), O_RDONLY);
+  struct stat attributes {};
+  EXPECT_EQ(GetErrno(::stat(GetPath("file").c_str(), &attributes)), EIO);
+  EXPECT_EQ(GetErrno(::lseek(file.get(), 0, SEEK_END)), EIO);
+  EXPECT_EQ(GetErrno(::copy_file_range(file.get(), nullptr, OpenFile(GetPath("copy")).get(),
+                                       nullptr, 1, 0)),
+            EIO);
+  EXPECT_TRUE(ReadAt(file, 128 * kKiB, 64 * kKiB) == text.substr(128 * kKiB));
+  WriteWholeFile(GetPath("file"), "new");
+  EXPECT_EQ(ReadWholeFile(GetPath("file")), "new");
+  EXPECT_EQ(::lseek(file.get(), 0, SEEK_END), 3);
+}
+
 }  // namespace
 }  // namespace stripeflow::test

@@ -1,4 +1,5 @@
 #include <grp.h>
+#include <sys/fsuid.h>
 #include <sys/syscall.h>
 
 #include <array>
@@ -54,6 +55,27 @@ TEST_F(PermissionTest, ModeAndOwnerDecideAccessOnEveryMount) {
   EXPECT_EQ(OpenAsUser(GetPath("directory/file"), O_RDONLY), 0);
   ASSERT_EQ(::chmod(GetSecondPath("directory").c_str(), 0700), 0);
   EXPECT_EQ(OpenAsUser(GetPath("directory/file"), O_RDONLY), EACCES);
+}
+
+// Each create makes the kernel ask for the directory's attributes again.
+TEST_F(PermissionTest, AnotherMountsChangeOfADirectoryAppliesDuringCreates) {
+  const std::string directory = GetSecondPath("directory");
+  ASSERT_EQ(::mkdir(directory.c_str(), 0755), 0);
+  const std::jthread creator([&](const std::stop_token& stop) {
+    for (int index = 0; !stop.stop_requested(); ++index) {
+      OpenFile(GetPath(fmt::format("directory/root-{}", index)));
+    }
+  });
+  std::jthread([&] {
+    for (int round = 0; round < 40; ++round) {
+      const bool is_allowed = round % 2 == 0;
+      ASSERT_EQ(::chmod(directory.c_str(), is_allowed ? 0777 : 0755), 0);
+      ::setfsuid(kUser);
+      const std::string path = GetPath(fmt::format("directory/user-{}", round));
+      EXPECT_EQ(TryOpen(path, O_CREAT), is_allowed ? 0 : EACCES);
+      ::setfsuid(0);
+    }
+  }).join();
 }
 
 // Each write that completes makes the kernel discard the attributes that it is waiting for.
