@@ -11,8 +11,7 @@
 namespace stripeflow::check {
 
 Result<pid_t> SpawnProcess(const std::vector<std::string>& arguments,
-                           std::span<const FileDescriptor> descriptors,
-                           const std::string& output_path) {
+                           std::span<const FileDescriptor> descriptors, const OutputPaths& paths) {
   std::vector<char*> pointers;
   pointers.reserve(arguments.size() + 1);
   for (const std::string& word : arguments) pointers.push_back(const_cast<char*>(word.c_str()));
@@ -28,8 +27,12 @@ Result<pid_t> SpawnProcess(const std::vector<std::string>& arguments,
 
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);
-  ::posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, output_path.c_str(),
-                                     O_WRONLY | O_CREAT | O_TRUNC, 0644);
+  const auto redirect_stream = [&](int descriptor, const std::string& path) {
+    ::posix_spawn_file_actions_addopen(&actions, descriptor, path.c_str(),
+                                       O_WRONLY | O_CREAT | O_TRUNC, 0644);
+  };
+  redirect_stream(STDOUT_FILENO, paths.standard_output);
+  if (!paths.standard_error.empty()) redirect_stream(STDERR_FILENO, paths.standard_error);
   for (int target = kFirstInheritedDescriptor; const FileDescriptor& copy : copies) {
     ::posix_spawn_file_actions_adddup2(&actions, copy.get(), target++);
   }
@@ -63,8 +66,8 @@ std::uint64_t GetResidentSize(pid_t pid) {
   return resident_page_count * ::sysconf(_SC_PAGESIZE);
 }
 
-Status RunProgram(const std::vector<std::string>& arguments, const std::string& output_path) {
-  SF_ASSIGN_OR_RETURN(const pid_t pid, SpawnProcess(arguments, {}, output_path));
+Status RunProgram(const std::vector<std::string>& arguments, const OutputPaths& paths) {
+  SF_ASSIGN_OR_RETURN(const pid_t pid, SpawnProcess(arguments, {}, paths));
   const int status = WaitForProcess(pid);
   if (status == 0) return {};
   return MakeError(ECHILD, "\"{}\" ended with wait status {:#x}", fmt::join(arguments, " "),

@@ -14,12 +14,17 @@ namespace stripeflow::check {
 
 inline constexpr int kFirstInheritedDescriptor = 3;
 
+// The files whose contents a child's output replaces.
+struct OutputPaths {
+  std::string standard_output = "/dev/null";
+  std::string standard_error;  // If empty, the child inherits the stream.
+};
+
 // Starts `arguments`, whose first word is searched in $PATH. It inherits `descriptors` under
-// consecutive numbers from kFirstInheritedDescriptor, and its standard output replaces the contents
-// of `output_path`.
+// consecutive numbers from kFirstInheritedDescriptor.
 Result<pid_t> SpawnProcess(const std::vector<std::string>& arguments,
                            std::span<const FileDescriptor> descriptors,
-                           const std::string& output_path = "/dev/null");
+                           const OutputPaths& paths = {});
 
 // Returns the wait status.
 int WaitForProcess(pid_t pid);
@@ -31,7 +36,6 @@ bool WaitForExit(pid_t pid, Duration timeout);
 std::uint64_t GetResidentSize(pid_t pid);
 
 // Returns an error unless the program exits with status 0.
-Status RunProgram(const std::vector<std::string>& arguments,
-                  const std::string& output_path = "/dev/null");
+Status RunProgram(const std::vector<std::string>& arguments, const OutputPaths& paths = {});
 
 }  // namespace stripeflow::check

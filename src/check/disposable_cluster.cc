@@ -162,19 +162,22 @@ Status DisposableCluster::WaitUntilEmpty(Duration timeout) {
 
 Status DisposableCluster::Scrub(Duration timeout) {
   const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
-  const std::string report_path = directory_.GetPath("logs/scrub.json");
+  const OutputPaths paths{directory_.GetPath("logs/scrub.json"),
+                          directory_.GetPath("logs/scrub.log")};
   while (true) {
     SF_RETURN_IF_ERROR(WaitUntilHealthy(timeout));
-    Status status =
-        RunProgram({executable_, "scrub", "--json", "--config", directory_.GetClientConfigPath()},
-                   report_path);
-    SF_ASSIGN_OR_RETURN(const std::string text, ReadTextFile(report_path));
+    Status status = RunProgram(
+        {executable_, "scrub", "--json", "--config", directory_.GetClientConfigPath()}, paths);
+    SF_ASSIGN_OR_RETURN(const std::string text, ReadTextFile(paths.standard_output));
     const auto report = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
     // A later attempt would pass once the workload has overwritten the lost data.
     if (report.is_object() && report["unrecoverable_count"] != 0) {
       return MakeError(EIO, "a scrub has found lost data: {}", report.dump());
     }
-    if (status.ok() || std::chrono::steady_clock::now() > deadline) return status;
+    if (status.ok()) return {};
+    if (std::chrono::steady_clock::now() > deadline) {
+      return MakeError(status.code(), "{} (log: {})", status.message(), paths.standard_error);
+    }
   }
 }
 
