@@ -60,7 +60,54 @@ The mount keeps bounds on the inode's size, so an unchanged file costs nothing a
 A store locks the file's last page, so it runs on a worker thread. If the mount is killed while that page
 is being read for a mapping, the worker waits until `umount -f`.
 
-## Test
+## Test of `stat`
 
 `tests/mount/size_test.cc` keeps the `fstat` thread off its CPU with a real-time thread, which then starts
 the resize. Before the fix, 5 of its 6 rounds returned the previous size.
+
+## Requests that carry the inode's size
+
+Two requests destroyed another mount's acknowledged data. Both are in `fs/fuse/file.c` of Linux 6.12.124:
+
+| Request | Source |
+|---|---|
+| A write with `RWF_APPEND` has the inode's size as its offset, and no flag. | `fuse_write_flags` copies only the descriptor's flags and the two for synchronous I/O. |
+| After an asynchronous write past the inode's size has failed, the kernel truncates the file to that size. | `fuse_direct_IO` calls `fuse_do_truncate`. The request equals that of `ftruncate`. |
+
+The second was unknown. It appeared when a new test made such a write fail on an inflated inode, and the file grew
+to 8 EB. `ENOSPC`, a timeout or a bad buffer address was enough; the last sends no write request at all.
+I had assumed that only `O_DIRECT` makes requests asynchronous, as in that source. Linux 7.3 took the path without it.
+
+| Option | Verdict |
+|---|---|
+| Inflate every inode that is open for writing | Not built. `SEEK_END` and `ftruncate` deflate it, so the next append is ambiguous again, and the truncate remains. |
+| Fail each write at the inode's size if the file is longer | Not built. Ranks on two hosts do that in every shared file. |
+| **Read the caller's system call from `/proc/PID/syscall`** | Chosen. For `io_submit` the mount also reads the control blocks. |
+| **For io_uring, fail only if the range holds data** | Chosen, since a consumed submission cannot be read. The check runs under the append lock. The inode is then inflated, so later writes need none. |
+| Inflate at `open` if the caller is unreadable | Written and removed. It is for Yama, which the test machine does not run. |
+
+A truncate from inside `io_submit` or io_uring is refused, and the kernel ignores the error. Without ptrace access, the
+mount refuses a thread's first truncate after a failed write, if its process has a ring mapped. That misses
+the bad address.
+
+The cost is about 10 us for each write. Median latency in three alternating runs on a busy machine, 4 servers:
+
+| Writes | Before, us | After, us |
+|---|---|---|
+| 8 KiB with write-behind | 28, 28, 29 | 38, 80, 38 |
+| 8 KiB, durable | 1,016, 1,081, 950 | 950, 1,245, 1,049 |
+| 47,008 B strided, 32 processes | 18,350, 16,253, 16,777 | 18,874, 15,204, 14,156 |
+
+The tests found a third defect. The requests of a large asynchronous append arrive concurrently, and were appended
+in the order in which the reader threads delivered them. Each now waits for the offsets before its own.
+
+## Hiding the inflation
+
+`FIONREAD` subtracts the file offset from the inode's size in `fs/ioctl.c`, without a request. But its result is an
+`int`. The inflated size is now the file's size plus a constant whose low 32 bits are zero, so the answer is right.
+The price is one `FUSE_NOTIFY_STORE` for each group of extending writes, which the last row above includes.
+The mount can then also subtract the constant wherever it comes back: in a lock relative to `SEEK_END`, which had
+locked a range that conflicted with nothing, and in the file offset after an append.
+
+`AT_STATX_DONT_SYNC` returns the inode's fields (`fuse_update_get_attr`), and `SEEK_CUR` the file offset, so both
+still show the constant. Without inflation, a write would wait behind one to a paused server, against promise 5.

@@ -21,7 +21,7 @@ I first rejected a false size in the inode, because `SEEK_END` and `mmap` read i
 | `SEEK_END` | The mount refreshes the inode first, as it does for a file that has shrunk. |
 | `splice`, `mmap` | Before it answers a read of the page cache that reaches the end, the mount restores the size and stops inflating. It cannot wait for the whole refresh, which needs the page that is being read. |
 | `open` with `O_APPEND` | It gets `ESTALE` once, so the kernel repeats the lookup, which now carries the true size. |
-| An append that `open` did not announce | Its offset is recognizable, so the data goes to the end. The file offset afterwards is wrong. |
+| An append that `open` did not announce | Its offset is recognizable, so the data goes to the end. The file offset afterwards is wrong, and [later calls are translated](kernel-size.md#hiding-the-inflation). |
 
 A writer that has queued for the exclusive lock keeps waiting for it. So the inode is inflated at the
 second `open` for writing, not at the first contended write.
