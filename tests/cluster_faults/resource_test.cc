@@ -44,10 +44,8 @@ TEST_P(FullDiskTest, KeepsItsDataAcrossACrashAndAcceptsWritesAfterADeletion) {
 
   ASSERT_TRUE(IsOk(client.Unlink("/full")));
   const File file = GetValue(client.Open("/next", kCreate));
-  // The deletion reaches the servers with their next heartbeat.
   for (std::uint64_t index = 0; index < block_count / 2; ++index) {
-    ASSERT_TRUE(WaitUntil([&] { return (status = WriteBlock(file, index)).code() != ENOSPC; }));
-    ASSERT_TRUE(IsOk(status));
+    ASSERT_TRUE(IsOk(WriteBlock(file, index)));
   }
   ExpectBlocks(file, block_count / 2);
 }

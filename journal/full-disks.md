@@ -1,0 +1,77 @@
+# Overwritten data filled the disks, and a full cluster stayed full
+
+## Problem
+
+`stripeflow check --new-cluster DIR --duration 30min --seed 11 --capacity 512MiB` filled disks of 460 MiB
+with 240 MiB of files in the whole cluster. Restarted without load, every server stayed `rebuilding`
+([the run](history-checker.md)).
+
+## The leak
+
+We expected passes that are too slow, or that faults interrupt. Sampling `used_bytes` every 10 s showed
+something else: each disk's minimum rose steadily, and fell only when that disk was emptied or its index deleted.
+
+A fragment whose writer's group no pass has seen stays until the version floor passes it. Those are the
+fragments of failed writes (14% of the writes in that run timed out or were cancelled), and all members of the groups on a
+lost disk. The floor advances after 17 minutes of one process's uptime, and the check restarts each server
+about twice a minute. So it never advanced. The simulator missed that because its lifetime is 10 or 30 s, and
+it checks space only after the faults.
+
+| Option | Judgement |
+|---|---|
+| Carry the uptime across restarts in the log | Still 17 minutes of garbage, and an emptied disk starts again. |
+| A short floor; slow writers confirm their members after the parity | A live client would store incomplete groups, and a disk lost then gives `EIO`. |
+| A fence by log position at the holders | A restarted holder forgets it, so it needs a record in etcd. It would also help servers that never restart. |
+| **The incarnation fence** | Chosen. It exists, is durable, and is available exactly when the floor is stuck. |
+
+Only the last was built. Holders already refuse a group with a member that an earlier incarnation acknowledged.
+What is new is the writer that then sends the fragment again; `specs/restart_fence.pml` has the four rules, and
+fails without each. A fenced fragment's new group is still provisional, since the fence can end.
+
+LEAK_TABLE
+
+## The deadlock
+
+`FullClusterTest.FreesOverwrittenDataAndBecomesHealthy` reproduces it in the simulator. The first four rows
+were found by reading and fixed together, so we do not know which of them the real run met.
+
+| Cause | Fix |
+|---|---|
+| A pass first restored missing and handed-off data, and failed there before it freed anything. | `ENOSPC` is an outcome of the restore, and the pass goes on to free. |
+| The caller repeated the first window that failed, and never reached the garbage in later ones. | It continues, and then returns to that window. |
+| Clients could use the last byte, and copies needed 2% of the disk free. | A reserve, and windows that shrink to it. |
+| A full-width group has one possible holder. | It is split. |
+| Every value behind an unprotected fragment was kept, and on a full disk the latest one usually is unprotected. One seed of 2,500 kept 2.6 MB for 0.25 MB. | Only the latest protected value is kept. |
+| Passes built parity for the fragments of a write that waited for one full home, and the only possible holder was that home. Writing 80% of the capacity right after a truncate failed in 3 of 40 seeds. | An urgent pass leaves them to the writer: 0 of 100. |
+
+Reading also found that a pass without space freed a group whose dead member was at a delegate, although it still
+protected the other members.
+
+Three changes of scheduling were not measured separately. A failed pass waited 30 s under load for its retry. One
+pass that waited for a server held up all other jobs of its home. And a coordinator with free space paused for its
+clients while the requester's disk filled. With them, one handoff test exceeded its 30 s: a disk of 32 KiB/s counted
+as idle while a client's records waited seconds for it, so passes competed with them. Pending records now count as
+activity. That write takes 19 to 28 s, against 22 to 26 s before.
+
+## When a write gets ENOSPC
+
+A deletion reaches a server with its next heartbeat, so a write right after `rm` failed. Making `unlink` wait for
+the servers would let one paused server block it. Instead a server that is about to answer `ENOSPC` fetches the events
+and runs its pending passes, and the client retries. That costs nothing until a disk is full.
+
+Counting dead fragments alone was not enough, because only a pass finds duplicate parity. Waiting until the deadline
+turned `ENOSPC` into a timeout in 2 of 1,200 seeds, where the version lifetime ended the write before its own timeout;
+the wait ends at three quarters of the shorter one.
+
+## A repair's passes over garbage
+
+Seed 6032496 had pages of one fragment, so a repair made one pass for each dead fragment of a home. The page bounds
+the data that a pass moves, and dead fragments move none. A window now extends over them, within the memory that a set
+of 64 servers needs anyway: to 2,048 fragments instead of 512 by default, and to 10 or more with pages of one. That
+seed does not replay on later commits; a directed test frees eight pages in one pass.
+
+## The simulator's checks
+
+They had hidden the deadlock: with a full disk they accepted `rebuilding`, and skipped the check of space. Space must now
+settle on full disks too. The repair mix's disks had been enlarged from 16 to 128 MiB after two seeds filled them; half of
+its seeds have 16 MiB again, and allow `ENOSPC` only while the faults last.
