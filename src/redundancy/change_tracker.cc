@@ -86,8 +86,8 @@ void ChangeTracker::AddJob(const JobKey& key, TimePoint change_time, Duration de
   job.retry_delay = {};
 }
 
-Status ChangeTracker::CheckSpace() const {
-  if (!IsReclamationUrgent()) return {};
+Status ChangeTracker::CheckSpace(Duration age, Duration timeout) const {
+  if (age >= std::min(timeout, GetMaxStall()) || !IsReclamationUrgent()) return {};
   return MakeError(kRetryError, "the disk is nearly full, and overwritten data is being freed");
 }
 
@@ -125,12 +125,14 @@ std::optional<std::vector<std::pair<FileId, WindowRange>>> ChangeTracker::ListPe
   return ranges;
 }
 
+// A write that waits for longer than the version lifetime fails.
+Duration ChangeTracker::GetMaxStall() const {
+  return std::min(kMaxReclamationStall, context_.settings.GetVersionLifetime() / 2);
+}
+
 bool ChangeTracker::IsReclamationUrgent() const {
   if (unreclaimed_.empty()) return false;
-  // A write that waits for longer than the version lifetime fails.
-  const Duration max_stall =
-      std::min(kMaxReclamationStall, context_.settings.GetVersionLifetime() / 2);
-  if (context_.loop.Now() - reclamation_time_ > max_stall) return false;
+  if (context_.loop.Now() - reclamation_time_ > GetMaxStall()) return false;
   return IsSpaceLow();
 }
 

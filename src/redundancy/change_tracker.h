@@ -23,7 +23,7 @@ class ChangeTracker {
   // Reconciles all of `file`, even without overlaps.
   void RequestReconciliation(FileId file);
   // See RedundancyManager::CheckSpace.
-  Status CheckSpace() const;
+  Status CheckSpace(Duration age, Duration timeout) const;
   // The ranges that unfinished jobs may free bytes in, or nullopt until a sweep has found them all.
   std::optional<std::vector<std::pair<FileId, WindowRange>>> ListPendingRanges() const;
   // Does the work of those jobs once. They stay scheduled, and retry whatever fails here.
@@ -58,6 +58,7 @@ class ChangeTracker {
   bool IsDue(const JobKey& key, const Job& job) const;
   // Excludes the jobs that wait for space themselves.
   std::vector<JobKey> ListReclamationJobs() const;
+  Duration GetMaxStall() const;
   bool IsSpaceLow() const;
   bool IsReclamationUrgent() const;
   // Local jobs and passes have one loop each, so a pass that waits for a server delays no other

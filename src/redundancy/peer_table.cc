@@ -19,12 +19,20 @@ PeerTable::PeerTable(EventLoop& loop, Network& network, const SecretKey& cluster
 }
 
 void PeerTable::Update(const ClusterView& view) {
-  servers_.clear();
+  const std::map<ServerId, ServerInfo> previous_servers = std::exchange(servers_, {});
   for (const ServerInfo& peer : view.servers) {
     servers_.emplace(peer.id, peer);
     RaiseFence({peer.id, peer.incarnation});
     const auto channel = channels_.find(peer.id);
-    if (channel != channels_.end()) channel->second->SetAddress(peer.address);
+    if (channel == channels_.end()) continue;
+    channel->second->SetAddress(peer.address);
+    // A machine that loses power closes no connection, so a call to it would run until its timeout.
+    const auto previous = previous_servers.find(peer.id);
+    const std::optional<ServiceIdentity> identity = channel->second->GetIdentity();
+    if (previous != previous_servers.end() && previous->second.incarnation < peer.incarnation &&
+        identity && identity->incarnation < peer.incarnation) {
+      channel->second->Disconnect("the server has restarted");
+    }
   }
 }
 

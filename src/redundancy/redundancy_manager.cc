@@ -74,7 +74,9 @@ Status RedundancyManager::CheckLocation(FileId file, const FragmentLocation& loc
   return CheckFence(location.delegate);
 }
 
-Status RedundancyManager::CheckSpace() const { return components_->tracker.CheckSpace(); }
+Status RedundancyManager::CheckSpace(Duration age, Duration timeout) const {
+  return components_->tracker.CheckSpace(age, timeout);
+}
 
 Status RedundancyManager::CheckDiskStaysFull(TimePoint start_time, TimePoint deadline) {
   return components_->full_disk_check.CheckDiskStaysFull(start_time, deadline);

@@ -70,8 +70,9 @@ class RedundancyManager {
   Status CheckLocation(FileId file, const FragmentLocation& location);
 
   // Call before admitting a flow of new data. Returns kRetryError while the disk is nearly full and
-  // overwritten data is about to be freed, so that rewriting a file does not end in ENOSPC.
-  Status CheckSpace() const;
+  // overwritten data is about to be freed, so that rewriting a file does not fill it. A write with
+  // a high `age`, or less than that left as its `timeout`, may use the remaining space.
+  Status CheckSpace(Duration age, Duration timeout) const;
   // Call after the store has refused a record of a write that began at `start_time` with ENOSPC.
   // Returns kRetryError while a deletion or reclamation may make room well before `deadline`.
   Status CheckDiskStaysFull(TimePoint start_time, TimePoint deadline);

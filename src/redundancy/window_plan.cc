@@ -21,7 +21,11 @@ class Planner {
       : state_(state), goal_(goal), spare_bytes_(state.spare_bytes) {
     for (const auto& [key, known] : state.fragments) {
       const bool is_final = state.max_member_count == 0 || known.is_below_floor || key.tag != 0;
-      items_.emplace_hint(items_.end(), key, Item{&known, SumSizes(known.live_extents), is_final});
+      const bool needs_no_group =
+          state.max_member_count == 0 &&
+          (known.is_readable || known.entry.state == FragmentState::kRemote);
+      items_.emplace_hint(items_.end(), key,
+                          Item{&known, SumSizes(known.live_extents), is_final, needs_no_group});
     }
     for (const HeldGroup& held : state.groups) {
       const bool is_complete = IsComplete(held.group);
@@ -29,7 +33,7 @@ class Planner {
         Item* item = FindItem(member);
         if (item == nullptr) continue;
         item->is_final |= !member.is_provisional;
-        item->is_in_complete_group |= is_complete;
+        item->has_redundancy |= is_complete;
       }
     }
     KeepBytesBehindUnprotectedFragments();
@@ -47,7 +51,7 @@ class Planner {
     std::uint64_t live_size = 0;
     // No writer can still add a group with this fragment and mates that the pass has not seen.
     bool is_final = false;
-    bool is_in_complete_group = false;
+    bool has_redundancy = false;  // Before the plan: it is in a complete group, or needs none.
     bool is_protected = false;
     bool is_in_kept_group = false;
     bool is_in_freed_group = false;
@@ -80,8 +84,7 @@ class Planner {
   void KeepBytesBehindUnprotectedFragments() {
     for (const auto& [key, winner] : items_) {
       const KnownFragment& known = *winner.known;
-      const bool can_protect =
-          known.is_readable && (goal_ != Goal::kFree || winner.is_in_complete_group);
+      const bool can_protect = goal_ == Goal::kFree ? winner.has_redundancy : known.is_readable;
       // Whatever hides a fragment of the window is in the window too.
       if (can_protect || known.is_outside || known.live_extents.empty()) continue;
       std::vector<Extent> unprotected_extents = known.live_extents;
@@ -89,7 +92,7 @@ class Planner {
         const std::vector<Extent>& extents = hidden->known->entry.fragment.extents;
         if (!HaveCommonBytes(extents, unprotected_extents)) continue;
         hidden->live_size = hidden->GetSize();
-        if (hidden->is_in_complete_group)
+        if (hidden->has_redundancy)
           unprotected_extents = SubtractExtents(unprotected_extents, extents);
       }
     }

@@ -41,7 +41,10 @@ Status WriteService::CheckRequest(const Session& session, const WriteRequest& re
     return MakeError(EINVAL, "byte_count={} exceeds chunk_count={} times chunk_size={}",
                      request.byte_count, request.chunk_count, context.chunk_size);
   }
-  if (!request.is_parity) SF_RETURN_IF_ERROR(context.redundancy.CheckSpace());
+  if (!request.is_parity) {
+    SF_RETURN_IF_ERROR(
+        context.redundancy.CheckSpace(request.age_us * 1us, request.timeout_ms * 1ms));
+  }
   if (!request.mark) return {};
   SizeMark mark = *request.mark;
   if (mark.home != context.server_id) {

@@ -27,13 +27,17 @@ class FullDiskScenario : public Scenario {
     }
   }
 
-  // Leaves the servers partitioned from each other, so that no pass frees anything.
-  void FillWithOverwrites(TrackedFile& file, std::uint64_t file_size) {
+  void PreventPasses() {
     for (const auto& first : servers()) {
       for (const auto& second : servers()) {
         if (first != second) fabric().Partition(first->host(), second->host());
       }
     }
+  }
+
+  // Leaves the servers partitioned from each other.
+  void FillWithOverwrites(TrackedFile& file, std::uint64_t file_size) {
+    PreventPasses();
     simulator::Random& random = simulator.random();
     for (int failure_count = 0; failure_count < 40;) {
       const std::uint64_t size = random.GenerateBetween(1, 4 * kStripeSize);
@@ -100,6 +104,16 @@ TEST(FullClusterTest, WriteWaitsUntilOverwrittenDataIsFreed) {
   scenario.RunFor(1min);
   scenario.fabric().HealAll();
   SF_EXPECT_OK(scenario.Wait(write));
+}
+
+TEST(FullClusterTest, WriteUsesTheRemainingSpaceInsteadOfTimingOut) {
+  FullDiskScenario scenario;
+  TrackedFile& file = scenario.CreateFile();
+  scenario.Write(file, {0, 3 * kMiB});
+  scenario.PreventPasses();
+  scenario.Write(file, {0, kCallSize});
+  scenario.RunFor(2s);
+  SF_EXPECT_OK(scenario.Run(scenario.client().Write(file, {{0, kCallSize}}, 4s)));
 }
 
 // With the larger file few groups are wholly dead, so freeing needs copies and new parity first.

@@ -68,6 +68,20 @@ TEST_F(ReclamationTest, FragmentThatIsResentAfterARestartIsNoLongerFenced) {
   EXPECT_FALSE(CallHome(OpenWindowRequest{token})->fragments.at(0).is_fenced);
 }
 
+// The pass holds the file's lock, which the repair needs.
+TEST_F(ReclamationTest, PassStopsWaitingForAServerThatHasRestarted) {
+  scenario_.Write(file_, {kStripeSize, kStripeSize});
+  scenario_.Write(file_, {kStripeSize, kStripeSize / 2});
+  ServerNode& server = scenario_.GetHome(file_, kStripeSize);
+  const std::uint64_t read_bytes = server.GetStatus().disk.read_bytes;
+  const auto is_trimming = [&] { return server.GetStatus().disk.read_bytes > read_bytes; };
+  ASSERT_TRUE(scenario_.simulator.RunUntil(is_trimming, 10s));
+  server.CutPower();
+  server.Start();
+  scenario_.RunFor(20s);
+  EXPECT_TRUE(scenario_.IsHealthy());
+}
+
 TEST_F(ReclamationTest, OnePassFreesMoreThanAPageOfDeadFragments) {
   scenario_.RunFor(5s);  // The sweep after the start is over.
   const std::size_t count = 8 * scenario_.config.scan_page_size;

@@ -101,8 +101,7 @@ class RandomRun {
                  [this](const SpaceUsage& usage) {
                    // A home that is full of live data cannot take back what it has handed off or
                    // lost.
-                   return usage.delegated_bytes <= usage.absent_bytes &&
-                          (usage.absent_bytes == 0 || HasFullDisk()) &&
+                   return (usage.absent_bytes == 0 ? usage.delegated_bytes == 0 : HasFullDisk()) &&
                           usage.fragment_bytes <= 2 * usage.visible_bytes &&
                           usage.parity_bytes <= 2 * usage.fragment_bytes;
                  });

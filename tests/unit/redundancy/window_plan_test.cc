@@ -104,6 +104,16 @@ TEST_F(WindowPlanTest, FreeingKeepsOnlyTheLatestProtectedValueBehindAnUnprotecte
   EXPECT_THAT(plan.freed_fragments, ElementsAre(oldest));
 }
 
+TEST_F(WindowPlanTest, FreeingWithoutParityNeedsNoGroupAndNoPull) {
+  state_.max_member_count = 0;
+  const std::vector<FragmentKey> dead = {AddFragment(0, 0, 0), AddFragment(0, kSize, 0)};
+  AddFragment(0, 0);
+  KnownFragment& remote = state_.fragments.at(AddFragment(0, kSize));
+  remote.entry.state = FragmentState::kRemote;
+  remote.is_readable = false;
+  EXPECT_EQ(PlanFreeing(state_).freed_fragments, dead);
+}
+
 TEST_F(WindowPlanTest, TrimsOnlyWhatTheHomeHasRoomFor) {
   for (std::uint64_t row = 0; row < 4; ++row) AddGroup({AddFragment(0, row * kSize, 100)});
   state_.spare_bytes[0] = 250;
