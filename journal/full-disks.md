@@ -28,8 +28,6 @@ Only the last was built. Holders already refuse a group with a member that an ea
 What is new is the writer that then sends the fragment again; `specs/restart_fence.pml` has the four rules, and
 fails without each. A fenced fragment's new group is still provisional, since the fence can end.
 
-LEAK_TABLE
-
 ## The deadlock
 
 `FullClusterTest.FreesOverwrittenDataAndBecomesHealthy` reproduces it in the simulator. The first four rows
@@ -75,3 +73,12 @@ seed does not replay on later commits; a directed test frees eight pages in one 
 They had hidden the deadlock: with a full disk they accepted `rebuilding`, and skipped the check of space. Space must now
 settle on full disks too. The repair mix's disks had been enlarged from 16 to 128 MiB after two seeds filled them; half of
 its seeds have 16 MiB again, and allow `ENOSPC` only while the faults last.
+
+The first 100,000 seeds with these checks had five failures:
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 7039619, 7080474 | Each new examination of a range restarted the 15 s for which writes wait on a nearly full disk, so one timed out. | The wait is also bounded for each write. |
+| 7036347 | A pass waited for a server that had lost power, with its file locked, until long after that server was back. | A new incarnation ends the connection to the old one. |
+| 7047666 | Without parity, a pass that lacked space required a group behind each replacement, and so freed nothing. | It needs none. |
+| 7022289 | A mistake in the new check: a second delegate rightly keeps its copy while the home is full. | The check allows it. |
