@@ -27,6 +27,7 @@ struct EngineFile {
   FileHandle handle;
   KnownSize known_size;
   std::function<bool()> fence;  // Optional. See File::WithFence.
+  std::uint64_t read_end = 0;   // Of the latest read.
 };
 
 // The state that all calls of one engine share.
@@ -55,6 +56,7 @@ class Call {
   const Layout& layout() const { return file_->handle.layout; }
   bool has_parity() const { return layout().redundancy == Redundancy::kParity; }
   KnownSize& known_size() const { return file_->known_size; }
+  std::uint64_t& read_end() const { return file_->read_end; }
   TimePoint deadline() const { return deadline_; }
 
   // Call it between receiving a version and using it.

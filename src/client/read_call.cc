@@ -36,8 +36,10 @@ Task<Status> FillShare(ReadSlice& slice, ReadShare& share) {
                       share.home, kMaxRereadCount + 1);
 }
 
-Task<Status> ReadNextSlice(Call& call, Slicer<ReadExtent>& slicer, Revision truncate_revision) {
-  ReadSlice slice{call, call.loop().Now(), truncate_revision, {}, Condition(call.loop())};
+Task<Status> ReadNextSlice(Call& call, Slicer<ReadExtent>& slicer, Revision truncate_revision,
+                           bool is_sequential) {
+  ReadSlice slice{call, call.loop().Now(),     truncate_revision, is_sequential,
+                  {},   Condition(call.loop())};
   slice.shares.reserve(slicer.shares().size());
   const std::size_t max_flow_size = call.GetFlowChunkCount() * call.GetChunkSize();
   slicer.TakeSlice([&](Share<ReadExtent>& source) {
@@ -52,8 +54,13 @@ Task<Status> ReadNextSlice(Call& call, Slicer<ReadExtent>& slicer, Revision trun
 Task<Status> FillExtents(Call& call, const std::vector<ReadExtent>& extents,
                          Revision truncate_revision) {
   Slicer<ReadExtent> slicer(call, extents);
+  const bool is_sequential =
+      extents.size() == 1 &&
+      std::exchange(call.read_end(), GetReadEnd(extents)) == extents[0].offset;
   TaskGroup slices(call.loop());
-  const auto read_slice = [&] { return ReadNextSlice(call, slicer, truncate_revision); };
+  const auto read_slice = [&] {
+    return ReadNextSlice(call, slicer, truncate_revision, is_sequential);
+  };
   co_return co_await slicer.RunSlices(slices, read_slice);
 }
 

@@ -29,7 +29,8 @@ class ReadFlow final : public ClientFlow {
     const Semaphore::Permit permit = co_await link().AcquireFlowPermit(FlowKind::kRead);
     ReadRequest message{.extents = share_.extents,
                         .prefers_referrals = mode == ReadMode::kReferrals,
-                        .allows_bypass = mode == ReadMode::kDirectUnlessSlow};
+                        .allows_bypass = mode == ReadMode::kDirectUnlessSlow,
+                        .is_sequential = slice_.is_sequential};
     message.credit_count = DivideRoundingUp(share_.buffer.size(), chunk_size_);
     co_return co_await Open(message, slice_.start_time);
   }

@@ -31,6 +31,7 @@ struct ReadSlice {
   TimePoint start_time;
   // That of the size which the read uses. All data must be from the same revision.
   Revision truncate_revision = 0;
+  bool is_sequential = false;  // See ReadRequest.
   std::vector<ReadShare> shares;
   Condition flow_completed;
 };

@@ -212,7 +212,10 @@ struct ReadRequest {
   bool prefers_referrals = false;
   // The client can reconstruct the data, so a slow server may answer Bypass.
   bool allows_bypass = false;
-  SF_FIELDS(file, extents, credit_count, timeout_ms, age_us, prefers_referrals, allows_bypass)
+  // The call starts where the previous read of the handle ended, so the server may read ahead.
+  bool is_sequential = false;
+  SF_FIELDS(file, extents, credit_count, timeout_ms, age_us, prefers_referrals, allows_bypass,
+            is_sequential)
 };
 
 // A range of flow offsets whose bytes are in the payload. If `version` is not 0, the piece is a

@@ -54,6 +54,8 @@ class FlowScheduler {
   void RemoveSession(const Session& session);
 
   std::uint32_t ring_depth() const { return ring_depth_; }
+  // Whether the flows are so few that the pool could hold two buffers for each.
+  bool HasFewFlows() const { return 2 * counters_.active_count <= buffer_count_; }
   // It sets no limit unless the flows report their disk transfers to it.
   BacklogLimiter& backlog() { return backlog_; }
   LoadReport GetLoadReport() const { return stragglers_.GetReport(); }

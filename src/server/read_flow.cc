@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace stripeflow {
+namespace {
+
+// A larger flow fills a disk operation by itself.
+constexpr std::uint64_t kMaxReadAheadSize = 128 * kKiB;
+
+}  // namespace
 
 // Lives in the send queue with its frame, so it is destroyed when the socket has taken the frame or
 // the session has closed, unless the DeliveryTracker keeps it longer.
@@ -31,6 +37,7 @@ ReadFlow::ReadFlow(ReadResources& resources, StreamId stream_id, ReadRequest req
       resources_(resources),
       file_(request.file.id),
       prefers_referrals_(request.prefers_referrals),
+      allows_read_ahead_(request.is_sequential && !prefers_referrals_ && size <= kMaxReadAheadSize),
       extents_(std::move(request.extents)),
       credit_count_(std::min(request.credit_count, kMaxFlowChunkCount)),
       unloaded_count_(DivideRoundingUp(size, resources.context.chunk_size)),
@@ -68,6 +75,9 @@ ReadWindow ReadFlow::TakeWindow(std::uint32_t chunk_count) {
     free_size -= size;
     if (extent.size == 0) ++next_extent_index_;
   }
+  // Behind many flows, the cache would evict the data before the reader's next turn.
+  window.reads_ahead = allows_read_ahead_ && resources_.context.store.NeedsReadAhead() &&
+                       resources_.scheduler.HasFewFlows();
   return window;
 }
 

@@ -49,6 +49,7 @@ class ReadFlow final : public Flow {
   ReadResources& resources_;
   const FileId file_;
   const bool prefers_referrals_;
+  const bool allows_read_ahead_;
   std::vector<Extent> extents_;  // From `next_extent_index_`, what no window has taken.
   std::size_t next_extent_index_ = 0;
   std::uint32_t next_flow_offset_ = 0;

@@ -75,6 +75,7 @@ struct LogReader::Request {
   std::list<RequestMap::iterator>::iterator arrival_position;
   std::vector<std::shared_ptr<Pin>> pins;
   bool is_sequential = false;
+  bool is_read_ahead = false;  // It has no waiter, and is never overdue.
   std::size_t loading_count = 0;
   Status status;
 };
@@ -106,6 +107,15 @@ Task<Result<SharedBytes>> LogReader::ReadThroughCache(DataAddress address, bool 
   co_return co_await request->done.Wait();
 }
 
+void LogReader::ReadAhead(const DataAddress& address) {
+  const std::size_t read_ahead_count = pending_.size() - arrival_order_.size();
+  if (read_ahead_count >= cache_->slot_count() / 4 || !FindSlots(address).empty()) return;
+  const auto request = std::make_shared<Request>(loop_, address);
+  request->is_read_ahead = true;
+  pending_.emplace(LogOffset{address.generation, address.offset}, request);
+  Schedule();
+}
+
 Task<Result<SharedBytes>> LogReader::ReadInBackground(DataAddress address) {
   const Semaphore::Permit permit = co_await background_reads_.Acquire();
   if (!segments_.Contains(address)) co_return MakeMovedError(address);
@@ -134,7 +144,7 @@ std::vector<ReadCache::Slot*> LogReader::FindSlots(const DataAddress& address) c
 
 bool LogReader::Attach(const RequestPointer& request) {
   const std::vector<Slot*> slots = FindSlots(request->address);
-  if (slots.empty()) return false;
+  if (slots.empty() || request->is_read_ahead) return !slots.empty();
   for (Slot* slot : slots) {
     request->pins.push_back(std::make_shared<Pin>(*this, *slot));
     if (!slot->is_loading) continue;
@@ -210,6 +220,7 @@ void LogReader::StartReads() {
 }
 
 LogReader::RequestMap::iterator LogReader::ChooseRequest() {
+  if (arrival_order_.empty()) return pending_.begin();
   const auto oldest = arrival_order_.front();
   was_last_read_overdue_ =
       !was_last_read_overdue_ && loop_.Now() - oldest->second->arrival_time > kOverdueTime;
@@ -217,7 +228,7 @@ LogReader::RequestMap::iterator LogReader::ChooseRequest() {
 }
 
 LogReader::RequestMap::iterator LogReader::Dequeue(RequestMap::iterator position) {
-  arrival_order_.erase(position->second->arrival_position);
+  if (!position->second->is_read_ahead) arrival_order_.erase(position->second->arrival_position);
   return pending_.erase(position);
 }
 
@@ -273,8 +284,9 @@ LogReader::Range LogReader::ExtendRead(const Request& request, Range gap,
   if (const Slot* next = cache_->FindFirst({generation, gap.end})) limits.end = next->start.offset;
 
   Range range = gap;
+  const std::uint32_t max_gap = kMaxMergeGap + policy_.GetMaxGapSize();
   for (auto next = pending_.upper_bound({generation, address.offset});
-       next != pending_.end() && next->first <= LogOffset{generation, range.end + kMaxMergeGap};
+       next != pending_.end() && next->first <= LogOffset{generation, range.end + max_gap};
        ++next) {
     const std::uint32_t end = GetBlockEnd(next->second->address);
     if (end > std::min(limits.end, range.begin + size_limit)) break;
@@ -315,6 +327,7 @@ void LogReader::StartRead(const DataAddress& address, Range range, std::uint32_t
     buffers.push_back(slots.back()->bytes());
   }
   const std::uint32_t size = range.end - range.begin;
+  policy_.RecordReadStart(size);
   ++read_count_;
   reading_size_ += size;
   // Full chunks match their slots, so their checksums can be computed off the loop.

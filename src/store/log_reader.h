@@ -23,6 +23,9 @@ class LogReader {
   // See Store::ReadData.
   Task<Result<SharedBytes>> ReadThroughCache(DataAddress address, bool is_sequential);
   Task<Result<SharedBytes>> ReadInBackground(DataAddress address);
+  // See Store::ReadAhead.
+  bool NeedsReadAhead() const { return policy_.IsSpanningGaps(); }
+  void ReadAhead(const DataAddress& address);
 
   // Fills in the cache and checksum counters.
   void ReportStatistics(StoreStatistics& statistics) const;

@@ -178,6 +178,8 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
     if (priority == IoPriority::kBackground) return reader_.ReadInBackground(address);
     return reader_.ReadThroughCache(address, /*is_sequential=*/priority == IoPriority::kSequential);
   }
+  bool NeedsReadAhead() const override { return reader_.NeedsReadAhead(); }
+  void ReadAhead(const DataAddress& address) override { reader_.ReadAhead(address); }
 
  private:
   enum class State : std::uint8_t { kRecovered, kRunning, kClosed };

@@ -192,6 +192,10 @@ class Store {
   // the cache is full of pinned data. EAGAIN: look the record up again. EIO: the data is damaged.
   // Background reads always go to the disk, and do not prefetch.
   virtual Task<Result<SharedBytes>> ReadData(DataAddress address, IoPriority priority) = 0;
+  // Whether the disk is limited by operations, so that more known addresses save some.
+  virtual bool NeedsReadAhead() const = 0;
+  // Queues the data for the read cache, unless too many such reads are queued.
+  virtual void ReadAhead(const DataAddress& address) = 0;
 };
 
 }  // namespace stripeflow

@@ -1,0 +1,191 @@
+#include "unit/store/restart_model.h"
+
+#include <algorithm>
+#include <deque>
+#include <numeric>
+#include <random>
+
+#include "base/crc32c.h"
+#include "simulator/simulator.h"
+#include "store/log_reader.h"
+
+namespace stripeflow::store_test {
+namespace {
+
+constexpr std::uint32_t kChunkSize = kDefaultChunkSize;
+constexpr std::uint32_t kSegmentSize = 8 * kMiB;
+constexpr std::uint32_t kBatchChunkCount = 31;
+constexpr std::uint32_t kBatchSize = 2 * kBlockSize + kBatchChunkCount * kChunkSize;
+constexpr std::size_t kPoolChunkCount = 896;
+
+// Holds only zeros, and serves reads in the order of their arrival.
+class ModelDisk final : public Disk {
+ public:
+  ModelDisk(EventLoop& loop, DiskModel model)
+      : loop_(loop), model_(model), time_(loop.Now() - 1ms * (loop.GenerateRandom() % 100)) {}
+
+  void Read(std::uint64_t /*offset*/, std::vector<MutableByteView> buffers, Callback inspect,
+            Completion on_done) override {
+    std::size_t size = 0;
+    for (const MutableByteView buffer : buffers) {
+      std::fill(buffer.begin(), buffer.end(), std::byte{0});
+      size += buffer.size();
+    }
+    inspect();
+    reads_.Spawn(CompleteAt(ReserveTime(size) + 300us, std::move(on_done)));
+  }
+  void Write(std::uint64_t, std::vector<ByteView>, Completion) override { SF_CHECK(false); }
+  void Flush(Completion) override { SF_CHECK(false); }
+  void Allocate(std::uint64_t, std::uint64_t, Completion) override { SF_CHECK(false); }
+
+ private:
+  TimePoint ReserveTime(std::size_t size) {
+    if (model_ == DiskModel::kSeeking) {
+      return time_ = std::max(time_, loop_.Now()) + 2ms + Duration(10ms) * size / kMiB;
+    }
+    while (loop_.Now() >= time_ + 100ms || used_size_ >= 10 * kMiB ||
+           (model_ == DiskModel::kArray && operation_count_ == 40)) {
+      time_ += 100ms;
+      used_size_ -= std::min<std::size_t>(used_size_, 10 * kMiB);
+      operation_count_ = 0;
+    }
+    used_size_ += size;
+    ++operation_count_;
+    return std::max(time_, loop_.Now());
+  }
+  Task<> CompleteAt(TimePoint time, Completion on_done) {
+    co_await SleepUntil(loop_, time);
+    on_done(Status());
+  }
+
+  EventLoop& loop_;
+  const DiskModel model_;
+  TimePoint time_;  // The start of the quota's period, or the end of the last operation.
+  std::size_t used_size_ = 0;
+  std::size_t operation_count_ = 0;
+  TaskScope reads_;
+};
+
+DataAddress GetChunkAddress(std::size_t chunk_index) {
+  static const std::uint32_t kCrc = ComputeCrc32c(ByteVector(kChunkSize));
+  const auto batch_index = static_cast<std::uint32_t>(chunk_index / kBatchChunkCount);
+  const std::uint32_t segment = batch_index / (kSegmentSize / kBatchSize);
+  const std::uint32_t end = (batch_index % (kSegmentSize / kBatchSize) + 1) * kBatchSize;
+  const std::uint32_t begin = end - kBatchChunkCount * kChunkSize;
+  const auto offset = static_cast<std::uint32_t>(chunk_index % kBatchChunkCount * kChunkSize);
+  return {segment + 1, segment, begin + offset, kChunkSize, kCrc, begin, end};
+}
+
+SegmentTable MakeSegmentTable(std::size_t chunk_count) {
+  std::vector<SegmentUsage> usages;
+  std::uint32_t segment = 0;
+  for (; segment <= GetChunkAddress(chunk_count).segment; ++segment) {
+    usages.push_back({.segment = segment, .generation = segment + 1, .live_size = kSegmentSize});
+  }
+  return {StoreOptions(), kSegmentSize, usages, {.generation = segment + 1, .segment = segment}};
+}
+
+// Returns the addresses by writer and call. In each round of the log, a quarter of the writers are
+// late, so they drift apart.
+std::vector<DataAddress> LayOutCheckpoint(const RestartWorkload& workload) {
+  std::mt19937 engine;
+  std::vector<std::size_t> writers(workload.writer_count);
+  std::iota(writers.begin(), writers.end(), 0);
+  if (!workload.is_shared_file) std::ranges::shuffle(writers, engine);
+  std::vector<DataAddress> addresses(workload.writer_count * workload.call_count_per_writer);
+  std::vector<std::size_t> call_counts(workload.writer_count);
+  for (std::size_t chunk_index = 0; chunk_index < addresses.size();) {
+    for (const std::size_t writer : writers) {
+      if (call_counts[writer] == workload.call_count_per_writer || engine() % 4 == 0) continue;
+      addresses[writer * workload.call_count_per_writer + call_counts[writer]++] =
+          GetChunkAddress(chunk_index++);
+    }
+  }
+  return addresses;
+}
+
+struct ModelServer {
+  ModelServer(EventLoop& loop, const RestartWorkload& workload, const SegmentTable& segments)
+      : disk(loop, workload.disk),
+        device(loop, disk),
+        reader(loop, device, {.segment_size = kSegmentSize}, segments,
+               {.read_cache_size = workload.cache_size}),
+        buffers(loop, kPoolChunkCount) {}
+
+  ModelDisk disk;
+  LogDevice device;
+  LogReader reader;
+  Semaphore buffers;
+  std::size_t flow_count = 0;
+};
+
+class RestartModel {
+ public:
+  RestartModel(EventLoop& loop, const RestartWorkload& workload)
+      : loop_(loop),
+        workload_(workload),
+        call_count_(workload.writer_count * workload.call_count_per_writer),
+        segments_(MakeSegmentTable(call_count_)),
+        addresses_(LayOutCheckpoint(workload)) {
+    while (servers_.size() < workload.server_count)
+      servers_.emplace_back(loop, workload, segments_);
+  }
+
+  Task<RestartResult> Run() {
+    const TimePoint start_time = loop_.Now();
+    const auto run_reader = [this](std::size_t rank) { return RunReader(rank); };
+    co_await ForEachConcurrently(workload_.reader_count, workload_.reader_count, run_reader);
+    const auto size = static_cast<double>(call_count_ * kChunkSize);
+    StoreStatistics statistics;
+    servers_.front().device.ReportStatistics(statistics);
+    co_return RestartResult{size / kMiB / ToSeconds(loop_.Now() - start_time),
+                            statistics.read_bytes / size, max_latency_};
+  }
+
+ private:
+  Task<> RunReader(std::size_t rank) {
+    const std::size_t end = call_count_ * (rank + 1) / workload_.reader_count;
+    for (std::size_t index = call_count_ * rank / workload_.reader_count; index < end; ++index) {
+      const std::size_t call = workload_.is_random ? loop_.GenerateRandom() % call_count_ : index;
+      co_await SleepFor(loop_, AddJitter(loop_, 2ms));
+      const TimePoint start_time = loop_.Now();
+      const auto read = [&](std::size_t server) { return ReadChunk(servers_[server], call); };
+      co_await ForEachConcurrently(servers_.size(), servers_.size(), read);
+      max_latency_ = std::max(max_latency_, loop_.Now() - start_time);
+    }
+  }
+
+  // Stands for a read flow.
+  Task<> ReadChunk(ModelServer& server, std::size_t call) {
+    ++server.flow_count;
+    const Semaphore::Permit buffer = co_await server.buffers.Acquire();
+    const std::size_t file_call_count =
+        workload_.is_shared_file ? call_count_ : workload_.call_count_per_writer;
+    if (!workload_.is_random && (call + 1) % file_call_count != 0 &&
+        2 * server.flow_count <= kPoolChunkCount && server.reader.NeedsReadAhead()) {
+      server.reader.ReadAhead(addresses_[call + 1]);
+    }
+    const auto data = co_await server.reader.ReadThroughCache(addresses_[call], false);
+    --server.flow_count;
+    SF_CHECK(data.ok());
+  }
+
+  EventLoop& loop_;
+  const RestartWorkload workload_;
+  const std::size_t call_count_;
+  const SegmentTable segments_;
+  const std::vector<DataAddress> addresses_;
+  std::deque<ModelServer> servers_;
+  Duration max_latency_{};
+};
+
+}  // namespace
+
+RestartResult SimulateRestart(const RestartWorkload& workload) {
+  simulator::Simulator simulator(/*seed=*/1);
+  simulator::Process process(simulator, "servers");
+  RestartModel model(process.loop(), workload);
+  return simulator.RunTask(model.Run());
+}
+
+}  // namespace stripeflow::store_test

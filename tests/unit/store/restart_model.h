@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/bytes.h"
+#include "base/event_loop.h"
+
+namespace stripeflow::store_test {
+
+// A disk of 100 MiB/s.
+enum class DiskModel : std::uint8_t {
+  kFlash,    // A quota of bytes for each 100 ms.
+  kArray,    // Also a quota of 400 operations a second.
+  kSeeking,  // Each operation takes 2 ms in addition to its transfer.
+};
+
+// A checkpoint of which each call left one chunk on each server, and its readers.
+struct RestartWorkload {
+  DiskModel disk = DiskModel::kArray;
+  std::size_t writer_count = 256;
+  std::size_t reader_count = 256;
+  std::size_t call_count_per_writer = 64;
+  std::size_t server_count = 2;
+  std::size_t cache_size = 64 * kMiB;
+  // A shared file is logged in rank order, and separate files in the order of their creation.
+  bool is_shared_file = false;
+  // Otherwise each reader takes an equal, contiguous part of the checkpoint.
+  bool is_random = false;
+};
+
+struct RestartResult {
+  double mib_per_second = 0;  // For each server.
+  double read_amplification = 0;
+  Duration max_latency{};
+};
+
+// Runs one LogReader for each server, in virtual time.
+RestartResult SimulateRestart(const RestartWorkload& workload);
+
+}  // namespace stripeflow::store_test
