@@ -28,8 +28,8 @@ struct ScannedFile {
   FileState state;
   // The requester's fragments in the peer's groups, as kMissing or kRemote.
   std::vector<FragmentEntry> members;
-  // After a crash, a peer with marks looks up the layout. That is two lookups per file, however
-  // many servers have restarted. An excluded requester is not in the server set, and gets no state.
+  // Set after a crash, if the peer has looked up the layout. An excluded requester is not in the
+  // server set, and gets no state.
   ServerId coordinator = kNoServer;
   bool is_excluded = false;
   // After a crash: the first local offsets of the fragments whose parity the requester may have
@@ -57,7 +57,11 @@ struct ScanRequest {
   // Asks for all files, with truncates. Otherwise only recently written or deleted files.
   bool is_stale = false;
   ScanCursor cursor;
-  SF_FIELDS(requester, position, is_stale, cursor)
+  // The peer looks up the layout of each file with a mark, not only of those whose mark has the
+  // peer as its home. Scans copy marks to the whole server set, so that can be a lookup on each of
+  // them.
+  bool checks_all_layouts = false;
+  SF_FIELDS(requester, position, is_stale, cursor, checks_all_layouts)
 };
 
 // The reply's payload is the fragment, which the holder reconstructs from its parity. ENOENT if no
@@ -185,6 +189,36 @@ struct DigestRequest {
   std::uint64_t first_bucket = 0;
   std::uint32_t bucket_count = kDigestBucketCount;  // At most the default.
   SF_FIELDS(file, first_bucket, bucket_count)
+};
+
+inline constexpr std::size_t kMaxDigestFileCount = 16;
+
+struct FileDigestsReply {
+  // For each file, the sum of DigestReply::digests; nullopt unless that covers all its records.
+  std::vector<std::optional<std::uint64_t>> digests;
+  SF_FIELDS(digests)
+};
+
+struct FileDigestsRequest {
+  static constexpr MessageType kType = 80;
+  using Reply = FileDigestsReply;
+  std::vector<FileId> files;  // At most kMaxDigestFileCount.
+  SF_FIELDS(files)
+};
+
+struct ProtectedFiles {
+  std::vector<FileId> files;
+  SF_FIELDS(files)
+};
+
+// Asks the coordinator of `files` for those whose digests add up to 0 over the server set.
+struct FindProtectedRequest {
+  static constexpr MessageType kType = 81;
+  using Reply = ProtectedFiles;
+  std::vector<FileId> files;  // At most kMaxDigestFileCount.
+  // A comparison that began less than this long ago satisfies the request.
+  std::uint64_t max_age_us = 0;
+  SF_FIELDS(files, max_age_us)
 };
 
 // Names one pass over one window. A server refuses it with kFencedError once it has opened a later

@@ -11,13 +11,23 @@ namespace {
 constexpr std::size_t kConcurrentScanCount = 32;
 constexpr std::size_t kConcurrentFileCount = 128;
 constexpr std::size_t kConcurrentLookupCount = 16;
+// With more servers than a default server set has, or more files without a local record, the peers
+// tell which files exclude this server.
+constexpr std::size_t kMaxOwnLookupServerCount = 64;
+constexpr std::size_t kMaxOwnLookupCount = 32;
+// A wait for one file needs its layout. That costs a lookup for each server and file, so it starts
+// only after kStallTime without a page. Pages of the last peers, which may be slow, do not count.
+constexpr std::size_t kMaxSlowPeerCount = 2;
+constexpr Duration kStallTime = 1s;
 
 }  // namespace
 
 CatchUp::CatchUp(RedundancyContext& context, DamageMarker& marker)
     : context_(context),
       marker_(marker),
+      progress_time_(context.loop.Now()),
       peer_scanned_(context.loop),
+      all_scanned_(context.loop),
       scan_permits_(context.loop, kConcurrentScanCount) {
   const std::optional<PendingRepair>& order = context.options.repair_order;
   if (!order) return;
@@ -34,21 +44,33 @@ Task<Status> CatchUp::WaitUntilProven(FileId file, TimePoint deadline) {
 }
 
 Task<Status> CatchUp::WaitUntilScanned(FileId file, TimePoint deadline) {
+  SF_CO_RETURN_IF_ERROR(co_await WaitWhileScansAdvance(deadline));
+  if (IsProven()) co_return Status();
   const Result<LayoutPtr> layout = co_await context_.layouts.GetLayout(file);
   if (layout.status().code() == ESTALE) co_return layout.status();
   if (!layout.ok()) co_return Status(kRetryError, layout.status().message());
   while (const std::optional<ServerId> peer = FindUnscannedPeer(**layout)) {
     const bool is_notified = co_await peer_scanned_.WaitUntil(deadline);
-    if (!is_notified) {
-      co_return MakeError(kRetryError, "server={} is catching up and waits for server={}",
-                          context_.server_id(), *peer);
-    }
+    if (!is_notified) co_return MakeWaitError(*peer);
   }
   co_return Status();
 }
 
+Task<Status> CatchUp::WaitWhileScansAdvance(TimePoint deadline) {
+  while (!IsProven() && context_.loop.Now() < progress_time_ + kStallTime) {
+    if (context_.loop.Now() >= deadline) co_return MakeWaitError(*unscanned_peers_.begin());
+    co_await all_scanned_.WaitUntil(std::min(deadline, progress_time_ + kStallTime));
+  }
+  co_return Status();
+}
+
+Status CatchUp::MakeWaitError(ServerId peer) const {
+  return MakeError(kRetryError, "server={} is catching up and waits for server={}",
+                   context_.server_id(), peer);
+}
+
 Task<> CatchUp::WaitUntilAllProven() {
-  while (!IsProven()) co_await peer_scanned_.Wait();
+  while (!IsProven()) co_await all_scanned_.Wait();
 }
 
 std::vector<AffectedFile> CatchUp::TakeRecentFiles() {
@@ -58,6 +80,7 @@ std::vector<AffectedFile> CatchUp::TakeRecentFiles() {
   }
   recent_files_.clear();
   excluded_files_.clear();
+  applied_states_.clear();
   return files;
 }
 
@@ -101,6 +124,7 @@ Task<> CatchUp::FinishScan(ServerId peer) {
   co_await RetryUntilDone(context_, "the marking of damaged files", mark_files);
   unscanned_peers_.erase(peer);
   peer_scanned_.NotifyAll();
+  if (IsProven()) all_scanned_.NotifyAll();
 }
 
 Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor,
@@ -112,10 +136,13 @@ Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor
     // A stale disk may be a copy from the middle of an earlier repair, so its position says
     // nothing.
     const bool is_stale = context_.HasStaleDisk();
+    const bool checks_all_layouts = context_.peers.GetServerCount() > kMaxOwnLookupServerCount ||
+                                    looked_up_files_.size() == kMaxOwnLookupCount;
     const ScanRequest request{{context_.server_id(), context_.options.incarnation},
                               is_stale ? 0 : order.position,
                               is_stale,
-                              *cursor};
+                              *cursor,
+                              checks_all_layouts};
     SF_CO_ASSIGN_OR_RETURN(const ScanReply reply,
                            co_await context_.peers.Call(peer, request, timeout));
     if (reply.has_lost_records) marker_.AddLossyPeer(peer);
@@ -127,6 +154,7 @@ Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor
     SF_CO_RETURN_IF_ERROR(
         co_await TryForEach(reply.files.size(), kConcurrentFileCount, apply_file));
     cursor = reply.next;
+    if (unscanned_peers_.size() > kMaxSlowPeerCount) progress_time_ = context_.loop.Now();
   }
   co_return Status();
 }
@@ -136,6 +164,7 @@ Status CatchUp::AddRecentFile(const ScannedFile& scanned) {
   AffectedFile& file =
       recent_files_.try_emplace(scanned.file, AffectedFile{scanned.file}).first->second;
   file.coordinator = std::min(file.coordinator, scanned.coordinator);
+  if (scanned.recent_ranges == file.ranges && scanned.members.empty()) return {};
   for (const Extent& range : scanned.recent_ranges) {
     SF_RETURN_IF_ERROR(ValidateOffsets(range));
     file.ranges.push_back(range);
@@ -146,11 +175,18 @@ Status CatchUp::AddRecentFile(const ScannedFile& scanned) {
   return {};
 }
 
+bool CatchUp::IsStateApplied(const ScannedFile& scanned) const {
+  const auto applied = applied_states_.find(scanned.file);
+  return applied != applied_states_.end() && applied->second == scanned.state;
+}
+
 Task<Status> CatchUp::ApplyFile(const ScannedFile& scanned) {
   const FileId file = scanned.file;
   if (!context_.HasStaleDisk()) SF_CO_RETURN_IF_ERROR(AddRecentFile(scanned));
+  const bool is_new_state = scanned.state != FileState() && !IsStateApplied(scanned);
+  if (!is_new_state && scanned.members.empty()) co_return Status();
   std::vector<Record> records;
-  if (scanned.state != FileState()) {
+  if (is_new_state) {
     SF_CO_ASSIGN_OR_RETURN(FileState state, co_await context_.store.GetFileState(file));
     if (state.Merge(scanned.state)) {
       SF_CO_ASSIGN_OR_RETURN(const bool belongs, co_await BelongsToServerSet(scanned));
@@ -172,6 +208,7 @@ Task<Status> CatchUp::ApplyFile(const ScannedFile& scanned) {
   SF_CO_RETURN_IF_ERROR(
       co_await TryForEach(scanned.members.size(), kConcurrentLookupCount, check_member));
   SF_CO_RETURN_IF_ERROR(co_await AppendRecords(context_, std::move(records)));
+  if (is_new_state && !context_.HasStaleDisk()) applied_states_[file] = scanned.state;
   // A dead fragment proves no loss: it may have been freed before a late group listed it.
   for (auto key = absent_keys.begin(); key != absent_keys.end() && !context_.has_lost_records;
        ++key) {
@@ -188,6 +225,7 @@ Task<Result<bool>> CatchUp::BelongsToServerSet(const ScannedFile& scanned) {
   }
   SF_CO_ASSIGN_OR_RETURN(const auto local, co_await context_.store.ListFiles(scanned.file, 1));
   if (!local.empty() && local.front().file == scanned.file) co_return true;
+  if (looked_up_files_.size() < kMaxOwnLookupCount) looked_up_files_.insert(scanned.file);
   const Result<LayoutPtr> layout = co_await context_.layouts.GetLayout(scanned.file);
   // Deleted after the peer listed it. Until the event arrives here, the size must stay right.
   if (layout.status().code() == ESTALE) {

@@ -37,12 +37,15 @@ class CatchUp {
 
  private:
   Task<Status> WaitUntilScanned(FileId file, TimePoint deadline);
+  Task<Status> WaitWhileScansAdvance(TimePoint deadline);
+  Status MakeWaitError(ServerId peer) const;
   Task<> Run();
   Task<> ScanPeer(ServerId peer);
   Task<> FinishScan(ServerId peer);
   // Advances `cursor`, which is nullopt after the last page.
   Task<Status> ScanPages(ServerId peer, std::optional<ScanCursor>& cursor, Duration timeout);
   Status AddRecentFile(const ScannedFile& scanned);
+  bool IsStateApplied(const ScannedFile& scanned) const;
   Task<Status> ApplyFile(const ScannedFile& scanned);
   Task<Result<bool>> BelongsToServerSet(const ScannedFile& scanned);
   std::optional<ServerId> FindUnscannedPeer(const Layout& layout) const;
@@ -53,7 +56,12 @@ class CatchUp {
   std::set<ServerId> unscanned_peers_;
   std::map<FileId, AffectedFile> recent_files_;
   std::set<FileId> excluded_files_;
+  // For each recent file, the last reported state that needs no more records. Most peers repeat it.
+  std::map<FileId, FileState> applied_states_;
+  std::set<FileId> looked_up_files_;  // It stops growing once the peers do the lookups.
+  TimePoint progress_time_;           // Of the start, or of the latest page.
   Condition peer_scanned_;
+  Condition all_scanned_;
   Semaphore scan_permits_;
   TaskScope tasks_;
 };

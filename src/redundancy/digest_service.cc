@@ -1,5 +1,7 @@
 #include "redundancy/digest_service.h"
 
+#include <numeric>
+
 #include "base/mix_bits.h"
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
@@ -10,6 +12,10 @@ namespace {
 constexpr std::size_t kConcurrentDigestCount = 2;
 constexpr std::size_t kConcurrentCallCount = 64;
 constexpr std::size_t kMaxRecordCount = 1 << 20;
+// A call for several files starts no file after this many records.
+constexpr std::size_t kMaxBatchRecordCount = 1 << 16;
+// Servers that restart together finish their catch-up at different times.
+constexpr Duration kBatchProofTimeout = 10s;
 
 // Sums of a linear checksum would cancel for regular keys.
 std::uint64_t HashKey(const FragmentKey& key) {
@@ -33,6 +39,8 @@ class DigestBuilder {
     SF_CO_RETURN_IF_ERROR(co_await SubtractMembers());
     co_return reply_;
   }
+
+  std::size_t record_count() const { return record_count_; }
 
  private:
   // Returns false for a key past the buckets.
@@ -100,9 +108,15 @@ class DigestBuilder {
 
 }  // namespace
 
+Status ValidateDigestFiles(const std::vector<FileId>& files) {
+  if (files.size() <= kMaxDigestFileCount) return {};
+  return MakeError(EINVAL, "file_count={} exceeds {}", files.size(), kMaxDigestFileCount);
+}
+
 DigestService::DigestService(RedundancyContext& context, CatchUp& catch_up)
     : context_(context), catch_up_(catch_up), permits_(context.loop, kConcurrentDigestCount) {
   context.HandleCalls(*this, &DigestService::HandleDigest);
+  context.HandleCalls(*this, &DigestService::HandleFileDigests);
 }
 
 Task<Result<WindowRange>> DigestService::FindUnprotectedRange(FileId file, LayoutPtr layout,
@@ -153,6 +167,30 @@ Task<Result<DigestReply>> DigestService::HandleDigest(DigestRequest request) {
   const TimePoint start_time = context_.loop.Now();
   DigestBuilder builder(context_, request);
   const Result<DigestReply> reply = co_await builder.Build();
+  co_await context_.throttle.YieldToForeground(start_time);
+  co_return reply;
+}
+
+Task<Result<FileDigestsReply>> DigestService::HandleFileDigests(FileDigestsRequest request) {
+  SF_CO_RETURN_IF_ERROR(ValidateDigestFiles(request.files));
+  const TimePoint deadline = context_.loop.Now() + kBatchProofTimeout;
+  for (const FileId file : request.files) {
+    SF_CO_RETURN_IF_ERROR(co_await catch_up_.WaitUntilProven(file, deadline));
+  }
+  const Semaphore::Permit permit = co_await permits_.Acquire();
+  const TimePoint start_time = context_.loop.Now();
+  FileDigestsReply reply;
+  std::size_t record_count = 0;
+  for (const FileId file : request.files) {
+    std::optional<std::uint64_t>& sum = reply.digests.emplace_back();
+    if (record_count >= kMaxBatchRecordCount) continue;
+    DigestBuilder builder(context_, {file});
+    SF_CO_ASSIGN_OR_RETURN(const DigestReply digest, co_await builder.Build());
+    record_count += builder.record_count();
+    if (digest.is_complete && digest.next_offset == kEndOfFile.offset) {
+      sum = std::reduce(digest.digests.begin(), digest.digests.end());
+    }
+  }
   co_await context_.throttle.YieldToForeground(start_time);
   co_return reply;
 }

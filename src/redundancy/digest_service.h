@@ -4,6 +4,8 @@
 
 namespace stripeflow {
 
+Status ValidateDigestFiles(const std::vector<FileId>& files);
+
 // Compares fragments with group members by digest. After a crash nearly all parity is still there,
 // and this finds the exceptions with index scans on each server instead of passes through one.
 class DigestService {
@@ -16,6 +18,7 @@ class DigestService {
 
  private:
   Task<Result<DigestReply>> HandleDigest(DigestRequest request);
+  Task<Result<FileDigestsReply>> HandleFileDigests(FileDigestsRequest request);
 
   RedundancyContext& context_;
   CatchUp& catch_up_;

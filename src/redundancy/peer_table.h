@@ -26,6 +26,7 @@ class PeerTable {
   // Only a hint; see ServerInfo::is_live.
   bool IsLive(ServerId server) const { return Contains(server) && servers_.at(server).is_live; }
   std::vector<ServerId> ListIds() const;
+  std::size_t GetServerCount() const { return servers_.size(); }
 
   // From now on, dependencies on earlier incarnations of `current.server` are refused.
   void RaiseFence(const Dependency& current);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "redundancy/protection_check.h"
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
 
@@ -44,8 +45,8 @@ Task<> Rebuild::Run() {
                  statistics.rebuilt_bytes);
   }
   statistics.remaining_bytes = 0;
-  const std::uint64_t file_count =
-      co_await ForEachAffectedFile(&Rebuild::ProtectFile, kProtectFileCount);
+  std::uint64_t file_count = co_await SkipProtectedFiles();
+  file_count += co_await ForEachAffectedFile(&Rebuild::ProtectFile, kProtectFileCount);
   co_await RetryUnreadableFiles();
   if (needs_scrub_) co_await ForEachAffectedFile(&Rebuild::ScrubFile, kScrubFileCount);
   const auto finish_repair = [this] { return FinishRepair(); };
@@ -97,6 +98,26 @@ Task<> Rebuild::QueueFile(AffectedFile file) { return restore_queue_.AddFile(fil
 
 Task<> Rebuild::ScrubFile(AffectedFile file) { return scrubber_.ScrubFile(file.id); }
 
+Task<std::size_t> Rebuild::SkipProtectedFiles() {
+  const std::set<FileId> ids = co_await FindProtectedFiles(context_, recent_files_, start_time_);
+  if (ids.empty()) co_return 0;
+  const Status status = co_await MarkAsRecent(ids);
+  if (!status.ok()) co_return 0;
+  std::erase_if(recent_files_, [&](const AffectedFile& file) { return ids.contains(file.id); });
+  context_.statistics.remaining_file_count = recent_files_.size();
+  co_return ids.size();
+}
+
+Task<Status> Rebuild::MarkAsRecent(std::set<FileId> files) {
+  const auto mark_next_file = [&](std::size_t /*index*/) -> Task<Status> {
+    const Record record = UpdateFile{files.extract(files.begin()).value()};
+    const Status status = co_await AppendRecord(context_, record);
+    context_.recent_ranges.NoteEverything();
+    co_return status.code() == ESTALE ? Status() : status;
+  };
+  co_return co_await TryForEach(files.size(), context_.options.page_size, mark_next_file);
+}
+
 Task<> Rebuild::ProtectFile(AffectedFile file) {
   // A stale disk has lost parity everywhere, so digests would only add work.
   ReconcileProgress progress{.skips_protected = !context_.HasStaleDisk(), .is_repair = true};
@@ -118,11 +139,8 @@ Task<Status> Rebuild::ProtectRange(AffectedFile& file, ReconcileProgress& progre
   }
   SF_CO_RETURN_IF_ERROR(
       co_await ReconcileRange(context_, file.id, file.coordinator, min_pass_time_, progress));
-  // Makes the file recent, in case a holder loses the new parity in an undetected rollback.
-  const Record record = UpdateFile{file.id};
-  SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, record));
-  context_.recent_ranges.NoteEverything();
-  co_return Status();
+  std::set<FileId> files = {file.id};
+  co_return co_await MarkAsRecent(std::move(files));
 }
 
 Task<> Rebuild::RetryUnreadableFiles() {

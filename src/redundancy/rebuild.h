@@ -25,6 +25,10 @@ class Rebuild {
   Task<std::uint64_t> ForEachAffectedFile(FileStep step, std::size_t concurrency);
   Task<> QueueFile(AffectedFile file);
   Task<> ScrubFile(AffectedFile file);
+  // Removes the files that need no pass from `recent_files_`, and returns their number.
+  Task<std::size_t> SkipProtectedFiles();
+  // In case a holder loses their new parity in an undetected rollback.
+  Task<Status> MarkAsRecent(std::set<FileId> files);
   Task<> ProtectFile(AffectedFile file);
   Task<Status> ProtectRange(AffectedFile& file, ReconcileProgress& progress);
   // A read error may be transient, so data counts as lost only after several passes.

@@ -4,6 +4,7 @@
 #include "redundancy/fetch_service.h"
 #include "redundancy/full_disk_check.h"
 #include "redundancy/pass_service.h"
+#include "redundancy/protection_check.h"
 #include "redundancy/rebuild.h"
 #include "redundancy/scan_service.h"
 #include "redundancy/scrubber.h"
@@ -25,6 +26,7 @@ struct RedundancyManager::Components {
   CatchUp catch_up{context, marker};
   PassService pass_service{context, catch_up, recovery};
   DigestService digests{context, catch_up};
+  ProtectionCheck protection_check{context};
   Coordinator coordinator{context, digests};
   DelegatedCopies copies{context, catch_up};
   ChangeTracker tracker{context, catch_up, recovery, copies};

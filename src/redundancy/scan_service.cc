@@ -51,7 +51,12 @@ class ScanPageBuilder {
 
  private:
   Task<Status> CheckLayout(ScannedFile& scanned) {
-    if (request_.is_stale || scanned.state.marks.empty()) co_return Status();
+    const auto needs_lookup = [this](const SizeMark& mark) {
+      return request_.checks_all_layouts || mark.home == context_.server_id();
+    };
+    if (request_.is_stale || std::ranges::none_of(scanned.state.marks, needs_lookup)) {
+      co_return Status();
+    }
     const Result<LayoutPtr> layout = co_await context_.layouts.GetLayout(scanned.file);
     if (layout.status().code() == ESTALE) {
       scanned.state = {.is_deleted = true};

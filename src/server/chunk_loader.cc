@@ -200,9 +200,6 @@ void ReadAheadFrom(Store& store, const RangeSnapshot& snapshot, std::uint64_t of
 }  // namespace
 
 Task<Result<std::vector<LoadedChunk>>> LoadChunks(const ServerContext& context, ReadWindow window) {
-  if (!context.redundancy.IsProven()) {
-    SF_CO_RETURN_IF_ERROR(co_await context.WaitUntilProven(window.file));
-  }
   Status status;
   for (int attempt = 0; attempt < kMaxLookupCount; ++attempt) {
     SF_CO_ASSIGN_OR_RETURN(RangeSnapshot snapshot, co_await FindWindowFragments(context, window));

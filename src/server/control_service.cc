@@ -7,6 +7,9 @@
 namespace stripeflow {
 namespace {
 
+// Retries would compete with the catch-up. It is below the time after which a client sends probes.
+constexpr Duration kProofTimeout = 2500ms;
+
 template <typename Reply>
 Task<Result<Reply>> ReturnError(Status error) {
   co_return error;
@@ -116,7 +119,7 @@ Task<Result<EmptyReply>> ControlService::SealFile(SealRequest request) {
 Task<Result<SizeReply>> ControlService::GetSize(SizeRequest request) {
   const FileId file = request.file.id;
   if (!context_.redundancy.IsProven()) {
-    SF_CO_RETURN_IF_ERROR(co_await context_.WaitUntilProven(file));
+    SF_CO_RETURN_IF_ERROR(co_await context_.WaitUntilProven(file, kProofTimeout));
   }
   SF_CO_RETURN_IF_ERROR(co_await events_.WaitForRevision(request.min_revision));
   SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context_.store.GetFileState(file));

@@ -33,6 +33,13 @@ void LoadMeter::CompleteBacklog(std::uint64_t size) {
   burst_size_ = std::max(samples_.back().served_size, served_size_ / 3);
 }
 
+void LoadMeter::ResetRate() {
+  update_time_ = clock_.Now();
+  samples_.clear();
+  wait_time_ = busy_time_ = {};
+  served_size_ = 0;
+}
+
 Load LoadMeter::GetLoad(std::uint64_t added_size) const {
   const double rate = GetRate();
   if (rate == 0) return {};

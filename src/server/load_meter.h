@@ -30,6 +30,8 @@ class LoadMeter {
   void CancelBacklog(std::uint64_t size) { SetBacklog(backlog_size_ - size); }
   // Removes bytes that were served.
   void CompleteBacklog(std::uint64_t size);
+  // Makes the rate unknown, and keeps the backlog.
+  void ResetRate();
 
   // Bytes per second, or 0 if that is unknown.
   double GetRate() const;

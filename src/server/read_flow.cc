@@ -7,6 +7,8 @@ namespace {
 
 // A larger flow fills a disk operation by itself.
 constexpr std::uint64_t kMaxReadAheadSize = 128 * kKiB;
+// Short, because a waiting read holds buffers. The client retries.
+constexpr Duration kProofTimeout = 500ms;
 
 }  // namespace
 
@@ -85,6 +87,11 @@ Task<> ReadFlow::LoadWindow(ReadWindow window, WindowSlot slot) {
   const std::shared_ptr<Flow> owner = shared_from_this();
   FlowScheduler& scheduler = resources_.scheduler;
   const std::uint32_t chunk_count = window.chunk_count;
+  if (!resources_.context.redundancy.IsProven()) {
+    const Status proof = co_await WaitUntilProven();
+    if (!proof.ok()) scheduler.FailFlow(*this, proof);
+    if (!is_active()) co_return scheduler.ReleaseBuffers(*this, chunk_count);
+  }
   // Referrals need no disk time.
   const std::uint32_t disk_chunk_count = prefers_referrals_ ? 0 : chunk_count;
   const TimePoint start_time = scheduler.backlog().StartTransfer(disk_chunk_count);
@@ -99,6 +106,15 @@ Task<> ReadFlow::LoadWindow(ReadWindow window, WindowSlot slot) {
   if (!is_active()) co_return scheduler.ReleaseBuffers(*this, chunk_count);
   *slot = std::move(*chunks);
   SendLoadedWindows();
+}
+
+// The wait would count as a low rate, and clients would then bypass a healthy server.
+Task<Status> ReadFlow::WaitUntilProven() {
+  const ServerContext& context = resources_.context;
+  const TimePoint start_time = context.loop.Now();
+  const Status status = co_await context.WaitUntilProven(file_, kProofTimeout);
+  if (context.loop.Now() - start_time > LoadMeter::kWindow / 4) resources_.scheduler.ResetRate();
+  co_return status;
 }
 
 void ReadFlow::SendLoadedWindows() {

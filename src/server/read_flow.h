@@ -42,6 +42,7 @@ class ReadFlow final : public Flow {
 
   ReadWindow TakeWindow(std::uint32_t chunk_count);
   Task<> LoadWindow(ReadWindow window, WindowSlot slot);
+  Task<Status> WaitUntilProven();
   void SendLoadedWindows();
   void SendChunk(LoadedChunk chunk);
   void OnChunkSent(std::size_t size);

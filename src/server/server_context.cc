@@ -1,12 +1,6 @@
 #include "server/server_context.h"
 
 namespace stripeflow {
-namespace {
-
-// Short, because a waiting read holds buffers. The client retries.
-constexpr Duration kProofTimeout = 500ms;
-
-}  // namespace
 
 Status ServerContext::CheckAccess(const Session& session, const FileReference& file,
                                   bool is_write) const {
@@ -14,8 +8,8 @@ Status ServerContext::CheckAccess(const Session& session, const FileReference& f
   return lease.Check();
 }
 
-Task<Status> ServerContext::WaitUntilProven(FileId file) const {
-  return redundancy.WaitUntilProven(file, loop.Now() + kProofTimeout);
+Task<Status> ServerContext::WaitUntilProven(FileId file, Duration timeout) const {
+  return redundancy.WaitUntilProven(file, loop.Now() + timeout);
 }
 
 Status ServerContext::CheckFragment(const Fragment& fragment) const {

@@ -25,8 +25,8 @@ struct ServerContext {
 
   // Whether `session` may use `file` now: it has the capability, and this server has its lease.
   Status CheckAccess(const Session& session, const FileReference& file, bool is_write) const;
-  // Returns kRetryError unless the disk is soon proven current for `file` (I11).
-  Task<Status> WaitUntilProven(FileId file) const;
+  // Returns kRetryError unless the disk is proven current for `file` within `timeout` (I11).
+  Task<Status> WaitUntilProven(FileId file, Duration timeout) const;
   // Checks a client's descriptor, and its version if this server is the home.
   Status CheckFragment(const Fragment& fragment) const;
   Status CheckMark(const SizeMark& mark) const;

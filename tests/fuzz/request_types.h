@@ -17,7 +17,8 @@ using ServerRequests =
                ReconstructRequest, ProbeRequest, ReleaseRequest, ReconcileRequest,
                OpenWindowRequest, ListGroupsRequest, RestoreRequest, TrimRequest, BuildGroupRequest,
                FreeRequest, FreeCopiesRequest, ScrubRequest, ListDamagedRequest,
-               ListStoredFilesRequest, SealRequest, DamageRequest, DigestRequest>;
+               ListStoredFilesRequest, SealRequest, DamageRequest, DigestRequest,
+               FileDigestsRequest, FindProtectedRequest>;
 
 // Every message that a metadata service accepts.
 using MetaRequests =

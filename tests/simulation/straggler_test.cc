@@ -252,5 +252,22 @@ TEST_P(StragglerReadTest, RestartReconstructsAroundASlowLink) {
   EXPECT_GT(MeasureReadRatio([&] { checkpoint_.LimitLink(); }), 0.7);
 }
 
+TEST(StragglerCatchUpTest, ALateCatchUpDoesNotMakeAServerSlow) {
+  Checkpoint checkpoint(MakeConfig(Redundancy::kParity));
+  Scenario& scenario = checkpoint.scenario();
+  checkpoint.StartWriting();
+  scenario.RunFor(2s);
+  checkpoint.Stop();
+  for (const auto& server : scenario.servers()) server->Kill();
+  scenario.fabric().Partition(checkpoint.straggler().host(), scenario.servers()[0]->host());
+  for (const auto& server : scenario.servers()) server->Start();
+  checkpoint.StartReading();
+  for (int step = 0; step < 80; ++step) {
+    if (step == 40) scenario.fabric().HealAll();
+    scenario.RunFor(100ms);
+    ASSERT_THAT(checkpoint.ListSlowServers(), testing::IsEmpty());
+  }
+}
+
 }  // namespace
 }  // namespace stripeflow::simulation

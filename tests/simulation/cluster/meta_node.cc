@@ -1,5 +1,7 @@
 #include "simulation/cluster/meta_node.h"
 
+#include "meta/schema.h"
+
 #include "base/async.h"
 
 namespace stripeflow::simulation {
@@ -28,6 +30,9 @@ Task<Result<TransactionResult>> MetaNode::Execute(Transaction transaction) {
   simulator::Simulator& simulator = environment().simulator;
   simulator::Random& random = simulator.random();
   EventLoop& loop = process().loop();
+  for (const KeyRange& range : transaction.reads) {
+    if (range.key.starts_with(meta::kFiles.prefix)) ++file_read_count_;
+  }
   const bool fails = random.Draw(etcd_options_.error_probability);
   const Duration max_delay = fails ? etcd_options_.max_late_delay : etcd_options_.max_latency;
 

@@ -24,6 +24,8 @@ class MetaNode final : public Node, private KeyValueStore {
 
   std::string GetAddress() const { return host() + ":7000"; }
   EtcdOptions& etcd_options() { return etcd_options_; }
+  // The number of file entries that it has read from etcd.
+  std::uint64_t file_read_count() const { return file_read_count_; }
 
  private:
   void CreateProgram() override;
@@ -32,6 +34,7 @@ class MetaNode final : public Node, private KeyValueStore {
 
   std::shared_ptr<MemoryDatabase> database_;
   EtcdOptions etcd_options_;
+  std::uint64_t file_read_count_ = 0;
   std::unique_ptr<MetaService> service_;
   TaskScope scope_;
 };
