@@ -101,9 +101,14 @@ void PrefetchPolicy::ContinueTrial(const Rates& rates) {
   if (is_faster || !rates.has_waste) return EndTrial(true, rates);
   // Unless larger reads load more bytes per second, prefetching cannot gain anything.
   const bool can_gain = rates.loaded >= kMinGain * mode_rate;
-  // The trial also measures the bandwidth, so it ends early only once that has proved spare.
-  const bool is_mostly_unused = IsLimitedByOperations() && 2 * rates.useful < rates.loaded;
-  if (!can_gain || is_mostly_unused || ++trial_length_ > kMaxTrialLength) EndTrial(false, rates);
+  const bool is_mostly_unused = 2 * rates.useful < rates.loaded;
+  // Such a trial is both costly and conclusive.
+  if (!can_gain && is_mostly_unused) trial_interval_ *= kTrialIntervalFactor;
+  // The trial also measures the bandwidth, so waste ends it only once that has proved spare.
+  if (!can_gain || (is_mostly_unused && IsLimitedByOperations()) ||
+      ++trial_length_ > kMaxTrialLength) {
+    EndTrial(false, rates);
+  }
 }
 
 void PrefetchPolicy::UpdateDiskLimits(const Rates& rates, bool is_extending) {
