@@ -52,9 +52,10 @@ Status ProbeIsolation(FaultContext& context) {
                       IsolationProbe::Create(context.options.config_path, kProbeTimeout));
   const ProcessName server = context.DrawProcess(Role::kServer);
   SF_RETURN_IF_ERROR(context.cluster.SendSignal(server, SIGSTOP));
-  Status status = probe.CallOtherServers(server.index);
+  const Status status = probe.CallOtherServers(server.index);
   SF_RETURN_IF_ERROR(context.cluster.SendSignal(server, SIGCONT));
-  return status;
+  SF_RETURN_IF_ERROR(status);
+  return probe.RemoveFile();
 }
 
 template <LinkCondition kDataCondition, LinkCondition kMetaCondition>

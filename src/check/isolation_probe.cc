@@ -13,16 +13,15 @@ constexpr const char* kPath = "/isolation-probe";
 
 Result<IsolationProbe> IsolationProbe::Create(const std::string& config_path, Duration timeout) {
   SF_ASSIGN_OR_RETURN(
-      const Client client,
+      Client client,
       Client::Connect({.config_path = config_path,
                        .timeout = std::chrono::ceil<std::chrono::milliseconds>(timeout)}));
-  if (const Status status = client.Unlink(kPath); status.code() != ENOENT) {
-    SF_RETURN_IF_ERROR(status);
-  }
   SF_ASSIGN_OR_RETURN(File file, client.Open(kPath, {.can_write = true, .creates = true}));
   SF_ASSIGN_OR_RETURN(FileAttributes attributes, client.Stat(kPath));
-  return IsolationProbe(std::move(file), std::move(attributes));
+  return IsolationProbe(std::move(client), std::move(file), std::move(attributes));
 }
+
+Status IsolationProbe::RemoveFile() const { return client_.Unlink(kPath); }
 
 Status IsolationProbe::CallOtherServers(std::uint32_t unavailable_id) const {
   const std::vector<std::uint32_t>& servers = attributes_.servers;

@@ -18,13 +18,15 @@ class IsolationProbe {
   // While the server `unavailable_id` does not answer: starts a write to it, then writes and reads
   // one stripe unit of each other server.
   Status CallOtherServers(std::uint32_t unavailable_id) const;
+  Status RemoveFile() const;
 
  private:
-  IsolationProbe(File file, FileAttributes attributes)
-      : file_(std::move(file)), attributes_(std::move(attributes)) {}
+  IsolationProbe(Client client, File file, FileAttributes attributes)
+      : client_(std::move(client)), file_(std::move(file)), attributes_(std::move(attributes)) {}
 
   Status WriteAndReadUnit(std::uint32_t unit_index) const;
 
+  Client client_;
   File file_;
   FileAttributes attributes_;
 };
