@@ -82,3 +82,6 @@ The first 100,000 seeds with these checks had five failures:
 | 7036347 | A pass waited for a server that had lost power, with its file locked, until long after that server was back. | A new incarnation ends the connection to the old one. |
 | 7047666 | Without parity, a pass that lacked space required a group behind each replacement, and so freed nothing. | It needs none. |
 | 7022289 | A mistake in the new check: a second delegate rightly keeps its copy while the home is full. | The check allows it. |
+
+A temporary plan that gives every seed small disks and large calls found one more: a single handed-off fragment that
+its home had no room for kept the whole window from getting parity, although the holders had room.

@@ -205,12 +205,12 @@ passed, because overwrites have nearly every range reconciled anyway. Only a dir
 ## Results with both mixes
 
 On commit 05e39dc, 100,000 seeds from 6,000,001 with the default focus. None gave a wrong byte or size. Two
-failed a check of progress and one gave a wrong error. **The first is not fixed**:
+failed a check of progress and one gave a wrong error. All are fixed, the first [later](full-disks.md#a-repairs-passes-over-garbage):
 
 | Seed | Failure | What is known |
 |---|---|---|
 | 6032496 | A repair took over 300 s. | It was freeing about 2,000 overwritten fragments steadily, about one for each home and pass. A repair walks the garbage that it meets, so it takes longer with a backlog. |
-| 6058117 | Overwritten data was not freed within 20 version lifetimes. | One home kept about 60 KiB of dead fragments. It pulled handed-off data back while a pass freed it, and the pulled copy committed after the free. Nothing examined the range again until its next write or the next start. The return of a fragment now requests that; no directed test covers it. |
+| 6058117 | Overwritten data was not freed within 20 version lifetimes. | One home kept about 60 KiB of dead fragments. It pulled handed-off data back while a pass freed it, and the pulled copy committed after the free. Nothing examined the range again until its next write or the next start. The return of a fragment now requests that. |
 | 6089182 | `EIO` for acknowledged bytes, with flipped bits on one disk only. | A defect of the product: every write of the range was acknowledged. After a power loss, a flipped header ended the replay at an early batch. Fixed; see below. |
 
 Seed 7835 then failed the same way in the suite. The early replay brought back a corrupt original whose trimmed copy had

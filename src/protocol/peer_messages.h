@@ -143,7 +143,7 @@ struct ReconcileReply {
   bool has_unreadable_data = false;
   // The digests differ at least up to here, so the next requests need not compare them again.
   WindowBound unprotected_end;
-  // A disk had no room for data or parity, so the pass only freed and must be repeated.
+  // A disk had no room for data or parity, so the pass must be repeated.
   bool lacks_space = false;
   SF_FIELDS(next, has_deferred_work, has_unreadable_data, unprotected_end, lacks_space)
 };

@@ -13,7 +13,6 @@ constexpr Duration kReconcileTimeout = 2 * kDataCallTimeout;
 
 // Returns false if a disk has no room for the plan.
 Task<Result<bool>> ExecuteUnlessFull(WindowPass& pass, const WindowPlan& plan) {
-  if (pass.lacks_space()) co_return false;
   const Status status = co_await pass.Execute(plan);
   if (status.code() != ENOSPC) SF_CO_RETURN_IF_ERROR(status);
   co_return status.ok();
@@ -100,6 +99,8 @@ Task<Result<ReconcileReply>> Coordinator::RunPass(const ReconcileRequest& reques
   if (!is_protected) {
     const WindowPlan freeing = PlanFreeing(pass.state());
     SF_CO_RETURN_IF_ERROR(co_await pass.Execute(freeing));
+  }
+  if (!is_protected || LacksSpace(pass.state())) {
     co_return ReconcileReply{.next = pass.end(), .lacks_space = true};
   }
   ReconcileReply reply{pass.end(), protection.waits_for_floor, HasUnreadableData(pass.state())};

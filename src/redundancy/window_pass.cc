@@ -140,7 +140,7 @@ Task<Status> WindowPass::RestoreAtHome(ServerId home, const std::vector<Fragment
     for (const RestoreOutcome outcome : reply.outcomes) {
       const auto known = state_.fragments.find(*first++);
       known->second.is_readable = outcome == RestoreOutcome::kReadable;
-      lacks_space_ |= outcome == RestoreOutcome::kDiskFull;
+      known->second.lacks_space = outcome == RestoreOutcome::kDiskFull;
       if (outcome != RestoreOutcome::kAbsent) continue;
       // Its location was revoked, so the bytes that it hid are live again.
       if (!known->second.is_outside) co_return MakeError(kRetryError, "a live fragment is gone");

@@ -20,8 +20,6 @@ class WindowPass {
   Task<Status> Collect(WindowRange range, std::size_t max_live_count);
   const WindowState& state() const { return state_; }
   WindowBound end() const { return end_; }
-  // Whether a home had no room to restore a live fragment. Then only PlanFreeing is valid.
-  bool lacks_space() const { return lacks_space_; }
 
   // `plan` must come from `state()`. Collect again before the next plan, except for PlanFreeing.
   Task<Status> Execute(const WindowPlan& plan);
@@ -55,7 +53,6 @@ class WindowPass {
   PassToken token_;
   WindowState state_;
   WindowBound end_;
-  bool lacks_space_ = false;
 };
 
 }  // namespace stripeflow

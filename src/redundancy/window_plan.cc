@@ -186,7 +186,7 @@ class Planner {
     }
     if (item.is_protected || (item.known->is_outside && !item.is_in_freed_group)) return;
     if (!item.known->is_readable) {
-      if (MayHaveLostParity(key.home) && !item.is_in_kept_group &&
+      if (MayHaveLostParity(key.home) && !item.known->lacks_space && !item.is_in_kept_group &&
           !item.known->live_extents.empty()) {
         unrecorded_.push_back({key, !item.is_final});
       }
@@ -266,6 +266,11 @@ bool HasUnreadableData(const WindowState& state) {
     const KnownFragment& known = entry.second;
     return !known.is_outside && !known.is_readable && !known.live_extents.empty();
   });
+}
+
+bool LacksSpace(const WindowState& state) {
+  return std::ranges::any_of(state.fragments,
+                             [](const auto& entry) { return entry.second.lacks_space; });
 }
 
 bool HasDeadBytes(const WindowState& state) {

@@ -14,6 +14,7 @@ struct KnownFragment : WindowFragment {
   // Known only as a member of a group in the window, so its other groups are unknown, and all its
   // bytes count as live.
   bool is_outside = false;
+  bool lacks_space = false;  // It is not lost, but its home has no room to restore it.
 };
 
 struct HeldGroup {
@@ -63,6 +64,7 @@ WindowPlan PlanFreeing(const WindowState& state);
 // that would save little space.
 WindowPlan PlanCompaction(const WindowState& state);
 
+bool LacksSpace(const WindowState& state);
 bool HasDeadBytes(const WindowState& state);
 bool HasUnreadableData(const WindowState& state);
 

@@ -114,6 +114,15 @@ TEST_F(WindowPlanTest, FreeingWithoutParityNeedsNoGroupAndNoPull) {
   EXPECT_EQ(PlanFreeing(state_).freed_fragments, dead);
 }
 
+TEST_F(WindowPlanTest, FragmentThatLacksSpaceGetsNoPlaceholderAndDelaysNoOther) {
+  state_.repairing_servers = {1};
+  KnownFragment& remote = state_.fragments.at(AddFragment(0, 0));
+  remote.is_readable = false;
+  remote.lacks_space = true;
+  const FragmentKey stored = AddFragment(0, kSize);
+  EXPECT_THAT(GetRegroupedKeys(PlanProtection(state_)), ElementsAre(stored));
+}
+
 TEST_F(WindowPlanTest, TrimsOnlyWhatTheHomeHasRoomFor) {
   for (std::uint64_t row = 0; row < 4; ++row) AddGroup({AddFragment(0, row * kSize, 100)});
   state_.spare_bytes[0] = 250;
