@@ -34,7 +34,7 @@ std::uint32_t ReadCache::FindPreviousEnd(LogOffset position) const {
 ReadCache::Slot& ReadCache::Insert(LogOffset start, std::uint32_t size) {
   SF_CHECK(size <= slot_size_ && pinned_.size() < slot_count_);
   const bool is_full = pinned_.size() + prefetched_.size() + delivered_.size() == slot_count_;
-  if (delivered_.size() > (is_full ? 0 : slot_count_ / kDeliveredDivisor)) {
+  if (delivered_.size() > slot_count_ / kDeliveredDivisor || (is_full && prefetched_.empty())) {
     Evict(delivered_);
   } else if (is_full) {
     Evict(prefetched_);

@@ -22,7 +22,8 @@ struct LogOffset {
 // Caches disjoint block ranges of the log in a bounded number of equal slots.
 //
 // A restart reads each byte once, so a slot whose bytes have been delivered is worth less than a
-// prefetched one: it is evicted first, and such slots take only a small part of the cache.
+// prefetched one: such slots get only a small part of the cache. Unused prefetched slots do not
+// displace them from that part.
 class ReadCache {
  public:
   struct Slot {

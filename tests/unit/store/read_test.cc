@@ -39,6 +39,16 @@ TEST_F(ReadTest, OnlyForegroundReadsUseTheCache) {
   EXPECT_ERROR(EIO, RunTask(StartRead(0)));
 }
 
+TEST_F(ReadTest, UnusedPrefetchedDataDoesNotEvictPopularData) {
+  ASSERT_OK(RunTask(StartRead(0)));
+  for (std::size_t index = 15; index < chunks_.size(); index += 10) {
+    ASSERT_OK(RunTask(store->ReadData(addresses_[index], IoPriority::kSequential)));
+    const std::uint64_t read_count = drive.read_count();
+    ASSERT_OK(RunTask(StartRead(0)));
+    EXPECT_EQ(drive.read_count(), read_count) << index;
+  }
+}
+
 TEST_F(ReadTest, AReadWaitsWhileTheWholeCacheIsPinned) {
   std::vector<SharedBytes> pinned;
   while (pinned.size() < options.read_cache_size / kChunkSize) {
