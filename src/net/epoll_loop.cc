@@ -57,6 +57,11 @@ void EpollLoop::Stop() {
   Post([this] { is_stopping_ = true; });
 }
 
+Duration EpollLoop::GetWaitTime() const {
+  const Duration time(wait_time_ns_.load());
+  return time < 0s ? time + Now().time_since_epoch() : time;
+}
+
 void EpollLoop::RunOnce() {
   PollDescriptors(/*may_wait=*/true);
   RunTimers();
@@ -85,8 +90,10 @@ void EpollLoop::PollDescriptors(bool may_wait) {
     timeout_ms = static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(delay).count());
   }
   std::array<epoll_event, kMaxEventCount> events;
+  if (timeout_ms != 0) wait_time_ns_ -= Now().time_since_epoch().count();
   const int event_count = ::epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
   SF_CHECK(event_count >= 0 || errno == EINTR);
+  if (timeout_ms != 0) wait_time_ns_ += Now().time_since_epoch().count();
   for (int index = 0; index < event_count; ++index) {
     const WatchId id = events[index].data.u64;
     const auto watch = watches_.find(id);

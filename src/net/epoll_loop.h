@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <map>
 #include <memory>
@@ -28,6 +29,8 @@ class EpollLoop final : public EventLoop {
   void Run();
   // Thread-safe.
   void Stop();
+  // The total time for which the loop has waited for events. Thread-safe.
+  Duration GetWaitTime() const;
   // Runs the loop until `task` finishes.
   template <typename T>
   T RunTask(Task<T> task) {
@@ -68,6 +71,8 @@ class EpollLoop final : public EventLoop {
   FileDescriptor epoll_;
   FileDescriptor wakeup_;
   bool is_stopping_ = false;
+  // During a wait, its start time is subtracted, which makes the value negative.
+  std::atomic<Duration::rep> wait_time_ns_ = 0;
   std::uint64_t last_id_ = 0;
   std::mt19937_64 random_;
   std::unordered_map<WatchId, std::shared_ptr<EventHandler>> watches_;

@@ -39,7 +39,7 @@ class Listener {
   virtual std::string GetAddress() const = 0;
 };
 
-// A second event loop, for sockets. It has its own thread while the Network's loop, the *main
+// A second event loop, for sockets. Another thread runs it while the Network's loop, the *main
 // loop*, is saturated. Otherwise the main loop's thread runs it, so that a light load pays for no
 // wake-ups. Its callbacks may not start timers. Call the methods on the main loop.
 class NetworkThread {
@@ -50,13 +50,14 @@ class NetworkThread {
   virtual ~NetworkThread() = default;
 
   virtual EventLoop& loop() = 0;
-  // Whether it has its own thread. Its callbacks may call this too: it never changes during one.
+  // Whether another thread runs it. Its callbacks may call this too: it never changes during one.
   virtual bool is_running() const = 0;
   // Runs `callback` on this loop, in the order of the calls, and at once unless is_running.
   virtual void Dispatch(Callback callback) = 0;
   // Dispatches a call to `on_arrival` with `socket`, which a listener has just accepted.
   virtual void TransferSocket(std::unique_ptr<Socket> socket, AcceptHandler on_arrival) = 0;
-  // Waits for the running callbacks. No others run afterwards.
+  // Waits for the running callbacks of all loops that were created with this one. No others run
+  // afterwards.
   virtual void Stop() = 0;
 };
 

@@ -23,6 +23,7 @@ class ListeningService final : public Service, public AcceptedSession::Owner {
   ListeningService(EventLoop& loop, ServiceOptions options)
       : loop_(loop), options_(std::move(options)) {}
   ~ListeningService() override {
+    for (SocketShard& shard : shards_) shard.DisableBackpressure();
     for (SocketShard& shard : shards_) shard.Stop();
     calls_.CancelAll();
     for (const auto& entry : sessions_) entry.second->Abort();

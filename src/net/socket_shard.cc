@@ -22,11 +22,12 @@ SocketShard::SocketShard(EventLoop& main_loop, std::unique_ptr<NetworkThread> th
       thread_(std::move(thread)),
       frame_budget_(socket_loop(), frame_budget_size) {}
 
-SocketShard::~SocketShard() { Stop(); }
-
-void SocketShard::Stop() {
+void SocketShard::DisableBackpressure() {
   posted_size_ = std::numeric_limits<std::int32_t>::min() / 2;
   posted_size_.notify_all();
+}
+
+void SocketShard::Stop() {
   if (thread_) thread_->Stop();
   guard_.reset();
 }

@@ -15,12 +15,11 @@ namespace stripeflow {
 // in batches, so one wake-up serves many connections.
 class SocketShard {
  public:
-  // Without `thread`, the socket loop is `main_loop`.
+  // Without `thread`, the socket loop is `main_loop`. Call Stop before destruction.
   SocketShard(EventLoop& main_loop, std::unique_ptr<NetworkThread> thread,
               std::size_t frame_budget_size);
   SocketShard(const SocketShard&) = delete;
   SocketShard& operator=(const SocketShard&) = delete;
-  ~SocketShard();
 
   EventLoop& socket_loop() const { return thread_ ? thread_->loop() : main_loop_; }
   // For the socket loop.
@@ -33,6 +32,9 @@ class SocketShard {
   // For the socket loop. `event` holds `size` bytes of memory, and may run inside the call. A
   // thread waits here while the main loop is too far behind (I2).
   void PushEvent(Callback event, std::size_t size = 0);
+  // For the main loop. PushEvent no longer waits. Shards can share a thread, so call this on all of
+  // them before the first Stop.
+  void DisableBackpressure();
   // For the main loop. No command or event runs afterwards, so the caller may use the sockets.
   void Stop();
 
@@ -51,7 +53,7 @@ class SocketShard {
   alignas(64) Batch events_;
   std::int32_t events_size_ = 0;
   FrameBudget frame_budget_;
-  // The size of the events that are posted and have not run. Far below 0 after Stop.
+  // The size of the events that are posted and have not run. Far below 0 after DisableBackpressure.
   std::atomic<std::int32_t> posted_size_ = 0;
   // Disables deferred and posted callbacks. Empty after Stop.
   std::optional<LifetimeGuard> guard_{std::in_place};

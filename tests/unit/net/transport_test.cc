@@ -58,8 +58,12 @@ struct IgnoringHandler : StreamHandler {
   void OnError(const Status& /*error*/) override {}
 };
 
-// Threads start within 20 ms of any activity, and the second variant stops them every 100 ms.
-constexpr NetworkThreadOptions kPermanentThreads = {3, /*start_percent=*/0, /*stop_percent=*/0};
+// A thread starts within 20 ms of any activity. Every 50 ms, the variants then double the number of
+// threads, keep it, or stop the thread.
+constexpr NetworkThreadOptions kPermanentThreads = {3, /*start_percent=*/0, /*stop_percent=*/0,
+                                                    /*saturation_percent=*/0};
+constexpr NetworkThreadOptions kSharedThread = {3, /*start_percent=*/0, /*stop_percent=*/0,
+                                                /*saturation_percent=*/1000};
 constexpr NetworkThreadOptions kAlternatingThreads = {3, /*start_percent=*/0,
                                                       /*stop_percent=*/1000};
 constexpr NetworkThreadOptions kUnstartedThreads = {3, /*start_percent=*/1000};
@@ -382,7 +386,7 @@ TEST_P(TransportTest, LargeCallsInProgressAreBoundedAndDoNotDisplaceSmallOnes) {
 
 INSTANTIATE_TEST_SUITE_P(ThreadModes, TransportTest,
                          ::testing::Values(NetworkThreadOptions(), kUnstartedThreads,
-                                           kPermanentThreads, kAlternatingThreads));
+                                           kPermanentThreads, kSharedThread, kAlternatingThreads));
 
 TEST(AddressTest, NameOfLoopbackIsNotMadeNumeric) {
   EXPECT_EQ(MakeAddressNumeric("localhost:7"), "localhost:7");
