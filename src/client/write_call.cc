@@ -42,12 +42,21 @@ class WriteCall {
     return share.home() == mark_.home && share.remaining_size() == 0;
   }
 
+  // A single flow carries the size mark, so it takes one commit where two flows would take two.
+  std::size_t GetFlowChunkCount(const Share<WriteExtent>& share) const {
+    const std::size_t count = call_.GetFlowChunkCount();
+    const std::size_t merged_count = std::min<std::size_t>(2 * count, kMaxFlowChunkCount);
+    const bool is_single_flow = !call_.has_parity() && share.remaining_size() == total_size_ &&
+                                total_size_ <= merged_count * call_.GetChunkSize();
+    return is_single_flow ? merged_count : count;
+  }
+
   Task<Status> WriteNextSlice() {
     WriteSlice slice{call_, call_.loop().Now()};
     slice.shares.reserve(slicer_.shares().size());
     const PendingShare* last_share = nullptr;
     slicer_.TakeSlice([&](Share<WriteExtent>& source) {
-      slice.AddShare(source, order_);
+      slice.AddShare(source, order_, GetFlowChunkCount(source));
       if (IsLastByteTaken(source)) last_share = &slice.shares.back();
     });
     if (call_.has_parity()) {

@@ -64,9 +64,10 @@ void PendingShare::AcceptGrant(const VersionGrant& new_grant) {
   order->AddVersionedBytes(stripe_index, size);
 }
 
-void WriteSlice::AddShare(Share<WriteExtent>& source, WriteOrder::Entry& order) {
+void WriteSlice::AddShare(Share<WriteExtent>& source, WriteOrder::Entry& order,
+                          std::size_t max_chunk_count) {
   PendingShare share{.home = source.home(), .stripe_index = source.stripe_index(), .order = &order};
-  while (source.remaining_size() > 0 && share.fragments.size() < call.GetFlowChunkCount()) {
+  while (source.remaining_size() > 0 && share.fragments.size() < max_chunk_count) {
     SharePart<ByteView> part = source.Take(call.GetChunkSize(), kMaxFragmentExtentCount);
     PendingFragment& fragment = share.fragments.emplace_back();
     fragment.member.fragment = {.home = share.home, .extents = std::move(part.extents)};

@@ -55,7 +55,7 @@ struct PendingShare {
 
 struct WriteSlice {
   // Takes the next fragments of `source`.
-  void AddShare(Share<WriteExtent>& source, WriteOrder::Entry& order);
+  void AddShare(Share<WriteExtent>& source, WriteOrder::Entry& order, std::size_t max_chunk_count);
   // Call it after the last AddShare: groups and fragments point to each other.
   void PlanParity();
   // Computes all checksums and parity, on the first call.

@@ -12,7 +12,7 @@
 // Messages between clients and storage servers. Any stream can end with an ErrorMessage.
 namespace stripeflow {
 
-inline constexpr std::uint32_t kDefaultRingDepth = 8;
+inline constexpr std::uint32_t kDefaultRingDepth = 16;
 inline constexpr std::uint32_t kMaxFlowChunkCount = 256;
 
 // Retryable: credits were revoked, or the server has no lease or is still catching up.

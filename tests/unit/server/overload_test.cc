@@ -59,6 +59,7 @@ class ServiceOrderTest : public OverloadTest {
  protected:
   void ExpectCallsStartInOrderAndFinishWithin(double round_count) {
     constexpr std::size_t kWriterCount = 400;
+    constexpr std::size_t kCallCountPerPool = kTestBufferCount * kTestChunkSize / kCallSize;
     StartCappedCluster();
     std::uint64_t max_used_size = 0;
     for (std::size_t index = 0; index < kWriterCount; ++index) {
@@ -74,7 +75,7 @@ class ServiceOrderTest : public OverloadTest {
       RawStream stream(client_.channel());
       stream.Send(MakeReadRequest(file_, {index * kCallSize, kTestChunkSize}, 1));
       EXPECT_EQ(Run(stream.Receive<ReadData>())->pieces.at(0).version, MakeStamp(1, index + 1));
-      EXPECT_NEAR(finish_order_[index], index, round_count * kTestBufferCount / kDefaultRingDepth);
+      EXPECT_NEAR(finish_order_[index], index, round_count * kCallCountPerPool);
     }
   }
 };
