@@ -36,6 +36,9 @@ constexpr double kMaxCommitSeconds = 0.1;
 constexpr double kMinFillRate = 1 * kMiB;
 constexpr double kMinCommitSize = 512 * kKiB;
 constexpr double kMaxCommitSize = 8 * kMiB;
+constexpr std::size_t kBatchSize = 2560 * kKiB;
+constexpr double kMinFastDiskRate = 1 * kGiB;
+constexpr std::size_t kFastDiskBatchSize = 8 * kMiB;
 constexpr std::size_t kMinOverlapRate = 250 * kMiB;
 constexpr std::size_t kMinEarlyWriteSize = 256 * kKiB;
 constexpr std::size_t kMaxEarlyWriteSize = 2 * kMiB;
@@ -120,7 +123,17 @@ double CommitPacer::GetByteRate() const {
   return recent_size_ > 0 && recent_seconds_ > 0 ? recent_size_ / recent_seconds_ : kMinOverlapRate;
 }
 
+bool CommitPacer::IsDiskFast() const {
+  // A disk with a quota seems fast until its first stall.
+  return recent_seconds_ >= kRateDecaySeconds / 4 && GetByteRate() >= kMinFastDiskRate;
+}
+
+std::size_t CommitPacer::GetBatchSize() const {
+  return IsDiskFast() ? kFastDiskBatchSize : std::min(kBatchSize, GetMaxCommitSize());
+}
+
 std::size_t CommitPacer::GetMaxCommitSize() const {
+  if (IsDiskFast()) return 2 * kFastDiskBatchSize;
   return static_cast<std::size_t>(
       std::clamp(GetByteRate() * kMaxCommitSeconds, kMinCommitSize, kMaxCommitSize));
 }

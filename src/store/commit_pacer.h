@@ -25,6 +25,10 @@ class CommitPacer {
 
   // When to commit the records that are waiting.
   TimePoint GetDueTime() const;
+  // On a fast disk, the CPU time of each write and flush matters more than its duration.
+  bool IsDiskFast() const;
+  // A batch ends when it reaches this size.
+  std::size_t GetBatchSize() const;
   // What the disk writes in the time that one commit may take.
   std::size_t GetMaxCommitSize() const;
   // A batch of this size is worth an operation of its own before its commit starts.

@@ -8,8 +8,8 @@ namespace {
 // The measurements behind these values are in journal/batch-policy.md.
 constexpr std::size_t kMaxEarlyWriteCount = 2;
 constexpr std::size_t kMaxWriteCount = 5;
-constexpr std::size_t kTargetBatchSize = 2560 * kKiB;
-static_assert(kTargetBatchSize / kBlockSize < Disk::kMaxBufferCount);
+// The header and the zeros take the other two buffers of a write.
+constexpr std::size_t kMaxAlignedCount = Disk::kMaxBufferCount - 2;
 // The zeros behind a batch, where ZeroFillPolicy asks for them.
 constexpr std::size_t kFillSize = kHugePageSize;
 // Bounds the headers in memory, and the data that recovery must verify.
@@ -72,7 +72,10 @@ bool LogWriter::CanWrite(std::size_t max_write_count) const {
 }
 
 bool LogWriter::ShouldWriteEarly() const {
-  return CanWrite(kMaxEarlyWriteCount) && queue_.size() >= pacer_.GetEarlyWriteSize() &&
+  // While a write keeps a fast disk busy, a small second one would only cost CPU time.
+  const std::size_t min_size =
+      write_count_ > 0 && pacer_.IsDiskFast() ? pacer_.GetBatchSize() : pacer_.GetEarlyWriteSize();
+  return CanWrite(kMaxEarlyWriteCount) && queue_.size() >= min_size &&
          (pacer_.ShouldOverlap() || (committing_count_ == 0 && !IsCommitFull()));
 }
 
@@ -109,7 +112,8 @@ void LogWriter::WriteNextBatch() {
 LogWriter::Selection LogWriter::SelectRecords() {
   // The last block of a segment is kept for a batch without entries that leads to the next one.
   const std::size_t free_size = geometry_.segment_size - cursor_.offset - kBlockSize;
-  const std::size_t target_size = std::min(kTargetBatchSize, pacer_.GetMaxCommitSize());
+  const std::size_t target_size = pacer_.GetBatchSize();
+  std::size_t aligned_count = 0;
   Selection selection;
   while (const PendingAppend* candidate = queue_.Peek(segments_)) {
     BatchSizer sizer = selection.sizer;
@@ -118,10 +122,11 @@ LogWriter::Selection LogWriter::SelectRecords() {
     if (selection.ends_segment || sizer.GetSize() > kMaxBatchSize) break;
     selection.sizer = sizer;
     PendingAppend append = queue_.Pop();
+    if (append.entry.is_aligned) ++aligned_count;
     selection.entries.push_back(std::move(append.entry));
     selection.data.push_back(std::move(append.data));
     selection.tickets.push_back(std::move(append.ticket));
-    if (sizer.GetSize() >= target_size) break;
+    if (sizer.GetSize() >= target_size || aligned_count == kMaxAlignedCount) break;
   }
   return selection;
 }

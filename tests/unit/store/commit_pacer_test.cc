@@ -141,10 +141,12 @@ TEST_F(CommitPacerTest, RarelyFillsWithZerosOnAVerySlowDisk) {
 TEST_F(CommitPacerTest, CommitsShrinkWhenTheDiskSlowsDown) {
   for (int commit = 0; commit < 200; ++commit) pacer_.FinishCommit(now_ += 4ms, 8 * kMiB, 4ms);
   EXPECT_TRUE(pacer_.ShouldOverlap());
-  EXPECT_EQ(pacer_.GetMaxCommitSize(), 8 * kMiB);
+  EXPECT_EQ(pacer_.GetMaxCommitSize(), 16 * kMiB);
+  EXPECT_EQ(pacer_.GetBatchSize(), 8 * kMiB);
   for (int commit = 0; commit < 3; ++commit) pacer_.FinishCommit(now_ += 800ms, 8 * kMiB, 800ms);
   EXPECT_FALSE(pacer_.ShouldOverlap());
   EXPECT_LT(pacer_.GetMaxCommitSize(), 2 * kMiB);
+  EXPECT_EQ(pacer_.GetBatchSize(), pacer_.GetMaxCommitSize());
 }
 
 }  // namespace
