@@ -195,7 +195,9 @@ void LogWriter::FlushIfWritten() {
   const auto first_unwritten = std::ranges::find(unflushed_, false, &UnflushedBatch::is_written);
   const auto written_count = static_cast<std::size_t>(first_unwritten - unflushed_.begin());
   if (written_count < committing_count_) return;
-  committing_count_ = written_count;
+  for (; committing_count_ < written_count; ++committing_count_) {
+    uncommitted_size_ -= unflushed_[committing_count_].batch.size;
+  }
   is_flushing_ = true;
   device_.Flush(0s, [this](const Status& status) { FinishCommit(status); });
 }

@@ -1,0 +1,30 @@
+#include "unit/store/simulated_store.h"
+
+namespace stripeflow::store_test {
+namespace {
+
+constexpr StoreOptions kLargeSegmentOptions = {
+    .capacity = 1 * kGiB, .chunk_size = kChunkSize, .segment_size = 8 * kMiB};
+
+// The writer starts by overlapping writes with a commit. For some seeds those finish first, so the
+// commit covers them too. Its duration then ends the overlapping, and shrinks the next commit.
+TEST(LogWriterTest, ContinuesAfterASlowCommitThatCoveredLaterBatches) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    SimulatedStore server(seed);
+    server.options = kLargeSegmentOptions;
+    ASSERT_OK(server.Restart());
+    server.drive.options() = {.min_latency = 100ms, .max_latency = 1s};
+    const std::uint64_t write_count = server.drive.write_count();
+    server.store->Append(MakeRequest(MakeChunks(/*file=*/1, /*count=*/1)[0]));
+    ASSERT_TRUE(
+        server.simulator.RunUntil([&] { return server.drive.write_count() > write_count; }));
+    ASSERT_OK(server.AppendAll(MakeChunks(/*file=*/2, kMiB / kChunkSize)));
+
+    Task<Result<Commit>> append = AppendRecord(server.loop(), *server.store, MakeMark(2, kMiB));
+    append.Start();
+    ASSERT_TRUE(server.simulator.RunUntil([&] { return append.is_done(); })) << "seed=" << seed;
+  }
+}
+
+}  // namespace
+}  // namespace stripeflow::store_test
