@@ -74,6 +74,22 @@ TEST(ClientTest, WriteBelowADurableMarkTakesOneCommit) {
   EXPECT_EQ(scenario.GetSize(file, 1), 2 * kStripeSize);
 }
 
+TEST(ClientTest, WriteOfTwoSlicesToOneServerTakesOneCommit) {
+  Scenario scenario(
+      {.redundancy = Redundancy::kNone,
+       .fabric = {.min_delay = 100us, .max_delay = 100us, .short_transfer_probability = 0},
+       .drive = {.min_latency = 5ms, .max_latency = 5ms},
+       .engine = {.slice_size_per_server = 2 * kStripeSize}});
+  TrackedFile& file = scenario.CreateFile("/file", /*stripe_count=*/1);
+  scenario.Write(file, {0, 1});
+  const auto measure_write = [&](Extent extent) {
+    return scenario.MeasureTime([&] { scenario.Write(file, extent); });
+  };
+  const Duration one_slice_time = measure_write({0, 2 * kStripeSize});
+  EXPECT_LT(measure_write({0, 4 * kStripeSize}) / 1us, one_slice_time * 3 / 2 / 1us);
+  EXPECT_EQ(scenario.GetSize(file, 1), 4 * kStripeSize);
+}
+
 TEST(ClientTest, SilentlyDeadConnectionIsReplaced) {
   Scenario scenario({.redundancy = Redundancy::kNone});
   TrackedFile& file = scenario.CreateFile();

@@ -26,5 +26,18 @@ TEST(LogWriterTest, ContinuesAfterASlowCommitThatCoveredLaterBatches) {
   }
 }
 
+TEST(LogWriterTest, LargeBatchesOfSmallRecordsStayWithinTheBufferLimitOfAWrite) {
+  SimulatedStore server;
+  server.options = kLargeSegmentOptions;
+  server.drive.options() = {.max_latency = 20us, .bytes_per_second = 1100 * kMiB};
+  ASSERT_OK(server.Restart());
+  std::vector<PutFragment> blocks;
+  for (std::uint64_t offset = 0; offset < 96 * kMiB; offset += kBlockSize) {
+    blocks.push_back(MakeFragment(/*file=*/1, /*version=*/1, {{offset, kBlockSize}}));
+  }
+  ASSERT_OK(server.AppendAll(blocks));
+  EXPECT_OK(server.Verify(blocks.back()));
+}
+
 }  // namespace
 }  // namespace stripeflow::store_test
