@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "store/disk.h"
+
 namespace stripeflow {
 namespace {
 
@@ -37,7 +39,6 @@ constexpr double kMinFillRate = 1 * kMiB;
 constexpr double kMinCommitSize = 512 * kKiB;
 constexpr double kMaxCommitSize = 8 * kMiB;
 constexpr std::size_t kBatchSize = 2560 * kKiB;
-constexpr double kMinFastDiskRate = 1 * kGiB;
 constexpr std::size_t kFastDiskBatchSize = 8 * kMiB;
 constexpr std::size_t kMinOverlapRate = 250 * kMiB;
 constexpr std::size_t kMinEarlyWriteSize = 256 * kKiB;

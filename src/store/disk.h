@@ -10,6 +10,9 @@
 
 namespace stripeflow {
 
+// In bytes for each second. A disk that reaches it gets larger writes and more concurrent reads.
+inline constexpr double kMinFastDiskRate = 1 * kGiB;
+
 // One flat address space that holds the superblock and the segments. Bytes that were never written
 // read as zeros. Offsets, buffer addresses and buffer sizes are multiples of kBlockSize.
 //

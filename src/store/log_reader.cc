@@ -10,6 +10,8 @@ namespace {
 // The measurements behind these values are in journal/read-prefetch.md.
 constexpr std::size_t kMaxReadCount = 16;
 constexpr std::size_t kMaxReadingSize = 4 * kMiB;
+// A fast disk needs a longer queue to stay busy (journal/server-cpu.md).
+constexpr std::size_t kFastDiskReadingSize = 16 * kMiB;
 constexpr std::size_t kMaxReadSize = 1 * kMiB;
 // Requests this close are merged, which bridges a batch header.
 constexpr std::uint32_t kMaxMergeGap = 4 * kBlockSize;
@@ -201,8 +203,9 @@ void LogReader::Schedule() {
 }
 
 void LogReader::StartReads() {
-  const std::size_t max_size =
-      std::min(kMaxReadingSize, cache_->slot_count() * cache_->slot_size() / 4);
+  const bool is_disk_fast = policy_.GetLoadedByteRate() >= kMinFastDiskRate;
+  const std::size_t max_size = std::min(is_disk_fast ? kFastDiskReadingSize : kMaxReadingSize,
+                                        cache_->slot_count() * cache_->slot_size() / 4);
   while (!pending_.empty() && read_count_ < kMaxReadCount && reading_size_ < max_size) {
     const auto position = ChooseRequest();
     const RequestPointer request = position->second;

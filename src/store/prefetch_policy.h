@@ -24,6 +24,9 @@ class PrefetchPolicy {
   std::uint32_t GetMaxGapSize() const;
   bool IsSpanningGaps() const { return mode_ == Mode::kDemand && IsLimitedByOperations(); }
 
+  // Of the last finished sample.
+  double GetLoadedByteRate() const { return previous_rates_.loaded; }
+
   void RecordReadStart(std::uint32_t size);
   // Call on completion.
   void RecordDiskRead(std::uint64_t size, TimePoint now);
