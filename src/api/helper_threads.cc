@@ -20,14 +20,19 @@ constexpr double kStopUtilization = 0.15;
 // the work takes. See journal/client-threads.md.
 constexpr Duration kSpinTime = 300us;
 
-// Returns whether `counter` left `value` within kSpinTime. Runnable threads get the CPU meanwhile.
-bool SpinWhileEqual(const std::atomic<std::int32_t>& counter, std::int32_t value) {
+// Returns whether `is_done()` held within kSpinTime. Runnable threads get the CPU meanwhile.
+template <typename Predicate>
+bool SpinUntil(const Predicate& is_done) {
   const auto deadline = std::chrono::steady_clock::now() + kSpinTime;
-  while (counter == value) {
+  while (!is_done()) {
     if (std::chrono::steady_clock::now() >= deadline) return false;
     std::this_thread::yield();
   }
   return true;
+}
+
+bool SpinWhileEqual(const std::atomic<std::int32_t>& counter, std::int32_t value) {
+  return SpinUntil([&] { return counter != value; });
 }
 
 }  // namespace
@@ -73,6 +78,13 @@ void HelperThreads::Run(std::size_t count, const Function<void(std::size_t)>& ru
     if (!SpinWhileEqual(unfinished_count_, unfinished_count))
       unfinished_count_.wait(unfinished_count);
   }
+}
+
+void HelperThreads::SpinIfActive(const Function<bool()>& poll) {
+  if (!IsActive()) return;
+  const Duration start_cpu_time = ReadClock(CLOCK_THREAD_CPUTIME_ID);
+  SpinUntil(poll);
+  sample_cpu_time_ += ReadClock(CLOCK_THREAD_CPUTIME_ID) - start_cpu_time;
 }
 
 void HelperThreads::RunHelper() {

@@ -25,6 +25,9 @@ class HelperThreads final : public ParallelExecutor {
   bool IsActive() override;
   // The caller takes whatever the helpers have not claimed, so it never waits for one to wake.
   void Run(std::size_t count, const Function<void(std::size_t)>& run) override;
+  // While the helpers are active, repeats `poll` for a short time or until it returns true. That
+  // time does not count as utilization.
+  void SpinIfActive(const Function<bool()>& poll);
 
  private:
   void SampleUtilization();

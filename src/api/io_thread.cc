@@ -27,7 +27,9 @@ IoThread::IoThread(std::unique_ptr<EpollLoop> loop, const IoThreadOptions& optio
       network_(CreateTcpNetwork(*loop_)),
       meta_(*loop_, *network_, options.credentials, options.meta_addresses),
       helpers_(*loop_, options.max_thread_count - 1),
-      engine_(*loop_, *network_, meta_, options.credentials, options.engine, &helpers_) {}
+      engine_(*loop_, *network_, meta_, options.credentials, options.engine, &helpers_) {
+  loop_->SetSpinner([this](const Function<bool()>& poll) { helpers_.SpinIfActive(poll); });
+}
 
 Status IoThread::StartThread() {
   // The new thread inherits the mask, so no signal can reach it in between.

@@ -91,7 +91,13 @@ void EpollLoop::PollDescriptors(bool may_wait) {
   }
   std::array<epoll_event, kMaxEventCount> events;
   if (timeout_ms != 0) wait_time_ns_ -= Now().time_since_epoch().count();
-  const int event_count = ::epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
+  int event_count = 0;
+  const auto poll = [&](int poll_timeout_ms) {
+    event_count = ::epoll_wait(epoll_.get(), events.data(), events.size(), poll_timeout_ms);
+    return event_count != 0;
+  };
+  if (spinner_ && timeout_ms != 0) spinner_([&] { return poll(0); });
+  if (event_count == 0) poll(timeout_ms);
   SF_CHECK(event_count >= 0 || errno == EINTR);
   if (timeout_ms != 0) wait_time_ns_ += Now().time_since_epoch().count();
   for (int index = 0; index < event_count; ++index) {

@@ -27,6 +27,9 @@ class EpollLoop final : public EventLoop {
 
   // Runs callbacks on the calling thread until Stop. It can be called again afterwards.
   void Run();
+  // Called before the loop sleeps. It may repeat `poll`, which returns true once it finds events.
+  using Spinner = Function<void(const Function<bool()>& poll)>;
+  void SetSpinner(Spinner spinner) { spinner_ = std::move(spinner); }
   // Thread-safe.
   void Stop();
   // The total time for which the loop has waited for events. Thread-safe.
@@ -70,6 +73,7 @@ class EpollLoop final : public EventLoop {
 
   FileDescriptor epoll_;
   FileDescriptor wakeup_;
+  Spinner spinner_;
   bool is_stopping_ = false;
   // During a wait, its start time is subtracted, which makes the value negative.
   std::atomic<Duration::rep> wait_time_ns_ = 0;
