@@ -33,6 +33,16 @@ class Disk {
   virtual void Write(std::uint64_t offset, std::vector<ByteView> buffers, Completion on_done) = 0;
   // Makes durable every write that completed before the call, also those of an earlier process.
   virtual void Flush(Completion on_done) = 0;
+  // A Write and then a Flush, with their completions in that order.
+  virtual void WriteAndFlush(std::uint64_t offset, std::vector<ByteView> buffers,
+                             Completion on_written, Completion on_flushed) {
+    Write(offset, std::move(buffers),
+          [this, on_written = std::move(on_written),
+           on_flushed = std::move(on_flushed)](Status status) mutable {
+            Flush(std::move(on_flushed));
+            on_written(std::move(status));
+          });
+  }
   // Reserves space for the range, so that writing it cannot fail with ENOSPC. Keeps its contents.
   virtual void Allocate(std::uint64_t offset, std::uint64_t size, Completion on_done) = 0;
   // How much Allocate can reserve according to a recent query, or nullopt if that is unknown.

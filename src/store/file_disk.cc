@@ -53,10 +53,22 @@ bool TransferVectors(decltype(&::preadv) transfer, int descriptor, std::uint64_t
   return true;
 }
 
+// The outcome of a write whose job continues with a flush.
+struct WriteOutcome {
+  // Only the first call has an effect.
+  void Report() {
+    if (on_done) std::exchange(on_done, nullptr)(status);
+  }
+
+  Disk::Completion on_done;
+  Status status;
+};
+
 class FileDisk final : public Disk {
  public:
   FileDisk(EventLoop& loop, FileDescriptor file, std::string path)
-      : file_(std::move(file)),
+      : loop_(loop),
+        file_(std::move(file)),
         path_(std::move(path)),
         space_(QueryDiskSpace(file_.get())),
         space_timer_(loop),
@@ -80,17 +92,28 @@ class FileDisk final : public Disk {
 
   void Write(std::uint64_t offset, std::vector<ByteView> buffers, Completion on_done) override {
     Submit(std::move(on_done), [this, offset, vectors = MakeIoVectors(buffers)]() mutable {
-      std::span<iovec> remainder = vectors;
-      if (!TransferVectors(::pwritev, file_.get(), offset, remainder)) {
-        return DescribeError("write", offset, errno);
-      }
-      return remainder.empty() ? Status() : DescribeError("write", offset, EIO);
+      return WriteVectors(offset, vectors);
     });
   }
 
   void Flush(Completion on_done) override {
-    Submit(std::move(on_done), [this] {
-      return ::fdatasync(file_.get()) == 0 ? Status() : MakeSystemError("fdatasync " + path_);
+    Submit(std::move(on_done), [this] { return FlushFile(); });
+  }
+
+  // One job, so that the flush does not wait for two thread wake-ups.
+  void WriteAndFlush(std::uint64_t offset, std::vector<ByteView> buffers, Completion on_written,
+                     Completion on_flushed) override {
+    const auto write = std::make_shared<WriteOutcome>(WriteOutcome{std::move(on_written)});
+    auto on_done = [write, on_flushed = std::move(on_flushed)](Status status) {
+      write->Report();
+      on_flushed(std::move(status));
+    };
+    Submit(std::move(on_done), [this, write, offset, vectors = MakeIoVectors(buffers)]() mutable {
+      write->status = WriteVectors(offset, vectors);
+      loop_.Post([reference = std::weak_ptr(write)] {
+        if (const auto outcome = reference.lock()) outcome->Report();
+      });
+      return FlushFile();
     });
   }
 
@@ -123,6 +146,17 @@ class FileDisk final : public Disk {
     return MakeSystemError(fmt::format("{} {} at offset={}", operation, path_, offset), code);
   }
 
+  Status WriteVectors(std::uint64_t offset, std::span<iovec> vectors) const {
+    if (!TransferVectors(::pwritev, file_.get(), offset, vectors)) {
+      return DescribeError("write", offset, errno);
+    }
+    return vectors.empty() ? Status() : DescribeError("write", offset, EIO);
+  }
+
+  Status FlushFile() const {
+    return ::fdatasync(file_.get()) == 0 ? Status() : MakeSystemError("fdatasync " + path_);
+  }
+
   Status AllocateRange(std::uint64_t offset, std::uint64_t size) const {
     const std::optional<DiskSpace> space = QueryDiskSpace(file_.get());
     if (space && offset + size > space->size + space->free_size) {
@@ -136,6 +170,7 @@ class FileDisk final : public Disk {
     return {};
   }
 
+  EventLoop& loop_;
   const FileDescriptor file_;
   const std::string path_;
   std::optional<DiskSpace> space_;

@@ -52,14 +52,17 @@ Task<Result<SharedBytes>> LogDevice::ReadRange(std::uint64_t offset, std::size_t
 void LogDevice::Write(std::uint64_t offset, std::vector<ByteView> buffers,
                       Disk::Completion on_done) {
   const std::uint64_t size = GetTotalSize(buffers);
+  disk_.Write(offset, std::move(buffers), BeginWrite(size, std::move(on_done)));
+}
+
+Disk::Completion LogDevice::BeginWrite(std::uint64_t size, Disk::Completion on_done) {
   write_timer_.Begin(loop_.Now());
-  disk_.Write(offset, std::move(buffers),
-              [this, size, on_done = std::move(on_done)](Status status) {
-                write_timer_.End(loop_.Now());
-                written_bytes_ += size;
-                RecordOutcome(status);
-                on_done(std::move(status));
-              });
+  return [this, size, on_done = std::move(on_done)](Status status) {
+    write_timer_.End(loop_.Now());
+    written_bytes_ += size;
+    RecordOutcome(status);
+    on_done(std::move(status));
+  };
 }
 
 Task<Status> LogDevice::Allocate(std::uint64_t offset, std::uint64_t size) {
@@ -80,6 +83,18 @@ Task<Status> LogDevice::WaitForFlush(Duration max_delay) {
   return done.Wait();
 }
 
+void LogDevice::WriteAndFlush(std::uint64_t offset, std::vector<ByteView> buffers,
+                              Disk::Completion on_written, Disk::Completion on_flushed) {
+  SF_CHECK(!is_flushing_);
+  flush_waiters_.push_back(std::move(on_flushed));
+  Disk::Completion finish_write =
+      BeginWrite(GetTotalSize(buffers), [this, on_written = std::move(on_written)](Status status) {
+        flush_start_time_ = loop_.Now();
+        on_written(std::move(status));
+      });
+  disk_.WriteAndFlush(offset, std::move(buffers), std::move(finish_write), BeginFlush());
+}
+
 void LogDevice::StartFlushIfDue() {
   if (is_flushing_ || flush_waiters_.empty()) return;
   const TimePoint now = loop_.Now();
@@ -87,21 +102,26 @@ void LogDevice::StartFlushIfDue() {
     flush_timer_.StartAt(flush_due_time_, [this] { StartFlushIfDue(); });
     return;
   }
+  disk_.Flush(BeginFlush());
+}
+
+Disk::Completion LogDevice::BeginFlush() {
   flush_timer_.Cancel();
   flush_due_time_ = TimePoint::max();
   is_flushing_ = true;
-  write_timer_.Begin(now);
-  disk_.Flush([this, now, waiters = std::exchange(flush_waiters_, {})](Status status) {
+  flush_start_time_ = loop_.Now();
+  write_timer_.Begin(flush_start_time_);
+  return [this, waiters = std::exchange(flush_waiters_, {})](const Status& status) {
     RecordOutcome(status);
-    FinishFlush(now, waiters);
-  });
+    FinishFlush(waiters);
+  };
 }
 
-void LogDevice::FinishFlush(TimePoint start, const std::vector<Disk::Completion>& waiters) {
+void LogDevice::FinishFlush(const std::vector<Disk::Completion>& waiters) {
   const TimePoint now = loop_.Now();
   write_timer_.End(now);
   ++flush_count_;
-  flush_time_ += now - start;
+  flush_time_ += now - flush_start_time_;
   for (const Disk::Completion& waiter : waiters) waiter(failure_);
   is_flushing_ = false;
   StartFlushIfDue();

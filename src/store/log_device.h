@@ -38,14 +38,21 @@ class LogDevice {
   // within `max_delay`.
   void Flush(Duration max_delay, Disk::Completion on_done);
   Task<Status> WaitForFlush(Duration max_delay);
+  // A Write and then a Flush. No flush may be in progress.
+  void WriteAndFlush(std::uint64_t offset, std::vector<ByteView> buffers,
+                     Disk::Completion on_written, Disk::Completion on_flushed);
+  bool is_flushing() const { return is_flushing_; }
 
   Duration GetWriteBusyTime() const { return write_timer_.GetTotal(loop_.Now()); }
   // Fills in the byte counts, the flush count and the times.
   void ReportStatistics(StoreStatistics& statistics) const;
 
  private:
+  // These two return the completion for the disk.
+  Disk::Completion BeginWrite(std::uint64_t size, Disk::Completion on_done);
+  Disk::Completion BeginFlush();
   void StartFlushIfDue();
-  void FinishFlush(TimePoint start, const std::vector<Disk::Completion>& waiters);
+  void FinishFlush(const std::vector<Disk::Completion>& waiters);
   void RecordOutcome(const Status& status);
 
   EventLoop& loop_;
@@ -54,6 +61,7 @@ class LogDevice {
   std::vector<Disk::Completion> flush_waiters_;
   TimePoint flush_due_time_ = TimePoint::max();
   bool is_flushing_ = false;
+  TimePoint flush_start_time_;
   Timer flush_timer_;
 
   std::uint64_t written_bytes_ = 0;

@@ -10,8 +10,8 @@ constexpr std::size_t kMaxEarlyWriteCount = 2;
 constexpr std::size_t kMaxWriteCount = 5;
 // The header and the zeros take the other two buffers of a write.
 constexpr std::size_t kMaxAlignedCount = Disk::kMaxBufferCount - 2;
-// The zeros behind a batch, where ZeroFillPolicy asks for them.
-constexpr std::size_t kFillSize = kHugePageSize;
+// The block layer splits a write of more scattered pages than the disk accepts, often 128.
+constexpr std::size_t kMinContiguousSize = 384 * kKiB;
 // Bounds the headers in memory, and the data that recovery must verify.
 constexpr std::size_t kMaxUnflushedBatchCount = 64;
 
@@ -60,7 +60,7 @@ void LogWriter::Advance() {
   is_scheduled_ = is_blocked_ = is_exhausted_ = false;
   if (is_stopped_) return;
   const std::uint64_t generation = cursor_.generation;
-  while (ShouldWriteEarly()) WriteNextBatch();
+  while (ShouldWriteEarly()) WriteNextBatch(/*starts_commit=*/false);
   StartCommitIfDue();
   FlushIfWritten();
   if (is_blocked_ || cursor_.generation != generation) listener_.HandleSpaceDemand();
@@ -87,14 +87,14 @@ void LogWriter::StartCommitIfDue() {
     return;
   }
   commit_timer_.Cancel();
-  while (CanWrite(kMaxWriteCount) && !IsCommitFull()) WriteNextBatch();
+  while (CanWrite(kMaxWriteCount) && !IsCommitFull()) WriteNextBatch(/*starts_commit=*/true);
   if (unflushed_.empty()) return;
   committing_count_ = unflushed_.size();
   uncommitted_size_ = 0;
   pacer_.StartCommit(loop_.Now());
 }
 
-void LogWriter::WriteNextBatch() {
+void LogWriter::WriteNextBatch(bool starts_commit) {
   Selection selection = SelectRecords();
   LogCursor next = cursor_;
   const std::optional<std::uint32_t> segment =
@@ -106,7 +106,7 @@ void LogWriter::WriteNextBatch() {
     is_blocked_ = selection.entries.empty();
     is_exhausted_ = is_blocked_ && selection.ends_segment;
   }
-  if (!is_blocked_) WriteBatch(std::move(selection), next);
+  if (!is_blocked_) WriteBatch(std::move(selection), next, starts_commit);
 }
 
 LogWriter::Selection LogWriter::SelectRecords() {
@@ -131,7 +131,7 @@ LogWriter::Selection LogWriter::SelectRecords() {
   return selection;
 }
 
-void LogWriter::WriteBatch(Selection selection, const LogCursor& next) {
+void LogWriter::WriteBatch(Selection selection, const LogCursor& next, bool starts_commit) {
   BatchHeader header{geometry_.log_id, cursor_, next, flushed_position_,
                      std::move(selection.entries)};
   header.next.previous_position = ++last_position_;
@@ -139,7 +139,7 @@ void LogWriter::WriteBatch(Selection selection, const LogCursor& next) {
   cursor_ = header.next;
 
   EncodedBatch encoded = EncodeBatch(std::move(header), selection.data);
-  std::vector<ByteView> buffers = {encoded.head.view()};
+  std::vector<ByteView> buffers = {MakeContiguous(encoded.head.view())};
   for (std::size_t index = 0; index < selection.data.size(); ++index) {
     if (encoded.batch.header.entries[index].is_aligned) {
       buffers.push_back(selection.data[index].view);
@@ -147,17 +147,34 @@ void LogWriter::WriteBatch(Selection selection, const LogCursor& next) {
       selection.data[index] = {};
     }
   }
+  pacer_.RecordWrite(encoded.batch.size);
   const std::size_t fill_size = AddZeros(encoded.batch, buffers);
   is_filling_ = fill_size != 0;
   uncommitted_size_ += encoded.batch.size;
   unflushed_.push_back({std::move(encoded.batch), std::move(selection.tickets), fill_size});
   ++write_count_;
-  device_.Write(offset, std::move(buffers),
-                [this, position = last_position_, head = std::move(encoded.head),
-                 data = std::move(selection.data)](const Status& status) mutable {
-                  data.clear();
-                  FinishWrite(position, status);
-                });
+  auto on_written = [this, position = last_position_, head = std::move(encoded.head),
+                     data = std::move(selection.data)](const Status& status) mutable {
+    data.clear();
+    FinishWrite(position, status);
+  };
+  if (starts_commit && write_count_ == 1 && queue_.empty() && !device_.is_flushing()) {
+    is_flushing_ = true;
+    device_.WriteAndFlush(offset, std::move(buffers), std::move(on_written),
+                          [this](const Status& status) { FinishCommit(status); });
+  } else {
+    device_.Write(offset, std::move(buffers), std::move(on_written));
+  }
+}
+
+ByteView LogWriter::MakeContiguous(ByteView head) {
+  if (!pacer_.is_pacing() || write_count_ != 0 || head.size() < kMinContiguousSize ||
+      head.size() > kHugePageSize) {
+    return head;
+  }
+  if (!contiguous_head_) contiguous_head_ = BlockBuffer::AllocateOnHugePages(kHugePageSize);
+  std::ranges::copy(head, contiguous_head_->view().begin());
+  return contiguous_head_->view().first(head.size());
 }
 
 std::size_t LogWriter::AddZeros(const LogBatch& batch, std::vector<ByteView>& buffers) {
@@ -165,13 +182,11 @@ std::size_t LogWriter::AddZeros(const LogBatch& batch, std::vector<ByteView>& bu
   const std::uint32_t batch_end = start.offset + batch.size;
   const std::uint64_t end = geometry_.GetDiskOffset(start.segment, batch_end);
   if (end <= written_end_) return 0;
-  pacer_.RecordFirstWrite();
-  const std::size_t max_size = pacer_.ShouldFillWithZeros() ? kFillSize : 0;
-  const std::size_t fill_size = std::min<std::size_t>(max_size, geometry_.segment_size - batch_end);
+  const std::size_t fill_size = pacer_.RecordFirstWrite(geometry_.segment_size - batch_end);
   written_end_ = end + fill_size;
   if (fill_size == 0) return 0;
   if (!zeros_) {
-    zeros_ = BlockBuffer::AllocateOnHugePages(kFillSize);
+    zeros_ = BlockBuffer::AllocateOnHugePages(ZeroFillPolicy::kMaxFillSize);
     std::ranges::fill(zeros_->view(), std::byte{0});
   }
   buffers.push_back(zeros_->view().first(fill_size));
@@ -185,7 +200,7 @@ void LogWriter::FinishWrite(LogPosition position, const Status& status) {
   UnflushedBatch& written = unflushed_[position - unflushed_.front().batch.header.position()];
   written.is_written = true;
   if (written.fill_size != 0) is_filling_ = false;
-  unmeasured_size_ += written.batch.size + written.fill_size;
+  unmeasured_size_ += written.batch.size;
   FlushIfWritten();
   Resume();
 }

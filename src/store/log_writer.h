@@ -65,10 +65,14 @@ class LogWriter {
   bool CanWrite(std::size_t max_write_count) const;
   bool ShouldWriteEarly() const;
   bool IsCommitFull() const { return uncommitted_size_ >= pacer_.GetMaxCommitSize(); }
-  void WriteNextBatch();
+  // With `starts_commit`, the only write of a commit also carries its flush.
+  void WriteNextBatch(bool starts_commit);
   void StartCommitIfDue();
   Selection SelectRecords();
-  void WriteBatch(Selection selection, const LogCursor& next);
+  void WriteBatch(Selection selection, const LogCursor& next, bool starts_commit);
+  // Returns `head`, or a copy on a huge page where that saves scarce operations. The copy lasts
+  // until no write is in progress.
+  ByteView MakeContiguous(ByteView head);
   // Appends zeros to the `buffers` of `batch` if the pacer asks for them. Returns their size.
   std::size_t AddZeros(const LogBatch& batch, std::vector<ByteView>& buffers);
   void FinishWrite(LogPosition position, const Status& status);
@@ -88,6 +92,7 @@ class LogWriter {
   // The disk offset from which nothing was ever written.
   std::uint64_t written_end_;
   std::optional<BlockBuffer> zeros_;
+  std::optional<BlockBuffer> contiguous_head_;
   std::deque<UnflushedBatch> unflushed_;
   std::size_t write_count_ = 0;
   // The commit in progress covers this many of `unflushed_`; 0 if there is none.

@@ -1,5 +1,7 @@
 #include "store/superblock_writer.h"
 
+#include <algorithm>
+
 namespace stripeflow {
 namespace {
 
@@ -65,8 +67,11 @@ Task<Status> SuperblockWriter::RecordState(StoreIdentity identity, Incarnation i
 Task<Status> SuperblockWriter::WriteCopy(Duration max_flush_delay) {
   has_unwritten_progress_ = false;
   ++superblock_.sequence;
-  BlockBuffer block(kBlockSize);
-  EncodeSuperblock(superblock_, block.view());
+  // The first write covers both copies, so that they share an extent. With one for each, ext4
+  // rebuilds the file's extent tree in every commit of the first segment.
+  BlockBuffer block((superblock_.sequence == 1 ? kSuperblockCopyCount : 1) * kBlockSize);
+  std::ranges::fill(block.view(), std::byte{0});
+  EncodeSuperblock(superblock_, block.view().first(kBlockSize));
   const ByteView bytes = block.view();
   const Promise<Status> written(loop_);
   device_.Write(GetSuperblockOffset(superblock_.sequence), {bytes},

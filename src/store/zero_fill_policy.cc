@@ -1,19 +1,25 @@
 #include "store/zero_fill_policy.h"
 
 #include <algorithm>
-
-#include "base/bytes.h"
+#include <utility>
 
 namespace stripeflow {
 namespace {
 
-// Commits that are more frequent or larger than this are limited by bandwidth.
-constexpr Duration kMinInterval = 5ms;
-constexpr std::uint64_t kMaxMeanSize = 384 * kKiB;
-// While it is busy, a disk that is limited by bandwidth writes more bytes per second than this.
-constexpr std::uint64_t kMaxBusyRate = 14 * kMiB;
-// Filling ends this far past those limits: it halves the interval and doubles the size by itself.
-constexpr int kHysteresisFactor = 4;
+// Commits with faster operations or a larger size are limited by bandwidth.
+constexpr Duration kMinOperationTime = 1500us;
+constexpr std::uint64_t kMaxMeanSize = 640 * kKiB;
+// Filling ends this far past those limits. Pacing itself makes commits larger.
+constexpr int kHysteresisFactor = 2;
+// With less stall time, the cause may be a lack of CPU time.
+constexpr double kMinStallFraction = 0.2;
+// Zeros are tried after this many stalled loads, or after one with a low byte rate.
+constexpr int kMinStalledCount = 3;
+constexpr double kLowByteRate = 16 * kMiB;
+// Zeros have failed if they slow the operations by this factor, as they do where bandwidth is the
+// limit.
+constexpr int kMaxSlowdownFactor = 2;
+constexpr std::size_t kMinFillSize = 2 * kMiB;
 constexpr Duration kMinRetryDelay = 5s;
 constexpr Duration kMaxRetryDelay = 10min;
 constexpr int kRetryDelayFactor = 4;
@@ -22,28 +28,37 @@ constexpr int kRetryDelayFactor = 4;
 
 ZeroFillPolicy::ZeroFillPolicy() : retry_delay_(kMinRetryDelay) {}
 
-bool ZeroFillPolicy::Update(TimePoint now, const Load& load) {
-  if (!is_filling()) {
-    const bool is_slow = Duration(1s) * load.mean_size / kMaxBusyRate < load.mean_busy_time;
-    // Pacing removes the stalls that show this, so it is kept for as long as commits are paced.
-    are_operations_scarce_ |= std::exchange(was_slow_, is_slow) && is_slow;
-    are_operations_scarce_ &= load.interval >= kMinInterval;
-    if (are_operations_scarce_ && load.has_first_write && load.mean_size <= kMaxMeanSize &&
-        now >= retry_time_) {
-      interval_without_zeros_ = load.interval;
-    }
-    return is_filling();
+bool ZeroFillPolicy::AreOperationsScarce(const Load& load) {
+  if (load.mean_size > kMaxMeanSize || load.operation_time < kMinOperationTime ||
+      load.paced_operation_time < kMinOperationTime / kHysteresisFactor) {
+    stalled_count_ = 0;
+    return false;
   }
-  if (!load.interval || std::max(*load.interval, load.mean_busy_time) > interval_without_zeros_) {
-    interval_without_zeros_.reset();
+  if (load.stall_fraction < kMinStallFraction) return false;
+  return ++stalled_count_ >= kMinStalledCount || load.byte_rate <= kLowByteRate;
+}
+
+void ZeroFillPolicy::Update(TimePoint now, const Load& load) {
+  if (fill_size_ == 0) {
+    if (AreOperationsScarce(load) && now >= retry_time_) {
+      stalled_count_ = 0;
+      fill_size_ = kMinFillSize;
+      operation_time_without_zeros_ = load.operation_time;
+    }
+  } else if (std::max(load.paced_operation_time, load.busy_operation_time) >
+             kMaxSlowdownFactor * operation_time_without_zeros_) {
+    fill_size_ = 0;
     retry_time_ = now + retry_delay_;
     retry_delay_ = std::min(kRetryDelayFactor * retry_delay_, kMaxRetryDelay);
-  } else if (load.interval < kMinInterval / kHysteresisFactor ||
+  } else if (load.paced_operation_time < kMinOperationTime / kHysteresisFactor ||
              load.mean_size > kMaxMeanSize * kHysteresisFactor) {
-    interval_without_zeros_.reset();
+    fill_size_ = 0;
     retry_delay_ = kMinRetryDelay;
   }
-  return false;
+}
+
+std::size_t ZeroFillPolicy::TakeFillSize() {
+  return std::exchange(fill_size_, std::min(2 * fill_size_, kMaxFillSize));
 }
 
 }  // namespace stripeflow

@@ -14,11 +14,10 @@ class CommitPacerTest : public testing::Test {
  protected:
   static constexpr Duration kPeriod = 100ms;
   static constexpr std::size_t kCommitSize = 100 * kKiB;
-  static constexpr std::size_t kFillSize = 2 * kMiB;
 
   struct Totals {
     int commit_count = 0;
-    int fill_count = 0;
+    std::size_t fill_size = 0;
     Duration wait_time{};
     Duration stall_time{};
   };
@@ -36,15 +35,15 @@ class CommitPacerTest : public testing::Test {
       if (has_concurrent_writers_) pacer_.RecordArrival(now_);
     }
     const TimePoint start = now_;
+    pacer_.RecordWrite(kCommitSize);
     pacer_.StartCommit(now_);
     std::size_t size = kCommitSize;
     int operation_count = 2;
     if (zeroed_size_ >= size) {
       zeroed_size_ -= size;
     } else if (is_log_growing_) {
-      pacer_.RecordFirstWrite();
-      zeroed_size_ = pacer_.ShouldFillWithZeros() ? kFillSize : 0;
-      totals_.fill_count += zeroed_size_ != 0 ? 1 : 0;
+      zeroed_size_ = pacer_.RecordFirstWrite(/*max_fill_size=*/2 * kMiB);
+      totals_.fill_size += zeroed_size_;
       size += zeroed_size_;
       operation_count += zeroed_size_ != 0 ? 3 : 2;
     }
@@ -52,7 +51,7 @@ class CommitPacerTest : public testing::Test {
     totals_.stall_time += now_ - start;
     now_ += latency;
     if (has_concurrent_writers_) pacer_.RecordArrival(now_);
-    pacer_.FinishCommit(now_, size, now_ - start);
+    pacer_.FinishCommit(now_, kCommitSize, now_ - start);
   }
 
   void ChargeQuota(double fraction) {
@@ -86,13 +85,18 @@ TEST_F(CommitPacerTest, DoesNotWaitAfterIsolatedLatencySpikes) {
   EXPECT_EQ(totals_.wait_time, 0s);
 }
 
+TEST_F(CommitPacerTest, DoesNotWaitBecauseOfSchedulingJitter) {
+  for (int commit = 1; commit <= 10000; ++commit) Commit(commit % 10 == 0 ? 4ms : 200us);
+  EXPECT_EQ(totals_.wait_time, 0s);
+}
+
 TEST_F(CommitPacerTest, UsesAQuotaWithoutStalling) {
   operation_quota_ = 40;
   RunCommits(1s);
   const Totals totals = RunCommits(20s);
   EXPECT_GT(totals.commit_count, 0.9 * 20 * 200);
   EXPECT_LT(totals.stall_time, 1s);
-  EXPECT_EQ(totals.fill_count, 0);
+  EXPECT_EQ(totals.fill_size, 0);
 }
 
 TEST_F(CommitPacerTest, APauseInTheArrivalsEndsTheWait) {
@@ -128,14 +132,14 @@ TEST_F(CommitPacerTest, FillsAGrowingLogWithZerosWhereOperationsAreScarce) {
 TEST_F(CommitPacerTest, DoesNotFillWithZerosWhereBandwidthIsScarce) {
   byte_quota_ = 1.8 * kMiB;
   is_log_growing_ = true;
-  EXPECT_EQ(RunCommits(1min).fill_count, 0);
+  EXPECT_EQ(RunCommits(1min).fill_size, 0);
 }
 
 TEST_F(CommitPacerTest, RarelyFillsWithZerosOnAVerySlowDisk) {
   byte_quota_ = 1.0 * kMiB;
   is_log_growing_ = true;
   const Totals totals = RunCommits(2min);
-  EXPECT_LT(totals.fill_count * kFillSize, 0.06 * totals.commit_count * kCommitSize);
+  EXPECT_LT(totals.fill_size, 0.06 * totals.commit_count * kCommitSize);
 }
 
 TEST_F(CommitPacerTest, CommitsShrinkWhenTheDiskSlowsDown) {
