@@ -74,3 +74,11 @@ is saturated, so the commits probably limit the writes; that was not confirmed.
 
 Not tried: more than four threads, one record for several adjacent chunks, and fewer messages for each flow.
 1- and 2-core servers use no socket threads, and were not measured.
+
+## As few threads as the load needs
+
+With 64 processes each of the four threads was idle three quarters of the time, and slept after almost every event. One
+thread did the same work for 0.32 instead of 0.40 CPU s/GB, with a ninth of the context switches ([server-cpu.md](server-cpu.md)).
+`SocketLoopGroup` therefore runs the four socket loops on 0, 1, 2 or 4 threads. The number doubles when a thread is busy for 90% of
+50 ms. That is elapsed time outside `epoll_wait`, because a preempted thread can be the bottleneck with less CPU time.
+4,000 processes still get 1.83 and 1.79 GB/s.

@@ -35,7 +35,16 @@ the same disk; medians of 3 runs in MB/s, with the range):
 | 16 | 35 (34 to 50) | 114 (113 to 118) |
 
 A lone writer's rate is proportional to the depth until the ring holds its whole flow. A lone reader
-reaches the cap at 8. The default stays 8, which holds a whole flow of the default 64 KiB chunks.
+reaches the cap at 8. The default was therefore 8, which held a whole flow of the default 64 KiB chunks.
+
+It is now 16, since a write of up to 1 MiB for one server is [one flow](server-cpu.md). One process with 1 MiB calls and
+64 KiB chunks, on the same disk:
+
+| Flows for each call | Depth | Write | p50 ms |
+|---|--:|--:|--:|
+| Two, then the size mark | 8 | 35 (35 to 36) | 12.1 |
+| One | 8 | 33 (33 to 35) | 11.8 |
+| One | 16 | 64 (63 to 66) | 6.4 |
 
 ## Chunk size, with a ring of 8
 
