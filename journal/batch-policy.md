@@ -19,7 +19,8 @@ and ten commits of 4 operations spend the quota.
 | Wait for a multiple of the mean commit time, while records keep arriving | 766 to 789 against 580 (busy machine). But it also waits on a disk that is simply slow. |
 | Wait for a multiple of the mean *stall* of flushes | 606 against 572: it never engaged |
 | Wait for a multiple of the mean stall of whole commits | the first release; see below |
-| **Keep an interval between commits, just below the sustained rate** | chosen; see [Even spacing](#even-spacing) |
+| Keep an interval between commits, just below the sustained rate | the second pacer; see [Even spacing](#even-spacing) |
+| **Limit the estimated operations to the sustained rate** | chosen; see [Pacing operations](#pacing-operations) |
 
 The third option was a wrong guess. Three of a commit's four operations belong to the flush, so the
 stall should have landed there. The likely cause is that Linux charges journal writes without delaying
@@ -104,18 +105,82 @@ most of the step from 102 and 557. They also differ by other commits of the same
 The array's runs wrote 1.45, 1.56 and 1.77 bytes for each user byte, so some servers never wrote zeros:
 the condition on the rate is now too strict for this workload.
 
-## Why strided writes still miss
+## Roofline of strided writes
 
-64 synchronous writers have 3 MB in flight. 72% of the calls touch two servers, and then need two
-commits in sequence: the data, then the size mark. At 2 operations a commit, less the superblock and the
-zeros, 400 IOPS allow about 165 commits a second. The target of 310 MiB/s is 108 rounds of calls a
-second, so a round may take 1.5 commits; it takes about 2.2. The target needs the size mark to leave the
-critical path, or a disk with forced unit access, on which a commit could be one operation.
+What the block device sees on ext4, from the `block_bio_queue` and `block_split` tracepoints:
 
-On flash the limit is the bytes of those commits: with the ext4 journal, each disk wrote 310 MiB for
-256 MiB of data on new segments, against 267 on used ones. That bounded new segments at about 660 MiB/s
-before covered marks were omitted.
-Zeros cannot help there, and waiting for larger commits loses more than it saves (table above).
+| Cause | Operations | Bytes beyond the data |
+|---|---|---|
+| A commit to space that was written before | 2: write, flush | header and padding, about 3 KiB |
+| A first write, while the inode holds all extents | 4: write, 3 journal blocks | 12 KiB more |
+| The same with an extent tree, from the second segment on | 5 | 16 KiB more |
+| The same in the first segment, if each superblock copy has its own extent | about 7 | about 23 KiB more |
+| Each further 512 KiB of scattered pages, or 1,280 KiB of contiguous ones | 1 | |
+| The superblock | 20 a second | 80 KiB a second |
+
+72% of the 47,008-byte calls touch two servers, but only 16% write a size mark in a second commit: the other marks
+are covered. We had blamed the mark for the miss, and that was wrong. In a queueing model with 143 commits a second
+and no byte limit, 64 writers reach 437 MiB/s with covered marks and 481 without any mark. So the protocol stays.
+
+| Profile | Limit | MiB/s |
+|---|---|--:|
+| Array without zeros | 77 commits a second, in that model | 265 |
+| Array with zeros | every byte is written twice | 400 |
+| Flash | 19 KiB for each commit of about 200 KiB | 730 |
+
+## Pacing operations
+
+A trace of each commit showed why the second pacer reached only 202 MiB/s on the array:
+
+- Some servers learned 21 ms instead of 10, because commits in the first segment took 7 operations. The interval
+  then needed seconds to decay.
+- Some servers never wrote zeros. The slowest server sets the pace: one without zeros costs about 15%.
+- On a busy host, scheduling jitter counted as stalls, and servers on tmpfs waited 2 ms before a commit.
+
+The pacer now estimates each commit's operations, and learns the time for one operation between two stalls. That
+value stays valid when the zeros start. Operations that run ahead of it are a debt, and a commit starts when the
+waiting times of its records add up to three times the debt. In the queueing model that rule gives 17% larger commits
+than even spacing at the same rate.
+
+`tests/unit/store/striped_writer_test.cc` runs the real log writers against a model of the kernel's cap, in virtual time.
+It is more optimistic than real disks: the second pacer reaches 301 there (worst seed 255). Medians of 5 or 9 seeds, MiB/s;
+each row changes one value of the design at that time.
+
+| Change | Array, strided | Array, 1 MiB |
+|---|---|---|
+| Up to 4 MiB of zeros instead of 2 | 303 to 315 | unchanged |
+| A margin of 2% instead of 5% (10% gave 302) | 315 to 321 | 799 to 793 |
+| A pause of 6 ms in the arrivals ends the wait (5 ms was kept) | 324 to 339 | 793 to 812 |
+| Packed data is copied to a huge page, so it is split less | 332 to 357 | unchanged |
+
+| Failed attempt | Result on real array disks (busy machine) |
+|---|---|
+| Steer the interval towards 8% of stall time, so that the whole quota is used | 171 MiB/s. Eight servers stall at different times, and each stall stops all writers. |
+| Start zeros only at a low or a rising byte rate | A server that stalls after the others has large commits by then, and never starts: 266 and 283 on the quiet machine. Three stalled samples of small commits now suffice. |
+| No pause rule | 1 MiB calls gave 678 to 756 against 764 to 777. |
+
+Quiet machine, 8 disks, 64 processes, images in memory, MiB/s:
+
+| Workload | Second pacer (earlier runs) | Pacing operations | Target |
+|---|---|---|--:|
+| Array, strided | 191, 202, 234 | 331, 322, 314 | 310 |
+| The same without the huge page | | 306, 327, 316 | |
+| Flash, strided | 682, 691, 705 | 686, 698, 692 | 724 |
+| The same with parity | 369, 369, 358 | 374 | 362 |
+
+The huge page is within the noise there. With 256 processes on a busy machine it gave 396, 354 and 401 against
+346, 353 and 368. Writing both superblock copies at first, so that they share an extent, was not measured alone.
+
+**Flash still misses by 4%.** Pacing cut each disk's bytes from about 151 to 145 MiB for 128 MiB of data, but the waits
+cost as much. Fixed times of 0.3, 0.4 and 0.5 ms for an operation gave 705, 693 and 646, so no pacing reaches the target.
+The run takes 1.5 s, and its first 200 ms write less than half of their quota. Touching the buffer pool in advance
+did not change that (671 to 690).
+
+## One disk job for a small commit
+
+A commit of one write passed through the event loop between its write and its flush. The disk thread now does both.
+On the quiet machine, one client with 16 MiB calls on tmpfs went from 2,026, 2,138 and 2,139 MiB/s to 2,278, 2,162 and
+2,225, and strided writes on flash from 687 and 691 to 701 and 692.
 
 ## Disk bytes for each user byte
 

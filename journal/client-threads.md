@@ -114,6 +114,33 @@ The two commits take 3.3 ms, although the storage is memory. Requesting the pari
 during the first commit would save 0.5 ms, but breaks I3. Running the event loop on the caller's thread
 would save two wake-ups, but would expose it to the application's signal handlers. Neither was built.
 
+### A trace of both ends
+
+Quiet machine, 16 MiB calls with parity. Median times of the last event of each kind, from the start of the call:
+
+| Event | ms |
+|---|--:|
+| Requests sent | 0.4 |
+| Checksums and parity computed | 1.1 |
+| Last chunk received by a server | 3.6 |
+| Last acknowledgement handled | 4.5 |
+| Last parity chunk received | 5.6 |
+| Call complete | 6.7 |
+
+A server takes 0.2 to 0.4 ms to write 1 MiB, 0.15 ms to index it, and 0.3 ms to index one parity group with its members.
+Each change of thread adds 0.05 to 0.1 ms.
+
+| Variant | Write MiB/s | Verdict |
+|---|---|---|
+| None | 2,278, 2,162, 2,225 | |
+| 16 threads | 2,205, 2,257 | No gain, so the transfer is not limited by the client's threads. |
+| Servers update the index on their event loop | 2,504, 2,476, 2,174 | Not kept: a lookup can block (I4). |
+| The I/O thread never sleeps | 2,379, 2,425 | Led to the next row. |
+| **It polls for 0.3 ms while the helpers are active** | 1,573, 2,256, 2,294 against 2,051, 2,078, 2,052, in a later series | Kept, for 10% more CPU time. The first run directly followed the deletion of the warm-up's files. |
+
+The target of 5.2 ms needs 1.5 ms less, and no single step has that much to spare. With 256 MiB calls, neither polling,
+16 threads nor 16 slices left the range of 3,600 to 4,000 MiB/s, and 4 slices gave 3,198. The 10% against worker engines remains.
+
 ### CPU time of one thread
 
 In a profile of one thread that writes 16 MiB calls (busy machine), `sendmsg` takes 62% of the
