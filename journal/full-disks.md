@@ -28,6 +28,19 @@ Only the last was built. Holders already refuse a group with a member that an ea
 What is new is the writer that then sends the fragment again; `specs/restart_fence.pml` has the four rules, and
 fails without each. A fenced fragment's new group is still provisional, since the fence can end.
 
+The fullest disk, at its lowest in each two minutes of that check, in MiB. One run each on a very busy machine, with all
+changes of this page up to the first 100,000 seeds together:
+
+| | Minutes 0 to 2, 2 to 4, and so on | Peak | Written | Calls with `ENOSPC` |
+|---|---|--:|--:|--:|
+| Before, 8 minutes | 179, 337, 345, 372 | 460, full | 22 GiB | 594 |
+| After, 30 minutes | 117, 98, 103, 87, 95, 73, 117, 62, 135, 78, 69, 185, 90, 122, 168 | 330 | 123 GiB | 0 |
+
+Without faults and on large disks, passes kept up before the change too. Under 80 MiB/s of the check's writes for two
+minutes, the cluster's use peaked at 3.4 GiB before and 3.5 GiB after, since a range waits up to 30 s for its examination.
+The later peaks were higher after the change: 2.5 to 3.2 GiB against 1.7 to 2.4. Idle, 784 and 724 MiB remained of
+9.3 GiB written, for at most 240 MiB of files. Failed writes still wait for the floor there.
+
 ## The deadlock
 
 `FullClusterTest.FreesOverwrittenDataAndBecomesHealthy` reproduces it in the simulator. The first four rows
@@ -60,6 +73,9 @@ and runs its pending passes, and the client retries. That costs nothing until a 
 Counting dead fragments alone was not enough, because only a pass finds duplicate parity. Waiting until the deadline
 turned `ENOSPC` into a timeout in 2 of 1,200 seeds, where the version lifetime ended the write before its own timeout;
 the wait ends at three quarters of the shorter one.
+
+Writes used to wait for every pass on a disk that is three quarters full. With one server paused, an overwrite of 1,000
+bytes thus stopped all writes to another server for 10 s. They now wait only while the passes would more than double the free space.
 
 ## A repair's passes over garbage
 

@@ -86,8 +86,17 @@ void ChangeTracker::AddJob(const JobKey& key, TimePoint change_time, Duration de
   job.retry_delay = {};
 }
 
+void ChangeTracker::RecordDeadBytes(const JobKey& key, std::uint64_t dead_bytes) {
+  const auto [entry, is_new] = unreclaimed_.try_emplace(key);
+  if (is_new) reclamation_time_ = context_.loop.Now();
+  if (dead_bytes > entry->second)
+    unreclaimed_bytes_ += dead_bytes - std::exchange(entry->second, dead_bytes);
+}
+
 Status ChangeTracker::CheckSpace(Duration age, Duration timeout) const {
   if (age >= std::min(timeout, GetMaxStall()) || !IsReclamationUrgent()) return {};
+  // The passes may be waiting for a server that the write does not need.
+  if (unreclaimed_bytes_ < context_.store.GetStatistics().available_bytes) return {};
   return MakeError(kRetryError, "the disk is nearly full, and overwritten data is being freed");
 }
 
@@ -194,7 +203,10 @@ Task<> ChangeTracker::RunJob(JobKey key) {
   const JobResult result = co_await StartJob(key, job);
   running_jobs_.erase(key);
   job.error_code = result.status().code();
-  if (unreclaimed_.erase(key) != 0 && result.ok()) reclamation_time_ = context_.loop.Now();
+  if (const auto entry = unreclaimed_.extract(key)) {
+    unreclaimed_bytes_ -= entry.mapped();
+    if (result.ok()) reclamation_time_ = context_.loop.Now();
+  }
   if (!result.ok()) {
     spdlog::debug("background work on file={} failed: {}", key.file, result.status().message());
   }
@@ -222,6 +234,7 @@ Task<ChangeTracker::JobResult> ChangeTracker::StartJob(const JobKey& key, const 
 Task<ChangeTracker::JobResult> ChangeTracker::Examine(JobKey key, Job job) {
   SF_CO_RETURN_IF_ERROR(co_await catch_up_.WaitUntilProven(key.file, context_.loop.Now()));
   WindowRange range = GetRange(key.bucket);
+  std::map<std::uint64_t, std::uint64_t> dead_bytes;  // An estimate, by bucket.
   bool is_at_home = true;
   while (range.start < range.end) {
     const TimePoint start_time = context_.loop.Now();
@@ -231,9 +244,9 @@ Task<ChangeTracker::JobResult> ChangeTracker::Examine(JobKey key, Job job) {
     for (const std::uint64_t offset : window.overlap_offsets) {
       const JobKey overlap{key.file, JobKind::kReconcile, offset / kBucketSize};
       AddJob(overlap, job.change_time, 0s);
-      if (jobs_.contains(overlap) && unreclaimed_.insert(overlap).second) {
-        reclamation_time_ = context_.loop.Now();
-      }
+      std::uint64_t& bucket_bytes = dead_bytes[overlap.bucket];
+      bucket_bytes += window.dead_bytes / window.overlap_offsets.size();
+      if (jobs_.contains(overlap)) RecordDeadBytes(overlap, bucket_bytes);
     }
     SF_CO_ASSIGN_OR_RETURN(const bool is_pulled,
                            co_await PullFragments(key.file, window.fragments));

@@ -55,6 +55,7 @@ class ChangeTracker {
 
   static WindowRange GetRange(std::uint64_t bucket);
   void AddJob(const JobKey& key, TimePoint change_time, Duration delay);
+  void RecordDeadBytes(const JobKey& key, std::uint64_t dead_bytes);
   bool IsDue(const JobKey& key, const Job& job) const;
   // Excludes the jobs that wait for space themselves.
   std::vector<JobKey> ListReclamationJobs() const;
@@ -80,11 +81,12 @@ class ChangeTracker {
   DelegatedCopies& copies_;
   std::map<JobKey, Job> jobs_;
   std::set<JobKey> running_jobs_;
-  // The kReconcile jobs for overlaps whose first run has not ended, and when that set last changed.
-  std::set<JobKey> unreclaimed_;
-  TimePoint reclamation_time_;
-  StoreStatistics space_;          // As of the last search for due jobs.
-  std::uint64_t noted_bytes_ = 0;  // At most this much was written since then.
+  // The kReconcile jobs for overlaps whose first run has not ended, with their dead bytes.
+  std::map<JobKey, std::uint64_t> unreclaimed_;
+  std::uint64_t unreclaimed_bytes_ = 0;  // Their sum.
+  TimePoint reclamation_time_;           // When one was last added or succeeded.
+  StoreStatistics space_;                // As of the last search for due jobs.
+  std::uint64_t noted_bytes_ = 0;        // At most this much was written since then.
   // Set when a job is dropped because `jobs_` is full.
   bool needs_sweep_ = true;
   std::optional<FileId> sweep_cursor_;  // Set during a sweep.

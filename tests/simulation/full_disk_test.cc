@@ -111,9 +111,23 @@ TEST(FullClusterTest, WriteUsesTheRemainingSpaceInsteadOfTimingOut) {
   TrackedFile& file = scenario.CreateFile();
   scenario.Write(file, {0, 3 * kMiB});
   scenario.PreventPasses();
-  scenario.Write(file, {0, kCallSize});
+  scenario.Write(file, {0, 7 * kCallSize});
   scenario.RunFor(2s);
   SF_EXPECT_OK(scenario.Run(scenario.client().Write(file, {{0, kCallSize}}, 4s)));
+  EXPECT_GT(scenario.client().statistics().retry_count, 0);
+}
+
+TEST(FullClusterTest, PassThatWouldFreeLittleDelaysNoWrite) {
+  FullDiskScenario scenario;
+  TrackedFile& file = scenario.CreateFile();
+  scenario.Write(file, {0, 3 * kMiB});
+  scenario.PreventPasses();
+  scenario.Write(file, {0, 100});
+  scenario.RunFor(2s);
+  for (std::uint64_t index = 0; index < 6; ++index) {
+    scenario.Write(file, {3 * kMiB + index * kCallSize, kCallSize});
+  }
+  EXPECT_EQ(scenario.client().statistics().retry_count, 0);
 }
 
 // With the larger file few groups are wholly dead, so freeing needs copies and new parity first.
