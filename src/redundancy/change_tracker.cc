@@ -169,6 +169,7 @@ Task<> ChangeTracker::RunDueJobs(bool is_local) {
     while (jobs_.empty()) co_await job_added_.Wait();
     space_ = context_.store.GetStatistics();
     noted_bytes_ = 0;
+    if (IsSpaceLow()) urgency_end_time_ = context_.loop.Now() + GetMaxStall();
     std::vector<JobKey> batch;
     auto job = jobs_.lower_bound(cursor);
     for (; job != jobs_.end() && batch.size() < kMaxBatchSize; ++job) {
@@ -294,8 +295,10 @@ Task<ChangeTracker::JobResult> ChangeTracker::Reconcile(JobKey key, Job job) {
   }
   const ServerId coordinator = GetCoordinator(*layout, context_.server_id());
   // RequestReconciliation must protect every fragment.
-  ReconcileProgress progress{.range = GetRange(key.bucket),
-                             .is_urgent = key.bucket != kAllBuckets && IsSpaceLow()};
+  ReconcileProgress progress{
+      .range = GetRange(key.bucket),
+      .is_urgent =
+          key.bucket != kAllBuckets && (IsSpaceLow() || context_.loop.Now() < urgency_end_time_)};
   SF_CO_RETURN_IF_ERROR(
       co_await ReconcileRange(context_, key.file, coordinator, job.change_time, progress));
   // The group of a write in flight arrives soon; only a failed write has to wait for the floor.

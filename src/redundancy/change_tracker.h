@@ -87,6 +87,8 @@ class ChangeTracker {
   TimePoint reclamation_time_;           // When one was last added or succeeded.
   StoreStatistics space_;                // As of the last search for due jobs.
   std::uint64_t noted_bytes_ = 0;        // At most this much was written since then.
+  // Passes stay urgent until the writes that waited for space have caught up.
+  TimePoint urgency_end_time_;
   // Set when a job is dropped because `jobs_` is full.
   bool needs_sweep_ = true;
   std::optional<FileId> sweep_cursor_;  // Set during a sweep.

@@ -38,6 +38,9 @@ class Planner {
     }
     KeepBytesBehindUnprotectedFragments();
     for (const std::size_t index : SortGroupsByPreference()) DecideGroup(index);
+    std::erase_if(plan_.freed_groups, [this](std::size_t index) {
+      return KeepIfLastFinalGroup(state_.groups[index].group);
+    });
     for (auto& [key, item] : items_) DecideFragment(key, item);
     if (goal != Goal::kFree) FormGroups();
   }
@@ -55,10 +58,14 @@ class Planner {
     bool is_protected = false;
     bool is_in_kept_group = false;
     bool is_in_freed_group = false;
+    bool is_final_in_kept_group = false;
 
     std::uint64_t GetSize() const { return known->entry.fragment.GetSize(); }
     // A fence holds only for this pass, since the writer may send the fragment again.
     bool AwaitsWriter() const { return !is_final && !known->is_fenced; }
+    bool NeedsFinalGroup() const {
+      return !known->is_below_floor && !known->is_fenced && known->entry.fragment.tag == 0;
+    }
   };
   struct Unprotected {
     PlannedMember member;
@@ -155,10 +162,30 @@ class Planner {
       item->is_protected |= protects;
       item->is_in_kept_group |= is_kept;
       item->is_in_freed_group |= !is_kept;
+      item->is_final_in_kept_group |= is_kept && !member.is_provisional;
     }
     if (is_kept) return;
     plan_.freed_groups.push_back(index);
     saved_bytes_ += group.GetSize();
+  }
+
+  // A fragment that is left with only provisional groups would wait for the version floor again.
+  bool KeepIfLastFinalGroup(const ParityGroup& group) {
+    const bool is_needed = std::ranges::any_of(group.members, [this](const GroupMember& member) {
+      const Item* item = FindItem(member);
+      return item != nullptr && !member.is_provisional && item->NeedsFinalGroup() &&
+             item->is_in_kept_group && !item->is_final_in_kept_group;
+    });
+    if (!is_needed) return false;
+    for (const GroupMember& member : group.members) {
+      Item* item = FindItem(member);
+      if (item == nullptr) continue;
+      item->is_in_kept_group = true;
+      item->is_final_in_kept_group |= !member.is_provisional;
+    }
+    saved_bytes_ -= group.GetSize();
+    plan_.waits_for_floor = true;
+    return true;
   }
 
   // `group` must be complete.
@@ -167,6 +194,7 @@ class Planner {
     double needed_size = 0;
     for (const GroupMember& member : group.members) {
       const Item& item = *FindItem(member);
+      if (member.is_provisional && item.is_final && item.NeedsFinalGroup()) return true;
       const std::uint64_t size = item.AwaitsWriter() ? item.GetSize() : item.live_size;
       used_size += item.GetSize();
       needed_size += size + (item.is_protected ? 0.0 : 1.0 * size / state_.max_member_count);

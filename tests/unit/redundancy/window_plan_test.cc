@@ -123,6 +123,16 @@ TEST_F(WindowPlanTest, FragmentThatLacksSpaceGetsNoPlaceholderAndDelaysNoOther) 
   EXPECT_THAT(GetRegroupedKeys(PlanProtection(state_)), ElementsAre(stored));
 }
 
+TEST_F(WindowPlanTest, FreesWritersGroupOnlyTogetherWithTheProvisionalOne) {
+  const FragmentKey dead = AddFragment(0, 0, 0);
+  AddGroup({dead});
+  AddGroup({dead, AddFragment(1, 0)}, /*is_provisional=*/true);
+  EXPECT_TRUE(PlanProtection(state_).IsEmpty());
+  const WindowPlan plan = PlanCompaction(state_);
+  EXPECT_THAT(plan.freed_groups, ElementsAre(0, 1));
+  EXPECT_THAT(plan.freed_fragments, ElementsAre(dead));
+}
+
 TEST_F(WindowPlanTest, TrimsOnlyWhatTheHomeHasRoomFor) {
   for (std::uint64_t row = 0; row < 4; ++row) AddGroup({AddFragment(0, row * kSize, 100)});
   state_.spare_bytes[0] = 250;
