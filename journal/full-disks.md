@@ -53,7 +53,8 @@ were found by reading and fixed together, so we do not know which of them the re
 | Clients could use the last byte, and copies needed 2% of the disk free. | A reserve, and windows that shrink to it. |
 | A full-width group has one possible holder. | It is split. |
 | Every value behind an unprotected fragment was kept, and on a full disk the latest one usually is unprotected. One seed of 2,500 kept 2.6 MB for 0.25 MB. | Only the latest protected value is kept. |
-| Passes built parity for the fragments of a write that waited for one full home, and the only possible holder was that home. Writing 80% of the capacity right after a truncate failed in 3 of 40 seeds. | An urgent pass leaves them to the writer: 0 of 100. |
+| Passes built parity for the fragments of a write that waited for one full home, and the only possible holder was that home. Writing 80% of the capacity right after a truncate failed in 3 of 40 seeds. | An urgent pass leaves them to the writer. |
+| That write still failed in 10 of 500 seeds. Passes stopped being urgent before the writer had caught up. And a pass freed a writer's group whose member stayed in a provisional one, so that member waited for the floor again. | Passes stay urgent for 15 s, and the writer's group stays until the other one goes: 0 of 400 with both. |
 
 Reading also found that a pass without space freed a group whose dead member was at a delegate, although it still
 protected the other members.
