@@ -102,3 +102,4 @@ The first 100,000 seeds with these checks had five failures:
 
 A temporary plan that gives every seed small disks and large calls found one more: a single handed-off fragment that
 its home had no room for kept the whole window from getting parity, although the holders had room.
+The next 100,000 seeds had one failure, 8001961, again in the check: it left handed-off data out of the limit for parity.

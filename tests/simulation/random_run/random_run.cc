@@ -103,7 +103,7 @@ class RandomRun {
                    // lost.
                    return (usage.absent_bytes == 0 ? usage.delegated_bytes == 0 : HasFullDisk()) &&
                           usage.fragment_bytes <= 2 * usage.visible_bytes &&
-                          usage.parity_bytes <= 2 * usage.fragment_bytes;
+                          usage.parity_bytes <= 2 * (usage.fragment_bytes + usage.absent_bytes);
                  });
   }
 
