@@ -168,13 +168,20 @@ Quiet machine, 8 disks, 64 processes, images in memory, MiB/s:
 | Flash, strided | 682, 691, 705 | 686, 698, 692 | 724 |
 | The same with parity | 369, 369, 358 | 374 | 362 |
 
-The huge page is within the noise there. With 256 processes on a busy machine it gave 396, 354 and 401 against
+A last series alternated both pacers on the array: 200, 185 and 206 against 267, 311 and 316. **The median meets the
+target, and the worst run does not.** In that series flash gave 666 with strided calls, and 761, 767 and 796 with 1 MiB.
+
+Costs, on a busy machine: a checkpoint with parity and 1 MiB calls (8 array disks, 128 processes) went from 660, 660 and 663
+to 658, 659 and 658. Strided calls on flash of 25 MiB/s try zeros in vain, which costs 4% in the model.
+
+The huge page is within the noise with 64 processes. With 256 processes on a busy machine it gave 396, 354 and 401 against
 346, 353 and 368. Writing both superblock copies at first, so that they share an extent, was not measured alone.
 
 **Flash still misses by 4%.** Pacing cut each disk's bytes from about 151 to 145 MiB for 128 MiB of data, but the waits
 cost as much. Fixed times of 0.3, 0.4 and 0.5 ms for an operation gave 705, 693 and 646, so no pacing reaches the target.
 The run takes 1.5 s, and its first 200 ms write less than half of their quota. Touching the buffer pool in advance
-did not change that (671 to 690).
+did not change that (671 to 690). The servers are idle for 15 to 45 ms at a time while the clients make their first eight calls,
+which open the connections. The cause of those gaps is unknown; without them the run would be about 7% shorter.
 
 ## One disk job for a small commit
 
