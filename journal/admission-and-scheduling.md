@@ -85,3 +85,10 @@ memory at 5 MiB.
 At a quarter of the scale model (64 disks of 8 MiB/s, 1,000 processes, two 4 MiB calls each,
 parity; one run, busy machine), write and restart both reached 92% of the caps, with no BUSY and no
 retry.
+
+## Fetches of a stalled client
+
+Fetches of single fragments, which serve degraded reads and rebuilds, have their own permits, and only the
+connection's timeout freed those of a client that had stopped reading. In the simulator, one such client delayed
+another's fetch by 30 s. Now a holder whose socket accepts nothing between two scans, 2 s apart, is closed while others wait.
+Unlike flows, waiting fetches are not probed, so many paused clients with full queues still take turns.

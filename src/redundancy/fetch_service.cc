@@ -9,9 +9,6 @@ namespace {
 constexpr std::size_t kReadPermitCount = 128;
 constexpr std::size_t kRecoveryPermitCount = 64;
 constexpr std::size_t kReconstructPermitCount = 32;
-// A session with more unsent bytes than this gets no more permits, so one client that stops
-// reading cannot take them all.
-constexpr std::size_t kMaxUnsentSize = 2 * kMiB;
 
 IoPriority GetPriority(bool is_background) {
   return is_background ? IoPriority::kBackground : IoPriority::kForeground;
@@ -30,28 +27,6 @@ Status MakeNoGroupError(FileId file, const FragmentKey& key) {
 }
 
 }  // namespace
-
-FetchService::ReplyBudget::ReplyBudget(EventLoop& loop, std::size_t permit_count)
-    : foreground_permits_(std::make_shared<Semaphore>(loop, permit_count)),
-      background_permits_(std::make_shared<Semaphore>(loop, permit_count)) {}
-
-Task<Result<std::shared_ptr<void>>> FetchService::ReplyBudget::Acquire(const Session& session,
-                                                                       IoPriority priority) {
-  struct SharedPermit {
-    std::shared_ptr<Semaphore> semaphore;
-    Semaphore::Permit permit;
-  };
-  const auto shared = std::make_shared<SharedPermit>();
-  shared->semaphore =
-      priority == IoPriority::kForeground ? foreground_permits_ : background_permits_;
-  shared->permit = co_await shared->semaphore->Acquire();
-  if (!session.is_open()) co_return MakeError(ENOTCONN, "the session is closed");
-  if (!session.is_privileged() && session.GetUnsentSize() > kMaxUnsentSize) {
-    co_return MakeError(EBUSY, "unsent_size={} exceeds {}", session.GetUnsentSize(),
-                        kMaxUnsentSize);
-  }
-  co_return std::shared_ptr<void>(shared);
-}
 
 FetchService::FetchService(RedundancyContext& context, FragmentRecovery& recovery)
     : context_(context),
@@ -82,7 +57,7 @@ Task<Result<EmptyReply>> FetchService::HandleFetchFragment(CallContext& call,
   ReplyBudget& read_budget =
       call.session->is_privileged() ? peer_read_budget_ : client_read_budget_;
   ReplyBudget& budget = request.allows_recovery ? recovery_budget_ : read_budget;
-  SF_CO_ASSIGN_OR_RETURN(auto permit, co_await budget.Acquire(*call.session, priority));
+  SF_CO_ASSIGN_OR_RETURN(auto permit, co_await budget.Acquire(call.session, priority));
   Task<Result<SharedBytes>> read =
       request.allows_recovery ? recovery_.ReadOrRecover(request.file.id, request.key, priority)
                               : ReadFragmentData(context_.store, request.file.id, request.key,
@@ -98,8 +73,7 @@ Task<Result<ParityGroup>> FetchService::HandleFetchParity(CallContext& call,
                                         request.file, /*is_write=*/false));
   const FileId file = request.file.id;
   const IoPriority priority = IoPriority::kForeground;
-  SF_CO_ASSIGN_OR_RETURN(auto permit,
-                         co_await client_read_budget_.Acquire(*call.session, priority));
+  SF_CO_ASSIGN_OR_RETURN(auto permit, co_await client_read_budget_.Acquire(call.session, priority));
   SF_CO_ASSIGN_OR_RETURN(auto groups, co_await FindGroups(context_.store, file, request.member));
   if (groups.empty()) co_return MakeNoGroupError(file, request.member);
   SF_CO_ASSIGN_OR_RETURN(SharedBytes parity,
@@ -114,8 +88,7 @@ Task<Result<EmptyReply>> FetchService::HandleReconstruct(CallContext& call,
   SF_CO_ASSIGN_OR_RETURN(auto groups,
                          co_await FindGroups(context_.store, request.file, request.key));
   if (groups.empty()) co_return MakeNoGroupError(request.file, request.key);
-  SF_CO_ASSIGN_OR_RETURN(auto permit,
-                         co_await reconstruct_budget_.Acquire(*call.session, priority));
+  SF_CO_ASSIGN_OR_RETURN(auto permit, co_await reconstruct_budget_.Acquire(call.session, priority));
   Status error = MakeError(EIO, "the parity group has lost a second member");
   for (ParityGroup& group : groups) {
     Result<ByteVector> data =

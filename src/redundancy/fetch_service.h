@@ -1,8 +1,7 @@
 #pragma once
 
-#include <memory>
-
 #include "redundancy/fragment_recovery.h"
+#include "redundancy/reply_budget.h"
 
 namespace stripeflow {
 
@@ -14,20 +13,6 @@ class FetchService {
   FetchService(RedundancyContext& context, FragmentRecovery& recovery);
 
  private:
-  // Bounds the buffers of one kind of call, from its disk read until the socket has taken its
-  // reply. A kind that waits for another server never shares permits with the kind that it waits
-  // for.
-  class ReplyBudget {
-   public:
-    ReplyBudget(EventLoop& loop, std::size_t permit_count);
-    // The reference can outlive this object. EBUSY if `session` is not reading its replies.
-    Task<Result<std::shared_ptr<void>>> Acquire(const Session& session, IoPriority priority);
-
-   private:
-    std::shared_ptr<Semaphore> foreground_permits_;
-    std::shared_ptr<Semaphore> background_permits_;
-  };
-
   Task<Result<EmptyReply>> HandleFetchFragment(CallContext& call, FetchFragmentRequest request);
   Task<Result<ParityGroup>> HandleFetchParity(CallContext& call, FetchParityRequest request);
   Task<Result<EmptyReply>> HandleReconstruct(CallContext& call, ReconstructRequest request);
@@ -38,6 +23,7 @@ class FetchService {
 
   RedundancyContext& context_;
   FragmentRecovery& recovery_;
+  // A kind of call that waits for another server never shares permits with the kind it waits for.
   ReplyBudget peer_read_budget_;
   ReplyBudget client_read_budget_;
   ReplyBudget recovery_budget_;

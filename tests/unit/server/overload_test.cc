@@ -113,6 +113,24 @@ TEST_F(OverloadTest, LoadReportPredictsDelayAndRate) {
   EXPECT_NEAR(load.rate_kib_per_s * kKiB, kDiskRate, kDiskRate / 3.0);
 }
 
+TEST_F(OverloadTest, StalledFetchesLoseTheirPermitsToOtherClients) {
+  StartCappedCluster();
+  Write(0, GenerateData(kTestChunkSize));
+  const FetchFragmentRequest request{.file = {.id = file_}, .key = {.version = MakeStamp(1, 1)}};
+  RawClient& stalled = AddClient();
+  ASSERT_TRUE(Run(stalled.Call(PingRequest{})).ok());
+  for (int index = 0; index < 500; ++index) {
+    paused_streams_.emplace_back(stalled.channel()).Send(request);
+  }
+  ASSERT_TRUE(simulator_.RunUntil([&] { return stalled.channel().GetUnsentSize() == 0; }));
+  stalled.process().Pause();
+  simulator_.RunFor(100ms);
+
+  const TimePoint start_time = simulator_.Now();
+  ASSERT_TRUE(Run(client_.Call(request)).ok());
+  EXPECT_LT(simulator_.Now() - start_time, 5s);
+}
+
 TEST_F(OverloadTest, FullTableAnswersBusyAndAdmitsOlderCall) {
   options_.flows.max_flow_count = 20;
   options_.flows.credit_timeout = 1min;

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "base/async.h"
+#include "net/service.h"
+#include "store/store.h"
+
+namespace stripeflow {
+
+// Bounds the buffers of one kind of call, from its disk read until the socket has taken its reply.
+// While calls wait, a session that holds permits and does not read its replies is closed (I3).
+class ReplyBudget {
+ public:
+  ReplyBudget(EventLoop& loop, std::size_t permit_count);
+
+  // The reference can outlive this object. EBUSY if `session` is not reading its replies.
+  Task<Result<std::shared_ptr<void>>> Acquire(SessionPtr session, IoPriority priority);
+
+ private:
+  struct Holder {
+    std::weak_ptr<Session> session;
+    std::size_t permit_count = 0;
+    // The size that its socket had accepted at the last scan, if it had unsent payloads then.
+    std::optional<std::uint64_t> sent_size;
+  };
+  struct State {
+    Semaphore foreground_permits;
+    Semaphore background_permits;
+    std::map<std::uint64_t, Holder> holders;  // By session id.
+    std::size_t waiter_count = 0;
+  };
+  class Permit;
+
+  void StartScanTimer();
+  void CloseStalledSessions();
+
+  const std::shared_ptr<State> state_;
+  Timer scan_timer_;
+};
+
+}  // namespace stripeflow
