@@ -12,6 +12,8 @@ constexpr std::uint64_t kMinSampleReadCount = 8;
 // Prefetching must be this much faster, or else waste nothing.
 constexpr double kMinGain = 1.1;
 constexpr double kMinUsedFraction = 0.97;
+// Unspent quota can raise the rate of one sample this much.
+constexpr double kMaxBurstGain = 1.7;
 // A rate above this fraction of its maximum counts as being at the disk's limit.
 constexpr double kLimitFraction = 0.75;
 // Applied for each sample, so the maxima follow a changed disk in minutes.
@@ -100,8 +102,9 @@ void PrefetchPolicy::ContinueTrial(const Rates& rates) {
   const bool is_faster = rates.useful >= kMinGain * std::max(mode_rate, peak_demand_rate_);
   if (is_faster || !rates.has_waste) return EndTrial(true, rates);
   // Unless larger reads load more bytes per second, prefetching cannot gain anything.
-  const bool can_gain = rates.loaded >= kMinGain * mode_rate;
   const bool is_mostly_unused = 2 * rates.useful < rates.loaded;
+  const double min_gain = is_mostly_unused && trial_length_ == 1 ? kMaxBurstGain : kMinGain;
+  const bool can_gain = rates.loaded >= min_gain * std::max(mode_rate, peak_demand_rate_);
   // Such a trial is both costly and conclusive.
   if (!can_gain && is_mostly_unused) trial_interval_ *= kTrialIntervalFactor;
   // The trial also measures the bandwidth, so waste ends it only once that has proved spare.
@@ -125,8 +128,10 @@ void PrefetchPolicy::UpdateDiskLimits(const Rates& rates, bool is_extending) {
 }
 
 bool PrefetchPolicy::IsLimitedByOperations() const {
-  return unextended_rates_.operations > kLimitFraction * max_operation_rate_ &&
-         unextended_rates_.loaded < kLimitFraction * max_loaded_rate_;
+  // A disk that is partly idle is below both limits by the same fraction.
+  const double used_fraction = std::min(unextended_rates_.operations / max_operation_rate_, 1.0);
+  return used_fraction > kLimitFraction &&
+         unextended_rates_.loaded < kLimitFraction * used_fraction * max_loaded_rate_;
 }
 
 void PrefetchPolicy::EndTrial(bool has_won, const Rates& rates) {

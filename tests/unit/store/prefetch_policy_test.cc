@@ -40,6 +40,14 @@ TEST_F(PrefetchPolicyTest, WastesLittleWhereBandwidthIsScarce) {
   EXPECT_GT(MeasureRate(1min, 100us, 0.85), 99);
 }
 
+TEST_F(PrefetchPolicyTest, APartlyIdleDiskDoesNotSpanGaps) {
+  MeasureRate(2s, 100us, 0);
+  for (int index = 0; index < 1200; ++index) {
+    policy_.RecordDiskRead(kRecordSize - 2 * kBlockSize, now_ += 790us);
+    ASSERT_FALSE(policy_.IsSpanningGaps());
+  }
+}
+
 TEST_F(PrefetchPolicyTest, FollowsAChangeOfTheWorkload) {
   EXPECT_GT(MeasureRate(1min, 2500us, 1), 99);
   EXPECT_GT(MeasureRate(10s, 2500us, 0), 22);
