@@ -112,8 +112,45 @@ run). On a quiet one the early ranks fill the disks meanwhile, and the mount rea
 (86% in the worst of three runs). Creating through an ioctl from the preload library would avoid the
 lock, but also the kernel's permission checks and read-only bind mounts, so it was not built.
 
-At a load average of 80 to 170, with 128 processes and one run each, the mount wrote a file for each process
-at 51 to 65% of the C API. On the array profile it read them at 38 to 40%, but a shared file at 86 to 99%. The
-likely causes are those serial creates, and that they stagger the ranks in the log, which the servers'
-prefetch relies on. Neither was confirmed, and the quiet run above predates the changes for
-[shared files](shared-file-writes.md).
+The creates cost the restart instead. They stagger the ranks in the log, so readers that start together are far apart
+in it. B1 on the array profile, with a file for each process and 1 MiB calls, on a busy machine (one run each):
+
+| Written through | Last `open` returns after | Read through | Read MiB/s |
+|---|--:|---|--:|
+| C API | 0.2 s | C API | 1,555 |
+| C API | 0.1 s | Mount | 1,453 |
+| Mount | 4.9 s | C API | 936 |
+| Mount | 4.9 s | Mount | 590 |
+
+Under the lock were a lookup and a create, which made three round trips to etcd, on an event loop that also moved data.
+Each change was measured alone, in alternating runs:
+
+| Change | Measure | Without | With | Verdict |
+|---|---|---|---|---|
+| **An event loop for lookups and creates only** | Last `open` of B1, s, busy | 2.8, 3.0 | 2.1, 1.9 | Kept |
+| **The service starts a create or setattr from the records that it last saw**, and compares them in the commit | Serial creates a second, quiet | 219, 226, 257 | 269, 262, 270 | Kept |
+| | `tar -x`, files a second, quiet | 50, 50, 54 | 62, 65, 68 | |
+| Answer the permission check of the directory from a cache | Serial creates a second, quiet | 219, 226, 257 | 205, 222, 213 | Removed |
+| | Last `open` of B1, s, busy | 1.3, 1.2, 2.0, 1.7 | 1.4, 0.9, 1.5, 1.9 | |
+| 128 flows for each server and event loop instead of 16 | Read MiB/s, very busy | 466, 1,372, 1,436 | 1,047, 1,091, 1,418 | Removed |
+| Reply to the create at once, and commit in the getattr that follows outside the lock | | | | Not built. It needs file ids in advance, and a repair relies on when they were reserved. |
+
+The cache followed from the source of Linux 6.12, where each create drops the directory's attributes. Linux 7.3
+made only 3,182 such requests for 2,560 creates, including those of the path walks.
+
+On a quiet 32-core machine, MiB/s as write / read. "After" is the median of three alternating runs at commit 066feab, which
+still had the cache, and also has the servers' new [read-ahead](read-prefetch.md). So the gain in reads is not that of the creates alone.
+
+| | C API | Mount | Preload | Last `open` through the mount |
+|---|---|---|---|--:|
+| Before (one run) | 1,352 / 1,538 | 1,320 / 823 | 1,316 / 1,401 | 2.7 s |
+| After | 1,363 / 1,527 | 1,343 / 1,480 | 1,344 / 1,449 | 1.3 s |
+
+Writes had not regressed since version 0.1.0. The 51 to 65% of the C API that we had measured came from a load average of 80 to 170.
+
+## A file whose size is lost
+
+After the loss of two disks a size query can fail for good. `open` asks for the attributes with the same request as `stat`, so
+such a file could be neither salvaged nor replaced with `O_TRUNC`. The mount now [reads the caller's system call](kernel-size.md#requests-that-carry-the-inodes-size), and
+answers `open` with an inflated inode, so that no read ends early without an error. It does not do so for a query that is only slow,
+because `FIONREAD` would then be wrong on a healthy file.

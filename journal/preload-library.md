@@ -36,7 +36,13 @@ Daemons and shells close or replace every descriptor. Guarding ours in `close`, 
 the client's threads get a private table (`CLOSE_RANGE_UNSHARE`). The price is one more thread
 switch per call, since the program's threads cannot reach the event loop's eventfd. Median latency of
 an 8 KiB read was 233 to 262 us through the C API and 303 to 377 us through the library; from 1 MiB on
-no difference was measurable.
+no difference was measurable on that busy machine.
+
+A quiet machine shows one. With B4's 16 MiB calls, in three alternating runs, the C API read 4,040, 4,025 and 3,960 MiB/s
+and the library 3,788, 3,738 and 3,675: **93%, where the target is 95%.** The median call takes 0.2 ms longer. Writes gave 1,688, 1,777
+and 1,842 against 1,837, 1,804 and 1,608. I guessed that the cause is the wake-up of the library's thread, and let it spin
+for 0.3 ms after a fast call. Eight alternating runs on a busy machine gave 3,376 to 4,480 MiB/s, against 3,166 to 4,543
+without, so it was not kept.
 
 ## What the mount must still know
 

@@ -14,6 +14,9 @@ namespace {
 constexpr std::int64_t kNsPerSecond = 1'000'000'000;
 constexpr std::uint64_t kStatBlockSize = 512;
 constexpr std::size_t kPreferredTransferSize = kMiB;
+// Every lookup refreshes a directory's attributes. This only spares the second request that the
+// permission check of the same path walk would make.
+constexpr double kDirectoryAttributeTimeoutSeconds = 0.01;
 // chmod and its like must work while servers are down, so they wait only this long for the size.
 constexpr Duration kSizeHintTimeout = 500ms;
 constexpr Duration kLookupResultLifetime = 10ms;
@@ -39,12 +42,6 @@ void ApplyWriteTime(std::int64_t write_time_ns, FileInfo& info) {
 void ReplyAttributes(Request& request, const FileInfo& info, std::uint64_t size) {
   const fuse_entry_param entry = MakeEntry(info, size);
   request.Reply(fuse_reply_attr, &entry.attr, entry.attr_timeout);
-}
-
-// For a directory or a symbolic link.
-void ReplyAttributesWithoutData(Shard& shard, Request& request, const FileInfo& info) {
-  shard.mount().directories().Record(info, shard.loop().Now());
-  ReplyAttributes(request, info, 0);
 }
 
 Task<Status> ReplyRegularEntry(Shard& shard, Request& request, FileInfo info) {
@@ -193,11 +190,7 @@ fuse_entry_param MakeEntry(const FileInfo& info, std::uint64_t size) {
   attributes.st_atim = ToTimespec(info.access_time_ns);
   attributes.st_mtim = ToTimespec(info.modification_time_ns);
   attributes.st_ctim = ToTimespec(info.change_time_ns);
-  // Every lookup refreshes a directory's attributes. This only spares the second request that the
-  // permission check of the same path walk would make.
-  if (info.type == FileType::kDirectory) {
-    entry.attr_timeout = std::chrono::duration<double>(kDirectoryAttributeTimeout).count();
-  }
+  if (info.type == FileType::kDirectory) entry.attr_timeout = kDirectoryAttributeTimeoutSeconds;
   return entry;
 }
 
@@ -208,34 +201,15 @@ void SaveLookupResult(Shard& shard, const Request& request, FileNode& node, Look
   if (result.thread_id != 0) node.last_lookup = std::move(result);
 }
 
-Task<Status> RefreshDirectory(Shard& shard, FileId id) {
-  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().LookUpFile(id));
-  shard.mount().directories().Record(info, shard.loop().Now());
-  co_return Status();
-}
-
 Task<Status> LookUp(Shard& shard, Request& request, PathReference path) {
   const LookupRequest lookup{.path = std::move(path)};
   SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().CallMeta(lookup));
   if (info.type == FileType::kRegular) {
     shard.mount().GetShard(info.id).Submit(std::move(request), ReplyRegularEntry, info);
   } else {
-    shard.mount().directories().Record(info, shard.loop().Now());
     const fuse_entry_param entry = MakeEntry(info, 0);
     request.Reply(fuse_reply_entry, &entry);
   }
-  co_return Status();
-}
-
-Task<Status> GetDirectoryAttributes(Shard& shard, Request& request, FileId id, CallKind kind) {
-  const std::optional<FileInfo> info = shard.mount().directories().Find(id, shard.loop().Now());
-  if (info) kind = co_await FindCallKind(shard, request.caller().pid, kind);
-  if (!info || kind != CallKind::kFileOperation) {
-    co_return co_await GetAttributes(shard, request, id, /*is_for_seek=*/false);
-  }
-  const fuse_entry_param entry = MakeEntry(*info, 0);
-  // Without a timeout, no stat reports the outdated times.
-  request.Reply(fuse_reply_attr, &entry.attr, 0.0);
   co_return Status();
 }
 
@@ -244,7 +218,7 @@ Task<Status> GetAttributes(Shard& shard, Request& request, FileId id, bool is_fo
   if (!node) {
     SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().LookUpFile(id));
     if (info.type != FileType::kRegular) {
-      ReplyAttributesWithoutData(shard, request, info);
+      ReplyAttributes(request, info, 0);
       co_return Status();
     }
     SF_CO_ASSIGN_OR_RETURN(node, shard.files().Update(info));
@@ -268,7 +242,7 @@ Task<Status> SetAttributes(Shard& shard, Request& request, FileId id, struct sta
   if (!node) {
     SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await task);
     if (info.type != FileType::kRegular) {
-      ReplyAttributesWithoutData(shard, request, info);
+      ReplyAttributes(request, info, 0);
       co_return Status();
     }
     // Its node was evicted since the lookup.

@@ -2,7 +2,6 @@
 
 #include <sys/stat.h>
 
-#include "fuse/call_kind.h"
 #include "fuse/shard.h"
 
 // The kernel caches no name and no attribute of a regular file, so mounts never disagree.
@@ -14,14 +13,9 @@ fuse_entry_param MakeEntry(const FileInfo& info, std::uint64_t size);
 // Lets the caller's next getattr use this result, which must then be part of the same system call.
 void SaveLookupResult(Shard& shard, const Request& request, FileNode& node, LookupResult result);
 
-// Updates the DirectoryCache.
-Task<Status> RefreshDirectory(Shard& shard, FileId id);
-
 Task<Status> LookUp(Shard& shard, Request& request, PathReference path);
 // The kernel names a handle only for lseek, not for fstat.
 Task<Status> GetAttributes(Shard& shard, Request& request, FileId id, bool is_for_seek);
-// The same for a directory, on any shard.
-Task<Status> GetDirectoryAttributes(Shard& shard, Request& request, FileId id, CallKind kind);
 // `fields` is a set of FUSE_SET_ATTR bits. `handle_id` is 0 unless the call is ftruncate.
 Task<Status> SetAttributes(Shard& shard, Request& request, FileId id, struct stat attributes,
                            int fields, std::uint64_t handle_id);

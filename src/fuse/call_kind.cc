@@ -88,15 +88,11 @@ CallKind ClassifySystemCall(pid_t thread_id, const SystemCall& call) {
     case SYS_open:
     case SYS_creat:
     case SYS_access:
-    case SYS_mkdir:
-    case SYS_unlink:
 #endif
     case SYS_openat:
     case SYS_openat2:
     case SYS_faccessat:
     case SYS_faccessat2:
-    case SYS_mkdirat:
-    case SYS_unlinkat:
     case SYS_truncate:
       return CallKind::kFileOperation;
     default:

@@ -15,7 +15,7 @@ enum class CallKind : std::uint8_t {
   kSubmit,         // io_submit without RWF_APPEND.
   kOpaqueSubmit,   // Any other io_submit, or io_uring.
   kTruncate,       // ftruncate.
-  kFileOperation,  // Such as open or unlink. It needs attributes only to check permissions.
+  kFileOperation,  // open, access or truncate, which need no size.
   kOther,
   kRunning,     // The thread does not sleep yet, or does not wait for its request.
   kUnreadable,  // The mount has no ptrace access to the thread.

@@ -53,7 +53,8 @@ Task<> WaitForEarlierAppends(EventLoop& loop, const FileNode& node, std::uint64_
 
 }  // namespace
 
-Task<CallKind> FindCallKind(Shard& shard, pid_t thread_id, CallKind kind) {
+Task<CallKind> FindCallKind(Shard& shard, pid_t thread_id) {
+  CallKind kind = CallKind::kRunning;
   while (kind == CallKind::kRunning) kind = co_await PollCallKind(shard, thread_id);
   co_return kind;
 }

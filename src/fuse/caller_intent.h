@@ -6,9 +6,8 @@
 // and the preload library have written. Serving them literally would destroy that data.
 namespace stripeflow::mount {
 
-// Returns the call of a thread whose request is synchronous. `kind` is an earlier result of
-// ReadCallKind.
-Task<CallKind> FindCallKind(Shard& shard, pid_t thread_id, CallKind kind = CallKind::kRunning);
+// Returns the call of a thread whose request is synchronous.
+Task<CallKind> FindCallKind(Shard& shard, pid_t thread_id);
 
 // With RWF_APPEND, a write has that size as its offset, and no flag. This sets O_APPEND in
 // `call.flags` exactly if it is known to be an append, and `call.may_be_append` if that is unknown.

@@ -124,9 +124,6 @@ Task<Status> Open(Shard& shard, Request& request, FileId id, int flags, JobSetti
 
 Task<Status> Create(Shard& shard, Request& request, PathReference path, mode_t mode, int flags,
                     JobSettings job) {
-  // For the next create, which may already wait for the directory's lock.
-  Task<Status> refresh = RefreshDirectory(shard, path.base);
-  refresh.Start();
   const Result<FileInfo> info = co_await CreateFile(shard, request, path, mode);
   if (info.status().code() == EEXIST && (flags & O_EXCL) == 0) {
     // Another mount was first. The kernel skips the permission check for a file that this request

@@ -53,11 +53,7 @@ void AddAttributeOperations(fuse_lowlevel_ops& table) {
     SubmitToNamespaceShard(raw, LookUp, PathReference{parent, name});
   };
   table.getattr = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
-    if (GetMount(raw).directories().IsKnownDirectory(id)) {
-      SubmitToNamespaceShard(raw, GetDirectoryAttributes, id, ReadCallKind(fuse_req_ctx(raw)->pid));
-    } else {
-      Submit(raw, id, GetAttributes, id, file != nullptr);
-    }
+    Submit(raw, id, GetAttributes, id, file != nullptr);
   };
   table.setattr = [](fuse_req_t raw, fuse_ino_t id, struct stat* attributes, int fields,
                      fuse_file_info* file) {

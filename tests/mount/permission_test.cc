@@ -57,7 +57,6 @@ TEST_F(PermissionTest, ModeAndOwnerDecideAccessOnEveryMount) {
   EXPECT_EQ(OpenAsUser(GetPath("directory/file"), O_RDONLY), EACCES);
 }
 
-// Each create makes the kernel ask for the directory's attributes again.
 TEST_F(PermissionTest, AnotherMountsChangeOfADirectoryAppliesDuringCreates) {
   const std::string directory = GetSecondPath("directory");
   ASSERT_EQ(::mkdir(directory.c_str(), 0755), 0);
