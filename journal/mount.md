@@ -50,6 +50,11 @@ overlaps a completed write, so the kernel checked `open` against the mode from b
 | Pause writes when a change is seen | Not built. The reply that carries the change would still be discarded. |
 | **Repeat the check in the mount once a file's permissions have changed** | Chosen for refusals. For a wider mode, the next write refreshes the inode through its own descriptor. |
 
+A directory has the same problem without any write. Another thread's older lookup reply makes the kernel discard the one with
+the new mode, and the old mode then counts as fresh for 10 ms. A create after another mount's `chmod` was checked against
+the old mode in 3 of 24 runs of the test. The mount now invalidates the inode before it answers the first lookup after such
+a change, and never sends an older mode after a newer one. Then none of 180 runs failed.
+
 ## Fencing a lost lock
 
 A write under a lock was cancelled by a timer at the lease's end, and the preload library polled every

@@ -44,6 +44,23 @@ void ReplyAttributes(Request& request, const FileInfo& info, std::uint64_t size)
   request.Reply(fuse_reply_attr, &entry.attr, entry.attr_timeout);
 }
 
+// These two are for a directory or a symbolic link.
+void ReplyAttributesWithoutData(Shard& shard, Request& request, FileInfo info) {
+  shard.mount().directories().PrepareReply(info, shard.loop().Now());
+  ReplyAttributes(request, info, 0);
+}
+
+void ReplyEntryWithoutData(Shard& shard, Request& request, FileInfo info) {
+  Mount& mount = shard.mount();
+  mount.directories().PrepareReply(info, shard.loop().Now());
+  if (mount.directories().TakeHiddenChange(info.id)) {
+    // This also expires the attributes, so the permission check asks for them again.
+    KernelInode(mount.connection(), info.id).DiscardPendingReplies();
+  }
+  const fuse_entry_param entry = MakeEntry(info, 0);
+  request.Reply(fuse_reply_entry, &entry);
+}
+
 Task<Status> ReplyRegularEntry(Shard& shard, Request& request, FileInfo info) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
   ApplyWriteTime(node->GetUnpublishedWriteTime(), info);
@@ -207,8 +224,7 @@ Task<Status> LookUp(Shard& shard, Request& request, PathReference path) {
   if (info.type == FileType::kRegular) {
     shard.mount().GetShard(info.id).Submit(std::move(request), ReplyRegularEntry, info);
   } else {
-    const fuse_entry_param entry = MakeEntry(info, 0);
-    request.Reply(fuse_reply_entry, &entry);
+    ReplyEntryWithoutData(shard, request, info);
   }
   co_return Status();
 }
@@ -218,7 +234,7 @@ Task<Status> GetAttributes(Shard& shard, Request& request, FileId id, bool is_fo
   if (!node) {
     SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().LookUpFile(id));
     if (info.type != FileType::kRegular) {
-      ReplyAttributes(request, info, 0);
+      ReplyAttributesWithoutData(shard, request, info);
       co_return Status();
     }
     SF_CO_ASSIGN_OR_RETURN(node, shard.files().Update(info));
@@ -242,7 +258,7 @@ Task<Status> SetAttributes(Shard& shard, Request& request, FileId id, struct sta
   if (!node) {
     SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await task);
     if (info.type != FileType::kRegular) {
-      ReplyAttributes(request, info, 0);
+      ReplyAttributesWithoutData(shard, request, info);
       co_return Status();
     }
     // Its node was evicted since the lookup.

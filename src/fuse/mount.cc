@@ -54,6 +54,7 @@ Result<std::unique_ptr<Mount>> Mount::Create(EventLoop& loop, MountOptions optio
 Mount::Mount(EventLoop& loop, MountOptions options)
     : options_(std::move(options)),
 
+      clock_(loop),
       housekeeping_timer_(loop),
       users_(options_.cluster_key) {}
 
@@ -110,6 +111,7 @@ Status Mount::MountSession() {
 void Mount::RunHousekeeping() {
   users_.RenewHeartbeats();
   buffers_->Trim();
+  directories_.RemoveExpired(clock_.Now());
   housekeeping_timer_.StartAfter(kHousekeepingInterval, [this] { RunHousekeeping(); });
 }
 

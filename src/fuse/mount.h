@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "fuse/directory_permissions.h"
 #include "fuse/mount_options.h"
 #include "fuse/request_reader.h"
 #include "fuse/shard.h"
@@ -27,6 +28,7 @@ class Mount {
   // of a directory.
   Shard& GetNamespaceShard() { return *shards_.back(); }
   const KernelConnection& connection() const { return connection_; }
+  DirectoryPermissions& directories() { return directories_; }
   UserTable& users() { return users_; }
   RequestBufferPool& buffers() { return *buffers_; }
 
@@ -37,9 +39,11 @@ class Mount {
   void RunHousekeeping();
 
   const MountOptions options_;
+  const Clock& clock_;
   Timer housekeeping_timer_;
   std::unique_ptr<RequestBufferPool> buffers_;
   UserTable users_;
+  DirectoryPermissions directories_;
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};
   KernelConnection connection_;
   std::vector<std::unique_ptr<Shard>> shards_;

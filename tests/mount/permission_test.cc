@@ -57,6 +57,7 @@ TEST_F(PermissionTest, ModeAndOwnerDecideAccessOnEveryMount) {
   EXPECT_EQ(OpenAsUser(GetPath("directory/file"), O_RDONLY), EACCES);
 }
 
+// The kernel discards the reply to a lookup if it has applied an older one meanwhile.
 TEST_F(PermissionTest, AnotherMountsChangeOfADirectoryAppliesDuringCreates) {
   const std::string directory = GetSecondPath("directory");
   ASSERT_EQ(::mkdir(directory.c_str(), 0755), 0);
@@ -65,6 +66,12 @@ TEST_F(PermissionTest, AnotherMountsChangeOfADirectoryAppliesDuringCreates) {
       OpenFile(GetPath(fmt::format("directory/root-{}", index)));
     }
   });
+  std::array<std::jthread, 4> walkers;
+  for (std::jthread& walker : walkers) {
+    walker = std::jthread([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) GetAttributes(GetPath("directory"));
+    });
+  }
   std::jthread([&] {
     for (int round = 0; round < 40; ++round) {
       const bool is_allowed = round % 2 == 0;
