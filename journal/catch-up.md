@@ -93,6 +93,38 @@ where the rest of the time goes.
 
 A checkpoint that is younger than `version_lifetime` is recent as a whole, and is still scanned as a whole.
 
+### A power loss on every server, then the restart
+
+On 64 machines the catch-up took up to 30 s when readers started with it. Four causes were found, in a profile of
+64 servers on one host and in the simulator (`power_loss_test.cc`: 40 servers, 160 files, a read of each).
+
+| Cause | Change | Without that change alone | With all |
+|---|---|--:|--:|
+| "Two lookups for each file" was wrong. A scan copies the marks to the requester, which then looks the layout up for its own requesters. | Only the mark's home looks it up. All holders still do if the cluster has more than 64 servers, or the requester has met 32 files without a local record. | 2,902 lookups | 320 |
+| Each waiting size query looked up its file's layout, on every server, in the queue that the scans use. | It waits for the whole catch-up, unless the scans stall for 1 s. | 3,436 lookups | 320 |
+| Re-protection took a reconcile call, a digest call and a commit for each server and file. | Whole-file digests of 16 files in a call, and shared commits. | 135 flushes on one server | under 8 |
+| The wait for a late catch-up counted as busy time, so the server called itself slow. | The wait resets its rate. | flagged | not flagged |
+
+Not measured alone: a state that an earlier peer has reported needs no index query, and a size query waits 2.5 s
+instead of 0.5 s before its client must retry.
+
+On a quiet 32-core host, 64 servers with disks in memory and 4,000 files of one fragment on each were killed and
+started, without readers. Three alternating runs; times are those of the slowest server:
+
+| | Before (cd7c319) | After (066feab) |
+|---|---|---|
+| Caught up, s | 7.1, 7.3, 7.0 | 3.6, 3.5, 3.7 |
+| Protected, s | 11.8, 13.0, 12.2 | 6.8, 6.5, 7.3 |
+| CPU seconds of all servers, recovery included | 318, 335, 325 | 185, 183, 206 |
+
+Waiting readers were reproduced only in the simulator: on one host, `stripeflow bench` waits for its manifest until
+the catch-up is over.
+
+What remains grows with servers times files on each server: every peer lists every recent file for every requester.
+Omitting copied marks from the scans would also end the extra lookups above 64 servers. It was not built, because a
+copy cannot be told from a client's later write of the same mark. The digests still read every index entry of a fresh
+checkpoint, but no data.
+
 ## Rebuild
 
 | Disks | Rebuilt | Rate |
