@@ -20,8 +20,11 @@ run_b1() {
             --pattern "$pattern" --transfer-size "$size"
         done
       done
-      local read_options=(--processes 96)
-      measure_checkpoint "B1 $profile $redundancy file-per-process 1MiB, 96 readers" "${CHECKPOINT[@]}"
+      for reader_count in 96 192; do
+        local read_options=(--processes "$reader_count")
+        measure_checkpoint "B1 $profile $redundancy file-per-process 1MiB, $reader_count readers" \
+          "${CHECKPOINT[@]}"
+      done
       read_options=()
     done
   done

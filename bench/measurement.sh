@@ -4,6 +4,8 @@
 stripeflow=${STRIPEFLOW:-$BENCH_DIRECTORY/../build/bin/stripeflow}
 disk_paths=()
 raw_rates='{}'
+# The size of the fio run that precedes the next cluster. A profile that FILTER excludes needs none.
+pending_raw_mib=0
 cluster_options=()
 # The command under which `stripeflow bench` runs, such as `stripeflow run --`.
 launcher=()
@@ -47,6 +49,7 @@ destroy_disks() {
     rm -r "$(readlink "$work_directory/plain")" "$work_directory/plain"
   fi
   disk_paths=()
+  pending_raw_mib=0
 }
 
 # Arguments: INDEX flash|array MIB_PER_S. The array profile allows 4 operations for each MiB.
@@ -60,7 +63,7 @@ cap_disk() {
 cap_disks() {
   destroy_cluster
   for index in "${!disk_paths[@]}"; do cap_disk "$index" "$1" "$2"; done
-  measure_raw_rates $(($2 * 4))
+  pending_raw_mib=$(($2 * 4))
 }
 
 # Runs fio on all disks at once. Argument: the MiB to write to each disk and read back.
@@ -93,6 +96,8 @@ get_repair_seconds() {
 
 create_cluster() {
   destroy_cluster
+  if ((pending_raw_mib > 0)); then measure_raw_rates "$pending_raw_mib"; fi
+  pending_raw_mib=0
   start_cluster --disks "$(IFS=, && echo "${disk_paths[*]}")" "${cluster_options[@]}"
 }
 
