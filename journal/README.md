@@ -12,6 +12,7 @@ Current figures are in [docs/performance.md](../docs/performance.md) and [docs/s
 - [The handshake against inline data for small writes](inline-writes.md)
 - [The server's roofline](server-roofline.md)
 - [Network threads that own their sockets](network-threads.md)
+- [One server with large calls](server-cpu.md)
 - [The stalls that 16 KiB segments hid](loopback-stalls.md)
 - [Ring depth and chunk size](server-tuning.md)
 
@@ -28,6 +29,7 @@ Current figures are in [docs/performance.md](../docs/performance.md) and [docs/s
 
 - [Catch-up after a crash or a lost disk](catch-up.md)
 - [Freeing overwritten data under immutable parity](reconciler.md)
+- [Overwritten data on full disks](full-disks.md)
 - [What parity costs a client](parity-cost.md)
 - [Straggler detection](straggler-detection.md)
 - [Handoff and reconstruction](write-handoff.md)
