@@ -92,6 +92,9 @@ the order of one client's asynchronous writes. The simulator and directed tests 
 | The simulator accepts `EIO` with flipped bits if a write was unacknowledged when the read *started*. | Sound: the bit can flip and be read before the parity exists. But the rule, before and after, also counted failed writes that had long been overwritten. It now counts only writes that may still be visible. |
 | The finish order in `overload_test.cc` may deviate by two pools instead of one. | Weaker. One pool is tested again, with a constant network delay: the deviation was 5 calls in each of 100 seeds, and the limit is 8. |
 | The metadata failover tests run serially. | Rejected: it hid a race for ports that a user's clusters have too. Each local cluster now has its own loopback address, and the tests run in parallel. |
+| Every repair seed of the simulator gets small disks, and may give `ENOSPC` during faults. | Weaker. Half of them keep large disks and allow none. |
+| The simulator's space check tolerates handed-off data and its parity on a full disk. | Stricter than before, when it skipped full disks. |
+| The lock test waits until its writer has stopped; the finish order's limit comes from the call size. | Equal: no assertion or limit changes. |
 
 ## The 30-minute runs
 
@@ -144,9 +147,9 @@ delay limit, the removal of a prefetch probe, and the examination of a range aft
 
 | Run | Minutes | Calls | Faults | GiB checked | Violations |
 |---|--:|--:|--:|--:|--:|
-| Parity (`--seed 11`) | 30 | 195,102 | 1,091 | 55 | **22, open** |
+| Parity (`--seed 11`) | 30 | 195,102 | 1,091 | 55 | **22, since fixed** |
 | `none` (`--seed 12`) | 30 | 798,418 | 1,281 | 230 | 0 |
-| Two mounts (`--seed 13 --servers 4 --mount-count 2 --call-interval 20ms`) | 18 | 109,455 | 610 | 35 | **2, open** |
+| Two mounts (`--seed 13 --servers 4 --mount-count 2 --call-interval 20ms`) | 18 | 109,455 | 610 | 35 | **2, since fixed** |
 
 No run returned a wrong byte or size. The 22 violations with parity are all `ENOSPC`, for the writes that must
 succeed once the faults have stopped. The files hold at most 240 MiB, yet at least two of the six disks of 460 MiB
@@ -156,9 +159,9 @@ too. The earlier 30-minute runs had disks of 1 GiB and half the workers.
 
 Restarted without load, that cluster freed almost nothing in 40 s. Every server stayed `rebuilding`, and logged that a file's
 protection waits because one disk is full. So a repair seems to need space for parity before it frees any. Next: let
-a pass free dead data when it cannot build a group.
+a pass free dead data when it cannot build a group. [full-disks.md](full-disks.md) has the causes and the fix.
 
-### Open defect
+### Corruption that a lost index brings back
 
 In minute 16, two reads of acknowledged bytes failed with `EIO`, and `scrub` reported lost data until the
 range was overwritten. Each disk fault had waited for a healthy cluster, and each `flip-bits` for a clean scrub.
@@ -181,5 +184,70 @@ the cause nor the fix is confirmed: two runs of 170 s with only `flip-bits` and 
 Simulator seed 6089182 on the same commit has similar steps, and replays exactly.
 
 The simulator then showed a cause that fits, and it is [fixed](simulation.md#results-with-both-mixes): the old part of the log
-brings back a corrupt original, which won over its missing trimmed copy. The two-mount run must be repeated to confirm it.
+brings back a corrupt original, which won over its missing trimmed copy.
 On the fixed code, 150 s of `flip-bits`, `delete-index` and `kill-server` gave 112,541 calls, 24 faults and no violation.
+
+That fix was not enough, and the first hypothesis was right. On 3fb354d the two-mount run lost data again in
+minute 13, and a mix of only the four disk faults in minute 4. The second run's logs name one fragment at each
+step: a scrub repairs it, which appends a new copy under the same key; an incomplete replay indexes the old
+copy; the catch-up finds the key and reports `healthy`; another disk is emptied. The 150 s run had passed
+because it lost no second disk.
+
+| Option | Result |
+|---|---|
+| Verify the data during an incomplete replay | Delays the start by a read of the log, and misses a rollback to a copy from before the repair. Not built. |
+| Verify only segments from before the start | The cleaner moves corrupt records into new segments. Not built. |
+| Discard a stale disk's contents | They may be the only copy after a second loss. Not built. |
+| **Scrub a stale disk as the last step of its repair** | Chosen. It costs one background read of that disk before `healthy`, also after a rollback of seconds. An empty disk and a crash cost nothing. |
+
+The checker had hidden such losses: it repeated a failed scrub, which passes once the workload has overwritten
+the range. Any scrub that finds lost data is now a violation. A run also ends with a scrub, deletes its
+files, and requires `used_bytes` of 0 on every server.
+
+## Replaced servers
+
+`replace-server` starts a second process for a server id while the first is paused or cut off from the metadata
+services, and still reachable by clients. With the lease check removed from the product, 25 s of the usual test
+workload passed. Twelve single-threaded clients on one file of 256 KiB found stale bytes at the first replacement, so
+`RandomFaultTest.ReplacedServers` uses those.
+
+## The documented promises, on real clusters
+
+Scripts that are not in the repository tried the promises that `check` does not cover.
+
+| Promise | Method | Result |
+|---|---|---|
+| Locks, appends, exclusive creates, rename, modes, write-behind, `cp`, `reclaim` | Three mounts beside `check`, with all faults: 3 runs, 17 minutes | No violation in 13,546 locked increments, 8,399 appends and 6,103 contested creates |
+| Any damage to one disk | Truncated, zeroed, misdirected, missing or older log; older or damaged index; one superblock. Then a scrub and another emptied disk. | 20 of 20 intact |
+| Rolling restart, added servers, swapped disks, a lost disk in a full cluster, changed capacity, metric names | Once each | As documented |
+| After two lost disks, other ranges are readable and a truncate clears the damage | A mount | **`open` gave `EIO`**, even with `O_TRUNC`. Fixed. |
+| Migration loses no write | 3 drains with 24 killed commands or servers | No wrong byte. **A killed command left its copy for good**, and a mount gave `EIO` for `EROFS`. Both fixed. |
+| A paused server delays no other call | Overwrites of 1,000 bytes, on disks 80% full | **One waited 9.7 s** for a pass that needed the paused server. Now 0.14 s. Writes still wait up to 15 s on a disk over 3/4 full with more dead than free bytes. |
+| The same with `none` | A mount | `open` waits, since it is a size query. Not changed. |
+
+## The final runs on 0.2.0
+
+On one busy host. "Disk faults" are `flip-bits`, `delete-index`, `roll-back-disk` and `empty-disk`.
+
+| Commit | Run | Minutes | Calls | Faults | Violations |
+|---|---|--:|--:|--:|--:|
+| 3fb354d | Two mounts, seed 13 | 13 | 83,843 | 458 | **1** |
+| 3fb354d | Disk faults, seed 21 | 9 | 104,477 | 48 | **5** |
+| 3fb354d | Two mounts and the scripts, seed 31 | 9 | 6,498 | 423 | 0 |
+| 9428fbe before its rebase | Two mounts, seed 13 | 30 | 227,207 | 1,128 | 0* |
+| The same | Disk faults, seed 21 | 20 | 199,559 | 206 | 0 |
+| 9428fbe with `replace-server` | That fault and three others, seed 41 | 5 | 14,387 | 515 | 0 |
+| e851b1b | Disk faults and handoffs, `version_lifetime` of 10 s, seed 51 | 12 | 83,307 | 904 | 0 |
+| 626bd97 | Two mounts, sizes and the scripts, seed 32 | 6 | 59,559 | 274 | 0* |
+| 7b8776d | Parity, seed 11 | 30 | 450,451 | 1,076 | 0* |
+| 4eab3f3 | Disk faults and restarts on disks of 128 MiB, seed 61 | 10 | 38,559 | 695 | 0 |
+| 463f87e | Two mounts, sizes and the scripts, seed 33 | 6 | 42,351 | 271 | 0* |
+| 275e42d | Two mounts, seed 14 | 13 | 116,029 | 432 | 0 |
+| 275e42d | Disk faults and crashes, seed 22 | 12 | 107,260 | 337 | 0 |
+| b88a00a | `none`, seed 12 | 14 | 238,711 | 595 | 0 |
+| b88a00a | Two mounts, disks of 256 MiB, seed 15 | 14 | 143,482 | 542 | 0 |
+| 52fb2b5 | Two mounts, disks of 256 MiB, seed 16 | 4 | 36,752 | 255 | 0 |
+
+\* The new space check reported one false violation at the very end: the isolation probe's file, and for seed 32
+the scripts' files, had not been deleted. In the three clusters that were restarted, deleting them left 0 bytes.
+No run from 7b8776d on had an `ENOSPC`.
