@@ -119,8 +119,11 @@ Task<Status> Rebuild::MarkAsRecent(std::set<FileId> files) {
 }
 
 Task<> Rebuild::ProtectFile(AffectedFile file) {
-  // A stale disk has lost parity everywhere, so digests would only add work.
-  ReconcileProgress progress{.skips_protected = !context_.HasStaleDisk(), .is_repair = true};
+  // A stale disk has lost parity everywhere, so digests would only add work. In a retry, they would
+  // count the placeholders of unreadable fragments as parity.
+  const bool is_retry = min_pass_time_ > start_time_;
+  ReconcileProgress progress{.skips_protected = !context_.HasStaleDisk() && !is_retry,
+                             .is_repair = true};
   for (const Extent& range : file.ranges) {
     progress.range = {{range.offset}, {range.end()}};
     const auto protect = [&] { return ProtectRange(file, progress); };

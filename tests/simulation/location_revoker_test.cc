@@ -97,6 +97,20 @@ TEST_F(LocationRevokerTest, UnreadableCopyIsFoundAgainAfterTheHomeLosesItsDisk) 
   EXPECT_EQ(scenario_.Read(file_, kRange, 1).size(), kRange.size);
 }
 
+TEST_F(LocationRevokerTest, RepairReplacesAPlaceholderOnceItsFragmentIsReadable) {
+  scenario_.RunFor(5s);  // The sweep after the start is over.
+  AddLocationRecord(1);
+  AddCopy(home_);
+  home_.InjectIoErrors(&simulator::DriveOptions::read_error_probability, 1);
+  third_server_.Kill();
+  third_server_.Start();
+  scenario_.RunFor(2s);
+  home_.InjectIoErrors(&simulator::DriveOptions::read_error_probability, 0);
+  ASSERT_TRUE(scenario_.RunUntilHealthy());
+  scenario_.RepairDisk(home_, {});
+  EXPECT_EQ(scenario_.Read(file_, kRange, 1).size(), kRange.size);
+}
+
 TEST_F(LocationRevokerTest, CopyAtAnotherDelegateIsUsed) {
   AddLocationRecord(1);
   AddCopy(third_server_);
