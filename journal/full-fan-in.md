@@ -94,3 +94,14 @@ servers or metadata hosts, partitions (one way too), pauses, disks at 2 MiB/s, a
 |---|--:|--:|--:|--:|--:|
 | ec06fac | 20 | 331,596 | about 70 | 96 | 0 |
 | 05e39dc | 30 | 572,831 | about 80 | 168 | 0 |
+
+## 32 machines after the catch-up changes
+
+On 01f6f00, a restart that was launched together with the servers, after a power loss on all of them, read 94% of raw, and its
+slowest call took 3.8 s. The 64% of before was on 64 servers with twice the files, so the two do not measure the gain; the
+alternating runs are in [catch-up.md](catch-up.md).
+
+The two checkpoints gave only 79% and 84%. The first one's timeline is flat at 3,050 MiB/s until second 50, and then has 10 s at under
+200 MiB/s. One client machine had lost 84 s of CPU time to its host, against a median of 24 s. We did not record which
+ranks were late. If they were that machine's, the scheduler has a share in it: servers serve calls by age, so a slow client gets
+no more than an equal share while the others are still writing.
