@@ -103,3 +103,21 @@ The first 100,000 seeds with these checks had five failures:
 A temporary plan that gives every seed small disks and large calls found one more: a single handed-off fragment that
 its home had no room for kept the whole window from getting parity, although the holders had room.
 The next 100,000 seeds had one failure, 8001961, again in the check: it left handed-off data out of the limit for parity.
+
+## Open: a reserve that is used up
+
+Seeds 9,000,000 to 9,100,001 had five failures on 01f6f00, and the same range has these four on 48b9bad. All have disks of about
+400 KB, whose reserve is one to three chunks. They hold 2.1 to 3.1 times their visible bytes, and the check allows 2.
+
+| Seeds | State |
+|---|---|
+| 9079425, 9084732; probably 9062153 | Every disk is full, reserve included. Live fragments have no group, so I14 keeps what they hide, and there is no room for the group that would free it. |
+| 9057402 | One home has no room for its handed-off data. Its members pin their groups, and so the dead members on the other servers. |
+
+With that check skipped, all four pass the later ones, so their data is right and a deletion frees everything. Options, none built:
+
+- Keep half of the reserve for groups that free more than they take. That needs a flag in the request, and cannot help with a reserve of one chunk.
+- Free a hidden fragment that has no group either, since it shares its disk with its replacement. That seems safe, but I14 forbids it as written.
+
+The fifth, 9099617, was an `EIO` and is fixed. A failed write's fragment had a read error during a repair and got a placeholder.
+The repair's retry compared digests, which count a placeholder as parity, and so never replaced it.

@@ -134,6 +134,7 @@ With its fix, 16 runs of such mixes passed; before it, 1 of 8 had failed, so tha
 | 62c15a6 | All 672 tests, 400 seeds | All 627 tests, 400 seeds | None. One test that preloads the library could not run, and is now skipped. |
 | 68a8039 | About 700 of 874, stopped for the next row | About 690 of 815 | TSan, inside the uninstrumented HTTP library; now suppressed. |
 | a53acea | 587, without the mount's tests and most scenarios | 525, without the mount's tests and the scenarios | None |
+| 01f6f00 | All 998, of which 25 are skipped | All 924, of which 26 are skipped | None. Under TSan one test waited for the sanitizer's own thread to stop; fixed in 48b9bad. |
 
 The tests that preload the library into other programs are skipped under both. The four fuzzers ran for 7
 minutes on wire format 2, and the service fuzzer for another 45 CPU minutes, with no failure. Until then that
@@ -250,4 +251,9 @@ On one busy host. "Disk faults" are `flip-bits`, `delete-index`, `roll-back-disk
 
 \* The new space check reported one false violation at the very end: the isolation probe's file, and for seed 32
 the scripts' files, had not been deleted. In the three clusters that were restarted, deleting them left 0 bytes.
-No run from 7b8776d on had an `ENOSPC`.
+No run in this table from 7b8776d on had an `ENOSPC`.
+
+Five runs of 25 minutes on a26ffac, one of them on 12 machines, made 2.09 million calls; three reported that false violation, and
+none another. Five on 01f6f00 were stopped after 20 clean minutes, for a fix that the simulator had called for. They were
+[repeated in full](../docs/guarantees.md#results) on 48b9bad. There the run with only disk faults, whose cluster is
+repairing for most of the time, had 43 calls with `ENOSPC`; we did not look for the cause.
