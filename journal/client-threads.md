@@ -147,3 +147,13 @@ In a profile of one thread that writes 16 MiB calls (busy machine), `sendmsg` ta
 samples, and checksums and parity 14%. On loopback `sendmsg` includes the receiver's TCP input and its
 wake-up. With 1 MiB calls the socket calls and `epoll_wait` take 54%. No other function of the client
 stands out, so the CPU time for each small call was not reduced.
+
+## New against warm storage
+
+B4 on a new cluster gave 1,823 and 2,894 MiB/s, which looked like a regression from 2,453 and 4,073. Those were on warm
+storage. Three alternating runs of `bench/run-suite OUT threads` with parity and 8 threads, with tests on two other cores:
+
+| Commit | Write, 16 MiB | Write, 256 MiB | Read, 16 MiB | Read, 256 MiB |
+|---|---|---|---|---|
+| 3fb354d | 2,098, 1,948, 2,346 | 3,861, 3,887, 4,109 | 4,160, 3,400, 4,426 | 5,516, 5,404, 5,216 |
+| 48b9bad | 3,093, 2,848, 2,906 | 4,739, 4,353, 4,258 | 4,761, 3,886, 4,120 | 5,729, 3,837, 4,954 |
