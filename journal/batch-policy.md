@@ -207,3 +207,8 @@ parity overtake queued data. These three changes were not measured separately.
 
 Everything queued when a round starts is sorted by file and offset. With 16 MiB calls from 256
 processes, a trace shows runs of about 9 units of one file.
+
+## Checkpoints on 50 MiB/s flash
+
+Healthy B7 writes of 612 to 720 MiB/s, against an earlier 731, suggested that the pacer had a cost there. Three alternating runs of 8 GiB
+show only noise: 600, 680 and 687 on 3fb354d, and 680, 719 and 648 on 48b9bad.
