@@ -56,6 +56,9 @@ struct Call {
 // The error of a call whose worker was killed by the fault injector.
 inline constexpr int kWorkerKilledError = EOWNERDEAD;
 
+// Whether `error_code` tells a program to open a file again because a drain replaces it.
+inline bool IsMigrationError(int error_code) { return error_code == EROFS || error_code == ESTALE; }
+
 struct Outcome {
   int error_code = 0;
   std::string error_message;

@@ -3,11 +3,16 @@
 namespace stripeflow::check {
 
 Outcome CheckedCaller::MakeCall(const Call& call, int allowed_error_code) {
+  return Execute(call, allowed_error_code, /*history=*/nullptr);
+}
+
+Outcome CheckedCaller::Execute(const Call& call, int allowed_error_code,
+                               const FileHistory* history) {
   const Recorder::WallTime begin_time = std::chrono::system_clock::now();
   Outcome outcome = executor_.Execute(call);
   recorder_.RecordCall(worker_index_, begin_time, call, outcome);
   if (!outcome.ok() && outcome.error_code != allowed_error_code &&
-      !IsAllowedError(call, outcome.error_code)) {
+      !IsAllowedError(call, outcome.error_code, history)) {
     ReportViolation(call, "unexpected error " + DescribeOutcome(outcome));
   }
   return outcome;
@@ -16,7 +21,7 @@ Outcome CheckedCaller::MakeCall(const Call& call, int allowed_error_code) {
 Outcome CheckedCaller::MakeFileCall(const Call& call, FileHistory& history) {
   if (call.kind == CallKind::kRead || call.kind == CallKind::kGetSize) {
     const FileHistory::Time begin_time = history.BeginQuery();
-    Outcome outcome = MakeCall(call);
+    Outcome outcome = Execute(call, /*allowed_error_code=*/0, &history);
     const Expectation expectation = history.EndQuery(begin_time, call.ranges);
     CheckQuery(call, outcome, expectation);
     if (call.kind == CallKind::kGetSize && outcome.ok()) {
@@ -28,7 +33,7 @@ Outcome CheckedCaller::MakeFileCall(const Call& call, FileHistory& history) {
     return outcome;
   }
   const auto mutation = history.BeginMutation(call);
-  Outcome outcome = MakeCall(call);
+  Outcome outcome = Execute(call, /*allowed_error_code=*/0, &history);
   history.EndMutation(*mutation, outcome.ok());
   return outcome;
 }
@@ -47,8 +52,10 @@ void CheckedCaller::ReportViolation(const Call& call, const std::string& explana
       fmt::format("worker={} {}: {}", worker_index_, DescribeCall(call), explanation));
 }
 
-bool CheckedCaller::IsAllowedError(const Call& call, int error_code) const {
+bool CheckedCaller::IsAllowedError(const Call& call, int error_code,
+                                   const FileHistory* history) const {
   if (requires_success_) return false;
+  if (IsMigrationError(error_code)) return history != nullptr && history->is_migrated();
   if (error_code == ECANCELED) return call.cancel_delay_us != 0;
   if (error_code == ENOSPC) return call.kind == CallKind::kWrite || call.kind == CallKind::kExtend;
   return error_code == ETIMEDOUT || error_code == kWorkerKilledError;

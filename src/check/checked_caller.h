@@ -26,7 +26,9 @@ class CheckedCaller {
   void ReportViolation(const Call& call, const std::string& explanation);
 
  private:
-  bool IsAllowedError(const Call& call, int error_code) const;
+  // `history` is null for a call that is not on a file of the workload.
+  Outcome Execute(const Call& call, int allowed_error_code, const FileHistory* history);
+  bool IsAllowedError(const Call& call, int error_code, const FileHistory* history) const;
 
   const std::size_t worker_index_;
   Executor& executor_;

@@ -26,7 +26,10 @@ Result<std::vector<Fault>> SelectFaults(const std::vector<std::string>& names, b
     usable_faults.push_back(fault);
     usable_names.push_back(fault.name);
   }
-  if (names.empty()) return usable_faults;
+  if (names.empty()) {
+    std::erase_if(usable_faults, [](const Fault& fault) { return fault.is_opt_in; });
+    return usable_faults;
+  }
   std::vector<Fault> faults;
   for (const std::string& name : names) {
     const auto fault = std::ranges::find(usable_faults, name, &Fault::name);

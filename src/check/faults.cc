@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "check/disk_faults.h"
+#include "check/drain_fault.h"
 #include "check/isolation_probe.h"
 
 namespace stripeflow::check {
@@ -103,6 +104,11 @@ constexpr std::array kFaults = std::to_array<Fault>({
      .inject = KillAll<Role::kServer, Role::kMeta, Role::kEtcd>,
      .is_exclusive = true},
     {.name = "probe-isolation", .group = kServer, .inject = ProbeIsolation, .is_exclusive = true},
+    {.name = "drain",
+     .group = kServer,
+     .inject = DrainServer,
+     .is_exclusive = true,
+     .is_opt_in = true},
     {.name = "empty-disk", .group = kServer, .inject = EmptyDisk, .needs_parity = true},
     {.name = "roll-back-disk", .group = kServer, .inject = RollBackDisk, .needs_parity = true},
     {.name = "replace-server", .group = kServer, .inject = ReplaceServer, .needs_parity = true},

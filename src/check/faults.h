@@ -17,6 +17,8 @@ struct Fault {
   // Whether no fault of another group may overlap it.
   bool is_exclusive = false;
   bool needs_parity = false;
+  // Whether it is injected only if --faults names it, because it makes calls fail by design.
+  bool is_opt_in = false;
 };
 
 std::span<const Fault> ListFaults();

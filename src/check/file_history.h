@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <limits>
 #include <map>
 #include <memory>
@@ -57,6 +58,9 @@ class FileHistory {
 
   // The acknowledged writes that may still be visible.
   std::set<WriteId> ListAcknowledgedWrites() const;
+  // A drain has begun to replace the file by a copy. The contents must not change.
+  void NoteMigration() { is_migrated_ = true; }
+  bool is_migrated() const { return is_migrated_; }
   // The number of entries in memory.
   std::size_t GetEntryCount() const;
 
@@ -80,6 +84,7 @@ class FileHistory {
   void AddAllowedWrites(Time begin_time, Range range, Expectation& expectation) const;
 
   const bool splits_calls_;
+  std::atomic<bool> is_migrated_ = false;
   mutable std::mutex mutex_;
   Time now_ = 0;
   SegmentMap segments_;

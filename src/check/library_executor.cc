@@ -39,6 +39,7 @@ class LibraryExecutor final : public Executor {
   Outcome Execute(const Call& call) override {
     std::string buffer = CreateBuffer(call);
     const Result<std::uint64_t> value = Dispatch(call, std::as_writable_bytes(std::span(buffer)));
+    files_.NoteResult(call, value.status().code());
     return MakeOutcome(call, value, std::move(buffer));
   }
 

@@ -28,6 +28,13 @@ class OpenFileTable {
     return file;
   }
 
+  // Makes the next call open `call.path` again if `error_code` requires that.
+  void NoteResult(const Call& call, int error_code) {
+    if (!IsMigrationError(error_code)) return;
+    const std::lock_guard lock(mutex_);
+    files_.erase(call.path);
+  }
+
  private:
   std::mutex mutex_;
   std::map<std::string, std::shared_ptr<OpenFile>> files_;

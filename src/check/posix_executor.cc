@@ -74,6 +74,7 @@ class PosixExecutor final : public Executor {
   Outcome Execute(const Call& call) override {
     std::string buffer = CreateBuffer(call);
     const Result<std::uint64_t> value = Dispatch(call, buffer);
+    files_.NoteResult(call, value.status().code());
     return MakeOutcome(call, value, std::move(buffer));
   }
 

@@ -90,6 +90,26 @@ void Workload::SignalProcess(std::size_t process_index, int signal) {
   processes_.at(process_index)->SendSignal(signal);
 }
 
+Status Workload::CheckMigration(const std::string& path, const std::function<Status()>& migrate) {
+  const auto file = std::ranges::find(files_, path, &CheckedFile::path);
+  if (file == files_.end() || file->regions.size() > 1 || file->gets_truncates) return {};
+  const auto make_call = [&](Worker& worker, CallKind kind) {
+    const Range range{0, std::min(file->regions[0].size, kMiB)};
+    worker.caller.MakeFileCall(worker.generator.CreateCall(kind, path, {range}), file->history);
+  };
+  Status status;
+  RunWithoutFaults(1, [&](Worker& reader, std::size_t) {
+    make_call(reader, CallKind::kRead);
+    reader.caller.set_requires_success(false);
+    file->history.NoteMigration();
+    status = migrate();
+    if (!status.ok()) return;
+    RunWithoutFaults(1, [&](Worker& writer, std::size_t) { make_call(writer, CallKind::kWrite); });
+    make_call(reader, CallKind::kRead);
+  });
+  return status;
+}
+
 PatternMatcher Workload::CreateAcknowledgedDataMatcher() const {
   std::vector<WriteId> ids;
   for (const CheckedFile& file : files_) {

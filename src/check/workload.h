@@ -32,6 +32,10 @@ class Workload {
   Status CreateFiles();
   void StartCalls();
   void SignalProcess(std::size_t process_index, int signal);
+  // Runs `migrate` for the file `path`, whose calls may fail from then on. One process then writes
+  // the file, and another queries it through a handle from before. Skips a file that is not one
+  // of `files_`, one that is too sparse to copy, and one whose truncates would restart the copy.
+  Status CheckMigration(const std::string& path, const std::function<Status()>& migrate);
   // Recognizes the data of the acknowledged writes that may still be visible.
   PatternMatcher CreateAcknowledgedDataMatcher() const;
   // Waits for the calls in progress.
