@@ -108,8 +108,6 @@ class STRIPEFLOW_EXPORT Client {
   static Result<Client> Connect(const ClientOptions& options = {});
 
   Result<File> Open(std::string_view path, const OpenOptions& options = {}) const;
-  // Opens a file from the handle that a mount issued, without contacting any service.
-  Result<File> OpenHandle(std::string_view handle) const;
 
   // Does not follow a symbolic link in the last component. The size is exact.
   Result<FileAttributes> Stat(std::string_view path) const;

@@ -31,9 +31,6 @@ struct ClientOptions {
   std::string config_path;
   std::vector<std::string> meta_addresses;
   std::string key_file;
-  // Credentials that a mount issued, used instead of `key_file`. They allow only OpenHandle and
-  // reads, writes, size queries and extensions of the files opened with it.
-  std::string ticket;
   // The timeout of calls that do not set their own. Default: 10 minutes.
   std::optional<std::chrono::milliseconds> timeout;
 

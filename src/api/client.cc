@@ -67,7 +67,7 @@ Status Remove(ClientState& state, std::string_view path, bool is_directory) {
 Result<File> MakeFile(std::shared_ptr<ClientState> client, FileHandle handle, bool can_write) {
   auto state = std::make_shared<internal::OpenFileState>();
   state->client = std::move(client);
-  state->id = handle.reference.id;
+  state->id = handle.id;
   state->can_write = can_write;
   SF_ASSIGN_OR_RETURN(state->file, ClientEngine::OpenFile(std::move(handle)));
   return File(std::move(state));
@@ -114,17 +114,9 @@ Result<File> Client::Open(std::string_view path, const OpenOptions& options) con
   SF_ASSIGN_OR_RETURN(const CreateReply found, FindOrCreate(*state_, path, options));
   if (found.file.type != FileType::kRegular) return MakeError(EISDIR, "'{}' is a directory", path);
   SF_ASSIGN_OR_RETURN(File file,
-                      MakeFile(state_, {{found.file.id}, found.file.layout}, options.can_write));
+                      MakeFile(state_, {found.file.id, found.file.layout}, options.can_write));
   if (options.truncates && !found.is_created) SF_RETURN_IF_ERROR(file.Truncate(0));
   return file;
-}
-
-Result<File> Client::OpenHandle(std::string_view handle) const {
-  Result<FileHandle> decoded = Decode<FileHandle>(AsBytes(handle));
-  if (!decoded.ok()) return MakeError(EINVAL, "file handle: {}", decoded.status().message());
-  const std::optional<Capability>& capability = decoded->reference.capability;
-  const bool can_write = !capability || capability->can_write;
-  return MakeFile(state_, std::move(*decoded), can_write);
 }
 
 Result<FileAttributes> Client::Stat(std::string_view path) const {
@@ -132,7 +124,7 @@ Result<FileAttributes> Client::Stat(std::string_view path) const {
     SF_ASSIGN_OR_RETURN(const FileInfo info, LookUp(*state_, path, /*follows_symlink=*/false));
     FileAttributes attributes = ToAttributes(info);
     if (info.type != FileType::kRegular) return attributes;
-    SF_ASSIGN_OR_RETURN(const File file, MakeFile(state_, {{info.id}, info.layout}, false));
+    SF_ASSIGN_OR_RETURN(const File file, MakeFile(state_, {info.id, info.layout}, false));
     const Result<std::uint64_t> size = file.GetSize();
     // The file was removed or replaced after the lookup.
     if (size.status().code() == ESTALE && std::exchange(deleted_id, info.id) != info.id) continue;

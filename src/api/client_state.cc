@@ -67,13 +67,8 @@ Result<ClientConfig> ResolveConfig(const ClientOptions& options) {
   return config;
 }
 
-Result<Credentials> LoadCredentials(const ClientOptions& options, const ClientConfig& config) {
-  if (!options.ticket.empty()) {
-    Result<Credentials> ticket = Decode<Credentials>(AsBytes(options.ticket));
-    if (!ticket.ok()) return MakeError(EINVAL, "ticket: {}", ticket.status().message());
-    return ticket;
-  }
-  if (config.key_file.empty()) return MakeError(EINVAL, "neither key_file nor ticket is set");
+Result<Credentials> LoadCredentials(const ClientConfig& config) {
+  if (config.key_file.empty()) return MakeError(EINVAL, "key_file is not set");
   SF_ASSIGN_OR_RETURN(const SecretKey key, ReadKeyFile(config.key_file));
   return Credentials{.secret = key};
 }
@@ -83,7 +78,7 @@ Result<Credentials> LoadCredentials(const ClientOptions& options, const ClientCo
 Result<std::shared_ptr<ClientState>> ClientState::Create(const ClientOptions& options) {
   SF_ASSIGN_OR_RETURN(const ClientConfig config, ResolveConfig(options));
   IoThreadOptions thread_options{.meta_addresses = config.meta_addresses};
-  SF_ASSIGN_OR_RETURN(thread_options.credentials, LoadCredentials(options, config));
+  SF_ASSIGN_OR_RETURN(thread_options.credentials, LoadCredentials(config));
   SF_RETURN_IF_ERROR(ResolveTuning(options, thread_options));
   SF_ASSIGN_OR_RETURN(std::unique_ptr<IoThread> thread, IoThread::Create(thread_options));
   return std::shared_ptr<ClientState>(

@@ -25,12 +25,10 @@ class Coordinator final : public Rendezvous {
                                                   {.listen_address = options_.coordinator_address,
                                                    .cluster_key = key,
                                                    .stall_timeout = kHostTimeout}));
-    service_->HandleCalls<BenchJoinRequest>(Access::kPrivileged,
-                                            std::bind_front(&Coordinator::HandleJoin, this));
-    service_->HandleCalls<BenchBarrierRequest>(Access::kPrivileged,
-                                               std::bind_front(&Coordinator::HandleBarrier, this));
+    service_->HandleCalls<BenchJoinRequest>(std::bind_front(&Coordinator::HandleJoin, this));
+    service_->HandleCalls<BenchBarrierRequest>(std::bind_front(&Coordinator::HandleBarrier, this));
     service_->HandleCalls<BenchHeartbeatRequest>(
-        Access::kPrivileged, std::bind_front(&Coordinator::HandleHeartbeat, this));
+        std::bind_front(&Coordinator::HandleHeartbeat, this));
     service_->SetCloseHandler([this](const SessionPtr& session, const Status& reason) {
       const auto entry = host_index_by_session_.extract(session->id());
       if (entry) Fail(reason.WithContext(fmt::format("host {} disconnected", entry.mapped())));

@@ -52,7 +52,7 @@ class Call {
   ServerPool& servers() const { return engine_.servers; }
   ClientStatistics& statistics() const { return engine_.statistics; }
   const EngineOptions& options() const { return engine_.servers.options(); }
-  const FileReference& file() const { return file_->handle.reference; }
+  FileId file() const { return file_->handle.id; }
   const Layout& layout() const { return file_->handle.layout; }
   bool has_parity() const { return layout().redundancy == Redundancy::kParity; }
   KnownSize& known_size() const { return file_->known_size; }
@@ -76,7 +76,7 @@ class Call {
     const bool is_done = co_await running.WaitUntil(deadline_);
     T result = is_done ? running.TakeResult() : T(DescribeTimeout("deadline exceeded"));
     if (result.ok()) co_return result;
-    co_return GetStatus(result).WithContext(fmt::format("{} of file {}", name_, file().id));
+    co_return GetStatus(result).WithContext(fmt::format("{} of file {}", name_, file()));
   }
 
   // Runs a step that uses versions. Servers free what is older than the version lifetime, so the

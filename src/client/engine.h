@@ -62,7 +62,6 @@ class ClientEngine {
   Task<Result<std::uint64_t>> Read(EngineFilePtr file, std::vector<ReadExtent> extents,
                                    TimePoint deadline);
   Task<Result<std::uint64_t>> GetSize(EngineFilePtr file, TimePoint deadline);
-  // Needs the cluster key.
   Task<Status> Truncate(EngineFilePtr file, std::uint64_t size, TimePoint deadline);
   Task<Status> Extend(EngineFilePtr file, std::uint64_t size, TimePoint deadline);
 

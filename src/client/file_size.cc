@@ -102,7 +102,7 @@ Status ValidateSize(std::uint64_t size) {
 // Returns the revision of a committed truncate to `size` that began after this call did.
 Task<Result<Revision>> CommitTruncate(Call& call, std::uint64_t size) {
   MetaClient& meta = call.engine().meta;
-  const LookupRequest lookup{.path = {.base = call.file().id}};
+  const LookupRequest lookup{.path = {.base = call.file()}};
   SF_CO_ASSIGN_OR_RETURN(const FileInfo file, co_await meta.Call(lookup, call.deadline()));
   const Revision initial_revision = file.last_truncate.revision;
   TruncateRequest request{.file = file.id, .expected_revision = initial_revision, .size = size};

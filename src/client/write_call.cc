@@ -15,7 +15,7 @@ class WriteCall {
   WriteCall(Call& call, const std::vector<WriteExtent>& extents)
       : call_(call),
         slicer_(call, extents),
-        order_(call.engine().write_order, call.file().id, extents, GetShareSizes()),
+        order_(call.engine().write_order, call.file(), extents, GetShareSizes()),
         total_size_(GetTotalSize(extents)),
         tasks_(call.loop()) {
     const Layout& layout = call.layout();

@@ -16,7 +16,7 @@ FileNode::FileNode(ClusterLink& link, const KernelAccess& kernel, WriteBehindBud
       file(std::move(engine_file)),
       kernel_size(kernel, id),
       appender(link, id, file),
-      write_behind(link, budget, file, [this] { UpdateSharedStates(); }),
+      write_behind(link, budget, file),
       link_(link),
       permissions_(Permissions::FromFile(info)),
       attribute_mutex_(link.loop(), 1) {}
@@ -46,16 +46,6 @@ std::uint64_t FileNode::ChooseLookupSize() const {
   if (StaysInflated()) return kernel_size.lower_bound();
   // Above the lower bound, the getattr could not correct the size of a file that has shrunk.
   return open_count == 0 ? std::min(last_known_size, kernel_size.lower_bound()) : last_known_size;
-}
-
-std::int64_t FileNode::GetUnpublishedWriteTime() {
-  for (const auto& [user, attached] : users_) {
-    if (!attached.can_write) continue;
-    const std::int64_t time_ns = attached.state->write_time_ns.exchange(0);
-    unpublished_write_time_ns_ =
-        std::max(unpublished_write_time_ns_, std::min(time_ns, link_.loop().GetUnixTimeNs()));
-  }
-  return unpublished_write_time_ns_;
 }
 
 Task<Status> FileNode::PublishWriteTime() {
@@ -96,29 +86,6 @@ bool FileNode::UpdatePermissions(const FileInfo& info) {
 
 Status FileNode::RecheckOpen(const fuse_ctx& caller, int flags) const {
   return have_permissions_changed_ ? CheckOpen(caller, permissions_, flags) : Status();
-}
-
-Result<SharedFileState*> FileNode::AttachUser(User& user, bool can_write) {
-  if (!users_.contains(&user)) {
-    SF_ASSIGN_OR_RETURN(users_[&user].state, user.AcquireState(id));
-    UpdateSharedStates();
-  }
-  AttachedUser& attached = users_[&user];
-  attached.can_write |= can_write;
-  return attached.state.get();
-}
-
-void FileNode::DetachUsers() {
-  GetUnpublishedWriteTime();
-  users_.clear();
-}
-
-void FileNode::UpdateSharedStates() {
-  for (const auto& [user, attached] : users_) {
-    attached.state->lock_deadline_ns =
-        lock_holders.GetExpiry(link_.session()).time_since_epoch().count();
-    attached.state->needs_drain = !write_behind.is_empty() || write_behind.failure_count() != 0;
-  }
 }
 
 }  // namespace stripeflow::mount

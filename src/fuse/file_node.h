@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 
-#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -12,7 +11,6 @@
 #include "fuse/kernel_size.h"
 #include "fuse/lock_holders.h"
 #include "fuse/permissions.h"
-#include "fuse/user_table.h"
 #include "fuse/write_behind.h"
 #include "mount_protocol/job.h"
 
@@ -58,7 +56,7 @@ class FileNode {
 
   // A write only notes its time. This returns the latest such time that the metadata service does
   // not have yet, or 0.
-  std::int64_t GetUnpublishedWriteTime();
+  std::int64_t GetUnpublishedWriteTime() const { return unpublished_write_time_ns_; }
   // Stores that time as the modification time.
   Task<Status> PublishWriteTime();
   // Applies `request` for `caller`. Its modification time, if any, supersedes the unpublished write
@@ -71,12 +69,6 @@ class FileNode {
   bool UpdatePermissions(const FileInfo& info);
   // Returns EACCES if a change that the kernel may have missed forbids an open with `flags`.
   Status RecheckOpen(const fuse_ctx& caller, int flags) const;
-
-  // Returns the state that `user`'s preload libraries share, until DetachUsers.
-  Result<SharedFileState*> AttachUser(User& user, bool can_write);
-  void DetachUsers();
-  // Copies the lock deadline and the write-behind state to the shared states.
-  void UpdateSharedStates();
 
   const FileId id;
   const Layout layout;
@@ -96,11 +88,6 @@ class FileNode {
   WriteBehindBuffer write_behind;
 
  private:
-  struct AttachedUser {
-    User::StateLease state;
-    bool can_write = false;
-  };
-
   ClusterLink& link_;
   Permissions permissions_;
   bool have_permissions_changed_ = false;
@@ -110,7 +97,6 @@ class FileNode {
   std::uint64_t queried_size_ = 0;
   std::int64_t unpublished_write_time_ns_ = 0;
   Semaphore attribute_mutex_;
-  std::map<const User*, AttachedUser> users_;
 };
 
 class Shard;

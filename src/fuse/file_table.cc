@@ -17,7 +17,7 @@ Result<std::shared_ptr<FileNode>> FileTable::Update(const FileInfo& info) {
       std::erase_if(nodes_, [](const auto& entry) { return entry.second.use_count() == 1; });
       eviction_threshold_ = nodes_.size() + kMaxCachedCount;
     }
-    SF_ASSIGN_OR_RETURN(EngineFilePtr file, link_.engine().OpenFile({{info.id}, info.layout}));
+    SF_ASSIGN_OR_RETURN(EngineFilePtr file, link_.engine().OpenFile({info.id, info.layout}));
     node = std::make_shared<FileNode>(link_, kernel_, budget_, info, std::move(file));
     nodes_.emplace(info.id, node);
   }
@@ -52,7 +52,6 @@ void FileTable::CloseHandle(std::uint64_t handle_id) {
   if (--node.open_count == 0) {
     node.last_writer_thread_id = 0;
     node.kernel_size.AllowInflation();
-    node.DetachUsers();
     open_nodes_.erase(node.id);
   }
   handles_.erase(handle_id);

@@ -44,7 +44,7 @@ Handle& OpenHandle(Shard& shard, const std::shared_ptr<FileNode>& node, int flag
   // One event loop would limit the throughput of a file that many processes share.
   if (node->open_count > 1) {
     handle.transfer_path = {&shard.mount().GetShardInRotation(),
-                            *ClientEngine::OpenFile({{node->id}, node->layout})};
+                            *ClientEngine::OpenFile({node->id, node->layout})};
   }
   return handle;
 }
@@ -170,39 +170,6 @@ Task<Status> Synchronize(Shard& shard, Request& request, std::uint64_t handle_id
 
 Task<Status> Release(Shard& shard, Request& /*request*/, std::uint64_t handle_id) {
   CloseHandle(shard, handle_id);
-  co_return Status();
-}
-
-Task<Status> Attach(Shard& shard, Request& request, std::uint64_t handle_id) {
-  const Handle& handle = shard.files().GetHandle(handle_id);
-  FileNode& node = *handle.node;
-  const MountOptions& options = shard.options();
-  SF_CO_ASSIGN_OR_RETURN(User* const user,
-                         shard.mount().users().FindOrCreate(request.caller().uid));
-  SF_CO_ASSIGN_OR_RETURN(const SharedFileState* state, node.AttachUser(*user, handle.can_write()));
-  const Capability capability =
-      IssueCapability(options.cluster_key, user->ticket().ticket_id, node.id, handle.can_write());
-  Attachment attachment{
-      .meta_addresses = options.meta_addresses,
-      .ticket = EncodeTicket(user->ticket()),
-      .file_handle = EncodeFileHandle({{node.id, capability}, node.layout}),
-      .can_write = handle.can_write(),
-      .uses_write_behind = handle.job.uses_write_behind,
-      .timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(options.timeout).count()};
-  user->DescribeState(*state, attachment);
-  const ByteVector encoded = Encode(attachment);
-  if (encoded.size() > sizeof(AttachmentBuffer)) {
-    co_return MakeError(EIO, "the attachment of size={} is too large", encoded.size());
-  }
-  request.Reply(fuse_reply_ioctl, static_cast<int>(encoded.size()), encoded.data(), encoded.size());
-  co_return Status();
-}
-
-Task<Status> DrainBufferedWrites(Shard& shard, Request& request, std::uint64_t handle_id) {
-  const Handle& handle = shard.files().GetHandle(handle_id);
-  co_await handle.node->write_behind.Drain();
-  SF_CO_RETURN_IF_ERROR(handle.GetBufferedWriteStatus());
-  request.Reply(fuse_reply_ioctl, 0, nullptr, 0);
   co_return Status();
 }
 

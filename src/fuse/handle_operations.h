@@ -15,8 +15,4 @@ Task<Status> Synchronize(Shard& shard, Request& request, std::uint64_t handle_id
 // Runs some time after the last close.
 Task<Status> Release(Shard& shard, Request& request, std::uint64_t handle_id);
 
-// The ioctls of mount_protocol/attachment.h.
-Task<Status> Attach(Shard& shard, Request& request, std::uint64_t handle_id);
-Task<Status> DrainBufferedWrites(Shard& shard, Request& request, std::uint64_t handle_id);
-
 }  // namespace stripeflow::mount

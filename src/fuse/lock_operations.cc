@@ -39,7 +39,6 @@ Task<Status> Unlock(Shard& shard, const Request& request, const Handle& handle, 
       co_await shard.link().session().SetLock(node.id, lock, shard.link().GetDeadline());
   if (!result.ok() && result.status().code() != kSessionLostError) co_return result.status();
   node.lock_holders.CommitRequest(lock, session);
-  node.UpdateSharedStates();
   co_return lease_status;
 }
 
@@ -62,7 +61,6 @@ Task<Status> Lock(Shard& shard, Request& request, const Handle& handle, FileLock
   if (session.status().code() == EAGAIN) node.lock_holders.AbortRequest(lock);
   if (!session.ok()) co_return session.status();
   node.lock_holders.CommitRequest(lock, *session);
-  node.UpdateSharedStates();
   co_return Status();
 }
 
@@ -136,7 +134,6 @@ Task<Status> SetLock(Shard& shard, Request& request, std::uint64_t handle_id, Fi
 Task<> ReleaseAllLocks(Shard& shard, FileNode& node, LockHolders::Key owner) {
   const SessionPin pin = node.lock_holders.Remove(owner);
   if (!pin) co_return;
-  node.UpdateSharedStates();
   const FileLock unlock = MakeUnlock(owner);
   // Without a deadline it fails only if the session is lost, which also releases the locks.
   std::ignore = co_await shard.link().session().SetLock(node.id, unlock, TimePoint::max());

@@ -52,15 +52,10 @@ Result<std::unique_ptr<Mount>> Mount::Create(EventLoop& loop, MountOptions optio
 }
 
 Mount::Mount(EventLoop& loop, MountOptions options)
-    : options_(std::move(options)),
-
-      clock_(loop),
-      housekeeping_timer_(loop),
-      users_(options_.cluster_key) {}
+    : options_(std::move(options)), clock_(loop), housekeeping_timer_(loop) {}
 
 Mount::~Mount() {
   reader_.reset();
-  users_.EndHeartbeats();
   // Shards post to each other, so all must stop before any is destroyed.
   for (const auto& shard : shards_) shard->RequestStop();
   for (const auto& shard : shards_) shard->Join();
@@ -109,7 +104,6 @@ Status Mount::MountSession() {
 }
 
 void Mount::RunHousekeeping() {
-  users_.RenewHeartbeats();
   buffers_->Trim();
   directories_.RemoveExpired(clock_.Now());
   housekeeping_timer_.StartAfter(kHousekeepingInterval, [this] { RunHousekeeping(); });

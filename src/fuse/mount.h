@@ -8,7 +8,6 @@
 #include "fuse/mount_options.h"
 #include "fuse/request_reader.h"
 #include "fuse/shard.h"
-#include "fuse/user_table.h"
 
 namespace stripeflow::mount {
 
@@ -29,7 +28,6 @@ class Mount {
   Shard& GetNamespaceShard() { return *shards_.back(); }
   const KernelConnection& connection() const { return connection_; }
   DirectoryPermissions& directories() { return directories_; }
-  UserTable& users() { return users_; }
   RequestBufferPool& buffers() { return *buffers_; }
 
  private:
@@ -42,7 +40,6 @@ class Mount {
   const Clock& clock_;
   Timer housekeeping_timer_;
   std::unique_ptr<RequestBufferPool> buffers_;
-  UserTable users_;
   DirectoryPermissions directories_;
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};
   KernelConnection connection_;

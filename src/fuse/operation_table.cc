@@ -10,6 +10,7 @@
 #include "fuse/data_operations.h"
 #include "fuse/directory_operations.h"
 #include "fuse/handle_operations.h"
+#include "fuse/ioctl_operations.h"
 #include "fuse/lock_operations.h"
 #include "fuse/mount.h"
 #include "fuse/namespace_operations.h"
@@ -106,21 +107,6 @@ void AddDirectoryOperations(fuse_lowlevel_ops& table) {
     delete reinterpret_cast<DirectoryCursor*>(file->fh);
     fuse_reply_err(raw, 0);
   };
-}
-
-void ServeIoctl(fuse_req_t raw, fuse_ino_t id, unsigned command, void* /*argument*/,
-                fuse_file_info* file, unsigned flags, const void* /*input*/, size_t /*input_size*/,
-                size_t /*output_size*/) {
-  const bool is_regular = (flags & FUSE_IOCTL_DIR) == 0;
-  if (command == kProbeIoctl) {
-    fuse_reply_ioctl(raw, kAttachmentProtocolVersion, nullptr, 0);
-  } else if (is_regular && command == kAttachIoctl) {
-    Submit(raw, id, Attach, file->fh);
-  } else if (is_regular && command == kDrainIoctl) {
-    Submit(raw, id, DrainBufferedWrites, file->fh);
-  } else {
-    fuse_reply_err(raw, ENOTTY);
-  }
 }
 
 void AddHandleOperations(fuse_lowlevel_ops& table) {

@@ -10,7 +10,6 @@
 namespace stripeflow::mount {
 namespace {
 
-constexpr Duration kLockRefreshInterval = 250ms;
 constexpr Duration kMaintenanceInterval = 10s;
 constexpr std::size_t kMaxExecutorThreadCount = 64;
 constexpr Duration kShutdownTimeout = 10s;
@@ -36,7 +35,6 @@ Status Shard::CheckConnection(Duration timeout) {
 void Shard::Start() {
   thread_ = std::jthread([this] {
     ::pthread_setname_np(::pthread_self(), "sf-fuse-shard");
-    periodic_tasks_.Spawn(RefreshLockDeadlines());
     periodic_tasks_.Spawn(RunMaintenance());
     loop_->Run();
     const Status status = loop_->RunTask(Shutdown());
@@ -77,13 +75,6 @@ Task<Status> Shard::WaitUnlessInterrupted(const Request& request, Task<Status> t
     const bool is_done = co_await running_task.WaitUntil(loop_->Now() + kInterruptPollInterval);
     if (is_done) co_return running_task.TakeResult();
     if (request.ShouldInterrupt(loop_->Now() - start_time)) co_return Status(EINTR, "interrupted");
-  }
-}
-
-Task<> Shard::RefreshLockDeadlines() {
-  while (true) {
-    co_await SleepFor(*loop_, kLockRefreshInterval);
-    for (const auto& entry : files_.open_nodes()) entry.second->UpdateSharedStates();
   }
 }
 

@@ -63,7 +63,6 @@ class Shard {
   void Serve(Request request, BoundOperation operation);
   Task<> RunRequest(Request request, BoundOperation operation);
   Task<Status> WaitUnlessInterrupted(const Request& request, Task<Status> task);
-  Task<> RefreshLockDeadlines();
   Task<> RunMaintenance();
   Task<> FlushOpenFiles();
   Task<Status> Shutdown();

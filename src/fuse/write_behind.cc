@@ -15,11 +15,10 @@ constexpr std::size_t kOverheadSize = 64;
 }  // namespace
 
 WriteBehindBuffer::WriteBehindBuffer(ClusterLink& link, WriteBehindBudget& budget,
-                                     EngineFilePtr file, Callback on_change)
+                                     EngineFilePtr file)
     : link_(link),
       budget_(budget),
       file_(std::move(file)),
-      on_change_(std::move(on_change)),
       submit_timer_(link.loop()),
       batch_finished_(link.loop()) {}
 
@@ -55,9 +54,7 @@ bool WriteBehindBuffer::HasSpace(std::size_t size) const {
 void WriteBehindBuffer::Append(std::uint64_t offset, ByteView data, SessionId session) {
   const auto open_batch = batches_.find(open_number_);
   if (open_batch != batches_.end() && open_batch->second.session != session) SubmitOpenBatch();
-  const bool was_empty = batches_.empty();
   Batch& batch = batches_[open_number_];
-  if (was_empty) on_change_();
   if (batch.runs.empty()) submit_timer_.StartAfter(kMaxBatchAge, [this] { SubmitOpenBatch(); });
 
   if (batch.runs.empty() || batch.runs.back().offset + batch.runs.back().data.size() != offset) {
@@ -94,7 +91,6 @@ Task<> WriteBehindBuffer::WriteBatch(std::uint64_t number) {
   used_size_ -= batch.size;
   budget_.used_size -= batch.size;
   batches_.erase(number);
-  if (batches_.empty()) on_change_();
   batch_finished_.NotifyAll();
 }
 

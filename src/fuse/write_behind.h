@@ -16,9 +16,7 @@ struct WriteBehindBudget {
 // Gathers one file's small writes into extent lists and writes those in the background, in order.
 class WriteBehindBuffer {
  public:
-  // `on_change` runs when the result of is_empty changes.
-  WriteBehindBuffer(ClusterLink& link, WriteBehindBudget& budget, EngineFilePtr file,
-                    Callback on_change);
+  WriteBehindBuffer(ClusterLink& link, WriteBehindBudget& budget, EngineFilePtr file);
 
   // Copies `data`, after waiting for this file's earlier writes if the budget is used up. Returns
   // false if other files use the whole budget; this buffer is then empty. `session` holds the
@@ -53,7 +51,6 @@ class WriteBehindBuffer {
   ClusterLink& link_;
   WriteBehindBudget& budget_;
   EngineFilePtr file_;
-  Callback on_change_;
   // By number. The one with `open_number_`, if present, is still being filled.
   std::map<std::uint64_t, Batch> batches_;
   std::uint64_t open_number_ = 0;

@@ -92,10 +92,9 @@ class RunningService final : public MetaService {
       return events_.Read(request.server, request.after_revision);
     });
     RouteCall<GetClusterViewRequest>(
-        "get_cluster_view", Access::kAnyTicket,
-        [this](CallContext&, GetClusterViewRequest) { return CopyView(); });
+        "get_cluster_view", [this](CallContext&, GetClusterViewRequest) { return CopyView(); });
     RouteCall<HeartbeatRequest>(
-        "heartbeat", Access::kPrivileged, [this](CallContext& context, HeartbeatRequest request) {
+        "heartbeat", [this](CallContext& context, HeartbeatRequest request) {
           return membership_.HandleHeartbeat(context.session->id(), request);
         });
     service_->SetCloseHandler([this](const SessionPtr& session, const Status& /*reason*/) {
@@ -125,19 +124,18 @@ class RunningService final : public MetaService {
 
   // `name` labels the call's metrics. `handler` is as for Service::HandleCalls.
   template <typename Request, typename Handler>
-  void RouteCall(std::string_view name, Access access, Handler handler) {
-    service_->HandleCalls<Request>(access, [this, &counter = call_counters_[name], handler](
-                                               CallContext& context, Request request) {
-      return counter.Measure(runner_.loop(), handler(context, std::move(request)));
-    });
+  void RouteCall(std::string_view name, Handler handler) {
+    service_->HandleCalls<Request>(
+        [this, &counter = call_counters_[name], handler](CallContext& context, Request request) {
+          return counter.Measure(runner_.loop(), handler(context, std::move(request)));
+        });
   }
 
   // `handler` has the signature Task<Result<Request::Reply>>(Request).
   template <typename Request, typename Handler>
   void Route(std::string_view name, Handler handler) {
-    RouteCall<Request>(name, Access::kPrivileged, [handler](CallContext&, Request request) {
-      return handler(std::move(request));
-    });
+    RouteCall<Request>(
+        name, [handler](CallContext&, Request request) { return handler(std::move(request)); });
   }
 
   // `body` has the signature Task<Result<Request::Reply>>(Operation&, const Request&).

@@ -151,10 +151,7 @@ void AcceptedConnection::OnFrame(const Frame& frame) {
 
 Status AcceptedConnection::Authenticate(const Frame& frame) {
   SF_ASSIGN_OR_RETURN(const Response response, DecodeHandshakeFrame<Response>(frame));
-  const SecretKey& key = options_.cluster_key;
-  const std::uint64_t ticket_id = response.ticket_id;
-  const SecretKey secret = ticket_id == 0 ? key : IssueTicket(key, ticket_id).secret;
-  const HandshakeProofs proofs = ComputeProofs(secret, challenge_, response.nonce);
+  const HandshakeProofs proofs = ComputeProofs(options_.cluster_key, challenge_, response.nonce);
   if (!AreMacsEqual(response.proof, proofs.client)) {
     return MakeError(EACCES, "authentication failed: the key is not this cluster's key");
   }
@@ -162,7 +159,7 @@ Status AcceptedConnection::Authenticate(const Frame& frame) {
   connection_->AllowLargeFrames();
   connection_->EnablePayloadChecksums();
   SendFrame(0, Welcome::kType, Encode(Welcome{proofs.service}), {});
-  shard_.PushEvent([&listener = listener_, ticket_id] { listener.OnAuthenticated(ticket_id); });
+  shard_.PushEvent([&listener = listener_] { listener.OnAuthenticated(); });
   return {};
 }
 

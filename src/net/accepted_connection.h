@@ -17,7 +17,7 @@ class AcceptedConnection final : private Connection::Handler {
   class Listener {
    public:
     virtual ~Listener() = default;
-    virtual void OnAuthenticated(std::uint64_t ticket_id) = 0;
+    virtual void OnAuthenticated() = 0;
     // The payload is in the posted buffer at `payload_address`, or was discarded if that is null.
     virtual void OnFrame(Frame frame, const std::byte* payload_address) = 0;
     virtual void OnBufferRevoked(const std::byte* address) = 0;

@@ -114,10 +114,7 @@ std::shared_ptr<void> AcceptedSession::TakeBuffer(const std::byte* address) {
   return owner;
 }
 
-void AcceptedSession::OnAuthenticated(std::uint64_t ticket_id) {
-  is_authenticated_ = true;
-  ticket_id_ = ticket_id;
-}
+void AcceptedSession::OnAuthenticated() { is_authenticated_ = true; }
 
 void AcceptedSession::OnFrame(Frame frame, const std::byte* payload_address) {
   if (!is_open_) return;

@@ -39,7 +39,6 @@ class AcceptedSession final : public Session,
   bool is_authenticated() const { return is_authenticated_; }
 
   std::uint64_t id() const override { return id_; }
-  std::uint64_t ticket_id() const override { return ticket_id_; }
   bool is_open() const override { return is_open_; }
   std::string GetPeerAddress() const override { return peer_address_; }
   std::size_t GetUnsentSize() const override;
@@ -59,7 +58,7 @@ class AcceptedSession final : public Session,
     std::shared_ptr<void> owner;
   };
 
-  void OnAuthenticated(std::uint64_t ticket_id) override;
+  void OnAuthenticated() override;
   void OnFrame(Frame frame, const std::byte* payload_address) override;
   void OnBufferRevoked(const std::byte* address) override { TakeBuffer(address); }
   void OnPayloadsSent(std::size_t count) override;
@@ -73,7 +72,6 @@ class AcceptedSession final : public Session,
   const std::uint64_t id_;
   bool is_open_ = true;
   bool is_authenticated_ = false;
-  std::uint64_t ticket_id_ = 0;
   std::uint64_t total_payload_size_ = 0;
   std::vector<LentBuffer> lent_buffers_;
   std::list<Payload> lent_payloads_;

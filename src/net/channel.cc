@@ -178,7 +178,7 @@ class Channel::Implementation final : public Connection::Handler {
     if (server_id_ && (identity_.incarnation == 0 || identity_.server_id != *server_id_)) {
       return MakeError(ENOTCONN, "the peer is not server {}", *server_id_);
     }
-    Response response{.ticket_id = credentials_.ticket_id};
+    Response response;
     loop_.FillSecureRandom(response.nonce);
     const HandshakeProofs proofs = ComputeProofs(credentials_.secret, challenge, response.nonce);
     response.proof = proofs.client;

@@ -14,10 +14,11 @@ const unsigned char* AsUnsigned(ByteView bytes) {
   return reinterpret_cast<const unsigned char*>(bytes.data());
 }
 
+}  // namespace
+
 // Keyed BLAKE2b of `purpose`, a zero byte and `message`.
-template <typename Digest>
-Digest ComputeKeyedHash(const SecretKey& key, std::string_view purpose, ByteView message) {
-  Digest digest;
+Mac ComputeMac(const SecretKey& key, std::string_view purpose, ByteView message) {
+  Mac digest;
   const unsigned char separator = 0;
   crypto_generichash_state state;
   ::crypto_generichash_init(&state, AsUnsigned(key), key.size(), digest.size());
@@ -27,17 +28,6 @@ Digest ComputeKeyedHash(const SecretKey& key, std::string_view purpose, ByteView
   ::crypto_generichash_final(&state, reinterpret_cast<unsigned char*>(digest.data()),
                              digest.size());
   return digest;
-}
-
-}  // namespace
-
-Credentials IssueTicket(const SecretKey& cluster_key, std::uint64_t ticket_id) {
-  SF_CHECK(ticket_id != 0);
-  return {ticket_id, ComputeKeyedHash<SecretKey>(cluster_key, "ticket", Encode(ticket_id))};
-}
-
-Mac ComputeMac(const SecretKey& key, std::string_view purpose, ByteView message) {
-  return ComputeKeyedHash<Mac>(key, purpose, message);
 }
 
 bool AreMacsEqual(const Mac& left, const Mac& right) {

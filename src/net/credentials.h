@@ -13,17 +13,10 @@ namespace stripeflow {
 using SecretKey = std::array<std::byte, 32>;
 using Mac = std::array<std::byte, 16>;
 
-// What a process proves when it connects. With `ticket_id` 0, `secret` is the cluster key and the
-// process is privileged. Otherwise `secret` comes from IssueTicket, and each of its requests needs
-// a capability for that ticket.
+// What a process proves when it connects.
 struct Credentials {
-  std::uint64_t ticket_id = 0;
-  SecretKey secret{};
-  SF_FIELDS(ticket_id, secret)
+  SecretKey secret{};  // The cluster key.
 };
-
-// `ticket_id` must be random and not 0.
-Credentials IssueTicket(const SecretKey& cluster_key, std::uint64_t ticket_id);
 
 // `purpose` separates the uses of one key.
 Mac ComputeMac(const SecretKey& key, std::string_view purpose, ByteView message);

@@ -24,10 +24,9 @@ struct Challenge {
 
 struct Response {
   static constexpr MessageType kType = 2;
-  std::uint64_t ticket_id = 0;
   Nonce nonce{};
   Mac proof{};
-  SF_FIELDS(ticket_id, nonce, proof)
+  SF_FIELDS(nonce, proof)
 };
 
 struct Welcome {

@@ -50,25 +50,19 @@ class ListeningService final : public Service, public AcceptedSession::Owner {
   }
   void SetReplyCheck(Function<Status()> check) override { check_reply_ = std::move(check); }
 
-  void HandleFrames(MessageType type, Access access, FrameHandler on_frame,
-                    bool accepts_payload) override {
-    AddRoute(type, {access, std::move(on_frame), accepts_payload, nullptr});
+  void HandleFrames(MessageType type, FrameHandler on_frame, bool accepts_payload) override {
+    AddRoute(type, {std::move(on_frame), accepts_payload, nullptr});
   }
 
  private:
   struct Route {
-    Access access;
     FrameHandler on_frame;
     bool accepts_payload;
     CallHandler on_call;
-
-    bool Admits(const Session& session) const {
-      return access == Access::kAnyTicket || session.is_privileged();
-    }
   };
 
-  void HandleEncodedCalls(MessageType type, Access access, CallHandler handler) override {
-    AddRoute(type, {access, nullptr, false, std::move(handler)});
+  void HandleEncodedCalls(MessageType type, CallHandler handler) override {
+    AddRoute(type, {nullptr, false, std::move(handler)});
   }
 
   void AddRoute(MessageType type, Route route) {
@@ -103,9 +97,6 @@ class ListeningService final : public Service, public AcceptedSession::Owner {
     const Route& route = entry->second;
     if (frame.payload_size > 0 && !route.accepts_payload) {
       session->Close(MakeError(EPROTO, "unexpected payload in message type={}", frame.type));
-    } else if (!route.Admits(*session)) {
-      session->SendError(frame.stream_id,
-                         MakeError(EACCES, "message type={} requires the cluster key", frame.type));
     } else if (route.on_frame) {
       route.on_frame(session, frame);
     } else if (calls_.size() >= options_.max_call_count ||

@@ -20,9 +20,6 @@ class Session {
 
   // Unique within the service, and increasing.
   virtual std::uint64_t id() const = 0;
-  // 0 if the peer holds the cluster key.
-  virtual std::uint64_t ticket_id() const = 0;
-  bool is_privileged() const { return ticket_id() == 0; }
   virtual bool is_open() const = 0;
   virtual std::string GetPeerAddress() const = 0;
   // The size of the payloads that the socket has not accepted.
@@ -80,8 +77,6 @@ struct ServiceOptions {
   Duration stall_timeout = 20s;
 };
 
-enum class Access : std::uint8_t { kPrivileged, kAnyTicket };
-
 struct CallContext {
   SessionPtr session;
   // The handler may set this to attach bulk data to its reply.
@@ -109,14 +104,14 @@ class Service {
   virtual void SetReplyCheck(Function<Status()> check) = 0;
 
   // With `accepts_payload`, the frames may have a payload for a buffer of Session::PostBuffer.
-  virtual void HandleFrames(MessageType type, Access access, FrameHandler on_frame,
+  virtual void HandleFrames(MessageType type, FrameHandler on_frame,
                             bool accepts_payload = false) = 0;
 
   // `handler` has the signature Task<Result<Request::Reply>>(CallContext&, Request). It runs to
   // completion even if the session closes.
   template <typename Request, typename Handler>
-  void HandleCalls(Access access, Handler handler) {
-    HandleEncodedCalls(Request::kType, access,
+  void HandleCalls(Handler handler) {
+    HandleEncodedCalls(Request::kType,
                        [handler = std::move(handler)](CallContext& context, ByteView body) {
                          return RunHandler<Request>(handler, context, Decode<Request>(body));
                        });
@@ -124,7 +119,7 @@ class Service {
 
  protected:
   using CallHandler = Function<Task<Result<ByteVector>>(CallContext&, ByteView body)>;
-  virtual void HandleEncodedCalls(MessageType type, Access access, CallHandler handler) = 0;
+  virtual void HandleEncodedCalls(MessageType type, CallHandler handler) = 0;
 
  private:
   template <typename Request, typename Handler>

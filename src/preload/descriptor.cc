@@ -7,7 +7,8 @@
 #include <atomic>
 #include <cerrno>
 
-#include "mount_protocol/attachment.h"
+#include "base/bytes.h"
+#include "mount_protocol/shim_protocol.h"
 
 namespace stripeflow::preload {
 namespace {
@@ -31,7 +32,7 @@ bool IsStripeflowMount(int descriptor, std::uint64_t mount_key) {
   const std::uint64_t cached = entry.load(std::memory_order_relaxed);
   if (cached >> 1 == mount_key) return (cached & 1) != 0;
   const int version = ::ioctl(descriptor, kProbeIoctl);
-  const bool is_stripeflow = version == kAttachmentProtocolVersion;
+  const bool is_stripeflow = version == kShimProtocolVersion;
   entry.store(mount_key << 1 | (is_stripeflow ? 1 : 0), std::memory_order_relaxed);
   return is_stripeflow;
 }

@@ -22,19 +22,14 @@ struct DataCall {
 // Returns the sum of the buffer sizes, or SIZE_MAX if it overflows.
 std::size_t GetTotalSize(std::span<const iovec> buffers);
 
-// Runs `call` on the servers and returns like the system call. Returns nullopt, with errno and the
-// file offset unchanged, if the call has to go through the mount.
-std::optional<ssize_t> TryDirectCall(const DataCall& call, const FileKey& key);
-
 // Tells the job about the failure of `call` in errno if the mount cannot, because it has died.
 void ReportIfMountIsDead(const DataCall& call);
 
-// Runs `call` directly if possible, and otherwise by invoking `system_call`.
+// Runs `call` by invoking `system_call`.
 template <typename SystemCall>
 ssize_t ExecuteDataCall(const DataCall& call, SystemCall system_call) {
   const std::optional<FileKey> key = IdentifyFile(call.descriptor, GetTotalSize(call.buffers));
   if (!key) return system_call();
-  if (const std::optional<ssize_t> result = TryDirectCall(call, *key)) return *result;
   const ssize_t result = system_call();
   if (result < 0) ReportIfMountIsDead(call);
   return result;

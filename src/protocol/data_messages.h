@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "net/frame.h"
-#include "protocol/capability.h"
 #include "protocol/file_state.h"
 #include "protocol/fragment.h"
 
@@ -58,7 +57,7 @@ struct Cancel {
 // Opens a write flow of FragmentData or ParityData chunks: Ready, chunks under credits, WriteAck.
 struct WriteRequest {
   static constexpr MessageType kType = 20;
-  FileReference file;
+  FileId file = 0;
   std::uint32_t chunk_count = 0;
   std::uint32_t byte_count = 0;
   std::uint32_t timeout_ms = 0;
@@ -132,7 +131,7 @@ struct WriteAck {
 struct VersionRequest {
   static constexpr MessageType kType = 25;
   using Reply = VersionGrant;
-  FileReference file;
+  FileId file = 0;
   SF_FIELDS(file)
 };
 
@@ -150,7 +149,7 @@ struct TruncateGrant {
 struct TruncateVersionRequest {
   static constexpr MessageType kType = 34;
   using Reply = TruncateGrant;
-  FileReference file;
+  FileId file = 0;
   // For this time, at most kMaxWriteHoldMs, writes of the file get EBUSY instead of a version.
   std::uint32_t write_hold_ms = 0;
   SF_FIELDS(file, write_hold_ms)
@@ -161,7 +160,7 @@ struct TruncateVersionRequest {
 struct MarkRequest {
   static constexpr MessageType kType = 26;
   using Reply = WriteAck;
-  FileReference file;
+  FileId file = 0;
   SizeMark mark;
   std::vector<Dependency> dependencies;
   SF_FIELDS(file, mark, dependencies)
@@ -177,7 +176,7 @@ struct FragmentLocation {
 struct LocationRequest {
   static constexpr MessageType kType = 27;
   using Reply = WriteAck;
-  FileReference file;
+  FileId file = 0;
   std::vector<FragmentLocation> locations;
   SF_FIELDS(file, locations)
 };
@@ -193,7 +192,7 @@ struct SizeReply {
 struct SizeRequest {
   static constexpr MessageType kType = 28;
   using Reply = SizeReply;
-  FileReference file;
+  FileId file = 0;
   // The server first applies the metadata service's file events up to this revision.
   Revision min_revision = 0;
   SF_FIELDS(file, min_revision)
@@ -203,7 +202,7 @@ struct SizeRequest {
 // the flow offsets from `n * chunk_size`; the server sends one ReadData for each, in order.
 struct ReadRequest {
   static constexpr MessageType kType = 29;
-  FileReference file;
+  FileId file = 0;
   std::vector<Extent> extents;  // Local, ascending and disjoint.
   std::uint32_t credit_count = 0;
   std::uint32_t timeout_ms = 0;
@@ -253,7 +252,7 @@ struct ReadData {
 struct FetchFragmentRequest {
   static constexpr MessageType kType = 31;
   using Reply = EmptyReply;
-  FileReference file;
+  FileId file = 0;
   FragmentKey key;
   // Lets the home get data that it lacks from the delegate or from parity. Otherwise such a
   // fragment is ENOENT, or EIO if it is damaged.
@@ -269,7 +268,7 @@ struct FetchFragmentRequest {
 struct FetchParityRequest {
   static constexpr MessageType kType = 32;
   using Reply = ParityGroup;
-  FileReference file;
+  FileId file = 0;
   FragmentKey member;
   SF_FIELDS(file, member)
 };

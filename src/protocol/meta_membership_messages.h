@@ -66,7 +66,7 @@ struct ClusterView {
   }
 };
 
-// The only call that a ticket may make. The view is current as of some time during the call.
+// The view is current as of some time during the call.
 struct GetClusterViewRequest {
   static constexpr MessageType kType = 160;
   using Reply = ClusterView;

@@ -35,22 +35,20 @@ struct RedundancyContext {
     return options.repair_order && options.repair_order->stale_incarnation != 0;
   }
 
-  // Serves a privileged call with `component.*method`, which takes the request and, if it attaches
+  // Serves a call with `component.*method`, which takes the request and, if it attaches
   // a payload, the CallContext.
   template <typename Component, typename Request>
   void HandleCalls(Component& component,
                    Task<Result<typename Request::Reply>> (Component::*method)(Request)) {
-    service.HandleCalls<Request>(Access::kPrivileged,
-                                 [&component, method](CallContext&, Request request) {
-                                   return (component.*method)(std::move(request));
-                                 });
+    service.HandleCalls<Request>([&component, method](CallContext&, Request request) {
+      return (component.*method)(std::move(request));
+    });
   }
   template <typename Component, typename Request>
   void HandleCalls(Component& component,
                    Task<Result<typename Request::Reply>> (Component::*method)(CallContext&,
-                                                                              Request),
-                   Access access) {
-    service.HandleCalls<Request>(access, [&component, method](CallContext& call, Request request) {
+                                                                              Request)) {
+    service.HandleCalls<Request>([&component, method](CallContext& call, Request request) {
       return (component.*method)(call, std::move(request));
     });
   }

@@ -31,13 +31,13 @@ Status MakeNoGroupError(FileId file, const FragmentKey& key) {
 FetchService::FetchService(RedundancyContext& context, FragmentRecovery& recovery)
     : context_(context),
       recovery_(recovery),
-      peer_read_budget_(context.loop, kReadPermitCount),
-      client_read_budget_(context.loop, kReadPermitCount),
+      read_budget_(context.loop, kReadPermitCount),
+      parity_budget_(context.loop, kReadPermitCount),
       recovery_budget_(context.loop, kRecoveryPermitCount),
       reconstruct_budget_(context.loop, kReconstructPermitCount) {
-  context.HandleCalls(*this, &FetchService::HandleFetchFragment, Access::kAnyTicket);
-  context.HandleCalls(*this, &FetchService::HandleFetchParity, Access::kAnyTicket);
-  context.HandleCalls(*this, &FetchService::HandleReconstruct, Access::kPrivileged);
+  context.HandleCalls(*this, &FetchService::HandleFetchFragment);
+  context.HandleCalls(*this, &FetchService::HandleFetchParity);
+  context.HandleCalls(*this, &FetchService::HandleReconstruct);
 }
 
 // Background reads are neither cached nor prefetched, which a repair needs on a disk with few IOPS.
@@ -50,17 +50,13 @@ IoPriority FetchService::GetDiskPriority(IoPriority priority, bool is_sequential
 
 Task<Result<EmptyReply>> FetchService::HandleFetchFragment(CallContext& call,
                                                            FetchFragmentRequest request) {
-  SF_CO_RETURN_IF_ERROR(CheckCapability(context_.options.cluster_key, call.session->ticket_id(),
-                                        request.file, /*is_write=*/false));
   const IoPriority priority = GetPriority(request.is_background);
   if (!request.is_background) context_.throttle.NoteForegroundRequest();
-  ReplyBudget& read_budget =
-      call.session->is_privileged() ? peer_read_budget_ : client_read_budget_;
-  ReplyBudget& budget = request.allows_recovery ? recovery_budget_ : read_budget;
+  ReplyBudget& budget = request.allows_recovery ? recovery_budget_ : read_budget_;
   SF_CO_ASSIGN_OR_RETURN(auto permit, co_await budget.Acquire(call.session, priority));
   Task<Result<SharedBytes>> read =
-      request.allows_recovery ? recovery_.ReadOrRecover(request.file.id, request.key, priority)
-                              : ReadFragmentData(context_.store, request.file.id, request.key,
+      request.allows_recovery ? recovery_.ReadOrRecover(request.file, request.key, priority)
+                              : ReadFragmentData(context_.store, request.file, request.key,
                                                  GetDiskPriority(priority, request.is_sequential));
   SF_CO_ASSIGN_OR_RETURN(SharedBytes data, co_await read);
   SetReplyPayload(call, std::move(data), std::move(permit));
@@ -69,11 +65,9 @@ Task<Result<EmptyReply>> FetchService::HandleFetchFragment(CallContext& call,
 
 Task<Result<ParityGroup>> FetchService::HandleFetchParity(CallContext& call,
                                                           FetchParityRequest request) {
-  SF_CO_RETURN_IF_ERROR(CheckCapability(context_.options.cluster_key, call.session->ticket_id(),
-                                        request.file, /*is_write=*/false));
-  const FileId file = request.file.id;
+  const FileId file = request.file;
   const IoPriority priority = IoPriority::kForeground;
-  SF_CO_ASSIGN_OR_RETURN(auto permit, co_await client_read_budget_.Acquire(call.session, priority));
+  SF_CO_ASSIGN_OR_RETURN(auto permit, co_await parity_budget_.Acquire(call.session, priority));
   SF_CO_ASSIGN_OR_RETURN(auto groups, co_await FindGroups(context_.store, file, request.member));
   if (groups.empty()) co_return MakeNoGroupError(file, request.member);
   SF_CO_ASSIGN_OR_RETURN(SharedBytes parity,

@@ -24,8 +24,8 @@ class FetchService {
   RedundancyContext& context_;
   FragmentRecovery& recovery_;
   // A kind of call that waits for another server never shares permits with the kind it waits for.
-  ReplyBudget peer_read_budget_;
-  ReplyBudget client_read_budget_;
+  ReplyBudget read_budget_;
+  ReplyBudget parity_budget_;
   ReplyBudget recovery_budget_;
   ReplyBudget reconstruct_budget_;
 };

@@ -9,9 +9,7 @@ constexpr std::size_t kMemberFetchConcurrency = 8;
 
 Task<Result<ByteVector>> FetchFragment(PeerTable& peers, ServerId server, FileId file,
                                        const Fragment& fragment, FetchOptions options) {
-  const FetchFragmentRequest request{{.id = file},
-                                     fragment.GetKey(),
-                                     options.allows_recovery,
+  const FetchFragmentRequest request{file, fragment.GetKey(), options.allows_recovery,
                                      options.priority == IoPriority::kBackground,
                                      options.is_sequential};
   ByteVector data;

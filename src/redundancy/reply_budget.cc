@@ -5,9 +5,6 @@
 namespace stripeflow {
 namespace {
 
-// A session with more unsent bytes than this gets no more permits, so one client that stops
-// reading cannot take them all.
-constexpr std::size_t kMaxUnsentSize = 2 * kMiB;
 constexpr Duration kStallTimeout = 2s;
 
 }  // namespace
@@ -46,10 +43,6 @@ Task<Result<std::shared_ptr<void>>> ReplyBudget::Acquire(SessionPtr session, IoP
   const ScopeExit end_wait([&] { --state->waiter_count; });
   Semaphore::Permit permit = co_await permits.Acquire();
   if (!session->is_open()) co_return MakeError(ENOTCONN, "the session is closed");
-  if (!session->is_privileged() && session->GetUnsentSize() > kMaxUnsentSize) {
-    co_return MakeError(EBUSY, "unsent_size={} exceeds {}", session->GetUnsentSize(),
-                        kMaxUnsentSize);
-  }
   co_return std::shared_ptr<void>(std::make_shared<Permit>(state, std::move(permit), session));
 }
 

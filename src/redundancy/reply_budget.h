@@ -15,7 +15,7 @@ class ReplyBudget {
  public:
   ReplyBudget(EventLoop& loop, std::size_t permit_count);
 
-  // The reference can outlive this object. EBUSY if `session` is not reading its replies.
+  // The reference can outlive this object. ENOTCONN if `session` has closed.
   Task<Result<std::shared_ptr<void>>> Acquire(SessionPtr session, IoPriority priority);
 
  private:

@@ -150,7 +150,7 @@ class ScanPageBuilder {
 
 ScanService::ScanService(RedundancyContext& context)
     : context_(context), permits_(context.loop, kConcurrentScanCount) {
-  context.HandleCalls(*this, &ScanService::HandleScan, Access::kPrivileged);
+  context.HandleCalls(*this, &ScanService::HandleScan);
 }
 
 Task<Result<ScanReply>> ScanService::HandleScan(CallContext& call, ScanRequest request) {

@@ -19,30 +19,28 @@ Task<Result<Reply>> ReturnError(Status error) {
 
 template <typename Request>
 void ControlService::RegisterHandler(
-    Task<Result<typename Request::Reply>> (ControlService::*method)(Request), bool is_write) {
-  context_.service.HandleCalls<Request>(
-      Access::kAnyTicket, [this, method, is_write](CallContext& call, Request request) {
-        Status status = context_.CheckAccess(*call.session, request.file, is_write);
-        if (!status.ok()) return ReturnError<typename Request::Reply>(std::move(status));
-        return (this->*method)(std::move(request));
-      });
+    Task<Result<typename Request::Reply>> (ControlService::*method)(Request)) {
+  context_.service.HandleCalls<Request>([this, method](CallContext& /*call*/, Request request) {
+    Status status = context_.lease.Check();
+    if (!status.ok()) return ReturnError<typename Request::Reply>(std::move(status));
+    return (this->*method)(std::move(request));
+  });
 }
 
 ControlService::ControlService(const ServerContext& context, FileEventApplier& events,
                                Function<LoadReport()> get_load)
     : context_(context), events_(events), get_load_(std::move(get_load)) {
-  RegisterHandler(&ControlService::GrantWriteVersion, /*is_write=*/true);
-  RegisterHandler(&ControlService::GrantTruncateVersion, /*is_write=*/true);
-  RegisterHandler(&ControlService::CommitMark, /*is_write=*/true);
-  RegisterHandler(&ControlService::CommitLocations, /*is_write=*/true);
-  RegisterHandler(&ControlService::GetSize, /*is_write=*/false);
+  RegisterHandler(&ControlService::GrantWriteVersion);
+  RegisterHandler(&ControlService::GrantTruncateVersion);
+  RegisterHandler(&ControlService::CommitMark);
+  RegisterHandler(&ControlService::CommitLocations);
+  RegisterHandler(&ControlService::GetSize);
   context_.service.HandleCalls<SealRequest>(
-      Access::kPrivileged,
       [this](CallContext& /*call*/, SealRequest request) { return SealFile(request); });
 }
 
 Task<Result<VersionGrant>> ControlService::GrantWriteVersion(VersionRequest request) {
-  co_return context_.versions.GrantWriteVersion(request.file.id);
+  co_return context_.versions.GrantWriteVersion(request.file);
 }
 
 Task<Result<TruncateGrant>> ControlService::GrantTruncateVersion(TruncateVersionRequest request) {
@@ -50,7 +48,7 @@ Task<Result<TruncateGrant>> ControlService::GrantTruncateVersion(TruncateVersion
     co_return MakeError(EINVAL, "write_hold_ms={} exceeds {}", request.write_hold_ms,
                         kMaxWriteHoldMs);
   }
-  co_return context_.versions.GrantTruncateVersion(request.file.id, request.write_hold_ms * 1ms);
+  co_return context_.versions.GrantTruncateVersion(request.file, request.write_hold_ms * 1ms);
 }
 
 Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request) {
@@ -62,7 +60,7 @@ Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request) {
   for (const Dependency& dependency : request.dependencies) {
     SF_CO_RETURN_IF_ERROR(context_.redundancy.CheckFence(dependency));
   }
-  Record record = UpdateFile{request.file.id, {.marks = {request.mark}}};
+  Record record = UpdateFile{request.file, {.marks = {request.mark}}};
   SF_CO_ASSIGN_OR_RETURN(const Commit commit,
                          co_await CommitRecord(context_.loop, context_.store, std::move(record)));
   SF_CO_RETURN_IF_ERROR(CheckCommit(commit));
@@ -76,8 +74,8 @@ Task<Result<WriteAck>> ControlService::CommitLocations(LocationRequest request) 
   }
   std::vector<Task<Result<Commit>>> appends;
   for (FragmentLocation& location : request.locations) {
-    SF_CO_RETURN_IF_ERROR(CheckLocation(request.file.id, location));
-    appends.push_back(CommitLocation(request.file.id, std::move(location)));
+    SF_CO_RETURN_IF_ERROR(CheckLocation(request.file, location));
+    appends.push_back(CommitLocation(request.file, std::move(location)));
   }
   const std::vector<Result<Commit>> commits = co_await WhenAll(std::move(appends));
   WriteAck ack{.load = get_load_()};
@@ -117,7 +115,7 @@ Task<Result<EmptyReply>> ControlService::SealFile(SealRequest request) {
 }
 
 Task<Result<SizeReply>> ControlService::GetSize(SizeRequest request) {
-  const FileId file = request.file.id;
+  const FileId file = request.file;
   if (!context_.redundancy.IsProven()) {
     SF_CO_RETURN_IF_ERROR(co_await context_.WaitUntilProven(file, kProofTimeout));
   }

@@ -19,8 +19,7 @@ class ControlService {
 
  private:
   template <typename Request>
-  void RegisterHandler(Task<Result<typename Request::Reply>> (ControlService::*method)(Request),
-                       bool is_write);
+  void RegisterHandler(Task<Result<typename Request::Reply>> (ControlService::*method)(Request));
 
   Task<Result<VersionGrant>> GrantWriteVersion(VersionRequest request);
   Task<Result<TruncateGrant>> GrantTruncateVersion(TruncateVersionRequest request);

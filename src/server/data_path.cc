@@ -53,8 +53,7 @@ DataPath::DataPath(const Dependencies& dependencies, const ServerOptions& option
                redundancy_,
                peer_loads_,
                options.server_id,
-               registration.view.settings.chunk_size,
-               options.cluster_key},
+               registration.view.settings.chunk_size},
       writes_(context_, options.flows, std::move(write_pool)),
       reads_(context_, options.flows),
       control_(context_, events_, [this] { return writes_.scheduler().GetLoadReport(); }) {
@@ -70,22 +69,19 @@ void DataPath::RegisterSharedHandlers(Service& service) {
     writes_.scheduler().RemoveSession(*session);
     reads_.scheduler().RemoveSession(*session);
   });
-  service.HandleFrames(Cancel::kType, Access::kAnyTicket,
-                       [this](const SessionPtr& session, const Frame& frame) {
-                         writes_.CancelFlow(*session, frame.stream_id);
-                         reads_.CancelFlow(*session, frame.stream_id);
-                       });
-  service.HandleFrames(LivenessProbe::kType, Access::kAnyTicket,
+  service.HandleFrames(Cancel::kType, [this](const SessionPtr& session, const Frame& frame) {
+    writes_.CancelFlow(*session, frame.stream_id);
+    reads_.CancelFlow(*session, frame.stream_id);
+  });
+  service.HandleFrames(LivenessProbe::kType,
                        [this](const SessionPtr& session, const Frame& /*frame*/) {
                          writes_.scheduler().RecordProbeAnswer(*session);
                          reads_.scheduler().RecordProbeAnswer(*session);
                        });
-  service.HandleFrames(PingRequest::kType, Access::kAnyTicket,
-                       [this](const SessionPtr& session, const Frame& frame) {
-                         session->SendReply(frame.stream_id,
-                                            PingReply{writes_.scheduler().GetLoadReport(),
-                                                      reads_.scheduler().GetLoadReport()});
-                       });
+  service.HandleFrames(PingRequest::kType, [this](const SessionPtr& session, const Frame& frame) {
+    session->SendReply(frame.stream_id, PingReply{writes_.scheduler().GetLoadReport(),
+                                                  reads_.scheduler().GetLoadReport()});
+  });
 }
 
 // A failed append fails the store, which ends the server.

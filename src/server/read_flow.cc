@@ -37,7 +37,7 @@ ReadFlow::ReadFlow(ReadResources& resources, StreamId stream_id, ReadRequest req
             .is_urgent = request.prefers_referrals,
             .allows_bypass = request.allows_bypass}),
       resources_(resources),
-      file_(request.file.id),
+      file_(request.file),
       prefers_referrals_(request.prefers_referrals),
       allows_read_ahead_(request.is_sequential && !prefers_referrals_ && size <= kMaxReadAheadSize),
       extents_(std::move(request.extents)),

@@ -19,17 +19,17 @@ ReadService::ReadService(const ServerContext& context, const FlowOptions& option
                                             context.chunk_size, CloseStalledReader,
                                             context.peer_loads.MakeSource(&PingReply::read_load))} {
   context.service.HandleFrames(
-      ReadRequest::kType, Access::kAnyTicket,
+      ReadRequest::kType,
       [this](const SessionPtr& session, const Frame& frame) { OpenFlow(session, frame); });
   context.service.HandleFrames(
-      Credit::kType, Access::kAnyTicket,
+      Credit::kType,
       [this](const SessionPtr& session, const Frame& frame) { AddCredits(*session, frame); });
 }
 
 void ReadService::OpenFlow(const SessionPtr& session, const Frame& frame) {
   std::optional<ReadRequest> request = DecodeOrClose<ReadRequest>(*session, frame);
   if (!request) return;
-  const Result<std::uint64_t> size = CheckRequest(*session, *request);
+  const Result<std::uint64_t> size = CheckRequest(*request);
   if (!size.ok()) return session->SendError(frame.stream_id, size.status());
   const std::size_t extent_count = request->extents.size();
   if (resources_.extent_count + extent_count > kMaxAdmittedExtentCount) {
@@ -42,10 +42,9 @@ void ReadService::OpenFlow(const SessionPtr& session, const Frame& frame) {
   if (flow->is_active()) resources_.extent_count += extent_count;
 }
 
-Result<std::uint64_t> ReadService::CheckRequest(const Session& session,
-                                                const ReadRequest& request) const {
+Result<std::uint64_t> ReadService::CheckRequest(const ReadRequest& request) const {
   const ServerContext& context = resources_.context;
-  SF_RETURN_IF_ERROR(context.CheckAccess(session, request.file, /*is_write=*/false));
+  SF_RETURN_IF_ERROR(context.lease.Check());
   if (request.extents.empty()) return MakeError(EINVAL, "extent_count=0 in a read request");
   return ValidateExtents(request.extents, kMaxFlowChunkCount * context.chunk_size);
 }

@@ -20,7 +20,7 @@ class ReadService {
  private:
   void OpenFlow(const SessionPtr& session, const Frame& frame);
   // Returns the size of the read.
-  Result<std::uint64_t> CheckRequest(const Session& session, const ReadRequest& request) const;
+  Result<std::uint64_t> CheckRequest(const ReadRequest& request) const;
   void AddCredits(Session& session, const Frame& frame);
 
   ReadResources resources_;

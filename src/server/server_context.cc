@@ -2,12 +2,6 @@
 
 namespace stripeflow {
 
-Status ServerContext::CheckAccess(const Session& session, const FileReference& file,
-                                  bool is_write) const {
-  SF_RETURN_IF_ERROR(CheckCapability(cluster_key, session.ticket_id(), file, is_write));
-  return lease.Check();
-}
-
 Task<Status> ServerContext::WaitUntilProven(FileId file, Duration timeout) const {
   return redundancy.WaitUntilProven(file, loop.Now() + timeout);
 }

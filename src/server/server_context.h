@@ -1,7 +1,6 @@
 #pragma once
 
 #include "net/service.h"
-#include "protocol/capability.h"
 #include "redundancy/redundancy_manager.h"
 #include "server/lease.h"
 #include "server/peer_load_sampler.h"
@@ -21,10 +20,7 @@ struct ServerContext {
   PeerLoadSampler& peer_loads;
   ServerId server_id = 0;
   std::size_t chunk_size = 0;
-  SecretKey cluster_key{};
 
-  // Whether `session` may use `file` now: it has the capability, and this server has its lease.
-  Status CheckAccess(const Session& session, const FileReference& file, bool is_write) const;
   // Returns kRetryError unless the disk is proven current for `file` within `timeout` (I11).
   Task<Status> WaitUntilProven(FileId file, Duration timeout) const;
   // Checks a client's descriptor, and its version if this server is the home.

@@ -95,7 +95,7 @@ class StorageServer::Implementation {
                                                    .max_session_count = options_.max_session_count,
                                                    .stall_timeout = options_.stall_timeout}));
     // Not a call, because calls need the lease.
-    service_->HandleFrames(StatusRequest::kType, Access::kPrivileged,
+    service_->HandleFrames(StatusRequest::kType,
                            [this](const SessionPtr& session, const Frame& frame) {
                              session->SendReply(frame.stream_id, GetMetrics().status);
                            });

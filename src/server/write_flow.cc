@@ -51,7 +51,7 @@ WriteFlow::WriteFlow(WriteResources& resources, StreamId stream_id, const WriteR
             .is_urgent = request.is_parity,
             .allows_bypass = request.allows_bypass}),
       resources_(resources),
-      file_(request.file.id),
+      file_(request.file),
       is_parity_(request.is_parity),
       mark_(request.mark),
       chunk_count_(request.chunk_count),

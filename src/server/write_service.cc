@@ -10,11 +10,11 @@ WriteService::WriteService(const ServerContext& context, const FlowOptions& opti
                      [this](FlowPeer& peer) { RevokeCredits(peer); },
                      context.peer_loads.MakeSource(&PingReply::write_load))} {
   context.service.HandleFrames(
-      WriteRequest::kType, Access::kAnyTicket,
+      WriteRequest::kType,
       [this](const SessionPtr& session, const Frame& frame) { OpenFlow(session, frame); });
   for (const MessageType type : {FragmentData::kType, ParityData::kType}) {
     context.service.HandleFrames(
-        type, Access::kAnyTicket,
+        type,
         [this](const SessionPtr& session, const Frame& frame) { ReceiveChunk(*session, frame); },
         /*accepts_payload=*/true);
   }
@@ -23,16 +23,16 @@ WriteService::WriteService(const ServerContext& context, const FlowOptions& opti
 void WriteService::OpenFlow(const SessionPtr& session, const Frame& frame) {
   const std::optional<WriteRequest> request = DecodeOrClose<WriteRequest>(*session, frame);
   if (!request) return;
-  const Status status = CheckRequest(*session, *request);
+  const Status status = CheckRequest(*request);
   if (!status.ok()) return session->SendError(frame.stream_id, status);
   resources_.context.redundancy.NoteForegroundRequest();
   scheduler().AdmitFlow(session,
                         std::make_shared<WriteFlow>(resources_, frame.stream_id, *request));
 }
 
-Status WriteService::CheckRequest(const Session& session, const WriteRequest& request) const {
+Status WriteService::CheckRequest(const WriteRequest& request) const {
   const ServerContext& context = resources_.context;
-  SF_RETURN_IF_ERROR(context.CheckAccess(session, request.file, /*is_write=*/true));
+  SF_RETURN_IF_ERROR(context.lease.Check());
   if (request.chunk_count == 0 || request.chunk_count > kMaxFlowChunkCount) {
     return MakeError(EINVAL, "chunk_count={} is not between 1 and {}", request.chunk_count,
                      kMaxFlowChunkCount);

@@ -22,7 +22,7 @@ class WriteService {
 
  private:
   void OpenFlow(const SessionPtr& session, const Frame& frame);
-  Status CheckRequest(const Session& session, const WriteRequest& request) const;
+  Status CheckRequest(const WriteRequest& request) const;
   void ReceiveChunk(Session& session, const Frame& frame);
   void RevokeCredits(FlowPeer& peer);
 

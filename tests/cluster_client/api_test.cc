@@ -192,7 +192,6 @@ TEST_F(ApiTest, NamespaceCalls) {
 
   EXPECT_EQ(client_.Open("/directory").status().code(), EISDIR);
   EXPECT_EQ(client_.Open("relative").status().code(), EINVAL);
-  EXPECT_EQ(client_.OpenHandle("malformed").status().code(), EINVAL);
   EXPECT_EQ(client_.RemoveDirectory("/directory").code(), ENOTEMPTY);
   ASSERT_TRUE(IsOk(client_.Open("/link", {.can_write = true, .truncates = true})));
   EXPECT_EQ(GetValue(file_.GetSize()), 0U);

@@ -128,7 +128,7 @@ class MisbehavingClientTest : public ::testing::Test {
 };
 
 TEST_F(MisbehavingClientTest, WritersThatPauseWithCreditsDoNotStopOthers) {
-  SendFromAllClients(WriteRequest{.file = {file_.id()},
+  SendFromAllClients(WriteRequest{.file = file_.id(),
                                   .chunk_count = kMaxFlowChunkCount,
                                   .byte_count = kFlowSize,
                                   .timeout_ms = kTimeoutMs});
@@ -137,7 +137,7 @@ TEST_F(MisbehavingClientTest, WritersThatPauseWithCreditsDoNotStopOthers) {
 }
 
 TEST_F(MisbehavingClientTest, ReadersThatStopReadingDoNotStopOthers) {
-  SendFromAllClients(ReadRequest{{file_.id()}, {{0, kFlowSize}}, kMaxFlowChunkCount, kTimeoutMs});
+  SendFromAllClients(ReadRequest{file_.id(), {{0, kFlowSize}}, kMaxFlowChunkCount, kTimeoutMs});
   ExpectProgressInBoundedMemory();
   EXPECT_TRUE(WaitUntil([&] { return GetServerStatus().reads.buffer_used_bytes == 0; }));
 }
@@ -153,7 +153,7 @@ TEST_F(MisbehavingClientTest, DataWithoutCreditClosesItsConnectionAndIsNotStored
 
 TEST_F(MisbehavingClientTest, ClientWithoutTheKeyGetsNoAnswer) {
   const TimePoint deadline = loop_.Now() + 1min;
-  const SizeRequest request{{file_.id()}};
+  const SizeRequest request{file_.id()};
   EXPECT_EQ(GetValue(loop_.RunTask(AddChannel().Call(request, deadline))).size, kFlowSize);
   credentials_.secret[0] ^= std::byte{1};
   EXPECT_EQ(loop_.RunTask(AddChannel().Call(request, deadline)).status().code(), EACCES);

@@ -35,7 +35,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   ServiceOptions options = {.listen_address = "server:1"};
   simulator.random().Fill(options.cluster_key);
   const auto service = *Service::Create(server.loop(), server.network(), options);
-  service->HandleFrames(StatusRequest::kType, Access::kAnyTicket,
+  service->HandleFrames(StatusRequest::kType,
                         [](const SessionPtr&, const Frame&) { std::abort(); });
 
   const std::unique_ptr<Socket> socket = *peer.network().Connect(options.listen_address);

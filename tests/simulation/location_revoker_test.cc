@@ -47,7 +47,7 @@ class LocationRevokerTest : public testing::Test {
     ASSERT_TRUE(scenario_.simulator.RunUntil(
         [this] { return third_server_.GetStatus().state == ServerState::kRebuilding; }));
     scenario_.fabric().Partition(third_server_.host(), delegate_.host());
-    const FetchFragmentRequest request{{.id = file_.id()}, key_, /*allows_recovery=*/true};
+    const FetchFragmentRequest request{file_.id(), key_, /*allows_recovery=*/true};
     const auto reply =
         scenario_.Run(scenario_.CallServer(home_, request, scenario_.simulator.Now() + 1s));
     EXPECT_EQ(reply.status().code(), kRetryError) << reply.status().message();

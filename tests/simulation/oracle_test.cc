@@ -107,11 +107,11 @@ TEST_F(FileOracleTest, FailedWriteThatExtendsTheFileMustBeComplete) {
 
 TEST(HistoryTest, FailedUnlinkMayRemoveOnlyTheFileThatItSaw) {
   History history;
-  history.AddFile("/a", {.reference = {.id = 5}});
+  history.AddFile("/a", {.id = 5});
   history.StartMove("/a", kNoName);
   history.FinishMove("/a", kNoName, ETIMEDOUT);
   history.CheckLookup("/a", 5);
-  history.AddFile("/a", {.reference = {.id = 6}});
+  history.AddFile("/a", {.id = 6});
   EXPECT_FALSE(history.violation());
   history.CheckLookup("/a", 0);
   EXPECT_TRUE(history.violation());

@@ -112,7 +112,7 @@ TEST_F(ReclamationTest, FragmentThatReturnsAfterItWasFreedIsFreedAgain) {
   SF_EXPECT_OK(
       scenario_.Run(CommitRecord(scenario_.control_loop(), *delegate.store(), copy, data)));
   SF_EXPECT_OK(scenario_.Run(CommitRecord(scenario_.control_loop(), *home_.store(), location)));
-  SF_EXPECT_OK(CallHome(FetchFragmentRequest{.file = {.id = file_.id()},
+  SF_EXPECT_OK(CallHome(FetchFragmentRequest{.file = file_.id(),
                                              .key = fragment.GetKey(),
                                              .allows_recovery = true,
                                              .is_background = true}));

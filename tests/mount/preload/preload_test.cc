@@ -18,12 +18,6 @@ namespace {
 
 class PreloadTest : public MountFixture {
  protected:
-  // Checks that none of the test's transfers of `text_` went through the first mount.
-  void TearDown() override {
-    if (IsSkipped()) return;
-    EXPECT_LT(first_mount().GetTransferredSize(), text_.size() / 2);
-  }
-
   aiocb MakeBlock(const FileDescriptor& file, int opcode, std::size_t index, char* data) const {
     aiocb block{};
     block.aio_fildes = file.get();

@@ -164,7 +164,7 @@ Task<Result<TrackedFile*>> CheckedClient::Create(std::string name, std::uint32_t
   spdlog::debug("#{}: file={} stripe_size={} stripe_count={} servers={}", call.start,
                 reply->file.id, layout.stripe_size, layout.stripe_count,
                 fmt::join(layout.servers, ","));
-  co_return &history_.AddFile(name, {.reference = {.id = reply->file.id}, .layout = layout});
+  co_return &history_.AddFile(name, {.id = reply->file.id, .layout = layout});
 }
 
 Task<Status> CheckedClient::Move(std::string source, std::string target, Duration timeout) {

@@ -10,7 +10,7 @@ void History::ReportViolation(std::string description) {
 }
 
 TrackedFile& History::AddFile(const std::string& name, FileHandle handle) {
-  const FileId id = handle.reference.id;
+  const FileId id = handle.id;
   if (files_.contains(id)) ReportViolation(fmt::format("file id {} was assigned twice", id));
   CheckLookup(name, 0);
   TrackedFile& file = files_[id];

@@ -21,7 +21,7 @@ struct TrackedFile {
   // A rename or unlink has failed. It may still take effect, so `possible_names` only grows.
   bool has_failed_move = false;
 
-  FileId id() const { return handle.reference.id; }
+  FileId id() const { return handle.id; }
   bool MayBeDeleted() const { return possible_names.contains(kNoName); }
   bool IsDeleted() const { return MayBeDeleted() && possible_names.size() == 1; }
 };

@@ -219,12 +219,7 @@ TEST_F(MembershipTest, ServiceRefusesOtherSettingsAndFormats) {
   EXPECT_THAT(error.message(), HasSubstr("format_version=99"));
 }
 
-TEST_F(MembershipTest, TicketGetsOnlyTheViewAndAWrongKeyNothing) {
-  client_ = StartClient("ticket", {}, IssueTicket({}, 7));
-  EXPECT_EQ(GetCode(GetClusterViewRequest()), 0);
-  EXPECT_EQ(LookUp("/").status().code(), EACCES);
-  EXPECT_EQ(GetCode(HeartbeatRequest()), EACCES);
-  EXPECT_EQ(GetCode(OpenSessionRequest{1}), EACCES);
+TEST_F(MembershipTest, AWrongKeyIsRefused) {
   client_ = StartClient("stranger", {}, {.secret = {std::byte{1}}});
   EXPECT_EQ(GetCode(GetClusterViewRequest()), EACCES);
 }

@@ -29,12 +29,6 @@ struct EchoRequest {
   SF_FIELDS(text, payload_size, delay_ms)
 };
 
-struct PrivilegedRequest {
-  static constexpr MessageType kType = 201;
-  using Reply = EmptyReply;
-  SF_FIELDS()
-};
-
 struct Upload {
   static constexpr MessageType kType = 202;
   SF_FIELDS()
@@ -81,16 +75,11 @@ class TransportTest : public ::testing::TestWithParam<NetworkThreadOptions> {
                                  .identity = {7, 1},
                                  .stall_timeout = stall_timeout_});
     service_->HandleCalls<EchoRequest>(
-        Access::kAnyTicket,
         [this](CallContext& context, EchoRequest request) -> Task<Result<EchoRequest>> {
           last_session_ = context.session;
           co_await SleepFor(*loop_, request.delay_ms * 1ms);
           context.reply_payload.push_back(ShareBytes(MakeBytes(request.payload_size)));
           co_return request;
-        });
-    service_->HandleCalls<PrivilegedRequest>(
-        Access::kPrivileged, [](CallContext&, PrivilegedRequest) -> Task<Result<EmptyReply>> {
-          co_return EmptyReply();
         });
   }
 
@@ -152,7 +141,7 @@ class TransportTest : public ::testing::TestWithParam<NetworkThreadOptions> {
   void ExpectLargeCallBesideStalledSessions() {
     ASSERT_TRUE(
         loop_->RunTask(WaitUntil([&] { return service_->GetSessionCount() <= kBudgetBodyCount; })));
-    const auto channel = Connect({0, key_});
+    const auto channel = Connect({key_});
     EXPECT_TRUE(Call(*channel, EchoRequest{}).ok());
     const EchoRequest large{std::string(kMaxBodySize - kKiB, 'x')};
     EXPECT_TRUE(Call(*channel, large).ok());
@@ -179,7 +168,7 @@ class TransportTest : public ::testing::TestWithParam<NetworkThreadOptions> {
 
 TEST_P(TransportTest, ConcurrentCallsOfEverySizeGetTheirOwnReplies) {
   std::vector<std::unique_ptr<Channel>> channels(40);
-  for (auto& channel : channels) channel = Connect({0, key_});
+  for (auto& channel : channels) channel = Connect({key_});
   std::mt19937 random(1);
   const auto check_echo = [&](std::size_t text_size, std::uint32_t payload_size) -> Task<bool> {
     const EchoRequest request{std::string(text_size, 'x'), payload_size};
@@ -197,26 +186,18 @@ TEST_P(TransportTest, ConcurrentCallsOfEverySizeGetTheirOwnReplies) {
 }
 
 TEST_P(TransportTest, WrongKeyIsRefused) {
-  const auto reply = Call(*Connect({0, SecretKey{}}), EchoRequest{});
+  const auto reply = Call(*Connect({SecretKey{}}), EchoRequest{});
   EXPECT_EQ(reply.status().code(), EACCES);
   EXPECT_THAT(reply.status().message(), HasSubstr("authentication failed"));
 }
 
-TEST_P(TransportTest, TicketCannotMakePrivilegedCalls) {
-  Credentials ticket = IssueTicket(key_, 5);
-  EXPECT_TRUE(Call(*Connect(ticket), EchoRequest{}).ok());
-  EXPECT_EQ(Call(*Connect(ticket), PrivilegedRequest{}).status().code(), EACCES);
-  ticket.ticket_id = 0;
-  EXPECT_EQ(Call(*Connect(ticket), EchoRequest{}).status().code(), EACCES);
-}
-
 TEST_P(TransportTest, AnotherServerAtTheAddressIsAConnectionError) {
-  EXPECT_TRUE(IsConnectionError(Call(*Connect({0, key_}, 8), EchoRequest{}).status()));
+  EXPECT_TRUE(IsConnectionError(Call(*Connect({key_}, 8), EchoRequest{}).status()));
 }
 
 TEST_P(TransportTest, ChannelReconnectsAfterRestartAndResolvesHostNames) {
   const std::string address = service_->GetAddress();
-  Channel channel(*loop_, *network_, {0, key_}, "localhost" + address.substr(address.find(':')));
+  Channel channel(*loop_, *network_, {key_}, "localhost" + address.substr(address.find(':')));
   ASSERT_TRUE(Call(channel, EchoRequest{}).ok());
   service_.reset();
   EXPECT_TRUE(IsConnectionError(Call(channel, EchoRequest{}).status()));
@@ -225,7 +206,7 @@ TEST_P(TransportTest, ChannelReconnectsAfterRestartAndResolvesHostNames) {
 }
 
 TEST_P(TransportTest, TimeoutLeavesTheConnectionUsable) {
-  const auto channel = Connect({0, key_});
+  const auto channel = Connect({key_});
   const EchoRequest slow{.delay_ms = 600'000};
   EXPECT_EQ(loop_->RunTask(channel->Call(slow, loop_->Now() + 20ms)).status().code(), ETIMEDOUT);
   EXPECT_EQ(Call(*channel, EchoRequest{"next"})->text, "next");
@@ -234,13 +215,13 @@ TEST_P(TransportTest, TimeoutLeavesTheConnectionUsable) {
 TEST_P(TransportTest, ClosedStreamNoLongerRefersToItsPayload) {
   const ByteVector expected = MakeBytes(kMaxPayloadSize);
   ByteVector source = expected;
-  const auto channel = Connect({0, key_});
+  const auto channel = Connect({key_});
   const SessionPtr session = GetSession(*channel);
   IgnoringHandler handler;
   const StreamId stream = channel->OpenStream(handler);
   int received_count = 0;
   service_->HandleFrames(
-      Upload::kType, Access::kPrivileged,
+      Upload::kType,
       [&](const SessionPtr&, const Frame& frame) {
         ++received_count;
         EXPECT_TRUE(*static_cast<ByteVector*>(frame.buffer_owner.get()) == expected);
@@ -261,13 +242,13 @@ TEST_P(TransportTest, ClosedStreamNoLongerRefersToItsPayload) {
 }
 
 TEST_P(TransportTest, RevokedBufferAllowsOneDiscardedPayload) {
-  const auto channel = Connect({0, key_});
+  const auto channel = Connect({key_});
   const SessionPtr session = GetSession(*channel);
   IgnoringHandler handler;
   const StreamId stream = channel->OpenStream(handler);
   std::vector<bool> has_buffers;
   service_->HandleFrames(
-      Upload::kType, Access::kPrivileged,
+      Upload::kType,
       [&](const SessionPtr&, const Frame& frame) {
         has_buffers.push_back(frame.buffer_owner != nullptr);
       },
@@ -295,13 +276,11 @@ TEST_P(TransportTest, FramesKeepTheirOrderAndOwnersAreReleasedOnTheLoop) {
     EXPECT_EQ(std::this_thread::get_id(), loop_thread);
     ++released_count;
   };
-  service_->HandleFrames(
-      Upload::kType, Access::kPrivileged, [&](const SessionPtr& session, const Frame& frame) {
-        const auto owner = std::make_shared<ScopeExit<decltype(count_release)>>(count_release);
-        session->SendReply(frame.stream_id, *Decode<EchoRequest>(frame.body),
-                           {{AsBytes("x"), owner}});
-      });
-  const auto channel = Connect({0, key_});
+  service_->HandleFrames(Upload::kType, [&](const SessionPtr& session, const Frame& frame) {
+    const auto owner = std::make_shared<ScopeExit<decltype(count_release)>>(count_release);
+    session->SendReply(frame.stream_id, *Decode<EchoRequest>(frame.body), {{AsBytes("x"), owner}});
+  });
+  const auto channel = Connect({key_});
   const StreamId stream = channel->OpenStream(handler);
   std::uint32_t sent_count = 0;
   // Long enough for alternating threads to start and stop several times.
@@ -316,7 +295,7 @@ TEST_P(TransportTest, FramesKeepTheirOrderAndOwnersAreReleasedOnTheLoop) {
 }
 
 TEST_P(TransportTest, DestroyedServiceReleasesItsBuffersAtOnce) {
-  const auto channel = Connect({0, key_});
+  const auto channel = Connect({key_});
   const SessionPtr session = GetSession(*channel);
   const std::weak_ptr<ByteVector> buffer = PostVector(*session, 1, kKiB);
   ASSERT_TRUE(Call(*channel, EchoRequest{.delay_ms = 30}).ok());
@@ -355,13 +334,12 @@ TEST_P(TransportTest, IncompleteBodiesShareOneBudget) {
 TEST_P(TransportTest, UnreadRepliesShareOneBudget) {
   std::size_t request_count = 0;
   // The socket buffers take less than two of the three replies.
-  service_->HandleFrames(
-      Upload::kType, Access::kPrivileged, [&](const SessionPtr& session, const Frame& frame) {
-        ++request_count;
-        for (int index = 0; index < 3; ++index) {
-          session->SendFrame(frame.stream_id, kReplyType, ByteVector(kMaxBodySize), {});
-        }
-      });
+  service_->HandleFrames(Upload::kType, [&](const SessionPtr& session, const Frame& frame) {
+    ++request_count;
+    for (int index = 0; index < 3; ++index) {
+      session->SendFrame(frame.stream_id, kReplyType, ByteVector(kMaxBodySize), {});
+    }
+  });
   std::vector<std::unique_ptr<Socket>> sockets;
   while (sockets.size() < 2 * kBudgetBodyCount) {
     SendMessage(*sockets.emplace_back(ConnectRawSocket()), Upload{});
@@ -371,7 +349,7 @@ TEST_P(TransportTest, UnreadRepliesShareOneBudget) {
 }
 
 TEST_P(TransportTest, LargeCallsInProgressAreBoundedAndDoNotDisplaceSmallOnes) {
-  const auto channel = Connect({0, key_});
+  const auto channel = Connect({key_});
   const EchoRequest large{.text = std::string(kMaxBodySize - Encode(EchoRequest{}).size(), 'x')};
   const std::size_t max_count = ServiceOptions().max_total_request_size / kMaxBodySize;
   IgnoringHandler handler;

@@ -50,7 +50,7 @@ TEST_F(MembershipTest, AcceptedDataLossReadsAsErrorUntilOverwritten) {
   options_.is_replacement = options_.accepts_data_loss = true;
   ASSERT_TRUE(StartServer().ok());
   EXPECT_EQ(Run(client_.Read({file_}, {{0, 4}})).status().code(), EIO);
-  EXPECT_TRUE(Run(client_.Call(SizeRequest{{file_}}))->is_damaged);
+  EXPECT_TRUE(Run(client_.Call(SizeRequest{file_}))->is_damaged);
   Write(0, "new");
   EXPECT_EQ(Read(0, 3), "new");
 }
@@ -86,8 +86,8 @@ TEST_F(MembershipTest, AnswersNothingWithoutLeaseAndResumesWithIt) {
   stream.SendFragment(ready.grant.version, 9, "x");
   EXPECT_EQ(Run(stream.Receive<WriteAck>()).status().code(), kRetryError);
   EXPECT_EQ(Run(client_.Read({file_}, {{0, 4}})).status().code(), kRetryError);
-  EXPECT_EQ(Run(client_.Call(SizeRequest{{file_}})).status().code(), kRetryError);
-  EXPECT_EQ(Run(client_.Call(VersionRequest{{file_}})).status().code(), kRetryError);
+  EXPECT_EQ(Run(client_.Call(SizeRequest{file_})).status().code(), kRetryError);
+  EXPECT_EQ(Run(client_.Call(VersionRequest{file_})).status().code(), kRetryError);
   EXPECT_EQ(Run(client_.Call(StatusRequest{}))->state, ServerState::kNoLease);
   EXPECT_TRUE(Run(client_.Call(PingRequest{})).ok());
 

@@ -116,7 +116,7 @@ TEST_F(OverloadTest, LoadReportPredictsDelayAndRate) {
 TEST_F(OverloadTest, StalledFetchesLoseTheirPermitsToOtherClients) {
   StartCappedCluster();
   Write(0, GenerateData(kTestChunkSize));
-  const FetchFragmentRequest request{.file = {.id = file_}, .key = {.version = MakeStamp(1, 1)}};
+  const FetchFragmentRequest request{.file = file_, .key = {.version = MakeStamp(1, 1)}};
   RawClient& stalled = AddClient();
   ASSERT_TRUE(Run(stalled.Call(PingRequest{})).ok());
   for (int index = 0; index < 500; ++index) {
@@ -294,7 +294,7 @@ TEST_F(OverloadTest, WriteBacklogDelaysNeitherReadsNorControlCallsNorParity) {
   simulator_.RunFor(100ms);
   EXPECT_EQ(Read(1000 * kCallSize, 4), "data");
   EXPECT_EQ(GetSize(), 1000 * kCallSize + 4);
-  EXPECT_TRUE(Run(client_.Call(MarkRequest{{file_}, {0, MakeStamp(1, 0), 1}})).ok());
+  EXPECT_TRUE(Run(client_.Call(MarkRequest{file_, {0, MakeStamp(1, 0), 1}})).ok());
   WriteRequest parity_request = MakeWriteRequest(file_, 1);
   parity_request.is_parity = true;
   RawStream parity(client_.channel());

@@ -15,14 +15,14 @@ Payload MakePayload(const std::string& data) {
 }
 
 WriteRequest MakeWriteRequest(FileId file, std::size_t size) {
-  return {.file = {file},
+  return {.file = file,
           .chunk_count = static_cast<std::uint32_t>(DivideRoundingUp(size, kTestChunkSize)),
           .byte_count = static_cast<std::uint32_t>(size),
           .timeout_ms = kTestTimeoutMs};
 }
 
 ReadRequest MakeReadRequest(FileId file, Extent extent, std::uint32_t credit_count) {
-  return {{file}, {extent}, credit_count, kTestTimeoutMs};
+  return {file, {extent}, credit_count, kTestTimeoutMs};
 }
 
 RawStream::RawStream(Channel& channel)
@@ -82,7 +82,7 @@ Task<Result<WriteAck>> RawClient::Write(WriteRequest request, std::uint64_t offs
   co_return co_await stream.Receive<WriteAck>();
 }
 
-Task<Result<std::string>> RawClient::Read(FileReference file, std::vector<Extent> extents) {
+Task<Result<std::string>> RawClient::Read(FileId file, std::vector<Extent> extents) {
   std::string data;
   for (const Extent& extent : extents) data.append(extent.size, '\0');
   RawStream stream(channel_);

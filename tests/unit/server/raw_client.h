@@ -72,7 +72,7 @@ class RawClient {
   // One well-behaved flow.
   Task<Result<WriteAck>> Write(WriteRequest request, std::uint64_t offset, std::string data);
   // Verifies each piece's checksum. Holes are zeros.
-  Task<Result<std::string>> Read(FileReference file, std::vector<Extent> extents);
+  Task<Result<std::string>> Read(FileId file, std::vector<Extent> extents);
 
  private:
   simulator::Process process_;

@@ -129,7 +129,7 @@ TEST_F(ReadFlowTest, InvalidExtentsAreRefused) {
       {{0, 1}, {1, ~std::uint64_t{0}}}};
   for (const std::vector<Extent>& extents : invalid_lists) {
     RawStream stream(client_.channel());
-    stream.Send(ReadRequest{{file_}, extents, 1, kTestTimeoutMs});
+    stream.Send(ReadRequest{file_, extents, 1, kTestTimeoutMs});
     EXPECT_EQ(Run(stream.Receive<ReadData>()).status().code(), EINVAL);
   }
 }
@@ -140,7 +140,7 @@ TEST_F(ReadFlowTest, DeletedFileIsStaleAlsoIfDeletedWhileServerWasDown) {
   ASSERT_TRUE(Run(meta_.Remove({.path = {.path = "file"}}, simulator_.Now() + 1min)).ok());
   ASSERT_TRUE(StartServer().ok());
   EXPECT_EQ(Run(client_.Read({file_}, {{0, 4}})).status().code(), ESTALE);
-  EXPECT_EQ(Run(client_.Call(SizeRequest{{file_}})).status().code(), ESTALE);
+  EXPECT_EQ(Run(client_.Call(SizeRequest{file_})).status().code(), ESTALE);
   EXPECT_EQ(Run(client_.Write(MakeWriteRequest(file_, 1), 0, "x")).status().code(), ESTALE);
 }
 
@@ -162,9 +162,9 @@ TEST_F(ReadFlowTest, UnreadableDataIsAnErrorAndNotAHole) {
 
 TEST_F(ReadFlowTest, LocationRecordBecomesReferral) {
   Write(0, "aaaaaa");
-  const Version version = Run(client_.Call(VersionRequest{{file_}}))->version;
+  const Version version = Run(client_.Call(VersionRequest{file_}))->version;
   const Fragment fragment = MakeFragment(version, 1, "bbbb");
-  ASSERT_TRUE(Run(client_.Call(LocationRequest{{file_}, {{fragment, {1, 1}}}})).ok());
+  ASSERT_TRUE(Run(client_.Call(LocationRequest{file_, {{fragment, {1, 1}}}})).ok());
   RawStream stream(client_.channel());
   stream.Send(MakeReadRequest(file_, {2, 4}, 1));
   std::string payload;
@@ -180,10 +180,10 @@ TEST_F(ReadFlowTest, LocationRecordBecomesReferral) {
 }
 
 TEST_F(ReadFlowTest, LocationRecordWithAVersionOfAnEarlierIncarnationIsFenced) {
-  const Version version = Run(client_.Call(VersionRequest{{file_}}))->version;
+  const Version version = Run(client_.Call(VersionRequest{file_}))->version;
   ASSERT_TRUE(StopServer().ok());
   ASSERT_TRUE(StartServer().ok());
-  const LocationRequest request{{file_}, {{MakeFragment(version, 0, "data"), {1, 1}}}};
+  const LocationRequest request{file_, {{MakeFragment(version, 0, "data"), {1, 1}}}};
   EXPECT_EQ(Run(client_.Call(request)).status().code(), kFencedError);
 }
 

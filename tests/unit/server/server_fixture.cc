@@ -91,11 +91,10 @@ FileId ServerFixture::CreateFile(const std::string& name) {
 void ServerFixture::TruncateFile(std::uint64_t size) {
   const TimePoint deadline = simulator_.Now() + 1min;
   const FileInfo file = GetValue(Run(meta_.Call(LookupRequest{{file_}}, deadline)));
-  const TruncateGrant grant = GetValue(Run(client_.Call(TruncateVersionRequest{{file_}})));
+  const TruncateGrant grant = GetValue(Run(client_.Call(TruncateVersionRequest{file_})));
   const TruncateRequest request{file_, file.last_truncate.revision, size, {grant.version}};
   const Revision revision = GetValue(Run(meta_.Call(request, deadline))).last_truncate.revision;
-  EXPECT_EQ(GetValue(Run(client_.Call(SizeRequest{{file_}, revision}))).truncate_revision,
-            revision);
+  EXPECT_EQ(GetValue(Run(client_.Call(SizeRequest{file_, revision}))).truncate_revision, revision);
 }
 
 std::string ServerFixture::GenerateData(std::size_t size) {
@@ -116,7 +115,7 @@ std::string ServerFixture::Read(std::uint64_t offset, std::uint64_t size) {
 }
 
 std::uint64_t ServerFixture::GetSize() {
-  return GetValue(Run(client_.Call(SizeRequest{{file_}}))).size;
+  return GetValue(Run(client_.Call(SizeRequest{file_}))).size;
 }
 
 Ready ServerFixture::OpenWrite(RawStream& stream, const WriteRequest& request) {

@@ -108,11 +108,11 @@ TEST_F(WriteFlowTest, InvalidRequestsAreRefused) {
   const auto get_error_code = [&](const WriteRequest& request) {
     return Run(client_.Write(request, 0, "x")).status().code();
   };
-  EXPECT_EQ(get_error_code({.file = {file_}, .chunk_count = 0}), EINVAL);
-  EXPECT_EQ(get_error_code({.file = {file_}, .chunk_count = kMaxFlowChunkCount + 1}), EINVAL);
-  EXPECT_EQ(get_error_code({.file = {file_}, .chunk_count = 1, .byte_count = 1U << 30}), EINVAL);
-  EXPECT_EQ(get_error_code({.file = {file_}, .chunk_count = 1, .mark = {{.home = 1}}}), EINVAL);
-  EXPECT_EQ(get_error_code({.file = {file_}, .chunk_count = 1, .mark = {{.end = ~0UL}}}), EFBIG);
+  EXPECT_EQ(get_error_code({.file = file_, .chunk_count = 0}), EINVAL);
+  EXPECT_EQ(get_error_code({.file = file_, .chunk_count = kMaxFlowChunkCount + 1}), EINVAL);
+  EXPECT_EQ(get_error_code({.file = file_, .chunk_count = 1, .byte_count = 1U << 30}), EINVAL);
+  EXPECT_EQ(get_error_code({.file = file_, .chunk_count = 1, .mark = {{.home = 1}}}), EINVAL);
+  EXPECT_EQ(get_error_code({.file = file_, .chunk_count = 1, .mark = {{.end = ~0UL}}}), EFBIG);
 }
 
 TEST_F(WriteFlowTest, LateDataOfEarlierVersionChangesNothing) {
@@ -125,7 +125,7 @@ TEST_F(WriteFlowTest, LateDataOfEarlierVersionChangesNothing) {
 }
 
 TEST_F(WriteFlowTest, VersionsIncreaseAcrossCrashWithoutAnyRecord) {
-  const Version old_version = Run(client_.Call(VersionRequest{{file_}}))->version;
+  const Version old_version = Run(client_.Call(VersionRequest{file_}))->version;
   CutServerPower();
   ASSERT_TRUE(StartServer().ok());
   Write(0, "new");
@@ -137,7 +137,7 @@ TEST_F(WriteFlowTest, VersionsIncreaseAcrossCrashWithoutAnyRecord) {
 }
 
 TEST_F(WriteFlowTest, VersionExpiresOnlyAfterItsLifetime) {
-  const Version version = Run(client_.Call(VersionRequest{{file_}}))->version;
+  const Version version = Run(client_.Call(VersionRequest{file_}))->version;
   const auto use_version = [&](Fragment& fragment) { fragment.version = version; };
   simulator_.RunFor(kTestVersionLifetime);
   EXPECT_EQ(WriteModifiedFragment(use_version), 0);
@@ -183,9 +183,9 @@ TEST_F(WriteFlowTest, WriteToFullDiskDoesNotExtendFile) {
 }
 
 TEST_F(WriteFlowTest, MarkFromBeforeTruncateDoesNotExtendFile) {
-  const VersionGrant early_grant = *Run(client_.Call(VersionRequest{{file_}}));
+  const VersionGrant early_grant = *Run(client_.Call(VersionRequest{file_}));
   TruncateFile(10);
-  ASSERT_TRUE(Run(client_.Call(MarkRequest{{file_}, {0, early_grant.mark_version, 100}})).ok());
+  ASSERT_TRUE(Run(client_.Call(MarkRequest{file_, {0, early_grant.mark_version, 100}})).ok());
   EXPECT_EQ(GetSize(), 10U);
   Write(20, "x");
   EXPECT_EQ(GetSize(), 21U);
@@ -194,32 +194,9 @@ TEST_F(WriteFlowTest, MarkFromBeforeTruncateDoesNotExtendFile) {
 TEST_F(WriteFlowTest, DependencyOnEarlierIncarnationIsFenced) {
   CutServerPower();
   ASSERT_TRUE(StartServer().ok());
-  const MarkRequest request{{file_}, {0, MakeStamp(1, 0), 100}, {{.server = 0, .incarnation = 1}}};
+  const MarkRequest request{file_, {0, MakeStamp(1, 0), 100}, {{.server = 0, .incarnation = 1}}};
   EXPECT_EQ(Run(client_.Call(request)).status().code(), kFencedError);
   EXPECT_EQ(GetSize(), 0U);
-}
-
-TEST_F(WriteFlowTest, TicketNeedsCapabilityForFileAndDirection) {
-  Write(0, "data");
-  constexpr std::uint64_t kTicketId = 5;
-  RawClient user(simulator_, "user", IssueTicket(credentials_.secret, kTicketId));
-  const FileReference readable{file_,
-                               IssueCapability(credentials_.secret, kTicketId, file_, false)};
-  const FileReference other_file{CreateFile("other"), readable.capability};
-  EXPECT_EQ(*Run(user.Read(readable, {{0, 4}})), "data");
-  EXPECT_EQ(Run(user.Read({file_}, {{0, 4}})).status().code(), EACCES);
-  EXPECT_EQ(Run(user.Read(other_file, {{0, 4}})).status().code(), EACCES);
-  EXPECT_EQ(Run(user.Call(SizeRequest{other_file})).status().code(), EACCES);
-  EXPECT_EQ(Run(user.Call(VersionRequest{readable})).status().code(), EACCES);
-  EXPECT_EQ(Run(user.Call(MarkRequest{readable})).status().code(), EACCES);
-  EXPECT_EQ(Run(user.Call(LocationRequest{readable})).status().code(), EACCES);
-  EXPECT_EQ(Run(user.Call(StatusRequest{})).status().code(), EACCES);
-
-  WriteRequest request = MakeWriteRequest(file_, 1);
-  request.file = readable;
-  EXPECT_EQ(Run(user.Write(request, 0, "x")).status().code(), EACCES);
-  request.file.capability = IssueCapability(credentials_.secret, kTicketId, file_, true);
-  EXPECT_TRUE(Run(user.Write(request, 0, "x")).ok());
 }
 
 }  // namespace
