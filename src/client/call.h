@@ -6,6 +6,7 @@
 #include "base/task_group.h"
 #include "client/engine.h"
 #include "client/server_pool.h"
+#include "client/staging.h"
 #include "client/write_order.h"
 
 namespace stripeflow::client {
@@ -35,6 +36,9 @@ struct EngineContext {
   MetaClient& meta;
   ServerPool servers;
   WriteOrder write_order;
+  BlockPool blocks;
+  StagingLimiter write_staging;
+  StagingLimiter read_staging;
   ClientStatistics statistics;
 };
 

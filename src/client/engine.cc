@@ -28,6 +28,11 @@ Status ValidateLayout(const Layout& layout) {
   return {};
 }
 
+// Has room for all slices in flight of one call to 64 servers.
+std::size_t GetStagingLimit(const EngineOptions& options) {
+  return options.max_slice_count * options.slice_size_per_server * 64;
+}
+
 }  // namespace
 
 ClientEngine::ClientEngine(EventLoop& loop, Network& network, MetaClient& meta,
@@ -36,7 +41,10 @@ ClientEngine::ClientEngine(EventLoop& loop, Network& network, MetaClient& meta,
     : context_(new EngineContext{
           .meta = meta,
           .servers = client::ServerPool(loop, network, meta, credentials, options, executor),
-          .write_order = client::WriteOrder(loop)}) {
+          .write_order = client::WriteOrder(loop),
+          .blocks = client::BlockPool(loop),
+          .write_staging = client::StagingLimiter(loop, GetStagingLimit(options)),
+          .read_staging = client::StagingLimiter(loop, GetStagingLimit(options))}) {
   SF_CHECK(options.max_slice_count > 0);
 }
 
@@ -52,15 +60,15 @@ EngineFilePtr ClientEngine::AddFence(const EngineFilePtr& file, std::function<bo
 }
 
 Task<Status> ClientEngine::Write(EngineFilePtr file, std::vector<WriteExtent> extents,
-                                 TimePoint deadline) {
+                                 TimePoint deadline, BufferAccess access) {
   Call call(*context_, std::move(file), "write", deadline);
-  co_return co_await call.Run(RunWrite(call, std::move(extents)));
+  co_return co_await call.Run(RunWrite(call, std::move(extents), access));
 }
 
 Task<Result<std::uint64_t>> ClientEngine::Read(EngineFilePtr file, std::vector<ReadExtent> extents,
-                                               TimePoint deadline) {
+                                               TimePoint deadline, BufferAccess access) {
   Call call(*context_, std::move(file), "read", deadline);
-  co_return co_await call.Run(RunRead(call, std::move(extents)));
+  co_return co_await call.Run(RunRead(call, std::move(extents), access));
 }
 
 Task<Result<std::uint64_t>> ClientEngine::GetSize(EngineFilePtr file, TimePoint deadline) {
@@ -79,5 +87,7 @@ Task<Status> ClientEngine::Extend(EngineFilePtr file, std::uint64_t size, TimePo
 }
 
 const ClientStatistics& ClientEngine::statistics() const { return context_->statistics; }
+
+std::size_t ClientEngine::GetStagedSize() const { return context_->blocks.used_size(); }
 
 }  // namespace stripeflow

@@ -25,6 +25,14 @@ using EngineFilePtr = std::shared_ptr<client::EngineFile>;
 // Longer than the 160 s that 2,000 processes can queue on one server.
 inline constexpr Duration kDefaultCallTimeout = 10min;
 
+// Who can access the buffers of a read or write while it runs.
+enum class BufferAccess : std::uint8_t {
+  // Anyone, and they may alias each other. The engine accesses each byte once, to copy it (I22).
+  kShared,
+  // Only this call, which saves the copy. The buffers of a read are disjoint.
+  kExclusive,
+};
+
 struct EngineOptions {
   // Selects write handoff and read reconstruction around slow servers.
   bool avoids_stragglers = true;
@@ -57,15 +65,18 @@ class ClientEngine {
   static EngineFilePtr AddFence(const EngineFilePtr& file, std::function<bool()> fence);
 
   // Overlapping writes to one file id take effect in the order in which their tasks were started.
-  Task<Status> Write(EngineFilePtr file, std::vector<WriteExtent> extents, TimePoint deadline);
+  Task<Status> Write(EngineFilePtr file, std::vector<WriteExtent> extents, TimePoint deadline,
+                     BufferAccess access = BufferAccess::kShared);
   // Returns how many of the requested bytes lie below the file size.
   Task<Result<std::uint64_t>> Read(EngineFilePtr file, std::vector<ReadExtent> extents,
-                                   TimePoint deadline);
+                                   TimePoint deadline, BufferAccess access = BufferAccess::kShared);
   Task<Result<std::uint64_t>> GetSize(EngineFilePtr file, TimePoint deadline);
   Task<Status> Truncate(EngineFilePtr file, std::uint64_t size, TimePoint deadline);
   Task<Status> Extend(EngineFilePtr file, std::uint64_t size, TimePoint deadline);
 
   const ClientStatistics& statistics() const;
+  // The memory that holds copies of shared buffers now.
+  std::size_t GetStagedSize() const;
 
  private:
   std::unique_ptr<client::EngineContext> context_;

@@ -7,28 +7,51 @@
 namespace stripeflow::client {
 namespace {
 
-bool IsNormalized(const std::vector<WriteExtent>& extents) {
-  return std::ranges::adjacent_find(extents, [](const auto& left, const auto& right) {
-           return GetEnd(left) > right.offset;
-         }) == extents.end();
+template <typename ExtentType>
+ExtentType RemovePrefix(const ExtentType& extent, std::size_t size) {
+  return {extent.offset + size, extent.data.subspan(size)};
 }
 
-// Replaces the range of `extent` in `visible`, whose disjoint extents are keyed by their end.
-void Overwrite(std::map<std::uint64_t, WriteExtent>& visible, const WriteExtent& extent) {
-  const std::uint64_t end = GetEnd(extent);
-  auto position = visible.upper_bound(extent.offset);
-  while (position != visible.end() && position->second.offset < end) {
-    WriteExtent& earlier = position->second;
-    if (earlier.offset < extent.offset) {
-      visible[extent.offset] = {earlier.offset, earlier.data.first(extent.offset - earlier.offset)};
+// Orders the ranges that start at `get_start(extent)`, and gives each overlap to the later extent.
+// No extent may be empty.
+template <typename ExtentType, typename GetStart>
+void RemoveOverlaps(std::vector<ExtentType>& extents, GetStart get_start) {
+  const auto get_end = [&](const ExtentType& extent) {
+    return get_start(extent) + extent.data.size();
+  };
+  const auto is_unordered = [&](const ExtentType& left, const ExtentType& right) {
+    return get_end(left) > get_start(right);
+  };
+  if (std::ranges::adjacent_find(extents, is_unordered) == extents.end()) return;
+  std::map<std::uint64_t, ExtentType> visible;  // By their end.
+  for (const ExtentType& extent : extents) {
+    const std::uint64_t start = get_start(extent);
+    const std::uint64_t end = get_end(extent);
+    auto position = visible.upper_bound(start);
+    while (position != visible.end() && get_start(position->second) < end) {
+      ExtentType& earlier = position->second;
+      if (get_start(earlier) < start) {
+        visible[start] = {earlier.offset, earlier.data.first(start - get_start(earlier))};
+      }
+      if (get_end(earlier) > end) {
+        earlier = RemovePrefix(earlier, end - get_start(earlier));
+        break;
+      }
+      position = visible.erase(position);
     }
-    if (GetEnd(earlier) > end) {
-      earlier = {end, earlier.data.subspan(end - earlier.offset)};
-      break;
-    }
-    position = visible.erase(position);
+    visible[end] = extent;
   }
-  visible[end] = extent;
+  extents.clear();
+  for (const auto& entry : visible) extents.push_back(entry.second);
+}
+
+void SortCopies(std::vector<NormalizedRead::Copy>& copies) {
+  std::ranges::sort(copies, {}, [](const auto& copy) { return copy.source.data(); });
+  const std::byte* max_end = nullptr;
+  for (NormalizedRead::Copy& copy : copies) {
+    max_end = std::max(max_end, std::to_address(copy.source.end()), std::less());
+    copy.max_source_end = max_end;
+  }
 }
 
 ReadExtent ClipExtent(const ReadExtent& extent, std::uint64_t file_size) {
@@ -47,11 +70,7 @@ Result<std::vector<WriteExtent>> NormalizeWriteExtents(std::vector<WriteExtent> 
                        extent.data.size(), kMaxFileSize);
     }
   }
-  if (IsNormalized(extents)) return extents;
-  std::map<std::uint64_t, WriteExtent> visible;
-  for (const WriteExtent& extent : extents) Overwrite(visible, extent);
-  extents.clear();
-  for (const auto& entry : visible) extents.push_back(entry.second);
+  RemoveOverlaps(extents, [](const WriteExtent& extent) { return extent.offset; });
   return extents;
 }
 
@@ -69,31 +88,39 @@ bool DoExtentsOverlap(std::span<const WriteExtent> left, std::span<const WriteEx
   return false;
 }
 
-void NormalizedRead::CopyOverlaps() const {
-  for (const Copy& copy : copies) {
-    std::memmove(copy.target.data(), copy.source.data(), copy.source.size());
+void NormalizedRead::CopyOverlaps(ByteView data, ByteView buffer) const {
+  const std::byte* const buffer_end = std::to_address(buffer.end());
+  for (auto copy = std::ranges::upper_bound(copies, buffer.data(), {}, &Copy::max_source_end);
+       copy != copies.end() && copy->source.data() < buffer_end; ++copy) {
+    const std::byte* start = std::max(buffer.data(), copy->source.data());
+    const std::byte* end = std::min(buffer_end, std::to_address(copy->source.end()));
+    if (start >= end) continue;
+    std::memcpy(&copy->target[start - copy->source.data()], &data[start - buffer.data()],
+                end - start);
   }
 }
 
 NormalizedRead NormalizeReadExtents(std::vector<ReadExtent> extents, std::uint64_t file_size) {
   for (ReadExtent& extent : extents) extent = ClipExtent(extent, file_size);
-  std::ranges::stable_sort(extents, {}, &ReadExtent::offset);
+  std::erase_if(extents, [](const ReadExtent& extent) { return extent.data.empty(); });
   NormalizedRead read;
   read.byte_count = GetTotalSize(extents);
-  // The extent with the highest end so far contains every overlap of the next one.
-  ReadExtent farthest;
-  for (const ReadExtent& extent : extents) {
-    const std::uint64_t overlap_size =
-        std::clamp(GetEnd(farthest), extent.offset, GetEnd(extent)) - extent.offset;
-    if (overlap_size > 0) {
-      read.copies.push_back({farthest.data.subspan(extent.offset - farthest.offset, overlap_size),
-                             extent.data.first(overlap_size)});
+  RemoveOverlaps(extents, [](const ReadExtent& extent) {
+    return reinterpret_cast<std::uintptr_t>(extent.data.data());
+  });
+  std::ranges::stable_sort(extents, {}, &ReadExtent::offset);
+  for (ReadExtent rest : extents) {
+    // The earlier extents leave no gap after the start of this one.
+    for (auto source = std::ranges::upper_bound(read.extents, rest.offset, {}, GetEnd<ReadExtent>);
+         source != read.extents.end() && !rest.data.empty(); ++source) {
+      const std::size_t size = std::min(GetEnd(*source), GetEnd(rest)) - rest.offset;
+      read.copies.push_back(
+          {source->data.subspan(rest.offset - source->offset, size), rest.data.first(size)});
+      rest = RemovePrefix(rest, size);
     }
-    if (overlap_size < extent.data.size()) {
-      read.extents.push_back({extent.offset + overlap_size, extent.data.subspan(overlap_size)});
-      farthest = extent;
-    }
+    if (!rest.data.empty()) read.extents.push_back(rest);
   }
+  SortCopies(read.copies);
   return read;
 }
 

@@ -47,12 +47,6 @@ Task<Result<WriteAck>> SendFragments(WriteSlice& slice, ServerRequest& request,
     FragmentFlow flow(slice, request, fragments, share);
     const Result<WriteAck> ack = co_await flow.Run(allows_bypass);
     if (ack.ok()) co_return ack;
-    // The server answers a wrong checksum with kRetryError, and this one would never pass.
-    if (ack.status().code() == kRetryError && slice.is_sealed) {
-      for (const PendingFragment& fragment : fragments) {
-        SF_CO_RETURN_IF_ERROR(fragment.CheckUnmodified());
-      }
-    }
     SF_CO_RETURN_IF_ERROR(co_await request.WaitForRetry(ack.status()));
   }
 }

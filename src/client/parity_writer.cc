@@ -49,10 +49,6 @@ Task<Status> SendParity(WriteSlice& slice, PendingGroup& group, ServerId holder,
     ParityFlow flow(request, group);
     const Result<WriteAck> ack = co_await flow.Run(slice.start_time, allows_bypass);
     if (ack.ok()) co_return Status();
-    // A mirror is sent from the caller's buffer, and a wrong checksum is answered with kRetryError.
-    if (group.fragments.size() == 1 && ack.status().code() == kRetryError) {
-      SF_CO_RETURN_IF_ERROR(group.fragments[0]->CheckUnmodified());
-    }
     SF_CO_RETURN_IF_ERROR(co_await request.WaitForRetry(ack.status()));
   }
 }
@@ -83,11 +79,7 @@ Task<Status> WriteHalves(WriteSlice& slice, const PendingGroup& group) {
   for (PendingGroup& half : halves) {
     half.holder = group.holder;
     half.was_sent = group.was_sent;
-    for (const PendingFragment* fragment : half.fragments) {
-      half.AddToParity(*fragment);
-      // Parity of other bytes than the stored ones would protect no member of the group.
-      SF_CO_RETURN_IF_ERROR(fragment->CheckUnmodified());
-    }
+    for (const PendingFragment* fragment : half.fragments) half.AddToParity(*fragment);
     half.FinishParity();
     writes.Spawn(WriteParity(slice, half));
   }

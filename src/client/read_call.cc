@@ -36,45 +36,93 @@ Task<Status> FillShare(ReadSlice& slice, ReadShare& share) {
                       share.home, kMaxRereadCount + 1);
 }
 
-Task<Status> ReadNextSlice(Call& call, Slicer<ReadExtent>& slicer, Revision truncate_revision,
-                           bool is_sequential) {
-  ReadSlice slice{call, call.loop().Now(),     truncate_revision, is_sequential,
-                  {},   Condition(call.loop())};
-  slice.shares.reserve(slicer.shares().size());
-  const std::size_t max_flow_size = call.GetFlowChunkCount() * call.GetChunkSize();
-  slicer.TakeSlice([&](Share<ReadExtent>& source) {
-    slice.shares.emplace_back(source.home(), source.Take(max_flow_size, kMaxFlowExtentCount));
-  });
-  TaskGroup flows(call.loop());
-  for (ReadShare& share : slice.shares) flows.Spawn(FillShare(slice, share));
-  co_return co_await flows.Wait();
-}
+// Fills the extents of `read`, which lie below the size of `truncate_revision`.
+class ReadCall {
+ public:
+  ReadCall(Call& call, const NormalizedRead& read, Revision truncate_revision, BufferAccess access)
+      : call_(call),
+        read_(read),
+        truncate_revision_(truncate_revision),
+        is_staged_(access == BufferAccess::kShared),
+        is_sequential_(read.extents.size() == 1 &&
+                       std::exchange(call.read_end(), GetEnd(read.extents[0])) ==
+                           read.extents[0].offset),
+        slicer_(call, read.extents) {}
 
-// `extents` are normalized and lie below the size of `truncate_revision`.
-Task<Status> FillExtents(Call& call, const std::vector<ReadExtent>& extents,
-                         Revision truncate_revision) {
-  Slicer<ReadExtent> slicer(call, extents);
-  const bool is_sequential =
-      extents.size() == 1 &&
-      std::exchange(call.read_end(), GetReadEnd(extents)) == extents[0].offset;
-  TaskGroup slices(call.loop());
-  const auto read_slice = [&] {
-    return ReadNextSlice(call, slicer, truncate_revision, is_sequential);
-  };
-  co_return co_await slicer.RunSlices(slices, read_slice);
-}
+  Task<Status> Run() {
+    TaskGroup slices(call_.loop());
+    const auto read_slice = [this] { return ReadNextSlice(); };
+    co_return co_await slicer_.RunSlices(slices, read_slice);
+  }
+
+ private:
+  Task<Status> ReadNextSlice() {
+    ReadSlice slice{call_, call_.loop().Now(),     truncate_revision_, is_sequential_,
+                    {},    Condition(call_.loop())};
+    slice.shares.reserve(slicer_.shares().size());
+    const std::size_t max_flow_size = call_.GetFlowChunkCount() * call_.GetChunkSize();
+    std::size_t slice_size = 0;
+    slicer_.TakeSlice([&](Share<ReadExtent>& source) {
+      slice.shares.emplace_back(source.home(), source.Take(max_flow_size, kMaxFlowExtentCount));
+      slice_size += slice.shares.back().buffer.size();
+    });
+    StagingArea staging(call_.engine().blocks);
+    if (is_staged_) co_await ReserveStaging(slice, staging);
+    TaskGroup flows(call_.loop());
+    for (ReadShare& share : slice.shares) flows.Spawn(ChargeAndFill(slice, share, slice_size));
+    SF_CO_RETURN_IF_ERROR(co_await flows.Wait());
+    if (is_staged_ || !read_.copies.empty()) {
+      call_.servers().executor().Run(slice.shares.size(),
+                                     [&](std::size_t index) { CopyOut(slice.shares[index]); });
+    }
+    co_return Status();
+  }
+
+  Task<> ReserveStaging(ReadSlice& slice, StagingArea& staging) {
+    std::vector<ServerId> homes;
+    for (const ReadShare& share : slice.shares) homes.push_back(share.home);
+    co_await call_.engine().read_staging.WaitForCapacity(std::move(homes));
+    for (ReadShare& share : slice.shares) {
+      share.targets = share.buffer.buffers();
+      share.buffer = ScatterBuffer(staging.Allocate(share.buffer.size()));
+    }
+  }
+
+  Task<Status> ChargeAndFill(ReadSlice& slice, ReadShare& share, std::size_t slice_size) {
+    StagingLimiter::Charge charge;
+    if (is_staged_) charge = call_.engine().read_staging.AddCharge(share.home, slice_size);
+    co_return co_await FillShare(slice, share);
+  }
+
+  void CopyOut(const ReadShare& share) const {
+    const std::vector<MutableByteView>& buffers = share.buffer.buffers();
+    ZipScattered(buffers, is_staged_ ? share.targets : buffers,
+                 [this](ByteView data, MutableByteView target) {
+                   if (is_staged_) std::memcpy(target.data(), data.data(), data.size());
+                   read_.CopyOverlaps(data, target);
+                 });
+  }
+
+  Call& call_;
+  const NormalizedRead& read_;
+  Revision truncate_revision_;
+  bool is_staged_;
+  bool is_sequential_;
+  Slicer<ReadExtent> slicer_;
+};
 
 }  // namespace
 
-Task<Result<std::uint64_t>> RunRead(Call& call, std::vector<ReadExtent> extents) {
+Task<Result<std::uint64_t>> RunRead(Call& call, std::vector<ReadExtent> extents,
+                                    BufferAccess access) {
   const std::uint64_t end = GetReadEnd(extents);
   for (;;) {
     SF_CO_ASSIGN_OR_RETURN(const KnownSize known, co_await QuerySize(call, end));
     const NormalizedRead read = NormalizeReadExtents(extents, known.size);
-    const Status status = co_await FillExtents(call, read.extents, known.truncate_revision);
+    ReadCall attempt(call, read, known.truncate_revision, access);
+    const Status status = co_await attempt.Run();
     if (status.code() == kTruncatedError) continue;
     SF_CO_RETURN_IF_ERROR(status);
-    read.CopyOverlaps();
     call.statistics().read_byte_count += read.byte_count;
     co_return read.byte_count;
   }

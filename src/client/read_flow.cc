@@ -13,7 +13,7 @@ constexpr int kLaggingError = EINPROGRESS;
 constexpr int kChecksumError = EBADMSG;
 constexpr int kMaxChecksumErrorCount = 3;
 
-// One attempt of a read flow. The caller's buffer is posted from the start, so the request carries
+// One attempt of a read flow. The share's buffer is posted from the start, so the request carries
 // all credits, and payloads are received straight into it.
 class ReadFlow final : public ClientFlow {
  public:

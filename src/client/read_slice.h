@@ -18,7 +18,9 @@ struct ReadShare {
 
   ServerId home;
   std::vector<Extent> extents;
-  ScatterBuffer buffer;
+  ScatterBuffer buffer;  // Nothing else accesses it during the slice.
+  // The caller's memory, if `buffer` is a staging area.
+  std::vector<MutableByteView> targets;
 
   // What the flow has delivered.
   std::vector<ReadPiece> pieces;

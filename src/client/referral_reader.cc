@@ -180,11 +180,8 @@ Task<Status> ResolveFragment(ReadSlice& slice, const ReadShare& share,
     if (referral->entry.fragment != referrals[0]->entry.fragment) {
       co_return MakeError(EPROTO, "server {} sent two fragments with one key", share.home);
     }
-    const std::byte* source = data.data() + referral->fragment_offset;
-    for (MutableByteView target : share.buffer.GetRange(referral->flow_offset, referral->size)) {
-      std::copy_n(source, target.size(), target.begin());
-      source += target.size();
-    }
+    const std::vector source = {ByteView(data).subspan(referral->fragment_offset, referral->size)};
+    CopyScattered(source, share.buffer.GetRange(referral->flow_offset, referral->size));
   }
   co_return Status();
 }

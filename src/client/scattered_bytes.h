@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <cstring>
 #include <vector>
 
 #include "base/bytes.h"
@@ -27,6 +28,31 @@ void XorScatteredInto(MutableByteView target, const std::vector<View>& buffers) 
   }
 }
 
+// Calls `visit(source, target)` for consecutive parts of equal size. `targets` must be at least as
+// long as `sources` together.
+template <typename View, typename Visit>
+void ZipScattered(const std::vector<View>& sources, const std::vector<MutableByteView>& targets,
+                  Visit visit) {
+  auto next_target = targets.begin();
+  MutableByteView target;
+  for (ByteView source : sources) {
+    while (!source.empty()) {
+      if (target.empty()) target = *next_target++;
+      const std::size_t size = std::min(source.size(), target.size());
+      visit(source.first(size), target.first(size));
+      source = source.subspan(size);
+      target = target.subspan(size);
+    }
+  }
+}
+
+template <typename View>
+void CopyScattered(const std::vector<View>& sources, const std::vector<MutableByteView>& targets) {
+  ZipScattered(sources, targets, [](ByteView source, MutableByteView target) {
+    std::memcpy(target.data(), source.data(), source.size());
+  });
+}
+
 // Addresses several buffers by offsets into their concatenation.
 class ScatterBuffer {
  public:
@@ -36,6 +62,8 @@ class ScatterBuffer {
   }
 
   std::size_t size() const { return ends_.empty() ? 0 : ends_.back(); }
+
+  const std::vector<MutableByteView>& buffers() const { return buffers_; }
 
   // The range must lie within `size()`.
   std::vector<MutableByteView> GetRange(std::size_t offset, std::size_t size) const {

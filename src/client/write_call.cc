@@ -9,11 +9,22 @@
 namespace stripeflow::client {
 namespace {
 
+Task<Status> WriteData(WriteSlice& slice, PendingShare& share) {
+  const StagingLimiter::Charge charge = slice.ChargeStaging(share.home);
+  co_return co_await WriteShare(slice, share);
+}
+
+Task<Status> ProtectGroup(WriteSlice& slice, PendingGroup& group) {
+  const StagingLimiter::Charge charge = slice.ChargeStaging(group.holder);
+  co_return co_await WriteParity(slice, group);
+}
+
 class WriteCall {
  public:
   // `extents` are normalized and not empty.
-  WriteCall(Call& call, const std::vector<WriteExtent>& extents)
+  WriteCall(Call& call, const std::vector<WriteExtent>& extents, BufferAccess access)
       : call_(call),
+        access_(access),
         slicer_(call, extents),
         order_(call.engine().write_order, call.file(), extents, GetShareSizes()),
         total_size_(GetTotalSize(extents)),
@@ -52,7 +63,7 @@ class WriteCall {
   }
 
   Task<Status> WriteNextSlice() {
-    WriteSlice slice{call_, call_.loop().Now()};
+    WriteSlice slice(call_, access_);
     slice.shares.reserve(slicer_.shares().size());
     const PendingShare* last_share = nullptr;
     slicer_.TakeSlice([&](Share<WriteExtent>& source) {
@@ -64,14 +75,15 @@ class WriteCall {
     } else if (slice.shares[0].size == total_size_) {
       slice.shares[0].mark_end = mark_.end;
     }
+    if (access_ == BufferAccess::kShared) co_await slice.ReserveStaging();
 
     TaskGroup steps(call_.loop());
-    for (PendingShare& share : slice.shares) steps.Spawn(WriteShare(slice, share));
+    for (PendingShare& share : slice.shares) steps.Spawn(WriteData(slice, share));
     // The requests leave first, so that the checksums and parity overlap their round trip.
     co_await YieldToLoop(call_.loop());
     slice.Seal();
     SF_CO_RETURN_IF_ERROR(co_await steps.Wait());
-    for (PendingGroup& group : slice.groups) steps.Spawn(WriteParity(slice, group));
+    for (PendingGroup& group : slice.groups) steps.Spawn(ProtectGroup(slice, group));
     if (last_share != nullptr) FinishMark(*last_share);
     for (const PendingShare& share : slice.shares) {
       call_.statistics().written_byte_count += share.size;
@@ -96,6 +108,7 @@ class WriteCall {
   }
 
   Call& call_;
+  BufferAccess access_;
   bool writes_mark_ = true;
   Slicer<WriteExtent> slicer_;
   WriteOrder::Entry order_;
@@ -107,10 +120,10 @@ class WriteCall {
 
 }  // namespace
 
-Task<Status> RunWrite(Call& call, std::vector<WriteExtent> extents) {
+Task<Status> RunWrite(Call& call, std::vector<WriteExtent> extents, BufferAccess access) {
   SF_CO_ASSIGN_OR_RETURN(extents, NormalizeWriteExtents(std::move(extents)));
   if (extents.empty()) co_return Status();
-  WriteCall write(call, extents);
+  WriteCall write(call, extents, access);
   co_return co_await write.Run();
 }
 

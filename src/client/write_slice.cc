@@ -17,14 +17,9 @@ std::size_t GetMaxMemberCount(std::size_t preferred_count, std::size_t server_co
   return std::min(usable_count - 1, kMaxGroupMemberCount);
 }
 
-void SetChecksum(PendingFragment& fragment) {
-  fragment.member.fragment.crc = ComputeScatteredCrc(fragment.buffers);
-}
-
-// The checksum comes first: the server then refuses bytes that changed before their XOR.
 void SealGroup(PendingGroup& group) {
   for (PendingFragment* fragment : group.fragments) {
-    SetChecksum(*fragment);
+    fragment->Seal();
     group.AddToParity(*fragment);
   }
   group.FinishParity();
@@ -32,9 +27,12 @@ void SealGroup(PendingGroup& group) {
 
 }  // namespace
 
-Status PendingFragment::CheckUnmodified() const {
-  if (ComputeScatteredCrc(buffers) == member.fragment.crc) return {};
-  return MakeError(EINVAL, "the buffer was modified during the write");
+void PendingFragment::Seal() {
+  if (!staging.empty()) {
+    CopyScattered(buffers, staging);
+    buffers.assign(staging.begin(), staging.end());
+  }
+  member.fragment.crc = ComputeScatteredCrc(buffers);
 }
 
 void PendingGroup::AddToParity(const PendingFragment& fragment) {
@@ -74,6 +72,7 @@ void WriteSlice::AddShare(Share<WriteExtent>& source, WriteOrder::Entry& order,
     fragment.buffers = std::move(part.buffers);
     share.size += part.size;
   }
+  size += share.size;
   shares.push_back(std::move(share));
 }
 
@@ -99,6 +98,27 @@ void WriteSlice::PlanParity() {
   }
 }
 
+Task<> WriteSlice::ReserveStaging() {
+  std::vector<ServerId> servers;
+  for (const PendingShare& share : shares) {
+    // A slice that held a charge during this wait could block its own predecessor.
+    co_await share.order->WaitForPredecessors(share.stripe_index);
+    servers.push_back(share.home);
+  }
+  for (const PendingGroup& group : groups) servers.push_back(group.holder);
+  co_await call.engine().write_staging.WaitForCapacity(std::move(servers));
+  for (PendingShare& share : shares) {
+    for (PendingFragment& fragment : share.fragments) {
+      fragment.staging = staging.Allocate(fragment.member.fragment.GetSize());
+    }
+  }
+}
+
+StagingLimiter::Charge WriteSlice::ChargeStaging(ServerId server) const {
+  if (access == BufferAccess::kExclusive) return {};
+  return call.engine().write_staging.AddCharge(server, size);
+}
+
 void WriteSlice::Seal() {
   if (std::exchange(is_sealed, true)) return;
   ParallelExecutor& executor = call.servers().executor();
@@ -106,7 +126,7 @@ void WriteSlice::Seal() {
     executor.Run(groups.size(), [&](std::size_t index) { SealGroup(groups[index]); });
   } else {
     executor.Run(shares.size(), [&](std::size_t index) {
-      std::ranges::for_each(shares[index].fragments, SetChecksum);
+      std::ranges::for_each(shares[index].fragments, &PendingFragment::Seal);
     });
   }
 }

@@ -12,12 +12,13 @@ namespace stripeflow::client {
 struct PendingGroup;
 
 struct PendingFragment {
-  // Returns EINVAL if the caller has changed the bytes since WriteSlice::Seal.
-  Status CheckUnmodified() const;
+  // Copies the bytes to `staging`, if there is any, and computes their checksum.
+  void Seal();
 
   // The descriptor, and where it was last acknowledged.
   GroupMember member;
-  std::vector<ByteView> buffers;
+  std::vector<ByteView> buffers;  // They never change after Seal.
+  std::vector<MutableByteView> staging;
   PendingGroup* group = nullptr;  // Null without parity.
 };
 
@@ -32,7 +33,7 @@ struct PendingGroup {
   std::vector<PendingFragment*> fragments;
   bool was_sent = false;
   ServerId holder = kNoServer;  // The planned one.
-  ByteVector parity;            // Empty for a group of one, which is sent from the caller's buffer.
+  ByteVector parity;  // Empty for a group of one, which is sent from the fragment's buffers.
   std::uint32_t crc = 0;
 };
 
@@ -54,15 +55,25 @@ struct PendingShare {
 };
 
 struct WriteSlice {
+  WriteSlice(Call& call, BufferAccess access)
+      : call(call), access(access), start_time(call.loop().Now()), staging(call.engine().blocks) {}
+
   // Takes the next fragments of `source`.
   void AddShare(Share<WriteExtent>& source, WriteOrder::Entry& order, std::size_t max_chunk_count);
   // Call it after the last AddShare: groups and fragments point to each other.
   void PlanParity();
+  // Waits until the limits allow a copy of the slice, and allocates it. Call it after PlanParity.
+  Task<> ReserveStaging();
+  // Hold the result while the slice waits for `server`.
+  StagingLimiter::Charge ChargeStaging(ServerId server) const;
   // Computes all checksums and parity, on the first call.
   void Seal();
 
   Call& call;
+  BufferAccess access;
   TimePoint start_time;
+  std::uint64_t size = 0;
+  StagingArea staging;
   std::vector<PendingShare> shares;
   std::vector<PendingGroup> groups;
   bool is_sealed = false;

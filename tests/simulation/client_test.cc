@@ -28,24 +28,6 @@ TEST(ClientTest, GroupIsSplitWhenItsOnlyHolderIsPaused) {
   }
 }
 
-// The paused holder makes the client compute new parity, or send its mirror later, from the buffer.
-TEST(ClientTest, BufferThatChangesBeforeItsParityIsSentFailsTheWrite) {
-  for (const std::uint32_t unit_count : {1, 2, 3}) {
-    Scenario scenario({.server_count = unit_count + 1});
-    const TrackedFile& file = scenario.CreateFile();
-    ServerNode& holder = scenario.GetHome(file, unit_count * kStripeSize);
-    holder.SetPaused(true);
-    ByteVector data(unit_count * kStripeSize);
-    const auto write = scenario.Start(scenario.client().engine().Write(
-        *ClientEngine::OpenFile(file.handle), {{0, data}}, scenario.simulator.Now() + 20s));
-    scenario.RunFor(20ms);
-    std::ranges::fill(data, std::byte{1});
-    scenario.RunFor(1s);
-    holder.SetPaused(false);
-    EXPECT_THAT(scenario.Wait(write).message(), HasSubstr("modified during the write"));
-  }
-}
-
 TEST(ClientTest, SizeQueryMissesOneServerButNotTwo) {
   Scenario scenario({.server_count = 4});
   TrackedFile& file = scenario.CreateFile();

@@ -133,7 +133,7 @@ TEST(NormalizeReadExtentsTest, FillsEveryByteBelowTheSizeAndNoOther) {
       std::uint64_t offset = extent.offset;
       for (std::byte& byte : extent.data) byte = get_value(offset++);
     }
-    read.CopyOverlaps();
+    for (const ReadExtent& extent : read.extents) read.CopyOverlaps(extent.data, extent.data);
 
     std::uint64_t expected_count = 0;
     for (const ReadExtent& extent : extents) {

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "base/async.h"
+#include "protocol/layout.h"
+
+// The engine's private copies of the bytes of calls with BufferAccess::kShared (I22).
+namespace stripeflow::client {
+
+// Recycles memory, because new pages cost more than the copy into them. It frees the blocks that
+// have been unused for a second.
+class BlockPool {
+ public:
+  static constexpr std::size_t kSize = 64 * kKiB;
+  struct alignas(64) Block {
+    std::array<std::byte, kSize> bytes;
+  };
+
+  explicit BlockPool(EventLoop& loop) : trim_timer_(loop) {}
+
+  // The contents are unspecified.
+  std::unique_ptr<Block> AcquireBlock();
+  void ReleaseBlock(std::unique_ptr<Block> block);
+  // The size of the blocks that are in use.
+  std::size_t used_size() const { return used_count_ * kSize; }
+
+ private:
+  void ScheduleTrim();
+
+  std::vector<std::unique_ptr<Block>> free_blocks_;
+  std::size_t used_count_ = 0;
+  std::size_t min_free_count_ = 0;  // Since the last trim.
+  Timer trim_timer_;
+};
+
+// The memory of one slice.
+class StagingArea {
+ public:
+  explicit StagingArea(BlockPool& pool) : pool_(pool) {}
+  StagingArea(const StagingArea&) = delete;
+  StagingArea& operator=(const StagingArea&) = delete;
+  ~StagingArea();
+
+  // Returns buffers whose sizes add up to `size`.
+  std::vector<MutableByteView> Allocate(std::size_t size);
+
+ private:
+  BlockPool& pool_;
+  std::vector<std::unique_ptr<BlockPool::Block>> blocks_;
+  MutableByteView unused_;
+};
+
+// Bounds the staged bytes that wait for each server. A slice is charged in full to every server
+// that it still waits for, and to no other, so a paused server uses up only its own limit (I3).
+class StagingLimiter {
+  struct Account;
+
+ public:
+  // Released on destruction.
+  class Charge {
+   public:
+    Charge() = default;
+    Charge(Account& account, std::size_t size);
+
+   private:
+    struct Releaser {
+      void operator()(Account* account) const;
+      std::size_t size;
+    };
+    std::unique_ptr<Account, Releaser> account_;
+  };
+
+  StagingLimiter(EventLoop& loop, std::size_t max_size_per_server)
+      : loop_(loop), max_size_(max_size_per_server) {}
+
+  // Returns when all `servers` are below their limit. Add the charges before the next suspension.
+  Task<> WaitForCapacity(std::vector<ServerId> servers);
+  // Never waits, and may exceed the limit.
+  Charge AddCharge(ServerId server, std::size_t slice_size);
+
+ private:
+  struct Account {
+    explicit Account(EventLoop& loop) : queue(loop, 1), released(loop) {}
+    std::size_t size = 0;
+    Semaphore queue;  // Only its holder waits for `released`.
+    Condition released;
+  };
+
+  Account& GetAccount(ServerId server);
+
+  EventLoop& loop_;
+  std::size_t max_size_;
+  std::map<ServerId, Account> accounts_;
+};
+
+}  // namespace stripeflow::client
