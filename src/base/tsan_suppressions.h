@@ -13,6 +13,7 @@ extern "C" [[gnu::used]] inline const char* __tsan_default_suppressions() {
          "race:libabsl\n"
          "race:grpc::\n"
          "called_from_lib:libcpp-httplib.so\n"
+         "called_from_lib:libmicrohttpd.so\n"
          "called_from_lib:librocksdb.so\n"
          "race:librocksdb.so\n";
 }

@@ -10,7 +10,6 @@
 namespace stripeflow {
 namespace {
 
-constexpr int kListenBacklog = 65535;  // The kernel clamps it to net.core.somaxconn.
 constexpr std::size_t kMaxLookupThreadCount = 4;
 constexpr int kAcceptBatchSize = 128;
 constexpr Duration kAcceptRetryDelay = 100ms;
@@ -40,11 +39,7 @@ class TcpListener final : public Listener {
     return {};
   }
 
-  std::string GetAddress() const override {
-    SocketAddress address;
-    ::getsockname(descriptor_.get(), address.get(), &address.size);
-    return address.ToString();
-  }
+  std::string GetAddress() const override { return GetLocalAddress(descriptor_); }
 
  private:
   void AcceptBatch() {
@@ -81,15 +76,7 @@ class TcpNetwork final : public Network {
 
   Result<std::unique_ptr<Listener>> Listen(const std::string& address,
                                            AcceptHandler on_accept) override {
-    SF_ASSIGN_OR_RETURN(const SocketAddress local, ResolveAddress(address, /*allows_lookup=*/true));
-    SF_ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenTcpSocket(local));
-    const int enabled = 1;
-    if (::setsockopt(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled)) != 0 ||
-        ::bind(descriptor.get(), local.get(), local.size) != 0 ||
-        ::listen(descriptor.get(), kListenBacklog) != 0) {
-      const int code = errno;
-      return MakeSystemError(fmt::format("cannot listen on {}", address), code);
-    }
+    SF_ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenListeningSocket(address));
     auto listener =
         std::make_unique<TcpListener>(loop_, std::move(descriptor), std::move(on_accept));
     SF_RETURN_IF_ERROR(listener->Start());

@@ -74,6 +74,25 @@ Result<FileDescriptor> OpenTcpSocket(const SocketAddress& address) {
   return descriptor;
 }
 
+Result<FileDescriptor> OpenListeningSocket(const std::string& address) {
+  constexpr int kListenBacklog = 65535;  // The kernel clamps it to net.core.somaxconn.
+  SF_ASSIGN_OR_RETURN(const SocketAddress local, ResolveAddress(address, /*allows_lookup=*/true));
+  SF_ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenTcpSocket(local));
+  if (!SetOption(descriptor.get(), {SOL_SOCKET, SO_REUSEADDR, 1}) ||
+      ::bind(descriptor.get(), local.get(), local.size) != 0 ||
+      ::listen(descriptor.get(), kListenBacklog) != 0) {
+    const int code = errno;
+    return MakeSystemError(fmt::format("cannot listen on {}", address), code);
+  }
+  return descriptor;
+}
+
+std::string GetLocalAddress(const FileDescriptor& socket) {
+  SocketAddress address;
+  ::getsockname(socket.get(), address.get(), &address.size);
+  return address.ToString();
+}
+
 TcpSocket::TcpSocket(EpollLoop& loop, std::string peer_address)
     : loop_(loop), peer_address_(std::move(peer_address)) {}
 

@@ -12,6 +12,10 @@ namespace stripeflow {
 // Returns a non-blocking TCP socket that is to listen on or connect to `address`. Accepted sockets
 // inherit its options.
 Result<FileDescriptor> OpenTcpSocket(const SocketAddress& address);
+// Returns such a socket that listens on "host:port". It may block to resolve a host name.
+Result<FileDescriptor> OpenListeningSocket(const std::string& address);
+// The bound address of `socket`, with the port that was chosen for port 0.
+std::string GetLocalAddress(const FileDescriptor& socket);
 
 // A TCP connection. Until Connect or Attach is called, reads and writes would block.
 class TcpSocket final : public Socket {

@@ -1,1 +1,1 @@
-stripeflow_add_test(monitoring sf_server)
+stripeflow_add_test(monitoring sf_http sf_server)
