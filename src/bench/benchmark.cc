@@ -1,5 +1,7 @@
 #include "bench/benchmark.h"
 
+#include <unistd.h>
+
 #include "base/async.h"
 #include "bench/checkpoint_directory.h"
 #include "config/client_config.h"
@@ -8,11 +10,28 @@
 namespace stripeflow {
 namespace {
 
+constexpr std::uint64_t kMaxHostRankCount = 16384;
 constexpr Duration kPollInterval = 20ms;
 // Lets a call's own timeout, whose error names the server, come before the watchdog's.
 constexpr Duration kWatchdogSlack = 10s;
 // A failed run may be caused by an unreachable cluster, which must not delay its error for long.
 constexpr Duration kFailedCleanupTimeout = 5s;
+
+Status CheckHostResources(const BenchOptions& options) {
+  const Workload& workload = options.workload;
+  const std::uint64_t rank_count = DivideRoundingUp(workload.rank_count, options.host_count);
+  if (rank_count > kMaxHostRankCount) {
+    return MakeError(EINVAL, "--processes {} on --hosts {} is above the maximum of {} for a host",
+                     workload.rank_count, options.host_count, kMaxHostRankCount);
+  }
+  const std::uint64_t memory_size = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE);
+  if (std::min(workload.transfer_size, workload.total_size / rank_count) >
+      memory_size / rank_count) {
+    return MakeError(ENOMEM, "{} processes with --transfer-size {} exceed this host's memory of {}",
+                     rank_count, workload.FormatTransferSize(), FormatSize(memory_size));
+  }
+  return {};
+}
 
 Status CheckOptions(const BenchOptions& options) {
   if (options.host_index >= options.host_count) {
@@ -26,6 +45,7 @@ Status CheckOptions(const BenchOptions& options) {
   if (options.host_count > 1 && options.coordinator_address.empty()) {
     return MakeError(EINVAL, "--hosts {} requires --coordinator", options.host_count);
   }
+  SF_RETURN_IF_ERROR(CheckHostResources(options));
   if (options.name.empty() || options.name.find('/') != std::string::npos) {
     return MakeError(EINVAL, "--name \"{}\" is not a file name", options.name);
   }
@@ -43,6 +63,7 @@ Result<SecretKey> ReadRendezvousKey(const BenchOptions& options) {
 Status AdoptCheckpoint(const Workload& writers, BenchOptions& options) {
   Workload& readers = options.workload;
   if (options.inherits_pattern) readers.pattern = writers.pattern;
+  readers.skews_files = writers.skews_files;
   if (options.inherits_total_size) readers.total_size = writers.total_size;
   if (readers.total_size != writers.total_size) {
     return MakeError(EINVAL, "--total-size is {}, but the checkpoint was written with {}",
@@ -159,9 +180,7 @@ Status Benchmark::DropCachedPages() const {
   if (ParseClusterPath(options_.directory)) return {};
   SF_ASSIGN_OR_RETURN(const auto directory,
                       CheckpointDirectory::Connect(options_, checkpoint_.seed));
-  const Workload& writers = checkpoint_.writers;
-  const std::uint64_t file_count =
-      writers.pattern == Pattern::kFilePerProcess ? writers.rank_count : 1;
+  const std::uint64_t file_count = checkpoint_.writers.GetFileCount();
   // Only the files that this host wrote can be in its cache.
   const std::uint64_t first_index = file_count * options_.host_index / options_.host_count;
   const std::uint64_t end_index =

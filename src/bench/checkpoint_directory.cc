@@ -10,7 +10,7 @@ constexpr const char* kManifestName = "stripeflow-bench.manifest";
 
 bool IsValid(const Workload& workload) {
   return workload.pattern <= Pattern::kStrided && workload.rank_count > 0 &&
-         workload.transfer_size > 0 && workload.total_size > 0;
+         workload.transfer_size > workload.min_transfer_size && workload.total_size > 0;
 }
 
 }  // namespace
@@ -51,9 +51,9 @@ Result<Checkpoint> CheckpointDirectory::ReadManifest() const {
                      file_system_->FormatPath(path_));
   }
   SF_RETURN_IF_ERROR(file);
-  ByteVector bytes(kBlockSize);
-  SF_ASSIGN_OR_RETURN(const std::uint64_t size, (*file)->Read(0, bytes));
-  Result<Checkpoint> checkpoint = Decode<Checkpoint>(ByteView(bytes).first(size));
+  ByteVector bytes(Encode(Checkpoint()).size());
+  SF_RETURN_IF_ERROR((*file)->Read(0, bytes));
+  Result<Checkpoint> checkpoint = Decode<Checkpoint>(bytes);
   if (checkpoint.ok() && IsValid(checkpoint->writers)) return checkpoint;
   return MakeError(EINVAL, "{} is not a valid manifest", file_system_->FormatPath(path));
 }

@@ -88,8 +88,8 @@ class Rank {
 
   Status WriteAll() {
     if (!call_) return {};
-    SF_RETURN_IF_ERROR(OpenFile(call_->file_index));
     while (call_) {
+      SF_RETURN_IF_ERROR(SelectFile(call_->file_index));
       const std::optional<FileCall> next_call = calls_.TakeNext();
       std::future<void> generation = std::async(GetLaunchPolicy(), [&] {
         if (next_call) Generate(*next_call, other_buffer_);
@@ -103,15 +103,15 @@ class Rank {
       call_ = next_call;
       std::swap(buffer_, other_buffer_);
     }
-    return task_.options.flushes_each_write ? Status() : file_->Flush();
+    return FlushFile();
   }
+
+  Status FlushFile() { return task_.options.flushes_each_write ? Status() : file_->Flush(); }
 
   Status ReadAll() {
     std::future<Status> verification;
     for (; call_; call_ = calls_.TakeNext()) {
-      if (!file_ || file_index_ != call_->file_index) {
-        SF_RETURN_IF_ERROR(OpenFile(call_->file_index));
-      }
+      SF_RETURN_IF_ERROR(SelectFile(call_->file_index));
       const TimePoint begin = GetTime();
       SF_ASSIGN_OR_RETURN(const std::uint64_t size,
                           file_->Read(call_->file_offset, {buffer_, call_->size}));
@@ -129,8 +129,10 @@ class Rank {
     return task_.uses_second_thread ? std::launch::async : std::launch::deferred;
   }
 
-  Status OpenFile(std::uint32_t file_index) {
+  Status SelectFile(std::uint32_t file_index) {
+    if (file_ && file_index_ == file_index) return {};
     const bool is_write = task_.phase == Phase::kWrite;
+    if (file_ && is_write) SF_RETURN_IF_ERROR(FlushFile());
     const OpenOptions options{.can_write = is_write,
                               .creates = is_write,
                               .stripe_size = task_.options.stripe_size,

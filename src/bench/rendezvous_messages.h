@@ -17,10 +17,10 @@ inline constexpr Duration kHostTimeout = 2min;
 inline std::string FormatCommonOptions(const BenchOptions& options) {
   const Workload& workload = options.workload;
   return fmt::format(
-      "hosts={} processes={} pattern={} transfer_size={} total_size={} phase={} name={} "
-      "sample_interval_ns={}",
+      "hosts={} processes={} pattern={} transfer_size={} skewed_files={} total_size={} "
+      "phase={} name={} sample_interval_ns={}",
       options.host_count, workload.rank_count, GetPatternName(workload.pattern),
-      workload.transfer_size, workload.total_size,
+      workload.FormatTransferSize(), workload.skews_files, workload.total_size,
       options.phase ? GetPhaseName(*options.phase) : "both", options.name,
       options.sample_interval.count());
 }

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/codec.h"
+#include "bench/transfer_map.h"
 
 // A checkpoint is a sequence of `total_size` bytes, cut into transfers. This file maps ranks to
 // transfers, and transfers to files.
@@ -28,11 +29,21 @@ struct Workload {
   std::uint32_t rank_count = 16;
   std::uint64_t transfer_size = 1 * kMiB;
   std::uint64_t total_size = 1 * kGiB;
-  SF_FIELDS(pattern, rank_count, transfer_size, total_size)
+  // If not 0, the sizes of transfers are log-uniform from this to `transfer_size`.
+  std::uint64_t min_transfer_size = 0;
+  // Cuts the checkpoint into `rank_count` files with Zipf-distributed sizes. With kFilePerProcess
+  // each rank still writes one of them. Otherwise ranks share the large ones.
+  bool skews_files = false;
 
-  std::uint64_t GetTransferCount() const { return DivideRoundingUp(total_size, transfer_size); }
-  // Where the consecutive transfers of `rank` start. `rank` may equal `rank_count`.
-  std::uint64_t GetRankOffset(std::uint32_t rank) const;
+  std::uint32_t GetFileCount() const {
+    return pattern == Pattern::kFilePerProcess || skews_files ? rank_count : 1;
+  }
+  std::uint64_t GetMinTransferSize() const {
+    return min_transfer_size == 0 ? transfer_size : min_transfer_size;
+  }
+  // "SIZE" or "MIN..MAX".
+  std::string FormatTransferSize() const;
+  Status ParseTransferSize(std::string_view text);
 };
 
 // What a reader must know about the data that was written.
@@ -41,7 +52,9 @@ struct Checkpoint {
 
   Workload writers;
   std::uint64_t seed = 0;
-  SF_FIELDS(writers, seed)
+  // Manifests store these. A new field goes last, and is 0 in an older manifest.
+  SF_FIELDS(writers.pattern, writers.rank_count, writers.transfer_size, writers.total_size, seed,
+            writers.min_transfer_size, writers.skews_files)
 
   std::string GetFileName(std::uint32_t file_index) const;
   static bool IsFileName(const std::string& name) { return name.starts_with(kFilePrefix); }
@@ -67,10 +80,13 @@ class CallSequence {
 
  private:
   std::uint64_t DrawZipfTransfer();
-  std::uint32_t FindWriter(std::uint64_t checkpoint_offset) const;
+  std::uint32_t FindFile(std::uint64_t checkpoint_offset) const;
+  // `file_index` may equal the file count.
+  std::uint64_t GetFileOffset(std::uint32_t file_index) const;
 
   const Workload writers_;
-  const Workload workload_;
+  const TransferMap written_transfers_;
+  const TransferMap transfers_;
   std::optional<std::mt19937_64> random_;
   std::uint64_t next_transfer_index_ = 0;
   std::uint64_t end_transfer_index_ = 0;

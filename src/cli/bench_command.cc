@@ -132,7 +132,11 @@ class BenchCommand final : public Command {
                       "are consecutive (shared) or interleaved (strided)");
     options.AddInteger("processes", workload.rank_count, "Processes on all hosts together", 1,
                        kMaxRankCount);
-    options.AddSize("transfer-size", workload.transfer_size, "Bytes in each call", 1);
+    options.AddValue("transfer-size", "SIZE|MIN..MAX", workload.FormatTransferSize(),
+                     "Bytes in each call; a range gives unaligned calls of log-uniform sizes",
+                     std::bind_front(&Workload::ParseTransferSize, &workload));
+    options.AddFlag("skewed-files", workload.skews_files,
+                    "Write as many files as processes, with Zipf-distributed sizes");
     options.AddSize("total-size", workload.total_size, "Bytes of all processes together", 1);
     options.AddChoice("phase", bench_.phase, {{"write", Phase::kWrite}, {"read", Phase::kRead}},
                       "Run one phase and keep the files (default: write, read and remove)");
@@ -180,7 +184,7 @@ class BenchCommand final : public Command {
     fmt::print("{}, {} processes{}, transfers of {}\n", GetPatternName(workload_->pattern),
                workload_->rank_count,
                bench_.host_count > 1 ? fmt::format(" on {} hosts", bench_.host_count) : "",
-               FormatExactSize(workload_->transfer_size));
+               workload_->FormatTransferSize());
   }
 
   void PrintResult() const {
@@ -188,6 +192,8 @@ class BenchCommand final : public Command {
                    {"processes", workload_->rank_count},
                    {"hosts", bench_.host_count},
                    {"transfer_size", workload_->transfer_size},
+                   {"min_transfer_size", workload_->GetMinTransferSize()},
+                   {"skewed_files", workload_->skews_files},
                    {"total_size", workload_->total_size},
                    {"sample_interval_seconds", ToSeconds(bench_.sample_interval)}};
     result.update(figures_);

@@ -40,6 +40,53 @@ TEST(CallSequenceTest, AnyReadersVisitEachWrittenByteOnce) {
   }
 }
 
+TEST(CallSequenceTest, VariableTransfersAndSkewedFilesCoverEachByteOnce) {
+  std::mt19937 random(2);
+  const auto draw = [&](std::uint32_t maximum) -> std::uint32_t { return 1 + random() % maximum; };
+  for (int round = 0; round < 600; ++round) {
+    // Some rounds exceed the period of the sizes.
+    const std::uint64_t total_size = draw(round % 100 == 0 ? 200'000 : 500);
+    const Workload writers{static_cast<Pattern>(round % 3),
+                           draw(12),
+                           5 + draw(20),
+                           total_size,
+                           draw(5),
+                           round % 2 == 0};
+    const Workload readers{writers.pattern, draw(12),    5 + draw(50),
+                           total_size,      draw(6) - 1, writers.skews_files};
+    const Checkpoint checkpoint{writers, random()};
+    const ByteMap written = MapBytes(checkpoint, writers);
+    ASSERT_EQ(written.size(), total_size);
+    ASSERT_EQ(MapBytes(checkpoint, readers), written);
+  }
+}
+
+TEST(CallSequenceTest, VariableTransfersAreLogUniform) {
+  Workload workload{.pattern = Pattern::kShared, .rank_count = 1, .total_size = 16 * kGiB};
+  ASSERT_TRUE(workload.ParseTransferSize("1KiB..1 MiB").ok());
+  CallSequence calls({workload}, workload, 0);
+  double count = 0;
+  double small_count = 0;
+  for (; const auto call = calls.TakeNext(); ++count) small_count += call->size < 32 * kKiB ? 1 : 0;
+  EXPECT_NEAR(small_count / count, 0.5, 0.04);
+}
+
+TEST(CallSequenceTest, SkewedFilesHaveZipfSizes) {
+  const Workload workload{Pattern::kFilePerProcess, 99, 1, 20'000, 0, /*skews_files=*/true};
+  std::map<std::uint32_t, int> sizes;
+  for (const auto& [position, offset] : MapBytes({workload}, workload)) ++sizes[position.first];
+  ASSERT_EQ(sizes.size(), 99U);
+  EXPECT_NEAR(sizes[0], 3000, 20);
+  EXPECT_NEAR(sizes[9], 412, 5);
+  EXPECT_NEAR(sizes[98], 44, 2);
+}
+
+TEST(WorkloadTest, RefusesMalformedTransferSizes) {
+  for (const char* text : {"", "0", "0..1", "2..1", "1..", "..1", "1..2..3"}) {
+    EXPECT_FALSE(Workload().ParseTransferSize(text).ok()) << text;
+  }
+}
+
 TEST(CallSequenceTest, StridedRanksInterleave) {
   const Workload workload{Pattern::kStrided, 4, 10, 95};
   CallSequence calls({workload}, workload, 1);

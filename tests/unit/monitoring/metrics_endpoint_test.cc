@@ -94,15 +94,17 @@ TEST_P(EndlessRequestTest, IsCutOffAndOthersAreServed) {
 
 INSTANTIATE_TEST_SUITE_P(
     Parts, EndlessRequestTest,
-    testing::Values(
-        EndlessRequest{"RequestLine", "GET /", "a"},
-        EndlessRequest{"HeaderValue", "GET /metrics HTTP/1.1\r\nName: ", "a"},
-        EndlessRequest{"HeaderCount", "GET /metrics HTTP/1.1\r\n", "Name: value\r\n"},
-        EndlessRequest{"ChunkedPost", "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n",
-                       "8\r\n12345678\r\n"},
-        EndlessRequest{"ChunkedGet", "GET /health HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n",
-                       "8\r\n12345678\r\n"},
-        EndlessRequest{"DeclaredBody", "PUT / HTTP/1.1\r\nContent-Length: 9999999999\r\n\r\n", "a"}),
+    testing::Values(EndlessRequest{"RequestLine", "GET /", "a"},
+                    EndlessRequest{"HeaderValue", "GET /metrics HTTP/1.1\r\nName: ", "a"},
+                    EndlessRequest{"HeaderCount", "GET /metrics HTTP/1.1\r\n", "Name: value\r\n"},
+                    EndlessRequest{"ChunkedPost",
+                                   "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n",
+                                   "8\r\n12345678\r\n"},
+                    EndlessRequest{"ChunkedGet",
+                                   "GET /health HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n",
+                                   "8\r\n12345678\r\n"},
+                    EndlessRequest{"DeclaredBody",
+                                   "PUT / HTTP/1.1\r\nContent-Length: 9999999999\r\n\r\n", "a"}),
     [](const auto& parameter) { return parameter.param.name; });
 
 TEST_F(MetricsEndpointTest, IdleConnectionsOfOneAddressLeaveRoomForOthers) {
