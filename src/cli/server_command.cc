@@ -17,7 +17,6 @@
 namespace stripeflow {
 namespace {
 
-constexpr std::uint32_t kMaxRingDepth = 64;
 constexpr std::size_t kMaxNetworkThreadCount = 64;
 
 // Leaves descriptors for the connections to peers and for the index, which stops the server if it

@@ -1,1 +1,1 @@
-stripeflow_add_module(cluster sf_config sf_etcd sf_meta sf_meta_client sf_tools)
+stripeflow_add_module(cluster sf_config sf_etcd sf_meta sf_meta_client sf_server sf_tools)

@@ -32,6 +32,7 @@ class ClusterDirectory {
   // Resolves a path from a configuration file.
   std::string GetPath(const std::string& name) const;
   std::string GetClientConfigPath() const { return GetPath("client.toml"); }
+  std::string GetServerDefaultsPath() const { return GetPath("added-servers.toml"); }
   std::string GetConfigPath(ProcessName name) const { return GetPath(name.ToString() + ".toml"); }
   std::string GetLogPath(ProcessName name) const {
     return GetPath("logs/" + name.ToString() + ".log");

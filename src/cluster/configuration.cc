@@ -7,6 +7,8 @@
 #include "meta/cluster_settings.h"
 #include "net/credentials.h"
 #include "net/socket_address.h"
+#include "server/server_options.h"
+#include "store/segment_table.h"
 
 namespace stripeflow {
 namespace {
@@ -16,7 +18,8 @@ constexpr const char* kCertificateDirectoryName = "tls";
 
 using ConfigLists = std::map<std::string, std::vector<std::string>>;
 
-Status UpdateFile(const std::string& path, const ConfigValues& values, const ConfigLists& lists) {
+Status UpdateConfigFile(const std::string& path, const ConfigValues& values,
+                        const ConfigLists& lists) {
   SF_ASSIGN_OR_RETURN(ConfigFile file, ConfigFile::Load(path));
   for (const auto& [key, value] : values) file.Set(key, value);
   for (const auto& [key, list] : lists) file.SetList(key, list);
@@ -41,14 +44,19 @@ Result<std::string> ParseRedundancy(const std::string& text) {
   return MakeError(EINVAL, "\"{}\" is not one of parity, none", text);
 }
 
-// `values` are in canonical form. A value above 32 bits becomes the largest one.
+std::uint32_t ClampTo32Bits(std::uint64_t value) {
+  return std::min<std::uint64_t>(value, UINT32_MAX);
+}
+
+// `values` are in canonical form.
 Status ValidateClusterSettings(const ConfigValues& values) {
   ClusterSettings settings;
-  const auto clamp = [](std::uint64_t value) { return std::min<std::uint64_t>(value, UINT32_MAX); };
   for (const auto& [key, text] : values) {
-    if (key == "chunk_size") settings.chunk_size = clamp(*ParseSize(text));
-    if (key == "lease_duration") settings.lease_duration_ms = clamp(*ParseDuration(text) / 1ms);
-    if (key == "version_lifetime") settings.version_lifetime_ms = clamp(*ParseDuration(text) / 1ms);
+    if (key == "chunk_size") settings.chunk_size = ClampTo32Bits(*ParseSize(text));
+    if (key == "lease_duration")
+      settings.lease_duration_ms = ClampTo32Bits(*ParseDuration(text) / 1ms);
+    if (key == "version_lifetime")
+      settings.version_lifetime_ms = ClampTo32Bits(*ParseDuration(text) / 1ms);
   }
   return meta::ValidateSettings(settings);
 }
@@ -75,8 +83,25 @@ void ProcessSettings::DefineOptions(OptionSet& options) {
              ParseUnsigned, [](std::uint64_t value) { return std::to_string(value); });
 }
 
+Status ProcessSettings::ValidateServerValues(const std::string& chunk_size) const {
+  StoreOptions store;
+  FlowOptions flows;
+  if (!chunk_size.empty()) {
+    SF_ASSIGN_OR_RETURN(store.chunk_size, ParseSize(chunk_size));
+  }
+  for (const auto& [key, text] : server) {
+    if (key == "capacity") store.capacity = *ParseSize(text);
+    if (key == "pool_size") flows.write_pool_size = *ParseSize(text);
+    if (key == "cache_size") flows.read_pool_size = *ParseSize(text) / 2;
+    if (key == "ring_depth") flows.ring_depth = ClampTo32Bits(*ParseUnsigned(text));
+  }
+  SF_RETURN_IF_ERROR(ChooseSegmentSize(store));
+  return ValidateFlowOptions(flows, store.chunk_size);
+}
+
 Status ProcessSettings::Resolve(std::size_t server_count) {
   SF_RETURN_IF_ERROR(ValidateClusterSettings(meta));
+  SF_RETURN_IF_ERROR(ValidateServerValues(meta.contains("chunk_size") ? meta["chunk_size"] : ""));
   const auto entry = meta.try_emplace("redundancy", server_count > 1 ? "parity" : "none").first;
   if (server_count > 1 || entry->second == "none") return {};
   return MakeError(EINVAL, "--redundancy parity needs at least 2 servers");
@@ -96,24 +121,33 @@ Status CreateSecrets(const ClusterDirectory& directory, const MetadataAddresses&
 
 Status UpdateConfig(const ClusterDirectory& directory, ProcessName name,
                     const ConfigValues& values) {
-  return UpdateFile(directory.GetConfigPath(name), values, {});
+  return UpdateConfigFile(directory.GetConfigPath(name), values, {});
+}
+
+Result<ConfigValues> StoreServerDefaults(const ClusterDirectory& directory, ConfigValues values) {
+  const std::string path = directory.GetServerDefaultsPath();
+  SF_RETURN_IF_ERROR(UpdateConfigFile(path, values, {}));
+  SF_ASSIGN_OR_RETURN(const ConfigFile file, ConfigFile::Load(path));
+  for (const TomlEntry& entry : file.entries()) values[entry.key] = file.Get(entry.key);
+  return values;
 }
 
 Status WriteAddresses(const ClusterDirectory& directory, const MetadataAddresses& addresses) {
   for (std::uint32_t index = 0; index < addresses.etcd.size(); ++index) {
-    SF_RETURN_IF_ERROR(UpdateFile(directory.GetConfigPath({Role::kEtcd, index}),
-                                  {{"index", std::to_string(index)},
-                                   {"bind", addresses.bind_host},
-                                   {"tls_dir", kCertificateDirectoryName}},
-                                  {{"members", addresses.etcd}, {"peers", addresses.etcd_peers}}));
+    SF_RETURN_IF_ERROR(
+        UpdateConfigFile(directory.GetConfigPath({Role::kEtcd, index}),
+                         {{"index", std::to_string(index)},
+                          {"bind", addresses.bind_host},
+                          {"tls_dir", kCertificateDirectoryName}},
+                         {{"members", addresses.etcd}, {"peers", addresses.etcd_peers}}));
   }
   for (std::uint32_t index = 0; index < addresses.meta.size(); ++index) {
     SF_ASSIGN_OR_RETURN(const HostAndPort meta, SplitAddress(addresses.meta[index]));
-    SF_RETURN_IF_ERROR(UpdateFile(directory.GetConfigPath({Role::kMeta, index}),
-                                  {{"listen", addresses.bind_host + ':' + meta.port},
-                                   {"key_file", kKeyFileName},
-                                   {"tls_dir", kCertificateDirectoryName}},
-                                  {{"etcd", addresses.etcd}}));
+    SF_RETURN_IF_ERROR(UpdateConfigFile(directory.GetConfigPath({Role::kMeta, index}),
+                                        {{"listen", addresses.bind_host + ':' + meta.port},
+                                         {"key_file", kKeyFileName},
+                                         {"tls_dir", kCertificateDirectoryName}},
+                                        {{"etcd", addresses.etcd}}));
   }
   std::vector<std::string> paths;
   for (const ProcessName server : directory.ListProcesses(Role::kServer)) {
@@ -121,7 +155,8 @@ Status WriteAddresses(const ClusterDirectory& directory, const MetadataAddresses
   }
   paths.push_back(directory.GetClientConfigPath());
   for (const std::string& path : paths) {
-    SF_RETURN_IF_ERROR(UpdateFile(path, {{"key_file", kKeyFileName}}, {{"meta", addresses.meta}}));
+    SF_RETURN_IF_ERROR(
+        UpdateConfigFile(path, {{"key_file", kKeyFileName}}, {{"meta", addresses.meta}}));
   }
   return {};
 }

@@ -17,6 +17,8 @@ using ConfigValues = std::map<std::string, std::string>;
 // Options that are passed on to every process of a role.
 struct ProcessSettings {
   void DefineOptions(OptionSet& options);
+  // Refuses values with which a server would not start. An empty `chunk_size` is the default.
+  Status ValidateServerValues(const std::string& chunk_size) const;
   // Checks the settings of a new cluster, and selects the default redundancy for `server_count`.
   Status Resolve(std::size_t server_count);
 
@@ -38,6 +40,8 @@ Status CreateSecrets(const ClusterDirectory& directory, const MetadataAddresses&
 
 Status UpdateConfig(const ClusterDirectory& directory, ProcessName name,
                     const ConfigValues& values);
+// Adds `values` to those that later servers start with, and returns all of these.
+Result<ConfigValues> StoreServerDefaults(const ClusterDirectory& directory, ConfigValues values);
 
 // Creates the files of the etcd members and metadata services, stores `addresses` in these and in
 // the storage servers' files, and finally writes client.toml.

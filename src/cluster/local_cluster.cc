@@ -163,6 +163,7 @@ Result<std::vector<std::string>> ListMissingDataDirectories(const ClusterDirecto
 void RemoveNewCluster(const ClusterDirectory& directory, std::vector<std::string> created_paths) {
   if (!StopProcesses(directory).ok()) return;
   created_paths.push_back(directory.GetClientConfigPath());
+  created_paths.push_back(directory.GetServerDefaultsPath());
   for (const Role role : kRoles) {
     for (const ProcessName name : directory.ListProcesses(role)) {
       created_paths.push_back(directory.GetConfigPath(name));

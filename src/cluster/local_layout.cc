@@ -59,11 +59,13 @@ Status AddServers(const ClusterDirectory& directory, const LocalLayout& layout,
   for (std::uint32_t id = first_id; id < server_count; ++id) {
     SF_ASSIGN_OR_RETURN(disks.emplace_back(), InspectDisk(directory, layout, id));
   }
+  SF_ASSIGN_OR_RETURN(const ConfigValues stored_values,
+                      StoreServerDefaults(directory, layout.settings.server));
   for (std::uint32_t id = first_id; id < server_count; ++id) {
     const Disk& disk = disks[id - first_id];
     const std::uint64_t sharing_count =
         layout.disks.empty() ? server_count : std::ranges::count(disks, disk.device, &Disk::device);
-    ConfigValues values = layout.settings.server;
+    ConfigValues values = stored_values;
     values.insert({{"id", std::to_string(id)},
                    {"data_directory", disk.data_directory},
                    {"capacity", FormatExactSize(disk.usable_size / sharing_count / kMiB * kMiB)}});
@@ -106,6 +108,7 @@ Status CheckUnchanged(const std::string& key, const std::string& current_value,
 Status CheckFixedSettings(const ClusterDirectory& directory, const LocalLayout& layout) {
   SF_ASSIGN_OR_RETURN(const ConfigFile meta,
                       ConfigFile::Load(directory.GetConfigPath({Role::kMeta, 0})));
+  SF_RETURN_IF_ERROR(layout.settings.ValidateServerValues(meta.Get("chunk_size")));
   for (const auto& [key, value] : layout.settings.meta) {
     SF_RETURN_IF_ERROR(CheckUnchanged(key, meta.Get(key), value));
   }

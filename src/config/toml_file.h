@@ -25,6 +25,7 @@ class ConfigFile {
   // A missing file has no keys.
   static Result<ConfigFile> Load(std::string path);
 
+  const std::vector<TomlEntry>& entries() const { return entries_; }
   // Empty if `key` is missing.
   std::vector<std::string> GetList(const std::string& key) const;
   std::string Get(const std::string& key) const;

@@ -5,7 +5,11 @@
 namespace stripeflow::meta {
 namespace {
 
-constexpr Duration kMinLeaseDuration = 2 * kHeartbeatInterval;
+Status ValidateDuration(std::string_view name, Duration value, Duration minimum, Duration maximum) {
+  if (value >= minimum && value <= maximum) return {};
+  return MakeError(EINVAL, "{}={}ms is not between {}s and {}h", name, value / 1ms, minimum / 1s,
+                   maximum / 60min);
+}
 
 ClusterSettings ApplyOptions(ClusterSettings settings, const MetaServiceOptions& options) {
   settings.redundancy = options.redundancy.value_or(settings.redundancy);
@@ -46,21 +50,20 @@ Status ValidateSettings(const ClusterSettings& settings) {
     return MakeError(EINVAL, "chunk_size={} is not a power of two from {} to {}",
                      settings.chunk_size, kBlockSize, kMaxPayloadSize);
   }
-  if (settings.GetLeaseDuration() < kMinLeaseDuration) {
-    return MakeError(EINVAL, "lease_duration={}ms is below {}ms", settings.lease_duration_ms,
-                     kMinLeaseDuration / 1ms);
-  }
-  if (settings.version_lifetime_ms == 0) return MakeError(EINVAL, "version_lifetime is 0");
-  return {};
+  SF_RETURN_IF_ERROR(ValidateDuration("lease_duration", settings.GetLeaseDuration(),
+                                      2 * kHeartbeatInterval, 60min));
+  return ValidateDuration("version_lifetime", settings.GetVersionLifetime(), 1s, 24 * 60min);
 }
 
 Task<Result<ClusterSettings>> LoadOrCreateSettings(Operation& operation, EventLoop& loop,
                                                    const MetaServiceOptions& options) {
-  const ClusterSettings initial = ApplyOptions({}, options);
-  SF_CO_RETURN_IF_ERROR(ValidateSettings(initial));
   const KeyRange format_range{kFormatKey};
   SF_CO_ASSIGN_OR_RETURN(const auto format, co_await ReadRange(operation.store(), format_range));
-  if (format.entries.empty()) co_return CreateCluster(operation, loop, initial);
+  if (format.entries.empty()) {
+    const ClusterSettings initial = ApplyOptions({}, options);
+    SF_CO_RETURN_IF_ERROR(ValidateSettings(initial));
+    co_return CreateCluster(operation, loop, initial);
+  }
   if (format.entries[0].value != std::to_string(kFormatVersion)) {
     co_return MakeError(EPROTONOSUPPORT,
                         "etcd holds format_version={}, but this release supports only {}",

@@ -15,7 +15,10 @@ Status ValidatePoolSize(std::string_view name, std::size_t size, std::size_t chu
 }  // namespace
 
 Status ValidateFlowOptions(const FlowOptions& options, std::size_t chunk_size) {
-  if (options.ring_depth == 0) return MakeError(EINVAL, "ring_depth=0 must be positive");
+  if (options.ring_depth == 0 || options.ring_depth > kMaxRingDepth) {
+    return MakeError(EINVAL, "ring_depth={} is not between 1 and {}", options.ring_depth,
+                     kMaxRingDepth);
+  }
   SF_RETURN_IF_ERROR(ValidatePoolSize("write_pool_size", options.write_pool_size, chunk_size));
   return ValidatePoolSize("read_pool_size", options.read_pool_size, chunk_size);
 }

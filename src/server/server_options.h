@@ -11,6 +11,8 @@
 namespace stripeflow {
 
 // Bounds and timeouts of the flow protocol.
+inline constexpr std::uint32_t kMaxRingDepth = 64;
+
 struct FlowOptions {
   // The preallocated receive buffers. An eighth of them is reserved for parity flows.
   std::size_t write_pool_size = 64 * kMiB;

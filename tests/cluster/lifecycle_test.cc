@@ -158,6 +158,33 @@ TEST(LifecycleTest, UpRefusesToChangeFixedSettings) {
   EXPECT_TRUE(IsOk(cluster.TryUp({"--servers", "2", "--redundancy", "parity"})));
 }
 
+TEST(LifecycleTest, AddedServersGetTheStoredCapacity) {
+  const TestCluster cluster({"--servers", "2", "--capacity", "256MiB"});
+  cluster.Up({"--servers", "3"});
+  const nlohmann::json servers = cluster.GetStatus()["servers"];
+  EXPECT_EQ(servers[2]["capacity_bytes"], servers[0]["capacity_bytes"]);
+}
+
+TEST(LifecycleTest, AbsurdValuesAreRefusedAndNotStored) {
+  const TemporaryDirectory directory;
+  for (const auto& [flag, value, error] :
+       {std::tuple("--version-lifetime", "1ms", "version_lifetime=1ms"),
+        {"--version-lifetime", "900h", "version_lifetime="},
+        {"--lease-duration", "10h", "lease_duration="}}) {
+    EXPECT_TRUE(
+        FailsWith(RunStripeflow({"cluster", "up", "--dir", directory.path(), flag, value}), error));
+  }
+  const TestCluster cluster({"--servers", "1"});
+  EXPECT_TRUE(FailsWith(cluster.TryUp({"--capacity", "1"}), "capacity=1 "));
+  EXPECT_TRUE(FailsWith(cluster.TryUp({"--ring-depth", "1000"}), "ring_depth=1000"));
+  EXPECT_TRUE(FailsWith(cluster.TryUp({"--pool-size", "1"}), "pool_size=1 "));
+  EXPECT_TRUE(FailsWith(cluster.Run({"bench", "--processes", "1000000"}), "--processes 1000000"));
+  EXPECT_TRUE(FailsWith(cluster.Run({"bench", "--transfer-size", "1TB", "--total-size", "1PB"}),
+                        "this host's memory"));
+  cluster.Down();
+  EXPECT_TRUE(IsOk(cluster.TryUp()));
+}
+
 TEST(LifecycleTest, AFailedCreationLeavesNothingRunningAndCanBeRepeated) {
   const TemporaryDirectory directory;
   const Arguments up = {"cluster",   "up", "--dir",      directory.path(),
