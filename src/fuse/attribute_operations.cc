@@ -157,7 +157,8 @@ Task<Status> ReplyUpdated(Request& request, std::shared_ptr<FileNode> node,
 
 SetAttributesRequest MakeUpdate(FileId id, const struct stat& attributes, int fields,
                                 std::int64_t now_ns) {
-  SetAttributesRequest update{.file = id};
+  constexpr int kNowFields = FUSE_SET_ATTR_ATIME_NOW | FUSE_SET_ATTR_MTIME_NOW;
+  SetAttributesRequest update{.file = id, .has_current_times = (fields & kNowFields) != 0};
   if ((fields & FUSE_SET_ATTR_MODE) != 0) update.mode = attributes.st_mode & ALLPERMS;
   if ((fields & FUSE_SET_ATTR_UID) != 0) update.uid = attributes.st_uid;
   if ((fields & FUSE_SET_ATTR_GID) != 0) update.gid = attributes.st_gid;

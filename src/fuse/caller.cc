@@ -58,7 +58,11 @@ std::optional<Privileges> ReadPrivileges(pid_t thread_id) {
   const Result<std::string> status = ReadStatus(thread_id);
   if (!status.ok()) return std::nullopt;
   std::istringstream groups(FindField(*status, "Groups"));
-  return Privileges{{std::istream_iterator<gid_t>(groups), {}}, ParseMask(*status, "CapEff")};
+  // The real, effective, saved and file system ids.
+  std::istringstream uids(FindField(*status, "Uid"));
+  uid_t uid = 0;
+  uids >> uid >> uid >> uid >> uid;
+  return Privileges{uid, {std::istream_iterator<gid_t>(groups), {}}, ParseMask(*status, "CapEff")};
 }
 
 void WaitUntilReplyIsProcessed(pid_t thread_id) {

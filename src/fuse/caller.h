@@ -26,6 +26,7 @@ class SignalSet {
 std::optional<SignalSet> ReadPendingSignals(pid_t thread_id);
 
 struct Privileges {
+  uid_t file_system_uid = 0;
   std::vector<gid_t> supplementary_groups;
   std::uint64_t capabilities = 0;  // The effective set, with one bit for each CAP_ constant.
 };

@@ -30,18 +30,13 @@ Task<Result<FileInfo>> ClusterLink::LookUpFile(FileId id) {
 
 Task<Result<FileInfo>> ClusterLink::SetAttributes(fuse_ctx caller, SetAttributesRequest request,
                                                   std::optional<Permissions> known) {
-  if (!request.mode && !request.uid && !request.gid) co_return co_await CallMeta(request);
-  if (known && !CheckUpdate(caller, *known, request).ok()) known.reset();
-  for (;; known.reset()) {
-    if (!known) {
-      SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await LookUpFile(request.file));
-      known = Permissions::FromFile(info);
-      SF_CO_RETURN_IF_ERROR(CheckUpdate(caller, *known, request));
-    }
+  request.caller = DescribeCaller(caller);
+  if (known) {
     request.expected_permission_version = known->version;
     Result<FileInfo> info = co_await CallMeta(request);
     if (info.status().code() != kPreconditionError) co_return info;
   }
+  co_return co_await meta_.SetAttributes(std::move(request), GetDeadline());
 }
 
 SessionPin ClusterLink::PinSession() {

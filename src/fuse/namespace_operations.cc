@@ -57,7 +57,8 @@ Task<Result<FileInfo>> CreateFile(Shard& shard, const Request& request, PathRefe
                              .gid = request.caller().gid,
                              .stripe_size = shard.options().stripe_size,
                              .stripe_count = shard.options().stripe_count,
-                             .symlink_target = std::move(symlink_target)};
+                             .symlink_target = std::move(symlink_target),
+                             .caller = DescribeCaller(request.caller())};
   SF_CO_ASSIGN_OR_RETURN(CreateReply reply, co_await shard.link().CallMeta(create));
   co_return std::move(reply.file);
 }
@@ -77,25 +78,28 @@ Task<Status> ReadSymlink(Shard& shard, Request& request, FileId id) {
   co_return Status();
 }
 
-Task<Status> Unlink(Shard& shard, Request& /*request*/, PathReference path) {
-  const RemoveRequest remove{.path = std::move(path)};
+Task<Status> Unlink(Shard& shard, Request& request, PathReference path) {
+  const RemoveRequest remove{.path = std::move(path), .caller = DescribeCaller(request.caller())};
   return RemoveName(shard, remove, &MetaClient::Remove);
 }
 
-Task<Status> RemoveDirectory(Shard& shard, Request& /*request*/, PathReference path) {
-  const RemoveRequest remove{.path = std::move(path), .is_directory = true};
+Task<Status> RemoveDirectory(Shard& shard, Request& request, PathReference path) {
+  const RemoveRequest remove{
+      .path = std::move(path), .is_directory = true, .caller = DescribeCaller(request.caller())};
   const Result<RemoveReply> reply =
       co_await shard.link().meta().Remove(remove, shard.link().GetDeadline());
   co_return reply.status();
 }
 
-Task<Status> Rename(Shard& shard, Request& /*request*/, PathReference source, PathReference target,
+Task<Status> Rename(Shard& shard, Request& request, PathReference source, PathReference target,
                     unsigned flags) {
   if ((flags & ~RENAME_NOREPLACE) != 0) {
     co_return MakeError(EINVAL, "rename flags={:#x} are not supported", flags);
   }
-  const RenameRequest rename{
-      .source = std::move(source), .target = std::move(target), .allows_replace = flags == 0};
+  const RenameRequest rename{.source = std::move(source),
+                             .target = std::move(target),
+                             .allows_replace = flags == 0,
+                             .caller = DescribeCaller(request.caller())};
   co_return co_await RemoveName(shard, rename, &MetaClient::Rename);
 }
 

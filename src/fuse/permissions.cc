@@ -1,11 +1,11 @@
 #include "fuse/permissions.h"
 
 #include <fcntl.h>
-#include <linux/capability.h>
-#include <sys/stat.h>
+#include <unistd.h>
 
-#include <algorithm>
+#include <sstream>
 
+#include "base/text_file.h"
 #include "fuse/caller.h"
 
 namespace stripeflow::mount {
@@ -13,53 +13,56 @@ namespace {
 
 // __FMODE_EXEC, which the kernel adds to the flags of the open in execve.
 constexpr int kExecuteFlag = 0x20;
-constexpr int kGroupShift = 3;
-constexpr int kOwnerShift = 6;
+constexpr IdRange kAllIds{0, UINT32_MAX};
 
-Privileges GetPrivileges(const fuse_ctx& caller) {
-  return ReadPrivileges(caller.pid)
-      .value_or(Privileges{.capabilities = caller.uid == 0 ? UINT64_MAX : 0});
-}
-
-bool HasCapability(const Privileges& privileges, int capability) {
-  return (privileges.capabilities >> capability & 1) != 0;
+// `map_name` is "uid_map" or "gid_map". See user_namespaces(7).
+std::vector<IdRange> ReadMappedIds(pid_t thread_id, std::string_view map_name) {
+  const auto read_map = [&](const std::string& process) {
+    const Result<std::string> text = ReadTextFile(fmt::format("/proc/{}/{}", process, map_name));
+    return text.ok() ? *text : std::string();
+  };
+  const std::string text = read_map(std::to_string(thread_id));
+  // Within the mount's own namespace, the second column has the ids of the parent namespace.
+  if (text == read_map("self")) return {kAllIds};
+  std::vector<IdRange> ranges;
+  std::istringstream lines(text);
+  std::uint32_t inner_id = 0;
+  for (IdRange range; lines >> inner_id >> range.first_id >> range.count;) ranges.push_back(range);
+  return ranges;
 }
 
 std::uint32_t GetRequiredBits(int flags) {
-  if ((flags & kExecuteFlag) != 0) return S_IXOTH;
+  if ((flags & kExecuteFlag) != 0) return X_OK;
   const int access_mode = flags & O_ACCMODE;
-  return (access_mode != O_WRONLY ? S_IROTH : 0) | (access_mode != O_RDONLY ? S_IWOTH : 0);
+  const bool writes = access_mode != O_RDONLY || (flags & O_TRUNC) != 0;
+  return (access_mode != O_WRONLY ? R_OK : 0) | (writes ? W_OK : 0);
 }
 
 }  // namespace
 
-Status CheckOpen(const fuse_ctx& caller, const Permissions& file, int flags) {
-  const Privileges privileges = GetPrivileges(caller);
-  const bool is_member =
-      caller.gid == file.gid || std::ranges::count(privileges.supplementary_groups, file.gid) != 0;
-  const int other_shift = is_member ? kGroupShift : 0;
-  const std::uint32_t granted_bits =
-      file.mode >> (caller.uid == file.uid ? kOwnerShift : other_shift);
-  const std::uint32_t required_bits = GetRequiredBits(flags);
-  if ((granted_bits & required_bits) == required_bits ||
-      HasCapability(privileges, CAP_DAC_OVERRIDE) ||
-      (required_bits == S_IROTH && HasCapability(privileges, CAP_DAC_READ_SEARCH))) {
-    return {};
+Caller DescribeCaller(const fuse_ctx& context) {
+  Caller caller{.uid = context.uid, .gid = context.gid};
+  std::optional<Privileges> privileges = ReadPrivileges(context.pid);
+  // nfsd and overlayfs make requests with other credentials than those in /proc.
+  if (!privileges || privileges->file_system_uid != context.uid) {
+    caller.has_unknown_groups = true;
+    caller.capabilities = context.uid == 0 ? UINT64_MAX : 0;
+    caller.mapped_uids = caller.mapped_gids = {kAllIds};
+    return caller;
   }
-  return MakeError(EACCES, "mode={:o} denies uid={} flags={:#x}", file.mode, caller.uid, flags);
+  caller.supplementary_groups = std::move(privileges->supplementary_groups);
+  caller.capabilities = privileges->capabilities;
+  if (caller.capabilities != 0) {
+    caller.mapped_uids = ReadMappedIds(context.pid, "uid_map");
+    caller.mapped_gids = ReadMappedIds(context.pid, "gid_map");
+  }
+  return caller;
 }
 
-Status CheckUpdate(const fuse_ctx& caller, const Permissions& file,
-                   const SetAttributesRequest& update) {
-  const bool changes_owner =
-      update.uid.value_or(file.uid) != file.uid || update.gid.value_or(file.gid) != file.gid;
-  const std::uint32_t mode = update.mode.value_or(file.mode);
-  const bool changes_mode = (mode | (file.mode & (S_ISUID | S_ISGID))) != file.mode;
-  if (caller.uid == file.uid || (!changes_owner && !changes_mode) ||
-      HasCapability(GetPrivileges(caller), changes_owner ? CAP_CHOWN : CAP_FOWNER)) {
-    return {};
-  }
-  return MakeError(EPERM, "uid={} does not own file={}", caller.uid, update.file);
+Status CheckOpen(const fuse_ctx& context, const Permissions& file, int flags) {
+  Caller caller = DescribeCaller(context);
+  caller.has_unknown_groups = false;
+  return CheckAccess(caller, file, GetRequiredBits(flags));
 }
 
 }  // namespace stripeflow::mount

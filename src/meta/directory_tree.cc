@@ -1,8 +1,10 @@
 #include "meta/directory_tree.h"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "meta/placement.h"
+#include "protocol/permissions.h"
 
 namespace stripeflow::meta {
 namespace {
@@ -29,13 +31,20 @@ Status ValidateCreateRequest(const CreateRequest& request) {
   return {};
 }
 
-// Reads the directory that is to get a new entry, and watches only that it exists.
-Task<Result<FileInfo>> ReadParent(Operation& operation, const PathReference& path, FileId id) {
-  const std::string key = kFiles.GetKey(id);
-  SF_CO_ASSIGN_OR_RETURN(auto parent, co_await ReadValue<FileInfo>(operation.store(), key));
+// Reads the directory that is to get a new entry, or to lose that of `removed_file`, and checks
+// that `caller` may change it. Changes of entries leave its record alone, so they do not conflict.
+Task<Result<FileInfo>> ReadParent(Operation& operation, const PathReference& path, FileId id,
+                                  const std::optional<Caller>& caller,
+                                  const FileInfo* removed_file = nullptr) {
+  SF_CO_ASSIGN_OR_RETURN(auto parent, co_await operation.Read<FileInfo>(kFiles.GetKey(id)));
   if (!parent.exists()) co_return MakePathError(ENOENT, path);
   if (parent.value.type != FileType::kDirectory) co_return MakePathError(ENOTDIR, path);
-  operation.Watch(key, Comparison::kAnyExisting);
+  if (caller) {
+    const Status status = removed_file != nullptr
+                              ? CheckEntryRemoval(*caller, parent.value, *removed_file)
+                              : CheckEntryCreation(*caller, parent.value);
+    SF_CO_RETURN_IF_ERROR(status.WithContext(path.path));
+  }
   co_return std::move(parent.value);
 }
 
@@ -125,7 +134,7 @@ Task<Status> DirectoryTree::PrefetchForCreate(Operation& operation, const Create
     co_return Status();
   }
   std::vector<KeyRange> keys = {{kMembershipKey}};
-  hints_.PredictKeys(path, /*is_linked=*/true, keys);
+  hints_.PredictKeys(path, /*needs_parent=*/true, keys);
   co_return co_await operation.store().Prefetch(std::move(keys));
 }
 
@@ -133,8 +142,9 @@ Task<Result<FileInfo>> DirectoryTree::MakeFile(Operation& operation, const Creat
                                                const ResolvedPath& resolved) {
   auto view_task = views_.GetCurrentView(operation.store());
   view_task.Start();
-  SF_CO_ASSIGN_OR_RETURN(const FileInfo parent,
-                         co_await ReadParent(operation, request.path, resolved.parent));
+  SF_CO_ASSIGN_OR_RETURN(
+      const FileInfo parent,
+      co_await ReadParent(operation, request.path, resolved.parent, request.caller));
   SF_CO_ASSIGN_OR_RETURN(const auto view, co_await view_task);
   const std::int64_t now_ns = clock_.GetUnixTimeNs();
   FileInfo file{.type = request.type,
@@ -147,7 +157,12 @@ Task<Result<FileInfo>> DirectoryTree::MakeFile(Operation& operation, const Creat
   SF_CO_ASSIGN_OR_RETURN(file.id, co_await file_ids_.Allocate(view->revision));
   if ((parent.mode & S_ISGID) != 0) {
     file.gid = parent.gid;
-    if (file.type == FileType::kDirectory) file.mode |= S_ISGID;
+    if (file.type == FileType::kDirectory) {
+      file.mode |= S_ISGID;
+    } else if ((file.mode & S_IXGRP) != 0 && request.caller &&
+               !MaySetGroupId(*request.caller, file)) {
+      file.mode &= ~S_ISGID;
+    }
   }
   if (file.type == FileType::kRegular) {
     SF_CO_ASSIGN_OR_RETURN(file.layout,
@@ -160,12 +175,16 @@ Task<Result<FileInfo>> DirectoryTree::MakeFile(Operation& operation, const Creat
 Task<Result<RemoveReply>> DirectoryTree::Remove(Operation& operation,
                                                 const RemoveRequest& request) {
   std::vector<KeyRange> keys = ListSessionKeys(request.orphan_session);
-  hints_.PredictKeys(request.path, /*is_linked=*/false, keys);
+  hints_.PredictKeys(request.path, /*needs_parent=*/request.caller.has_value(), keys);
   SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::move(keys)));
   SF_CO_ASSIGN_OR_RETURN(const ResolvedPath resolved,
                          co_await ResolveEntry(operation, hints_, request.path));
   SF_CO_ASSIGN_OR_RETURN(const FileInfo file, co_await ReadFile(operation, request.path, resolved));
   SF_CO_RETURN_IF_ERROR(CheckEntryVersion(GetEntryVersion(file), request.expected, request.path));
+  if (request.caller) {
+    SF_CO_RETURN_IF_ERROR(
+        co_await ReadParent(operation, request.path, resolved.parent, request.caller, &file));
+  }
   SF_CO_RETURN_IF_ERROR(co_await UnlinkFile(operation, request.path, file, request.is_directory,
                                             request.orphan_session));
   DeleteEntry(operation, resolved);
@@ -175,8 +194,8 @@ Task<Result<RemoveReply>> DirectoryTree::Remove(Operation& operation,
 Task<Result<RemoveReply>> DirectoryTree::Rename(Operation& operation,
                                                 const RenameRequest& request) {
   std::vector<KeyRange> keys = ListSessionKeys(request.orphan_session);
-  hints_.PredictKeys(request.source, /*is_linked=*/false, keys);
-  hints_.PredictKeys(request.target, /*is_linked=*/true, keys);
+  hints_.PredictKeys(request.source, /*needs_parent=*/request.caller.has_value(), keys);
+  hints_.PredictKeys(request.target, /*needs_parent=*/true, keys);
   SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::move(keys)));
   SF_CO_ASSIGN_OR_RETURN(const ResolvedPath source,
                          co_await ResolveEntry(operation, hints_, request.source));
@@ -189,13 +208,24 @@ Task<Result<RemoveReply>> DirectoryTree::Rename(Operation& operation,
   if (target.id == file.id) co_return RemoveReply();
   const bool is_directory = file.type == FileType::kDirectory;
   if (target.has_trailing_slash && !is_directory) co_return MakePathError(ENOTDIR, request.target);
-  SF_CO_RETURN_IF_ERROR(co_await ReadParent(operation, request.target, target.parent));
-  if (is_directory && target.parent != source.parent) {
-    SF_CO_RETURN_IF_ERROR(co_await CheckNoCycle(operation, request, file.id, target.parent));
-  }
   FileInfo replaced;
   if (target.id != 0) {
     SF_CO_ASSIGN_OR_RETURN(replaced, co_await ReadFile(operation, request.target, target));
+  }
+  if (request.caller) {
+    SF_CO_RETURN_IF_ERROR(
+        co_await ReadParent(operation, request.source, source.parent, request.caller, &file));
+  }
+  SF_CO_RETURN_IF_ERROR(co_await ReadParent(operation, request.target, target.parent,
+                                            request.caller, target.id != 0 ? &replaced : nullptr));
+  if (is_directory && target.parent != source.parent) {
+    // Its ".." entry changes.
+    if (request.caller) {
+      SF_CO_RETURN_IF_ERROR(CheckAccess(*request.caller, Permissions::FromFile(file), W_OK));
+    }
+    SF_CO_RETURN_IF_ERROR(co_await CheckNoCycle(operation, request, file.id, target.parent));
+  }
+  if (target.id != 0) {
     SF_CO_RETURN_IF_ERROR(co_await UnlinkFile(operation, request.target, replaced, is_directory,
                                               request.orphan_session));
   }

@@ -4,6 +4,7 @@
 
 #include "meta/file_queries.h"
 #include "meta/path_resolver.h"
+#include "protocol/permissions.h"
 
 namespace stripeflow::meta {
 namespace {
@@ -38,6 +39,7 @@ Task<Result<FileInfo>> FileAttributes::Set(Operation& operation,
   if (sets_permissions && file.permission_version++ != request.expected_permission_version) {
     co_return MakeError(kPreconditionError, "the mode or owner of file={} has changed", file.id);
   }
+  if (request.caller) SF_CO_RETURN_IF_ERROR(CheckUpdate(*request.caller, file, request));
   std::optional<std::int64_t> modification_time_ns = request.modification_time_ns;
   if (modification_time_ns && request.raises_modification_time) {
     if (*modification_time_ns <= file.modification_time_ns) {
@@ -51,6 +53,8 @@ Task<Result<FileInfo>> FileAttributes::Set(Operation& operation,
   file.mode = request.mode.value_or(file.mode) & ALLPERMS;
   file.uid = request.uid.value_or(file.uid);
   file.gid = request.gid.value_or(file.gid);
+  if (request.mode && request.caller && !MaySetGroupId(*request.caller, file))
+    file.mode &= ~S_ISGID;
   file.access_time_ns = request.access_time_ns.value_or(file.access_time_ns);
   file.modification_time_ns = modification_time_ns.value_or(file.modification_time_ns);
   file.change_time_ns = now_ns;

@@ -42,7 +42,7 @@ class PathBuilder {
 
 Task<Status> PrefetchPath(Operation& operation, const PathHints& hints, const PathReference& path) {
   std::vector<KeyRange> keys;
-  hints.PredictKeys(path, /*is_linked=*/false, keys);
+  hints.PredictKeys(path, /*needs_parent=*/false, keys);
   return operation.store().Prefetch(std::move(keys));
 }
 

@@ -29,7 +29,7 @@ void PathHints::Record(const std::string& key, const EntryRecord& entry) {
   entries_[hash] = entry;
 }
 
-void PathHints::PredictKeys(const PathReference& path, bool is_linked,
+void PathHints::PredictKeys(const PathReference& path, bool needs_parent,
                             std::vector<KeyRange>& keys) const {
   if (path.path.size() > kMaxPathSize) return;
   std::string_view rest = path.path;
@@ -40,7 +40,7 @@ void PathHints::PredictKeys(const PathReference& path, bool is_linked,
     keys.push_back({kEntries.GetKey(file.id, name)});
     const auto hint = entries_.find(std::hash<std::string>()(keys.back().key));
     name = TakeComponent(rest);
-    if (is_linked && name.empty()) keys.push_back({kFiles.GetKey(file.id)});
+    if (needs_parent && name.empty()) keys.push_back({kFiles.GetKey(file.id)});
     if (hint == entries_.end()) return;
     file = hint->second;
   }

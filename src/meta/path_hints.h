@@ -15,9 +15,9 @@ class PathHints {
   // `key` is in kEntries. An `entry` with id 0 is a name that does not exist.
   void Record(const std::string& key, const EntryRecord& entry);
 
-  // Appends the keys of the entries along `path`, and of the file at its end. With `is_linked`, for
-  // a file that is to get this name, also the key of its directory.
-  void PredictKeys(const PathReference& path, bool is_linked, std::vector<KeyRange>& keys) const;
+  // Appends the keys of the entries along `path`, and of the file at its end. With
+  // `needs_parent`, also the key of its directory.
+  void PredictKeys(const PathReference& path, bool needs_parent, std::vector<KeyRange>& keys) const;
 
  private:
   std::unordered_map<std::size_t, EntryRecord> entries_;  // By the hash of the key.

@@ -6,13 +6,14 @@
 #include <vector>
 
 #include "net/frame.h"
+#include "protocol/caller.h"
 #include "protocol/file_state.h"
 #include "protocol/layout.h"
 #include "protocol/meta_types.h"
 
 // Names, attributes and layouts. Errors are the errno values of the matching system calls; a file
-// id that no longer exists is ESTALE. The service checks no permissions: its callers hold the
-// cluster key.
+// id that no longer exists is ESTALE. Clients hold the cluster key and may do anything. A mutation
+// with a `caller` is instead checked against that user's permissions, in its own transaction.
 namespace stripeflow {
 
 inline constexpr FileId kRootDirectoryId = 1;
@@ -93,9 +94,10 @@ struct CreateRequest {
   std::uint32_t stripe_size = 0;   // 0: 64 KiB.
   std::uint32_t stripe_count = 0;  // 0: 64. Limited to the number of usable servers.
   std::string symlink_target;
+  std::optional<Caller> caller;
   RequestId request_id;
   SF_FIELDS(path, type, is_exclusive, mode, uid, gid, stripe_size, stripe_count, symlink_target,
-            request_id)
+            caller, request_id)
 };
 
 // What a client saw under a name. All 0 if the name did not exist. A delayed mutation that is
@@ -127,8 +129,9 @@ struct RemoveRequest {
   // If not 0, a removed regular file lives on as an orphan until this session releases it or ends.
   SessionId orphan_session = 0;
   EntryVersion expected;
+  std::optional<Caller> caller;
   RequestId request_id;
-  SF_FIELDS(path, is_directory, orphan_session, expected, request_id)
+  SF_FIELDS(path, is_directory, orphan_session, expected, caller, request_id)
 };
 
 // Use MetaClient::Rename, which fills in the expected versions.
@@ -143,9 +146,10 @@ struct RenameRequest {
   EntryVersion expected_target;
   // For a source that is a copy of the target, with its mode and owner.
   std::optional<std::uint64_t> expected_target_permission_version;
+  std::optional<Caller> caller;
   RequestId request_id;
   SF_FIELDS(source, target, allows_replace, orphan_session, expected_source, expected_target,
-            expected_target_permission_version, request_id)
+            expected_target_permission_version, caller, request_id)
 };
 
 // Deletes an orphan. Does nothing if `session` does not hold it.
@@ -171,9 +175,12 @@ struct SetAttributesRequest {
   bool raises_modification_time = false;
   // Checked if `mode`, `uid` or `gid` is set.
   std::uint64_t expected_permission_version = 0;
+  // The times are those of the call, which anyone with write permission may set.
+  bool has_current_times = false;
+  std::optional<Caller> caller;
   RequestId request_id;
   SF_FIELDS(file, mode, uid, gid, access_time_ns, modification_time_ns, raises_modification_time,
-            expected_permission_version, request_id)
+            expected_permission_version, has_current_times, caller, request_id)
 };
 
 struct TruncateReply {

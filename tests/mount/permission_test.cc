@@ -103,6 +103,29 @@ TEST_F(PermissionTest, AnotherMountsChangeOfModeAppliesDuringWrites) {
   }
 }
 
+// The kernel checks the sticky bit against the file that its lookup found.
+TEST_F(PermissionTest, AnotherUserCannotRemoveAFileThatJustAppearedInAStickyDirectory) {
+  const std::string source = GetSecondPath("source");
+  const std::string target = GetSecondPath("target");
+  const std::jthread other_user([&](const std::stop_token& stop) {
+    ::setfsuid(kUser);
+    while (!stop.stop_requested()) {
+      TryOpen(source, O_CREAT);
+      if (::rename(source.c_str(), target.c_str()) == 0) ::unlink(target.c_str());
+    }
+  });
+  std::jthread([&] {
+    ::setfsuid(kUser + 1);
+    const std::string path = GetPath("target");
+    for (int created_count = 0; created_count < 100;) {
+      if (TryOpen(path, O_CREAT | O_EXCL) != 0) continue;
+      ++created_count;
+      std::this_thread::sleep_for(5ms);
+      ASSERT_EQ(GetErrno(::unlink(path.c_str())), 0);
+    }
+  }).join();
+}
+
 TEST_F(PermissionTest, AFormerOwnerCannotChangeTheModeThroughAnOpenDescriptor) {
   const FileDescriptor file = OpenFile(GetPath("file"));
   const auto change_mode = [&] { return GetErrno(::fchmod(file.get(), 0666)); };

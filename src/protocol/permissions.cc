@@ -1,0 +1,100 @@
+#include "protocol/permissions.h"
+
+#include <linux/capability.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+namespace stripeflow {
+namespace {
+
+constexpr int kGroupShift = 3;
+constexpr int kOwnerShift = 6;
+
+bool IsMapped(const std::vector<IdRange>& ranges, std::uint32_t id) {
+  return std::ranges::any_of(ranges, [&](const IdRange& range) {
+    return id >= range.first_id && id - range.first_id < range.count;
+  });
+}
+
+bool HasCapability(const Caller& caller, const Permissions& file, int capability) {
+  return (caller.capabilities >> capability & 1) != 0 && IsMapped(caller.mapped_uids, file.uid) &&
+         IsMapped(caller.mapped_gids, file.gid);
+}
+
+bool IsMember(const Caller& caller, std::uint32_t gid) {
+  return caller.gid == gid || std::ranges::count(caller.supplementary_groups, gid) != 0;
+}
+
+bool MayBeMember(const Caller& caller, std::uint32_t gid) {
+  return caller.has_unknown_groups || IsMember(caller, gid);
+}
+
+bool GrantsAccess(const Caller& caller, const Permissions& file, std::uint32_t required_bits) {
+  const auto has_bits = [&](int shift) {
+    return (file.mode >> shift & required_bits) == required_bits;
+  };
+  if (caller.uid == file.uid) return has_bits(kOwnerShift);
+  return (MayBeMember(caller, file.gid) && has_bits(kGroupShift)) ||
+         (!IsMember(caller, file.gid) && has_bits(0));
+}
+
+Status CheckOwnerUpdate(const Caller& caller, const FileInfo& file,
+                        const SetAttributesRequest& update) {
+  const std::uint32_t uid = update.uid.value_or(file.uid);
+  const std::uint32_t gid = update.gid.value_or(file.gid);
+  const bool is_group_allowed =
+      gid == file.gid || (caller.uid == file.uid && MayBeMember(caller, gid));
+  if ((uid == file.uid && is_group_allowed) ||
+      HasCapability(caller, Permissions::FromFile(file), CAP_CHOWN)) {
+    return {};
+  }
+  return MakeError(EPERM, "uid={} cannot give file={} to uid={} gid={}", caller.uid, file.id, uid,
+                   gid);
+}
+
+}  // namespace
+
+Status CheckAccess(const Caller& caller, const Permissions& file, std::uint32_t required_bits) {
+  if (GrantsAccess(caller, file, required_bits) || HasCapability(caller, file, CAP_DAC_OVERRIDE) ||
+      (required_bits == R_OK && HasCapability(caller, file, CAP_DAC_READ_SEARCH))) {
+    return {};
+  }
+  return MakeError(EACCES, "mode={:o} denies uid={} required_bits={:o}", file.mode, caller.uid,
+                   required_bits);
+}
+
+Status CheckOwner(const Caller& caller, const FileInfo& file) {
+  if (caller.uid == file.uid || HasCapability(caller, Permissions::FromFile(file), CAP_FOWNER)) {
+    return {};
+  }
+  return MakeError(EPERM, "uid={} does not own file={}", caller.uid, file.id);
+}
+
+Status CheckEntryCreation(const Caller& caller, const FileInfo& directory) {
+  return CheckAccess(caller, Permissions::FromFile(directory), W_OK | X_OK);
+}
+
+Status CheckEntryRemoval(const Caller& caller, const FileInfo& directory, const FileInfo& file) {
+  SF_RETURN_IF_ERROR(CheckEntryCreation(caller, directory));
+  if ((directory.mode & S_ISVTX) == 0 || caller.uid == directory.uid) return {};
+  return CheckOwner(caller, file);
+}
+
+Status CheckUpdate(const Caller& caller, const FileInfo& file, const SetAttributesRequest& update) {
+  SF_RETURN_IF_ERROR(CheckOwnerUpdate(caller, file, update));
+  const std::uint32_t mode = update.mode.value_or(file.mode);
+  if ((mode | (file.mode & (S_ISUID | S_ISGID))) != file.mode) return CheckOwner(caller, file);
+  if (!update.access_time_ns && !update.modification_time_ns) return {};
+  const Status status = CheckOwner(caller, file);
+  if (status.ok() || !update.has_current_times) return status;
+  return CheckAccess(caller, Permissions::FromFile(file), W_OK);
+}
+
+bool MaySetGroupId(const Caller& caller, const FileInfo& file) {
+  return MayBeMember(caller, file.gid) ||
+         HasCapability(caller, Permissions::FromFile(file), CAP_FSETID);
+}
+
+}  // namespace stripeflow
