@@ -104,7 +104,7 @@ A temporary plan that gives every seed small disks and large calls found one mor
 its home had no room for kept the whole window from getting parity, although the holders had room.
 The next 100,000 seeds had one failure, 8001961, again in the check: it left handed-off data out of the limit for parity.
 
-## Open: a reserve that is used up
+## A reserve that is used up
 
 Seeds 9,000,000 to 9,100,001 had five failures on 01f6f00, and the same range has these four on 48b9bad. All have disks of about
 400 KB, whose reserve is one to three chunks. They hold 2.1 to 3.1 times their visible bytes, and the check allows 2.
@@ -114,10 +114,17 @@ Seeds 9,000,000 to 9,100,001 had five failures on 01f6f00, and the same range ha
 | 9079425, 9084732; probably 9062153 | Every disk is full, reserve included. Live fragments have no group, so I14 keeps what they hide, and there is no room for the group that would free it. |
 | 9057402 | One home has no room for its handed-off data. Its members pin their groups, and so the dead members on the other servers. |
 
-With that check skipped, all four pass the later ones, so their data is right and a deletion frees everything. Options, none built:
+With that check skipped, all four passed the later ones. We classified each stored byte by liveness and by its groups:
 
-- Keep half of the reserve for groups that free more than they take. That needs a flag in the request, and cannot help with a reserve of one chunk.
-- Free a hidden fragment that has no group either, since it shares its disk with its replacement. That seems safe, but I14 forbids it as written.
+| Seeds | Dead bytes without a group, of all dead ones | Fix |
+|---|--:|---|
+| 9062153, 9079425, 9084732 | 89%, 80%, 67% | I14 got an exception: such a fragment goes if its replacement is on the same disk. `specs/ungrouped_freeing.pml` compares that with a system that never frees, and fails if the replacement may be at a delegate. |
+| 9057402 | 4% | Two fixes. A plan without space counted a group with a member at its delegate as no protection, although every handed-off write is acknowledged with one. That alone left 684 of 739 KB. And with pages of one fragment most groups crossed a window's bound, where a member counted as live; a pass now asks the homes about those members too. |
+
+We did not build the other option, keeping half of the reserve for groups that free more than they take. It takes room from
+the repair of a full cluster, and cannot help with a reserve of one chunk. `exhausted_reserve_test.cc` builds both states directly.
 
 The fifth, 9099617, was an `EIO` and is fixed. A failed write's fragment had a read error during a repair and got a placeholder.
 The repair's retry compared digests, which count a placeholder as parity, and so never replaced it.
+Digests now ignore placeholders. The index's member entries have no room for a flag, and looking up each member's group would
+triple the scan, so a placeholder takes an id below 2^44. One ordinary group in a million does too, which costs a repair one pass.

@@ -84,6 +84,9 @@ struct GroupMember {
 };
 
 using GroupId = std::uint64_t;  // Random.
+// Placeholders (see BuildGroupRequest) have ids below this, so that a listing of members can tell
+// them from parity. Another group with such an id only costs a repair one pass.
+inline constexpr GroupId kPlaceholderIdLimit = GroupId{1} << 44;
 
 // Describes an immutable parity record, whose data is the XOR of the members' zero-padded data.
 // The homes, the delegates and the holder are all distinct servers.

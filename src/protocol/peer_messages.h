@@ -265,6 +265,16 @@ struct OpenWindowRequest {
   SF_FIELDS(token, range, max_live_count, max_fragment_count)
 };
 
+// Adds the members of groups that cross the window's bounds to a pass. The reply has as many of
+// them as fit one message, and the fragments that hide their bytes; its `end` has no meaning.
+struct ExtendWindowRequest {
+  static constexpr MessageType kType = 90;
+  using Reply = Window;
+  PassToken token;
+  std::vector<FragmentKey> keys;
+  SF_FIELDS(token, keys)
+};
+
 struct FragmentKeyRange {
   FragmentKey start;
   FragmentKey end;  // Exclusive.

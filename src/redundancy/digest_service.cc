@@ -84,7 +84,8 @@ class DigestBuilder {
         const FragmentKey key = stored.member.fragment.GetKey();
         cursor = std::max(cursor, Cursor{{key.home, start_}, 0});
         if (Cursor{key, stored.group} < cursor) continue;
-        if (!AddKey(key, -1)) {
+        // A placeholder protects nothing, so it balances no fragment.
+        if (!AddKey(key, stored.group < kPlaceholderIdLimit ? 0 : -1)) {
           if (key.home == kNoServer) co_return Status();
           cursor = {{key.home + 1, start_}, 0};
         } else if (stored.group == std::numeric_limits<GroupId>::max()) {

@@ -78,6 +78,11 @@ bool DescribeFragments(const std::vector<StoredFragment>& listed, RangeSnapshot 
   return hiding_extent_count <= kMaxExtentCount;
 }
 
+Task<Result<LocalWindow>> ListKey(Store& store, FileId file, const FragmentKey& key) {
+  const WindowRange range{WindowBound::FromKey(key), WindowBound::FromKey(GetNextKey(key))};
+  return ListWindow(store, file, key.home, range, 1);
+}
+
 }  // namespace
 
 Task<Result<LocalWindow>> ListWindow(Store& store, FileId file, ServerId home, WindowRange range,
@@ -124,10 +129,22 @@ Task<Result<LocalWindow>> ListExtendedWindow(Store& store, FileId file, ServerId
   co_return window;
 }
 
+Task<Result<LocalWindow>> ListKeys(Store& store, FileId file, std::span<const FragmentKey> keys) {
+  LocalWindow total;
+  std::size_t extent_count = 0;
+  for (const FragmentKey& key : keys) {
+    SF_CO_ASSIGN_OR_RETURN(LocalWindow window, co_await ListKey(store, file, key));
+    for (WindowFragment& fragment : window.fragments) {
+      extent_count += fragment.entry.fragment.extents.size();
+      total.fragments.push_back(std::move(fragment));
+    }
+    if (extent_count > kMaxExtentCount / 2) break;
+  }
+  co_return total;
+}
+
 Task<Result<bool>> IsFragmentLive(Store& store, FileId file, FragmentKey key) {
-  const WindowRange range{WindowBound::FromKey(key), WindowBound::FromKey(GetNextKey(key))};
-  SF_CO_ASSIGN_OR_RETURN(const LocalWindow window,
-                         co_await ListWindow(store, file, key.home, range, 1));
+  SF_CO_ASSIGN_OR_RETURN(const LocalWindow window, co_await ListKey(store, file, key));
   co_return std::ranges::any_of(window.fragments, [&](const WindowFragment& fragment) {
     return fragment.entry.fragment.GetKey() == key && !fragment.live_extents.empty();
   });

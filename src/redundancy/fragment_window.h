@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "protocol/peer_messages.h"
@@ -28,6 +29,10 @@ Task<Result<LocalWindow>> ListWindow(Store& store, FileId file, ServerId home, W
 Task<Result<LocalWindow>> ListExtendedWindow(Store& store, FileId file, ServerId home,
                                              WindowRange range, std::size_t max_live_count,
                                              std::size_t max_fragment_count);
+
+// Like ListWindow for each of `keys`, as far as the result fits one message. It sets only
+// `fragments`, which may have duplicates.
+Task<Result<LocalWindow>> ListKeys(Store& store, FileId file, std::span<const FragmentKey> keys);
 
 // Whether the fragment exists, and a read would take any byte from it.
 Task<Result<bool>> IsFragmentLive(Store& store, FileId file, FragmentKey key);

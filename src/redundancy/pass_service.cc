@@ -3,7 +3,6 @@
 #include "base/crc32c.h"
 #include "base/scope_exit.h"
 #include "redundancy/extents.h"
-#include "redundancy/fragment_window.h"
 #include "redundancy/member_fetch.h"
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
@@ -29,6 +28,7 @@ PassService::PassService(RedundancyContext& context, CatchUp& catch_up, Fragment
       trim_permits_(context.loop, kConcurrentFragmentCount),
       build_permits_(context.loop, kConcurrentBuildCount) {
   context.HandleCalls(*this, &PassService::HandleOpenWindow);
+  context.HandleCalls(*this, &PassService::HandleExtendWindow);
   context.HandleCalls(*this, &PassService::HandleListGroups);
   context.HandleCalls(*this, &PassService::HandleRestore);
   context.HandleCalls(*this, &PassService::HandleTrim);
@@ -90,12 +90,25 @@ Task<Result<Window>> PassService::HandleOpenWindow(OpenWindowRequest request) {
   SF_CO_ASSIGN_OR_RETURN(LocalWindow local,
                          co_await ListExtendedWindow(context_.store, file, context_.server_id(),
                                                      request.range, max_live_count, max_count));
+  co_return MakeWindow(file, std::move(local), version_floor);
+}
+
+Task<Result<Window>> PassService::HandleExtendWindow(ExtendWindowRequest request) {
+  SF_CO_RETURN_IF_ERROR(CheckToken(request.token));
+  const Version version_floor = context_.host.GetVersionFloor();
+  co_await context_.store.WaitForPendingAppends();
+  SF_CO_ASSIGN_OR_RETURN(LocalWindow local,
+                         co_await ListKeys(context_.store, request.token.file, request.keys));
+  co_return MakeWindow(request.token.file, std::move(local), version_floor);
+}
+
+Window PassService::MakeWindow(FileId file, LocalWindow local, Version version_floor) const {
   for (WindowFragment& fragment : local.fragments) {
     fragment.is_readable = recovery_.IsReadable(file, fragment.entry);
     fragment.is_fenced = IsFenced(fragment.entry.fragment.version);
   }
-  co_return Window{local.end,     std::move(local.fragments), context_.options.incarnation,
-                   version_floor, context_.is_repairing,      GetSpareBytes()};
+  return {local.end,     std::move(local.fragments), context_.options.incarnation,
+          version_floor, context_.is_repairing,      GetSpareBytes()};
 }
 
 Task<Result<GroupPage>> PassService::HandleListGroups(ListGroupsRequest request) {
@@ -189,7 +202,9 @@ Task<Result<Fragment>> PassService::StoreTrimmedCopy(const PassToken& token,
 }
 
 Task<Result<EmptyReply>> PassService::HandleBuildGroup(BuildGroupRequest request) {
-  ParityGroup group{context_.loop.GenerateRandom(), std::move(request.members)};
+  GroupId id = context_.loop.GenerateRandom();
+  if (request.is_placeholder) id %= kPlaceholderIdLimit;
+  ParityGroup group{id, std::move(request.members)};
   SF_CO_RETURN_IF_ERROR(ValidateGroup(group, context_.server_id(), context_.settings.chunk_size));
   const Semaphore::Permit permit = co_await build_permits_.Acquire();
   SF_CO_RETURN_IF_ERROR(CheckToken(request.token));

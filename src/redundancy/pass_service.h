@@ -5,6 +5,7 @@
 
 #include "redundancy/catch_up.h"
 #include "redundancy/fragment_recovery.h"
+#include "redundancy/fragment_window.h"
 
 namespace stripeflow {
 
@@ -19,6 +20,7 @@ class PassService {
 
  private:
   Task<Result<Window>> HandleOpenWindow(OpenWindowRequest request);
+  Task<Result<Window>> HandleExtendWindow(ExtendWindowRequest request);
   Task<Result<GroupPage>> HandleListGroups(ListGroupsRequest request);
   Task<Result<RestoreReply>> HandleRestore(RestoreRequest request);
   Task<Result<TrimReply>> HandleTrim(TrimRequest request);
@@ -26,6 +28,7 @@ class PassService {
   Task<Result<EmptyReply>> HandleFree(FreeRequest request);
 
   Status CheckToken(const PassToken& token) const;
+  Window MakeWindow(FileId file, LocalWindow local, Version version_floor) const;
   bool IsFenced(Version version) const;
   std::uint64_t GetSpareBytes() const;
   Task<Result<Fragment>> StoreTrimmedCopy(const PassToken& token, const TrimOrder& order);

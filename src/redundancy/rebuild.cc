@@ -15,8 +15,6 @@ constexpr std::size_t kScrubFileCount = 4;
 constexpr Duration kFirstRetryDelay = 1s;
 constexpr Duration kRetryDuration = 15s;
 
-double GetSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
 }  // namespace
 
 Rebuild::Rebuild(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery,
@@ -33,7 +31,7 @@ Task<> Rebuild::Run() {
   EventLoop& loop = context_.loop;
   RedundancyStatistics& statistics = context_.statistics;
   co_await catch_up_.WaitUntilAllProven();
-  spdlog::info("caught up after {:.3f} s: missing_bytes={}", GetSeconds(loop.Now() - start_time_),
+  spdlog::info("caught up after {:.3f} s: missing_bytes={}", ToSeconds(loop.Now() - start_time_),
                statistics.remaining_bytes);
   recent_files_ = catch_up_.TakeRecentFiles();
   statistics.remaining_file_count = recent_files_.size();
@@ -41,7 +39,7 @@ Task<> Rebuild::Run() {
     statistics.remaining_file_count =
         co_await ForEachAffectedFile(&Rebuild::QueueFile, kQueueFileCount);
     co_await restore_queue_.Drain();
-    spdlog::info("rebuilt after {:.3f} s: rebuilt_bytes={}", GetSeconds(loop.Now() - start_time_),
+    spdlog::info("rebuilt after {:.3f} s: rebuilt_bytes={}", ToSeconds(loop.Now() - start_time_),
                  statistics.rebuilt_bytes);
   }
   statistics.remaining_bytes = 0;
@@ -51,7 +49,7 @@ Task<> Rebuild::Run() {
   if (needs_scrub_) co_await ForEachAffectedFile(&Rebuild::ScrubFile, kScrubFileCount);
   const auto finish_repair = [this] { return FinishRepair(); };
   co_await RetryUntilDone(context_, "the end of the repair", finish_repair);
-  spdlog::info("protected after {:.3f} s: file_count={}", GetSeconds(loop.Now() - start_time_),
+  spdlog::info("protected after {:.3f} s: file_count={}", ToSeconds(loop.Now() - start_time_),
                file_count);
   statistics.remaining_file_count = 0;
   recent_files_.clear();
@@ -119,11 +117,8 @@ Task<Status> Rebuild::MarkAsRecent(std::set<FileId> files) {
 }
 
 Task<> Rebuild::ProtectFile(AffectedFile file) {
-  // A stale disk has lost parity everywhere, so digests would only add work. In a retry, they would
-  // count the placeholders of unreadable fragments as parity.
-  const bool is_retry = min_pass_time_ > start_time_;
-  ReconcileProgress progress{.skips_protected = !context_.HasStaleDisk() && !is_retry,
-                             .is_repair = true};
+  // A stale disk has lost parity everywhere, so digests would only add work.
+  ReconcileProgress progress{.skips_protected = !context_.HasStaleDisk(), .is_repair = true};
   for (const Extent& range : file.ranges) {
     progress.range = {{range.offset}, {range.end()}};
     const auto protect = [&] { return ProtectRange(file, progress); };

@@ -1,7 +1,6 @@
 #include "redundancy/window_pass.h"
 
 #include <algorithm>
-#include <set>
 
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
@@ -46,26 +45,30 @@ Task<Status> WindowPass::Collect(WindowRange range, std::size_t max_live_count) 
   state_ = {.is_urgent = state_.is_urgent,
             .max_member_count = std::min<std::size_t>(
                 {kMaxGroupMemberCount, servers_.size() - 1, layout_->stripe_count})};
-  SF_CO_ASSIGN_OR_RETURN(const std::vector<FragmentKeyRange> ranges,
-                         co_await CollectFragments(range, max_live_count));
+  group_ids_.clear();
+  SF_CO_RETURN_IF_ERROR(co_await OpenWindows(range, max_live_count));
   if (state_.max_member_count != 0) {
-    const auto collect = [&](std::size_t index) { return CollectGroups(servers_[index], ranges); };
-    SF_CO_RETURN_IF_ERROR(co_await TryForEach(servers_.size(), kConcurrentCallCount, collect));
+    SF_CO_RETURN_IF_ERROR(co_await CollectNewGroups());
+    SF_CO_RETURN_IF_ERROR(co_await ExtendWindows());
+    SF_CO_RETURN_IF_ERROR(co_await CollectNewGroups());
   }
   co_return co_await RestoreFragments();
 }
 
-Task<Result<std::vector<FragmentKeyRange>>> WindowPass::CollectFragments(
-    WindowRange range, std::size_t max_live_count) {
+std::size_t WindowPass::GetMaxFragmentCount() const {
+  return context_.options.page_size * kFullPageServerCount / servers_.size();
+}
+
+Task<Status> WindowPass::OpenWindows(WindowRange range, std::size_t max_live_count) {
   token_.id = context_.host.AllocateVersion();
   token_.dependencies.assign(1, Dependency{context_.server_id(), context_.options.incarnation});
-  const std::size_t max_count = context_.options.page_size * kFullPageServerCount / servers_.size();
+  const std::size_t max_count = GetMaxFragmentCount();
   const OpenWindowRequest request{token_, range,
                                   static_cast<std::uint32_t>(std::min(max_live_count, max_count)),
                                   static_cast<std::uint32_t>(max_count)};
   token_.dependencies.clear();
   end_ = range.end;
-  std::vector<FragmentKeyRange> ranges;
+  new_ranges_.clear();
   const auto open_window = [&](std::size_t index) -> Task<Status> {
     const ServerId home = servers_[index];
     SF_CO_ASSIGN_OR_RETURN(Window window,
@@ -75,24 +78,52 @@ Task<Result<std::vector<FragmentKeyRange>>> WindowPass::CollectFragments(
     state_.spare_bytes[home] = window.spare_bytes;
     end_ = std::min(end_, window.end);
     const FragmentKeyRange listed{range.start.ToKey(home), window.end.ToKey(home)};
-    ranges.push_back(listed);
-    for (WindowFragment& fragment : window.fragments) {
-      SF_CO_RETURN_IF_ERROR(
-          ValidateFragment(fragment.entry.fragment, context_.settings.chunk_size));
-      const FragmentKey key = fragment.entry.fragment.GetKey();
-      if (key < listed.start || key >= listed.end) ranges.push_back({key, GetNextKey(key)});
-      state_.fragments[key] = {std::move(fragment), key.version < window.version_floor};
-    }
-    co_return Status();
+    new_ranges_.push_back(listed);
+    co_return AddFragments(std::move(window), listed);
   };
-  SF_CO_RETURN_IF_ERROR(co_await TryForEach(servers_.size(), kConcurrentCallCount, open_window));
+  co_return co_await TryForEach(servers_.size(), kConcurrentCallCount, open_window);
+}
+
+// Otherwise those members would count as live, and a dead group across a bound would need new
+// parity before it could be freed.
+Task<Status> WindowPass::ExtendWindows() {
+  std::map<ServerId, std::set<FragmentKey>> keys;
+  for (const HeldGroup& held : state_.groups) {
+    for (const GroupMember& member : held.group.members) {
+      const FragmentKey key = member.fragment.GetKey();
+      if (state_.fragments.contains(key) || !IsInServerSet(*layout_, key.home)) continue;
+      if (keys[key.home].size() < GetMaxFragmentCount()) keys[key.home].insert(key);
+    }
+  }
+  const auto extend = [&](ServerId home, const std::set<FragmentKey>& home_keys) -> Task<Status> {
+    const ExtendWindowRequest request{token_, {home_keys.begin(), home_keys.end()}};
+    SF_CO_ASSIGN_OR_RETURN(Window window,
+                           co_await context_.peers.Call(home, request, kIndexCallTimeout));
+    co_return AddFragments(std::move(window), {});
+  };
+  co_return co_await TryForEachServer(keys, extend);
+}
+
+Status WindowPass::AddFragments(Window window, const FragmentKeyRange& listed) {
+  for (WindowFragment& fragment : window.fragments) {
+    SF_RETURN_IF_ERROR(ValidateFragment(fragment.entry.fragment, context_.settings.chunk_size));
+    const FragmentKey key = fragment.entry.fragment.GetKey();
+    KnownFragment known{std::move(fragment), key.version < window.version_floor};
+    if (!state_.fragments.emplace(key, std::move(known)).second) continue;
+    if (key < listed.start || key >= listed.end) new_ranges_.push_back({key, GetNextKey(key)});
+  }
+  return {};
+}
+
+Task<Status> WindowPass::CollectNewGroups() {
+  std::vector<FragmentKeyRange> ranges = std::exchange(new_ranges_, {});
   std::ranges::sort(ranges, {}, &FragmentKeyRange::start);
-  co_return ranges;
+  const auto collect = [&](std::size_t index) { return CollectGroups(servers_[index], ranges); };
+  co_return co_await TryForEach(servers_.size(), kConcurrentCallCount, collect);
 }
 
 Task<Status> WindowPass::CollectGroups(ServerId holder,
                                        const std::vector<FragmentKeyRange>& ranges) {
-  std::set<GroupId> seen_ids;
   FragmentKey cursor;
   while (true) {
     const auto first = std::ranges::upper_bound(ranges, cursor, {}, &FragmentKeyRange::end);
@@ -104,7 +135,8 @@ Task<Status> WindowPass::CollectGroups(ServerId holder,
                            co_await context_.peers.Call(holder, request, kIndexCallTimeout));
     for (ParityGroup& group : page.groups) {
       SF_CO_RETURN_IF_ERROR(ValidateGroup(group, holder, context_.settings.chunk_size));
-      if (seen_ids.insert(group.id).second) state_.groups.push_back({holder, std::move(group)});
+      if (!group_ids_.emplace(holder, group.id).second) continue;
+      state_.groups.push_back({holder, std::move(group)});
     }
     cursor = page.next.value_or(request.ranges.back().end);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -31,9 +32,14 @@ class WindowPass {
     std::map<ServerId, LogPosition> positions;
   };
 
-  // Returns the ascending key ranges that contain the collected fragments.
-  Task<Result<std::vector<FragmentKeyRange>>> CollectFragments(WindowRange range,
-                                                               std::size_t max_live_count);
+  // For each home, with the dead ones.
+  std::size_t GetMaxFragmentCount() const;
+  Task<Status> OpenWindows(WindowRange range, std::size_t max_live_count);
+  // Adds the members of the collected groups that are not in the window.
+  Task<Status> ExtendWindows();
+  // `listed` is already in `new_ranges_`.
+  Status AddFragments(Window window, const FragmentKeyRange& listed);
+  Task<Status> CollectNewGroups();
   Task<Status> CollectGroups(ServerId holder, const std::vector<FragmentKeyRange>& ranges);
   Task<Status> RestoreFragments();
   Task<Status> RestoreAtHome(ServerId home, const std::vector<FragmentKey>& keys);
@@ -53,6 +59,9 @@ class WindowPass {
   PassToken token_;
   WindowState state_;
   WindowBound end_;
+  std::vector<FragmentKeyRange>
+      new_ranges_;  // Of the fragments whose groups are not collected yet.
+  std::set<std::pair<ServerId, GroupId>> group_ids_;  // Of `state_.groups`.
 };
 
 }  // namespace stripeflow

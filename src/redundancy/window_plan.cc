@@ -28,11 +28,12 @@ class Planner {
                           Item{&known, SumSizes(known.live_extents), is_final, needs_no_group});
     }
     for (const HeldGroup& held : state.groups) {
-      const bool is_complete = IsComplete(held.group);
+      const bool is_complete = IsComplete(held.group, /*allows_remote=*/true);
       for (const GroupMember& member : held.group.members) {
         Item* item = FindItem(member);
         if (item == nullptr) continue;
         item->is_final |= !member.is_provisional;
+        item->has_group = true;
         item->has_redundancy |= is_complete;
       }
     }
@@ -55,6 +56,7 @@ class Planner {
     // No writer can still add a group with this fragment and mates that the pass has not seen.
     bool is_final = false;
     bool has_redundancy = false;  // Before the plan: it is in a complete group, or needs none.
+    bool has_group = false;       // Before the plan, complete or not.
     bool is_protected = false;
     bool is_in_kept_group = false;
     bool is_in_freed_group = false;
@@ -77,17 +79,26 @@ class Planner {
     return found == items_.end() ? nullptr : &found->second;
   }
 
-  bool IsComplete(const ParityGroup& group) {
+  // With `allows_remote`, a member may be at its delegate, as in the group of a handed-off write.
+  bool IsComplete(const ParityGroup& group, bool allows_remote = false) {
     const bool is_placeholder =
         group.members.size() == 1 && group.crc != group.members[0].fragment.crc;
-    return !is_placeholder && std::ranges::all_of(group.members, [this](const GroupMember& member) {
+    return !is_placeholder && std::ranges::all_of(group.members, [&](const GroupMember& member) {
       const Item* item = FindItem(member);
-      return item != nullptr && item->known->is_readable;
+      if (item == nullptr) return false;
+      return item->known->is_readable || (allows_remote && IsAtDelegate(*item->known));
     });
   }
 
+  // The pass has tried to restore every live fragment, so any other outcome is a loss.
+  static bool IsAtDelegate(const KnownFragment& known) {
+    return known.entry.state == FragmentState::kRemote &&
+           (known.lacks_space || known.live_extents.empty());
+  }
+
   // A fragment that this plan cannot protect does not replace what it hides, down to the latest
-  // protected value of each byte.
+  // protected value of each byte. The exception is a value without a group on the same disk, which
+  // the loss of that disk would destroy too (I14).
   void KeepBytesBehindUnprotectedFragments() {
     for (const auto& [key, winner] : items_) {
       const KnownFragment& known = *winner.known;
@@ -98,6 +109,7 @@ class Planner {
       for (Item* hidden : ListHiddenItems(known)) {
         const std::vector<Extent>& extents = hidden->known->entry.fragment.extents;
         if (!HaveCommonBytes(extents, unprotected_extents)) continue;
+        if (known.is_readable && !hidden->has_group) continue;
         hidden->live_size = hidden->GetSize();
         if (hidden->has_redundancy)
           unprotected_extents = SubtractExtents(unprotected_extents, extents);

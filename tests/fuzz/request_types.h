@@ -18,7 +18,7 @@ using ServerRequests =
                OpenWindowRequest, ListGroupsRequest, RestoreRequest, TrimRequest, BuildGroupRequest,
                FreeRequest, FreeCopiesRequest, ScrubRequest, ListDamagedRequest,
                ListStoredFilesRequest, SealRequest, DamageRequest, DigestRequest,
-               FileDigestsRequest, FindProtectedRequest>;
+               FileDigestsRequest, FindProtectedRequest, ExtendWindowRequest>;
 
 // Every message that a metadata service accepts.
 using MetaRequests =

@@ -111,6 +111,23 @@ TEST_F(LocationRevokerTest, RepairReplacesAPlaceholderOnceItsFragmentIsReadable)
   EXPECT_EQ(scenario_.Read(file_, kRange, 1).size(), kRange.size);
 }
 
+// The second repair compares digests, and knows nothing of the first one's unreadable fragment.
+TEST_F(LocationRevokerTest, RepairAfterACrashReplacesThePlaceholderOfAnEarlierRepair) {
+  scenario_.RunFor(5s);
+  AddLocationRecord(1);
+  AddCopy(home_);
+  home_.InjectIoErrors(&simulator::DriveOptions::read_error_probability, 1);
+  third_server_.Kill();
+  third_server_.Start();
+  scenario_.RunFor(2s);
+  third_server_.Kill();
+  home_.InjectIoErrors(&simulator::DriveOptions::read_error_probability, 0);
+  third_server_.Start();
+  ASSERT_TRUE(scenario_.RunUntilHealthy());
+  scenario_.RepairDisk(home_, {});
+  EXPECT_EQ(scenario_.Read(file_, kRange, 1).size(), kRange.size);
+}
+
 TEST_F(LocationRevokerTest, CopyAtAnotherDelegateIsUsed) {
   AddLocationRecord(1);
   AddCopy(third_server_);

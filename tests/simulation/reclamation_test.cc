@@ -91,6 +91,24 @@ TEST_F(ReclamationTest, OnePassFreesMoreThanAPageOfDeadFragments) {
   EXPECT_EQ(ListHomeFragments().size(), 1);
 }
 
+// Each write has the last unit of one row and the first of the next, and a window has few rows.
+TEST(WindowBoundTest, DeadGroupAcrossABoundIsFreedWithoutReadingData) {
+  constexpr std::uint64_t kRowSize = 4 * kStripeSize;
+  constexpr std::uint64_t kRowCount = 12;
+  Scenario scenario({.scan_page_size = 1, .engine = {.avoids_stragglers = false}});
+  TrackedFile& file = scenario.CreateFile();
+  for (int round = 0; round < 2; ++round) {
+    for (std::uint64_t row = 1; row <= kRowCount; ++row) {
+      scenario.Write(file, {row * kRowSize - kStripeSize, 2 * kStripeSize});
+    }
+  }
+  scenario.RunFor(1min);
+  EXPECT_EQ(MeasureSpaceUsage(scenario).fragment_bytes, 2 * kRowCount * kStripeSize);
+  for (const auto& server : scenario.servers()) {
+    EXPECT_EQ(server->GetStatus().disk.read_bytes, 0);
+  }
+}
+
 // A pull can commit after the last pass over its range. Here the location record is put back by the
 // test, and a peer's fetch pulls it.
 TEST_F(ReclamationTest, FragmentThatReturnsAfterItWasFreedIsFreedAgain) {

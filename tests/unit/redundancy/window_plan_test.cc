@@ -32,6 +32,13 @@ class WindowPlanTest : public ::testing::Test {
           {.fragment = state_.fragments.at(key).entry.fragment, .is_provisional = is_provisional});
     }
   }
+  // Its home has no room for it.
+  void MoveToDelegate(const FragmentKey& key) {
+    KnownFragment& known = state_.fragments.at(key);
+    known.entry.state = FragmentState::kRemote;
+    known.is_readable = false;
+    known.lacks_space = true;
+  }
   static std::set<FragmentKey> GetRegroupedKeys(const WindowPlan& plan) {
     std::set<FragmentKey> keys;
     for (const auto& members : plan.new_groups) {
@@ -102,6 +109,28 @@ TEST_F(WindowPlanTest, FreeingKeepsOnlyTheLatestProtectedValueBehindAnUnprotecte
   const WindowPlan plan = PlanFreeing(state_);
   EXPECT_THAT(plan.freed_groups, ElementsAre(0));
   EXPECT_THAT(plan.freed_fragments, ElementsAre(oldest));
+}
+
+TEST_F(WindowPlanTest, FreeingDropsAValueWithoutAGroupOnlyIfItsReplacementIsOnTheSameDisk) {
+  const FragmentKey behind_stored = AddFragment(0, 0, 0);
+  AddFragment(0, 0);
+  AddFragment(1, 0, 0);
+  MoveToDelegate(AddFragment(1, 0));
+  AddFragment(2, 0, 0);
+  state_.fragments.at(AddFragment(2, 0)).is_readable = false;
+  for (auto& [key, known] : state_.fragments) known.is_below_floor = true;
+  EXPECT_THAT(PlanFreeing(state_).freed_fragments, ElementsAre(behind_stored));
+}
+
+TEST_F(WindowPlanTest, FreeingCountsAGroupWithAMemberAtItsDelegateAsProtection) {
+  const FragmentKey dead = AddFragment(0, 0, 0);
+  AddGroup({dead});
+  const FragmentKey remote = AddFragment(0, 0);
+  AddGroup({remote});
+  MoveToDelegate(remote);
+  EXPECT_THAT(PlanFreeing(state_).freed_fragments, ElementsAre(dead));
+  state_.fragments.at(remote).lacks_space = false;  // It could not be fetched.
+  EXPECT_TRUE(PlanFreeing(state_).IsEmpty());
 }
 
 TEST_F(WindowPlanTest, FreeingWithoutParityNeedsNoGroupAndNoPull) {
