@@ -11,6 +11,9 @@ namespace stripeflow::check {
 namespace {
 
 constexpr std::size_t kFlipSampleCount = 2000;
+// The superblock survives a truncation.
+constexpr std::uint64_t kMinTruncatedSize = 1 * kMiB;
+constexpr std::uint64_t kMaxTruncatedSize = 256 * kMiB;
 
 struct TargetDisk {
   ProcessName server;
@@ -61,6 +64,37 @@ Status ReplaceDisk(FaultContext& context, const TargetDisk& disk,
   return context.cluster.StartProcess(disk.server);
 }
 
+// Copies the directory while the server is paused, and lets the server run for a random time.
+Result<std::string> TakeAgedCopy(FaultContext& context, const TargetDisk& disk) {
+  std::string copy_path = disk.path + ".copy";
+  SF_RETURN_IF_ERROR(context.cluster.SendSignal(disk.server, SIGSTOP));
+  // The signal is asynchronous, and so are the disk writes that the server has submitted.
+  std::this_thread::sleep_for(200ms);
+  const Status copy_status = RunProgram({"cp", "-a", "--sparse=always", disk.path, copy_path});
+  SF_RETURN_IF_ERROR(context.cluster.SendSignal(disk.server, SIGCONT));
+  SF_RETURN_IF_ERROR(copy_status);
+  context.SleepRandomly();
+  return copy_path;
+}
+
+// Reads repair the data that they meet, so only the loss of a disk exposes data that is still
+// absent when the cluster is healthy again.
+Status RestartAndLoseDisk(FaultContext& context, ProcessName server) {
+  SF_RETURN_IF_ERROR(context.cluster.StartProcess(server));
+  return EmptyDisk(context);
+}
+
+// Replaces the entry `name` of a data directory with an older copy, and keeps the other entries.
+Status RestoreEntry(FaultContext& context, const std::string& name) {
+  SF_ASSIGN_OR_RETURN(const TargetDisk disk, DrawDisk(context));
+  SF_ASSIGN_OR_RETURN(const std::string copy_path, TakeAgedCopy(context, disk));
+  SF_RETURN_IF_ERROR(StopServer(context, disk.server));
+  SF_RETURN_IF_ERROR(RunProgram({"rm", "-r", "--", disk.path + "/" + name}));
+  SF_RETURN_IF_ERROR(RunProgram({"mv", "--", copy_path + "/" + name, disk.path}));
+  SF_RETURN_IF_ERROR(RunProgram({"rm", "-r", "--", copy_path}));
+  return RestartAndLoseDisk(context, disk.server);
+}
+
 // Clients can reach the old process throughout, and it learns of its replacement only at the end.
 Status SupersedeProcess(FaultContext& context, ProcessName server, const std::string& new_path) {
   DisposableCluster& cluster = context.cluster;
@@ -99,15 +133,22 @@ Status DeleteIndex(FaultContext& context) {
 
 Status RollBackDisk(FaultContext& context) {
   SF_ASSIGN_OR_RETURN(const TargetDisk disk, DrawDisk(context));
-  const std::string copy_path = disk.path + ".copy";
-  SF_RETURN_IF_ERROR(context.cluster.SendSignal(disk.server, SIGSTOP));
-  // The signal is asynchronous, and so are the disk writes that the server has submitted.
-  std::this_thread::sleep_for(200ms);
-  const Status copy_status = RunProgram({"cp", "-a", "--sparse=always", disk.path, copy_path});
-  SF_RETURN_IF_ERROR(context.cluster.SendSignal(disk.server, SIGCONT));
-  SF_RETURN_IF_ERROR(copy_status);
-  context.SleepRandomly();
+  SF_ASSIGN_OR_RETURN(const std::string copy_path, TakeAgedCopy(context, disk));
   return ReplaceDisk(context, disk, copy_path);
+}
+
+Status RollBackLog(FaultContext& context) { return RestoreEntry(context, "log"); }
+
+Status RollBackIndex(FaultContext& context) { return RestoreEntry(context, "index"); }
+
+Status TruncateLog(FaultContext& context) {
+  SF_ASSIGN_OR_RETURN(const TargetDisk disk, DrawDisk(context));
+  SF_RETURN_IF_ERROR(StopServer(context, disk.server));
+  const std::uint64_t size = context.random.DrawLogUniform(kMinTruncatedSize, kMaxTruncatedSize);
+  context.recorder.RecordEvent(fmt::format("FAULT {} size={}", context.fault_name, size));
+  SF_RETURN_IF_ERROR(
+      RunProgram({"truncate", fmt::format("--size=<{}", size), "--", disk.path + "/log"}));
+  return RestartAndLoseDisk(context, disk.server);
 }
 
 Status ReplaceServer(FaultContext& context) {

@@ -10,6 +10,10 @@ Status EmptyDisk(FaultContext& context);
 Status DeleteIndex(FaultContext& context);
 // Restores a copy that was taken a random time earlier.
 Status RollBackDisk(FaultContext& context);
+// These leave a log and an index that do not match, and empty a disk once the cluster is healthy.
+Status RollBackLog(FaultContext& context);
+Status RollBackIndex(FaultContext& context);
+Status TruncateLog(FaultContext& context);
 // Flips bits in acknowledged data, leaves them to the reads for a random time, and then requires a
 // scrub to repair the rest.
 Status CorruptDisk(FaultContext& context);

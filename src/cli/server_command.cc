@@ -113,7 +113,7 @@ class ServerCommand : public Command {
     return LossPermit{view.settings.cluster_id, id};
   }
 
-  // Opening the directory again rebuilds an index that turned out to be damaged.
+  // Opening the directory again rebuilds a damaged index, and makes one without space read-only.
   Task<Status> Serve(EventLoop& loop, Network& network) {
     while (true) {
       SF_CO_ASSIGN_OR_RETURN(const ClusterView view, co_await FetchView(loop, network));
@@ -123,7 +123,7 @@ class ServerCommand : public Command {
           const DirectoryStore directory,
           co_await OpenDataDirectory(loop, data_directory_, store_options_, loss_permit));
       const Status status = co_await ServeDirectory(loop, network, directory);
-      if (status.code() != kIndexDamagedError) co_return status;
+      if (!RequiresReopening(status)) co_return status;
       // The operator accepted the loss that existed at the start, not a later one.
       server_options_.accepts_data_loss = false;
     }

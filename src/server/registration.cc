@@ -103,6 +103,9 @@ Task<Result<RegisterReply>> RegisterServer(MetaClient& meta, Store& store,
   request.disk_id = identity.disk_id;
   SF_CO_ASSIGN_OR_RETURN(RegisterReply reply,
                          co_await TakeIncarnation(meta, request, view.settings.GetLeaseDuration()));
+  if (reply.disk_state == DiskState::kStale) {
+    SF_CO_RETURN_IF_ERROR(co_await store.VerifyAllSegments());
+  }
   SF_CO_RETURN_IF_ERROR(co_await store.Start(identity, reply.incarnation));
   co_return reply;
 }

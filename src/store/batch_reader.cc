@@ -1,30 +1,51 @@
 #include "store/batch_reader.h"
 
+#include <bit>
+#include <cstring>
+
 namespace stripeflow {
 namespace {
 
 // Enough for the header of a large batch.
 constexpr std::size_t kMinReadSize = 16 * kKiB;
 constexpr std::size_t kReadAheadSize = 256 * kKiB;
+// Other data is this close to the secret `log_id` with a probability below 1e-9.
+constexpr int kMaxFlippedBitCount = 8;
 
 }  // namespace
 
 Task<Result<std::optional<LogBatch>>> BatchReader::ReadBatch(LogCursor cursor) {
-  const std::uint32_t max_size = geometry_.segment_size - cursor.offset;
-  SF_CO_ASSIGN_OR_RETURN(SharedBytes bytes, co_await ReadBytes(cursor.segment, cursor.offset,
-                                                               cursor.offset + kBlockSize));
+  SF_CO_ASSIGN_OR_RETURN(std::optional<LogBatch> batch,
+                         co_await ReadAnyBatch(cursor.segment, cursor.offset));
+  if (batch && batch->header.start.generation != cursor.generation) batch.reset();
+  co_return batch;
+}
+
+Task<Result<std::optional<LogBatch>>> BatchReader::ReadAnyBatch(std::uint32_t segment,
+                                                                std::uint32_t offset) {
+  const std::uint32_t max_size = geometry_.segment_size - offset;
+  SF_CO_ASSIGN_OR_RETURN(SharedBytes bytes,
+                         co_await ReadBytes(segment, offset, offset + kBlockSize));
   const std::size_t envelope_size = GetEnvelopeSize(bytes.view);
   if (envelope_size > std::min<std::size_t>(max_size, kMaxBatchSize)) co_return std::nullopt;
-  SF_CO_ASSIGN_OR_RETURN(
-      bytes, co_await ReadBytes(cursor.segment, cursor.offset, cursor.offset + envelope_size));
+  SF_CO_ASSIGN_OR_RETURN(bytes, co_await ReadBytes(segment, offset, offset + envelope_size));
   std::optional<LogBatch> batch = DecodeBatch(bytes.view, max_size);
-  if (!batch) co_return std::nullopt;
-  cursor.previous_position = batch->header.start.previous_position;
-  if (batch->header.log_id != geometry_.log_id || batch->header.start != cursor) {
+  if (!batch || batch->header.log_id != geometry_.log_id ||
+      batch->header.start.segment != segment || batch->header.start.offset != offset) {
     co_return std::nullopt;
   }
   previous_batch_size_ = batch->size;
   co_return batch;
+}
+
+Task<Result<bool>> BatchReader::IsHeaderDamaged(LogCursor cursor) {
+  SF_CO_ASSIGN_OR_RETURN(const std::optional<LogBatch> batch,
+                         co_await ReadAnyBatch(cursor.segment, cursor.offset));
+  SF_CO_ASSIGN_OR_RETURN(const SharedBytes block, co_await ReadBytes(cursor.segment, cursor.offset,
+                                                                     cursor.offset + kBlockSize));
+  std::uint64_t log_id = 0;
+  std::memcpy(&log_id, &block.view[kEnvelopePrefixSize], sizeof(log_id));
+  co_return !batch && std::popcount(log_id ^ geometry_.log_id) <= kMaxFlippedBitCount;
 }
 
 Task<Result<SharedBytes>> BatchReader::ReadBytes(std::uint32_t segment, std::uint32_t begin,

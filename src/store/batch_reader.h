@@ -14,6 +14,10 @@ class BatchReader {
   // Returns nullopt unless an intact header of this log and generation is at `cursor`. It does not
   // compare `previous_position`.
   Task<Result<std::optional<LogBatch>>> ReadBatch(LogCursor cursor);
+  // The same for a header of any generation.
+  Task<Result<std::optional<LogBatch>>> ReadAnyBatch(std::uint32_t segment, std::uint32_t offset);
+  // Whether a header of this log is at `cursor`, but with flipped bits.
+  Task<Result<bool>> IsHeaderDamaged(LogCursor cursor);
   // Returns the unverified bytes from `begin` up to `end` of `segment`.
   Task<Result<SharedBytes>> ReadBytes(std::uint32_t segment, std::uint32_t begin,
                                       std::uint32_t end);

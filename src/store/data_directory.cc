@@ -18,6 +18,8 @@ namespace {
 
 // One each for updates, flushes and listings, and two for lookups.
 constexpr std::size_t kIndexThreadCount = 5;
+// With less free space, a read-only index does not try to become writable.
+constexpr std::uint64_t kMinIndexSpace = 1 * kMiB;
 constexpr const char* kBootIdPath = "/proc/sys/kernel/random/boot_id";
 
 Result<FileDescriptor> LockDirectory(const std::filesystem::path& directory) {
@@ -58,6 +60,22 @@ Status RemoveIndex(const std::filesystem::path& path) {
   return error ? MakeSystemError("remove " + path.string(), error.value()) : Status();
 }
 
+Status RenameIndex(const std::filesystem::path& source, const std::filesystem::path& target) {
+  SF_RETURN_IF_ERROR(RemoveIndex(target));
+  if (::rename(source.c_str(), target.c_str()) == 0) return {};
+  return MakeSystemError("rename " + source.string());
+}
+
+Result<std::unique_ptr<Index>> OpenIndex(const std::filesystem::path& path, std::size_t cache_size,
+                                         IndexMode mode) {
+  const auto open = std::bind_front(OpenRocksDbIndex, path, cache_size);
+  if (mode == IndexMode::kReadWrite) return open(mode);
+  return OpenOverlayIndex(open, [path] {
+    std::error_code error;
+    return std::filesystem::space(path, error).available >= kMinIndexSpace;
+  });
+}
+
 bool IsLossPermitted(const std::optional<LossPermit>& permit,
                      const std::optional<StoreIdentity>& identity) {
   return permit && (!identity || (identity->cluster_id == permit->cluster_id &&
@@ -72,6 +90,7 @@ class DirectoryOpener {
         directory_(directory),
         index_path_(directory / "index"),
         new_index_path_(directory / "index.new"),
+        old_index_path_(directory / "index.old"),
         options_(options),
         loss_permit_(loss_permit) {}
 
@@ -80,30 +99,57 @@ class DirectoryOpener {
     DirectoryStore opened;
     SF_CO_ASSIGN_OR_RETURN(opened.lock_id, GetLockId(lock_));
     SF_CO_RETURN_IF_ERROR(RemoveIndex(new_index_path_));
-    Result<std::unique_ptr<Store>> store = co_await OpenWithIndex(index_path_);
+    Result<std::unique_ptr<Store>> store = co_await OpenWithCurrentIndex();
     if (store.status().code() == kIndexDamagedError) {
       const std::string damage = store.status().message();
-      spdlog::error("{}; rebuilding the index from the log", damage);
-      const Status status = co_await RebuildIndex();
+      spdlog::error("{}; replacing the index", damage);
+      const Status status = co_await ReplaceIndex();
       if (!status.ok()) co_return MakeError(EIO, "{}: {}", damage, status.message());
-      store = co_await OpenWithIndex(index_path_);
+      store = co_await OpenWithCurrentIndex();
     }
     SF_CO_ASSIGN_OR_RETURN(opened.store, std::move(store));
     co_return opened;
   }
 
  private:
-  Task<Result<std::unique_ptr<Store>>> OpenWithIndex(std::filesystem::path index_path) {
+  Task<Result<std::unique_ptr<Store>>> OpenWithCurrentIndex() {
+    Result<std::unique_ptr<Store>> store = co_await OpenWithIndex(index_path_);
+    std::error_code error;
+    if (store.status().code() != kIndexFullError ||
+        !std::filesystem::exists(index_path_ / "CURRENT", error)) {
+      co_return store;
+    }
+    spdlog::error("{}; refusing new data until the file system has space",
+                  store.status().message());
+    co_return co_await OpenWithIndex(index_path_, IndexMode::kReadOnly);
+  }
+
+  Task<Result<std::unique_ptr<Store>>> OpenWithIndex(std::filesystem::path index_path,
+                                                     IndexMode mode = IndexMode::kReadWrite) {
     StoreDevices devices;
+    devices.on_start = [path = old_index_path_] {
+      if (const Status status = RemoveIndex(path); !status.ok())
+        spdlog::warn("{}", status.message());
+    };
     // The lock lasts while any duplicate is open.
     devices.lock = FileDescriptor(::fcntl(lock_.get(), F_DUPFD_CLOEXEC, 0));
     if (!devices.lock.is_valid()) co_return MakeSystemError("duplicate the directory's lock");
     SF_CO_ASSIGN_OR_RETURN(devices.disk, OpenFileDisk(loop_, directory_ / "log"));
-    SF_CO_ASSIGN_OR_RETURN(devices.index, OpenRocksDbIndex(index_path, options_.index_cache_size));
+    SF_CO_ASSIGN_OR_RETURN(devices.index, OpenIndex(index_path, options_.index_cache_size, mode));
     SF_CO_RETURN_IF_ERROR(SyncDirectory(lock_));
     devices.executor = std::make_unique<ThreadPool>(loop_, "index", kIndexThreadCount);
     Task<Result<std::unique_ptr<Store>>> opening = OpenStore(loop_, std::move(devices), options_);
     co_return co_await opening;
+  }
+
+  // An operator who has put a wrong log into the directory can put the right one back.
+  Task<Status> ReplaceIndex() {
+    std::error_code error;
+    if (std::filesystem::exists(old_index_path_, error)) {
+      const Status status = (co_await OpenWithIndex(old_index_path_)).status();
+      if (status.ok()) co_return RenameIndex(old_index_path_, index_path_);
+    }
+    co_return co_await RebuildIndex();
   }
 
   // Replays the log into a second index first, because the damaged one may be all that an operator
@@ -123,15 +169,19 @@ class DirectoryOpener {
   }
 
   Status InstallNewIndex() const {
-    SF_RETURN_IF_ERROR(RemoveIndex(index_path_));
-    if (::rename(new_index_path_.c_str(), index_path_.c_str()) == 0) return {};
-    return MakeSystemError("rename " + new_index_path_.string());
+    std::error_code error;
+    if (!std::filesystem::exists(old_index_path_, error)) {
+      SF_RETURN_IF_ERROR(RenameIndex(index_path_, old_index_path_));
+    }
+    return RenameIndex(new_index_path_, index_path_);
   }
 
   EventLoop& loop_;
   const std::filesystem::path directory_;
   const std::filesystem::path index_path_;
   const std::filesystem::path new_index_path_;
+  // The index that a rebuild has replaced, until the cluster has accepted the log.
+  const std::filesystem::path old_index_path_;
   const StoreOptions options_;
   const std::optional<LossPermit> loss_permit_;
   FileDescriptor lock_;

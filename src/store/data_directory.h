@@ -28,8 +28,10 @@ struct LossPermit {
 // Creates `directory` if needed, locks it and recovers its store. It blocks the loop while it opens
 // the files, so call it before serving. EBUSY: another process holds the lock. See also OpenStore.
 //
-// A damaged index is rebuilt from the log. If the log no longer has every record, the store opens
-// with HasLostRecords if `loss_permit` names its server; otherwise the index is kept, with EIO.
+// If the file system has no space for the index, the store refuses data with ENOSPC until it has.
+// A damaged index, or one that does not match the log, is rebuilt from the log. If the log no
+// longer has every record, the store opens with HasLostRecords if `loss_permit` names its server;
+// otherwise the index is kept, with EIO.
 Task<Result<DirectoryStore>> OpenDataDirectory(EventLoop& loop, std::filesystem::path directory,
                                                StoreOptions options,
                                                std::optional<LossPermit> loss_permit = {});

@@ -45,6 +45,8 @@ class Disk {
   }
   // Reserves space for the range, so that writing it cannot fail with ENOSPC. Keeps its contents.
   virtual void Allocate(std::uint64_t offset, std::uint64_t size, Completion on_done) = 0;
+  // When the disk was opened, nothing was stored at or after this offset.
+  virtual std::uint64_t GetInitialSize() const { return UINT64_MAX; }
   // How much Allocate can reserve according to a recent query, or nullopt if that is unknown.
   virtual std::optional<DiskSpace> GetSpace() const { return std::nullopt; }
 };

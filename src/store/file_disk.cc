@@ -66,10 +66,11 @@ struct WriteOutcome {
 
 class FileDisk final : public Disk {
  public:
-  FileDisk(EventLoop& loop, FileDescriptor file, std::string path)
+  FileDisk(EventLoop& loop, FileDescriptor file, std::string path, std::uint64_t initial_size)
       : loop_(loop),
         file_(std::move(file)),
         path_(std::move(path)),
+        initial_size_(initial_size),
         space_(QueryDiskSpace(file_.get())),
         space_timer_(loop),
         pool_(loop, "disk", kMaxThreadCount) {
@@ -121,6 +122,7 @@ class FileDisk final : public Disk {
     Submit(std::move(on_done), [this, offset, size] { return AllocateRange(offset, size); });
   }
 
+  std::uint64_t GetInitialSize() const override { return initial_size_; }
   std::optional<DiskSpace> GetSpace() const override { return space_; }
 
  private:
@@ -173,6 +175,7 @@ class FileDisk final : public Disk {
   EventLoop& loop_;
   const FileDescriptor file_;
   const std::string path_;
+  const std::uint64_t initial_size_;
   std::optional<DiskSpace> space_;
   Timer space_timer_;
   ThreadPool pool_;
@@ -188,7 +191,9 @@ Result<std::unique_ptr<Disk>> OpenFileDisk(EventLoop& loop, const std::filesyste
     // After a failed flush, the page cache can hold clean pages that never reached the disk.
     ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
   }
-  return std::make_unique<FileDisk>(loop, std::move(file), path.string());
+  const off_t size = ::lseek(file.get(), 0, SEEK_END);
+  if (size < 0) return MakeSystemError("get the size of " + path.string());
+  return std::make_unique<FileDisk>(loop, std::move(file), path.string(), size);
 }
 
 }  // namespace stripeflow

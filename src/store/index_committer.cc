@@ -48,9 +48,9 @@ void IndexCommitter::Enqueue(FlushedBatches flushed) {
 }
 
 void IndexCommitter::StartUpdate() {
-  if (is_running_ || !failure_.ok() || (queued_.batches.empty() && !needs_purge_)) return;
+  if (is_running_ || !failure_.ok() || (queued_.batches.empty() && !is_purging())) return;
   is_running_ = true;
-  was_last_update_purge_ = needs_purge_ && (queued_.batches.empty() || !was_last_update_purge_);
+  was_last_update_purge_ = is_purging() && (queued_.batches.empty() || !was_last_update_purge_);
   const auto update = std::make_shared<Update>();
   if (!was_last_update_purge_) update->flushed = std::exchange(queued_, {});
   executor_.Run(

@@ -29,13 +29,16 @@ class IndexCommitter {
   // The log bytes applied since the start.
   std::uint64_t applied_size() const { return applied_size_; }
   // Whether deleted files may still hold space.
-  bool is_purging() const { return needs_purge_; }
+  bool is_purging() const { return needs_purge_ && !is_index_read_only_; }
   bool is_idle() const { return !is_running_; }
   std::uint64_t GetVariable(Variable variable) const;
   LogPosition GetMaxMemberPosition(ServerId home) const;
 
   // Resumes the purges that an earlier run left unfinished.
   void Start() { StartUpdate(); }
+  // While the index keeps its updates in memory, purges wait, because they would fill it.
+  bool is_index_read_only() const { return is_index_read_only_; }
+  void set_index_read_only(bool is_read_only) { is_index_read_only_ = is_read_only; }
   void Enqueue(FlushedBatches flushed);
 
  private:
@@ -52,6 +55,7 @@ class IndexCommitter {
   FlushedBatches queued_;
   Status failure_;
   bool is_running_ = false;
+  bool is_index_read_only_ = false;
   bool needs_purge_ = true;
   bool was_last_update_purge_ = false;
 

@@ -119,8 +119,8 @@ Status IndexUpdater::ApplyBatch(const LogBatch& batch) {
   if (header.start.offset == 0) {
     SegmentUsage& usage = segments_[header.start.segment];
     if (usage.live_size != 0) {
-      return MakeError(EIO, "index: the log reuses segment={} with live_size={}", usage.segment,
-                       usage.live_size);
+      return MakeError(kIndexDamagedError, "index: the log reuses segment={} with live_size={}",
+                       usage.segment, usage.live_size);
     }
     usage = {header.start.segment, header.start.generation};
     changed_segments_.push_back(usage.segment);

@@ -33,6 +33,7 @@ class LogDevice {
   Task<Result<SharedBytes>> ReadRange(std::uint64_t offset, std::size_t size);
   void Write(std::uint64_t offset, std::vector<ByteView> buffers, Disk::Completion on_done);
   Task<Status> Allocate(std::uint64_t offset, std::uint64_t size);
+  std::uint64_t GetInitialSize() const { return disk_.GetInitialSize(); }
 
   // Waits for the next flush to start and finish. Starts one unless another requester does so
   // within `max_delay`.
@@ -79,6 +80,9 @@ struct LogGeometry {
 
   std::uint64_t GetDiskOffset(std::uint32_t segment, std::uint32_t offset) const {
     return kFirstSegmentOffset + std::uint64_t{segment} * segment_size + offset;
+  }
+  std::uint64_t GetDiskEnd(const LogBatch& batch) const {
+    return GetDiskOffset(batch.header.start.segment, batch.header.start.offset) + batch.size;
   }
 };
 

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "store/log_reader.h"
+#include "store/log_verifier.h"
 #include "store/open_store.h"
 #include "store/recovery.h"
 #include "store/space_manager.h"
@@ -59,7 +60,10 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
         cleaner_(loop, device_, geometry_, listings_, std::bind_front(&LogStore::AppendMove, this)),
         space_({loop, *devices_.executor, *devices_.index, device_, segments_, superblock_, writer_,
                 committer_, cleaner_, *this},
-               geometry_, options) {}
+               geometry_, options) {
+    segments_.Retain(log.retained_segments);
+    committer_.set_index_read_only(log.is_index_read_only);
+  }
 
   // Operations in progress use buffers that the other members own.
   ~LogStore() override { devices_.disk.reset(); }
@@ -72,6 +76,17 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
   Incarnation GetLastIncarnation() const override { return superblock_.superblock().incarnation; }
   bool HasLostRecords() const override { return has_lost_records_; }
 
+  Task<Status> VerifyAllSegments() override {
+    // Recovery has verified them.
+    if (has_lost_records_) co_return Status();
+    LogVerifier verifier(device_, geometry_, segments_.ListUsedSegments(), segments_.head());
+    const Status status = co_await verifier.VerifyAll();
+    if (status.code() != kIndexDamagedError) co_return status;
+    const LogPosition next_position = GetPosition() + 1;
+    SF_CO_RETURN_IF_ERROR(co_await superblock_.RecordLoss(next_position, next_position));
+    co_return status;
+  }
+
   Task<Status> Start(StoreIdentity identity, Incarnation incarnation) override {
     SF_CO_RETURN_IF_ERROR(ValidateStart(identity, incarnation));
     SF_CO_RETURN_IF_ERROR(co_await superblock_.RecordState(identity, incarnation, false));
@@ -79,6 +94,8 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
     state_ = State::kRunning;
     writer_.SetIncarnation(incarnation);
     committer_.Start();
+    if (committer_.is_index_read_only()) space_.Update();
+    if (devices_.on_start) devices_.on_start();
     co_return Status();
   }
 
@@ -116,6 +133,8 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
       LimitCapacity(*space, statistics);
       usable_size = std::min(usable_size, GetUsableSize(space->size + space->free_size));
     }
+    if (committer_.is_index_read_only())
+      usable_size = statistics.capacity_bytes = statistics.used_bytes;
     statistics.available_bytes = statistics.capacity_bytes - statistics.used_bytes;
     statistics.reserve_bytes = usable_size - std::min(usable_size, statistics.capacity_bytes);
     statistics.cleaned_bytes = cleaner_.moved_size();
@@ -247,7 +266,8 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
   }
 
   bool CanReserve(std::uint64_t charge, IoPriority priority) const {
-    return segments_.live_size() + reserved_size_ + charge <= GetSizeLimit(priority);
+    return !committer_.is_index_read_only() &&
+           segments_.live_size() + reserved_size_ + charge <= GetSizeLimit(priority);
   }
 
   // In order. Data that does not fit waits only for the purge of deleted files.
@@ -262,6 +282,10 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
         writer_.Append(std::move(append));
       } else if (committer_.is_purging()) {
         return;
+      } else if (committer_.is_index_read_only()) {
+        RejectAppend(
+            std::move(append.ticket),
+            MakeError(ENOSPC, "the disk is full: its file system has no space for the index"));
       } else {
         RejectAppend(
             std::move(append.ticket),
@@ -319,7 +343,7 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
 
   void HandleFailure(const Status& status) override {
     if (!failure_.ok()) return;
-    is_index_damaged_ = status.code() == kIndexDamagedError;
+    reported_code_ = RequiresReopening(status) ? status.code() : EIO;
     failure_ = Status(EIO, "the store has failed: " + status.message());
     spdlog::error("{}", failure_.message());
     // First, so that the server stops before it passes the error to a client that could retry.
@@ -336,7 +360,7 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
   // The handler may destroy the store.
   void ReportFailure() {
     if (!on_failure_) return;
-    const Status status(is_index_damaged_ ? kIndexDamagedError : EIO, failure_.message());
+    const Status status(reported_code_, failure_.message());
     loop_.Defer(guard_.Bind([handler = std::move(on_failure_), status] { handler(status); }));
   }
 
@@ -348,7 +372,7 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
   const bool was_closed_cleanly_;
   State state_ = State::kRecovered;
   Status failure_;
-  bool is_index_damaged_ = false;
+  int reported_code_ = EIO;
   Function<void(const Status&)> on_failure_;
 
   std::deque<PendingAppend> unadmitted_;

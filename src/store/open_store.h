@@ -19,12 +19,14 @@ struct StoreDevices {
   std::unique_ptr<Index> index;
   // Runs every call of `index`.
   std::unique_ptr<Executor> executor;
+  // Optional. Runs once the store has started an incarnation.
+  Callback on_start;
 };
 
 // Recovers the log store on `devices`. An empty disk stays unformatted until Store::Start.
 // An empty index is rebuilt from the log; Store::HasLostRecords tells whether that fell short.
 // EINVAL: bad options. ENOTSUP: unknown format version. EIO: the superblock is damaged.
-// kIndexDamagedError: the index is damaged, outdated or of another log.
+// kIndexDamagedError: the index is damaged, outdated, of another log, or ahead of the log.
 Task<Result<std::unique_ptr<Store>>> OpenStore(EventLoop& loop, StoreDevices devices,
                                                StoreOptions options);
 

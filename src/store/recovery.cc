@@ -8,6 +8,8 @@
 #include "base/run_on_executor.h"
 #include "store/batch_reader.h"
 #include "store/index_updater.h"
+#include "store/log_verifier.h"
+#include "store/superblock_writer.h"
 
 namespace stripeflow {
 namespace {
@@ -24,12 +26,21 @@ Status CheckIndexMatchesLog(const Superblock& superblock, const IndexHead& head)
                      "the index is outdated: position={:#x}, expected at least {:#x}", position,
                      superblock.checkpoint_position);
   }
-  if (GetIncarnation(position) > superblock.incarnation) {
-    return MakeError(kIndexDamagedError,
-                     "the log is older than the index: incarnation={}, expected at least {}",
-                     superblock.incarnation, GetIncarnation(position));
-  }
   return {};
+}
+
+// The segments that hold the data of the index on the disk, or batches that it has not applied.
+std::vector<std::uint32_t> ListRetainedSegments(const index_queries::Summary& flushed,
+                                                const index_queries::Summary& current) {
+  std::vector<std::uint32_t> segments;
+  for (const SegmentUsage& usage : flushed.segments) {
+    if (usage.live_size != 0) segments.push_back(usage.segment);
+  }
+  const std::uint64_t generation = flushed.head.value_or(IndexHead{}).cursor.generation;
+  for (const SegmentUsage& usage : current.segments) {
+    if (usage.generation >= generation) segments.push_back(usage.segment);
+  }
+  return segments;
 }
 
 class Recovery {
@@ -46,6 +57,9 @@ class Recovery {
     } else if (log.superblock.checkpoint_position != 0) {
       spdlog::warn("the index is empty: replaying the log from its first batch");
     }
+    const index_queries::Summary initial = log.summary;
+    const LogPosition initial_position =
+        initial.head.value_or(IndexHead{}).cursor.previous_position;
     flushed_position_ = log.superblock.flushed_position;
     if (log.superblock.sequence != 0) {
       // What a killed process wrote is readable, but it must be durable before anyone sees it.
@@ -56,13 +70,17 @@ class Recovery {
     if (!log.summary.head) log.summary.head = IndexHead{log.superblock.log_id};
     const LogPosition position = log.summary.head->cursor.previous_position;
     log.has_lost_records = position < flushed_position_;
+    if (initial.head) SF_CO_RETURN_IF_ERROR(co_await VerifyIndexedBatches(log));
     if (log.has_lost_records) {
       spdlog::error(
           "records are lost: replay ends at position={:#x}, but position={:#x} was flushed",
           position, flushed_position_);
     }
     log.superblock.flushed_position = std::max(flushed_position_, position);
-    log.superblock.checkpoint_position = position;
+    log.superblock.incarnation = std::max(log.superblock.incarnation, GetIncarnation(position));
+    log.is_index_read_only = is_index_read_only_;
+    log.superblock.checkpoint_position = is_index_read_only_ ? initial_position : position;
+    if (is_index_read_only_) log.retained_segments = ListRetainedSegments(initial, log.summary);
     co_return log;
   }
 
@@ -79,34 +97,60 @@ class Recovery {
 
   // Flushes the index first, so that every segment which the summary shows as empty can be reused.
   Task<Result<index_queries::Summary>> LoadSummary() {
-    return RunOnExecutor(loop_, executor_, [&index = index_]() -> Result<index_queries::Summary> {
-      SF_RETURN_IF_ERROR(index.Flush());
+    auto flush = RunOnExecutor(loop_, executor_, [&index = index_] { return index.Flush(); });
+    const Status status = co_await flush;
+    is_index_read_only_ = status.code() == kIndexReadOnlyError;
+    if (!is_index_read_only_) SF_CO_RETURN_IF_ERROR(status);
+    auto load = RunOnExecutor(loop_, executor_, [&index = index_] {
       return index_queries::LoadSummary(*index.TakeSnapshot());
     });
+    co_return co_await load;
+  }
+
+  // Up to its `flushed_position`, the superblock shows that the log is as recent as the index.
+  Task<Status> VerifyIndexedBatches(const RecoveredLog& log) {
+    const Superblock& superblock = log.superblock;
+    const LogCursor& head = log.summary.head->cursor;
+    LogVerifier verifier(device_, {superblock.log_id, superblock.segment_size},
+                         log.summary.segments, head);
+    const Status status =
+        co_await verifier.VerifyAfter(log.has_lost_records ? 0 : superblock.flushed_position);
+    if (status.code() != kIndexDamagedError) co_return status;
+    // Once the index is replaced, nothing else would show that the log has lost records.
+    SuperblockWriter writer(loop_, device_, superblock, nullptr);
+    SF_CO_RETURN_IF_ERROR(co_await writer.RecordLoss(head.previous_position, 0));
+    co_return status;
   }
 
   Task<Status> Replay(const RecoveredLog& log) {
     updater_ = std::make_shared<IndexUpdater>(index_, log.summary);
     const LogGeometry geometry{log.superblock.log_id, log.superblock.segment_size};
     BatchReader reader(device_, geometry);
-    // Batches that no later header, nor the superblock, has yet shown to be flushed.
-    std::deque<LogBatch> unproven;
+    // The last batch, and those that no later header, nor the superblock, shows to be flushed.
+    std::deque<LogBatch> unverified;
     LogCursor cursor = log.summary.head.value_or(IndexHead{}).cursor;
     while (true) {
       SF_CO_ASSIGN_OR_RETURN(std::optional<LogBatch> batch, co_await reader.ReadBatch(cursor));
       if (!batch || batch->header.start != cursor) break;
+      if (geometry.GetDiskEnd(*batch) > device_.GetInitialSize()) break;
       cursor = batch->header.next;
       flushed_position_ = std::max(flushed_position_, batch->header.flushed_position);
-      unproven.push_back(std::move(*batch));
+      unverified.push_back(std::move(*batch));
       // Damage to the data of a flushed batch is not a torn write: reading that data gives EIO.
-      while (!unproven.empty() && unproven.front().header.position() <= flushed_position_) {
-        SF_CO_RETURN_IF_ERROR(co_await Accept(unproven.front()));
-        unproven.pop_front();
+      while (unverified.size() > 1 && unverified.front().header.position() <= flushed_position_) {
+        SF_CO_RETURN_IF_ERROR(co_await Accept(unverified.front()));
+        unverified.pop_front();
       }
     }
-    for (LogBatch& batch : unproven) {
-      SF_CO_ASSIGN_OR_RETURN(const bool is_complete, co_await VerifyData(reader, batch));
-      if (!is_complete) break;
+    // An old index can lead into a segment that the log has reused since.
+    SF_CO_ASSIGN_OR_RETURN(const auto first, co_await reader.ReadAnyBatch(cursor.segment, 0));
+    if (first) flushed_position_ = std::max(flushed_position_, first->header.flushed_position);
+    for (LogBatch& batch : unverified) {
+      // If later flushed batches are missing, the data of this one may be too.
+      if (batch.header.position() != flushed_position_) {
+        SF_CO_ASSIGN_OR_RETURN(const bool is_complete, co_await VerifyData(reader, batch));
+        if (!is_complete) break;
+      }
       SF_CO_RETURN_IF_ERROR(co_await Accept(batch));
     }
     co_return co_await ApplyAccepted();
@@ -153,6 +197,7 @@ class Recovery {
   Executor& executor_;
   std::shared_ptr<IndexUpdater> updater_;
   LogPosition flushed_position_ = 0;
+  bool is_index_read_only_ = false;
   std::vector<LogBatch> accepted_;
   std::size_t accepted_entry_count_ = 0;
 };

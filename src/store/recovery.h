@@ -10,13 +10,18 @@ namespace stripeflow {
 struct RecoveredLog {
   // For an empty disk, the superblock to format it with; its `sequence` is 0.
   Superblock superblock;
-  // Of the flushed index. `head` is set, and is the end of the log.
+  // `head` is set, and is the end of the log.
   index_queries::Summary summary;
+  // Whether the index has the replayed batches only in memory.
+  bool is_index_read_only = false;
+  // Segments that a later recovery would need. They are none unless `is_index_read_only`.
+  std::vector<std::uint32_t> retained_segments;
   bool has_lost_records = false;
 };
 
-// Replays the log from the index's cursor to the first batch that is incomplete. It writes only to
-// the index. `segment_size` is used if the disk is empty.
+// Replays the log from the index's cursor to the first batch that is incomplete. It writes to the
+// superblock only to record a loss that the index has revealed. `segment_size` is for an empty
+// disk.
 Task<Result<RecoveredLog>> RecoverLog(EventLoop& loop, Disk& disk, Index& index, Executor& executor,
                                       std::uint32_t segment_size);
 

@@ -28,7 +28,12 @@ class ErrorConverter {
 
   Status Convert(const rocksdb::Status& status) const {
     if (status.ok()) return {};
-    // Other errors, such as a full file system or a lack of descriptors, leave the files intact.
+    // RocksDB has no code for an exceeded quota.
+    if (status.IsNoSpace() ||
+        status.ToString().ends_with(std::generic_category().message(EDQUOT))) {
+      return MakeError(kIndexFullError, "index: {}", status.ToString());
+    }
+    // Other errors, such as a lack of descriptors, leave the files intact.
     const bool is_damaged = status.IsCorruption() || status.IsPathNotFound();
     const bool is_marked = is_damaged && std::ofstream(marker_path_).is_open();
     return MakeError(is_marked ? kIndexDamagedError : EIO, "index: {}", status.ToString());
@@ -149,7 +154,6 @@ rocksdb::BlockBasedTableOptions MakeTableOptions(std::size_t cache_size) {
 
 rocksdb::Options MakeOptions(std::size_t cache_size) {
   rocksdb::Options options;
-  options.create_if_missing = true;
   options.info_log = std::make_shared<ErrorLogger>();
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(MakeTableOptions(cache_size)));
   options.compression = rocksdb::kLZ4Compression;
@@ -178,7 +182,7 @@ rocksdb::Options MakeOptions(std::size_t cache_size) {
 }  // namespace
 
 Result<std::unique_ptr<Index>> OpenRocksDbIndex(const std::filesystem::path& directory,
-                                                std::size_t cache_size) {
+                                                std::size_t cache_size, IndexMode mode) {
   // RocksDB would create it too, but logs an error first.
   std::error_code error;
   std::filesystem::create_directory(directory, error);
@@ -186,8 +190,12 @@ Result<std::unique_ptr<Index>> OpenRocksDbIndex(const std::filesystem::path& dir
   const ErrorConverter errors(directory);
   SF_RETURN_IF_ERROR(errors.CheckMarker());
   rocksdb::DB* database = nullptr;
+  rocksdb::Options options = MakeOptions(cache_size);
+  options.create_if_missing = mode == IndexMode::kReadWrite;
   SF_RETURN_IF_ERROR(
-      errors.Convert(rocksdb::DB::Open(MakeOptions(cache_size), directory.string(), &database)));
+      errors.Convert(mode == IndexMode::kReadWrite
+                         ? rocksdb::DB::Open(options, directory.string(), &database)
+                         : rocksdb::DB::OpenForReadOnly(options, directory.string(), &database)));
   return std::make_unique<RocksDbIndex>(database, errors);
 }
 

@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "store/index.h"
+#include "store/overlay_index.h"
 
 namespace stripeflow {
 
@@ -11,6 +11,7 @@ namespace stripeflow {
 // includes index and filter blocks. The write buffers take at most half as much again.
 // Once any call has returned kIndexDamagedError, so does every later opening.
 Result<std::unique_ptr<Index>> OpenRocksDbIndex(const std::filesystem::path& directory,
-                                                std::size_t cache_size);
+                                                std::size_t cache_size,
+                                                IndexMode mode = IndexMode::kReadWrite);
 
 }  // namespace stripeflow

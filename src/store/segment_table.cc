@@ -128,6 +128,28 @@ void SegmentTable::MarkDeadIfEmpty(std::uint32_t segment) {
   ++dead_count_;
 }
 
+std::vector<SegmentUsage> SegmentTable::ListUsedSegments() const {
+  std::vector<SegmentUsage> usages;
+  for (std::uint32_t index = 0; index < segments_.size(); ++index) {
+    const Segment& segment = segments_[index];
+    if (segment.live_size == 0 && segment.state != State::kOpen) continue;
+    usages.push_back({index, segment.generation, segment.live_size});
+  }
+  return usages;
+}
+
+void SegmentTable::ReturnDeadSegments(const std::vector<std::uint32_t>& segments) {
+  dead_.insert(dead_.end(), segments.begin(), segments.end());
+}
+
+void SegmentTable::Retain(const std::vector<std::uint32_t>& segments) {
+  for (const std::uint32_t segment : segments) {
+    if (free_.erase(segment) == 0) continue;
+    segments_[segment].state = State::kSealed;
+    MarkDeadIfEmpty(segment);
+  }
+}
+
 void SegmentTable::Release(const std::vector<std::uint32_t>& segments) {
   for (const std::uint32_t segment : segments) segments_[segment] = {};
   free_.insert(segments.begin(), segments.end());

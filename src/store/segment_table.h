@@ -21,7 +21,7 @@ class SegmentTable {
   // With fewer free segments, new data waits.
   static constexpr std::size_t kFreeCountForData = 3;
 
-  // The index that reported `usages` and `head` must be flushed.
+  // Segments without live records are free, so the index must be flushed or Retain must follow.
   SegmentTable(const StoreOptions& options, std::uint32_t segment_size,
                const std::vector<SegmentUsage>& usages, const LogCursor& head);
 
@@ -52,8 +52,16 @@ class SegmentTable {
   void UpdateUsage(const SegmentUsage& usage);
   void AdvanceHead(const LogCursor& head);
 
+  // The segments that are open or have live records.
+  std::vector<SegmentUsage> ListUsedSegments() const;
+  const LogCursor& head() const { return head_; }
+
   // A dead segment has no live record. It can be released once the index has been flushed since.
   std::vector<std::uint32_t> TakeDeadSegments() { return std::exchange(dead_, {}); }
+  // Undoes TakeDeadSegments.
+  void ReturnDeadSegments(const std::vector<std::uint32_t>& segments);
+  // Makes those of `segments` that are free dead.
+  void Retain(const std::vector<std::uint32_t>& segments);
   void Release(const std::vector<std::uint32_t>& segments);
 
   void AddSegments(std::uint32_t count);

@@ -12,7 +12,7 @@ namespace {
 // While space is plentiful, dead segments are released this often.
 constexpr Duration kReleaseInterval = 1s;
 // After the file system was full.
-constexpr Duration kGrowthRetryDelay = 1s;
+constexpr Duration kFullRetryDelay = 1s;
 
 }  // namespace
 
@@ -58,6 +58,7 @@ void SpaceManager::CheckpointIfDue() {
     const bool is_space_low = parts_.segments.free_count() < GetFreeTarget();
     interval = is_space_low ? 0s : std::min(interval, kReleaseInterval);
   }
+  if (parts_.committer.is_index_read_only()) interval = kFullRetryDelay;
   if (interval == Duration::max()) return;
   if (parts_.loop.Now() >= checkpoint_time_ + interval) {
     StartJob(is_checkpointing_, WriteCheckpoint());
@@ -73,7 +74,17 @@ Task<Status> SpaceManager::WriteCheckpoint() {
   checkpoint_applied_size_ = parts_.committer.applied_size();
   Task<Status> flush = RunOnExecutor(parts_.loop, parts_.executor,
                                      [&index = parts_.index] { return index.Flush(); });
-  SF_CO_RETURN_IF_ERROR(co_await flush);
+  const Status status = co_await flush;
+  if (status.code() == kIndexReadOnlyError) {
+    parts_.segments.ReturnDeadSegments(dead_segments);
+    co_return Status();
+  }
+  SF_CO_RETURN_IF_ERROR(status);
+  if (parts_.committer.is_index_read_only()) {
+    spdlog::info("the file system has space for the index again");
+    parts_.committer.set_index_read_only(false);
+    parts_.committer.Start();
+  }
   // Reusing a segment cuts the chain of batches. A replay into an empty index must then end before
   // the superblock's `flushed_position`, or it would pass as complete.
   SF_CO_RETURN_IF_ERROR(co_await parts_.superblock.RecordCheckpoint(position));
@@ -110,7 +121,7 @@ Task<Status> SpaceManager::Grow(std::uint32_t count) {
     }
   }
   parts_.segments.SetGrowthEnabled(false);
-  growth_timer_.StartAfter(kGrowthRetryDelay, [this] { parts_.segments.SetGrowthEnabled(true); });
+  growth_timer_.StartAfter(kFullRetryDelay, [this] { parts_.segments.SetGrowthEnabled(true); });
   co_return Status();
 }
 
@@ -118,8 +129,8 @@ void SpaceManager::CleanIfDue() {
   const SegmentTable& segments = parts_.segments;
   const std::size_t available_count = segments.free_count() + segments.dead_count();
   // A purge frees space without moving anything.
-  if (is_cleaning_ || parts_.committer.is_purging() || segments.GetGrowthLimit() > 0 ||
-      available_count >= GetFreeTarget()) {
+  if (is_cleaning_ || parts_.committer.is_purging() || parts_.committer.is_index_read_only() ||
+      segments.GetGrowthLimit() > 0 || available_count >= GetFreeTarget()) {
     return;
   }
   const bool is_urgent =

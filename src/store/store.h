@@ -13,6 +13,14 @@ namespace stripeflow {
 
 // The index is damaged, or does not match the log. OpenDataDirectory rebuilds it.
 inline constexpr int kIndexDamagedError = EUCLEAN;
+// The file system has no space for the index. OpenDataDirectory then opens it read-only.
+inline constexpr int kIndexFullError = EXFULL;
+// From Index::Flush: the index works, but its updates are only in memory.
+inline constexpr int kIndexReadOnlyError = EROFS;
+
+inline bool RequiresReopening(const Status& status) {
+  return status.code() == kIndexDamagedError || status.code() == kIndexFullError;
+}
 
 enum class IoPriority : std::uint8_t {
   kForeground,
@@ -138,13 +146,16 @@ class Store {
   // Whether recovery found acknowledged records that it could not read. GetPosition is then the
   // position before the first of them.
   virtual bool HasLostRecords() const = 0;
+  // Call before Start if the disk is older than it should be: its index may then refer to segments
+  // that the log has since reused. After kIndexDamagedError, open the data directory again.
+  virtual Task<Status> VerifyAllSegments() = 0;
   // Formats an empty disk with `identity`, and makes `incarnation` durable. Incarnation 0 only
   // formats. Appends need another call, with an incarnation above every earlier one.
   virtual Task<Status> Start(StoreIdentity identity, Incarnation incarnation) = 0;
   // Commits what is pending, refuses later appends and records a clean shutdown.
   virtual Task<Status> Close() = 0;
   // Called once, after a failed write or flush or an index error. Every later append fails. After
-  // kIndexDamagedError, opening the data directory again repairs the store.
+  // kIndexDamagedError or kIndexFullError, opening the data directory again repairs the store.
   virtual void SetFailureHandler(Function<void(const Status&)> handler) = 0;
 
   // The position of the latest committed batch; 0 for an empty disk.

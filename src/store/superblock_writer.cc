@@ -52,6 +52,14 @@ Task<Status> SuperblockWriter::RecordCheckpoint(LogPosition checkpoint_position)
   co_return co_await WriteCopy(0s);
 }
 
+Task<Status> SuperblockWriter::RecordLoss(LogPosition position, LogPosition min_index_position) {
+  superblock_.flushed_position = std::max(superblock_.flushed_position, position);
+  superblock_.checkpoint_position = std::max(superblock_.checkpoint_position, min_index_position);
+  return RecordState(superblock_.identity,
+                     std::max(superblock_.incarnation, GetIncarnation(position)),
+                     /*is_closed_cleanly=*/false);
+}
+
 Task<Status> SuperblockWriter::RecordState(StoreIdentity identity, Incarnation incarnation,
                                            bool is_closed_cleanly) {
   const Semaphore::Permit lock = co_await LockWithoutDelay();

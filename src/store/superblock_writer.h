@@ -19,6 +19,9 @@ class SuperblockWriter {
   void RecordProgress(LogPosition flushed_position);
   // Raises `checkpoint_position`, and makes it durable together with the recorded progress.
   Task<Status> RecordCheckpoint(LogPosition checkpoint_position);
+  // Records that the log once reached `position` and no longer does. Every later recovery then
+  // reports lost records until the log continues, and rejects an index before `min_index_position`.
+  Task<Status> RecordLoss(LogPosition position, LogPosition min_index_position);
   // Makes the state durable in both copies, so that damage to one cannot bring back an older state.
   Task<Status> RecordState(StoreIdentity identity, Incarnation incarnation, bool is_closed_cleanly);
 

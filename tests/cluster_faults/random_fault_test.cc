@@ -38,6 +38,10 @@ TEST(RandomFaultTest, FlippedBitsAndDeletedIndexes) {
   ExpectCheckPasses({}, {"--seed=7", "--faults=flip-bits,delete-index,kill-client"});
 }
 
+TEST(RandomFaultTest, LogsAndIndexesThatDoNotMatch) {
+  ExpectCheckPasses({}, {"--seed=11", "--faults=roll-back-log,roll-back-index,truncate-log"});
+}
+
 // Many clients overwrite one small file, so that any answer of the old process is outdated.
 TEST(RandomFaultTest, ReplacedServers) {
   ExpectCheckPasses({}, {"--seed=9", "--faults=replace-server,pause-client", "--processes=12",

@@ -48,6 +48,22 @@ void BlockDevice::DropWriteCache(Random& random) {
   visible_blocks_ = durable_blocks_;
 }
 
+std::uint64_t BlockDevice::GetSize() const {
+  return visible_blocks_.empty() ? 0 : visible_blocks_.rbegin()->first + kBlockSize;
+}
+
+void BlockDevice::CopyRange(const BlockDevice& source, std::uint64_t begin, std::uint64_t end) {
+  const auto erase_range = [&](BlockMap& blocks) {
+    blocks.erase(blocks.lower_bound(begin), blocks.lower_bound(end));
+  };
+  for (CachedWrite& write : cached_writes_) erase_range(write.blocks);
+  for (BlockMap* blocks : {&durable_blocks_, &visible_blocks_}) {
+    erase_range(*blocks);
+    blocks->insert(source.durable_blocks_.lower_bound(begin),
+                   source.durable_blocks_.lower_bound(end));
+  }
+}
+
 void BlockDevice::FlipBit(std::uint64_t offset, int bit_index) {
   const std::uint64_t block_offset = offset - offset % kBlockSize;
   const auto block = std::make_shared<Block>();

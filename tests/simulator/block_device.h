@@ -27,6 +27,11 @@ class BlockDevice {
   // Keeps all, none or some sectors of each unflushed write, independently of the others.
   void DropWriteCache(Random& random);
 
+  // The end of the last block that was written.
+  std::uint64_t GetSize() const;
+  // Replaces the blocks from `begin` up to `end` with the durable ones of `source`.
+  void CopyRange(const BlockDevice& source, std::uint64_t begin, std::uint64_t end);
+
   void FlipBit(std::uint64_t offset, int bit_index);
   // Flips a bit in a block that is durable in `snapshot` and not written since, if there is one.
   void FlipRandomBit(const BlockDevice& snapshot, Random& random);

@@ -2,6 +2,7 @@
 
 #include "simulator/simulated_disk.h"
 #include "simulator/simulated_index.h"
+#include "store/log_format.h"
 
 namespace stripeflow::simulator {
 namespace {
@@ -41,6 +42,13 @@ class SimulatedExecutor final : public Executor {
 };
 
 }  // namespace
+
+DriveContents MixContents(DriveContents contents, const DriveContents& source, DriveParts parts) {
+  if (parts.superblock) contents.log.CopyRange(source.log, 0, kFirstSegmentOffset);
+  if (parts.segments) contents.log.CopyRange(source.log, kFirstSegmentOffset, UINT64_MAX);
+  if (parts.index) contents.index = source.index;
+  return contents;
+}
 
 StoreDevices Drive::OpenDevices(EventLoop& loop) {
   Random& random = scheduler_.random();

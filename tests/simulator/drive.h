@@ -26,6 +26,16 @@ struct DriveContents {
   std::uint64_t allocated_size = 0;
 };
 
+// The parts of a data directory that an incomplete restore takes from another copy.
+struct DriveParts {
+  bool superblock = false;
+  bool segments = false;
+  bool index = false;
+};
+
+// Returns `contents` with the `parts` of `source`.
+DriveContents MixContents(DriveContents contents, const DriveContents& source, DriveParts parts);
+
 struct DriveOptions {
   // Each operation takes a random time in this range, so operations complete out of order.
   Duration min_latency = 20us;
@@ -34,6 +44,8 @@ struct DriveOptions {
   std::uint64_t bytes_per_second = 0;
   // Allocating more gives ENOSPC.
   std::uint64_t capacity = std::numeric_limits<std::uint64_t>::max();
+  // Whether the index keeps its updates in memory, as after a start on a full file system.
+  bool is_index_read_only = false;
   // The probabilities of EIO. A failed flush also drops the write cache.
   double read_error_probability = 0;
   double write_error_probability = 0;

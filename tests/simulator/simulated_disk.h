@@ -11,7 +11,10 @@ namespace stripeflow::simulator {
 class SimulatedDisk final : public Disk {
  public:
   SimulatedDisk(EventLoop& loop, Drive& drive)
-      : loop_(loop), drive_(drive), random_(drive.scheduler_.random()) {}
+      : loop_(loop),
+        drive_(drive),
+        random_(drive.scheduler_.random()),
+        initial_size_(drive.contents_.log.GetSize()) {}
   ~SimulatedDisk() override;
 
   void Read(std::uint64_t offset, std::vector<MutableByteView> buffers, Callback inspect,
@@ -19,6 +22,7 @@ class SimulatedDisk final : public Disk {
   void Write(std::uint64_t offset, std::vector<ByteView> buffers, Completion on_done) override;
   void Flush(Completion on_done) override;
   void Allocate(std::uint64_t offset, std::uint64_t size, Completion on_done) override;
+  std::uint64_t GetInitialSize() const override { return initial_size_; }
 
  private:
   struct Operation {
@@ -36,6 +40,7 @@ class SimulatedDisk final : public Disk {
   EventLoop& loop_;
   Drive& drive_;
   Random& random_;
+  const std::uint64_t initial_size_;
   TimePoint idle_time_;
   std::list<Operation> operations_;
 };

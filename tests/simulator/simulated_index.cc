@@ -62,6 +62,7 @@ Status SimulatedIndex::Write(const IndexBatch& batch) {
 
 Status SimulatedIndex::Flush() {
   SF_RETURN_IF_ERROR(DrawError());
+  if (options_.is_index_read_only) return MakeSystemError("simulated index", kIndexReadOnlyError);
   contents_.undo_batches.clear();
   return {};
 }

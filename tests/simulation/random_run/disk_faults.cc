@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "simulation/random_run/fault_injector.h"
+#include "store/log_format.h"
 
 namespace stripeflow::simulation {
 
@@ -119,7 +120,7 @@ Task<> FaultInjector::EraseDrive(bool keeps_log) {
   server.Kill();
   DriveContents contents = keeps_log ? server.drive().contents() : DriveContents();
   contents.index = {};
-  has_wiped_index_ |= keeps_log;
+  may_reject_index_ |= keeps_log;
   server.ReplaceDrive(std::move(contents));
   co_await WaitForFaultEnd();
   server.Start();
@@ -151,9 +152,27 @@ Task<> FaultInjector::RollBackDiskBy(Duration max_age) {
   const bool is_detectable = co_await WaitUntilPositionIsPublished(server);
   if (!is_detectable || !BeginDiskLoss(server.id())) co_return;
   if (random_.Draw(0.5)) server.CutPower();
+  if (random_.Draw(0.3)) snapshot = RestorePartially(server, snapshot);
   server.ReplaceDrive(std::move(snapshot));
   co_await WaitForFaultEnd();
   server.Start();
+}
+
+DriveContents FaultInjector::RestorePartially(ServerNode& server, const DriveContents& snapshot) {
+  server.Kill();
+  const simulator::DriveParts parts = {random_.Draw(0.5), random_.Draw(0.5), random_.Draw(0.3)};
+  DriveContents contents = MixContents(server.drive().contents(), snapshot, parts);
+  // Without parity, a truncation could take only records after the published position.
+  const bool is_truncated = IsDamageRepairable() && random_.Draw(0.25);
+  if (is_truncated) {
+    const std::uint64_t end = std::max(contents.log.GetSize(), kFirstSegmentOffset);
+    contents.log.CopyRange({}, random_.GenerateBetween(kFirstSegmentOffset, end), UINT64_MAX);
+  }
+  spdlog::info("{}: restored superblock={} segments={} index={}, is_truncated={}", server.host(),
+               parts.superblock, parts.segments, parts.index, is_truncated);
+  cluster_.coverage.Add("disk.partial_restores");
+  may_reject_index_ = true;
+  return contents;
 }
 
 Task<> FaultInjector::ReplaceServer() {

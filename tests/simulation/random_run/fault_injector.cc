@@ -97,8 +97,8 @@ void FaultInjector::HandleServerExit(ServerNode& server) {
     server.options().accepts_data_loss = true;
   } else if (status.code() == EIO && is_corrupt) {
     server.ReplaceDrive({});
-  } else if (status.code() == kIndexDamagedError && has_wiped_index_) {
-    // A crash has interrupted the replay into the empty index. OpenDataDirectory does the same.
+  } else if (status.code() == kIndexDamagedError && may_reject_index_) {
+    // OpenDataDirectory does the same with an index that does not match the log.
     server.drive().contents().index = {};
   } else if (status.code() == EIO && server.has_had_io_errors()) {
     cluster_.coverage.Add("server.exited_after_io_error");

@@ -85,6 +85,9 @@ class FaultInjector {
   Task<> EraseDrive(bool keeps_log);
   Task<> RollBackDisk() { return RollBackDiskBy(plan_.duration); }
   Task<> RollBackDiskBy(Duration max_age);
+  // Returns the server's drive with only some parts of `snapshot`, or with a truncated log.
+  simulator::DriveContents RestorePartially(ServerNode& server,
+                                            const simulator::DriveContents& snapshot);
   Task<> ReplaceServer();
   Task<> FlipBits();
   Task<> StartScrub();
@@ -101,7 +104,7 @@ class FaultInjector {
   std::set<const Node*> reserved_nodes_;  // Never iterated.
   const ServerId flipping_server_;
   ServerId repairing_server_ = kNoServer;  // It has lost its disk and is not healthy yet.
-  bool has_wiped_index_ = false;
+  bool may_reject_index_ = false;
   bool is_stopped_ = false;
   TaskScope faults_;
   TaskScope scope_;

@@ -21,6 +21,7 @@ class ModelCheck : SimulatedStore {
 
   void RunRounds() {
     for (int round = 0; round < 6 && !testing::Test::HasFailure(); ++round) {
+      if (round > 0 && random_.Draw(0.2)) RunWithReadOnlyIndex();
       ASSERT_OK(Restart());
       EXPECT_FALSE(store->HasLostRecords());
       EXPECT_GE(store->GetPosition(), acknowledged_position_);
@@ -35,6 +36,19 @@ class ModelCheck : SimulatedStore {
 
  private:
   static constexpr FileId kFileCount = 4;
+
+  // The crash at the end loses every update of the index, so no segment that it needs may be
+  // reused.
+  void RunWithReadOnlyIndex() {
+    Kill();
+    const simulator::IndexContents files = drive.contents().index;
+    drive.options().is_index_read_only = true;
+    ASSERT_OK(Restart());
+    ResolveUncertainRecords();
+    RunWorkload();
+    LosePowerAndIndexUpdates(files);
+    drive.options().is_index_read_only = false;
+  }
 
   void RunWorkload() {
     drive.options().flush_error_probability = random_.Choose({0.0, 0.0, 0.005});
@@ -97,8 +111,8 @@ class ModelCheck : SimulatedStore {
     uncertain_.emplace(id, record);
     AppendRequest request = MakeRequest(record);
     if (random_.Draw(0.1)) request.priority = IoPriority::kBackground;
-    const bool must_fit =
-        request.data.view.empty() || store->HasFreeSpace(request.data.view.size());
+    const bool must_fit = request.data.view.empty() ? !drive.options().is_index_read_only
+                                                    : store->HasFreeSpace(request.data.view.size());
     request.on_commit = [this, id, must_fit](const Result<Commit>& commit) {
       const int code = commit.status().code();
       has_failed_ |= code == EIO;

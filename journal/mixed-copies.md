@@ -1,0 +1,41 @@
+# A log and an index that do not belong together
+
+## Problem
+
+A server's position came from its index. With an old copy of `log` beside the current `index/`, it registered at its
+published position, reported `healthy`, and held descriptors of data that it did not have. After one more disk, 32 of 32
+reads failed. Recovery compared only `log_id`, the incarnation and the checkpoint position.
+
+The same holds for every other mix: a new superblock before old segments, a truncated log, a copy of a running server
+(old index and superblock, later segments), and the index of a branch of the log that a rollback abandoned.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Require the superblock to be as recent as the index | RocksDB flushes by itself, up to 100 ms ahead of the superblock. It also misses a truncated log. |
+| Store the last batch's address in the index | A format change that checks one batch. Segments are reused, so the head can be intact in a truncated log. |
+| Read a header of every segment at each start | Up to 65,536 reads: minutes on a disk with 400 IOPS. |
+| **Follow the headers that the superblock does not cover, and of the last segment in the file; all of them once the disk is known to be stale** | Chosen. Normally two or three segments, and no format change. |
+
+A mismatch is written to the superblock before the index goes. Otherwise a rebuild from the old log would look
+complete, and without parity only the published position, up to a heartbeat old, would be left as evidence.
+A header whose `log_id` is within 8 bits of the right one is damage to one batch, not a mismatch: a flipped bit must not cost
+a server without parity its whole index.
+
+Zeros in the middle of an otherwise current log are damage like any other, which reads and scrubs find.
+
+## Evidence
+
+| Test, on the recovery of 0.2.0 | Result there | Now |
+|---|---|---|
+| Simulation with partial restores, 600 seeds | 2 failed with `EIO` after a second loss | 0 of 1,000 |
+| `stripeflow check --faults roll-back-log,roll-back-index,truncate-log`, 25 s | a violation with seed 11, none with seed 10 | none |
+
+## A file system that something else has filled
+
+RocksDB writes a manifest to open, so the server could not start. A reserve file was rejected: the program that filled the file
+system takes the released space too, and a directory of 0.2.0 has none. The index now opens read-only, with its updates in
+a map. The log is their write-ahead log, as always, as long as no segment that the stored index needs is reused. Data is refused
+and purges wait, which bounds the map. A running server gets there by reopening its directory, so that nothing depends on how
+RocksDB resumes after an error (it treats `EDQUOT` as fatal).
