@@ -1,10 +1,9 @@
 #include <nlohmann/json.hpp>
-#include <set>
 
 #include "cli/monitor_command.h"
 #include "cli/output.h"
-#include "cli/server_paging.h"
-#include "protocol/peer_messages.h"
+#include "cluster/damaged_files.h"
+#include "cluster/server_paging.h"
 
 namespace stripeflow {
 namespace {
@@ -14,30 +13,9 @@ class DamagedCommand final : public MonitorCommand {
   Status RunOnCluster(ClusterMonitor& monitor) override {
     SF_ASSIGN_OR_RETURN(const ClusterView view,
                         monitor.CallMeta(GetClusterViewRequest(), kMetaTimeout));
-    std::set<FileId> ids;
-    const Status status =
-        CallPagesOnServers<ListDamagedRequest>(monitor, view.servers, [&](const FileIdPage& page) {
-          ids.insert(page.files.begin(), page.files.end());
-          return page.next ? std::optional(ListDamagedRequest{*page.next}) : std::nullopt;
-        });
-    SF_ASSIGN_OR_RETURN(const std::vector<ListedFile> files, FindPaths(monitor, ids));
-    is_json() ? PrintJsonReport(files, status.ok()) : PrintPaths(files);
-    return status.WithContext("the list is incomplete");
-  }
-
-  // Returns those of `ids` that still exist, with their paths.
-  static Result<std::vector<ListedFile>> FindPaths(ClusterMonitor& monitor,
-                                                   const std::set<FileId>& ids) {
-    std::vector<ListedFile> files;
-    for (auto id = ids.begin(); id != ids.end();) {
-      const ListFilesRequest request{.first_id = *id, .includes_paths = true};
-      SF_ASSIGN_OR_RETURN(FilePage page, monitor.CallMeta(request, kMetaTimeout));
-      for (ListedFile& file : page.files) {
-        if (ids.contains(file.id)) files.push_back(std::move(file));
-      }
-      id = page.next_id == 0 ? ids.end() : ids.lower_bound(page.next_id);
-    }
-    return files;
+    const auto [files, completeness] = ListDamagedFiles(monitor, view.servers, kPageTimeout);
+    is_json() ? PrintJsonReport(files, completeness.ok()) : PrintPaths(files);
+    return completeness.WithContext("the list is incomplete");
   }
 
   static void PrintJsonReport(const std::vector<ListedFile>& files, bool is_complete) {

@@ -2,7 +2,7 @@
 
 #include "cli/monitor_command.h"
 #include "cli/output.h"
-#include "cli/server_paging.h"
+#include "cluster/server_paging.h"
 #include "protocol/peer_messages.h"
 
 namespace stripeflow {

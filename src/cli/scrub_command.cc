@@ -3,7 +3,7 @@
 #include "cli/monitor_command.h"
 #include "cli/output.h"
 #include "cli/progress.h"
-#include "cli/server_paging.h"
+#include "cluster/server_paging.h"
 #include "config/units.h"
 #include "protocol/peer_messages.h"
 

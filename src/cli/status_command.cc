@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "cli/server_description.h"
 #include "cluster/daemon.h"
+#include "cluster/diagnosis.h"
 
 namespace stripeflow {
 namespace {
@@ -24,6 +25,15 @@ std::string FormatField(const Json& description, const char* key) {
   const Json value = description.value(key, Json());
   if (value.is_string()) return value.get<std::string>();
   return value.is_null() ? "-" : value.dump();
+}
+
+Json DescribeProblems(ClusterMonitor& monitor, const ClusterSnapshot& snapshot) {
+  Json problems = Json::array();
+  if (!snapshot.metadata_status.ok()) return problems;
+  for (const Finding& finding : ListClusterProblems(monitor, snapshot)) {
+    problems.push_back(fmt::format("{}: {}", finding.check, finding.observation));
+  }
+  return problems;
 }
 
 class StatusCommand final : public Command {
@@ -60,6 +70,7 @@ class StatusCommand final : public Command {
     } else {
       report["error"] = snapshot.metadata_status.message();
     }
+    report["problems"] = DescribeProblems(*monitor, snapshot);
     is_json_ ? PrintJson(report) : PrintReport(report, snapshot);
     return {};
   }
@@ -135,6 +146,9 @@ class StatusCommand final : public Command {
                                     : "redundancy: " + FormatField(report, "redundancy");
     fmt::print("{}\n{} of {} servers are healthy; {}\n", FormatTable("lllrrrl", rows),
                healthy_count, snapshot.servers.size(), summary);
+    for (const Json& problem : report["problems"]) {
+      fmt::print("PROBLEM {}\n", EscapeControlCharacters(problem.get<std::string>()));
+    }
   }
 
   std::string path_;

@@ -12,7 +12,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/text_file.h"
-#include "cluster/cluster_monitor.h"
+#include "cluster/damaged_files.h"
 #include "config/toml_file.h"
 #include "config/units.h"
 
@@ -107,8 +107,16 @@ void CheckServer(const ServerSnapshot& server, std::vector<Finding>& findings) {
   const std::string check = fmt::format("server-{}", server.info.id);
   if (!server.status.ok()) {
     findings.push_back({check, Severity::kError, server.status.status().message(),
-                        "start the server, or check its advertised address and the firewall"});
+                        server.info.is_live
+                            ? "it sends heartbeats: check its descriptor limit, its advertised "
+                              "address and the firewall"
+                            : "start the server, or check its host and the network"});
     return;
+  }
+  if (!server.status->connection_error.empty()) {
+    findings.push_back({check, Severity::kError,
+                        "it has recently refused connections: " + server.status->connection_error,
+                        "raise its nofile limit or LimitNOFILE, and restart it"});
   }
   if (server.GetState() != "healthy") {
     findings.push_back(
@@ -129,7 +137,33 @@ void CheckServer(const ServerSnapshot& server, std::vector<Finding>& findings) {
   }
 }
 
+void CheckDamage(ClusterMonitor& monitor, const ClusterSnapshot& snapshot,
+                 std::vector<Finding>& findings) {
+  std::vector<ServerInfo> servers;
+  for (const ServerSnapshot& server : snapshot.servers) {
+    if (server.IsServing()) servers.push_back(server.info);
+  }
+  const auto [files, completeness] = ListDamagedFiles(monitor, servers, kProbeTimeout);
+  if (!files.empty()) {
+    findings.push_back(
+        {"damaged files", Severity::kError,
+         fmt::format("{} with ranges that cannot be read, such as sf:{}", files.size(),
+                     files.front().path),
+         "list them with \"stripeflow damaged\", then restore, overwrite or remove them"});
+  } else if (!completeness.ok()) {
+    findings.push_back({"damaged files", Severity::kWarning, "unknown: " + completeness.message(),
+                        "run \"stripeflow damaged\""});
+  }
+}
+
 }  // namespace
+
+std::vector<Finding> ListClusterProblems(ClusterMonitor& monitor, const ClusterSnapshot& snapshot) {
+  std::vector<Finding> findings;
+  for (const ServerSnapshot& server : snapshot.servers) CheckServer(server, findings);
+  if (snapshot.metadata_status.ok()) CheckDamage(monitor, snapshot, findings);
+  return findings;
+}
 
 std::vector<Finding> DiagnoseHost() {
   return {CheckDescriptorLimit(), CheckListenBacklog(), CheckFuse(), CheckEtcd()};
@@ -222,7 +256,7 @@ std::vector<Finding> DiagnoseCluster(const std::string& config_path) {
       MakeFinding("servers", answer_count > 0, Severity::kError,
                   fmt::format("{} of {} answer", answer_count, snapshot.servers.size()),
                   "start the storage servers"));
-  for (const ServerSnapshot& server : snapshot.servers) CheckServer(server, findings);
+  std::ranges::move(ListClusterProblems(**monitor, snapshot), std::back_inserter(findings));
   return findings;
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cluster/cluster_directory.h"
+#include "cluster/cluster_monitor.h"
 
 // Checks of a host and a cluster, each with advice on what to change.
 namespace stripeflow {
@@ -25,6 +26,8 @@ std::vector<Finding> DiagnoseDisk(const std::string& directory);
 // The same for each file system of this host that has data of a server of `directory`, and whether
 // the capacities of those servers fit into it.
 std::vector<Finding> DiagnoseServerDisks(const ClusterDirectory& directory);
+// The warnings and errors of a running cluster, for both `cluster status` and `doctor`.
+std::vector<Finding> ListClusterProblems(ClusterMonitor& monitor, const ClusterSnapshot& snapshot);
 // The configuration, the key, and the reachability and health of every process. `config_path` is as
 // for LoadClientConfig.
 std::vector<Finding> DiagnoseCluster(const std::string& config_path);

@@ -12,6 +12,8 @@ namespace {
 // `max_call_count` bounds the memory of such requests, and large ones never displace them.
 constexpr std::size_t kMaxSmallRequestSize = 1 * kKiB;
 
+constexpr Duration kRefusalReportTime = 5min;
+
 std::size_t GetCountedSize(const Frame& request) {
   return request.body.size() > kMaxSmallRequestSize ? request.body.size() : 0;
 }
@@ -44,6 +46,9 @@ class ListeningService final : public Service, public AcceptedSession::Owner {
 
   std::string GetAddress() const override { return listener_->GetAddress(); }
   std::size_t GetSessionCount() const override { return sessions_.size(); }
+  Status GetRecentRefusal() const override {
+    return loop_.Now() - last_refusal_time_ < kRefusalReportTime ? last_refusal_ : Status();
+  }
   void SetIdentity(ServiceIdentity identity) override { options_.identity = identity; }
   void SetCloseHandler(Function<void(const SessionPtr&, const Status&)> handler) override {
     on_close_ = std::move(handler);
@@ -70,8 +75,38 @@ class ListeningService final : public Service, public AcceptedSession::Owner {
     SF_CHECK(is_new_type);
   }
 
+  Status CheckSessionLimits() const {
+    if (sessions_.size() < options_.max_session_count) return listener_->CheckDescriptorLimit();
+    return MakeError(EMFILE, "the process is at its connection limit of {}",
+                     options_.max_session_count);
+  }
+
+  // Peers without the key must not keep out those that have it.
+  bool CloseOldestHandshake(const Status& reason) {
+    for (auto entry = sessions_.lower_bound(first_handshake_id_); entry != sessions_.end();
+         ++entry) {
+      const Pointer session = entry->second;
+      first_handshake_id_ = entry->first + 1;
+      if (session->is_authenticated() || !session->is_open()) continue;
+      session->Close(reason);
+      return true;
+    }
+    return false;
+  }
+
+  static void Refuse(Socket& socket, const Status& reason) {
+    SendQueue queue;
+    queue.Push(ErrorMessage::kType, 0, Encode(ErrorMessage{reason.code(), reason.message()}), {});
+    queue.WriteTo(socket);
+  }
+
   void Accept(std::unique_ptr<Socket> socket) {
-    if (sessions_.size() >= options_.max_session_count) return;
+    const Status limit_status = CheckSessionLimits();
+    if (!limit_status.ok()) {
+      last_refusal_ = limit_status;
+      last_refusal_time_ = loop_.Now();
+      if (!CloseOldestHandshake(limit_status)) return Refuse(*socket, limit_status);
+    }
     const std::uint64_t id = ++last_session_id_;
     SocketShard& shard = shards_[id % shards_.size()];
     const auto session = std::make_shared<AcceptedSession>(*this, shard, options_, id);
@@ -147,6 +182,9 @@ class ListeningService final : public Service, public AcceptedSession::Owner {
   Function<Status()> check_reply_;
   std::map<std::uint64_t, Pointer> sessions_;
   std::uint64_t last_session_id_ = 0;
+  std::uint64_t first_handshake_id_ = 0;  // Earlier sessions are authenticated or closed.
+  Status last_refusal_;
+  TimePoint last_refusal_time_;
   std::size_t total_request_size_ = 0;
   std::unique_ptr<Listener> listener_;
   Timer progress_timer_{loop_};

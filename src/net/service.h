@@ -61,6 +61,8 @@ struct ServiceOptions {
   std::string listen_address;
   SecretKey cluster_key{};
   ServiceIdentity identity;
+  // At this limit, or that of descriptors, a new connection replaces the oldest one that has not
+  // authenticated, or gets an error.
   std::size_t max_session_count = 65536;
   // Bounds on calls in progress. A call past any of them gets EBUSY.
   std::size_t max_call_count = 65536;
@@ -97,6 +99,8 @@ class Service {
 
   virtual std::string GetAddress() const = 0;
   virtual std::size_t GetSessionCount() const = 0;
+  // The limit at which a connection was refused or closed in the last minutes, if any.
+  virtual Status GetRecentRefusal() const = 0;
   // Applies to later connections.
   virtual void SetIdentity(ServiceIdentity identity) = 0;
   virtual void SetCloseHandler(Function<void(const SessionPtr&, const Status&)> handler) = 0;

@@ -94,6 +94,7 @@ struct ServerStatus {
   std::uint64_t uptime_us = 0;  // The time base for rates between two replies.
   std::string metrics_address;  // Empty if the endpoint is disabled.
   std::uint32_t session_count = 0;
+  std::string connection_error;  // Why it has recently refused connections; empty if it has not.
   std::uint64_t revoked_credit_count = 0;
   SpaceStatus space;
   FlowStatus writes;
@@ -102,7 +103,7 @@ struct ServerStatus {
   HandoffStatus handoff;
   RebuildStatus rebuild;
   SF_FIELDS(server_id, incarnation, state, uptime_us, metrics_address, session_count,
-            revoked_credit_count, space, writes, reads, disk, handoff, rebuild)
+            connection_error, revoked_credit_count, space, writes, reads, disk, handoff, rebuild)
 };
 
 // Needs the cluster key. It is answered in every state, without disk I/O.

@@ -25,7 +25,8 @@ struct RedundancyContext {
   // This disk is known to have lost acknowledged records, and their repair is unfinished.
   bool has_lost_records = false;
   bool is_repairing = options.repair_order.has_value();
-  TimePoint next_warning_time;  // Limits the log messages of RetryUntilDone.
+  std::uint64_t damage_record_count = 0;  // The committed records that had a damage mark.
+  TimePoint next_warning_time;            // Limits the log messages of RetryUntilDone.
 
   ServerId server_id() const { return options.server_id; }
   // Lower versions are from earlier incarnations.

@@ -259,6 +259,11 @@ std::vector<FragmentKey> FragmentRecovery::ListUnrecoverable(FileId file) const 
   return {found->second.begin(), found->second.end()};
 }
 
+FileId FragmentRecovery::FindUnrecoverableFile(FileId start) const {
+  const auto found = unrecoverable_.lower_bound(start);
+  return found == unrecoverable_.end() ? std::numeric_limits<FileId>::max() : found->first;
+}
+
 void FragmentRecovery::RecordUnrecoverable(FileId file, const FragmentKey& key) {
   std::set<FragmentKey>& keys = unrecoverable_[file];
   std::uint64_t& count = context_.statistics.unrecoverable_fragment_count;

@@ -29,6 +29,8 @@ class FragmentRecovery {
   bool IsReadable(FileId file, const FragmentEntry& entry) const;
   // The fragments whose last recovery found no data. Past a bound, only one is kept per file.
   std::vector<FragmentKey> ListUnrecoverable(FileId file) const;
+  // The first file from `start` on that has such a fragment, or the largest id.
+  FileId FindUnrecoverableFile(FileId start) const;
   void ForgetUnrecoverable(FileId file, const FragmentKey& key);
 
  private:

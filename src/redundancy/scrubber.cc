@@ -142,8 +142,14 @@ Task<Status> Scrubber::ScrubGroup(FileId file, const ParityGroup& group, ScrubCo
 Task<Result<FileIdPage>> Scrubber::HandleListDamaged(ListDamagedRequest request) {
   if (!catch_up_.IsProven()) co_return MakeError(kRetryError, "the server is still catching up");
   const std::size_t limit = context_.options.page_size;
-  SF_CO_ASSIGN_OR_RETURN(const auto files, co_await context_.store.ListFiles(request.start, limit));
+  const std::uint64_t record_count = context_.damage_record_count;
+  if (unmarked_.damage_record_count != record_count) unmarked_ = {record_count, 0};
+  const FileId start = std::min(std::max(request.start, unmarked_.end),
+                                recovery_.FindUnrecoverableFile(request.start));
+  SF_CO_ASSIGN_OR_RETURN(const auto files, co_await context_.store.ListFiles(start, limit));
   FileIdPage page;
+  if (files.size() == limit) page.next = files.back().file + 1;
+  FileId unmarked_end = page.next.value_or(std::numeric_limits<FileId>::max());
   for (const FileListing& listing : files) {
     const FileState& state = listing.state;
     SF_CO_ASSIGN_OR_RETURN(const bool has_lost_fragment,
@@ -151,9 +157,12 @@ Task<Result<FileIdPage>> Scrubber::HandleListDamaged(ListDamagedRequest request)
     const Version damage_version = state.GetDamageVersion(context_.server_id());
     const bool is_marked =
         damage_version != 0 && state.GetVisibleEnd(context_.server_id(), damage_version) != 0;
+    if (is_marked) unmarked_end = std::min(unmarked_end, listing.file);
     if (is_marked || has_lost_fragment) page.files.push_back(listing.file);
   }
-  if (files.size() == limit) page.next = files.back().file + 1;
+  if (unmarked_.damage_record_count == record_count && start <= unmarked_.end) {
+    unmarked_.end = std::max(unmarked_.end, unmarked_end);
+  }
   co_return page;
 }
 

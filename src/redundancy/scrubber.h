@@ -30,6 +30,11 @@ class Scrubber {
   CatchUp& catch_up_;
   FragmentRecovery& recovery_;
   ChangeTracker& tracker_;
+  // No file below `end` had a damage mark at that count, so repeated status queries scan nothing.
+  struct {
+    std::uint64_t damage_record_count = 0;
+    FileId end = 0;
+  } unmarked_;
 };
 
 }  // namespace stripeflow

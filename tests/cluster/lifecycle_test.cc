@@ -187,9 +187,9 @@ TEST(LifecycleTest, AbsurdValuesAreRefusedAndNotStored) {
 
 TEST(LifecycleTest, AFailedCreationLeavesNothingRunningAndCanBeRepeated) {
   const TemporaryDirectory directory;
-  const Arguments up = {"cluster",   "up", "--dir",      directory.path(),
-                        "--servers", "2",  "--capacity", "1"};
-  EXPECT_TRUE(FailsWith(RunStripeflow(up), "capacity"));
+  const Arguments up = {"cluster", "up", "--dir", directory.path(), "--servers", "2"};
+  ASSERT_TRUE(IsOk(RunCommand({"touch", directory.GetPath("server-1")})));
+  EXPECT_TRUE(FailsWith(RunStripeflow(up), "Not a directory"));
   EXPECT_THAT(RunCommand({"ps", "-eww", "-o", "args"}).output, Not(HasSubstr(directory.path())));
   EXPECT_TRUE(FailsWith(RunStripeflow(up, {"PATH=/nonexistent"}), "etcd-server"));
 }

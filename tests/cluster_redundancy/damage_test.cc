@@ -38,6 +38,14 @@ nlohmann::json RunScrub(const TestCluster& cluster) {
   return ParseJsonOutput(cluster.Run({"scrub", "--json"}));
 }
 
+void ExpectStatusAndDoctorNameDamage(const TestCluster& cluster) {
+  EXPECT_THAT(cluster.Run({"cluster", "status"}).output,
+              ::testing::ContainsRegex("PROBLEM damaged files: 1 .* sf:/file"));
+  const CommandResult doctor = cluster.Run({"doctor"});
+  EXPECT_TRUE(FailsWith(doctor, "checks failed"));
+  EXPECT_THAT(doctor.output, ::testing::ContainsRegex("error +damaged files"));
+}
+
 TEST(DamageTest, ReadRepairsFlippedBit) {
   const TestCluster cluster(GetClusterArguments(4));
   ModeledFile file(cluster.Connect(), "/file", 1);
@@ -89,7 +97,9 @@ TEST(DamageTest, FlippedBitWithoutParityFailsOnlyItsRangeUntilOverwritten) {
   ModeledFile file(cluster.Connect(), "/file", 1);
   file.Write(0, 1 * kMiB);
   FlipBitOfUnit(cluster, file, 5);
+  EXPECT_THAT(cluster.GetStatus()["problems"], IsEmpty());
   EXPECT_TRUE(FailsWith(cluster.Run({"scrub"}), "data is lost"));
+  ExpectStatusAndDoctorNameDamage(cluster);
   EXPECT_THAT(ListDamagedPaths(cluster), ElementsAre("/file"));
   for (std::size_t index = 0; index < 16; ++index) {
     EXPECT_EQ(ReadUnit(file, index), index == 5 ? EIO : 0);
@@ -119,6 +129,7 @@ TEST(DamageTest, DoubleLossFailsAffectedRangesAndNothingElse) {
   later_file.Write(1 * kMiB, 1 * kMiB);
   EXPECT_TRUE(later_file.Verify(client));
   EXPECT_THAT(ListDamagedPaths(cluster), ElementsAre("/file"));
+  ExpectStatusAndDoctorNameDamage(cluster);
 
   file.Write(kUnitSize, kUnitSize);
   EXPECT_EQ(ReadUnit(file, 1), 0);
