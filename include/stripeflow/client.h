@@ -47,7 +47,9 @@ class STRIPEFLOW_EXPORT Operation {
   std::shared_ptr<internal::OperationState> state_;
 };
 
-// An open file. It has no position and caches no data, so there is nothing to flush or close.
+// An open file. It has no position and caches no data, so there is nothing to flush.
+// Writes set the modification time in the background. Destroying the last copy of a writable file
+// waits for that, for at most 5 s.
 class STRIPEFLOW_EXPORT File {
  public:
   explicit File(std::shared_ptr<internal::OpenFileState> state) : state_(std::move(state)) {}
@@ -61,7 +63,8 @@ class STRIPEFLOW_EXPORT File {
 
   // A write succeeds only when all its bytes are durable and visible to every client. After a
   // failure each byte of its range holds the old or the new value. Extents may be in any order;
-  // where they overlap, the later one wins.
+  // where they overlap, the later one wins. A byte that changes during the call is stored with one
+  // of its values.
   Status Write(std::uint64_t offset, std::span<const std::byte> data,
                const CallOptions& options = {}) const;
   Status WriteVector(std::uint64_t offset, std::span<const iovec> buffers,

@@ -29,10 +29,20 @@ Result<typename Request::Reply> CallMeta(ClientState& state, const Request& requ
       [&](IoThread& thread) { return thread.meta().Call(request, state.GetDeadline()); });
 }
 
+// The times of the result include this client's own writes.
+Task<Result<FileInfo>> LookUpAfterWrites(IoThread& thread, LookupRequest request,
+                                         TimePoint deadline) {
+  SF_CO_ASSIGN_OR_RETURN(FileInfo file, co_await thread.meta().Call(request, deadline));
+  if (!thread.write_times().HasRecentWrite(file.id)) co_return file;
+  SF_CO_RETURN_IF_ERROR(co_await thread.write_times().FlushFile(file.id, deadline));
+  co_return co_await thread.meta().Call(request, deadline);
+}
+
 Result<FileInfo> LookUp(ClientState& state, std::string_view path, bool follows_symlink) {
   LookupRequest request{.follows_symlink = follows_symlink};
   SF_ASSIGN_OR_RETURN(request.path, ParsePath(path));
-  return CallMeta(state, request);
+  return state.Run<Result<FileInfo>>(
+      [&](IoThread& thread) { return LookUpAfterWrites(thread, request, state.GetDeadline()); });
 }
 
 Result<CreateReply> Create(ClientState& state, std::string_view path, CreateRequest request) {

@@ -12,6 +12,9 @@
 namespace stripeflow::internal {
 namespace {
 
+// Closing a file must not hang while the metadata service is down.
+constexpr Duration kMaxCloseTime = 5s;
+
 // Keeps deadlines far from overflow.
 Duration ClampTimeout(std::chrono::milliseconds timeout) {
   return std::clamp<std::chrono::milliseconds>(timeout, 0ms, std::chrono::years(10));
@@ -85,6 +88,11 @@ Result<std::shared_ptr<ClientState>> ClientState::Create(const ClientOptions& op
       new ClientState(std::move(thread), config.timeout.value_or(kDefaultCallTimeout)), Destroy);
 }
 
+Task<Result<std::uint64_t>> ReturnOnSuccess(Task<Status> task, std::uint64_t value) {
+  SF_CO_RETURN_IF_ERROR(co_await task);
+  co_return value;
+}
+
 void ClientState::Destroy(ClientState* state) {
   // A forked child has no I/O thread to join, and shares the epoll instance with its parent.
   if (!state->CheckProcess().ok()) return;
@@ -94,6 +102,16 @@ void ClientState::Destroy(ClientState* state) {
   } else {
     delete state;
   }
+}
+
+void ClientState::FlushWriteTimes(std::optional<FileId> file) {
+  const TimePoint deadline = thread_->loop().Now() + std::min(timeout_, kMaxCloseTime);
+  const Operation flush = Start([file, deadline](IoThread& thread) {
+    WriteTimePublisher& times = thread.write_times();
+    return ReturnOnSuccess(file ? times.FlushFile(*file, deadline) : times.FlushAllFiles(deadline),
+                           0);
+  });
+  std::ignore = flush.Wait();
 }
 
 Status ClientState::CheckProcess() const {

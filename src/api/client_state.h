@@ -7,11 +7,20 @@
 
 namespace stripeflow::internal {
 
+// Adapts `task` to an IoThread::Job.
+Task<Result<std::uint64_t>> ReturnOnSuccess(Task<Status> task, std::uint64_t value);
+
 // What the handles of one client share. Thread-safe.
 class ClientState {
  public:
   // Reads the configuration and starts the first I/O thread.
   static Result<std::shared_ptr<ClientState>> Create(const ClientOptions& options);
+
+  ~ClientState() { FlushWriteTimes(std::nullopt); }
+
+  // Publishes the write times of `file`, or of all files. It waits for a few seconds at most, and
+  // not at all on an I/O thread.
+  void FlushWriteTimes(std::optional<FileId> file);
 
   // EBADF in a forked child.
   Status CheckProcess() const;
@@ -49,6 +58,10 @@ class ClientState {
 
 class OpenFileState {
  public:
+  ~OpenFileState() {
+    if (can_write) client->FlushWriteTimes(id);
+  }
+
   std::shared_ptr<ClientState> client;
   EngineFilePtr file;
   FileId id = 0;

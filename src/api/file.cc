@@ -12,9 +12,10 @@ Task<Result<std::uint64_t>> RejectReadOnly(FileId file) {
   co_return MakeError(EBADF, "file {} is not open for writing", file);
 }
 
-Task<Result<std::uint64_t>> ReturnOnSuccess(Task<Status> task, std::uint64_t value) {
-  SF_CO_RETURN_IF_ERROR(co_await task);
-  co_return value;
+// A write that fails or is cancelled may have changed the file too.
+Task<Status> RecordWriteTime(IoThread& thread, FileId file, Task<Status> write) {
+  const ScopeExit record([&] { thread.write_times().RecordWrite(file); });
+  co_return co_await write;
 }
 
 // Runs a read or write of `size` bytes.
@@ -25,7 +26,7 @@ Task<T> RunTransfer(IoThread& thread, std::uint64_t size, Task<T> task) {
   co_return co_await task;
 }
 
-// Starts `modify(engine, file, deadline)`, whose success is reported as `byte_count`.
+// Starts `modify(thread, file, deadline)`, whose success is reported as `byte_count`.
 template <typename Modify>
 Operation StartModification(const OpenFileState& state, const CallOptions& options,
                             CompletionHandler on_done, std::uint64_t byte_count, Modify modify) {
@@ -36,8 +37,8 @@ Operation StartModification(const OpenFileState& state, const CallOptions& optio
   return state.client->Start(
       [file = state.file, deadline = state.client->GetDeadline(options), byte_count,
        modify = std::move(modify)](IoThread& thread) mutable {
-        return ReturnOnSuccess(
-            RunTransfer(thread, byte_count, modify(thread.engine(), file, deadline)), byte_count);
+        return internal::ReturnOnSuccess(
+            RunTransfer(thread, byte_count, modify(thread, file, deadline)), byte_count);
       },
       std::move(on_done));
 }
@@ -104,9 +105,12 @@ Operation File::WriteAsync(std::vector<WriteExtent> extents, const CallOptions& 
                            CompletionHandler on_done) const {
   const std::uint64_t byte_count = client::GetTotalSize(extents);
   return StartModification(*state_, options, std::move(on_done), byte_count,
-                           [extents = std::move(extents)](ClientEngine& engine, EngineFilePtr file,
-                                                          TimePoint deadline) mutable {
-                             return engine.Write(std::move(file), std::move(extents), deadline);
+                           [extents = std::move(extents), byte_count, id = id()](
+                               IoThread& thread, EngineFilePtr file, TimePoint deadline) mutable {
+                             Task<Status> write = thread.engine().Write(
+                                 std::move(file), std::move(extents), deadline);
+                             if (byte_count == 0) return write;
+                             return RecordWriteTime(thread, id, std::move(write));
                            });
 }
 
@@ -132,17 +136,18 @@ Operation File::GetSizeAsync(const CallOptions& options, CompletionHandler on_do
 Operation File::TruncateAsync(std::uint64_t size, const CallOptions& options,
                               CompletionHandler on_done) const {
   return StartModification(*state_, options, std::move(on_done), 0,
-                           [size](ClientEngine& engine, EngineFilePtr file, TimePoint deadline) {
-                             return engine.Truncate(std::move(file), size, deadline);
+                           [size](IoThread& thread, EngineFilePtr file, TimePoint deadline) {
+                             return thread.engine().Truncate(std::move(file), size, deadline);
                            });
 }
 
 Operation File::ExtendAsync(std::uint64_t size, const CallOptions& options,
                             CompletionHandler on_done) const {
-  return StartModification(*state_, options, std::move(on_done), 0,
-                           [size](ClientEngine& engine, EngineFilePtr file, TimePoint deadline) {
-                             return engine.Extend(std::move(file), size, deadline);
-                           });
+  return StartModification(
+      *state_, options, std::move(on_done), 0,
+      [size, id = id()](IoThread& thread, EngineFilePtr file, TimePoint deadline) {
+        return RecordWriteTime(thread, id, thread.engine().Extend(std::move(file), size, deadline));
+      });
 }
 
 }  // namespace stripeflow

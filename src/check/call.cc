@@ -25,6 +25,7 @@ std::string DescribeCall(const Call& call) {
   std::string text = fmt::format("{} {}", GetCallName(call.kind), call.path);
   if (call.kind == CallKind::kRename) text += " " + call.target_path;
   if (call.kind == CallKind::kWrite) text += fmt::format(" id={}", call.write_id);
+  if (call.toggled_id != kHoleId) text += fmt::format(" toggled_id={}", call.toggled_id);
   if (call.kind == CallKind::kTruncate || call.kind == CallKind::kExtend) {
     text += fmt::format(" size={}", call.size);
   }

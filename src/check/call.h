@@ -47,10 +47,13 @@ struct Call {
   std::uint64_t timeout_ms = 0;
   // If not 0, a write is started asynchronously and cancelled after this time.
   std::uint64_t cancel_delay_us = 0;
+  // If set, another thread keeps changing the first byte of the call's buffer, between its initial
+  // value and the one that a write with this id would have.
+  WriteId toggled_id = kHoleId;
   // Whether to resolve `path` again instead of using the worker's open file.
   bool reopens = false;
   SF_FIELDS(kind, path, target_path, ranges, write_id, size, stripe_size, stripe_count, timeout_ms,
-            cancel_delay_us, reopens)
+            cancel_delay_us, toggled_id, reopens)
 };
 
 // The error of a call whose worker was killed by the fault injector.

@@ -14,6 +14,7 @@ Call CallGenerator::DrawFileCall(const CheckedFile& file) {
       random_.DrawPercent(85) ? file.regions[0] : random_.DrawElement(file.regions);
   if (call.kind == CallKind::kWrite || call.kind == CallKind::kRead) {
     call.ranges = DrawRanges(region, /*may_overlap=*/call.kind == CallKind::kWrite);
+    if (call.ranges[0].size > 0 && random_.DrawPercent(10)) call.toggled_id = next_write_id_++;
   } else if (call.kind != CallKind::kGetSize) {
     const bool empties = call.kind == CallKind::kTruncate && random_.DrawPercent(10);
     call.size = empties ? 0 : random_.DrawUniform(region.offset + 1, region.end());

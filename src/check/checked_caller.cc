@@ -1,6 +1,25 @@
 #include "check/checked_caller.h"
 
 namespace stripeflow::check {
+namespace {
+
+// Returns the concurrent write that explains the other value of the toggled byte of `write`.
+Call MakeToggledWrite(const Call& write) {
+  Call toggled{.kind = CallKind::kWrite, .write_id = write.toggled_id};
+  toggled.ranges = {{write.ranges[0].offset, 1}};
+  for (const Range range : write.ranges) toggled.size = std::max(toggled.size, range.end());
+  return toggled;
+}
+
+// Gives the toggled byte of a read, whose value is unspecified, an expected one.
+void ResetToggledByte(const Expectation& expectation, std::string& data) {
+  if (data.empty()) return;
+  const ExpectedRange& first = expectation.ranges.at(0);
+  FillPattern(first.write_ids.at(0), first.range.offset,
+              std::as_writable_bytes(std::span(data).first(1)));
+}
+
+}  // namespace
 
 Outcome CheckedCaller::MakeCall(const Call& call, int allowed_error_code) {
   return Execute(call, allowed_error_code, /*history=*/nullptr);
@@ -23,6 +42,7 @@ Outcome CheckedCaller::MakeFileCall(const Call& call, FileHistory& history) {
     const FileHistory::Time begin_time = history.BeginQuery();
     Outcome outcome = Execute(call, /*allowed_error_code=*/0, &history);
     const Expectation expectation = history.EndQuery(begin_time, call.ranges);
+    if (call.toggled_id != kHoleId) ResetToggledByte(expectation, outcome.data);
     CheckQuery(call, outcome, expectation);
     if (call.kind == CallKind::kGetSize && outcome.ok()) {
       history.ObserveSize(begin_time, outcome.value);
@@ -33,8 +53,11 @@ Outcome CheckedCaller::MakeFileCall(const Call& call, FileHistory& history) {
     return outcome;
   }
   const auto mutation = history.BeginMutation(call);
+  const auto toggle =
+      call.toggled_id != kHoleId ? history.BeginMutation(MakeToggledWrite(call)) : nullptr;
   Outcome outcome = Execute(call, /*allowed_error_code=*/0, &history);
   history.EndMutation(*mutation, outcome.ok());
+  if (toggle) history.EndMutation(*toggle, outcome.ok());
   return outcome;
 }
 

@@ -1,3 +1,4 @@
+#include "check/byte_toggler.h"
 #include "check/executor.h"
 #include "check/open_file_table.h"
 #include "stripeflow/client.h"
@@ -38,7 +39,9 @@ class LibraryExecutor final : public Executor {
 
   Outcome Execute(const Call& call) override {
     std::string buffer = CreateBuffer(call);
+    std::jthread toggler = StartByteToggler(call, buffer);
     const Result<std::uint64_t> value = Dispatch(call, std::as_writable_bytes(std::span(buffer)));
+    toggler = {};
     files_.NoteResult(call, value.status().code());
     return MakeOutcome(call, value, std::move(buffer));
   }

@@ -4,6 +4,7 @@
 #include <cstdio>
 
 #include "base/file_descriptor.h"
+#include "check/byte_toggler.h"
 #include "check/executor.h"
 #include "check/open_file_table.h"
 
@@ -73,7 +74,9 @@ class PosixExecutor final : public Executor {
 
   Outcome Execute(const Call& call) override {
     std::string buffer = CreateBuffer(call);
+    std::jthread toggler = StartByteToggler(call, buffer);
     const Result<std::uint64_t> value = Dispatch(call, buffer);
+    toggler = {};
     files_.NoteResult(call, value.status().code());
     return MakeOutcome(call, value, std::move(buffer));
   }

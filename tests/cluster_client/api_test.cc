@@ -31,6 +31,37 @@ class ApiTest : public testing::Test {
   ByteVector data_ = GenerateBytes(300'000, 1);
 };
 
+TEST_F(ApiTest, WritesSetTheModificationTime) {
+  const Client observer = cluster_.Connect();
+  const auto get_time = [](const Client& client) {
+    return GetValue(client.Stat("/file")).modification_time_ns;
+  };
+  const auto get_now = [] { return std::chrono::system_clock::now().time_since_epoch().count(); };
+  for (const std::int64_t old_time_ns : {std::int64_t{5}, get_now() + Duration(1000min).count()}) {
+    // A time that is set after a write stays.
+    ASSERT_TRUE(IsOk(file_.Write(0, data_)));
+    ASSERT_TRUE(IsOk(client_.SetAttributes("/file", {.modification_time_ns = old_time_ns})));
+    ASSERT_TRUE(IsOk(file_.Write(0, {})));
+    EXPECT_EQ(get_time(client_), old_time_ns);
+
+    std::int64_t start_time_ns = get_now();
+    ASSERT_TRUE(IsOk(file_.Write(0, data_)));
+    EXPECT_GE(get_time(client_), start_time_ns);
+    EXPECT_LE(get_time(client_), get_now());
+
+    start_time_ns = get_now();
+    ASSERT_TRUE(IsOk(GetValue(client_.Open("/file", kCreate)).Extend(kGiB)));
+    EXPECT_GE(get_time(observer), start_time_ns);
+  }
+}
+
+TEST_F(ApiTest, ModificationTimeOfAFileThatStaysOpenReachesOtherClients) {
+  const Client observer = cluster_.Connect();
+  ASSERT_TRUE(IsOk(observer.SetAttributes("/file", {.modification_time_ns = 5})));
+  ASSERT_TRUE(IsOk(file_.Write(0, data_)));
+  EXPECT_TRUE(WaitUntil([&] { return GetValue(observer.Stat("/file")).modification_time_ns > 5; }));
+}
+
 TEST_F(ApiTest, ExtentListsAndVectorsInAnyOrder) {
   const ByteView data(data_);
   ASSERT_TRUE(IsOk(file_.WriteExtents({{200'000, data.first(50'000)},
