@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "client/file_queries.h"
 #include "client/file_size.h"
 #include "client/read_call.h"
 #include "client/write_call.h"
@@ -84,6 +85,20 @@ Task<Status> ClientEngine::Truncate(EngineFilePtr file, std::uint64_t size, Time
 Task<Status> ClientEngine::Extend(EngineFilePtr file, std::uint64_t size, TimePoint deadline) {
   Call call(*context_, std::move(file), "extension", deadline);
   co_return co_await call.Run(RunExtend(call, size));
+}
+
+Task<Result<std::optional<std::uint64_t>>> ClientEngine::Seek(EngineFilePtr file, SeekQuery query,
+                                                              TimePoint deadline) {
+  Call call(*context_, std::move(file), "seek", deadline);
+  co_return co_await call.Run(RunSeek(call, query));
+}
+
+Task<Result<std::vector<TimePoint>>> ClientEngine::GetChangeTimes(EngineFilePtr file,
+                                                                  ServerId server,
+                                                                  std::vector<FileId> files,
+                                                                  TimePoint deadline) {
+  Call call(*context_, std::move(file), "change query", deadline);
+  co_return co_await call.Run(RunGetChangeTimes(call, server, std::move(files)));
 }
 
 const ClientStatistics& ClientEngine::statistics() const { return context_->statistics; }

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/event_loop.h"
@@ -45,6 +46,13 @@ struct EngineOptions {
   Duration probe_interval = 3s;
 };
 
+struct SeekQuery {
+  Extent range;
+  bool finds_data = false;  // Otherwise a hole. The end of the file counts as one.
+  // An aligned block of this size, at most 4 KiB, counts as data if any byte of it does.
+  std::uint32_t block_size = 1;
+};
+
 // The client's protocol logic, on one event loop. Not thread-safe.
 //
 // Destroying a returned Task cancels its call: the engine drops the call's unsent frames and never
@@ -73,6 +81,15 @@ class ClientEngine {
   Task<Result<std::uint64_t>> GetSize(EngineFilePtr file, TimePoint deadline);
   Task<Status> Truncate(EngineFilePtr file, std::uint64_t size, TimePoint deadline);
   Task<Status> Extend(EngineFilePtr file, std::uint64_t size, TimePoint deadline);
+  // Returns the first offset in the range that matches. Nullopt if there is none, or if the range
+  // starts at or past the end of the file.
+  Task<Result<std::optional<std::uint64_t>>> Seek(EngineFilePtr file, SeekQuery query,
+                                                  TimePoint deadline);
+  // Returns for each of `files` an upper bound of the time at which `server` last changed it, as of
+  // the start of this call. `file` is any one of them.
+  Task<Result<std::vector<TimePoint>>> GetChangeTimes(EngineFilePtr file, ServerId server,
+                                                      std::vector<FileId> files,
+                                                      TimePoint deadline);
 
   const ClientStatistics& statistics() const;
   // The memory that holds copies of shared buffers now.

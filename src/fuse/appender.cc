@@ -1,7 +1,5 @@
 #include "fuse/appender.h"
 
-#include <algorithm>
-
 #include "base/scope_exit.h"
 
 namespace stripeflow::mount {
@@ -11,6 +9,8 @@ constexpr Duration kIdleTime = 20ms;
 // A mount that appends without pause leaves the lock free for kYieldTime after each kMaxHoldTime.
 constexpr Duration kMaxHoldTime = 500ms;
 constexpr Duration kYieldTime = 50ms;
+// How long a request may take to reach its shard.
+constexpr Duration kRequestTimeout = 1s;
 
 }  // namespace
 
@@ -19,7 +19,21 @@ Appender::Appender(ClusterLink& link, FileId id, EngineFilePtr file)
       id_(id),
       file_(std::move(file)),
       mutex_(link.loop(), 1),
+      append_queued_(link.loop()),
       idle_timer_(link.loop()) {}
+
+Task<Result<std::uint64_t>> Appender::Append(ByteView data, std::uint64_t kernel_offset,
+                                             bool may_start_call, SessionId writer_session) {
+  const bool starts_call = may_start_call && write_count_ == 0;
+  while (!starts_call && kernel_offset != next_kernel_offset_) {
+    const bool is_notified =
+        co_await append_queued_.WaitUntil(link_.loop().Now() + kRequestTimeout);
+    if (!is_notified) break;
+  }
+  next_kernel_offset_ = kernel_offset + data.size();
+  append_queued_.NotifyAll();
+  co_return co_await Write(std::nullopt, data, writer_session);
+}
 
 Task<Result<std::uint64_t>> Appender::Write(std::optional<std::uint64_t> offset, ByteView data,
                                             SessionId writer_session) {
@@ -42,14 +56,13 @@ Task<Result<std::uint64_t>> Appender::Write(std::optional<std::uint64_t> offset,
 }
 
 Task<Status> Appender::CheckUnoccupied(Extent extent) {
-  ByteVector bytes(extent.size);
-  std::vector<ReadExtent> extents = {{extent.offset, bytes}};
-  SF_CO_RETURN_IF_ERROR(
-      co_await link_.engine().Read(file_, std::move(extents), link_.GetDeadline()));
-  if (std::ranges::count(bytes, std::byte{0}) == std::ssize(bytes)) co_return Status();
+  const SeekQuery query{.range = extent, .finds_data = true};
+  SF_CO_ASSIGN_OR_RETURN(const std::optional<std::uint64_t> data_offset,
+                         co_await link_.engine().Seek(file_, query, link_.GetDeadline()));
+  if (!data_offset) co_return Status();
   co_return MakeError(ESTALE,
                       "the call may be an append, and another client has written at offset={}",
-                      extent.offset);
+                      *data_offset);
 }
 
 Task<> Appender::ReleaseLock() {

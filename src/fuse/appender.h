@@ -11,16 +11,17 @@ class Appender {
   Appender(ClusterLink& link, FileId id, EngineFilePtr file);
 
   // Returns the offset of `data`. `writer_session` holds the writer's own locks, or is 0.
-  Task<Result<std::uint64_t>> Append(ByteView data, SessionId writer_session) {
-    return Write(std::nullopt, data, writer_session);
-  }
+  //
+  // The requests of an asynchronous call arrive in any order, so each waits for the one that ends
+  // at its `kernel_offset`, unless it `may_start_call` and no other append is in progress.
+  Task<Result<std::uint64_t>> Append(ByteView data, std::uint64_t kernel_offset,
+                                     bool may_start_call, SessionId writer_session);
   // For a write that may be meant as an append. It stores `data` at `offset`, but returns ESTALE
-  // instead if a byte in that range is not zero.
+  // instead if a byte in that range has been written.
   Task<Result<std::uint64_t>> WriteUnlessOccupied(std::uint64_t offset, ByteView data,
                                                   SessionId writer_session) {
     return Write(offset, data, writer_session);
   }
-  bool is_busy() const { return write_count_ != 0; }
   // Returns when the lock is released or lost. Await it before destruction.
   Task<> ReleaseLock();
 
@@ -36,8 +37,10 @@ class Appender {
   EngineFilePtr file_;
   Semaphore mutex_;
   std::size_t write_count_ = 0;  // In progress.
-  SessionPin pin_;               // Set while the lock may be held.
-  SessionId session_ = 0;        // Set once the lock is known to be granted.
+  std::uint64_t next_kernel_offset_ = 0;
+  Condition append_queued_;
+  SessionPin pin_;         // Set while the lock may be held.
+  SessionId session_ = 0;  // Set once the lock is known to be granted.
   TimePoint grant_time_;
   Timer idle_timer_;
   TaskScope tasks_;

@@ -7,6 +7,7 @@
 #include "fuse/caller_intent.h"
 #include "fuse/data_operations.h"
 #include "fuse/mount.h"
+#include "protocol/write_time.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -33,10 +34,8 @@ std::int64_t ToNanoseconds(const timespec& time) {
          time.tv_nsec;
 }
 
-void ApplyWriteTime(std::int64_t write_time_ns, FileInfo& info) {
-  if (write_time_ns == 0) return;
-  info.modification_time_ns = write_time_ns;
-  info.change_time_ns = std::max(info.change_time_ns, write_time_ns);
+void ApplyUnpublishedWriteTime(Shard& shard, std::int64_t write_time_ns, FileInfo& info) {
+  if (write_time_ns != 0) ApplyWriteTime(write_time_ns, shard.loop().GetUnixTimeNs(), info);
 }
 
 void ReplyAttributes(Request& request, const FileInfo& info, std::uint64_t size) {
@@ -63,7 +62,7 @@ void ReplyEntryWithoutData(Shard& shard, Request& request, FileInfo info) {
 
 Task<Status> ReplyRegularEntry(Shard& shard, Request& request, FileInfo info) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
-  ApplyWriteTime(node->GetUnpublishedWriteTime(), info);
+  ApplyUnpublishedWriteTime(shard, node->GetUnpublishedWriteTime(), info);
   const std::uint64_t size = node->ChooseLookupSize();
   const fuse_entry_param entry = MakeEntry(info, size);
   node->kernel_size.RecordReply(size);
@@ -97,7 +96,7 @@ Task<Result<FileInfo>> FetchAttributes(Shard& shard, const Request& request, Fil
   SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(deadline));
   SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await lookup);
   if (node.UpdatePermissions(info)) node.kernel_size.RequestRefresh();
-  ApplyWriteTime(write_time_ns, info);
+  ApplyUnpublishedWriteTime(shard, write_time_ns, info);
   co_return info;
 }
 
@@ -105,15 +104,14 @@ Task<Status> GetRegularAttributes(Shard& shard, Request& request, std::shared_pt
                                   bool is_for_seek) {
   SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await FetchAttributes(shard, request, *node));
   KernelSize& kernel_size = node->kernel_size;
-  const bool is_refresh = KernelSize::IsRefreshThread(request.caller().pid);
-  if (!is_refresh) co_await kernel_size.WaitUntilIdle();
+  co_await kernel_size.WaitUntilIdle();
   const std::uint64_t size = node->queried_size();
   if (is_for_seek) {
     SF_CO_RETURN_IF_ERROR(co_await kernel_size.PrepareSeek(size, request.caller().pid));
-  } else if (!is_refresh) {
-    co_await kernel_size.PrepareStat(size, node->open_count != 0);
+  } else {
+    co_await kernel_size.RaiseSize(size);
   }
-  if (!is_refresh && node->StaysInflated()) {
+  if (kernel_size.StaysInflated()) {
     kernel_size.DiscardPendingReplies();
   } else {
     kernel_size.RecordReply(size);
@@ -129,29 +127,26 @@ Task<Status> ReplyWithoutSize(Shard& shard, Request& request, FileNode& node, St
   SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().LookUpFile(node.id));
   if (node.UpdatePermissions(info)) node.kernel_size.RequestRefresh();
   // With a smaller inode, the kernel would end some reads without a request.
-  co_await node.kernel_size.WaitUntilIdle();
-  co_await node.kernel_size.Inflate(node.last_known_size);
+  co_await node.kernel_size.InflateForUnknownSize();
   if (!node.kernel_size.is_inflated()) {
     // An open for appending has forbidden it, and fails here.
-    if (node.open_count == 0) node.kernel_size.AllowInflation();
+    if (node.open_count == 0) node.kernel_size.RecordLastClose();
     co_return failure;
   }
-  node.is_size_lost = true;
   ReplyAttributes(request, info, node.kernel_size.lower_bound());
   co_return Status();
 }
 
 // Replies to setattr with the result of `update`, and with the size if it arrives by `deadline`.
-Task<Status> ReplyUpdated(Request& request, std::shared_ptr<FileNode> node,
+Task<Status> ReplyUpdated(Shard& shard, Request& request, std::shared_ptr<FileNode> node,
                           Task<Result<FileInfo>> update, TimePoint deadline) {
   Task<Status> query = node->QuerySize(deadline);
   query.Start();
   SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await update);
   std::ignore = co_await query;
-  ApplyWriteTime(node->GetUnpublishedWriteTime(), info);
-  co_await node->kernel_size.WaitUntilIdle();
-  node->kernel_size.RecordSetattrReply(node->last_known_size, request.caller().pid);
-  ReplyAttributes(request, info, node->last_known_size);
+  ApplyUnpublishedWriteTime(shard, node->GetUnpublishedWriteTime(), info);
+  const std::uint64_t size = co_await node->kernel_size.PrepareSetattr(request.caller().pid);
+  ReplyAttributes(request, info, size);
   co_return Status();
 }
 
@@ -183,7 +178,8 @@ Task<Status> TruncateAndReply(Shard& shard, Request& request, SetAttributesReque
   const bool has_update = update.mode || update.uid || update.gid;
   Task<Result<FileInfo>> task = has_update ? node->SetAttributes(request.caller(), update)
                                            : shard.link().LookUpFile(node->id);
-  co_return co_await ReplyUpdated(request, node, std::move(task), shard.link().GetDeadline());
+  co_return co_await ReplyUpdated(shard, request, node, std::move(task),
+                                  shard.link().GetDeadline());
 }
 
 }  // namespace
@@ -266,7 +262,7 @@ Task<Status> SetAttributes(Shard& shard, Request& request, FileId id, struct sta
     SF_CO_ASSIGN_OR_RETURN(node, shard.files().Update(info));
     task = shard.link().LookUpFile(id);
   }
-  co_return co_await ReplyUpdated(request, node, std::move(task),
+  co_return co_await ReplyUpdated(shard, request, node, std::move(task),
                                   shard.loop().Now() + kSizeHintTimeout);
 }
 

@@ -21,8 +21,8 @@ enum class CallKind : std::uint8_t {
   kUnreadable,  // The mount has no ptrace access to the thread.
 };
 
-inline bool IsSubmission(CallKind kind) {
-  return kind == CallKind::kSubmit || kind == CallKind::kOpaqueSubmit;
+inline bool IsSynchronousWrite(CallKind kind) {
+  return kind == CallKind::kWrite || kind == CallKind::kAppend;
 }
 
 // Returns the call that `thread_id` is in now, which may follow that of an asynchronous request.

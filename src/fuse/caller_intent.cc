@@ -7,10 +7,9 @@
 namespace stripeflow::mount {
 namespace {
 
-// How long a caller may take to start sleeping, or a request to reach its shard.
+// How long a caller may take to start sleeping.
 constexpr Duration kSchedulingTimeout = 1s;
 constexpr Duration kCallPollInterval = 10us;
-constexpr Duration kAppendPollInterval = 1ms;
 
 Task<CallKind> PollCallKind(Shard& shard, pid_t thread_id) {
   return RunOnExecutor(shard.loop(), shard.executor(), [thread_id] {
@@ -28,27 +27,23 @@ Task<bool> MayBeAsynchronous(Shard& shard, Handle& handle, pid_t thread_id) {
 }
 
 // Only an asynchronous write that ends within the inode lets its thread continue.
-Task<> WaitForCallKind(Shard& shard, Handle& handle, pid_t thread_id, bool is_extension,
-                       CallKind& kind) {
+Task<CallKind> WaitForCallKind(Shard& shard, Handle& handle, pid_t thread_id, bool is_extension) {
   const TimePoint deadline = shard.loop().Now() + kSchedulingTimeout;
-  while (kind == CallKind::kRunning) {
-    const bool is_sleep_expected = is_extension && shard.loop().Now() < deadline;
-    if (!is_sleep_expected && handle.may_be_asynchronous) co_return;
-    kind = co_await PollCallKind(shard, thread_id);
-    if (kind == CallKind::kRunning && !is_sleep_expected) {
-      std::ignore = co_await MayBeAsynchronous(shard, handle, thread_id);
-    }
+  while (true) {
+    const CallKind kind = co_await PollCallKind(shard, thread_id);
+    if (kind != CallKind::kRunning) co_return kind;
+    if (is_extension && shard.loop().Now() < deadline) continue;
+    const bool may_be_asynchronous = co_await MayBeAsynchronous(shard, handle, thread_id);
+    if (may_be_asynchronous) co_return kind;
   }
 }
 
-// The requests of an asynchronous call arrive concurrently, with consecutive offsets.
-Task<> WaitForEarlierAppends(EventLoop& loop, const FileNode& node, std::uint64_t offset) {
-  TimePoint deadline = loop.Now() + kSchedulingTimeout;
-  while (offset > node.last_known_size) {
-    if (node.appender.is_busy()) deadline = loop.Now() + kSchedulingTimeout;
-    if (loop.Now() >= deadline) co_return;
-    co_await SleepFor(loop, kAppendPollInterval);
-  }
+bool MayBeInodeSize(const KernelSize& kernel_size, std::uint64_t size, bool has_write_failed) {
+  // The inode does not include the other requests of a failed call.
+  const AppendFilter& filter = kernel_size.append_filter();
+  const std::uint64_t min_size = has_write_failed ? filter.min_offset() : filter.GetWrittenEnd();
+  return kernel_size.IsInflatedOffset(size) ||
+         (size >= min_size && size <= kernel_size.upper_bound());
 }
 
 }  // namespace
@@ -62,10 +57,13 @@ Task<CallKind> FindCallKind(Shard& shard, pid_t thread_id) {
 Task<> ResolveWrite(Shard& shard, Handle& handle, pid_t thread_id, WriteCall& call) {
   FileNode& node = *handle.node;
   KernelSize& kernel_size = node.kernel_size;
-  const bool is_inflated_offset = kernel_size.IsInflatedOffset(call.offset);
-  const bool is_at_end = !kernel_size.is_inflated() && call.offset == node.last_known_size;
-  const bool is_extension = is_inflated_offset || is_at_end || (call.flags & O_APPEND) != 0;
-  co_await WaitForCallKind(shard, handle, thread_id, is_extension, call.kind);
+  const Extent extent = call.GetKernelExtent();
+  const bool has_flag = (call.flags & O_APPEND) != 0;
+  call.offset = handle.TranslateOffset(extent.offset);
+  if (call.is_copy || (!has_flag && !kernel_size.append_filter().MayBeAppend(extent))) co_return;
+  const bool is_inflated_offset = kernel_size.IsInflatedOffset(extent.offset);
+  const bool is_extension = has_flag || extent.end() > node.last_known_size;
+  call.kind = co_await WaitForCallKind(shard, handle, thread_id, is_extension);
   switch (call.kind) {
     case CallKind::kWrite:
     case CallKind::kSubmit:
@@ -80,27 +78,24 @@ Task<> ResolveWrite(Shard& shard, Handle& handle, pid_t thread_id, WriteCall& ca
       break;
     default:
       if (is_inflated_offset) call.flags |= O_APPEND;
-      call.may_be_append = is_at_end && call.kind != CallKind::kUnreadable;
+      call.may_be_append = true;
   }
-  if ((call.flags & O_APPEND) == 0) {
-    call.offset = handle.TranslateOffset(call.offset);
-  } else if (IsSubmission(call.kind)) {
-    co_await WaitForEarlierAppends(shard.loop(), node, kernel_size.DeflateOffset(call.offset));
-  } else {
-    kernel_size.PrepareAppend();
-  }
+  // Later appends then leave the right file offset. Others could not be recognized.
+  if ((call.flags & O_APPEND) != 0 && IsSynchronousWrite(call.kind)) kernel_size.ForbidInflation();
 }
 
-Task<Status> CheckTruncateIsRequested(Shard& shard, Handle& handle, pid_t thread_id) {
+Task<Result<bool>> ResolveTruncate(Shard& shard, Handle& handle, pid_t thread_id,
+                                   std::uint64_t size) {
+  FileNode& node = *handle.node;
+  const bool has_write_failed = std::exchange(handle.has_write_failed, false);
+  if (!MayBeInodeSize(node.kernel_size, size, has_write_failed)) co_return true;
   const CallKind kind = co_await FindCallKind(shard, thread_id);
-  const bool has_write_failed = handle.failed_writer_thread_ids.erase(thread_id) != 0;
-  if (!IsSubmission(kind)) {
-    if (kind == CallKind::kTruncate || !has_write_failed) co_return Status();
-    const bool may_be_asynchronous = co_await MayBeAsynchronous(shard, handle, thread_id);
-    if (!may_be_asynchronous) co_return Status();
-  }
-  co_return MakeError(IsSubmission(kind) ? EOPNOTSUPP : ESTALE,
-                      "the truncate by pid={} may be the kernel's own", thread_id);
+  if (kind == CallKind::kTruncate) co_return true;
+  SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(shard.link().GetDeadline()));
+  if (size == node.queried_size()) co_return false;
+  co_await node.kernel_size.PrepareTruncateRetry();
+  co_return MakeError(ESTALE, "the truncate to size={} by pid={} may be the kernel's own", size,
+                      thread_id);
 }
 
 }  // namespace stripeflow::mount

@@ -40,19 +40,18 @@ Task<Status> ContinueOn(Shard& target, Shard& shard, Request& request,
   co_return Status();
 }
 
-Task<> InflateIfShared(FileNode& node, pid_t thread_id, const WriteCall& call) {
-  const pid_t last_thread_id = std::exchange(node.last_writer_thread_id, thread_id);
-  const bool is_shared = thread_id != 0 && last_thread_id != 0 && thread_id != last_thread_id;
-  if (is_shared && (call.flags & O_APPEND) == 0) {
-    co_await node.kernel_size.Inflate(node.last_known_size);
-  }
-}
-
-Task<Status> Append(Handle& handle, const WriteCall& call, SessionId session) {
+Task<Status> Append(Handle& handle, WriteCall& call, SessionId session) {
   FileNode& node = *handle.node;
-  SF_CO_ASSIGN_OR_RETURN(const std::uint64_t offset,
-                         co_await node.appender.Append(call.data, session));
-  if (node.kernel_size.IsInflatedOffset(call.offset)) handle.offset_shift = call.offset - offset;
+  const KernelSize& kernel_size = node.kernel_size;
+  const bool may_start_call =
+      IsSynchronousWrite(call.kind) ||
+      kernel_size.DeflateOffset(call.kernel_offset) <=
+          std::max(node.last_known_size, kernel_size.DeflateOffset(kernel_size.lower_bound()));
+  SF_CO_ASSIGN_OR_RETURN(call.offset, co_await node.appender.Append(call.data, call.kernel_offset,
+                                                                    may_start_call, session));
+  if (kernel_size.IsInflatedOffset(call.kernel_offset)) {
+    handle.offset_shift = call.kernel_offset - call.offset;
+  }
   co_return Status();
 }
 
@@ -61,19 +60,15 @@ Task<Status> WritePossibleAppend(Shard& shard, FileNode& node, const WriteCall& 
   const Result<std::uint64_t> offset =
       co_await node.appender.WriteUnlessOccupied(call.offset, call.data, session);
   if (offset.status().code() == ESTALE) {
-    // Lets a retry succeed.
     SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(shard.link().GetDeadline()));
-    co_await node.kernel_size.WaitUntilIdle();
-    co_await node.kernel_size.PrepareStat(node.queried_size(), /*is_open=*/true);
+    co_await node.kernel_size.PrepareWriteRetry(call.GetKernelExtent());
   }
-  // The offset of each later write then shows whether it is an append.
-  co_await node.kernel_size.Inflate(node.last_known_size);
   co_return offset.status();
 }
 
 // Serves the writes that need the file's own shard. Returns false for the others.
 Task<Result<bool>> WriteOnOwnShard(Shard& shard, const Request& request, Handle& handle,
-                                   const WriteCall& call) {
+                                   WriteCall& call) {
   FileNode& node = *handle.node;
   SF_CO_RETURN_IF_ERROR(handle.GetBufferedWriteStatus());
   SF_CO_ASSIGN_OR_RETURN(const SessionId session, co_await VerifyLocks(shard, node, call.accessor));
@@ -100,17 +95,16 @@ Task<Result<bool>> WriteOnOwnShard(Shard& shard, const Request& request, Handle&
   co_return true;
 }
 
-Task<Status> FinishWrite(Shard& shard, Request& request, std::uint64_t handle_id, Extent extent,
-                         Status status) {
-  Handle& handle = shard.files().GetHandle(handle_id);
+Task<Status> FinishWrite(Shard& shard, Request& request, WriteCall call, Status status) {
+  Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
   if (!status.ok()) {
-    handle.failed_writer_thread_ids.insert(request.caller().pid);
+    handle.has_write_failed = true;
     co_return ReportIfFailed(status, "write", request, *handle.node, &handle);
   }
-  handle.node->RecordWrite(extent.end());
-  co_await handle.node->kernel_size.PrepareWriteReply(extent.end(), handle.node->last_known_size,
-                                                      request.caller().pid);
-  request.Reply(fuse_reply_write, extent.size);
+  handle.node->RecordWrite(call.offset + call.data.size());
+  co_await handle.node->kernel_size.PrepareWriteReply(call.GetKernelExtent());
+  handle.node->kernel_size.EndWrite(std::move(call.token));
+  request.Reply(fuse_reply_write, call.data.size());
   co_return Status();
 }
 
@@ -119,8 +113,7 @@ Task<Status> TransferWrite(Shard& shard, Request& request, EngineFilePtr file, W
   std::vector<WriteExtent> extents = {{call.offset, call.data}};
   const Status status =
       co_await shard.link().engine().Write(file, std::move(extents), shard.link().GetDeadline());
-  co_return co_await ContinueOn(*owner, shard, request, FinishWrite, call.accessor.handle_id,
-                                call.GetExtent(), status);
+  co_return co_await ContinueOn(*owner, shard, request, FinishWrite, std::move(call), status);
 }
 
 Task<> DrainBeforeRead(FileNode& node, Extent extent) {
@@ -151,9 +144,12 @@ Task<Status> TransferRead(Shard& shard, Request& request, EngineFilePtr file, Re
                                   data.status());
   }
   if (call.fills_page_cache() && data->size() < call.extent.size) {
-    KernelSize& kernel_size = shard.files().GetHandle(call.accessor.handle_id).node->kernel_size;
-    co_await kernel_size.PrepareShortPageRead(call.extent.offset + data->size(),
-                                              request.caller().pid);
+    FileNode& node = *shard.files().GetHandle(call.accessor.handle_id).node;
+    const std::uint64_t end_offset = call.extent.offset + data->size();
+    if (node.kernel_size.RecordShortPageRead(end_offset)) {
+      SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(shard.link().GetDeadline()));
+      co_await node.kernel_size.LowerForPageRead(end_offset);
+    }
   }
   request.ReplyBytes(*data);
   co_return Status();
@@ -181,6 +177,7 @@ Task<Status> Read(Shard& shard, Request& request, ReadCall call) {
   }
   const Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
   call.extent.offset = handle.TranslateOffset(call.extent.offset);
+  if (call.fills_page_cache()) handle.node->kernel_size.RecordPageRead();
   co_await DrainBeforeRead(*handle.node, call.extent);
   const TransferPath path =
       call.fills_page_cache() ? TransferPath{&shard, handle.node->file} : handle.transfer_path;
@@ -207,12 +204,11 @@ Task<Status> Copy(Shard& shard, Request& request, std::uint64_t source_handle_id
 
 Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
   Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
+  call.token = handle.node->kernel_size.BeginWrite();
   co_await ResolveWrite(shard, handle, request.caller().pid, call);
-  co_await InflateIfShared(*handle.node, request.caller().pid, call);
   const Result<bool> is_written = co_await WriteOnOwnShard(shard, request, handle, call);
   if (!is_written.ok() || *is_written) {
-    co_return co_await FinishWrite(shard, request, handle.id, call.GetExtent(),
-                                   is_written.status());
+    co_return co_await FinishWrite(shard, request, std::move(call), is_written.status());
   }
   const TransferPath& path = handle.transfer_path;
   co_return co_await ContinueOn(*path.shard, shard, request, TransferWrite, path.file,
@@ -224,10 +220,12 @@ Task<Status> Allocate(Shard& shard, Request& request, std::uint64_t handle_id, i
   if (mode != 0) co_return MakeError(EOPNOTSUPP, "fallocate mode={:#x} is not supported", mode);
   const Handle& handle = shard.files().GetHandle(handle_id);
   FileNode& node = *handle.node;
-  node.kernel_size.RecordExtension(extent.end());
   const Status status =
       co_await ChangeSize(shard, node, handle_id, &ClientEngine::Extend, extent.end());
-  if (status.ok()) node.RecordWrite(extent.end());
+  if (status.ok()) {
+    node.RecordWrite(extent.end());
+    co_await node.kernel_size.PrepareWriteReply({extent.end() - 1, 1});
+  }
   co_return ReportIfFailed(status, "fallocate", request, node, &handle);
 }
 
@@ -235,15 +233,16 @@ Task<Status> Truncate(Shard& shard, const Request& request, std::shared_ptr<File
                       std::uint64_t size, std::uint64_t handle_id) {
   if (handle_id != 0) {
     Handle& handle = shard.files().GetHandle(handle_id);
-    SF_CO_RETURN_IF_ERROR(co_await CheckTruncateIsRequested(shard, handle, request.caller().pid));
+    SF_CO_ASSIGN_OR_RETURN(const bool is_requested,
+                           co_await ResolveTruncate(shard, handle, request.caller().pid, size));
+    if (!is_requested) {
+      node->RecordWrite(size);
+      co_return Status();
+    }
     size = handle.TranslateOffset(size);
   }
   const Status status = co_await ChangeSize(shard, *node, handle_id, &ClientEngine::Truncate, size);
-  if (status.ok()) {
-    node->last_known_size = size;
-    // Otherwise stat would report the time of an earlier write.
-    if (node->GetUnpublishedWriteTime() != 0) node->RecordWrite(size);
-  }
+  if (status.ok()) node->last_known_size = size;
   co_return ReportIfFailed(status, "truncate", request, *node, nullptr);
 }
 

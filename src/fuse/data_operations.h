@@ -17,16 +17,19 @@ struct ReadCall {
 };
 
 struct WriteCall {
-  Extent GetExtent() const { return {offset, data.size()}; }
+  Extent GetKernelExtent() const { return {kernel_offset, data.size()}; }
 
   Accessor accessor;
-  std::uint64_t offset = 0;
-  ByteView data;  // Inside `buffer`.
-  int flags = 0;  // The descriptor's current status flags.
+  std::uint64_t kernel_offset = 0;
+  std::uint64_t offset = 0;  // In the file. ResolveWrite sets it.
+  ByteView data;             // Inside `buffer`.
+  int flags = 0;             // The descriptor's current status flags.
   CallKind kind = CallKind::kWrite;
+  bool is_copy = false;
   bool may_be_append = false;
   bool clears_privileges = false;  // The caller lacks CAP_FSETID.
   RequestBufferPool::Buffer buffer;
+  KernelSize::WriteToken token;
 };
 
 Task<Status> Read(Shard& shard, Request& request, ReadCall call);

@@ -5,7 +5,10 @@
 namespace stripeflow::mount {
 namespace {
 
-constexpr std::int64_t kMaxClockSkewNs = Duration(1s).count();
+constexpr Duration kMinWriteIdleTime = 100ms;
+// A token bucket for the publications after such a pause.
+constexpr Duration kPublicationInterval = 10s;
+constexpr int kPublicationBurstCount = 4;
 
 }  // namespace
 
@@ -14,21 +17,24 @@ FileNode::FileNode(ClusterLink& link, const KernelAccess& kernel, WriteBehindBud
     : id(info.id),
       layout(info.layout),
       file(std::move(engine_file)),
-      kernel_size(kernel, id),
+      kernel_size(kernel, id, last_known_size),
       appender(link, id, file),
       write_behind(link, budget, file),
       link_(link),
+      last_info_(info),
       permissions_(Permissions::FromFile(info)),
       attribute_mutex_(link.loop(), 1) {}
 
 Task<Status> FileNode::QuerySize(TimePoint deadline) {
   const std::uint64_t query_number = ++query_count_;
   const std::uint64_t write_count = write_count_;
+  const TimePoint start_time = link_.loop().Now();
   // Taken first, because a batch may finish after the servers have answered.
   const std::uint64_t buffered_end = write_behind.GetEndOffset();
   SF_CO_ASSIGN_OR_RETURN(const std::uint64_t size, co_await link_.engine().GetSize(file, deadline));
   if (query_number > last_finished_query_) {
-    is_size_lost = false;
+    kernel_size.RecordKnownSize();
+    query_start_time_ = start_time;
     last_finished_query_ = query_number;
     queried_size_ = std::max(size, buffered_end);
     last_known_size = std::max(queried_size_, write_count == write_count_ ? 0 : last_known_size);
@@ -38,12 +44,18 @@ Task<Status> FileNode::QuerySize(TimePoint deadline) {
 
 void FileNode::RecordWrite(std::uint64_t end_offset) {
   ++write_count_;
-  last_known_size = std::max(last_known_size, kernel_size.DeflateOffset(end_offset));
+  last_known_size = std::max(last_known_size, end_offset);
+  last_write_time_ = link_.loop().Now();
   unpublished_write_time_ns_ = link_.loop().GetUnixTimeNs();
 }
 
+void FileNode::RecordFirstOpen() {
+  watch.size_time = query_start_time_;
+  watch.page_time = link_.loop().Now();
+}
+
 std::uint64_t FileNode::ChooseLookupSize() const {
-  if (StaysInflated()) return kernel_size.lower_bound();
+  if (kernel_size.StaysInflated()) return kernel_size.lower_bound();
   // Above the lower bound, the getattr could not correct the size of a file that has shrunk.
   return open_count == 0 ? std::min(last_known_size, kernel_size.lower_bound()) : last_known_size;
 }
@@ -52,17 +64,22 @@ Task<Status> FileNode::PublishWriteTime() {
   const Semaphore::Permit permit = co_await attribute_mutex_.Acquire();
   const std::int64_t time_ns = GetUnpublishedWriteTime();
   if (time_ns == 0) co_return Status();
-  // This keeps the time of a later write through another mount, but not a time in the future.
-  SetAttributesRequest request{
+  const SetAttributesRequest request{
       .file = id, .modification_time_ns = time_ns, .raises_modification_time = true};
-  Result<FileInfo> info = co_await link_.CallMeta(request);
-  if (info.ok() && info->modification_time_ns > link_.loop().GetUnixTimeNs() + kMaxClockSkewNs) {
-    request.raises_modification_time = false;
-    info = co_await link_.CallMeta(request);
-  }
+  const Result<FileInfo> info = co_await link_.CallMeta(request);
   if (!info.ok() && info.status().code() != ESTALE) co_return info.status();
   if (unpublished_write_time_ns_ == time_ns) unpublished_write_time_ns_ = 0;
   co_return Status();
+}
+
+bool FileNode::TakeIdlePublication() {
+  const TimePoint now = link_.loop().Now();
+  if (unpublished_write_time_ns_ == 0 || IsBeingWritten(now - kMinWriteIdleTime) ||
+      publication_credit_time_ > now + (kPublicationBurstCount - 1) * kPublicationInterval) {
+    return false;
+  }
+  publication_credit_time_ = std::max(publication_credit_time_, now) + kPublicationInterval;
+  return true;
 }
 
 Task<Result<FileInfo>> FileNode::SetAttributes(const fuse_ctx& caller,
@@ -78,6 +95,7 @@ Task<Result<FileInfo>> FileNode::SetAttributes(const fuse_ctx& caller,
 }
 
 bool FileNode::UpdatePermissions(const FileInfo& info) {
+  if (info.permission_version >= permissions_.version) last_info_ = info;
   if (info.permission_version <= permissions_.version) return false;
   permissions_ = Permissions::FromFile(info);
   have_permissions_changed_ = true;

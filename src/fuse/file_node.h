@@ -4,7 +4,6 @@
 
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "fuse/appender.h"
@@ -32,6 +31,16 @@ struct LookupResult {
   TimePoint expiry;
 };
 
+// The ChangeMonitor's state of an open file.
+struct ChangeWatch {
+  // The kernel's size and its cached pages reflect all changes before these times.
+  TimePoint size_time = TimePoint::min();
+  TimePoint page_time = TimePoint::min();
+  TimePoint size_update_time;  // When the latest update began.
+  bool is_updating_size = false;
+  bool is_updating_pages = false;
+};
+
 // The state of a regular file that is open or was recently used. It belongs to one shard.
 class FileNode {
  public:
@@ -45,10 +54,12 @@ class FileNode {
   std::uint64_t queried_size() const { return queried_size_; }
   void RecordWrite(std::uint64_t end_offset);
 
-  // Whether attributes that the kernel receives now should leave its inode inflated.
-  bool StaysInflated() const {
-    return (writer_count != 0 || is_size_lost) && kernel_size.is_inflated();
+  // Whether a write is in progress, or has ended since `time`.
+  bool IsBeingWritten(TimePoint time) const {
+    return kernel_size.has_active_write() || last_write_time_ >= time;
   }
+  // Call it before the first handle is added.
+  void RecordFirstOpen();
 
   // Only the kernel's inode gets the size in a lookup reply. A getattr follows before stat reports
   // a size, and before an open.
@@ -59,12 +70,17 @@ class FileNode {
   std::int64_t GetUnpublishedWriteTime() const { return unpublished_write_time_ns_; }
   // Stores that time as the modification time.
   Task<Status> PublishWriteTime();
+  // Whether to do that now because the writes have paused, so that other mounts do not see the time
+  // move later. It limits the rate for a file that is written at intervals.
+  bool TakeIdlePublication();
   // Applies `request` for `caller`. Its modification time, if any, supersedes the unpublished write
   // time.
   Task<Result<FileInfo>> SetAttributes(const fuse_ctx& caller, SetAttributesRequest request);
 
   // The newest mode and owner that this mount has seen.
   const Permissions& permissions() const { return permissions_; }
+  // The attributes that came with them last.
+  const FileInfo& last_info() const { return last_info_; }
   // Returns whether they have changed.
   bool UpdatePermissions(const FileInfo& info);
   // Returns EACCES if a change that the kernel may have missed forbids an open with `flags`.
@@ -75,11 +91,9 @@ class FileNode {
   const EngineFilePtr file;
   std::string name;                   // For messages.
   std::uint64_t last_known_size = 0;  // For replies that cannot wait for a query.
-  bool is_size_lost = false;          // Until a query succeeds.
   std::optional<LookupResult> last_lookup;
   std::size_t open_count = 0;
-  std::size_t writer_count = 0;  // The handles that are open for writing.
-  pid_t last_writer_thread_id = 0;
+  ChangeWatch watch;
   KernelSize kernel_size;
   bool is_unlinked = false;
   std::optional<Orphan> orphan;
@@ -89,15 +103,24 @@ class FileNode {
 
  private:
   ClusterLink& link_;
+  FileInfo last_info_;
   Permissions permissions_;
   bool have_permissions_changed_ = false;
   std::uint64_t write_count_ = 0;
   std::uint64_t query_count_ = 0;
   std::uint64_t last_finished_query_ = 0;
   std::uint64_t queried_size_ = 0;
+  TimePoint query_start_time_ = TimePoint::min();  // Of `queried_size_`.
+  TimePoint last_write_time_ = TimePoint::min();
+  TimePoint publication_credit_time_;
   std::int64_t unpublished_write_time_ns_ = 0;
   Semaphore attribute_mutex_;
 };
+
+// Keeps `node` alive, for a task that outlives its caller.
+inline Task<Status> PublishWriteTime(std::shared_ptr<FileNode> node) {
+  co_return co_await node->PublishWriteTime();
+}
 
 class Shard;
 
@@ -130,8 +153,8 @@ struct Handle {
   TransferPath transfer_path;
   // The kernel's offset of the last append on an inflated inode, less the offset in the file.
   std::uint64_t offset_shift = 0;
-  bool may_be_asynchronous = false;          // A writer's process uses libaio or io_uring.
-  std::set<pid_t> failed_writer_thread_ids;  // Until their next truncate.
+  bool may_be_asynchronous = false;  // A writer's process uses libaio or io_uring.
+  bool has_write_failed = false;     // Since the last truncate.
 };
 
 }  // namespace stripeflow::mount

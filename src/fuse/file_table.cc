@@ -38,20 +38,22 @@ Task<Result<std::shared_ptr<FileNode>>> FileTable::Load(FileId id) {
 
 Handle& FileTable::OpenHandle(std::shared_ptr<FileNode> node, int flags, JobSettings job) {
   node->last_lookup.reset();
-  if (node->open_count++ == 0) open_nodes_.emplace(node->id, node);
+  if (node->open_count++ == 0) {
+    node->RecordFirstOpen();
+    open_nodes_.emplace(node->id, node);
+  }
   const std::uint64_t failure_count = node->write_behind.failure_count();
   const std::uint64_t id = ++last_handle_id_;
   Handle& handle = handles_[id] = {id, std::move(node), flags, std::move(job), failure_count};
-  if (handle.can_write()) ++handle.node->writer_count;
+  if (handle.can_write()) handle.node->kernel_size.AddWriter();
   return handle;
 }
 
 void FileTable::CloseHandle(std::uint64_t handle_id) {
   FileNode& node = *GetHandle(handle_id).node;
-  if (GetHandle(handle_id).can_write()) --node.writer_count;
+  if (GetHandle(handle_id).can_write()) node.kernel_size.RemoveWriter();
   if (--node.open_count == 0) {
-    node.last_writer_thread_id = 0;
-    node.kernel_size.AllowInflation();
+    node.kernel_size.RecordLastClose();
     open_nodes_.erase(node.id);
   }
   handles_.erase(handle_id);

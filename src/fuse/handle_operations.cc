@@ -2,6 +2,7 @@
 
 #include <linux/fuse.h>
 
+#include "base/scope_exit.h"
 #include "fuse/attribute_operations.h"
 #include "fuse/data_operations.h"
 #include "fuse/lock_operations.h"
@@ -21,10 +22,11 @@ fuse_open_out MakeOpenReply(const Handle& handle) {
   return {.fh = handle.id, .open_flags = FOPEN_DIRECT_IO | kParallelDirectWrites};
 }
 
-fuse_entry_out MakeEntryReply(const FileInfo& info) {
+fuse_entry_out MakeEntryReply(const FileInfo& info, std::uint64_t size) {
   const struct stat source = MakeEntry(info, 0).attr;
   fuse_entry_out entry{.nodeid = info.id};
   entry.attr.ino = source.st_ino;
+  entry.attr.size = size;
   entry.attr.atime = source.st_atim.tv_sec;
   entry.attr.mtime = source.st_mtim.tv_sec;
   entry.attr.ctime = source.st_ctim.tv_sec;
@@ -57,10 +59,6 @@ Task<Status> ReleaseProcessLocks(Shard& shard, std::shared_ptr<FileNode> node,
   co_return Status();
 }
 
-Task<Status> PublishWriteTime(std::shared_ptr<FileNode> node) {
-  co_return co_await node->PublishWriteTime();
-}
-
 Task<Status> FinishRelease(Shard& shard, std::shared_ptr<FileNode> node, std::uint64_t handle_id) {
   std::optional<Orphan> orphan;
   if (node->open_count == 0) orphan.swap(node->orphan);
@@ -85,18 +83,19 @@ void ReplyOrClose(Shard& shard, Request& request, const Handle& handle, const Re
   if (!request.ReplyBytes(std::as_bytes(std::span(&reply, 1)))) CloseHandle(shard, handle.id);
 }
 
-Task<Status> OpenCreated(Shard& shard, Request& request, FileInfo info, int flags,
-                         JobSettings job) {
+Task<Status> OpenCreated(Shard& shard, Request& request, FileInfo info, int flags, JobSettings job,
+                         TimePoint start_time) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
+  if ((flags & O_APPEND) != 0) node->kernel_size.ForbidInflation();
+  const std::uint64_t size = node->kernel_size.PrepareCreate((flags & O_ACCMODE) != O_RDONLY);
   const Handle& handle = OpenHandle(shard, node, flags, std::move(job));
-  node->kernel_size.RecordEmptyInode();
-  if ((flags & O_APPEND) != 0) node->kernel_size.PrepareAppend();
+  node->watch.size_time = start_time;
   // The kernel's permission check asks for the attributes before open returns.
   SaveLookupResult(shard, request, *node, {.info = info, .is_new_file = true});
   const struct {
     fuse_entry_out entry;
     fuse_open_out open;
-  } reply{MakeEntryReply(info), MakeOpenReply(handle)};
+  } reply{MakeEntryReply(info, size), MakeOpenReply(handle)};
   ReplyOrClose(shard, request, handle, reply);
   co_return Status();
 }
@@ -106,24 +105,22 @@ Task<Status> OpenCreated(Shard& shard, Request& request, FileInfo info, int flag
 Task<Status> Open(Shard& shard, Request& request, FileId id, int flags, JobSettings job) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, co_await shard.files().Load(id));
   SF_CO_RETURN_IF_ERROR(node->RecheckOpen(request.caller(), flags));
-  // On ESTALE the kernel resolves the path once more.
-  if ((flags & O_APPEND) != 0) {
-    if (!node->kernel_size.PrepareAppend()) co_return MakeError(ESTALE, "file={} is inflated", id);
-  } else if ((flags & O_ACCMODE) != O_RDONLY && node->writer_count != 0 &&
-             request.caller().pid != 0) {
-    // A write that has already queued for the exclusive lock would still run alone.
-    co_await node->kernel_size.Inflate(node->last_known_size);
-  }
+  if ((flags & O_APPEND) != 0) co_await node->kernel_size.Deflate();
   if (node->is_unlinked && node->open_count == 0) {
     co_return MakeError(ESTALE, "file={} was removed", id);
   }
   const Handle& handle = OpenHandle(shard, node, flags, std::move(job));
+  const ScopeExit close_if_cancelled([&] {
+    if (request.is_pending()) CloseHandle(shard, handle.id);
+  });
+  if (handle.can_write()) co_await node->kernel_size.WaitForBarrier();
   ReplyOrClose(shard, request, handle, MakeOpenReply(handle));
   co_return Status();
 }
 
 Task<Status> Create(Shard& shard, Request& request, PathReference path, mode_t mode, int flags,
                     JobSettings job) {
+  const TimePoint start_time = shard.loop().Now();
   const Result<FileInfo> info = co_await CreateFile(shard, request, path, mode);
   if (info.status().code() == EEXIST && (flags & O_EXCL) == 0) {
     // Another mount was first. The kernel skips the permission check for a file that this request
@@ -131,7 +128,8 @@ Task<Status> Create(Shard& shard, Request& request, PathReference path, mode_t m
     co_return Status(ESTALE, info.status().message());
   }
   if (!info.ok()) co_return info.status();
-  shard.mount().GetShard(info->id).Submit(std::move(request), OpenCreated, *info, flags, job);
+  shard.mount().GetShard(info->id).Submit(std::move(request), OpenCreated, *info, flags, job,
+                                          start_time);
   co_return Status();
 }
 
@@ -149,6 +147,8 @@ Task<Status> Flush(Shard& shard, Request& request, Accessor accessor) {
       steps.push_back(shard.RunDetached(PublishWriteTime(node)));
     }
     co_await node->write_behind.Drain();
+    // A barrier would make an unmount fail with EBUSY.
+    co_await node->kernel_size.WaitForBarrier();
   }
   const TimePoint deadline = shard.loop().Now() + kCloseTimeout;
   for (const Promise<Status>& step : steps) std::ignore = co_await step.WaitUntil(deadline);

@@ -10,11 +10,12 @@
 #include <unistd.h>
 
 #include <array>
-#include <filesystem>
 #include <future>
 #include <thread>
 #include <tuple>
 
+#include "base/file_descriptor.h"
+#include "mount_protocol/inflated_size.h"
 #include "mount_protocol/private_descriptors.h"
 
 namespace stripeflow::mount {
@@ -23,6 +24,8 @@ namespace {
 // More than the asynchronous writes that can complete while lseek holds the inode's lock.
 constexpr int kMaxQueryCount = 300;
 constexpr std::chrono::microseconds kPollInterval(200);
+// A path walk may wait for the lock of the root directory, whose holder may wait for the caller.
+constexpr std::chrono::seconds kRefreshTimeout(30);
 
 // Sends `body`, followed by `unreadable_size` bytes at a null pointer. Returns errno or 0.
 template <typename Body>
@@ -37,47 +40,30 @@ int SendNotification(int descriptor, fuse_notify_code code, Body body,
   return ::syscall(SYS_writev, descriptor, parts.data(), parts.size()) < 0 ? errno : 0;
 }
 
-std::optional<struct statx> QueryAttributes(const std::string& path, int flags) {
+std::optional<struct statx> QueryAttributes(int descriptor, int flags) {
   struct statx attributes {};
-  if (::statx(AT_FDCWD, path.c_str(), flags, STATX_BASIC_STATS, &attributes) != 0) {
+  if (::statx(descriptor, "", AT_EMPTY_PATH | flags, STATX_BASIC_STATS, &attributes) != 0) {
     return std::nullopt;
   }
   return attributes;
 }
 
-std::optional<std::string> FindDescriptorLink(pid_t thread_id, dev_t device, FileId file) {
-  std::error_code error;
-  std::filesystem::directory_iterator link(fmt::format("/proc/{}/fd", thread_id), error);
-  for (; !error && link != std::filesystem::directory_iterator(); link.increment(error)) {
-    const std::optional<struct statx> found = QueryAttributes(link->path(), AT_STATX_DONT_SYNC);
-    if (found && found->stx_ino == file &&
-        makedev(found->stx_dev_major, found->stx_dev_minor) == device) {
-      return link->path();
-    }
-  }
-  return std::nullopt;
-}
-
 // The completion of an asynchronous write also makes the kernel discard a reply.
-bool QueryUntilApplied(const std::string& path) {
+bool QueryUntilApplied(int descriptor) {
   const auto get_fields = [](const struct statx& attributes) {
     return std::tuple(attributes.stx_size, attributes.stx_mode, attributes.stx_uid,
                       attributes.stx_gid);
   };
   for (int attempt = 0; attempt < kMaxQueryCount; ++attempt) {
-    const std::optional<struct statx> reply = QueryAttributes(path, AT_STATX_FORCE_SYNC);
+    const std::optional<struct statx> reply = QueryAttributes(descriptor, AT_STATX_FORCE_SYNC);
     if (!reply) return false;
-    const std::optional<struct statx> cached = QueryAttributes(path, AT_STATX_DONT_SYNC);
+    const std::optional<struct statx> cached = QueryAttributes(descriptor, AT_STATX_DONT_SYNC);
     if (cached && get_fields(*cached) == get_fields(*reply)) return true;
   }
   return false;
 }
 
-std::future<bool> StartQueries(const std::string& path) {
-  // If this process is killed, a thread that waits for the mount ends only when the FUSE device is
-  // closed. So that thread must not hold it open.
-  std::packaged_task<bool()> task(
-      [path] { return IsolateDescriptors() && QueryUntilApplied(path); });
+std::future<bool> StartThread(std::packaged_task<bool()> task) {
   std::future<bool> result = task.get_future();
   std::thread(std::move(task)).detach();
   return result;
@@ -85,10 +71,15 @@ std::future<bool> StartQueries(const std::string& path) {
 
 }  // namespace
 
-bool KernelInode::DiscardPendingReplies() const { return Invalidate(-1); }
+bool KernelInode::DiscardPendingReplies() const { return Invalidate(-1, 0); }
 
-bool KernelInode::DiscardPages(std::uint64_t offset) const {
-  return Invalidate(static_cast<std::int64_t>(offset));
+bool KernelInode::RaiseInflatedSize(std::uint64_t size) const {
+  // Each RaiseSize leaves an empty page in the cache.
+  return DiscardPages(kInflationSize - 1, kMaxInflatableSize + 1) && RaiseSize(size);
+}
+
+bool KernelInode::DiscardPages(std::uint64_t offset, std::uint64_t size) const {
+  return Invalidate(static_cast<std::int64_t>(offset), static_cast<std::int64_t>(size));
 }
 
 bool KernelInode::RaiseSize(std::uint64_t size) const {
@@ -99,30 +90,59 @@ bool KernelInode::RaiseSize(std::uint64_t size) const {
   return SendNotification(connection_.descriptor, FUSE_NOTIFY_STORE, store, store.size) == EFAULT;
 }
 
-bool KernelInode::Refresh(pid_t thread_id, std::optional<std::uint64_t> sufficient_size) const {
-  const std::optional<std::string> path = FindDescriptorLink(thread_id, connection_.device, file_);
-  if (!path || !DiscardPendingReplies()) return false;
-  const std::optional<struct statx> cached = QueryAttributes(*path, AT_STATX_DONT_SYNC);
-  if (cached && cached->stx_size == sufficient_size) return true;
-  return StartQueries(*path).get();
-}
-
-bool KernelInode::LowerSize(pid_t thread_id, std::uint64_t limit) const {
-  const std::optional<std::string> path = FindDescriptorLink(thread_id, connection_.device, file_);
-  if (!path || !DiscardPendingReplies()) return false;
-  const auto is_lowered = [&] {
-    const std::optional<struct statx> cached = QueryAttributes(*path, AT_STATX_DONT_SYNC);
-    return cached && cached->stx_size < limit;
+bool KernelInode::Refresh(std::optional<std::uint64_t> sufficient_size) const {
+  const auto refresh = [sufficient_size](int descriptor) {
+    const std::optional<struct statx> cached = QueryAttributes(descriptor, AT_STATX_DONT_SYNC);
+    return (cached && cached->stx_size == sufficient_size) || QueryUntilApplied(descriptor);
   };
-  if (is_lowered()) return true;
-  const std::future<bool> queries = StartQueries(*path);
-  while (queries.wait_for(kPollInterval) == std::future_status::timeout && !is_lowered()) continue;
-  return is_lowered();
+  return RunOnFile(refresh, /*has_timeout=*/true);
 }
 
-bool KernelInode::Invalidate(std::int64_t offset) const {
-  const fuse_notify_inval_inode_out range{.ino = file_, .off = offset};
+bool KernelInode::LowerSize(std::uint64_t limit) const {
+  const auto lower_size = [limit](int descriptor) {
+    const auto is_lowered = [&] {
+      const std::optional<struct statx> cached = QueryAttributes(descriptor, AT_STATX_DONT_SYNC);
+      return cached && cached->stx_size < limit;
+    };
+    if (is_lowered()) return true;
+    const std::future<bool> queries = StartThread(
+        std::packaged_task<bool()>([copy = FileDescriptor(::dup(descriptor))]() mutable {
+          return QueryUntilApplied(FileDescriptor(std::move(copy)).get());
+        }));
+    while (queries.wait_for(kPollInterval) == std::future_status::timeout && !is_lowered())
+      continue;
+    return is_lowered();
+  };
+  return RunOnFile(lower_size, /*has_timeout=*/true);
+}
+
+bool KernelInode::RunBarrier() const {
+  // Unlike the other ways to a setattr request, it needs no permission.
+  const auto keep_owner = [](int descriptor) {
+    return ::fchownat(descriptor, "", -1, -1, AT_EMPTY_PATH) == 0;
+  };
+  return RunOnFile(keep_owner, /*has_timeout=*/false);
+}
+
+bool KernelInode::Invalidate(std::int64_t offset, std::int64_t size) const {
+  const fuse_notify_inval_inode_out range{.ino = file_, .off = offset, .len = size};
   return SendNotification(connection_.descriptor, FUSE_NOTIFY_INVAL_INODE, range) == 0;
+}
+
+bool KernelInode::RunOnFile(std::function<bool(int descriptor)> action, bool has_timeout) const {
+  std::future<bool> result = StartThread(
+      std::packaged_task<bool()>([path = fmt::format("{}/{}", connection_.hidden_directory, file_),
+                                  device = connection_.device, action = std::move(action)] {
+        // If this process is killed, a thread that waits for the mount ends only when the FUSE
+        // device is closed. So that thread must not hold it open.
+        if (!IsolateDescriptors()) return false;
+        const FileDescriptor file(::open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+        const std::optional<struct statx> found = QueryAttributes(file.get(), AT_STATX_DONT_SYNC);
+        return found && makedev(found->stx_dev_major, found->stx_dev_minor) == device &&
+               action(file.get());
+      }));
+  if (has_timeout && result.wait_for(kRefreshTimeout) == std::future_status::timeout) return false;
+  return result.get();
 }
 
 }  // namespace stripeflow::mount

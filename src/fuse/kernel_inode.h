@@ -3,7 +3,9 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <functional>
 #include <optional>
+#include <string>
 
 #include "protocol/layout.h"
 
@@ -11,12 +13,13 @@ namespace stripeflow::mount {
 
 // The kernel's side of a mount.
 struct KernelConnection {
-  int descriptor = -1;  // Of /dev/fuse.
-  dev_t device = 0;     // The st_dev of the mount's files.
+  int descriptor = -1;           // Of /dev/fuse.
+  dev_t device = 0;              // The st_dev of the mount's files.
+  std::string hidden_directory;  // The absolute path: see fuse/hidden_directory.h.
 };
 
-// Changes the kernel's inode of one file. These functions may block on requests to the
-// mount, so they must not run on a shard.
+// Changes the kernel's inode of one file. Except for the first two, these functions may block on
+// requests to the mount, so they must not run on a shard. `connection` must outlive them.
 class KernelInode {
  public:
   KernelInode(const KernelConnection& connection, FileId file)
@@ -25,22 +28,35 @@ class KernelInode {
   // Makes the kernel ignore the attributes in replies to the lookup and getattr requests that it
   // has issued so far.
   bool DiscardPendingReplies() const;
-  // Does the same, and drops the cached pages from `offset` on.
-  bool DiscardPages(std::uint64_t offset) const;
+  // Does the same, and then RaiseSize. It locks only pages at inflated offsets, and no shard serves
+  // reads of those.
+  bool RaiseInflatedSize(std::uint64_t size) const;
+
+  // Discards the pending replies, and drops the cached pages from `offset` on. A `size` of 0 stands
+  // for all of them.
+  bool DiscardPages(std::uint64_t offset, std::uint64_t size = 0) const;
   // Sets the size to `size`, unless it is larger already. Also works during a truncate.
   bool RaiseSize(std::uint64_t size) const;
-  // Makes the kernel apply the reply to a new getattr request, through a descriptor of `thread_id`,
-  // unless its size is `sufficient_size` already. Returns false if that thread's descriptors are
-  // not accessible.
-  bool Refresh(pid_t thread_id, std::optional<std::uint64_t> sufficient_size) const;
+
+  // The next three make system calls on the file, through the hidden directory. They return false
+  // if the mount point no longer leads to this mount.
+
+  // Makes the kernel apply the reply to a new getattr request, unless its size is `sufficient_size`
+  // already.
+  bool Refresh(std::optional<std::uint64_t> sufficient_size) const;
   // Refreshes until the size is below `limit`. Unlike Refresh, it does not wait for the kernel to
   // drop the cached pages, so a page may stay locked meanwhile.
-  bool LowerSize(pid_t thread_id, std::uint64_t limit) const;
+  bool LowerSize(std::uint64_t limit) const;
+  // Makes the kernel send a setattr request that changes nothing. The kernel holds the inode's lock
+  // exclusively for it, and never discards its reply.
+  bool RunBarrier() const;
 
  private:
-  bool Invalidate(std::int64_t offset) const;
+  bool Invalidate(std::int64_t offset, std::int64_t size) const;
+  // Runs `action` on a new thread, with an O_PATH descriptor of the file.
+  bool RunOnFile(std::function<bool(int descriptor)> action, bool has_timeout) const;
 
-  KernelConnection connection_;
+  const KernelConnection& connection_;
   FileId file_;
 };
 

@@ -4,8 +4,10 @@
 #include <sys/sysmacros.h>
 
 #include <array>
+#include <filesystem>
 
 #include "fuse/handshake.h"
+#include "fuse/hidden_directory.h"
 #include "fuse/operation_table.h"
 
 namespace stripeflow::mount {
@@ -82,6 +84,10 @@ Status Mount::CreateShards() {
 }
 
 Status Mount::MountSession() {
+  std::error_code error;
+  const std::filesystem::path mount_point = std::filesystem::canonical(options_.mount_point, error);
+  if (error)
+    return MakeSystemError(fmt::format("mount point {}", options_.mount_point), error.value());
   std::string program = "stripeflow";
   std::string kernel_options = "-o" + FormatKernelOptions(options_);
   std::array words = {program.data(), kernel_options.data()};
@@ -99,7 +105,8 @@ Status Mount::MountSession() {
   if (::statx(AT_FDCWD, options_.mount_point.c_str(), AT_STATX_DONT_SYNC, 0, &root) != 0) {
     return MakeSystemError(fmt::format("statx of {}", options_.mount_point));
   }
-  connection_ = {fuse_session_fd(session_.get()), makedev(root.stx_dev_major, root.stx_dev_minor)};
+  connection_ = {fuse_session_fd(session_.get()), makedev(root.stx_dev_major, root.stx_dev_minor),
+                 mount_point / GetHiddenDirectoryName()};
   return {};
 }
 

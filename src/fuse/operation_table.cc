@@ -10,6 +10,7 @@
 #include "fuse/data_operations.h"
 #include "fuse/directory_operations.h"
 #include "fuse/handle_operations.h"
+#include "fuse/hidden_directory.h"
 #include "fuse/ioctl_operations.h"
 #include "fuse/lock_operations.h"
 #include "fuse/mount.h"
@@ -34,6 +35,8 @@ void SubmitToNamespaceShard(fuse_req_t raw, Operation operation, Arguments... ar
   GetMount(raw).GetNamespaceShard().Submit(Request(raw), operation, std::move(arguments)...);
 }
 
+bool IsFromMountThread(fuse_req_t raw) { return IsMountThread(fuse_req_ctx(raw)->pid); }
+
 JobSettings ReadWriterJob(fuse_req_t raw, int flags) {
   return (flags & O_ACCMODE) == O_RDONLY ? JobSettings() : ReadJobSettings(fuse_req_ctx(raw)->pid);
 }
@@ -51,14 +54,29 @@ bool MustClearPrivileges(const char* data) {
 
 void AddAttributeOperations(fuse_lowlevel_ops& table) {
   table.lookup = [](fuse_req_t raw, fuse_ino_t parent, const char* name) {
-    SubmitToNamespaceShard(raw, LookUp, PathReference{parent, name});
+    if (parent == kHiddenDirectoryId && IsFromMountThread(raw)) {
+      const FileId id = std::strtoull(name, nullptr, 10);
+      Submit(raw, id, LookUpHiddenFile, id);
+    } else if (name == GetHiddenDirectoryName() && IsFromMountThread(raw)) {
+      SubmitToNamespaceShard(raw, LookUpHiddenDirectory);
+    } else {
+      SubmitToNamespaceShard(raw, LookUp, PathReference{parent, name});
+    }
   };
   table.getattr = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
-    Submit(raw, id, GetAttributes, id, file != nullptr);
+    if (id == kHiddenDirectoryId || (id != kRootDirectoryId && IsFromMountThread(raw))) {
+      Submit(raw, id, GetHiddenAttributes, id);
+    } else {
+      Submit(raw, id, GetAttributes, id, file != nullptr);
+    }
   };
   table.setattr = [](fuse_req_t raw, fuse_ino_t id, struct stat* attributes, int fields,
                      fuse_file_info* file) {
-    Submit(raw, id, SetAttributes, id, *attributes, fields, file != nullptr ? file->fh : 0);
+    if (IsFromMountThread(raw)) {
+      Submit(raw, id, FinishBarrier, id);
+    } else {
+      Submit(raw, id, SetAttributes, id, *attributes, fields, file != nullptr ? file->fh : 0);
+    }
   };
   table.statfs = [](fuse_req_t raw, fuse_ino_t /*id*/) {
     Submit(raw, kRootDirectoryId, GetFileSystemStatus);
@@ -132,16 +150,22 @@ void AddHandleOperations(fuse_lowlevel_ops& table) {
 
 void AddDataOperations(fuse_lowlevel_ops& table) {
   table.read = [](fuse_req_t raw, fuse_ino_t id, size_t size, off_t offset, fuse_file_info* file) {
-    Submit(raw, id, Read, ReadCall{{file->fh, file->lock_owner}, MakeExtent(offset, size)});
+    const ReadCall call{{file->fh, file->lock_owner}, MakeExtent(offset, size)};
+    // A shard locks such pages in KernelInode::RaiseInflatedSize, so they must not wait for it.
+    if (call.fills_page_cache() &&
+        (IsInflatedOffset(call.extent.offset) || IsInflatedOffset(call.extent.end()))) {
+      fuse_reply_err(raw, EIO);
+    } else {
+      Submit(raw, id, Read, call);
+    }
   };
   table.write = [](fuse_req_t raw, fuse_ino_t id, const char* data, size_t size, off_t offset,
                    fuse_file_info* file) {
     Submit(raw, id, Write,
            WriteCall{.accessor = {file->fh, file->lock_owner},
-                     .offset = static_cast<std::uint64_t>(offset),
+                     .kernel_offset = static_cast<std::uint64_t>(offset),
                      .data = AsBytes({data, size}),
                      .flags = file->flags,
-                     .kind = ReadCallKind(fuse_req_ctx(raw)->pid),
                      .clears_privileges = MustClearPrivileges(data),
                      .buffer = RequestReader::TakeCurrentBuffer()});
   };
@@ -150,7 +174,8 @@ void AddDataOperations(fuse_lowlevel_ops& table) {
                              fuse_file_info* target_file, size_t size, int /*flags*/) {
     Submit(raw, source, Copy, source_file->fh, MakeExtent(source_offset, size), target,
            WriteCall{.accessor = {target_file->fh},
-                     .offset = static_cast<std::uint64_t>(target_offset)});
+                     .kernel_offset = static_cast<std::uint64_t>(target_offset),
+                     .is_copy = true});
   };
   table.fallocate = [](fuse_req_t raw, fuse_ino_t id, int mode, off_t offset, off_t size,
                        fuse_file_info* file) {

@@ -35,6 +35,7 @@ Status Shard::CheckConnection(Duration timeout) {
 void Shard::Start() {
   thread_ = std::jthread([this] {
     ::pthread_setname_np(::pthread_self(), "sf-fuse-shard");
+    periodic_tasks_.Spawn(MonitorOpenFiles());
     periodic_tasks_.Spawn(RunMaintenance());
     loop_->Run();
     const Status status = loop_->RunTask(Shutdown());
@@ -78,6 +79,16 @@ Task<Status> Shard::WaitUnlessInterrupted(const Request& request, Task<Status> t
   }
 }
 
+Task<> Shard::MonitorOpenFiles() {
+  while (true) {
+    co_await SleepFor(*loop_, ChangeMonitor::kInterval);
+    change_monitor_.PollServers();
+    for (const auto& [id, node] : files_.open_nodes()) {
+      if (node->TakeIdlePublication()) RunDetached(PublishWriteTime(node));
+    }
+  }
+}
+
 Task<> Shard::RunMaintenance() {
   while (true) {
     co_await SleepFor(*loop_, AddJitter(*loop_, kMaintenanceInterval));
@@ -100,6 +111,7 @@ Task<Status> Shard::Shutdown() {
   is_stopping_ = true;
   requests_.CancelAll();
   periodic_tasks_.CancelAll();
+  change_monitor_.Stop();
   const TimePoint deadline = loop_->Now() + kShutdownTimeout;
   Task<> flush = FlushOpenFiles();
   flush.Start();

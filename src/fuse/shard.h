@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/thread_pool.h"
+#include "fuse/change_monitor.h"
 #include "fuse/file_table.h"
 #include "fuse/request.h"
 #include "fuse/space_monitor.h"
@@ -63,6 +64,7 @@ class Shard {
   void Serve(Request request, BoundOperation operation);
   Task<> RunRequest(Request request, BoundOperation operation);
   Task<Status> WaitUnlessInterrupted(const Request& request, Task<Status> task);
+  Task<> MonitorOpenFiles();
   Task<> RunMaintenance();
   Task<> FlushOpenFiles();
   Task<Status> Shutdown();
@@ -74,6 +76,7 @@ class Shard {
   ClusterLink link_;
   ThreadPool executor_;
   FileTable files_;
+  ChangeMonitor change_monitor_{link_, files_};
   SpaceMonitor space_monitor_;
   bool is_stopping_ = false;
   TaskScope periodic_tasks_;

@@ -5,6 +5,7 @@
 #include "meta/file_queries.h"
 #include "meta/path_resolver.h"
 #include "protocol/permissions.h"
+#include "protocol/write_time.h"
 
 namespace stripeflow::meta {
 namespace {
@@ -29,9 +30,10 @@ Result<Truncate> MakeTruncate(const Layout& layout, const TruncateRequest& reque
 
 Task<Result<FileInfo>> FileAttributes::Set(Operation& operation,
                                            const SetAttributesRequest& request) {
-  // Many mounts raise the time of a shared file at once, so its record would often be outdated.
-  if (!request.raises_modification_time)
-    records_.Speculate(operation, {kFiles.GetKey(request.file)});
+  if (request.raises_modification_time && request.modification_time_ns) {
+    co_return co_await SetWriteTime(operation, request.file, *request.modification_time_ns);
+  }
+  records_.Speculate(operation, {kFiles.GetKey(request.file)});
   SF_CO_ASSIGN_OR_RETURN(FileInfo file, co_await ReadFile(operation, request.file));
   SF_CO_RETURN_IF_ERROR(co_await AddDirectoryTimes(operation, file));
   const std::int64_t now_ns = clock_.GetUnixTimeNs();
@@ -40,28 +42,35 @@ Task<Result<FileInfo>> FileAttributes::Set(Operation& operation,
     co_return MakeError(kPreconditionError, "the mode or owner of file={} has changed", file.id);
   }
   if (request.caller) SF_CO_RETURN_IF_ERROR(CheckUpdate(*request.caller, file, request));
-  std::optional<std::int64_t> modification_time_ns = request.modification_time_ns;
-  if (modification_time_ns && request.raises_modification_time) {
-    if (*modification_time_ns <= file.modification_time_ns) {
-      modification_time_ns.reset();
-    } else if (operation.is_retry()) {
-      // The current time also satisfies the other writers that contend for this file.
-      modification_time_ns = std::max(*modification_time_ns, now_ns);
-    }
-    if (!modification_time_ns && !sets_permissions && !request.access_time_ns) co_return file;
-  }
   file.mode = request.mode.value_or(file.mode) & ALLPERMS;
   file.uid = request.uid.value_or(file.uid);
   file.gid = request.gid.value_or(file.gid);
   if (request.mode && request.caller && !MaySetGroupId(*request.caller, file))
     file.mode &= ~S_ISGID;
   file.access_time_ns = request.access_time_ns.value_or(file.access_time_ns);
-  file.modification_time_ns = modification_time_ns.value_or(file.modification_time_ns);
+  file.modification_time_ns = request.modification_time_ns.value_or(file.modification_time_ns);
   file.change_time_ns = now_ns;
   operation.Write(kFiles.GetKey(file.id), file);
-  if (file.type == FileType::kDirectory && modification_time_ns) {
-    operation.Write(kDirectoryTimes.GetKey(file.id), DirectoryTimes{*modification_time_ns, now_ns});
+  if (file.type == FileType::kDirectory && request.modification_time_ns) {
+    operation.Write(kDirectoryTimes.GetKey(file.id),
+                    DirectoryTimes{file.modification_time_ns, now_ns});
   }
+  co_return file;
+}
+
+Task<Result<FileInfo>> FileAttributes::SetWriteTime(Operation& operation, FileId id,
+                                                    std::int64_t time_ns) {
+  // Many mounts publish the time of a shared file at once. The latest one satisfies them all.
+  WriteTime& latest = latest_write_times_[id % latest_write_times_.size()];
+  if (latest.file != id || latest.time_ns < time_ns) latest = {id, time_ns};
+  SF_CO_ASSIGN_OR_RETURN(FileInfo file, co_await ReadFile(operation, id));
+  if (file.type != FileType::kRegular) {
+    co_return MakeError(EINVAL, "file={} has no write time: it is not a regular file", id);
+  }
+  const std::int64_t now_ns = clock_.GetUnixTimeNs();
+  if (!ApplyWriteTime(time_ns, now_ns, file)) co_return file;
+  if (operation.is_retry() && latest.file == id) ApplyWriteTime(latest.time_ns, now_ns, file);
+  operation.Write(kFiles.GetKey(id), file);
   co_return file;
 }
 

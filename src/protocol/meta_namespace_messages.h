@@ -171,7 +171,8 @@ struct SetAttributesRequest {
   std::optional<std::uint32_t> gid;
   std::optional<std::int64_t> access_time_ns;
   std::optional<std::int64_t> modification_time_ns;
-  // `modification_time_ns` is only a lower bound. Thousands of writers can send this at once.
+  // `modification_time_ns` is the time of a write, for ApplyWriteTime, and the other attributes
+  // are ignored. Thousands of writers can send this at once.
   bool raises_modification_time = false;
   // Checked if `mode`, `uid` or `gid` is set.
   std::uint64_t expected_permission_version = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "server/seek.h"
 #include "store/commit_record.h"
 
 namespace stripeflow {
@@ -35,6 +36,8 @@ ControlService::ControlService(const ServerContext& context, FileEventApplier& e
   RegisterHandler(&ControlService::CommitMark);
   RegisterHandler(&ControlService::CommitLocations);
   RegisterHandler(&ControlService::GetSize);
+  RegisterHandler(&ControlService::GetIdleTimes);
+  RegisterHandler(&ControlService::Seek);
   context_.service.HandleCalls<SealRequest>(
       [this](CallContext& /*call*/, SealRequest request) { return SealFile(request); });
 }
@@ -62,7 +65,7 @@ Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request) {
   }
   Record record = UpdateFile{request.file, {.marks = {request.mark}}};
   SF_CO_ASSIGN_OR_RETURN(const Commit commit,
-                         co_await CommitRecord(context_.loop, context_.store, std::move(record)));
+                         co_await CommitChange(request.file, std::move(record)));
   SF_CO_RETURN_IF_ERROR(CheckCommit(commit));
   co_return WriteAck{commit.position, commit.truncate_revision, get_load_()};
 }
@@ -100,7 +103,7 @@ Status ControlService::CheckLocation(FileId file, const FragmentLocation& locati
 Task<Result<Commit>> ControlService::CommitLocation(FileId file, FragmentLocation location) {
   Record record =
       PutFragment{file, {location.fragment, FragmentState::kRemote, location.delegate.server}};
-  Result<Commit> commit = co_await CommitRecord(context_.loop, context_.store, std::move(record));
+  Result<Commit> commit = co_await CommitChange(file, std::move(record));
   if (commit.ok()) {
     handed_off_size_ += location.fragment.GetSize();
     context_.redundancy.NoteFragment(file, location.fragment.GetKey());
@@ -114,12 +117,22 @@ Task<Result<EmptyReply>> ControlService::SealFile(SealRequest request) {
   co_return EmptyReply();
 }
 
-Task<Result<SizeReply>> ControlService::GetSize(SizeRequest request) {
-  const FileId file = request.file;
+Task<Result<Commit>> ControlService::CommitChange(FileId file, Record record) {
+  Result<Commit> commit = co_await CommitRecord(context_.loop, context_.store, std::move(record));
+  if (commit.ok()) context_.changes.RecordChange(file);
+  co_return commit;
+}
+
+Task<Status> ControlService::WaitUntilCurrent(FileId file, Revision revision) {
   if (!context_.redundancy.IsProven()) {
     SF_CO_RETURN_IF_ERROR(co_await context_.WaitUntilProven(file, kProofTimeout));
   }
-  SF_CO_RETURN_IF_ERROR(co_await events_.WaitForRevision(request.min_revision));
+  co_return co_await events_.WaitForRevision(revision);
+}
+
+Task<Result<SizeReply>> ControlService::GetSize(SizeRequest request) {
+  const FileId file = request.file;
+  SF_CO_RETURN_IF_ERROR(co_await WaitUntilCurrent(file, request.min_revision));
   SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context_.store.GetFileState(file));
   if (state.is_deleted) co_return MakeError(ESTALE, "the file is deleted");
   // The events up to `min_revision` are applied, so a truncate that is still absent was lost.
@@ -128,6 +141,27 @@ Task<Result<SizeReply>> ControlService::GetSize(SizeRequest request) {
   }
   co_return SizeReply{state.GetSize(), state.GetTruncateRevision(),
                       state.IsSizeDamaged(context_.server_id)};
+}
+
+Task<Result<ChangeReply>> ControlService::GetIdleTimes(ChangeRequest request) {
+  if (request.files.size() > kMaxChangeFileCount) {
+    co_return MakeError(EINVAL, "file_count={} exceeds {}", request.files.size(),
+                        kMaxChangeFileCount);
+  }
+  ChangeReply reply;
+  for (const FileId file : request.files) {
+    reply.idle_times_us.push_back(context_.changes.GetIdleTime(file) / 1us);
+  }
+  co_return reply;
+}
+
+Task<Result<SeekReply>> ControlService::Seek(SeekRequest request) {
+  if (request.home != context_.server_id) {
+    co_return MakeError(EINVAL, "a seek with home={} was sent to server={}", request.home,
+                        context_.server_id);
+  }
+  SF_CO_RETURN_IF_ERROR(co_await WaitUntilCurrent(request.file, request.min_revision));
+  co_return co_await SeekInIndex(context_.store, request);
 }
 
 }  // namespace stripeflow

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/query_messages.h"
 #include "protocol/status_messages.h"
 #include "server/file_event_applier.h"
 #include "server/server_context.h"
@@ -27,7 +28,12 @@ class ControlService {
   Task<Result<WriteAck>> CommitLocations(LocationRequest request);
   Task<Result<EmptyReply>> SealFile(SealRequest request);
   Task<Result<SizeReply>> GetSize(SizeRequest request);
+  Task<Result<ChangeReply>> GetIdleTimes(ChangeRequest request);
+  Task<Result<SeekReply>> Seek(SeekRequest request);
 
+  // Returns once the disk is current for `file`, and the file events up to `revision` are applied.
+  Task<Status> WaitUntilCurrent(FileId file, Revision revision);
+  Task<Result<Commit>> CommitChange(FileId file, Record record);
   Status CheckLocation(FileId file, const FragmentLocation& location) const;
   Task<Result<Commit>> CommitLocation(FileId file, FragmentLocation location);
 

@@ -50,6 +50,7 @@ DataPath::DataPath(const Dependencies& dependencies, const ServerOptions& option
                store_,
                membership_.lease(),
                versions_,
+               changes_,
                redundancy_,
                peer_loads_,
                options.server_id,

@@ -27,7 +27,10 @@ class DataPath final : private RedundancyHost {
            const RegisterReply& registration, std::shared_ptr<BufferPool> write_pool);
 
   void UpdatePeers(const ClusterView& view);
-  void NoteTruncate(FileId file) { redundancy_.NoteTruncate(file); }
+  void NoteTruncate(FileId file) {
+    changes_.RecordChange(file);
+    redundancy_.NoteTruncate(file);
+  }
   // Fills in the flow, handoff and redundancy fields.
   void CollectMetrics(ServerMetrics& metrics) const;
 
@@ -45,6 +48,7 @@ class DataPath final : private RedundancyHost {
   Membership& membership_;
   FileEventApplier& events_;
   VersionAuthority versions_;
+  ChangeTable changes_{loop_};
   RedundancyManager redundancy_;
   PeerLoadSampler peer_loads_;
   const ServerContext context_;

@@ -2,6 +2,7 @@
 
 #include "net/service.h"
 #include "redundancy/redundancy_manager.h"
+#include "server/change_table.h"
 #include "server/lease.h"
 #include "server/peer_load_sampler.h"
 #include "server/version_authority.h"
@@ -16,6 +17,7 @@ struct ServerContext {
   Store& store;
   const Lease& lease;
   VersionAuthority& versions;
+  ChangeTable& changes;
   RedundancyManager& redundancy;
   PeerLoadSampler& peer_loads;
   ServerId server_id = 0;

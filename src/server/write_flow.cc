@@ -194,6 +194,7 @@ void WriteFlow::AppendMark() {
 
 void WriteFlow::OnCommit(const Result<Commit>& commit) {
   --pending_append_count_;
+  if (commit.ok() && !is_parity_) resources_.context.changes.RecordChange(file_);
   if (!is_active()) return;
   FlowScheduler& scheduler = resources_.scheduler;
   const Status commit_status = CheckCommit(commit);

@@ -1,16 +1,12 @@
-#include <dlfcn.h>
-#include <linux/aio_abi.h>
-#include <linux/io_uring.h>
+#include <gmock/gmock.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
-#include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include <algorithm>
-#include <span>
 #include <thread>
 
-#include "base/scope_exit.h"
+#include "mount/support/asynchronous_io.h"
 #include "mount/support/file_helpers.h"
 #include "mount/support/mount_fixture.h"
 
@@ -18,168 +14,192 @@
 namespace stripeflow::test {
 namespace {
 
+using namespace std::string_view_literals;
+using ::testing::AnyOf;
+
 constexpr int kNoAppendFlag = 0x20;  // RWF_NOAPPEND of Linux 6.9.
 
-class AppendTest : public MountFixture {
+// The parameters are the interface, and whether the first mount has ptrace access to this process.
+class AppendTest : public MountFixture,
+                   public ::testing::WithParamInterface<std::tuple<IoInterface, bool>> {
  protected:
-  // With Yama, a mount that does not run as root needs this to read the flags of a call.
-  AppendTest() { ::prctl(PR_SET_PTRACER, ::getpid()); }
+  void SetUp() override {
+    if (!IsAvailable(GetInterface())) GTEST_SKIP() << "io_uring is not available";
+    // With Yama, a mount that does not run as root needs this to read the flags of a call.
+    ::prctl(PR_SET_PTRACER, ::getpid());
+    ::prctl(PR_SET_DUMPABLE, HasPtraceAccess() ? 1 : 0);
+    MountFixture::SetUp();
+  }
+  void TearDown() override { ::prctl(PR_SET_DUMPABLE, 1); }
+  Arguments GetMountLauncher() const override {
+    if (HasPtraceAccess() || ::geteuid() != 0) return {};
+    return {"setpriv", "--bounding-set", "-sys_ptrace"};
+  }
+
+  static IoInterface GetInterface() { return std::get<0>(GetParam()); }
+  static bool HasPtraceAccess() { return std::get<1>(GetParam()); }
+  static long Write(const FileDescriptor& file, off_t offset, std::string_view text,
+                    int flags = 0) {
+    return WriteWith(GetInterface(), file, offset, text, flags);
+  }
+  // While the result is open, the first mount does not inflate the inode.
+  FileDescriptor OpenForAppending() const {
+    return OpenFile(GetPath("file"), O_WRONLY | O_CREAT | O_APPEND);
+  }
+  std::string ReadFile() const { return ReadWholeFile(GetSecondPath("file")); }
 };
 
-// These functions return the transferred size, or a negative errno.
-long WriteWithFlags(const FileDescriptor& file, off_t offset, std::string text, int flags) {
-  const iovec buffer{text.data(), text.size()};
-  const ssize_t size = ::pwritev2(file.get(), &buffer, 1, offset, flags);
-  return size < 0 ? -errno : size;
-}
-
-long TransferWithAio(const FileDescriptor& file, std::uint16_t opcode, off_t offset,
-                     std::span<char> buffer, int flags = 0) {
-  aio_context_t context = 0;
-  if (::syscall(SYS_io_setup, 1, &context) != 0) return -errno;
-  const ScopeExit destroy_context([&] { ::syscall(SYS_io_destroy, context); });
-  iocb block{.aio_rw_flags = flags,
-             .aio_lio_opcode = opcode,
-             .aio_fildes = static_cast<std::uint32_t>(file.get()),
-             .aio_buf = reinterpret_cast<std::uintptr_t>(buffer.data()),
-             .aio_nbytes = buffer.size(),
-             .aio_offset = offset};
-  iocb* block_address = &block;
-  // The function of libaio, which the preload library defines too.
-  const auto submit =
-      reinterpret_cast<int (*)(aio_context_t, long, iocb**)>(::dlsym(RTLD_DEFAULT, "io_submit"));
-  const long submitted_count = submit != nullptr
-                                   ? submit(context, 1, &block_address)
-                                   : ::syscall(SYS_io_submit, context, 1, &block_address);
-  if (submitted_count != 1) return -EIO;
-  io_event event{};
-  while (::syscall(SYS_io_getevents, context, 1, 1, &event, nullptr) != 1) continue;
-  return event.res;
-}
-
-long WriteWithAio(const FileDescriptor& file, off_t offset, std::string text, int flags = 0) {
-  return TransferWithAio(file, IOCB_CMD_PWRITE, offset, text, flags);
-}
-
-// Returns -ENOSYS if io_uring is not available.
-long WriteWithRing(const FileDescriptor& file, off_t offset, std::string text, int flags) {
-  io_uring_params parameters{};
-  const FileDescriptor ring(static_cast<int>(::syscall(SYS_io_uring_setup, 1, &parameters)));
-  if (!ring.is_valid()) return -ENOSYS;
-  const auto map_page = [&](off_t ring_offset) {
-    return ::mmap(nullptr, kBlockSize, PROT_READ | PROT_WRITE, MAP_SHARED, ring.get(), ring_offset);
-  };
-  auto* const queues = static_cast<char*>(map_page(IORING_OFF_SQ_RING));
-  auto* const entry = static_cast<io_uring_sqe*>(map_page(IORING_OFF_SQES));
-  const ScopeExit unmap_pages([&] {
-    ::munmap(queues, kBlockSize);
-    ::munmap(entry, kBlockSize);
-  });
-  entry->opcode = IORING_OP_WRITE;
-  entry->fd = file.get();
-  entry->off = offset;
-  entry->addr = reinterpret_cast<std::uintptr_t>(text.data());
-  entry->len = text.size();
-  entry->rw_flags = flags;
-  *reinterpret_cast<std::uint32_t*>(queues + parameters.sq_off.tail) = 1;
-  EXPECT_EQ(::syscall(SYS_io_uring_enter, ring.get(), 1, 1, IORING_ENTER_GETEVENTS, nullptr, 0), 1);
-  return reinterpret_cast<io_uring_cqe*>(queues + parameters.cq_off.cqes)->res;
-}
-
-TEST_F(AppendTest, TheAppendFlagNeverOverwritesTheDataOfAnotherMount) {
+TEST_P(AppendTest, TheAppendFlagNeverOverwritesTheDataOfAnotherMount) {
   constexpr int kAppendCount = 50;
   const FileDescriptor first = OpenFile(GetPath("file"));
   const FileDescriptor second = OpenFile(GetSecondPath("file"));
-  const auto append_all = [](const FileDescriptor* file, const std::string& text) {
+  const auto append_all = [](const FileDescriptor* file, std::string_view text) {
     for (int index = 0; index < kAppendCount; ++index) {
-      EXPECT_EQ(WriteWithFlags(*file, 0, text, RWF_APPEND), 1);
+      EXPECT_EQ(Write(*file, 0, text, RWF_APPEND), 1);
     }
   };
   std::jthread thread(append_all, &first, "a");
   append_all(&second, "b");
   thread.join();
-  const std::string text = ReadWholeFile(GetPath("file"));
+  const std::string text = ReadFile();
   EXPECT_EQ(std::ranges::count(text, 'a'), kAppendCount);
   EXPECT_EQ(std::ranges::count(text, 'b'), kAppendCount);
 }
 
-TEST_F(AppendTest, AWriteAtTheSizeThatTheKernelKnowsIsNoAppend) {
+// The kernel sends the requests of an asynchronous call concurrently.
+TEST_P(AppendTest, ALargeAppendFollowsTheDataOfAnotherMountInOrder) {
+  const FileDescriptor other = OpenFile(GetSecondPath("file"), O_WRONLY | O_CREAT | O_APPEND);
+  std::string expected;
+  int seed = 0;
+  for (const int open_flags : {0, O_DIRECT, O_DIRECT | O_APPEND}) {
+    const FileDescriptor file = OpenFile(GetPath("file"), O_WRONLY | open_flags);
+    for (int round = 0; round < 2; ++round) {
+      const std::string record = GenerateText(2 * kMiB, ++seed);
+      const std::string text = GenerateText(4 * kMiB + 100, ++seed);
+      WriteAt(other, 0, record);
+      ASSERT_EQ(Write(file, 0, text, RWF_APPEND), std::ssize(text));
+      expected += record + text;
+    }
+  }
+  EXPECT_TRUE(ReadFile() == expected);
+}
+
+TEST_P(AppendTest, AnAppendOnAnInodeWithAnOutdatedSizeSucceedsOrFailsWithoutDamage) {
+  const FileDescriptor appender = OpenForAppending();
+  const FileDescriptor file = OpenFile(GetPath("file"), O_RDWR | O_DIRECT);
+  const FileDescriptor other = OpenFile(GetSecondPath("file"));
+  const std::string zeros(3 * kMiB, '\0');
+  for (const std::string& record : {std::string("text"), zeros}) {
+    const std::string text = GenerateText(record.size() - 1, 1);
+    const std::string expected = ReadFile() + record;
+    WriteAt(other, std::ssize(expected) - std::ssize(record), record);
+    long result = Write(file, 0, text, RWF_APPEND);
+    if (result == -ESTALE) {
+      ASSERT_TRUE(ReadFile() == expected);
+      result = Write(file, 0, text, RWF_APPEND);
+    }
+    ASSERT_EQ(result, std::ssize(text));
+    ASSERT_TRUE(ReadFile() == expected + text);
+  }
+}
+
+TEST_P(AppendTest, AppendsThatOverlapSizeQueriesKeepEveryAcknowledgedRecord) {
+  const FileDescriptor file = OpenFile(GetPath("file"), O_RDWR | O_CREAT | O_DIRECT);
+  const FileDescriptor other = OpenFile(GetSecondPath("file"), O_WRONLY | O_APPEND);
+  long acknowledged_count = 0;
+  long other_count = 0;
+  {
+    const std::jthread reader([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        EXPECT_LT(::lseek(file.get(), 0, SEEK_END), kMiB);
+        GetAttributes(file);
+      }
+    });
+    const std::jthread writer([&](const std::stop_token& stop) {
+      for (; !stop.stop_requested(); ++other_count) {
+        WriteAt(other, 0, "b");
+        std::this_thread::sleep_for(25ms);
+      }
+    });
+    for (int round = 0; round < 40; ++round) {
+      const long result = Write(file, 0, "a", RWF_APPEND);
+      ASSERT_THAT(result, AnyOf(1, -ESTALE));
+      if (result == 1) ++acknowledged_count;
+    }
+  }
+  const std::string text = ReadFile();
+  EXPECT_EQ(std::ranges::count(text, 'a'), acknowledged_count);
+  EXPECT_EQ(std::ranges::count(text, 'b'), other_count);
+}
+
+TEST_P(AppendTest, AWriteAtTheSizeThatTheKernelKnowsIsNoAppend) {
   const FileDescriptor file = OpenFile(GetPath("file"), O_RDWR | O_CREAT | O_DIRECT);
   WriteWholeFile(GetSecondPath("file"), "----");
   WriteAt(file, 0, "a");
-  EXPECT_EQ(WriteWithFlags(file, 1, "b", RWF_DSYNC), 1);
-  EXPECT_EQ(WriteWithAio(file, 2, "c"), 1);
-  EXPECT_EQ(ReadWholeFile(GetPath("file")), "abc-");
+  EXPECT_EQ(Write(file, 1, "b", RWF_DSYNC), 1);
+  EXPECT_EQ(Write(file, 2, "c"), 1);
+  EXPECT_EQ(ReadFile(), "abc-");
 }
 
-TEST_F(AppendTest, TheNoAppendFlagOverridesTheDescriptor) {
+TEST_P(AppendTest, WritesOnAnInodeThatIsNotInflatedFillHolesAndOverwriteTheirOwnData) {
+  const FileDescriptor appender = OpenForAppending();
+  const FileDescriptor file = OpenFile(GetPath("file"), O_RDWR | O_DIRECT);
+  WriteAt(OpenFile(GetSecondPath("file")), 8, "more");
+  EXPECT_EQ(Write(file, 4, "----"), 4);
+  EXPECT_EQ(Write(file, 4, " and"), 4);
+  EXPECT_EQ(Write(file, 0, "text"), 4);
+  EXPECT_EQ(Write(file, 0, "T"), 1);
+  EXPECT_EQ(ReadFile(), "Text andmore");
+}
+
+// After an asynchronous call, the kernel then asks to truncate the file to the size in its inode.
+TEST_P(AppendTest, AFailedWriteKeepsTheDataOfAnotherMount) {
+  void* const unreadable = ::mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  for (const bool is_inflated : {true, false}) {
+    const FileDescriptor appender = is_inflated ? FileDescriptor() : OpenForAppending();
+    const FileDescriptor file = OpenFile(GetPath("file"), O_RDWR | O_CREAT | O_DIRECT);
+    WriteWholeFile(GetSecondPath("file"), "text");
+    EXPECT_EQ(Write(file, 100, {static_cast<char*>(unreadable), 1}, RWF_APPEND), -EFAULT);
+    EXPECT_EQ(ReadFile(), "text");
+    ASSERT_EQ(::ftruncate(file.get(), 2), 0);
+    EXPECT_EQ(ReadFile(), "te");
+    ASSERT_EQ(::ftruncate(file.get(), 0), 0);
+  }
+  ::munmap(unreadable, 1);
+}
+
+TEST_P(AppendTest, SeekEndIsExactOnAFileThatIsOpenForWriting) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  ASSERT_EQ(::unlink(GetPath("file").c_str()), 0);
+  for (off_t size = 0; size < 20; ++size) {
+    ASSERT_EQ(::lseek(file.get(), 0, SEEK_END), size);
+    ASSERT_EQ(Write(file, size, "x"), 1);
+  }
+}
+
+std::string FormatParameters(const ::testing::TestParamInfo<AppendTest::ParamType>& info) {
+  constexpr std::array kNames = {"Synchronous"sv, "Libaio"sv, "IoUring"sv};
+  const auto [interface, has_ptrace_access] = info.param;
+  return fmt::format("{}{}", kNames.at(static_cast<std::size_t>(interface)),
+                     has_ptrace_access ? "" : "WithoutPtrace");
+}
+
+INSTANTIATE_TEST_SUITE_P(Interfaces, AppendTest,
+                         ::testing::Combine(::testing::Values(IoInterface::kSynchronous,
+                                                              IoInterface::kLibaio,
+                                                              IoInterface::kIoUring),
+                                            ::testing::Bool()),
+                         FormatParameters);
+
+using NoAppendTest = MountFixture;
+
+TEST_F(NoAppendTest, TheFlagOverridesTheDescriptor) {
+  ::prctl(PR_SET_PTRACER, ::getpid());
   WriteWholeFile(GetPath("file"), "text");
   const FileDescriptor file = OpenFile(GetPath("file"), O_WRONLY | O_APPEND);
-  const long result = WriteWithFlags(file, 0, "n", kNoAppendFlag);
+  const long result = WriteWith(IoInterface::kSynchronous, file, 0, "n"sv, kNoAppendFlag);
   if (result == -EOPNOTSUPP) GTEST_SKIP() << "the kernel has no RWF_NOAPPEND";
   EXPECT_EQ(ReadWholeFile(GetPath("file")), "next");
-}
-
-TEST_F(AppendTest, AnAioAppendFailsOnceInsteadOfOverwriting) {
-  const FileDescriptor file = OpenFile(GetPath("file"));
-  WriteWholeFile(GetSecondPath("file"), "text");
-  EXPECT_EQ(WriteWithAio(file, 0, "+", RWF_APPEND), -ESTALE);
-  EXPECT_EQ(WriteWithAio(file, 0, "+", RWF_APPEND), 1);
-  EXPECT_EQ(ReadWholeFile(GetPath("file")), "text+");
-}
-
-TEST_F(AppendTest, ARingAppendFailsOnceInsteadOfOverwriting) {
-  const FileDescriptor file = OpenFile(GetPath("file"));
-  const FileDescriptor other = OpenFile(GetSecondPath("file"));
-  WriteAt(other, 0, "text");
-  const long result = WriteWithRing(file, 0, "+", RWF_APPEND);
-  if (result == -ENOSYS) GTEST_SKIP() << "io_uring is not available";
-  EXPECT_EQ(result, -ESTALE);
-  EXPECT_EQ(WriteWithRing(file, 0, "+", RWF_APPEND), 1);
-  WriteAt(other, 5, "more");
-  EXPECT_EQ(WriteWithRing(file, 5, "M", 0), 1);
-  EXPECT_EQ(WriteWithRing(file, 0, "!", RWF_APPEND), 1);
-  EXPECT_EQ(ReadWholeFile(GetPath("file")), "text+More!");
-}
-
-TEST_F(AppendTest, ARingWriteFillsAHoleBeforeTheDataOfAnotherMount) {
-  const FileDescriptor file = OpenFile(GetPath("file"));
-  WriteAt(OpenFile(GetSecondPath("file")), 4, "more");
-  const long result = WriteWithRing(file, 0, "text", 0);
-  if (result == -ENOSYS) GTEST_SKIP() << "io_uring is not available";
-  EXPECT_EQ(ReadWholeFile(GetPath("file")), "textmore");
-}
-
-// The kernel sends the requests of such a call concurrently.
-TEST_F(AppendTest, ALargeAsynchronousAppendStaysInOrder) {
-  const FileDescriptor file = OpenFile(GetPath("file"), O_WRONLY | O_CREAT | O_APPEND | O_DIRECT);
-  std::string expected;
-  for (int seed = 0; seed < 4; ++seed) {
-    const std::string text = GenerateText(8 * kMiB + 100, seed);
-    ASSERT_EQ(WriteWithAio(file, 0, text), std::ssize(text));
-    expected += text;
-  }
-  EXPECT_TRUE(ReadWholeFile(GetSecondPath("file")) == expected);
-}
-
-// The kernel then asks to truncate the file to the size in its inode.
-TEST_F(AppendTest, AFailedAsynchronousWriteKeepsTheDataOfAnotherMount) {
-  const FileDescriptor file = OpenFile(GetPath("file"), O_RDWR | O_CREAT | O_DIRECT);
-  WriteWholeFile(GetSecondPath("file"), "text");
-  void* const unreadable = ::mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  EXPECT_EQ(TransferWithAio(file, IOCB_CMD_PWRITE, 100, {static_cast<char*>(unreadable), 1}),
-            -EFAULT);
-  ::munmap(unreadable, 1);
-  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "text");
-  ASSERT_EQ(::ftruncate(file.get(), 0), 0);
-  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "");
-}
-
-TEST_F(AppendTest, AnAsynchronousReadSeesAnEarlierWriteOnTheSameMount) {
-  const FileDescriptor file = OpenFile(GetPath("file"), O_RDWR | O_CREAT | O_DIRECT);
-  WriteAt(file, 0, "text");
-  std::string text(10, '-');
-  EXPECT_EQ(TransferWithAio(file, IOCB_CMD_PREAD, 0, text), 4);
 }
 
 }  // namespace

@@ -12,10 +12,13 @@ bool IsMounted(const std::string& path) {
   return GetValue(ReadTextFile("/proc/self/mounts")).find(' ' + path + ' ') != std::string::npos;
 }
 
-TestMount::TestMount(const TestCluster& cluster, const Arguments& arguments) {
-  Arguments command = {"mount", "--foreground", "--threads", "2", path()};
+TestMount::TestMount(const TestCluster& cluster, const Arguments& arguments,
+                     const Arguments& launcher) {
+  Arguments command = launcher;
+  command.insert(command.end(),
+                 {STRIPEFLOW_EXECUTABLE, "mount", "--foreground", "--threads", "2", path()});
   command.insert(command.end(), arguments.begin(), arguments.end());
-  process_ = cluster.Spawn(command);
+  process_ = std::make_unique<Subprocess>(command, Arguments{cluster.GetConfigVariable()});
   WaitUntil([this] { return IsMounted(path()) || !process_->IsRunning(); }, 1min, 5ms);
   if (!IsMounted(path())) throw std::runtime_error(process_->Wait(1s).error_output);
 }
@@ -56,7 +59,7 @@ void TestMount::Kill() {
 void MountFixture::SetUp() {
   if (::access("/dev/fuse", R_OK | W_OK) != 0) GTEST_SKIP() << "/dev/fuse is not accessible";
   cluster_.emplace(GetClusterArguments());
-  first_mount_.emplace(*cluster_, GetMountArguments());
+  first_mount_.emplace(*cluster_, GetMountArguments(), GetMountLauncher());
   second_mount_.emplace(*cluster_, Arguments());
 }
 

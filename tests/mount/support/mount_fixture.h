@@ -14,7 +14,8 @@ namespace stripeflow::test {
 // A `stripeflow mount` process on a temporary directory. Construction throws on failure.
 class TestMount {
  public:
-  TestMount(const TestCluster& cluster, const Arguments& arguments);
+  // `launcher` is a command that executes its further arguments.
+  TestMount(const TestCluster& cluster, const Arguments& arguments, const Arguments& launcher = {});
   // Fails the test unless the process exits cleanly or was killed with Kill.
   ~TestMount();
 
@@ -44,6 +45,7 @@ class MountFixture : public ::testing::Test {
   virtual Arguments GetClusterArguments() const { return {"--servers", "3"}; }
   // For the first mount. The second has the defaults.
   virtual Arguments GetMountArguments() const { return {}; }
+  virtual Arguments GetMountLauncher() const { return {}; }
 
   TestCluster& cluster() { return *cluster_; }
   TestMount& first_mount() { return *first_mount_; }

@@ -148,6 +148,21 @@ TEST_F(NamespaceTest, AttributesChangeSeparately) {
   EXPECT_EQ(GetCode(SetAttributesRequest{.file = file.id, .mode = 0777}), kPreconditionError);
 }
 
+TEST_F(NamespaceTest, AWriteTimeThatArrivesLateSetsBothTimesToThatOfTheWrite) {
+  const FileInfo file = *Create("/f");
+  const auto publish = [&](std::int64_t time_ns) {
+    SetAttributes(
+        {.file = file.id, .modification_time_ns = time_ns, .raises_modification_time = true});
+    const FileInfo changed = *LookUp("/f");
+    return std::pair(changed.modification_time_ns, changed.change_time_ns);
+  };
+  const std::int64_t time_ns = file.change_time_ns + 1;
+  EXPECT_EQ(publish(time_ns), std::pair(time_ns, time_ns));
+  SetAttributes({.file = file.id, .modification_time_ns = time_ns + Duration(60min).count()});
+  const std::int64_t change_time_ns = LookUp("/f")->change_time_ns;
+  EXPECT_EQ(publish(time_ns + 1), std::pair(time_ns + 1, change_time_ns));
+}
+
 TEST_F(NamespaceTest, DirectoryTracksItsEntriesAndPassesOnItsGroup) {
   const FileId id = Create("/d", kDirectory)->id;
   SetAttributes({.file = id, .mode = S_ISGID | 0775, .gid = 42, .modification_time_ns = 1});

@@ -1,0 +1,85 @@
+#include "client/file_queries.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "client/file_size.h"
+#include "client/server_request.h"
+#include "protocol/query_messages.h"
+
+namespace stripeflow::client {
+namespace {
+
+// A server's clock runs faster than a client's by less than one part in this many.
+constexpr int kClockRateDivisor = 256;
+constexpr std::uint64_t kMaxIdleTimeUs = std::uint64_t{1} << 50;
+constexpr std::uint32_t kFirstSeekFragmentCount = 16;
+
+// Lowers `found_offset` to the first match of one home, if that lies below it.
+Task<Status> SeekOnHome(Call& call, std::uint32_t stripe_index, const SeekQuery& query,
+                        std::uint64_t& found_offset) {
+  const Layout& layout = call.layout();
+  SeekRequest request{.file = call.file(),
+                      .home = layout.servers[stripe_index],
+                      .finds_data = query.finds_data,
+                      .block_size = std::gcd(query.block_size, layout.stripe_size),
+                      .fragment_count = kFirstSeekFragmentCount,
+                      .min_revision = call.known_size().truncate_revision};
+  std::uint64_t offset = layout.GetLocalSize(stripe_index, query.range.offset);
+  while (offset < layout.GetLocalSize(stripe_index, found_offset)) {
+    request.range = {offset, layout.GetLocalSize(stripe_index, found_offset) - offset};
+    SF_CO_ASSIGN_OR_RETURN(const SeekReply reply,
+                           co_await CallServer(call, request.home, "seek", request));
+    if (reply.offset < offset + (reply.is_found ? 0 : 1) || reply.offset > request.range.end()) {
+      co_return MakeError(EPROTO, "server {} answered a seek from offset={} with offset={}",
+                          request.home, offset, reply.offset);
+    }
+    if (reply.is_found) {
+      found_offset = std::min(found_offset, layout.ToFileOffset(stripe_index, reply.offset));
+      break;
+    }
+    offset = reply.offset;
+    request.fragment_count = std::min(4 * request.fragment_count, kMaxSeekFragmentCount);
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Result<std::vector<TimePoint>>> RunGetChangeTimes(Call& call, ServerId server,
+                                                       std::vector<FileId> files) {
+  SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
+  std::vector<TimePoint> change_times;
+  while (change_times.size() < files.size()) {
+    const std::size_t count = std::min(files.size() - change_times.size(), kMaxChangeFileCount);
+    const auto first = files.begin() + std::ssize(change_times);
+    const ChangeRequest request{{first, first + static_cast<std::ptrdiff_t>(count)}};
+    SF_CO_ASSIGN_OR_RETURN(const ChangeReply reply,
+                           co_await CallServer(call, server, "change query", request));
+    if (reply.idle_times_us.size() != count) {
+      co_return MakeError(EPROTO, "server {} answered for {} of file_count={}", server,
+                          reply.idle_times_us.size(), count);
+    }
+    for (const std::uint64_t idle_time_us : reply.idle_times_us) {
+      const Duration idle_time = std::chrono::microseconds(std::min(idle_time_us, kMaxIdleTimeUs));
+      change_times.push_back(call.loop().Now() - idle_time + idle_time / kClockRateDivisor);
+    }
+  }
+  co_return change_times;
+}
+
+Task<Result<std::optional<std::uint64_t>>> RunSeek(Call& call, SeekQuery query) {
+  SF_CO_ASSIGN_OR_RETURN(const KnownSize known, co_await QuerySize(call, kExactSize));
+  if (query.range.offset >= known.size) co_return std::optional<std::uint64_t>();
+  const std::uint64_t end = std::min(query.range.end(), known.size);
+  std::uint64_t found_offset = end;
+  TaskGroup seeks(call.loop());
+  for (std::uint32_t index = 0; index < call.layout().stripe_count; ++index) {
+    seeks.Spawn(SeekOnHome(call, index, query, found_offset));
+  }
+  SF_CO_RETURN_IF_ERROR(co_await seeks.Wait());
+  const bool is_found = found_offset < end || (!query.finds_data && end < query.range.end());
+  co_return is_found ? std::optional(found_offset) : std::nullopt;
+}
+
+}  // namespace stripeflow::client

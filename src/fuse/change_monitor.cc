@@ -1,0 +1,99 @@
+#include "fuse/change_monitor.h"
+
+#include <algorithm>
+
+#include "base/scope_exit.h"
+
+namespace stripeflow::mount {
+namespace {
+
+bool NeedsPoll(const FileNode& node, TimePoint now) {
+  const KernelSize& kernel_size = node.kernel_size;
+  if (kernel_size.has_cached_pages()) return true;
+  // Most files are open only briefly.
+  if (now < node.watch.size_time + ChangeMonitor::kInterval) return false;
+  return !kernel_size.StaysInflated() || !node.IsBeingWritten(now - ChangeMonitor::kInterval);
+}
+
+Task<> UpdatePages(std::shared_ptr<FileNode> node) {
+  const ScopeExit end_update([&] { node->watch.is_updating_pages = false; });
+  co_await node->kernel_size.DiscardPages();
+}
+
+Task<> InflateInode(std::shared_ptr<FileNode> node) {
+  co_await node->kernel_size.InflateForUnknownSize();
+}
+
+}  // namespace
+
+void ChangeMonitor::PollServers() {
+  const TimePoint now = link_.loop().Now();
+  std::map<ServerId, NodeList> nodes_by_server;
+  for (const auto& [id, node] : files_.open_nodes()) {
+    node->kernel_size.StartBarrierIfNeeded();
+    if (!NeedsPoll(*node, now)) continue;
+    if (!poll_start_times_.empty()) HandleLateServers(node);
+    for (const ServerId server : node->layout.servers) {
+      if (!poll_start_times_.contains(server)) nodes_by_server[server].push_back(node);
+    }
+  }
+  for (auto& [server, nodes] : nodes_by_server) tasks_.Spawn(PollServer(server, std::move(nodes)));
+}
+
+Task<> ChangeMonitor::PollServer(ServerId server, NodeList nodes) {
+  poll_start_times_[server] = link_.loop().Now();
+  const ScopeExit end_poll([&] { poll_start_times_.erase(server); });
+  std::vector<FileId> files;
+  files.reserve(nodes.size());
+  for (const auto& node : nodes) files.push_back(node->id);
+  const Result<std::vector<TimePoint>> change_times =
+      co_await link_.engine().GetChangeTimes(nodes[0]->file, server, files, link_.GetDeadline());
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const std::shared_ptr<FileNode>& node = nodes[index];
+    if (node->open_count == 0) continue;
+    const TimePoint change_time = change_times.ok() ? (*change_times)[index] : link_.loop().Now();
+    if (change_time >= node->watch.page_time) StartPageUpdate(node);
+    if (change_time >= node->watch.size_time) StartSizeUpdate(node);
+  }
+}
+
+void ChangeMonitor::HandleLateServers(const std::shared_ptr<FileNode>& node) {
+  const TimePoint limit = link_.loop().Now() - kAnswerTimeout;
+  const auto late_count = std::ranges::count_if(poll_start_times_, [&](const auto& poll) {
+    return poll.second < limit && std::ranges::count(node->layout.servers, poll.first) != 0;
+  });
+  if (late_count != 0) StartPageUpdate(node);
+  // With parity, a second server has each size mark.
+  if (late_count > (node->layout.redundancy == Redundancy::kParity ? 1 : 0)) StartSizeUpdate(node);
+  if (node->watch.is_updating_size && node->watch.size_update_time < limit &&
+      !node->kernel_size.is_inflated()) {
+    tasks_.Spawn(InflateInode(node));
+  }
+}
+
+void ChangeMonitor::StartSizeUpdate(const std::shared_ptr<FileNode>& node) {
+  if (std::exchange(node->watch.is_updating_size, true)) return;
+  node->watch.size_update_time = link_.loop().Now();
+  tasks_.Spawn(UpdateSize(node));
+}
+
+void ChangeMonitor::StartPageUpdate(const std::shared_ptr<FileNode>& node) {
+  if (node->watch.is_updating_pages) return;
+  node->watch.page_time = link_.loop().Now();
+  if (!node->kernel_size.has_cached_pages()) return;
+  node->watch.is_updating_pages = true;
+  tasks_.Spawn(UpdatePages(node));
+}
+
+Task<> ChangeMonitor::UpdateSize(std::shared_ptr<FileNode> node) {
+  const ScopeExit end_update([&] { node->watch.is_updating_size = false; });
+  const Status status = co_await node->QuerySize(link_.GetDeadline());
+  if (node->open_count == 0) co_return;
+  // The reads then reach the mount, and report the error.
+  Task<> update =
+      status.ok() ? node->kernel_size.CorrectSize() : node->kernel_size.InflateForUnknownSize();
+  co_await update;
+  if (status.code() != ETIMEDOUT) node->watch.size_time = node->watch.size_update_time;
+}
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <algorithm>
+
+#include "protocol/meta_namespace_messages.h"
+
+namespace stripeflow {
+
+// Gives `file` the times of a write at `time_ns`, and returns whether they changed. It keeps the
+// modification time of a later write, but not one in the future. A mount applies it to its own
+// writes before the metadata service does, so the times do not move when they are published.
+inline bool ApplyWriteTime(std::int64_t time_ns, std::int64_t now_ns, FileInfo& file) {
+  constexpr std::int64_t kMaxClockSkewNs = 1'000'000'000;
+  const bool is_in_future = file.modification_time_ns > std::max(now_ns, time_ns) + kMaxClockSkewNs;
+  if (time_ns <= file.modification_time_ns && !is_in_future) return false;
+  file.modification_time_ns = time_ns;
+  file.change_time_ns = std::max(file.change_time_ns, time_ns);
+  return true;
+}
+
+}  // namespace stripeflow

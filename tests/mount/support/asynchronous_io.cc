@@ -1,0 +1,103 @@
+#include "mount/support/asynchronous_io.h"
+
+#include <linux/aio_abi.h>
+#include <linux/io_uring.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <cerrno>
+
+#include "base/bytes.h"
+#include "base/scope_exit.h"
+
+namespace stripeflow::test {
+namespace {
+
+struct Transfer {
+  bool is_write = false;
+  int descriptor = -1;
+  off_t offset = 0;
+  iovec buffer{};
+  int flags = 0;
+};
+
+long RunSynchronously(const Transfer& transfer) {
+  const auto function = transfer.is_write ? ::pwritev2 : ::preadv2;
+  const ssize_t size =
+      function(transfer.descriptor, &transfer.buffer, 1, transfer.offset, transfer.flags);
+  return size < 0 ? -errno : size;
+}
+
+long RunWithLibaio(const Transfer& transfer) {
+  aio_context_t context = 0;
+  if (::syscall(SYS_io_setup, 1, &context) != 0) return -errno;
+  const ScopeExit destroy_context([&] { ::syscall(SYS_io_destroy, context); });
+  iocb block{.aio_rw_flags = transfer.flags,
+             .aio_lio_opcode = transfer.is_write ? IOCB_CMD_PWRITE : IOCB_CMD_PREAD,
+             .aio_fildes = static_cast<std::uint32_t>(transfer.descriptor),
+             .aio_buf = reinterpret_cast<std::uintptr_t>(transfer.buffer.iov_base),
+             .aio_nbytes = transfer.buffer.iov_len,
+             .aio_offset = transfer.offset};
+  iocb* block_address = &block;
+  if (::syscall(SYS_io_submit, context, 1, &block_address) != 1) return -errno;
+  io_event event{};
+  while (::syscall(SYS_io_getevents, context, 1, 1, &event, nullptr) != 1) continue;
+  return event.res;
+}
+
+FileDescriptor CreateRing(io_uring_params& parameters) {
+  return FileDescriptor(static_cast<int>(::syscall(SYS_io_uring_setup, 1, &parameters)));
+}
+
+long RunWithRing(const Transfer& transfer) {
+  io_uring_params parameters{};
+  const FileDescriptor ring = CreateRing(parameters);
+  if (!ring.is_valid()) return -errno;
+  const auto map_page = [&](off_t ring_offset) {
+    return ::mmap(nullptr, kBlockSize, PROT_READ | PROT_WRITE, MAP_SHARED, ring.get(), ring_offset);
+  };
+  auto* const queues = static_cast<char*>(map_page(IORING_OFF_SQ_RING));
+  auto* const entry = static_cast<io_uring_sqe*>(map_page(IORING_OFF_SQES));
+  const ScopeExit unmap_pages([&] {
+    ::munmap(queues, kBlockSize);
+    ::munmap(entry, kBlockSize);
+  });
+  entry->opcode = transfer.is_write ? IORING_OP_WRITE : IORING_OP_READ;
+  entry->fd = transfer.descriptor;
+  entry->off = transfer.offset;
+  entry->addr = reinterpret_cast<std::uintptr_t>(transfer.buffer.iov_base);
+  entry->len = transfer.buffer.iov_len;
+  entry->rw_flags = transfer.flags;
+  *reinterpret_cast<std::uint32_t*>(queues + parameters.sq_off.tail) = 1;
+  if (::syscall(SYS_io_uring_enter, ring.get(), 1, 1, IORING_ENTER_GETEVENTS, nullptr, 0) != 1) {
+    return -errno;
+  }
+  return reinterpret_cast<io_uring_cqe*>(queues + parameters.cq_off.cqes)->res;
+}
+
+long RunTransfer(IoInterface interface, const Transfer& transfer) {
+  if (interface == IoInterface::kSynchronous) return RunSynchronously(transfer);
+  return interface == IoInterface::kLibaio ? RunWithLibaio(transfer) : RunWithRing(transfer);
+}
+
+}  // namespace
+
+bool IsAvailable(IoInterface interface) {
+  io_uring_params parameters{};
+  return interface != IoInterface::kIoUring || CreateRing(parameters).is_valid();
+}
+
+long ReadWith(IoInterface interface, const FileDescriptor& file, off_t offset,
+              std::span<char> buffer) {
+  return RunTransfer(interface, {false, file.get(), offset, {buffer.data(), buffer.size()}});
+}
+
+long WriteWith(IoInterface interface, const FileDescriptor& file, off_t offset,
+               std::span<const char> buffer, int flags) {
+  const iovec source{const_cast<char*>(buffer.data()), buffer.size()};
+  return RunTransfer(interface, {true, file.get(), offset, source, flags});
+}
+
+}  // namespace stripeflow::test

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "base/file_descriptor.h"
+
+namespace stripeflow::test {
+
+enum class IoInterface : std::uint8_t { kSynchronous, kLibaio, kIoUring };
+
+bool IsAvailable(IoInterface interface);
+
+// Each makes one call with the RWF_ `flags`, and returns the transferred size or a negative errno.
+long ReadWith(IoInterface interface, const FileDescriptor& file, off_t offset,
+              std::span<char> buffer);
+long WriteWith(IoInterface interface, const FileDescriptor& file, off_t offset,
+               std::span<const char> buffer, int flags = 0);
+
+}  // namespace stripeflow::test
