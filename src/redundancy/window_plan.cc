@@ -102,7 +102,7 @@ class Planner {
   void KeepBytesBehindUnprotectedFragments() {
     for (const auto& [key, winner] : items_) {
       const KnownFragment& known = *winner.known;
-      const bool can_protect = goal_ == Goal::kFree ? winner.has_redundancy : known.is_readable;
+      const bool can_protect = winner.has_redundancy || (goal_ != Goal::kFree && known.is_readable);
       // Whatever hides a fragment of the window is in the window too.
       if (can_protect || known.is_outside || known.live_extents.empty()) continue;
       std::vector<Extent> unprotected_extents = known.live_extents;

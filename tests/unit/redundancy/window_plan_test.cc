@@ -129,6 +129,7 @@ TEST_F(WindowPlanTest, FreeingCountsAGroupWithAMemberAtItsDelegateAsProtection) 
   AddGroup({remote});
   MoveToDelegate(remote);
   EXPECT_THAT(PlanFreeing(state_).freed_fragments, ElementsAre(dead));
+  EXPECT_THAT(PlanProtection(state_).freed_fragments, ElementsAre(dead));
   state_.fragments.at(remote).lacks_space = false;  // It could not be fetched.
   EXPECT_TRUE(PlanFreeing(state_).IsEmpty());
 }
