@@ -67,6 +67,8 @@ the resize. Before the fix, 5 of its 6 rounds returned the previous size.
 
 ## Requests that carry the inode's size
 
+This section describes release 0.2.0. [Appends by their offset](appends-and-kernel-caches.md) replaced its choices.
+
 Two requests destroyed another mount's acknowledged data. Both are in `fs/fuse/file.c` of Linux 6.12.124:
 
 | Request | Source |
