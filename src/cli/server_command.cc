@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/descriptor_limit.h"
 #include "base/scope_exit.h"
 #include "cli/command.h"
 #include "cli/monitoring_options.h"
@@ -18,13 +17,6 @@ namespace stripeflow {
 namespace {
 
 constexpr std::size_t kMaxNetworkThreadCount = 64;
-
-// Leaves descriptors for the connections to peers and for the index, which stops the server if it
-// cannot create a file.
-std::size_t GetSessionLimit() {
-  const std::uint64_t limit = GetDescriptorLimit();
-  return limit - std::min(limit / 2, std::clamp<std::uint64_t>(limit / 4, 64, 2048));
-}
 
 class ServerCommand : public Command {
  public:
@@ -64,8 +56,6 @@ class ServerCommand : public Command {
     SF_RETURN_IF_ERROR(ValidateAddress(server_options_.listen_address).WithContext("--listen"));
     // Otherwise every client process would look up every server's name.
     server_options_.advertised_address = MakeAddressNumeric(server_options_.advertised_address);
-    server_options_.max_session_count =
-        std::min(server_options_.max_session_count, GetSessionLimit());
     server_options_.flows.read_pool_size = store_options_.read_cache_size / 2;
     SF_ASSIGN_OR_RETURN(const auto loop, EpollLoop::Create());
     return RunServer(*loop).WithContext(fmt::format("server {}", server_options_.server_id));
