@@ -4,6 +4,7 @@
 
 #include "check/disk_faults.h"
 #include "check/drain_fault.h"
+#include "check/etcd_faults.h"
 #include "check/isolation_probe.h"
 
 namespace stripeflow::check {
@@ -128,6 +129,10 @@ constexpr std::array kFaults = std::to_array<Fault>({
     {"pause-meta", kMetadata, PauseProcess<Role::kMeta>},
     {"kill-etcd", kMetadata, RestartProcess<Role::kEtcd, SIGKILL>},
     {"pause-etcd", kMetadata, PauseProcess<Role::kEtcd>},
+    {.name = "roll-back-etcd",
+     .group = kMetadata,
+     .inject = RollBackEtcdMember,
+     .is_exclusive = true},
     {"kill-client", kClient, SignalWorkerProcess<SIGKILL>},
     {"pause-client", kClient, SignalWorkerProcess<SIGSTOP>},
 });

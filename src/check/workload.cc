@@ -110,6 +110,21 @@ Status Workload::CheckMigration(const std::string& path, const std::function<Sta
   return status;
 }
 
+Status Workload::CheckNewNameSurvives(const std::function<Status()>& inject_fault) {
+  Status status;
+  RunWithoutFaults(1, [&](Worker& worker, std::size_t) {
+    const auto make_call = [&](CallKind kind) {
+      Call call = worker.generator.CreateCall(kind, options_.directory + "/new-name");
+      call.reopens = true;
+      return worker.caller.MakeCall(call).ok();
+    };
+    make_call(CallKind::kCreate);
+    status = inject_fault();
+    if (status.ok() && make_call(CallKind::kGetSize)) make_call(CallKind::kUnlink);
+  });
+  return status;
+}
+
 PatternMatcher Workload::CreateAcknowledgedDataMatcher() const {
   std::vector<WriteId> ids;
   for (const CheckedFile& file : files_) {

@@ -36,6 +36,8 @@ class Workload {
   // the file, and another queries it through a handle from before. Skips a file that is not one
   // of `files_`, one that is too sparse to copy, and one whose truncates would restart the copy.
   Status CheckMigration(const std::string& path, const std::function<Status()>& migrate);
+  // Creates a file, runs `inject_fault`, and then requires that the file exists.
+  Status CheckNewNameSurvives(const std::function<Status()>& inject_fault);
   // Recognizes the data of the acknowledged writes that may still be visible.
   PatternMatcher CreateAcknowledgedDataMatcher() const;
   // Waits for the calls in progress.

@@ -3,7 +3,7 @@
 #include <csignal>
 
 #include "cli/command.h"
-#include "etcd/lost_data_check.h"
+#include "etcd/startup_check.h"
 
 namespace stripeflow {
 namespace {
@@ -36,12 +36,14 @@ class EtcdCommand final : public Command {
         .Require();
     options.AddSize("quota", member_.quota, "Size limit of the database", kMiB);
     options.AddFlag("join", member_.joins, "Join a running cluster, after \"etcdctl member add\"");
+    options.AddFlag("force-new-cluster", member_.forces_new_cluster,
+                    "Become the only member, with this member's data");
   }
 
   Status Run(const OptionSet& /*options*/) override {
     SF_RETURN_IF_ERROR(member_.Validate());
     std::signal(SIGPIPE, SIG_IGN);
-    SF_RETURN_IF_ERROR(CheckMemberHasNotLostData(member_));
+    SF_RETURN_IF_ERROR(WaitUntilMemberMayVote(member_));
     std::vector<std::string> arguments = member_.GetArguments();
     std::vector<char*> argument_pointers;
     argument_pointers.reserve(arguments.size() + 1);
@@ -65,7 +67,8 @@ const CommandRegistration<EtcdCommand> kRegistration({
     .summary = "Run an etcd member with the settings that the metadata service needs",
     .details = "Replaces itself with the etcd in $PATH. That member accepts only clients and peers "
                "with the cluster's certificate. A member without data first waits for all others, "
-               "and refuses to start if it has served before.",
+               "and refuses to start if it has served before. One whose files were copied or "
+               "restored waits until it cannot outvote a member with newer data.",
     .examples = {"stripeflow etcd --config /etc/stripeflow/etcd-0.toml"},
     .has_config_file = true,
 });

@@ -68,6 +68,7 @@ std::vector<std::string> EtcdMember::GetArguments() const {
       "--enable-grpc-gateway=false",
       "--logger=zap",
       "--log-level=warn"};
+  if (forces_new_cluster) arguments.emplace_back("--force-new-cluster");
   AddTlsArguments(CertificatePaths(certificate_directory), arguments);
   return arguments;
 }

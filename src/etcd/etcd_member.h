@@ -28,6 +28,8 @@ struct EtcdMember {
   std::uint64_t quota = 8 * kGiB;
   // It was added to a running cluster. This has no effect once the member has data.
   bool joins = false;
+  // It removes all other members from its cluster, and keeps its data.
+  bool forces_new_cluster = false;
 };
 
 }  // namespace stripeflow

@@ -13,6 +13,10 @@ namespace stripeflow {
 // Bounds each list of a Transaction. etcd needs at least this `--max-txn-ops`.
 inline constexpr std::size_t kMaxTransactionOperationCount = 4096;
 
+// Never written. Its deletion makes a transaction go through etcd's log, adds no revision, and is
+// allowed in a full database.
+inline constexpr const char* kAbsentKey = "/stripeflow/absent";
+
 struct KeyValue {
   std::string key;
   std::string value;
@@ -67,9 +71,10 @@ class KeyValueStore {
  public:
   virtual ~KeyValueStore() = default;
 
-  // Linearizable, and finishes in bounded time. Copies of the transaction may be executed earlier
-  // or at any later time, so a result without `is_applied` proves nothing, like the error
-  // kMetaUnavailableError. Writes should falsify one of the transaction's own comparisons.
+  // Finishes in bounded time. It is linearizable if it has writes; for others see LogOrderedStore.
+  // Copies of the transaction may be executed earlier or at any later time, so a result without
+  // `is_applied` proves nothing, like the error kMetaUnavailableError. Writes should falsify one of
+  // the transaction's own comparisons.
   virtual Task<Result<TransactionResult>> Execute(Transaction transaction) = 0;
 };
 

@@ -12,8 +12,6 @@ namespace {
 constexpr std::uint32_t kWindowEventCount = 4 * BatchingStore::kMaxBatchSize;
 constexpr std::uint32_t kSortEventCount = 128;
 constexpr std::size_t kMaxTailEventCount = 8192;
-constexpr std::size_t kAdvanceConcurrency = 32;
-constexpr Duration kAdvanceTimeout = 500ms;
 // A page ends at the first new revision past this size. The events of one revision add at most the
 // size of one batch, so the page fits kMaxBodySize.
 constexpr std::size_t kPageByteCount = 128 * kKiB;
@@ -58,8 +56,11 @@ Task<Result<FileEventPage>> EventLog::Read(ServerId server, Revision after_revis
     co_return MakeError(EINVAL, "after_revision={} is negative", after_revision);
   SF_CO_ASSIGN_OR_RETURN(const auto last,
                          co_await ReadValue<Marker>(runner_.store(), kLastEventKey));
-  if (after_revision > last.revision)
-    SF_CO_RETURN_IF_ERROR(co_await AdvanceRevision(after_revision));
+  if (after_revision > last.revision) {
+    co_return MakeError(kMetaUnavailableError,
+                        "after_revision={} is past the end of the event log at revision={}",
+                        after_revision, last.revision);
+  }
   FileEventPage page{.through_revision = after_revision};
   if (after_revision >= last.revision) co_return page;
   SF_CO_RETURN_IF_ERROR(co_await ExtendTail(last.revision));
@@ -71,27 +72,6 @@ Task<Result<FileEventPage>> EventLog::Read(ServerId server, Revision after_revis
   }
   page.has_more = page.through_revision < last.revision;
   co_return page;
-}
-
-// etcd 3.4.23 has no call that sets its revision, and each transaction adds one.
-Task<Status> EventLog::AdvanceRevision(Revision target_revision) {
-  const TimePoint deadline = runner_.loop().Now() + kAdvanceTimeout;
-  const Transaction write{.puts = {{kRevisionFillerKey, ""}}};
-  Revision revision = 0;
-  while (revision < target_revision) {
-    if (runner_.loop().Now() > deadline) {
-      co_return MakeError(kMetaUnavailableError,
-                          "etcd was restored from a backup; its revision={} is being raised to {}",
-                          revision, target_revision);
-    }
-    std::vector<Task<Result<TransactionResult>>> writes;
-    while (writes.size() < kAdvanceConcurrency) writes.push_back(unbatched_store_.Execute(write));
-    const auto results = co_await WhenAll(std::move(writes));
-    SF_CO_RETURN_IF_ERROR(results.back());
-    revision = results.back()->revision;
-  }
-  const Result<Revision> barrier = co_await AppendBarrier();
-  co_return barrier.status();
 }
 
 Task<Status> EventLog::ExtendTail(Revision last_revision) {

@@ -23,8 +23,7 @@ class EventLog {
   Task<Result<Revision>> AppendBarrier();
   // The revision up to which every server has reported the log as applied.
   Task<Result<Revision>> ReadAppliedRevision();
-  // A server is ahead of the log only after etcd was restored from a backup. The call then fails
-  // until the store's revision has passed `after_revision`, so that the server skips no new event.
+  // Fails for a server that is ahead of the log, until RollbackGuard has raised the revision.
   Task<Result<FileEventPage>> Read(ServerId server, Revision after_revision);
 
   // Moves the new events to their revisions.
@@ -44,7 +43,6 @@ class EventLog {
     std::deque<Event> events;
   };
 
-  Task<Status> AdvanceRevision(Revision target_revision);
   Task<Result<Window>> LoadWindow(Revision start_revision);
   Task<Status> ExtendTail(Revision last_revision);
   static FileEventPage BuildPage(const Window& window, ServerId server, Revision after_revision);

@@ -40,7 +40,7 @@ Task<Result<ServerRecord>> PublishProgress(Operation& operation, ServerId id,
   co_return std::move(stored.value);
 }
 
-Task<Result<Revision>> RenewLease(Operation& operation, const HeartbeatRequest& request) {
+Task<Status> RenewLease(Operation& operation, const HeartbeatRequest& request) {
   SF_CO_ASSIGN_OR_RETURN(
       ServerRecord record,
       co_await PublishProgress(operation, request.server, request.incarnation, request.progress));
@@ -57,7 +57,7 @@ Task<Result<Revision>> RenewLease(Operation& operation, const HeartbeatRequest& 
     record.is_expired = false;
     WriteServer(operation, request.server, record);
   }
-  co_return kCommitRevision;
+  co_return Status();
 }
 
 Task<Result<bool>> WriteDownState(Operation& operation, ServerId id, Revision lease_revision,
@@ -75,10 +75,12 @@ Task<Result<bool>> WriteDownState(Operation& operation, ServerId id, Revision le
 
 }  // namespace
 
-Membership::Membership(OperationRunner& runner, ViewCache& views, EventLog& events)
+Membership::Membership(OperationRunner& runner, ViewCache& views, EventLog& events,
+                       RollbackGuard& guard)
     : runner_(runner),
       views_(views),
       events_(events),
+      guard_(guard),
       tracker_(runner.loop(), views.settings().GetLeaseDuration()) {}
 
 Task<Result<RegisterReply>> Membership::Register(RegisterRequest request) {
@@ -93,6 +95,10 @@ Task<Result<RegisterReply>> Membership::Register(RegisterRequest request) {
 
 Task<Result<RegisterReply>> Membership::TryRegister(Operation& operation,
                                                     const RegisterRequest& request) {
+  if (request.cluster_id == views_.settings().cluster_id) {
+    SF_CO_RETURN_IF_ERROR(
+        co_await guard_.CheckWitness(operation.store(), request.server, request.witness));
+  }
   Result<RegisterReply> reply = co_await RegisterServer(operation, views_, request);
   if (reply.status().code() != EADDRINUSE ||
       tracker_.IsBeingRenewed(kServerLeases.GetKey(request.server))) {
@@ -102,18 +108,29 @@ Task<Result<RegisterReply>> Membership::TryRegister(Operation& operation,
                       reply.status().message());
 }
 
+Task<Result<HeartbeatReply>> Membership::TryHeartbeat(Operation& operation,
+                                                      const HeartbeatRequest& request) {
+  HeartbeatReply reply{.generation = guard_.generation(), .lease_revision = kCommitRevision};
+  SF_CO_RETURN_IF_ERROR(
+      co_await guard_.CheckWitness(operation.store(), request.server, request.witness));
+  SF_CO_ASSIGN_OR_RETURN(const auto mutation,
+                         co_await ReadValue<Marker>(operation.store(), kLastMutationKey));
+  reply.last_mutation_revision = mutation.revision;
+  SF_CO_RETURN_IF_ERROR(co_await RenewLease(operation, request));
+  co_return reply;
+}
+
 Task<Result<HeartbeatReply>> Membership::HandleHeartbeat(std::uint64_t connection_id,
                                                          HeartbeatRequest request) {
   last_renewals_.try_emplace(connection_id);
-  auto renewal =
-      runner_.Run<Revision>([&](Operation& operation) { return RenewLease(operation, request); });
-  SF_CO_ASSIGN_OR_RETURN(const Revision revision, co_await renewal);
+  auto renewal = runner_.Run<HeartbeatReply>(
+      [&](Operation& operation) { return TryHeartbeat(operation, request); });
+  SF_CO_ASSIGN_OR_RETURN(HeartbeatReply reply, co_await renewal);
   if (last_renewals_.contains(connection_id))
-    last_renewals_[connection_id] = {request.server, revision};
+    last_renewals_[connection_id] = {request.server, reply.lease_revision};
   // Read after the renewal, so that the view has every registration that preceded it.
   auto view_task = views_.GetCurrentView();
   view_task.Start();
-  HeartbeatReply reply;
   SF_CO_ASSIGN_OR_RETURN(reply.events,
                          co_await events_.Read(request.server, request.events_after_revision));
   SF_CO_ASSIGN_OR_RETURN(const auto view, co_await view_task);

@@ -4,6 +4,7 @@
 
 #include "meta/event_log.h"
 #include "meta/lease_tracker.h"
+#include "meta/rollback_guard.h"
 #include "meta/view_cache.h"
 
 namespace stripeflow::meta {
@@ -11,7 +12,7 @@ namespace stripeflow::meta {
 // The leases and states of the storage servers.
 class Membership {
  public:
-  Membership(OperationRunner& runner, ViewCache& views, EventLog& events);
+  Membership(OperationRunner& runner, ViewCache& views, EventLog& events, RollbackGuard& guard);
 
   Task<Result<RegisterReply>> Register(RegisterRequest request);
   // `connection_id` identifies the connection on which the request arrived.
@@ -30,12 +31,14 @@ class Membership {
   };
 
   Task<Result<RegisterReply>> TryRegister(Operation& operation, const RegisterRequest& request);
+  Task<Result<HeartbeatReply>> TryHeartbeat(Operation& operation, const HeartbeatRequest& request);
   // Does nothing if the server has renewed its lease since `renewal`.
   Task<Status> MarkDown(Renewal renewal, bool is_expired);
 
   OperationRunner& runner_;
   ViewCache& views_;
   EventLog& events_;
+  RollbackGuard& guard_;
   LeaseTracker tracker_;
   std::map<std::uint64_t, Renewal> last_renewals_;  // By connection id.
 };

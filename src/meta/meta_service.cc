@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 
+#include "etcd/log_ordered_store.h"
 #include "meta/batching_store.h"
 #include "meta/cluster_settings.h"
 #include "meta/file_attributes.h"
@@ -22,20 +23,35 @@ namespace {
 constexpr Duration kEventLogInterval = 1s;
 constexpr Duration kStartupRetryDelay = 100ms;
 
+// The exceptions lead to the confirmation, or can do no harm on an old etcd.
+template <typename Request, typename... Exceptions>
+constexpr bool kIsNoneOf = (!std::is_same_v<Request, Exceptions> && ...);
+template <typename Request>
+constexpr bool kNeedsConfirmedEtcd =
+    kIsNoneOf<Request, GetClusterViewRequest, RegisterRequest, HeartbeatRequest,
+              GetFileEventsRequest, RenewSessionRequest, AcceptRestoreRequest>;
+
+template <typename Reply>
+Task<Result<Reply>> ReturnError(Status error) {
+  co_return error;
+}
+
 // Connects the components to each other and to the network.
 class RunningService final : public MetaService {
  public:
   RunningService(EventLoop& loop, KeyValueStore& store, const ClusterSettings& settings,
                  std::unique_ptr<Service> service)
-      : measured_store_(loop, store),
-        batching_store_(loop, measured_store_),
+      : ordered_store_(store),
+        measured_store_(loop, ordered_store_),
+        guard_(loop, measured_store_, settings.GetLeaseDuration()),
+        batching_store_(loop, guard_),
         store_(batching_store_),
         runner_(loop, store_),
         views_(loop, store_, settings),
-        events_(runner_, measured_store_),
+        events_(runner_, guard_),
         tree_(runner_, views_, events_, hints_, store_),
         attributes_(loop, events_, store_),
-        membership_(runner_, views_, events_),
+        membership_(runner_, views_, events_, guard_),
         locks_(runner_),
         sessions_(runner_, settings, tree_, locks_),
         request_expiry_(store_),
@@ -43,13 +59,22 @@ class RunningService final : public MetaService {
     RouteNamespaceCalls();
     RouteMembershipCalls();
     RouteLockCalls();
+  }
+
+  Task<> Start() {
+    while (true) {
+      const Status status = co_await guard_.Poll();
+      if (status.ok()) break;
+      LogFailure(status);
+      co_await SleepFor(runner_.loop(), kStartupRetryDelay);
+    }
     StartMaintenance();
   }
 
   std::string GetAddress() const override { return service_->GetAddress(); }
 
   MetricList CollectMetrics() const override {
-    MetricList list(measured_store_.GetState());
+    MetricList list(guard_.is_rolled_back() ? "etcd-rolled-back" : measured_store_.GetState());
     list.AddValue("connections", "Open connections", service_->GetSessionCount());
     AddViewMetrics(list, views_.cached_view());
     measured_store_.AddMetrics(list);
@@ -85,6 +110,8 @@ class RunningService final : public MetaService {
     RouteOperation<SetDrainingRequest>("set_draining", SetDraining);
     RouteOperation<RemoveServerRequest>("remove_server", RemoveServer);
     Route<RegisterRequest>("register", std::bind_front(&Membership::Register, &membership_));
+    Route<AcceptRestoreRequest>("accept_restore",
+                                [this](AcceptRestoreRequest) { return guard_.AcceptRestore(); });
     Route<ProgressBarrierRequest>("progress_barrier", [this](ProgressBarrierRequest) {
       return membership_.CreateProgressBarrier();
     });
@@ -114,21 +141,26 @@ class RunningService final : public MetaService {
 
   // Every service does all maintenance. Each step is conditional, so no leader is needed.
   void StartMaintenance() {
+    tasks_.Spawn(Repeat(RollbackGuard::kPollInterval, [this] { return guard_.Poll(); }));
     tasks_.Spawn(Repeat(LeaseTracker::kPollInterval, [this] { return membership_.CheckLeases(); }));
-    tasks_.Spawn(Repeat(LeaseTracker::kPollInterval, [this] { return sessions_.CheckLeases(); }));
-    tasks_.Spawn(Repeat(kEventLogInterval, [this] { return events_.SortNewEvents(); }));
-    tasks_.Spawn(Repeat(kEventLogInterval, [this] { return TrimEvents(); }));
     tasks_.Spawn(
-        Repeat(RequestExpiry::kInterval, [this] { return request_expiry_.DeleteOldRequests(); }));
+        RepeatIfConfirmed(LeaseTracker::kPollInterval, [this] { return sessions_.CheckLeases(); }));
+    tasks_.Spawn(RepeatIfConfirmed(kEventLogInterval, [this] { return events_.SortNewEvents(); }));
+    tasks_.Spawn(RepeatIfConfirmed(kEventLogInterval, [this] { return TrimEvents(); }));
+    tasks_.Spawn(RepeatIfConfirmed(RequestExpiry::kInterval,
+                                   [this] { return request_expiry_.DeleteOldRequests(); }));
   }
 
   // `name` labels the call's metrics. `handler` is as for Service::HandleCalls.
   template <typename Request, typename Handler>
   void RouteCall(std::string_view name, Handler handler) {
-    service_->HandleCalls<Request>(
-        [this, &counter = call_counters_[name], handler](CallContext& context, Request request) {
-          return counter.Measure(runner_.loop(), handler(context, std::move(request)));
-        });
+    service_->HandleCalls<Request>([this, &counter = call_counters_[name], handler](
+                                       CallContext& context, Request request) {
+      const Status status = kNeedsConfirmedEtcd<Request> ? guard_.CheckConfirmed() : Status();
+      return counter.Measure(runner_.loop(), status.ok()
+                                                 ? handler(context, std::move(request))
+                                                 : ReturnError<typename Request::Reply>(status));
+    });
   }
 
   // `handler` has the signature Task<Result<Request::Reply>>(Request).
@@ -177,11 +209,20 @@ class RunningService final : public MetaService {
     }
   }
 
+  Task<> RepeatIfConfirmed(Duration interval, Function<Task<Status>()> step) {
+    return Repeat(interval, [this, step = std::move(step)]() -> Task<Status> {
+      if (!guard_.CheckConfirmed().ok()) co_return Status();
+      co_return co_await step();
+    });
+  }
+
   static void LogFailure(const Status& status) {
     if (!status.ok()) spdlog::warn("maintenance failed: {}", status.message());
   }
 
+  LogOrderedStore ordered_store_;
   MeasuredStore measured_store_;
+  RollbackGuard guard_;
   BatchingStore batching_store_;
   RecordingStore store_;
   OperationRunner runner_;
@@ -222,7 +263,9 @@ Task<Result<std::unique_ptr<MetaService>>> MetaService::Create(EventLoop& loop, 
   const ServiceOptions service_options{.listen_address = options.listen_address,
                                        .cluster_key = options.cluster_key};
   SF_CO_ASSIGN_OR_RETURN(auto service, Service::Create(loop, network, service_options));
-  co_return std::make_unique<meta::RunningService>(loop, store, settings, std::move(service));
+  auto running = std::make_unique<meta::RunningService>(loop, store, settings, std::move(service));
+  co_await running->Start();
+  co_return running;
 }
 
 }  // namespace stripeflow

@@ -26,15 +26,21 @@ Task<Result<RangeResult>> ReadRange(KeyValueStore& store, KeyRange range);
 // Runs `tasks` concurrently and returns the first error, if any.
 Task<Status> WhenAllSucceed(std::vector<Task<Status>> tasks);
 
+// `result` is from the read of one key.
+template <typename T>
+Result<Stored<T>> DecodeStored(const RangeResult& result) {
+  Stored<T> stored;
+  if (result.entries.empty()) return stored;
+  SF_ASSIGN_OR_RETURN(stored.value, DecodeValue<T>(result.entries[0]));
+  stored.revision = result.entries[0].revision;
+  return stored;
+}
+
 template <typename T>
 Task<Result<Stored<T>>> ReadValue(KeyValueStore& store, std::string key) {
   KeyRange range{std::move(key)};
   SF_CO_ASSIGN_OR_RETURN(const RangeResult result, co_await ReadRange(store, std::move(range)));
-  Stored<T> stored;
-  if (result.entries.empty()) co_return stored;
-  SF_CO_ASSIGN_OR_RETURN(stored.value, DecodeValue<T>(result.entries[0]));
-  stored.revision = result.entries[0].revision;
-  co_return stored;
+  co_return DecodeStored<T>(result);
 }
 
 // One attempt at an optimistic transaction. It buffers writes, which are committed only if the
@@ -128,6 +134,7 @@ class OperationRunner {
   template <typename Reply>
   Task<Result<Reply>> CommitOnce(Operation& operation, std::string key, Result<Reply> reply) {
     if (!reply.ok()) operation.DiscardWrites();
+    if (operation.transaction().has_writes()) operation.Write(kLastMutationKey, Marker());
     operation.Watch(key, 0);
     operation.Write(key,
                     RequestRecord{reply.status().code(),

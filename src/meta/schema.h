@@ -38,12 +38,12 @@ struct Table {
 // Returns the first possible key after `key`.
 inline std::string GetNextKey(std::string key) { return std::move(key) + '\0'; }
 
-inline constexpr const char* kFormatKey = "/stripeflow/format";            // Decimal text.
-inline constexpr const char* kSettingsKey = "/stripeflow/settings";        // ClusterSettings.
-inline constexpr const char* kNextFileIdKey = "/stripeflow/next_file_id";  // FileId.
-inline constexpr const char* kMembershipKey = "/stripeflow/membership";    // Marker.
-inline constexpr const char* kLastEventKey = "/stripeflow/last_event";     // Marker.
-inline constexpr const char* kRevisionFillerKey = "/stripeflow/filler";    // Never read.
+inline constexpr const char* kFormatKey = "/stripeflow/format";               // Decimal text.
+inline constexpr const char* kSettingsKey = "/stripeflow/settings";           // ClusterSettings.
+inline constexpr const char* kNextFileIdKey = "/stripeflow/next_file_id";     // FileId.
+inline constexpr const char* kMembershipKey = "/stripeflow/membership";       // Marker.
+inline constexpr const char* kLastEventKey = "/stripeflow/last_event";        // Marker.
+inline constexpr const char* kLastMutationKey = "/stripeflow/last_mutation";  // Marker.
 
 inline constexpr Table kFiles{"/stripeflow/file/"};             // File id: FileInfo.
 inline constexpr Table kEntries{"/stripeflow/entry/"};          // Directory id, name: EntryRecord.
@@ -136,6 +136,9 @@ inline void ResolveRevision(CreateReply& reply, Revision revision) {
 }
 inline void ResolveRevision(TruncateReply& reply, Revision revision) {
   ResolveRevision(reply.last_truncate.revision, revision);
+}
+inline void ResolveRevision(HeartbeatReply& reply, Revision revision) {
+  ResolveRevision(reply.lease_revision, revision);
 }
 template <typename T>
 void ResolveRevision(T& /*value*/, Revision /*revision*/) {}

@@ -84,6 +84,22 @@ struct ServerProgress {
   SF_FIELDS(position, view_revision, event_revision)
 };
 
+// What a server has seen of etcd. An etcd that is behind it has lost acknowledged changes.
+struct EtcdWitness {
+  // Increases with each accepted restore.
+  std::uint64_t generation = 0;
+  // Of a renewal of the server's own lease.
+  Revision lease_revision = 0;
+  // The end of the event log was at least here.
+  Revision event_revision = 0;
+  SF_FIELDS(generation, lease_revision, event_revision)
+
+  std::string ToString() const {
+    return fmt::format("generation={} lease_revision={} event_revision={}", generation,
+                       lease_revision, event_revision);
+  }
+};
+
 enum class DiskState : std::uint8_t {
   kNew,      // The first registration of this server id.
   kCurrent,  // At the position of a clean shutdown.
@@ -141,9 +157,10 @@ struct RegisterRequest {
   // The last incarnation, as the process saw it; 0 for a new server. A delayed request of a process
   // that has died therefore cannot supersede its successor.
   Incarnation expected_incarnation = 0;
+  EtcdWitness witness;
   RequestId request_id;
   SF_FIELDS(server, address, cluster_id, disk_id, lock_identity, disk_incarnation, position,
-            has_lost_records, accepts_data_loss, expected_incarnation, request_id)
+            has_lost_records, accepts_data_loss, expected_incarnation, witness, request_id)
 };
 
 // A deletion or a truncate, as the update that each server of the file's server set merges.
@@ -177,7 +194,12 @@ struct HeartbeatReply {
   // lease.
   std::optional<ClusterView> view;
   FileEventPage events;
-  SF_FIELDS(view, events)
+  // For the server's next EtcdWitness.
+  std::uint64_t generation = 0;
+  Revision lease_revision = 0;
+  // Of the last change to the namespace or the membership that a caller has requested.
+  Revision last_mutation_revision = 0;
+  SF_FIELDS(view, events, generation, lease_revision, last_mutation_revision)
 };
 
 // Renews the lease, also after it has expired, and publishes `progress`.
@@ -192,7 +214,9 @@ struct HeartbeatRequest {
   // Ends the PendingRepair and `is_degraded`. Rebuild and re-protection have finished in this
   // incarnation, at or before `progress.position`.
   bool is_recovered = false;
-  SF_FIELDS(server, incarnation, progress, known_view_revision, events_after_revision, is_recovered)
+  EtcdWitness witness;
+  SF_FIELDS(server, incarnation, progress, known_view_revision, events_after_revision, is_recovered,
+            witness)
 };
 
 // Ends the incarnation and its lease. The server has stopped answering, and its log ends at
@@ -219,6 +243,13 @@ struct ProgressBarrierReply {
 struct ProgressBarrierRequest {
   static constexpr MessageType kType = 169;
   using Reply = ProgressBarrierReply;
+  SF_FIELDS()
+};
+
+// Declares the contents of etcd current, although they lack acknowledged changes.
+struct AcceptRestoreRequest {
+  static constexpr MessageType kType = 167;
+  using Reply = EmptyReply;
   SF_FIELDS()
 };
 

@@ -21,7 +21,8 @@ Membership::Membership(MetaClient& meta, Store& store, FileEventApplier& events,
       incarnation_(registration.incarnation),
       view_(registration.view),
       on_view_(std::move(on_view)),
-      lease_(loop_) {}
+      lease_(loop_),
+      witness_(store) {}
 
 Task<Status> Membership::RenewLease() {
   for (bool is_first_attempt = true;; is_first_attempt = false) {
@@ -49,13 +50,12 @@ Task<Status> Membership::KeepLease() {
 Task<Status> Membership::FinishRepair() { return SendHeartbeat(/*is_recovered=*/true); }
 
 Task<Status> Membership::SendHeartbeat(bool is_recovered) {
-  const HeartbeatRequest request{
-      server_id_,  incarnation_, GetProgress(), view_.revision, events_.applied_revision(),
-      is_recovered};
+  const HeartbeatRequest request = MakeHeartbeat(is_recovered);
   const Duration lease_duration = view_.settings.GetLeaseDuration();
   const TimePoint send_time = loop_.Now();
   SF_CO_ASSIGN_OR_RETURN(HeartbeatReply reply,
                          co_await meta_.Call(request, send_time + lease_duration / 2));
+  witness_.NoteReply(reply);
   if (reply.view && reply.view->revision > view_.revision) {
     view_ = std::move(*reply.view);
     on_view_(view_);
@@ -63,6 +63,23 @@ Task<Status> Membership::SendHeartbeat(bool is_recovered) {
   lease_.ExtendTo(send_time + lease_duration);
   events_.NotePage(reply.events);
   co_return Status();
+}
+
+HeartbeatRequest Membership::MakeHeartbeat(bool is_recovered) const {
+  return {.server = server_id_,
+          .incarnation = incarnation_,
+          .progress = GetProgress(),
+          .known_view_revision = view_.revision,
+          .events_after_revision = events_.applied_revision(),
+          .is_recovered = is_recovered,
+          .witness = witness_.GetWitness(events_.applied_revision())};
+}
+
+Task<> Membership::RefreshWitness() {
+  const HeartbeatRequest request = MakeHeartbeat(/*is_recovered=*/false);
+  const Result<HeartbeatReply> reply =
+      co_await meta_.Call(request, loop_.Now() + kHeartbeatInterval);
+  if (reply.ok()) witness_.NoteReply(*reply);
 }
 
 Task<Status> Membership::ShutDown() {

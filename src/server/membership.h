@@ -3,6 +3,7 @@
 #include "meta_client/meta_client.h"
 #include "server/file_event_applier.h"
 #include "server/lease.h"
+#include "server/witness_recorder.h"
 #include "store/store.h"
 
 namespace stripeflow {
@@ -24,11 +25,14 @@ class Membership {
   // Renews the lease periodically, and returns the error that ends this incarnation.
   Task<Status> KeepLease();
   Task<Status> FinishRepair();
+  // Stores the evidence of the last changes to etcd, if it answers. Call it before Store::Close.
+  Task<> RefreshWitness();
   // Publishes the end of the log. Call it after Store::Close.
   Task<Status> ShutDown();
 
  private:
   Task<Status> SendHeartbeat(bool is_recovered);
+  HeartbeatRequest MakeHeartbeat(bool is_recovered) const;
   ServerProgress GetProgress() const;
 
   MetaClient& meta_;
@@ -40,6 +44,7 @@ class Membership {
   ClusterView view_;
   Function<void(const ClusterView&)> on_view_;
   Lease lease_;
+  WitnessRecorder witness_;
 };
 
 }  // namespace stripeflow

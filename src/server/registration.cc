@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "net/socket_address.h"
+#include "server/witness_recorder.h"
 
 namespace stripeflow {
 namespace {
@@ -89,7 +90,8 @@ Task<Result<RegisterReply>> RegisterServer(MetaClient& meta, Store& store,
                           .disk_incarnation = store.GetLastIncarnation(),
                           .position = store.GetPosition(),
                           .has_lost_records = store.HasLostRecords(),
-                          .accepts_data_loss = options.accepts_data_loss};
+                          .accepts_data_loss = options.accepts_data_loss,
+                          .witness = ReadStoredWitness(store)};
   SF_CO_ASSIGN_OR_RETURN(request.address,
                          GetAdvertisedAddress(options.advertised_address, bound_address));
   SF_CO_ASSIGN_OR_RETURN(const ClusterView view, co_await WaitForView(meta, options.server_id));

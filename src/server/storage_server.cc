@@ -140,6 +140,7 @@ class StorageServer::Implementation {
 
   Task<Status> ShutDown() {
     if (!membership_) co_return Status();
+    co_await membership_->RefreshWitness();
     SF_CO_RETURN_IF_ERROR(co_await store_.Close());
     const Status status = co_await membership_->ShutDown();
     if (!status.ok()) {

@@ -50,6 +50,8 @@ enum class Variable : std::uint8_t {
   kVersionFloor,     // Writes below this version are refused.
   kStablePosition,   // Owned by the catch-up.
   kLostFileIdLimit,  // Tombstones of files with lower ids may be lost on every server.
+  kEtcdGeneration,   // These two are the stored EtcdWitness.
+  kEtcdLeaseRevision,
 };
 
 struct SetVariable {

@@ -27,6 +27,11 @@ void RestoreEtcd(const TestCluster& cluster) {
   cluster.Down();
   cluster.WipeDisk(Etcd(0));
   std::filesystem::rename(cluster.GetScratchPath("backup"), cluster.GetDataDirectory(Etcd(0)));
+  // Every process has restarted, so only the servers' disks know the later revisions.
+  const auto up = cluster.Spawn({"cluster", "up", "--dir", cluster.directory().path()});
+  ASSERT_TRUE(WaitUntil(
+      [&] { return cluster.ReadLog(Meta(0)).find("etcd was rolled back") != std::string::npos; }));
+  ASSERT_TRUE(IsOk(cluster.Run({"etcd", "accept-restore"})));
   cluster.Up();
 }
 

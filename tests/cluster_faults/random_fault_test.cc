@@ -49,6 +49,10 @@ TEST(RandomFaultTest, ReplacedServers) {
                          "--fault-interval=200ms", "--call-interval=50ms", "--lease-duration=2s"});
 }
 
+TEST(RandomFaultTest, OldEtcdDisks) {
+  ExpectCheckPasses({}, {"--seed=12", "--faults=roll-back-etcd"});
+}
+
 TEST(RandomFaultTest, WritesRaceTruncates) {
   ExpectCheckPasses({}, {"--seed=8", "--faults=jitter", "--fault-interval=0s", "--call-mix=sizes",
                          "--shared-files=2", "--processes=8", "--call-interval=0s"});

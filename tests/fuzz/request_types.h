@@ -27,7 +27,8 @@ using MetaRequests =
                GetLayoutsRequest, OpenSessionRequest, RenewSessionRequest, CloseSessionRequest,
                SetLockRequest, TestLockRequest, GetClusterViewRequest, RegisterRequest,
                GetFileEventsRequest, HeartbeatRequest, ShutDownRequest, SetDrainingRequest,
-               ProgressBarrierRequest, RemoveServerRequest, DeleteUnknownFileRequest>;
+               ProgressBarrierRequest, RemoveServerRequest, DeleteUnknownFileRequest,
+               AcceptRestoreRequest>;
 
 // Calls `visit` with a default value of the type of `Types` that `selector` selects.
 template <typename Types, typename Visitor>

@@ -33,6 +33,15 @@ Task<Result<TransactionResult>> MetaNode::Execute(Transaction transaction) {
   for (const KeyRange& range : transaction.reads) {
     if (range.key.starts_with(meta::kFiles.prefix)) ++file_read_count_;
   }
+  if (etcd_options_.stale_read_probability == 0) {
+    stale_database_.reset();
+  } else if (!stale_database_) {
+    stale_database_ = *database_;
+  } else if (!transaction.has_writes() && random.Draw(etcd_options_.stale_read_probability)) {
+    Result<TransactionResult> stale_result = stale_database_->Apply(transaction);
+    co_await SleepFor(loop, random.GenerateSkewed(10us, etcd_options_.max_latency));
+    co_return stale_result;
+  }
   const bool fails = random.Draw(etcd_options_.error_probability);
   const Duration max_delay = fails ? etcd_options_.max_late_delay : etcd_options_.max_latency;
 

@@ -13,6 +13,8 @@ struct EtcdOptions {
   // or never.
   double error_probability = 0;
   Duration max_late_delay = 10s;
+  // That a transaction without writes is answered from an earlier state, as by a deposed leader.
+  double stale_read_probability = 0;
 };
 
 // A metadata service over the in-memory etcd.
@@ -34,6 +36,8 @@ class MetaNode final : public Node, private KeyValueStore {
 
   std::shared_ptr<MemoryDatabase> database_;
   EtcdOptions etcd_options_;
+  // While there are stale reads, the state at the first of them.
+  std::optional<MemoryDatabase> stale_database_;
   std::uint64_t file_read_count_ = 0;
   std::unique_ptr<MetaService> service_;
   TaskScope scope_;

@@ -62,7 +62,8 @@ Task<> FaultInjector::SlowLink() {
 Task<> FaultInjector::FailEtcd() {
   MetaNode& meta = *random_.Choose(cluster_.metas());
   spdlog::info("{}: etcd errors", meta.host());
-  meta.etcd_options().error_probability = random_.Choose({0.1, 0.5, 1.0});
+  meta.etcd_options().error_probability = random_.Choose({0.0, 0.1, 0.5, 1.0});
+  meta.etcd_options().stale_read_probability = random_.Choose({0.0, 0.5, 1.0});
   meta.etcd_options().max_latency = random_.GenerateSkewed(1ms, 1s);
   co_await WaitForFaultEnd();
   meta.etcd_options() = {};

@@ -68,19 +68,5 @@ TEST_F(EventLogTest, EventIsTrimmedOnceEveryServerHasAppliedIt) {
   EXPECT_EQ(CountKeys(kEvents), 0);
 }
 
-TEST_F(EventLogTest, ServerMissesNoEventAfterTheStoreIsRestored) {
-  const MemoryDatabase backup = database_;
-  FileId last_file = 0;
-  for (int index = 0; index < 500; ++index) last_file = RunTask(CreateAndRemove("f", 4)).id;
-  const Revision applied_revision = ReadEvents(0).back().revision;
-  for (std::size_t index = 0; index < kServiceCount; ++index) StopService(index);
-  database_ = backup;
-  ASSERT_TRUE(StartService(0, {}).ok());
-
-  EXPECT_TRUE(ReadEvents(0, applied_revision).empty());
-  EXPECT_GT(RunTask(CreateAndRemove("f", 4)).id, last_file);
-  EXPECT_EQ(ReadEvents(0, applied_revision).size(), 1);
-}
-
 }  // namespace
 }  // namespace stripeflow::meta

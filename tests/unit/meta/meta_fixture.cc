@@ -19,6 +19,9 @@ class FaultyStore final : public KeyValueStore {
       co_await SleepFor(loop_, 2s);
       co_return MakeError(kMetaUnavailableError, "injected outage");
     }
+    if (!transaction.has_writes() && faults_.stale_database) {
+      co_return MemoryDatabase(*faults_.stale_database).Apply(transaction);
+    }
     if (transaction.has_writes() && DrawFault(faults_.late_probability)) {
       simulator_.ScheduleAfter(AddJitter(loop_, 2s) - 1s, [&database = database_, transaction] {
         EXPECT_TRUE(database.Apply(transaction).ok());
@@ -157,8 +160,9 @@ Task<> MetaFixture::SendHeartbeats(MetaClient& client, ServerId server) {
   while (true) {
     if (heartbeats_.contains(server)) {
       const Result<HeartbeatReply> reply = co_await client.Call(heartbeats_[server], GetDeadline());
-      if (reply.ok() && reply->view && heartbeats_.contains(server)) {
-        heartbeats_[server].known_view_revision = reply->view->revision;
+      if (reply.ok() && heartbeats_.contains(server)) {
+        if (reply->view) heartbeats_[server].known_view_revision = reply->view->revision;
+        heartbeats_[server].witness = {reply->generation, reply->lease_revision};
       }
     }
     co_await SleepFor(client.loop(), kHeartbeatInterval);

@@ -23,6 +23,8 @@ struct StoreFaults {
   double duplicate_probability = 0;
   // That a write fails, and is executed up to 2 s later.
   double late_probability = 0;
+  // If set, it answers the transactions without writes, as a deposed leader may.
+  std::optional<MemoryDatabase> stale_database;
 };
 
 // Three metadata services over one in-memory store, and a client, in the simulator.

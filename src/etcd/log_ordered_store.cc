@@ -1,0 +1,32 @@
+#include "etcd/log_ordered_store.h"
+
+#include <algorithm>
+
+#include "protocol/meta_types.h"
+
+namespace stripeflow {
+
+Task<Result<TransactionResult>> LogOrderedStore::Execute(Transaction transaction) {
+  if (transaction.has_writes()) return store_.Execute(std::move(transaction));
+  // Every member executes a logged transaction and delays all writes meanwhile. The time of a range
+  // read grows with the keys in the range, whatever its limit, so it stays out of the log.
+  const auto is_range = [](const KeyRange& range) { return !range.end.empty(); };
+  if (std::ranges::any_of(transaction.reads, is_range) ||
+      transaction.reads.size() == kMaxTransactionOperationCount) {
+    return ReadAfterBarrier(std::move(transaction));
+  }
+  transaction.deletions.push_back({kAbsentKey});
+  return store_.Execute(std::move(transaction));
+}
+
+Task<Result<TransactionResult>> LogOrderedStore::ReadAfterBarrier(Transaction transaction) {
+  const Transaction barrier{.deletions = {{kAbsentKey}}};
+  SF_CO_ASSIGN_OR_RETURN(const TransactionResult logged, co_await store_.Execute(barrier));
+  SF_CO_ASSIGN_OR_RETURN(TransactionResult result, co_await store_.Execute(std::move(transaction)));
+  if (result.revision >= logged.revision) co_return result;
+  co_return MakeError(kMetaUnavailableError,
+                      "etcd returned a stale read: revision={} is below the committed revision={}",
+                      result.revision, logged.revision);
+}
+
+}  // namespace stripeflow

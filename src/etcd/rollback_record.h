@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/codec.h"
+
+namespace stripeflow {
+
+// Absent in a cluster whose etcd never lost an acknowledged change.
+inline constexpr const char* kRollbackKey = "/stripeflow/rollback";
+
+// The metadata services write it, and a starting etcd member reads it.
+struct RollbackRecord {
+  // The Unix time in microseconds at which the last restore was accepted.
+  std::uint64_t generation = 0;
+  // Why etcd counts as rolled back. Empty if it does not.
+  std::string description;
+  // When the last rollback was detected or accepted.
+  std::int64_t unix_time_ns = 0;
+  SF_FIELDS(generation, description, unix_time_ns)
+};
+
+}  // namespace stripeflow

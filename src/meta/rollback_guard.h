@@ -1,0 +1,61 @@
+#pragma once
+
+#include <string>
+
+#include "meta/operation.h"
+
+namespace stripeflow::meta {
+
+// Stops the service while etcd lacks changes that it has acknowledged, as after its members came
+// back with old disks.
+//
+// Each service remembers the highest revision that it has seen, and each storage server stores an
+// EtcdWitness. The first service to find etcd behind one of them writes a RollbackRecord. All
+// transactions then fail, on every service, until the current disks are back or AcceptRestore
+// starts a new generation.
+class RollbackGuard final : public KeyValueStore {
+ public:
+  static constexpr Duration kPollInterval = 250ms;
+
+  // `store` must not merge transactions.
+  RollbackGuard(EventLoop& loop, KeyValueStore& store, Duration lease_duration)
+      : loop_(loop), store_(store), lease_duration_(lease_duration) {}
+
+  Task<Result<TransactionResult>> Execute(Transaction transaction) override;
+  // Exchanges findings with the other services. Transactions fail until its first success.
+  Task<Status> Poll();
+
+  bool is_rolled_back() const { return !rollback_description_.empty(); }
+  // A new service has seen nothing, so it cannot tell whether etcd is current. This fails until
+  // storage servers have renewed their leases, and have thereby passed CheckWitness.
+  Status CheckConfirmed() const;
+  // Must precede each write of the lease of `server`. It prefetches that server's keys into
+  // `snapshot`.
+  Task<Status> CheckWitness(SnapshotStore& snapshot, ServerId server, EtcdWitness witness);
+  std::uint64_t generation() const { return generation_; }
+  Task<Result<EmptyReply>> AcceptRestore();
+
+ private:
+  // `min_revision` is the highest that was known before the transaction started.
+  void CheckRevision(Revision revision, Revision min_revision);
+  Status MakeRollbackError() const;
+  void NoteRollback(std::string description);
+  Task<Status> StartGeneration(std::uint64_t generation);
+  void CountRenewals(const std::vector<KeyValue>& leases, Revision revision);
+  // Lets revisions increase across an accepted restore, so that no cache or server skips a change.
+  Task<Status> RaiseRevision(Revision target_revision);
+
+  EventLoop& loop_;
+  KeyValueStore& store_;
+  const Duration lease_duration_;
+  std::uint64_t generation_ = 0;
+  Revision max_revision_ = 0;
+  std::string rollback_description_;
+  bool has_unpublished_rollback_ = false;
+  // The first revision that Poll saw in this generation, or 0.
+  Revision start_revision_ = 0;
+  std::optional<TimePoint> first_renewal_time_;
+  bool is_confirmed_ = false;
+};
+
+}  // namespace stripeflow::meta

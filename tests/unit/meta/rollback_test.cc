@@ -1,0 +1,120 @@
+#include "unit/meta/meta_fixture.h"
+
+namespace stripeflow::meta {
+namespace {
+
+using ::testing::HasSubstr;
+
+class RollbackTest : public MetaFixture {
+ protected:
+  RollbackTest() {
+    StartServers(4);
+    EXPECT_TRUE(Create("/current").ok());
+    backup_ = database_;
+    EXPECT_EQ(Rename("/current", "/previous"), 0);
+    simulator_.RunFor(2 * kHeartbeatInterval);
+  }
+
+  void RestartServices() {
+    for (std::size_t index = 0; index < kServiceCount; ++index) {
+      ASSERT_TRUE(StartService(index, {}).ok());
+    }
+  }
+
+  void ExpectRefusal(const std::string& cause) {
+    const Status status = LookUp("/current").status();
+    EXPECT_EQ(status.code(), ETIMEDOUT);
+    EXPECT_THAT(status.message(), HasSubstr(cause));
+  }
+
+  MemoryDatabase backup_;
+};
+
+TEST_F(RollbackTest, RunningServicesRefuseUntilTheCurrentContentsAreBack) {
+  heartbeats_.clear();
+  simulator_.RunFor(100ms);
+  const MemoryDatabase current = std::exchange(database_, backup_);
+  ExpectRefusal("which a metadata service has seen");
+  EXPECT_EQ(services_[0].service->CollectMetrics().state(), "etcd-rolled-back");
+  database_ = current;
+  EXPECT_EQ(LookUp("/current").status().code(), ENOENT);
+}
+
+TEST_F(RollbackTest, NewServicesLearnItFromTheServersWhateverTheRevision) {
+  for (std::size_t index = 0; index < kServiceCount; ++index) StopService(index);
+  database_ = backup_;
+  for (int count = 0; count < 1000; ++count) ASSERT_TRUE(database_.Apply({.puts = {{"key"}}}).ok());
+  RestartServices();
+  ExpectRefusal("but server=");
+
+  heartbeats_.clear();
+  RestartServices();
+  ExpectRefusal("but server=");
+}
+
+TEST_F(RollbackTest, NewServicesWaitForAWitness) {
+  heartbeats_.clear();
+  simulator_.RunFor(100ms);
+  RestartServices();
+  ExpectRefusal("waiting for storage servers");
+}
+
+TEST_F(RollbackTest, OneOfFourServersConfirmsOnlyAfterALeaseDuration) {
+  std::erase_if(heartbeats_, [](const auto& entry) { return entry.first != 0; });
+  simulator_.RunFor(100ms);
+  RestartServices();
+  const TimePoint start_time = simulator_.Now();
+  EXPECT_TRUE(LookUp("/previous").ok());
+  EXPECT_GT(simulator_.Now() - start_time, ClusterSettings().GetLeaseDuration());
+}
+
+TEST_F(RollbackTest, EachRestoreOfTheSameBackupMustBeAccepted) {
+  for (int restore_count = 0; restore_count < 2; ++restore_count) {
+    const Revision view_revision = GetView().revision;
+    database_ = backup_;
+    if (restore_count == 1) RestartServices();
+    ExpectRefusal("etcd was rolled back");
+    ASSERT_EQ(GetCode(AcceptRestoreRequest()), 0);
+    EXPECT_EQ(Rename("/current", "/previous"), 0);
+    EXPECT_GT(GetView().revision, view_revision);
+    simulator_.RunFor(2 * kHeartbeatInterval);
+  }
+}
+
+TEST_F(RollbackTest, AServerThatWasAbsentAtTheRestoreIsAdmittedAndMissesNoEvent) {
+  FileId last_file = 0;
+  for (int index = 0; index < 500; ++index) {
+    last_file = Create("/file")->id;
+    ASSERT_EQ(Remove("/file"), 0);
+  }
+  HeartbeatRequest late_heartbeat = heartbeats_.extract(0).mapped();
+  const Revision applied_revision = ReadEvents(0).back().revision;
+  late_heartbeat.events_after_revision = late_heartbeat.witness.event_revision = applied_revision;
+  for (auto& [server, heartbeat] : heartbeats_) heartbeat.witness = {};
+  for (std::size_t index = 0; index < kServiceCount; ++index) StopService(index);
+  simulator_.RunFor(100ms);
+  database_ = backup_;
+  RestartServices();
+  ASSERT_EQ(GetCode(AcceptRestoreRequest()), 0);
+  simulator_.RunFor(1s);
+
+  EXPECT_EQ(GetCode(late_heartbeat), 0);
+  EXPECT_TRUE(ReadEvents(0, applied_revision).empty());
+  EXPECT_GT(Create("/file")->id, last_file);
+  ASSERT_EQ(Remove("/file"), 0);
+  EXPECT_EQ(ReadEvents(0, applied_revision).size(), 1);
+}
+
+TEST_F(RollbackTest, StaleReadsGiveNoWrongAnswer) {
+  const FileId file = Create("/new")->id;
+  faults_.stale_database = backup_;
+  EXPECT_EQ(LookUp("/current").status().code(), ENOENT);
+  EXPECT_EQ(Call(GetLayoutsRequest{{file}})->files.size(), 1);
+  EXPECT_EQ(GetCode(DeleteUnknownFileRequest{file, {0}}), EEXIST);
+  EXPECT_THAT(Call(ListFilesRequest()).status().message(), HasSubstr("stale read"));
+  faults_.stale_database.reset();
+  EXPECT_EQ(Call(ListFilesRequest())->files.size(), 2);
+}
+
+}  // namespace
+}  // namespace stripeflow::meta
