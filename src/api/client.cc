@@ -1,214 +1,78 @@
-#include <sys/stat.h>
-
-#include "api/client_state.h"
+#include "api/directory.h"
 
 namespace stripeflow {
 namespace {
 
-using internal::ClientState;
-using internal::IoThread;
+using internal::Directory;
 
-// A wrong address should not take as long to report as an overloaded server may take to write.
-constexpr Duration kMaxConnectTime = 60s;
-
-Result<PathReference> ParsePath(std::string_view path) {
+// Returns the directory that resolves `path`.
+Result<Directory> GetRoot(const std::shared_ptr<internal::ClientState>& state,
+                          std::string_view path) {
   if (!path.starts_with('/')) return MakeError(EINVAL, "path '{}' is not absolute", path);
-  if (path.size() > kMaxPathSize) {
-    return MakeError(ENAMETOOLONG, "path size={} exceeds {}", path.size(), kMaxPathSize);
-  }
-  return PathReference{.path = std::string(path)};
-}
-
-std::uint32_t ToModeType(FileType type) {
-  return type == FileType::kDirectory ? S_IFDIR : type == FileType::kSymlink ? S_IFLNK : S_IFREG;
-}
-
-template <typename Request>
-Result<typename Request::Reply> CallMeta(ClientState& state, const Request& request) {
-  return state.Run<Result<typename Request::Reply>>(
-      [&](IoThread& thread) { return thread.meta().Call(request, state.GetDeadline()); });
-}
-
-// The times of the result include this client's own writes.
-Task<Result<FileInfo>> LookUpAfterWrites(IoThread& thread, LookupRequest request,
-                                         TimePoint deadline) {
-  SF_CO_ASSIGN_OR_RETURN(FileInfo file, co_await thread.meta().Call(request, deadline));
-  if (!thread.write_times().HasRecentWrite(file.id)) co_return file;
-  SF_CO_RETURN_IF_ERROR(co_await thread.write_times().FlushFile(file.id, deadline));
-  co_return co_await thread.meta().Call(request, deadline);
-}
-
-Result<FileInfo> LookUp(ClientState& state, std::string_view path, bool follows_symlink) {
-  LookupRequest request{.follows_symlink = follows_symlink};
-  SF_ASSIGN_OR_RETURN(request.path, ParsePath(path));
-  return state.Run<Result<FileInfo>>(
-      [&](IoThread& thread) { return LookUpAfterWrites(thread, request, state.GetDeadline()); });
-}
-
-Result<CreateReply> Create(ClientState& state, std::string_view path, CreateRequest request) {
-  SF_ASSIGN_OR_RETURN(request.path, ParsePath(path));
-  request.uid = ::geteuid();
-  request.gid = ::getegid();
-  return CallMeta(state, request);
-}
-
-Result<CreateReply> FindOrCreate(ClientState& state, std::string_view path,
-                                 const OpenOptions& options) {
-  if (options.creates) {
-    return Create(state, path,
-                  {.is_exclusive = options.is_exclusive,
-                   .mode = options.mode,
-                   .stripe_size = options.stripe_size,
-                   .stripe_count = options.stripe_count});
-  }
-  SF_ASSIGN_OR_RETURN(FileInfo file, LookUp(state, path, /*follows_symlink=*/true));
-  return CreateReply{.file = std::move(file)};
-}
-
-Status Remove(ClientState& state, std::string_view path, bool is_directory) {
-  RemoveRequest request{.is_directory = is_directory};
-  SF_ASSIGN_OR_RETURN(request.path, ParsePath(path));
-  const auto remove = [&](IoThread& thread) {
-    return thread.meta().Remove(request, state.GetDeadline());
-  };
-  return state.Run<Result<RemoveReply>>(remove).status();
-}
-
-Result<File> MakeFile(std::shared_ptr<ClientState> client, FileHandle handle, bool can_write) {
-  auto state = std::make_shared<internal::OpenFileState>();
-  state->client = std::move(client);
-  state->id = handle.id;
-  state->can_write = can_write;
-  SF_ASSIGN_OR_RETURN(state->file, ClientEngine::OpenFile(std::move(handle)));
-  return File(std::move(state));
-}
-
-Task<Result<ClientStatistics>> CopyStatistics(const ClientEngine& engine) {
-  co_return engine.statistics();
-}
-
-FileAttributes ToAttributes(const FileInfo& file) {
-  FileAttributes attributes{.id = file.id,
-                            .mode = ToModeType(file.type) | file.mode,
-                            .uid = file.uid,
-                            .gid = file.gid,
-                            .size = file.symlink_target.size(),
-                            .access_time_ns = file.access_time_ns,
-                            .modification_time_ns = file.modification_time_ns,
-                            .change_time_ns = file.change_time_ns};
-  if (file.type == FileType::kRegular) {
-    attributes.stripe_size = file.layout.stripe_size;
-    attributes.stripe_count = file.layout.stripe_count;
-    attributes.has_parity = file.layout.redundancy == Redundancy::kParity;
-    attributes.servers = file.layout.servers;
-  }
-  return attributes;
+  return Directory(state, kRootDirectoryId);
 }
 
 }  // namespace
 
 Result<Client> Client::Connect(const ClientOptions& options) {
-  SF_ASSIGN_OR_RETURN(std::shared_ptr<ClientState> state, ClientState::Create(options));
-  SF_RETURN_IF_ERROR(state->Run<Result<std::shared_ptr<const ClusterView>>>([&](IoThread& thread) {
-    const TimePoint deadline =
-        std::min(state->GetDeadline(), thread.loop().Now() + kMaxConnectTime);
-    return thread.meta().GetView(Duration::zero(), deadline);
-  }));
-  return Client(std::move(state));
+  SF_ASSIGN_OR_RETURN(const Directory root, Directory::Connect(options));
+  return Client(root.state());
 }
 
 Result<File> Client::Open(std::string_view path, const OpenOptions& options) const {
-  if (options.truncates && !options.can_write) {
-    return MakeError(EINVAL, "truncating '{}' needs write access", path);
-  }
-  SF_ASSIGN_OR_RETURN(const CreateReply found, FindOrCreate(*state_, path, options));
-  if (found.file.type != FileType::kRegular) return MakeError(EISDIR, "'{}' is a directory", path);
-  SF_ASSIGN_OR_RETURN(File file,
-                      MakeFile(state_, {found.file.id, found.file.layout}, options.can_write));
-  if (options.truncates && !found.is_created) SF_RETURN_IF_ERROR(file.Truncate(0));
-  return file;
+  SF_ASSIGN_OR_RETURN(const Directory root, GetRoot(state_, path));
+  return root.Open(path, options);
 }
 
 Result<FileAttributes> Client::Stat(std::string_view path) const {
-  for (FileId deleted_id = 0;;) {
-    SF_ASSIGN_OR_RETURN(const FileInfo info, LookUp(*state_, path, /*follows_symlink=*/false));
-    FileAttributes attributes = ToAttributes(info);
-    if (info.type != FileType::kRegular) return attributes;
-    SF_ASSIGN_OR_RETURN(const File file, MakeFile(state_, {info.id, info.layout}, false));
-    const Result<std::uint64_t> size = file.GetSize();
-    // The file was removed or replaced after the lookup.
-    if (size.status().code() == ESTALE && std::exchange(deleted_id, info.id) != info.id) continue;
-    SF_ASSIGN_OR_RETURN(attributes.size, size);
-    return attributes;
-  }
+  SF_ASSIGN_OR_RETURN(const Directory root, GetRoot(state_, path));
+  return root.Stat(path);
 }
 
 Result<std::vector<DirectoryEntryInfo>> Client::ListDirectory(std::string_view path) const {
-  SF_ASSIGN_OR_RETURN(const PathReference directory, ParsePath(path));
-  const auto read = [&](IoThread& thread) {
-    return thread.meta().ReadDirectory(directory, state_->GetDeadline());
-  };
-  SF_ASSIGN_OR_RETURN(auto entries, state_->Run<Result<std::vector<DirectoryEntry>>>(read));
-  std::vector<DirectoryEntryInfo> result;
-  result.reserve(entries.size());
-  for (DirectoryEntry& entry : entries) {
-    result.push_back({std::move(entry.name), entry.id, ToModeType(entry.type)});
-  }
-  return result;
+  SF_ASSIGN_OR_RETURN(const Directory root, GetRoot(state_, path));
+  return root.List(path);
 }
 
 Status Client::MakeDirectory(std::string_view path, std::uint32_t mode) const {
-  return Create(*state_, path, {.type = FileType::kDirectory, .mode = mode}).status();
+  SF_ASSIGN_OR_RETURN(const Directory root, GetRoot(state_, path));
+  return root.MakeDirectory(path, mode).status();
 }
 
 Status Client::RemoveDirectory(std::string_view path) const {
-  return Remove(*state_, path, /*is_directory=*/true);
+  SF_ASSIGN_OR_RETURN(const Directory root, GetRoot(state_, path));
+  return root.Remove(path, /*is_directory=*/true);
 }
 
 Status Client::Unlink(std::string_view path) const {
-  return Remove(*state_, path, /*is_directory=*/false);
-}
-
-Status Client::Rename(std::string_view source_path, std::string_view target_path) const {
-  RenameRequest request;
-  SF_ASSIGN_OR_RETURN(request.source, ParsePath(source_path));
-  SF_ASSIGN_OR_RETURN(request.target, ParsePath(target_path));
-  const auto rename = [&](IoThread& thread) {
-    return thread.meta().Rename(request, state_->GetDeadline());
-  };
-  return state_->Run<Result<RemoveReply>>(rename).status();
+  SF_ASSIGN_OR_RETURN(const Directory root, GetRoot(state_, path));
+  return root.Remove(path, /*is_directory=*/false);
 }
 
 Status Client::CreateSymlink(std::string_view target, std::string_view path) const {
-  const CreateRequest request{
-      .type = FileType::kSymlink, .mode = 0777, .symlink_target = std::string(target)};
-  return Create(*state_, path, request).status();
+  SF_ASSIGN_OR_RETURN(const Directory root, GetRoot(state_, path));
+  return root.CreateSymlink(target, path);
 }
 
 Result<std::string> Client::ReadSymlink(std::string_view path) const {
-  SF_ASSIGN_OR_RETURN(FileInfo file, LookUp(*state_, path, /*follows_symlink=*/false));
-  if (file.type != FileType::kSymlink) return MakeError(EINVAL, "'{}' is not a symlink", path);
-  return std::move(file.symlink_target);
+  SF_ASSIGN_OR_RETURN(const Directory root, GetRoot(state_, path));
+  SF_ASSIGN_OR_RETURN(FileInfo link, root.LookUpSymlink(path));
+  return std::move(link.symlink_target);
 }
 
 Status Client::SetAttributes(std::string_view path, const AttributeUpdate& update) const {
-  SF_ASSIGN_OR_RETURN(const FileInfo file, LookUp(*state_, path, /*follows_symlink=*/true));
-  const SetAttributesRequest request{.file = file.id,
-                                     .mode = update.mode,
-                                     .uid = update.uid,
-                                     .gid = update.gid,
-                                     .access_time_ns = update.access_time_ns,
-                                     .modification_time_ns = update.modification_time_ns};
-  const auto set = [&](IoThread& thread) {
-    return thread.meta().SetAttributes(request, state_->GetDeadline());
-  };
-  return state_->Run<Result<FileInfo>>(set).status();
+  SF_ASSIGN_OR_RETURN(const Directory root, GetRoot(state_, path));
+  return root.SetAttributes(path, update);
+}
+
+Status Client::Rename(std::string_view source_path, std::string_view target_path) const {
+  SF_ASSIGN_OR_RETURN(const Directory source_root, GetRoot(state_, source_path));
+  SF_ASSIGN_OR_RETURN(const Directory target_root, GetRoot(state_, target_path));
+  return source_root.Rename(source_path, target_root, target_path);
 }
 
 ClientStatistics Client::GetStatistics() const {
-  const auto statistics = state_->Run<Result<ClientStatistics>>(
-      [](IoThread& thread) { return CopyStatistics(thread.engine()); });
-  return statistics.ok() ? *statistics : ClientStatistics();
+  return Directory(state_, kRootDirectoryId).GetStatistics();
 }
 
 }  // namespace stripeflow

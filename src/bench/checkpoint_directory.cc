@@ -1,5 +1,7 @@
 #include "bench/checkpoint_directory.h"
 
+#include <unistd.h>
+
 #include "tools/file_tree.h"
 #include "tools/parallel.h"
 
@@ -31,8 +33,15 @@ Result<CheckpointDirectory> CheckpointDirectory::Connect(const BenchOptions& opt
 }
 
 Status CheckpointDirectory::Prepare() const {
-  const Status status = file_system_->MakeDirectory(path_, 0755);
-  return status.code() == EEXIST ? RemoveFiles() : status;
+  const Status status = file_system_->MakeDirectory(path_, 0755).status();
+  if (status.code() != EEXIST) return status;
+  // Its owner could add symbolic links, which the ranks would follow.
+  SF_ASSIGN_OR_RETURN(const FileAttributes attributes, file_system_->Stat(path_));
+  if (attributes.uid != ::geteuid()) {
+    return MakeError(EEXIST, "{} belongs to uid={}; choose another --name",
+                     file_system_->FormatPath(path_), attributes.uid);
+  }
+  return RemoveFiles();
 }
 
 Status CheckpointDirectory::WriteManifest(const Checkpoint& checkpoint) const {

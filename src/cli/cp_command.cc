@@ -52,8 +52,8 @@ class CopyCommand final : public FileCommand {
   Result<Location> Locate(const std::string& operand, const char* stream_path,
                           const OptionSet& options) {
     const std::optional<std::string> cluster_path = ParseClusterPath(operand);
-    if (!cluster_path) return Location{local_.get(), operand == "-" ? stream_path : operand};
-    SF_ASSIGN_OR_RETURN(FileSystem* const cluster, GetCluster(options));
+    if (!cluster_path) return Location{local_, operand == "-" ? stream_path : operand};
+    SF_ASSIGN_OR_RETURN(const DirectoryPtr cluster, GetCluster(options));
     return Location{cluster, *cluster_path};
   }
 
@@ -69,7 +69,7 @@ class CopyCommand final : public FileCommand {
     return CopyPaths(sources, destination, is_recursive_, options);
   }
 
-  const std::unique_ptr<FileSystem> local_ = CreateLocalFileSystem();
+  const DirectoryPtr local_ = CreateLocalFileSystem();
   std::vector<std::string> sources_;
   std::string destination_;
   bool is_recursive_ = false;

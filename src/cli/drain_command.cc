@@ -45,7 +45,7 @@ class DrainCommand final : public MonitorCommand {
   Status MigrateFiles(ClusterMonitor& monitor) {
     SF_ASSIGN_OR_RETURN(const auto cluster,
                         ConnectClusterFileSystem({.config_path = config_path()}));
-    SF_RETURN_IF_ERROR(RemoveAbandonedCopies(monitor, *cluster, server_id_));
+    SF_RETURN_IF_ERROR(RemoveAbandonedCopies(monitor, server_id_));
     ProgressBar progress("migrate");
     std::uint64_t earlier_size = 0;
     std::atomic<std::uint64_t> file_size = 0;

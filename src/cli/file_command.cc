@@ -13,8 +13,8 @@ void FileCommand::DefineCommonOptions(OptionSet& options) {
   AddJsonOption(options, is_json_);
 }
 
-Result<FileSystem*> FileCommand::GetCluster(const OptionSet& options) {
-  if (cluster_) return cluster_.get();
+Result<DirectoryPtr> FileCommand::GetCluster(const OptionSet& options) {
+  if (cluster_) return cluster_;
   SF_ASSIGN_OR_RETURN(const ClientConfig config, LoadClientConfig(config_path_));
   const Duration timeout =
       options.IsAssigned("timeout") ? timeout_ : config.timeout.value_or(timeout_);
@@ -23,7 +23,7 @@ Result<FileSystem*> FileCommand::GetCluster(const OptionSet& options) {
       ConnectClusterFileSystem({.meta_addresses = config.meta_addresses,
                                 .key_file = config.key_file,
                                 .timeout = std::chrono::ceil<std::chrono::milliseconds>(timeout)}));
-  return cluster_.get();
+  return cluster_;
 }
 
 std::string FileCommand::ToClusterPath(const std::string& operand) {

@@ -14,7 +14,7 @@ class FileCommand : public Command {
   // Adds --config, --timeout and --json.
   void DefineCommonOptions(OptionSet& options);
   // Connects on the first call.
-  Result<FileSystem*> GetCluster(const OptionSet& options);
+  Result<DirectoryPtr> GetCluster(const OptionSet& options);
   // For commands that take only cluster paths, where "sf:" is optional.
   static std::string ToClusterPath(const std::string& operand);
   static std::uint32_t GetUmask();
@@ -25,7 +25,7 @@ class FileCommand : public Command {
   std::string config_path_;
   Duration timeout_ = 1min;
   bool is_json_ = false;
-  std::unique_ptr<FileSystem> cluster_;
+  DirectoryPtr cluster_;
 };
 
 }  // namespace stripeflow

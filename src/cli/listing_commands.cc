@@ -44,7 +44,8 @@ std::string FormatTime(std::int64_t time_ns) {
 Status LoadAttributes(FileSystem& cluster, ListedEntry& entry) {
   SF_ASSIGN_OR_RETURN(entry.attributes, cluster.Stat(entry.path));
   if (S_ISLNK(entry.attributes.mode)) {
-    SF_ASSIGN_OR_RETURN(entry.symlink_target, cluster.ReadSymlink(entry.path));
+    SF_ASSIGN_OR_RETURN(Symlink link, cluster.ReadSymlink(entry.path));
+    entry.symlink_target = std::move(link.target);
   }
   return {};
 }
@@ -85,7 +86,7 @@ class ListCommand final : public FileCommand {
   }
 
   Status Run(const OptionSet& options) override {
-    SF_ASSIGN_OR_RETURN(FileSystem* const cluster, GetCluster(options));
+    SF_ASSIGN_OR_RETURN(const DirectoryPtr cluster, GetCluster(options));
     for (const std::string& path : paths_)
       SF_RETURN_IF_ERROR(AddEntries(*cluster, ToClusterPath(path)));
     if (is_long_ || is_json()) {
@@ -107,13 +108,14 @@ class ListCommand final : public FileCommand {
 
  private:
   Status AddEntries(FileSystem& cluster, const std::string& path) {
-    SF_ASSIGN_OR_RETURN(const bool is_directory, IsDirectory(cluster, path));
-    if (!is_directory) {
+    const Result<DirectoryPtr> directory = cluster.OpenDirectory(JoinPath(path, "."));
+    if (directory.status().code() == ENOENT || directory.status().code() == ENOTDIR) {
       SF_ASSIGN_OR_RETURN(FileAttributes attributes, cluster.Stat(path));
       entries_.push_back({path, path, std::move(attributes)});
       return {};
     }
-    SF_ASSIGN_OR_RETURN(std::vector<TreeEntry> tree, ListTree(cluster, path, is_recursive_));
+    SF_RETURN_IF_ERROR(directory);
+    SF_ASSIGN_OR_RETURN(std::vector<TreeEntry> tree, ListTree(*directory, is_recursive_));
     std::ranges::sort(tree, {}, &TreeEntry::relative_path);
     for (const TreeEntry& entry : tree) {
       const std::string child_path = JoinPath(path, entry.relative_path);
@@ -162,7 +164,7 @@ class StatCommand final : public FileCommand {
   }
 
   Status Run(const OptionSet& options) override {
-    SF_ASSIGN_OR_RETURN(FileSystem* const cluster, GetCluster(options));
+    SF_ASSIGN_OR_RETURN(const DirectoryPtr cluster, GetCluster(options));
     for (const std::string& operand : paths_) {
       const std::string path = ToClusterPath(operand);
       ListedEntry entry{GetBaseName(path), path};

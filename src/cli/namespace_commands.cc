@@ -13,12 +13,12 @@ namespace {
 class ChangeCommand : public FileCommand {
  public:
   Status Run(const OptionSet& options) final {
-    SF_ASSIGN_OR_RETURN(FileSystem* const cluster, GetCluster(options));
+    SF_ASSIGN_OR_RETURN(const DirectoryPtr cluster, GetCluster(options));
     Status failure;
     Json changed_paths = Json::array();
     for (const std::string& operand : operands_) {
       const std::string path = ToClusterPath(operand);
-      Status status = ChangePath(*cluster, path);
+      Status status = ChangePath({cluster, path});
       if (status.ok()) {
         changed_paths.push_back(path);
         continue;
@@ -31,7 +31,7 @@ class ChangeCommand : public FileCommand {
   }
 
  protected:
-  virtual Status ChangePath(FileSystem& cluster, const std::string& path) = 0;
+  virtual Status ChangePath(const Location& location) = 0;
 
   std::vector<std::string> operands_;
 };
@@ -47,19 +47,23 @@ class RemoveCommand final : public ChangeCommand {
   }
 
  private:
-  Status ChangePath(FileSystem& cluster, const std::string& path) override {
-    const std::string name = GetBaseName(path);
+  Status ChangePath(const Location& location) override {
+    const std::string name = GetBaseName(location.path);
     if (name.empty() || name == "." || name == "..") {
-      return MakeError(EINVAL, "refusing to remove {}", cluster.FormatPath(path));
+      return MakeError(EINVAL, "refusing to remove {}", location.ToString());
     }
-    ProgressBar progress("rm", ProgressUnit::kFiles);
-    const Status status =
-        is_recursive_ ? RemoveTree(cluster, path, std::bind_front(&ProgressBar::Update, &progress))
-                      : cluster.Unlink(path);
+    const Status status = Remove(location);
     if (status.code() == EISDIR) {
-      return MakeError(EISDIR, "{} is a directory; pass -r to remove it", cluster.FormatPath(path));
+      return MakeError(EISDIR, "{} is a directory; pass -r to remove it", location.ToString());
     }
     return ignores_missing_ ? IgnoreError(status, ENOENT) : status;
+  }
+
+  Status Remove(const Location& location) const {
+    SF_ASSIGN_OR_RETURN(const Location entry, ResolveParent(location));
+    if (!is_recursive_) return entry.directory->Unlink(entry.path);
+    ProgressBar progress("rm", ProgressUnit::kFiles);
+    return RemoveTree(entry, std::bind_front(&ProgressBar::Update, &progress));
   }
 
   bool is_recursive_ = false;
@@ -76,10 +80,11 @@ class MakeDirectoryCommand final : public ChangeCommand {
   }
 
  private:
-  Status ChangePath(FileSystem& cluster, const std::string& path) override {
+  Status ChangePath(const Location& location) override {
     const std::uint32_t mode = 0777 & ~GetUmask();
-    return creates_parents_ ? MakeDirectories(cluster, path, mode)
-                            : cluster.MakeDirectory(path, mode);
+    if (creates_parents_) return MakeDirectories(*location.directory, location.path, mode);
+    SF_ASSIGN_OR_RETURN(const Location entry, ResolveParent(location));
+    return entry.directory->MakeDirectory(entry.path, mode).status();
   }
 
   bool creates_parents_ = false;
@@ -98,7 +103,7 @@ class MoveCommand final : public ChangeCommand {
   }
 
  private:
-  Status ChangePath(FileSystem& cluster, const std::string& path) override {
+  Status ChangePath(const Location& location) override {
     // Without this check, a path that is meant as a local one would name a cluster file.
     const std::optional<std::string> destination = ParseClusterPath(destination_);
     if (!destination || !std::ranges::all_of(operands_, [](const std::string& operand) {
@@ -106,16 +111,20 @@ class MoveCommand final : public ChangeCommand {
         })) {
       return MakeError(EXDEV, "every path must start with sf:; use cp for local files");
     }
-    SF_ASSIGN_OR_RETURN(const bool is_directory, IsDirectory(cluster, *destination));
-    const std::string target =
-        is_directory ? JoinPath(*destination, GetBaseName(path)) : *destination;
-    if (!is_directory && operands_.size() > 1) {
+    SF_ASSIGN_OR_RETURN(const Location source, ResolveParent(location));
+    Location target{location.directory, *destination};
+    SF_ASSIGN_OR_RETURN(const DirectoryPtr directory, FindDirectory(target));
+    if (directory) {
+      target = {directory, GetBaseName(source.path)};
+    } else if (operands_.size() > 1) {
       return MakeError(ENOTDIR, "{} is not a directory", destination_);
+    } else {
+      SF_ASSIGN_OR_RETURN(target, ResolveParent(target));
     }
-    if (!targets_.insert(target).second) {
-      return MakeError(EEXIST, "two sources would be moved to {}", cluster.FormatPath(target));
+    if (!targets_.insert(target.path).second) {
+      return MakeError(EEXIST, "two sources would be moved to {}", target.ToString());
     }
-    return cluster.Rename(path, target);
+    return source.directory->Rename(source.path, *target.directory, target.path);
   }
 
   std::string destination_;

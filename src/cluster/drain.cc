@@ -60,13 +60,12 @@ Result<FileInfo> LookUpFile(ClusterMonitor& monitor, PathReference path) {
 
 // The rename fails if `original` has been renamed or truncated since it was looked up, or gets
 // another mode or owner than its copy.
-Status ReplaceFile(ClusterMonitor& monitor, FileSystem& cluster, const FileInfo& original,
-                   const std::string& copy_path) {
+Status ReplaceFile(ClusterMonitor& monitor, const FileInfo& original, FileAccess& copied_file) {
   SF_ASSIGN_OR_RETURN(const FileInfo latest, LookUpFile(monitor, {original.id}));
-  SF_RETURN_IF_ERROR(cluster.SetAttributes(
-      copy_path,
+  SF_RETURN_IF_ERROR(copied_file.SetAttributes(
       {latest.mode, latest.uid, latest.gid, latest.access_time_ns, latest.modification_time_ns}));
-  SF_ASSIGN_OR_RETURN(const FileInfo copy, LookUpFile(monitor, {.path = copy_path}));
+  SF_ASSIGN_OR_RETURN(const FileId copy_id, copied_file.GetId());
+  SF_ASSIGN_OR_RETURN(const FileInfo copy, LookUpFile(monitor, {copy_id}));
   const RenameRequest request{.source = {copy.parent, copy.name},
                               .target = {original.parent, original.name},
                               .expected_source = GetEntryVersion(copy),
@@ -75,22 +74,43 @@ Status ReplaceFile(ClusterMonitor& monitor, FileSystem& cluster, const FileInfo&
   return monitor.CallMeta(request, kCallTimeout).status();
 }
 
+// Returns the directory and the name of `file`.
+Result<Location> LocateFile(FileSystem& cluster, const ListedFile& listed, const FileInfo& file) {
+  if (file.parent == 0) return MakeError(EAGAIN, "it was unlinked");
+  SF_ASSIGN_OR_RETURN(DirectoryPtr directory,
+                      cluster.OpenDirectory(GetParentPath(listed.path), file.parent));
+  return Location{std::move(directory), file.name};
+}
+
+// Returns the metadata of `file`, and fills in a copy of it onto itself.
+Result<FileInfo> PlanCopy(ClusterMonitor& monitor, FileSystem& cluster, const ListedFile& file,
+                          FileCopy& copy) {
+  SF_ASSIGN_OR_RETURN(FileInfo original, LookUpFile(monitor, {file.id}));
+  SF_ASSIGN_OR_RETURN(copy.source, LocateFile(cluster, file, original));
+  copy.target = copy.source;
+  SF_ASSIGN_OR_RETURN(copy.attributes, copy.source.directory->Stat(copy.source.path));
+  if (copy.attributes.id != file.id) return MakeError(EAGAIN, "it was renamed");
+  return original;
+}
+
 Status SealAndReplace(ClusterMonitor& monitor, FileSystem& cluster, const ListedFile& file,
-                      const CopyOptions& options) {
-  SF_ASSIGN_OR_RETURN(FileAttributes attributes, cluster.Stat(file.path));
+                      CopyOptions options) {
+  FileCopy copy;
+  SF_RETURN_IF_ERROR(PlanCopy(monitor, cluster, file, copy));
   const ClusterSnapshot snapshot = monitor.TakeSnapshot(kSnapshotTimeout);
-  SF_RETURN_IF_ERROR(CheckCluster(snapshot, file, attributes.size));
+  SF_RETURN_IF_ERROR(CheckCluster(snapshot, file, copy.attributes.size));
   SF_RETURN_IF_ERROR(SealFile(monitor, snapshot, file));
 
-  SF_ASSIGN_OR_RETURN(const FileInfo original, LookUpFile(monitor, {file.id}));
-  SF_ASSIGN_OR_RETURN(attributes, cluster.Stat(file.path));
-  if (attributes.id != file.id || original.parent == 0) return MakeError(EAGAIN, "it was renamed");
-  const std::string copy_path = MakeTemporaryPath(file.path, options.temporary_tag);
-  SF_RETURN_IF_ERROR(
-      CopyFiles({{{&cluster, file.path}, {&cluster, copy_path}, attributes}}, options));
-  Status status = ReplaceFile(monitor, cluster, original, copy_path);
-  if (!status.ok()) std::ignore = cluster.Unlink(copy_path);
-  return status;
+  SF_ASSIGN_OR_RETURN(const FileInfo original, PlanCopy(monitor, cluster, file, copy));
+  options.publish = [&](FileAccess& copied) { return ReplaceFile(monitor, original, copied); };
+  return CopyFiles({copy}, options);
+}
+
+Status RemoveCopy(ClusterMonitor& monitor, FileId id, std::string_view tag) {
+  SF_ASSIGN_OR_RETURN(const FileInfo copy, LookUpFile(monitor, {id}));
+  if (!IsTemporaryName(copy.name, tag)) return {};
+  const RemoveRequest request{.path = {copy.parent, copy.name}, .expected = GetEntryVersion(copy)};
+  return monitor.CallMeta(request, kCallTimeout).status();
 }
 
 }  // namespace
@@ -106,13 +126,17 @@ Result<std::vector<ListedFile>> ListFilesOfServer(ClusterMonitor& monitor, Serve
   return files;
 }
 
-Status RemoveAbandonedCopies(ClusterMonitor& monitor, FileSystem& cluster, ServerId server) {
+Status RemoveAbandonedCopies(ClusterMonitor& monitor, ServerId server) {
   ListFilesRequest request{.includes_paths = true};
   do {
     SF_ASSIGN_OR_RETURN(const FilePage page, monitor.CallMeta(request, kCallTimeout));
     for (const ListedFile& file : page.files) {
-      if (!IsTemporaryPath(file.path, GetTemporaryTag(server))) continue;
-      SF_RETURN_IF_ERROR(IgnoreError(cluster.Unlink(file.path), ENOENT));
+      const std::string tag = GetTemporaryTag(server);
+      if (!IsTemporaryName(GetBaseName(file.path), tag)) continue;
+      const Status status = RemoveCopy(monitor, file.id, tag);
+      if (status.code() != ESTALE && status.code() != kPreconditionError) {
+        SF_RETURN_IF_ERROR(IgnoreError(status, ENOENT));
+      }
     }
     request.first_id = page.next_id;
   } while (request.first_id != 0);

@@ -14,7 +14,7 @@ Result<std::vector<ListedFile>> ListFilesOfServer(ClusterMonitor& monitor, Serve
 
 // Removes the temporary files that a killed migration off `server` has left. A concurrent one fails
 // without replacing its file.
-Status RemoveAbandonedCopies(ClusterMonitor& monitor, FileSystem& cluster, ServerId server);
+Status RemoveAbandonedCopies(ClusterMonitor& monitor, ServerId server);
 
 // Seals the file, copies it to the servers that are not draining, and renames the copy over it. The
 // seal makes concurrent writes fail instead of being lost, and it is permanent: after an error the

@@ -1,21 +1,29 @@
+#include "api/directory.h"
 #include "tools/file_system.h"
 
 namespace stripeflow {
 namespace {
 
-// Adds `display_path` to an error whose message does not already name the path.
+using internal::Directory;
+
+// Adds `display_path` to an error, in place of the last name that the metadata service reports.
 template <typename Outcome>
 Outcome AddPath(Outcome outcome, const std::string& display_path) {
   const Status& status = GetStatus(outcome);
-  const std::string_view path = std::string_view(display_path).substr(kClusterPrefix.size());
-  if (status.ok() || status.message().find(path) != std::string::npos) return outcome;
-  return status.WithContext(display_path);
+  if (status.ok()) return outcome;
+  std::string_view message = status.message();
+  const std::size_t separator_index = message.rfind(": ");
+  if (separator_index != std::string_view::npos &&
+      display_path.ends_with(message.substr(0, separator_index))) {
+    message.remove_prefix(separator_index + 2);
+  }
+  return MakeError(status.code(), "{}: {}", display_path, message);
 }
 
 class ClusterFile final : public FileAccess {
  public:
-  ClusterFile(File file, std::string display_path)
-      : file_(std::move(file)), display_path_(std::move(display_path)) {}
+  ClusterFile(File file, const Directory& directory, std::string display_path)
+      : file_(std::move(file)), metadata_(directory.state(), file_.id()), display_path_(std::move(display_path)) {}
 
   Result<std::uint64_t> Read(std::uint64_t offset, MutableByteView data) override {
     return AddPath(file_.Read(offset, data), display_path_);
@@ -26,65 +34,93 @@ class ClusterFile final : public FileAccess {
   Status Extend(std::uint64_t size) override { return AddPath(file_.Extend(size), display_path_); }
   // Every write is durable when it returns.
   Status Flush() override { return {}; }
-  bool HasId(std::uint64_t id) const override { return file_.id() == id; }
+  Result<std::uint64_t> GetId() const override { return file_.id(); }
+  Status SetAttributes(const AttributeUpdate& update) override {
+    return AddPath(metadata_.SetAttributes("", update), display_path_);
+  }
 
  private:
   const File file_;
+  const Directory metadata_;
   const std::string display_path_;
 };
 
 class ClusterFileSystem final : public FileSystem {
  public:
-  explicit ClusterFileSystem(Client client) : client_(std::move(client)) {}
+  ClusterFileSystem(Directory directory, std::string path)
+      : directory_(std::move(directory)), path_(std::move(path)) {}
 
   std::string FormatPath(const std::string& path) const override {
-    return std::string(kClusterPrefix) + path;
+    return std::string(kClusterPrefix) + JoinDisplayPath(path_, path);
   }
+  bool IsPrivileged() const override { return true; }
+
+  Result<DirectoryPtr> OpenDirectory(const std::string& path,
+                                     std::optional<std::uint64_t> id) override {
+    if (id) return MakeChild(path, *id);
+    if (path == "/") return MakeChild(path, kRootDirectoryId);
+    if (path == ".") return std::make_shared<ClusterFileSystem>(directory_, path_);
+    SF_ASSIGN_OR_RETURN(const FileInfo file, AddPath(directory_.LookUp(path, /*follows_symlink=*/false), FormatPath(path)));
+    if (file.type != FileType::kDirectory) return MakeSystemError(FormatPath(path), ENOTDIR);
+    return MakeChild(path, file.id);
+  }
+  Result<DirectoryPtr> MakeDirectory(const std::string& path, std::uint32_t mode) override {
+    SF_ASSIGN_OR_RETURN(const FileId id,
+                        AddPath(directory_.MakeDirectory(path, mode), FormatPath(path)));
+    return MakeChild(path, id);
+  }
+  Status SetOwnAttributes(const AttributeUpdate& update) override {
+    return AddPath(directory_.SetAttributes("", update), FormatPath("."));
+  }
+
   Result<std::unique_ptr<FileAccess>> Open(const std::string& path,
                                            const OpenOptions& options) override {
-    SF_ASSIGN_OR_RETURN(File file, AddPath(client_.Open(path, options), FormatPath(path)));
-    return std::make_unique<ClusterFile>(std::move(file), FormatPath(path));
+    SF_ASSIGN_OR_RETURN(File file, AddPath(directory_.Open(path, options), FormatPath(path)));
+    return std::make_unique<ClusterFile>(std::move(file), directory_, FormatPath(path));
   }
   Result<FileAttributes> Stat(const std::string& path) override {
-    return AddPath(client_.Stat(path), FormatPath(path));
+    return AddPath(directory_.Stat(path), FormatPath(path));
   }
   Result<std::vector<DirectoryEntryInfo>> ListDirectory(const std::string& path) override {
-    return AddPath(client_.ListDirectory(path), FormatPath(path));
-  }
-  Status MakeDirectory(const std::string& path, std::uint32_t mode) override {
-    return AddPath(client_.MakeDirectory(path, mode), FormatPath(path));
+    return AddPath(directory_.List(path), FormatPath(path));
   }
   Status RemoveDirectory(const std::string& path) override {
-    return AddPath(client_.RemoveDirectory(path), FormatPath(path));
+    return AddPath(directory_.Remove(path, /*is_directory=*/true), FormatPath(path));
   }
   Status Unlink(const std::string& path) override {
-    return AddPath(client_.Unlink(path), FormatPath(path));
+    return AddPath(directory_.Remove(path, /*is_directory=*/false), FormatPath(path));
   }
-  Status Rename(const std::string& source_path, const std::string& target_path) override {
-    return client_.Rename(source_path, target_path)
+  Status Rename(const std::string& source_path, FileSystem& target_directory,
+                const std::string& target_path) override {
+    const auto& target = dynamic_cast<ClusterFileSystem&>(target_directory);
+    return directory_.Rename(source_path, target.directory_, target_path)
         .WithContext(fmt::format("cannot rename {} to {}", FormatPath(source_path),
-                                 FormatPath(target_path)));
+                                 target.FormatPath(target_path)));
   }
   Status CreateSymlink(const std::string& target, const std::string& path) override {
-    return AddPath(client_.CreateSymlink(target, path), FormatPath(path));
+    return AddPath(directory_.CreateSymlink(target, path), FormatPath(path));
   }
-  Result<std::string> ReadSymlink(const std::string& path) override {
-    return AddPath(client_.ReadSymlink(path), FormatPath(path));
+  Result<Symlink> ReadSymlink(const std::string& path) override {
+    SF_ASSIGN_OR_RETURN(FileInfo link, AddPath(directory_.LookUpSymlink(path), FormatPath(path)));
+    return Symlink{std::move(link.symlink_target), link.uid};
   }
-  Status SetAttributes(const std::string& path, const AttributeUpdate& update) override {
-    return AddPath(client_.SetAttributes(path, update), FormatPath(path));
-  }
-  ClientStatistics GetStatistics() const override { return client_.GetStatistics(); }
+  ClientStatistics GetStatistics() const override { return directory_.GetStatistics(); }
 
  private:
-  const Client client_;
+  DirectoryPtr MakeChild(const std::string& path, FileId id) const {
+    return std::make_shared<ClusterFileSystem>(Directory(directory_.state(), id),
+                                               JoinDisplayPath(path_, path));
+  }
+
+  const Directory directory_;
+  const std::string path_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<FileSystem>> ConnectClusterFileSystem(const ClientOptions& options) {
-  SF_ASSIGN_OR_RETURN(Client client, Client::Connect(options));
-  return std::make_unique<ClusterFileSystem>(std::move(client));
+  SF_ASSIGN_OR_RETURN(Directory root, Directory::Connect(options));
+  return std::make_unique<ClusterFileSystem>(std::move(root), "/");
 }
 
 }  // namespace stripeflow

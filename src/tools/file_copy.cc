@@ -27,13 +27,21 @@ bool IsZero(ByteView data) {
          std::memcmp(data.data(), data.data() + 1, data.size() - 1) == 0;
 }
 
+Result<std::unique_ptr<FileAccess>> OpenSource(const FileCopy& copy) {
+  SF_ASSIGN_OR_RETURN(auto source, copy.source.directory->Open(copy.source.path, {}));
+  if (!S_ISREG(copy.attributes.mode)) return source;
+  SF_ASSIGN_OR_RETURN(const std::uint64_t id, source->GetId());
+  if (id == copy.attributes.id) return source;
+  return MakeError(EAGAIN, "{} was replaced during the copy", copy.source.ToString());
+}
+
 // A file under a temporary name. It is removed unless Commit succeeds.
 class ReplacementFile {
  public:
   ReplacementFile(const FileCopy& copy, const CopyOptions& options)
       : copy_(copy),
         options_(options),
-        path_(MakeTemporaryPath(copy.target.path, options.temporary_tag)) {}
+        path_(MakeTemporaryName(options.temporary_tag)) {}
   ReplacementFile(const ReplacementFile&) = delete;
   ReplacementFile& operator=(const ReplacementFile&) = delete;
   ~ReplacementFile() {
@@ -74,26 +82,30 @@ class ReplacementFile {
   Status Commit(std::uint64_t size) {
     if (written_size_ < size) SF_RETURN_IF_ERROR(file_->Extend(size));
     SF_RETURN_IF_ERROR(file_->Flush());
-    SF_RETURN_IF_ERROR(SetFinalAttributes());
-    SF_RETURN_IF_ERROR(file_system().Rename(path_, copy_.target.path));
+    SF_RETURN_IF_ERROR(options_.publish ? options_.publish(*file_) : Publish());
     file_.reset();
     return {};
   }
 
  private:
+  Status Publish() {
+    SF_RETURN_IF_ERROR(SetFinalAttributes());
+    return file_system().Rename(path_, file_system(), copy_.target.path);
+  }
+
   // As with cp(1), a replaced file keeps its owner, and its mode unless that is being copied.
   Status SetFinalAttributes() {
     if (replaced_attributes_) {
       const AttributeUpdate owner{.uid = replaced_attributes_->uid,
                                   .gid = replaced_attributes_->gid};
-      const Status status = file_system().SetAttributes(path_, owner);
+      const Status status = file_->SetAttributes(owner);
       SF_RETURN_IF_ERROR(IgnoreError(status, EPERM));
       // Without the old group, its permissions would go to another one.
       const std::uint32_t mode = replaced_attributes_->mode & (status.ok() ? 0777 : 0707);
-      SF_RETURN_IF_ERROR(file_system().SetAttributes(path_, {.mode = mode}));
+      SF_RETURN_IF_ERROR(file_->SetAttributes({.mode = mode}));
     }
     if (!options_.preserves_attributes) return {};
-    return file_system().SetAttributes(path_, GetCopyAttributes(copy_.attributes, options_));
+    return file_->SetAttributes(GetCopyAttributes(copy_.attributes, options_));
   }
 
   Status Write(std::uint64_t offset, ByteView data) {
@@ -101,7 +113,7 @@ class ReplacementFile {
     written_size_ += data.size();
     return file_->Write(offset, data).WithContext("cannot write " + copy_.target.ToString());
   }
-  FileSystem& file_system() const { return *copy_.target.file_system; }
+  FileSystem& file_system() const { return *copy_.target.directory; }
 
   const FileCopy& copy_;
   const CopyOptions& options_;
@@ -145,10 +157,7 @@ class BlockCopier {
   }
 
   Status Open(const FileCopy& copy, const CopyOptions& options) {
-    SF_ASSIGN_OR_RETURN(source_, copy.source.file_system->Open(copy.source.path, {}));
-    if (!source_->HasId(copy.attributes.id)) {
-      return MakeError(EAGAIN, "{} was replaced during the copy", copy.source.ToString());
-    }
+    SF_ASSIGN_OR_RETURN(source_, OpenSource(copy));
     target_ = std::make_unique<ReplacementFile>(copy, options);
     return target_->Create();
   }
@@ -225,10 +234,10 @@ Status CopyFiles(const std::vector<FileCopy>& files, const CopyOptions& options)
 
 Result<std::uint64_t> CopyStream(const FileCopy& copy, bool is_target_regular,
                                  const CopyOptions& options) {
-  SF_ASSIGN_OR_RETURN(const auto source, copy.source.file_system->Open(copy.source.path, {}));
+  SF_ASSIGN_OR_RETURN(const auto source, OpenSource(copy));
   if (!is_target_regular) {
     SF_ASSIGN_OR_RETURN(const auto target,
-                        copy.target.file_system->Open(copy.target.path, {.can_write = true}));
+                        copy.target.directory->Open(copy.target.path, {.can_write = true}));
     return TransferBlocks(*source, options, std::bind_front(&FileAccess::Write, target.get()));
   }
   ReplacementFile target(copy, options);

@@ -8,13 +8,6 @@
 
 namespace stripeflow {
 
-struct Location {
-  FileSystem* file_system = nullptr;
-  std::string path;
-
-  std::string ToString() const { return file_system->FormatPath(path); }
-};
-
 struct CopyOptions {
   // Copies the exact mode and the times, instead of the permission bits less `umask`.
   bool preserves_attributes = false;
@@ -22,11 +15,14 @@ struct CopyOptions {
   // For new files in the cluster. 0 selects the default.
   std::uint32_t stripe_size = 0;
   std::uint32_t stripe_count = 0;
-  std::string temporary_tag;  // For MakeTemporaryPath.
+  std::string temporary_tag;  // For MakeTemporaryName.
+  // If set, it gives a complete copy its attributes and its name.
+  std::function<Status(FileAccess& copy)> publish;
   // Runs on any thread, after each block. An error cancels the copy.
   std::function<Status(std::uint64_t copied_size, std::uint64_t total_size)> on_progress;
 };
 
+// Each location is a single name, or a standard stream.
 struct FileCopy {
   Location source;
   Location target;

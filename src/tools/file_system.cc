@@ -17,6 +17,10 @@ std::optional<std::string> ParseClusterPath(std::string_view text) {
   return JoinPath("/", std::string(text.substr(kClusterPrefix.size())));
 }
 
+std::string JoinDisplayPath(const std::string& directory_path, const std::string& path) {
+  return path == "." && !directory_path.empty() ? directory_path : JoinPath(directory_path, path);
+}
+
 std::string JoinPath(const std::string& directory, const std::string& name) {
   return std::filesystem::path(directory) / name;
 }

@@ -29,35 +29,67 @@ class FileAccess {
   virtual Status Extend(std::uint64_t size) = 0;
   // Makes the written bytes durable.
   virtual Status Flush() = 0;
-  // Whether this is the file with FileAttributes::id `id`. True if that cannot be told.
-  virtual bool HasId(std::uint64_t /*id*/) const { return true; }
+  // As in FileAttributes::id.
+  virtual Result<std::uint64_t> GetId() const = 0;
+  virtual Status SetAttributes(const AttributeUpdate& update) = 0;
   // Returns false only if the range is known to be a hole.
   virtual bool MayHaveData(std::uint64_t /*offset*/, std::uint64_t /*size*/) { return true; }
   // Evicts the file's clean pages from this host's cache.
   virtual void DropCache() {}
 };
 
+struct Symlink {
+  std::string target;
+  std::uint32_t uid = 0;
+};
+
+class FileSystem;
+using DirectoryPtr = std::shared_ptr<FileSystem>;
+
+// Paths are relative to one directory. That is the root or the working directory, or for the result
+// of OpenDirectory a directory that is identified by its id. An action on a single name in such a
+// directory cannot be redirected by a rename or a symbolic link.
 class FileSystem {
  public:
   virtual ~FileSystem() = default;
 
   // Returns `path` as users write it.
   virtual std::string FormatPath(const std::string& path) const = 0;
+  // Whether calls bypass the permissions of other users.
+  virtual bool IsPrivileged() const = 0;
+
+  // Returns ENOTDIR for a symbolic link in the last component. With `id`, the result is that
+  // directory or an error, even if `path` no longer names it.
+  virtual Result<DirectoryPtr> OpenDirectory(const std::string& path,
+                                             std::optional<std::uint64_t> id = {}) = 0;
+  // Creates a directory and returns it.
+  virtual Result<DirectoryPtr> MakeDirectory(const std::string& path, std::uint32_t mode) = 0;
+  virtual Status SetOwnAttributes(const AttributeUpdate& update) = 0;
+
+  // May follow a symbolic link, so check the id of the result or set `options.is_exclusive`.
   virtual Result<std::unique_ptr<FileAccess>> Open(const std::string& path,
                                                    const OpenOptions& options) = 0;
   // Does not follow a symbolic link in the last component.
   virtual Result<FileAttributes> Stat(const std::string& path) = 0;
   virtual Result<std::vector<DirectoryEntryInfo>> ListDirectory(const std::string& path) = 0;
-  virtual Status MakeDirectory(const std::string& path, std::uint32_t mode) = 0;
   virtual Status RemoveDirectory(const std::string& path) = 0;
   virtual Status Unlink(const std::string& path) = 0;
-  virtual Status Rename(const std::string& source_path, const std::string& target_path) = 0;
+  // `target_directory` must be of the same implementation.
+  virtual Status Rename(const std::string& source_path, FileSystem& target_directory,
+                        const std::string& target_path) = 0;
   virtual Status CreateSymlink(const std::string& target, const std::string& path) = 0;
-  virtual Result<std::string> ReadSymlink(const std::string& path) = 0;
-  virtual Status SetAttributes(const std::string& path, const AttributeUpdate& update) = 0;
+  // Returns EINVAL for any other type of file.
+  virtual Result<Symlink> ReadSymlink(const std::string& path) = 0;
   // Whether `path` leads to a pipe or a device, or is one of the standard streams under /dev.
   virtual bool IsStream(const std::string& /*path*/) { return false; }
   virtual ClientStatistics GetStatistics() const { return {}; }
+};
+
+struct Location {
+  DirectoryPtr directory;
+  std::string path;
+
+  std::string ToString() const { return directory->FormatPath(path); }
 };
 
 // `extra_open_flags`, such as O_DIRECT, apply to every file. Streams ignore offsets and
@@ -68,6 +100,8 @@ Result<std::unique_ptr<FileSystem>> ConnectClusterFileSystem(const ClientOptions
 // Returns the absolute path that "sf:/path" or "sf:path" names, or nullopt without that prefix.
 std::optional<std::string> ParseClusterPath(std::string_view text);
 
+// Returns the path that users know for `path` in the directory `directory_path`, which may be empty.
+std::string JoinDisplayPath(const std::string& directory_path, const std::string& path);
 std::string JoinPath(const std::string& directory, const std::string& name);
 // Both ignore trailing slashes.
 std::string GetBaseName(const std::string& path);

@@ -10,93 +10,74 @@
 namespace stripeflow {
 namespace {
 
-constexpr int kMaxSymlinkCount = 40;
+std::string GetTemporaryPrefix(std::string_view tag) { return fmt::format(".stripeflow-{}", tag); }
 
-std::string GetTemporaryPrefix(const std::string& path, std::string_view tag) {
-  return JoinPath(GetParentPath(path), fmt::format(".stripeflow-{}", tag));
+Result<std::vector<TreeEntry>> ListChildren(const TreeEntry& parent) {
+  DirectoryPtr directory = parent.location.directory;
+  if (parent.depth != 0) {
+    SF_ASSIGN_OR_RETURN(directory, directory->OpenDirectory(parent.location.path, parent.id));
+  }
+  SF_ASSIGN_OR_RETURN(const auto listing, directory->ListDirectory("."));
+  std::vector<TreeEntry> children;
+  children.reserve(listing.size());
+  for (const DirectoryEntryInfo& entry : listing) {
+    children.push_back({{directory, entry.name}, JoinPath(parent.relative_path, entry.name), entry.type, parent.depth + 1, entry.id});
+  }
+  return children;
 }
 
 }  // namespace
 
-Result<std::vector<TreeEntry>> ListTree(FileSystem& file_system, const std::string& path,
-                                        bool is_recursive) {
+Result<std::vector<TreeEntry>> ListTree(const DirectoryPtr& directory, bool is_recursive) {
   std::vector<TreeEntry> tree;
-  std::vector<std::string> level = {""};
-  for (std::size_t depth = 1; !level.empty(); ++depth) {
-    std::vector<std::vector<DirectoryEntryInfo>> listings(level.size());
+  std::vector<TreeEntry> level = {{.location = {directory, "."}}};
+  while (!level.empty()) {
+    std::vector<std::vector<TreeEntry>> listings(level.size());
     SF_RETURN_IF_ERROR(RunInParallel(level.size(), kMetadataConcurrency, [&](std::size_t index) {
-      SF_ASSIGN_OR_RETURN(listings[index], file_system.ListDirectory(JoinPath(path, level[index])));
+      SF_ASSIGN_OR_RETURN(listings[index], ListChildren(level[index]));
       return Status();
     }));
-    std::vector<std::string> next_level;
-    for (std::size_t index = 0; index < level.size(); ++index) {
-      for (const DirectoryEntryInfo& entry : listings[index]) {
-        tree.push_back({JoinPath(level[index], entry.name), entry.type, depth});
-        if (is_recursive && S_ISDIR(entry.type)) next_level.push_back(tree.back().relative_path);
+    level.clear();
+    for (std::vector<TreeEntry>& listing : listings) {
+      for (TreeEntry& entry : listing) {
+        if (is_recursive && S_ISDIR(entry.type)) level.push_back(entry);
+        tree.push_back(std::move(entry));
       }
     }
-    level = std::move(next_level);
   }
   return tree;
 }
 
-Status RemoveTree(FileSystem& file_system, const std::string& path,
+Status RemoveTree(const Location& entry,
                   const std::function<void(std::size_t, std::size_t)>& on_progress) {
-  Status status = file_system.Unlink(path);
+  Status status = entry.directory->Unlink(entry.path);
   if (status.code() != EISDIR) return status;
-  SF_ASSIGN_OR_RETURN(std::vector<TreeEntry> tree, ListTree(file_system, path));
+  SF_ASSIGN_OR_RETURN(const DirectoryPtr root,
+                      entry.directory->OpenDirectory(GetBaseName(entry.path)));
+  SF_ASSIGN_OR_RETURN(std::vector<TreeEntry> tree, ListTree(root));
   std::ranges::reverse(tree);
   const auto remove_entry = [&](std::size_t index) {
     on_progress(index, tree.size());
-    const std::string child = JoinPath(path, tree[index].relative_path);
-    const bool is_directory = S_ISDIR(tree[index].type);
+    const auto& [directory, name] = tree[index].location;
     return IgnoreError(
-        is_directory ? file_system.RemoveDirectory(child) : file_system.Unlink(child), ENOENT);
+        S_ISDIR(tree[index].type) ? directory->RemoveDirectory(name) : directory->Unlink(name),
+        ENOENT);
   };
   SF_RETURN_IF_ERROR(RunInStages(
       tree.size(), kMetadataConcurrency, [&](std::size_t index) { return tree[index].depth; },
       remove_entry));
-  return file_system.RemoveDirectory(path);
+  return entry.directory->RemoveDirectory(entry.path);
 }
 
-Status MakeDirectories(FileSystem& file_system, const std::string& path, std::uint32_t mode) {
-  SF_ASSIGN_OR_RETURN(bool is_directory, IsDirectory(file_system, path));
-  if (is_directory) return {};
-  const std::string parent = GetParentPath(path);
-  if (parent != path) SF_RETURN_IF_ERROR(MakeDirectories(file_system, parent, mode));
-  Status status = file_system.MakeDirectory(path, mode);
-  if (status.code() != EEXIST) return status;
-  SF_ASSIGN_OR_RETURN(is_directory, IsDirectory(file_system, path));
-  return is_directory ? Status() : status;
-}
-
-Result<std::string> FollowSymlinks(FileSystem& file_system, std::string path) {
-  for (int link_count = 0; link_count < kMaxSymlinkCount; ++link_count) {
-    const Result<std::string> target = file_system.ReadSymlink(path);
-    if (target.status().code() == EINVAL || target.status().code() == ENOENT) return path;
-    SF_RETURN_IF_ERROR(target);
-    path = JoinPath(GetParentPath(path), *target);
-  }
-  return MakeSystemError(file_system.FormatPath(path), ELOOP);
-}
-
-Result<bool> IsDirectory(FileSystem& file_system, const std::string& path) {
-  // Unlike Stat of the path itself, this needs no size query if the path is a regular file.
-  const Status status = file_system.Stat(JoinPath(path, ".")).status();
-  if (status.code() == ENOENT || status.code() == ENOTDIR) return false;
-  SF_RETURN_IF_ERROR(status);
-  return true;
-}
-
-std::string MakeTemporaryPath(const std::string& path, std::string_view tag) {
+std::string MakeTemporaryName(std::string_view tag) {
   thread_local std::random_device random;
-  return fmt::format("{}{:08x}{:08x}", GetTemporaryPrefix(path, tag), random(), random());
+  return fmt::format("{}{:08x}{:08x}", GetTemporaryPrefix(tag), random(), random());
 }
 
-bool IsTemporaryPath(const std::string& path, std::string_view tag) {
+bool IsTemporaryName(const std::string& name, std::string_view tag) {
   constexpr std::size_t kRandomDigitCount = 16;
-  const std::string prefix = GetTemporaryPrefix(path, tag);
-  return path.starts_with(prefix) && path.size() == prefix.size() + kRandomDigitCount;
+  const std::string prefix = GetTemporaryPrefix(tag);
+  return name.starts_with(prefix) && name.size() == prefix.size() + kRandomDigitCount;
 }
 
 }  // namespace stripeflow

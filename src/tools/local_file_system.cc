@@ -1,9 +1,12 @@
+#include <dirent.h>
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include <algorithm>
 #include <array>
-#include <filesystem>
+#include <climits>
 
 #include "base/file_descriptor.h"
 #include "tools/file_system.h"
@@ -35,6 +38,47 @@ std::optional<int> FindStandardStream(const std::string& path) {
   if (path == kStandardInputPath) return STDIN_FILENO;
   if (path == kStandardOutputPath) return STDOUT_FILENO;
   return std::nullopt;
+}
+
+// Sets the mode last, since it may deny access.
+Status SetFileAttributes(int descriptor, const AttributeUpdate& update, const std::string& path) {
+  if (update.uid || update.gid) {
+    SF_RETURN_IF_ERROR(
+        CheckCall(::fchown(descriptor, update.uid.value_or(-1), update.gid.value_or(-1)),
+                  "set the owner of", path));
+  }
+  const std::array times = {ToTimespec(update.access_time_ns),
+                            ToTimespec(update.modification_time_ns)};
+  SF_RETURN_IF_ERROR(CheckCall(::futimens(descriptor, times.data()), "set the times of", path));
+  if (!update.mode) return {};
+  return CheckCall(::fchmod(descriptor, *update.mode), "set the mode of", path);
+}
+
+// The creation time tells a directory from an earlier one with the same inode number.
+struct DirectoryIdentity {
+  std::uint32_t device_major = 0;
+  std::uint32_t device_minor = 0;
+  std::uint64_t inode = 0;
+  std::int64_t creation_time_ns = 0;
+  bool operator==(const DirectoryIdentity&) const = default;
+};
+
+Result<DirectoryIdentity> GetIdentity(const FileDescriptor& directory, const std::string& path) {
+  struct statx status {};
+  SF_RETURN_IF_ERROR(CheckCall(
+      ::statx(directory.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status), "access", path));
+  return DirectoryIdentity{status.stx_dev_major, status.stx_dev_minor, status.stx_ino,
+                           ToNanoseconds({status.stx_btime.tv_sec, status.stx_btime.tv_nsec})};
+}
+
+Status MakeReplacedError(const std::string& path) {
+  return MakeError(ESTALE, "{} was replaced by another directory", path);
+}
+
+// The links under /proc to pipes and sockets name no path, so only the kernel can follow them.
+bool IsInProc(const FileDescriptor& file) {
+  struct statfs status {};
+  return ::fstatfs(file.get(), &status) == 0 && status.f_type == PROC_SUPER_MAGIC;
 }
 
 class LocalFile final : public FileAccess {
@@ -74,6 +118,15 @@ class LocalFile final : public FileAccess {
   }
   Status Flush() override { return CheckCall(::fsync(file_.get()), "flush", path_); }
 
+  Result<std::uint64_t> GetId() const override {
+    struct stat status {};
+    SF_RETURN_IF_ERROR(CheckCall(::fstat(file_.get(), &status), "access", path_));
+    return status.st_ino;
+  }
+  Status SetAttributes(const AttributeUpdate& update) override {
+    return SetFileAttributes(file_.get(), update, path_);
+  }
+
   bool MayHaveData(std::uint64_t offset, std::uint64_t size) override {
     const off_t data_offset = ::lseek(file_.get(), offset, SEEK_DATA);
     if (data_offset < 0) return errno != ENXIO;
@@ -87,27 +140,60 @@ class LocalFile final : public FileAccess {
   const bool is_seekable_;
 };
 
+// A tree may have more directories than a process can keep open, so each call opens the directory
+// again and checks its identity.
 class LocalFileSystem final : public FileSystem {
  public:
-  explicit LocalFileSystem(int extra_open_flags) : extra_open_flags_(extra_open_flags) {}
+  // An empty `path` without an `identity` is the working directory.
+  LocalFileSystem(int extra_open_flags, std::string path, std::optional<DirectoryIdentity> identity)
+      : extra_open_flags_(extra_open_flags), path_(std::move(path)), identity_(identity) {}
 
-  std::string FormatPath(const std::string& path) const override { return path; }
+  std::string FormatPath(const std::string& path) const override {
+    return JoinDisplayPath(path_, path);
+  }
+  bool IsPrivileged() const override { return ::geteuid() == 0; }
+
+  Result<DirectoryPtr> OpenDirectory(const std::string& path,
+                                     std::optional<std::uint64_t> id) override {
+    SF_ASSIGN_OR_RETURN(const FileDescriptor directory,
+                        OpenEntry(path, O_PATH | O_DIRECTORY | O_NOFOLLOW));
+    SF_ASSIGN_OR_RETURN(const DirectoryIdentity identity, GetIdentity(directory, FormatPath(path)));
+    if (id && *id != identity.inode) return MakeReplacedError(FormatPath(path));
+    return std::make_shared<LocalFileSystem>(extra_open_flags_,
+                                             path == "." ? path_ : FormatPath(path), identity);
+  }
+
+  Result<DirectoryPtr> MakeDirectory(const std::string& path, std::uint32_t mode) override {
+    SF_RETURN_IF_ERROR(CallAt(::mkdirat, "create directory", path, mode));
+    // No system call creates a directory and opens it, so another one may have taken the name.
+    SF_ASSIGN_OR_RETURN(DirectoryPtr directory, OpenDirectory(path, {}));
+    SF_ASSIGN_OR_RETURN(const auto entries, directory->ListDirectory("."));
+    if (entries.empty()) return directory;
+    return MakeReplacedError(FormatPath(path));
+  }
+
+  Status SetOwnAttributes(const AttributeUpdate& update) override {
+    SF_ASSIGN_OR_RETURN(const FileDescriptor directory, OpenEntry(".", O_RDONLY));
+    return SetFileAttributes(directory.get(), update, FormatPath("."));
+  }
 
   Result<std::unique_ptr<FileAccess>> Open(const std::string& path,
                                            const OpenOptions& options) override {
+    if (const std::optional<int> stream = FindStandardStream(path)) {
+      FileDescriptor file(::fcntl(*stream, F_DUPFD_CLOEXEC, 0));
+      SF_RETURN_IF_ERROR(CheckCall(file.get(), "open", path));
+      return std::make_unique<LocalFile>(std::move(file), path);
+    }
     const int flags = (options.can_write ? O_WRONLY : O_RDONLY) | (options.creates ? O_CREAT : 0) |
-                      (options.is_exclusive ? O_EXCL : 0) | (options.truncates ? O_TRUNC : 0);
-    const std::optional<int> stream = FindStandardStream(path);
-    FileDescriptor file(
-        stream ? ::fcntl(*stream, F_DUPFD_CLOEXEC, 0)
-               : ::open(path.c_str(), flags | extra_open_flags_ | O_CLOEXEC, options.mode));
-    SF_RETURN_IF_ERROR(CheckCall(file.get(), "open", path));
-    return std::make_unique<LocalFile>(std::move(file), path);
+                      (options.is_exclusive ? O_EXCL : 0) | (options.truncates ? O_TRUNC : 0) |
+                      (FollowsSymlinks() ? 0 : O_NOFOLLOW) | extra_open_flags_;
+    SF_ASSIGN_OR_RETURN(FileDescriptor file, OpenEntry(path, flags, options.mode));
+    return std::make_unique<LocalFile>(std::move(file), FormatPath(path));
   }
 
   Result<FileAttributes> Stat(const std::string& path) override {
     struct stat status {};
-    SF_RETURN_IF_ERROR(CheckCall(::lstat(path.c_str(), &status), "access", path));
+    SF_RETURN_IF_ERROR(CallAt(::fstatat, "access", path, &status, AT_SYMLINK_NOFOLLOW));
     return FileAttributes{.id = status.st_ino,
                           .mode = status.st_mode,
                           .uid = status.st_uid,
@@ -119,71 +205,114 @@ class LocalFileSystem final : public FileSystem {
   }
 
   Result<std::vector<DirectoryEntryInfo>> ListDirectory(const std::string& path) override {
+    SF_ASSIGN_OR_RETURN(const FileDescriptor directory, OpenEntry(path, O_RDONLY | O_DIRECTORY));
     std::vector<DirectoryEntryInfo> entries;
-    std::error_code error;
-    for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
-         entry.increment(error)) {
-      const Result<FileAttributes> info = Stat(entry->path());
-      if (info.status().code() == ENOENT) continue;
-      SF_RETURN_IF_ERROR(info);
-      entries.push_back({entry->path().filename(), info->id, info->mode & S_IFMT});
+    alignas(dirent64) std::array<char, 32 * kKiB> buffer;
+    while (const ssize_t size = ::getdents64(directory.get(), buffer.data(), buffer.size())) {
+      SF_RETURN_IF_ERROR(CheckCall(static_cast<int>(size), "list", FormatPath(path)));
+      for (ssize_t offset = 0; offset < size;) {
+        const auto* const entry = reinterpret_cast<const dirent64*>(&buffer[offset]);
+        offset += entry->d_reclen;
+        const std::string name = entry->d_name;
+        if (name == "." || name == "..") continue;
+        struct stat status {};
+        const int result = ::fstatat(directory.get(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW);
+        if (result != 0 && errno == ENOENT) continue;
+        SF_RETURN_IF_ERROR(CheckCall(result, "access", JoinPath(FormatPath(path), name)));
+        entries.push_back({name, status.st_ino, status.st_mode & S_IFMT});
+      }
     }
-    if (error) return MakeSystemError("cannot list " + path, error.value());
     return entries;
   }
 
-  Status MakeDirectory(const std::string& path, std::uint32_t mode) override {
-    return CheckCall(::mkdir(path.c_str(), mode), "create directory", path);
-  }
   Status RemoveDirectory(const std::string& path) override {
-    return CheckCall(::rmdir(path.c_str()), "remove directory", path);
+    return CallAt(::unlinkat, "remove directory", path, AT_REMOVEDIR);
   }
-  Status Unlink(const std::string& path) override {
-    return CheckCall(::unlink(path.c_str()), "remove", path);
-  }
-  Status Rename(const std::string& source_path, const std::string& target_path) override {
-    return CheckCall(::rename(source_path.c_str(), target_path.c_str()), "rename to", target_path);
+  Status Unlink(const std::string& path) override { return CallAt(::unlinkat, "remove", path, 0); }
+  Status Rename(const std::string& source_path, FileSystem& target_directory,
+                const std::string& target_path) override {
+    SF_ASSIGN_OR_RETURN(const FileDescriptor source, OpenSelf());
+    const auto rename = [&](int target, const char* path) {
+      return ::renameat(source.get(), source_path.c_str(), target, path);
+    };
+    return dynamic_cast<LocalFileSystem&>(target_directory).CallAt(rename, "rename to", target_path);
   }
   Status CreateSymlink(const std::string& target, const std::string& path) override {
-    return CheckCall(::symlink(target.c_str(), path.c_str()), "create symbolic link", path);
+    const auto create = [&](int directory, const char* link_path) {
+      return ::symlinkat(target.c_str(), directory, link_path);
+    };
+    return CallAt(create, "create symbolic link", path);
   }
 
-  Result<std::string> ReadSymlink(const std::string& path) override {
-    std::error_code error;
-    std::string target = std::filesystem::read_symlink(path, error);
-    if (error) return MakeSystemError("cannot read symbolic link " + path, error.value());
-    return target;
-  }
-
-  Status SetAttributes(const std::string& path, const AttributeUpdate& update) override {
-    if (update.uid || update.gid) {
-      SF_RETURN_IF_ERROR(
-          CheckCall(::chown(path.c_str(), update.uid.value_or(-1), update.gid.value_or(-1)),
-                    "set the owner of", path));
+  Result<Symlink> ReadSymlink(const std::string& path) override {
+    SF_ASSIGN_OR_RETURN(const FileDescriptor link, OpenEntry(path, O_PATH | O_NOFOLLOW));
+    struct stat status {};
+    SF_RETURN_IF_ERROR(CheckCall(::fstat(link.get(), &status), "access", FormatPath(path)));
+    if (!S_ISLNK(status.st_mode) || (IsInProc(link) && IsStream(path))) {
+      return MakeError(EINVAL, "{} is not a symbolic link to a path", FormatPath(path));
     }
-    if (update.mode) {
-      SF_RETURN_IF_ERROR(CheckCall(::chmod(path.c_str(), *update.mode), "set the mode of", path));
-    }
-    const std::array times = {ToTimespec(update.access_time_ns),
-                              ToTimespec(update.modification_time_ns)};
-    return CheckCall(::utimensat(AT_FDCWD, path.c_str(), times.data(), 0), "set the times of",
-                     path);
+    std::string target(PATH_MAX, '\0');
+    const ssize_t size = ::readlinkat(link.get(), "", target.data(), target.size());
+    SF_RETURN_IF_ERROR(CheckCall(static_cast<int>(size), "read symbolic link", FormatPath(path)));
+    target.resize(size);
+    return Symlink{std::move(target), status.st_uid};
   }
 
   bool IsStream(const std::string& path) override {
+    if (FindStandardStream(path)) return true;
     struct stat status {};
-    return FindStandardStream(path) || (::stat(path.c_str(), &status) == 0 &&
-                                        !S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode));
+    const int flags = FollowsSymlinks() ? 0 : AT_SYMLINK_NOFOLLOW;
+    return CallAt(::fstatat, "access", path, &status, flags).ok() && !S_ISREG(status.st_mode) &&
+           !S_ISDIR(status.st_mode) && !S_ISLNK(status.st_mode);
   }
 
  private:
+  Result<FileDescriptor> OpenSelf() const {
+    const std::string path = FormatPath(".");
+    FileDescriptor directory(::open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+    SF_RETURN_IF_ERROR(CheckCall(directory.get(), "open", path));
+    if (!identity_) return directory;
+    SF_ASSIGN_OR_RETURN(const DirectoryIdentity identity, GetIdentity(directory, path));
+    if (identity != *identity_) return MakeReplacedError(path);
+    return directory;
+  }
+
+  // `function` takes the descriptor of this directory, `path` and `arguments`.
+  template <typename Function, typename... Arguments>
+  Status CallAt(Function function, std::string_view action, const std::string& path,
+                Arguments... arguments) const {
+    // An absolute path needs no access to the working directory.
+    SF_ASSIGN_OR_RETURN(const FileDescriptor directory,
+                        path.starts_with('/') ? FileDescriptor() : OpenSelf());
+    const std::string display_path = FormatPath(path);
+    return CheckCall(function(directory.get(), path.c_str(), arguments...), action, display_path);
+  }
+
+  Result<FileDescriptor> OpenEntry(const std::string& path, int flags, mode_t mode = 0) const {
+    FileDescriptor file;
+    const auto open = [&](int directory, const char* entry_path) {
+      file = FileDescriptor(::openat(directory, entry_path, flags | O_CLOEXEC, mode));
+      return file.get();
+    };
+    SF_RETURN_IF_ERROR(CallAt(open, "open", path));
+    return file;
+  }
+
+  bool FollowsSymlinks() const {
+    if (!identity_) return true;
+    const Result<FileDescriptor> directory = OpenSelf();
+    return directory.ok() && IsInProc(*directory);
+  }
+
   const int extra_open_flags_;
+  const std::string path_;
+  const std::optional<DirectoryIdentity> identity_;
 };
 
 }  // namespace
 
 std::unique_ptr<FileSystem> CreateLocalFileSystem(int extra_open_flags) {
-  return std::make_unique<LocalFileSystem>(extra_open_flags);
+  return std::make_unique<LocalFileSystem>(extra_open_flags, "", std::nullopt);
 }
 
 }  // namespace stripeflow

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "tools/file_tree.h"
@@ -11,20 +12,17 @@
 namespace stripeflow {
 namespace {
 
-Location GetChild(const Location& directory, const std::string& name) {
-  return {directory.file_system, JoinPath(directory.path, name)};
+// Follows symbolic links, except those that stand for a standard stream.
+Result<Location> ResolveOperand(const Location& location) {
+  const bool is_standard =
+      location.path == kStandardInputPath || location.path == kStandardOutputPath;
+  if (is_standard && location.directory->IsStream(location.path)) return location;
+  return FollowSymlinks(location);
 }
 
-// Returns the path after symbolic links, and its attributes. The links to pipes under /proc name no
-// path, so such a link stands for its pipe.
-Result<std::pair<Location, FileAttributes>> ResolveLocation(Location location) {
-  FileSystem& file_system = *location.file_system;
-  if (file_system.IsStream(location.path)) {
-    return std::pair(location, FileAttributes{.mode = S_IFIFO | 0666});
-  }
-  SF_ASSIGN_OR_RETURN(location.path, FollowSymlinks(file_system, location.path));
-  SF_ASSIGN_OR_RETURN(FileAttributes attributes, file_system.Stat(location.path));
-  return std::pair(std::move(location), std::move(attributes));
+Result<FileAttributes> GetSourceAttributes(const Location& source) {
+  if (source.directory->IsStream(source.path)) return FileAttributes{.mode = S_IFIFO | 0666};
+  return source.directory->Stat(source.path);
 }
 
 // Collects everything to copy before it changes anything.
@@ -33,18 +31,19 @@ class CopyPlan {
   CopyPlan(bool is_recursive, const CopyOptions& options)
       : is_recursive_(is_recursive), options_(options) {}
 
-  Status Add(const Location& source, Location target) {
-    SF_ASSIGN_OR_RETURN(auto resolved, ResolveLocation(source));
-    FileCopy copy{std::move(resolved.first), std::move(target), std::move(resolved.second)};
-    FileSystem& target_file_system = *copy.target.file_system;
-    if (!target_paths_.insert(copy.target.path).second) {
-      return MakeError(EINVAL, "two sources would be copied to {}", copy.target.ToString());
+  Status Add(const Location& source, const Location& target) {
+    FileCopy copy;
+    SF_ASSIGN_OR_RETURN(copy.source, ResolveOperand(source));
+    SF_ASSIGN_OR_RETURN(copy.attributes, GetSourceAttributes(copy.source));
+    if (!target_paths_.insert(target.path).second) {
+      return MakeError(EINVAL, "two sources would be copied to {}", target.ToString());
     }
+    SF_ASSIGN_OR_RETURN(copy.target, ResolveOperand(target));
     if (S_ISDIR(copy.attributes.mode)) return AddTree(copy);
-    const bool is_target_stream = target_file_system.IsStream(copy.target.path);
-    if (!is_target_stream) {
-      SF_ASSIGN_OR_RETURN(copy.target.path, FollowSymlinks(target_file_system, copy.target.path));
+    if (S_ISLNK(copy.attributes.mode)) {
+      return MakeError(EAGAIN, "{} was replaced during the copy", copy.source.ToString());
     }
+    const bool is_target_stream = copy.target.directory->IsStream(copy.target.path);
     // Files under /proc have contents although their size is 0.
     if (is_target_stream || copy.attributes.size == 0) {
       streams_.emplace_back(std::move(copy), !is_target_stream);
@@ -56,6 +55,10 @@ class CopyPlan {
 
   Result<CopySummary> Execute() {
     SF_RETURN_IF_ERROR(ForEachDirectory(&CopyPlan::CreateDirectory));
+    for (auto& [copy, parent_index] : tree_files_) {
+      copy.target.directory = directories_[parent_index].target;
+      (S_ISREG(copy.attributes.mode) ? files_ : symlinks_).push_back(std::move(copy));
+    }
     SF_RETURN_IF_ERROR(CopyFiles(files_, options_));
     SF_RETURN_IF_ERROR(
         RunInParallel(symlinks_.size(), kMetadataConcurrency,
@@ -76,6 +79,8 @@ class CopyPlan {
   struct Directory {
     FileCopy copy;
     std::size_t depth = 0;
+    std::size_t parent_index = 0;  // In `directories_`, unless `depth` is 0.
+    DirectoryPtr target;           // Once it exists.
     bool is_created = false;
   };
 
@@ -84,24 +89,33 @@ class CopyPlan {
     if (!is_recursive_) {
       return MakeError(EISDIR, "{} is a directory; pass -r to copy it", root.source.ToString());
     }
-    FileSystem& file_system = *root.source.file_system;
-    SF_ASSIGN_OR_RETURN(const std::vector<TreeEntry> tree, ListTree(file_system, root.source.path));
+    SF_ASSIGN_OR_RETURN(const DirectoryPtr source,
+                        root.source.directory->OpenDirectory(root.source.path, root.attributes.id));
+    SF_ASSIGN_OR_RETURN(const std::vector<TreeEntry> tree, ListTree(source));
     std::vector<FileCopy> copies(tree.size());
     SF_RETURN_IF_ERROR(RunInParallel(tree.size(), kMetadataConcurrency, [&](std::size_t index) {
       FileCopy& copy = copies[index];
-      copy.source = GetChild(root.source, tree[index].relative_path);
-      copy.target = GetChild(root.target, tree[index].relative_path);
-      SF_ASSIGN_OR_RETURN(copy.attributes, file_system.Stat(copy.source.path));
+      copy.source = tree[index].location;
+      copy.target.path = copy.source.path;
+      SF_ASSIGN_OR_RETURN(copy.attributes, copy.source.directory->Stat(copy.source.path));
+      if ((copy.attributes.mode & S_IFMT) != tree[index].type ||
+          (S_ISDIR(tree[index].type) && copy.attributes.id != tree[index].id)) {
+        return MakeError(EAGAIN, "{} was replaced during the copy", copy.source.ToString());
+      }
       return options_.on_progress(0, 0);
     }));
+    std::map<std::string, std::size_t> directory_indexes = {{".", directories_.size()}};
     directories_.push_back({root});
     for (std::size_t index = 0; index < tree.size(); ++index) {
       FileCopy& copy = copies[index];
       const std::uint32_t mode = copy.attributes.mode;
+      const std::size_t parent_index =
+          directory_indexes.at(GetParentPath(tree[index].relative_path));
       if (S_ISDIR(mode)) {
-        directories_.push_back({std::move(copy), tree[index].depth});
+        directory_indexes[tree[index].relative_path] = directories_.size();
+        directories_.push_back({std::move(copy), tree[index].depth, parent_index});
       } else if (S_ISREG(mode) || S_ISLNK(mode)) {
-        (S_ISREG(mode) ? files_ : symlinks_).push_back(std::move(copy));
+        tree_files_.emplace_back(std::move(copy), parent_index);
       } else {
         return MakeError(ENOTSUP, "{} is not a regular file, directory or symbolic link",
                          copy.source.ToString());
@@ -119,31 +133,30 @@ class CopyPlan {
   }
 
   Status CreateDirectory(Directory& directory) const {
-    const Location& target = directory.copy.target;
-    Status status = target.file_system->MakeDirectory(target.path, S_IRWXU);
-    directory.is_created = status.ok();
-    if (status.code() != EEXIST) return status;
-    SF_ASSIGN_OR_RETURN(const bool is_directory, IsDirectory(*target.file_system, target.path));
-    if (is_directory) return {};
+    Location& target = directory.copy.target;
+    if (directory.depth != 0) target.directory = directories_[directory.parent_index].target;
+    Result<DirectoryPtr> result = target.directory->MakeDirectory(target.path, S_IRWXU);
+    directory.is_created = result.ok();
+    if (result.status().code() == EEXIST) result = FindDirectory(target);
+    SF_ASSIGN_OR_RETURN(directory.target, std::move(result));
+    if (directory.target) return {};
     return MakeError(ENOTDIR, "cannot replace the file {} with the directory {}", target.ToString(),
                      directory.copy.source.ToString());
   }
 
   Status SetDirectoryAttributes(Directory& directory) const {
     if (!directory.is_created && !options_.preserves_attributes) return {};
-    const FileCopy& copy = directory.copy;
-    return copy.target.file_system->SetAttributes(copy.target.path,
-                                                  GetCopyAttributes(copy.attributes, options_));
+    return directory.target->SetOwnAttributes(
+        GetCopyAttributes(directory.copy.attributes, options_));
   }
 
-  static Status CopySymlink(const FileCopy& link) {
-    FileSystem& file_system = *link.target.file_system;
-    SF_ASSIGN_OR_RETURN(const std::string text,
-                        link.source.file_system->ReadSymlink(link.source.path));
-    const std::string temporary_path = MakeTemporaryPath(link.target.path);
-    SF_RETURN_IF_ERROR(file_system.CreateSymlink(text, temporary_path));
-    Status status = file_system.Rename(temporary_path, link.target.path);
-    if (!status.ok()) std::ignore = file_system.Unlink(temporary_path);
+  static Status CopySymlink(const FileCopy& copy) {
+    FileSystem& directory = *copy.target.directory;
+    SF_ASSIGN_OR_RETURN(const Symlink link, copy.source.directory->ReadSymlink(copy.source.path));
+    const std::string temporary_name = MakeTemporaryName();
+    SF_RETURN_IF_ERROR(directory.CreateSymlink(link.target, temporary_name));
+    Status status = directory.Rename(temporary_name, directory, copy.target.path);
+    if (!status.ok()) std::ignore = directory.Unlink(temporary_name);
     return status;
   }
 
@@ -151,6 +164,8 @@ class CopyPlan {
   const CopyOptions& options_;
   std::set<std::string> target_paths_;
   std::vector<Directory> directories_;  // Each before its children.
+  // The files and symbolic links in trees, with the index of their directory in `directories_`.
+  std::vector<std::pair<FileCopy, std::size_t>> tree_files_;
   std::vector<FileCopy> files_;
   std::vector<FileCopy> symlinks_;
   std::vector<std::pair<FileCopy, bool>> streams_;  // With whether the target is a regular file.
@@ -160,16 +175,15 @@ class CopyPlan {
 
 Result<CopySummary> CopyPaths(const std::vector<Location>& sources, const Location& destination,
                               bool is_recursive, const CopyOptions& options) {
-  SF_ASSIGN_OR_RETURN(const bool is_directory,
-                      IsDirectory(*destination.file_system, destination.path));
-  if (!is_directory && (sources.size() > 1 || (destination.path.ends_with('/') && !is_recursive))) {
+  SF_ASSIGN_OR_RETURN(const DirectoryPtr directory, FindDirectory(destination));
+  if (!directory && (sources.size() > 1 || (destination.path.ends_with('/') && !is_recursive))) {
     return MakeError(ENOTDIR, "{} is not a directory", destination.ToString());
   }
   CopyPlan plan(is_recursive, options);
   for (const Location& source : sources) {
     std::string name = GetBaseName(source.path);
-    if (name == "..") name = ".";
-    SF_RETURN_IF_ERROR(plan.Add(source, is_directory ? GetChild(destination, name) : destination));
+    if (name == ".." || name.empty()) name = ".";
+    SF_RETURN_IF_ERROR(plan.Add(source, directory ? Location{directory, name} : destination));
   }
   return plan.Execute();
 }

@@ -1,0 +1,199 @@
+#include "api/directory.h"
+
+#include <sys/stat.h>
+
+namespace stripeflow::internal {
+namespace {
+
+// A wrong address should not take as long to report as an overloaded server may take to write.
+constexpr Duration kMaxConnectTime = 60s;
+
+std::uint32_t ToModeType(FileType type) {
+  return type == FileType::kDirectory ? S_IFDIR : type == FileType::kSymlink ? S_IFLNK : S_IFREG;
+}
+
+// The times of the result include this client's own writes.
+Task<Result<FileInfo>> LookUpAfterWrites(IoThread& thread, LookupRequest request,
+                                         TimePoint deadline) {
+  SF_CO_ASSIGN_OR_RETURN(FileInfo file, co_await thread.meta().Call(request, deadline));
+  if (!thread.write_times().HasRecentWrite(file.id)) co_return file;
+  SF_CO_RETURN_IF_ERROR(co_await thread.write_times().FlushFile(file.id, deadline));
+  co_return co_await thread.meta().Call(request, deadline);
+}
+
+Result<File> MakeFile(std::shared_ptr<ClientState> client, FileHandle handle, bool can_write) {
+  auto state = std::make_shared<OpenFileState>();
+  state->client = std::move(client);
+  state->id = handle.id;
+  state->can_write = can_write;
+  SF_ASSIGN_OR_RETURN(state->file, ClientEngine::OpenFile(std::move(handle)));
+  return File(std::move(state));
+}
+
+Task<Result<ClientStatistics>> CopyStatistics(const ClientEngine& engine) {
+  co_return engine.statistics();
+}
+
+FileAttributes ToAttributes(const FileInfo& file) {
+  FileAttributes attributes{.id = file.id,
+                            .mode = ToModeType(file.type) | file.mode,
+                            .uid = file.uid,
+                            .gid = file.gid,
+                            .size = file.symlink_target.size(),
+                            .access_time_ns = file.access_time_ns,
+                            .modification_time_ns = file.modification_time_ns,
+                            .change_time_ns = file.change_time_ns};
+  if (file.type == FileType::kRegular) {
+    attributes.stripe_size = file.layout.stripe_size;
+    attributes.stripe_count = file.layout.stripe_count;
+    attributes.has_parity = file.layout.redundancy == Redundancy::kParity;
+    attributes.servers = file.layout.servers;
+  }
+  return attributes;
+}
+
+}  // namespace
+
+Result<Directory> Directory::Connect(const ClientOptions& options) {
+  SF_ASSIGN_OR_RETURN(std::shared_ptr<ClientState> state, ClientState::Create(options));
+  SF_RETURN_IF_ERROR(state->Run<Result<std::shared_ptr<const ClusterView>>>([&](IoThread& thread) {
+    const TimePoint deadline =
+        std::min(state->GetDeadline(), thread.loop().Now() + kMaxConnectTime);
+    return thread.meta().GetView(Duration::zero(), deadline);
+  }));
+  return Directory(std::move(state), kRootDirectoryId);
+}
+
+Result<PathReference> Directory::ParsePath(std::string_view path) const {
+  if (path.size() > kMaxPathSize) {
+    return MakeError(ENAMETOOLONG, "path size={} exceeds {}", path.size(), kMaxPathSize);
+  }
+  return PathReference{id_, std::string(path)};
+}
+
+Result<FileInfo> Directory::LookUp(std::string_view path, bool follows_symlink) const {
+  LookupRequest request{.follows_symlink = follows_symlink};
+  SF_ASSIGN_OR_RETURN(request.path, ParsePath(path));
+  return state_->Run<Result<FileInfo>>(
+      [&](IoThread& thread) { return LookUpAfterWrites(thread, request, state_->GetDeadline()); });
+}
+
+Result<CreateReply> Directory::Create(std::string_view path, CreateRequest request) const {
+  SF_ASSIGN_OR_RETURN(request.path, ParsePath(path));
+  request.uid = ::geteuid();
+  request.gid = ::getegid();
+  return state_->Run<Result<CreateReply>>(
+      [&](IoThread& thread) { return thread.meta().Call(request, state_->GetDeadline()); });
+}
+
+Result<CreateReply> Directory::FindOrCreate(std::string_view path,
+                                 const OpenOptions& options) const {
+  if (options.creates) {
+    return Create(path,
+                  {.is_exclusive = options.is_exclusive,
+                   .mode = options.mode,
+                   .stripe_size = options.stripe_size,
+                   .stripe_count = options.stripe_count});
+  }
+  SF_ASSIGN_OR_RETURN(FileInfo file, LookUp(path, /*follows_symlink=*/true));
+  return CreateReply{.file = std::move(file)};
+}
+
+Status Directory::Remove(std::string_view path, bool is_directory) const {
+  RemoveRequest request{.is_directory = is_directory};
+  SF_ASSIGN_OR_RETURN(request.path, ParsePath(path));
+  const auto remove = [&](IoThread& thread) {
+    return thread.meta().Remove(request, state_->GetDeadline());
+  };
+  return state_->Run<Result<RemoveReply>>(remove).status();
+}
+
+Result<File> Directory::Open(std::string_view path, const OpenOptions& options) const {
+  if (options.truncates && !options.can_write) {
+    return MakeError(EINVAL, "truncating '{}' needs write access", path);
+  }
+  SF_ASSIGN_OR_RETURN(const CreateReply found, FindOrCreate(path, options));
+  if (found.file.type != FileType::kRegular) return MakeError(EISDIR, "'{}' is a directory", path);
+  SF_ASSIGN_OR_RETURN(File file,
+                      MakeFile(state_, {found.file.id, found.file.layout}, options.can_write));
+  if (options.truncates && !found.is_created) SF_RETURN_IF_ERROR(file.Truncate(0));
+  return file;
+}
+
+Result<FileAttributes> Directory::Stat(std::string_view path) const {
+  for (FileId deleted_id = 0;;) {
+    SF_ASSIGN_OR_RETURN(const FileInfo info, LookUp(path, /*follows_symlink=*/false));
+    FileAttributes attributes = ToAttributes(info);
+    if (info.type != FileType::kRegular) return attributes;
+    SF_ASSIGN_OR_RETURN(const File file, MakeFile(state_, {info.id, info.layout}, false));
+    const Result<std::uint64_t> size = file.GetSize();
+    // The file was removed or replaced after the lookup.
+    if (size.status().code() == ESTALE && std::exchange(deleted_id, info.id) != info.id) continue;
+    SF_ASSIGN_OR_RETURN(attributes.size, size);
+    return attributes;
+  }
+}
+
+Result<std::vector<DirectoryEntryInfo>> Directory::List(std::string_view path) const {
+  SF_ASSIGN_OR_RETURN(const PathReference directory, ParsePath(path));
+  const auto read = [&](IoThread& thread) {
+    return thread.meta().ReadDirectory(directory, state_->GetDeadline());
+  };
+  SF_ASSIGN_OR_RETURN(auto entries, state_->Run<Result<std::vector<DirectoryEntry>>>(read));
+  std::vector<DirectoryEntryInfo> result;
+  result.reserve(entries.size());
+  for (DirectoryEntry& entry : entries) {
+    result.push_back({std::move(entry.name), entry.id, ToModeType(entry.type)});
+  }
+  return result;
+}
+
+Result<FileId> Directory::MakeDirectory(std::string_view path, std::uint32_t mode) const {
+  SF_ASSIGN_OR_RETURN(const CreateReply reply,
+                      Create(path, {.type = FileType::kDirectory, .mode = mode}));
+  return reply.file.id;
+}
+
+Status Directory::Rename(std::string_view source_path, const Directory& target_directory, std::string_view target_path) const {
+  RenameRequest request;
+  SF_ASSIGN_OR_RETURN(request.source, ParsePath(source_path));
+  SF_ASSIGN_OR_RETURN(request.target, target_directory.ParsePath(target_path));
+  const auto rename = [&](IoThread& thread) {
+    return thread.meta().Rename(request, state_->GetDeadline());
+  };
+  return state_->Run<Result<RemoveReply>>(rename).status();
+}
+
+Status Directory::CreateSymlink(std::string_view target, std::string_view path) const {
+  const CreateRequest request{
+      .type = FileType::kSymlink, .mode = 0777, .symlink_target = std::string(target)};
+  return Create(path, request).status();
+}
+
+Result<FileInfo> Directory::LookUpSymlink(std::string_view path) const {
+  SF_ASSIGN_OR_RETURN(FileInfo file, LookUp(path, /*follows_symlink=*/false));
+  if (file.type != FileType::kSymlink) return MakeError(EINVAL, "'{}' is not a symlink", path);
+  return file;
+}
+
+Status Directory::SetAttributes(std::string_view path, const AttributeUpdate& update) const {
+  SF_ASSIGN_OR_RETURN(const FileInfo file, LookUp(path, /*follows_symlink=*/true));
+  const SetAttributesRequest request{.file = file.id,
+                                     .mode = update.mode,
+                                     .uid = update.uid,
+                                     .gid = update.gid,
+                                     .access_time_ns = update.access_time_ns,
+                                     .modification_time_ns = update.modification_time_ns};
+  const auto set = [&](IoThread& thread) {
+    return thread.meta().SetAttributes(request, state_->GetDeadline());
+  };
+  return state_->Run<Result<FileInfo>>(set).status();
+}
+
+ClientStatistics Directory::GetStatistics() const {
+  const auto statistics = state_->Run<Result<ClientStatistics>>(
+      [](IoThread& thread) { return CopyStatistics(thread.engine()); });
+  return statistics.ok() ? *statistics : ClientStatistics();
+}
+
+}  // namespace stripeflow::internal
