@@ -38,3 +38,20 @@ of 3. With it, the writer gets `EROFS` and every acknowledged byte is in the cop
 File state only grows, so a seal cannot be undone. To keep a file from staying read-only, the command
 checks health and space before it seals, and defers signals to the end of the file. Programs that
 have the file open get errors, which is why migration is an option.
+
+## Stale reads after the rename
+
+Servers learn of a deletion with their next heartbeat. For up to a second after the rename they still
+served the sealed file, while the copy already took writes: 5 of 5 migrations gave stale reads.
+
+| Option | Result |
+|---|---|
+| The command waits for the servers after the rename | Too late: the copy is writable from the rename on. |
+| Delete the old data before the rename | A crash in between leaves the name on a deleted file. |
+| Hide the copy until the servers have applied the deletion | A new state in every lookup. |
+| **A server fetches its events before it answers from a sealed file** | Chosen. If the file is not deleted then, the rename had not happened when the read began. It costs one call to the metadata service for each batch of concurrent reads, and only for sealed files. |
+
+The history checker had no fault that replaces a file. A first `drain` fault, which only migrated
+files under the random workload, found nothing in 15 drains: a worker's next write fails with `EROFS`
+and drops its old handle before it reads. The fault now also keeps a handle from before, writes through
+a new one, and reads through the old one. That found 3 to 5 violations in 3 of 3 runs on the old server.

@@ -203,6 +203,8 @@ Task<Result<std::vector<LoadedChunk>>> LoadChunks(const ServerContext& context, 
   Status status;
   for (int attempt = 0; attempt < kMaxLookupCount; ++attempt) {
     SF_CO_ASSIGN_OR_RETURN(RangeSnapshot snapshot, co_await FindWindowFragments(context, window));
+    if (snapshot.state.is_sealed)
+      SF_CO_RETURN_IF_ERROR(co_await context.CheckNotReplaced(window.file));
     if (window.reads_ahead) ReadAheadFrom(context.store, snapshot, window.ranges.back().end());
     SF_CO_ASSIGN_OR_RETURN(
         const std::vector<ReadSegment> segments,

@@ -135,6 +135,7 @@ Task<Result<SizeReply>> ControlService::GetSize(SizeRequest request) {
   SF_CO_RETURN_IF_ERROR(co_await WaitUntilCurrent(file, request.min_revision));
   SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context_.store.GetFileState(file));
   if (state.is_deleted) co_return MakeError(ESTALE, "the file is deleted");
+  if (state.is_sealed) SF_CO_RETURN_IF_ERROR(co_await context_.CheckNotReplaced(file));
   // The events up to `min_revision` are applied, so a truncate that is still absent was lost.
   if (!state.damage_marks.empty() && state.GetTruncateRevision() < request.min_revision) {
     co_return MakeError(EIO, "the truncate of revision={} was lost", request.min_revision);

@@ -49,6 +49,7 @@ DataPath::DataPath(const Dependencies& dependencies, const ServerOptions& option
                dependencies.service,
                store_,
                membership_.lease(),
+               events_,
                versions_,
                changes_,
                redundancy_,

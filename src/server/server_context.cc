@@ -6,6 +6,13 @@ Task<Status> ServerContext::WaitUntilProven(FileId file, Duration timeout) const
   return redundancy.WaitUntilProven(file, loop.Now() + timeout);
 }
 
+Task<Status> ServerContext::CheckNotReplaced(FileId file) const {
+  SF_CO_RETURN_IF_ERROR(co_await events.Synchronize());
+  SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await store.GetFileState(file));
+  if (!state.is_deleted) co_return Status();
+  co_return MakeError(ESTALE, "file={} was migrated to other servers; open it again", file);
+}
+
 Status ServerContext::CheckFragment(const Fragment& fragment) const {
   SF_RETURN_IF_ERROR(ValidateFragment(fragment, chunk_size));
   if (fragment.tag != 0) return MakeError(EINVAL, "fragment tag={} is not 0", fragment.tag);

@@ -3,6 +3,7 @@
 #include "net/service.h"
 #include "redundancy/redundancy_manager.h"
 #include "server/change_table.h"
+#include "server/file_event_applier.h"
 #include "server/lease.h"
 #include "server/peer_load_sampler.h"
 #include "server/version_authority.h"
@@ -16,6 +17,7 @@ struct ServerContext {
   Service& service;
   Store& store;
   const Lease& lease;
+  FileEventApplier& events;
   VersionAuthority& versions;
   ChangeTable& changes;
   RedundancyManager& redundancy;
@@ -25,6 +27,9 @@ struct ServerContext {
 
   // Returns kRetryError unless the disk is proven current for `file` within `timeout` (I11).
   Task<Status> WaitUntilProven(FileId file, Duration timeout) const;
+  // A copy may have replaced a sealed file, and have newer bytes. Await this before answering from
+  // such a file. Returns ESTALE if it was replaced before the call.
+  Task<Status> CheckNotReplaced(FileId file) const;
   // Checks a client's descriptor, and its version if this server is the home.
   Status CheckFragment(const Fragment& fragment) const;
   Status CheckMark(const SizeMark& mark) const;

@@ -58,6 +58,12 @@ TEST(RandomFaultTest, WritesRaceTruncates) {
                          "--shared-files=2", "--processes=8", "--call-interval=0s"});
 }
 
+TEST(RandomFaultTest, DrainedServers) {
+  ExpectCheckPasses({}, {"--seed=10", "--faults=drain", "--processes=8", "--threads=1",
+                         "--shared-files=4", "--file-size=256KiB", "--fault-interval=500ms",
+                         "--duration=10s"});
+}
+
 TEST(RandomFaultTest, PausedServerDelaysOnlyItsOwnCalls) {
   ExpectCheckPasses({}, {"--seed=4", "--faults=probe-isolation"});
 }
