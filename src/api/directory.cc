@@ -87,13 +87,12 @@ Result<CreateReply> Directory::Create(std::string_view path, CreateRequest reque
 }
 
 Result<CreateReply> Directory::FindOrCreate(std::string_view path,
-                                 const OpenOptions& options) const {
+                                            const OpenOptions& options) const {
   if (options.creates) {
-    return Create(path,
-                  {.is_exclusive = options.is_exclusive,
-                   .mode = options.mode,
-                   .stripe_size = options.stripe_size,
-                   .stripe_count = options.stripe_count});
+    return Create(path, {.is_exclusive = options.is_exclusive,
+                         .mode = options.mode,
+                         .stripe_size = options.stripe_size,
+                         .stripe_count = options.stripe_count});
   }
   SF_ASSIGN_OR_RETURN(FileInfo file, LookUp(path, /*follows_symlink=*/true));
   return CreateReply{.file = std::move(file)};
@@ -154,7 +153,8 @@ Result<FileId> Directory::MakeDirectory(std::string_view path, std::uint32_t mod
   return reply.file.id;
 }
 
-Status Directory::Rename(std::string_view source_path, const Directory& target_directory, std::string_view target_path) const {
+Status Directory::Rename(std::string_view source_path, const Directory& target_directory,
+                         std::string_view target_path) const {
   RenameRequest request;
   SF_ASSIGN_OR_RETURN(request.source, ParsePath(source_path));
   SF_ASSIGN_OR_RETURN(request.target, target_directory.ParsePath(target_path));

@@ -6,8 +6,8 @@
 
 namespace stripeflow::internal {
 
-// The namespace calls of Client, for paths that are relative to the file `id`. An empty path is that
-// file itself. Thread-safe.
+// The namespace calls of Client, for paths that are relative to the file `id`. An empty path is
+// that file itself. Thread-safe.
 class Directory {
  public:
   // Validates the configuration and fetches the list of servers. Returns the root.

@@ -215,15 +215,12 @@ void SaveLookupResult(Shard& shard, const Request& request, FileNode& node, Look
   if (result.thread_id != 0) node.last_lookup = std::move(result);
 }
 
-Task<Status> LookUp(Shard& shard, Request& request, PathReference path) {
-  const LookupRequest lookup{.path = std::move(path)};
-  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().CallMeta(lookup));
+void ReplyEntry(Shard& shard, Request& request, const FileInfo& info) {
   if (info.type == FileType::kRegular) {
     shard.mount().GetShard(info.id).Submit(std::move(request), ReplyRegularEntry, info);
   } else {
     ReplyEntryWithoutData(shard, request, info);
   }
-  co_return Status();
 }
 
 Task<Status> GetAttributes(Shard& shard, Request& request, FileId id, bool is_for_seek) {

@@ -13,7 +13,8 @@ fuse_entry_param MakeEntry(const FileInfo& info, std::uint64_t size);
 // Lets the caller's next getattr use this result, which must then be part of the same system call.
 void SaveLookupResult(Shard& shard, const Request& request, FileNode& node, LookupResult result);
 
-Task<Status> LookUp(Shard& shard, Request& request, PathReference path);
+// Replies to a lookup.
+void ReplyEntry(Shard& shard, Request& request, const FileInfo& info);
 // The kernel names a handle only for lseek, not for fstat.
 Task<Status> GetAttributes(Shard& shard, Request& request, FileId id, bool is_for_seek);
 // `fields` is a set of FUSE_SET_ATTR bits. `handle_id` is 0 unless the call is ftruncate.

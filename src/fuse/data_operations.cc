@@ -243,6 +243,8 @@ Task<Status> Truncate(Shard& shard, const Request& request, std::shared_ptr<File
   }
   const Status status = co_await ChangeSize(shard, *node, handle_id, &ClientEngine::Truncate, size);
   if (status.ok()) node->last_known_size = size;
+  // The kernel repeats a call with a path.
+  if (status.code() == ESTALE && handle_id == 0) co_return status;
   co_return ReportIfFailed(status, "truncate", request, *node, nullptr);
 }
 

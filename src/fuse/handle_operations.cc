@@ -83,6 +83,17 @@ void ReplyOrClose(Shard& shard, Request& request, const Handle& handle, const Re
   if (!request.ReplyBytes(std::as_bytes(std::span(&reply, 1)))) CloseHandle(shard, handle.id);
 }
 
+void ReplyToCreate(Shard& shard, Request& request, const Handle& handle, const FileInfo& info,
+                   std::uint64_t size) {
+  const struct {
+    fuse_entry_out entry;
+    fuse_open_out open;
+  } reply{MakeEntryReply(info, size), MakeOpenReply(handle)};
+  ReplyOrClose(shard, request, handle, reply);
+}
+
+}  // namespace
+
 Task<Status> OpenCreated(Shard& shard, Request& request, FileInfo info, int flags, JobSettings job,
                          TimePoint start_time) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
@@ -92,21 +103,33 @@ Task<Status> OpenCreated(Shard& shard, Request& request, FileInfo info, int flag
   node->watch.size_time = start_time;
   // The kernel's permission check asks for the attributes before open returns.
   SaveLookupResult(shard, request, *node, {.info = info, .is_new_file = true});
-  const struct {
-    fuse_entry_out entry;
-    fuse_open_out open;
-  } reply{MakeEntryReply(info, size), MakeOpenReply(handle)};
-  ReplyOrClose(shard, request, handle, reply);
+  ReplyToCreate(shard, request, handle, info, size);
   co_return Status();
 }
 
-}  // namespace
+Task<Status> OpenExisting(Shard& shard, Request& request, FileInfo info, int flags,
+                          JobSettings job) {
+  SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
+  // The kernel skips both steps for a file that a create request returns.
+  SF_CO_RETURN_IF_ERROR(CheckOpen(request.caller(), node->permissions(), flags));
+  if ((flags & O_TRUNC) != 0) {
+    const Status status = co_await Truncate(shard, request, node, 0, /*handle_id=*/0);
+    if (status.code() != ESTALE) SF_CO_RETURN_IF_ERROR(status);
+  }
+  // The kernel stores the size in this reply even if it has a newer one.
+  co_await node->kernel_size.Deflate();
+  const std::uint64_t size = node->ChooseLookupSize();
+  node->kernel_size.RecordReply(size);
+  ReplyToCreate(shard, request, OpenHandle(shard, node, flags, std::move(job)), info, size);
+  co_return Status();
+}
 
-Task<Status> Open(Shard& shard, Request& request, FileId id, int flags, JobSettings job) {
+Task<Status> Open(Shard& shard, Request& request, FileId id, int flags, JobSettings job,
+                  bool accepts_deleted) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, co_await shard.files().Load(id));
   SF_CO_RETURN_IF_ERROR(node->RecheckOpen(request.caller(), flags));
   if ((flags & O_APPEND) != 0) co_await node->kernel_size.Deflate();
-  if (node->is_unlinked && node->open_count == 0) {
+  if (node->is_unlinked && node->open_count == 0 && !accepts_deleted) {
     co_return MakeError(ESTALE, "file={} was removed", id);
   }
   const Handle& handle = OpenHandle(shard, node, flags, std::move(job));
@@ -115,21 +138,6 @@ Task<Status> Open(Shard& shard, Request& request, FileId id, int flags, JobSetti
   });
   if (handle.can_write()) co_await node->kernel_size.WaitForBarrier();
   ReplyOrClose(shard, request, handle, MakeOpenReply(handle));
-  co_return Status();
-}
-
-Task<Status> Create(Shard& shard, Request& request, PathReference path, mode_t mode, int flags,
-                    JobSettings job) {
-  const TimePoint start_time = shard.loop().Now();
-  const Result<FileInfo> info = co_await CreateFile(shard, request, path, mode);
-  if (info.status().code() == EEXIST && (flags & O_EXCL) == 0) {
-    // Another mount was first. The kernel skips the permission check for a file that this request
-    // returns, so make it resolve the path again and open the file in the normal way.
-    co_return Status(ESTALE, info.status().message());
-  }
-  if (!info.ok()) co_return info.status();
-  shard.mount().GetShard(info->id).Submit(std::move(request), OpenCreated, *info, flags, job,
-                                          start_time);
   co_return Status();
 }
 

@@ -113,6 +113,7 @@ Status Mount::MountSession() {
 void Mount::RunHousekeeping() {
   buffers_->Trim();
   directories_.RemoveExpired(clock_.Now());
+  retries_.RemoveExpired(clock_.Now());
   housekeeping_timer_.StartAfter(kHousekeepingInterval, [this] { RunHousekeeping(); });
 }
 

@@ -7,6 +7,7 @@
 #include "fuse/directory_permissions.h"
 #include "fuse/mount_options.h"
 #include "fuse/request_reader.h"
+#include "fuse/retry_table.h"
 #include "fuse/shard.h"
 
 namespace stripeflow::mount {
@@ -28,6 +29,7 @@ class Mount {
   Shard& GetNamespaceShard() { return *shards_.back(); }
   const KernelConnection& connection() const { return connection_; }
   DirectoryPermissions& directories() { return directories_; }
+  RetryTable& retries() { return retries_; }
   RequestBufferPool& buffers() { return *buffers_; }
 
  private:
@@ -41,6 +43,7 @@ class Mount {
   Timer housekeeping_timer_;
   std::unique_ptr<RequestBufferPool> buffers_;
   DirectoryPermissions directories_;
+  RetryTable retries_;
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};
   KernelConnection connection_;
   std::vector<std::unique_ptr<Shard>> shards_;

@@ -15,6 +15,7 @@
 #include "fuse/lock_operations.h"
 #include "fuse/mount.h"
 #include "fuse/namespace_operations.h"
+#include "fuse/path_operations.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -60,14 +61,14 @@ void AddAttributeOperations(fuse_lowlevel_ops& table) {
     } else if (name == GetHiddenDirectoryName() && IsFromMountThread(raw)) {
       SubmitToNamespaceShard(raw, LookUpHiddenDirectory);
     } else {
-      SubmitToNamespaceShard(raw, LookUp, PathReference{parent, name});
+      SubmitToNamespaceShard(raw, LookUpPath, PathReference{parent, name});
     }
   };
   table.getattr = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
     if (id == kHiddenDirectoryId || (id != kRootDirectoryId && IsFromMountThread(raw))) {
       Submit(raw, id, GetHiddenAttributes, id);
     } else {
-      Submit(raw, id, GetAttributes, id, file != nullptr);
+      Submit(raw, id, GetPathAttributes, id, file != nullptr);
     }
   };
   table.setattr = [](fuse_req_t raw, fuse_ino_t id, struct stat* attributes, int fields,
@@ -75,7 +76,7 @@ void AddAttributeOperations(fuse_lowlevel_ops& table) {
     if (IsFromMountThread(raw)) {
       Submit(raw, id, FinishBarrier, id);
     } else {
-      Submit(raw, id, SetAttributes, id, *attributes, fields, file != nullptr ? file->fh : 0);
+      Submit(raw, id, SetPathAttributes, id, *attributes, fields, file != nullptr ? file->fh : 0);
     }
   };
   table.statfs = [](fuse_req_t raw, fuse_ino_t /*id*/) {
@@ -97,7 +98,7 @@ void AddNamespaceOperations(fuse_lowlevel_ops& table) {
   table.link = [](fuse_req_t raw, fuse_ino_t, fuse_ino_t, const char*) {
     fuse_reply_err(raw, EPERM);
   };
-  table.readlink = [](fuse_req_t raw, fuse_ino_t id) { Submit(raw, id, ReadSymlink, id); };
+  table.readlink = [](fuse_req_t raw, fuse_ino_t id) { Submit(raw, id, ReadPathSymlink, id); };
   table.unlink = [](fuse_req_t raw, fuse_ino_t parent, const char* name) {
     Submit(raw, parent, Unlink, PathReference{parent, name});
   };
@@ -129,11 +130,11 @@ void AddDirectoryOperations(fuse_lowlevel_ops& table) {
 
 void AddHandleOperations(fuse_lowlevel_ops& table) {
   table.open = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
-    Submit(raw, id, Open, id, file->flags, ReadWriterJob(raw, file->flags));
+    Submit(raw, id, OpenPath, id, file->flags, ReadWriterJob(raw, file->flags));
   };
   table.create = [](fuse_req_t raw, fuse_ino_t parent, const char* name, mode_t mode,
                     fuse_file_info* file) {
-    SubmitToNamespaceShard(raw, Create, PathReference{parent, name}, mode, file->flags,
+    SubmitToNamespaceShard(raw, CreatePath, PathReference{parent, name}, mode, file->flags,
                            ReadWriterJob(raw, file->flags));
   };
   table.flush = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {

@@ -23,7 +23,9 @@ Outcome AddPath(Outcome outcome, const std::string& display_path) {
 class ClusterFile final : public FileAccess {
  public:
   ClusterFile(File file, const Directory& directory, std::string display_path)
-      : file_(std::move(file)), metadata_(directory.state(), file_.id()), display_path_(std::move(display_path)) {}
+      : file_(std::move(file)),
+        metadata_(directory.state(), file_.id()),
+        display_path_(std::move(display_path)) {}
 
   Result<std::uint64_t> Read(std::uint64_t offset, MutableByteView data) override {
     return AddPath(file_.Read(offset, data), display_path_);
@@ -60,7 +62,9 @@ class ClusterFileSystem final : public FileSystem {
     if (id) return MakeChild(path, *id);
     if (path == "/") return MakeChild(path, kRootDirectoryId);
     if (path == ".") return std::make_shared<ClusterFileSystem>(directory_, path_);
-    SF_ASSIGN_OR_RETURN(const FileInfo file, AddPath(directory_.LookUp(path, /*follows_symlink=*/false), FormatPath(path)));
+    SF_ASSIGN_OR_RETURN(
+        const FileInfo file,
+        AddPath(directory_.LookUp(path, /*follows_symlink=*/false), FormatPath(path)));
     if (file.type != FileType::kDirectory) return MakeSystemError(FormatPath(path), ENOTDIR);
     return MakeChild(path, file.id);
   }

@@ -39,9 +39,7 @@ Result<std::unique_ptr<FileAccess>> OpenSource(const FileCopy& copy) {
 class ReplacementFile {
  public:
   ReplacementFile(const FileCopy& copy, const CopyOptions& options)
-      : copy_(copy),
-        options_(options),
-        path_(MakeTemporaryName(options.temporary_tag)) {}
+      : copy_(copy), options_(options), path_(MakeTemporaryName(options.temporary_tag)) {}
   ReplacementFile(const ReplacementFile&) = delete;
   ReplacementFile& operator=(const ReplacementFile&) = delete;
   ~ReplacementFile() {

@@ -100,7 +100,8 @@ Result<std::unique_ptr<FileSystem>> ConnectClusterFileSystem(const ClientOptions
 // Returns the absolute path that "sf:/path" or "sf:path" names, or nullopt without that prefix.
 std::optional<std::string> ParseClusterPath(std::string_view text);
 
-// Returns the path that users know for `path` in the directory `directory_path`, which may be empty.
+// Returns the path that users know for `path` in the directory `directory_path`, which may be
+// empty.
 std::string JoinDisplayPath(const std::string& directory_path, const std::string& path);
 std::string JoinPath(const std::string& directory, const std::string& name);
 // Both ignore trailing slashes.

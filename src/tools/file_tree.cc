@@ -21,7 +21,11 @@ Result<std::vector<TreeEntry>> ListChildren(const TreeEntry& parent) {
   std::vector<TreeEntry> children;
   children.reserve(listing.size());
   for (const DirectoryEntryInfo& entry : listing) {
-    children.push_back({{directory, entry.name}, JoinPath(parent.relative_path, entry.name), entry.type, parent.depth + 1, entry.id});
+    children.push_back({{directory, entry.name},
+                        JoinPath(parent.relative_path, entry.name),
+                        entry.type,
+                        parent.depth + 1,
+                        entry.id});
   }
   return children;
 }

@@ -65,8 +65,9 @@ struct DirectoryIdentity {
 
 Result<DirectoryIdentity> GetIdentity(const FileDescriptor& directory, const std::string& path) {
   struct statx status {};
-  SF_RETURN_IF_ERROR(CheckCall(
-      ::statx(directory.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status), "access", path));
+  SF_RETURN_IF_ERROR(
+      CheckCall(::statx(directory.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status),
+                "access", path));
   return DirectoryIdentity{status.stx_dev_major, status.stx_dev_minor, status.stx_ino,
                            ToNanoseconds({status.stx_btime.tv_sec, status.stx_btime.tv_nsec})};
 }
@@ -235,7 +236,8 @@ class LocalFileSystem final : public FileSystem {
     const auto rename = [&](int target, const char* path) {
       return ::renameat(source.get(), source_path.c_str(), target, path);
     };
-    return dynamic_cast<LocalFileSystem&>(target_directory).CallAt(rename, "rename to", target_path);
+    return dynamic_cast<LocalFileSystem&>(target_directory)
+        .CallAt(rename, "rename to", target_path);
   }
   Status CreateSymlink(const std::string& target, const std::string& path) override {
     const auto create = [&](int directory, const char* link_path) {

@@ -182,7 +182,7 @@ Result<CopySummary> CopyPaths(const std::vector<Location>& sources, const Locati
   CopyPlan plan(is_recursive, options);
   for (const Location& source : sources) {
     std::string name = GetBaseName(source.path);
-    if (name == ".." || name.empty()) name = ".";
+    if (name == ".." || name.empty()) name = std::string(".");
     SF_RETURN_IF_ERROR(plan.Add(source, directory ? Location{directory, name} : destination));
   }
   return plan.Execute();

@@ -95,7 +95,8 @@ TEST_P(RedirectionTest, RemovalStaysInTheListedDirectories) {
 }
 
 TEST_P(RedirectionTest, ACopyReadsOnlyTheListedDirectories) {
-  const Status status = CopyTree([&](std::uint64_t /*copied_size*/) { SwapForSymlink("tree/sub"); });
+  const Status status =
+      CopyTree([&](std::uint64_t /*copied_size*/) { SwapForSymlink("tree/sub"); });
   EXPECT_TRUE(!status.ok() || ReadFile("copy/sub/private") == "public");
 }
 
@@ -143,7 +144,8 @@ TEST(DrainRedirectionTest, AMigrationChangesOnlyItsOwnCopy) {
   const Client client = cluster.Connect();
   ASSERT_TRUE(IsOk(client.MakeDirectory("/owner", 0700)));
   ASSERT_TRUE(IsOk(client.MakeDirectory("/user")));
-  ASSERT_TRUE(IsOk(GetValue(client.Open("/user/file", kCreate)).Write(0, GenerateBytes(5 * kMiB, 1))));
+  ASSERT_TRUE(
+      IsOk(GetValue(client.Open("/user/file", kCreate)).Write(0, GenerateBytes(5 * kMiB, 1))));
   ASSERT_TRUE(IsOk(client.SetAttributes("/user/file", {.mode = 0777, .uid = kUser})));
   const auto monitor = GetValue(ClusterMonitor::Create(cluster.GetConfigPath()));
   const auto file_system =

@@ -59,9 +59,9 @@ TEST(RandomFaultTest, WritesRaceTruncates) {
 }
 
 TEST(RandomFaultTest, DrainedServers) {
-  ExpectCheckPasses({}, {"--seed=10", "--faults=drain", "--processes=8", "--threads=1",
-                         "--shared-files=4", "--file-size=256KiB", "--fault-interval=500ms",
-                         "--duration=10s"});
+  ExpectCheckPasses(
+      {}, {"--seed=10", "--faults=drain", "--processes=8", "--threads=1", "--shared-files=4",
+           "--file-size=256KiB", "--fault-interval=500ms", "--duration=10s"});
 }
 
 TEST(RandomFaultTest, PausedServerDelaysOnlyItsOwnCalls) {

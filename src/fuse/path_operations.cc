@@ -1,0 +1,125 @@
+#include "fuse/path_operations.h"
+
+#include "fuse/attribute_operations.h"
+#include "fuse/handle_operations.h"
+#include "fuse/mount.h"
+#include "fuse/namespace_operations.h"
+
+namespace stripeflow::mount {
+namespace {
+
+// A lookup must also work while the servers are down.
+constexpr Duration kSizeTimeout = 1s;
+
+bool IsRetrying(Shard& shard, const Request& request) {
+  return shard.mount().retries().IsRetrying(request.caller().pid, shard.loop().Now());
+}
+
+std::optional<FileSnapshot> FindSnapshot(Shard& shard, const Request& request, FileId id) {
+  return shard.mount().retries().FindSnapshot(request.caller().pid, id, shard.loop().Now());
+}
+
+Task<Result<std::uint64_t>> QuerySize(Shard& shard, const FileInfo& info) {
+  if (info.type != FileType::kRegular) co_return std::uint64_t{0};
+  SF_CO_ASSIGN_OR_RETURN(const EngineFilePtr file, ClientEngine::OpenFile({info.id, info.layout}));
+  co_return co_await shard.link().engine().GetSize(file, shard.loop().Now() + kSizeTimeout);
+}
+
+// Returns false if `info` has been deleted, so that its name must be looked up again.
+Task<bool> SaveSnapshot(Shard& shard, const Request& request, const FileInfo& info) {
+  const Result<std::uint64_t> size = co_await QuerySize(shard, info);
+  if (size.ok()) {
+    shard.mount().retries().SaveSnapshot(request.caller().pid, {info, *size}, shard.loop().Now());
+  }
+  co_return size.status().code() != ESTALE;
+}
+
+Status ReplyDeleted(Request& request, FileSnapshot snapshot) {
+  snapshot.info.parent = 0;
+  const fuse_entry_param entry = MakeEntry(snapshot.info, snapshot.size);
+  request.Reply(fuse_reply_attr, &entry.attr, 0.0);
+  return {};
+}
+
+}  // namespace
+
+Task<Status> LookUpPath(Shard& shard, Request& request, PathReference path) {
+  const bool is_retrying = IsRetrying(shard, request);
+  const LookupRequest lookup{.path = std::move(path)};
+  for (FileId deleted_id = 0;;) {
+    SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().CallMeta(lookup));
+    // After a restore of etcd, a name can lead to a deleted file for good.
+    if (is_retrying && std::exchange(deleted_id, info.id) != info.id) {
+      const bool exists = co_await SaveSnapshot(shard, request, info);
+      if (!exists) continue;
+    }
+    ReplyEntry(shard, request, info);
+    co_return Status();
+  }
+}
+
+Task<Status> GetPathAttributes(Shard& shard, Request& request, FileId id, bool is_for_seek) {
+  const std::optional<FileSnapshot> snapshot =
+      shard.mount().retries().TakeAttributes(request.caller().pid, id, shard.loop().Now());
+  const Status status = co_await GetAttributes(shard, request, id, is_for_seek);
+  if (status.code() != ESTALE || !snapshot || is_for_seek) co_return status;
+  co_return ReplyDeleted(request, *snapshot);
+}
+
+Task<Status> SetPathAttributes(Shard& shard, Request& request, FileId id, struct stat attributes,
+                               int fields, std::uint64_t handle_id) {
+  const std::optional<FileSnapshot> snapshot = FindSnapshot(shard, request, id);
+  const Status status = co_await SetAttributes(shard, request, id, attributes, fields, handle_id);
+  if (status.code() != ESTALE || !snapshot || handle_id != 0) co_return status;
+  co_return ReplyDeleted(request, *snapshot);
+}
+
+Task<Status> ReadPathSymlink(Shard& shard, Request& request, FileId id) {
+  // The target of a symbolic link never changes.
+  const std::optional<FileSnapshot> snapshot = FindSnapshot(shard, request, id);
+  if (!snapshot) co_return co_await ReadSymlink(shard, request, id);
+  request.Reply(fuse_reply_readlink, snapshot->info.symlink_target.c_str());
+  co_return Status();
+}
+
+Task<Status> OpenPath(Shard& shard, Request& request, FileId id, int flags, JobSettings job) {
+  const std::optional<FileSnapshot> snapshot = FindSnapshot(shard, request, id);
+  if (snapshot && !shard.files().Find(id))
+    SF_CO_RETURN_IF_ERROR(shard.files().Update(snapshot->info));
+  co_return co_await Open(shard, request, id, flags, std::move(job),
+                          /*accepts_deleted=*/snapshot.has_value());
+}
+
+Task<Status> CreatePath(Shard& shard, Request& request, PathReference path, mode_t mode, int flags,
+                        JobSettings job) {
+  const bool is_retrying = IsRetrying(shard, request);
+  const LookupRequest lookup{.path = path};
+  while (true) {
+    const TimePoint start_time = shard.loop().Now();
+    Result<FileInfo> info = co_await CreateFile(shard, request, path, mode);
+    if (info.ok()) {
+      // Also in the first attempt, since the call has taken effect and must not be repeated.
+      shard.mount().retries().SaveSnapshot(request.caller().pid, {*info}, shard.loop().Now());
+      shard.mount().GetShard(info->id).Submit(std::move(request), OpenCreated, *info, flags, job,
+                                              start_time);
+      co_return Status();
+    }
+    if (info.status().code() != EEXIST || (flags & O_EXCL) != 0) co_return info.status();
+    // Another mount was first. The kernel opens such a file best by itself.
+    if (!is_retrying) co_return Status(ESTALE, info.status().message());
+    info = co_await shard.link().CallMeta(lookup);
+    if (info.status().code() == ENOENT) continue;
+    SF_CO_RETURN_IF_ERROR(info);
+    if (info->type != FileType::kRegular) {
+      // Only the kernel can follow a symbolic link.
+      co_return MakeError(info->type == FileType::kDirectory ? EISDIR : EEXIST,
+                          "{} was created concurrently and is not a regular file", path.path);
+    }
+    const bool exists = co_await SaveSnapshot(shard, request, *info);
+    if (!exists) continue;
+    shard.mount().GetShard(info->id).Submit(std::move(request), OpenExisting, *info, flags, job);
+    co_return Status();
+  }
+}
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include "fuse/shard.h"
+
+// The requests of a system call with a path. If another mount deletes the file after the lookup,
+// the first attempt gets ESTALE. In the kernel's second and last attempt the call instead acts on
+// the deleted file, as on a local file system (journal/path-races.md).
+namespace stripeflow::mount {
+
+Task<Status> LookUpPath(Shard& shard, Request& request, PathReference path);
+Task<Status> GetPathAttributes(Shard& shard, Request& request, FileId id, bool is_for_seek);
+Task<Status> SetPathAttributes(Shard& shard, Request& request, FileId id, struct stat attributes,
+                               int fields, std::uint64_t handle_id);
+Task<Status> ReadPathSymlink(Shard& shard, Request& request, FileId id);
+Task<Status> OpenPath(Shard& shard, Request& request, FileId id, int flags, JobSettings job);
+Task<Status> CreatePath(Shard& shard, Request& request, PathReference path, mode_t mode, int flags,
+                        JobSettings job);
+
+}  // namespace stripeflow::mount

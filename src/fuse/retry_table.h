@@ -1,0 +1,47 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <map>
+#include <mutex>
+#include <optional>
+
+#include "base/event_loop.h"
+#include "protocol/meta_namespace_messages.h"
+
+namespace stripeflow::mount {
+
+// A file as a lookup found it.
+struct FileSnapshot {
+  FileInfo info;
+  std::uint64_t size = 0;
+};
+
+// A system call with a path is several requests, and another mount may delete the file between
+// them. After ESTALE the kernel repeats the call, but only once. This table has the threads that
+// may be in that repetition, and what their lookups found. Thread-safe.
+class RetryTable {
+ public:
+  // Call it before a reply of ESTALE.
+  void BeginRetry(pid_t thread_id, TimePoint now);
+  bool IsRetrying(pid_t thread_id, TimePoint now) const;
+  // Call it before the reply to a request that IsRetrying has selected.
+  void SaveSnapshot(pid_t thread_id, FileSnapshot snapshot, TimePoint now);
+  std::optional<FileSnapshot> FindSnapshot(pid_t thread_id, FileId id, TimePoint now) const;
+  // As FindSnapshot, but only once for a regular file. A later getattr may be that of an fstat.
+  std::optional<FileSnapshot> TakeAttributes(pid_t thread_id, FileId id, TimePoint now);
+  void RemoveExpired(TimePoint now);
+
+ private:
+  struct SavedSnapshot {
+    FileSnapshot snapshot;
+    TimePoint expiry;
+    bool is_size_taken = false;
+  };
+
+  mutable std::mutex mutex_;
+  std::map<pid_t, TimePoint> retry_expiries_;
+  std::map<std::pair<pid_t, FileId>, SavedSnapshot> snapshots_;
+};
+
+}  // namespace stripeflow::mount

@@ -1,0 +1,102 @@
+#include <sys/fsuid.h>
+#include <sys/time.h>
+
+#include <array>
+#include <thread>
+
+#include "mount/support/file_helpers.h"
+#include "mount/support/mount_fixture.h"
+
+namespace stripeflow::test {
+namespace {
+
+constexpr int kCallCount = 400;
+
+class PathRaceTest : public MountFixture {
+ protected:
+  // Each thread replaces the name "target" with files from `create`, through the second mount.
+  std::vector<std::jthread> StartReplacing(const std::function<void(const std::string&)>& create) {
+    const auto replace = [this, create](int index) {
+      const std::string source = GetSecondPath(fmt::format("sources-{}/source", index));
+      create(source);
+      EXPECT_EQ(GetErrno(::rename(source.c_str(), GetSecondPath("target").c_str())), 0);
+    };
+    std::vector<std::jthread> threads;
+    for (int index = 0; index < 3; ++index) {
+      EXPECT_EQ(::mkdir(GetSecondPath(fmt::format("sources-{}", index)).c_str(), 0755), 0);
+      replace(index);
+      threads.emplace_back([=](const std::stop_token& stop) {
+        while (!stop.stop_requested()) replace(index);
+      });
+    }
+    return threads;
+  }
+};
+
+TEST_F(PathRaceTest, ALockFileIsCreatedAndUnlinkedOnTwoMounts) {
+  std::vector<std::jthread> threads;
+  for (const int flags : {0, O_TRUNC, O_APPEND}) {
+    for (const std::string& path : {GetPath("lock"), GetSecondPath("lock")}) {
+      threads.emplace_back([=] {
+        for (int call = 0; call < kCallCount; ++call) {
+          ASSERT_EQ(TryOpen(path, O_WRONLY | O_CREAT | flags), 0);
+          ASSERT_THAT(GetErrno(::unlink(path.c_str())), ::testing::AnyOf(0, ENOENT));
+        }
+      });
+    }
+  }
+}
+
+TEST_F(PathRaceTest, CallsOnANameThatIsAlwaysReplacedSucceed) {
+  const auto threads =
+      StartReplacing([](const std::string& path) { WriteWholeFile(path, "contents"); });
+  const std::string path = GetPath("target");
+  std::array<std::jthread, 2> callers;
+  for (std::jthread& caller : callers) {
+    caller = std::jthread([&] {
+      for (int call = 0; call < kCallCount / 4; ++call) {
+        ASSERT_EQ(GetAttributes(path).st_size, 8);
+        ASSERT_EQ(TryOpen(path, O_RDONLY), 0);
+        ASSERT_EQ(GetErrno(::access(path.c_str(), W_OK)), 0);
+        ASSERT_EQ(GetErrno(::chmod(path.c_str(), 0640)), 0);
+        ASSERT_EQ(GetErrno(::utimes(path.c_str(), nullptr)), 0);
+        ASSERT_EQ(GetErrno(::truncate(path.c_str(), 8)), 0);
+      }
+    });
+  }
+}
+
+TEST_F(PathRaceTest, ASymlinkThatIsAlwaysReplacedIsFollowed) {
+  WriteWholeFile(GetPath("file"), "contents");
+  const auto threads = StartReplacing(
+      [](const std::string& path) { EXPECT_EQ(GetErrno(::symlink("file", path.c_str())), 0); });
+  for (int call = 0; call < kCallCount; ++call) {
+    ASSERT_EQ(TryOpen(GetPath("target"), O_RDONLY), 0);
+  }
+}
+
+// The kernel checks no permission for a file that a create request returns.
+TEST_F(PathRaceTest, ACreateNeverOpensAnotherUsersPrivateFile) {
+  if (::geteuid() != 0) GTEST_SKIP() << "changing the user needs root";
+  ASSERT_EQ(::chmod(GetPath("").c_str(), 0777), 0);
+  std::vector<std::jthread> threads;
+  for (const uid_t uid : {60'001, 60'002, 60'003, 60'004}) {
+    threads.emplace_back([uid, path = uid % 2 == 0 ? GetPath("lock") : GetSecondPath("lock")] {
+      ::setfsuid(uid);
+      for (int call = 0; call < kCallCount; ++call) {
+        const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT, 0600));
+        ASSERT_THAT(GetErrno(file.get()), ::testing::AnyOf(0, EACCES));
+        struct statx status {};
+        if (file.is_valid()) {
+          ASSERT_EQ(::statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_UID, &status),
+                    0);
+          ASSERT_EQ(status.stx_uid, uid);
+        }
+        ::unlink(path.c_str());
+      }
+    });
+  }
+}
+
+}  // namespace
+}  // namespace stripeflow::test
