@@ -93,6 +93,13 @@ Result<FileInfo> PlanCopy(ClusterMonitor& monitor, FileSystem& cluster, const Li
   return original;
 }
 
+Status RemoveCopy(ClusterMonitor& monitor, FileId id, std::string_view tag) {
+  SF_ASSIGN_OR_RETURN(const FileInfo copy, LookUpFile(monitor, {id}));
+  if (!IsTemporaryName(copy.name, tag)) return {};
+  const RemoveRequest request{.path = {copy.parent, copy.name}, .expected = GetEntryVersion(copy)};
+  return monitor.CallMeta(request, kCallTimeout).status();
+}
+
 Status SealAndReplace(ClusterMonitor& monitor, FileSystem& cluster, const ListedFile& file,
                       CopyOptions options) {
   FileCopy copy;
@@ -102,15 +109,14 @@ Status SealAndReplace(ClusterMonitor& monitor, FileSystem& cluster, const Listed
   SF_RETURN_IF_ERROR(SealFile(monitor, snapshot, file));
 
   SF_ASSIGN_OR_RETURN(const FileInfo original, PlanCopy(monitor, cluster, file, copy));
-  options.publish = [&](FileAccess& copied) { return ReplaceFile(monitor, original, copied); };
-  return CopyFiles({copy}, options);
-}
-
-Status RemoveCopy(ClusterMonitor& monitor, FileId id, std::string_view tag) {
-  SF_ASSIGN_OR_RETURN(const FileInfo copy, LookUpFile(monitor, {id}));
-  if (!IsTemporaryName(copy.name, tag)) return {};
-  const RemoveRequest request{.path = {copy.parent, copy.name}, .expected = GetEntryVersion(copy)};
-  return monitor.CallMeta(request, kCallTimeout).status();
+  std::unique_ptr<FileAccess> copied_file;
+  options.take_copy = [&](std::unique_ptr<FileAccess> taken) { copied_file = std::move(taken); };
+  Status status = CopyFiles({copy}, options);
+  if (status.ok()) status = ReplaceFile(monitor, original, *copied_file);
+  if (!status.ok() && copied_file) {
+    std::ignore = RemoveCopy(monitor, *copied_file->GetId(), options.temporary_tag);
+  }
+  return status;
 }
 
 }  // namespace

@@ -80,17 +80,17 @@ class ReplacementFile {
   Status Commit(std::uint64_t size) {
     if (written_size_ < size) SF_RETURN_IF_ERROR(file_->Extend(size));
     SF_RETURN_IF_ERROR(file_->Flush());
-    SF_RETURN_IF_ERROR(options_.publish ? options_.publish(*file_) : Publish());
+    if (options_.take_copy) {
+      options_.take_copy(std::move(file_));
+      return {};
+    }
+    SF_RETURN_IF_ERROR(SetFinalAttributes());
+    SF_RETURN_IF_ERROR(file_system().Rename(path_, file_system(), copy_.target.path));
     file_.reset();
     return {};
   }
 
  private:
-  Status Publish() {
-    SF_RETURN_IF_ERROR(SetFinalAttributes());
-    return file_system().Rename(path_, file_system(), copy_.target.path);
-  }
-
   // As with cp(1), a replaced file keeps its owner, and its mode unless that is being copied.
   Status SetFinalAttributes() {
     if (replaced_attributes_) {

@@ -16,8 +16,8 @@ struct CopyOptions {
   std::uint32_t stripe_size = 0;
   std::uint32_t stripe_count = 0;
   std::string temporary_tag;  // For MakeTemporaryName.
-  // If set, it gives a complete copy its attributes and its name.
-  std::function<Status(FileAccess& copy)> publish;
+  // If set, it gets each complete copy under its temporary name, and must rename or remove it.
+  std::function<void(std::unique_ptr<FileAccess> copy)> take_copy;
   // Runs on any thread, after each block. An error cancels the copy.
   std::function<Status(std::uint64_t copied_size, std::uint64_t total_size)> on_progress;
 };

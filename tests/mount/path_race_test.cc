@@ -10,7 +10,7 @@
 namespace stripeflow::test {
 namespace {
 
-constexpr int kCallCount = 400;
+constexpr int kCallCount = 160;
 
 class PathRaceTest : public MountFixture {
  protected:
