@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "net/epoll_loop.h"
+#include "simulator/sequential_disk.h"
 #include "store/file_disk.h"
 
 namespace stripeflow {
@@ -15,7 +16,7 @@ namespace {
 
 constexpr unsigned kRingSize = 128;
 
-class UringDisk final : public Disk {
+class UringDisk final : public simulator::SequentialDisk {
  public:
   UringDisk(EpollLoop& loop, FileDescriptor file) : loop_(loop), file_(std::move(file)) {
     SF_CHECK(io_uring_queue_init(kRingSize, &ring_, 0) == 0);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <variant>
 #include <vector>
 
 #include "base/bytes.h"
@@ -13,10 +14,31 @@ namespace stripeflow {
 // In bytes for each second. A disk that reaches it gets larger writes and more concurrent reads.
 inline constexpr double kMinFastDiskRate = 1 * kGiB;
 
+struct DiskRead {
+  std::uint64_t offset = 0;
+  std::vector<MutableByteView> buffers;
+  // Runs after a successful read and before its completion, possibly on another thread.
+  Callback inspect;
+};
+
+// Until a later flush succeeds, a power loss may keep any part of the write.
+struct DiskWrite {
+  std::uint64_t offset = 0;
+  std::vector<ByteView> buffers;
+};
+
+// Makes durable every write that completed before it started, also those of an earlier process.
+struct DiskFlush {};
+
+struct DiskOperation {
+  std::variant<DiskRead, DiskWrite, DiskFlush> request;
+  Function<void(Status)> on_done;
+};
+
 // One flat address space that holds the superblock and the segments. Bytes that were never written
 // read as zeros. Offsets, buffer addresses and buffer sizes are multiples of kBlockSize.
 //
-// Operations run concurrently and complete in any order. `on_done` runs from the event loop, never
+// Chains run concurrently and complete in any order. `on_done` runs from the event loop, never
 // inside the call, and keeps the buffers alive. After destruction the disk touches no buffer and
 // runs no callback.
 class Disk {
@@ -26,23 +48,8 @@ class Disk {
 
   virtual ~Disk() = default;
 
-  // After a successful read, `inspect` runs before `on_done`, possibly on another thread.
-  virtual void Read(std::uint64_t offset, std::vector<MutableByteView> buffers, Callback inspect,
-                    Completion on_done) = 0;
-  // Until a later Flush succeeds, a power loss may keep any part of the write.
-  virtual void Write(std::uint64_t offset, std::vector<ByteView> buffers, Completion on_done) = 0;
-  // Makes durable every write that completed before the call, also those of an earlier process.
-  virtual void Flush(Completion on_done) = 0;
-  // A Write and then a Flush, with their completions in that order.
-  virtual void WriteAndFlush(std::uint64_t offset, std::vector<ByteView> buffers,
-                             Completion on_written, Completion on_flushed) {
-    Write(offset, std::move(buffers),
-          [this, on_written = std::move(on_written),
-           on_flushed = std::move(on_flushed)](Status status) mutable {
-            Flush(std::move(on_flushed));
-            on_written(std::move(status));
-          });
-  }
+  // Runs and completes the operations of the non-empty `chain` in order, also after an error.
+  virtual void Submit(std::vector<DiskOperation> chain) = 0;
   // Reserves space for the range, so that writing it cannot fail with ENOSPC. Keeps its contents.
   virtual void Allocate(std::uint64_t offset, std::uint64_t size, Completion on_done) = 0;
   // When the disk was opened, nothing was stored at or after this offset.

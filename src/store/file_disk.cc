@@ -53,15 +53,19 @@ bool TransferVectors(decltype(&::preadv) transfer, int descriptor, std::uint64_t
   return true;
 }
 
-// The outcome of a write whose job continues with a flush.
-struct WriteOutcome {
-  // Only the first call has an effect.
-  void Report() {
-    if (on_done) std::exchange(on_done, nullptr)(status);
+// The operations of one job.
+struct Chain {
+  // On the loop. The job has finished the first `count` operations.
+  void Complete(std::size_t count) {
+    while (completed_count < count) {
+      const std::size_t index = completed_count++;
+      std::exchange(operations[index].on_done, nullptr)(std::move(outcomes[index]));
+    }
   }
 
-  Disk::Completion on_done;
-  Status status;
+  std::vector<DiskOperation> operations;
+  std::vector<Status> outcomes = std::vector<Status>(operations.size());
+  std::size_t completed_count = 0;
 };
 
 class FileDisk final : public Disk {
@@ -77,49 +81,27 @@ class FileDisk final : public Disk {
     ScheduleSpaceQuery();
   }
 
-  void Read(std::uint64_t offset, std::vector<MutableByteView> buffers, Callback inspect,
-            Completion on_done) override {
-    Submit(std::move(on_done), [this, offset, vectors = MakeIoVectors(buffers),
-                                inspect = std::move(inspect)]() mutable {
-      std::span<iovec> remainder = vectors;
-      if (!TransferVectors(::preadv, file_.get(), offset, remainder)) {
-        return DescribeError("read", offset, errno);
+  // One job, so that no operation waits for two thread wake-ups.
+  void Submit(std::vector<DiskOperation> operations) override {
+    const auto chain = std::make_shared<Chain>(Chain{std::move(operations)});
+    const std::size_t count = chain->operations.size();
+    auto run = [this, chain, count] {
+      for (std::size_t index = 0; index < count; ++index) {
+        chain->outcomes[index] = std::visit([this](auto& request) { return Execute(request); },
+                                            chain->operations[index].request);
+        if (index + 1 == count) break;
+        loop_.Post([reference = std::weak_ptr(chain), index] {
+          if (const auto running = reference.lock()) running->Complete(index + 1);
+        });
       }
-      for (const iovec& vector : remainder) std::memset(vector.iov_base, 0, vector.iov_len);
-      inspect();
-      return Status();
-    });
-  }
-
-  void Write(std::uint64_t offset, std::vector<ByteView> buffers, Completion on_done) override {
-    Submit(std::move(on_done), [this, offset, vectors = MakeIoVectors(buffers)]() mutable {
-      return WriteVectors(offset, vectors);
-    });
-  }
-
-  void Flush(Completion on_done) override {
-    Submit(std::move(on_done), [this] { return FlushFile(); });
-  }
-
-  // One job, so that the flush does not wait for two thread wake-ups.
-  void WriteAndFlush(std::uint64_t offset, std::vector<ByteView> buffers, Completion on_written,
-                     Completion on_flushed) override {
-    const auto write = std::make_shared<WriteOutcome>(WriteOutcome{std::move(on_written)});
-    auto on_done = [write, on_flushed = std::move(on_flushed)](Status status) {
-      write->Report();
-      on_flushed(std::move(status));
     };
-    Submit(std::move(on_done), [this, write, offset, vectors = MakeIoVectors(buffers)]() mutable {
-      write->status = WriteVectors(offset, vectors);
-      loop_.Post([reference = std::weak_ptr(write)] {
-        if (const auto outcome = reference.lock()) outcome->Report();
-      });
-      return FlushFile();
-    });
+    pool_.Run(std::move(run), [chain, count] { chain->Complete(count); });
   }
 
   void Allocate(std::uint64_t offset, std::uint64_t size, Completion on_done) override {
-    Submit(std::move(on_done), [this, offset, size] { return AllocateRange(offset, size); });
+    const auto status = std::make_shared<Status>();
+    pool_.Run([this, status, offset, size] { *status = AllocateRange(offset, size); },
+              [status, on_done = std::move(on_done)] { on_done(std::move(*status)); });
   }
 
   std::uint64_t GetInitialSize() const override { return initial_size_; }
@@ -137,25 +119,31 @@ class FileDisk final : public Disk {
     });
   }
 
-  template <typename Operation>
-  void Submit(Completion on_done, Operation operation) {
-    auto status = std::make_shared<Status>();
-    pool_.Run([status, operation = std::move(operation)]() mutable { *status = operation(); },
-              [status, on_done = std::move(on_done)] { on_done(std::move(*status)); });
-  }
-
   Status DescribeError(std::string_view operation, std::uint64_t offset, int code) const {
     return MakeSystemError(fmt::format("{} {} at offset={}", operation, path_, offset), code);
   }
 
-  Status WriteVectors(std::uint64_t offset, std::span<iovec> vectors) const {
-    if (!TransferVectors(::pwritev, file_.get(), offset, vectors)) {
-      return DescribeError("write", offset, errno);
+  Status Execute(DiskRead& read) const {
+    std::vector<iovec> vectors = MakeIoVectors(read.buffers);
+    std::span<iovec> remainder = vectors;
+    if (!TransferVectors(::preadv, file_.get(), read.offset, remainder)) {
+      return DescribeError("read", read.offset, errno);
     }
-    return vectors.empty() ? Status() : DescribeError("write", offset, EIO);
+    for (const iovec& vector : remainder) std::memset(vector.iov_base, 0, vector.iov_len);
+    read.inspect();
+    return {};
   }
 
-  Status FlushFile() const {
+  Status Execute(const DiskWrite& write) const {
+    std::vector<iovec> vectors = MakeIoVectors(write.buffers);
+    std::span<iovec> remainder = vectors;
+    if (!TransferVectors(::pwritev, file_.get(), write.offset, remainder)) {
+      return DescribeError("write", write.offset, errno);
+    }
+    return remainder.empty() ? Status() : DescribeError("write", write.offset, EIO);
+  }
+
+  Status Execute(const DiskFlush& /*flush*/) const {
     return ::fdatasync(file_.get()) == 0 ? Status() : MakeSystemError("fdatasync " + path_);
   }
 

@@ -17,6 +17,13 @@ Disk::Completion MakeCompletion(Promise<Status> promise, std::shared_ptr<void> o
   return [promise, owner](Status status) { promise.Set(std::move(status)); };
 }
 
+template <typename... Operations>
+std::vector<DiskOperation> MakeChain(Operations... operations) {
+  std::vector<DiskOperation> chain;
+  (chain.push_back(std::move(operations)), ...);
+  return chain;
+}
+
 }  // namespace
 
 void BusyTimer::Begin(TimePoint now) {
@@ -31,12 +38,13 @@ void LogDevice::Read(std::uint64_t offset, std::vector<MutableByteView> buffers,
                      Disk::Completion on_done) {
   const std::uint64_t size = GetTotalSize(buffers);
   read_timer_.Begin(loop_.Now());
-  disk_.Read(offset, std::move(buffers), std::move(inspect),
-             [this, size, on_done = std::move(on_done)](Status status) {
-               read_timer_.End(loop_.Now());
-               read_bytes_ += size;
-               on_done(std::move(status));
-             });
+  auto finish = [this, size, on_done = std::move(on_done)](Status status) {
+    read_timer_.End(loop_.Now());
+    read_bytes_ += size;
+    on_done(std::move(status));
+  };
+  disk_.Submit(MakeChain(
+      DiskOperation{DiskRead{offset, std::move(buffers), std::move(inspect)}, std::move(finish)}));
 }
 
 Task<Result<SharedBytes>> LogDevice::ReadRange(std::uint64_t offset, std::size_t size) {
@@ -51,18 +59,18 @@ Task<Result<SharedBytes>> LogDevice::ReadRange(std::uint64_t offset, std::size_t
 
 void LogDevice::Write(std::uint64_t offset, std::vector<ByteView> buffers,
                       Disk::Completion on_done) {
-  const std::uint64_t size = GetTotalSize(buffers);
-  disk_.Write(offset, std::move(buffers), BeginWrite(size, std::move(on_done)));
+  disk_.Submit(MakeChain(BeginWrite({offset, std::move(buffers)}, std::move(on_done))));
 }
 
-Disk::Completion LogDevice::BeginWrite(std::uint64_t size, Disk::Completion on_done) {
+DiskOperation LogDevice::BeginWrite(DiskWrite write, Disk::Completion on_done) {
   write_timer_.Begin(loop_.Now());
-  return [this, size, on_done = std::move(on_done)](Status status) {
-    write_timer_.End(loop_.Now());
-    written_bytes_ += size;
-    RecordOutcome(status);
-    on_done(std::move(status));
-  };
+  const std::uint64_t size = GetTotalSize(write.buffers);
+  return {std::move(write), [this, size, on_done = std::move(on_done)](Status status) {
+            write_timer_.End(loop_.Now());
+            written_bytes_ += size;
+            RecordOutcome(status);
+            on_done(std::move(status));
+          }};
 }
 
 Task<Status> LogDevice::Allocate(std::uint64_t offset, std::uint64_t size) {
@@ -87,12 +95,12 @@ void LogDevice::WriteAndFlush(std::uint64_t offset, std::vector<ByteView> buffer
                               Disk::Completion on_written, Disk::Completion on_flushed) {
   SF_CHECK(!is_flushing_);
   flush_waiters_.push_back(std::move(on_flushed));
-  Disk::Completion finish_write =
-      BeginWrite(GetTotalSize(buffers), [this, on_written = std::move(on_written)](Status status) {
-        flush_start_time_ = loop_.Now();
-        on_written(std::move(status));
-      });
-  disk_.WriteAndFlush(offset, std::move(buffers), std::move(finish_write), BeginFlush());
+  DiskOperation write = BeginWrite({offset, std::move(buffers)},
+                                   [this, on_written = std::move(on_written)](Status status) {
+                                     flush_start_time_ = loop_.Now();
+                                     on_written(std::move(status));
+                                   });
+  disk_.Submit(MakeChain(std::move(write), BeginFlush()));
 }
 
 void LogDevice::StartFlushIfDue() {
@@ -102,19 +110,19 @@ void LogDevice::StartFlushIfDue() {
     flush_timer_.StartAt(flush_due_time_, [this] { StartFlushIfDue(); });
     return;
   }
-  disk_.Flush(BeginFlush());
+  disk_.Submit(MakeChain(BeginFlush()));
 }
 
-Disk::Completion LogDevice::BeginFlush() {
+DiskOperation LogDevice::BeginFlush() {
   flush_timer_.Cancel();
   flush_due_time_ = TimePoint::max();
   is_flushing_ = true;
   flush_start_time_ = loop_.Now();
   write_timer_.Begin(flush_start_time_);
-  return [this, waiters = std::exchange(flush_waiters_, {})](const Status& status) {
+  return {DiskFlush(), [this, waiters = std::exchange(flush_waiters_, {})](const Status& status) {
     RecordOutcome(status);
     FinishFlush(waiters);
-  };
+  }};
 }
 
 void LogDevice::FinishFlush(const std::vector<Disk::Completion>& waiters) {

@@ -49,9 +49,8 @@ class LogDevice {
   void ReportStatistics(StoreStatistics& statistics) const;
 
  private:
-  // These two return the completion for the disk.
-  Disk::Completion BeginWrite(std::uint64_t size, Disk::Completion on_done);
-  Disk::Completion BeginFlush();
+  DiskOperation BeginWrite(DiskWrite write, Disk::Completion on_done);
+  DiskOperation BeginFlush();
   void StartFlushIfDue();
   void FinishFlush(const std::vector<Disk::Completion>& waiters);
   void RecordOutcome(const Status& status);

@@ -24,6 +24,12 @@ stripeflow_add_seeded_bug(ack_before_flush store/log_writer.cc
   "device_.Flush(50ms, [](const Status&) {});
    [this](auto on_done) { loop_.Defer([on_done] { on_done(Status()); }); }(")
 
+# Most commits are a single write that carries its flush.
+stripeflow_add_seeded_bug(flush_before_write store/log_device.cc
+  "MakeChain(std::move(write), BeginFlush())"
+  "MakeChain(DiskOperation{DiskFlush(), [](Status) {}}, std::move(write),
+             DiskOperation{DiskWrite(), BeginFlush().on_done})")
+
 stripeflow_add_seeded_bug(new_version_on_retry client/write_slice.cc
   "if (grant) return;"
   "if (grant) { for (auto& f : fragments) f.member.fragment.version = new_grant.version; return; }")

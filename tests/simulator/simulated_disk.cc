@@ -48,7 +48,7 @@ void SimulatedDisk::Read(std::uint64_t offset, std::vector<MutableByteView> buff
     inspect();
     return {};
   };
-  Submit(size, std::move(execute), std::move(on_done));
+  Schedule(size, std::move(execute), std::move(on_done));
 }
 
 void SimulatedDisk::Write(std::uint64_t offset, std::vector<ByteView> buffers, Completion on_done) {
@@ -64,7 +64,7 @@ void SimulatedDisk::Write(std::uint64_t offset, std::vector<ByteView> buffers, C
     drive_.contents_.log.Write(write.offset, write.data);
     return {};
   };
-  Operation& write = Submit(data.size(), std::move(execute), std::move(on_done));
+  Operation& write = Schedule(data.size(), std::move(execute), std::move(on_done));
   write.offset = offset;
   write.data = std::move(data);
 }
@@ -79,7 +79,7 @@ void SimulatedDisk::Flush(Completion on_done) {
     drive_.contents_.log.Flush(write_id);
     return {};
   };
-  Submit(0, std::move(execute), std::move(on_done));
+  Schedule(0, std::move(execute), std::move(on_done));
 }
 
 void SimulatedDisk::Allocate(std::uint64_t offset, std::uint64_t size, Completion on_done) {
@@ -91,10 +91,10 @@ void SimulatedDisk::Allocate(std::uint64_t offset, std::uint64_t size, Completio
     allocated_size = std::max(allocated_size, end);
     return {};
   };
-  Submit(0, std::move(execute), std::move(on_done));
+  Schedule(0, std::move(execute), std::move(on_done));
 }
 
-SimulatedDisk::Operation& SimulatedDisk::Submit(std::size_t size,
+SimulatedDisk::Operation& SimulatedDisk::Schedule(std::size_t size,
                                                 Function<Status(Operation&)> execute,
                                                 Completion on_done) {
   const DriveOptions& options = drive_.options_;

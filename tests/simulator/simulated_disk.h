@@ -3,12 +3,12 @@
 #include <list>
 
 #include "simulator/drive.h"
-#include "store/disk.h"
+#include "simulator/sequential_disk.h"
 
 namespace stripeflow::simulator {
 
 // The Disk of a Drive. It aborts if a buffer is misaligned, or changes during its write.
-class SimulatedDisk final : public Disk {
+class SimulatedDisk final : public SequentialDisk {
  public:
   SimulatedDisk(EventLoop& loop, Drive& drive)
       : loop_(loop),
@@ -35,7 +35,7 @@ class SimulatedDisk final : public Disk {
   };
 
   // Runs `execute` and then `on_done` once the drive has had time for `size` bytes.
-  Operation& Submit(std::size_t size, Function<Status(Operation&)> execute, Completion on_done);
+  Operation& Schedule(std::size_t size, Function<Status(Operation&)> execute, Completion on_done);
 
   EventLoop& loop_;
   Drive& drive_;

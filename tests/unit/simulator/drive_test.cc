@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "simulator/sequential_disk.h"
 #include "simulator/simulator.h"
 
 namespace stripeflow::simulator {
@@ -13,6 +14,7 @@ struct alignas(kBlockSize) Block : std::array<std::byte, kBlockSize> {};
 
 class DriveTest : public testing::Test {
  protected:
+  SequentialDisk& disk() const { return dynamic_cast<SequentialDisk&>(*devices_.disk); }
   // `start` starts one operation with the given completion.
   template <typename Start>
   Status RunOperation(Start start) {
@@ -24,15 +26,15 @@ class DriveTest : public testing::Test {
   Status WriteBlock(std::byte value) {
     Block block;
     block.fill(value);
-    return RunOperation([&](auto on_done) { devices_.disk->Write(0, {block}, on_done); });
+    return RunOperation([&](auto on_done) { disk().Write(0, {block}, on_done); });
   }
   Status Flush() {
-    return RunOperation([&](auto on_done) { devices_.disk->Flush(on_done); });
+    return RunOperation([&](auto on_done) { disk().Flush(on_done); });
   }
   std::set<std::byte> ReadDistinctBytes() {
     Block block;
     EXPECT_TRUE(RunOperation([&](auto on_done) {
-                  devices_.disk->Read(
+                  disk().Read(
                       0, {block}, [] {}, on_done);
                 }).ok());
     return {block.begin(), block.end()};

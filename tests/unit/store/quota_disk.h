@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/event_loop.h"
-#include "store/disk.h"
+#include "simulator/sequential_disk.h"
 
 namespace stripeflow::store_test {
 
@@ -13,7 +13,7 @@ struct DiskQuota {
 };
 
 // The timing of a preallocated ext4 file on a device that Linux throttles. It stores nothing.
-class QuotaDisk final : public Disk {
+class QuotaDisk final : public simulator::SequentialDisk {
  public:
   QuotaDisk(EventLoop& loop, DiskQuota quota) : loop_(loop), quota_(quota) {}
 

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/crc32c.h"
+#include "simulator/sequential_disk.h"
 #include "simulator/simulator.h"
 #include "store/log_reader.h"
 
@@ -19,7 +20,7 @@ constexpr std::uint32_t kBatchSize = 2 * kBlockSize + kBatchChunkCount * kChunkS
 constexpr std::size_t kPoolChunkCount = 896;
 
 // Holds only zeros, and serves reads in the order of their arrival.
-class ModelDisk final : public Disk {
+class ModelDisk final : public simulator::SequentialDisk {
  public:
   ModelDisk(EventLoop& loop, DiskModel model)
       : loop_(loop), model_(model), time_(loop.Now() - 1ms * (loop.GenerateRandom() % 100)) {}
