@@ -107,6 +107,7 @@ Task<Status> WriteParity(WriteSlice& slice, PendingGroup& group) {
     } else if (std::ranges::find(preferred, group.holder) == preferred.end()) {
       group.holder = ChooseServer(call, preferred);
     }
+    SF_CHECK(std::ranges::count(member_servers, group.holder) == 0);  // I13
     FailoverWatch watch = selector.MakeWatch(group.holder);
     const bool allows_bypass = call.options().avoids_stragglers && !preferred.empty();
     Status status = co_await watch.Run(SendParity(slice, group, group.holder, allows_bypass));

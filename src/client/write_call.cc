@@ -37,7 +37,9 @@ class WriteCall {
   Task<Status> Run() {
     SF_CO_RETURN_IF_ERROR(co_await call_.servers().LoadView(call_.deadline()));
     const auto write_slice = [this] { return call_.RunWithinVersionLifetime(WriteNextSlice()); };
-    co_return co_await slicer_.RunSlices(tasks_, write_slice);
+    const Status status = co_await slicer_.RunSlices(tasks_, write_slice);
+    SF_CHECK(!status.ok() || durable_size_ == total_size_);  // I16
+    co_return status;
   }
 
  private:
@@ -104,6 +106,7 @@ class WriteCall {
 
   void AddDurableBytes(std::uint64_t size) {
     durable_size_ += size;
+    SF_CHECK(durable_size_ <= total_size_);  // I7
     if (durable_size_ == total_size_ && writes_mark_) tasks_.Spawn(WriteSizeMark(call_, mark_));
   }
 

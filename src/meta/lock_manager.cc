@@ -41,6 +41,7 @@ Task<Result<LockReply>> TryLock(Operation& operation, const SetLockRequest& requ
   if (!reply.conflict) {
     const std::size_t old_count = locks.value.size();
     ApplyLock(locks.value, request.lock);
+    SF_CHECK(!FindConflict(locks.value, request.lock));  // I17
     if (locks.value.size() > std::max(old_count, kMaxLockCount)) {
       co_return MakeError(ENOBUFS, "file={} has {} locks, which is the limit", request.file,
                           old_count);

@@ -131,6 +131,8 @@ Task<Result<RegisterReply>> RegisterServer(Operation& operation, ViewCache& view
       operation.Watch(kServers.GetKey(peer), view->FindServer(peer)->expired_revision);
     }
   }
+  SF_CHECK(!stored.exists() || request.position >= lease.value.position || reply.repair);  // I11
+  SF_CHECK(reply.incarnation > record.incarnation);                                        // I12
   record.address = request.address;
   record.incarnation = reply.incarnation;
   record.disk_id = request.disk_id;

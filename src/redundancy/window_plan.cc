@@ -251,6 +251,8 @@ class Planner {
   }
 
   void FreeFragment(const FragmentKey& key, std::uint64_t saved_size) {
+    const Item& item = items_.at(key);
+    SF_CHECK(!item.is_in_kept_group || item.known->entry.state == FragmentState::kMissing);  // I14
     plan_.freed_fragments.push_back(key);
     saved_bytes_ += saved_size;
   }

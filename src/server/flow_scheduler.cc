@@ -88,6 +88,7 @@ void FlowScheduler::AdmitFlow(const SessionPtr& session, std::shared_ptr<Flow> f
   flow->is_active_ = true;
   peer->flows.emplace(flow->stream_id(), flow);
   ++counters_.active_count;
+  SF_CHECK(counters_.active_count <= options_.max_flow_count);  // I2
   load_.AddBacklog(flow->remaining_size_);
   RequestBuffers(*flow);
 }
@@ -129,6 +130,7 @@ void FlowScheduler::RequestBuffers(Flow& flow) {
 
 void FlowScheduler::ReleaseBuffers(Flow& flow, std::uint32_t count) {
   FlowPeer& peer = flow.peer();
+  SF_CHECK(count <= flow.buffer_count_ && count <= peer.buffer_count);  // I3
   flow.buffer_count_ -= count;
   peer.buffer_count -= count;
   used_count_ -= count;
@@ -251,6 +253,8 @@ void FlowScheduler::DispatchBuffers() {
     used_count_ += count;
     peer.buffer_count += count;
     flow.buffer_count_ += count;
+    SF_CHECK(used_count_ <= buffer_count_ && peer.buffer_count <= session_buffer_limit_);  // I2, I3
+    SF_CHECK(is_urgent || used_count_ + reserved_count_ <= buffer_count_);                 // I4
     const std::shared_ptr<Flow> owner = flow.shared_from_this();
     flow.OnGrant(count);
     flow.has_started_ = true;

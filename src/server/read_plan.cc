@@ -42,6 +42,7 @@ Result<std::vector<ReadSegment>> PlanRead(const RangeSnapshot& snapshot, ServerI
       }
       const auto size = static_cast<std::uint32_t>(end - offset);
       if (winner != nullptr) {
+        SF_CHECK(offset < state.GetVisibleEnd(home, winner->entry->fragment.version));  // I5
         const auto fragment_offset =
             static_cast<std::uint32_t>(winner->fragment_offset + offset - winner->start);
         AppendSegment(segments, {output_offset, size, winner->fragment_index, fragment_offset},

@@ -23,7 +23,9 @@ Result<VersionGrant> VersionAuthority::GrantWriteVersion(FileId file) {
     }
     entry->second.last_write_version = last_version_ + 1;
   }
-  return VersionGrant{IssueVersion(), mark_versions_[file % kTruncateTableSize]};
+  const VersionGrant grant{IssueVersion(), mark_versions_[file % kTruncateTableSize]};
+  SF_CHECK(grant.version > grant.mark_version);  // I5
+  return grant;
 }
 
 TruncateGrant VersionAuthority::GrantTruncateVersion(FileId file, Duration write_hold) {

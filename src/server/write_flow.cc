@@ -109,6 +109,7 @@ void WriteFlow::ReceiveChunk(const Frame& frame) {
 
 void WriteFlow::AcceptChunk(std::shared_ptr<Chunk> chunk, const Frame& frame) {
   FlowScheduler& scheduler = resources_.scheduler;
+  SF_CHECK(unreceived_count_ > ungranted_count_);  // I1
   --credit_count_;
   scheduler.StopAwaitingPeer(*this, 1);
   scheduler.RecordPeerProgress(peer());
@@ -181,6 +182,7 @@ void WriteFlow::OnChunkCommit(const Chunk& chunk, const Result<Commit>& commit) 
 }
 
 void WriteFlow::AppendMark() {
+  SF_CHECK(unreceived_count_ == 0 && (pending_append_count_ == 0 || !may_run_out_of_space_));  // I7
   UpdateFile record{file_, {.marks = {*std::exchange(mark_, std::nullopt)}}};
   ++pending_append_count_;
   auto on_commit = [token = resources_.scheduler.GetToken(),
@@ -214,6 +216,8 @@ void WriteFlow::OnCommit(const Result<Commit>& commit) {
   if (!commit_status.ok()) return scheduler.FailFlow(*this, commit_status);
   if (mark_) return AppendMark();
   ack_.load = scheduler.GetLoadReport();
+  SF_CHECK(ungranted_count_ == 0 &&
+           ack_.position <= resources_.context.store.GetPosition());  // I16
   session().Send(stream_id(), ack_);
   scheduler.CompleteFlow(*this);
 }

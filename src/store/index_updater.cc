@@ -202,6 +202,7 @@ Status IndexUpdater::ApplyRecord(const PutFragment& record, const DataAddress& a
     if (current && !CanReplace(record.entry.state, current->entry.state)) return {};
     if (current) RemoveFragment(record.file, *current);
   }
+  SF_CHECK((record.entry.state == FragmentState::kStored) == (address.size != 0));  // I15
   const StoredFragment stored{record.entry, address.size != 0 ? address : DataAddress{}};
   Save(std::move(index_key), stored);
   AddUsage(address, GetCharge(stored));

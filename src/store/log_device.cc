@@ -120,9 +120,9 @@ DiskOperation LogDevice::BeginFlush() {
   flush_start_time_ = loop_.Now();
   write_timer_.Begin(flush_start_time_);
   return {DiskFlush(), [this, waiters = std::exchange(flush_waiters_, {})](const Status& status) {
-    RecordOutcome(status);
-    FinishFlush(waiters);
-  }};
+            RecordOutcome(status);
+            FinishFlush(waiters);
+          }};
 }
 
 void LogDevice::FinishFlush(const std::vector<Disk::Completion>& waiters) {

@@ -177,6 +177,7 @@ void LogReader::Complete(Request& request) {
     if (pins.size() > 1) copy.insert(copy.end(), bytes.begin(), bytes.end());
   }
   if (pins.size() > 1) bytes = copy;
+  SF_CHECK(bytes.size() == address.size);  // I9
   if (request.status.ok()) {
     const Slot& first = pins.front()->slot();
     const bool has_crc =

@@ -314,6 +314,9 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
   }
 
   void FinishAppend(AppendTicket ticket, Result<Commit> outcome) override {
+    SF_CHECK(ticket.charge <= reserved_size_);  // I10
+    SF_CHECK(!outcome.ok() ||
+             outcome->position <= superblock_.superblock().flushed_position);  // I8
     reserved_size_ -= ticket.charge;
     if (--pending_counts_[ticket.epoch] == 0) {
       pending_counts_.erase(ticket.epoch);

@@ -226,6 +226,7 @@ void LogWriter::FinishCommit(const Status& status) {
                       busy_time - std::exchange(measured_busy_time_, busy_time));
   FlushedBatches flushed;
   for (; committing_count_ > 0; --committing_count_, unflushed_.pop_front()) {
+    SF_CHECK(unflushed_.front().is_written);  // I8
     flushed.batches.push_back(std::move(unflushed_.front().batch));
     std::ranges::move(unflushed_.front().tickets, std::back_inserter(flushed.tickets));
   }

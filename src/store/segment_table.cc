@@ -97,6 +97,7 @@ std::uint32_t SegmentTable::GetReadableEnd(std::uint32_t segment) const {
 std::optional<std::uint32_t> SegmentTable::Open(std::uint64_t generation) {
   if (free_.empty()) return std::nullopt;
   const std::uint32_t segment = free_.extract(free_.begin()).value();
+  SF_CHECK(segments_[segment].state == State::kFree && segments_[segment].live_size == 0);  // I8
   segments_[segment] = {.generation = generation, .state = State::kOpen};
   open_.push_back(segment);
   return segment;
@@ -151,7 +152,10 @@ void SegmentTable::Retain(const std::vector<std::uint32_t>& segments) {
 }
 
 void SegmentTable::Release(const std::vector<std::uint32_t>& segments) {
-  for (const std::uint32_t segment : segments) segments_[segment] = {};
+  for (const std::uint32_t segment : segments) {
+    SF_CHECK(segments_[segment].state == State::kDead && segments_[segment].live_size == 0);  // I8
+    segments_[segment] = {};
+  }
   free_.insert(segments.begin(), segments.end());
   dead_count_ -= segments.size();
 }

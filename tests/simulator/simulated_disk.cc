@@ -95,8 +95,8 @@ void SimulatedDisk::Allocate(std::uint64_t offset, std::uint64_t size, Completio
 }
 
 SimulatedDisk::Operation& SimulatedDisk::Schedule(std::size_t size,
-                                                Function<Status(Operation&)> execute,
-                                                Completion on_done) {
+                                                  Function<Status(Operation&)> execute,
+                                                  Completion on_done) {
   const DriveOptions& options = drive_.options_;
   TimePoint end_time = loop_.Now();
   if (options.bytes_per_second != 0) {
