@@ -159,6 +159,7 @@ Task<Status> TransferRead(Shard& shard, Request& request, EngineFilePtr file, Re
 template <typename Method>
 Task<Status> ChangeSize(Shard& shard, FileNode& node, std::uint64_t handle_id, Method method,
                         std::uint64_t size) {
+  const KernelSize::WriteToken token = node.kernel_size.BeginWrite();
   co_await node.write_behind.Drain();
   const Accessor accessor{.handle_id = handle_id};
   SF_CO_ASSIGN_OR_RETURN(const SessionId session, co_await VerifyLocks(shard, node, accessor));

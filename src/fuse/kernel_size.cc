@@ -69,8 +69,9 @@ Task<> KernelSize::RaiseSize(std::uint64_t size) {
     // A late setattr reply would undo this update, and a late lseek would return its size.
     WaitUntilReplyIsProcessed(last_thread_id);
     // A cached page has zeros past the old size.
-    return (has_pages ? inode.DiscardPages(old_size) : inode.DiscardPendingReplies()) &&
-           inode.RaiseSize(size);
+    const bool is_discarded =
+        has_pages ? inode.DiscardPages(old_size) : inode.DiscardPendingReplies();
+    return is_discarded && inode.RaiseSize(size) ? Outcome::kUpdated : Outcome::kFailed;
   };
   // The state of a thread outside the mount's PID namespace is unknown.
   if (last_thread_id_ != 0) last_thread_id_.reset();
@@ -132,7 +133,7 @@ Task<> KernelSize::PrepareWriteReply(Extent extent) {
     Task<> update = RunUpdate(Update::kRefresh, [inode = GetInode()] {
       // The next reply that overlaps no write has the same effect, so a failure is only a delay.
       inode.Refresh(std::nullopt);
-      return true;
+      return Outcome::kUpdated;
     });
     co_await update;
   }
@@ -208,7 +209,7 @@ Task<> KernelSize::InflateForUnknownSize() {
   if (last_thread_id_) {
     Task<> update = RunUpdate(Update::kRaise, [thread_id = *last_thread_id_] {
       WaitUntilReplyIsProcessed(thread_id);
-      return true;
+      return Outcome::kUpdated;
     });
     last_thread_id_.reset();
     co_await update;
@@ -268,11 +269,10 @@ Task<> KernelSize::Refresh(std::uint64_t size) {
   append_filter_.RecordSize(size);
   lower_bound_ = size;
   upper_bound_ = size;
+  // It fails during a truncate, whose reply then sets the size.
   return RunUpdate(Update::kRefresh, [inode = GetInode(), size] {
-    if (inode.Refresh(size)) return true;
-    // Only a file that has shrunk then depends on the reply.
-    inode.RaiseSize(size);
-    return false;
+    if (inode.Refresh(size)) return Outcome::kUpdated;
+    return inode.RaiseSize(size) ? Outcome::kOnlyRaised : Outcome::kFailed;
   });
 }
 
@@ -284,14 +284,15 @@ Task<> KernelSize::DiscardWrittenPages(Extent extent) {
   co_await update;
 }
 
-Task<> KernelSize::RunUpdate(Update kind, Function<bool()> update) {
+Task<> KernelSize::RunUpdate(Update kind, Function<Outcome()> update) {
   update_ = kind;
   const Promise<bool> done(access_.loop);
   updates_.Spawn(RunOnExecutor(access_.loop, access_.executor, std::move(update)),
-                 [this, done](bool is_updated) {
-                   if (!is_updated) ForgetBounds();
+                 [this, done](Outcome outcome) {
+                   if (outcome == Outcome::kOnlyRaised) upper_bound_ = kUnknown;
+                   if (outcome == Outcome::kFailed) ForgetBounds();
                    update_ = Update::kNone;
-                   done.Set(is_updated);
+                   done.Set(true);
                    update_ended_.NotifyAll();
                  });
   co_await done.Wait();

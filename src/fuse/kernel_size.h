@@ -123,6 +123,7 @@ class KernelSize {
 
  private:
   enum class Update : std::uint8_t { kNone, kRaise, kRefresh };
+  enum class Outcome : std::uint8_t { kUpdated, kOnlyRaised, kFailed };
 
   static constexpr std::uint64_t kUnknown = std::numeric_limits<std::uint64_t>::max();
 
@@ -137,7 +138,7 @@ class KernelSize {
   Task<> Refresh(std::uint64_t size);
   Task<> DiscardWrittenPages(Extent extent);
   // `update` runs to its end even if the returned task is cancelled.
-  Task<> RunUpdate(Update kind, Function<bool()> update);
+  Task<> RunUpdate(Update kind, Function<Outcome()> update);
 
   KernelAccess access_;
   FileId file_;

@@ -5,6 +5,7 @@
 #include "protocol/data_messages.h"
 #include "protocol/meta_messages.h"
 #include "protocol/peer_messages.h"
+#include "protocol/query_messages.h"
 #include "protocol/status_messages.h"
 
 namespace stripeflow::fuzz {
@@ -12,9 +13,9 @@ namespace stripeflow::fuzz {
 // Every message that a storage server accepts.
 using ServerRequests =
     std::tuple<WriteRequest, FragmentData, ParityData, ReadRequest, Credit, Cancel, VersionRequest,
-               TruncateVersionRequest, MarkRequest, LocationRequest, SizeRequest,
-               FetchFragmentRequest, FetchParityRequest, PingRequest, StatusRequest, ScanRequest,
-               ReconstructRequest, ProbeRequest, ReleaseRequest, ReconcileRequest,
+               TruncateVersionRequest, MarkRequest, LocationRequest, SizeRequest, ChangeRequest,
+               SeekRequest, FetchFragmentRequest, FetchParityRequest, PingRequest, StatusRequest,
+               ScanRequest, ReconstructRequest, ProbeRequest, ReleaseRequest, ReconcileRequest,
                OpenWindowRequest, ListGroupsRequest, RestoreRequest, TrimRequest, BuildGroupRequest,
                FreeRequest, FreeCopiesRequest, ScrubRequest, ListDamagedRequest,
                ListStoredFilesRequest, SealRequest, DamageRequest, DigestRequest,
