@@ -45,6 +45,11 @@ I had rejected this in the previous round, because `SEEK_END` and `ftruncate` de
 
 The earlier check for a hole read the range and accepted zeros, so it could overwrite a record of zeros. It now asks the index.
 
+The requests of a large asynchronous append must also be applied in order. My first version let a request start a call if its offset
+was within the known size. Under load, 8 of 12 runs of the test stored the pieces out of order, because another mount's record had raised
+that size. No rule on offsets is exact. The mount now signals its reader threads, waits until each has passed on the request that it holds, and
+serves the lowest offset first.
+
 The mount used to reach a file through the caller's `/proc/PID/fd`, which a mount in another PID namespace lacks. With every
 writer inflated, each `SEEK_END` would have failed there. It now looks the file up by id, in a directory that only its own threads can see.
 Keeping a descriptor for each open file was the alternative, but an unmount right after `close` would get `EBUSY`.

@@ -9,8 +9,6 @@ constexpr Duration kIdleTime = 20ms;
 // A mount that appends without pause leaves the lock free for kYieldTime after each kMaxHoldTime.
 constexpr Duration kMaxHoldTime = 500ms;
 constexpr Duration kYieldTime = 50ms;
-// How long a request may take to reach its shard.
-constexpr Duration kRequestTimeout = 1s;
 
 }  // namespace
 
@@ -19,26 +17,23 @@ Appender::Appender(ClusterLink& link, FileId id, EngineFilePtr file)
       id_(id),
       file_(std::move(file)),
       mutex_(link.loop(), 1),
-      append_queued_(link.loop()),
+      turn_ended_(link.loop()),
       idle_timer_(link.loop()) {}
 
-Task<Result<std::uint64_t>> Appender::Append(ByteView data, std::uint64_t kernel_offset,
-                                             bool may_start_call, SessionId writer_session) {
-  const bool starts_call = may_start_call && write_count_ == 0;
-  while (!starts_call && kernel_offset != next_kernel_offset_) {
-    const bool is_notified =
-        co_await append_queued_.WaitUntil(link_.loop().Now() + kRequestTimeout);
-    if (!is_notified) break;
-  }
-  next_kernel_offset_ = kernel_offset + data.size();
-  append_queued_.NotifyAll();
-  co_return co_await Write(std::nullopt, data, writer_session);
+Appender::Turn::Turn(Appender& appender, std::uint64_t kernel_offset)
+    : appender_(appender), position_(appender.turn_offsets_.insert(kernel_offset)) {}
+
+Appender::Turn::~Turn() {
+  appender_.turn_offsets_.erase(position_);
+  appender_.turn_ended_.NotifyAll();
+}
+
+Task<> Appender::Turn::WaitUntilFirst() const {
+  while (appender_.turn_offsets_.begin() != position_) co_await appender_.turn_ended_.Wait();
 }
 
 Task<Result<std::uint64_t>> Appender::Write(std::optional<std::uint64_t> offset, ByteView data,
                                             SessionId writer_session) {
-  ++write_count_;
-  const ScopeExit end_write([this] { --write_count_; });
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   idle_timer_.Cancel();
   const ScopeExit start_idle_timer(

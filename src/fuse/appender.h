@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "fuse/cluster_link.h"
 
 namespace stripeflow::mount {
@@ -10,12 +12,27 @@ class Appender {
  public:
   Appender(ClusterLink& link, FileId id, EngineFilePtr file);
 
+  // The position of a request among those that may belong to one append. The kernel sends the
+  // requests of an asynchronous call concurrently, and one such call at a time.
+  class Turn {
+   public:
+    Turn(Appender& appender, std::uint64_t kernel_offset);
+    Turn(const Turn&) = delete;
+    Turn& operator=(const Turn&) = delete;
+    ~Turn();
+
+    // Returns when no request with a lower offset has a turn.
+    Task<> WaitUntilFirst() const;
+
+   private:
+    Appender& appender_;
+    std::multiset<std::uint64_t>::iterator position_;
+  };
+
   // Returns the offset of `data`. `writer_session` holds the writer's own locks, or is 0.
-  //
-  // The requests of an asynchronous call arrive in any order, so each waits for the one that ends
-  // at its `kernel_offset`, unless it `may_start_call` and no other append is in progress.
-  Task<Result<std::uint64_t>> Append(ByteView data, std::uint64_t kernel_offset,
-                                     bool may_start_call, SessionId writer_session);
+  Task<Result<std::uint64_t>> Append(ByteView data, SessionId writer_session) {
+    return Write(std::nullopt, data, writer_session);
+  }
   // For a write that may be meant as an append. It stores `data` at `offset`, but returns ESTALE
   // instead if a byte in that range has been written.
   Task<Result<std::uint64_t>> WriteUnlessOccupied(std::uint64_t offset, ByteView data,
@@ -36,9 +53,8 @@ class Appender {
   FileId id_;
   EngineFilePtr file_;
   Semaphore mutex_;
-  std::size_t write_count_ = 0;  // In progress.
-  std::uint64_t next_kernel_offset_ = 0;
-  Condition append_queued_;
+  std::multiset<std::uint64_t> turn_offsets_;
+  Condition turn_ended_;
   SessionPin pin_;         // Set while the lock may be held.
   SessionId session_ = 0;  // Set once the lock is known to be granted.
   TimePoint grant_time_;

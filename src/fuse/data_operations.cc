@@ -1,5 +1,6 @@
 #include "fuse/data_operations.h"
 
+#include "base/run_on_executor.h"
 #include "fuse/caller.h"
 #include "fuse/caller_intent.h"
 #include "fuse/mount.h"
@@ -43,16 +44,20 @@ Task<Status> ContinueOn(Shard& target, Shard& shard, Request& request,
 Task<Status> Append(Handle& handle, WriteCall& call, SessionId session) {
   FileNode& node = *handle.node;
   const KernelSize& kernel_size = node.kernel_size;
-  const bool may_start_call =
-      IsSynchronousWrite(call.kind) ||
-      kernel_size.DeflateOffset(call.kernel_offset) <=
-          std::max(node.last_known_size, kernel_size.DeflateOffset(kernel_size.lower_bound()));
-  SF_CO_ASSIGN_OR_RETURN(call.offset, co_await node.appender.Append(call.data, call.kernel_offset,
-                                                                    may_start_call, session));
+  SF_CO_ASSIGN_OR_RETURN(call.offset, co_await node.appender.Append(call.data, session));
   if (kernel_size.IsInflatedOffset(call.kernel_offset)) {
     handle.offset_shift = call.kernel_offset - call.offset;
   }
   co_return Status();
+}
+
+Task<> WaitForEarlierRequests(Shard& shard, const WriteCall& call, const Appender::Turn& turn) {
+  const auto wait = [progress = call.reader_progress] {
+    progress->WaitForEarlierRequests();
+    return true;
+  };
+  co_await RunOnExecutor(shard.loop(), shard.executor(), wait);
+  co_await turn.WaitUntilFirst();
 }
 
 Task<Status> WritePossibleAppend(Shard& shard, FileNode& node, const WriteCall& call,
@@ -206,8 +211,16 @@ Task<Status> Copy(Shard& shard, Request& request, std::uint64_t source_handle_id
 Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
   Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
   call.token = handle.node->kernel_size.BeginWrite();
+  std::optional<Appender::Turn> turn(std::in_place, handle.node->appender, call.kernel_offset);
   co_await ResolveWrite(shard, handle, request.caller().pid, call);
+  const bool needs_turn = (call.flags & O_APPEND) != 0 && !IsSynchronousWrite(call.kind);
+  if (needs_turn) {
+    co_await WaitForEarlierRequests(shard, call, *turn);
+  } else {
+    turn.reset();
+  }
   const Result<bool> is_written = co_await WriteOnOwnShard(shard, request, handle, call);
+  turn.reset();
   if (!is_written.ok() || *is_written) {
     co_return co_await FinishWrite(shard, request, std::move(call), is_written.status());
   }

@@ -14,6 +14,7 @@ namespace {
 constexpr int kWakeupSignal = SIGURG;
 
 thread_local RequestBufferPool::Buffer current_buffer;
+thread_local std::shared_ptr<const ReaderProgress> current_progress;
 
 }  // namespace
 
@@ -37,16 +38,40 @@ void RequestBufferPool::Trim() {
   min_idle_count_ = idle_buffers_.size();
 }
 
+void ReaderProgress::BeginRead(std::size_t thread_index) {
+  ThreadState& state = threads_[thread_index];
+  if (state.read_count++ == 0) state.id = ::gettid();
+}
+
+void ReaderProgress::WaitForEarlierRequests() const {
+  std::vector<std::uint64_t> read_counts;
+  read_counts.reserve(threads_.size());
+  for (const ThreadState& state : threads_) read_counts.push_back(state.read_count);
+  // A signal is lost if it arrives just before the read, so repeat it.
+  for (bool is_waiting = true; std::exchange(is_waiting, false);) {
+    for (std::size_t index = 0; index < threads_.size(); ++index) {
+      const pid_t thread_id = threads_[index].id;
+      if (thread_id == 0 || threads_[index].read_count != read_counts[index]) continue;
+      ::tgkill(::getpid(), thread_id, kWakeupSignal);
+      is_waiting = true;
+    }
+    if (is_waiting) std::this_thread::sleep_for(50us);
+  }
+}
+
 RequestReader::RequestReader(fuse_session* session, RequestBufferPool& buffers,
                              std::size_t thread_count, Callback on_end)
     : session_(session),
       buffers_(buffers),
       on_end_(std::move(on_end)),
-      running_count_(thread_count) {
+      running_count_(thread_count),
+      progress_(std::make_shared<ReaderProgress>(thread_count)) {
   struct sigaction action {};
   action.sa_handler = [](int /*signal*/) {};
   ::sigaction(kWakeupSignal, &action, nullptr);
-  while (threads_.size() < thread_count) threads_.emplace_back([this] { ReadRequests(); });
+  for (std::size_t index = 0; index < thread_count; ++index) {
+    threads_.emplace_back([this, index] { ReadRequests(index); });
+  }
 }
 
 RequestReader::~RequestReader() {
@@ -60,10 +85,16 @@ RequestReader::~RequestReader() {
 
 RequestBufferPool::Buffer RequestReader::TakeCurrentBuffer() { return std::move(current_buffer); }
 
-void RequestReader::ReadRequests() {
+std::shared_ptr<const ReaderProgress> RequestReader::GetCurrentProgress() {
+  return current_progress;
+}
+
+void RequestReader::ReadRequests(std::size_t thread_index) {
+  current_progress = progress_;
   ::pthread_setname_np(::pthread_self(), "sf-fuse-reader");
   while (!is_stopping_) {
     if (!current_buffer) current_buffer = buffers_.Acquire();
+    progress_->BeginRead(thread_index);
     const ssize_t size =
         ::read(fuse_session_fd(session_), current_buffer.get(), buffers_.buffer_size());
     // ENOENT means that the request was interrupted, and ENODEV that the file system is unmounted.
@@ -72,6 +103,7 @@ void RequestReader::ReadRequests() {
     const fuse_buf request{.size = static_cast<std::size_t>(size), .mem = current_buffer.get()};
     fuse_session_process_buf(session_, &request);
   }
+  progress_->RecordStop(thread_index);
   current_buffer.reset();
   on_end_();
   --running_count_;
