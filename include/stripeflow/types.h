@@ -33,6 +33,9 @@ struct ClientOptions {
   std::string key_file;
   // The timeout of calls that do not set their own. Default: 10 minutes.
   std::optional<std::chrono::milliseconds> timeout;
+  // For salvage. When more is lost than parity covers, a file's size may be unknown. Instead of
+  // failing with EIO, the client then takes the end of the surviving data and size marks.
+  bool accepts_lost_size = false;
 
   // A setting below that is not set comes from the environment variable of its name, such as
   // STRIPEFLOW_MAX_THREAD_COUNT, and otherwise has its default.
@@ -77,6 +80,8 @@ struct FileAttributes {
   std::uint32_t stripe_count = 0;
   bool has_parity = false;
   std::vector<std::uint32_t> servers;  // The stripe servers, then the spares.
+  // `size` is only a lower bound. See ClientOptions::accepts_lost_size.
+  bool is_size_lost = false;
 };
 
 struct DirectoryEntryInfo {

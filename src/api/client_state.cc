@@ -85,7 +85,9 @@ Result<std::shared_ptr<ClientState>> ClientState::Create(const ClientOptions& op
   SF_RETURN_IF_ERROR(ResolveTuning(options, thread_options));
   SF_ASSIGN_OR_RETURN(std::unique_ptr<IoThread> thread, IoThread::Create(thread_options));
   return std::shared_ptr<ClientState>(
-      new ClientState(std::move(thread), config.timeout.value_or(kDefaultCallTimeout)), Destroy);
+      new ClientState(std::move(thread), config.timeout.value_or(kDefaultCallTimeout),
+                      options.accepts_lost_size),
+      Destroy);
 }
 
 Task<Result<std::uint64_t>> ReturnOnSuccess(Task<Status> task, std::uint64_t value) {

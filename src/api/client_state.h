@@ -22,6 +22,7 @@ class ClientState {
   // not at all on an I/O thread.
   void FlushWriteTimes(std::optional<FileId> file);
 
+  bool accepts_lost_size() const { return accepts_lost_size_; }
   // EBADF in a forked child.
   Status CheckProcess() const;
   TimePoint GetDeadline(const CallOptions& options = {}) const;
@@ -40,8 +41,8 @@ class ClientState {
   }
 
  private:
-  ClientState(std::unique_ptr<IoThread> thread, Duration timeout)
-      : timeout_(timeout), thread_(std::move(thread)) {}
+  ClientState(std::unique_ptr<IoThread> thread, Duration timeout, bool accepts_lost_size)
+      : timeout_(timeout), accepts_lost_size_(accepts_lost_size), thread_(std::move(thread)) {}
   static void Destroy(ClientState* state);
 
   template <typename T>
@@ -53,6 +54,7 @@ class ClientState {
 
   const pid_t process_id_ = ::getpid();
   const Duration timeout_;
+  const bool accepts_lost_size_;
   const std::unique_ptr<IoThread> thread_;
 };
 

@@ -30,6 +30,12 @@ Result<File> MakeFile(std::shared_ptr<ClientState> client, FileHandle handle, bo
   return File(std::move(state));
 }
 
+Result<std::uint64_t> GetFileSize(std::shared_ptr<ClientState> client, FileHandle handle) {
+  SF_ASSIGN_OR_RETURN(const File file,
+                      MakeFile(std::move(client), std::move(handle), /*can_write=*/false));
+  return file.GetSize();
+}
+
 Task<Result<ClientStatistics>> CopyStatistics(const ClientEngine& engine) {
   co_return engine.statistics();
 }
@@ -113,8 +119,9 @@ Result<File> Directory::Open(std::string_view path, const OpenOptions& options) 
   }
   SF_ASSIGN_OR_RETURN(const CreateReply found, FindOrCreate(path, options));
   if (found.file.type != FileType::kRegular) return MakeError(EISDIR, "'{}' is a directory", path);
-  SF_ASSIGN_OR_RETURN(File file,
-                      MakeFile(state_, {found.file.id, found.file.layout}, options.can_write));
+  SF_ASSIGN_OR_RETURN(
+      File file, MakeFile(state_, {found.file.id, found.file.layout, state_->accepts_lost_size()},
+                          options.can_write));
   if (options.truncates && !found.is_created) SF_RETURN_IF_ERROR(file.Truncate(0));
   return file;
 }
@@ -124,8 +131,11 @@ Result<FileAttributes> Directory::Stat(std::string_view path) const {
     SF_ASSIGN_OR_RETURN(const FileInfo info, LookUp(path, /*follows_symlink=*/false));
     FileAttributes attributes = ToAttributes(info);
     if (info.type != FileType::kRegular) return attributes;
-    SF_ASSIGN_OR_RETURN(const File file, MakeFile(state_, {info.id, info.layout}, false));
-    const Result<std::uint64_t> size = file.GetSize();
+    Result<std::uint64_t> size = GetFileSize(state_, {info.id, info.layout});
+    attributes.is_size_lost = size.status().code() == EIO && state_->accepts_lost_size();
+    if (attributes.is_size_lost) {
+      size = GetFileSize(state_, {info.id, info.layout, /*accepts_lost_size=*/true});
+    }
     // The file was removed or replaced after the lookup.
     if (size.status().code() == ESTALE && std::exchange(deleted_id, info.id) != info.id) continue;
     SF_ASSIGN_OR_RETURN(attributes.size, size);

@@ -16,9 +16,11 @@ std::jthread StartByteToggler(const Call& call, std::string& buffer) {
   FillPattern(call.toggled_id, call.ranges[0].offset,
               std::as_writable_bytes(std::span(values).last(1)));
   return std::jthread([values, target = buffer.data()](const std::stop_token& stop) {
+    // The accesses of a short call are microseconds apart.
+    const auto spin_end = std::chrono::steady_clock::now() + 5ms;
     for (std::size_t count = 1; !stop.stop_requested(); ++count) {
       StoreByte(target, values[count % 2]);
-      std::this_thread::sleep_for(20us);
+      if (std::chrono::steady_clock::now() > spin_end) std::this_thread::sleep_for(20us);
     }
   });
 }

@@ -9,6 +9,35 @@
 namespace stripeflow {
 namespace {
 
+using LossMap = std::map<std::string, FileLosses>;
+
+Json DescribeLosses(const LossMap& losses) {
+  Json files = Json::array();
+  for (const auto& [path, lost] : losses) {
+    Json ranges = Json::array();
+    for (const Extent& range : lost.ranges) {
+      ranges.push_back({{"offset", range.offset}, {"size", range.size}});
+    }
+    files.push_back({{"path", path},
+                     {"lost_ranges", std::move(ranges)},
+                     {"minimum_size", lost.minimum_size ? Json(*lost.minimum_size) : Json()}});
+  }
+  return files;
+}
+
+// Uses the standard error, since the copy may go to the standard output.
+void PrintLosses(const LossMap& losses) {
+  for (const auto& [path, lost] : losses) {
+    for (const Extent& range : lost.ranges) {
+      PrintMessage(fmt::format("{}: offset={} size={} is lost and was copied as zeros", path,
+                               range.offset, range.size));
+    }
+    if (!lost.minimum_size) continue;
+    PrintMessage(
+        fmt::format("{}: copied size={}; the file may have been longer", path, *lost.minimum_size));
+  }
+}
+
 class CopyCommand final : public FileCommand {
  public:
   void DefineOptions(OptionSet& options) override {
@@ -21,6 +50,7 @@ class CopyCommand final : public FileCommand {
     options.AddFlag("recursive", is_recursive_, "Copy directories").SetShortName('r');
     options.AddFlag("preserve", copy_options_.preserves_attributes, "Keep modes and times")
         .SetShortName('p');
+    options.AddFlag("salvage", salvages_, "Copy what survives of damaged files, and list the rest");
     options.AddFlag("quiet", is_quiet_, "Show no progress").SetShortName('q');
     options.AddSize("stripe-size", copy_options_.stripe_size, "Stripe size of the new files", 1);
     options.AddInteger("stripe-count", copy_options_.stripe_count, "Servers for each new file", 1);
@@ -40,12 +70,18 @@ class CopyCommand final : public FileCommand {
 
     const auto start_time = std::chrono::steady_clock::now();
     SF_ASSIGN_OR_RETURN(const CopySummary summary, Copy(sources, destination));
+    const LossMap losses = salvage_.TakeLosses();
     if (is_json()) {
-      PrintJson({{"files", summary.file_count},
-                 {"bytes", summary.byte_count},
-                 {"seconds", ToSeconds(std::chrono::steady_clock::now() - start_time)}});
+      Json report = {{"files", summary.file_count},
+                     {"bytes", summary.byte_count},
+                     {"seconds", ToSeconds(std::chrono::steady_clock::now() - start_time)}};
+      if (salvages_) report["damaged_files"] = DescribeLosses(losses);
+      PrintJson(report);
+    } else {
+      PrintLosses(losses);
     }
-    return {};
+    if (losses.empty()) return {};
+    return MakeError(EIO, "{} of {} copies may be incomplete", losses.size(), summary.file_count);
   }
 
  private:
@@ -53,13 +89,14 @@ class CopyCommand final : public FileCommand {
                           const OptionSet& options) {
     const std::optional<std::string> cluster_path = ParseClusterPath(operand);
     if (!cluster_path) return Location{local_, operand == "-" ? stream_path : operand};
-    SF_ASSIGN_OR_RETURN(const DirectoryPtr cluster, GetCluster(options));
+    SF_ASSIGN_OR_RETURN(const DirectoryPtr cluster, GetCluster(options, salvages_));
     return Location{cluster, *cluster_path};
   }
 
   Result<CopySummary> Copy(const std::vector<Location>& sources, const Location& destination) {
     ProgressBar progress("cp", ProgressUnit::kBytes, !is_quiet_);
     CopyOptions options = copy_options_;
+    if (salvages_) options.salvage = &salvage_;
     options.umask = GetUmask();
     options.on_progress = [&](std::uint64_t copied_size, std::uint64_t total_size) {
       progress.Update(copied_size, total_size);
@@ -73,6 +110,8 @@ class CopyCommand final : public FileCommand {
   std::vector<std::string> sources_;
   std::string destination_;
   bool is_recursive_ = false;
+  bool salvages_ = false;
+  SalvageReport salvage_;
   bool is_quiet_ = false;
   CopyOptions copy_options_;
 };
@@ -80,9 +119,11 @@ class CopyCommand final : public FileCommand {
 const CommandRegistration<CopyCommand> kRegistration({
     .name = "cp",
     .summary = "Copy files to, from or within the cluster",
-    .details = "Each file appears under its name only once it is complete and durable, so a failed "
-               "or interrupted copy leaves the previous file intact. Long runs of zeros become "
-               "holes.",
+    .details =
+        "Each file appears under its name only once it is complete and durable, so a failed "
+        "or interrupted copy leaves the previous file intact. Long runs of zeros become "
+        "holes. With --salvage, the lost ranges of damaged files are copied as zeros and listed, "
+        "as are files whose size is lost; the exit status is then 1.",
     .examples = {"stripeflow cp restart.nc sf:/run7/", "stripeflow cp -r sf:/run7 ./archive",
                  "tar c results | stripeflow cp - sf:/results.tar"},
 });

@@ -13,7 +13,7 @@ void FileCommand::DefineCommonOptions(OptionSet& options) {
   AddJsonOption(options, is_json_);
 }
 
-Result<DirectoryPtr> FileCommand::GetCluster(const OptionSet& options) {
+Result<DirectoryPtr> FileCommand::GetCluster(const OptionSet& options, bool accepts_lost_size) {
   if (cluster_) return cluster_;
   SF_ASSIGN_OR_RETURN(const ClientConfig config, LoadClientConfig(config_path_));
   const Duration timeout =
@@ -22,7 +22,8 @@ Result<DirectoryPtr> FileCommand::GetCluster(const OptionSet& options) {
       cluster_,
       ConnectClusterFileSystem({.meta_addresses = config.meta_addresses,
                                 .key_file = config.key_file,
-                                .timeout = std::chrono::ceil<std::chrono::milliseconds>(timeout)}));
+                                .timeout = std::chrono::ceil<std::chrono::milliseconds>(timeout),
+                                .accepts_lost_size = accepts_lost_size}));
   return cluster_;
 }
 

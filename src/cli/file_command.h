@@ -14,7 +14,7 @@ class FileCommand : public Command {
   // Adds --config, --timeout and --json.
   void DefineCommonOptions(OptionSet& options);
   // Connects on the first call.
-  Result<DirectoryPtr> GetCluster(const OptionSet& options);
+  Result<DirectoryPtr> GetCluster(const OptionSet& options, bool accepts_lost_size = false);
   // For commands that take only cluster paths, where "sf:" is optional.
   static std::string ToClusterPath(const std::string& operand);
   static std::uint32_t GetUmask();

@@ -58,6 +58,7 @@ class Call {
   const EngineOptions& options() const { return engine_.servers.options(); }
   FileId file() const { return file_->handle.id; }
   const Layout& layout() const { return file_->handle.layout; }
+  bool accepts_lost_size() const { return file_->handle.accepts_lost_size; }
   bool has_parity() const { return layout().redundancy == Redundancy::kParity; }
   KnownSize& known_size() const { return file_->known_size; }
   std::uint64_t& read_end() const { return file_->read_end; }

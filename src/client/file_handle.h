@@ -8,6 +8,7 @@ namespace stripeflow {
 struct FileHandle {
   FileId id = 0;
   Layout layout;
+  bool accepts_lost_size = false;  // See ClientOptions.
 };
 
 }  // namespace stripeflow

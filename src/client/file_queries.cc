@@ -44,7 +44,31 @@ Task<Status> SeekOnHome(Call& call, std::uint32_t stripe_index, const SeekQuery&
   co_return Status();
 }
 
+// Raises `end` past each run of data of one home. A home that has lost data reports an endless run.
+Task<Status> SkipDataOnHome(Call& call, std::uint32_t stripe_index, std::uint64_t& end) {
+  const Layout& layout = call.layout();
+  for (std::uint64_t offset = end;;) {
+    for (const bool finds_data : {true, false}) {
+      const SeekQuery query{.range = {offset, kMaxFileSize - offset}, .finds_data = finds_data};
+      offset = kMaxFileSize;
+      SF_CO_RETURN_IF_ERROR(co_await SeekOnHome(call, stripe_index, query, offset));
+      if (offset == kMaxFileSize) co_return Status();
+    }
+    end = std::max(end, layout.ToFileOffset(stripe_index, layout.ToLocalOffset(offset) - 1) + 1);
+  }
+}
+
 }  // namespace
+
+Task<Result<std::uint64_t>> FindStoredEnd(Call& call, std::uint64_t min_end) {
+  std::uint64_t end = min_end;
+  TaskGroup seeks(call.loop());
+  for (std::uint32_t index = 0; index < call.layout().stripe_count; ++index) {
+    seeks.Spawn(SkipDataOnHome(call, index, end));
+  }
+  SF_CO_RETURN_IF_ERROR(co_await seeks.Wait());
+  co_return end;
+}
 
 Task<Result<std::vector<TimePoint>>> RunGetChangeTimes(Call& call, ServerId server,
                                                        std::vector<FileId> files) {

@@ -11,4 +11,7 @@ Task<Result<std::vector<TimePoint>>> RunGetChangeTimes(Call& call, ServerId serv
                                                        std::vector<FileId> files);
 Task<Result<std::optional<std::uint64_t>>> RunSeek(Call& call, SeekQuery query);
 
+// Returns the end of the data on the homes that have lost none, or `min_end` if that is larger.
+Task<Result<std::uint64_t>> FindStoredEnd(Call& call, std::uint64_t min_end);
+
 }  // namespace stripeflow::client

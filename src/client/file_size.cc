@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/file_queries.h"
 #include "client/mark_writer.h"
 #include "client/server_request.h"
 #include "client/truncate_versions.h"
@@ -47,6 +48,12 @@ class SizeRound {
     SF_CO_RETURN_IF_ERROR(error_);
     if (min_revision_ < call_.known_size().truncate_revision) co_return false;
     if (damaged_server_ == kNoServer) co_return true;
+    if (call_.accepts_lost_size()) {
+      const KnownSize known = call_.known_size();
+      SF_CO_ASSIGN_OR_RETURN(const std::uint64_t end, co_await FindStoredEnd(call_, known.size));
+      call_.known_size().Merge(known.truncate_revision, end);
+      co_return call_.known_size().truncate_revision == known.truncate_revision;
+    }
     co_return MakeError(EIO, "server {} lost size marks; the size is at least {}", damaged_server_,
                         call_.known_size().size);
   }

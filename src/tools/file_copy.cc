@@ -27,12 +27,15 @@ bool IsZero(ByteView data) {
          std::memcmp(data.data(), data.data() + 1, data.size() - 1) == 0;
 }
 
-Result<std::unique_ptr<FileAccess>> OpenSource(const FileCopy& copy) {
+Result<std::unique_ptr<FileAccess>> OpenSource(const FileCopy& copy, const CopyOptions& options) {
   SF_ASSIGN_OR_RETURN(auto source, copy.source.directory->Open(copy.source.path, {}));
   if (!S_ISREG(copy.attributes.mode)) return source;
   SF_ASSIGN_OR_RETURN(const std::uint64_t id, source->GetId());
-  if (id == copy.attributes.id) return source;
-  return MakeError(EAGAIN, "{} was replaced during the copy", copy.source.ToString());
+  if (id != copy.attributes.id) {
+    return MakeError(EAGAIN, "{} was replaced during the copy", copy.source.ToString());
+  }
+  if (options.salvage == nullptr) return source;
+  return options.salvage->WrapFile(std::move(source), copy.source.ToString(), copy.attributes);
 }
 
 // A file under a temporary name. It is removed unless Commit succeeds.
@@ -155,7 +158,7 @@ class BlockCopier {
   }
 
   Status Open(const FileCopy& copy, const CopyOptions& options) {
-    SF_ASSIGN_OR_RETURN(source_, OpenSource(copy));
+    SF_ASSIGN_OR_RETURN(source_, OpenSource(copy, options));
     target_ = std::make_unique<ReplacementFile>(copy, options);
     return target_->Create();
   }
@@ -232,7 +235,7 @@ Status CopyFiles(const std::vector<FileCopy>& files, const CopyOptions& options)
 
 Result<std::uint64_t> CopyStream(const FileCopy& copy, bool is_target_regular,
                                  const CopyOptions& options) {
-  SF_ASSIGN_OR_RETURN(const auto source, OpenSource(copy));
+  SF_ASSIGN_OR_RETURN(const auto source, OpenSource(copy, options));
   if (!is_target_regular) {
     SF_ASSIGN_OR_RETURN(const auto target,
                         copy.target.directory->Open(copy.target.path, {.can_write = true}));

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "tools/file_system.h"
+#include "tools/salvage.h"
 
 namespace stripeflow {
 
@@ -18,6 +19,8 @@ struct CopyOptions {
   std::string temporary_tag;  // For MakeTemporaryName.
   // If set, it gets each complete copy under its temporary name, and must rename or remove it.
   std::function<void(std::unique_ptr<FileAccess> copy)> take_copy;
+  // If set, lost ranges of the sources are copied as zeros and added to it.
+  SalvageReport* salvage = nullptr;
   // Runs on any thread, after each block. An error cancels the copy.
   std::function<Status(std::uint64_t copied_size, std::uint64_t total_size)> on_progress;
 };

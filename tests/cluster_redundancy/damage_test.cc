@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/text_file.h"
 #include "cluster_redundancy/disk_faults.h"
 #include "cluster_redundancy/modeled_file.h"
 
@@ -137,6 +138,59 @@ TEST(DamageTest, DoubleLossFailsAffectedRangesAndNothingElse) {
   file.Write(1 * kMiB, 1 * kMiB);
   EXPECT_TRUE(file.Verify(client));
   EXPECT_THAT(ListDamagedPaths(cluster), IsEmpty());
+}
+
+TEST(DamageTest, SalvageCopiesEverySurvivingByteAndListsTheRest) {
+  constexpr std::uint32_t kServerCount = 5;
+  const TestCluster cluster(GetClusterArguments(kServerCount));
+  const Client client = cluster.Connect();
+  ASSERT_TRUE(IsOk(client.MakeDirectory("/run")));
+  // Each size starts on each server, so some files lose both copies of their size mark.
+  std::vector<ModeledFile> files;
+  for (const std::size_t size : {std::size_t{1000}, 7 * kUnitSize + 5}) {
+    for (std::uint32_t index = 0; index < kServerCount; ++index) {
+      files.emplace_back(client, fmt::format("/run/{}", files.size()), files.size()).Write(0, size);
+    }
+  }
+  std::map<std::string, std::vector<std::uint32_t>> homes;
+  for (const ModeledFile& file : files)
+    homes[file.path()] = GetValue(client.Stat(file.path())).servers;
+  const TemporaryDirectory directory;
+  Arguments salvage = {"cp", "-r", "--salvage", "--json", "sf:/run", directory.path()};
+  EXPECT_THAT(ParseJsonOutput(cluster.Run(salvage))["damaged_files"], IsEmpty());
+
+  EmptyDisks(cluster, {1, 2});
+  cluster.WaitUntilHealthy();
+  EXPECT_TRUE(FailsWith(cluster.Run({"cp", "-r", "sf:/run", directory.path()}), "lost size marks"));
+  const CommandResult result = cluster.Run(salvage);
+  EXPECT_TRUE(FailsWith(result, "10 of 10 copies may be incomplete"));
+  const nlohmann::json damaged_files = nlohmann::json::parse(result.output)["damaged_files"];
+  ASSERT_EQ(damaged_files.size(), files.size());
+  for (std::size_t index = 0; index < files.size(); ++index) {
+    const ModeledFile& file = files[index];
+    const nlohmann::json& losses = damaged_files[index];
+    SCOPED_TRACE(losses.dump());
+    EXPECT_EQ(losses["path"], "sf:" + file.path());
+    ByteVector expected = file.contents();
+    const auto is_lost = [&](std::size_t offset) {
+      const std::uint32_t home = homes[file.path()][offset / kUnitSize % kServerCount];
+      return home == 1 || home == 2;
+    };
+    const std::size_t size = losses["minimum_size"];
+    ASSERT_LE(size, expected.size());
+    for (std::size_t offset = size; offset < expected.size(); ++offset)
+      ASSERT_TRUE(is_lost(offset));
+    expected.resize(size);
+    for (const nlohmann::json& range : losses["lost_ranges"]) {
+      const std::size_t start = range["offset"];
+      for (std::size_t offset = start; offset < start + range["size"].get<std::size_t>();
+           ++offset) {
+        ASSERT_TRUE(is_lost(offset));
+        expected.at(offset) = std::byte{0};
+      }
+    }
+    EXPECT_TRUE(GetValue(ReadTextFile(directory.path() + file.path())) == AsString(expected));
+  }
 }
 
 TEST(DamageTest, EmptyDiskWithoutParityIsRefusedUnlessLossIsAccepted) {
