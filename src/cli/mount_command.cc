@@ -28,6 +28,11 @@ std::size_t GetDefaultShardCount() {
   return std::clamp(cpu_count / 2, 1, 8);
 }
 
+// A quarter of the host's memory.
+std::size_t GetDefaultSharedMemorySize() {
+  return static_cast<std::size_t>(::sysconf(_SC_PHYS_PAGES)) * ::getpagesize() / 4 / kMiB * kMiB;
+}
+
 // Leaves the terminal and the working directory, and logs to syslog.
 Status DetachFromCaller() {
   const FileDescriptor null_device(::open("/dev/null", O_RDWR | O_CLOEXEC));
@@ -58,6 +63,9 @@ class MountCommand final : public Command {
                     "Buffer small writes; they are durable only after fsync or close");
     options.AddSize("write-behind-size", options_.write_behind_size,
                     "The most data that write-behind holds", kMiB);
+    options_.shared_memory_size = GetDefaultSharedMemorySize();
+    options.AddSize("shared-memory-size", options_.shared_memory_size,
+                    "The most memory that one user's processes under `run` share with the mount");
     options.AddSize("stripe-size", options_.stripe_size,
                     "The stripe size of new files; 0 for the default", 0, kMaxStripeSize);
     options.AddInteger("stripe-count", options_.stripe_count,

@@ -33,6 +33,10 @@ constexpr std::array<std::pair<const char*, const char*>, 2> kDefaultVariables =
     {"OMPI_MCA_io_ompio_priority", "1"},
 }};
 
+// For Open MPI 4 and 5.
+constexpr std::array kAgentVariables = {"OMPI_MCA_orte_fork_agent",
+                                        "PRTE_MCA_odls_base_exec_agent"};
+
 // The library is in lib/ of a build tree, and in a subdirectory of it in a Debian package.
 Result<fs::path> FindPreloadLibrary(const fs::path& executable) {
   const fs::path prefix = executable.parent_path().parent_path();
@@ -52,6 +56,12 @@ Status AddPreloadLibrary(const fs::path& executable) {
   const std::string libraries = variable != nullptr ? variable : "";
   if (libraries.find(kPreloadLibraryName) == std::string::npos) {
     ::setenv("LD_PRELOAD", (libraries.empty() ? library : libraries + ":" + library).c_str(), 1);
+    // AddressSanitizer refuses to start behind a library that might define malloc. This one does
+    // not.
+    const char* options = std::getenv("ASAN_OPTIONS");
+    ::setenv("ASAN_OPTIONS",
+             fmt::format("verify_asan_link_order=0:{}", options != nullptr ? options : "").c_str(),
+             1);
   }
   return {};
 }
@@ -66,7 +76,7 @@ class RunCommand final : public Command {
                     "Buffer the job's small writes; they are durable only after fsync or close");
     options.AddFlag("abort-on-error", aborts_on_error_,
                     "Send SIGTERM to the command at its first failed I/O call");
-    options.AddFlag("no-preload", skips_preload_, "Send all I/O through the mount");
+    options.AddFlag("no-preload", skips_preload_, "Send all I/O through the kernel");
   }
 
   Status Run(const OptionSet& /*options*/) override {
@@ -111,7 +121,7 @@ class RunCommand final : public Command {
     const std::string agent = fmt::format(
         "{} run {}{}{}--", executable.string(), uses_write_behind_ ? "--write-behind " : "",
         aborts_on_error_ ? "--abort-on-error " : "", skips_preload_ ? "--no-preload " : "");
-    ::setenv("OMPI_MCA_orte_fork_agent", agent.c_str(), 0);
+    for (const char* name : kAgentVariables) ::setenv(name, agent.c_str(), 0);
     return {};
   }
 
@@ -175,10 +185,11 @@ class RunCommand final : public Command {
 
 const CommandRegistration<RunCommand> kRegistration(
     {.name = "run",
-     .summary = "Run a program with direct access to the servers, and check its I/O",
-     .details = "The program uses files on a Stripeflow mount. Its reads and writes go straight to "
-                "the servers. The exit status is the program's, or 74 if the program reported "
-                "success although some of its I/O failed.",
+     .summary = "Run a program with faster access to a mount, and check its I/O",
+     .details =
+         "The program uses files on a Stripeflow mount. Its reads and writes reach the mount "
+         "through shared memory. The exit status is the program's, or 74 if the program reported "
+         "success although some of its I/O failed.",
      .examples = {"stripeflow run -- ./model", "mpirun -n 64 stripeflow run -- ./model",
                   "stripeflow run --write-behind -- mpirun -n 64 ./model"}});
 

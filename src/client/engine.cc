@@ -61,9 +61,9 @@ EngineFilePtr ClientEngine::AddFence(const EngineFilePtr& file, std::function<bo
 }
 
 Task<Status> ClientEngine::Write(EngineFilePtr file, std::vector<WriteExtent> extents,
-                                 TimePoint deadline, BufferAccess access) {
+                                 TimePoint deadline, BufferAccess access, SizeMarkGate gate) {
   Call call(*context_, std::move(file), "write", deadline);
-  co_return co_await call.Run(RunWrite(call, std::move(extents), access));
+  co_return co_await call.Run(RunWrite(call, std::move(extents), access, std::move(gate)));
 }
 
 Task<Result<std::uint64_t>> ClientEngine::Read(EngineFilePtr file, std::vector<ReadExtent> extents,

@@ -34,6 +34,10 @@ enum class BufferAccess : std::uint8_t {
   kExclusive,
 };
 
+// Lets several writes act as one. It is awaited once the write's data is durable, and returns
+// whether the write stores its size mark.
+using SizeMarkGate = Function<Task<bool>()>;
+
 struct EngineOptions {
   // Selects write handoff and read reconstruction around slow servers.
   bool avoids_stragglers = true;
@@ -74,7 +78,7 @@ class ClientEngine {
 
   // Overlapping writes to one file id take effect in the order in which their tasks were started.
   Task<Status> Write(EngineFilePtr file, std::vector<WriteExtent> extents, TimePoint deadline,
-                     BufferAccess access = BufferAccess::kShared);
+                     BufferAccess access = BufferAccess::kShared, SizeMarkGate gate = nullptr);
   // Returns how many of the requested bytes lie below the file size.
   Task<Result<std::uint64_t>> Read(EngineFilePtr file, std::vector<ReadExtent> extents,
                                    TimePoint deadline, BufferAccess access = BufferAccess::kShared);

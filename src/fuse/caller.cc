@@ -65,6 +65,17 @@ std::optional<Privileges> ReadPrivileges(pid_t thread_id) {
   return Privileges{uid, {std::istream_iterator<gid_t>(groups), {}}, ParseMask(*status, "CapEff")};
 }
 
+bool IsThreadExiting(pid_t thread_id) {
+  // The flags in /proc/PID/stat need a lock that exec holds while it closes descriptors.
+  const Result<std::string> status = ReadStatus(thread_id);
+  return !status.ok() || std::strtoull(FindField(*status, "FDSize").c_str(), nullptr, 10) == 0;
+}
+
+bool IsSameProcess(pid_t first_thread_id, pid_t second_thread_id) {
+  return ::access(fmt::format("/proc/{}/task/{}", first_thread_id, second_thread_id).c_str(),
+                  F_OK) == 0;
+}
+
 void WaitUntilReplyIsProcessed(pid_t thread_id) {
   if (thread_id == 0) return;
   // A reply makes the thread runnable, and it stores the attributes before it sleeps again or

@@ -34,6 +34,12 @@ struct Privileges {
 // Returns nullopt if the thread is not visible.
 std::optional<Privileges> ReadPrivileges(pid_t thread_id);
 
+// Whether the thread has begun to release its descriptors, or is gone or not visible.
+bool IsThreadExiting(pid_t thread_id);
+
+// Returns false if either thread is gone or not visible.
+bool IsSameProcess(pid_t first_thread_id, pid_t second_thread_id);
+
 // Blocks until the kernel has finished with the last reply that was sent to `thread_id`.
 void WaitUntilReplyIsProcessed(pid_t thread_id);
 

@@ -151,6 +151,7 @@ struct Handle {
   JobSettings job;  // Of the process that opened it for writing.
   std::uint64_t failure_count = 0;
   TransferPath transfer_path;
+  pid_t opener_thread_id = 0;
   // The kernel's offset of the last append on an inflated inode, less the offset in the file.
   std::uint64_t offset_shift = 0;
   bool may_be_asynchronous = false;  // A writer's process uses libaio or io_uring.

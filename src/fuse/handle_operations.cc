@@ -38,10 +38,11 @@ fuse_entry_out MakeEntryReply(const FileInfo& info, std::uint64_t size) {
   return entry;
 }
 
-Handle& OpenHandle(Shard& shard, const std::shared_ptr<FileNode>& node, int flags,
-                   JobSettings job) {
+Handle& OpenHandle(Shard& shard, const Request& request, const std::shared_ptr<FileNode>& node,
+                   int flags, JobSettings job) {
   job.uses_write_behind |= shard.options().uses_write_behind;
   Handle& handle = shard.files().OpenHandle(node, flags, std::move(job));
+  handle.opener_thread_id = request.caller().pid;
   handle.transfer_path = {&shard, node->file};
   // One event loop would limit the throughput of a file that many processes share.
   if (node->open_count > 1) {
@@ -74,6 +75,7 @@ Task<Status> FinishRelease(Shard& shard, std::shared_ptr<FileNode> node, std::ui
 
 void CloseHandle(Shard& shard, std::uint64_t handle_id) {
   const std::shared_ptr<FileNode> node = shard.files().GetHandle(handle_id).node;
+  shard.transfers().erase(handle_id);
   shard.files().CloseHandle(handle_id);
   shard.RunDetached(FinishRelease(shard, node, handle_id));
 }
@@ -99,7 +101,7 @@ Task<Status> OpenCreated(Shard& shard, Request& request, FileInfo info, int flag
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
   if ((flags & O_APPEND) != 0) node->kernel_size.ForbidInflation();
   const std::uint64_t size = node->kernel_size.PrepareCreate((flags & O_ACCMODE) != O_RDONLY);
-  const Handle& handle = OpenHandle(shard, node, flags, std::move(job));
+  const Handle& handle = OpenHandle(shard, request, node, flags, std::move(job));
   node->watch.size_time = start_time;
   // The kernel's permission check asks for the attributes before open returns.
   SaveLookupResult(shard, request, *node, {.info = info, .is_new_file = true});
@@ -120,7 +122,8 @@ Task<Status> OpenExisting(Shard& shard, Request& request, FileInfo info, int fla
   co_await node->kernel_size.Deflate();
   const std::uint64_t size = node->ChooseLookupSize();
   node->kernel_size.RecordReply(size);
-  ReplyToCreate(shard, request, OpenHandle(shard, node, flags, std::move(job)), info, size);
+  ReplyToCreate(shard, request, OpenHandle(shard, request, node, flags, std::move(job)), info,
+                size);
   co_return Status();
 }
 
@@ -132,7 +135,7 @@ Task<Status> Open(Shard& shard, Request& request, FileId id, int flags, JobSetti
   if (node->is_unlinked && node->open_count == 0 && !accepts_deleted) {
     co_return MakeError(ESTALE, "file={} was removed", id);
   }
-  const Handle& handle = OpenHandle(shard, node, flags, std::move(job));
+  const Handle& handle = OpenHandle(shard, request, node, flags, std::move(job));
   const ScopeExit close_if_cancelled([&] {
     if (request.is_pending()) CloseHandle(shard, handle.id);
   });
@@ -145,6 +148,7 @@ Task<Status> Flush(Shard& shard, Request& request, Accessor accessor) {
   request.SetInterruptPolicy(InterruptPolicy::kTerminationOrExit);
   const Handle& handle = shard.files().GetHandle(accessor.handle_id);
   const std::shared_ptr<FileNode> node = handle.node;
+  if (shard.transfers().contains(handle.id)) shard.transfers()[handle.id].RemoveOrphans();
   std::vector<Promise<Status>> steps;
   const LockHolders::Key owner(LockKind::kFcntl, accessor.owner);
   if (node->lock_holders.Contains(owner)) {

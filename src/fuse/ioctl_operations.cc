@@ -1,16 +1,122 @@
 #include "fuse/ioctl_operations.h"
 
-#include <cerrno>
+#include <linux/fuse.h>
+#include <spdlog/spdlog.h>
 
-#include "mount_protocol/shim_protocol.h"
+#include <cstring>
+
+#include "base/run_on_executor.h"
+#include "fuse/data_operations.h"
+#include "fuse/mount.h"
+#include "fuse/shim_transfer.h"
 
 namespace stripeflow::mount {
+namespace {
 
-void ServeIoctl(fuse_req_t raw, fuse_ino_t /*id*/, unsigned command, void* /*argument*/,
-                fuse_file_info* /*file*/, unsigned /*flags*/, const void* /*input*/,
-                size_t /*input_size*/, size_t /*output_size*/) {
+template <typename Message>
+void ReplyMessage(Request& request, const Message& message) {
+  request.Reply(fuse_reply_ioctl, 0, &message, sizeof(message));
+}
+
+Result<BufferRegistration> MapBuffer(SharedBufferTable& table, const fuse_ctx& caller,
+                                     const BufferRegistration& registration) {
+  if (registration.capacity < kMinBufferCapacity || registration.capacity > kMaxBufferCapacity) {
+    return MakeError(EINVAL, "capacity={} is not between {} and {}", registration.capacity,
+                     kMinBufferCapacity, kMaxBufferCapacity);
+  }
+  SF_ASSIGN_OR_RETURN(const FileDescriptor memory,
+                      OpenSealedMemory(caller.pid, caller.uid, registration.descriptor,
+                                       sizeof(SharedBufferHeader) + registration.capacity));
+  return table.Register(caller.uid, caller.pid, memory, registration);
+}
+
+Task<Status> RegisterBuffer(Shard& shard, Request& request, BufferRegistration registration) {
+  auto map_buffer = [&table = shard.mount().shared_buffers(), caller = request.caller(),
+                     registration] { return MapBuffer(table, caller, registration); };
+  const Result<BufferRegistration> reply =
+      co_await RunOnExecutor(shard.loop(), shard.executor(), map_buffer);
+  static std::atomic<bool> has_warned = false;
+  if (!reply.ok() && !has_warned.exchange(true)) {
+    spdlog::warn("pid={} and possibly later processes get no shared buffer, so they are slower: {}",
+                 request.caller().pid, reply.status().message());
+  }
+  ReplyMessage(request, reply.ok() ? *reply : BufferRegistration());
+  co_return Status();
+}
+
+Task<Status> AdvanceTransfer(Shard& shard, const Request& request, Handle& handle,
+                             TransferMessage& message) {
+  HandleTransfers& transfers = shard.transfers()[handle.id];
+  std::shared_ptr<ShimTransfer> transfer = transfers.Find(message.buffer_id);
+  if (message.action == TransferAction::kStart) {
+    SF_CO_ASSIGN_OR_RETURN(transfer, transfers.Start(shard, handle, request.caller(), message));
+  }
+  if (!transfer) co_return Status(kRefusedError, "the transfer is unknown");
+  // This also ends the transfer of a caller that is killed while it waits.
+  bool is_running = false;
+  const ScopeExit remove_transfer([&] {
+    if (!is_running) transfers.Remove(transfer);
+  });
+  if (message.action == TransferAction::kCancel) transfer->Cancel();
+  transfer->SetCopiedSize(message.copied_size);
+  co_await transfer->WaitUntilReady(message.wait_size,
+                                    shard.loop().Now() + message.timeout_ms * 1ms);
+  is_running = !transfer->status();
+  message.state = is_running ? TransferState::kRunning : TransferState::kDone;
+  message.ready_size = transfer->ready_size();
+  message.piece_size = transfer->piece_size();
+  message.is_offset_shared = transfers.is_offset_shared() ? 1 : 0;
+  const Status status = transfer->status().value_or(Status());
+  if (status.code() == kRefusedError) co_return status;
+  co_return ReportIfFailed(status, transfer->is_write() ? "write" : "read", request, *handle.node,
+                           transfer->is_write() ? &handle : nullptr);
+}
+
+Task<Status> ServeTransfer(Shard& shard, Request& request, std::uint64_t handle_id,
+                           TransferMessage message) {
+  const Status status =
+      co_await AdvanceTransfer(shard, request, shard.files().GetHandle(handle_id), message);
+  if (status.code() == kRefusedError) {
+    message.state = TransferState::kRefused;
+  } else if (!status.ok()) {
+    co_return status;
+  }
+  ReplyMessage(request, message);
+  co_return Status();
+}
+
+Task<Status> ClaimOffset(Shard& shard, Request& request, std::uint64_t handle_id) {
+  const bool is_claimed = shard.transfers()[handle_id].ClaimOffset(
+      shard.files().GetHandle(handle_id).opener_thread_id, request.caller().pid);
+  request.Reply(fuse_reply_ioctl, is_claimed ? 1 : 0, nullptr, 0);
+  co_return Status();
+}
+
+template <typename Message>
+Message ReadMessage(const void* input, std::size_t input_size) {
+  // The kernel takes the size from the command.
+  SF_CHECK(input_size == sizeof(Message));
+  Message message;
+  std::memcpy(&message, input, sizeof(message));
+  return message;
+}
+
+}  // namespace
+
+void ServeIoctl(fuse_req_t raw, fuse_ino_t id, unsigned command, void* /*argument*/,
+                fuse_file_info* file, unsigned flags, const void* input, size_t input_size,
+                size_t /*output_size*/) {
+  Shard& shard = static_cast<Mount*>(fuse_req_userdata(raw))->GetShard(id);
+  const bool is_regular = (flags & FUSE_IOCTL_DIR) == 0;
   if (command == kProbeIoctl) {
     fuse_reply_ioctl(raw, kShimProtocolVersion, nullptr, 0);
+  } else if (is_regular && command == kTransferIoctl) {
+    shard.Submit(Request(raw), ServeTransfer, file->fh,
+                 ReadMessage<TransferMessage>(input, input_size));
+  } else if (is_regular && command == kRegisterBufferIoctl) {
+    shard.Submit(Request(raw), RegisterBuffer, ReadMessage<BufferRegistration>(input, input_size));
+  } else if (is_regular && command == kClaimOffsetIoctl) {
+    shard.Submit(Request(raw), ClaimOffset, file->fh);
   } else {
     fuse_reply_err(raw, ENOTTY);
   }

@@ -55,11 +55,11 @@ SessionId LockHolders::FindSession(const Key& key) const {
   return entry == holders_.end() || entry->second.ends_by_start.empty() ? 0 : entry->second.session;
 }
 
-SessionId LockHolders::FindSession(const Accessor& accessor, const MetaSession& session) const {
+template <typename Predicate>
+SessionId LockHolders::FindEarliestSessionIf(const MetaSession& session, Predicate is_match) const {
   SessionId found = 0;
   for (const auto& [key, holder] : holders_) {
-    const bool is_match = key.second == accessor.owner || holder.handle_id == accessor.handle_id;
-    if (!is_match || holder.ends_by_start.empty()) continue;
+    if (holder.ends_by_start.empty() || !is_match(key, holder)) continue;
     if (found == 0 || session.GetExpiry(holder.session) < session.GetExpiry(found)) {
       found = holder.session;
     }
@@ -67,19 +67,21 @@ SessionId LockHolders::FindSession(const Accessor& accessor, const MetaSession& 
   return found;
 }
 
+SessionId LockHolders::FindSession(const Accessor& accessor, const MetaSession& session) const {
+  return FindEarliestSessionIf(session, [&](const Key& key, const Holder& holder) {
+    return key.second == accessor.owner || holder.handle_id == accessor.handle_id;
+  });
+}
+
+SessionId LockHolders::FindEarliestSession(const MetaSession& session) const {
+  return FindEarliestSessionIf(session, [](const Key&, const Holder&) { return true; });
+}
+
 std::optional<LockHolders::Key> LockHolders::FindByHandle(std::uint64_t handle_id) const {
   for (const auto& [key, holder] : holders_) {
     if (holder.handle_id == handle_id) return key;
   }
   return std::nullopt;
-}
-
-TimePoint LockHolders::GetExpiry(const MetaSession& session) const {
-  TimePoint expiry = TimePoint::max();
-  for (const auto& [key, holder] : holders_) {
-    if (!holder.ends_by_start.empty()) expiry = std::min(expiry, session.GetExpiry(holder.session));
-  }
-  return expiry;
 }
 
 }  // namespace stripeflow::mount

@@ -37,8 +37,8 @@ class LockHolders {
   SessionId FindSession(const Accessor& accessor, const MetaSession& session) const;
   // Returns an owner whose latest request came through `handle_id`.
   std::optional<Key> FindByHandle(std::uint64_t handle_id) const;
-  // Returns the earliest expiry of any lock, or TimePoint::max().
-  TimePoint GetExpiry(const MetaSession& session) const;
+  // Returns the session with the earliest expiry among all locks, or 0.
+  SessionId FindEarliestSession(const MetaSession& session) const;
 
  private:
   struct Holder {
@@ -48,6 +48,9 @@ class LockHolders {
     std::size_t unanswered_count = 0;
     SessionPin pin;
   };
+
+  template <typename Predicate>
+  SessionId FindEarliestSessionIf(const MetaSession& session, Predicate is_match) const;
 
   std::map<Key, Holder> holders_;
 };

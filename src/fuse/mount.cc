@@ -112,6 +112,7 @@ Status Mount::MountSession() {
 
 void Mount::RunHousekeeping() {
   buffers_->Trim();
+  shared_buffers_.RemoveUnused();
   directories_.RemoveExpired(clock_.Now());
   retries_.RemoveExpired(clock_.Now());
   housekeeping_timer_.StartAfter(kHousekeepingInterval, [this] { RunHousekeeping(); });

@@ -24,6 +24,9 @@ class Mount {
   // These are thread-safe.
   Shard& GetShard(FileId file);
   Shard& GetShardInRotation();
+  std::span<const std::unique_ptr<Shard>> GetDataShards() const {
+    return std::span(shards_).first(options_.shard_count);
+  }
   // It owns no file and transfers no data, so it answers promptly while the kernel holds the lock
   // of a directory.
   Shard& GetNamespaceShard() { return *shards_.back(); }
@@ -31,6 +34,7 @@ class Mount {
   DirectoryPermissions& directories() { return directories_; }
   RetryTable& retries() { return retries_; }
   RequestBufferPool& buffers() { return *buffers_; }
+  SharedBufferTable& shared_buffers() { return shared_buffers_; }
 
  private:
   Mount(EventLoop& loop, MountOptions options);
@@ -42,6 +46,7 @@ class Mount {
   const Clock& clock_;
   Timer housekeeping_timer_;
   std::unique_ptr<RequestBufferPool> buffers_;
+  SharedBufferTable shared_buffers_{clock_, options_.shared_memory_size};
   DirectoryPermissions directories_;
   RetryTable retries_;
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};

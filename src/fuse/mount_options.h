@@ -22,6 +22,8 @@ struct MountOptions {
   // programs that write a few KiB at a time. See journal/write-behind.md.
   bool uses_write_behind = false;
   std::size_t write_behind_size = 256 * kMiB;
+  // The total size of the buffers that one user's processes share with the mount.
+  std::size_t shared_memory_size = kGiB;
   // The layout of new files. 0 selects the cluster's default.
   std::uint32_t stripe_size = 0;
   std::uint32_t stripe_count = 0;

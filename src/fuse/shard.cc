@@ -111,6 +111,8 @@ Task<> Shard::FlushOpenFiles() {
 Task<Status> Shard::Shutdown() {
   is_stopping_ = true;
   requests_.CancelAll();
+  transfers_.clear();
+  remote_tasks_.CancelAll();
   periodic_tasks_.CancelAll();
   change_monitor_.Stop();
   const TimePoint deadline = loop_->Now() + kShutdownTimeout;

@@ -7,7 +7,9 @@
 #include "base/thread_pool.h"
 #include "fuse/change_monitor.h"
 #include "fuse/file_table.h"
+#include "fuse/remote_tasks.h"
 #include "fuse/request.h"
+#include "fuse/shim_transfer.h"
 #include "fuse/space_monitor.h"
 #include "net/epoll_loop.h"
 
@@ -56,6 +58,9 @@ class Shard {
   Executor& executor() { return executor_; }
   ClusterLink& link() { return link_; }
   FileTable& files() { return files_; }
+  RemoteTasks& remote_tasks() { return remote_tasks_; }
+  // By handle id.
+  std::map<std::uint64_t, HandleTransfers>& transfers() { return transfers_; }
   SpaceMonitor& space_monitor() { return space_monitor_; }
 
  private:
@@ -79,6 +84,8 @@ class Shard {
   ChangeMonitor change_monitor_{link_, files_};
   SpaceMonitor space_monitor_;
   bool is_stopping_ = false;
+  RemoteTasks remote_tasks_{*loop_};
+  std::map<std::uint64_t, HandleTransfers> transfers_;
   TaskScope periodic_tasks_;
   TaskScope detached_tasks_;
   TaskScope requests_;

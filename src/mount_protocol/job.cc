@@ -1,41 +1,30 @@
 #include "mount_protocol/job.h"
 
+#include <arpa/inet.h>
+#include <linux/filter.h>
 #include <sys/random.h>
 #include <sys/socket.h>
-#include <sys/un.h>
 
 #include <array>
 #include <cstring>
+#include <vector>
 
 namespace stripeflow {
 namespace {
 
-constexpr std::size_t kJobIdSize = 16;
-constexpr std::size_t kMaxReportSize = 2048;
-
-// The abstract address of a job's socket.
-class JobAddress {
- public:
-  explicit JobAddress(std::string_view job_id) {
-    const std::string name = fmt::format("stripeflow-job-{}", job_id);
-    name.copy(address_.sun_path + 1, name.size());
-    size_ = offsetof(sockaddr_un, sun_path) + 1 + name.size();
+// Filtering in the kernel keeps other users from filling the queue, which would lose real reports.
+bool RequireSecret(int socket, std::string_view secret) {
+  std::vector<sock_filter> program;
+  for (std::uint32_t offset = 0; offset < secret.size(); offset += sizeof(std::uint32_t)) {
+    std::uint32_t word = 0;
+    std::memcpy(&word, secret.data() + offset, sizeof(word));
+    program.push_back(BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offset));
+    program.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ntohl(word), 1, 0));
+    program.push_back(BPF_STMT(BPF_RET | BPF_K, 0));
   }
-  const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&address_); }
-  socklen_t size() const { return size_; }
-
- private:
-  sockaddr_un address_{.sun_family = AF_UNIX};
-  socklen_t size_;
-};
-
-FileDescriptor CreateSocket() {
-  return FileDescriptor(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
-}
-
-bool IsValidJobId(std::string_view job_id) {
-  return job_id.size() == kJobIdSize &&
-         job_id.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+  program.push_back(BPF_STMT(BPF_RET | BPF_K, kJobSecretSize + kMaxReportSize));
+  const sock_fprog filter{static_cast<unsigned short>(program.size()), program.data()};
+  return ::setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)) == 0;
 }
 
 std::string_view FindVariable(std::string_view environment, std::string_view name) {
@@ -65,31 +54,23 @@ JobSettings ParseJobSettings(std::string_view environment) {
           .uses_write_behind = FindVariable(environment, kWriteBehindVariable) == "1"};
 }
 
-void ReportJobFailure(std::string_view job_id, std::string_view message) {
-  if (!IsValidJobId(job_id)) return;
-  const JobAddress address(job_id);
-  // A full queue already holds a report, and one report fails the job.
-  ::sendto(CreateSocket().get(), message.data(), std::min(message.size(), kMaxReportSize),
-           MSG_NOSIGNAL, address.get(), address.size());
-}
-
 Result<JobListener> JobListener::Create() {
-  std::uint64_t number = 0;
-  if (::getentropy(&number, sizeof(number)) != 0) return MakeSystemError("getentropy");
-  std::string job_id = fmt::format("{:0{}x}", number, kJobIdSize);
-  const JobAddress address(job_id);
-  FileDescriptor socket = CreateSocket();
+  std::array<std::uint8_t, (kJobNameSize + kJobSecretSize) / 2> bytes{};
+  if (::getentropy(bytes.data(), bytes.size()) != 0) return MakeSystemError("getentropy");
+  std::string job_id = fmt::format("{:02x}", fmt::join(bytes, ""));
+  JobAddress address(job_id);
+  FileDescriptor socket(CreateJobSocket());
   const int is_enabled = 1;
-  if (!socket.is_valid() ||
+  if (!socket.is_valid() || !RequireSecret(socket.get(), job_id.substr(kJobNameSize)) ||
       ::setsockopt(socket.get(), SOL_SOCKET, SO_PASSCRED, &is_enabled, sizeof(is_enabled)) != 0 ||
-      ::bind(socket.get(), address.get(), address.size()) != 0) {
+      ::bind(socket.get(), address.get(), JobAddress::size()) != 0) {
     return MakeSystemError("create the socket for failure reports");
   }
   return JobListener(std::move(job_id), std::move(socket));
 }
 
 std::optional<std::string> JobListener::ReceiveReport() {
-  std::array<char, kMaxReportSize> text;
+  std::array<char, kJobSecretSize + kMaxReportSize> text;
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(ucred))> control;
   while (true) {
     iovec buffer{text.data(), text.size()};
@@ -99,7 +80,7 @@ std::optional<std::string> JobListener::ReceiveReport() {
                    .msg_controllen = control.size()};
     const ssize_t size = ::recvmsg(socket_.get(), &message, 0);
     if (size < 0) return std::nullopt;
-    if (IsTrustedSender(message)) return std::string(text.data(), size);
+    if (IsTrustedSender(message)) return std::string(text.data(), size).substr(kJobSecretSize);
   }
 }
 

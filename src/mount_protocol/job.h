@@ -8,12 +8,10 @@
 
 #include "base/file_descriptor.h"
 #include "base/result.h"
+#include "mount_protocol/job_report.h"
 
-// A job is the process tree of one `stripeflow run`. Its environment names a datagram socket, to
-// which the mount and the preload library report I/O that finally failed.
 namespace stripeflow {
 
-inline constexpr const char* kJobVariable = "STRIPEFLOW_JOB";
 inline constexpr const char* kWriteBehindVariable = "STRIPEFLOW_WRITE_BEHIND";
 
 struct JobSettings {
@@ -24,10 +22,6 @@ struct JobSettings {
 // Parses the contents of /proc/PID/environ.
 JobSettings ParseJobSettings(std::string_view environment);
 
-// Sends `message` to the job's listener without blocking. Does nothing if `job_id` is malformed or
-// the job has ended.
-void ReportJobFailure(std::string_view job_id, std::string_view message);
-
 // Receives the reports of one job.
 class JobListener {
  public:
@@ -36,8 +30,8 @@ class JobListener {
   const std::string& job_id() const { return job_id_; }
   // Readable when a report is queued.
   int descriptor() const { return socket_.get(); }
-  // Returns the next report without blocking. Reports from users other than this process's user and
-  // root are dropped, unless this process runs as root.
+  // Returns the next report without blocking. The kernel drops datagrams without the job's secret.
+  // Those of users other than this process's user and root are dropped too, unless it runs as root.
   std::optional<std::string> ReceiveReport();
 
  private:

@@ -1,6 +1,7 @@
 #include "mount_protocol/system_call.h"
 
 #include <algorithm>
+#include <array>
 
 namespace stripeflow {
 

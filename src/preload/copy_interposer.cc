@@ -1,22 +1,22 @@
 // copy_file_range and sendfile, which the kernel would split into serial requests to the mount.
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <memory>
 
-#include "base/bytes.h"
-#include "preload/direct_io.h"
+#include "preload/descriptor.h"
 #include "preload/next_function.h"
+#include "preload/system_calls.h"
 
 namespace stripeflow::preload {
 namespace {
 
 // A call copies at most this much. Callers repeat after a short count.
-constexpr std::size_t kMaxCopySize = 32 * kMiB;
+constexpr std::size_t kMaxCopySize = std::size_t{32} << 20;
 
 bool IsRegularFile(int descriptor) {
   struct statx attributes {};
@@ -47,19 +47,27 @@ void AdvanceOffset(int descriptor, off_t* offset, ssize_t distance) {
   }
 }
 
-ssize_t CopyRange(int source, off_t* source_offset, int target, off_t* target_offset,
-                  std::size_t size) {
-  size = std::min(size, kMaxCopySize);
-  const std::unique_ptr<std::byte[]> buffer(new (std::nothrow) std::byte[size]);
-  if (!buffer) return FailWith(ENOMEM);
-  const ssize_t read_size = ::pread(source, buffer.get(), size, GetOffset(source, source_offset));
+ssize_t CopyThroughBuffer(int source, off_t* source_offset, int target, off_t* target_offset,
+                          void* buffer, std::size_t size) {
+  const ssize_t read_size = ::pread(source, buffer, size, GetOffset(source, source_offset));
   if (read_size <= 0) return read_size;
   const ssize_t written_size =
-      ::pwrite(target, buffer.get(), read_size, GetOffset(target, target_offset));
+      ::pwrite(target, buffer, read_size, GetOffset(target, target_offset));
   if (written_size <= 0) return written_size;
   AdvanceOffset(source, source_offset, written_size);
   AdvanceOffset(target, target_offset, written_size);
   return written_size;
+}
+
+ssize_t CopyRange(int source, off_t* source_offset, int target, off_t* target_offset,
+                  std::size_t size) {
+  size = std::min(size, kMaxCopySize);
+  void* buffer = MapMemory(size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS);
+  if (buffer == nullptr) return FailWith(ENOMEM);
+  const ssize_t result =
+      CopyThroughBuffer(source, source_offset, target, target_offset, buffer, size);
+  UnmapMemory(buffer, size);
+  return result;
 }
 
 }  // namespace
@@ -74,7 +82,6 @@ ssize_t copy_file_range(int source, off64_t* source_offset, int target, off64_t*
   if (flags == 0 && preload::IsEligible(source, target, size)) {
     return preload::CopyRange(source, source_offset, target, target_offset, size);
   }
-  preload::SynchronizeKernelFile(source);
   return SF_NEXT(copy_file_range)(source, source_offset, target, target_offset, size, flags);
 }
 
@@ -82,7 +89,6 @@ ssize_t sendfile(int target, int source, off_t* source_offset, size_t size) {
   if (preload::IsEligible(source, target, size)) {
     return preload::CopyRange(source, source_offset, target, nullptr, size);
   }
-  preload::SynchronizeKernelFile(source);
   return SF_NEXT(sendfile)(target, source, source_offset, size);
 }
 

@@ -1,16 +1,20 @@
-// The calls that free a descriptor number. Missing one costs speed, never correctness.
+// The calls that free a descriptor number.
 
 #include <unistd.h>
 
 #include <cstdio>
 
+#include "preload/asynchronous_transfer.h"
 #include "preload/descriptor.h"
 #include "preload/next_function.h"
 
 namespace {
 
-template <typename T>
-T ForgetAfter(T result, int descriptor) {
+template <typename Function, typename... Arguments>
+int ReleaseDescriptor(int descriptor, Function function, Arguments... arguments) {
+  // Their results can be collected only through this descriptor.
+  stripeflow::preload::FinishAsynchronousTransfers(descriptor);
+  const int result = function(arguments...);
   stripeflow::preload::ForgetDescriptor(descriptor);
   return result;
 }
@@ -19,18 +23,19 @@ T ForgetAfter(T result, int descriptor) {
 
 extern "C" {
 
-int close(int descriptor) { return ForgetAfter(SF_NEXT(close)(descriptor), descriptor); }
+int close(int descriptor) { return ReleaseDescriptor(descriptor, SF_NEXT(close), descriptor); }
 
 int fclose(FILE* stream) {
   // Unlike fileno, this does not set errno for a stream without a descriptor.
-  const int descriptor = stream->_fileno;
-  return ForgetAfter(SF_NEXT(fclose)(stream), descriptor);
+  return ReleaseDescriptor(stream->_fileno, SF_NEXT(fclose), stream);
 }
 
-int dup2(int source, int target) { return ForgetAfter(SF_NEXT(dup2)(source, target), target); }
+int dup2(int source, int target) {
+  return ReleaseDescriptor(target, SF_NEXT(dup2), source, target);
+}
 
 int dup3(int source, int target, int flags) {
-  return ForgetAfter(SF_NEXT(dup3)(source, target, flags), target);
+  return ReleaseDescriptor(target, SF_NEXT(dup3), source, target, flags);
 }
 
 }  // extern "C"

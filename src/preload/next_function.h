@@ -2,33 +2,37 @@
 
 #include <dlfcn.h>
 
+#include <algorithm>
 #include <atomic>
-#include <cerrno>
+#include <cstddef>
 
 namespace stripeflow::preload {
 
-// Resolves `name` once, without a lock, so that a signal handler or a forked child cannot deadlock.
-template <typename FunctionPointer>
-FunctionPointer ResolveNext(std::atomic<void*>& cache, const char* name) {
-  void* address = cache.load(std::memory_order_relaxed);
-  if (address == nullptr) {
-    address = ::dlsym(RTLD_NEXT, name);
-    cache.store(address, std::memory_order_relaxed);
-  }
-  return reinterpret_cast<FunctionPointer>(address);
-}
+template <std::size_t kSize>
+struct FunctionName {
+  constexpr FunctionName(const char (&name)[kSize]) { std::copy_n(name, kSize, text); }
+  char text[kSize]{};
+};
 
-// Returns what a failed C library function does.
-inline int FailWith(int error) {
-  errno = error;
-  return -1;
-}
+// dlsym is not async-signal-safe, so each address is resolved when the library is loaded, or
+// earlier if the constructor of another library needs it.
+template <FunctionName kName>
+class NextFunction {
+ public:
+  static void* GetAddress() {
+    static_cast<void>(&kLoadTimeAddress);  // Instantiates its initializer.
+    if (address == nullptr) address = ::dlsym(RTLD_NEXT, kName.text);
+    return address;
+  }
+
+ private:
+  static inline std::atomic<void*> address = nullptr;
+  static inline void* const kLoadTimeAddress = GetAddress();
+};
 
 }  // namespace stripeflow::preload
 
 // The definition of `function` that this library hides, normally the one in the C library.
-#define SF_NEXT(function)                                                               \
-  [] {                                                                                  \
-    static std::atomic<void*> cache;                                                    \
-    return ::stripeflow::preload::ResolveNext<decltype(+::function)>(cache, #function); \
-  }()
+#define SF_NEXT(function)                  \
+  reinterpret_cast<decltype(+::function)>( \
+      ::stripeflow::preload::NextFunction<#function>::GetAddress())

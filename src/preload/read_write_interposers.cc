@@ -5,7 +5,7 @@
 
 #include <climits>
 
-#include "preload/direct_io.h"
+#include "preload/blocking_transfer.h"
 #include "preload/next_function.h"
 
 namespace {
@@ -37,13 +37,13 @@ extern "C" {
 
 ssize_t read(int descriptor, void* data, size_t size) {
   const iovec buffer{data, size};
-  return ExecuteDataCall({descriptor, false, {&buffer, 1}},
+  return ExecuteDataCall({descriptor, false, {&buffer, 1}, std::nullopt, size},
                          [&] { return SF_NEXT(read)(descriptor, data, size); });
 }
 
 ssize_t pread(int descriptor, void* data, size_t size, off_t offset) {
   const iovec buffer{data, size};
-  return ExecuteDataCall({descriptor, false, {&buffer, 1}, offset},
+  return ExecuteDataCall({descriptor, false, {&buffer, 1}, offset, size},
                          [&] { return SF_NEXT(pread)(descriptor, data, size, offset); });
 }
 
@@ -78,13 +78,13 @@ ssize_t preadv2(int descriptor, const iovec* buffers, int count, off_t offset, i
 
 ssize_t write(int descriptor, const void* data, size_t size) {
   const iovec buffer{const_cast<void*>(data), size};
-  return ExecuteDataCall({descriptor, true, {&buffer, 1}},
+  return ExecuteDataCall({descriptor, true, {&buffer, 1}, std::nullopt, size},
                          [&] { return SF_NEXT(write)(descriptor, data, size); });
 }
 
 ssize_t pwrite(int descriptor, const void* data, size_t size, off_t offset) {
   const iovec buffer{const_cast<void*>(data), size};
-  return ExecuteDataCall({descriptor, true, {&buffer, 1}, offset},
+  return ExecuteDataCall({descriptor, true, {&buffer, 1}, offset, size},
                          [&] { return SF_NEXT(pwrite)(descriptor, data, size, offset); });
 }
 
@@ -102,7 +102,6 @@ ssize_t pwritev2(int descriptor, const iovec* buffers, int count, off_t offset, 
   const auto system_call = [&] {
     return SF_NEXT(pwritev2)(descriptor, buffers, count, offset, flags);
   };
-  if ((flags & RWF_APPEND) != 0) stripeflow::preload::SynchronizeKernelFile(descriptor);
   if (!AreFlagsRedundant(flags)) return system_call();
   return ExecuteDataCall({descriptor, true, MakeSpan(buffers, count), ParseOffset(offset)},
                          system_call);

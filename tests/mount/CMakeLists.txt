@@ -15,7 +15,6 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(mount_preloaded_test ${sources})
 set_target_properties(mount_preloaded_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY
                                                       ${PROJECT_BINARY_DIR}/tests/bin)
-target_compile_definitions(mount_preloaded_test PRIVATE STRIPEFLOW_PRELOADED)
 target_link_libraries(mount_preloaded_test PRIVATE stripeflow_preload sf_mount_test_support
                                                    GTest::gtest_main)
 gtest_discover_tests(mount_preloaded_test TEST_PREFIX Preloaded. DISCOVERY_MODE PRE_TEST

@@ -188,9 +188,6 @@ TEST_F(LockLeaseTest, AWriteThatResumesAfterItsLeaseStoresNothing) {
   ASSERT_EQ(writer.Wait(1500ms), -1);
   ::kill(writer.pid(), SIGSTOP);
   first_mount().Pause();
-#ifdef STRIPEFLOW_PRELOADED  // Otherwise the mount writes, and the writer stops after its reply.
-  WaitUntilStopped(writer.pid());
-#endif
   for (std::uint32_t id = 0; id < 3; ++id) cluster().Resume(Server(id));
   EXPECT_EQ(SetRangeLock(second, F_WRLCK, 0, 0, F_SETLKW), 0);
   ::kill(writer.pid(), SIGCONT);

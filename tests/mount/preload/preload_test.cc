@@ -1,14 +1,14 @@
 // The library is linked into this test, so its interposers serve the calls below.
 
 #include <aio.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <filesystem>
 #include <thread>
 
-#include "mount/support/file_helpers.h"
-#include "mount/support/mount_fixture.h"
+#include "mount/preload/preload_fixture.h"
 
 // NOLINTNEXTLINE(bugprone-reserved-identifier): what a fortified build calls for read.
 extern "C" ssize_t __read_chk(int descriptor, void* data, size_t size, size_t capacity);
@@ -16,7 +16,7 @@ extern "C" ssize_t __read_chk(int descriptor, void* data, size_t size, size_t ca
 namespace stripeflow::test {
 namespace {
 
-class PreloadTest : public MountFixture {
+class PreloadTest : public PreloadFixture {
  protected:
   aiocb MakeBlock(const FileDescriptor& file, int opcode, std::size_t index, char* data) const {
     aiocb block{};
@@ -34,13 +34,17 @@ class PreloadTest : public MountFixture {
   std::string text_ = GenerateText(2 * kMiB + 1, 1);
 };
 
+// The child process has no children of its own, which could share its file offset.
 TEST_F(PreloadTest, ServesDescriptorsHoweverTheyWereOpened) {
-  const FileDescriptor raw(static_cast<int>(
-      ::syscall(SYS_openat, AT_FDCWD, GetPath("file").c_str(), O_RDWR | O_CREAT, 0644)));
-  EXPECT_TRUE(WriteText(raw.get()));
-  const FileDescriptor duplicate(::fcntl(raw.get(), F_DUPFD, 100));
-  EXPECT_TRUE(WriteText(duplicate.get()));
-  EXPECT_EQ(::pwrite64(raw.get(), text_.data(), text_.size(), 2 * text_.size()), std::ssize(text_));
+  ChildProcess child([&] {
+    ResetKernelTransferSize();
+    const auto raw = static_cast<int>(
+        ::syscall(SYS_openat, AT_FDCWD, GetPath("file").c_str(), O_RDWR | O_CREAT, 0644));
+    if (!WriteText(raw) || !WriteText(::fcntl(raw, F_DUPFD, 100))) return 1;
+    if (::pwrite64(raw, text_.data(), text_.size(), 2 * text_.size()) < 0) return 2;
+    return GetKernelTransferSize() < kMaxIncidentalSize ? 0 : 3;
+  });
+  EXPECT_EQ(child.Wait(), 0);
   EXPECT_TRUE(ReadWholeFile(GetSecondPath("file")) == text_ + text_ + text_);
 
   const std::unique_ptr<FILE, int (*)(FILE*)> stream(std::fopen(GetPath("file").c_str(), "r"),
@@ -134,6 +138,7 @@ TEST_F(PreloadTest, ServesPosixAioTogetherWithOtherFiles) {
     ASSERT_GT(std::erase_if(pending, [](auto* block) { return ::aio_error(block) == 0; }), 0);
   }
   for (aiocb& block : blocks) EXPECT_EQ(::aio_return(&block), std::ssize(text_));
+  EXPECT_LT(GetKernelTransferSize(), kMaxIncidentalSize);
   EXPECT_TRUE(ReadWholeFile(GetSecondPath("file")) == text_ + text_);
 
   std::string data(2 * text_.size(), '?');
@@ -183,15 +188,15 @@ TEST_F(PreloadTest, CopiesRangesInBothDirections) {
   EXPECT_TRUE(ReadAt(target, 0, 2 * text_.size()) == '\0' + text_.substr(5));
 }
 
-TEST_F(PreloadTest, AnUnprivilegedProcessGetsDirectAccess) {
+TEST_F(PreloadTest, AnUnprivilegedProcessUsesSharedMemory) {
   if (::geteuid() != 0) GTEST_SKIP() << "changing the user needs root";
   ASSERT_EQ(::fchmod(OpenFile(GetPath("file")).get(), 0666), 0);
   ChildProcess child([&] {
-    if (::setuid(60'001) != 0) return 1;
-    // The first attachment is read-only, so the write needs another.
-    const FileDescriptor reader = OpenFile(GetPath("file"), O_RDONLY);
-    if (!ReadAt(reader, 0, 1).empty()) return 2;
+    if (::setuid(60'001) != 0 || ::prctl(PR_SET_DUMPABLE, 1) != 0) return 1;
+    ResetKernelTransferSize();
     WriteWholeFile(GetPath("file"), text_);
+    if (GetKernelTransferSize() >= kMaxIncidentalSize) return 2;
+    const FileDescriptor reader = OpenFile(GetPath("file"), O_RDONLY);
     return ReadAt(reader, 0, text_.size()) == text_ ? 0 : 3;
   });
   EXPECT_EQ(child.Wait(), 0);

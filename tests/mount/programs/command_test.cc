@@ -113,10 +113,9 @@ TEST_F(MountCommandTest, AnUnprivilegedUserMountsWritesSeeksAndUnmounts) {
       bin/stripeflow mount point
       trap "fusermount3 -u -z point" EXIT
       echo first > point/file
-      echo second | bin/stripeflow run $0 -- dd of=point/file bs=6 seek=1 status=none
-      tail -c 7 point/file' "$3")sh",
-                  STRIPEFLOW_EXECUTABLE, config.key_file, config.meta_addresses.at(0),
-                  IS_SANITIZED ? "--no-preload" : ""});
+      echo second | bin/stripeflow run -- dd of=point/file bs=6 seek=1 status=none
+      tail -c 7 point/file')sh",
+                  STRIPEFLOW_EXECUTABLE, config.key_file, config.meta_addresses.at(0)});
   EXPECT_TRUE(IsOk(result));
   EXPECT_EQ(result.output, "second\n");
   EXPECT_EQ(ReadWholeFile(GetPath("file")), "first\nsecond\n");

@@ -19,13 +19,6 @@ inline void PrintTo(Interface interface, std::ostream* stream) {
 // Runs unmodified programs on the mounts, through the interface that is the test's parameter.
 class ProgramFixture : public MountFixture, public ::testing::WithParamInterface<Interface> {
  protected:
-  void SetUp() override {
-    if (IS_SANITIZED && GetParam() != Interface::kMount) {
-      GTEST_SKIP() << "a sanitized library cannot be preloaded into an ordinary program";
-    }
-    MountFixture::SetUp();
-  }
-
   // In `script`, $FIRST and $SECOND are the mounts, $LOCAL is a local directory, and $RUN is
   // `stripeflow run` for the interface. The script stops at the first failed command.
   CommandResult RunScript(const std::string& script) {

@@ -2,8 +2,6 @@
 
 #include <unistd.h>
 
-#include <sstream>
-
 #include "base/text_file.h"
 
 namespace stripeflow::test {
@@ -34,15 +32,6 @@ TestMount::~TestMount() {
   if (IsMounted(path())) {
     EXPECT_TRUE(IsOk(RunCommand({"fusermount3", "-u", "-z", path()})));
   }
-}
-
-std::uint64_t TestMount::GetTransferredSize() const {
-  std::istringstream fields(GetValue(ReadTextFile(fmt::format("/proc/{}/io", process_->pid()))));
-  std::string name;
-  std::uint64_t read_size = 0;
-  std::uint64_t written_size = 0;
-  fields >> name >> read_size >> name >> written_size;
-  return read_size + written_size;
 }
 
 void TestMount::Pause() {

@@ -22,9 +22,6 @@ class TestMount {
   const std::string& path() const { return directory_.path(); }
   std::string GetPath(const std::string& name) const { return directory_.GetPath(name); }
 
-  // The bytes that the process has read and written, which include all data of the kernel.
-  std::uint64_t GetTransferredSize() const;
-
   void Pause();
   void Resume() { process_->SendSignal(SIGCONT); }
   void Kill();

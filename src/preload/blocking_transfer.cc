@@ -1,0 +1,171 @@
+#include "preload/blocking_transfer.h"
+
+#include <pthread.h>
+
+#include <algorithm>
+#include <climits>
+
+#include "mount_protocol/interrupting_signals.h"
+#include "preload/buffer_table.h"
+#include "preload/signal_guard.h"
+#include "preload/system_calls.h"
+
+namespace stripeflow::preload {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The kernel serves a smaller read with one request, one copy and no lock.
+constexpr std::size_t kMinReadSize = std::size_t{512} << 10;
+// How long a signal that ends the process can stay blocked.
+constexpr std::chrono::milliseconds kFatalSignalDelay = 100ms;
+constexpr std::chrono::milliseconds kSignalPollInterval = 500ms;
+
+// The bytes transferred or a negated errno value. nullopt: the kernel has to repeat the call.
+using TransferResult = std::optional<ssize_t>;
+
+// One transfer, from its first copy to its result.
+class BlockingTransfer {
+ public:
+  BlockingTransfer(const DataCall& call, std::uint32_t flags, SharedBuffer& buffer,
+                   SignalGuard& signal_guard)
+      : call_(call),
+        buffer_(buffer),
+        signal_guard_(signal_guard),
+        memory_(call.buffers, call.is_write),
+        message_{
+            .flags = flags, .buffer_id = buffer.id, .size = std::min(call.size, kMaxTransferSize)} {
+  }
+
+  // Copies the first bytes of a write. Returns false for an invalid address.
+  bool Prepare() {
+    if (!call_.is_write) return true;
+    const std::size_t size = message_.size <= kMaxUndividedSize ? message_.size : kMinPieceSize;
+    return CopyUntil(std::min(size, buffer_.capacity));
+  }
+
+  TransferResult Run(off_t offset) {
+    message_.offset = offset;
+    const TransferResult result = ExchangeUntilEnd();
+    // The mount may still be ending a transfer that did not succeed.
+    if (!result || *result < 0) buffer_.Discard();
+    if (message_.is_offset_shared != 0) RecordSharedOffset(call_.descriptor);
+    return result;
+  }
+
+ private:
+  TransferResult ExchangeUntilEnd() {
+    const std::chrono::nanoseconds start_time = ReadMonotonicClock();
+    std::chrono::nanoseconds wait_time = 0ns;
+    while (true) {
+      message_.wait_size = GetWaitSize();
+      message_.timeout_ms =
+          (wait_time < kFatalSignalDelay ? kFatalSignalDelay : kSignalPollInterval).count();
+      if (SendIoctl(call_.descriptor, kTransferIoctl, &message_) != 0) return -errno;
+      if (message_.state == TransferState::kRefused) return std::nullopt;
+      message_.action = TransferAction::kContinue;
+      if (!CopyUntil(GetCopyEnd())) return Cancel(std::nullopt);
+      if (message_.state == TransferState::kDone) return message_.ready_size;
+
+      wait_time = ReadMonotonicClock() - start_time;
+      if (wait_time >= kFatalSignalDelay) signal_guard_.UnblockUnhandledSignals();
+      if (wait_time >= kInterruptDelay && signal_guard_.IsInterrupted()) return Cancel(-EINTR);
+    }
+  }
+
+  // Where a write's next piece ends.
+  std::size_t GetPieceEnd() const {
+    const std::size_t piece_size = message_.piece_size;
+    return std::min((message_.copied_size / piece_size + 1) * piece_size, message_.size);
+  }
+
+  std::size_t GetWaitSize() const {
+    if (!call_.is_write) return message_.copied_size + 1;
+    if (message_.copied_size == message_.size) return message_.size;
+    if (message_.piece_size == 0) return 0;
+    return GetPieceEnd() - std::min(GetPieceEnd(), buffer_.capacity);
+  }
+
+  std::size_t GetCopyEnd() const {
+    if (!call_.is_write) return message_.ready_size;
+    const bool has_space = GetPieceEnd() <= message_.ready_size + buffer_.capacity;
+    return has_space ? GetPieceEnd() : message_.copied_size;
+  }
+
+  bool CopyUntil(std::size_t end) {
+    while (message_.copied_size < end) {
+      const std::size_t index = message_.copied_size % buffer_.capacity;
+      const std::size_t size = std::min(end - message_.copied_size, buffer_.capacity - index);
+      if (!memory_.CopyNext({buffer_.data() + index, size})) return false;
+      message_.copied_size += size;
+    }
+    return true;
+  }
+
+  TransferResult Cancel(TransferResult result) {
+    message_.action = TransferAction::kCancel;
+    SendIoctl(call_.descriptor, kTransferIoctl, &message_);
+    return result;
+  }
+
+  const DataCall& call_;
+  SharedBuffer& buffer_;
+  SignalGuard& signal_guard_;
+  CallerMemory memory_;
+  TransferMessage message_;
+};
+
+// Advances the file offset atomically, so even an unknown other user of it gets a disjoint range.
+// Returns the range's start, or -1.
+off_t ReserveRange(const DataCall& call) {
+  const auto size = static_cast<off_t>(call.size);
+  const off_t end_offset = ::lseek(call.descriptor, size, SEEK_CUR);
+  return end_offset < 0 ? -1 : end_offset - size;
+}
+
+// Moves the file offset back after a short or failed call.
+void ReturnUnusedRange(const DataCall& call, off_t offset, ssize_t result) {
+  const auto size = static_cast<off_t>(call.size);
+  if (call.offset || result == size) return;
+  const ErrnoGuard errno_guard;
+  // If another writer has taken the next range, its data must not be overwritten.
+  if (call.is_write && ::lseek(call.descriptor, 0, SEEK_CUR) != offset + size) return;
+  ::lseek(call.descriptor, std::max(result, 0L) - size, SEEK_CUR);
+}
+
+// Sets `offset` to that of the call, unless nothing was done.
+TransferResult RunTransfer(const DataCall& call, const FileKey& file, off_t& offset) {
+  const ErrnoGuard errno_guard;
+  const std::optional<std::uint32_t> flags = GetTransferFlags(call);
+  if (!flags) return std::nullopt;
+  SignalGuard signal_guard;
+  if (!call.offset && !IsOffsetPrivate(call.descriptor)) return std::nullopt;
+  if (!IsEligibleRange(call, call.offset ? *call.offset : ::lseek(call.descriptor, 0, SEEK_CUR))) {
+    return std::nullopt;
+  }
+  const BufferLock buffer = AcquireBuffer(call.descriptor, file.mount_key, call.size);
+  if (!buffer) return std::nullopt;
+  BlockingTransfer transfer(call, *flags, *buffer, signal_guard);
+  if (!transfer.Prepare()) return std::nullopt;
+  offset = call.offset ? *call.offset : ReserveRange(call);
+  if (offset < 0) return std::nullopt;
+  const TransferResult result = transfer.Run(offset);
+  if (result) ReturnUnusedRange(call, offset, *result);
+  return result;
+}
+
+}  // namespace
+
+std::optional<ssize_t> TryTransfer(const DataCall& call, const FileKey& file) {
+  if (call.size < (call.is_write ? 1 : kMinReadSize) || call.size > SSIZE_MAX) return std::nullopt;
+  ::pthread_testcancel();
+  off_t offset = -1;
+  const TransferResult result = RunTransfer(call, file, offset);
+  if (result) return *result < 0 ? FailWith(static_cast<int>(-*result)) : *result;
+  if (offset < 0) return std::nullopt;
+  const ssize_t repeated_result = RepeatThroughKernel(call, file, offset);
+  ReturnUnusedRange(call, offset, repeated_result);
+  return repeated_result;
+}
+
+}  // namespace stripeflow::preload

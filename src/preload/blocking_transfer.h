@@ -1,0 +1,24 @@
+#pragma once
+
+#include "preload/caller_memory.h"
+#include "preload/data_call.h"
+
+namespace stripeflow::preload {
+
+// Runs `call` through a shared buffer and returns like the system call. Returns nullopt, with errno
+// and the file offset unchanged, if the kernel has to serve the call.
+std::optional<ssize_t> TryTransfer(const DataCall& call, const FileKey& file);
+
+// Runs `call` through a shared buffer if possible, and otherwise by invoking `system_call`.
+template <typename SystemCall>
+ssize_t ExecuteDataCall(DataCall call, SystemCall system_call) {
+  const std::optional<FileKey> file = IdentifyFile(call.descriptor, call.size);
+  if (!file) return system_call();
+  if (call.size == 0) call.size = GetTotalSize(call.buffers);
+  const std::optional<ssize_t> transferred_size = TryTransfer(call, *file);
+  const ssize_t result = transferred_size ? *transferred_size : system_call();
+  if (result < 0) ReportIfMountIsDead(call);
+  return result;
+}
+
+}  // namespace stripeflow::preload

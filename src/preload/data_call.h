@@ -1,0 +1,35 @@
+#pragma once
+
+#include <sys/types.h>
+#include <sys/uio.h>
+
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "preload/descriptor.h"
+
+namespace stripeflow::preload {
+
+// A call of the read or write family.
+struct DataCall {
+  int descriptor = -1;
+  bool is_write = false;
+  std::span<const iovec> buffers;
+  std::optional<off_t> offset;  // Without it, the call uses and advances the file offset.
+  std::size_t size = 0;         // The sum over `buffers`, or 0 until that is known.
+};
+
+// Returns the TransferFlags for `call`, or nullopt if the kernel has to serve it: it appends, or it
+// is invalid.
+std::optional<std::uint32_t> GetTransferFlags(const DataCall& call);
+// Whether the kernel would neither refuse nor shorten `call` at `offset`.
+bool IsEligibleRange(const DataCall& call, off_t offset);
+
+// Makes `call` with the C library, at `offset`, unless its descriptor no longer refers to `file`.
+ssize_t RepeatThroughKernel(const DataCall& call, const FileKey& file, off_t offset);
+
+// Tells the job about the failure of `call` in errno if the mount cannot, because it has died.
+void ReportIfMountIsDead(const DataCall& call);
+
+}  // namespace stripeflow::preload
