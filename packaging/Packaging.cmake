@@ -20,7 +20,8 @@ install(CODE "
                   COMMAND_ERROR_IS_FATAL ANY)")
 install(DIRECTORY ${generated}/man1 TYPE MAN)
 install(DIRECTORY ${packaging}/systemd/ DESTINATION lib/systemd/system
-        FILES_MATCHING PATTERN "*.service")
+        FILES_MATCHING PATTERN "*.service" PATTERN "*.timer")
+install(PROGRAMS ${packaging}/mount.fuse.stripeflow TYPE SBIN)
 install(FILES ${packaging}/systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME stripeflow.conf)
 
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/stripeflow TYPE INCLUDE COMPONENT dev)
@@ -48,8 +49,8 @@ set(CPACK_DEBIAN_RUNTIME_PACKAGE_SECTION admin)
 set(CPACK_DEBIAN_RUNTIME_DESCRIPTION
     "Storage server, metadata service, mount, tools and client libraries.")
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_RUNTIME_PACKAGE_DEPENDS "etcd-server (>= 3.4.23), fuse3")
-set(CPACK_DEBIAN_RUNTIME_PACKAGE_SUGGESTS "etcd-client, jq")
+set(CPACK_DEBIAN_RUNTIME_PACKAGE_DEPENDS "etcd-client, etcd-server (>= 3.4.23), fuse3")
+set(CPACK_DEBIAN_RUNTIME_PACKAGE_SUGGESTS "jq")
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_CONTROL_EXTRA ${packaging}/debian/postinst)
 set(CPACK_DEBIAN_DEV_PACKAGE_SECTION libdevel)
 set(CPACK_DEBIAN_DEV_DESCRIPTION "Headers, pkg-config file and CMake package of libstripeflow.")

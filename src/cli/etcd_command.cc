@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "cli/command.h"
+#include "etcd/etcd_backup.h"
 #include "etcd/startup_check.h"
 
 namespace stripeflow {
@@ -15,7 +16,7 @@ bool IsInterferingVariable(std::string_view assignment) {
          name.ends_with("_proxy") || name.ends_with("_PROXY");
 }
 
-class EtcdCommand final : public Command {
+class EtcdCommand : public Command {
  public:
   void DefineOptions(OptionSet& options) override {
     options.AddInteger("index", member_.index, "This member's index in --members and --peers")
@@ -58,8 +59,32 @@ class EtcdCommand final : public Command {
     return MakeSystemError("cannot run etcd from $PATH (Debian package: etcd-server)");
   }
 
- private:
+ protected:
   EtcdMember member_;
+};
+
+// It has the member's options, so that it reads the same file.
+class BackupCommand final : public EtcdCommand {
+ public:
+  void DefineOptions(OptionSet& options) override {
+    options.AddPath("output-directory", output_directory_,
+                    "Directory for the snapshots (default: the data directory's path + -backups)");
+    options.AddInteger("keep", keep_count_, "Number of snapshots to keep", 1);
+    EtcdCommand::DefineOptions(options);
+  }
+
+  Status Run(const OptionSet& /*options*/) override {
+    SF_RETURN_IF_ERROR(member_.Validate());
+    if (output_directory_.empty()) {
+      const std::string& path = member_.data_directory;
+      output_directory_ = path.substr(0, path.find_last_not_of('/') + 1) + "-backups";
+    }
+    return BackUpEtcdMember(member_, output_directory_, keep_count_);
+  }
+
+ private:
+  std::string output_directory_;
+  std::uint32_t keep_count_ = 8;
 };
 
 const CommandRegistration<EtcdCommand> kRegistration({
@@ -70,6 +95,17 @@ const CommandRegistration<EtcdCommand> kRegistration({
                "and refuses to start if it has served before. One whose files were copied or "
                "restored waits until it cannot outvote a member with newer data.",
     .examples = {"stripeflow etcd --config /etc/stripeflow/etcd-0.toml"},
+    .has_config_file = true,
+});
+
+const CommandRegistration<BackupCommand> kBackupRegistration({
+    .name = "etcd backup",
+    .summary = "Save a snapshot of a running etcd member, and remove the oldest ones",
+    .details = "Run it on the member's host, with the member's configuration file. The package's "
+               "timer does so every hour.",
+    .examples =
+        {"stripeflow etcd backup --config /etc/stripeflow/etcd-0.toml",
+         "stripeflow etcd backup --config etcd-0.toml --output-directory /backup --keep 48"},
     .has_config_file = true,
 });
 

@@ -14,6 +14,7 @@
 #include "cli/command.h"
 #include "cli/output.h"
 #include "cli/signals.h"
+#include "cluster/cluster_monitor.h"
 #include "config/client_config.h"
 #include "fuse/mount.h"
 
@@ -59,6 +60,8 @@ class MountCommand final : public Command {
     options.AddFlag("read-only", options_.is_read_only, "Refuse all changes");
     options.AddDuration("timeout", options_.timeout,
                         "How long a call waits for the cluster before it fails with EIO", 1ms);
+    options.AddDuration("connect-timeout", connect_timeout_,
+                        "How long to wait for the metadata service before mounting", 1ms);
     options.AddFlag("write-behind", options_.uses_write_behind,
                     "Buffer small writes; they are durable only after fsync or close");
     options.AddSize("write-behind-size", options_.write_behind_size,
@@ -84,6 +87,9 @@ class MountCommand final : public Command {
     SF_ASSIGN_OR_RETURN(options_.cluster_key, ReadKeyFile(config.key_file));
     options_.meta_addresses = config.meta_addresses;
     if (config.timeout && !options.IsAssigned("timeout")) options_.timeout = *config.timeout;
+    SF_RETURN_IF_ERROR(WaitForCluster(options.IsAssigned("connect-timeout")
+                                          ? connect_timeout_
+                                          : std::min(connect_timeout_, options_.timeout)));
     options_.allows_other_users |= ::geteuid() == 0;
     std::error_code error;
     options_.mount_point = std::filesystem::absolute(options_.mount_point, error);
@@ -96,6 +102,12 @@ class MountCommand final : public Command {
   int GetExitStatus() const override { return exit_status_; }
 
  private:
+  // Signals still have their default action here, so they end the wait.
+  Status WaitForCluster(Duration timeout) const {
+    SF_ASSIGN_OR_RETURN(const auto monitor, ClusterMonitor::Create(config_path_));
+    return monitor->CallMeta(GetClusterViewRequest(), timeout).status();
+  }
+
   Status Serve(const Function<Status()>& on_mounted) {
     SF_ASSIGN_OR_RETURN(const std::unique_ptr<EpollLoop> loop, EpollLoop::Create());
     const auto stop = [&loop] { loop->Stop(); };
@@ -138,6 +150,7 @@ class MountCommand final : public Command {
 
   mount::MountOptions options_;
   std::string config_path_;
+  Duration connect_timeout_ = 10s;
   bool is_foreground_ = false;
   bool is_json_ = false;
   int exit_status_ = 0;

@@ -13,7 +13,6 @@
 namespace stripeflow::mount {
 namespace {
 
-constexpr Duration kConnectTimeout = 10s;
 constexpr Duration kHousekeepingInterval = 1s;
 
 Status CheckMountPoint(const std::string& path) {
@@ -80,7 +79,7 @@ Status Mount::CreateShards() {
     SF_ASSIGN_OR_RETURN(std::unique_ptr<EpollLoop> loop, EpollLoop::Create());
     shards_.push_back(std::make_unique<Shard>(*this, options_, std::move(loop)));
   }
-  return GetNamespaceShard().CheckConnection(std::min(kConnectTimeout, options_.timeout));
+  return {};
 }
 
 Status Mount::MountSession() {

@@ -28,10 +28,6 @@ Shard::Shard(Mount& mount, const MountOptions& options, std::unique_ptr<EpollLoo
              options.write_behind_size / options.shard_count),
       space_monitor_(link_, *network_, {.secret = options.cluster_key}) {}
 
-Status Shard::CheckConnection(Duration timeout) {
-  return loop_->RunTask(link_.meta().GetView(Duration::zero(), loop_->Now() + timeout)).status();
-}
-
 void Shard::Start() {
   thread_ = std::jthread([this] {
     ::pthread_setname_np(::pthread_self(), "sf-fuse-shard");

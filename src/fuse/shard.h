@@ -29,8 +29,6 @@ class Shard {
 
   Shard(Mount& mount, const MountOptions& options, std::unique_ptr<EpollLoop> loop);
 
-  // Checks that the metadata service answers. Call it before Start.
-  Status CheckConnection(Duration timeout);
   void Start();
   // Makes the thread cancel its requests, finish buffered writes, close its session and exit.
   void RequestStop();

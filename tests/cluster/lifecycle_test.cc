@@ -1,5 +1,6 @@
 #include <csignal>
 #include <filesystem>
+#include <set>
 
 #include "base/text_file.h"
 #include "config/client_config.h"
@@ -97,6 +98,25 @@ TEST(LifecycleTest, ServersRejoinAfterEtcdIsRestoredFromAnOlderBackup) {
   RestoreEtcd(cluster);
   EXPECT_TRUE(IsOk(cluster.Run(kReadPhase)));
   EXPECT_TRUE(IsOk(cluster.Run({"bench", "--total-size", "16MiB"})));
+}
+
+TEST(LifecycleTest, BackupSavesAValidSnapshotAndKeepsOnlyTheLatestOnes) {
+  const TestCluster cluster({"--servers", "1"});
+  const std::string directory = cluster.GetDataDirectory(Etcd(0)) + "-backups";
+  std::filesystem::create_directory(directory);
+  for (const char* name : {"notes", "stripeflow-etcd-2001.db", "stripeflow-etcd-2002.db",
+                           "stripeflow-etcd-2003.db.part"}) {
+    ASSERT_TRUE(IsOk(RunCommand({"touch", directory + "/" + name})));
+  }
+  ASSERT_TRUE(IsOk(cluster.Run(
+      {"etcd", "backup", "--keep", "2", "--config", cluster.directory().GetConfigPath(Etcd(0))})));
+  std::set<std::string> names;
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    names.insert(entry.path().filename());
+  }
+  ASSERT_THAT(names, ::testing::ElementsAre("notes", "stripeflow-etcd-2002.db", HasSubstr("Z.db")));
+  EXPECT_TRUE(IsOk(RunCommand({"etcdctl", "snapshot", "restore", directory + "/" + *names.rbegin(),
+                               "--data-dir", cluster.GetScratchPath("restored")})));
 }
 
 TEST(LifecycleTest, ReclaimFreesOnlyTheFilesThatARestoreRemoved) {

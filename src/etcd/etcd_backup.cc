@@ -1,0 +1,89 @@
+#include "etcd/etcd_backup.h"
+
+#include <fmt/chrono.h>
+#include <spawn.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+
+#include <filesystem>
+#include <set>
+
+#include "base/text_file.h"
+#include "etcd/certificates.h"
+
+namespace stripeflow {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kNamePrefix = "stripeflow-etcd-";
+
+Status CheckFreeSpace(const EtcdMember& member, const std::string& output_directory) {
+  const std::string database_path = member.data_directory + "/member/snap/db";
+  std::error_code error;
+  const std::uint64_t size = fs::file_size(database_path, error);
+  if (error) return MakeSystemError("cannot read " + database_path, error.value());
+  const std::uint64_t available_size = fs::space(output_directory, error).available;
+  if (error) return MakeSystemError("cannot use " + output_directory, error.value());
+  if (available_size >= 2 * size) return {};
+  return MakeError(ENOSPC, "{} has {} bytes free, less than twice the database's {}",
+                   output_directory, available_size, size);
+}
+
+// etcdctl writes PATH.part, flushes it and renames it.
+Status SaveSnapshot(const EtcdMember& member, const std::string& path) {
+  const CertificatePaths paths(member.certificate_directory);
+  std::array<std::string, 8> arguments = {"etcdctl",
+                                          "--endpoints=" + member.client_addresses[member.index],
+                                          "--cert=" + paths.certificate,
+                                          "--key=" + paths.private_key,
+                                          "--cacert=" + paths.authority,
+                                          "snapshot",
+                                          "save",
+                                          path};
+  std::array<char*, arguments.size() + 1> pointers{};
+  std::ranges::transform(arguments, pointers.begin(), [](auto& text) { return text.data(); });
+  // etcdctl refuses flags that a variable also sets, and would use a proxy.
+  std::array<char*, 1> environment{};
+  pid_t pid = 0;
+  const int error =
+      ::posix_spawnp(&pid, pointers[0], nullptr, nullptr, pointers.data(), environment.data());
+  if (error != 0) return MakeSystemError("cannot run etcdctl (Debian package: etcd-client)", error);
+  int wait_status = 0;
+  if (::waitpid(pid, &wait_status, 0) < 0) return MakeSystemError("cannot wait for etcdctl");
+  if (wait_status != 0) return MakeError(EIO, "etcdctl could not save {}", path);
+  return SyncParentDirectory(path);
+}
+
+// Removes the snapshots before the last `keep_count`, and those that were never completed.
+Status RemoveOldSnapshots(const std::string& output_directory, std::size_t keep_count) {
+  std::error_code error;
+  std::set<fs::path, std::greater<>> paths;
+  for (const fs::directory_entry& entry : fs::directory_iterator(output_directory, error)) {
+    if (entry.path().filename().string().starts_with(kNamePrefix)) paths.insert(entry.path());
+  }
+  for (const fs::path& path : paths) {
+    if (path.extension() == ".db" && keep_count > 0) {
+      --keep_count;
+    } else if (!fs::remove(path, error) && error) {
+      break;
+    }
+  }
+  return error ? MakeSystemError("cannot clean " + output_directory, error.value()) : Status();
+}
+
+}  // namespace
+
+Status BackUpEtcdMember(const EtcdMember& member, const std::string& output_directory,
+                        std::size_t keep_count) {
+  if (::mkdir(output_directory.c_str(), 0700) != 0 && errno != EEXIST) {
+    return MakeSystemError("cannot create " + output_directory);
+  }
+  SF_RETURN_IF_ERROR(CheckFreeSpace(member, output_directory));
+  const std::string path = fmt::format("{}/{}{:%Y%m%dT%H%M%SZ}.db", output_directory, kNamePrefix,
+                                       fmt::gmtime(std::time(nullptr)));
+  SF_RETURN_IF_ERROR(SaveSnapshot(member, path));
+  return RemoveOldSnapshots(output_directory, keep_count);
+}
+
+}  // namespace stripeflow
