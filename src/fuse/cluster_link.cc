@@ -78,8 +78,8 @@ EngineFilePtr ClusterLink::FenceFile(SessionId session, EngineFilePtr file) {
 
 Task<Status> ClusterLink::WriteUnderLocks(SessionId session, EngineFilePtr file,
                                           std::vector<WriteExtent> extents) {
-  Task<Status> write =
-      engine_.Write(FenceFile(session, std::move(file)), std::move(extents), GetDeadline());
+  Task<Status> write = engine_.Write(FenceFile(session, std::move(file)), std::move(extents),
+                                     GetDeadline(), BufferAccess::kExclusive);
   if (session == 0) co_return co_await write;
 
   if (session_.GetExpiry(session) <= loop_.Now()) co_return MakeLostLockError();

@@ -116,8 +116,8 @@ Task<Status> FinishWrite(Shard& shard, Request& request, WriteCall call, Status 
 Task<Status> TransferWrite(Shard& shard, Request& request, EngineFilePtr file, WriteCall call,
                            Shard* owner) {
   std::vector<WriteExtent> extents = {{call.offset, call.data}};
-  const Status status =
-      co_await shard.link().engine().Write(file, std::move(extents), shard.link().GetDeadline());
+  const Status status = co_await shard.link().engine().Write(
+      file, std::move(extents), shard.link().GetDeadline(), BufferAccess::kExclusive);
   co_return co_await ContinueOn(*owner, shard, request, FinishWrite, std::move(call), status);
 }
 
@@ -131,7 +131,8 @@ Task<Result<ByteView>> ReadData(ClusterLink& link, EngineFilePtr file, Extent ex
                                 std::byte* buffer) {
   std::vector<ReadExtent> extents = {{extent.offset, {buffer, extent.size}}};
   SF_CO_ASSIGN_OR_RETURN(const std::uint64_t size,
-                         co_await link.engine().Read(file, std::move(extents), link.GetDeadline()));
+                         co_await link.engine().Read(file, std::move(extents), link.GetDeadline(),
+                                                     BufferAccess::kExclusive));
   co_return ByteView(buffer, size);
 }
 

@@ -64,10 +64,7 @@ Task<Status> FileNode::PublishWriteTime() {
   const Semaphore::Permit permit = co_await attribute_mutex_.Acquire();
   const std::int64_t time_ns = GetUnpublishedWriteTime();
   if (time_ns == 0) co_return Status();
-  const SetAttributesRequest request{
-      .file = id, .modification_time_ns = time_ns, .raises_modification_time = true};
-  const Result<FileInfo> info = co_await link_.CallMeta(request);
-  if (!info.ok() && info.status().code() != ESTALE) co_return info.status();
+  SF_CO_RETURN_IF_ERROR(co_await link_.meta().PublishWriteTime(id, time_ns, link_.GetDeadline()));
   if (unpublished_write_time_ns_ == time_ns) unpublished_write_time_ns_ = 0;
   co_return Status();
 }

@@ -91,14 +91,9 @@ Task<Result<FileInfo>> MetaClient::SetAttributes(SetAttributesRequest request, T
 }
 
 Task<Status> MetaClient::PublishWriteTime(FileId file, std::int64_t time_ns, TimePoint deadline) {
-  constexpr std::int64_t kMaxClockSkewNs = Duration(1s).count();
-  SetAttributesRequest request{
+  const SetAttributesRequest request{
       .file = file, .modification_time_ns = time_ns, .raises_modification_time = true};
-  Result<FileInfo> info = co_await Call(request, deadline);
-  if (info.ok() && info->modification_time_ns > loop_.GetUnixTimeNs() + kMaxClockSkewNs) {
-    request.raises_modification_time = false;
-    info = co_await Call(request, deadline);
-  }
+  const Result<FileInfo> info = co_await Call(request, deadline);
   co_return info.status().code() == ESTALE ? Status() : info.status();
 }
 
