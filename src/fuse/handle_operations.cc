@@ -17,9 +17,21 @@ constexpr Duration kCloseTimeout = 5s;
 // FOPEN_PARALLEL_DIRECT_WRITES of Linux 6.2. Older kernels ignore it.
 constexpr std::uint32_t kParallelDirectWrites = 1 << 6;
 
+// A close that takes the inode's lock waits for every write in progress, and every later write
+// waits for it. So it is skipped where the release, a moment later, can do its work: not where it
+// reports buffered writes, may have to release the locks of another descriptor, or publishes the
+// time of the host's only writer.
+bool SkipsFlush(Shard& shard, const Handle& handle) {
+  const FileNode& node = *handle.node;
+  if (!shard.mount().connection().flush_takes_lock || !node.lock_holders.is_empty()) return false;
+  return !handle.can_write() ||
+         (node.kernel_size.writer_count() > 1 && !handle.job.uses_write_behind);
+}
+
 // libfuse 3.14 cannot set kParallelDirectWrites, so these replies use the kernel's structures.
-fuse_open_out MakeOpenReply(const Handle& handle) {
-  return {.fh = handle.id, .open_flags = FOPEN_DIRECT_IO | kParallelDirectWrites};
+fuse_open_out MakeOpenReply(Shard& shard, const Handle& handle) {
+  const std::uint32_t flush_flag = SkipsFlush(shard, handle) ? FOPEN_NOFLUSH : 0;
+  return {.fh = handle.id, .open_flags = FOPEN_DIRECT_IO | kParallelDirectWrites | flush_flag};
 }
 
 fuse_entry_out MakeEntryReply(const FileInfo& info, std::uint64_t size) {
@@ -90,7 +102,7 @@ void ReplyToCreate(Shard& shard, Request& request, const Handle& handle, const F
   const struct {
     fuse_entry_out entry;
     fuse_open_out open;
-  } reply{MakeEntryReply(info, size), MakeOpenReply(handle)};
+  } reply{MakeEntryReply(info, size), MakeOpenReply(shard, handle)};
   ReplyOrClose(shard, request, handle, reply);
 }
 
@@ -140,7 +152,7 @@ Task<Status> Open(Shard& shard, Request& request, FileId id, int flags, JobSetti
     if (request.is_pending()) CloseHandle(shard, handle.id);
   });
   if (handle.can_write()) co_await node->kernel_size.WaitForBarrier();
-  ReplyOrClose(shard, request, handle, MakeOpenReply(handle));
+  ReplyOrClose(shard, request, handle, MakeOpenReply(shard, handle));
   co_return Status();
 }
 

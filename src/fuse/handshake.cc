@@ -14,6 +14,8 @@ namespace {
 
 // The version of libfuse 3.10, whose structures every later libfuse also uses.
 constexpr std::uint32_t kMinorVersion = 31;
+// The protocol of Linux 6.18. Linux 6.12 still has the lock in fuse_flush.
+constexpr std::uint32_t kLocklessFlushMinorVersion = 45;
 constexpr std::size_t kDefaultPageLimit = 256;
 // Larger requests would mainly add memory.
 constexpr std::size_t kMaxRequestSize = 16 * kMiB;
@@ -33,7 +35,7 @@ std::size_t ReadPageLimit() {
 
 }  // namespace
 
-Result<std::size_t> AnswerInitRequest(fuse_session* session) {
+Result<KernelProperties> AnswerInitRequest(fuse_session* session) {
   const int descriptor = fuse_session_fd(session);
   struct {
     fuse_in_header header;
@@ -47,6 +49,7 @@ Result<std::size_t> AnswerInitRequest(fuse_session* session) {
                      request.header.opcode, request.body.major);
   }
 
+  const std::uint32_t kernel_minor_version = request.body.minor;
   const auto page_size = static_cast<std::size_t>(::getpagesize());
   // A buffer that is not aligned needs one more page.
   const std::size_t page_count = std::min(ReadPageLimit(), kMaxRequestSize / page_size + 1);
@@ -69,7 +72,7 @@ Result<std::size_t> AnswerInitRequest(fuse_session* session) {
   // libfuse serves nothing before it has seen this request. The kernel ignores its second reply.
   const fuse_buf buffer{.size = static_cast<std::size_t>(request_size), .mem = &request};
   fuse_session_process_buf(session, &buffer);
-  return max_size;
+  return KernelProperties{max_size, kernel_minor_version < kLocklessFlushMinorVersion};
 }
 
 }  // namespace stripeflow::mount

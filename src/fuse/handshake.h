@@ -8,9 +8,15 @@
 
 namespace stripeflow::mount {
 
-// Answers the kernel's first request on a newly mounted `session`. Returns the largest size of a
-// read or write request, into which the kernel splits larger calls. It follows the sysctl
-// fs.fuse.max_pages_limit, while libfuse before 3.17 would stop at 1 MiB.
-Result<std::size_t> AnswerInitRequest(fuse_session* session);
+struct KernelProperties {
+  // The largest read or write request, into which the kernel splits larger calls. It follows the
+  // sysctl fs.fuse.max_pages_limit, while libfuse before 3.17 would stop at 1 MiB.
+  std::size_t max_transfer_size = 0;
+  // Whether close takes the inode's lock exclusively before it sends a flush request.
+  bool flush_takes_lock = false;
+};
+
+// Answers the kernel's first request on a newly mounted `session`.
+Result<KernelProperties> AnswerInitRequest(fuse_session* session);
 
 }  // namespace stripeflow::mount

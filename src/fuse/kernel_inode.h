@@ -13,9 +13,10 @@ namespace stripeflow::mount {
 
 // The kernel's side of a mount.
 struct KernelConnection {
-  int descriptor = -1;           // Of /dev/fuse.
-  dev_t device = 0;              // The st_dev of the mount's files.
-  std::string hidden_directory;  // The absolute path: see fuse/hidden_directory.h.
+  int descriptor = -1;            // Of /dev/fuse.
+  dev_t device = 0;               // The st_dev of the mount's files.
+  std::string hidden_directory;   // The absolute path: see fuse/hidden_directory.h.
+  bool flush_takes_lock = false;  // See KernelProperties.
 };
 
 // Changes the kernel's inode of one file. Except for the first two, these functions may block on

@@ -48,6 +48,7 @@ class KernelSize {
   std::uint64_t upper_bound() const { return upper_bound_; }
   const AppendFilter& append_filter() const { return append_filter_; }
   bool has_cached_pages() const { return page_read_count_ != discarded_page_read_count_; }
+  std::size_t writer_count() const { return writer_count_; }
   bool has_active_write() const { return write_token_.use_count() > 1; }
   bool is_inflated() const { return IsInflatedOffset(lower_bound_) && !is_inflation_forbidden_; }
   // Whether attributes that the kernel receives now should leave its inode inflated.

@@ -29,6 +29,7 @@ class LockHolders {
   // Drops the record of an owner, whose locks the caller must then release.
   SessionPin Remove(const Key& key);
 
+  bool is_empty() const { return holders_.empty(); }
   bool Contains(const Key& key) const { return holders_.contains(key); }
   // Returns the session under which `key` holds any range, or 0.
   SessionId FindSession(const Key& key) const;

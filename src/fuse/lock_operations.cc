@@ -3,12 +3,14 @@
 #include <sys/file.h>
 
 #include "fuse/data_operations.h"
+#include "fuse/mount.h"
 
 namespace stripeflow::mount {
 namespace {
 
 // The kernel reports the last close of a file after close has returned. So a non-blocking flock
-// waits this long for a lock that its holder may already have given up.
+// waits this long for a lock that its holder may already have given up. So does fcntl where a close
+// may send no flush request.
 constexpr Duration kReleaseGracePeriod = 250ms;
 
 FileLock MakeUnlock(const LockHolders::Key& owner) {
@@ -68,8 +70,10 @@ Task<Status> ApplyLock(Shard& shard, Request& request, const Handle& handle, Fil
                        bool waits) {
   if (lock.mode == LockMode::kUnlocked) co_return co_await Unlock(shard, request, handle, lock);
   TimePoint wait_deadline = waits ? TimePoint::max() : TimePoint::min();
-  if (lock.kind == LockKind::kFlock) {
+  if (lock.kind == LockKind::kFlock || shard.mount().connection().flush_takes_lock) {
     wait_deadline = std::max(wait_deadline, shard.loop().Now() + kReleaseGracePeriod);
+  }
+  if (lock.kind == LockKind::kFlock) {
     if (handle.node->lock_holders.FindSession(GetHolderKey(lock)) != 0) {
       // As on a local file system, a conversion that conflicts gives up the old lock. Otherwise two
       // holders that both upgrade would wait for each other.

@@ -98,14 +98,14 @@ Status Mount::MountSession() {
     return MakeError(EIO, "cannot mount {}: FUSE needs fusermount3 and access to /dev/fuse",
                      options_.mount_point);
   }
-  SF_ASSIGN_OR_RETURN(const std::size_t max_transfer_size, AnswerInitRequest(session_.get()));
-  buffers_ = std::make_unique<RequestBufferPool>(max_transfer_size);
+  SF_ASSIGN_OR_RETURN(const KernelProperties kernel, AnswerInitRequest(session_.get()));
+  buffers_ = std::make_unique<RequestBufferPool>(kernel.max_transfer_size);
   struct statx root {};
   if (::statx(AT_FDCWD, options_.mount_point.c_str(), AT_STATX_DONT_SYNC, 0, &root) != 0) {
     return MakeSystemError(fmt::format("statx of {}", options_.mount_point));
   }
   connection_ = {fuse_session_fd(session_.get()), makedev(root.stx_dev_major, root.stx_dev_minor),
-                 mount_point / GetHiddenDirectoryName()};
+                 mount_point / GetHiddenDirectoryName(), kernel.flush_takes_lock};
   return {};
 }
 

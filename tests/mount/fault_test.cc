@@ -1,6 +1,8 @@
 #include <sys/time.h>
 
+#include <array>
 #include <filesystem>
+#include <future>
 
 #include "mount/support/file_helpers.h"
 #include "mount/support/mount_fixture.h"
@@ -37,18 +39,47 @@ TEST_F(FaultTest, AcknowledgedWritesSurviveTheLossOfTheMountAndAllServers) {
 }
 
 TEST_F(FaultTest, AWriteWaitsThroughAServerRestartAndHarmlessSignals) {
-  const FileDescriptor file = OpenFile(GetPath("file"));
+  FileDescriptor file = OpenFile(GetPath("file"));
   cluster().Kill(Server(1));
+  std::array<int, 2> pipe_ends{};
+  ASSERT_EQ(::pipe2(pipe_ends.data(), O_CLOEXEC), 0);
+  const FileDescriptor start_reader(pipe_ends[0]);
+  const FileDescriptor start_writer(pipe_ends[1]);
   ChildProcess writer([&] {
+    char byte = 0;
+    if (::read(start_reader.get(), &byte, 1) != 1) return EPIPE;
     InstallEmptyHandler(SIGALRM);
     const itimerval timer{.it_interval = {0, 10'000}, .it_value = {0, 10'000}};
     ::setitimer(ITIMER_REAL, &timer, nullptr);
     return TryWriteAt(file, 0, text_);
   });
+  // Otherwise `cluster up` would close its copy, which waits for the write on Linux 6.1.
+  file = FileDescriptor();
+  ASSERT_EQ(::write(start_writer.get(), "x", 1), 1);
   EXPECT_EQ(writer.Wait(2s), -1);
   cluster().Up();
   EXPECT_EQ(writer.Wait(), 0);
   EXPECT_TRUE(ReadWholeFile(GetSecondPath("file")) == text_);
+}
+
+TEST_F(FaultTest, ClosesDoNotWaitForAWriteThatNeedsAPausedServerNorBlockOtherWrites) {
+  WriteWholeFile(GetSecondPath("file"), text_);
+  const FileAttributes status = GetValue(cluster().Connect().Stat("/file"));
+  const FileDescriptor blocked_file = OpenFile(GetPath("file"));
+  const FileDescriptor other_file = OpenFile(GetPath("file"));
+  std::array closed_files = {OpenFile(GetPath("file"), O_RDONLY), OpenFile(GetPath("file"))};
+  cluster().Pause(Server(status.servers[0]));
+  auto blocked_write =
+      std::async(std::launch::async, [&] { return TryWriteAt(blocked_file, 0, "x"); });
+  EXPECT_EQ(blocked_write.wait_for(1s), std::future_status::timeout);
+  auto other_write = std::async(std::launch::async, [&] {
+    closed_files = {};
+    return TryWriteAt(other_file, status.stripe_size, "y");
+  });
+  EXPECT_EQ(other_write.wait_for(30s), std::future_status::ready);
+  cluster().Resume(Server(status.servers[0]));
+  EXPECT_EQ(other_write.get(), 0);
+  EXPECT_EQ(blocked_write.get(), 0);
 }
 
 // With parity, a paused server blocks a truncate but not a size query.
@@ -59,9 +90,11 @@ TEST_F(MountFixture, StatDuringATruncateSeesAnotherMountsWrite) {
   cluster().Pause(Server(1));
   ChildProcess truncate([&] { return GetErrno(::ftruncate(file.get(), 150)); });
   EXPECT_EQ(truncate.Wait(1s), -1);
-  ChildProcess query([&] { return static_cast<int>(GetAttributes(file).st_size); });
-  EXPECT_EQ(query.Wait(), 200);
+  // The exit of a process would close `file`, which waits for the truncate on Linux 6.1.
+  auto size = std::async(std::launch::async, [&] { return GetAttributes(file).st_size; });
+  EXPECT_EQ(size.wait_for(2min), std::future_status::ready);
   cluster().Resume(Server(1));
+  EXPECT_EQ(size.get(), 200);
   EXPECT_EQ(truncate.Wait(), 0);
 }
 

@@ -63,6 +63,16 @@ TEST_F(LockTest, FlockAndOpenFileLocksBelongToTheOpenFile) {
   EXPECT_EQ(SetRangeLock(second, F_WRLCK, 0, 1, F_SETLKW), 0);
 }
 
+TEST_F(LockTest, ClosingTheDescriptorOfALockLetsAnotherMountTakeItAtOnce) {
+  const FileDescriptor first_writer = OpenFile(GetPath("file"));
+  const FileDescriptor second = OpenFile(GetSecondPath("file"));
+  for (const int flags : {O_RDONLY, O_RDWR}) {
+    EXPECT_EQ(SetRangeLock(OpenFile(GetPath("file"), flags), F_RDLCK, 0, 0), 0);
+    EXPECT_EQ(SetRangeLock(second, F_WRLCK, 0, 0), 0);
+    EXPECT_EQ(SetRangeLock(second, F_UNLCK, 0, 0), 0);
+  }
+}
+
 TEST_F(LockTest, LocksAreReleasedWhenTheirProcessIsKilled) {
   const FileDescriptor second = OpenFile(GetSecondPath("file"));
   ChildProcess holder([&] {
