@@ -39,6 +39,10 @@ class MetaCommand final : public Command {
                         "Longest time that one slice of a write may take");
     options.AddDuration("lease-duration", lease_duration_,
                         "Time for which a silent server or lock holder keeps its lease");
+    options.AddChoice("failover", has_failover_, {{"on", true}, {"off", false}},
+                      "With parity: whether the others take over from a server that has no lease");
+    options.AddDuration("rebuild-delay", rebuild_delay_,
+                        "Time from a failover until the server's data is rebuilt on the others");
   }
 
   Status Run(const OptionSet& options) override {
@@ -68,7 +72,9 @@ class MetaCommand final : public Command {
 
  private:
   Result<MetaServiceOptions> MakeServiceOptions(const OptionSet& options) const {
-    MetaServiceOptions result{.listen_address = listen_address_};
+    MetaServiceOptions result{.listen_address = listen_address_,
+                              .has_failover = has_failover_,
+                              .rebuild_delay = rebuild_delay_};
     SF_RETURN_IF_ERROR(ValidateAddress(listen_address_).WithContext("--listen"));
     SF_ASSIGN_OR_RETURN(result.cluster_key, ReadKeyFile(key_file_));
     if (options.IsAssigned("redundancy")) result.redundancy = settings_.redundancy;
@@ -88,6 +94,8 @@ class MetaCommand final : public Command {
   ClusterSettings settings_;
   Duration version_lifetime_ = settings_.GetVersionLifetime();
   Duration lease_duration_ = settings_.GetLeaseDuration();
+  bool has_failover_ = true;
+  Duration rebuild_delay_ = kDefaultRebuildDelay;
 };
 
 const CommandRegistration<MetaCommand> kRegistration(

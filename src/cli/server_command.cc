@@ -95,10 +95,11 @@ class ServerCommand : public Command {
   // Giving up this disk's records while another disk is being rebuilt would be a double loss.
   std::optional<LossPermit> GetLossPermit(const ClusterView& view) const {
     const ServerId id = server_options_.server_id;
-    const bool is_covered = view.settings.redundancy == Redundancy::kParity &&
-                            std::ranges::none_of(view.servers, [id](const ServerInfo& server) {
-                              return server.id != id && server.is_degraded;
-                            });
+    const bool is_covered =
+        view.settings.redundancy == Redundancy::kParity &&
+        std::ranges::none_of(view.servers, [id](const ServerInfo& server) {
+          return server.id != id && (server.is_degraded || server.HasAbsentDisk());
+        });
     if (!is_covered && !server_options_.accepts_data_loss) return std::nullopt;
     return LossPermit{view.settings.cluster_id, id};
   }
@@ -113,7 +114,11 @@ class ServerCommand : public Command {
           const DirectoryStore directory,
           co_await OpenDataDirectory(loop, data_directory_, store_options_, loss_permit));
       const Status status = co_await ServeDirectory(loop, network, directory);
-      if (!RequiresReopening(status)) co_return status;
+      if (status.code() == kShardMovedError) {
+        ++server_options_.absence_count;
+      } else if (!RequiresReopening(status)) {
+        co_return status;
+      }
       // The operator accepted the loss that existed at the start, not a later one.
       server_options_.accepts_data_loss = false;
     }

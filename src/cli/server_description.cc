@@ -24,6 +24,7 @@ Json DescribeServer(const ServerSnapshot& server) {
   Json description = {{"id", server.info.id},           {"state", server.GetState()},
                       {"address", server.info.address}, {"incarnation", server.info.incarnation},
                       {"is_slow", server.IsSlow()},     {"is_draining", server.info.is_draining}};
+  if (server.info.IsActing()) description["acting_owner"] = server.info.shard.acting_owner;
   if (!server.status.ok()) {
     description["error"] = server.status.status().message();
     return description;
@@ -56,6 +57,8 @@ Json DescribeSpace(const SpaceStatus& space) {
 std::string FormatServerNotes(const ServerSnapshot& server) {
   std::vector<std::string> notes;
   if (server.IsSlow()) notes.emplace_back("SLOW");
+  if (server.info.IsActing())
+    notes.push_back(fmt::format("served by server {}", server.info.shard.acting_owner));
   if (server.info.is_draining) notes.emplace_back("draining");
   if (server.status.ok()) {
     const ServerStatus& status = *server.status;

@@ -1,5 +1,6 @@
 #include "client/fragment_writer.h"
 
+#include "client/handoff.h"
 #include "client/write_flow.h"
 
 namespace stripeflow::client {
@@ -51,8 +52,8 @@ Task<Result<WriteAck>> SendFragments(WriteSlice& slice, ServerRequest& request,
   }
 }
 
-Task<Status> WriteToHome(WriteSlice& slice, std::span<PendingFragment> fragments,
-                         PendingShare* share, bool allows_bypass) {
+Task<Status> WriteToHomeDisk(WriteSlice& slice, std::span<PendingFragment> fragments,
+                             PendingShare* share, bool allows_bypass) {
   ServerRequest request(slice.call, fragments[0].member.fragment.home, "data");
   SF_CO_ASSIGN_OR_RETURN(const WriteAck ack,
                          co_await SendFragments(slice, request, fragments, share, allows_bypass));
@@ -62,6 +63,23 @@ Task<Status> WriteToHome(WriteSlice& slice, std::span<PendingFragment> fragments
   }
   if (share != nullptr) share->durable_mark = ack.latest_mark;
   co_return Status();
+}
+
+// The shard may move between its server and an acting owner at any step.
+Task<Status> WriteToHome(WriteSlice& slice, std::span<PendingFragment> fragments,
+                         PendingShare* share, bool allows_bypass) {
+  Call& call = slice.call;
+  for (int fence_count = 0;; ++fence_count) {
+    if (!call.servers().IsActing(fragments[0].member.fragment.home)) {
+      Status status = co_await WriteToHomeDisk(slice, fragments, share, allows_bypass);
+      if (status.code() != kNoDiskError) co_return status;
+    }
+    Status status = co_await WriteForActingOwner(slice, fragments, share);
+    if (status.code() != kFencedError) co_return status;
+    call.RecordFailover(status);
+    call.servers().RefreshView();
+    co_await SleepFor(call.loop(), ComputeBackoff(call.loop(), fence_count));
+  }
 }
 
 }  // namespace
@@ -75,12 +93,11 @@ Task<Status> WriteFragmentToHome(WriteSlice& slice, PendingFragment& fragment) {
 }
 
 Task<Status> WriteFragmentToDelegate(WriteSlice& slice, PendingFragment& fragment,
-                                     ServerId delegate) {
+                                     ServerId delegate, bool allows_bypass) {
   ServerRequest request(slice.call, delegate, "handoff", RetryPolicy::kOnlyBusy);
   const std::span<PendingFragment> fragments(&fragment, 1);
-  SF_CO_ASSIGN_OR_RETURN(
-      const WriteAck ack,
-      co_await SendFragments(slice, request, fragments, nullptr, /*allows_bypass=*/true));
+  SF_CO_ASSIGN_OR_RETURN(const WriteAck ack,
+                         co_await SendFragments(slice, request, fragments, nullptr, allows_bypass));
   fragment.member.delegate = Dependency{delegate, GetIncarnation(ack.position)};
   co_return Status();
 }

@@ -15,8 +15,9 @@ Task<Status> WriteShareToHome(WriteSlice& slice, PendingShare& share, bool allow
 // The fragment has its version.
 Task<Status> WriteFragmentToHome(WriteSlice& slice, PendingFragment& fragment);
 
-// Gives up when `delegate` is down or slow. The home does not know the location yet.
+// Gives up when `delegate` is down or, with `allows_bypass`, slow. The home does not know the
+// location yet.
 Task<Status> WriteFragmentToDelegate(WriteSlice& slice, PendingFragment& fragment,
-                                     ServerId delegate);
+                                     ServerId delegate, bool allows_bypass);
 
 }  // namespace stripeflow::client

@@ -8,4 +8,9 @@ namespace stripeflow::client {
 // home. The version always comes from the home. A handoff clears `share.mark_end`.
 Task<Status> WriteShare(WriteSlice& slice, PendingShare& share);
 
+// Stores `fragments`, whose home has an acting owner, at delegates and tells that owner. `share` is
+// set if they are that whole share. After kFencedError, the caller starts again.
+Task<Status> WriteForActingOwner(WriteSlice& slice, std::span<PendingFragment> fragments,
+                                 PendingShare* share);
+
 }  // namespace stripeflow::client

@@ -102,6 +102,22 @@ Task<Status> WriteCopies(Call& call, SizeMark mark, ServerId primary) {
   co_return co_await SendMark(call, primary, request, RetryPolicy::kAlways);
 }
 
+Task<Status> WriteAroundActingOwner(Call& call, SizeMark mark) {
+  ServerSelector selector(call);
+  const std::vector<ServerId> excluded;
+  for (;;) {
+    const std::vector<ServerId> preferred = selector.ListPreferred(excluded);
+    ServerId primary = preferred.empty() ? kNoServer : FindSuccessor(preferred, mark.home);
+    if (primary == kNoServer) {
+      SF_CO_ASSIGN_OR_RETURN(primary, co_await selector.ChooseFallback(excluded));
+    }
+    FailoverWatch watch = selector.MakeWatch(primary);
+    Status status = co_await watch.Run(WriteCopies(call, mark, primary));
+    if (status.ok()) co_return status;
+    SF_CO_RETURN_IF_ERROR(selector.RecordFailure(primary, status));
+  }
+}
+
 // Any server of the set can hold a mark. With aligned calls, all marks of a file have one home, and
 // that file's writer would otherwise finish long after the others if the home is slow.
 Task<Status> WriteAroundSlowHome(Call& call, SizeMark mark) {
@@ -116,7 +132,11 @@ Task<Status> WriteAroundSlowHome(Call& call, SizeMark mark) {
       call.RecordFailover(status);
     }
   }
-  co_return co_await WriteCopies(call, mark, mark.home);
+  if (!servers.IsActing(mark.home)) {
+    Status status = co_await WriteCopies(call, mark, mark.home);
+    if (status.code() != kNoDiskError) co_return status;
+  }
+  co_return co_await WriteAroundActingOwner(call, mark);
 }
 
 }  // namespace

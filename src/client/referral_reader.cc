@@ -177,7 +177,7 @@ Task<Status> ResolveFragment(ReadSlice& slice, const ReadShare& share,
                              const std::vector<const ReadReferral*>& referrals) {
   SF_CO_ASSIGN_OR_RETURN(const ByteVector data, co_await LoadFragment(slice, referrals[0]->entry));
   for (const ReadReferral* referral : referrals) {
-    if (referral->entry.fragment != referrals[0]->entry.fragment) {
+    if (referral->entry.fragment.extents != referrals[0]->entry.fragment.extents) {
       co_return MakeError(EPROTO, "server {} sent two fragments with one key", share.home);
     }
     const std::vector source = {ByteView(data).subspan(referral->fragment_offset, referral->size)};

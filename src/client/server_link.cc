@@ -91,10 +91,15 @@ void ServerLink::StartProbe() {
 Task<> ServerLink::ReportProbeTimeouts(std::uint64_t initial_reply_count) {
   for (;;) {
     co_await SleepFor(loop_, pool_.options().probe_interval);
-    if (reply_count_ == initial_reply_count) {
-      is_responsive_ = false;
-      pool_.RefreshView();  // The server may have moved to another host.
-    }
+    if (reply_count_ == initial_reply_count) is_responsive_ = false;
+  }
+}
+
+// The server may have failed over, or moved to another host.
+Task<> ServerLink::RefreshViewWhileSilent(std::uint64_t initial_reply_count) {
+  for (;;) {
+    co_await SleepFor(loop_, kHeartbeatInterval);
+    if (reply_count_ == initial_reply_count) pool_.RefreshView();
   }
 }
 
@@ -106,6 +111,7 @@ Task<> ServerLink::RunProbe() {
   TaskScope watchers;
   watchers.Spawn(DisconnectIfDead(channel_, pool_.options().probe_interval));
   watchers.Spawn(ReportProbeTimeouts(initial_reply_count));
+  watchers.Spawn(RefreshViewWhileSilent(initial_reply_count));
   const Result<PingReply> reply = co_await ping;
   if (reply.ok()) {
     RecordReply();

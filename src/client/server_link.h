@@ -52,6 +52,7 @@ class ServerLink {
   void CheckSilence();
   Task<> RunProbe();
   Task<> ReportProbeTimeouts(std::uint64_t initial_reply_count);
+  Task<> RefreshViewWhileSilent(std::uint64_t initial_reply_count);
   bool HasBacklog() const;
 
   ServerPool& pool_;

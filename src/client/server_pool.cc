@@ -63,7 +63,7 @@ ServerLink& ServerPool::GetLink(ServerId server) {
 }
 
 bool ServerPool::IsPreferred(ServerId server) {
-  return GetLink(server).CheckResponsive() &&
+  return !IsActing(server) && GetLink(server).CheckResponsive() &&
          !(options_.avoids_stragglers && write_loads_.IsSlow(server));
 }
 

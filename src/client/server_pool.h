@@ -34,6 +34,8 @@ class ServerPool {
   const ClusterSettings& GetSettings() const { return meta_.cached_view()->settings; }
   ServerLink& GetLink(ServerId server);
 
+  // Whether `server` has failed over to an acting owner, which stores nothing.
+  bool IsActing(ServerId server) const { return meta_.cached_view()->IsActing(server); }
   // Whether to pick `server` for work that another server could do instead.
   bool IsPreferred(ServerId server);
   // Records the time from sending a record to `server` until it was acknowledged.

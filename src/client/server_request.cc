@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace stripeflow::client {
+namespace {
+
+constexpr int kRefreshFailureCount = 4;
+
+}  // namespace
 
 bool IsTransientError(const Status& error) {
   return IsConnectionError(error) || error.code() == kRetryError || error.code() == EBUSY;
@@ -30,6 +35,11 @@ Task<Status> ServerRequest::WaitForRetry(Status error) {
     retry_time = link_.RecordConnectionFailure();
   } else {
     link_.RecordReply();
+    // A server without a lease may have lost its shard.
+    if ((last_error_.code() == kRetryError && failure_count_ >= kRefreshFailureCount) ||
+        last_error_.code() == kNoDiskError) {
+      call_.servers().RefreshView();
+    }
     const Duration requested_delay = AddJitter(loop, 2 * std::exchange(retry_delay_, {}));
     retry_time = loop.Now() + std::max(requested_delay, ComputeBackoff(loop, failure_count_++));
   }

@@ -74,7 +74,8 @@ FailoverWatch ServerSelector::MakeWatch(ServerId server) const {
 }
 
 Status ServerSelector::RecordFailure(ServerId server, const Status& error) {
-  const bool is_transient = IsTransientError(error) || error.code() == kBypassedError;
+  const bool is_transient =
+      IsTransientError(error) || error.code() == kBypassedError || error.code() == kNoDiskError;
   const bool is_disk_error = error.code() == ENOSPC || error.code() == EIO;
   if (!is_transient && !is_disk_error) return error;
   failed_servers_.push_back(server);

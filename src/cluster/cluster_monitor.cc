@@ -26,9 +26,12 @@ bool ServerSnapshot::IsSlow() const {
 }
 
 const ServerSnapshot* ClusterSnapshot::FindServer(ServerId id) const {
-  const auto server = std::ranges::lower_bound(
-      servers, id, {}, [](const ServerSnapshot& entry) { return entry.info.id; });
-  return server != servers.end() && server->info.id == id ? &*server : nullptr;
+  for (const std::vector<ServerSnapshot>* list : {&servers, &retired_servers}) {
+    const auto server = std::ranges::lower_bound(
+        *list, id, {}, [](const ServerSnapshot& entry) { return entry.info.id; });
+    if (server != list->end() && server->info.id == id) return &*server;
+  }
+  return nullptr;
 }
 
 const ServerStatus* ClusterSnapshot::FindEarlierStatus(const ServerSnapshot& later) const {
@@ -63,7 +66,13 @@ ClusterSnapshot ClusterMonitor::TakeSnapshot(Duration timeout) {
   for (const ServerInfo& info : view_.servers) {
     queries.push_back(QueryServer(info, loop_->Now() + timeout));
   }
-  return {view_.settings, loop_->RunTask(WhenAll(std::move(queries))), view.status()};
+  ClusterSnapshot snapshot{
+      .settings = view_.settings, .metadata_status = view.status(), .view = view_};
+  for (ServerSnapshot& server : loop_->RunTask(WhenAll(std::move(queries)))) {
+    (server.info.shard.is_retired ? snapshot.retired_servers : snapshot.servers)
+        .push_back(std::move(server));
+  }
+  return snapshot;
 }
 
 Status ClusterMonitor::ProbeMeta(const std::string& address, Duration timeout) {

@@ -35,6 +35,9 @@ struct ClusterSnapshot {
   std::vector<ServerSnapshot> servers;  // By id.
   // If this is an error, the list of servers is the last one that was received.
   Status metadata_status;
+  // Removed servers that files still name. They are not in `servers`, but FindServer finds them.
+  std::vector<ServerSnapshot> retired_servers;
+  ClusterView view;
 };
 
 // An administrator's blocking connection to a cluster. Not thread-safe.

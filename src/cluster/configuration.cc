@@ -44,6 +44,11 @@ Result<std::string> ParseRedundancy(const std::string& text) {
   return MakeError(EINVAL, "\"{}\" is not one of parity, none", text);
 }
 
+Result<std::string> ParseSwitch(const std::string& text) {
+  if (text == "on" || text == "off") return text;
+  return MakeError(EINVAL, "\"{}\" is not one of on, off", text);
+}
+
 std::uint32_t ClampTo32Bits(std::uint64_t value) {
   return std::min<std::uint64_t>(value, UINT32_MAX);
 }
@@ -76,6 +81,10 @@ void ProcessSettings::DefineOptions(OptionSet& options) {
   add_size(meta, "chunk-size", "Largest unit of a flow; see \"meta --help\"");
   add_duration("lease-duration", "Lease of servers and lock holders; see \"meta --help\"");
   add_duration("version-lifetime", "Longest time that a write may take; see \"meta --help\"");
+  AddSetting(options, meta, "failover", "on|off",
+             "Whether the others take over from a lost server (default: on)", ParseSwitch,
+             std::identity());
+  add_duration("rebuild-delay", "Time from a failover until the rebuild (default: 10min)");
   add_size(server, "capacity", "Size limit of each server's data");
   add_size(server, "pool-size", "Each server's write buffers; see \"server --help\"");
   add_size(server, "cache-size", "Each server's read cache; see \"server --help\"");

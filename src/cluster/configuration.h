@@ -22,7 +22,7 @@ struct ProcessSettings {
   // Checks the settings of a new cluster, and selects the default redundancy for `server_count`.
   Status Resolve(std::size_t server_count);
 
-  ConfigValues meta;  // Fixed once the cluster has started.
+  ConfigValues meta;  // Fixed once the cluster has started, except those for failover.
   ConfigValues server;
 };
 

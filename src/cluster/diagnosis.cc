@@ -15,6 +15,7 @@
 #include "cluster/damaged_files.h"
 #include "config/toml_file.h"
 #include "config/units.h"
+#include "protocol/shard_map.h"
 
 namespace stripeflow {
 namespace {
@@ -118,6 +119,16 @@ void CheckServer(const ServerSnapshot& server, std::vector<Finding>& findings) {
                         "it has recently refused connections: " + server.status->connection_error,
                         "raise its nofile limit or LimitNOFILE, and restart it"});
   }
+  if (server.info.IsActing()) {
+    const bool is_rebuilt = server.info.shard.is_rebuilt;
+    findings.push_back(
+        {check, is_rebuilt ? Severity::kWarning : Severity::kError,
+         fmt::format(
+             "it has failed over to server {}, and its data is {}", server.info.shard.acting_owner,
+             is_rebuilt ? "rebuilt" : "not rebuilt yet, so a further loss makes reads wait"),
+         "start it again or replace it, or remove it with \"stripeflow server drain --migrate\""});
+    return;
+  }
   if (server.GetState() != "healthy") {
     findings.push_back(
         {check, server.IsServing() ? Severity::kWarning : Severity::kError,
@@ -135,6 +146,35 @@ void CheckServer(const ServerSnapshot& server, std::vector<Finding>& findings) {
                         fmt::format("only {} is available", FormatSize(space.available_bytes)),
                         "delete files, or raise its capacity and restart it"});
   }
+}
+
+// The largest failure domain must fit into the others.
+void CheckRebuildRoom(const ClusterSnapshot& snapshot, std::vector<Finding>& findings) {
+  std::vector<SpaceStatus> spaces;
+  std::map<std::uint64_t, std::uint64_t> used_bytes;  // By domain.
+  for (const ServerSnapshot& server : snapshot.servers) {
+    if (server.IsServing())
+      used_bytes[snapshot.view.GetDomain(server.info.id)] += server.status->space.used_bytes;
+  }
+  if (!snapshot.view.has_failover || used_bytes.size() < 2) return;
+  const auto largest =
+      std::ranges::max_element(used_bytes, {}, [](const auto& entry) { return entry.second; });
+  // An absent disk is rebuilt before any other can fail over.
+  const bool has_absent_disk =
+      std::ranges::any_of(snapshot.view.servers, &ServerInfo::HasAbsentDisk);
+  if (used_bytes.size() < 3 && !has_absent_disk) return;
+  for (const ServerSnapshot& server : snapshot.servers) {
+    const bool survives =
+        has_absent_disk || snapshot.view.GetDomain(server.info.id) != largest->first;
+    if (server.IsServing() && survives) spaces.push_back(server.status->space);
+  }
+  const SpaceStatus total = SumSpace(spaces);
+  if (HasRoomForRebuild(total, largest->second)) return;
+  findings.push_back(
+      {"rebuild room", Severity::kWarning,
+       fmt::format("a lost failure domain needs {}, and the others have {} available",
+                   FormatSize(largest->second), FormatSize(total.available_bytes)),
+       "delete files or add servers; until then a lost server's data is not rebuilt"});
 }
 
 void CheckDamage(ClusterMonitor& monitor, const ClusterSnapshot& snapshot,
@@ -161,6 +201,7 @@ void CheckDamage(ClusterMonitor& monitor, const ClusterSnapshot& snapshot,
 std::vector<Finding> ListClusterProblems(ClusterMonitor& monitor, const ClusterSnapshot& snapshot) {
   std::vector<Finding> findings;
   for (const ServerSnapshot& server : snapshot.servers) CheckServer(server, findings);
+  CheckRebuildRoom(snapshot, findings);
   if (snapshot.metadata_status.ok()) CheckDamage(monitor, snapshot, findings);
   return findings;
 }

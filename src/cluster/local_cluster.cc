@@ -133,7 +133,7 @@ class Launcher {
     for (const ProcessName name : directory_.ListProcesses(Role::kServer)) {
       const ServerSnapshot* server = snapshot.FindServer(name.index);
       if (server == nullptr) return MakeError(EAGAIN, "{} has not registered", name.ToString());
-      if (!server->IsServing()) {
+      if (!server->IsServing() && !server->info.shard.is_evacuating) {
         return MakeError(EAGAIN, "{} is {}", name.ToString(), server->GetState());
       }
     }

@@ -110,6 +110,7 @@ Status CheckFixedSettings(const ClusterDirectory& directory, const LocalLayout& 
                       ConfigFile::Load(directory.GetConfigPath({Role::kMeta, 0})));
   SF_RETURN_IF_ERROR(layout.settings.ValidateServerValues(meta.Get("chunk_size")));
   for (const auto& [key, value] : layout.settings.meta) {
+    if (key == "failover" || key == "rebuild_delay") continue;
     SF_RETURN_IF_ERROR(CheckUnchanged(key, meta.Get(key), value));
   }
   const auto check_count = [&](const char* key, Role role, std::optional<std::uint32_t> count) {
@@ -163,6 +164,9 @@ Status UpdateLocalLayout(const ClusterDirectory& directory, const LocalLayout& l
   SF_RETURN_IF_ERROR(CheckFixedSettings(directory, layout));
   for (const ProcessName server : directory.ListProcesses(Role::kServer)) {
     SF_RETURN_IF_ERROR(UpdateConfig(directory, server, layout.settings.server));
+  }
+  for (const ProcessName meta : directory.ListProcesses(Role::kMeta)) {
+    SF_RETURN_IF_ERROR(UpdateConfig(directory, meta, layout.settings.meta));
   }
   SF_RETURN_IF_ERROR(AddServers(directory, layout, next_id, server_count));
 

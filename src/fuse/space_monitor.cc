@@ -32,7 +32,7 @@ Task<> SpaceMonitor::SurveyServers() {
     std::erase_if(servers_, [&](const auto& entry) { return !(*view)->FindServer(entry.first); });
     std::vector<Task<>> queries;
     for (const ServerInfo& info : (*view)->servers) {
-      if (!info.is_live) continue;
+      if (!info.HasLiveDisk()) continue;
       Server& server = servers_[info.id];
       if (!server.channel) {
         server.channel =

@@ -4,6 +4,7 @@
 
 #include "meta/file_queries.h"
 #include "meta/registration.h"
+#include "meta/shard_moves.h"
 
 namespace stripeflow::meta {
 namespace {
@@ -29,6 +30,13 @@ Task<Result<ServerRecord>> PublishProgress(Operation& operation, ServerId id,
     co_return MakeError(kSupersededError, "server={} is not a member of the cluster", id);
   }
   if (stored.value.incarnation != incarnation) {
+    SF_CO_ASSIGN_OR_RETURN(const auto shard,
+                           co_await operation.Read<ShardRecord>(kShards.GetKey(id)));
+    if (shard.value.state.acting_owner != kNoServer &&
+        shard.value.disk_incarnation == incarnation) {
+      co_return MakeError(kShardMovedError, "shard={} has failed over to server={}", id,
+                          shard.value.state.acting_owner);
+    }
     co_return MakeError(kSupersededError, "incarnation={} of server={} is superseded by {} at {}",
                         incarnation, id, stored.value.incarnation, stored.value.address);
   }
@@ -47,6 +55,8 @@ Task<Status> RenewLease(Operation& operation, const HeartbeatRequest& request) {
   if (record.is_shut_down) {
     co_return MakeError(kSupersededError, "server={} has shut down", request.server);
   }
+  if (request.is_recovered)
+    SF_CO_RETURN_IF_ERROR(co_await FinishShardRepair(operation, request.server));
   const bool ends_repair = request.is_recovered && record.repair;
   if (ends_repair) {
     record.repair.reset();
@@ -76,11 +86,12 @@ Task<Result<bool>> WriteDownState(Operation& operation, ServerId id, Revision le
 }  // namespace
 
 Membership::Membership(OperationRunner& runner, ViewCache& views, EventLog& events,
-                       RollbackGuard& guard)
+                       RollbackGuard& guard, Duration rebuild_delay)
     : runner_(runner),
       views_(views),
       events_(events),
       guard_(guard),
+      rebuild_delay_(rebuild_delay),
       tracker_(runner.loop(), views.settings().GetLeaseDuration()) {}
 
 Task<Result<RegisterReply>> Membership::Register(RegisterRequest request) {
@@ -99,7 +110,20 @@ Task<Result<RegisterReply>> Membership::TryRegister(Operation& operation,
     SF_CO_RETURN_IF_ERROR(
         co_await guard_.CheckWitness(operation.store(), request.server, request.witness));
   }
+  if (request.acting_owner != kNoServer) {
+    co_return co_await RegisterActingOwner(operation, views_, request,
+                                           runner_.loop().GetUnixTimeNs());
+  }
   Result<RegisterReply> reply = co_await RegisterServer(operation, views_, request);
+  if (reply.status().code() == EADDRINUSE) {
+    auto recall =
+        runner_.Run<bool>([&](Operation& other) { return RecallShard(other, request.server); });
+    SF_CO_ASSIGN_OR_RETURN(const bool is_recalled, co_await recall);
+    if (is_recalled) {
+      co_return MakeError(kMetaUnavailableError, "waiting for the acting owner to release shard={}",
+                          request.server);
+    }
+  }
   if (reply.status().code() != EADDRINUSE ||
       tracker_.IsBeingRenewed(kServerLeases.GetKey(request.server))) {
     co_return reply;
@@ -166,12 +190,23 @@ Task<Status> Membership::CheckLeases() {
     const ServerInfo* server =
         view->FindServer(static_cast<ServerId>(kServerLeases.ParseId(lease.key)));
     if (server == nullptr || server->expired_revision != 0) continue;
+    if (server->IsActing() && !server->shard.is_rebuild_due)
+      updates.push_back(StartRebuild(server->id));
     const bool is_expired = tracker_.IsExpired(lease.key);
     if (is_expired || (server->is_live && tracker_.GetIdleTime(lease.key) > kLivenessTimeout)) {
       updates.push_back(MarkDown({server->id, lease.revision}, is_expired));
     }
   }
   co_return co_await WhenAllSucceed(std::move(updates));
+}
+
+Task<Status> Membership::StartRebuild(ServerId id) {
+  const std::int64_t time_limit_ns =
+      runner_.loop().GetUnixTimeNs() - std::chrono::nanoseconds(rebuild_delay_).count();
+  auto update = runner_.Run<EmptyReply>(
+      [&](Operation& operation) { return StartRebuildIfDue(operation, id, time_limit_ns); });
+  const Result<EmptyReply> reply = co_await update;
+  co_return reply.status();
 }
 
 Task<Status> Membership::MarkDown(Renewal renewal, bool is_expired) {
@@ -195,9 +230,22 @@ Task<Result<EmptyReply>> ShutDownServer(Operation& operation, const ShutDownRequ
   co_return EmptyReply();
 }
 
-Task<Result<EmptyReply>> SetDraining(Operation& operation, const SetDrainingRequest& request) {
+Task<Result<EmptyReply>> SetDraining(ViewCache& views, Operation& operation,
+                                     const SetDrainingRequest& request) {
   SF_CO_ASSIGN_OR_RETURN(ServerRecord record, co_await ReadServer(operation, request.server));
   if (record.is_removed) co_return MakeError(ENXIO, "server={} was removed", request.server);
+  if (request.evacuates && !views.cached_view().has_failover) {
+    co_return MakeError(ENOTSUP, "shard={} cannot move without parity and failover",
+                        request.server);
+  }
+  SF_CO_ASSIGN_OR_RETURN(auto shard,
+                         co_await operation.Read<ShardRecord>(kShards.GetKey(request.server)));
+  if (shard.value.state.is_retired && !request.is_draining) {
+    co_return MakeError(ENXIO, "server={} was removed", request.server);
+  }
+  bool& is_evacuating = shard.value.state.is_evacuating;
+  is_evacuating = request.is_draining && (is_evacuating || request.evacuates);
+  WriteShard(operation, request.server, shard.value);
   record.is_draining = request.is_draining;
   WriteServer(operation, request.server, record);
   co_return EmptyReply();
@@ -209,10 +257,18 @@ Task<Result<EmptyReply>> RemoveServer(Operation& operation, const RemoveServerRe
   if (!record.is_draining) {
     co_return MakeError(ENOTEMPTY, "server={} must be drained first", request.server);
   }
+  SF_CO_ASSIGN_OR_RETURN(auto shard,
+                         co_await operation.Read<ShardRecord>(kShards.GetKey(request.server)));
+  ShardState& state = shard.value.state;
   // No file is placed on the server while its watched record says that it is draining.
   ListFilesRequest listing{.server = request.server};
   do {
     SF_CO_ASSIGN_OR_RETURN(const FilePage page, co_await ListFiles(operation, listing));
+    if (!page.files.empty() && state.is_evacuating && state.is_rebuilt) {
+      state.is_retired = true;
+      WriteShard(operation, request.server, shard.value);
+      co_return EmptyReply();
+    }
     if (!page.files.empty()) {
       co_return MakeError(ENOTEMPTY, "server={} is still in the server set of file={}",
                           request.server, page.files[0].id);
@@ -221,6 +277,7 @@ Task<Result<EmptyReply>> RemoveServer(Operation& operation, const RemoveServerRe
   } while (listing.first_id != 0);
   record.is_removed = true;
   WriteServer(operation, request.server, record);
+  operation.Delete(kShards.GetKey(request.server));
   operation.Delete(kServerLeases.GetKey(request.server));
   co_return EmptyReply();
 }

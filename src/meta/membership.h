@@ -12,7 +12,8 @@ namespace stripeflow::meta {
 // The leases and states of the storage servers.
 class Membership {
  public:
-  Membership(OperationRunner& runner, ViewCache& views, EventLog& events, RollbackGuard& guard);
+  Membership(OperationRunner& runner, ViewCache& views, EventLog& events, RollbackGuard& guard,
+             Duration rebuild_delay);
 
   Task<Result<RegisterReply>> Register(RegisterRequest request);
   // `connection_id` identifies the connection on which the request arrived.
@@ -21,7 +22,7 @@ class Membership {
   // A server whose last heartbeat used this connection has probably died, so it stops being live.
   Task<Status> HandleDisconnect(std::uint64_t connection_id);
   Task<Result<ProgressBarrierReply>> CreateProgressBarrier();
-  // Marks silent servers as not live, and later as expired.
+  // Marks silent servers as not live, and later as expired, and starts the rebuilds that are due.
   Task<Status> CheckLeases();
 
  private:
@@ -32,6 +33,7 @@ class Membership {
 
   Task<Result<RegisterReply>> TryRegister(Operation& operation, const RegisterRequest& request);
   Task<Result<HeartbeatReply>> TryHeartbeat(Operation& operation, const HeartbeatRequest& request);
+  Task<Status> StartRebuild(ServerId id);
   // Does nothing if the server has renewed its lease since `renewal`.
   Task<Status> MarkDown(Renewal renewal, bool is_expired);
 
@@ -39,12 +41,14 @@ class Membership {
   ViewCache& views_;
   EventLog& events_;
   RollbackGuard& guard_;
+  const Duration rebuild_delay_;
   LeaseTracker tracker_;
   std::map<std::uint64_t, Renewal> last_renewals_;  // By connection id.
 };
 
 Task<Result<EmptyReply>> ShutDownServer(Operation& operation, const ShutDownRequest& request);
-Task<Result<EmptyReply>> SetDraining(Operation& operation, const SetDrainingRequest& request);
+Task<Result<EmptyReply>> SetDraining(ViewCache& views, Operation& operation,
+                                     const SetDrainingRequest& request);
 Task<Result<EmptyReply>> RemoveServer(Operation& operation, const RemoveServerRequest& request);
 
 }  // namespace stripeflow::meta

@@ -40,18 +40,19 @@ Task<Result<Reply>> ReturnError(Status error) {
 class RunningService final : public MetaService {
  public:
   RunningService(EventLoop& loop, KeyValueStore& store, const ClusterSettings& settings,
-                 std::unique_ptr<Service> service)
+                 const MetaServiceOptions& options, std::unique_ptr<Service> service)
       : ordered_store_(store),
         measured_store_(loop, ordered_store_),
         guard_(loop, measured_store_, settings.GetLeaseDuration()),
         batching_store_(loop, guard_),
         store_(batching_store_),
         runner_(loop, store_),
-        views_(loop, store_, settings),
+        views_(loop, store_, settings,
+               options.has_failover && settings.redundancy == Redundancy::kParity),
         events_(runner_, guard_),
         tree_(runner_, views_, events_, hints_, store_),
         attributes_(loop, events_, store_),
-        membership_(runner_, views_, events_, guard_),
+        membership_(runner_, views_, events_, guard_, options.rebuild_delay),
         locks_(runner_),
         sessions_(runner_, settings, tree_, locks_),
         request_expiry_(store_),
@@ -107,7 +108,8 @@ class RunningService final : public MetaService {
 
   void RouteMembershipCalls() {
     RouteOperation<ShutDownRequest>("shut_down", ShutDownServer);
-    RouteOperation<SetDrainingRequest>("set_draining", SetDraining);
+    RouteOperation<SetDrainingRequest>("set_draining",
+                                       std::bind_front(SetDraining, std::ref(views_)));
     RouteOperation<RemoveServerRequest>("remove_server", RemoveServer);
     Route<RegisterRequest>("register", std::bind_front(&Membership::Register, &membership_));
     Route<AcceptRestoreRequest>("accept_restore",
@@ -263,7 +265,8 @@ Task<Result<std::unique_ptr<MetaService>>> MetaService::Create(EventLoop& loop, 
   const ServiceOptions service_options{.listen_address = options.listen_address,
                                        .cluster_key = options.cluster_key};
   SF_CO_ASSIGN_OR_RETURN(auto service, Service::Create(loop, network, service_options));
-  auto running = std::make_unique<meta::RunningService>(loop, store, settings, std::move(service));
+  auto running =
+      std::make_unique<meta::RunningService>(loop, store, settings, options, std::move(service));
   co_await running->Start();
   co_return running;
 }

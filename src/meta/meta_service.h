@@ -13,6 +13,9 @@
 
 namespace stripeflow {
 
+// Longer than a reboot, so that a host that restarts is not rebuilt.
+inline constexpr Duration kDefaultRebuildDelay = 10min;
+
 struct MetaServiceOptions {
   std::string listen_address;
   SecretKey cluster_key{};
@@ -22,6 +25,9 @@ struct MetaServiceOptions {
   std::optional<std::uint32_t> chunk_size;
   std::optional<std::uint32_t> version_lifetime_ms;
   std::optional<std::uint32_t> lease_duration_ms;
+  // These are not stored. Give all services of a cluster the same values.
+  bool has_failover = true;                       // Ignored without parity.
+  Duration rebuild_delay = kDefaultRebuildDelay;  // From a failover to the start of the rebuild.
 };
 
 // A metadata service. All state is in the store, so any number of them can run at once and any of

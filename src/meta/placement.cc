@@ -36,7 +36,7 @@ Result<Layout> ChooseLayout(const ClusterView& view, FileId id, std::uint32_t st
   }
   std::vector<ServerId> usable;
   for (const ServerInfo& server : view.servers) {
-    if (server.is_live && !server.is_draining) usable.push_back(server.id);
+    if (server.HasLiveDisk() && !server.is_draining) usable.push_back(server.id);
   }
   const std::size_t required_count = layout.redundancy == Redundancy::kParity ? 2 : 1;
   if (usable.size() < required_count) {

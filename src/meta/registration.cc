@@ -1,5 +1,6 @@
 #include "meta/registration.h"
 
+#include "meta/shard_moves.h"
 #include "net/tcp_network.h"
 
 namespace stripeflow::meta {
@@ -19,14 +20,19 @@ Status ValidateRequest(const RegisterRequest& request, const ClusterSettings& se
   return ValidateAddress(request.address);
 }
 
-Status CheckPredecessor(const RegisterRequest& request, const Stored<ServerRecord>& stored) {
+Status CheckPredecessor(const RegisterRequest& request, const Stored<ServerRecord>& stored,
+                        const ShardState& shard) {
   const ServerRecord& record = stored.value;
-  if (record.is_removed) {
+  if (record.is_removed || shard.is_retired) {
     return MakeError(EMEDIUMTYPE, "server={} was removed from the cluster; choose a new id",
                      request.server);
   }
   if (request.expected_incarnation != record.incarnation) {
     return MakeError(kPreconditionError, "server={} has registered again", request.server);
+  }
+  if (request.is_returning && request.disk_id != record.disk_id) {
+    return MakeError(kSupersededError, "server={} was replaced by the process at {}",
+                     request.server, record.address);
   }
   const bool holds_same_lock =
       !request.lock_identity.empty() && request.lock_identity == record.lock_identity;
@@ -92,7 +98,10 @@ Task<Result<RegisterReply>> RegisterServer(Operation& operation, ViewCache& view
   const std::string lease_key = kServerLeases.GetKey(request.server);
   SF_CO_ASSIGN_OR_RETURN(auto stored,
                          co_await operation.Read<ServerRecord>(kServers.GetKey(request.server)));
-  SF_CO_RETURN_IF_ERROR(CheckPredecessor(request, stored));
+  SF_CO_ASSIGN_OR_RETURN(const auto shard,
+                         co_await operation.Read<ShardRecord>(kShards.GetKey(request.server)));
+  const ShardState& shard_state = shard.value.state;
+  SF_CO_RETURN_IF_ERROR(CheckPredecessor(request, stored, shard_state));
   SF_CO_ASSIGN_OR_RETURN(const auto lease, co_await operation.Read<ServerProgress>(lease_key));
   ServerRecord& record = stored.value;
   const Incarnation last_incarnation = std::max(record.incarnation, request.disk_incarnation);
@@ -109,13 +118,21 @@ Task<Result<RegisterReply>> RegisterServer(Operation& operation, ViewCache& view
     reply.published.event_revision = last.revision;
   }
 
+  if (shard_state.acting_owner != kNoServer) {
+    // The disk lacks the writes since the failover. The event log waits for it until it is rebuilt.
+    if (reply.disk_state == DiskState::kCurrent) reply.disk_state = DiskState::kUnclean;
+    if (shard_state.is_rebuilt) reply.disk_state = DiskState::kStale;
+    WriteShard(operation, request.server,
+               {{.has_returned = true, .is_evacuating = shard_state.is_evacuating}});
+  }
+
   ServerProgress progress = reply.published;
   Stored<FileId> next_file_id;
   if (reply.disk_state == DiskState::kStale) {
     SF_CO_ASSIGN_OR_RETURN(next_file_id, co_await operation.Read<FileId>(kNextFileIdKey));
-    record.is_degraded = true;
+    record.is_degraded = !shard_state.is_rebuilt;
     // Keeps the event log until the server has replayed it.
-    progress = {.position = progress.position};
+    progress = {.position = shard_state.is_rebuilt ? 0 : progress.position};
   }
   if (reply.disk_state == DiskState::kStale ||
       (reply.disk_state == DiskState::kUnclean && redundancy == Redundancy::kParity)) {

@@ -53,6 +53,7 @@ inline constexpr Table kNewEvents{"/stripeflow/new_event/"};    // File id, rand
 inline constexpr Table kEvents{"/stripeflow/event/"};           // Revision, file id: EventRecord.
 inline constexpr Table kServers{"/stripeflow/server/"};         // Server id: ServerRecord.
 inline constexpr Table kServerLeases{"/stripeflow/progress/"};  // Server id: ServerProgress.
+inline constexpr Table kShards{"/stripeflow/shard/"};           // Server id: ShardRecord.
 inline constexpr Table kSessions{"/stripeflow/session/"};       // Session id: SessionRecord.
 inline constexpr Table kSessionLeases{"/stripeflow/lease/"};    // Session id: SessionLease.
 inline constexpr Table kOrphans{"/stripeflow/orphan/"};         // Session id, file id: Marker.
@@ -108,6 +109,15 @@ struct ServerRecord {
   Revision repair_view_revision = 0;
   SF_FIELDS(address, incarnation, disk_id, lock_identity, is_live, is_expired, is_shut_down,
             is_degraded, is_draining, is_removed, repair, repair_view_revision)
+};
+
+// A server without this record has the default one.
+struct ShardRecord {
+  ShardState state;
+  // With an acting owner: the last incarnation that had the disk, and the time at which it ended.
+  Incarnation disk_incarnation = 0;
+  std::int64_t failover_time_ns = 0;
+  SF_FIELDS(state, disk_incarnation, failover_time_ns)
 };
 
 // Exists while the session is open.

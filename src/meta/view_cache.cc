@@ -1,5 +1,7 @@
 #include "meta/view_cache.h"
 
+#include <map>
+
 namespace stripeflow::meta {
 
 void WriteServer(Operation& operation, ServerId id, const ServerRecord& record) {
@@ -7,9 +9,11 @@ void WriteServer(Operation& operation, ServerId id, const ServerRecord& record) 
   operation.Write(kMembershipKey, Marker());
 }
 
-ViewCache::ViewCache(EventLoop& loop, KeyValueStore& store, const ClusterSettings& settings)
+ViewCache::ViewCache(EventLoop& loop, KeyValueStore& store, const ClusterSettings& settings,
+                     bool has_failover)
     : store_(store),
-      view_(std::make_shared<const ClusterView>(ClusterView{.settings = settings})),
+      view_(std::make_shared<const ClusterView>(
+          ClusterView{.settings = settings, .has_failover = has_failover})),
       reload_mutex_(loop, 1) {}
 
 Task<Result<std::shared_ptr<const ClusterView>>> ViewCache::GetCurrentView(KeyValueStore& store) {
@@ -21,21 +25,29 @@ Task<Result<std::shared_ptr<const ClusterView>>> ViewCache::GetCurrentView(KeyVa
 }
 
 Task<Status> ViewCache::Reload() {
-  const Transaction read{.reads = {{kMembershipKey}, kServers.GetRange()}};
+  const Transaction read{.reads = {{kMembershipKey}, kServers.GetRange(), kShards.GetRange()}};
   SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(read));
-  ClusterView view{.settings = settings()};
+  ClusterView view{.settings = settings(), .has_failover = view_->has_failover};
+  std::map<ServerId, ShardState> shards;
+  for (const KeyValue& entry : result.ranges[2].entries) {
+    SF_CO_ASSIGN_OR_RETURN(const ShardRecord record, DecodeValue<ShardRecord>(entry));
+    shards[static_cast<ServerId>(kShards.ParseId(entry.key))] = record.state;
+  }
   for (const KeyValue& marker : result.ranges[0].entries) view.revision = marker.revision;
   for (const KeyValue& entry : result.ranges[1].entries) {
     SF_CO_ASSIGN_OR_RETURN(const ServerRecord record, DecodeValue<ServerRecord>(entry));
     if (record.is_removed) continue;
-    view.servers.push_back({.id = static_cast<ServerId>(kServers.ParseId(entry.key)),
+    const auto id = static_cast<ServerId>(kServers.ParseId(entry.key));
+    view.servers.push_back({.id = id,
                             .address = record.address,
                             .incarnation = record.incarnation,
                             .is_live = record.is_live,
                             .is_degraded = record.is_degraded,
                             .needs_repair = record.repair.has_value(),
                             .is_draining = record.is_draining,
-                            .expired_revision = record.is_expired ? entry.revision : 0});
+                            .expired_revision = record.is_expired ? entry.revision : 0,
+                            .is_shut_down = record.is_shut_down,
+                            .shard = shards[id]});
   }
   view_ = std::make_shared<const ClusterView>(std::move(view));
   co_return Status();

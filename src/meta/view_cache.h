@@ -12,7 +12,8 @@ void WriteServer(Operation& operation, ServerId id, const ServerRecord& record);
 // The cluster view. While it is unchanged, checking it costs the read of one key.
 class ViewCache {
  public:
-  ViewCache(EventLoop& loop, KeyValueStore& store, const ClusterSettings& settings);
+  ViewCache(EventLoop& loop, KeyValueStore& store, const ClusterSettings& settings,
+            bool has_failover);
 
   const ClusterSettings& settings() const { return view_->settings; }
   // The view of the last GetCurrentView.

@@ -18,6 +18,12 @@ inline constexpr std::uint32_t kMaxFlowChunkCount = 256;
 inline constexpr int kRetryError = EAGAIN;
 // A Dependency is outdated. The client sends the data it depends on again, with the same version.
 inline constexpr int kFencedError = EKEYEXPIRED;
+// The server is an acting owner, which stores no data, parity or size marks.
+inline constexpr int kNoDiskError = ENOMEDIUM;
+
+inline Status MakeNoDiskError(ServerId shard) {
+  return MakeError(kNoDiskError, "server={} has failed over to an acting owner", shard);
+}
 
 // The server's load in one direction.
 struct LoadReport {
@@ -178,7 +184,9 @@ struct LocationRequest {
   using Reply = WriteAck;
   FileId file = 0;
   std::vector<FragmentLocation> locations;
-  SF_FIELDS(file, locations)
+  // An incarnation that the home had before the copies were sent, or 0.
+  Incarnation home_incarnation = 0;
+  SF_FIELDS(file, locations, home_incarnation)
 };
 
 struct SizeReply {

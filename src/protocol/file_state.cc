@@ -108,6 +108,12 @@ Version FileState::GetDamageVersion(ServerId server) const {
   return mark == damage_marks.end() ? 0 : mark->version;
 }
 
+bool FileState::HasDamagedBytes() const {
+  return std::ranges::any_of(damage_marks, [this](const DamageMark& mark) {
+    return GetVisibleEnd(mark.server, mark.version) != 0;
+  });
+}
+
 bool FileState::IsSizeDamaged(ServerId server) const {
   const Version damage_version = GetDamageVersion(server);
   return damage_version != 0 && GetVisibleEnd(server, damage_version) == kMaxFileSize;

@@ -79,6 +79,8 @@ struct FileState {
   Version GetDamageVersion(ServerId server) const;
   // Whether `server` may have lost marks that no later truncate has replaced.
   bool IsSizeDamaged(ServerId server) const;
+  // Whether a damage mark covers bytes that no later truncate has removed.
+  bool HasDamagedBytes() const;
 };
 
 }  // namespace stripeflow

@@ -18,6 +18,8 @@ namespace stripeflow {
 inline constexpr Duration kHeartbeatInterval = 1s;
 // A later incarnation has registered, or the server was removed. The process must exit.
 inline constexpr int kSupersededError = EKEYREVOKED;
+// The server's shard has gone, or is going, to an acting owner. The server registers again.
+inline constexpr int kShardMovedError = EREMCHG;
 
 // Fixed when the first metadata service starts.
 struct ClusterSettings {
@@ -34,7 +36,33 @@ struct ClusterSettings {
   Duration GetLeaseDuration() const { return std::chrono::milliseconds(lease_duration_ms); }
 };
 
+// An entry of the shard map. A shard is what layouts name by a server id.
+struct ShardState {
+  // The server that runs the shard's acting owner while its disk is absent, or kNoServer.
+  ServerId acting_owner = kNoServer;
+  bool is_rebuild_due = false;
+  // Other disks have all data and parity of the absent one.
+  bool is_rebuilt = false;
+  // The disk waits to register, so the acting owner must release the shard.
+  bool is_recalled = false;
+  // From the return of the shard to its disk until the end of the repair that follows.
+  bool has_returned = false;
+  // The server gives the shard up for good, and it is rebuilt without delay.
+  bool is_evacuating = false;
+  // The server was removed after that. The acting owner stays for as long as files name the shard.
+  bool is_retired = false;
+  SF_FIELDS(acting_owner, is_rebuild_due, is_rebuilt, is_recalled, has_returned, is_evacuating,
+            is_retired)
+};
+
+// While `IsActing()`, the address, the incarnation and the lease are those of the acting owner.
 struct ServerInfo {
+  bool IsActing() const { return shard.acting_owner != kNoServer; }
+  // Whether data, parity and size marks can be stored here.
+  bool HasLiveDisk() const { return is_live && !IsActing(); }
+  // Whether some data or parity is only on a disk that the shard has left.
+  bool HasAbsentDisk() const { return IsActing() && !shard.is_rebuilt; }
+
   ServerId id = 0;
   std::string address;
   Incarnation incarnation = 0;
@@ -49,20 +77,38 @@ struct ServerInfo {
   // 0 while the server may hold a lease. Otherwise it has answered nothing since this revision,
   // and it gets a newer view before it answers again.
   Revision expired_revision = 0;
+  bool is_shut_down = false;  // It has released its lease.
+  ShardState shard;
   SF_FIELDS(id, address, incarnation, is_live, is_degraded, needs_repair, is_draining,
-            expired_revision)
+            expired_revision, is_shut_down, shard)
 };
 
 struct ClusterView {
   Revision revision = 0;  // Of the last change.
   ClusterSettings settings;
   std::vector<ServerInfo> servers;  // By id.
-  SF_FIELDS(revision, settings, servers)
+  bool has_failover = false;        // Shards move when their leases end. It needs parity.
+  SF_FIELDS(revision, settings, servers, has_failover)
 
   // Null if there is no such server.
   const ServerInfo* FindServer(ServerId id) const {
     const auto found = std::ranges::lower_bound(servers, id, {}, &ServerInfo::id);
     return found != servers.end() && found->id == id ? &*found : nullptr;
+  }
+  bool IsActing(ServerId id) const {
+    const ServerInfo* server = FindServer(id);
+    return server != nullptr && server->IsActing();
+  }
+  bool HasAbsentDisk(const Layout& layout) const {
+    return std::ranges::any_of(layout.servers, [this](ServerId id) {
+      return IsActing(id) && FindServer(id)->HasAbsentDisk();
+    });
+  }
+  // The failure domain of the server's disk.
+  std::uint64_t GetDomain(ServerId id) const { return id; }
+  // Whether parity covers the loss of both disks at once.
+  bool AreLostTogether(ServerId first, ServerId second) const {
+    return GetDomain(first) == GetDomain(second);
   }
 };
 
@@ -157,10 +203,15 @@ struct RegisterRequest {
   // The last incarnation, as the process saw it; 0 for a new server. A delayed request of a process
   // that has died therefore cannot supersede its successor.
   Incarnation expected_incarnation = 0;
+  // For an acting owner, the server that runs it. See RegisterActingOwner.
+  ServerId acting_owner = kNoServer;
+  // After kShardMovedError. It fails with kSupersededError if another disk has registered since.
+  bool is_returning = false;
   EtcdWitness witness;
   RequestId request_id;
   SF_FIELDS(server, address, cluster_id, disk_id, lock_identity, disk_incarnation, position,
-            has_lost_records, accepts_data_loss, expected_incarnation, witness, request_id)
+            has_lost_records, accepts_data_loss, expected_incarnation, acting_owner, is_returning,
+            witness, request_id)
 };
 
 // A deletion or a truncate, as the update that each server of the file's server set merges.
@@ -212,7 +263,7 @@ struct HeartbeatRequest {
   Revision known_view_revision = 0;
   Revision events_after_revision = 0;
   // Ends the PendingRepair and `is_degraded`. Rebuild and re-protection have finished in this
-  // incarnation, at or before `progress.position`.
+  // incarnation, at or before `progress.position`. From an acting owner: the shard is rebuilt.
   bool is_recovered = false;
   EtcdWitness witness;
   SF_FIELDS(server, incarnation, progress, known_view_revision, events_after_revision, is_recovered,
@@ -259,11 +310,14 @@ struct SetDrainingRequest {
   using Reply = EmptyReply;
   ServerId server = 0;
   bool is_draining = true;
+  // Sets ShardState::is_evacuating, which ends only with the draining. ENOTSUP without failover.
+  bool evacuates = false;
   RequestId request_id;
-  SF_FIELDS(server, is_draining, request_id)
+  SF_FIELDS(server, is_draining, evacuates, request_id)
 };
 
-// Retires a server id for good. ENOTEMPTY unless it is draining and in no file's server set.
+// Retires a server id for good. ENOTEMPTY unless it is draining, and either its shard is evacuated
+// or it is in no file's server set.
 struct RemoveServerRequest {
   static constexpr MessageType kType = 166;
   using Reply = EmptyReply;

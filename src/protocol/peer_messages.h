@@ -61,7 +61,10 @@ struct ScanRequest {
   // peer as its home. Scans copy marks to the whole server set, so that can be a lookup on each of
   // them.
   bool checks_all_layouts = false;
-  SF_FIELDS(requester, position, is_stale, cursor, checks_all_layouts)
+  // The requester's shard had an acting owner. The peer also reports its copies, as kRemote, and
+  // reports all members as kMissing, since their delegates may have changed.
+  bool includes_copies = false;
+  SF_FIELDS(requester, position, is_stale, cursor, checks_all_layouts, includes_copies)
 };
 
 // The reply's payload is the fragment, which the holder reconstructs from its parity. ENOENT if no

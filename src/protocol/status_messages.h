@@ -18,7 +18,11 @@ enum class ServerState : std::uint8_t {
   kHealthy,
   kNoLease,  // Answers nothing but status requests until the lease is renewed.
   kStopping,
-  kFailed,  // The disk failed, or another process took over the server id.
+  kFailed,      // The disk failed, or another process took over the server id.
+  kDiskHung,    // It gives its shard up, unless another failure domain is absent already.
+  kFailedOver,  // An acting owner answers. Some data or parity is only on the absent disk.
+  kRebuilt,     // An acting owner answers, and the absent disk is not needed.
+  kWithdrawn,   // The process runs, but has given its shard up.
 };
 
 constexpr std::string_view GetStateName(ServerState state) {
@@ -37,6 +41,14 @@ constexpr std::string_view GetStateName(ServerState state) {
       return "stopping";
     case ServerState::kFailed:
       return "failed";
+    case ServerState::kDiskHung:
+      return "disk-hung";
+    case ServerState::kFailedOver:
+      return "failed-over";
+    case ServerState::kRebuilt:
+      return "rebuilt";
+    case ServerState::kWithdrawn:
+      return "withdrawn";
   }
   return "unknown";
 }

@@ -25,15 +25,20 @@ constexpr Duration kStallTime = 1s;
 CatchUp::CatchUp(RedundancyContext& context, DamageMarker& marker)
     : context_(context),
       marker_(marker),
+      has_returned_(context.GetShardState().has_returned),
       progress_time_(context.loop.Now()),
       peer_scanned_(context.loop),
       all_scanned_(context.loop),
       scan_permits_(context.loop, kConcurrentScanCount) {
   const std::optional<PendingRepair>& order = context.options.repair_order;
   if (!order) return;
-  context.has_lost_records = context.HasStaleDisk();
+  // A disk that returns after its rebuild is scanned like a stale one, but nothing needs it.
+  context.has_lost_records =
+      context.HasStaleDisk() && context.peers.view().FindServer(context.server_id())->is_degraded;
+  context.is_scanning_after_return = has_returned_;
   for (const ServerId peer : context.peers.ListIds()) unscanned_peers_.insert(peer);
   for (const ServerId peer : order->skipped_peers) unscanned_peers_.erase(peer);
+  unscanned_peers_.erase(context.server_id());
   unscanned_peers_.insert(context.server_id());
   tasks_.Spawn(Run());
 }
@@ -107,6 +112,7 @@ Task<> CatchUp::Run() {
 }
 
 Task<> CatchUp::ScanPeer(ServerId peer) {
+  co_await YieldToLoop(context_.loop);  // The caller may be the scan of another peer.
   std::optional<ScanCursor> cursor = ScanCursor();
   // All servers may be queued at one slow peer. With a fixed timeout, every page could be late.
   Duration timeout = kIndexCallTimeout;
@@ -122,9 +128,11 @@ Task<> CatchUp::ScanPeer(ServerId peer) {
 Task<> CatchUp::FinishScan(ServerId peer) {
   const auto mark_files = [this] { return marker_.MarkSharedFiles(); };
   co_await RetryUntilDone(context_, "the marking of damaged files", mark_files);
-  unscanned_peers_.erase(peer);
+  unscanned_peers_.erase(unscanned_peers_.find(peer));
   peer_scanned_.NotifyAll();
-  if (IsProven()) all_scanned_.NotifyAll();
+  if (!IsProven()) co_return;
+  context_.is_scanning_after_return = false;
+  all_scanned_.NotifyAll();
 }
 
 Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor,
@@ -133,6 +141,8 @@ Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor
   const Semaphore::Permit permit = co_await scan_permits_.Acquire();
   // A server is removed from the cluster only when no file has it in its server set.
   while (cursor && context_.peers.Contains(peer)) {
+    SF_CO_ASSIGN_OR_RETURN(const bool needs_scan, CheckScanNeeded(peer));
+    if (!needs_scan) break;
     // A stale disk may be a copy from the middle of an earlier repair, so its position says
     // nothing.
     const bool is_stale = context_.HasStaleDisk();
@@ -142,10 +152,11 @@ Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor
                               is_stale ? 0 : order.position,
                               is_stale,
                               *cursor,
-                              checks_all_layouts};
+                              checks_all_layouts,
+                              has_returned_};
     SF_CO_ASSIGN_OR_RETURN(const ScanReply reply,
                            co_await context_.peers.Call(peer, request, timeout));
-    if (reply.has_lost_records) marker_.AddLossyPeer(peer);
+    if (reply.has_lost_records) AddLossyPeer(peer);
     SF_CO_RETURN_IF_ERROR(co_await marker_.RaiseLostFileIdLimit(reply.lost_file_id_limit));
     const auto apply_file = [&](std::size_t index) -> Task<Status> {
       const Status status = co_await ApplyFile(reply.files[index]);
@@ -157,6 +168,53 @@ Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor
     if (unscanned_peers_.size() > kMaxSlowPeerCount) progress_time_ = context_.loop.Now();
   }
   co_return Status();
+}
+
+// An absent disk uses up the fault budget, so a disk at its published position need not wait for
+// it.
+Result<bool> CatchUp::CheckScanNeeded(ServerId peer) {
+  const ClusterView& view = context_.peers.view();
+  const ServerInfo& info = *view.FindServer(peer);
+  if (!info.IsActing()) {
+    const bool is_complete =
+        !context_.HasStaleDisk() && !context_.has_lost_records && !has_returned_;
+    return !(view.has_failover && is_complete && info.expired_revision != 0);
+  }
+  if (!info.HasAbsentDisk()) return false;
+  const auto is_elsewhere = [&](ServerId server) { return !view.AreLostTogether(server, peer); };
+  if ((context_.has_lost_records && is_elsewhere(context_.server_id())) ||
+      (has_returned_ && std::ranges::any_of(lossy_peers_, is_elsewhere))) {
+    return MakeError(kRetryError, "the disk of server={} is absent", peer);
+  }
+  // What was written during a failover is described in two domains, so only one may be skipped.
+  if (has_returned_ && std::ranges::any_of(absent_peers_, is_elsewhere)) {
+    const auto is_absent = [&](ServerId server) {
+      return view.IsActing(server) && view.FindServer(server)->HasAbsentDisk();
+    };
+    if (std::ranges::any_of(absent_peers_, is_absent)) {
+      return MakeError(kRetryError, "the disks of server={} and server={} are absent", peer,
+                       *absent_peers_.begin());
+    }
+    RescanAbsentPeers();
+  }
+  absent_peers_.insert(peer);
+  return false;
+}
+
+void CatchUp::RescanAbsentPeers() {
+  for (const ServerId peer : std::exchange(absent_peers_, {})) {
+    unscanned_peers_.insert(peer);
+    tasks_.Spawn(ScanPeer(peer));
+  }
+}
+
+void CatchUp::AddLossyPeer(ServerId peer) {
+  marker_.AddLossyPeer(peer);
+  if (!has_returned_ || !lossy_peers_.insert(peer).second) return;
+  context_.has_lost_records |=
+      !context_.peers.view().AreLostTogether(peer, *lossy_peers_.begin()) ||
+      !context_.peers.view().AreLostTogether(peer, *lossy_peers_.rbegin());
+  RescanAbsentPeers();
 }
 
 Status CatchUp::AddRecentFile(const ScannedFile& scanned) {
@@ -190,7 +248,13 @@ Task<Status> CatchUp::ApplyFile(const ScannedFile& scanned) {
     SF_CO_ASSIGN_OR_RETURN(FileState state, co_await context_.store.GetFileState(file));
     if (state.Merge(scanned.state)) {
       SF_CO_ASSIGN_OR_RETURN(const bool belongs, co_await BelongsToServerSet(scanned));
-      if (belongs) records.emplace_back(UpdateFile{file, scanned.state});
+      UpdateFile update{file, scanned.state};
+      // Two disks that were lost after the rebuild may have had the only descriptors of a fragment.
+      if (has_returned_ && context_.HasStaleDisk() && scanned.state.HasDamagedBytes()) {
+        const Version version = MakeStamp(context_.options.repair_order->stale_incarnation, 0);
+        update.update.Merge({.damage_marks = {{context_.server_id(), version}}});
+      }
+      if (belongs) records.emplace_back(std::move(update));
     }
   }
   std::vector<FragmentKey> absent_keys;
@@ -199,10 +263,12 @@ Task<Status> CatchUp::ApplyFile(const ScannedFile& scanned) {
     SF_CO_RETURN_IF_ERROR(ValidateFragment(entry.fragment, context_.settings.chunk_size));
     SF_CO_ASSIGN_OR_RETURN(const auto stored,
                            co_await context_.store.GetFragment(file, entry.fragment.GetKey()));
-    if (!stored) records.emplace_back(PutFragment{file, entry});
+    const bool is_located = stored && has_returned_ && entry.state == FragmentState::kRemote &&
+                            stored->entry.state != FragmentState::kStored;
+    if (!stored || is_located) records.emplace_back(PutFragment{file, entry});
     const bool is_missing = (stored ? stored->entry : entry).state == FragmentState::kMissing;
     if (is_missing) context_.statistics.remaining_bytes += entry.fragment.GetSize();
-    if (!stored || is_missing) absent_keys.push_back(entry.fragment.GetKey());
+    if (!has_returned_ && (!stored || is_missing)) absent_keys.push_back(entry.fragment.GetKey());
     co_return Status();
   };
   SF_CO_RETURN_IF_ERROR(

@@ -44,6 +44,10 @@ class CatchUp {
   Task<> FinishScan(ServerId peer);
   // Advances `cursor`, which is nullopt after the last page.
   Task<Status> ScanPages(ServerId peer, std::optional<ScanCursor>& cursor, Duration timeout);
+  // kRetryError if the scan must wait for the peer's disk.
+  Result<bool> CheckScanNeeded(ServerId peer);
+  void RescanAbsentPeers();
+  void AddLossyPeer(ServerId peer);
   Status AddRecentFile(const ScannedFile& scanned);
   bool IsStateApplied(const ScannedFile& scanned) const;
   Task<Status> ApplyFile(const ScannedFile& scanned);
@@ -52,8 +56,12 @@ class CatchUp {
 
   RedundancyContext& context_;
   DamageMarker& marker_;
+  // The shard had an acting owner, so peers have fragments that this disk never had.
+  const bool has_returned_;
+  std::set<ServerId> lossy_peers_;   // Only with `has_returned_`.
+  std::set<ServerId> absent_peers_;  // Their scans were skipped.
   // Includes this server until the file events are applied, which no file can do without.
-  std::set<ServerId> unscanned_peers_;
+  std::multiset<ServerId> unscanned_peers_;  // Once for each unfinished scan.
   std::map<FileId, AffectedFile> recent_files_;
   std::set<FileId> excluded_files_;
   // For each recent file, the last reported state that needs no more records. Most peers repeat it.

@@ -260,6 +260,7 @@ Task<ChangeTracker::JobResult> ChangeTracker::Examine(JobKey key, Job job) {
 
 Task<Result<bool>> ChangeTracker::PullFragments(FileId file,
                                                 const std::vector<WindowFragment>& window) {
+  if (context_.IsActing()) co_return true;
   bool is_at_home = true;
   const auto pull = [&](std::size_t index) -> Task<Status> {
     const FragmentEntry& entry = window[index].entry;

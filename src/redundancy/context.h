@@ -25,6 +25,8 @@ struct RedundancyContext {
   // This disk is known to have lost acknowledged records, and their repair is unfinished.
   bool has_lost_records = false;
   bool is_repairing = options.repair_order.has_value();
+  // The shard had an acting owner, and the scan for what was written meanwhile is unfinished.
+  bool is_scanning_after_return = false;
   std::uint64_t damage_record_count = 0;  // The committed records that had a damage mark.
   TimePoint next_warning_time;            // Limits the log messages of RetryUntilDone.
 
@@ -35,6 +37,13 @@ struct RedundancyContext {
   bool HasStaleDisk() const {
     return options.repair_order && options.repair_order->stale_incarnation != 0;
   }
+
+  ShardState GetShardState() const {
+    const ServerInfo* self = peers.view().FindServer(server_id());
+    return self != nullptr ? self->shard : ShardState();
+  }
+  bool IsActing() const { return options.is_acting; }
+  bool HasAbsentDisk() const { return IsActing() && !GetShardState().is_rebuilt; }
 
   // Serves a call with `component.*method`, which takes the request and, if it attaches
   // a payload, the CallContext.

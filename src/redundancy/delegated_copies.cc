@@ -25,15 +25,20 @@ Task<Result<bool>> DelegatedCopies::ReleaseCopies(FileId file, Function<bool()> 
       const Fragment& fragment = stored.entry.fragment;
       if (fragment.home == cursor.home) request.keys.push_back(fragment.GetKey());
     }
-    const auto released = co_await context_.peers.Call(cursor.home, request, kIndexCallTimeout);
-    if (!released.ok()) {
+    const std::uint64_t fence_count = context_.peers.fence_count();
+    Result<KeyList> released = KeyList();
+    const bool is_acting = context_.peers.view().IsActing(cursor.home);
+    if (!is_acting)
+      released = co_await context_.peers.Call(cursor.home, request, kIndexCallTimeout);
+    if (is_acting || !released.ok()) {
       has_copies = true;
       cursor = {cursor.home + 1};
       continue;
     }
     // A copy is sent again after its home has lost the disk that the answer came from.
     co_await context_.store.WaitForPendingAppends();
-    if (is_rewritten()) co_return true;
+    // A later owner of the shard may have listed the copies, and then relies on them.
+    if (is_rewritten() || context_.peers.fence_count() != fence_count) co_return true;
     SF_CO_RETURN_IF_ERROR(co_await FreeCopies(file, released->keys));
     has_copies |= released->keys.size() < request.keys.size();
     cursor = GetNextKey(request.keys.back());
@@ -41,6 +46,7 @@ Task<Result<bool>> DelegatedCopies::ReleaseCopies(FileId file, Function<bool()> 
 }
 
 Task<Result<KeyList>> DelegatedCopies::HandleRelease(ReleaseRequest request) {
+  if (context_.IsActing()) co_return KeyList();
   SF_CO_RETURN_IF_ERROR(co_await catch_up_.WaitBrieflyUntilProven(request.file));
   // After the wait, no location record below the floor or of an earlier incarnation can appear.
   const Version version_floor =

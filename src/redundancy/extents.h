@@ -12,6 +12,10 @@ namespace stripeflow {
 Status ValidateOffsets(Extent offsets);
 
 std::uint64_t SumSizes(const std::vector<Extent>& extents);
+// From the first to the last byte of `extents`, which are ascending and not empty.
+inline Extent GetSpan(const std::vector<Extent>& extents) {
+  return {extents.front().offset, extents.back().end() - extents.front().offset};
+}
 
 // Adds `extent`, which does not start before the last of `extents`. It joins that one if at most
 // `max_gap` bytes lie between them.

@@ -34,7 +34,8 @@ FetchService::FetchService(RedundancyContext& context, FragmentRecovery& recover
       read_budget_(context.loop, kReadPermitCount),
       parity_budget_(context.loop, kReadPermitCount),
       recovery_budget_(context.loop, kRecoveryPermitCount),
-      reconstruct_budget_(context.loop, kReconstructPermitCount) {
+      reconstruct_budget_(context.loop, kReconstructPermitCount),
+      forward_budget_(context.loop, kRecoveryPermitCount) {
   context.HandleCalls(*this, &FetchService::HandleFetchFragment);
   context.HandleCalls(*this, &FetchService::HandleFetchParity);
   context.HandleCalls(*this, &FetchService::HandleReconstruct);
@@ -52,15 +53,43 @@ Task<Result<EmptyReply>> FetchService::HandleFetchFragment(CallContext& call,
                                                            FetchFragmentRequest request) {
   const IoPriority priority = GetPriority(request.is_background);
   if (!request.is_background) context_.throttle.NoteForegroundRequest();
+  const bool was_scanning = context_.is_scanning_after_return;
   ReplyBudget& budget = request.allows_recovery ? recovery_budget_ : read_budget_;
   SF_CO_ASSIGN_OR_RETURN(auto permit, co_await budget.Acquire(call.session, priority));
   Task<Result<SharedBytes>> read =
       request.allows_recovery ? recovery_.ReadOrRecover(request.file, request.key, priority)
                               : ReadFragmentData(context_.store, request.file, request.key,
                                                  GetDiskPriority(priority, request.is_sequential));
-  SF_CO_ASSIGN_OR_RETURN(SharedBytes data, co_await read);
-  SetReplyPayload(call, std::move(data), std::move(permit));
+  Result<SharedBytes> data = co_await read;
+  if (data.status().code() == ENOENT && request.key.home == context_.server_id()) {
+    if (was_scanning) {
+      co_return MakeError(kRetryError, "server={} is catching up", context_.server_id());
+    }
+    if (!request.allows_recovery) {
+      permit = nullptr;
+      SF_CO_ASSIGN_OR_RETURN(permit, co_await forward_budget_.Acquire(call.session, priority));
+      data = co_await FetchFromDelegate(request, data.status());
+    }
+  }
+  SF_CO_RETURN_IF_ERROR(data);
+  SetReplyPayload(call, std::move(*data), std::move(permit));
   co_return EmptyReply{};
+}
+
+Task<Result<SharedBytes>> FetchService::FetchFromDelegate(const FetchFragmentRequest& request,
+                                                          Status error) {
+  SF_CO_ASSIGN_OR_RETURN(const auto stored,
+                         co_await context_.store.GetFragment(request.file, request.key));
+  if (!stored || stored->entry.state == FragmentState::kMissing) co_return error;
+  const FetchOptions options{.priority = GetPriority(request.is_background)};
+  if (stored->entry.state == FragmentState::kRemote) {
+    Result<ByteVector> data = co_await FetchFragment(context_.peers, stored->entry.delegate,
+                                                     request.file, stored->entry.fragment, options);
+    if (data.ok()) co_return ShareBytes(std::move(*data));
+    if (data.status().code() != ENOENT) co_return data.status();
+  }
+  // It may have been pulled back meanwhile.
+  co_return co_await ReadFragmentData(context_.store, request.file, request.key, options.priority);
 }
 
 Task<Result<ParityGroup>> FetchService::HandleFetchParity(CallContext& call,

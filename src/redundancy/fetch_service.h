@@ -14,6 +14,9 @@ class FetchService {
 
  private:
   Task<Result<EmptyReply>> HandleFetchFragment(CallContext& call, FetchFragmentRequest request);
+  // A group does not name the delegate of a member that was rebuilt. Returns `error` if there is
+  // none.
+  Task<Result<SharedBytes>> FetchFromDelegate(const FetchFragmentRequest& request, Status error);
   Task<Result<ParityGroup>> HandleFetchParity(CallContext& call, FetchParityRequest request);
   Task<Result<EmptyReply>> HandleReconstruct(CallContext& call, ReconstructRequest request);
   Task<Result<ByteVector>> ReconstructMember(FileId file, ParityGroup group, FragmentKey key,
@@ -28,6 +31,7 @@ class FetchService {
   ReplyBudget parity_budget_;
   ReplyBudget recovery_budget_;
   ReplyBudget reconstruct_budget_;
+  ReplyBudget forward_budget_;
 };
 
 }  // namespace stripeflow

@@ -46,11 +46,11 @@ Task<Result<SharedBytes>> FragmentRecovery::Recover(FileId file, FragmentEntry e
   const bool is_background = priority == IoPriority::kBackground;
   Semaphore& permits = is_background ? background_permits_ : foreground_permits_;
   const Semaphore::Permit permit = co_await permits.Acquire();
-  Result<ByteVector> fetched = co_await FetchData(file, entry, priority);
+  Result<ByteVector> fetched = co_await FetchDataOrWait(file, entry, priority);
   if (!fetched.ok()) co_return co_await ClassifyFailure(file, entry, fetched.status());
   const SharedBytes data = ShareBytes(std::move(*fetched));
   // A handoff relieves a slow home, so reads leave the data with the delegate.
-  if (is_background || entry.state != FragmentState::kRemote) {
+  if (!context_.IsActing() && (is_background || entry.state != FragmentState::kRemote)) {
     const Status stored = co_await StoreData(file, entry, data, priority);
     if (is_background) SF_CO_RETURN_IF_ERROR(stored);
   }
@@ -107,6 +107,20 @@ Task<Result<RestoreOutcome>> FragmentRecovery::Restore(FileId file, FragmentKey 
   co_return RestoreOutcome::kUnrecoverable;
 }
 
+Task<Result<ByteVector>> FragmentRecovery::FetchDataOrWait(FileId file, const FragmentEntry& entry,
+                                                           IoPriority priority) {
+  const Result<LayoutPtr> layout = co_await context_.layouts.GetLayout(file);
+  SF_CO_RETURN_IF_ERROR(layout);
+  const bool has_absent_disk = context_.peers.view().HasAbsentDisk(**layout);
+  const std::uint64_t fence_count = context_.peers.fence_count();
+  Result<ByteVector> data = co_await FetchData(file, entry, priority);
+  const bool has_moved =
+      context_.peers.view().has_failover && context_.peers.fence_count() != fence_count;
+  if (!IsLossError(data.status()) || (!has_absent_disk && !has_moved)) co_return data;
+  co_return MakeError(kRetryError, "the data may be on an absent disk: {}",
+                      data.status().message());
+}
+
 Task<Result<ByteVector>> FragmentRecovery::FetchData(FileId file, const FragmentEntry& entry,
                                                      IoPriority priority) {
   SF_CO_ASSIGN_OR_RETURN(const LayoutPtr layout, co_await context_.layouts.GetLayout(file));
@@ -136,6 +150,12 @@ Task<Result<ByteVector>> FragmentRecovery::FetchData(FileId file, const Fragment
     Result<ByteVector> data = co_await RepeatTrim(file, entry.fragment, priority);
     if (data.ok()) co_return data;
     MergeError(error, data.status());
+  }
+  // The delegate of a rebuilt fragment may have been absent when the entry was made.
+  if (entry.state != FragmentState::kStored && IsLossError(error) &&
+      (!is_remote || error.code() != ENOENT)) {
+    Result<ByteVector> data = co_await FetchOtherCopy(file, *layout, entry, priority);
+    if (data.ok()) co_return data;
   }
   if (is_remote && error.code() == ENOENT) {
     Result<ByteVector> data = co_await FetchOtherCopy(file, *layout, entry, priority);

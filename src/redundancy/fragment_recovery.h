@@ -34,6 +34,9 @@ class FragmentRecovery {
   void ForgetUnrecoverable(FileId file, const FragmentKey& key);
 
  private:
+  // FetchData, but no data counts as lost while a disk of the file is absent (I20).
+  Task<Result<ByteVector>> FetchDataOrWait(FileId file, const FragmentEntry& entry,
+                                           IoPriority priority);
   Task<Result<ByteVector>> FetchData(FileId file, const FragmentEntry& entry, IoPriority priority);
   Task<Result<ByteVector>> Reconstruct(FileId file, const Layout& layout, const Fragment& fragment,
                                        IoPriority priority);

@@ -24,7 +24,18 @@ Task<Status> LocationRevoker::Revoke(FileId file, const Layout& layout,
   revoking_.emplace(file, key);
   const ScopeExit end_revocation([&] { revoking_.erase({file, key}); });
   co_await context_.store.WaitForPendingAppends();
+  const ClusterView view = context_.peers.view();
   SF_CO_ASSIGN_OR_RETURN(const bool is_damaged, co_await ProbeServerSet(file, layout, entry));
+  for (const ServerId server : layout.servers) {
+    const ServerInfo* info = view.FindServer(server);
+    // The group is in neither the home's domain nor the delegate's (I19).
+    const bool may_hold_group =
+        !view.AreLostTogether(server, key.home) && !view.AreLostTogether(server, entry.delegate);
+    if ((info != nullptr && info->HasAbsentDisk() && (may_hold_group || is_damaged)) ||
+        view.IsActing(server) != context_.peers.view().IsActing(server)) {
+      co_return MakeError(kRetryError, "the disk of server={} is absent", server);
+    }
+  }
   // A dead fragment's group may have been freed rather than lost, and no read needs its bytes.
   SF_CO_ASSIGN_OR_RETURN(const bool is_live, co_await IsFragmentLive(context_.store, file, key));
   if (is_damaged && is_live) {

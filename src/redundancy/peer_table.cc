@@ -19,18 +19,17 @@ PeerTable::PeerTable(EventLoop& loop, Network& network, const SecretKey& cluster
 }
 
 void PeerTable::Update(const ClusterView& view) {
-  const std::map<ServerId, ServerInfo> previous_servers = std::exchange(servers_, {});
+  const ClusterView previous_view = std::exchange(view_, view);
   for (const ServerInfo& peer : view.servers) {
-    servers_.emplace(peer.id, peer);
     RaiseFence({peer.id, peer.incarnation});
     const auto channel = channels_.find(peer.id);
     if (channel == channels_.end()) continue;
     channel->second->SetAddress(peer.address);
     // A machine that loses power closes no connection, so a call to it would run until its timeout.
-    const auto previous = previous_servers.find(peer.id);
+    const ServerInfo* previous = previous_view.FindServer(peer.id);
     const std::optional<ServiceIdentity> identity = channel->second->GetIdentity();
-    if (previous != previous_servers.end() && previous->second.incarnation < peer.incarnation &&
-        identity && identity->incarnation < peer.incarnation) {
+    if (previous != nullptr && previous->incarnation < peer.incarnation && identity &&
+        identity->incarnation < peer.incarnation) {
       channel->second->Disconnect("the server has restarted");
     }
   }
@@ -38,13 +37,14 @@ void PeerTable::Update(const ClusterView& view) {
 
 std::vector<ServerId> PeerTable::ListIds() const {
   std::vector<ServerId> ids;
-  ids.reserve(servers_.size());
-  for (const auto& [id, peer] : servers_) ids.push_back(id);
+  ids.reserve(view_.servers.size());
+  for (const ServerInfo& peer : view_.servers) ids.push_back(peer.id);
   return ids;
 }
 
 void PeerTable::RaiseFence(const Dependency& current) {
   Incarnation& fence = fences_[current.server];
+  if (fence < current.incarnation) ++fence_count_;
   fence = std::max(fence, current.incarnation);
 }
 
@@ -57,11 +57,11 @@ Status PeerTable::CheckFence(const Dependency& dependency) const {
 
 Task<Result<ByteVector>> PeerTable::CallEncoded(ServerId server, MessageType type, ByteVector body,
                                                 Duration timeout, ByteVector* payload) {
-  const auto peer = servers_.find(server);
-  if (peer == servers_.end()) {
+  const ServerInfo* peer = view_.FindServer(server);
+  if (peer == nullptr) {
     co_return MakeError(ENOTCONN, "server={} is not in the cluster view", server);
   }
-  const std::shared_ptr<Channel> channel = GetChannel(peer->second);
+  const std::shared_ptr<Channel> channel = GetChannel(*peer);
   Result<ByteVector> reply =
       co_await channel->CallEncoded(type, std::move(body), loop_.Now() + timeout, payload);
   if (reply.ok()) co_return reply;

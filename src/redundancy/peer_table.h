@@ -22,15 +22,20 @@ class PeerTable {
             const ClusterView& view);
 
   void Update(const ClusterView& view);
-  bool Contains(ServerId server) const { return servers_.contains(server); }
+  const ClusterView& view() const { return view_; }
+  bool Contains(ServerId server) const { return view_.FindServer(server) != nullptr; }
   // Only a hint; see ServerInfo::is_live.
-  bool IsLive(ServerId server) const { return Contains(server) && servers_.at(server).is_live; }
+  bool IsLive(ServerId server) const {
+    return Contains(server) && view_.FindServer(server)->is_live;
+  }
   std::vector<ServerId> ListIds() const;
-  std::size_t GetServerCount() const { return servers_.size(); }
+  std::size_t GetServerCount() const { return view_.servers.size(); }
 
   // From now on, dependencies on earlier incarnations of `current.server` are refused.
   void RaiseFence(const Dependency& current);
   Status CheckFence(const Dependency& dependency) const;
+  // How often a fence has been raised.
+  std::uint64_t fence_count() const { return fence_count_; }
 
   // One attempt. Errors name the server.
   template <typename Request>
@@ -48,7 +53,8 @@ class PeerTable {
   EventLoop& loop_;
   Network& network_;
   Credentials credentials_;
-  std::map<ServerId, ServerInfo> servers_;
+  ClusterView view_;
+  std::uint64_t fence_count_ = 0;
   std::map<ServerId, Incarnation> fences_;
   std::map<ServerId, std::shared_ptr<Channel>> channels_;  // Each call holds a reference.
 };

@@ -17,6 +17,8 @@ class RedundancyHost {
   virtual Version GetVersionFloor() const = 0;
   // Applies every deletion and truncate that was committed before the call.
   virtual Task<Status> SyncFileEvents() = 0;
+  // The same, unless the events up to `revision` are applied already.
+  virtual Task<Status> WaitForFileEvents(Revision revision) = 0;
   // Ends the PendingRepair at the metadata service, and publishes the current log position with it.
   virtual Task<Status> FinishRepair() = 0;
 };

@@ -6,8 +6,11 @@
 #include "redundancy/pass_service.h"
 #include "redundancy/protection_check.h"
 #include "redundancy/rebuild.h"
+#include "redundancy/relocation.h"
 #include "redundancy/scan_service.h"
 #include "redundancy/scrubber.h"
+#include "redundancy/shard_rebuild.h"
+#include "redundancy/shard_service.h"
 #include "redundancy/stable_position.h"
 
 namespace stripeflow {
@@ -33,6 +36,12 @@ struct RedundancyManager::Components {
   FullDiskCheck full_disk_check{context, tracker};
   Scrubber scrubber{context, catch_up, recovery, tracker};
   Rebuild rebuild{context, catch_up, recovery, scrubber};
+  ShardService shard_service{context, [this](FileId file, const FragmentKey& key) {
+                               context.recent_ranges.Note(file, key);
+                               tracker.NoteFragment(file, key);
+                             }};
+  RelocationService relocation_service{context};
+  ShardRebuild shard_rebuild{context};
 };
 
 RedundancyManager::RedundancyManager(EventLoop& loop, Network& network, Service& service,
@@ -68,11 +77,15 @@ Status RedundancyManager::CheckFragment(FileId file, const FragmentKey& key) {
   return components_->revoker.CheckNotRevoking(file, key);
 }
 
-Status RedundancyManager::CheckLocation(FileId file, const FragmentLocation& location) {
+Status RedundancyManager::CheckLocation(FileId file, const FragmentLocation& location,
+                                        Incarnation home_incarnation) {
   SF_RETURN_IF_ERROR(CheckFragment(file, location.fragment.GetKey()));
   // An earlier incarnation may have stored the data, released the copy and then lost its disk.
-  SF_RETURN_IF_ERROR(
-      CheckFence(Dependency{location.fragment.home, GetIncarnation(location.fragment.version)}));
+  // An acting owner cannot take the data instead, but it releases no copy that was sent in its
+  // epoch.
+  if (!components_->context.IsActing()) home_incarnation = 0;
+  home_incarnation = std::max(home_incarnation, GetIncarnation(location.fragment.version));
+  SF_RETURN_IF_ERROR(CheckFence(Dependency{location.fragment.home, home_incarnation}));
   return CheckFence(location.delegate);
 }
 

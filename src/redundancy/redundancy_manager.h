@@ -20,6 +20,8 @@ struct RedundancyOptions {
   SecretKey cluster_key{};
   // Nullopt for a new server, after a clean shutdown, and without parity.
   std::optional<PendingRepair> repair_order;
+  // This is an acting owner. Its store is an ActingStore, and it has no `repair_order`.
+  bool is_acting = false;
   // A written range is checked for overwritten data after this long without a write to it.
   Duration quiet_period = 1s;
   // The most fragments per home that one step of a scan holds in memory.
@@ -66,8 +68,8 @@ class RedundancyManager {
   // record with the same key is being revoked, the fragment is being freed, or the file's tombstone
   // may be lost.
   Status CheckFragment(FileId file, const FragmentKey& key);
-  // CheckFragment and CheckFence, for a location record.
-  Status CheckLocation(FileId file, const FragmentLocation& location);
+  // CheckFragment and CheckFence, for a location record. See LocationRequest::home_incarnation.
+  Status CheckLocation(FileId file, const FragmentLocation& location, Incarnation home_incarnation);
 
   // Call before admitting a flow of new data. Returns kRetryError while the disk is nearly full and
   // overwritten data is about to be freed, so that rewriting a file does not fill it. A write with

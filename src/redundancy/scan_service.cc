@@ -1,5 +1,6 @@
 #include "redundancy/scan_service.h"
 
+#include "redundancy/shard_service.h"
 #include "redundancy/task_helpers.h"
 
 namespace stripeflow {
@@ -17,8 +18,8 @@ class ScanPageBuilder {
   ScanPageBuilder(RedundancyContext& context, const ScanRequest& request)
       : context_(context),
         request_(request),
-        has_members_(context.store.GetMaxMemberPosition(request.requester.server) >
-                     request.position) {}
+        has_members_(request.includes_copies || context.store.GetMaxMemberPosition(
+                                                    request.requester.server) > request.position) {}
 
   Task<Result<ScanReply>> Build() {
     Store& store = context_.store;
@@ -100,6 +101,7 @@ class ScanPageBuilder {
   }
 
   Task<Result<bool>> AddMembers(ScanCursor cursor) {
+    if (request_.includes_copies) co_return co_await AddMembersAndCopies(cursor);
     const ServerId home = request_.requester.server;
     const LogPosition current_start = MakeStamp(request_.requester.incarnation, 0);
     cursor.member = std::max(cursor.member, FragmentKey{home});
@@ -122,6 +124,25 @@ class ScanPageBuilder {
       if (members.size() < limit) co_return true;
       limit = std::max(limit, std::min(2 * limit, context_.options.page_size));
     }
+    co_return false;
+  }
+
+  Task<Result<bool>> AddMembersAndCopies(ScanCursor cursor) {
+    const ServerId home = request_.requester.server;
+    const ListShardRequest request{
+        .file = cursor.file,
+        .shard = home,
+        .keys = {WindowBound::FromKey(cursor.member)},
+        .range = kAllOffsets,
+        .max_entry_count = static_cast<std::uint32_t>(context_.options.page_size),
+        .position = request_.position};
+    SF_CO_ASSIGN_OR_RETURN(ShardListing listing, co_await ListForeignFragments(context_, request));
+    ++page_count_;
+    size_ += Encode(listing.entries).size();
+    reply_.files.back().members = std::move(listing.entries);
+    if (!listing.next) co_return true;
+    cursor.member = listing.next->ToKey(home);
+    reply_.next = cursor;
     co_return false;
   }
 

@@ -12,7 +12,8 @@ constexpr int kSampleCount = 8;
 }  // namespace
 
 StablePosition::StablePosition(RedundancyContext& context) : context_(context) {
-  if (context.settings.redundancy == Redundancy::kParity) tasks_.Spawn(Run());
+  if (context.settings.redundancy == Redundancy::kParity && !context.IsActing())
+    tasks_.Spawn(Run());
 }
 
 Task<> StablePosition::Run() {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "redundancy/relocation.h"
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
 
@@ -47,12 +48,38 @@ Task<Status> WindowPass::Collect(WindowRange range, std::size_t max_live_count) 
                 {kMaxGroupMemberCount, servers_.size() - 1, layout_->stripe_count})};
   group_ids_.clear();
   SF_CO_RETURN_IF_ERROR(co_await OpenWindows(range, max_live_count));
+  SF_CO_RETURN_IF_ERROR(NoteActingOwners());
   if (state_.max_member_count != 0) {
     SF_CO_RETURN_IF_ERROR(co_await CollectNewGroups());
     SF_CO_RETURN_IF_ERROR(co_await ExtendWindows());
     SF_CO_RETURN_IF_ERROR(co_await CollectNewGroups());
   }
+  for (auto& [key, known] : state_.fragments) {
+    if (state_.has_absent_disk) known.is_below_floor = known.is_fenced = false;
+  }
   co_return co_await RestoreFragments();
+}
+
+Status WindowPass::NoteActingOwners() {
+  const ClusterView& view = context_.peers.view();
+  disk_servers_.clear();
+  for (const Dependency& home : token_.dependencies) {
+    SF_RETURN_IF_ERROR(context_.peers.CheckFence(home));
+    if (view.IsActing(home.server)) {
+      state_.acting_servers.insert(home.server);
+      state_.spare_bytes.erase(home.server);
+    } else {
+      disk_servers_.push_back(home.server);
+    }
+  }
+  if (state_.acting_servers.empty()) return {};
+  if (disk_servers_.size() < 2) {
+    return MakeError(kRetryError, "data and parity need 2 disks, but file={} has disk_count={}",
+                     token_.file, disk_servers_.size());
+  }
+  state_.has_absent_disk = view.HasAbsentDisk(*layout_);
+  state_.max_member_count = std::min(state_.max_member_count, disk_servers_.size() - 1);
+  return {};
 }
 
 std::size_t WindowPass::GetMaxFragmentCount() const {
@@ -165,11 +192,9 @@ Task<Status> WindowPass::RestoreFragments() {
 Task<Status> WindowPass::RestoreAtHome(ServerId home, const std::vector<FragmentKey>& keys) {
   for (auto first = keys.begin(); first != keys.end();) {
     const auto last = first + std::min<std::size_t>(keys.end() - first, kMaxRestoreCountPerCall);
-    const RestoreRequest request{token_, {first, last}};
-    SF_CO_ASSIGN_OR_RETURN(const RestoreReply reply,
-                           co_await context_.peers.Call(home, request, kDataCallTimeout));
-    SF_CO_RETURN_IF_ERROR(CheckCount(reply.outcomes.size(), request.keys.size()));
-    for (const RestoreOutcome outcome : reply.outcomes) {
+    const std::span<const FragmentKey> batch(first, last);
+    SF_CO_ASSIGN_OR_RETURN(const auto outcomes, co_await CallRestore(home, batch));
+    for (const RestoreOutcome outcome : outcomes) {
       const auto known = state_.fragments.find(*first++);
       known->second.is_readable = outcome == RestoreOutcome::kReadable;
       known->second.lacks_space = outcome == RestoreOutcome::kDiskFull;
@@ -180,6 +205,31 @@ Task<Status> WindowPass::RestoreAtHome(ServerId home, const std::vector<Fragment
     }
   }
   co_return Status();
+}
+
+Task<Result<std::vector<RestoreOutcome>>> WindowPass::CallRestore(
+    ServerId home, std::span<const FragmentKey> keys) {
+  if (!state_.acting_servers.contains(home)) {
+    const RestoreRequest request{token_, {keys.begin(), keys.end()}};
+    SF_CO_ASSIGN_OR_RETURN(RestoreReply reply,
+                           co_await context_.peers.Call(home, request, kDataCallTimeout));
+    SF_CO_RETURN_IF_ERROR(CheckCount(reply.outcomes.size(), keys.size()));
+    co_return std::move(reply.outcomes);
+  }
+  const RelocateRequest request{token_.file, ChooseDelegates(context_.loop, context_.peers.view(),
+                                                             state_, disk_servers_, keys)};
+  SF_CO_ASSIGN_OR_RETURN(const RelocateReply reply,
+                         co_await context_.peers.Call(home, request, kDataCallTimeout));
+  SF_CO_RETURN_IF_ERROR(CheckCount(reply.relocations.size(), keys.size()));
+  std::vector<RestoreOutcome> outcomes;
+  for (const Relocation& relocation : reply.relocations) {
+    FragmentEntry& entry = state_.fragments.at(keys[outcomes.size()]).entry;
+    outcomes.push_back(relocation.outcome);
+    if (relocation.outcome != RestoreOutcome::kReadable) continue;
+    entry.state = FragmentState::kRemote;
+    entry.delegate = relocation.delegate;
+  }
+  co_return outcomes;
 }
 
 Task<Status> WindowPass::Execute(const WindowPlan& plan) {
@@ -221,7 +271,9 @@ GroupMember WindowPass::MakeMember(const PlannedMember& planned, const TrimResul
                      .is_provisional = planned.is_provisional};
   // The delegate's read error may be transient, so a placeholder keeps the location too. Its holder
   // must be a third server.
-  if (!known.is_readable && known.entry.state == FragmentState::kRemote && servers_.size() > 2) {
+  const bool stays_remote = !known.is_readable || state_.acting_servers.contains(planned.key.home);
+  if (stays_remote && known.entry.state == FragmentState::kRemote &&
+      (known.is_readable || disk_servers_.size() > 2)) {
     member.delegate = Dependency{.server = known.entry.delegate};
   }
   return member;
@@ -231,7 +283,7 @@ Task<Status> WindowPass::BuildGroup(std::span<const PlannedMember> members,
                                     const TrimResults& trimmed) {
   BuildGroupRequest request{
       .token = token_, .is_placeholder = !state_.fragments.at(members.front().key).is_readable};
-  std::vector<ServerId> holders = servers_;
+  std::vector<ServerId> holders = disk_servers_;
   for (const PlannedMember& member : members) {
     const GroupMember& added = request.members.emplace_back(MakeMember(member, trimmed));
     std::erase(holders, added.fragment.home);

@@ -41,8 +41,12 @@ class WindowPass {
   Status AddFragments(Window window, const FragmentKeyRange& listed);
   Task<Status> CollectNewGroups();
   Task<Status> CollectGroups(ServerId holder, const std::vector<FragmentKeyRange>& ranges);
+  // Notes which homes are acting owners. Fails if a shard has moved since its window was opened.
+  Status NoteActingOwners();
   Task<Status> RestoreFragments();
   Task<Status> RestoreAtHome(ServerId home, const std::vector<FragmentKey>& keys);
+  Task<Result<std::vector<RestoreOutcome>>> CallRestore(ServerId home,
+                                                        std::span<const FragmentKey> keys);
 
   Task<Result<TrimResults>> TrimFragments(const WindowPlan& plan);
   GroupMember MakeMember(const PlannedMember& planned, const TrimResults& trimmed) const;
@@ -56,6 +60,7 @@ class WindowPass {
   RedundancyContext& context_;
   const LayoutPtr layout_;
   const std::vector<ServerId> servers_;
+  std::vector<ServerId> disk_servers_;  // Those that are not acting owners.
   PassToken token_;
   WindowState state_;
   WindowBound end_;

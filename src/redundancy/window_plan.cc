@@ -20,7 +20,8 @@ class Planner {
   Planner(const WindowState& state, Goal goal)
       : state_(state), goal_(goal), spare_bytes_(state.spare_bytes) {
     for (const auto& [key, known] : state.fragments) {
-      const bool is_final = state.max_member_count == 0 || known.is_below_floor || key.tag != 0;
+      const bool is_final = state.max_member_count == 0 || known.is_below_floor ||
+                            (key.tag != 0 && !state.has_absent_disk);
       const bool needs_no_group =
           state.max_member_count == 0 &&
           (known.is_readable || known.entry.state == FragmentState::kRemote);
@@ -28,7 +29,7 @@ class Planner {
                           Item{&known, SumSizes(known.live_extents), is_final, needs_no_group});
     }
     for (const HeldGroup& held : state.groups) {
-      const bool is_complete = IsComplete(held.group, /*allows_remote=*/true);
+      const bool is_complete = IsComplete(held.group, /*allows_remote=*/true) && IsDispersed(held);
       for (const GroupMember& member : held.group.members) {
         Item* item = FindItem(member);
         if (item == nullptr) continue;
@@ -90,6 +91,16 @@ class Planner {
     });
   }
 
+  // A rebuilt member may be on a server that its group uses already.
+  bool IsDispersed(const HeldGroup& held) {
+    if (state_.acting_servers.empty()) return true;
+    std::set<ServerId> servers = {held.holder};
+    return std::ranges::all_of(held.group.members, [&](const GroupMember& member) {
+      const Item* item = FindItem(member);
+      return item == nullptr || servers.insert(state_.GetLocation(*item->known)).second;
+    });
+  }
+
   // The pass has tried to restore every live fragment, so any other outcome is a loss.
   static bool IsAtDelegate(const KnownFragment& known) {
     return known.entry.state == FragmentState::kRemote &&
@@ -109,7 +120,9 @@ class Planner {
       for (Item* hidden : ListHiddenItems(known)) {
         const std::vector<Extent>& extents = hidden->known->entry.fragment.extents;
         if (!HaveCommonBytes(extents, unprotected_extents)) continue;
-        if (known.is_readable && !hidden->has_group) continue;
+        const bool is_on_same_disk = !state_.acting_servers.contains(key.home);
+        if (known.is_readable && is_on_same_disk && !hidden->has_group && !state_.has_absent_disk)
+          continue;
         hidden->live_size = hidden->GetSize();
         if (hidden->has_redundancy)
           unprotected_extents = SubtractExtents(unprotected_extents, extents);
@@ -164,8 +177,8 @@ class Planner {
       is_useful |= !item->is_protected;
       is_pinned |= !item->known->is_readable;
     }
-    const bool protects =
-        IsComplete(group) && is_useful && !(goal_ == Goal::kCompact && IsWasteful(group));
+    const bool protects = IsComplete(group) && IsDispersed(state_.groups[index]) && is_useful &&
+                          !(goal_ == Goal::kCompact && IsWasteful(group));
     // An incomplete group still protects while the member that is not at home is at its delegate.
     const bool is_kept = protects || is_pinned || (goal_ == Goal::kFree && is_useful);
     for (const GroupMember& member : group.members) {
@@ -267,7 +280,14 @@ class Planner {
     std::map<ServerId, std::size_t> next_indexes;  // Each home's groups have increasing indexes.
     for (const Unprotected& fragment : unprotected_) {
       std::size_t& index = next_indexes[fragment.member.key.home];
-      while (index < groups.size() && groups[index].size() == state_.max_member_count) ++index;
+      const ServerId location = state_.GetLocation(state_.fragments.at(fragment.member.key));
+      const auto is_at_location = [&](const PlannedMember& member) {
+        return state_.GetLocation(state_.fragments.at(member.key)) == location;
+      };
+      while (index < groups.size() && (groups[index].size() == state_.max_member_count ||
+                                       (!state_.acting_servers.empty() &&
+                                        std::ranges::any_of(groups[index], is_at_location))))
+        ++index;
       if (index == groups.size()) {
         groups.emplace_back();
         saved_bytes_ -= fragment.size;

@@ -23,11 +23,23 @@ struct HeldGroup {
 };
 
 struct WindowState {
+  // The server on which the data is, or will be once it is restored.
+  ServerId GetLocation(const KnownFragment& known) const {
+    const ServerId home = known.entry.fragment.home;
+    return acting_servers.contains(home) && known.entry.state == FragmentState::kRemote
+               ? known.entry.delegate
+               : home;
+  }
+
   // A member of `groups` that is not here does not exist.
   std::map<FragmentKey, KnownFragment> fragments;
   // Includes every group with a member that is not `is_outside`.
   std::vector<HeldGroup> groups;
   std::set<ServerId> repairing_servers;
+  // Their fragments are readable at delegates, and they hold no groups.
+  std::set<ServerId> acting_servers;
+  // An absent disk holds groups that `groups` lacks, like writers whose groups are still in flight.
+  bool has_absent_disk = false;
   std::map<ServerId, std::uint64_t> spare_bytes;  // See Window.
   bool is_urgent = false;                         // See ReconcileRequest.
   // 0 without parity.

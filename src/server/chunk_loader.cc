@@ -82,7 +82,8 @@ class WindowAssembler {
 
   bool IsReferred(const StoredFragment& stored) const {
     const FragmentEntry& entry = stored.entry;
-    if (entry.state == FragmentState::kRemote) return true;
+    // Clients reconstruct for an acting owner, mostly from the other bytes of the same call.
+    if (entry.state == FragmentState::kRemote || context_.is_acting) return true;
     return window_.prefers_referrals && entry.state == FragmentState::kStored &&
            entry.fragment.holder_hint != kNoServer;
   }

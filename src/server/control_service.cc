@@ -55,6 +55,7 @@ Task<Result<TruncateGrant>> ControlService::GrantTruncateVersion(TruncateVersion
 }
 
 Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request) {
+  if (context_.is_acting) co_return MakeNoDiskError(context_.server_id);
   SF_CO_RETURN_IF_ERROR(context_.CheckMark(request.mark));
   if (request.dependencies.size() > kMaxServerSetSize) {
     co_return MakeError(EINVAL, "dependency_count={} exceeds {}", request.dependencies.size(),
@@ -77,7 +78,7 @@ Task<Result<WriteAck>> ControlService::CommitLocations(LocationRequest request) 
   }
   std::vector<Task<Result<Commit>>> appends;
   for (FragmentLocation& location : request.locations) {
-    SF_CO_RETURN_IF_ERROR(CheckLocation(request.file, location));
+    SF_CO_RETURN_IF_ERROR(CheckLocation(request, location));
     appends.push_back(CommitLocation(request.file, std::move(location)));
   }
   const std::vector<Result<Commit>> commits = co_await WhenAll(std::move(appends));
@@ -90,14 +91,15 @@ Task<Result<WriteAck>> ControlService::CommitLocations(LocationRequest request) 
   co_return ack;
 }
 
-Status ControlService::CheckLocation(FileId file, const FragmentLocation& location) const {
+Status ControlService::CheckLocation(const LocationRequest& request,
+                                     const FragmentLocation& location) const {
   if (location.fragment.home != context_.server_id ||
       location.delegate.server == context_.server_id) {
     return MakeError(EINVAL, "a location with home={} and delegate={} was sent to server={}",
                      location.fragment.home, location.delegate.server, context_.server_id);
   }
   SF_RETURN_IF_ERROR(context_.CheckFragment(location.fragment));
-  return context_.redundancy.CheckLocation(file, location);
+  return context_.redundancy.CheckLocation(request.file, location, request.home_incarnation);
 }
 
 Task<Result<Commit>> ControlService::CommitLocation(FileId file, FragmentLocation location) {

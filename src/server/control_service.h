@@ -34,7 +34,7 @@ class ControlService {
   // Returns once the disk is current for `file`, and the file events up to `revision` are applied.
   Task<Status> WaitUntilCurrent(FileId file, Revision revision);
   Task<Result<Commit>> CommitChange(FileId file, Record record);
-  Status CheckLocation(FileId file, const FragmentLocation& location) const;
+  Status CheckLocation(const LocationRequest& request, const FragmentLocation& location) const;
   Task<Result<Commit>> CommitLocation(FileId file, FragmentLocation location);
 
   const ServerContext& context_;

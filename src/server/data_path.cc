@@ -21,6 +21,7 @@ RedundancyOptions MakeRedundancyOptions(const ServerOptions& options,
           .cluster_key = options.cluster_key,
 
           .repair_order = registration.repair,
+          .is_acting = options.IsActing(),
           .page_size = options.scan_page_size};
 }
 
@@ -55,6 +56,7 @@ DataPath::DataPath(const Dependencies& dependencies, const ServerOptions& option
                redundancy_,
                peer_loads_,
                options.server_id,
+               options.IsActing(),
                registration.view.settings.chunk_size},
       writes_(context_, options.flows, std::move(write_pool)),
       reads_(context_, options.flows),

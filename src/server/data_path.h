@@ -38,6 +38,9 @@ class DataPath final : private RedundancyHost {
   Version AllocateVersion() override { return versions_.IssueVersion(); }
   Version GetVersionFloor() const override { return store_.GetVariable(Variable::kVersionFloor); }
   Task<Status> SyncFileEvents() override { return events_.Synchronize(); }
+  Task<Status> WaitForFileEvents(Revision revision) override {
+    return events_.WaitForRevision(revision);
+  }
   Task<Status> FinishRepair() override { return membership_.FinishRepair(); }
 
   void RegisterSharedHandlers(Service& service);

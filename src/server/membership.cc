@@ -19,6 +19,7 @@ Membership::Membership(MetaClient& meta, Store& store, FileEventApplier& events,
       events_(events),
       server_id_(server_id),
       incarnation_(registration.incarnation),
+      disk_position_(registration.published.position),
       view_(registration.view),
       on_view_(std::move(on_view)),
       lease_(loop_),
@@ -28,7 +29,8 @@ Task<Status> Membership::RenewLease() {
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     Status status = co_await SendHeartbeat(/*is_recovered=*/false);
     if (status.ok() && !is_first_attempt) spdlog::info("server {}: lease renewed", server_id_);
-    if (status.ok() || status.code() == kSupersededError) co_return status;
+    if (status.ok() || status.code() == kSupersededError || status.code() == kShardMovedError)
+      co_return status;
     if (is_first_attempt) {
       spdlog::warn("server {}: cannot renew the lease: {}", server_id_, status.message());
     }
@@ -88,6 +90,12 @@ Task<Status> Membership::ShutDown() {
 }
 
 ServerProgress Membership::GetProgress() const {
+  // An absent disk keeps the event log and the peers' recent records, until it is not needed any
+  // more.
+  if (const ServerInfo* self = view_.FindServer(server_id_); self != nullptr && self->IsActing()) {
+    return {.position = disk_position_,
+            .event_revision = self->shard.is_rebuilt ? events_.applied_revision() : 0};
+  }
   return {store_.GetPosition(), view_.revision, events_.applied_revision()};
 }
 

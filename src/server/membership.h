@@ -41,6 +41,8 @@ class Membership {
   FileEventApplier& events_;
   const ServerId server_id_;
   const Incarnation incarnation_;
+  const LogPosition
+      disk_position_;  // The last that the disk had published before this incarnation.
   ClusterView view_;
   Function<void(const ClusterView&)> on_view_;
   Lease lease_;

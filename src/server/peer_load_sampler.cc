@@ -23,7 +23,8 @@ PeerLoadSampler::PeerLoadSampler(EventLoop& loop, Network& network, const Secret
 void PeerLoadSampler::UpdatePeers(const ClusterView& view) {
   peers_.Update(view);
   std::vector<ServerId> ids = peers_.ListIds();
-  std::erase_if(ids, [this](ServerId id) { return id == server_id_ || !peers_.IsLive(id); });
+  std::erase_if(
+      ids, [&](ServerId id) { return id == server_id_ || !view.FindServer(id)->HasLiveDisk(); });
   std::rotate(ids.begin(), std::ranges::upper_bound(ids, server_id_), ids.end());
   const std::size_t count = std::min(ids.size(), kMaxPeerCount);
   std::map<ServerId, Sample> samples;

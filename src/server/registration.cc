@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "net/socket_address.h"
+#include "protocol/shard_map.h"
 #include "server/witness_recorder.h"
 
 namespace stripeflow {
@@ -94,7 +95,15 @@ Task<Result<RegisterReply>> RegisterServer(MetaClient& meta, Store& store,
                           .witness = ReadStoredWitness(store)};
   SF_CO_ASSIGN_OR_RETURN(request.address,
                          GetAdvertisedAddress(options.advertised_address, bound_address));
-  SF_CO_ASSIGN_OR_RETURN(const ClusterView view, co_await WaitForView(meta, options.server_id));
+  request.acting_owner = options.acting_owner;
+  request.is_returning = options.absence_count != 0;
+  SF_CO_ASSIGN_OR_RETURN(ClusterView view, co_await WaitForView(meta, options.server_id));
+  for (bool is_logged = false; !options.IsActing() && IsDiskWithdrawn(view, options.server_id);) {
+    if (!std::exchange(is_logged, true))
+      spdlog::info("server {}: its shard is drained, so it stays idle", options.server_id);
+    co_await SleepFor(meta.loop(), kHeartbeatInterval);
+    SF_CO_ASSIGN_OR_RETURN(view, co_await WaitForView(meta, options.server_id));
+  }
   if (options.is_replacement && view.FindServer(options.server_id) == nullptr) {
     co_return MakeError(ENXIO, "the cluster has no server={} to replace", options.server_id);
   }
@@ -105,7 +114,8 @@ Task<Result<RegisterReply>> RegisterServer(MetaClient& meta, Store& store,
   request.disk_id = identity.disk_id;
   SF_CO_ASSIGN_OR_RETURN(RegisterReply reply,
                          co_await TakeIncarnation(meta, request, view.settings.GetLeaseDuration()));
-  if (reply.disk_state == DiskState::kStale) {
+  // The check can outlast the lease, so a process that has lost its shard does not repeat it.
+  if (reply.disk_state == DiskState::kStale && !request.is_returning) {
     SF_CO_RETURN_IF_ERROR(co_await store.VerifyAllSegments());
   }
   SF_CO_RETURN_IF_ERROR(co_await store.Start(identity, reply.incarnation));

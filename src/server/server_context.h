@@ -23,6 +23,7 @@ struct ServerContext {
   RedundancyManager& redundancy;
   PeerLoadSampler& peer_loads;
   ServerId server_id = 0;
+  bool is_acting = false;  // See ServerOptions::acting_owner.
   std::size_t chunk_size = 0;
 
   // Returns kRetryError unless the disk is proven current for `file` within `timeout` (I11).

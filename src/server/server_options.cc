@@ -3,13 +3,12 @@
 namespace stripeflow {
 namespace {
 
-constexpr std::size_t kMinBufferCount = 8;
 constexpr std::size_t kMaxBufferCount = 1 << 20;
 
 Status ValidatePoolSize(std::string_view name, std::size_t size, std::size_t chunk_size) {
-  if (size / chunk_size >= kMinBufferCount && size / chunk_size <= kMaxBufferCount) return {};
+  if (size / chunk_size >= kMinPoolChunkCount && size / chunk_size <= kMaxBufferCount) return {};
   return MakeError(EINVAL, "{}={} is not between {} and {} times chunk_size={}", name, size,
-                   kMinBufferCount, kMaxBufferCount, chunk_size);
+                   kMinPoolChunkCount, kMaxBufferCount, chunk_size);
 }
 
 }  // namespace

@@ -27,11 +27,19 @@ struct FlowOptions {
   Duration credit_timeout = 500ms;
 };
 
+inline constexpr std::size_t kMinPoolChunkCount = 8;
+
 // Returns EINVAL if `options` cannot work with the cluster's `chunk_size`.
 Status ValidateFlowOptions(const FlowOptions& options, std::size_t chunk_size);
 
 struct ServerOptions {
+  bool IsActing() const { return acting_owner != kNoServer; }
+
   ServerId server_id = 0;
+  // For the acting owner of shard `server_id`: the id of the server in whose process it runs.
+  ServerId acting_owner = kNoServer;
+  // How often StorageServer::Run has returned kShardMovedError in this process.
+  std::uint32_t absence_count = 0;
   std::string listen_address = "127.0.0.1:0";
   // The address that clients use. Empty stands for the bound address, and port 0 for its port.
   std::string advertised_address;

@@ -2,7 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/shard_map.h"
+#include "server/acting_owners.h"
 #include "server/data_path.h"
+#include "server/health_monitor.h"
 #include "server/registration.h"
 
 namespace stripeflow {
@@ -25,13 +28,16 @@ DiskStatus GetDiskStatus(const StoreStatistics& statistics) {
 
 class StorageServer::Implementation {
  public:
-  Implementation(EventLoop& loop, Network& network, Store& store, ServerOptions options)
+  Implementation(EventLoop& loop, Network& network, Store& store, ServerOptions options,
+                 ViewHandler on_view)
       : loop_(loop),
         network_(network),
         store_(store),
         options_(std::move(options)),
+        on_view_(std::move(on_view)),
         start_time_(loop.Now()),
-        outcome_(loop) {}
+        outcome_(loop),
+        acting_owners_(loop, network, options_) {}
 
   Task<Status> Run() {
     store_.SetFailureHandler(
@@ -42,14 +48,20 @@ class StorageServer::Implementation {
     service_.reset();
     data_path_.reset();
     if (events_) events_->Stop();
+    co_await acting_owners_.Stop();
+    if (status.code() == kShardMovedError) co_return co_await Withdraw(status);
     SF_CO_RETURN_IF_ERROR(status);
     co_return co_await ShutDown();
   }
 
   // The first outcome counts. Nothing is answered after it.
   void End(Status outcome) {
-    if (end_state_) return;
-    end_state_ = outcome.ok() ? ServerState::kStopping : ServerState::kFailed;
+    if (end_state_ && end_state_ != ServerState::kWithdrawn) return;
+    if (outcome.code() == kShardMovedError) {
+      end_state_ = ServerState::kWithdrawn;
+    } else {
+      end_state_ = outcome.ok() ? ServerState::kStopping : ServerState::kFailed;
+    }
     if (membership_) membership_->lease().Release();
     outcome_.Set(std::move(outcome));
   }
@@ -114,9 +126,43 @@ class StorageServer::Implementation {
       if (data_path_) data_path_->NoteTruncate(file);
     });
     membership_.emplace(*meta_, store_, *events_, options_.server_id, registration,
-                        [this](const ClusterView& view) {
-                          if (data_path_) data_path_->UpdatePeers(view);
-                        });
+                        [this](const ClusterView& view) { HandleView(view); });
+    if (!options_.IsActing()) {
+      health_.emplace(loop_, store_, registration.view.settings.GetLeaseDuration(),
+                      [this] { GiveUpShardIfUnfit(); });
+    }
+    HandleView(registration.view);
+  }
+
+  void HandleView(const ClusterView& view) {
+    if (on_view_) on_view_(view);
+    if (data_path_) data_path_->UpdatePeers(view);
+    if (!options_.IsActing()) return acting_owners_.UpdateView(view);
+    const ServerInfo* self = view.FindServer(options_.server_id);
+    if (self != nullptr && self->shard.is_recalled) End(Status());
+  }
+
+  void GiveUpShardIfUnfit() {
+    const ServerId id = options_.server_id;
+    if (end_state_ || !membership_->lease().IsValid() || !CanFailOver(membership_->view(), id))
+      return;
+    if (health_->GetHealth() == Health::kDiskHung) {
+      End(MakeError(kShardMovedError, "the disk has made no progress for {} ms",
+                    membership_->view().settings.lease_duration_ms));
+    } else if (IsDiskWithdrawn(membership_->view(), id)) {
+      End(MakeError(kShardMovedError, "the server is being drained"));
+    }
+  }
+
+  // Releases the lease, if the server still has it, and waits until the disk answers. The published
+  // position covers every acknowledged record, so the store need not be closed.
+  Task<Status> Withdraw(Status reason) {
+    spdlog::warn("server {}: gives up its shard: {}", options_.server_id, reason.message());
+    std::ignore = co_await membership_->ShutDown();
+    while (end_state_ == ServerState::kWithdrawn && health_->GetHealth() == Health::kDiskHung) {
+      co_await SleepFor(loop_, kHeartbeatInterval / 4);
+    }
+    co_return end_state_ == ServerState::kStopping ? Status() : reason;
   }
 
   // Deletions and truncates from the downtime are applied before the first answer.
@@ -154,6 +200,12 @@ class StorageServer::Implementation {
     if (end_state_) return *end_state_;
     if (!data_path_) return ServerState::kStarting;
     if (!membership_->lease().IsValid()) return ServerState::kNoLease;
+    if (options_.IsActing()) {
+      const ServerInfo* self = membership_->view().FindServer(options_.server_id);
+      return self != nullptr && self->shard.is_rebuilt ? ServerState::kRebuilt
+                                                       : ServerState::kFailedOver;
+    }
+    if (health_->GetHealth() == Health::kDiskHung) return ServerState::kDiskHung;
     if (phase == RedundancyPhase::kCatchingUp) return ServerState::kCatchingUp;
     return phase == RedundancyPhase::kRebuilding ? ServerState::kRebuilding : ServerState::kHealthy;
   }
@@ -162,23 +214,28 @@ class StorageServer::Implementation {
   Network& network_;
   Store& store_;
   const ServerOptions options_;
+  const ViewHandler on_view_;
   const TimePoint start_time_;
   Incarnation incarnation_ = 0;
   std::optional<ServerState> end_state_;
   Promise<Status> outcome_;
+  ActingOwners acting_owners_;
 
   // Each of these uses the ones before it, and the service's handlers use them all.
   std::optional<MetaClient> meta_;
   std::optional<FileEventApplier> events_;
   std::optional<Membership> membership_;
+  std::optional<HealthMonitor> health_;
   std::optional<DataPath> data_path_;
   std::unique_ptr<Service> service_;
   TaskScope tasks_;
   LifetimeGuard guard_;
 };
 
-StorageServer::StorageServer(EventLoop& loop, Network& network, Store& store, ServerOptions options)
-    : implementation_(std::make_unique<Implementation>(loop, network, store, std::move(options))) {}
+StorageServer::StorageServer(EventLoop& loop, Network& network, Store& store, ServerOptions options,
+                             ViewHandler on_view)
+    : implementation_(std::make_unique<Implementation>(loop, network, store, std::move(options),
+                                                       std::move(on_view))) {}
 
 StorageServer::~StorageServer() = default;
 

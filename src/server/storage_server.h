@@ -3,9 +3,11 @@
 #include <memory>
 #include <string>
 
+#include <functional>
 #include "base/event_loop.h"
 #include "base/task.h"
 #include "net/network.h"
+#include "protocol/meta_membership_messages.h"
 #include "protocol/status_messages.h"
 #include "server/server_metrics.h"
 #include "server/server_options.h"
@@ -20,13 +22,19 @@ namespace stripeflow {
 // before the store, the network and the loop.
 class StorageServer {
  public:
-  // `store` is open but not started.
-  StorageServer(EventLoop& loop, Network& network, Store& store, ServerOptions options);
+  using ViewHandler = std::function<void(const ClusterView&)>;
+
+  // `store` is open but not started. `on_view` gets the view of the registration and each later
+  // one.
+  StorageServer(EventLoop& loop, Network& network, Store& store, ServerOptions options,
+                ViewHandler on_view = nullptr);
   ~StorageServer();
 
   // Listens, registers and serves until RequestStop, after which it closes the store and returns
   // success. Retries while the metadata service is unreachable. Returns an error if the disk is
-  // refused or fails, or if another process takes over the server id. Call it once.
+  // refused or fails, or if another process takes over the server id. After kShardMovedError the
+  // server is fit to take its shard back: open the store again, and run a new server with a higher
+  // `absence_count`. Call it once.
   Task<Status> Run();
   // Makes Run finish the appends in progress and record a clean shutdown.
   void RequestStop();

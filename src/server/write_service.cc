@@ -33,6 +33,7 @@ void WriteService::OpenFlow(const SessionPtr& session, const Frame& frame) {
 Status WriteService::CheckRequest(const WriteRequest& request) const {
   const ServerContext& context = resources_.context;
   SF_RETURN_IF_ERROR(context.lease.Check());
+  if (context.is_acting) return MakeNoDiskError(context.server_id);
   if (request.chunk_count == 0 || request.chunk_count > kMaxFlowChunkCount) {
     return MakeError(EINVAL, "chunk_count={} is not between 1 and {}", request.chunk_count,
                      kMaxFlowChunkCount);

@@ -22,6 +22,7 @@ class IsolationTest : public RedundancyTest {
 
   void ExpectOtherUnitsAtFullSpeed(const Function<void(Scenario&, ServerNode&)>& disable_server) {
     config_.drive = {.min_latency = 2ms, .max_latency = 4ms};
+    config_.has_failover = false;  // The server is unavailable for the whole measurement.
     Scenario scenario(config_);
     TrackedFile& file = scenario.CreateFile();
     scenario.Write(file, {0, kUnitCount * kStripeSize});

@@ -5,6 +5,8 @@ namespace {
 
 class PartialFailureTest : public RedundancyTest {
  protected:
+  PartialFailureTest() { config_.has_failover = false; }  // Otherwise the write would succeed.
+
   // Cuts a server's power when it has 40% of its share of a write, and starts it after the error.
   static void FailWrite(Scenario& scenario, TrackedFile& file, Extent extent) {
     constexpr Duration kTimeout = 10s;

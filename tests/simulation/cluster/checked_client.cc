@@ -222,7 +222,9 @@ bool CheckedClient::IsPermitted(const TrackedFile& file, const Status& error) co
 }
 
 Query CheckedClient::FinishQuery(const Call& call) {
-  return {call.start, history_.NextTick(), !history_.allowances().is_disk_damaged};
+  const Allowances& allowances = history_.allowances();
+  return {call.start, history_.NextTick(),
+          !allowances.is_disk_damaged && !allowances.has_failed_over};
 }
 
 }  // namespace stripeflow::simulation

@@ -21,6 +21,8 @@ Cluster::Cluster(std::uint64_t seed, const ClusterConfig& cluster_config)
   for (std::uint32_t index = 0; index < config.client_count; ++index) {
     clients_.push_back(std::make_unique<ClientNode>(*this, fmt::format("client{}", index)));
   }
+  control_meta_.emplace(control_loop(), control_process_.network(),
+                        Credentials{.secret = cluster_key}, meta_addresses);
   for (Node* node : ListNodes()) node->Start();
 }
 
@@ -63,6 +65,22 @@ bool Cluster::RunUntil(const Function<bool()>& is_done, Duration timeout, std::s
     simulator.RunFor(20ms);
   }
   return !history.violation();
+}
+
+ClusterView Cluster::GetView() {
+  const Result<ClusterView> view =
+      Run(control_meta_->Call(GetClusterViewRequest(), TimePoint::max()));
+  SF_CHECK(view.ok());
+  return *view;
+}
+
+Task<> Cluster::SetEvacuating(ServerId id, bool is_evacuating) {
+  const SetDrainingRequest request{id, is_evacuating, is_evacuating};
+  for (bool is_done = false; !is_done;) {
+    const Result<EmptyReply> reply = co_await control_meta_->Call(request, TimePoint::max());
+    is_done = reply.status().code() != ETIMEDOUT;
+    if (is_done) history.Expect(reply.status(), "drain");
+  }
 }
 
 Task<Status> Cluster::Scrub(TimePoint deadline) {

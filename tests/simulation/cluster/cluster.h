@@ -44,6 +44,10 @@ class Cluster : public Environment {
                     server.options().listen_address);
     co_return co_await channel.Call(request, deadline);
   }
+  // The current view, from a host that no fault affects. It runs the simulator.
+  ClusterView GetView();
+  // Starts or cancels a drain that moves the server's shard. It retries until that succeeds.
+  Task<> SetEvacuating(ServerId id, bool is_evacuating);
   // Has every server verify and repair all its records, like `stripeflow scrub`.
   Task<Status> Scrub(TimePoint deadline);
   // Stops early at a violation.
@@ -60,6 +64,7 @@ class Cluster : public Environment {
   NodeList<ServerNode> servers_;
   NodeList<ServerNode> replaced_servers_;
   NodeList<ClientNode> clients_;
+  std::optional<MetaClient> control_meta_;
 };
 
 }  // namespace stripeflow::simulation

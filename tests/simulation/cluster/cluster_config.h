@@ -23,6 +23,8 @@ struct ClusterConfig {
   std::uint32_t chunk_size = 4 * kKiB;
   Duration lease_duration = 4s;
   Duration version_lifetime = 30s;
+  bool has_failover = true;
+  Duration rebuild_delay = 10min;
   Duration stall_timeout = 5s;
   std::size_t scan_page_size = 16;
   simulator::FabricOptions fabric;

@@ -13,7 +13,9 @@ void MetaNode::CreateProgram() {
                                 .redundancy = config.redundancy,
                                 .chunk_size = config.chunk_size,
                                 .version_lifetime_ms = config.version_lifetime / 1ms,
-                                .lease_duration_ms = config.lease_duration / 1ms};
+                                .lease_duration_ms = config.lease_duration / 1ms,
+                                .has_failover = config.has_failover,
+                                .rebuild_delay = config.rebuild_delay};
   scope_.Spawn(MetaService::Create(process().loop(), process().network(), *this, options),
                [this](Result<std::unique_ptr<MetaService>> service) {
                  environment().history.Expect(service.status(), host());
@@ -24,6 +26,16 @@ void MetaNode::CreateProgram() {
 void MetaNode::DestroyProgram() {
   scope_.CancelAll();
   service_.reset();
+}
+
+void MetaNode::NoteShardUpdate(const Put& put) {
+  const ShardState state = Decode<meta::ShardRecord>(AsBytes(put.value))->state;
+  environment().history.allowances().has_failed_over |= state.acting_owner != kNoServer;
+  Coverage& coverage = environment().coverage;
+  coverage.Add("shard.acting", state.acting_owner != kNoServer);
+  coverage.Add("shard.rebuilt", state.is_rebuilt);
+  coverage.Add("shard.drained", state.is_rebuilt && state.is_evacuating);
+  coverage.Add("shard.returned", state.has_returned);
 }
 
 Task<Result<TransactionResult>> MetaNode::Execute(Transaction transaction) {
@@ -41,6 +53,9 @@ Task<Result<TransactionResult>> MetaNode::Execute(Transaction transaction) {
     Result<TransactionResult> stale_result = stale_database_->Apply(transaction);
     co_await SleepFor(loop, random.GenerateSkewed(10us, etcd_options_.max_latency));
     co_return stale_result;
+  }
+  for (const Put& put : transaction.puts) {
+    if (put.key.starts_with(meta::kShards.prefix)) NoteShardUpdate(put);
   }
   const bool fails = random.Draw(etcd_options_.error_probability);
   const Duration max_delay = fails ? etcd_options_.max_late_delay : etcd_options_.max_latency;

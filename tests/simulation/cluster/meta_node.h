@@ -31,6 +31,7 @@ class MetaNode final : public Node, private KeyValueStore {
 
  private:
   void CreateProgram() override;
+  void NoteShardUpdate(const Put& put);
   void DestroyProgram() override;
   Task<Result<TransactionResult>> Execute(Transaction transaction) override;
 

@@ -55,7 +55,17 @@ void ServerNode::DestroyProgram() {
   store_.reset();
 }
 
+// Like the server command.
 Task<Status> ServerNode::RunServer() {
+  for (options_.absence_count = 0;; ++options_.absence_count) {
+    const Status status = co_await ServeDrive();
+    if (status.code() != kShardMovedError) co_return status;
+    server_.reset();
+    store_.reset();
+  }
+}
+
+Task<Status> ServerNode::ServeDrive() {
   EventLoop& loop = process().loop();
   StoreOptions store_options = environment().config.store;
   store_options.chunk_size = environment().config.chunk_size;

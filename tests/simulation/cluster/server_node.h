@@ -36,6 +36,7 @@ class ServerNode final : public Node {
   void CreateProgram() override;
   void DestroyProgram() override;
   Task<Status> RunServer();
+  Task<Status> ServeDrive();
   void HandleExit(Status status);
 
   simulator::Drive drive_;

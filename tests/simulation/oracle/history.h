@@ -31,6 +31,8 @@ struct Allowances {
   bool is_disk_full = false;  // ENOSPC.
   // A disk was lost, rolled back or corrupted, which may have removed unacknowledged data.
   bool is_disk_damaged = false;
+  // Unacknowledged data without parity comes and goes with its disk, as a shard moves.
+  bool has_failed_over = false;
   // EIO for bytes of unacknowledged writes, which may have no parity to repair them from.
   bool has_flipped_bits = false;
   bool has_io_errors = false;  // EIO for any call, because a disk returned errors.

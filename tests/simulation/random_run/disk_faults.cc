@@ -131,10 +131,15 @@ bool FaultInjector::IsDamageRepairable() const {
          plan_.damage != Damage::kBeyondRedundancy;
 }
 
+// An absent server uses up the fault budget, and with failover the others do not wait for it.
+bool FaultInjector::CoversUndetectedRollback() const {
+  return IsDamageRepairable() && !plan_.cluster.has_failover;
+}
+
 // Beyond the redundancy, only etcd can reveal that a disk lacks its latest records, and only those
 // before the position that the server has published. A lease shows that it has done so.
 Task<bool> FaultInjector::WaitUntilPositionIsPublished(ServerNode& server) {
-  if (IsDamageRepairable()) co_return true;
+  if (CoversUndetectedRollback()) co_return true;
   if (server.GetStatus().state != ServerState::kHealthy) co_return false;
   co_await SleepFor(loop_, plan_.cluster.lease_duration + 1s);
   co_return server.GetStatus().state == ServerState::kHealthy;
@@ -148,7 +153,7 @@ Task<> FaultInjector::RollBackDiskBy(Duration max_age) {
   co_await SleepFor(loop_, random_.GenerateSkewed(5ms, max_age));
   const Reservation reservation = Reserve(server);
   if (!reservation || cluster_.servers()[server.id()].get() != &server) co_return;
-  if (plan_.damage == Damage::kBeyondRedundancy && !IsAheadOf(server, snapshot)) co_return;
+  if (!CoversUndetectedRollback() && !IsAheadOf(server, snapshot)) co_return;
   const bool is_detectable = co_await WaitUntilPositionIsPublished(server);
   if (!is_detectable || !BeginDiskLoss(server.id())) co_return;
   if (random_.Draw(0.5)) server.CutPower();
@@ -163,7 +168,7 @@ DriveContents FaultInjector::RestorePartially(ServerNode& server, const DriveCon
   const simulator::DriveParts parts = {random_.Draw(0.5), random_.Draw(0.5), random_.Draw(0.3)};
   DriveContents contents = MixContents(server.drive().contents(), snapshot, parts);
   // Without parity, a truncation could take only records after the published position.
-  const bool is_truncated = IsDamageRepairable() && random_.Draw(0.25);
+  const bool is_truncated = CoversUndetectedRollback() && random_.Draw(0.25);
   if (is_truncated) {
     const std::uint64_t end = std::max(contents.log.GetSize(), kFirstSegmentOffset);
     contents.log.CopyRange({}, random_.GenerateBetween(kFirstSegmentOffset, end), UINT64_MAX);

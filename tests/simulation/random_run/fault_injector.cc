@@ -42,6 +42,11 @@ void FaultInjector::ChooseFaultKinds() {
   for (const FaultKind& kind : transient_kinds) {
     if (random_.Draw(plan_.fault_kind_probability)) kinds_.push_back(kind);
   }
+  if (plan_.moves_shards) {
+    kinds_.insert(kinds_.end(), 5, {"flap_server", &FaultInjector::FlapServer});
+    if (random_.Draw(0.5)) kinds_.push_back({"hang_disk", &FaultInjector::HangDisk});
+    if (random_.Draw(0.5)) kinds_.push_back({"drain_server", &FaultInjector::DrainServer});
+  }
   if (plan_.stalls_clients) {
     kinds_.insert(kinds_.end(), 8, {"pause_all_clients", &FaultInjector::PauseAllClients});
   }

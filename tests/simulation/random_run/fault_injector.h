@@ -33,6 +33,7 @@ class FaultInjector {
   Task<> InjectFaults();
   Task<> SuperviseServers();
   bool IsDamageRepairable() const;
+  bool CoversUndetectedRollback() const;
   Task<bool> WaitUntilPositionIsPublished(ServerNode& server);
   Task<> WatchRepairs();
   void HandleServerExit(ServerNode& server);
@@ -71,6 +72,12 @@ class FaultInjector {
   Task<> DropConnections();
   Task<> SlowLink();
   Task<> FailEtcd();
+  // failover_faults.cc
+  Task<> WaitForOutageEnd();
+  Task<> TakeServerAway(ServerNode& server);
+  Task<> FlapServer();
+  Task<> HangDisk();
+  Task<> DrainServer();
   // disk_faults.cc
   Task<> SlowDisk();
   Task<> SlowDiskOf(ServerNode& server, Duration duration);

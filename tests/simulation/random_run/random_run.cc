@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include <set>
 #include "simulation/cluster/protection_audit.h"
 #include "simulation/cluster/space_usage.h"
 #include "simulation/random_run/fault_injector.h"
@@ -29,7 +30,7 @@ class RandomRun {
          {&RandomRun::RunWorkloadWithFaults, &RandomRun::CheckBuffersAreFree,
           &RandomRun::VerifyFiles, &RandomRun::CheckWritesSucceed, &RandomRun::CheckSpaceSettles,
           &RandomRun::CheckClientsAgree, &RandomRun::CheckOneMoreDiskLoss,
-          &RandomRun::CheckDeletionFreesEverything}) {
+          &RandomRun::CheckServersThatStayAway, &RandomRun::CheckDeletionFreesEverything}) {
       if (!history_.violation()) (this->*phase)();
     }
     for (Node* node : cluster_.ListNodes()) node->Kill();
@@ -136,6 +137,53 @@ class RandomRun {
     VerifyFiles();
     WaitForServers();
     VerifyFiles();
+  }
+
+  // Without an operator, servers are lost one after another, for as long as three remain for each
+  // file.
+  void CheckServersThatStayAway() {
+    if (!plan_.moves_shards || allowances_.has_lost_data || allowances_.has_flipped_bits ||
+        allowances_.is_disk_full || !cluster_.RunUntilHealthy()) {
+      return;
+    }
+    simulator::Random& random = cluster_.simulator.random();
+    std::set<ServerId> lost_ids;
+    for (int round = 0; round < 3; ++round) {
+      ServerNode& server = *random.Choose(cluster_.servers());
+      if (!lost_ids.insert(server.id()).second) break;
+      server.CutPower();
+      const auto is_lost = [&](ServerId id) { return lost_ids.contains(id); };
+      const auto has_two_survivors = [&](const auto& entry) {
+        const std::vector<ServerId>& ids = entry.second.handle.layout.servers;
+        return std::ssize(ids) - std::ranges::count_if(ids, is_lost) >= 2;
+      };
+      VerifyFiles();
+      if (!std::ranges::all_of(history_.files(), has_two_survivors) || !HasOnlyTrackedFiles() ||
+          cluster_.servers().size() - lost_ids.size() < 2)
+        break;
+      CheckWritesSucceed();
+      const auto is_rebuilt = [&] {
+        return cluster_.GetView().FindServer(server.id())->shard.is_rebuilt;
+      };
+      if (!cluster_.RunUntil(is_rebuilt, 10min, "expected a rebuild")) return;
+      cluster_.coverage.Add("shard.rebuilt_for_good");
+      server.ReplaceDrive(random.Draw(0.5) ? server.drive().contents()
+                                           : simulator::DriveContents());
+    }
+    for (const ServerId id : lost_ids) cluster_.servers()[id]->Start();
+    VerifyFiles();
+    WaitForServers();
+    VerifyFiles();
+  }
+
+  // A create that timed out may have left a file, whose server set is unknown.
+  bool HasOnlyTrackedFiles() {
+    const ListFilesRequest request;
+    const Result<FilePage> page =
+        cluster_.Run(ChooseClient().meta().Call(request, TimePoint::max()));
+    return page.ok() && std::ranges::all_of(page->files, [&](const ListedFile& file) {
+             return history_.files().contains(file.id);
+           });
   }
 
   // A pass that runs between the listings of two servers can make protected data look unprotected.

@@ -122,6 +122,23 @@ void FocusOnRepair(Random& random, RunPlan& plan) {
   if (!plan.may_fill_disks_during_faults) config.store.capacity = 128 * kMiB;
 }
 
+void FocusOnFailover(Random& random, RunPlan& plan) {
+  ClusterConfig& config = plan.cluster;
+  config.redundancy = Redundancy::kParity;
+  config.has_failover = true;
+  config.server_count = random.Choose({3, 4, 4, 5, 6, 8});
+  config.lease_duration = 2s;
+  plan.moves_shards = true;
+  plan.duration = random.Choose<Duration>({15s, 30s, 60s});
+  plan.call_count = random.Choose({200, 600});
+  plan.fault_kind_probability = random.Choose({0.0, 0.1, 0.3});
+  plan.mean_fault_gap = random.Choose<Duration>({2s, 5s, 10s});
+  plan.damage = GenerateDamage(random, config.redundancy);
+  // Overwritten data stays while two servers are away.
+  plan.may_fill_disks_during_faults = plan.has_small_disks || random.Draw(0.5);
+  if (!plan.may_fill_disks_during_faults) config.store.capacity = 128 * kMiB;
+}
+
 }  // namespace
 
 RunPlan GenerateRunPlan(std::uint64_t seed, Focus focus) {
@@ -130,16 +147,23 @@ RunPlan GenerateRunPlan(std::uint64_t seed, Focus focus) {
   const bool draws_repair = random.Draw(0.25);
   if (focus == Focus::kRepair || (focus == Focus::kAny && draws_repair))
     FocusOnRepair(random, plan);
+  // Only runs without failover roll a disk back by less than a heartbeat.
+  plan.cluster.has_failover = plan.cluster.redundancy == Redundancy::kParity && random.Draw(0.5);
+  plan.cluster.rebuild_delay = random.Choose<Duration>({0s, 0s, 3s, 20s});
+  const bool draws_failover = !draws_repair && random.Draw(0.25);
+  if (focus == Focus::kFailover || (focus == Focus::kAny && draws_failover))
+    FocusOnFailover(random, plan);
   return plan;
 }
 
 std::string DescribeRunPlan(const RunPlan& plan) {
   constexpr std::array kDamageNames = {"none", "disk-loss", "bit-flips", "beyond-redundancy"};
   return fmt::format(
-      "servers={} parity={} damage={} in_turn={} small_disks={} chunk_size={} call_count={}",
+      "servers={} parity={} failover={} damage={} in_turn={} small_disks={} chunk_size={} "
+      "call_count={}",
       plan.cluster.server_count, plan.cluster.redundancy == Redundancy::kParity,
-      kDamageNames[static_cast<std::size_t>(plan.damage)], plan.loses_disks_in_turn,
-      plan.has_small_disks, plan.cluster.chunk_size, plan.call_count);
+      plan.cluster.has_failover, kDamageNames[static_cast<std::size_t>(plan.damage)],
+      plan.loses_disks_in_turn, plan.has_small_disks, plan.cluster.chunk_size, plan.call_count);
 }
 
 }  // namespace stripeflow::simulation

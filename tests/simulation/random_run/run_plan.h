@@ -17,9 +17,10 @@ enum class Damage : std::uint8_t {
 
 // Selects the distribution of plans.
 enum class Focus : std::uint8_t {
-  kAny,      // The seed selects one of the others.
-  kGeneral,  // All faults are about equally likely.
-  kRepair,   // Parity, and one lost disk after another, with few other faults at a high rate.
+  kAny,       // The seed selects one of the others.
+  kGeneral,   // All faults are about equally likely.
+  kRepair,    // Parity, and one lost disk after another, with few other faults at a high rate.
+  kFailover,  // Parity, and outages that outlast the lease, hung disks and drains.
 };
 
 // The parameters of one random run. Each run gets its own, since runs with few kinds of calls and
@@ -49,6 +50,7 @@ struct RunPlan {
   Damage damage = Damage::kNone;
   // A disk is lost soon after each repair, and crashes interrupt the repairs.
   bool loses_disks_in_turn = false;
+  bool moves_shards = false;  // Most faults make a shard fail over.
 };
 
 RunPlan GenerateRunPlan(std::uint64_t seed, Focus focus);

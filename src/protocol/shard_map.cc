@@ -1,0 +1,66 @@
+#include "protocol/shard_map.h"
+
+#include <map>
+
+#include "base/mix_bits.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr std::uint64_t kMinFreeSpaceDivisor = 32;
+
+bool CanHostActingOwner(const ServerInfo& server) {
+  return server.is_live && !server.IsActing() && !server.shard.is_evacuating;
+}
+
+}  // namespace
+
+bool LacksDisk(const ServerInfo& server) {
+  if (server.IsActing()) return !server.shard.is_rebuilt;
+  return !server.is_live || server.is_degraded;
+}
+
+bool CanFailOver(const ClusterView& view, ServerId shard) {
+  if (!view.has_failover) return false;
+  bool has_survivor = false;
+  for (const ServerInfo& server : view.servers) {
+    if (server.id == shard) continue;
+    if (LacksDisk(server) && !view.AreLostTogether(server.id, shard)) return false;
+    has_survivor |= CanHostActingOwner(server);
+  }
+  return has_survivor;
+}
+
+ServerId ChooseActingOwner(const ClusterView& view, ServerId shard) {
+  const ServerInfo* info = view.FindServer(shard);
+  if (info == nullptr || info->expired_revision == 0) return kNoServer;
+  // A shard that has moved already needs an owner in any case.
+  if (!info->IsActing() && !CanFailOver(view, shard)) return kNoServer;
+  std::map<ServerId, std::size_t> shard_counts;
+  for (const ServerInfo& server : view.servers) {
+    if (server.IsActing() && server.expired_revision == 0)
+      ++shard_counts[server.shard.acting_owner];
+  }
+  // The hash spreads shards that expire together, and keeps the choice stable among views.
+  const auto get_rank = [&](ServerId server) {
+    return std::pair(shard_counts[server], MixBits(std::uint64_t{shard} << 32U | server));
+  };
+  ServerId chosen = kNoServer;
+  for (const ServerInfo& server : view.servers) {
+    if (!CanHostActingOwner(server)) continue;
+    if (chosen == kNoServer || get_rank(server.id) < get_rank(chosen)) chosen = server.id;
+  }
+  return chosen;
+}
+
+bool IsDiskWithdrawn(const ClusterView& view, ServerId shard) {
+  const ServerInfo* info = view.FindServer(shard);
+  return info != nullptr && info->shard.is_evacuating && !info->shard.is_retired &&
+         (info->shard.is_rebuilt || CanFailOver(view, shard));
+}
+
+bool HasRoomForRebuild(const SpaceStatus& total, std::uint64_t lost_bytes) {
+  return lost_bytes + total.capacity_bytes / kMinFreeSpaceDivisor <= total.available_bytes;
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "protocol/meta_membership_messages.h"
+#include "protocol/space_status.h"
+
+// When a shard moves, and where. Servers and the metadata service evaluate the same functions on
+// the cluster view. They are only policy: leases, fences and complete listings keep answers right.
+namespace stripeflow {
+
+// Whether the cluster lacks something that was stored on the disk of `server`: the disk is absent
+// and not rebuilt, or it was found stale and is being repaired.
+bool LacksDisk(const ServerInfo& server);
+
+// Whether parity covers the absence of the disk of `shard`, together with all other absences.
+bool CanFailOver(const ClusterView& view, ServerId shard);
+
+// The server that should start an acting owner for `shard` now, or kNoServer.
+ServerId ChooseActingOwner(const ClusterView& view, ServerId shard);
+
+// Whether the disk of `shard` should stay out of service, because its data is being moved for good.
+bool IsDiskWithdrawn(const ClusterView& view, ServerId shard);
+
+// Whether disks with the `total` space can take `lost_bytes` more, and still accept new writes.
+bool HasRoomForRebuild(const SpaceStatus& total, std::uint64_t lost_bytes);
+
+}  // namespace stripeflow

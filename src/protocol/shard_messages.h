@@ -1,0 +1,89 @@
+#pragma once
+
+#include "protocol/peer_messages.h"
+
+// Calls between the acting owner of a shard and the other servers of a file.
+namespace stripeflow {
+
+struct ShardListing {
+  Incarnation incarnation = 0;
+  // The server is an acting owner whose disk is not rebuilt, or is repairing lost records.
+  bool lacks_records = false;
+  // Read after `entries`, so it has every deletion or truncate that has removed one.
+  FileState state;
+  // kMissing for a member of a group, with this server as its holder, and kRemote for a copy.
+  std::vector<FragmentEntry> entries;
+  // The longest distance from first to last byte among the visited fragments, reported or not.
+  std::uint64_t max_span = 0;
+  std::optional<WindowBound> next;  // Keys from here on were not visited.
+  SF_FIELDS(incarnation, lacks_records, state, entries, max_span, next)
+};
+
+// Fences the incarnations before `dependencies`, which include the shard's epoch, and lists what
+// the server knows of the shard's fragments. A server answers even while it is unproven.
+struct ListShardRequest {
+  static constexpr MessageType kType = 100;
+  using Reply = ShardListing;
+  FileId file = 0;
+  ServerId shard = 0;
+  std::vector<Dependency> dependencies;
+  // The server first applies the file events up to this revision.
+  Revision min_revision = 0;
+  // Truncates up to this revision are left out of the reply.
+  Revision known_truncate_revision = 0;
+  WindowRange keys;  // To visit.
+  // Only fragments that start before the end of this local range and end after its start are
+  // reported, and the visit stops soon after `max_entry_count` of them.
+  Extent range;
+  std::uint32_t max_entry_count = 0;
+  LogPosition position = 0;  // Members that the home acknowledged up to here are left out.
+  SF_FIELDS(file, shard, dependencies, min_revision, known_truncate_revision, keys, range,
+            max_entry_count, position)
+};
+
+struct RelocationOrder {
+  FragmentKey key;
+  ServerId delegate = kNoServer;  // For a new copy, if one is needed.
+  SF_FIELDS(key, delegate)
+};
+
+struct Relocation {
+  RestoreOutcome outcome = RestoreOutcome::kAbsent;
+  ServerId delegate = kNoServer;  // With kReadable: the server that has an intact copy.
+  SF_FIELDS(outcome, delegate)
+};
+
+struct RelocateReply {
+  std::vector<Relocation> relocations;  // One for each order.
+  SF_FIELDS(relocations)
+};
+
+// The RestoreRequest of a pass to an acting owner: makes sure that delegates store the fragments.
+struct RelocateRequest {
+  static constexpr MessageType kType = 103;
+  using Reply = RelocateReply;
+  FileId file = 0;
+  std::vector<RelocationOrder> orders;
+  SF_FIELDS(file, orders)
+};
+
+// Makes the server a delegate: it fetches the fragment from its home, which reconstructs it, and
+// stores a copy.
+struct StoreCopyRequest {
+  static constexpr MessageType kType = 101;
+  using Reply = EmptyReply;
+  FileId file = 0;
+  Fragment fragment;
+  SF_FIELDS(file, fragment)
+};
+
+// Merges `state` into the server's durable state of the file.
+struct MergeStateRequest {
+  static constexpr MessageType kType = 102;
+  using Reply = EmptyReply;
+  FileId file = 0;
+  FileState state;
+  SF_FIELDS(file, state)
+};
+
+}  // namespace stripeflow

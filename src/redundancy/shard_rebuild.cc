@@ -1,0 +1,103 @@
+#include "redundancy/shard_rebuild.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/shard_map.h"
+#include "protocol/shard_messages.h"
+#include "protocol/status_messages.h"
+#include "redundancy/coordinator.h"
+#include "redundancy/task_helpers.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr std::size_t kConcurrentFileCount = 16;
+constexpr std::size_t kConcurrentCallCount = 64;
+
+}  // namespace
+
+ShardRebuild::ShardRebuild(RedundancyContext& context) : context_(context) {
+  if (context.HasAbsentDisk()) tasks_.Spawn(Run());
+}
+
+Task<> ShardRebuild::Run() {
+  EventLoop& loop = context_.loop;
+  while (!context_.GetShardState().is_rebuild_due) co_await SleepFor(loop, kHeartbeatInterval / 4);
+  const std::string name = fmt::format("the rebuild of shard={}", context_.server_id());
+  co_await RetryUntilDone(context_, name, [this] { return CheckRoom(); });
+  spdlog::info("{} starts", name);
+  const TimePoint start_time = loop.Now();
+  FilePage page;
+  const auto list_next_page = [&]() -> Task<Status> {
+    SF_CO_ASSIGN_OR_RETURN(page,
+                           co_await context_.layouts.ListFiles(context_.server_id(), page.next_id));
+    co_return Status();
+  };
+  const auto rebuild_file = [&](std::size_t index) {
+    return RebuildFile(page.files[index], start_time);
+  };
+  do {
+    co_await RetryUntilDone(context_, name, list_next_page);
+    context_.statistics.remaining_file_count = page.files.size();
+    co_await ForEachConcurrently(page.files.size(), kConcurrentFileCount, rebuild_file);
+  } while (page.next_id != 0);
+  co_await RetryUntilDone(context_, name, [this] { return context_.host.FinishRepair(); });
+  spdlog::info("{} ended after {} ms: rebuilt_bytes={}", name, (loop.Now() - start_time) / 1ms,
+               context_.statistics.rebuilt_bytes);
+}
+
+// Files are striped evenly, so an absent disk is taken to hold as much as an average survivor.
+Task<Status> ShardRebuild::CheckRoom() {
+  std::vector<ServerId> survivors;
+  std::size_t absent_count = 0;
+  for (const ServerInfo& server : context_.peers.view().servers) {
+    if (server.HasLiveDisk()) survivors.push_back(server.id);
+    absent_count += server.HasAbsentDisk();
+  }
+  std::vector<SpaceStatus> spaces;
+  const auto add_space = [&](std::size_t index) -> Task<Status> {
+    const StatusRequest request;
+    SF_CO_ASSIGN_OR_RETURN(
+        const ServerStatus status,
+        co_await context_.peers.Call(survivors[index], request, kIndexCallTimeout));
+    spaces.push_back(status.space);
+    co_return Status();
+  };
+  SF_CO_RETURN_IF_ERROR(co_await TryForEach(survivors.size(), kConcurrentCallCount, add_space));
+  if (survivors.size() < 2) {
+    co_return MakeError(ENOSPC, "data and parity need 2 servers, but survivor_count={}",
+                        survivors.size());
+  }
+  const SpaceStatus total = SumSpace(spaces);
+  const std::uint64_t needed_bytes = total.used_bytes / survivors.size() * absent_count;
+  context_.statistics.remaining_bytes = needed_bytes / std::max<std::size_t>(absent_count, 1);
+  if (HasRoomForRebuild(total, needed_bytes)) co_return Status();
+  co_return MakeError(ENOSPC, "it needs about {} bytes, and the survivors have available_bytes={}",
+                      needed_bytes, total.available_bytes);
+}
+
+Task<> ShardRebuild::RebuildFile(const ListedFile& file, TimePoint start_time) {
+  const std::string name = fmt::format("the rebuild of file={}", file.id);
+  const ServerId coordinator = GetCoordinator(file.layout, context_.server_id());
+  ReconcileProgress progress{.is_repair = true};
+  const auto reconcile = [&] {
+    return ReconcileRange(context_, file.id, coordinator, start_time, progress);
+  };
+  co_await RetryUntilDone(context_, name, reconcile);
+  co_await RetryUntilDone(context_, name, [&] { return CopyMarks(file); });
+  --context_.statistics.remaining_file_count;
+}
+
+Task<Status> ShardRebuild::CopyMarks(const ListedFile& file) {
+  SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context_.store.GetFileState(file.id));
+  if (state.is_deleted || state == FileState()) co_return Status();
+  const MergeStateRequest request{file.id, state};
+  const auto send_state = [&](std::size_t index) -> Task<Status> {
+    const auto reply =
+        co_await context_.peers.Call(file.layout.servers[index], request, kIndexCallTimeout);
+    co_return reply.status().code() == kNoDiskError ? Status() : reply.status();
+  };
+  co_return co_await TryForEach(file.layout.servers.size(), kConcurrentCallCount, send_state);
+}
+
+}  // namespace stripeflow

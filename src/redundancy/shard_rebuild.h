@@ -1,0 +1,27 @@
+#pragma once
+
+#include "redundancy/context.h"
+
+namespace stripeflow {
+
+// Makes the absent disk of an acting owner unnecessary, once the rebuild is due and fits. Passes
+// over every file move the shard's data to delegates and replace the parity that the disk holds. It
+// keeps no state: the next acting owner starts again, and its passes find less to do.
+class ShardRebuild {
+ public:
+  // Does nothing for a server with a disk, or a shard that is rebuilt.
+  explicit ShardRebuild(RedundancyContext& context);
+
+ private:
+  Task<> Run();
+  // ENOSPC unless the survivors have room for the data of the absent disks.
+  Task<Status> CheckRoom();
+  Task<> RebuildFile(const ListedFile& file, TimePoint start_time);
+  // The disk had one of the two copies of some size marks and damage marks.
+  Task<Status> CopyMarks(const ListedFile& file);
+
+  RedundancyContext& context_;
+  TaskScope tasks_;
+};
+
+}  // namespace stripeflow

@@ -1,0 +1,135 @@
+#include "redundancy/shard_service.h"
+
+#include "redundancy/extents.h"
+#include "redundancy/member_fetch.h"
+#include "redundancy/store_access.h"
+
+namespace stripeflow {
+namespace {
+
+// A listing continues into later homes, so the pages start small.
+constexpr std::size_t kFirstPageSize = 16;
+// These bound the time and the size of one reply.
+constexpr std::size_t kMaxPageCountPerCall = 128;
+constexpr std::size_t kMaxReplyExtentCount = 4096;
+constexpr std::size_t kConcurrentCopyCount = 64;
+
+// The entries from `start`. `end` is lowered to the first key that the page does not cover.
+Task<Result<std::vector<FragmentEntry>>> ListPage(RedundancyContext& context, FileId file,
+                                                  LogPosition position, FragmentKey start,
+                                                  std::size_t limit, FragmentKey& end) {
+  auto member_listing = context.store.ListMembers(file, start, 0, limit);
+  member_listing.Start();
+  SF_CO_ASSIGN_OR_RETURN(auto copies, co_await context.store.ListFragments(file, start, limit));
+  SF_CO_ASSIGN_OR_RETURN(auto members, co_await member_listing);
+  if (members.size() == limit) {
+    end = std::min(end, GetNextKey(members.back().member.fragment.GetKey()));
+  }
+  if (copies.size() == limit)
+    end = std::min(end, GetNextKey(copies.back().entry.fragment.GetKey()));
+  std::vector<FragmentEntry> entries;
+  for (StoredMember& stored : members) {
+    if (position != 0 && stored.member.home_position <= position) continue;
+    stored.member.fragment.holder_hint = context.server_id();
+    entries.push_back({std::move(stored.member.fragment), FragmentState::kMissing});
+  }
+  for (StoredFragment& stored : copies) {
+    entries.push_back(
+        {std::move(stored.entry.fragment), FragmentState::kRemote, context.server_id()});
+  }
+  std::erase_if(entries,
+                [&](const FragmentEntry& entry) { return entry.fragment.GetKey() >= end; });
+  co_return entries;
+}
+
+}  // namespace
+
+Task<Result<ShardListing>> ListForeignFragments(RedundancyContext& context,
+                                                const ListShardRequest& request) {
+  ShardListing listing;
+  const FragmentKey end = request.keys.end.ToKey(request.shard);
+  FragmentKey cursor = request.keys.start.ToKey(request.shard);
+  std::size_t limit = std::min(kFirstPageSize, context.options.page_size);
+  for (std::size_t page_count = 0, extent_count = 0; cursor < end; ++page_count) {
+    if (page_count == kMaxPageCountPerCall || extent_count >= kMaxReplyExtentCount ||
+        listing.entries.size() >= request.max_entry_count) {
+      listing.next = WindowBound::FromKey(cursor);
+      break;
+    }
+    FragmentKey page_end = end;
+    SF_CO_ASSIGN_OR_RETURN(auto entries, co_await ListPage(context, request.file, request.position,
+                                                           cursor, limit, page_end));
+    for (FragmentEntry& entry : entries) {
+      const Extent span = GetSpan(entry.fragment.extents);
+      listing.max_span = std::max(listing.max_span, span.size);
+      if (span.offset >= request.range.end() || span.end() <= request.range.offset) continue;
+      extent_count += entry.fragment.extents.size();
+      listing.entries.push_back(std::move(entry));
+    }
+    cursor = page_end;
+    // A page of fragments with the most extents must still fit a reply.
+    limit = std::min({2 * limit, context.options.page_size, std::size_t{128}});
+  }
+  co_return listing;
+}
+
+ShardService::ShardService(RedundancyContext& context,
+                           Function<void(FileId, const FragmentKey&)> on_copy)
+    : context_(context),
+      on_copy_(std::move(on_copy)),
+      copy_permits_(context.loop, kConcurrentCopyCount) {
+  context.HandleCalls(*this, &ShardService::HandleList);
+  context.HandleCalls(*this, &ShardService::HandleStoreCopy);
+  context.HandleCalls(*this, &ShardService::HandleMergeState);
+}
+
+Task<Result<ShardListing>> ShardService::HandleList(ListShardRequest request) {
+  if (request.shard == context_.server_id() || request.max_entry_count == 0) {
+    co_return MakeError(EINVAL, "server={} cannot list shard={} with max_entry_count={}",
+                        context_.server_id(), request.shard, request.max_entry_count);
+  }
+  if (context_.IsActing()) {
+    co_return ShardListing{context_.options.incarnation, context_.HasAbsentDisk()};
+  }
+  for (const Dependency& current : request.dependencies) context_.peers.RaiseFence(current);
+  if (const std::uint64_t count = context_.peers.fence_count(); count > drained_fence_count_) {
+    co_await context_.store.WaitForPendingAppends();
+    drained_fence_count_ = std::max(drained_fence_count_, count);
+  }
+  SF_CO_RETURN_IF_ERROR(co_await context_.host.WaitForFileEvents(request.min_revision));
+  // The repair may end during the listing.
+  const bool had_lost_records = context_.has_lost_records;
+  SF_CO_ASSIGN_OR_RETURN(ShardListing listing, co_await ListForeignFragments(context_, request));
+  SF_CO_ASSIGN_OR_RETURN(listing.state, co_await context_.store.GetFileState(request.file));
+  std::erase_if(listing.state.truncates, [&](const Truncate& truncate) {
+    return truncate.revision <= request.known_truncate_revision;
+  });
+  listing.incarnation = context_.options.incarnation;
+  listing.lacks_records = had_lost_records || context_.has_lost_records;
+  co_return listing;
+}
+
+Task<Result<EmptyReply>> ShardService::HandleStoreCopy(StoreCopyRequest request) {
+  const Fragment& fragment = request.fragment;
+  SF_CO_RETURN_IF_ERROR(ValidateFragment(fragment, context_.settings.chunk_size));
+  const Semaphore::Permit permit = co_await copy_permits_.Acquire();
+  const FetchOptions options{.allows_recovery = true, .timeout = kDataCallTimeout};
+  SF_CO_ASSIGN_OR_RETURN(ByteVector data, co_await FetchFragment(context_.peers, fragment.home,
+                                                                 request.file, fragment, options));
+  const Record record = PutFragment{request.file, {fragment}};
+  const SharedBytes bytes = ShareBytes(std::move(data));
+  // Before the append too, so that a release which is in progress does not free the new copy.
+  on_copy_(request.file, fragment.GetKey());
+  SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, record, bytes));
+  on_copy_(request.file, fragment.GetKey());
+  co_return EmptyReply{};
+}
+
+Task<Result<EmptyReply>> ShardService::HandleMergeState(MergeStateRequest request) {
+  if (context_.IsActing()) co_return MakeNoDiskError(context_.server_id());
+  const Record record = UpdateFile{request.file, std::move(request.state)};
+  SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, record));
+  co_return EmptyReply{};
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,286 @@
+#include "simulation/cluster/space_usage.h"
+#include "simulation/scenario.h"
+
+// Times are virtual. A scenario fails on any wrong byte or size, and on any error of these calls.
+namespace stripeflow::simulation {
+namespace {
+
+constexpr std::uint64_t kFileSize = 96 * kStripeSize;
+constexpr Extent kWholeFile = {0, kFileSize};
+constexpr Duration kNeverRebuilds = 1000min;
+
+class FailoverTest : public testing::Test {
+ protected:
+  // Starts the cluster, and writes a file over all servers.
+  void Start(Duration rebuild_delay) {
+    config_.rebuild_delay = rebuild_delay;
+    scenario_.emplace(config_);
+    file_ = &scenario_->CreateFile();
+    scenario_->Write(*file_, kWholeFile);
+    scenario_->RunFor(2 * kHeartbeatInterval);
+  }
+
+  ServerNode& GetServer(ServerId id) { return *scenario_->servers()[id]; }
+  ShardState GetShard(ServerId id) { return scenario_->GetView().FindServer(id)->shard; }
+  bool IsActing(ServerId id) { return GetShard(id).acting_owner != kNoServer; }
+  void WaitForFailover(ServerId id) {
+    ASSERT_TRUE(scenario_->RunUntil([&] { return IsActing(id); }, 1min, "expected a failover"));
+  }
+  void WaitForRebuild(ServerId id) {
+    ASSERT_TRUE(
+        scenario_->RunUntil([&] { return GetShard(id).is_rebuilt; }, 5min, "expected a rebuild"));
+  }
+
+  // Of the servers that run.
+  std::uint64_t GetUsedBytes() {
+    std::uint64_t used_bytes = 0;
+    for (const auto& server : scenario_->servers())
+      used_bytes += server->GetStatus().space.used_bytes;
+    return used_bytes;
+  }
+
+  void ExpectFileIntact() {
+    const std::uint64_t size = scenario_->GetSize(*file_, 1);
+    EXPECT_GT(size, 0);
+    EXPECT_EQ(scenario_->Read(*file_, {0, size + 1}, 1).size(), size);
+  }
+  void ExpectAllCallsSucceed() {
+    ExpectFileIntact();
+    scenario_->Write(*file_, {kFileSize / 2 + 100, kFileSize});
+    ExpectFileIntact();
+    SF_EXPECT_OK(scenario_->Run(scenario_->client().Truncate(*file_, kFileSize - 7, kLongTimeout)));
+    for (std::uint64_t index = 0; index < config_.server_count; ++index) {
+      scenario_->Write(*file_, {kFileSize + index * kStripeSize, 100});
+      ExpectFileIntact();
+    }
+  }
+  void ExpectReadToTimeOut() {
+    const auto bytes = scenario_->Run(scenario_->client().Read(*file_, {kWholeFile}, 40s));
+    EXPECT_EQ(bytes.status().code(), ETIMEDOUT);
+  }
+  void ExpectOneLeaseOfDelay(const Callback& disable_server) {
+    Start(kNeverRebuilds);
+    disable_server();
+    const Duration delay = scenario_->MeasureTime([&] { scenario_->Write(*file_, kWholeFile); });
+    EXPECT_LT(delay / 1ms, (config_.lease_duration + 6s) / 1ms);
+    EXPECT_TRUE(IsActing(1));
+    ExpectAllCallsSucceed();
+  }
+
+  ClusterConfig config_ = {.server_count = 5};
+  std::optional<Scenario> scenario_;
+  TrackedFile* file_ = nullptr;
+};
+
+TEST_F(FailoverTest, DeadServerDelaysCallsByOneLease) {
+  ExpectOneLeaseOfDelay([&] { GetServer(1).CutPower(); });
+}
+
+TEST_F(FailoverTest, IsolatedServerDelaysCallsByOneLease) {
+  ExpectOneLeaseOfDelay([&] { scenario_->fabric().SetIsolated(GetServer(1).host(), true); });
+}
+
+TEST_F(FailoverTest, PausedOwnerThatWakesAnswersNothingStaleAndTakesItsShardBack) {
+  ExpectOneLeaseOfDelay([&] { GetServer(1).SetPaused(true); });
+  GetServer(1).SetPaused(false);
+  ExpectFileIntact();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  EXPECT_FALSE(IsActing(1));
+  ExpectAllCallsSucceed();
+}
+
+TEST_F(FailoverTest, ServerWithHungDiskGivesUpItsShardUntilTheDiskAnswers) {
+  ExpectOneLeaseOfDelay(
+      [&] { GetServer(1).drive().options() = {.min_latency = 1min, .max_latency = 1min}; });
+  GetServer(1).drive().options() = {};
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  ExpectAllCallsSucceed();
+}
+
+TEST_F(FailoverTest, ServerWithoutMetadataServiceLosesItsClients) {
+  Start(kNeverRebuilds);
+  ExpectFileIntact();
+  for (const auto& meta : scenario_->metas()) {
+    scenario_->fabric().PartitionOneWay(GetServer(1).host(), meta->host());
+  }
+  WaitForFailover(1);
+  scenario_->Write(*file_, kWholeFile);
+  ExpectAllCallsSucceed();
+}
+
+TEST_F(FailoverTest, DataMovesHomeAfterTheReturn) {
+  ExpectOneLeaseOfDelay([&] { GetServer(1).CutPower(); });
+  GetServer(1).Start();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  scenario_->RunFor(1min);
+  const SpaceUsage usage = MeasureSpaceUsage(*scenario_);
+  EXPECT_EQ(usage.delegated_bytes + usage.absent_bytes, 0) << usage.Describe();
+  scenario_->RepairDisk(GetServer(2), {});
+  ExpectFileIntact();
+}
+
+TEST_F(FailoverTest, RebuildSpreadsOverAllSurvivorsAndCoversEveryFurtherLoss) {
+  Start(/*rebuild_delay=*/20s);
+  std::vector<std::uint64_t> used_bytes;
+  for (const auto& server : scenario_->servers())
+    used_bytes.push_back(server->GetStatus().space.used_bytes);
+  GetServer(0).CutPower();
+  WaitForFailover(0);
+  EXPECT_GT(scenario_->MeasureTime([&] { WaitForRebuild(0); }) / 1s, 18);
+  for (ServerId id = 1; id < config_.server_count; ++id) {
+    const std::uint64_t new_used_bytes = GetServer(id).GetStatus().space.used_bytes;
+    EXPECT_GT(new_used_bytes, used_bytes[id]) << id;
+    EXPECT_LT(new_used_bytes, 2 * used_bytes[id]) << id;
+  }
+  // The second loss includes the acting owner of the first.
+  const ServerId second_id = GetShard(0).acting_owner;
+  GetServer(second_id).CutPower();
+  ExpectAllCallsSucceed();
+  WaitForRebuild(second_id);
+  const ServerId third_id = GetShard(0).acting_owner;
+  GetServer(third_id).CutPower();
+  ExpectFileIntact();
+}
+
+TEST_F(FailoverTest, EmptyDiskTakesOverARebuiltShard) {
+  Start(/*rebuild_delay=*/0s);
+  GetServer(1).CutPower();
+  WaitForRebuild(1);
+  ExpectAllCallsSucceed();
+  // Only the second of these disks has anything that the cluster needs.
+  GetServer(1).ReplaceDrive({});
+  GetServer(2).ReplaceDrive({});
+  GetServer(1).Start();
+  GetServer(2).Start();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  ExpectAllCallsSucceed();
+}
+
+TEST_F(FailoverTest, OverwrittenAndDeletedSpaceComesBackDuringTheAbsence) {
+  Start(kNeverRebuilds);
+  GetServer(1).CutPower();
+  for (int round = 0; round < 8; ++round) scenario_->Write(*file_, kWholeFile);
+  scenario_->RunFor(2min);
+  EXPECT_LT(GetUsedBytes(), 2 * kFileSize);
+  ExpectFileIntact();
+  SF_EXPECT_OK(scenario_->Run(scenario_->client().Move("/file", kNoName, kLongTimeout)));
+  scenario_->RunFor(10s);
+  EXPECT_EQ(GetUsedBytes(), 0);
+}
+
+TEST_F(FailoverTest, TwoServersAwayAndBackLoseNothing) {
+  Start(kNeverRebuilds);
+  GetServer(1).CutPower();
+  scenario_->Write(*file_, {0, kFileSize / 2});
+  GetServer(2).CutPower();
+  ExpectReadToTimeOut();
+  EXPECT_FALSE(IsActing(2));
+  // Now the other one fails over, although the first has not seen its records.
+  GetServer(1).Start();
+  ExpectAllCallsSucceed();
+  GetServer(2).Start();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  ExpectAllCallsSucceed();
+}
+
+TEST_F(FailoverTest, DiskLossDuringAnAbsenceWaitsForTheAbsentDisk) {
+  Start(kNeverRebuilds);
+  GetServer(1).CutPower();
+  // These overwrites leave the groups on the absent disk partly dead.
+  for (std::uint64_t offset = 0; offset < kFileSize; offset += 3 * kStripeSize) {
+    scenario_->Write(*file_, {offset, kStripeSize});
+  }
+  scenario_->RunFor(3 * config_.version_lifetime);
+  GetServer(2).ReplaceDrive({});
+  GetServer(2).Start();
+  ExpectReadToTimeOut();
+  GetServer(1).Start();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  ExpectAllCallsSucceed();
+}
+
+TEST_F(FailoverTest, SurvivorsAnswerAfterAPowerLossThatOneServerDoesNotSurvive) {
+  Start(kNeverRebuilds);
+  for (const auto& server : scenario_->servers()) server->CutPower();
+  for (ServerId id = 1; id < config_.server_count; ++id) GetServer(id).Start();
+  ExpectAllCallsSucceed();
+}
+
+TEST_F(FailoverTest, SurvivorsAnswerForTheirOwnBytesWhileTwoServersStayDown) {
+  Start(kNeverRebuilds);
+  // The third unit's home gets the size mark.
+  scenario_->Write(*file_, {102 * kStripeSize, 1});
+  for (const auto& server : scenario_->servers()) server->CutPower();
+  for (std::uint64_t index = 2; index < config_.server_count; ++index) {
+    scenario_->GetHome(*file_, index * kStripeSize).Start();
+  }
+  EXPECT_EQ(scenario_->Read(*file_, {2 * kStripeSize, 3 * kStripeSize}).size(), 3 * kStripeSize);
+}
+
+TEST_F(FailoverTest, MassOutageAndMetadataOutageMoveNoShard) {
+  Start(/*rebuild_delay=*/0s);
+  for (const auto& meta : scenario_->metas()) meta->etcd_options().error_probability = 1;
+  scenario_->RunFor(10 * config_.lease_duration);
+  for (const auto& meta : scenario_->metas()) meta->etcd_options() = {};
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  for (const ServerId id : {1, 2, 3}) GetServer(id).SetPaused(true);
+  scenario_->RunFor(10 * config_.lease_duration);
+  for (const ServerId id : {1, 2, 3}) GetServer(id).SetPaused(false);
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  for (const ServerInfo& server : scenario_->GetView().servers) EXPECT_EQ(server.incarnation, 1);
+}
+
+TEST_F(FailoverTest, RebuildWaitsForRoom) {
+  config_.server_count = 3;
+  config_.store.capacity = 32 * config_.store.segment_size;
+  Start(/*rebuild_delay=*/0s);
+  const std::uint64_t capacity = GetServer(0).GetStatus().space.capacity_bytes;
+  TrackedFile& filler = scenario_->CreateFile("/filler");
+  for (std::uint64_t offset = 0; GetServer(0).GetStatus().space.used_bytes < capacity * 3 / 4;
+       offset += kFileSize / 4) {
+    scenario_->Write(filler, {offset, kFileSize / 4});
+  }
+  GetServer(1).CutPower();
+  const std::uint64_t used_bytes = GetUsedBytes();
+  scenario_->RunFor(2min);
+  EXPECT_EQ(GetUsedBytes(), used_bytes);
+  ExpectAllCallsSucceed();
+  SF_EXPECT_OK(scenario_->Run(scenario_->client().Move("/filler", kNoName, kLongTimeout)));
+  WaitForRebuild(1);
+}
+
+TEST_F(FailoverTest, FirstReadListsOnlyItsRange) {
+  config_.scan_page_size = 64;
+  config_.store.capacity = 64 * kMiB;
+  config_.fabric.min_delay = config_.fabric.max_delay = 20ms;
+  Start(kNeverRebuilds);
+  for (int index = 0; index < 200; ++index) {
+    scenario_->Write(scenario_->CreateFile(fmt::format("/other-{}", index)), {0, 10 * kStripeSize});
+  }
+  GetServer(1).Kill();
+  WaitForFailover(1);
+  EXPECT_LT(scenario_->MeasureTime([&] {
+    scenario_->Read(*file_, {0, 5 * kStripeSize});
+  }) / 1ms,
+            3000);
+}
+
+TEST_F(FailoverTest, DrainKeepsOpenFilesWritable) {
+  Start(kNeverRebuilds);
+  scenario_->Run(scenario_->SetEvacuating(1, true));
+  while (!GetShard(1).is_rebuilt && !HasFailure()) ExpectAllCallsSucceed();
+  GetServer(1).ReplaceDrive({});
+  GetServer(2).CutPower();
+  ExpectAllCallsSucceed();
+}
+
+TEST_F(FailoverTest, DrainedServerComesBackIfItsDiskIsStillNeeded) {
+  Start(kNeverRebuilds);
+  scenario_->Run(scenario_->SetEvacuating(1, true));
+  WaitForFailover(1);
+  GetServer(2).CutPower();
+  ExpectAllCallsSucceed();
+}
+
+}  // namespace
+}  // namespace stripeflow::simulation
