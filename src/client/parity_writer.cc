@@ -6,6 +6,7 @@
 #include "client/fragment_writer.h"
 #include "client/server_selector.h"
 #include "client/write_flow.h"
+#include "protocol/pin_messages.h"
 
 namespace stripeflow::client {
 namespace {
@@ -15,6 +16,7 @@ class ParityFlow final : public WriteFlow {
   ParityFlow(ServerRequest& request, PendingGroup& group) : WriteFlow(request), group_(group) {}
 
   Task<Result<WriteAck>> Run(TimePoint start_time, bool allows_bypass) {
+    start_time_ = start_time;
     const auto size = static_cast<std::uint32_t>(GetSize());
     return Transfer(
         {.chunk_count = 1, .byte_count = size, .is_parity = true, .allows_bypass = allows_bypass},
@@ -28,6 +30,7 @@ class ParityFlow final : public WriteFlow {
   }
   void SendChunk(std::size_t /*chunk_index*/) override {
     ParityData message{.is_resent = std::exchange(group_.was_sent, true)};
+    if (!group_.is_pinned) message.age_us = ToMicroseconds(call().loop().Now() - start_time_);
     message.group.id = call().loop().GenerateRandom();
     message.group.members.reserve(group_.fragments.size());
     for (const PendingFragment* fragment : group_.fragments) {
@@ -40,6 +43,7 @@ class ParityFlow final : public WriteFlow {
   }
 
   PendingGroup& group_;
+  TimePoint start_time_;
 };
 
 Task<Status> SendParity(WriteSlice& slice, PendingGroup& group, ServerId holder,
@@ -55,10 +59,12 @@ Task<Status> SendParity(WriteSlice& slice, PendingGroup& group, ServerId holder,
 
 Task<Status> ResendIfFenced(WriteSlice& slice, PendingFragment& fragment) {
   const GroupMember& member = fragment.member;
-  if (!member.delegate) {
-    SF_CO_ASSIGN_OR_RETURN(const Incarnation incarnation,
-                           co_await FetchIncarnation(slice.call, member.fragment.home));
-    if (incarnation == GetIncarnation(member.home_position)) co_return Status();
+  const PinRequest request{slice.call.file(), member.fragment.GetKey()};
+  SF_CO_ASSIGN_OR_RETURN(const PinReply pin,
+                         co_await CallServer(slice.call, member.fragment.home, "pin", request));
+  if (!member.delegate && pin.is_present &&
+      pin.incarnation == GetIncarnation(member.home_position)) {
+    co_return Status();
   }
   co_return co_await WriteFragmentToHome(slice, fragment);
 }
@@ -79,6 +85,7 @@ Task<Status> WriteHalves(WriteSlice& slice, const PendingGroup& group) {
   for (PendingGroup& half : halves) {
     half.holder = group.holder;
     half.was_sent = group.was_sent;
+    half.is_pinned = group.is_pinned;
     for (const PendingFragment* fragment : half.fragments) half.AddToParity(*fragment);
     half.FinishParity();
     writes.Spawn(WriteParity(slice, half));
@@ -116,6 +123,7 @@ Task<Status> WriteParity(WriteSlice& slice, PendingGroup& group) {
       call.RecordFailover(status);
       co_await SleepFor(call.loop(), ComputeBackoff(call.loop(), fence_count++));
       SF_CO_RETURN_IF_ERROR(co_await ResendFencedMembers(slice, group));
+      group.is_pinned = true;
     } else {
       SF_CO_RETURN_IF_ERROR(selector.RecordFailure(group.holder, status));
     }

@@ -32,6 +32,7 @@ struct PendingGroup {
 
   std::vector<PendingFragment*> fragments;
   bool was_sent = false;
+  bool is_pinned = false;       // See PinRequest.
   ServerId holder = kNoServer;  // The planned one.
   ByteVector parity;  // Empty for a group of one, which is sent from the fragment's buffers.
   std::uint32_t crc = 0;

@@ -118,7 +118,9 @@ struct ParityData {
   ParityGroup group;
   // An earlier attempt may have stored these members too, so the reconciler looks for a duplicate.
   bool is_resent = false;
-  SF_FIELDS(group, is_resent)
+  // How long the slice has been running. Nullopt once the writer has pinned every member.
+  std::optional<std::uint64_t> age_us;
+  SF_FIELDS(group, is_resent, age_us)
 };
 
 // Everything in the flow or call is durable and visible.

@@ -167,7 +167,9 @@ struct ReconcileRequest {
   // The caller's disk is nearly full, so the pass does not pause for clients, and builds no
   // parity for a write in flight unless that frees older data.
   bool is_urgent = false;
-  SF_FIELDS(file, range, max_age_us, skips_protected, is_repair, is_urgent)
+  // For the last pass of a repair: unreadable fragments without a group get placeholders.
+  bool records_losses = false;
+  SF_FIELDS(file, range, max_age_us, skips_protected, is_repair, is_urgent, records_losses)
 };
 
 // A bucket is a fixed range of local offsets. A fragment belongs to that of its first offset.
@@ -242,7 +244,8 @@ struct WindowFragment {
   // group.
   bool is_fenced = false;
   bool is_truncated = false;  // It is dead even without the fragments that overlap it.
-  SF_FIELDS(entry, live_extents, is_readable, is_fenced, is_truncated)
+  bool is_expired = false;    // Its write is so old that `fences_writers` makes it fenced.
+  SF_FIELDS(entry, live_extents, is_readable, is_fenced, is_truncated, is_expired)
 };
 
 // One home's fragments with keys from the requested start to `end`, and the fragments outside that
@@ -297,7 +300,9 @@ struct ListGroupsRequest {
   using Reply = GroupPage;
   PassToken token;
   std::vector<FragmentKeyRange> ranges;
-  SF_FIELDS(token, ranges)
+  // Also refuses the groups that writers send later with an expired member.
+  bool fences_writers = false;
+  SF_FIELDS(token, ranges, fences_writers)
 };
 
 enum class RestoreOutcome : std::uint8_t { kAbsent, kReadable, kUnrecoverable, kDiskFull };

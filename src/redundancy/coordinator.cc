@@ -91,7 +91,7 @@ Task<Result<Coordinator::FinishedPass>> Coordinator::ReconcileWindow(
 // Freeing comes before compaction, which needs free space.
 Task<Result<ReconcileReply>> Coordinator::RunPass(const ReconcileRequest& request, LayoutPtr layout,
                                                   WindowRange range) {
-  WindowPass pass(context_, request.file, std::move(layout), request.is_urgent);
+  WindowPass pass(context_, request, std::move(layout));
   const std::size_t page_size = context_.options.page_size;
   SF_CO_RETURN_IF_ERROR(co_await pass.Collect(range, page_size));
   const WindowPlan protection = PlanProtection(pass.state());
@@ -122,6 +122,7 @@ const Coordinator::FinishedPass* Coordinator::FindFinishedPass(const ReconcileRe
   const auto found = finished_passes_.upper_bound({request.file, start});
   if (found == finished_passes_.end() || found->first.first != request.file) return nullptr;
   const FinishedPass& pass = found->second;
+  if (request.records_losses) return nullptr;
   if (pass.has_skipped && !request.skips_protected) return nullptr;
   if (pass.is_repair && !request.is_repair) return nullptr;
   if (pass.is_urgent && !request.is_urgent) return nullptr;
@@ -148,7 +149,8 @@ Task<Status> ReconcileRange(RedundancyContext& context, FileId file, ServerId co
         static_cast<std::uint64_t>((context.loop.Now() - change_time) / 1us),
         progress.skips_protected && progress.range.start >= progress.unprotected_end,
         progress.is_repair,
-        progress.is_urgent};
+        progress.is_urgent,
+        progress.records_losses};
     SF_CO_ASSIGN_OR_RETURN(const ReconcileReply reply,
                            co_await context.peers.Call(coordinator, request, kReconcileTimeout));
     if (reply.lacks_space && !unfinished_start) unfinished_start = progress.range.start;

@@ -51,6 +51,7 @@ struct ReconcileProgress {
   bool skips_protected = false;
   bool is_repair = false;
   bool is_urgent = false;
+  bool records_losses = false;
   // See ReconcileReply.
   WindowBound unprotected_end;
   bool has_deferred_work = false;

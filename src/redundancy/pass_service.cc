@@ -16,7 +16,6 @@ constexpr std::size_t kMaxGroupPageSize = 512 * kKiB;
 constexpr std::size_t kConcurrentFragmentCount = 64;
 constexpr std::size_t kConcurrentBuildCount = 32;
 constexpr std::size_t kMaxWindowFragmentCount = 2048;
-constexpr std::size_t kMaxResentVersionCount = 65536;
 
 }  // namespace
 
@@ -24,9 +23,10 @@ PassService::PassService(RedundancyContext& context, CatchUp& catch_up, Fragment
     : context_(context),
       catch_up_(catch_up),
       recovery_(recovery),
-      fenced_version_limit_(context.GetFirstVersion()),
+      writer_fence_(context),
       trim_permits_(context.loop, kConcurrentFragmentCount),
       build_permits_(context.loop, kConcurrentBuildCount) {
+  context.HandleCalls(*this, &PassService::HandlePin);
   context.HandleCalls(*this, &PassService::HandleOpenWindow);
   context.HandleCalls(*this, &PassService::HandleExtendWindow);
   context.HandleCalls(*this, &PassService::HandleListGroups);
@@ -47,21 +47,26 @@ Status PassService::CheckToken(const PassToken& token) const {
   return {};
 }
 
-bool PassService::IsFenced(Version version) const {
-  return version < fenced_version_limit_ && !resent_versions_.contains(version);
+// Ends the open pass, which may have seen the version as fenced or expired.
+void PassService::PinVersion(FileId file, Version version) {
+  const auto open_pass = open_passes_.find(file);
+  if (writer_fence_.Pin(version) && open_pass != open_passes_.end()) ++open_pass->second;
+}
+
+Task<Result<PinReply>> PassService::HandlePin(PinRequest request) {
+  if (request.key.home != context_.server_id()) {
+    co_return MakeError(EINVAL, "home={} is not server={}", request.key.home, context_.server_id());
+  }
+  PinVersion(request.file, request.key.version);
+  co_await context_.store.WaitForPendingAppends();
+  SF_CO_ASSIGN_OR_RETURN(const auto stored,
+                         co_await context_.store.GetFragment(request.file, request.key));
+  co_return PinReply{context_.options.incarnation, stored.has_value()};
 }
 
 Status PassService::AdmitFragment(FileId file, const FragmentKey& key) {
   if (key.home != context_.server_id() || key.version >= context_.GetFirstVersion()) return {};
-  if (IsFenced(key.version)) {
-    resent_versions_.insert(key.version);
-    if (resent_versions_.size() > kMaxResentVersionCount) {
-      fenced_version_limit_ = resent_versions_.extract(std::prev(resent_versions_.end())).value();
-    }
-    // Ends the open pass, which may have seen the version as fenced.
-    const auto open_pass = open_passes_.find(file);
-    if (open_pass != open_passes_.end()) ++open_pass->second;
-  }
+  PinVersion(file, key.version);
   // The fragment could overtake the record that frees it.
   if (!freeing_keys_.contains({file, key})) return {};
   return MakeError(kRetryError, "the fragment at local_offset={} is being freed", key.offset);
@@ -105,7 +110,8 @@ Task<Result<Window>> PassService::HandleExtendWindow(ExtendWindowRequest request
 Window PassService::MakeWindow(FileId file, LocalWindow local, Version version_floor) const {
   for (WindowFragment& fragment : local.fragments) {
     fragment.is_readable = recovery_.IsReadable(file, fragment.entry);
-    fragment.is_fenced = IsFenced(fragment.entry.fragment.version);
+    fragment.is_fenced = writer_fence_.IsFenced(fragment.entry.fragment.version);
+    fragment.is_expired = writer_fence_.IsExpired(fragment.entry.fragment.version);
   }
   return {local.end,     std::move(local.fragments), context_.options.incarnation,
           version_floor, context_.is_repairing,      GetSpareBytes()};
@@ -115,6 +121,7 @@ Task<Result<GroupPage>> PassService::HandleListGroups(ListGroupsRequest request)
   SF_CO_RETURN_IF_ERROR(CheckToken(request.token));
   // After the wait, no writer's group with a fenced member can appear.
   for (const Dependency& current : request.token.dependencies) context_.peers.RaiseFence(current);
+  if (request.fences_writers) writer_fence_.Raise(request.token.file);
   co_await context_.store.WaitForPendingAppends();
   const FileId file = request.token.file;
   GroupPage page;

@@ -119,6 +119,9 @@ Task<Status> Rebuild::MarkAsRecent(std::set<FileId> files) {
 Task<> Rebuild::ProtectFile(AffectedFile file) {
   // A stale disk has lost parity everywhere, so digests would only add work.
   ReconcileProgress progress{.skips_protected = !context_.HasStaleDisk(), .is_repair = true};
+  // A placeholder turns the bytes of a failed write into EIO if their home loses its disk, so a
+  // transient read error must not cause one.
+  progress.records_losses = min_pass_time_ >= retry_deadline_;
   for (const Extent& range : file.ranges) {
     progress.range = {{range.offset}, {range.end()}};
     const auto protect = [&] { return ProtectRange(file, progress); };
@@ -143,8 +146,8 @@ Task<Status> Rebuild::ProtectRange(AffectedFile& file, ReconcileProgress& progre
 
 Task<> Rebuild::RetryUnreadableFiles() {
   // Bounded by time, because a pass over data that is really lost can take long.
-  const TimePoint deadline = context_.loop.Now() + kRetryDuration;
-  for (Duration delay = kFirstRetryDelay; context_.loop.Now() < deadline; delay *= 2) {
+  retry_deadline_ = context_.loop.Now() + kRetryDuration;
+  for (Duration delay = kFirstRetryDelay; min_pass_time_ < retry_deadline_; delay *= 2) {
     const std::vector<AffectedFile> files = std::exchange(unreadable_files_, {});
     if (files.empty()) break;
     co_await SleepFor(context_.loop, delay);

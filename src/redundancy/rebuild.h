@@ -40,7 +40,8 @@ class Rebuild {
   // The records that a stale disk has lost may include repairs of the data that it has kept.
   const bool needs_scrub_ = context_.has_lost_records && context_.store.GetPosition() != 0;
   const TimePoint start_time_;
-  TimePoint min_pass_time_ = start_time_;  // Earlier passes do not count.
+  TimePoint min_pass_time_ = start_time_;        // Earlier passes do not count.
+  TimePoint retry_deadline_ = TimePoint::max();  // The first retry after it is the last.
   std::vector<AffectedFile> recent_files_;
   std::vector<AffectedFile> unreadable_files_;
   RestoreQueue restore_queue_;

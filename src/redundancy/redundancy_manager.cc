@@ -62,13 +62,14 @@ Status RedundancyManager::CheckFence(const Dependency& dependency) const {
   return components_->context.peers.CheckFence(dependency);
 }
 
-Status RedundancyManager::CheckFence(const ParityGroup& group) const {
-  for (const GroupMember& member : group.members) {
+Status RedundancyManager::CheckFence(FileId file, const ParityData& parity,
+                                     TimePoint open_time) const {
+  for (const GroupMember& member : parity.group.members) {
     SF_RETURN_IF_ERROR(
         CheckFence(Dependency{member.fragment.home, GetIncarnation(member.home_position)}));
     if (member.delegate) SF_RETURN_IF_ERROR(CheckFence(*member.delegate));
   }
-  return {};
+  return components_->pass_service.writer_fence().CheckGroup(file, parity, open_time);
 }
 
 Status RedundancyManager::CheckFragment(FileId file, const FragmentKey& key) {

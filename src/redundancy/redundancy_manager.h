@@ -63,7 +63,8 @@ class RedundancyManager {
   // Return kFencedError if a dependency is outdated, this server's own included. On success, call
   // Store::Append without suspending in between.
   Status CheckFence(const Dependency& dependency) const;
-  Status CheckFence(const ParityGroup& group) const;
+  // `open_time` is when the flow of `parity` arrived.
+  Status CheckFence(FileId file, const ParityData& parity, TimePoint open_time) const;
   // Call in the same way before appending a client's fragment. Returns kRetryError while a location
   // record with the same key is being revoked, the fragment is being freed, or the file's tombstone
   // may be lost.

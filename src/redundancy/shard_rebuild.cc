@@ -79,7 +79,7 @@ Task<Status> ShardRebuild::CheckRoom() {
 Task<> ShardRebuild::RebuildFile(const ListedFile& file, TimePoint start_time) {
   const std::string name = fmt::format("the rebuild of file={}", file.id);
   const ServerId coordinator = GetCoordinator(file.layout, context_.server_id());
-  ReconcileProgress progress{.is_repair = true};
+  ReconcileProgress progress{.is_repair = true, .records_losses = true};
   const auto reconcile = [&] {
     return ReconcileRange(context_, file.id, coordinator, start_time, progress);
   };

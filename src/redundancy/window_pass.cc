@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "redundancy/extents.h"
 #include "redundancy/relocation.h"
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
@@ -27,6 +28,17 @@ Task<Status> TryForEachServer(const std::map<ServerId, Value>& values, const Vis
   co_return co_await TryForEach(values.size(), kConcurrentCallCount, visit_next);
 }
 
+// Returns the union, ascending and disjoint.
+std::vector<FragmentKeyRange> MergeRanges(std::vector<FragmentKeyRange> ranges) {
+  std::ranges::sort(ranges, {}, &FragmentKeyRange::start);
+  std::vector<FragmentKeyRange> merged;
+  for (const FragmentKeyRange& range : ranges) {
+    if (merged.empty() || merged.back().end < range.start) merged.push_back(range);
+    merged.back().end = std::max(merged.back().end, range.end);
+  }
+  return merged;
+}
+
 Status CheckCount(std::size_t actual, std::size_t expected) {
   if (actual == expected) return {};
   return MakeError(EPROTO, "a reply has item_count={} instead of {}", actual, expected);
@@ -34,13 +46,15 @@ Status CheckCount(std::size_t actual, std::size_t expected) {
 
 }  // namespace
 
-WindowPass::WindowPass(RedundancyContext& context, FileId file, LayoutPtr layout, bool is_urgent)
+WindowPass::WindowPass(RedundancyContext& context, const ReconcileRequest& request,
+                       LayoutPtr layout)
     : context_(context),
       layout_(std::move(layout)),
       servers_(layout_->redundancy == Redundancy::kParity ? layout_->servers
                                                           : std::vector{context.server_id()}),
-      token_{file},
-      state_{.is_urgent = is_urgent} {}
+      records_losses_(request.records_losses),
+      token_{request.file},
+      state_{.is_urgent = request.is_urgent} {}
 
 Task<Status> WindowPass::Collect(WindowRange range, std::size_t max_live_count) {
   state_ = {.is_urgent = state_.is_urgent,
@@ -50,9 +64,14 @@ Task<Status> WindowPass::Collect(WindowRange range, std::size_t max_live_count) 
   SF_CO_RETURN_IF_ERROR(co_await OpenWindows(range, max_live_count));
   SF_CO_RETURN_IF_ERROR(NoteActingOwners());
   if (state_.max_member_count != 0) {
-    SF_CO_RETURN_IF_ERROR(co_await CollectNewGroups());
+    SF_CO_RETURN_IF_ERROR(co_await CollectGroups(0, /*fences_writers=*/false));
+    const std::size_t range_count = ranges_.size();
     SF_CO_RETURN_IF_ERROR(co_await ExtendWindows());
-    SF_CO_RETURN_IF_ERROR(co_await CollectNewGroups());
+    SF_CO_RETURN_IF_ERROR(co_await CollectGroups(range_count, /*fences_writers=*/false));
+    if (!state_.has_absent_disk && NeedsWriterFence()) {
+      SF_CO_RETURN_IF_ERROR(co_await CollectGroups(0, /*fences_writers=*/true));
+      for (auto& [key, known] : state_.fragments) known.is_fenced |= known.is_expired;
+    }
   }
   for (auto& [key, known] : state_.fragments) {
     if (state_.has_absent_disk) known.is_below_floor = known.is_fenced = false;
@@ -95,17 +114,17 @@ Task<Status> WindowPass::OpenWindows(WindowRange range, std::size_t max_live_cou
                                   static_cast<std::uint32_t>(max_count)};
   token_.dependencies.clear();
   end_ = range.end;
-  new_ranges_.clear();
+  ranges_.clear();
   const auto open_window = [&](std::size_t index) -> Task<Status> {
     const ServerId home = servers_[index];
     SF_CO_ASSIGN_OR_RETURN(Window window,
                            co_await context_.peers.Call(home, request, kIndexCallTimeout));
     token_.dependencies.push_back({home, window.incarnation});
-    if (window.is_repairing) state_.repairing_servers.insert(home);
+    if (window.is_repairing && records_losses_) state_.repairing_servers.insert(home);
     state_.spare_bytes[home] = window.spare_bytes;
     end_ = std::min(end_, window.end);
     const FragmentKeyRange listed{range.start.ToKey(home), window.end.ToKey(home)};
-    new_ranges_.push_back(listed);
+    ranges_.push_back(listed);
     co_return AddFragments(std::move(window), listed);
   };
   co_return co_await TryForEach(servers_.size(), kConcurrentCallCount, open_window);
@@ -137,26 +156,46 @@ Status WindowPass::AddFragments(Window window, const FragmentKeyRange& listed) {
     const FragmentKey key = fragment.entry.fragment.GetKey();
     KnownFragment known{std::move(fragment), key.version < window.version_floor};
     if (!state_.fragments.emplace(key, std::move(known)).second) continue;
-    if (key < listed.start || key >= listed.end) new_ranges_.push_back({key, GetNextKey(key)});
+    if (key < listed.start || key >= listed.end) ranges_.push_back({key, GetNextKey(key)});
   }
   return {};
 }
 
-Task<Status> WindowPass::CollectNewGroups() {
-  std::vector<FragmentKeyRange> ranges = std::exchange(new_ranges_, {});
-  std::ranges::sort(ranges, {}, &FragmentKeyRange::start);
-  const auto collect = [&](std::size_t index) { return CollectGroups(servers_[index], ranges); };
+// The fence costs every slow write to the file a round trip, so it is raised only to free
+// something.
+bool WindowPass::NeedsWriterFence() const {
+  std::set<FragmentKey> keys;
+  for (const auto& [key, known] : state_.fragments) {
+    if (known.is_expired && !known.is_below_floor && key.tag == 0 &&
+        SumSizes(known.live_extents) < known.entry.fragment.GetSize()) {
+      keys.insert(keys.end(), key);
+    }
+  }
+  for (const HeldGroup& held : state_.groups) {
+    for (const GroupMember& member : held.group.members) {
+      if (!member.is_provisional) keys.erase(member.fragment.GetKey());
+    }
+  }
+  return !keys.empty();
+}
+
+Task<Status> WindowPass::CollectGroups(std::size_t first_range_index, bool fences_writers) {
+  const std::vector<FragmentKeyRange> ranges =
+      MergeRanges({ranges_.begin() + first_range_index, ranges_.end()});
+  const auto collect = [&](std::size_t index) {
+    return ListGroups(servers_[index], ranges, fences_writers);
+  };
   co_return co_await TryForEach(servers_.size(), kConcurrentCallCount, collect);
 }
 
-Task<Status> WindowPass::CollectGroups(ServerId holder,
-                                       const std::vector<FragmentKeyRange>& ranges) {
+Task<Status> WindowPass::ListGroups(ServerId holder, const std::vector<FragmentKeyRange>& ranges,
+                                    bool fences_writers) {
   FragmentKey cursor;
   while (true) {
     const auto first = std::ranges::upper_bound(ranges, cursor, {}, &FragmentKeyRange::end);
     if (first == ranges.end()) co_return Status();
     const auto count = std::min<std::size_t>(ranges.end() - first, kMaxKeyCountPerCall);
-    ListGroupsRequest request{token_, {first, first + count}};
+    ListGroupsRequest request{token_, {first, first + count}, fences_writers};
     request.ranges.front().start = std::max(first->start, cursor);
     SF_CO_ASSIGN_OR_RETURN(GroupPage page,
                            co_await context_.peers.Call(holder, request, kIndexCallTimeout));

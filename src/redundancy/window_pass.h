@@ -14,7 +14,7 @@ namespace stripeflow {
 // of the server set; without, only this one. It may fail or be cancelled at any step.
 class WindowPass {
  public:
-  WindowPass(RedundancyContext& context, FileId file, LayoutPtr layout, bool is_urgent);
+  WindowPass(RedundancyContext& context, const ReconcileRequest& request, LayoutPtr layout);
 
   // Starts a new pass, and collects the descriptors from `range.start` to `end()`. Each home
   // lists at most `max_live_count` live fragments.
@@ -37,12 +37,15 @@ class WindowPass {
   Task<Status> OpenWindows(WindowRange range, std::size_t max_live_count);
   // Adds the members of the collected groups that are not in the window.
   Task<Status> ExtendWindows();
-  // `listed` is already in `new_ranges_`.
+  // `listed` is already in `ranges_`.
   Status AddFragments(Window window, const FragmentKeyRange& listed);
-  Task<Status> CollectNewGroups();
-  Task<Status> CollectGroups(ServerId holder, const std::vector<FragmentKeyRange>& ranges);
   // Notes which homes are acting owners. Fails if a shard has moved since its window was opened.
   Status NoteActingOwners();
+  bool NeedsWriterFence() const;
+  // Adds the groups that have a member in `ranges_`, from `first_range_index` on.
+  Task<Status> CollectGroups(std::size_t first_range_index, bool fences_writers);
+  Task<Status> ListGroups(ServerId holder, const std::vector<FragmentKeyRange>& ranges,
+                          bool fences_writers);
   Task<Status> RestoreFragments();
   Task<Status> RestoreAtHome(ServerId home, const std::vector<FragmentKey>& keys);
   Task<Result<std::vector<RestoreOutcome>>> CallRestore(ServerId home,
@@ -61,11 +64,11 @@ class WindowPass {
   const LayoutPtr layout_;
   const std::vector<ServerId> servers_;
   std::vector<ServerId> disk_servers_;  // Those that are not acting owners.
+  const bool records_losses_;
   PassToken token_;
   WindowState state_;
   WindowBound end_;
-  std::vector<FragmentKeyRange>
-      new_ranges_;  // Of the fragments whose groups are not collected yet.
+  std::vector<FragmentKeyRange> ranges_;              // They contain the collected fragments.
   std::set<std::pair<ServerId, GroupId>> group_ids_;  // Of `state_.groups`.
 };
 

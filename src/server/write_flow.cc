@@ -52,6 +52,7 @@ WriteFlow::WriteFlow(WriteResources& resources, StreamId stream_id, const WriteR
             .allows_bypass = request.allows_bypass}),
       resources_(resources),
       file_(request.file),
+      open_time_(resources.context.loop.Now()),
       is_parity_(request.is_parity),
       mark_(request.mark),
       chunk_count_(request.chunk_count),
@@ -147,7 +148,7 @@ Result<Record> WriteFlow::MakeParityRecord(ParityData message, const Frame& fram
   const ServerContext& context = resources_.context;
   SF_RETURN_IF_ERROR(ValidateGroup(group, context.server_id, context.chunk_size));
   SF_RETURN_IF_ERROR(CheckPayload(frame, group.GetSize(), group.crc));
-  SF_RETURN_IF_ERROR(context.redundancy.CheckFence(group));
+  SF_RETURN_IF_ERROR(context.redundancy.CheckFence(file_, message, open_time_));
   if (message.is_resent) context.redundancy.NoteResentGroup(file_, group);
   return PutGroup{file_, std::move(group)};
 }

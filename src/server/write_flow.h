@@ -53,6 +53,7 @@ class WriteFlow final : public Flow {
 
   WriteResources& resources_;
   const FileId file_;
+  const TimePoint open_time_;
   const bool is_parity_;
   std::optional<SizeMark> mark_;  // Reset once it is appended.
   const std::uint32_t chunk_count_;

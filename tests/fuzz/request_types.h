@@ -5,6 +5,7 @@
 #include "protocol/data_messages.h"
 #include "protocol/meta_messages.h"
 #include "protocol/peer_messages.h"
+#include "protocol/pin_messages.h"
 #include "protocol/query_messages.h"
 #include "protocol/status_messages.h"
 
@@ -19,7 +20,7 @@ using ServerRequests =
                OpenWindowRequest, ListGroupsRequest, RestoreRequest, TrimRequest, BuildGroupRequest,
                FreeRequest, FreeCopiesRequest, ScrubRequest, ListDamagedRequest,
                ListStoredFilesRequest, SealRequest, DamageRequest, DigestRequest,
-               FileDigestsRequest, FindProtectedRequest, ExtendWindowRequest>;
+               FileDigestsRequest, FindProtectedRequest, ExtendWindowRequest, PinRequest>;
 
 // Every message that a metadata service accepts.
 using MetaRequests =

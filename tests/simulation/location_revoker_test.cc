@@ -14,7 +14,10 @@ constexpr Extent kRange = {0, 64 * kKiB};
 
 class LocationRevokerTest : public testing::Test {
  protected:
-  LocationRevokerTest() { scenario_.Write(file_, kRange); }
+  LocationRevokerTest() {
+    scenario_.RunFor(2 * kHeartbeatInterval);  // Until every server's view has all the others.
+    scenario_.Write(file_, kRange);
+  }
 
   // Adds the record that a handoff leaves when its client dies and its delegate loses the data.
   // `version_offset` orders it against the fragment that has the same bytes.
@@ -92,12 +95,13 @@ TEST_F(LocationRevokerTest, UnreadableCopyIsFoundAgainAfterTheHomeLosesItsDisk) 
   third_server_.Kill();
   third_server_.Start();
   scenario_.RunFor(2s);
+  ASSERT_TRUE(scenario_.RunUntilHealthy());
   delegate_.InjectIoErrors(&simulator::DriveOptions::read_error_probability, 0);
   scenario_.RepairDisk(home_, {});
   EXPECT_EQ(scenario_.Read(file_, kRange, 1).size(), kRange.size);
 }
 
-TEST_F(LocationRevokerTest, RepairReplacesAPlaceholderOnceItsFragmentIsReadable) {
+TEST_F(LocationRevokerTest, RepairProtectsAFragmentOnceItIsReadable) {
   scenario_.RunFor(5s);  // The sweep after the start is over.
   AddLocationRecord(1);
   AddCopy(home_);
@@ -111,6 +115,19 @@ TEST_F(LocationRevokerTest, RepairReplacesAPlaceholderOnceItsFragmentIsReadable)
   EXPECT_EQ(scenario_.Read(file_, kRange, 1).size(), kRange.size);
 }
 
+TEST_F(LocationRevokerTest, ReadErrorRightBeforeTheLossOfTheDiskLeavesTheOldValue) {
+  scenario_.RunFor(5s);
+  AddLocationRecord(1);
+  AddCopy(home_);
+  home_.InjectIoErrors(&simulator::DriveOptions::read_error_probability, 1);
+  third_server_.Kill();
+  third_server_.Start();
+  scenario_.RunFor(2s);
+  home_.InjectIoErrors(&simulator::DriveOptions::read_error_probability, 0);
+  scenario_.RepairDisk(home_, {});
+  EXPECT_EQ(scenario_.Read(file_, kRange, 1).size(), kRange.size);
+}
+
 // The second repair compares digests, and knows nothing of the first one's unreadable fragment.
 TEST_F(LocationRevokerTest, RepairAfterACrashReplacesThePlaceholderOfAnEarlierRepair) {
   scenario_.RunFor(5s);
@@ -120,6 +137,7 @@ TEST_F(LocationRevokerTest, RepairAfterACrashReplacesThePlaceholderOfAnEarlierRe
   third_server_.Kill();
   third_server_.Start();
   scenario_.RunFor(2s);
+  ASSERT_TRUE(scenario_.RunUntilHealthy());
   third_server_.Kill();
   home_.InjectIoErrors(&simulator::DriveOptions::read_error_probability, 0);
   third_server_.Start();

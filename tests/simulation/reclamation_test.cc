@@ -45,6 +45,35 @@ TEST_F(ReclamationTest, SpaceStaysBoundedWhileServersKeepRestarting) {
   EXPECT_EQ(MeasureSpaceUsage(scenario_).fragment_bytes, kRange.size);
 }
 
+TEST_F(ReclamationTest, DataWhoseParityWasLostIsFreedAtAHomeThatNeverRestarts) {
+  ServerNode& holder = scenario_.GetHome(file_, 3 * kStripeSize);
+  for (int round = 0; round < 5; ++round) {
+    scenario_.Write(file_, kRange);
+    scenario_.RepairDisk(holder, {});
+  }
+  scenario_.RunFor(30s);
+  EXPECT_EQ(MeasureSpaceUsage(scenario_).fragment_bytes, kRange.size);
+  EXPECT_EQ(scenario_.Read(file_, kRange, 1).size(), kRange.size);
+}
+
+// Without the fence, the late group would list the freed fragment, and so not protect its mate.
+TEST_F(ReclamationTest, WriterWhoseFragmentWasFreedSendsItAgainBeforeItsGroup) {
+  constexpr Extent kTwoUnits = {0, 2 * kStripeSize};
+  ServerNode& mate_home = scenario_.GetHome(file_, kStripeSize);
+  scenario_.fabric().Partition(scenario_.clients()[0]->host(), mate_home.host());
+  const auto write = scenario_.Start(scenario_.client().Write(file_, {kTwoUnits}, 10min));
+  scenario_.RunFor(1s);
+  scenario_.Write(file_, kUnit, 1);
+  scenario_.RunFor(30s);
+  ASSERT_EQ(ListHomeFragments().size(), 1);
+
+  scenario_.fabric().HealAll();
+  SF_EXPECT_OK(scenario_.Wait(write));
+  SF_EXPECT_OK(AuditProtection(scenario_));
+  scenario_.RepairDisk(mate_home, {});
+  EXPECT_EQ(scenario_.Read(file_, kTwoUnits, 1).size(), kTwoUnits.size);
+}
+
 // The test acts as the coordinator, whose FreeRequest arrives after the writer has sent the
 // fragment again.
 TEST_F(ReclamationTest, FragmentThatIsResentAfterARestartIsNoLongerFenced) {

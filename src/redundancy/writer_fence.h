@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "redundancy/context.h"
+
+namespace stripeflow {
+
+// Lets a pass free a fragment above the version floor although it has not seen the writer's group,
+// which may be lost or may never come. Holders then refuse that group, until the writer has pinned
+// its members. It relies on the rates of clocks, as leases do; see specs/writer_fence.pml.
+class WriterFence {
+ public:
+  explicit WriterFence(RedundancyContext& context);
+
+  // As a home. Whether holders refuse the writer's group once they know this incarnation.
+  bool IsFenced(Version version) const;
+  // Whether they refuse it after any later call of Raise.
+  bool IsExpired(Version version) const;
+  // From now on `version` is neither. Returns false if it was pinned before.
+  bool Pin(Version version);
+
+  // As a holder. Refuses the groups of `file` that may have an expired member.
+  void Raise(FileId file);
+  // The writer has taken the age in `parity` after `open_time`.
+  Status CheckGroup(FileId file, const ParityData& parity, TimePoint open_time) const;
+
+ private:
+  bool IsPinned(Version version) const;
+  Task<> ExpireVersions();
+
+  RedundancyContext& context_;
+  // Holders refuse the writes that are this old, and homes expire those that are twice as old.
+  const Duration delay_;
+  Version expired_version_limit_ = 0;
+  std::set<Version> pinned_versions_;
+  // Covers the versions for which `pinned_versions_` had no room.
+  std::optional<std::pair<Version, Version>> pinned_range_;
+  // Writes that began earlier are refused. An earlier incarnation may have raised any fence.
+  std::optional<TimePoint> min_start_time_;
+  std::map<FileId, TimePoint> min_start_times_;
+  TaskScope tasks_;
+};
+
+}  // namespace stripeflow
