@@ -9,6 +9,9 @@
 
 namespace stripeflow {
 
+// What a write phase does with the files of the previous checkpoint.
+enum class Replacement : std::uint8_t { kRemove, kTruncate, kOverwrite };
+
 struct BenchOptions {
   // `rank_count` is the total over all hosts.
   Workload workload;
@@ -21,6 +24,7 @@ struct BenchOptions {
   bool inherits_pattern = false;
   bool inherits_total_size = false;
   bool skews_reads = false;
+  Replacement replacement = Replacement::kRemove;
 
   ClientOptions client;
   std::uint32_t stripe_size = 0;

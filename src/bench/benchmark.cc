@@ -114,7 +114,7 @@ Status Benchmark::PrepareCheckpoint() {
     SF_ASSIGN_OR_RETURN(checkpoint_, directory.ReadManifest());
     return {};
   }
-  SF_RETURN_IF_ERROR(directory.Prepare());
+  SF_RETURN_IF_ERROR(directory.Prepare(options_.replacement));
   is_prepared_ = true;
   return {};
 }

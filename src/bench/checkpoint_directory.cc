@@ -32,7 +32,7 @@ Result<CheckpointDirectory> CheckpointDirectory::Connect(const BenchOptions& opt
   return CheckpointDirectory(std::move(file_system), JoinPath(*cluster_path, name));
 }
 
-Status CheckpointDirectory::Prepare() const {
+Status CheckpointDirectory::Prepare(Replacement replacement) const {
   const Status status = file_system_->MakeDirectory(path_, 0755).status();
   if (status.code() != EEXIST) return status;
   // Its owner could add symbolic links, which the ranks would follow.
@@ -41,7 +41,7 @@ Status CheckpointDirectory::Prepare() const {
     return MakeError(EEXIST, "{} belongs to uid={}; choose another --name",
                      file_system_->FormatPath(path_), attributes.uid);
   }
-  return RemoveFiles();
+  return ReplaceFiles(replacement);
 }
 
 Status CheckpointDirectory::WriteManifest(const Checkpoint& checkpoint) const {
@@ -68,11 +68,11 @@ Result<Checkpoint> CheckpointDirectory::ReadManifest() const {
 }
 
 Status CheckpointDirectory::Remove() const {
-  SF_RETURN_IF_ERROR(RemoveFiles());
+  SF_RETURN_IF_ERROR(ReplaceFiles(Replacement::kRemove));
   return file_system_->RemoveDirectory(path_);
 }
 
-Status CheckpointDirectory::RemoveFiles() const {
+Status CheckpointDirectory::ReplaceFiles(Replacement replacement) const {
   SF_ASSIGN_OR_RETURN(const auto entries, file_system_->ListDirectory(path_));
   for (const DirectoryEntryInfo& entry : entries) {
     if (!Checkpoint::IsFileName(entry.name)) {
@@ -81,8 +81,14 @@ Status CheckpointDirectory::RemoveFiles() const {
     }
   }
   SF_RETURN_IF_ERROR(IgnoreError(file_system_->Unlink(GetFilePath(kManifestName)), ENOENT));
+  if (replacement == Replacement::kOverwrite) return {};
   return RunInParallel(entries.size(), kMetadataConcurrency, [&](std::size_t index) {
-    return IgnoreError(file_system_->Unlink(GetFilePath(entries[index].name)), ENOENT);
+    const std::string path = GetFilePath(entries[index].name);
+    const Status status =
+        replacement == Replacement::kRemove
+            ? file_system_->Unlink(path)
+            : file_system_->Open(path, {.can_write = true, .truncates = true}).status();
+    return IgnoreError(status, ENOENT);
   });
 }
 

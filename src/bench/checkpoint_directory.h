@@ -20,8 +20,8 @@ class CheckpointDirectory {
   FileSystem& file_system() const { return *file_system_; }
   std::string GetFilePath(const std::string& name) const { return JoinPath(path_, name); }
 
-  // Creates the directory, or removes the previous checkpoint from it.
-  Status Prepare() const;
+  // Creates the directory, or invalidates the previous checkpoint in it.
+  Status Prepare(Replacement replacement) const;
   Status WriteManifest(const Checkpoint& checkpoint) const;
   Result<Checkpoint> ReadManifest() const;
   Status Remove() const;
@@ -29,8 +29,8 @@ class CheckpointDirectory {
  private:
   CheckpointDirectory(std::unique_ptr<FileSystem> file_system, std::string path)
       : file_system_(std::move(file_system)), path_(std::move(path)) {}
-  // Fails, and removes nothing, if the directory holds a file that the benchmark did not create.
-  Status RemoveFiles() const;
+  // Fails, and changes nothing, if the directory holds a file that the benchmark did not create.
+  Status ReplaceFiles(Replacement replacement) const;
 
   std::unique_ptr<FileSystem> file_system_;
   std::string path_;

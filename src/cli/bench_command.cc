@@ -140,6 +140,11 @@ class BenchCommand final : public Command {
     options.AddSize("total-size", workload.total_size, "Bytes of all processes together", 1);
     options.AddChoice("phase", bench_.phase, {{"write", Phase::kWrite}, {"read", Phase::kRead}},
                       "Run one phase and keep the files (default: write, read and remove)");
+    options.AddChoice("replace", bench_.replacement,
+                      {{"remove", Replacement::kRemove},
+                       {"truncate", Replacement::kTruncate},
+                       {"overwrite", Replacement::kOverwrite}},
+                      "What --phase write does with the files of the previous checkpoint");
     options.AddFlag("skewed-reads", bench_.skews_reads,
                     "Read random transfers with a Zipf distribution instead of each one once");
   }

@@ -66,6 +66,21 @@ TEST(BenchTest, ASeparateReadPhaseDetectsChangedAndMissingBytes) {
   EXPECT_TRUE(FailsWith(cluster.Run(read), "short read"));
 }
 
+TEST(BenchTest, ReplacesTheFilesOfThePreviousCheckpointAsRequested) {
+  const TestCluster cluster({"--servers", "2"});
+  const auto write = [&](const char* replacement, const char* size) {
+    EXPECT_TRUE(IsOk(cluster.Run({"bench", "--phase", "write", "--processes", "1", "--total-size",
+                                  size, "--replace", replacement})));
+    return GetValue(cluster.Connect().Stat("/bench/stripeflow-bench.0"));
+  };
+  const std::uint64_t id = write("remove", "3MiB").id;
+  EXPECT_EQ(write("overwrite", "2MiB").size, 3 * kMiB);
+  const FileAttributes truncated = write("truncate", "1MiB");
+  EXPECT_EQ(truncated.size, 1 * kMiB);
+  EXPECT_EQ(truncated.id, id);
+  EXPECT_NE(write("remove", "1MiB").id, id);
+}
+
 TEST(BenchTest, PosixModeKeepsFilesThatItDidNotCreate) {
   const TemporaryDirectory directory;
   const Arguments write = {"bench", "--directory",  directory.path(), "--phase",
