@@ -1,4 +1,5 @@
 #include "cluster/diagnosis.h"
+#include "protocol/meta_space_messages.h"
 
 #include <fcntl.h>
 #include <linux/magic.h>
@@ -196,13 +197,34 @@ void CheckDamage(ClusterMonitor& monitor, const ClusterSnapshot& snapshot,
   }
 }
 
+void CheckMetadataSpace(ClusterMonitor& monitor, std::vector<Finding>& findings) {
+  const Result<MetadataSpace> space = monitor.CallMeta(GetMetadataSpaceRequest(), kProbeTimeout);
+  if (!space.ok()) {
+    findings.push_back({"etcd", Severity::kWarning,
+                        "its size is unknown: " + space.status().message(),
+                        GetMetaAdvice(space.status())});
+    return;
+  }
+  const std::uint64_t free_count = space->GetFreeFileCount();
+  if (free_count * 100 > space->GetFileCapacity() * kMinAvailablePercent) return;
+  const char* state = free_count > 0 ? "is nearly full" : "is full, so creates fail";
+  findings.push_back({"etcd", free_count > 0 ? Severity::kWarning : Severity::kError,
+                      fmt::format("it {}: {} of its quota of {} are used, and creates stop at {}",
+                                  space->has_alarm ? "is full, and refuses all writes" : state,
+                                  FormatSize(space->used_bytes), FormatSize(space->quota_bytes),
+                                  FormatSize(space->GetCreateLimit())),
+                      "delete files, or see \"Full etcd\" in operations.md"});
+}
+
 }  // namespace
 
 std::vector<Finding> ListClusterProblems(ClusterMonitor& monitor, const ClusterSnapshot& snapshot) {
   std::vector<Finding> findings;
   for (const ServerSnapshot& server : snapshot.servers) CheckServer(server, findings);
   CheckRebuildRoom(snapshot, findings);
-  if (snapshot.metadata_status.ok()) CheckDamage(monitor, snapshot, findings);
+  if (!snapshot.metadata_status.ok()) return findings;
+  CheckMetadataSpace(monitor, findings);
+  CheckDamage(monitor, snapshot, findings);
   return findings;
 }
 

@@ -19,6 +19,7 @@ namespace stripeflow {
 namespace {
 
 constexpr const char* kTransactionMethod = "/etcdserverpb.KV/Txn";
+constexpr const char* kCompactMethod = "/etcdserverpb.KV/Compact";
 constexpr const char* kStatusMethod = "/etcdserverpb.Maintenance/Status";
 constexpr const char* kMoveLeaderMethod = "/etcdserverpb.Maintenance/MoveLeader";
 
@@ -59,7 +60,8 @@ Result<TransactionResult> DecodeResponse(etcd::TransactionResponse response,
     return MakeError(EPROTO, "etcd sent response_count={} for read_count={}",
                      response.responses_size(), read_count);
   }
-  TransactionResult result{response.succeeded(), response.header().revision()};
+  TransactionResult result{
+      response.succeeded(), response.header().revision(), {}, response.header().raft_term()};
   for (int index = 0; result.is_applied && index < static_cast<int>(read_count); ++index) {
     etcd::RangeResponse& range = *response.mutable_responses(index)->mutable_range();
     RangeResult& output = result.ranges.emplace_back();
@@ -122,15 +124,28 @@ class GrpcClient final : public EtcdClient {
   Task<Result<EtcdMemberStatus>> GetStatus(std::size_t index, Duration timeout) override {
     auto call = Send<etcd::StatusResponse>(index, kStatusMethod, "", timeout);
     SF_CO_ASSIGN_OR_RETURN(const etcd::StatusResponse response, co_await call);
+    const bool has_space_alarm = std::ranges::any_of(
+        response.errors(),
+        [](const std::string& text) { return text.find("alarm:NOSPACE") != std::string::npos; });
     co_return EtcdMemberStatus{response.header().member_id(), response.leader_id(),
-                               response.used_bytes()};
+                               response.used_bytes(), has_space_alarm,
+                               response.header().revision()};
+  }
+
+  Task<Status> Compact(std::size_t index, Revision revision, Duration timeout) override {
+    etcd::CompactionRequest request;
+    request.set_revision(revision);
+    auto call =
+        Send<etcd::EmptyResponse>(index, kCompactMethod, request.SerializeAsString(), timeout);
+    const Status status = (co_await call).status();
+    co_return status.message().ends_with("has been compacted") ? Status() : status;
   }
 
   Task<Status> MoveLeader(std::size_t index, std::uint64_t target_id, Duration timeout) override {
     etcd::MoveLeaderRequest request;
     request.set_target_id(target_id);
-    auto call = Send<etcd::MoveLeaderResponse>(index, kMoveLeaderMethod,
-                                               request.SerializeAsString(), timeout);
+    auto call =
+        Send<etcd::EmptyResponse>(index, kMoveLeaderMethod, request.SerializeAsString(), timeout);
     co_return (co_await call).status();
   }
 

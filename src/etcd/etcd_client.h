@@ -14,6 +14,8 @@ struct EtcdMemberStatus {
   std::uint64_t leader_id = 0;  // 0 if it knows none.
   // The pages of its database that hold keys, or revisions that are not compacted yet.
   std::uint64_t used_bytes = 0;
+  bool has_space_alarm = false;
+  Revision revision = 0;
 
   bool IsLeader() const { return member_id == leader_id; }
 };
@@ -33,6 +35,7 @@ class EtcdClient {
   virtual Task<Result<TransactionResult>> Execute(std::size_t index, const Transaction& transaction,
                                                   Duration timeout) = 0;
   virtual Task<Result<EtcdMemberStatus>> GetStatus(std::size_t index, Duration timeout) = 0;
+  virtual Task<Status> Compact(std::size_t index, Revision revision, Duration timeout) = 0;
   // The member at `index` must be the leader.
   virtual Task<Status> MoveLeader(std::size_t index, std::uint64_t target_id, Duration timeout) = 0;
 };

@@ -1,7 +1,12 @@
 #include "etcd/etcd_store.h"
 
+#include <functional>
+
 #include "base/failover.h"
+#include "base/run_on_executor.h"
+#include "base/thread_pool.h"
 #include "etcd/etcd_client.h"
+#include "etcd/quota_query.h"
 #include "protocol/meta_types.h"
 
 namespace stripeflow {
@@ -11,43 +16,104 @@ constexpr Duration kHedgeDelay = 400ms;
 // A follower loses the proposals that it forwards to a dead leader, and reports that 7 s later.
 constexpr Duration kFirstAttemptTimeout = 1s;
 constexpr Duration kTransactionTimeout = 12s;
+constexpr Duration kQuotaInterval = 5s;
 
-class EtcdStore final : public KeyValueStore {
+class EtcdStore final : public KeyValueDatabase {
  public:
-  EtcdStore(EventLoop& loop, std::unique_ptr<EtcdClient> client, std::size_t member_count)
+  EtcdStore(EventLoop& loop, std::unique_ptr<EtcdClient> client, std::vector<std::string> addresses,
+            std::string certificate_directory)
       : loop_(loop),
         client_(std::move(client)),
-        failover_(loop, member_count, kHedgeDelay,
-                  [](const Status& error) { return error.code() == kMetaUnavailableError; }) {}
+        addresses_(std::move(addresses)),
+        certificate_directory_(std::move(certificate_directory)),
+        failover_(loop, addresses_.size(), kHedgeDelay,
+                  [](const Status& error) { return error.code() == kMetaUnavailableError; }),
+        quotas_(addresses_.size()),
+        threads_(loop, "etcd-quota", addresses_.size()) {}
 
   Task<Result<TransactionResult>> Execute(Transaction transaction) override {
+    auto call = CallAnyMember<TransactionResult>([&](std::size_t index, Duration timeout) {
+      return client_->Execute(index, transaction, timeout);
+    });
+    co_return co_await call;
+  }
+
+  Task<Result<DatabaseStatus>> GetStatus() override {
+    if (tasks_.size() == 0) {
+      for (std::size_t index = 0; index < addresses_.size(); ++index)
+        tasks_.Spawn(TrackQuota(index));
+    }
+    return CallAnyMember<DatabaseStatus>(std::bind_front(&EtcdStore::GetMemberStatus, this));
+  }
+
+  Task<Status> Compact(Revision revision) override {
+    auto call = CallAnyMember<EmptyReply>(
+        [&](std::size_t index, Duration timeout) -> Task<Result<EmptyReply>> {
+          SF_CO_RETURN_IF_ERROR(co_await client_->Compact(index, revision, timeout));
+          co_return EmptyReply();
+        });
+    co_return (co_await call).status();
+  }
+
+ private:
+  template <typename T>
+  Task<Result<T>> CallAnyMember(Function<Task<Result<T>>(std::size_t, Duration)> send) {
     const TimePoint start_time = loop_.Now();
-    Task<Result<TransactionResult>> call = failover_.Call<TransactionResult>(
+    Task<Result<T>> call = failover_.Call<T>(
         [&](std::size_t index) {
           // The timeout grows, so that a slow cluster still makes progress.
-          const Duration timeout = kFirstAttemptTimeout + (loop_.Now() - start_time) / 2;
-          return client_->Execute(index, transaction, timeout);
+          return send(index, kFirstAttemptTimeout + (loop_.Now() - start_time) / 2);
         },
         start_time + kTransactionTimeout);
-    Result<TransactionResult> result = co_await call;
+    Result<T> result = co_await call;
     if (result.status().code() != ETIMEDOUT) co_return result;
     co_return MakeError(kMetaUnavailableError, "etcd is unavailable: {}",
                         result.status().message());
   }
 
- private:
+  // The first member to reach its own quota stops all of them.
+  Task<Result<DatabaseStatus>> GetMemberStatus(std::size_t index, Duration timeout) {
+    SF_CO_ASSIGN_OR_RETURN(const auto status, co_await client_->GetStatus(index, timeout));
+    if (!quotas_[index]) SF_CO_RETURN_IF_ERROR(co_await UpdateQuota(index));
+    std::uint64_t quota = UINT64_MAX;
+    for (const auto& member_quota : quotas_) quota = std::min(quota, member_quota.value_or(quota));
+    co_return DatabaseStatus{status.revision, {quota, status.used_bytes, status.has_space_alarm}};
+  }
+
+  Task<Status> UpdateQuota(std::size_t index) {
+    auto fetch =
+        RunOnExecutor(loop_, threads_,
+                      std::bind_front(FetchEtcdQuota, addresses_[index], certificate_directory_));
+    const Result<std::uint64_t> quota = co_await fetch;
+    quotas_[index] = quota.ok() ? std::optional(*quota) : std::nullopt;
+    co_return quota.status();
+  }
+
+  Task<> TrackQuota(std::size_t index) {
+    while (true) {
+      co_await SleepFor(loop_, kQuotaInterval);
+      // GetMemberStatus reports a failure that matters.
+      std::ignore = co_await UpdateQuota(index);
+    }
+  }
+
   EventLoop& loop_;
   std::unique_ptr<EtcdClient> client_;
+  const std::vector<std::string> addresses_;
+  const std::string certificate_directory_;
   Failover failover_;
+  std::vector<std::optional<std::uint64_t>> quotas_;  // Of the members that answer.
+  ThreadPool threads_;
+  TaskScope tasks_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<KeyValueStore>> CreateEtcdStore(EventLoop& loop,
-                                                       const std::vector<std::string>& addresses,
-                                                       const std::string& certificate_directory) {
+Result<std::unique_ptr<KeyValueDatabase>> CreateEtcdStore(
+    EventLoop& loop, const std::vector<std::string>& addresses,
+    const std::string& certificate_directory) {
   SF_ASSIGN_OR_RETURN(auto client, EtcdClient::Create(loop, addresses, certificate_directory));
-  return std::make_unique<EtcdStore>(loop, std::move(client), addresses.size());
+  return std::make_unique<EtcdStore>(loop, std::move(client), addresses, certificate_directory);
 }
 
 }  // namespace stripeflow

@@ -6,6 +6,7 @@
 
 #include "base/result.h"
 #include "base/task.h"
+#include "protocol/meta_space_messages.h"
 #include "protocol/version.h"
 
 namespace stripeflow {
@@ -64,6 +65,7 @@ struct TransactionResult {
   // The store's revision afterwards, which is that of the transaction's writes.
   Revision revision = 0;
   std::vector<RangeResult> ranges;  // One for each read, if `is_applied`.
+  std::uint64_t term = 0;           // Changes with each election of a leader.
 };
 
 // The part of etcd that the metadata service uses, for one event loop.
@@ -76,6 +78,20 @@ class KeyValueStore {
   // `is_applied` proves nothing, like the error kMetaUnavailableError. Writes should falsify one of
   // the transaction's own comparisons.
   virtual Task<Result<TransactionResult>> Execute(Transaction transaction) = 0;
+};
+
+struct DatabaseStatus {
+  Revision revision = 0;
+  MetadataSpace space;
+};
+
+// A KeyValueStore with the maintenance calls of etcd.
+class KeyValueDatabase : public KeyValueStore {
+ public:
+  // As one member sees it.
+  virtual Task<Result<DatabaseStatus>> GetStatus() = 0;
+  // Starts to free the values that were replaced or deleted at or before `revision`.
+  virtual Task<Status> Compact(Revision revision) = 0;
 };
 
 }  // namespace stripeflow

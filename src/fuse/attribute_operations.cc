@@ -272,6 +272,8 @@ Task<Status> GetFileSystemStatus(Shard& shard, Request& request) {
   status.f_bfree =
       (space.capacity_bytes - std::min(space.used_bytes, space.capacity_bytes)) / kBlockSize;
   status.f_bavail = space.available_bytes / kBlockSize;
+  status.f_files = shard.space_monitor().metadata_space().GetFileCapacity();
+  status.f_ffree = status.f_favail = shard.space_monitor().metadata_space().GetFreeFileCount();
   status.f_namemax = kMaxNameSize;
   request.Reply(fuse_reply_statfs, &status);
   co_return Status();

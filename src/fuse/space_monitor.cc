@@ -27,6 +27,8 @@ Task<SpaceStatus> SpaceMonitor::GetSpace() {
 
 Task<> SpaceMonitor::SurveyServers() {
   is_surveying_ = true;
+  Task<> metadata_query = QueryMetadataSpace();
+  metadata_query.Start();
   const auto view = co_await link_.meta().GetView(kMaxAge, survey_start_time_ + kSurveyTimeout);
   if (view.ok()) {
     std::erase_if(servers_, [&](const auto& entry) { return !(*view)->FindServer(entry.first); });
@@ -43,8 +45,16 @@ Task<> SpaceMonitor::SurveyServers() {
     }
     co_await WhenAll(std::move(queries));
   }
+  co_await metadata_query;
   is_surveying_ = false;
   survey_ended_.NotifyAll();
+}
+
+Task<> SpaceMonitor::QueryMetadataSpace() {
+  const GetMetadataSpaceRequest request;
+  const Result<MetadataSpace> space =
+      co_await link_.meta().Call(request, survey_start_time_ + kSurveyTimeout);
+  if (space.ok()) metadata_space_ = *space;
 }
 
 Task<> SpaceMonitor::QueryServer(Server& server) {

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "fuse/cluster_link.h"
+#include "protocol/meta_space_messages.h"
 #include "protocol/status_messages.h"
 
 namespace stripeflow::mount {
@@ -16,6 +17,8 @@ class SpaceMonitor {
 
   // Returns the sum over all servers.
   Task<SpaceStatus> GetSpace();
+  // As of the last GetSpace.
+  const MetadataSpace& metadata_space() const { return metadata_space_; }
 
  private:
   struct Server {
@@ -24,12 +27,14 @@ class SpaceMonitor {
   };
 
   Task<> SurveyServers();
+  Task<> QueryMetadataSpace();
   Task<> QueryServer(Server& server);
 
   ClusterLink& link_;
   Network& network_;
   Credentials credentials_;
   std::map<ServerId, Server> servers_;
+  MetadataSpace metadata_space_;
   TimePoint survey_start_time_ = TimePoint::min();
   bool is_surveying_ = false;
   Condition survey_ended_;

@@ -36,21 +36,23 @@ std::optional<FileLock> FindConflict(const LockList& locks, const FileLock& lock
 void ApplyLock(LockList& locks, FileLock lock) {
   const std::uint64_t start = lock.start;
   const std::uint64_t end = lock.end;
-  LockList updated;
-  for (const FileLock& held : locks) {
+  LockList added;
+  EraseLocks(locks, [&](const FileLock& held) {
     if (held.kind != lock.kind || !HaveSameOwner(held, lock) || held.end < start ||
         end < held.start) {
-      updated.push_back(held);
-    } else if (held.mode == lock.mode) {
+      return false;
+    }
+    if (held.mode == lock.mode) {
       lock.start = std::min(lock.start, held.start);
       lock.end = std::max(lock.end, held.end);
     } else {
-      if (held.start < start) updated.emplace_back(held).end = start;
-      if (end < held.end) updated.emplace_back(held).start = end;
+      if (held.start < start) added.emplace_back(held).end = start;
+      if (end < held.end) added.emplace_back(held).start = end;
     }
-  }
-  if (lock.mode != LockMode::kUnlocked) updated.push_back(lock);
-  locks = std::move(updated);
+    return true;
+  });
+  if (lock.mode != LockMode::kUnlocked) added.push_back(lock);
+  locks.insert(locks.end(), added.begin(), added.end());
 }
 
 }  // namespace stripeflow::meta

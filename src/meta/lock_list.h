@@ -15,6 +15,16 @@ Status ValidateLock(const FileLock& lock);
 // Returns a lock of another owner that prevents `lock`.
 std::optional<FileLock> FindConflict(const LockList& locks, const FileLock& lock);
 
+// Fills each gap with the last lock, so that all other locks keep their indexes.
+template <typename Predicate>
+void EraseLocks(LockList& locks, Predicate is_erased) {
+  for (std::size_t index = locks.size(); index-- > 0;) {
+    if (!is_erased(locks[index])) continue;
+    locks[index] = locks.back();
+    locks.pop_back();
+  }
+}
+
 // Sets the mode of `lock`'s range for its owner. The owner's other locks are split or merged.
 void ApplyLock(LockList& locks, FileLock lock);
 

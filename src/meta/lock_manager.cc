@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "meta/lock_list.h"
+#include "meta/lock_pages.h"
 
 namespace stripeflow::meta {
 namespace {
@@ -12,51 +12,54 @@ constexpr std::size_t kMaxLockCount = 16384;
 constexpr Duration kMaxWaitTime = 400ms;
 constexpr Duration kPollInterval = 20ms;
 
-void WriteLocks(Operation& operation, FileId file, SessionId session, const LockList& locks) {
-  if (locks.empty()) {
-    operation.Delete(kLocks.GetKey(file));
-  } else {
-    operation.Write(kLocks.GetKey(file), locks);
-  }
-  if (std::ranges::count(locks, session, &FileLock::session) == 0) {
+void WriteSessionLocks(Operation& operation, FileId file, SessionId session,
+                       const StoredLocks& stored) {
+  WriteLocks(operation, file, stored);
+  if (std::ranges::count(stored.locks, session, &FileLock::session) == 0) {
     operation.Delete(kLockedFiles.GetKey(session, file));
   } else {
     operation.Write(kLockedFiles.GetKey(session, file), Marker());
   }
 }
 
-Task<Result<LockReply>> TryLock(Operation& operation, const SetLockRequest& request) {
+Task<Result<LockReply>> TryLock(Operation& operation, SpaceLimiter& space,
+                                const SetLockRequest& request) {
   const SessionId id = request.lock.session;
-  auto locks_task = operation.Read<LockList>(kLocks.GetKey(request.file));
+  auto locks_task = ReadLocks(operation, request.file);
   locks_task.Start();
   SF_CO_ASSIGN_OR_RETURN(const auto session,
                          co_await operation.Read<SessionRecord>(kSessions.GetKey(id)));
-  SF_CO_ASSIGN_OR_RETURN(auto locks, co_await locks_task);
+  SF_CO_ASSIGN_OR_RETURN(auto stored, co_await locks_task);
   if (!session.exists()) co_return MakeSessionLostError(id);
   if (request.sequence == session.value.last_lock_sequence) co_return session.value.last_lock_reply;
   if (request.sequence < session.value.last_lock_sequence) {
     co_return MakeError(kPreconditionError, "lock sequence={} is outdated", request.sequence);
   }
-  const LockReply reply{FindConflict(locks.value, request.lock)};
+  const LockReply reply{FindConflict(stored.locks, request.lock)};
+  const std::size_t old_count = stored.locks.size();
   if (!reply.conflict) {
-    const std::size_t old_count = locks.value.size();
-    ApplyLock(locks.value, request.lock);
-    SF_CHECK(!FindConflict(locks.value, request.lock));  // I17
-    if (locks.value.size() > std::max(old_count, kMaxLockCount)) {
+    ApplyLock(stored.locks, request.lock);
+    SF_CHECK(!FindConflict(stored.locks, request.lock));  // I17
+    if (stored.locks.size() > std::max(old_count, kMaxLockCount)) {
       co_return MakeError(ENOBUFS, "file={} has {} locks, which is the limit", request.file,
                           old_count);
     }
-    WriteLocks(operation, request.file, id, locks.value);
+    WriteSessionLocks(operation, request.file, id, stored);
+  }
+  if (request.lock.mode != LockMode::kUnlocked || stored.locks.size() > old_count) {
+    SF_CO_RETURN_IF_ERROR(space.CheckRoom(WriteClass::kChange));
   }
   // A refusal is stored too, so that a delayed copy of the request cannot acquire the lock later.
   operation.Write(kSessions.GetKey(id), SessionRecord{request.sequence, reply});
+  if (!reply.conflict) operation.Write(kLastMutationKey, Marker());
+  space.NoteWrites(operation.transaction());
   co_return reply;
 }
 
 Task<Result<EmptyReply>> RemoveLocks(Operation& operation, SessionId session, FileId file) {
-  SF_CO_ASSIGN_OR_RETURN(auto locks, co_await operation.Read<LockList>(kLocks.GetKey(file)));
-  std::erase_if(locks.value, [&](const FileLock& lock) { return lock.session == session; });
-  WriteLocks(operation, file, session, locks.value);
+  SF_CO_ASSIGN_OR_RETURN(auto stored, co_await ReadLocks(operation, file));
+  EraseLocks(stored.locks, [&](const FileLock& lock) { return lock.session == session; });
+  WriteSessionLocks(operation, file, session, stored);
   co_return EmptyReply();
 }
 
@@ -65,8 +68,8 @@ Task<Result<EmptyReply>> RemoveLocks(Operation& operation, SessionId session, Fi
 Task<Result<LockReply>> LockManager::SetLock(SetLockRequest request) {
   SF_CO_RETURN_IF_ERROR(ValidateLock(request.lock));
   if (request.sequence == 0) co_return MakeError(EINVAL, "lock sequence is 0");
-  auto update =
-      runner_.Run<LockReply>([&](Operation& operation) { return TryLock(operation, request); });
+  auto update = runner_.Run<LockReply>(
+      [&](Operation& operation) { return TryLock(operation, space_, request); });
   Result<LockReply> reply = co_await update;
   if (request.lock.mode != LockMode::kExclusive) lock_changed_.NotifyAll();
   co_return reply;
@@ -77,9 +80,9 @@ Task<Result<LockReply>> LockManager::TestLock(TestLockRequest request) {
   EventLoop& loop = runner_.loop();
   const TimePoint deadline = loop.Now() + kMaxWaitTime;
   while (true) {
-    SF_CO_ASSIGN_OR_RETURN(const auto locks, co_await ReadValue<LockList>(
-                                                 runner_.store(), kLocks.GetKey(request.file)));
-    const LockReply reply{FindConflict(locks.value, request.lock)};
+    Operation read(runner_.store(), /*is_retry=*/false);
+    SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await ReadLocks(read, request.file));
+    const LockReply reply{FindConflict(stored.locks, request.lock)};
     if (!reply.conflict || !request.waits || loop.Now() >= deadline) co_return reply;
     co_await lock_changed_.WaitUntil(loop.Now() + AddJitter(loop, kPollInterval));
   }

@@ -4,10 +4,11 @@
 
 namespace stripeflow::meta {
 
-// Cluster-wide advisory locks. A file's locks are one value in the store.
+// Cluster-wide advisory locks.
 class LockManager {
  public:
-  explicit LockManager(OperationRunner& runner) : runner_(runner), lock_changed_(runner.loop()) {}
+  LockManager(OperationRunner& runner, SpaceLimiter& space)
+      : runner_(runner), space_(space), lock_changed_(runner.loop()) {}
 
   Task<Result<LockReply>> SetLock(SetLockRequest request);
   Task<Result<LockReply>> TestLock(TestLockRequest request);
@@ -16,6 +17,7 @@ class LockManager {
 
  private:
   OperationRunner& runner_;
+  SpaceLimiter& space_;
   // Only for changes through this service. Waiters poll for those through the others.
   Condition lock_changed_;
 };

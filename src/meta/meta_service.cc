@@ -29,23 +29,24 @@ constexpr bool kIsNoneOf = (!std::is_same_v<Request, Exceptions> && ...);
 template <typename Request>
 constexpr bool kNeedsConfirmedEtcd =
     kIsNoneOf<Request, GetClusterViewRequest, RegisterRequest, HeartbeatRequest,
-              GetFileEventsRequest, RenewSessionRequest, AcceptRestoreRequest>;
+              GetFileEventsRequest, RenewSessionRequest, AcceptRestoreRequest,
+              GetMetadataSpaceRequest>;
 
-template <typename Reply>
-Task<Result<Reply>> ReturnError(Status error) {
-  co_return error;
-}
+// A deletion of an open file needs a session, and users cannot repeat these calls at will.
+template <typename Request>
+constexpr bool kIsLimitedBySpace = kIsNoneOf<Request, OpenSessionRequest, SetDrainingRequest>;
 
 // Connects the components to each other and to the network.
 class RunningService final : public MetaService {
  public:
-  RunningService(EventLoop& loop, KeyValueStore& store, const ClusterSettings& settings,
+  RunningService(EventLoop& loop, KeyValueDatabase& store, const ClusterSettings& settings,
                  const MetaServiceOptions& options, std::unique_ptr<Service> service)
       : ordered_store_(store),
         measured_store_(loop, ordered_store_),
         guard_(loop, measured_store_, settings.GetLeaseDuration()),
         batching_store_(loop, guard_),
         store_(batching_store_),
+        space_(loop, store),
         runner_(loop, store_),
         views_(loop, store_, settings,
                options.has_failover && settings.redundancy == Redundancy::kParity),
@@ -53,7 +54,7 @@ class RunningService final : public MetaService {
         tree_(runner_, views_, events_, hints_, store_),
         attributes_(loop, events_, store_),
         membership_(runner_, views_, events_, guard_, options.rebuild_delay),
-        locks_(runner_),
+        locks_(runner_, space_),
         sessions_(runner_, settings, tree_, locks_),
         request_expiry_(store_),
         service_(std::move(service)) {
@@ -64,7 +65,8 @@ class RunningService final : public MetaService {
 
   Task<> Start() {
     while (true) {
-      const Status status = co_await guard_.Poll();
+      Status status = co_await space_.Poll();
+      if (status.ok()) status = co_await guard_.Poll();
       if (status.ok()) break;
       LogFailure(status);
       co_await SleepFor(runner_.loop(), kStartupRetryDelay);
@@ -79,6 +81,7 @@ class RunningService final : public MetaService {
     list.AddValue("connections", "Open connections", service_->GetSessionCount());
     AddViewMetrics(list, views_.cached_view());
     measured_store_.AddMetrics(list);
+    AddSpaceMetrics(list, space_.GetSpace());
     for (const auto& [name, counter] : call_counters_) {
       list.SetLabel("call", name);
       counter.AddMetrics(list, "meta_call");
@@ -91,6 +94,8 @@ class RunningService final : public MetaService {
     RouteOperation<LookupRequest>("lookup", std::bind_front(LookUpFile, std::ref(hints_)));
     RouteOperation<ReadDirectoryRequest>("read_directory",
                                          std::bind_front(ReadDirectory, std::ref(hints_)));
+    Route<GetMetadataSpaceRequest>("get_metadata_space",
+                                   [this](GetMetadataSpaceRequest) { return GetSpace(); });
     RouteOperation<ListFilesRequest>("list_files", ListFiles);
     RouteOperation<GetLayoutsRequest>("get_layouts", GetLayouts);
     RouteOperation<CreateRequest>("create", std::bind_front(&DirectoryTree::Create, &tree_));
@@ -143,6 +148,7 @@ class RunningService final : public MetaService {
 
   // Every service does all maintenance. Each step is conditional, so no leader is needed.
   void StartMaintenance() {
+    tasks_.Spawn(Repeat(SpaceLimiter::kPollInterval, [this] { return space_.Poll(); }));
     tasks_.Spawn(Repeat(RollbackGuard::kPollInterval, [this] { return guard_.Poll(); }));
     tasks_.Spawn(Repeat(LeaseTracker::kPollInterval, [this] { return membership_.CheckLeases(); }));
     tasks_.Spawn(
@@ -156,13 +162,21 @@ class RunningService final : public MetaService {
   // `name` labels the call's metrics. `handler` is as for Service::HandleCalls.
   template <typename Request, typename Handler>
   void RouteCall(std::string_view name, Handler handler) {
-    service_->HandleCalls<Request>([this, &counter = call_counters_[name], handler](
-                                       CallContext& context, Request request) {
-      const Status status = kNeedsConfirmedEtcd<Request> ? guard_.CheckConfirmed() : Status();
-      return counter.Measure(runner_.loop(), status.ok()
-                                                 ? handler(context, std::move(request))
-                                                 : ReturnError<typename Request::Reply>(status));
-    });
+    service_->HandleCalls<Request>(
+        [this, &counter = call_counters_[name], handler](CallContext& context, Request request) {
+          Task<Result<typename Request::Reply>> call = handler(context, std::move(request));
+          return counter.Measure(runner_.loop(), kNeedsConfirmedEtcd<Request>
+                                                     ? RunIfConfirmed(std::move(call))
+                                                     : std::move(call));
+        });
+  }
+
+  template <typename Reply>
+  Task<Result<Reply>> RunIfConfirmed(Task<Result<Reply>> call) {
+    SF_CO_RETURN_IF_ERROR(guard_.CheckConfirmed());
+    Result<Reply> reply = co_await call;
+    SF_CO_RETURN_IF_ERROR(guard_.CheckConfirmed());
+    co_return reply;
   }
 
   // `handler` has the signature Task<Result<Request::Reply>>(Request).
@@ -179,7 +193,8 @@ class RunningService final : public MetaService {
       using Reply = typename Request::Reply;
       if constexpr (requires { request.request_id; }) {
         const RequestId id = request.request_id;
-        return runner_.RunOnce<Reply>(id, BindRequest(body, std::move(request)));
+        return runner_.RunOnce<Reply>(id, BindRequest(body, std::move(request)),
+                                      kIsLimitedBySpace<Request> ? &space_ : nullptr);
       } else {
         return runner_.Run<Reply>(BindRequest(body, std::move(request)));
       }
@@ -192,6 +207,8 @@ class RunningService final : public MetaService {
       return body(operation, request);
     };
   }
+
+  Task<Result<MetadataSpace>> GetSpace() const { co_return space_.GetSpace(); }
 
   Task<Result<ClusterView>> CopyView() {
     SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views_.GetCurrentView());
@@ -227,6 +244,7 @@ class RunningService final : public MetaService {
   RollbackGuard guard_;
   BatchingStore batching_store_;
   RecordingStore store_;
+  SpaceLimiter space_;
   OperationRunner runner_;
   ViewCache views_;
   EventLog events_;
@@ -259,7 +277,7 @@ Task<Result<ClusterSettings>> WaitForSettings(EventLoop& loop, KeyValueStore& st
 }  // namespace meta
 
 Task<Result<std::unique_ptr<MetaService>>> MetaService::Create(EventLoop& loop, Network& network,
-                                                               KeyValueStore& store,
+                                                               KeyValueDatabase& store,
                                                                MetaServiceOptions options) {
   SF_CO_ASSIGN_OR_RETURN(const auto settings, co_await meta::WaitForSettings(loop, store, options));
   const ServiceOptions service_options{.listen_address = options.listen_address,

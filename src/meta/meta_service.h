@@ -37,7 +37,7 @@ class MetaService {
   // Waits until the store answers, initializes or checks the cluster's settings and format
   // version, and starts listening. The arguments must outlive the service.
   static Task<Result<std::unique_ptr<MetaService>>> Create(EventLoop& loop, Network& network,
-                                                           KeyValueStore& store,
+                                                           KeyValueDatabase& store,
                                                            MetaServiceOptions options);
   virtual ~MetaService() = default;
 

@@ -6,6 +6,7 @@
 #include "etcd/key_value_store.h"
 #include "meta/schema.h"
 #include "meta/snapshot_store.h"
+#include "meta/space_limiter.h"
 
 namespace stripeflow::meta {
 
@@ -99,23 +100,25 @@ class OperationRunner {
   // For reads, and for writes that may be applied twice. After an error nothing is written.
   template <typename Reply>
   Task<Result<Reply>> Run(Body<Reply> body) {
-    return Repeat<Reply>(std::move(body), std::nullopt);
+    return Repeat<Reply>(std::move(body), std::nullopt, nullptr);
   }
   // Stores the outcome with the writes. Every copy of the request gets that outcome, even an error.
+  // With `space`, the writes may be refused, and an outcome without writes may not be stored.
   template <typename Reply>
-  Task<Result<Reply>> RunOnce(RequestId id, Body<Reply> body) {
-    return Repeat<Reply>(std::move(body), kRequests.GetKey(id.client_id, id.sequence));
+  Task<Result<Reply>> RunOnce(RequestId id, Body<Reply> body, SpaceLimiter* space = nullptr) {
+    return Repeat<Reply>(std::move(body), kRequests.GetKey(id.client_id, id.sequence), space);
   }
 
  private:
   template <typename Reply>
-  Task<Result<Reply>> Repeat(Body<Reply> body, std::optional<std::string> request_key) {
+  Task<Result<Reply>> Repeat(Body<Reply> body, std::optional<std::string> request_key,
+                             SpaceLimiter* space) {
     const TimePoint start_time = loop_.Now();
     for (std::size_t conflict_count = 0;; ++conflict_count) {
       Operation operation(store_, conflict_count > 0);
       Result<Reply> reply = co_await body(operation);
       if (request_key && IsFinal(reply.status())) {
-        reply = co_await CommitOnce(operation, *request_key, std::move(reply));
+        reply = co_await CommitOnce(operation, *request_key, std::move(reply), space);
       } else if (reply.ok() && operation.transaction().has_writes()) {
         reply = co_await Commit(operation, std::move(reply));
       }
@@ -132,13 +135,26 @@ class OperationRunner {
   }
 
   template <typename Reply>
-  Task<Result<Reply>> CommitOnce(Operation& operation, std::string key, Result<Reply> reply) {
+  Task<Result<Reply>> CommitOnce(Operation& operation, std::string key, Result<Reply> reply,
+                                 SpaceLimiter* space) {
     if (!reply.ok()) operation.DiscardWrites();
-    if (operation.transaction().has_writes()) operation.Write(kLastMutationKey, Marker());
+    if (space != nullptr && operation.transaction().has_writes()) {
+      Status room = space->CheckRoom(ClassifyWrites(operation.transaction()));
+      if (!IsFinal(room)) co_return room;
+      if (!room.ok()) {
+        reply = std::move(room);
+        operation.DiscardWrites();
+      }
+    }
     operation.Watch(key, 0);
-    operation.Write(key,
-                    RequestRecord{reply.status().code(),
-                                  reply.ok() ? EncodeValue(*reply) : reply.status().message()});
+    const bool has_writes = operation.transaction().has_writes();
+    if (has_writes) operation.Write(kLastMutationKey, Marker());
+    if (has_writes || space == nullptr || space->CheckRoom(WriteClass::kOutcomeOnly).ok()) {
+      operation.Write(key,
+                      RequestRecord{reply.status().code(),
+                                    reply.ok() ? EncodeValue(*reply) : reply.status().message()});
+    }
+    if (space != nullptr) space->NoteWrites(operation.transaction());
     reply = co_await Commit(operation, std::move(reply));
     if (!IsConflict(reply.status())) co_return reply;
     SF_CO_ASSIGN_OR_RETURN(const auto record, co_await ReadValue<RequestRecord>(store_, key));

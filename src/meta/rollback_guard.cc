@@ -16,20 +16,36 @@ constexpr Duration kRaiseTimeout = 500ms;
 
 Task<Result<TransactionResult>> RollbackGuard::Execute(Transaction transaction) {
   if (is_rolled_back()) co_return MakeRollbackError();
-  if (start_revision_ == 0) co_return MakeError(kMetaUnavailableError, "etcd has not answered yet");
-  const Revision min_revision = max_revision_;
+  if (!has_polled_) co_return MakeError(kMetaUnavailableError, "etcd has not answered yet");
+  const bool is_unconditional = transaction.comparisons.empty();
+  const bool is_mutation = std::ranges::count(transaction.puts, kLastMutationKey, &Put::key) > 0;
+  // What another service has found stops this one at once.
+  transaction.comparisons.push_back({kRollbackKey, record_revision_});
+  const Revision min_revision = mutation_revision_;
+  const std::uint64_t term = term_;
   SF_CO_ASSIGN_OR_RETURN(TransactionResult result, co_await store_.Execute(std::move(transaction)));
+  NoteResult(result);
   CheckRevision(result.revision, min_revision);
   if (is_rolled_back()) co_return MakeRollbackError();
+  if (result.term != term || (is_unconditional && !result.is_applied)) {
+    co_return MakeError(kMetaUnavailableError,
+                        "etcd at term={} must be checked for a rollback again", result.term);
+  }
+  if (is_mutation && result.is_applied) {
+    mutation_revision_ = std::max(mutation_revision_, result.revision);
+  }
   co_return result;
 }
 
 Task<Status> RollbackGuard::Poll() {
-  Transaction read{.reads = {{kRollbackKey}}};
-  if (!is_confirmed_) read.reads.push_back(kServerLeases.GetRange());
-  const Revision min_revision = max_revision_;
+  Transaction read{.reads = {{kRollbackKey}, {kLastMutationKey}}};
+  const bool reads_leases = !is_confirmed_;
+  if (reads_leases) read.reads.push_back(kServerLeases.GetRange());
+  const Revision min_revision = mutation_revision_;
   SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(std::move(read)));
   SF_CO_ASSIGN_OR_RETURN(const auto stored, DecodeStored<RollbackRecord>(result.ranges[0]));
+  SF_CO_ASSIGN_OR_RETURN(const auto mutation, DecodeStored<Marker>(result.ranges[1]));
+  NoteResult(result);
   if (stored.value.generation > generation_) {
     SF_CO_RETURN_IF_ERROR(co_await StartGeneration(stored.value.generation));
     co_return co_await Poll();
@@ -40,7 +56,7 @@ Task<Status> RollbackGuard::Poll() {
                     "has seen",
                     stored.value.generation, generation_));
   }
-  CheckRevision(result.revision, min_revision);
+  CheckRevision(mutation.revision, min_revision);
   if (has_unpublished_rollback_ && stored.value.description.empty()) {
     const RollbackRecord record{stored.value.generation, rollback_description_,
                                 loop_.GetUnixTimeNs()};
@@ -50,7 +66,14 @@ Task<Status> RollbackGuard::Poll() {
   }
   has_unpublished_rollback_ = false;
   rollback_description_ = stored.value.description;
-  if (!is_confirmed_ && !is_rolled_back()) CountRenewals(result.ranges[1].entries, result.revision);
+  record_revision_ = stored.revision;
+  has_polled_ = true;
+  if (is_rolled_back()) {
+    WithdrawConfirmation();
+    co_return Status();
+  }
+  mutation_revision_ = std::max(mutation_revision_, mutation.revision);
+  if (reads_leases) CountRenewals(result.ranges[2].entries, result.revision);
   co_return Status();
 }
 
@@ -101,8 +124,19 @@ Task<Result<EmptyReply>> RollbackGuard::AcceptRestore() {
   co_return co_await accept;
 }
 
+// A member that comes back with an old disk can take effect only through an election.
+void RollbackGuard::NoteResult(const TransactionResult& result) {
+  max_revision_ = std::max(max_revision_, result.revision);
+  if (std::exchange(term_, result.term) != result.term) WithdrawConfirmation();
+}
+
+void RollbackGuard::WithdrawConfirmation() {
+  is_confirmed_ = false;
+  start_revision_ = 0;
+  first_renewal_time_.reset();
+}
+
 void RollbackGuard::CheckRevision(Revision revision, Revision min_revision) {
-  max_revision_ = std::max(max_revision_, revision);
   if (revision >= min_revision) return;
   NoteRollback(
       fmt::format("its revision={} is below revision={}, which a metadata service has seen",
@@ -124,12 +158,11 @@ void RollbackGuard::NoteRollback(std::string description) {
 }
 
 Task<Status> RollbackGuard::StartGeneration(std::uint64_t generation) {
-  is_confirmed_ = false;
-  if (max_revision_ != 0) SF_CO_RETURN_IF_ERROR(co_await RaiseRevision(max_revision_));
+  WithdrawConfirmation();
+  if (has_polled_) SF_CO_RETURN_IF_ERROR(co_await RaiseRevision(max_revision_));
   generation_ = generation;
   has_unpublished_rollback_ = false;
-  start_revision_ = 0;
-  first_renewal_time_.reset();
+  mutation_revision_ = 0;
   co_return Status();
 }
 

@@ -9,7 +9,7 @@ namespace stripeflow::meta {
 // Stops the service while etcd lacks changes that it has acknowledged, as after its members came
 // back with old disks.
 //
-// Each service remembers the highest revision that it has seen, and each storage server stores an
+// Each service remembers the last mutation that it has seen, and each storage server stores an
 // EtcdWitness. The first service to find etcd behind one of them writes a RollbackRecord. All
 // transactions then fail, on every service, until the current disks are back or AcceptRestore
 // starts a new generation.
@@ -26,8 +26,8 @@ class RollbackGuard final : public KeyValueStore {
   Task<Status> Poll();
 
   bool is_rolled_back() const { return !rollback_description_.empty(); }
-  // A new service has seen nothing, so it cannot tell whether etcd is current. This fails until
-  // storage servers have renewed their leases, and have thereby passed CheckWitness.
+  // One service may not have seen the lost changes. So after its start and after each election,
+  // this fails until storage servers have renewed their leases, and thereby passed CheckWitness.
   Status CheckConfirmed() const;
   // Must precede each write of the lease of `server`. It prefetches that server's keys into
   // `snapshot`.
@@ -36,6 +36,8 @@ class RollbackGuard final : public KeyValueStore {
   Task<Result<EmptyReply>> AcceptRestore();
 
  private:
+  void NoteResult(const TransactionResult& result);
+  void WithdrawConfirmation();
   // `min_revision` is the highest that was known before the transaction started.
   void CheckRevision(Revision revision, Revision min_revision);
   Status MakeRollbackError() const;
@@ -49,10 +51,14 @@ class RollbackGuard final : public KeyValueStore {
   KeyValueStore& store_;
   const Duration lease_duration_;
   std::uint64_t generation_ = 0;
+  std::uint64_t term_ = 0;
+  bool has_polled_ = false;
   Revision max_revision_ = 0;
+  Revision mutation_revision_ = 0;  // Of kLastMutationKey, which heartbeats do not raise.
+  Revision record_revision_ = 0;    // Of kRollbackKey.
   std::string rollback_description_;
   bool has_unpublished_rollback_ = false;
-  // The first revision that Poll saw in this generation, or 0.
+  // The first revision that Poll saw since the confirmation was withdrawn, or 0.
   Revision start_revision_ = 0;
   std::optional<TimePoint> first_renewal_time_;
   bool is_confirmed_ = false;

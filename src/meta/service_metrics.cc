@@ -40,6 +40,13 @@ void MeasuredStore::AddMetrics(MetricList& list) const {
   list.ClearLabel();
 }
 
+void AddSpaceMetrics(MetricList& list, const MetadataSpace& space) {
+  list.AddValue("etcd_quota_bytes", "Size at which etcd refuses all writes", space.quota_bytes);
+  list.AddValue("etcd_used_bytes", "Used part of etcd's database", space.used_bytes);
+  list.AddValue("free_files", "Estimate of the files that can still be created",
+                space.GetFreeFileCount());
+}
+
 void AddViewMetrics(MetricList& list, const ClusterView& view) {
   const auto count_servers = [&](bool ServerInfo::*condition) {
     return std::ranges::count(view.servers, true, condition);

@@ -52,6 +52,8 @@ class MeasuredStore final : public KeyValueStore {
   CallCounter writes_;
 };
 
+void AddSpaceMetrics(MetricList& list, const MetadataSpace& space);
+
 // Adds the number of storage servers in each condition.
 void AddViewMetrics(MetricList& list, const ClusterView& view);
 

@@ -12,13 +12,14 @@ EtcdWitness ReadStoredWitness(const Store& store) {
 
 void WitnessRecorder::NoteReply(const HeartbeatReply& reply) {
   if (std::tie(reply.generation, reply.lease_revision) <
-      std::tie(latest_.generation, latest_.lease_revision)) {
+      std::tie(stored_.generation, stored_.lease_revision)) {
     return;
   }
-  latest_ = {reply.generation, reply.lease_revision};
-  const bool is_new_generation = latest_.generation != stored_.generation;
-  if (!is_new_generation && reply.last_mutation_revision <= stored_.lease_revision) return;
-  stored_ = latest_;
+  const bool is_new_generation = reply.generation != stored_.generation;
+  const Revision change_revision =
+      std::max(reply.last_mutation_revision, reply.view ? reply.view->revision : 0);
+  if (!is_new_generation && change_revision <= stored_.lease_revision) return;
+  stored_ = {reply.generation, reply.lease_revision};
   // Nothing waits for it: a lost record only leaves an older witness.
   const auto store_variable = [this](Variable variable, std::uint64_t value) {
     store_.Append({.record = SetVariable{variable, value},

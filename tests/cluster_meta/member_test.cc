@@ -23,10 +23,12 @@ class EtcdMemberTest : public EtcdFixture {
     return WaitUntil([&] { return cluster_.ReadLog(name).find(text) != std::string::npos; });
   }
   // Leaves all members stopped. Only members 0 and 1 have /new, and the copy of member 1 lacks it.
-  void CommitWithoutMember2() const {
+  void CommitWithoutMember2() {
     CopyDirectory(Etcd(1));
     cluster_.Kill(Etcd(2));
     ASSERT_TRUE(IsOk(cluster_.Run({"mkdir", "sf:/new"})));
+    // A member logs that an entry is committed with the next one, and --force-new-cluster needs it.
+    ASSERT_TRUE(IsServing(0));
     cluster_.Kill(Etcd(0));
     cluster_.Kill(Etcd(1));
   }

@@ -4,6 +4,7 @@
 
 #include "protocol/data_messages.h"
 #include "protocol/meta_messages.h"
+#include "protocol/meta_space_messages.h"
 #include "protocol/peer_messages.h"
 #include "protocol/pin_messages.h"
 #include "protocol/query_messages.h"
@@ -30,7 +31,7 @@ using MetaRequests =
                SetLockRequest, TestLockRequest, GetClusterViewRequest, RegisterRequest,
                GetFileEventsRequest, HeartbeatRequest, ShutDownRequest, SetDrainingRequest,
                ProgressBarrierRequest, RemoveServerRequest, DeleteUnknownFileRequest,
-               AcceptRestoreRequest>;
+               AcceptRestoreRequest, GetMetadataSpaceRequest>;
 
 // Calls `visit` with a default value of the type of `Types` that `selector` selects.
 template <typename Types, typename Visitor>

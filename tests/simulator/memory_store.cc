@@ -12,6 +12,8 @@ bool ContainsKey(const KeyRange& range, const std::string& key) {
   return range.end.empty() ? key == range.key : key >= range.key && key < range.end;
 }
 
+std::uint64_t GetStoredSize(const KeyValue& entry) { return entry.key.size() + entry.value.size(); }
+
 Status ValidateTransaction(const Transaction& transaction) {
   const std::size_t operation_count =
       std::max(transaction.comparisons.size(),
@@ -35,7 +37,7 @@ Status ValidateTransaction(const Transaction& transaction) {
 
 Result<TransactionResult> MemoryDatabase::Apply(const Transaction& transaction) {
   SF_RETURN_IF_ERROR(ValidateTransaction(transaction));
-  TransactionResult result{.revision = revision_};
+  TransactionResult result{.revision = revision_, .term = term_};
   for (const Comparison& comparison : transaction.comparisons) {
     if (!IsSatisfied(comparison)) return result;
   }
@@ -48,14 +50,13 @@ Result<TransactionResult> MemoryDatabase::Apply(const Transaction& transaction) 
     }
     output.has_more = position != end;
   }
-  bool is_changed = !transaction.puts.empty();
-  for (const Put& put : transaction.puts) entries_[put.key] = {put.key, put.value, revision_ + 1};
-  for (const KeyRange& range : transaction.deletions) {
-    const auto [begin, end] = FindRange(range);
-    is_changed = is_changed || begin != end;
-    entries_.erase(begin, end);
+  const std::size_t old_count = entries_.size();
+  for (const KeyRange& range : transaction.deletions) EraseRange(range);
+  if (entries_.size() != old_count || !transaction.puts.empty()) ++revision_;
+  for (const Put& put : transaction.puts) {
+    EraseRange({put.key});
+    live_bytes_ += GetStoredSize(entries_[put.key] = {put.key, put.value, revision_});
   }
-  if (is_changed) ++revision_;
   result.is_applied = true;
   result.revision = revision_;
   return result;
@@ -65,6 +66,14 @@ std::pair<MemoryDatabase::EntryMap::iterator, MemoryDatabase::EntryMap::iterator
 MemoryDatabase::FindRange(const KeyRange& range) {
   if (range.end.empty()) return entries_.equal_range(range.key);
   return {entries_.lower_bound(range.key), entries_.lower_bound(std::max(range.key, range.end))};
+}
+
+void MemoryDatabase::EraseRange(const KeyRange& range) {
+  for (auto [position, end] = FindRange(range); position != end;
+       position = entries_.erase(position)) {
+    live_bytes_ -= GetStoredSize(position->second);
+    dead_bytes_ += GetStoredSize(position->second);
+  }
 }
 
 bool MemoryDatabase::IsSatisfied(const Comparison& comparison) const {

@@ -18,7 +18,7 @@ struct EtcdOptions {
 };
 
 // A metadata service over the in-memory etcd.
-class MetaNode final : public Node, private KeyValueStore {
+class MetaNode final : public Node, private KeyValueDatabase {
  public:
   MetaNode(Environment& environment, std::string host, std::shared_ptr<MemoryDatabase> database)
       : Node(environment, std::move(host)), database_(std::move(database)) {}
@@ -34,6 +34,8 @@ class MetaNode final : public Node, private KeyValueStore {
   void NoteShardUpdate(const Put& put);
   void DestroyProgram() override;
   Task<Result<TransactionResult>> Execute(Transaction transaction) override;
+  Task<Result<DatabaseStatus>> GetStatus() override { co_return database_->GetStatus(); }
+  Task<Status> Compact(Revision /*revision*/) override { co_return database_->Compact(); }
 
   std::shared_ptr<MemoryDatabase> database_;
   EtcdOptions etcd_options_;

@@ -7,7 +7,7 @@ namespace {
 
 std::string GetServiceAddress(std::size_t index) { return fmt::format("meta{}:7000", index); }
 
-class FaultyStore final : public KeyValueStore {
+class FaultyStore final : public KeyValueDatabase {
  public:
   FaultyStore(simulator::Simulator& simulator, EventLoop& loop, MemoryDatabase& database,
               const StoreFaults& faults)
@@ -36,6 +36,8 @@ class FaultyStore final : public KeyValueStore {
     co_await SleepFor(loop_, AddJitter(loop_, 1ms));
     co_return result;
   }
+  Task<Result<DatabaseStatus>> GetStatus() override { co_return database_.GetStatus(); }
+  Task<Status> Compact(Revision /*revision*/) override { co_return database_.Compact(); }
 
  private:
   bool DrawFault(double probability) {

@@ -35,7 +35,7 @@ class MetaFixture : public testing::Test {
 
   struct ServiceProcess {
     std::unique_ptr<simulator::Process> process;
-    std::unique_ptr<KeyValueStore> store;
+    std::unique_ptr<KeyValueDatabase> store;
     std::unique_ptr<MetaService> service;
   };
   struct ClientProcess {

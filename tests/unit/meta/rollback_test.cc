@@ -31,13 +31,30 @@ class RollbackTest : public MetaFixture {
 };
 
 TEST_F(RollbackTest, RunningServicesRefuseUntilTheCurrentContentsAreBack) {
-  heartbeats_.clear();
+  const auto heartbeats = std::exchange(heartbeats_, {});
   simulator_.RunFor(100ms);
   const MemoryDatabase current = std::exchange(database_, backup_);
   ExpectRefusal("which a metadata service has seen");
   EXPECT_EQ(services_[0].service->CollectMetrics().state(), "etcd-rolled-back");
   database_ = current;
+  heartbeats_ = heartbeats;
   EXPECT_EQ(LookUp("/current").status().code(), ENOENT);
+}
+
+// Writes to the old etcd have raised its revision, and only service 0 has seen the create.
+TEST_F(RollbackTest, AServiceThatMissedTheLostChangeDoesNotAnswerAfterAnElection) {
+  backup_ = database_;
+  simulator_.RunFor(1s);
+  const auto informed_client = StartClient("informed", 0);
+  const auto other_client = StartClient("other", 1);
+  const CreateRequest create{.path = {.path = "/new"}};
+  ASSERT_TRUE(RunTask(informed_client->meta.Call(create, GetDeadline())).ok());
+  database_ = backup_;
+  database_.ElectLeader();
+  for (int count = 0; count < 100; ++count) ASSERT_TRUE(database_.Apply({.puts = {{"key"}}}).ok());
+  const LookupRequest lookup{create.path};
+  EXPECT_THAT(RunTask(other_client->meta.Call(lookup, GetDeadline())).status().message(),
+              HasSubstr("etcd was rolled back"));
 }
 
 TEST_F(RollbackTest, NewServicesLearnItFromTheServersWhateverTheRevision) {

@@ -1,0 +1,62 @@
+# Old etcd disks and stale reads
+
+## Problem
+
+An independent check put an old copy of one member's directory back while a second member was down.
+The old member voted for the third, which had missed the last commits, and the previous checkpoint
+came back under the current name. The metadata service made it worse: it took a server that was ahead
+of etcd as the sign of a restore, and silently raised etcd's revision.
+
+Separately, etcd issue 20418 ("Stale reads caused by process pausing", fixed in March 2026) applies
+to Debian's 3.4.23: `requestCurrentIndex` in `etcdserver/v3_server.go` resends a ReadIndex request
+under the same id. A stale "no such file" became a tombstone in catch-up.
+
+## Keeping an old member from voting
+
+Seen from the two members that are up, "the third is dead and my disk is current" and "the third is
+down and my disk is old" are the same state. Something else must tell them apart.
+
+| Option | Outcome |
+|---|---|
+| Every restart waits for all peers | Safe, but a power loss after which one host stays down needs an operator. |
+| Wait some seconds for the absent peer | Only moves the window. |
+| Compare the member's revision with the servers' before it votes | The member has no key and no addresses of servers, and etcd 3.4 answers no client before it has a quorum, so we would parse its database. Not built. |
+| **The change time of files** | Chosen. No copy can preserve it. A stamp file catches whole copies; the log's own times catch `rsync`, which skips the unchanged stamp. |
+
+A member with copied files waits until the others commit an entry without it. From then on it is an
+ordinary lagging follower, except that the leader remembers what it acknowledged and sends a commit
+index past its log, on which etcd panics. So the check moves the leadership first.
+
+## Not serving a rolled-back etcd
+
+A block-level snapshot passes that check, and so does any rollback of a single member. The services
+therefore compare etcd with witnesses. Comparing the global revision is not enough, since any write to
+the old etcd raises it. A server compares the revision of its own lease key, which only its own calls
+write. It stores that revision only when a marker key shows a real change, so idle disks stay idle.
+
+A new service knows nothing, so it waits for lease renewals. That costs up to a heartbeat interval
+after its start, during which the other services answer.
+
+**Wrong guess: a running service has seen enough to notice by itself.** Under load, a test with three
+services got `ENOENT` from one that had not seen the lost `mkdir`, after heartbeats had raised the old
+etcd's revision past what it knew. The same run showed the reverse: services had remembered revisions of
+the wrong history, and refused the right one. Now every election withdraws the confirmation, each
+transaction compares the key that holds the verdict, and witnesses advance only with real changes.
+
+What remains: a change of the last heartbeat interval is known only to the service that made it. If an
+undetectable copy lacks only such changes, and that service is dead or slow, nobody objects in time. Closing that would make each change
+wait for a storage server's disk.
+
+The history checker has a new fault, `roll-back-etcd`. Applied to 0.2.0 (`--seed 12`), its first injection
+reported `ENOENT` for an acknowledged name.
+
+## Stale reads
+
+| Option | Outcome |
+|---|---|
+| Confirm only the reads that lead to a deletion | Leaves wrong lookups, and every new caller must remember it. |
+| Reject slow reads, or reads of an old term | The stale answer can be fast, and a service may not know the new term. |
+| **Send every read through the log** | Chosen. A transaction that deletes an absent key is replicated and adds no revision. |
+
+Range reads stay out of the log, because 3.4 visits every key of the range whatever the limit, and
+every member would do so while all writes wait. They follow a logged barrier and must reach its revision.
