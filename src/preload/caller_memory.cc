@@ -3,19 +3,38 @@
 #include <algorithm>
 #include <array>
 #include <climits>
+#include <cstring>
 
+#include "preload/next_function.h"
 #include "preload/system_calls.h"
 
 namespace stripeflow::preload {
 namespace {
 
 // A signal handler may run on a small stack.
-using IovecBatch = std::array<iovec, 32>;
+constexpr std::size_t kBatchSize = 64;
+using IovecBatch = std::array<iovec, kBatchSize>;
+// No architecture has smaller pages.
+constexpr std::size_t kMinPageSize = 4096;
+constexpr std::size_t kMaxPartSize = (kBatchSize - 1) * kMinPageSize;
 
-bool CopyMemory(std::span<const iovec> caller, const iovec& own, bool is_caller_source) {
+bool CopyInKernel(std::span<const iovec> caller, const iovec& own, bool is_caller_source) {
   const long number = is_caller_source ? SYS_process_vm_writev : SYS_process_vm_readv;
   return ::syscall(number, ::gettid(), caller.data(), caller.size(), &own, 1L, 0L) ==
          static_cast<long>(own.iov_len);
+}
+
+// Has the kernel read or overwrite one byte of each page. A whole copy by the kernel would take
+// more than twice as long as this and memcpy together.
+bool ProbePages(std::byte* caller, std::size_t size, bool is_caller_source) {
+  IovecBatch probes;
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < size; index += kMinPageSize) {
+    probes[count++] = {caller + index, 1};
+  }
+  probes[count++] = {caller + size - 1, 1};
+  std::array<std::byte, kBatchSize> bytes{};
+  return CopyInKernel({probes.data(), count}, {bytes.data(), count}, is_caller_source);
 }
 
 }  // namespace
@@ -27,7 +46,7 @@ std::size_t GetTotalSize(std::span<const iovec> buffers) {
     IovecBatch batch;
     const std::size_t count = std::min(buffers.size(), batch.size());
     const iovec source{const_cast<iovec*>(buffers.data()), count * sizeof(iovec)};
-    if (!CopyMemory({&source, 1}, {batch.data(), source.iov_len}, true)) return 0;
+    if (!CopyInKernel({&source, 1}, {batch.data(), source.iov_len}, true)) return 0;
     for (const iovec& buffer : std::span(batch).first(count)) {
       if (buffer.iov_len > SSIZE_MAX - size) return 0;
       size += buffer.iov_len;
@@ -38,22 +57,21 @@ std::size_t GetTotalSize(std::span<const iovec> buffers) {
 }
 
 bool CallerMemory::CopyNext(std::span<std::byte> shared) {
+  // ThreadSanitizer intercepts memcpy, and cannot see the locks of the shared buffers.
+  const auto copy = SF_NEXT(__mempcpy);
   while (!shared.empty()) {
-    IovecBatch batch;
-    std::size_t count = 0;
-    std::size_t size = 0;
-    while (count < batch.size() && size < shared.size()) {
-      if (buffers_.empty()) return false;
-      const iovec buffer = buffers_.front();
-      const std::size_t part_size = std::min(buffer.iov_len - used_size_, shared.size() - size);
-      batch[count++] = {static_cast<std::byte*>(buffer.iov_base) + used_size_, part_size};
-      size += part_size;
-      used_size_ += part_size;
-      if (used_size_ < buffer.iov_len) continue;
+    if (buffers_.empty()) return false;
+    const iovec buffer = buffers_.front();
+    if (used_size_ >= buffer.iov_len) {
       buffers_ = buffers_.subspan(1);
       used_size_ = 0;
+      continue;
     }
-    if (!CopyMemory({batch.data(), count}, {shared.data(), size}, is_source_)) return false;
+    std::byte* const caller = static_cast<std::byte*>(buffer.iov_base) + used_size_;
+    const std::size_t size = std::min({buffer.iov_len - used_size_, shared.size(), kMaxPartSize});
+    if (!ProbePages(caller, size, is_source_)) return false;
+    copy(is_source_ ? shared.data() : caller, is_source_ ? caller : shared.data(), size);
+    used_size_ += size;
     shared = shared.subspan(size);
   }
   return true;

@@ -5,8 +5,8 @@
 #include <cstddef>
 #include <span>
 
-// The kernel makes every access to the program's buffers, so that an invalid address leads to
-// EFAULT and not to SIGSEGV.
+// The kernel makes the first access to each page of the program's buffers, so that an invalid
+// address leads to EFAULT and not to SIGSEGV.
 namespace stripeflow::preload {
 
 // Returns the sum of the sizes, or 0 if the array is unreadable or the kernel would reject it.
