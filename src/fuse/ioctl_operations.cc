@@ -64,7 +64,7 @@ Task<Status> AdvanceTransfer(Shard& shard, const Request& request, Handle& handl
   is_running = !transfer->status();
   message.state = is_running ? TransferState::kRunning : TransferState::kDone;
   message.ready_size = transfer->ready_size();
-  message.piece_size = transfer->piece_size();
+  message.piece_end = transfer->GetCurrentPieceEnd();
   message.is_offset_shared = transfers.is_offset_shared() ? 1 : 0;
   const Status status = transfer->status().value_or(Status());
   if (status.code() == kRefusedError) co_return status;

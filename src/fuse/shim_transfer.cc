@@ -56,7 +56,7 @@ std::size_t ChoosePieceSize(std::size_t size, std::size_t buffer_capacity, std::
   // The process fills or empties one part of the buffer while the mount uses the other.
   const std::size_t max_size = buffer_capacity / 2;
   const std::size_t target_size =
-      std::max(std::min(size, buffer_capacity) / loop_count, kMinPieceSize);
+      std::max(std::min(size, max_size) / loop_count, kMaxUndividedSize);
   if (stripe_width > max_size) return max_size;
   return std::max(std::min(target_size, max_size) / stripe_width, std::size_t{1}) * stripe_width;
 }

@@ -43,7 +43,10 @@ class ShimTransfer {
   bool is_write() const { return (flags_ & kTransferWrites) != 0; }
   pid_t thread_id() const { return thread_id_; }
   std::uint64_t ready_size() const { return ready_size_; }
-  std::size_t piece_size() const { return piece_size_; }
+  // See TransferMessage::piece_end.
+  std::uint64_t GetCurrentPieceEnd() const {
+    return std::min((copied_size_ / piece_size_ + 1) * piece_size_, extent_.size);
+  }
   // Set when the transfer has ended.
   const std::optional<Status>& status() const { return status_; }
 

@@ -15,7 +15,7 @@
 namespace stripeflow {
 
 // The result of kProbeIoctl. It changes whenever anything in this file changes incompatibly.
-inline constexpr int kShimProtocolVersion = 0x53460003;
+inline constexpr int kShimProtocolVersion = 0x53460004;
 
 // The start of a buffer. The mount never reads it.
 struct alignas(4096) SharedBufferHeader {
@@ -25,12 +25,11 @@ struct alignas(4096) SharedBufferHeader {
 };
 
 inline constexpr std::size_t kMinBufferCapacity = std::size_t{256} << 10;
-inline constexpr std::size_t kMaxBufferCapacity = std::size_t{64} << 20;
+inline constexpr std::size_t kMaxBufferCapacity = std::size_t{128} << 20;
 // MAX_RW_COUNT of Linux.
 inline constexpr std::size_t kMaxTransferSize = 0x7FFF'F000;
 // The mount does not divide a transfer of up to this size, if it fits into its buffer.
 inline constexpr std::size_t kMaxUndividedSize = std::size_t{4} << 20;
-inline constexpr std::size_t kMinPieceSize = std::size_t{1} << 20;
 
 struct BufferRegistration {
   std::int64_t descriptor = -1;
@@ -75,8 +74,8 @@ struct TransferMessage {
   TransferState state = TransferState::kRunning;
   // The leading bytes that are durable, or that have been read. With kDone it is the result.
   std::uint64_t ready_size = 0;
-  // The mount acts on whole pieces.
-  std::uint32_t piece_size = 0;
+  // The end of the piece that holds byte `copied_size`. The mount acts on whole pieces.
+  std::uint32_t piece_end = 0;
   // Several threads have sent kClaimOffsetIoctl for the open file description.
   std::uint32_t is_offset_shared = 0;
 };

@@ -40,8 +40,7 @@ class BlockingTransfer {
   // Copies the first bytes of a write. Returns false for an invalid address.
   bool Prepare() {
     if (!call_.is_write) return true;
-    const std::size_t size = message_.size <= kMaxUndividedSize ? message_.size : kMinPieceSize;
-    return CopyUntil(std::min(size, buffer_.capacity));
+    return CopyUntil(std::min({message_.size, kMaxUndividedSize, buffer_.capacity}));
   }
 
   TransferResult Run(off_t offset) {
@@ -73,23 +72,19 @@ class BlockingTransfer {
     }
   }
 
-  // Where a write's next piece ends.
-  std::size_t GetPieceEnd() const {
-    const std::size_t piece_size = message_.piece_size;
-    return std::min((message_.copied_size / piece_size + 1) * piece_size, message_.size);
-  }
-
   std::size_t GetWaitSize() const {
     if (!call_.is_write) return message_.copied_size + 1;
     if (message_.copied_size == message_.size) return message_.size;
-    if (message_.piece_size == 0) return 0;
-    return GetPieceEnd() - std::min(GetPieceEnd(), buffer_.capacity);
+    // Only a full buffer makes a writer wait.
+    const bool is_full = message_.copied_size < message_.piece_end;
+    return is_full ? message_.piece_end - buffer_.capacity : 0;
   }
 
+  // The mount learns of each piece at once, so that it can start the next.
   std::size_t GetCopyEnd() const {
-    if (!call_.is_write) return message_.ready_size;
-    const bool has_space = GetPieceEnd() <= message_.ready_size + buffer_.capacity;
-    return has_space ? GetPieceEnd() : message_.copied_size;
+    if (!call_.is_write && message_.state == TransferState::kDone) return message_.ready_size;
+    const std::size_t limit = message_.ready_size + (call_.is_write ? buffer_.capacity : 0);
+    return message_.piece_end <= limit ? message_.piece_end : message_.copied_size;
   }
 
   bool CopyUntil(std::size_t end) {

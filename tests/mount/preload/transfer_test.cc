@@ -168,12 +168,12 @@ TEST_F(StalledServerTest, StalledAsynchronousWritesDoNotDelayOthers) {
 
 TEST_F(StalledServerTest, ALargeWriteExtendsTheFileOnlyWhenAllOfItIsDurable) {
   ASSERT_TRUE(IsOk(cluster().Connect().Open(
-      "/file", {.can_write = true, .creates = true, .stripe_size = 4 * kMiB})));
+      "/file", {.can_write = true, .creates = true, .stripe_size = 16 * kMiB})));
   const FileDescriptor file = OpenFile(GetPath("file"));
   const std::uint32_t stalled_server = FindServer(0);
   cluster().Pause(Server(stalled_server));
-  // The pieces are smaller than the stripe, so the last ones miss the paused server.
-  ChildProcess writer([&] { return TryWriteAt(file, 0, GenerateText(72 * kMiB, 1)); });
+  // The stripe exceeds half the buffer, so the last piece misses the paused server.
+  ChildProcess writer([&] { return TryWriteAt(file, 0, GenerateText(20 * kMiB, 1)); });
   ASSERT_EQ(writer.Wait(2s), -1);
   ::kill(writer.pid(), SIGKILL);
   writer.Wait();
