@@ -5,6 +5,7 @@
 #include <sstream>
 #include <thread>
 
+#include "cli/job_loads.h"
 #include "cli/monitor_command.h"
 #include "cli/server_description.h"
 
@@ -13,6 +14,7 @@ namespace {
 
 constexpr std::size_t kBarWidth = 10;
 constexpr std::size_t kHeaderLineCount = 4;
+constexpr std::size_t kMaxPrintedJobCount = 8;
 
 // One server's rates between two snapshots.
 struct Activity {
@@ -51,7 +53,7 @@ Activity MeasureActivity(const ServerSnapshot& server, const ClusterSnapshot& pr
   return activity;
 }
 
-Json DescribeActivities(const std::vector<Activity>& activities) {
+Json DescribeActivities(const std::vector<Activity>& activities, const std::vector<JobLoad>& jobs) {
   Json servers = Json::array();
   for (const Activity& activity : activities) {
     servers.emplace_back(DescribeServer(*activity.server))
@@ -61,7 +63,9 @@ Json DescribeActivities(const std::vector<Activity>& activities) {
                  {"busy_per_s", activity.busy_per_s},
                  {"flush_seconds", ToSeconds(activity.flush_time)}});
   }
-  return {{"servers", std::move(servers)}};
+  Json description = {{"servers", std::move(servers)}};
+  description.update(DescribeJobLoads(jobs));
+  return description;
 }
 
 std::vector<std::string> FormatRow(const Activity& activity, double max_mib_per_s) {
@@ -80,7 +84,8 @@ std::vector<std::string> FormatRow(const Activity& activity, double max_mib_per_
 }
 
 // On a terminal, redraws the screen with as many servers as fit, and highlights the first ones.
-void PrintActivities(std::vector<Activity> activities, const Status& metadata_status) {
+void PrintActivities(std::vector<Activity> activities, const std::vector<JobLoad>& jobs,
+                     const Status& metadata_status) {
   const std::size_t highlighted_count =
       std::stable_partition(activities.begin(), activities.end(),
                             std::mem_fn(&Activity::NeedsAttention)) -
@@ -99,13 +104,16 @@ void PrintActivities(std::vector<Activity> activities, const Status& metadata_st
 
   winsize window{};
   const bool is_terminal = ::ioctl(STDOUT_FILENO, TIOCGWINSZ, &window) == 0;
-  if (window.ws_row > kHeaderLineCount) {
-    rows.resize(std::min(rows.size(), window.ws_row - kHeaderLineCount + 1));
+  const std::string job_table = FormatJobLoads(jobs, kMaxPrintedJobCount);
+  const std::size_t line_count = kHeaderLineCount + std::ranges::count(job_table, '\n');
+  if (window.ws_row > line_count) {
+    rows.resize(std::min(rows.size(), window.ws_row - line_count + 1));
   }
   std::string screen = fmt::format(
       "{}write {:.1f} MiB/s, read {:.1f} MiB/s; {} of {} servers are slow or not healthy\n{}\n",
       is_terminal ? "\x1b[H\x1b[J" : "", total.write_mib_per_s, total.read_mib_per_s,
       highlighted_count, activities.size(), EscapeControlCharacters(metadata_status.message()));
+  screen += job_table;
   std::istringstream table(FormatTable("rllrrrrrrrl", rows));
   std::string line;
   for (std::size_t index = 0; std::getline(table, line); ++index) {
@@ -135,8 +143,9 @@ class TopCommand final : public MonitorCommand {
       for (const ServerSnapshot& server : snapshot.servers) {
         activities.push_back(MeasureActivity(server, previous));
       }
-      is_json() ? PrintJson(DescribeActivities(activities))
-                : PrintActivities(activities, snapshot.metadata_status);
+      const std::vector<JobLoad> jobs = FetchJobLoads(monitor, kStatusTimeout);
+      is_json() ? PrintJson(DescribeActivities(activities, jobs))
+                : PrintActivities(activities, jobs, snapshot.metadata_status);
       std::fflush(stdout);
       previous = std::move(snapshot);
     }
@@ -149,9 +158,10 @@ class TopCommand final : public MonitorCommand {
 
 const CommandRegistration<TopCommand> kRegistration({
     .name = "top",
-    .summary = "Show each server's throughput and delay, live",
+    .summary = "Show the busiest jobs and each server's throughput and delay, live",
     .details =
-        "WRITE, READ and HANDOFF are in MiB/s and include parity. DELAY is the expected time "
+        "A job is the batch system's job id, or else the command. WRITE, READ and HANDOFF are in "
+        "MiB/s, and for servers include parity. DELAY is the expected time "
         "of a new request, and FLUSH the mean time of a disk flush. Slow and unhealthy "
         "servers are listed first, in red.",
     .examples = {"stripeflow top", "stripeflow top --json --count 10"},

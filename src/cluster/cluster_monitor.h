@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
@@ -55,6 +56,19 @@ class ClusterMonitor {
   template <typename Request>
   Result<typename Request::Reply> CallMeta(const Request& request, Duration timeout) {
     return loop_->RunTask(meta_.Call(request, loop_->Now() + timeout));
+  }
+
+  // Sends `request` to each metadata service once.
+  template <typename Request>
+  std::vector<Result<typename Request::Reply>> CallEveryMeta(const Request& request,
+                                                             Duration timeout) {
+    std::deque<Channel> channels;
+    std::vector<Task<Result<typename Request::Reply>>> calls;
+    for (const std::string& address : config_.meta_addresses) {
+      Channel& channel = channels.emplace_back(*loop_, *network_, credentials_, address);
+      calls.push_back(channel.Call(request, loop_->Now() + timeout));
+    }
+    return loop_->RunTask(WhenAll(std::move(calls)));
   }
 
   // The channel belongs to `loop()`.

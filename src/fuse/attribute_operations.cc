@@ -195,7 +195,8 @@ fuse_entry_param MakeEntry(const FileInfo& info, std::uint64_t size) {
   attributes.st_ino = info.id;
   attributes.st_mode = ToTypeBits(info.type) | info.mode;
   // 1 tells tools such as find that the link count of a directory is not maintained.
-  attributes.st_nlink = info.parent != 0 || info.type == FileType::kDirectory ? 1 : 0;
+  attributes.st_nlink =
+      info.parent != 0 || info.type == FileType::kDirectory ? 1 + info.other_link_count : 0;
   attributes.st_uid = info.uid;
   attributes.st_gid = info.gid;
   attributes.st_size = info.type == FileType::kSymlink ? info.symlink_target.size() : size;

@@ -4,6 +4,7 @@
 #include "fuse/caller.h"
 #include "fuse/caller_intent.h"
 #include "fuse/mount.h"
+#include "fuse/quota_operations.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -76,6 +77,10 @@ Task<Result<bool>> WriteOnOwnShard(Shard& shard, const Request& request, Handle&
                                    WriteCall& call) {
   FileNode& node = *handle.node;
   SF_CO_RETURN_IF_ERROR(handle.GetBufferedWriteStatus());
+  Task<Status> charge = (call.flags & O_APPEND) != 0
+                            ? ChargeAppend(shard, node, call.data.size())
+                            : ChargeSize(shard, node, call.offset + call.data.size());
+  SF_CO_RETURN_IF_ERROR(co_await charge);
   SF_CO_ASSIGN_OR_RETURN(const SessionId session, co_await VerifyLocks(shard, node, call.accessor));
   if (call.clears_privileges) {
     SF_CO_RETURN_IF_ERROR(co_await ClearPrivilegeBits(shard.link(), request, node));
@@ -109,6 +114,7 @@ Task<Status> FinishWrite(Shard& shard, Request& request, WriteCall call, Status 
   handle.node->RecordWrite(call.offset + call.data.size());
   co_await handle.node->kernel_size.PrepareWriteReply(call.GetKernelExtent());
   handle.node->kernel_size.EndWrite(std::move(call.token));
+  shard.mount().loads().Record(request.caller(), {.written_byte_count = call.data.size()});
   request.Reply(fuse_reply_write, call.data.size());
   co_return Status();
 }
@@ -157,6 +163,7 @@ Task<Status> TransferRead(Shard& shard, Request& request, EngineFilePtr file, Re
       co_await node.kernel_size.LowerForPageRead(end_offset);
     }
   }
+  shard.mount().loads().Record(request.caller(), {.read_byte_count = data->size()});
   request.ReplyBytes(*data);
   co_return Status();
 }
@@ -167,6 +174,7 @@ Task<Status> ChangeSize(Shard& shard, FileNode& node, std::uint64_t handle_id, M
                         std::uint64_t size) {
   const KernelSize::WriteToken token = node.kernel_size.BeginWrite();
   co_await node.write_behind.Drain();
+  SF_CO_RETURN_IF_ERROR(co_await ChargeSize(shard, node, size));
   const Accessor accessor{.handle_id = handle_id};
   SF_CO_ASSIGN_OR_RETURN(const SessionId session, co_await VerifyLocks(shard, node, accessor));
   ClusterLink& link = shard.link();

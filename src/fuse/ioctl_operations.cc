@@ -9,6 +9,7 @@
 #include "fuse/data_operations.h"
 #include "fuse/mount.h"
 #include "fuse/shim_transfer.h"
+#include "fuse/user_operations.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -68,6 +69,12 @@ Task<Status> AdvanceTransfer(Shard& shard, const Request& request, Handle& handl
   message.is_offset_shared = transfers.is_offset_shared() ? 1 : 0;
   const Status status = transfer->status().value_or(Status());
   if (status.code() == kRefusedError) co_return status;
+  if (!is_running && status.ok()) {
+    LoadAmount load{.request_count = 1};
+    (transfer->is_write() ? load.written_byte_count : load.read_byte_count) =
+        transfer->ready_size();
+    shard.mount().loads().Record(request.caller(), load);
+  }
   co_return ReportIfFailed(status, transfer->is_write() ? "write" : "read", request, *handle.node,
                            transfer->is_write() ? &handle : nullptr);
 }
@@ -117,6 +124,12 @@ void ServeIoctl(fuse_req_t raw, fuse_ino_t id, unsigned command, void* /*argumen
     shard.Submit(Request(raw), RegisterBuffer, ReadMessage<BufferRegistration>(input, input_size));
   } else if (is_regular && command == kClaimOffsetIoctl) {
     shard.Submit(Request(raw), ClaimOffset, file->fh);
+  } else if (command == kGetStripingIoctl) {
+    shard.Submit(Request(raw), GetStriping, id);
+  } else if (command == kSetStripingIoctl) {
+    shard.Submit(Request(raw), SetStriping, id, ReadMessage<StripingMessage>(input, input_size));
+  } else if (command == kGetQuotaIoctl) {
+    shard.Submit(Request(raw), GetQuota, ReadMessage<QuotaMessage>(input, input_size));
   } else {
     fuse_reply_err(raw, ENOTTY);
   }

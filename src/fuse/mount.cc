@@ -114,6 +114,7 @@ void Mount::RunHousekeeping() {
   shared_buffers_.RemoveUnused();
   directories_.RemoveExpired(clock_.Now());
   retries_.RemoveExpired(clock_.Now());
+  quotas_.RemoveIdleUsers(clock_.Now());
   housekeeping_timer_.StartAfter(kHousekeepingInterval, [this] { RunHousekeeping(); });
 }
 

@@ -5,7 +5,9 @@
 #include <vector>
 
 #include "fuse/directory_permissions.h"
+#include "fuse/load_recorder.h"
 #include "fuse/mount_options.h"
+#include "fuse/quota_table.h"
 #include "fuse/request_reader.h"
 #include "fuse/retry_table.h"
 #include "fuse/shard.h"
@@ -32,6 +34,8 @@ class Mount {
   Shard& GetNamespaceShard() { return *shards_.back(); }
   const KernelConnection& connection() const { return connection_; }
   DirectoryPermissions& directories() { return directories_; }
+  QuotaTable& quotas() { return quotas_; }
+  LoadRecorder& loads() { return loads_; }
   RetryTable& retries() { return retries_; }
   RequestBufferPool& buffers() { return *buffers_; }
   SharedBufferTable& shared_buffers() { return shared_buffers_; }
@@ -49,6 +53,8 @@ class Mount {
   SharedBufferTable shared_buffers_{clock_, options_.shared_memory_size};
   DirectoryPermissions directories_;
   RetryTable retries_;
+  QuotaTable quotas_;
+  LoadRecorder loads_;
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};
   KernelConnection connection_;
   std::vector<std::unique_ptr<Shard>> shards_;

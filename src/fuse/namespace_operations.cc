@@ -4,6 +4,7 @@
 
 #include "fuse/attribute_operations.h"
 #include "fuse/mount.h"
+#include "fuse/quota_operations.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -50,15 +51,16 @@ Task<Status> RemoveName(Shard& shard, MetaRequest request,
 Task<Result<FileInfo>> CreateFile(Shard& shard, const Request& request, PathReference path,
                                   mode_t mode, std::string symlink_target) {
   SF_CO_ASSIGN_OR_RETURN(const FileType type, ToFileType(mode));
-  const CreateRequest create{.path = std::move(path),
-                             .type = type,
-                             .mode = mode & ALLPERMS,
-                             .uid = request.caller().uid,
-                             .gid = request.caller().gid,
-                             .stripe_size = shard.options().stripe_size,
-                             .stripe_count = shard.options().stripe_count,
-                             .symlink_target = std::move(symlink_target),
-                             .caller = DescribeCaller(request.caller())};
+  SF_CO_RETURN_IF_ERROR(co_await ChargeNewFile(shard, request.caller().uid));
+  const CreateRequest create{
+      .path = std::move(path),
+      .type = type,
+      .mode = mode & ALLPERMS,
+      .uid = request.caller().uid,
+      .gid = request.caller().gid,
+      .default_striping = {shard.options().stripe_size, shard.options().stripe_count},
+      .symlink_target = std::move(symlink_target),
+      .caller = DescribeCaller(request.caller())};
   SF_CO_ASSIGN_OR_RETURN(CreateReply reply, co_await shard.link().CallMeta(create));
   co_return std::move(reply.file);
 }
@@ -68,6 +70,20 @@ Task<Status> MakeNode(Shard& shard, Request& request, PathReference path, mode_t
   SF_CO_ASSIGN_OR_RETURN(const FileInfo info,
                          co_await CreateFile(shard, request, path, mode, symlink_target));
   const fuse_entry_param entry = MakeEntry(info, 0);
+  request.Reply(fuse_reply_entry, &entry);
+  co_return Status();
+}
+
+Task<Status> Link(Shard& shard, Request& request, FileId id, PathReference path) {
+  const LinkRequest link{id, std::move(path), DescribeCaller(request.caller())};
+  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().CallMeta(link));
+  std::uint64_t size = 0;
+  if (info.type == FileType::kRegular) {
+    SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
+    // As in setattr, the kernel holds the inode's lock and always stores this size.
+    size = co_await node->kernel_size.PrepareSetattr(request.caller().pid);
+  }
+  const fuse_entry_param entry = MakeEntry(info, size);
   request.Reply(fuse_reply_entry, &entry);
   co_return Status();
 }

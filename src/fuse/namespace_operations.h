@@ -13,6 +13,7 @@ Task<Result<FileInfo>> CreateFile(Shard& shard, const Request& request, PathRefe
 // Serves mknod, mkdir and symlink.
 Task<Status> MakeNode(Shard& shard, Request& request, PathReference path, mode_t mode,
                       std::string symlink_target);
+Task<Status> Link(Shard& shard, Request& request, FileId id, PathReference path);
 Task<Status> ReadSymlink(Shard& shard, Request& request, FileId id);
 Task<Status> Unlink(Shard& shard, Request& request, PathReference path);
 Task<Status> RemoveDirectory(Shard& shard, Request& request, PathReference path);

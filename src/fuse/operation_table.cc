@@ -28,11 +28,13 @@ Mount& GetMount(fuse_req_t raw) { return *static_cast<Mount*>(fuse_req_userdata(
 
 template <typename Operation, typename... Arguments>
 void Submit(fuse_req_t raw, FileId id, Operation operation, Arguments... arguments) {
+  GetMount(raw).loads().Record(*fuse_req_ctx(raw), {.request_count = 1});
   GetMount(raw).GetShard(id).Submit(Request(raw), operation, std::move(arguments)...);
 }
 
 template <typename Operation, typename... Arguments>
 void SubmitToNamespaceShard(fuse_req_t raw, Operation operation, Arguments... arguments) {
+  GetMount(raw).loads().Record(*fuse_req_ctx(raw), {.request_count = 1});
   GetMount(raw).GetNamespaceShard().Submit(Request(raw), operation, std::move(arguments)...);
 }
 
@@ -61,6 +63,7 @@ void AddAttributeOperations(fuse_lowlevel_ops& table) {
     } else if (name == GetHiddenDirectoryName() && IsFromMountThread(raw)) {
       SubmitToNamespaceShard(raw, LookUpHiddenDirectory);
     } else {
+      GetMount(raw).loads().IdentifyCaller(*fuse_req_ctx(raw));
       SubmitToNamespaceShard(raw, LookUpPath, PathReference{parent, name});
     }
   };
@@ -95,8 +98,8 @@ void AddNamespaceOperations(fuse_lowlevel_ops& table) {
     Submit(raw, parent, MakeNode, PathReference{parent, name}, S_IFLNK | ACCESSPERMS,
            std::string(target));
   };
-  table.link = [](fuse_req_t raw, fuse_ino_t, fuse_ino_t, const char*) {
-    fuse_reply_err(raw, EPERM);
+  table.link = [](fuse_req_t raw, fuse_ino_t id, fuse_ino_t parent, const char* name) {
+    Submit(raw, id, Link, id, PathReference{parent, name});
   };
   table.readlink = [](fuse_req_t raw, fuse_ino_t id) { Submit(raw, id, ReadPathSymlink, id); };
   table.unlink = [](fuse_req_t raw, fuse_ino_t parent, const char* name) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/task_group.h"
+#include "fuse/load_reporter.h"
 #include "fuse/mount.h"
 #include "mount_protocol/system_call.h"
 #include "net/tcp_network.h"
@@ -33,6 +34,7 @@ void Shard::Start() {
     ::pthread_setname_np(::pthread_self(), "sf-fuse-shard");
     periodic_tasks_.Spawn(MonitorOpenFiles());
     periodic_tasks_.Spawn(RunMaintenance());
+    if (this == &mount_.GetNamespaceShard()) periodic_tasks_.Spawn(ReportLoadPeriodically(*this));
     loop_->Run();
     const Status status = loop_->RunTask(Shutdown());
     if (!status.ok()) spdlog::warn("cannot close the session: {}", status.message());

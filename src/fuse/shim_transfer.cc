@@ -6,6 +6,7 @@
 
 #include "fuse/caller.h"
 #include "fuse/mount.h"
+#include "fuse/quota_operations.h"
 #include "mount_protocol/system_call.h"
 
 namespace stripeflow::mount {
@@ -124,6 +125,10 @@ Task<Status> ShimTransfer::Run(std::vector<std::weak_ptr<ShimTransfer>> predeces
 Task<Status> ShimTransfer::RunWrite() {
   FileNode& node = *handle_.node;
   SF_CO_RETURN_IF_ERROR(handle_.GetBufferedWriteStatus());
+  const Status charge = co_await ChargeSize(shard_, node, extent_.end());
+  // The kernel's requests then write the part that fits.
+  if (charge.code() == EDQUOT) co_return Status(kRefusedError, charge.message());
+  SF_CO_RETURN_IF_ERROR(charge);
   SF_CO_ASSIGN_OR_RETURN(const bool is_buffered, co_await TryWriteBehind());
   if (!is_buffered) {
     co_await node.write_behind.Drain();

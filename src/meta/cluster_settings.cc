@@ -64,9 +64,13 @@ Task<Result<ClusterSettings>> LoadOrCreateSettings(Operation& operation, EventLo
     SF_CO_RETURN_IF_ERROR(ValidateSettings(initial));
     co_return CreateCluster(operation, loop, initial);
   }
-  if (format.entries[0].value != std::to_string(kFormatVersion)) {
+  if (format.entries[0].value == "1") {
+    // Its values are valid as they are. The new number keeps older services from starting.
+    operation.Watch(kFormatKey, format.entries[0].revision);
+    operation.transaction().puts.push_back({kFormatKey, std::to_string(kFormatVersion)});
+  } else if (format.entries[0].value != std::to_string(kFormatVersion)) {
     co_return MakeError(EPROTONOSUPPORT,
-                        "etcd holds format_version={}, but this release supports only {}",
+                        "etcd holds format_version={}, but this release supports only 1 to {}",
                         format.entries[0].value, kFormatVersion);
   }
   SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await operation.Read<ClusterSettings>(kSettingsKey));

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "meta/hard_links.h"
 #include "meta/placement.h"
 #include "protocol/permissions.h"
 
@@ -125,6 +126,31 @@ Task<Result<CreateReply>> DirectoryTree::Create(Operation& operation,
   co_return reply;
 }
 
+Task<Result<FileInfo>> DirectoryTree::Link(Operation& operation, const LinkRequest& request) {
+  std::vector<KeyRange> keys = {{kFiles.GetKey(request.file)}};
+  hints_.PredictKeys(request.path, /*needs_parent=*/true, keys);
+  SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::move(keys)));
+  SF_CO_ASSIGN_OR_RETURN(
+      const ResolvedPath resolved,
+      co_await ResolvePath(operation, hints_, request.path, /*follows_symlink=*/false));
+  if (resolved.id != 0) co_return MakePathError(EEXIST, request.path);
+  if (resolved.has_trailing_slash) co_return MakePathError(ENOENT, request.path);
+  SF_CO_RETURN_IF_ERROR(
+      co_await ReadParent(operation, request.path, resolved.parent, request.caller));
+  SF_CO_ASSIGN_OR_RETURN(auto stored,
+                         co_await operation.Read<FileInfo>(kFiles.GetKey(request.file)));
+  FileInfo& file = stored.value;
+  if (file.parent == 0) co_return MakeError(ENOENT, "file={} has been removed", request.file);
+  if (file.type == FileType::kDirectory)
+    co_return MakeError(EPERM, "file={} is a directory", file.id);
+  if (file.other_link_count + 1 >= kMaxLinkCount) {
+    co_return MakeError(EMLINK, "file={} has the maximum link_count={}", file.id, kMaxLinkCount);
+  }
+  AddLink(operation, file, resolved);
+  LinkFile(operation, file, resolved);
+  co_return file;
+}
+
 Task<Status> DirectoryTree::PrefetchForCreate(Operation& operation, const CreateRequest& request) {
   const PathReference& path = request.path;
   // Only a path of one component can be the key of an entry.
@@ -153,6 +179,8 @@ Task<Result<FileInfo>> DirectoryTree::MakeFile(Operation& operation, const Creat
                 .gid = request.gid,
                 .access_time_ns = now_ns,
                 .modification_time_ns = now_ns,
+                .parent = resolved.parent,
+                .name = resolved.name,
                 .symlink_target = request.symlink_target};
   SF_CO_ASSIGN_OR_RETURN(file.id, co_await file_ids_.Allocate(view->revision));
   if ((parent.mode & S_ISGID) != 0) {
@@ -164,9 +192,13 @@ Task<Result<FileInfo>> DirectoryTree::MakeFile(Operation& operation, const Creat
       file.mode &= ~S_ISGID;
     }
   }
+  if (file.type == FileType::kDirectory) file.striping = parent.striping;
   if (file.type == FileType::kRegular) {
-    SF_CO_ASSIGN_OR_RETURN(file.layout,
-                           ChooseLayout(*view, file.id, request.stripe_size, request.stripe_count));
+    const Striping striping =
+        MergeStriping({request.stripe_size, request.stripe_count},
+                      MergeStriping(parent.striping, request.default_striping));
+    SF_CO_ASSIGN_OR_RETURN(
+        file.layout, ChooseLayout(*view, file.id, striping.stripe_size, striping.stripe_count));
     operation.Watch(kMembershipKey, view->revision);
   }
   co_return file;
@@ -185,10 +217,11 @@ Task<Result<RemoveReply>> DirectoryTree::Remove(Operation& operation,
     SF_CO_RETURN_IF_ERROR(
         co_await ReadParent(operation, request.path, resolved.parent, request.caller, &file));
   }
-  SF_CO_RETURN_IF_ERROR(co_await UnlinkFile(operation, request.path, file, request.is_directory,
-                                            request.orphan_session));
+  SF_CO_ASSIGN_OR_RETURN(const RemoveReply reply,
+                         co_await UnlinkFile(operation, request.path, resolved, file,
+                                             request.is_directory, request.orphan_session));
   DeleteEntry(operation, resolved);
-  co_return RemoveReply{file.id};
+  co_return reply;
 }
 
 Task<Result<RemoveReply>> DirectoryTree::Rename(Operation& operation,
@@ -225,9 +258,10 @@ Task<Result<RemoveReply>> DirectoryTree::Rename(Operation& operation,
     }
     SF_CO_RETURN_IF_ERROR(co_await CheckNoCycle(operation, request, file.id, target.parent));
   }
+  RemoveReply reply;
   if (target.id != 0) {
-    SF_CO_RETURN_IF_ERROR(co_await UnlinkFile(operation, request.target, replaced, is_directory,
-                                              request.orphan_session));
+    SF_CO_ASSIGN_OR_RETURN(reply, co_await UnlinkFile(operation, request.target, target, replaced,
+                                                      is_directory, request.orphan_session));
   }
   SF_CO_RETURN_IF_ERROR(
       CheckEntryVersion(GetEntryVersion(replaced), request.expected_target, request.target));
@@ -237,8 +271,9 @@ Task<Result<RemoveReply>> DirectoryTree::Rename(Operation& operation,
                         request.target.path);
   }
   DeleteEntry(operation, source);
+  MoveLink(operation, file, source, target);
   LinkFile(operation, file, target);
-  co_return RemoveReply{target.id};
+  co_return reply;
 }
 
 Task<Result<EmptyReply>> DirectoryTree::ReleaseOrphan(Operation& operation,
@@ -269,16 +304,18 @@ Task<Result<EmptyReply>> DirectoryTree::DeleteUnknownFile(Operation& operation,
 }
 
 void DirectoryTree::LinkFile(Operation& operation, FileInfo& file, const ResolvedPath& resolved) {
-  file.parent = resolved.parent;
-  file.name = resolved.name;
-  file.entry_revision = kCommitRevision;
-  file.change_time_ns = clock_.GetUnixTimeNs();
-  operation.Write(kFiles.GetKey(file.id), file);
-  const std::string key = kEntries.GetKey(file.parent, file.name);
+  WriteRenamedFile(operation, file);
+  const std::string key = kEntries.GetKey(resolved.parent, resolved.name);
   const EntryRecord entry{file.id, file.type};
   operation.Write(key, entry);
   hints_.Record(key, entry);
-  TouchDirectory(operation, file.parent);
+  TouchDirectory(operation, resolved.parent);
+}
+
+void DirectoryTree::WriteRenamedFile(Operation& operation, FileInfo& file) {
+  file.entry_revision = kCommitRevision;
+  file.change_time_ns = clock_.GetUnixTimeNs();
+  operation.Write(kFiles.GetKey(file.id), file);
 }
 
 void DirectoryTree::DeleteEntry(Operation& operation, const ResolvedPath& resolved) {
@@ -288,13 +325,19 @@ void DirectoryTree::DeleteEntry(Operation& operation, const ResolvedPath& resolv
   TouchDirectory(operation, resolved.parent);
 }
 
-Task<Status> DirectoryTree::UnlinkFile(Operation& operation, const PathReference& path,
-                                       FileInfo file, bool expects_directory,
-                                       SessionId orphan_session) {
+Task<Result<RemoveReply>> DirectoryTree::UnlinkFile(Operation& operation, const PathReference& path,
+                                                    const ResolvedPath& resolved, FileInfo file,
+                                                    bool expects_directory,
+                                                    SessionId orphan_session) {
   if ((file.type == FileType::kDirectory) != expects_directory) {
     co_return MakePathError(expects_directory ? ENOTDIR : EISDIR, path);
   }
   if (expects_directory) SF_CO_RETURN_IF_ERROR(co_await CheckEmpty(operation, path, file.id));
+  if (file.other_link_count != 0) {
+    SF_CO_RETURN_IF_ERROR(co_await RemoveLink(operation, file, resolved));
+    WriteRenamedFile(operation, file);
+    co_return RemoveReply();
+  }
   if (file.type == FileType::kRegular && orphan_session != 0) {
     const std::string key = kSessions.GetKey(orphan_session);
     SF_CO_ASSIGN_OR_RETURN(const auto session,
@@ -306,11 +349,11 @@ Task<Status> DirectoryTree::UnlinkFile(Operation& operation, const PathReference
       operation.Watch(key, Comparison::kAnyExisting);
       operation.Write(kFiles.GetKey(file.id), file);
       operation.Write(kOrphans.GetKey(orphan_session, file.id), Marker());
-      co_return Status();
+      co_return RemoveReply{file.id};
     }
   }
   DeleteFile(operation, file);
-  co_return Status();
+  co_return RemoveReply{file.id};
 }
 
 void DirectoryTree::DeleteFile(Operation& operation, const FileInfo& file) {

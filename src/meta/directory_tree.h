@@ -21,6 +21,7 @@ class DirectoryTree {
         file_ids_(runner) {}
 
   Task<Result<CreateReply>> Create(Operation& operation, const CreateRequest& request);
+  Task<Result<FileInfo>> Link(Operation& operation, const LinkRequest& request);
   Task<Result<RemoveReply>> Remove(Operation& operation, const RemoveRequest& request);
   Task<Result<RemoveReply>> Rename(Operation& operation, const RenameRequest& request);
   Task<Result<EmptyReply>> ReleaseOrphan(Operation& operation, const ReleaseOrphanRequest& request);
@@ -33,10 +34,13 @@ class DirectoryTree {
                                   const ResolvedPath& resolved);
   // Buffers the record of `file` and its entry.
   void LinkFile(Operation& operation, FileInfo& file, const ResolvedPath& resolved);
+  // Buffers the record of a file whose names have changed.
+  void WriteRenamedFile(Operation& operation, FileInfo& file);
   void DeleteEntry(Operation& operation, const ResolvedPath& resolved);
-  // Deletes a file that loses its name, or makes it an orphan.
-  Task<Status> UnlinkFile(Operation& operation, const PathReference& path, FileInfo file,
-                          bool expects_directory, SessionId orphan_session);
+  // Takes the name `resolved` from `file`. After the last name, the file is deleted or an orphan.
+  Task<Result<RemoveReply>> UnlinkFile(Operation& operation, const PathReference& path,
+                                       const ResolvedPath& resolved, FileInfo file,
+                                       bool expects_directory, SessionId orphan_session);
   void DeleteFile(Operation& operation, const FileInfo& file);
   void TouchDirectory(Operation& operation, FileId id);
 

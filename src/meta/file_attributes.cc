@@ -42,6 +42,14 @@ Task<Result<FileInfo>> FileAttributes::Set(Operation& operation,
     co_return MakeError(kPreconditionError, "the mode or owner of file={} has changed", file.id);
   }
   if (request.caller) SF_CO_RETURN_IF_ERROR(CheckUpdate(*request.caller, file, request));
+  if (request.striping) {
+    if (file.type != FileType::kDirectory) {
+      co_return MakeError(ENOTDIR, "file={} is not a directory, and a layout never changes",
+                          file.id);
+    }
+    SF_CO_RETURN_IF_ERROR(ValidateStriping(*request.striping));
+    file.striping = *request.striping;
+  }
   file.mode = request.mode.value_or(file.mode) & ALLPERMS;
   file.uid = request.uid.value_or(file.uid);
   file.gid = request.gid.value_or(file.gid);

@@ -10,7 +10,9 @@
 #include "meta/cluster_settings.h"
 #include "meta/file_attributes.h"
 #include "meta/file_queries.h"
+#include "meta/load_table.h"
 #include "meta/membership.h"
+#include "meta/quota_manager.h"
 #include "meta/request_expiry.h"
 #include "meta/service_metrics.h"
 #include "meta/session_manager.h"
@@ -30,7 +32,7 @@ template <typename Request>
 constexpr bool kNeedsConfirmedEtcd =
     kIsNoneOf<Request, GetClusterViewRequest, RegisterRequest, HeartbeatRequest,
               GetFileEventsRequest, RenewSessionRequest, AcceptRestoreRequest,
-              GetMetadataSpaceRequest>;
+              GetMetadataSpaceRequest, ReportLoadRequest, GetLoadRequest>;
 
 // A deletion of an open file needs a session, and users cannot repeat these calls at will.
 template <typename Request>
@@ -39,8 +41,9 @@ constexpr bool kIsLimitedBySpace = kIsNoneOf<Request, OpenSessionRequest, SetDra
 // Connects the components to each other and to the network.
 class RunningService final : public MetaService {
  public:
-  RunningService(EventLoop& loop, KeyValueDatabase& store, const ClusterSettings& settings,
-                 const MetaServiceOptions& options, std::unique_ptr<Service> service)
+  RunningService(EventLoop& loop, Network& network, KeyValueDatabase& store,
+                 const ClusterSettings& settings, const MetaServiceOptions& options,
+                 std::unique_ptr<Service> service)
       : ordered_store_(store),
         measured_store_(loop, ordered_store_),
         guard_(loop, measured_store_, settings.GetLeaseDuration()),
@@ -57,10 +60,12 @@ class RunningService final : public MetaService {
         locks_(runner_, space_),
         sessions_(runner_, settings, tree_, locks_),
         request_expiry_(store_),
+        quotas_(runner_, network, {.secret = options.cluster_key}, service->GetAddress()),
         service_(std::move(service)) {
     RouteNamespaceCalls();
     RouteMembershipCalls();
     RouteLockCalls();
+    RouteUserCalls();
   }
 
   Task<> Start() {
@@ -82,6 +87,7 @@ class RunningService final : public MetaService {
     AddViewMetrics(list, views_.cached_view());
     measured_store_.AddMetrics(list);
     AddSpaceMetrics(list, space_.GetSpace());
+    loads_.AddMetrics(list);
     for (const auto& [name, counter] : call_counters_) {
       list.SetLabel("call", name);
       counter.AddMetrics(list, "meta_call");
@@ -99,6 +105,7 @@ class RunningService final : public MetaService {
     RouteOperation<ListFilesRequest>("list_files", ListFiles);
     RouteOperation<GetLayoutsRequest>("get_layouts", GetLayouts);
     RouteOperation<CreateRequest>("create", std::bind_front(&DirectoryTree::Create, &tree_));
+    RouteOperation<LinkRequest>("link", std::bind_front(&DirectoryTree::Link, &tree_));
     RouteOperation<RemoveRequest>("remove", std::bind_front(&DirectoryTree::Remove, &tree_));
     RouteOperation<RenameRequest>("rename", std::bind_front(&DirectoryTree::Rename, &tree_));
     RouteOperation<ReleaseOrphanRequest>("release_orphan",
@@ -134,6 +141,13 @@ class RunningService final : public MetaService {
     service_->SetCloseHandler([this](const SessionPtr& session, const Status& /*reason*/) {
       tasks_.Spawn(membership_.HandleDisconnect(session->id()), LogFailure);
     });
+  }
+
+  void RouteUserCalls() {
+    Route<GetQuotaRequest>("get_quota", std::bind_front(&QuotaManager::Get, &quotas_));
+    RouteOperation<SetQuotaRequest>("set_quota", QuotaManager::Set);
+    Route<ReportLoadRequest>("report_load", std::bind_front(&RunningService::AddLoadReport, this));
+    Route<GetLoadRequest>("get_load", [this](GetLoadRequest) { return GetLoadRates(); });
   }
 
   void RouteLockCalls() {
@@ -209,6 +223,12 @@ class RunningService final : public MetaService {
   }
 
   Task<Result<MetadataSpace>> GetSpace() const { co_return space_.GetSpace(); }
+  Task<Result<EmptyReply>> AddLoadReport(ReportLoadRequest report) {
+    SF_CO_RETURN_IF_ERROR(loads_.AddReport(report, runner_.loop().Now()));
+    co_return EmptyReply();
+  }
+
+  Task<Result<LoadRates>> GetLoadRates() { co_return loads_.GetRates(runner_.loop().Now()); }
 
   Task<Result<ClusterView>> CopyView() {
     SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views_.GetCurrentView());
@@ -255,6 +275,8 @@ class RunningService final : public MetaService {
   LockManager locks_;
   SessionManager sessions_;
   RequestExpiry request_expiry_;
+  QuotaManager quotas_;
+  LoadTable loads_;
   std::map<std::string_view, CallCounter> call_counters_;
   TaskScope tasks_;
   std::unique_ptr<Service> service_;
@@ -283,8 +305,8 @@ Task<Result<std::unique_ptr<MetaService>>> MetaService::Create(EventLoop& loop, 
   const ServiceOptions service_options{.listen_address = options.listen_address,
                                        .cluster_key = options.cluster_key};
   SF_CO_ASSIGN_OR_RETURN(auto service, Service::Create(loop, network, service_options));
-  auto running =
-      std::make_unique<meta::RunningService>(loop, store, settings, options, std::move(service));
+  auto running = std::make_unique<meta::RunningService>(loop, network, store, settings, options,
+                                                        std::move(service));
   co_await running->Start();
   co_return running;
 }

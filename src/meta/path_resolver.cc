@@ -122,7 +122,7 @@ Task<Result<FileInfo>> ReadFile(Operation& operation, const PathReference& path,
   Result<FileInfo> file = co_await ReadFile(operation, resolved.id);
   if (resolved.name.empty()) co_return file;
   const bool has_lost_name = file.ok()
-                                 ? file->parent != resolved.parent || file->name != resolved.name
+                                 ? file->other_link_count == 0 && !IsRecordedName(*file, resolved)
                                  : file.status().code() == ESTALE;
   if (has_lost_name) co_return MakeConflictError();
   co_return file;

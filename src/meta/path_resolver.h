@@ -16,6 +16,11 @@ struct ResolvedPath {
   bool has_trailing_slash = false;
 };
 
+// Whether `resolved` is the name in the record of `file`, rather than another hard link.
+inline bool IsRecordedName(const FileInfo& file, const ResolvedPath& resolved) {
+  return file.parent == resolved.parent && file.name == resolved.name;
+}
+
 // Returns "<path>: <strerror(code)>".
 Status MakePathError(int code, const PathReference& path);
 

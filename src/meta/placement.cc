@@ -27,13 +27,7 @@ Result<Layout> ChooseLayout(const ClusterView& view, FileId id, std::uint32_t st
                             std::uint32_t stripe_count) {
   Layout layout{.stripe_size = stripe_size != 0 ? stripe_size : kDefaultStripeSize,
                 .redundancy = view.settings.redundancy};
-  if (layout.stripe_size % kMinStripeSize != 0 || layout.stripe_size > kMaxStripeSize) {
-    return MakeError(EINVAL, "stripe_size={} is not a multiple of {} up to {}", stripe_size,
-                     kMinStripeSize, kMaxStripeSize);
-  }
-  if (stripe_count > kMaxServerSetSize) {
-    return MakeError(EINVAL, "stripe_count={} exceeds {}", stripe_count, kMaxServerSetSize);
-  }
+  SF_RETURN_IF_ERROR(ValidateStriping({stripe_size, stripe_count}));
   std::vector<ServerId> usable;
   for (const ServerInfo& server : view.servers) {
     if (server.HasLiveDisk() && !server.is_draining) usable.push_back(server.id);

@@ -13,7 +13,7 @@
 namespace stripeflow::meta {
 
 // Increase it with any change to a key or to a stored type, including the stored replies.
-inline constexpr std::uint32_t kFormatVersion = 1;
+inline constexpr std::uint32_t kFormatVersion = 2;
 
 // In a stored value or reply: the revision of the transaction that writes it.
 inline constexpr Revision kCommitRevision = -1;
@@ -45,8 +45,10 @@ inline constexpr const char* kMembershipKey = "/stripeflow/membership";       //
 inline constexpr const char* kLastEventKey = "/stripeflow/last_event";        // Marker.
 inline constexpr const char* kLastMutationKey = "/stripeflow/last_mutation";  // Marker.
 
-inline constexpr Table kFiles{"/stripeflow/file/"};             // File id: FileInfo.
-inline constexpr Table kEntries{"/stripeflow/entry/"};          // Directory id, name: EntryRecord.
+inline constexpr Table kFiles{"/stripeflow/file/"};     // File id: FileInfo.
+inline constexpr Table kEntries{"/stripeflow/entry/"};  // Directory id, name: EntryRecord.
+inline constexpr Table kLinks{"/stripeflow/link/"};     // File id, directory id, name: LinkRecord.
+inline constexpr Table kQuotas{"/stripeflow/quota/"};   // Uid: QuotaAmount, the limits.
 inline constexpr Table kDirectoryTimes{"/stripeflow/time/"};    // Directory id: DirectoryTimes.
 inline constexpr Table kRequests{"/stripeflow/request/"};       // RequestId: RequestRecord.
 inline constexpr Table kNewEvents{"/stripeflow/new_event/"};    // File id, random: EventRecord.
@@ -69,6 +71,13 @@ struct EntryRecord {
   FileId id = 0;
   FileType type = FileType::kRegular;
   SF_FIELDS(id, type)
+};
+
+// A name of a file besides the one in its own record.
+struct LinkRecord {
+  FileId parent = 0;
+  std::string name;
+  SF_FIELDS(parent, name)
 };
 
 // Written without a comparison by every change to the directory's entries, so that such changes do
@@ -161,6 +170,12 @@ std::string EncodeValue(const T& value) {
 template <typename T>
 Result<T> DecodeValue(const KeyValue& entry) {
   Result<T> value = Decode<T>(AsBytes(entry.value));
+  if constexpr (std::is_same_v<T, FileInfo>) {
+    // A record of format 1 ends before `other_link_count` and `striping`, which are then 0.
+    if (!value.ok())
+      value =
+          Decode<T>(AsBytes(entry.value + EncodeValue(std::uint32_t{0}) + EncodeValue(Striping())));
+  }
   if (!value.ok()) return MakeError(EIO, "etcd key={}: {}", entry.key, value.status().message());
   ResolveRevision(*value, entry.revision);
   return value;

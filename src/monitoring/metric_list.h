@@ -11,7 +11,7 @@
 namespace stripeflow {
 
 // The health and the Prometheus samples of a process at one moment. Each name gets the prefix
-// "stripeflow_". Each sample has the labels of the constructor, and the one of SetLabel.
+// "stripeflow_". Each sample has the labels of the constructor, and those since the last SetLabel.
 class MetricList {
  public:
   using Label = prometheus::ClientMetric::Label;
@@ -23,6 +23,9 @@ class MetricList {
   bool is_healthy() const { return state_ == "healthy"; }
 
   void SetLabel(std::string name, std::string_view value);
+  void AddLabel(std::string name, std::string_view value) {
+    labels_.push_back({std::move(name), std::string(value)});
+  }
   void ClearLabel() { labels_.resize(fixed_label_count_); }
   // A name that ends in "_total" is a counter, and any other a gauge.
   void AddValue(std::string_view name, std::string help, double value);

@@ -7,8 +7,9 @@ namespace stripeflow {
 
 int ToErrno(const Status& error) {
   static constexpr std::array kVisibleCodes = {
-      EACCES, EBADF,  EEXIST,  EFBIG,     EINTR,  EINVAL,     EISDIR, ELOOP, ENAMETOOLONG, ENOENT,
-      ENOLCK, ENOSPC, ENOTDIR, ENOTEMPTY, ENOTTY, EOPNOTSUPP, EPERM,  EROFS, ESTALE};
+      EACCES,  EBADF,     EDQUOT, EMLINK,       EEXIST, EFBIG,  EINTR,
+      EINVAL,  EISDIR,    ELOOP,  ENAMETOOLONG, ENOENT, ENOLCK, ENOSPC,
+      ENOTDIR, ENOTEMPTY, ENOTTY, EOPNOTSUPP,   EPERM,  EROFS,  ESTALE};
   return std::ranges::count(kVisibleCodes, error.code()) != 0 ? error.code() : EIO;
 }
 

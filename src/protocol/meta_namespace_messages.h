@@ -10,6 +10,7 @@
 #include "protocol/file_state.h"
 #include "protocol/layout.h"
 #include "protocol/meta_types.h"
+#include "protocol/striping.h"
 
 // Names, attributes and layouts. Errors are the errno values of the matching system calls; a file
 // id that no longer exists is ESTALE. Clients hold the cluster key and may do anything. A mutation
@@ -19,8 +20,7 @@ namespace stripeflow {
 inline constexpr FileId kRootDirectoryId = 1;
 inline constexpr std::size_t kMaxNameSize = 255;
 inline constexpr std::size_t kMaxPathSize = 4095;
-inline constexpr std::uint32_t kMinStripeSize = 4 * kKiB;
-inline constexpr std::uint32_t kMaxStripeSize = 1 * kGiB;
+inline constexpr std::uint32_t kMaxLinkCount = 65'000;
 
 enum class FileType : std::uint8_t { kRegular, kDirectory, kSymlink };
 
@@ -58,10 +58,15 @@ struct FileInfo {
   Layout layout;  // Of a regular file.
   std::string symlink_target;
   LastTruncate last_truncate;
-  // When the file got its name.
+  // When the file last got or lost a name.
   Revision entry_revision = 0;
+  // The number of hard links besides `parent` and `name`.
+  std::uint32_t other_link_count = 0;
+  // Of a directory, for its new files and directories.
+  Striping striping;
   SF_FIELDS(id, type, mode, uid, gid, access_time_ns, modification_time_ns, change_time_ns,
-            permission_version, parent, name, layout, symlink_target, last_truncate, entry_revision)
+            permission_version, parent, name, layout, symlink_target, last_truncate, entry_revision,
+            other_link_count, striping)
 };
 
 // Serves lookup, stat, open, readlink, and the layout of a file id.
@@ -91,13 +96,27 @@ struct CreateRequest {
   std::uint32_t mode = 0644;
   std::uint32_t uid = 0;
   std::uint32_t gid = 0;
-  std::uint32_t stripe_size = 0;   // 0: 64 KiB.
-  std::uint32_t stripe_count = 0;  // 0: 64. Limited to the number of usable servers.
+  // These take precedence over the directory's striping, and that over `default_striping`. The last
+  // choice is 64 units of 64 KiB. The count is limited to the number of usable servers.
+  std::uint32_t stripe_size = 0;
+  std::uint32_t stripe_count = 0;
+  Striping default_striping;
   std::string symlink_target;
   std::optional<Caller> caller;
   RequestId request_id;
-  SF_FIELDS(path, type, is_exclusive, mode, uid, gid, stripe_size, stripe_count, symlink_target,
-            caller, request_id)
+  SF_FIELDS(path, type, is_exclusive, mode, uid, gid, stripe_size, stripe_count, default_striping,
+            symlink_target, caller, request_id)
+};
+
+// Gives `file` another name. ENOENT if it has none left.
+struct LinkRequest {
+  static constexpr MessageType kType = 149;
+  using Reply = FileInfo;
+  FileId file = 0;
+  PathReference path;
+  std::optional<Caller> caller;
+  RequestId request_id;
+  SF_FIELDS(file, path, caller, request_id)
 };
 
 // What a client saw under a name. All 0 if the name did not exist. A delayed mutation that is
@@ -114,7 +133,7 @@ inline EntryVersion GetEntryVersion(const FileInfo& file) {
   return {file.id, file.entry_revision, file.last_truncate.revision};
 }
 
-// The file that lost its name, or 0.
+// The file that lost its last name, or 0.
 struct RemoveReply {
   FileId removed_file = 0;
   SF_FIELDS(removed_file)
@@ -178,10 +197,11 @@ struct SetAttributesRequest {
   std::uint64_t expected_permission_version = 0;
   // The times are those of the call, which anyone with write permission may set.
   bool has_current_times = false;
+  std::optional<Striping> striping;  // Of a directory.
   std::optional<Caller> caller;
   RequestId request_id;
   SF_FIELDS(file, mode, uid, gid, access_time_ns, modification_time_ns, raises_modification_time,
-            expected_permission_version, has_current_times, caller, request_id)
+            expected_permission_version, has_current_times, striping, caller, request_id)
 };
 
 struct TruncateReply {

@@ -85,7 +85,8 @@ Status CheckEntryRemoval(const Caller& caller, const FileInfo& directory, const 
 Status CheckUpdate(const Caller& caller, const FileInfo& file, const SetAttributesRequest& update) {
   SF_RETURN_IF_ERROR(CheckOwnerUpdate(caller, file, update));
   const std::uint32_t mode = update.mode.value_or(file.mode);
-  if ((mode | (file.mode & (S_ISUID | S_ISGID))) != file.mode) return CheckOwner(caller, file);
+  if ((mode | (file.mode & (S_ISUID | S_ISGID))) != file.mode || update.striping)
+    return CheckOwner(caller, file);
   if (!update.access_time_ns && !update.modification_time_ns) return {};
   const Status status = CheckOwner(caller, file);
   if (status.ok() || !update.has_current_times) return status;

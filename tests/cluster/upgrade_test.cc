@@ -52,6 +52,19 @@ TEST_P(UpgradeTest, FilesKeepTheirBytesAndTheirParity) {
   ExpectFilesAreIntact();
 }
 
+TEST_P(UpgradeTest, AnOldFileGetsASecondNameAndCountsForQuotas) {
+  const Client client = cluster_.Connect();
+  const FileAttributes file = GetValue(client.Stat("/overwritten"));
+  const auto monitor = GetValue(ClusterMonitor::Create(cluster_.GetConfigPath()));
+  const LinkRequest link{file.id, {.path = "/alias"}};
+  EXPECT_EQ(GetValue(monitor->CallMeta(link, 1min)).other_link_count, 1);
+  ASSERT_TRUE(IsOk(client.Unlink("/overwritten")));
+  ASSERT_TRUE(IsOk(client.Rename("/alias", "/overwritten")));
+  ExpectFilesAreIntact();
+  EXPECT_GE(ParseJsonOutput(cluster_.Run({"quota", "list", "--json"}))["users"][0]["bytes"],
+            file.size);
+}
+
 TEST_P(UpgradeTest, TheLockAndTheOrphanOfADeadMountAreReleased) {
   EXPECT_EQ(cluster_.GetStatus()["servers"][3]["is_draining"], true);
   const auto monitor = GetValue(ClusterMonitor::Create(cluster_.GetConfigPath()));

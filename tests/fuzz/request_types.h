@@ -27,7 +27,8 @@ using ServerRequests =
 using MetaRequests =
     std::tuple<LookupRequest, CreateRequest, RemoveRequest, RenameRequest, ReleaseOrphanRequest,
                SetAttributesRequest, TruncateRequest, ReadDirectoryRequest, ListFilesRequest,
-               GetLayoutsRequest, OpenSessionRequest, RenewSessionRequest, CloseSessionRequest,
+               GetLayoutsRequest, LinkRequest, GetQuotaRequest, SetQuotaRequest, ReportLoadRequest,
+               GetLoadRequest, OpenSessionRequest, RenewSessionRequest, CloseSessionRequest,
                SetLockRequest, TestLockRequest, GetClusterViewRequest, RegisterRequest,
                GetFileEventsRequest, HeartbeatRequest, ShutDownRequest, SetDrainingRequest,
                ProgressBarrierRequest, RemoveServerRequest, DeleteUnknownFileRequest,

@@ -1,0 +1,56 @@
+#include <filesystem>
+
+#include "mount/support/file_helpers.h"
+#include "mount/support/mount_fixture.h"
+
+namespace stripeflow::test {
+namespace {
+
+namespace fs = std::filesystem;
+using LinkTest = MountFixture;
+
+TEST_F(LinkTest, AllNamesShareTheFileOnEveryMount) {
+  WriteWholeFile(GetPath("partial"), "first");
+  fs::create_hard_link(GetPath("partial"), GetPath("published"));
+  EXPECT_EQ(GetErrno(::link(GetSecondPath("partial").c_str(), GetSecondPath("published").c_str())),
+            EEXIST);
+  EXPECT_EQ(GetAttributes(GetSecondPath("partial")).st_nlink, 2);
+  WriteWholeFile(GetSecondPath("published"), "the second");
+  EXPECT_EQ(ReadWholeFile(GetPath("partial")), "the second");
+
+  fs::remove(GetPath("partial"));
+  const FileDescriptor file = OpenFile(GetPath("published"));
+  EXPECT_EQ(GetAttributes(file).st_nlink, 1);
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("published")), "the second");
+  fs::remove(GetPath("published"));
+  EXPECT_EQ(GetAttributes(file).st_nlink, 0);
+  EXPECT_EQ(ReadAt(file, 0, 100), "the second");
+}
+
+TEST_F(LinkTest, ALinkToAnOpenFileKeepsItsSizeAndItsAppends) {
+  const FileDescriptor file = OpenFile(GetPath("log"));
+  WriteAt(file, 0, "one ");
+  fs::create_hard_link(GetPath("log"), GetPath("alias"));
+  WriteAt(OpenFile(GetSecondPath("alias")), 4, "two ");
+  ASSERT_EQ(::write(OpenFile(GetPath("alias"), O_WRONLY | O_APPEND).get(), "three", 5), 5);
+  EXPECT_EQ(::lseek(file.get(), 0, SEEK_END), 13);
+  EXPECT_EQ(ReadAt(file, 0, 100), "one two three");
+}
+
+TEST_F(LinkTest, TarAndCpKeepLinks) {
+  const std::string script = R"(
+    cd "$0"; mkdir -p tree/sub; echo text >tree/file; ln tree/file tree/sub/link
+    ln -s file tree/symlink; ln -P tree/symlink tree/sub/symlink
+    tar c tree | tar x -C "$1"; cp -a "$2/tree" "$2/copy"; cp -al "$1/copy" "$1/snapshot")";
+  const TemporaryDirectory directory;
+  ASSERT_TRUE(IsOk(RunCommand({"bash", "-o", "pipefail", "-ec", script, directory.path(),
+                               GetPath(""), GetSecondPath("")})));
+  EXPECT_TRUE(fs::equivalent(GetPath("tree/file"), GetPath("tree/sub/link")));
+  EXPECT_EQ(GetAttributes(GetPath("tree/sub/symlink")).st_nlink, 2);
+  EXPECT_EQ(GetAttributes(GetSecondPath("snapshot/file")).st_nlink, 4);
+  ASSERT_TRUE(IsOk(cluster().Run({"rm", "-r", "sf:/tree", "sf:/copy"})));
+  EXPECT_EQ(ReadWholeFile(GetPath("snapshot/sub/link")), "text\n");
+}
+
+}  // namespace
+}  // namespace stripeflow::test

@@ -1,0 +1,178 @@
+#include <sys/fsuid.h>
+
+#include <filesystem>
+#include <thread>
+
+#include "mount/support/file_helpers.h"
+#include "mount/support/mount_fixture.h"
+#include "mount_protocol/user_ioctls.h"
+
+// What the users and the administrator of a shared file system see: quotas, striping and load.
+namespace stripeflow::test {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uid_t kUser = 60'001;
+
+// Makes this thread access files as another user.
+class UserScope {
+ public:
+  explicit UserScope(uid_t uid) { ::setfsuid(uid); }
+  ~UserScope() { ::setfsuid(0); }
+};
+
+class SiteTest : public MountFixture {
+ protected:
+  void SetUp() override {
+    if (::geteuid() != 0) GTEST_SKIP() << "changing the user needs root";
+    MountFixture::SetUp();
+  }
+
+  void ChangeQuota(Arguments arguments) {
+    arguments.insert(arguments.begin(), "quota");
+    ASSERT_TRUE(IsOk(cluster().Run(arguments)));
+  }
+  // Returns the size at which a write failed, and expects EDQUOT.
+  static std::uint64_t WriteUntilRefused(const FileDescriptor& file) {
+    const std::string block = GenerateText(256 * kKiB, 1);
+    for (std::uint64_t size = 0; size < 32 * kMiB; size += block.size()) {
+      if (const int error = TryWriteAt(file, static_cast<off_t>(size), block)) {
+        EXPECT_EQ(error, EDQUOT);
+        return size;
+      }
+    }
+    return UINT64_MAX;
+  }
+  // These run without a configuration or key.
+  static nlohmann::json ShowStriping(Arguments arguments) {
+    arguments.insert(arguments.begin(), {"stripe", "--json"});
+    return ParseJsonOutput(RunStripeflow(arguments));
+  }
+  static nlohmann::json MakeStriping(const nlohmann::json& size, const nlohmann::json& count) {
+    return {{"stripe_size", size}, {"stripe_count", count}};
+  }
+};
+
+TEST_F(SiteTest, AByteQuotaStopsGrowthButNotOverwritesOrOtherUsers) {
+  ChangeQuota({"set", "--user", "60001", "--bytes", "4MiB"});
+  const UserScope user(kUser);
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  EXPECT_EQ(WriteUntilRefused(file), 4 * kMiB);
+  EXPECT_EQ(GetErrno(::ftruncate(file.get(), 5 * kMiB)), EDQUOT);
+  EXPECT_EQ(GetErrno(::fallocate(file.get(), 0, 0, 5 * kMiB)), EDQUOT);
+  EXPECT_EQ(GetErrno(::write(OpenFile(GetPath("file"), O_WRONLY | O_APPEND).get(), "x", 1)),
+            EDQUOT);
+  EXPECT_EQ(TryWriteAt(file, 0, "overwrite"), 0);
+  EXPECT_EQ(TryWriteAt(OpenFile(GetSecondPath("file")), kMiB, "overwrite"), 0);
+  EXPECT_EQ(WriteUntilRefused(OpenFile(GetSecondPath("second"))), 0);
+
+  ASSERT_EQ(::ftruncate(file.get(), 3 * kMiB), 0);
+  EXPECT_EQ(WriteUntilRefused(OpenFile(GetSecondPath("second"))), kMiB);
+  fs::remove(GetSecondPath("second"));
+  EXPECT_EQ(WriteUntilRefused(OpenFile(GetPath("third"))), kMiB);
+  const UserScope other_user(kUser + 1);
+  WriteWholeFile(GetPath("other"), GenerateText(5 * kMiB, 2));
+}
+
+TEST_F(SiteTest, TheDefaultFileQuotaAppliesUnlessAUserHasItsOwn) {
+  ChangeQuota({"set", "--default", "--files", "3"});
+  int file_count = 0;
+  const auto count_creates = [&](uid_t uid) {
+    const UserScope user(uid);
+    int count = 0;
+    for (; count < 10; ++count) {
+      const std::string path = GetPath(fmt::format("{}-{}", uid, ++file_count));
+      const int error =
+          count % 2 == 0 ? TryOpen(path, O_CREAT) : GetErrno(::mkdir(path.c_str(), 0700));
+      EXPECT_THAT(error, ::testing::AnyOf(0, EDQUOT));
+      if (error != 0) break;
+    }
+    return count;
+  };
+  EXPECT_EQ(count_creates(kUser), 3);
+  EXPECT_EQ(count_creates(0), 10);
+  ChangeQuota({"set", "--user", "60001", "--files", "5"});
+  EXPECT_EQ(count_creates(kUser), 2);
+  ChangeQuota({"clear", "--user", "60001"});
+  EXPECT_EQ(count_creates(kUser), 0);
+  ChangeQuota({"clear", "--default"});
+  EXPECT_EQ(count_creates(kUser), 10);
+}
+
+TEST_F(SiteTest, UsageFollowsTheOwnerAndIsShownOnlyToItAndRoot) {
+  const Client client = cluster().Connect();
+  const File file = GetValue(client.Open("/file", {.can_write = true, .creates = true}));
+  ASSERT_TRUE(IsOk(file.Write(0, GenerateBytes(1000, 1))));
+  ASSERT_TRUE(IsOk(client.SetAttributes("/file", {.uid = kUser})));
+  fs::create_hard_link(GetPath("file"), GetPath("link"));
+  ChangeQuota({"set", "--user", "60001", "--bytes", "1MiB"});
+  const nlohmann::json expected = {{"uid", kUser},  {"user", "60001"},
+                                   {"bytes", 1000}, {"byte_limit", kMiB},
+                                   {"files", 1},    {"file_limit", nullptr}};
+  EXPECT_EQ(ParseJsonOutput(cluster().Run({"quota", "list", "--json"}))["users"][0], expected);
+  const Arguments show = {"quota", "show", "--json", "--user", "60001", GetPath("")};
+  EXPECT_EQ(ParseJsonOutput(RunStripeflow(show))["users"][0], expected);
+  EXPECT_TRUE(FailsWith(cluster().Run({"quota", "set", "--bytes", "1"}), "--user or --default"));
+  EXPECT_TRUE(FailsWith(cluster().Run({"quota", "clear", "--user", "-x-"}), "-x-"));
+
+  const UserScope user(kUser);
+  QuotaMessage own{.uid = kUser};
+  EXPECT_TRUE(IsOk(CallMountIoctl(GetPath(""), kGetQuotaIoctl, &own, "read")));
+  EXPECT_EQ(own.byte_count, 1000);
+  QuotaMessage foreign{.uid = kUser + 1};
+  EXPECT_EQ(CallMountIoctl(GetPath(""), kGetQuotaIoctl, &foreign, "read").code(), EPERM);
+}
+
+TEST_F(SiteTest, NewFilesInheritTheStripingThatTheOwnerHasSet) {
+  const std::string directory = GetPath("run");
+  fs::create_directory(directory);
+  EXPECT_EQ(ShowStriping({directory}), MakeStriping(nullptr, nullptr));
+  ShowStriping({directory, "--stripe-size", "1MiB"});
+  EXPECT_EQ(ShowStriping({directory, "--stripe-count", "2"}), MakeStriping(kMiB, 2));
+  fs::create_directory(GetSecondPath("run/sub"));
+  WriteWholeFile(GetSecondPath("run/sub/file"), "text");
+  EXPECT_EQ(ShowStriping({GetPath("run/sub/file")}), MakeStriping(kMiB, 2));
+  ASSERT_TRUE(IsOk(cluster().Connect().Open("/run/narrow", {.creates = true, .stripe_count = 1})));
+  EXPECT_EQ(ShowStriping({GetPath("run/narrow")}), MakeStriping(kMiB, 1));
+
+  EXPECT_TRUE(
+      FailsWith(RunStripeflow({"stripe", directory, "--stripe-size", "5"}), "stripe_size=5"));
+  EXPECT_TRUE(FailsWith(RunStripeflow({"stripe", GetPath("run/narrow"), "--stripe-count", "2"}),
+                        "Not a directory"));
+  EXPECT_TRUE(FailsWith(RunStripeflow({"stripe", cluster().GetScratchPath("")}),
+                        "not on a Stripeflow mount"));
+  const UserScope user(kUser);
+  StripingMessage message{.stripe_count = 1};
+  EXPECT_EQ(CallMountIoctl(directory, kSetStripingIoctl, &message, "set").code(), EPERM);
+  fs::create_directory(GetPath("own"));
+  EXPECT_TRUE(IsOk(CallMountIoctl(GetPath("own"), kSetStripingIoctl, &message, "set")));
+  message.stripe_size = 5;
+  EXPECT_EQ(CallMountIoctl(GetPath("own"), kSetStripingIoctl, &message, "set").code(), EINVAL);
+}
+
+TEST_F(SiteTest, TopNamesTheJobAndTheUserThatCauseLoad) {
+  const std::string script =
+      R"(while :; do dd if=/dev/zero of="$0" bs=64k count=8 conv=notrunc status=none; done)";
+  const Subprocess job({"setpriv", "--reuid=60001", "env", "SLURM_JOB_ID=12\"3", "sh", "-c", script,
+                        GetPath("file")});
+  WriteWholeFile(GetSecondPath("input"), "text");
+  const std::jthread reader([&](const std::stop_token& stop) {
+    ::pthread_setname_np(::pthread_self(), "reader");
+    while (!stop.stop_requested()) ReadWholeFile(GetSecondPath("input"));
+  });
+  EXPECT_TRUE(WaitUntil([&] {
+    const nlohmann::json top =
+        ParseJsonOutput(cluster().Run({"top", "-n", "1", "--interval", "100ms", "--json"}));
+    const auto has_load = [&](uid_t uid, const char* name, const char* rate) {
+      return std::ranges::any_of(top["jobs"], [&](const nlohmann::json& entry) {
+        return entry["uid"] == uid && entry["job"] == name && entry[rate] > 0;
+      });
+    };
+    return has_load(kUser, "12_3", "write_mib_per_s") && has_load(0, "reader", "read_mib_per_s") &&
+           top["users"].size() == 2;
+  }));
+}
+
+}  // namespace
+}  // namespace stripeflow::test

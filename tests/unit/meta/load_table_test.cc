@@ -1,0 +1,57 @@
+#include "meta/load_table.h"
+
+#include <gmock/gmock.h>
+
+#include <sstream>
+
+namespace stripeflow::meta {
+namespace {
+
+struct MetricSummary {
+  std::size_t series_count = 0;
+  double total = 0;
+};
+
+MetricSummary SummarizeRequestMetric(const LoadTable& table) {
+  MetricList list("healthy");
+  table.AddMetrics(list);
+  MetricSummary summary;
+  std::istringstream text(list.Serialize());
+  for (std::string line; std::getline(text, line);) {
+    if (!line.starts_with("stripeflow_job_requests_total{")) continue;
+    ++summary.series_count;
+    summary.total += std::stod(line.substr(line.rfind(' ')));
+  }
+  return summary;
+}
+
+TEST(LoadTableTest, RatesAddUpOverMountsAndEndWithTheirReports) {
+  LoadTable table;
+  const TimePoint now;
+  const JobLoad load{7, "model", {.written_byte_count = 1000}};
+  ASSERT_TRUE(table.AddReport({1, 1000, {load}}, now).ok());
+  ASSERT_TRUE(table.AddReport({1, 1000, {load}}, now).ok());
+  ASSERT_TRUE(table.AddReport({2, 2000, {load}}, now).ok());
+  EXPECT_EQ(table.GetRates(now).loads.at(0).amount.written_byte_count, 1500);
+  EXPECT_THAT(table.GetRates(now + 3s).loads, testing::IsEmpty());
+  EXPECT_EQ(table.AddReport({1, 0, {load}}, now).code(), EINVAL);
+}
+
+TEST(LoadTableTest, TheNumberOfSeriesIsBoundedAndNoRequestIsLost) {
+  LoadTable table;
+  const TimePoint now;
+  for (std::uint32_t index = 0; index < 20'000; ++index) {
+    const JobLoad load{index / 50, std::to_string(index), {.request_count = 1}};
+    ASSERT_TRUE(table.AddReport({index % 1000, 1000, {load}}, now).ok());
+  }
+  const MetricSummary summary = SummarizeRequestMetric(table);
+  EXPECT_EQ(summary.series_count, LoadTable::kMaxJobCount + LoadTable::kMaxUserCount + 1);
+  EXPECT_EQ(summary.total, 20'000);
+  EXPECT_EQ(table.GetRates(now).loads.size(), kMaxLoadEntryCount);
+
+  ASSERT_TRUE(table.AddReport({1, 1000, {{999, "late", {.request_count = 1}}}}, now + 6min).ok());
+  EXPECT_EQ(SummarizeRequestMetric(table).series_count, 1);
+}
+
+}  // namespace
+}  // namespace stripeflow::meta
