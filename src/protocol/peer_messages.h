@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <limits>
@@ -140,15 +141,17 @@ struct WindowRange {
 
 struct ReconcileReply {
   WindowBound next;
-  // Some dead bytes remain until the version floor has passed them, or a disk has free space.
-  bool has_deferred_work = false;
+  // No fragment starts between `next` and this local offset.
+  std::uint64_t next_offset = 0;
+  // Dead bytes remain there until a writer's group has arrived, or a disk has free space.
+  std::optional<Extent> deferred_offsets;
   // A live fragment could be neither read nor reconstructed, so it is not protected.
   bool has_unreadable_data = false;
   // The digests differ at least up to here, so the next requests need not compare them again.
   WindowBound unprotected_end;
   // A disk had no room for data or parity, so the pass must be repeated.
   bool lacks_space = false;
-  SF_FIELDS(next, has_deferred_work, has_unreadable_data, unprotected_end, lacks_space)
+  SF_FIELDS(next, next_offset, deferred_offsets, has_unreadable_data, unprotected_end, lacks_space)
 };
 
 // Asks a file's coordinator to protect the live fragments and free the dead ones in one window
@@ -164,12 +167,34 @@ struct ReconcileRequest {
   bool skips_protected = false;
   // For a repair: it does not compact, nor wait for the pauses after the passes that do.
   bool is_repair = false;
-  // The caller's disk is nearly full, so the pass does not pause for clients, and builds no
-  // parity for a write in flight unless that frees older data.
-  bool is_urgent = false;
+  // The pass is for space, so it leaves the parity of writes in flight to their writers.
+  bool is_reclamation = false;
   // For the last pass of a repair: unreadable fragments without a group get placeholders.
   bool records_losses = false;
-  SF_FIELDS(file, range, max_age_us, skips_protected, is_repair, is_urgent, records_losses)
+  // The share of the time that the caller's backlog gives to background work.
+  std::uint8_t share_percent = 0;
+  // The pass leaves these out. It stores nothing, and frees only what they cannot need.
+  std::vector<ServerId> unresponsive_servers;
+  SF_FIELDS(file, range, max_age_us, skips_protected, is_repair, is_reclamation, records_losses,
+            share_percent, unresponsive_servers)
+
+  double GetShare() const { return std::min(share_percent / 100.0, 1.0); }
+};
+
+struct PassOutcome {
+  ReconcileReply reply;
+  // If set, the pass has stopped because it needs these offsets, and `reply` has no meaning.
+  std::optional<Extent> needed_scope;
+  SF_FIELDS(reply, needed_scope)
+};
+
+// From a coordinator to the server that it has chosen for a pass.
+struct RunPassRequest {
+  static constexpr MessageType kType = 92;
+  using Reply = PassOutcome;
+  ReconcileRequest window;
+  Extent scope;  // See OpenWindowRequest.
+  SF_FIELDS(window, scope)
 };
 
 // A bucket is a fixed range of local offsets. A fragment belongs to that of its first offset.
@@ -226,11 +251,11 @@ struct FindProtectedRequest {
   SF_FIELDS(files, max_age_us)
 };
 
-// Names one pass over one window. A server refuses it with kFencedError once it has opened a later
-// pass of the file, or knows that one of `dependencies` has restarted.
+// Names one pass over one window. A server refuses it with kFencedError once it has opened another
+// pass whose scope overlaps, or knows that one of `dependencies` has restarted.
 struct PassToken {
   FileId file = 0;
-  Version id = 0;  // A version of the coordinator.
+  std::uint64_t id = 0;  // Random.
   std::vector<Dependency> dependencies;
   SF_FIELDS(file, id, dependencies)
 };
@@ -257,10 +282,16 @@ struct Window {
   Version version_floor = 0;
   bool is_repairing = false;      // Parity that its disk may have lost is not replaced yet.
   std::uint64_t spare_bytes = 0;  // What trimmed copies may use.
-  SF_FIELDS(end, fragments, incarnation, version_floor, is_repairing, spare_bytes)
+  bool is_full = false;           // For clients, or nearly so.
+  // No fragment starts between `end` and this local offset.
+  std::uint64_t next_offset = 0;
+  // Fragments from this version on are in no group that a pass has built.
+  Version regrouped_version_limit = 0;
+  SF_FIELDS(end, fragments, incarnation, version_floor, is_repairing, spare_bytes, is_full,
+            next_offset, regrouped_version_limit)
 };
 
-// Starts a pass at one server. The token's only dependency is the coordinator.
+// Starts a pass at one server. The token has no dependencies yet.
 struct OpenWindowRequest {
   static constexpr MessageType kType = 69;
   using Reply = Window;
@@ -268,7 +299,10 @@ struct OpenWindowRequest {
   WindowRange range;
   std::uint32_t max_live_count = 0;
   std::uint32_t max_fragment_count = 0;  // Includes the dead ones.
-  SF_FIELDS(token, range, max_live_count, max_fragment_count)
+  // The local offsets that contain every fragment which the pass changes or relies on.
+  Extent scope = {0, kMaxFileSize};
+  Revision min_truncate_revision = 0;  // The server first applies the truncates up to this one.
+  SF_FIELDS(token, range, max_live_count, max_fragment_count, scope, min_truncate_revision)
 };
 
 // Adds the members of groups that cross the window's bounds to a pass. The reply has as many of

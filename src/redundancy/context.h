@@ -64,4 +64,10 @@ struct RedundancyContext {
   }
 };
 
+// Jobs and concurrent passes divide a file's local offsets into regions of this size. A window has
+// room for a region's fragments and their replacements.
+inline std::uint64_t GetRegionSize(const RedundancyContext& context) {
+  return std::max<std::uint64_t>(context.options.page_size / 2, 1) * context.settings.chunk_size;
+}
+
 }  // namespace stripeflow

@@ -36,6 +36,19 @@ std::vector<Extent> CoverExtents(std::vector<Extent> extents, std::size_t max_co
   }
 }
 
+Extent GetHull(Extent left, Extent right) {
+  const std::uint64_t offset = std::min(left.offset, right.offset);
+  return {offset, std::max(left.end(), right.end()) - offset};
+}
+
+void AddToHull(std::optional<Extent>& hull, Extent extent) {
+  hull = GetHull(hull.value_or(extent), extent);
+}
+
+bool HaveCommonBytes(Extent left, Extent right) {
+  return left.offset < right.end() && right.offset < left.end();
+}
+
 bool HaveCommonBytes(const std::vector<Extent>& left, const std::vector<Extent>& right) {
   auto other = right.begin();
   for (const Extent& extent : left) {

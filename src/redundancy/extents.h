@@ -1,6 +1,7 @@
 #pragma once
 
 #include <limits>
+#include <optional>
 #include <vector>
 
 #include "base/result.h"
@@ -26,6 +27,11 @@ void AppendExtent(std::vector<Extent>& extents, Extent extent, std::uint64_t max
 std::vector<Extent> CoverExtents(std::vector<Extent> extents,
                                  std::size_t max_count = std::numeric_limits<std::size_t>::max());
 
+// The smallest extent that contains both.
+Extent GetHull(Extent left, Extent right);
+void AddToHull(std::optional<Extent>& hull, Extent extent);
+
+bool HaveCommonBytes(Extent left, Extent right);
 // Both lists are ascending and disjoint.
 bool HaveCommonBytes(const std::vector<Extent>& left, const std::vector<Extent>& right);
 // Returns the bytes of `left` that are not in `right`. All three lists are ascending and disjoint.

@@ -21,9 +21,10 @@ std::vector<Extent> GetUnion(const std::vector<StoredFragment>& fragments) {
   return CoverExtents(std::move(extents));
 }
 
-// Drops the fragments that do not belong in the window, and returns the end of the window.
+// Drops the fragments that do not belong in the window, and returns the end of the window. Sets
+// `next_offset` to that of the first one dropped.
 WindowBound CutWindow(std::vector<StoredFragment>& fragments, ServerId home, WindowBound end,
-                      std::size_t limit) {
+                      std::size_t limit, std::uint64_t& next_offset) {
   std::size_t count = 0;
   for (std::size_t extent_count = 0; count < fragments.size(); ++count) {
     const Fragment& fragment = fragments[count].entry.fragment;
@@ -33,6 +34,9 @@ WindowBound CutWindow(std::vector<StoredFragment>& fragments, ServerId home, Win
       end = WindowBound::FromKey(fragment.GetKey());
       break;
     }
+  }
+  if (count < fragments.size() && fragments[count].entry.fragment.home == home) {
+    next_offset = fragments[count].entry.fragment.GetKey().offset;
   }
   fragments.resize(count);
   return end;
@@ -71,7 +75,7 @@ bool DescribeFragments(const std::vector<StoredFragment>& listed, RangeSnapshot 
     if (!is_listed || live.size() > kMaxFragmentExtentCount) live = entry.fragment.extents;
     if (is_listed && !live.empty()) ++window.live_count;
     window.dead_bytes += entry.fragment.GetSize() - SumSizes(live);
-    const bool is_truncated = key.offset >= snapshot.state.GetVisibleEnd(key.home, key.version);
+    const bool is_truncated = IsTruncated(snapshot.state, key);
     window.fragments.push_back(
         {.entry = std::move(entry), .live_extents = std::move(live), .is_truncated = is_truncated});
   }
@@ -89,9 +93,10 @@ Task<Result<LocalWindow>> ListWindow(Store& store, FileId file, ServerId home, W
                                      std::size_t limit) {
   SF_CO_ASSIGN_OR_RETURN(std::vector<StoredFragment> listed,
                          co_await store.ListFragments(file, range.start.ToKey(home), limit + 1));
+  std::uint64_t next_offset = kEndOfFile.offset;
   while (true) {
-    range.end = CutWindow(listed, home, range.end, limit);
-    LocalWindow window{range.end};
+    range.end = CutWindow(listed, home, range.end, limit, next_offset);
+    LocalWindow window{range.end, next_offset};
     if (listed.empty()) co_return window;
     const std::vector<Extent> ranges = GetUnion(listed);
     SF_CO_ASSIGN_OR_RETURN(RangeSnapshot snapshot,

@@ -10,6 +10,7 @@ namespace stripeflow {
 
 struct LocalWindow {
   WindowBound end;
+  std::uint64_t next_offset = 0;  // See Window.
   // See Window. `is_readable` is not set.
   std::vector<WindowFragment> fragments;
   // The first offsets of the fragments, in or outside the range, that may have dead bytes.

@@ -10,7 +10,10 @@
 namespace stripeflow {
 namespace {
 
-constexpr std::size_t kMaxOpenPassCount = 16384;
+constexpr std::size_t kMaxOpenPassCount = 65536;
+constexpr std::size_t kMaxRegroupedFileCount = 16384;
+// A disk counts as full below this fraction of free space.
+constexpr double kMinFreeFraction = 1.0 / 16;
 constexpr std::size_t kMemberPageSize = 64;
 constexpr std::size_t kMaxGroupPageSize = 512 * kKiB;
 constexpr std::size_t kConcurrentFragmentCount = 64;
@@ -19,10 +22,13 @@ constexpr std::size_t kMaxWindowFragmentCount = 2048;
 
 }  // namespace
 
-PassService::PassService(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery)
+PassService::PassService(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery,
+                         FreeHandler on_free)
     : context_(context),
       catch_up_(catch_up),
       recovery_(recovery),
+      on_free_(std::move(on_free)),
+      regrouped_version_limit_(context.GetFirstVersion()),
       writer_fence_(context),
       trim_permits_(context.loop, kConcurrentFragmentCount),
       build_permits_(context.loop, kConcurrentBuildCount) {
@@ -36,9 +42,27 @@ PassService::PassService(RedundancyContext& context, CatchUp& catch_up, Fragment
   context.HandleCalls(*this, &PassService::HandleFree);
 }
 
+// Passes that share a fragment both need all its servers, so at most one of them gets past listing
+// the groups, and it lists whatever the other has done.
+void PassService::AddOpenPass(const PassToken& token, Extent scope) {
+  if (open_passes_.size() >= kMaxOpenPassCount)
+    EndPasses(open_passes_.begin()->first.first, kAllOffsets);
+  EndPasses(token.file, scope);
+  open_passes_[{token.file, scope.end()}] = {token.id, scope};
+  open_pass_ids_.emplace(token.file, token.id);
+}
+
+void PassService::EndPasses(FileId file, Extent scope) {
+  auto next = open_passes_.upper_bound({file, scope.offset});
+  while (next != open_passes_.end() && next->first.first == file &&
+         HaveCommonBytes(next->second.scope, scope)) {
+    open_pass_ids_.erase({file, next->second.id});
+    next = open_passes_.erase(next);
+  }
+}
+
 Status PassService::CheckToken(const PassToken& token) const {
-  const auto open_pass = open_passes_.find(token.file);
-  if (open_pass == open_passes_.end() || open_pass->second != token.id) {
+  if (!open_pass_ids_.contains({token.file, token.id})) {
     return MakeError(kFencedError, "pass={} of file={} is not open", token.id, token.file);
   }
   for (const Dependency& dependency : token.dependencies) {
@@ -47,10 +71,9 @@ Status PassService::CheckToken(const PassToken& token) const {
   return {};
 }
 
-// Ends the open pass, which may have seen the version as fenced or expired.
+// The open passes may have seen the version as fenced or expired, or be purging it.
 void PassService::PinVersion(FileId file, Version version) {
-  const auto open_pass = open_passes_.find(file);
-  if (writer_fence_.Pin(version) && open_pass != open_passes_.end()) ++open_pass->second;
+  if (writer_fence_.Pin(version)) EndPasses(file, kAllOffsets);
 }
 
 Task<Result<PinReply>> PassService::HandlePin(PinRequest request) {
@@ -83,8 +106,11 @@ std::uint64_t PassService::GetSpareBytes() const {
 Task<Result<Window>> PassService::HandleOpenWindow(OpenWindowRequest request) {
   const FileId file = request.token.file;
   SF_CO_RETURN_IF_ERROR(co_await catch_up_.WaitBrieflyUntilProven(file));
-  if (open_passes_.size() >= kMaxOpenPassCount) open_passes_.erase(open_passes_.begin());
-  open_passes_[file] = std::max(open_passes_[file], request.token.id);
+  SF_CO_RETURN_IF_ERROR(ValidateOffsets(request.scope));
+  if (request.min_truncate_revision != 0) {
+    SF_CO_RETURN_IF_ERROR(co_await ApplyTruncates(file, request.min_truncate_revision));
+  }
+  AddOpenPass(request.token, request.scope);
   SF_CO_RETURN_IF_ERROR(CheckToken(request.token));
   // After the wait, neither an earlier pass nor a write below the floor can change the listing.
   const Version version_floor = context_.host.GetVersionFloor();
@@ -96,6 +122,19 @@ Task<Result<Window>> PassService::HandleOpenWindow(OpenWindowRequest request) {
                          co_await ListExtendedWindow(context_.store, file, context_.server_id(),
                                                      request.range, max_live_count, max_count));
   co_return MakeWindow(file, std::move(local), version_floor);
+}
+
+Task<Status> PassService::ApplyTruncates(FileId file, Revision min_revision) {
+  for (bool is_synchronized = false;; is_synchronized = true) {
+    SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context_.store.GetFileState(file));
+    if (state.is_deleted) co_return MakeError(ESTALE, "file={} is deleted", file);
+    if (state.GetTruncateRevision() >= min_revision) co_return Status();
+    if (is_synchronized) {
+      co_return MakeError(kRetryError, "file={} lacks the truncate of revision={}", file,
+                          min_revision);
+    }
+    SF_CO_RETURN_IF_ERROR(co_await context_.host.SyncFileEvents());
+  }
 }
 
 Task<Result<Window>> PassService::HandleExtendWindow(ExtendWindowRequest request) {
@@ -113,14 +152,29 @@ Window PassService::MakeWindow(FileId file, LocalWindow local, Version version_f
     fragment.is_fenced = writer_fence_.IsFenced(fragment.entry.fragment.version);
     fragment.is_expired = writer_fence_.IsExpired(fragment.entry.fragment.version);
   }
-  return {local.end,     std::move(local.fragments), context_.options.incarnation,
-          version_floor, context_.is_repairing,      GetSpareBytes()};
+  const StoreStatistics space = context_.store.GetStatistics();
+  const auto limit = regrouped_version_limits_.find(file);
+  return {.end = local.end,
+          .fragments = std::move(local.fragments),
+          .incarnation = context_.options.incarnation,
+          .version_floor = version_floor,
+          .is_repairing = context_.is_repairing,
+          .spare_bytes = GetSpareBytes(),
+          .is_full = space.available_bytes < kMinFreeFraction * space.capacity_bytes,
+          .next_offset = local.next_offset,
+          .regrouped_version_limit =
+              limit != regrouped_version_limits_.end() ? limit->second : regrouped_version_limit_};
+}
+
+Status PassService::RaiseFences(const PassToken& token) {
+  SF_RETURN_IF_ERROR(CheckToken(token));
+  for (const Dependency& current : token.dependencies) context_.peers.RaiseFence(current);
+  return {};
 }
 
 Task<Result<GroupPage>> PassService::HandleListGroups(ListGroupsRequest request) {
-  SF_CO_RETURN_IF_ERROR(CheckToken(request.token));
   // After the wait, no writer's group with a fenced member can appear.
-  for (const Dependency& current : request.token.dependencies) context_.peers.RaiseFence(current);
+  SF_CO_RETURN_IF_ERROR(RaiseFences(request.token));
   if (request.fences_writers) writer_fence_.Raise(request.token.file);
   co_await context_.store.WaitForPendingAppends();
   const FileId file = request.token.file;
@@ -173,6 +227,13 @@ Task<Result<RestoreReply>> PassService::HandleRestore(RestoreRequest request) {
 
 Task<Result<TrimReply>> PassService::HandleTrim(TrimRequest request) {
   SF_CO_RETURN_IF_ERROR(CheckToken(request.token));
+  // Every home of a new group gets this call first.
+  const Version version = context_.host.AllocateVersion();
+  if (regrouped_version_limits_.size() >= kMaxRegroupedFileCount) {
+    regrouped_version_limits_.clear();
+    regrouped_version_limit_ = version;
+  }
+  regrouped_version_limits_[request.token.file] = version;
   TrimReply reply;
   reply.copies.resize(request.orders.size());
   const auto trim = [&](std::size_t index) -> Task<Status> {
@@ -229,7 +290,15 @@ Task<Result<EmptyReply>> PassService::HandleBuildGroup(BuildGroupRequest request
 
 Task<Result<EmptyReply>> PassService::HandleFree(FreeRequest request) {
   const FileId file = request.token.file;
-  SF_CO_RETURN_IF_ERROR(ValidateOffsets(request.offsets));
+  const Extent offsets = request.offsets;
+  SF_CO_RETURN_IF_ERROR(ValidateOffsets(offsets));
+  SF_CO_RETURN_IF_ERROR(co_await FreeRecords(std::move(request)));
+  on_free_(file, offsets);
+  co_return EmptyReply{};
+}
+
+Task<Status> PassService::FreeRecords(FreeRequest request) {
+  const FileId file = request.token.file;
   std::vector<Record> records;
   records.reserve(request.groups.size() + request.fragments.size());
   for (const GroupId id : request.groups) records.emplace_back(FreeGroup{file, id});
@@ -247,7 +316,7 @@ Task<Result<EmptyReply>> PassService::HandleFree(FreeRequest request) {
   context_.recent_ranges.Note(file, request.offsets);
   for (const FragmentKey& key : request.fragments) recovery_.ForgetUnrecoverable(file, key);
   context_.statistics.freed_record_count += request.groups.size() + request.fragments.size();
-  co_return EmptyReply{};
+  co_return Status();
 }
 
 }  // namespace stripeflow

@@ -14,14 +14,28 @@ namespace stripeflow {
 // This server's side of the reconciler's passes, as a home and as a holder.
 class PassService {
  public:
-  PassService(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery);
+  // Called after a pass has freed records at these offsets.
+  using FreeHandler = Function<void(FileId, Extent)>;
+
+  PassService(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery,
+              FreeHandler on_free);
 
   // Call right before appending a client's fragment. One that is resent after a restart of its home
   // is no longer fenced (see WindowFragment). Returns kRetryError while a pass is freeing it.
   Status AdmitFragment(FileId file, const FragmentKey& key);
-  const WriterFence& writer_fence() const { return writer_fence_; }
+  WriterFence& writer_fence() { return writer_fence_; }
+
+  // Checks `token`, and refuses the groups that rely on incarnations before its dependencies.
+  Status RaiseFences(const PassToken& token);
+  // Appends before its first suspension.
+  Task<Status> FreeRecords(FreeRequest request);
 
  private:
+  struct OpenPass {
+    std::uint64_t id = 0;
+    Extent scope;
+  };
+
   Task<Result<PinReply>> HandlePin(PinRequest request);
   Task<Result<Window>> HandleOpenWindow(OpenWindowRequest request);
   Task<Result<Window>> HandleExtendWindow(ExtendWindowRequest request);
@@ -31,6 +45,9 @@ class PassService {
   Task<Result<EmptyReply>> HandleBuildGroup(BuildGroupRequest request);
   Task<Result<EmptyReply>> HandleFree(FreeRequest request);
 
+  Task<Status> ApplyTruncates(FileId file, Revision min_revision);
+  void AddOpenPass(const PassToken& token, Extent scope);
+  void EndPasses(FileId file, Extent scope);
   Status CheckToken(const PassToken& token) const;
   Window MakeWindow(FileId file, LocalWindow local, Version version_floor) const;
   void PinVersion(FileId file, Version version);
@@ -40,8 +57,14 @@ class PassService {
   RedundancyContext& context_;
   CatchUp& catch_up_;
   FragmentRecovery& recovery_;
-  // The latest pass of recently reconciled files. A pass whose entry is evicted fails.
-  std::map<FileId, Version> open_passes_;
+  FreeHandler on_free_;
+  // The latest passes of recently reconciled files, by the end of their disjoint scopes. A pass
+  // whose entry is evicted fails.
+  std::map<std::pair<FileId, std::uint64_t>, OpenPass> open_passes_;
+  std::set<std::pair<FileId, std::uint64_t>> open_pass_ids_;
+  // See Window. `regrouped_version_limit_` is for the files that have no entry.
+  std::map<FileId, Version> regrouped_version_limits_;
+  Version regrouped_version_limit_;
   WriterFence writer_fence_;
   std::multiset<std::pair<FileId, FragmentKey>> freeing_keys_;  // Of earlier incarnations.
   Semaphore trim_permits_;

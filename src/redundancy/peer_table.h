@@ -13,6 +13,8 @@ namespace stripeflow {
 // For a call that reads or writes only the index, and for one that may move a window of data.
 inline constexpr Duration kIndexCallTimeout = 10s;
 inline constexpr Duration kDataCallTimeout = 2min;
+// A pass continues after its caller has timed out, and then satisfies the caller's next request.
+inline constexpr Duration kReconcileTimeout = 2 * kDataCallTimeout;
 
 // The other servers: their addresses, their fences and the connections to them. This server is
 // listed too, and is called like any other.

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "redundancy/catch_up.h"
-#include "redundancy/coordinator.h"
+#include "redundancy/reconcile_range.h"
 #include "redundancy/restore_queue.h"
 #include "redundancy/scrubber.h"
 

@@ -4,6 +4,7 @@
 #include "redundancy/fetch_service.h"
 #include "redundancy/full_disk_check.h"
 #include "redundancy/pass_service.h"
+#include "redundancy/pass_worker.h"
 #include "redundancy/protection_check.h"
 #include "redundancy/rebuild.h"
 #include "redundancy/relocation.h"
@@ -12,6 +13,7 @@
 #include "redundancy/shard_rebuild.h"
 #include "redundancy/shard_service.h"
 #include "redundancy/stable_position.h"
+#include "redundancy/truncate_purge.h"
 
 namespace stripeflow {
 
@@ -27,7 +29,11 @@ struct RedundancyManager::Components {
   ScanService scan_service{context};
   StablePosition stable_position{context};
   CatchUp catch_up{context, marker};
-  PassService pass_service{context, catch_up, recovery};
+  PassService pass_service{context, catch_up, recovery, [this](FileId file, Extent offsets) {
+                             tracker.queue().NoteFreed(file, offsets);
+                           }};
+  PurgeService purge_service{context, pass_service};
+  PassWorker pass_worker{context};
   DigestService digests{context, catch_up};
   ProtectionCheck protection_check{context};
   Coordinator coordinator{context, digests};

@@ -33,13 +33,14 @@ enum class RedundancyPhase : std::uint8_t { kCatchingUp, kRebuilding, kHealthy }
 // Counters run from the start of the process.
 struct RedundancyStatistics {
   RedundancyPhase phase = RedundancyPhase::kHealthy;
-  std::uint64_t rebuilt_bytes = 0;                 // Missing data restored from parity.
-  std::uint64_t remaining_bytes = 0;               // Missing data that is not restored yet.
-  std::uint64_t remaining_file_count = 0;          // Files that still wait for re-protection.
-  std::uint64_t returned_bytes = 0;                // Handed-off data pulled back from delegates.
-  std::uint64_t repaired_bytes = 0;                // Data replaced after a checksum error.
-  std::uint64_t protected_bytes = 0;               // Parity that this server computed and stored.
-  std::uint64_t freed_record_count = 0;            // Overwritten data, obsolete parity and orphans.
+  std::uint64_t rebuilt_bytes = 0;         // Missing data restored from parity.
+  std::uint64_t remaining_bytes = 0;       // Missing data that is not restored yet.
+  std::uint64_t remaining_file_count = 0;  // Files that still wait for re-protection.
+  std::uint64_t returned_bytes = 0;        // Handed-off data pulled back from delegates.
+  std::uint64_t repaired_bytes = 0;        // Data replaced after a checksum error.
+  std::uint64_t protected_bytes = 0;       // Parity that this server computed and stored.
+  std::uint64_t pass_count = 0;            // Passes whose descriptors this server has collected.
+  std::uint64_t freed_record_count = 0;    // Overwritten data, obsolete parity and orphans.
   std::uint64_t unrecoverable_fragment_count = 0;  // Currently known; reads of them fail with EIO.
 };
 

@@ -5,7 +5,7 @@
 #include "protocol/shard_map.h"
 #include "protocol/shard_messages.h"
 #include "protocol/status_messages.h"
-#include "redundancy/coordinator.h"
+#include "redundancy/reconcile_range.h"
 #include "redundancy/task_helpers.h"
 
 namespace stripeflow {

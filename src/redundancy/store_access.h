@@ -23,6 +23,11 @@ Task<Result<SharedBytes>> ReadParityData(Store& store, FileId file, GroupId grou
 // This holder's groups that have `member`. ESTALE if the file is deleted.
 Task<Result<std::vector<ParityGroup>>> FindGroups(Store& store, FileId file, FragmentKey member);
 
+// Whether the truncates of `state` hide all bytes of the fragment.
+inline bool IsTruncated(const FileState& state, const FragmentKey& key) {
+  return key.offset >= state.GetVisibleEnd(key.home, key.version);
+}
+
 // The smallest key above `key`.
 inline FragmentKey GetNextKey(FragmentKey key) {
   ++key.tag;

@@ -7,10 +7,12 @@
 
 namespace stripeflow {
 
-// Makes background work yield to clients. While they are active, each background task works for an
-// eighth of the time, so it slows down further when its own requests queue behind theirs.
+// The budget of background work: the share of the time for which each task may run. It is 1 without
+// clients. While they are active it is an eighth, and rises with the data that waits to be freed.
 class Throttle {
  public:
+  static constexpr double kMinShare = 0.125;
+
   explicit Throttle(EventLoop& loop) : loop_(loop) {}
 
   void NoteForegroundRequest() { last_request_time_ = loop_.Now(); }
@@ -22,37 +24,44 @@ class Throttle {
     return last_request_time_ && loop_.Now() - *last_request_time_ < kIdleTime;
   }
 
-  // Nothing yields while `is_urgent` returns true.
-  void SetUrgencyCheck(Function<bool()> is_urgent) { is_urgent_ = std::move(is_urgent); }
+  // The share reaches 1 when `reclaimable_bytes` is half of `available_bytes`.
+  void SetBacklog(std::uint64_t reclaimable_bytes, std::uint64_t available_bytes) {
+    backlog_share_ = std::clamp(2.0 * reclaimable_bytes / (available_bytes + 1), kMinShare, 1.0);
+  }
+  // The share while clients are active.
+  double backlog_share() const { return backlog_share_; }
+  // `min_share` is the backlog share of another server, for work on its behalf.
+  double GetShare(double min_share = 0) const {
+    return IsForegroundActive() ? std::max(backlog_share_, min_share) : 1;
+  }
 
+  // When a task may continue after a step from `start_time` to `end_time`.
+  static TimePoint GetResumeTime(TimePoint start_time, TimePoint end_time, double share) {
+    const auto pause =
+        std::chrono::duration_cast<Duration>((end_time - start_time) * (1 / share - 1));
+    return end_time + std::min(pause, kMaxPause);
+  }
   // Call after a step of work that began at `start_time`.
-  Task<> YieldToForeground(TimePoint start_time) const {
-    return PauseUntil(GetResumeTime(start_time));
-  }
-
-  // The two halves of YieldToForeground, for work that replies before its pause.
-  TimePoint GetResumeTime(TimePoint start_time) const {
-    return loop_.Now() + std::min(kPauseFactor * (loop_.Now() - start_time), kMaxPause);
-  }
-  bool MustPause(TimePoint end_time) const {
-    return IsForegroundActive() && loop_.Now() < end_time && !is_urgent_();
-  }
-  Task<> PauseUntil(TimePoint end_time) const {
-    while (MustPause(end_time)) {
-      co_await SleepUntil(loop_, std::min(end_time, loop_.Now() + kCheckInterval));
+  Task<> YieldToForeground(TimePoint start_time, double min_share = 0) const {
+    const TimePoint end_time = loop_.Now();
+    while (true) {
+      const TimePoint resume_time = GetResumeTime(start_time, end_time, GetShare(min_share));
+      if (loop_.Now() >= resume_time) co_return;
+      co_await SleepUntil(loop_, std::min(resume_time, loop_.Now() + kCheckInterval));
     }
   }
 
+  // How often a pause checks whether the share has risen.
+  static constexpr Duration kCheckInterval = 50ms;
+
  private:
   static constexpr Duration kIdleTime = 500ms;
-  static constexpr Duration kCheckInterval = 50ms;
-  static constexpr int kPauseFactor = 7;
   static constexpr Duration kMaxPause = 5s;
 
   EventLoop& loop_;
   std::optional<TimePoint> last_request_time_;
   std::size_t pending_append_count_ = 0;
-  Function<bool()> is_urgent_ = [] { return false; };
+  double backlog_share_ = kMinShare;
 };
 
 }  // namespace stripeflow

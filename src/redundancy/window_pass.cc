@@ -44,22 +44,34 @@ Status CheckCount(std::size_t actual, std::size_t expected) {
   return MakeError(EPROTO, "a reply has item_count={} instead of {}", actual, expected);
 }
 
+std::vector<ServerId> ListServers(const Layout& layout, ServerId worker,
+                                  const std::vector<ServerId>& unresponsive_servers) {
+  if (layout.redundancy != Redundancy::kParity) return {worker};
+  std::vector<ServerId> servers = layout.servers;
+  for (const ServerId server : unresponsive_servers) {
+    if (server != worker) std::erase(servers, server);
+  }
+  return servers;
+}
+
 }  // namespace
 
-WindowPass::WindowPass(RedundancyContext& context, const ReconcileRequest& request,
-                       LayoutPtr layout)
+WindowPass::WindowPass(RedundancyContext& context, const RunPassRequest& request, LayoutPtr layout)
     : context_(context),
       layout_(std::move(layout)),
-      servers_(layout_->redundancy == Redundancy::kParity ? layout_->servers
-                                                          : std::vector{context.server_id()}),
-      records_losses_(request.records_losses),
-      token_{request.file},
-      state_{.is_urgent = request.is_urgent} {}
+      servers_(ListServers(*layout_, context.server_id(), request.window.unresponsive_servers)),
+      scope_(request.scope),
+      records_losses_(request.window.records_losses),
+      is_partial_(!request.window.unresponsive_servers.empty()),
+      token_{request.window.file},
+      state_{.is_reclamation = request.window.is_reclamation} {}
 
 Task<Status> WindowPass::Collect(WindowRange range, std::size_t max_live_count) {
-  state_ = {.is_urgent = state_.is_urgent,
+  const std::size_t server_count =
+      layout_->redundancy == Redundancy::kParity ? layout_->servers.size() : 1;
+  state_ = {.is_reclamation = state_.is_reclamation,
             .max_member_count = std::min<std::size_t>(
-                {kMaxGroupMemberCount, servers_.size() - 1, layout_->stripe_count})};
+                {kMaxGroupMemberCount, server_count - 1, layout_->stripe_count})};
   group_ids_.clear();
   SF_CO_RETURN_IF_ERROR(co_await OpenWindows(range, max_live_count));
   SF_CO_RETURN_IF_ERROR(NoteActingOwners());
@@ -76,6 +88,9 @@ Task<Status> WindowPass::Collect(WindowRange range, std::size_t max_live_count) 
   for (auto& [key, known] : state_.fragments) {
     if (state_.has_absent_disk) known.is_below_floor = known.is_fenced = false;
   }
+  AddOutsideMembers();
+  CheckScope();
+  if (needed_scope_ || is_partial_) co_return Status();
   co_return co_await RestoreFragments();
 }
 
@@ -106,13 +121,12 @@ std::size_t WindowPass::GetMaxFragmentCount() const {
 }
 
 Task<Status> WindowPass::OpenWindows(WindowRange range, std::size_t max_live_count) {
-  token_.id = context_.host.AllocateVersion();
-  token_.dependencies.assign(1, Dependency{context_.server_id(), context_.options.incarnation});
+  token_ = {token_.file, context_.loop.GenerateRandom()};
   const std::size_t max_count = GetMaxFragmentCount();
   const OpenWindowRequest request{token_, range,
                                   static_cast<std::uint32_t>(std::min(max_live_count, max_count)),
-                                  static_cast<std::uint32_t>(max_count)};
-  token_.dependencies.clear();
+                                  static_cast<std::uint32_t>(max_count), scope_};
+  next_offset_ = kEndOfFile.offset;
   end_ = range.end;
   ranges_.clear();
   const auto open_window = [&](std::size_t index) -> Task<Status> {
@@ -122,7 +136,9 @@ Task<Status> WindowPass::OpenWindows(WindowRange range, std::size_t max_live_cou
     token_.dependencies.push_back({home, window.incarnation});
     if (window.is_repairing && records_losses_) state_.repairing_servers.insert(home);
     state_.spare_bytes[home] = window.spare_bytes;
+    state_.has_full_disk |= window.is_full;
     end_ = std::min(end_, window.end);
+    next_offset_ = std::min(next_offset_, window.next_offset);
     const FragmentKeyRange listed{range.start.ToKey(home), window.end.ToKey(home)};
     ranges_.push_back(listed);
     co_return AddFragments(std::move(window), listed);
@@ -137,7 +153,8 @@ Task<Status> WindowPass::ExtendWindows() {
   for (const HeldGroup& held : state_.groups) {
     for (const GroupMember& member : held.group.members) {
       const FragmentKey key = member.fragment.GetKey();
-      if (state_.fragments.contains(key) || !IsInServerSet(*layout_, key.home)) continue;
+      if (state_.fragments.contains(key) || std::ranges::find(servers_, key.home) == servers_.end())
+        continue;
       if (keys[key.home].size() < GetMaxFragmentCount()) keys[key.home].insert(key);
     }
   }
@@ -155,6 +172,14 @@ Status WindowPass::AddFragments(Window window, const FragmentKeyRange& listed) {
     SF_RETURN_IF_ERROR(ValidateFragment(fragment.entry.fragment, context_.settings.chunk_size));
     const FragmentKey key = fragment.entry.fragment.GetKey();
     KnownFragment known{std::move(fragment), key.version < window.version_floor};
+    if (is_partial_) {
+      // An unresponsive server may hold a group that needs it, unless only its writer has grouped
+      // it and that group is among the collected ones.
+      known.is_below_floor = known.is_fenced = known.is_expired = false;
+      if (key.tag != 0 || key.version < window.regrouped_version_limit) {
+        known.live_extents = known.entry.fragment.extents;
+      }
+    }
     if (!state_.fragments.emplace(key, std::move(known)).second) continue;
     if (key < listed.start || key >= listed.end) ranges_.push_back({key, GetNextKey(key)});
   }
@@ -208,9 +233,7 @@ Task<Status> WindowPass::ListGroups(ServerId holder, const std::vector<FragmentK
   }
 }
 
-// The homes are asked after the holders: a group follows its members, so a member that is absent
-// now has been freed.
-Task<Status> WindowPass::RestoreFragments() {
+void WindowPass::AddOutsideMembers() {
   for (const HeldGroup& held : state_.groups) {
     for (const GroupMember& member : held.group.members) {
       const FragmentKey key = member.fragment.GetKey();
@@ -218,6 +241,20 @@ Task<Status> WindowPass::RestoreFragments() {
       state_.fragments[key] = {{{member.fragment}, member.fragment.extents}, false, true};
     }
   }
+}
+
+// All extents count, because a trimmed copy can start at any of them.
+void WindowPass::CheckScope() {
+  Extent hull = scope_;
+  for (const auto& [key, known] : state_.fragments) {
+    hull = GetHull(hull, {key.offset, known.entry.fragment.extents.back().end() - key.offset});
+  }
+  needed_scope_ = hull != scope_ ? std::optional(hull) : std::nullopt;
+}
+
+// The homes are asked after the holders: a group follows its members, so a member that is absent
+// now has been freed.
+Task<Status> WindowPass::RestoreFragments() {
   std::map<ServerId, std::vector<FragmentKey>> keys;
   for (const auto& [key, known] : state_.fragments) {
     if (!known.is_readable && !known.live_extents.empty()) keys[key.home].push_back(key);
@@ -343,18 +380,14 @@ Task<Status> WindowPass::BuildGroup(std::span<const PlannedMember> members,
   co_return co_await BuildGroup(members.subspan(half_count), trimmed);
 }
 
-FreeRequest WindowPass::MakeFreeRequest() const {
-  std::uint64_t first_offset = state_.fragments.empty() ? 0 : kMaxFileSize;
-  std::uint64_t last_offset = 0;
-  for (const auto& [key, known] : state_.fragments) {
-    first_offset = std::min(first_offset, key.offset);
-    last_offset = std::max(last_offset, key.offset);
-  }
-  return {.token = token_, .offsets = {first_offset, last_offset + 1 - first_offset}};
+Extent WindowPass::GetOffsets() const {
+  std::optional<Extent> offsets;
+  for (const auto& [key, known] : state_.fragments) AddToHull(offsets, {key.offset, 1});
+  return offsets.value_or(Extent{0, 1});
 }
 
 Task<Status> WindowPass::FreeGroups(const WindowPlan& plan) {
-  const FreeRequest empty_request = MakeFreeRequest();
+  const FreeRequest empty_request{.token = token_, .offsets = GetOffsets()};
   std::map<ServerId, FreeRequest> requests;
   for (const std::size_t index : plan.freed_groups) {
     const HeldGroup& held = state_.groups[index];
@@ -364,7 +397,7 @@ Task<Status> WindowPass::FreeGroups(const WindowPlan& plan) {
 }
 
 Task<Status> WindowPass::FreeFragments(const WindowPlan& plan) {
-  const FreeRequest empty_request = MakeFreeRequest();
+  const FreeRequest empty_request{.token = token_, .offsets = GetOffsets()};
   std::map<ServerId, FreeRequest> requests;
   std::map<ServerId, FreeCopiesRequest> delegate_requests;
   for (const FragmentKey& key : plan.freed_fragments) {

@@ -10,17 +10,23 @@
 
 namespace stripeflow {
 
-// The coordinator's side of one pass over one window of a file. With parity it needs every server
-// of the server set; without, only this one. It may fail or be cancelled at any step.
+// The worker's side of one pass over one window of a file. With parity it needs every responsive
+// server of the server set; without, only this one. It may fail or be cancelled at any step.
 class WindowPass {
  public:
-  WindowPass(RedundancyContext& context, const ReconcileRequest& request, LayoutPtr layout);
+  WindowPass(RedundancyContext& context, const RunPassRequest& request, LayoutPtr layout);
 
   // Starts a new pass, and collects the descriptors from `range.start` to `end()`. Each home
   // lists at most `max_live_count` live fragments.
   Task<Status> Collect(WindowRange range, std::size_t max_live_count);
   const WindowState& state() const { return state_; }
   WindowBound end() const { return end_; }
+  // See ReconcileReply.
+  std::uint64_t next_offset() const { return next_offset_; }
+  // If set, the collected fragments reach beyond the pass's scope, and it must not execute a plan.
+  const std::optional<Extent>& needed_scope() const { return needed_scope_; }
+  // Covers the first offsets of the collected fragments.
+  Extent GetOffsets() const;
 
   // `plan` must come from `state()`. Collect again before the next plan, except for PlanFreeing.
   Task<Status> Execute(const WindowPlan& plan);
@@ -46,6 +52,8 @@ class WindowPass {
   Task<Status> CollectGroups(std::size_t first_range_index, bool fences_writers);
   Task<Status> ListGroups(ServerId holder, const std::vector<FragmentKeyRange>& ranges,
                           bool fences_writers);
+  void AddOutsideMembers();
+  void CheckScope();
   Task<Status> RestoreFragments();
   Task<Status> RestoreAtHome(ServerId home, const std::vector<FragmentKey>& keys);
   Task<Result<std::vector<RestoreOutcome>>> CallRestore(ServerId home,
@@ -54,7 +62,6 @@ class WindowPass {
   Task<Result<TrimResults>> TrimFragments(const WindowPlan& plan);
   GroupMember MakeMember(const PlannedMember& planned, const TrimResults& trimmed) const;
   Task<Status> BuildGroup(std::span<const PlannedMember> members, const TrimResults& trimmed);
-  FreeRequest MakeFreeRequest() const;
   Task<Status> FreeGroups(const WindowPlan& plan);
   Task<Status> FreeFragments(const WindowPlan& plan);
   template <typename Request>
@@ -64,10 +71,14 @@ class WindowPass {
   const LayoutPtr layout_;
   const std::vector<ServerId> servers_;
   std::vector<ServerId> disk_servers_;  // Those that are not acting owners.
+  const Extent scope_;
   const bool records_losses_;
+  const bool is_partial_;  // See ReconcileRequest::unresponsive_servers.
   PassToken token_;
   WindowState state_;
   WindowBound end_;
+  std::uint64_t next_offset_ = 0;
+  std::optional<Extent> needed_scope_;
   std::vector<FragmentKeyRange> ranges_;              // They contain the collected fragments.
   std::set<std::pair<ServerId, GroupId>> group_ids_;  // Of `state_.groups`.
 };

@@ -38,6 +38,7 @@ class Planner {
         item->has_redundancy |= is_complete;
       }
     }
+    for (auto& [key, item] : items_) item.is_left_to_writer = CanLeaveToWriter(item);
     KeepBytesBehindUnprotectedFragments();
     for (const std::size_t index : SortGroupsByPreference()) DecideGroup(index);
     std::erase_if(plan_.freed_groups, [this](std::size_t index) {
@@ -58,6 +59,7 @@ class Planner {
     bool is_final = false;
     bool has_redundancy = false;  // Before the plan: it is in a complete group, or needs none.
     bool has_group = false;       // Before the plan, complete or not.
+    bool is_left_to_writer = false;
     bool is_protected = false;
     bool is_in_kept_group = false;
     bool is_in_freed_group = false;
@@ -113,7 +115,9 @@ class Planner {
   void KeepBytesBehindUnprotectedFragments() {
     for (const auto& [key, winner] : items_) {
       const KnownFragment& known = *winner.known;
-      const bool can_protect = winner.has_redundancy || (goal_ != Goal::kFree && known.is_readable);
+      const bool can_protect =
+          winner.has_redundancy ||
+          (goal_ != Goal::kFree && known.is_readable && !winner.is_left_to_writer);
       // Whatever hides a fragment of the window is in the window too.
       if (can_protect || known.is_outside || known.live_extents.empty()) continue;
       std::vector<Extent> unprotected_extents = known.live_extents;
@@ -150,10 +154,15 @@ class Planner {
     return hidden_items;
   }
 
-  // Parity for a write that waits for a full disk would take the space that it waits for.
+  // The group of a young write is about to arrive. On a full disk it may need the space that the
+  // fragment hides; if there is none, more parity would take the space that the write waits for.
   bool CanLeaveToWriter(const Item& item) {
-    return state_.is_urgent && item.AwaitsWriter() && !item.is_in_freed_group &&
-           !item.known->live_extents.empty() && ListHiddenItems(*item.known).empty();
+    const KnownFragment& known = *item.known;
+    if (!state_.is_reclamation || item.is_final || item.has_group || known.live_extents.empty()) {
+      return false;
+    }
+    if (state_.has_full_disk) return item.AwaitsWriter() && ListHiddenItems(known).empty();
+    return item.AwaitsWriter() && !known.is_expired;
   }
 
   std::vector<std::size_t> SortGroupsByPreference() const {
@@ -209,7 +218,7 @@ class Planner {
       item->is_final_in_kept_group |= !member.is_provisional;
     }
     saved_bytes_ -= group.GetSize();
-    plan_.waits_for_floor = true;
+    AddToHull(plan_.deferred_offsets, {group.members.front().fragment.GetKey().offset, 1});
     return true;
   }
 
@@ -229,7 +238,9 @@ class Planner {
 
   void DecideFragment(const FragmentKey& key, const Item& item) {
     const bool can_free = !item.AwaitsWriter() && !item.is_in_kept_group;
-    plan_.waits_for_floor |= item.AwaitsWriter() && !item.known->is_outside;
+    if (item.AwaitsWriter() && !item.known->is_outside) {
+      AddToHull(plan_.deferred_offsets, {key.offset, 1});
+    }
     if (item.live_size == 0) {
       // A group cannot use a missing member, and would otherwise be kept for its sake in the
       // windows of its other members.
@@ -245,7 +256,7 @@ class Planner {
       }
       return;
     }
-    if (CanLeaveToWriter(item)) return;
+    if (item.is_left_to_writer) return;
     std::uint64_t size = item.GetSize();
     if (goal_ == Goal::kCompact && can_free && size > kMaxWasteRatio * item.live_size &&
         item.live_size <= spare_bytes_[key.home]) {
@@ -335,10 +346,17 @@ bool LacksSpace(const WindowState& state) {
                              [](const auto& entry) { return entry.second.lacks_space; });
 }
 
-bool HasDeadBytes(const WindowState& state) {
-  return std::ranges::any_of(state.fragments, [](const auto& entry) {
+bool MayCompactAfter(const WindowState& state, const WindowPlan& protection) {
+  const bool has_dead_bytes = std::ranges::any_of(state.fragments, [](const auto& entry) {
     return SumSizes(entry.second.live_extents) < entry.second.entry.fragment.GetSize();
   });
+  if (!has_dead_bytes && !state.has_full_disk) return false;
+  if (!protection.new_groups.empty()) return true;
+  WindowState next = state;
+  for (const FragmentKey& key : protection.freed_fragments) next.fragments.erase(key);
+  for (const std::size_t index : protection.freed_groups) next.groups[index].group.members.clear();
+  std::erase_if(next.groups, [](const HeldGroup& held) { return held.group.members.empty(); });
+  return !PlanCompaction(next).IsEmpty();
 }
 
 }  // namespace stripeflow

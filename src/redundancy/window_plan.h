@@ -41,7 +41,8 @@ struct WindowState {
   // An absent disk holds groups that `groups` lacks, like writers whose groups are still in flight.
   bool has_absent_disk = false;
   std::map<ServerId, std::uint64_t> spare_bytes;  // See Window.
-  bool is_urgent = false;                         // See ReconcileRequest.
+  bool is_reclamation = false;                    // See ReconcileRequest.
+  bool has_full_disk = false;
   // 0 without parity.
   std::size_t max_member_count = 0;
 };
@@ -59,7 +60,8 @@ struct WindowPlan {
   std::vector<std::size_t> freed_groups;  // Indexes into WindowState::groups.
   std::vector<FragmentKey> freed_fragments;
   // A writer's group may still arrive, and let a later pass free a fragment or a provisional group.
-  bool waits_for_floor = false;
+  // It covers their first offsets.
+  std::optional<Extent> deferred_offsets;
 
   bool IsEmpty() const {
     return new_groups.empty() && freed_groups.empty() && freed_fragments.empty();
@@ -76,8 +78,10 @@ WindowPlan PlanFreeing(const WindowState& state);
 // that would save little space.
 WindowPlan PlanCompaction(const WindowState& state);
 
+// False if PlanCompaction would be empty once `protection` is executed, or is not worth its cost.
+bool MayCompactAfter(const WindowState& state, const WindowPlan& protection);
+
 bool LacksSpace(const WindowState& state);
-bool HasDeadBytes(const WindowState& state);
 bool HasUnreadableData(const WindowState& state);
 
 }  // namespace stripeflow

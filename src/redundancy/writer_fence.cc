@@ -1,12 +1,14 @@
 #include "redundancy/writer_fence.h"
 
+#include "redundancy/store_access.h"
+
 namespace stripeflow {
 namespace {
 
 constexpr Duration kMaxDelay = 2s;
 constexpr Duration kMaxAge = Duration::max() / 4;  // Prevents an overflow.
 constexpr std::size_t kMaxPinnedVersionCount = 65536;
-constexpr std::size_t kMaxFileCount = 16384;
+constexpr std::size_t kMaxFileCount = 8192;
 
 }  // namespace
 
@@ -42,23 +44,40 @@ bool WriterFence::Pin(Version version) {
   return true;
 }
 
-void WriterFence::Raise(FileId file) {
-  if (min_start_times_.size() >= kMaxFileCount) {
-    min_start_times_.clear();
+WriterFence::FileFence& WriterFence::GetFileFence(FileId file) {
+  if (file_fences_.size() >= kMaxFileCount) {
+    file_fences_.clear();
     min_start_time_ = context_.loop.Now();
   }
-  min_start_times_[file] = context_.loop.Now() - delay_;
+  return file_fences_[file];
+}
+
+void WriterFence::Raise(FileId file) {
+  GetFileFence(file).min_start_time = context_.loop.Now() - delay_;
+}
+
+void WriterFence::RaiseForTruncate(FileId file, const FileState& state) {
+  FileFence& fence = GetFileFence(file);
+  fence.truncate_time = context_.loop.Now();
+  fence.truncates.Merge(state);
 }
 
 Status WriterFence::CheckGroup(FileId file, const ParityData& parity, TimePoint open_time) const {
   if (!parity.age_us) return {};
   const Duration age = std::min<std::uint64_t>(*parity.age_us, kMaxAge / 1us) * 1us;
-  std::optional<TimePoint> min_time = min_start_time_;
-  if (const auto found = min_start_times_.find(file); found != min_start_times_.end()) {
-    min_time = std::max(min_time, std::optional(found->second));
-  }
   // The writer's clock may be slower by an eighth.
-  if (!min_time || open_time - age - age / 8 > *min_time) return {};
+  const TimePoint start_time = open_time - age - age / 8;
+  bool is_refused = start_time <= min_start_time_;
+  if (const auto found = file_fences_.find(file); found != file_fences_.end()) {
+    const FileFence& fence = found->second;
+    const auto is_truncated = [&](const GroupMember& member) {
+      return IsTruncated(fence.truncates, member.fragment.GetKey());
+    };
+    is_refused |= start_time <= fence.min_start_time ||
+                  (start_time <= fence.truncate_time &&
+                   std::ranges::any_of(parity.group.members, is_truncated));
+  }
+  if (!is_refused) return {};
   return MakeError(kFencedError, "a member of a write with age_ms={} may have been freed",
                    age / 1ms);
 }

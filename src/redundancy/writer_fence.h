@@ -20,14 +20,24 @@ class WriterFence {
   bool IsExpired(Version version) const;
   // From now on `version` is neither. Returns false if it was pinned before.
   bool Pin(Version version);
+  bool IsPinned(Version version) const;
 
   // As a holder. Refuses the groups of `file` that may have an expired member.
   void Raise(FileId file);
+  // Refuses those with a member that `state` truncates.
+  void RaiseForTruncate(FileId file, const FileState& state);
   // The writer has taken the age in `parity` after `open_time`.
   Status CheckGroup(FileId file, const ParityData& parity, TimePoint open_time) const;
 
  private:
-  bool IsPinned(Version version) const;
+  struct FileFence {
+    TimePoint min_start_time = TimePoint::min();
+    // Only writes that began before `truncate_time` can have a member that `truncates` hide.
+    TimePoint truncate_time = TimePoint::min();
+    FileState truncates;
+  };
+
+  FileFence& GetFileFence(FileId file);
   Task<> ExpireVersions();
 
   RedundancyContext& context_;
@@ -38,8 +48,8 @@ class WriterFence {
   // Covers the versions for which `pinned_versions_` had no room.
   std::optional<std::pair<Version, Version>> pinned_range_;
   // Writes that began earlier are refused. An earlier incarnation may have raised any fence.
-  std::optional<TimePoint> min_start_time_;
-  std::map<FileId, TimePoint> min_start_times_;
+  TimePoint min_start_time_ = TimePoint::min();
+  std::map<FileId, FileFence> file_fences_;
   TaskScope tasks_;
 };
 

@@ -7,6 +7,7 @@
 #include "protocol/meta_space_messages.h"
 #include "protocol/peer_messages.h"
 #include "protocol/pin_messages.h"
+#include "protocol/purge_messages.h"
 #include "protocol/query_messages.h"
 #include "protocol/status_messages.h"
 
@@ -21,7 +22,8 @@ using ServerRequests =
                OpenWindowRequest, ListGroupsRequest, RestoreRequest, TrimRequest, BuildGroupRequest,
                FreeRequest, FreeCopiesRequest, ScrubRequest, ListDamagedRequest,
                ListStoredFilesRequest, SealRequest, DamageRequest, DigestRequest,
-               FileDigestsRequest, FindProtectedRequest, ExtendWindowRequest, PinRequest>;
+               FileDigestsRequest, FindProtectedRequest, ExtendWindowRequest, PinRequest,
+               RunPassRequest, PurgeRequest, PurgeGroupsRequest, PurgeFragmentsRequest>;
 
 // Every message that a metadata service accepts.
 using MetaRequests =

@@ -20,6 +20,7 @@ class ServerNode final : public Node {
   // Null until the store has recovered.
   Store* store() const { return store_.get(); }
   ServerStatus GetStatus() const { return server_ ? server_->GetStatus() : ServerStatus{}; }
+  ServerMetrics GetMetrics() const { return server_ ? server_->GetMetrics() : ServerMetrics{}; }
   // Set if the latest process ended by itself.
   const std::optional<Status>& exit_status() const { return exit_status_; }
   bool has_had_io_errors() const { return has_had_io_errors_; }

@@ -83,8 +83,8 @@ TEST_F(WindowPlanTest, FreesFencedFragmentButGroupsALiveOneProvisionally) {
   EXPECT_TRUE(plan.new_groups.at(0).at(0).is_provisional);
 }
 
-TEST_F(WindowPlanTest, UrgentPlanProtectsAWriteInFlightOnlyIfItHidesData) {
-  state_.is_urgent = true;
+TEST_F(WindowPlanTest, PlanForAFullDiskProtectsAWriteInFlightOnlyIfItHidesData) {
+  state_.is_reclamation = state_.has_full_disk = true;
   AddFragment(0, 0, 0);
   const FragmentKey hiding = AddFragment(0, 0);
   state_.fragments.at(AddFragment(1, 0, 0)).is_truncated = true;
@@ -201,11 +201,11 @@ TEST_F(WindowPlanTest, FreesFragmentWithoutWritersGroupOnlyBelowFloor) {
   const FragmentKey provisional = AddFragment(1, 0, 0);
   AddGroup({provisional}, /*is_provisional=*/true);
   EXPECT_THAT(PlanProtection(state_).freed_fragments, IsEmpty());
-  EXPECT_TRUE(PlanProtection(state_).waits_for_floor);
+  EXPECT_TRUE(PlanProtection(state_).deferred_offsets);
 
   for (auto& [key, known] : state_.fragments) known.is_below_floor = true;
   EXPECT_THAT(PlanProtection(state_).freed_fragments, ElementsAre(ungrouped, provisional));
-  EXPECT_FALSE(PlanProtection(state_).waits_for_floor);
+  EXPECT_FALSE(PlanProtection(state_).deferred_offsets);
 }
 
 TEST_F(WindowPlanTest, ReplacesGroupThatLacksMember) {

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <array>
+#include <list>
+#include <map>
+#include <memory>
+
+#include "protocol/peer_messages.h"
+#include "redundancy/context.h"
+
+namespace stripeflow {
+
+// Decides when a coordinator starts each pass. Passes over disjoint offsets of a file run at the
+// same time, as many as the budget allows. This only keeps them from ending each other: their
+// safety comes from the servers' checks of PassToken.
+class PassScheduler {
+ private:
+  struct Entry;
+  struct Slot {
+    TimePoint start_time;
+    std::optional<TimePoint> end_time;  // It stays occupied for the pause that the pass has earned.
+  };
+
+ public:
+  // One request's position in the queue, and then its lock on `scope`.
+  class Ticket {
+   public:
+    Ticket(PassScheduler& scheduler, const ReconcileRequest& request, Extent scope);
+    Ticket(const Ticket&) = delete;
+    Ticket& operator=(const Ticket&) = delete;
+    ~Ticket();
+
+    // Returns true with the lock, or false after waiting for a pass that may satisfy the request.
+    Task<bool> TryLock();
+    // Waits for the budget. `server_count` is the size of the file's server set.
+    Task<> WaitForSlot(std::size_t server_count);
+
+   private:
+    std::shared_ptr<Entry> FindConflict() const;
+
+    PassScheduler& scheduler_;
+    const FileId file_;
+    const std::shared_ptr<Entry> entry_;
+    std::list<Slot>& slots_;
+    std::optional<std::list<Slot>::iterator> slot_;
+  };
+
+  explicit PassScheduler(RedundancyContext& context)
+      : context_(context), slot_released_(context.loop) {}
+
+ private:
+  RedundancyContext& context_;
+  std::uint64_t ticket_count_ = 0;
+  // The locks, and the wide requests that wait for one.
+  std::multimap<FileId, std::shared_ptr<Entry>> entries_;
+  // By `is_repair`, so that a backlog of overwrites does not delay a repair.
+  std::array<std::list<Slot>, 2> slots_;
+  Condition slot_released_;
+};
+
+}  // namespace stripeflow

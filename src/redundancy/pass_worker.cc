@@ -1,0 +1,80 @@
+#include "redundancy/pass_worker.h"
+
+#include "redundancy/extents.h"
+
+namespace stripeflow {
+namespace {
+
+// Bounds the memory for descriptors, however many coordinators there are.
+constexpr std::size_t kConcurrentPassCount = 8;
+
+// Returns false if a disk has no room for the plan.
+Task<Result<bool>> ExecuteUnlessFull(WindowPass& pass, const WindowPlan& plan) {
+  const Status status = co_await pass.Execute(plan);
+  if (status.code() != ENOSPC) SF_CO_RETURN_IF_ERROR(status);
+  co_return status.ok();
+}
+
+std::uint64_t GetMinSpareBytes(const WindowState& state) {
+  std::uint64_t min_bytes = kMaxFileSize;
+  for (const auto& [server, bytes] : state.spare_bytes) min_bytes = std::min(min_bytes, bytes);
+  return min_bytes;
+}
+
+}  // namespace
+
+PassWorker::PassWorker(RedundancyContext& context)
+    : context_(context), permits_(context.loop, kConcurrentPassCount) {
+  context.HandleCalls(*this, &PassWorker::HandleRunPass);
+}
+
+Task<Result<PassOutcome>> PassWorker::HandleRunPass(RunPassRequest request) {
+  const ReconcileRequest& window = request.window;
+  SF_CO_RETURN_IF_ERROR(ValidateOffsets(request.scope));
+  SF_CO_ASSIGN_OR_RETURN(LayoutPtr layout, co_await context_.layouts.GetLayout(window.file));
+  // The other passes may all be waiting for the unresponsive servers.
+  const bool is_partial = !window.unresponsive_servers.empty();
+  Semaphore::Permit permit;
+  if (!is_partial) permit = co_await permits_.Acquire();
+  ++context_.statistics.pass_count;
+  WindowPass pass(context_, request, std::move(layout));
+  SF_CO_RETURN_IF_ERROR(co_await pass.Collect(window.range, context_.options.page_size));
+  if (pass.needed_scope()) co_return PassOutcome{.needed_scope = pass.needed_scope()};
+  if (!is_partial) co_return co_await Reconcile(pass, window);
+  co_return co_await FreeWithoutProtecting(pass);
+}
+
+Task<Result<PassOutcome>> PassWorker::FreeWithoutProtecting(WindowPass& pass) {
+  const WindowPlan freeing = PlanFreeing(pass.state());
+  SF_CO_RETURN_IF_ERROR(co_await pass.Execute(freeing));
+  co_return PassOutcome{.reply = {.next = pass.end(), .next_offset = pass.next_offset()}};
+}
+
+// Freeing comes before compaction, which needs free space.
+Task<Result<PassOutcome>> PassWorker::Reconcile(WindowPass& pass,
+                                                const ReconcileRequest& request) const {
+  const WindowPlan protection = PlanProtection(pass.state());
+  SF_CO_ASSIGN_OR_RETURN(const bool is_protected, co_await ExecuteUnlessFull(pass, protection));
+  if (!is_protected) SF_CO_RETURN_IF_ERROR(co_await FreeWithoutProtecting(pass));
+  PassOutcome outcome{.reply = {.next = pass.end(), .next_offset = pass.next_offset()}};
+  ReconcileReply& reply = outcome.reply;
+  reply.lacks_space = !is_protected || LacksSpace(pass.state());
+  if (reply.lacks_space) co_return outcome;
+  reply.deferred_offsets = protection.deferred_offsets;
+  reply.has_unreadable_data = HasUnreadableData(pass.state());
+  if (request.is_repair || !MayCompactAfter(pass.state(), protection)) co_return outcome;
+  const std::size_t page_size = context_.options.page_size;
+  const std::size_t spare_count = GetMinSpareBytes(pass.state()) / context_.settings.chunk_size;
+  if (!protection.IsEmpty() || spare_count < page_size) {
+    SF_CO_RETURN_IF_ERROR(co_await pass.Collect(request.range, std::min(spare_count, page_size)));
+    if (pass.needed_scope()) co_return PassOutcome{.needed_scope = pass.needed_scope()};
+  }
+  const WindowPlan compaction = PlanCompaction(pass.state());
+  SF_CO_ASSIGN_OR_RETURN(const bool is_compacted, co_await ExecuteUnlessFull(pass, compaction));
+  if (!is_compacted || spare_count == 0) AddToHull(reply.deferred_offsets, pass.GetOffsets());
+  reply.next = std::min(reply.next, pass.end());
+  reply.next_offset = std::min(reply.next_offset, pass.next_offset());
+  co_return outcome;
+}
+
+}  // namespace stripeflow

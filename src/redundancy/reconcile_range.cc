@@ -1,0 +1,122 @@
+#include "redundancy/reconcile_range.h"
+
+#include <set>
+
+#include "base/task_group.h"
+#include "redundancy/extents.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr std::size_t kMaxConcurrentRegionCount = 64;
+
+class RangeDriver {
+ public:
+  RangeDriver(RedundancyContext& context, FileId file, ServerId coordinator, TimePoint change_time,
+              ReconcileProgress& progress)
+      : context_(context),
+        file_(file),
+        coordinator_(coordinator),
+        change_time_(change_time),
+        progress_(progress) {}
+  RangeDriver(const RangeDriver&) = delete;
+  RangeDriver& operator=(const RangeDriver&) = delete;
+  ~RangeDriver() {
+    if (unfinished_starts_.empty()) return;
+    progress_.range.start = std::min(progress_.range.start, *unfinished_starts_.begin());
+  }
+
+  Task<Status> Run() {
+    WindowRange& range = progress_.range;
+    while (range.start < range.end) {
+      const std::uint64_t first_offset = range.start.offset;
+      const bool compares_digests =
+          progress_.skips_protected && range.start >= progress_.unprotected_end;
+      SF_CO_RETURN_IF_ERROR(co_await RequestWindow(range, compares_digests));
+      const WindowBound end =
+          progress_.skips_protected ? std::min(progress_.unprotected_end, range.end) : range.end;
+      // In a sparse file, a window spans many regions.
+      const std::uint64_t window_size = compares_digests ? 0 : range.start.offset - first_offset;
+      SF_CO_RETURN_IF_ERROR(co_await RequestRegions(end, window_size));
+    }
+    if (!unfinished_starts_.empty()) {
+      co_return MakeError(ENOSPC, "a disk has no room for data or parity of file={}", file_);
+    }
+    co_return Status();
+  }
+
+ private:
+  // Advances `range`, also past a window that lacks space: later windows may free that space.
+  Task<Status> RequestWindow(WindowRange& range, bool compares_digests) {
+    const ReconcileRequest request{.file = file_,
+                                   .range = range,
+                                   .max_age_us = ToMicroseconds(context_.loop.Now() - change_time_),
+                                   .skips_protected = compares_digests,
+                                   .is_repair = progress_.is_repair,
+                                   .is_reclamation = progress_.is_reclamation,
+                                   .records_losses = progress_.records_losses,
+                                   .share_percent = progress_.share_percent,
+                                   .unresponsive_servers = progress_.unresponsive_servers};
+    const auto start = unfinished_starts_.insert(range.start);
+    SF_CO_ASSIGN_OR_RETURN(const ReconcileReply reply,
+                           co_await context_.peers.Call(coordinator_, request, kReconcileTimeout));
+    if (!reply.lacks_space) unfinished_starts_.erase(start);
+    range.start = reply.next;
+    // A pass that another caller has requested may also cover the next regions.
+    progress_.range.start = std::max(progress_.range.start, reply.next);
+    hole_end_ = std::max(hole_end_, reply.next_offset);
+    progress_.unprotected_end = std::max(progress_.unprotected_end, reply.unprotected_end);
+    if (reply.deferred_offsets) {
+      SF_CO_RETURN_IF_ERROR(ValidateOffsets(*reply.deferred_offsets));
+      AddToHull(progress_.deferred_offsets, *reply.deferred_offsets);
+    }
+    progress_.has_unreadable_data |= reply.has_unreadable_data;
+    co_return Status();
+  }
+
+  // The end of the file is unknown, so the concurrency starts low.
+  Task<Status> RequestRegions(WindowBound end, std::uint64_t min_size) {
+    const std::uint64_t region_size = GetRegionSize(context_);
+    const std::uint64_t step = std::max<std::uint64_t>(min_size / region_size, 1) * region_size;
+    WindowBound& start = progress_.range.start;
+    TaskGroup regions(context_.loop);
+    for (std::size_t count = 0; start < end; ++count) {
+      WindowRange region{start, end};
+      const std::uint64_t offset = std::max(start.offset, hole_end_);
+      if (offset < kMaxFileSize && step < kMaxFileSize) {
+        region.end = std::min(end, WindowBound{offset / step * step + step});
+      }
+      start = region.end;
+      regions.Spawn(RequestRegion(region));
+      SF_CO_RETURN_IF_ERROR(co_await regions.Wait(std::min(count / 2, kMaxConcurrentRegionCount)));
+    }
+    co_return co_await regions.Wait();
+  }
+
+  Task<Status> RequestRegion(WindowRange region) {
+    while (region.start < region.end) {
+      SF_CO_RETURN_IF_ERROR(co_await RequestWindow(region, /*compares_digests=*/false));
+    }
+    co_return Status();
+  }
+
+  RedundancyContext& context_;
+  const FileId file_;
+  const ServerId coordinator_;
+  const TimePoint change_time_;
+  ReconcileProgress& progress_;
+  std::multiset<WindowBound> unfinished_starts_;
+  // No fragment starts between the requested ranges and this offset. Groups may still name some, so
+  // the hole joins the next region.
+  std::uint64_t hole_end_ = 0;
+};
+
+}  // namespace
+
+Task<Status> ReconcileRange(RedundancyContext& context, FileId file, ServerId coordinator,
+                            TimePoint change_time, ReconcileProgress& progress) {
+  RangeDriver driver(context, file, coordinator, change_time, progress);
+  co_return co_await driver.Run();
+}
+
+}  // namespace stripeflow

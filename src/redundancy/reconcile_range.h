@@ -1,0 +1,29 @@
+#pragma once
+
+#include "protocol/peer_messages.h"
+#include "redundancy/context.h"
+
+namespace stripeflow {
+
+struct ReconcileProgress {
+  WindowRange range;  // What remains.
+  // See ReconcileRequest.
+  bool skips_protected = false;
+  bool is_repair = false;
+  bool is_reclamation = false;
+  bool records_losses = false;
+  std::uint8_t share_percent = 0;
+  std::vector<ServerId> unresponsive_servers;
+  // See ReconcileReply.
+  WindowBound unprotected_end;
+  std::optional<Extent> deferred_offsets;
+  bool has_unreadable_data = false;
+};
+
+// Has the coordinator of `file` reconcile `progress.range`, in passes that begin after
+// `change_time`, which is not in the future. A range of several windows is cut into regions, which
+// are requested concurrently. After an error, a new call continues from `progress`.
+Task<Status> ReconcileRange(RedundancyContext& context, FileId file, ServerId coordinator,
+                            TimePoint change_time, ReconcileProgress& progress);
+
+}  // namespace stripeflow
