@@ -86,9 +86,9 @@ Result<Location> LocateFile(FileSystem& cluster, const ListedFile& listed, const
 Result<FileInfo> PlanCopy(ClusterMonitor& monitor, FileSystem& cluster, const ListedFile& file,
                           FileCopy& copy) {
   SF_ASSIGN_OR_RETURN(FileInfo original, LookUpFile(monitor, {file.id}));
-  if (original.other_link_count != 0) {
-    return MakeError(EMLINK, "it has link_count={}, and a copy would replace only one name",
-                     original.other_link_count + 1);
+  if (original.other_link_count >= kMaxReplacedLinkCount) {
+    return MakeError(EMLINK, "its link_count={} exceeds {}", original.other_link_count + 1,
+                     kMaxReplacedLinkCount);
   }
   SF_ASSIGN_OR_RETURN(copy.source, LocateFile(cluster, file, original));
   copy.target = copy.source;

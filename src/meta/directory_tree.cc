@@ -258,6 +258,9 @@ Task<Result<RemoveReply>> DirectoryTree::Rename(Operation& operation,
     }
     SF_CO_RETURN_IF_ERROR(co_await CheckNoCycle(operation, request, file.id, target.parent));
   }
+  if (request.expected_target_permission_version && IsRecordedName(replaced, target)) {
+    SF_CO_RETURN_IF_ERROR(co_await TransferLinks(operation, replaced, file));
+  }
   RemoveReply reply;
   if (target.id != 0) {
     SF_CO_ASSIGN_OR_RETURN(reply, co_await UnlinkFile(operation, request.target, target, replaced,

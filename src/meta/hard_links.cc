@@ -41,4 +41,22 @@ void MoveLink(Operation& operation, FileInfo& file, const ResolvedPath& source,
   operation.Write(GetLinkKey(file.id, target), LinkRecord{target.parent, target.name});
 }
 
+Task<Status> TransferLinks(Operation& operation, FileInfo& original, FileInfo& copy) {
+  if (original.other_link_count == 0) co_return Status();
+  if (original.other_link_count >= kMaxReplacedLinkCount) {
+    co_return MakeError(EMLINK, "link_count={} exceeds {}", original.other_link_count + 1,
+                        kMaxReplacedLinkCount);
+  }
+  const KeyRange range = kLinks.GetChildRange(original.id, kMaxReplacedLinkCount);
+  SF_CO_ASSIGN_OR_RETURN(const RangeResult links, co_await ReadRange(operation.store(), range));
+  for (const KeyValue& entry : links.entries) {
+    SF_CO_ASSIGN_OR_RETURN(const LinkRecord link, DecodeValue<LinkRecord>(entry));
+    operation.Delete(entry.key);
+    operation.Write(kEntries.GetKey(link.parent, link.name), EntryRecord{copy.id, copy.type});
+    AddLink(operation, copy, {link.parent, link.name});
+  }
+  original.other_link_count = 0;
+  co_return Status();
+}
+
 }  // namespace stripeflow::meta

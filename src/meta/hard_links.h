@@ -13,5 +13,7 @@ Task<Status> RemoveLink(Operation& operation, FileInfo& file, const ResolvedPath
 // Changes any name of a file.
 void MoveLink(Operation& operation, FileInfo& file, const ResolvedPath& source,
               const ResolvedPath& target);
+// Gives the names of `original` in kLinks to `copy`, and buffers their entries.
+Task<Status> TransferLinks(Operation& operation, FileInfo& original, FileInfo& copy);
 
 }  // namespace stripeflow::meta

@@ -21,6 +21,7 @@ inline constexpr FileId kRootDirectoryId = 1;
 inline constexpr std::size_t kMaxNameSize = 255;
 inline constexpr std::size_t kMaxPathSize = 4095;
 inline constexpr std::uint32_t kMaxLinkCount = 65'000;
+inline constexpr std::uint32_t kMaxReplacedLinkCount = 1000;
 
 enum class FileType : std::uint8_t { kRegular, kDirectory, kSymlink };
 
@@ -163,7 +164,8 @@ struct RenameRequest {
   SessionId orphan_session = 0;  // For the replaced file.
   EntryVersion expected_source;
   EntryVersion expected_target;
-  // For a source that is a copy of the target, with its mode and owner.
+  // For a source that is a copy of the target, with its mode and owner. It gets all names of the
+  // target, which may have up to kMaxReplacedLinkCount.
   std::optional<std::uint64_t> expected_target_permission_version;
   std::optional<Caller> caller;
   RequestId request_id;

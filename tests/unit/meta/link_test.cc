@@ -52,6 +52,26 @@ TEST_F(LinkTest, RenamesMoveAndReplaceSingleNames) {
   EXPECT_THAT(ReadEvents(0), IsEmpty());
 }
 
+TEST_F(LinkTest, ACopyReplacesAllNamesOfItsOriginal) {
+  const FileId original = Create("/a")->id;
+  for (std::uint32_t index = 1; index < kMaxReplacedLinkCount; ++index) {
+    ASSERT_EQ(Link(original, fmt::format("/link-{}", index)), 0);
+  }
+  const FileId copy = Create("/copy")->id;
+  const RenameRequest request{.source = {.path = "/copy"},
+                              .target = {.path = "/a"},
+                              .expected_target_permission_version = 0};
+  ASSERT_EQ(Link(original, "/excess"), 0);
+  EXPECT_EQ(RunTask(client_->meta.Rename(request, GetDeadline())).status().code(), EMLINK);
+  ASSERT_EQ(Remove("/excess"), 0);
+  EXPECT_EQ(RunTask(client_->meta.Rename(request, GetDeadline()))->removed_file, original);
+  ASSERT_EQ(Remove("/a"), 0);
+  EXPECT_EQ(LookUp("/link-7")->id, copy);
+  EXPECT_EQ(LookUp("/link-7")->other_link_count, kMaxReplacedLinkCount - 2);
+  EXPECT_EQ(CountKeys(kLinks), kMaxReplacedLinkCount - 2);
+  EXPECT_THAT(ReadEvents(0), SizeIs(1));
+}
+
 TEST_F(LinkTest, BadLinksGetTheErrnoOfTheSystemCall) {
   const FileId id = Create("/a")->id;
   EXPECT_EQ(Link(id, "/a"), EEXIST);
