@@ -75,3 +75,26 @@ One run on a busy 32-core machine, on tmpfs: `cluster up --servers 1000 --capaci
 4MiB --cache-size 8MiB` took 3.1 s, `cluster status` 0.3 s, `cluster down` 0.7 s, and a restart 6.2 s.
 No server lost its liveness. Their heartbeats kept etcd at 1.7 cores and the service at 0.6, because
 a batch leaves as soon as the previous one returns. Nothing was changed.
+
+## Creates and unlinks in one directory of a mount
+
+The kernel holds the directory's lock during each of them, so one mount runs them one at a time whatever
+the number of processes, and their rate is set by the etcd round trips under that lock. On machines with
+2 ms between hosts, removing 1,000 files through one mount took about 100 s.
+
+| Under the lock, for an unlink | Before | Now |
+|---|---|---|
+| The kernel's lookup | 1 | 1 |
+| Its permission check of the directory, whose attributes the last unlink has dropped | 1 | 0: the reply to that unlink has them |
+| The mount's own lookup, for the version on which the unlink is conditional | 1 | 0: it keeps what the kernel's lookup found |
+| The service's read | 1 | 0: it compares the records that it has just read |
+| The commit | 1 | 1 |
+
+A create goes from three to two in the same way. Two changes shorten each round trip: the service calls
+etcd's leader instead of any member, and range reads, which take two round trips, no longer share a batch
+with lookups. On a machine with a load average of 100 to 170 (three etcd members, about 7 ms for each
+transaction, one run each), 1,000 unlinks from 125 threads took 45.0 s before and 18.2 s after. Creates did
+not change (16.2 s and 16.8 s), since the other threads' path walks already refreshed the directory.
+
+Not built: answering the kernel's lookup without asking. The request does not say whether the name is the
+last component of an `open` with `O_CREAT`, and a wrong `ENOENT` for any other would reach the program.

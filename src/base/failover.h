@@ -32,7 +32,7 @@ class Failover {
   Task<Result<T>> Call(Function<Task<Result<T>>(std::size_t)> send, TimePoint deadline) {
     State<T> state(loop_, endpoint_count_);
     TaskScope attempts;
-    std::size_t index = preferred_index_;
+    std::size_t index = state.first_index = preferred_index_;
     for (std::size_t round = 0; !state.result && loop_.Now() < deadline; ++round) {
       if (!state.is_pending[index]) attempts.Spawn(RunAttempt(state, send(index), index));
       const TimePoint hedge_time = std::min(deadline, loop_.Now() + hedge_delay_);
@@ -49,11 +49,15 @@ class Failover {
     co_return Status(ETIMEDOUT, state.last_error);
   }
 
+  // Later calls start with the endpoint at `index`.
+  void Prefer(std::size_t index) { preferred_index_ = index; }
+
  private:
   template <typename T>
   struct State {
     State(EventLoop& loop, std::size_t endpoint_count)
         : is_pending(endpoint_count), changed(loop) {}
+    std::size_t first_index = 0;
     std::vector<bool> is_pending;
     std::optional<Result<T>> result;
     std::string last_error = "no reply";
@@ -73,7 +77,7 @@ class Failover {
       state.last_error = result.status().message();
     } else if (!state.result) {
       state.result.emplace(std::move(result));
-      preferred_index_ = index;
+      if (index != state.first_index) preferred_index_ = index;
     }
     state.changed.NotifyAll();
   }

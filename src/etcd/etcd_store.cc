@@ -16,7 +16,7 @@ constexpr Duration kHedgeDelay = 400ms;
 // A follower loses the proposals that it forwards to a dead leader, and reports that 7 s later.
 constexpr Duration kFirstAttemptTimeout = 1s;
 constexpr Duration kTransactionTimeout = 12s;
-constexpr Duration kQuotaInterval = 5s;
+constexpr Duration kMemberPollInterval = 5s;
 
 class EtcdStore final : public KeyValueDatabase {
  public:
@@ -41,7 +41,7 @@ class EtcdStore final : public KeyValueDatabase {
   Task<Result<DatabaseStatus>> GetStatus() override {
     if (tasks_.size() == 0) {
       for (std::size_t index = 0; index < addresses_.size(); ++index)
-        tasks_.Spawn(TrackQuota(index));
+        tasks_.Spawn(TrackMember(index));
     }
     return CallAnyMember<DatabaseStatus>(std::bind_front(&EtcdStore::GetMemberStatus, this));
   }
@@ -89,9 +89,12 @@ class EtcdStore final : public KeyValueDatabase {
     co_return quota.status();
   }
 
-  Task<> TrackQuota(std::size_t index) {
+  // A call to a follower takes one more round trip, to the leader.
+  Task<> TrackMember(std::size_t index) {
     while (true) {
-      co_await SleepFor(loop_, kQuotaInterval);
+      const auto status = co_await client_->GetStatus(index, kFirstAttemptTimeout);
+      if (status.ok() && status->IsLeader()) failover_.Prefer(index);
+      co_await SleepFor(loop_, kMemberPollInterval);
       // GetMemberStatus reports a failure that matters.
       std::ignore = co_await UpdateQuota(index);
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -58,6 +59,9 @@ struct Transaction {
   std::vector<KeyRange> deletions;
 
   bool has_writes() const { return !puts.empty() || !deletions.empty(); }
+  bool has_range_reads() const {
+    return std::ranges::any_of(reads, [](const KeyRange& range) { return !range.end.empty(); });
+  }
 };
 
 struct TransactionResult {

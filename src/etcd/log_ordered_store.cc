@@ -1,7 +1,5 @@
 #include "etcd/log_ordered_store.h"
 
-#include <algorithm>
-
 #include "protocol/meta_types.h"
 
 namespace stripeflow {
@@ -10,9 +8,7 @@ Task<Result<TransactionResult>> LogOrderedStore::Execute(Transaction transaction
   if (transaction.has_writes()) return store_.Execute(std::move(transaction));
   // Every member executes a logged transaction and delays all writes meanwhile. The time of a range
   // read grows with the keys in the range, whatever its limit, so it stays out of the log.
-  const auto is_range = [](const KeyRange& range) { return !range.end.empty(); };
-  if (std::ranges::any_of(transaction.reads, is_range) ||
-      transaction.reads.size() == kMaxTransactionOperationCount) {
+  if (transaction.has_range_reads() || transaction.reads.size() == kMaxTransactionOperationCount) {
     return ReadAfterBarrier(std::move(transaction));
   }
   transaction.deletions.push_back({kAbsentKey});

@@ -15,9 +15,6 @@ namespace {
 constexpr std::int64_t kNsPerSecond = 1'000'000'000;
 constexpr std::uint64_t kStatBlockSize = 512;
 constexpr std::size_t kPreferredTransferSize = kMiB;
-// Every lookup refreshes a directory's attributes. This only spares the second request that the
-// permission check of the same path walk would make.
-constexpr double kDirectoryAttributeTimeoutSeconds = 0.01;
 // chmod and its like must work while servers are down, so they wait only this long for the size.
 constexpr Duration kSizeHintTimeout = 500ms;
 constexpr Duration kLookupResultLifetime = 10ms;
@@ -205,7 +202,11 @@ fuse_entry_param MakeEntry(const FileInfo& info, std::uint64_t size) {
   attributes.st_atim = ToTimespec(info.access_time_ns);
   attributes.st_mtim = ToTimespec(info.modification_time_ns);
   attributes.st_ctim = ToTimespec(info.change_time_ns);
-  if (info.type == FileType::kDirectory) entry.attr_timeout = kDirectoryAttributeTimeoutSeconds;
+  // Every lookup refreshes a directory's attributes. This only spares the second request that the
+  // permission check of the same path walk would make.
+  if (info.type == FileType::kDirectory) {
+    entry.attr_timeout = std::chrono::duration<double>(kDirectoryAttributeTimeout).count();
+  }
   return entry;
 }
 
@@ -225,6 +226,13 @@ void ReplyEntry(Shard& shard, Request& request, const FileInfo& info) {
 }
 
 Task<Status> GetAttributes(Shard& shard, Request& request, FileId id, bool is_for_seek) {
+  if (auto directory = shard.mount().hints().FindDirectory(id, shard.loop().Now())) {
+    shard.mount().directories().PrepareReply(*directory, shard.loop().Now());
+    const fuse_entry_param entry = MakeEntry(*directory, 0);
+    // Without a timeout, so that the kernel does not extend their validity.
+    request.Reply(fuse_reply_attr, &entry.attr, 0.0);
+    co_return Status();
+  }
   std::shared_ptr<FileNode> node = shard.files().Find(id);
   if (!node) {
     SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().LookUpFile(id));
@@ -241,6 +249,7 @@ Task<Status> GetAttributes(Shard& shard, Request& request, FileId id, bool is_fo
 
 Task<Status> SetAttributes(Shard& shard, Request& request, FileId id, struct stat attributes,
                            int fields, std::uint64_t handle_id) {
+  shard.mount().hints().ForgetDirectory(id);
   const SetAttributesRequest update =
       MakeUpdate(id, attributes, fields, shard.loop().GetUnixTimeNs());
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {

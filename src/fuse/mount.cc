@@ -113,6 +113,7 @@ void Mount::RunHousekeeping() {
   buffers_->Trim();
   shared_buffers_.RemoveUnused();
   directories_.RemoveExpired(clock_.Now());
+  hints_.RemoveExpired(clock_.Now());
   retries_.RemoveExpired(clock_.Now());
   quotas_.RemoveIdleUsers(clock_.Now());
   housekeeping_timer_.StartAfter(kHousekeepingInterval, [this] { RunHousekeeping(); });

@@ -7,6 +7,7 @@
 #include "fuse/directory_permissions.h"
 #include "fuse/load_recorder.h"
 #include "fuse/mount_options.h"
+#include "fuse/namespace_hints.h"
 #include "fuse/quota_table.h"
 #include "fuse/request_reader.h"
 #include "fuse/retry_table.h"
@@ -36,6 +37,7 @@ class Mount {
   DirectoryPermissions& directories() { return directories_; }
   QuotaTable& quotas() { return quotas_; }
   LoadRecorder& loads() { return loads_; }
+  NamespaceHints& hints() { return hints_; }
   RetryTable& retries() { return retries_; }
   RequestBufferPool& buffers() { return *buffers_; }
   SharedBufferTable& shared_buffers() { return shared_buffers_; }
@@ -52,6 +54,7 @@ class Mount {
   std::unique_ptr<RequestBufferPool> buffers_;
   SharedBufferTable shared_buffers_{clock_, options_.shared_memory_size};
   DirectoryPermissions directories_;
+  NamespaceHints hints_;
   RetryTable retries_;
   QuotaTable quotas_;
   LoadRecorder loads_;

@@ -27,6 +27,14 @@ void AdoptOrphan(Shard& shard, FileId id, const Orphan& orphan) {
   }
 }
 
+// A slow reply may be the stored outcome of an earlier copy of the request.
+void SaveDirectory(Shard& shard, const std::optional<FileInfo>& directory, TimePoint start_time) {
+  const TimePoint now = shard.loop().Now();
+  if (directory && now - start_time < kMaxDirectoryAttributeAge) {
+    shard.mount().hints().SaveDirectory(*directory, now);
+  }
+}
+
 // Sends a RemoveRequest or RenameRequest. The file that loses its name always becomes an orphan
 // first, so that opening a file needs no call to the metadata service. If the request is cancelled
 // after it was applied, the orphan is deleted when the session ends.
@@ -37,8 +45,10 @@ Task<Status> RemoveName(Shard& shard, MetaRequest request,
   Orphan orphan{.pin = link.PinSession()};
   SF_CO_ASSIGN_OR_RETURN(orphan.session, co_await link.session().Open(link.GetDeadline()));
   request.orphan_session = orphan.session;
+  const TimePoint start_time = shard.loop().Now();
   SF_CO_ASSIGN_OR_RETURN(const RemoveReply reply,
                          co_await (link.meta().*send)(request, link.GetDeadline()));
+  SaveDirectory(shard, reply.directory, start_time);
   if (const FileId id = reply.removed_file) {
     Shard& owner = shard.mount().GetShard(id);
     owner.Post([&owner, id, orphan] { AdoptOrphan(owner, id, orphan); });
@@ -61,7 +71,10 @@ Task<Result<FileInfo>> CreateFile(Shard& shard, const Request& request, PathRefe
       .default_striping = {shard.options().stripe_size, shard.options().stripe_count},
       .symlink_target = std::move(symlink_target),
       .caller = DescribeCaller(request.caller())};
+  shard.mount().hints().ForgetDirectory(create.path.base);
+  const TimePoint start_time = shard.loop().Now();
   SF_CO_ASSIGN_OR_RETURN(CreateReply reply, co_await shard.link().CallMeta(create));
+  SaveDirectory(shard, reply.directory, start_time);
   co_return std::move(reply.file);
 }
 
@@ -75,6 +88,7 @@ Task<Status> MakeNode(Shard& shard, Request& request, PathReference path, mode_t
 }
 
 Task<Status> Link(Shard& shard, Request& request, FileId id, PathReference path) {
+  shard.mount().hints().ForgetDirectory(path.base);
   const LinkRequest link{id, std::move(path), DescribeCaller(request.caller())};
   SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().CallMeta(link));
   std::uint64_t size = 0;
@@ -95,11 +109,15 @@ Task<Status> ReadSymlink(Shard& shard, Request& request, FileId id) {
 }
 
 Task<Status> Unlink(Shard& shard, Request& request, PathReference path) {
-  const RemoveRequest remove{.path = std::move(path), .caller = DescribeCaller(request.caller())};
+  NamespaceHints& hints = shard.mount().hints();
+  hints.ForgetDirectory(path.base);
+  RemoveRequest remove{.path = std::move(path), .caller = DescribeCaller(request.caller())};
+  remove.expected = hints.TakeLookup(request.caller().pid, remove.path).value_or(EntryVersion());
   return RemoveName(shard, remove, &MetaClient::Remove);
 }
 
 Task<Status> RemoveDirectory(Shard& shard, Request& request, PathReference path) {
+  shard.mount().hints().ForgetDirectory(path.base);
   const RemoveRequest remove{
       .path = std::move(path), .is_directory = true, .caller = DescribeCaller(request.caller())};
   const Result<RemoveReply> reply =
@@ -112,6 +130,7 @@ Task<Status> Rename(Shard& shard, Request& request, PathReference source, PathRe
   if ((flags & ~RENAME_NOREPLACE) != 0) {
     co_return MakeError(EINVAL, "rename flags={:#x} are not supported", flags);
   }
+  for (const FileId id : {source.base, target.base}) shard.mount().hints().ForgetDirectory(id);
   const RenameRequest rename{.source = std::move(source),
                              .target = std::move(target),
                              .allows_replace = flags == 0,

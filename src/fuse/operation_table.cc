@@ -103,7 +103,7 @@ void AddNamespaceOperations(fuse_lowlevel_ops& table) {
   };
   table.readlink = [](fuse_req_t raw, fuse_ino_t id) { Submit(raw, id, ReadPathSymlink, id); };
   table.unlink = [](fuse_req_t raw, fuse_ino_t parent, const char* name) {
-    Submit(raw, parent, Unlink, PathReference{parent, name});
+    SubmitToNamespaceShard(raw, Unlink, PathReference{parent, name});
   };
   table.rmdir = [](fuse_req_t raw, fuse_ino_t parent, const char* name) {
     Submit(raw, parent, RemoveDirectory, PathReference{parent, name});

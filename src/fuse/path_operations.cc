@@ -47,7 +47,10 @@ Task<Status> LookUpPath(Shard& shard, Request& request, PathReference path) {
   const bool is_retrying = IsRetrying(shard, request);
   const LookupRequest lookup{.path = std::move(path)};
   for (FileId deleted_id = 0;;) {
+    const TimePoint start_time = shard.loop().Now();
     SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().CallMeta(lookup));
+    shard.mount().hints().SaveLookup(request.caller().pid, lookup.path, info, start_time,
+                                     shard.loop().Now());
     // After a restore of etcd, a name can lead to a deleted file for good.
     if (is_retrying && std::exchange(deleted_id, info.id) != info.id) {
       const bool exists = co_await SaveSnapshot(shard, request, info);

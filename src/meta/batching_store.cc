@@ -76,7 +76,9 @@ Task<Result<TransactionResult>> BatchingStore::Execute(Transaction transaction) 
   if (!IsPureRead(transaction) && !IsMergeableWrite(transaction)) {
     return store_.Execute(std::move(transaction));
   }
-  Queue& queue = IsPureRead(transaction) ? reads_ : writes_;
+  Queue& queue = !IsPureRead(transaction)        ? writes_
+                 : transaction.has_range_reads() ? range_reads_
+                                                 : key_reads_;
   const Promise<Result<TransactionResult>> result(loop_);
   queue.requests.push_back({std::move(transaction), result});
   if (queue.worker_count < kMaxWorkerCount) tasks_.Spawn(DrainQueue(queue));

@@ -39,7 +39,9 @@ class BatchingStore final : public KeyValueStore {
 
   EventLoop& loop_;
   KeyValueStore& store_;
-  Queue reads_{&BatchingStore::ExecuteReads};
+  Queue key_reads_{&BatchingStore::ExecuteReads};
+  // They take two round trips and may be long, so lookups do not wait for them.
+  Queue range_reads_{&BatchingStore::ExecuteReads};
   Queue writes_{&BatchingStore::ExecuteWrites};
   TaskScope tasks_;
 };

@@ -120,8 +120,11 @@ Task<Result<CreateReply>> DirectoryTree::Create(Operation& operation,
   if (resolved.has_trailing_slash && request.type != FileType::kDirectory) {
     co_return MakePathError(EISDIR, request.path);
   }
-  SF_CO_ASSIGN_OR_RETURN(reply.file, co_await MakeFile(operation, request, resolved));
+  SF_CO_ASSIGN_OR_RETURN(FileInfo parent, co_await ReadParent(operation, request.path,
+                                                              resolved.parent, request.caller));
+  SF_CO_ASSIGN_OR_RETURN(reply.file, co_await MakeFile(operation, request, resolved, parent));
   LinkFile(operation, reply.file, resolved);
+  if (request.caller) reply.directory = TouchDirectory(operation, std::move(parent));
   if (request.type == FileType::kDirectory) TouchDirectory(operation, reply.file.id);
   co_return reply;
 }
@@ -165,13 +168,9 @@ Task<Status> DirectoryTree::PrefetchForCreate(Operation& operation, const Create
 }
 
 Task<Result<FileInfo>> DirectoryTree::MakeFile(Operation& operation, const CreateRequest& request,
-                                               const ResolvedPath& resolved) {
-  auto view_task = views_.GetCurrentView(operation.store());
-  view_task.Start();
-  SF_CO_ASSIGN_OR_RETURN(
-      const FileInfo parent,
-      co_await ReadParent(operation, request.path, resolved.parent, request.caller));
-  SF_CO_ASSIGN_OR_RETURN(const auto view, co_await view_task);
+                                               const ResolvedPath& resolved,
+                                               const FileInfo& parent) {
+  SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views_.GetCurrentView(operation.store()));
   const std::int64_t now_ns = clock_.GetUnixTimeNs();
   FileInfo file{.type = request.type,
                 .mode = request.mode & ALLPERMS,
@@ -206,22 +205,36 @@ Task<Result<FileInfo>> DirectoryTree::MakeFile(Operation& operation, const Creat
 
 Task<Result<RemoveReply>> DirectoryTree::Remove(Operation& operation,
                                                 const RemoveRequest& request) {
-  std::vector<KeyRange> keys = ListSessionKeys(request.orphan_session);
-  hints_.PredictKeys(request.path, /*needs_parent=*/request.caller.has_value(), keys);
-  SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::move(keys)));
+  SF_CO_RETURN_IF_ERROR(co_await PrefetchForRemove(operation, request));
   SF_CO_ASSIGN_OR_RETURN(const ResolvedPath resolved,
                          co_await ResolveEntry(operation, hints_, request.path));
   SF_CO_ASSIGN_OR_RETURN(const FileInfo file, co_await ReadFile(operation, request.path, resolved));
   SF_CO_RETURN_IF_ERROR(CheckEntryVersion(GetEntryVersion(file), request.expected, request.path));
+  FileInfo parent;
   if (request.caller) {
-    SF_CO_RETURN_IF_ERROR(
-        co_await ReadParent(operation, request.path, resolved.parent, request.caller, &file));
+    SF_CO_ASSIGN_OR_RETURN(parent, co_await ReadParent(operation, request.path, resolved.parent,
+                                                       request.caller, &file));
   }
-  SF_CO_ASSIGN_OR_RETURN(const RemoveReply reply,
+  SF_CO_ASSIGN_OR_RETURN(RemoveReply reply,
                          co_await UnlinkFile(operation, request.path, resolved, file,
                                              request.is_directory, request.orphan_session));
   DeleteEntry(operation, resolved);
+  if (request.caller) reply.directory = TouchDirectory(operation, std::move(parent));
   co_return reply;
+}
+
+Task<Status> DirectoryTree::PrefetchForRemove(Operation& operation, const RemoveRequest& request) {
+  const PathReference& path = request.path;
+  std::vector<KeyRange> keys = ListSessionKeys(request.orphan_session);
+  // The client has just looked the name up. Only a path of one component can be the key of an
+  // entry.
+  std::vector<std::string> recent_keys = {kEntries.GetKey(path.base, path.path),
+                                          kFiles.GetKey(request.expected.file)};
+  if (request.caller) recent_keys.push_back(kFiles.GetKey(path.base));
+  for (const KeyRange& session : keys) recent_keys.push_back(session.key);
+  if (records_.Speculate(operation, recent_keys)) co_return Status();
+  hints_.PredictKeys(path, /*needs_parent=*/request.caller.has_value(), keys);
+  co_return co_await operation.store().Prefetch(std::move(keys));
 }
 
 Task<Result<RemoveReply>> DirectoryTree::Rename(Operation& operation,
@@ -365,9 +378,16 @@ void DirectoryTree::DeleteFile(Operation& operation, const FileInfo& file) {
   if (file.type == FileType::kRegular) events_.Append(operation, {file.id, file.layout.servers});
 }
 
-void DirectoryTree::TouchDirectory(Operation& operation, FileId id) {
+std::int64_t DirectoryTree::TouchDirectory(Operation& operation, FileId id) {
   const std::int64_t now_ns = clock_.GetUnixTimeNs();
   operation.Write(kDirectoryTimes.GetKey(id), DirectoryTimes{now_ns, now_ns});
+  return now_ns;
+}
+
+FileInfo DirectoryTree::TouchDirectory(Operation& operation, FileInfo directory) {
+  directory.modification_time_ns = TouchDirectory(operation, directory.id);
+  directory.change_time_ns = std::max(directory.change_time_ns, directory.modification_time_ns);
+  return directory;
 }
 
 }  // namespace stripeflow::meta

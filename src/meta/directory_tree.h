@@ -30,8 +30,9 @@ class DirectoryTree {
 
  private:
   Task<Status> PrefetchForCreate(Operation& operation, const CreateRequest& request);
+  Task<Status> PrefetchForRemove(Operation& operation, const RemoveRequest& request);
   Task<Result<FileInfo>> MakeFile(Operation& operation, const CreateRequest& request,
-                                  const ResolvedPath& resolved);
+                                  const ResolvedPath& resolved, const FileInfo& parent);
   // Buffers the record of `file` and its entry.
   void LinkFile(Operation& operation, FileInfo& file, const ResolvedPath& resolved);
   // Buffers the record of a file whose names have changed.
@@ -42,7 +43,9 @@ class DirectoryTree {
                                        const ResolvedPath& resolved, FileInfo file,
                                        bool expects_directory, SessionId orphan_session);
   void DeleteFile(Operation& operation, const FileInfo& file);
-  void TouchDirectory(Operation& operation, FileId id);
+  // These return the new time, and the attributes that a lookup would then give.
+  std::int64_t TouchDirectory(Operation& operation, FileId id);
+  FileInfo TouchDirectory(Operation& operation, FileInfo directory);
 
   const Clock& clock_;
   ViewCache& views_;

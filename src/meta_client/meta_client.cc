@@ -59,8 +59,10 @@ Task<Result<EntryVersion>> MetaClient::ReadEntryVersion(PathReference path, Time
 }
 
 Task<Result<RemoveReply>> MetaClient::Remove(RemoveRequest request, TimePoint deadline) {
-  while (true) {
-    SF_CO_ASSIGN_OR_RETURN(request.expected, co_await ReadEntryVersion(request.path, deadline));
+  for (bool has_version = request.expected.file != 0;; has_version = false) {
+    if (!has_version) {
+      SF_CO_ASSIGN_OR_RETURN(request.expected, co_await ReadEntryVersion(request.path, deadline));
+    }
     Result<RemoveReply> reply = co_await Call(request, deadline);
     if (reply.status().code() != kPreconditionError) co_return reply;
   }

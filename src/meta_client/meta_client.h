@@ -41,7 +41,8 @@ class MetaClient {
     }
   }
 
-  // These read the state that the request is conditional on, and start again if it changes.
+  // These read the state that the request is conditional on, and start again if it changes. Remove
+  // first tries `expected`, if that is set.
   Task<Result<RemoveReply>> Remove(RemoveRequest request, TimePoint deadline);
   Task<Result<RemoveReply>> Rename(RenameRequest request, TimePoint deadline);
   Task<Result<FileInfo>> SetAttributes(SetAttributesRequest request, TimePoint deadline);

@@ -83,7 +83,9 @@ struct LookupRequest {
 struct CreateReply {
   FileInfo file;
   bool is_created = false;
-  SF_FIELDS(file, is_created)
+  // With a `caller`: the parent after the change.
+  std::optional<FileInfo> directory;
+  SF_FIELDS(file, is_created, directory)
 };
 
 // Serves creat, mkdir and symlink.
@@ -137,7 +139,9 @@ inline EntryVersion GetEntryVersion(const FileInfo& file) {
 // The file that lost its last name, or 0.
 struct RemoveReply {
   FileId removed_file = 0;
-  SF_FIELDS(removed_file)
+  // For a RemoveRequest with a `caller`: the parent after the change.
+  std::optional<FileInfo> directory;
+  SF_FIELDS(removed_file, directory)
 };
 
 // Serves unlink and rmdir. Use MetaClient::Remove, which fills in `expected`.

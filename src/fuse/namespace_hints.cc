@@ -1,0 +1,61 @@
+#include "fuse/namespace_hints.h"
+
+namespace stripeflow::mount {
+
+void NamespaceHints::SaveDirectory(const FileInfo& directory, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  directories_[directory.id] = {directory, now, now + kDirectoryAttributeTimeout};
+}
+
+void NamespaceHints::RefreshDirectory(const FileInfo& directory, TimePoint start_time) {
+  const auto found = directories_.find(directory.id);
+  if (found == directories_.end()) return;
+  SavedDirectory& saved = found->second;
+  if (start_time >= saved.save_time || directory.change_time_ns > saved.info.change_time_ns) {
+    saved.info = directory;
+  }
+}
+
+void NamespaceHints::ForgetDirectory(FileId id) {
+  const std::scoped_lock lock(mutex_);
+  directories_.erase(id);
+}
+
+std::optional<FileInfo> NamespaceHints::FindDirectory(FileId id, TimePoint now) const {
+  const std::scoped_lock lock(mutex_);
+  const auto saved = directories_.find(id);
+  if (saved == directories_.end() || now >= saved->second.expiry) return std::nullopt;
+  return saved->second.info;
+}
+
+void NamespaceHints::SaveLookup(pid_t thread_id, const PathReference& path, const FileInfo& file,
+                                TimePoint start_time, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  RefreshDirectory(file, start_time);
+  lookups_[thread_id] = {path, GetEntryVersion(file), now};
+  const auto found = directories_.find(path.base);
+  if (found == directories_.end()) return;
+  SavedDirectory& saved = found->second;
+  if (start_time < saved.save_time + kDirectoryAttributeTimeout) {
+    saved.expiry =
+        std::min(now + kDirectoryAttributeTimeout, saved.save_time + kMaxDirectoryAttributeAge);
+  }
+}
+
+std::optional<EntryVersion> NamespaceHints::TakeLookup(pid_t thread_id, const PathReference& path) {
+  const std::scoped_lock lock(mutex_);
+  const auto saved = lookups_.extract(thread_id);
+  if (saved.empty() || saved.mapped().path.GetFields() != path.GetFields()) return std::nullopt;
+  return saved.mapped().version;
+}
+
+void NamespaceHints::RemoveExpired(TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  const auto is_expired = [now](const auto& entry) {
+    return entry.second.save_time + kMaxDirectoryAttributeAge < now;
+  };
+  std::erase_if(directories_, is_expired);
+  std::erase_if(lookups_, is_expired);
+}
+
+}  // namespace stripeflow::mount

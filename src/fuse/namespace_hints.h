@@ -1,0 +1,59 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <mutex>
+#include <optional>
+#include <unordered_map>
+
+#include "base/event_loop.h"
+#include "protocol/meta_namespace_messages.h"
+
+namespace stripeflow::mount {
+
+// How old the attributes of a directory may be when the kernel uses them.
+inline constexpr Duration kDirectoryAttributeTimeout = 10ms;
+// The same, with the time of the lookup that precedes the use in one system call.
+inline constexpr Duration kMaxDirectoryAttributeAge = 100ms;
+
+// The kernel holds a directory's lock during the permission check, the lookup and the create or
+// unlink, so their calls to the metadata service limit the rate of changes in one directory. This
+// class saves two of the calls with the results of earlier ones. Thread-safe.
+class NamespaceHints {
+ public:
+  // `directory` is from the reply to a create or unlink, after which the kernel asks for it again.
+  void SaveDirectory(const FileInfo& directory, TimePoint now);
+  // Call it before any other change to the directory through this mount.
+  void ForgetDirectory(FileId id);
+  std::optional<FileInfo> FindDirectory(FileId id, TimePoint now) const;
+
+  // Call it after a lookup of `path` that began at `start_time`. Attributes of its directory that
+  // were valid then stay valid for the permission check of the same system call.
+  void SaveLookup(pid_t thread_id, const PathReference& path, const FileInfo& file,
+                  TimePoint start_time, TimePoint now);
+  // What the last lookup of `thread_id` found, if it was of `path`. It may be outdated.
+  std::optional<EntryVersion> TakeLookup(pid_t thread_id, const PathReference& path);
+
+  void RemoveExpired(TimePoint now);
+
+ private:
+  struct SavedDirectory {
+    FileInfo info;
+    TimePoint save_time;
+    TimePoint expiry;
+  };
+  struct SavedLookup {
+    PathReference path;
+    EntryVersion version;
+    TimePoint save_time;
+  };
+
+  // Replaces saved attributes that are older than `directory`, whose lookup began at `start_time`.
+  void RefreshDirectory(const FileInfo& directory, TimePoint start_time);
+
+  mutable std::mutex mutex_;
+  std::unordered_map<FileId, SavedDirectory> directories_;
+  std::unordered_map<pid_t, SavedLookup> lookups_;
+};
+
+}  // namespace stripeflow::mount

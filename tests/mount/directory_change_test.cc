@@ -1,0 +1,39 @@
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "mount/support/mount_fixture.h"
+
+namespace stripeflow::test {
+namespace {
+
+using DirectoryChangeTest = MountFixture;
+
+// The mount answers from the replies to its own creates and unlinks.
+TEST_F(DirectoryChangeTest, TheMountPointShowsEachOwnChangeAtOnce) {
+  ASSERT_EQ(::mkdir(GetPath("other").c_str(), 0755), 0);
+  const auto expect_current = [&](const char* change) {
+    struct stat status {};
+    ASSERT_EQ(::stat(first_mount().path().c_str(), &status), 0);
+    const std::string expected = ParseJsonOutput(cluster().Run({"stat", "--json", "sf:/"})).dump();
+    const std::int64_t time_ns = status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
+    EXPECT_THAT(expected, testing::HasSubstr(std::to_string(time_ns))) << change;
+  };
+  const auto create = [&] { std::ofstream{GetPath("file")}; };
+  create();
+  expect_current("create");
+  ASSERT_EQ(::unlink(GetPath("file").c_str()), 0);
+  expect_current("unlink");
+  create();
+  ASSERT_EQ(::rename(GetPath("file").c_str(), GetPath("other/file").c_str()), 0);
+  expect_current("rename");
+  create();
+  ASSERT_EQ(::chmod(first_mount().path().c_str(), 0700), 0);
+  struct stat status {};
+  ASSERT_EQ(::stat(first_mount().path().c_str(), &status), 0);
+  EXPECT_EQ(status.st_mode & ALLPERMS, 0700);
+}
+
+}  // namespace
+}  // namespace stripeflow::test
