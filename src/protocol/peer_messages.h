@@ -173,10 +173,13 @@ struct ReconcileRequest {
   bool records_losses = false;
   // The share of the time that the caller's backlog gives to background work.
   std::uint8_t share_percent = 0;
+  // After waiting for another pass, the coordinator replies without a pass of its own. The other
+  // has probably freed the same data, and the caller examines the range again.
+  bool is_optional = false;
   // The pass leaves these out. It stores nothing, and frees only what they cannot need.
   std::vector<ServerId> unresponsive_servers;
   SF_FIELDS(file, range, max_age_us, skips_protected, is_repair, is_reclamation, records_losses,
-            share_percent, unresponsive_servers)
+            share_percent, is_optional, unresponsive_servers)
 
   double GetShare() const { return std::min(share_percent / 100.0, 1.0); }
 };

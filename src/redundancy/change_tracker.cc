@@ -215,6 +215,8 @@ Task<ChangeTracker::JobResult> ChangeTracker::Reconcile(JobKey key, Job& job) {
       .is_reclamation = key.region != kAllRegions,
       .share_percent = static_cast<std::uint8_t>(100 * context_.throttle.backlog_share())};
   if (job.offsets) {
+    progress.is_optional = context_.throttle.IsForegroundActive() && !job.is_forced &&
+                           job.retry_delay == context_.options.quiet_period;
     const WindowRange changed{{job.offsets->offset}, {job.offsets->end()}};
     // The whole region also has narrow groups to merge, but costs much more.
     progress.range = context_.throttle.IsForegroundActive() && !job.is_forced
@@ -235,6 +237,10 @@ Task<ChangeTracker::JobResult> ChangeTracker::Reconcile(JobKey key, Job& job) {
       SF_CO_RETURN_IF_ERROR(co_await run_passes());
     }
     co_return status;
+  }
+  if (progress.is_optional) {
+    AddJob({key.file, JobKind::kExamine, key.region}, {job.change_time, 0, job.offsets},
+           context_.options.quiet_period);
   }
   // The group of a write in flight arrives soon; only a pinned write has to wait for the floor.
   const bool is_old =

@@ -51,6 +51,7 @@ Task<Result<ReconcileReply>> Coordinator::HandleReconcile(ReconcileRequest reque
       const FinishedPass* finished = FindFinishedPass(request, min_time);
       if (finished != nullptr) co_return finished->reply;
       is_locked = co_await ticket.TryLock();
+      if (!is_locked && request.is_optional) co_return ReconcileReply{.next = range.end};
     }
     co_await ticket.WaitForSlot(layout->servers.size());
     SF_CO_ASSIGN_OR_RETURN(const PassOutcome outcome, co_await ReconcileWindow(pass, layout));

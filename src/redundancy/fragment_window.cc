@@ -11,6 +11,7 @@ namespace {
 
 // For the fragments in the range, and again for those that hide them.
 constexpr std::size_t kMaxExtentCount = 4096;
+constexpr std::size_t kMinPageSize = 64;
 
 std::vector<Extent> GetUnion(const std::vector<StoredFragment>& fragments) {
   std::vector<Extent> extents;
@@ -82,6 +83,24 @@ bool DescribeFragments(const std::vector<StoredFragment>& listed, RangeSnapshot 
   return hiding_extent_count <= kMaxExtentCount;
 }
 
+// Lists `limit` fragments from `range.start`, or fewer once one is past the range. The pages grow,
+// because a listing has no end key and many ranges are short.
+Task<Result<std::vector<StoredFragment>>> ListPastEnd(Store& store, FileId file, ServerId home,
+                                                      WindowRange range, std::size_t limit) {
+  std::vector<StoredFragment> listed;
+  FragmentKey cursor = range.start.ToKey(home);
+  while (listed.size() < limit) {
+    const std::size_t count = std::min(limit - listed.size(), kMinPageSize + listed.size());
+    SF_CO_ASSIGN_OR_RETURN(auto page, co_await store.ListFragments(file, cursor, count));
+    std::ranges::move(page, std::back_inserter(listed));
+    if (page.size() < count) break;
+    const FragmentKey last_key = listed.back().entry.fragment.GetKey();
+    if (last_key >= range.end.ToKey(home)) break;
+    cursor = GetNextKey(last_key);
+  }
+  co_return listed;
+}
+
 Task<Result<LocalWindow>> ListKey(Store& store, FileId file, const FragmentKey& key) {
   const WindowRange range{WindowBound::FromKey(key), WindowBound::FromKey(GetNextKey(key))};
   return ListWindow(store, file, key.home, range, 1);
@@ -92,7 +111,7 @@ Task<Result<LocalWindow>> ListKey(Store& store, FileId file, const FragmentKey& 
 Task<Result<LocalWindow>> ListWindow(Store& store, FileId file, ServerId home, WindowRange range,
                                      std::size_t limit) {
   SF_CO_ASSIGN_OR_RETURN(std::vector<StoredFragment> listed,
-                         co_await store.ListFragments(file, range.start.ToKey(home), limit + 1));
+                         co_await ListPastEnd(store, file, home, range, limit + 1));
   std::uint64_t next_offset = kEndOfFile.offset;
   while (true) {
     range.end = CutWindow(listed, home, range.end, limit, next_offset);

@@ -113,6 +113,8 @@ std::vector<JobKey> JobQueue::ListReclamationJobs() const {
 bool JobQueue::HasBacklog() const { return context_.throttle.backlog_share() >= kBacklogShare; }
 
 void JobQueue::SetBytes(const JobKey& key, Job& job, std::uint64_t bytes) {
+  if (job.reclaimable_bytes == 0) ++backlog_job_count_;
+  if (bytes == 0) --backlog_job_count_;
   const std::uint64_t increase = bytes - std::exchange(job.reclaimable_bytes, bytes);
   backlog_bytes_ += increase;
   if (key.kind == JobKind::kReclaim) dead_bytes_ += increase;
@@ -132,9 +134,21 @@ void JobQueue::UpdateBudget() {
                                available_bytes_);
 }
 
+// Every home of a wide file has the same jobs, and a pass frees data on all. So until the backlog
+// doubles, each region is left to one server.
+bool JobQueue::IsDueForBacklog(const JobKey& key, const Job& job) const {
+  if (!HasBacklog() || job.reclaimable_bytes == 0) return false;
+  if (key.kind != JobKind::kExamine || key.region == kAllRegions) return true;
+  // A pass has a fixed cost, so smaller jobs wait until they have grown.
+  if (job.reclaimable_bytes < backlog_bytes_ / backlog_job_count_) return false;
+  const std::vector<ServerInfo>& servers = context_.peers.view().servers;
+  return context_.throttle.backlog_share() == 1 ||
+         servers[(key.file + key.region) % servers.size()].id == context_.server_id();
+}
+
 bool JobQueue::IsDue(const JobKey& key, const Entry& entry) const {
   if (!entry.queued || entry.running) return false;
-  if (entry.queued->is_forced || (entry.queued->reclaimable_bytes > 0 && HasBacklog())) return true;
+  if (entry.queued->is_forced || IsDueForBacklog(key, *entry.queued)) return true;
   const TimePoint now = context_.loop.Now();
   return now >= entry.due_time &&
          (!key.IsLocal() || !context_.throttle.IsForegroundActive() || now >= entry.deadline);

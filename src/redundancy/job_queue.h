@@ -91,6 +91,7 @@ class JobQueue {
   static bool MayFreeBytes(const JobKey& key, const Entry& entry);
   void SetForced(Job& job, bool is_forced);
   void UpdateBudget();
+  bool IsDueForBacklog(const JobKey& key, const Job& job) const;
   bool IsDue(const JobKey& key, const Entry& entry) const;
   Task<> FindDueJobs();
   void StartJobs();
@@ -104,6 +105,7 @@ class JobQueue {
   std::array<std::deque<JobKey>, 2> due_keys_;
   std::array<std::size_t, 2> running_counts_{};
   std::uint64_t backlog_bytes_ = 0;
+  std::size_t backlog_job_count_ = 0;  // Those with `reclaimable_bytes`.
   std::uint64_t dead_bytes_ = 0;
   std::uint64_t available_bytes_ = 0;
   std::uint64_t added_bytes_ = 0;  // Since `available_bytes_` was read.

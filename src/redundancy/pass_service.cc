@@ -3,6 +3,7 @@
 #include "base/crc32c.h"
 #include "base/scope_exit.h"
 #include "redundancy/extents.h"
+#include "redundancy/group_listing.h"
 #include "redundancy/member_fetch.h"
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
@@ -14,8 +15,6 @@ constexpr std::size_t kMaxOpenPassCount = 65536;
 constexpr std::size_t kMaxRegroupedFileCount = 16384;
 // A disk counts as full below this fraction of free space.
 constexpr double kMinFreeFraction = 1.0 / 16;
-constexpr std::size_t kMemberPageSize = 64;
-constexpr std::size_t kMaxGroupPageSize = 512 * kKiB;
 constexpr std::size_t kConcurrentFragmentCount = 64;
 constexpr std::size_t kConcurrentBuildCount = 32;
 constexpr std::size_t kMaxWindowFragmentCount = 2048;
@@ -177,36 +176,7 @@ Task<Result<GroupPage>> PassService::HandleListGroups(ListGroupsRequest request)
   SF_CO_RETURN_IF_ERROR(RaiseFences(request.token));
   if (request.fences_writers) writer_fence_.Raise(request.token.file);
   co_await context_.store.WaitForPendingAppends();
-  const FileId file = request.token.file;
-  GroupPage page;
-  std::set<GroupId> seen_ids;
-  std::size_t page_size = 0;
-  std::pair<FragmentKey, GroupId> cursor;
-  auto range = request.ranges.begin();
-  while (range != request.ranges.end()) {
-    cursor = std::max(cursor, {range->start, 0});
-    SF_CO_ASSIGN_OR_RETURN(
-        const auto members,
-        co_await context_.store.ListMembers(file, cursor.first, cursor.second, kMemberPageSize));
-    for (const StoredMember& stored : members) {
-      const FragmentKey key = stored.member.fragment.GetKey();
-      // A page ends only between keys, so the next one makes progress.
-      if (page_size >= kMaxGroupPageSize && key != cursor.first) {
-        page.next = key;
-        co_return page;
-      }
-      cursor = {key, stored.group};
-      while (range != request.ranges.end() && range->end <= key) ++range;
-      if (range == request.ranges.end()) break;
-      if (key < range->start || !seen_ids.insert(stored.group).second) continue;
-      SF_CO_ASSIGN_OR_RETURN(auto group, co_await context_.store.GetGroup(file, stored.group));
-      if (!group) continue;
-      page_size += Encode(group->group).size();
-      page.groups.push_back(std::move(group->group));
-    }
-    if (members.size() < kMemberPageSize) break;
-  }
-  co_return page;
+  co_return co_await ListGroupsInRanges(context_.store, request.token.file, request.ranges);
 }
 
 Task<Result<RestoreReply>> PassService::HandleRestore(RestoreRequest request) {

@@ -13,6 +13,7 @@ struct ReconcileProgress {
   bool is_reclamation = false;
   bool records_losses = false;
   std::uint8_t share_percent = 0;
+  bool is_optional = false;
   std::vector<ServerId> unresponsive_servers;
   // See ReconcileReply.
   WindowBound unprotected_end;
