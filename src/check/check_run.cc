@@ -58,11 +58,8 @@ void CheckFinalState(const CheckOptions& options, DisposableCluster& cluster, Wo
 
 Status RunWithFaults(CheckOptions options, Recorder& recorder,
                      const std::function<bool()>& is_interrupted) {
-  const ConfigValues& settings = options.layout.settings.meta;
-  const auto redundancy = settings.find("redundancy");
   SF_ASSIGN_OR_RETURN(const std::vector<Fault> faults,
-                      SelectFaults(options.fault_names,
-                                   redundancy == settings.end() || redundancy->second != "none"));
+                      SelectFaults(options.fault_names, options.layout.settings.meta));
   SF_ASSIGN_OR_RETURN(const auto cluster,
                       DisposableCluster::Create(options.cluster_path, options.layout,
                                                 options.executable, options.recovery_timeout));

@@ -134,7 +134,8 @@ Status DeleteIndex(FaultContext& context) {
 Status RollBackDisk(FaultContext& context) {
   SF_ASSIGN_OR_RETURN(const TargetDisk disk, DrawDisk(context));
   SF_ASSIGN_OR_RETURN(const std::string copy_path, TakeAgedCopy(context, disk));
-  return ReplaceDisk(context, disk, copy_path);
+  SF_RETURN_IF_ERROR(ReplaceDisk(context, disk, copy_path));
+  return context.WaitUntilHealthy();
 }
 
 Status RollBackLog(FaultContext& context) { return RestoreEntry(context, "log"); }

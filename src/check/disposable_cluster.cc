@@ -26,7 +26,7 @@ void ApplyDefaults(LocalLayout& layout) {
   layout.server_count = layout.server_count.value_or(kDefaultServerCount);
   layout.meta_count = 2;
   layout.etcd_count = 3;
-  layout.settings.meta.insert({"lease_duration", "5s"});
+  layout.settings.meta.insert({{"lease_duration", "5s"}, {"rebuild_delay", "2s"}});
   layout.settings.server.insert(
       {{"capacity", "1GiB"}, {"pool_size", "8MiB"}, {"cache_size", "16MiB"}});
 }

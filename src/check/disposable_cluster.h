@@ -42,6 +42,9 @@ class DisposableCluster {
   // While `is_isolated`, SetLinkConditions does not affect the links to the metadata services.
   void SetIsolatedFromMeta(ProcessName server, bool is_isolated);
 
+  // Polls until `check` succeeds. After `timeout`, returns its error with the context `failure`.
+  Status WaitUntil(const Function<Status(const ClusterSnapshot&)>& check, Duration timeout,
+                   std::string_view failure);
   Status WaitUntilHealthy(Duration timeout);
   // Waits until no server stores data or parity.
   Status WaitUntilEmpty(Duration timeout);
@@ -64,9 +67,6 @@ class DisposableCluster {
   DisposableCluster(const std::string& path, std::string executable)
       : directory_(path), executable_(std::move(executable)) {}
 
-  // Polls until `check` succeeds. After `timeout`, returns its error with the context `failure`.
-  Status WaitUntil(const Function<Status(const ClusterSnapshot&)>& check, Duration timeout,
-                   std::string_view failure);
   Status Launch(LocalLayout layout);
   Status AddRelays(Process& server);
   Process& GetProcess(ProcessName name);

@@ -18,12 +18,18 @@ bool SleepUnlessStopped(Duration duration, const std::stop_token& stop) {
 
 }  // namespace
 
-Result<std::vector<Fault>> SelectFaults(const std::vector<std::string>& names, bool has_parity) {
+Result<std::vector<Fault>> SelectFaults(const std::vector<std::string>& names,
+                                        const ConfigValues& settings) {
+  const auto has_value = [&](const char* key, const char* value) {
+    return settings.contains(key) && settings.at(key) == value;
+  };
+  const bool has_parity = !has_value("redundancy", "none");
+  const bool has_failover = has_parity && !has_value("failover", "off");
   std::vector<Fault> usable_faults;
   std::vector<const char*> usable_names;
   for (const Fault& fault : ListFaults()) {
-    if (fault.needs_parity && !has_parity) continue;
-    usable_faults.push_back(fault);
+    if ((fault.needs_parity && !has_parity) || (fault.needs_failover && !has_failover)) continue;
+    usable_faults.emplace_back(fault).is_exclusive |= fault.may_be_undetected && has_failover;
     usable_names.push_back(fault.name);
   }
   if (names.empty()) {

@@ -10,7 +10,8 @@
 namespace stripeflow::check {
 
 // Returns the faults that `names` lists, or if it is empty all that the cluster can survive.
-Result<std::vector<Fault>> SelectFaults(const std::vector<std::string>& names, bool has_parity);
+Result<std::vector<Fault>> SelectFaults(const std::vector<std::string>& names,
+                                        const ConfigValues& settings);
 
 // Injects random faults from construction to destruction, with one thread for each group.
 // Destruction waits until the faults in progress are undone.

@@ -3,9 +3,10 @@
 #include <csignal>
 
 #include "check/disk_faults.h"
-#include "check/drain_fault.h"
 #include "check/etcd_faults.h"
+#include "check/failover_faults.h"
 #include "check/isolation_probe.h"
+#include "check/migration_fault.h"
 
 namespace stripeflow::check {
 namespace {
@@ -105,16 +106,40 @@ constexpr std::array kFaults = std::to_array<Fault>({
      .inject = KillAll<Role::kServer, Role::kMeta, Role::kEtcd>,
      .is_exclusive = true},
     {.name = "probe-isolation", .group = kServer, .inject = ProbeIsolation, .is_exclusive = true},
+    {.name = "lose-servers",
+     .group = kServer,
+     .inject = LoseServers,
+     .is_exclusive = true,
+     .needs_parity = true,
+     .needs_failover = true},
     {.name = "drain",
      .group = kServer,
      .inject = DrainServer,
      .is_exclusive = true,
+     .needs_parity = true,
+     .needs_failover = true},
+    {.name = "migrate-files",
+     .group = kServer,
+     .inject = MigrateFiles,
+     .is_exclusive = true,
      .is_opt_in = true},
     {.name = "empty-disk", .group = kServer, .inject = EmptyDisk, .needs_parity = true},
-    {.name = "roll-back-disk", .group = kServer, .inject = RollBackDisk, .needs_parity = true},
-    {.name = "roll-back-log", .group = kServer, .inject = RollBackLog, .needs_parity = true},
+    {.name = "roll-back-disk",
+     .group = kServer,
+     .inject = RollBackDisk,
+     .needs_parity = true,
+     .may_be_undetected = true},
+    {.name = "roll-back-log",
+     .group = kServer,
+     .inject = RollBackLog,
+     .needs_parity = true,
+     .may_be_undetected = true},
     {.name = "roll-back-index", .group = kServer, .inject = RollBackIndex, .needs_parity = true},
-    {.name = "truncate-log", .group = kServer, .inject = TruncateLog, .needs_parity = true},
+    {.name = "truncate-log",
+     .group = kServer,
+     .inject = TruncateLog,
+     .needs_parity = true,
+     .may_be_undetected = true},
     {.name = "replace-server", .group = kServer, .inject = ReplaceServer, .needs_parity = true},
     {.name = "delete-index", .group = kServer, .inject = DeleteIndex, .needs_parity = true},
     {.name = "flip-bits", .group = kServer, .inject = CorruptDisk, .needs_parity = true},

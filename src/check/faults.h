@@ -17,6 +17,10 @@ struct Fault {
   // Whether no fault of another group may overlap it.
   bool is_exclusive = false;
   bool needs_parity = false;
+  bool needs_failover = false;
+  // Only the scan of every peer may reveal the loss. With failover a server does not wait for an
+  // absent peer, so the fault is then exclusive.
+  bool may_be_undetected = false;
   // Whether it is injected only if --faults names it, because it makes calls fail by design.
   bool is_opt_in = false;
 };

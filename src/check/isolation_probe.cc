@@ -43,6 +43,15 @@ Status IsolationProbe::CallOtherServers(std::uint32_t unavailable_id) const {
   return {};
 }
 
+Status IsolationProbe::CallAllServers() const {
+  for (std::uint32_t index = 0; index < attributes_.stripe_count; ++index) {
+    if (const Status status = WriteAndReadUnit(index); !status.ok() && status.code() != ENOSPC) {
+      return status.WithContext(fmt::format("a call on server {}", attributes_.servers[index]));
+    }
+  }
+  return {};
+}
+
 Status IsolationProbe::WriteAndReadUnit(std::uint32_t unit_index) const {
   const std::uint64_t offset = std::uint64_t{unit_index} * attributes_.stripe_size;
   ByteVector expected(attributes_.stripe_size);

@@ -18,6 +18,9 @@ class IsolationProbe {
   // While the server `unavailable_id` does not answer: starts a write to it, then writes and reads
   // one stripe unit of each other server.
   Status CallOtherServers(std::uint32_t unavailable_id) const;
+  // Writes and reads one stripe unit of every server.
+  Status CallAllServers() const;
+  std::size_t GetServerCount() const { return attributes_.servers.size(); }
   Status RemoveFile() const;
 
  private:

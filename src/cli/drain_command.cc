@@ -7,6 +7,7 @@
 #include "cli/signals.h"
 #include "cluster/daemon.h"
 #include "cluster/drain.h"
+#include "cluster/evacuation.h"
 
 namespace stripeflow {
 namespace {
@@ -19,7 +20,7 @@ class DrainCommand final : public MonitorCommand {
  public:
   void DefineOptions(OptionSet& options) override {
     options.AddInteger("id", server_id_, "Server id", 0, kNoServer - 1).Require();
-    options.AddFlag("migrate", migrates_, "Copy the server's files to the other servers now");
+    options.AddFlag("migrate", migrates_, "Move the server's data to the other servers now");
     options.AddFlag("keep", keeps_server_, "Do not remove the server, even if no file uses it");
     options.AddFlag("cancel", cancels_, "Let new files use the server again");
     MonitorCommand::DefineOptions(options);
@@ -34,15 +35,40 @@ class DrainCommand final : public MonitorCommand {
       return {};
     }
     SF_ASSIGN_OR_RETURN(files_, ListFilesOfServer(monitor, server_id_));
-    if (migrates_) SF_RETURN_IF_ERROR(MigrateFiles(monitor));
+    if (migrates_) {
+      SF_RETURN_IF_ERROR(MigrateFiles(monitor));
+      if (files_.empty()) SF_RETURN_IF_ERROR(MoveShard(monitor));
+    }
     if (files_.empty() && !keeps_server_) return RemoveServer(monitor);
-    PrintResult("draining", fmt::format("Files that use it: {}", files_.size()));
+    PrintResult("draining", fmt::format("Files that need its disk: {}", files_.size()));
     if (files_.empty() || !migrates_) return {};
     return MakeError(EBUSY, "{} files keep changing, or are unlinked but still open",
                      files_.size());
   }
 
+  // Leaves in `files_` those that a move of the shard cannot take off the server.
+  Status ListFilesToCopy(ClusterMonitor& monitor) {
+    SF_ASSIGN_OR_RETURN(const ClusterView view,
+                        monitor.CallMeta(GetClusterViewRequest(), kMetaTimeout));
+    SF_ASSIGN_OR_RETURN(files_, ListFilesOfServer(monitor, server_id_));
+    has_movable_files_ = std::erase_if(files_, [&](const ListedFile& file) {
+                           return CanEvacuate(view, file.layout, server_id_);
+                         }) != 0;
+    return {};
+  }
+
+  Status MoveShard(ClusterMonitor& monitor) const {
+    if (!has_movable_files_) return {};
+    ProgressBar progress("migrate");
+    return EvacuateServer(monitor, server_id_, [&](const RebuildStatus& rebuild) {
+      progress.Update(rebuild.rebuilt_bytes, rebuild.rebuilt_bytes + rebuild.remaining_bytes);
+      if (!IsTerminationRequested()) return Status();
+      return MakeError(EINTR, "interrupted by a signal; the data keeps moving until --cancel");
+    });
+  }
+
   Status MigrateFiles(ClusterMonitor& monitor) {
+    SF_RETURN_IF_ERROR(ListFilesToCopy(monitor));
     SF_ASSIGN_OR_RETURN(const auto cluster,
                         ConnectClusterFileSystem({.config_path = config_path()}));
     SF_RETURN_IF_ERROR(RemoveAbandonedCopies(monitor, server_id_));
@@ -64,7 +90,7 @@ class DrainCommand final : public MonitorCommand {
         if (!status.ok() && status.code() != EAGAIN) return status;
         earlier_size += file_size.exchange(0);
       }
-      SF_ASSIGN_OR_RETURN(files_, ListFilesOfServer(monitor, server_id_));
+      SF_RETURN_IF_ERROR(ListFilesToCopy(monitor));
     }
     return {};
   }
@@ -98,17 +124,22 @@ class DrainCommand final : public MonitorCommand {
   bool migrates_ = false;
   bool keeps_server_ = false;
   bool cancels_ = false;
+  bool has_movable_files_ = false;
   std::vector<ListedFile> files_;
 };
 
 const CommandRegistration<DrainCommand> kRegistration({
     .name = "server drain",
     .summary = "Move new and existing files off a storage server, and remove it",
-    .details = "New files leave the server out at once. The server is removed if no file uses it; "
-               "otherwise repeat the command later. --migrate replaces each file by a copy: a "
-               "program that has the file open gets an "
-               "error and must open it again, and no acknowledged write is lost. If a migration "
-               "fails, that file stays read-only until the command is repeated.",
+    .details =
+        "New files leave the server out at once. The server is removed if no file uses it; "
+        "otherwise repeat the command later. With --migrate its data is rebuilt on the other "
+        "servers, while files stay open and writable. Without parity, and for a file that would "
+        "keep fewer "
+        "than two disks, a copy replaces the file instead: a program that has it open gets an "
+        "error and must "
+        "open it again, and after a failure the file stays read-only until the command is "
+        "repeated.",
     .examples = {"stripeflow server drain --id 3", "stripeflow server drain --id 3 --migrate"},
 });
 

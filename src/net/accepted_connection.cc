@@ -5,11 +5,8 @@
 namespace stripeflow {
 
 AcceptedConnection::AcceptedConnection(SocketShard& shard, Listener& listener,
-                                       const Options& options)
-    : shard_(shard),
-      listener_(listener),
-      options_(options),
-      challenge_{.identity = options.identity} {}
+                                       const Options& options, Challenge challenge)
+    : shard_(shard), listener_(listener), options_(options), challenge_(std::move(challenge)) {}
 
 void AcceptedConnection::Start(std::unique_ptr<Socket> socket) {
   connection_ = Connection::Create(shard_.socket_loop(), std::move(socket), *this);
@@ -159,7 +156,8 @@ Status AcceptedConnection::Authenticate(const Frame& frame) {
   connection_->AllowLargeFrames();
   connection_->EnablePayloadChecksums();
   SendFrame(0, Welcome::kType, Encode(Welcome{proofs.service}), {});
-  shard_.PushEvent([&listener = listener_] { listener.OnAuthenticated(); });
+  shard_.PushEvent(
+      [&listener = listener_, guest = response.guest] { listener.OnAuthenticated(guest); });
   return {};
 }
 

@@ -17,7 +17,7 @@ class AcceptedConnection final : private Connection::Handler {
   class Listener {
    public:
     virtual ~Listener() = default;
-    virtual void OnAuthenticated() = 0;
+    virtual void OnAuthenticated(std::optional<ServiceIdentity> guest) = 0;
     // The payload is in the posted buffer at `payload_address`, or was discarded if that is null.
     virtual void OnFrame(Frame frame, const std::byte* payload_address) = 0;
     virtual void OnBufferRevoked(const std::byte* address) = 0;
@@ -28,7 +28,6 @@ class AcceptedConnection final : private Connection::Handler {
 
   struct Options {
     SecretKey cluster_key{};
-    ServiceIdentity identity;
     std::size_t max_backlog_size = 0;
   };
 
@@ -36,7 +35,8 @@ class AcceptedConnection final : private Connection::Handler {
   // progress.
   static constexpr int kStallCheckCount = 4;
 
-  AcceptedConnection(SocketShard& shard, Listener& listener, const Options& options);
+  AcceptedConnection(SocketShard& shard, Listener& listener, const Options& options,
+                     Challenge challenge);
 
   // Sends the Challenge. The other methods do nothing before it, and after Close or a failure.
   void Start(std::unique_ptr<Socket> socket);

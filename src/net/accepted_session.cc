@@ -5,12 +5,12 @@
 namespace stripeflow {
 
 AcceptedSession::AcceptedSession(Owner& owner, SocketShard& shard, const ServiceOptions& options,
-                                 std::uint64_t id)
+                                 Challenge challenge, std::uint64_t id)
     : owner_(owner),
       shard_(shard),
       id_(id),
-      connection_(shard, *this, {options.cluster_key, options.identity, options.max_backlog_size}) {
-}
+      connection_(shard, *this, {options.cluster_key, options.max_backlog_size},
+                  std::move(challenge)) {}
 
 void AcceptedSession::Start(std::unique_ptr<Socket> socket) {
   peer_address_ = socket->GetPeerAddress();
@@ -114,7 +114,10 @@ std::shared_ptr<void> AcceptedSession::TakeBuffer(const std::byte* address) {
   return owner;
 }
 
-void AcceptedSession::OnAuthenticated() { is_authenticated_ = true; }
+void AcceptedSession::OnAuthenticated(std::optional<ServiceIdentity> guest) {
+  is_authenticated_ = true;
+  guest_ = guest;
+}
 
 void AcceptedSession::OnFrame(Frame frame, const std::byte* payload_address) {
   if (!is_open_) return;

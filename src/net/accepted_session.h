@@ -29,7 +29,7 @@ class AcceptedSession final : public Session,
 
   // `owner` and `shard` must outlive the session, or its Abort.
   AcceptedSession(Owner& owner, SocketShard& shard, const ServiceOptions& options,
-                  std::uint64_t id);
+                  Challenge challenge, std::uint64_t id);
 
   // Call it first. The owner may be called before it returns.
   void Start(std::unique_ptr<Socket> socket);
@@ -37,6 +37,7 @@ class AcceptedSession final : public Session,
   void Abort();
   void CheckProgress();
   bool is_authenticated() const { return is_authenticated_; }
+  const std::optional<ServiceIdentity>& guest() const { return guest_; }
 
   std::uint64_t id() const override { return id_; }
   bool is_open() const override { return is_open_; }
@@ -58,7 +59,7 @@ class AcceptedSession final : public Session,
     std::shared_ptr<void> owner;
   };
 
-  void OnAuthenticated() override;
+  void OnAuthenticated(std::optional<ServiceIdentity> guest) override;
   void OnFrame(Frame frame, const std::byte* payload_address) override;
   void OnBufferRevoked(const std::byte* address) override { TakeBuffer(address); }
   void OnPayloadsSent(std::size_t count) override;
@@ -72,6 +73,7 @@ class AcceptedSession final : public Session,
   const std::uint64_t id_;
   bool is_open_ = true;
   bool is_authenticated_ = false;
+  std::optional<ServiceIdentity> guest_;
   std::uint64_t total_payload_size_ = 0;
   std::vector<LentBuffer> lent_buffers_;
   std::list<Payload> lent_payloads_;

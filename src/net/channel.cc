@@ -174,11 +174,14 @@ class Channel::Implementation final : public Connection::Handler {
                        version, kWireFormatVersion);
     }
     SF_ASSIGN_OR_RETURN(const Challenge challenge, DecodeHandshakeFrame<Challenge>(frame));
-    identity_ = challenge.identity;
+    Response response;
+    for (const ServiceIdentity& guest : challenge.guests) {
+      if (guest.server_id == server_id_) response.guest = guest;
+    }
+    identity_ = response.guest.value_or(challenge.identity);
     if (server_id_ && (identity_.incarnation == 0 || identity_.server_id != *server_id_)) {
       return MakeError(ENOTCONN, "the peer is not server {}", *server_id_);
     }
-    Response response;
     loop_.FillSecureRandom(response.nonce);
     const HandshakeProofs proofs = ComputeProofs(credentials_.secret, challenge, response.nonce);
     response.proof = proofs.client;

@@ -66,6 +66,7 @@ using PayloadBuffers = std::vector<MutableByteView>;
 struct ServiceIdentity {
   std::uint32_t server_id = 0;
   std::uint32_t incarnation = 0;
+  bool operator==(const ServiceIdentity&) const = default;
   SF_FIELDS(server_id, incarnation)
 };
 

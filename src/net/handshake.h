@@ -11,6 +11,7 @@
 namespace stripeflow {
 
 inline constexpr std::size_t kMaxHandshakeBodySize = 256;
+inline constexpr std::size_t kMaxGuestCount = 24;  // They fit a Challenge of that size.
 
 using Nonce = std::array<std::byte, 16>;
 
@@ -19,14 +20,16 @@ struct Challenge {
   std::uint32_t wire_format_version = kWireFormatVersion;  // First in every version.
   ServiceIdentity identity;
   Nonce nonce{};
-  SF_FIELDS(wire_format_version, identity, nonce)
+  std::vector<ServiceIdentity> guests;  // See Service::CreateGuest.
+  SF_FIELDS(wire_format_version, identity, nonce, guests)
 };
 
 struct Response {
   static constexpr MessageType kType = 2;
   Nonce nonce{};
   Mac proof{};
-  SF_FIELDS(nonce, proof)
+  std::optional<ServiceIdentity> guest;  // One of the Challenge's, to talk to instead of its host.
+  SF_FIELDS(nonce, proof, guest)
 };
 
 struct Welcome {

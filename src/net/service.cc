@@ -2,32 +2,50 @@
 
 #include <deque>
 #include <map>
-#include <unordered_map>
 
-#include "net/accepted_session.h"
+#include <algorithm>
+#include "net/routing_service.h"
 
 namespace stripeflow {
 namespace {
 
-// `max_call_count` bounds the memory of such requests, and large ones never displace them.
-constexpr std::size_t kMaxSmallRequestSize = 1 * kKiB;
-
 constexpr Duration kRefusalReportTime = 5min;
 
-std::size_t GetCountedSize(const Frame& request) {
-  return request.body.size() > kMaxSmallRequestSize ? request.body.size() : 0;
-}
+class ListeningService;
 
-class ListeningService final : public Service, public AcceptedSession::Owner {
+class GuestService final : public RoutingService {
  public:
-  using Pointer = AcceptedSession::Pointer;
+  GuestService(EventLoop& loop, const ServiceOptions& options, ListeningService& host);
+  ~GuestService() override;
 
+  std::string GetAddress() const override { return address_; }
+  std::size_t GetSessionCount() const override;
+  Status GetRecentRefusal() const override { return {}; }
+  Result<std::unique_ptr<Service>> CreateGuest() override {
+    return MakeError(EINVAL, "server={} is a guest, and cannot have one", identity().server_id);
+  }
+  // For the host's destructor.
+  void Detach() {
+    CancelCalls();
+    host_ = nullptr;
+  }
+
+ private:
+  ListeningService* host_;
+  const std::string address_;
+};
+
+class ListeningService final : public RoutingService, public AcceptedSession::Owner {
+ public:
   ListeningService(EventLoop& loop, ServiceOptions options)
-      : loop_(loop), options_(std::move(options)) {}
+      : RoutingService(loop, options_), loop_(loop), options_(std::move(options)) {
+    SetIdentity(options_.identity);
+  }
   ~ListeningService() override {
     for (SocketShard& shard : shards_) shard.DisableBackpressure();
     for (SocketShard& shard : shards_) shard.Stop();
-    calls_.CancelAll();
+    CancelCalls();
+    for (GuestService* guest : guests_) guest->Detach();
     for (const auto& entry : sessions_) entry.second->Abort();
   }
 
@@ -49,30 +67,46 @@ class ListeningService final : public Service, public AcceptedSession::Owner {
   Status GetRecentRefusal() const override {
     return loop_.Now() - last_refusal_time_ < kRefusalReportTime ? last_refusal_ : Status();
   }
-  void SetIdentity(ServiceIdentity identity) override { options_.identity = identity; }
-  void SetCloseHandler(Function<void(const SessionPtr&, const Status&)> handler) override {
-    on_close_ = std::move(handler);
-  }
-  void SetReplyCheck(Function<Status()> check) override { check_reply_ = std::move(check); }
 
-  void HandleFrames(MessageType type, FrameHandler on_frame, bool accepts_payload) override {
-    AddRoute(type, {std::move(on_frame), accepts_payload, nullptr});
+  Result<std::unique_ptr<Service>> CreateGuest() override {
+    if (guests_.size() == kMaxGuestCount) {
+      return MakeError(EMFILE, "the service at {} has the maximum of {} guests", GetAddress(),
+                       kMaxGuestCount);
+    }
+    auto guest = std::make_unique<GuestService>(loop_, options_, *this);
+    guests_.push_back(guest.get());
+    return guest;
+  }
+
+  std::vector<Pointer> ListSessions(const GuestService& guest) const {
+    std::vector<Pointer> sessions;
+    for (const auto& [id, session] : sessions_) {
+      if (session->guest() == guest.identity()) sessions.push_back(session);
+    }
+    return sessions;
+  }
+
+  void RemoveGuest(GuestService& guest) {
+    std::erase(guests_, &guest);
+    for (const Pointer& session : ListSessions(guest)) session->Close(MakeGuestError());
   }
 
  private:
-  struct Route {
-    FrameHandler on_frame;
-    bool accepts_payload;
-    CallHandler on_call;
-  };
+  static Status MakeGuestError() { return MakeError(ENOTCONN, "the guest service has ended"); }
 
-  void HandleEncodedCalls(MessageType type, CallHandler handler) override {
-    AddRoute(type, {nullptr, false, std::move(handler)});
+  // Null if the session's guest has ended.
+  RoutingService* FindService(const AcceptedSession& session) {
+    if (!session.guest()) return this;
+    const auto guest = std::ranges::find(guests_, *session.guest(), &GuestService::identity);
+    return guest != guests_.end() ? *guest : nullptr;
   }
 
-  void AddRoute(MessageType type, Route route) {
-    const bool is_new_type = routes_.emplace(type, std::move(route)).second;
-    SF_CHECK(is_new_type);
+  Challenge MakeChallenge() const {
+    Challenge challenge{.identity = identity()};
+    for (const GuestService* guest : guests_) {
+      if (guest->identity().incarnation != 0) challenge.guests.push_back(guest->identity());
+    }
+    return challenge;
   }
 
   Status CheckSessionLimits() const {
@@ -109,7 +143,8 @@ class ListeningService final : public Service, public AcceptedSession::Owner {
     }
     const std::uint64_t id = ++last_session_id_;
     SocketShard& shard = shards_[id % shards_.size()];
-    const auto session = std::make_shared<AcceptedSession>(*this, shard, options_, id);
+    const auto session =
+        std::make_shared<AcceptedSession>(*this, shard, options_, MakeChallenge(), id);
     sessions_.emplace(id, session);
     session->Start(std::move(socket));
     ScheduleProgressCheck();
@@ -125,48 +160,13 @@ class ListeningService final : public Service, public AcceptedSession::Owner {
   }
 
   void OnFrame(const Pointer& session, const Frame& frame) override {
-    const auto entry = routes_.find(frame.type);
-    if (entry == routes_.end()) {
-      return session->Close(MakeError(EPROTO, "unknown message type={}", frame.type));
-    }
-    const Route& route = entry->second;
-    if (frame.payload_size > 0 && !route.accepts_payload) {
-      session->Close(MakeError(EPROTO, "unexpected payload in message type={}", frame.type));
-    } else if (route.on_frame) {
-      route.on_frame(session, frame);
-    } else if (calls_.size() >= options_.max_call_count ||
-               session->call_count >= options_.max_call_count_per_session ||
-               total_request_size_ + GetCountedSize(frame) > options_.max_total_request_size) {
-      session->SendError(frame.stream_id, MakeError(EBUSY, "too many calls in progress"));
-    } else {
-      calls_.Spawn(RunCall(route.on_call, session, frame));
-    }
-  }
-
-  // `frame.body` is valid only until the first suspension; the handler decodes it before that.
-  Task<> RunCall(const CallHandler& handler, Pointer session, Frame frame) {
-    const std::size_t request_size = GetCountedSize(frame);
-    total_request_size_ += request_size;
-    ++session->call_count;
-    CallContext context{session, {}};
-    Result<ByteVector> reply = co_await handler(context, frame.body);
-    --session->call_count;
-    total_request_size_ -= request_size;
-    Status status = check_reply_ ? check_reply_() : Status();
-    if (status.ok()) status = reply.status();
-    if (status.ok()) {
-      session->SendFrame(frame.stream_id, kReplyType, std::move(*reply),
-                         std::move(context.reply_payload));
-    } else {
-      session->SendError(frame.stream_id, status);
-    }
+    RoutingService* service = FindService(*session);
+    service != nullptr ? service->Dispatch(session, frame) : session->Close(MakeGuestError());
   }
 
   void OnClose(const Pointer& session, const Status& reason) override {
-    if (!session->is_authenticated()) return;
-    loop_.Defer(lifetime_.Bind([this, session, reason] {
-      if (on_close_) on_close_(session, reason);
-    }));
+    RoutingService* service = FindService(*session);
+    if (session->is_authenticated() && service != nullptr) service->ReportClose(session, reason);
   }
 
   void OnRelease(const AcceptedSession& session) override {
@@ -177,20 +177,27 @@ class ListeningService final : public Service, public AcceptedSession::Owner {
   EventLoop& loop_;
   ServiceOptions options_;
   std::deque<SocketShard> shards_;
-  std::unordered_map<MessageType, Route> routes_;
-  Function<void(const SessionPtr&, const Status&)> on_close_;
-  Function<Status()> check_reply_;
   std::map<std::uint64_t, Pointer> sessions_;
   std::uint64_t last_session_id_ = 0;
   std::uint64_t first_handshake_id_ = 0;  // Earlier sessions are authenticated or closed.
   Status last_refusal_;
   TimePoint last_refusal_time_;
-  std::size_t total_request_size_ = 0;
   std::unique_ptr<Listener> listener_;
   Timer progress_timer_{loop_};
-  TaskScope calls_;
-  LifetimeGuard lifetime_;
+  std::vector<GuestService*> guests_;
 };
+
+GuestService::GuestService(EventLoop& loop, const ServiceOptions& options, ListeningService& host)
+    : RoutingService(loop, options), host_(&host), address_(host.GetAddress()) {}
+
+GuestService::~GuestService() {
+  CancelCalls();
+  if (host_ != nullptr) host_->RemoveGuest(*this);
+}
+
+std::size_t GuestService::GetSessionCount() const {
+  return host_ != nullptr ? host_->ListSessions(*this).size() : 0;
+}
 
 }  // namespace
 

@@ -101,6 +101,9 @@ class Service {
   virtual std::size_t GetSessionCount() const = 0;
   // The limit at which a connection was refused or closed in the last minutes, if any.
   virtual Status GetRecentRefusal() const = 0;
+  // Returns a service with its own identity and handlers, on this one's port and within its limit
+  // of sessions. Peers reach it once it has an identity. Either service may be destroyed first.
+  virtual Result<std::unique_ptr<Service>> CreateGuest() = 0;
   // Applies to later connections.
   virtual void SetIdentity(ServiceIdentity identity) = 0;
   virtual void SetCloseHandler(Function<void(const SessionPtr&, const Status&)> handler) = 0;

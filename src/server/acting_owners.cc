@@ -14,16 +14,10 @@ constexpr Duration kShutDownGracePeriod = 3s;
 // After a refusal, the view needs a heartbeat to catch up.
 constexpr Duration kRetryDelay = kHeartbeatInterval;
 
-std::string WithAnyPort(const std::string& address) {
-  return address.empty() ? address : address.substr(0, address.rfind(':')) + ":0";
-}
-
 ServerOptions MakeOwnerOptions(const ServerOptions& host, ServerId shard, std::size_t chunk_size) {
   ServerOptions options = host;
   options.server_id = shard;
   options.acting_owner = host.server_id;
-  options.listen_address = WithAnyPort(host.listen_address);
-  options.advertised_address = WithAnyPort(host.advertised_address);
   options.lock_id.clear();
   options.metrics_address.clear();
   options.flows.write_pool_size = kMinPoolChunkCount * chunk_size;  // It receives no data.
@@ -40,10 +34,12 @@ Duration GetGracePeriod(const ServerInfo& server, const ClusterSettings& setting
 }  // namespace
 
 struct ActingOwners::Owner {
-  Owner(EventLoop& loop, Network& network, const ServerOptions& options, std::uint64_t cluster_id)
+  Owner(EventLoop& loop, Network& network, const ServerOptions& options, std::uint64_t cluster_id,
+        Service& service)
       : store(loop, network, options, cluster_id),
         server(loop, network, store, options,
-               [this](const ClusterView& view) { store.UpdateView(view); }) {}
+               StorageServer::Host{&service,
+                                   [this](const ClusterView& view) { store.UpdateView(view); }}) {}
 
   ActingStore store;
   StorageServer server;
@@ -54,12 +50,12 @@ ActingOwners::ActingOwners(EventLoop& loop, Network& network, const ServerOption
 
 ActingOwners::~ActingOwners() = default;
 
-void ActingOwners::UpdateView(const ClusterView& view) {
+void ActingOwners::UpdateView(const ClusterView& view, Service& service) {
   view_ = view;
   changed_.NotifyAll();
   for (const ServerInfo& server : view.servers) {
     if (IsChosen(server.id) && owners_.try_emplace(server.id).second) {
-      tasks_.Spawn(RunOwner(server.id));
+      tasks_.Spawn(RunOwner(server.id, service));
     }
   }
 }
@@ -79,14 +75,14 @@ bool ActingOwners::IsChosen(ServerId shard) const {
   return !is_stopped_ && ChooseActingOwner(view_, shard) == options_.server_id;
 }
 
-Task<> ActingOwners::RunOwner(ServerId shard) {
+Task<> ActingOwners::RunOwner(ServerId shard, Service& service) {
   while (true) {
     const bool is_chosen = co_await WaitForGracePeriod(shard);
-    if (!is_chosen) break;
+    if (!is_chosen || is_stopped_) break;
     std::unique_ptr<Owner>& owner = owners_.at(shard);
     owner = std::make_unique<Owner>(loop_, network_,
                                     MakeOwnerOptions(options_, shard, view_.settings.chunk_size),
-                                    view_.settings.cluster_id);
+                                    view_.settings.cluster_id, service);
     const Status status = co_await owner->server.Run();
     spdlog::info("server {}: no longer acts for shard={}{}{}", options_.server_id, shard,
                  status.ok() ? "" : ": ", status.message());

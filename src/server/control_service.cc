@@ -103,10 +103,12 @@ Status ControlService::CheckLocation(const LocationRequest& request,
 }
 
 Task<Result<Commit>> ControlService::CommitLocation(FileId file, FragmentLocation location) {
+  const TimePoint start_time = context_.loop.Now();
   Record record =
       PutFragment{file, {location.fragment, FragmentState::kRemote, location.delegate.server}};
   Result<Commit> commit = co_await CommitChange(file, std::move(record));
   if (commit.ok()) {
+    location_latency_ += (context_.loop.Now() - start_time - location_latency_) / 8;
     handed_off_size_ += location.fragment.GetSize();
     context_.redundancy.NoteFragment(file, location.fragment.GetKey());
   }

@@ -17,6 +17,8 @@ class ControlService {
                  Function<LoadReport()> get_load);
 
   std::uint64_t handed_off_size() const { return handed_off_size_; }
+  // A moving average of the time that a location record takes to commit.
+  Duration location_latency() const { return location_latency_; }
 
  private:
   template <typename Request>
@@ -41,6 +43,7 @@ class ControlService {
   FileEventApplier& events_;
   Function<LoadReport()> get_load_;
   std::uint64_t handed_off_size_ = 0;
+  Duration location_latency_{};
 };
 
 }  // namespace stripeflow

@@ -8,6 +8,7 @@ namespace stripeflow {
 namespace {
 
 constexpr int kFloorUpdateCountPerLifetime = 16;
+constexpr Duration kMinPaceSettingLatency = 50ms;
 
 // The margin covers the error between a client's clock rate and the server's.
 Duration GetFloorDelay(const ClusterSettings& settings) {
@@ -40,6 +41,7 @@ DataPath::DataPath(const Dependencies& dependencies, const ServerOptions& option
       store_(dependencies.store),
       membership_(dependencies.membership),
       events_(dependencies.events),
+      has_been_absent_(options.absence_count != 0),
       versions_(loop_, registration.incarnation, store_.GetVariable(Variable::kVersionFloor),
                 GetFloorDelay(registration.view.settings)),
       redundancy_(loop_, dependencies.network, dependencies.service, store_, dependencies.meta,
@@ -103,6 +105,18 @@ Task<> DataPath::LogVersionFloor(Duration interval) {
 void DataPath::UpdatePeers(const ClusterView& view) {
   redundancy_.UpdatePeers(view);
   peer_loads_.UpdatePeers(view);
+}
+
+bool DataPath::SetsPace(Duration lateness) {
+  // Reads that wait for a catch-up do not count as load.
+  if (has_been_absent_ && !redundancy_.IsProven() && lateness > 2 * kMinPaceSettingLatency)
+    return true;
+  const bool is_write_slow = writes_.scheduler().GetLoadReport().IsSlow();
+  const Duration location_latency = is_write_slow ? control_.location_latency() : Duration();
+  if (!is_write_slow && !reads_.scheduler().GetLoadReport().IsSlow()) return false;
+  const std::optional<Load> peers =
+      peer_loads_.MakeSource(is_write_slow ? &PingReply::write_load : &PingReply::read_load)();
+  return peers && lateness + location_latency > 2 * peers->delay + kMinPaceSettingLatency;
 }
 
 void DataPath::CollectMetrics(ServerMetrics& metrics) const {

@@ -31,6 +31,9 @@ class DataPath final : private RedundancyHost {
     changes_.RecordChange(file);
     redundancy_.NoteTruncate(file);
   }
+  // Whether this server is slow, and its event loop's `lateness` or its location records take much
+  // longer than a whole flow takes at its peers.
+  bool SetsPace(Duration lateness);
   // Fills in the flow, handoff and redundancy fields.
   void CollectMetrics(ServerMetrics& metrics) const;
 
@@ -50,6 +53,7 @@ class DataPath final : private RedundancyHost {
   Store& store_;
   Membership& membership_;
   FileEventApplier& events_;
+  const bool has_been_absent_;
   VersionAuthority versions_;
   ChangeTable changes_{loop_};
   RedundancyManager redundancy_;

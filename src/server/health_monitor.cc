@@ -7,22 +7,31 @@ constexpr int kSampleCountPerTimeout = 20;
 
 }  // namespace
 
-HealthMonitor::HealthMonitor(EventLoop& loop, Store& store, Duration timeout, Callback on_sample)
+HealthMonitor::HealthMonitor(EventLoop& loop, Store& store, Duration timeout, PaceCheck sets_pace,
+                             Callback on_sample)
     : loop_(loop),
       store_(store),
       interval_(timeout / kSampleCountPerTimeout),
+      sets_pace_(std::move(sets_pace)),
       on_sample_(std::move(on_sample)) {
   tasks_.Spawn(Run());
 }
 
 Health HealthMonitor::GetHealth() const {
   const bool is_hung = std::max(write_stall_count_, read_stall_count_) >= kSampleCountPerTimeout;
-  return is_hung ? Health::kDiskHung : Health::kGood;
+  if (is_hung) return Health::kDiskHung;
+  return crawl_time_ >= kSampleCountPerTimeout * interval_ ? Health::kCrawling : Health::kGood;
 }
 
 Task<> HealthMonitor::Run() {
   while (true) {
-    co_await SleepFor(loop_, interval_);
+    const TimePoint due_time = loop_.Now() + interval_;
+    co_await SleepUntil(loop_, due_time);
+    const Duration lateness = loop_.Now() - due_time;
+    // A starved process takes few samples, but one pause must not be enough.
+    const Duration weight = interval_ + std::min(lateness, 4 * interval_);
+    crawl_time_ = std::clamp(crawl_time_ + (sets_pace_(lateness) ? weight : -weight),
+                             Duration::zero(), kSampleCountPerTimeout * interval_);
     SampleDisk();
     on_sample_();
   }

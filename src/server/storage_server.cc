@@ -7,6 +7,7 @@
 #include "server/data_path.h"
 #include "server/health_monitor.h"
 #include "server/registration.h"
+#include "server/return_delay.h"
 
 namespace stripeflow {
 namespace {
@@ -29,12 +30,12 @@ DiskStatus GetDiskStatus(const StoreStatistics& statistics) {
 class StorageServer::Implementation {
  public:
   Implementation(EventLoop& loop, Network& network, Store& store, ServerOptions options,
-                 ViewHandler on_view)
+                 std::optional<Host> host)
       : loop_(loop),
         network_(network),
         store_(store),
         options_(std::move(options)),
-        on_view_(std::move(on_view)),
+        host_(std::move(host)),
         start_time_(loop.Now()),
         outcome_(loop),
         acting_owners_(loop, network, options_) {}
@@ -75,6 +76,7 @@ class StorageServer::Implementation {
     status.uptime_us = ToMicroseconds(loop_.Now() - start_time_);
     status.metrics_address = options_.metrics_address;
     status.session_count = service_ ? service_->GetSessionCount() : 0;
+    if (service_) status.connection_error = service_->GetRecentRefusal().message();
     status.space = {statistics.capacity_bytes, statistics.used_bytes, statistics.available_bytes,
                     statistics.shared_space};
     status.disk = GetDiskStatus(statistics);
@@ -100,12 +102,13 @@ class StorageServer::Implementation {
 
   Status Listen() {
     if (options_.meta_addresses.empty()) return MakeError(EINVAL, "meta_addresses is empty");
-    SF_ASSIGN_OR_RETURN(service_, Service::Create(loop_, network_,
-                                                  {.listen_address = options_.listen_address,
-                                                   .cluster_key = options_.cluster_key,
-                                                   .identity = {options_.server_id, 0},
-                                                   .max_session_count = options_.max_session_count,
-                                                   .stall_timeout = options_.stall_timeout}));
+    const ServiceOptions service_options = {.listen_address = options_.listen_address,
+                                            .cluster_key = options_.cluster_key,
+                                            .identity = {options_.server_id, 0},
+                                            .max_session_count = options_.max_session_count,
+                                            .stall_timeout = options_.stall_timeout};
+    SF_ASSIGN_OR_RETURN(service_, host_ ? host_->service->CreateGuest()
+                                        : Service::Create(loop_, network_, service_options));
     // Not a call, because calls need the lease.
     service_->HandleFrames(StatusRequest::kType,
                            [this](const SessionPtr& session, const Frame& frame) {
@@ -128,16 +131,18 @@ class StorageServer::Implementation {
     membership_.emplace(*meta_, store_, *events_, options_.server_id, registration,
                         [this](const ClusterView& view) { HandleView(view); });
     if (!options_.IsActing()) {
-      health_.emplace(loop_, store_, registration.view.settings.GetLeaseDuration(),
-                      [this] { GiveUpShardIfUnfit(); });
+      health_.emplace(
+          loop_, store_, registration.view.settings.GetLeaseDuration(),
+          [this](Duration lateness) { return data_path_ && data_path_->SetsPace(lateness); },
+          [this] { GiveUpShardIfUnfit(); });
     }
     HandleView(registration.view);
   }
 
   void HandleView(const ClusterView& view) {
-    if (on_view_) on_view_(view);
+    if (host_) host_->on_view(view);
     if (data_path_) data_path_->UpdatePeers(view);
-    if (!options_.IsActing()) return acting_owners_.UpdateView(view);
+    if (!options_.IsActing()) return acting_owners_.UpdateView(view, *service_);
     const ServerInfo* self = view.FindServer(options_.server_id);
     if (self != nullptr && self->shard.is_recalled) End(Status());
   }
@@ -149,17 +154,23 @@ class StorageServer::Implementation {
     if (health_->GetHealth() == Health::kDiskHung) {
       End(MakeError(kShardMovedError, "the disk has made no progress for {} ms",
                     membership_->view().settings.lease_duration_ms));
+    } else if (health_->GetHealth() == Health::kCrawling) {
+      was_crawling_ = true;
+      End(MakeError(kShardMovedError, "it is too slow for handoff to hide"));
     } else if (IsDiskWithdrawn(membership_->view(), id)) {
       End(MakeError(kShardMovedError, "the server is being drained"));
     }
   }
 
-  // Releases the lease, if the server still has it, and waits until the disk answers. The published
-  // position covers every acknowledged record, so the store need not be closed.
+  // Releases the lease, if the server still has it, and waits until it is fit to return. The
+  // published position covers every acknowledged record, so the store need not be closed.
   Task<Status> Withdraw(Status reason) {
     spdlog::warn("server {}: gives up its shard: {}", options_.server_id, reason.message());
     std::ignore = co_await membership_->ShutDown();
-    while (end_state_ == ServerState::kWithdrawn && health_->GetHealth() == Health::kDiskHung) {
+    TaskScope wait;
+    if (was_crawling_) wait.Spawn(WaitBeforeReturn(*meta_, network_, options_));
+    while (end_state_ == ServerState::kWithdrawn &&
+           (wait.size() != 0 || health_->GetHealth() == Health::kDiskHung)) {
       co_await SleepFor(loop_, kHeartbeatInterval / 4);
     }
     co_return end_state_ == ServerState::kStopping ? Status() : reason;
@@ -214,10 +225,11 @@ class StorageServer::Implementation {
   Network& network_;
   Store& store_;
   const ServerOptions options_;
-  const ViewHandler on_view_;
+  const std::optional<Host> host_;
   const TimePoint start_time_;
   Incarnation incarnation_ = 0;
   std::optional<ServerState> end_state_;
+  bool was_crawling_ = false;
   Promise<Status> outcome_;
   ActingOwners acting_owners_;
 
@@ -233,9 +245,9 @@ class StorageServer::Implementation {
 };
 
 StorageServer::StorageServer(EventLoop& loop, Network& network, Store& store, ServerOptions options,
-                             ViewHandler on_view)
+                             std::optional<Host> host)
     : implementation_(std::make_unique<Implementation>(loop, network, store, std::move(options),
-                                                       std::move(on_view))) {}
+                                                       std::move(host))) {}
 
 StorageServer::~StorageServer() = default;
 

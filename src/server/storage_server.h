@@ -7,6 +7,7 @@
 #include "base/event_loop.h"
 #include "base/task.h"
 #include "net/network.h"
+#include "net/service.h"
 #include "protocol/meta_membership_messages.h"
 #include "protocol/status_messages.h"
 #include "server/server_metrics.h"
@@ -22,12 +23,16 @@ namespace stripeflow {
 // before the store, the network and the loop.
 class StorageServer {
  public:
-  using ViewHandler = std::function<void(const ClusterView&)>;
+  // What an acting owner gets from the server in whose process it runs.
+  struct Host {
+    Service* service = nullptr;  // Needed only when Run starts.
+    // Gets the view of the registration and each later one.
+    std::function<void(const ClusterView&)> on_view;
+  };
 
-  // `store` is open but not started. `on_view` gets the view of the registration and each later
-  // one.
+  // `store` is open but not started. `host` is set if `options.IsActing()`.
   StorageServer(EventLoop& loop, Network& network, Store& store, ServerOptions options,
-                ViewHandler on_view = nullptr);
+                std::optional<Host> host = std::nullopt);
   ~StorageServer();
 
   // Listens, registers and serves until RequestStop, after which it closes the store and returns

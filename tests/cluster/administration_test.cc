@@ -1,5 +1,6 @@
 #include <future>
 
+#include <atomic>
 #include "cluster/drain.h"
 #include "support/test_cluster.h"
 
@@ -52,8 +53,40 @@ TEST(DrainTest, AServerIsAddedAndAnotherOneRemoved) {
   EXPECT_EQ(cluster.Run({"ls"}).output, "old\n");
 }
 
-TEST(DrainTest, MigrationKeepsEveryAcknowledgedConcurrentWrite) {
-  const TestCluster cluster({"--servers", "3"});
+TEST(DrainTest, AShardMovesWhileItsFileStaysOpenAndWritable) {
+  const TestCluster cluster({"--servers", "4", "--lease-duration", "2s"});
+  const Client client = cluster.Connect();
+  const File file = GetValue(client.Open("/busy", kCreate));
+  const std::uint64_t id = GetValue(client.Stat("/busy")).id;
+  ByteVector expected = GenerateBytes(32 * kMiB, 0);
+  ASSERT_TRUE(IsOk(file.Write(0, expected)));
+  std::atomic<bool> is_drained = false;
+  std::future<Status> writer = std::async(std::launch::async, [&] {
+    for (std::size_t index = 1; !is_drained; ++index) {
+      const ByteVector data = GenerateBytes(47008, index);
+      const std::size_t offset = index * 100003 % (expected.size() - data.size());
+      SF_RETURN_IF_ERROR(file.Write(offset, data));
+      std::ranges::copy(data, &expected[offset]);
+    }
+    return Status();
+  });
+  EXPECT_EQ(Drain(cluster, {"1", "--migrate"})["state"], "removed");
+  is_drained = true;
+  EXPECT_TRUE(IsOk(writer.get()));
+  EXPECT_EQ(GetValue(client.Stat("/busy")).id, id);
+  EXPECT_TRUE(FailsWith(cluster.Run({"server", "drain", "--id", "1", "--cancel"}), "removed"));
+
+  cluster.Down();
+  cluster.Up();
+  EXPECT_EQ(cluster.GetStatus()["servers"].size(), 3U);
+  cluster.Kill(Server(2));
+  cluster.WipeDisk(Server(2));
+  cluster.Up();
+  EXPECT_TRUE(ReadFile(cluster.Connect(), "/busy") == expected);
+}
+
+TEST(DrainTest, MigrationWithoutParityKeepsEveryAcknowledgedConcurrentWrite) {
+  const TestCluster cluster({"--servers", "3", "--redundancy", "none"});
   const Client client = cluster.Connect();
   const File file = GetValue(client.Open("/busy", kCreate));
   ByteVector expected = GenerateBytes(32 * kMiB, 0);
@@ -82,7 +115,7 @@ TEST(DrainTest, MigrationKeepsEveryAcknowledgedConcurrentWrite) {
 
 // The first migration is blocked in its progress handler, as if it had been killed.
 TEST(DrainTest, ARepeatedMigrationRemovesTheCopyOfAnUnfinishedOne) {
-  const TestCluster cluster({"--servers", "3"});
+  const TestCluster cluster({"--servers", "3", "--redundancy", "none"});
   const Client client = cluster.Connect();
   const ByteVector data = GenerateBytes(5 * kMiB, 1);
   ASSERT_TRUE(IsOk(GetValue(client.Open("/file", kCreate)).Write(0, data)));

@@ -58,10 +58,14 @@ TEST(RandomFaultTest, WritesRaceTruncates) {
                          "--shared-files=2", "--processes=8", "--call-interval=0s"});
 }
 
-TEST(RandomFaultTest, DrainedServers) {
+TEST(RandomFaultTest, ShardsMove) {
+  ExpectCheckPasses({}, {"--seed=11", "--faults=lose-servers,drain", "--lease-duration=2s"});
+}
+
+TEST(RandomFaultTest, MigratedFiles) {
   ExpectCheckPasses(
-      {}, {"--seed=10", "--faults=drain", "--processes=8", "--threads=1", "--shared-files=4",
-           "--file-size=256KiB", "--fault-interval=500ms", "--duration=10s"});
+      {}, {"--seed=10", "--faults=migrate-files", "--processes=8", "--threads=1",
+           "--shared-files=4", "--file-size=256KiB", "--fault-interval=500ms", "--duration=10s"});
 }
 
 TEST(RandomFaultTest, PausedServerDelaysOnlyItsOwnCalls) {

@@ -97,6 +97,31 @@ TEST_F(FailoverTest, ServerWithHungDiskGivesUpItsShardUntilTheDiskAnswers) {
   ExpectAllCallsSucceed();
 }
 
+TEST_F(FailoverTest, CrawlingServerGivesUpItsShardUntilTheJobHasEnded) {
+  config_.drive.bytes_per_second = 512 * kKiB;
+  config_.store.capacity = 128 * kMiB;
+  Start(kNeverRebuilds);
+  std::uint64_t offset = 0;
+  const auto write_for = [&](Duration duration) {
+    int count = 0;
+    const TimePoint end_time = scenario_->simulator.Now() + duration;
+    for (; scenario_->simulator.Now() < end_time; ++count) {
+      scenario_->Write(*file_, {offset += kFileSize, kFileSize});
+    }
+    return count;
+  };
+  const int healthy_count = write_for(10s);
+  for (const ServerInfo& server : scenario_->GetView().servers) EXPECT_EQ(server.incarnation, 1);
+  GetServer(1).drive().options() = {.min_latency = 400ms, .max_latency = 500ms};
+  write_for(8 * config_.lease_duration);
+  EXPECT_EQ(GetServer(1).GetStatus().state, ServerState::kWithdrawn);
+  // Four of five disks remain, and parity takes a quarter of them instead of a fifth.
+  EXPECT_GT(write_for(10s), healthy_count / 2);
+  GetServer(1).drive().options() = config_.drive;
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  ExpectAllCallsSucceed();
+}
+
 TEST_F(FailoverTest, ServerWithoutMetadataServiceLosesItsClients) {
   Start(kNeverRebuilds);
   ExpectFileIntact();

@@ -103,7 +103,8 @@ SimulatedDisk::Operation& SimulatedDisk::Schedule(std::size_t size,
     idle_time_ = std::max(idle_time_, end_time) + Duration(1s) * size / options.bytes_per_second;
     end_time = idle_time_;
   }
-  end_time += random_.GenerateBetween(options.min_latency, options.max_latency);
+  end_time += random_.GenerateBetween(options.min_latency,
+                                      std::max(options.min_latency, options.max_latency));
 
   const auto operation = operations_.emplace(operations_.end(), loop_);
   operation->on_done = std::move(on_done);

@@ -195,6 +195,23 @@ TEST_P(TransportTest, AnotherServerAtTheAddressIsAConnectionError) {
   EXPECT_TRUE(IsConnectionError(Call(*Connect({key_}, 8), EchoRequest{}).status()));
 }
 
+TEST_P(TransportTest, GuestSharesThePortAndEndsAlone) {
+  std::unique_ptr<Service> guest = *service_->CreateGuest();
+  guest->HandleCalls<EchoRequest>([](CallContext&, EchoRequest) -> Task<Result<EchoRequest>> {
+    co_return EchoRequest{.text = "guest"};
+  });
+  const auto host_channel = Connect({key_});
+  const auto guest_channel = Connect({key_}, 8);
+  EXPECT_TRUE(IsConnectionError(Call(*guest_channel, EchoRequest{}).status()));
+  guest->SetIdentity({8, 3});
+  EXPECT_EQ(Call(*guest_channel, EchoRequest{.text = "host"})->text, "guest");
+  EXPECT_EQ(guest_channel->GetIdentity(), (ServiceIdentity{8, 3}));
+  EXPECT_EQ(Call(*host_channel, EchoRequest{.text = "host"})->text, "host");
+  guest.reset();
+  EXPECT_TRUE(IsConnectionError(Call(*guest_channel, EchoRequest{}).status()));
+  EXPECT_TRUE(Call(*host_channel, EchoRequest{}).ok());
+}
+
 TEST_P(TransportTest, ChannelReconnectsAfterRestartAndResolvesHostNames) {
   const std::string address = service_->GetAddress();
   Channel channel(*loop_, *network_, {key_}, "localhost" + address.substr(address.find(':')));

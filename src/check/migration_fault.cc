@@ -1,10 +1,10 @@
-#include "check/drain_fault.h"
+#include "check/migration_fault.h"
 
 #include "cluster/drain.h"
 
 namespace stripeflow::check {
 
-Status DrainServer(FaultContext& context) {
+Status MigrateFiles(FaultContext& context) {
   const CheckOptions& options = context.options;
   SF_RETURN_IF_ERROR(context.WaitUntilHealthy());
   SF_ASSIGN_OR_RETURN(const auto monitor, ClusterMonitor::Create(options.config_path));

@@ -1,0 +1,105 @@
+# shellcheck shell=bash
+# Workloads in which a server is lost for good, through `stripeflow run` and without an operator.
+# shellcheck disable=SC2034,SC2154,SC2317
+
+# The duration of a healthy phase. The fault starts after a tenth of it.
+readonly FAILOVER_SECONDS=${FAILOVER_SECONDS:-60}
+
+get_server_pid() { get_status | jq ".servers[$1].pid"; }
+wait_for_peak() { sleep $((FAILOVER_SECONDS / 10)); }
+kill_first_server() { wait_for_peak && kill -KILL "$(get_server_pid 0)"; }
+pause_first_server() { wait_for_peak && kill -STOP "$(get_server_pid 0)"; }
+hang_first_disk() { wait_for_peak && fsfreeze --freeze "${disk_paths[0]}"; }
+
+# Argument: STATE
+wait_for_first_server() {
+  until [[ $(get_status | jq --raw-output '.servers[0].state') == "$1" ]]; do sleep 0.2; done
+}
+
+# Each server stays down for longer than its lease, and the next one follows when it is healthy.
+reboot_servers_in_turn() {
+  local index
+  for ((index = 0; index < ${REBOOT_COUNT:-2}; index++)); do
+    wait_for_peak
+    kill -KILL "$(get_server_pid "$index")"
+    sleep 15
+    start_cluster
+    wait_until_healthy
+  done
+}
+
+end_outage() {
+  local pid
+  fsfreeze --unfreeze "${disk_paths[0]}" 2>/dev/null || true
+  pid=$(get_server_pid 0)
+  if [[ $pid != null ]]; then kill -CONT "$pid"; fi
+  remove_faults
+}
+
+mount_cluster() { mkdir "$work_directory/mount" && "$stripeflow" mount "$work_directory/mount" >/dev/null; }
+
+# Arguments: write|read FAULT_FUNCTION BENCH_OPTION... Adds the mean throughput from 25 s after the
+# fault to the last tenth of the phase.
+run_outage_phase() {
+  local phase=$1 fault=$2
+  shift 2
+  "$fault" >/dev/null &
+  "$stripeflow" run -- "$stripeflow" bench --json --phase "$phase" --directory "$work_directory/mount" "$@" |
+    jq --arg phase "$phase" --argjson start $((FAILOVER_SECONDS / 10 + 25)) '
+      with_entries(select(.key | test("^(\($phase)_|sample_)"))) | .sample_interval_seconds as $interval
+      | .["\($phase)_later_mib_per_s"] = (.["\($phase)_timeline_mib_per_s"]
+        | .[$start / $interval | floor : length * 0.9 | floor] | if length > 0 then add / length else null end)'
+  wait $!
+}
+
+# The fault of the write lasts through the restart. Arguments: LABEL WRITE_FAULT READ_FAULT BENCH_OPTION...
+measure_outage() {
+  local label="$prefix $1" repeat write_result read_result
+  is_selected "$label" || return 0
+  for ((repeat = 0; repeat < ${REPEAT_COUNT:-3}; repeat++)); do
+    create_cluster
+    mount_cluster
+    write_result=$(run_outage_phase write "$2" "${workload[@]}" "${@:4}")
+    read_result=$(run_outage_phase read "$3" "${workload[@]}" "${@:4}")
+    end_outage
+    record_result "$label" "$write_result" "$read_result"
+  done
+}
+
+# After the rebuild of one server, a second one is killed during the restart.
+measure_second_loss() {
+  local cluster_options=(--rebuild-delay 0s)
+  rebuild_then_kill_second_server() {
+    kill -KILL "$(get_server_pid 0)"
+    wait_for_first_server rebuilt
+    grep --no-filename --only-matching 'the rebuild of shard=0 ended.*' "$cluster_directory"/logs/server-*.log >&2
+    kill -KILL "$(get_server_pid 1)"
+  }
+  local label="$prefix second loss after the rebuild" write_result
+  is_selected "$label" || return 0
+  create_cluster
+  mount_cluster
+  write_result=$(run_outage_phase write : "${workload[@]}")
+  rebuild_then_kill_second_server
+  record_result "$label" "$write_result" "$(run_outage_phase read : "${workload[@]}")"
+}
+
+run_b12() {
+  local server_count=${FAILOVER_SERVER_COUNT:-16} rate=${FAILOVER_MIB_PER_S:-25} profile=flash prefix=B12
+  local workload=(--processes $((server_count * 8)) --transfer-size 4MiB
+    --total-size "$((server_count * rate * FAILOVER_SECONDS * 9 / 10))MiB")
+  create_capped_disks "$server_count" $((rate * FAILOVER_SECONDS * 4 / 3 + 192))
+  cap_disks "$profile" "$rate"
+  measure_outage healthy : :
+  measure_outage "killed in the write" kill_first_server :
+  measure_outage "killed in the restart" : kill_first_server
+  measure_outage "paused in the write, shared file" pause_first_server : --pattern shared
+  measure_outage "hung disk in the write" hang_first_disk :
+  measure_outage "rolling reboot in the write" reboot_servers_in_turn :
+  measure_outage "starved CPU in the write" starve_cpu :
+  measure_second_loss
+  profile=array
+  cap_disks "$profile" "$rate"
+  measure_outage "array healthy, 1 MiB" : : --transfer-size 1MiB
+  measure_outage "array slow disk, 1 MiB" slow_disk : --transfer-size 1MiB
+}

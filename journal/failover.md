@@ -1,0 +1,71 @@
+# Failover: an acting owner without a disk
+
+## The problem
+
+On 64 machines, one server lost at peak failed the whole checkpoint at its timeout, and the previous
+checkpoint was unreadable until an operator replaced the server, although parity held every byte. A server
+id was at once the issuer of versions, the directory of fragments and a disk, and every wide call needs
+every id.
+
+## Options
+
+None but the last was built, so the figures for the others are estimates.
+
+| Option | For | Against |
+|---|---|---|
+| The survivor's store also holds the shard's location records | The starting design. Durable, so its restart is cheap. | Every use of "this server" in the reconciler, the digests and the tracker becomes "this home". A delegated copy and an owned fragment have the same key. Parity must avoid the acting owner's domain too. Each write costs a commit on one survivor, which is what limits handoff on arrays (53% of healthy). |
+| Sub-shards by stripe row over all survivors | No location records, and even load. | Versions, truncate boundaries and size marks are per home, so each becomes 63 of them. It changes the client's slicing and the stored truncates. |
+| A second store in a subdirectory, filled by today's catch-up | Least new code. | It scans before it answers: about 5 minutes at 20 million fragments. |
+| **A server without a disk, whose index is a cache** | Chosen. | One survivor takes the shard's small requests: two for each write, one for each read. |
+
+The observation behind the choice: a handed-off fragment is already described twice, by its group at the
+holder and by the copy itself at the delegate. If a listing includes copies, the home's location record is
+only a cache. The acting owner then needs no log, no recovery and no rule about its own domain, it can move
+again at any time, and it commits nothing. It is the unchanged `StorageServer` on another `Store`, so
+truncates, size queries, passes and fences needed no second implementation.
+
+The price: the copies of a failed write become visible when they are listed. Promise 2 allows that.
+
+## What the model found
+
+`specs/failover.pml` failed as first written (depth 44). A client stores a copy, tells the acting owner,
+and then the delegate loses its disk. A load asks the holder, which has no group yet, and the delegate,
+which has nothing and is the one domain that may lack records. Then the group arrives, the write is
+acknowledged, and the cache lacks it. The request now names every server's incarnation, the holder fences
+them all, and each must answer with the one that was named. `NO_COPY_FENCE` keeps the counterexample.
+
+`specs/absent_parity.pml` records why reclamation is restricted. A pass cannot see the groups on an absent
+disk. If it frees a dead member, and another member's disk is lost, then the absent disk's return no longer
+helps, although only one disk was ever lost. Such a group is like one that a writer has in flight, so the
+existing rule for those applies: free only what was seen in its original group. About 1/N of the dead data
+waits. One gap remains: a fragment that a failed pass left in two original groups, one of them absent.
+
+## What the simulator found
+
+| Seeds | Fault | Fix |
+|---|---|---|
+| 3 of the first 1,000 | A returning server skipped one absent peer, which came back, and later skipped another. Both descriptors of a write were missed, and a read returned a hole. I had dismissed two absences in turn as impossible. | Only one domain may be skipped. The earlier one is scanned again. |
+| 7 of the first 150 | A client noticed the move only after two probe intervals. | It refreshes the view each second while a probe is unanswered. |
+| A directed test | Verifying a stale disk took longer than a lease, so the server lost its shard, registered again, and verified again, for ever. | A process verifies once. |
+| 3 of about 16,000 | Not the product: a slow-disk fault set the maximum latency below a hung disk's minimum, and one operation never ended. | The simulated disk orders the two. |
+
+## Policy
+
+- **One domain at a time.** The rule that keeps answers right is in the loads, so a policy could let more
+  shards move. But a second acting owner could serve no read, and new files leave dead servers out anyway.
+  It also means that a mass outage or an etcd outage moves nothing.
+- **An absent server uses up the fault budget.** A server that restarts at its published position no longer
+  waits for a peer whose lease has expired. A rollback by less than a heartbeat during another server's
+  absence is therefore outside the guarantee. The simulator makes such rollbacks only with failover off.
+- **No space is reserved for the rebuild.** It would take a third of a three-server cluster from users.
+  The rebuild waits instead, and `status` warns first.
+- **The same port.** The first version listened on an ephemeral port, which a site's firewall blocks. The
+  handshake now lists the acting owners of a port.
+- **Crawling.** "Slow" alone is no reason to move: healthy servers are slow at times, and a move costs the
+  redundancy. The server must also hold calls up: its loop's lateness plus its location commits take over
+  twice the peers' queue delay. The first version used only the commits of the last half second. They
+  come in waves, so it took 30 s on a starved CPU; it now keeps their moving average. It also returned
+  after a fixed minute, in the middle of the restart, which then stalled for about 40 s; it now waits until
+  the shard is idle.
+- **Drain without parity** still copies files. An acting owner can only list what other servers have.
+  The same holds for a file that would keep fewer than two disks, since server sets never grow.

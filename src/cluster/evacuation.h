@@ -1,0 +1,18 @@
+#pragma once
+
+#include <functional>
+
+#include "cluster/cluster_monitor.h"
+
+// Drains a server by moving its shard. Files keep their ids, and stay open and writable.
+namespace stripeflow {
+
+// Whether `layout` keeps the disks that its data and parity need after `server` is evacuated.
+bool CanEvacuate(const ClusterView& view, const Layout& layout, ServerId server);
+
+// Has the server give its shard up, and waits until that is rebuilt on the other servers. An error
+// from `on_progress` ends the wait, but not the evacuation.
+Status EvacuateServer(ClusterMonitor& monitor, ServerId server,
+                      const std::function<Status(const RebuildStatus&)>& on_progress);
+
+}  // namespace stripeflow

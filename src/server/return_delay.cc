@@ -1,0 +1,43 @@
+#include "server/return_delay.h"
+
+#include "protocol/shard_map.h"
+#include "protocol/status_messages.h"
+
+namespace stripeflow {
+namespace {
+
+// In lease durations.
+constexpr int kMinIdleLeaseCount = 3;
+constexpr int kFirstAbsenceLeaseCount = 30;
+constexpr std::uint32_t kMaxDoublingCount = 4;
+
+}  // namespace
+
+Task<> WaitBeforeReturn(MetaClient& meta, Network& network, const ServerOptions& options) {
+  EventLoop& loop = meta.loop();
+  const ServerId id = options.server_id;
+  const TimePoint start_time = loop.Now();
+  TimePoint activity_time = start_time;
+  std::uint64_t activity_count = 0;
+  while (true) {
+    co_await SleepFor(loop, kHeartbeatInterval);
+    const auto view = co_await meta.GetView(Duration::zero(), TimePoint::max());
+    const ServerInfo* owner = view.ok() ? (*view)->FindServer(id) : nullptr;
+    if (owner == nullptr || !CanFailOver(**view, id)) co_return;
+    Channel channel(loop, network, {.secret = options.cluster_key}, owner->address, id);
+    const Duration lease_duration = (*view)->settings.GetLeaseDuration();
+    const StatusRequest request;
+    const Result<ServerStatus> status = co_await channel.Call(request, loop.Now() + lease_duration);
+    if (status.ok()) {
+      const std::uint64_t count = status->reads.completed_count + status->handoff.handed_off_bytes;
+      if (std::exchange(activity_count, count) != count) activity_time = loop.Now();
+    }
+    const int factor = 1 << std::min(options.absence_count, kMaxDoublingCount);
+    if (loop.Now() - activity_time > kMinIdleLeaseCount * lease_duration ||
+        loop.Now() - start_time > factor * kFirstAbsenceLeaseCount * lease_duration) {
+      co_return;
+    }
+  }
+}
+
+}  // namespace stripeflow

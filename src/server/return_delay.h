@@ -1,0 +1,13 @@
+#pragma once
+
+#include "meta_client/meta_client.h"
+#include "server/server_options.h"
+
+namespace stripeflow {
+
+// For a server that has given up its shard because it was too slow. Only load shows whether it has
+// recovered, and each attempt slows a job down. So this waits until clients have left the shard
+// idle, or for a time that doubles with each absence. It returns at once if the disk is needed.
+Task<> WaitBeforeReturn(MetaClient& meta, Network& network, const ServerOptions& options);
+
+}  // namespace stripeflow
