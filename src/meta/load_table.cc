@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kRateLifetime = kLoadReportInterval * 5 / 2;
 // Longer than the usual scrape intervals.
 constexpr Duration kSeriesLifetime = 5min;
+// Interactive commands must not use up the series.
+constexpr LoadAmount kMinNewSeriesLoad{.request_count = 100};
 
 }  // namespace
 
@@ -56,12 +58,15 @@ void LoadTable::AddMetrics(MetricList& list) const {
 }
 
 LoadTable::Series& LoadTable::FindSeries(const JobLoad& load, TimePoint now) {
-  const bool has_series = users_.contains(load.uid) || users_.size() < kMaxUserCount;
+  const bool is_significant = load.amount.GetWeight() >= kMinNewSeriesLoad.GetWeight();
+  const std::size_t user_count = users_.size() - users_.count(kOtherUsers);
+  const bool has_series =
+      users_.contains(load.uid) || (is_significant && user_count < kMaxUserCount);
   User& user = users_[has_series ? load.uid : kOtherUsers];
   user.other_jobs.last_report_time = now;
   if (!has_series || load.job == kOtherJobs) return user.other_jobs;
   if (!user.jobs.contains(load.job)) {
-    if (job_count_ == kMaxJobCount || user.jobs.size() == kMaxJobCountPerUser) {
+    if (!is_significant || job_count_ == kMaxJobCount || user.jobs.size() == kMaxJobCountPerUser) {
       return user.other_jobs;
     }
     ++job_count_;

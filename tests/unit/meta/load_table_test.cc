@@ -37,19 +37,28 @@ TEST(LoadTableTest, RatesAddUpOverMountsAndEndWithTheirReports) {
   EXPECT_EQ(table.AddReport({1, 0, {load}}, now).code(), EINVAL);
 }
 
+TEST(LoadTableTest, LightCommandsGetNoSeriesOfTheirOwn) {
+  LoadTable table;
+  for (std::uint32_t uid = 0; uid < 20; ++uid) {
+    ASSERT_TRUE(table.AddReport({1, 1000, {{uid, "ls", {.request_count = 99}}}}, TimePoint()).ok());
+  }
+  EXPECT_EQ(SummarizeRequestMetric(table).series_count, 1);
+  EXPECT_EQ(SummarizeRequestMetric(table).total, 20 * 99);
+}
+
 TEST(LoadTableTest, TheNumberOfSeriesIsBoundedAndNoRequestIsLost) {
   LoadTable table;
   const TimePoint now;
   for (std::uint32_t index = 0; index < 20'000; ++index) {
-    const JobLoad load{index / 50, std::to_string(index), {.request_count = 1}};
+    const JobLoad load{index / 50, std::to_string(index), {.request_count = 100}};
     ASSERT_TRUE(table.AddReport({index % 1000, 1000, {load}}, now).ok());
   }
   const MetricSummary summary = SummarizeRequestMetric(table);
   EXPECT_EQ(summary.series_count, LoadTable::kMaxJobCount + LoadTable::kMaxUserCount + 1);
-  EXPECT_EQ(summary.total, 20'000);
+  EXPECT_EQ(summary.total, 2'000'000);
   EXPECT_EQ(table.GetRates(now).loads.size(), kMaxLoadEntryCount);
 
-  ASSERT_TRUE(table.AddReport({1, 1000, {{999, "late", {.request_count = 1}}}}, now + 6min).ok());
+  ASSERT_TRUE(table.AddReport({1, 1000, {{999, "late", {.request_count = 100}}}}, now + 6min).ok());
   EXPECT_EQ(SummarizeRequestMetric(table).series_count, 1);
 }
 
