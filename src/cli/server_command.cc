@@ -39,6 +39,12 @@ class ServerCommand : public Command {
     options.AddSize("pool-size", server_options_.flows.write_pool_size, "Memory for write buffers");
     options.AddSize("cache-size", store_options_.read_cache_size,
                     "Memory for the read cache; reads in progress use up to half of it");
+    options.AddSize("disk-bandwidth", store_options_.disk_limits.byte_rate,
+                    "Bytes that the disk transfers in a second; 0 measures it");
+    options.AddInteger("disk-iops", store_options_.disk_limits.operation_rate,
+                       "Operations that the disk completes in a second; 0 measures it");
+    options.AddFlag("rewrite-when-idle", store_options_.rewrites_when_idle,
+                    "Rewrite the log by file while a disk with few IOPS is idle");
     options.AddInteger("ring-depth", server_options_.flows.ring_depth, "Buffers for each flow", 1,
                        kMaxRingDepth);
     options.AddInteger(

@@ -52,8 +52,11 @@ class ActingStore final : public Store {
                                                       std::size_t limit) override;
 
   Task<Result<SharedBytes>> ReadData(DataAddress address, IoPriority priority) override;
-  bool NeedsReadAhead() const override { return false; }
-  void ReadAhead(const DataAddress& /*address*/) override {}
+  bool NeedsPrefetch() const override { return false; }
+  Task<> Prefetch(FileId /*file*/, ServerId /*home*/, Extent /*range*/,
+                  bool /*is_sequential*/) override {
+    co_return;
+  }
 
  private:
   Status ApplyRecord(const Record& record);

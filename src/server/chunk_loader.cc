@@ -181,32 +181,14 @@ class WindowAssembler {
   Status error_;
 };
 
-// With `window.reads_ahead`, the result also has the fragments of the next read.
-Task<Result<RangeSnapshot>> FindWindowFragments(const ServerContext& context,
-                                                const ReadWindow& window) {
-  std::vector<Extent> ranges = window.ranges;
-  if (window.reads_ahead) ranges.back().size *= 2;
-  return context.store.FindFragments(window.file, context.server_id, std::move(ranges));
-}
-
-void ReadAheadFrom(Store& store, const RangeSnapshot& snapshot, std::uint64_t offset) {
-  for (const StoredFragment& stored : snapshot.fragments) {
-    const FragmentEntry& entry = stored.entry;
-    if (entry.state == FragmentState::kStored && entry.fragment.GetKey().offset >= offset) {
-      store.ReadAhead(stored.address);
-    }
-  }
-}
-
 }  // namespace
 
 Task<Result<std::vector<LoadedChunk>>> LoadChunks(const ServerContext& context, ReadWindow window) {
   Status status;
   for (int attempt = 0; attempt < kMaxLookupCount; ++attempt) {
-    SF_CO_ASSIGN_OR_RETURN(RangeSnapshot snapshot, co_await FindWindowFragments(context, window));
-    if (snapshot.state.is_sealed)
-      SF_CO_RETURN_IF_ERROR(co_await context.CheckNotReplaced(window.file));
-    if (window.reads_ahead) ReadAheadFrom(context.store, snapshot, window.ranges.back().end());
+    SF_CO_ASSIGN_OR_RETURN(
+        RangeSnapshot snapshot,
+        co_await context.store.FindFragments(window.file, context.server_id, window.ranges));
     SF_CO_ASSIGN_OR_RETURN(
         const std::vector<ReadSegment> segments,
         PlanRead(snapshot, context.server_id, window.ranges, context.chunk_size));

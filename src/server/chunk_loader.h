@@ -14,8 +14,6 @@ struct ReadWindow {
   std::uint32_t flow_offset = 0;  // Of the first byte; a multiple of the chunk size.
   std::uint32_t chunk_count = 0;
   bool prefers_referrals = false;
-  // The reader is expected to continue after the last range, by the same size.
-  bool reads_ahead = false;
 };
 
 struct LoadedChunk {

@@ -345,7 +345,7 @@ void FlowScheduler::ScanFlows() {
   if (!stalled_peers.empty() && idle_count_ >= buffer_count_ / kProbeIdleDivisor) {
     ProbeWaitingPeers();
   }
-  stragglers_.Update({used_count_, awaited_count, idle_count_});
+  stragglers_.Update({used_count_ + prefetch_count_, awaited_count, idle_count_});
   if (stragglers_.IsBacklogExcessive()) BypassAdmittedFlows();
   ScheduleDispatch();
   if (counters_.active_count > 0) StartScanTimer();

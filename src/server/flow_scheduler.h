@@ -39,6 +39,9 @@ class FlowScheduler {
   // Bracket the time for which `count` granted buffers wait for the peer.
   void StartAwaitingPeer(Flow& flow, std::uint32_t count);
   void StopAwaitingPeer(Flow& flow, std::uint32_t count);
+  // Bracket the time for which a flow waits for the disk without a buffer.
+  void StartPrefetch() { ++prefetch_count_; }
+  void FinishPrefetch() { --prefetch_count_; }
   // The peer has sent or received a chunk. The stall timeout adapts to how long that takes, so that
   // a slow link is not mistaken for paused clients.
   void RecordPeerProgress(FlowPeer& peer);
@@ -56,8 +59,6 @@ class FlowScheduler {
   void RemoveSession(const Session& session);
 
   std::uint32_t ring_depth() const { return ring_depth_; }
-  // Whether the flows are so few that the pool could hold two buffers for each.
-  bool HasFewFlows() const { return 2 * counters_.active_count <= buffer_count_; }
   // It sets no limit unless the flows report their disk transfers to it.
   BacklogLimiter& backlog() { return backlog_; }
   LoadReport GetLoadReport() const { return stragglers_.GetReport(); }
@@ -99,6 +100,7 @@ class FlowScheduler {
   std::set<Flow*, ServiceOrder> queue_;
   std::uint64_t last_sequence_number_ = 0;
   std::uint32_t used_count_ = 0;
+  std::uint32_t prefetch_count_ = 0;
   // As of the last scan: buffers that wait for idle peers, and so are not the store's backlog.
   std::uint32_t idle_count_ = 0;
   bool is_dispatch_scheduled_ = false;

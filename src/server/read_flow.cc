@@ -2,13 +2,15 @@
 
 #include <algorithm>
 
+#include "base/scope_exit.h"
+
 namespace stripeflow {
 namespace {
 
 // A larger flow fills a disk operation by itself.
-constexpr std::uint64_t kMaxReadAheadSize = 128 * kKiB;
-// Short, because a waiting read holds buffers. The client retries.
-constexpr Duration kProofTimeout = 500ms;
+constexpr std::uint64_t kMaxPrefetchSize = 128 * kKiB;
+// Retries would compete with the catch-up for the CPU.
+constexpr Duration kProofTimeout = 10s;
 
 }  // namespace
 
@@ -39,11 +41,43 @@ ReadFlow::ReadFlow(ReadResources& resources, StreamId stream_id, ReadRequest req
       resources_(resources),
       file_(request.file),
       prefers_referrals_(request.prefers_referrals),
-      allows_read_ahead_(request.is_sequential && !prefers_referrals_ && size <= kMaxReadAheadSize),
+      is_sequential_(request.is_sequential),
+      allows_prefetch_(!prefers_referrals_ && request.extents.size() == 1 &&
+                       size <= kMaxPrefetchSize),
       extents_(std::move(request.extents)),
       credit_count_(std::min(request.credit_count, kMaxFlowChunkCount)),
       unloaded_count_(DivideRoundingUp(size, resources.context.chunk_size)),
       unsent_count_(unloaded_count_) {}
+
+void ReadFlow::Start() { preparation_.Spawn(Prepare()); }
+
+bool ReadFlow::NeedsPrefetch() const {
+  return allows_prefetch_ && resources_.context.store.NeedsPrefetch();
+}
+
+Task<> ReadFlow::Prepare() {
+  const ServerContext& context = resources_.context;
+  FlowScheduler& scheduler = resources_.scheduler;
+  if (!context.redundancy.IsProven()) {
+    const Status proof = co_await WaitUntilProven();
+    if (!proof.ok()) {
+      // Ending the flow destroys this task.
+      context.loop.Defer(
+          [flow = shared_from_this(), &scheduler, token = scheduler.GetToken(), proof] {
+            if (!token.expired()) scheduler.FailFlow(*flow, proof);
+          });
+      co_return;
+    }
+  }
+  if (NeedsPrefetch()) {
+    allows_prefetch_ = false;
+    scheduler.StartPrefetch();
+    const ScopeExit finish([&] { scheduler.FinishPrefetch(); });
+    co_await context.store.Prefetch(file_, context.server_id, extents_.front(), is_sequential_);
+  }
+  is_prepared_ = true;
+  scheduler.RequestBuffers(*this);
+}
 
 void ReadFlow::AddCredits(std::uint32_t count) {
   credit_count_ = std::min(credit_count_ + std::min(count, kMaxFlowChunkCount), kMaxFlowChunkCount);
@@ -52,6 +86,7 @@ void ReadFlow::AddCredits(std::uint32_t count) {
 
 // Waits for half of the ring, so that a lookup and a disk read cover several chunks.
 std::uint32_t ReadFlow::GetDemand() const {
+  if (!is_prepared_) return 0;
   const std::uint32_t ring_depth = resources_.scheduler.ring_depth();
   const std::uint32_t free_count = ring_depth - buffer_count();
   const std::uint32_t needed_count = std::min(unloaded_count_, credit_count_);
@@ -60,6 +95,13 @@ std::uint32_t ReadFlow::GetDemand() const {
 }
 
 void ReadFlow::OnGrant(std::uint32_t count) {
+  // The store has found a limit on the disk's operations while the flow was queued.
+  if (NeedsPrefetch()) {
+    is_prepared_ = false;
+    resources_.scheduler.ReleaseBuffers(*this, count);
+    return Start();
+  }
+  allows_prefetch_ = false;
   credit_count_ -= count;
   unloaded_count_ -= count;
   resources_.loads.Spawn(LoadWindow(TakeWindow(count), windows_.emplace(windows_.end())));
@@ -77,9 +119,6 @@ ReadWindow ReadFlow::TakeWindow(std::uint32_t chunk_count) {
     free_size -= size;
     if (extent.size == 0) ++next_extent_index_;
   }
-  // Behind many flows, the cache would evict the data before the reader's next turn.
-  window.reads_ahead = allows_read_ahead_ && resources_.context.store.NeedsReadAhead() &&
-                       resources_.scheduler.HasFewFlows();
   return window;
 }
 
@@ -87,11 +126,6 @@ Task<> ReadFlow::LoadWindow(ReadWindow window, WindowSlot slot) {
   const std::shared_ptr<Flow> owner = shared_from_this();
   FlowScheduler& scheduler = resources_.scheduler;
   const std::uint32_t chunk_count = window.chunk_count;
-  if (!resources_.context.redundancy.IsProven()) {
-    const Status proof = co_await WaitUntilProven();
-    if (!proof.ok()) scheduler.FailFlow(*this, proof);
-    if (!is_active()) co_return scheduler.ReleaseBuffers(*this, chunk_count);
-  }
   // Referrals need no disk time.
   const std::uint32_t disk_chunk_count = prefers_referrals_ ? 0 : chunk_count;
   const TimePoint start_time = scheduler.backlog().StartTransfer(disk_chunk_count);
@@ -147,6 +181,7 @@ void ReadFlow::OnChunkSent(std::size_t size) {
 }
 
 void ReadFlow::OnEnd() {
+  preparation_.CancelAll();
   resources_.extent_count -= extents_.size();
   std::uint32_t loaded_count = 0;
   for (const std::vector<LoadedChunk>& chunks : windows_) loaded_count += chunks.size();

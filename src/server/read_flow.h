@@ -29,6 +29,9 @@ class ReadFlow final : public Flow {
   // `request` is validated, and its extents add up to `size`.
   ReadFlow(ReadResources& resources, StreamId stream_id, ReadRequest request, std::uint64_t size);
 
+  // Call once the flow is admitted. It takes no buffer while it waits for the catch-up, or for its
+  // turn on a disk that needs large reads.
+  void Start();
   void AddCredits(std::uint32_t count);
 
   std::uint32_t GetDemand() const override;
@@ -42,6 +45,8 @@ class ReadFlow final : public Flow {
 
   ReadWindow TakeWindow(std::uint32_t chunk_count);
   Task<> LoadWindow(ReadWindow window, WindowSlot slot);
+  bool NeedsPrefetch() const;
+  Task<> Prepare();
   Task<Status> WaitUntilProven();
   void SendLoadedWindows();
   void SendChunk(LoadedChunk chunk);
@@ -50,7 +55,9 @@ class ReadFlow final : public Flow {
   ReadResources& resources_;
   const FileId file_;
   const bool prefers_referrals_;
-  const bool allows_read_ahead_;
+  const bool is_sequential_;
+  bool allows_prefetch_;
+  bool is_prepared_ = false;
   std::vector<Extent> extents_;  // From `next_extent_index_`, what no window has taken.
   std::size_t next_extent_index_ = 0;
   std::uint32_t next_flow_offset_ = 0;
@@ -58,6 +65,7 @@ class ReadFlow final : public Flow {
   std::uint32_t unloaded_count_;
   std::uint32_t unsent_count_;
   std::list<std::vector<LoadedChunk>> windows_;
+  TaskScope preparation_;
 };
 
 }  // namespace stripeflow

@@ -39,7 +39,9 @@ void ReadService::OpenFlow(const SessionPtr& session, const Frame& frame) {
   const auto flow =
       std::make_shared<ReadFlow>(resources_, frame.stream_id, std::move(*request), *size);
   scheduler().AdmitFlow(session, flow);
-  if (flow->is_active()) resources_.extent_count += extent_count;
+  if (!flow->is_active()) return;
+  resources_.extent_count += extent_count;
+  flow->Start();
 }
 
 Result<std::uint64_t> ReadService::CheckRequest(const ReadRequest& request) const {

@@ -53,9 +53,11 @@ Task<Result<SharedBytes>> BatchReader::ReadBytes(std::uint32_t segment, std::uin
   const std::uint64_t offset = geometry_.GetDiskOffset(segment, begin);
   const std::size_t size = end - begin;
   if (offset < window_offset_ || offset + size > window_offset_ + window_.view.size()) {
+    // It grows while the batches are small, so that a short log costs a slow disk little.
+    read_size_ = std::clamp(previous_batch_size_ < kReadAheadSize ? 4 * read_size_ : 0,
+                            kMinReadSize, kReadAheadSize);
     const std::size_t ahead_size =
-        std::min<std::size_t>(previous_batch_size_ < kReadAheadSize ? kReadAheadSize : kMinReadSize,
-                              geometry_.segment_size - begin);
+        std::min<std::size_t>(read_size_, geometry_.segment_size - begin);
     SF_CO_ASSIGN_OR_RETURN(window_, co_await device_.ReadRange(offset, std::max(size, ahead_size)));
     window_offset_ = offset;
   }

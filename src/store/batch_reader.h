@@ -27,6 +27,7 @@ class BatchReader {
   const LogGeometry geometry_;
   SharedBytes window_;
   std::uint64_t window_offset_ = 0;
+  std::size_t read_size_ = 0;
   std::uint32_t previous_batch_size_ = 0;
 };
 

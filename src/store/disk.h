@@ -11,9 +11,6 @@
 
 namespace stripeflow {
 
-// In bytes for each second. A disk that reaches it gets larger writes and more concurrent reads.
-inline constexpr double kMinFastDiskRate = 1 * kGiB;
-
 struct DiskRead {
   std::uint64_t offset = 0;
   std::vector<MutableByteView> buffers;

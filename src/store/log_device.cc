@@ -1,6 +1,8 @@
 #include "store/log_device.h"
 
-#include "base/async.h"
+#include <spdlog/spdlog.h>
+
+#include "store/disk_probe.h"
 
 namespace stripeflow {
 namespace {
@@ -26,24 +28,41 @@ std::vector<DiskOperation> MakeChain(Operations... operations) {
 
 }  // namespace
 
-void BusyTimer::Begin(TimePoint now) {
-  if (count_++ == 0) since_ = now;
+void LogDevice::Submit(std::vector<DiskOperation> chain) {
+  if (is_probing_) return deferred_chains_.push_back(std::move(chain));
+  disk_.Submit(std::move(chain));
 }
 
-void BusyTimer::End(TimePoint now) {
-  if (--count_ == 0) total_ += now - since_;
+void LogDevice::FinishRequest(Direction direction, const DiskCost& cost) {
+  scheduler_.FinishRequest(direction, cost);
+  if (scheduler_.model().needs_probe()) StartProbe();
+}
+
+void LogDevice::StartProbe() {
+  if (is_probing_ || !probe_source_ || scheduler_.model().is_operation_rate_configured()) return;
+  is_probing_ = true;
+  probe_task_.Spawn(MeasureOperationRate(loop_, disk_, probe_source_()), [this](double rate) {
+    spdlog::debug("the disk has operation_rate={:.0f}", rate);
+    scheduler_.RecordProbe(rate);
+    is_probing_ = false;
+    for (auto& chain : std::exchange(deferred_chains_, {})) disk_.Submit(std::move(chain));
+    probe_finished_.NotifyAll();
+  });
+}
+
+Task<> LogDevice::Probe() {
+  StartProbe();
+  if (is_probing_) co_await probe_finished_.Wait();
 }
 
 void LogDevice::Read(std::uint64_t offset, std::vector<MutableByteView> buffers, Callback inspect,
                      Disk::Completion on_done) {
-  const std::uint64_t size = GetTotalSize(buffers);
-  read_timer_.Begin(loop_.Now());
-  auto finish = [this, size, on_done = std::move(on_done)](Status status) {
-    read_timer_.End(loop_.Now());
-    read_bytes_ += size;
+  const DiskCost cost = scheduler_.BeginRead(GetTotalSize(buffers));
+  auto finish = [this, cost, on_done = std::move(on_done)](Status status) {
+    FinishRequest(Direction::kRead, cost);
     on_done(std::move(status));
   };
-  disk_.Submit(MakeChain(
+  Submit(MakeChain(
       DiskOperation{DiskRead{offset, std::move(buffers), std::move(inspect)}, std::move(finish)}));
 }
 
@@ -59,15 +78,13 @@ Task<Result<SharedBytes>> LogDevice::ReadRange(std::uint64_t offset, std::size_t
 
 void LogDevice::Write(std::uint64_t offset, std::vector<ByteView> buffers,
                       Disk::Completion on_done) {
-  disk_.Submit(MakeChain(BeginWrite({offset, std::move(buffers)}, std::move(on_done))));
+  Submit(MakeChain(BeginWrite({offset, std::move(buffers)}, std::move(on_done))));
 }
 
 DiskOperation LogDevice::BeginWrite(DiskWrite write, Disk::Completion on_done) {
-  write_timer_.Begin(loop_.Now());
-  const std::uint64_t size = GetTotalSize(write.buffers);
-  return {std::move(write), [this, size, on_done = std::move(on_done)](Status status) {
-            write_timer_.End(loop_.Now());
-            written_bytes_ += size;
+  const DiskCost cost = scheduler_.BeginWrite(GetTotalSize(write.buffers));
+  return {std::move(write), [this, cost, on_done = std::move(on_done)](Status status) {
+            FinishRequest(Direction::kWrite, cost);
             RecordOutcome(status);
             on_done(std::move(status));
           }};
@@ -100,7 +117,7 @@ void LogDevice::WriteAndFlush(std::uint64_t offset, std::vector<ByteView> buffer
                                      flush_start_time_ = loop_.Now();
                                      on_written(std::move(status));
                                    });
-  disk_.Submit(MakeChain(std::move(write), BeginFlush()));
+  Submit(MakeChain(std::move(write), BeginFlush()));
 }
 
 void LogDevice::StartFlushIfDue() {
@@ -110,7 +127,7 @@ void LogDevice::StartFlushIfDue() {
     flush_timer_.StartAt(flush_due_time_, [this] { StartFlushIfDue(); });
     return;
   }
-  disk_.Submit(MakeChain(BeginFlush()));
+  Submit(MakeChain(BeginFlush()));
 }
 
 DiskOperation LogDevice::BeginFlush() {
@@ -118,8 +135,10 @@ DiskOperation LogDevice::BeginFlush() {
   flush_due_time_ = TimePoint::max();
   is_flushing_ = true;
   flush_start_time_ = loop_.Now();
-  write_timer_.Begin(flush_start_time_);
-  return {DiskFlush(), [this, waiters = std::exchange(flush_waiters_, {})](const Status& status) {
+  const DiskCost cost = scheduler_.BeginFlush();
+  return {DiskFlush(),
+          [this, cost, waiters = std::exchange(flush_waiters_, {})](const Status& status) {
+            FinishRequest(Direction::kWrite, cost);
             RecordOutcome(status);
             FinishFlush(waiters);
           }};
@@ -127,7 +146,6 @@ DiskOperation LogDevice::BeginFlush() {
 
 void LogDevice::FinishFlush(const std::vector<Disk::Completion>& waiters) {
   const TimePoint now = loop_.Now();
-  write_timer_.End(now);
   ++flush_count_;
   flush_time_ += now - flush_start_time_;
   for (const Disk::Completion& waiter : waiters) waiter(failure_);
@@ -140,12 +158,14 @@ void LogDevice::RecordOutcome(const Status& status) {
 }
 
 void LogDevice::ReportStatistics(StoreStatistics& statistics) const {
-  statistics.written_bytes = written_bytes_;
-  statistics.read_bytes = read_bytes_;
+  const LoadMonitor& reads = scheduler_.GetMonitor(Direction::kRead);
+  const LoadMonitor& writes = scheduler_.GetMonitor(Direction::kWrite);
+  statistics.written_bytes = writes.total_size();
+  statistics.read_bytes = reads.total_size();
   statistics.flush_count = flush_count_;
   statistics.flush_time = flush_time_;
-  statistics.write_busy_time = GetWriteBusyTime();
-  statistics.read_busy_time = read_timer_.GetTotal(loop_.Now());
+  statistics.write_busy_time = writes.busy_timer().GetTotal(loop_.Now());
+  statistics.read_busy_time = reads.busy_timer().GetTotal(loop_.Now());
 }
 
 }  // namespace stripeflow

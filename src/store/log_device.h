@@ -2,30 +2,35 @@
 
 #include <vector>
 
+#include "base/async.h"
 #include "store/disk.h"
+#include "store/io_scheduler.h"
 #include "store/log_format.h"
 
 namespace stripeflow {
 
-// Accumulates the time during which at least one operation is in progress.
-class BusyTimer {
- public:
-  void Begin(TimePoint now);
-  void End(TimePoint now);
-  Duration GetTotal(TimePoint now) const { return total_ + (count_ > 0 ? now - since_ : 0s); }
-
- private:
-  std::size_t count_ = 0;
-  TimePoint since_;
-  Duration total_{};
-};
-
-// The store's access to its Disk: measures every operation and shares flushes between requesters.
+// The store's access to its Disk: charges every request to the IoScheduler, probes the disk for it,
+// and shares flushes between requesters.
 // Only one flush runs at a time, so that its error cannot be reported to another flush instead.
 // After a failed write or flush, every flush fails.
 class LogDevice {
  public:
-  LogDevice(EventLoop& loop, Disk& disk) : loop_(loop), disk_(disk), flush_timer_(loop) {}
+  // Returns a function that chooses the offsets of written blocks.
+  using ProbeSource = Function<Function<std::uint64_t()>()>;
+
+  LogDevice(EventLoop& loop, Disk& disk, const DiskLimits& limits = {})
+      : loop_(loop),
+        disk_(disk),
+        scheduler_(loop, limits),
+        probe_finished_(loop),
+        flush_timer_(loop) {}
+
+  IoScheduler& scheduler() { return scheduler_; }
+  const IoScheduler& scheduler() const { return scheduler_; }
+  // From now on, the disk is probed whenever the scheduler's model asks for it.
+  void EnableProbes(ProbeSource source) { probe_source_ = std::move(source); }
+  // Measures the operation rate unless it is configured. Other requests wait meanwhile.
+  Task<> Probe();
 
   void Read(std::uint64_t offset, std::vector<MutableByteView> buffers, Callback inspect,
             Disk::Completion on_done);
@@ -44,11 +49,13 @@ class LogDevice {
                      Disk::Completion on_written, Disk::Completion on_flushed);
   bool is_flushing() const { return is_flushing_; }
 
-  Duration GetWriteBusyTime() const { return write_timer_.GetTotal(loop_.Now()); }
   // Fills in the byte counts, the flush count and the times.
   void ReportStatistics(StoreStatistics& statistics) const;
 
  private:
+  void Submit(std::vector<DiskOperation> chain);
+  void FinishRequest(Direction direction, const DiskCost& cost);
+  void StartProbe();
   DiskOperation BeginWrite(DiskWrite write, Disk::Completion on_done);
   DiskOperation BeginFlush();
   void StartFlushIfDue();
@@ -57,6 +64,11 @@ class LogDevice {
 
   EventLoop& loop_;
   Disk& disk_;
+  IoScheduler scheduler_;
+  ProbeSource probe_source_;
+  bool is_probing_ = false;
+  Condition probe_finished_;
+  std::vector<std::vector<DiskOperation>> deferred_chains_;
   Status failure_;
   std::vector<Disk::Completion> flush_waiters_;
   TimePoint flush_due_time_ = TimePoint::max();
@@ -64,12 +76,9 @@ class LogDevice {
   TimePoint flush_start_time_;
   Timer flush_timer_;
 
-  std::uint64_t written_bytes_ = 0;
-  std::uint64_t read_bytes_ = 0;
   std::uint64_t flush_count_ = 0;
   Duration flush_time_{};
-  BusyTimer write_timer_;
-  BusyTimer read_timer_;
+  TaskScope probe_task_;
 };
 
 // The fixed properties of one formatted log.

@@ -3,20 +3,24 @@
 #include <algorithm>
 
 #include "base/crc32c.h"
+#include "base/scope_exit.h"
 
 namespace stripeflow {
 namespace {
 
-// The measurements behind these values are in journal/read-prefetch.md.
+// The measurements behind these values are in journal/read-prefetch.md and restart-layout.md.
 constexpr std::size_t kMaxReadCount = 16;
-constexpr std::size_t kMaxReadingSize = 4 * kMiB;
-// A fast disk needs a longer queue to stay busy (journal/server-cpu.md).
-constexpr std::size_t kFastDiskReadingSize = 16 * kMiB;
 constexpr std::size_t kMaxReadSize = 1 * kMiB;
+constexpr std::uint32_t kSequentialReadSize = 512 * kKiB;
 // Requests this close are merged, which bridges a batch header.
 constexpr std::uint32_t kMaxMergeGap = 4 * kBlockSize;
 // Requests that have waited this long get every second read.
 constexpr Duration kOverdueTime = 500ms;
+// Where log order saves operations, a request may also wait for this many passes over the queue.
+// Readers in the writers' order wait for one.
+constexpr std::uint64_t kOverduePassCount = 2;
+// Longer than a server runs ahead of the slowest one, whose data the reader also needs.
+constexpr Duration kReservationTime = 5s;
 constexpr std::size_t kMaxBackgroundReadCount = 4;
 constexpr std::size_t kMinSlotCount = 16;
 constexpr Duration kIdleTime = 10s;
@@ -71,21 +75,29 @@ struct LogReader::Request {
   Request(EventLoop& loop, const DataAddress& source)
       : address(source), arrival_time(loop.Now()), done(loop) {}
 
-  const DataAddress address;
+  DataAddress address;
   const TimePoint arrival_time;
   const Promise<Result<SharedBytes>> done;
-  std::list<RequestMap::iterator>::iterator arrival_position;
+  // Set for a prefetch, which reserves the data instead of delivering it.
+  std::optional<PrefetchRange::Kind> prefetch_kind;
+  std::uint32_t run_size = 0;
+  std::uint64_t arrival_dequeued_count = 0;
+  // Set while it is in `pending_`, and in one of the lists.
+  std::optional<RequestMap::iterator> pending_position;
+  std::optional<RequestList::iterator> list_position;
   std::vector<std::shared_ptr<Pin>> pins;
   bool is_sequential = false;
-  bool is_read_ahead = false;  // It has no waiter, and is never overdue.
   std::size_t loading_count = 0;
   Status status;
+
+  bool is_read_ahead() const { return prefetch_kind == PrefetchRange::Kind::kReadAhead; }
 };
 
 LogReader::LogReader(EventLoop& loop, LogDevice& device, const LogGeometry& geometry,
                      const SegmentTable& segments, const StoreOptions& options)
     : loop_(loop),
       device_(device),
+      scheduler_(device.scheduler()),
       geometry_(geometry),
       segments_(segments),
       cache_(MakeCache(options)),
@@ -102,20 +114,59 @@ Task<Result<SharedBytes>> LogReader::ReadThroughCache(DataAddress address, bool 
     ++hit_count_;
   } else {
     ++miss_count_;
-    const auto position = pending_.emplace(LogOffset{address.generation, address.offset}, request);
-    request->arrival_position = arrival_order_.insert(arrival_order_.end(), position);
-    Schedule();
+    Enqueue(request);
   }
-  co_return co_await request->done.Wait();
+  co_return co_await Wait(request);
 }
 
-void LogReader::ReadAhead(const DataAddress& address) {
-  const std::size_t read_ahead_count = pending_.size() - arrival_order_.size();
-  if (read_ahead_count >= cache_->slot_count() / 4 || !FindSlots(address).empty()) return;
-  const auto request = std::make_shared<Request>(loop_, address);
-  request->is_read_ahead = true;
-  pending_.emplace(LogOffset{address.generation, address.offset}, request);
+Task<> LogReader::Prefetch(std::vector<PrefetchRange> ranges) {
+  std::vector<Task<Result<SharedBytes>>> waits;
+  for (const PrefetchRange& range : ranges) {
+    const auto request = std::make_shared<Request>(loop_, range.address);
+    request->prefetch_kind = range.kind;
+    request->run_size = range.run_size;
+    // Behind many requests, the cache would evict the data before the reader's next turn.
+    if (request->is_read_ahead() &&
+        (!scheduler_.AreReadOperationsScarce() || pending_.size() >= cache_->slot_count() / 3)) {
+      continue;
+    }
+    if (!Attach(request)) Enqueue(request);
+    if (!request->is_read_ahead()) waits.emplace_back(Wait(request)).Start();
+  }
+  for (Task<Result<SharedBytes>>& wait : waits) std::ignore = co_await wait;
+}
+
+void LogReader::Enqueue(const RequestPointer& request) {
+  request->arrival_dequeued_count = dequeued_count_;
+  if (request->run_size != 0) {
+    const bool is_urgent = request->prefetch_kind == PrefetchRange::Kind::kRunContinuation;
+    request->list_position =
+        run_requests_.insert(is_urgent ? run_requests_.begin() : run_requests_.end(), request);
+  } else {
+    const DataAddress& address = request->address;
+    request->pending_position =
+        pending_.emplace(LogOffset{address.generation, address.offset}, request);
+    if (!request->is_read_ahead()) {
+      request->list_position = arrival_order_.insert(arrival_order_.end(), request);
+    }
+  }
   Schedule();
+}
+
+// The caller holds a pointer to `request`.
+void LogReader::Dequeue(Request& request) {
+  if (const auto position = std::exchange(request.pending_position, {})) pending_.erase(*position);
+  if (const auto position = std::exchange(request.list_position, {})) {
+    (request.run_size != 0 ? run_requests_ : arrival_order_).erase(*position);
+    ++dequeued_count_;
+  }
+}
+
+Task<Result<SharedBytes>> LogReader::Wait(RequestPointer request) {
+  const ScopeExit withdraw([this, &request, token = guard_.GetToken()] {
+    if (!token.expired()) Dequeue(*request);
+  });
+  co_return co_await request->done.Wait();
 }
 
 Task<Result<SharedBytes>> LogReader::ReadInBackground(DataAddress address) {
@@ -146,9 +197,10 @@ std::vector<ReadCache::Slot*> LogReader::FindSlots(const DataAddress& address) c
 
 bool LogReader::Attach(const RequestPointer& request) {
   const std::vector<Slot*> slots = FindSlots(request->address);
-  if (slots.empty() || request->is_read_ahead) return !slots.empty();
+  if (slots.empty() || request->is_read_ahead()) return !slots.empty();
   for (Slot* slot : slots) {
     request->pins.push_back(std::make_shared<Pin>(*this, *slot));
+    if (request->prefetch_kind) slot->reservation_end = loop_.Now() + kReservationTime;
     if (!slot->is_loading) continue;
     ++request->loading_count;
     slot->waiters.emplace_back([this, request](const Status& status) {
@@ -162,6 +214,7 @@ bool LogReader::Attach(const RequestPointer& request) {
 
 void LogReader::Complete(Request& request) {
   const std::vector<std::shared_ptr<Pin>> pins = std::move(request.pins);
+  if (request.prefetch_kind) return request.done.Set(SharedBytes());
   const DataAddress& address = request.address;
   ByteVector& copy = pins.front()->copy;
   if (pins.size() > 1) copy.reserve(address.size);
@@ -171,9 +224,7 @@ void LogReader::Complete(Request& request) {
     const std::uint32_t begin = std::max(address.offset, slot.start.offset);
     const std::uint32_t end = std::min(address.offset + address.size, slot.end());
     bytes = slot.bytes().subspan(begin - slot.start.offset, end - begin);
-    const std::uint32_t new_size = std::min(slot.unread_size, end - begin);
-    slot.unread_size -= new_size;
-    policy_.RecordDelivery(new_size);
+    slot.unread_size -= std::min(slot.unread_size, end - begin);
     if (pins.size() > 1) copy.insert(copy.end(), bytes.begin(), bytes.end());
   }
   if (pins.size() > 1) bytes = copy;
@@ -199,45 +250,51 @@ Status LogReader::Verify(const DataAddress& address, std::uint32_t crc) {
 }
 
 void LogReader::Schedule() {
-  if (pending_.empty() || std::exchange(is_scheduled_, true)) return;
+  if ((pending_.empty() && run_requests_.empty()) || std::exchange(is_scheduled_, true)) return;
   loop_.Defer(guard_.Bind([this] { StartReads(); }));
 }
 
 void LogReader::StartReads() {
-  const bool is_disk_fast = policy_.GetLoadedByteRate() >= kMinFastDiskRate;
-  const std::size_t max_size = std::min(is_disk_fast ? kFastDiskReadingSize : kMaxReadingSize,
-                                        cache_->slot_count() * cache_->slot_size() / 4);
-  while (!pending_.empty() && read_count_ < kMaxReadCount && reading_size_ < max_size) {
-    const auto position = ChooseRequest();
-    const RequestPointer request = position->second;
+  const std::size_t max_size =
+      std::min(scheduler_.GetMaxReadingSize(), cache_->slot_count() * cache_->slot_size() / 4);
+  while ((!pending_.empty() || !run_requests_.empty()) && read_count_ < kMaxReadCount &&
+         reading_size_ < max_size) {
+    const RequestPointer request = ChooseRequest();
     if (!segments_.Contains(request->address)) {
-      Dequeue(position);
       request->done.Set(MakeMovedError(request->address));
-    } else if (Attach(request)) {
-      Dequeue(position);
-    } else if (!LoadRequest(*request)) {
-      break;
+    } else if (!Attach(request)) {
+      if (!LoadRequest(*request)) break;
+      const bool is_queued = request->pending_position || request->list_position;
+      if (!is_queued || !Attach(request)) continue;
     }
+    Dequeue(*request);
   }
   is_scheduled_ = false;
   if (!idle_timer_.is_pending()) ReleaseMemoryWhenIdle();
 }
 
-LogReader::RequestMap::iterator LogReader::ChooseRequest() {
-  if (arrival_order_.empty()) return pending_.begin();
-  const auto oldest = arrival_order_.front();
+LogReader::RequestPointer LogReader::ChooseRequest() {
+  was_last_read_a_run_ = !run_requests_.empty() && (pending_.empty() || !was_last_read_a_run_);
+  if (was_last_read_a_run_) return run_requests_.front();
   was_last_read_overdue_ =
-      !was_last_read_overdue_ && loop_.Now() - oldest->second->arrival_time > kOverdueTime;
-  return was_last_read_overdue_ ? oldest : pending_.begin();
+      !was_last_read_overdue_ && !arrival_order_.empty() && IsOverdue(*arrival_order_.front());
+  return was_last_read_overdue_ ? arrival_order_.front() : pending_.begin()->second;
 }
 
-LogReader::RequestMap::iterator LogReader::Dequeue(RequestMap::iterator position) {
-  if (!position->second->is_read_ahead) arrival_order_.erase(position->second->arrival_position);
-  return pending_.erase(position);
+bool LogReader::IsOverdue(const Request& request) const {
+  const std::uint64_t passed_count = dequeued_count_ - request.arrival_dequeued_count;
+  return loop_.Now() - request.arrival_time > kOverdueTime &&
+         (!scheduler_.NeedsLargeReads() ||
+          passed_count > kOverduePassCount * arrival_order_.size());
 }
 
-bool LogReader::LoadRequest(const Request& request) {
-  const DataAddress& address = request.address;
+bool LogReader::LoadRequest(Request& request) {
+  DataAddress& address = request.address;
+  // A server that is far ahead of the others loads only what is asked for.
+  const std::size_t run_slot_count = request.run_size / cache_->slot_size();
+  if (cache_->CountNeededSlots(loop_.Now()) + run_slot_count < cache_->slot_count() * 3 / 4) {
+    address.size = std::max(address.size, request.run_size);
+  }
   // Finds the gaps between the cached parts, and pins those parts while the gaps get slots.
   const Range whole = {RoundDownToBlock(address.offset), GetBlockEnd(address)};
   std::vector<Range> gaps;
@@ -267,8 +324,9 @@ bool LogReader::LoadRequest(const Request& request) {
   const std::size_t spare_count = (free_count - needed_count) / (4 * gaps.size());
   Range covered = whole;
   for (const Range& gap : gaps) {
-    const Range range =
-        spare_count < 2 ? gap : ExtendRead(request, gap, (spare_count - 1) * cache_->slot_size());
+    const Range range = spare_count < 2 || request.run_size != 0
+                            ? gap
+                            : ExtendRead(request, gap, (spare_count - 1) * cache_->slot_size());
     StartRead(address, range, gap.begin);
     covered = {std::min(covered.begin, range.begin), std::max(covered.end, range.end)};
   }
@@ -276,7 +334,7 @@ bool LogReader::LoadRequest(const Request& request) {
   return true;
 }
 
-// Adds the pending neighbours to `gap`, and then prefetches if it is still short. It stops at the
+// Adds the pending neighbours to `gap`, and widens a short sequential read. It stops at the
 // nearest cached slots, and the result is larger than `max_size` only if `gap` is.
 LogReader::Range LogReader::ExtendRead(const Request& request, Range gap,
                                        std::size_t max_size) const {
@@ -288,7 +346,7 @@ LogReader::Range LogReader::ExtendRead(const Request& request, Range gap,
   if (const Slot* next = cache_->FindFirst({generation, gap.end})) limits.end = next->start.offset;
 
   Range range = gap;
-  const std::uint32_t max_gap = kMaxMergeGap + policy_.GetMaxGapSize();
+  const std::uint32_t max_gap = kMaxMergeGap + scheduler_.GetSpareReadSize();
   for (auto next = pending_.upper_bound({generation, address.offset});
        next != pending_.end() && next->first <= LogOffset{generation, range.end + max_gap};
        ++next) {
@@ -297,8 +355,8 @@ LogReader::Range LogReader::ExtendRead(const Request& request, Range gap,
     range.end = std::max(range.end, end);
   }
 
-  const std::uint32_t min_size =
-      std::min(policy_.GetMinReadSize(request.is_sequential), RoundDownToBlock(size_limit / 2));
+  if (!request.is_sequential) return range;
+  const std::uint32_t min_size = std::min(kSequentialReadSize, RoundDownToBlock(size_limit / 2));
   // Parity is rarely read, so it is skipped unless that would leave only short reads.
   if (address.neighbours_end - address.neighbours_begin >= min_size / 2) {
     limits.begin = std::max(limits.begin, RoundDownToBlock(address.neighbours_begin));
@@ -331,11 +389,10 @@ void LogReader::StartRead(const DataAddress& address, Range range, std::uint32_t
     buffers.push_back(slots.back()->bytes());
   }
   const std::uint32_t size = range.end - range.begin;
-  policy_.RecordReadStart(size);
   ++read_count_;
   reading_size_ += size;
   // Full chunks match their slots, so their checksums can be computed off the loop.
-  auto compute_crcs = [chunks = address.size == slot_size ? slots : std::vector<Slot*>()] {
+  auto compute_crcs = [chunks = address.size % slot_size == 0 ? slots : std::vector<Slot*>()] {
     for (Slot* slot : chunks) slot->crc = ComputeCrc32c(slot->bytes());
   };
   device_.Read(geometry_.GetDiskOffset(address.segment, range.begin), std::move(buffers),
@@ -343,7 +400,6 @@ void LogReader::StartRead(const DataAddress& address, Range range, std::uint32_t
                [this, size, slots = std::move(slots)](const Status& status) {
                  --read_count_;
                  reading_size_ -= size;
-                 policy_.RecordDiskRead(size, loop_.Now());
                  for (Slot* slot : slots) cache_->FinishLoading(*slot, status);
                  Schedule();
                });
@@ -352,7 +408,8 @@ void LogReader::StartRead(const DataAddress& address, Range range, std::uint32_t
 void LogReader::AttachCovered(std::uint64_t generation, Range range) {
   auto position = pending_.lower_bound({generation, range.begin});
   while (position != pending_.end() && position->first < LogOffset{generation, range.end}) {
-    position = Attach(position->second) ? Dequeue(position) : std::next(position);
+    const RequestPointer request = (position++)->second;
+    if (Attach(request)) Dequeue(*request);
   }
 }
 

@@ -5,8 +5,8 @@
 #include <memory>
 
 #include "base/async.h"
+#include "store/file_runs.h"
 #include "store/log_device.h"
-#include "store/prefetch_policy.h"
 #include "store/read_cache.h"
 #include "store/segment_table.h"
 
@@ -14,6 +14,7 @@ namespace stripeflow {
 
 // Reads and verifies the data of records. Foreground reads wait in log order, so that neighbours
 // share a disk operation and readers that have fallen behind in the log catch up with the others.
+// Reads of contiguous runs wait in arrival order instead, which is the same on every server.
 class LogReader {
  public:
   LogReader(EventLoop& loop, LogDevice& device, const LogGeometry& geometry,
@@ -23,9 +24,9 @@ class LogReader {
   // See Store::ReadData.
   Task<Result<SharedBytes>> ReadThroughCache(DataAddress address, bool is_sequential);
   Task<Result<SharedBytes>> ReadInBackground(DataAddress address);
-  // See Store::ReadAhead.
-  bool NeedsReadAhead() const { return policy_.IsSpanningGaps(); }
-  void ReadAhead(const DataAddress& address);
+  // See Store::Prefetch.
+  Task<> Prefetch(std::vector<PrefetchRange> ranges);
+  std::size_t slot_count() const { return cache_->slot_count(); }
 
   // Fills in the cache and checksum counters.
   void ReportStatistics(StoreStatistics& statistics) const;
@@ -39,6 +40,7 @@ class LogReader {
     std::uint32_t begin = 0;
     std::uint32_t end = 0;
   };
+  using RequestList = std::list<RequestPointer>;
   class Pin;
 
   // The slots that hold or are loading all of `address`, in order; otherwise none.
@@ -49,10 +51,14 @@ class LogReader {
 
   void Schedule();
   void StartReads();
-  RequestMap::iterator ChooseRequest();
-  RequestMap::iterator Dequeue(RequestMap::iterator position);
+  void Enqueue(const RequestPointer& request);
+  // Waits for the result of `request`, and withdraws it if the wait is cancelled.
+  Task<Result<SharedBytes>> Wait(RequestPointer request);
+  RequestPointer ChooseRequest();
+  bool IsOverdue(const Request& request) const;
+  void Dequeue(Request& request);
   // Returns false if the cache has no room for the request's data.
-  bool LoadRequest(const Request& request);
+  bool LoadRequest(Request& request);
   Range ExtendRead(const Request& request, Range gap, std::size_t max_size) const;
   static Range Widen(Range range, Range limits, std::uint32_t size);
   void StartRead(const DataAddress& address, Range range, std::uint32_t anchor);
@@ -61,15 +67,20 @@ class LogReader {
 
   EventLoop& loop_;
   LogDevice& device_;
+  const IoScheduler& scheduler_;
   const LogGeometry geometry_;
   const SegmentTable& segments_;
   // Shared with the pins, which may outlive the store.
   const std::shared_ptr<ReadCache> cache_;
-  PrefetchPolicy policy_;
 
+  // All queued requests but those for runs.
   RequestMap pending_;
-  std::list<RequestMap::iterator> arrival_order_;
+  // Those of `pending_` that have a waiter.
+  RequestList arrival_order_;
+  RequestList run_requests_;
+  std::uint64_t dequeued_count_ = 0;
   bool was_last_read_overdue_ = false;
+  bool was_last_read_a_run_ = false;
   std::size_t read_count_ = 0;
   std::size_t reading_size_ = 0;
   bool is_scheduled_ = false;

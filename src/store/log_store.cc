@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "store/layout_optimizer.h"
 #include "store/log_reader.h"
 #include "store/log_verifier.h"
 #include "store/open_store.h"
@@ -48,7 +49,7 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
         has_lost_records_(log.has_lost_records),
         was_closed_cleanly_(log.superblock.is_closed_cleanly && !log.has_lost_records),
         append_finished_(loop),
-        device_(loop, *devices_.disk),
+        device_(loop, *devices_.disk, options.disk_limits),
         segments_(options, geometry_.segment_size, log.summary.segments, log.summary.head->cursor),
         superblock_(loop, device_, log.superblock, BindFailureHandler()),
         lookups_(loop, *devices_.executor, *devices_.index, kLookupJobCount, BindFailureHandler()),
@@ -60,7 +61,10 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
         cleaner_(loop, device_, geometry_, listings_, std::bind_front(&LogStore::AppendMove, this)),
         space_({loop, *devices_.executor, *devices_.index, device_, segments_, superblock_, writer_,
                 committer_, cleaner_, *this},
-               geometry_, options) {
+               geometry_, options),
+        optimizer_({loop, device_, segments_, listings_, reader_, cleaner_,
+                    std::bind_front(&LogStore::SaveRewrittenGeneration, this)},
+                   geometry_, options) {
     segments_.Retain(log.retained_segments);
     committer_.set_index_read_only(log.is_index_read_only);
   }
@@ -91,16 +95,22 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
     SF_CO_RETURN_IF_ERROR(ValidateStart(identity, incarnation));
     SF_CO_RETURN_IF_ERROR(co_await superblock_.RecordState(identity, incarnation, false));
     if (incarnation == 0) co_return Status();
+    device_.EnableProbes([this] { return MakeProbeOffsetGenerator(); });
+    co_await device_.Probe();
     state_ = State::kRunning;
     writer_.SetIncarnation(incarnation);
     committer_.Start();
     if (committer_.is_index_read_only()) space_.Update();
+    if (options_.rewrites_when_idle && !committer_.is_index_read_only()) {
+      optimizer_.Start(GetVariable(Variable::kRewrittenGeneration));
+    }
     if (devices_.on_start) devices_.on_start();
     co_return Status();
   }
 
   Task<Status> Close() override {
     if (std::exchange(state_, State::kClosed) != State::kRunning) co_return failure_;
+    optimizer_.Stop();
     // Pending records may need the cleaner, and the cleaner's own records must then commit too.
     co_await WaitForPendingAppends();
     space_.Stop();
@@ -144,6 +154,7 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
   }
 
   void Append(AppendRequest request) override {
+    if (!request.data.view.empty()) optimizer_.Interrupt();
     PendingAppend append = MakePendingAppend({std::move(request.record)}, std::move(request.data),
                                              std::move(request.on_commit));
     append.priority = request.priority;
@@ -194,14 +205,38 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
   }
 
   Task<Result<SharedBytes>> ReadData(DataAddress address, IoPriority priority) override {
+    optimizer_.Interrupt();
     if (priority == IoPriority::kBackground) return reader_.ReadInBackground(address);
     return reader_.ReadThroughCache(address, /*is_sequential=*/priority == IoPriority::kSequential);
   }
-  bool NeedsReadAhead() const override { return reader_.NeedsReadAhead(); }
-  void ReadAhead(const DataAddress& address) override { reader_.ReadAhead(address); }
+  bool NeedsPrefetch() const override { return device_.scheduler().NeedsLargeReads(); }
+  Task<> Prefetch(FileId file, ServerId home, Extent range, bool is_sequential) override {
+    optimizer_.Interrupt();
+    Task<Result<RangeSnapshot>> lookup = FindFragments(file, home, {GetPrefetchLookupRange(range)});
+    Result<RangeSnapshot> found = co_await lookup;
+    if (!found.ok()) co_return;
+    Task<> load = reader_.Prefetch(PlanPrefetch(std::move(found->fragments), range, is_sequential));
+    co_await load;
+  }
 
  private:
   enum class State : std::uint8_t { kRecovered, kRunning, kClosed };
+
+  // A block that was never written costs the file system no operation, and an array's controller
+  // caches one that is read repeatedly.
+  Function<std::uint64_t()> MakeProbeOffsetGenerator() const {
+    return [this, usages = segments_.ListUsedSegments()]() -> std::uint64_t {
+      const SegmentUsage& usage = usages[loop_.GenerateRandom() % usages.size()];
+      const std::uint64_t block_count = usage.live_size / kBlockSize;
+      if (block_count == 0) return 0;
+      return geometry_.GetDiskOffset(usage.segment,
+                                     loop_.GenerateRandom() % block_count * kBlockSize);
+    };
+  }
+
+  void SaveRewrittenGeneration(std::uint64_t generation) {
+    Append({.record = SetVariable{Variable::kRewrittenGeneration, generation}});
+  }
 
   std::uint64_t GetUsableSize(std::uint64_t disk_size) const {
     const std::uint64_t log_size = disk_size - std::min(disk_size, kFirstSegmentOffset);
@@ -351,6 +386,7 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
     spdlog::error("{}", failure_.message());
     // First, so that the server stops before it passes the error to a client that could retry.
     ReportFailure();
+    optimizer_.Stop();
     space_.Stop();
     for (AppendTicket& ticket : writer_.Stop()) RejectAppend(std::move(ticket), failure_);
     AdmitAppends();
@@ -394,6 +430,7 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
   IndexCommitter committer_;
   SegmentCleaner cleaner_;
   SpaceManager space_;
+  LayoutOptimizer optimizer_;
   LifetimeGuard guard_;
 };
 

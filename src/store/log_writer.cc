@@ -30,6 +30,7 @@ LogWriter::LogWriter(EventLoop& loop, LogDevice& device, const LogGeometry& geom
                      SegmentTable& segments, const LogCursor& head, Listener& listener)
     : loop_(loop),
       device_(device),
+      scheduler_(device.scheduler()),
       geometry_(geometry),
       segments_(segments),
       listener_(listener),
@@ -47,7 +48,7 @@ std::size_t LogWriter::GetMaxRecordSize() const {
 
 void LogWriter::Append(PendingAppend append) {
   queue_.Push(std::move(append));
-  pacer_.RecordArrival(loop_.Now());
+  backlog_.AddRecord(loop_.Now());
   Resume();
 }
 
@@ -73,15 +74,16 @@ bool LogWriter::CanWrite(std::size_t max_write_count) const {
 
 bool LogWriter::ShouldWriteEarly() const {
   // While a write keeps a fast disk busy, a small second one would only cost CPU time.
-  const std::size_t min_size =
-      write_count_ > 0 && pacer_.IsDiskFast() ? pacer_.GetBatchSize() : pacer_.GetEarlyWriteSize();
+  const std::size_t min_size = write_count_ > 0 && scheduler_.IsWritingFast()
+                                   ? scheduler_.GetBatchSize()
+                                   : scheduler_.GetEarlyWriteSize();
   return CanWrite(kMaxEarlyWriteCount) && queue_.size() >= min_size &&
-         (pacer_.ShouldOverlap() || (committing_count_ == 0 && !IsCommitFull()));
+         (scheduler_.ShouldOverlapCommits() || (committing_count_ == 0 && !IsCommitFull()));
 }
 
 void LogWriter::StartCommitIfDue() {
   if (committing_count_ != 0 || (unflushed_.empty() && queue_.empty())) return;
-  const TimePoint due_time = pacer_.GetDueTime();
+  const TimePoint due_time = scheduler_.GetCommitTime(backlog_);
   if (loop_.Now() < due_time && !IsCommitFull()) {
     if (!commit_timer_.is_pending()) commit_timer_.StartAt(due_time, [this] { Resume(); });
     return;
@@ -91,7 +93,7 @@ void LogWriter::StartCommitIfDue() {
   if (unflushed_.empty()) return;
   committing_count_ = unflushed_.size();
   uncommitted_size_ = 0;
-  pacer_.StartCommit(loop_.Now());
+  backlog_ = {};
 }
 
 void LogWriter::WriteNextBatch(bool starts_commit) {
@@ -112,7 +114,7 @@ void LogWriter::WriteNextBatch(bool starts_commit) {
 LogWriter::Selection LogWriter::SelectRecords() {
   // The last block of a segment is kept for a batch without entries that leads to the next one.
   const std::size_t free_size = geometry_.segment_size - cursor_.offset - kBlockSize;
-  const std::size_t target_size = pacer_.GetBatchSize();
+  const std::size_t target_size = scheduler_.GetBatchSize();
   std::size_t aligned_count = 0;
   Selection selection;
   while (const PendingAppend* candidate = queue_.Peek(segments_)) {
@@ -147,7 +149,6 @@ void LogWriter::WriteBatch(Selection selection, const LogCursor& next, bool star
       selection.data[index] = {};
     }
   }
-  pacer_.RecordWrite(encoded.batch.size);
   const std::size_t fill_size = AddZeros(encoded.batch, buffers);
   is_filling_ = fill_size != 0;
   uncommitted_size_ += encoded.batch.size;
@@ -168,8 +169,8 @@ void LogWriter::WriteBatch(Selection selection, const LogCursor& next, bool star
 }
 
 ByteView LogWriter::MakeContiguous(ByteView head) {
-  if (!pacer_.is_pacing() || write_count_ != 0 || head.size() < kMinContiguousSize ||
-      head.size() > kHugePageSize) {
+  if (!scheduler_.AreWriteOperationsScarce() || write_count_ != 0 ||
+      head.size() < kMinContiguousSize || head.size() > kHugePageSize) {
     return head;
   }
   if (!contiguous_head_) contiguous_head_ = BlockBuffer::AllocateOnHugePages(kHugePageSize);
@@ -182,11 +183,11 @@ std::size_t LogWriter::AddZeros(const LogBatch& batch, std::vector<ByteView>& bu
   const std::uint32_t batch_end = start.offset + batch.size;
   const std::uint64_t end = geometry_.GetDiskOffset(start.segment, batch_end);
   if (end <= written_end_) return 0;
-  const std::size_t fill_size = pacer_.RecordFirstWrite(geometry_.segment_size - batch_end);
+  const std::size_t fill_size = scheduler_.RecordFirstWrite(geometry_.segment_size - batch_end);
   written_end_ = end + fill_size;
   if (fill_size == 0) return 0;
   if (!zeros_) {
-    zeros_ = BlockBuffer::AllocateOnHugePages(ZeroFillPolicy::kMaxFillSize);
+    zeros_ = BlockBuffer::AllocateOnHugePages(IoScheduler::kMaxZeroFillSize);
     std::ranges::fill(zeros_->view(), std::byte{0});
   }
   buffers.push_back(zeros_->view().first(fill_size));
@@ -221,9 +222,8 @@ void LogWriter::FinishCommit(const Status& status) {
   if (is_stopped_) return;
   if (!status.ok()) return listener_.HandleFailure(status);
   is_flushing_ = false;
-  const Duration busy_time = device_.GetWriteBusyTime();
-  pacer_.FinishCommit(loop_.Now(), std::exchange(unmeasured_size_, 0),
-                      busy_time - std::exchange(measured_busy_time_, busy_time));
+  scheduler_.RecordCommit(std::exchange(unmeasured_size_, 0));
+  backlog_.last_event_time = loop_.Now();
   FlushedBatches flushed;
   for (; committing_count_ > 0; --committing_count_, unflushed_.pop_front()) {
     SF_CHECK(unflushed_.front().is_written);  // I8

@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "store/append_queue.h"
-#include "store/commit_pacer.h"
 #include "store/log_device.h"
 
 namespace stripeflow {
@@ -17,7 +16,7 @@ struct FlushedBatches {
 
 // Group commit: gathers queued records into batches, and writes each with one disk operation. Large
 // batches are written early, on a fast disk also during a flush. A commit writes the remainder of
-// the queue and then flushes; CommitPacer decides when.
+// the queue and then flushes; the IoScheduler decides when.
 class LogWriter {
  public:
   class Listener {
@@ -64,7 +63,7 @@ class LogWriter {
   void Advance();
   bool CanWrite(std::size_t max_write_count) const;
   bool ShouldWriteEarly() const;
-  bool IsCommitFull() const { return uncommitted_size_ >= pacer_.GetMaxCommitSize(); }
+  bool IsCommitFull() const { return uncommitted_size_ >= scheduler_.GetMaxCommitSize(); }
   // With `starts_commit`, the only write of a commit also carries its flush.
   void WriteNextBatch(bool starts_commit);
   void StartCommitIfDue();
@@ -73,7 +72,7 @@ class LogWriter {
   // Returns `head`, or a copy on a huge page where that saves scarce operations. The copy lasts
   // until no write is in progress.
   ByteView MakeContiguous(ByteView head);
-  // Appends zeros to the `buffers` of `batch` if the pacer asks for them. Returns their size.
+  // Appends zeros to the `buffers` of `batch` if the scheduler asks for them. Returns their size.
   std::size_t AddZeros(const LogBatch& batch, std::vector<ByteView>& buffers);
   void FinishWrite(LogPosition position, const Status& status);
   void FlushIfWritten();
@@ -81,6 +80,7 @@ class LogWriter {
 
   EventLoop& loop_;
   LogDevice& device_;
+  IoScheduler& scheduler_;
   const LogGeometry geometry_;
   SegmentTable& segments_;
   Listener& listener_;
@@ -99,9 +99,8 @@ class LogWriter {
   std::size_t committing_count_ = 0;
   // The size of the batches that no commit covers yet.
   std::size_t uncommitted_size_ = 0;
-  CommitPacer pacer_;
+  CommitBacklog backlog_;
   std::uint64_t unmeasured_size_ = 0;
-  Duration measured_busy_time_{};
   Timer commit_timer_;
   // Zeros are being written where the next batch starts, so it must wait.
   bool is_filling_ = false;

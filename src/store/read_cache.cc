@@ -33,11 +33,12 @@ std::uint32_t ReadCache::FindPreviousEnd(LogOffset position) const {
 
 ReadCache::Slot& ReadCache::Insert(LogOffset start, std::uint32_t size) {
   SF_CHECK(size <= slot_size_ && pinned_.size() < slot_count_);
-  const bool is_full = pinned_.size() + prefetched_.size() + delivered_.size() == slot_count_;
-  if (delivered_.size() > slot_count_ / kDeliveredDivisor || (is_full && prefetched_.empty())) {
+  const bool is_full =
+      pinned_.size() + reserved_.size() + prefetched_.size() + delivered_.size() == slot_count_;
+  if (delivered_.size() > slot_count_ / kDeliveredDivisor) {
     Evict(delivered_);
   } else if (is_full) {
-    Evict(prefetched_);
+    Evict(!prefetched_.empty() ? prefetched_ : !delivered_.empty() ? delivered_ : reserved_);
   }
   Slot& slot = pinned_.emplace_back();
   slot.start = start;
@@ -48,6 +49,14 @@ ReadCache::Slot& ReadCache::Insert(LogOffset start, std::uint32_t size) {
   slot.position = std::prev(pinned_.end());
   index_.emplace(start, &slot);
   return slot;
+}
+
+std::size_t ReadCache::CountNeededSlots(TimePoint now) {
+  while (!reserved_.empty() && reserved_.front().reservation_end <= now) {
+    reserved_.front().reservation_end.reset();
+    MoveTo(prefetched_, reserved_.front());
+  }
+  return pinned_.size() + reserved_.size();
 }
 
 std::byte* ReadCache::TakeBuffer() {
@@ -98,7 +107,7 @@ void ReadCache::Unpin(Slot& slot) {
     return;
   }
   const bool is_delivered = slot.unread_size <= kMaxUnreadSize && slot.unread_size < slot.size;
-  MoveTo(is_delivered ? delivered_ : prefetched_, slot);
+  MoveTo(is_delivered ? delivered_ : slot.reservation_end ? reserved_ : prefetched_, slot);
 }
 
 void ReadCache::Invalidate(Slot& slot) {
@@ -106,6 +115,7 @@ void ReadCache::Invalidate(Slot& slot) {
 }
 
 void ReadCache::Clear() {
+  while (!reserved_.empty()) Evict(reserved_);
   while (!prefetched_.empty()) Evict(prefetched_);
   while (!delivered_.empty()) Evict(delivered_);
   if (!pinned_.empty()) return;

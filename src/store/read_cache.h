@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/event_loop.h"
 #include "base/function.h"
 #include "base/result.h"
 #include "store/block_buffer.h"
@@ -23,7 +24,7 @@ struct LogOffset {
 //
 // A restart reads each byte once, so a slot whose bytes have been delivered is worth less than a
 // prefetched one: such slots get only a small part of the cache. Unused prefetched slots do not
-// displace them from that part.
+// displace them from that part. A slot that a reader is known to need is reserved, and goes last.
 class ReadCache {
  public:
   struct Slot {
@@ -34,6 +35,8 @@ class ReadCache {
     bool is_loading = true;
     // Of all of `bytes()`. The disk's thread may set it while the slot is loading.
     std::optional<std::uint32_t> crc;
+    // Until its bytes are delivered or this time has passed, the slot is reserved.
+    std::optional<TimePoint> reservation_end;
     // Run when loading ends.
     std::vector<Function<void(const Status&)>> waiters;
 
@@ -55,6 +58,8 @@ class ReadCache {
   std::size_t slot_size() const { return slot_size_; }
   std::size_t slot_count() const { return slot_count_; }
   std::size_t pinned_count() const { return pinned_.size(); }
+  // Ends the expired reservations, and counts the slots that are pinned or reserved.
+  std::size_t CountNeededSlots(TimePoint now);
 
   // The first slot of the same generation that ends after `position`, or null.
   Slot* FindFirst(LogOffset position) const;
@@ -88,6 +93,7 @@ class ReadCache {
   std::map<LogOffset, Slot*> index_;
   // Each slot is in one list, the least recently used first.
   std::list<Slot> pinned_;
+  std::list<Slot> reserved_;
   std::list<Slot> prefetched_;
   std::list<Slot> delivered_;
 };

@@ -52,6 +52,7 @@ enum class Variable : std::uint8_t {
   kLostFileIdLimit,  // Tombstones of files with lower ids may be lost on every server.
   kEtcdGeneration,   // These two are the stored EtcdWitness.
   kEtcdLeaseRevision,
+  kRewrittenGeneration,  // Segments up to this generation are rewritten by file.
 };
 
 struct SetVariable {

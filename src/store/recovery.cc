@@ -143,7 +143,8 @@ class Recovery {
       }
     }
     // An old index can lead into a segment that the log has reused since.
-    SF_CO_ASSIGN_OR_RETURN(const auto first, co_await reader.ReadAnyBatch(cursor.segment, 0));
+    BatchReader first_reader(device_, geometry);
+    SF_CO_ASSIGN_OR_RETURN(const auto first, co_await first_reader.ReadAnyBatch(cursor.segment, 0));
     if (first) flushed_position_ = std::max(flushed_position_, first->header.flushed_position);
     for (LogBatch& batch : unverified) {
       // If later flushed batches are missing, the data of this one may be too.

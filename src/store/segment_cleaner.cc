@@ -66,7 +66,7 @@ Task<Status> SegmentCleaner::MoveRecords(std::vector<LiveRecord> records) {
   const Promise<Status> done(loop_);
   if (records.empty()) done.Set({});
   for (LiveRecord& record : records) {
-    moved_size_ += record.entry.data_size;
+    moved_size_ += record.data.view.size();
     append_(std::move(record.entry), std::move(record.data),
             [done, is_last = &record == &records.back()](const Result<Commit>& commit) {
               if (is_last || !commit.ok()) done.Set(commit.status());

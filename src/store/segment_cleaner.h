@@ -11,6 +11,10 @@ namespace stripeflow {
 class SegmentCleaner {
  public:
   using AppendFunction = Function<void(LogEntry, SharedBytes, CommitHandler)>;
+  struct LiveRecord {
+    LogEntry entry;
+    SharedBytes data;
+  };
 
   SegmentCleaner(EventLoop& loop, LogDevice& device, const LogGeometry& geometry,
                  QueryRunner& queries, AppendFunction append);
@@ -20,16 +24,12 @@ class SegmentCleaner {
 
   // After success, the segment has no live record.
   Task<Status> Clean(SegmentUsage victim);
+  // Appends `records` in order.
+  Task<Status> MoveRecords(std::vector<LiveRecord> records);
 
  private:
-  struct LiveRecord {
-    LogEntry entry;
-    SharedBytes data;
-  };
-
   Task<Status> CollectLiveRecords(BatchReader& reader, LogBatch batch,
                                   std::vector<LiveRecord>& records);
-  Task<Status> MoveRecords(std::vector<LiveRecord> records);
 
   EventLoop& loop_;
   LogDevice& device_;

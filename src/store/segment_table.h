@@ -41,6 +41,11 @@ class SegmentTable {
   }
   bool CanWrite(SpaceClass space_class) const;
 
+  // 0 if the segment of `usage` has been reused.
+  std::uint64_t GetLiveSize(const SegmentUsage& usage) const {
+    const Segment& segment = segments_[usage.segment];
+    return segment.generation == usage.generation ? segment.live_size : 0;
+  }
   // Whether `address` still refers to the current use of its segment.
   bool Contains(const DataAddress& address) const;
   // The offset up to which `segment` is immutable for its current use.

@@ -203,10 +203,12 @@ class Store {
   // the cache is full of pinned data. EAGAIN: look the record up again. EIO: the data is damaged.
   // Background reads always go to the disk, and do not prefetch.
   virtual Task<Result<SharedBytes>> ReadData(DataAddress address, IoPriority priority) = 0;
-  // Whether the disk is limited by operations, so that more known addresses save some.
-  virtual bool NeedsReadAhead() const = 0;
-  // Queues the data for the read cache, unless too many such reads are queued.
-  virtual void ReadAhead(const DataAddress& address) = 0;
+  // Whether the disk reaches its bandwidth only if small reads call Prefetch first.
+  virtual bool NeedsPrefetch() const = 0;
+  // Loads the data in the local `range` of `home` into the read cache, when that suits the disk.
+  // A waiting call holds no buffer, so all readers can wait and share operations in log order.
+  // It ignores errors, which the read will meet. `is_sequential`: it continues an earlier read.
+  virtual Task<> Prefetch(FileId file, ServerId home, Extent range, bool is_sequential) = 0;
 };
 
 }  // namespace stripeflow

@@ -7,6 +7,12 @@
 
 namespace stripeflow {
 
+// For each second, and for reads and writes alike. 0 lets the store measure the value.
+struct DiskLimits {
+  std::uint64_t byte_rate = 0;
+  std::uint64_t operation_rate = 0;
+};
+
 struct StoreOptions {
   // Upper bound of the log's size. Space is allocated as it is first used. It may grow between
   // runs; a smaller value only stops further allocation.
@@ -22,6 +28,11 @@ struct StoreOptions {
   // passed. Recovery replays only what follows.
   std::uint64_t checkpoint_size = 256 * kMiB;
   Duration checkpoint_interval = 5s;
+  DiskLimits disk_limits;
+  // Whether a disk that needs large reads is rewritten by file once it has been idle for
+  // `rewrite_idle_time`.
+  bool rewrites_when_idle = true;
+  Duration rewrite_idle_time = 2s;
 };
 
 }  // namespace stripeflow

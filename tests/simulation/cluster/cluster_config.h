@@ -34,7 +34,8 @@ struct ClusterConfig {
                         .read_cache_size = 256 * kKiB,
                         .index_cache_size = 64 * kKiB,
                         .checkpoint_size = 256 * kKiB,
-                        .checkpoint_interval = 1s};
+                        .checkpoint_interval = 1s,
+                        .disk_limits = {.operation_rate = 1'000'000}};
   FlowOptions flows = {.write_pool_size = 128 * kKiB, .read_pool_size = 128 * kKiB};
   EngineOptions engine;
   // Clients gather their socket calls as they do for helper threads.

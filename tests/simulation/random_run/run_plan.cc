@@ -25,6 +25,10 @@ void GenerateLimits(Random& random, ClusterConfig& config) {
   config.lease_duration = random.Choose<Duration>({2s, 4s});
   config.version_lifetime = random.Choose<Duration>({10s, 30s});
   config.store.checkpoint_size = random.Choose({32 * kKiB, 256 * kKiB, 4 * kMiB});
+  // Measured limits, or those of an array, on which reads prefetch and an idle log is rewritten.
+  config.store.disk_limits = random.Choose<DiskLimits>(
+      {config.store.disk_limits, {}, {.byte_rate = 4 * kGiB, .operation_rate = 4000}});
+  config.store.rewrite_idle_time = random.Choose<Duration>({1ms, 2s});
   config.engine.avoids_stragglers = random.Draw(0.85);
   config.engine.slice_size_per_server = random.Choose({1, 4, 32}) * config.chunk_size;
   config.engine.max_slice_count = random.Choose({1, 4});

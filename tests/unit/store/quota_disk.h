@@ -17,8 +17,11 @@ class QuotaDisk final : public simulator::SequentialDisk {
  public:
   QuotaDisk(EventLoop& loop, DiskQuota quota) : loop_(loop), quota_(quota) {}
 
-  void Read(std::uint64_t, std::vector<MutableByteView>, Callback, Completion on_done) override {
-    Complete(loop_.Now(), std::move(on_done));
+  void set_quota(DiskQuota quota) { quota_ = quota; }
+
+  void Read(std::uint64_t, std::vector<MutableByteView> buffers, Callback,
+            Completion on_done) override {
+    Complete(ChargeQuota(1, buffers[0].size()), std::move(on_done));
   }
   void Allocate(std::uint64_t, std::uint64_t, Completion on_done) override {
     Complete(loop_.Now(), std::move(on_done));
@@ -82,7 +85,7 @@ class QuotaDisk final : public simulator::SequentialDisk {
   }
 
   EventLoop& loop_;
-  const DiskQuota quota_;
+  DiskQuota quota_;
   TimePoint period_end_ = loop_.Now() - kPeriod;
   double operation_balance_ = 0;
   double byte_balance_ = 0;

@@ -22,8 +22,11 @@ constexpr std::size_t kPoolChunkCount = 896;
 // Holds only zeros, and serves reads in the order of their arrival.
 class ModelDisk final : public simulator::SequentialDisk {
  public:
-  ModelDisk(EventLoop& loop, DiskModel model)
-      : loop_(loop), model_(model), time_(loop.Now() - 1ms * (loop.GenerateRandom() % 100)) {}
+  ModelDisk(EventLoop& loop, DiskKind model, std::size_t quota_size)
+      : loop_(loop),
+        model_(model),
+        quota_size_(quota_size),
+        time_(loop.Now() - 1ms * (loop.GenerateRandom() % 100)) {}
 
   void Read(std::uint64_t /*offset*/, std::vector<MutableByteView> buffers, Callback inspect,
             Completion on_done) override {
@@ -38,16 +41,17 @@ class ModelDisk final : public simulator::SequentialDisk {
   void Write(std::uint64_t, std::vector<ByteView>, Completion) override { SF_CHECK(false); }
   void Flush(Completion) override { SF_CHECK(false); }
   void Allocate(std::uint64_t, std::uint64_t, Completion) override { SF_CHECK(false); }
+  void set_model(DiskKind model) { model_ = model; }
 
  private:
   TimePoint ReserveTime(std::size_t size) {
-    if (model_ == DiskModel::kSeeking) {
+    if (model_ == DiskKind::kSeeking) {
       return time_ = std::max(time_, loop_.Now()) + 2ms + Duration(10ms) * size / kMiB;
     }
-    while (loop_.Now() >= time_ + 100ms || used_size_ >= 10 * kMiB ||
-           (model_ == DiskModel::kArray && operation_count_ == 40)) {
+    while (loop_.Now() >= time_ + 100ms || used_size_ >= quota_size_ ||
+           (model_ == DiskKind::kArray && operation_count_ == 40)) {
       time_ += 100ms;
-      used_size_ -= std::min<std::size_t>(used_size_, 10 * kMiB);
+      used_size_ -= std::min<std::size_t>(used_size_, quota_size_);
       operation_count_ = 0;
     }
     used_size_ += size;
@@ -60,7 +64,8 @@ class ModelDisk final : public simulator::SequentialDisk {
   }
 
   EventLoop& loop_;
-  const DiskModel model_;
+  DiskKind model_;
+  const std::size_t quota_size_;
   TimePoint time_;  // The start of the quota's period, or the end of the last operation.
   std::size_t used_size_ = 0;
   std::size_t operation_count_ = 0;
@@ -86,8 +91,7 @@ SegmentTable MakeSegmentTable(std::size_t chunk_count) {
   return {StoreOptions(), kSegmentSize, usages, {.generation = segment + 1, .segment = segment}};
 }
 
-// Returns the addresses by writer and call. In each round of the log, a quarter of the writers are
-// late, so they drift apart.
+// Returns the addresses by writer and call.
 std::vector<DataAddress> LayOutCheckpoint(const RestartWorkload& workload) {
   std::mt19937 engine;
   std::vector<std::size_t> writers(workload.writer_count);
@@ -97,27 +101,34 @@ std::vector<DataAddress> LayOutCheckpoint(const RestartWorkload& workload) {
   std::vector<std::size_t> call_counts(workload.writer_count);
   for (std::size_t chunk_index = 0; chunk_index < addresses.size();) {
     for (const std::size_t writer : writers) {
-      if (call_counts[writer] == workload.call_count_per_writer || engine() % 4 == 0) continue;
-      addresses[writer * workload.call_count_per_writer + call_counts[writer]++] =
-          GetChunkAddress(chunk_index++);
+      std::size_t& call = call_counts[writer];
+      if (call == workload.call_count_per_writer || engine() % 100 < workload.late_percent)
+        continue;
+      do {
+        addresses[writer * workload.call_count_per_writer + call++] =
+            GetChunkAddress(chunk_index++);
+      } while (workload.is_rewritten && call < workload.call_count_per_writer &&
+               call * kChunkSize % kRunSize != 0);
     }
   }
   return addresses;
 }
 
 struct ModelServer {
-  ModelServer(EventLoop& loop, const RestartWorkload& workload, const SegmentTable& segments)
-      : disk(loop, workload.disk),
+  ModelServer(EventLoop& loop, const RestartWorkload& workload, const SegmentTable& segments,
+              std::size_t quota_size)
+      : disk(loop, workload.is_limited_late ? DiskKind::kFlash : workload.disk, quota_size),
         device(loop, disk),
         reader(loop, device, {.segment_size = kSegmentSize}, segments,
                {.read_cache_size = workload.cache_size}),
-        buffers(loop, kPoolChunkCount) {}
+        buffers(loop, kPoolChunkCount) {
+    device.EnableProbes([] { return [] { return std::uint64_t{0}; }; });
+  }
 
   ModelDisk disk;
   LogDevice device;
   LogReader reader;
   Semaphore buffers;
-  std::size_t flow_count = 0;
 };
 
 class RestartModel {
@@ -128,11 +139,19 @@ class RestartModel {
         call_count_(workload.writer_count * workload.call_count_per_writer),
         segments_(MakeSegmentTable(call_count_)),
         addresses_(LayOutCheckpoint(workload)) {
-    while (servers_.size() < workload.server_count)
-      servers_.emplace_back(loop, workload, segments_);
+    while (servers_.size() < workload.server_count) {
+      const bool is_last = servers_.size() + 1 == workload.server_count;
+      servers_.emplace_back(loop, workload, segments_,
+                            10 * kMiB * (is_last ? workload.slowest_percent : 100) / 100);
+    }
   }
 
   Task<RestartResult> Run() {
+    for (ModelServer& server : servers_) {
+      co_await server.device.Probe();
+      server.disk.set_model(workload_.disk);
+    }
+    co_await SleepFor(loop_, 1s);
     const TimePoint start_time = loop_.Now();
     const auto run_reader = [this](std::size_t rank) { return RunReader(rank); };
     co_await ForEachConcurrently(workload_.reader_count, workload_.reader_count, run_reader);
@@ -158,17 +177,32 @@ class RestartModel {
 
   // Stands for a read flow.
   Task<> ReadChunk(ModelServer& server, std::size_t call) {
-    ++server.flow_count;
-    const Semaphore::Permit buffer = co_await server.buffers.Acquire();
-    const std::size_t file_call_count =
-        workload_.is_shared_file ? call_count_ : workload_.call_count_per_writer;
-    if (!workload_.is_random && (call + 1) % file_call_count != 0 &&
-        2 * server.flow_count <= kPoolChunkCount && server.reader.NeedsReadAhead()) {
-      server.reader.ReadAhead(addresses_[call + 1]);
+    const IoScheduler& scheduler = server.device.scheduler();
+    Semaphore::Permit buffer;
+    if (!scheduler.NeedsLargeReads()) buffer = co_await server.buffers.Acquire();
+    if (scheduler.NeedsLargeReads()) {
+      buffer.reset();
+      Task<> prefetch = server.reader.Prefetch(PlanCall(call));
+      co_await prefetch;
+      buffer = co_await server.buffers.Acquire();
     }
     const auto data = co_await server.reader.ReadThroughCache(addresses_[call], false);
-    --server.flow_count;
     SF_CHECK(data.ok());
+  }
+
+  std::vector<PrefetchRange> PlanCall(std::size_t call) const {
+    const std::size_t file_call_count =
+        workload_.is_shared_file ? call_count_ : workload_.call_count_per_writer;
+    const std::size_t first_call = call - call % file_call_count;
+    const Extent range = {(call - first_call) * kChunkSize, kChunkSize};
+    const Extent lookup = GetPrefetchLookupRange(range);
+    std::vector<StoredFragment> fragments;
+    for (std::uint64_t offset = lookup.offset;
+         offset < std::min(lookup.end(), file_call_count * kChunkSize); offset += kChunkSize) {
+      fragments.push_back(
+          {{{.extents = {{offset, kChunkSize}}}}, addresses_[first_call + offset / kChunkSize]});
+    }
+    return PlanPrefetch(std::move(fragments), range, !workload_.is_random);
   }
 
   EventLoop& loop_;

@@ -8,7 +8,7 @@
 namespace stripeflow::store_test {
 
 // A disk of 100 MiB/s.
-enum class DiskModel : std::uint8_t {
+enum class DiskKind : std::uint8_t {
   kFlash,    // A quota of bytes for each 100 ms.
   kArray,    // Also a quota of 400 operations a second.
   kSeeking,  // Each operation takes 2 ms in addition to its transfer.
@@ -16,12 +16,20 @@ enum class DiskModel : std::uint8_t {
 
 // A checkpoint of which each call left one chunk on each server, and its readers.
 struct RestartWorkload {
-  DiskModel disk = DiskModel::kArray;
+  DiskKind disk = DiskKind::kArray;
   std::size_t writer_count = 256;
   std::size_t reader_count = 256;
   std::size_t call_count_per_writer = 64;
   std::size_t server_count = 2;
   std::size_t cache_size = 64 * kMiB;
+  // In each round of the log, this share of the writers is late, so they drift apart.
+  std::uint32_t late_percent = 25;
+  // Each run of a file is contiguous, as after idle time.
+  bool is_rewritten = false;
+  // The disks have no limit on their operations until the readers start.
+  bool is_limited_late = false;
+  // The last server's disk has this much of the others' bandwidth.
+  std::uint32_t slowest_percent = 100;
   // A shared file is logged in rank order, and separate files in the order of their creation.
   bool is_shared_file = false;
   // Otherwise each reader takes an equal, contiguous part of the checkpoint.

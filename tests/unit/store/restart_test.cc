@@ -18,12 +18,49 @@ TEST(RestartTest, OtherProcessCountsShareTheOperationsOfAnArray) {
   EXPECT_GT(SimulateRestart({.reader_count = 384, .is_shared_file = true}).mib_per_second, 66);
 }
 
+// Ten times the default cache, and more readers than the servers have buffers.
+constexpr RestartWorkload kFullFanIn = {.writer_count = 4000,
+                                        .reader_count = 4000,
+                                        .call_count_per_writer = 10,
+                                        .cache_size = 128 * kMiB,
+                                        .late_percent = 2};
+
+TEST(RestartTest, ThousandsOfReadersSweepTheLogOfAnArray) {
+  for (const bool is_limited_late : {false, true}) {
+    RestartWorkload workload = kFullFanIn;
+    workload.is_limited_late = is_limited_late;
+    const RestartResult result = SimulateRestart(workload);
+    EXPECT_GT(result.mib_per_second, 92) << "is_limited_late=" << is_limited_late;
+  }
+}
+
+TEST(RestartTest, ThousandsOfReadersInAnotherOrderReadNothingInVainOnFlash) {
+  RestartWorkload workload = kFullFanIn;
+  workload.disk = DiskKind::kFlash;
+  workload.reader_count = 3040;
+  const RestartResult result = SimulateRestart(workload);
+  EXPECT_GT(result.mib_per_second, 97);
+  EXPECT_LT(result.read_amplification, 1.005);
+}
+
+TEST(RestartTest, ARewrittenArraySuitsAnyNumberOfReadersAlsoIfOneServerFallsBehind) {
+  for (const std::size_t reader_count : {100, 3040, 4000}) {
+    RestartWorkload workload = kFullFanIn;
+    workload.is_rewritten = true;
+    workload.reader_count = reader_count;
+    workload.slowest_percent = 90;
+    // A reader that ends within a run leaves the rest of it unused.
+    if (reader_count == 3040) workload.call_count_per_writer = 30;
+    EXPECT_GT(SimulateRestart(workload).mib_per_second, 80) << "reader_count=" << reader_count;
+  }
+}
+
 TEST(RestartTest, AnotherProcessCountSharesSeeks) {
-  EXPECT_GT(SimulateRestart({.disk = DiskModel::kSeeking, .reader_count = 192}).mib_per_second, 35);
+  EXPECT_GT(SimulateRestart({.disk = DiskKind::kSeeking, .reader_count = 192}).mib_per_second, 35);
 }
 
 TEST(RestartTest, AnotherProcessCountWastesLittleOnFlash) {
-  EXPECT_GT(SimulateRestart({.disk = DiskModel::kFlash, .reader_count = 192}).mib_per_second, 97);
+  EXPECT_GT(SimulateRestart({.disk = DiskKind::kFlash, .reader_count = 192}).mib_per_second, 97);
 }
 
 TEST(RestartTest, RandomReadsKeepTheOperationRateAndDoNotStarve) {

@@ -80,7 +80,8 @@ class SimulatedStore {
   StoreOptions options = {.capacity = 32 * kSegmentSize,
                           .chunk_size = kChunkSize,
                           .segment_size = kSegmentSize,
-                          .read_cache_size = 64 * kChunkSize};
+                          .read_cache_size = 64 * kChunkSize,
+                          .disk_limits = {.operation_rate = 1'000'000}};
   Incarnation incarnation = 0;
 
  private:

@@ -28,6 +28,12 @@ class Server final : LogWriter::Listener {
         superblock_(loop, device_, {}, nullptr),
         writer_(loop, device_, kGeometry, segments_, {}, *this) {
     segments_.AddSegments(1024);
+    device_.EnableProbes([] { return [] { return std::uint64_t{0}; }; });
+  }
+
+  Task<Status> Start() {
+    co_await device_.Probe();
+    co_return Status();
   }
 
   // Commits `size` bytes of data, and raises `durable_end` to `mark_end`.
@@ -92,6 +98,8 @@ class StripedJob {
   }
 
   Outcome Run() {
+    for (Server& server : servers_) EXPECT_TRUE(simulator_.RunTask(server.Start()).ok());
+    simulator_.RunFor(1s);
     const TimePoint start = loop_.Now();
     TaskGroup writers(loop_);
     for (std::uint64_t rank = 0; rank < workload_.writer_count; ++rank) {
@@ -157,7 +165,7 @@ TEST(StripedWriterTest, SmallCallsOnFlashWriteNoZeros) {
   EXPECT_LT(outcome.write_amplification, 1.03);
 }
 
-TEST(StripedWriterTest, ATrialOfZerosCostsLittleWhereBandwidthIsTheLimit) {
+TEST(StripedWriterTest, SmallCallsLoseLittleWhereBandwidthIsTheLimit) {
   const Outcome outcome = StripedJob({.mib_per_second = 25}, {}).Run();
   EXPECT_GT(outcome.mib_per_second, 175);
   EXPECT_LT(outcome.write_amplification, 1.05);

@@ -3,12 +3,14 @@
 namespace stripeflow::store_test {
 namespace {
 
-// Stalls as a disk with a quota does, for as long as the store has written no zeros.
-class StallingStore : public SimulatedStore {
+// Its small commits use up the configured operations.
+class ArrayStore : public SimulatedStore {
  public:
-  explicit StallingStore(std::uint64_t seed) : SimulatedStore(seed) {
+  explicit ArrayStore(std::uint64_t seed) : SimulatedStore(seed) {
     options.segment_size = 4 * kMiB;
     options.capacity = 128 * kMiB;
+    options.disk_limits = {.byte_rate = 100 * kMiB, .operation_rate = 400};
+    drive.options().max_latency = 2ms;
   }
 
   // Appends about one chunk each millisecond, and some bursts. Returns those that committed.
@@ -23,9 +25,6 @@ class StallingStore : public SimulatedStore {
       store->Append(std::move(request));
       ++count;
       has_filled |= HasWrittenZeros(committed.size());
-      const bool is_stalled = !has_filled && count % 100 >= 15;
-      drive.options().min_latency = is_stalled ? 1ms * (100 - count % 100) : 50us;
-      drive.options().max_latency = drive.options().min_latency + 2ms;
       if (!has_filled || count % 500 < 50) simulator.RunFor(1ms);
     }
     simulator.RunFor(3ms);
@@ -45,7 +44,7 @@ class StallingStore : public SimulatedStore {
 TEST(ZeroFillTest, ZerosNeverReplaceACommittedRecord) {
   for (std::uint64_t seed = 1; seed <= 5; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
-    StallingStore server(seed);
+    ArrayStore server(seed);
     std::vector<PutFragment> committed;
     ASSERT_OK(server.Restart());
     for (FileId file = 1; file <= 2; ++file) {

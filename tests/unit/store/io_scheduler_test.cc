@@ -1,0 +1,99 @@
+#include "store/io_scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include "simulator/simulator.h"
+#include "store/log_device.h"
+#include "unit/store/quota_disk.h"
+
+namespace stripeflow::store_test {
+namespace {
+
+constexpr DiskQuota kFlash = {.mib_per_second = 100};
+constexpr DiskQuota kArray = {.mib_per_second = 100, .operations_per_second = 400};
+
+class ScheduledDisk {
+ public:
+  explicit ScheduledDisk(DiskQuota quota, DiskLimits limits = {}, std::uint64_t seed = 1)
+      : simulator_(seed), disk(loop_, quota), device(loop_, disk, limits) {
+    device.EnableProbes([this] {
+      ++probe_count;
+      return [] { return std::uint64_t{0}; };
+    });
+    RunTask(device.Probe());
+  }
+
+  // Keeps 16 reads of `size` in progress.
+  void ReadFor(Duration duration, std::size_t size) {
+    const TimePoint end_time = loop_.Now() + duration;
+    const auto read = [&](std::size_t /*index*/) -> Task<> {
+      while (loop_.Now() < end_time) std::ignore = co_await device.ReadRange(0, size);
+    };
+    RunTask(ForEachConcurrently(16, 16, read));
+  }
+  const DiskModel& model() const { return device.scheduler().model(); }
+
+ private:
+  void RunTask(Task<> task) {
+    task.Start();
+    while (!task.is_done()) simulator_.RunFor(1ms);
+  }
+
+  simulator::Simulator simulator_;
+  simulator::Process process_{simulator_, "host"};
+  EventLoop& loop_ = process_.loop();
+
+ public:
+  QuotaDisk disk;
+  LogDevice device;
+  int probe_count = 0;
+};
+
+TEST(IoSchedulerTest, TheProbeFindsTheSameOperationRateEveryTime) {
+  for (const double rate : {100, 400, 1600}) {
+    for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+      const ScheduledDisk server({.operations_per_second = rate}, {}, seed);
+      EXPECT_NEAR(server.model().GetOperationRate(Direction::kRead), rate, rate / 50);
+    }
+  }
+}
+
+TEST(IoSchedulerTest, SaturationShowsTheBandwidth) {
+  for (const double rate : {25, 400}) {
+    ScheduledDisk server({.mib_per_second = rate});
+    server.ReadFor(3s, 64 * kKiB);
+    EXPECT_NEAR(server.model().GetByteRate(Direction::kRead) / kMiB, rate, rate / 10);
+    EXPECT_FALSE(server.device.scheduler().NeedsLargeReads());
+    EXPECT_EQ(server.device.scheduler().GetSpareReadSize(), 0);
+  }
+}
+
+TEST(IoSchedulerTest, ItFollowsALimitThatAppearsAndDisappears) {
+  ScheduledDisk server(kFlash);
+  server.ReadFor(2s, 64 * kKiB);
+  server.disk.set_quota(kArray);
+  server.ReadFor(1500ms, 64 * kKiB);
+  EXPECT_TRUE(server.device.scheduler().NeedsLargeReads());
+  EXPECT_NEAR(server.model().GetBalancedSize(Direction::kRead), 256 * kKiB, 32 * kKiB);
+  server.disk.set_quota(kFlash);
+  server.ReadFor(1500ms, 64 * kKiB);
+  EXPECT_FALSE(server.device.scheduler().NeedsLargeReads());
+}
+
+TEST(IoSchedulerTest, ASteadyLoadIsRarelyProbed) {
+  for (const DiskQuota quota : {kFlash, kArray}) {
+    ScheduledDisk server(quota);
+    server.ReadFor(1min, 64 * kKiB);
+    EXPECT_LE(server.probe_count, 3);
+  }
+}
+
+TEST(IoSchedulerTest, ConfiguredLimitsAreNeitherProbedNorChanged) {
+  ScheduledDisk server(kFlash, {.byte_rate = 50 * kMiB, .operation_rate = 200});
+  server.ReadFor(20s, 64 * kKiB);
+  EXPECT_EQ(server.probe_count, 0);
+  EXPECT_EQ(server.model().GetBalancedSize(Direction::kRead), 256 * kKiB);
+}
+
+}  // namespace
+}  // namespace stripeflow::store_test
