@@ -82,6 +82,22 @@ run_b6() {
   done
 }
 
+# One unit for each call and server, as on 64 servers with 4 MiB calls; 20 times the servers' caches.
+run_b16() {
+  local workload=(--processes 4000 --transfer-size 512KiB --total-size 20000MiB)
+  create_capped_disks 8 4096
+  for pattern in file-per-process shared; do
+    cap_disks flash 100
+    local read_options=(--processes 3040)
+    measure_checkpoint "B16 flash $pattern, 3040 readers" "${workload[@]}" --pattern "$pattern"
+    cap_disks array 100
+    idle_seconds=300 measure_checkpoint "B16 array $pattern, 3040 readers after idle time" \
+      "${workload[@]}" --pattern "$pattern"
+    read_options=()
+    measure_checkpoint "B16 array $pattern" "${workload[@]}" --pattern "$pattern"
+  done
+}
+
 run_b8() {
   restart_first_server() {
     sleep 2

@@ -10,9 +10,11 @@
 namespace stripeflow {
 namespace {
 
-// The headroom is a 32nd of the file system, at most 1 GiB.
-constexpr std::uint64_t kHeadroomDivisor = 32;
-constexpr std::uint64_t kMaxHeadroom = 1 * kGiB;
+// The headroom is a 32nd of a small file system, and at least 1 GiB of a larger one. A compaction
+// can triple the index, which takes about a thousandth of the log.
+constexpr std::uint64_t kSmallHeadroomDivisor = 32;
+constexpr std::uint64_t kLargeHeadroomDivisor = 256;
+constexpr std::uint64_t kMinLargeHeadroom = 1 * kGiB;
 
 // Device numbers are unique only under one running kernel.
 std::uint64_t GetKernelId() {
@@ -30,8 +32,10 @@ std::optional<DiskSpace> QueryDiskSpace(int descriptor) {
     return std::nullopt;
   }
   const std::uint64_t free_size = space.f_bavail * space.f_frsize;
+  const std::uint64_t total_size = space.f_blocks * space.f_frsize;
   const std::uint64_t headroom =
-      std::min({free_size, kMaxHeadroom, space.f_blocks * space.f_frsize / kHeadroomDivisor});
+      std::min({free_size, total_size / kSmallHeadroomDivisor,
+                std::max(kMinLargeHeadroom, total_size / kLargeHeadroomDivisor)});
   return DiskSpace{.size = static_cast<std::uint64_t>(file.st_size),
                    .free_size = free_size - headroom,
                    .file_system_id = GetKernelId() + space.f_fsid + file.st_dev};

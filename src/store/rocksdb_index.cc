@@ -144,7 +144,7 @@ class RocksDbIndex final : public Index {
 rocksdb::BlockBasedTableOptions MakeTableOptions(std::size_t cache_size) {
   rocksdb::BlockBasedTableOptions table;
   table.block_cache = rocksdb::NewLRUCache(cache_size, /*num_shard_bits=*/2);
-  table.block_size = 8 * kKiB;
+  table.block_size = 4 * kKiB;
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(/*bits_per_key=*/10));
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table.partition_filters = true;
@@ -161,8 +161,13 @@ rocksdb::Options MakeOptions(std::size_t cache_size) {
   options.memtable_whole_key_filtering = true;
   options.memtable_prefix_bloom_size_ratio = 0.02;
   options.allow_concurrent_memtable_write = false;
-  options.level_compaction_dynamic_level_bytes = true;
-  options.max_bytes_for_level_base = 64 * kMiB;
+  // A checkpoint extends thousands of files at once, so each flush overlaps the whole index.
+  // Leveled compaction would rewrite a level for every few flushes. See journal/index-choice.md.
+  options.compaction_style = rocksdb::kCompactionStyleUniversal;
+  options.level0_file_num_compaction_trigger = 8;
+  options.compaction_options_universal.size_ratio = 100;
+  options.compaction_options_universal.min_merge_width = 4;
+  options.compaction_options_universal.max_size_amplification_percent = 150;
   options.target_file_size_base = 32 * kMiB;
   options.max_open_files =
       static_cast<int>(std::clamp<std::uint64_t>(GetDescriptorLimit() / 16, 20, 512));

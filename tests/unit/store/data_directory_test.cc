@@ -78,7 +78,8 @@ TEST_F(DamagedIndexTest, DamageThatOpeningFindsIsRepaired) {
     SCOPED_TRACE(name_part);
     path_ = parent_.GetPath(name_part);
     WriteAndClose(0);
-    test::DamageIndexFiles(path_, name_part);
+    // Of a table, opening reads the first block.
+    test::DamageIndexFiles(path_, name_part, name_part[0] == '.' ? 8 : 2);
     ASSERT_OK(Restart());
     EXPECT_FALSE(store().HasLostRecords());
     EXPECT_OK(Verify());
