@@ -20,6 +20,8 @@ class UpCommand final : public Command {
                        fmt::format("Number of storage servers (default: {})", kDefaultServerCount),
                        1, kMaxLocalServerCount);
     options.AddPathList("disks", layout_.disks, "One directory for each storage server's data");
+    options.AddInteger("failure-domains", layout_.domain_count,
+                       "Put server i in domain i mod N, as if on N hosts", 1, kMaxLocalServerCount);
     options.AddInteger("metas", layout_.meta_count, "Number of metadata services (default: 1)", 1,
                        kMaxMetadataProcessCount);
     options.AddInteger("etcd-members", layout_.etcd_count, "Number of etcd members (default: 1)", 1,

@@ -1,3 +1,5 @@
+#include <sys/utsname.h>
+
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -18,6 +20,12 @@ namespace {
 
 constexpr std::size_t kMaxNetworkThreadCount = 64;
 
+Result<std::string> GetHostName() {
+  utsname names{};
+  if (::uname(&names) != 0) return MakeSystemError("uname");
+  return std::string(names.nodename);
+}
+
 class ServerCommand : public Command {
  public:
   void DefineOptions(OptionSet& options) override {
@@ -35,6 +43,8 @@ class ServerCommand : public Command {
                    "Address for clients, if not the bound one. A name is resolved at the start, "
                    "and port 0 is the bound port")
         .SetValueName("HOST:PORT");
+    options.AddString("failure-domain", server_options_.failure_domain,
+                      "Servers with the same name may be lost together (default: the host name)");
     monitoring_.Define(options);
     options.AddSize("pool-size", server_options_.flows.write_pool_size, "Memory for write buffers");
     options.AddSize("cache-size", store_options_.read_cache_size,
@@ -60,6 +70,9 @@ class ServerCommand : public Command {
       SF_RETURN_IF_ERROR(ValidateAddress(address).WithContext("--meta"));
     }
     SF_RETURN_IF_ERROR(ValidateAddress(server_options_.listen_address).WithContext("--listen"));
+    if (server_options_.failure_domain.empty()) {
+      SF_ASSIGN_OR_RETURN(server_options_.failure_domain, GetHostName());
+    }
     // Otherwise every client process would look up every server's name.
     server_options_.advertised_address = MakeAddressNumeric(server_options_.advertised_address);
     server_options_.flows.read_pool_size = store_options_.read_cache_size / 2;
@@ -101,11 +114,11 @@ class ServerCommand : public Command {
   // Giving up this disk's records while another disk is being rebuilt would be a double loss.
   std::optional<LossPermit> GetLossPermit(const ClusterView& view) const {
     const ServerId id = server_options_.server_id;
-    const bool is_covered =
-        view.settings.redundancy == Redundancy::kParity &&
-        std::ranges::none_of(view.servers, [id](const ServerInfo& server) {
-          return server.id != id && (server.is_degraded || server.HasAbsentDisk());
-        });
+    const bool is_covered = view.settings.redundancy == Redundancy::kParity &&
+                            std::ranges::none_of(view.servers, [&](const ServerInfo& server) {
+                              return !view.AreLostTogether(server.id, id) &&
+                                     (server.is_degraded || server.HasAbsentDisk());
+                            });
     if (!is_covered && !server_options_.accepts_data_loss) return std::nullopt;
     return LossPermit{view.settings.cluster_id, id};
   }

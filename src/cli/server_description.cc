@@ -24,6 +24,7 @@ Json DescribeServer(const ServerSnapshot& server) {
   Json description = {{"id", server.info.id},           {"state", server.GetState()},
                       {"address", server.info.address}, {"incarnation", server.info.incarnation},
                       {"is_slow", server.IsSlow()},     {"is_draining", server.info.is_draining}};
+  description["failure_domain"] = server.info.domain.configured_name;
   if (server.info.IsActing()) description["acting_owner"] = server.info.shard.acting_owner;
   if (!server.status.ok()) {
     description["error"] = server.status.status().message();

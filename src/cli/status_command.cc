@@ -4,6 +4,7 @@
 #include "cli/server_description.h"
 #include "cluster/daemon.h"
 #include "cluster/diagnosis.h"
+#include "cluster/protection.h"
 
 namespace stripeflow {
 namespace {
@@ -70,6 +71,11 @@ class StatusCommand final : public Command {
     } else {
       report["error"] = snapshot.metadata_status.message();
     }
+    const Protection protection = AssessProtection(snapshot);
+    report["is_protected"] = protection.exposure.empty();
+    if (!protection.exposure.empty()) report["exposure"] = protection.exposure;
+    report["failure_domain_count"] = protection.domain_count;
+    report["parity_fraction"] = protection.parity_fraction;
     report["problems"] = DescribeProblems(*monitor, snapshot);
     is_json_ ? PrintJson(report) : PrintReport(report, snapshot);
     return {};
@@ -146,6 +152,14 @@ class StatusCommand final : public Command {
                                     : "redundancy: " + FormatField(report, "redundancy");
     fmt::print("{}\n{} of {} servers are healthy; {}\n", FormatTable("lllrrrl", rows),
                healthy_count, snapshot.servers.size(), summary);
+    if (report.value("redundancy", "") == "parity") {
+      fmt::print("{} failure domains; parity adds at least {:.1f}%; {}\n",
+                 FormatField(report, "failure_domain_count"),
+                 100 * report["parity_fraction"].get<double>(),
+                 report.contains("exposure")
+                     ? "not protected: " + EscapeControlCharacters(FormatField(report, "exposure"))
+                     : "protected");
+    }
     for (const Json& problem : report["problems"]) {
       fmt::print("PROBLEM {}\n", EscapeControlCharacters(problem.get<std::string>()));
     }

@@ -11,6 +11,14 @@ constexpr std::size_t kMaxNamedServerCount = 3;
 
 }  // namespace
 
+const Placement& Call::GetPlacement() {
+  if (placement_view_ != engine_.meta.cached_view()) {
+    placement_view_ = engine_.meta.cached_view();
+    placement_ = Placement(*placement_view_, layout());
+  }
+  return placement_;
+}
+
 std::size_t Call::GetFlowChunkCount() const {
   return std::clamp<std::size_t>(options().slice_size_per_server / GetChunkSize(), 1,
                                  kMaxFlowChunkCount);

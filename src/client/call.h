@@ -8,6 +8,7 @@
 #include "client/server_pool.h"
 #include "client/staging.h"
 #include "client/write_order.h"
+#include "protocol/placement.h"
 
 namespace stripeflow::client {
 
@@ -70,6 +71,8 @@ class Call {
     return {ENOLCK, "the fence rejected the call"};
   }
 
+  // By the latest view. The next call may replace the result's contents.
+  const Placement& GetPlacement();
   std::size_t GetChunkSize() const { return servers().GetSettings().chunk_size; }
   // The most chunks in one flow.
   std::size_t GetFlowChunkCount() const;
@@ -103,6 +106,8 @@ class Call {
   TimePoint deadline_;
   std::list<const ServerRequest*> requests_;
   std::string last_failover_;
+  Placement placement_;
+  std::shared_ptr<const ClusterView> placement_view_;
 };
 
 }  // namespace stripeflow::client

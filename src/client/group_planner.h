@@ -3,6 +3,8 @@
 #include <cstddef>
 #include <vector>
 
+#include "protocol/placement.h"
+
 namespace stripeflow::client {
 
 struct FragmentIndex {
@@ -11,13 +13,17 @@ struct FragmentIndex {
   bool operator==(const FragmentIndex&) const = default;
 };
 
-// Divides the fragments of one slice into parity groups of similar size. Share `n` has
-// `fragment_counts[n]` fragments. A group has at most one fragment of each share and at most
-// `max_member_count` in all.
+struct ShareShape {
+  DomainId domain = 0;
+  std::size_t fragment_count = 0;
+};
+
+// Divides the fragments of one slice into parity groups of similar size. A group has at most one
+// fragment of each domain and at most `max_member_count` in all.
 //
 // Members are neighbors in the file, so that a reader often has a whole group in its buffer. Rows
 // start at share `rotation`, which spreads the servers that are left over as holders.
-std::vector<std::vector<FragmentIndex>> PlanGroups(const std::vector<std::size_t>& fragment_counts,
+std::vector<std::vector<FragmentIndex>> PlanGroups(const std::vector<ShareShape>& shares,
                                                    std::size_t max_member_count,
                                                    std::size_t rotation);
 

@@ -11,13 +11,18 @@ constexpr int kMaxDelegateCount = 4;
 
 // A delegate outside the fragment's group keeps that group whole; otherwise it is split later.
 ServerId ChooseDelegate(Call& call, const PendingFragment& fragment) {
-  const std::vector<ServerId> candidates =
-      ExcludeServers(ListPreferredServers(call), {fragment.member.fragment.home});
-  if (fragment.group == nullptr) return ChooseServer(call, candidates);
-  if (candidates.size() < 2) return kNoServer;  // The parity needs one of them.
-  std::vector<ServerId> group_servers = fragment.group->ListMemberServers();
-  group_servers.push_back(fragment.group->holder);
-  const std::vector<ServerId> outside = ExcludeServers(candidates, std::move(group_servers));
+  const ServerId home = fragment.member.fragment.home;
+  const std::vector<ServerId> preferred = ListPreferredServers(call);
+  if (!call.has_parity()) return ChooseServer(call, ExcludeServers(preferred, {home}));
+  const Placement& placement = call.GetPlacement();
+  const std::vector<ServerId> candidates = placement.ListDelegates(home, preferred);
+  std::vector<ServerId> occupied;
+  if (fragment.group != nullptr) {
+    occupied = fragment.group->ListMemberServers();
+    std::erase(occupied, home);
+    occupied.push_back(fragment.group->holder);
+  }
+  const std::vector<ServerId> outside = placement.ExcludeDomains(candidates, std::move(occupied));
   return ChooseServer(call, outside.empty() ? candidates : outside);
 }
 
@@ -38,15 +43,15 @@ Task<Status> TryDelegate(WriteSlice& slice, PendingFragment& fragment, ServerId 
 Task<Status> WriteToRequiredDelegate(WriteSlice& slice, PendingFragment& fragment) {
   Call& call = slice.call;
   const ServerId home = fragment.member.fragment.home;
-  std::vector<ServerId> excluded(1, home);
-  for (const ServerId server : call.layout().servers) {
-    if (call.servers().IsActing(server)) excluded.push_back(server);
-  }
+  std::vector<ServerId> disk_servers = call.layout().servers;
+  std::erase_if(disk_servers, [&](ServerId server) { return call.servers().IsActing(server); });
+  const std::vector<ServerId> delegates =
+      call.GetPlacement().ListDelegates(home, std::move(disk_servers));
+  const std::vector<ServerId> excluded = ExcludeServers(call.layout().servers, delegates);
   ServerSelector selector(call);
   for (int attempt = 0; attempt == 0 || call.servers().IsActing(home); ++attempt) {
-    // The parity needs a third server.
-    if (ExcludeServers(call.layout().servers, excluded).size() < 2) {
-      co_return MakeError(kFencedError, "server {} has failed over, and too few others remain",
+    if (delegates.empty()) {
+      co_return MakeError(kFencedError, "server {} has failed over, and too few domains remain",
                           home);
     }
     ServerId delegate = attempt < kMaxDelegateCount ? ChooseDelegate(call, fragment) : kNoServer;

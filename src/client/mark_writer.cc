@@ -46,6 +46,7 @@ class MirroredMarkWriter {
       }
       if (status.code() == kFencedError) {
         call_.RecordFailover(status);
+        call_.servers().RefreshView();
         co_await SleepFor(call_.loop(), ComputeBackoff(call_.loop(), fence_count_++));
       } else {
         SF_CO_RETURN_IF_ERROR(selector_.RecordFailure(mirror, status));
@@ -55,7 +56,9 @@ class MirroredMarkWriter {
 
  private:
   Task<Result<ServerId>> ChooseMirror() {
-    const std::vector<ServerId> excluded(1, primary_);
+    const Placement& placement = call_.GetPlacement();
+    domain_revision_ = placement.revision();
+    const std::vector<ServerId> excluded = placement.ExpandToDomains({primary_});
     const std::vector<ServerId> preferred = selector_.ListPreferred(excluded);
     if (preferred.empty()) co_return co_await selector_.ChooseFallback(excluded);
     co_return FindSuccessor(preferred, primary_);
@@ -77,7 +80,10 @@ class MirroredMarkWriter {
   // Starts the primary's copy in `primary_copy`, and returns the outcome of the mirror's.
   Task<Status> SendCopies(Dependency primary, ServerId mirror,
                           std::optional<RunningTask<Status>>& primary_copy) {
-    MarkRequest request{.file = call_.file(), .mark = mark_, .dependencies = {primary}};
+    MarkRequest request{.file = call_.file(),
+                        .mark = mark_,
+                        .dependencies = {primary},
+                        .domain_revision = domain_revision_};
     SF_CO_ASSIGN_OR_RETURN(const Dependency dependency,
                            co_await GetDependency(mirror, RetryPolicy::kOnlyBusy));
     request.dependencies.push_back(dependency);
@@ -90,6 +96,7 @@ class MirroredMarkWriter {
   SizeMark mark_;
   ServerId primary_;
   ServerSelector selector_;
+  Revision domain_revision_ = 0;  // Of the placement that chose the mirror.
   int fence_count_ = 0;
 };
 
@@ -124,7 +131,7 @@ Task<Status> WriteAroundSlowHome(Call& call, SizeMark mark) {
   ServerPool& servers = call.servers();
   if (call.options().avoids_stragglers && servers.write_loads().IsSlow(mark.home)) {
     const std::vector<ServerId> preferred = ListPreferredServers(call);
-    if (preferred.size() >= (call.has_parity() ? 2 : 1)) {
+    if (call.GetPlacement().CountDomains(preferred) >= (call.has_parity() ? 2 : 1)) {
       const ServerId primary = FindSuccessor(preferred, mark.home);
       FailoverWatch watch(call, primary, servers.write_loads(), servers.GetCommitTimeout());
       Status status = co_await watch.Run(WriteCopies(call, mark, primary));

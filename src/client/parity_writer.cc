@@ -31,6 +31,7 @@ class ParityFlow final : public WriteFlow {
   void SendChunk(std::size_t /*chunk_index*/) override {
     ParityData message{.is_resent = std::exchange(group_.was_sent, true)};
     if (!group_.is_pinned) message.age_us = ToMicroseconds(call().loop().Now() - start_time_);
+    message.domain_revision = group_.domain_revision;
     message.group.id = call().loop().GenerateRandom();
     message.group.members.reserve(group_.fragments.size());
     for (const PendingFragment* fragment : group_.fragments) {
@@ -93,34 +94,38 @@ Task<Status> WriteHalves(WriteSlice& slice, const PendingGroup& group) {
   co_return co_await writes.Wait();
 }
 
-bool HasDuplicates(std::vector<ServerId> servers) {
-  std::ranges::sort(servers);
-  return std::ranges::adjacent_find(servers) != servers.end();
-}
-
 }  // namespace
 
 Task<Status> WriteParity(WriteSlice& slice, PendingGroup& group) {
   Call& call = slice.call;
   ServerSelector selector(call);
   for (int fence_count = 0;;) {
-    const std::vector<ServerId> member_servers = group.ListMemberServers();
+    const Placement& placement = call.GetPlacement();
+    group.domain_revision = placement.revision();
+    const std::vector<ServerId> member_servers =
+        placement.ExpandToDomains(group.ListMemberServers());
     const std::vector<ServerId> preferred = selector.ListPreferred(member_servers);
-    if (HasDuplicates(member_servers) || (preferred.empty() && group.fragments.size() > 1)) {
+    if (!group.IsDispersed(placement) || (preferred.empty() && group.fragments.size() > 1)) {
       co_return co_await WriteHalves(slice, group);
+    }
+    if (preferred.empty() && ExcludeServers(call.layout().servers, member_servers).empty()) {
+      // The domains have changed since the delegate was chosen.
+      SF_CO_RETURN_IF_ERROR(co_await WriteFragmentToHome(slice, *group.fragments[0]));
+      continue;
     }
     if (preferred.empty()) {
       SF_CO_ASSIGN_OR_RETURN(group.holder, co_await selector.ChooseFallback(member_servers));
     } else if (std::ranges::find(preferred, group.holder) == preferred.end()) {
       group.holder = ChooseServer(call, preferred);
     }
-    SF_CHECK(std::ranges::count(member_servers, group.holder) == 0);  // I13
+    SF_CHECK(std::ranges::count(member_servers, group.holder) == 0);  // I19
     FailoverWatch watch = selector.MakeWatch(group.holder);
     const bool allows_bypass = call.options().avoids_stragglers && !preferred.empty();
     Status status = co_await watch.Run(SendParity(slice, group, group.holder, allows_bypass));
     if (status.ok()) co_return status;
     if (status.code() == kFencedError) {
       call.RecordFailover(status);
+      call.servers().RefreshView();
       co_await SleepFor(call.loop(), ComputeBackoff(call.loop(), fence_count++));
       SF_CO_RETURN_IF_ERROR(co_await ResendFencedMembers(slice, group));
       group.is_pinned = true;

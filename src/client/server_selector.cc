@@ -19,6 +19,18 @@ std::vector<ServerId> ListPreferredServers(Call& call) {
   return servers;
 }
 
+std::size_t GetMaxMemberCount(Call& call, const std::vector<ServerId>& preferred) {
+  const Placement& placement = call.GetPlacement();
+  const std::size_t domain_count = placement.CountDomains(call.layout().servers);
+  std::size_t usable_count = placement.CountDomains(preferred);
+  // Otherwise the disks beside a slow or absent one would be its only delegates.
+  if (usable_count == domain_count && preferred.size() < call.layout().servers.size() &&
+      domain_count > 3)
+    --usable_count;
+  // When most domains seem to be in trouble, smaller groups would only add to the load.
+  return std::min(std::max(usable_count, domain_count / 2 + 1) - 1, kMaxGroupMemberCount);
+}
+
 std::vector<ServerId> ExcludeServers(std::vector<ServerId> servers,
                                      std::vector<ServerId> excluded) {
   std::ranges::sort(excluded);

@@ -11,6 +11,9 @@ namespace stripeflow::client {
 // Returns the responsive servers of the set that are not slow, in layout order.
 std::vector<ServerId> ListPreferredServers(Call& call);
 
+// The most members that leave room for delegates and the holder on the `preferred` servers.
+std::size_t GetMaxMemberCount(Call& call, const std::vector<ServerId>& preferred);
+
 // Keeps the order of `servers`.
 std::vector<ServerId> ExcludeServers(std::vector<ServerId> servers, std::vector<ServerId> excluded);
 

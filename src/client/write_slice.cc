@@ -10,13 +10,6 @@
 namespace stripeflow::client {
 namespace {
 
-// Each member needs a preferred server, as its home or its delegate, and so does the parity.
-std::size_t GetMaxMemberCount(std::size_t preferred_count, std::size_t server_count) {
-  // When most servers seem to be in trouble, smaller groups would only add to the load.
-  const std::size_t usable_count = std::max(preferred_count, server_count / 2 + 1);
-  return std::min(usable_count - 1, kMaxGroupMemberCount);
-}
-
 void SealGroup(PendingGroup& group) {
   for (PendingFragment* fragment : group.fragments) {
     fragment->Seal();
@@ -55,6 +48,15 @@ std::vector<ServerId> PendingGroup::ListMemberServers() const {
   return servers;
 }
 
+bool PendingGroup::IsDispersed(const Placement& placement) const {
+  DomainOccupancy occupancy(placement);
+  return std::ranges::all_of(fragments, [&](const PendingFragment* fragment) {
+    const GroupMember& member = fragment->member;
+    return occupancy.Occupy(member.fragment.home,
+                            member.delegate ? member.delegate->server : member.fragment.home);
+  });
+}
+
 void PendingShare::AcceptGrant(const VersionGrant& new_grant) {
   if (grant) return;
   grant = new_grant;
@@ -78,19 +80,22 @@ void WriteSlice::AddShare(Share<WriteExtent>& source, WriteOrder::Entry& order,
 
 void WriteSlice::PlanParity() {
   const std::vector<ServerId> preferred = ListPreferredServers(call);
-  std::vector<std::size_t> fragment_counts;
-  fragment_counts.reserve(shares.size());
-  for (const PendingShare& share : shares) fragment_counts.push_back(share.fragments.size());
+  const Placement& placement = call.GetPlacement();
+  std::vector<ShareShape> shapes;
+  shapes.reserve(shares.size());
+  for (const PendingShare& share : shares) {
+    shapes.push_back({placement.GetDomain(share.home), share.fragments.size()});
+  }
   const auto plan =
-      PlanGroups(fragment_counts, GetMaxMemberCount(preferred.size(), call.layout().servers.size()),
-                 call.loop().GenerateRandom());
+      PlanGroups(shapes, GetMaxMemberCount(call, preferred), call.loop().GenerateRandom());
   groups.resize(plan.size());
   for (std::size_t group_index = 0; group_index < plan.size(); ++group_index) {
     PendingGroup& group = groups[group_index];
     for (const FragmentIndex& index : plan[group_index]) {
       group.fragments.push_back(&shares[index.share_index].fragments[index.row_index]);
     }
-    group.holder = ChooseServer(call, ExcludeServers(preferred, group.ListMemberServers()));
+    group.holder =
+        ChooseServer(call, placement.ExcludeDomains(preferred, group.ListMemberServers()));
     for (PendingFragment* fragment : group.fragments) {
       fragment->group = &group;
       fragment->member.fragment.holder_hint = group.holder;

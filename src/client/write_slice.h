@@ -29,6 +29,8 @@ struct PendingGroup {
   void FinishParity();
   // The homes and delegates, with duplicates.
   std::vector<ServerId> ListMemberServers() const;
+  // Whether no two members share a domain.
+  bool IsDispersed(const Placement& placement) const;
 
   std::vector<PendingFragment*> fragments;
   bool was_sent = false;
@@ -36,6 +38,7 @@ struct PendingGroup {
   ServerId holder = kNoServer;  // The planned one.
   ByteVector parity;  // Empty for a group of one, which is sent from the fragment's buffers.
   std::uint32_t crc = 0;
+  Revision domain_revision = 0;  // Of the placement that chose `holder`.
 };
 
 // The fragments of one slice for one home. They have one version.

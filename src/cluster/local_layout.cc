@@ -74,6 +74,36 @@ Status AddServers(const ClusterDirectory& directory, const LocalLayout& layout,
   return {};
 }
 
+Status CheckDomainCount(const LocalLayout& layout, std::uint32_t server_count) {
+  if (layout.domain_count.value_or(0) <= server_count) return {};
+  return MakeError(EINVAL, "--failure-domains {} exceeds the {} servers", *layout.domain_count,
+                   server_count);
+}
+
+// Without `domain_count`, it keeps the present domains, and spreads the other servers over them.
+Status AssignDomains(const ClusterDirectory& directory, std::optional<std::uint32_t> domain_count) {
+  std::vector<std::string> names;
+  for (std::uint32_t index = 0; index < domain_count.value_or(0); ++index) {
+    names.push_back(fmt::format("domain-{}", index));
+  }
+  std::vector<ProcessName> unassigned;
+  for (const ProcessName server : directory.ListProcesses(Role::kServer)) {
+    SF_ASSIGN_OR_RETURN(const ConfigFile file, ConfigFile::Load(directory.GetConfigPath(server)));
+    const std::string name = file.Get("failure_domain");
+    if (domain_count || name.empty()) {
+      unassigned.push_back(server);
+    } else if (std::ranges::find(names, name) == names.end()) {
+      names.push_back(name);
+    }
+  }
+  if (names.empty()) return {};
+  for (const ProcessName server : unassigned) {
+    SF_RETURN_IF_ERROR(
+        UpdateConfig(directory, server, {{"failure_domain", names[server.index % names.size()]}}));
+  }
+  return {};
+}
+
 Result<MetadataAddresses> ReserveAddresses(PortReservation& ports, std::size_t etcd_count,
                                            std::size_t meta_count) {
   MetadataAddresses addresses{.bind_host = ports.host()};
@@ -135,11 +165,13 @@ Status CreateLocalLayout(const ClusterDirectory& directory, LocalLayout layout,
                          PortReservation& ports) {
   SF_ASSIGN_OR_RETURN(const std::uint32_t server_count,
                       GetServerCount(layout, kDefaultServerCount));
+  SF_RETURN_IF_ERROR(CheckDomainCount(layout, server_count));
   SF_RETURN_IF_ERROR(layout.settings.Resolve(server_count));
   SF_ASSIGN_OR_RETURN(
       const MetadataAddresses addresses,
       ReserveAddresses(ports, layout.etcd_count.value_or(1), layout.meta_count.value_or(1)));
   SF_RETURN_IF_ERROR(AddServers(directory, layout, 0, server_count));
+  SF_RETURN_IF_ERROR(AssignDomains(directory, layout.domain_count));
   SF_RETURN_IF_ERROR(CreateSecrets(directory, addresses));
   for (std::uint32_t index = 0; index < addresses.etcd.size(); ++index) {
     const ProcessName name{Role::kEtcd, index};
@@ -161,6 +193,7 @@ Status UpdateLocalLayout(const ClusterDirectory& directory, const LocalLayout& l
                      "remove a server with \"stripeflow server drain\"",
                      next_id - 1, server_count);
   }
+  SF_RETURN_IF_ERROR(CheckDomainCount(layout, server_count));
   SF_RETURN_IF_ERROR(CheckFixedSettings(directory, layout));
   for (const ProcessName server : directory.ListProcesses(Role::kServer)) {
     SF_RETURN_IF_ERROR(UpdateConfig(directory, server, layout.settings.server));
@@ -169,6 +202,7 @@ Status UpdateLocalLayout(const ClusterDirectory& directory, const LocalLayout& l
     SF_RETURN_IF_ERROR(UpdateConfig(directory, meta, layout.settings.meta));
   }
   SF_RETURN_IF_ERROR(AddServers(directory, layout, next_id, server_count));
+  SF_RETURN_IF_ERROR(AssignDomains(directory, layout.domain_count));
 
   SF_ASSIGN_OR_RETURN(MetadataAddresses addresses, ReadAddresses(directory));
   if (is_stopped) SF_RETURN_IF_ERROR(ReplaceTakenPorts(addresses));

@@ -19,6 +19,8 @@ struct LocalLayout {
   std::vector<std::string> disks;
   std::optional<std::uint32_t> meta_count;
   std::optional<std::uint32_t> etcd_count;
+  // Server i is in domain i mod this, as if on that many hosts.
+  std::optional<std::uint32_t> domain_count;
   ProcessSettings settings;
 };
 

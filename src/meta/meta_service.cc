@@ -8,6 +8,7 @@
 #include "etcd/log_ordered_store.h"
 #include "meta/batching_store.h"
 #include "meta/cluster_settings.h"
+#include "meta/failure_domains.h"
 #include "meta/file_attributes.h"
 #include "meta/file_queries.h"
 #include "meta/load_table.h"
@@ -122,6 +123,8 @@ class RunningService final : public MetaService {
     RouteOperation<ShutDownRequest>("shut_down", ShutDownServer);
     RouteOperation<SetDrainingRequest>("set_draining",
                                        std::bind_front(SetDraining, std::ref(views_)));
+    RouteOperation<UpdateDomainRequest>("update_domain",
+                                        std::bind_front(UpdateDomain, std::ref(views_)));
     RouteOperation<RemoveServerRequest>("remove_server", RemoveServer);
     Route<RegisterRequest>("register", std::bind_front(&Membership::Register, &membership_));
     Route<AcceptRestoreRequest>("accept_restore",

@@ -1,6 +1,9 @@
 #include "meta/placement.h"
 
 #include <numeric>
+#include <set>
+
+#include "protocol/placement.h"
 
 namespace stripeflow::meta {
 namespace {
@@ -19,6 +22,18 @@ std::size_t GetStartIndex(FileId id, std::size_t stripe_count, std::size_t serve
   std::size_t step = stripe_count;
   while (std::gcd(step, server_count) != 1) ++step;
   return id % server_count * step % server_count;
+}
+
+// Writes continue during the loss of a domain only if the server set has three.
+void AddMissingDomains(const ClusterView& view, std::span<const ServerId> candidates,
+                       Layout& layout) {
+  constexpr std::size_t kMinDomainCount = 3;
+  std::set<DomainId> domains;
+  for (const ServerId server : layout.servers) domains.insert(view.GetDomain(server));
+  for (const ServerId server : candidates) {
+    if (domains.size() >= kMinDomainCount || layout.servers.size() == kMaxServerSetSize) break;
+    if (domains.insert(view.GetDomain(server)).second) layout.servers.push_back(server);
+  }
 }
 
 }  // namespace
@@ -44,8 +59,16 @@ Result<Layout> ChooseLayout(const ClusterView& view, FileId id, std::uint32_t st
   const std::size_t set_size = std::min(
       {layout.stripe_count + GetSpareCount(layout.redundancy), usable.size(), kMaxServerSetSize});
   const std::size_t start_index = GetStartIndex(id, layout.stripe_count, usable.size());
-  for (std::size_t index = 0; index < set_size; ++index) {
-    layout.servers.push_back(usable[(start_index + index) % usable.size()]);
+  usable = InterleaveDomains(view, std::move(usable));
+  std::ranges::rotate(usable, usable.begin() + start_index);
+  layout.servers.assign(usable.begin(), usable.begin() + set_size);
+  if (layout.redundancy != Redundancy::kParity || view.CountDomains() == 1) return layout;
+  AddMissingDomains(view, std::span(usable).subspan(set_size), layout);
+  if (IsWithinOneDomain(view, layout)) {
+    return MakeError(kMetaUnavailableError,
+                     "a new file needs 2 failure domains, but only \"{}\" has servers that are "
+                     "live and not draining",
+                     view.FindServer(usable[0])->domain.name);
   }
   return layout;
 }

@@ -1,5 +1,6 @@
 #include "meta/registration.h"
 
+#include "meta/failure_domains.h"
 #include "meta/shard_moves.h"
 #include "net/tcp_network.h"
 
@@ -10,8 +11,10 @@ constexpr std::size_t kMaxTextSize = 256;
 
 Status ValidateRequest(const RegisterRequest& request, const ClusterSettings& settings) {
   if (request.server == kNoServer) return MakeError(EINVAL, "server={} is reserved", kNoServer);
-  if (std::max(request.address.size(), request.lock_identity.size()) > kMaxTextSize) {
-    return MakeError(EINVAL, "address or lock_identity exceeds {} bytes", kMaxTextSize);
+  if (std::max({request.address.size(), request.lock_identity.size(),
+                request.failure_domain.size()}) > kMaxTextSize) {
+    return MakeError(EINVAL, "address, lock_identity or failure_domain exceeds {} bytes",
+                     kMaxTextSize);
   }
   if (request.cluster_id != settings.cluster_id) {
     return MakeError(EMEDIUMTYPE, "the disk belongs to cluster_id={:x}, not to cluster_id={:x}",
@@ -150,6 +153,7 @@ Task<Result<RegisterReply>> RegisterServer(Operation& operation, ViewCache& view
   }
   SF_CHECK(!stored.exists() || request.position >= lease.value.position || reply.repair);  // I11
   SF_CHECK(reply.incarnation > record.incarnation);                                        // I12
+  SF_CO_RETURN_IF_ERROR(co_await RegisterDomain(operation, views, request, !stored.exists()));
   record.address = request.address;
   record.incarnation = reply.incarnation;
   record.disk_id = request.disk_id;

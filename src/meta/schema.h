@@ -41,6 +41,7 @@ inline std::string GetNextKey(std::string key) { return std::move(key) + '\0'; }
 inline constexpr const char* kFormatKey = "/stripeflow/format";               // Decimal text.
 inline constexpr const char* kSettingsKey = "/stripeflow/settings";           // ClusterSettings.
 inline constexpr const char* kNextFileIdKey = "/stripeflow/next_file_id";     // FileId.
+inline constexpr const char* kDomainChangeKey = "/stripeflow/domain_change";  // Marker.
 inline constexpr const char* kMembershipKey = "/stripeflow/membership";       // Marker.
 inline constexpr const char* kLastEventKey = "/stripeflow/last_event";        // Marker.
 inline constexpr const char* kLastMutationKey = "/stripeflow/last_mutation";  // Marker.
@@ -56,6 +57,7 @@ inline constexpr Table kEvents{"/stripeflow/event/"};           // Revision, fil
 inline constexpr Table kServers{"/stripeflow/server/"};         // Server id: ServerRecord.
 inline constexpr Table kServerLeases{"/stripeflow/progress/"};  // Server id: ServerProgress.
 inline constexpr Table kShards{"/stripeflow/shard/"};           // Server id: ShardRecord.
+inline constexpr Table kDomains{"/stripeflow/domain/"};         // Server id: ServerDomain.
 inline constexpr Table kSessions{"/stripeflow/session/"};       // Session id: SessionRecord.
 inline constexpr Table kSessionLeases{"/stripeflow/lease/"};    // Session id: SessionLease.
 inline constexpr Table kOrphans{"/stripeflow/orphan/"};         // Session id, file id: Marker.
@@ -152,6 +154,9 @@ inline void ResolveRevision(FileInfo& file, Revision revision) {
 }
 inline void ResolveRevision(CreateReply& reply, Revision revision) {
   ResolveRevision(reply.file, revision);
+}
+inline void ResolveRevision(ServerDomain& domain, Revision revision) {
+  ResolveRevision(domain.regrouped_revision, revision);
 }
 inline void ResolveRevision(TruncateReply& reply, Revision revision) {
   ResolveRevision(reply.last_truncate.revision, revision);

@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "meta/failure_domains.h"
+
 namespace stripeflow::meta {
 
 void WriteServer(Operation& operation, ServerId id, const ServerRecord& record) {
@@ -25,7 +27,11 @@ Task<Result<std::shared_ptr<const ClusterView>>> ViewCache::GetCurrentView(KeyVa
 }
 
 Task<Status> ViewCache::Reload() {
-  const Transaction read{.reads = {{kMembershipKey}, kServers.GetRange(), kShards.GetRange()}};
+  const Transaction read{.reads = {{kMembershipKey},
+                                   kServers.GetRange(),
+                                   kShards.GetRange(),
+                                   kDomains.GetRange(),
+                                   {kDomainChangeKey}}};
   SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(read));
   ClusterView view{.settings = settings(), .has_failover = view_->has_failover};
   std::map<ServerId, ShardState> shards;
@@ -49,6 +55,7 @@ Task<Status> ViewCache::Reload() {
                             .is_shut_down = record.is_shut_down,
                             .shard = shards[id]});
   }
+  SF_CO_RETURN_IF_ERROR(AddDomains(result.ranges[3], result.ranges[4], view));
   view_ = std::make_shared<const ClusterView>(std::move(view));
   co_return Status();
 }

@@ -120,7 +120,8 @@ struct ParityData {
   bool is_resent = false;
   // How long the slice has been running. Nullopt once the writer has pinned every member.
   std::optional<std::uint64_t> age_us;
-  SF_FIELDS(group, is_resent, age_us)
+  Revision domain_revision = 0;  // See Placement::revision.
+  SF_FIELDS(group, is_resent, age_us, domain_revision)
 };
 
 // Everything in the flow or call is durable and visible.
@@ -171,7 +172,8 @@ struct MarkRequest {
   FileId file = 0;
   SizeMark mark;
   std::vector<Dependency> dependencies;
-  SF_FIELDS(file, mark, dependencies)
+  Revision domain_revision = 0;  // See Placement::revision. Only with `dependencies`.
+  SF_FIELDS(file, mark, dependencies, domain_revision)
 };
 
 struct FragmentLocation {

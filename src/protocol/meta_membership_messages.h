@@ -55,6 +55,19 @@ struct ShardState {
             is_retired)
 };
 
+// The lowest server id in a failure domain.
+using DomainId = ServerId;
+
+// The names are empty until the server has registered with one.
+struct ServerDomain {
+  std::string configured_name;
+  // Of the domain in force. It follows `configured_name` when no disk is lost.
+  std::string name;
+  // The server has placed its share of the stored data by the domains of this revision.
+  Revision regrouped_revision = 0;
+  SF_FIELDS(configured_name, name, regrouped_revision)
+};
+
 // While `IsActing()`, the address, the incarnation and the lease are those of the acting owner.
 struct ServerInfo {
   bool IsActing() const { return shard.acting_owner != kNoServer; }
@@ -62,6 +75,7 @@ struct ServerInfo {
   bool HasLiveDisk() const { return is_live && !IsActing(); }
   // Whether some data or parity is only on a disk that the shard has left.
   bool HasAbsentDisk() const { return IsActing() && !shard.is_rebuilt; }
+  DomainId GetDomain() const { return domain_id.value_or(id); }
 
   ServerId id = 0;
   std::string address;
@@ -79,8 +93,10 @@ struct ServerInfo {
   Revision expired_revision = 0;
   bool is_shut_down = false;  // It has released its lease.
   ShardState shard;
+  ServerDomain domain;
+  std::optional<DomainId> domain_id;  // Unset while any server has no domain name.
   SF_FIELDS(id, address, incarnation, is_live, is_degraded, needs_repair, is_draining,
-            expired_revision, is_shut_down, shard)
+            expired_revision, is_shut_down, shard, domain, domain_id)
 };
 
 struct ClusterView {
@@ -88,7 +104,11 @@ struct ClusterView {
   ClusterSettings settings;
   std::vector<ServerInfo> servers;  // By id.
   bool has_failover = false;        // Shards move when their leases end. It needs parity.
-  SF_FIELDS(revision, settings, servers, has_failover)
+  // Of the last change of domains after which stored data may violate I19.
+  Revision domain_revision = 0;
+  // There are several domains, and all data is known to meet I19.
+  bool are_domains_protected = false;
+  SF_FIELDS(revision, settings, servers, domain_revision, are_domains_protected, has_failover)
 
   // Null if there is no such server.
   const ServerInfo* FindServer(ServerId id) const {
@@ -105,10 +125,17 @@ struct ClusterView {
     });
   }
   // The failure domain of the server's disk.
-  std::uint64_t GetDomain(ServerId id) const { return id; }
+  DomainId GetDomain(ServerId id) const {
+    const ServerInfo* server = FindServer(id);
+    return server != nullptr ? server->GetDomain() : id;
+  }
+  std::size_t CountDomains() const {
+    return std::ranges::count_if(
+        servers, [](const ServerInfo& server) { return server.GetDomain() == server.id; });
+  }
   // Whether parity covers the loss of both disks at once.
   bool AreLostTogether(ServerId first, ServerId second) const {
-    return GetDomain(first) == GetDomain(second);
+    return first == second || (are_domains_protected && GetDomain(first) == GetDomain(second));
   }
 };
 
@@ -207,11 +234,12 @@ struct RegisterRequest {
   ServerId acting_owner = kNoServer;
   // After kShardMovedError. It fails with kSupersededError if another disk has registered since.
   bool is_returning = false;
+  std::string failure_domain;  // Empty leaves it unchanged.
   EtcdWitness witness;
   RequestId request_id;
   SF_FIELDS(server, address, cluster_id, disk_id, lock_identity, disk_incarnation, position,
             has_lost_records, accepts_data_loss, expected_incarnation, acting_owner, is_returning,
-            witness, request_id)
+            failure_domain, witness, request_id)
 };
 
 // A deletion or a truncate, as the update that each server of the file's server set merges.
@@ -302,6 +330,16 @@ struct AcceptRestoreRequest {
   static constexpr MessageType kType = 167;
   using Reply = EmptyReply;
   SF_FIELDS()
+};
+
+// Puts the server's configured domain in force if that is due. Otherwise it raises
+// ServerDomain::regrouped_revision.
+struct UpdateDomainRequest {
+  static constexpr MessageType kType = 180;
+  using Reply = EmptyReply;
+  ServerId server = 0;
+  Revision regrouped_revision = 0;
+  SF_FIELDS(server, regrouped_revision)
 };
 
 // ENXIO if there is no such server.

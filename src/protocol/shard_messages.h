@@ -44,7 +44,8 @@ struct ListShardRequest {
 struct RelocationOrder {
   FragmentKey key;
   ServerId delegate = kNoServer;  // For a new copy, if one is needed.
-  SF_FIELDS(key, delegate)
+  bool replaces_copy = false;     // The present delegate leaves no domain for the parity.
+  SF_FIELDS(key, delegate, replaces_copy)
 };
 
 struct Relocation {

@@ -209,7 +209,8 @@ void CatchUp::RescanAbsentPeers() {
 }
 
 void CatchUp::AddLossyPeer(ServerId peer) {
-  marker_.AddLossyPeer(peer);
+  if (!context_.peers.view().AreLostTogether(peer, context_.server_id()))
+    marker_.AddLossyPeer(peer);
   if (!has_returned_ || !lossy_peers_.insert(peer).second) return;
   context_.has_lost_records |=
       !context_.peers.view().AreLostTogether(peer, *lossy_peers_.begin()) ||

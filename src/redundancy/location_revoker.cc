@@ -6,6 +6,15 @@
 #include "redundancy/task_helpers.h"
 
 namespace stripeflow {
+namespace {
+
+// The group is in neither the home's domain nor the delegate's (I19).
+bool MayHoldGroup(const ClusterView& view, ServerId server, const FragmentEntry& entry) {
+  return !view.AreLostTogether(server, entry.fragment.home) &&
+         !view.AreLostTogether(server, entry.delegate);
+}
+
+}  // namespace
 
 LocationRevoker::LocationRevoker(RedundancyContext& context, DamageMarker& marker)
     : context_(context), marker_(marker) {
@@ -28,10 +37,8 @@ Task<Status> LocationRevoker::Revoke(FileId file, const Layout& layout,
   SF_CO_ASSIGN_OR_RETURN(const bool is_damaged, co_await ProbeServerSet(file, layout, entry));
   for (const ServerId server : layout.servers) {
     const ServerInfo* info = view.FindServer(server);
-    // The group is in neither the home's domain nor the delegate's (I19).
-    const bool may_hold_group =
-        !view.AreLostTogether(server, key.home) && !view.AreLostTogether(server, entry.delegate);
-    if ((info != nullptr && info->HasAbsentDisk() && (may_hold_group || is_damaged)) ||
+    if ((info != nullptr && info->HasAbsentDisk() &&
+         (MayHoldGroup(view, server, entry) || is_damaged)) ||
         view.IsActing(server) != context_.peers.view().IsActing(server)) {
       co_return MakeError(kRetryError, "the disk of server={} is absent", server);
     }
@@ -63,8 +70,8 @@ Task<Result<bool>> LocationRevoker::ProbeServerSet(FileId file, const Layout& la
     }
     if (server == entry.delegate) {
       request.delegate.incarnation = reply.incarnation;
-    } else if (server != context_.server_id()) {
-      // The home never holds the group, and its rolled-back disk may list a freed fragment.
+    } else if (MayHoldGroup(context_.peers.view(), server, entry)) {
+      // The home's rolled-back disk may list a freed fragment.
       has_lost_records |= reply.has_lost_records;
     }
     co_return Status();

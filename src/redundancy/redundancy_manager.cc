@@ -7,6 +7,7 @@
 #include "redundancy/pass_worker.h"
 #include "redundancy/protection_check.h"
 #include "redundancy/rebuild.h"
+#include "redundancy/regrouper.h"
 #include "redundancy/relocation.h"
 #include "redundancy/scan_service.h"
 #include "redundancy/scrubber.h"
@@ -48,6 +49,7 @@ struct RedundancyManager::Components {
                              }};
   RelocationService relocation_service{context};
   ShardRebuild shard_rebuild{context};
+  Regrouper regrouper{context};
 };
 
 RedundancyManager::RedundancyManager(EventLoop& loop, Network& network, Service& service,
@@ -76,6 +78,12 @@ Status RedundancyManager::CheckFence(FileId file, const ParityData& parity,
     if (member.delegate) SF_RETURN_IF_ERROR(CheckFence(*member.delegate));
   }
   return components_->pass_service.writer_fence().CheckGroup(file, parity, open_time);
+}
+
+Status RedundancyManager::CheckDomains(Revision domain_revision) const {
+  const Revision current = components_->context.peers.view().domain_revision;
+  if (domain_revision >= current) return {};
+  return MakeError(kFencedError, "domain_revision={} is older than {}", domain_revision, current);
 }
 
 Status RedundancyManager::CheckFragment(FileId file, const FragmentKey& key) {

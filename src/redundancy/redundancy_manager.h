@@ -66,6 +66,7 @@ class RedundancyManager {
   Status CheckFence(const Dependency& dependency) const;
   // `open_time` is when the flow of `parity` arrived.
   Status CheckFence(FileId file, const ParityData& parity, TimePoint open_time) const;
+  Status CheckDomains(Revision domain_revision) const;
   // Call in the same way before appending a client's fragment. Returns kRetryError while a location
   // record with the same key is being revoked, the fragment is being freed, or the file's tombstone
   // may be lost.

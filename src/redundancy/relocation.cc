@@ -9,11 +9,11 @@ namespace {
 
 constexpr std::size_t kConcurrentFragmentCount = 128;
 
-// For each of `keys`, the servers that its home and its groups use.
+// For each of `keys`, the servers that the other parts of its groups use.
 std::map<FragmentKey, std::vector<ServerId>> ListGroupServers(const WindowState& state,
                                                               std::span<const FragmentKey> keys) {
   std::map<FragmentKey, std::vector<ServerId>> servers;
-  for (const FragmentKey& key : keys) servers[key].push_back(key.home);
+  for (const FragmentKey& key : keys) servers.try_emplace(key);
   for (const HeldGroup& held : state.groups) {
     for (const GroupMember& member : held.group.members) {
       const auto used = servers.find(member.fragment.GetKey());
@@ -32,20 +32,21 @@ std::map<FragmentKey, std::vector<ServerId>> ListGroupServers(const WindowState&
 
 }  // namespace
 
-std::vector<RelocationOrder> ChooseDelegates(EventLoop& loop, const ClusterView& view,
-                                             const WindowState& state,
+std::vector<RelocationOrder> ChooseDelegates(EventLoop& loop, const WindowState& state,
                                              const std::vector<ServerId>& candidates,
                                              std::span<const FragmentKey> keys) {
   const auto used_servers = ListGroupServers(state, keys);
   std::vector<RelocationOrder> orders;
   orders.reserve(keys.size());
   for (const FragmentKey& key : keys) {
-    std::set<std::uint64_t> used_domains;
-    for (const ServerId server : used_servers.at(key)) used_domains.insert(view.GetDomain(server));
-    std::vector<ServerId> choices = candidates;
-    std::erase_if(choices, [&](ServerId id) { return used_domains.contains(view.GetDomain(id)); });
-    if (choices.empty()) choices = candidates;
-    orders.push_back({key, choices[loop.GenerateRandom() % choices.size()]});
+    const std::vector<ServerId> delegates = state.placement.ListDelegates(key.home, candidates);
+    std::vector<ServerId> choices = state.placement.ExcludeDomains(delegates, used_servers.at(key));
+    if (choices.empty()) choices = delegates;
+    const FragmentEntry& entry = state.fragments.at(key).entry;
+    const bool leaves_no_holder =
+        entry.state == FragmentState::kRemote &&
+        state.placement.ExcludeDomains(candidates, {key.home, entry.delegate}).empty();
+    orders.push_back({key, choices[loop.GenerateRandom() % choices.size()], leaves_no_holder});
   }
   return orders;
 }
@@ -76,7 +77,7 @@ Task<Result<Relocation>> RelocationService::RelocateFragment(FileId file, Reloca
   SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await context_.store.GetFragment(file, order.key));
   if (!stored) co_return Relocation{RestoreOutcome::kAbsent};
   const FragmentEntry& entry = stored->entry;
-  if (entry.state == FragmentState::kRemote) {
+  if (entry.state == FragmentState::kRemote && !order.replaces_copy) {
     const FetchOptions options;
     const Result<ByteVector> data =
         co_await FetchFragment(context_.peers, entry.delegate, file, entry.fragment, options);

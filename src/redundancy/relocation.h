@@ -9,8 +9,7 @@ namespace stripeflow {
 
 // Proposes a delegate among `candidates` for each of `keys`. It prefers one that leaves the
 // fragment's group in distinct failure domains, so that the group need not be replaced.
-std::vector<RelocationOrder> ChooseDelegates(EventLoop& loop, const ClusterView& view,
-                                             const WindowState& state,
+std::vector<RelocationOrder> ChooseDelegates(EventLoop& loop, const WindowState& state,
                                              const std::vector<ServerId>& candidates,
                                              std::span<const FragmentKey> keys);
 

@@ -96,6 +96,8 @@ Task<Status> WindowPass::Collect(WindowRange range, std::size_t max_live_count) 
 
 Status WindowPass::NoteActingOwners() {
   const ClusterView& view = context_.peers.view();
+  state_.placement = Placement(view, *layout_);
+  const Placement& placement = state_.placement;
   disk_servers_.clear();
   for (const Dependency& home : token_.dependencies) {
     SF_RETURN_IF_ERROR(context_.peers.CheckFence(home));
@@ -106,13 +108,17 @@ Status WindowPass::NoteActingOwners() {
       disk_servers_.push_back(home.server);
     }
   }
-  if (state_.acting_servers.empty()) return {};
-  if (disk_servers_.size() < 2) {
-    return MakeError(kRetryError, "data and parity need 2 disks, but file={} has disk_count={}",
-                     token_.file, disk_servers_.size());
+  if (state_.max_member_count == 0) return {};
+  const std::size_t domain_count = placement.CountDomains(disk_servers_);
+  if (domain_count < 2) {
+    return MakeError(kRetryError, "data and parity need 2 domains with disks, but file={} has {}",
+                     token_.file, domain_count);
+  }
+  for (const ServerId server : placement.ExcludeDomains(servers_, disk_servers_)) {
+    state_.diskless_domains.insert(placement.GetDomain(server));
   }
   state_.has_absent_disk = view.HasAbsentDisk(*layout_);
-  state_.max_member_count = std::min(state_.max_member_count, disk_servers_.size() - 1);
+  state_.max_member_count = std::min(state_.max_member_count, domain_count - 1);
   return {};
 }
 
@@ -292,8 +298,8 @@ Task<Result<std::vector<RestoreOutcome>>> WindowPass::CallRestore(
     SF_CO_RETURN_IF_ERROR(CheckCount(reply.outcomes.size(), keys.size()));
     co_return std::move(reply.outcomes);
   }
-  const RelocateRequest request{token_.file, ChooseDelegates(context_.loop, context_.peers.view(),
-                                                             state_, disk_servers_, keys)};
+  const RelocateRequest request{token_.file,
+                                ChooseDelegates(context_.loop, state_, disk_servers_, keys)};
   SF_CO_ASSIGN_OR_RETURN(const RelocateReply reply,
                          co_await context_.peers.Call(home, request, kDataCallTimeout));
   SF_CO_RETURN_IF_ERROR(CheckCount(reply.relocations.size(), keys.size()));
@@ -346,10 +352,12 @@ GroupMember WindowPass::MakeMember(const PlannedMember& planned, const TrimResul
                      .home_position = trimmed.positions.at(planned.key.home),
                      .is_provisional = planned.is_provisional};
   // The delegate's read error may be transient, so a placeholder keeps the location too. Its holder
-  // must be a third server.
+  // needs another domain.
   const bool stays_remote = !known.is_readable || state_.acting_servers.contains(planned.key.home);
   if (stays_remote && known.entry.state == FragmentState::kRemote &&
-      (known.is_readable || disk_servers_.size() > 2)) {
+      (known.is_readable ||
+       !state_.placement.ExcludeDomains(disk_servers_, {planned.key.home, known.entry.delegate})
+            .empty())) {
     member.delegate = Dependency{.server = known.entry.delegate};
   }
   return member;
@@ -359,11 +367,17 @@ Task<Status> WindowPass::BuildGroup(std::span<const PlannedMember> members,
                                     const TrimResults& trimmed) {
   BuildGroupRequest request{
       .token = token_, .is_placeholder = !state_.fragments.at(members.front().key).is_readable};
-  std::vector<ServerId> holders = disk_servers_;
+  std::vector<ServerId> occupied;
   for (const PlannedMember& member : members) {
     const GroupMember& added = request.members.emplace_back(MakeMember(member, trimmed));
-    std::erase(holders, added.fragment.home);
-    if (added.delegate) std::erase(holders, added.delegate->server);
+    occupied.push_back(added.fragment.home);
+    if (added.delegate) occupied.push_back(added.delegate->server);
+  }
+  std::vector<ServerId> holders =
+      state_.placement.ExcludeDomains(disk_servers_, std::move(occupied));
+  if (holders.empty()) {
+    co_return MakeError(kRetryError, "member_count={} of file={} leaves no domain for the parity",
+                        members.size(), token_.file);
   }
   const std::size_t first_index = context_.loop.GenerateRandom() % holders.size();
   std::rotate(holders.begin(), holders.begin() + first_index, holders.end());

@@ -93,13 +93,14 @@ class Planner {
     });
   }
 
-  // A rebuilt member may be on a server that its group uses already.
+  // I19. The domains may have changed, or a rebuilt member may be in one that its group uses.
   bool IsDispersed(const HeldGroup& held) {
-    if (state_.acting_servers.empty()) return true;
-    std::set<ServerId> servers = {held.holder};
+    DomainOccupancy occupancy(state_.placement);
+    occupancy.Occupy(held.holder, held.holder);
     return std::ranges::all_of(held.group.members, [&](const GroupMember& member) {
       const Item* item = FindItem(member);
-      return item == nullptr || servers.insert(state_.GetLocation(*item->known)).second;
+      return item == nullptr ||
+             occupancy.Occupy(member.fragment.home, state_.GetLocation(*item->known));
     });
   }
 
@@ -288,22 +289,19 @@ class Planner {
              std::tie(left.size, right.member.key.offset);
     });
     auto& groups = plan_.new_groups;
-    std::map<ServerId, std::size_t> next_indexes;  // Each home's groups have increasing indexes.
+    GroupPacker packer(state_.max_member_count);
     for (const Unprotected& fragment : unprotected_) {
-      std::size_t& index = next_indexes[fragment.member.key.home];
-      const ServerId location = state_.GetLocation(state_.fragments.at(fragment.member.key));
-      const auto is_at_location = [&](const PlannedMember& member) {
-        return state_.GetLocation(state_.fragments.at(member.key)) == location;
-      };
-      while (index < groups.size() && (groups[index].size() == state_.max_member_count ||
-                                       (!state_.acting_servers.empty() &&
-                                        std::ranges::any_of(groups[index], is_at_location))))
-        ++index;
+      const FragmentKey& key = fragment.member.key;
+      const DomainId home = state_.placement.GetDomain(key.home);
+      const DomainId location =
+          state_.placement.GetDomain(state_.GetLocation(state_.fragments.at(key)));
+      const bool takes_two_domains = home != location && !state_.diskless_domains.contains(home);
+      const std::size_t index = packer.AddMember(home, location, takes_two_domains ? 2 : 1);
       if (index == groups.size()) {
         groups.emplace_back();
         saved_bytes_ -= fragment.size;
       }
-      groups[index++].push_back(fragment.member);
+      groups[index].push_back(fragment.member);
     }
     for (const PlannedMember& lost : unrecorded_) groups.push_back({lost});
   }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/peer_messages.h"
+#include "protocol/placement.h"
 
 // The reconciler's decisions, as a pure function of the descriptors in one window.
 namespace stripeflow {
@@ -36,6 +37,8 @@ struct WindowState {
   // Includes every group with a member that is not `is_outside`.
   std::vector<HeldGroup> groups;
   std::set<ServerId> repairing_servers;
+  Placement placement;
+  std::set<DomainId> diskless_domains;  // All their servers are acting owners.
   // Their fragments are readable at delegates, and they hold no groups.
   std::set<ServerId> acting_servers;
   // An absent disk holds groups that `groups` lacks, like writers whose groups are still in flight.

@@ -63,6 +63,7 @@ Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request) {
   }
   for (const Dependency& dependency : request.dependencies) {
     SF_CO_RETURN_IF_ERROR(context_.redundancy.CheckFence(dependency));
+    SF_CO_RETURN_IF_ERROR(context_.redundancy.CheckDomains(request.domain_revision));
   }
   Record record = UpdateFile{request.file, {.marks = {request.mark}}};
   SF_CO_ASSIGN_OR_RETURN(const Commit commit,

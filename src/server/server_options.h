@@ -45,6 +45,8 @@ struct ServerOptions {
   std::string advertised_address;
   std::vector<std::string> meta_addresses;
   SecretKey cluster_key{};
+  // Servers with the same name may be lost together (I19).
+  std::string failure_domain;
   // Refuses to start unless the cluster already has `server_id`.
   bool is_replacement = false;
   // Admits a stale disk in a cluster without parity. The lost data then reads as EIO.

@@ -148,6 +148,7 @@ Result<Record> WriteFlow::MakeParityRecord(ParityData message, const Frame& fram
   const ServerContext& context = resources_.context;
   SF_RETURN_IF_ERROR(ValidateGroup(group, context.server_id, context.chunk_size));
   SF_RETURN_IF_ERROR(CheckPayload(frame, group.GetSize(), group.crc));
+  SF_RETURN_IF_ERROR(context.redundancy.CheckDomains(message.domain_revision));
   SF_RETURN_IF_ERROR(context.redundancy.CheckFence(file_, message, open_time_));
   if (message.is_resent) context.redundancy.NoteResentGroup(file_, group);
   return PutGroup{file_, std::move(group)};

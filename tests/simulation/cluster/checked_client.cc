@@ -63,6 +63,10 @@ CheckedClient::CheckedClient(Environment& environment, simulator::Process& proce
 
 CheckedClient::~CheckedClient() { environment_.coverage.AddClient(engine_.statistics()); }
 
+BufferAccess CheckedClient::GetAccess(const Call& call) {
+  return call.start % 2 == 0 ? BufferAccess::kShared : BufferAccess::kExclusive;
+}
+
 Task<Status> CheckedClient::Write(TrackedFile& file, std::vector<Extent> extents,
                                   Duration timeout) {
   const Call call = StartCall("write", DescribeExtents(file, extents), timeout);
@@ -74,8 +78,8 @@ Task<Status> CheckedClient::Write(TrackedFile& file, std::vector<Extent> extents
     parts.push_back({part.offset, part.data});
     if (!part.data.empty()) mutation.size = std::max(mutation.size, part.offset + part.data.size());
   }
-  co_return co_await RunMutation(file, call, mutation,
-                                 engine_.Write(OpenFile(file), parts, call.deadline));
+  co_return co_await RunMutation(
+      file, call, mutation, engine_.Write(OpenFile(file), parts, call.deadline, GetAccess(call)));
 }
 
 Task<Status> CheckedClient::Truncate(TrackedFile& file, std::uint64_t size, Duration timeout) {
@@ -110,7 +114,8 @@ Task<Result<ByteVector>> CheckedClient::Read(TrackedFile& file, std::vector<Exte
   const Call call = StartCall("read", DescribeExtents(file, extents), timeout);
   CallBuffer buffer(extents);
   const Result<std::uint64_t> size = co_await engine_.Read(
-      OpenFile(file), buffer.ListInRandomOrder(environment_.simulator.random()), call.deadline);
+      OpenFile(file), buffer.ListInRandomOrder(environment_.simulator.random()), call.deadline,
+      GetAccess(call));
   const bool is_unrepairable = size.status().code() == EIO &&
                                history_.allowances().has_flipped_bits &&
                                file.oracle.HasUnacknowledgedWrite(extents, call.start);

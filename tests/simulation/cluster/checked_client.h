@@ -48,6 +48,7 @@ class CheckedClient {
     std::string description;
   };
 
+  static BufferAccess GetAccess(const Call& call);
   EngineFilePtr OpenFile(const TrackedFile& file);
   Call StartCall(std::string type, const std::string& arguments, Duration timeout);
   // Reports a violation for an error that is neither a timeout nor `is_permitted`.

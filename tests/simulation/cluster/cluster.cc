@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/peer_messages.h"
+#include "protocol/placement.h"
 
 namespace stripeflow::simulation {
 
@@ -34,10 +35,21 @@ std::vector<Node*> Cluster::ListNodes() const {
   return nodes;
 }
 
+std::vector<ServerId> Cluster::ListDomain(ServerId id) const {
+  const std::string& name = servers_[id]->options().failure_domain;
+  std::vector<ServerId> ids;
+  for (const auto& server : servers_) {
+    const bool is_member = !name.empty() && server->options().failure_domain == name;
+    if (is_member || server->id() == id) ids.push_back(server->id());
+  }
+  return ids;
+}
+
 void Cluster::ReplaceServer(ServerId id) {
   replaced_servers_.push_back(std::move(servers_[id]));
   const std::string host = fmt::format("server{}-{}", id, replaced_servers_.size());
   servers_[id] = std::make_unique<ServerNode>(*this, host, id);
+  servers_[id]->options().failure_domain = replaced_servers_.back()->options().failure_domain;
   servers_[id]->options().is_replacement = true;
   servers_[id]->Start();
   history.allowances().is_disk_damaged = true;
@@ -65,6 +77,16 @@ bool Cluster::RunUntil(const Function<bool()>& is_done, Duration timeout, std::s
     simulator.RunFor(20ms);
   }
   return !history.violation();
+}
+
+bool Cluster::RunUntilDomainsAreProtected() {
+  const auto is_protected = [this] {
+    const ClusterView view = GetView();
+    return view.are_domains_protected && std::ranges::none_of(servers_, [&](const auto& server) {
+             return NeedsDomainChange(view, server->id());
+           });
+  };
+  return RunUntil(is_protected, 10min, "expected the regrouping to end");
 }
 
 ClusterView Cluster::GetView() {

@@ -27,6 +27,8 @@ class Cluster : public Environment {
   // The loop of a process that no fault affects.
   EventLoop& control_loop() { return control_process_.loop(); }
 
+  // The servers that are configured to be in the failure domain of server `id`.
+  std::vector<ServerId> ListDomain(ServerId id) const;
   // Starts server `id` on a new host with an empty drive. The old process is left as it is.
   void ReplaceServer(ServerId id);
   // Whether every server has a lease, and has finished its catch-up, rebuild and re-protection.
@@ -35,6 +37,8 @@ class Cluster : public Environment {
   // violation. After `timeout` it reports the violation that `goal` was not reached.
   bool RunUntil(const Function<bool()>& is_done, Duration timeout, std::string_view goal);
   bool RunUntilHealthy();
+  // Until the configured domains are in force, and all data is placed by them.
+  bool RunUntilDomainsAreProtected();
   // Sends one request with the cluster key, from a host that no fault affects.
   template <typename Request>
   Task<Result<typename Request::Reply>> CallServer(ServerNode& server, Request request,

@@ -16,7 +16,14 @@ namespace stripeflow::simulation {
 
 // The defaults are small, so that little data reaches every limit.
 struct ClusterConfig {
+  // Empty without domains.
+  std::string GetDomainName(ServerId id) const {
+    return domain_count == 0 ? "" : fmt::format("domain-{}", id % domain_count);
+  }
+
   std::uint32_t server_count = 4;
+  std::uint32_t domain_count = 0;
+  bool starts_without_domains = false;  // Like a release that had none.
   std::uint32_t meta_count = 2;
   std::uint32_t client_count = 2;
   Redundancy redundancy = Redundancy::kParity;

@@ -11,8 +11,15 @@ namespace {
 
 using KeySet = std::set<std::pair<FileId, FragmentKey>>;
 
-// The members of the groups whose members all have their data on some server.
-KeySet FindProtectedFragments(const std::vector<FileRecords>& all_records) {
+bool HasDistinctDomains(const Cluster& cluster, ServerId holder, const ParityGroup& group) {
+  std::set<ServerId> domains = {cluster.ListDomain(holder)[0]};
+  return std::ranges::all_of(group.members, [&](const GroupMember& member) {
+    return domains.insert(cluster.ListDomain(member.fragment.home)[0]).second;
+  });
+}
+
+// The members of the groups that meet I19, and whose members all have their data on some server.
+KeySet FindProtectedFragments(const Cluster& cluster, const std::vector<FileRecords>& all_records) {
   KeySet stored_keys;
   for (const FileRecords& records : all_records) {
     for (const StoredFragment& stored : records.fragments) {
@@ -23,6 +30,7 @@ KeySet FindProtectedFragments(const std::vector<FileRecords>& all_records) {
   KeySet protected_keys;
   for (const FileRecords& records : all_records) {
     for (const StoredGroup& stored : records.groups) {
+      if (!HasDistinctDomains(cluster, records.server, stored.group)) continue;
       KeySet keys;
       for (const GroupMember& member : stored.group.members) {
         keys.emplace(records.file, member.fragment.GetKey());
@@ -69,7 +77,7 @@ Status AuditHome(const FileRecords& records, TrackedFile& file, const KeySet& pr
 
 Status AuditProtection(Cluster& cluster) {
   const std::vector<FileRecords> all_records = ListAllRecords(cluster);
-  const KeySet protected_keys = FindProtectedFragments(all_records);
+  const KeySet protected_keys = FindProtectedFragments(cluster, all_records);
   for (const FileRecords& records : all_records) {
     const auto file = cluster.history.files().find(records.file);
     if (file == cluster.history.files().end() || file->second.MayBeDeleted()) continue;

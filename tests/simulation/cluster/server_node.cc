@@ -11,6 +11,9 @@ ServerNode::ServerNode(Environment& environment, std::string host, ServerId id)
   options_.listen_address = this->host() + ":7001";
   options_.meta_addresses = environment.meta_addresses;
   options_.cluster_key = environment.cluster_key;
+  if (!environment.config.starts_without_domains) {
+    options_.failure_domain = environment.config.GetDomainName(id);
+  }
   options_.lock_id = this->host();
   options_.stall_timeout = environment.config.stall_timeout;
   options_.scan_page_size = environment.config.scan_page_size;

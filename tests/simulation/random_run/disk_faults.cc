@@ -57,13 +57,16 @@ Task<> FaultInjector::InjectIoErrors(double DriveOptions::*probability) {
   server.InjectIoErrors(probability, 0);
 }
 
-// A server may lose its disk again during its repair, since that is still one loss.
+// A domain may lose more disks during its repair, since that is still one loss.
 bool FaultInjector::BeginDiskLoss(ServerId id) {
   if (plan_.damage == Damage::kBeyondRedundancy) {
     cluster_.history.allowances().has_lost_data = true;
     return true;
   }
-  if (repairing_server_ != kNoServer && repairing_server_ != id) return false;
+  if (repairing_server_ != kNoServer &&
+      std::ranges::count(ListServersLostWith(id), repairing_server_) == 0) {
+    return false;
+  }
   cluster_.coverage.Add("disk.losses");
   cluster_.coverage.Add("disk.losses_during_repair", repairing_server_ == id);
   repairing_server_ = id;
@@ -71,9 +74,12 @@ bool FaultInjector::BeginDiskLoss(ServerId id) {
 }
 
 Task<> FaultInjector::WatchRepairs() {
+  const auto is_healthy = [this](ServerId id) {
+    return cluster_.servers()[id]->GetStatus().state == ServerState::kHealthy;
+  };
   while (!is_stopped_) {
     if (repairing_server_ != kNoServer &&
-        cluster_.servers()[repairing_server_]->GetStatus().state == ServerState::kHealthy) {
+        std::ranges::all_of(ListServersLostWith(repairing_server_), is_healthy)) {
       cluster_.coverage.Add("disk.repairs_under_load");
       repairing_server_ = kNoServer;
     }
@@ -111,8 +117,7 @@ Task<> FaultInjector::LoadRepair(ServerNode& server) {
   while (is_repairing()) co_await SleepFor(loop_, 10ms);
 }
 
-Task<> FaultInjector::EraseDrive(bool keeps_log) {
-  ServerNode& server = ChooseServer();
+Task<> FaultInjector::EraseDrive(ServerNode& server, bool keeps_log) {
   const Reservation reservation = Reserve(server);
   co_await WaitForDiskWrite(server);
   if (!reservation || !BeginDiskLoss(server.id())) co_return;

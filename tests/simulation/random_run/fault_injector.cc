@@ -14,6 +14,7 @@ FaultInjector::FaultInjector(Cluster& cluster, const RunPlan& plan, Workload& wo
       flipping_server_(ChooseServer().id()) {
   ChooseFaultKinds();
   scope_.Spawn(InjectFaults());
+  if (plan.cluster.starts_without_domains) faults_.Spawn(AssignDomains());
   if (plan.has_straggler) faults_.Spawn(KeepOneDiskSlow());
   if (plan.loses_disks_in_turn) faults_.Spawn(LoseDisksInTurn());
   if (plan.damage == Damage::kDiskLoss) scope_.Spawn(WatchRepairs());
@@ -46,6 +47,12 @@ void FaultInjector::ChooseFaultKinds() {
     kinds_.insert(kinds_.end(), 5, {"flap_server", &FaultInjector::FlapServer});
     if (random_.Draw(0.5)) kinds_.push_back({"hang_disk", &FaultInjector::HangDisk});
     if (random_.Draw(0.5)) kinds_.push_back({"drain_server", &FaultInjector::DrainServer});
+  }
+  if (plan_.cluster.domain_count != 0 && plan_.moves_shards) {
+    kinds_.insert(kinds_.end(), 4, {"take_domain_away", &FaultInjector::TakeDomainAway});
+  }
+  if (plan_.cluster.domain_count != 0 && plan_.damage == Damage::kDiskLoss) {
+    kinds_.insert(kinds_.end(), 3, {"wipe_domain", &FaultInjector::WipeDomain});
   }
   if (plan_.stalls_clients) {
     kinds_.insert(kinds_.end(), 8, {"pause_all_clients", &FaultInjector::PauseAllClients});

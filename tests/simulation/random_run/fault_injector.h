@@ -78,6 +78,12 @@ class FaultInjector {
   Task<> FlapServer();
   Task<> HangDisk();
   Task<> DrainServer();
+  // domain_faults.cc
+  Task<> AssignDomains();
+  // The servers that may lose their disks together with server `id`.
+  std::vector<ServerId> ListServersLostWith(ServerId id) const;
+  Task<> TakeDomainAway();
+  Task<> WipeDomain();
   // disk_faults.cc
   Task<> SlowDisk();
   Task<> SlowDiskOf(ServerNode& server, Duration duration);
@@ -87,9 +93,9 @@ class FaultInjector {
   Task<> InjectIoErrors(double simulator::DriveOptions::*probability);
   Task<> LoseDisksInTurn();
   Task<> LoadRepair(ServerNode& server);
-  Task<> WipeDisk() { return EraseDrive(/*keeps_log=*/false); }
-  Task<> WipeIndex() { return EraseDrive(/*keeps_log=*/true); }
-  Task<> EraseDrive(bool keeps_log);
+  Task<> WipeDisk() { return EraseDrive(ChooseServer(), /*keeps_log=*/false); }
+  Task<> WipeIndex() { return EraseDrive(ChooseServer(), /*keeps_log=*/true); }
+  Task<> EraseDrive(ServerNode& server, bool keeps_log);
   Task<> RollBackDisk() { return RollBackDiskBy(plan_.duration); }
   Task<> RollBackDiskBy(Duration max_age);
   // Returns the server's drive with only some parts of `snapshot`, or with a truncated log.
@@ -110,7 +116,7 @@ class FaultInjector {
   std::vector<FaultKind> kinds_;
   std::set<const Node*> reserved_nodes_;  // Never iterated.
   const ServerId flipping_server_;
-  ServerId repairing_server_ = kNoServer;  // It has lost its disk and is not healthy yet.
+  ServerId repairing_server_ = kNoServer;  // Its domain has lost a disk and is not healthy yet.
   bool may_reject_index_ = false;
   bool is_stopped_ = false;
   TaskScope faults_;

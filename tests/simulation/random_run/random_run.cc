@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include <set>
+#include "protocol/placement.h"
 #include "simulation/cluster/protection_audit.h"
 #include "simulation/cluster/space_usage.h"
 #include "simulation/random_run/fault_injector.h"
@@ -130,16 +131,46 @@ class RandomRun {
       if (status.code() == ENOSPC && allowances_.is_disk_full) return;
       history_.Expect(status, "scrub");
     }
+    if (plan_.cluster.starts_without_domains && !FinishRegrouping()) return;
     if (!allowances_.has_lost_data) ExpectProtection();
-    ServerNode& server = *cluster_.simulator.random().Choose(cluster_.servers());
-    server.ReplaceDrive({});
-    server.Start();
+    for (const ServerId id : ChooseDomain()) {
+      cluster_.servers()[id]->ReplaceDrive({});
+      cluster_.servers()[id]->Start();
+    }
     VerifyFiles();
     WaitForServers();
     VerifyFiles();
   }
 
-  // Without an operator, servers are lost one after another, for as long as three remain for each
+  std::vector<ServerId> ChooseDomain() {
+    return cluster_.ListDomain(cluster_.simulator.random().Choose(cluster_.servers())->id());
+  }
+
+  // Another fault may have prevented the restart that reports a server's domain.
+  bool FinishRegrouping() {
+    // The new groups need room beside the old ones.
+    if (allowances_.is_disk_full) return false;
+    for (const ServerInfo& info : cluster_.GetView().servers) {
+      if (!info.domain.name.empty()) continue;
+      cluster_.servers()[info.id]->Kill();
+      cluster_.servers()[info.id]->Start();
+    }
+    if (!cluster_.RunUntilHealthy() || HasFileWithinOneDomain()) return false;
+    cluster_.coverage.Add("domain.regroupings");
+    return cluster_.RunUntilDomainsAreProtected();
+  }
+
+  // It was created before the domains were known, while the other servers were down.
+  bool HasFileWithinOneDomain() {
+    const ClusterView view = cluster_.GetView();
+    const Result<FilePage> page =
+        cluster_.Run(ChooseClient().meta().Call(ListFilesRequest(), TimePoint::max()));
+    return page.ok() && std::ranges::any_of(page->files, [&](const ListedFile& file) {
+             return IsWithinOneDomain(view, file.layout);
+           });
+  }
+
+  // Without an operator, domains are lost one after another, for as long as two remain for each
   // file.
   void CheckServersThatStayAway() {
     if (!plan_.moves_shards || allowances_.has_lost_data || allowances_.has_flipped_bits ||
@@ -149,26 +180,30 @@ class RandomRun {
     simulator::Random& random = cluster_.simulator.random();
     std::set<ServerId> lost_ids;
     for (int round = 0; round < 3; ++round) {
-      ServerNode& server = *random.Choose(cluster_.servers());
-      if (!lost_ids.insert(server.id()).second) break;
-      server.CutPower();
-      const auto is_lost = [&](ServerId id) { return lost_ids.contains(id); };
+      const std::vector<ServerId> domain = ChooseDomain();
+      if (lost_ids.contains(domain[0])) break;
+      lost_ids.insert(domain.begin(), domain.end());
+      for (const ServerId id : domain) cluster_.servers()[id]->CutPower();
       const auto has_two_survivors = [&](const auto& entry) {
-        const std::vector<ServerId>& ids = entry.second.handle.layout.servers;
-        return std::ssize(ids) - std::ranges::count_if(ids, is_lost) >= 2;
+        std::set<ServerId> domains;
+        for (const ServerId id : entry.second.handle.layout.servers) {
+          if (!lost_ids.contains(id)) domains.insert(cluster_.ListDomain(id)[0]);
+        }
+        return domains.size() >= 2;
       };
       VerifyFiles();
       if (!std::ranges::all_of(history_.files(), has_two_survivors) || !HasOnlyTrackedFiles() ||
           cluster_.servers().size() - lost_ids.size() < 2)
         break;
       CheckWritesSucceed();
-      const auto is_rebuilt = [&] {
-        return cluster_.GetView().FindServer(server.id())->shard.is_rebuilt;
-      };
-      if (!cluster_.RunUntil(is_rebuilt, 10min, "expected a rebuild")) return;
-      cluster_.coverage.Add("shard.rebuilt_for_good");
-      server.ReplaceDrive(random.Draw(0.5) ? server.drive().contents()
-                                           : simulator::DriveContents());
+      for (const ServerId id : domain) {
+        const auto is_rebuilt = [&] { return cluster_.GetView().FindServer(id)->shard.is_rebuilt; };
+        if (!cluster_.RunUntil(is_rebuilt, 10min, "expected a rebuild")) return;
+        cluster_.coverage.Add("shard.rebuilt_for_good");
+        ServerNode& server = *cluster_.servers()[id];
+        server.ReplaceDrive(random.Draw(0.5) ? server.drive().contents()
+                                             : simulator::DriveContents());
+      }
     }
     for (const ServerId id : lost_ids) cluster_.servers()[id]->Start();
     VerifyFiles();

@@ -143,31 +143,44 @@ void FocusOnFailover(Random& random, RunPlan& plan) {
   if (!plan.may_fill_disks_during_faults) config.store.capacity = 128 * kMiB;
 }
 
+void AddFailureDomains(Random& random, ClusterConfig& config) {
+  config.server_count = random.Choose({4, 5, 6, 6, 8});
+  config.domain_count =
+      random.GenerateBetween(2, std::min<std::uint32_t>(config.server_count - 1, 4));
+  config.starts_without_domains = random.Draw(0.25);
+}
+
 }  // namespace
 
 RunPlan GenerateRunPlan(std::uint64_t seed, Focus focus) {
   Random random(~seed);  // The run itself uses `seed`.
   RunPlan plan = GenerateGeneralPlan(random);
   const bool draws_repair = random.Draw(0.25);
-  if (focus == Focus::kRepair || (focus == Focus::kAny && draws_repair))
-    FocusOnRepair(random, plan);
+  const bool draws_focus = focus == Focus::kAny || focus == Focus::kDomains;
+  if (focus == Focus::kDomains) plan.cluster.redundancy = Redundancy::kParity;
+  if (focus == Focus::kRepair || (draws_focus && draws_repair)) FocusOnRepair(random, plan);
   // Only runs without failover roll a disk back by less than a heartbeat.
   plan.cluster.has_failover = plan.cluster.redundancy == Redundancy::kParity && random.Draw(0.5);
   plan.cluster.rebuild_delay = random.Choose<Duration>({0s, 0s, 3s, 20s});
   const bool draws_failover = !draws_repair && random.Draw(0.25);
-  if (focus == Focus::kFailover || (focus == Focus::kAny && draws_failover))
-    FocusOnFailover(random, plan);
+  if (focus == Focus::kFailover || (draws_focus && draws_failover)) FocusOnFailover(random, plan);
+  const bool draws_domains = plan.cluster.redundancy == Redundancy::kParity && random.Draw(0.25);
+  if (focus == Focus::kDomains || (focus == Focus::kAny && draws_domains)) {
+    AddFailureDomains(random, plan.cluster);
+  }
   return plan;
 }
 
 std::string DescribeRunPlan(const RunPlan& plan) {
   constexpr std::array kDamageNames = {"none", "disk-loss", "bit-flips", "beyond-redundancy"};
   return fmt::format(
-      "servers={} parity={} failover={} damage={} in_turn={} small_disks={} chunk_size={} "
+      "servers={} domains={} regroups={} parity={} failover={} damage={} in_turn={} small_disks={} "
+      "chunk_size={} "
       "call_count={}",
-      plan.cluster.server_count, plan.cluster.redundancy == Redundancy::kParity,
-      plan.cluster.has_failover, kDamageNames[static_cast<std::size_t>(plan.damage)],
-      plan.loses_disks_in_turn, plan.has_small_disks, plan.cluster.chunk_size, plan.call_count);
+      plan.cluster.server_count, plan.cluster.domain_count, plan.cluster.starts_without_domains,
+      plan.cluster.redundancy == Redundancy::kParity, plan.cluster.has_failover,
+      kDamageNames[static_cast<std::size_t>(plan.damage)], plan.loses_disks_in_turn,
+      plan.has_small_disks, plan.cluster.chunk_size, plan.call_count);
 }
 
 }  // namespace stripeflow::simulation

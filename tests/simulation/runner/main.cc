@@ -82,6 +82,7 @@ int main(int argument_count, char** arguments) {
   const std::map<std::string, Focus> focus_names = {{"any", Focus::kAny},
                                                     {"general", Focus::kGeneral},
                                                     {"repair", Focus::kRepair},
+                                                    {"domains", Focus::kDomains},
                                                     {"failover", Focus::kFailover}};
   app.add_option("--focus", options.focus, "The kind of plan. A replay needs the same value")
       ->transform(CLI::CheckedTransformer(focus_names));

@@ -1,0 +1,57 @@
+#include "cluster/protection.h"
+
+#include <set>
+
+#include "protocol/placement.h"
+
+namespace stripeflow {
+namespace {
+
+std::string FindServerExposure(const ClusterView& view, const ServerSnapshot& server) {
+  const ServerInfo& info = server.info;
+  if (info.HasAbsentDisk()) return fmt::format("server {} is not rebuilt yet", info.id);
+  if (!info.IsActing() && server.GetState() != "healthy") {
+    return fmt::format("server {} is {}", info.id, server.GetState());
+  }
+  if (info.domain.name.empty())
+    return fmt::format("server {} has not reported its failure domain", info.id);
+  if (NeedsDomainChange(view, info.id)) {
+    return fmt::format("server {} is moving to failure domain {}", info.id,
+                       info.domain.configured_name);
+  }
+  if (view.CountDomains() > 1 && info.domain.regrouped_revision < view.domain_revision) {
+    return fmt::format(
+        "server {} is regrouping its files by failure domain; its log names any file that needs a "
+        "new copy",
+        info.id);
+  }
+  return "";
+}
+
+std::string FindExposure(const ClusterSnapshot& snapshot) {
+  if (!snapshot.metadata_status.ok()) return "the metadata service does not answer";
+  if (snapshot.settings.redundancy != Redundancy::kParity) return "the cluster has no parity";
+  for (const auto* servers : {&snapshot.servers, &snapshot.retired_servers}) {
+    for (const ServerSnapshot& server : *servers) {
+      std::string exposure = FindServerExposure(snapshot.view, server);
+      if (!exposure.empty()) return exposure;
+    }
+  }
+  return "";
+}
+
+}  // namespace
+
+Protection AssessProtection(const ClusterSnapshot& snapshot) {
+  const ClusterView& view = snapshot.view;
+  std::vector<ServerId> servers;
+  std::set<DomainId> domains;
+  for (const ServerInfo& server : view.servers) {
+    if (server.IsActing()) continue;
+    servers.push_back(server.id);
+    domains.insert(view.CountDomains() > 1 ? server.GetDomain() : server.id);
+  }
+  return {FindExposure(snapshot), domains.size(), GetParityFraction(view, servers)};
+}
+
+}  // namespace stripeflow

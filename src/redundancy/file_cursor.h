@@ -1,0 +1,27 @@
+#pragma once
+
+#include "redundancy/context.h"
+
+namespace stripeflow {
+
+// Pages through the files that have this server in their server set.
+class FileCursor {
+ public:
+  explicit FileCursor(RedundancyContext& context) : context_(context) {}
+
+  bool has_more() const { return has_more_; }
+  // After an error, the next call lists the same page.
+  Task<Result<std::vector<ListedFile>>> ListNextPage();
+
+ private:
+  RedundancyContext& context_;
+  FileId next_id_ = 0;
+  bool has_more_ = true;
+};
+
+// Visits those files, at most `concurrency` at a time, and returns their number. It repeats a
+// listing that fails.
+Task<std::uint64_t> ForEachFileOfServer(RedundancyContext& context, std::size_t concurrency,
+                                        Function<Task<>(const ListedFile&)> visit);
+
+}  // namespace stripeflow

@@ -1,0 +1,99 @@
+#include "redundancy/regrouper.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/placement.h"
+#include "protocol/shard_messages.h"
+#include "redundancy/file_cursor.h"
+#include "redundancy/reconcile_range.h"
+#include "redundancy/task_helpers.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr std::size_t kConcurrentFileCount = 8;
+constexpr const char* kTaskName = "the regrouping by failure domain";
+
+}  // namespace
+
+Regrouper::Regrouper(RedundancyContext& context) : context_(context) { tasks_.Spawn(Run()); }
+
+Task<> Regrouper::Run() {
+  for (Revision regrouped_revision = 0;;) {
+    co_await SleepFor(context_.loop, kHeartbeatInterval);
+    const ServerInfo* self = view().FindServer(context_.server_id());
+    if (self == nullptr || !self->domain_id) continue;
+    const Revision revision = view().domain_revision;
+    const bool is_reported = self->domain.regrouped_revision >= revision;
+    // After a failure, the next round tries again.
+    if (NeedsDomainChange(view(), self->id) && CanChangeDomains(view())) {
+      std::ignore = co_await UpdateDomain(0);
+    } else if (!is_reported && view().CountDomains() > 1 && !context_.is_repairing) {
+      if (regrouped_revision != revision) co_await RegroupFiles(revision);
+      if (IsOutdated(revision)) continue;
+      regrouped_revision = revision;
+      std::ignore = co_await UpdateDomain(revision);
+    }
+  }
+}
+
+Task<Status> Regrouper::UpdateDomain(Revision regrouped_revision) {
+  const UpdateDomainRequest request{context_.server_id(), regrouped_revision};
+  const auto reply = co_await context_.meta.Call(request, context_.loop.Now() + kMetaCallTimeout);
+  co_return reply.status();
+}
+
+Task<> Regrouper::RegroupFiles(Revision revision) {
+  if (context_.settings.redundancy != Redundancy::kParity) co_return;
+  // Afterwards, no server accepts a record that was placed by the earlier domains.
+  co_await SleepFor(context_.loop, context_.settings.GetLeaseDuration() * 5 / 4);
+  if (IsOutdated(revision) || view().CountDomains() == view().servers.size()) co_return;
+  co_await context_.store.WaitForPendingAppends();
+  const TimePoint start_time = context_.loop.Now();
+  const auto regroup_file = [&](const ListedFile& file) -> Task<> {
+    if (IsOutdated(revision) || !Placement(view(), file.layout).has_shared_domains()) co_return;
+    const std::string name = fmt::format("the regrouping of file={}", file.id);
+    co_await RetryUntilDone(context_, name, [&] { return CopyMarks(file); });
+    if (file.layout.servers[0] != context_.server_id()) co_return;
+    ReconcileProgress progress{.is_repair = true};
+    const auto reconcile = [&] {
+      return ReconcileRange(context_, file.id, GetCoordinator(file.layout, context_.server_id()),
+                            start_time, progress);
+    };
+    co_await RetryUntilDone(context_, name, reconcile);
+  };
+  co_await ForEachFileOfServer(context_, kConcurrentFileCount, regroup_file);
+  co_await RetryUntilDone(context_, kTaskName, [&] { return CheckServerSets(revision); });
+  spdlog::info("{} ended after {} ms", kTaskName, (context_.loop.Now() - start_time) / 1ms);
+}
+
+Task<Status> Regrouper::CopyMarks(const ListedFile& file) {
+  if (context_.IsActing()) co_return Status();
+  SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context_.store.GetFileState(file.id));
+  if (state.marks.empty() && state.damage_marks.empty()) co_return Status();
+  std::vector<ServerId> targets =
+      Placement(view(), file.layout).ExcludeDomains(file.layout.servers, {context_.server_id()});
+  std::erase_if(targets, [&](ServerId id) {
+    return !context_.peers.Contains(id) || !view().FindServer(id)->HasLiveDisk();
+  });
+  if (targets.empty()) co_return MakeError(kRetryError, "no other domain has a live disk");
+  const MergeStateRequest request{file.id, state};
+  const ServerId target = targets[context_.loop.GenerateRandom() % targets.size()];
+  const auto reply = co_await context_.peers.Call(target, request, kIndexCallTimeout);
+  co_return reply.status();
+}
+
+Task<Status> Regrouper::CheckServerSets(Revision revision) {
+  FileCursor cursor(context_);
+  while (cursor.has_more() && !IsOutdated(revision)) {
+    SF_CO_ASSIGN_OR_RETURN(const std::vector<ListedFile> files, co_await cursor.ListNextPage());
+    for (const ListedFile& file : files) {
+      if (!IsWithinOneDomain(view(), file.layout)) continue;
+      co_return MakeError(
+          kRetryError, "all servers of file={} are in one domain; replace it with a copy", file.id);
+    }
+  }
+  co_return Status();
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,48 @@
+#include "cluster_redundancy/disk_faults.h"
+#include "cluster_redundancy/modeled_file.h"
+
+namespace stripeflow::test {
+namespace {
+
+Arguments AddDomainCount(Arguments arguments, int domain_count) {
+  arguments.insert(arguments.end(), {"--failure-domains", std::to_string(domain_count)});
+  return arguments;
+}
+
+TEST(FailureDomainTest, SurvivesTheLossOfAllDisksOfOneHostUnderLoad) {
+  const TestCluster cluster(AddDomainCount(GetClusterArguments(6), 3));
+  const nlohmann::json status = cluster.GetStatus();
+  EXPECT_EQ(status["is_protected"], true);
+  EXPECT_EQ(status["failure_domain_count"], 3);
+  EXPECT_EQ(status["parity_fraction"], 0.5);
+  EXPECT_EQ(status["servers"][4]["failure_domain"], "domain-1");
+  RandomLoad load(cluster.Connect(), 4, 4 * kMiB);
+  load.WaitForOperations(100);
+  cluster.Kill(Server(1));
+  EXPECT_EQ(cluster.GetStatus()["is_protected"], false);
+  EmptyDisks(cluster, {1, 4});
+  load.WaitForOperations(100);
+  load.Stop();
+  cluster.WaitUntilHealthy();
+  EXPECT_TRUE(load.Verify(cluster.Connect()));
+  EXPECT_THAT(ListDamagedPaths(cluster), ::testing::IsEmpty());
+  EXPECT_EQ(cluster.GetStatus()["is_protected"], true);
+}
+
+TEST(FailureDomainTest, RegroupsTheDataOfOneHostForNewDomains) {
+  const TestCluster cluster(GetClusterArguments(4));
+  EXPECT_EQ(cluster.GetStatus()["failure_domain_count"], 4);
+  EXPECT_EQ(cluster.GetStatus()["is_protected"], true);
+  ModeledFile file(cluster.Connect(), "/file", 1);
+  file.Write(0, 3 * kMiB + 1);
+  const Arguments up = {"cluster", "up", "--dir", cluster.directory().path()};
+  EXPECT_TRUE(FailsWith(cluster.Run(AddDomainCount(up, 5)), "exceeds the 4 servers"));
+  for (const std::uint32_t id : {0, 1, 2, 3}) cluster.Stop(Server(id));
+  ASSERT_TRUE(IsOk(cluster.Run(AddDomainCount(up, 2))));
+  ASSERT_TRUE(WaitUntil([&] { return cluster.GetStatus()["is_protected"] == true; }));
+  EmptyDisks(cluster, {0, 2});
+  EXPECT_TRUE(file.Verify(cluster.Connect()));
+}
+
+}  // namespace
+}  // namespace stripeflow::test
