@@ -24,6 +24,7 @@ Json DescribeServer(const ServerSnapshot& server) {
   Json description = {{"id", server.info.id},           {"state", server.GetState()},
                       {"address", server.info.address}, {"incarnation", server.info.incarnation},
                       {"is_slow", server.IsSlow()},     {"is_draining", server.info.is_draining}};
+  description["is_short_of_space"] = server.info.is_short_of_space;
   description["failure_domain"] = server.info.domain.configured_name;
   if (server.info.IsActing()) description["acting_owner"] = server.info.shard.acting_owner;
   if (!server.status.ok()) {
@@ -60,6 +61,7 @@ std::string FormatServerNotes(const ServerSnapshot& server) {
   if (server.IsSlow()) notes.emplace_back("SLOW");
   if (server.info.IsActing())
     notes.push_back(fmt::format("served by server {}", server.info.shard.acting_owner));
+  if (server.info.is_short_of_space) notes.emplace_back("gets no new files");
   if (server.info.is_draining) notes.emplace_back("draining");
   if (server.status.ok()) {
     const ServerStatus& status = *server.status;

@@ -251,6 +251,17 @@ Task<Result<EmptyReply>> SetDraining(ViewCache& views, Operation& operation,
   co_return EmptyReply();
 }
 
+Task<Result<EmptyReply>> ReportSpace(Operation& operation, const ReportSpaceRequest& request) {
+  SF_CO_RETURN_IF_ERROR(co_await ReadServer(operation, request.server));
+  if (request.is_short_of_space) {
+    operation.Write(kFullServers.GetKey(request.server), Marker());
+  } else {
+    operation.Delete(kFullServers.GetKey(request.server));
+  }
+  operation.Write(kMembershipKey, Marker());
+  co_return EmptyReply();
+}
+
 Task<Result<EmptyReply>> RemoveServer(Operation& operation, const RemoveServerRequest& request) {
   SF_CO_ASSIGN_OR_RETURN(ServerRecord record, co_await ReadServer(operation, request.server));
   if (record.is_removed) co_return EmptyReply();

@@ -49,6 +49,7 @@ class Membership {
 Task<Result<EmptyReply>> ShutDownServer(Operation& operation, const ShutDownRequest& request);
 Task<Result<EmptyReply>> SetDraining(ViewCache& views, Operation& operation,
                                      const SetDrainingRequest& request);
+Task<Result<EmptyReply>> ReportSpace(Operation& operation, const ReportSpaceRequest& request);
 Task<Result<EmptyReply>> RemoveServer(Operation& operation, const RemoveServerRequest& request);
 
 }  // namespace stripeflow::meta

@@ -125,6 +125,7 @@ class RunningService final : public MetaService {
                                        std::bind_front(SetDraining, std::ref(views_)));
     RouteOperation<UpdateDomainRequest>("update_domain",
                                         std::bind_front(UpdateDomain, std::ref(views_)));
+    RouteOperation<ReportSpaceRequest>("report_space", ReportSpace);
     RouteOperation<RemoveServerRequest>("remove_server", RemoveServer);
     Route<RegisterRequest>("register", std::bind_front(&Membership::Register, &membership_));
     Route<AcceptRestoreRequest>("accept_restore",

@@ -25,9 +25,22 @@ std::size_t GetStartIndex(FileId id, std::size_t stripe_count, std::size_t serve
 }
 
 // Writes continue during the loss of a domain only if the server set has three.
+constexpr std::size_t kMinDomainCount = 3;
+
+// Keeps the servers that are short of space if the others have too few domains.
+void RemoveFullServers(const ClusterView& view, std::vector<ServerId>& servers) {
+  std::vector<ServerId> others = servers;
+  std::erase_if(others, [&](ServerId id) { return view.FindServer(id)->is_short_of_space; });
+  if (others.size() == servers.size()) return;
+  const Placement placement(view, {.servers = servers, .redundancy = view.settings.redundancy});
+  const std::size_t min_count =
+      view.settings.redundancy == Redundancy::kParity ? kMinDomainCount : 1;
+  if (placement.CountDomains(others) >= std::min(min_count, placement.CountDomains(servers)))
+    servers = std::move(others);
+}
+
 void AddMissingDomains(const ClusterView& view, std::span<const ServerId> candidates,
                        Layout& layout) {
-  constexpr std::size_t kMinDomainCount = 3;
   std::set<DomainId> domains;
   for (const ServerId server : layout.servers) domains.insert(view.GetDomain(server));
   for (const ServerId server : candidates) {
@@ -47,6 +60,7 @@ Result<Layout> ChooseLayout(const ClusterView& view, FileId id, std::uint32_t st
   for (const ServerInfo& server : view.servers) {
     if (server.HasLiveDisk() && !server.is_draining) usable.push_back(server.id);
   }
+  RemoveFullServers(view, usable);
   const std::size_t required_count = layout.redundancy == Redundancy::kParity ? 2 : 1;
   if (usable.size() < required_count) {
     return MakeError(kMetaUnavailableError,

@@ -58,6 +58,7 @@ inline constexpr Table kServers{"/stripeflow/server/"};         // Server id: Se
 inline constexpr Table kServerLeases{"/stripeflow/progress/"};  // Server id: ServerProgress.
 inline constexpr Table kShards{"/stripeflow/shard/"};           // Server id: ShardRecord.
 inline constexpr Table kDomains{"/stripeflow/domain/"};         // Server id: ServerDomain.
+inline constexpr Table kFullServers{"/stripeflow/full/"};       // Server id: Marker.
 inline constexpr Table kSessions{"/stripeflow/session/"};       // Session id: SessionRecord.
 inline constexpr Table kSessionLeases{"/stripeflow/lease/"};    // Session id: SessionLease.
 inline constexpr Table kOrphans{"/stripeflow/orphan/"};         // Session id, file id: Marker.

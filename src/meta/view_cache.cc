@@ -1,6 +1,7 @@
 #include "meta/view_cache.h"
 
 #include <map>
+#include <set>
 
 #include "meta/failure_domains.h"
 
@@ -31,13 +32,18 @@ Task<Status> ViewCache::Reload() {
                                    kServers.GetRange(),
                                    kShards.GetRange(),
                                    kDomains.GetRange(),
-                                   {kDomainChangeKey}}};
+                                   {kDomainChangeKey},
+                                   kFullServers.GetRange()}};
   SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(read));
   ClusterView view{.settings = settings(), .has_failover = view_->has_failover};
   std::map<ServerId, ShardState> shards;
   for (const KeyValue& entry : result.ranges[2].entries) {
     SF_CO_ASSIGN_OR_RETURN(const ShardRecord record, DecodeValue<ShardRecord>(entry));
     shards[static_cast<ServerId>(kShards.ParseId(entry.key))] = record.state;
+  }
+  std::set<ServerId> full_servers;
+  for (const KeyValue& entry : result.ranges[5].entries) {
+    full_servers.insert(static_cast<ServerId>(kFullServers.ParseId(entry.key)));
   }
   for (const KeyValue& marker : result.ranges[0].entries) view.revision = marker.revision;
   for (const KeyValue& entry : result.ranges[1].entries) {
@@ -53,7 +59,8 @@ Task<Status> ViewCache::Reload() {
                             .is_draining = record.is_draining,
                             .expired_revision = record.is_expired ? entry.revision : 0,
                             .is_shut_down = record.is_shut_down,
-                            .shard = shards[id]});
+                            .shard = shards[id],
+                            .is_short_of_space = full_servers.contains(id)});
   }
   SF_CO_RETURN_IF_ERROR(AddDomains(result.ranges[3], result.ranges[4], view));
   view_ = std::make_shared<const ClusterView>(std::move(view));

@@ -93,10 +93,12 @@ struct ServerInfo {
   Revision expired_revision = 0;
   bool is_shut_down = false;  // It has released its lease.
   ShardState shard;
+  // It has far less free space than the others, so new layouts leave it out if they can.
+  bool is_short_of_space = false;
   ServerDomain domain;
   std::optional<DomainId> domain_id;  // Unset while any server has no domain name.
   SF_FIELDS(id, address, incarnation, is_live, is_degraded, needs_repair, is_draining,
-            expired_revision, is_shut_down, shard, domain, domain_id)
+            expired_revision, is_shut_down, shard, is_short_of_space, domain, domain_id)
 };
 
 struct ClusterView {
@@ -340,6 +342,14 @@ struct UpdateDomainRequest {
   ServerId server = 0;
   Revision regrouped_revision = 0;
   SF_FIELDS(server, regrouped_revision)
+};
+
+struct ReportSpaceRequest {
+  static constexpr MessageType kType = 181;
+  using Reply = EmptyReply;
+  ServerId server = 0;
+  bool is_short_of_space = false;
+  SF_FIELDS(server, is_short_of_space)
 };
 
 // ENXIO if there is no such server.

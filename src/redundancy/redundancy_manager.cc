@@ -13,6 +13,7 @@
 #include "redundancy/scrubber.h"
 #include "redundancy/shard_rebuild.h"
 #include "redundancy/shard_service.h"
+#include "redundancy/space_reporter.h"
 #include "redundancy/stable_position.h"
 #include "redundancy/truncate_purge.h"
 
@@ -50,6 +51,7 @@ struct RedundancyManager::Components {
   RelocationService relocation_service{context};
   ShardRebuild shard_rebuild{context};
   Regrouper regrouper{context};
+  SpaceReporter space_reporter{context};
 };
 
 RedundancyManager::RedundancyManager(EventLoop& loop, Network& network, Service& service,

@@ -45,6 +45,12 @@ std::vector<ServerId> Cluster::ListDomain(ServerId id) const {
   return ids;
 }
 
+void Cluster::AddServer() {
+  const auto id = static_cast<ServerId>(servers_.size());
+  servers_.emplace_back(std::make_unique<ServerNode>(*this, fmt::format("server{}", id), id))
+      ->Start();
+}
+
 void Cluster::ReplaceServer(ServerId id) {
   replaced_servers_.push_back(std::move(servers_[id]));
   const std::string host = fmt::format("server{}-{}", id, replaced_servers_.size());

@@ -29,6 +29,7 @@ class Cluster : public Environment {
 
   // The servers that are configured to be in the failure domain of server `id`.
   std::vector<ServerId> ListDomain(ServerId id) const;
+  void AddServer();
   // Starts server `id` on a new host with an empty drive. The old process is left as it is.
   void ReplaceServer(ServerId id);
   // Whether every server has a lease, and has finished its catch-up, rebuild and re-protection.

@@ -1,0 +1,68 @@
+#include "redundancy/space_reporter.h"
+
+#include "protocol/status_messages.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr std::size_t kMaxSampleCount = 16;
+constexpr Duration kStatusTimeout = kIndexCallTimeout;
+
+// Until then, the bandwidth of all servers matters more than an even fill.
+bool IsNearlyFull(const SpaceStatus& space) {
+  return space.available_bytes < space.capacity_bytes / 4;
+}
+
+}  // namespace
+
+// A server that stays near this fraction of the mean fills up together with the others.
+bool IsShortOfSpace(const SpaceStatus& space, std::uint64_t mean_available_bytes, bool was_short) {
+  return IsNearlyFull(space) &&
+         space.available_bytes < mean_available_bytes * (was_short ? 0.7 : 0.6);
+}
+
+SpaceReporter::SpaceReporter(RedundancyContext& context) : context_(context) {
+  if (!context.IsActing()) tasks_.Spawn(Run());
+}
+
+Task<> SpaceReporter::Run() {
+  for (;;) {
+    co_await SleepFor(context_.loop, kHeartbeatInterval);
+    const StoreStatistics statistics = context_.store.GetStatistics();
+    const SpaceStatus space{.capacity_bytes = statistics.capacity_bytes,
+                            .available_bytes = statistics.available_bytes};
+    std::uint64_t mean_bytes = 0;
+    if (IsNearlyFull(space)) mean_bytes = co_await FetchMeanAvailableBytes(space.available_bytes);
+    const ServerInfo* self = context_.peers.view().FindServer(context_.server_id());
+    if (self == nullptr) continue;
+    const ReportSpaceRequest request{self->id,
+                                     IsShortOfSpace(space, mean_bytes, self->is_short_of_space)};
+    if (request.is_short_of_space == self->is_short_of_space) continue;
+    // After a failure, the next round tries again.
+    std::ignore = co_await context_.meta.Call(request, context_.loop.Now() + kMetaCallTimeout);
+  }
+}
+
+Task<std::uint64_t> SpaceReporter::FetchMeanAvailableBytes(std::uint64_t own_available_bytes) {
+  std::vector<ServerId> peers;
+  for (const ServerInfo& server : context_.peers.view().servers) {
+    if (server.HasLiveDisk() && !server.is_draining && server.id != context_.server_id())
+      peers.push_back(server.id);
+  }
+  const std::size_t sample_count = std::min(peers.size(), kMaxSampleCount);
+  std::uint64_t total_bytes = own_available_bytes;
+  std::size_t reply_count = 1;
+  const auto add_peer = [&](std::size_t index) -> Task<> {
+    const StatusRequest request;
+    const ServerId peer =
+        peers[(index * peers.size() / sample_count + context_.server_id()) % peers.size()];
+    const Result<ServerStatus> status = co_await context_.peers.Call(peer, request, kStatusTimeout);
+    if (!status.ok()) co_return;
+    total_bytes += status->space.available_bytes;
+    ++reply_count;
+  };
+  co_await ForEachConcurrently(sample_count, kMaxSampleCount, add_peer);
+  co_return total_bytes / reply_count;
+}
+
+}  // namespace stripeflow
