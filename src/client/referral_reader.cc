@@ -6,7 +6,7 @@
 
 #include "client/server_request.h"
 #include "client/server_selector.h"
-#include "protocol/member_xor.h"
+#include "protocol/reconstruction.h"
 
 namespace stripeflow::client {
 namespace {
@@ -109,22 +109,16 @@ Task<Result<FetchedParity>> FetchParity(Call& call, ServerId holder, const Fragm
   co_return parity;
 }
 
-// The hint is wrong after a failover or a regrouping; then all other servers are asked.
+// The home has other ways to get the fragment, so an absent holder starts no search.
 Task<Result<FetchedParity>> FindParity(Call& call, const Fragment& member) {
-  Result<FetchedParity> hinted = co_await FetchParity(call, member.holder_hint, member);
-  if (hinted.status().code() != ENOENT) co_return hinted;
-  const std::vector<ServerId> servers =
-      ExcludeServers(call.layout().servers, {member.home, member.holder_hint});
-  if (servers.empty()) co_return hinted;
-  const Promise<Result<FetchedParity>> found(call.loop());
-  std::size_t pending_count = servers.size();
-  TaskScope fetches;
-  for (const ServerId server : servers) {
-    fetches.Spawn(FetchParity(call, server, member), [&](Result<FetchedParity> parity) {
-      if (--pending_count == 0 || parity.ok()) found.Set(std::move(parity));
-    });
-  }
-  co_return co_await found.Wait();
+  FetchedParity found;
+  const Function<Task<Status>(ServerId)> ask_holder = [&](ServerId holder) -> Task<Status> {
+    SF_CO_ASSIGN_OR_RETURN(found, co_await FetchParity(call, holder, member));
+    co_return Status();
+  };
+  SF_CO_RETURN_IF_ERROR(co_await SearchHolders(call.loop(), call.layout().servers, member,
+                                               /*trusts_hint=*/true, ask_holder));
+  co_return std::move(found);
 }
 
 // `slow_server` has the fragment too, unless it is kNoServer.
@@ -144,10 +138,9 @@ Task<Result<ByteVector>> Reconstruct(ReadSlice& slice, const Fragment& fragment,
     co_return Status(kRetryError, "reconstruction is slower than the direct read");
   }
   const FragmentFetcher fetch = std::bind_front(FetchCopy, std::ref(call));
-  SF_CO_RETURN_IF_ERROR(
-      co_await XorMembers(call.loop(), members_to_fetch, kMaxGroupMemberCount, fetch, data));
-  data.resize(fragment.GetSize());
-  SF_CO_RETURN_IF_ERROR(CheckFragmentData(fragment, data));
+  SF_CO_ASSIGN_OR_RETURN(
+      data, co_await ReconstructFragment(call.loop(), fragment, std::move(data), members_to_fetch,
+                                         kMaxGroupMemberCount, fetch));
   call.statistics().reconstructed_byte_count += data.size();
   co_return data;
 }

@@ -17,11 +17,11 @@ Duration ComputeBackoff(EventLoop& loop, int failure_count) {
   return AddJitter(loop, 10ms * (1 << std::min(failure_count, 6)));
 }
 
-ServerLink::ServerLink(ServerPool& pool, ServerId id, const std::string& address)
+ServerLink::ServerLink(ServerPool& pool, ServerId id, Channel& channel)
     : pool_(pool),
       loop_(pool.loop()),
       id_(id),
-      channel_(loop_, pool.network(), pool.credentials(), address, id, &pool.batcher()),
+      channel_(channel),
       windows_{Semaphore(loop_, kWindowSize), Semaphore(loop_, kWindowSize),
                Semaphore(loop_, kWindowSize)},
       silence_timer_(loop_) {}

@@ -21,7 +21,7 @@ class ServerLink {
   // The most flows of one kind that are open at once.
   static constexpr std::size_t kWindowSize = 16;
 
-  ServerLink(ServerPool& pool, ServerId id, const std::string& address);
+  ServerLink(ServerPool& pool, ServerId id, Channel& channel);
 
   ServerId id() const { return id_; }
   Channel& channel() { return channel_; }
@@ -58,7 +58,7 @@ class ServerLink {
   ServerPool& pool_;
   EventLoop& loop_;
   ServerId id_;
-  Channel channel_;
+  Channel& channel_;
   std::array<Semaphore, 3> windows_;
   TimePoint backlog_start_time_;
 

@@ -15,12 +15,11 @@ ServerPool::ServerPool(EventLoop& loop, Network& network, MetaClient& meta,
                        const Credentials& credentials, const EngineOptions& options,
                        ParallelExecutor* executor)
     : loop_(loop),
-      network_(network),
       meta_(meta),
-      credentials_(credentials),
       options_(options),
       executor_(executor != nullptr ? *executor : serial_executor_),
       batcher_(loop, executor_),
+      channels_(loop, network, credentials, SIZE_MAX, &batcher_),
       write_loads_(loop),
       read_loads_(loop) {}
 
@@ -40,15 +39,8 @@ Task<> ServerPool::RunRefresh() {
   while (std::exchange(is_refresh_requested_, false)) {
     const auto view = co_await meta_.GetView(Duration::zero(), loop_.Now() + kRefreshTimeout);
     // After a failure, the requests that still cannot connect ask again.
-    if (view.ok()) UpdateAddresses();
+    if (view.ok()) channels_.Update(*meta_.cached_view());
     co_await SleepFor(loop_, AddJitter(loop_, kRefreshInterval));
-  }
-}
-
-void ServerPool::UpdateAddresses() {
-  for (auto& entry : links_) {
-    const ServerInfo* server = meta_.cached_view()->FindServer(entry.first);
-    if (server != nullptr) entry.second.channel().SetAddress(server->address);
   }
 }
 
@@ -56,8 +48,8 @@ ServerLink& ServerPool::GetLink(ServerId server) {
   if (const auto found = links_.find(server); found != links_.end()) return found->second;
   // For a server that is newer than the view, connecting fails, which refreshes the view.
   const ServerInfo* info = meta_.cached_view()->FindServer(server);
-  const std::string address = info != nullptr ? info->address : "";
-  ServerLink& link = links_.try_emplace(server, *this, server, address).first->second;
+  Channel& channel = *channels_.GetChannel(info != nullptr ? *info : ServerInfo{.id = server});
+  ServerLink& link = links_.try_emplace(server, *this, server, channel).first->second;
   if (info == nullptr || !info->is_live) link.MarkUnresponsive();
   return link;
 }

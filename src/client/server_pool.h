@@ -5,6 +5,7 @@
 #include "client/engine.h"
 #include "client/load_table.h"
 #include "client/server_link.h"
+#include "meta_client/channel_table.h"
 #include "meta_client/meta_client.h"
 #include "net/transfer_batcher.h"
 
@@ -19,10 +20,7 @@ class ServerPool {
              const EngineOptions& options, ParallelExecutor* executor);
 
   EventLoop& loop() const { return loop_; }
-  Network& network() const { return network_; }
   ParallelExecutor& executor() const { return executor_; }
-  TransferBatcher& batcher() { return batcher_; }
-  const Credentials& credentials() const { return credentials_; }
   const EngineOptions& options() const { return options_; }
   LoadTable& write_loads() { return write_loads_; }
   LoadTable& read_loads() { return read_loads_; }
@@ -45,16 +43,14 @@ class ServerPool {
 
  private:
   Task<> RunRefresh();
-  void UpdateAddresses();
 
   EventLoop& loop_;
-  Network& network_;
   MetaClient& meta_;
-  Credentials credentials_;
   EngineOptions options_;
   ParallelExecutor serial_executor_;
   ParallelExecutor& executor_;
   TransferBatcher batcher_;
+  ChannelTable channels_;
   LoadTable write_loads_;
   LoadTable read_loads_;
   std::optional<Duration> commit_latency_;  // A moving average.

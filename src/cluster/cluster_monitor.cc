@@ -80,14 +80,6 @@ Status ClusterMonitor::ProbeMeta(const std::string& address, Duration timeout) {
   return loop_->RunTask(channel.Call(GetClusterViewRequest(), loop_->Now() + timeout)).status();
 }
 
-Channel& ClusterMonitor::GetChannel(const ServerInfo& server) {
-  Channel& channel =
-      channels_.try_emplace(server.id, *loop_, *network_, credentials_, server.address, server.id)
-          .first->second;
-  channel.SetAddress(server.address);
-  return channel;
-}
-
 Task<ServerSnapshot> ClusterMonitor::QueryServer(ServerInfo info, TimePoint deadline) {
   const StatusRequest request;
   Result<ServerStatus> status = co_await GetChannel(info).Call(request, deadline);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "config/client_config.h"
+#include "meta_client/channel_table.h"
 #include "meta_client/meta_client.h"
 #include "net/epoll_loop.h"
 #include "protocol/status_messages.h"
@@ -72,7 +73,7 @@ class ClusterMonitor {
   }
 
   // The channel belongs to `loop()`.
-  Channel& GetChannel(const ServerInfo& server);
+  Channel& GetChannel(const ServerInfo& server) { return *channels_.GetChannel(server); }
 
   const ClientConfig& config() const { return config_; }
   EpollLoop& loop() { return *loop_; }
@@ -88,7 +89,7 @@ class ClusterMonitor {
   const std::unique_ptr<Network> network_;
   MetaClient meta_;
   ClusterView view_;
-  std::map<ServerId, Channel> channels_;
+  ChannelTable channels_{*loop_, *network_, credentials_};
 };
 
 }  // namespace stripeflow

@@ -10,7 +10,7 @@ constexpr Duration kMaxWaitTime = 500ms;
 }  // namespace
 
 SpaceMonitor::SpaceMonitor(ClusterLink& link, Network& network, const Credentials& credentials)
-    : link_(link), network_(network), credentials_(credentials), survey_ended_(link.loop()) {}
+    : link_(link), channels_(link.loop(), network, credentials), survey_ended_(link.loop()) {}
 
 Task<SpaceStatus> SpaceMonitor::GetSpace() {
   const TimePoint now = link_.loop().Now();
@@ -20,8 +20,8 @@ Task<SpaceStatus> SpaceMonitor::GetSpace() {
   }
   if (is_surveying_) co_await survey_ended_.WaitUntil(survey_start_time_ + kMaxWaitTime);
   std::vector<SpaceStatus> spaces;
-  spaces.reserve(servers_.size());
-  for (const auto& [id, server] : servers_) spaces.push_back(server.space);
+  spaces.reserve(spaces_.size());
+  for (const auto& [id, space] : spaces_) spaces.push_back(space);
   co_return SumSpace(spaces);
 }
 
@@ -31,17 +31,10 @@ Task<> SpaceMonitor::SurveyServers() {
   metadata_query.Start();
   const auto view = co_await link_.meta().GetView(kMaxAge, survey_start_time_ + kSurveyTimeout);
   if (view.ok()) {
-    std::erase_if(servers_, [&](const auto& entry) { return !(*view)->FindServer(entry.first); });
+    std::erase_if(spaces_, [&](const auto& entry) { return !(*view)->FindServer(entry.first); });
     std::vector<Task<>> queries;
     for (const ServerInfo& info : (*view)->servers) {
-      if (!info.HasLiveDisk()) continue;
-      Server& server = servers_[info.id];
-      if (!server.channel) {
-        server.channel =
-            std::make_unique<Channel>(link_.loop(), network_, credentials_, info.address, info.id);
-      }
-      server.channel->SetAddress(info.address);
-      queries.push_back(QueryServer(server));
+      if (info.HasLiveDisk()) queries.push_back(QueryServer(info));
     }
     co_await WhenAll(std::move(queries));
   }
@@ -57,11 +50,11 @@ Task<> SpaceMonitor::QueryMetadataSpace() {
   if (space.ok()) metadata_space_ = *space;
 }
 
-Task<> SpaceMonitor::QueryServer(Server& server) {
+Task<> SpaceMonitor::QueryServer(const ServerInfo& server) {
   const StatusRequest request;
   const Result<ServerStatus> status =
-      co_await server.channel->Call(request, survey_start_time_ + kSurveyTimeout);
-  if (status.ok()) server.space = status->space;
+      co_await channels_.GetChannel(server)->Call(request, survey_start_time_ + kSurveyTimeout);
+  if (status.ok()) spaces_[server.id] = status->space;
 }
 
 }  // namespace stripeflow::mount

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <map>
-#include <memory>
 
 #include "fuse/cluster_link.h"
+#include "meta_client/channel_table.h"
 #include "protocol/meta_space_messages.h"
 #include "protocol/status_messages.h"
 
@@ -21,19 +21,13 @@ class SpaceMonitor {
   const MetadataSpace& metadata_space() const { return metadata_space_; }
 
  private:
-  struct Server {
-    std::unique_ptr<Channel> channel;
-    SpaceStatus space;
-  };
-
   Task<> SurveyServers();
   Task<> QueryMetadataSpace();
-  Task<> QueryServer(Server& server);
+  Task<> QueryServer(const ServerInfo& server);
 
   ClusterLink& link_;
-  Network& network_;
-  Credentials credentials_;
-  std::map<ServerId, Server> servers_;
+  ChannelTable channels_;
+  std::map<ServerId, SpaceStatus> spaces_;
   MetadataSpace metadata_space_;
   TimePoint survey_start_time_ = TimePoint::min();
   bool is_surveying_ = false;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "redundancy/file_cursor.h"
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
 
@@ -56,14 +57,11 @@ Task<Result<std::size_t>> DamageMarker::MarkFiles(const std::set<ServerId>& loss
     const Status status = co_await MarkFile(file.id, version, std::move(peers));
     co_return status.code() == ESTALE ? Status() : status;
   };
-  FileId first_id = 0;
-  do {
-    SF_CO_ASSIGN_OR_RETURN(const FilePage page,
-                           co_await context_.layouts.ListFiles(context_.server_id(), first_id));
-    const auto mark_index = [&](std::size_t index) { return mark_file(page.files[index]); };
-    SF_CO_RETURN_IF_ERROR(co_await TryForEach(page.files.size(), kConcurrentFileCount, mark_index));
-    first_id = page.next_id;
-  } while (first_id != 0);
+  for (FileCursor cursor(context_); cursor.has_more();) {
+    SF_CO_ASSIGN_OR_RETURN(const std::vector<ListedFile> files, co_await cursor.ListNextPage());
+    const auto mark_index = [&](std::size_t index) { return mark_file(files[index]); };
+    SF_CO_RETURN_IF_ERROR(co_await TryForEach(files.size(), kConcurrentFileCount, mark_index));
+  }
   co_return file_count;
 }
 

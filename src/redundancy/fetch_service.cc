@@ -141,10 +141,9 @@ Task<Result<ByteVector>> FetchService::ReconstructMember(FileId file, ParityGrou
                          co_await ReadParityData(context_.store, file, group.id, disk_priority));
   ByteVector data(parity.view.begin(), parity.view.end());
   parity = {};  // Unpins the cache before waiting for other servers.
-  SF_CO_RETURN_IF_ERROR(co_await FetchAndXorMembers(context_, file, group.members, options, data));
-  data.resize(fragment.GetSize());
-  SF_CO_RETURN_IF_ERROR(CheckFragmentData(fragment, data));
-  co_return data;
+  const FragmentFetcher fetch = MakeFetcher(context_.peers, file, options);
+  co_return co_await ReconstructFragment(context_.loop, fragment, std::move(data), group.members,
+                                         kMemberFetchConcurrency, fetch);
 }
 
 }  // namespace stripeflow

@@ -21,15 +21,6 @@ constexpr Duration kForegroundDelegateTimeout = 2s;
 // A search of the server set can miss a group that the reconciler replaces meanwhile.
 constexpr int kSearchCount = 2;
 
-// Combines the errors of alternative sources. Data is lost only if it is lost in all of them, and
-// ENOENT remains only if none has a record of it. ESTALE from any of them is final.
-void MergeError(Status& merged, const Status& error) {
-  if (merged.ok() || merged.code() == ENOENT || error.code() == ESTALE ||
-      (merged.code() == EIO && !IsLossError(error))) {
-    merged = error;
-  }
-}
-
 }  // namespace
 
 FragmentRecovery::FragmentRecovery(RedundancyContext& context, LocationRevoker& revoker,
@@ -172,31 +163,18 @@ Task<Result<ByteVector>> FragmentRecovery::Reconstruct(FileId file, const Layout
                                                        const Fragment& fragment,
                                                        IoPriority priority) {
   const ReconstructRequest request{file, fragment.GetKey(), priority == IoPriority::kBackground};
-  Status error = MakeError(ENOENT, "no parity group has the fragment");
-  std::optional<ByteVector> result;
-  Condition attempt_ended(context_.loop);
-  TaskScope attempts;
-  const auto ask_holder = [&](ServerId holder) -> Task<> {
+  ByteVector result;
+  const Function<Task<Status>(ServerId)> ask_holder = [&](ServerId holder) -> Task<Status> {
     ByteVector data;
-    const auto reply = co_await context_.peers.Call(holder, request, kReconstructTimeout, &data);
-    const Status status = reply.ok() ? CheckFragmentData(fragment, data) : reply.status();
-    if (status.ok()) {
-      result = std::move(data);
-    } else if (status.code() != ENOENT) {
-      MergeError(error, status);
-    }
-    attempt_ended.NotifyAll();
+    SF_CO_RETURN_IF_ERROR(
+        co_await context_.peers.Call(holder, request, kReconstructTimeout, &data));
+    SF_CO_RETURN_IF_ERROR(CheckFragmentData(fragment, data));
+    result = std::move(data);
+    co_return Status();
   };
-  if (IsInServerSet(layout, fragment.holder_hint)) co_await ask_holder(fragment.holder_hint);
-  for (const ServerId server : layout.servers) {
-    if (!result && server != fragment.home && server != fragment.holder_hint) {
-      attempts.Spawn(ask_holder(server));
-    }
-  }
-  while (!result && attempts.size() != 0) co_await attempt_ended.Wait();
-  attempts.CancelAll();
-  if (result) co_return std::move(*result);
-  co_return error;
+  SF_CO_RETURN_IF_ERROR(co_await SearchHolders(context_.loop, layout.servers, fragment,
+                                               /*trusts_hint=*/false, ask_holder));
+  co_return result;
 }
 
 Task<Result<ByteVector>> FragmentRecovery::FetchOtherCopy(FileId file, const Layout& layout,

@@ -3,12 +3,13 @@
 #include <span>
 
 #include "protocol/data_messages.h"
-#include "protocol/member_xor.h"
+#include "protocol/reconstruction.h"
 #include "redundancy/context.h"
 
 namespace stripeflow {
 
 inline constexpr Duration kFetchTimeout = 10s;
+inline constexpr std::size_t kMemberFetchConcurrency = 8;
 
 struct FetchOptions {
   IoPriority priority = IoPriority::kBackground;
@@ -22,10 +23,8 @@ struct FetchOptions {
 Task<Result<ByteVector>> FetchFragment(PeerTable& peers, ServerId server, FileId file,
                                        const Fragment& fragment, FetchOptions options);
 
-// XorMembers, with FetchFragment.
-Task<Status> FetchAndXorMembers(RedundancyContext& context, FileId file,
-                                std::span<const GroupMember> members, FetchOptions options,
-                                MutableByteView target);
+// Binds the other arguments of FetchFragment.
+FragmentFetcher MakeFetcher(PeerTable& peers, FileId file, FetchOptions options);
 
 // Returns the XOR of the members of `group`. Homes recover the members that they lack.
 Task<Result<SharedBytes>> ComputeParity(RedundancyContext& context, FileId file,

@@ -14,25 +14,14 @@ constexpr std::size_t kMaxIdleChannelCount = 128;
 
 PeerTable::PeerTable(EventLoop& loop, Network& network, const SecretKey& cluster_key,
                      const ClusterView& view)
-    : loop_(loop), network_(network), credentials_{.secret = cluster_key} {
+    : loop_(loop), channels_(loop, network, {.secret = cluster_key}, kMaxIdleChannelCount) {
   Update(view);
 }
 
 void PeerTable::Update(const ClusterView& view) {
-  const ClusterView previous_view = std::exchange(view_, view);
-  for (const ServerInfo& peer : view.servers) {
-    RaiseFence({peer.id, peer.incarnation});
-    const auto channel = channels_.find(peer.id);
-    if (channel == channels_.end()) continue;
-    channel->second->SetAddress(peer.address);
-    // A machine that loses power closes no connection, so a call to it would run until its timeout.
-    const ServerInfo* previous = previous_view.FindServer(peer.id);
-    const std::optional<ServiceIdentity> identity = channel->second->GetIdentity();
-    if (previous != nullptr && previous->incarnation < peer.incarnation && identity &&
-        identity->incarnation < peer.incarnation) {
-      channel->second->Disconnect("the server has restarted");
-    }
-  }
+  view_ = view;
+  for (const ServerInfo& peer : view.servers) RaiseFence({peer.id, peer.incarnation});
+  channels_.Update(view);
 }
 
 std::vector<ServerId> PeerTable::ListIds() const {
@@ -61,24 +50,13 @@ Task<Result<ByteVector>> PeerTable::CallEncoded(ServerId server, MessageType typ
   if (peer == nullptr) {
     co_return MakeError(ENOTCONN, "server={} is not in the cluster view", server);
   }
-  const std::shared_ptr<Channel> channel = GetChannel(*peer);
+  const std::shared_ptr<Channel> channel = channels_.GetChannel(*peer);
   Result<ByteVector> reply =
       co_await channel->CallEncoded(type, std::move(body), loop_.Now() + timeout, payload);
   if (reply.ok()) co_return reply;
   // After a partition, a new connection succeeds long before TCP retransmits on the old one.
   if (reply.status().code() == ETIMEDOUT) channel->Disconnect("a call timed out");
   co_return reply.status().WithContext(fmt::format("server={}", server));
-}
-
-std::shared_ptr<Channel> PeerTable::GetChannel(const ServerInfo& peer) {
-  if (const auto found = channels_.find(peer.id); found != channels_.end()) return found->second;
-  if (channels_.size() >= kMaxIdleChannelCount) {
-    const auto idle = std::ranges::find_if(
-        channels_, [](const auto& entry) { return entry.second.use_count() == 1; });
-    if (idle != channels_.end()) channels_.erase(idle);
-  }
-  return channels_[peer.id] =
-             std::make_shared<Channel>(loop_, network_, credentials_, peer.address, peer.id);
 }
 
 }  // namespace stripeflow

@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "net/channel.h"
+#include "meta_client/channel_table.h"
 #include "protocol/fragment.h"
 #include "protocol/meta_membership_messages.h"
 
@@ -50,15 +50,12 @@ class PeerTable {
  private:
   Task<Result<ByteVector>> CallEncoded(ServerId server, MessageType type, ByteVector body,
                                        Duration timeout, ByteVector* payload);
-  std::shared_ptr<Channel> GetChannel(const ServerInfo& peer);
 
   EventLoop& loop_;
-  Network& network_;
-  Credentials credentials_;
   ClusterView view_;
   std::uint64_t fence_count_ = 0;
   std::map<ServerId, Incarnation> fences_;
-  std::map<ServerId, std::shared_ptr<Channel>> channels_;  // Each call holds a reference.
+  ChannelTable channels_;
 };
 
 }  // namespace stripeflow

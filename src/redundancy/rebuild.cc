@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "redundancy/file_cursor.h"
 #include "redundancy/protection_check.h"
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
@@ -72,24 +73,11 @@ Task<std::uint64_t> Rebuild::ForEachAffectedFile(FileStep step, std::size_t conc
     co_await ForEachConcurrently(recent_files_.size(), concurrency, run_step);
     co_return recent_files_.size();
   }
-  std::uint64_t file_count = 0;
-  FilePage page;
-  const auto list_next_page = [&]() -> Task<Status> {
-    SF_CO_ASSIGN_OR_RETURN(page,
-                           co_await context_.layouts.ListFiles(context_.server_id(), page.next_id));
-    co_return Status();
-  };
-  const auto run_step = [&](std::size_t index) {
-    const ListedFile& file = page.files[index];
+  const auto run_step = [&](const ListedFile& file) {
     return (this->*step)(
         {file.id, GetCoordinator(file.layout, context_.server_id()), {kAllOffsets}});
   };
-  do {
-    co_await RetryUntilDone(context_, "the listing of files", list_next_page);
-    co_await ForEachConcurrently(page.files.size(), concurrency, run_step);
-    file_count += page.files.size();
-  } while (page.next_id != 0);
-  co_return file_count;
+  co_return co_await ForEachFileOfServer(context_, concurrency, run_step);
 }
 
 Task<> Rebuild::QueueFile(AffectedFile file) { return restore_queue_.AddFile(file.id); }

@@ -5,6 +5,7 @@
 #include "protocol/shard_map.h"
 #include "protocol/shard_messages.h"
 #include "protocol/status_messages.h"
+#include "redundancy/file_cursor.h"
 #include "redundancy/reconcile_range.h"
 #include "redundancy/task_helpers.h"
 
@@ -27,20 +28,8 @@ Task<> ShardRebuild::Run() {
   co_await RetryUntilDone(context_, name, [this] { return CheckRoom(); });
   spdlog::info("{} starts", name);
   const TimePoint start_time = loop.Now();
-  FilePage page;
-  const auto list_next_page = [&]() -> Task<Status> {
-    SF_CO_ASSIGN_OR_RETURN(page,
-                           co_await context_.layouts.ListFiles(context_.server_id(), page.next_id));
-    co_return Status();
-  };
-  const auto rebuild_file = [&](std::size_t index) {
-    return RebuildFile(page.files[index], start_time);
-  };
-  do {
-    co_await RetryUntilDone(context_, name, list_next_page);
-    context_.statistics.remaining_file_count = page.files.size();
-    co_await ForEachConcurrently(page.files.size(), kConcurrentFileCount, rebuild_file);
-  } while (page.next_id != 0);
+  const auto rebuild_file = [&](const ListedFile& file) { return RebuildFile(file, start_time); };
+  co_await ForEachFileOfServer(context_, kConcurrentFileCount, rebuild_file);
   co_await RetryUntilDone(context_, name, [this] { return context_.host.FinishRepair(); });
   spdlog::info("{} ended after {} ms: rebuilt_bytes={}", name, (loop.Now() - start_time) / 1ms,
                context_.statistics.rebuilt_bytes);
@@ -77,6 +66,7 @@ Task<Status> ShardRebuild::CheckRoom() {
 }
 
 Task<> ShardRebuild::RebuildFile(const ListedFile& file, TimePoint start_time) {
+  ++context_.statistics.remaining_file_count;
   const std::string name = fmt::format("the rebuild of file={}", file.id);
   const ServerId coordinator = GetCoordinator(file.layout, context_.server_id());
   ReconcileProgress progress{.is_repair = true, .records_losses = true};
