@@ -7,6 +7,7 @@
 #include "client/engine.h"
 #include "client/server_pool.h"
 #include "client/staging.h"
+#include "client/write_batcher.h"
 #include "client/write_order.h"
 #include "protocol/placement.h"
 
@@ -37,6 +38,7 @@ struct EngineContext {
   MetaClient& meta;
   ServerPool servers;
   WriteOrder write_order;
+  WriteBatcher write_batcher;
   BlockPool blocks;
   StagingLimiter write_staging;
   StagingLimiter read_staging;

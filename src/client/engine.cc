@@ -43,6 +43,7 @@ ClientEngine::ClientEngine(EventLoop& loop, Network& network, MetaClient& meta,
           .meta = meta,
           .servers = client::ServerPool(loop, network, meta, credentials, options, executor),
           .write_order = client::WriteOrder(loop),
+          .write_batcher = client::WriteBatcher(loop),
           .blocks = client::BlockPool(loop),
           .write_staging = client::StagingLimiter(loop, GetStagingLimit(options)),
           .read_staging = client::StagingLimiter(loop, GetStagingLimit(options))}) {

@@ -25,12 +25,12 @@ ServerId FindSuccessor(const std::vector<ServerId>& servers, ServerId server) {
   return std::ranges::min(servers, {}, [&](ServerId id) { return id - server; });
 }
 
-// Writes the two copies of a mark, to `primary` and to a mirror that can be replaced. Each names
+// Writes the two copies of marks, to `primary` and to a mirror that can be replaced. Each names
 // the incarnations of both servers, so a change of either server or incarnation sends both again.
 class MirroredMarkWriter {
  public:
-  MirroredMarkWriter(Call& call, const SizeMark& mark, ServerId primary)
-      : call_(call), mark_(mark), primary_(primary), selector_(call) {}
+  MirroredMarkWriter(Call& call, std::vector<SizeMark> marks, ServerId primary)
+      : call_(call), marks_(std::move(marks)), primary_(primary), selector_(call) {}
 
   Task<Status> Run() {
     for (;;) {
@@ -81,7 +81,7 @@ class MirroredMarkWriter {
   Task<Status> SendCopies(Dependency primary, ServerId mirror,
                           std::optional<RunningTask<Status>>& primary_copy) {
     MarkRequest request{.file = call_.file(),
-                        .mark = mark_,
+                        .marks = marks_,
                         .dependencies = {primary},
                         .domain_revision = domain_revision_};
     SF_CO_ASSIGN_OR_RETURN(const Dependency dependency,
@@ -93,7 +93,7 @@ class MirroredMarkWriter {
   }
 
   Call& call_;
-  SizeMark mark_;
+  std::vector<SizeMark> marks_;
   ServerId primary_;
   ServerSelector selector_;
   Revision domain_revision_ = 0;  // Of the placement that chose the mirror.
@@ -101,11 +101,12 @@ class MirroredMarkWriter {
 };
 
 Task<Status> WriteCopies(Call& call, SizeMark mark, ServerId primary) {
+  std::vector<SizeMark> marks(1, mark);
   if (call.has_parity()) {
-    MirroredMarkWriter writer(call, mark, primary);
+    MirroredMarkWriter writer(call, std::move(marks), primary);
     co_return co_await writer.Run();
   }
-  const MarkRequest request{.file = call.file(), .mark = mark};
+  const MarkRequest request{.file = call.file(), .marks = std::move(marks)};
   co_return co_await SendMark(call, primary, request, RetryPolicy::kAlways);
 }
 
@@ -147,6 +148,15 @@ Task<Status> WriteAroundSlowHome(Call& call, SizeMark mark) {
 }
 
 }  // namespace
+
+Task<Status> TryWriteSizeMarks(Call& call, std::vector<SizeMark> marks) {
+  const ServerId primary = ChooseServer(call, ListPreferredServers(call));
+  if (primary == kNoServer)
+    co_return MakeError(kRetryError, "no server of file={} answers", call.file());
+  MirroredMarkWriter writer(call, std::move(marks), primary);
+  FailoverWatch watch = ServerSelector(call).MakeWatch(primary);
+  co_return co_await watch.Run(writer.Run());
+}
 
 Task<Status> WriteSizeMark(Call& call, SizeMark mark) {
   return call.RunWithinVersionLifetime(WriteAroundSlowHome(call, mark));

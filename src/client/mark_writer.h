@@ -8,4 +8,8 @@ namespace stripeflow::client {
 // replaced by another server.
 Task<Status> WriteSizeMark(Call& call, SizeMark mark);
 
+// Makes `marks` of a file with parity durable at two servers. It gives up if the first is slow or
+// down.
+Task<Status> TryWriteSizeMarks(Call& call, std::vector<SizeMark> marks);
+
 }  // namespace stripeflow::client

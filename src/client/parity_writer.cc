@@ -96,6 +96,16 @@ Task<Status> WriteHalves(WriteSlice& slice, const PendingGroup& group) {
 
 }  // namespace
 
+Task<Status> TryWriteParity(WriteSlice& slice, PendingGroup& group) {
+  Call& call = slice.call;
+  if (group.holder == kNoServer) {
+    co_return MakeError(kRetryError, "member_count={} leaves no holder", group.fragments.size());
+  }
+  FailoverWatch watch = ServerSelector(call).MakeWatch(group.holder);
+  co_return co_await watch.Run(
+      SendParity(slice, group, group.holder, call.options().avoids_stragglers));
+}
+
 Task<Status> WriteParity(WriteSlice& slice, PendingGroup& group) {
   Call& call = slice.call;
   ServerSelector selector(call);

@@ -9,4 +9,7 @@ namespace stripeflow::client {
 // its own servers become eligible. Members whose acknowledgement was fenced are sent again.
 Task<Status> WriteParity(WriteSlice& slice, PendingGroup& group);
 
+// Gives up unless `group.holder` stores the parity, and does not contact the members' servers.
+Task<Status> TryWriteParity(WriteSlice& slice, PendingGroup& group);
+
 }  // namespace stripeflow::client

@@ -74,8 +74,13 @@ class WriteCall {
       slice.AddShare(source, order_, GetFlowChunkCount(source));
       if (IsLastByteTaken(source)) last_share = &slice.shares.back();
     });
+    std::optional<WriteBatcher::Entry> batch_entry;
+    if (call_.has_parity() && slice.size == total_size_ && !gate_ && WriteBatcher::IsSmall(slice)) {
+      batch_entry.emplace(call_.engine().write_batcher, slice);
+    }
+    const bool is_batched = batch_entry && batch_entry->is_batched();
     if (call_.has_parity()) {
-      slice.PlanParity();
+      if (!is_batched) slice.PlanParity();
     } else if (slice.shares[0].size == total_size_ && !gate_) {
       slice.shares[0].mark_end = mark_.end;
     }
@@ -89,6 +94,10 @@ class WriteCall {
     SF_CO_RETURN_IF_ERROR(co_await steps.Wait());
     for (PendingGroup& group : slice.groups) steps.Spawn(ProtectGroup(slice, group));
     if (last_share != nullptr) FinishMark(*last_share);
+    if (is_batched) {
+      writes_mark_ = false;
+      steps.Spawn(batch_entry->Commit(mark_));
+    }
     for (const PendingShare& share : slice.shares) {
       call_.statistics().written_byte_count += share.size;
       AddDurableBytes(share.size);

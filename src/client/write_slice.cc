@@ -111,6 +111,7 @@ Task<> WriteSlice::ReserveStaging() {
     servers.push_back(share.home);
   }
   for (const PendingGroup& group : groups) servers.push_back(group.holder);
+  if (groups.empty()) servers.push_back(kNoServer);  // Stands for holders that are chosen later.
   co_await call.engine().write_staging.WaitForCapacity(std::move(servers));
   for (PendingShare& share : shares) {
     for (PendingFragment& fragment : share.fragments) {
@@ -127,7 +128,7 @@ StagingLimiter::Charge WriteSlice::ChargeStaging(ServerId server) const {
 void WriteSlice::Seal() {
   if (std::exchange(is_sealed, true)) return;
   ParallelExecutor& executor = call.servers().executor();
-  if (call.has_parity()) {
+  if (!groups.empty()) {
     executor.Run(groups.size(), [&](std::size_t index) { SealGroup(groups[index]); });
   } else {
     executor.Run(shares.size(), [&](std::size_t index) {

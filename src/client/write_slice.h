@@ -19,7 +19,7 @@ struct PendingFragment {
   GroupMember member;
   std::vector<ByteView> buffers;  // They never change after Seal.
   std::vector<MutableByteView> staging;
-  PendingGroup* group = nullptr;  // Null without parity.
+  PendingGroup* group = nullptr;  // Null without parity, and in a batched write.
 };
 
 struct PendingGroup {

@@ -164,16 +164,16 @@ struct TruncateVersionRequest {
   SF_FIELDS(file, write_hold_ms)
 };
 
-// Logs a size mark. With parity it goes to the home and to one other server, and `dependencies`
+// Logs size marks. With parity they go to servers in two domains, and `dependencies`
 // names both, so that neither copy is acknowledged after the other's disk was replaced.
 struct MarkRequest {
   static constexpr MessageType kType = 26;
   using Reply = WriteAck;
   FileId file = 0;
-  SizeMark mark;
+  std::vector<SizeMark> marks;  // From 1 to kMaxFlowChunkCount.
   std::vector<Dependency> dependencies;
   Revision domain_revision = 0;  // See Placement::revision. Only with `dependencies`.
-  SF_FIELDS(file, mark, dependencies, domain_revision)
+  SF_FIELDS(file, marks, dependencies, domain_revision)
 };
 
 struct FragmentLocation {

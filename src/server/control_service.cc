@@ -56,7 +56,11 @@ Task<Result<TruncateGrant>> ControlService::GrantTruncateVersion(TruncateVersion
 
 Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request) {
   if (context_.is_acting) co_return MakeNoDiskError(context_.server_id);
-  SF_CO_RETURN_IF_ERROR(context_.CheckMark(request.mark));
+  if (request.marks.empty() || request.marks.size() > kMaxFlowChunkCount) {
+    co_return MakeError(EINVAL, "mark_count={} is not between 1 and {}", request.marks.size(),
+                        kMaxFlowChunkCount);
+  }
+  for (const SizeMark& mark : request.marks) SF_CO_RETURN_IF_ERROR(context_.CheckMark(mark));
   if (request.dependencies.size() > kMaxServerSetSize) {
     co_return MakeError(EINVAL, "dependency_count={} exceeds {}", request.dependencies.size(),
                         kMaxServerSetSize);
@@ -65,7 +69,7 @@ Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request) {
     SF_CO_RETURN_IF_ERROR(context_.redundancy.CheckFence(dependency));
     SF_CO_RETURN_IF_ERROR(context_.redundancy.CheckDomains(request.domain_revision));
   }
-  Record record = UpdateFile{request.file, {.marks = {request.mark}}};
+  Record record = UpdateFile{request.file, {.marks = std::move(request.marks)}};
   SF_CO_ASSIGN_OR_RETURN(const Commit commit,
                          co_await CommitChange(request.file, std::move(record)));
   SF_CO_RETURN_IF_ERROR(CheckCommit(commit));

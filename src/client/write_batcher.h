@@ -1,0 +1,79 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "base/async.h"
+#include "protocol/file_state.h"
+
+namespace stripeflow::client {
+
+struct WriteSlice;
+
+// Lets the concurrent small writes of one file share parity groups and size mark requests. A write
+// joins a batch only once its data is acknowledged, so it never waits for another write's server.
+// A shared request gets one attempt; after that, each write protects itself.
+class WriteBatcher {
+  struct FileQueue;
+  class SharedRequest;
+
+ public:
+  // Registers a write with parity that consists of one small slice. Destroy it before that slice.
+  class Entry {
+   public:
+    Entry(WriteBatcher& batcher, WriteSlice& slice);
+    Entry(const Entry&) = delete;
+    Entry& operator=(const Entry&) = delete;
+    // Cancels the unfinished requests that it is part of.
+    ~Entry();
+
+    // Whether other such writes were in progress at its start. Otherwise it plans its own groups.
+    bool is_batched() const { return is_batched_; }
+    // Makes the parity and `mark` durable. Call it when the data is, and only if `is_batched()`.
+    Task<Status> Commit(SizeMark mark);
+
+   private:
+    friend class WriteBatcher;
+
+    Task<Status> CommitMark();
+
+    WriteBatcher& batcher_;
+    WriteSlice& slice_;
+    FileQueue& queue_;
+    const bool is_batched_;
+    // The list of `queue_` that has this entry, at `position_`.
+    std::list<Entry*>* list_;
+    std::list<Entry*>::iterator position_;
+    SizeMark mark_;
+    Condition batch_started_;
+    // One for each fragment, in the order of the slice.
+    std::vector<std::shared_ptr<SharedRequest>> parity_requests_;
+    std::shared_ptr<SharedRequest> mark_request_;
+  };
+
+  explicit WriteBatcher(EventLoop& loop) : loop_(loop) {}
+
+  // Whether `slice`, which is a whole write, needs much more parity alone than in a batch.
+  static bool IsSmall(WriteSlice& slice);
+
+ private:
+  struct FileQueue {
+    explicit FileQueue(EventLoop& loop) : timer(loop) {}
+    std::list<Entry*> sending;  // Their data is not acknowledged yet. By start time.
+    std::list<Entry*> waiting;  // For a batch.
+    std::list<Entry*> others;
+    Timer timer;
+  };
+
+  static void MoveEntry(Entry& entry, std::list<Entry*>& list);
+  void AddWaitingEntry(Entry& entry);
+  void StartBatch(FileQueue& queue);
+  void StartGroups(const std::vector<Entry*>& entries);
+
+  EventLoop& loop_;
+  std::map<FileId, FileQueue> queues_;
+};
+
+}  // namespace stripeflow::client
