@@ -7,6 +7,7 @@
 #include "fuse/caller.h"
 #include "fuse/mount.h"
 #include "fuse/quota_operations.h"
+#include "fuse/write_routing.h"
 #include "mount_protocol/system_call.h"
 
 namespace stripeflow::mount {
@@ -178,8 +179,9 @@ Task<Status> ShimTransfer::RunPieces() {
     if (status_ || is_size_final_) break;
     // It waits for the other pieces, so it needs this object's event loop.
     const bool is_last_of_write = is_write() && start != 0 && piece.end() == extent_.size;
+    const bool is_small_write = is_write() && StaysOnFileLoop(handle_.node->layout, extent_.size);
     const TransferPath& path =
-        is_last_of_write ? own_path : paths_[start / piece_size_ % paths_.size()];
+        is_last_of_write || is_small_write ? own_path : paths_[start / piece_size_ % paths_.size()];
     ++running_piece_count_;
     tasks_.Spawn(is_write() ? WritePiece(path, piece) : ReadPiece(path, piece),
                  [this, piece](const Result<std::uint64_t>& size) { FinishPiece(piece, size); });
