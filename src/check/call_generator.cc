@@ -5,6 +5,7 @@ namespace {
 
 constexpr std::uint64_t kAlignment = 64 * kKiB;
 constexpr std::uint64_t kMaxExtentCount = 200;
+constexpr std::uint64_t kMaxSequenceLength = 64;
 
 }  // namespace
 
@@ -26,6 +27,18 @@ Call CallGenerator::DrawFileCall(const CheckedFile& file) {
     call.cancel_delay_us = random_.DrawLogUniform(100, 200'000);
   }
   return call;
+}
+
+std::vector<Call> CallGenerator::DrawSequence(Call call) {
+  if (call.kind != CallKind::kRead || !mix_.reads_sequentially) return {call};
+  const Range span = call.ranges[0];
+  const std::uint64_t size = random_.DrawLogUniform(512, 16 * kKiB);
+  std::vector<Call> calls;
+  for (std::uint64_t count = random_.DrawUniform(4, kMaxSequenceLength); count > 0; --count) {
+    const Range range{span.offset + calls.size() * size, size};
+    calls.push_back(CreateCall(CallKind::kRead, call.path, {range}));
+  }
+  return calls;
 }
 
 Call CallGenerator::CreateCall(CallKind kind, const std::string& path, std::vector<Range> ranges) {

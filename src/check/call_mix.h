@@ -16,6 +16,8 @@ struct CallMix {
   // Every file whose index is a multiple of this gets truncates. The others keep old data for
   // longer, which exposes a lost disk.
   std::uint64_t truncated_file_period = 1;
+  // Each read becomes a run of small sequential ones, which the client reads ahead of.
+  bool reads_sequentially = false;
 
   bool operator==(const CallMix&) const = default;
 };
@@ -34,5 +36,13 @@ inline constexpr CallMix kSizeCallMix{.truncate_percent = 3,
                                       .size_query_percent = 48,
                                       .write_percent = 40,
                                       .max_call_size = 128 * kKiB};
+
+// Servers lease only files that have not just changed, so changes are rare, and large enough to
+// reach what the readers have cached.
+inline constexpr CallMix kSequentialCallMix{.truncate_percent = 1,
+                                            .write_percent = 6,
+                                            .max_call_size = 8 * kMiB,
+                                            .truncated_file_period = 2,
+                                            .reads_sequentially = true};
 
 }  // namespace stripeflow::check

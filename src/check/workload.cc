@@ -200,13 +200,17 @@ void Workload::MakeRandomCalls(Worker& worker, const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     if (random.DrawPercent(4)) {
       worker.namespace_cycle.RunStep();
+      std::this_thread::sleep_for(options_.call_interval);
     } else {
       CheckedFile& file = random.DrawPercent(20)
                               ? files_[options_.shared_file_count + worker.index]
                               : files_[random.DrawLogUniform(1, options_.shared_file_count) - 1];
-      worker.caller.MakeFileCall(worker.generator.DrawFileCall(file), file.history);
+      for (const Call& call : worker.generator.DrawSequence(worker.generator.DrawFileCall(file))) {
+        if (stop.stop_requested()) return;
+        worker.caller.MakeFileCall(call, file.history);
+        std::this_thread::sleep_for(options_.call_interval);
+      }
     }
-    std::this_thread::sleep_for(options_.call_interval);
   }
 }
 

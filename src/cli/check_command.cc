@@ -69,9 +69,11 @@ class CheckCommand final : public Command {
     options.AddInteger("processes", options_.process_count, "Worker processes", 1, 1000);
     options.AddInteger("threads", options_.workers_per_process, "Concurrent calls of each process",
                        1, kMaxThreadCount);
-    options.AddChoice("call-mix", options_.call_mix,
-                      {{"data", kDataCallMix}, {"sizes", kSizeCallMix}},
-                      "Mostly reads and writes, or truncates that race short writes");
+    options.AddChoice(
+        "call-mix", options_.call_mix,
+        {{"data", kDataCallMix}, {"sizes", kSizeCallMix}, {"sequential", kSequentialCallMix}},
+        "Mostly reads and writes, truncates that race short writes, or small "
+        "sequential reads");
     options.AddInteger("shared-files", options_.shared_file_count, "Files that all workers use", 1,
                        1000);
     options.AddSize("file-size", options_.file_size, "Size of the dense part of each file",

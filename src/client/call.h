@@ -5,6 +5,7 @@
 
 #include "base/task_group.h"
 #include "client/engine.h"
+#include "client/read_stream.h"
 #include "client/server_pool.h"
 #include "client/staging.h"
 #include "client/write_batcher.h"
@@ -31,6 +32,7 @@ struct EngineFile {
   KnownSize known_size;
   std::function<bool()> fence;  // Optional. See File::WithFence.
   std::uint64_t read_end = 0;   // Of the latest read.
+  ReadStreamTable read_streams;
 };
 
 // The state that all calls of one engine share.

@@ -4,6 +4,7 @@
 
 #include "client/file_queries.h"
 #include "client/file_size.h"
+#include "client/read_ahead.h"
 #include "client/read_call.h"
 #include "client/write_call.h"
 
@@ -46,7 +47,8 @@ ClientEngine::ClientEngine(EventLoop& loop, Network& network, MetaClient& meta,
           .write_batcher = client::WriteBatcher(loop),
           .blocks = client::BlockPool(loop),
           .write_staging = client::StagingLimiter(loop, GetStagingLimit(options)),
-          .read_staging = client::StagingLimiter(loop, GetStagingLimit(options))}) {
+          .read_staging = client::StagingLimiter(loop, GetStagingLimit(options))}),
+      read_ahead_(std::make_unique<client::ReadAhead>(*context_)) {
   SF_CHECK(options.max_slice_count > 0);
 }
 
@@ -63,14 +65,24 @@ EngineFilePtr ClientEngine::AddFence(const EngineFilePtr& file, std::function<bo
 
 Task<Status> ClientEngine::Write(EngineFilePtr file, std::vector<WriteExtent> extents,
                                  TimePoint deadline, BufferAccess access, SizeMarkGate gate) {
+  read_ahead_->PrepareChange(file->handle.id);
   Call call(*context_, std::move(file), "write", deadline);
   co_return co_await call.Run(RunWrite(call, std::move(extents), access, std::move(gate)));
 }
 
 Task<Result<std::uint64_t>> ClientEngine::Read(EngineFilePtr file, std::vector<ReadExtent> extents,
                                                TimePoint deadline, BufferAccess access) {
+  if (extents.size() == 1) {
+    const bool is_filled = co_await read_ahead_->Read(file, extents[0], deadline);
+    if (is_filled) co_return extents[0].data.size();
+  }
   Call call(*context_, std::move(file), "read", deadline);
   co_return co_await call.Run(RunRead(call, std::move(extents), access));
+}
+
+std::optional<LeasedBytes> ClientEngine::GetLeasedBytes(const EngineFilePtr& file,
+                                                        std::uint64_t offset) const {
+  return read_ahead_->GetLeasedBytes(file->handle.id, offset);
 }
 
 Task<Result<std::uint64_t>> ClientEngine::GetSize(EngineFilePtr file, TimePoint deadline) {
@@ -79,6 +91,7 @@ Task<Result<std::uint64_t>> ClientEngine::GetSize(EngineFilePtr file, TimePoint 
 }
 
 Task<Status> ClientEngine::Truncate(EngineFilePtr file, std::uint64_t size, TimePoint deadline) {
+  read_ahead_->PrepareChange(file->handle.id);
   Call call(*context_, std::move(file), "truncate", deadline);
   co_return co_await call.Run(RunTruncate(call, size));
 }

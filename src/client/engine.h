@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -20,6 +21,7 @@ class MetaClient;
 namespace client {
 struct EngineContext;
 struct EngineFile;
+class ReadAhead;
 }  // namespace client
 using EngineFilePtr = std::shared_ptr<client::EngineFile>;
 
@@ -48,6 +50,20 @@ struct EngineOptions {
   // A connection with open requests is probed after this long without a frame. If no byte moves for
   // the same time again, it is replaced as soon as the server accepts a new connection.
   Duration probe_interval = 3s;
+  // How far to fetch ahead of one run of small sequential reads at most. 0 disables read-ahead.
+  std::size_t read_ahead_size = 512 * kKiB;
+  std::size_t read_ahead_cache_size = 16 * kMiB;  // For all files.
+};
+
+// Bytes of a file that the engine has read ahead. Any thread may use them.
+struct LeasedBytes {
+  // Whether they are the answer to a read that began no later than `now`.
+  bool IsCurrent(TimePoint now) const { return now < expiry && *is_held; }
+
+  Extent extent;
+  std::shared_ptr<const std::byte[]> data;
+  TimePoint expiry;
+  std::shared_ptr<const std::atomic<bool>> is_held;
 };
 
 struct SeekQuery {
@@ -82,6 +98,8 @@ class ClientEngine {
   // Returns how many of the requested bytes lie below the file size.
   Task<Result<std::uint64_t>> Read(EngineFilePtr file, std::vector<ReadExtent> extents,
                                    TimePoint deadline, BufferAccess access = BufferAccess::kShared);
+  // Returns the cached block that contains `offset`, if any.
+  std::optional<LeasedBytes> GetLeasedBytes(const EngineFilePtr& file, std::uint64_t offset) const;
   Task<Result<std::uint64_t>> GetSize(EngineFilePtr file, TimePoint deadline);
   Task<Status> Truncate(EngineFilePtr file, std::uint64_t size, TimePoint deadline);
   Task<Status> Extend(EngineFilePtr file, std::uint64_t size, TimePoint deadline);
@@ -101,6 +119,7 @@ class ClientEngine {
 
  private:
   std::unique_ptr<client::EngineContext> context_;
+  std::unique_ptr<client::ReadAhead> read_ahead_;
 };
 
 }  // namespace stripeflow

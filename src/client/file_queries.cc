@@ -10,8 +10,6 @@
 namespace stripeflow::client {
 namespace {
 
-// A server's clock runs faster than a client's by less than one part in this many.
-constexpr int kClockRateDivisor = 256;
 constexpr std::uint64_t kMaxIdleTimeUs = std::uint64_t{1} << 50;
 constexpr std::uint32_t kFirstSeekFragmentCount = 16;
 
@@ -70,6 +68,11 @@ Task<Result<std::uint64_t>> FindStoredEnd(Call& call, std::uint64_t min_end) {
   co_return end;
 }
 
+TimePoint GetChangeTime(TimePoint now, std::uint64_t idle_time_us) {
+  const Duration idle_time = std::chrono::microseconds(std::min(idle_time_us, kMaxIdleTimeUs));
+  return now - idle_time + idle_time / kClockRateDivisor;
+}
+
 Task<Result<std::vector<TimePoint>>> RunGetChangeTimes(Call& call, ServerId server,
                                                        std::vector<FileId> files) {
   SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
@@ -85,8 +88,7 @@ Task<Result<std::vector<TimePoint>>> RunGetChangeTimes(Call& call, ServerId serv
                           reply.idle_times_us.size(), count);
     }
     for (const std::uint64_t idle_time_us : reply.idle_times_us) {
-      const Duration idle_time = std::chrono::microseconds(std::min(idle_time_us, kMaxIdleTimeUs));
-      change_times.push_back(call.loop().Now() - idle_time + idle_time / kClockRateDivisor);
+      change_times.push_back(GetChangeTime(call.loop().Now(), idle_time_us));
     }
   }
   co_return change_times;

@@ -7,6 +7,9 @@
 // The calls of protocol/query_messages.h. ClientEngine describes them.
 namespace stripeflow::client {
 
+// Returns an upper bound of the time of a change, from a reply that has arrived by `now`.
+TimePoint GetChangeTime(TimePoint now, std::uint64_t idle_time_us);
+
 Task<Result<std::vector<TimePoint>>> RunGetChangeTimes(Call& call, ServerId server,
                                                        std::vector<FileId> files);
 Task<Result<std::optional<std::uint64_t>>> RunSeek(Call& call, SeekQuery query);

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/event_loop.h"
 #include "net/frame.h"
 #include "protocol/layout.h"
 #include "protocol/version.h"
@@ -10,6 +11,8 @@
 // What clients ask a storage server about files, besides their data and sizes.
 namespace stripeflow {
 
+// The rates of two hosts' clocks differ by less than one part in this many.
+inline constexpr int kClockRateDivisor = 256;
 inline constexpr std::size_t kMaxChangeFileCount = 4096;
 
 struct ChangeReply {
@@ -24,6 +27,25 @@ struct ChangeRequest {
   using Reply = ChangeReply;
   std::vector<FileId> files;  // At most kMaxChangeFileCount.
   SF_FIELDS(files)
+};
+
+// A write waits this long at most for a reader, whether or not that reader is still running.
+inline constexpr Duration kReadLeaseTerm = 250ms;
+
+struct ReadLeaseReply {
+  // The home's bytes of the file do not change for kReadLeaseTerm, counted from the request.
+  bool is_granted = false;
+  std::uint64_t idle_time_us = 0;  // As in ChangeReply.
+  SF_FIELDS(is_granted, idle_time_us)
+};
+
+struct ReadLeaseRequest {
+  static constexpr MessageType kType = 46;
+  using Reply = ReadLeaseReply;
+  FileId file = 0;
+  std::uint64_t holder = 0;  // Random. A client that has released it never relies on it again.
+  bool releases = false;
+  SF_FIELDS(file, holder, releases)
 };
 
 inline constexpr std::uint32_t kMaxSeekFragmentCount = 4096;

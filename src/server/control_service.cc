@@ -37,6 +37,7 @@ ControlService::ControlService(const ServerContext& context, FileEventApplier& e
   RegisterHandler(&ControlService::CommitLocations);
   RegisterHandler(&ControlService::GetSize);
   RegisterHandler(&ControlService::GetIdleTimes);
+  RegisterHandler(&ControlService::UpdateReadLease);
   RegisterHandler(&ControlService::Seek);
   context_.service.HandleCalls<SealRequest>(
       [this](CallContext& /*call*/, SealRequest request) { return SealFile(request); });
@@ -80,6 +81,9 @@ Task<Result<WriteAck>> ControlService::CommitLocations(LocationRequest request) 
   if (request.locations.empty() || request.locations.size() > kMaxFlowChunkCount) {
     co_return MakeError(EINVAL, "location_count={} is not between 1 and {}",
                         request.locations.size(), kMaxFlowChunkCount);
+  }
+  while (context_.changes.RevokeLeases(request.file) > context_.loop.Now()) {
+    co_await SleepUntil(context_.loop, context_.changes.GetRevokedExpiry(request.file));
   }
   std::vector<Task<Result<Commit>>> appends;
   for (FragmentLocation& location : request.locations) {
@@ -127,9 +131,15 @@ Task<Result<EmptyReply>> ControlService::SealFile(SealRequest request) {
 }
 
 Task<Result<Commit>> ControlService::CommitChange(FileId file, Record record) {
-  Result<Commit> commit = co_await CommitRecord(context_.loop, context_.store, std::move(record));
-  if (commit.ok()) context_.changes.RecordChange(file);
-  co_return commit;
+  // The commit also ends the change of a call that was cancelled.
+  context_.changes.BeginChange(file);
+  const Promise<Result<Commit>> commit(context_.loop);
+  commits_.Spawn(CommitRecord(context_.loop, context_.store, std::move(record)),
+                 [this, file, commit](Result<Commit> result) {
+                   context_.changes.EndChange(file);
+                   commit.Set(std::move(result));
+                 });
+  co_return co_await commit.Wait();
 }
 
 Task<Status> ControlService::WaitUntilCurrent(FileId file, Revision revision) {
@@ -142,6 +152,11 @@ Task<Status> ControlService::WaitUntilCurrent(FileId file, Revision revision) {
 Task<Result<SizeReply>> ControlService::GetSize(SizeRequest request) {
   const FileId file = request.file;
   SF_CO_RETURN_IF_ERROR(co_await WaitUntilCurrent(file, request.min_revision));
+  // A truncate returns on this reply, so no reader may still use older bytes.
+  const TimePoint lease_expiry = context_.changes.GetRevokedExpiry(file);
+  if (request.min_revision != 0 && lease_expiry > context_.loop.Now()) {
+    co_await SleepUntil(context_.loop, lease_expiry);
+  }
   SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context_.store.GetFileState(file));
   if (state.is_deleted) co_return MakeError(ESTALE, "the file is deleted");
   if (state.is_sealed) SF_CO_RETURN_IF_ERROR(co_await context_.CheckNotReplaced(file));
@@ -163,6 +178,13 @@ Task<Result<ChangeReply>> ControlService::GetIdleTimes(ChangeRequest request) {
     reply.idle_times_us.push_back(context_.changes.GetIdleTime(file) / 1us);
   }
   co_return reply;
+}
+
+Task<Result<ReadLeaseReply>> ControlService::UpdateReadLease(ReadLeaseRequest request) {
+  ChangeTable& changes = context_.changes;
+  if (request.releases) changes.ReleaseLease(request.file, request.holder);
+  co_return ReadLeaseReply{!request.releases && changes.GrantLease(request.file, request.holder),
+                           static_cast<std::uint64_t>(changes.GetIdleTime(request.file) / 1us)};
 }
 
 Task<Result<SeekReply>> ControlService::Seek(SeekRequest request) {

@@ -31,6 +31,7 @@ class ControlService {
   Task<Result<EmptyReply>> SealFile(SealRequest request);
   Task<Result<SizeReply>> GetSize(SizeRequest request);
   Task<Result<ChangeReply>> GetIdleTimes(ChangeRequest request);
+  Task<Result<ReadLeaseReply>> UpdateReadLease(ReadLeaseRequest request);
   Task<Result<SeekReply>> Seek(SeekRequest request);
 
   // Returns once the disk is current for `file`, and the file events up to `revision` are applied.
@@ -44,6 +45,7 @@ class ControlService {
   Function<LoadReport()> get_load_;
   std::uint64_t handed_off_size_ = 0;
   Duration location_latency_{};
+  TaskScope commits_;
 };
 
 }  // namespace stripeflow

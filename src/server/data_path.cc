@@ -44,6 +44,7 @@ DataPath::DataPath(const Dependencies& dependencies, const ServerOptions& option
       has_been_absent_(options.absence_count != 0),
       versions_(loop_, registration.incarnation, store_.GetVariable(Variable::kVersionFloor),
                 GetFloorDelay(registration.view.settings)),
+      changes_(loop_),
       redundancy_(loop_, dependencies.network, dependencies.service, store_, dependencies.meta,
                   *this, MakeRedundancyOptions(options, registration), membership_.view()),
       peer_loads_(loop_, dependencies.network, options.cluster_key, options.server_id,

@@ -29,6 +29,7 @@ class DataPath final : private RedundancyHost {
   void UpdatePeers(const ClusterView& view);
   void NoteTruncate(FileId file) {
     changes_.RecordChange(file);
+    changes_.RevokeLeases(file);
     redundancy_.NoteTruncate(file);
   }
   // Whether this server is slow, and its event loop's `lateness` or its location records take much
@@ -55,7 +56,7 @@ class DataPath final : private RedundancyHost {
   FileEventApplier& events_;
   const bool has_been_absent_;
   VersionAuthority versions_;
-  ChangeTable changes_{loop_};
+  ChangeTable changes_;
   RedundancyManager redundancy_;
   PeerLoadSampler peer_loads_;
   const ServerContext context_;

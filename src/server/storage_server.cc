@@ -182,10 +182,13 @@ class StorageServer::Implementation {
     SF_CO_RETURN_IF_ERROR(ValidateFlowOptions(options_.flows, chunk_size));
     SF_CO_ASSIGN_OR_RETURN(
         auto pool, BufferPool::Create(options_.flows.write_pool_size / chunk_size, chunk_size));
+    const TimePoint lease_expiry = loop_.Now() + ChangeTable::kMaxLeaseTime;
     for (bool is_synchronized = false; !is_synchronized;) {
       const Status status = co_await events_->Synchronize();
       is_synchronized = status.ok();
     }
+    // The read leases of the previous incarnation are unknown.
+    if (incarnation_ > 1) co_await SleepUntil(loop_, lease_expiry);
     data_path_.emplace(
         DataPath::Dependencies{network_, *service_, store_, *meta_, *membership_, *events_},
         options_, registration, std::move(pool));

@@ -140,6 +140,7 @@ Result<Record> WriteFlow::MakeFragmentRecord(Fragment fragment, const Frame& fra
   SF_RETURN_IF_ERROR(resources_.context.CheckFragment(fragment));
   SF_RETURN_IF_ERROR(CheckPayload(frame, fragment.GetSize(), fragment.crc));
   SF_RETURN_IF_ERROR(resources_.context.redundancy.CheckFragment(file_, fragment.GetKey()));
+  SF_RETURN_IF_ERROR(resources_.context.changes.CheckNotLeased(file_));
   return PutFragment{file_, {std::move(fragment)}};
 }
 
@@ -159,6 +160,7 @@ void WriteFlow::AppendChunk(Record record, std::shared_ptr<Chunk> chunk) {
   const ByteView data = chunk->data();
   if (const auto* put = std::get_if<PutFragment>(&record))
     chunk->key = put->entry.fragment.GetKey();
+  if (chunk->key) context.changes.BeginChange(file_);
   may_run_out_of_space_ |= mark_ && !context.store.HasFreeSpace(data.size());
   ++pending_append_count_;
   chunk->append_time = resources_.scheduler.backlog().StartTransfer();
@@ -175,6 +177,7 @@ void WriteFlow::OnChunkCommit(const Chunk& chunk, const Result<Commit>& commit) 
   const ServerContext& context = resources_.context;
   resources_.scheduler.backlog().FinishTransfer(chunk.append_time);
   context.redundancy.EndForegroundAppend();
+  if (chunk.key) context.changes.EndChange(file_);
   if (commit.ok()) resources_.scheduler.RecordTransfer(*this, chunk.data().size());
   if (commit.ok() && chunk.key) {
     if (chunk.key->home != context.server_id) resources_.delegated_size += chunk.data().size();
@@ -189,7 +192,10 @@ void WriteFlow::AppendMark() {
   ++pending_append_count_;
   auto on_commit = [token = resources_.scheduler.GetToken(),
                     flow = shared_from_this()](Result<Commit> commit) {
-    if (!token.expired()) static_cast<WriteFlow&>(*flow).OnCommit(commit);
+    if (token.expired()) return;
+    auto& write_flow = static_cast<WriteFlow&>(*flow);
+    write_flow.resources_.context.changes.RecordChange(write_flow.file_);
+    write_flow.OnCommit(commit);
   };
   resources_.context.store.Append({.record = std::move(record),
                                    .follows_queued_data = true,
@@ -198,7 +204,6 @@ void WriteFlow::AppendMark() {
 
 void WriteFlow::OnCommit(const Result<Commit>& commit) {
   --pending_append_count_;
-  if (commit.ok() && !is_parity_) resources_.context.changes.RecordChange(file_);
   if (!is_active()) return;
   FlowScheduler& scheduler = resources_.scheduler;
   const Status commit_status = CheckCommit(commit);

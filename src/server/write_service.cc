@@ -25,7 +25,16 @@ void WriteService::OpenFlow(const SessionPtr& session, const Frame& frame) {
   if (!request) return;
   const Status status = CheckRequest(*request);
   if (!status.ok()) return session->SendError(frame.stream_id, status);
-  resources_.context.redundancy.NoteForegroundRequest();
+  const ServerContext& context = resources_.context;
+  const TimePoint now = context.loop.Now();
+  const TimePoint lease_expiry =
+      request->is_parity ? now : context.changes.RevokeLeases(request->file);
+  if (lease_expiry > now) {
+    // The client waits for up to twice this delay.
+    const auto delay_us = static_cast<std::uint32_t>((lease_expiry - now) / 2us);
+    return session->Send(frame.stream_id, Busy{delay_us, scheduler().GetLoadReport()});
+  }
+  context.redundancy.NoteForegroundRequest();
   scheduler().AdmitFlow(session,
                         std::make_shared<WriteFlow>(resources_, frame.stream_id, *request));
 }

@@ -58,6 +58,11 @@ TEST(RandomFaultTest, WritesRaceTruncates) {
                          "--shared-files=2", "--processes=8", "--call-interval=0s"});
 }
 
+TEST(RandomFaultTest, SequentialReadersThatArePaused) {
+  ExpectCheckPasses({}, {"--seed=13", "--faults=pause-client,kill-server", "--call-mix=sequential",
+                         "--fault-interval=200ms", "--file-size=1MiB", "--call-interval=5ms"});
+}
+
 TEST(RandomFaultTest, ShardsMove) {
   ExpectCheckPasses({}, {"--seed=11", "--faults=lose-servers,drain", "--lease-duration=2s"});
 }

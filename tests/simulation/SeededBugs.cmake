@@ -43,3 +43,6 @@ stripeflow_add_seeded_bug(no_checksum base/crc32c.cc "return ~state;" "return 0;
 
 stripeflow_add_seeded_bug(no_fence redundancy/peer_table.cc
   "fence == fences_.end()" "true")
+
+stripeflow_add_seeded_bug(read_lease_never_expires client/cached_file.cc
+  "send_time + kReadLeaseTerm}" "TimePoint::max()}")

@@ -20,6 +20,7 @@ void Workload::StartActors(ClientNode& node) {
   for (std::uint32_t index = 0; index < plan_.actor_count_per_client; ++index) {
     node.scope().Spawn(RunActor(node.client()));
   }
+  if (offset_salt_ % 3 == 0) node.scope().Spawn(RunSequentialReader(node.client()));
 }
 
 Extent Workload::GetActiveRange(const TrackedFile& file) const {
@@ -38,6 +39,24 @@ Task<> Workload::RunActor(CheckedClient& client) {
     co_await SleepUntil(client.loop(), GenerateNextCallTime());
     if (is_stopped_) co_return;
     co_await RunCall(client, plan_.namespace_probability);
+  }
+}
+
+// Its pauses let read leases expire, and let writes fall between a prefetch and its use.
+Task<> Workload::RunSequentialReader(CheckedClient& client) {
+  const Duration mean_gap = plan_.duration * plan_.cluster.client_count / plan_.call_count / 2;
+  while (!is_stopped_) {
+    co_await SleepFor(client.loop(), random_.GenerateBetween(mean_gap, 4 * mean_gap));
+    TrackedFile* file = ChooseFile();
+    if (file == nullptr) continue;
+    Extent extent{GenerateOffset(*file), random_.GenerateSkewed(64, 8 * kKiB)};
+    for (std::uint64_t count = random_.GenerateBetween(4, 24);
+         count > 0 && extent.end() <= GetActiveRange(*file).end() && !is_stopped_; --count) {
+      const std::vector<Extent> extents = {extent};
+      std::ignore = co_await client.Read(*file, extents, GenerateTimeout());
+      extent.offset += extent.size;
+      co_await SleepFor(client.loop(), random_.GenerateSkewed(mean_gap / 64, 4 * mean_gap));
+    }
   }
 }
 

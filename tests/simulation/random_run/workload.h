@@ -28,6 +28,7 @@ class Workload {
 
  private:
   Task<> RunActor(CheckedClient& client);
+  Task<> RunSequentialReader(CheckedClient& client);
   Task<> RunCall(CheckedClient& client, double namespace_probability);
   Task<> RunNamespaceCall(CheckedClient& client);
   Task<> RunDataCall(CheckedClient& client, TrackedFile& file);

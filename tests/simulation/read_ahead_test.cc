@@ -1,0 +1,133 @@
+#include "protocol/query_messages.h"
+#include "simulation/scenario.h"
+
+// Every Read is checked against the history, so a stale byte fails the test. Times are virtual.
+namespace stripeflow::simulation {
+namespace {
+
+constexpr std::uint64_t kFileSize = 64 * kStripeSize;
+constexpr std::uint64_t kReadSize = 512;
+constexpr std::size_t kReader = 0;
+constexpr std::size_t kWriter = 1;
+
+class ReadAheadTest : public RedundancyTest {
+ protected:
+  void SetUp() override {
+    config_.client_count = 2;
+    scenario_.emplace(config_);
+    file_ = &scenario_->CreateFile();
+    scenario_->Write(*file_, {0, kFileSize}, kWriter);
+    scenario_->RunFor(1s);
+  }
+
+  // Returns how many of the next `count` reads waited for a server.
+  int ReadNext(int count) {
+    int wait_count = 0;
+    for (; count > 0; --count) {
+      const Extent extent{std::exchange(offset_, offset_ + kReadSize), kReadSize};
+      const Duration time =
+          scenario_->MeasureTime([&] { scenario_->Read(*file_, extent, kReader); });
+      if (time != Duration::zero()) ++wait_count;
+    }
+    return wait_count;
+  }
+  // Reads until the next bytes are cached under a lease.
+  void FillCache() {
+    ReadNext(20);
+    scenario_->RunFor(20ms);
+    ASSERT_EQ(ReadNext(1), 0);
+  }
+  Duration OverwriteFile(std::size_t client_index) {
+    return scenario_->MeasureTime([&] { scenario_->Write(*file_, {0, kFileSize}, client_index); });
+  }
+
+  std::optional<Scenario> scenario_;
+  TrackedFile* file_ = nullptr;
+  std::uint64_t offset_ = 0;
+};
+SF_INSTANTIATE_REDUNDANCY_TEST(ReadAheadTest);
+
+TEST_P(ReadAheadTest, FewSequentialReadsWaitForAServer) {
+  EXPECT_LT(ReadNext(kFileSize / kReadSize), 32);
+  EXPECT_TRUE(scenario_->Read(*file_, {kFileSize, kReadSize}, kReader).empty());
+}
+
+TEST_P(ReadAheadTest, ASlowReaderRenewsItsLeasesAndFetchesEachByteOnce) {
+  for (std::uint64_t index = 0; index < kFileSize / kStripeSize; ++index) {
+    ReadNext(kStripeSize / kReadSize);
+    scenario_->RunFor(kReadLeaseTerm);
+  }
+  EXPECT_LE(scenario_->client(kReader).statistics().read_byte_count, kFileSize + 2 * kStripeSize);
+}
+
+TEST_P(ReadAheadTest, StridedReadsFetchNothingAheadAndDelayNoWrite) {
+  for (std::uint64_t offset = 0; offset < kFileSize; offset += kStripeSize) {
+    scenario_->Read(*file_, {offset, kReadSize}, kReader);
+  }
+  EXPECT_EQ(scenario_->client(kReader).statistics().read_byte_count,
+            kFileSize / kStripeSize * kReadSize);
+  EXPECT_LT(OverwriteFile(kWriter), kReadLeaseTerm / 2);
+}
+
+TEST_P(ReadAheadTest, APausedReaderDelaysAWriteByOneTermAndThenSeesIt) {
+  FillCache();
+  scenario_->clients()[kReader]->SetPaused(true);
+  EXPECT_LT(OverwriteFile(kWriter), 2 * kReadLeaseTerm);
+  scenario_->clients()[kReader]->SetPaused(false);
+  ReadNext(100);
+}
+
+TEST_P(ReadAheadTest, AReaderThatKeepsReadingDelaysOnlyTheFirstOfManyWrites) {
+  FillCache();
+  OverwriteFile(kWriter);
+  for (int round = 0; round < 5; ++round) {
+    scenario_->RunFor(kReadLeaseTerm);
+    ReadNext(20);
+    EXPECT_LT(OverwriteFile(kWriter), kReadLeaseTerm / 2);
+  }
+}
+
+TEST_P(ReadAheadTest, AClientDoesNotWaitForItsOwnLease) {
+  FillCache();
+  EXPECT_LT(OverwriteFile(kReader), kReadLeaseTerm / 2);
+  ReadNext(100);
+}
+
+TEST_P(ReadAheadTest, TheReaderSeesATruncateAndAnExtension) {
+  FillCache();
+  SF_EXPECT_OK(
+      scenario_->Run(scenario_->client(kWriter).Truncate(*file_, offset_ + 1, kLongTimeout)));
+  EXPECT_EQ(scenario_->Read(*file_, {offset_, kReadSize}, kReader).size(), 1);
+  scenario_->Write(*file_, {kFileSize, 1}, kWriter);
+  ReadNext(100);
+}
+
+TEST_P(ReadAheadTest, TheEndOfTheFileIsNeverCached) {
+  ReadNext(kFileSize / kReadSize);
+  for (int round = 0; round < 20; ++round) {
+    scenario_->Write(*file_, {offset_, kReadSize}, kWriter);
+    ReadNext(1);
+    scenario_->RunFor(kReadLeaseTerm);
+  }
+}
+
+TEST_P(ReadAheadTest, ARestartedHomeHonoursTheLeasesOfItsPredecessor) {
+  FillCache();
+  ServerNode& home = scenario_->GetHome(*file_, offset_);
+  home.Kill();
+  home.Start();
+  scenario_->Write(*file_, {offset_, kReadSize}, kWriter);
+  ReadNext(100);
+}
+
+TEST_P(ReadAheadTest, APausedServerDoesNotDelayTheReadsBeforeItsBytes) {
+  scenario_->GetSize(*file_, kReader);
+  const std::uint64_t paused_offset = (file_->handle.layout.stripe_count - 1) * kStripeSize;
+  scenario_->GetHome(*file_, paused_offset).SetPaused(true);
+  EXPECT_LT(scenario_->MeasureTime([&] { ReadNext(paused_offset / kReadSize); }), 100ms);
+  scenario_->GetHome(*file_, paused_offset).SetPaused(false);
+  ReadNext(100);
+}
+
+}  // namespace
+}  // namespace stripeflow::simulation
