@@ -23,10 +23,15 @@ class Appender {
 
     // Returns when no request with a lower offset has a turn.
     Task<> WaitUntilFirst() const;
+    // The requests that have a turn at the time of a failure fail too, so that none stores a
+    // later part of the call.
+    void RecordFailure(Status failure) const;
+    Status GetEarlierFailure() const;
 
    private:
     Appender& appender_;
     std::multiset<std::uint64_t>::iterator position_;
+    std::uint64_t failure_count_;
   };
 
   // Returns the offset of `data`. `writer_session` holds the writer's own locks, or is 0.
@@ -55,6 +60,8 @@ class Appender {
   Semaphore mutex_;
   std::multiset<std::uint64_t> turn_offsets_;
   Condition turn_ended_;
+  std::uint64_t turn_failure_count_ = 0;
+  Status last_turn_failure_;
   SessionPin pin_;         // Set while the lock may be held.
   SessionId session_ = 0;  // Set once the lock is known to be granted.
   TimePoint grant_time_;

@@ -4,6 +4,7 @@
 #include "fuse/caller.h"
 #include "fuse/caller_intent.h"
 #include "fuse/mount.h"
+#include "fuse/page_operations.h"
 #include "fuse/quota_operations.h"
 #include "fuse/write_routing.h"
 
@@ -156,13 +157,10 @@ Task<Status> TransferRead(Shard& shard, Request& request, EngineFilePtr file, Re
     co_return co_await ContinueOn(*owner, shard, request, FailRead, call.accessor.handle_id,
                                   data.status());
   }
-  if (call.fills_page_cache() && data->size() < call.extent.size) {
-    FileNode& node = *shard.files().GetHandle(call.accessor.handle_id).node;
-    const std::uint64_t end_offset = call.extent.offset + data->size();
-    if (node.kernel_size.RecordShortPageRead(end_offset)) {
-      SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(shard.link().GetDeadline()));
-      co_await node.kernel_size.LowerForPageRead(end_offset);
-    }
+  if (call.fills_page_cache()) {
+    SF_CO_RETURN_IF_ERROR(co_await PreparePageReadReply(shard, call, *data));
+  } else if (auto block = shard.link().engine().GetLeasedBytes(file, call.extent.end())) {
+    shard.mount().leased_blocks().Store(call.file, call.accessor.handle_id, std::move(*block));
   }
   shard.mount().loads().Record(request.caller(), {.read_byte_count = data->size()});
   request.ReplyBytes(*data);
@@ -223,13 +221,19 @@ Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
   call.token = handle.node->kernel_size.BeginWrite();
   std::optional<Appender::Turn> turn(std::in_place, handle.node->appender, call.kernel_offset);
   co_await ResolveWrite(shard, handle, request.caller().pid, call);
-  const bool needs_turn = (call.flags & O_APPEND) != 0 && !IsSynchronousWrite(call.kind);
+  const bool needs_turn =
+      ((call.flags & O_APPEND) != 0 || call.may_be_append) && !IsSynchronousWrite(call.kind);
   if (needs_turn) {
     co_await WaitForEarlierRequests(shard, call, *turn);
   } else {
     turn.reset();
   }
+  const Status earlier_failure = turn ? turn->GetEarlierFailure() : Status();
+  if (!earlier_failure.ok()) {
+    co_return co_await FinishWrite(shard, request, std::move(call), earlier_failure);
+  }
   const Result<bool> is_written = co_await WriteOnOwnShard(shard, request, handle, call);
+  if (turn && !is_written.ok()) turn->RecordFailure(is_written.status());
   turn.reset();
   if (!is_written.ok() || *is_written) {
     co_return co_await FinishWrite(shard, request, std::move(call), is_written.status());

@@ -12,6 +12,7 @@ struct ReadCall {
   // Only a direct read names a lock owner.
   bool fills_page_cache() const { return accessor.owner == 0; }
 
+  FileId file = 0;
   Accessor accessor;
   Extent extent;
 };

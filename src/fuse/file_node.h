@@ -9,6 +9,7 @@
 #include "fuse/appender.h"
 #include "fuse/kernel_size.h"
 #include "fuse/lock_holders.h"
+#include "fuse/page_copies.h"
 #include "fuse/permissions.h"
 #include "fuse/write_behind.h"
 #include "mount_protocol/job.h"
@@ -99,6 +100,8 @@ class FileNode {
   std::optional<Orphan> orphan;
   LockHolders lock_holders;
   Appender appender;
+  PageCopies page_copies;
+  bool is_dropping_page_copies = false;
   WriteBehindBuffer write_behind;
 
  private:
@@ -133,6 +136,7 @@ struct TransferPath {
 // An open file description. The kernel releases it after all its other requests have their replies.
 struct Handle {
   bool can_write() const { return (flags & O_ACCMODE) != O_RDONLY; }
+  bool may_buffer() const { return can_write() && job.uses_write_behind; }
   // Returns the failure of any buffered write to the file since this handle was opened.
   Status GetBufferedWriteStatus() const {
     const bool has_failed = can_write() && node->write_behind.failure_count() != failure_count;

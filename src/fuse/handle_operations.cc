@@ -55,6 +55,7 @@ Handle& OpenHandle(Shard& shard, const Request& request, const std::shared_ptr<F
   job.uses_write_behind |= shard.options().uses_write_behind;
   Handle& handle = shard.files().OpenHandle(node, flags, std::move(job));
   handle.opener_thread_id = request.caller().pid;
+  if (handle.may_buffer()) shard.mount().leased_blocks().AddBufferingHandle(node->id);
   handle.transfer_path = {&shard, node->file};
   // One event loop would limit the throughput of a file that many processes share.
   if (node->open_count > 1) {
@@ -88,7 +89,12 @@ Task<Status> FinishRelease(Shard& shard, std::shared_ptr<FileNode> node, std::ui
 void CloseHandle(Shard& shard, std::uint64_t handle_id) {
   const std::shared_ptr<FileNode> node = shard.files().GetHandle(handle_id).node;
   shard.transfers().erase(handle_id);
+  LeasedBlockTable& leased_blocks = shard.mount().leased_blocks();
+  leased_blocks.Remove(node->id, handle_id);
+  if (shard.files().GetHandle(handle_id).may_buffer())
+    leased_blocks.RemoveBufferingHandle(node->id);
   shard.files().CloseHandle(handle_id);
+  if (node->kernel_size.writer_count() == 0) node->page_copies.Clear();
   shard.RunDetached(FinishRelease(shard, node, handle_id));
 }
 

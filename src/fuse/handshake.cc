@@ -25,7 +25,10 @@ constexpr std::uint16_t kMaxBackgroundRequestCount = 256;
 // READDIRPLUS, whose attributes would expire at once.
 constexpr std::uint32_t kFeatures = FUSE_ASYNC_READ | FUSE_ASYNC_DIO | FUSE_AUTO_INVAL_DATA |
                                     FUSE_BIG_WRITES | FUSE_FLOCK_LOCKS | FUSE_MAX_PAGES |
-                                    FUSE_PARALLEL_DIROPS | FUSE_POSIX_LOCKS;
+                                    FUSE_PARALLEL_DIROPS | FUSE_POSIX_LOCKS | FUSE_INIT_EXT;
+// FUSE_DIRECT_IO_ALLOW_MMAP. Before the protocol of Linux 6.9 it serializes all writes to a file.
+constexpr std::uint32_t kAllowMmapFlag2 = 1 << 4;
+constexpr std::uint32_t kMappingMinorVersion = 40;
 
 // Linux 6.13 made the limit configurable.
 std::size_t ReadPageLimit() {
@@ -66,7 +69,8 @@ Result<KernelProperties> AnswerInitRequest(fuse_session* session) {
            .congestion_threshold = kMaxBackgroundRequestCount * 3 / 4,
            .max_write = static_cast<std::uint32_t>(max_size),
            .time_gran = 1,
-           .max_pages = static_cast<std::uint16_t>(page_count)}};
+           .max_pages = static_cast<std::uint16_t>(page_count),
+           .flags2 = kernel_minor_version >= kMappingMinorVersion ? kAllowMmapFlag2 : 0}};
   if (::write(descriptor, &reply, sizeof(reply)) < 0) return MakeSystemError("answer FUSE_INIT");
 
   // libfuse serves nothing before it has seen this request. The kernel ignores its second reply.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "fuse/directory_permissions.h"
+#include "fuse/leased_block_table.h"
 #include "fuse/load_recorder.h"
 #include "fuse/mount_options.h"
 #include "fuse/namespace_hints.h"
@@ -36,6 +37,7 @@ class Mount {
   const KernelConnection& connection() const { return connection_; }
   DirectoryPermissions& directories() { return directories_; }
   QuotaTable& quotas() { return quotas_; }
+  LeasedBlockTable& leased_blocks() { return leased_blocks_; }
   LoadRecorder& loads() { return loads_; }
   NamespaceHints& hints() { return hints_; }
   RetryTable& retries() { return retries_; }
@@ -58,6 +60,7 @@ class Mount {
   RetryTable retries_;
   QuotaTable quotas_;
   LoadRecorder loads_;
+  LeasedBlockTable leased_blocks_{clock_};
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};
   KernelConnection connection_;
   std::vector<std::unique_ptr<Shard>> shards_;

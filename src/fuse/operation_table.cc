@@ -15,7 +15,9 @@
 #include "fuse/lock_operations.h"
 #include "fuse/mount.h"
 #include "fuse/namespace_operations.h"
+#include "fuse/page_operations.h"
 #include "fuse/path_operations.h"
+#include "fuse/seek_operation.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -152,20 +154,27 @@ void AddHandleOperations(fuse_lowlevel_ops& table) {
   table.ioctl = ServeIoctl;
 }
 
-void AddDataOperations(fuse_lowlevel_ops& table) {
-  table.read = [](fuse_req_t raw, fuse_ino_t id, size_t size, off_t offset, fuse_file_info* file) {
-    const ReadCall call{{file->fh, file->lock_owner}, MakeExtent(offset, size)};
-    // A shard locks such pages in KernelInode::RaiseInflatedSize, so they must not wait for it.
-    if (call.fills_page_cache() &&
-        (IsInflatedOffset(call.extent.offset) || IsInflatedOffset(call.extent.end()))) {
-      fuse_reply_err(raw, EIO);
-    } else {
-      Submit(raw, id, Read, call);
+void ServeRead(fuse_req_t raw, fuse_ino_t id, size_t size, off_t offset, fuse_file_info* file) {
+  const ReadCall call{id, {file->fh, file->lock_owner}, MakeExtent(offset, size)};
+  if (!call.fills_page_cache()) {
+    if (const auto data = GetMount(raw).leased_blocks().Find(id, file->fh, call.extent)) {
+      GetMount(raw).loads().Record(*fuse_req_ctx(raw), {.read_byte_count = size});
+      Request(raw).ReplyBytes({data.get(), size});
+      return;
     }
-  };
+  } else if (IsInflatedOffset(call.extent.offset) || IsInflatedOffset(call.extent.end())) {
+    // A shard locks such pages in KernelInode::RaiseInflatedSize, so they must not wait for it.
+    fuse_reply_err(raw, EIO);
+    return;
+  }
+  Submit(raw, id, Read, call);
+}
+
+void AddDataOperations(fuse_lowlevel_ops& table) {
+  table.read = ServeRead;
   table.write = [](fuse_req_t raw, fuse_ino_t id, const char* data, size_t size, off_t offset,
                    fuse_file_info* file) {
-    Submit(raw, id, Write,
+    Submit(raw, id, file->writepage != 0 ? WritePages : Write,
            WriteCall{.accessor = {file->fh, file->lock_owner},
                      .kernel_offset = static_cast<std::uint64_t>(offset),
                      .data = AsBytes({data, size}),
@@ -181,6 +190,9 @@ void AddDataOperations(fuse_lowlevel_ops& table) {
            WriteCall{.accessor = {target_file->fh},
                      .kernel_offset = static_cast<std::uint64_t>(target_offset),
                      .is_copy = true});
+  };
+  table.lseek = [](fuse_req_t raw, fuse_ino_t id, off_t offset, int whence, fuse_file_info* file) {
+    Submit(raw, id, SeekDataOrHole, file->fh, offset, whence);
   };
   table.fallocate = [](fuse_req_t raw, fuse_ino_t id, int mode, off_t offset, off_t size,
                        fuse_file_info* file) {

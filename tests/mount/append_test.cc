@@ -103,6 +103,16 @@ TEST_P(AppendTest, AnAppendOnAnInodeWithAnOutdatedSizeSucceedsOrFailsWithoutDama
   }
 }
 
+TEST_P(AppendTest, ARefusedAppendStoresNoPartPastTheEndOfTheFile) {
+  const FileDescriptor appender = OpenForAppending();
+  const FileDescriptor file = OpenFile(GetPath("file"), O_RDWR | O_DIRECT);
+  const std::string text = GenerateText(3 * kMiB, 1);
+  WriteAt(OpenFile(GetSecondPath("file")), 0, "text");
+  const long result = Write(file, 0, text, RWF_APPEND);
+  ASSERT_THAT(result, AnyOf(std::ssize(text), -ESTALE));
+  EXPECT_TRUE(ReadFile() == (result < 0 ? "text" : "text" + text));
+}
+
 TEST_P(AppendTest, AppendsThatOverlapSizeQueriesKeepEveryAcknowledgedRecord) {
   const FileDescriptor file = OpenFile(GetPath("file"), O_RDWR | O_CREAT | O_DIRECT);
   const FileDescriptor other = OpenFile(GetSecondPath("file"), O_WRONLY | O_APPEND);

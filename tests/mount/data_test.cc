@@ -94,8 +94,6 @@ TEST_F(DataTest, MappingsAndSendfileSeeTheDataAsOfTheOpen) {
     EXPECT_EQ(std::string_view(static_cast<char*>(mapping), size), text);
     ::munmap(mapping, size);
   }
-  EXPECT_EQ(::mmap(nullptr, 1, PROT_READ, MAP_SHARED, writer.get(), 0), MAP_FAILED);
-  EXPECT_EQ(errno, ENODEV);
 }
 
 TEST_F(DataTest, ProcessesOnTwoMountsWriteInterleavedRecordsOfOneFile) {

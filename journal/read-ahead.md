@@ -1,0 +1,57 @@
+# Client read-ahead
+
+## Problem
+
+Classic netCDF reads 8 KiB at a time, and Fortran 128 KiB. Each call was a round trip to a server, so `ncks` took 48 s for a
+file that it reads from ext4 in 0.5 s. The client kept no data, because any read must return every acknowledged write.
+
+At 300 MB/s an 8 KiB read has 27 us. A round trip cannot fit, so a hit must need no message at all. Through the mount, the
+kernel's request alone costs two thread switches, and a shard adds a third.
+
+## What makes cached bytes current
+
+| Option | Verdict |
+|---|---|
+| Validate each read at the home | Not built. It saves the data, not the round trip. |
+| The kernel's page cache, invalidated [by the poll](appends-and-kernel-caches.md#reads) | Not built. Every read would be stale for up to 0.2 s. |
+| Long leases that a write recalls | Not built. A paused reader forces a wait for the term anyway, and the server needs the holders and a channel to each. |
+| A lease in the reply of each read flow | Not built. A read can queue for longer than a term on a busy disk, and a slow reader would fetch its data again. |
+| **A lease of 250 ms in a call of its own, which a write waits out** | Chosen. |
+
+The reply says how long the file has been unchanged on that home. A block is current if its fetch began after that change and the read began
+before the lease ends. So the read flow is unchanged, a renewal revalidates old blocks, and the server keeps one expiry for each file.
+A lease covers one home's bytes. The end of the file is never cached, so an extension needs no wait.
+
+`specs/read_lease.pml` holds in 2.3 million states, and fails with each of seven weakenings. It confirmed two things that my first design lacked:
+
+- That design delayed only the acknowledgement. But the simulator's oracle also forbids a read to go back behind a write that another read has seen, acknowledged or not.
+  So the home delays the append, and grants no lease while one is pending. A truncate may be visible early, and only its return waits.
+- A new incarnation knows no leases. It first refused writes for one term, which broke seven unit tests that write right after a restart.
+  It now starts to serve one term after its registration. An acting owner does the same.
+
+## Cost to writers
+
+| Rule | Effect |
+|---|---|
+| No lease on a file that has changed within 100 ms | A checkpoint never meets one. |
+| No lease for 2 s after a write has had to wait | Readers take at most one term in every 2.25 s. |
+| An engine releases its leases before its own write | Reading a header and then writing costs nothing. |
+| Read-ahead starts at the third read of a run, and only for reads of at most four blocks | Restarts and strided readers take no lease. |
+
+A refused write first got `EBUSY`, and the client's exponential backoff made it take 543 ms. It now gets `Busy` with the remaining time.
+
+## What to fetch
+
+Each handle tracks eight runs, since programs read several variables in turn. A run's window starts at two blocks of 64 KiB and doubles whenever the reader has had to
+wait, up to the length of the run and 4 MiB (512 KiB in the library, where every process has its own cache). Each home gets a call of its own, so that a paused server
+delays only the reads of its bytes.
+
+With a limit of 256 KiB instead of four blocks, the simulator's restart on 4 KiB stripes was read ahead, and fell to 7 to 14% of its rate beside a slow disk,
+against the required 70%. I did not find out why; a call for one home has no sibling blocks to reconstruct from. Reads of up to 256 KiB on real stripes may show the same.
+
+The mount publishes each handle's next block to the threads that receive the kernel's requests. Seven of eight 8 KiB reads are then answered without a shard.
+
+## Checks
+
+A third of the simulator's seeds have a sequential reader on each client, with pauses around the term. With a lease that never expires, seed 8 reads stale bytes.
+`stripeflow check --call-mix sequential` does the same with real processes, which it pauses.

@@ -1,0 +1,70 @@
+#include "fuse/page_copies.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+
+namespace stripeflow::mount {
+namespace {
+
+constexpr std::size_t kMaxTotalSize = 512 * kMiB;
+constexpr std::size_t kMinDroppedSize = kMiB;
+// Equal bytes between two changes that are closer than this count as stored too. Otherwise an array
+// of numbers would become one extent for each of them.
+constexpr std::size_t kMinGapSize = 16;
+
+const auto kPageSize = static_cast<std::size_t>(::getpagesize());
+std::atomic<std::size_t> total_size = 0;
+
+}  // namespace
+
+void PageCopies::Record(std::uint64_t offset, ByteView data) {
+  ++record_count_;
+  for (std::size_t start = 0; start < data.size(); start += kPageSize) {
+    const ByteView page = data.subspan(start, std::min(kPageSize, data.size() - start));
+    Copy& copy = copies_[offset + start];
+    if (copy.bytes.empty()) total_size += kPageSize;
+    copy.bytes.assign(page.begin(), page.end());
+    copy.bytes.resize(kPageSize);
+    copy.record_number = record_count_;
+  }
+}
+
+std::vector<WriteExtent> PageCopies::FindChanges(std::uint64_t offset, ByteView data) const {
+  std::vector<WriteExtent> changes;
+  const auto add_change = [&](std::size_t start, std::size_t end) {
+    if (!changes.empty()) {
+      const std::size_t last_start = changes.back().offset - offset;
+      if (start < last_start + changes.back().data.size() + kMinGapSize) {
+        start = last_start;
+        changes.pop_back();
+      }
+    }
+    changes.push_back({offset + start, data.subspan(start, end - start)});
+  };
+  for (std::size_t start = 0; start < data.size(); start += kPageSize) {
+    const std::size_t end = std::min(start + kPageSize, data.size());
+    const auto copy = copies_.find(offset + start);
+    if (copy == copies_.end()) {
+      add_change(start, end);
+      continue;
+    }
+    for (std::size_t index = start; index < end; ++index) {
+      if (data[index] != copy->second.bytes[index - start]) add_change(index, index + 1);
+    }
+  }
+  return changes;
+}
+
+bool PageCopies::IsOverLimit() const {
+  return total_size > kMaxTotalSize && copies_.size() * kPageSize >= kMinDroppedSize;
+}
+
+void PageCopies::DropUpTo(std::uint64_t record_count) {
+  total_size -= kPageSize * std::erase_if(copies_, [record_count](const auto& entry) {
+                  return entry.second.record_number <= record_count;
+                });
+}
+
+}  // namespace stripeflow::mount

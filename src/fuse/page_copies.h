@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "base/bytes.h"
+#include "stripeflow/types.h"
+
+namespace stripeflow::mount {
+
+// Copies of the pages that the kernel has cached for a file that is open for writing. The kernel
+// writes back whole pages of a shared mapping, which would undo what other hosts have written to
+// them. A comparison with the copy shows which bytes the program has stored.
+class PageCopies {
+ public:
+  PageCopies() = default;
+  PageCopies(const PageCopies&) = delete;
+  PageCopies& operator=(const PageCopies&) = delete;
+  ~PageCopies() { Clear(); }
+
+  // The kernel's pages from the aligned `offset` on now hold `data`, padded with zeros.
+  void Record(std::uint64_t offset, ByteView data);
+  // Returns the parts of `data` that differ from the copies, or have none.
+  std::vector<WriteExtent> FindChanges(std::uint64_t offset, ByteView data) const;
+
+  // Whether the copies of all files exceed their limit, and this file has many.
+  bool IsOverLimit() const;
+  // Returns a value for DropUpTo, which is for after the kernel has dropped its pages.
+  std::uint64_t record_count() const { return record_count_; }
+  void DropUpTo(std::uint64_t record_count);
+  void Clear() { DropUpTo(record_count_); }
+
+ private:
+  struct Copy {
+    ByteVector bytes;
+    std::uint64_t record_number = 0;
+  };
+
+  std::map<std::uint64_t, Copy> copies_;  // By offset.
+  std::uint64_t record_count_ = 0;
+};
+
+}  // namespace stripeflow::mount
