@@ -22,6 +22,17 @@ question to the server. Sparse files pay for their holes.
 The cost is a read of all file records for each count, limited to a fifth of the time. Sizes are cached by
 the record's revision, since writers publish their times.
 
+The first scan read open-ended pages of 256 records. etcd visits every key of a range to count it, whatever
+the limit, which makes that quadratic. Pages now have 2,048 records and end where the previous scan's did.
+`quota list` on 50,000 files, three servers, in one run each on a busy 32-core machine:
+
+| Pages | Load average | First count | Later counts |
+|---|---|---|---|
+| 256, open-ended | about 200 | 6.3 s | about 2.5 s, inferred from the pause between counts |
+| 2,048, bounded | about 100 | 2.55 s | 0.50 s and 0.46 s |
+
+The loads differ, so this does not show how much the change gains.
+
 ## Hard links
 
 A file's record held its one name, which `damaged` and the drain use to print paths. A list of all names in

@@ -5,8 +5,8 @@
 namespace stripeflow::meta {
 namespace {
 
-// Also the number of concurrent size queries.
-constexpr std::uint32_t kPageEntryCount = 256;
+constexpr std::uint32_t kPageEntryCount = 2048;
+constexpr std::size_t kMaxQueryCount = 256;
 // Scans take at most a fifth of the time, unless they are that slow.
 constexpr int kIdleFactor = 4;
 constexpr Duration kMinIdleTime = 10ms;
@@ -70,21 +70,34 @@ Task<> UsageCounter::RunScans() {
 }
 
 Task<Status> UsageCounter::ScanFiles(Scan& scan) {
+  std::set<FileId> page_starts;
+  std::uint64_t file_count = 0;
   for (FileId first_id = 0;;) {
-    const KeyRange range = kFiles.GetRange(first_id, kPageEntryCount);
+    KeyRange range = kFiles.GetRange(first_id, kPageEntryCount);
+    const auto next_start = page_starts_.upper_bound(first_id);
+    if (next_start != page_starts_.end()) range.end = kFiles.GetKey(*next_start);
     SF_CO_ASSIGN_OR_RETURN(const RangeResult page, co_await ReadRange(store_, range));
     std::vector<Task<Status>> tasks;
     for (const KeyValue& entry : page.entries) {
       const FileId id = kFiles.ParseId(entry.key);
-      // The ids in between are of deleted files.
-      sizes_.erase(sizes_.lower_bound(std::exchange(first_id, id + 1)), sizes_.lower_bound(id));
+      if (++file_count % kPageEntryCount == 0) page_starts.insert(id);
+      ForgetFiles(std::exchange(first_id, id + 1), id);
       tasks.push_back(CountFile(scan, entry));
+      if (tasks.size() == kMaxQueryCount || &entry == &page.entries.back()) {
+        SF_CO_RETURN_IF_ERROR(co_await WhenAllSucceed(std::exchange(tasks, {})));
+      }
     }
-    SF_CO_RETURN_IF_ERROR(co_await WhenAllSucceed(std::move(tasks)));
     if (page.has_more) continue;
-    sizes_.erase(sizes_.lower_bound(first_id), sizes_.end());
-    co_return Status();
+    const FileId end_id = next_start == page_starts_.end() ? UINT64_MAX : *next_start;
+    ForgetFiles(std::exchange(first_id, end_id), end_id);
+    if (end_id == UINT64_MAX) break;
   }
+  page_starts_ = std::move(page_starts);
+  co_return Status();
+}
+
+void UsageCounter::ForgetFiles(FileId first_id, FileId end_id) {
+  sizes_.erase(sizes_.lower_bound(first_id), sizes_.lower_bound(end_id));
 }
 
 Task<Status> UsageCounter::CountFile(Scan& scan, const KeyValue& entry) {

@@ -48,6 +48,8 @@ class UsageCounter {
 
   Task<> RunScans();
   Task<Status> ScanFiles(Scan& scan);
+  // Drops the sizes of deleted files, from `first_id` to before `end_id`.
+  void ForgetFiles(FileId first_id, FileId end_id);
   Task<Status> CountFile(Scan& scan, const KeyValue& entry);
 
   EventLoop& loop_;
@@ -55,6 +57,8 @@ class UsageCounter {
   SizeQuery query_size_;
   std::map<Subject, Count> counts_;
   std::map<FileId, CachedSize> sizes_;
+  // From the last scan. etcd visits every key of a range whatever its limit, so pages need an end.
+  std::set<FileId> page_starts_;
   Scan next_scan_;
   std::optional<Scan> running_scan_;
   Condition scan_ended_;
