@@ -51,8 +51,8 @@ void ChangeTracker::NoteTruncate(FileId file) {
   AddJob({file, JobKind::kPurge}, {context_.loop.Now()}, 0s);
 }
 
-void ChangeTracker::RequestReconciliation(FileId file) {
-  AddJob({file, JobKind::kReconcile}, {context_.loop.Now()}, context_.options.quiet_period);
+void ChangeTracker::RequestReconciliation(FileId file, TimePoint change_time) {
+  AddJob({file, JobKind::kReconcile}, {change_time}, context_.options.quiet_period);
 }
 
 void ChangeTracker::AddJob(const JobKey& key, const Job& job, Duration delay) {

@@ -20,8 +20,8 @@ class ChangeTracker {
   void NoteFragment(FileId file, const FragmentKey& key);
   void NoteResentGroup(FileId file, const FragmentKey& member);
   void NoteTruncate(FileId file);
-  // Reconciles all of `file`, even without overlaps.
-  void RequestReconciliation(FileId file);
+  // Reconciles all of `file`, even without overlaps, in passes that begin after `change_time`.
+  void RequestReconciliation(FileId file, TimePoint change_time);
   // See RedundancyManager::CheckSpace.
   Status CheckSpace(Duration age, Duration timeout) const;
   // The ranges that unfinished jobs may free bytes in, or nullopt until a sweep has found them all.

@@ -34,8 +34,13 @@ Task<> Scrubber::ScrubFile(FileId file) {
 
 Task<Result<ScrubReply>> Scrubber::HandleScrub(ScrubRequest request) {
   ScrubReply reply{.next = request.cursor};
-  SF_CO_ASSIGN_OR_RETURN(const auto files, co_await context_.store.ListFiles(
-                                               request.cursor.file, context_.options.page_size));
+  if (request.cursor.file == 0) change_time_ = context_.loop.Now();
+  // A page of files is needed only to skip deleted ones.
+  SF_CO_ASSIGN_OR_RETURN(auto files, co_await context_.store.ListFiles(request.cursor.file, 1));
+  if (!files.empty() && files.front().state.is_deleted) {
+    SF_CO_ASSIGN_OR_RETURN(
+        files, co_await context_.store.ListFiles(request.cursor.file, context_.options.page_size));
+  }
   if (files.empty()) co_return ScrubReply{};
   const auto listing = std::ranges::find_if(
       files, [](const FileListing& candidate) { return !candidate.state.is_deleted; });
@@ -46,7 +51,8 @@ Task<Result<ScrubReply>> Scrubber::HandleScrub(ScrubRequest request) {
   if (status.code() == ESTALE) co_return ScrubReply{.next = ScrubCursor{file + 1}};
   SF_CO_RETURN_IF_ERROR(status);
   // This also protects the data of failed writes, which nothing else looks for.
-  if (reply.next->file != file) tracker_.RequestReconciliation(file);
+  if (reply.counts.unrecoverable_count != 0) change_time_ = context_.loop.Now();
+  if (reply.next->file != file) tracker_.RequestReconciliation(file, change_time_);
   co_return reply;
 }
 

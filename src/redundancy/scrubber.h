@@ -30,6 +30,9 @@ class Scrubber {
   CatchUp& catch_up_;
   FragmentRecovery& recovery_;
   ChangeTracker& tracker_;
+  // When the scrub began or last found a loss. Every server asks for passes over each file, and
+  // those that began after this time serve them all.
+  TimePoint change_time_ = context_.loop.Now();
   // No file below `end` had a damage mark at that count, so repeated status queries scan nothing.
   struct {
     std::uint64_t damage_record_count = 0;

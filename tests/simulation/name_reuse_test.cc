@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "protocol/peer_messages.h"
 #include "simulation/cluster/protection_audit.h"
 #include "simulation/cluster/space_usage.h"
 #include "simulation/scenario.h"
@@ -112,6 +113,28 @@ TEST(ParallelPassTest, EveryServerProtectsPartOfAFileAfterALostDisk) {
   scenario.RepairDisk(scenario.GetHome(scenario.file, kStripeSize), {});
   SF_EXPECT_OK(AuditProtection(scenario));
   scenario.ExpectEvenPassCounts();
+}
+
+// The servers start together but finish at different times, and each asks for the whole file.
+TEST(ParallelPassTest, ServersOfAScrubShareThePassesOverAFile) {
+  NameReuseScenario scenario;
+  std::vector<std::optional<ScrubCursor>> cursors;
+  const auto scrub_page = [&](ServerId server, const ScrubCursor& cursor) {
+    const TimePoint deadline = scenario.simulator.Now() + kLongTimeout;
+    return scenario
+        .Run(scenario.CallServer(*scenario.servers()[server], ScrubRequest{cursor}, deadline))
+        ->next;
+  };
+  for (ServerId server = 0; server < kServerCount; ++server)
+    cursors.push_back(scrub_page(server, {}));
+  std::vector<std::uint64_t> first_counts;
+  for (ServerId server = 0; server < kServerCount; ++server) {
+    for (auto& cursor = cursors[server]; cursor;) cursor = scrub_page(server, *cursor);
+    scenario.RunFor(5s);
+    if (server == 0) first_counts = scenario.ListPassCounts();
+  }
+  EXPECT_GT(first_counts.back(), 0);
+  EXPECT_EQ(scenario.ListPassCounts(), first_counts);
 }
 
 // The writes leave out the paused server, which is the coordinator, and exceed the capacity.
