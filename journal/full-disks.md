@@ -128,3 +128,30 @@ The fifth, 9099617, was an `EIO` and is fixed. A failed write's fragment had a r
 The repair's retry compared digests, which count a placeholder as parity, and so never replaced it.
 Digests now ignore placeholders. The index's member entries have no room for a flag, and looking up each member's group would
 triple the scan, so a placeholder takes an id below 2^44. One ordinary group in a million does too, which costs a repair one pass.
+
+A plan with small disks and large calls in every seed then failed once in 3,000 seeds. A failed write's fragment had a read error
+during another server's repair and got a placeholder, and its disk was rolled back 0.2 s later, which left `EIO`. A placeholder
+matters only once the repair has ended, so only its last pass builds one now.
+
+## ENOSPC on a server that never restarts
+
+`stripeflow check --new-cluster DIR --capacity 512MiB --seed 21 --servers 4 --faults flip-bits,delete-index,roll-back-disk,empty-disk`
+had 43 calls with `ENOSPC`. Sampling `used_bytes` showed three disks near 100 MiB, while the one that no fault had hit for
+three minutes rose to its 446 MiB, and fell to 165 at its next restart. It was the leak at the top of this page: the incarnation
+fence helps only the home that restarts, and the other homes' groups are lost with each emptied disk.
+
+| Option | Judgement |
+|---|---|
+| A version is final at its write's deadline | Fixes this check, whose timeout is 3 s, and not a job with the default timeout. |
+| Clients report their oldest unfinished version | Work for every write, and nothing for a client that died. |
+| A fence by log position | A size mark can raise an acknowledgement's position past the fence, and a restarted holder must fetch the fences. |
+| A short lifetime for every write | Under overload, every write would need another round. |
+| **A fence by the write's age, raised on demand** | Chosen. A restarted holder refuses the writes that are older than itself, so nothing is stored. |
+
+A refused writer pins its members, which exempts them, so it is refused at most once. `specs/writer_fence.pml` has the rules.
+Our first version passed overlapping key ranges to the holders, and their listing never ended; one of 400 seeds found it.
+
+| 8 minutes, one run each, busy machine | Written | Fullest disk | Calls with `ENOSPC` |
+|---|--:|--:|--:|
+| Before | 56.0 GiB | full | 77 |
+| After | 54.5 GiB | 358 MiB | 0 |
