@@ -47,7 +47,7 @@ wait, up to the length of the run and 4 MiB (512 KiB in the library, where every
 delays only the reads of its bytes.
 
 With a limit of 256 KiB instead of four blocks, the simulator's restart on 4 KiB stripes was read ahead, and fell to 7 to 14% of its rate beside a slow disk,
-against the required 70%. I did not find out why; a call for one home has no sibling blocks to reconstruct from. Reads of up to 256 KiB on real stripes may show the same.
+against the required 70%. The client reconstructs around a slow disk only if the call has read the other members anyway, and a call for one home has none. Reads of four blocks rarely had them before either.
 
 The mount publishes each handle's next block to the threads that receive the kernel's requests. Seven of eight 8 KiB reads are then answered without a shard.
 

@@ -33,6 +33,7 @@ struct EngineFile {
   std::function<bool()> fence;  // Optional. See File::WithFence.
   std::uint64_t read_end = 0;   // Of the latest read.
   ReadStreamTable read_streams;
+  std::uint64_t hole_size = 0;  // A lower bound, from the latest exact size query.
 };
 
 // The state that all calls of one engine share.
@@ -66,6 +67,7 @@ class Call {
   bool accepts_lost_size() const { return file_->handle.accepts_lost_size; }
   bool has_parity() const { return layout().redundancy == Redundancy::kParity; }
   KnownSize& known_size() const { return file_->known_size; }
+  std::uint64_t& hole_size() const { return file_->hole_size; }
   std::uint64_t& read_end() const { return file_->read_end; }
   TimePoint deadline() const { return deadline_; }
 

@@ -33,13 +33,14 @@ class SizeRound {
       : call_(call),
         sufficient_size_(sufficient_size),
         pending_servers_(call.layout().servers),
+        data_sizes_(pending_servers_.size(), kMaxFileSize),
         spare_count_(call.has_parity() ? 1 : 0),
         changed_(call.loop()) {}
 
   // Returns false if a truncate made some of the replies obsolete.
   Task<Result<bool>> Run() {
     const TimePoint start_time = call_.loop().Now();
-    for (const ServerId server : call_.layout().servers) queries_.Spawn(Query(server));
+    for (std::size_t index = 0; index < data_sizes_.size(); ++index) queries_.Spawn(Query(index));
     while (!CanFinish()) co_await changed_.Wait();
     if (!IsSufficient() && error_.ok() && !pending_servers_.empty()) {
       co_await WaitForLastServer(call_.loop().Now() - start_time);
@@ -47,6 +48,7 @@ class SizeRound {
     if (IsSufficient()) co_return true;
     SF_CO_RETURN_IF_ERROR(error_);
     if (min_revision_ < call_.known_size().truncate_revision) co_return false;
+    call_.hole_size() = ComputeHoleSize();
     if (damaged_server_ == kNoServer) co_return true;
     if (call_.accepts_lost_size()) {
       const KnownSize known = call_.known_size();
@@ -66,6 +68,16 @@ class SizeRound {
     return IsSufficient() || !error_.ok() || pending_servers_.size() <= spare_count_;
   }
 
+  std::uint64_t ComputeHoleSize() const {
+    const Layout& layout = call_.layout();
+    std::uint64_t hole_size = 0;
+    for (std::uint32_t index = 0; index < layout.stripe_count; ++index) {
+      const std::uint64_t local_size = layout.GetLocalSize(index, call_.known_size().size);
+      hole_size += local_size - std::min(local_size, data_sizes_[index]);
+    }
+    return hole_size;
+  }
+
   // The last server adds nothing that was acknowledged, but it may have the only copy of a failed
   // write's mark. Waiting briefly keeps the size stable in a healthy cluster.
   Task<> WaitForLastServer(Duration elapsed) {
@@ -76,11 +88,13 @@ class SizeRound {
     if (!is_notified) link.MarkUnresponsive();
   }
 
-  Task<> Query(ServerId server) {
+  Task<> Query(std::size_t server_index) {
+    const ServerId server = call_.layout().servers[server_index];
     const Result<SizeReply> reply = co_await FetchCurrentSize(call_, server);
     std::erase(pending_servers_, server);
     if (reply.ok()) {
       min_revision_ = std::min(min_revision_, reply->truncate_revision);
+      data_sizes_[server_index] = reply->data_size.value_or(kMaxFileSize);
       if (reply->is_damaged) damaged_server_ = server;
     } else if (reply.status().code() == EIO && spare_count_ > 0) {
       --spare_count_;
@@ -93,7 +107,8 @@ class SizeRound {
   Call& call_;
   std::uint64_t sufficient_size_;
   std::vector<ServerId> pending_servers_;
-  std::size_t spare_count_;  // How many more servers may be missed.
+  std::vector<std::uint64_t> data_sizes_;  // Upper bounds, in the order of the layout.
+  std::size_t spare_count_;                // How many more servers may be missed.
   Revision min_revision_ = INT64_MAX;
   ServerId damaged_server_ = kNoServer;
   Status error_;

@@ -103,6 +103,10 @@ Task<Status> GetRegularAttributes(Shard& shard, Request& request, std::shared_pt
   KernelSize& kernel_size = node->kernel_size;
   co_await kernel_size.WaitUntilIdle();
   const std::uint64_t size = node->queried_size();
+  fuse_entry_param entry = MakeEntry(info, size);
+  // tar takes a file without blocks for one hole, and does not read it.
+  const std::uint64_t data_size = std::max(node->queried_data_size(), std::min(size, kBlockSize));
+  entry.attr.st_blocks = DivideRoundingUp(data_size, kStatBlockSize);
   if (is_for_seek) {
     SF_CO_RETURN_IF_ERROR(co_await kernel_size.PrepareSeek(size, request.caller().pid));
   } else {
@@ -113,7 +117,7 @@ Task<Status> GetRegularAttributes(Shard& shard, Request& request, std::shared_pt
   } else {
     kernel_size.RecordReply(size);
   }
-  ReplyAttributes(request, info, size);
+  request.Reply(fuse_reply_attr, &entry.attr, entry.attr_timeout);
   co_return Status();
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/call.h"
+
 namespace stripeflow::mount {
 namespace {
 
@@ -37,6 +39,7 @@ Task<Status> FileNode::QuerySize(TimePoint deadline) {
     query_start_time_ = start_time;
     last_finished_query_ = query_number;
     queried_size_ = std::max(size, buffered_end);
+    queried_data_size_ = queried_size_ - (buffered_end != 0 ? 0 : std::min(size, file->hole_size));
     last_known_size = std::max(queried_size_, write_count == write_count_ ? 0 : last_known_size);
   }
   co_return Status();

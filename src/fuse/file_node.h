@@ -53,6 +53,8 @@ class FileNode {
   // The exact size, including buffered writes, according to the finished query that began last. It
   // is valid for every caller whose own query has finished, and never becomes older.
   std::uint64_t queried_size() const { return queried_size_; }
+  // The size less the holes that the servers have reported with it.
+  std::uint64_t queried_data_size() const { return queried_data_size_; }
   void RecordWrite(std::uint64_t end_offset);
 
   // Whether a write is in progress, or has ended since `time`.
@@ -113,6 +115,7 @@ class FileNode {
   std::uint64_t query_count_ = 0;
   std::uint64_t last_finished_query_ = 0;
   std::uint64_t queried_size_ = 0;
+  std::uint64_t queried_data_size_ = 0;
   TimePoint query_start_time_ = TimePoint::min();  // Of `queried_size_`.
   TimePoint last_write_time_ = TimePoint::min();
   TimePoint publication_credit_time_;

@@ -50,6 +50,8 @@ Task<Status> AdvanceTransfer(Shard& shard, const Request& request, Handle& handl
   HandleTransfers& transfers = shard.transfers()[handle.id];
   std::shared_ptr<ShimTransfer> transfer = transfers.Find(message.buffer_id);
   if (message.action == TransferAction::kStart) {
+    // Only the kernel's own call first writes back what a mapping has stored in its range.
+    if (!handle.node->page_copies.is_empty()) co_return Status(kRefusedError, "the file is mapped");
     SF_CO_ASSIGN_OR_RETURN(transfer, transfers.Start(shard, handle, request.caller(), message));
   }
   if (!transfer) co_return Status(kRefusedError, "the transfer is unknown");

@@ -23,6 +23,7 @@ class PageCopies {
   // Returns the parts of `data` that differ from the copies, or have none.
   std::vector<WriteExtent> FindChanges(std::uint64_t offset, ByteView data) const;
 
+  bool is_empty() const { return copies_.empty(); }
   // Whether the copies of all files exceed their limit, and this file has many.
   bool IsOverLimit() const;
   // Returns a value for DropUpTo, which is for after the kernel has dropped its pages.

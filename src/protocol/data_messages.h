@@ -198,7 +198,9 @@ struct SizeReply {
   Revision truncate_revision = 0;
   // The size is only a lower bound, even as the maximum over all servers.
   bool is_damaged = false;
-  SF_FIELDS(size, truncate_revision, is_damaged)
+  // An upper bound of the bytes of this home that are not holes, if the server knows one.
+  std::optional<std::uint64_t> data_size;
+  SF_FIELDS(size, truncate_revision, is_damaged, data_size)
 };
 
 struct SizeRequest {

@@ -157,7 +157,8 @@ Task<Result<SizeReply>> ControlService::GetSize(SizeRequest request) {
   if (request.min_revision != 0 && lease_expiry > context_.loop.Now()) {
     co_await SleepUntil(context_.loop, lease_expiry);
   }
-  SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context_.store.GetFileState(file));
+  SF_CO_ASSIGN_OR_RETURN(const FileSummary summary, co_await context_.store.GetFileSummary(file));
+  const FileState& state = summary.state;
   if (state.is_deleted) co_return MakeError(ESTALE, "the file is deleted");
   if (state.is_sealed) SF_CO_RETURN_IF_ERROR(co_await context_.CheckNotReplaced(file));
   // The events up to `min_revision` are applied, so a truncate that is still absent was lost.
@@ -165,7 +166,7 @@ Task<Result<SizeReply>> ControlService::GetSize(SizeRequest request) {
     co_return MakeError(EIO, "the truncate of revision={} was lost", request.min_revision);
   }
   co_return SizeReply{state.GetSize(), state.GetTruncateRevision(),
-                      state.IsSizeDamaged(context_.server_id)};
+                      state.IsSizeDamaged(context_.server_id), summary.fragment_size};
 }
 
 Task<Result<ChangeReply>> ControlService::GetIdleTimes(ChangeRequest request) {

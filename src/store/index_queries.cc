@@ -130,6 +130,11 @@ Result<FileState> GetFileState(IndexSnapshot& snapshot, FileId file) {
   return std::move(entry.state);
 }
 
+Result<FileSummary> GetFileSummary(IndexSnapshot& snapshot, FileId file) {
+  SF_ASSIGN_OR_RETURN(FileEntry entry, GetFileEntry(snapshot, file));
+  return FileSummary{std::move(entry.state), entry.fragment_size};
+}
+
 Result<RangeSnapshot> FindFragments(IndexSnapshot& snapshot, FileId file, ServerId home,
                                     const std::vector<Extent>& ranges) {
   SF_ASSIGN_OR_RETURN(FileEntry entry, GetFileEntry(snapshot, file));

@@ -18,6 +18,7 @@ struct Summary {
 Result<Summary> LoadSummary(IndexSnapshot& snapshot);
 
 Result<FileState> GetFileState(IndexSnapshot& snapshot, FileId file);
+Result<FileSummary> GetFileSummary(IndexSnapshot& snapshot, FileId file);
 Result<RangeSnapshot> FindFragments(IndexSnapshot& snapshot, FileId file, ServerId home,
                                     const std::vector<Extent>& ranges);
 Result<std::optional<StoredFragment>> GetFragment(IndexSnapshot& snapshot, FileId file,

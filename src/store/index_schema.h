@@ -49,7 +49,9 @@ struct FileEntry {
   std::uint64_t max_run_size = 0;
   bool has_aliases = false;
   LogPosition position = 0;  // Of the latest record.
-  SF_FIELDS(state, max_run_size, has_aliases, position)
+  // The total size of the fragments, hidden or not. Unknown for a file from disk format 1.
+  std::optional<std::uint64_t> fragment_size = 0;
+  SF_FIELDS(state, max_run_size, has_aliases, position, fragment_size)
 };
 
 // Groups the extents of `fragment` into short runs, gaps included. The fragment's own key covers
@@ -104,6 +106,15 @@ Result<T> DecodeValue(std::string_view bytes) {
   Result<T> value = Decode<T>(AsBytes(bytes));
   if (value.ok()) return value;
   return MakeError(EIO, "index: {}", value.status().message());
+}
+
+// An entry of disk format 1 ends before `fragment_size`.
+template <>
+inline Result<FileEntry> DecodeValue<FileEntry>(std::string_view bytes) {
+  Result<FileEntry> entry = Decode<FileEntry>(AsBytes(bytes));
+  if (!entry.ok()) entry = Decode<FileEntry>(AsBytes(std::string(bytes) + '\0'));
+  if (entry.ok()) return entry;
+  return MakeError(EIO, "index: {}", entry.status().message());
 }
 
 template <typename T>

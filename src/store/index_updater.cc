@@ -206,6 +206,7 @@ Status IndexUpdater::ApplyRecord(const PutFragment& record, const DataAddress& a
   const StoredFragment stored{record.entry, address.size != 0 ? address : DataAddress{}};
   Save(std::move(index_key), stored);
   AddUsage(address, GetCharge(stored));
+  if (file.entry.fragment_size) *file.entry.fragment_size += record.entry.fragment.GetSize();
   for (const Extent& run : SplitIntoRuns(record.entry.fragment)) {
     const bool is_alias = run.offset != key.offset;
     if (is_alias) Save(MakeAliasKey(record.file, key, run), key);
@@ -261,6 +262,8 @@ void IndexUpdater::RemoveFragment(FileId file, const StoredFragment& stored) {
     if (run.offset != key.offset) writes_[MakeAliasKey(file, key, run)].reset();
   }
   AddUsage(stored.address, -GetCharge(stored));
+  std::optional<std::uint64_t>& fragment_size = files_.at(file).entry.fragment_size;
+  if (fragment_size) *fragment_size -= stored.entry.fragment.GetSize();
 }
 
 Status IndexUpdater::RemoveGroup(FileId file, GroupId group) {

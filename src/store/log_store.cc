@@ -176,6 +176,9 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
   Task<Result<FileState>> GetFileState(FileId file) override {
     return RunQuery(lookups_, index_queries::GetFileState, file);
   }
+  Task<Result<FileSummary>> GetFileSummary(FileId file) override {
+    return RunQuery(lookups_, index_queries::GetFileSummary, file);
+  }
   Task<Result<RangeSnapshot>> FindFragments(FileId file, ServerId home,
                                             std::vector<Extent> ranges) override {
     return RunQuery(lookups_, index_queries::FindFragments, file, home, std::move(ranges));

@@ -102,6 +102,12 @@ struct FileListing {
   SF_FIELDS(file, state, position)
 };
 
+struct FileSummary {
+  FileState state;
+  // The total size of the fragments that have an entry here, hidden or not, if it is known.
+  std::optional<std::uint64_t> fragment_size;
+};
+
 // A consistent view of some ranges of one home's part of a file.
 struct RangeSnapshot {
   FileState state;
@@ -179,6 +185,10 @@ class Store {
 
   // An unknown file has the default state.
   virtual Task<Result<FileState>> GetFileState(FileId file) = 0;
+  virtual Task<Result<FileSummary>> GetFileSummary(FileId file) {
+    SF_CO_ASSIGN_OR_RETURN(FileState state, co_await GetFileState(file));
+    co_return FileSummary{std::move(state)};
+  }
   // The fragments of `home` that overlap any of the ascending local `ranges`.
   virtual Task<Result<RangeSnapshot>> FindFragments(FileId file, ServerId home,
                                                     std::vector<Extent> ranges) = 0;

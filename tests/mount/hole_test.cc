@@ -41,6 +41,29 @@ TEST_F(HoleTest, SeeksFindTheBlocksThatAnotherMountHasWritten) {
   EXPECT_EQ(ListDataRanges(file), (RangeList{{3 * kBlock, 4 * kBlock}, {kMiB, 2 * kMiB + kBlock}}));
 }
 
+TEST_F(HoleTest, BlockCountsLeaveOutHolesSoThatTarAndCpKeepThem) {
+  constexpr off_t kSize = 256 * kMiB;
+  const std::string text = GenerateText(kMiB + 1, 1);
+  WriteWholeFile(GetPath("dense"), text);
+  EXPECT_EQ(GetAttributes(GetSecondPath("dense")).st_blocks, DivideRoundingUp(text.size(), 512));
+  WriteAt(OpenFile(GetPath("sparse")), kSize - 1, "x");
+  EXPECT_EQ(GetAttributes(GetSecondPath("sparse")).st_blocks * 512, kBlock);
+
+  ASSERT_TRUE(IsOk(RunCommand({"tar", "-C", GetSecondPath(""), "-Scf", GetPath("tar"), "sparse"})));
+  EXPECT_LT(GetAttributes(GetPath("tar")).st_size, 64 * kKiB);
+  ASSERT_TRUE(IsOk(RunCommand({"cp", GetSecondPath("sparse"), GetSecondPath("copy")})));
+  ASSERT_TRUE(IsOk(RunCommand({"tar", "-C", GetPath(""), "-xf", GetPath("tar")})));
+  for (const char* name : {"copy", "sparse"}) {
+    const FileDescriptor file = OpenFile(GetPath(name), O_RDONLY);
+    EXPECT_EQ(ListDataRanges(file), (RangeList{{kSize - kBlock, kSize}}));
+    EXPECT_EQ(ReadAt(file, kSize - 2, 10), std::string("\0x", 2));
+  }
+
+  const FileDescriptor dense = OpenFile(GetPath("dense"), O_RDWR | O_TRUNC);
+  ASSERT_EQ(::ftruncate(dense.get(), kSize), 0);
+  EXPECT_TRUE(WaitUntil([&] { return GetAttributes(dense).st_blocks * 512 == kBlock; }));
+}
+
 TEST_F(HoleTest, GapsWithinABlockAreData) {
   const FileDescriptor file = OpenFile(GetPath("file"));
   for (off_t offset = 0; offset < 60'000; offset += 1000) WriteAt(file, offset, "x");
