@@ -65,7 +65,8 @@ std::string FormatServerNotes(const ServerSnapshot& server) {
   if (server.info.is_draining) notes.emplace_back("draining");
   if (server.status.ok()) {
     const ServerStatus& status = *server.status;
-    if (status.handoff.handed_off_bytes > status.handoff.returned_bytes) {
+    if (!server.info.IsActing() &&
+        status.handoff.handed_off_bytes > status.handoff.returned_bytes) {
       notes.push_back(FormatSize(status.handoff.handed_off_bytes - status.handoff.returned_bytes) +
                       " handed off");
     }

@@ -19,6 +19,7 @@ constexpr std::size_t kMaxOwnLookupCount = 32;
 // only after kStallTime without a page. Pages of the last peers, which may be slow, do not count.
 constexpr std::size_t kMaxSlowPeerCount = 2;
 constexpr Duration kStallTime = 1s;
+constexpr Duration kRangeRetryDelay = 100ms;
 
 }  // namespace
 
@@ -46,6 +47,37 @@ CatchUp::CatchUp(RedundancyContext& context, DamageMarker& marker)
 Task<Status> CatchUp::WaitUntilProven(FileId file, TimePoint deadline) {
   if (!IsProven()) SF_CO_RETURN_IF_ERROR(co_await WaitUntilScanned(file, deadline));
   co_return co_await marker_.RestoreTombstone(file);
+}
+
+Task<Status> CatchUp::WaitUntilRangesProven(FileId file, std::vector<Extent> ranges,
+                                            TimePoint deadline) {
+  while (has_returned_ && !IsProven() && context_.loop.Now() < deadline) {
+    const Status status = co_await LoadRanges(file, ranges);
+    if (status.code() != kRetryError) co_return status;
+    // The scan may need fewer peers, or mark the file as damaged.
+    const Status proof =
+        co_await WaitUntilProven(file, std::min(deadline, context_.loop.Now() + kRangeRetryDelay));
+    if (proof.code() != kRetryError) co_return proof;
+    co_await all_scanned_.WaitUntil(context_.loop.Now() + kRangeRetryDelay);
+  }
+  co_return co_await WaitUntilProven(file, deadline);
+}
+
+// No pass changes the file before it is proven, so what the directory has cached stays complete.
+Task<Status> CatchUp::LoadRanges(FileId file, std::vector<Extent> ranges) {
+  const ClusterView& view = context_.peers.view();
+  if (!directory_)
+    directory_.emplace(context_.peers.network(), context_.meta, context_.options, view);
+  if (std::exchange(directory_revision_, view.revision) != view.revision)
+    directory_->UpdateView(view);
+  SF_CO_ASSIGN_OR_RETURN(RangeSnapshot snapshot,
+                         co_await directory_->FindFragments(file, std::move(ranges)));
+  if (IsProven()) co_return co_await marker_.RestoreTombstone(file);
+  if (snapshot.state.is_deleted) co_return MakeError(ESTALE, "file={} is deleted", file);
+  ScannedFile scanned{file, std::move(snapshot.state)};
+  for (StoredFragment& stored : snapshot.fragments)
+    scanned.members.push_back(std::move(stored.entry));
+  co_return co_await ApplyFile(scanned, /*is_scan=*/false);
 }
 
 Task<Status> CatchUp::WaitUntilScanned(FileId file, TimePoint deadline) {
@@ -132,6 +164,7 @@ Task<> CatchUp::FinishScan(ServerId peer) {
   peer_scanned_.NotifyAll();
   if (!IsProven()) co_return;
   context_.is_scanning_after_return = false;
+  if (directory_) directory_->DropCache();
   all_scanned_.NotifyAll();
 }
 
@@ -159,7 +192,7 @@ Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor
     if (reply.has_lost_records) AddLossyPeer(peer);
     SF_CO_RETURN_IF_ERROR(co_await marker_.RaiseLostFileIdLimit(reply.lost_file_id_limit));
     const auto apply_file = [&](std::size_t index) -> Task<Status> {
-      const Status status = co_await ApplyFile(reply.files[index]);
+      const Status status = co_await ApplyFile(reply.files[index], /*is_scan=*/true);
       co_return status.code() == ESTALE ? Status() : status;
     };
     SF_CO_RETURN_IF_ERROR(
@@ -239,9 +272,9 @@ bool CatchUp::IsStateApplied(const ScannedFile& scanned) const {
   return applied != applied_states_.end() && applied->second == scanned.state;
 }
 
-Task<Status> CatchUp::ApplyFile(const ScannedFile& scanned) {
+Task<Status> CatchUp::ApplyFile(const ScannedFile& scanned, bool is_scan) {
   const FileId file = scanned.file;
-  if (!context_.HasStaleDisk()) SF_CO_RETURN_IF_ERROR(AddRecentFile(scanned));
+  if (is_scan && !context_.HasStaleDisk()) SF_CO_RETURN_IF_ERROR(AddRecentFile(scanned));
   const bool is_new_state = scanned.state != FileState() && !IsStateApplied(scanned);
   if (!is_new_state && scanned.members.empty()) co_return Status();
   std::vector<Record> records;
@@ -265,17 +298,18 @@ Task<Status> CatchUp::ApplyFile(const ScannedFile& scanned) {
     SF_CO_ASSIGN_OR_RETURN(const auto stored,
                            co_await context_.store.GetFragment(file, entry.fragment.GetKey()));
     const bool is_located = stored && has_returned_ && entry.state == FragmentState::kRemote &&
-                            stored->entry.state != FragmentState::kStored;
+                            stored->entry.state != FragmentState::kStored &&
+                            stored->entry.delegate != entry.delegate;
     if (!stored || is_located) records.emplace_back(PutFragment{file, entry});
     const bool is_missing = (stored ? stored->entry : entry).state == FragmentState::kMissing;
-    if (is_missing) context_.statistics.remaining_bytes += entry.fragment.GetSize();
+    if (is_scan && is_missing) context_.statistics.remaining_bytes += entry.fragment.GetSize();
     if (!has_returned_ && (!stored || is_missing)) absent_keys.push_back(entry.fragment.GetKey());
     co_return Status();
   };
   SF_CO_RETURN_IF_ERROR(
       co_await TryForEach(scanned.members.size(), kConcurrentLookupCount, check_member));
   SF_CO_RETURN_IF_ERROR(co_await AppendRecords(context_, std::move(records)));
-  if (is_new_state && !context_.HasStaleDisk()) applied_states_[file] = scanned.state;
+  if (is_scan && is_new_state && !context_.HasStaleDisk()) applied_states_[file] = scanned.state;
   // A dead fragment proves no loss: it may have been freed before a late group listed it.
   for (auto key = absent_keys.begin(); key != absent_keys.end() && !context_.has_lost_records;
        ++key) {

@@ -5,6 +5,7 @@
 
 #include "protocol/peer_messages.h"
 #include "redundancy/damage_marker.h"
+#include "redundancy/shard_directory.h"
 
 namespace stripeflow {
 
@@ -26,6 +27,9 @@ class CatchUp {
   bool IsProven() const { return unscanned_peers_.empty(); }
   // kRetryError at `deadline`, and ESTALE for a deleted file.
   Task<Status> WaitUntilProven(FileId file, TimePoint deadline);
+  // The same for the file's state and the local `ranges` only. After a failover, which leaves much
+  // to scan, these are loaded from the peers at once.
+  Task<Status> WaitUntilRangesProven(FileId file, std::vector<Extent> ranges, TimePoint deadline);
   // For calls from peers, which retry.
   Task<Status> WaitBrieflyUntilProven(FileId file) {
     return WaitUntilProven(file, context_.loop.Now() + 2s);
@@ -38,6 +42,7 @@ class CatchUp {
  private:
   Task<Status> WaitUntilScanned(FileId file, TimePoint deadline);
   Task<Status> WaitWhileScansAdvance(TimePoint deadline);
+  Task<Status> LoadRanges(FileId file, std::vector<Extent> ranges);
   Status MakeWaitError(ServerId peer) const;
   Task<> Run();
   Task<> ScanPeer(ServerId peer);
@@ -50,7 +55,7 @@ class CatchUp {
   void AddLossyPeer(ServerId peer);
   Status AddRecentFile(const ScannedFile& scanned);
   bool IsStateApplied(const ScannedFile& scanned) const;
-  Task<Status> ApplyFile(const ScannedFile& scanned);
+  Task<Status> ApplyFile(const ScannedFile& scanned, bool is_scan);
   Task<Result<bool>> BelongsToServerSet(const ScannedFile& scanned);
   std::optional<ServerId> FindUnscannedPeer(const Layout& layout) const;
 
@@ -66,8 +71,10 @@ class CatchUp {
   std::set<FileId> excluded_files_;
   // For each recent file, the last reported state that needs no more records. Most peers repeat it.
   std::map<FileId, FileState> applied_states_;
-  std::set<FileId> looked_up_files_;  // It stops growing once the peers do the lookups.
-  TimePoint progress_time_;           // Of the start, or of the latest page.
+  std::set<FileId> looked_up_files_;         // It stops growing once the peers do the lookups.
+  TimePoint progress_time_;                  // Of the start, or of the latest page.
+  std::optional<ShardDirectory> directory_;  // For LoadRanges.
+  Revision directory_revision_ = 0;          // Of its view.
   Condition peer_scanned_;
   Condition all_scanned_;
   Semaphore scan_permits_;

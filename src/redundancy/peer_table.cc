@@ -14,7 +14,9 @@ constexpr std::size_t kMaxIdleChannelCount = 128;
 
 PeerTable::PeerTable(EventLoop& loop, Network& network, const SecretKey& cluster_key,
                      const ClusterView& view)
-    : loop_(loop), channels_(loop, network, {.secret = cluster_key}, kMaxIdleChannelCount) {
+    : loop_(loop),
+      network_(network),
+      channels_(loop, network, {.secret = cluster_key}, kMaxIdleChannelCount) {
   Update(view);
 }
 

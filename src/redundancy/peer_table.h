@@ -25,6 +25,7 @@ class PeerTable {
 
   void Update(const ClusterView& view);
   const ClusterView& view() const { return view_; }
+  Network& network() const { return network_; }
   bool Contains(ServerId server) const { return view_.FindServer(server) != nullptr; }
   // Only a hint; see ServerInfo::is_live.
   bool IsLive(ServerId server) const {
@@ -52,6 +53,7 @@ class PeerTable {
                                        Duration timeout, ByteVector* payload);
 
   EventLoop& loop_;
+  Network& network_;
   ClusterView view_;
   std::uint64_t fence_count_ = 0;
   std::map<ServerId, Incarnation> fences_;

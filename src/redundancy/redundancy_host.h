@@ -13,6 +13,8 @@ class RedundancyHost {
 
   // A new version, above all earlier ones.
   virtual Version AllocateVersion() = 0;
+  // The highest version so far.
+  virtual Version GetLastVersion() const = 0;
   // Fragments and location records of this home below this version are durably refused.
   virtual Version GetVersionFloor() const = 0;
   // Applies every deletion and truncate that was committed before the call.

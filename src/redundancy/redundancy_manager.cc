@@ -118,6 +118,11 @@ bool RedundancyManager::IsProven() const {
   return components_->catch_up.IsProven() && !components_->marker.MayLackTombstones();
 }
 
+Task<Status> RedundancyManager::WaitUntilRangesProven(FileId file, std::vector<Extent> ranges,
+                                                      TimePoint deadline) {
+  return components_->catch_up.WaitUntilRangesProven(file, std::move(ranges), deadline);
+}
+
 Task<Status> RedundancyManager::WaitUntilProven(FileId file, TimePoint deadline) {
   return components_->catch_up.WaitUntilProven(file, deadline);
 }

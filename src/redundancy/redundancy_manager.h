@@ -86,6 +86,8 @@ class RedundancyManager {
   // call WaitUntilProven, which returns kRetryError at `deadline`.
   bool IsProven() const;
   Task<Status> WaitUntilProven(FileId file, TimePoint deadline);
+  // The same for the file's state and the ascending local `ranges` only, which may be sooner.
+  Task<Status> WaitUntilRangesProven(FileId file, std::vector<Extent> ranges, TimePoint deadline);
 
   // Returns the verified data of a fragment of this home that is kMissing, kRemote, or kStored with
   // a checksum error, from its delegate or from parity. Missing and damaged data is also stored.

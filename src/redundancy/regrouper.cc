@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "protocol/placement.h"
-#include "protocol/shard_messages.h"
 #include "redundancy/file_cursor.h"
+#include "redundancy/mark_copies.h"
 #include "redundancy/reconcile_range.h"
 #include "redundancy/task_helpers.h"
 
@@ -53,7 +53,8 @@ Task<> Regrouper::RegroupFiles(Revision revision) {
   const auto regroup_file = [&](const ListedFile& file) -> Task<> {
     if (IsOutdated(revision) || !Placement(view(), file.layout).has_shared_domains()) co_return;
     const std::string name = fmt::format("the regrouping of file={}", file.id);
-    co_await RetryUntilDone(context_, name, [&] { return CopyMarks(file); });
+    co_await RetryUntilDone(context_, name,
+                            [&] { return CopyMarksToOtherDomain(context_, file.id, file.layout); });
     if (file.layout.servers[0] != context_.server_id()) co_return;
     ReconcileProgress progress{.is_repair = true};
     const auto reconcile = [&] {
@@ -65,22 +66,6 @@ Task<> Regrouper::RegroupFiles(Revision revision) {
   co_await ForEachFileOfServer(context_, kConcurrentFileCount, regroup_file);
   co_await RetryUntilDone(context_, kTaskName, [&] { return CheckServerSets(revision); });
   spdlog::info("{} ended after {} ms", kTaskName, (context_.loop.Now() - start_time) / 1ms);
-}
-
-Task<Status> Regrouper::CopyMarks(const ListedFile& file) {
-  if (context_.IsActing()) co_return Status();
-  SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context_.store.GetFileState(file.id));
-  if (state.marks.empty() && state.damage_marks.empty()) co_return Status();
-  std::vector<ServerId> targets =
-      Placement(view(), file.layout).ExcludeDomains(file.layout.servers, {context_.server_id()});
-  std::erase_if(targets, [&](ServerId id) {
-    return !context_.peers.Contains(id) || !view().FindServer(id)->HasLiveDisk();
-  });
-  if (targets.empty()) co_return MakeError(kRetryError, "no other domain has a live disk");
-  const MergeStateRequest request{file.id, state};
-  const ServerId target = targets[context_.loop.GenerateRandom() % targets.size()];
-  const auto reply = co_await context_.peers.Call(target, request, kIndexCallTimeout);
-  co_return reply.status();
 }
 
 Task<Status> Regrouper::CheckServerSets(Revision revision) {

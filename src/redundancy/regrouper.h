@@ -16,7 +16,6 @@ class Regrouper {
   Task<Status> UpdateDomain(Revision regrouped_revision);
   // Returns early if the domains change again after `revision`.
   Task<> RegroupFiles(Revision revision);
-  Task<Status> CopyMarks(const ListedFile& file);
   // Fails while a file of this server lies within one domain.
   Task<Status> CheckServerSets(Revision revision);
   bool IsOutdated(Revision revision) const { return view().domain_revision != revision; }

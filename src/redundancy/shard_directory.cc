@@ -48,6 +48,10 @@ void ShardDirectory::UpdateView(const ClusterView& view) {
   std::ranges::transform(view.servers, incarnations.begin(), &ServerInfo::incarnation);
   if (std::exchange(incarnations_, incarnations) == incarnations) return;
   // A server that is back has copies and groups that the cached listings lack.
+  DropCache();
+}
+
+void ShardDirectory::DropCache() {
   while (!buckets_.empty()) EraseBucket(buckets_.begin()->first);
 }
 

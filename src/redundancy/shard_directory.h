@@ -22,6 +22,7 @@ class ShardDirectory {
                  const ClusterView& view);
 
   void UpdateView(const ClusterView& view);
+  void DropCache();
 
   // As the methods of Store, for this shard.
   Task<Result<FileState>> GetFileState(FileId file);

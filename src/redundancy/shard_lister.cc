@@ -37,7 +37,8 @@ Task<Result<MergedListing>> ShardLister::List(const Layout& layout, ListShardReq
       co_return MakeError(kRetryError, "shard={} waits for server={}, which is down", shard_, id);
     }
     request.dependencies.push_back({id, server->incarnation});
-    if (id == shard_ && !server->shard.is_rebuilt) lacking_servers.push_back(id);
+    if (id == shard_ && (server->HasAbsentDisk() || server->is_degraded))
+      lacking_servers.push_back(id);
   }
   MergedListing merged{.end = request.keys.end};
   const auto list_server = [&](std::size_t index) -> Task<Status> {

@@ -31,6 +31,7 @@ Task<> ShardRebuild::Run() {
   const auto rebuild_file = [&](const ListedFile& file) { return RebuildFile(file, start_time); };
   co_await ForEachFileOfServer(context_, kConcurrentFileCount, rebuild_file);
   co_await RetryUntilDone(context_, name, [this] { return context_.host.FinishRepair(); });
+  context_.statistics.remaining_bytes = 0;
   spdlog::info("{} ended after {} ms: rebuilt_bytes={}", name, (loop.Now() - start_time) / 1ms,
                context_.statistics.rebuilt_bytes);
 }

@@ -86,7 +86,8 @@ Task<> WriterFence::ExpireVersions() {
   Version previous_version = 0;
   while (true) {
     co_await SleepFor(context_.loop, 0s);  // The host may still be under construction.
-    const Version version = context_.host.AllocateVersion();
+    // A new version would raise the floor, and an idle server would keep writing that.
+    const Version version = context_.host.GetLastVersion() + 1;
     co_await SleepFor(context_.loop, delay_);
     expired_version_limit_ = std::exchange(previous_version, version);
     const Version floor = context_.host.GetVersionFloor();

@@ -151,7 +151,12 @@ Task<Status> ControlService::WaitUntilCurrent(FileId file, Revision revision) {
 
 Task<Result<SizeReply>> ControlService::GetSize(SizeRequest request) {
   const FileId file = request.file;
-  SF_CO_RETURN_IF_ERROR(co_await WaitUntilCurrent(file, request.min_revision));
+  if (!context_.redundancy.IsProven()) {
+    const std::vector<Extent> no_ranges;
+    SF_CO_RETURN_IF_ERROR(co_await context_.redundancy.WaitUntilRangesProven(
+        file, no_ranges, context_.loop.Now() + kProofTimeout));
+  }
+  SF_CO_RETURN_IF_ERROR(co_await events_.WaitForRevision(request.min_revision));
   // A truncate returns on this reply, so no reader may still use older bytes.
   const TimePoint lease_expiry = context_.changes.GetRevokedExpiry(file);
   if (request.min_revision != 0 && lease_expiry > context_.loop.Now()) {

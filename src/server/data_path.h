@@ -40,6 +40,7 @@ class DataPath final : private RedundancyHost {
 
  private:
   Version AllocateVersion() override { return versions_.IssueVersion(); }
+  Version GetLastVersion() const override { return versions_.last_version(); }
   Version GetVersionFloor() const override { return store_.GetVariable(Variable::kVersionFloor); }
   Task<Status> SyncFileEvents() override { return events_.Synchronize(); }
   Task<Status> WaitForFileEvents(Revision revision) override {

@@ -146,7 +146,8 @@ Task<> ReadFlow::LoadWindow(ReadWindow window, WindowSlot slot) {
 Task<Status> ReadFlow::WaitUntilProven() {
   const ServerContext& context = resources_.context;
   const TimePoint start_time = context.loop.Now();
-  const Status status = co_await context.WaitUntilProven(file_, kProofTimeout);
+  const Status status = co_await context.redundancy.WaitUntilRangesProven(
+      file_, extents_, start_time + kProofTimeout);
   if (context.loop.Now() - start_time > LoadMeter::kWindow / 4) resources_.scheduler.ResetRate();
   co_return status;
 }

@@ -290,6 +290,41 @@ TEST_F(FailoverTest, FirstReadListsOnlyItsRange) {
             3000);
 }
 
+TEST_F(FailoverTest, ReadsDoNotWaitForTheScanAfterAReturn) {
+  config_.store.capacity = 64 * kMiB;
+  config_.scan_page_size = 1;
+  config_.fabric.min_delay = config_.fabric.max_delay = 10ms;
+  Start(kNeverRebuilds);
+  GetServer(1).Kill();
+  for (int round = 1; round < 20; ++round) scenario_->Write(*file_, {round * kFileSize, kFileSize});
+  GetServer(1).Start();
+  const auto is_catching_up = [&] {
+    return GetServer(1).GetStatus().state == ServerState::kCatchingUp;
+  };
+  ASSERT_TRUE(scenario_->RunUntil(is_catching_up, 1min, "expected a return"));
+  EXPECT_EQ(scenario_->Read(*file_, {19 * kFileSize, 5 * kStripeSize}, 1).size(), 5 * kStripeSize);
+  EXPECT_TRUE(is_catching_up());
+}
+
+TEST_F(FailoverTest, HostWithTwoDisksFailsOverAndThenAnotherOne) {
+  config_.server_count = 8;
+  config_.domain_count = 4;
+  Start(/*rebuild_delay=*/20s);
+  ASSERT_TRUE(scenario_->RunUntil([&] { return scenario_->GetView().are_domains_protected; }, 1min,
+                                  "expected domains"));
+  for (const ServerId id : {0, 1}) {
+    GetServer(id).CutPower();
+    GetServer(id + 4).CutPower();
+    EXPECT_LT(scenario_->MeasureTime([&] {
+      scenario_->Write(*file_, {0, kFileSize / 2});
+    }) / 1ms,
+              (config_.lease_duration + 6s) / 1ms);
+    ExpectAllCallsSucceed();
+    WaitForRebuild(id);
+    WaitForRebuild(id + 4);
+  }
+}
+
 TEST_F(FailoverTest, DrainKeepsOpenFilesWritable) {
   Start(kNeverRebuilds);
   scenario_->Run(scenario_->SetEvacuating(1, true));

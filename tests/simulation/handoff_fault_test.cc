@@ -13,6 +13,7 @@ struct Handoff {
   explicit Handoff(Redundancy redundancy)
       : scenario({.server_count = 5,
                   .redundancy = redundancy,
+                  .has_failover = false,  // A home that is this slow would give its shard up.
                   .engine = {.slice_size_per_server = 32 * kKiB}}) {
     scenario.Write(file, kRange);
     home.drive().options().bytes_per_second = 32 * kKiB;
