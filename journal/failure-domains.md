@@ -43,3 +43,16 @@ Size marks are not in groups. Each server copies its own to a server of another 
 
 A size query still skips at most one server. Skipping a whole domain would rest on the client's view, which may be
 older than a split of that domain. The acting owners answer after one lease.
+
+## Full servers
+
+After doubling a 77% full cluster, every file still used all servers, so the old ones were full at 61% of the total.
+
+| Option | Verdict |
+|---|---|
+| Weight the servers by free space | A file with 64 stripes has every server or not; and it would cost bandwidth while there is plenty of room. |
+| Free space in the cluster view | Every checkpoint would change the view many times for each server, and creates are conditional on it. |
+| **A flag in the view, which a nearly full server sets after asking 16 peers** | Chosen. A balanced cluster never changes it. |
+
+`GrowthTest` fills a doubled cluster to 93% without a failed write. One file that is larger than the old servers'
+free space still fails if they are in its layout.

@@ -123,6 +123,20 @@ Status EmptyDisk(FaultContext& context) {
   return ReplaceDisk(context, disk, std::nullopt);
 }
 
+Status EmptyDomain(FaultContext& context) {
+  SF_RETURN_IF_ERROR(context.WaitUntilHealthy());
+  const std::vector<ProcessName> servers = context.DrawDomain();
+  for (const ProcessName server : servers) {
+    SF_RETURN_IF_ERROR(context.cluster.StopProcess(server, SIGKILL));
+  }
+  for (const ProcessName server : servers) {
+    SF_ASSIGN_OR_RETURN(const std::string path, context.cluster.directory().GetDataDirectory(server));
+    SF_RETURN_IF_ERROR(ReplaceContents(path, std::nullopt, /*keeps_directory=*/false));
+    SF_RETURN_IF_ERROR(context.cluster.StartProcess(server));
+  }
+  return {};
+}
+
 Status DeleteIndex(FaultContext& context) {
   SF_ASSIGN_OR_RETURN(const TargetDisk disk, DrawDisk(context));
   SF_RETURN_IF_ERROR(StopServer(context, disk.server));

@@ -7,6 +7,7 @@
 namespace stripeflow::check {
 
 Status EmptyDisk(FaultContext& context);
+Status EmptyDomain(FaultContext& context);
 Status DeleteIndex(FaultContext& context);
 // Restores a copy that was taken a random time earlier.
 Status RollBackDisk(FaultContext& context);

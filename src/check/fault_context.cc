@@ -9,6 +9,15 @@ ProcessName FaultContext::DrawProcess(Role role) {
   return name;
 }
 
+std::vector<ProcessName> FaultContext::DrawDomain() {
+  const ProcessName drawn = DrawProcess(Role::kServer);
+  const std::uint32_t domain_count = options.layout.domain_count.value_or(1);
+  if (domain_count == 1) return {drawn};
+  std::vector<ProcessName> servers = cluster.directory().ListProcesses(Role::kServer);
+  std::erase_if(servers, [&](ProcessName server) { return server.index % domain_count != drawn.index % domain_count; });
+  return servers;
+}
+
 void FaultContext::SleepRandomly() {
   std::this_thread::sleep_for(random.DrawLogUniform(30, 8000) * 1ms);
 }

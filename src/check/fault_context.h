@@ -11,6 +11,8 @@ namespace stripeflow::check {
 struct FaultContext {
   // Selects the target of the current fault, and records the fault.
   ProcessName DrawProcess(Role role);
+  // The same for all servers of one failure domain.
+  std::vector<ProcessName> DrawDomain();
   // Most faults are short. Some outlast a call's timeout, and some a lease.
   void SleepRandomly();
   // Applies the recovery timeout.

@@ -31,6 +31,14 @@ Status PauseProcess(FaultContext& context) {
   return context.cluster.SendSignal(name, SIGCONT);
 }
 
+Status RestartDomain(FaultContext& context) {
+  const std::vector<ProcessName> names = context.DrawDomain();
+  for (const ProcessName name : names) SF_RETURN_IF_ERROR(context.cluster.StopProcess(name, SIGKILL));
+  context.SleepRandomly();
+  for (const ProcessName name : names) SF_RETURN_IF_ERROR(context.cluster.StartProcess(name));
+  return {};
+}
+
 template <Role... kRoles>
 Status KillAll(FaultContext& context) {
   std::vector<ProcessName> names;
@@ -100,6 +108,7 @@ constexpr std::array kFaults = std::to_array<Fault>({
     {"kill-server", kServer, RestartProcess<Role::kServer, SIGKILL>},
     {"stop-server", kServer, RestartProcess<Role::kServer, SIGTERM>},
     {"pause-server", kServer, PauseProcess<Role::kServer>},
+    {"kill-domain", kServer, RestartDomain},
     {"kill-all-servers", kServer, KillAll<Role::kServer>},
     {.name = "kill-cluster",
      .group = kServer,
@@ -124,6 +133,7 @@ constexpr std::array kFaults = std::to_array<Fault>({
      .is_exclusive = true,
      .is_opt_in = true},
     {.name = "empty-disk", .group = kServer, .inject = EmptyDisk, .needs_parity = true},
+    {.name = "empty-domain", .group = kServer, .inject = EmptyDomain, .needs_parity = true},
     {.name = "roll-back-disk",
      .group = kServer,
      .inject = RollBackDisk,

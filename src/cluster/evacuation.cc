@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "config/units.h"
+#include "protocol/placement.h"
 #include "protocol/shard_map.h"
 
 namespace stripeflow {
@@ -39,7 +40,9 @@ bool CanEvacuate(const ClusterView& view, const Layout& layout, ServerId server)
     const ServerInfo* info = view.FindServer(id);
     return id != server && info != nullptr && !info->IsActing() && !info->shard.is_evacuating;
   };
-  return view.has_failover && std::ranges::count_if(layout.servers, keeps_disk) >= 2;
+  std::vector<ServerId> remaining = layout.servers;
+  std::erase_if(remaining, std::not_fn(keeps_disk));
+  return view.has_failover && Placement(view, layout).CountDomains(remaining) >= 2;
 }
 
 Status EvacuateServer(ClusterMonitor& monitor, ServerId server,
