@@ -130,7 +130,8 @@ Status EmptyDomain(FaultContext& context) {
     SF_RETURN_IF_ERROR(context.cluster.StopProcess(server, SIGKILL));
   }
   for (const ProcessName server : servers) {
-    SF_ASSIGN_OR_RETURN(const std::string path, context.cluster.directory().GetDataDirectory(server));
+    SF_ASSIGN_OR_RETURN(const std::string path,
+                        context.cluster.directory().GetDataDirectory(server));
     SF_RETURN_IF_ERROR(ReplaceContents(path, std::nullopt, /*keeps_directory=*/false));
     SF_RETURN_IF_ERROR(context.cluster.StartProcess(server));
   }

@@ -14,7 +14,9 @@ std::vector<ProcessName> FaultContext::DrawDomain() {
   const std::uint32_t domain_count = options.layout.domain_count.value_or(1);
   if (domain_count == 1) return {drawn};
   std::vector<ProcessName> servers = cluster.directory().ListProcesses(Role::kServer);
-  std::erase_if(servers, [&](ProcessName server) { return server.index % domain_count != drawn.index % domain_count; });
+  std::erase_if(servers, [&](ProcessName server) {
+    return server.index % domain_count != drawn.index % domain_count;
+  });
   return servers;
 }
 

@@ -33,7 +33,8 @@ Status PauseProcess(FaultContext& context) {
 
 Status RestartDomain(FaultContext& context) {
   const std::vector<ProcessName> names = context.DrawDomain();
-  for (const ProcessName name : names) SF_RETURN_IF_ERROR(context.cluster.StopProcess(name, SIGKILL));
+  for (const ProcessName name : names)
+    SF_RETURN_IF_ERROR(context.cluster.StopProcess(name, SIGKILL));
   context.SleepRandomly();
   for (const ProcessName name : names) SF_RETURN_IF_ERROR(context.cluster.StartProcess(name));
   return {};

@@ -121,6 +121,8 @@ class CheckCommand final : public Command {
                     "A server with more resident memory is a violation");
     options.AddInteger("servers", options_.layout.server_count, "Storage servers (default: 6)", 3,
                        64);
+    options.AddInteger("failure-domains", options_.layout.domain_count,
+                       "Put server i in domain i mod N (default: one for each)", 3, 64);
     options_.layout.settings.DefineOptions(options);
     for (std::size_t index = first_index; index < options.entries().size(); ++index) {
       fault_options_.push_back(&options.entries()[index]);

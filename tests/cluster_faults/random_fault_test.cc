@@ -34,6 +34,11 @@ TEST(RandomFaultTest, LostDisks) {
   ExpectCheckPasses({}, {"--seed=3", "--faults=empty-disk,roll-back-disk,kill-client"});
 }
 
+TEST(RandomFaultTest, LostFailureDomains) {
+  ExpectCheckPasses(
+      {}, {"--seed=13", "--failure-domains=3", "--faults=empty-domain,kill-domain,kill-client"});
+}
+
 TEST(RandomFaultTest, FlippedBitsAndDeletedIndexes) {
   ExpectCheckPasses({}, {"--seed=7", "--faults=flip-bits,delete-index,kill-client"});
 }

@@ -20,6 +20,8 @@ TEST(FailureDomainTest, SurvivesTheLossOfAllDisksOfOneHostUnderLoad) {
   load.WaitForOperations(100);
   cluster.Kill(Server(1));
   EXPECT_EQ(cluster.GetStatus()["is_protected"], false);
+  cluster.Up();
+  cluster.WaitUntilHealthy();
   EmptyDisks(cluster, {1, 4});
   load.WaitForOperations(100);
   load.Stop();

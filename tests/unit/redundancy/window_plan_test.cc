@@ -26,7 +26,7 @@ class WindowPlanTest : public ::testing::Test {
     return fragment.GetKey();
   }
   void AddGroup(const std::vector<FragmentKey>& keys, bool is_provisional = false) {
-    ParityGroup& group = state_.groups.emplace_back().group;
+    ParityGroup& group = state_.groups.emplace_back(HeldGroup{.holder = 99}).group;
     for (const FragmentKey& key : keys) {
       group.members.push_back(
           {.fragment = state_.fragments.at(key).entry.fragment, .is_provisional = is_provisional});
