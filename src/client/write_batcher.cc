@@ -86,7 +86,7 @@ WriteBatcher::Entry::Entry(WriteBatcher& batcher, WriteSlice& slice)
     : batcher_(batcher),
       slice_(slice),
       queue_(batcher.queues_.try_emplace(slice.call.file(), batcher.loop_).first->second),
-      is_batched_(!queue_.sending.empty() || !queue_.waiting.empty() || !queue_.others.empty()),
+      is_batched_(std::exchange(queue_.latest, this) != nullptr),
       list_(is_batched_ ? &queue_.sending : &queue_.others),
       position_(list_->insert(list_->end(), this)),
       batch_started_(batcher.loop_) {}
@@ -95,6 +95,7 @@ WriteBatcher::Entry::~Entry() {
   for (const auto& request : parity_requests_) request->Cancel();
   if (mark_request_ && &mark_request_->oldest() == &slice_) mark_request_->Cancel();
   list_->erase(position_);
+  if (queue_.latest == this) queue_.latest = nullptr;
   if (queue_.sending.empty() && queue_.waiting.empty() && queue_.others.empty()) {
     batcher_.queues_.erase(slice_.call.file());
   }

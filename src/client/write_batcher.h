@@ -29,7 +29,8 @@ class WriteBatcher {
     // Cancels the unfinished requests that it is part of.
     ~Entry();
 
-    // Whether other such writes were in progress at its start. Otherwise it plans its own groups.
+    // Whether the previous such write was still in progress at its start. Otherwise it plans its
+    // own groups.
     bool is_batched() const { return is_batched_; }
     // Makes the parity and `mark` durable. Call it when the data is, and only if `is_batched()`.
     Task<Status> Commit(SizeMark mark);
@@ -64,6 +65,8 @@ class WriteBatcher {
     std::list<Entry*> sending;  // Their data is not acknowledged yet. By start time.
     std::list<Entry*> waiting;  // For a batch.
     std::list<Entry*> others;
+    const Entry* latest =
+        nullptr;  // Null once it has ended, so that a stalled write counts only once.
     Timer timer;
   };
 
