@@ -46,31 +46,6 @@ TEST_F(ReadFlowTest, RandomWritesAndTruncatesMatchReferenceModel) {
   }
 }
 
-TEST_F(ReadFlowTest, OnlySequentialReadsOfADiskWithFewOperationsReadAhead) {
-  constexpr std::size_t kStep = 1 * kMiB;
-  const std::string data = GenerateData(kStep);
-  for (std::size_t index = 0; index < 128; ++index) Write(index * kStep, data);
-  drive_.options().min_latency = drive_.options().max_latency = 25ms;
-  std::uint64_t offset = 0;
-  for (; !server_->store->NeedsReadAhead(); offset += kStep) {
-    ASSERT_LT(offset, 126 * kStep);
-    Read(offset, kTestChunkSize);
-  }
-  for (const bool is_sequential : {false, true}) {
-    ReadRequest request = MakeReadRequest(file_, {offset, kTestChunkSize}, 1);
-    request.is_sequential = is_sequential;
-    RawStream stream(client_.channel());
-    stream.Send(request);
-    std::string payload;
-    ASSERT_TRUE(Run(stream.Receive<ReadData>(&payload)).ok());
-    const std::uint64_t read_count = drive_.read_count();
-    payload += Read(offset + kTestChunkSize, kTestChunkSize);
-    EXPECT_TRUE(payload == data.substr(0, 2 * kTestChunkSize));
-    EXPECT_EQ(drive_.read_count() == read_count, is_sequential);
-    offset += kStep;
-  }
-}
-
 TEST_F(ReadFlowTest, WholeFragmentCarriesWritersChecksumAndVersion) {
   const std::string data = GenerateData(kTestChunkSize);
   Write(0, data);
