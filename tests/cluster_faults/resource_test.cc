@@ -102,6 +102,33 @@ TEST_P(DescriptorExhaustionTest, CausesNoCrashOrSpinAndServiceResumes) {
   EXPECT_TRUE(process.IsRunning()) << process.Wait();
 }
 
+TEST(DescriptorLimitTest, PeersWithoutTheKeyYieldToClientsAndTheLimitIsReported) {
+  const TestCluster cluster({"--servers", "1"});
+  cluster.Stop(Server(0));
+  const Subprocess process({"prlimit", fmt::format("--nofile={}", kDescriptorLimit),
+                            STRIPEFLOW_EXECUTABLE, "server", "--config",
+                            cluster.directory().GetConfigPath(Server(0))});
+  cluster.WaitUntilHealthy();
+  const auto expect_report = [&] {
+    EXPECT_THAT(cluster.Run({"cluster", "status"}).output,
+                ::testing::ContainsRegex("PROBLEM server-0: .*descriptor limit of 200"));
+    EXPECT_THAT(cluster.Run({"doctor"}).output,
+                ::testing::ContainsRegex("error +server-0 .*descriptor limit of 200"));
+  };
+  const auto sockets = OpenConnections(cluster.GetStatus()["servers"][0]["address"]);
+  // The server would close those sockets by itself only after 20 s.
+  const ClientOptions options{.timeout = 10s};
+  EXPECT_TRUE(IsOk(WriteBlock(GetValue(cluster.Connect(options).Open("/file", kCreate)), 0)));
+  expect_report();
+
+  std::vector<Client> clients;
+  do {
+    ASSERT_LT(clients.size(), kDescriptorLimit);
+    clients.push_back(cluster.Connect({.timeout = 3s}));
+  } while (GetValue(clients.back().Open("/file")).GetSize().ok());
+  expect_report();
+}
+
 INSTANTIATE_TEST_SUITE_P(Process, DescriptorExhaustionTest,
                          ::testing::Values(Role::kServer, Role::kMeta),
                          [](const auto& parameter) { return GetRoleName(parameter.param); });
