@@ -5,10 +5,10 @@
 readonly REDUNDANCIES=(parity none)
 readonly PROFILES=(flash array)
 readonly CHECKPOINT=(--processes 256 --total-size 8GiB)
-readonly B2_LARGE=(--processes 64 --pattern file-per-process --transfer-size 1MiB --total-size 2GiB)
-readonly B2_STRIDED=(--processes 64 --pattern strided --transfer-size 47008 --total-size 1GiB)
+readonly SMALL_CLUSTER_LARGE=(--processes 64 --pattern file-per-process --transfer-size 1MiB --total-size 2GiB)
+readonly SMALL_CLUSTER_STRIDED=(--processes 64 --pattern strided --transfer-size 47008 --total-size 1GiB)
 
-run_b1() {
+run_checkpoint() {
   create_capped_disks 16 1024
   for profile in "${PROFILES[@]}"; do
     cap_disks "$profile" 100
@@ -16,13 +16,13 @@ run_b1() {
       local cluster_options=(--redundancy "$redundancy")
       for pattern in file-per-process shared; do
         for size in 1MiB 16MiB; do
-          measure_checkpoint "B1 $profile $redundancy $pattern $size" "${CHECKPOINT[@]}" \
+          measure_checkpoint "checkpoint: $profile $redundancy $pattern $size" "${CHECKPOINT[@]}" \
             --pattern "$pattern" --transfer-size "$size"
         done
       done
       for reader_count in 96 192; do
         local read_options=(--processes "$reader_count")
-        measure_checkpoint "B1 $profile $redundancy file-per-process 1MiB, $reader_count readers" \
+        measure_checkpoint "checkpoint: $profile $redundancy file-per-process 1MiB, $reader_count readers" \
           "${CHECKPOINT[@]}"
       done
       read_options=()
@@ -30,75 +30,75 @@ run_b1() {
   done
 }
 
-run_b2() {
+run_small_cluster() {
   create_capped_disks 8 1024
   for profile in "${PROFILES[@]}"; do
     cap_disks "$profile" 100
     for redundancy in "${REDUNDANCIES[@]}"; do
       local cluster_options=(--redundancy "$redundancy")
-      measure_checkpoint "B2 $profile $redundancy 1MiB" "${B2_LARGE[@]}"
-      measure_checkpoint "B2 $profile $redundancy strided" "${B2_STRIDED[@]}"
+      measure_checkpoint "small_cluster: $profile $redundancy 1MiB" "${SMALL_CLUSTER_LARGE[@]}"
+      measure_checkpoint "small_cluster: $profile $redundancy strided" "${SMALL_CLUSTER_STRIDED[@]}"
     done
   done
 }
 
 # Arguments: DIRECTORY LABEL BENCH_OPTION...
 run_mounted_workloads() {
-  measure_directory "B2 $2 1MiB" "$1" "${B2_LARGE[@]}" "${@:3}"
-  measure_directory "B2 $2 strided" "$1" "${B2_STRIDED[@]}" "${@:3}"
+  measure_directory "small_cluster: $2 1MiB" "$1" "${SMALL_CLUSTER_LARGE[@]}" "${@:3}"
+  measure_directory "small_cluster: $2 strided" "$1" "${SMALL_CLUSTER_STRIDED[@]}" "${@:3}"
 }
 
-run_b3() {
+run_one_server() {
   local cluster_options=(--capacity 12GiB)
   create_plain_disks 1 "$work_directory"
   measure_raw_rates 8192
-  measure_checkpoint "B3 64 processes 1MiB" --processes 64 --total-size 8GiB
-  measure_checkpoint "B3 4000 processes 64KiB" --processes 4000 --transfer-size 64KiB --total-size 8GiB
+  measure_checkpoint "one_server: 64 processes 1MiB" --processes 64 --total-size 8GiB
+  measure_checkpoint "one_server: 4000 processes 64KiB" --processes 4000 --transfer-size 64KiB --total-size 8GiB
 }
 
-run_b4() {
+run_one_client() {
   create_plain_disks 16 /dev/shm
   raw_rates='{}'
   for redundancy in "${REDUNDANCIES[@]}"; do
     local cluster_options=(--redundancy "$redundancy" --capacity 768MiB)
     for size in 16MiB 256MiB; do
-      measure_checkpoint "B4 $redundancy $size" --processes 1 --transfer-size "$size" --total-size 8GiB
+      measure_checkpoint "one_client: $redundancy $size" --processes 1 --transfer-size "$size" --total-size 8GiB
     done
   done
 }
 
-run_b5() {
+run_overload() {
   create_capped_disks 1 5120
   cap_disks flash 100
-  measure_checkpoint "B5 2000 processes 2MiB" --processes 2000 --transfer-size 2MiB --total-size 4000MiB
+  measure_checkpoint "overload: 2000 processes 2MiB" --processes 2000 --transfer-size 2MiB --total-size 4000MiB
 }
 
-run_b6() {
+run_scale_model() {
   create_capped_disks 64 832
   cap_disks flash 25
   for redundancy in "${REDUNDANCIES[@]}"; do
     local cluster_options=(--redundancy "$redundancy")
-    measure_checkpoint "B6 $redundancy" --processes 4000 --transfer-size 4MiB --total-size 32000MiB
+    measure_checkpoint "scale_model: $redundancy" --processes 4000 --transfer-size 4MiB --total-size 32000MiB
   done
 }
 
 # One unit for each call and server, as on 64 servers with 4 MiB calls; 20 times the servers' caches.
-run_b16() {
+run_restart() {
   local workload=(--processes 4000 --transfer-size 512KiB --total-size 20000MiB)
   create_capped_disks 8 4096
   for pattern in file-per-process shared; do
     cap_disks flash 100
     local read_options=(--processes 3040)
-    measure_checkpoint "B16 flash $pattern, 3040 readers" "${workload[@]}" --pattern "$pattern"
+    measure_checkpoint "restart: flash $pattern, 3040 readers" "${workload[@]}" --pattern "$pattern"
     cap_disks array 100
-    idle_seconds=300 measure_checkpoint "B16 array $pattern, 3040 readers after idle time" \
+    idle_seconds=300 measure_checkpoint "restart: array $pattern, 3040 readers after idle time" \
       "${workload[@]}" --pattern "$pattern"
     read_options=()
-    measure_checkpoint "B16 array $pattern" "${workload[@]}" --pattern "$pattern"
+    measure_checkpoint "restart: array $pattern" "${workload[@]}" --pattern "$pattern"
   done
 }
 
-run_b8() {
+run_outage() {
   restart_first_server() {
     sleep 2
     kill -KILL "$(get_status | jq '.servers[0].pid')"
@@ -107,13 +107,13 @@ run_b8() {
   }
   create_capped_disks 16 1024
   cap_disks flash 100
-  measure_checkpoint "B8 healthy" "${CHECKPOINT[@]}" --transfer-size 4MiB
+  measure_checkpoint "outage: healthy" "${CHECKPOINT[@]}" --transfer-size 4MiB
   local write_fault=restart_first_server read_fault=restart_first_server
-  measure_checkpoint "B8 server down for 5 s" "${CHECKPOINT[@]}" --transfer-size 4MiB
+  measure_checkpoint "outage: server down for 5 s" "${CHECKPOINT[@]}" --transfer-size 4MiB
 }
 
 # Keeps two checkpoints while the third is written, which fills 80% of the capacity.
-run_b9() {
+run_steady_state() {
   local cluster_options=(--capacity 1GiB) round write_result reader_pid
   local workload=(--processes 256 --transfer-size 4MiB --total-size 4GiB)
   create_capped_disks 16 1280
@@ -126,7 +126,7 @@ run_b9() {
     reader_pid=$!
     write_result=$(run_phase write : --name "round-$round" "${workload[@]}")
     wait "$reader_pid"
-    record_result "B9 rotation" "$(<"$work_directory/cluster/reader.json")" "$write_result"
+    record_result "steady_state: rotation" "$(<"$work_directory/cluster/reader.json")" "$write_result"
     if ((round >= 2)); then "$stripeflow" rm --recursive "sf:/round-$((round - 2))"; fi
   done
 }

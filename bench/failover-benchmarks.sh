@@ -36,8 +36,6 @@ end_outage() {
   remove_faults
 }
 
-mount_cluster() { mkdir "$work_directory/mount" && "$stripeflow" mount "$work_directory/mount" >/dev/null; }
-
 # Arguments: write|read FAULT_FUNCTION BENCH_OPTION... Adds the mean throughput from 25 s after the
 # fault to the last tenth of the phase.
 run_outage_phase() {
@@ -58,7 +56,7 @@ measure_outage() {
   is_selected "$label" || return 0
   for ((repeat = 0; repeat < ${REPEAT_COUNT:-3}; repeat++)); do
     create_cluster
-    mount_cluster
+    mount_cluster preload
     write_result=$(run_outage_phase write "$2" "${workload[@]}" "${@:4}")
     read_result=$(run_outage_phase read "$3" "${workload[@]}" "${@:4}")
     end_outage
@@ -78,14 +76,14 @@ measure_second_loss() {
   local label="$prefix second loss after the rebuild" write_result
   is_selected "$label" || return 0
   create_cluster
-  mount_cluster
+  mount_cluster preload
   write_result=$(run_outage_phase write : "${workload[@]}")
   rebuild_then_kill_second_server
   record_result "$label" "$write_result" "$(run_outage_phase read : "${workload[@]}")"
 }
 
-run_b12() {
-  local server_count=${FAILOVER_SERVER_COUNT:-16} rate=${FAILOVER_MIB_PER_S:-25} profile=flash prefix=B12
+run_failover() {
+  local server_count=${FAILOVER_SERVER_COUNT:-16} rate=${FAILOVER_MIB_PER_S:-25} profile=flash prefix=failover:
   local workload=(--processes $((server_count * 8)) --transfer-size 4MiB
     --total-size "$((server_count * rate * FAILOVER_SECONDS * 9 / 10))MiB")
   create_capped_disks "$server_count" $((rate * FAILOVER_SECONDS * 4 / 3 + 192))

@@ -44,14 +44,29 @@ measure_interfaces() {
   prepare_phase() { :; }
 }
 
-run_b10() {
+# What a model sends, through `stripeflow run`.
+run_model_calls() {
+  local interfaces=(preload) workload=(--processes 256 --total-size 6GiB)
+  create_capped_disks 16 1024
+  for profile in "${PROFILES[@]}"; do
+    cap_disks "$profile" 100
+    measure_interfaces "model_calls: $profile 16MiB" "${workload[@]}" --transfer-size 16MiB
+    measure_interfaces "model_calls: $profile shared 1MiB" "${workload[@]}" --pattern shared
+    measure_interfaces "model_calls: $profile shared 1KiB..8MiB" "${workload[@]}" --pattern shared \
+      --transfer-size 1KiB..8MiB
+    measure_interfaces "model_calls: $profile strided 47008" --processes 256 --total-size 2GiB \
+      --pattern strided --transfer-size 47008
+  done
+}
+
+run_interfaces() {
   local interfaces=(api mount preload)
   create_capped_disks 16 1024
   for profile in "${PROFILES[@]}"; do
     cap_disks "$profile" 100
     for pattern in file-per-process shared; do
       for size in 1MiB 16MiB; do
-        measure_interfaces "B10 $profile $pattern $size" "${CHECKPOINT[@]}" --pattern "$pattern" \
+        measure_interfaces "interfaces: $profile $pattern $size" "${CHECKPOINT[@]}" --pattern "$pattern" \
           --transfer-size "$size"
       done
     done
@@ -61,6 +76,6 @@ run_b10() {
   create_plain_disks 16 /dev/shm
   raw_rates='{}'
   for size in 16MiB 256MiB; do
-    measure_interfaces "B10 one client $size" --processes 1 --transfer-size "$size" --total-size 4GiB
+    measure_interfaces "interfaces: one client $size" --processes 1 --transfer-size "$size" --total-size 4GiB
   done
 }

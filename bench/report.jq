@@ -35,7 +35,7 @@ def format_throughput_data:
 
 # One gnuplot data block for the first write of each workload with a fault or on many hosts.
 def format_timeline_data:
-  group_workloads[][0] | select(.name | test("^B(7|8|11|12) ")) | .sample_interval_seconds as $interval
+  group_workloads[][0] | select(.name | test("^(stragglers|outage|failover): ")) | .sample_interval_seconds as $interval
   | (.name | "seconds \(tojson)"),
     (.write_timeline_mib_per_s | to_entries[] | "\((.key + 0.5) * $interval) \(.value)"),
     "", "";

@@ -108,7 +108,7 @@ measure_stragglers() {
   create_capped_disks "$1" $((rate * STRAGGLER_SECONDS * 4 / 3 + 320))
   for profile in "${PROFILES[@]}"; do
     cap_disks "$profile" "$rate"
-    prefix="B7 $1 $profile"
+    prefix="stragglers: $1 $profile"
     measure_library_stragglers
     measure_unprotected_stragglers
     measure_preload_stragglers
@@ -116,7 +116,7 @@ measure_stragglers() {
   finish_phase() { :; }
 }
 
-run_b7() { measure_stragglers 16 256 50; }
+run_stragglers() { measure_stragglers 16 256 50; }
 run_stragglers64() { measure_stragglers 64 512 20; }
 
 # One disk of 16 is slow throughout. The runs are short because most rivals are ten times slower.
