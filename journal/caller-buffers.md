@@ -44,3 +44,13 @@ parity group has lost a second member") after 8,600 calls.
 The library set none. A time that the servers log with the size mark would survive a killed writer, but needs a
 record for every write, also below the size. The client instead stores the time in the background, as the mount
 does: at once after the first write, so that a killed writer has changed it too, then every 10 s and at the close.
+
+## Cost of the copy
+
+A quiet 32-core machine, 16 servers in memory; a series of writes and reads through the C API by 1 and 16 processes,
+three alternating runs. CPU time is that of clients and servers together.
+
+| | Seconds | CPU seconds |
+|---|---|---|
+| Before (c56d71d) | 21.5 (20.9 to 23.4) | 214 (210 to 238) |
+| With the copy (48cc5ed) | 23.2 (22.0 to 24.5) | 237 (233 to 258) |

@@ -55,3 +55,11 @@ Eight disks of 100 MiB/s, strided, through `run`; a busy machine, single runs.
 
 The file's event loop was then saturated, at about 150 µs for each write. Its profile is flat: a third in the
 kernel, a fifth in `malloc`.
+
+## E3SM-IO with OMPIO
+
+Its I case through the mount wrote 28 MiB in 120 s with OMPIO, and 501 MiB in 6 s with ROMIO. `strace` on four
+ranks shows why. OMPIO has one aggregator, which made 11,079 of the first 11,080 `pwrite` calls, one for each run
+of bytes between holes, and one after another. They averaged 474 bytes, and each is durable before the next starts.
+ROMIO writes across the holes: both files took 26 calls. No lock is involved, and a batch cannot help a single
+serial writer. `run` selects ROMIO.
