@@ -10,3 +10,9 @@ target_link_libraries(
   stripeflow_executable
   PRIVATE sf_bench sf_check sf_cluster sf_config sf_fuse sf_meta sf_server sf_tools CLI11::CLI11
           nlohmann_json::nlohmann_json spdlog::spdlog)
+# The services allocate many small objects, and free them on other threads. Only the executable
+# replaces malloc, so programs that use the libraries keep their own. A sanitizer has its own too.
+if(NOT STRIPEFLOW_SANITIZE)
+  find_library(MIMALLOC_LIBRARY mimalloc REQUIRED)
+  target_link_libraries(stripeflow_executable PRIVATE ${MIMALLOC_LIBRARY})
+endif()
