@@ -22,8 +22,9 @@ ClusterLink::ClusterLink(EventLoop& loop, Network& network, const MountOptions& 
       timeout_(options.timeout),
       meta_(loop, network, {.secret = options.cluster_key}, options.meta_addresses),
       session_(meta_),
+      helpers_(loop, options.shard_count - 1),
       engine_(loop, network, meta_, {.secret = options.cluster_key},
-              {.read_ahead_size = 4 * kMiB, .read_ahead_cache_size = 64 * kMiB}) {}
+              {.read_ahead_size = 4 * kMiB, .read_ahead_cache_size = 64 * kMiB}, &helpers_) {}
 
 Task<Result<FileInfo>> ClusterLink::LookUpFile(FileId id) {
   return CallMeta(LookupRequest{.path = {.base = id}});

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "api/helper_threads.h"
 #include "base/async.h"
 #include "client/engine.h"
 #include "fuse/mount_options.h"
@@ -25,6 +26,7 @@ class ClusterLink {
   MetaClient& meta() { return meta_; }
   MetaSession& session() { return session_; }
   ClientEngine& engine() { return engine_; }
+  internal::HelperThreads& helpers() { return helpers_; }
   TimePoint GetDeadline() const { return loop_.Now() + timeout_; }
 
   template <typename MetaRequest>
@@ -63,6 +65,7 @@ class ClusterLink {
   Duration timeout_;
   MetaClient meta_;
   MetaSession session_;
+  internal::HelperThreads helpers_;
   ClientEngine engine_;
   SessionPin session_pin_ = std::make_shared<char>();
   bool was_session_pinned_ = false;

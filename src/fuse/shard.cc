@@ -27,7 +27,9 @@ Shard::Shard(Mount& mount, const MountOptions& options, std::unique_ptr<EpollLoo
       executor_(*loop_, "sf-fuse-inode", kMaxExecutorThreadCount),
       files_(link_, {*loop_, executor_, mount.connection()},
              options.write_behind_size / options.shard_count),
-      space_monitor_(link_, *network_, {.secret = options.cluster_key}) {}
+      space_monitor_(link_, *network_, {.secret = options.cluster_key}) {
+  loop_->SetSpinner([this](const Function<bool()>& poll) { link_.helpers().SpinIfActive(poll); });
+}
 
 void Shard::Start() {
   thread_ = std::jthread([this] {

@@ -15,6 +15,9 @@ namespace {
 
 // Under write-behind, smaller writes go to the mount's buffer.
 constexpr std::size_t kWriteBehindSizeLimit = 512 * kKiB;
+constexpr std::size_t kMaxPieceSize = 16 * kMiB;
+// With more, the shards alone keep the CPUs busy, and use them better than helpers do.
+constexpr std::size_t kMaxIdleTransferCount = 2;
 
 // Returns where the bytes `piece` of a transfer at `offset` are in the file and in `buffer`.
 template <typename BufferExtent>
@@ -53,30 +56,28 @@ Status CheckTransfer(const Handle& handle, const TransferMessage& message) {
 }  // namespace
 
 std::size_t ChoosePieceSize(std::size_t size, std::size_t buffer_capacity, std::size_t stripe_width,
-                            std::size_t loop_count) {
-  if (size <= buffer_capacity && (size <= kMaxUndividedSize || loop_count == 1)) return size;
+                            bool is_mount_idle) {
+  if (size <= buffer_capacity && (size <= kMaxUndividedSize || !is_mount_idle)) return size;
   // The process fills or empties one part of the buffer while the mount uses the other.
   const std::size_t max_size = buffer_capacity / 2;
-  const std::size_t target_size =
-      std::max(std::min(size, max_size) / loop_count, kMaxUndividedSize);
   if (stripe_width > max_size) return max_size;
+  const std::size_t target_size = std::clamp(size / 2, kMaxUndividedSize, kMaxPieceSize);
   return std::max(std::min(target_size, max_size) / stripe_width, std::size_t{1}) * stripe_width;
 }
 
-ShimTransfer::ShimTransfer(Shard& shard, Handle& handle, const std::vector<TransferPath>& paths,
-                           SharedBufferTable::Lease lease, const TransferMessage& message,
-                           pid_t thread_id)
+ShimTransfer::ShimTransfer(Shard& shard, Handle& handle, SharedBufferTable::Lease lease,
+                           const TransferMessage& message, pid_t thread_id)
     : shard_(shard),
       handle_(handle),
-      paths_(paths),
       lease_(std::move(lease)),
       flags_(message.flags),
       extent_{message.offset, message.size},
       thread_id_(thread_id),
+      is_mount_idle_(shard.mount().shared_buffers().lease_count() <= kMaxIdleTransferCount),
       piece_size_(ChoosePieceSize(
           message.size, lease_.buffer()->data().size(),
           std::size_t{handle.node->layout.stripe_size} * handle.node->layout.stripe_count,
-          std::max<std::size_t>(paths.size() / shard.mount().shared_buffers().lease_count(), 1))),
+          is_mount_idle_)),
       expiry_(std::make_shared<std::atomic<TimePoint>>(TimePoint::max())),
       changed_(shard.loop()) {
   SetCopiedSize(message.copied_size);
@@ -171,17 +172,21 @@ Task<> ShimTransfer::TrackLockExpiry(SessionId session) {
 
 Task<Status> ShimTransfer::RunPieces() {
   const TransferPath own_path{&shard_, handle_.node->file};
+  const bool uses_helpers = is_mount_idle_ && extent_.size >= kMaxUndividedSize;
+  const std::uint64_t assisted_size = uses_helpers ? extent_.size : 0;
+  shard_.link().helpers().BeginTransfer(assisted_size);
+  const ScopeExit end_assistance([&] { shard_.link().helpers().EndTransfer(assisted_size); });
   for (std::uint64_t start = 0; start < extent_.size; start += piece_size_) {
     const Extent piece{start, std::min(piece_size_, extent_.size - start)};
     while (!status_ && !is_size_final_ && !CanStartPiece(piece.end())) {
       co_await changed_.Wait();
     }
     if (status_ || is_size_final_) break;
-    // It waits for the other pieces, so it needs this object's event loop.
-    const bool is_last_of_write = is_write() && start != 0 && piece.end() == extent_.size;
+    // The last piece of a write waits for the others, so it needs this object's event loop.
+    const bool is_gated = is_write() && start != 0 && piece.end() == extent_.size;
     const bool is_small_write = is_write() && StaysOnFileLoop(handle_.node->layout, extent_.size);
     const TransferPath& path =
-        is_last_of_write || is_small_write ? own_path : paths_[start / piece_size_ % paths_.size()];
+        is_gated || is_small_write || uses_helpers ? own_path : handle_.transfer_path;
     ++running_piece_count_;
     tasks_.Spawn(is_write() ? WritePiece(path, piece) : ReadPiece(path, piece),
                  [this, piece](const Result<std::uint64_t>& size) { FinishPiece(piece, size); });
@@ -261,16 +266,8 @@ Result<std::shared_ptr<ShimTransfer>> HandleTransfers::Start(Shard& shard, Handl
   Result<SharedBufferTable::Lease> lease =
       shard.mount().shared_buffers().Acquire(caller.uid, message.buffer_id);
   if (!lease.ok()) return Status(kRefusedError, lease.status().message());
-  if (paths_.empty()) paths_.push_back(handle.transfer_path);
-  if (paths_.size() == 1 && message.size > kMaxUndividedSize) {
-    for (const std::unique_ptr<Shard>& other : shard.mount().GetDataShards()) {
-      if (other.get() == handle.transfer_path.shard) continue;
-      paths_.push_back(
-          {other.get(), *ClientEngine::OpenFile({handle.node->id, handle.node->layout})});
-    }
-  }
   auto transfer =
-      std::make_shared<ShimTransfer>(shard, handle, paths_, std::move(*lease), message, caller.pid);
+      std::make_shared<ShimTransfer>(shard, handle, std::move(*lease), message, caller.pid);
   std::vector<std::weak_ptr<ShimTransfer>> predecessors;
   for (const auto& [buffer_id, other] : transfers_by_buffer_id_) {
     if (other->MustPrecede(*transfer)) predecessors.push_back(other);

@@ -14,19 +14,18 @@ namespace stripeflow::mount {
 // The status of a transfer that the process has to repeat with an ordinary system call.
 inline constexpr int kRefusedError = ENOLCK;
 
-// Returns the size of the pieces that a transfer of `size` bytes is divided into. They are whole
-// stripes if possible, and no smaller than is needed to keep `loop_count` event loops busy.
+// Returns the size of the pieces that a transfer of `size` bytes is divided into: whole stripes if
+// possible. Dividing one that fits into its buffer pays only while the mount has idle CPUs.
 std::size_t ChoosePieceSize(std::size_t size, std::size_t buffer_capacity, std::size_t stripe_width,
-                            std::size_t loop_count);
+                            bool is_mount_idle);
 
-// One read or write of the preload library, on the shard of its file. Its pieces run on several
-// shards while the process copies the others. Destruction cancels it.
+// One read or write of the preload library, on the shard of its file. The mount transfers some
+// of its pieces while the process copies others. Destruction cancels it.
 class ShimTransfer {
  public:
-  // `paths` has the handle's path to each shard, the handle's own first. It outlives the transfer,
-  // like `handle`. `message` must be valid for `handle`.
-  ShimTransfer(Shard& shard, Handle& handle, const std::vector<TransferPath>& paths,
-               SharedBufferTable::Lease lease, const TransferMessage& message, pid_t thread_id);
+  // `handle` outlives the transfer, and `message` must be valid for it.
+  ShimTransfer(Shard& shard, Handle& handle, SharedBufferTable::Lease lease,
+               const TransferMessage& message, pid_t thread_id);
   ShimTransfer(const ShimTransfer&) = delete;
   ShimTransfer& operator=(const ShimTransfer&) = delete;
   ~ShimTransfer() { Cancel(); }
@@ -65,11 +64,12 @@ class ShimTransfer {
 
   Shard& shard_;
   Handle& handle_;
-  const std::vector<TransferPath>& paths_;
   const SharedBufferTable::Lease lease_;
   const std::uint32_t flags_;
   const Extent extent_;
   const pid_t thread_id_;
+  // Few other transfers are running, so this one may use the helper threads of its shard.
+  const bool is_mount_idle_;
   const std::size_t piece_size_;
   // Until when a piece may use a new version: while the caller and the file's locks are alive.
   const std::shared_ptr<std::atomic<TimePoint>> expiry_;
@@ -103,7 +103,6 @@ class HandleTransfers {
   bool is_offset_shared() const { return is_offset_shared_; }
 
  private:
-  std::vector<TransferPath> paths_;
   std::map<std::uint64_t, std::shared_ptr<ShimTransfer>> transfers_by_buffer_id_;
   pid_t offset_owner_thread_id_ = 0;
   bool is_offset_shared_ = false;

@@ -83,12 +83,11 @@ TEST_F(SharedBufferTableTest, ABufferHasOneTransferAndExpiresOnlyWhenIdle) {
 }
 
 TEST(PieceSizeTest, PiecesAreWholeStripesThatFitTwiceIntoTheBuffer) {
-  EXPECT_EQ(ChoosePieceSize(4 * kMiB, 4 * kMiB, kMiB, 8), 4 * kMiB);
-  EXPECT_EQ(ChoosePieceSize(16 * kMiB, 16 * kMiB, kMiB, 8), 4 * kMiB);
-  EXPECT_EQ(ChoosePieceSize(kGiB, 128 * kMiB, 4 * kMiB, 8), 8 * kMiB);
-  EXPECT_EQ(ChoosePieceSize(16 * kMiB, 16 * kMiB, kMiB, 1), 16 * kMiB);
-  EXPECT_EQ(ChoosePieceSize(kGiB, 64 * kMiB, 3 * kMiB, 1), 30 * kMiB);
-  EXPECT_EQ(ChoosePieceSize(4 * kMiB, kMiB, 4 * kMiB, 8), kMiB / 2);
+  EXPECT_EQ(ChoosePieceSize(4 * kMiB, 4 * kMiB, kMiB, true), 4 * kMiB);
+  EXPECT_EQ(ChoosePieceSize(16 * kMiB, 16 * kMiB, kMiB, true), 8 * kMiB);
+  EXPECT_EQ(ChoosePieceSize(16 * kMiB, 16 * kMiB, kMiB, false), 16 * kMiB);
+  EXPECT_EQ(ChoosePieceSize(kGiB, 128 * kMiB, 3 * kMiB, false), 15 * kMiB);
+  EXPECT_EQ(ChoosePieceSize(4 * kMiB, kMiB, 4 * kMiB, true), kMiB / 2);
 }
 
 }  // namespace
