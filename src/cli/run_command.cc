@@ -25,12 +25,15 @@ constexpr std::size_t kMaxPrintedFailureCount = 10;
 constexpr std::array kForwardedSignals = {SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
 
 // Applied unless the variable is already set.
-constexpr std::array<std::pair<const char*, const char*>, 2> kDefaultVariables = {{
+constexpr std::array<std::pair<const char*, const char*>, 3> kDefaultVariables = {{
     // gfortran otherwise transfers 128 KiB at a time. This is one stripe of 64 servers.
     {"GFORTRAN_UNFORMATTED_BUFFER_SIZE", "4194304"},
     // Prefers ROMIO, if Open MPI has it. OMPIO ignores I/O errors, creates a file for each rank at
     // each open, and makes a system call for each piece of an independent strided transfer.
     {"OMPI_MCA_io_ompio_priority", "1"},
+    // If OMPIO is used, its collective writes sieve. Its asynchronous ones make a request for each
+    // contiguous run, and a field with a land mask has runs of a few hundred bytes.
+    {"OMPI_MCA_fcoll_vulcan_async_io", "2"},
 }};
 
 // For Open MPI 4 and 5.

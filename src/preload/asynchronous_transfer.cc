@@ -36,7 +36,7 @@ void SendMessage(SharedBuffer& buffer, TransferMessage message, SignalGuard& sig
   const iovec data = GetData(block);
   const DataCall call{
       block.aio_fildes, request.is_write, {&data, 1}, block.aio_offset, data.iov_len};
-  request.next_poll_time = ReadMonotonicClock() + kLivenessPollInterval;
+  request.poll_time = ReadMonotonicClock();
   const bool has_reply = SendIoctl(call.descriptor, kTransferIoctl, &message) == 0;
   if (has_reply && message.state == TransferState::kRunning) return;
 
@@ -56,6 +56,18 @@ bool IsMatch(const SharedBuffer& buffer, int descriptor, const aiocb* block) {
   return own_block != nullptr && buffer.request.descriptor == descriptor;
 }
 
+// Asks the mount about the request of `buffer`, if that has finished or was last checked before
+// `poll_time`. Returns whether it did.
+bool PollBuffer(SharedBuffer& buffer, std::chrono::nanoseconds poll_time,
+                SignalGuard& signal_guard) {
+  if (buffer.request.block == nullptr) return false;
+  const BufferLock lock = TryLockBuffer(buffer);
+  if (!lock || buffer.request.block == nullptr) return false;
+  if (!buffer.header->is_transfer_finished && buffer.request.poll_time >= poll_time) return false;
+  SendMessage(buffer, {.action = TransferAction::kContinue, .buffer_id = buffer.id}, signal_guard);
+  return true;
+}
+
 }  // namespace
 
 bool StartAsynchronousTransfer(aiocb& block, bool is_write) {
@@ -71,6 +83,10 @@ bool StartAsynchronousTransfer(aiocb& block, bool is_write) {
   // A program may reuse a block whose status it has never asked for.
   if (PollAsynchronousTransfers(call.descriptor, &block)) return false;
   SignalGuard signal_guard;
+  // A program may submit thousands of requests before it asks for any, so each frees one buffer.
+  for (SharedBuffer& other : GetBuffers()) {
+    if (PollBuffer(other, std::chrono::nanoseconds::min(), signal_guard)) break;
+  }
   const BufferLock buffer = AcquireBuffer(call.descriptor, file->mount_key, call.size);
   if (!buffer || buffer->capacity < call.size) return false;
   if (is_write && !CallerMemory(call.buffers, true).CopyNext({buffer->data(), call.size})) {
@@ -99,13 +115,7 @@ bool PollAsynchronousTransfers(int descriptor, const aiocb* block) {
   for (SharedBuffer& buffer : GetBuffers()) {
     if (!IsMatch(buffer, descriptor, block)) continue;
     SignalGuard signal_guard;
-    const BufferLock lock = TryLockBuffer(buffer);
-    if (lock && IsMatch(buffer, descriptor, block) &&
-        (buffer.header->is_transfer_finished ||
-         ReadMonotonicClock() >= buffer.request.next_poll_time)) {
-      SendMessage(buffer, {.action = TransferAction::kContinue, .buffer_id = buffer.id},
-                  signal_guard);
-    }
+    PollBuffer(buffer, ReadMonotonicClock() - kLivenessPollInterval, signal_guard);
     is_any_unfinished |= IsMatch(buffer, descriptor, block);
   }
   return is_any_unfinished;

@@ -20,7 +20,7 @@ struct AsynchronousRequest {
   std::atomic<int> descriptor;
   FileKey file;
   bool is_write;
-  std::chrono::nanoseconds next_poll_time;
+  std::chrono::nanoseconds poll_time;  // Of the latest ioctl.
 };
 
 // All zeros is an unused entry. Only the thread that has locked it uses the other members.

@@ -112,6 +112,28 @@ TEST_F(SharedBufferTest, AWriteSetsTheModificationTimeForEveryMount) {
   EXPECT_GT(GetAttributes(GetSecondPath("file")).st_mtime, 1000);
 }
 
+TEST_F(SharedBufferTest, FinishedAsynchronousWritesFreeTheirBuffersWithoutAQuery) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  std::string text = "x";
+  std::vector<aiocb> blocks(100);
+  for (std::size_t index = 0; index < blocks.size(); ++index) {
+    blocks[index] = {.aio_fildes = file.get(), .aio_buf = text.data(), .aio_nbytes = 1};
+    blocks[index].aio_offset = static_cast<off_t>(index);
+    ASSERT_EQ(::aio_write(&blocks[index]), 0);
+    // This gives the asynchronous write a round trip in which to finish.
+    WriteAt(file, static_cast<off_t>(index), text);
+  }
+  const std::string mappings = GetValue(ReadTextFile("/proc/self/maps"));
+  std::size_t buffer_count = 0;
+  for (std::size_t index = 0;
+       (index = mappings.find("memfd:stripeflow", index + 1)) != std::string::npos;) {
+    ++buffer_count;
+  }
+  EXPECT_LT(buffer_count, blocks.size() / 2);
+  for (const aiocb& block : blocks)
+    EXPECT_TRUE(WaitUntil([&] { return ::aio_error(&block) == 0; }));
+}
+
 TEST_F(SharedBufferTest, CallsFailOnceTheMountHasDied) {
   const FileDescriptor file = OpenFile(GetPath("file"));
   std::string text = GenerateText(kMiB, 1);
