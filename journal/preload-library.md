@@ -1,5 +1,7 @@
 # How the preload library takes over data calls
 
+This is the design of release 0.2.0. [host-engine.md](host-engine.md) replaced its client engine, shared memory and offsets.
+
 ## Problem
 
 FUSE splits a 16 MiB write into 16 serial requests, each of which waits for a durable acknowledgement.
