@@ -18,7 +18,10 @@ namespace stripeflow::check {
 struct ExpectedQuery {
   Call call;
   Expectation expectation;
-  SF_FIELDS(call, expectation)
+  // The format that `check --keep` stores, and that `--verify` of a later release reads.
+  SF_FIELDS(call.kind, call.path, call.target_path, call.ranges, call.write_id, call.size,
+            call.stripe_size, call.stripe_count, call.timeout_ms, call.cancel_delay_us,
+            call.reopens, expectation)
 };
 
 // The worker processes and files of one check. A worker is one thread of such a process, and a
