@@ -1,0 +1,67 @@
+# CPU time for each unit at full fan-in
+
+## Problem and roofline
+
+With 64 servers a 4 MiB call is 64 flows of one unit. Release 0.2.0 needs 1.9 times the CPU time of a bare program that
+only sends, checksums and writes; the target is 1.25. The [bare receive loop](server-roofline.md) costs a server 0.3 s/GB, or
+20 µs for a unit. At 0.9 s/GB a server would have 59 µs for everything.
+
+## Where the time goes
+
+`perf record` of the servers, through `run`, on a busy machine. Shares of the samples:
+
+| | 64 servers, 4 MiB calls, parity, few concurrent calls | 1 server, 400 ranks, 64 KiB calls, `none` |
+|---|--:|--:|
+| CPU s/GB, with the background work that followed | 9 | 1.2 |
+| Protocol loop and sockets | 56% | 42% |
+| Index thread | 34% | 26% |
+| Disk threads, with the copy into tmpfs | 10% | 32% |
+
+The same code costs 7 times as much on the left. No function there exceeds 4% except context switches (9%) and wake-ups (8%).
+The copies and checksums are 4%, and the allocator about 9%. Each server gets a few units for each wake-up and commit, on cold caches.
+So the cost follows the size of the batches more than the code, and no local change can reach the target.
+
+On the right the protocol loop spends 36% in `recvmsg` and CRC32C, 12% in `sendmsg` and 8% in `operator new`.
+
+## Variants
+
+An idle 32-core virtual machine, `bench/measure-cpu`, **one run each**, through `run`.
+
+64 servers in memory, parity, 8 mounts, 1,000 ranks, 4 MiB writes to one file:
+
+| Variant, each added to the one above | MiB/s | Servers, s/GB | Mounts, s/GB |
+|---|--:|--:|--:|
+| Adaptive socket loops (the first run on this machine, so it also paid for untouched memory) | 2,698 | 5.88 | 2.27 |
+| Sockets on the protocol loop | 3,772 | 3.91 | 1.96 |
+| mimalloc | 3,919 | 4.05 | 1.77 |
+| `SCHED_BATCH` for all processes | 4,085 | 3.81 | 1.80 |
+
+One server in memory, `none`, 8 mounts, 1,000 ranks, 64 KiB calls:
+
+| Socket threads | Write MiB/s | s/GB | Read MiB/s | s/GB |
+|---|--:|--:|--:|--:|
+| Adaptive, up to 4 | 1,755 | 1.30 | 1,533 | 1.82 |
+| None | 1,538 | 1.04 | 1,346 | 1.47 |
+| Always 2 | 1,682 | 1.37 | 1,554 | 1.90 |
+| Always 4 | 1,912 | 1.37 | 1,641 | 1.93 |
+| Adaptive, mimalloc | 1,878 | 1.27 | 1,756 | 1.66 |
+| Always 2, mimalloc | 2,106 | 1.23 | 1,686 | 1.77 |
+
+## Decisions
+
+- **mimalloc is linked into the executable.** It gave more throughput in all five pairs above (4 to 25%), and less CPU time in all but one.
+  Each pair is a single run. It had shown [no gain](network-threads.md) while every rank had its own connection.
+- **The socket threads stay adaptive.** Fixed threads are as fast under load, but cost 30% more CPU time than none, and no one number suits both
+  a host with one server and a host with 64.
+- **The client's helper threads stay**, and the mount now uses them too. Fixed loops reached 55 to 75% of their rate for
+  [one rank's large calls](host-engine.md#one-rank-with-large-calls).
+- `SCHED_BATCH` was not adopted: 4% in one run.
+- An inline buffer in `Function` was not built. Callbacks may rely on a stable address while they run, and it would save an estimated 1%.
+
+Not tried: a minimum interval between the commits of a busy server, and one index update for several commits.
+
+## One rank's 1 MiB write
+
+It takes four round trips and two commits: request, data, request for parity, parity. At 2 ms that is 8 ms and the commits, and
+the target of 10 ms needs one round trip less. Asking for the parity's buffer during the data's commit, and a standing credit, both
+hold one server's buffer while waiting for another, which I3 forbids. Neither was built.
