@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/scope_exit.h"
 #include "server/seek.h"
 #include "store/commit_record.h"
 
@@ -111,8 +112,21 @@ Status ControlService::CheckLocation(const LocationRequest& request,
   return context_.redundancy.CheckLocation(request.file, location, request.home_incarnation);
 }
 
+Duration ControlService::GetLocationLatency() const {
+  constexpr Duration kMinIdleTime = 250ms;
+  const Duration idle_time = context_.loop.Now() - last_location_time_;
+  const bool is_idle =
+      pending_location_count_ == 0 && idle_time > std::max(kMinIdleTime, location_latency_);
+  return is_idle ? Duration() : location_latency_;
+}
+
 Task<Result<Commit>> ControlService::CommitLocation(FileId file, FragmentLocation location) {
   const TimePoint start_time = context_.loop.Now();
+  ++pending_location_count_;
+  const ScopeExit end_location([this] {
+    --pending_location_count_;
+    last_location_time_ = context_.loop.Now();
+  });
   Record record =
       PutFragment{file, {location.fragment, FragmentState::kRemote, location.delegate.server}};
   Result<Commit> commit = co_await CommitChange(file, std::move(record));

@@ -17,8 +17,9 @@ class ControlService {
                  Function<LoadReport()> get_load);
 
   std::uint64_t handed_off_size() const { return handed_off_size_; }
-  // A moving average of the time that a location record takes to commit.
-  Duration location_latency() const { return location_latency_; }
+  // A moving average of the time that a location record takes to commit, or 0 while no call has
+  // recently waited for one.
+  Duration GetLocationLatency() const;
 
  private:
   template <typename Request>
@@ -45,6 +46,8 @@ class ControlService {
   Function<LoadReport()> get_load_;
   std::uint64_t handed_off_size_ = 0;
   Duration location_latency_{};
+  std::size_t pending_location_count_ = 0;
+  TimePoint last_location_time_;
   TaskScope commits_;
 };
 

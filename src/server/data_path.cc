@@ -113,7 +113,7 @@ bool DataPath::SetsPace(Duration lateness) {
   if (has_been_absent_ && !redundancy_.IsProven() && lateness > 2 * kMinPaceSettingLatency)
     return true;
   const bool is_write_slow = writes_.scheduler().GetLoadReport().IsSlow();
-  const Duration location_latency = is_write_slow ? control_.location_latency() : Duration();
+  const Duration location_latency = is_write_slow ? control_.GetLocationLatency() : Duration();
   if (!is_write_slow && !reads_.scheduler().GetLoadReport().IsSlow()) return false;
   const std::optional<Load> peers =
       peer_loads_.MakeSource(is_write_slow ? &PingReply::write_load : &PingReply::read_load)();

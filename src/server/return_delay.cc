@@ -24,6 +24,8 @@ Task<> WaitBeforeReturn(MetaClient& meta, Network& network, const ServerOptions&
     const auto view = co_await meta.GetView(Duration::zero(), TimePoint::max());
     const ServerInfo* owner = view.ok() ? (*view)->FindServer(id) : nullptr;
     if (owner == nullptr || !CanFailOver(**view, id)) co_return;
+    // Another process has replaced this one, which the next registration reports.
+    if (!owner->IsActing() && owner->is_live) co_return;
     Channel channel(loop, network, {.secret = options.cluster_key}, owner->address, id);
     const Duration lease_duration = (*view)->settings.GetLeaseDuration();
     const StatusRequest request;

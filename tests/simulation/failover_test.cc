@@ -122,6 +122,37 @@ TEST_F(FailoverTest, CrawlingServerGivesUpItsShardUntilTheJobHasEnded) {
   ExpectAllCallsSucceed();
 }
 
+class CrawlingServerTest : public FailoverTest {
+ protected:
+  // Slows the disk of server 1 down, and writes until `is_done`.
+  void WriteToSlowDiskUntil(const Function<bool(const ServerStatus&)>& is_done) {
+    config_.drive.bytes_per_second = 512 * kKiB;
+    config_.store.capacity = 128 * kMiB;
+    Start(kNeverRebuilds);
+    GetServer(1).drive().options() = {.min_latency = 400ms, .max_latency = 500ms};
+    for (std::uint64_t index = 1; !is_done(GetServer(1).GetStatus()); ++index) {
+      ASSERT_LT(index, 100);
+      scenario_->Write(*file_, {index * kFileSize, kFileSize});
+    }
+    GetServer(1).drive().options() = config_.drive;
+  }
+};
+
+TEST_F(CrawlingServerTest, KeepsItsShardOnceNoCallWaitsForIt) {
+  WriteToSlowDiskUntil(
+      [](const ServerStatus& status) { return status.handoff.handed_off_bytes > 0; });
+  scenario_->RunFor(3 * config_.lease_duration);
+  EXPECT_EQ(scenario_->GetView().FindServer(1)->incarnation, 1);
+}
+
+TEST_F(CrawlingServerTest, ExitsWhenItIsReplacedWhileItWaitsToReturn) {
+  WriteToSlowDiskUntil(
+      [](const ServerStatus& status) { return status.state == ServerState::kWithdrawn; });
+  scenario_->ReplaceServer(1);
+  scenario_->RunFor(2 * config_.lease_duration);
+  EXPECT_FALSE(scenario_->replaced_servers()[0]->is_running());
+}
+
 TEST_F(FailoverTest, ServerWithoutMetadataServiceLosesItsClients) {
   Start(kNeverRebuilds);
   ExpectFileIntact();
