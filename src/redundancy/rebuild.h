@@ -39,7 +39,8 @@ class Rebuild {
   CatchUp& catch_up_;
   Scrubber& scrubber_;
   // The records that a stale disk has lost may include repairs of the data that it has kept.
-  const bool needs_scrub_ = context_.has_lost_records && context_.store.GetPosition() != 0;
+  const bool needs_scrub_ =
+      context_.has_lost_records && context_.store.GetStatistics().used_bytes != 0;
   const TimePoint start_time_;
   TimePoint min_pass_time_ = start_time_;        // Earlier passes do not count.
   TimePoint retry_deadline_ = TimePoint::max();  // The first retry after it is the last.
