@@ -86,7 +86,7 @@ run_failover() {
   local server_count=${FAILOVER_SERVER_COUNT:-16} rate=${FAILOVER_MIB_PER_S:-25} profile=flash prefix=failover:
   local workload=(--processes $((server_count * 8)) --transfer-size 4MiB
     --total-size "$((server_count * rate * FAILOVER_SECONDS * 9 / 10))MiB")
-  create_capped_disks "$server_count" $((rate * FAILOVER_SECONDS * 4 / 3 + 192))
+  create_capped_disks "$server_count" $((rate * FAILOVER_SECONDS * 3 / 2 + 384))
   cap_disks "$profile" "$rate"
   measure_outage healthy : :
   measure_outage "killed in the write" kill_first_server :

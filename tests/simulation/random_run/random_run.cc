@@ -177,6 +177,8 @@ class RandomRun {
         allowances_.is_disk_full || !cluster_.RunUntilHealthy()) {
       return;
     }
+    // Until the regrouping has ended, a domain may hold two parts of a group.
+    if (plan_.cluster.starts_without_domains && !FinishRegrouping()) return;
     simulator::Random& random = cluster_.simulator.random();
     std::set<ServerId> lost_ids;
     for (int round = 0; round < 3; ++round) {
