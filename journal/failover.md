@@ -65,7 +65,22 @@ waits. One gap remains: a fragment that a failed pass left in two original group
   redundancy. The server must also hold calls up: its loop's lateness plus its location commits take over
   twice the peers' queue delay. The first version used only the commits of the last half second. They
   come in waves, so it took 30 s on a starved CPU; it now keeps their moving average. It also returned
-  after a fixed minute, in the middle of the restart, which then stalled for about 40 s; it now waits until
+  after a fixed minute, in the middle of the restart, which then stalled for 116 s; it now waits until
   the shard is idle.
 - **Drain without parity** still copies files. An acting owner can only list what other servers have.
   The same holds for a file that would keep fewer than two disks, since server sets never grow.
+
+## On separate machines
+
+Through `stripeflow run`, with disks of 100 MiB/s and one server lost at the peak of a checkpoint. No call
+failed in either run.
+
+| Servers | Slowest call | Write afterwards, MiB/s | Restart, MiB/s | Idle rebuild, MiB/s |
+|---|---|---|---|---|
+| 16 | 15.2 s | 1,250 to 1,370 of 1,470 | 1,471 of 1,581 | 40 |
+| 64, with 4,000 files | 16.8 s | about 5,750 of 6,000 | 4,975 of 5,938 | 24, falling to 14 |
+
+The target for the rebuild was 90. While groups are as wide as the cluster, the survivors read everything
+twice, once to reconstruct and once for the narrower groups, which allows about 50 unless the second read
+is cached. The rest was latency: 16 files at a time, and all data through the acting owner's 64 recovery
+permits. It now takes 128 files, and delegates ask the holders directly. The table is from before that.

@@ -7,7 +7,7 @@
 namespace stripeflow {
 namespace {
 
-constexpr std::size_t kConcurrentFragmentCount = 128;
+constexpr std::size_t kConcurrentFragmentCount = 256;
 
 // For each of `keys`, the servers that the other parts of its groups use.
 std::map<FragmentKey, std::vector<ServerId>> ListGroupServers(const WindowState& state,

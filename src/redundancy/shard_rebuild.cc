@@ -12,12 +12,16 @@
 namespace stripeflow {
 namespace {
 
-constexpr std::size_t kConcurrentFileCount = 16;
+// A pass takes tens of round trips, so small files keep the disks busy only in large numbers.
+constexpr std::size_t kConcurrentFileCount = 128;
+// Each coordinator throttles only its own passes, which are few.
+constexpr std::size_t kThrottledFileCount = 16;
 constexpr std::size_t kConcurrentCallCount = 64;
 
 }  // namespace
 
-ShardRebuild::ShardRebuild(RedundancyContext& context) : context_(context) {
+ShardRebuild::ShardRebuild(RedundancyContext& context)
+    : context_(context), throttled_permits_(context.loop, kThrottledFileCount) {
   if (context.HasAbsentDisk()) tasks_.Spawn(Run());
 }
 
@@ -68,6 +72,8 @@ Task<Status> ShardRebuild::CheckRoom() {
 
 Task<> ShardRebuild::RebuildFile(const ListedFile& file, TimePoint start_time) {
   ++context_.statistics.remaining_file_count;
+  Semaphore::Permit permit;
+  if (context_.throttle.IsForegroundActive()) permit = co_await throttled_permits_.Acquire();
   const std::string name = fmt::format("the rebuild of file={}", file.id);
   const ServerId coordinator = GetCoordinator(file.layout, context_.server_id());
   ReconcileProgress progress{.is_repair = true, .records_losses = true};

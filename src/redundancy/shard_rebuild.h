@@ -21,6 +21,7 @@ class ShardRebuild {
   Task<Status> CopyMarks(const ListedFile& file);
 
   RedundancyContext& context_;
+  Semaphore throttled_permits_;  // For the files that start while clients are active.
   TaskScope tasks_;
 };
 

@@ -42,6 +42,20 @@ Task<Result<std::vector<FragmentEntry>>> ListPage(RedundancyContext& context, Fi
   co_return entries;
 }
 
+// Asks the holder first, so that the data of a rebuild does not pass through the acting owner. Only
+// the acting owner's error says whether the fragment is lost.
+Task<Result<ByteVector>> RecoverFragment(PeerTable& peers, FileId file, const Fragment& fragment) {
+  const ServerId holder = fragment.holder_hint;
+  if (peers.Contains(holder) && peers.view().FindServer(holder)->HasLiveDisk()) {
+    const ReconstructRequest request{file, fragment.GetKey(), /*is_background=*/true};
+    ByteVector data;
+    const auto reply = co_await peers.Call(holder, request, kFetchTimeout, &data);
+    if (reply.ok() && CheckFragmentData(fragment, data).ok()) co_return data;
+  }
+  const FetchOptions options{.allows_recovery = true, .timeout = kDataCallTimeout};
+  co_return co_await FetchFragment(peers, fragment.home, file, fragment, options);
+}
+
 }  // namespace
 
 Task<Result<ShardListing>> ListForeignFragments(RedundancyContext& context,
@@ -113,9 +127,8 @@ Task<Result<EmptyReply>> ShardService::HandleStoreCopy(StoreCopyRequest request)
   const Fragment& fragment = request.fragment;
   SF_CO_RETURN_IF_ERROR(ValidateFragment(fragment, context_.settings.chunk_size));
   const Semaphore::Permit permit = co_await copy_permits_.Acquire();
-  const FetchOptions options{.allows_recovery = true, .timeout = kDataCallTimeout};
-  SF_CO_ASSIGN_OR_RETURN(ByteVector data, co_await FetchFragment(context_.peers, fragment.home,
-                                                                 request.file, fragment, options));
+  SF_CO_ASSIGN_OR_RETURN(ByteVector data,
+                         co_await RecoverFragment(context_.peers, request.file, fragment));
   const Record record = PutFragment{request.file, {fragment}};
   const SharedBytes bytes = ShareBytes(std::move(data));
   // Before the append too, so that a release which is in progress does not free the new copy.
