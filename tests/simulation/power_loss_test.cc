@@ -55,7 +55,9 @@ TEST_F(PowerLossTest, ProtectedFilesShareTheirCommits) {
   ASSERT_TRUE(scenario_.RunUntil(is_proven, kLongTimeout, "expected the end of the scan"));
   const std::uint64_t initial_count = server.store()->GetStatistics().flush_count;
   ASSERT_TRUE(scenario_.RunUntilHealthy());
-  EXPECT_LT(server.store()->GetStatistics().flush_count - initial_count, 8U);
+  // A commit for each file, 16 files at a time, would reach the limit. The count also includes an
+  // etcd witness for each change of the view.
+  EXPECT_LT(server.store()->GetStatistics().flush_count - initial_count, kFileCount / 16);
 }
 
 }  // namespace
