@@ -62,6 +62,11 @@ it sees the writer's group and the home knows that no pass has ever put that fra
 might hold that one. Overwriting 1 GiB on disks of 128 MiB then took 18.7 s with a paused coordinator and 19.9 s without, and
 no call took more than 0.1 s (one run each, on a machine with a load average of 90).
 
+That fallback has a risk. In an experiment with a later trigger, 64 servers on a machine with a load average above 200 filled their
+disks and made no progress for seven minutes, with the coordinator's CPU busy. We kept no log of it. By reading there were three
+causes, fixed together: late pings made homes leave out servers that were only slow, and such passes end the full ones; abandoned
+requests piled up behind passes that failed; and each waiting request repeated a pass that had lacked space.
+
 ## The cost of an overwrite in place
 
 On disks that are 80% full, the backlog may reach 4% of the file, which is a few dozen fragments for each writer. So passes
@@ -78,6 +83,9 @@ disks wrote 2.3 times as much as for a fresh checkpoint. A segment holds a momen
 has passed it. We guessed that the cleaner started too early, and that index flushes were too frequent. Making both lazier gave
 2.0 and 2.3 times in two checkpoints, and no less CPU, so we dropped it. Freeing a whole range by a version cut and digests
 would remove the descriptors from the passes, but not the cleaning; it is not built.
+
+With 64 servers of 5,000 fragments the disks fill within half a second, and the overwrite took 14.9 s against 2.0 s. A trigger ten
+times later did not lower its CPU time.
 
 ## Scrub
 

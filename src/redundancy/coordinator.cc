@@ -40,7 +40,8 @@ Task<Result<ReconcileReply>> Coordinator::HandleReconcile(ReconcileRequest reque
     co_return MakeError(EINVAL, "the range from offset={} is empty", range.start.offset);
   }
   const auto max_age_us = std::min<std::uint64_t>(request.max_age_us, Duration::max() / 2us);
-  const TimePoint min_time = context_.loop.Now() - std::chrono::microseconds(max_age_us);
+  const TimePoint arrival_time = context_.loop.Now();
+  const TimePoint min_time = arrival_time - std::chrono::microseconds(max_age_us);
   SF_CO_ASSIGN_OR_RETURN(const LayoutPtr layout,
                          co_await GetOwnLayout(request.file, request.unresponsive_servers));
   const std::uint64_t unit_size = layout->stripe_size + context_.settings.chunk_size;
@@ -49,17 +50,23 @@ Task<Result<ReconcileReply>> Coordinator::HandleReconcile(ReconcileRequest reque
     PassScheduler::Ticket ticket(scheduler_, request, pass.scope);
     for (bool is_locked = false; !is_locked;) {
       const FinishedPass* finished = FindFinishedPass(request, min_time);
-      if (finished != nullptr) co_return finished->reply;
-      is_locked = co_await ticket.TryLock();
+      // A pass that lacked space must be repeated, but not once for each request that waited for
+      // it.
+      if (finished != nullptr &&
+          (!finished->reply.lacks_space || finished->start_time > arrival_time)) {
+        co_return finished->reply;
+      }
+      SF_CO_ASSIGN_OR_RETURN(is_locked, co_await ticket.TryLock());
       if (!is_locked && request.is_optional) co_return ReconcileReply{.next = range.end};
     }
     co_await ticket.WaitForSlot(layout->servers.size());
-    SF_CO_ASSIGN_OR_RETURN(const PassOutcome outcome, co_await ReconcileWindow(pass, layout));
-    if (!outcome.needed_scope) co_return outcome.reply;
-    SF_CO_RETURN_IF_ERROR(ValidateOffsets(*outcome.needed_scope));
-    pass.scope = is_first_attempt ? AddMargin(outcome.needed_scope->offset,
-                                              outcome.needed_scope->end(), unit_size)
-                                  : kAllOffsets;
+    const Result<PassOutcome> outcome = co_await ReconcileWindow(pass, layout);
+    SF_CO_RETURN_IF_ERROR(ticket.Finish(outcome.status()));
+    const std::optional<Extent>& needed = outcome->needed_scope;
+    if (!needed) co_return outcome->reply;
+    SF_CO_RETURN_IF_ERROR(ValidateOffsets(*needed));
+    pass.scope =
+        is_first_attempt ? AddMargin(needed->offset, needed->end(), unit_size) : kAllOffsets;
   }
 }
 
@@ -81,7 +88,7 @@ Task<Result<PassOutcome>> Coordinator::ReconcileWindow(RunPassRequest request, L
     if (window.skips_protected) outcome.reply.unprotected_end = window.range.end;
   }
   pass.reply = outcome.reply;
-  if (!outcome.needed_scope && !pass.reply.lacks_space && window.unresponsive_servers.empty()) {
+  if (!outcome.needed_scope && window.unresponsive_servers.empty()) {
     RecordFinishedPass(window.file, pass);
   }
   co_return outcome;
@@ -106,9 +113,10 @@ Task<Result<EmptyReply>> Coordinator::HandlePurge(PurgeRequest request) {
     if (purged != purged_revisions_.end() && purged->second == request.truncate.revision) {
       co_return EmptyReply{};
     }
-    is_locked = co_await ticket.TryLock();
+    SF_CO_ASSIGN_OR_RETURN(is_locked, co_await ticket.TryLock());
   }
-  SF_CO_RETURN_IF_ERROR(co_await PurgeTruncated(context_, *layout, request));
+  const Status status = co_await PurgeTruncated(context_, *layout, request);
+  SF_CO_RETURN_IF_ERROR(ticket.Finish(status));
   if (purged_revisions_.size() >= kMaxFinishedPassCount) purged_revisions_.clear();
   purged_revisions_[file] = request.truncate.revision;
   co_return EmptyReply{};

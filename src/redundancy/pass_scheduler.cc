@@ -22,6 +22,7 @@ struct PassScheduler::Entry {
   bool is_partial = false;
   double share = 0;  // The highest of the requests that wait for it.
   Condition removed;
+  Status status;
   bool is_locked = false;
   bool is_listed = false;
 };
@@ -62,10 +63,13 @@ std::shared_ptr<PassScheduler::Entry> PassScheduler::Ticket::FindConflict() cons
   return nullptr;
 }
 
-Task<bool> PassScheduler::Ticket::TryLock() {
+Status PassScheduler::Ticket::Finish(Status status) { return entry_->status = std::move(status); }
+
+Task<Result<bool>> PassScheduler::Ticket::TryLock() {
   if (const std::shared_ptr<Entry> conflict = FindConflict()) {
     conflict->share = std::max(conflict->share, entry_->share);
     co_await conflict->removed.Wait();
+    SF_CO_RETURN_IF_ERROR(conflict->status);
     co_return false;
   }
   entry_->is_locked = true;

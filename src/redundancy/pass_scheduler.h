@@ -31,7 +31,10 @@ class PassScheduler {
     ~Ticket();
 
     // Returns true with the lock, or false after waiting for a pass that may satisfy the request.
-    Task<bool> TryLock();
+    // Returns that pass's error, so that requests do not pile up behind passes that keep failing.
+    Task<Result<bool>> TryLock();
+    // Passes `status` on to the waiting requests, and returns it.
+    Status Finish(Status status);
     // Waits for the budget. `server_count` is the size of the file's server set.
     Task<> WaitForSlot(std::size_t server_count);
 

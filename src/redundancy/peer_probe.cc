@@ -4,6 +4,8 @@ namespace stripeflow {
 namespace {
 
 constexpr Duration kMaxPingLatency = 500ms;
+// A late answer raises that limit for this long.
+constexpr Duration kLatencyLifetime = 1min;
 
 }  // namespace
 
@@ -25,18 +27,31 @@ Task<> PeerProbe::Ping(ServerId server) {
   const auto reply = co_await context_.peers.Call(server, request, kIndexCallTimeout);
   peer.is_pending = false;
   peer.has_failed = !reply.ok();
+  if (reply.ok()) peer.latency = context_.loop.Now() - peer.ping_time;
+}
+
+// Overloaded servers answer late. Passes without them would end the passes that can free
+// everything.
+Duration PeerProbe::GetMaxLatency() const {
+  Duration latency{};
+  for (const auto& [server, peer] : peers_) {
+    if (peer.ping_time > context_.loop.Now() - kLatencyLifetime)
+      latency = std::max(latency, peer.latency);
+  }
+  return kMaxPingLatency + 4 * latency;
 }
 
 std::vector<ServerId> PeerProbe::ListUnresponsive(const std::vector<ServerId>& servers) const {
   std::vector<ServerId> unresponsive = servers;
-  std::erase_if(unresponsive, [this](ServerId server) {
+  const Duration max_latency = GetMaxLatency();
+  std::erase_if(unresponsive, [&](ServerId server) {
     if (server == context_.server_id()) return true;
     if (!context_.peers.IsLive(server)) return false;
     const auto found = peers_.find(server);
     if (found == peers_.end()) return true;
     const Peer& peer = found->second;
     return !peer.has_failed &&
-           (!peer.is_pending || context_.loop.Now() - peer.ping_time < kMaxPingLatency);
+           (!peer.is_pending || context_.loop.Now() - peer.ping_time < max_latency);
   });
   return unresponsive;
 }

@@ -20,10 +20,12 @@ class PeerProbe {
  private:
   struct Peer {
     TimePoint ping_time = TimePoint::min();
+    Duration latency{};  // Of the latest ping that was answered.
     bool is_pending = false;
     bool has_failed = false;
   };
 
+  Duration GetMaxLatency() const;
   Task<> Ping(ServerId server);
 
   RedundancyContext& context_;

@@ -137,6 +137,23 @@ TEST(ParallelPassTest, ServersOfAScrubShareThePassesOverAFile) {
   EXPECT_EQ(scenario.ListPassCounts(), first_counts);
 }
 
+// Its pings are overdue, but passes without it can free nothing, because every row needs it.
+TEST(SlowServerTest, OverwriteOfNearlyFullDisksFinishes) {
+  ClusterConfig config = {.server_count = kServerCount, .lease_duration = 60s};
+  config.store.capacity = 16 * config.store.segment_size;
+  config.version_lifetime = 600min;
+  config.has_failover = false;
+  config.engine.avoids_stragglers = false;
+  Scenario scenario(config);
+  TrackedFile& file = scenario.CreateFile();
+  const Extent range = {0, 160 * kRowSize};
+  scenario.Write(file, range);
+  scenario.GetHome(file, 0).SetSchedulingDelay(400ms);
+  SF_EXPECT_OK(scenario.Run(scenario.client().Write(file, {range}, 300min)));
+  scenario.GetHome(file, 0).SetSchedulingDelay(0ms);
+  EXPECT_EQ(scenario.Read(file, range, 1).size(), range.size);
+}
+
 // The writes leave out the paused server, which is the coordinator, and exceed the capacity.
 TEST(PausedServerTest, OverwritesOnOtherServersDoNotWaitForIt) {
   ClusterConfig config = {.server_count = kServerCount, .lease_duration = 60s};

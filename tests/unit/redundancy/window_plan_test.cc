@@ -92,6 +92,18 @@ TEST_F(WindowPlanTest, PlanForAFullDiskProtectsAWriteInFlightOnlyIfItHidesData) 
   EXPECT_THAT(GetRegroupedKeys(PlanProtection(state_)), ElementsAre(hiding));
 }
 
+TEST_F(WindowPlanTest, ReclamationLeavesAYoungWriteToItsWriterAndKeepsWhatItHides) {
+  state_.is_reclamation = true;
+  const FragmentKey dead = AddFragment(0, kSize, 0);
+  AddGroup({dead});
+  const FragmentKey young = AddFragment(0, kSize);
+  EXPECT_TRUE(PlanProtection(state_).IsEmpty());
+  EXPECT_EQ(PlanProtection(state_).deferred_offsets, (Extent{kSize, 1}));
+  state_.fragments.at(young).is_expired = true;
+  EXPECT_THAT(GetRegroupedKeys(PlanProtection(state_)), ElementsAre(young));
+  EXPECT_THAT(PlanProtection(state_).freed_fragments, ElementsAre(dead));
+}
+
 TEST_F(WindowPlanTest, FreeingKeepsAGroupWhoseDeadMemberIsAtADelegate) {
   const FragmentKey remote = AddFragment(0, 0, 0);
   state_.fragments.at(remote).entry.state = FragmentState::kRemote;
