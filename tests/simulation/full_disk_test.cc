@@ -106,7 +106,7 @@ TEST(FullClusterTest, WriteWaitsUntilOverwrittenDataIsFreed) {
   SF_EXPECT_OK(scenario.Wait(write));
 }
 
-TEST(FullClusterTest, WriteUsesTheRemainingSpaceInsteadOfTimingOut) {
+TEST(FullClusterTest, WriteUsesTheRemainingSpaceWhilePassesAreStalled) {
   FullDiskScenario scenario;
   TrackedFile& file = scenario.CreateFile();
   scenario.Write(file, {0, 3 * kMiB});
@@ -114,7 +114,7 @@ TEST(FullClusterTest, WriteUsesTheRemainingSpaceInsteadOfTimingOut) {
   scenario.Write(file, {0, 7 * kCallSize});
   scenario.RunFor(2s);
   SF_EXPECT_OK(scenario.Run(scenario.client().Write(file, {{0, kCallSize}}, 4s)));
-  EXPECT_GT(scenario.client().statistics().retry_count, 0);
+  EXPECT_EQ(scenario.client().statistics().retry_count, 0);
 }
 
 TEST(FullClusterTest, PassThatWouldFreeLittleDelaysNoWrite) {
