@@ -133,6 +133,9 @@ A plan with small disks and large calls in every seed then failed once in 3,000 
 during another server's repair and got a placeholder, and its disk was rolled back 0.2 s later, which left `EIO`. A placeholder
 matters only once the repair has ended, so only its last pass builds one now.
 
+Seed 5607753 later showed that a quarter of a write's time is too little after the wait for space: a backoff of 2 s and the parity on
+slow disks turned a write that had found room into a timeout. The wait now ends at half.
+
 ## ENOSPC on a server that never restarts
 
 `stripeflow check --new-cluster DIR --capacity 512MiB --seed 21 --servers 4 --faults flip-bits,delete-index,roll-back-disk,empty-disk`

@@ -14,8 +14,9 @@ constexpr double kMinDeadFraction = 0.125;
 Status FullDiskCheck::CheckDiskStaysFull(TimePoint start_time, TimePoint deadline) {
   const TimePoint now = context_.loop.Now();
   deadline = std::min(deadline, start_time + context_.settings.GetVersionLifetime());
-  // In the last quarter of the write's time, ENOSPC tells the caller more than a timeout would.
-  if (start_time <= full_time_ || now - start_time >= 3 * (deadline - now)) return {};
+  // ENOSPC tells the caller more than a timeout would. The second half of the write's time is for
+  // the client's last backoff, and for its parity.
+  if (start_time <= full_time_ || now - start_time >= deadline - now) return {};
   if (search_.size() == 0) {
     search_.Spawn(FindReclaimableSpace(), [this, now](const Result<bool>& is_found) {
       if (is_found.ok() && !*is_found) full_time_ = now;

@@ -148,9 +148,14 @@ TEST(SlowServerTest, OverwriteOfNearlyFullDisksFinishes) {
   TrackedFile& file = scenario.CreateFile();
   const Extent range = {0, 160 * kRowSize};
   scenario.Write(file, range);
-  scenario.GetHome(file, 0).SetSchedulingDelay(400ms);
-  SF_EXPECT_OK(scenario.Run(scenario.client().Write(file, {range}, 300min)));
-  scenario.GetHome(file, 0).SetSchedulingDelay(0ms);
+  const auto write = scenario.Start(scenario.client().Write(file, {range}, 10min));
+  while (!write->has_value()) {
+    for (const bool is_paused : {true, false}) {
+      scenario.GetHome(file, 0).SetPaused(is_paused);
+      scenario.RunFor(is_paused ? 900ms : 20ms);
+    }
+  }
+  SF_EXPECT_OK(**write);
   EXPECT_EQ(scenario.Read(file, range, 1).size(), range.size);
 }
 
