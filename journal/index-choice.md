@@ -57,3 +57,22 @@ superblock before it releases segments.
 The profile is flat. In a write and read of 3 GiB, inserting into the memtable takes 11% of the CPU
 time, searches 13% and the checksum of reads 6%. With millions of entries, the lookup that detects a
 duplicate fragment takes 18% of the index-only benchmark, and compaction as much again.
+
+## Write amplification
+
+A checkpoint extends thousands of files at once, so every flush overlaps the whole index. A program that inserts such keys
+(4,000 files) into RocksDB gave these table bytes for each flushed byte:
+
+| Compaction | 2 million entries | 21 million | Background CPU s | Lookup, µs (busy machine) |
+|---|--:|--:|--:|--:|
+| Leveled, as in 0.2.0 | 4.1 | 10.8 | 207 | 47 |
+| Leveled, base 8 MiB, multiplier 4 | 4.2 | 8.9 | 173 | 65 |
+| Universal, 4 runs | 3.4 | 7.0 | 118 | 62 |
+| Universal, 8 runs | 2.7 | 5.2 | 90 | 71 |
+| **The same with 4 KiB blocks** | | 5.3 | 109 | 38 |
+| Universal, 10 runs, 4 KiB blocks | | 4.4 | 90 | 67 |
+
+The server's checkpoints flush smaller tables, which leveled compaction suffers from most: 15.2 at 2 million entries in
+`store_benchmark --index-only`. One real server with `--chunk-size 4KiB` now gave 1.0 at 200,000 fragments, 2.9 at 2 million and
+4.6 at about 12 million, with a peak RSS of 229 MiB; that run was stopped before 21 million. The amplification still grows with
+the logarithm of the size. A full compaction needs a second copy of the index, so large file systems keep more headroom.

@@ -39,3 +39,8 @@ system takes the released space too, and a directory of 0.2.0 has none. The inde
 a map. The log is their write-ahead log, as always, as long as no segment that the stored index needs is reused. Data is refused
 and purges wait, which bounds the map. A running server gets there by reopening its directory, so that nothing depends on how
 RocksDB resumes after an error (it treats `EDQUOT` as fatal).
+
+## A log that ends within a header
+
+A random run had a truncated log pass as current. By our reading, the cut fell within a header of several blocks: its first
+block had the right `log_id`, so it counted as flipped bits. A header that extends past the end of the file is now a mismatch.

@@ -45,7 +45,12 @@ Task<Result<bool>> BatchReader::IsHeaderDamaged(LogCursor cursor) {
                                                                      cursor.offset + kBlockSize));
   std::uint64_t log_id = 0;
   std::memcpy(&log_id, &block.view[kEnvelopePrefixSize], sizeof(log_id));
-  co_return !batch && std::popcount(log_id ^ geometry_.log_id) <= kMaxFlippedBitCount;
+  const std::size_t size = GetEnvelopeSize(block.view);
+  const bool is_truncated =
+      size <= geometry_.segment_size - cursor.offset &&
+      geometry_.GetDiskOffset(cursor.segment, cursor.offset) + size > device_.GetInitialSize();
+  co_return !batch && !is_truncated &&
+      std::popcount(log_id ^ geometry_.log_id) <= kMaxFlippedBitCount;
 }
 
 Task<Result<SharedBytes>> BatchReader::ReadBytes(std::uint32_t segment, std::uint32_t begin,

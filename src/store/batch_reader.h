@@ -16,7 +16,7 @@ class BatchReader {
   Task<Result<std::optional<LogBatch>>> ReadBatch(LogCursor cursor);
   // The same for a header of any generation.
   Task<Result<std::optional<LogBatch>>> ReadAnyBatch(std::uint32_t segment, std::uint32_t offset);
-  // Whether a header of this log is at `cursor`, but with flipped bits.
+  // Whether a header of this log is at `cursor`, in full but with flipped bits. For recovery only.
   Task<Result<bool>> IsHeaderDamaged(LogCursor cursor);
   // Returns the unverified bytes from `begin` up to `end` of `segment`.
   Task<Result<SharedBytes>> ReadBytes(std::uint32_t segment, std::uint32_t begin,

@@ -89,7 +89,7 @@ std::vector<PrefetchRange> PlanPrefetch(std::vector<StoredFragment> fragments, E
     if (is_scattered) {
       ranges.push_back({stored.address});
     } else {
-      const bool continues = is_sequential && GetOffset(run.front()) < range.offset;
+      const bool continues = GetOffset(run.front()) < range.offset;
       ranges.push_back({stored.address, continues ? kRunContinuation : kRunStart,
                         GetContiguousSize(run, index)});
     }

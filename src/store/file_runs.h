@@ -10,8 +10,8 @@
 // them with the same call.
 namespace stripeflow {
 
-// A little more than the 256 KiB with which an array reaches its bandwidth.
-inline constexpr std::uint64_t kRunSize = 320 * kKiB;
+// With this much an array reaches its bandwidth. Virtual disks split a longer read in two.
+inline constexpr std::uint64_t kRunSize = 256 * kKiB;
 
 constexpr Extent GetRunRange(std::uint64_t offset) {
   return {offset - offset % kRunSize, kRunSize};
@@ -31,7 +31,7 @@ struct PrefetchRange {
   enum class Kind : std::uint8_t {
     kScattered,        // Its neighbours in the log belong to other readers.
     kRunStart,         // The reader enters a contiguous run.
-    kRunContinuation,  // The reader has had the start of the run, so other servers hold the rest.
+    kRunContinuation,  // The read is within a run, whose rest the other servers may hold already.
     kReadAhead,        // For the reader's next call. Nobody waits for it.
   };
 

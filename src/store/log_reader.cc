@@ -21,6 +21,8 @@ constexpr Duration kOverdueTime = 500ms;
 constexpr std::uint64_t kOverduePassCount = 2;
 // Longer than a server runs ahead of the slowest one, whose data the reader also needs.
 constexpr Duration kReservationTime = 5s;
+// The rest of a run goes first, because other servers reserve theirs meanwhile, except this often.
+constexpr std::uint64_t kRunStartInterval = 4;
 constexpr std::size_t kMaxBackgroundReadCount = 4;
 constexpr std::size_t kMinSlotCount = 16;
 constexpr Duration kIdleTime = 10s;
@@ -136,19 +138,20 @@ Task<> LogReader::Prefetch(std::vector<PrefetchRange> ranges) {
   for (Task<Result<SharedBytes>>& wait : waits) std::ignore = co_await wait;
 }
 
+LogReader::RequestList& LogReader::GetList(const Request& request) {
+  if (request.run_size == 0) return arrival_order_;
+  return request.prefetch_kind == PrefetchRange::Kind::kRunStart ? run_starts_ : run_continuations_;
+}
+
 void LogReader::Enqueue(const RequestPointer& request) {
   request->arrival_dequeued_count = dequeued_count_;
-  if (request->run_size != 0) {
-    const bool is_urgent = request->prefetch_kind == PrefetchRange::Kind::kRunContinuation;
-    request->list_position =
-        run_requests_.insert(is_urgent ? run_requests_.begin() : run_requests_.end(), request);
-  } else {
-    const DataAddress& address = request->address;
-    request->pending_position =
-        pending_.emplace(LogOffset{address.generation, address.offset}, request);
-    if (!request->is_read_ahead()) {
-      request->list_position = arrival_order_.insert(arrival_order_.end(), request);
-    }
+  if (request->run_size == 0) {
+    const LogOffset offset{request->address.generation, request->address.offset};
+    request->pending_position = pending_.emplace(offset, request);
+  }
+  if (!request->is_read_ahead()) {
+    RequestList& list = GetList(*request);
+    request->list_position = list.insert(list.end(), request);
   }
   Schedule();
 }
@@ -157,7 +160,7 @@ void LogReader::Enqueue(const RequestPointer& request) {
 void LogReader::Dequeue(Request& request) {
   if (const auto position = std::exchange(request.pending_position, {})) pending_.erase(*position);
   if (const auto position = std::exchange(request.list_position, {})) {
-    (request.run_size != 0 ? run_requests_ : arrival_order_).erase(*position);
+    GetList(request).erase(*position);
     ++dequeued_count_;
   }
 }
@@ -250,14 +253,14 @@ Status LogReader::Verify(const DataAddress& address, std::uint32_t crc) {
 }
 
 void LogReader::Schedule() {
-  if ((pending_.empty() && run_requests_.empty()) || std::exchange(is_scheduled_, true)) return;
+  if ((pending_.empty() && !HasRunRequests()) || std::exchange(is_scheduled_, true)) return;
   loop_.Defer(guard_.Bind([this] { StartReads(); }));
 }
 
 void LogReader::StartReads() {
   const std::size_t max_size =
       std::min(scheduler_.GetMaxReadingSize(), cache_->slot_count() * cache_->slot_size() / 4);
-  while ((!pending_.empty() || !run_requests_.empty()) && read_count_ < kMaxReadCount &&
+  while ((!pending_.empty() || HasRunRequests()) && read_count_ < kMaxReadCount &&
          reading_size_ < max_size) {
     const RequestPointer request = ChooseRequest();
     if (!segments_.Contains(request->address)) {
@@ -274,8 +277,11 @@ void LogReader::StartReads() {
 }
 
 LogReader::RequestPointer LogReader::ChooseRequest() {
-  was_last_read_a_run_ = !run_requests_.empty() && (pending_.empty() || !was_last_read_a_run_);
-  if (was_last_read_a_run_) return run_requests_.front();
+  was_last_read_a_run_ = HasRunRequests() && (pending_.empty() || !was_last_read_a_run_);
+  if (was_last_read_a_run_) {
+    const bool is_start_due = ++run_read_count_ % kRunStartInterval == 0 && !run_starts_.empty();
+    return (is_start_due || run_continuations_.empty() ? run_starts_ : run_continuations_).front();
+  }
   was_last_read_overdue_ =
       !was_last_read_overdue_ && !arrival_order_.empty() && IsOverdue(*arrival_order_.front());
   return was_last_read_overdue_ ? arrival_order_.front() : pending_.begin()->second;

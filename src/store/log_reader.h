@@ -51,6 +51,8 @@ class LogReader {
 
   void Schedule();
   void StartReads();
+  RequestList& GetList(const Request& request);
+  bool HasRunRequests() const { return !run_starts_.empty() || !run_continuations_.empty(); }
   void Enqueue(const RequestPointer& request);
   // Waits for the result of `request`, and withdraws it if the wait is cancelled.
   Task<Result<SharedBytes>> Wait(RequestPointer request);
@@ -77,7 +79,9 @@ class LogReader {
   RequestMap pending_;
   // Those of `pending_` that have a waiter.
   RequestList arrival_order_;
-  RequestList run_requests_;
+  RequestList run_starts_;
+  RequestList run_continuations_;
+  std::uint64_t run_read_count_ = 0;
   std::uint64_t dequeued_count_ = 0;
   bool was_last_read_overdue_ = false;
   bool was_last_read_a_run_ = false;

@@ -32,7 +32,7 @@ struct StoreOptions {
   // Whether a disk that needs large reads is rewritten by file once it has been idle for
   // `rewrite_idle_time`.
   bool rewrites_when_idle = true;
-  Duration rewrite_idle_time = 2s;
+  Duration rewrite_idle_time = 10s;
 };
 
 }  // namespace stripeflow

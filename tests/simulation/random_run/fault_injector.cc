@@ -109,7 +109,7 @@ void FaultInjector::HandleServerExit(ServerNode& server) {
     server.options().accepts_data_loss = true;
   } else if (status.code() == EIO && is_corrupt) {
     server.ReplaceDrive({});
-  } else if (status.code() == kIndexDamagedError && may_reject_index_) {
+  } else if (status.code() == kIndexDamagedError && (may_reject_index_ || is_corrupt)) {
     // OpenDataDirectory does the same with an index that does not match the log.
     server.drive().contents().index = {};
   } else if (status.code() == EIO && server.has_had_io_errors()) {

@@ -46,6 +46,40 @@ TEST_F(ReadFlowTest, RandomWritesAndTruncatesMatchReferenceModel) {
   }
 }
 
+class ArrayReadFlowTest : public ServerFixture {
+ protected:
+  void SetUp() override {
+    store_options_.disk_limits = {.byte_rate = 100 * kMiB, .operation_rate = 40};
+    StartCluster();
+  }
+};
+
+TEST_F(ArrayReadFlowTest, OnlySequentialReadsOfScatteredDataReadAhead) {
+  constexpr std::size_t kStep = 1 * kMiB;
+  const std::string data = GenerateData(kStep);
+  for (std::size_t index = 0; index < 8; ++index) {
+    const std::size_t chunk_offset = index % 2 * kTestChunkSize;
+    Write(index / 2 * kStep + chunk_offset, data.substr(chunk_offset, kTestChunkSize));
+    Write((4 + index) * kStep, data);
+  }
+  std::uint64_t offset = 0;
+  for (const bool is_sequential : {false, true}) {
+    // Uses up the operations.
+    for (std::uint64_t index = 0; index < 4; ++index) Read((4 + index) * kStep + 4 * offset, 1);
+    ReadRequest request = MakeReadRequest(file_, {offset, kTestChunkSize}, 1);
+    request.is_sequential = is_sequential;
+    RawStream stream(client_.channel());
+    stream.Send(request);
+    std::string payload;
+    ASSERT_TRUE(Run(stream.Receive<ReadData>(&payload)).ok());
+    const std::uint64_t read_count = drive_.read_count();
+    payload += Read(offset + kTestChunkSize, kTestChunkSize);
+    EXPECT_TRUE(payload == data.substr(0, 2 * kTestChunkSize));
+    EXPECT_EQ(drive_.read_count() == read_count, is_sequential);
+    offset += kStep;
+  }
+}
+
 TEST_F(ReadFlowTest, WholeFragmentCarriesWritersChecksumAndVersion) {
   const std::string data = GenerateData(kTestChunkSize);
   Write(0, data);

@@ -88,6 +88,45 @@ TEST(IoSchedulerTest, ASteadyLoadIsRarelyProbed) {
   }
 }
 
+// Returns the time for which 300 commits of a lone writer waited before they started.
+Duration MeasureCommitDelay(DiskLimits limits, const Function<Duration(int)>& get_latency) {
+  simulator::Simulator simulator(1);
+  simulator::Process process(simulator, "host");
+  IoScheduler scheduler(process.loop(), limits);
+  Duration total_delay{};
+  for (int index = 0; index < 300; ++index) {
+    CommitBacklog backlog;
+    const TimePoint now = process.loop().Now();
+    backlog.AddRecord(now);
+    const Duration delay = std::max(scheduler.GetCommitTime(backlog), now) - now;
+    EXPECT_LE(delay, 5ms);
+    total_delay += delay;
+    simulator.RunFor(delay);
+    const DiskCost write = scheduler.BeginWrite(64 * kKiB);
+    const DiskCost flush = scheduler.BeginFlush();
+    simulator.RunFor(get_latency(index));
+    scheduler.FinishRequest(Direction::kWrite, write);
+    scheduler.FinishRequest(Direction::kWrite, flush);
+    scheduler.RecordCommit(64 * kKiB);
+  }
+  return total_delay;
+}
+
+TEST(IoSchedulerTest, ALoneWriterBelowTheLimitsNeverWaits) {
+  const DiskLimits flash = {.operation_rate = 20'000};
+  const DiskLimits array = {.operation_rate = 400};
+  EXPECT_EQ(MeasureCommitDelay(flash, [](int) { return 2ms; }), 0s);
+  EXPECT_EQ(MeasureCommitDelay(array, [](int) { return 20ms; }), 0s);
+  const auto add_spikes = [](int index) { return index % 200 == 100 ? 40ms : 2ms; };
+  EXPECT_EQ(MeasureCommitDelay(flash, add_spikes), 0s);
+  const auto add_jitter = [](int index) { return 1ms + 1ms * (index * 7 % 4); };
+  EXPECT_EQ(MeasureCommitDelay(flash, add_jitter), 0s);
+}
+
+TEST(IoSchedulerTest, ALoneWriterAboveTheOperationRateWaitsOnlyForAPauseInTheArrivals) {
+  EXPECT_GT(MeasureCommitDelay({.operation_rate = 100}, [](int) { return 1ms; }), 0s);
+}
+
 TEST(IoSchedulerTest, ConfiguredLimitsAreNeitherProbedNorChanged) {
   ScheduledDisk server(kFlash, {.byte_rate = 50 * kMiB, .operation_rate = 200});
   server.ReadFor(20s, 64 * kKiB);

@@ -18,7 +18,8 @@ class InterleavedStore : public SimulatedStore {
                .chunk_size = kChunkSize,
                .segment_size = 1 * kMiB,
                .read_cache_size = 4 * kMiB,
-               .disk_limits = limits};
+               .disk_limits = limits,
+               .rewrite_idle_time = 2s};
     drive.options().bytes_per_second = 100 * kMiB;
     EXPECT_OK(Restart());
     for (FileId file = 1; file <= kFileCount; ++file)

@@ -131,6 +131,24 @@ TEST_P(MixedCopiesTest, TheIndexOfAnAbandonedBranchOfTheLog) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MixedCopiesTest, testing::Range<std::uint64_t>(1, 13));
 
+TEST(TruncatedLogTest, ALogThatEndsWithinAHeaderDoesNotMatchItsIndex) {
+  SimulatedStore server;
+  ASSERT_OK(server.Restart());
+  std::vector<PutFragment> fragments;
+  for (Version version = 1; version <= 200; ++version) {
+    fragments.push_back(MakeFragment(/*file=*/1, version, {{version, 1}}));
+  }
+  ASSERT_OK(server.AppendAll(fragments));
+  ASSERT_OK(server.RunTask(server.store->Close()));
+  server.Kill();
+  const DriveContents copy = server.drive.contents();
+  for (std::uint64_t size = kFirstSegmentOffset; size < copy.log.GetSize(); size += kBlockSize) {
+    server.drive.contents() = copy;
+    server.drive.contents().log.CopyRange({}, size, UINT64_MAX);
+    EXPECT_ERROR(kIndexDamagedError, server.Open()) << "size=" << size;
+  }
+}
+
 class ReplacedLogTest : public DataDirectoryTest {
  protected:
   // Reuses segments, so that the index cannot be rebuilt from the current log.

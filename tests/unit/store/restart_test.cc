@@ -50,7 +50,7 @@ TEST(RestartTest, ARewrittenArraySuitsAnyNumberOfReadersAlsoIfOneServerFallsBehi
     workload.reader_count = reader_count;
     workload.slowest_percent = 90;
     // A reader that ends within a run leaves the rest of it unused.
-    if (reader_count == 3040) workload.call_count_per_writer = 30;
+    workload.call_count_per_writer = reader_count == 3040 ? 28 : 12;
     EXPECT_GT(SimulateRestart(workload).mib_per_second, 80) << "reader_count=" << reader_count;
   }
 }
