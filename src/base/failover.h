@@ -1,17 +1,20 @@
 #pragma once
 
 #include <cstddef>
+#include <list>
 #include <optional>
 #include <vector>
 
 #include "base/async.h"
 #include "base/result.h"
+#include "base/scope_exit.h"
 
 namespace stripeflow {
 
 // Sends a repeatable request to one of several equivalent endpoints, starting with the one that
 // answered last. An endpoint that is slow keeps its request while the next one gets a copy, so a
-// paused endpoint costs `hedge_delay` and an overloaded one loses no work.
+// paused endpoint costs `hedge_delay` and an overloaded one loses no work. Once one call has failed
+// over, the waiting ones follow it.
 class Failover {
  public:
   using ErrorPredicate = bool (*)(const Status&);
@@ -31,15 +34,22 @@ class Failover {
   template <typename T>
   Task<Result<T>> Call(Function<Task<Result<T>>(std::size_t)> send, TimePoint deadline) {
     State<T> state(loop_, endpoint_count_);
+    const auto registration = waiting_calls_->insert(waiting_calls_->end(), &state.changed);
+    const ScopeExit unregister([&, calls = waiting_calls_] { calls->erase(registration); });
     TaskScope attempts;
     std::size_t index = state.first_index = preferred_index_;
     for (std::size_t round = 0; !state.result && loop_.Now() < deadline; ++round) {
       if (!state.is_pending[index]) attempts.Spawn(RunAttempt(state, send(index), index));
       const TimePoint hedge_time = std::min(deadline, loop_.Now() + hedge_delay_);
-      while (!state.result && state.is_pending[index] && loop_.Now() < hedge_time) {
+      const std::uint64_t failover_count = failover_count_;
+      const auto has_failed_over = [&] {
+        return failover_count_ != failover_count && !state.is_pending[preferred_index_];
+      };
+      while (!state.result && state.is_pending[index] && loop_.Now() < hedge_time &&
+             !has_failed_over()) {
         co_await state.changed.WaitUntil(hedge_time);
       }
-      index = (index + 1) % endpoint_count_;
+      index = has_failed_over() ? preferred_index_ : (index + 1) % endpoint_count_;
       if (!state.result && (round + 1) % endpoint_count_ == 0) {
         const Duration backoff = AddJitter(loop_, GetBackoff(round / endpoint_count_));
         co_await state.changed.WaitUntil(std::min(deadline, loop_.Now() + backoff));
@@ -77,7 +87,10 @@ class Failover {
       state.last_error = result.status().message();
     } else if (!state.result) {
       state.result.emplace(std::move(result));
-      if (index != state.first_index) preferred_index_ = index;
+      if (index != state.first_index && std::exchange(preferred_index_, index) != index) {
+        ++failover_count_;
+        for (Condition* call : *waiting_calls_) call->NotifyAll();
+      }
     }
     state.changed.NotifyAll();
   }
@@ -87,6 +100,9 @@ class Failover {
   Duration hedge_delay_;
   ErrorPredicate is_retryable_;
   std::size_t preferred_index_ = 0;
+  std::uint64_t failover_count_ = 0;
+  // Shared, because a suspended call may be destroyed after this object.
+  std::shared_ptr<std::list<Condition*>> waiting_calls_ = std::make_shared<std::list<Condition*>>();
 };
 
 }  // namespace stripeflow

@@ -66,6 +66,7 @@ Result<TransactionResult> DecodeResponse(etcd::TransactionResponse response,
     etcd::RangeResponse& range = *response.mutable_responses(index)->mutable_range();
     RangeResult& output = result.ranges.emplace_back();
     output.has_more = range.more();
+    output.total_count = range.total_count();
     for (etcd::Entry& entry : *range.mutable_entries()) {
       output.entries.push_back({std::move(*entry.mutable_key()), std::move(*entry.mutable_value()),
                                 entry.mod_revision()});

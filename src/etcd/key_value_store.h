@@ -36,6 +36,7 @@ struct KeyRange {
 struct RangeResult {
   std::vector<KeyValue> entries;  // By key.
   bool has_more = false;
+  std::uint64_t total_count = 0;  // Of the keys in the range, whatever the limit.
 };
 
 // Holds if the last put of `key` has `revision`. A missing key has revision 0.

@@ -4,13 +4,14 @@
 #include <limits>
 
 #include "meta/batching_store.h"
+#include "meta/event_compactor.h"
 
 namespace stripeflow::meta {
 namespace {
 
 // Above the number of events that can share a revision, so that every window makes progress.
 constexpr std::uint32_t kWindowEventCount = 4 * BatchingStore::kMaxBatchSize;
-constexpr std::uint32_t kSortEventCount = 128;
+constexpr std::uint32_t kSortEventCount = 1024;
 constexpr std::size_t kMaxTailEventCount = 8192;
 // A page ends at the first new revision past this size. The events of one revision add at most the
 // size of one batch, so the page fits kMaxBodySize.
@@ -85,6 +86,7 @@ Task<Status> EventLog::ExtendTail(Revision last_revision) {
   }
   std::ranges::move(window.events, std::back_inserter(tail_.events));
   tail_.end_revision = window.end_revision;
+  tail_.horizon = std::max(tail_.horizon, window.horizon);
   while (tail_.events.size() > kMaxTailEventCount) {
     tail_.start_revision = tail_.events.front().revision;
     tail_.events.pop_front();
@@ -95,9 +97,11 @@ Task<Status> EventLog::ExtendTail(Revision last_revision) {
 Task<Result<EventLog::Window>> EventLog::LoadWindow(Revision start_revision) {
   const Transaction read{.reads = {{kLastEventKey},
                                    kEvents.GetRange(start_revision + 1, kWindowEventCount),
-                                   kNewEvents.GetRange()}};
+                                   kNewEvents.GetRange(),
+                                   {kEventHorizonKey}}};
   SF_CO_ASSIGN_OR_RETURN(TransactionResult result, co_await runner_.store().Execute(read));
-  Window window{start_revision, start_revision};
+  SF_CO_ASSIGN_OR_RETURN(const auto horizon, DecodeStored<Revision>(result.ranges[3]));
+  Window window{start_revision, start_revision, horizon.value};
   for (const KeyValue& last : result.ranges[0].entries) window.end_revision = last.revision;
   std::vector<KeyValue>& entries = result.ranges[1].entries;
   for (KeyValue& entry : entries)
@@ -114,7 +118,7 @@ Task<Result<EventLog::Window>> EventLog::LoadWindow(Revision start_revision) {
 }
 
 FileEventPage EventLog::BuildPage(const Window& window, ServerId server, Revision after_revision) {
-  FileEventPage page{.through_revision = window.end_revision};
+  FileEventPage page{.through_revision = window.end_revision, .horizon = window.horizon};
   std::size_t byte_count = 0;
   auto event = std::ranges::upper_bound(window.events, after_revision, {}, &Event::revision);
   for (; event != window.events.end(); ++event) {

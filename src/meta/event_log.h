@@ -36,10 +36,11 @@ class EventLog {
     Revision revision = 0;
     EventRecord record;
   };
-  // All events in (`start_revision`, `end_revision`].
+  // The events in (`start_revision`, `end_revision`], less those that were dropped up to `horizon`.
   struct Window {
     Revision start_revision = 0;
     Revision end_revision = 0;
+    Revision horizon = 0;
     std::deque<Event> events;
   };
 

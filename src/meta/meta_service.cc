@@ -8,8 +8,10 @@
 #include "etcd/log_ordered_store.h"
 #include "meta/batching_store.h"
 #include "meta/cluster_settings.h"
+#include "meta/event_compactor.h"
 #include "meta/failure_domains.h"
 #include "meta/file_attributes.h"
+#include "meta/file_id_floor.h"
 #include "meta/file_queries.h"
 #include "meta/load_table.h"
 #include "meta/membership.h"
@@ -55,6 +57,7 @@ class RunningService final : public MetaService {
         views_(loop, store_, settings,
                options.has_failover && settings.redundancy == Redundancy::kParity),
         events_(runner_, guard_),
+        event_compactor_(runner_, options.max_event_count),
         tree_(runner_, views_, events_, hints_, store_),
         attributes_(loop, events_, store_),
         membership_(runner_, views_, events_, guard_, options.rebuild_delay),
@@ -104,6 +107,9 @@ class RunningService final : public MetaService {
     Route<GetMetadataSpaceRequest>("get_metadata_space",
                                    [this](GetMetadataSpaceRequest) { return GetSpace(); });
     RouteOperation<ListFilesRequest>("list_files", ListFiles);
+    RouteOperation<FileIdFloorRequest>("get_file_id_floor",
+                                       std::bind_front(GetFileIdFloor, std::cref(runner_.loop()),
+                                                       views_.settings().GetLeaseDuration()));
     RouteOperation<GetLayoutsRequest>("get_layouts", GetLayouts);
     RouteOperation<CreateRequest>("create", std::bind_front(&DirectoryTree::Create, &tree_));
     RouteOperation<LinkRequest>("link", std::bind_front(&DirectoryTree::Link, &tree_));
@@ -173,6 +179,8 @@ class RunningService final : public MetaService {
         RepeatIfConfirmed(LeaseTracker::kPollInterval, [this] { return sessions_.CheckLeases(); }));
     tasks_.Spawn(RepeatIfConfirmed(kEventLogInterval, [this] { return events_.SortNewEvents(); }));
     tasks_.Spawn(RepeatIfConfirmed(kEventLogInterval, [this] { return TrimEvents(); }));
+    tasks_.Spawn(RepeatIfConfirmed(views_.settings().GetLeaseDuration(),
+                                   [this] { return event_compactor_.Compact(); }));
     tasks_.Spawn(RepeatIfConfirmed(RequestExpiry::kInterval,
                                    [this] { return request_expiry_.DeleteOldRequests(); }));
   }
@@ -272,6 +280,7 @@ class RunningService final : public MetaService {
   OperationRunner runner_;
   ViewCache views_;
   EventLog events_;
+  EventCompactor event_compactor_;
   PathHints hints_;
   DirectoryTree tree_;
   FileAttributes attributes_;

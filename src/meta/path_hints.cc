@@ -7,7 +7,7 @@ namespace {
 
 // About 16 MiB.
 constexpr std::size_t kMaxHintCount = 256 * 1024;
-constexpr std::size_t kMaxPredictedDepth = 32;
+constexpr std::size_t kMaxPredictedDepth = kMaxTransactionOperationCount / 4;
 
 // Removes the first component from `path`. Returns an empty name at its end.
 std::string_view TakeComponent(std::string_view& path) {

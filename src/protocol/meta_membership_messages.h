@@ -259,7 +259,10 @@ struct FileEventPage {
   Revision through_revision = 0;
   // If false, the page covers every event that was committed before the call.
   bool has_more = false;
-  SF_FIELDS(events, through_revision, has_more)
+  // Up to this revision, deletions may be missing, and so may truncates that a later event
+  // replaces.
+  Revision horizon = 0;
+  SF_FIELDS(events, through_revision, has_more, horizon)
 };
 
 struct GetFileEventsRequest {

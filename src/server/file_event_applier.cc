@@ -13,16 +13,28 @@ constexpr Duration kRetryDelay = 500ms;
 
 }  // namespace
 
-FileEventApplier::FileEventApplier(MetaClient& meta, Store& store, ServerId server_id,
-                                   Revision revision, Function<void(FileId)> on_truncate)
+FileEventApplier::FileEventApplier(MetaClient& meta, Store& store, const Options& options,
+                                   Function<void(FileId)> on_truncate)
     : meta_(meta),
       store_(store),
-      server_id_(server_id),
-      applied_revision_(revision),
+      server_id_(options.server_id),
+      applied_revision_(options.applied_revision),
+      has_missed_deletions_(options.has_missed_deletions ||
+                            store.GetVariable(Variable::kLostFileIdLimit) != 0),
       on_truncate_(std::move(on_truncate)),
-      pass_finished_(meta.loop()) {}
+      pass_finished_(meta.loop()) {
+  if (options.max_tombstone_count) {
+    tombstones_.emplace(meta, store, server_id_, *options.max_tombstone_count);
+  }
+}
+
+void FileEventApplier::Stop() {
+  worker_.CancelAll();
+  if (tombstones_) tombstones_->Stop();
+}
 
 void FileEventApplier::NotePage(const FileEventPage& page) {
+  if (has_missed_deletions_ || page.horizon > applied_revision_) return RequestPass();
   if (page.events.empty()) applied_revision_ = std::max(applied_revision_, page.through_revision);
   if (!page.events.empty() || page.has_more) RequestPass();
 }
@@ -65,29 +77,39 @@ Task<> FileEventApplier::RunPasses() {
   }
 }
 
+// Behind the horizon, a revision counts as applied only once the later events and a comparison with
+// the namespace have made up for the dropped ones.
 Task<Status> FileEventApplier::ApplyNewEvents() {
+  Revision revision = applied_revision_;
   for (bool has_more = true; has_more;) {
-    const GetFileEventsRequest request{server_id_, applied_revision_};
+    const GetFileEventsRequest request{server_id_, revision};
     SF_CO_ASSIGN_OR_RETURN(FileEventPage page,
                            co_await meta_.Call(request, meta_.loop().Now() + kSynchronizeTimeout));
     has_more = page.has_more;
-    SF_CO_RETURN_IF_ERROR(co_await ApplyPage(std::move(page)));
+    has_missed_deletions_ |= page.horizon > revision;
+    const bool has_changes = has_missed_deletions_ || !page.events.empty();
+    SF_CO_RETURN_IF_ERROR(co_await ApplyEvents(std::move(page.events)));
+    revision = std::max(revision, page.through_revision);
+    if (has_missed_deletions_) {
+      if (has_more) continue;
+      if (tombstones_) SF_CO_RETURN_IF_ERROR(co_await tombstones_->ReconcileWithNamespace());
+      has_missed_deletions_ = false;
+      if (store_.GetVariable(Variable::kLostFileIdLimit) != 0) {
+        AppendVariable(store_, Variable::kLostFileIdLimit, 0);
+      }
+    }
+    applied_revision_ = std::max(applied_revision_, revision);
+    if (has_changes) AppendVariable(store_, Variable::kEventRevision, applied_revision_);
   }
   co_return Status();
 }
 
-Task<Status> FileEventApplier::ApplyPage(FileEventPage page) {
+Task<Status> FileEventApplier::ApplyEvents(std::vector<FileEvent> events) {
   std::vector<Task<Status>> updates;
-  for (FileEvent& event : page.events) updates.push_back(ApplyEvent(std::move(event)));
+  updates.reserve(events.size());
+  for (FileEvent& event : events) updates.push_back(ApplyEvent(std::move(event)));
   const std::vector<Status> results = co_await WhenAll(std::move(updates));
   for (const Status& result : results) SF_CO_RETURN_IF_ERROR(result);
-  applied_revision_ = std::max(applied_revision_, page.through_revision);
-  if (!results.empty()) {
-    // Nothing waits for it: losing it only repeats events.
-    const auto revision = static_cast<std::uint64_t>(applied_revision_);
-    store_.Append({.record = SetVariable{Variable::kEventRevision, revision},
-                   .on_commit = [](const Result<Commit>& /*commit*/) {}});
-  }
   co_return Status();
 }
 
@@ -97,6 +119,7 @@ Task<Status> FileEventApplier::ApplyEvent(FileEvent event) {
   const Result<Commit> commit = co_await CommitRecord(meta_.loop(), store_, std::move(record));
   if (commit.status().code() == ESTALE) co_return Status();
   if (commit.ok() && is_truncate) on_truncate_(event.file);
+  if (commit.ok() && !is_truncate && tombstones_) tombstones_->NoteDeletion(event.file);
   co_return commit.status();
 }
 

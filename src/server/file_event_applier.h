@@ -2,6 +2,7 @@
 
 #include "base/async.h"
 #include "meta_client/meta_client.h"
+#include "server/tombstone_collector.h"
 #include "store/store.h"
 
 namespace stripeflow {
@@ -10,8 +11,17 @@ namespace stripeflow {
 // an event again changes nothing, so after a crash it resumes from the last logged revision.
 class FileEventApplier {
  public:
-  // Events up to `revision` are applied. `on_truncate` runs after a truncate has committed.
-  FileEventApplier(MetaClient& meta, Store& store, ServerId server_id, Revision revision,
+  struct Options {
+    ServerId server_id = 0;
+    Revision applied_revision = 0;
+    // The store may lack deletions up to `applied_revision` too.
+    bool has_missed_deletions = false;
+    // Unset for a store without a disk, which asks about each file when it loads it.
+    std::optional<std::size_t> max_tombstone_count;
+  };
+
+  // `on_truncate` runs after a truncate has committed.
+  FileEventApplier(MetaClient& meta, Store& store, const Options& options,
                    Function<void(FileId)> on_truncate);
 
   // The events up to this revision are durable.
@@ -25,19 +35,21 @@ class FileEventApplier {
   // Synchronize, unless the events up to `revision` are already applied.
   Task<Status> WaitForRevision(Revision revision);
   // Cancels the work in progress, so that the store can be closed.
-  void Stop() { worker_.CancelAll(); }
+  void Stop();
 
  private:
   void RequestPass();
   Task<> RunPasses();
   Task<Status> ApplyNewEvents();
-  Task<Status> ApplyPage(FileEventPage page);
+  Task<Status> ApplyEvents(std::vector<FileEvent> events);
   Task<Status> ApplyEvent(FileEvent event);
 
   MetaClient& meta_;
   Store& store_;
   const ServerId server_id_;
   Revision applied_revision_;
+  bool has_missed_deletions_;
+  std::optional<TombstoneCollector> tombstones_;
   Function<void(FileId)> on_truncate_;
   // A pass serves the requests that were made before it started.
   std::uint64_t request_count_ = 0;

@@ -121,11 +121,15 @@ class StorageServer::Implementation {
 
   void Join(const RegisterReply& registration) {
     incarnation_ = registration.incarnation;
-    const Revision event_revision =
-        registration.disk_state == DiskState::kNew
-            ? registration.published.event_revision
-            : static_cast<Revision>(store_.GetVariable(Variable::kEventRevision));
-    events_.emplace(*meta_, store_, options_.server_id, event_revision, [this](FileId file) {
+    FileEventApplier::Options event_options{
+        .server_id = options_.server_id,
+        .applied_revision =
+            registration.disk_state == DiskState::kNew
+                ? registration.published.event_revision
+                : static_cast<Revision>(store_.GetVariable(Variable::kEventRevision)),
+        .has_missed_deletions = registration.repair && registration.repair->stale_incarnation != 0};
+    if (!options_.IsActing()) event_options.max_tombstone_count = 2 * options_.scan_page_size;
+    events_.emplace(*meta_, store_, event_options, [this](FileId file) {
       if (data_path_) data_path_->NoteTruncate(file);
     });
     membership_.emplace(*meta_, store_, *events_, options_.server_id, registration,

@@ -2,6 +2,8 @@
 
 #include <tuple>
 
+#include "store/commit_record.h"
+
 namespace stripeflow {
 
 EtcdWitness ReadStoredWitness(const Store& store) {
@@ -20,13 +22,9 @@ void WitnessRecorder::NoteReply(const HeartbeatReply& reply) {
       std::max(reply.last_mutation_revision, reply.view ? reply.view->revision : 0);
   if (!is_new_generation && change_revision <= stored_.lease_revision) return;
   stored_ = {reply.generation, reply.lease_revision};
-  // Nothing waits for it: a lost record only leaves an older witness.
-  const auto store_variable = [this](Variable variable, std::uint64_t value) {
-    store_.Append({.record = SetVariable{variable, value},
-                   .on_commit = [](const Result<Commit>& /*commit*/) {}});
-  };
-  store_variable(Variable::kEtcdLeaseRevision, static_cast<std::uint64_t>(stored_.lease_revision));
-  if (is_new_generation) store_variable(Variable::kEtcdGeneration, stored_.generation);
+  AppendVariable(store_, Variable::kEtcdLeaseRevision,
+                 static_cast<std::uint64_t>(stored_.lease_revision));
+  if (is_new_generation) AppendVariable(store_, Variable::kEtcdGeneration, stored_.generation);
 }
 
 }  // namespace stripeflow

@@ -17,4 +17,10 @@ inline Task<Result<Commit>> CommitRecord(EventLoop& loop, Store& store, Record r
   co_return co_await outcome.Wait();
 }
 
+// Appends without waiting, for a value whose loss only repeats work.
+inline void AppendVariable(Store& store, Variable variable, std::uint64_t value) {
+  store.Append({.record = SetVariable{variable, value},
+                .on_commit = [](const Result<Commit>& /*commit*/) {}});
+}
+
 }  // namespace stripeflow

@@ -21,7 +21,11 @@ Status ScanKeySpace(IndexSnapshot& snapshot, KeySpace space, Visit visit) {
 
 Result<FileEntry> GetFileEntry(IndexSnapshot& snapshot, FileId file) {
   SF_ASSIGN_OR_RETURN(auto entry, GetValue<FileEntry>(snapshot, MakeKey(KeySpace::kFile, file)));
-  return std::move(entry).value_or(FileEntry{});
+  if (entry) return std::move(*entry);
+  SF_ASSIGN_OR_RETURN(
+      const auto watermark,
+      GetValue<FileId>(snapshot, MakeKey(KeySpace::kVariable, Variable::kFileIdWatermark)));
+  return FileEntry{.state = {.is_deleted = file < watermark.value_or(0)}};
 }
 
 // The records of a deleted file stay in the index until they are purged, so every query hides them.

@@ -19,6 +19,7 @@ enum class KeySpace : std::uint8_t {
   kPurge,     // deleted file -> the key from which its records are still to be removed
   kRecord,    // file, RecordKind, ...
   kHome,      // home -> the highest `home_position` of its group members
+  kSweep,     // -> the file id from which tombstones below the watermark are still to be removed
 };
 
 enum class RecordKind : std::uint8_t {

@@ -44,6 +44,8 @@ concept FileRecord = requires(T record) {
 
 IndexUpdater::IndexUpdater(Index& index, const index_queries::Summary& summary)
     : index_(index), member_positions_(summary.member_positions) {
+  const auto watermark = summary.variables.find(Variable::kFileIdWatermark);
+  if (watermark != summary.variables.end()) watermark_ = watermark->second;
   for (const SegmentUsage& usage : summary.segments) segments_[usage.segment] = usage;
 }
 
@@ -67,7 +69,7 @@ Result<IndexChanges> IndexUpdater::RunUpdate(Update update) {
     files_.clear();
     cached_size_ = 0;
   }
-  changes_.needs_purge = first_purge_file_.has_value();
+  changes_.needs_purge = first_purge_file_.has_value() || swept_file_ < watermark_;
   return std::exchange(changes_, {});
 }
 
@@ -96,6 +98,10 @@ Result<IndexUpdater::CachedFile*> IndexUpdater::LoadFile(FileId file) {
 
 void IndexUpdater::SaveFile(FileId file) {
   CachedFile& cached = files_.at(file);
+  if (cached.entry.state.is_deleted && file < watermark_) {
+    writes_[MakeKey(KeySpace::kFile, file)].reset();
+    return;
+  }
   std::string value = EncodeValue(cached.entry);
   cached_size_ += value.size() - std::exchange(cached.encoded_size, value.size());
   writes_.insert_or_assign(MakeKey(KeySpace::kFile, file), std::move(value));
@@ -153,7 +159,8 @@ Status IndexUpdater::ApplyEntry(const LogEntry& entry, const DataAddress& addres
   const auto apply = [&]<typename T>(const T& record) -> Status {
     if constexpr (FileRecord<T>) {
       SF_ASSIGN_OR_RETURN(CachedFile* const file, LoadFile(record.file));
-      if (file->entry.state.is_deleted) {
+      const bool has_entry = file->entry.position != 0;
+      if (file->entry.state.is_deleted || (!has_entry && record.file < watermark_)) {
         outcome = MakeError(ESTALE, "file={} is deleted", record.file);
         return {};
       }
@@ -165,6 +172,7 @@ Status IndexUpdater::ApplyEntry(const LogEntry& entry, const DataAddress& addres
     } else {
       Save(MakeKey(KeySpace::kVariable, record.variable), record.value);
       changes_.variables[record.variable] = record.value;
+      if (record.variable == Variable::kFileIdWatermark) watermark_ = record.value;
     }
     return {};
   };
@@ -279,7 +287,25 @@ Status IndexUpdater::RemoveGroup(FileId file, GroupId group) {
 }
 
 Result<IndexChanges> IndexUpdater::Purge(std::size_t limit) {
-  return RunUpdate([&] { return PurgeFiles(limit); });
+  return RunUpdate([&] { return first_purge_file_ ? PurgeFiles(limit) : SweepTombstones(limit); });
+}
+
+Status IndexUpdater::SweepTombstones(std::size_t limit) {
+  SF_ASSIGN_OR_RETURN(const auto start, Load<FileId>(MakeKey(KeySpace::kSweep)));
+  swept_file_ = watermark_;
+  if (start.value_or(0) >= watermark_) return {};
+  const auto visit = [&](std::string_view key, const FileEntry& entry) {
+    if (limit-- == 0) {
+      swept_file_ = ParseFirstKeyPart(key);
+      return false;
+    }
+    if (entry.state.is_deleted) writes_[std::string(key)].reset();
+    return true;
+  };
+  SF_RETURN_IF_ERROR(ScanValues<FileEntry>(*snapshot_, MakeKey(KeySpace::kFile, start.value_or(0)),
+                                           MakeKey(KeySpace::kFile, watermark_), visit));
+  Save(MakeKey(KeySpace::kSweep), swept_file_);
+  return {};
 }
 
 Status IndexUpdater::PurgeFiles(std::size_t limit) {

@@ -29,7 +29,7 @@ class IndexUpdater {
 
   // `batches` continue the log from the cursor that the index holds.
   Result<IndexChanges> Apply(const std::vector<LogBatch>& batches);
-  // Removes about `limit` records of deleted files.
+  // Removes about `limit` records of deleted files, or else tombstones below the watermark.
   Result<IndexChanges> Purge(std::size_t limit);
 
  private:
@@ -63,6 +63,7 @@ class IndexUpdater {
   void RemoveFragment(FileId file, const StoredFragment& stored);
   Status RemoveGroup(FileId file, GroupId group);
 
+  Status SweepTombstones(std::size_t limit);
   Status PurgeFiles(std::size_t limit);
   // Decrements `limit` by the number of removed records.
   Status PurgeFile(FileId file, const std::string& start_key, std::size_t& limit);
@@ -77,6 +78,10 @@ class IndexUpdater {
   std::size_t cached_size_ = 0;
   // No smaller file awaits a purge; nullopt if none does.
   std::optional<FileId> first_purge_file_ = 0;
+
+  FileId watermark_ = 0;
+  // No smaller file has a tombstone.
+  FileId swept_file_ = 0;
 
   // The state of the current update.
   IndexSnapshot* snapshot_ = nullptr;

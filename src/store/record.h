@@ -49,9 +49,12 @@ enum class Variable : std::uint8_t {
   kEventRevision,    // File events up to this revision are applied.
   kVersionFloor,     // Writes below this version are refused.
   kStablePosition,   // Owned by the catch-up.
-  kLostFileIdLimit,  // Tombstones of files with lower ids may be lost on every server.
+  kLostFileIdLimit,  // Set by format 1 if tombstones were lost, and cleared once that is repaired.
   kEtcdGeneration,   // These two are the stored EtcdWitness.
   kEtcdLeaseRevision,
+  // A file below it is deleted unless it has an index entry, and needs no tombstone. It never
+  // falls.
+  kFileIdWatermark,
   kRewrittenGeneration,  // Segments up to this generation are rewritten by file.
 };
 

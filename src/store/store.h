@@ -183,7 +183,7 @@ class Store {
   // Finishes when every record appended before the call has committed or failed.
   virtual Task<> WaitForPendingAppends() = 0;
 
-  // An unknown file has the default state.
+  // An unknown file has the default state, or is deleted if it is below the watermark.
   virtual Task<Result<FileState>> GetFileState(FileId file) = 0;
   virtual Task<Result<FileSummary>> GetFileSummary(FileId file) {
     SF_CO_ASSIGN_OR_RETURN(FileState state, co_await GetFileState(file));
@@ -196,7 +196,8 @@ class Store {
   virtual Task<Result<std::optional<StoredGroup>>> GetGroup(FileId file, GroupId group) = 0;
 
   // Ordered scans from an inclusive start, of at most `limit` items. Fewer means the end.
-  // Every file, deleted or not, that has a record at or after `min_position`.
+  // Every file that has a record at or after `min_position`. Deleted files below the watermark may
+  // be missing.
   virtual Task<Result<std::vector<FileListing>>> ListFiles(FileId start, std::size_t limit,
                                                            LogPosition min_position = 0) = 0;
   // Continues through later homes, which are the fragments held as a delegate.

@@ -19,9 +19,10 @@ Result<std::optional<Superblock>> DecodeCopy(ByteView block) {
   Decoder decoder(OpenEnvelope(block).value_or(ByteView()));
   Signature signature;
   if (!decoder.Read(signature) || signature.magic != Signature().magic) return std::nullopt;
-  if (signature.format_version != kDiskFormatVersion) {
-    return MakeError(ENOTSUP, "disk format_version={} is not supported; this build reads only {}",
-                     signature.format_version, kDiskFormatVersion);
+  if (signature.format_version < kMinDiskFormatVersion ||
+      signature.format_version > kDiskFormatVersion) {
+    return MakeError(ENOTSUP, "disk format_version={} is not supported; this build reads {} to {}",
+                     signature.format_version, kMinDiskFormatVersion, kDiskFormatVersion);
   }
   Superblock superblock;
   if (!decoder.Read(superblock)) return std::nullopt;

@@ -5,6 +5,7 @@
 #include "protocol/data_messages.h"
 #include "protocol/meta_messages.h"
 #include "protocol/meta_space_messages.h"
+#include "protocol/meta_watermark_messages.h"
 #include "protocol/peer_messages.h"
 #include "protocol/pin_messages.h"
 #include "protocol/purge_messages.h"
@@ -34,7 +35,7 @@ using MetaRequests =
                SetLockRequest, TestLockRequest, GetClusterViewRequest, RegisterRequest,
                GetFileEventsRequest, HeartbeatRequest, ShutDownRequest, SetDrainingRequest,
                ProgressBarrierRequest, RemoveServerRequest, DeleteUnknownFileRequest,
-               AcceptRestoreRequest, GetMetadataSpaceRequest>;
+               AcceptRestoreRequest, GetMetadataSpaceRequest, FileIdFloorRequest>;
 
 // Calls `visit` with a default value of the type of `Types` that `selector` selects.
 template <typename Types, typename Visitor>

@@ -44,6 +44,7 @@ Result<TransactionResult> MemoryDatabase::Apply(const Transaction& transaction) 
   for (const KeyRange& range : transaction.reads) {
     RangeResult& output = result.ranges.emplace_back();
     auto [position, end] = FindRange(range);
+    output.total_count = std::distance(position, end);
     for (; position != end && (range.limit == 0 || output.entries.size() < range.limit);
          ++position) {
       output.entries.push_back(position->second);

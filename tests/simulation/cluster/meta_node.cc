@@ -8,14 +8,16 @@ namespace stripeflow::simulation {
 
 void MetaNode::CreateProgram() {
   const ClusterConfig& config = environment().config;
-  MetaServiceOptions options = {.listen_address = GetAddress(),
-                                .cluster_key = environment().cluster_key,
-                                .redundancy = config.redundancy,
-                                .chunk_size = config.chunk_size,
-                                .version_lifetime_ms = config.version_lifetime / 1ms,
-                                .lease_duration_ms = config.lease_duration / 1ms,
-                                .has_failover = config.has_failover,
-                                .rebuild_delay = config.rebuild_delay};
+  MetaServiceOptions options = {
+      .listen_address = GetAddress(),
+      .cluster_key = environment().cluster_key,
+      .redundancy = config.redundancy,
+      .chunk_size = config.chunk_size,
+      .version_lifetime_ms = config.version_lifetime / 1ms,
+      .lease_duration_ms = config.lease_duration / 1ms,
+      .has_failover = config.has_failover,
+      .rebuild_delay = config.rebuild_delay,
+      .max_event_count = static_cast<std::uint32_t>(config.scan_page_size)};
   scope_.Spawn(MetaService::Create(process().loop(), process().network(), *this, options),
                [this](Result<std::unique_ptr<MetaService>> service) {
                  environment().history.Expect(service.status(), host());

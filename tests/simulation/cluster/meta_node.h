@@ -1,6 +1,7 @@
 #pragma once
 
 #include "meta/meta_service.h"
+#include "meta/schema.h"
 #include "simulation/cluster/node.h"
 #include "simulator/memory_store.h"
 
@@ -26,6 +27,9 @@ class MetaNode final : public Node, private KeyValueDatabase {
 
   std::string GetAddress() const { return host() + ":7000"; }
   EtcdOptions& etcd_options() { return etcd_options_; }
+  std::size_t CountKeys(const meta::Table& table) const {
+    return database_->Apply({.reads = {table.GetRange()}})->ranges[0].total_count;
+  }
   // The number of file entries that it has read from etcd.
   std::uint64_t file_read_count() const { return file_read_count_; }
 

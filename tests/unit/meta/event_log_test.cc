@@ -68,5 +68,26 @@ TEST_F(EventLogTest, EventIsTrimmedOnceEveryServerHasAppliedIt) {
   EXPECT_EQ(CountKeys(kEvents), 0);
 }
 
+TEST_F(EventLogTest, CompactionKeepsOnlyTheTruncatesThatStillMatter) {
+  ASSERT_TRUE(StartService(0, {.max_event_count = 4}).ok());
+  for (const char* path : {"/kept", "/deleted"}) {
+    ASSERT_TRUE(Create(path).ok());
+    for (const std::uint64_t size : {30, 10, 10, 40, 20}) {
+      ASSERT_TRUE(CommitTruncate(*LookUp(path), size)->is_committed);
+    }
+  }
+  ASSERT_EQ(Remove("/deleted"), 0);
+  const Revision last_revision = ReadEvents(0).back().revision;
+  simulator_.RunFor(3 * ClusterSettings().GetLeaseDuration());
+  // A running service still has the events in its cache.
+  for (std::size_t index = 0; index < kServiceCount; ++index)
+    ASSERT_TRUE(StartService(index, {}).ok());
+  const FileEventPage page = *Call(GetFileEventsRequest{0, 0});
+  EXPECT_EQ(page.horizon, last_revision);
+  std::vector<std::uint64_t> sizes;
+  for (const FileEvent& event : page.events) sizes.push_back(event.update.truncates.at(0).size);
+  EXPECT_THAT(sizes, testing::ElementsAre(10, 20));
+}
+
 }  // namespace
 }  // namespace stripeflow::meta

@@ -93,6 +93,25 @@ TEST_F(RecordsTest, ListsTheFilesChangedSinceAPosition) {
   EXPECT_EQ(changed->front().position, commit->position);
 }
 
+TEST_F(RecordsTest, TheWatermarkReplacesTombstones) {
+  constexpr FileId kWatermark = 2000;
+  std::vector<Record> records = {MakeFragment(2, 1, {{0, 1}}), UpdateFile{1000}};
+  for (FileId file = 3; file < kWatermark + 2; file += 2) records.emplace_back(MakeDeletion(file));
+  ASSERT_OK(AppendAll(records));
+  ASSERT_OK(Append(SetVariable{Variable::kFileIdWatermark, kWatermark}));
+  ASSERT_OK(Restart());
+  for (const FileId file : {3, 4}) {
+    EXPECT_TRUE(RunTask(store->GetFileState(file))->is_deleted);
+    EXPECT_EQ(Append(MakeFragment(file, 1, {{0, 1}})).status().code(), ESTALE);
+  }
+  for (const FileId file : {FileId{1000}, kWatermark}) ASSERT_OK(Append(MakeMark(file, 10)));
+  ASSERT_OK(Append(MakeDeletion(2)));
+  EXPECT_FALSE(
+      *RunTask(store->GetFragment(2, MakeFragment(2, 1, {{0, 1}}).entry.fragment.GetKey())));
+  ASSERT_OK(Restart());
+  EXPECT_EQ(RunTask(store->ListFiles(0, kWatermark))->size(), 3);
+}
+
 TEST_F(RecordsTest, ACommitReportsItsPositionAndTheTruncateRevision) {
   ASSERT_OK(Append(UpdateFile{1, {.truncates = {{.revision = 42}}}}));
   const Result<Commit> commit = Append(MakeFragment(1, 1, {{0, 1}}));

@@ -1,0 +1,34 @@
+#include "meta/file_id_floor.h"
+
+namespace stripeflow::meta {
+namespace {
+
+constexpr const char* kFileIdFloorKey = "/stripeflow/file_id_floor";
+
+struct FloorRecord {
+  FileId floor = 0;
+  std::int64_t unix_time_ns = 0;
+  SF_FIELDS(floor, unix_time_ns)
+};
+
+}  // namespace
+
+Task<Result<FileIdFloorReply>> GetFileIdFloor(const Clock& clock, Duration max_age,
+                                              Operation& operation,
+                                              const FileIdFloorRequest& request) {
+  std::vector<KeyRange> keys = {{kFileIdFloorKey}, {kNextFileIdKey}};
+  SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::move(keys)));
+  SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await operation.Read<FloorRecord>(kFileIdFloorKey));
+  SF_CO_ASSIGN_OR_RETURN(const auto next_id, co_await operation.Read<FileId>(kNextFileIdKey));
+  const std::int64_t now_ns = clock.GetUnixTimeNs();
+  const bool is_recent = Duration(std::abs(now_ns - stored.value.unix_time_ns)) < max_age;
+  if (stored.value.floor >= next_id.value || (is_recent && !request.must_be_current)) {
+    co_return FileIdFloorReply{stored.value.floor};
+  }
+  operation.Write(kFileIdFloorKey, FloorRecord{next_id.value, now_ns});
+  // A create compares this key, and takes its id from a block that was reserved after its revision.
+  operation.Write(kMembershipKey, Marker());
+  co_return FileIdFloorReply{next_id.value};
+}
+
+}  // namespace stripeflow::meta

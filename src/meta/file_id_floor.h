@@ -1,0 +1,13 @@
+#pragma once
+
+#include "meta/operation.h"
+#include "protocol/meta_watermark_messages.h"
+
+namespace stripeflow::meta {
+
+// Raises the floor of the file ids, unless the request allows one of `max_age`.
+Task<Result<FileIdFloorReply>> GetFileIdFloor(const Clock& clock, Duration max_age,
+                                              Operation& operation,
+                                              const FileIdFloorRequest& request);
+
+}  // namespace stripeflow::meta

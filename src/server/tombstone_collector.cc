@@ -1,0 +1,134 @@
+#include "server/tombstone_collector.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "protocol/meta_watermark_messages.h"
+#include "redundancy/layout_cache.h"
+#include "redundancy/task_helpers.h"
+#include "store/commit_record.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr Duration kCheckInterval = 2s;
+constexpr std::size_t kPageFileCount = 512;
+constexpr std::size_t kConcurrentFileCount = 256;
+
+}  // namespace
+
+TombstoneCollector::TombstoneCollector(MetaClient& meta, Store& store, ServerId server_id,
+                                       std::size_t max_tombstone_count)
+    : meta_(meta),
+      store_(store),
+      server_id_(server_id),
+      max_tombstone_count_(max_tombstone_count),
+      tombstone_count_(max_tombstone_count),
+      mutex_(meta.loop(), 1) {
+  tasks_.Spawn(Run());
+}
+
+void TombstoneCollector::NoteDeletion(FileId file) {
+  if (file >= GetWatermark()) ++tombstone_count_;
+}
+
+Task<> TombstoneCollector::Run() {
+  while (true) {
+    co_await SleepFor(meta_.loop(), AddJitter(meta_.loop(), kCheckInterval));
+    const Status status = co_await CollectIfWorthwhile();
+    if (!status.ok()) {
+      spdlog::warn("server {}: cannot collect tombstones: {}", server_id_, status.message());
+    }
+  }
+}
+
+Task<Status> TombstoneCollector::CollectIfWorthwhile() {
+  if (tombstone_count_ < max_tombstone_count_) co_return Status();
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  const std::size_t earlier_count = tombstone_count_;
+  SF_CO_ASSIGN_OR_RETURN(const std::size_t stored_count, co_await CountTombstones());
+  tombstone_count_ = tombstone_count_ - earlier_count + stored_count;
+  if (stored_count < max_tombstone_count_) co_return Status();
+  // The next check counts again, since the floor may be below the latest tombstones.
+  co_return (co_await RaiseWatermark(GetWatermark(), /*must_be_current=*/false)).status();
+}
+
+Task<Result<std::size_t>> TombstoneCollector::CountTombstones() {
+  std::size_t count = 0;
+  for (FileId first_id = GetWatermark(); count < max_tombstone_count_;) {
+    SF_CO_ASSIGN_OR_RETURN(const auto page, co_await store_.ListFiles(first_id, kPageFileCount));
+    count += std::ranges::count_if(
+        page, [](const FileListing& listing) { return listing.state.is_deleted; });
+    if (page.size() < kPageFileCount) break;
+    first_id = page.back().file + 1;
+  }
+  co_return count;
+}
+
+Task<Status> TombstoneCollector::ReconcileWithNamespace() {
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  // The watermark comes first, so that no late write adds an entry after the comparison.
+  SF_CO_ASSIGN_OR_RETURN(const std::vector<FileId> live_files,
+                         co_await RaiseWatermark(0, /*must_be_current=*/true));
+  for (FileId first_id = 0; first_id < GetWatermark();) {
+    SF_CO_ASSIGN_OR_RETURN(const auto page, co_await store_.ListFiles(first_id, kPageFileCount));
+    const auto delete_if_unlisted = [&](std::size_t index) -> Task<Status> {
+      const FileId file = page[index].file;
+      if (page[index].state.is_deleted || file >= GetWatermark() ||
+          std::ranges::binary_search(live_files, file)) {
+        co_return Status();
+      }
+      co_return co_await UpdateState(file, /*is_deleted=*/true);
+    };
+    SF_CO_RETURN_IF_ERROR(
+        co_await TryForEach(page.size(), kConcurrentFileCount, delete_if_unlisted));
+    if (page.size() < kPageFileCount) break;
+    first_id = page.back().file + 1;
+  }
+  co_return Status();
+}
+
+Task<Result<std::vector<FileId>>> TombstoneCollector::RaiseWatermark(FileId first_id,
+                                                                     bool must_be_current) {
+  EventLoop& loop = meta_.loop();
+  const FileIdFloorRequest floor_request{must_be_current};
+  SF_CO_ASSIGN_OR_RETURN(const FileIdFloorReply reply,
+                         co_await meta_.Call(floor_request, loop.Now() + kMetaCallTimeout));
+  const FileId watermark = std::max(reply.floor, GetWatermark());
+  std::vector<FileId> live_files;
+  for (ListFilesRequest request{first_id, server_id_}; request.first_id < watermark;) {
+    SF_CO_ASSIGN_OR_RETURN(const FilePage page,
+                           co_await meta_.Call(request, loop.Now() + kMetaCallTimeout));
+    const std::size_t start = live_files.size();
+    for (const ListedFile& file : page.files) {
+      if (file.id < watermark) live_files.push_back(file.id);
+    }
+    const auto add_entry = [&](std::size_t index) {
+      return AddEntryIfAbsent(live_files[start + index]);
+    };
+    SF_CO_RETURN_IF_ERROR(
+        co_await TryForEach(live_files.size() - start, kConcurrentFileCount, add_entry));
+    request.first_id = page.next_id != 0 ? page.next_id : watermark;
+  }
+  if (watermark > GetWatermark()) {
+    Record record = SetVariable{Variable::kFileIdWatermark, watermark};
+    SF_CO_RETURN_IF_ERROR(co_await CommitRecord(loop, store_, std::move(record)));
+  }
+  co_return live_files;
+}
+
+Task<Status> TombstoneCollector::AddEntryIfAbsent(FileId file) {
+  if (file < GetWatermark()) co_return Status();
+  SF_CO_ASSIGN_OR_RETURN(const auto next, co_await store_.ListFiles(file, 1));
+  if (!next.empty() && next[0].file == file) co_return Status();
+  co_return co_await UpdateState(file, /*is_deleted=*/false);
+}
+
+Task<Status> TombstoneCollector::UpdateState(FileId file, bool is_deleted) {
+  Record record = UpdateFile{file, {.is_deleted = is_deleted}};
+  const Result<Commit> commit = co_await CommitRecord(meta_.loop(), store_, std::move(record));
+  co_return commit.status().code() == ESTALE ? Status() : commit.status();
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <vector>
+
+#include "base/async.h"
+#include "meta_client/meta_client.h"
+#include "store/store.h"
+
+namespace stripeflow {
+
+// Raises Variable::kFileIdWatermark, below which the store needs no tombstones. It first gives each
+// live file of this server below the new watermark an index entry. See specs/file_watermark.pml.
+class TombstoneCollector {
+ public:
+  // It raises the watermark in the background once `max_tombstone_count` are above it.
+  TombstoneCollector(MetaClient& meta, Store& store, ServerId server_id,
+                     std::size_t max_tombstone_count);
+
+  void NoteDeletion(FileId file);
+  // Deletes the stored files that no longer exist, for a store that may have missed deletions.
+  // Afterwards every file that was deleted before the call counts as deleted.
+  Task<Status> ReconcileWithNamespace();
+  void Stop() { tasks_.CancelAll(); }
+
+ private:
+  FileId GetWatermark() const { return store_.GetVariable(Variable::kFileIdWatermark); }
+  Task<> Run();
+  Task<Status> CollectIfWorthwhile();
+  // Stops counting at `max_tombstone_count_`.
+  Task<Result<std::size_t>> CountTombstones();
+  // Returns the live files of this server from `first_id` up to the new watermark.
+  Task<Result<std::vector<FileId>>> RaiseWatermark(FileId first_id, bool must_be_current);
+  Task<Status> AddEntryIfAbsent(FileId file);
+  Task<Status> UpdateState(FileId file, bool is_deleted);
+
+  MetaClient& meta_;
+  Store& store_;
+  const ServerId server_id_;
+  const std::size_t max_tombstone_count_;
+  // At least the number of tombstones above the watermark, unless that exceeds the maximum.
+  std::size_t tombstone_count_;
+  Semaphore mutex_;
+  TaskScope tasks_;
+};
+
+}  // namespace stripeflow
