@@ -257,20 +257,22 @@ Task<ChangeTracker::JobResult> ChangeTracker::Reconcile(JobKey key, Job& job) {
 
 Task<Status> ChangeTracker::RunWhileResponsive(const Layout& layout, Task<Status> work) {
   if (layout.redundancy != Redundancy::kParity) co_return co_await work;
-  std::optional<RunningTask<Status>> running;
+  SF_CO_RETURN_IF_ERROR(CheckResponsive(layout));
+  RunningTask<Status> running(context_.loop, std::move(work));
   while (true) {
-    const std::vector<ServerId> unresponsive = probe_.ListUnresponsive(layout.servers);
-    if (!unresponsive.empty() && (!running || queue_.HasBacklog())) {
-      probe_.Probe(unresponsive);
-      co_return MakeError(kRetryError, "server={} does not respond", unresponsive.front());
-    }
-    if (!running) running.emplace(context_.loop, std::move(work));
-    const bool is_done = co_await running->WaitUntil(context_.loop.Now() + kMaxStall / 4);
-    if (is_done) co_return running->TakeResult();
-    if (queue_.HasBacklog() && context_.loop.Now() - queue_.progress_time() > kMaxStall / 2) {
-      probe_.Probe(layout.servers);
-    }
+    const bool is_done = co_await running.WaitUntil(context_.loop.Now() + kMaxStall / 4);
+    if (is_done) co_return running.TakeResult();
+    if (!queue_.HasBacklog()) continue;
+    if (context_.loop.Now() - queue_.progress_time() > kMaxStall / 2) probe_.Probe(layout.servers);
+    SF_CO_RETURN_IF_ERROR(CheckResponsive(layout));
   }
+}
+
+Status ChangeTracker::CheckResponsive(const Layout& layout) {
+  const std::vector<ServerId> unresponsive = probe_.ListUnresponsive(layout.servers);
+  if (unresponsive.empty()) return {};
+  probe_.Probe(unresponsive);
+  return MakeError(kRetryError, "server={} does not respond", unresponsive.front());
 }
 
 Task<ChangeTracker::JobResult> ChangeTracker::Release(JobKey key, const Job& job) {

@@ -46,6 +46,7 @@ class ChangeTracker {
   // Runs `work`, which needs all servers of `layout`. With a backlog it stops waiting for one that
   // does not respond.
   Task<Status> RunWhileResponsive(const Layout& layout, Task<Status> work);
+  Status CheckResponsive(const Layout& layout);
   Task<JobResult> Release(JobKey key, const Job& job);
   Task<> SweepFiles();
 
