@@ -36,3 +36,10 @@ record a horizon. Marking such a server as stale instead would have been simpler
 
 `specs/file_watermark.pml`. The first design compared the entries and then raised the watermark. A late write
 between the two steps creates an entry for a deleted file, which then lives for ever. The order is now the reverse.
+
+## Measured
+
+Only a short run on a machine with a load average of about 100, so its times are upper bounds:
+`bench/measure-history OUT recovery 20000` (4 servers in memory) took 0.87 to 1.13 s from the start of an
+emptied server to a verified read, and 1.1 to 2.0 s after a crash of all servers. The runs with a million
+deleted files and with 1,000 rotations are not part of this entry.

@@ -10,21 +10,22 @@
 #include "protocol/pin_messages.h"
 #include "protocol/purge_messages.h"
 #include "protocol/query_messages.h"
+#include "protocol/shard_messages.h"
 #include "protocol/status_messages.h"
 
 namespace stripeflow::fuzz {
 
 // Every message that a storage server accepts.
-using ServerRequests =
-    std::tuple<WriteRequest, FragmentData, ParityData, ReadRequest, Credit, Cancel, VersionRequest,
-               TruncateVersionRequest, MarkRequest, LocationRequest, SizeRequest, ChangeRequest,
-               SeekRequest, FetchFragmentRequest, FetchParityRequest, PingRequest, StatusRequest,
-               ScanRequest, ReconstructRequest, ProbeRequest, ReleaseRequest, ReconcileRequest,
-               OpenWindowRequest, ListGroupsRequest, RestoreRequest, TrimRequest, BuildGroupRequest,
-               FreeRequest, FreeCopiesRequest, ScrubRequest, ListDamagedRequest,
-               ListStoredFilesRequest, SealRequest, DamageRequest, DigestRequest,
-               FileDigestsRequest, FindProtectedRequest, ExtendWindowRequest, PinRequest,
-               RunPassRequest, PurgeRequest, PurgeGroupsRequest, PurgeFragmentsRequest>;
+using ServerRequests = std::tuple<
+    WriteRequest, FragmentData, ParityData, ReadRequest, Credit, Cancel, VersionRequest,
+    TruncateVersionRequest, MarkRequest, LocationRequest, SizeRequest, ChangeRequest, SeekRequest,
+    FetchFragmentRequest, FetchParityRequest, PingRequest, StatusRequest, ScanRequest,
+    ReconstructRequest, ProbeRequest, ReleaseRequest, ReconcileRequest, OpenWindowRequest,
+    ListGroupsRequest, RestoreRequest, TrimRequest, BuildGroupRequest, FreeRequest,
+    FreeCopiesRequest, ScrubRequest, ListDamagedRequest, ListStoredFilesRequest, SealRequest,
+    DamageRequest, DigestRequest, FileDigestsRequest, FindProtectedRequest, ExtendWindowRequest,
+    PinRequest, RunPassRequest, PurgeRequest, PurgeGroupsRequest, PurgeFragmentsRequest,
+    ListShardRequest, StoreCopyRequest, MergeStateRequest, RelocateRequest, ReadLeaseRequest>;
 
 // Every message that a metadata service accepts.
 using MetaRequests =
@@ -35,7 +36,8 @@ using MetaRequests =
                SetLockRequest, TestLockRequest, GetClusterViewRequest, RegisterRequest,
                GetFileEventsRequest, HeartbeatRequest, ShutDownRequest, SetDrainingRequest,
                ProgressBarrierRequest, RemoveServerRequest, DeleteUnknownFileRequest,
-               AcceptRestoreRequest, GetMetadataSpaceRequest, FileIdFloorRequest>;
+               AcceptRestoreRequest, GetMetadataSpaceRequest, FileIdFloorRequest,
+               UpdateDomainRequest, ReportSpaceRequest>;
 
 // Calls `visit` with a default value of the type of `Types` that `selector` selects.
 template <typename Types, typename Visitor>
