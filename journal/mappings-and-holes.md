@@ -46,3 +46,15 @@ descriptor at `exec` or exit, waited for a write to a paused server, and every l
 That first writer's `close` can still wait, until the server's shard fails over. Two tests closed such a descriptor in a child process, and now avoid it.
 
 Under QEMU without KVM, address space randomization made each process translate its code again: a test took 40 s, and 20 s with `norandmaps`.
+
+## Checks
+
+| Suite | Result |
+|---|---|
+| fsx over two mounts, without mappings, 10,000 operations | Passed |
+| fsx on one mount, with mapped reads and writes, 5,000 operations | Passed |
+| fsx over two mounts, with mappings | SIGBUS within 200 operations. I did not trace it, but expect it: fsx touches a mapped page just after the other mount has extended the file, before the poll has raised the kernel's size. |
+| 23 of ROMIO's tests, with ranks on two mounts, alone and under `run` | 22 passed. `error` fails on ext4 too, on the text of Open MPI's message. |
+
+The first version of the write-back lost a write of the preload library. That write bypassed the kernel, and the invalidation after it then wrote an older store of the same page back.
+The mount now passes the library's calls on a mapped file to the kernel, which writes the page back first.

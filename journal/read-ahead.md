@@ -55,3 +55,18 @@ The mount publishes each handle's next block to the threads that receive the ker
 
 A third of the simulator's seeds have a sequential reader on each client, with pauses around the term. With a lease that never expires, seed 8 reads stale bytes.
 `stripeflow check --call-mix sequential` does the same with real processes, which it pauses.
+
+## Results
+
+No quiet machine was available, so these figures are from one with a load average of 70 to 100 on 32 cores, with four memory-backed servers. I measured no
+change alone, and no baseline in the same run.
+
+| Workload | Through the mount | ext4 |
+|---|---|---|
+| `dd bs=8k` of 88 MB, six runs, MB/s | 68, 89, 89, 110, 121, 204 | |
+| `ncks` copy of 85 MB with 8 record variables, s | 1.09 | 0.26 |
+| `ncks` copy of 81 MB with 12 narrow record variables, s | 1.04 | 0.20 |
+| `cdo timmean` of the same two files, s | 0.56, 0.39 | 0.13, 0.15 |
+| xarray `load` of the same two files, with Python's start, s | 3.33, 2.44 | 2.04, 1.17 |
+
+I had read a trace of `ncks` on the narrow file before I let a run skip short gaps, so only the `cdo` and xarray rows are untuned.
