@@ -190,7 +190,10 @@ Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor
     SF_CO_ASSIGN_OR_RETURN(const ScanReply reply,
                            co_await context_.peers.Call(peer, request, timeout));
     if (reply.has_lost_records) AddLossyPeer(peer);
-    SF_CO_RETURN_IF_ERROR(co_await marker_.RaiseLostFileIdLimit(reply.lost_file_id_limit));
+    // The loss of one domain damages no file, but a deleted file may have had no server elsewhere.
+    const bool may_lack_tombstones = reply.has_lost_records && context_.has_lost_records;
+    SF_CO_RETURN_IF_ERROR(co_await marker_.RaiseLostFileIdLimit(
+        std::max(reply.lost_file_id_limit, may_lack_tombstones ? order.file_id_limit : 0)));
     const auto apply_file = [&](std::size_t index) -> Task<Status> {
       const Status status = co_await ApplyFile(reply.files[index], /*is_scan=*/true);
       co_return status.code() == ESTALE ? Status() : status;

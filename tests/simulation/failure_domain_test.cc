@@ -134,6 +134,18 @@ TEST_F(FailureDomainTest, FileWithinOneDomainKeepsTheClusterUnprotectedUntilItIs
   SF_EXPECT_OK(
       scenario_->Run(scenario_->client().Move("/file", std::string(kNoName), kLongTimeout)));
   WaitForProtection();
+
+  // The loss of that domain takes every tombstone of the file. The restarts drop the cached events.
+  scenario_->RunFor(1min);
+  for (const auto& meta : scenario_->metas()) {
+    meta->Kill();
+    meta->Start();
+  }
+  for (const ServerId id : file.handle.layout.servers) GetServer(id).ReplaceDrive({});
+  for (const ServerId id : file.handle.layout.servers) GetServer(id).Start();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  const auto read = scenario_->Run(scenario_->client().Read(file, {{0, 100}}, 10s));
+  EXPECT_EQ(read.status().code(), ESTALE) << read.status().message();
 }
 
 }  // namespace
