@@ -29,9 +29,12 @@ There were two limits: a session count derived from `RLIMIT_NOFILE`, past which 
 in silence, and a reserve in the listener, past which connections waited in the backlog. Which one came
 first depended on the limit's size, and neither was visible: `cluster status` said `healthy` or `unreachable`.
 
-Now the listener alone decides. At the limit, a new connection replaces the oldest one that has not
-authenticated. If there is none, it gets an error frame that names the limit, so even a refused status query
-reports the cause. The status also carries the last refusal for five minutes.
+Now the listener alone decides. At the limit, a new connection gets an error frame that names the limit, so even a
+refused status query reports the cause, and the oldest connection that has not authenticated is closed to make room for
+the retry. The status also carries the last refusal for five minutes.
+
+The first version admitted the new connection at once, on a margin of the reserve. A closed session frees its
+descriptor only later, so a burst filled the margin for good and the listener stopped accepting. The test found that.
 
 A fixed cap on handshakes was the first idea. It was dropped because thousands of ranks that link the
 library connect at once, and would evict each other far below the limit.

@@ -115,17 +115,15 @@ class ListeningService final : public RoutingService, public AcceptedSession::Ow
                      options_.max_session_count);
   }
 
-  // Peers without the key must not keep out those that have it.
-  bool CloseOldestHandshake(const Status& reason) {
+  // Peers without the key must not keep out those that have it, whose retries find this room.
+  void CloseOldestHandshake(const Status& reason) {
     for (auto entry = sessions_.lower_bound(first_handshake_id_); entry != sessions_.end();
          ++entry) {
       const Pointer session = entry->second;
       first_handshake_id_ = entry->first + 1;
       if (session->is_authenticated() || !session->is_open()) continue;
-      session->Close(reason);
-      return true;
+      return session->Close(reason);
     }
-    return false;
   }
 
   static void Refuse(Socket& socket, const Status& reason) {
@@ -139,7 +137,8 @@ class ListeningService final : public RoutingService, public AcceptedSession::Ow
     if (!limit_status.ok()) {
       last_refusal_ = limit_status;
       last_refusal_time_ = loop_.Now();
-      if (!CloseOldestHandshake(limit_status)) return Refuse(*socket, limit_status);
+      CloseOldestHandshake(limit_status);
+      return Refuse(*socket, limit_status);
     }
     const std::uint64_t id = ++last_session_id_;
     SocketShard& shard = shards_[id % shards_.size()];

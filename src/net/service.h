@@ -61,8 +61,8 @@ struct ServiceOptions {
   std::string listen_address;
   SecretKey cluster_key{};
   ServiceIdentity identity;
-  // At this limit, or that of descriptors, a new connection replaces the oldest one that has not
-  // authenticated, or gets an error.
+  // At this limit, or that of descriptors, a new connection gets an error, and the oldest one that
+  // has not authenticated is closed.
   std::size_t max_session_count = 65536;
   // Bounds on calls in progress. A call past any of them gets EBUSY.
   std::size_t max_call_count = 65536;

@@ -15,17 +15,14 @@ constexpr int kAcceptBatchSize = 128;
 constexpr Duration kAcceptRetryDelay = 100ms;
 
 // For the index's files and for outgoing connections. A store that cannot open a file fails.
-constexpr std::uint64_t kReservedDescriptorCount = 1280;
-// The listener uses a fifth of those for connections that are about to be refused or closed.
-constexpr std::uint64_t kStrictlyReservedPercent = 80;
+constexpr std::uint64_t kReservedDescriptorCount = 1024;
 
-// Whether the lowest free descriptor is below `percent` of the reserved ones, which are the highest
-// numbers.
-bool HasUnreservedDescriptor(int open_descriptor, std::uint64_t percent) {
+// Whether the lowest free descriptor is below the reserved ones, which are the highest numbers.
+bool HasUnreservedDescriptor(int open_descriptor) {
   const std::uint64_t limit = GetDescriptorLimit();
   const FileDescriptor lowest(::fcntl(open_descriptor, F_DUPFD_CLOEXEC, 0));
   const std::uint64_t reserved_count = std::min(kReservedDescriptorCount, limit / 2);
-  return lowest.is_valid() && lowest.get() + reserved_count * percent / 100 < limit;
+  return lowest.is_valid() && lowest.get() + reserved_count < limit;
 }
 
 class TcpListener final : public Listener {
@@ -45,7 +42,7 @@ class TcpListener final : public Listener {
   std::string GetAddress() const override { return GetLocalAddress(descriptor_); }
 
   Status CheckDescriptorLimit() const override {
-    if (HasUnreservedDescriptor(descriptor_.get(), 100)) return {};
+    if (HasUnreservedDescriptor(descriptor_.get())) return {};
     return MakeError(EMFILE, "the process is at its descriptor limit of {}", GetDescriptorLimit());
   }
 
@@ -53,9 +50,7 @@ class TcpListener final : public Listener {
   void AcceptBatch() {
     int count = 0;
     // Without descriptors or memory, connections wait in the backlog.
-    for (; count < kAcceptBatchSize &&
-           HasUnreservedDescriptor(descriptor_.get(), kStrictlyReservedPercent);
-         ++count) {
+    for (; count < kAcceptBatchSize; ++count) {
       SocketAddress peer;
       FileDescriptor descriptor(
           ::accept4(descriptor_.get(), peer.get(), &peer.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
