@@ -72,8 +72,9 @@ class PartialFailureTest : public ::testing::TestWithParam<const char*> {
     return GetParam() == std::string("none") ? size : size * kServerCount / (kServerCount - 1);
   }
 
+  // With failover, a write whose timeout exceeds a lease would succeed.
   const TestCluster cluster_{{"--servers", std::to_string(kServerCount), "--capacity", "2GiB",
-                              "--redundancy", GetParam()}};
+                              "--redundancy", GetParam(), "--failover", "off"}};
   const File file_ =
       GetValue(cluster_.Connect().Open("/file", {.can_write = true, .creates = true}));
   ByteVector buffer_;
