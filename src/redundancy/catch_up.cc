@@ -44,26 +44,27 @@ CatchUp::CatchUp(RedundancyContext& context, DamageMarker& marker)
   tasks_.Spawn(Run());
 }
 
-Task<Status> CatchUp::WaitUntilProven(FileId file, TimePoint deadline) {
-  if (!IsProven()) SF_CO_RETURN_IF_ERROR(co_await WaitUntilScanned(file, deadline));
+Task<Status> CatchUp::WaitUntilCaughtUp(FileId file, TimePoint deadline) {
+  if (!IsCaughtUp()) SF_CO_RETURN_IF_ERROR(co_await WaitUntilScanned(file, deadline));
   co_return co_await marker_.RestoreTombstone(file);
 }
 
-Task<Status> CatchUp::WaitUntilRangesProven(FileId file, std::vector<Extent> ranges,
-                                            TimePoint deadline) {
-  while (has_returned_ && !IsProven() && context_.loop.Now() < deadline) {
+Task<Status> CatchUp::WaitUntilRangesCaughtUp(FileId file, std::vector<Extent> ranges,
+                                              TimePoint deadline) {
+  while (has_returned_ && !IsCaughtUp() && context_.loop.Now() < deadline) {
     const Status status = co_await LoadRanges(file, ranges);
     if (status.code() != kRetryError) co_return status;
     // The scan may need fewer peers, or mark the file as damaged.
-    const Status proof =
-        co_await WaitUntilProven(file, std::min(deadline, context_.loop.Now() + kRangeRetryDelay));
-    if (proof.code() != kRetryError) co_return proof;
+    const Status catch_up_status = co_await WaitUntilCaughtUp(
+        file, std::min(deadline, context_.loop.Now() + kRangeRetryDelay));
+    if (catch_up_status.code() != kRetryError) co_return catch_up_status;
     co_await all_scanned_.WaitUntil(context_.loop.Now() + kRangeRetryDelay);
   }
-  co_return co_await WaitUntilProven(file, deadline);
+  co_return co_await WaitUntilCaughtUp(file, deadline);
 }
 
-// No pass changes the file before it is proven, so what the directory has cached stays complete.
+// No pass changes the file before it has caught up, so what the directory has cached stays
+// complete.
 Task<Status> CatchUp::LoadRanges(FileId file, std::vector<Extent> ranges) {
   const ClusterView& view = context_.peers.view();
   if (!directory_)
@@ -72,7 +73,7 @@ Task<Status> CatchUp::LoadRanges(FileId file, std::vector<Extent> ranges) {
     directory_->UpdateView(view);
   SF_CO_ASSIGN_OR_RETURN(RangeSnapshot snapshot,
                          co_await directory_->FindFragments(file, std::move(ranges)));
-  if (IsProven()) co_return co_await marker_.RestoreTombstone(file);
+  if (IsCaughtUp()) co_return co_await marker_.RestoreTombstone(file);
   if (snapshot.state.is_deleted) co_return MakeError(ESTALE, "file={} is deleted", file);
   ScannedFile scanned{file, std::move(snapshot.state)};
   for (StoredFragment& stored : snapshot.fragments)
@@ -82,7 +83,7 @@ Task<Status> CatchUp::LoadRanges(FileId file, std::vector<Extent> ranges) {
 
 Task<Status> CatchUp::WaitUntilScanned(FileId file, TimePoint deadline) {
   SF_CO_RETURN_IF_ERROR(co_await WaitWhileScansAdvance(deadline));
-  if (IsProven()) co_return Status();
+  if (IsCaughtUp()) co_return Status();
   const Result<LayoutPtr> layout = co_await context_.layouts.GetLayout(file);
   if (layout.status().code() == ESTALE) co_return layout.status();
   if (!layout.ok()) co_return Status(kRetryError, layout.status().message());
@@ -94,7 +95,7 @@ Task<Status> CatchUp::WaitUntilScanned(FileId file, TimePoint deadline) {
 }
 
 Task<Status> CatchUp::WaitWhileScansAdvance(TimePoint deadline) {
-  while (!IsProven() && context_.loop.Now() < progress_time_ + kStallTime) {
+  while (!IsCaughtUp() && context_.loop.Now() < progress_time_ + kStallTime) {
     if (context_.loop.Now() >= deadline) co_return MakeWaitError(*unscanned_peers_.begin());
     co_await all_scanned_.WaitUntil(std::min(deadline, progress_time_ + kStallTime));
   }
@@ -106,8 +107,8 @@ Status CatchUp::MakeWaitError(ServerId peer) const {
                    context_.server_id(), peer);
 }
 
-Task<> CatchUp::WaitUntilAllProven() {
-  while (!IsProven()) co_await all_scanned_.Wait();
+Task<> CatchUp::WaitUntilAllCaughtUp() {
+  while (!IsCaughtUp()) co_await all_scanned_.Wait();
 }
 
 std::vector<AffectedFile> CatchUp::TakeRecentFiles() {
@@ -162,7 +163,7 @@ Task<> CatchUp::FinishScan(ServerId peer) {
   co_await RetryUntilDone(context_, "the marking of damaged files", mark_files);
   unscanned_peers_.erase(unscanned_peers_.find(peer));
   peer_scanned_.NotifyAll();
-  if (!IsProven()) co_return;
+  if (!IsCaughtUp()) co_return;
   context_.is_scanning_after_return = false;
   if (directory_) directory_->DropCache();
   all_scanned_.NotifyAll();

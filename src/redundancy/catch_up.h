@@ -18,23 +18,24 @@ struct AffectedFile {
 };
 
 // Proves this server's disk current (I11): collects from every peer the descriptors, marks and file
-// events that the disk may have lost. A file is proven once its own server set has been scanned.
+// events that the disk may have lost. A file has caught up once its own server set has been
+// scanned.
 class CatchUp {
  public:
   // Does nothing without a PendingRepair.
   CatchUp(RedundancyContext& context, DamageMarker& marker);
 
-  bool IsProven() const { return unscanned_peers_.empty(); }
+  bool IsCaughtUp() const { return unscanned_peers_.empty(); }
   // kRetryError at `deadline`, and ESTALE for a deleted file.
-  Task<Status> WaitUntilProven(FileId file, TimePoint deadline);
+  Task<Status> WaitUntilCaughtUp(FileId file, TimePoint deadline);
   // The same for the file's state and the local `ranges` only. After a failover, which leaves much
   // to scan, these are loaded from the peers at once.
-  Task<Status> WaitUntilRangesProven(FileId file, std::vector<Extent> ranges, TimePoint deadline);
+  Task<Status> WaitUntilRangesCaughtUp(FileId file, std::vector<Extent> ranges, TimePoint deadline);
   // For calls from peers, which retry.
-  Task<Status> WaitBrieflyUntilProven(FileId file) {
-    return WaitUntilProven(file, context_.loop.Now() + 2s);
+  Task<Status> WaitBrieflyUntilCaughtUp(FileId file) {
+    return WaitUntilCaughtUp(file, context_.loop.Now() + 2s);
   }
-  Task<> WaitUntilAllProven();
+  Task<> WaitUntilAllCaughtUp();
 
   // The files that peers have written recently. Not collected for a stale disk.
   std::vector<AffectedFile> TakeRecentFiles();

@@ -100,7 +100,7 @@ Task<ChangeTracker::JobResult> ChangeTracker::RunJob(JobKey key, Job& job) {
 Task<ChangeTracker::JobResult> ChangeTracker::Examine(JobKey key, Job& job) {
   // Passes would only find what the purge is freeing.
   if (queue_.IsRunning({key.file, JobKind::kPurge})) co_return std::optional(job.retry_delay);
-  SF_CO_RETURN_IF_ERROR(co_await catch_up_.WaitUntilProven(key.file, context_.loop.Now()));
+  SF_CO_RETURN_IF_ERROR(co_await catch_up_.WaitUntilCaughtUp(key.file, context_.loop.Now()));
   WindowRange range = GetRange(key.region);
   if (job.offsets) range = {{job.offsets->offset}, {job.offsets->end()}};
   bool is_at_home = true;

@@ -15,7 +15,7 @@ constexpr std::size_t kMaxRecordCount = 1 << 20;
 // A call for several files starts no file after this many records.
 constexpr std::size_t kMaxBatchRecordCount = 1 << 16;
 // Servers that restart together finish their catch-up at different times.
-constexpr Duration kBatchProofTimeout = 10s;
+constexpr Duration kBatchCatchUpTimeout = 10s;
 
 // Sums of a linear checksum would cancel for regular keys.
 std::uint64_t HashKey(const FragmentKey& key) {
@@ -162,7 +162,7 @@ Task<Result<DigestReply>> DigestService::HandleDigest(DigestRequest request) {
     co_return MakeError(EINVAL, "bucket_count={} exceeds {}", request.bucket_count,
                         kDigestBucketCount);
   }
-  SF_CO_RETURN_IF_ERROR(co_await catch_up_.WaitBrieflyUntilProven(request.file));
+  SF_CO_RETURN_IF_ERROR(co_await catch_up_.WaitBrieflyUntilCaughtUp(request.file));
   // The pause holds the permit, which bounds this server's share however many coordinators ask.
   const Semaphore::Permit permit = co_await permits_.Acquire();
   const TimePoint start_time = context_.loop.Now();
@@ -174,9 +174,9 @@ Task<Result<DigestReply>> DigestService::HandleDigest(DigestRequest request) {
 
 Task<Result<FileDigestsReply>> DigestService::HandleFileDigests(FileDigestsRequest request) {
   SF_CO_RETURN_IF_ERROR(ValidateDigestFiles(request.files));
-  const TimePoint deadline = context_.loop.Now() + kBatchProofTimeout;
+  const TimePoint deadline = context_.loop.Now() + kBatchCatchUpTimeout;
   for (const FileId file : request.files) {
-    SF_CO_RETURN_IF_ERROR(co_await catch_up_.WaitUntilProven(file, deadline));
+    SF_CO_RETURN_IF_ERROR(co_await catch_up_.WaitUntilCaughtUp(file, deadline));
   }
   const Semaphore::Permit permit = co_await permits_.Acquire();
   const TimePoint start_time = context_.loop.Now();

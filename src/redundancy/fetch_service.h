@@ -6,7 +6,7 @@
 namespace stripeflow {
 
 // Serves single fragments and parity records to clients and peers, and reconstructs fragments as
-// their holder. It answers while the disk is unproven: the data is immutable, and the caller
+// their holder. It answers during the catch-up: the data is immutable, and the caller
 // verifies it against a descriptor from the home.
 class FetchService {
  public:

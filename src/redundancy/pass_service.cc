@@ -104,7 +104,7 @@ std::uint64_t PassService::GetSpareBytes() const {
 
 Task<Result<Window>> PassService::HandleOpenWindow(OpenWindowRequest request) {
   const FileId file = request.token.file;
-  SF_CO_RETURN_IF_ERROR(co_await catch_up_.WaitBrieflyUntilProven(file));
+  SF_CO_RETURN_IF_ERROR(co_await catch_up_.WaitBrieflyUntilCaughtUp(file));
   SF_CO_RETURN_IF_ERROR(ValidateOffsets(request.scope));
   if (request.min_truncate_revision != 0) {
     SF_CO_RETURN_IF_ERROR(co_await ApplyTruncates(file, request.min_truncate_revision));

@@ -32,7 +32,7 @@ Rebuild::Rebuild(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery
 Task<> Rebuild::Run() {
   EventLoop& loop = context_.loop;
   RedundancyStatistics& statistics = context_.statistics;
-  co_await catch_up_.WaitUntilAllProven();
+  co_await catch_up_.WaitUntilAllCaughtUp();
   spdlog::info("caught up after {:.3f} s: missing_bytes={}", ToSeconds(loop.Now() - start_time_),
                statistics.remaining_bytes);
   recent_files_ = catch_up_.TakeRecentFiles();

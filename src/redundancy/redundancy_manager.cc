@@ -114,17 +114,17 @@ Status RedundancyManager::CheckDiskStaysFull(TimePoint start_time, TimePoint dea
   return components_->full_disk_check.CheckDiskStaysFull(start_time, deadline);
 }
 
-bool RedundancyManager::IsProven() const {
-  return components_->catch_up.IsProven() && !components_->marker.MayLackTombstones();
+bool RedundancyManager::IsCaughtUp() const {
+  return components_->catch_up.IsCaughtUp() && !components_->marker.MayLackTombstones();
 }
 
-Task<Status> RedundancyManager::WaitUntilRangesProven(FileId file, std::vector<Extent> ranges,
-                                                      TimePoint deadline) {
-  return components_->catch_up.WaitUntilRangesProven(file, std::move(ranges), deadline);
+Task<Status> RedundancyManager::WaitUntilRangesCaughtUp(FileId file, std::vector<Extent> ranges,
+                                                        TimePoint deadline) {
+  return components_->catch_up.WaitUntilRangesCaughtUp(file, std::move(ranges), deadline);
 }
 
-Task<Status> RedundancyManager::WaitUntilProven(FileId file, TimePoint deadline) {
-  return components_->catch_up.WaitUntilProven(file, deadline);
+Task<Status> RedundancyManager::WaitUntilCaughtUp(FileId file, TimePoint deadline) {
+  return components_->catch_up.WaitUntilCaughtUp(file, deadline);
 }
 
 Task<Result<SharedBytes>> RedundancyManager::RecoverFragment(FileId file, FragmentEntry entry,
@@ -168,8 +168,8 @@ void RedundancyManager::EndForegroundAppend() {
 RedundancyStatistics RedundancyManager::GetStatistics() const {
   RedundancyStatistics statistics = components_->context.statistics;
   if (components_->context.is_repairing) {
-    statistics.phase = components_->catch_up.IsProven() ? RedundancyPhase::kRebuilding
-                                                        : RedundancyPhase::kCatchingUp;
+    statistics.phase = components_->catch_up.IsCaughtUp() ? RedundancyPhase::kRebuilding
+                                                          : RedundancyPhase::kCatchingUp;
   }
   return statistics;
 }

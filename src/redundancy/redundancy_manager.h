@@ -82,12 +82,12 @@ class RedundancyManager {
   // Returns kRetryError while a deletion or reclamation may make room well before `deadline`.
   Status CheckDiskStaysFull(TimePoint start_time, TimePoint deadline);
 
-  // Whether the disk is proven current for every file. Otherwise a read or size query must first
-  // call WaitUntilProven, which returns kRetryError at `deadline`.
-  bool IsProven() const;
-  Task<Status> WaitUntilProven(FileId file, TimePoint deadline);
+  // Whether the disk is known to be current for every file. Otherwise a read or size query must
+  // first call WaitUntilCaughtUp, which returns kRetryError at `deadline`.
+  bool IsCaughtUp() const;
+  Task<Status> WaitUntilCaughtUp(FileId file, TimePoint deadline);
   // The same for the file's state and the ascending local `ranges` only, which may be sooner.
-  Task<Status> WaitUntilRangesProven(FileId file, std::vector<Extent> ranges, TimePoint deadline);
+  Task<Status> WaitUntilRangesCaughtUp(FileId file, std::vector<Extent> ranges, TimePoint deadline);
 
   // Returns the verified data of a fragment of this home that is kMissing, kRemote, or kStored with
   // a checksum error, from its delegate or from parity. Missing and damaged data is also stored.

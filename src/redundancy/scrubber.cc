@@ -58,7 +58,7 @@ Task<Result<ScrubReply>> Scrubber::HandleScrub(ScrubRequest request) {
 
 Task<Status> Scrubber::ScrubPage(ScrubReply& reply) {
   const TimePoint start_time = context_.loop.Now();
-  SF_CO_RETURN_IF_ERROR(co_await catch_up_.WaitBrieflyUntilProven(reply.next->file));
+  SF_CO_RETURN_IF_ERROR(co_await catch_up_.WaitBrieflyUntilCaughtUp(reply.next->file));
   if (!reply.next->group) SF_CO_RETURN_IF_ERROR(co_await ScrubFragments(reply));
   if (reply.next->group) SF_CO_RETURN_IF_ERROR(co_await ScrubGroups(reply));
   co_await context_.throttle.YieldToForeground(start_time);
@@ -146,7 +146,7 @@ Task<Status> Scrubber::ScrubGroup(FileId file, const ParityGroup& group, ScrubCo
 }
 
 Task<Result<FileIdPage>> Scrubber::HandleListDamaged(ListDamagedRequest request) {
-  if (!catch_up_.IsProven()) co_return MakeError(kRetryError, "the server is still catching up");
+  if (!catch_up_.IsCaughtUp()) co_return MakeError(kRetryError, "the server is still catching up");
   const std::size_t limit = context_.options.page_size;
   const std::uint64_t record_count = context_.damage_record_count;
   if (unmarked_.damage_record_count != record_count) unmarked_ = {record_count, 0};
@@ -182,7 +182,7 @@ Task<Result<bool>> Scrubber::HasLostLiveFragment(FileId file) {
 }
 
 Task<Result<FileIdPage>> Scrubber::HandleListStoredFiles(ListStoredFilesRequest request) {
-  if (!catch_up_.IsProven()) co_return MakeError(kRetryError, "the server is still catching up");
+  if (!catch_up_.IsCaughtUp()) co_return MakeError(kRetryError, "the server is still catching up");
   const std::size_t limit = context_.options.page_size;
   SF_CO_ASSIGN_OR_RETURN(const auto files, co_await context_.store.ListFiles(request.start, limit));
   FileIdPage page;

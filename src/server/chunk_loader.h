@@ -23,7 +23,7 @@ struct LoadedChunk {
 
 // Resolves `window` against one snapshot of the index and reads its data, reconstructing what is
 // damaged or missing. The result pins at most one cache slot for each chunk, and holds at most one
-// copy of the window. The disk must be proven current for the file.
+// copy of the window. The disk must be known to be current for the file.
 Task<Result<std::vector<LoadedChunk>>> LoadChunks(const ServerContext& context, ReadWindow window);
 
 }  // namespace stripeflow

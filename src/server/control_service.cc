@@ -10,7 +10,7 @@ namespace stripeflow {
 namespace {
 
 // Retries would compete with the catch-up. It is below the time after which a client sends probes.
-constexpr Duration kProofTimeout = 2500ms;
+constexpr Duration kCatchUpTimeout = 2500ms;
 
 template <typename Reply>
 Task<Result<Reply>> ReturnError(Status error) {
@@ -157,18 +157,18 @@ Task<Result<Commit>> ControlService::CommitChange(FileId file, Record record) {
 }
 
 Task<Status> ControlService::WaitUntilCurrent(FileId file, Revision revision) {
-  if (!context_.redundancy.IsProven()) {
-    SF_CO_RETURN_IF_ERROR(co_await context_.WaitUntilProven(file, kProofTimeout));
+  if (!context_.redundancy.IsCaughtUp()) {
+    SF_CO_RETURN_IF_ERROR(co_await context_.WaitUntilCaughtUp(file, kCatchUpTimeout));
   }
   co_return co_await events_.WaitForRevision(revision);
 }
 
 Task<Result<SizeReply>> ControlService::GetSize(SizeRequest request) {
   const FileId file = request.file;
-  if (!context_.redundancy.IsProven()) {
+  if (!context_.redundancy.IsCaughtUp()) {
     const std::vector<Extent> no_ranges;
-    SF_CO_RETURN_IF_ERROR(co_await context_.redundancy.WaitUntilRangesProven(
-        file, no_ranges, context_.loop.Now() + kProofTimeout));
+    SF_CO_RETURN_IF_ERROR(co_await context_.redundancy.WaitUntilRangesCaughtUp(
+        file, no_ranges, context_.loop.Now() + kCatchUpTimeout));
   }
   SF_CO_RETURN_IF_ERROR(co_await events_.WaitForRevision(request.min_revision));
   // A truncate returns on this reply, so no reader may still use older bytes.

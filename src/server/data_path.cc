@@ -110,7 +110,7 @@ void DataPath::UpdatePeers(const ClusterView& view) {
 
 bool DataPath::SetsPace(Duration lateness) {
   // Reads that wait for a catch-up do not count as load.
-  if (has_been_absent_ && !redundancy_.IsProven() && lateness > 2 * kMinPaceSettingLatency)
+  if (has_been_absent_ && !redundancy_.IsCaughtUp() && lateness > 2 * kMinPaceSettingLatency)
     return true;
   const bool is_write_slow = writes_.scheduler().GetLoadReport().IsSlow();
   const Duration location_latency = is_write_slow ? control_.GetLocationLatency() : Duration();

@@ -10,7 +10,7 @@ namespace {
 // A larger flow fills a disk operation by itself.
 constexpr std::uint64_t kMaxPrefetchSize = 128 * kKiB;
 // Retries would compete with the catch-up for the CPU.
-constexpr Duration kProofTimeout = 10s;
+constexpr Duration kCatchUpTimeout = 10s;
 
 }  // namespace
 
@@ -58,13 +58,13 @@ bool ReadFlow::NeedsPrefetch() const {
 Task<> ReadFlow::Prepare() {
   const ServerContext& context = resources_.context;
   FlowScheduler& scheduler = resources_.scheduler;
-  if (!context.redundancy.IsProven()) {
-    const Status proof = co_await WaitUntilProven();
-    if (!proof.ok()) {
+  if (!context.redundancy.IsCaughtUp()) {
+    const Status catch_up_status = co_await WaitUntilCaughtUp();
+    if (!catch_up_status.ok()) {
       // Ending the flow destroys this task.
       context.loop.Defer(
-          [flow = shared_from_this(), &scheduler, token = scheduler.GetToken(), proof] {
-            if (!token.expired()) scheduler.FailFlow(*flow, proof);
+          [flow = shared_from_this(), &scheduler, token = scheduler.GetToken(), catch_up_status] {
+            if (!token.expired()) scheduler.FailFlow(*flow, catch_up_status);
           });
       co_return;
     }
@@ -143,11 +143,11 @@ Task<> ReadFlow::LoadWindow(ReadWindow window, WindowSlot slot) {
 }
 
 // The wait would count as a low rate, and clients would then bypass a healthy server.
-Task<Status> ReadFlow::WaitUntilProven() {
+Task<Status> ReadFlow::WaitUntilCaughtUp() {
   const ServerContext& context = resources_.context;
   const TimePoint start_time = context.loop.Now();
-  const Status status = co_await context.redundancy.WaitUntilRangesProven(
-      file_, extents_, start_time + kProofTimeout);
+  const Status status = co_await context.redundancy.WaitUntilRangesCaughtUp(
+      file_, extents_, start_time + kCatchUpTimeout);
   if (context.loop.Now() - start_time > LoadMeter::kWindow / 4) resources_.scheduler.ResetRate();
   co_return status;
 }

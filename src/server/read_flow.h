@@ -47,7 +47,7 @@ class ReadFlow final : public Flow {
   Task<> LoadWindow(ReadWindow window, WindowSlot slot);
   bool NeedsPrefetch() const;
   Task<> Prepare();
-  Task<Status> WaitUntilProven();
+  Task<Status> WaitUntilCaughtUp();
   void SendLoadedWindows();
   void SendChunk(LoadedChunk chunk);
   void OnChunkSent(std::size_t size);

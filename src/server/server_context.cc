@@ -2,8 +2,8 @@
 
 namespace stripeflow {
 
-Task<Status> ServerContext::WaitUntilProven(FileId file, Duration timeout) const {
-  return redundancy.WaitUntilProven(file, loop.Now() + timeout);
+Task<Status> ServerContext::WaitUntilCaughtUp(FileId file, Duration timeout) const {
+  return redundancy.WaitUntilCaughtUp(file, loop.Now() + timeout);
 }
 
 Task<Status> ServerContext::CheckNotReplaced(FileId file) const {

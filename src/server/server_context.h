@@ -26,8 +26,8 @@ struct ServerContext {
   bool is_acting = false;  // See ServerOptions::acting_owner.
   std::size_t chunk_size = 0;
 
-  // Returns kRetryError unless the disk is proven current for `file` within `timeout` (I11).
-  Task<Status> WaitUntilProven(FileId file, Duration timeout) const;
+  // Returns kRetryError unless the disk is known to be current for `file` within `timeout` (I11).
+  Task<Status> WaitUntilCaughtUp(FileId file, Duration timeout) const;
   // A copy may have replaced a sealed file, and have newer bytes. Await this before answering from
   // such a file. Returns ESTALE if it was replaced before the call.
   Task<Status> CheckNotReplaced(FileId file) const;

@@ -15,8 +15,8 @@ TEST(CatchUpTest, FinishesWhenEveryPageOfAPeerTakesLongerThanTheTimeout) {
   server.Kill();
   scenario.fabric().SetBandwidth(scenario.servers()[1]->host(), kKiB);
   server.Start();
-  const auto is_proven = [&] { return server.GetStatus().state == ServerState::kRebuilding; };
-  EXPECT_TRUE(scenario.RunUntil(is_proven, 5min, "expected the end of the scan"));
+  const auto is_caught_up = [&] { return server.GetStatus().state == ServerState::kRebuilding; };
+  EXPECT_TRUE(scenario.RunUntil(is_caught_up, 5min, "expected the end of the scan"));
 }
 
 }  // namespace

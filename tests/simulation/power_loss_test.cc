@@ -51,8 +51,8 @@ TEST_F(PowerLossTest, LayoutsAreNotLookedUpByEveryServer) {
 
 TEST_F(PowerLossTest, ProtectedFilesShareTheirCommits) {
   const ServerNode& server = *scenario_.servers()[0];
-  const auto is_proven = [&] { return server.GetStatus().state == ServerState::kRebuilding; };
-  ASSERT_TRUE(scenario_.RunUntil(is_proven, kLongTimeout, "expected the end of the scan"));
+  const auto is_caught_up = [&] { return server.GetStatus().state == ServerState::kRebuilding; };
+  ASSERT_TRUE(scenario_.RunUntil(is_caught_up, kLongTimeout, "expected the end of the scan"));
   const std::uint64_t initial_count = server.store()->GetStatistics().flush_count;
   ASSERT_TRUE(scenario_.RunUntilHealthy());
   // A commit for each file, 16 files at a time, would reach the limit. The count also includes an
