@@ -22,7 +22,7 @@ reach 100% and read 1.000 times their bytes.
 Runs are aligned so that a reader misses on all servers in the same call, and misses are served in arrival order, so all
 servers load the same readers' runs at about the same time. The cache then holds a few hundred readers' runs, not all. A server
 that gets too far ahead loads single units, which slows it down without a timer. In the model, with one server at 90 MiB/s,
-100 to 4,000 readers get 83 MiB/s or more.
+100 to 4,000 readers get 81 MiB/s or more.
 
 ## What went wrong
 

@@ -80,6 +80,10 @@ void DiskModel::RecordSample(TimePoint now, Direction direction, const LoadSampl
   // Without a quota, the times for operations and for bytes add up.
   const double operation_load = std::min(sample.operation_rate / operation_rate_, kLimitFraction);
   const double bandwidth = sample.byte_rate / (sample.is_throttled ? 1 : 1 - operation_load);
+  // A disk that is slower than the initial value has not changed since a recent probe.
+  const bool is_first_write_estimate = direction == Direction::kWrite &&
+                                       estimate.byte_rate == kInitialByteRate &&
+                                       now < probe_time_ + kMinProbeInterval;
 
   if (!sample.is_saturated) {
     if (was_delayed && !is_large) ScheduleProbe(now);
@@ -87,7 +91,7 @@ void DiskModel::RecordSample(TimePoint now, Direction direction, const LoadSampl
     // The bandwidth is at least that much, and larger requests will show whether it is more.
     byte_rate = std::max(byte_rate, sample.byte_rate / kLimitFraction);
   } else if (!is_large && bandwidth < kChangeFraction * estimate.byte_rate &&
-             !is_operation_rate_configured() && now >= recheck_time_) {
+             !is_operation_rate_configured() && now >= recheck_time_ && !is_first_write_estimate) {
     needs_probe_ = true;
     recheck_time_ = now + kMinRecheckInterval;
   } else {

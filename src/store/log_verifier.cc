@@ -22,6 +22,7 @@ LogVerifier::LogVerifier(LogDevice& device, const LogGeometry& geometry,
       segments_(std::move(segments)),
       head_(head) {
   std::erase_if(segments_, [&](const SegmentUsage& usage) {
+    if (usage.generation > head.generation) return true;
     return usage.generation == head.generation ? head.offset == 0 : usage.live_size == 0;
   });
   std::ranges::sort(segments_, std::greater(), &SegmentUsage::generation);

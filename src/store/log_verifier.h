@@ -13,7 +13,7 @@ namespace stripeflow {
 // It reads only headers. A header with flipped bits is damage to one batch and no mismatch.
 class LogVerifier {
  public:
-  // `segments` and `head` describe the index.
+  // `segments` describe the index. Batches from `head` on are not verified.
   LogVerifier(LogDevice& device, const LogGeometry& geometry, std::vector<SegmentUsage> segments,
               const LogCursor& head);
 

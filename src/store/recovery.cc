@@ -70,7 +70,8 @@ class Recovery {
     if (!log.summary.head) log.summary.head = IndexHead{log.superblock.log_id};
     const LogPosition position = log.summary.head->cursor.previous_position;
     log.has_lost_records = position < flushed_position_;
-    if (initial.head) SF_CO_RETURN_IF_ERROR(co_await VerifyIndexedBatches(log));
+    if (initial.head)
+      SF_CO_RETURN_IF_ERROR(co_await VerifyIndexedBatches(log, initial.head->cursor));
     if (log.has_lost_records) {
       spdlog::error(
           "records are lost: replay ends at position={:#x}, but position={:#x} was flushed",
@@ -108,9 +109,9 @@ class Recovery {
   }
 
   // Up to its `flushed_position`, the superblock shows that the log is as recent as the index.
-  Task<Status> VerifyIndexedBatches(const RecoveredLog& log) {
+  // The replay has read the batches from `head` on.
+  Task<Status> VerifyIndexedBatches(const RecoveredLog& log, LogCursor head) {
     const Superblock& superblock = log.superblock;
-    const LogCursor& head = log.summary.head->cursor;
     LogVerifier verifier(device_, {superblock.log_id, superblock.segment_size},
                          log.summary.segments, head);
     const Status status =
@@ -118,7 +119,8 @@ class Recovery {
     if (status.code() != kIndexDamagedError) co_return status;
     // Once the index is replaced, nothing else would show that the log has lost records.
     SuperblockWriter writer(loop_, device_, superblock, nullptr);
-    SF_CO_RETURN_IF_ERROR(co_await writer.RecordLoss(head.previous_position, 0));
+    const LogPosition position = log.summary.head->cursor.previous_position;
+    SF_CO_RETURN_IF_ERROR(co_await writer.RecordLoss(position, 0));
     co_return status;
   }
 
