@@ -62,3 +62,12 @@ with one etcd member at a load average of about 80, took a lookup from 4.6, 3.0 
 
 gRPC and its dependencies are not instrumented, so ThreadSanitizer builds suppress reports from
 inside them.
+
+## Leases behind a burst
+
+With 40,000 unlinks in flight, all four servers of a test cluster lost their leases: a heartbeat makes
+several transactions in sequence, and each waited behind the whole burst in the store's queues. A service now
+runs at most 1,024 namespace operations at a time, and renewals bypass that limit. On a machine with a load
+average of about 100 (three etcd members, one run each, `metadata_benchmark --files 40000 --concurrency 40000`),
+no lease was lost, the creates took 6.6 s instead of 11.3 s, and the unlinks 13.1 s instead of 21.1 s.
+4,000 unlinks took 1.4 s.

@@ -27,6 +27,9 @@ namespace {
 
 constexpr Duration kEventLogInterval = 1s;
 constexpr Duration kStartupRetryDelay = 100ms;
+// Enough to fill the batches in flight. Further calls wait before the store's queues, in which they
+// would delay the renewals of leases.
+constexpr std::size_t kMaxOperationCount = 4 * BatchingStore::kMaxBatchSize;
 
 // The exceptions lead to the confirmation, or can do no harm on an old etcd.
 template <typename Request, typename... Exceptions>
@@ -219,12 +222,22 @@ class RunningService final : public MetaService {
       using Reply = typename Request::Reply;
       if constexpr (requires { request.request_id; }) {
         const RequestId id = request.request_id;
-        return runner_.RunOnce<Reply>(id, BindRequest(body, std::move(request)),
-                                      kIsLimitedBySpace<Request> ? &space_ : nullptr);
+        return RunWithPermit<Request>(
+            runner_.RunOnce<Reply>(id, BindRequest(body, std::move(request)),
+                                   kIsLimitedBySpace<Request> ? &space_ : nullptr));
       } else {
-        return runner_.Run<Reply>(BindRequest(body, std::move(request)));
+        return RunWithPermit<Request>(runner_.Run<Reply>(BindRequest(body, std::move(request))));
       }
     });
+  }
+
+  template <typename Request, typename Reply>
+  Task<Result<Reply>> RunWithPermit(Task<Result<Reply>> operation) {
+    Semaphore::Permit permit;
+    if constexpr (kIsNoneOf<Request, RenewSessionRequest, ShutDownRequest>) {
+      permit = co_await operation_permits_.Acquire();
+    }
+    co_return co_await operation;
   }
 
   template <typename Body, typename Request>
@@ -278,6 +291,7 @@ class RunningService final : public MetaService {
   RecordingStore store_;
   SpaceLimiter space_;
   OperationRunner runner_;
+  Semaphore operation_permits_{runner_.loop(), kMaxOperationCount};
   ViewCache views_;
   EventLog events_;
   EventCompactor event_compactor_;
