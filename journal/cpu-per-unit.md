@@ -47,14 +47,25 @@ One server in memory, `none`, 8 mounts, 1,000 ranks, 64 KiB calls:
 | Adaptive, mimalloc | 1,878 | 1.27 | 1,756 | 1.66 |
 | Always 2, mimalloc | 2,106 | 1.23 | 1,686 | 1.77 |
 
+## Against 0.2.0
+
+The first workload above with 12 GiB, three alternating runs. The ranks' time includes generating the data.
+
+| | MiB/s | Servers, s/GB | Mounts | Ranks | All |
+|---|--:|--:|--:|--:|--:|
+| 0.2.0 | 3,207 (2,992 to 3,314) | 6.20 | 0.27 | 2.33 | 8.80 (8.49 to 9.56) |
+| Host engine and mimalloc, with the other changes of this release | 3,394 (3,333 to 3,516) | 5.00 | 1.89 | 1.03 | 7.87 (7.43 to 7.98) |
+
+That is 11% less CPU time, where the target needs 34% less. **It is missed.** The bare program was not run again.
+
 ## Decisions
 
 - **mimalloc is linked into the executable.** It gave more throughput in all five pairs above (4 to 25%), and less CPU time in all but one.
   Each pair is a single run. It had shown [no gain](network-threads.md) while every rank had its own connection.
 - **The socket threads stay adaptive.** Fixed threads are as fast under load, but cost 30% more CPU time than none, and no one number suits both
   a host with one server and a host with 64.
-- **The client's helper threads stay**, and the mount now uses them too. Fixed loops reached 55 to 75% of their rate for
-  [one rank's large calls](host-engine.md#one-rank-with-large-calls).
+- **The client's helper threads stay**, and the mount now uses them too. With fixed loops [one rank's 16 MiB writes](host-engine.md#one-rank-with-large-calls)
+  took 12 to 17 ms, and with the helpers 10.
 - `SCHED_BATCH` was not adopted: 4% in one run.
 - An inline buffer in `Function` was not built. Callbacks may rely on a stable address while they run, and it would save an estimated 1%.
 

@@ -90,6 +90,21 @@ checksums and socket calls. [client-threads.md](client-threads.md) had already f
 runs on one engine with the C API's helper threads, and its pieces only overlap the library's copy.
 With more than two transfers in progress the helpers stay off, and a call that fits its buffer is not divided.
 
+The result, in three alternating runs against 0.2.0. MiB/s as median (worst):
+
+| | 16 MiB write | 16 MiB read | 256 MiB write | 256 MiB read |
+|---|--:|--:|--:|--:|
+| 0.2.0, C API | 1,964 (1,916) | 3,504 (3,418) | 3,816 (3,393) | 5,338 (4,650) |
+| 0.2.0, `run` | 1,994 (1,939) | 3,399 (3,169) | 3,850 (3,391) | 5,013 (4,844) |
+| C API, which now copies too (I22) | 1,854 (1,643) | 3,070 (2,709) | 3,421 (3,244) | 3,944 (3,923) |
+| `run` | 1,544 (1,425) | 1,736 (1,647) | 2,758 (2,749) | 2,962 (2,885) |
+| Share of the C API | 83% | 57% | 81% | 75% |
+| `run` with pieces of 4 and 8 MiB, instead of 8 and 16 | 1,397 (1,376) | 1,934 (1,878) | 2,836 (2,781) | 2,820 (2,721) |
+
+**The target of 90% is missed, and one rank is slower than under 0.2.0.** The helpers gained for writes, and nothing for reads. A
+likely cause, not confirmed: the pieces of a read arrive almost together, so the library's copy of 2 ms follows the transfer instead of
+overlapping it. Starting each piece only when the previous one's data flows was not tried.
+
 Only the last piece of a write stores a size mark, after all others are durable. Otherwise a reader, or a killed writer, would see zeros.
 
 ## POSIX aio without threads

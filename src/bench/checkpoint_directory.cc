@@ -33,7 +33,7 @@ Result<CheckpointDirectory> CheckpointDirectory::Connect(const BenchOptions& opt
 }
 
 Status CheckpointDirectory::Prepare(Replacement replacement) const {
-  const Status status = file_system_->MakeDirectory(path_, 0755).status();
+  Status status = file_system_->MakeDirectory(path_, 0755).status();
   if (status.code() != EEXIST) return status;
   // Its owner could add symbolic links, which the ranks would follow.
   SF_ASSIGN_OR_RETURN(const FileAttributes attributes, file_system_->Stat(path_));
