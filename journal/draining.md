@@ -55,3 +55,13 @@ The history checker had no fault that replaces a file. A first `drain` fault, wh
 files under the random workload, found nothing in 15 drains: a worker's next write fails with `EROFS`
 and drops its old handle before it reads. The fault now also keeps a handle from before, writes through
 a new one, and reads through the old one. That found 3 to 5 violations in 3 of 3 runs on the old server.
+
+### The check was lost once, and read leases bypassed it
+
+A rewrite of the server's read-ahead deleted the check from `LoadChunks`. Only the random fault test
+covered it, and that test failed in a minority of runs, because a client that must first ask for the
+size still got `ESTALE`. Two directed tests in `DrainTest` now cover it.
+
+Read leases came later and had the same fault: a client renewed its lease on the sealed file and
+answered from its cache while the copy took writes. A seal now waits for the granted leases, at most
+one term, and a sealed file gets no new one. A seek checks for the replacement as a read does.

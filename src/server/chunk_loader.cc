@@ -189,6 +189,9 @@ Task<Result<std::vector<LoadedChunk>>> LoadChunks(const ServerContext& context, 
     SF_CO_ASSIGN_OR_RETURN(
         RangeSnapshot snapshot,
         co_await context.store.FindFragments(window.file, context.server_id, window.ranges));
+    if (snapshot.state.is_sealed) {
+      SF_CO_RETURN_IF_ERROR(co_await context.CheckNotReplaced(window.file));
+    }
     SF_CO_ASSIGN_OR_RETURN(
         const std::vector<ReadSegment> segments,
         PlanRead(snapshot, context.server_id, window.ranges, context.chunk_size));

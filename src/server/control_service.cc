@@ -141,6 +141,9 @@ Task<Result<Commit>> ControlService::CommitLocation(FileId file, FragmentLocatio
 Task<Result<EmptyReply>> ControlService::SealFile(SealRequest request) {
   Record record = UpdateFile{request.file, {.is_sealed = true}};
   SF_CO_RETURN_IF_ERROR(co_await CommitRecord(context_.loop, context_.store, std::move(record)));
+  // The copy may be written once this returns, and a sealed file gets no further read lease.
+  const TimePoint lease_expiry = context_.changes.RevokeLeases(request.file);
+  if (lease_expiry > context_.loop.Now()) co_await SleepUntil(context_.loop, lease_expiry);
   co_return EmptyReply();
 }
 
@@ -203,7 +206,14 @@ Task<Result<ChangeReply>> ControlService::GetIdleTimes(ChangeRequest request) {
 Task<Result<ReadLeaseReply>> ControlService::UpdateReadLease(ReadLeaseRequest request) {
   ChangeTable& changes = context_.changes;
   if (request.releases) changes.ReleaseLease(request.file, request.holder);
-  co_return ReadLeaseReply{!request.releases && changes.GrantLease(request.file, request.holder),
+  bool is_granted = !request.releases && changes.GrantLease(request.file, request.holder);
+  // The lookup follows the grant, so a seal that it misses waits for this lease.
+  if (is_granted) {
+    SF_CO_ASSIGN_OR_RETURN(const FileState state,
+                           co_await context_.store.GetFileState(request.file));
+    is_granted = !state.is_sealed && !state.is_deleted;
+  }
+  co_return ReadLeaseReply{is_granted,
                            static_cast<std::uint64_t>(changes.GetIdleTime(request.file) / 1us)};
 }
 
@@ -213,6 +223,8 @@ Task<Result<SeekReply>> ControlService::Seek(SeekRequest request) {
                         context_.server_id);
   }
   SF_CO_RETURN_IF_ERROR(co_await WaitUntilCurrent(request.file, request.min_revision));
+  SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context_.store.GetFileState(request.file));
+  if (state.is_sealed) SF_CO_RETURN_IF_ERROR(co_await context_.CheckNotReplaced(request.file));
   co_return co_await SeekInIndex(context_.store, request);
 }
 

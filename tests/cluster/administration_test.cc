@@ -113,6 +113,48 @@ TEST(DrainTest, MigrationWithoutParityKeepsEveryAcknowledgedConcurrentWrite) {
   EXPECT_TRUE(actual == expected);
 }
 
+// Passes a descriptor of a file to `prepare`, migrates the file and overwrites the copy at
+// `offset`. A read there through the old descriptor must then fail.
+void ExpectNoStaleRead(std::uint64_t offset, const std::function<void(const File&)>& prepare) {
+  const TestCluster cluster({"--servers", "3", "--redundancy", "none"});
+  const Client writer = cluster.Connect();
+  const Client reader = cluster.Connect();
+  const auto monitor = GetValue(ClusterMonitor::Create(cluster.GetConfigPath()));
+  const auto file_system =
+      GetValue(ConnectClusterFileSystem({.config_path = cluster.GetConfigPath()}));
+  ASSERT_TRUE(IsOk(GetValue(writer.Open("/file", kCreate)).Write(0, GenerateBytes(kMiB, 0))));
+
+  // A heartbeat may bring the deletion to the server before the read, so one round is not enough.
+  for (int round = 1; round <= 3; ++round) {
+    const File old_file = GetValue(reader.Open("/file"));
+    // With a known size, a read sends no size query.
+    ASSERT_EQ(GetValue(old_file.GetSize()), kMiB);
+    prepare(old_file);
+    const ListedFile file = GetValue(ListFilesOfServer(*monitor, 1)).at(0);
+    ASSERT_TRUE(IsOk(MigrateFile(*monitor, *file_system, 1, file,
+                                 [](std::uint64_t /*copied_size*/) { return Status(); })));
+    ByteVector bytes = GenerateBytes(512, round);
+    ASSERT_TRUE(IsOk(GetValue(writer.Open("/file", kCreate)).Write(offset, bytes)));
+    EXPECT_EQ(old_file.Read(offset, bytes).status().code(), ESTALE) << "round=" << round;
+  }
+}
+
+TEST(DrainTest, AReadOfAMigratedFileFailsInsteadOfReturningOutdatedBytes) {
+  ExpectNoStaleRead(0, [](const File& /*old_file*/) {});
+}
+
+TEST(DrainTest, TheReadAheadCacheOfAMigratedFileIsNotUsed) {
+  constexpr std::uint64_t kCachedOffset = 16 * kKiB;
+  ExpectNoStaleRead(kCachedOffset, [](const File& old_file) {
+    // A server grants no read lease on a file that has just been written.
+    std::this_thread::sleep_for(300ms);
+    ByteVector bytes(512);
+    for (std::uint64_t offset = 0; offset < kCachedOffset; offset += bytes.size()) {
+      ASSERT_TRUE(IsOk(old_file.Read(offset, bytes)));
+    }
+  });
+}
+
 // The first migration is blocked in its progress handler, as if it had been killed.
 TEST(DrainTest, ARepeatedMigrationRemovesTheCopyOfAnUnfinishedOne) {
   const TestCluster cluster({"--servers", "3", "--redundancy", "none"});
