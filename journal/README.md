@@ -2,6 +2,10 @@
 
 One entry for each design decision: the problem, the options with their numbers, and the wrong guesses.
 Current figures are in [docs/performance.md](../docs/performance.md) and [docs/scale.md](../docs/scale.md).
+An entry describes the code of its time, and a later entry may replace its design.
+
+Older entries number the benchmarks: B1 is a checkpoint and restart on 16 disks, B2 the same on 8, B3 one server,
+B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 
 ## Protocol and server
 
@@ -13,8 +17,10 @@ Current figures are in [docs/performance.md](../docs/performance.md) and [docs/s
 - [The server's roofline](server-roofline.md)
 - [Network threads that own their sockets](network-threads.md)
 - [One server with large calls](server-cpu.md)
+- [CPU time for each unit at full fan-in](cpu-per-unit.md)
 - [The stalls that 16 KiB segments hid](loopback-stalls.md)
 - [Ring depth and chunk size](server-tuning.md)
+- [Bounds on input without the key](unauthenticated-input.md)
 
 ## Store
 
@@ -22,14 +28,20 @@ Current figures are in [docs/performance.md](../docs/performance.md) and [docs/s
 - [The index: RocksDB against LMDB](index-choice.md)
 - [When to commit, and how much](batch-policy.md)
 - [Restart reads from a log](read-prefetch.md)
+- [One scheduler for each disk](io-scheduler.md)
+- [Restarts of thousands of readers from arrays](restart-layout.md)
 - [Disk I/O: threads against io_uring](disk-io.md)
 - [Steady state: rotation, cleaning and a large index](steady-state.md)
+- [A log and an index that do not belong together](mixed-copies.md)
 
 ## Redundancy and stragglers
 
 - [Catch-up after a crash or a lost disk](catch-up.md)
+- [Failover: an acting owner without a disk](failover.md)
+- [Failure domains](failure-domains.md)
 - [Freeing overwritten data under immutable parity](reconciler.md)
 - [Overwritten data on full disks](full-disks.md)
+- [Reusing a checkpoint's name](name-reuse.md)
 - [What parity costs a client](parity-cost.md)
 - [Straggler detection](straggler-detection.md)
 - [Handoff and reconstruction](write-handoff.md)
@@ -38,12 +50,19 @@ Current figures are in [docs/performance.md](../docs/performance.md) and [docs/s
 
 - [One client at 3.2 GB/s](client-threads.md)
 - [Few ranks, and the start of a job](few-ranks.md)
+- [Buffers that change during a call](caller-buffers.md)
+- [Small writes of one engine](small-writes.md)
+- [Client read-ahead](read-ahead.md)
 - [Keeping a paused server out of other calls](client-isolation.md)
 - [A client's connections on a slow network](connection-timeouts.md)
 - [The FUSE mount](mount.md)
 - [The size in the kernel's inode](kernel-size.md)
+- [Appends by their offset, and the kernel's caches](appends-and-kernel-caches.md)
+- [Shared mappings, holes, and older kernels](mappings-and-holes.md)
+- [Path calls that race another mount](path-races.md)
 - [Shared files and large calls through the mount](shared-file-writes.md)
 - [How the preload library takes over data calls](preload-library.md)
+- [One engine for each host](host-engine.md)
 - [Write-behind](write-behind.md)
 
 ## Metadata and operation
@@ -51,6 +70,11 @@ Current figures are in [docs/performance.md](../docs/performance.md) and [docs/s
 - [Leases without etcd's leases](metadata-leases.md)
 - [4,000 creates at once](metadata-batching.md)
 - [Round trips of a metadata call](metadata-round-trips.md)
+- [The end of tombstones](tombstones.md)
+- [Keeping etcd below its quota](etcd-space.md)
+- [Old etcd disks and stale reads](etcd-rollback.md)
+- [Commands that act on ids, and permissions in the transaction](acting-on-ids.md)
+- [Quotas, hard links and load by job](quotas.md)
 - [Starting a cluster on one host](local-cluster.md)
 - [Upgrades, restores and lost etcd members](upgrade-and-restore.md)
 - [Draining a server](draining.md)

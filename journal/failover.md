@@ -13,7 +13,7 @@ None but the last was built, so the figures for the others are estimates.
 
 | Option | For | Against |
 |---|---|---|
-| The survivor's store also holds the shard's location records | The starting design. Durable, so its restart is cheap. | Every use of "this server" in the reconciler, the digests and the tracker becomes "this home". A delegated copy and an owned fragment have the same key. Parity must avoid the acting owner's domain too. Each write costs a commit on one survivor, which is what limits handoff on arrays (53% of healthy). |
+| The survivor's store also holds the shard's location records | The first plan. Durable, so its restart is cheap. | Every use of "this server" in the reconciler, the digests and the tracker becomes "this home". A delegated copy and an owned fragment have the same key. Parity must avoid the acting owner's domain too. Each write costs a commit on one survivor, which is what limits handoff on arrays (53% of healthy). |
 | Sub-shards by stripe row over all survivors | No location records, and even load. | Versions, truncate boundaries and size marks are per home, so each becomes 63 of them. It changes the client's slicing and the stored truncates. |
 | A second store in a subdirectory, filled by today's catch-up | Least new code. | It scans before it answers: about 5 minutes at 20 million fragments. |
 | **A server without a disk, whose index is a cache** | Chosen. | One survivor takes the shard's small requests: two for each write, one for each read. |

@@ -255,5 +255,34 @@ No run in this table from 7b8776d on had an `ENOSPC`.
 
 Five runs of 25 minutes on a26ffac, one of them on 12 machines, made 2.09 million calls; three reported that false violation, and
 none another. Five on 01f6f00 were stopped after 20 clean minutes, for a fix that the simulator had called for. They were
-[repeated in full](../docs/guarantees.md#results) on 48b9bad. There the run with only disk faults, whose cluster is
+[repeated in full](#the-runs-on-48b9bad) on 48b9bad. There the run with only disk faults, whose cluster is
 repairing for most of the time, had 43 calls with `ENOSPC`; we did not look for the cause.
+
+## The runs on 48b9bad
+
+Commit 48b9bad, 30 minutes each. The runs on one 4-core host use `--new-cluster DIR --capacity 512MiB`. The 12 machines
+(six servers, three metadata hosts, three clients) had power losses, partitions, pauses and emptied disks.
+
+| Run | Calls | Faults | GiB checked | Violations |
+|---|--:|--:|--:|--:|
+| 12 machines | 503,588 | 102 | 139 | 0 |
+| `--seed 11` | 385,088 | 1,132 | 108 | 0 |
+| `--seed 12 --redundancy none` | 576,293 | 1,276 | 164 | 0 |
+| `--seed 13 --servers 4 --mount-count 2 --call-interval 20ms` | 287,678 | 1,163 | 93 | 0 |
+| `--seed 21 --servers 4 --faults flip-bits,delete-index,roll-back-disk,empty-disk` | 558,597 | 144 | 159 | 0 |
+
+The [cause of the `ENOSPC`](full-disks.md#enospc-on-a-server-that-never-restarts) in the last run was found later.
+
+## Short runs during the work on 0.3.0
+
+Commits b1872ef and 08ff1ec, with `--new-cluster`, on one host with a load average of 100 to 280. These runs found no wrong byte, size or name.
+
+| Run | Calls | Faults |
+|---|--:|--:|
+| Library | 18,166 | 75 |
+| Two mounts, `--call-mix sequential` | 227,733 | 65 |
+| 8 servers in 4 failure domains | 50,979 | 224 |
+| `none`, two mounts, under `run` | 26,263 | 207 |
+
+`--faults migrate-files` did find stale reads on 08ff1ec, in 7 of 24 runs: 6def8f9 had dropped the check for a replaced file
+from the read path, and read leases and seeks never had it. With the fix (8fcb456), none of 24 runs had a violation.

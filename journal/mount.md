@@ -159,3 +159,13 @@ After the loss of two disks a size query can fail for good. `open` asks for the 
 such a file could be neither salvaged nor replaced with `O_TRUNC`. The mount now [reads the caller's system call](kernel-size.md#requests-that-carry-the-inodes-size), and
 answers `open` with an inflated inode, so that no read ends early without an error. It does not do so for a query that is only slow,
 because `FIONREAD` would then be wrong on a healthy file.
+
+## IOR and PnetCDF's tests
+
+Recorded in commit 382c40b, before release 0.1.0. Two suites were run once, on a local cluster of four servers with parity, through the mount alone
+(OMPIO) and under `run` (ROMIO):
+
+| Suite | Cases | Result |
+|---|---|---|
+| IOR 4.1.0+dev, 8 ranks, `-W -R -C -e` | Easy (`-F -t 1m -b 64m`) and hard (`-t 47008 -b 47008 -s 500`); POSIX and MPI-IO | No error in the 8 runs |
+| PnetCDF 1.12.3 | `make check` and `make ptest` in `test/` | No failure: 91 passes and 1 expected failure; 79 parallel passes and 1 skip. `nc_test` passed for CDF-1, 2 and 5, run separately, since each takes over 10 minutes of tiny durable writes. |

@@ -219,3 +219,6 @@ cheaper to read, so the copy counted as dead and was never rebuilt. The latest c
 one change, 6089182 on its own commit, and so do seeds 1 to 9,600. The 100,000 were not run again.
 
 An earlier batch of 30,000 seeds on commit 71d05b2 had no failure.
+
+On commit 48b9bad, 4 of 100,002 seeds failed, all because dead data stayed on completely full disks.
+[full-disks.md](full-disks.md#a-reserve-that-is-used-up) has the seeds and their fixes (5a79e84, ccd5673).
