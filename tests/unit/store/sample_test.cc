@@ -40,9 +40,11 @@ struct Contents {
   std::map<Variable, std::uint64_t> variables;
 };
 
-class SampleTest : public DataDirectoryTest {
+// The parameter is the format version.
+class SampleTest : public DataDirectoryTest, public testing::WithParamInterface<int> {
  protected:
-  void Extract(const char* name) {
+  void Extract(const char* suffix) {
+    const std::string name = fmt::format("store_v{}{}.tar.gz", GetParam(), suffix);
     std::filesystem::create_directories(path_);
     const std::filesystem::path archive = std::filesystem::path(SAMPLE_DIRECTORY) / name;
     ASSERT_TRUE(test::IsOk(test::RunCommand({"tar", "-xf", archive, "-C", path_})));
@@ -128,30 +130,33 @@ class SampleTest : public DataDirectoryTest {
 class CrashedSampleTest : public SampleTest {
  protected:
   void SetUp() override {
-    Extract("store_v1.tar.gz");
+    Extract("");
     expected_.Add(MakeSampleRecords(kCheckpointedFile));
     expected_.Add(MakeSampleRecords(kReplayedFile));
   }
 };
 
-TEST_F(CrashedSampleTest, Version1OpensWholeAndAcceptsWrites) {
+TEST_P(CrashedSampleTest, OpensWholeAndAcceptsWrites) {
   VerifyStore();
   EXPECT_FALSE(store().WasClosedCleanly());
   VerifyStoreAfterCleaning();
 }
 
-TEST_F(CrashedSampleTest, Version1IsRebuiltFromItsLog) {
+TEST_P(CrashedSampleTest, IsRebuiltFromItsLog) {
   std::filesystem::remove_all(path_ / "index");
   VerifyStore();
 }
 
-TEST_F(SampleTest, Version1WithCleanedSegmentsOpensWholeAndAcceptsWrites) {
-  Extract("store_v1_cleaned.tar.gz");
+TEST_P(SampleTest, AStoreWithCleanedSegmentsOpensWholeAndAcceptsWrites) {
+  Extract("_cleaned");
   expected_.Add(MakeCleanedSampleRecords());
   VerifyStore();
   EXPECT_TRUE(store().WasClosedCleanly());
   VerifyStoreAfterCleaning();
 }
+
+INSTANTIATE_TEST_SUITE_P(Format, SampleTest, testing::Values(1, 2));
+INSTANTIATE_TEST_SUITE_P(Format, CrashedSampleTest, testing::Values(1, 2));
 
 }  // namespace
 }  // namespace stripeflow::store_test
