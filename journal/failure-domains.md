@@ -56,3 +56,7 @@ After doubling a 77% full cluster, every file still used all servers, so the old
 
 `GrowthTest` fills a doubled cluster to 93% without a failed write. One file that is larger than the old servers'
 free space still fails if they are in its layout.
+
+A full cluster did change the flag: with about 64 KiB free on two servers and a few records more on the third, the two were
+below 60% of the mean. A file created right after a deletion got only the third, and failed with `ENOSPC` at a third of
+the capacity (`FullDiskTest`, 3 of 9 runs). The flag now needs a mean free space of 2% of the capacity.

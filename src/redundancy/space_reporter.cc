@@ -7,6 +7,10 @@ namespace {
 
 constexpr std::size_t kMaxSampleCount = 16;
 constexpr Duration kStatusTimeout = kIndexCallTimeout;
+// With a mean free space below this fraction of the capacity, all servers are full, and their free
+// space differs by a few records. Leaving some out would narrow a new file for its whole lifetime,
+// although the next deletion frees space on all of them.
+constexpr double kMinMeanFreeFraction = 0.02;
 
 // Until then, the bandwidth of all servers matters more than an even fill.
 bool IsNearlyFull(const SpaceStatus& space) {
@@ -18,6 +22,7 @@ bool IsNearlyFull(const SpaceStatus& space) {
 // A server that stays near this fraction of the mean fills up together with the others.
 bool IsShortOfSpace(const SpaceStatus& space, std::uint64_t mean_available_bytes, bool was_short) {
   return IsNearlyFull(space) &&
+         mean_available_bytes >= kMinMeanFreeFraction * space.capacity_bytes &&
          space.available_bytes < mean_available_bytes * (was_short ? 0.7 : 0.6);
 }
 

@@ -1,3 +1,4 @@
+#include "redundancy/space_reporter.h"
 #include "simulation/scenario.h"
 
 namespace stripeflow::simulation {
@@ -30,6 +31,14 @@ TEST(GrowthTest, DoubledClusterFillsItsNewServersBeforeAnyWriteFails) {
   for (std::uint32_t count = 0; count < config.server_count; ++count) scenario.AddServer();
   ASSERT_TRUE(scenario.RunUntilHealthy());
   fill(0.93);
+}
+
+TEST(GrowthTest, AFullServerGetsNewFilesIfItsPeersAreFullToo) {
+  const SpaceStatus space{.capacity_bytes = 64 * kMiB, .available_bytes = 64 * kKiB};
+  for (const bool was_short : {false, true}) {
+    EXPECT_FALSE(IsShortOfSpace(space, /*mean_available_bytes=*/256 * kKiB, was_short));
+    EXPECT_TRUE(IsShortOfSpace(space, /*mean_available_bytes=*/2 * kMiB, was_short));
+  }
 }
 
 }  // namespace
