@@ -88,16 +88,19 @@ void ServerLink::StartProbe() {
   if (!std::exchange(is_probing_, true)) probes_.Spawn(RunProbe());
 }
 
-Task<> ServerLink::ReportProbeTimeouts(std::uint64_t initial_reply_count) {
+Task<> ServerLink::ReportProbeTimeouts() {
   for (;;) {
+    const std::uint64_t initial_reply_count = reply_count_;
     co_await SleepFor(loop_, pool_.options().probe_interval);
     if (reply_count_ == initial_reply_count) is_responsive_ = false;
   }
 }
 
-// The server may have failed over, or moved to another host.
-Task<> ServerLink::RefreshViewWhileSilent(std::uint64_t initial_reply_count) {
+// The server may have failed over, or moved to another host. Each interval counts separately,
+// because the server can answer an earlier request and then fail before it answers the probe.
+Task<> ServerLink::RefreshViewWhileSilent() {
   for (;;) {
+    const std::uint64_t initial_reply_count = reply_count_;
     co_await SleepFor(loop_, kHeartbeatInterval);
     if (reply_count_ == initial_reply_count) pool_.RefreshView();
   }
@@ -110,8 +113,8 @@ Task<> ServerLink::RunProbe() {
   ping.Start();
   TaskScope watchers;
   watchers.Spawn(DisconnectIfDead(channel_, pool_.options().probe_interval));
-  watchers.Spawn(ReportProbeTimeouts(initial_reply_count));
-  watchers.Spawn(RefreshViewWhileSilent(initial_reply_count));
+  watchers.Spawn(ReportProbeTimeouts());
+  watchers.Spawn(RefreshViewWhileSilent());
   const Result<PingReply> reply = co_await ping;
   if (reply.ok()) {
     RecordReply();

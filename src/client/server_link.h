@@ -51,8 +51,8 @@ class ServerLink {
  private:
   void CheckSilence();
   Task<> RunProbe();
-  Task<> ReportProbeTimeouts(std::uint64_t initial_reply_count);
-  Task<> RefreshViewWhileSilent(std::uint64_t initial_reply_count);
+  Task<> ReportProbeTimeouts();
+  Task<> RefreshViewWhileSilent();
   bool HasBacklog() const;
 
   ServerPool& pool_;

@@ -71,6 +71,7 @@ Task<Result<RangeSnapshot>> ShardDirectory::FindFragments(FileId file, std::vect
   }
   if (indexes.empty()) indexes.insert(0);
   std::vector<BucketPtr> buckets;
+  buckets.reserve(indexes.size());
   for (const std::uint64_t index : indexes) buckets.push_back(GetBucket({file, index}));
   for (const BucketPtr& bucket : buckets)
     SF_CO_RETURN_IF_ERROR(co_await WaitForLoad(*bucket, file));
@@ -105,10 +106,7 @@ Task<Result<std::vector<StoredFragment>>> ShardDirectory::ListFragments(FileId f
     request.keys.start = listing.end;
   }
   if (loaded->state.is_deleted) entries.clear();
-  // A failed write leaves copies without a location, which the cached buckets may lack.
-  for (const auto& [key, entry] : entries) {
-    for (Bucket* bucket : PrepareBuckets(file, entry.fragment)) AddEntry(*bucket, entry);
-  }
+  AddListedEntries(file, entries);
   std::vector<StoredFragment> fragments = ToStoredFragments(std::move(entries));
   fragments.resize(std::min(fragments.size(), limit));
   co_return fragments;
@@ -176,7 +174,7 @@ ShardDirectory::BucketPtr ShardDirectory::GetBucket(BucketKey key) {
   EvictBuckets();
   const auto [file, loads_file] = files_.try_emplace(key.first);
   if (loads_file) file->second = std::make_shared<File>(loop_);
-  const BucketPtr bucket = buckets_[key] = std::make_shared<Bucket>(loop_);
+  BucketPtr bucket = buckets_[key] = std::make_shared<Bucket>(loop_);
   bucket->file = file->second;
   ++bucket->file->bucket_count;
   bucket->use_position = use_order_.insert(use_order_.end(), key);
@@ -243,7 +241,7 @@ Task<Status> ShardDirectory::LoadBucket(BucketKey key, Bucket& bucket, bool load
   file.max_span = std::max(file.max_span, listing.max_span);
   const auto cached = buckets_.find(key);
   if (cached == buckets_.end() || cached->second.get() != &bucket) co_return Status();
-  for (const auto& [fragment_key, entry] : listing.entries) AddEntry(bucket, entry);
+  AddListedEntries(key.first, listing.entries);
   co_return Status();
 }
 
@@ -253,6 +251,14 @@ void ShardDirectory::MergeListedState(File& file, const FileState& listed) {
   file.state.Merge(listed);
   if (is_rebuilt_ && file.state.damage_marks != known_marks && file.state.HasDamagedBytes()) {
     file.state.Merge({.damage_marks = {{shard_, version_limit_}}});
+  }
+}
+
+// A failed write leaves copies without a location, which buckets that were loaded earlier lack. A
+// read can find a fragment in any of its buckets, but a fetch by key searches only the first.
+void ShardDirectory::AddListedEntries(FileId file, const FragmentMap& entries) {
+  for (const auto& [key, entry] : entries) {
+    for (Bucket* bucket : PrepareBuckets(file, entry.fragment)) AddEntry(*bucket, entry);
   }
 }
 

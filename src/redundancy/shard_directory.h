@@ -71,6 +71,7 @@ class ShardDirectory {
   Task<Result<MergedListing>> ListUncached(File& file, ListShardRequest request);
   Task<Result<RangeSnapshot>> FindUncached(FileId file, std::vector<Extent> ranges);
   void MergeListedState(File& file, const FileState& listed);
+  void AddListedEntries(FileId file, const FragmentMap& entries);
   void AddEntry(Bucket& bucket, const FragmentEntry& entry);
   // The cached buckets that the fragment belongs to. It raises the file's `max_span`.
   std::vector<Bucket*> PrepareBuckets(FileId file, const Fragment& fragment);

@@ -164,6 +164,61 @@ TEST_F(FailoverTest, ServerWithoutMetadataServiceLosesItsClients) {
   ExpectAllCallsSucceed();
 }
 
+TEST_F(FailoverTest, ClientFollowsAServerThatFailsBetweenAReplyAndItsProbe) {
+  config_.lease_duration = 10s;
+  config_.engine.avoids_stragglers = false;
+  Start(kNeverRebuilds);
+  ServerNode& home = scenario_->GetHome(*file_, 0);
+  home.drive().options() = {.min_latency = 100ms, .max_latency = 100ms};
+  const auto write = scenario_->Start(scenario_->client().Write(*file_, {{0, 100}}, kLongTimeout));
+  scenario_->RunFor(50ms);
+  // The data has arrived, but the probe never does.
+  scenario_->fabric().HoldBytes(scenario_->clients()[0]->host(), home.host());
+  home.SetPaused(true);
+  scenario_->RunFor(config_.engine.probe_interval + 200ms);
+  home.SetPaused(false);
+  scenario_->RunFor(500ms);
+  home.CutPower();
+  const Duration delay = scenario_->MeasureTime([&] { scenario_->Write(*file_, kWholeFile); });
+  EXPECT_LT(delay / 1ms, (config_.lease_duration + 6s) / 1ms);
+  SF_EXPECT_OK(scenario_->Wait(write));
+}
+
+// The acting owner loads the range of the fragment's first extent before the write, and that of its
+// second extent afterwards. A reader that cannot reach the delegate fetches the fragment by key.
+TEST_F(FailoverTest, FailedWriteThatSpansTwoCachedRangesIsReadable) {
+  config_.scan_page_size = 8;
+  config_.fabric.min_delay = config_.fabric.max_delay = 1ms;
+  Start(kNeverRebuilds);
+  std::uint64_t offset = 0;
+  while (&scenario_->GetHome(*file_, offset) != &GetServer(1)) offset += kStripeSize;
+  const Extent first = {offset, 100};
+  std::vector<Extent> later_extents;  // Several, so that the writes have different delegates.
+  for (std::uint64_t row = 4; row < 12; ++row)
+    later_extents.push_back({offset + row * config_.server_count * kStripeSize, 100});
+  GetServer(1).Kill();
+  WaitForFailover(1);
+  // A load searches back by the span of the widest known fragment.
+  SF_EXPECT_OK(scenario_->Run(
+      scenario_->client().Write(*file_, {first, later_extents.back()}, kLongTimeout)));
+  scenario_->RunFor(1min);
+  EXPECT_EQ(scenario_->GetSize(*file_, 1), kFileSize);
+  scenario_->Read(*file_, first, 1);
+  for (const auto& server : scenario_->servers())
+    server->drive().options() = {.min_latency = 20ms, .max_latency = 20ms};
+  for (const Extent& later : later_extents) {
+    const Status status = scenario_->Run(scenario_->client().Write(*file_, {first, later}, 15ms));
+    EXPECT_EQ(status.code(), ETIMEDOUT);
+    scenario_->RunFor(100ms);
+  }
+  for (ServerId id = 0; id < config_.server_count; ++id) {
+    if (id == 1 || id == GetShard(1).acting_owner) continue;
+    scenario_->fabric().Partition(scenario_->clients()[1]->host(), GetServer(id).host());
+  }
+  for (const Extent& later : later_extents)
+    EXPECT_EQ(scenario_->Read(*file_, later, 1).size(), later.size);
+}
+
 TEST_F(FailoverTest, DataMovesHomeAfterTheReturn) {
   ExpectOneLeaseOfDelay([&] { GetServer(1).CutPower(); });
   GetServer(1).Start();
