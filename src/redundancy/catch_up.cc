@@ -190,7 +190,10 @@ Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor
                               has_returned_};
     SF_CO_ASSIGN_OR_RETURN(const ScanReply reply,
                            co_await context_.peers.Call(peer, request, timeout));
-    if (reply.has_lost_records) AddLossyPeer(peer);
+    if (reply.has_lost_records) {
+      SF_CO_ASSIGN_OR_RETURN(const bool is_lossy, co_await RecheckLossyPeers(peer, timeout));
+      if (is_lossy) AddLossyPeer(peer);
+    }
     // The loss of one domain damages no file, but a deleted file may have had no server elsewhere.
     const bool may_lack_tombstones = reply.has_lost_records && context_.has_lost_records;
     SF_CO_RETURN_IF_ERROR(co_await marker_.RaiseLostFileIdLimit(
@@ -243,6 +246,35 @@ void CatchUp::RescanAbsentPeers() {
     unscanned_peers_.insert(peer);
     tasks_.Spawn(ScanPeer(peer));
   }
+}
+
+// Two losses exceed the parity only if their repairs overlap. A repair ends after a pass over each
+// of the peer's files, and a pass waits until this server has caught up on the file. A repaired
+// peer therefore shares no file with this server that still depends on a scan.
+Task<Result<bool>> CatchUp::RecheckLossyPeers(ServerId peer, Duration timeout) {
+  if (lossy_peers_.contains(peer)) co_return true;
+  const std::set<ServerId> earlier_peers = lossy_peers_;
+  for (const ServerId earlier_peer : earlier_peers) {
+    SF_CO_ASSIGN_OR_RETURN(const bool is_lossy, co_await QueryLostRecords(earlier_peer, timeout));
+    if (!is_lossy) lossy_peers_.erase(earlier_peer);
+  }
+  if (lossy_peers_.empty()) co_return true;
+  // The reply of `peer` may be older than the other losses.
+  co_return co_await QueryLostRecords(peer, timeout);
+}
+
+Task<Result<bool>> CatchUp::QueryLostRecords(ServerId peer, Duration timeout) {
+  if (!context_.peers.Contains(peer)) co_return false;
+  const ServerInfo& info = *context_.peers.view().FindServer(peer);
+  if (info.HasAbsentDisk()) {
+    co_return MakeError(kRetryError, "the disk of server={} is absent", peer);
+  }
+  if (info.IsActing()) co_return false;
+  const ScanRequest request{.requester = {context_.server_id(), context_.options.incarnation},
+                            .position = context_.options.repair_order->position};
+  SF_CO_ASSIGN_OR_RETURN(const ScanReply reply,
+                         co_await context_.peers.Call(peer, request, timeout));
+  co_return reply.has_lost_records;
 }
 
 void CatchUp::AddLossyPeer(ServerId peer) {

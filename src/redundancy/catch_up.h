@@ -53,6 +53,11 @@ class CatchUp {
   // kRetryError if the scan must wait for the peer's disk.
   Result<bool> CheckScanNeeded(ServerId peer);
   void RescanAbsentPeers();
+  // Removes the repaired peers from `lossy_peers_`. Returns whether to add `peer`, whose scan has
+  // reported lost records.
+  Task<Result<bool>> RecheckLossyPeers(ServerId peer, Duration timeout);
+  // Whether `peer` has lost records, and their repair is unfinished.
+  Task<Result<bool>> QueryLostRecords(ServerId peer, Duration timeout);
   void AddLossyPeer(ServerId peer);
   Status AddRecentFile(const ScannedFile& scanned);
   bool IsStateApplied(const ScannedFile& scanned) const;

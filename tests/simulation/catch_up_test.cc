@@ -1,3 +1,5 @@
+#include <set>
+
 #include "simulation/scenario.h"
 
 namespace stripeflow::simulation {
@@ -17,6 +19,52 @@ TEST(CatchUpTest, FinishesWhenEveryPageOfAPeerTakesLongerThanTheTimeout) {
   server.Start();
   const auto is_caught_up = [&] { return server.GetStatus().state == ServerState::kRebuilding; };
   EXPECT_TRUE(scenario.RunUntil(is_caught_up, 5min, "expected the end of the scan"));
+}
+
+// The returning server scans both peers during their repairs, but these do not overlap.
+TEST(CatchUpTest, ConsecutiveDiskLossesDuringTheScanAfterAReturnDamageNoFile) {
+  Scenario scenario({.server_count = 8});
+  TrackedFile& file = scenario.CreateFile("/file", /*stripe_count=*/3);
+  const Extent extent = {0, 12 * kStripeSize};
+  scenario.Write(file, extent);
+  scenario.RunFor(2 * kHeartbeatInterval);
+  ServerNode& home = scenario.GetHome(file, 0);
+  home.CutPower();
+  const auto get_acting_owner = [&] {
+    return scenario.GetView().FindServer(home.id())->shard.acting_owner;
+  };
+  ASSERT_TRUE(scenario.RunUntil([&] { return get_acting_owner() != kNoServer; }, 1min,
+                                "expected a failover"));
+  std::set<ServerId> other_ids = {0, 1, 2, 3, 4, 5, 6, 7};
+  for (const ServerId id : file.handle.layout.servers) other_ids.erase(id);
+  other_ids.erase(get_acting_owner());
+  ASSERT_FALSE(other_ids.empty());
+  // Only `second_peer` is in the file's server set, so the repair of `first_peer` needs no pass.
+  ServerNode& first_peer = *scenario.servers()[*other_ids.begin()];
+  const bool is_next_home_acting = scenario.GetHome(file, kStripeSize).id() == get_acting_owner();
+  ServerNode& second_peer = scenario.GetHome(file, (is_next_home_acting ? 2 : 1) * kStripeSize);
+  const auto wait_for_state = [&](ServerNode& server, ServerState state) {
+    return scenario.RunUntil([&] { return server.GetStatus().state == state; }, 1min,
+                             "expected a change of the server's state");
+  };
+
+  scenario.fabric().Partition(home.host(), second_peer.host());
+  scenario.fabric().Partition(first_peer.host(), second_peer.host());
+  first_peer.ReplaceDrive({});
+  first_peer.Start();
+  ASSERT_TRUE(wait_for_state(first_peer, ServerState::kCatchingUp));
+  home.Start();
+  ASSERT_TRUE(wait_for_state(home, ServerState::kCatchingUp));
+  scenario.RunFor(5s);
+  scenario.fabric().Heal(first_peer.host(), second_peer.host());
+  ASSERT_TRUE(wait_for_state(first_peer, ServerState::kHealthy));
+  ASSERT_EQ(home.GetStatus().state, ServerState::kCatchingUp);
+
+  second_peer.ReplaceDrive({});
+  second_peer.Start();
+  scenario.fabric().Heal(home.host(), second_peer.host());
+  ASSERT_TRUE(scenario.RunUntilHealthy());
+  EXPECT_EQ(scenario.Read(file, extent, 1).size(), 12 * kStripeSize);
 }
 
 }  // namespace
