@@ -1,5 +1,6 @@
 #include "meta/placement.h"
 
+#include <algorithm>
 #include <numeric>
 #include <set>
 
@@ -74,7 +75,8 @@ Result<Layout> ChooseLayout(const ClusterView& view, FileId id, std::uint32_t st
       {layout.stripe_count + GetSpareCount(layout.redundancy), usable.size(), kMaxServerSetSize});
   const std::size_t start_index = GetStartIndex(id, layout.stripe_count, usable.size());
   usable = InterleaveDomains(view, std::move(usable));
-  std::ranges::rotate(usable, usable.begin() + start_index);
+  // clang 14 cannot compile the std::ranges::subrange that std::ranges::rotate returns.
+  std::rotate(usable.begin(), usable.begin() + start_index, usable.end());
   layout.servers.assign(usable.begin(), usable.begin() + set_size);
   if (layout.redundancy != Redundancy::kParity || view.CountDomains() == 1) return layout;
   AddMissingDomains(view, std::span(usable).subspan(set_size), layout);
