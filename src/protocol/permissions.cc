@@ -88,7 +88,7 @@ Status CheckUpdate(const Caller& caller, const FileInfo& file, const SetAttribut
   if ((mode | (file.mode & (S_ISUID | S_ISGID))) != file.mode || update.striping)
     return CheckOwner(caller, file);
   if (!update.access_time_ns && !update.modification_time_ns) return {};
-  const Status status = CheckOwner(caller, file);
+  Status status = CheckOwner(caller, file);
   if (status.ok() || !update.has_current_times) return status;
   return CheckAccess(caller, Permissions::FromFile(file), W_OK);
 }

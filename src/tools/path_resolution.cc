@@ -31,7 +31,7 @@ class PathWalk {
   }
 
   Result<Location> FollowSymlinks(const Location& location) {
-    SF_ASSIGN_OR_RETURN(const Location entry, ResolveEntry(location));
+    SF_ASSIGN_OR_RETURN(Location entry, ResolveEntry(location));
     const Result<Symlink> link = ReadSymlink(entry);
     if (link.status().code() == EINVAL || link.status().code() == ENOENT) return entry;
     SF_RETURN_IF_ERROR(link);
