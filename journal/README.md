@@ -85,4 +85,6 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 - [The history checker on real processes](history-checker.md)
 - [How `stripeflow bench` measures](benchmark-method.md)
 - [Baseline](baseline.md)
+- [Figures of release 0.2.0](figures-0.2.0.md)
+- [Failover and the host engine on 64 machines](machines-0.3.0.md)
 - [64 servers and 4,000 processes on separate machines](full-fan-in.md)

@@ -1,0 +1,91 @@
+# Failover and the host engine on 64 machines
+
+The hardware is that of [Scale](../docs/scale.md). Rates are MiB/s through `run`, from single runs. This entry has the
+intermediate and the bad runs, and what each taught.
+
+## Healthy runs
+
+| Commit | 4 MiB write, read | 1 MiB shared | Strided 47,008 B | Slowest of 4,000 creates |
+|---|---|---|---|--:|
+| 9275fa7, with the host engine | 5,790, 5,938 | 5,376, 5,442 | 1,712, 3,697 | 9.9 s |
+| 8fcb456, also with shared parity, read-ahead and the disk scheduler | 5,943, 6,234 | 5,244, 5,921 | 2,485, 4,076 | 7.6 s |
+
+The healthy runs handed off no byte, against up to 1.6% in 0.2.0, without a change to the detector. The likely cause is that a
+server now has 80 connections instead of 4,000. The strided rate between the opens and the tail is 3,200, half of raw.
+
+The second run that "did not end" in 0.2.0 was probably its cleanup: with 16 servers on b6706a2, one mount took 100 s to unlink
+1,000 files, one at a time under the kernel's directory lock. These runs removed each checkpoint with `stripeflow rm -r`, in 2 s.
+
+## A lost server
+
+| Commit | Fault | Slowest call | Observed |
+|---|---|--:|---|
+| b6706a2, 16 servers | Power loss | 15.2 s | Then 1,250 to 1,370 of 1,470 |
+| 9275fa7 | Power loss | 16.8 s | Then about 5,750 of 6,000. The degraded restart gave 4,975. |
+| 8fcb456 | The machine is destroyed | **63.3 s** | Most hosts resumed after 14 s, but some stalled until their connections timed out. |
+| Clients on 6fe6c33 | The machine is destroyed | 17.5 s | |
+
+A host that has lost power still answers with resets here, and a destroyed one is silent, so only the second kind showed the
+stall. The simulator had found its cause minutes earlier, in 1 of 108,000 seeds: a client stopped refreshing its view if the server
+answered one request after a probe had started. Test silent failures, not only refused connections.
+
+| Rebuild | MiB/s |
+|---|--:|
+| 16 servers, idle, b6706a2 | 40 |
+| 64 servers, idle, 4,000 files, 9275fa7 | 24, falling to 14 |
+| The same with 128 files in progress, 8fcb456 | 35 |
+| 12 servers on 6 hosts under `check`'s overwrites, 8fcb456 | 0.3 to 0.4 |
+
+The last row is an open defect. After one host was destroyed, one shard took 133 s for 53 MiB, and the other had rebuilt 75 MiB after
+265 s. No call failed, but the cluster stayed unprotected. It was not diagnosed.
+
+## Restart from arrays
+
+| Commit | Case | MiB/s | Of raw |
+|---|---|--:|--:|
+| b1872ef | 4,000 readers; capped before the start | 3,918 | 61% |
+| b1872ef | 3,040 readers after the rewrite | 2,394 | 37% |
+| 8fcb456 | 4,000 readers; capped after the write | 5,194 | 81% |
+| 8fcb456 | 3,040 readers after 65 s of idle time | 2,087 | 33% |
+
+The guest splits a request at about 256 KiB, so the first runs of 320 KiB cost two operations each, and a rewrite that started after
+2 s of idle time ran in the gap before the restart. Both were changed between the commits. In the last row, nobody checked that the
+rewrite had ended, and its flat rate is close to one operation for each unit. The model in virtual time predicts 81 to 90%, so it lacks
+something that the machines have.
+
+## Against 0.2.0 on one host
+
+32 cores, 16 disks of 100 MiB/s, 256 processes, parity; three alternating runs of each release.
+
+| Workload | 0.2.0 | 8fcb456 | Median |
+|---|---|---|--:|
+| C API, flash, 1 MiB, write | 1,390, 1,389, 1,390 | 1,392, 1,351, 1,396 | +0.1% |
+| Its restart | 1,553, 1,569, 1,543 | 1,546, 1,544, 1,542 | -0.5% |
+| Flash, 16 MiB, write | 1,408, 1,436, 1,476 | 1,456, 1,436, 1,442 | +0.4% |
+| Its restart | 1,557, 1,595, 1,574 | 1,536, 1,548, 1,544 | -1.9% |
+| Array, 16 MiB, write | 1,436, 1,472, 1,443 | 1,424, 1,441, 1,421 | -1.3% |
+| Its restart | 1,578, 1,554, 1,546 | 1,487, 1,573, 1,579 | +1.2% |
+| `run`, shared, 1 MiB, write | 1,367, 1,379, 1,378 | 1,370, 1,368, 1,369 | -0.7% |
+| Its restart | 1,504, 1,555, 1,443 | 1,587, 1,572, 1,576 | +4.8% |
+| `run`, 1 KiB to 8 MiB, write | 1,375, 1,397, 1,407 | 1,402, 1,400, 1,401 | +0.3% |
+| Its restart | 1,471, 1,557, 1,486 | 1,582, 1,580, 1,573 | +6.3% |
+| `run`, strided, write | 356, 590, 600 | 406, 459, 369 | -31% |
+| Its restart | 745, 884, 873 | 1,459, 1,438, 1,447 | +66% |
+| `dd bs=8k` through the mount, MB/s | 24, 29, 27 | 181, 185, 175 | 6.8x |
+| 2,000 unlinks, s | 18.9, 16.8, 15.1 | 13.9, 14.0, 13.9 | -17% |
+
+The strided write has 1.20 disk bytes for each byte instead of 1.87, and 6.3 server CPU s/GB instead of 15.5, yet it is slower.
+Sharing parity puts all of a file's small writes on one event loop of the mount, which [saturates](small-writes.md). That does not
+show with 50 ranks on a host, and does with 256.
+
+## Random seeds
+
+The simulator found faults at 1 in 5,000 to 20,000 seeds after the few hundred that each change had passed, so 100,000 need a machine farm
+and several rounds.
+
+| Commit | Seeds | Failed | Kinds |
+|---|--:|--:|---|
+| d277b54 | 15,600 | 3 | A size that changed between two reads; two faults of the harness |
+| b1872ef or later | about 70,000 | 10 | A log cut inside a header, a wrong size, needless failovers, the harness |
+| 08ff1ec | about 48,000 | 3 | Tombstones lost with a whole domain; two that the previous round had found |
+| 8fcb456 | 108,000 | 5 | A spurious `EIO` from an acting owner (3), the stall above, needless damage marks |
