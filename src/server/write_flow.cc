@@ -55,7 +55,6 @@ WriteFlow::WriteFlow(WriteResources& resources, StreamId stream_id, const WriteR
       open_time_(resources.context.loop.Now()),
       is_parity_(request.is_parity),
       mark_(request.mark),
-      chunk_count_(request.chunk_count),
       ungranted_count_(request.chunk_count),
       unreceived_count_(request.chunk_count) {}
 

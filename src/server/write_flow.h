@@ -56,7 +56,6 @@ class WriteFlow final : public Flow {
   const TimePoint open_time_;
   const bool is_parity_;
   std::optional<SizeMark> mark_;  // Reset once it is appended.
-  const std::uint32_t chunk_count_;
   std::uint32_t ungranted_count_;
   std::uint32_t unreceived_count_;
   std::uint32_t credit_count_ = 0;
