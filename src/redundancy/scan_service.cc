@@ -182,7 +182,11 @@ Task<Result<ScanReply>> ScanService::HandleScan(CallContext& call, ScanRequest r
   // The requester has timed out, and its retry is further back in the queue.
   if (!call.session->is_open()) co_return MakeError(ENOTCONN, "the session is closed");
   ScanPageBuilder builder(context_, request);
-  co_return co_await builder.Build();
+  SF_CO_ASSIGN_OR_RETURN(ScanReply reply, co_await builder.Build());
+  // A later incarnation may have finished the requester's repair. The requester would count this
+  // server's `has_lost_records` as a concurrent loss, and mark intact files as damaged.
+  SF_CO_RETURN_IF_ERROR(context_.peers.CheckFence(request.requester));
+  co_return std::move(reply);
 }
 
 }  // namespace stripeflow
