@@ -1,6 +1,7 @@
 #include "store/log_verifier.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace stripeflow {
 namespace {
@@ -10,6 +11,10 @@ Status MakeMismatchError(const LogCursor& cursor) {
                    "the log is older than the index or truncated: segment={} has no batch of "
                    "generation={} at offset={}",
                    cursor.segment, cursor.generation, cursor.offset);
+}
+
+bool IsBefore(const LogCursor& left, const LogCursor& right) {
+  return std::pair(left.generation, left.offset) < std::pair(right.generation, right.offset);
 }
 
 }  // namespace
@@ -56,6 +61,8 @@ Task<Result<LogPosition>> LogVerifier::VerifySegment(SegmentUsage usage) {
         header.position() > head_.previous_position || geometry_.GetDiskEnd(*batch) > log_size_) {
       co_return MakeMismatchError(cursor);
     }
+    // A branch that an earlier rollback abandoned has lower positions, but does not reach `head_`.
+    if (header.next != head_ && !IsBefore(header.next, head_)) co_return MakeMismatchError(cursor);
     cursor = header.next;
   }
   co_return previous_position;

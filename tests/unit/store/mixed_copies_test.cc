@@ -129,6 +129,21 @@ TEST_P(MixedCopiesTest, TheIndexOfAnAbandonedBranchOfTheLog) {
   EXPECT_ERROR(ENOENT, server_.Verify(MakeChunks(200, 1).front()));
 }
 
+// The abandoned branch is longer, and all its positions are lower than that of the index.
+TEST_P(MixedCopiesTest, TheSegmentsOfAnAbandonedBranchOfTheLog) {
+  const DriveContents branch_point = server_.TakeCopy();
+  EXPECT_OK(server_.AppendAll(MakeChunks(200, 4 * kChunkCount)));
+  const DriveContents abandoned = server_.TakeCopy();
+  server_.Kill();
+  server_.drive.contents() = branch_point;
+  ASSERT_OK(server_.Restart());
+  ASSERT_OK(server_.AppendAll(MakeChunks(300, 3 * GetParam())));
+  ASSERT_OK(server_.RunTask(server_.store->Close()));
+  server_.Kill();
+  server_.drive.contents() = MixContents(server_.drive.contents(), abandoned, {.segments = true});
+  EXPECT_ERROR(kIndexDamagedError, server_.Open());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, MixedCopiesTest, testing::Range<std::uint64_t>(1, 13));
 
 TEST(TruncatedLogTest, ALogThatEndsWithinAHeaderDoesNotMatchItsIndex) {
