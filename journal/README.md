@@ -38,6 +38,7 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 
 - [Catch-up after a crash or a lost disk](catch-up.md)
 - [Failover: an acting owner without a disk](failover.md)
+- [Consecutive disk losses after a return](consecutive-losses-after-a-return.md)
 - [Failure domains](failure-domains.md)
 - [Freeing overwritten data under immutable parity](reconciler.md)
 - [Overwritten data on full disks](full-disks.md)

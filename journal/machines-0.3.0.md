@@ -86,6 +86,6 @@ and several rounds.
 | Commit | Seeds | Failed | Kinds |
 |---|--:|--:|---|
 | d277b54 | 15,600 | 3 | A size that changed between two reads; two faults of the harness |
-| b1872ef or later | about 70,000 | 10 | A log cut inside a header, a wrong size, needless failovers, the harness |
-| 08ff1ec | about 48,000 | 3 | Tombstones lost with a whole domain; two that the previous round had found |
+| b1872ef or soon after | about 70,000 | 10 | A log cut inside a header, wrong sizes, needless failovers, a timeout on a full disk, the harness |
+| 08ff1ec | about 48,000 | 3 | Tombstones lost with a whole domain; two that resembled the previous round's |
 | 8fcb456 | 108,000 | 5 | A spurious `EIO` from an acting owner (3), the stall above, needless damage marks |
