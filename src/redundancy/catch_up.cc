@@ -21,6 +21,11 @@ constexpr std::size_t kMaxSlowPeerCount = 2;
 constexpr Duration kStallTime = 1s;
 constexpr Duration kRangeRetryDelay = 100ms;
 
+Task<> ReplayFileEvents(RedundancyContext& context) {
+  const auto apply_events = [&context] { return context.host.SyncFileEvents(); };
+  co_await RetryUntilDone(context, "the replay of file events", apply_events);
+}
+
 }  // namespace
 
 CatchUp::CatchUp(RedundancyContext& context, DamageMarker& marker)
@@ -134,8 +139,7 @@ std::optional<ServerId> CatchUp::FindUnscannedPeer(const Layout& layout) const {
 Task<> CatchUp::Run() {
   co_await SleepFor(context_.loop, 0s);  // The host may still be under construction.
   // Events come first: one that leaves the log before this call has reached every peer.
-  const auto apply_events = [this] { return context_.host.SyncFileEvents(); };
-  co_await RetryUntilDone(context_, "the replay of file events", apply_events);
+  co_await ReplayFileEvents(context_);
 
   co_await FinishScan(context_.server_id());
   // Starting after this server's id spreads the scans of a cluster that restarts all at once.
@@ -155,6 +159,9 @@ Task<> CatchUp::ScanPeer(ServerId peer) {
     co_return status;
   };
   co_await RetryUntilDone(context_, fmt::format("the scan of server={}", peer), scan_pages);
+  // The peer drops the marks that precede a truncate, and sends truncates only to a stale disk.
+  // Until a truncate that committed during the scan is applied here, the size may be too small.
+  if (!recent_files_.empty()) co_await ReplayFileEvents(context_);
   co_await FinishScan(peer);
 }
 

@@ -21,6 +21,44 @@ TEST(CatchUpTest, FinishesWhenEveryPageOfAPeerTakesLongerThanTheTimeout) {
   EXPECT_TRUE(scenario.RunUntil(is_caught_up, 5min, "expected the end of the scan"));
 }
 
+// The peer has dropped the only copy of the size mark for a truncate that the home has not applied.
+TEST(CatchUpTest, SizeSurvivesATruncateDuringTheScanAfterAnUndetectedRollback) {
+  Scenario scenario({.server_count = 2, .meta_count = 1, .has_failover = false});
+  TrackedFile& file = scenario.CreateFile();
+  ServerNode& home = scenario.GetHome(file, 0);
+  ServerNode& peer = scenario.GetHome(file, kStripeSize);
+  const auto& meta_host = scenario.metas()[0]->host();
+  const simulator::DriveContents snapshot = home.drive().contents();
+  scenario.fabric().Partition(home.host(), meta_host);  // No heartbeat publishes the write.
+  scenario.Write(file, {0, kStripeSize});
+  home.ReplaceDrive(snapshot);
+  scenario.fabric().Heal(home.host(), meta_host);
+  scenario.fabric().Partition(home.host(), peer.host());
+  home.Start();
+  ASSERT_TRUE(scenario.RunUntil([&] { return home.GetStatus().state == ServerState::kCatchingUp; },
+                                1min, "expected the start of the catch-up"));
+  scenario.RunFor(100ms);
+
+  scenario.fabric().Partition(home.host(), meta_host);
+  constexpr std::uint64_t kTruncatedSize = kStripeSize / 2;
+  const auto truncate = scenario.Start(scenario.client().Truncate(file, kTruncatedSize, 1min));
+  scenario.RunFor(100ms);
+  scenario.fabric().Heal(home.host(), peer.host());
+  const auto query_size = [&] {
+    return scenario.Run(
+        scenario.CallServer(home, SizeRequest{file.id()}, scenario.simulator.Now() + 2s));
+  };
+  const Result<SizeReply> early_reply = query_size();
+  if (early_reply.ok()) {
+    EXPECT_GE(early_reply->size, kTruncatedSize);
+  }
+
+  scenario.fabric().Heal(home.host(), meta_host);
+  SF_EXPECT_OK(scenario.Wait(truncate));
+  ASSERT_TRUE(scenario.RunUntilHealthy());
+  EXPECT_EQ(scenario.Read(file, {0, kStripeSize}, 1).size(), kTruncatedSize);
+}
+
 // The returning server scans both peers during their repairs, but these do not overlap.
 TEST(CatchUpTest, ConsecutiveDiskLossesDuringTheScanAfterAReturnDamageNoFile) {
   Scenario scenario({.server_count = 8});
