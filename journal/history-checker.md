@@ -286,3 +286,28 @@ Commits b1872ef and 08ff1ec, with `--new-cluster`, on one host with a load avera
 
 `--faults migrate-files` did find stale reads on 08ff1ec, in 7 of 24 runs: 6def8f9 had dropped the check for a replaced file
 from the read path, and read leases and seeks never had it. With the fix (8fcb456), none of 24 runs had a violation.
+
+## Runs of 30 minutes on 8fcb456
+
+Each `--new-cluster` run had its own 4-core machine and `--capacity 512MiB`. None had a violation. Later commits fix faults that
+the simulator found, and did not get such a run.
+
+| Options | Calls | Faults |
+|---|--:|--:|
+| `--seed 31` | 323,815 | 439 |
+| `--seed 32 --redundancy none` | 194,281 | 1,001 |
+| `--seed 33 --servers 8 --failure-domains 4` | 296,941 | 403 |
+| `--seed 34 --servers 4 --mount-count 2 --call-interval 20ms` | 210,782 | 554 |
+| `--seed 35 --servers 8 --failure-domains 4 --mount-count 2 --threads 4`, under `run` | 234,819 | 212 |
+| `--seed 36 --servers 5 --faults lose-servers,drain,kill-client,pause-client,slow-server --fault-interval 1s` | 316,733 | 196 |
+| `--seed 37 --servers 4`, with the faults of disks, logs, indexes and etcd's disks | 360,392 | 139 |
+| `--seed 38 --call-mix sizes --shared-files 2 --threads 8 --processes 4 --fault-interval 1s` | 841,628 | 388 |
+| `--seed 39 --call-mix sequential --file-size 1MiB --mount-count 2 --fault-interval 1s` | 4,366,955 | 871 |
+| 12 machines: the library, and two mounts under `run`, on each of two clients | 521,067 | 22 |
+
+Seed 36 had 16 `ENOSPC` calls, which were not diagnosed. The 12 machines had power losses, pauses and partitions, then a reboot of each
+storage host in turn, and then lost one host with two servers for good. Its rebuild was too slow to allow a second loss. A third client's
+machine stopped answering after about 8 minutes for an unknown reason, and its record is lost.
+
+Three more runs on one busy host had 337,057 calls, 2,200 faults and no violation. A fourth, with faults of whole hosts, **failed** in
+its 23rd minute: a drain of 55 MiB had not ended after 300 s, because [client load starves the rebuild](machines-0.3.0.md#a-lost-server).

@@ -37,7 +37,9 @@ answered one request after a probe had started. Test silent failures, not only r
 | 12 servers on 6 hosts under `check`'s overwrites, 8fcb456 | 0.3 to 0.4 |
 
 The last row is an open defect. After one host was destroyed, one shard took 133 s for 53 MiB, and the other had rebuilt 75 MiB after
-265 s. No call failed, but the cluster stayed unprotected. It was not diagnosed.
+265 s. No call failed, but the cluster stayed unprotected. On one host, such a rebuild had not ended after 192 s, and ended within 1 s once
+the workload paused, so it is starvation. The suspect, from reading: `PassScheduler::WaitForSlot` is not FIFO and runs under the scope's
+lock, so a repair can wait behind a reclamation pass that never gets a slot.
 
 ## Restart from arrays
 
@@ -89,3 +91,16 @@ and several rounds.
 | b1872ef or soon after | about 70,000 | 10 | A log cut inside a header, wrong sizes, needless failovers, a timeout on a full disk, the harness |
 | 08ff1ec | about 48,000 | 3 | Tombstones lost with a whole domain; two that resembled the previous round's |
 | 8fcb456 | 108,000 | 5 | A spurious `EIO` from an acting owner (3), the stall above, needless damage marks |
+| 6e83d0d | 101,520 | 3 | Segments of an abandoned branch of the log (2); damage marks from a superseded process |
+| ef6a8e7 | 101,500 | 1 | Seed 50098277, open |
+
+The wrong size of the second round was a truncate that committed during a catch-up scan, fixed in ef6a8e7.
+
+In seed 50098277, two reads of an idle file differ, on two servers after several failed writes and a short failover. It resembles
+the first round's, where a failed write had left its size mark on one server and either server could answer the size. That is not confirmed.
+
+Gaps that were found by reading, and not reproduced:
+
+- `LogVerifier` does not compare the segment boundaries before the index's head.
+- `DamageRequest` and `ProbeRequest` do not carry the sender's incarnation, so a superseded process might still store a damage mark.
+- `CheckScanNeeded` can wait for an absent disk because of a peer whose repair has ended.
