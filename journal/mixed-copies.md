@@ -44,3 +44,20 @@ RocksDB resumes after an error (it treats `EDQUOT` as fatal).
 
 A random run had a truncated log pass as current. By our reading, the cut fell within a header of several blocks: its first
 block had the right `log_id`, so it counted as flipped bits. A header that extends past the end of the file is now a mismatch.
+
+## Segment boundaries, and an interrupted restore
+
+Each segment was verified alone. Two branches of a log use the same segments under the same generations, so the segments of an
+abandoned branch before a current head passed (12 of 12 seeds of a directed test). Looking for siblings gave a second case: a
+restore that stops halfway leaves old segments behind a current superblock and head, and the last segment in the file, which
+was the only witness, can be the same in both copies.
+
+| Option | Result |
+|---|---|
+| Compare each segment's end with the next one's start | Not enough alone: the next generation is often dead and reused |
+| Look up every entry of a verified segment in the index | Complete, but a stale disk would need a lookup for each of its fragments |
+| **Boundaries where the next generation is verified, and otherwise the sum of the live entries against the index's `live_size`** | Chosen. No format change. |
+| **Also verify each segment that is newer than all behind it in the file** | Chosen. If any segment behind a cut is outdated, the newest one behind it is. Rotation leaves two such segments; the limit is 16. |
+
+No start that reads a bounded part of the log can find an arbitrary replaced segment, since it may be one that was not read.
+Such a segment never gives wrong data, because the index holds each record's checksum. It is damage for reads and scrubs.

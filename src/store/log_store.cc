@@ -83,7 +83,8 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
   Task<Status> VerifyAllSegments() override {
     // Recovery has verified them.
     if (has_lost_records_) co_return Status();
-    LogVerifier verifier(device_, geometry_, segments_.ListUsedSegments(), segments_.head());
+    LogVerifier verifier(loop_, device_, *devices_.executor, *devices_.index, geometry_,
+                         segments_.ListUsedSegments(), segments_.head());
     const Status status = co_await verifier.VerifyAll();
     if (status.code() != kIndexDamagedError) co_return status;
     const LogPosition next_position = GetPosition() + 1;

@@ -3,8 +3,14 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/run_on_executor.h"
+#include "store/index_queries.h"
+
 namespace stripeflow {
 namespace {
+
+// Rotating checkpoints leave two, and cleaning leaves about the logarithm of the segment count.
+constexpr std::size_t kMaxSuffixMaximumCount = 16;
 
 Status MakeMismatchError(const LogCursor& cursor) {
   return MakeError(kIndexDamagedError,
@@ -19,13 +25,18 @@ bool IsBefore(const LogCursor& left, const LogCursor& right) {
 
 }  // namespace
 
-LogVerifier::LogVerifier(LogDevice& device, const LogGeometry& geometry,
-                         std::vector<SegmentUsage> segments, const LogCursor& head)
-    : reader_(device, geometry),
+LogVerifier::LogVerifier(EventLoop& loop, LogDevice& device, Executor& executor, Index& index,
+                         const LogGeometry& geometry, std::vector<SegmentUsage> segments,
+                         const LogCursor& head)
+    : loop_(loop),
+      reader_(device, geometry),
+      executor_(executor),
+      index_(index),
       log_size_(device.GetInitialSize()),
       geometry_(geometry),
       segments_(std::move(segments)),
-      head_(head) {
+      head_(head),
+      verified_start_(head) {
   std::erase_if(segments_, [&](const SegmentUsage& usage) {
     if (usage.generation > head.generation) return true;
     return usage.generation == head.generation ? head.offset == 0 : usage.live_size == 0;
@@ -34,38 +45,87 @@ LogVerifier::LogVerifier(LogDevice& device, const LogGeometry& geometry,
 }
 
 Task<Status> LogVerifier::VerifyAfter(LogPosition position) {
-  const auto last_in_file = std::ranges::max_element(segments_, {}, &SegmentUsage::segment);
-  auto next = segments_.begin();
-  for (bool is_done = false; next != segments_.end() && !is_done; ++next) {
-    SF_CO_ASSIGN_OR_RETURN(const LogPosition previous_position, co_await VerifySegment(*next));
-    is_done = previous_position < position;
+  std::size_t verified_count = 0;
+  // The second covered segment shows that the first one continues the same branch of the log.
+  for (int covered_count = 0; verified_count < segments_.size() && covered_count < 2;
+       ++verified_count) {
+    SF_CO_ASSIGN_OR_RETURN(const LogPosition previous_position,
+                           co_await VerifySegment(segments_[verified_count]));
+    if (previous_position < position) ++covered_count;
   }
-  if (next == segments_.end() || last_in_file < next) co_return Status();
-  co_return (co_await VerifySegment(*last_in_file)).status();
+  const std::vector<std::size_t> indices = ListSuffixMaxima();
+  for (const std::size_t index : indices) {
+    if (index < verified_count) continue;
+    SF_CO_RETURN_IF_ERROR((co_await VerifySegment(segments_[index])).status());
+  }
+  co_return Status();
+}
+
+std::vector<std::size_t> LogVerifier::ListSuffixMaxima() const {
+  std::vector<std::size_t> indices;
+  for (std::size_t index = 0; index < segments_.size(); ++index) {
+    if (!indices.empty() && segments_[index].segment < segments_[indices.back()].segment) continue;
+    // The last segment of the file always stays in the list, because it shows a truncation.
+    if (indices.size() == kMaxSuffixMaximumCount) indices.pop_back();
+    indices.push_back(index);
+  }
+  return indices;
 }
 
 Task<Result<LogPosition>> LogVerifier::VerifySegment(SegmentUsage usage) {
-  LogCursor cursor{.generation = usage.generation, .segment = usage.segment};
-  LogPosition previous_position = head_.previous_position;
+  const std::optional<LogCursor> successor = std::exchange(verified_start_, std::nullopt);
+  const bool has_successor =
+      successor && successor->generation == usage.generation + (successor->offset == 0 ? 1 : 0);
+  LogCursor start{usage.generation, usage.segment, 0, head_.previous_position};
+  LogCursor cursor = start;
+  std::uint64_t live_size = 0;
   while (cursor.segment == usage.segment && cursor != head_) {
-    SF_CO_ASSIGN_OR_RETURN(const std::optional<LogBatch> batch, co_await reader_.ReadBatch(cursor));
+    SF_CO_ASSIGN_OR_RETURN(std::optional<LogBatch> batch, co_await reader_.ReadBatch(cursor));
     if (!batch) {
       SF_CO_ASSIGN_OR_RETURN(const bool is_damaged, co_await reader_.IsHeaderDamaged(cursor));
-      if (is_damaged) break;
+      if (is_damaged) co_return start.previous_position;
       co_return MakeMismatchError(cursor);
     }
     const BatchHeader& header = batch->header;
-    if (cursor.offset == 0) previous_position = header.start.previous_position;
+    if (cursor.offset == 0) cursor = start = header.start;
     // A log that was rolled back and continued reuses generations, but not positions.
-    if ((cursor.offset != 0 && header.start != cursor) ||
-        header.position() > head_.previous_position || geometry_.GetDiskEnd(*batch) > log_size_) {
+    if (header.start != cursor || header.position() > head_.previous_position ||
+        geometry_.GetDiskEnd(*batch) > log_size_) {
       co_return MakeMismatchError(cursor);
     }
     // A branch that an earlier rollback abandoned has lower positions, but does not reach `head_`.
     if (header.next != head_ && !IsBefore(header.next, head_)) co_return MakeMismatchError(cursor);
     cursor = header.next;
+    if (has_successor) continue;
+    Task<Result<std::uint64_t>> sum = SumLiveCharges(std::move(*batch));
+    SF_CO_ASSIGN_OR_RETURN(const std::uint64_t charge, co_await sum);
+    live_size += charge;
   }
-  co_return previous_position;
+  if (has_successor && cursor != *successor) {
+    co_return MakeError(kIndexDamagedError,
+                        "the log mixes two copies: segment={} ends at position={:#x}, but "
+                        "segment={} follows position={:#x}",
+                        usage.segment, cursor.previous_position, successor->segment,
+                        successor->previous_position);
+  }
+  if (!has_successor && live_size != usage.live_size) {
+    co_return MakeError(kIndexDamagedError,
+                        "the log mixes two copies: segment={} has live_size={}, expected {}",
+                        usage.segment, live_size, usage.live_size);
+  }
+  verified_start_ = start;
+  co_return start.previous_position;
+}
+
+Task<Result<std::uint64_t>> LogVerifier::SumLiveCharges(LogBatch batch) {
+  return RunOnExecutor(
+      loop_, executor_, [&index = index_, batch = std::move(batch)]() -> Result<std::uint64_t> {
+        SF_ASSIGN_OR_RETURN(const std::vector<LogEntry> entries,
+                            index_queries::FindLiveEntries(*index.TakeSnapshot(), batch));
+        std::uint64_t charge = 0;
+        for (const LogEntry& entry : entries) charge += GetCharge(entry.record);
+        return charge;
+      });
 }
 
 }  // namespace stripeflow

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
+#include "base/executor.h"
 #include "store/batch_reader.h"
 #include "store/index_schema.h"
 
@@ -10,28 +12,41 @@ namespace stripeflow {
 // Checks that the log holds the batches which the index has applied. Their positions alone do not
 // show it: a restore or a copy can replace the log, or a part of it, and keep the index.
 //
-// It reads only headers. A header with flipped bits is damage to one batch and no mismatch.
+// A segment matches if its batches lead to the index's head or to a segment that matches, or else
+// if they describe all the live records that the index has in it. It reads only headers. A header
+// with flipped bits is damage to one batch and no mismatch.
 class LogVerifier {
  public:
-  // `segments` describe the index. Batches from `head` on are not verified.
-  LogVerifier(LogDevice& device, const LogGeometry& geometry, std::vector<SegmentUsage> segments,
+  // `segments` describe `index`, which must not change meanwhile. Batches from
+  // `head` on are not verified.
+  LogVerifier(EventLoop& loop, LogDevice& device, Executor& executor, Index& index,
+              const LogGeometry& geometry, std::vector<SegmentUsage> segments,
               const LogCursor& head);
 
-  // Verifies the segments in use that have batches after `position`, the latest one before them,
-  // and the last one in the file. Returns kIndexDamagedError for a mismatch.
+  // Verifies the segments in use that have batches after `position`, the latest two before them,
+  // and those of ListSuffixMaxima. Returns kIndexDamagedError for a mismatch.
   Task<Status> VerifyAfter(LogPosition position);
   Task<Status> VerifyAll() { return VerifyAfter(0); }
 
  private:
+  // Indices into `segments_` of a bounded number of segments whose generation exceeds that of all
+  // behind them in the file. If the file's end is outdated from any offset on, one of them is.
+  std::vector<std::size_t> ListSuffixMaxima() const;
   // Returns the position that precedes the segment.
   Task<Result<LogPosition>> VerifySegment(SegmentUsage usage);
+  Task<Result<std::uint64_t>> SumLiveCharges(LogBatch batch);
 
+  EventLoop& loop_;
   BatchReader reader_;
+  Executor& executor_;
+  Index& index_;
   const std::uint64_t log_size_;
   const LogGeometry geometry_;
   // Those with live records and that of the head, the latest first.
   std::vector<SegmentUsage> segments_;
   const LogCursor head_;
+  // The start of the segment that was verified last, unless it had a damaged header.
+  std::optional<LogCursor> verified_start_;
 };
 
 }  // namespace stripeflow

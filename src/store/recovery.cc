@@ -112,8 +112,8 @@ class Recovery {
   // The replay has read the batches from `head` on.
   Task<Status> VerifyIndexedBatches(const RecoveredLog& log, LogCursor head) {
     const Superblock& superblock = log.superblock;
-    LogVerifier verifier(device_, {superblock.log_id, superblock.segment_size},
-                         log.summary.segments, head);
+    LogVerifier verifier(loop_, device_, executor_, index_,
+                         {superblock.log_id, superblock.segment_size}, log.summary.segments, head);
     const Status status =
         co_await verifier.VerifyAfter(log.has_lost_records ? 0 : superblock.flushed_position);
     if (status.code() != kIndexDamagedError) co_return status;

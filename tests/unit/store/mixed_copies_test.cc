@@ -144,7 +144,97 @@ TEST_P(MixedCopiesTest, TheSegmentsOfAnAbandonedBranchOfTheLog) {
   EXPECT_ERROR(kIndexDamagedError, server_.Open());
 }
 
+// Both branches fill the same segments under the same generations, with batches of the same sizes.
+TEST_P(MixedCopiesTest, TheSegmentsOfAnAbandonedBranchBeforeTheCurrentHead) {
+  const DriveContents branch_point = server_.TakeCopy();
+  const auto write_branch = [&](FileId file) {
+    server_.Kill();
+    server_.drive.contents() = branch_point;
+    EXPECT_OK(server_.Restart());
+    for (const PutFragment& chunk : MakeChunks(file, 20 + GetParam())) {
+      EXPECT_OK(server_.Append(chunk));
+    }
+    // With odd seeds, segments without live records separate the file from the head.
+    for (const PutFragment& chunk : MakeChunks(400, GetParam() % 2 * kChunkCount)) {
+      EXPECT_OK(server_.Append(chunk));
+    }
+    EXPECT_OK(server_.Append(MakeDeletion(400)));
+    server_.simulator.RunFor(1s);
+    const PutFragment last_chunk = MakeChunks(500, 1).front();
+    EXPECT_OK(server_.Append(last_chunk));
+    const std::uint32_t head_segment = server_.GetAddress(last_chunk).segment;
+    EXPECT_OK(server_.RunTask(server_.store->Close()));
+    server_.Kill();
+    return head_segment;
+  };
+  write_branch(200);
+  const DriveContents abandoned = server_.drive.contents();
+  const std::uint32_t head_segment = write_branch(300);
+  const DriveContents current = server_.drive.contents();
+  // With and without the superblock of the abandoned branch.
+  for (const std::uint64_t begin : {std::uint64_t{0}, kFirstSegmentOffset}) {
+    server_.Kill();
+    server_.drive.contents() = current;
+    server_.drive.contents().log.CopyRange(abandoned.log, begin,
+                                           kFirstSegmentOffset + head_segment * kSegmentSize);
+    EXPECT_ERROR(kIndexDamagedError, server_.Open()) << "begin=" << begin;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, MixedCopiesTest, testing::Range<std::uint64_t>(1, 13));
+
+// An interrupted restore leaves the start of the current log before the end of an old one. The
+// latest segments are in the first part, and the last one in the file is the same in both copies.
+TEST(LogVerificationTest, ALogWhoseEndIsFromAnOldCopyDoesNotMatchItsIndex) {
+  SimulatedStore server;
+  ASSERT_OK(server.Restart());
+  const auto replace_file = [&](FileId old_file, FileId new_file, std::size_t chunk_count) {
+    EXPECT_OK(server.Append(MakeDeletion(old_file)));
+    server.simulator.RunFor(2s);
+    EXPECT_OK(server.AppendAll(MakeChunks(new_file, chunk_count)));
+    EXPECT_OK(server.RunTask(server.store->Close()));
+    server.Kill();
+    DriveContents copy = server.drive.contents();
+    EXPECT_OK(server.Restart());
+    return copy;
+  };
+  for (FileId file = 1; file <= 3; ++file) ASSERT_OK(server.AppendAll(MakeChunks(file, 100)));
+  const DriveContents old_copy = replace_file(1, 4, 80);
+  replace_file(2, 5, 80);
+  const DriveContents new_copy = replace_file(4, 6, 60);
+  const std::uint32_t last_changed_segment = server.GetAddress(MakeChunks(5, 80).back()).segment;
+  ASSERT_LT(server.GetAddress(MakeChunks(6, 60).back()).segment, last_changed_segment);
+  for (std::uint32_t segment = 0; segment <= last_changed_segment; ++segment) {
+    server.Kill();
+    server.drive.contents() = new_copy;
+    server.drive.contents().log.CopyRange(old_copy.log,
+                                          kFirstSegmentOffset + segment * kSegmentSize, UINT64_MAX);
+    EXPECT_ERROR(kIndexDamagedError, server.Open()) << "segment=" << segment;
+  }
+}
+
+// The reads of a start, on a log that has been filled with `file_count` files and rotated once.
+std::uint64_t CountStartupReads(FileId file_count) {
+  SimulatedStore server;
+  server.options.capacity = (8 + 2 * file_count) * kSegmentSize;
+  EXPECT_OK(server.Restart());
+  for (FileId file = 1; file <= file_count; ++file)
+    EXPECT_OK(server.AppendAll(MakeChunks(file, 14)));
+  // Replacing the files in reverse order gives later segments of the file lower generations.
+  for (FileId file = file_count; file >= 1; --file) {
+    EXPECT_OK(server.Append(MakeDeletion(file)));
+    server.simulator.RunFor(2s);
+    EXPECT_OK(server.AppendAll(MakeChunks(file_count + file, 14)));
+  }
+  EXPECT_OK(server.RunTask(server.store->Close()));
+  const std::uint64_t initial_count = server.drive.read_count();
+  EXPECT_OK(server.Open());
+  return server.drive.read_count() - initial_count;
+}
+
+TEST(LogVerificationTest, TheReadsOfAStartDoNotGrowWithTheLog) {
+  EXPECT_LT(CountStartupReads(400), 1.25 * CountStartupReads(40));
+}
 
 TEST(TruncatedLogTest, ALogThatEndsWithinAHeaderDoesNotMatchItsIndex) {
   SimulatedStore server;
