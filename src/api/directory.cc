@@ -2,6 +2,9 @@
 
 #include <sys/stat.h>
 
+#include "client/call.h"
+#include "protocol/write_time.h"
+
 namespace stripeflow::internal {
 namespace {
 
@@ -30,10 +33,14 @@ Result<File> MakeFile(std::shared_ptr<ClientState> client, FileHandle handle, bo
   return File(std::move(state));
 }
 
-Result<std::uint64_t> GetFileSize(std::shared_ptr<ClientState> client, FileHandle handle) {
-  SF_ASSIGN_OR_RETURN(const File file,
-                      MakeFile(std::move(client), std::move(handle), /*can_write=*/false));
-  return file.GetSize();
+// Returns the size of the regular file `info`, and applies the time of its latest write to `info`.
+Task<Result<std::uint64_t>> QueryServers(IoThread& thread, FileInfo& info, bool accepts_lost_size,
+                                         TimePoint deadline) {
+  SF_CO_ASSIGN_OR_RETURN(const EngineFilePtr file,
+                         ClientEngine::OpenFile({info.id, info.layout, accepts_lost_size}));
+  const Result<std::uint64_t> size = co_await thread.engine().GetSize(file, deadline);
+  ApplyLoggedWriteTime(file->write_time_ns, thread.loop().GetUnixTimeNs(), info);
+  co_return size;
 }
 
 Task<Result<ClientStatistics>> CopyStatistics(const ClientEngine& engine) {
@@ -128,14 +135,18 @@ Result<File> Directory::Open(std::string_view path, const OpenOptions& options) 
 
 Result<FileAttributes> Directory::Stat(std::string_view path) const {
   for (FileId deleted_id = 0;;) {
-    SF_ASSIGN_OR_RETURN(const FileInfo info, LookUp(path, /*follows_symlink=*/false));
+    SF_ASSIGN_OR_RETURN(FileInfo info, LookUp(path, /*follows_symlink=*/false));
+    if (info.type != FileType::kRegular) return ToAttributes(info);
+    const auto query_size = [&](bool accepts_lost_size) {
+      return state_->Run<Result<std::uint64_t>>([&](IoThread& thread) {
+        return QueryServers(thread, info, accepts_lost_size, state_->GetDeadline());
+      });
+    };
+    Result<std::uint64_t> size = query_size(/*accepts_lost_size=*/false);
+    const bool is_size_lost = size.status().code() == EIO && state_->accepts_lost_size();
+    if (is_size_lost) size = query_size(/*accepts_lost_size=*/true);
     FileAttributes attributes = ToAttributes(info);
-    if (info.type != FileType::kRegular) return attributes;
-    Result<std::uint64_t> size = GetFileSize(state_, {info.id, info.layout});
-    attributes.is_size_lost = size.status().code() == EIO && state_->accepts_lost_size();
-    if (attributes.is_size_lost) {
-      size = GetFileSize(state_, {info.id, info.layout, /*accepts_lost_size=*/true});
-    }
+    attributes.is_size_lost = is_size_lost;
     // The file was removed or replaced after the lookup.
     if (size.status().code() == ESTALE && std::exchange(deleted_id, info.id) != info.id) continue;
     SF_ASSIGN_OR_RETURN(attributes.size, size);

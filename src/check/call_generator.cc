@@ -30,6 +30,8 @@ Call CallGenerator::DrawFileCall(const CheckedFile& file) {
 }
 
 std::vector<Call> CallGenerator::DrawSequence(Call call) {
+  // A truncate would hide a wrong size for good.
+  if (call.kind == CallKind::kTruncate) return {CreateCall(CallKind::kGetSize, call.path), call};
   if (call.kind != CallKind::kRead || !mix_.reads_sequentially) return {call};
   const Range span = call.ranges[0];
   const std::uint64_t size = random_.DrawLogUniform(512, 16 * kKiB);

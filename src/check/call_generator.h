@@ -19,8 +19,8 @@ class CallGenerator {
         next_write_id_(first_write_id) {}
 
   Call DrawFileCall(const CheckedFile& file);
-  // Returns `call`, or for a read of a sequential mix, consecutive small reads from the same
-  // offset.
+  // Returns `call`, after a size query if it is a truncate. For a read of a sequential mix, it
+  // returns consecutive small reads from the same offset.
   std::vector<Call> DrawSequence(Call call);
   // Returns a call with the usual timeout, and with a new write id if it is a write.
   Call CreateCall(CallKind kind, const std::string& path, std::vector<Range> ranges = {});

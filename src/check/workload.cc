@@ -205,10 +205,12 @@ void Workload::MakeRandomCalls(Worker& worker, const std::stop_token& stop) {
       CheckedFile& file = random.DrawPercent(20)
                               ? files_[options_.shared_file_count + worker.index]
                               : files_[random.DrawLogUniform(1, options_.shared_file_count) - 1];
-      for (const Call& call : worker.generator.DrawSequence(worker.generator.DrawFileCall(file))) {
+      const Call drawn_call = worker.generator.DrawFileCall(file);
+      for (const Call& call : worker.generator.DrawSequence(drawn_call)) {
         if (stop.stop_requested()) return;
         worker.caller.MakeFileCall(call, file.history);
-        std::this_thread::sleep_for(options_.call_interval);
+        // A truncate follows its size query at once.
+        if (call.kind == drawn_call.kind) std::this_thread::sleep_for(options_.call_interval);
       }
     }
   }

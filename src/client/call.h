@@ -33,7 +33,8 @@ struct EngineFile {
   std::function<bool()> fence;  // Optional. See File::WithFence.
   std::uint64_t read_end = 0;   // Of the latest read.
   ReadStreamTable read_streams;
-  std::uint64_t hole_size = 0;  // A lower bound, from the latest exact size query.
+  std::uint64_t hole_size = 0;     // A lower bound, from the latest exact size query.
+  std::int64_t write_time_ns = 0;  // The latest one in a size reply.
 };
 
 // The state that all calls of one engine share.
@@ -68,6 +69,7 @@ class Call {
   bool has_parity() const { return layout().redundancy == Redundancy::kParity; }
   KnownSize& known_size() const { return file_->known_size; }
   std::uint64_t& hole_size() const { return file_->hole_size; }
+  std::int64_t& write_time_ns() const { return file_->write_time_ns; }
   std::uint64_t& read_end() const { return file_->read_end; }
   TimePoint deadline() const { return deadline_; }
 

@@ -21,6 +21,7 @@ Task<Result<SizeReply>> FetchCurrentSize(Call& call, ServerId server) {
       co_return MakeError(EPROTO, "server {} reported size={}", server, reply.size);
     }
     known.Merge(reply.truncate_revision, reply.size);
+    call.write_time_ns() = std::max(call.write_time_ns(), reply.write_time_ns);
     if (reply.truncate_revision >= request.min_revision) co_return reply;
     co_await SleepFor(call.loop(), ComputeBackoff(call.loop(), lag_count));
   }

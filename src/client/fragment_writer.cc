@@ -23,6 +23,9 @@ class FragmentFlow final : public WriteFlow {
       message.mark = {share_->home, share_->grant.value_or(VersionGrant()).mark_version,
                       *share_->mark_end};
     }
+    if (share_ != nullptr && share_->logs_write_time) {
+      message.write_time_ns = call().loop().GetUnixTimeNs();
+    }
     return Transfer(message, slice_.start_time);
   }
 

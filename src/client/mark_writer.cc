@@ -83,7 +83,8 @@ class MirroredMarkWriter {
     MarkRequest request{.file = call_.file(),
                         .marks = marks_,
                         .dependencies = {primary},
-                        .domain_revision = domain_revision_};
+                        .domain_revision = domain_revision_,
+                        .write_time_ns = call_.loop().GetUnixTimeNs()};
     SF_CO_ASSIGN_OR_RETURN(const Dependency dependency,
                            co_await GetDependency(mirror, RetryPolicy::kOnlyBusy));
     request.dependencies.push_back(dependency);
@@ -106,7 +107,8 @@ Task<Status> WriteCopies(Call& call, SizeMark mark, ServerId primary) {
     MirroredMarkWriter writer(call, std::move(marks), primary);
     co_return co_await writer.Run();
   }
-  const MarkRequest request{.file = call.file(), .marks = std::move(marks)};
+  const MarkRequest request{
+      .file = call.file(), .marks = std::move(marks), .write_time_ns = call.loop().GetUnixTimeNs()};
   co_return co_await SendMark(call, primary, request, RetryPolicy::kAlways);
 }
 

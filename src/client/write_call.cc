@@ -72,7 +72,9 @@ class WriteCall {
     const PendingShare* last_share = nullptr;
     slicer_.TakeSlice([&](Share<WriteExtent>& source) {
       slice.AddShare(source, order_, GetFlowChunkCount(source));
-      if (IsLastByteTaken(source)) last_share = &slice.shares.back();
+      if (!IsLastByteTaken(source)) return;
+      last_share = &slice.shares.back();
+      slice.shares.back().logs_write_time = !call_.has_parity();
     });
     std::optional<WriteBatcher::Entry> batch_entry;
     if (call_.has_parity() && slice.size == total_size_ && !gate_ && WriteBatcher::IsSmall(slice)) {

@@ -54,6 +54,8 @@ struct PendingShare {
   std::optional<VersionGrant> grant;
   // Set if the share's flow is the whole write, without parity, and so carries its size mark.
   std::optional<std::uint64_t> mark_end;
+  // Whether its flow logs the write's time, because the write may send no size mark request.
+  bool logs_write_time = false;
   // A mark that the home had when it acknowledged the share.
   std::optional<SizeMark> durable_mark;
 };

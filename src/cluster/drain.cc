@@ -60,8 +60,13 @@ Result<FileInfo> LookUpFile(ClusterMonitor& monitor, PathReference path) {
 
 // The rename fails if `original` has been renamed or truncated since it was looked up, or gets
 // another mode or owner than its copy.
-Status ReplaceFile(ClusterMonitor& monitor, const FileInfo& original, FileAccess& copied_file) {
-  SF_ASSIGN_OR_RETURN(const FileInfo latest, LookUpFile(monitor, {original.id}));
+Status ReplaceFile(ClusterMonitor& monitor, const FileInfo& original,
+                   const FileAttributes& sealed_attributes, FileAccess& copied_file) {
+  SF_ASSIGN_OR_RETURN(FileInfo latest, LookUpFile(monitor, {original.id}));
+  // The sealed file's time includes the writes that only its servers have logged.
+  if (latest.superseded_write_time_ns == original.superseded_write_time_ns) {
+    latest.modification_time_ns = sealed_attributes.modification_time_ns;
+  }
   SF_RETURN_IF_ERROR(copied_file.SetAttributes(
       {latest.mode, latest.uid, latest.gid, latest.access_time_ns, latest.modification_time_ns}));
   SF_ASSIGN_OR_RETURN(const FileId copy_id, copied_file.GetId());
@@ -116,7 +121,7 @@ Status SealAndReplace(ClusterMonitor& monitor, FileSystem& cluster, const Listed
   std::unique_ptr<FileAccess> copied_file;
   options.take_copy = [&](std::unique_ptr<FileAccess> taken) { copied_file = std::move(taken); };
   Status status = CopyFiles({copy}, options);
-  if (status.ok()) status = ReplaceFile(monitor, original, *copied_file);
+  if (status.ok()) status = ReplaceFile(monitor, original, copy.attributes, *copied_file);
   if (!status.ok() && copied_file) {
     std::ignore = RemoveCopy(monitor, *copied_file->GetId(), options.temporary_tag);
   }

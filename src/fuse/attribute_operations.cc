@@ -7,7 +7,6 @@
 #include "fuse/caller_intent.h"
 #include "fuse/data_operations.h"
 #include "fuse/mount.h"
-#include "protocol/write_time.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -29,10 +28,6 @@ std::int64_t ToNanoseconds(const timespec& time) {
   constexpr std::int64_t kMaxSeconds = std::numeric_limits<std::int64_t>::max() / kNsPerSecond - 1;
   return std::clamp<std::int64_t>(time.tv_sec, -kMaxSeconds, kMaxSeconds) * kNsPerSecond +
          time.tv_nsec;
-}
-
-void ApplyUnpublishedWriteTime(Shard& shard, std::int64_t write_time_ns, FileInfo& info) {
-  if (write_time_ns != 0) ApplyWriteTime(write_time_ns, shard.loop().GetUnixTimeNs(), info);
 }
 
 void ReplyAttributes(Request& request, const FileInfo& info, std::uint64_t size) {
@@ -59,7 +54,7 @@ void ReplyEntryWithoutData(Shard& shard, Request& request, FileInfo info) {
 
 Task<Status> ReplyRegularEntry(Shard& shard, Request& request, FileInfo info) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
-  ApplyUnpublishedWriteTime(shard, node->GetUnpublishedWriteTime(), info);
+  node->ApplyWriteTimes(node->GetUnpublishedWriteTime(), info);
   const std::uint64_t size = node->ChooseLookupSize();
   const fuse_entry_param entry = MakeEntry(info, size);
   node->kernel_size.RecordReply(size);
@@ -83,8 +78,9 @@ std::optional<LookupResult> TakeLookupResult(Shard& shard, const Request& reques
 // Also updates the node's queried size.
 Task<Result<FileInfo>> FetchAttributes(Shard& shard, const Request& request, FileNode& node) {
   const TimePoint deadline = shard.link().GetDeadline();
-  if (const std::optional<LookupResult> saved = TakeLookupResult(shard, request, node)) {
+  if (std::optional<LookupResult> saved = TakeLookupResult(shard, request, node)) {
     if (!saved->is_new_file) SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(deadline));
+    node.ApplyWriteTimes(/*unpublished_time_ns=*/0, saved->info);
     co_return saved->info;
   }
   const std::int64_t write_time_ns = node.GetUnpublishedWriteTime();
@@ -93,7 +89,7 @@ Task<Result<FileInfo>> FetchAttributes(Shard& shard, const Request& request, Fil
   SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(deadline));
   SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await lookup);
   if (node.UpdatePermissions(info)) node.kernel_size.RequestRefresh();
-  ApplyUnpublishedWriteTime(shard, write_time_ns, info);
+  node.ApplyWriteTimes(write_time_ns, info);
   co_return info;
 }
 
@@ -139,13 +135,13 @@ Task<Status> ReplyWithoutSize(Shard& shard, Request& request, FileNode& node, St
 }
 
 // Replies to setattr with the result of `update`, and with the size if it arrives by `deadline`.
-Task<Status> ReplyUpdated(Shard& shard, Request& request, std::shared_ptr<FileNode> node,
+Task<Status> ReplyUpdated(Request& request, std::shared_ptr<FileNode> node,
                           Task<Result<FileInfo>> update, TimePoint deadline) {
   Task<Status> query = node->QuerySize(deadline);
   query.Start();
   SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await update);
   std::ignore = co_await query;
-  ApplyUnpublishedWriteTime(shard, node->GetUnpublishedWriteTime(), info);
+  node->ApplyWriteTimes(node->GetUnpublishedWriteTime(), info);
   const std::uint64_t size = co_await node->kernel_size.PrepareSetattr(request.caller().pid);
   ReplyAttributes(request, info, size);
   co_return Status();
@@ -179,8 +175,7 @@ Task<Status> TruncateAndReply(Shard& shard, Request& request, SetAttributesReque
   const bool has_update = update.mode || update.uid || update.gid;
   Task<Result<FileInfo>> task = has_update ? node->SetAttributes(request.caller(), update)
                                            : shard.link().LookUpFile(node->id);
-  co_return co_await ReplyUpdated(shard, request, node, std::move(task),
-                                  shard.link().GetDeadline());
+  co_return co_await ReplyUpdated(request, node, std::move(task), shard.link().GetDeadline());
 }
 
 }  // namespace
@@ -273,7 +268,7 @@ Task<Status> SetAttributes(Shard& shard, Request& request, FileId id, struct sta
     SF_CO_ASSIGN_OR_RETURN(node, shard.files().Update(info));
     task = shard.link().LookUpFile(id);
   }
-  co_return co_await ReplyUpdated(shard, request, node, std::move(task),
+  co_return co_await ReplyUpdated(request, node, std::move(task),
                                   shard.loop().Now() + kSizeHintTimeout);
 }
 

@@ -35,6 +35,7 @@ Task<Result<FileInfo>> ClusterLink::SetAttributes(fuse_ctx caller, SetAttributes
   request.caller = DescribeCaller(caller);
   if (known) {
     request.expected_permission_version = known->version;
+    request.call_time_ns = loop_.GetUnixTimeNs();
     Result<FileInfo> info = co_await CallMeta(request);
     if (info.status().code() != kPreconditionError) co_return info;
   }

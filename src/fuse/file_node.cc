@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/call.h"
+#include "protocol/write_time.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -49,7 +50,8 @@ void FileNode::RecordWrite(std::uint64_t end_offset) {
   ++write_count_;
   last_known_size = std::max(last_known_size, end_offset);
   last_write_time_ = link_.loop().Now();
-  unpublished_write_time_ns_ = link_.loop().GetUnixTimeNs();
+  // The servers log the time of any other write, and a later one would move it.
+  if (write_behind.GetEndOffset() != 0) unpublished_write_time_ns_ = link_.loop().GetUnixTimeNs();
 }
 
 void FileNode::RecordFirstOpen() {
@@ -61,6 +63,12 @@ std::uint64_t FileNode::ChooseLookupSize() const {
   if (kernel_size.StaysInflated()) return kernel_size.lower_bound();
   // Above the lower bound, the getattr could not correct the size of a file that has shrunk.
   return open_count == 0 ? std::min(last_known_size, kernel_size.lower_bound()) : last_known_size;
+}
+
+void FileNode::ApplyWriteTimes(std::int64_t unpublished_time_ns, FileInfo& info) const {
+  const std::int64_t now_ns = link_.loop().GetUnixTimeNs();
+  ApplyLoggedWriteTime(file->write_time_ns, now_ns, info);
+  if (unpublished_time_ns != 0) ApplyWriteTime(unpublished_time_ns, now_ns, info);
 }
 
 Task<Status> FileNode::PublishWriteTime() {
@@ -84,6 +92,8 @@ bool FileNode::TakeIdlePublication() {
 
 Task<Result<FileInfo>> FileNode::SetAttributes(const fuse_ctx& caller,
                                                SetAttributesRequest request) {
+  // A buffered write would log a later time.
+  if (request.modification_time_ns) co_await write_behind.Drain();
   const Semaphore::Permit permit = co_await attribute_mutex_.Acquire();
   const std::int64_t time_ns = GetUnpublishedWriteTime();
   Result<FileInfo> info = co_await link_.SetAttributes(caller, request, permissions_);

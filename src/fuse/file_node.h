@@ -71,7 +71,10 @@ class FileNode {
   // A write only notes its time. This returns the latest such time that the metadata service does
   // not have yet, or 0.
   std::int64_t GetUnpublishedWriteTime() const { return unpublished_write_time_ns_; }
-  // Stores that time as the modification time.
+  // Gives `info` the times of the writes that the servers have reported, and of the one at
+  // `unpublished_time_ns`, if that is not 0.
+  void ApplyWriteTimes(std::int64_t unpublished_time_ns, FileInfo& info) const;
+  // Stores the unpublished time as the modification time.
   Task<Status> PublishWriteTime();
   // Whether to do that now because the writes have paused, so that other mounts do not see the time
   // move later. It limits the rate for a file that is written at intervals.

@@ -64,7 +64,7 @@ Task<Result<ClusterSettings>> LoadOrCreateSettings(Operation& operation, EventLo
     SF_CO_RETURN_IF_ERROR(ValidateSettings(initial));
     co_return CreateCluster(operation, loop, initial);
   }
-  if (format.entries[0].value == "1") {
+  if (format.entries[0].value == "1" || format.entries[0].value == "2") {
     // Its values are valid as they are. The new number keeps older services from starting.
     operation.Watch(kFormatKey, format.entries[0].revision);
     operation.transaction().puts.push_back({kFormatKey, std::to_string(kFormatVersion)});

@@ -56,7 +56,11 @@ Task<Result<FileInfo>> FileAttributes::Set(Operation& operation,
   if (request.mode && request.caller && !MaySetGroupId(*request.caller, file))
     file.mode &= ~S_ISGID;
   file.access_time_ns = request.access_time_ns.value_or(file.access_time_ns);
-  file.modification_time_ns = request.modification_time_ns.value_or(file.modification_time_ns);
+  if (request.modification_time_ns) {
+    file.modification_time_ns = *request.modification_time_ns;
+    // The change time covers the published writes of a host whose clock is ahead.
+    file.superseded_write_time_ns = std::max(request.call_time_ns, file.change_time_ns);
+  }
   file.change_time_ns = now_ns;
   operation.Write(kFiles.GetKey(file.id), file);
   if (file.type == FileType::kDirectory && request.modification_time_ns) {

@@ -13,7 +13,7 @@
 namespace stripeflow::meta {
 
 // Increase it with any change to a key or to a stored type, including the stored replies.
-inline constexpr std::uint32_t kFormatVersion = 2;
+inline constexpr std::uint32_t kFormatVersion = 3;
 
 // In a stored value or reply: the revision of the transaction that writes it.
 inline constexpr Revision kCommitRevision = -1;
@@ -177,10 +177,17 @@ template <typename T>
 Result<T> DecodeValue(const KeyValue& entry) {
   Result<T> value = Decode<T>(AsBytes(entry.value));
   if constexpr (std::is_same_v<T, FileInfo>) {
-    // A record of format 1 ends before `other_link_count` and `striping`, which are then 0.
-    if (!value.ok())
-      value =
-          Decode<T>(AsBytes(entry.value + EncodeValue(std::uint32_t{0}) + EncodeValue(Striping())));
+    // A record of format 2 ends before `superseded_write_time_ns`, and one of format 1 before
+    // `other_link_count` and `striping`. The missing fields are 0.
+    std::string suffix;
+    if (!value.ok()) {
+      suffix = EncodeValue(std::int64_t{0});
+      value = Decode<T>(AsBytes(entry.value + suffix));
+    }
+    if (!value.ok()) {
+      suffix = EncodeValue(std::uint32_t{0}) + EncodeValue(Striping()) + suffix;
+      value = Decode<T>(AsBytes(entry.value + suffix));
+    }
   }
   if (!value.ok()) return MakeError(EIO, "etcd key={}: {}", entry.key, value.status().message());
   ResolveRevision(*value, entry.revision);

@@ -82,6 +82,7 @@ Task<Result<RemoveReply>> MetaClient::Rename(RenameRequest request, TimePoint de
 
 Task<Result<FileInfo>> MetaClient::SetAttributes(SetAttributesRequest request, TimePoint deadline) {
   const LookupRequest lookup{.path = {.base = request.file}};
+  request.call_time_ns = loop().GetUnixTimeNs();
   while (true) {
     if (request.mode || request.uid || request.gid) {
       SF_CO_ASSIGN_OR_RETURN(const FileInfo file, co_await Call(lookup, deadline));

@@ -77,7 +77,10 @@ struct WriteRequest {
   std::optional<SizeMark> mark;
   // The client can store the chunks on other servers, so a slow server may answer Bypass.
   bool allows_bypass = false;
-  SF_FIELDS(file, chunk_count, byte_count, timeout_ms, age_us, is_parity, mark, allows_bypass)
+  // Unless 0, it is logged like `mark`. For a write without parity that may send no MarkRequest.
+  std::int64_t write_time_ns = 0;
+  SF_FIELDS(file, chunk_count, byte_count, timeout_ms, age_us, is_parity, mark, allows_bypass,
+            write_time_ns)
 };
 
 struct VersionGrant {
@@ -172,8 +175,9 @@ struct MarkRequest {
   FileId file = 0;
   std::vector<SizeMark> marks;  // From 1 to kMaxFlowChunkCount.
   std::vector<Dependency> dependencies;
-  Revision domain_revision = 0;  // See Placement::revision. Only with `dependencies`.
-  SF_FIELDS(file, marks, dependencies, domain_revision)
+  Revision domain_revision = 0;    // See Placement::revision. Only with `dependencies`.
+  std::int64_t write_time_ns = 0;  // By the writer's clock. Logged with the marks, unless 0.
+  SF_FIELDS(file, marks, dependencies, domain_revision, write_time_ns)
 };
 
 struct FragmentLocation {
@@ -200,7 +204,8 @@ struct SizeReply {
   bool is_damaged = false;
   // An upper bound of the bytes of this home that are not holes, if the server knows one.
   std::optional<std::uint64_t> data_size;
-  SF_FIELDS(size, truncate_revision, is_damaged, data_size)
+  std::int64_t write_time_ns = 0;  // See FileState::GetWriteTime.
+  SF_FIELDS(size, truncate_revision, is_damaged, data_size, write_time_ns)
 };
 
 struct SizeRequest {

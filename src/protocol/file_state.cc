@@ -90,6 +90,10 @@ std::optional<SizeMark> FileState::GetLatestMark(ServerId home) const {
   return next[-1];
 }
 
+std::int64_t FileState::GetWriteTime() const {
+  return static_cast<std::int64_t>(GetLatestMark(kNoServer).value_or(SizeMark()).version);
+}
+
 Revision FileState::GetTruncateRevision() const {
   return truncates.empty() ? 0 : truncates.back().revision;
 }

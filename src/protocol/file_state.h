@@ -24,6 +24,12 @@ struct SizeMark {
   SF_FIELDS(home, version, end)
 };
 
+// Returns the mark that records a write at Unix time `time_ns`. It has no home and ends at 0, so it
+// changes no size and outlasts truncates, and it is stored, merged and copied like any other.
+inline SizeMark MakeWriteTimeMark(std::int64_t time_ns) {
+  return {.home = kNoServer, .version = static_cast<Version>(time_ns)};
+}
+
 // One server's part of a truncate: a hole of `version` from `local_size` to infinity.
 struct TruncateBoundary {
   ServerId server = 0;
@@ -70,6 +76,8 @@ struct FileState {
   std::uint64_t GetSize() const;
   // The mark of `home` with the highest version.
   std::optional<SizeMark> GetLatestMark(ServerId home) const;
+  // The Unix time in ns of the latest write that this state records, or 0.
+  std::int64_t GetWriteTime() const;
   // 0 if the file was never truncated.
   Revision GetTruncateRevision() const;
   // The local offset from which truncates hide the bytes that `home` wrote with `version`, or

@@ -65,9 +65,11 @@ struct FileInfo {
   std::uint32_t other_link_count = 0;
   // Of a directory, for its new files and directories.
   Striping striping;
+  // When a caller last set `modification_time_ns`, which superseded the times of earlier writes.
+  std::int64_t superseded_write_time_ns = 0;
   SF_FIELDS(id, type, mode, uid, gid, access_time_ns, modification_time_ns, change_time_ns,
             permission_version, parent, name, layout, symlink_target, last_truncate, entry_revision,
-            other_link_count, striping)
+            other_link_count, striping, superseded_write_time_ns)
 };
 
 // Serves lookup, stat, open, readlink, and the layout of a file id.
@@ -186,7 +188,7 @@ struct ReleaseOrphanRequest {
   SF_FIELDS(session, file)
 };
 
-// Use MetaClient::SetAttributes, which fills in `expected_permission_version`.
+// Use MetaClient::SetAttributes, which fills in `expected_permission_version` and `call_time_ns`.
 struct SetAttributesRequest {
   static constexpr MessageType kType = 133;
   using Reply = FileInfo;
@@ -205,9 +207,12 @@ struct SetAttributesRequest {
   bool has_current_times = false;
   std::optional<Striping> striping;  // Of a directory.
   std::optional<Caller> caller;
+  // By the caller's clock, which also gave its earlier writes their times.
+  std::int64_t call_time_ns = 0;
   RequestId request_id;
   SF_FIELDS(file, mode, uid, gid, access_time_ns, modification_time_ns, raises_modification_time,
-            expected_permission_version, has_current_times, striping, caller, request_id)
+            expected_permission_version, has_current_times, striping, caller, call_time_ns,
+            request_id)
 };
 
 struct TruncateReply {

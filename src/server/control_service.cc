@@ -71,7 +71,8 @@ Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request) {
     SF_CO_RETURN_IF_ERROR(context_.redundancy.CheckFence(dependency));
     SF_CO_RETURN_IF_ERROR(context_.redundancy.CheckDomains(request.domain_revision));
   }
-  Record record = UpdateFile{request.file, {.marks = std::move(request.marks)}};
+  Record record =
+      context_.MakeMarkRecord(request.file, std::move(request.marks), request.write_time_ns);
   SF_CO_ASSIGN_OR_RETURN(const Commit commit,
                          co_await CommitChange(request.file, std::move(record)));
   SF_CO_RETURN_IF_ERROR(CheckCommit(commit));
@@ -188,7 +189,8 @@ Task<Result<SizeReply>> ControlService::GetSize(SizeRequest request) {
     co_return MakeError(EIO, "the truncate of revision={} was lost", request.min_revision);
   }
   co_return SizeReply{state.GetSize(), state.GetTruncateRevision(),
-                      state.IsSizeDamaged(context_.server_id), summary.fragment_size};
+                      state.IsSizeDamaged(context_.server_id), summary.fragment_size,
+                      state.GetWriteTime()};
 }
 
 Task<Result<ChangeReply>> ControlService::GetIdleTimes(ChangeRequest request) {

@@ -34,6 +34,9 @@ struct ServerContext {
   // Checks a client's descriptor, and its version if this server is the home.
   Status CheckFragment(const Fragment& fragment) const;
   Status CheckMark(const SizeMark& mark) const;
+  // Returns the record of `marks` and, if it is positive, of `write_time_ns`.
+  UpdateFile MakeMarkRecord(FileId file, std::vector<SizeMark> marks,
+                            std::int64_t write_time_ns) const;
 };
 
 // Whether a client's record may be acknowledged: it is durable and precedes any seal of its file.

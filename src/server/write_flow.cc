@@ -55,6 +55,7 @@ WriteFlow::WriteFlow(WriteResources& resources, StreamId stream_id, const WriteR
       open_time_(resources.context.loop.Now()),
       is_parity_(request.is_parity),
       mark_(request.mark),
+      write_time_ns_(request.write_time_ns),
       ungranted_count_(request.chunk_count),
       unreceived_count_(request.chunk_count) {}
 
@@ -118,7 +119,7 @@ void WriteFlow::AcceptChunk(std::shared_ptr<Chunk> chunk, const Frame& frame) {
   if (!record.ok()) return scheduler.FailFlow(*this, record.status());
   AppendChunk(std::move(*record), std::move(chunk));
   // The mark may share the last chunk's flush only if no chunk can fail without it (I7).
-  if (unreceived_count_ == 0 && mark_ && !may_run_out_of_space_) AppendMark();
+  if (unreceived_count_ == 0 && has_mark() && !may_run_out_of_space_) AppendMark();
   scheduler.RequestBuffers(*this);
 }
 
@@ -160,7 +161,7 @@ void WriteFlow::AppendChunk(Record record, std::shared_ptr<Chunk> chunk) {
   if (const auto* put = std::get_if<PutFragment>(&record))
     chunk->key = put->entry.fragment.GetKey();
   if (chunk->key) context.changes.BeginChange(file_);
-  may_run_out_of_space_ |= mark_ && !context.store.HasFreeSpace(data.size());
+  may_run_out_of_space_ |= has_mark() && !context.store.HasFreeSpace(data.size());
   ++pending_append_count_;
   chunk->append_time = resources_.scheduler.backlog().StartTransfer();
   context.redundancy.BeginForegroundAppend();
@@ -187,7 +188,10 @@ void WriteFlow::OnChunkCommit(const Chunk& chunk, const Result<Commit>& commit) 
 
 void WriteFlow::AppendMark() {
   SF_CHECK(unreceived_count_ == 0 && (pending_append_count_ == 0 || !may_run_out_of_space_));  // I7
-  UpdateFile record{file_, {.marks = {*std::exchange(mark_, std::nullopt)}}};
+  std::vector<SizeMark> marks;
+  if (mark_) marks.push_back(*std::exchange(mark_, std::nullopt));
+  UpdateFile record =
+      resources_.context.MakeMarkRecord(file_, std::move(marks), std::exchange(write_time_ns_, 0));
   ++pending_append_count_;
   auto on_commit = [token = resources_.scheduler.GetToken(),
                     flow = shared_from_this()](Result<Commit> commit) {
@@ -220,7 +224,7 @@ void WriteFlow::OnCommit(const Result<Commit>& commit) {
     if (!status.ok()) return scheduler.FailFlow(*this, status);
   }
   if (!commit_status.ok()) return scheduler.FailFlow(*this, commit_status);
-  if (mark_) return AppendMark();
+  if (has_mark()) return AppendMark();
   ack_.load = scheduler.GetLoadReport();
   SF_CHECK(ungranted_count_ == 0 &&
            ack_.position <= resources_.context.store.GetPosition());  // I16

@@ -48,6 +48,7 @@ class WriteFlow final : public Flow {
   Result<Record> MakeParityRecord(ParityData message, const Frame& frame) const;
   void AppendChunk(Record record, std::shared_ptr<Chunk> chunk);
   void OnChunkCommit(const Chunk& chunk, const Result<Commit>& commit);
+  bool has_mark() const { return mark_ || write_time_ns_ > 0; }
   void AppendMark();
   void OnCommit(const Result<Commit>& commit);
 
@@ -55,7 +56,9 @@ class WriteFlow final : public Flow {
   const FileId file_;
   const TimePoint open_time_;
   const bool is_parity_;
-  std::optional<SizeMark> mark_;  // Reset once it is appended.
+  // Both are reset once they are appended.
+  std::optional<SizeMark> mark_;
+  std::int64_t write_time_ns_;
   std::uint32_t ungranted_count_;
   std::uint32_t unreceived_count_;
   std::uint32_t credit_count_ = 0;

@@ -55,11 +55,16 @@ TEST_F(ApiTest, WritesSetTheModificationTime) {
   }
 }
 
-TEST_F(ApiTest, ModificationTimeOfAFileThatStaysOpenReachesOtherClients) {
+TEST_F(ApiTest, OtherClientsSeeTheTimeOfEachWriteOnceItReturns) {
   const Client observer = cluster_.Connect();
-  ASSERT_TRUE(IsOk(observer.SetAttributes("/file", {.modification_time_ns = 5})));
-  ASSERT_TRUE(IsOk(file_.Write(0, data_)));
-  EXPECT_TRUE(WaitUntil([&] { return GetValue(observer.Stat("/file")).modification_time_ns > 5; }));
+  for (int write_index = 0; write_index < 3; ++write_index) {
+    ASSERT_TRUE(IsOk(observer.SetAttributes("/file", {.modification_time_ns = 5})));
+    const std::int64_t start_time_ns = std::chrono::system_clock::now().time_since_epoch().count();
+    ASSERT_TRUE(IsOk(file_.Write(0, data_)));
+    const FileAttributes attributes = GetValue(observer.Stat("/file"));
+    EXPECT_GE(attributes.modification_time_ns, start_time_ns);
+    EXPECT_GE(attributes.change_time_ns, start_time_ns);
+  }
 }
 
 TEST_F(ApiTest, ExtentListsAndVectorsInAnyOrder) {

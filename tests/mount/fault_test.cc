@@ -3,6 +3,7 @@
 #include <array>
 #include <filesystem>
 #include <future>
+#include <map>
 
 #include "mount/support/file_helpers.h"
 #include "mount/support/mount_fixture.h"
@@ -37,6 +38,55 @@ TEST_F(FaultTest, AcknowledgedWritesSurviveTheLossOfTheMountAndAllServers) {
   cluster().Up();
   EXPECT_TRUE(ReadWholeFile(GetSecondPath("file")) == text_);
 }
+
+class WriteTimeTest : public MountFixture, public ::testing::WithParamInterface<const char*> {
+ protected:
+  Arguments GetClusterArguments() const override {
+    return {"--servers", "3", "--redundancy", GetParam()};
+  }
+  static std::int64_t GetUnixTimeNs() {
+    return std::chrono::system_clock::now().time_since_epoch().count();
+  }
+  static std::int64_t ToNanoseconds(const timespec& time) {
+    return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+  }
+};
+
+TEST_P(WriteTimeTest, TheTimeOfAnOverwriteSurvivesTheLossOfTheMountAndAllServers) {
+  const std::string text = GenerateText(kWideSize, 1);
+  std::map<std::string, std::int64_t> start_times_ns;
+  std::vector<FileDescriptor> files;
+  // One flow, several flows below a size mark, and several flows that extend the file.
+  for (const std::size_t size : {std::size_t{10}, kWideSize - 1, kWideSize + 1}) {
+    const std::string name = std::to_string(size);
+    WriteWholeFile(GetPath(name), text);
+    const FileDescriptor& file = files.emplace_back(OpenFile(GetPath(name)));
+    const std::array<timespec, 2> old_times = {{{5, 0}, {5, 0}}};
+    ASSERT_EQ(::futimens(file.get(), old_times.data()), 0);
+    EXPECT_EQ(GetAttributes(GetSecondPath(name)).st_mtime, 5);
+    start_times_ns[name] = GetUnixTimeNs();
+  }
+  // The mount cannot publish a time, and the paused service never reads its request.
+  cluster().Pause(Meta(0));
+  WriteAt(files[0], 0, text.substr(0, 10));
+  WriteAt(files[1], 0, text.substr(1));
+  WriteAt(files[2], 1, text);
+  const std::int64_t end_time_ns = GetUnixTimeNs();
+  first_mount().Kill();
+  cluster().Kill(Meta(0));
+  for (std::uint32_t id = 0; id < 3; ++id) cluster().Kill(Server(id));
+  cluster().Up();
+
+  for (const auto& [name, start_time_ns] : start_times_ns) {
+    ASSERT_EQ(::chmod(GetSecondPath(name).c_str(), 0600), 0);
+    const std::int64_t time_ns = ToNanoseconds(GetAttributes(GetSecondPath(name)).st_mtim);
+    EXPECT_GE(time_ns, start_time_ns) << "name=" << name;
+    EXPECT_LE(time_ns, end_time_ns) << "name=" << name;
+    EXPECT_EQ(GetValue(cluster().Connect().Stat("/" + name)).modification_time_ns, time_ns);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Redundancy, WriteTimeTest, ::testing::Values("parity", "none"));
 
 TEST_F(FaultTest, AWriteWaitsThroughAServerRestartAndHarmlessSignals) {
   FileDescriptor file = OpenFile(GetPath("file"));
@@ -158,6 +208,16 @@ TEST_F(WriteBehindTest, BufferedWritesBecomeDurableWithoutAFurtherCall) {
   WriteAt(file, 10, "text");
   EXPECT_EQ(GetAttributes(file).st_size, 14);
   EXPECT_TRUE(WaitUntil([&] { return GetAttributes(GetSecondPath("file")).st_size == 14; }));
+}
+
+TEST_F(WriteBehindTest, ABufferedWriteKeepsAModificationTimeThatIsSetAfterIt) {
+  {
+    const FileDescriptor file = OpenFile(GetPath("file"));
+    WriteAt(file, 0, "text");
+    const std::array<timespec, 2> old_times = {{{5, 0}, {5, 0}}};
+    ASSERT_EQ(::futimens(file.get(), old_times.data()), 0);
+  }
+  EXPECT_EQ(GetAttributes(GetSecondPath("file")).st_mtime, 5);
 }
 
 TEST_F(WriteBehindTest, AFailureIsReportedByEveryLaterWriteFsyncAndClose) {

@@ -163,6 +163,19 @@ TEST_F(NamespaceTest, AWriteTimeThatArrivesLateSetsBothTimesToThatOfTheWrite) {
   EXPECT_EQ(publish(time_ns + 1), std::pair(time_ns + 1, change_time_ns));
 }
 
+TEST_F(NamespaceTest, FileRecordsOfEarlierFormatsLackOnlyTheirLastFields) {
+  const FileInfo file{.id = 7, .modification_time_ns = 9, .name = "f", .entry_revision = 3};
+  const std::string record = EncodeValue(file);
+  const std::size_t format_2_size = record.size() - sizeof(file.superseded_write_time_ns);
+  const std::size_t format_1_size =
+      format_2_size - sizeof(file.other_link_count) - EncodeValue(file.striping).size();
+  for (const std::size_t size : {format_1_size, format_2_size}) {
+    const Result<FileInfo> decoded = DecodeValue<FileInfo>({.value = record.substr(0, size)});
+    ASSERT_TRUE(decoded.ok()) << "size=" << size;
+    EXPECT_EQ(EncodeValue(*decoded), record);
+  }
+}
+
 TEST_F(NamespaceTest, DirectoryTracksItsEntriesAndPassesOnItsGroup) {
   const FileId id = Create("/d", kDirectory)->id;
   SetAttributes({.file = id, .mode = S_ISGID | 0775, .gid = 42, .modification_time_ns = 1});
