@@ -311,3 +311,10 @@ machine stopped answering after about 8 minutes for an unknown reason, and its r
 
 Three more runs on one busy host had 337,057 calls, 2,200 faults and no violation. A fourth, with faults of whole hosts, **failed** in
 its 23rd minute: a drain of 55 MiB had not ended after 300 s, because [client load starves the rebuild](machines-0.3.0.md#a-lost-server).
+
+## An injected size that the checker missed
+
+Another client extended a checked file to 2^50 bytes, and 4 of 14 runs reported nothing. The model was right. In each of the five
+misses of 12 further trials, the first call after the injection that could show the size was a truncate, which legally removed it:
+4% of the calls are truncates and 10% size queries, and 4 / 14 is that ratio. Each truncate now follows a size query at once. Then 1 of 24
+trials was missed, with a truncate in progress at the injection, after which no call can observe the size.

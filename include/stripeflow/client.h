@@ -47,9 +47,7 @@ class STRIPEFLOW_EXPORT Operation {
   std::shared_ptr<internal::OperationState> state_;
 };
 
-// An open file. It has no position and caches no data, so there is nothing to flush.
-// Writes set the modification time in the background. Destroying the last copy of a writable file
-// waits for that, for at most 5 s.
+// An open file. It has no position and caches no data, so there is nothing to flush or close.
 class STRIPEFLOW_EXPORT File {
  public:
   explicit File(std::shared_ptr<internal::OpenFileState> state) : state_(std::move(state)) {}

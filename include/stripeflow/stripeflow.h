@@ -63,8 +63,7 @@ void sf_disconnect(sf_client* client);
  * be read. `mode` and `layout`, which may be NULL, apply to a new file. */
 int sf_open(sf_client* client, const char* path, int flags, uint32_t mode, const sf_layout* layout,
             sf_file** file);
-/* Writes are durable when they return, so closing cannot fail. It waits at most 5 s for the
- * modification time to be stored. NULL is ignored. */
+/* Writes are durable when they return, so closing cannot fail. NULL is ignored. */
 void sf_close(sf_file* file);
 /* Sets the timeout of later calls on `file`. 0 restores the client's timeout. */
 int sf_set_timeout(sf_file* file, uint32_t timeout_ms);

@@ -12,9 +12,6 @@
 namespace stripeflow::internal {
 namespace {
 
-// Closing a file must not hang while the metadata service is down.
-constexpr Duration kMaxCloseTime = 5s;
-
 // Keeps deadlines far from overflow.
 Duration ClampTimeout(std::chrono::milliseconds timeout) {
   return std::clamp<std::chrono::milliseconds>(timeout, 0ms, std::chrono::years(10));
@@ -104,16 +101,6 @@ void ClientState::Destroy(ClientState* state) {
   } else {
     delete state;
   }
-}
-
-void ClientState::FlushWriteTimes(std::optional<FileId> file) {
-  const TimePoint deadline = thread_->loop().Now() + std::min(timeout_, kMaxCloseTime);
-  const Operation flush = Start([file, deadline](IoThread& thread) {
-    WriteTimePublisher& times = thread.write_times();
-    return ReturnOnSuccess(file ? times.FlushFile(*file, deadline) : times.FlushAllFiles(deadline),
-                           0);
-  });
-  std::ignore = flush.Wait();
 }
 
 Status ClientState::CheckProcess() const {

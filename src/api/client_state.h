@@ -16,12 +16,6 @@ class ClientState {
   // Reads the configuration and starts the first I/O thread.
   static Result<std::shared_ptr<ClientState>> Create(const ClientOptions& options);
 
-  ~ClientState() { FlushWriteTimes(std::nullopt); }
-
-  // Publishes the write times of `file`, or of all files. It waits for a few seconds at most, and
-  // not at all on an I/O thread.
-  void FlushWriteTimes(std::optional<FileId> file);
-
   bool accepts_lost_size() const { return accepts_lost_size_; }
   // EBADF in a forked child.
   Status CheckProcess() const;
@@ -60,10 +54,6 @@ class ClientState {
 
 class OpenFileState {
  public:
-  ~OpenFileState() {
-    if (can_write) client->FlushWriteTimes(id);
-  }
-
   std::shared_ptr<ClientState> client;
   EngineFilePtr file;
   FileId id = 0;

@@ -15,15 +15,6 @@ std::uint32_t ToModeType(FileType type) {
   return type == FileType::kDirectory ? S_IFDIR : type == FileType::kSymlink ? S_IFLNK : S_IFREG;
 }
 
-// The times of the result include this client's own writes.
-Task<Result<FileInfo>> LookUpAfterWrites(IoThread& thread, LookupRequest request,
-                                         TimePoint deadline) {
-  SF_CO_ASSIGN_OR_RETURN(FileInfo file, co_await thread.meta().Call(request, deadline));
-  if (!thread.write_times().HasRecentWrite(file.id)) co_return file;
-  SF_CO_RETURN_IF_ERROR(co_await thread.write_times().FlushFile(file.id, deadline));
-  co_return co_await thread.meta().Call(request, deadline);
-}
-
 Result<File> MakeFile(std::shared_ptr<ClientState> client, FileHandle handle, bool can_write) {
   auto state = std::make_shared<OpenFileState>();
   state->client = std::move(client);
@@ -88,7 +79,7 @@ Result<FileInfo> Directory::LookUp(std::string_view path, bool follows_symlink) 
   LookupRequest request{.follows_symlink = follows_symlink};
   SF_ASSIGN_OR_RETURN(request.path, ParsePath(path));
   return state_->Run<Result<FileInfo>>(
-      [&](IoThread& thread) { return LookUpAfterWrites(thread, request, state_->GetDeadline()); });
+      [&](IoThread& thread) { return thread.meta().Call(request, state_->GetDeadline()); });
 }
 
 Result<CreateReply> Directory::Create(std::string_view path, CreateRequest request) const {

@@ -12,12 +12,6 @@ Task<Result<std::uint64_t>> RejectReadOnly(FileId file) {
   co_return MakeError(EBADF, "file {} is not open for writing", file);
 }
 
-// A write that fails or is cancelled may have changed the file too.
-Task<Status> RecordWriteTime(IoThread& thread, FileId file, Task<Status> write) {
-  const ScopeExit record([&] { thread.write_times().RecordWrite(file); });
-  co_return co_await write;
-}
-
 // Runs a read or write of `size` bytes.
 template <typename T>
 Task<T> RunTransfer(IoThread& thread, std::uint64_t size, Task<T> task) {
@@ -105,12 +99,10 @@ Operation File::WriteAsync(std::vector<WriteExtent> extents, const CallOptions& 
                            CompletionHandler on_done) const {
   const std::uint64_t byte_count = client::GetTotalSize(extents);
   return StartModification(*state_, options, std::move(on_done), byte_count,
-                           [extents = std::move(extents), byte_count, id = id()](
-                               IoThread& thread, EngineFilePtr file, TimePoint deadline) mutable {
-                             Task<Status> write = thread.engine().Write(
-                                 std::move(file), std::move(extents), deadline);
-                             if (byte_count == 0) return write;
-                             return RecordWriteTime(thread, id, std::move(write));
+                           [extents = std::move(extents)](IoThread& thread, EngineFilePtr file,
+                                                          TimePoint deadline) mutable {
+                             return thread.engine().Write(std::move(file), std::move(extents),
+                                                          deadline);
                            });
 }
 
@@ -143,11 +135,10 @@ Operation File::TruncateAsync(std::uint64_t size, const CallOptions& options,
 
 Operation File::ExtendAsync(std::uint64_t size, const CallOptions& options,
                             CompletionHandler on_done) const {
-  return StartModification(
-      *state_, options, std::move(on_done), 0,
-      [size, id = id()](IoThread& thread, EngineFilePtr file, TimePoint deadline) {
-        return RecordWriteTime(thread, id, thread.engine().Extend(std::move(file), size, deadline));
-      });
+  return StartModification(*state_, options, std::move(on_done), 0,
+                           [size](IoThread& thread, EngineFilePtr file, TimePoint deadline) {
+                             return thread.engine().Extend(std::move(file), size, deadline);
+                           });
 }
 
 }  // namespace stripeflow

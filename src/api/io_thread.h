@@ -9,7 +9,6 @@
 
 #include "api/helper_threads.h"
 #include "api/operation_state.h"
-#include "api/write_time_publisher.h"
 #include "client/engine.h"
 #include "meta_client/meta_client.h"
 #include "net/epoll_loop.h"
@@ -44,7 +43,6 @@ class IoThread {
   // Only for jobs.
   MetaClient& meta() { return meta_; }
   ClientEngine& engine() { return engine_; }
-  WriteTimePublisher& write_times() { return write_times_; }
   HelperThreads& helpers() { return helpers_; }
 
  private:
@@ -62,7 +60,6 @@ class IoThread {
   std::unique_ptr<EpollLoop> loop_;
   std::unique_ptr<Network> network_;
   MetaClient meta_;
-  WriteTimePublisher write_times_{meta_};
   HelperThreads helpers_;
   ClientEngine engine_;
   std::atomic<std::uint64_t> last_job_id_ = 0;

@@ -64,6 +64,8 @@ TEST_F(ApiTest, OtherClientsSeeTheTimeOfEachWriteOnceItReturns) {
     const FileAttributes attributes = GetValue(observer.Stat("/file"));
     EXPECT_GE(attributes.modification_time_ns, start_time_ns);
     EXPECT_GE(attributes.change_time_ns, start_time_ns);
+    EXPECT_EQ(GetValue(client_.Stat("/file")).modification_time_ns,
+              attributes.modification_time_ns);
   }
 }
 
