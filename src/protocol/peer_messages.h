@@ -93,7 +93,9 @@ struct ProbeRequest {
   FileId file = 0;
   FragmentKey key;
   Dependency delegate;
-  SF_FIELDS(file, key, delegate)
+  // The home. A later incarnation may have freed the fragment, so an earlier one gets kFencedError.
+  Dependency requester;
+  SF_FIELDS(file, key, delegate, requester)
 };
 
 // Stores a copy of another server's damage mark.
@@ -102,7 +104,8 @@ struct DamageRequest {
   using Reply = EmptyReply;
   FileId file = 0;
   DamageMark mark;
-  SF_FIELDS(file, mark)
+  Incarnation incarnation = 0;  // Of `mark.server`, the sender. A superseded one gets kFencedError.
+  SF_FIELDS(file, mark, incarnation)
 };
 
 struct KeyList {
@@ -402,13 +405,15 @@ struct FreeRequest {
   SF_FIELDS(token, groups, fragments, offsets)
 };
 
-// Tells a delegate that the home has freed these fragments.
+// Tells a delegate that the home has freed these fragments, or that another delegate has them.
 struct FreeCopiesRequest {
   static constexpr MessageType kType = 75;
   using Reply = EmptyReply;
   FileId file = 0;
   std::vector<FragmentKey> keys;
-  SF_FIELDS(file, keys)
+  // Set if the fragments are live. A later owner of the shard may rely on these copies instead.
+  std::optional<Dependency> acting_owner;
+  SF_FIELDS(file, keys, acting_owner)
 };
 
 // A file's fragments come first in a scrub, by key, then its groups, by id.

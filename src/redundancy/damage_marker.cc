@@ -66,7 +66,7 @@ Task<Result<std::size_t>> DamageMarker::MarkFiles(const std::set<ServerId>& loss
 }
 
 Task<Status> DamageMarker::MarkFile(FileId file, Version version, std::vector<ServerId> peers) {
-  const DamageRequest request{file, {context_.server_id(), version}};
+  const DamageRequest request{file, {context_.server_id(), version}, context_.options.incarnation};
   for (const ServerId peer : peers) {
     SF_CO_RETURN_IF_ERROR(co_await context_.peers.Call(peer, request, kIndexCallTimeout));
   }
@@ -75,6 +75,7 @@ Task<Status> DamageMarker::MarkFile(FileId file, Version version, std::vector<Se
 }
 
 Task<Result<EmptyReply>> DamageMarker::HandleDamage(DamageRequest request) {
+  SF_CO_RETURN_IF_ERROR(context_.peers.CheckFence({request.mark.server, request.incarnation}));
   UpdateFile update{request.file};
   update.update.damage_marks.push_back(request.mark);
   SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, update));

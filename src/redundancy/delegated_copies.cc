@@ -66,6 +66,7 @@ Task<Result<KeyList>> DelegatedCopies::HandleRelease(ReleaseRequest request) {
 }
 
 Task<Result<EmptyReply>> DelegatedCopies::HandleFreeCopies(FreeCopiesRequest request) {
+  if (request.acting_owner) SF_CO_RETURN_IF_ERROR(context_.peers.CheckFence(*request.acting_owner));
   SF_CO_RETURN_IF_ERROR(co_await FreeCopies(request.file, request.keys));
   co_return EmptyReply{};
 }

@@ -60,7 +60,10 @@ Task<Status> LocationRevoker::Revoke(FileId file, const Layout& layout,
 
 Task<Result<bool>> LocationRevoker::ProbeServerSet(FileId file, const Layout& layout,
                                                    const FragmentEntry& entry) {
-  ProbeRequest request{file, entry.fragment.GetKey(), {.server = entry.delegate}};
+  ProbeRequest request{file,
+                       entry.fragment.GetKey(),
+                       {.server = entry.delegate},
+                       {context_.server_id(), context_.options.incarnation}};
   bool has_lost_records = false;
   const auto probe_server = [&](ServerId server) -> Task<Status> {
     SF_CO_ASSIGN_OR_RETURN(const ProbeReply reply,
@@ -89,6 +92,8 @@ Task<Result<ProbeReply>> LocationRevoker::HandleProbe(ProbeRequest request) {
   co_await store.WaitForPendingAppends();
   SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await store.GetFragment(request.file, request.key));
   SF_CO_ASSIGN_OR_RETURN(const auto groups, co_await FindGroups(store, request.file, request.key));
+  // After the lookups: a later incarnation fences this server before it has anything freed here.
+  SF_CO_RETURN_IF_ERROR(context_.peers.CheckFence(request.requester));
   const bool has_data = stored && stored->entry.state == FragmentState::kStored;
   co_return ProbeReply{context_.options.incarnation, context_.has_lost_records,
                        has_data || !groups.empty()};

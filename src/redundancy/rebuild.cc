@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "redundancy/file_cursor.h"
-#include "redundancy/mark_copies.h"
 #include "redundancy/protection_check.h"
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
@@ -45,8 +44,6 @@ Task<> Rebuild::Run() {
                  statistics.rebuilt_bytes);
   }
   statistics.remaining_bytes = 0;
-  if (context_.GetShardState().has_returned)
-    co_await ForEachAffectedFile(&Rebuild::ShareMarks, kProtectFileCount);
   std::uint64_t file_count = co_await SkipProtectedFiles();
   file_count += co_await ForEachAffectedFile(&Rebuild::ProtectFile, kProtectFileCount);
   co_await RetryUnreadableFiles();
@@ -84,18 +81,6 @@ Task<std::uint64_t> Rebuild::ForEachAffectedFile(FileStep step, std::size_t conc
 }
 
 Task<> Rebuild::QueueFile(AffectedFile file) { return restore_queue_.AddFile(file.id); }
-
-// Peers that restarted meanwhile have not scanned this disk, which may have the only copy of a
-// failed write's mark. A size query may skip one server, so clients would disagree.
-Task<> Rebuild::ShareMarks(AffectedFile file) {
-  const auto copy_marks = [&]() -> Task<Status> {
-    SF_CO_ASSIGN_OR_RETURN(const LayoutPtr layout, co_await context_.layouts.GetLayout(file.id));
-    if (!IsInServerSet(*layout, context_.server_id())) co_return Status();
-    co_return co_await CopyMarksToOtherDomain(context_, file.id, *layout);
-  };
-  co_await RetryUntilDone(context_, fmt::format("the copy of the marks of file={}", file.id),
-                          copy_marks);
-}
 
 Task<> Rebuild::ScrubFile(AffectedFile file) { return scrubber_.ScrubFile(file.id); }
 

@@ -24,7 +24,6 @@ class Rebuild {
   // Runs `step` for each file that may have lost records, and returns the number of files.
   Task<std::uint64_t> ForEachAffectedFile(FileStep step, std::size_t concurrency);
   Task<> QueueFile(AffectedFile file);
-  Task<> ShareMarks(AffectedFile file);
   Task<> ScrubFile(AffectedFile file);
   // Removes the files that need no pass from `recent_files_`, and returns their number.
   Task<std::size_t> SkipProtectedFiles();

@@ -29,7 +29,8 @@ struct RedundancyManager::Components {
                             }};
   FetchService fetch_service{context, recovery};
   ScanService scan_service{context};
-  StablePosition stable_position{context};
+  MarkReplicator mark_replicator{context};
+  StablePosition stable_position{context, mark_replicator};
   CatchUp catch_up{context, marker};
   PassService pass_service{context, catch_up, recovery, [this](FileId file, Extent offsets) {
                              tracker.queue().NoteFreed(file, offsets);
@@ -149,6 +150,10 @@ void RedundancyManager::NoteFragment(FileId file, const FragmentKey& key) {
 
 void RedundancyManager::NoteResentGroup(FileId file, const ParityGroup& group) {
   components_->tracker.NoteResentGroup(file, group.members.front().fragment.GetKey());
+}
+
+void RedundancyManager::NoteMarks(FileId file, const std::vector<Dependency>& holders) {
+  components_->mark_replicator.NoteMarks(file, holders);
 }
 
 void RedundancyManager::NoteTruncate(FileId file) { components_->tracker.NoteTruncate(file); }

@@ -101,7 +101,8 @@ Task<Result<Relocation>> RelocationService::RelocateFragment(FileId file, Reloca
   statistics.remaining_bytes -= std::min(entry.fragment.GetSize(), statistics.remaining_bytes);
   if (entry.state == FragmentState::kRemote && entry.delegate != order.delegate) {
     // A damaged copy would be listed again.
-    const FreeCopiesRequest release{file, std::vector<FragmentKey>(1, order.key)};
+    const FreeCopiesRequest release{file, std::vector<FragmentKey>(1, order.key),
+                                    Dependency{context_.server_id(), context_.options.incarnation}};
     std::ignore = co_await context_.peers.Call(entry.delegate, release, kIndexCallTimeout);
   }
   co_return Relocation{RestoreOutcome::kReadable, order.delegate};

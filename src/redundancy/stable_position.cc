@@ -11,7 +11,8 @@ constexpr int kSampleCount = 8;
 
 }  // namespace
 
-StablePosition::StablePosition(RedundancyContext& context) : context_(context) {
+StablePosition::StablePosition(RedundancyContext& context, const MarkReplicator& mark_replicator)
+    : context_(context), mark_replicator_(mark_replicator) {
   if (context.settings.redundancy == Redundancy::kParity && !context.IsActing())
     tasks_.Spawn(Run());
 }
@@ -25,7 +26,8 @@ Task<> StablePosition::Run() {
     samples.push_back(SamplePosition());
     co_await SleepFor(context_.loop, delay / kSampleCount);
     if (samples.size() < kSampleCount) continue;
-    if (samples.front() >= context_.store.GetVariable(Variable::kStablePosition)) {
+    if (!mark_replicator_.has_backlog() &&
+        samples.front() >= context_.store.GetVariable(Variable::kStablePosition)) {
       co_await Advance(samples.front());
     }
     samples.pop_front();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "redundancy/context.h"
+#include "redundancy/mark_replicator.h"
 
 namespace stripeflow {
 
@@ -9,7 +10,7 @@ namespace stripeflow {
 // other records are all before their servers' published positions.
 class StablePosition {
  public:
-  explicit StablePosition(RedundancyContext& context);
+  StablePosition(RedundancyContext& context, const MarkReplicator& mark_replicator);
 
  private:
   // A position whose writes have ended, and a barrier that was created after that.
@@ -25,6 +26,7 @@ class StablePosition {
   Task<> Advance(LogPosition position);
 
   RedundancyContext& context_;
+  const MarkReplicator& mark_replicator_;
   std::optional<Candidate> candidate_;
   LogPosition sampled_position_ = 0;
   LogPosition variable_position_ = 0;  // Of the latest record of the variable.

@@ -71,6 +71,7 @@ Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request) {
     SF_CO_RETURN_IF_ERROR(context_.redundancy.CheckFence(dependency));
     SF_CO_RETURN_IF_ERROR(context_.redundancy.CheckDomains(request.domain_revision));
   }
+  context_.redundancy.NoteMarks(request.file, request.dependencies);
   Record record =
       context_.MakeMarkRecord(request.file, std::move(request.marks), request.write_time_ns);
   SF_CO_ASSIGN_OR_RETURN(const Commit commit,

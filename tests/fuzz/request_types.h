@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "protocol/data_messages.h"
+#include "protocol/mark_messages.h"
 #include "protocol/meta_messages.h"
 #include "protocol/meta_space_messages.h"
 #include "protocol/meta_watermark_messages.h"
@@ -16,16 +17,18 @@
 namespace stripeflow::fuzz {
 
 // Every message that a storage server accepts.
-using ServerRequests = std::tuple<
-    WriteRequest, FragmentData, ParityData, ReadRequest, Credit, Cancel, VersionRequest,
-    TruncateVersionRequest, MarkRequest, LocationRequest, SizeRequest, ChangeRequest, SeekRequest,
-    FetchFragmentRequest, FetchParityRequest, PingRequest, StatusRequest, ScanRequest,
-    ReconstructRequest, ProbeRequest, ReleaseRequest, ReconcileRequest, OpenWindowRequest,
-    ListGroupsRequest, RestoreRequest, TrimRequest, BuildGroupRequest, FreeRequest,
-    FreeCopiesRequest, ScrubRequest, ListDamagedRequest, ListStoredFilesRequest, SealRequest,
-    DamageRequest, DigestRequest, FileDigestsRequest, FindProtectedRequest, ExtendWindowRequest,
-    PinRequest, RunPassRequest, PurgeRequest, PurgeGroupsRequest, PurgeFragmentsRequest,
-    ListShardRequest, StoreCopyRequest, MergeStateRequest, RelocateRequest, ReadLeaseRequest>;
+using ServerRequests =
+    std::tuple<WriteRequest, FragmentData, ParityData, ReadRequest, Credit, Cancel, VersionRequest,
+               TruncateVersionRequest, MarkRequest, LocationRequest, SizeRequest, ChangeRequest,
+               SeekRequest, FetchFragmentRequest, FetchParityRequest, PingRequest, StatusRequest,
+               ScanRequest, ReconstructRequest, ProbeRequest, ReleaseRequest, ReconcileRequest,
+               OpenWindowRequest, ListGroupsRequest, RestoreRequest, TrimRequest, BuildGroupRequest,
+               FreeRequest, FreeCopiesRequest, ScrubRequest, ListDamagedRequest,
+               ListStoredFilesRequest, SealRequest, DamageRequest, DigestRequest,
+               FileDigestsRequest, FindProtectedRequest, ExtendWindowRequest, PinRequest,
+               RunPassRequest, PurgeRequest, PurgeGroupsRequest, PurgeFragmentsRequest,
+               ListShardRequest, StoreCopyRequest, MergeStateRequest, RelocateRequest,
+               ReplicateMarksRequest, ReadLeaseRequest>;
 
 // Every message that a metadata service accepts.
 using MetaRequests =

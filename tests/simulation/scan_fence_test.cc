@@ -37,5 +37,52 @@ TEST(ScanFenceTest, PeerWithLostRecordsRefusesTheScanOfASupersededIncarnation) {
   EXPECT_TRUE(reply->has_lost_records);
 }
 
+// The requests of a home that was paused, and arrive after its successor has repaired the shard.
+class SupersededHomeTest : public testing::Test {
+ protected:
+  SupersededHomeTest() {
+    scenario_.Write(file_, kRange);
+    scenario_.RunFor(2 * kHeartbeatInterval);
+    key_ = scenario_.Run(home_.store()->ListFragments(file_.id(), {home_.id()}, 1))
+               ->front()
+               .entry.fragment.GetKey();
+    scenario_.RepairDisk(home_, {});
+    current_.incarnation = scenario_.GetView().FindServer(home_.id())->incarnation;
+  }
+
+  template <typename Request>
+  int CallPeer(Request request) {
+    const TimePoint deadline = scenario_.simulator.Now() + 1s;
+    return scenario_.Run(scenario_.CallServer(peer_, request, deadline)).status().code();
+  }
+
+  static constexpr Extent kRange = {0, 64 * kKiB};
+  Scenario scenario_{{}};
+  TrackedFile& file_ = scenario_.CreateFile();
+  ServerNode& home_ = scenario_.GetHome(file_, 0);
+  ServerNode& peer_ = scenario_.GetHome(file_, kStripeSize);
+  const Dependency superseded_ = {home_.id(), 1};
+  Dependency current_ = superseded_;
+  FragmentKey key_;
+};
+
+TEST_F(SupersededHomeTest, CannotMarkAFileAsDamaged) {
+  const DamageMark mark = {home_.id(), MakeStamp(current_.incarnation, 0)};
+  EXPECT_EQ(CallPeer(DamageRequest{file_.id(), mark, superseded_.incarnation}), kFencedError);
+  // The home would copy the mark in its next scan, and then fail reads with EIO.
+  scenario_.RepairDisk(home_, {});
+  EXPECT_EQ(scenario_.Read(file_, kRange, 1).size(), kRange.size);
+}
+
+TEST_F(SupersededHomeTest, GetsNoAnswerToAProbe) {
+  EXPECT_EQ(CallPeer(ProbeRequest{file_.id(), key_, {peer_.id()}, superseded_}), kFencedError);
+  EXPECT_EQ(CallPeer(ProbeRequest{file_.id(), key_, {peer_.id()}, current_}), 0);
+}
+
+TEST_F(SupersededHomeTest, CannotFreeACopyAsAnActingOwner) {
+  EXPECT_EQ(CallPeer(FreeCopiesRequest{file_.id(), {key_}, superseded_}), kFencedError);
+  EXPECT_EQ(CallPeer(FreeCopiesRequest{file_.id(), {key_}, current_}), 0);
+}
+
 }  // namespace
 }  // namespace stripeflow::simulation

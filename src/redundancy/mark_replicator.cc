@@ -1,0 +1,160 @@
+#include "redundancy/mark_replicator.h"
+
+#include "redundancy/mark_copies.h"
+#include "redundancy/store_access.h"
+#include "redundancy/task_helpers.h"
+
+namespace stripeflow {
+namespace {
+
+// The client's own second copy is normally durable by then, so the receiver only looks it up.
+constexpr Duration kReplicationDelay = 1s;
+constexpr std::size_t kMaxPendingCount = 65536;
+constexpr std::size_t kConcurrentTargetCount = 16;
+constexpr std::size_t kConcurrentLookupCount = 64;
+// Keeps a request far below the frame limit.
+constexpr std::size_t kMaxRequestMarkCount = 4096;
+
+}  // namespace
+
+MarkReplicator::MarkReplicator(RedundancyContext& context)
+    : context_(context), file_added_(context.loop) {
+  context.HandleCalls(*this, &MarkReplicator::HandleReplicate);
+  if (context.settings.redundancy == Redundancy::kParity && !context.IsActing())
+    tasks_.Spawn(Run());
+}
+
+void MarkReplicator::NoteMarks(FileId file, const std::vector<Dependency>& holders) {
+  for (const Dependency& holder : holders) {
+    if (holder.server != context_.server_id()) AddPendingFile(holder.server, file);
+  }
+}
+
+void MarkReplicator::AddPendingFile(ServerId target, FileId file) {
+  if (pending_.empty()) file_added_.NotifyAll();
+  if (pending_.size() < kMaxPendingCount) {
+    pending_.emplace(target, file);
+  } else {
+    has_overflowed_ = true;
+  }
+}
+
+Task<> MarkReplicator::Run() {
+  while (true) {
+    if (!listing_cursor_ && std::exchange(has_overflowed_, false)) listing_cursor_ = 0;
+    // After an error, the next round lists the same page.
+    std::ignore = co_await AddRecentFiles();
+    PendingSet pending = std::exchange(pending_, {});
+    co_await SleepFor(context_.loop, kReplicationDelay);
+    co_await context_.store.WaitForPendingAppends();
+    co_await Replicate(std::move(pending));
+    has_backlog_ = std::exchange(has_failed_, false) || listing_cursor_ || has_overflowed_;
+    if (!has_backlog_ && pending_.empty()) co_await file_added_.Wait();
+  }
+}
+
+Task<Status> MarkReplicator::AddRecentFiles() {
+  Store& store = context_.store;
+  const std::size_t limit = context_.options.page_size;
+  while (listing_cursor_ && pending_.size() < kMaxPendingCount / 2) {
+    const LogPosition min_position = store.GetVariable(Variable::kStablePosition);
+    SF_CO_ASSIGN_OR_RETURN(const std::vector<FileListing> files,
+                           co_await store.ListFiles(*listing_cursor_, limit, min_position));
+    const auto is_elsewhere = [this](const SizeMark& mark) {
+      return !context_.peers.view().AreLostTogether(mark.home, context_.server_id());
+    };
+    for (const FileListing& listing : files) {
+      const std::vector<SizeMark>& marks = listing.state.marks;
+      if (marks.empty()) continue;
+      // A mark's home is in the server set, which saves the lookup of the layout.
+      const auto mark = std::ranges::find_if(marks, is_elsewhere);
+      AddPendingFile(mark != marks.end() ? mark->home : kNoServer, listing.file);
+    }
+    listing_cursor_.reset();
+    if (files.size() == limit) listing_cursor_ = files.back().file + 1;
+  }
+  co_return Status();
+}
+
+Task<> MarkReplicator::Replicate(PendingSet pending) {
+  std::map<ServerId, std::vector<FileId>> files_by_target;
+  std::vector<FileId> unassigned_files;
+  for (const auto& [target, file] : pending) {
+    const ServerInfo* info = context_.peers.view().FindServer(target);
+    const bool is_usable = info != nullptr && info->HasLiveDisk();
+    (is_usable ? files_by_target[target] : unassigned_files).push_back(file);
+  }
+  const auto assign_file = [&](std::size_t index) -> Task<> {
+    const FileId file = unassigned_files[index];
+    const Result<ServerId> target = co_await ChooseTarget(file);
+    if (!target.ok()) {
+      RecordFailure(file);
+    } else if (*target != kNoServer) {
+      files_by_target[*target].push_back(file);
+    }
+  };
+  co_await ForEachConcurrently(unassigned_files.size(), kConcurrentLookupCount, assign_file);
+  auto next_target = files_by_target.begin();
+  const auto send_to_next_target = [&](std::size_t /*index*/) -> Task<> {
+    const auto& [target, files] = *next_target++;
+    const Status status = co_await SendMarks(target, files);
+    if (status.ok()) co_return;
+    for (const FileId file : files) RecordFailure(file);
+  };
+  co_await ForEachConcurrently(files_by_target.size(), kConcurrentTargetCount, send_to_next_target);
+}
+
+Task<Result<ServerId>> MarkReplicator::ChooseTarget(FileId file) {
+  SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context_.store.GetFileState(file));
+  if (state.marks.empty()) co_return kNoServer;
+  const Result<LayoutPtr> layout = co_await context_.layouts.GetLayout(file);
+  if (layout.status().code() == ESTALE) co_return kNoServer;
+  SF_CO_RETURN_IF_ERROR(layout);
+  if ((*layout)->redundancy != Redundancy::kParity ||
+      !IsInServerSet(**layout, context_.server_id())) {
+    co_return kNoServer;
+  }
+  co_return ChooseMarkHolder(context_, **layout);
+}
+
+Task<Status> MarkReplicator::SendMarks(ServerId target, std::span<const FileId> files) {
+  while (!files.empty()) {
+    ReplicateMarksRequest request;
+    for (std::size_t mark_count = 0; !files.empty() && mark_count < kMaxRequestMarkCount &&
+                                     request.files.size() < kMaxReplicatedFileCount;
+         files = files.subspan(1)) {
+      SF_CO_ASSIGN_OR_RETURN(FileState state, co_await context_.store.GetFileState(files.front()));
+      mark_count += state.marks.size();
+      if (!state.marks.empty()) request.files.push_back({files.front(), std::move(state.marks)});
+    }
+    if (request.files.empty()) break;
+    SF_CO_RETURN_IF_ERROR(co_await context_.peers.Call(target, request, kIndexCallTimeout));
+  }
+  co_return Status();
+}
+
+void MarkReplicator::RecordFailure(FileId file) {
+  has_failed_ = true;
+  AddPendingFile(kNoServer, file);
+}
+
+Task<Result<EmptyReply>> MarkReplicator::HandleReplicate(ReplicateMarksRequest request) {
+  if (context_.IsActing()) co_return MakeNoDiskError(context_.server_id());
+  if (request.files.size() > kMaxReplicatedFileCount) {
+    co_return MakeError(EINVAL, "file_count={} exceeds {}", request.files.size(),
+                        kMaxReplicatedFileCount);
+  }
+  const auto store_marks = [&](std::size_t index) -> Task<Status> {
+    UpdateFile update{request.files[index].file};
+    update.update.marks = std::move(request.files[index].marks);
+    SF_CO_ASSIGN_OR_RETURN(FileState state, co_await context_.store.GetFileState(update.file));
+    if (!state.Merge(update.update)) co_return Status();
+    const Status status = co_await AppendRecord(context_, update);
+    co_return status.code() == ESTALE ? Status() : status;
+  };
+  SF_CO_RETURN_IF_ERROR(
+      co_await TryForEach(request.files.size(), kMaxReplicatedFileCount, store_marks));
+  co_return EmptyReply{};
+}
+
+}  // namespace stripeflow

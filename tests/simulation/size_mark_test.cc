@@ -1,0 +1,83 @@
+#include "simulation/scenario.h"
+
+// A write fails after one server has stored its size mark. A size query may skip that server.
+namespace stripeflow::simulation {
+namespace {
+
+constexpr std::uint64_t kWriteEnd = 100;
+
+class UnreplicatedMarkTest : public testing::Test {
+ protected:
+  // Extends the file like a client that dies after sending the first copy of the mark.
+  UnreplicatedMarkTest() {
+    scenario_.RunFor(5s);
+    const VersionRequest version_request{file_.id()};
+    const VersionGrant grant = *CallHome(version_request);
+    const MarkRequest request{.file = file_.id(),
+                              .marks = {{home_.id(), grant.mark_version, kWriteEnd}},
+                              .dependencies = {{home_.id(), 1}, {mirror_.id(), 1}},
+                              .domain_revision = scenario_.GetView().domain_revision};
+    file_.oracle.AddMutation({.type = Mutation::Type::kExtend, .size = kWriteEnd});
+    SF_EXPECT_OK(CallHome(request));
+  }
+
+  template <typename Request>
+  Result<typename Request::Reply> CallHome(Request request) {
+    return scenario_.Run(scenario_.CallServer(home_, request, scenario_.simulator.Now() + 1s));
+  }
+
+  void ExpectSameSizeWithoutTheHome() {
+    EXPECT_EQ(scenario_.GetSize(file_, 0), kWriteEnd);
+    scenario_.fabric().Partition(scenario_.clients()[1]->host(), home_.host());
+    EXPECT_EQ(scenario_.GetSize(file_, 1), kWriteEnd);
+  }
+
+  Scenario scenario_{{}};
+  TrackedFile& file_ = scenario_.CreateFile();
+  ServerNode& home_ = scenario_.GetHome(file_, 0);
+  ServerNode& mirror_ = scenario_.GetHome(file_, kStripeSize);
+};
+
+TEST_F(UnreplicatedMarkTest, IsCopiedByItsServer) {
+  scenario_.RunFor(3s);
+  ExpectSameSizeWithoutTheHome();
+}
+
+TEST_F(UnreplicatedMarkTest, IsCopiedToAnotherServerIfTheMirrorIsDown) {
+  mirror_.Kill();
+  scenario_.RunFor(30s);
+  ExpectSameSizeWithoutTheHome();
+}
+
+TEST_F(UnreplicatedMarkTest, IsCopiedAfterACrash) {
+  home_.CutPower();
+  home_.Start();
+  ASSERT_TRUE(scenario_.RunUntilHealthy());
+  scenario_.RunFor(3s);
+  ExpectSameSizeWithoutTheHome();
+}
+
+TEST_F(UnreplicatedMarkTest, IsCopiedAfterAFailover) {
+  home_.CutPower();
+  scenario_.RunFor(30s);
+  home_.Start();
+  ASSERT_TRUE(scenario_.RunUntilHealthy());
+  scenario_.RunFor(3s);
+  ExpectSameSizeWithoutTheHome();
+}
+
+TEST_F(UnreplicatedMarkTest, IsCopiedAfterALongPartitionAndACrash) {
+  for (const auto& server : scenario_.servers()) {
+    if (server.get() != &home_) scenario_.fabric().Partition(home_.host(), server->host());
+  }
+  scenario_.RunFor(10 * scenario_.config.version_lifetime);
+  home_.CutPower();
+  scenario_.fabric().HealAll();
+  home_.Start();
+  ASSERT_TRUE(scenario_.RunUntilHealthy());
+  scenario_.RunFor(3s);
+  ExpectSameSizeWithoutTheHome();
+}
+
+}  // namespace
+}  // namespace stripeflow::simulation
