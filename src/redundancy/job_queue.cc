@@ -44,7 +44,9 @@ bool JobQueue::Add(const JobKey& key, const Job& job, Duration delay) {
   queued.offsets = MergeOffsets(queued.offsets, job.offsets);
   queued.change_time = std::max(queued.change_time, job.change_time);
   queued.retry_delay = {};
-  if (key.kind == JobKind::kReclaim && dead_bytes_ == 0) progress_time_ = now;
+  // Finding the dead bytes of a failed pass again is no progress.
+  if (key.kind == JobKind::kReclaim && dead_bytes_ == 0 && entry.error_code == 0)
+    progress_time_ = now;
   SetBytes(key, queued, queued.reclaimable_bytes + job.reclaimable_bytes);
   SetForced(queued, queued.is_forced || job.is_forced);
   entry.due_time = std::min(now + delay, entry.deadline);
