@@ -55,7 +55,7 @@ writer inflated, each `SEEK_END` would have failed there. It now looks the file 
 Keeping a descriptor for each open file was the alternative, but an unmount right after `close` would get `EBUSY`.
 
 The price is the file offset after an append that `open` did not announce: `SEEK_CUR` shows the inflation. In 0.2.0 that happened only on shared files.
-So the inflation stays, although the preload library no longer needs it.
+So the inflation stays, although the preload library no longer needs it. [The file offset after an append](append-offsets.md) removed that price.
 
 ## Reads
 

@@ -59,8 +59,11 @@ The kernel holds a lock on the offset for the whole of `write`. No library can t
 | A `SEEK_DATA` request that performs the write | It holds the inode's exclusive lock. |
 | **Reserve only if nobody else is known to have the offset; otherwise the kernel's `write`** | Chosen. |
 
-"Nobody else" means that the process opened the file, has no child, and that one thread has used the offset. A
-descriptor that went over a socket or to an orphaned grandchild is not detected. Reserving keeps even that case free of overwrites.
+"Nobody else" means that the process opened the file, has no child, and that one thread has used the offset. The first version missed
+a descriptor that went over a socket or to an orphaned grandchild. The library now interposes `sendmsg`, and the mount notes a `FLUSH` from
+another process, which the grandchild's parent sends when it exits. An ioctl before every `write` would double the cost of a buffered one, so the library asks
+again only when `getrusage` shows a newly reaped child. Interposing `fork` and its relatives was rejected: it misses `vfork` and raw `clone`. If a raw
+`sendmsg` or `pidfd_getfd` shares the offset, reserving still prevents overwrites.
 The rule is coarse: a process with an unrelated child gets serial requests of 1 MiB from `write`, though not from `pwrite`.
 
 ## Fair shares

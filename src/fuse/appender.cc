@@ -9,6 +9,7 @@ constexpr Duration kIdleTime = 20ms;
 // A mount that appends without pause leaves the lock free for kYieldTime after each kMaxHoldTime.
 constexpr Duration kMaxHoldTime = 500ms;
 constexpr Duration kYieldTime = 50ms;
+constexpr std::size_t kMaxRefusalCount = 8;
 
 }  // namespace
 
@@ -43,8 +44,8 @@ Status Appender::Turn::GetEarlierFailure() const {
   return failure_count_ == appender_.turn_failure_count_ ? Status() : appender_.last_turn_failure_;
 }
 
-Task<Result<std::uint64_t>> Appender::Write(std::optional<std::uint64_t> offset, ByteView data,
-                                            SessionId writer_session) {
+Task<Result<std::uint64_t>> Appender::Write(Precondition precondition, std::uint64_t offset,
+                                            ByteView data, SessionId writer_session) {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   idle_timer_.Cancel();
   const ScopeExit start_idle_timer(
@@ -52,7 +53,12 @@ Task<Result<std::uint64_t>> Appender::Write(std::optional<std::uint64_t> offset,
   SF_CO_RETURN_IF_ERROR(co_await AcquireLock());
   SF_CO_ASSIGN_OR_RETURN(const std::uint64_t size,
                          co_await link_.engine().GetSize(file_, link_.GetDeadline()));
-  const Extent extent{offset.value_or(size), data.size()};
+  if (precondition == Precondition::kEndsAtOffset && size != offset &&
+      refusal_count_++ < kMaxRefusalCount) {
+    co_return MakeError(ESTALE, "size={} differs from the append's offset={}", size, offset);
+  }
+  refusal_count_ = 0;
+  const Extent extent{precondition == Precondition::kUnoccupied ? offset : size, data.size()};
   if (extent.offset < size) SF_CO_RETURN_IF_ERROR(co_await CheckUnoccupied(extent));
   // Only one session is valid at a time, so after this check `session_` stands for both.
   SF_CO_RETURN_IF_ERROR(co_await link_.VerifyLocks(writer_session));

@@ -59,31 +59,49 @@ bool MaySubmitAppend(pid_t thread_id, const SystemCall& call) {
   return !ReadMemory(thread_id, sources, blocks) || std::ranges::any_of(blocks, is_append);
 }
 
+// Returns the sum of the sizes in the iovec array of `call`, or 0 if it is unreadable.
+std::uint64_t ReadVectorSize(pid_t thread_id, const SystemCall& call) {
+  std::vector<iovec> buffers(std::min<std::uint64_t>(call.arguments[2], UIO_MAXIOV));
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): it is an address in the caller's process.
+  const iovec list{reinterpret_cast<void*>(call.arguments[1]), buffers.size() * sizeof(iovec)};
+  if (!ReadMemory(thread_id, {list}, buffers)) return 0;
+  std::uint64_t size = 0;
+  for (const iovec& buffer : buffers) size += buffer.iov_len;
+  return size;
+}
+
 CallKind ClassifyWriteFlags(std::uint64_t flags) {
   if ((flags & RWF_APPEND) != 0) return CallKind::kAppend;
   return (flags & kNoAppendFlag) != 0 ? CallKind::kNoAppend : CallKind::kWrite;
 }
 
-CallKind ClassifySystemCall(pid_t thread_id, const SystemCall& call) {
+SystemCallInfo ClassifySystemCall(pid_t thread_id, const SystemCall& call) {
   // A worker thread of io_uring has no user stack, and the other registers of its creator.
-  if (call.stack_pointer == 0) return CallKind::kOpaqueSubmit;
+  if (call.stack_pointer == 0) return {CallKind::kOpaqueSubmit};
   switch (call.number) {
     case SYS_write:
+      return {.size = call.arguments[2]};
     case SYS_writev:
+      return {.size = ReadVectorSize(thread_id, call)};
     case SYS_pwrite64:
     case SYS_pwritev:
+      return {.may_move_file_offset = false};
     case SYS_sendfile:
     case SYS_splice:
     case SYS_copy_file_range:
-      return CallKind::kWrite;
-    case SYS_pwritev2:
-      return ClassifyWriteFlags(call.arguments[5]);
+      return {};
+    case SYS_pwritev2: {
+      const bool moves_offset = static_cast<off_t>(call.arguments[3]) == -1;
+      return {ClassifyWriteFlags(call.arguments[5]), moves_offset,
+              moves_offset ? ReadVectorSize(thread_id, call) : 0};
+    }
     case SYS_io_submit:
-      return MaySubmitAppend(thread_id, call) ? CallKind::kOpaqueSubmit : CallKind::kSubmit;
+      return {MaySubmitAppend(thread_id, call) ? CallKind::kOpaqueSubmit : CallKind::kSubmit,
+              /*may_move_file_offset=*/false};
     case SYS_io_uring_enter:
-      return CallKind::kOpaqueSubmit;
+      return {CallKind::kOpaqueSubmit};
     case SYS_ftruncate:
-      return CallKind::kTruncate;
+      return {CallKind::kTruncate};
 #ifdef SYS_open  // Newer architectures have only the calls that take a directory.
     case SYS_open:
     case SYS_creat:
@@ -94,20 +112,20 @@ CallKind ClassifySystemCall(pid_t thread_id, const SystemCall& call) {
     case SYS_faccessat:
     case SYS_faccessat2:
     case SYS_truncate:
-      return CallKind::kFileOperation;
+      return {CallKind::kFileOperation};
     default:
-      return CallKind::kOther;
+      return {CallKind::kOther};
   }
 }
 
 }  // namespace
 
-CallKind ReadCallKind(pid_t thread_id) {
+SystemCallInfo ReadSystemCall(pid_t thread_id) {
   const std::string path = fmt::format("/proc/{}/syscall", thread_id);
   const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   std::array<char, 256> text{};
-  if (::read(file.get(), text.data(), text.size() - 1) <= 0) return CallKind::kUnreadable;
-  if (std::string_view(text.data()).starts_with("running")) return CallKind::kRunning;
+  if (::read(file.get(), text.data(), text.size() - 1) <= 0) return {CallKind::kUnreadable};
+  if (std::string_view(text.data()).starts_with("running")) return {CallKind::kRunning};
   return ClassifySystemCall(thread_id, ParseSystemCall(text.data()));
 }
 

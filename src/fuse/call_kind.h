@@ -25,8 +25,14 @@ inline bool IsSynchronousWrite(CallKind kind) {
   return kind == CallKind::kWrite || kind == CallKind::kAppend;
 }
 
+struct SystemCallInfo {
+  CallKind kind = CallKind::kWrite;
+  bool may_move_file_offset = true;
+  std::uint64_t size = 0;  // Of a synchronous write that moves the file offset, otherwise 0.
+};
+
 // Returns the call that `thread_id` is in now, which may follow that of an asynchronous request.
-CallKind ReadCallKind(pid_t thread_id);
+SystemCallInfo ReadSystemCall(pid_t thread_id);
 
 // Whether the process has mapped a ring of libaio or io_uring.
 bool UsesAsynchronousIo(pid_t thread_id);

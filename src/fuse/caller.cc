@@ -71,6 +71,11 @@ bool IsThreadExiting(pid_t thread_id) {
   return !status.ok() || std::strtoull(FindField(*status, "FDSize").c_str(), nullptr, 10) == 0;
 }
 
+bool IsTraced(pid_t thread_id) {
+  const Result<std::string> status = ReadStatus(thread_id);
+  return !status.ok() || std::strtoull(FindField(*status, "TracerPid").c_str(), nullptr, 10) != 0;
+}
+
 bool IsSameProcess(pid_t first_thread_id, pid_t second_thread_id) {
   return ::access(fmt::format("/proc/{}/task/{}", first_thread_id, second_thread_id).c_str(),
                   F_OK) == 0;

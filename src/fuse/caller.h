@@ -37,6 +37,9 @@ std::optional<Privileges> ReadPrivileges(pid_t thread_id);
 // Whether the thread has begun to release its descriptors, or is gone or not visible.
 bool IsThreadExiting(pid_t thread_id);
 
+// Whether a debugger is attached to the thread, or the thread is gone or not visible.
+bool IsTraced(pid_t thread_id);
+
 // Returns false if either thread is gone or not visible.
 bool IsSameProcess(pid_t first_thread_id, pid_t second_thread_id);
 

@@ -11,10 +11,10 @@ namespace {
 constexpr Duration kSchedulingTimeout = 1s;
 constexpr Duration kCallPollInterval = 10us;
 
-Task<CallKind> PollCallKind(Shard& shard, pid_t thread_id) {
+Task<SystemCallInfo> PollSystemCall(Shard& shard, pid_t thread_id) {
   return RunOnExecutor(shard.loop(), shard.executor(), [thread_id] {
     std::this_thread::sleep_for(kCallPollInterval);
-    return ReadCallKind(thread_id);
+    return ReadSystemCall(thread_id);
   });
 }
 
@@ -27,14 +27,15 @@ Task<bool> MayBeAsynchronous(Shard& shard, Handle& handle, pid_t thread_id) {
 }
 
 // Only an asynchronous write that ends within the inode lets its thread continue.
-Task<CallKind> WaitForCallKind(Shard& shard, Handle& handle, pid_t thread_id, bool is_extension) {
+Task<SystemCallInfo> WaitForSystemCall(Shard& shard, Handle& handle, pid_t thread_id,
+                                       bool is_extension) {
   const TimePoint deadline = shard.loop().Now() + kSchedulingTimeout;
   while (true) {
-    const CallKind kind = co_await PollCallKind(shard, thread_id);
-    if (kind != CallKind::kRunning) co_return kind;
+    const SystemCallInfo call = co_await PollSystemCall(shard, thread_id);
+    if (call.kind != CallKind::kRunning) co_return call;
     if (is_extension && shard.loop().Now() < deadline) continue;
     const bool may_be_asynchronous = co_await MayBeAsynchronous(shard, handle, thread_id);
-    if (may_be_asynchronous) co_return kind;
+    if (may_be_asynchronous) co_return call;
   }
 }
 
@@ -49,9 +50,9 @@ bool MayBeInodeSize(const KernelSize& kernel_size, std::uint64_t size, bool has_
 }  // namespace
 
 Task<CallKind> FindCallKind(Shard& shard, pid_t thread_id) {
-  CallKind kind = CallKind::kRunning;
-  while (kind == CallKind::kRunning) kind = co_await PollCallKind(shard, thread_id);
-  co_return kind;
+  SystemCallInfo call{CallKind::kRunning};
+  while (call.kind == CallKind::kRunning) call = co_await PollSystemCall(shard, thread_id);
+  co_return call.kind;
 }
 
 Task<> ResolveWrite(Shard& shard, Handle& handle, pid_t thread_id, WriteCall& call) {
@@ -59,12 +60,12 @@ Task<> ResolveWrite(Shard& shard, Handle& handle, pid_t thread_id, WriteCall& ca
   KernelSize& kernel_size = node.kernel_size;
   const Extent extent = call.GetKernelExtent();
   const bool has_flag = (call.flags & O_APPEND) != 0;
-  call.offset = handle.TranslateOffset(extent.offset);
+  call.offset = extent.offset;
   if (call.is_copy || (!has_flag && !kernel_size.append_filter().MayBeAppend(extent))) co_return;
   const bool is_inflated_offset = kernel_size.IsInflatedOffset(extent.offset);
   const bool is_extension = has_flag || extent.end() > node.last_known_size;
-  call.kind = co_await WaitForCallKind(shard, handle, thread_id, is_extension);
-  switch (call.kind) {
+  call.system_call = co_await WaitForSystemCall(shard, handle, thread_id, is_extension);
+  switch (call.system_call.kind) {
     case CallKind::kWrite:
     case CallKind::kSubmit:
       break;
@@ -80,8 +81,10 @@ Task<> ResolveWrite(Shard& shard, Handle& handle, pid_t thread_id, WriteCall& ca
       if (is_inflated_offset) call.flags |= O_APPEND;
       call.may_be_append = true;
   }
-  // Later appends then leave the right file offset. Others could not be recognized.
-  if ((call.flags & O_APPEND) != 0 && IsSynchronousWrite(call.kind)) kernel_size.ForbidInflation();
+  // Later appends then leave the right file offset.
+  if ((call.flags & O_APPEND) != 0 && call.system_call.may_move_file_offset) {
+    kernel_size.ForbidInflation();
+  }
 }
 
 Task<Result<bool>> ResolveTruncate(Shard& shard, Handle& handle, pid_t thread_id,

@@ -1,6 +1,8 @@
 #include "fuse/data_operations.h"
 
 #include "base/run_on_executor.h"
+#include "fuse/append_operation.h"
+#include "fuse/call_restart.h"
 #include "fuse/caller.h"
 #include "fuse/caller_intent.h"
 #include "fuse/mount.h"
@@ -44,16 +46,6 @@ Task<Status> ContinueOn(Shard& target, Shard& shard, Request& request,
   co_return Status();
 }
 
-Task<Status> Append(Handle& handle, WriteCall& call, SessionId session) {
-  FileNode& node = *handle.node;
-  const KernelSize& kernel_size = node.kernel_size;
-  SF_CO_ASSIGN_OR_RETURN(call.offset, co_await node.appender.Append(call.data, session));
-  if (kernel_size.IsInflatedOffset(call.kernel_offset)) {
-    handle.offset_shift = call.kernel_offset - call.offset;
-  }
-  co_return Status();
-}
-
 Task<> WaitForEarlierRequests(Shard& shard, const WriteCall& call, const Appender::Turn& turn) {
   const auto wait = [progress = call.reader_progress] {
     progress->WaitForEarlierRequests();
@@ -93,7 +85,7 @@ Task<Result<bool>> WriteOnOwnShard(Shard& shard, const Request& request, Handle&
   }
   co_await node.write_behind.Drain();
   if ((call.flags & O_APPEND) != 0) {
-    SF_CO_RETURN_IF_ERROR(co_await Append(handle, call, session));
+    SF_CO_RETURN_IF_ERROR(co_await Append(shard, node, request.caller().pid, call, session));
     co_return true;
   }
   if (call.may_be_append) {
@@ -109,6 +101,10 @@ Task<Result<bool>> WriteOnOwnShard(Shard& shard, const Request& request, Handle&
 
 Task<Status> FinishWrite(Shard& shard, Request& request, WriteCall call, Status status) {
   Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
+  if (status.code() == kRestartError) {
+    request.ReplyStatus(kRestartError);
+    co_return Status();
+  }
   if (!status.ok()) {
     handle.has_write_failed = true;
     co_return ReportIfFailed(status, "write", request, *handle.node, &handle);
@@ -190,7 +186,6 @@ Task<Status> Read(Shard& shard, Request& request, ReadCall call) {
     co_return MakeError(EIO, "read size={} exceeds {}", call.extent.size, max_size);
   }
   const Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
-  call.extent.offset = handle.TranslateOffset(call.extent.offset);
   if (call.fills_page_cache()) handle.node->kernel_size.RecordPageRead();
   co_await DrainBeforeRead(*handle.node, call.extent);
   const TransferPath path =
@@ -221,8 +216,8 @@ Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
   call.token = handle.node->kernel_size.BeginWrite();
   std::optional<Appender::Turn> turn(std::in_place, handle.node->appender, call.kernel_offset);
   co_await ResolveWrite(shard, handle, request.caller().pid, call);
-  const bool needs_turn =
-      ((call.flags & O_APPEND) != 0 || call.may_be_append) && !IsSynchronousWrite(call.kind);
+  const bool needs_turn = ((call.flags & O_APPEND) != 0 || call.may_be_append) &&
+                          !IsSynchronousWrite(call.system_call.kind);
   if (needs_turn) {
     co_await WaitForEarlierRequests(shard, call, *turn);
   } else {
@@ -269,7 +264,6 @@ Task<Status> Truncate(Shard& shard, const Request& request, std::shared_ptr<File
       node->RecordWrite(size);
       co_return Status();
     }
-    size = handle.TranslateOffset(size);
   }
   const Status status = co_await ChangeSize(shard, *node, handle_id, &ClientEngine::Truncate, size);
   if (status.ok()) node->last_known_size = size;

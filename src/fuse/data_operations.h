@@ -22,10 +22,10 @@ struct WriteCall {
 
   Accessor accessor;
   std::uint64_t kernel_offset = 0;
-  std::uint64_t offset = 0;  // In the file. ResolveWrite sets it.
-  ByteView data;             // Inside `buffer`.
-  int flags = 0;             // The descriptor's current status flags.
-  CallKind kind = CallKind::kWrite;
+  std::uint64_t offset = 0;    // In the file. ResolveWrite sets it.
+  ByteView data;               // Inside `buffer`.
+  int flags = 0;               // The descriptor's current status flags.
+  SystemCallInfo system_call;  // ResolveWrite sets it if the request may be an append.
   bool is_copy = false;
   bool may_be_append = false;
   bool clears_privileges = false;  // The caller lacks CAP_FSETID.

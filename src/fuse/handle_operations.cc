@@ -30,7 +30,8 @@ bool SkipsFlush(Shard& shard, const Handle& handle) {
 
 // libfuse 3.14 cannot set kParallelDirectWrites, so these replies use the kernel's structures.
 fuse_open_out MakeOpenReply(Shard& shard, const Handle& handle) {
-  const std::uint32_t flush_flag = SkipsFlush(shard, handle) ? FOPEN_NOFLUSH : 0;
+  const std::uint32_t flush_flag =
+      shard.transfers()[handle.id].offset_ownership().sees_closes() ? 0 : FOPEN_NOFLUSH;
   return {.fh = handle.id, .open_flags = FOPEN_DIRECT_IO | kParallelDirectWrites | flush_flag};
 }
 
@@ -54,7 +55,8 @@ Handle& OpenHandle(Shard& shard, const Request& request, const std::shared_ptr<F
                    int flags, JobSettings job) {
   job.uses_write_behind |= shard.options().uses_write_behind;
   Handle& handle = shard.files().OpenHandle(node, flags, std::move(job));
-  handle.opener_thread_id = request.caller().pid;
+  shard.transfers()[handle.id].offset_ownership() = {request.caller().pid,
+                                                     /*sees_closes=*/!SkipsFlush(shard, handle)};
   if (handle.may_buffer()) shard.mount().leased_blocks().AddBufferingHandle(node->id);
   handle.transfer_path = {&shard, node->file};
   // One event loop would limit the throughput of a file that many processes share.
@@ -166,7 +168,9 @@ Task<Status> Flush(Shard& shard, Request& request, Accessor accessor) {
   request.SetInterruptPolicy(InterruptPolicy::kTerminationOrExit);
   const Handle& handle = shard.files().GetHandle(accessor.handle_id);
   const std::shared_ptr<FileNode> node = handle.node;
-  if (shard.transfers().contains(handle.id)) shard.transfers()[handle.id].RemoveOrphans();
+  HandleTransfers& transfers = shard.transfers()[handle.id];
+  transfers.offset_ownership().RecordClose(request.caller().pid);
+  transfers.RemoveOrphans();
   std::vector<Promise<Status>> steps;
   const LockHolders::Key owner(LockKind::kFcntl, accessor.owner);
   if (node->lock_holders.Contains(owner)) {

@@ -68,7 +68,7 @@ Task<Status> AdvanceTransfer(Shard& shard, const Request& request, Handle& handl
   message.state = is_running ? TransferState::kRunning : TransferState::kDone;
   message.ready_size = transfer->ready_size();
   message.piece_end = transfer->GetCurrentPieceEnd();
-  message.is_offset_shared = transfers.is_offset_shared() ? 1 : 0;
+  message.is_offset_shared = transfers.offset_ownership().is_shared() ? 1 : 0;
   const Status status = transfer->status().value_or(Status());
   if (status.code() == kRefusedError) co_return status;
   if (!is_running && status.ok()) {
@@ -94,9 +94,10 @@ Task<Status> ServeTransfer(Shard& shard, Request& request, std::uint64_t handle_
   co_return Status();
 }
 
-Task<Status> ClaimOffset(Shard& shard, Request& request, std::uint64_t handle_id) {
-  const bool is_claimed = shard.transfers()[handle_id].ClaimOffset(
-      shard.files().GetHandle(handle_id).opener_thread_id, request.caller().pid);
+Task<Status> ClaimOffset(Shard& shard, Request& request, std::uint64_t handle_id,
+                         OffsetClaim claim) {
+  const bool is_claimed =
+      shard.transfers()[handle_id].offset_ownership().Claim(request.caller().pid, claim);
   request.Reply(fuse_reply_ioctl, is_claimed ? 1 : 0, nullptr, 0);
   co_return Status();
 }
@@ -112,7 +113,7 @@ Message ReadMessage(const void* input, std::size_t input_size) {
 
 }  // namespace
 
-void ServeIoctl(fuse_req_t raw, fuse_ino_t id, unsigned command, void* /*argument*/,
+void ServeIoctl(fuse_req_t raw, fuse_ino_t id, unsigned command, void* argument,
                 fuse_file_info* file, unsigned flags, const void* input, size_t input_size,
                 size_t /*output_size*/) {
   Shard& shard = static_cast<Mount*>(fuse_req_userdata(raw))->GetShard(id);
@@ -125,7 +126,8 @@ void ServeIoctl(fuse_req_t raw, fuse_ino_t id, unsigned command, void* /*argumen
   } else if (is_regular && command == kRegisterBufferIoctl) {
     shard.Submit(Request(raw), RegisterBuffer, ReadMessage<BufferRegistration>(input, input_size));
   } else if (is_regular && command == kClaimOffsetIoctl) {
-    shard.Submit(Request(raw), ClaimOffset, file->fh);
+    shard.Submit(Request(raw), ClaimOffset, file->fh,
+                 static_cast<OffsetClaim>(reinterpret_cast<std::uintptr_t>(argument)));
   } else if (command == kGetStripingIoctl) {
     shard.Submit(Request(raw), GetStriping, id);
   } else if (command == kSetStripingIoctl) {

@@ -6,6 +6,7 @@
 
 #include "base/run_on_executor.h"
 #include "base/scope_exit.h"
+#include "fuse/call_restart.h"
 #include "fuse/caller.h"
 
 namespace stripeflow::mount {
@@ -36,6 +37,7 @@ void KernelSize::AddWriter() {
 
 void KernelSize::RecordLastClose() {
   is_inflation_forbidden_ = false;
+  is_inflation_postponed_ = false;
   has_barrier_failed_ = false;
   // The next open drops all pages.
   discarded_page_read_count_ = page_read_count_;
@@ -43,6 +45,7 @@ void KernelSize::RecordLastClose() {
 
 void KernelSize::EndWrite(WriteToken token) {
   token.reset();
+  is_inflation_postponed_ = false;
   if (HasWrongInflation()) StartBarrierIfNeeded();
 }
 
@@ -103,6 +106,12 @@ Task<Status> KernelSize::PrepareSeek(std::uint64_t size, pid_t thread_id) {
   Task<> update = upper_bound_ <= size ? RaiseSize(size) : Refresh(size);
   co_await update;
   append_filter_.Reset(lower_bound_);
+  if (ShouldInflate()) {
+    Task<bool> query = RunOnExecutor(access_.loop, access_.executor,
+                                     [thread_id] { return CanRestartCalls(thread_id); });
+    const bool can_restart = co_await query;
+    is_inflation_postponed_ = !can_restart;
+  }
   if (!may_be_inflated || upper_bound_ != kUnknown) co_return Status();
   // The reply to the next lseek then gives the inode its size.
   is_inflation_forbidden_ = true;
@@ -146,6 +155,7 @@ Task<> KernelSize::PrepareWriteReply(Extent extent) {
 }
 
 Task<> KernelSize::PrepareIoctlWriteReply(Extent extent) {
+  if (std::exchange(is_inflation_postponed_, false)) StartBarrierIfNeeded();
   if (has_cached_pages()) co_await DiscardWrittenPages(extent);
   // One update serves all writes that wait.
   while (update_ != Update::kNone) {

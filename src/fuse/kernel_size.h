@@ -51,6 +51,7 @@ class KernelSize {
   std::size_t writer_count() const { return writer_count_; }
   bool has_active_write() const { return write_token_.use_count() > 1; }
   bool is_inflated() const { return IsInflatedOffset(lower_bound_) && !is_inflation_forbidden_; }
+  bool MayBeInflated() const { return was_inflated_ && upper_bound_ >= kInflationSize; }
   // Whether attributes that the kernel receives now should leave its inode inflated.
   bool StaysInflated() const { return is_inflated() && (writer_count_ != 0 || is_size_unknown_); }
   // The size for a reply that the kernel should store.
@@ -130,8 +131,9 @@ class KernelSize {
 
   KernelInode GetInode() const { return {access_.connection, file_}; }
   bool ShouldInflate() const { return writer_count_ != 0 && CanInflate(); }
-  bool CanInflate() const { return !is_inflation_forbidden_ && file_size_ <= kMaxInflatableSize; }
-  bool MayBeInflated() const { return was_inflated_ && upper_bound_ >= kInflationSize; }
+  bool CanInflate() const {
+    return !is_inflation_forbidden_ && !is_inflation_postponed_ && file_size_ <= kMaxInflatableSize;
+  }
   bool HasWrongInflation() const;
   // No reply to an lseek may be pending.
   void RaiseInflatedSize(std::uint64_t size);
@@ -157,6 +159,9 @@ class KernelSize {
   bool is_seeking_ = false;
   bool was_inflated_ = false;  // At any time.
   bool is_inflation_forbidden_ = false;
+  // Until the next write, which may be an append that cannot be restarted: fdopen sets O_APPEND and
+  // then seeks to the end.
+  bool is_inflation_postponed_ = false;
   bool is_size_unknown_ = false;
   bool needs_refresh_ = false;
   bool is_barrier_running_ = false;

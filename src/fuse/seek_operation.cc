@@ -10,7 +10,7 @@ Task<Status> SeekDataOrHole(Shard& shard, Request& request, std::uint64_t handle
   std::optional<std::uint64_t> found_offset;
   if (offset >= 0) {
     co_await handle.node->write_behind.Drain();
-    const std::uint64_t start = handle.TranslateOffset(offset);
+    const auto start = static_cast<std::uint64_t>(offset);
     // The range includes the end of the largest file, which is a hole.
     const SeekQuery query{.range = {start, kMaxFileSize - start + 1},
                           .finds_data = whence == SEEK_DATA,

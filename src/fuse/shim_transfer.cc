@@ -295,12 +295,4 @@ void HandleTransfers::RemoveOrphans() {
   });
 }
 
-bool HandleTransfers::ClaimOffset(pid_t opener_thread_id, pid_t thread_id) {
-  if (offset_owner_thread_id_ == 0 && IsSameProcess(opener_thread_id, thread_id)) {
-    offset_owner_thread_id_ = thread_id;
-  }
-  is_offset_shared_ |= thread_id == 0 || thread_id != offset_owner_thread_id_;
-  return !is_offset_shared_;
-}
-
 }  // namespace stripeflow::mount

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "fuse/file_node.h"
+#include "fuse/offset_ownership.h"
 #include "fuse/shared_buffer.h"
 
 namespace stripeflow::mount {
@@ -98,14 +99,11 @@ class HandleTransfers {
   // reaped before the mount has answered the close of its descriptors.
   void RemoveOrphans();
 
-  // See kClaimOffsetIoctl.
-  bool ClaimOffset(pid_t opener_thread_id, pid_t thread_id);
-  bool is_offset_shared() const { return is_offset_shared_; }
+  OffsetOwnership& offset_ownership() { return offset_ownership_; }
 
  private:
   std::map<std::uint64_t, std::shared_ptr<ShimTransfer>> transfers_by_buffer_id_;
-  pid_t offset_owner_thread_id_ = 0;
-  bool is_offset_shared_ = false;
+  OffsetOwnership offset_ownership_;
 };
 
 }  // namespace stripeflow::mount

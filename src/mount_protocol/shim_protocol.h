@@ -15,7 +15,7 @@
 namespace stripeflow {
 
 // The result of kProbeIoctl. It changes whenever anything in this file changes incompatibly.
-inline constexpr int kShimProtocolVersion = 0x53460004;
+inline constexpr int kShimProtocolVersion = 0x53460005;
 
 // The start of a buffer. The mount never reads it.
 struct alignas(4096) SharedBufferHeader {
@@ -85,8 +85,14 @@ inline constexpr unsigned kIoctlType = 0xF5;
 inline constexpr unsigned kProbeIoctl = _IO(kIoctlType, 0xA0);
 inline constexpr unsigned kRegisterBufferIoctl = _IOWR(kIoctlType, 0xA3, BufferRegistration);
 inline constexpr unsigned kTransferIoctl = _IOWR(kIoctlType, 0xA4, TransferMessage);
-// Returns 1 if the caller's process made the open file description and no other thread has sent
-// this ioctl for it, otherwise 0.
+// Returns 1 if the caller's process made the open file description, no other thread has sent this
+// ioctl for it, and no other process has had it. Otherwise 0. The argument is OffsetClaim.
 inline constexpr unsigned kClaimOffsetIoctl = _IO(kIoctlType, 0xA5);
+
+enum class OffsetClaim : std::uintptr_t {
+  kWithoutChild,  // No child of the process has exited so far.
+  kAfterChild,
+  kRenounce,  // The process is about to send the descriptor over a socket.
+};
 
 }  // namespace stripeflow

@@ -10,6 +10,7 @@
 #include "preload/asynchronous_transfer.h"
 #include "preload/descriptor.h"
 #include "preload/next_function.h"
+#include "preload/signal_guard.h"
 #include "preload/system_calls.h"
 
 namespace stripeflow::preload {
@@ -49,20 +50,18 @@ std::chrono::nanoseconds ToDuration(const timespec* timeout) {
          std::chrono::nanoseconds(timeout->tv_nsec);
 }
 
-// A signal handler does not end the wait: the C library restarts it for most handlers, and callers
-// rarely expect EINTR.
 int Suspend(std::span<const aiocb* const> blocks, const timespec* timeout) {
   if (std::ranges::none_of(blocks, IsTransferring)) {
     return SF_NEXT(aio_suspend)(blocks.data(), static_cast<int>(blocks.size()), timeout);
   }
   const std::chrono::nanoseconds start_time = ReadMonotonicClock();
+  const InterruptibleWait wait(/*has_timeout=*/timeout != nullptr);
   while (std::ranges::none_of(blocks, IsFinished)) {
     const std::chrono::nanoseconds wait_time = ReadMonotonicClock() - start_time;
     if (wait_time >= ToDuration(timeout)) return FailWith(EAGAIN);
-    const timespec interval{
-        .tv_nsec = std::clamp(wait_time / 16, kMinPollInterval, kMaxPollInterval).count()};
-    const ErrnoGuard errno_guard;
-    ::nanosleep(&interval, nullptr);
+    if (!wait.Sleep(std::clamp(wait_time / 16, kMinPollInterval, kMaxPollInterval))) {
+      return FailWith(EINTR);
+    }
   }
   return 0;
 }
@@ -79,7 +78,7 @@ int SubmitList(int mode, std::span<aiocb* const> blocks) {
   }
   for (const aiocb* block : blocks) {
     if (mode != LIO_WAIT || !IsTransfer(block)) continue;
-    while (!IsFinished(block)) Suspend({&block, 1}, nullptr);
+    if (Suspend({&block, 1}, nullptr) != 0) return -1;
     has_failed |= ::aio_error(block) != 0;
   }
   return has_failed ? FailWith(EIO) : 0;

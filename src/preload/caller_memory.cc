@@ -39,14 +39,18 @@ bool ProbePages(std::byte* caller, std::size_t size, bool is_caller_source) {
 
 }  // namespace
 
-std::size_t GetTotalSize(std::span<const iovec> buffers) {
+bool ReadCallerMemory(const void* source, void* target, std::size_t size) {
   const ErrnoGuard errno_guard;
+  const iovec caller{const_cast<void*>(source), size};
+  return CopyInKernel({&caller, 1}, {target, size}, /*is_caller_source=*/true);
+}
+
+std::size_t GetTotalSize(std::span<const iovec> buffers) {
   std::size_t size = 0;
   while (!buffers.empty()) {
     IovecBatch batch;
     const std::size_t count = std::min(buffers.size(), batch.size());
-    const iovec source{const_cast<iovec*>(buffers.data()), count * sizeof(iovec)};
-    if (!CopyInKernel({&source, 1}, {batch.data(), source.iov_len}, true)) return 0;
+    if (!ReadCallerMemory(buffers.data(), batch.data(), count * sizeof(iovec))) return 0;
     for (const iovec& buffer : std::span(batch).first(count)) {
       if (buffer.iov_len > SSIZE_MAX - size) return 0;
       size += buffer.iov_len;

@@ -8,7 +8,6 @@
 #include <cstdlib>
 #include <limits>
 
-#include "mount_protocol/inflated_size.h"
 #include "mount_protocol/job_report.h"
 #include "mount_protocol/shim_protocol.h"
 #include "preload/next_function.h"
@@ -60,7 +59,6 @@ std::optional<std::uint32_t> GetTransferFlags(const DataCall& call) {
 bool IsEligibleRange(const DataCall& call, off_t offset) {
   off_t end_offset = 0;
   if (offset < 0 || __builtin_add_overflow(offset, call.size, &end_offset)) return false;
-  if (IsInflatedOffset(end_offset)) return false;
   rlimit limit{};
   return !call.is_write || (::getrlimit(RLIMIT_FSIZE, &limit) == 0 &&
                             static_cast<rlim_t>(end_offset) <= limit.rlim_cur);

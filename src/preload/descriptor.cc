@@ -1,11 +1,13 @@
 #include "preload/descriptor.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <array>
 #include <atomic>
+#include <csignal>
 
 #include "mount_protocol/shim_protocol.h"
 #include "preload/system_calls.h"
@@ -19,11 +21,12 @@ constexpr std::size_t kUncachedTransferSize = std::size_t{256} << 10;
 constexpr unsigned kStatxUniqueMountId = 0x4000;
 constexpr int kMinorBitCount = 20;
 constexpr std::size_t kCachedDescriptorCount = 65536;
-constexpr pid_t kSharedOffset = -1;
+constexpr std::uint64_t kSharedOffset = UINT64_MAX;
 
 std::array<std::atomic<bool>, kCachedDescriptorCount> is_foreign_descriptor;
-// The thread that has claimed the file offset, kSharedOffset, or 0.
-std::array<std::atomic<pid_t>, kCachedDescriptorCount> offset_owners;
+// The GetClaimKey under which the file offset was claimed, kSharedOffset, or 0.
+std::array<std::atomic<std::uint64_t>, kCachedDescriptorCount> offset_claims;
+std::atomic<std::uint32_t> sent_descriptor_count;
 // Direct-mapped. An entry is a mount key, shifted left by one, plus 1 for a Stripeflow mount.
 std::array<std::atomic<std::uint64_t>, 251> probed_mounts;
 
@@ -65,6 +68,34 @@ bool HasChildProcess() {
          0;
 }
 
+// Every reaped child raises it.
+long CountChildPageFaults() {
+  rusage usage{};
+  ::syscall(SYS_getrusage, RUSAGE_CHILDREN, &usage);
+  return usage.ru_minflt;
+}
+
+// The count survives exec.
+const long kInitialChildPageFaultCount = CountChildPageFaults();
+
+// Such children leave no trace in CountChildPageFaults.
+bool AreChildrenReapedAutomatically() {
+  struct sigaction action {};
+  ::sigaction(SIGCHLD, nullptr, &action);
+  return action.sa_handler == SIG_IGN || (action.sa_flags & SA_NOCLDWAIT) != 0;
+}
+
+// Differs among threads, and after each event that may have shared a description.
+std::uint64_t GetClaimKey(long child_page_fault_count) {
+  const auto event_count =
+      static_cast<std::uint32_t>(child_page_fault_count + sent_descriptor_count);
+  return static_cast<std::uint64_t>(::gettid()) << 32 | event_count;
+}
+
+bool SendClaim(int descriptor, OffsetClaim claim) {
+  return ::syscall(SYS_ioctl, descriptor, kClaimOffsetIoctl, claim) == 1;
+}
+
 }  // namespace
 
 std::optional<FileKey> IdentifyFile(int descriptor, std::size_t transfer_size) {
@@ -80,24 +111,36 @@ std::optional<FileKey> IdentifyFile(int descriptor, std::size_t transfer_size) {
 
 bool IsOffsetPrivate(int descriptor) {
   const ErrnoGuard errno_guard;
-  if (!IsCacheable(descriptor) || offset_owners[descriptor] == kSharedOffset) return false;
-  // A child may have inherited the descriptor.
+  if (!IsCacheable(descriptor) || offset_claims[descriptor] == kSharedOffset) return false;
+  // A child may have inherited the descriptor. Once it has exited, the mount knows whether it had.
   if (HasChildProcess()) return false;
-  const pid_t thread_id = ::gettid();
-  if (offset_owners[descriptor] == thread_id) return true;
-  const bool is_claimed = SendIoctl(descriptor, kClaimOffsetIoctl) == 1;
-  offset_owners[descriptor] = is_claimed ? thread_id : kSharedOffset;
+  const long page_fault_count = CountChildPageFaults();
+  const std::uint64_t key = GetClaimKey(page_fault_count);
+  const bool may_miss_children = AreChildrenReapedAutomatically();
+  if (offset_claims[descriptor] == key && !may_miss_children) return true;
+  const bool had_child = may_miss_children || page_fault_count != kInitialChildPageFaultCount;
+  const bool is_claimed =
+      SendClaim(descriptor, had_child ? OffsetClaim::kAfterChild : OffsetClaim::kWithoutChild);
+  offset_claims[descriptor] = is_claimed ? key : kSharedOffset;
   return is_claimed;
 }
 
 void RecordSharedOffset(int descriptor) {
-  if (IsCacheable(descriptor)) offset_owners[descriptor] = kSharedOffset;
+  if (IsCacheable(descriptor)) offset_claims[descriptor] = kSharedOffset;
+}
+
+void RenounceOffset(int descriptor) {
+  if (!QueryKernel(descriptor)) return;
+  const ErrnoGuard errno_guard;
+  SendClaim(descriptor, OffsetClaim::kRenounce);
+  // Duplicates of the descriptor have their own cached claims.
+  ++sent_descriptor_count;
 }
 
 void ForgetDescriptor(int descriptor) {
   if (!IsCacheable(descriptor)) return;
   is_foreign_descriptor[descriptor].store(false, std::memory_order_relaxed);
-  offset_owners[descriptor].store(0, std::memory_order_relaxed);
+  offset_claims[descriptor].store(0, std::memory_order_relaxed);
 }
 
 }  // namespace stripeflow::preload

@@ -25,6 +25,8 @@ std::optional<FileKey> IdentifyFile(int descriptor, std::size_t transfer_size);
 // killed would leave a gap before the next writer's data.
 bool IsOffsetPrivate(int descriptor);
 void RecordSharedOffset(int descriptor);
+// Call it before any descriptor is sent over a socket.
+void RenounceOffset(int descriptor);
 
 // Drops the cached answers for a descriptor that was closed or replaced.
 void ForgetDescriptor(int descriptor);

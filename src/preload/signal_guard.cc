@@ -1,20 +1,27 @@
 #include "preload/signal_guard.h"
 
+#include <poll.h>
 #include <pthread.h>
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "mount_protocol/interrupting_signals.h"
+#include "preload/system_calls.h"
 
 namespace stripeflow::preload {
 namespace {
 
-bool HasHandler(int signal) {
+// Returns the SA_ flags of the signal's handler, or nullopt if it has none.
+std::optional<int> GetHandlerFlags(int signal) {
   struct sigaction action {};
   ::sigaction(signal, nullptr, &action);
-  return action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN;
+  if (action.sa_handler == SIG_DFL || action.sa_handler == SIG_IGN) return std::nullopt;
+  return action.sa_flags;
 }
+
+bool HasHandler(int signal) { return GetHandlerFlags(signal).has_value(); }
 
 }  // namespace
 
@@ -42,6 +49,31 @@ bool SignalGuard::IsInterrupted() const {
     return sigismember(&pending, signal) == 1 && sigismember(&original_mask_, signal) == 0 &&
            HasHandler(signal);
   });
+}
+
+InterruptibleWait::InterruptibleWait(bool has_timeout) {
+  const ErrnoGuard errno_guard;
+  sigset_t interrupting_signals;
+  sigemptyset(&interrupting_signals);
+  ::pthread_sigmask(SIG_BLOCK, nullptr, &original_mask_);
+  sleep_mask_ = original_mask_;
+  for (int signal = 1; signal < NSIG; ++signal) {
+    const std::optional<int> flags = GetHandlerFlags(signal);
+    if (!flags) continue;
+    const bool interrupts = has_timeout || (*flags & SA_RESTART) == 0;
+    sigaddset(interrupts ? &interrupting_signals : &sleep_mask_, signal);
+  }
+  ::pthread_sigmask(SIG_BLOCK, &interrupting_signals, nullptr);
+}
+
+InterruptibleWait::~InterruptibleWait() {
+  ::pthread_sigmask(SIG_SETMASK, &original_mask_, nullptr);
+}
+
+bool InterruptibleWait::Sleep(std::chrono::nanoseconds duration) const {
+  const ErrnoGuard errno_guard;
+  const timespec timeout{.tv_nsec = duration.count()};
+  return ::ppoll(nullptr, 0, &timeout, &sleep_mask_) == 0;
 }
 
 }  // namespace stripeflow::preload

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <csignal>
 
 namespace stripeflow::preload {
@@ -22,6 +23,24 @@ class SignalGuard {
  private:
   sigset_t original_mask_;
   bool are_unhandled_signals_blocked_ = true;
+};
+
+// A wait that consists of many sleeps, and that a signal handler interrupts as it would one futex
+// wait: always if the wait has a timeout, and otherwise unless the handler has SA_RESTART.
+class InterruptibleWait {
+ public:
+  explicit InterruptibleWait(bool has_timeout);
+  InterruptibleWait(const InterruptibleWait&) = delete;
+  InterruptibleWait& operator=(const InterruptibleWait&) = delete;
+  ~InterruptibleWait();
+
+  // Returns false if a handler has interrupted the wait. `duration` is below one second.
+  bool Sleep(std::chrono::nanoseconds duration) const;
+
+ private:
+  sigset_t original_mask_;
+  // Handlers that interrupt run only during a sleep, and the others only between sleeps.
+  sigset_t sleep_mask_;
 };
 
 }  // namespace stripeflow::preload

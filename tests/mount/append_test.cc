@@ -42,6 +42,18 @@ class AppendTest : public MountFixture,
                     int flags = 0) {
     return WriteWith(GetInterface(), file, offset, text, flags);
   }
+  // The mount restarts only system calls that it can read. libaio never moves the file offset.
+  static bool MayNeedRetry() {
+    return !HasPtraceAccess() || GetInterface() == IoInterface::kIoUring;
+  }
+  static long Append(const FileDescriptor& file, std::string_view text, off_t offset = 0,
+                     int flags = RWF_APPEND) {
+    long result = Write(file, offset, text, flags);
+    for (int attempt = 0; attempt < 1000 && result == -ESTALE && MayNeedRetry(); ++attempt) {
+      result = Write(file, offset, text, flags);
+    }
+    return result;
+  }
   // While the result is open, the first mount does not inflate the inode.
   FileDescriptor OpenForAppending() const {
     return OpenFile(GetPath("file"), O_WRONLY | O_CREAT | O_APPEND);
@@ -55,7 +67,7 @@ TEST_P(AppendTest, TheAppendFlagNeverOverwritesTheDataOfAnotherMount) {
   const FileDescriptor second = OpenFile(GetSecondPath("file"));
   const auto append_all = [](const FileDescriptor* file, std::string_view text) {
     for (int index = 0; index < kAppendCount; ++index) {
-      EXPECT_EQ(Write(*file, 0, text, RWF_APPEND), 1);
+      EXPECT_EQ(Append(*file, text), 1);
     }
   };
   std::jthread thread(append_all, &first, "a");
@@ -77,7 +89,7 @@ TEST_P(AppendTest, ALargeAppendFollowsTheDataOfAnotherMountInOrder) {
       const std::string record = GenerateText(2 * kMiB, ++seed);
       const std::string text = GenerateText(4 * kMiB + 100, ++seed);
       WriteAt(other, 0, record);
-      ASSERT_EQ(Write(file, 0, text, RWF_APPEND), std::ssize(text));
+      ASSERT_EQ(Append(file, text), std::ssize(text));
       expected += record + text;
     }
   }
@@ -187,6 +199,44 @@ TEST_P(AppendTest, SeekEndIsExactOnAFileThatIsOpenForWriting) {
   }
 }
 
+TEST_P(AppendTest, TheFileOffsetIsRightAfterAnAppendThatOpenDidNotAnnounce) {
+  if (GetInterface() == IoInterface::kLibaio) GTEST_SKIP() << "libaio has no file offset";
+  for (const int call_flags : {RWF_APPEND, 0}) {
+    for (const std::size_t size : {std::size_t{3}, 3 * kMiB}) {
+      const std::string name = fmt::format("{}-{}", call_flags, size);
+      const std::string text = GenerateText(size, 1);
+      const FileDescriptor file = OpenFile(GetPath(name));
+      WriteAt(file, 0, "text");
+      WriteAt(OpenFile(GetSecondPath(name)), 4, "more");
+      ASSERT_EQ(::fcntl(file.get(), F_SETFL, call_flags == 0 ? O_APPEND : 0), 0);
+      for (std::size_t count = 1; count <= 2; ++count) {
+        ASSERT_EQ(Append(file, text, /*offset=*/-1, call_flags), size);
+        // The kernel's asynchronous FUSE path stores the start of the call, and never advances.
+        const std::size_t end = 8 + count * size;
+        const bool may_advance_nothing = GetInterface() == IoInterface::kIoUring;
+        EXPECT_THAT(::lseek(file.get(), 0, SEEK_CUR),
+                    AnyOf(end, may_advance_nothing ? end - size : end));
+      }
+      EXPECT_TRUE(ReadWholeFile(GetSecondPath(name)) == "textmore" + text + text);
+    }
+  }
+}
+
+TEST_P(AppendTest, AStreamFromFdopenAppendsWithTheRightOffset) {
+  if (GetInterface() != IoInterface::kSynchronous) GTEST_SKIP() << "stdio is synchronous";
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  WriteAt(file, 0, "text");
+  FILE* const stream = ::fdopen(::dup(file.get()), "a");
+  // Time for the mount to inflate the inode again.
+  std::this_thread::sleep_for(100ms);
+  EXPECT_GE(std::fputs("more", stream), 0);
+  EXPECT_EQ(std::fflush(stream), 0);
+  EXPECT_EQ(std::ftell(stream), 8);
+  EXPECT_EQ(std::fclose(stream), 0);
+  EXPECT_EQ(::lseek(file.get(), 0, SEEK_CUR), 8);
+  EXPECT_EQ(ReadFile(), "textmore");
+}
+
 std::string FormatParameters(const ::testing::TestParamInfo<AppendTest::ParamType>& info) {
   constexpr std::array kNames = {"Synchronous"sv, "Libaio"sv, "IoUring"sv};
   const auto [interface, has_ptrace_access] = info.param;
@@ -200,6 +250,47 @@ INSTANTIATE_TEST_SUITE_P(Interfaces, AppendTest,
                                                               IoInterface::kIoUring),
                                             ::testing::Bool()),
                          FormatParameters);
+
+class AppendOffsetTest : public MountFixture {
+  void SetUp() override {
+    ::prctl(PR_SET_PTRACER, ::getpid());
+    MountFixture::SetUp();
+  }
+};
+
+TEST_F(AppendOffsetTest, FollowsTheAppendsAndTruncatesOfAnotherMount) {
+  const std::array files = {OpenFile(GetPath("file"), O_WRONLY | O_CREAT | O_APPEND),
+                            OpenFile(GetSecondPath("file"), O_WRONLY | O_APPEND)};
+  for (off_t size = 1; size <= 20; ++size) {
+    const int file = files.at(size % 2).get();
+    ASSERT_EQ(::write(file, "x", 1), 1);
+    ASSERT_EQ(::lseek(file, 0, SEEK_CUR), size);
+  }
+  ASSERT_EQ(::ftruncate(files[1].get(), 2), 0);
+  ASSERT_EQ(::write(files[0].get(), "y", 1), 1);
+  EXPECT_EQ(::lseek(files[0].get(), 0, SEEK_CUR), 3);
+  EXPECT_EQ(ReadWholeFile(GetPath("file")), "xxy");
+}
+
+TEST_F(AppendOffsetTest, SignalsNeitherFailNorRepeatARestartedAppend) {
+  struct sigaction action {};
+  action.sa_handler = [](int) {};
+  ASSERT_EQ(::sigaction(SIGUSR1, &action, nullptr), 0);
+  const std::jthread signaler([writer = ::pthread_self()](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      ::pthread_kill(writer, SIGUSR1);
+      std::this_thread::sleep_for(200us);
+    }
+  });
+  for (int index = 0; index < 20; ++index) {
+    const FileDescriptor file = OpenFile(GetPath(std::to_string(index)));
+    WriteAt(file, 0, "text");
+    ASSERT_EQ(::fcntl(file.get(), F_SETFL, O_APPEND), 0);
+    ASSERT_EQ(::write(file.get(), "+", 1), 1);
+    ASSERT_EQ(::lseek(file.get(), 0, SEEK_CUR), 5);
+    ASSERT_EQ(ReadAt(file, 0, 10), "text+");
+  }
+}
 
 using NoAppendTest = MountFixture;
 

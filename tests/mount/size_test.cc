@@ -2,6 +2,7 @@
 #include <sched.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -223,6 +224,8 @@ TEST_F(SizeTest, AWriteStopsAtTheFileSizeLimit) {
 class SharedWriterTest : public MountFixture {
  protected:
   void SetUp() override {
+    // With Yama, a mount that does not run as root needs this to restart an append.
+    ::prctl(PR_SET_PTRACER, ::getpid());
     MountFixture::SetUp();
     if (IsSkipped()) return;
     first_ = OpenFile(GetPath("file"));
@@ -288,7 +291,7 @@ TEST_F(SharedWriterTest, CallsContinueAtTheFileOffsetAfterAnAppend) {
   std::string text = " abc";
   const iovec buffer{text.data(), text.size()};
   ASSERT_EQ(::pwritev2(second_.get(), &buffer, 1, -1, RWF_APPEND), 4);
-  ASSERT_GT(::lseek(second_.get(), -3, SEEK_CUR), 0);
+  ASSERT_EQ(::lseek(second_.get(), -3, SEEK_CUR), 11);
   ASSERT_EQ(::read(second_.get(), text.data(), 1), 1);
   EXPECT_EQ(text[0], 'a');
   ASSERT_EQ(::ftruncate(second_.get(), ::lseek(second_.get(), 0, SEEK_CUR)), 0);

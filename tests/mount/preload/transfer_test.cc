@@ -3,7 +3,9 @@
 #include <aio.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
 #include <sys/uio.h>
+#include <sys/wait.h>
 
 #include <thread>
 
@@ -253,6 +255,112 @@ TEST_F(StalledServerTest, AKilledWriterLeavesNoGapInASharedLog) {
     EXPECT_TRUE(WaitUntil([&] { return ReadWholeFile(GetSecondPath(name)).ends_with("last"); }));
     EXPECT_TRUE(ReadWholeFile(GetSecondPath(name)) == "firstlast") << name;
   }
+}
+
+// A writer shares its log with a process that is not its child, and is killed during a write.
+class SharedLogTest : public StalledServerTest {
+ protected:
+  // `share_log` runs in the writer. `write_last` runs in the test once the writer is dead.
+  void ExpectNoGap(const std::function<void(const FileDescriptor&)>& share_log,
+                   const std::function<void()>& write_last) {
+    ChildProcess writer([&] {
+      const FileDescriptor log = OpenFile(GetPath("log"));
+      if (::write(log.get(), "first", 5) != 5) return 1;
+      share_log(FileDescriptor(::dup(log.get())));
+      cluster().Pause(Server(1));
+      WriteWholeFile(signals_.GetPath("paused"), "");
+      const std::string record(3 * kUnitSize, 'x');
+      return GetErrno(::write(log.get(), record.data(), record.size()));
+    });
+    ASSERT_TRUE(WaitForFile("paused"));
+    ASSERT_EQ(writer.Wait(500ms), -1);
+    ::kill(writer.pid(), SIGKILL);
+    writer.Wait();
+    cluster().Resume(Server(1));
+    write_last();
+    EXPECT_TRUE(WaitUntil([&] { return ReadWholeFile(GetSecondPath("log")).ends_with("last"); }));
+    EXPECT_TRUE(ReadWholeFile(GetSecondPath("log")) == "firstlast");
+  }
+
+  void ExpectNoGapWithGrandchild(sighandler_t child_handler) {
+    const auto start_grandchild = [&](const FileDescriptor& log) {
+      std::signal(SIGCHLD, child_handler);
+      if (::fork() != 0) {
+        ::wait(nullptr);
+      } else if (::fork() != 0) {
+        ::_exit(0);
+      } else {
+        ::_exit(WaitForFile("killed") && ::write(log.get(), "last", 4) == 4 ? 0 : 1);
+      }
+    };
+    ExpectNoGap(start_grandchild, [&] { WriteWholeFile(signals_.GetPath("killed"), ""); });
+  }
+
+ private:
+  bool WaitForFile(const std::string& name) const {
+    return WaitUntil([&] { return ::access(signals_.GetPath(name).c_str(), F_OK) == 0; });
+  }
+
+  TemporaryDirectory signals_;
+};
+
+TEST_F(SharedLogTest, AKilledWriterLeavesNoGapBeforeAnOrphanedGrandchild) {
+  ExpectNoGapWithGrandchild(SIG_DFL);
+}
+
+TEST_F(SharedLogTest, AKilledWriterThatIgnoresItsChildrenLeavesNoGap) {
+  ExpectNoGapWithGrandchild(SIG_IGN);
+}
+
+TEST_F(SharedLogTest, AKilledWriterLeavesNoGapBeforeTheReceiverOfItsDescriptor) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(::socketpair(AF_UNIX, SOCK_DGRAM, 0, ends.data()), 0);
+  const FileDescriptor sender(ends[0]);
+  const FileDescriptor receiver(ends[1]);
+  alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(int))> control{};
+  msghdr message{.msg_control = control.data(), .msg_controllen = control.size()};
+  cmsghdr* const header = CMSG_FIRSTHDR(&message);
+  *header = {CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS};
+  int& descriptor = *reinterpret_cast<int*>(CMSG_DATA(header));
+  const auto send_log = [&](const FileDescriptor& log) {
+    descriptor = log.get();
+    ::sendmsg(sender.get(), &message, 0);
+  };
+  ExpectNoGap(send_log, [&] {
+    ASSERT_EQ(::recvmsg(receiver.get(), &message, MSG_DONTWAIT), 0);
+    EXPECT_EQ(::write(FileDescriptor(descriptor).get(), "last", 4), 4);
+  });
+}
+
+TEST_F(StalledServerTest, ASignalHandlerInterruptsAioSuspendAsInTheCLibrary) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  const std::uint32_t stalled_server = FindServer(0);
+  cluster().Pause(Server(stalled_server));
+  std::string text = "text";
+  aiocb block{.aio_fildes = file.get(), .aio_buf = text.data(), .aio_nbytes = text.size()};
+  ASSERT_EQ(::aio_write(&block), 0);
+  static std::atomic<int> signal_count;
+  const auto suspend = [&](int handler_flags, const timespec* timeout, bool resumes_server) {
+    struct sigaction action {};
+    action.sa_handler = [](int) { ++signal_count; };
+    action.sa_flags = handler_flags;
+    ::sigaction(SIGUSR1, &action, nullptr);
+    signal_count = 0;
+    const std::jthread signaler([&, waiter = ::pthread_self()](const std::stop_token& stop) {
+      while (!stop.stop_requested() && signal_count < (resumes_server ? 20 : 2000)) {
+        ::pthread_kill(waiter, SIGUSR1);
+        std::this_thread::sleep_for(5ms);
+      }
+      if (!stop.stop_requested()) cluster().Resume(Server(stalled_server));
+    });
+    const aiocb* const pending = &block;
+    return GetErrno(::aio_suspend(&pending, 1, timeout));
+  };
+  const timespec timeout{.tv_sec = 600};
+  EXPECT_EQ(suspend(0, nullptr, /*resumes_server=*/false), EINTR);
+  EXPECT_EQ(suspend(SA_RESTART, &timeout, /*resumes_server=*/false), EINTR);
+  EXPECT_EQ(suspend(SA_RESTART, nullptr, /*resumes_server=*/true), 0);
+  EXPECT_EQ(::aio_return(&block), 4);
 }
 
 }  // namespace
