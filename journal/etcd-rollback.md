@@ -20,16 +20,45 @@ down and my disk is old" are the same state. Something else must tell them apart
 |---|---|
 | Every restart waits for all peers | Safe, but a power loss after which one host stays down needs an operator. |
 | Wait some seconds for the absent peer | Only moves the window. |
-| Compare the member's revision with the servers' before it votes | The member has no key and no addresses of servers, and etcd 3.4 answers no client before it has a quorum, so we would parse its database. Not built. |
+| Compare the member's revision with the servers' before it votes | The member has no key and no addresses of servers, and etcd 3.4 answers no client before it has a quorum, so we would parse its database. [Built later](#snapshots-of-the-block-device), with log positions. |
 | **The change time of files** | Chosen. No copy can preserve it. A stamp file catches whole copies; the log's own times catch `rsync`, which skips the unchanged stamp. |
 
 A member with copied files waits until the others commit an entry without it. From then on it is an
 ordinary lagging follower, except that the leader remembers what it acknowledged and sends a commit
 index past its log, on which etcd panics. So the check moves the leadership first.
 
+## Snapshots of the block device
+
+A snapshot keeps inodes and times, so such a member still voted. The services then refused the result, but
+every call waited for an operator, although the third member had all the data. The two members that are up cannot
+tell this state from an ordinary restart, so the evidence must come from outside etcd.
+
+| Option | Outcome |
+|---|---|
+| Compare revisions | A stopped member's database lags its log, and the last entries of the log are not known to be committed. A current member would look old, and wait for ever. |
+| A position for each member, as storage servers publish theirs | A follower reports entries before it has flushed them, so a power loss makes it look old. |
+| A file of each metadata service | It shares its host, and therefore the snapshot, with a member. |
+| A variable in each server's store | A server opens its store only after etcd has told it the chunk size. |
+| **The committed (term, index), in a file of each storage server** | Chosen. It is durable on a majority, so it never blocks current disks. The member reads the end of its own log from etcd's WAL. |
+
+A member that was merely down is behind that position too, and must start if its peer is current. The status call
+cannot say so: etcd serves no client before its first quorum, and reports the commit index, not the end of the
+log. But a member without a leader posts a pre-vote request with exactly that value to the peer port, on which
+the waiting member listens. That request also proves that no leader remains which remembers the member's acknowledgements.
+
+The member has no key and knows no service, so the services post the position to its client port. They get it back from
+the servers through a call that needs no etcd. That call is delayed until the position changes, and each change answers one server:
+answering all would cost 1,000 messages for each `mkdir`.
+
+With all members present no position is needed, since the longest of the three logs has every committed entry. The
+earlier rule started copies by index, which was wrong if the running member was the one that lagged.
+
+Cost: a restart with one member absent takes 3 s longer, and each restart beside a serving majority moves the leader.
+`member_test.cc` takes the snapshot of a real loop device.
+
 ## Not serving a rolled-back etcd
 
-A block-level snapshot passes that check, and so does any rollback of a single member. The services
+Any rollback of a single member passes these checks. The services
 therefore compare etcd with witnesses. Comparing the global revision is not enough, since any write to
 the old etcd raises it. A server compares the revision of its own lease key, which only its own calls
 write. It stores that revision only when a marker key shows a real change, so idle disks stay idle.
@@ -43,9 +72,9 @@ etcd's revision past what it knew. The same run showed the reverse: services had
 the wrong history, and refused the right one. Now every election withdraws the confirmation, each
 transaction compares the key that holds the verdict, and witnesses advance only with real changes.
 
-What remains: a change of the last heartbeat interval is known only to the service that made it. If an
-undetectable copy lacks only such changes, and that service is dead or slow, nobody objects in time. Closing that would make each change
-wait for a storage server's disk.
+What remains: a change of the last heartbeat interval is not in these witnesses. With several members the committed
+position covers it, since a running server has that within milliseconds. With one member, or after a power loss on the servers too,
+nobody objects to a snapshot that lacks only such changes. Closing that would make each change wait for a storage server's disk.
 
 The history checker has a new fault, `roll-back-etcd`. Applied to 0.2.0 (`--seed 12`), its first injection
 reported `ENOENT` for an acknowledged name.

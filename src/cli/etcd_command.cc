@@ -92,8 +92,8 @@ const CommandRegistration<EtcdCommand> kRegistration({
     .summary = "Run an etcd member with the settings that the metadata service needs",
     .details = "Replaces itself with the etcd in $PATH. That member accepts only clients and peers "
                "with the cluster's certificate. A member without data first waits for all others, "
-               "and refuses to start if it has served before. One whose files were copied or "
-               "restored waits until it cannot outvote a member with newer data.",
+               "and refuses to start if it has served before. One with data waits until its vote "
+               "cannot elect a leader that lacks a committed change.",
     .examples = {"stripeflow etcd --config /etc/stripeflow/etcd-0.toml"},
     .has_config_file = true,
 });

@@ -11,6 +11,7 @@
 #include "net/socket_address.h"
 #include "net/tcp_network.h"
 #include "net/threaded_tcp_network.h"
+#include "server/etcd_position_keeper.h"
 #include "server/registration.h"
 #include "server/storage_server.h"
 #include "store/data_directory.h"
@@ -125,6 +126,7 @@ class ServerCommand : public Command {
 
   // Opening the directory again rebuilds a damaged index, and makes one without space read-only.
   Task<Status> Serve(EventLoop& loop, Network& network) {
+    EtcdPositionKeeper position_keeper(loop, network, server_options_, data_directory_);
     while (true) {
       SF_CO_ASSIGN_OR_RETURN(const ClusterView view, co_await FetchView(loop, network));
       store_options_.chunk_size = view.settings.chunk_size;
@@ -132,6 +134,9 @@ class ServerCommand : public Command {
       SF_CO_ASSIGN_OR_RETURN(
           const DirectoryStore directory,
           co_await OpenDataDirectory(loop, data_directory_, store_options_, loss_permit));
+      const std::optional<StoreIdentity> identity = directory.store->GetIdentity();
+      if (!identity || identity->cluster_id == view.settings.cluster_id)
+        position_keeper.StartSaving();
       const Status status = co_await ServeDirectory(loop, network, directory);
       if (status.code() == kShardMovedError) {
         ++server_options_.absence_count;

@@ -128,9 +128,10 @@ class GrpcClient final : public EtcdClient {
     const bool has_space_alarm = std::ranges::any_of(
         response.errors(),
         [](const std::string& text) { return text.find("alarm:NOSPACE") != std::string::npos; });
-    co_return EtcdMemberStatus{response.header().member_id(), response.leader_id(),
-                               response.used_bytes(), has_space_alarm,
-                               response.header().revision()};
+    co_return EtcdMemberStatus{
+        response.header().member_id(), response.leader_id(),
+        response.used_bytes(),         has_space_alarm,
+        response.header().revision(),  {response.applied_term(), response.committed_index()}};
   }
 
   Task<Status> Compact(std::size_t index, Revision revision, Duration timeout) override {

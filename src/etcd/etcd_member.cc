@@ -38,6 +38,10 @@ Status EtcdMember::Validate() const {
       .WithContext("--bind");
 }
 
+std::string EtcdMember::GetClientListenAddress() const {
+  return ReplaceHost(client_addresses[index], bind_host);
+}
+
 std::string EtcdMember::GetPeerListenAddress() const {
   return ReplaceHost(peer_addresses[index], bind_host);
 }
@@ -52,7 +56,7 @@ std::vector<std::string> EtcdMember::GetArguments() const {
       "etcd",
       "--name=" + GetMemberName(index),
       "--data-dir=" + data_directory,
-      "--listen-client-urls=https://" + ReplaceHost(client_addresses[index], bind_host),
+      "--listen-client-urls=https://" + GetClientListenAddress(),
       "--listen-peer-urls=https://" + GetPeerListenAddress(),
       "--advertise-client-urls=https://" + client_addresses[index],
       "--initial-advertise-peer-urls=https://" + peer_addresses[index],

@@ -12,7 +12,8 @@ namespace stripeflow {
 // The configuration of one member of the cluster's etcd. Addresses are "host:port".
 struct EtcdMember {
   Status Validate() const;
-  // These two need a valid configuration.
+  // These need a valid configuration.
+  std::string GetClientListenAddress() const;
   std::string GetPeerListenAddress() const;
   // The command line of etcd, with the settings that the metadata service relies on.
   std::vector<std::string> GetArguments() const;

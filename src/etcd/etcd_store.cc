@@ -6,7 +6,7 @@
 #include "base/run_on_executor.h"
 #include "base/thread_pool.h"
 #include "etcd/etcd_client.h"
-#include "etcd/quota_query.h"
+#include "etcd/member_http.h"
 #include "protocol/meta_types.h"
 
 namespace stripeflow {
@@ -16,7 +16,8 @@ constexpr Duration kHedgeDelay = 400ms;
 // A follower loses the proposals that it forwards to a dead leader, and reports that 7 s later.
 constexpr Duration kFirstAttemptTimeout = 1s;
 constexpr Duration kTransactionTimeout = 12s;
-constexpr Duration kMemberPollInterval = 5s;
+constexpr Duration kMemberPollInterval = 500ms;
+constexpr Duration kQuotaPollInterval = 5s;
 
 class EtcdStore final : public KeyValueDatabase {
  public:
@@ -29,7 +30,7 @@ class EtcdStore final : public KeyValueDatabase {
         failover_(loop, addresses_.size(), kHedgeDelay,
                   [](const Status& error) { return error.code() == kMetaUnavailableError; }),
         quotas_(addresses_.size()),
-        threads_(loop, "etcd-quota", addresses_.size()) {}
+        threads_(loop, "etcd-http", addresses_.size()) {}
 
   Task<Result<TransactionResult>> Execute(Transaction transaction) override {
     auto call = CallAnyMember<TransactionResult>([&](std::size_t index, Duration timeout) {
@@ -39,10 +40,7 @@ class EtcdStore final : public KeyValueDatabase {
   }
 
   Task<Result<DatabaseStatus>> GetStatus() override {
-    if (tasks_.size() == 0) {
-      for (std::size_t index = 0; index < addresses_.size(); ++index)
-        tasks_.Spawn(TrackMember(index));
-    }
+    StartTracking();
     return CallAnyMember<DatabaseStatus>(std::bind_front(&EtcdStore::GetMemberStatus, this));
   }
 
@@ -55,7 +53,18 @@ class EtcdStore final : public KeyValueDatabase {
     co_return (co_await call).status();
   }
 
+  void AnnouncePosition(const EtcdPosition& position) override {
+    announced_position_ = position;
+    StartTracking();
+  }
+
  private:
+  void StartTracking() {
+    if (tasks_.size() != 0) return;
+    for (std::size_t index = 0; index < addresses_.size(); ++index)
+      tasks_.Spawn(TrackMember(index));
+  }
+
   template <typename T>
   Task<Result<T>> CallAnyMember(Function<Task<Result<T>>(std::size_t, Duration)> send) {
     const TimePoint start_time = loop_.Now();
@@ -77,7 +86,8 @@ class EtcdStore final : public KeyValueDatabase {
     if (!quotas_[index]) SF_CO_RETURN_IF_ERROR(co_await UpdateQuota(index));
     std::uint64_t quota = UINT64_MAX;
     for (const auto& member_quota : quotas_) quota = std::min(quota, member_quota.value_or(quota));
-    co_return DatabaseStatus{status.revision, {quota, status.used_bytes, status.has_space_alarm}};
+    co_return DatabaseStatus{
+        status.revision, {quota, status.used_bytes, status.has_space_alarm}, status.entry};
   }
 
   Task<Status> UpdateQuota(std::size_t index) {
@@ -89,12 +99,21 @@ class EtcdStore final : public KeyValueDatabase {
     co_return quota.status();
   }
 
-  // A call to a follower takes one more round trip, to the leader.
   Task<> TrackMember(std::size_t index) {
-    while (true) {
+    for (TimePoint quota_time = loop_.Now() + kQuotaPollInterval;;) {
       const auto status = co_await client_->GetStatus(index, kFirstAttemptTimeout);
+      // A call to a follower takes one more round trip, to the leader.
       if (status.ok() && status->IsLeader()) failover_.Prefer(index);
+      if (!status.ok() && announced_position_) {
+        auto post = RunOnExecutor(loop_, threads_,
+                                  std::bind_front(PostEtcdPosition, addresses_[index],
+                                                  certificate_directory_, *announced_position_));
+        // It fails unless the member is waiting to start.
+        std::ignore = co_await post;
+      }
       co_await SleepFor(loop_, kMemberPollInterval);
+      if (loop_.Now() < quota_time) continue;
+      quota_time = loop_.Now() + kQuotaPollInterval;
       // GetMemberStatus reports a failure that matters.
       std::ignore = co_await UpdateQuota(index);
     }
@@ -106,6 +125,7 @@ class EtcdStore final : public KeyValueDatabase {
   const std::string certificate_directory_;
   Failover failover_;
   std::vector<std::optional<std::uint64_t>> quotas_;  // Of the members that answer.
+  std::optional<EtcdPosition> announced_position_;
   ThreadPool threads_;
   TaskScope tasks_;
 };

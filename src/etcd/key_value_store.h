@@ -7,6 +7,7 @@
 
 #include "base/result.h"
 #include "base/task.h"
+#include "protocol/meta_position_messages.h"
 #include "protocol/meta_space_messages.h"
 #include "protocol/version.h"
 
@@ -88,6 +89,7 @@ class KeyValueStore {
 struct DatabaseStatus {
   Revision revision = 0;
   MetadataSpace space;
+  RaftPosition entry;  // Committed, and at or after the one that made `revision`.
 };
 
 // A KeyValueStore with the maintenance calls of etcd.
@@ -97,6 +99,8 @@ class KeyValueDatabase : public KeyValueStore {
   virtual Task<Result<DatabaseStatus>> GetStatus() = 0;
   // Starts to free the values that were replaced or deleted at or before `revision`.
   virtual Task<Status> Compact(Revision revision) = 0;
+  // From now on sends `position` to the members that wait to start, if the database has members.
+  virtual void AnnouncePosition(const EtcdPosition& /*position*/) {}
 };
 
 }  // namespace stripeflow

@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "base/text_file.h"
+#include "etcd/write_ahead_log.h"
 
 namespace stripeflow {
 namespace {
@@ -28,24 +29,14 @@ Result<FileTimes> ReadFileTimes(const std::string& path) {
   return FileTimes{to_ns(status.st_mtim), to_ns(status.st_ctim)};
 }
 
-// etcd creates the directory by a rename, once it holds the first file. ENOENT before that.
-Result<std::string> FindLastLogFile(const std::string& directory) {
-  std::error_code error;
-  std::string last_path;
-  for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
-    if (entry.path().extension() == ".wal") last_path = std::max(last_path, entry.path().string());
-  }
-  if (error || last_path.empty()) return MakeSystemError(directory, error ? error.value() : ENOENT);
-  return last_path;
-}
-
 }  // namespace
 
 Result<MemberData> InspectMemberDirectory(const std::string& data_directory) {
-  const Result<std::string> log_path = FindLastLogFile(data_directory + kLogPath);
-  if (log_path.status().code() == ENOENT) return MemberData();
-  SF_RETURN_IF_ERROR(log_path);
-  SF_ASSIGN_OR_RETURN(const FileTimes log, ReadFileTimes(*log_path));
+  const Result<std::vector<std::string>> log_paths = ListLogFiles(data_directory + kLogPath);
+  if (log_paths.status().code() == ENOENT) return MemberData();
+  SF_RETURN_IF_ERROR(log_paths);
+  SF_ASSIGN_OR_RETURN(const FileTimes log, ReadFileTimes(log_paths->back()));
+  SF_ASSIGN_OR_RETURN(const RaftPosition log_end, ReadLogEnd(data_directory + kLogPath));
   const Result<FileTimes> stamp = ReadFileTimes(data_directory + kStampPath);
   const Result<std::string> stamp_time = ReadTextFile(data_directory + kStampTimePath);
   // rsync skips an unchanged stamp, but setting the log's modification time is a later change.
@@ -53,7 +44,7 @@ Result<MemberData> InspectMemberDirectory(const std::string& data_directory) {
       stamp.ok() && stamp_time.ok() && *stamp_time == std::to_string(stamp->change_time_ns) &&
       log.change_time_ns <= std::max(log.modification_time_ns, stamp->change_time_ns);
   return MemberData{is_original ? MemberDataState::kOriginal : MemberDataState::kUnverified,
-                    log.modification_time_ns};
+                    log.modification_time_ns, log_end};
 }
 
 Status StampMemberDirectory(const std::string& data_directory) {

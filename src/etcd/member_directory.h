@@ -4,12 +4,13 @@
 #include <string>
 
 #include "base/result.h"
+#include "protocol/meta_position_messages.h"
 
 namespace stripeflow {
 
 enum class MemberDataState : std::uint8_t {
   kEmpty,
-  // The files are the ones that etcd last wrote, as far as the file system can tell.
+  // The files are the ones that etcd last wrote, or a snapshot of their file system.
   kOriginal,
   // They were copied or restored since, or predate the stamp. They may lack acknowledged entries.
   kUnverified,
@@ -18,6 +19,7 @@ enum class MemberDataState : std::uint8_t {
 struct MemberData {
   MemberDataState state = MemberDataState::kEmpty;
   std::int64_t last_write_unix_time_ns = 0;
+  RaftPosition log_end;
 };
 
 // Relies on the change time of files, which no copy can preserve.

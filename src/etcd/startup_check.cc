@@ -4,60 +4,66 @@
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "etcd/certificates.h"
 #include "etcd/etcd_client.h"
 #include "etcd/member_directory.h"
 #include "etcd/rollback_record.h"
-#include "http/http_listener.h"
+#include "etcd/startup_listener.h"
 #include "net/epoll_loop.h"
 #include "net/socket_address.h"
 
 namespace stripeflow {
 namespace {
 
-constexpr const char* kMemberListPath = "/members";
 constexpr int kHttpOk = 200;
-// The answers of members that are making this check. etcd takes them for failed requests.
-constexpr int kHttpStatusOfEmptyMember = 204;
-constexpr int kHttpStatusOfUnverifiedMember = 202;
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kMessageInterval = 5s;
 constexpr Duration kCallTimeout = 3s;
+// In this time, every running server's position arrives through some metadata service.
+constexpr Duration kAnnouncementTime = 3s;
+// Servers with empty disks know no position, so the others get longer to start.
+constexpr Duration kEmptyAnnouncementTime = 15s;
+// A member does not answer between its check and the start of etcd.
+constexpr Duration kMinAbsenceTime = 3s;
+
+enum class PeerState : std::uint8_t { kEmpty, kWaiting, kRunning };
 
 struct Peer {
   std::size_t index = 0;
-  // kOriginal once it runs etcd.
-  MemberDataState state = MemberDataState::kOriginal;
-  nlohmann::json known_members = nlohmann::json::array();
+  PeerState state = PeerState::kRunning;
+  RaftPosition log_end;                                    // If it is waiting.
+  nlohmann::json known_members = nlohmann::json::array();  // If it is running.
 };
 
 struct PeerSurvey {
-  std::size_t Count(MemberDataState state) const {
+  std::size_t Count(PeerState state) const {
     return std::ranges::count(peers, state, &Peer::state);
   }
   std::vector<Peer> peers;  // Those that answered.
   Status failure;           // Of the last one that did not.
 };
 
+bool IsFinal(const Status& status) { return status.ok() || status.code() == EMEDIUMTYPE; }
+
 class StartupCheck {
  public:
-  explicit StartupCheck(const EtcdMember& member)
+  StartupCheck(const EtcdMember& member, const MemberData& data)
       : member_(member),
+        data_(data),
         paths_(member.certificate_directory),
         majority_count_(member.peer_addresses.size() / 2 + 1) {}
 
-  Status Run(const MemberData& data) {
+  Status Run() {
     SF_ASSIGN_OR_RETURN(loop_, EpollLoop::Create());
-    if (data.state == MemberDataState::kOriginal) return CheckNotDiverged(data);
-    const bool is_empty = data.state == MemberDataState::kEmpty;
-    SF_ASSIGN_OR_RETURN(const auto listener, Listen(is_empty ? kHttpStatusOfEmptyMember
-                                                             : kHttpStatusOfUnverifiedMember));
+    SF_ASSIGN_OR_RETURN(listener_, StartupListener::Create(member_, data_));
+    const bool is_empty = data_.state == MemberDataState::kEmpty;
     TimePoint message_time = loop_->Now() + kMessageInterval;
     while (true) {
       const PeerSurvey survey = SurveyPeers();
-      Status status = is_empty ? CheckHasNotServed(survey) : CheckCopyIsHarmless(survey);
-      if (status.ok() || status.code() == EMEDIUMTYPE) return status;
+      Status status = is_empty ? CheckHasNotServed(survey) : CheckVoteIsSafe(survey);
+      if (IsFinal(status)) return status;
       if (loop_->Now() > message_time) {
         spdlog::warn("this etcd member {}, and waits for {}",
                      is_empty ? "has no data" : "may have an old copy of its data",
@@ -69,18 +75,6 @@ class StartupCheck {
   }
 
  private:
-  Result<std::unique_ptr<HttpListener>> Listen(int http_status) const {
-    auto server = std::make_unique<httplib::SSLServer>(
-        paths_.certificate.c_str(), paths_.private_key.c_str(), paths_.authority.c_str());
-    if (!server->is_valid()) {
-      return MakeError(EINVAL, "cannot load {} and {}", paths_.certificate, paths_.private_key);
-    }
-    server->Get(kMemberListPath, [http_status](const httplib::Request&, httplib::Response& reply) {
-      reply.status = http_status;
-    });
-    return HttpListener::Create(std::move(server), member_.GetPeerListenAddress());
-  }
-
   Result<Peer> QueryPeer(std::size_t index) const {
     SF_ASSIGN_OR_RETURN(const HostAndPort peer, SplitAddress(member_.peer_addresses[index]));
     httplib::SSLClient client(peer.host, std::stoi(peer.port), paths_.certificate,
@@ -90,9 +84,10 @@ class StartupCheck {
     client.set_read_timeout(HttpListener::kTimeout);
     const httplib::Result response = client.Get(kMemberListPath);
     if (!response) return MakeError(EHOSTDOWN, "{} error", httplib::to_string(response.error()));
-    if (response->status == kHttpStatusOfEmptyMember) return Peer{index, MemberDataState::kEmpty};
-    if (response->status == kHttpStatusOfUnverifiedMember) {
-      return Peer{index, MemberDataState::kUnverified};
+    if (response->status == kHttpStatusOfEmptyMember) return Peer{index, PeerState::kEmpty};
+    if (response->status == kHttpStatusOfWaitingMember) {
+      SF_ASSIGN_OR_RETURN(const auto log_end, Decode<RaftPosition>(AsBytes(response->body)));
+      return Peer{index, PeerState::kWaiting, log_end};
     }
     Peer running{index};
     running.known_members =
@@ -101,59 +96,118 @@ class StartupCheck {
     return MakeError(EPROTO, "HTTP status={} without a member list", response->status);
   }
 
-  PeerSurvey SurveyPeers() const {
+  PeerSurvey SurveyPeers() {
     PeerSurvey survey;
     for (std::size_t index = 0; index < member_.peer_addresses.size(); ++index) {
       if (index == member_.index) continue;
       Result<Peer> peer = QueryPeer(index);
       if (peer.ok()) {
+        if (peer->state != PeerState::kRunning) restarted_peers_.insert(index);
         survey.peers.push_back(std::move(*peer));
       } else {
         survey.failure =
             peer.status().WithContext("the member at " + member_.peer_addresses[index]);
       }
     }
+    if (std::exchange(answer_count_, survey.peers.size()) != answer_count_) {
+      answer_count_change_time_ = loop_->Now();
+    }
     return survey;
+  }
+
+  // Returns the entry of the member at `index` in the list of `peer`, or an empty object.
+  nlohmann::json FindMemberEntry(const Peer& peer, std::size_t index) const {
+    const nlohmann::json peer_urls = {"https://" + member_.peer_addresses[index]};
+    for (const nlohmann::json& entry : peer.known_members) {
+      if (entry.is_object() && entry.value("peerURLs", nlohmann::json()) == peer_urls) return entry;
+    }
+    return nlohmann::json::object();
+  }
+
+  std::optional<RaftPosition> FindCandidateLogEnd(const Peer& peer) const {
+    return listener_->FindCandidateLogEnd(
+        FindMemberEntry(peer, peer.index).value("id", std::uint64_t{0}));
   }
 
   // A member publishes its client URLs when it first serves.
   Status CheckHasNotServed(const PeerSurvey& survey) const {
-    const nlohmann::json peer_urls = {"https://" + member_.peer_addresses[member_.index]};
-    const auto is_own_served_entry = [&](const nlohmann::json& entry) {
-      return entry.contains("clientURLs") && entry.value("peerURLs", nlohmann::json()) == peer_urls;
-    };
     for (const Peer& peer : survey.peers) {
-      if (std::ranges::none_of(peer.known_members, is_own_served_entry)) continue;
+      if (!FindMemberEntry(peer, member_.index).contains("clientURLs")) continue;
       return MakeError(EMEDIUMTYPE,
                        "data_directory={} is empty, but this member has served before; mount its "
                        "disk, or see \"Replace an etcd member\" in operations.md",
                        member_.data_directory);
     }
     SF_RETURN_IF_ERROR(survey.failure);
-    if (survey.Count(MemberDataState::kUnverified) == 0) return {};
-    return MakeError(EAGAIN, "the members with copied data to start");
+    if (survey.Count(PeerState::kWaiting) == 0) return {};
+    return MakeError(EAGAIN, "the members with data to start");
   }
 
-  Status CheckCopyIsHarmless(const PeerSurvey& survey) {
-    std::size_t voter_count = survey.Count(MemberDataState::kOriginal);
-    if (voter_count >= majority_count_) {
-      SF_RETURN_IF_ERROR(ReadRollbackRecord(survey).status().WithContext("the other members"));
-      return ReplaceLeader(survey).WithContext("a change of leader");
+  Status CheckVoteIsSafe(const PeerSurvey& survey) {
+    const bool has_majority = survey.Count(PeerState::kRunning) >= majority_count_;
+    if (has_majority) {
+      Status status = JoinServingMajority(survey);
+      // The others may be unable to reach each other.
+      if (IsFinal(status) || !CheckReachesCommittedPosition(data_.log_end).ok()) return status;
     }
-    SF_RETURN_IF_ERROR(survey.failure);
-    voter_count += std::ranges::count_if(survey.peers, [this](const Peer& peer) {
-      return peer.state == MemberDataState::kUnverified && peer.index < member_.index;
-    });
-    if (voter_count < majority_count_) return {};
-    return MakeError(EAGAIN, "the members with lower indexes to start");
+    RaftPosition max_log_end = data_.log_end;
+    for (const Peer& peer : survey.peers) {
+      const std::string& address = member_.peer_addresses[peer.index];
+      if (peer.state == PeerState::kWaiting &&
+          std::tie(peer.log_end, member_.index) > std::tie(data_.log_end, peer.index)) {
+        return MakeError(EAGAIN, "the member at {} to start first", address);
+      }
+      if (MayHaveEarlierLeader(peer)) {
+        return MakeError(EAGAIN, "the member at {} to ask for a vote", address);
+      }
+      max_log_end = std::max(max_log_end, FindCandidateLogEnd(peer).value_or(RaftPosition()));
+    }
+    if (survey.failure.ok()) return {};
+    if (max_log_end != data_.log_end && !CheckReachesCommittedPosition(data_.log_end).ok() &&
+        loop_->Now() - answer_count_change_time_ < kMinAbsenceTime) {
+      return survey.failure;
+    }
+    Status status = CheckReachesCommittedPosition(max_log_end);
+    if (status.ok()) return status;
+    return MakeError(EAGAIN, "{}; {}", survey.failure.message(), status.message());
   }
 
-  // If the others do not serve, they have no history that could have diverged.
-  Status CheckNotDiverged(const MemberData& data) {
-    const PeerSurvey survey = SurveyPeers();
-    if (survey.Count(MemberDataState::kOriginal) < majority_count_) return {};
+  Status CheckReachesCommittedPosition(RaftPosition log_end) const {
+    if (data_.state != MemberDataState::kOriginal) {
+      return MakeError(EAGAIN, "the files in data_directory={} were copied or restored",
+                       member_.data_directory);
+    }
+    const std::optional<StartupListener::Announcement> announcement = listener_->GetAnnouncement();
+    if (!announcement ||
+        announcement->age <
+            (announcement->position.cluster_id != 0 ? kAnnouncementTime : kEmptyAnnouncementTime)) {
+      return MakeError(EAGAIN,
+                       "no storage server or metadata service has reported etcd's position");
+    }
+    const RaftPosition& committed = announcement->position.entry;
+    if (log_end >= committed) return {};
+    return MakeError(EAGAIN,
+                     "the longest log ends at term={} index={}, but term={} index={} was committed",
+                     log_end.term, log_end.index, committed.term, committed.index);
+  }
+
+  // Whether `peer` may be, or follow, a leader that was elected before this member started.
+  bool MayHaveEarlierLeader(const Peer& peer) const {
+    return !restarted_peers_.contains(peer.index) && !FindCandidateLogEnd(peer);
+  }
+
+  Status JoinServingMajority(const PeerSurvey& survey) {
     const Result<RollbackRecord> record = ReadRollbackRecord(survey);
-    if (!record.ok() || record->unix_time_ns <= data.last_write_unix_time_ns) return {};
+    if (!record.ok()) return record.status().WithContext("the other members");
+    SF_RETURN_IF_ERROR(CheckNotDiverged(*record));
+    return ReplaceLeader(survey).WithContext("a change of leader");
+  }
+
+  Status CheckNotDiverged(const RollbackRecord& record) const {
+    if (data_.state != MemberDataState::kOriginal ||
+        record.unix_time_ns <= data_.last_write_unix_time_ns) {
+      return {};
+    }
     return MakeError(EMEDIUMTYPE,
                      "the other members were rolled back while this one was stopped, so "
                      "data_directory={} may hold changes that they lack; see \"Rolled-back etcd\" "
@@ -167,7 +221,7 @@ class StartupCheck {
     SF_ASSIGN_OR_RETURN(client_, EtcdClient::Create(*loop_, member_.client_addresses,
                                                     member_.certificate_directory));
     const Transaction read{.reads = {{kRollbackKey}}, .deletions = {{kAbsentKey}}};
-    const auto peer = std::ranges::find(survey.peers, MemberDataState::kOriginal, &Peer::state);
+    const auto peer = std::ranges::find(survey.peers, PeerState::kRunning, &Peer::state);
     SF_ASSIGN_OR_RETURN(const TransactionResult result,
                         loop_->RunTask(client_->Execute(peer->index, read, kCallTimeout)));
     if (result.ranges[0].entries.empty()) return RollbackRecord();
@@ -180,10 +234,11 @@ class StartupCheck {
     std::optional<std::size_t> leader_index;
     std::uint64_t follower_id = 0;
     for (const Peer& peer : survey.peers) {
-      if (peer.state != MemberDataState::kOriginal) continue;
+      if (peer.state != PeerState::kRunning) continue;
       SF_ASSIGN_OR_RETURN(const EtcdMemberStatus status,
                           loop_->RunTask(client_->GetStatus(peer.index, kCallTimeout)));
       if (status.IsLeader()) {
+        if (!MayHaveEarlierLeader(peer)) return {};
         leader_index = peer.index;
       } else {
         follower_id = status.member_id;
@@ -194,10 +249,15 @@ class StartupCheck {
   }
 
   const EtcdMember& member_;
+  const MemberData data_;
   const CertificatePaths paths_;
   const std::size_t majority_count_;
   std::unique_ptr<EpollLoop> loop_;
   std::unique_ptr<EtcdClient> client_;
+  std::unique_ptr<StartupListener> listener_;
+  std::set<std::size_t> restarted_peers_;  // Those that were seen before they ran etcd.
+  std::size_t answer_count_ = 0;
+  TimePoint answer_count_change_time_;
 };
 
 }  // namespace
@@ -205,7 +265,7 @@ class StartupCheck {
 Status WaitUntilMemberMayVote(const EtcdMember& member) {
   SF_ASSIGN_OR_RETURN(const MemberData data, InspectMemberDirectory(member.data_directory));
   if (member.peer_addresses.size() > 1 && !member.forces_new_cluster) {
-    SF_RETURN_IF_ERROR(StartupCheck(member).Run(data));
+    SF_RETURN_IF_ERROR(StartupCheck(member, data).Run());
   }
   if (data.state == MemberDataState::kOriginal) return {};
   return StampMemberDirectory(member.data_directory);

@@ -6,18 +6,17 @@ namespace stripeflow {
 
 // Blocks until `member` may vote, or returns EMEDIUMTYPE if it never may. Raft assumes that a
 // member keeps the entries that it has acknowledged. One that does not can elect a leader that
-// lacks them.
+// lacks them, and a snapshot of its disk looks like its current data.
 //
-// - Without data, it waits for an answer from each other member, and is refused if it has served
-//   before. etcd makes this check itself, but passes it if no peer answers at that moment.
-// - With data that may be an old copy, it waits until the others have committed an entry without
-//   it. If too few of them have their original data for that, all must answer, and only as many
-//   copies start as a majority needs.
-// - With its original data, it is refused if the others were rolled back in its absence. Their
-//   history has then diverged from its own, which may be the only one with the last changes.
+// Without data, it waits for an answer from each other member, and is refused if it has served
+// before. etcd makes this check itself, but passes it if no peer answers at that moment.
 //
-// Meanwhile it answers on the member's peer port, so that members do not wait for each other
-// forever.
+// With data, it starts in one of three cases:
+// - The others commit an entry without it. It is refused if they were rolled back in its absence:
+//   its history may then be the only one with the last changes.
+// - All members answer. The longest logs start first, and only as many as a majority needs.
+// - Its log, or that of a running member, reaches the position that the metadata services and the
+//   storage servers have seen committed. Files that are known to be copies do not start this way.
 Status WaitUntilMemberMayVote(const EtcdMember& member);
 
 }  // namespace stripeflow

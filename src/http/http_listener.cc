@@ -12,13 +12,13 @@ namespace {
 
 constexpr std::size_t kThreadCount = 2;
 
-void SetLimits(httplib::Server& server) {
+void SetLimits(httplib::Server& server, std::size_t max_body_size) {
   server.new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
   server.set_keep_alive_max_count(1);
   server.set_keep_alive_timeout(HttpListener::kTimeout / 1s);
   server.set_read_timeout(HttpListener::kTimeout);
   server.set_write_timeout(HttpListener::kTimeout);
-  server.set_payload_max_length(0);
+  server.set_payload_max_length(max_body_size);
   // The library's default is SO_REUSEPORT, under which two servers would share one port.
   server.set_socket_options([](int socket) {
     const int enabled = 1;
@@ -29,9 +29,10 @@ void SetLimits(httplib::Server& server) {
 }  // namespace
 
 Result<std::unique_ptr<HttpListener>> HttpListener::Create(std::unique_ptr<httplib::Server> server,
-                                                           const std::string& address) {
+                                                           const std::string& address,
+                                                           std::size_t max_body_size) {
   SF_ASSIGN_OR_RETURN(const HostAndPort parts, SplitAddress(address));
-  SetLimits(*server);
+  SetLimits(*server, max_body_size);
   int port = std::stoi(parts.port);
   errno = EADDRNOTAVAIL;  // Stays if the host name is unknown.
   if (port == 0) {

@@ -13,7 +13,7 @@ class Server;
 
 namespace stripeflow {
 
-// Runs an HTTP server for small GET requests on its own threads, until destruction.
+// Runs an HTTP server for small requests on its own threads, until destruction.
 class HttpListener {
  public:
   // Of each read and write on a connection.
@@ -21,7 +21,8 @@ class HttpListener {
 
   // Binds "host:port". `server` has its routes.
   static Result<std::unique_ptr<HttpListener>> Create(std::unique_ptr<httplib::Server> server,
-                                                      const std::string& address);
+                                                      const std::string& address,
+                                                      std::size_t max_body_size = 0);
   // Waits for the handlers in progress.
   ~HttpListener();
 

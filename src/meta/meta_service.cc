@@ -8,6 +8,7 @@
 #include "etcd/log_ordered_store.h"
 #include "meta/batching_store.h"
 #include "meta/cluster_settings.h"
+#include "meta/etcd_position_sampler.h"
 #include "meta/event_compactor.h"
 #include "meta/failure_domains.h"
 #include "meta/file_attributes.h"
@@ -49,11 +50,13 @@ class RunningService final : public MetaService {
  public:
   RunningService(EventLoop& loop, Network& network, KeyValueDatabase& store,
                  const ClusterSettings& settings, const MetaServiceOptions& options,
-                 std::unique_ptr<Service> service)
-      : ordered_store_(store),
+                 std::unique_ptr<EtcdPositionExchange> exchange, std::unique_ptr<Service> service)
+      : exchange_(std::move(exchange)),
+        ordered_store_(store),
         measured_store_(loop, ordered_store_),
         guard_(loop, measured_store_, settings.GetLeaseDuration()),
-        batching_store_(loop, guard_),
+        sampler_(loop, guard_, store, *exchange_, settings.cluster_id),
+        batching_store_(loop, sampler_),
         store_(batching_store_),
         space_(loop, store),
         runner_(loop, store_),
@@ -284,9 +287,11 @@ class RunningService final : public MetaService {
     if (!status.ok()) spdlog::warn("maintenance failed: {}", status.message());
   }
 
+  std::unique_ptr<EtcdPositionExchange> exchange_;
   LogOrderedStore ordered_store_;
   MeasuredStore measured_store_;
   RollbackGuard guard_;
+  EtcdPositionSampler sampler_;
   BatchingStore batching_store_;
   RecordingStore store_;
   SpaceLimiter space_;
@@ -328,12 +333,18 @@ Task<Result<ClusterSettings>> WaitForSettings(EventLoop& loop, KeyValueStore& st
 Task<Result<std::unique_ptr<MetaService>>> MetaService::Create(EventLoop& loop, Network& network,
                                                                KeyValueDatabase& store,
                                                                MetaServiceOptions options) {
-  SF_CO_ASSIGN_OR_RETURN(const auto settings, co_await meta::WaitForSettings(loop, store, options));
+  auto exchange = std::make_unique<meta::EtcdPositionExchange>(loop, store);
   const ServiceOptions service_options{.listen_address = options.listen_address,
                                        .cluster_key = options.cluster_key};
   SF_CO_ASSIGN_OR_RETURN(auto service, Service::Create(loop, network, service_options));
+  // etcd may be waiting for this call. Any other closes its connection until etcd has answered.
+  service->HandleCalls<ExchangeEtcdPositionRequest>(
+      [&exchange = *exchange](CallContext&, ExchangeEtcdPositionRequest request) {
+        return exchange.Exchange(request);
+      });
+  SF_CO_ASSIGN_OR_RETURN(const auto settings, co_await meta::WaitForSettings(loop, store, options));
   auto running = std::make_unique<meta::RunningService>(loop, network, store, settings, options,
-                                                        std::move(service));
+                                                        std::move(exchange), std::move(service));
   co_await running->Start();
   co_return running;
 }

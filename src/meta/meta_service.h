@@ -36,8 +36,8 @@ struct MetaServiceOptions {
 // them can be destroyed at any time.
 class MetaService {
  public:
-  // Waits until the store answers, initializes or checks the cluster's settings and format
-  // version, and starts listening. The arguments must outlive the service.
+  // Starts listening, waits until the store answers, and initializes or checks the cluster's
+  // settings and format version. The arguments must outlive the service.
   static Task<Result<std::unique_ptr<MetaService>>> Create(EventLoop& loop, Network& network,
                                                            KeyValueDatabase& store,
                                                            MetaServiceOptions options);

@@ -1,7 +1,13 @@
-#include <filesystem>
+#include <sched.h>
+#include <sys/mount.h>
 
+#include <filesystem>
+#include <fstream>
+
+#include "base/scope_exit.h"
 #include "cluster_meta/etcd_fixture.h"
 #include "etcd/etcd_client.h"
+#include "etcd/etcd_member.h"
 #include "etcd/member_directory.h"
 #include "etcd/rollback_record.h"
 
@@ -25,6 +31,9 @@ class EtcdMemberTest : public EtcdFixture {
   // Leaves all members stopped. Only members 0 and 1 have /new, and the copy of member 1 lacks it.
   void CommitWithoutMember2() {
     CopyDirectory(Etcd(1));
+    CommitAndStopMembers();
+  }
+  void CommitAndStopMembers() {
     cluster_.Kill(Etcd(2));
     ASSERT_TRUE(IsOk(cluster_.Run({"mkdir", "sf:/new"})));
     // A member logs that an entry is committed with the next one, and --force-new-cluster needs it.
@@ -35,6 +44,54 @@ class EtcdMemberTest : public EtcdFixture {
   void PutCopyBack(ProcessName member) const {
     cluster_.WipeDisk(member);
     std::filesystem::rename(copy_path_, cluster_.GetDataDirectory(member));
+  }
+  // A snapshot of the block device leaves no trace in the files, as the new stamp simulates.
+  void PutSnapshotBack(ProcessName member) const {
+    PutCopyBack(member);
+    ASSERT_TRUE(IsOk(StampMemberDirectory(cluster_.GetDataDirectory(member))));
+  }
+  // Neither has /new, so they must wait for member 0, and then serve without it.
+  void ExpectMembers1And2ToWait() {
+    cluster_.Start(Etcd(1));
+    cluster_.Start(Etcd(2));
+    ASSERT_TRUE(WaitUntil([&] {
+      return (cluster_.ReadLog(Etcd(1)) + cluster_.ReadLog(Etcd(2))).find("was committed") !=
+             std::string::npos;
+    }));
+    EXPECT_FALSE(IsServing(1) || IsServing(2));
+    cluster_.Start(Etcd(0));
+    EXPECT_TRUE(WaitUntil([&] { return IsServing(1) && IsServing(2); }));
+    cluster_.Kill(Etcd(0));
+    EXPECT_TRUE(IsOk(cluster_.Run({"rm", "-r", "sf:/new"})));
+  }
+  void WaitUntilServersStorePosition() {
+    const Revision revision = GetValue(GetStatus(0)).revision;
+    ASSERT_TRUE(IsOk(cluster_.Run({"mkdir", "sf:/later"})));
+    ASSERT_TRUE(WaitUntil([&] {
+      std::ifstream file(cluster_.GetDataDirectory(Server(0)) + "/etcd_position");
+      EtcdPosition position;
+      file >> position.cluster_id >> position.generation >> position.revision;
+      return position.revision > revision;
+    }));
+  }
+  // Leaves etcd stopped, and restarts the other processes, so that only their disks know anything.
+  void CutPower() const {
+    for (std::uint32_t index = 0; index < 3; ++index) {
+      if (cluster_.FindPid(Etcd(index))) cluster_.Kill(Etcd(index));
+    }
+    const std::vector<ProcessName> names = {Meta(0), Meta(1), Meta(2), Server(0), Server(1)};
+    for (const ProcessName name : names) cluster_.Kill(name);
+    for (const ProcessName name : names) cluster_.Start(name);
+  }
+  // Runs etcd as `stripeflow etcd` does after its check.
+  std::unique_ptr<Subprocess> StartWithoutCheck(std::uint32_t index) const {
+    const EtcdMember member{.index = index,
+                            .client_addresses = addresses_.etcd,
+                            .peer_addresses = addresses_.etcd_peers,
+                            .bind_host = addresses_.bind_host,
+                            .data_directory = cluster_.GetDataDirectory(Etcd(index)),
+                            .certificate_directory = GetCertificateDirectory()};
+    return std::make_unique<Subprocess>(member.GetArguments());
   }
   Result<EtcdMemberStatus> GetStatus(std::size_t index) {
     return loop_->RunTask(client_->GetStatus(index, 10s));
@@ -94,13 +151,86 @@ TEST_F(EtcdMemberTest, TwoMembersWithTheirOwnDisksServeWithoutTheThird) {
   EXPECT_TRUE(IsOk(cluster_.Run({"stat", "sf:/new"})));
 }
 
-// A snapshot of the block device leaves no trace in the files, as the new stamp simulates.
-TEST_F(EtcdMemberTest, AnUndetectableOldDiskIsNotServedAndTheCurrentMemberIsKept) {
+TEST_F(EtcdMemberTest, ASnapshotOfTheBlockDeviceWaitsForTheCurrentMemberAndCatchesUp) {
+  if (::geteuid() != 0) GTEST_SKIP() << "a loop device needs root";
+  ASSERT_EQ(::unshare(CLONE_NEWNS), 0);
+  ASSERT_EQ(::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), 0);
+  const std::string directory = cluster_.GetDataDirectory(Etcd(1));
+  const auto run_script = [&](const std::string& script) {
+    return RunCommand(
+        {"sh", "-ec", "cd \"$0\"; " + script, cluster_.GetScratchPath(""), directory});
+  };
+  const ScopeExit unmount([&] { ::umount2(directory.c_str(), MNT_DETACH); });
+  cluster_.Kill(Etcd(1));
+  ASSERT_TRUE(IsOk(run_script(R"(truncate -s 320M disk; mkfs.ext4 -q -d "$1" disk)")));
+  const CommandResult mounted = run_script(R"(mount -o loop disk "$1")");
+  if (!mounted.ok()) GTEST_SKIP() << "no loop device: " << mounted;
+  cluster_.Start(Etcd(1));
+  ASSERT_TRUE(WaitUntil([&] { return IsServing(1); }));
+  ASSERT_TRUE(IsOk(run_script(R"(fsfreeze -f "$1"; cp disk snapshot || :; fsfreeze -u "$1")")));
+  CommitAndStopMembers();
+  ASSERT_TRUE(IsOk(run_script(R"(umount "$1"; mount -o loop snapshot "$1")")));
+  ASSERT_EQ(GetValue(InspectMemberDirectory(directory)).state, MemberDataState::kOriginal);
+  ExpectMembers1And2ToWait();
+}
+
+TEST_F(EtcdMemberTest, ASnapshotWaitsAfterAPowerLoss) {
+  CopyDirectory(Etcd(1));
+  cluster_.Kill(Etcd(2));
+  ASSERT_TRUE(IsOk(cluster_.Run({"mkdir", "sf:/new"})));
+  WaitUntilServersStorePosition();
+  CutPower();
+  PutSnapshotBack(Etcd(1));
+  ExpectMembers1And2ToWait();
+}
+
+TEST_F(EtcdMemberTest, ASnapshotDoesNotVoteForARunningMemberThatLags) {
   CommitWithoutMember2();
-  PutCopyBack(Etcd(1));
-  ASSERT_TRUE(IsOk(StampMemberDirectory(cluster_.GetDataDirectory(Etcd(1)))));
+  PutSnapshotBack(Etcd(1));
+  const auto lagging_member = StartWithoutCheck(2);
+  cluster_.Start(Etcd(1));
+  EXPECT_TRUE(WaitForMessage(Etcd(1), "was committed"));
+  EXPECT_FALSE(IsServing(2));
+  cluster_.Start(Etcd(0));
+  EXPECT_TRUE(IsOk(cluster_.Run({"stat", "sf:/new"})));
+  EXPECT_TRUE(WaitUntil([&] { return IsServing(1); }));
+}
+
+TEST_F(EtcdMemberTest, ASnapshotCatchesUpUnderTheLeaderThatItAcknowledged) {
+  const std::uint32_t follower = GetValue(GetStatus(0)).IsLeader() ? 1 : 0;
+  CopyDirectory(Etcd(follower));
+  ASSERT_TRUE(IsOk(cluster_.Run({"mkdir", "sf:/new"})));
+  cluster_.Kill(Etcd(follower));
+  PutSnapshotBack(Etcd(follower));
+  cluster_.Start(Etcd(follower));
+  EXPECT_TRUE(WaitUntil([&] { return IsServing(follower); }));
+}
+
+TEST_F(EtcdMemberTest, ASnapshotCatchesUpFromTheOnlyOtherMember) {
+  CopyDirectory(Etcd(1));
+  cluster_.Kill(Etcd(2));
+  ASSERT_TRUE(IsOk(cluster_.Run({"mkdir", "sf:/new"})));
+  cluster_.Kill(Etcd(1));
+  PutSnapshotBack(Etcd(1));
+  cluster_.Start(Etcd(1));
+  EXPECT_TRUE(IsOk(cluster_.Run({"rm", "-r", "sf:/new"})));
+}
+
+TEST_F(EtcdMemberTest, TwoMembersServeAfterAPowerLossThatDestroysTheThird) {
+  cluster_.Kill(Etcd(2));
+  ASSERT_TRUE(IsOk(cluster_.Run({"mkdir", "sf:/new"})));
+  WaitUntilServersStorePosition();
+  CutPower();
   cluster_.Start(Etcd(1));
   cluster_.Start(Etcd(2));
+  EXPECT_TRUE(IsOk(cluster_.Run({"stat", "sf:/new"})));
+}
+
+// As after a rollback of the disks under running virtual machines.
+TEST_F(EtcdMemberTest, AnOldDiskThatVotesIsNotServedAndTheCurrentMemberIsKept) {
+  CommitWithoutMember2();
+  PutSnapshotBack(Etcd(1));
+  std::array old_members = {StartWithoutCheck(1), StartWithoutCheck(2)};
   const Transaction read{.reads = {{kRollbackKey}}};
   ASSERT_TRUE(WaitUntil([&] {
     const auto result = loop_->RunTask(client_->Execute(1, read, 1s));
@@ -113,8 +243,7 @@ TEST_F(EtcdMemberTest, AnUndetectableOldDiskIsNotServedAndTheCurrentMemberIsKept
   EXPECT_TRUE(WaitForMessage(Etcd(0), "may hold changes that they lack"));
   ASSERT_TRUE(WaitUntil([&] { return !cluster_.FindPid(Etcd(0)); }));
 
-  cluster_.Kill(Etcd(1));
-  cluster_.Kill(Etcd(2));
+  old_members = {};
   cluster_.Start(Etcd(0), {"--force-new-cluster"});
   EXPECT_TRUE(IsOk(cluster_.Run({"stat", "sf:/new"})));
 }

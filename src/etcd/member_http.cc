@@ -1,4 +1,4 @@
-#include "etcd/quota_query.h"
+#include "etcd/member_http.h"
 
 #include <httplib.h>
 
@@ -12,10 +12,10 @@ namespace {
 constexpr std::string_view kSamplePrefix = "\netcd_server_quota_backend_bytes ";
 constexpr Duration kTimeout = 1s;
 
-}  // namespace
-
-Result<std::uint64_t> FetchEtcdQuota(const std::string& address,
-                                     const std::string& certificate_directory) {
+// `send` has the signature httplib::Result(httplib::SSLClient&).
+template <typename Sender>
+Result<httplib::Response> SendRequest(const std::string& address,
+                                      const std::string& certificate_directory, Sender send) {
   const Result<SocketAddress> resolved = ResolveAddress(address, /*allows_lookup=*/true);
   if (!resolved.ok()) return Status(kMetaUnavailableError, resolved.status().message());
   SF_ASSIGN_OR_RETURN(const HostAndPort member, SplitAddress(resolved->ToString()));
@@ -26,11 +26,28 @@ Result<std::uint64_t> FetchEtcdQuota(const std::string& address,
   client.set_ca_cert_path(paths.authority);
   client.set_connection_timeout(kTimeout);
   client.set_read_timeout(kTimeout);
-  const httplib::Result response = client.Get("/metrics");
-  if (!response) {
-    return MakeError(kMetaUnavailableError, "metrics of etcd at {}: {} error", address,
-                     httplib::to_string(response.error()));
-  }
+  const httplib::Result response = send(client);
+  if (response) return *response;
+  return MakeError(kMetaUnavailableError, "HTTPS request to etcd at {}: {} error", address,
+                   httplib::to_string(response.error()));
+}
+
+}  // namespace
+
+Status PostEtcdPosition(const std::string& address, const std::string& certificate_directory,
+                        const EtcdPosition& position) {
+  const std::string body(AsString(Encode(position)));
+  const auto post = [&](httplib::SSLClient& client) {
+    return client.Post(kEtcdPositionPath, body, "application/octet-stream");
+  };
+  return SendRequest(address, certificate_directory, post).status();
+}
+
+Result<std::uint64_t> FetchEtcdQuota(const std::string& address,
+                                     const std::string& certificate_directory) {
+  const auto get = [](httplib::SSLClient& client) { return client.Get("/metrics"); };
+  const Result<httplib::Response> response = SendRequest(address, certificate_directory, get);
+  SF_RETURN_IF_ERROR(response);
   const std::size_t position = response->body.find(kSamplePrefix);
   if (position == std::string::npos) {
     return MakeError(EPROTO, "the metrics of etcd at {} lack its quota: HTTP status={}", address,
