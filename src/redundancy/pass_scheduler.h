@@ -11,14 +11,19 @@
 namespace stripeflow {
 
 // Decides when a coordinator starts each pass. Passes over disjoint offsets of a file run at the
-// same time, as many as the budget allows. This only keeps them from ending each other: their
+// same time, as many as the budget allows. No request starves, and a repair waits only for other
+// repairs and for passes that are running. This only keeps passes from ending each other: their
 // safety comes from the servers' checks of PassToken.
 class PassScheduler {
  private:
   struct Entry;
   struct Slot {
     TimePoint start_time;
-    std::optional<TimePoint> end_time;  // It stays occupied for the pause that the pass has earned.
+    std::optional<TimePoint> end_time;  // It stays occupied for the pause after the pass.
+  };
+  struct SlotPool {
+    std::list<Slot> slots;
+    std::list<const Entry*> waiters;  // In arrival order.
   };
 
  public:
@@ -31,7 +36,8 @@ class PassScheduler {
     ~Ticket();
 
     // Returns true with the lock, or false after waiting for a pass that may satisfy the request.
-    // Returns that pass's error, so that requests do not pile up behind passes that keep failing.
+    // Returns that pass's error, so that requests do not pile up behind passes that keep failing. A
+    // repair fails only with the error of another repair.
     Task<Result<bool>> TryLock();
     // Passes `status` on to the waiting requests, and returns it.
     Status Finish(Status status);
@@ -39,26 +45,30 @@ class PassScheduler {
     Task<> WaitForSlot(std::size_t server_count);
 
    private:
+    // From now on, the requests that this one precedes wait for it.
+    void ReserveScope();
     std::shared_ptr<Entry> FindConflict() const;
+    bool HasFreeSlot(std::size_t server_count);
 
     PassScheduler& scheduler_;
     const FileId file_;
     const std::shared_ptr<Entry> entry_;
-    std::list<Slot>& slots_;
+    SlotPool& pool_;
+    int wait_count_ = 0;
     std::optional<std::list<Slot>::iterator> slot_;
   };
 
   explicit PassScheduler(RedundancyContext& context)
-      : context_(context), slot_released_(context.loop) {}
+      : context_(context), pool_changed_(context.loop) {}
 
  private:
   RedundancyContext& context_;
   std::uint64_t ticket_count_ = 0;
-  // The locks, and the wide requests that wait for one.
+  // The locks, and the waiting requests that have reserved their scope.
   std::multimap<FileId, std::shared_ptr<Entry>> entries_;
   // By `is_repair`, so that a backlog of overwrites does not delay a repair.
-  std::array<std::list<Slot>, 2> slots_;
-  Condition slot_released_;
+  std::array<SlotPool, 2> pools_;
+  Condition pool_changed_;
 };
 
 }  // namespace stripeflow
