@@ -31,6 +31,12 @@ bool CanFailOver(const ClusterView& view, ServerId shard) {
   return has_survivor;
 }
 
+bool IsOtherServerRepairing(const ClusterView& view, ServerId shard) {
+  return std::ranges::any_of(view.servers, [shard](const ServerInfo& server) {
+    return server.id != shard && server.needs_repair && server.HasLiveDisk();
+  });
+}
+
 ServerId ChooseActingOwner(const ClusterView& view, ServerId shard) {
   const ServerInfo* info = view.FindServer(shard);
   if (info == nullptr || info->expired_revision == 0) return kNoServer;

@@ -182,6 +182,10 @@ Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor
   const Semaphore::Permit permit = co_await scan_permits_.Acquire();
   // A server is removed from the cluster only when no file has it in its server set.
   while (cursor && context_.peers.Contains(peer)) {
+    if (context_.peers.view().FindServer(peer)->HasAbsentDisk()) {
+      SF_CO_RETURN_IF_ERROR(co_await RemoveRepairedPeers(peer, timeout));
+      if (!context_.peers.Contains(peer)) break;
+    }
     SF_CO_ASSIGN_OR_RETURN(const bool needs_scan, CheckScanNeeded(peer));
     if (!needs_scan) break;
     // A stale disk may be a copy from the middle of an earlier repair, so its position says
@@ -258,13 +262,19 @@ void CatchUp::RescanAbsentPeers() {
 // Two losses exceed the parity only if their repairs overlap. A repair ends after a pass over each
 // of the peer's files, and a pass waits until this server has caught up on the file. A repaired
 // peer therefore shares no file with this server that still depends on a scan.
-Task<Result<bool>> CatchUp::RecheckLossyPeers(ServerId peer, Duration timeout) {
-  if (lossy_peers_.contains(peer)) co_return true;
+Task<Status> CatchUp::RemoveRepairedPeers(ServerId peer, Duration timeout) {
   const std::set<ServerId> earlier_peers = lossy_peers_;
   for (const ServerId earlier_peer : earlier_peers) {
+    if (context_.peers.view().AreLostTogether(earlier_peer, peer)) continue;
     SF_CO_ASSIGN_OR_RETURN(const bool is_lossy, co_await QueryLostRecords(earlier_peer, timeout));
     if (!is_lossy) lossy_peers_.erase(earlier_peer);
   }
+  co_return Status();
+}
+
+Task<Result<bool>> CatchUp::RecheckLossyPeers(ServerId peer, Duration timeout) {
+  if (lossy_peers_.contains(peer)) co_return true;
+  SF_CO_RETURN_IF_ERROR(co_await RemoveRepairedPeers(peer, timeout));
   if (lossy_peers_.empty()) co_return true;
   // The reply of `peer` may be older than the other losses.
   co_return co_await QueryLostRecords(peer, timeout);

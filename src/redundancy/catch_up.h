@@ -53,8 +53,9 @@ class CatchUp {
   // kRetryError if the scan must wait for the peer's disk.
   Result<bool> CheckScanNeeded(ServerId peer);
   void RescanAbsentPeers();
-  // Removes the repaired peers from `lossy_peers_`. Returns whether to add `peer`, whose scan has
-  // reported lost records.
+  // Removes those from `lossy_peers_` that are repaired, and outside the domain of `peer`.
+  Task<Status> RemoveRepairedPeers(ServerId peer, Duration timeout);
+  // Returns whether to add `peer` to `lossy_peers_`. Its scan has reported lost records.
   Task<Result<bool>> RecheckLossyPeers(ServerId peer, Duration timeout);
   // Whether `peer` has lost records, and their repair is unfinished.
   Task<Result<bool>> QueryLostRecords(ServerId peer, Duration timeout);

@@ -31,6 +31,7 @@ struct PassScheduler::Entry {
   bool is_repair = false;
   double share = 0;  // The highest of the requests that wait for it.
   Condition removed;
+  Condition slot_check_needed;
   Status status;
   bool is_locked = false;
   bool is_listed = false;
@@ -43,7 +44,7 @@ PassScheduler::Ticket::Ticket(PassScheduler& scheduler, const ReconcileRequest& 
       file_(request.file),
       entry_(std::make_shared<Entry>(
           Entry{++scheduler.ticket_count_, scope, !request.unresponsive_servers.empty(),
-                request.is_repair, request.GetShare(), Condition(scheduler.context_.loop)})),
+                request.is_repair, request.GetShare(), Condition(scheduler.context_.loop), Condition(scheduler.context_.loop)})),
       pool_(scheduler.pools_[request.is_repair ? 1 : 0]) {
   if (scope.size > kMaxNarrowSize * GetRegionSize(scheduler.context_)) ReserveScope();
 }
@@ -51,7 +52,7 @@ PassScheduler::Ticket::Ticket(PassScheduler& scheduler, const ReconcileRequest& 
 PassScheduler::Ticket::~Ticket() {
   if (slot_) {
     (*slot_)->end_time = scheduler_.context_.loop.Now();
-    scheduler_.pool_changed_.NotifyAll();
+    NotifyFirstWaiter();
   }
   if (!entry_->is_listed) return;
   auto listed = scheduler_.entries_.lower_bound(file_);
@@ -87,9 +88,8 @@ Task<Result<bool>> PassScheduler::Ticket::TryLock() {
   const bool has_priority = entry_->is_repair && !conflict->is_repair;
   if (has_priority || ++wait_count_ > kMaxUnreservedWaitCount) ReserveScope();
   conflict->share = std::max(conflict->share, entry_->share);
-  if (has_priority && !std::exchange(conflict->blocks_repair, true)) {
-    scheduler_.pool_changed_.NotifyAll();
-  }
+  conflict->blocks_repair |= has_priority;
+  if (has_priority) conflict->slot_check_needed.NotifyAll();
   co_await conflict->removed.Wait();
   if (!has_priority) SF_CO_RETURN_IF_ERROR(conflict->status);
   co_return false;
@@ -101,15 +101,19 @@ Task<> PassScheduler::Ticket::WaitForSlot(std::size_t server_count) {
   const auto waiter = pool_.waiters.insert(pool_.waiters.end(), entry_.get());
   const ScopeExit leave_queue([&] {
     pool_.waiters.erase(waiter);
-    scheduler_.pool_changed_.NotifyAll();
+    NotifyFirstWaiter();
   });
   while (!entry_->blocks_repair) {
     const bool is_first = waiter == pool_.waiters.begin();
     if (is_first && HasFreeSlot(server_count)) break;
     const TimePoint deadline = is_first ? loop.Now() + Throttle::kCheckInterval : TimePoint::max();
-    co_await scheduler_.pool_changed_.WaitUntil(deadline);
+    co_await entry_->slot_check_needed.WaitUntil(deadline);
   }
   slot_ = pool_.slots.insert(pool_.slots.end(), Slot{loop.Now()});
+}
+
+void PassScheduler::Ticket::NotifyFirstWaiter() {
+  if (!pool_.waiters.empty()) pool_.waiters.front()->slot_check_needed.NotifyAll();
 }
 
 // The first waiter inherits the highest share, so that it does not delay a more urgent request.

@@ -23,7 +23,7 @@ class PassScheduler {
   };
   struct SlotPool {
     std::list<Slot> slots;
-    std::list<const Entry*> waiters;  // In arrival order.
+    std::list<Entry*> waiters;  // In arrival order.
   };
 
  public:
@@ -48,6 +48,7 @@ class PassScheduler {
     // From now on, the requests that this one precedes wait for it.
     void ReserveScope();
     std::shared_ptr<Entry> FindConflict() const;
+    void NotifyFirstWaiter();
     bool HasFreeSlot(std::size_t server_count);
 
     PassScheduler& scheduler_;
@@ -58,8 +59,7 @@ class PassScheduler {
     std::optional<std::list<Slot>::iterator> slot_;
   };
 
-  explicit PassScheduler(RedundancyContext& context)
-      : context_(context), pool_changed_(context.loop) {}
+  explicit PassScheduler(RedundancyContext& context) : context_(context) {}
 
  private:
   RedundancyContext& context_;
@@ -68,7 +68,6 @@ class PassScheduler {
   std::multimap<FileId, std::shared_ptr<Entry>> entries_;
   // By `is_repair`, so that a backlog of overwrites does not delay a repair.
   std::array<SlotPool, 2> pools_;
-  Condition pool_changed_;
 };
 
 }  // namespace stripeflow

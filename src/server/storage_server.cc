@@ -158,7 +158,8 @@ class StorageServer::Implementation {
     if (health_->GetHealth() == Health::kDiskHung) {
       End(MakeError(kShardMovedError, "the disk has made no progress for {} ms",
                     membership_->view().settings.lease_duration_ms));
-    } else if (health_->GetHealth() == Health::kCrawling) {
+    } else if (health_->GetHealth() == Health::kCrawling &&
+               !IsOtherServerRepairing(membership_->view(), id)) {
       was_crawling_ = true;
       End(MakeError(kShardMovedError, "it is too slow for handoff to hide"));
     } else if (IsDiskWithdrawn(membership_->view(), id)) {

@@ -59,12 +59,10 @@ TEST(CatchUpTest, SizeSurvivesATruncateDuringTheScanAfterAnUndetectedRollback) {
   EXPECT_EQ(scenario.Read(file, {0, kStripeSize}, 1).size(), kTruncatedSize);
 }
 
-// The returning server scans both peers during their repairs, but these do not overlap.
-TEST(CatchUpTest, ConsecutiveDiskLossesDuringTheScanAfterAReturnDamageNoFile) {
-  Scenario scenario({.server_count = 8});
-  TrackedFile& file = scenario.CreateFile("/file", /*stripe_count=*/3);
-  const Extent extent = {0, 12 * kStripeSize};
-  scenario.Write(file, extent);
+// Lets the first home of `file` return from a failover, and scan a peer during that peer's repair.
+// The repair ends, but the scan of `second_peer`, which a partition holds back, does not.
+void RepairPeerDuringScanAfterReturn(Scenario& scenario, TrackedFile& file,
+                                     ServerNode*& second_peer) {
   scenario.RunFor(2 * kHeartbeatInterval);
   ServerNode& home = scenario.GetHome(file, 0);
   home.CutPower();
@@ -80,28 +78,53 @@ TEST(CatchUpTest, ConsecutiveDiskLossesDuringTheScanAfterAReturnDamageNoFile) {
   // Only `second_peer` is in the file's server set, so the repair of `first_peer` needs no pass.
   ServerNode& first_peer = *scenario.servers()[*other_ids.begin()];
   const bool is_next_home_acting = scenario.GetHome(file, kStripeSize).id() == get_acting_owner();
-  ServerNode& second_peer = scenario.GetHome(file, (is_next_home_acting ? 2 : 1) * kStripeSize);
+  second_peer = &scenario.GetHome(file, (is_next_home_acting ? 2 : 1) * kStripeSize);
   const auto wait_for_state = [&](ServerNode& server, ServerState state) {
     return scenario.RunUntil([&] { return server.GetStatus().state == state; }, 1min,
                              "expected a change of the server's state");
   };
 
-  scenario.fabric().Partition(home.host(), second_peer.host());
-  scenario.fabric().Partition(first_peer.host(), second_peer.host());
+  scenario.fabric().Partition(home.host(), second_peer->host());
+  scenario.fabric().Partition(first_peer.host(), second_peer->host());
   first_peer.ReplaceDrive({});
   first_peer.Start();
   ASSERT_TRUE(wait_for_state(first_peer, ServerState::kCatchingUp));
   home.Start();
   ASSERT_TRUE(wait_for_state(home, ServerState::kCatchingUp));
   scenario.RunFor(5s);
-  scenario.fabric().Heal(first_peer.host(), second_peer.host());
+  scenario.fabric().Heal(first_peer.host(), second_peer->host());
   ASSERT_TRUE(wait_for_state(first_peer, ServerState::kHealthy));
   ASSERT_EQ(home.GetStatus().state, ServerState::kCatchingUp);
+}
 
-  second_peer.ReplaceDrive({});
-  second_peer.Start();
-  scenario.fabric().Heal(home.host(), second_peer.host());
+// The returning server scans both peers during their repairs, but these do not overlap.
+TEST(CatchUpTest, ConsecutiveDiskLossesDuringTheScanAfterAReturnDamageNoFile) {
+  Scenario scenario({.server_count = 8});
+  TrackedFile& file = scenario.CreateFile("/file", /*stripe_count=*/3);
+  const Extent extent = {0, 12 * kStripeSize};
+  scenario.Write(file, extent);
+  ServerNode* second_peer = nullptr;
+  ASSERT_NO_FATAL_FAILURE(RepairPeerDuringScanAfterReturn(scenario, file, second_peer));
+  second_peer->ReplaceDrive({});
+  second_peer->Start();
+  scenario.fabric().Heal(scenario.GetHome(file, 0).host(), second_peer->host());
   ASSERT_TRUE(scenario.RunUntilHealthy());
+  EXPECT_EQ(scenario.Read(file, extent, 1).size(), 12 * kStripeSize);
+}
+
+TEST(CatchUpTest, RepairedPeerDoesNotMakeTheScanAfterAReturnWaitForAnAbsentDisk) {
+  Scenario scenario({.server_count = 8, .rebuild_delay = 1min});
+  TrackedFile& file = scenario.CreateFile("/file", /*stripe_count=*/3);
+  const Extent extent = {0, 12 * kStripeSize};
+  scenario.Write(file, extent);
+  ServerNode* second_peer = nullptr;
+  ASSERT_NO_FATAL_FAILURE(RepairPeerDuringScanAfterReturn(scenario, file, second_peer));
+  second_peer->CutPower();
+  const auto is_rebuilt = [&] {
+    return scenario.GetView().FindServer(second_peer->id())->shard.is_rebuilt;
+  };
+  ASSERT_TRUE(scenario.RunUntil(is_rebuilt, 3min, "expected a rebuild"));
+  EXPECT_EQ(scenario.GetHome(file, 0).GetStatus().state, ServerState::kHealthy);
   EXPECT_EQ(scenario.Read(file, extent, 1).size(), 12 * kStripeSize);
 }
 

@@ -145,6 +145,31 @@ TEST_F(CrawlingServerTest, KeepsItsShardOnceNoCallWaitsForIt) {
   EXPECT_EQ(scenario_->GetView().FindServer(1)->incarnation, 1);
 }
 
+TEST_F(CrawlingServerTest, KeepsItsShardUntilTheRepairOfAnotherServerHasEnded) {
+  config_.drive.bytes_per_second = 512 * kKiB;
+  config_.store.capacity = 128 * kMiB;
+  Start(kNeverRebuilds);
+  // The partition holds back the scan of the restarted server.
+  scenario_->fabric().Partition(GetServer(2).host(), GetServer(3).host());
+  GetServer(2).Kill();
+  GetServer(2).Start();
+  GetServer(1).drive().options() = {.min_latency = 400ms, .max_latency = 500ms};
+  std::uint64_t offset = 0;
+  const auto write_until_withdrawn = [&] {
+    const TimePoint end_time = scenario_->simulator.Now() + 10 * config_.lease_duration;
+    while (scenario_->simulator.Now() < end_time && !IsActing(1)) {
+      scenario_->Write(*file_, {offset += kFileSize, kFileSize});
+    }
+  };
+  write_until_withdrawn();
+  EXPECT_FALSE(IsActing(1));
+  scenario_->fabric().HealAll();
+  const auto is_repaired = [&] { return GetServer(2).GetStatus().state == ServerState::kHealthy; };
+  ASSERT_TRUE(scenario_->RunUntil(is_repaired, 5min, "expected the end of the repair"));
+  write_until_withdrawn();
+  EXPECT_TRUE(IsActing(1));
+}
+
 TEST_F(CrawlingServerTest, ExitsWhenItIsReplacedWhileItWaitsToReturn) {
   WriteToSlowDiskUntil(
       [](const ServerStatus& status) { return status.state == ServerState::kWithdrawn; });
