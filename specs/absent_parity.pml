@@ -6,6 +6,8 @@
 //
 // weakened: FREE_WITHOUT_GROUP A dead fragment is freed although no pass has seen its group.
 // weakened: FINAL_NEW_GROUP    A group that is built during the absence counts as the original one.
+// weakened: FREE_REGROUPED     A dead fragment is freed once a pass sees an original group, although
+//                              a pass has grouped it before the absence.
 // weakened: REBUILT_EARLY      The disk counts as rebuilt before every window is protected.
 
 bool is_absent = true;
@@ -15,8 +17,15 @@ bool is_dead_stored = true;
 bool is_live_stored = true;
 bool has_dead_new_group;
 bool has_live_new_group;
+// Before the absence, a pass has put the first member into a second group, which is on a present
+// disk, or has built the absent one beside the writer's. The home remembers that.
+bool is_regrouped;
 
 active proctype Faults() {
+  if
+  :: is_regrouped = true
+  :: skip
+  fi;
   do
   :: is_overwritten = true
   :: is_live_stored = false
@@ -41,6 +50,9 @@ active proctype Passes() {
   :: d_step { is_overwritten && is_rebuilt -> is_dead_stored = false }
 #ifdef FREE_WITHOUT_GROUP
   :: d_step { is_overwritten && is_absent -> is_dead_stored = false }
+#endif
+#ifdef FREE_REGROUPED
+  :: d_step { is_overwritten && is_absent && is_regrouped -> is_dead_stored = false }
 #endif
 #ifdef FINAL_NEW_GROUP
   :: d_step { is_overwritten && has_dead_new_group -> is_dead_stored = false }

@@ -94,7 +94,9 @@ Task<Result<DirectoryPage>> ReadDirectory(PathHints& hints, Operation& operation
 Task<Result<FilePage>> ListFiles(Operation& operation, const ListFilesRequest& request) {
   const KeyRange range = kFiles.GetRange(request.first_id, kPageEntryCount);
   SF_CO_ASSIGN_OR_RETURN(const RangeResult result, co_await ReadRange(operation.store(), range));
-  FilePage page;
+  SF_CO_ASSIGN_OR_RETURN(const auto next_file_id,
+                         co_await ReadValue<FileId>(operation.store(), kNextFileIdKey));
+  FilePage page{.id_limit = next_file_id.value};
   if (result.has_more) page.next_id = kFiles.ParseId(result.entries.back().key) + 1;
   PathBuilder paths(operation.store());
   std::size_t byte_count = 0;

@@ -268,7 +268,8 @@ struct ListedFile {
 struct FilePage {
   std::vector<ListedFile> files;  // May be empty although more follow.
   FileId next_id = 0;             // `first_id` of the next page; 0 after the last page.
-  SF_FIELDS(files, next_id)
+  FileId id_limit = 0;            // Of ListFilesRequest: above the ids of all existing files.
+  SF_FIELDS(files, next_id, id_limit)
 };
 
 // Lists the regular files, orphans included, by id.

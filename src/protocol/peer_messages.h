@@ -263,7 +263,10 @@ struct PassToken {
   FileId file = 0;
   std::uint64_t id = 0;  // Random.
   std::vector<Dependency> dependencies;
-  SF_FIELDS(file, id, dependencies)
+  // A hash of the acting owners whose disks are absent, with their incarnations; 0 if there is
+  // none.
+  std::uint64_t absence_id = 0;
+  SF_FIELDS(file, id, dependencies, absence_id)
 };
 
 struct WindowFragment {
@@ -276,7 +279,10 @@ struct WindowFragment {
   bool is_fenced = false;
   bool is_truncated = false;  // It is dead even without the fragments that overlap it.
   bool is_expired = false;    // Its write is so old that `fences_writers` makes it fenced.
-  SF_FIELDS(entry, live_extents, is_readable, is_fenced, is_truncated, is_expired)
+  // It may be in several groups with different members, of which an absent disk holds one (I20).
+  bool may_have_absent_group = false;
+  SF_FIELDS(entry, live_extents, is_readable, is_fenced, is_truncated, is_expired,
+            may_have_absent_group)
 };
 
 // One home's fragments with keys from the requested start to `end`, and the fragments outside that
@@ -421,7 +427,9 @@ struct ScrubCursor {
   FileId file = 0;
   FragmentKey fragment;
   std::optional<GroupId> group;
-  SF_FIELDS(file, fragment, group)
+  // The first reply sets it, so that the scrub does not follow the files that are created later.
+  FileId file_id_limit = 0;
+  SF_FIELDS(file, fragment, group, file_id_limit)
 };
 
 struct ScrubCounts {

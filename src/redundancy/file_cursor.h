@@ -4,7 +4,8 @@
 
 namespace stripeflow {
 
-// Pages through the files that have this server in their server set.
+// Pages through the files that have this server in their server set. It ends however fast files
+// are created, because it may leave out those that are newer than its first page.
 class FileCursor {
  public:
   explicit FileCursor(RedundancyContext& context) : context_(context) {}
@@ -16,6 +17,7 @@ class FileCursor {
  private:
   RedundancyContext& context_;
   FileId next_id_ = 0;
+  FileId id_limit_ = 0;
   bool has_more_ = true;
 };
 

@@ -42,9 +42,10 @@ PassScheduler::Ticket::Ticket(PassScheduler& scheduler, const ReconcileRequest& 
                               Extent scope)
     : scheduler_(scheduler),
       file_(request.file),
-      entry_(std::make_shared<Entry>(
-          Entry{++scheduler.ticket_count_, scope, !request.unresponsive_servers.empty(),
-                request.is_repair, request.GetShare(), Condition(scheduler.context_.loop), Condition(scheduler.context_.loop)})),
+      entry_(std::make_shared<Entry>(Entry{++scheduler.ticket_count_, scope,
+                                           !request.unresponsive_servers.empty(), request.is_repair,
+                                           request.GetShare(), Condition(scheduler.context_.loop),
+                                           Condition(scheduler.context_.loop)})),
       pool_(scheduler.pools_[request.is_repair ? 1 : 0]) {
   if (scope.size > kMaxNarrowSize * GetRegionSize(scheduler.context_)) ReserveScope();
 }

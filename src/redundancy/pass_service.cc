@@ -12,7 +12,6 @@ namespace stripeflow {
 namespace {
 
 constexpr std::size_t kMaxOpenPassCount = 65536;
-constexpr std::size_t kMaxRegroupedFileCount = 16384;
 // A disk counts as full below this fraction of free space.
 constexpr double kMinFreeFraction = 1.0 / 16;
 constexpr std::size_t kConcurrentFragmentCount = 64;
@@ -27,7 +26,7 @@ PassService::PassService(RedundancyContext& context, CatchUp& catch_up, Fragment
       catch_up_(catch_up),
       recovery_(recovery),
       on_free_(std::move(on_free)),
-      regrouped_version_limit_(context.GetFirstVersion()),
+      regrouped_versions_(context.GetFirstVersion()),
       writer_fence_(context),
       trim_permits_(context.loop, kConcurrentFragmentCount),
       build_permits_(context.loop, kConcurrentBuildCount) {
@@ -120,6 +119,7 @@ Task<Result<Window>> PassService::HandleOpenWindow(OpenWindowRequest request) {
   SF_CO_ASSIGN_OR_RETURN(LocalWindow local,
                          co_await ListExtendedWindow(context_.store, file, context_.server_id(),
                                                      request.range, max_live_count, max_count));
+  SF_CO_RETURN_IF_ERROR(co_await MarkAbsentGroups(request.token, local));
   co_return MakeWindow(file, std::move(local), version_floor);
 }
 
@@ -142,7 +142,22 @@ Task<Result<Window>> PassService::HandleExtendWindow(ExtendWindowRequest request
   co_await context_.store.WaitForPendingAppends();
   SF_CO_ASSIGN_OR_RETURN(LocalWindow local,
                          co_await ListKeys(context_.store, request.token.file, request.keys));
+  SF_CO_RETURN_IF_ERROR(co_await MarkAbsentGroups(request.token, local));
   co_return MakeWindow(request.token.file, std::move(local), version_floor);
+}
+
+Task<Status> PassService::MarkAbsentGroups(const PassToken& token, LocalWindow& window) {
+  // No group is in the domain of a member's home.
+  if (token.absence_id == 0 || context_.HasAbsentDisk()) co_return Status();
+  SF_CO_ASSIGN_OR_RETURN(FileState state, co_await context_.store.GetFileState(token.file));
+  const Version limit = regrouped_versions_.GetLimitBeforeAbsence(token);
+  // A group that was built before a truncate to size 0 has no live member.
+  std::erase_if(state.truncates, [](const Truncate& truncate) { return truncate.size != 0; });
+  if (state.GetVisibleEnd(context_.server_id(), limit) == 0) co_return Status();
+  for (WindowFragment& fragment : window.fragments) {
+    fragment.may_have_absent_group = fragment.entry.fragment.version < limit;
+  }
+  co_return Status();
 }
 
 Window PassService::MakeWindow(FileId file, LocalWindow local, Version version_floor) const {
@@ -152,7 +167,6 @@ Window PassService::MakeWindow(FileId file, LocalWindow local, Version version_f
     fragment.is_expired = writer_fence_.IsExpired(fragment.entry.fragment.version);
   }
   const StoreStatistics space = context_.store.GetStatistics();
-  const auto limit = regrouped_version_limits_.find(file);
   return {.end = local.end,
           .fragments = std::move(local.fragments),
           .incarnation = context_.options.incarnation,
@@ -161,8 +175,7 @@ Window PassService::MakeWindow(FileId file, LocalWindow local, Version version_f
           .spare_bytes = GetSpareBytes(),
           .is_full = space.available_bytes < kMinFreeFraction * space.capacity_bytes,
           .next_offset = local.next_offset,
-          .regrouped_version_limit =
-              limit != regrouped_version_limits_.end() ? limit->second : regrouped_version_limit_};
+          .regrouped_version_limit = regrouped_versions_.GetLimit(file)};
 }
 
 Status PassService::RaiseFences(const PassToken& token) {
@@ -198,12 +211,7 @@ Task<Result<RestoreReply>> PassService::HandleRestore(RestoreRequest request) {
 Task<Result<TrimReply>> PassService::HandleTrim(TrimRequest request) {
   SF_CO_RETURN_IF_ERROR(CheckToken(request.token));
   // Every home of a new group gets this call first.
-  const Version version = context_.host.AllocateVersion();
-  if (regrouped_version_limits_.size() >= kMaxRegroupedFileCount) {
-    regrouped_version_limits_.clear();
-    regrouped_version_limit_ = version;
-  }
-  regrouped_version_limits_[request.token.file] = version;
+  regrouped_versions_.NotePass(request.token, context_.host.AllocateVersion());
   TrimReply reply;
   reply.copies.resize(request.orders.size());
   const auto trim = [&](std::size_t index) -> Task<Status> {

@@ -7,6 +7,7 @@
 #include "redundancy/catch_up.h"
 #include "redundancy/fragment_recovery.h"
 #include "redundancy/fragment_window.h"
+#include "redundancy/regrouped_versions.h"
 #include "redundancy/writer_fence.h"
 
 namespace stripeflow {
@@ -49,6 +50,7 @@ class PassService {
   void AddOpenPass(const PassToken& token, Extent scope);
   void EndPasses(FileId file, Extent scope);
   Status CheckToken(const PassToken& token) const;
+  Task<Status> MarkAbsentGroups(const PassToken& token, LocalWindow& window);
   Window MakeWindow(FileId file, LocalWindow local, Version version_floor) const;
   void PinVersion(FileId file, Version version);
   std::uint64_t GetSpareBytes() const;
@@ -62,9 +64,7 @@ class PassService {
   // whose entry is evicted fails.
   std::map<std::pair<FileId, std::uint64_t>, OpenPass> open_passes_;
   std::set<std::pair<FileId, std::uint64_t>> open_pass_ids_;
-  // See Window. `regrouped_version_limit_` is for the files that have no entry.
-  std::map<FileId, Version> regrouped_version_limits_;
-  Version regrouped_version_limit_;
+  RegroupedVersions regrouped_versions_;
   WriterFence writer_fence_;
   std::multiset<std::pair<FileId, FragmentKey>> freeing_keys_;  // Of earlier incarnations.
   Semaphore trim_permits_;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <numeric>
+
 #include "base/crc32c.h"
 #include "redundancy/fragment_window.h"
 #include "redundancy/member_fetch.h"
@@ -12,6 +14,21 @@ namespace stripeflow {
 namespace {
 
 constexpr std::size_t kConcurrentReadCount = 16;
+
+// Returns an id above those of all files that `store` has at the start of the call.
+Task<Result<FileId>> FindFileIdLimit(Store& store) {
+  FileId limit = std::numeric_limits<FileId>::max();
+  for (FileId lower_bound = 0; lower_bound < limit;) {
+    const FileId middle = std::midpoint(lower_bound, limit);
+    SF_CO_ASSIGN_OR_RETURN(const auto files, co_await store.ListFiles(middle, 1));
+    if (files.empty()) {
+      limit = middle;
+    } else {
+      lower_bound = std::min(files.front().file, limit - 1) + 1;
+    }
+  }
+  co_return limit;
+}
 
 }  // namespace
 
@@ -33,8 +50,19 @@ Task<> Scrubber::ScrubFile(FileId file) {
 }
 
 Task<Result<ScrubReply>> Scrubber::HandleScrub(ScrubRequest request) {
+  FileId id_limit = request.cursor.file_id_limit;
+  if (request.cursor.file == 0) {
+    change_time_ = context_.loop.Now();
+    SF_CO_ASSIGN_OR_RETURN(id_limit, co_await FindFileIdLimit(context_.store));
+  }
+  SF_CO_ASSIGN_OR_RETURN(ScrubReply reply, co_await ScrubNextPage(request));
+  if (reply.next && reply.next->file >= id_limit) reply.next.reset();
+  if (reply.next) reply.next->file_id_limit = id_limit;
+  co_return reply;
+}
+
+Task<Result<ScrubReply>> Scrubber::ScrubNextPage(ScrubRequest request) {
   ScrubReply reply{.next = request.cursor};
-  if (request.cursor.file == 0) change_time_ = context_.loop.Now();
   // A page of files is needed only to skip deleted ones.
   SF_CO_ASSIGN_OR_RETURN(auto files, co_await context_.store.ListFiles(request.cursor.file, 1));
   if (!files.empty() && files.front().state.is_deleted) {

@@ -16,6 +16,7 @@ class Scrubber {
  private:
   Task<Result<ScrubReply>> HandleScrub(ScrubRequest request);
   // These scrub one page from `reply.next`, and advance it.
+  Task<Result<ScrubReply>> ScrubNextPage(ScrubRequest request);
   Task<Status> ScrubPage(ScrubReply& reply);
   Task<Status> ScrubFragments(ScrubReply& reply);
   Task<Status> ScrubGroups(ScrubReply& reply);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/mix_bits.h"
 #include "redundancy/extents.h"
 #include "redundancy/relocation.h"
 #include "redundancy/store_access.h"
@@ -52,6 +53,17 @@ std::vector<ServerId> ListServers(const Layout& layout, ServerId worker,
     if (server != worker) std::erase(servers, server);
   }
   return servers;
+}
+
+// See PassToken::absence_id.
+std::uint64_t GetAbsenceId(const ClusterView& view, const Layout& layout) {
+  std::uint64_t id = 0;
+  for (const ServerId server : layout.servers) {
+    const ServerInfo* info = view.FindServer(server);
+    if (info == nullptr || !info->HasAbsentDisk()) continue;
+    id += MixBits(std::uint64_t{server} << 32U | info->incarnation);
+  }
+  return id;
 }
 
 }  // namespace
@@ -117,6 +129,9 @@ Status WindowPass::NoteActingOwners() {
   for (const ServerId server : placement.ExcludeDomains(servers_, disk_servers_)) {
     state_.diskless_domains.insert(placement.GetDomain(server));
   }
+  if (GetAbsenceId(view, *layout_) != token_.absence_id) {
+    return MakeError(kRetryError, "the absent disks of file={} changed in the pass", token_.file);
+  }
   state_.has_absent_disk = view.HasAbsentDisk(*layout_);
   state_.max_member_count = std::min(state_.max_member_count, domain_count - 1);
   return {};
@@ -127,7 +142,9 @@ std::size_t WindowPass::GetMaxFragmentCount() const {
 }
 
 Task<Status> WindowPass::OpenWindows(WindowRange range, std::size_t max_live_count) {
-  token_ = {token_.file, context_.loop.GenerateRandom()};
+  token_ = {.file = token_.file,
+            .id = context_.loop.GenerateRandom(),
+            .absence_id = GetAbsenceId(context_.peers.view(), *layout_)};
   const std::size_t max_count = GetMaxFragmentCount();
   const OpenWindowRequest request{token_, range,
                                   static_cast<std::uint32_t>(std::min(max_live_count, max_count)),

@@ -68,6 +68,7 @@ class Planner {
     std::uint64_t GetSize() const { return known->entry.fragment.GetSize(); }
     // A fence holds only for this pass, since the writer may send the fragment again.
     bool AwaitsWriter() const { return !is_final && !known->is_fenced; }
+    bool MayHaveUnseenGroup() const { return AwaitsWriter() || known->may_have_absent_group; }
     bool NeedsFinalGroup() const {
       return !known->is_below_floor && !known->is_fenced && known->entry.fragment.tag == 0;
     }
@@ -230,7 +231,7 @@ class Planner {
     for (const GroupMember& member : group.members) {
       const Item& item = *FindItem(member);
       if (member.is_provisional && item.is_final && item.NeedsFinalGroup()) return true;
-      const std::uint64_t size = item.AwaitsWriter() ? item.GetSize() : item.live_size;
+      const std::uint64_t size = item.MayHaveUnseenGroup() ? item.GetSize() : item.live_size;
       used_size += item.GetSize();
       needed_size += size + (item.is_protected ? 0.0 : 1.0 * size / state_.max_member_count);
     }
@@ -238,15 +239,17 @@ class Planner {
   }
 
   void DecideFragment(const FragmentKey& key, const Item& item) {
-    const bool can_free = !item.AwaitsWriter() && !item.is_in_kept_group;
-    if (item.AwaitsWriter() && !item.known->is_outside) {
+    const bool can_free = !item.MayHaveUnseenGroup() && !item.is_in_kept_group;
+    const bool is_deferred =
+        item.AwaitsWriter() || (item.MayHaveUnseenGroup() && item.live_size < item.GetSize());
+    if (is_deferred && !item.known->is_outside) {
       AddToHull(plan_.deferred_offsets, {key.offset, 1});
     }
     if (item.live_size == 0) {
       // A group cannot use a missing member, and would otherwise be kept for its sake in the
       // windows of its other members.
       const bool is_missing = item.known->entry.state == FragmentState::kMissing;
-      if (can_free || (!item.AwaitsWriter() && is_missing)) FreeFragment(key, item.GetSize());
+      if (can_free || (!item.MayHaveUnseenGroup() && is_missing)) FreeFragment(key, item.GetSize());
       return;
     }
     if (item.is_protected || (item.known->is_outside && !item.is_in_freed_group)) return;

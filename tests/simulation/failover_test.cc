@@ -335,6 +335,34 @@ TEST_F(FailoverTest, DiskLossDuringAnAbsenceWaitsForTheAbsentDisk) {
   ExpectAllCallsSucceed();
 }
 
+// Passes before the absence may have left a fragment in two groups, of which the absent disk has
+// one.
+TEST_F(FailoverTest, RegroupedDataIsFreedOnlyAfterTheAbsenceOrATruncateToZero) {
+  Start(kNeverRebuilds);
+  TrackedFile& truncated = scenario_->CreateFile("/truncated");
+  scenario_->Write(truncated, kWholeFile);
+  scenario_->RepairDisk(GetServer(2), {});
+  GetServer(1).CutPower();
+  SF_EXPECT_OK(scenario_->Run(scenario_->client().Truncate(truncated, 0, kLongTimeout)));
+  scenario_->Write(*file_, kWholeFile);
+  scenario_->RunFor(2min);
+  const auto count_own_fragments = [&](const TrackedFile& file) {
+    const auto fragments =
+        scenario_->Run(GetServer(0).store()->ListFragments(file.handle.id, {}, /*limit=*/1000));
+    return std::ranges::count_if(
+        *fragments, [](const StoredFragment& stored) { return stored.entry.fragment.home == 0; });
+  };
+  const int unit_count = kFileSize / kStripeSize / config_.server_count;
+  EXPECT_GE(count_own_fragments(*file_), 2 * unit_count);
+  // Those whose only group is on the absent disk remain.
+  EXPECT_LT(count_own_fragments(truncated), unit_count);
+  GetServer(1).Start();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  scenario_->RunFor(2min);
+  EXPECT_LE(count_own_fragments(*file_), unit_count + 1);
+  ExpectFileIntact();
+}
+
 TEST_F(FailoverTest, SurvivorsAnswerAfterAPowerLossThatOneServerDoesNotSurvive) {
   Start(kNeverRebuilds);
   for (const auto& server : scenario_->servers()) server->CutPower();

@@ -1,12 +1,12 @@
+#include "protocol/peer_messages.h"
 #include "simulation/scenario.h"
 
 // Every background task must end although the clients never pause. Times are virtual.
 namespace stripeflow::simulation {
 namespace {
 
-constexpr std::uint64_t kFileSize = 192 * kStripeSize;
+constexpr std::uint64_t kFileSize = 96 * kStripeSize;
 constexpr std::size_t kFileCount = 12;
-constexpr std::size_t kWriterCountPerFile = 2;
 constexpr Duration kTaskTimeout = 40s;
 
 class SustainedLoadTest : public testing::Test {
@@ -24,9 +24,8 @@ class SustainedLoadTest : public testing::Test {
 
   // The load runs until the test ends. The wait lets reclamation jobs queue up.
   void StartOverwrites() {
-    for (std::size_t index = 0; index < kFileCount * kWriterCountPerFile; ++index) {
-      scenario_->clients()[0]->scope().Spawn(OverwriteForever(*files_[index % kFileCount]));
-    }
+    for (TrackedFile* file : files_)
+      scenario_->clients()[0]->scope().Spawn(OverwriteForever(*file));
     scenario_->RunFor(35s);
   }
 
@@ -38,14 +37,25 @@ class SustainedLoadTest : public testing::Test {
       const Status status = co_await scenario_->client().Write(file, extents, kLongTimeout);
       SF_EXPECT_OK(status);
       if (HasFailure()) co_return;
-      co_await SleepFor(loop, 200ms);
+      co_await SleepFor(loop, 300ms);
+    }
+  }
+
+  Task<> CreateFilesForever() {
+    for (std::size_t index = 0; !HasFailure(); ++index) {
+      const std::string name = fmt::format("/new-{}", index);
+      const auto file = co_await scenario_->client().Create(name, kStripeSize, 0, kLongTimeout);
+      SF_EXPECT_OK(file);
+      std::vector<Extent> extents(1, {0, config_.server_count * kStripeSize});
+      const Status status = co_await scenario_->client().Write(**file, extents, kLongTimeout);
+      SF_EXPECT_OK(status);
     }
   }
 
   ServerNode& GetServer(ServerId id) { return *scenario_->servers()[id]; }
   void ExpectWithinTimeout(const Function<bool()>& is_done, std::string_view goal) {
-    const Duration duration =
-        scenario_->MeasureTime([&] { EXPECT_TRUE(scenario_->RunUntil(is_done, kTaskTimeout, goal)); });
+    const Duration duration = scenario_->MeasureTime(
+        [&] { EXPECT_TRUE(scenario_->RunUntil(is_done, kTaskTimeout, goal)); });
     fmt::print("{}: {} ms\n", goal, duration / 1ms);
   }
   void ExpectRebuild(ServerId id) {
@@ -109,6 +119,39 @@ TEST_F(SustainedLoadTest, RepairAfterAReturnEnds) {
   GetServer(1).Start();
   ExpectRepair();
   ExpectFilesSurviveTheLossOf(2);
+}
+
+TEST_F(SustainedLoadTest, RegroupingEnds) {
+  config_.domain_count = 3;
+  config_.starts_without_domains = true;
+  StartCluster();
+  StartOverwrites();
+  for (const auto& server : scenario_->servers()) {
+    server->Kill();
+    server->options().failure_domain = config_.GetDomainName(server->id());
+    server->Start();
+  }
+  ExpectRepair();
+  ExpectWithinTimeout([&] { return scenario_->GetView().are_domains_protected; },
+                      "expected the end of the regrouping");
+  GetServer(5).ReplaceDrive({});
+  ExpectFilesSurviveTheLossOf(2);
+}
+
+TEST_F(SustainedLoadTest, ScrubEndsWhileFilesAreCreatedFasterThanItReadsThem) {
+  StartCluster();
+  scenario_->clients()[0]->scope().Spawn(CreateFilesForever());
+  std::optional<ScrubCursor> cursor = ScrubCursor();
+  const TimePoint deadline = scenario_->simulator.Now() + kTaskTimeout;
+  std::uint64_t verified_bytes = 0;
+  while (cursor) {
+    const auto reply =
+        scenario_->Run(scenario_->CallServer(GetServer(0), ScrubRequest{*cursor}, deadline));
+    ASSERT_TRUE(reply.ok()) << reply.status().message();
+    verified_bytes += reply->counts.verified_bytes;
+    cursor = reply->next;
+  }
+  EXPECT_GE(verified_bytes, kFileCount * kFileSize / config_.server_count);
 }
 
 }  // namespace

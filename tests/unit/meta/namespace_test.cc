@@ -244,6 +244,15 @@ TEST_F(NamespaceTest, LayoutsAreFoundByIdAndByServer) {
   EXPECT_THAT(Call(ListFilesRequest{.server = 4})->files, IsEmpty());
 }
 
+TEST_F(NamespaceTest, ListingHasALimitThatSeparatesExistingFilesFromThoseOfLaterIdBlocks) {
+  const FileId existing_id = Create("/existing")->id;
+  const FileId id_limit = Call(ListFilesRequest())->id_limit;
+  EXPECT_LT(existing_id, id_limit);
+  for (std::size_t index = 0; index < kServiceCount; ++index)
+    ASSERT_TRUE(StartService(index, {}).ok());
+  EXPECT_GE(Create("/later")->id, id_limit);
+}
+
 TEST_F(NamespaceTest, FileIdsAreNotReusedAfterRestarts) {
   std::set<FileId> ids;
   for (std::size_t round = 0; round < 9; ++round) {

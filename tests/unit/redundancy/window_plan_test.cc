@@ -230,6 +230,17 @@ TEST_F(WindowPlanTest, ReplacesGroupThatLacksMember) {
   EXPECT_THAT(plan.freed_groups, ElementsAre(0));
 }
 
+TEST_F(WindowPlanTest, KeepsADeadFragmentThatMayAlsoBeInAGroupOnAnAbsentDisk) {
+  state_.has_absent_disk = true;
+  const FragmentKey regrouped = AddFragment(0, 0, 0);
+  const FragmentKey original = AddFragment(1, 0, 0);
+  AddGroup({regrouped, original});
+  state_.fragments.at(regrouped).may_have_absent_group = true;
+  const WindowPlan plan = PlanProtection(state_);
+  EXPECT_THAT(plan.freed_fragments, ElementsAre(original));
+  EXPECT_EQ(plan.deferred_offsets, (Extent{0, 1}));
+}
+
 TEST_F(WindowPlanTest, KeepsOneOfDuplicateGroupsAndPrefersWriters) {
   const std::vector<FragmentKey> keys = {AddFragment(0, 0), AddFragment(1, 0)};
   AddGroup(keys, /*is_provisional=*/true);
