@@ -3,12 +3,13 @@
 #include <csignal>
 
 #include "check/child_process.h"
+#include "etcd/member_directory.h"
 
 namespace stripeflow::check {
 namespace {
 
-// Long enough for two members to start and elect a leader.
-constexpr Duration kElectionTime = 5s;
+// Long enough for two members to finish their check, start and elect a leader.
+constexpr Duration kElectionTime = 7s;
 
 }  // namespace
 
@@ -30,6 +31,8 @@ Status RollBackEtcdMember(FaultContext& context) {
     SF_RETURN_IF_ERROR(cluster.StopProcess(old_member, SIGKILL));
     SF_RETURN_IF_ERROR(RunProgram({"rm", "-r", "--", path}));
     SF_RETURN_IF_ERROR(RunProgram({"mv", "--", copy_path, path}));
+    // With a new stamp, the copy looks like a snapshot of the block device.
+    if (old_member.index != 0) SF_RETURN_IF_ERROR(StampMemberDirectory(path));
     SF_RETURN_IF_ERROR(cluster.StartProcess(old_member));
     SF_RETURN_IF_ERROR(cluster.StartProcess(lagging_member));
     std::this_thread::sleep_for(kElectionTime);

@@ -5,11 +5,13 @@
 #include <fstream>
 
 #include "base/scope_exit.h"
+#include "base/text_file.h"
 #include "cluster_meta/etcd_fixture.h"
 #include "etcd/etcd_client.h"
 #include "etcd/etcd_member.h"
 #include "etcd/member_directory.h"
 #include "etcd/rollback_record.h"
+#include "etcd/write_ahead_log.h"
 
 namespace stripeflow::test {
 namespace {
@@ -246,6 +248,26 @@ TEST_F(EtcdMemberTest, AnOldDiskThatVotesIsNotServedAndTheCurrentMemberIsKept) {
   old_members = {};
   cluster_.Start(Etcd(0), {"--force-new-cluster"});
   EXPECT_TRUE(IsOk(cluster_.Run({"stat", "sf:/new"})));
+}
+
+TEST_F(EtcdMemberTest, TheEndOfTheLogIsItsLastIntactEntry) {
+  const std::string marker = "the value in the last entry that counts";
+  const RaftPosition earlier_entry = GetValue(GetStatus(0)).entry;
+  const Transaction write{.puts = {{"/marker", marker}}};
+  ASSERT_TRUE(IsOk(loop_->RunTask(client_->Execute(0, write, 10s))));
+  // The member has flushed an entry before it applies a later one.
+  ASSERT_TRUE(WaitUntil([&] { return IsServing(0); }));
+  cluster_.Kill(Etcd(0));
+  const std::string directory = cluster_.GetDataDirectory(Etcd(0)) + "/member/wal";
+  const RaftPosition log_end = GetValue(ReadLogEnd(directory));
+
+  const std::string path = GetValue(ListLogFiles(directory)).back();
+  const std::size_t offset = GetValue(ReadTextFile(path, kGiB)).find(marker);
+  ASSERT_NE(offset, std::string::npos);
+  std::fstream(path).seekp(static_cast<std::streamoff>(offset)).put('\0');
+  const RaftPosition torn_log_end = GetValue(ReadLogEnd(directory));
+  EXPECT_GE(torn_log_end, earlier_entry);
+  EXPECT_LT(torn_log_end, log_end);
 }
 
 TEST(MemberDirectoryTest, EachWayOfCopyingIsDetected) {
