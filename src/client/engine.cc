@@ -6,6 +6,7 @@
 #include "client/file_size.h"
 #include "client/read_ahead.h"
 #include "client/read_call.h"
+#include "client/size_watcher.h"
 #include "client/write_call.h"
 
 namespace stripeflow {
@@ -48,7 +49,8 @@ ClientEngine::ClientEngine(EventLoop& loop, Network& network, MetaClient& meta,
           .blocks = client::BlockPool(loop),
           .write_staging = client::StagingLimiter(loop, GetStagingLimit(options)),
           .read_staging = client::StagingLimiter(loop, GetStagingLimit(options))}),
-      read_ahead_(std::make_unique<client::ReadAhead>(*context_)) {
+      read_ahead_(std::make_unique<client::ReadAhead>(*context_)),
+      size_watcher_(std::make_unique<client::SizeWatcher>()) {
   SF_CHECK(options.max_slice_count > 0);
 }
 
@@ -90,6 +92,15 @@ Task<Result<std::uint64_t>> ClientEngine::GetSize(EngineFilePtr file, TimePoint 
   co_return co_await call.Run(RunGetSize(call));
 }
 
+Task<Result<std::uint64_t>> ClientEngine::WatchSize(EngineFilePtr file, TimePoint deadline) {
+  Call call(*context_, std::move(file), "size query", deadline);
+  co_return co_await call.Run(size_watcher_->RunWatchSize(call));
+}
+
+void ClientEngine::SetSizeChangeHandler(SizeChangeHandler handler) {
+  size_watcher_->SetHandler(std::move(handler));
+}
+
 Task<Status> ClientEngine::Truncate(EngineFilePtr file, std::uint64_t size, TimePoint deadline) {
   read_ahead_->PrepareChange(file->handle.id);
   Call call(*context_, std::move(file), "truncate", deadline);
@@ -107,12 +118,12 @@ Task<Result<std::optional<std::uint64_t>>> ClientEngine::Seek(EngineFilePtr file
   co_return co_await call.Run(RunSeek(call, query));
 }
 
-Task<Result<std::vector<TimePoint>>> ClientEngine::GetChangeTimes(EngineFilePtr file,
+Task<Result<std::vector<FileChange>>> ClientEngine::GetChanges(EngineFilePtr file,
                                                                   ServerId server,
                                                                   std::vector<FileId> files,
                                                                   TimePoint deadline) {
   Call call(*context_, std::move(file), "change query", deadline);
-  co_return co_await call.Run(RunGetChangeTimes(call, server, std::move(files)));
+  co_return co_await call.Run(RunGetChanges(call, server, std::move(files)));
 }
 
 const ClientStatistics& ClientEngine::statistics() const { return context_->statistics; }

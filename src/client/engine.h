@@ -22,6 +22,7 @@ namespace client {
 struct EngineContext;
 struct EngineFile;
 class ReadAhead;
+class SizeWatcher;
 }  // namespace client
 using EngineFilePtr = std::shared_ptr<client::EngineFile>;
 
@@ -39,6 +40,16 @@ enum class BufferAccess : std::uint8_t {
 // Lets several writes act as one. It is awaited once the write's data is durable, and returns
 // whether the write stores its size mark.
 using SizeMarkGate = Function<Task<bool>()>;
+
+// Is told that another client has changed the size of a watched file. That client's call returns
+// after this task has ended, or after a second.
+using SizeChangeHandler = Function<Task<>(FileId)>;
+
+// One server's answer about one file.
+struct FileChange {
+  TimePoint time;           // An upper bound of when the server last changed the file.
+  bool is_watched = false;  // By this engine: see ClientEngine::WatchSize.
+};
 
 struct EngineOptions {
   // Selects write handoff and read reconstruction around slow servers.
@@ -101,17 +112,20 @@ class ClientEngine {
   // Returns the cached block that contains `offset`, if any.
   std::optional<LeasedBytes> GetLeasedBytes(const EngineFilePtr& file, std::uint64_t offset) const;
   Task<Result<std::uint64_t>> GetSize(EngineFilePtr file, TimePoint deadline);
+  // GetSize, which also has the handler called once for the next change of the size. The watch
+  // lasts for 2 s from this call or from the latest GetChanges, unless a connection fails.
+  Task<Result<std::uint64_t>> WatchSize(EngineFilePtr file, TimePoint deadline);
+  // Cancels the tasks of the previous handler. Without a handler, no size is watched.
+  void SetSizeChangeHandler(SizeChangeHandler handler);
   Task<Status> Truncate(EngineFilePtr file, std::uint64_t size, TimePoint deadline);
   Task<Status> Extend(EngineFilePtr file, std::uint64_t size, TimePoint deadline);
   // Returns the first offset in the range that matches. Nullopt if there is none, or if the range
   // starts at or past the end of the file.
   Task<Result<std::optional<std::uint64_t>>> Seek(EngineFilePtr file, SeekQuery query,
                                                   TimePoint deadline);
-  // Returns for each of `files` an upper bound of the time at which `server` last changed it, as of
-  // the start of this call. `file` is any one of them.
-  Task<Result<std::vector<TimePoint>>> GetChangeTimes(EngineFilePtr file, ServerId server,
-                                                      std::vector<FileId> files,
-                                                      TimePoint deadline);
+  // Asks `server` about each of `files`, as of the start of this call. `file` is any one of them.
+  Task<Result<std::vector<FileChange>>> GetChanges(EngineFilePtr file, ServerId server,
+                                                   std::vector<FileId> files, TimePoint deadline);
 
   const ClientStatistics& statistics() const;
   // The memory that holds copies of shared buffers now.
@@ -120,6 +134,7 @@ class ClientEngine {
  private:
   std::unique_ptr<client::EngineContext> context_;
   std::unique_ptr<client::ReadAhead> read_ahead_;
+  std::unique_ptr<client::SizeWatcher> size_watcher_;
 };
 
 }  // namespace stripeflow

@@ -73,25 +73,25 @@ TimePoint GetChangeTime(TimePoint now, std::uint64_t idle_time_us) {
   return now - idle_time + idle_time / kClockRateDivisor;
 }
 
-Task<Result<std::vector<TimePoint>>> RunGetChangeTimes(Call& call, ServerId server,
+Task<Result<std::vector<FileChange>>> RunGetChanges(Call& call, ServerId server,
                                                        std::vector<FileId> files) {
   SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
-  std::vector<TimePoint> change_times;
-  while (change_times.size() < files.size()) {
-    const std::size_t count = std::min(files.size() - change_times.size(), kMaxChangeFileCount);
-    const auto first = files.begin() + std::ssize(change_times);
+  std::vector<FileChange> changes;
+  while (changes.size() < files.size()) {
+    const std::size_t count = std::min(files.size() - changes.size(), kMaxChangeFileCount);
+    const auto first = files.begin() + std::ssize(changes);
     const ChangeRequest request{{first, first + static_cast<std::ptrdiff_t>(count)}};
     SF_CO_ASSIGN_OR_RETURN(const ChangeReply reply,
                            co_await CallServer(call, server, "change query", request));
-    if (reply.idle_times_us.size() != count) {
+    if (reply.files.size() != count) {
       co_return MakeError(EPROTO, "server {} answered for {} of file_count={}", server,
-                          reply.idle_times_us.size(), count);
+                          reply.files.size(), count);
     }
-    for (const std::uint64_t idle_time_us : reply.idle_times_us) {
-      change_times.push_back(GetChangeTime(call.loop().Now(), idle_time_us));
+    for (const ChangeReply::File& file : reply.files) {
+      changes.push_back({GetChangeTime(call.loop().Now(), file.idle_time_us), file.is_watched});
     }
   }
-  co_return change_times;
+  co_return changes;
 }
 
 Task<Result<std::optional<std::uint64_t>>> RunSeek(Call& call, SeekQuery query) {

@@ -10,7 +10,7 @@ namespace stripeflow::client {
 // Returns an upper bound of the time of a change, from a reply that has arrived by `now`.
 TimePoint GetChangeTime(TimePoint now, std::uint64_t idle_time_us);
 
-Task<Result<std::vector<TimePoint>>> RunGetChangeTimes(Call& call, ServerId server,
+Task<Result<std::vector<FileChange>>> RunGetChanges(Call& call, ServerId server,
                                                        std::vector<FileId> files);
 Task<Result<std::optional<std::uint64_t>>> RunSeek(Call& call, SeekQuery query);
 

@@ -5,6 +5,7 @@
 #include "client/file_queries.h"
 #include "client/mark_writer.h"
 #include "client/server_request.h"
+#include "client/size_watcher.h"
 #include "client/truncate_versions.h"
 
 namespace stripeflow::client {
@@ -172,6 +173,7 @@ Task<Status> RunTruncate(Call& call, std::uint64_t size) {
   for (const ServerId server : call.layout().servers) {
     updates.Spawn(ApplyTruncates(call, server, revision));
   }
+  updates.Spawn(AnnounceTruncate(call, revision));
   co_return co_await updates.Wait();
 }
 

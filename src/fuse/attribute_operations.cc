@@ -79,7 +79,7 @@ std::optional<LookupResult> TakeLookupResult(Shard& shard, const Request& reques
 Task<Result<FileInfo>> FetchAttributes(Shard& shard, const Request& request, FileNode& node) {
   const TimePoint deadline = shard.link().GetDeadline();
   if (std::optional<LookupResult> saved = TakeLookupResult(shard, request, node)) {
-    if (!saved->is_new_file) SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(deadline));
+    if (!saved->is_new_file || node.NeedsSizeWatch()) SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(deadline));
     node.ApplyWriteTimes(/*unpublished_time_ns=*/0, saved->info);
     co_return saved->info;
   }
@@ -95,6 +95,7 @@ Task<Result<FileInfo>> FetchAttributes(Shard& shard, const Request& request, Fil
 
 Task<Status> GetRegularAttributes(Shard& shard, Request& request, std::shared_ptr<FileNode> node,
                                   bool is_for_seek) {
+  const FileNode::ExactSizeToken token = is_for_seek ? node->GetExactSizeToken() : nullptr;
   SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await FetchAttributes(shard, request, *node));
   KernelSize& kernel_size = node->kernel_size;
   co_await kernel_size.WaitUntilIdle();
@@ -137,6 +138,8 @@ Task<Status> ReplyWithoutSize(Shard& shard, Request& request, FileNode& node, St
 // Replies to setattr with the result of `update`, and with the size if it arrives by `deadline`.
 Task<Status> ReplyUpdated(Request& request, std::shared_ptr<FileNode> node,
                           Task<Result<FileInfo>> update, TimePoint deadline) {
+  const FileNode::ExactSizeToken token =
+      node->kernel_size.writer_count() == 0 ? node->GetExactSizeToken() : nullptr;
   Task<Status> query = node->QuerySize(deadline);
   query.Start();
   SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await update);

@@ -44,7 +44,7 @@ bool MayBeInodeSize(const KernelSize& kernel_size, std::uint64_t size, bool has_
   const AppendFilter& filter = kernel_size.append_filter();
   const std::uint64_t min_size = has_write_failed ? filter.min_offset() : filter.GetWrittenEnd();
   return kernel_size.IsInflatedOffset(size) ||
-         (size >= min_size && size <= kernel_size.upper_bound());
+         (size >= min_size && size <= kernel_size.upper_bound() && !filter.IsSkippedSize(size));
 }
 
 }  // namespace

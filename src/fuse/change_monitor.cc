@@ -26,6 +26,40 @@ Task<> InflateInode(std::shared_ptr<FileNode> node) {
 
 }  // namespace
 
+ChangeMonitor::ChangeMonitor(ClusterLink& link, const FileTable& files)
+    : link_(link), files_(files), size_update_ended_(link.loop()) {
+  link_.engine().SetSizeChangeHandler([this](FileId file) { return HandleSizeNotice(file); });
+}
+
+void ChangeMonitor::Stop() {
+  link_.engine().SetSizeChangeHandler(nullptr);
+  tasks_.CancelAll();
+}
+
+Task<> ChangeMonitor::HandleSizeNotice(FileId file) {
+  const std::shared_ptr<FileNode> node = files_.Find(file);
+  if (!node) co_return;
+  node->RecordSizeNotice();
+  co_await CoverSizeChange(node);
+}
+
+Task<> ChangeMonitor::CoverSizeChange(std::shared_ptr<FileNode> node) {
+  // Only a readable descriptor can be mapped.
+  if (node->reader_count == 0 || node->is_size_watched()) co_return;
+  // The inflation covers all later extensions too, and needs no server.
+  if (!node->is_exact_size_needed()) co_await node->kernel_size.InflateForUnknownSize();
+  if (node->kernel_size.StaysInflated() && !node->is_exact_size_needed()) co_return;
+  ChangeWatch& watch = node->watch;
+  const std::uint64_t update_count = watch.size_update_count + (watch.is_updating_size ? 2 : 1);
+  while (watch.size_update_count < update_count) {
+    StartSizeUpdate(node);
+    // The writer must not wait for a server that it does not use itself.
+    const TimePoint deadline = watch.size_update_time + kAnswerTimeout;
+    if (link_.loop().Now() >= deadline) co_return;
+    if (watch.is_updating_size) co_await size_update_ended_.WaitUntil(deadline);
+  }
+}
+
 void ChangeMonitor::PollServers() {
   const TimePoint now = link_.loop().Now();
   std::map<ServerId, NodeList> nodes_by_server;
@@ -46,14 +80,16 @@ Task<> ChangeMonitor::PollServer(ServerId server, NodeList nodes) {
   std::vector<FileId> files;
   files.reserve(nodes.size());
   for (const auto& node : nodes) files.push_back(node->id);
-  const Result<std::vector<TimePoint>> change_times =
-      co_await link_.engine().GetChangeTimes(nodes[0]->file, server, files, link_.GetDeadline());
+  const Result<std::vector<FileChange>> changes =
+      co_await link_.engine().GetChanges(nodes[0]->file, server, files, link_.GetDeadline());
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     const std::shared_ptr<FileNode>& node = nodes[index];
     if (node->open_count == 0) continue;
-    const TimePoint change_time = change_times.ok() ? (*change_times)[index] : link_.loop().Now();
-    if (change_time >= node->watch.page_time) StartPageUpdate(node);
-    if (change_time >= node->watch.size_time) StartSizeUpdate(node);
+    const FileChange change = changes.ok() ? (*changes)[index] : FileChange{link_.loop().Now()};
+    if (change.time >= node->watch.page_time) StartPageUpdate(node);
+    if (change.time >= node->watch.size_time || (node->NeedsSizeWatch() && !change.is_watched)) {
+      StartSizeUpdate(node);
+    }
   }
 }
 
@@ -86,7 +122,11 @@ void ChangeMonitor::StartPageUpdate(const std::shared_ptr<FileNode>& node) {
 }
 
 Task<> ChangeMonitor::UpdateSize(std::shared_ptr<FileNode> node) {
-  const ScopeExit end_update([&] { node->watch.is_updating_size = false; });
+  const ScopeExit end_update([&] {
+    node->watch.is_updating_size = false;
+    ++node->watch.size_update_count;
+    size_update_ended_.NotifyAll();
+  });
   const Status status = co_await node->QuerySize(link_.GetDeadline());
   if (node->open_count == 0) co_return;
   // The reads then reach the mount, and report the error.

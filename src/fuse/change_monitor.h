@@ -9,15 +9,21 @@ namespace stripeflow::mount {
 // The kernel answers some reads from its inode and its page cache, without a request. This asks the
 // servers of one shard's open files for changes, and updates the kernel within a fraction of a
 // second. It leaves out the files that this mount is writing and whose inode is inflated.
+//
+// A fault past the inode's size raises SIGBUS, so an extension cannot wait for that poll. Each size
+// query also watches the size, and another host's extension waits for HandleSizeNotice.
 class ChangeMonitor {
  public:
   static constexpr Duration kInterval = 200ms;
 
-  ChangeMonitor(ClusterLink& link, const FileTable& files) : link_(link), files_(files) {}
+  ChangeMonitor(ClusterLink& link, const FileTable& files);
 
   // Call it every kInterval.
   void PollServers();
-  void Stop() { tasks_.CancelAll(); }
+  // Makes the inode of an open file at least as large as the file, if the mount has had a notice
+  // since the last size query.
+  Task<> CoverSizeChange(std::shared_ptr<FileNode> node);
+  void Stop();
 
  private:
   using NodeList = std::vector<std::shared_ptr<FileNode>>;
@@ -25,6 +31,7 @@ class ChangeMonitor {
   // After this long without an answer, a server's bytes count as changed.
   static constexpr Duration kAnswerTimeout = 500ms;
 
+  Task<> HandleSizeNotice(FileId file);
   Task<> PollServer(ServerId server, NodeList nodes);
   void HandleLateServers(const std::shared_ptr<FileNode>& node);
   void StartSizeUpdate(const std::shared_ptr<FileNode>& node);
@@ -34,6 +41,7 @@ class ChangeMonitor {
   ClusterLink& link_;
   const FileTable& files_;
   std::map<ServerId, TimePoint> poll_start_times_;  // Of the polls in progress.
+  Condition size_update_ended_;
   TaskScope tasks_;
 };
 

@@ -38,6 +38,7 @@ struct ChangeWatch {
   TimePoint size_time = TimePoint::min();
   TimePoint page_time = TimePoint::min();
   TimePoint size_update_time;  // When the latest update began.
+  std::uint64_t size_update_count = 0;  // Of the updates that have ended.
   bool is_updating_size = false;
   bool is_updating_pages = false;
 };
@@ -45,10 +46,13 @@ struct ChangeWatch {
 // The state of a regular file that is open or was recently used. It belongs to one shard.
 class FileNode {
  public:
+  // Held from before a size query until the reply that ends the inode's inflation with its result.
+  using ExactSizeToken = std::shared_ptr<const void>;
+
   FileNode(ClusterLink& link, const KernelAccess& kernel, WriteBehindBudget& budget,
            const FileInfo& info, EngineFilePtr file);
 
-  // Updates queried_size.
+  // Updates queried_size, and watches the size.
   Task<Status> QuerySize(TimePoint deadline);
   // The exact size, including buffered writes, according to the finished query that began last. It
   // is valid for every caller whose own query has finished, and never becomes older.
@@ -56,6 +60,15 @@ class FileNode {
   // The size less the holes that the servers have reported with it.
   std::uint64_t queried_data_size() const { return queried_data_size_; }
   void RecordWrite(std::uint64_t end_offset);
+
+  // Another host has changed the size, which the queries so far may have missed.
+  void RecordSizeNotice() { unwatched_query_count_ = query_count_; }
+  // Whether each extension by another host is in queried_size, or will cause a notice.
+  bool is_size_watched() const { return last_finished_query_ > unwatched_query_count_; }
+  // Whether a new mapping could end at an outdated size.
+  bool NeedsSizeWatch() const { return reader_count != 0 && !kernel_size.StaysInflated(); }
+  ExactSizeToken GetExactSizeToken() const { return exact_size_token_; }
+  bool is_exact_size_needed() const { return exact_size_token_.use_count() > 1; }
 
   // Whether a write is in progress, or has ended since `time`.
   bool IsBeingWritten(TimePoint time) const {
@@ -99,6 +112,7 @@ class FileNode {
   std::uint64_t last_known_size = 0;  // For replies that cannot wait for a query.
   std::optional<LookupResult> last_lookup;
   std::size_t open_count = 0;
+  std::size_t reader_count = 0;  // The handles that are open for reading.
   ChangeWatch watch;
   KernelSize kernel_size;
   bool is_unlinked = false;
@@ -117,6 +131,8 @@ class FileNode {
   std::uint64_t write_count_ = 0;
   std::uint64_t query_count_ = 0;
   std::uint64_t last_finished_query_ = 0;
+  std::uint64_t unwatched_query_count_ = 0;
+  ExactSizeToken exact_size_token_ = std::make_shared<char>();
   std::uint64_t queried_size_ = 0;
   std::uint64_t queried_data_size_ = 0;
   TimePoint query_start_time_ = TimePoint::min();  // Of `queried_size_`.
@@ -141,18 +157,13 @@ struct TransferPath {
 
 // An open file description. The kernel releases it after all its other requests have their replies.
 struct Handle {
+  bool can_read() const { return (flags & O_ACCMODE) != O_WRONLY; }
   bool can_write() const { return (flags & O_ACCMODE) != O_RDONLY; }
   bool may_buffer() const { return can_write() && job.uses_write_behind; }
   // Returns the failure of any buffered write to the file since this handle was opened.
   Status GetBufferedWriteStatus() const {
     const bool has_failed = can_write() && node->write_behind.failure_count() != failure_count;
     return has_failed ? node->write_behind.last_failure() : Status();
-  }
-  // An append on an inflated inode leaves the descriptor's file offset inflated. This returns the
-  // offset in the file that `offset` of a later call stands for.
-  std::uint64_t TranslateOffset(std::uint64_t offset) const {
-    return node->kernel_size.IsInflatedOffset(offset) ? offset - std::min(offset, offset_shift)
-                                                      : offset;
   }
 
   std::uint64_t id = 0;
@@ -161,9 +172,6 @@ struct Handle {
   JobSettings job;  // Of the process that opened it for writing.
   std::uint64_t failure_count = 0;
   TransferPath transfer_path;
-  pid_t opener_thread_id = 0;
-  // The kernel's offset of the last append on an inflated inode, less the offset in the file.
-  std::uint64_t offset_shift = 0;
   bool may_be_asynchronous = false;  // A writer's process uses libaio or io_uring.
   bool has_write_failed = false;     // Since the last truncate.
 };

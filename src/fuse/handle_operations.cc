@@ -160,6 +160,7 @@ Task<Status> Open(Shard& shard, Request& request, FileId id, int flags, JobSetti
     if (request.is_pending()) CloseHandle(shard, handle.id);
   });
   if (handle.can_write()) co_await node->kernel_size.WaitForBarrier();
+  co_await shard.change_monitor().CoverSizeChange(node);
   ReplyOrClose(shard, request, handle, MakeOpenReply(shard, handle));
   co_return Status();
 }

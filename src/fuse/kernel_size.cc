@@ -65,6 +65,7 @@ Task<> KernelSize::RaiseSize(std::uint64_t size) {
     if (is_inflated()) co_return;
   }
   if (size <= lower_bound_) co_return;
+  append_filter_.RecordRaise(upper_bound_, size);
   upper_bound_ = std::max(upper_bound_, size);
   auto raise_size = [inode = GetInode(), size, has_pages = has_cached_pages(),
                      old_size = std::exchange(lower_bound_, size),

@@ -56,6 +56,7 @@ class Shard {
   Executor& executor() { return executor_; }
   ClusterLink& link() { return link_; }
   FileTable& files() { return files_; }
+  ChangeMonitor& change_monitor() { return change_monitor_; }
   RemoteTasks& remote_tasks() { return remote_tasks_; }
   // By handle id.
   std::map<std::uint64_t, HandleTransfers>& transfers() { return transfers_; }

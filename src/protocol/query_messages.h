@@ -16,10 +16,15 @@ inline constexpr int kClockRateDivisor = 256;
 inline constexpr std::size_t kMaxChangeFileCount = 4096;
 
 struct ChangeReply {
-  // For each file, a lower bound of the time since the server last applied a write, a size mark or
-  // a truncate of it.
-  std::vector<std::uint64_t> idle_times_us;
-  SF_FIELDS(idle_times_us)
+  struct File {
+    // A lower bound of the time since the server last applied a write, a size mark or a truncate.
+    std::uint64_t idle_time_us = 0;
+    // False if the caller should send WatchSize again. The request has renewed its watch.
+    bool is_watched = false;
+    SF_FIELDS(idle_time_us, is_watched)
+  };
+  std::vector<File> files;
+  SF_FIELDS(files)
 };
 
 struct ChangeRequest {

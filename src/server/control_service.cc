@@ -19,13 +19,13 @@ Task<Result<Reply>> ReturnError(Status error) {
 
 }  // namespace
 
-template <typename Request>
+template <typename Request, typename... SessionId>
 void ControlService::RegisterHandler(
-    Task<Result<typename Request::Reply>> (ControlService::*method)(Request)) {
-  context_.service.HandleCalls<Request>([this, method](CallContext& /*call*/, Request request) {
+    Task<Result<typename Request::Reply>> (ControlService::*method)(Request, SessionId...)) {
+  context_.service.HandleCalls<Request>([this, method]([[maybe_unused]] CallContext& call, Request request) {
     Status status = context_.lease.Check();
     if (!status.ok()) return ReturnError<typename Request::Reply>(std::move(status));
-    return (this->*method)(std::move(request));
+    return (this->*method)(std::move(request), SessionId{call.session->id()}...);
   });
 }
 
@@ -37,7 +37,8 @@ ControlService::ControlService(const ServerContext& context, FileEventApplier& e
   RegisterHandler(&ControlService::CommitMark);
   RegisterHandler(&ControlService::CommitLocations);
   RegisterHandler(&ControlService::GetSize);
-  RegisterHandler(&ControlService::GetIdleTimes);
+  RegisterHandler(&ControlService::AnnounceTruncate);
+  RegisterHandler(&ControlService::GetChanges);
   RegisterHandler(&ControlService::UpdateReadLease);
   RegisterHandler(&ControlService::Seek);
   context_.service.HandleCalls<SealRequest>(
@@ -56,7 +57,7 @@ Task<Result<TruncateGrant>> ControlService::GrantTruncateVersion(TruncateVersion
   co_return context_.versions.GrantTruncateVersion(request.file, request.write_hold_ms * 1ms);
 }
 
-Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request) {
+Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request, std::uint64_t session_id) {
   if (context_.is_acting) co_return MakeNoDiskError(context_.server_id);
   if (request.marks.empty() || request.marks.size() > kMaxFlowChunkCount) {
     co_return MakeError(EINVAL, "mark_count={} is not between 1 and {}", request.marks.size(),
@@ -72,12 +73,25 @@ Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request) {
     SF_CO_RETURN_IF_ERROR(context_.redundancy.CheckDomains(request.domain_revision));
   }
   context_.redundancy.NoteMarks(request.file, request.dependencies);
+  const std::uint64_t end = std::ranges::max(request.marks, {}, &SizeMark::end).end;
   Record record =
       context_.MakeMarkRecord(request.file, std::move(request.marks), request.write_time_ns);
   SF_CO_ASSIGN_OR_RETURN(const Commit commit,
                          co_await CommitChange(request.file, std::move(record)));
   SF_CO_RETURN_IF_ERROR(CheckCommit(commit));
+  if (context_.size_watches.SendNotices(request.file, {commit.truncate_revision, end}, session_id)) {
+    co_await context_.size_watches.WaitForWatchers(request.file, session_id);
+  }
   co_return WriteAck{commit.position, commit.truncate_revision, get_load_()};
+}
+
+Task<Result<EmptyReply>> ControlService::AnnounceTruncate(AnnounceTruncateRequest request,
+                                                          std::uint64_t session_id) {
+  SF_CO_RETURN_IF_ERROR(co_await events_.WaitForRevision(request.revision));
+  if (context_.size_watches.SendNotices(request.file, {request.revision}, session_id)) {
+    co_await context_.size_watches.WaitForWatchers(request.file, session_id);
+  }
+  co_return EmptyReply();
 }
 
 Task<Result<WriteAck>> ControlService::CommitLocations(LocationRequest request) {
@@ -194,14 +208,14 @@ Task<Result<SizeReply>> ControlService::GetSize(SizeRequest request) {
                       state.GetWriteTime()};
 }
 
-Task<Result<ChangeReply>> ControlService::GetIdleTimes(ChangeRequest request) {
+Task<Result<ChangeReply>> ControlService::GetChanges(ChangeRequest request, std::uint64_t session_id) {
   if (request.files.size() > kMaxChangeFileCount) {
     co_return MakeError(EINVAL, "file_count={} exceeds {}", request.files.size(),
                         kMaxChangeFileCount);
   }
   ChangeReply reply;
   for (const FileId file : request.files) {
-    reply.idle_times_us.push_back(context_.changes.GetIdleTime(file) / 1us);
+    reply.files.push_back({static_cast<std::uint64_t>(context_.changes.GetIdleTime(file) / 1us), context_.size_watches.RenewWatch(file, session_id)});
   }
   co_return reply;
 }

@@ -45,6 +45,7 @@ DataPath::DataPath(const Dependencies& dependencies, const ServerOptions& option
       versions_(loop_, registration.incarnation, store_.GetVariable(Variable::kVersionFloor),
                 GetFloorDelay(registration.view.settings)),
       changes_(loop_),
+      size_watches_(loop_, dependencies.service),
       redundancy_(loop_, dependencies.network, dependencies.service, store_, dependencies.meta,
                   *this, MakeRedundancyOptions(options, registration), membership_.view()),
       peer_loads_(loop_, dependencies.network, options.cluster_key, options.server_id,
@@ -56,6 +57,7 @@ DataPath::DataPath(const Dependencies& dependencies, const ServerOptions& option
                events_,
                versions_,
                changes_,
+               size_watches_,
                redundancy_,
                peer_loads_,
                options.server_id,
@@ -75,6 +77,7 @@ void DataPath::RegisterSharedHandlers(Service& service) {
     LogClosedSession(context_.server_id, *session, reason);
     writes_.scheduler().RemoveSession(*session);
     reads_.scheduler().RemoveSession(*session);
+    size_watches_.RemoveSession(*session);
   });
   service.HandleFrames(Cancel::kType, [this](const SessionPtr& session, const Frame& frame) {
     writes_.CancelFlow(*session, frame.stream_id);

@@ -58,6 +58,7 @@ class DataPath final : private RedundancyHost {
   const bool has_been_absent_;
   VersionAuthority versions_;
   ChangeTable changes_;
+  SizeWatchTable size_watches_;
   RedundancyManager redundancy_;
   PeerLoadSampler peer_loads_;
   const ServerContext context_;

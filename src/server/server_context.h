@@ -6,6 +6,7 @@
 #include "server/file_event_applier.h"
 #include "server/lease.h"
 #include "server/peer_load_sampler.h"
+#include "server/size_watch_table.h"
 #include "server/version_authority.h"
 #include "store/store.h"
 
@@ -20,6 +21,7 @@ struct ServerContext {
   FileEventApplier& events;
   VersionAuthority& versions;
   ChangeTable& changes;
+  SizeWatchTable& size_watches;
   RedundancyManager& redundancy;
   PeerLoadSampler& peer_loads;
   ServerId server_id = 0;

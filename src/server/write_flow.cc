@@ -57,7 +57,8 @@ WriteFlow::WriteFlow(WriteResources& resources, StreamId stream_id, const WriteR
       mark_(request.mark),
       write_time_ns_(request.write_time_ns),
       ungranted_count_(request.chunk_count),
-      unreceived_count_(request.chunk_count) {}
+      unreceived_count_(request.chunk_count),
+      mark_end_(request.mark ? request.mark->end : 0) {}
 
 std::uint32_t WriteFlow::GetDemand() const {
   return std::min(ungranted_count_, resources_.scheduler.ring_depth() - buffer_count());
@@ -225,6 +226,23 @@ void WriteFlow::OnCommit(const Result<Commit>& commit) {
   }
   if (!commit_status.ok()) return scheduler.FailFlow(*this, commit_status);
   if (has_mark()) return AppendMark();
+  AcknowledgeAfterWatchers();
+}
+
+void WriteFlow::AcknowledgeAfterWatchers() {
+  // The client may rely on `latest_mark` instead of sending its own.
+  const std::uint64_t end = std::max(mark_end_, ack_.latest_mark ? ack_.latest_mark->end : 0);
+  SizeWatchTable& watches = resources_.context.size_watches;
+  if (end == 0 || !watches.SendNotices(file_, {ack_.truncate_revision, end}, session().id())) {
+    return SendAck();
+  }
+  watches.RunAfterWatchers(file_, session().id(), [flow = shared_from_this()] {
+    if (flow->is_active()) static_cast<WriteFlow&>(*flow).SendAck();
+  });
+}
+
+void WriteFlow::SendAck() {
+  FlowScheduler& scheduler = resources_.scheduler;
   ack_.load = scheduler.GetLoadReport();
   SF_CHECK(ungranted_count_ == 0 &&
            ack_.position <= resources_.context.store.GetPosition());  // I16

@@ -51,6 +51,8 @@ class WriteFlow final : public Flow {
   bool has_mark() const { return mark_ || write_time_ns_ > 0; }
   void AppendMark();
   void OnCommit(const Result<Commit>& commit);
+  void AcknowledgeAfterWatchers();
+  void SendAck();
 
   WriteResources& resources_;
   const FileId file_;
@@ -65,6 +67,7 @@ class WriteFlow final : public Flow {
   std::uint32_t pending_append_count_ = 0;
   // Whether an appended chunk may yet fail for lack of space.
   bool may_run_out_of_space_ = false;
+  std::uint64_t mark_end_;
   WriteAck ack_;
 };
 

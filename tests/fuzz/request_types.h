@@ -12,6 +12,7 @@
 #include "protocol/purge_messages.h"
 #include "protocol/query_messages.h"
 #include "protocol/shard_messages.h"
+#include "protocol/size_watch_messages.h"
 #include "protocol/status_messages.h"
 
 namespace stripeflow::fuzz {
@@ -28,7 +29,7 @@ using ServerRequests =
                FileDigestsRequest, FindProtectedRequest, ExtendWindowRequest, PinRequest,
                RunPassRequest, PurgeRequest, PurgeGroupsRequest, PurgeFragmentsRequest,
                ListShardRequest, StoreCopyRequest, MergeStateRequest, RelocateRequest,
-               ReplicateMarksRequest, ReadLeaseRequest>;
+               ReplicateMarksRequest, ReadLeaseRequest, WatchSize, SizeNotice, AnnounceTruncateRequest>;
 
 // Every message that a metadata service accepts.
 using MetaRequests =

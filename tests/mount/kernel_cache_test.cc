@@ -126,6 +126,22 @@ TEST_F(KernelCacheTest, ReadsOfAFileThatIsOpenForWritingAreExactAtOnce) {
   }
 }
 
+TEST_F(KernelCacheTest, ReadsReachAnotherMountsExtensionAtOnce) {
+  int index = 0;
+  for (const ReadFunction read : kReadFunctions) {
+    for (const int flags : {O_RDONLY | O_DIRECT, O_RDWR | O_APPEND}) {
+      const std::string name = fmt::format("file{}", index++);
+      const FileDescriptor file = OpenFile(GetPath(name), flags | O_CREAT);
+      const FileDescriptor writer = OpenFile(GetSecondPath(name), O_WRONLY | O_APPEND);
+      for (std::string text; text.size() < 3 * 3000;) {
+        WriteAt(writer, 0, GenerateText(3000, text.size()));
+        text += GenerateText(3000, text.size());
+        EXPECT_TRUE(read(file, GetPath("scratch")) == text) << name << ", size=" << text.size();
+      }
+    }
+  }
+}
+
 TEST_F(KernelCacheTest, ReadsSeeEachWriteOfTheSameMountAtOnce) {
   const FileDescriptor appender = OpenFile(GetPath("file"), O_WRONLY | O_CREAT | O_APPEND);
   const FileDescriptor file = OpenFile(GetPath("file"));

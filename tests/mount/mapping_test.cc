@@ -95,5 +95,82 @@ TEST_F(MappingTest, StoresSurviveWritesAndTruncatesOfTheSameMount) {
   EXPECT_TRUE(ReadWholeFile(GetSecondPath("file")) == expected);
 }
 
+TEST_F(MappingTest, AStorePastTheSizeBeforeAnotherMountsExtensionIsKept) {
+  if (!HasSharedMappings()) GTEST_SKIP() << "it needs Linux 6.9";
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  const FileDescriptor other = OpenFile(GetSecondPath("file"));
+  std::string expected;
+  for (int round = 0; round < 10; ++round) {
+    ASSERT_EQ(::ftruncate(other.get(), std::ssize(expected) + 6), 0);
+    SharedMapping(file, expected.size() + 6, PROT_READ | PROT_WRITE).Store(expected.size(), "stored");
+    ASSERT_EQ(ReadAt(other, 0, kMiB), expected += "stored");
+  }
+}
+
+// Returns the bytes of a new mapping. A write from a page past the kernel's size stops there,
+// without SIGBUS.
+std::string ReadNewMapping(const FileDescriptor& file, std::size_t size) {
+  void* const mapping = ::mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file.get(), 0);
+  const FileDescriptor copy(::memfd_create("copy", MFD_CLOEXEC));
+  EXPECT_EQ(::write(copy.get(), mapping, size), static_cast<ssize_t>(size));
+  ::munmap(mapping, size);
+  return ReadAt(copy, 0, size);
+}
+
+class NewMappingTest : public MountFixture, public testing::WithParamInterface<const char*> {
+ protected:
+  Arguments GetClusterArguments() const override {
+    return {"--servers", "3", "--redundancy", GetParam()};
+  }
+
+  // Extends the file by a write, a truncate or fallocate, according to `round`.
+  static void ExtendFile(const FileDescriptor& file, int round, std::size_t size,
+                         std::string& text) {
+    const auto end = static_cast<off_t>(text.size() + size);
+    if (round % 3 == 0) {
+      WriteAt(file, std::ssize(text), GenerateText(size, round));
+      text += GenerateText(size, round);
+    } else {
+      EXPECT_EQ(round % 3 == 1 ? ::ftruncate(file.get(), end) : ::fallocate(file.get(), 0, 0, end),
+                0);
+      text.resize(end);
+    }
+  }
+};
+
+TEST_P(NewMappingTest, ShowsEveryEarlierExtensionByAnotherMount) {
+  int index = 0;
+  for (const int flags : {O_RDONLY, O_RDWR, O_RDWR | O_APPEND}) {
+    // A read of a partial last page makes the kernel's size exact.
+    for (const std::size_t added_size : {8192, 9000}) {
+      const std::string name = fmt::format("file{}", index++);
+      const FileDescriptor file = OpenFile(GetPath(name), flags | O_CREAT);
+      const FileDescriptor writer = OpenFile(GetSecondPath(name));
+      std::string text;
+      for (int round = 0; round < 12; ++round) {
+        if (round % 4 == 1) ::lseek(file.get(), 0, SEEK_END);
+        if (round % 4 == 2) GetAttributes(file);
+        if (round % 4 == 3) ::fchmod(file.get(), 0644);
+        ExtendFile(writer, round, added_size, text);
+        ASSERT_TRUE(ReadNewMapping(file, text.size()) == text) << name << ", round=" << round;
+      }
+    }
+  }
+}
+
+TEST_P(NewMappingTest, APausedReaderDoesNotStopExtensionsAndThenFollowsThem) {
+  std::string text;
+  const FileDescriptor file = OpenFile(GetPath("file"), O_RDONLY | O_CREAT);
+  const FileDescriptor writer = OpenFile(GetSecondPath("file"));
+  first_mount().Pause();
+  for (int round = 0; round < 3; ++round) ExtendFile(writer, round, 9000, text);
+  first_mount().Resume();
+  EXPECT_EQ(GetAttributes(file).st_size, std::ssize(text));
+  ExtendFile(writer, 0, 9000, text);
+  EXPECT_TRUE(ReadNewMapping(file, text.size()) == text);
+}
+
+INSTANTIATE_TEST_SUITE_P(Redundancy, NewMappingTest, testing::Values("parity", "none"));
+
 }  // namespace
 }  // namespace stripeflow::test

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+
+#include "client/call.h"
+#include "protocol/size_watch_messages.h"
+
+namespace stripeflow::client {
+
+// One engine's streams for WatchSize and SizeNotice, one for each server.
+class SizeWatcher {
+ public:
+  // See ClientEngine::SetSizeChangeHandler. Destroy this object before the links.
+  void SetHandler(SizeChangeHandler handler);
+  // Watches the file of `call` on its servers, and then returns its size.
+  Task<Result<std::uint64_t>> RunWatchSize(Call& call);
+
+ private:
+  class Stream final : public StreamHandler {
+   public:
+    Stream(const SizeChangeHandler& handler, Channel& channel)
+        : handler_(handler), channel_(channel) {}
+    Stream(const Stream&) = delete;
+    Stream& operator=(const Stream&) = delete;
+    ~Stream() override { channel_.CloseStream(id_); }
+
+    void SendWatch(const WatchSize& message);
+    void OnFrame(const Frame& frame) override;
+    void OnError(const Status& /*error*/) override { id_ = 0; }
+
+   private:
+    Task<> HandleNotice(SizeNotice notice);
+
+    const SizeChangeHandler& handler_;
+    Channel& channel_;
+    StreamId id_ = 0;  // 0 while it is closed.
+    TaskScope notices_;
+  };
+
+  SizeChangeHandler handler_;
+  std::map<ServerId, Stream> streams_;
+};
+
+// Returns once the file's watchers have handled the truncate of `revision`.
+Task<Status> AnnounceTruncate(Call& call, Revision revision);
+
+}  // namespace stripeflow::client

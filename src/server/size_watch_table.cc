@@ -1,0 +1,111 @@
+#include "server/size_watch_table.h"
+
+#include <algorithm>
+
+#include "server/server_context.h"
+
+namespace stripeflow {
+
+SizeWatchTable::SizeWatchTable(EventLoop& loop, Service& service) : loop_(loop) {
+  service.HandleFrames(WatchSize::kType, [this](const SessionPtr& session, const Frame& frame) {
+    const std::optional<WatchSize> message = DecodeOrClose<WatchSize>(*session, frame);
+    if (message) AddWatch(session, frame.stream_id, *message);
+  });
+  service.HandleFrames(SizeNotice::kType, [this](const SessionPtr& session, const Frame& frame) {
+    const std::optional<SizeNotice> message = DecodeOrClose<SizeNotice>(*session, frame);
+    const auto found = message ? notices_.find(message->file) : notices_.end();
+    if (found == notices_.end()) return;
+    std::erase_if(found->second, [&](const std::shared_ptr<Notice>& notice) {
+      const bool is_match = notice->id == message->id && notice->session_id == session->id();
+      if (is_match) EndNotice(*notice);
+      return is_match;
+    });
+  });
+}
+
+bool SizeWatchTable::RenewWatch(FileId file, std::uint64_t session_id) {
+  const auto found = watches_.find({file, session_id});
+  if (found == watches_.end()) return watches_.size() >= kMaxWatchCount;
+  found->second.expiry = loop_.Now() + kWatchLifetime;
+  return true;
+}
+
+void SizeWatchTable::RemoveSession(const Session& session) {
+  for (const auto& [file, notices] : notices_) {
+    for (const std::shared_ptr<Notice>& notice : notices) {
+      if (notice->session_id == session.id()) EndNotice(*notice);
+    }
+  }
+}
+
+bool SizeWatchTable::SendNotices(FileId file, SizeVersion version, std::uint64_t writer_session_id) {
+  auto entry = watches_.lower_bound({file, 0});
+  while (entry != watches_.end() && entry->first.first == file) {
+    const std::uint64_t session_id = entry->first.second;
+    const Watch& watch = entry->second;
+    if (session_id == writer_session_id || !version.IsAfter(watch.known)) {
+      ++entry;
+      continue;
+    }
+    if (const SessionPtr session = watch.session.lock(); session && session->is_open()) {
+      const std::uint64_t id = ++last_notice_id_;
+      notices_[file].push_back(std::make_shared<Notice>(
+          Notice{id, session_id, loop_.Now() + kNoticeTimeout, Condition(loop_)}));
+      session->Send(watch.stream_id, SizeNotice{file, id});
+    }
+    entry = watches_.erase(entry);
+  }
+  return !ListPendingNotices(file, writer_session_id).empty();
+}
+
+// An earlier notice counts too: its watcher has no watch that this change could have ended.
+Task<> SizeWatchTable::WaitForWatchers(FileId file, std::uint64_t writer_session_id) {
+  const NoticeList notices = ListPendingNotices(file, writer_session_id);
+  for (const std::shared_ptr<Notice>& notice : notices) {
+    if (notice->deadline > loop_.Now()) co_await notice->ended.WaitUntil(notice->deadline);
+  }
+}
+
+Task<> SizeWatchTable::WaitAndRun(FileId file, std::uint64_t writer_session_id, Callback callback) {
+  co_await WaitForWatchers(file, writer_session_id);
+  callback();
+}
+
+void SizeWatchTable::AddWatch(const SessionPtr& session, StreamId stream_id,
+                              const WatchSize& message) {
+  const std::pair key(message.file, session->id());
+  if (watches_.size() >= kMaxWatchCount && !watches_.contains(key)) return;
+  // An existing watch keeps its size, since the client may not have applied the new one yet.
+  Watch& watch = watches_.try_emplace(key, Watch{session, stream_id, message.known}).first->second;
+  watch.expiry = loop_.Now() + kWatchLifetime;
+  if (!removal_timer_.is_pending()) RemoveExpiredEntries();
+}
+
+void SizeWatchTable::EndNotice(Notice& notice) const {
+  notice.deadline = loop_.Now();
+  notice.ended.NotifyAll();
+}
+
+SizeWatchTable::NoticeList SizeWatchTable::ListPendingNotices(
+    FileId file, std::uint64_t writer_session_id) const {
+  NoticeList pending;
+  const auto found = notices_.find(file);
+  if (found == notices_.end()) return pending;
+  std::ranges::copy_if(found->second, std::back_inserter(pending), [&](const auto& notice) {
+    return notice->session_id != writer_session_id && notice->deadline > loop_.Now();
+  });
+  return pending;
+}
+
+void SizeWatchTable::RemoveExpiredEntries() {
+  const TimePoint now = loop_.Now();
+  std::erase_if(watches_, [now](const auto& entry) { return entry.second.expiry <= now; });
+  for (auto& [file, notices] : notices_) {
+    std::erase_if(notices, [now](const auto& notice) { return notice->deadline <= now; });
+  }
+  std::erase_if(notices_, [](const auto& entry) { return entry.second.empty(); });
+  if (watches_.empty() && notices_.empty()) return;
+  removal_timer_.StartAfter(kWatchLifetime / 2, [this] { RemoveExpiredEntries(); });
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,99 @@
+#include "protocol/query_messages.h"
+#include "server/size_watch_table.h"
+#include "unit/server/server_fixture.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr Duration kNoticeTimeout = SizeWatchTable::kNoticeTimeout;
+
+class SizeWatchTest : public ServerFixture {
+ protected:
+  void SetUp() override {
+    StartCluster();
+    Write(0, "0123456789");
+    watcher_ = &AddClient();
+    stream_.emplace(watcher_->channel());
+    stream_->Send(WatchSize{file_, {.size = 10}});
+    ASSERT_TRUE(IsWatched());
+  }
+
+  bool IsWatched() { return Run(watcher_->Call(ChangeRequest{{file_}}))->files.at(0).is_watched; }
+
+  Task<Result<WriteAck>> WriteWithMark(RawClient& client, std::uint64_t offset) {
+    WriteRequest request = MakeWriteRequest(file_, 1);
+    request.mark = SizeMark{.end = offset + 1};
+    return client.Write(request, offset, "x");
+  }
+
+  template <typename Reply>
+  void ExpectToWaitForWatcher(Task<Result<Reply>> change) {
+    change.Start();
+    const Result<SizeNotice> notice = Run(stream_->Receive<SizeNotice>());
+    ASSERT_TRUE(notice.ok());
+    EXPECT_EQ(notice->file, file_);
+    simulator_.RunFor(kNoticeTimeout / 2);
+    EXPECT_FALSE(change.is_done());
+    stream_->Send(*notice);
+    simulator_.RunFor(kNoticeTimeout / 10);
+    EXPECT_TRUE(change.is_done());
+    EXPECT_FALSE(IsWatched());
+  }
+
+  RawClient* watcher_ = nullptr;
+  std::optional<RawStream> stream_;
+};
+
+TEST_F(SizeWatchTest, AnExtendingFlowWaitsForTheWatcher) {
+  ExpectToWaitForWatcher(WriteWithMark(client_, 10));
+}
+
+TEST_F(SizeWatchTest, AnExtendingMarkWaitsForTheWatcher) {
+  const SizeMark mark{.version = Run(client_.Call(VersionRequest{file_}))->mark_version, .end = 11};
+  ExpectToWaitForWatcher(client_.Call(MarkRequest{.file = file_, .marks = {mark}}));
+}
+
+TEST_F(SizeWatchTest, ATruncateWaitsForTheWatcher) {
+  TruncateFile(5);
+  const Revision revision = Run(client_.Call(SizeRequest{file_}))->truncate_revision;
+  ExpectToWaitForWatcher(client_.Call(AnnounceTruncateRequest{file_, revision}));
+}
+
+TEST_F(SizeWatchTest, AnOverwriteAndTheWatchersOwnExtensionKeepTheWatch) {
+  EXPECT_TRUE(Run(WriteWithMark(client_, 9)).ok());
+  EXPECT_TRUE(Run(WriteWithMark(*watcher_, 10)).ok());
+  EXPECT_FALSE(stream_->has_frame());
+  EXPECT_TRUE(IsWatched());
+}
+
+TEST_F(SizeWatchTest, ASilentWatcherDelaysTheWritesOfOneTimeout) {
+  const TimePoint start_time = simulator_.Now();
+  Task<Result<WriteAck>> first_write = WriteWithMark(AddClient(), 10);
+  first_write.Start();
+  simulator_.RunFor(kNoticeTimeout / 2);
+  EXPECT_TRUE(Run(WriteWithMark(client_, 11)).ok());
+  EXPECT_GE(simulator_.Now() - start_time, kNoticeTimeout);
+  EXPECT_TRUE(Run(WriteWithMark(client_, 12)).ok());
+  EXPECT_LT(simulator_.Now() - start_time, kNoticeTimeout * 3 / 2);
+}
+
+TEST_F(SizeWatchTest, AClosedConnectionEndsTheWait) {
+  Task<Result<WriteAck>> write = WriteWithMark(client_, 10);
+  write.Start();
+  ASSERT_TRUE(Run(stream_->Receive<SizeNotice>()).ok());
+  watcher_->channel().Disconnect("the test closes it");
+  simulator_.RunFor(kNoticeTimeout / 10);
+  EXPECT_TRUE(write.is_done());
+}
+
+TEST_F(SizeWatchTest, AWatchLastsOnlyWhileItIsRenewed) {
+  for (int index = 0; index < 10; ++index) {
+    simulator_.RunFor(SizeWatchTable::kWatchLifetime / 2);
+    ASSERT_TRUE(IsWatched());
+  }
+  simulator_.RunFor(2 * SizeWatchTable::kWatchLifetime);
+  EXPECT_FALSE(IsWatched());
+}
+
+}  // namespace
+}  // namespace stripeflow
