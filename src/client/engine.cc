@@ -118,10 +118,9 @@ Task<Result<std::optional<std::uint64_t>>> ClientEngine::Seek(EngineFilePtr file
   co_return co_await call.Run(RunSeek(call, query));
 }
 
-Task<Result<std::vector<FileChange>>> ClientEngine::GetChanges(EngineFilePtr file,
-                                                                  ServerId server,
-                                                                  std::vector<FileId> files,
-                                                                  TimePoint deadline) {
+Task<Result<std::vector<FileChange>>> ClientEngine::GetChanges(EngineFilePtr file, ServerId server,
+                                                               std::vector<FileId> files,
+                                                               TimePoint deadline) {
   Call call(*context_, std::move(file), "change query", deadline);
   co_return co_await call.Run(RunGetChanges(call, server, std::move(files)));
 }

@@ -74,7 +74,7 @@ TimePoint GetChangeTime(TimePoint now, std::uint64_t idle_time_us) {
 }
 
 Task<Result<std::vector<FileChange>>> RunGetChanges(Call& call, ServerId server,
-                                                       std::vector<FileId> files) {
+                                                    std::vector<FileId> files) {
   SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
   std::vector<FileChange> changes;
   while (changes.size() < files.size()) {

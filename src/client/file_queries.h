@@ -11,7 +11,7 @@ namespace stripeflow::client {
 TimePoint GetChangeTime(TimePoint now, std::uint64_t idle_time_us);
 
 Task<Result<std::vector<FileChange>>> RunGetChanges(Call& call, ServerId server,
-                                                       std::vector<FileId> files);
+                                                    std::vector<FileId> files);
 Task<Result<std::optional<std::uint64_t>>> RunSeek(Call& call, SeekQuery query);
 
 // Returns the end of the data on the homes that have lost none, or `min_end` if that is larger.

@@ -79,7 +79,8 @@ std::optional<LookupResult> TakeLookupResult(Shard& shard, const Request& reques
 Task<Result<FileInfo>> FetchAttributes(Shard& shard, const Request& request, FileNode& node) {
   const TimePoint deadline = shard.link().GetDeadline();
   if (std::optional<LookupResult> saved = TakeLookupResult(shard, request, node)) {
-    if (!saved->is_new_file || node.NeedsSizeWatch()) SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(deadline));
+    if (!saved->is_new_file || node.NeedsSizeWatch())
+      SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(deadline));
     node.ApplyWriteTimes(/*unpublished_time_ns=*/0, saved->info);
     co_return saved->info;
   }

@@ -34,7 +34,8 @@ Task<Status> FileNode::QuerySize(TimePoint deadline) {
   const TimePoint start_time = link_.loop().Now();
   // Taken first, because a batch may finish after the servers have answered.
   const std::uint64_t buffered_end = write_behind.GetEndOffset();
-  SF_CO_ASSIGN_OR_RETURN(const std::uint64_t size, co_await link_.engine().WatchSize(file, deadline));
+  SF_CO_ASSIGN_OR_RETURN(const std::uint64_t size,
+                         co_await link_.engine().WatchSize(file, deadline));
   if (query_number > last_finished_query_) {
     if (query_number > unwatched_query_count_) kernel_size.RecordKnownSize();
     query_start_time_ = start_time;

@@ -37,7 +37,7 @@ struct ChangeWatch {
   // The kernel's size and its cached pages reflect all changes before these times.
   TimePoint size_time = TimePoint::min();
   TimePoint page_time = TimePoint::min();
-  TimePoint size_update_time;  // When the latest update began.
+  TimePoint size_update_time;           // When the latest update began.
   std::uint64_t size_update_count = 0;  // Of the updates that have ended.
   bool is_updating_size = false;
   bool is_updating_pages = false;

@@ -22,11 +22,12 @@ Task<Result<Reply>> ReturnError(Status error) {
 template <typename Request, typename... SessionId>
 void ControlService::RegisterHandler(
     Task<Result<typename Request::Reply>> (ControlService::*method)(Request, SessionId...)) {
-  context_.service.HandleCalls<Request>([this, method]([[maybe_unused]] CallContext& call, Request request) {
-    Status status = context_.lease.Check();
-    if (!status.ok()) return ReturnError<typename Request::Reply>(std::move(status));
-    return (this->*method)(std::move(request), SessionId{call.session->id()}...);
-  });
+  context_.service.HandleCalls<Request>(
+      [this, method]([[maybe_unused]] CallContext& call, Request request) {
+        Status status = context_.lease.Check();
+        if (!status.ok()) return ReturnError<typename Request::Reply>(std::move(status));
+        return (this->*method)(std::move(request), SessionId{call.session->id()}...);
+      });
 }
 
 ControlService::ControlService(const ServerContext& context, FileEventApplier& events,
@@ -79,7 +80,8 @@ Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request, std::uint
   SF_CO_ASSIGN_OR_RETURN(const Commit commit,
                          co_await CommitChange(request.file, std::move(record)));
   SF_CO_RETURN_IF_ERROR(CheckCommit(commit));
-  if (context_.size_watches.SendNotices(request.file, {commit.truncate_revision, end}, session_id)) {
+  if (context_.size_watches.SendNotices(request.file, {commit.truncate_revision, end},
+                                        session_id)) {
     co_await context_.size_watches.WaitForWatchers(request.file, session_id);
   }
   co_return WriteAck{commit.position, commit.truncate_revision, get_load_()};
@@ -208,14 +210,16 @@ Task<Result<SizeReply>> ControlService::GetSize(SizeRequest request) {
                       state.GetWriteTime()};
 }
 
-Task<Result<ChangeReply>> ControlService::GetChanges(ChangeRequest request, std::uint64_t session_id) {
+Task<Result<ChangeReply>> ControlService::GetChanges(ChangeRequest request,
+                                                     std::uint64_t session_id) {
   if (request.files.size() > kMaxChangeFileCount) {
     co_return MakeError(EINVAL, "file_count={} exceeds {}", request.files.size(),
                         kMaxChangeFileCount);
   }
   ChangeReply reply;
   for (const FileId file : request.files) {
-    reply.files.push_back({static_cast<std::uint64_t>(context_.changes.GetIdleTime(file) / 1us), context_.size_watches.RenewWatch(file, session_id)});
+    reply.files.push_back({static_cast<std::uint64_t>(context_.changes.GetIdleTime(file) / 1us),
+                           context_.size_watches.RenewWatch(file, session_id)});
   }
   co_return reply;
 }

@@ -24,12 +24,14 @@ class ControlService {
  private:
   // `method` may also take the id of the caller's session.
   template <typename Request, typename... SessionId>
-  void RegisterHandler(Task<Result<typename Request::Reply>> (ControlService::*method)(Request, SessionId...));
+  void RegisterHandler(
+      Task<Result<typename Request::Reply>> (ControlService::*method)(Request, SessionId...));
 
   Task<Result<VersionGrant>> GrantWriteVersion(VersionRequest request);
   Task<Result<TruncateGrant>> GrantTruncateVersion(TruncateVersionRequest request);
   Task<Result<WriteAck>> CommitMark(MarkRequest request, std::uint64_t session_id);
-  Task<Result<EmptyReply>> AnnounceTruncate(AnnounceTruncateRequest request, std::uint64_t session_id);
+  Task<Result<EmptyReply>> AnnounceTruncate(AnnounceTruncateRequest request,
+                                            std::uint64_t session_id);
   Task<Result<WriteAck>> CommitLocations(LocationRequest request);
   Task<Result<EmptyReply>> SealFile(SealRequest request);
   Task<Result<SizeReply>> GetSize(SizeRequest request);

@@ -38,7 +38,8 @@ void SizeWatchTable::RemoveSession(const Session& session) {
   }
 }
 
-bool SizeWatchTable::SendNotices(FileId file, SizeVersion version, std::uint64_t writer_session_id) {
+bool SizeWatchTable::SendNotices(FileId file, SizeVersion version,
+                                 std::uint64_t writer_session_id) {
   auto entry = watches_.lower_bound({file, 0});
   while (entry != watches_.end() && entry->first.first == file) {
     const std::uint64_t session_id = entry->first.second;

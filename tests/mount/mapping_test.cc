@@ -102,7 +102,8 @@ TEST_F(MappingTest, AStorePastTheSizeBeforeAnotherMountsExtensionIsKept) {
   std::string expected;
   for (int round = 0; round < 10; ++round) {
     ASSERT_EQ(::ftruncate(other.get(), std::ssize(expected) + 6), 0);
-    SharedMapping(file, expected.size() + 6, PROT_READ | PROT_WRITE).Store(expected.size(), "stored");
+    SharedMapping(file, expected.size() + 6, PROT_READ | PROT_WRITE)
+        .Store(expected.size(), "stored");
     ASSERT_EQ(ReadAt(other, 0, kMiB), expected += "stored");
   }
 }
