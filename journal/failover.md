@@ -38,7 +38,7 @@ them all, and each must answer with the one that was named. `NO_COPY_FENCE` keep
 disk. If it frees a dead member, and another member's disk is lost, then the absent disk's return no longer
 helps, although only one disk was ever lost. Such a group is like one that a writer has in flight, so the
 existing rule for those applies: free only what was seen in its original group. About 1/N of the dead data
-waits. One gap remains: a fragment that a failed pass left in two original groups, one of them absent.
+waits. That missed [a fragment in two groups](repair-under-load.md#a-fragment-in-two-groups).
 
 ## What the simulator found
 

@@ -5,8 +5,9 @@
 namespace stripeflow::simulation {
 namespace {
 
-constexpr std::uint64_t kFileSize = 96 * kStripeSize;
+constexpr std::uint64_t kFileSize = 192 * kStripeSize;
 constexpr std::size_t kFileCount = 12;
+constexpr std::size_t kWriterCountPerFile = 2;
 constexpr Duration kTaskTimeout = 40s;
 
 class SustainedLoadTest : public testing::Test {
@@ -24,8 +25,9 @@ class SustainedLoadTest : public testing::Test {
 
   // The load runs until the test ends. The wait lets reclamation jobs queue up.
   void StartOverwrites() {
-    for (TrackedFile* file : files_)
-      scenario_->clients()[0]->scope().Spawn(OverwriteForever(*file));
+    for (std::size_t index = 0; index < kFileCount * kWriterCountPerFile; ++index) {
+      scenario_->clients()[0]->scope().Spawn(OverwriteForever(*files_[index % kFileCount]));
+    }
     scenario_->RunFor(35s);
   }
 
@@ -37,7 +39,7 @@ class SustainedLoadTest : public testing::Test {
       const Status status = co_await scenario_->client().Write(file, extents, kLongTimeout);
       SF_EXPECT_OK(status);
       if (HasFailure()) co_return;
-      co_await SleepFor(loop, 300ms);
+      co_await SleepFor(loop, 200ms);
     }
   }
 
@@ -54,9 +56,7 @@ class SustainedLoadTest : public testing::Test {
 
   ServerNode& GetServer(ServerId id) { return *scenario_->servers()[id]; }
   void ExpectWithinTimeout(const Function<bool()>& is_done, std::string_view goal) {
-    const Duration duration = scenario_->MeasureTime(
-        [&] { EXPECT_TRUE(scenario_->RunUntil(is_done, kTaskTimeout, goal)); });
-    fmt::print("{}: {} ms\n", goal, duration / 1ms);
+    EXPECT_TRUE(scenario_->RunUntil(is_done, kTaskTimeout, goal));
   }
   void ExpectRebuild(ServerId id) {
     ExpectWithinTimeout([&] { return scenario_->GetView().FindServer(id)->shard.is_rebuilt; },
