@@ -158,3 +158,37 @@ Our first version passed overlapping key ranges to the holders, and their listin
 |---|--:|--:|--:|
 | Before | 56.0 GiB | full | 77 |
 | After | 54.5 GiB | 358 MiB | 0 |
+
+## ENOSPC while a disk is absent
+
+A 30-minute check with `--seed 36 --servers 5 --faults lose-servers,drain,kill-client,pause-client,slow-server` had 16 calls
+with `ENOSPC`. Its logs were gone, and nine minutes of that seed had none. With disks of 256 MiB, five came in the fourth minute, on a
+disk that held 221 MiB for about 70 MiB of live data. So we stopped one server for 70 s under that load and sampled `used_bytes`: it rose
+steadily from 120 to 200 MiB on each survivor, and fell to 100 the moment the shard was rebuilt.
+
+While a disk was absent, a fragment was freed only if a pass had seen its writer's group, because that group might be on the absent disk.
+A failed write has none, and 9% of that check's writes time out. The load also starved the rebuild, so an absence could last minutes.
+
+An absent disk accepts no group, so the rule is needed only for fragments from before the absence. Each home notes its next version
+when a pass first names the absence (`specs/absent_versions.pml`). What stays is now bounded by the data at the failover, not by the
+traffic since.
+
+The other way to `ENOSPC` remains, and is intended: a write waits for space for half of its timeout, 1.5 s in that check, and passes wait
+for a stopped server until its lease ends.
+
+## The overwrite that stalled for seven minutes
+
+[name-reuse.md](name-reuse.md#a-paused-server) lists three causes that were found by reading. They were not the whole cause. We imitated the
+overloaded host in virtual time: at any moment a random 35% of 16 servers are paused, each for at most 1.5 s, while 16 writers overwrite
+disks that are 80% full. Nothing was freed for 75 s, then for minutes, and writes failed with `ENOSPC` after 390 s. With 64 servers and
+10% paused, the overwrite stopped in its fourth second.
+
+It was a livelock. Some ping was always late, so some home asked for a pass without that server. Such a pass ends the full passes over its range,
+and frees nothing, because every row needs the server that it leaves out.
+
+| Option | Virtual time for the overwrite |
+|---|---|
+| As it was | Not finished after 938 s |
+| No passes without a server | 108 s and 241 s, but a paused server then stops all freeing, against promise 5 |
+| A dry run before such a pass | Not built: one freed record would still end a pass that frees a thousand |
+| **No such passes, and [freeing without a pass](whole-overwrites.md)** | 207 s and 265 s, with no error. Chosen; it needs only a group's own servers, so the pings went too. |

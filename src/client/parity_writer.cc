@@ -35,7 +35,9 @@ class ParityFlow final : public WriteFlow {
     message.group.id = call().loop().GenerateRandom();
     message.group.members.reserve(group_.fragments.size());
     for (const PendingFragment* fragment : group_.fragments) {
-      message.group.members.push_back(fragment->member);
+      GroupMember& member = message.group.members.emplace_back(fragment->member);
+      // The first group may exist too and have further members, so this one releases none.
+      if (message.is_resent) member.fragment.holder_hint = kNoServer;
     }
     const PendingFragment& first = *group_.fragments[0];
     message.group.crc = group_.crc;

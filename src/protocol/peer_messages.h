@@ -179,10 +179,8 @@ struct ReconcileRequest {
   // After waiting for another pass, the coordinator replies without a pass of its own. The other
   // has probably freed the same data, and the caller examines the range again.
   bool is_optional = false;
-  // The pass leaves these out. It stores nothing, and frees only what they cannot need.
-  std::vector<ServerId> unresponsive_servers;
   SF_FIELDS(file, range, max_age_us, skips_protected, is_repair, is_reclamation, records_losses,
-            share_percent, is_optional, unresponsive_servers)
+            share_percent, is_optional)
 
   double GetShare() const { return std::min(share_percent / 100.0, 1.0); }
 };
@@ -297,10 +295,11 @@ struct Window {
   bool is_full = false;           // For clients, or nearly so.
   // No fragment starts between `end` and this local offset.
   std::uint64_t next_offset = 0;
-  // Fragments from this version on are in no group that a pass has built.
-  Version regrouped_version_limit = 0;
+  // Fragments from this version or tag on are newer than the token's absences, so no absent disk
+  // has a group with them.
+  Version absence_version = 0;
   SF_FIELDS(end, fragments, incarnation, version_floor, is_repairing, spare_bytes, is_full,
-            next_offset, regrouped_version_limit)
+            next_offset, absence_version)
 };
 
 // Starts a pass at one server. The token has no dependencies yet.
@@ -385,7 +384,8 @@ struct TrimRequest {
   using Reply = TrimReply;
   PassToken token;
   std::vector<TrimOrder> orders;
-  SF_FIELDS(token, orders)
+  std::vector<FragmentKey> member_keys;  // The home's members of the groups that the pass builds.
+  SF_FIELDS(token, orders, member_keys)
 };
 
 // Makes the holder fetch the members, and store their parity as a new group.

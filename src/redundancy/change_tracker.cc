@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "base/task_group.h"
 #include "protocol/purge_messages.h"
 #include "redundancy/extents.h"
 #include "redundancy/reconcile_range.h"
@@ -20,22 +19,27 @@ constexpr Duration kMaxWriteDelay = 15s;
 }  // namespace
 
 ChangeTracker::ChangeTracker(RedundancyContext& context, CatchUp& catch_up,
-                             FragmentRecovery& recovery, DelegatedCopies& copies)
+                             FragmentRecovery& recovery, DelegatedCopies& copies,
+                             const RegroupedFragments& regrouped)
     : context_(context),
       catch_up_(catch_up),
       recovery_(recovery),
       copies_(copies),
-      probe_(context),
-      queue_(context, [this](JobKey key, Job& job) { return RunJob(key, job); }) {
+      queue_(context, [this](JobKey key, Job& job) { return RunJob(key, job); }),
+      exchange_(context, regrouped, std::bind_front(&ChangeTracker::AddExamination, this)) {
   tasks_.Spawn(SweepFiles());
 }
 
 void ChangeTracker::NoteFragment(FileId file, const FragmentKey& key) {
-  const TimePoint now = context_.loop.Now();
-  const Duration delay = context_.options.quiet_period;
-  if (key.home != context_.server_id()) return AddJob({file, JobKind::kRelease}, {now}, delay);
-  AddJob({file, JobKind::kExamine, key.offset / GetRegionSize(context_)},
-         {now, context_.settings.chunk_size, Extent{key.offset, 1}}, delay);
+  if (key.home == context_.server_id()) return exchange_.NoteFragment({file, key});
+  AddJob({file, JobKind::kRelease}, {context_.loop.Now()}, context_.options.quiet_period);
+}
+
+void ChangeTracker::AddExamination(const FileFragmentKey& fragment, TimePoint change_time) {
+  const std::uint64_t offset = fragment.key.offset;
+  AddJob({fragment.file, JobKind::kExamine, offset / GetRegionSize(context_)},
+         {change_time, context_.settings.chunk_size, Extent{offset, 1}},
+         std::max(change_time + context_.options.quiet_period - context_.loop.Now(), Duration(1)));
 }
 
 // The pass waits until the first copy, which may be stuck at a paused holder, has had time to
@@ -60,15 +64,25 @@ void ChangeTracker::AddJob(const JobKey& key, const Job& job, Duration delay) {
 }
 
 Status ChangeTracker::CheckSpace(Duration age, Duration timeout) const {
+  const std::uint64_t dead_bytes = queue_.dead_bytes() + exchange_.dead_bytes();
+  // A job that finds the dead bytes of a stalled exchange makes no progress.
+  const TimePoint progress_time =
+      std::max(exchange_.dead_bytes() == 0 ? queue_.progress_time() : queue_.free_time(),
+               exchange_.progress_time());
   // A write that waits for longer than the version lifetime fails.
-  if (queue_.dead_bytes() == 0 || context_.loop.Now() - queue_.progress_time() > kMaxStall ||
+  if (dead_bytes == 0 || context_.loop.Now() - progress_time > kMaxStall ||
       age >= std::min({timeout, kMaxWriteDelay, context_.settings.GetVersionLifetime() / 2})) {
     return {};
   }
   const std::uint64_t available_bytes = context_.store.GetStatistics().available_bytes;
-  if (queue_.dead_bytes() < available_bytes) return {};
+  if (dead_bytes < available_bytes) return {};
   return MakeError(kRetryError, "dead_bytes={} exceeds available_bytes={}, and is being freed",
-                   queue_.dead_bytes(), available_bytes);
+                   dead_bytes, available_bytes);
+}
+
+Task<> ChangeTracker::RunAllJobs() {
+  exchange_.FallBack();
+  return queue_.RunAllJobs();
 }
 
 std::optional<std::vector<std::pair<FileId, WindowRange>>> ChangeTracker::ListPendingRanges()
@@ -165,14 +179,11 @@ Task<Result<bool>> ChangeTracker::PullFragments(FileId file,
 }
 
 Task<ChangeTracker::JobResult> ChangeTracker::Purge(JobKey key, Job& job) {
-  const Status status = co_await PurgeTruncates(key, job);
-  // The passes free the rest, and can do without a server.
-  if (status.ok() || queue_.HasBacklog()) {
-    AddJob({key.file, JobKind::kExamine},
-           {job.change_time, context_.settings.chunk_size, std::nullopt, {}, job.is_forced},
-           context_.options.quiet_period);
-  }
-  SF_CO_RETURN_IF_ERROR(status);
+  SF_CO_RETURN_IF_ERROR(co_await PurgeTruncates(key, job));
+  // The passes free the rest.
+  AddJob({key.file, JobKind::kExamine},
+         {job.change_time, context_.settings.chunk_size, std::nullopt, {}, job.is_forced},
+         context_.options.quiet_period);
   co_return std::optional<Duration>();
 }
 
@@ -185,12 +196,9 @@ Task<Status> ChangeTracker::PurgeTruncates(JobKey key, Job& job) {
     if (!is_worth && !is_retry) continue;
     SF_CO_ASSIGN_OR_RETURN(const LayoutPtr layout, co_await context_.layouts.GetLayout(key.file));
     queue_.SetBytes(key, job, context_.store.GetStatistics().used_bytes);
-    const auto call_coordinator = [&]() -> Task<Status> {
-      const PurgeRequest request{key.file, truncate};
-      const ServerId coordinator = GetCoordinator(*layout, context_.server_id());
-      co_return GetStatus(co_await context_.peers.Call(coordinator, request, kReconcileTimeout));
-    };
-    SF_CO_RETURN_IF_ERROR(co_await RunWhileResponsive(*layout, call_coordinator()));
+    const PurgeRequest request{key.file, truncate};
+    const ServerId coordinator = GetCoordinator(*layout, context_.server_id());
+    SF_CO_RETURN_IF_ERROR(co_await context_.peers.Call(coordinator, request, kReconcileTimeout));
   }
   co_return Status();
 }
@@ -224,20 +232,9 @@ Task<ChangeTracker::JobResult> ChangeTracker::Reconcile(JobKey key, Job& job) {
                          : WindowRange{std::min(changed.start, progress.range.start),
                                        std::max(changed.end, progress.range.end)};
   }
-  const auto run_passes = [&] {
-    const ServerId coordinator =
-        GetCoordinator(*layout, context_.server_id(), progress.unresponsive_servers);
-    return ReconcileRange(context_, key.file, coordinator, job.change_time, progress);
-  };
-  const Status status = co_await RunWhileResponsive(*layout, run_passes());
-  if (!status.ok()) {
-    progress.unresponsive_servers = probe_.ListUnresponsive(layout->servers);
-    if (layout->redundancy == Redundancy::kParity && key.kind == JobKind::kReclaim &&
-        queue_.HasBacklog() && !progress.unresponsive_servers.empty()) {
-      SF_CO_RETURN_IF_ERROR(co_await run_passes());
-    }
-    co_return status;
-  }
+  const ServerId coordinator = GetCoordinator(*layout, context_.server_id());
+  SF_CO_RETURN_IF_ERROR(
+      co_await ReconcileRange(context_, key.file, coordinator, job.change_time, progress));
   if (progress.is_optional) {
     AddJob({key.file, JobKind::kExamine, key.region}, {job.change_time, 0, job.offsets},
            context_.options.quiet_period);
@@ -253,26 +250,6 @@ Task<ChangeTracker::JobResult> ChangeTracker::Reconcile(JobKey key, Job& job) {
   co_return std::optional(
       is_old ? std::max(job.retry_delay, context_.settings.GetVersionLifetime() / 8)
              : job.retry_delay);
-}
-
-Task<Status> ChangeTracker::RunWhileResponsive(const Layout& layout, Task<Status> work) {
-  if (layout.redundancy != Redundancy::kParity) co_return co_await work;
-  SF_CO_RETURN_IF_ERROR(CheckResponsive(layout));
-  RunningTask<Status> running(context_.loop, std::move(work));
-  while (true) {
-    const bool is_done = co_await running.WaitUntil(context_.loop.Now() + kMaxStall / 4);
-    if (is_done) co_return running.TakeResult();
-    if (!queue_.HasBacklog()) continue;
-    if (context_.loop.Now() - queue_.progress_time() > kMaxStall / 2) probe_.Probe(layout.servers);
-    SF_CO_RETURN_IF_ERROR(CheckResponsive(layout));
-  }
-}
-
-Status ChangeTracker::CheckResponsive(const Layout& layout) {
-  const std::vector<ServerId> unresponsive = probe_.ListUnresponsive(layout.servers);
-  if (unresponsive.empty()) return {};
-  probe_.Probe(unresponsive);
-  return MakeError(kRetryError, "server={} does not respond", unresponsive.front());
 }
 
 Task<ChangeTracker::JobResult> ChangeTracker::Release(JobKey key, const Job& job) {

@@ -4,18 +4,18 @@
 #include "redundancy/fragment_recovery.h"
 #include "redundancy/fragment_window.h"
 #include "redundancy/job_queue.h"
-#include "redundancy/peer_probe.h"
+#include "redundancy/obsolete_exchange.h"
 
 namespace stripeflow {
 
-// Turns the changes that clients make into jobs, and runs them: overlaps and truncates go to the
-// file's coordinator, handed-off data is pulled home, and a delegate's copies are released. A
-// checkpoint without overwrites costs one local index scan. The jobs exist only in memory, so a
-// slow sweep of all files follows every start.
+// Turns the changes that clients make into jobs, and runs them: truncates and the overlaps that
+// ObsoleteExchange does not free go to the file's coordinator, handed-off data is pulled home, and
+// a delegate's copies are released. A checkpoint without overwrites costs one local index scan. The
+// jobs exist only in memory, so a slow sweep of all files follows every start.
 class ChangeTracker {
  public:
   ChangeTracker(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery,
-                DelegatedCopies& copies);
+                DelegatedCopies& copies, const RegroupedFragments& regrouped);
 
   void NoteFragment(FileId file, const FragmentKey& key);
   void NoteResentGroup(FileId file, const FragmentKey& member);
@@ -26,6 +26,8 @@ class ChangeTracker {
   Status CheckSpace(Duration age, Duration timeout) const;
   // The ranges that unfinished jobs may free bytes in, or nullopt until a sweep has found them all.
   std::optional<std::vector<std::pair<FileId, WindowRange>>> ListPendingRanges() const;
+  // Runs the jobs that may free bytes, also for the changes that have none yet.
+  Task<> RunAllJobs();
   JobQueue& queue() { return queue_; }
 
  private:
@@ -33,6 +35,7 @@ class ChangeTracker {
 
   WindowRange GetRange(std::uint64_t region) const;
   void AddJob(const JobKey& key, const Job& job, Duration delay);
+  void AddExamination(const FileFragmentKey& fragment, TimePoint change_time);
   Task<JobResult> RunJob(JobKey key, Job& job);
   Task<JobResult> Examine(JobKey key, Job& job);
   void AddReclamationJobs(FileId file, const Job& examination, const LocalWindow& window);
@@ -43,10 +46,6 @@ class ChangeTracker {
   // Whether the first page of fragments that `truncate` may hide shows that it hides many.
   Task<Result<bool>> IsWorthPurging(FileId file, const Truncate& truncate);
   Task<JobResult> Reconcile(JobKey key, Job& job);
-  // Runs `work`, which needs all servers of `layout`. With a backlog it stops waiting for one that
-  // does not respond.
-  Task<Status> RunWhileResponsive(const Layout& layout, Task<Status> work);
-  Status CheckResponsive(const Layout& layout);
   Task<JobResult> Release(JobKey key, const Job& job);
   Task<> SweepFiles();
 
@@ -54,11 +53,11 @@ class ChangeTracker {
   CatchUp& catch_up_;
   FragmentRecovery& recovery_;
   DelegatedCopies& copies_;
-  PeerProbe probe_;
   // Set when a job is dropped because the queue is full.
   bool needs_sweep_ = true;
   std::optional<FileId> sweep_cursor_;  // Set during a sweep.
   JobQueue queue_;
+  ObsoleteExchange exchange_;
   TaskScope tasks_;
 };
 

@@ -26,10 +26,9 @@ Coordinator::Coordinator(RedundancyContext& context, DigestService& digests)
   context.HandleCalls(*this, &Coordinator::HandlePurge);
 }
 
-Task<Result<LayoutPtr>> Coordinator::GetOwnLayout(FileId file,
-                                                  std::vector<ServerId> unresponsive_servers) {
+Task<Result<LayoutPtr>> Coordinator::GetOwnLayout(FileId file) {
   SF_CO_ASSIGN_OR_RETURN(LayoutPtr layout, co_await context_.layouts.GetLayout(file));
-  const ServerId coordinator = GetCoordinator(*layout, context_.server_id(), unresponsive_servers);
+  const ServerId coordinator = GetCoordinator(*layout, context_.server_id());
   if (coordinator == context_.server_id()) co_return layout;
   co_return MakeError(EINVAL, "the coordinator of file={} is server={}", file, coordinator);
 }
@@ -42,8 +41,7 @@ Task<Result<ReconcileReply>> Coordinator::HandleReconcile(ReconcileRequest reque
   const auto max_age_us = std::min<std::uint64_t>(request.max_age_us, Duration::max() / 2us);
   const TimePoint arrival_time = context_.loop.Now();
   const TimePoint min_time = arrival_time - std::chrono::microseconds(max_age_us);
-  SF_CO_ASSIGN_OR_RETURN(const LayoutPtr layout,
-                         co_await GetOwnLayout(request.file, request.unresponsive_servers));
+  SF_CO_ASSIGN_OR_RETURN(const LayoutPtr layout, co_await GetOwnLayout(request.file));
   const std::uint64_t unit_size = layout->stripe_size + context_.settings.chunk_size;
   RunPassRequest pass{request, AddMargin(range.start.offset, range.end.offset, unit_size)};
   for (bool is_first_attempt = true;; is_first_attempt = false) {
@@ -88,16 +86,13 @@ Task<Result<PassOutcome>> Coordinator::ReconcileWindow(RunPassRequest request, L
     if (window.skips_protected) outcome.reply.unprotected_end = window.range.end;
   }
   pass.reply = outcome.reply;
-  if (!outcome.needed_scope && window.unresponsive_servers.empty()) {
-    RecordFinishedPass(window.file, pass);
-  }
+  if (!outcome.needed_scope) RecordFinishedPass(window.file, pass);
   co_return outcome;
 }
 
 // Coordinators already differ between files, so the first window stays here.
 ServerId Coordinator::ChooseWorker(const Layout& layout, const ReconcileRequest& request) {
-  if (layout.redundancy != Redundancy::kParity || request.range.start == WindowBound() ||
-      !request.unresponsive_servers.empty()) {
+  if (layout.redundancy != Redundancy::kParity || request.range.start == WindowBound()) {
     return context_.server_id();
   }
   return layout.servers[++pass_count_ % layout.servers.size()];
@@ -105,7 +100,7 @@ ServerId Coordinator::ChooseWorker(const Layout& layout, const ReconcileRequest&
 
 Task<Result<EmptyReply>> Coordinator::HandlePurge(PurgeRequest request) {
   const FileId file = request.file;
-  SF_CO_ASSIGN_OR_RETURN(const LayoutPtr layout, co_await GetOwnLayout(file, {}));
+  SF_CO_ASSIGN_OR_RETURN(const LayoutPtr layout, co_await GetOwnLayout(file));
   // Each server pauses for its own clients, so the purge needs no slot.
   PassScheduler::Ticket ticket(scheduler_, {.file = file, .share_percent = 100}, kAllOffsets);
   for (bool is_locked = false; !is_locked;) {

@@ -28,7 +28,7 @@ class Coordinator {
 
   Task<Result<ReconcileReply>> HandleReconcile(ReconcileRequest request);
   Task<Result<EmptyReply>> HandlePurge(PurgeRequest request);
-  Task<Result<LayoutPtr>> GetOwnLayout(FileId file, std::vector<ServerId> unresponsive_servers);
+  Task<Result<LayoutPtr>> GetOwnLayout(FileId file);
   Task<Result<PassOutcome>> ReconcileWindow(RunPassRequest request, LayoutPtr layout);
   ServerId ChooseWorker(const Layout& layout, const ReconcileRequest& request);
   // Every home reports the same overwrite, and every restarted server the same file.

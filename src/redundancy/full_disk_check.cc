@@ -36,7 +36,7 @@ Task<Result<bool>> FullDiskCheck::FindReclaimableSpace() {
            context_.statistics.freed_record_count != initial_count;
   };
   SF_CO_RETURN_IF_ERROR(co_await context_.host.SyncFileEvents());
-  co_await tracker_.queue().RunAllJobs();
+  co_await tracker_.RunAllJobs();
   if (has_freed_space()) co_return true;
   auto ranges = tracker_.ListPendingRanges();
   if (!ranges) co_return true;

@@ -67,7 +67,7 @@ void JobQueue::Postpone(const JobKey& key, TimePoint time) {
 }
 
 void JobQueue::NoteFreed(FileId file, Extent offsets) {
-  progress_time_ = context_.loop.Now();
+  progress_time_ = free_time_ = context_.loop.Now();
   const std::uint64_t region_size = GetRegionSize(context_);
   const auto end = entries_.upper_bound({file, JobKind::kExamine, offsets.end() / region_size});
   for (auto next = entries_.lower_bound({file, JobKind::kExamine, offsets.offset / region_size});

@@ -78,6 +78,7 @@ class JobQueue {
   std::uint64_t dead_bytes() const { return dead_bytes_; }
   // When dead bytes were last freed, or first found.
   TimePoint progress_time() const { return progress_time_; }
+  TimePoint free_time() const { return free_time_; }
 
  private:
   struct Entry {
@@ -111,6 +112,7 @@ class JobQueue {
   std::uint64_t added_bytes_ = 0;  // Since `available_bytes_` was read.
   std::size_t forced_count_ = 0;
   TimePoint progress_time_;
+  TimePoint free_time_;
   Condition search_needed_;
   Condition forced_job_ended_;
   TaskScope tasks_;

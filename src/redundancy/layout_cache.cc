@@ -57,13 +57,8 @@ LayoutPtr LayoutCache::Insert(FileId file, Layout layout) {
   return layouts_[file] = std::make_shared<const Layout>(std::move(layout));
 }
 
-ServerId GetCoordinator(const Layout& layout, ServerId home,
-                        const std::vector<ServerId>& unresponsive_servers) {
-  if (layout.redundancy != Redundancy::kParity) return home;
-  const auto found = std::ranges::find_if(layout.servers, [&](ServerId server) {
-    return std::ranges::find(unresponsive_servers, server) == unresponsive_servers.end();
-  });
-  return found != layout.servers.end() ? *found : kNoServer;
+ServerId GetCoordinator(const Layout& layout, ServerId home) {
+  return layout.redundancy == Redundancy::kParity ? layout.servers.front() : home;
 }
 
 bool IsInServerSet(const Layout& layout, ServerId server) {

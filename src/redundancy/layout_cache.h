@@ -38,7 +38,6 @@ class LayoutCache {
 bool IsInServerSet(const Layout& layout, ServerId server);
 
 // The server that reconciles the part of a file that `home` has.
-ServerId GetCoordinator(const Layout& layout, ServerId home,
-                        const std::vector<ServerId>& unresponsive_servers = {});
+ServerId GetCoordinator(const Layout& layout, ServerId home);
 
 }  // namespace stripeflow

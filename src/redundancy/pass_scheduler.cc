@@ -26,8 +26,6 @@ struct PassScheduler::Entry {
 
   std::uint64_t number = 0;
   Extent scope;
-  // A pass without the unresponsive servers waits for no pass that waits for them.
-  bool is_partial = false;
   bool is_repair = false;
   double share = 0;  // The highest of the requests that wait for it.
   Condition removed;
@@ -42,8 +40,7 @@ PassScheduler::Ticket::Ticket(PassScheduler& scheduler, const ReconcileRequest& 
                               Extent scope)
     : scheduler_(scheduler),
       file_(request.file),
-      entry_(std::make_shared<Entry>(Entry{++scheduler.ticket_count_, scope,
-                                           !request.unresponsive_servers.empty(), request.is_repair,
+      entry_(std::make_shared<Entry>(Entry{++scheduler.ticket_count_, scope, request.is_repair,
                                            request.GetShare(), Condition(scheduler.context_.loop),
                                            Condition(scheduler.context_.loop)})),
       pool_(scheduler.pools_[request.is_repair ? 1 : 0]) {
@@ -69,8 +66,8 @@ void PassScheduler::Ticket::ReserveScope() {
 std::shared_ptr<PassScheduler::Entry> PassScheduler::Ticket::FindConflict() const {
   for (auto [next, end] = scheduler_.entries_.equal_range(file_); next != end; ++next) {
     const Entry& other = *next->second;
-    if (HaveCommonBytes(other.scope, entry_->scope) && (other.is_partial || !entry_->is_partial) &&
-        (other.is_locked || (other.Precedes(*entry_) && other.is_partial == entry_->is_partial))) {
+    if (HaveCommonBytes(other.scope, entry_->scope) &&
+        (other.is_locked || other.Precedes(*entry_))) {
       return next->second;
     }
   }
@@ -97,7 +94,6 @@ Task<Result<bool>> PassScheduler::Ticket::TryLock() {
 }
 
 Task<> PassScheduler::Ticket::WaitForSlot(std::size_t server_count) {
-  if (entry_->is_partial) co_return;
   EventLoop& loop = scheduler_.context_.loop;
   const auto waiter = pool_.waiters.insert(pool_.waiters.end(), entry_.get());
   const ScopeExit leave_queue([&] {

@@ -12,6 +12,7 @@ namespace stripeflow {
 namespace {
 
 constexpr std::size_t kMaxOpenPassCount = 65536;
+constexpr std::size_t kMaxAbsenceCount = 1024;
 // A disk counts as full below this fraction of free space.
 constexpr double kMinFreeFraction = 1.0 / 16;
 constexpr std::size_t kConcurrentFragmentCount = 64;
@@ -27,6 +28,7 @@ PassService::PassService(RedundancyContext& context, CatchUp& catch_up, Fragment
       recovery_(recovery),
       on_free_(std::move(on_free)),
       regrouped_versions_(context.GetFirstVersion()),
+      regrouped_fragments_(context.GetFirstVersion()),
       writer_fence_(context),
       trim_permits_(context.loop, kConcurrentFragmentCount),
       build_permits_(context.loop, kConcurrentBuildCount) {
@@ -120,7 +122,7 @@ Task<Result<Window>> PassService::HandleOpenWindow(OpenWindowRequest request) {
                          co_await ListExtendedWindow(context_.store, file, context_.server_id(),
                                                      request.range, max_live_count, max_count));
   SF_CO_RETURN_IF_ERROR(co_await MarkAbsentGroups(request.token, local));
-  co_return MakeWindow(file, std::move(local), version_floor);
+  co_return MakeWindow(request.token, std::move(local), version_floor);
 }
 
 Task<Status> PassService::ApplyTruncates(FileId file, Revision min_revision) {
@@ -143,7 +145,7 @@ Task<Result<Window>> PassService::HandleExtendWindow(ExtendWindowRequest request
   SF_CO_ASSIGN_OR_RETURN(LocalWindow local,
                          co_await ListKeys(context_.store, request.token.file, request.keys));
   SF_CO_RETURN_IF_ERROR(co_await MarkAbsentGroups(request.token, local));
-  co_return MakeWindow(request.token.file, std::move(local), version_floor);
+  co_return MakeWindow(request.token, std::move(local), version_floor);
 }
 
 Task<Status> PassService::MarkAbsentGroups(const PassToken& token, LocalWindow& window) {
@@ -160,9 +162,18 @@ Task<Status> PassService::MarkAbsentGroups(const PassToken& token, LocalWindow& 
   co_return Status();
 }
 
-Window PassService::MakeWindow(FileId file, LocalWindow local, Version version_floor) const {
+// The disks became absent before the first pass that names those absences. See
+// specs/absent_versions.pml.
+Version PassService::GetAbsenceVersion(std::uint64_t absence_id) {
+  if (absence_id == 0) return 0;
+  if (absence_versions_.size() >= kMaxAbsenceCount) absence_versions_.clear();
+  return absence_versions_.try_emplace(absence_id, context_.host.GetLastVersion() + 1)
+      .first->second;
+}
+
+Window PassService::MakeWindow(const PassToken& token, LocalWindow local, Version version_floor) {
   for (WindowFragment& fragment : local.fragments) {
-    fragment.is_readable = recovery_.IsReadable(file, fragment.entry);
+    fragment.is_readable = recovery_.IsReadable(token.file, fragment.entry);
     fragment.is_fenced = writer_fence_.IsFenced(fragment.entry.fragment.version);
     fragment.is_expired = writer_fence_.IsExpired(fragment.entry.fragment.version);
   }
@@ -175,7 +186,7 @@ Window PassService::MakeWindow(FileId file, LocalWindow local, Version version_f
           .spare_bytes = GetSpareBytes(),
           .is_full = space.available_bytes < kMinFreeFraction * space.capacity_bytes,
           .next_offset = local.next_offset,
-          .regrouped_version_limit = regrouped_versions_.GetLimit(file)};
+          .absence_version = GetAbsenceVersion(token.absence_id)};
 }
 
 Status PassService::RaiseFences(const PassToken& token) {
@@ -212,6 +223,9 @@ Task<Result<TrimReply>> PassService::HandleTrim(TrimRequest request) {
   SF_CO_RETURN_IF_ERROR(CheckToken(request.token));
   // Every home of a new group gets this call first.
   regrouped_versions_.NotePass(request.token, context_.host.AllocateVersion());
+  regrouped_fragments_.Add(request.token.file, request.member_keys);
+  // A member that ObsoleteExchange is freeing must be gone before the holder fetches it.
+  co_await context_.store.WaitForPendingAppends();
   TrimReply reply;
   reply.copies.resize(request.orders.size());
   const auto trim = [&](std::size_t index) -> Task<Status> {

@@ -7,6 +7,7 @@
 #include "redundancy/catch_up.h"
 #include "redundancy/fragment_recovery.h"
 #include "redundancy/fragment_window.h"
+#include "redundancy/regrouped_fragments.h"
 #include "redundancy/regrouped_versions.h"
 #include "redundancy/writer_fence.h"
 
@@ -24,6 +25,7 @@ class PassService {
   // Call right before appending a client's fragment. One that is resent after a restart of its home
   // is no longer fenced (see WindowFragment). Returns kRetryError while a pass is freeing it.
   Status AdmitFragment(FileId file, const FragmentKey& key);
+  const RegroupedFragments& regrouped_fragments() const { return regrouped_fragments_; }
   WriterFence& writer_fence() { return writer_fence_; }
 
   // Checks `token`, and refuses the groups that rely on incarnations before its dependencies.
@@ -51,7 +53,8 @@ class PassService {
   void EndPasses(FileId file, Extent scope);
   Status CheckToken(const PassToken& token) const;
   Task<Status> MarkAbsentGroups(const PassToken& token, LocalWindow& window);
-  Window MakeWindow(FileId file, LocalWindow local, Version version_floor) const;
+  Version GetAbsenceVersion(std::uint64_t absence_id);
+  Window MakeWindow(const PassToken& token, LocalWindow local, Version version_floor);
   void PinVersion(FileId file, Version version);
   std::uint64_t GetSpareBytes() const;
   Task<Result<Fragment>> StoreTrimmedCopy(const PassToken& token, const TrimOrder& order);
@@ -65,6 +68,8 @@ class PassService {
   std::map<std::pair<FileId, std::uint64_t>, OpenPass> open_passes_;
   std::set<std::pair<FileId, std::uint64_t>> open_pass_ids_;
   RegroupedVersions regrouped_versions_;
+  RegroupedFragments regrouped_fragments_;
+  std::map<std::uint64_t, Version> absence_versions_;  // By PassToken::absence_id.
   WriterFence writer_fence_;
   std::multiset<std::pair<FileId, FragmentKey>> freeing_keys_;  // Of earlier incarnations.
   Semaphore trim_permits_;

@@ -32,22 +32,12 @@ Task<Result<PassOutcome>> PassWorker::HandleRunPass(RunPassRequest request) {
   const ReconcileRequest& window = request.window;
   SF_CO_RETURN_IF_ERROR(ValidateOffsets(request.scope));
   SF_CO_ASSIGN_OR_RETURN(LayoutPtr layout, co_await context_.layouts.GetLayout(window.file));
-  // The other passes may all be waiting for the unresponsive servers.
-  const bool is_partial = !window.unresponsive_servers.empty();
-  Semaphore::Permit permit;
-  if (!is_partial) permit = co_await permits_.Acquire();
+  const Semaphore::Permit permit = co_await permits_.Acquire();
   ++context_.statistics.pass_count;
   WindowPass pass(context_, request, std::move(layout));
   SF_CO_RETURN_IF_ERROR(co_await pass.Collect(window.range, context_.options.page_size));
   if (pass.needed_scope()) co_return PassOutcome{.needed_scope = pass.needed_scope()};
-  if (!is_partial) co_return co_await Reconcile(pass, window);
-  co_return co_await FreeWithoutProtecting(pass);
-}
-
-Task<Result<PassOutcome>> PassWorker::FreeWithoutProtecting(WindowPass& pass) {
-  const WindowPlan freeing = PlanFreeing(pass.state());
-  SF_CO_RETURN_IF_ERROR(co_await pass.Execute(freeing));
-  co_return PassOutcome{.reply = {.next = pass.end(), .next_offset = pass.next_offset()}};
+  co_return co_await Reconcile(pass, window);
 }
 
 // Freeing comes before compaction, which needs free space.
@@ -55,7 +45,10 @@ Task<Result<PassOutcome>> PassWorker::Reconcile(WindowPass& pass,
                                                 const ReconcileRequest& request) const {
   const WindowPlan protection = PlanProtection(pass.state());
   SF_CO_ASSIGN_OR_RETURN(const bool is_protected, co_await ExecuteUnlessFull(pass, protection));
-  if (!is_protected) SF_CO_RETURN_IF_ERROR(co_await FreeWithoutProtecting(pass));
+  if (!is_protected) {
+    const WindowPlan freeing = PlanFreeing(pass.state());
+    SF_CO_RETURN_IF_ERROR(co_await pass.Execute(freeing));
+  }
   PassOutcome outcome{.reply = {.next = pass.end(), .next_offset = pass.next_offset()}};
   ReconcileReply& reply = outcome.reply;
   reply.lacks_space = !is_protected || LacksSpace(pass.state());

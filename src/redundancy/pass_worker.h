@@ -12,7 +12,6 @@ class PassWorker {
  private:
   Task<Result<PassOutcome>> HandleRunPass(RunPassRequest request);
   // These continue a pass that has collected its window.
-  static Task<Result<PassOutcome>> FreeWithoutProtecting(WindowPass& pass);
   Task<Result<PassOutcome>> Reconcile(WindowPass& pass, const ReconcileRequest& request) const;
 
   RedundancyContext& context_;

@@ -56,8 +56,7 @@ class RangeDriver {
                                    .is_reclamation = progress_.is_reclamation,
                                    .records_losses = progress_.records_losses,
                                    .share_percent = progress_.share_percent,
-                                   .is_optional = progress_.is_optional,
-                                   .unresponsive_servers = progress_.unresponsive_servers};
+                                   .is_optional = progress_.is_optional};
     const auto start = unfinished_starts_.insert(range.start);
     SF_CO_ASSIGN_OR_RETURN(const ReconcileReply reply,
                            co_await context_.peers.Call(coordinator_, request, kReconcileTimeout));

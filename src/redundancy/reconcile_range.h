@@ -14,7 +14,6 @@ struct ReconcileProgress {
   bool records_losses = false;
   std::uint8_t share_percent = 0;
   bool is_optional = false;
-  std::vector<ServerId> unresponsive_servers;
   // See ReconcileReply.
   WindowBound unprotected_end;
   std::optional<Extent> deferred_offsets;

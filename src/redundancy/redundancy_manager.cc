@@ -41,7 +41,7 @@ struct RedundancyManager::Components {
   ProtectionCheck protection_check{context};
   Coordinator coordinator{context, digests};
   DelegatedCopies copies{context, catch_up};
-  ChangeTracker tracker{context, catch_up, recovery, copies};
+  ChangeTracker tracker{context, catch_up, recovery, copies, pass_service.regrouped_fragments()};
   FullDiskCheck full_disk_check{context, tracker};
   Scrubber scrubber{context, catch_up, recovery, tracker};
   Rebuild rebuild{context, catch_up, recovery, scrubber};

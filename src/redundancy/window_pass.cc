@@ -45,14 +45,8 @@ Status CheckCount(std::size_t actual, std::size_t expected) {
   return MakeError(EPROTO, "a reply has item_count={} instead of {}", actual, expected);
 }
 
-std::vector<ServerId> ListServers(const Layout& layout, ServerId worker,
-                                  const std::vector<ServerId>& unresponsive_servers) {
-  if (layout.redundancy != Redundancy::kParity) return {worker};
-  std::vector<ServerId> servers = layout.servers;
-  for (const ServerId server : unresponsive_servers) {
-    if (server != worker) std::erase(servers, server);
-  }
-  return servers;
+std::vector<ServerId> ListServers(const Layout& layout, ServerId worker) {
+  return layout.redundancy == Redundancy::kParity ? layout.servers : std::vector{worker};
 }
 
 // See PassToken::absence_id.
@@ -71,10 +65,9 @@ std::uint64_t GetAbsenceId(const ClusterView& view, const Layout& layout) {
 WindowPass::WindowPass(RedundancyContext& context, const RunPassRequest& request, LayoutPtr layout)
     : context_(context),
       layout_(std::move(layout)),
-      servers_(ListServers(*layout_, context.server_id(), request.window.unresponsive_servers)),
+      servers_(ListServers(*layout_, context.server_id())),
       scope_(request.scope),
       records_losses_(request.window.records_losses),
-      is_partial_(!request.window.unresponsive_servers.empty()),
       token_{request.window.file},
       state_{.is_reclamation = request.window.is_reclamation} {}
 
@@ -92,17 +85,14 @@ Task<Status> WindowPass::Collect(WindowRange range, std::size_t max_live_count) 
     const std::size_t range_count = ranges_.size();
     SF_CO_RETURN_IF_ERROR(co_await ExtendWindows());
     SF_CO_RETURN_IF_ERROR(co_await CollectGroups(range_count, /*fences_writers=*/false));
-    if (!state_.has_absent_disk && NeedsWriterFence()) {
+    if (NeedsWriterFence()) {
       SF_CO_RETURN_IF_ERROR(co_await CollectGroups(0, /*fences_writers=*/true));
       for (auto& [key, known] : state_.fragments) known.is_fenced |= known.is_expired;
     }
   }
-  for (auto& [key, known] : state_.fragments) {
-    if (state_.has_absent_disk) known.is_below_floor = known.is_fenced = false;
-  }
   AddOutsideMembers();
   CheckScope();
-  if (needed_scope_ || is_partial_) co_return Status();
+  if (needed_scope_) co_return Status();
   co_return co_await RestoreFragments();
 }
 
@@ -195,13 +185,9 @@ Status WindowPass::AddFragments(Window window, const FragmentKeyRange& listed) {
     SF_RETURN_IF_ERROR(ValidateFragment(fragment.entry.fragment, context_.settings.chunk_size));
     const FragmentKey key = fragment.entry.fragment.GetKey();
     KnownFragment known{std::move(fragment), key.version < window.version_floor};
-    if (is_partial_) {
-      // An unresponsive server may hold a group that needs it, unless only its writer has grouped
-      // it and that group is among the collected ones.
+    // An absent disk may hold its writer's group, so only seeing that group lets a pass free it.
+    if (std::max(key.version, key.tag) < window.absence_version) {
       known.is_below_floor = known.is_fenced = known.is_expired = false;
-      if (key.tag != 0 || key.version < window.regrouped_version_limit) {
-        known.live_extents = known.entry.fragment.extents;
-      }
     }
     if (!state_.fragments.emplace(key, std::move(known)).second) continue;
     if (key < listed.start || key >= listed.end) ranges_.push_back({key, GetNextKey(key)});
@@ -340,25 +326,30 @@ Task<Status> WindowPass::Execute(const WindowPlan& plan) {
 }
 
 Task<Result<WindowPass::TrimResults>> WindowPass::TrimFragments(const WindowPlan& plan) {
-  std::map<ServerId, std::vector<TrimOrder>> orders;
-  for (const TrimOrder& order : plan.trims) orders[order.key.home].push_back(order);
-  // Every home of a new group is asked, for its position.
+  std::map<ServerId, TrimRequest> requests;
+  const auto get_request = [&](ServerId home) -> TrimRequest& {
+    const auto [request, is_new] = requests.try_emplace(home);
+    if (is_new) request->second.token = token_;
+    return request->second;
+  };
+  for (const TrimOrder& order : plan.trims) get_request(order.key.home).orders.push_back(order);
   for (const std::vector<PlannedMember>& members : plan.new_groups) {
-    for (const PlannedMember& member : members) orders.try_emplace(member.key.home);
+    for (const PlannedMember& member : members) {
+      get_request(member.key.home).member_keys.push_back(member.key);
+    }
   }
   TrimResults results;
-  const auto trim = [&](ServerId home, const std::vector<TrimOrder>& home_orders) -> Task<Status> {
-    const TrimRequest request{token_, home_orders};
+  const auto trim = [&](ServerId home, const TrimRequest& request) -> Task<Status> {
     SF_CO_ASSIGN_OR_RETURN(TrimReply reply,
                            co_await context_.peers.Call(home, request, kDataCallTimeout));
-    SF_CO_RETURN_IF_ERROR(CheckCount(reply.copies.size(), home_orders.size()));
-    for (std::size_t index = 0; index < home_orders.size(); ++index) {
-      results.copies[home_orders[index].key] = std::move(reply.copies[index]);
+    SF_CO_RETURN_IF_ERROR(CheckCount(reply.copies.size(), request.orders.size()));
+    for (std::size_t index = 0; index < request.orders.size(); ++index) {
+      results.copies[request.orders[index].key] = std::move(reply.copies[index]);
     }
     results.positions[home] = reply.position;
     co_return Status();
   };
-  SF_CO_RETURN_IF_ERROR(co_await TryForEachServer(orders, trim));
+  SF_CO_RETURN_IF_ERROR(co_await TryForEachServer(requests, trim));
   co_return results;
 }
 

@@ -10,7 +10,7 @@
 
 namespace stripeflow {
 
-// The worker's side of one pass over one window of a file. With parity it needs every responsive
+// The worker's side of one pass over one window of a file. With parity it needs every
 // server of the server set; without, only this one. It may fail or be cancelled at any step.
 class WindowPass {
  public:
@@ -73,7 +73,6 @@ class WindowPass {
   std::vector<ServerId> disk_servers_;  // Those that are not acting owners.
   const Extent scope_;
   const bool records_losses_;
-  const bool is_partial_;  // See ReconcileRequest::unresponsive_servers.
   PassToken token_;
   WindowState state_;
   WindowBound end_;

@@ -7,6 +7,7 @@
 #include "protocol/meta_messages.h"
 #include "protocol/meta_space_messages.h"
 #include "protocol/meta_watermark_messages.h"
+#include "protocol/obsolete_messages.h"
 #include "protocol/peer_messages.h"
 #include "protocol/pin_messages.h"
 #include "protocol/purge_messages.h"
@@ -27,8 +28,8 @@ using ServerRequests = std::tuple<
     FreeCopiesRequest, ScrubRequest, ListDamagedRequest, ListStoredFilesRequest, SealRequest,
     DamageRequest, DigestRequest, FileDigestsRequest, FindProtectedRequest, ExtendWindowRequest,
     PinRequest, RunPassRequest, PurgeRequest, PurgeGroupsRequest, PurgeFragmentsRequest,
-    ListShardRequest, StoreCopyRequest, MergeStateRequest, RelocateRequest, ReplicateMarksRequest,
-    ReadLeaseRequest, WatchSize, SizeNotice, AnnounceTruncateRequest>;
+    ListShardRequest, StoreCopyRequest, MergeStateRequest, RelocateRequest, ObsoleteRequest,
+    ReplicateMarksRequest, ReadLeaseRequest, WatchSize, SizeNotice, AnnounceTruncateRequest>;
 
 // Every message that a metadata service accepts.
 using MetaRequests =

@@ -100,9 +100,14 @@ TEST(TruncatePurgeParityTest, WriteThatRacesTheTruncateIsProtected) {
   }
 }
 
+// No group is wholly overwritten, so only passes can free the data.
 TEST(ParallelPassTest, EveryServerFreesPartOfAnOverwrittenFile) {
   NameReuseScenario scenario;
-  scenario.Write(scenario.file, kRange);
+  std::vector<Extent> extents;
+  for (std::uint64_t offset = 0; offset < kRange.size; offset += kStripeSize) {
+    extents.push_back({offset, kStripeSize / 2});
+  }
+  SF_EXPECT_OK(scenario.Run(scenario.client().Write(scenario.file, extents, kLongTimeout)));
   scenario.RunFor(10s);
   EXPECT_EQ(MeasureSpaceUsage(scenario).fragment_bytes, kRange.size);
   scenario.ExpectEvenPassCounts();
@@ -137,7 +142,7 @@ TEST(ParallelPassTest, ServersOfAScrubShareThePassesOverAFile) {
   EXPECT_EQ(scenario.ListPassCounts(), first_counts);
 }
 
-// Its pings are overdue, but passes without it can free nothing, because every row needs it.
+// It answers only rarely, and every row needs it.
 TEST(SlowServerTest, OverwriteOfNearlyFullDisksFinishes) {
   ClusterConfig config = {.server_count = kServerCount, .lease_duration = 60s};
   config.store.capacity = 16 * config.store.segment_size;

@@ -56,6 +56,27 @@ TEST_F(ReclamationTest, DataWhoseParityWasLostIsFreedAtAHomeThatNeverRestarts) {
   EXPECT_EQ(scenario_.Read(file_, kRange, 1).size(), kRange.size);
 }
 
+// Their groups would be on the other servers, since the absent disk accepts none.
+TEST_F(ReclamationTest, FailedWritesAreFreedWhileADiskIsAbsent) {
+  constexpr Extent kTwoUnits = {0, 2 * kStripeSize};
+  ServerNode& absent = scenario_.GetHome(file_, 3 * kStripeSize);
+  absent.CutPower();
+  scenario_.RunFor(20s);
+  ASSERT_TRUE(scenario_.GetView().FindServer(absent.id())->HasAbsentDisk());
+  scenario_.fabric().Partition("client0", scenario_.GetHome(file_, kStripeSize).host());
+  for (int round = 0; round < 40; ++round) {
+    EXPECT_FALSE(scenario_.Run(scenario_.client().Write(file_, {kTwoUnits}, 2s)).ok());
+    scenario_.Write(file_, kTwoUnits, 1);
+  }
+  scenario_.RunFor(1min);
+  // Those from before the first pass stay.
+  EXPECT_LE(ListHomeFragments().size(), 8);
+  scenario_.fabric().HealAll();
+  absent.Start();
+  ASSERT_TRUE(scenario_.RunUntilHealthy());
+  SF_EXPECT_OK(AuditProtection(scenario_));
+}
+
 // Without the fence, the late group would list the freed fragment, and so not protect its mate.
 TEST_F(ReclamationTest, WriterWhoseFragmentWasFreedSendsItAgainBeforeItsGroup) {
   constexpr Extent kTwoUnits = {0, 2 * kStripeSize};

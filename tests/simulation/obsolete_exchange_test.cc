@@ -1,0 +1,199 @@
+#include <algorithm>
+
+#include "protocol/obsolete_messages.h"
+#include "protocol/peer_messages.h"
+#include "simulation/cluster/protection_audit.h"
+#include "simulation/cluster/space_usage.h"
+#include "simulation/cluster/store_contents.h"
+#include "simulation/scenario.h"
+
+namespace stripeflow::simulation {
+namespace {
+
+constexpr std::uint32_t kServerCount = 6;
+constexpr std::uint64_t kRowSize = kServerCount * kStripeSize;
+// One group.
+constexpr Extent kTwoUnits = {0, 2 * kStripeSize};
+
+// The version floor does not advance during a test, and no server fails over.
+ClusterConfig MakeConfig() {
+  return {.server_count = kServerCount,
+          .lease_duration = 60s,
+          .version_lifetime = 600min,
+          .has_failover = false,
+          .engine = {.avoids_stragglers = false}};
+}
+
+class ObsoleteExchangeTest : public testing::Test {
+ protected:
+  ObsoleteExchangeTest() { scenario_.RunFor(5s); }  // The sweep after the start is over.
+
+  std::uint64_t CountPasses() {
+    std::uint64_t count = 0;
+    for (const auto& server : scenario_.servers())
+      count += server->GetMetrics().redundancy.pass_count;
+    return count;
+  }
+  std::vector<StoredFragment> ListFragments(ServerNode& home) {
+    return *scenario_.Run(home.store()->ListFragments(file_.id(), {home.id()}, 1000));
+  }
+  template <typename Request>
+  void Call(ServerNode& server, Request request) {
+    SF_EXPECT_OK(
+        scenario_.Run(scenario_.CallServer(server, request, scenario_.simulator.Now() + 1min)));
+    scenario_.RunFor(2s);
+  }
+  // Acts as the holder of the first fragment of `home_`.
+  void ReleaseFirstFragment() {
+    const FragmentKey key = ListFragments(home_).at(0).entry.fragment.GetKey();
+    Call(home_, ObsoleteRequest{.released_keys = {{file_.id(), key}}});
+  }
+
+  Scenario scenario_{MakeConfig()};
+  TrackedFile& file_ = scenario_.CreateFile();
+  ServerNode& home_ = scenario_.GetHome(file_, 0);
+  ServerNode& mate_home_ = scenario_.GetHome(file_, kStripeSize);
+};
+
+TEST_F(ObsoleteExchangeTest, WholeOverwriteIsFreedWithoutAPass) {
+  constexpr Extent kRange = {0, 256 * kRowSize};
+  scenario_.Write(file_, kRange);
+  scenario_.RunFor(5s);
+  const SpaceUsage usage = MeasureSpaceUsage(scenario_);
+  for (int round = 0; round < 3; ++round) {
+    scenario_.Write(file_, kRange);
+    scenario_.RunFor(20s);
+    EXPECT_EQ(MeasureSpaceUsage(scenario_), usage);
+  }
+  EXPECT_EQ(CountPasses(), 0);
+  SF_EXPECT_OK(AuditProtection(scenario_));
+  scenario_.RepairDisk(home_, {});
+  EXPECT_EQ(scenario_.Read(file_, kRange, 1).size(), kRange.size);
+}
+
+TEST_F(ObsoleteExchangeTest, OverwriteWithOtherCallBoundsIsFreedWithoutAPass) {
+  constexpr Extent kRange = {0, 32 * kRowSize};
+  const auto write_range = [&](std::uint64_t call_size) {
+    for (std::uint64_t offset = 0; offset < kRange.size; offset += call_size) {
+      scenario_.Write(file_, {offset, std::min(call_size, kRange.size - offset)});
+    }
+    scenario_.RunFor(1min);
+  };
+  write_range(2 * kRowSize + 1000);
+  scenario_.Write(file_, kRange);
+  scenario_.RunFor(1min);
+  write_range(3 * kRowSize + 77);
+  EXPECT_EQ(MeasureSpaceUsage(scenario_).fragment_bytes, kRange.size);
+  EXPECT_EQ(CountPasses(), 0);
+}
+
+TEST_F(ObsoleteExchangeTest, GroupStaysWhileAMemberIsLive) {
+  scenario_.Write(file_, kTwoUnits);
+  scenario_.Write(file_, {0, kStripeSize});
+  scenario_.RunFor(3s);
+  EXPECT_EQ(ListFragments(home_).size(), 2);
+  SF_EXPECT_OK(AuditProtection(scenario_));
+  scenario_.RunFor(20s);
+  EXPECT_EQ(ListFragments(home_).size(), 1);  // A pass has regrouped the live member.
+  SF_EXPECT_OK(AuditProtection(scenario_));
+}
+
+TEST_F(ObsoleteExchangeTest, GroupStaysUntilItsReplacementHasParity) {
+  scenario_.Write(file_, kTwoUnits);
+  for (const auto& server : scenario_.servers()) {
+    if (server.get() == &home_ || server.get() == &mate_home_) continue;
+    scenario_.fabric().Partition("client0", server->host());
+  }
+  const auto write = scenario_.Start(scenario_.client().Write(file_, {kTwoUnits}, 10min));
+  scenario_.RunFor(3s);
+  EXPECT_EQ(ListFragments(home_).size(), 2);
+  scenario_.RepairDisk(home_, {});
+  EXPECT_EQ(scenario_.Read(file_, kTwoUnits, 1).size(), kTwoUnits.size);
+  scenario_.fabric().HealAll();
+  SF_EXPECT_OK(scenario_.Wait(write));
+}
+
+// The writer's first group may be on another holder, and have further members.
+TEST_F(ObsoleteExchangeTest, ResentGroupReleasesNoMember) {
+  for (const auto& server : scenario_.servers()) {
+    if (server.get() != &home_) server->drive().options() = {.min_latency = 1s, .max_latency = 1s};
+  }
+  const auto write = scenario_.Start(scenario_.client().Write(file_, {{0, kStripeSize}}, 10min));
+  scenario_.RunFor(500ms);
+  for (const auto& server : scenario_.servers()) {
+    scenario_.fabric().DropConnections("client0", server->host());
+    server->drive().options() = {};
+  }
+  SF_EXPECT_OK(scenario_.Wait(write));
+  scenario_.RunFor(2s);
+  std::size_t resent_count = 0;
+  for (const FileRecords& records : ListAllRecords(scenario_)) {
+    for (const StoredGroup& stored : records.groups) {
+      const Fragment& member = stored.group.members.front().fragment;
+      if (member.holder_hint != kNoServer) continue;
+      ++resent_count;
+      Call(*scenario_.servers()[records.server],
+           ObsoleteRequest{.obsolete_keys = {{file_.id(), member.GetKey()}}});
+    }
+  }
+  EXPECT_GT(resent_count, 0);
+  EXPECT_EQ(ListFragments(home_).size(), 1);
+}
+
+TEST_F(ObsoleteExchangeTest, HomeKeepsAReleasedFragmentThatAPassHasRegrouped) {
+  scenario_.Write(file_, kTwoUnits);
+  const ServerId holder = ListFragments(home_).at(0).entry.fragment.holder_hint;
+  scenario_.RepairDisk(*scenario_.servers()[holder], {});
+  ReleaseFirstFragment();
+  EXPECT_EQ(ListFragments(home_).size(), 1);
+
+  // A restart forgets which fragments those are.
+  home_.Kill();
+  home_.Start();
+  ASSERT_TRUE(scenario_.RunUntilHealthy());
+  ReleaseFirstFragment();
+  EXPECT_EQ(ListFragments(home_).size(), 1);
+}
+
+// As on an overloaded host, some server is late at any time, but none for long.
+TEST(OverloadedServersTest, OverwriteOfNearlyFullDisksKeepsMakingProgress) {
+  constexpr std::uint64_t kWriterCount = 8;
+  constexpr std::uint64_t kCallCount = 17;
+  ClusterConfig config = MakeConfig();
+  config.server_count = 12;
+  config.scan_page_size = 64;
+  config.store.capacity = 20 * config.store.segment_size;
+  const std::uint64_t call_size = 2 * config.server_count * kStripeSize;
+  Scenario scenario(config);
+  TrackedFile& file = scenario.CreateFile();
+  std::uint64_t done_count = 0;
+  const auto write_part = [&](std::uint64_t writer) -> Task<Status> {
+    for (std::uint64_t index = 0; index < kCallCount; ++index, ++done_count) {
+      const std::vector<Extent> extents(1, {(writer * kCallCount + index) * call_size, call_size});
+      const Status status = co_await scenario.client().Write(file, extents, 10min);
+      SF_EXPECT_OK(status);
+    }
+    co_return Status();
+  };
+  for (std::uint64_t writer = 0; writer < kWriterCount; ++writer) {
+    SF_EXPECT_OK(scenario.Run(write_part(writer)));
+  }
+  const SpaceStatus space = scenario.servers()[0]->GetStatus().space;
+  EXPECT_NEAR(1.0 * space.used_bytes / space.capacity_bytes, 0.8, 0.05);
+  done_count = 0;
+  for (std::uint64_t writer = 0; writer < kWriterCount; ++writer)
+    scenario.Start(write_part(writer));
+  TimePoint progress_time = scenario.simulator.Now();
+  while (done_count < kWriterCount * kCallCount) {
+    const std::uint64_t previous_count = done_count;
+    for (const auto& server : scenario.servers()) {
+      server->SetPaused(scenario.simulator.random().GenerateBelow(100) < 35);
+    }
+    scenario.RunFor(700ms);
+    if (done_count > previous_count) progress_time = scenario.simulator.Now();
+    ASSERT_LT((scenario.simulator.Now() - progress_time) / 1s, 30) << "done_count=" << done_count;
+  }
+}
+
+}  // namespace
+}  // namespace stripeflow::simulation
