@@ -44,8 +44,7 @@ struct ScanReply {
   std::optional<ScanCursor> next;
   // The peer has lost records too, and their repair is unfinished.
   bool has_lost_records = false;
-  FileId lost_file_id_limit = 0;  // The peer's Variable::kLostFileIdLimit.
-  SF_FIELDS(files, next, has_lost_records, lost_file_id_limit)
+  SF_FIELDS(files, next, has_lost_records)
 };
 
 // Fences the requester's earlier incarnations, and returns what their disk may have lost after

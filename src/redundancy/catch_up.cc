@@ -50,8 +50,8 @@ CatchUp::CatchUp(RedundancyContext& context, DamageMarker& marker)
 }
 
 Task<Status> CatchUp::WaitUntilCaughtUp(FileId file, TimePoint deadline) {
-  if (!IsCaughtUp()) SF_CO_RETURN_IF_ERROR(co_await WaitUntilScanned(file, deadline));
-  co_return co_await marker_.RestoreTombstone(file);
+  if (IsCaughtUp()) co_return Status();
+  co_return co_await WaitUntilScanned(file, deadline);
 }
 
 Task<Status> CatchUp::WaitUntilRangesCaughtUp(FileId file, std::vector<Extent> ranges,
@@ -78,7 +78,7 @@ Task<Status> CatchUp::LoadRanges(FileId file, std::vector<Extent> ranges) {
     directory_->UpdateView(view);
   SF_CO_ASSIGN_OR_RETURN(RangeSnapshot snapshot,
                          co_await directory_->FindFragments(file, std::move(ranges)));
-  if (IsCaughtUp()) co_return co_await marker_.RestoreTombstone(file);
+  if (IsCaughtUp()) co_return Status();
   if (snapshot.state.is_deleted) co_return MakeError(ESTALE, "file={} is deleted", file);
   ScannedFile scanned{file, std::move(snapshot.state)};
   for (StoredFragment& stored : snapshot.fragments)
@@ -205,10 +205,6 @@ Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor
       SF_CO_ASSIGN_OR_RETURN(const bool is_lossy, co_await RecheckLossyPeers(peer, timeout));
       if (is_lossy) AddLossyPeer(peer);
     }
-    // The loss of one domain damages no file, but a deleted file may have had no server elsewhere.
-    const bool may_lack_tombstones = reply.has_lost_records && context_.has_lost_records;
-    SF_CO_RETURN_IF_ERROR(co_await marker_.RaiseLostFileIdLimit(
-        std::max(reply.lost_file_id_limit, may_lack_tombstones ? order.file_id_limit : 0)));
     const auto apply_file = [&](std::size_t index) -> Task<Status> {
       const Status status = co_await ApplyFile(reply.files[index], /*is_scan=*/true);
       co_return status.code() == ESTALE ? Status() : status;

@@ -10,15 +10,13 @@ namespace stripeflow {
 namespace {
 
 constexpr std::size_t kConcurrentFileCount = 256;
-constexpr std::size_t kMaxCheckedFileCount = 65536;
 
 }  // namespace
 
 DamageMarker::DamageMarker(RedundancyContext& context)
     : context_(context),
       needs_marks_without_parity_(context.settings.redundancy == Redundancy::kNone),
-      marking_mutex_(context.loop, 1),
-      limit_mutex_(context.loop, 1) {
+      marking_mutex_(context.loop, 1) {
   context.HandleCalls(*this, &DamageMarker::HandleDamage);
 }
 
@@ -29,8 +27,6 @@ Task<Status> DamageMarker::MarkSharedFiles() {
     co_return Status();
   }
   const std::set<ServerId> peers = unmarked_peers_;
-  SF_CO_RETURN_IF_ERROR(
-      co_await RaiseLostFileIdLimit(context_.options.repair_order->file_id_limit));
   SF_CO_ASSIGN_OR_RETURN(const std::size_t file_count, co_await MarkFiles(peers));
   // A file that was deleted meanwhile has no mark, so it needs its tombstone before any read.
   SF_CO_RETURN_IF_ERROR(co_await context_.host.SyncFileEvents());
@@ -80,37 +76,6 @@ Task<Result<EmptyReply>> DamageMarker::HandleDamage(DamageRequest request) {
   update.update.damage_marks.push_back(request.mark);
   SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, update));
   co_return EmptyReply{};
-}
-
-Task<Status> DamageMarker::RaiseLostFileIdLimit(FileId limit) {
-  const Semaphore::Permit lock = co_await limit_mutex_.Acquire();
-  if (limit <= GetLostFileIdLimit()) co_return Status();
-  const Record record = SetVariable{Variable::kLostFileIdLimit, limit};
-  co_return co_await AppendRecord(context_, record);
-}
-
-// A cached layout is evidence enough: a deletion after this server's start arrives as an event.
-Task<Status> DamageMarker::RestoreTombstone(FileId file) {
-  if (file >= GetLostFileIdLimit() || checked_files_.contains(file)) co_return Status();
-  const Result<LayoutPtr> layout = co_await context_.layouts.GetLayout(file);
-  if (layout.status().code() == ESTALE) {
-    const Record deletion = UpdateFile{file, {.is_deleted = true}};
-    const Status status = co_await AppendRecord(context_, deletion);
-    if (status.code() != ESTALE) SF_CO_RETURN_IF_ERROR(status);
-  } else if (!layout.ok()) {
-    co_return Status(kRetryError, layout.status().message());
-  }
-  if (checked_files_.size() >= kMaxCheckedFileCount) checked_files_.erase(checked_files_.begin());
-  checked_files_.insert(file);
-  co_return Status();
-}
-
-Status DamageMarker::CheckTombstoneRestored(FileId file) {
-  if (file >= GetLostFileIdLimit() || checked_files_.contains(file)) return {};
-  if (tasks_.size() < kConcurrentFileCount) {
-    tasks_.Spawn(RestoreTombstone(file), [](const Status&) {});
-  }
-  return MakeError(kRetryError, "the server is checking that file={} still exists", file);
 }
 
 }  // namespace stripeflow

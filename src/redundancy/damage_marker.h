@@ -21,28 +21,14 @@ class DamageMarker {
   // Marks this server's bytes of `file` below `version`, here and at `peers`.
   Task<Status> MarkFile(FileId file, Version version, std::vector<ServerId> peers);
 
-  // Whether every copy of some deleted file's tombstone may be lost.
-  bool MayLackTombstones() const { return GetLostFileIdLimit() != 0; }
-  Task<Status> RaiseLostFileIdLimit(FileId limit);
-  // If `file` is such a file, stores its tombstone again, so that the store answers ESTALE.
-  Task<Status> RestoreTombstone(FileId file);
-  // Returns kRetryError until RestoreTombstone, which it starts, has finished for `file`.
-  Status CheckTombstoneRestored(FileId file);
-
  private:
   Task<Result<EmptyReply>> HandleDamage(DamageRequest request);
   Task<Result<std::size_t>> MarkFiles(const std::set<ServerId>& lossy_peers);
-  FileId GetLostFileIdLimit() const {
-    return context_.store.GetVariable(Variable::kLostFileIdLimit);
-  }
 
   RedundancyContext& context_;
   std::set<ServerId> unmarked_peers_;
   bool needs_marks_without_parity_;
   Semaphore marking_mutex_;
-  Semaphore limit_mutex_;
-  std::set<FileId> checked_files_;  // A bounded cache.
-  TaskScope tasks_;
 };
 
 }  // namespace stripeflow

@@ -91,7 +91,6 @@ Status RedundancyManager::CheckDomains(Revision domain_revision) const {
 
 Status RedundancyManager::CheckFragment(FileId file, const FragmentKey& key) {
   SF_RETURN_IF_ERROR(components_->pass_service.AdmitFragment(file, key));
-  SF_RETURN_IF_ERROR(components_->marker.CheckTombstoneRestored(file));
   return components_->revoker.CheckNotRevoking(file, key);
 }
 
@@ -115,9 +114,7 @@ Status RedundancyManager::CheckDiskStaysFull(TimePoint start_time, TimePoint dea
   return components_->full_disk_check.CheckDiskStaysFull(start_time, deadline);
 }
 
-bool RedundancyManager::IsCaughtUp() const {
-  return components_->catch_up.IsCaughtUp() && !components_->marker.MayLackTombstones();
-}
+bool RedundancyManager::IsCaughtUp() const { return components_->catch_up.IsCaughtUp(); }
 
 Task<Status> RedundancyManager::WaitUntilRangesCaughtUp(FileId file, std::vector<Extent> ranges,
                                                         TimePoint deadline) {

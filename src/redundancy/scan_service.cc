@@ -46,7 +46,6 @@ class ScanPageBuilder {
     };
     SF_CO_RETURN_IF_ERROR(co_await TryForEach(reply_.files.size(), limit, check_layout));
     reply_.has_lost_records = context_.has_lost_records;
-    reply_.lost_file_id_limit = store.GetVariable(Variable::kLostFileIdLimit);
     co_return std::move(reply_);
   }
 

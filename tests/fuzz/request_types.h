@@ -5,6 +5,7 @@
 #include "protocol/data_messages.h"
 #include "protocol/mark_messages.h"
 #include "protocol/meta_messages.h"
+#include "protocol/meta_position_messages.h"
 #include "protocol/meta_space_messages.h"
 #include "protocol/meta_watermark_messages.h"
 #include "protocol/obsolete_messages.h"
@@ -41,7 +42,7 @@ using MetaRequests =
                GetFileEventsRequest, HeartbeatRequest, ShutDownRequest, SetDrainingRequest,
                ProgressBarrierRequest, RemoveServerRequest, DeleteUnknownFileRequest,
                AcceptRestoreRequest, GetMetadataSpaceRequest, FileIdFloorRequest,
-               UpdateDomainRequest, ReportSpaceRequest>;
+               UpdateDomainRequest, ReportSpaceRequest, ExchangeEtcdPositionRequest>;
 
 // Calls `visit` with a default value of the type of `Types` that `selector` selects.
 template <typename Types, typename Visitor>
