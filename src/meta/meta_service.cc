@@ -69,7 +69,7 @@ class RunningService final : public MetaService {
         membership_(runner_, views_, events_, guard_, options.rebuild_delay),
         locks_(runner_, space_),
         sessions_(runner_, settings, tree_, locks_),
-        request_expiry_(store_),
+        request_expiry_(loop, store_),
         quotas_(runner_, network, {.secret = options.cluster_key}, service->GetAddress()),
         service_(std::move(service)) {
     RouteNamespaceCalls();
@@ -187,8 +187,8 @@ class RunningService final : public MetaService {
     tasks_.Spawn(RepeatIfConfirmed(kEventLogInterval, [this] { return TrimEvents(); }));
     tasks_.Spawn(RepeatIfConfirmed(views_.settings().GetLeaseDuration(),
                                    [this] { return event_compactor_.Compact(); }));
-    tasks_.Spawn(RepeatIfConfirmed(RequestExpiry::kInterval,
-                                   [this] { return request_expiry_.DeleteOldRequests(); }));
+    tasks_.Spawn(RepeatIfConfirmed(RequestExpiry::kStepInterval,
+                                   [this] { return request_expiry_.ExpireNextSlice(); }));
   }
 
   // `name` labels the call's metrics. `handler` is as for Service::HandleCalls.

@@ -2,21 +2,35 @@
 
 namespace stripeflow::meta {
 
-Task<Status> RequestExpiry::DeleteOldRequests() {
-  Transaction read{.reads = {kRequests.GetRange(0, kMaxTransactionOperationCount / 2)}};
+Task<Status> RequestExpiry::ExpireNextSlice() {
+  for (; !samples_.empty() && clock_.Now() - samples_.front().time >= kMinRetentionTime;
+       samples_.pop_front()) {
+    expired_revision_ = samples_.front().revision;
+  }
+  constexpr std::uint64_t kSliceIdCount = UINT64_MAX / kSliceCount + 1;
+  KeyRange slice =
+      kRequests.GetRange(next_slice_index_ * kSliceIdCount, kMaxTransactionOperationCount / 2);
+  next_slice_index_ = (next_slice_index_ + 1) % kSliceCount;
+  if (next_slice_index_ != 0) slice.end = kRequests.GetKey(next_slice_index_ * kSliceIdCount);
+  Transaction read{.reads = {std::move(slice)}};
   while (true) {
     SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(read));
     const RangeResult& page = result.ranges[0];
     Transaction deletion;
     for (const KeyValue& entry : page.entries) {
-      if (entry.revision <= previous_revision_) deletion.deletions.push_back({entry.key});
+      if (entry.revision <= expired_revision_) deletion.deletions.push_back({entry.key});
     }
     if (deletion.has_writes()) SF_CO_RETURN_IF_ERROR(co_await store_.Execute(deletion));
-    if (!page.has_more) {
-      previous_revision_ = result.revision;
+    // A client's outcomes are in the order of their age, so a page without an expired one ends its
+    // part of this step.
+    if (page.has_more && !deletion.has_writes()) {
+      read.reads[0].key = kRequests.GetChildRange(kRequests.ParseId(page.entries.back().key)).end;
+    } else if (page.has_more) {
+      read.reads[0].key = GetNextKey(page.entries.back().key);
+    } else {
+      samples_.push_back({clock_.Now(), result.revision});
       co_return Status();
     }
-    read.reads[0].key = GetNextKey(page.entries.back().key);
   }
 }
 

@@ -1,23 +1,34 @@
 #pragma once
 
+#include <deque>
+
 #include "meta/operation.h"
 
 namespace stripeflow::meta {
 
-// Deletes the stored outcomes of mutations that no client repeats any more.
+// Deletes the stored outcomes of mutations that no client repeats any more. etcd visits every key
+// of a range for each page of it, so one step covers only a slice of the client ids.
 class RequestExpiry {
  public:
-  // The least time between two calls of DeleteOldRequests.
-  static constexpr Duration kInterval = kMaxMutationRetryTime + 1min;
+  static constexpr Duration kMinRetentionTime = kMaxMutationRetryTime + 1min;
+  static constexpr std::size_t kSliceCount = 16;
+  static constexpr Duration kStepInterval = 2s;
 
-  explicit RequestExpiry(KeyValueStore& store) : store_(store) {}
+  RequestExpiry(const Clock& clock, KeyValueStore& store) : clock_(clock), store_(store) {}
 
-  // Deletes the outcomes that existed at the previous call.
-  Task<Status> DeleteOldRequests();
+  Task<Status> ExpireNextSlice();
 
  private:
+  struct RevisionSample {
+    TimePoint time;
+    Revision revision = 0;
+  };
+
+  const Clock& clock_;
   KeyValueStore& store_;
-  Revision previous_revision_ = 0;
+  std::size_t next_slice_index_ = 0;
+  std::deque<RevisionSample> samples_;  // Those of the last kMinRetentionTime.
+  Revision expired_revision_ = 0;
 };
 
 }  // namespace stripeflow::meta

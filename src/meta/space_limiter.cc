@@ -9,7 +9,8 @@ namespace {
 
 // etcd's own estimate of what a key costs beside its bytes.
 constexpr std::uint64_t kKeyOverheadBytes = 256;
-// A compaction visits every key.
+// A compaction visits every key, so the growth that starts one is a fraction of the database.
+constexpr std::uint64_t kMinGrowthBytes = 8 * kMiB;
 constexpr Duration kCompactionInterval = 5s;
 
 std::uint64_t GetLimit(const MetadataSpace& space, WriteClass write_class) {
@@ -49,7 +50,11 @@ Task<Status> SpaceLimiter::Poll() {
   measured_ = status.space;
   previous_bytes_ = earlier_bytes;
   current_bytes_ -= earlier_bytes;
-  if (!has_refused_ || clock_.Now() < next_compaction_time_) co_return Status();
+  min_used_bytes_ = std::min(min_used_bytes_, measured_.used_bytes);
+  const bool has_grown =
+      measured_.used_bytes - min_used_bytes_ > std::max(kMinGrowthBytes, min_used_bytes_ / 4);
+  if (!(has_refused_ || has_grown) || clock_.Now() < next_compaction_time_) co_return Status();
+  min_used_bytes_ = measured_.used_bytes;
   has_refused_ = false;
   next_compaction_time_ = clock_.Now() + kCompactionInterval;
   co_return co_await database_.Compact(status.revision);

@@ -27,7 +27,7 @@ class SpaceLimiter {
   SpaceLimiter(const Clock& clock, KeyValueDatabase& database)
       : clock_(clock), database_(database) {}
 
-  // Measures the database, and compacts it while writes are refused.
+  // Measures the database, and compacts it when it has grown or while writes are refused.
   Task<Status> Poll();
   // The last measurement, plus an estimate of the writes since.
   MetadataSpace GetSpace() const;
@@ -45,6 +45,7 @@ class SpaceLimiter {
   // Written since the last two polls began. etcd commits its database every 100 ms.
   std::uint64_t current_bytes_ = 0;
   std::uint64_t previous_bytes_ = 0;
+  std::uint64_t min_used_bytes_ = UINT64_MAX;  // Since the last compaction.
   bool has_refused_ = false;
   TimePoint next_compaction_time_;
 };

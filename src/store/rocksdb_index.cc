@@ -116,8 +116,8 @@ class RocksDbSnapshot final : public IndexSnapshot {
 
 class RocksDbIndex final : public Index {
  public:
-  RocksDbIndex(rocksdb::DB* database, ErrorConverter errors)
-      : database_(database), errors_(std::move(errors)) {}
+  RocksDbIndex(rocksdb::DB* database, std::shared_ptr<rocksdb::Cache> cache, ErrorConverter errors)
+      : database_(database), cache_(std::move(cache)), errors_(std::move(errors)) {}
 
   std::unique_ptr<IndexSnapshot> TakeSnapshot() override {
     return std::make_unique<RocksDbSnapshot>(*database_, errors_);
@@ -133,10 +133,25 @@ class RocksDbIndex final : public Index {
     return errors_.Convert(database_->Write(options, &updates));
   }
 
-  Status Flush() override { return errors_.Convert(database_->Flush(rocksdb::FlushOptions())); }
+  Status Flush() override {
+    ClearCacheIfMostlyObsolete();
+    return errors_.Convert(database_->Flush(rocksdb::FlushOptions()));
+  }
 
  private:
+  // RocksDB keeps the blocks of deleted files until the cache is full, however small the index is.
+  void ClearCacheIfMostlyObsolete() {
+    // Above the ratio at which the blocks compress.
+    constexpr std::uint64_t kMaxCacheToFileSizeRatio = 8;
+    std::uint64_t file_size = 0;
+    if (database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &file_size) &&
+        cache_->GetUsage() > kMaxCacheToFileSizeRatio * file_size) {
+      cache_->EraseUnRefEntries();
+    }
+  }
+
   std::unique_ptr<rocksdb::DB> database_;
+  const std::shared_ptr<rocksdb::Cache> cache_;
   const ErrorConverter errors_;
 };
 
@@ -201,7 +216,8 @@ Result<std::unique_ptr<Index>> OpenRocksDbIndex(const std::filesystem::path& dir
       errors.Convert(mode == IndexMode::kReadWrite
                          ? rocksdb::DB::Open(options, directory.string(), &database)
                          : rocksdb::DB::OpenForReadOnly(options, directory.string(), &database)));
-  return std::make_unique<RocksDbIndex>(database, errors);
+  const auto* table = options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>();
+  return std::make_unique<RocksDbIndex>(database, table->block_cache, errors);
 }
 
 }  // namespace stripeflow

@@ -103,7 +103,7 @@ TEST_F(RetryTest, CopyOfARequestGetsTheFirstOutcome) {
   EXPECT_EQ(Encode(*SendWithoutNewId(create)), Encode(first));
   EXPECT_EQ(SendWithoutNewId(refused_create).status().code(), EEXIST);
   EXPECT_EQ(LookUp("/f").status().code(), ENOENT);
-  simulator_.RunFor(2 * RequestExpiry::kInterval);
+  simulator_.RunFor(RequestExpiry::kMinRetentionTime + 1min);
   EXPECT_EQ(CountKeys(kRequests), 0);
 }
 
