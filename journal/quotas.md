@@ -19,8 +19,8 @@ The charge is the size, not the stored bytes. The mount knows it before the writ
 exact call, and an overwrite in place can never fail. With stored bytes, filling a hole would need a
 question to the server. Sparse files pay for their holes.
 
-The cost is a read of all file records for each count, limited to a fifth of the time. Sizes are cached by
-the record's revision, since writers publish their times.
+The cost is a read of all file records for each count, limited to a fifth of the time. Sizes are cached. Writes change no record, so
+for each page of files every server is asked once when it last changed them.
 
 The first scan read open-ended pages of 256 records. etcd visits every key of a range to count it, whatever
 the limit, which makes that quadratic. Pages now have 2,048 records and end where the previous scan's did.

@@ -29,3 +29,6 @@ clock, and earlier write times are ignored. The change time cannot serve for tha
 
 I first kept the publication beside the marks. Its time is taken after the acknowledgement, so other hosts saw the time of an idle
 file move by a few milliseconds, which `tar` reports. It is deleted, and with it an etcd write in every `close`.
+
+The deletion broke the quota counter for a quarter of an hour, and no test noticed: it took an unchanged record for an unchanged size. It now
+asks the servers for their change times, which also covers a killed writer.

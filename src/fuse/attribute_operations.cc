@@ -54,7 +54,7 @@ void ReplyEntryWithoutData(Shard& shard, Request& request, FileInfo info) {
 
 Task<Status> ReplyRegularEntry(Shard& shard, Request& request, FileInfo info) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
-  node->ApplyWriteTimes(node->GetUnpublishedWriteTime(), info);
+  node->ApplyWriteTimes(node->GetBufferedWriteTime(), info);
   const std::uint64_t size = node->ChooseLookupSize();
   const fuse_entry_param entry = MakeEntry(info, size);
   node->kernel_size.RecordReply(size);
@@ -81,10 +81,10 @@ Task<Result<FileInfo>> FetchAttributes(Shard& shard, const Request& request, Fil
   if (std::optional<LookupResult> saved = TakeLookupResult(shard, request, node)) {
     if (!saved->is_new_file || node.NeedsSizeWatch())
       SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(deadline));
-    node.ApplyWriteTimes(/*unpublished_time_ns=*/0, saved->info);
+    node.ApplyWriteTimes(/*buffered_time_ns=*/0, saved->info);
     co_return saved->info;
   }
-  const std::int64_t write_time_ns = node.GetUnpublishedWriteTime();
+  const std::int64_t write_time_ns = node.GetBufferedWriteTime();
   Task<Result<FileInfo>> lookup = shard.link().LookUpFile(node.id);
   lookup.Start();
   SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(deadline));
@@ -145,7 +145,7 @@ Task<Status> ReplyUpdated(Request& request, std::shared_ptr<FileNode> node,
   query.Start();
   SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await update);
   std::ignore = co_await query;
-  node->ApplyWriteTimes(node->GetUnpublishedWriteTime(), info);
+  node->ApplyWriteTimes(node->GetBufferedWriteTime(), info);
   const std::uint64_t size = co_await node->kernel_size.PrepareSetattr(request.caller().pid);
   ReplyAttributes(request, info, size);
   co_return Status();

@@ -233,9 +233,9 @@ Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
   if (!is_written.ok() || *is_written) {
     co_return co_await FinishWrite(shard, request, std::move(call), is_written.status());
   }
-  const TransferPath own_path{&shard, handle.node->file};
-  const TransferPath& path =
-      StaysOnFileLoop(handle.node->layout, call.data.size()) ? own_path : handle.transfer_path;
+  const TransferPath path = IsSmallWrite(handle.node->layout, call.data.size())
+                                ? handle.node->small_writes.ChoosePath(shard, *handle.node)
+                                : handle.transfer_path;
   co_return co_await ContinueOn(*path.shard, shard, request, TransferWrite, path.file,
                                 std::move(call), &shard);
 }

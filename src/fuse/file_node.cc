@@ -6,15 +6,6 @@
 #include "protocol/write_time.h"
 
 namespace stripeflow::mount {
-namespace {
-
-constexpr Duration kMinWriteIdleTime = 100ms;
-// A token bucket for the publications after such a pause.
-constexpr Duration kPublicationInterval = 10s;
-constexpr int kPublicationBurstCount = 4;
-
-}  // namespace
-
 FileNode::FileNode(ClusterLink& link, const KernelAccess& kernel, WriteBehindBudget& budget,
                    const FileInfo& info, EngineFilePtr engine_file)
     : id(info.id),
@@ -51,8 +42,7 @@ void FileNode::RecordWrite(std::uint64_t end_offset) {
   ++write_count_;
   last_known_size = std::max(last_known_size, end_offset);
   last_write_time_ = link_.loop().Now();
-  // The servers log the time of any other write, and a later one would move it.
-  if (write_behind.GetEndOffset() != 0) unpublished_write_time_ns_ = link_.loop().GetUnixTimeNs();
+  last_write_unix_time_ns_ = link_.loop().GetUnixTimeNs();
 }
 
 void FileNode::RecordFirstOpen() {
@@ -66,29 +56,10 @@ std::uint64_t FileNode::ChooseLookupSize() const {
   return open_count == 0 ? std::min(last_known_size, kernel_size.lower_bound()) : last_known_size;
 }
 
-void FileNode::ApplyWriteTimes(std::int64_t unpublished_time_ns, FileInfo& info) const {
+void FileNode::ApplyWriteTimes(std::int64_t buffered_time_ns, FileInfo& info) const {
   const std::int64_t now_ns = link_.loop().GetUnixTimeNs();
   ApplyLoggedWriteTime(file->write_time_ns, now_ns, info);
-  if (unpublished_time_ns != 0) ApplyWriteTime(unpublished_time_ns, now_ns, info);
-}
-
-Task<Status> FileNode::PublishWriteTime() {
-  const Semaphore::Permit permit = co_await attribute_mutex_.Acquire();
-  const std::int64_t time_ns = GetUnpublishedWriteTime();
-  if (time_ns == 0) co_return Status();
-  SF_CO_RETURN_IF_ERROR(co_await link_.meta().PublishWriteTime(id, time_ns, link_.GetDeadline()));
-  if (unpublished_write_time_ns_ == time_ns) unpublished_write_time_ns_ = 0;
-  co_return Status();
-}
-
-bool FileNode::TakeIdlePublication() {
-  const TimePoint now = link_.loop().Now();
-  if (unpublished_write_time_ns_ == 0 || IsBeingWritten(now - kMinWriteIdleTime) ||
-      publication_credit_time_ > now + (kPublicationBurstCount - 1) * kPublicationInterval) {
-    return false;
-  }
-  publication_credit_time_ = std::max(publication_credit_time_, now) + kPublicationInterval;
-  return true;
+  if (buffered_time_ns != 0) ApplyWriteTime(buffered_time_ns, now_ns, info);
 }
 
 Task<Result<FileInfo>> FileNode::SetAttributes(const fuse_ctx& caller,
@@ -96,12 +67,8 @@ Task<Result<FileInfo>> FileNode::SetAttributes(const fuse_ctx& caller,
   // A buffered write would log a later time.
   if (request.modification_time_ns) co_await write_behind.Drain();
   const Semaphore::Permit permit = co_await attribute_mutex_.Acquire();
-  const std::int64_t time_ns = GetUnpublishedWriteTime();
   Result<FileInfo> info = co_await link_.SetAttributes(caller, request, permissions_);
   if (info.ok()) UpdatePermissions(*info);
-  if (info.ok() && request.modification_time_ns && unpublished_write_time_ns_ == time_ns) {
-    unpublished_write_time_ns_ = 0;
-  }
   co_return info;
 }
 

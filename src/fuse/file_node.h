@@ -12,6 +12,7 @@
 #include "fuse/page_copies.h"
 #include "fuse/permissions.h"
 #include "fuse/write_behind.h"
+#include "fuse/write_routing.h"
 #include "mount_protocol/job.h"
 
 namespace stripeflow::mount {
@@ -81,19 +82,14 @@ class FileNode {
   // a size, and before an open.
   std::uint64_t ChooseLookupSize() const;
 
-  // A write only notes its time. This returns the latest such time that the metadata service does
-  // not have yet, or 0.
-  std::int64_t GetUnpublishedWriteTime() const { return unpublished_write_time_ns_; }
+  // The Unix time in ns of the latest write that is still buffered, or 0.
+  std::int64_t GetBufferedWriteTime() const {
+    return write_behind.GetEndOffset() != 0 ? last_write_unix_time_ns_ : 0;
+  }
   // Gives `info` the times of the writes that the servers have reported, and of the one at
-  // `unpublished_time_ns`, if that is not 0.
-  void ApplyWriteTimes(std::int64_t unpublished_time_ns, FileInfo& info) const;
-  // Stores the unpublished time as the modification time.
-  Task<Status> PublishWriteTime();
-  // Whether to do that now because the writes have paused, so that other mounts do not see the time
-  // move later. It limits the rate for a file that is written at intervals.
-  bool TakeIdlePublication();
-  // Applies `request` for `caller`. Its modification time, if any, supersedes the unpublished write
-  // time.
+  // `buffered_time_ns`, if that is not 0.
+  void ApplyWriteTimes(std::int64_t buffered_time_ns, FileInfo& info) const;
+  // Applies `request` for `caller`.
   Task<Result<FileInfo>> SetAttributes(const fuse_ctx& caller, SetAttributesRequest request);
 
   // The newest mode and owner that this mount has seen.
@@ -122,6 +118,7 @@ class FileNode {
   PageCopies page_copies;
   bool is_dropping_page_copies = false;
   WriteBehindBuffer write_behind;
+  SmallWriteRouter small_writes;
 
  private:
   ClusterLink& link_;
@@ -137,22 +134,8 @@ class FileNode {
   std::uint64_t queried_data_size_ = 0;
   TimePoint query_start_time_ = TimePoint::min();  // Of `queried_size_`.
   TimePoint last_write_time_ = TimePoint::min();
-  TimePoint publication_credit_time_;
-  std::int64_t unpublished_write_time_ns_ = 0;
+  std::int64_t last_write_unix_time_ns_ = 0;
   Semaphore attribute_mutex_;
-};
-
-// Keeps `node` alive, for a task that outlives its caller.
-inline Task<Status> PublishWriteTime(std::shared_ptr<FileNode> node) {
-  co_return co_await node->PublishWriteTime();
-}
-
-class Shard;
-
-// The event loop that transfers a handle's data, and the file for its engine.
-struct TransferPath {
-  Shard* shard = nullptr;
-  EngineFilePtr file;
 };
 
 // An open file description. The kernel releases it after all its other requests have their replies.

@@ -19,8 +19,8 @@ constexpr std::uint32_t kParallelDirectWrites = 1 << 6;
 
 // A close that takes the inode's lock waits for every write in progress, and every later write
 // waits for it. So it is skipped where the release, a moment later, can do its work: not where it
-// reports buffered writes, may have to release the locks of another descriptor, or publishes the
-// time of the host's only writer.
+// reports buffered writes, may have to release the locks of another descriptor, or cancels the
+// transfers of the host's only writer.
 bool SkipsFlush(Shard& shard, const Handle& handle) {
   const FileNode& node = *handle.node;
   if (!shard.mount().connection().flush_takes_lock || !node.lock_holders.is_empty()) return false;
@@ -85,7 +85,7 @@ Task<Status> FinishRelease(Shard& shard, std::shared_ptr<FileNode> node, std::ui
   }
   if (node->open_count == 0) co_await node->appender.ReleaseLock();
   if (orphan) co_return co_await ReleaseOrphan(shard, node->id, *orphan);
-  co_return co_await node->PublishWriteTime();
+  co_return Status();
 }
 
 void CloseHandle(Shard& shard, std::uint64_t handle_id) {
@@ -172,34 +172,28 @@ Task<Status> Flush(Shard& shard, Request& request, Accessor accessor) {
   HandleTransfers& transfers = shard.transfers()[handle.id];
   transfers.offset_ownership().RecordClose(request.caller().pid);
   transfers.RemoveOrphans();
-  std::vector<Promise<Status>> steps;
+  std::optional<Promise<Status>> unlock;
   const LockHolders::Key owner(LockKind::kFcntl, accessor.owner);
   if (node->lock_holders.Contains(owner)) {
-    steps.push_back(shard.RunDetached(ReleaseProcessLocks(shard, node, owner)));
+    unlock = shard.RunDetached(ReleaseProcessLocks(shard, node, owner));
   }
   if (handle.can_write()) {
-    if (node->GetUnpublishedWriteTime() != 0) {
-      steps.push_back(shard.RunDetached(PublishWriteTime(node)));
-    }
     co_await node->write_behind.Drain();
     // A barrier would make an unmount fail with EBUSY.
     co_await node->kernel_size.WaitForBarrier();
   }
-  const TimePoint deadline = shard.loop().Now() + kCloseTimeout;
-  for (const Promise<Status>& step : steps) std::ignore = co_await step.WaitUntil(deadline);
+  if (unlock) std::ignore = co_await unlock->WaitUntil(shard.loop().Now() + kCloseTimeout);
   co_return ReportIfFailed(handle.GetBufferedWriteStatus(), "close", request, *node, &handle);
 }
 
-Task<Status> Synchronize(Shard& shard, Request& request, std::uint64_t handle_id,
-                         bool is_data_only) {
+Task<Status> Synchronize(Shard& shard, Request& request, std::uint64_t handle_id) {
   const Handle& handle = shard.files().GetHandle(handle_id);
   FileNode& node = *handle.node;
   const std::uint64_t failure_count = node.write_behind.failure_count();
   co_await node.write_behind.Drain();
-  Status status = node.write_behind.failure_count() != failure_count
-                      ? node.write_behind.last_failure()
-                      : handle.GetBufferedWriteStatus();
-  if (status.ok() && !is_data_only) status = co_await node.PublishWriteTime();
+  const Status status = node.write_behind.failure_count() != failure_count
+                            ? node.write_behind.last_failure()
+                            : handle.GetBufferedWriteStatus();
   co_return ReportIfFailed(status, "fsync", request, node, &handle);
 }
 

@@ -15,8 +15,7 @@ Task<Status> OpenExisting(Shard& shard, Request& request, FileInfo info, int fla
                           JobSettings job);
 // Runs at each close of a descriptor.
 Task<Status> Flush(Shard& shard, Request& request, Accessor accessor);
-Task<Status> Synchronize(Shard& shard, Request& request, std::uint64_t handle_id,
-                         bool is_data_only);
+Task<Status> Synchronize(Shard& shard, Request& request, std::uint64_t handle_id);
 // Runs some time after the last close.
 Task<Status> Release(Shard& shard, Request& request, std::uint64_t handle_id);
 

@@ -145,8 +145,8 @@ void AddHandleOperations(fuse_lowlevel_ops& table) {
   table.flush = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
     Submit(raw, id, Flush, Accessor{file->fh, file->lock_owner});
   };
-  table.fsync = [](fuse_req_t raw, fuse_ino_t id, int is_data_only, fuse_file_info* file) {
-    Submit(raw, id, Synchronize, file->fh, is_data_only != 0);
+  table.fsync = [](fuse_req_t raw, fuse_ino_t id, int /*is_data_only*/, fuse_file_info* file) {
+    Submit(raw, id, Synchronize, file->fh);
   };
   table.release = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
     Submit(raw, id, Release, file->fh);

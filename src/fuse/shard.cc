@@ -84,9 +84,6 @@ Task<> Shard::MonitorOpenFiles() {
   while (true) {
     co_await SleepFor(*loop_, ChangeMonitor::kInterval);
     change_monitor_.PollServers();
-    for (const auto& [id, node] : files_.open_nodes()) {
-      if (node->TakeIdlePublication()) RunDetached(PublishWriteTime(node));
-    }
   }
 }
 
@@ -94,18 +91,12 @@ Task<> Shard::RunMaintenance() {
   while (true) {
     co_await SleepFor(*loop_, AddJitter(*loop_, kMaintenanceInterval));
     co_await link_.CloseSessionIfIdle();
-    const FileTable::NodeMap nodes = files_.open_nodes();
-    // A failure leaves the time unpublished until the next round.
-    for (const auto& entry : nodes) std::ignore = co_await entry.second->PublishWriteTime();
   }
 }
 
 Task<> Shard::FlushOpenFiles() {
   const FileTable::NodeMap nodes = files_.open_nodes();
-  for (const auto& entry : nodes) {
-    co_await entry.second->write_behind.Drain();
-    std::ignore = co_await entry.second->PublishWriteTime();
-  }
+  for (const auto& entry : nodes) co_await entry.second->write_behind.Drain();
 }
 
 Task<Status> Shard::Shutdown() {

@@ -18,8 +18,8 @@ namespace stripeflow::mount {
 class Mount;
 
 // A thread with an event loop and its own connections. All requests for one file go to one shard,
-// so the state of a file needs no mutex. Another shard may then transfer the data. Only Post and
-// Submit are thread-safe.
+// so the state of a file needs no mutex. Another shard may then transfer the data. Only Post,
+// Submit and GetWaitTime are thread-safe.
 class Shard {
  public:
   // An operation either replies to the request, moves it to another shard, or returns the status
@@ -53,6 +53,8 @@ class Shard {
   Mount& mount() { return mount_; }
   const MountOptions& options() const { return options_; }
   EventLoop& loop() { return *loop_; }
+  // See EpollLoop::GetWaitTime.
+  Duration GetWaitTime() const { return loop_->GetWaitTime(); }
   Executor& executor() { return executor_; }
   ClusterLink& link() { return link_; }
   FileTable& files() { return files_; }

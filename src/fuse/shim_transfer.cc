@@ -171,7 +171,11 @@ Task<> ShimTransfer::TrackLockExpiry(SessionId session) {
 }
 
 Task<Status> ShimTransfer::RunPieces() {
-  const TransferPath own_path{&shard_, handle_.node->file};
+  FileNode& node = *handle_.node;
+  const TransferPath own_path{&shard_, node.file};
+  const TransferPath spread_path = is_write() && IsSmallWrite(node.layout, extent_.size)
+                                       ? node.small_writes.ChoosePath(shard_, node)
+                                       : handle_.transfer_path;
   const bool uses_helpers = is_mount_idle_ && extent_.size >= kMaxUndividedSize;
   const std::uint64_t assisted_size = uses_helpers ? extent_.size : 0;
   shard_.link().helpers().BeginTransfer(assisted_size);
@@ -184,9 +188,7 @@ Task<Status> ShimTransfer::RunPieces() {
     if (status_ || is_size_final_) break;
     // The last piece of a write waits for the others, so it needs this object's event loop.
     const bool is_gated = is_write() && start != 0 && piece.end() == extent_.size;
-    const bool is_small_write = is_write() && StaysOnFileLoop(handle_.node->layout, extent_.size);
-    const TransferPath& path =
-        is_gated || is_small_write || uses_helpers ? own_path : handle_.transfer_path;
+    const TransferPath& path = is_gated || uses_helpers ? own_path : spread_path;
     ++running_piece_count_;
     tasks_.Spawn(is_write() ? WritePiece(path, piece) : ReadPiece(path, piece),
                  [this, piece](const Result<std::uint64_t>& size) { FinishPiece(piece, size); });

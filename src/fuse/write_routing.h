@@ -1,14 +1,43 @@
 #pragma once
 
-#include "protocol/layout.h"
+#include <vector>
+
+#include "client/engine.h"
 
 namespace stripeflow::mount {
 
-// Whether a write runs on its file's own event loop. Small writes share parity groups and size
-// marks only within one engine.
-inline bool StaysOnFileLoop(const Layout& layout, std::uint64_t write_size) {
-  constexpr std::uint64_t kMaxWriteSize = 128 * kKiB;
-  return layout.redundancy == Redundancy::kParity && write_size <= kMaxWriteSize;
-}
+class FileNode;
+class Shard;
+
+// The event loop that transfers data, and the file for its engine.
+struct TransferPath {
+  Shard* shard = nullptr;
+  EngineFilePtr file;
+};
+
+// Whether a write can share parity groups and size marks with others of the same engine.
+bool IsSmallWrite(const Layout& layout, std::uint64_t write_size);
+
+// Returns how many event loops should serve a file's small writes next. `busy_loop_count` is the
+// sum of the utilizations of the `loop_count` loops that have served them.
+std::size_t ChooseLoopCount(std::size_t loop_count, double busy_loop_count,
+                            std::size_t max_loop_count);
+
+// Spreads the small writes of one file over as few event loops as can serve them, because each
+// further engine narrows their parity groups (journal/small-writes.md).
+class SmallWriteRouter {
+ public:
+  // Call it on `own_shard`, the shard of `node`.
+  TransferPath ChoosePath(Shard& own_shard, const FileNode& node);
+
+ private:
+  void UpdatePaths(Shard& own_shard, const FileNode& node);
+  Duration GetTotalWaitTime() const;
+
+  std::vector<TransferPath> paths_;
+  std::size_t write_count_ = 0;
+  TimePoint sample_time_;
+  Duration sampled_wait_time_{};
+};
 
 }  // namespace stripeflow::mount

@@ -5,7 +5,6 @@
 #include "meta/file_queries.h"
 #include "meta/path_resolver.h"
 #include "protocol/permissions.h"
-#include "protocol/write_time.h"
 
 namespace stripeflow::meta {
 namespace {
@@ -30,9 +29,6 @@ Result<Truncate> MakeTruncate(const Layout& layout, const TruncateRequest& reque
 
 Task<Result<FileInfo>> FileAttributes::Set(Operation& operation,
                                            const SetAttributesRequest& request) {
-  if (request.raises_modification_time && request.modification_time_ns) {
-    co_return co_await SetWriteTime(operation, request.file, *request.modification_time_ns);
-  }
   records_.Speculate(operation, {kFiles.GetKey(request.file)});
   SF_CO_ASSIGN_OR_RETURN(FileInfo file, co_await ReadFile(operation, request.file));
   SF_CO_RETURN_IF_ERROR(co_await AddDirectoryTimes(operation, file));
@@ -58,8 +54,7 @@ Task<Result<FileInfo>> FileAttributes::Set(Operation& operation,
   file.access_time_ns = request.access_time_ns.value_or(file.access_time_ns);
   if (request.modification_time_ns) {
     file.modification_time_ns = *request.modification_time_ns;
-    // The change time covers the published writes of a host whose clock is ahead.
-    file.superseded_write_time_ns = std::max(request.call_time_ns, file.change_time_ns);
+    file.superseded_write_time_ns = request.call_time_ns;
   }
   file.change_time_ns = now_ns;
   operation.Write(kFiles.GetKey(file.id), file);
@@ -67,22 +62,6 @@ Task<Result<FileInfo>> FileAttributes::Set(Operation& operation,
     operation.Write(kDirectoryTimes.GetKey(file.id),
                     DirectoryTimes{file.modification_time_ns, now_ns});
   }
-  co_return file;
-}
-
-Task<Result<FileInfo>> FileAttributes::SetWriteTime(Operation& operation, FileId id,
-                                                    std::int64_t time_ns) {
-  // Many mounts publish the time of a shared file at once. The latest one satisfies them all.
-  WriteTime& latest = latest_write_times_[id % latest_write_times_.size()];
-  if (latest.file != id || latest.time_ns < time_ns) latest = {id, time_ns};
-  SF_CO_ASSIGN_OR_RETURN(FileInfo file, co_await ReadFile(operation, id));
-  if (file.type != FileType::kRegular) {
-    co_return MakeError(EINVAL, "file={} has no write time: it is not a regular file", id);
-  }
-  const std::int64_t now_ns = clock_.GetUnixTimeNs();
-  if (!ApplyWriteTime(time_ns, now_ns, file)) co_return file;
-  if (operation.is_retry() && latest.file == id) ApplyWriteTime(latest.time_ns, now_ns, file);
-  operation.Write(kFiles.GetKey(id), file);
   co_return file;
 }
 

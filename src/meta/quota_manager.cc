@@ -26,7 +26,8 @@ QuotaManager::QuotaManager(OperationRunner& runner, Network& network,
     : runner_(runner),
       meta_(runner.loop(), network, credentials, {own_address}),
       engine_(runner.loop(), network, meta_, credentials),
-      counter_(runner.loop(), runner.store(), std::bind_front(&QuotaManager::QuerySize, this)) {}
+      counter_(runner.loop(), runner.store(), std::bind_front(&QuotaManager::QuerySize, this),
+               std::bind_front(&QuotaManager::QueryChanges, this)) {}
 
 Task<Result<QuotaReply>> QuotaManager::Get(GetQuotaRequest request) {
   if (request.grown_files.size() > kMaxGrownFileCount) {
@@ -99,6 +100,20 @@ Task<Result<std::uint64_t>> QuotaManager::QuerySize(const FileInfo& file) {
   SF_CO_ASSIGN_OR_RETURN(const EngineFilePtr handle,
                          ClientEngine::OpenFile({file.id, file.layout}));
   co_return co_await engine_.GetSize(handle, runner_.loop().Now() + kSizeTimeout);
+}
+
+Task<Result<std::vector<TimePoint>>> QuotaManager::QueryChanges(
+    ServerId server, const std::vector<const FileInfo*>& files) {
+  SF_CO_ASSIGN_OR_RETURN(const EngineFilePtr handle,
+                         ClientEngine::OpenFile({files[0]->id, files[0]->layout}));
+  std::vector<FileId> ids(files.size());
+  std::ranges::transform(files, ids.begin(), &FileInfo::id);
+  const TimePoint deadline = runner_.loop().Now() + kSizeTimeout;
+  SF_CO_ASSIGN_OR_RETURN(const std::vector<FileChange> changes,
+                         co_await engine_.GetChanges(handle, server, std::move(ids), deadline));
+  std::vector<TimePoint> times(changes.size());
+  std::ranges::transform(changes, times.begin(), &FileChange::time);
+  co_return times;
 }
 
 }  // namespace stripeflow::meta

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/task_group.h"
+
 namespace stripeflow::meta {
 namespace {
 
@@ -11,8 +13,6 @@ constexpr std::size_t kMaxQueryCount = 256;
 constexpr int kIdleFactor = 4;
 constexpr Duration kMinIdleTime = 10ms;
 constexpr Duration kMaxIdleTime = 1min;
-// Writers publish their times more often than this, so an older file is not growing.
-constexpr Duration kActiveTime = 30s;
 
 }  // namespace
 
@@ -77,16 +77,12 @@ Task<Status> UsageCounter::ScanFiles(Scan& scan) {
     const auto next_start = page_starts_.upper_bound(first_id);
     if (next_start != page_starts_.end()) range.end = kFiles.GetKey(*next_start);
     SF_CO_ASSIGN_OR_RETURN(const RangeResult page, co_await ReadRange(store_, range));
-    std::vector<Task<Status>> tasks;
     for (const KeyValue& entry : page.entries) {
       const FileId id = kFiles.ParseId(entry.key);
       if (++file_count % kPageEntryCount == 0) page_starts.insert(id);
       ForgetFiles(std::exchange(first_id, id + 1), id);
-      tasks.push_back(CountFile(scan, entry));
-      if (tasks.size() == kMaxQueryCount || &entry == &page.entries.back()) {
-        SF_CO_RETURN_IF_ERROR(co_await WhenAllSucceed(std::exchange(tasks, {})));
-      }
     }
+    SF_CO_RETURN_IF_ERROR(co_await CountPage(scan, page.entries));
     if (page.has_more) continue;
     const FileId end_id = next_start == page_starts_.end() ? UINT64_MAX : *next_start;
     ForgetFiles(std::exchange(first_id, end_id), end_id);
@@ -100,21 +96,60 @@ void UsageCounter::ForgetFiles(FileId first_id, FileId end_id) {
   sizes_.erase(sizes_.lower_bound(first_id), sizes_.lower_bound(end_id));
 }
 
-Task<Status> UsageCounter::CountFile(Scan& scan, const KeyValue& entry) {
-  SF_CO_ASSIGN_OR_RETURN(const FileInfo file, DecodeValue<FileInfo>(entry));
-  if (scan.grown_files.contains(file.id)) sizes_[file.id].revision = 0;
-  if (!scan.subjects.contains(file.uid) && !scan.subjects.contains(std::nullopt))
+Task<Status> UsageCounter::CountPage(Scan& scan, const std::vector<KeyValue>& entries) {
+  std::vector<std::pair<FileInfo, Revision>> files;
+  for (const KeyValue& entry : entries) {
+    SF_CO_ASSIGN_OR_RETURN(FileInfo file, DecodeValue<FileInfo>(entry));
+    if (scan.grown_files.contains(file.id)) sizes_[file.id].revision = 0;
+    if (scan.subjects.contains(file.uid) || scan.subjects.contains(std::nullopt)) {
+      files.emplace_back(std::move(file), entry.revision);
+    }
+  }
+  // A write changes no record, so only the servers know which cached sizes are current.
+  std::map<ServerId, std::vector<const FileInfo*>> cached_files_by_server;
+  for (const auto& [file, revision] : files) {
+    const auto cached = sizes_.find(file.id);
+    if (cached == sizes_.end() || cached->second.revision != revision) continue;
+    for (const ServerId server : file.layout.servers) {
+      if (!scan.silent_servers.contains(server)) cached_files_by_server[server].push_back(&file);
+    }
+  }
+  TaskGroup queries(loop_);
+  for (const auto& [server, cached_files] : cached_files_by_server) {
+    queries.Spawn(InvalidateChangedSizes(scan, server, cached_files));
+  }
+  SF_CO_RETURN_IF_ERROR(co_await queries.Wait());
+  for (const auto& [file, revision] : files) {
+    SF_CO_RETURN_IF_ERROR(co_await queries.Wait(kMaxQueryCount - 1));
+    queries.Spawn(CountFile(scan, file, revision));
+  }
+  co_return co_await queries.Wait();
+}
+
+Task<Status> UsageCounter::InvalidateChangedSizes(Scan& scan, ServerId server,
+                                                  const std::vector<const FileInfo*>& files) {
+  const Result<std::vector<TimePoint>> change_times = co_await query_changes_(server, files);
+  if (!change_times.ok()) {
+    scan.silent_servers.insert(server);
     co_return Status();
+  }
+  for (std::size_t index = 0; index < files.size(); ++index) {
+    CachedSize& cached = sizes_[files[index]->id];
+    if ((*change_times)[index] >= cached.query_time) cached.revision = 0;
+  }
+  co_return Status();
+}
+
+Task<Status> UsageCounter::CountFile(Scan& scan, const FileInfo& file, Revision revision) {
   QuotaAmount amount{.file_count = 1};
   if (file.type == FileType::kRegular) {
     CachedSize& cached = sizes_[file.id];
-    if (cached.revision != entry.revision) {
-      const bool is_active = loop_.GetUnixTimeNs() - file.change_time_ns < kActiveTime.count() ||
-                             scan.grown_files.contains(file.id);
+    if (cached.revision != revision) {
+      const TimePoint query_time = loop_.Now();
       const Result<std::uint64_t> size = co_await query_size_(file);
       if (size.status().code() == ESTALE) co_return Status();
       // While servers are down, the last known size counts.
-      if (size.ok()) cached = {is_active ? 0 : entry.revision, *size};
+      if (size.ok()) cached = {revision, query_time, *size};
     }
     amount.byte_count = cached.size;
   }

@@ -17,14 +17,22 @@ class UsageCounter {
   // One uid, or every user.
   using Subject = std::optional<std::uint32_t>;
   using SizeQuery = Function<Task<Result<std::uint64_t>>(const FileInfo&)>;
+  // Returns for each of `files` an upper bound of the time at which `server` last changed it.
+  using ChangeQuery = Function<Task<Result<std::vector<TimePoint>>>(
+      ServerId server, const std::vector<const FileInfo*>& files)>;
 
   struct Count {
     TimePoint start_time;
     std::map<std::uint32_t, QuotaAmount> usage;  // By uid.
   };
 
-  UsageCounter(EventLoop& loop, KeyValueStore& store, SizeQuery query_size)
-      : loop_(loop), store_(store), query_size_(std::move(query_size)), scan_ended_(loop) {}
+  UsageCounter(EventLoop& loop, KeyValueStore& store, SizeQuery query_size,
+               ChangeQuery query_changes)
+      : loop_(loop),
+        store_(store),
+        query_size_(std::move(query_size)),
+        query_changes_(std::move(query_changes)),
+        scan_ended_(loop) {}
 
   // Returns the last count, or null. The pointer is valid until the next suspension.
   const Count* FindCount(Subject subject) const;
@@ -37,12 +45,14 @@ class UsageCounter {
  private:
   struct CachedSize {
     Revision revision = 0;  // Of the record when the size was asked. 0 makes the next scan ask.
+    TimePoint query_time;
     std::uint64_t size = 0;
   };
   struct Scan {
     TimePoint start_time;
     std::set<Subject> subjects;
     std::set<FileId> grown_files;
+    std::set<ServerId> silent_servers;  // Each delays a scan by one timeout at most.
     std::map<std::uint32_t, QuotaAmount> usage;
   };
 
@@ -50,11 +60,16 @@ class UsageCounter {
   Task<Status> ScanFiles(Scan& scan);
   // Drops the sizes of deleted files, from `first_id` to before `end_id`.
   void ForgetFiles(FileId first_id, FileId end_id);
-  Task<Status> CountFile(Scan& scan, const KeyValue& entry);
+  Task<Status> CountPage(Scan& scan, const std::vector<KeyValue>& entries);
+  // Makes the next count ask for the sizes of those `files` that `server` has changed since.
+  Task<Status> InvalidateChangedSizes(Scan& scan, ServerId server,
+                                      const std::vector<const FileInfo*>& files);
+  Task<Status> CountFile(Scan& scan, const FileInfo& file, Revision revision);
 
   EventLoop& loop_;
   KeyValueStore& store_;
   SizeQuery query_size_;
+  ChangeQuery query_changes_;
   std::map<Subject, Count> counts_;
   std::map<FileId, CachedSize> sizes_;
   // From the last scan. etcd visits every key of a range whatever its limit, so pages need an end.

@@ -93,13 +93,6 @@ Task<Result<FileInfo>> MetaClient::SetAttributes(SetAttributesRequest request, T
   }
 }
 
-Task<Status> MetaClient::PublishWriteTime(FileId file, std::int64_t time_ns, TimePoint deadline) {
-  const SetAttributesRequest request{
-      .file = file, .modification_time_ns = time_ns, .raises_modification_time = true};
-  const Result<FileInfo> info = co_await Call(request, deadline);
-  co_return info.status().code() == ESTALE ? Status() : info.status();
-}
-
 Task<Result<RegisterReply>> MetaClient::Register(RegisterRequest request, TimePoint deadline) {
   while (true) {
     SF_CO_ASSIGN_OR_RETURN(const auto view, co_await GetView(Duration::zero(), deadline));

@@ -48,10 +48,6 @@ class MetaClient {
   Task<Result<FileInfo>> SetAttributes(SetAttributesRequest request, TimePoint deadline);
   Task<Result<RegisterReply>> Register(RegisterRequest request, TimePoint deadline);
 
-  // Makes the time of a write the file's modification time. It keeps that of a later write by
-  // another client, but not a time in the future. A deleted file is no error.
-  Task<Status> PublishWriteTime(FileId file, std::int64_t time_ns, TimePoint deadline);
-
   // Returns all pages of a directory.
   Task<Result<std::vector<DirectoryEntry>>> ReadDirectory(PathReference path, TimePoint deadline);
 

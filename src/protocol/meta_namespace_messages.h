@@ -198,9 +198,6 @@ struct SetAttributesRequest {
   std::optional<std::uint32_t> gid;
   std::optional<std::int64_t> access_time_ns;
   std::optional<std::int64_t> modification_time_ns;
-  // `modification_time_ns` is the time of a write, for ApplyWriteTime, and the other attributes
-  // are ignored. Thousands of writers can send this at once.
-  bool raises_modification_time = false;
   // Checked if `mode`, `uid` or `gid` is set.
   std::uint64_t expected_permission_version = 0;
   // The times are those of the call, which anyone with write permission may set.
@@ -210,9 +207,8 @@ struct SetAttributesRequest {
   // By the caller's clock, which also gave its earlier writes their times.
   std::int64_t call_time_ns = 0;
   RequestId request_id;
-  SF_FIELDS(file, mode, uid, gid, access_time_ns, modification_time_ns, raises_modification_time,
-            expected_permission_version, has_current_times, striping, caller, call_time_ns,
-            request_id)
+  SF_FIELDS(file, mode, uid, gid, access_time_ns, modification_time_ns, expected_permission_version,
+            has_current_times, striping, caller, call_time_ns, request_id)
 };
 
 struct TruncateReply {

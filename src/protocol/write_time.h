@@ -8,19 +8,16 @@ namespace stripeflow {
 
 inline constexpr std::int64_t kMaxClockSkewNs = 1'000'000'000;
 
-// Gives `file` the times of a write at `time_ns`, and returns whether they changed. It keeps the
-// modification time of a later write, but not one in the future. A mount applies it to its own
-// writes before the metadata service does, so the times do not move when they are published.
-inline bool ApplyWriteTime(std::int64_t time_ns, std::int64_t now_ns, FileInfo& file) {
+// Gives `file` the times of a write at `time_ns`. It keeps a later modification time, but not one
+// in the future.
+inline void ApplyWriteTime(std::int64_t time_ns, std::int64_t now_ns, FileInfo& file) {
   const bool is_in_future = file.modification_time_ns > std::max(now_ns, time_ns) + kMaxClockSkewNs;
-  if (time_ns <= file.modification_time_ns && !is_in_future) return false;
-  file.modification_time_ns = time_ns;
+  if (time_ns > file.modification_time_ns || is_in_future) file.modification_time_ns = time_ns;
   file.change_time_ns = std::max(file.change_time_ns, time_ns);
-  return true;
 }
 
 // Applies the write time that the storage servers have logged, unless the modification time was set
-// later. The metadata service gets it with a delay, or never if the writer dies.
+// later. The metadata service never learns of writes.
 inline void ApplyLoggedWriteTime(std::int64_t time_ns, std::int64_t now_ns, FileInfo& file) {
   if (time_ns > file.superseded_write_time_ns) ApplyWriteTime(time_ns, now_ns, file);
 }

@@ -75,6 +75,16 @@ TEST_F(SiteTest, AByteQuotaStopsGrowthButNotOverwritesOrOtherUsers) {
   WriteWholeFile(GetPath("other"), GenerateText(5 * kMiB, 2));
 }
 
+TEST_F(SiteTest, UsageFollowsAFileThatALibraryClientExtends) {
+  const File file =
+      GetValue(cluster().Connect().Open("/file", {.can_write = true, .creates = true}));
+  for (const std::uint64_t size : {kMiB, 2 * kMiB, 3 * kMiB}) {
+    ASSERT_TRUE(IsOk(file.Write(size - 10, GenerateBytes(10, 1))));
+    EXPECT_EQ(ParseJsonOutput(cluster().Run({"quota", "list", "--json"}))["users"][0]["bytes"],
+              size);
+  }
+}
+
 TEST_F(SiteTest, TheDefaultFileQuotaAppliesUnlessAUserHasItsOwn) {
   ChangeQuota({"set", "--default", "--files", "3"});
   int file_count = 0;

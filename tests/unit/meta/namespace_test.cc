@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "protocol/write_time.h"
 #include "unit/meta/meta_fixture.h"
 
 namespace stripeflow::meta {
@@ -136,31 +137,31 @@ TEST_F(NamespaceTest, AttributesChangeSeparately) {
   const FileInfo file = *Create("/f");
   SetAttributes({.file = file.id, .mode = 0600, .access_time_ns = 5});
   SetAttributes({.file = file.id, .uid = 1, .gid = 2, .modification_time_ns = 70});
-  SetAttributes({.file = file.id, .modification_time_ns = 60, .raises_modification_time = true});
   const FileInfo changed = *LookUp("/f");
   EXPECT_EQ(std::tuple(changed.mode, changed.uid, changed.gid), std::tuple(0600, 1, 2));
   EXPECT_EQ(std::tuple(changed.access_time_ns, changed.modification_time_ns), std::tuple(5, 70));
   EXPECT_GT(changed.change_time_ns, file.change_time_ns);
   EXPECT_EQ(changed.entry_revision, file.entry_revision);
-  SetAttributes({.file = file.id, .modification_time_ns = 80, .raises_modification_time = true});
-  EXPECT_EQ(LookUp("/f")->modification_time_ns, 80);
   // A delayed chmod that saw the original mode.
   EXPECT_EQ(GetCode(SetAttributesRequest{.file = file.id, .mode = 0777}), kPreconditionError);
 }
 
-TEST_F(NamespaceTest, AWriteTimeThatArrivesLateSetsBothTimesToThatOfTheWrite) {
+TEST_F(NamespaceTest, ALoggedWriteTimeAppliesUnlessTheTimeWasSetAfterIt) {
   const FileInfo file = *Create("/f");
-  const auto publish = [&](std::int64_t time_ns) {
-    SetAttributes(
-        {.file = file.id, .modification_time_ns = time_ns, .raises_modification_time = true});
-    const FileInfo changed = *LookUp("/f");
-    return std::pair(changed.modification_time_ns, changed.change_time_ns);
+  const auto get_times = [&](std::int64_t write_time_ns) {
+    FileInfo info = *LookUp("/f");
+    ApplyLoggedWriteTime(write_time_ns, /*now_ns=*/write_time_ns, info);
+    return std::pair(info.modification_time_ns, info.change_time_ns);
   };
-  const std::int64_t time_ns = file.change_time_ns + 1;
-  EXPECT_EQ(publish(time_ns), std::pair(time_ns, time_ns));
-  SetAttributes({.file = file.id, .modification_time_ns = time_ns + Duration(60min).count()});
-  const std::int64_t change_time_ns = LookUp("/f")->change_time_ns;
-  EXPECT_EQ(publish(time_ns + 1), std::pair(time_ns + 1, change_time_ns));
+  const std::int64_t time_ns = file.change_time_ns + Duration(1min).count();
+  EXPECT_EQ(get_times(time_ns), std::pair(time_ns, time_ns));
+  for (const std::int64_t set_time_ns : {std::int64_t{5}, time_ns + Duration(60min).count()}) {
+    SetAttributes({.file = file.id, .modification_time_ns = set_time_ns});
+    const std::int64_t superseded_time_ns = LookUp("/f")->superseded_write_time_ns;
+    EXPECT_GE(superseded_time_ns, file.change_time_ns);
+    EXPECT_EQ(get_times(superseded_time_ns).first, set_time_ns);
+    EXPECT_EQ(get_times(superseded_time_ns + 1).first, superseded_time_ns + 1);
+  }
 }
 
 TEST_F(NamespaceTest, FileRecordsOfEarlierFormatsLackOnlyTheirLastFields) {

@@ -9,17 +9,31 @@ using UsageCounterTest = MetaFixture;
 
 Task<Result<std::uint64_t>> ReturnSize(std::uint64_t size) { co_return size; }
 
+Task<Result<std::vector<TimePoint>>> ReportChanges(std::vector<const FileInfo*> files,
+                                                   FileId written_file) {
+  std::vector<TimePoint> times(files.size());
+  std::ranges::transform(files, times.begin(), [&](const FileInfo* file) {
+    return file->id == written_file ? TimePoint::max() : TimePoint::min();
+  });
+  co_return times;
+}
+
 TEST_F(UsageCounterTest, CountsStayExactOverPagesAndAskOnlyForChangedFiles) {
   KeyValueStore& store = *services_[0].store;
   std::size_t query_count = 0;
-  UsageCounter counter(services_[0].process->loop(), store, [&](const FileInfo& file) {
+  const auto query_size = [&](const FileInfo& file) {
     ++query_count;
     return ReturnSize(file.id % 2 + 1);
-  });
+  };
+  FileId written_file = 0;
+  const auto query_changes = [&](ServerId /*server*/, const std::vector<const FileInfo*>& files) {
+    return ReportChanges(files, written_file);
+  };
+  UsageCounter counter(services_[0].process->loop(), store, query_size, query_changes);
   const auto change_files = [&](FileId first_id, FileId end_id, bool deletes) {
     Transaction transaction;
     for (FileId id = first_id; id < end_id; ++id) {
-      const FileInfo file{.id = id, .uid = 7};
+      const FileInfo file{.id = id, .uid = 7, .layout = {.servers = {0, 1}}};
       deletes ? transaction.deletions.push_back({kFiles.GetKey(id)})
               : transaction.puts.push_back({kFiles.GetKey(id), EncodeValue(file)});
     }
@@ -40,6 +54,10 @@ TEST_F(UsageCounterTest, CountsStayExactOverPagesAndAskOnlyForChangedFiles) {
   counter.NoteGrownFiles({1000});
   EXPECT_EQ(count_usage(), (QuotaAmount{13'500, 9000}));
   EXPECT_EQ(query_count, 11'001);
+
+  written_file = 1001;
+  EXPECT_EQ(count_usage(), (QuotaAmount{13'500, 9000}));
+  EXPECT_EQ(query_count, 11'002);
 }
 
 }  // namespace
