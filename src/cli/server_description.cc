@@ -41,6 +41,8 @@ Json DescribeServer(const ServerSnapshot& server) {
                       {"returned_bytes", status.handoff.returned_bytes},
                       {"rebuilt_bytes", status.rebuild.rebuilt_bytes},
                       {"rebuild_remaining_bytes", status.rebuild.remaining_bytes},
+                      {"rewrite_remaining_bytes", status.disk.rewrite_remaining_bytes},
+                      {"disk_cleaned_bytes", status.disk.cleaned_bytes},
                       {"disk_written_bytes", status.disk.written_bytes},
                       {"disk_read_bytes", status.disk.read_bytes},
                       {"disk_flush_count", status.disk.flush_count},

@@ -73,6 +73,7 @@ struct DiskStatus {
   std::uint64_t written_bytes = 0;
   std::uint64_t read_bytes = 0;
   std::uint64_t cleaned_bytes = 0;
+  std::uint64_t rewrite_remaining_bytes = 0;
   std::uint64_t flush_count = 0;
   std::uint64_t flush_time_us = 0;
   std::uint64_t write_busy_time_us = 0;
@@ -80,8 +81,8 @@ struct DiskStatus {
   std::uint64_t cache_hit_count = 0;
   std::uint64_t cache_miss_count = 0;
   std::uint64_t checksum_error_count = 0;
-  SF_FIELDS(written_bytes, read_bytes, cleaned_bytes, flush_count, flush_time_us,
-            write_busy_time_us, read_busy_time_us, cache_hit_count, cache_miss_count,
+  SF_FIELDS(written_bytes, read_bytes, cleaned_bytes, rewrite_remaining_bytes, flush_count,
+            flush_time_us, write_busy_time_us, read_busy_time_us, cache_hit_count, cache_miss_count,
             checksum_error_count)
 };
 

@@ -40,6 +40,8 @@ void AddDiskMetrics(MetricList& list, const SpaceStatus& space, const DiskStatus
   list.AddValue("disk_written_bytes_total", "Log writes", disk.written_bytes);
   list.AddValue("disk_read_bytes_total", "Log reads", disk.read_bytes);
   list.AddValue("disk_cleaned_bytes_total", "Live data moved by cleaning", disk.cleaned_bytes);
+  list.AddValue("rewrite_remaining_bytes", "Log not yet rewritten by file",
+                disk.rewrite_remaining_bytes);
   list.AddValue("disk_flushes_total", "Flushes", disk.flush_count);
   list.AddValue("disk_flush_seconds_total", "Time in flushes",
                 disk.flush_time_us * kSecondsPerMicrosecond);

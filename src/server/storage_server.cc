@@ -16,6 +16,7 @@ DiskStatus GetDiskStatus(const StoreStatistics& statistics) {
   return {.written_bytes = statistics.written_bytes,
           .read_bytes = statistics.read_bytes,
           .cleaned_bytes = statistics.cleaned_bytes,
+          .rewrite_remaining_bytes = statistics.rewrite_remaining_bytes,
           .flush_count = statistics.flush_count,
           .flush_time_us = ToMicroseconds(statistics.flush_time),
           .write_busy_time_us = ToMicroseconds(statistics.write_busy_time),

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/scope_exit.h"
 #include "store/index_queries.h"
 
 namespace stripeflow {
@@ -50,6 +51,13 @@ void LayoutOptimizer::Interrupt() {
   if (!timer_.is_pending()) ScheduleResumption(interruption_time_ + idle_time_);
 }
 
+std::uint64_t LayoutOptimizer::GetRemainingSize() const {
+  if (!is_enabled_ || !parts_.device.scheduler().NeedsLargeReads()) return 0;
+  const std::uint64_t generation = last_generation_.value_or(parts_.segments.head().generation - 1);
+  const std::uint64_t segment_count = generation - std::min(generation, done_generation_);
+  return std::min(segment_count * geometry_.segment_size, parts_.segments.live_size());
+}
+
 void LayoutOptimizer::ScheduleResumption(TimePoint time) {
   timer_.StartAt(time, [this, time] {
     const TimePoint idle_time = interruption_time_ + idle_time_;
@@ -75,20 +83,20 @@ Task<Status> LayoutOptimizer::OptimizeSegments() {
     co_return Status();
   }
 
-  // The second pass covers the segments that the first one has written.
-  for (int pass = 0; pass < 2; ++pass) {
-    const std::uint64_t head_generation = parts_.segments.head().generation;
-    std::vector<SegmentUsage> usages = parts_.segments.ListUsedSegments();
-    std::ranges::sort(usages, {}, &SegmentUsage::generation);
-    for (const SegmentUsage& usage : usages) {
-      if (usage.generation <= done_generation_ || usage.generation >= head_generation) continue;
-      SF_CO_RETURN_IF_ERROR(co_await OptimizeSegment(usage));
-      done_generation_ = usage.generation;
-      if (done_generation_ < saved_generation_ + kSaveInterval) continue;
-      parts_.save_generation(saved_generation_ = done_generation_);
-    }
-    done_generation_ = head_generation - 1;
+  // The head segment comes last, if the copies have filled it by then.
+  last_generation_ = parts_.segments.head().generation;
+  const ScopeExit end_pass([this] { last_generation_.reset(); });
+  std::vector<SegmentUsage> usages = parts_.segments.ListUsedSegments();
+  std::ranges::sort(usages, {}, &SegmentUsage::generation);
+  for (const SegmentUsage& usage : usages) {
+    if (usage.generation <= done_generation_) continue;
+    if (usage.generation >= parts_.segments.head().generation) break;
+    SF_CO_RETURN_IF_ERROR(co_await OptimizeSegment(usage));
+    done_generation_ = usage.generation;
+    if (done_generation_ < saved_generation_ + kSaveInterval) continue;
+    parts_.save_generation(saved_generation_ = done_generation_);
   }
+  done_generation_ = parts_.segments.head().generation - 1;
   parts_.save_generation(saved_generation_ = done_generation_);
   co_return Status();
 }

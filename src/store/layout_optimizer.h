@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 
 #include "store/log_reader.h"
@@ -31,6 +32,8 @@ class LayoutOptimizer {
   void Stop();
   // Call for every other use of the disk. The optimizer stops at once, until the disk is idle.
   void Interrupt();
+  // An upper bound of the log that is still to be rewritten. 0 unless the disk needs large reads.
+  std::uint64_t GetRemainingSize() const;
 
  private:
   struct Run {
@@ -59,6 +62,8 @@ class LayoutOptimizer {
   std::uint64_t saved_generation_ = 0;
   // The latest generation for which the disk did not need large reads.
   std::uint64_t declined_generation_ = 0;
+  // While a pass is in progress: the later segments hold only its own copies.
+  std::optional<std::uint64_t> last_generation_;
   TimePoint interruption_time_;
   Timer timer_;
   TaskScope task_;

@@ -149,6 +149,7 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
     statistics.available_bytes = statistics.capacity_bytes - statistics.used_bytes;
     statistics.reserve_bytes = usable_size - std::min(usable_size, statistics.capacity_bytes);
     statistics.cleaned_bytes = cleaner_.moved_size();
+    statistics.rewrite_remaining_bytes = optimizer_.GetRemainingSize();
     device_.ReportStatistics(statistics);
     reader_.ReportStatistics(statistics);
     return statistics;

@@ -123,6 +123,8 @@ struct StoreStatistics {
   std::uint64_t written_bytes = 0;  // Counters since the start, as the disk saw them.
   std::uint64_t read_bytes = 0;
   std::uint64_t cleaned_bytes = 0;
+  // An upper bound of the log that the rewrite by file has yet to process.
+  std::uint64_t rewrite_remaining_bytes = 0;
   std::uint64_t flush_count = 0;
   Duration write_busy_time{};  // With a write or flush in progress.
   Duration read_busy_time{};

@@ -81,12 +81,29 @@ TEST(LayoutOptimizerTest, AnIdleArrayIsRewrittenOnceAndItsRunsTakeOneRead) {
   server.ExpectAllRecords();
 }
 
+TEST(LayoutOptimizerTest, TheRemainingSizeFallsAndIsZeroOnlyAtTheEnd) {
+  InterleavedStore server;
+  std::uint64_t remaining_size = server.store->GetStatistics().rewrite_remaining_bytes;
+  EXPECT_GE(remaining_size, kDataSize - server.options.segment_size);
+  std::size_t step_count = 0;
+  ASSERT_TRUE(server.simulator.RunUntil([&] {
+    const std::uint64_t size = server.store->GetStatistics().rewrite_remaining_bytes;
+    if (size < std::exchange(remaining_size, size)) ++step_count;
+    return size == 0;
+  }));
+  EXPECT_GE(step_count, 3);
+  EXPECT_EQ(server.CountScatteredRuns(), 0);
+  server.simulator.RunFor(1min);
+  EXPECT_EQ(server.store->GetStatistics().rewrite_remaining_bytes, 0);
+}
+
 TEST(LayoutOptimizerTest, FlashIsNotRewritten) {
   for (const DiskLimits limits : {DiskLimits{}, DiskLimits{100 * kMiB, 20'000}}) {
     InterleavedStore server(limits);
     const std::uint64_t written_size = server.store->GetStatistics().written_bytes;
     server.simulator.RunFor(5min);
     EXPECT_LT(server.store->GetStatistics().written_bytes, written_size + 4 * kBlockSize);
+    EXPECT_EQ(server.store->GetStatistics().rewrite_remaining_bytes, 0);
   }
 }
 
