@@ -82,6 +82,53 @@ measure_second_loss() {
   record_result "$label" "$write_result" "$(run_outage_phase read : "${workload[@]}")"
 }
 
+count_rebuilt_bytes() { get_status | jq '.servers[0].rebuilt_bytes // 0'; }
+list_rebuild_messages() { grep --no-filename --only-matching "the rebuild of shard=0 $1.*" "$cluster_directory"/logs/server-*.log; }
+wait_for_rebuild_message() { until list_rebuild_messages "$1"; do sleep 0.1; done; }
+
+# Writes a checkpoint, and kills a server whose rebuild starts at once. With `checkpoint`, a second
+# one is written meanwhile; `healthy` writes it without a fault. The first one is then verified.
+# Arguments: LABEL idle|checkpoint|healthy BENCH_OPTION...
+measure_rebuild() {
+  local label="$prefix $1" mode=$2 cluster_options=(--rebuild-delay 0s) repeat write_result results message
+  is_selected "$label" || return 0
+  for ((repeat = 0; repeat < ${REPEAT_COUNT:-3}; repeat++)); do
+    results=()
+    create_cluster
+    mount_cluster preload
+    write_result=$(run_outage_phase write : "${workload[@]}" "${@:3}")
+    if [[ $mode != healthy ]]; then
+      kill -KILL "$(get_server_pid 0)"
+      wait_for_rebuild_message starts >/dev/null
+    fi
+    if [[ $mode != idle ]]; then
+      write_result=$(run_outage_phase write : "${workload[@]}" "${@:3}" --name second)
+      results+=("{\"rebuilt_bytes_after_write\": $(count_rebuilt_bytes)}")
+    fi
+    if [[ $mode != healthy ]]; then
+      message=$(wait_for_rebuild_message ended)
+      results+=("$(jq --raw-input 'capture("after (?<ms>[0-9]+) ms: rebuilt_bytes=(?<bytes>[0-9]+)") | map_values(tonumber)
+        | {rebuilt_bytes: .bytes, rebuild_mib_per_s: (.bytes / 1048576 / .ms * 1000)}' <<<"$message")")
+    fi
+    record_result "$label" "$write_result" "${results[@]}" "$(run_outage_phase read : "${workload[@]}" "${@:3}")"
+  done
+}
+
+run_rebuild() {
+  local server_count=${FAILOVER_SERVER_COUNT:-16} rate=${FAILOVER_MIB_PER_S:-25} prefix=rebuild:
+  local disk_mib=$((rate * ${REBUILD_SECONDS:-20}))
+  local workload=(--processes $((server_count * 8)) --transfer-size 4MiB --total-size "$((server_count * disk_mib))MiB")
+  create_capped_disks "$server_count" $((disk_mib * 5 / 2 + 384))
+  cap_disks flash "$rate"
+  measure_rebuild idle idle
+  measure_rebuild "idle, shared file" idle --pattern shared
+  measure_rebuild "idle, 16 MiB" idle --transfer-size 16MiB
+  measure_rebuild "healthy checkpoint" healthy
+  measure_rebuild "checkpoint during it" checkpoint
+  cap_disks array "$rate"
+  measure_rebuild "array, idle" idle
+}
+
 run_failover() {
   local server_count=${FAILOVER_SERVER_COUNT:-16} rate=${FAILOVER_MIB_PER_S:-25} profile=flash prefix=failover:
   local workload=(--processes $((server_count * 8)) --transfer-size 4MiB

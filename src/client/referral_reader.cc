@@ -33,19 +33,15 @@ Task<Result<typename Message::Reply>> CallOptionalSource(Call& call, ServerId se
       CallServer(call, server, "fetch", message, RetryPolicy::kOnlyBusy, &payload));
 }
 
-Task<Result<ByteVector>> FetchCopy(Call& call, ServerId server, const Fragment& fragment) {
-  const FetchFragmentRequest request{.file = call.file(), .key = fragment.GetKey()};
+// With `allows_recovery`, `server` is the home, and the read waits for it.
+Task<Result<ByteVector>> FetchFragment(Call& call, bool allows_recovery, ServerId server,
+                                       const Fragment& fragment) {
+  const FetchFragmentRequest request{call.file(), fragment.GetKey(), allows_recovery};
   ByteVector data;
-  SF_CO_RETURN_IF_ERROR(co_await CallOptionalSource(call, server, request, data));
-  SF_CO_RETURN_IF_ERROR(CheckFragmentData(fragment, data));
-  co_return data;
-}
-
-Task<Result<ByteVector>> FetchFromHome(Call& call, const Fragment& fragment) {
-  const FetchFragmentRequest request{call.file(), fragment.GetKey(), /*allows_recovery=*/true};
-  ByteVector data;
-  SF_CO_RETURN_IF_ERROR(
-      co_await CallServer(call, fragment.home, "fetch", request, RetryPolicy::kAlways, &data));
+  auto fetch = allows_recovery
+                   ? CallServer(call, server, "fetch", request, RetryPolicy::kAlways, &data)
+                   : CallOptionalSource(call, server, request, data);
+  SF_CO_RETURN_IF_ERROR(co_await fetch);
   SF_CO_RETURN_IF_ERROR(CheckFragmentData(fragment, data));
   co_return data;
 }
@@ -58,20 +54,21 @@ std::uint64_t ToLocalOffset(const ReadShare& share, std::uint64_t flow_offset) {
   return kMaxFileSize;
 }
 
-// Returns where the slice has received `fragment`, or nothing. It compares versions because equal
-// checksums prove nothing about blocks that embed their own CRC32C.
-Task<PayloadBuffers> FindInSlice(ReadSlice& slice, const Fragment& fragment) {
+// XORs `fragment` into `target` and returns true if the slice has received it. It compares versions
+// because equal checksums prove nothing about blocks that embed their own CRC32C.
+Task<bool> XorFromSlice(ReadSlice& slice, const Fragment& fragment, MutableByteView target) {
   const auto share = std::ranges::find(slice.shares, fragment.home, &ReadShare::home);
-  if (share == slice.shares.end()) co_return PayloadBuffers();
+  if (share == slice.shares.end()) co_return false;
   while (!share->is_flow_complete) co_await slice.flow_completed.Wait();
   for (const ReadPiece& piece : share->pieces) {
     if (piece.version == fragment.version && piece.crc == fragment.crc &&
         piece.size == fragment.GetSize() &&
         ToLocalOffset(*share, piece.flow_offset) == fragment.extents[0].offset) {
-      co_return share->buffer.GetRange(piece.flow_offset, piece.size);
+      XorScatteredInto(target, share->buffer.GetRange(piece.flow_offset, piece.size));
+      co_return true;
     }
   }
-  co_return PayloadBuffers();
+  co_return false;
 }
 
 ServerId GetLikelySource(const GroupMember& member) {
@@ -82,7 +79,7 @@ ServerId GetLikelySource(const GroupMember& member) {
 // the other servers also read the parity and `members_to_fetch` for each of that server's
 // fragments.
 bool IsReconstructionFaster(Call& call, ServerId slow_server,
-                            const std::vector<GroupMember>& members_to_fetch) {
+                            std::span<const GroupMember> members_to_fetch) {
   if (members_to_fetch.empty()) return true;  // One read replaces another.
   LoadTable& loads = call.servers().read_loads();
   const auto is_slow = [&](const GroupMember& member) {
@@ -109,38 +106,26 @@ Task<Result<FetchedParity>> FetchParity(Call& call, ServerId holder, const Fragm
   co_return parity;
 }
 
-// The home has other ways to get the fragment, so an absent holder starts no search.
-Task<Result<FetchedParity>> FindParity(Call& call, const Fragment& member) {
-  FetchedParity found;
-  const Function<Task<Status>(ServerId)> ask_holder = [&](ServerId holder) -> Task<Status> {
-    SF_CO_ASSIGN_OR_RETURN(found, co_await FetchParity(call, holder, member));
-    co_return Status();
-  };
-  SF_CO_RETURN_IF_ERROR(co_await SearchHolders(call.loop(), call.layout().servers, member,
-                                               /*trusts_hint=*/true, ask_holder));
-  co_return std::move(found);
-}
-
 // `slow_server` has the fragment too, unless it is kNoServer.
 Task<Result<ByteVector>> Reconstruct(ReadSlice& slice, const Fragment& fragment,
                                      ServerId slow_server) {
   Call& call = slice.call;
-  SF_CO_ASSIGN_OR_RETURN(FetchedParity parity, co_await FindParity(call, fragment));
-  ByteVector data = std::move(parity.data);
-  std::vector<GroupMember> members_to_fetch;
-  for (const GroupMember& member : parity.group.members) {
-    if (member.fragment.GetKey() == fragment.GetKey()) continue;
-    const PayloadBuffers buffers = co_await FindInSlice(slice, member.fragment);
-    if (buffers.empty()) members_to_fetch.push_back(member);
-    XorScatteredInto(data, buffers);
-  }
-  if (slow_server != kNoServer && !IsReconstructionFaster(call, slow_server, members_to_fetch)) {
-    co_return Status(kRetryError, "reconstruction is slower than the direct read");
-  }
-  const FragmentFetcher fetch = std::bind_front(FetchCopy, std::ref(call));
-  SF_CO_ASSIGN_OR_RETURN(
-      data, co_await ReconstructFragment(call.loop(), fragment, std::move(data), members_to_fetch,
-                                         kMaxGroupMemberCount, fetch));
+  const auto ask_holder = [&](ServerId holder) { return FetchParity(call, holder, fragment); };
+  // The home has other ways to get the fragment, so an absent holder starts no search.
+  auto search = SearchHolders<FetchedParity>(call.loop(), call.layout().servers, fragment,
+                                             /*trusts_hint=*/true, ask_holder);
+  SF_CO_ASSIGN_OR_RETURN(FetchedParity parity, co_await search);
+  const ReconstructionSources sources{
+      .fetch = std::bind_front(FetchFragment, std::ref(call), /*allows_recovery=*/false),
+      .xor_local_member = std::bind_front(XorFromSlice, std::ref(slice)),
+      .admit_fetches = [&](std::span<const GroupMember> members) {
+        if (slow_server == kNoServer || IsReconstructionFaster(call, slow_server, members))
+          return Status();
+        return MakeError(kRetryError, "a read from server={} is faster", slow_server);
+      }};
+  SF_CO_ASSIGN_OR_RETURN(ByteVector data,
+                         co_await ReconstructFragment(call.loop(), fragment, parity.group,
+                                                      std::move(parity.data), sources));
   call.statistics().reconstructed_byte_count += data.size();
   co_return data;
 }
@@ -151,7 +136,8 @@ Task<Result<ByteVector>> LoadFragment(ReadSlice& slice, const FragmentEntry& ent
   const bool avoids_delegate = is_remote && call.has_parity() && call.options().avoids_stragglers &&
                                call.servers().read_loads().IsSlow(entry.delegate);
   if (is_remote && !avoids_delegate) {
-    Result<ByteVector> data = co_await FetchCopy(call, entry.delegate, entry.fragment);
+    Result<ByteVector> data =
+        co_await FetchFragment(call, /*allows_recovery=*/false, entry.delegate, entry.fragment);
     if (data.ok()) co_return data;
   }
   if (call.has_parity()) {
@@ -162,7 +148,8 @@ Task<Result<ByteVector>> LoadFragment(ReadSlice& slice, const FragmentEntry& ent
   }
   // Unlike a fetch, a flow is queued fairly and counts in the load that the home reports.
   if (entry.state == FragmentState::kStored) co_return Status(ENOENT, "not reconstructed");
-  co_return co_await FetchFromHome(call, entry.fragment);
+  co_return co_await FetchFragment(call, /*allows_recovery=*/true, entry.fragment.home,
+                                   entry.fragment);
 }
 
 // All `referrals` name the same fragment.

@@ -42,6 +42,12 @@ Status CheckFragmentData(const Fragment& fragment, ByteView data) {
                    data.size(), fragment.home, fragment.extents.front().offset);
 }
 
+const GroupMember* FindMember(const ParityGroup& group, const FragmentKey& key) {
+  const auto found = std::ranges::find(
+      group.members, key, [](const GroupMember& member) { return member.fragment.GetKey(); });
+  return found != group.members.end() ? &*found : nullptr;
+}
+
 Task<Status> XorMembers(EventLoop& loop, std::span<const GroupMember> members,
                         std::size_t concurrency, const FragmentFetcher& fetch,
                         MutableByteView target) {
@@ -54,19 +60,32 @@ Task<Status> XorMembers(EventLoop& loop, std::span<const GroupMember> members,
 }
 
 Task<Result<ByteVector>> ReconstructFragment(EventLoop& loop, const Fragment& fragment,
-                                             ByteVector parity,
-                                             std::span<const GroupMember> other_members,
-                                             std::size_t concurrency,
-                                             const FragmentFetcher& fetch) {
-  SF_CO_RETURN_IF_ERROR(co_await XorMembers(loop, other_members, concurrency, fetch, parity));
+                                             const ParityGroup& group, ByteVector parity,
+                                             const ReconstructionSources& sources) {
+  const FragmentKey key = fragment.GetKey();
+  if (FindMember(group, key) == nullptr) {
+    co_return MakeError(ENOENT, "group={} has no member with home={} and offset={}", group.id,
+                        key.home, key.offset);
+  }
+  std::vector<GroupMember> members_to_fetch;
+  for (const GroupMember& member : group.members) {
+    if (member.fragment.GetKey() == key) continue;
+    bool is_local = false;
+    if (sources.xor_local_member)
+      is_local = co_await sources.xor_local_member(member.fragment, parity);
+    if (!is_local) members_to_fetch.push_back(member);
+  }
+  if (sources.admit_fetches) SF_CO_RETURN_IF_ERROR(sources.admit_fetches(members_to_fetch));
+  SF_CO_RETURN_IF_ERROR(co_await XorMembers(loop, members_to_fetch, sources.fetch_concurrency,
+                                            sources.fetch, parity));
   parity.resize(fragment.GetSize());
   SF_CO_RETURN_IF_ERROR(CheckFragmentData(fragment, parity));
   co_return std::move(parity);
 }
 
-Task<Status> SearchHolders(EventLoop& loop, const std::vector<ServerId>& servers,
-                           const Fragment& fragment, bool trusts_hint,
-                           const Function<Task<Status>(ServerId)>& ask) {
+Task<Status> CallHolders(EventLoop& loop, const std::vector<ServerId>& servers,
+                         const Fragment& fragment, bool trusts_hint,
+                         const Function<Task<Status>(ServerId)>& ask) {
   Status error = MakeError(ENOENT, "no parity group has the fragment");
   bool is_found = false;
   Condition attempt_ended(loop);

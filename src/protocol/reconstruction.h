@@ -21,6 +21,9 @@ void MergeError(Status& merged, const Status& error);
 // Returns EIO unless `data` has the size and checksum of `fragment`.
 Status CheckFragmentData(const Fragment& fragment, ByteView data);
 
+// Null if no member has `key`.
+const GroupMember* FindMember(const ParityGroup& group, const FragmentKey& key);
+
 // Returns the verified data of a fragment from one server.
 using FragmentFetcher = Function<Task<Result<ByteVector>>(ServerId, const Fragment&)>;
 
@@ -30,17 +33,39 @@ Task<Status> XorMembers(EventLoop& loop, std::span<const GroupMember> members,
                         std::size_t concurrency, const FragmentFetcher& fetch,
                         MutableByteView target);
 
-// Returns the verified data of `fragment`. `parity` is the XOR of it and `other_members`.
-Task<Result<ByteVector>> ReconstructFragment(EventLoop& loop, const Fragment& fragment,
-                                             ByteVector parity,
-                                             std::span<const GroupMember> other_members,
-                                             std::size_t concurrency, const FragmentFetcher& fetch);
+struct ReconstructionSources {
+  FragmentFetcher fetch;
+  std::size_t fetch_concurrency = kMaxGroupMemberCount;
+  // Optional. If the caller has the data of a member, XORs it into the view and returns true.
+  Function<Task<bool>(const Fragment&, MutableByteView)> xor_local_member;
+  // Optional. Gets the members that must be fetched; its error cancels the reconstruction.
+  Function<Status(std::span<const GroupMember>)> admit_fetches;
+};
 
-// Calls `ask` for the hinted holder of `fragment`, then for all other `servers` at once, until one
-// call succeeds. The hint is wrong after a failover or a regrouping. With `trusts_hint`, the others
-// are asked only if the hinted holder answers ENOENT.
-Task<Status> SearchHolders(EventLoop& loop, const std::vector<ServerId>& servers,
-                           const Fragment& fragment, bool trusts_hint,
-                           const Function<Task<Status>(ServerId)>& ask);
+// Returns the verified data of `fragment`, or ENOENT if it is no member of `group`.
+Task<Result<ByteVector>> ReconstructFragment(EventLoop& loop, const Fragment& fragment,
+                                             const ParityGroup& group, ByteVector parity,
+                                             const ReconstructionSources& sources);
+
+// The search of SearchHolders, which ends when a call of `ask` succeeds.
+Task<Status> CallHolders(EventLoop& loop, const std::vector<ServerId>& servers,
+                         const Fragment& fragment, bool trusts_hint,
+                         const Function<Task<Status>(ServerId)>& ask);
+
+// Returns the first result that `ask` gets from a holder of `fragment`. It asks the hinted one,
+// then all other `servers` at once. The hint is wrong after a failover or a regrouping. With
+// `trusts_hint`, the others are asked only if the hinted holder answers ENOENT.
+template <typename Value>
+Task<Result<Value>> SearchHolders(EventLoop& loop, const std::vector<ServerId>& servers,
+                                  const Fragment& fragment, bool trusts_hint,
+                                  Function<Task<Result<Value>>(ServerId)> ask) {
+  std::optional<Value> found;
+  const Function<Task<Status>(ServerId)> store_result = [&](ServerId holder) -> Task<Status> {
+    SF_CO_ASSIGN_OR_RETURN(found, co_await ask(holder));
+    co_return Status();
+  };
+  SF_CO_RETURN_IF_ERROR(co_await CallHolders(loop, servers, fragment, trusts_hint, store_result));
+  co_return std::move(*found);
+}
 
 }  // namespace stripeflow

@@ -68,11 +68,16 @@ struct RelocateRequest {
   SF_FIELDS(file, orders)
 };
 
+struct StoreCopyReply {
+  bool has_clients = false;  // The delegate is serving requests, so a rebuild should slow down.
+  SF_FIELDS(has_clients)
+};
+
 // Makes the server a delegate: it fetches the fragment from its home, which reconstructs it, and
 // stores a copy.
 struct StoreCopyRequest {
   static constexpr MessageType kType = 101;
-  using Reply = EmptyReply;
+  using Reply = StoreCopyReply;
   FileId file = 0;
   Fragment fragment;
   SF_FIELDS(file, fragment)

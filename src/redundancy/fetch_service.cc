@@ -129,21 +129,22 @@ Task<Result<EmptyReply>> FetchService::HandleReconstruct(CallContext& call,
 
 Task<Result<ByteVector>> FetchService::ReconstructMember(FileId file, ParityGroup group,
                                                          FragmentKey key, IoPriority priority) {
-  const auto target = std::ranges::find(
-      group.members, key, [](const GroupMember& member) { return member.fragment.GetKey(); });
-  if (target == group.members.end()) co_return MakeNoGroupError(file, key);
-  const Fragment fragment = target->fragment;
-  group.members.erase(target);
+  const GroupMember* target = FindMember(group, key);
+  if (target == nullptr) co_return MakeNoGroupError(file, key);
+  // A home restores its fragments in the order of the logs. An acting owner goes file by file, and
+  // prefetching would then read each disk up to eight times.
   const FetchOptions options{.priority = priority,
-                             .is_sequential = priority == IoPriority::kBackground};
+                             .is_sequential = priority == IoPriority::kBackground &&
+                                              !context_.peers.view().IsActing(key.home)};
   const IoPriority disk_priority = GetDiskPriority(priority, options.is_sequential);
   SF_CO_ASSIGN_OR_RETURN(SharedBytes parity,
                          co_await ReadParityData(context_.store, file, group.id, disk_priority));
   ByteVector data(parity.view.begin(), parity.view.end());
   parity = {};  // Unpins the cache before waiting for other servers.
-  const FragmentFetcher fetch = MakeFetcher(context_.peers, file, options);
-  co_return co_await ReconstructFragment(context_.loop, fragment, std::move(data), group.members,
-                                         kMemberFetchConcurrency, fetch);
+  const ReconstructionSources sources{MakeFetcher(context_.peers, file, options),
+                                      kMemberFetchConcurrency};
+  co_return co_await ReconstructFragment(context_.loop, target->fragment, group, std::move(data),
+                                         sources);
 }
 
 }  // namespace stripeflow

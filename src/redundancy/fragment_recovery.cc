@@ -162,19 +162,12 @@ Task<Result<ByteVector>> FragmentRecovery::FetchData(FileId file, const Fragment
 Task<Result<ByteVector>> FragmentRecovery::Reconstruct(FileId file, const Layout& layout,
                                                        const Fragment& fragment,
                                                        IoPriority priority) {
-  const ReconstructRequest request{file, fragment.GetKey(), priority == IoPriority::kBackground};
-  ByteVector result;
-  const Function<Task<Status>(ServerId)> ask_holder = [&](ServerId holder) -> Task<Status> {
-    ByteVector data;
-    SF_CO_RETURN_IF_ERROR(
-        co_await context_.peers.Call(holder, request, kReconstructTimeout, &data));
-    SF_CO_RETURN_IF_ERROR(CheckFragmentData(fragment, data));
-    result = std::move(data);
-    co_return Status();
+  const FetchOptions options{.priority = priority, .timeout = kReconstructTimeout};
+  const auto ask_holder = [this, file, &fragment, options](ServerId holder) {
+    return FetchReconstruction(context_.peers, holder, file, fragment, options);
   };
-  SF_CO_RETURN_IF_ERROR(co_await SearchHolders(context_.loop, layout.servers, fragment,
-                                               /*trusts_hint=*/false, ask_holder));
-  co_return result;
+  return SearchHolders<ByteVector>(context_.loop, layout.servers, fragment, /*trusts_hint=*/false,
+                                   ask_holder);
 }
 
 Task<Result<ByteVector>> FragmentRecovery::FetchOtherCopy(FileId file, const Layout& layout,

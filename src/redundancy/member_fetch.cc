@@ -1,16 +1,34 @@
 #include "redundancy/member_fetch.h"
 
+#include "protocol/peer_messages.h"
+
 namespace stripeflow {
+namespace {
+
+template <typename Request>
+Task<Result<ByteVector>> CallForData(PeerTable& peers, ServerId server, Request request,
+                                     const Fragment& fragment, Duration timeout) {
+  ByteVector data;
+  SF_CO_RETURN_IF_ERROR(co_await peers.Call(server, request, timeout, &data));
+  SF_CO_RETURN_IF_ERROR(CheckFragmentData(fragment, data));
+  co_return data;
+}
+
+}  // namespace
 
 Task<Result<ByteVector>> FetchFragment(PeerTable& peers, ServerId server, FileId file,
                                        const Fragment& fragment, FetchOptions options) {
   const FetchFragmentRequest request{file, fragment.GetKey(), options.allows_recovery,
                                      options.priority == IoPriority::kBackground,
                                      options.is_sequential};
-  ByteVector data;
-  SF_CO_RETURN_IF_ERROR(co_await peers.Call(server, request, options.timeout, &data));
-  SF_CO_RETURN_IF_ERROR(CheckFragmentData(fragment, data));
-  co_return data;
+  return CallForData(peers, server, request, fragment, options.timeout);
+}
+
+Task<Result<ByteVector>> FetchReconstruction(PeerTable& peers, ServerId holder, FileId file,
+                                             const Fragment& fragment, FetchOptions options) {
+  const ReconstructRequest request{file, fragment.GetKey(),
+                                   options.priority == IoPriority::kBackground};
+  return CallForData(peers, holder, request, fragment, options.timeout);
 }
 
 FragmentFetcher MakeFetcher(PeerTable& peers, FileId file, FetchOptions options) {

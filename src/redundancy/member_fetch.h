@@ -23,6 +23,10 @@ struct FetchOptions {
 Task<Result<ByteVector>> FetchFragment(PeerTable& peers, ServerId server, FileId file,
                                        const Fragment& fragment, FetchOptions options);
 
+// Returns the verified data of `fragment`, which `holder` reconstructs from its parity.
+Task<Result<ByteVector>> FetchReconstruction(PeerTable& peers, ServerId holder, FileId file,
+                                             const Fragment& fragment, FetchOptions options);
+
 // Binds the other arguments of FetchFragment.
 FragmentFetcher MakeFetcher(PeerTable& peers, FileId file, FetchOptions options);
 

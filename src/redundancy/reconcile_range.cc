@@ -48,6 +48,10 @@ class RangeDriver {
  private:
   // Advances `range`, also past a window that lacks space: later windows may free that space.
   Task<Status> RequestWindow(WindowRange& range, bool compares_digests) {
+    const auto start = unfinished_starts_.insert(range.start);
+    WeightedSemaphore::Permit permit;
+    if (progress_.window_permits != nullptr)
+      permit = co_await progress_.window_permits->Acquire(progress_.window_weight);
     const ReconcileRequest request{.file = file_,
                                    .range = range,
                                    .max_age_us = ToMicroseconds(context_.loop.Now() - change_time_),
@@ -57,7 +61,6 @@ class RangeDriver {
                                    .records_losses = progress_.records_losses,
                                    .share_percent = progress_.share_percent,
                                    .is_optional = progress_.is_optional};
-    const auto start = unfinished_starts_.insert(range.start);
     SF_CO_ASSIGN_OR_RETURN(const ReconcileReply reply,
                            co_await context_.peers.Call(coordinator_, request, kReconcileTimeout));
     if (!reply.lacks_space) unfinished_starts_.erase(start);

@@ -2,6 +2,7 @@
 
 #include "protocol/peer_messages.h"
 #include "redundancy/context.h"
+#include "redundancy/weighted_semaphore.h"
 
 namespace stripeflow {
 
@@ -14,6 +15,9 @@ struct ReconcileProgress {
   bool records_losses = false;
   std::uint8_t share_percent = 0;
   bool is_optional = false;
+  // If set, each request holds a permit of `window_weight`.
+  WeightedSemaphore* window_permits = nullptr;
+  std::size_t window_weight = 0;
   // See ReconcileReply.
   WindowBound unprotected_end;
   std::optional<Extent> deferred_offsets;

@@ -8,6 +8,10 @@ namespace stripeflow {
 namespace {
 
 constexpr std::size_t kConcurrentFragmentCount = 256;
+// While clients are active, one fragment is copied at a time for this many servers. Each copy reads
+// up to 32 disks and takes longer as they get busier, so the rate falls as the load rises.
+constexpr std::size_t kServerCountPerThrottledCopy = 4;
+constexpr std::size_t kMinCopyCount = 4;
 
 // For each of `keys`, the servers that the other parts of its groups use.
 std::map<FragmentKey, std::vector<ServerId>> ListGroupServers(const WindowState& state,
@@ -52,7 +56,9 @@ std::vector<RelocationOrder> ChooseDelegates(EventLoop& loop, const WindowState&
 }
 
 RelocationService::RelocationService(RedundancyContext& context)
-    : context_(context), permits_(context.loop, kConcurrentFragmentCount) {
+    : context_(context),
+      verification_permits_(context.loop, kConcurrentFragmentCount),
+      copy_permits_(context.loop, [this] { return GetCopyLimit(); }) {
   context.HandleCalls(*this, &RelocationService::HandleRelocate);
 }
 
@@ -73,27 +79,22 @@ Task<Result<RelocateReply>> RelocationService::HandleRelocate(RelocateRequest re
 }
 
 Task<Result<Relocation>> RelocationService::RelocateFragment(FileId file, RelocationOrder order) {
-  const Semaphore::Permit permit = co_await permits_.Acquire();
   SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await context_.store.GetFragment(file, order.key));
   if (!stored) co_return Relocation{RestoreOutcome::kAbsent};
   const FragmentEntry& entry = stored->entry;
   if (entry.state == FragmentState::kRemote && !order.replaces_copy) {
-    const FetchOptions options;
-    const Result<ByteVector> data =
-        co_await FetchFragment(context_.peers, entry.delegate, file, entry.fragment, options);
-    if (data.ok()) co_return Relocation{RestoreOutcome::kReadable, entry.delegate};
-    if (!IsLossError(data.status())) co_return data.status();
+    const Status status = co_await VerifyCopy(file, entry);
+    if (status.ok()) co_return Relocation{RestoreOutcome::kReadable, entry.delegate};
+    if (!IsLossError(status)) co_return status;
   }
-  const StoreCopyRequest request{file, entry.fragment};
-  const Result<EmptyReply> reply =
-      co_await context_.peers.Call(order.delegate, request, kDataCallTimeout);
-  if (reply.status().code() == ENOSPC) co_return Relocation{RestoreOutcome::kDiskFull};
-  if (IsLossError(reply.status())) {
+  const Status status = co_await StoreCopy(file, entry.fragment, order.delegate);
+  if (status.code() == ENOSPC) co_return Relocation{RestoreOutcome::kDiskFull};
+  if (IsLossError(status)) {
     SF_CO_ASSIGN_OR_RETURN(const auto current,
                            co_await context_.store.GetFragment(file, order.key));
     co_return Relocation{current ? RestoreOutcome::kUnrecoverable : RestoreOutcome::kAbsent};
   }
-  SF_CO_RETURN_IF_ERROR(reply);
+  SF_CO_RETURN_IF_ERROR(status);
   const Record record = PutFragment{file, {entry.fragment, FragmentState::kRemote, order.delegate}};
   SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, record));
   RedundancyStatistics& statistics = context_.statistics;
@@ -106,6 +107,28 @@ Task<Result<Relocation>> RelocationService::RelocateFragment(FileId file, Reloca
     std::ignore = co_await context_.peers.Call(entry.delegate, release, kIndexCallTimeout);
   }
   co_return Relocation{RestoreOutcome::kReadable, order.delegate};
+}
+
+Task<Status> RelocationService::VerifyCopy(FileId file, const FragmentEntry& entry) {
+  const Semaphore::Permit permit = co_await verification_permits_.Acquire();
+  co_return GetStatus(
+      co_await FetchFragment(context_.peers, entry.delegate, file, entry.fragment, {}));
+}
+
+Task<Status> RelocationService::StoreCopy(FileId file, const Fragment& fragment,
+                                          ServerId delegate) {
+  const WeightedSemaphore::Permit permit = co_await copy_permits_.Acquire(1);
+  const StoreCopyRequest request{file, fragment};
+  SF_CO_ASSIGN_OR_RETURN(const StoreCopyReply reply,
+                         co_await context_.peers.Call(delegate, request, kDataCallTimeout));
+  context_.throttle.NoteDelegateReply(reply.has_clients);
+  co_return Status();
+}
+
+std::size_t RelocationService::GetCopyLimit() const {
+  if (!context_.throttle.IsClusterActive()) return kConcurrentFragmentCount;
+  return std::clamp(context_.peers.GetServerCount() / kServerCountPerThrottledCopy, kMinCopyCount,
+                    kConcurrentFragmentCount);
 }
 
 }  // namespace stripeflow

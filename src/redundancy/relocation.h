@@ -2,6 +2,7 @@
 
 #include "protocol/shard_messages.h"
 #include "redundancy/context.h"
+#include "redundancy/weighted_semaphore.h"
 #include "redundancy/window_plan.h"
 
 // Stores the fragments of a shard that has an acting owner at delegates.
@@ -21,9 +22,13 @@ class RelocationService {
  private:
   Task<Result<RelocateReply>> HandleRelocate(RelocateRequest request);
   Task<Result<Relocation>> RelocateFragment(FileId file, RelocationOrder order);
+  Task<Status> VerifyCopy(FileId file, const FragmentEntry& entry);
+  Task<Status> StoreCopy(FileId file, const Fragment& fragment, ServerId delegate);
+  std::size_t GetCopyLimit() const;
 
   RedundancyContext& context_;
-  Semaphore permits_;
+  Semaphore verification_permits_;
+  WeightedSemaphore copy_permits_;
 };
 
 }  // namespace stripeflow

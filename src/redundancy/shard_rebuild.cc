@@ -14,14 +14,18 @@ namespace {
 
 // A pass takes tens of round trips, so small files keep the disks busy only in large numbers.
 constexpr std::size_t kConcurrentFileCount = 128;
-// Each coordinator throttles only its own passes, which are few.
-constexpr std::size_t kThrottledFileCount = 16;
+// In pages. The open windows must keep the copies going while others collect their descriptors.
+// More would only wait, until their calls time out, and occupy the workers that reclamation needs.
+constexpr std::size_t kIdlePageCount = 6;
+constexpr std::size_t kThrottledPageCount = 1;
+// The fixed cost of a pass counts as this fraction of a page.
+constexpr std::size_t kMaxWindowCountPerPage = 16;
 constexpr std::size_t kConcurrentCallCount = 64;
 
 }  // namespace
 
 ShardRebuild::ShardRebuild(RedundancyContext& context)
-    : context_(context), throttled_permits_(context.loop, kThrottledFileCount) {
+    : context_(context), window_permits_(context.loop, [this] { return GetWindowWeightLimit(); }) {
   if (context.HasAbsentDisk()) tasks_.Spawn(Run());
 }
 
@@ -72,17 +76,31 @@ Task<Status> ShardRebuild::CheckRoom() {
 
 Task<> ShardRebuild::RebuildFile(const ListedFile& file, TimePoint start_time) {
   ++context_.statistics.remaining_file_count;
-  Semaphore::Permit permit;
-  if (context_.throttle.IsForegroundActive()) permit = co_await throttled_permits_.Acquire();
   const std::string name = fmt::format("the rebuild of file={}", file.id);
   const ServerId coordinator = GetCoordinator(file.layout, context_.server_id());
-  ReconcileProgress progress{.is_repair = true, .records_losses = true};
-  const auto reconcile = [&] {
-    return ReconcileRange(context_, file.id, coordinator, start_time, progress);
+  ReconcileProgress progress{
+      .is_repair = true, .records_losses = true, .window_permits = &window_permits_};
+  const auto reconcile = [&]() -> Task<Status> {
+    SF_CO_ASSIGN_OR_RETURN(progress.window_weight, co_await GetWindowWeight(file));
+    co_return co_await ReconcileRange(context_, file.id, coordinator, start_time, progress);
   };
   co_await RetryUntilDone(context_, name, reconcile);
   co_await RetryUntilDone(context_, name, [&] { return CopyMarks(file); });
   --context_.statistics.remaining_file_count;
+}
+
+std::size_t ShardRebuild::GetWindowWeightLimit() const {
+  return context_.options.page_size *
+         (context_.throttle.IsClusterActive() ? kThrottledPageCount : kIdlePageCount);
+}
+
+Task<Result<std::size_t>> ShardRebuild::GetWindowWeight(const ListedFile& file) {
+  SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context_.store.GetFileState(file.id));
+  const std::uint64_t local_size =
+      std::min(state.GetSize() / file.layout.stripe_count, GetRegionSize(context_));
+  co_return std::max<std::size_t>(
+      local_size / context_.settings.chunk_size,
+      DivideRoundingUp(context_.options.page_size, kMaxWindowCountPerPage));
 }
 
 Task<Status> ShardRebuild::CopyMarks(const ListedFile& file) {

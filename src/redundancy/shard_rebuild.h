@@ -1,6 +1,7 @@
 #pragma once
 
 #include "redundancy/context.h"
+#include "redundancy/weighted_semaphore.h"
 
 namespace stripeflow {
 
@@ -17,11 +18,14 @@ class ShardRebuild {
   // ENOSPC unless the survivors have room for the data of the absent disks.
   Task<Status> CheckRoom();
   Task<> RebuildFile(const ListedFile& file, TimePoint start_time);
+  std::size_t GetWindowWeightLimit() const;
+  // The estimated number of this shard's fragments in one window of `file`.
+  Task<Result<std::size_t>> GetWindowWeight(const ListedFile& file);
   // The disk had one of the two copies of some size marks and damage marks.
   Task<Status> CopyMarks(const ListedFile& file);
 
   RedundancyContext& context_;
-  Semaphore throttled_permits_;  // For the files that start while clients are active.
+  WeightedSemaphore window_permits_;  // In fragments of this shard.
   TaskScope tasks_;
 };
 

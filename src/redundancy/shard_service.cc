@@ -47,10 +47,8 @@ Task<Result<std::vector<FragmentEntry>>> ListPage(RedundancyContext& context, Fi
 Task<Result<ByteVector>> RecoverFragment(PeerTable& peers, FileId file, const Fragment& fragment) {
   const ServerId holder = fragment.holder_hint;
   if (peers.Contains(holder) && peers.view().FindServer(holder)->HasLiveDisk()) {
-    const ReconstructRequest request{file, fragment.GetKey(), /*is_background=*/true};
-    ByteVector data;
-    const auto reply = co_await peers.Call(holder, request, kFetchTimeout, &data);
-    if (reply.ok() && CheckFragmentData(fragment, data).ok()) co_return data;
+    Result<ByteVector> data = co_await FetchReconstruction(peers, holder, file, fragment, {});
+    if (data.ok()) co_return data;
   }
   const FetchOptions options{.allows_recovery = true, .timeout = kDataCallTimeout};
   co_return co_await FetchFragment(peers, fragment.home, file, fragment, options);
@@ -123,7 +121,7 @@ Task<Result<ShardListing>> ShardService::HandleList(ListShardRequest request) {
   co_return listing;
 }
 
-Task<Result<EmptyReply>> ShardService::HandleStoreCopy(StoreCopyRequest request) {
+Task<Result<StoreCopyReply>> ShardService::HandleStoreCopy(StoreCopyRequest request) {
   const Fragment& fragment = request.fragment;
   SF_CO_RETURN_IF_ERROR(ValidateFragment(fragment, context_.settings.chunk_size));
   const Semaphore::Permit permit = co_await copy_permits_.Acquire();
@@ -135,7 +133,7 @@ Task<Result<EmptyReply>> ShardService::HandleStoreCopy(StoreCopyRequest request)
   on_copy_(request.file, fragment.GetKey());
   SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, record, bytes));
   on_copy_(request.file, fragment.GetKey());
-  co_return EmptyReply{};
+  co_return StoreCopyReply{context_.throttle.IsForegroundActive()};
 }
 
 Task<Result<EmptyReply>> ShardService::HandleMergeState(MergeStateRequest request) {

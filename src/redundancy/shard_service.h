@@ -18,7 +18,7 @@ class ShardService {
 
  private:
   Task<Result<ShardListing>> HandleList(ListShardRequest request);
-  Task<Result<EmptyReply>> HandleStoreCopy(StoreCopyRequest request);
+  Task<Result<StoreCopyReply>> HandleStoreCopy(StoreCopyRequest request);
   Task<Result<EmptyReply>> HandleMergeState(MergeStateRequest request);
 
   RedundancyContext& context_;

@@ -24,6 +24,14 @@ class Throttle {
     return last_request_time_ && loop_.Now() - *last_request_time_ < kIdleTime;
   }
 
+  // New files leave an acting owner out, so it learns of clients from the replies of its delegates.
+  void NoteDelegateReply(bool has_clients) {
+    if (has_clients) last_active_reply_time_ = loop_.Now();
+    are_delegates_active_ =
+        last_active_reply_time_ && loop_.Now() - *last_active_reply_time_ < kIdleTime;
+  }
+  bool IsClusterActive() const { return are_delegates_active_ || IsForegroundActive(); }
+
   // The share reaches 1 when `reclaimable_bytes` is half of `available_bytes`.
   void SetBacklog(std::uint64_t reclaimable_bytes, std::uint64_t available_bytes) {
     backlog_share_ = std::clamp(2.0 * reclaimable_bytes / (available_bytes + 1), kMinShare, 1.0);
@@ -60,6 +68,8 @@ class Throttle {
 
   EventLoop& loop_;
   std::optional<TimePoint> last_request_time_;
+  std::optional<TimePoint> last_active_reply_time_;
+  bool are_delegates_active_ = true;  // As of the latest reply.
   std::size_t pending_append_count_ = 0;
   double backlog_share_ = kMinShare;
 };
