@@ -168,6 +168,7 @@ template <typename Method>
 Task<Status> ChangeSize(Shard& shard, FileNode& node, std::uint64_t handle_id, Method method,
                         std::uint64_t size) {
   const KernelSize::WriteToken token = node.kernel_size.BeginWrite();
+  shard.files().RevokeWindows(node.id);
   co_await node.write_behind.Drain();
   SF_CO_RETURN_IF_ERROR(co_await ChargeSize(shard, node, size));
   const Accessor accessor{.handle_id = handle_id};

@@ -46,7 +46,10 @@ Handle& FileTable::OpenHandle(std::shared_ptr<FileNode> node, int flags, JobSett
   const std::uint64_t id = ++last_handle_id_;
   Handle& handle = handles_[id] = {id, std::move(node), flags, std::move(job), failure_count};
   if (handle.can_read()) ++handle.node->reader_count;
-  if (handle.can_write()) handle.node->kernel_size.AddWriter();
+  if (handle.can_write()) {
+    RevokeWindows(handle.node->id);
+    handle.node->kernel_size.AddWriter();
+  }
   return handle;
 }
 
@@ -56,9 +59,24 @@ void FileTable::CloseHandle(std::uint64_t handle_id) {
   if (GetHandle(handle_id).can_write()) node.kernel_size.RemoveWriter();
   if (--node.open_count == 0) {
     node.kernel_size.RecordLastClose();
+    RevokeWindows(node.id);
     open_nodes_.erase(node.id);
   }
   handles_.erase(handle_id);
+}
+
+void FileTable::AddWindow(FileId id, const std::shared_ptr<SharedBuffer>& buffer) {
+  std::vector<std::weak_ptr<SharedBuffer>>& buffers = windows_[id];
+  std::erase_if(buffers, [&](const auto& other) { return other.expired() || other.lock() == buffer; });
+  buffers.push_back(buffer);
+}
+
+void FileTable::RevokeWindows(FileId id) {
+  const auto entry = windows_.extract(id);
+  if (!entry) return;
+  for (const std::weak_ptr<SharedBuffer>& reference : entry.mapped()) {
+    if (const std::shared_ptr<SharedBuffer> buffer = reference.lock()) buffer->RevokeWindow();
+  }
 }
 
 }  // namespace stripeflow::mount

@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "fuse/file_node.h"
+#include "fuse/shared_buffer.h"
 
 namespace stripeflow::mount {
 
@@ -27,6 +28,11 @@ class FileTable {
   Handle& GetHandle(std::uint64_t handle_id) { return handles_.at(handle_id); }
   void CloseHandle(std::uint64_t handle_id);
 
+  // Notes that `buffer` gets leased bytes of an open file that has no writer.
+  void AddWindow(FileId id, const std::shared_ptr<SharedBuffer>& buffer);
+  // Call it before this mount changes the file without a handle.
+  void RevokeWindows(FileId id);
+
  private:
   static constexpr std::size_t kMaxCachedCount = 2048;
 
@@ -35,6 +41,7 @@ class FileTable {
   WriteBehindBudget budget_;
   NodeMap nodes_;
   NodeMap open_nodes_;
+  std::unordered_map<FileId, std::vector<std::weak_ptr<SharedBuffer>>> windows_;
   std::size_t eviction_threshold_ = kMaxCachedCount;
   std::uint64_t last_handle_id_ = 0;
   std::unordered_map<std::uint64_t, Handle> handles_;

@@ -10,6 +10,7 @@
 #include "fuse/mount.h"
 #include "fuse/shim_transfer.h"
 #include "fuse/user_operations.h"
+#include "fuse/window_operation.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -123,6 +124,8 @@ void ServeIoctl(fuse_req_t raw, fuse_ino_t id, unsigned command, void* argument,
   } else if (is_regular && command == kTransferIoctl) {
     shard.Submit(Request(raw), ServeTransfer, file->fh,
                  ReadMessage<TransferMessage>(input, input_size));
+  } else if (is_regular && command == kFillWindowIoctl) {
+    shard.Submit(Request(raw), FillWindow, file->fh, ReadMessage<WindowMessage>(input, input_size));
   } else if (is_regular && command == kRegisterBufferIoctl) {
     shard.Submit(Request(raw), RegisterBuffer, ReadMessage<BufferRegistration>(input, input_size));
   } else if (is_regular && command == kClaimOffsetIoctl) {

@@ -181,6 +181,8 @@ void SharedBufferTable::Remove(User& user, std::uint64_t buffer_id, RemovedBuffe
   user.used_capacity -= capacity;
   user.threads.at(entry.thread_id).used_capacity -= capacity;
   --buffer_count_;
+  // Nobody can revoke it later.
+  entry.buffer->RevokeWindow();
   removed.push_back(std::move(entry.buffer));
   user.entries.erase(position);
 }

@@ -30,6 +30,7 @@ class SharedBuffer {
 
   MutableByteView data() const { return {reinterpret_cast<std::byte*>(header_ + 1), capacity_}; }
   void SetTransferFinished() const { header_->is_transfer_finished = true; }
+  void RevokeWindow() const { header_->is_window_revoked = true; }
 
  private:
   SharedBuffer(SharedBufferHeader* header, std::size_t capacity)

@@ -22,6 +22,8 @@ struct alignas(4096) SharedBufferHeader {
   std::atomic<bool> is_transfer_finished;
   // The mount has unmapped the buffer.
   std::atomic<bool> is_revoked;
+  // This host may change the file of the window. The process clears it before kFillWindowIoctl.
+  std::atomic<bool> is_window_revoked;
 };
 
 inline constexpr std::size_t kMinBufferCapacity = std::size_t{256} << 10;
@@ -80,6 +82,20 @@ struct TransferMessage {
   std::uint32_t is_offset_shared = 0;
 };
 
+inline constexpr std::size_t kWindowCapacity = kMinBufferCapacity;
+
+struct WindowMessage {
+  // Input.
+  std::uint64_t buffer_id = 0;
+  std::uint64_t offset = 0;
+
+  // Output.
+  std::uint64_t size = 0;  // 0 if the mount has no such bytes.
+  // The bytes answer the reads that begin within this time from the start of the ioctl, and before
+  // `is_window_revoked` is set.
+  std::int64_t lifetime_ns = 0;
+};
+
 inline constexpr unsigned kIoctlType = 0xF5;
 // Returns kShimProtocolVersion.
 inline constexpr unsigned kProbeIoctl = _IO(kIoctlType, 0xA0);
@@ -94,5 +110,7 @@ enum class OffsetClaim : std::uintptr_t {
   kAfterChild,
   kRenounce,  // The process is about to send the descriptor over a socket.
 };
+// Copies bytes that the mount has read ahead under a lease to the start of a buffer: its *window*.
+inline constexpr unsigned kFillWindowIoctl = _IOWR(kIoctlType, 0xAF, WindowMessage);
 
 }  // namespace stripeflow

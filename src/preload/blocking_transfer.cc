@@ -110,24 +110,6 @@ class BlockingTransfer {
   TransferMessage message_;
 };
 
-// Advances the file offset atomically, so even an unknown other user of it gets a disjoint range.
-// Returns the range's start, or -1.
-off_t ReserveRange(const DataCall& call) {
-  const auto size = static_cast<off_t>(call.size);
-  const off_t end_offset = ::lseek(call.descriptor, size, SEEK_CUR);
-  return end_offset < 0 ? -1 : end_offset - size;
-}
-
-// Moves the file offset back after a short or failed call.
-void ReturnUnusedRange(const DataCall& call, off_t offset, ssize_t result) {
-  const auto size = static_cast<off_t>(call.size);
-  if (call.offset || result == size) return;
-  const ErrnoGuard errno_guard;
-  // If another writer has taken the next range, its data must not be overwritten.
-  if (call.is_write && ::lseek(call.descriptor, 0, SEEK_CUR) != offset + size) return;
-  ::lseek(call.descriptor, std::max(result, 0L) - size, SEEK_CUR);
-}
-
 // Sets `offset` to that of the call, unless nothing was done.
 TransferResult RunTransfer(const DataCall& call, const FileKey& file, off_t& offset) {
   const ErrnoGuard errno_guard;
@@ -158,9 +140,7 @@ std::optional<ssize_t> TryTransfer(const DataCall& call, const FileKey& file) {
   const TransferResult result = RunTransfer(call, file, offset);
   if (result) return *result < 0 ? FailWith(static_cast<int>(-*result)) : *result;
   if (offset < 0) return std::nullopt;
-  const ssize_t repeated_result = RepeatThroughKernel(call, file, offset);
-  ReturnUnusedRange(call, offset, repeated_result);
-  return repeated_result;
+  return RepeatReservedCall(call, file, offset);
 }
 
 }  // namespace stripeflow::preload

@@ -2,6 +2,7 @@
 
 #include "preload/caller_memory.h"
 #include "preload/data_call.h"
+#include "preload/window_read.h"
 
 namespace stripeflow::preload {
 
@@ -15,7 +16,8 @@ ssize_t ExecuteDataCall(DataCall call, SystemCall system_call) {
   const std::optional<FileKey> file = IdentifyFile(call.descriptor, call.size);
   if (!file) return system_call();
   if (call.size == 0) call.size = GetTotalSize(call.buffers);
-  const std::optional<ssize_t> transferred_size = TryTransfer(call, *file);
+  std::optional<ssize_t> transferred_size = TryWindowRead(call, *file);
+  if (!transferred_size) transferred_size = TryTransfer(call, *file);
   const ssize_t result = transferred_size ? *transferred_size : system_call();
   if (result < 0) ReportIfMountIsDead(call);
   return result;

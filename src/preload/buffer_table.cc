@@ -41,11 +41,10 @@ BufferTable* GetOrCreateTable() {
 template <typename Predicate>
 BufferLock FindIdleBuffer(Predicate is_suitable) {
   for (SharedBuffer& buffer : GetBuffers()) {
-    if (buffer.request.block != nullptr) continue;
-    BufferLock lock = TryLockBuffer(buffer);
-    if (!lock || buffer.request.block != nullptr) continue;
-    if (buffer.header != nullptr && buffer.header->is_revoked) buffer.Discard();
-    if (is_suitable(buffer)) return lock;
+    BufferLock lock = TryLockIdleBuffer(buffer);
+    if (!lock || buffer.HasCurrentWindow() || !is_suitable(buffer)) continue;
+    buffer.window = {};
+    return lock;
   }
   return nullptr;
 }
@@ -55,7 +54,7 @@ BufferLock AddBuffer(BufferTable& table) {
   while (count < table.buffers.size()) {
     if (!table.used_count.compare_exchange_weak(count, count + 1)) continue;
     BufferLock lock = TryLockBuffer(table.buffers[count]);
-    if (lock && lock->request.block == nullptr) return lock;
+    if (lock && lock->request.block == nullptr && lock->window.size == 0) return lock;
   }
   return nullptr;
 }
@@ -107,10 +106,23 @@ void SharedBuffer::Discard() {
   header = nullptr;
   mount_key = 0;
   id = 0;
+  window = {};
+}
+
+bool SharedBuffer::HasCurrentWindow() const {
+  return window.size != 0 && ReadMonotonicClock() < window.expiry && !header->is_window_revoked;
 }
 
 BufferLock TryLockBuffer(SharedBuffer& buffer) {
   return BufferLock(buffer.is_locked.exchange(true) ? nullptr : &buffer);
+}
+
+BufferLock TryLockIdleBuffer(SharedBuffer& buffer) {
+  if (buffer.request.block != nullptr) return nullptr;
+  BufferLock lock = TryLockBuffer(buffer);
+  if (!lock || buffer.request.block != nullptr) return nullptr;
+  if (buffer.header != nullptr && buffer.header->is_revoked) buffer.Discard();
+  return lock;
 }
 
 BufferLock AcquireBuffer(int descriptor, std::uint64_t mount_key, std::size_t size) {

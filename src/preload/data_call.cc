@@ -71,6 +71,27 @@ ssize_t RepeatThroughKernel(const DataCall& call, const FileKey& file, off_t off
                   offset);
 }
 
+off_t ReserveRange(const DataCall& call) {
+  const auto size = static_cast<off_t>(call.size);
+  const off_t end_offset = ::lseek(call.descriptor, size, SEEK_CUR);
+  return end_offset < 0 ? -1 : end_offset - size;
+}
+
+void ReturnUnusedRange(const DataCall& call, off_t offset, ssize_t result) {
+  const auto size = static_cast<off_t>(call.size);
+  if (call.offset || result == size) return;
+  const ErrnoGuard errno_guard;
+  // If another writer has taken the next range, its data must not be overwritten.
+  if (call.is_write && ::lseek(call.descriptor, 0, SEEK_CUR) != offset + size) return;
+  ::lseek(call.descriptor, std::max(result, 0L) - size, SEEK_CUR);
+}
+
+ssize_t RepeatReservedCall(const DataCall& call, const FileKey& file, off_t offset) {
+  const ssize_t result = RepeatThroughKernel(call, file, offset);
+  ReturnUnusedRange(call, offset, result);
+  return result;
+}
+
 void ReportIfMountIsDead(const DataCall& call) {
   if (errno != ENOTCONN && errno != ECONNABORTED) return;
   const ErrnoGuard errno_guard;

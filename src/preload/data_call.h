@@ -29,6 +29,14 @@ bool IsEligibleRange(const DataCall& call, off_t offset);
 // Makes `call` with the C library, at `offset`, unless its descriptor no longer refers to `file`.
 ssize_t RepeatThroughKernel(const DataCall& call, const FileKey& file, off_t offset);
 
+// Advances the file offset atomically, so even an unknown other user of it gets a disjoint range.
+// Returns the range's start, or -1.
+off_t ReserveRange(const DataCall& call);
+// Moves the file offset back after a short or failed call.
+void ReturnUnusedRange(const DataCall& call, off_t offset, ssize_t result);
+// RepeatThroughKernel, and then ReturnUnusedRange.
+ssize_t RepeatReservedCall(const DataCall& call, const FileKey& file, off_t offset);
+
 // Tells the job about the failure of `call` in errno if the mount cannot, because it has died.
 void ReportIfMountIsDead(const DataCall& call);
 

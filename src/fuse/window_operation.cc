@@ -1,0 +1,70 @@
+#include "fuse/window_operation.h"
+
+#include "fuse/mount.h"
+
+namespace stripeflow::mount {
+namespace {
+
+// Only a lease that expires during the copy makes it wait.
+constexpr Duration kCopyTimeout = 50ms;
+
+Status ReplyWindow(Request& request, const WindowMessage& message) {
+  request.Reply(fuse_reply_ioctl, 0, &message, sizeof(message));
+  return {};
+}
+
+// Runs on the shard that reads for the handle. The engine's reads also advance its read-ahead.
+Task<Status> CopyLeasedBytes(Shard& shard, Request& request, EngineFilePtr file,
+                             std::shared_ptr<SharedBufferTable::Lease> buffer_lease,
+                             WindowMessage message) {
+  ClientEngine& engine = shard.link().engine();
+  const MutableByteView window = buffer_lease->buffer()->data().first(kWindowCapacity);
+  const TimePoint start_time = shard.loop().Now();
+  TimePoint expiry = TimePoint::max();
+  while (message.size < window.size()) {
+    const std::uint64_t offset = message.offset + message.size;
+    const std::optional<LeasedBytes> block = engine.GetLeasedBytes(file, offset);
+    if (!block || !block->IsCurrent(shard.loop().Now())) break;
+    const std::size_t size = std::min(block->extent.end() - offset, window.size() - message.size);
+    std::vector<ReadExtent> extents = {{offset, window.subspan(message.size, size)}};
+    const Result<std::uint64_t> copied_size =
+        co_await engine.Read(file, std::move(extents), start_time + kCopyTimeout);
+    if (!copied_size.ok() || *copied_size != size) break;
+    message.size += size;
+    expiry = std::min(expiry, block->expiry);
+  }
+  if (message.size != 0) message.lifetime_ns = (expiry - start_time) / 1ns;
+  shard.mount().loads().Record(request.caller(),
+                               {.request_count = 1, .read_byte_count = message.size});
+  // The process may use the buffer again as soon as it has the reply.
+  buffer_lease.reset();
+  co_return ReplyWindow(request, message);
+}
+
+}  // namespace
+
+Task<Status> FillWindow(Shard& shard, Request& request, std::uint64_t handle_id,
+                        WindowMessage message) {
+  const Handle& handle = shard.files().GetHandle(handle_id);
+  const KernelSize& kernel_size = handle.node->kernel_size;
+  message.size = message.lifetime_ns = 0;
+  // The mount's own writes do not wait for its leases.
+  if (!handle.can_read() || kernel_size.writer_count() != 0 || kernel_size.has_active_write() ||
+      handle.node->write_behind.GetEndOffset() != 0) {
+    co_return ReplyWindow(request, message);
+  }
+  Result<SharedBufferTable::Lease> lease =
+      shard.mount().shared_buffers().Acquire(request.caller().uid, message.buffer_id);
+  if (!lease.ok()) co_return lease.status();
+  shard.files().AddWindow(handle.node->id, lease->buffer());
+  auto shared_lease = std::make_shared<SharedBufferTable::Lease>(std::move(*lease));
+  const TransferPath& path = handle.transfer_path;
+  if (path.shard == &shard) {
+    co_return co_await CopyLeasedBytes(shard, request, path.file, std::move(shared_lease), message);
+  }
+  path.shard->Submit(std::move(request), CopyLeasedBytes, path.file, std::move(shared_lease),
+                     message);
+  co_return Status();
+}
+
+}  // namespace stripeflow::mount
