@@ -75,6 +75,12 @@ CallKind ClassifyWriteFlags(std::uint64_t flags) {
   return (flags & kNoAppendFlag) != 0 ? CallKind::kNoAppend : CallKind::kWrite;
 }
 
+CallKind ClassifyFcntlCommand(int command) {
+  if (command == F_SETLK || command == F_SETLKW) return CallKind::kProcessLock;
+  const bool is_open_file_lock = command == F_OFD_SETLK || command == F_OFD_SETLKW;
+  return is_open_file_lock ? CallKind::kOpenFileLock : CallKind::kOther;
+}
+
 SystemCallInfo ClassifySystemCall(pid_t thread_id, const SystemCall& call) {
   // A worker thread of io_uring has no user stack, and the other registers of its creator.
   if (call.stack_pointer == 0) return {CallKind::kOpaqueSubmit};
@@ -102,6 +108,8 @@ SystemCallInfo ClassifySystemCall(pid_t thread_id, const SystemCall& call) {
       return {CallKind::kOpaqueSubmit};
     case SYS_ftruncate:
       return {CallKind::kTruncate};
+    case SYS_fcntl:
+      return {ClassifyFcntlCommand(static_cast<int>(call.arguments[1]))};
 #ifdef SYS_open  // Newer architectures have only the calls that take a directory.
     case SYS_open:
     case SYS_creat:

@@ -16,6 +16,8 @@ enum class CallKind : std::uint8_t {
   kOpaqueSubmit,   // Any other io_submit, or io_uring.
   kTruncate,       // ftruncate.
   kFileOperation,  // open, access or truncate, which need no size.
+  kProcessLock,    // fcntl with F_SETLK or F_SETLKW.
+  kOpenFileLock,   // fcntl with F_OFD_SETLK or F_OFD_SETLKW.
   kOther,
   kRunning,     // The thread does not sleep yet, or does not wait for its request.
   kUnreadable,  // The mount has no ptrace access to the thread.

@@ -18,14 +18,10 @@ constexpr Duration kCloseTimeout = 5s;
 constexpr std::uint32_t kParallelDirectWrites = 1 << 6;
 
 // A close that takes the inode's lock waits for every write in progress, and every later write
-// waits for it. So it is skipped where the release, a moment later, can do its work: not where it
-// reports buffered writes, may have to release the locks of another descriptor, or cancels the
-// transfers of the host's only writer.
-bool SkipsFlush(Shard& shard, const Handle& handle) {
-  const FileNode& node = *handle.node;
-  if (!shard.mount().connection().flush_takes_lock || !node.lock_holders.is_empty()) return false;
-  return !handle.can_write() ||
-         (node.kernel_size.writer_count() > 1 && !handle.job.uses_write_behind);
+// waits for it. So it is skipped, unless it has to report buffered writes or release locks.
+bool SkipsFlush(Shard& shard, const Handle& handle, pid_t thread_id) {
+  return shard.mount().connection().flush_takes_lock && !handle.may_buffer() &&
+         !handle.node->lock_holders.NeedsFlush(thread_id);
 }
 
 // libfuse 3.14 cannot set kParallelDirectWrites, so these replies use the kernel's structures.
@@ -56,7 +52,7 @@ Handle& OpenHandle(Shard& shard, const Request& request, const std::shared_ptr<F
   job.uses_write_behind |= shard.options().uses_write_behind;
   Handle& handle = shard.files().OpenHandle(node, flags, std::move(job));
   shard.transfers()[handle.id].offset_ownership() = {request.caller().pid,
-                                                     /*sees_closes=*/!SkipsFlush(shard, handle)};
+                                                     /*sees_closes=*/!SkipsFlush(shard, handle, request.caller().pid)};
   if (handle.may_buffer()) shard.mount().leased_blocks().AddBufferingHandle(node->id);
   handle.transfer_path = {&shard, node->file};
   // One event loop would limit the throughput of a file that many processes share.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "fuse/caller.h"
+
 namespace stripeflow::mount {
 namespace {
 
@@ -41,13 +43,40 @@ void LockHolders::CommitRequest(const FileLock& lock, SessionId session) {
   // An owner with ranges from a lost session stays lost until it has unlocked them all.
   if (holder.ends_by_start.empty()) holder.session = session;
   SubtractRange(holder.ends_by_start, lock.start, lock.end);
-  if (lock.mode != LockMode::kUnlocked) holder.ends_by_start.emplace(lock.start, lock.end);
+  if (lock.mode != LockMode::kUnlocked) {
+    holder.ends_by_start.emplace(lock.start, lock.end);
+    holder.descriptors.reset();
+  }
   AbortRequest(lock);
 }
 
 SessionPin LockHolders::Remove(const Key& key) {
   auto node = holders_.extract(key);
   return node ? std::move(node.mapped().pin) : nullptr;
+}
+
+void LockHolders::RecordDescriptors(const Key& key, SnapshotPtr snapshot) {
+  const auto entry = holders_.find(key);
+  if (entry != holders_.end()) entry->second.descriptors = std::move(snapshot);
+}
+
+LockHolders::SnapshotPtr LockHolders::FindDescriptors(const Key& key) const {
+  const auto entry = holders_.find(key);
+  return entry == holders_.end() ? nullptr : entry->second.descriptors.value_or(nullptr);
+}
+
+bool LockHolders::HasUnansweredRequest(const Key& key) const {
+  const auto entry = holders_.find(key);
+  return entry != holders_.end() && entry->second.unanswered_count != 0;
+}
+
+bool LockHolders::NeedsFlush(pid_t thread_id) const {
+  return std::ranges::any_of(holders_, [thread_id](const auto& entry) {
+    const auto& [key, holder] = entry;
+    if (key.first != LockKind::kFcntl || holder.ends_by_start.empty()) return false;
+    if (!holder.descriptors) return true;
+    return *holder.descriptors && IsSameProcess((*holder.descriptors)->process_id(), thread_id);
+  });
 }
 
 SessionId LockHolders::FindSession(const Key& key) const {

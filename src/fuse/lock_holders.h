@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "fuse/cluster_link.h"
+#include "fuse/descriptor_snapshot.h"
 
 namespace stripeflow::mount {
 
@@ -19,6 +20,7 @@ struct Accessor {
 class LockHolders {
  public:
   using Key = std::pair<LockKind, std::uint64_t>;  // With the lock owner.
+  using SnapshotPtr = std::shared_ptr<const DescriptorSnapshot>;
 
   // Notes a request that may be granted even if no reply arrives.
   void BeginRequest(const FileLock& lock, std::uint64_t handle_id, SessionPin pin);
@@ -29,7 +31,18 @@ class LockHolders {
   // Drops the record of an owner, whose locks the caller must then release.
   SessionPin Remove(const Key& key);
 
-  bool is_empty() const { return holders_.empty(); }
+  // For kernels that may not report a close: see fuse/close_monitor.h. A null `snapshot` stands for
+  // a holder that only the release of its handle ends. A granted lock drops the record.
+  void RecordDescriptors(const Key& key, SnapshotPtr snapshot);
+  // Null if there is none.
+  SnapshotPtr FindDescriptors(const Key& key) const;
+  bool HasUnansweredRequest(const Key& key) const;
+  // Whether closing a descriptor that `thread_id` opens now may end a lock, and only a flush request
+  // would show that.
+  bool NeedsFlush(pid_t thread_id) const;
+  // For the tasks that refer to this object.
+  TaskScope& tasks() { return tasks_; }
+
   bool Contains(const Key& key) const { return holders_.contains(key); }
   // Returns the session under which `key` holds any range, or 0.
   SessionId FindSession(const Key& key) const;
@@ -48,12 +61,14 @@ class LockHolders {
     std::map<std::uint64_t, std::uint64_t> ends_by_start;  // Disjoint ranges.
     std::size_t unanswered_count = 0;
     SessionPin pin;
+    std::optional<SnapshotPtr> descriptors;
   };
 
   template <typename Predicate>
   SessionId FindEarliestSessionIf(const MetaSession& session, Predicate is_match) const;
 
   std::map<Key, Holder> holders_;
+  TaskScope tasks_;
 };
 
 inline LockHolders::Key GetHolderKey(const FileLock& lock) { return {lock.kind, lock.owner}; }

@@ -2,6 +2,7 @@
 
 #include <sys/file.h>
 
+#include "fuse/close_monitor.h"
 #include "fuse/data_operations.h"
 #include "fuse/mount.h"
 
@@ -62,6 +63,10 @@ Task<Status> Lock(Shard& shard, Request& request, const Handle& handle, FileLock
   const Result<SessionId> session = co_await acquisition;
   if (session.status().code() == EAGAIN) node.lock_holders.AbortRequest(lock);
   if (!session.ok()) co_return session.status();
+  // Another thread's close has dropped the record while this one waited.
+  if (!node.lock_holders.Contains(GetHolderKey(lock))) {
+    node.lock_holders.BeginRequest(lock, handle.id, shard.link().PinSession());
+  }
   node.lock_holders.CommitRequest(lock, *session);
   co_return Status();
 }
@@ -83,7 +88,13 @@ Task<Status> ApplyLock(Shard& shard, Request& request, const Handle& handle, Fil
       SF_CO_RETURN_IF_ERROR(co_await Unlock(shard, request, handle, unlock));
     }
   }
-  co_return co_await Lock(shard, request, handle, lock, wait_deadline);
+  if (lock.kind == LockKind::kFlock || !shard.mount().connection().flush_takes_lock) {
+    co_return co_await Lock(shard, request, handle, lock, wait_deadline);
+  }
+  co_await ReleaseLocksIfClosed(shard, *handle.node, GetHolderKey(lock));
+  SF_CO_RETURN_IF_ERROR(co_await Lock(shard, request, handle, lock, wait_deadline));
+  co_await StartCloseMonitor(shard, *handle.node, lock, request.caller().pid);
+  co_return Status();
 }
 
 }  // namespace

@@ -100,6 +100,8 @@ void ShimTransfer::SetCopiedSize(std::uint64_t size) {
 }
 
 Task<> ShimTransfer::WaitUntilReady(std::uint64_t size, TimePoint deadline) {
+  *is_awaited_ = true;
+  const ScopeExit end_wait([is_awaited = is_awaited_] { *is_awaited = false; });
   while (!status_ && (ready_size_ < size || is_size_final_) && shard_.loop().Now() < deadline) {
     co_await changed_.WaitUntil(deadline);
   }
@@ -213,8 +215,14 @@ Task<Result<std::uint64_t>> ShimTransfer::WritePiece(const TransferPath& path, E
     gate = [this, piece] { return WaitForEarlierPieces(piece.offset); };
   }
   ClusterLink& link = path.shard->link();
-  EngineFilePtr file = ClientEngine::AddFence(
-      path.file, [&link, expiry = expiry_] { return link.loop().Now() < expiry->load(); });
+  // Without a flush request, RemoveOrphans does not run before the process is reaped.
+  const bool sees_closes = shard_.transfers()[handle_.id].offset_ownership().sees_closes();
+  const auto fence = [&link, expiry = expiry_, sees_closes, is_awaited = is_awaited_,
+                      thread_id = thread_id_] {
+    return link.loop().Now() < expiry->load() &&
+           (sees_closes || *is_awaited || !IsThreadExiting(thread_id));
+  };
+  EngineFilePtr file = ClientEngine::AddFence(path.file, fence);
   auto write = [&link, file = std::move(file), buffer = lease_.buffer(), offset = extent_.offset,
                 piece, gate = std::move(gate)]() mutable {
     return link.engine().Write(file, MapPiece<WriteExtent>(*buffer, offset, piece),

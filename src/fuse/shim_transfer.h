@@ -74,6 +74,8 @@ class ShimTransfer {
   const std::size_t piece_size_;
   // Until when a piece may use a new version: while the caller and the file's locks are alive.
   const std::shared_ptr<std::atomic<TimePoint>> expiry_;
+  // A request is pending, so its thread cannot exit.
+  const std::shared_ptr<std::atomic<bool>> is_awaited_ = std::make_shared<std::atomic<bool>>();
   std::uint64_t copied_size_ = 0;
   std::uint64_t ready_size_ = 0;
   // The results of the pieces that have finished before an earlier one, by their start.

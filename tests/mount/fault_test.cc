@@ -1,4 +1,6 @@
+#include <sys/file.h>
 #include <sys/time.h>
+#include <sys/wait.h>
 
 #include <array>
 #include <filesystem>
@@ -89,23 +91,14 @@ TEST_P(WriteTimeTest, TheTimeOfAnOverwriteSurvivesTheLossOfTheMountAndAllServers
 INSTANTIATE_TEST_SUITE_P(Redundancy, WriteTimeTest, ::testing::Values("parity", "none"));
 
 TEST_F(FaultTest, AWriteWaitsThroughAServerRestartAndHarmlessSignals) {
-  FileDescriptor file = OpenFile(GetPath("file"));
+  const FileDescriptor file = OpenFile(GetPath("file"));
   cluster().Kill(Server(1));
-  std::array<int, 2> pipe_ends{};
-  ASSERT_EQ(::pipe2(pipe_ends.data(), O_CLOEXEC), 0);
-  const FileDescriptor start_reader(pipe_ends[0]);
-  const FileDescriptor start_writer(pipe_ends[1]);
   ChildProcess writer([&] {
-    char byte = 0;
-    if (::read(start_reader.get(), &byte, 1) != 1) return EPIPE;
     InstallEmptyHandler(SIGALRM);
     const itimerval timer{.it_interval = {0, 10'000}, .it_value = {0, 10'000}};
     ::setitimer(ITIMER_REAL, &timer, nullptr);
     return TryWriteAt(file, 0, text_);
   });
-  // Otherwise `cluster up` would close its copy, which waits for the write on Linux 6.1.
-  file = FileDescriptor();
-  ASSERT_EQ(::write(start_writer.get(), "x", 1), 1);
   EXPECT_EQ(writer.Wait(2s), -1);
   cluster().Up();
   EXPECT_EQ(writer.Wait(), 0);
@@ -115,21 +108,52 @@ TEST_F(FaultTest, AWriteWaitsThroughAServerRestartAndHarmlessSignals) {
 TEST_F(FaultTest, ClosesDoNotWaitForAWriteThatNeedsAPausedServerNorBlockOtherWrites) {
   WriteWholeFile(GetSecondPath("file"), text_);
   const FileAttributes status = GetValue(cluster().Connect().Stat("/file"));
+  std::vector<FileDescriptor> closed_files;
+  for (const int flags : {O_RDWR, O_RDONLY, O_RDWR}) {
+    closed_files.push_back(OpenFile(GetPath("file"), flags));
+  }
+  ChildProcess lock_holder([&] {
+    ::flock(closed_files[1].get(), LOCK_SH);
+    SetRangeLock(closed_files[0], F_WRLCK, kWideSize, 1);
+    return ::raise(SIGSTOP);
+  });
+  ASSERT_EQ(::waitpid(lock_holder.pid(), nullptr, WUNTRACED), lock_holder.pid());
+  closed_files.push_back(OpenFile(GetPath("file")));
   const FileDescriptor blocked_file = OpenFile(GetPath("file"));
   const FileDescriptor other_file = OpenFile(GetPath("file"));
-  std::array closed_files = {OpenFile(GetPath("file"), O_RDONLY), OpenFile(GetPath("file"))};
   cluster().Pause(Server(status.servers[0]));
   auto blocked_write =
       std::async(std::launch::async, [&] { return TryWriteAt(blocked_file, 0, "x"); });
   EXPECT_EQ(blocked_write.wait_for(1s), std::future_status::timeout);
   auto other_write = std::async(std::launch::async, [&] {
-    closed_files = {};
+    closed_files.clear();
     return TryWriteAt(other_file, status.stripe_size, "y");
   });
   EXPECT_EQ(other_write.wait_for(30s), std::future_status::ready);
   cluster().Resume(Server(status.servers[0]));
   EXPECT_EQ(other_write.get(), 0);
   EXPECT_EQ(blocked_write.get(), 0);
+}
+
+class WriteBehindCloseTest : public MountFixture {
+  Arguments GetMountArguments() const override { return {"--write-behind"}; }
+};
+
+// Before Linux 6.18, this close and the later write wait for the first write.
+TEST_F(WriteBehindCloseTest, TheFailoverEndsACloseBehindAWaitingWrite) {
+  const std::string text = GenerateText(kWideSize, 1);
+  const FileDescriptor synchronous_file = OpenFile(GetPath("file"), O_RDWR | O_CREAT | O_DSYNC);
+  FileDescriptor buffered_file = OpenFile(GetPath("file"));
+  WriteAt(synchronous_file, 0, text);
+  cluster().Pause(Server(1));
+  auto first_write =
+      std::async(std::launch::async, [&] { return TryWriteAt(synchronous_file, 0, text); });
+  first_write.wait_for(200ms);
+  EXPECT_EQ(::close(buffered_file.Release()), 0);
+  WriteAt(synchronous_file, kWideSize, text);
+  EXPECT_EQ(first_write.get(), 0);
+  EXPECT_TRUE(ReadWholeFile(GetSecondPath("file")) == text + text);
+  cluster().Resume(Server(1));
 }
 
 // With parity, a paused server blocks a truncate but not a size query.

@@ -1,9 +1,12 @@
 #include <sys/file.h>
+#include <sys/syscall.h>
 #include <sys/time.h>
 
 #include <array>
 #include <atomic>
+#include <future>
 #include <list>
+#include <thread>
 
 #include "mount/support/file_helpers.h"
 #include "mount/support/mount_fixture.h"
@@ -71,6 +74,56 @@ TEST_F(LockTest, ClosingTheDescriptorOfALockLetsAnotherMountTakeItAtOnce) {
     EXPECT_EQ(SetRangeLock(second, F_WRLCK, 0, 0), 0);
     EXPECT_EQ(SetRangeLock(second, F_UNLCK, 0, 0), 0);
   }
+}
+
+TEST_F(LockTest, ClosingADescriptorFromBeforeTheLockReleasesOnlyTheProcessLocksSoFar) {
+  std::array earlier_files = {OpenFile(GetPath("file")), OpenFile(GetPath("file"), O_RDONLY)};
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  const FileDescriptor second = OpenFile(GetSecondPath("file"));
+  ASSERT_EQ(SetRangeLock(file, F_WRLCK, 0, 1), 0);
+  ASSERT_EQ(SetRangeLock(file, F_WRLCK, 2, 1, F_OFD_SETLK), 0);
+  earlier_files[0] = FileDescriptor();
+  ASSERT_EQ(SetRangeLock(file, F_WRLCK, 1, 1), 0);
+  EXPECT_EQ(SetRangeLock(second, F_WRLCK, 0, 1), 0);
+  EXPECT_EQ(SetRangeLock(second, F_WRLCK, 1, 1), EAGAIN);
+  earlier_files[1] = FileDescriptor();
+  EXPECT_TRUE(WaitUntil([&] { return SetRangeLock(second, F_WRLCK, 1, 1) == 0; }));
+  EXPECT_EQ(SetRangeLock(second, F_WRLCK, 2, 1), EAGAIN);
+}
+
+TEST_F(LockTest, TheLocksOfAChildEndWithItWhileItsParentKeepsTheOpenFile) {
+  const FileDescriptor file = OpenFile(GetPath("file"), O_RDONLY | O_CREAT);
+  const FileDescriptor second = OpenFile(GetSecondPath("file"));
+  ASSERT_EQ(ChildProcess([&] { return SetRangeLock(file, F_RDLCK, 0, 0); }).Wait(), 0);
+  EXPECT_TRUE(WaitUntil([&] { return FindConflict(second).l_type == F_UNLCK; }));
+}
+
+TEST_F(LockTest, ALockOutlivesTheThreadThatTookIt) {
+  const FileDescriptor second = OpenFile(GetSecondPath("file"));
+  ChildProcess holder([&] {
+    const FileDescriptor file = OpenFile(GetPath("file"));
+    SetRangeLock(file, F_WRLCK, 0, 0);
+    std::thread([] { ::pause(); }).detach();
+    return static_cast<int>(::syscall(SYS_exit, 0));
+  });
+  ASSERT_TRUE(WaitUntil([&] { return FindConflict(second).l_type == F_WRLCK; }));
+  EXPECT_FALSE(WaitUntil([&] { return FindConflict(second).l_type == F_UNLCK; }, 1s));
+}
+
+TEST_F(LockTest, ALockThatIsGrantedAfterAnotherThreadsCloseCanBeUnlocked) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  const FileDescriptor second = OpenFile(GetSecondPath("file"));
+  ASSERT_EQ(SetRangeLock(file, F_WRLCK, 1, 1), 0);
+  ASSERT_EQ(SetRangeLock(second, F_WRLCK, 0, 1), 0);
+  auto error =
+      std::async(std::launch::async, [&] { return SetRangeLock(file, F_WRLCK, 0, 1, F_SETLKW); });
+  EXPECT_EQ(error.wait_for(500ms), std::future_status::timeout);
+  OpenFile(GetPath("file"));
+  ASSERT_EQ(SetRangeLock(second, F_UNLCK, 0, 1), 0);
+  ASSERT_EQ(error.get(), 0);
+  EXPECT_EQ(SetRangeLock(second, F_WRLCK, 0, 1), EAGAIN);
+  ASSERT_EQ(SetRangeLock(file, F_UNLCK, 0, 1), 0);
+  EXPECT_EQ(SetRangeLock(second, F_WRLCK, 0, 0), 0);
 }
 
 TEST_F(LockTest, LocksAreReleasedWhenTheirProcessIsKilled) {
