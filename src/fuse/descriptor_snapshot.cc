@@ -50,7 +50,8 @@ bool DescriptorSnapshot::HasClosedAny() const {
 }
 
 std::optional<bool> DescriptorSnapshot::RefersToFile(pid_t thread_id, int descriptor) const {
-  const std::string path = fmt::format("/proc/{}/task/{}/fd/{}", process_id_, thread_id, descriptor);
+  const std::string path =
+      fmt::format("/proc/{}/task/{}/fd/{}", process_id_, thread_id, descriptor);
   struct statx attributes {};
   if (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &attributes) != 0) {
     return errno == ENOENT ? std::optional(false) : std::nullopt;

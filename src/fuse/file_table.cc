@@ -67,7 +67,8 @@ void FileTable::CloseHandle(std::uint64_t handle_id) {
 
 void FileTable::AddWindow(FileId id, const std::shared_ptr<SharedBuffer>& buffer) {
   std::vector<std::weak_ptr<SharedBuffer>>& buffers = windows_[id];
-  std::erase_if(buffers, [&](const auto& other) { return other.expired() || other.lock() == buffer; });
+  std::erase_if(buffers,
+                [&](const auto& other) { return other.expired() || other.lock() == buffer; });
   buffers.push_back(buffer);
 }
 

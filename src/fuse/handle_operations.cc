@@ -51,8 +51,9 @@ Handle& OpenHandle(Shard& shard, const Request& request, const std::shared_ptr<F
                    int flags, JobSettings job) {
   job.uses_write_behind |= shard.options().uses_write_behind;
   Handle& handle = shard.files().OpenHandle(node, flags, std::move(job));
-  shard.transfers()[handle.id].offset_ownership() = {request.caller().pid,
-                                                     /*sees_closes=*/!SkipsFlush(shard, handle, request.caller().pid)};
+  shard.transfers()[handle.id].offset_ownership() = {
+      request.caller().pid,
+      /*sees_closes=*/!SkipsFlush(shard, handle, request.caller().pid)};
   if (handle.may_buffer()) shard.mount().leased_blocks().AddBufferingHandle(node->id);
   handle.transfer_path = {&shard, node->file};
   // One event loop would limit the throughput of a file that many processes share.

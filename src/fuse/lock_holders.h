@@ -37,8 +37,8 @@ class LockHolders {
   // Null if there is none.
   SnapshotPtr FindDescriptors(const Key& key) const;
   bool HasUnansweredRequest(const Key& key) const;
-  // Whether closing a descriptor that `thread_id` opens now may end a lock, and only a flush request
-  // would show that.
+  // Whether closing a descriptor that `thread_id` opens now may end a lock, and only a flush
+  // request would show that.
   bool NeedsFlush(pid_t thread_id) const;
   // For the tasks that refer to this object.
   TaskScope& tasks() { return tasks_; }

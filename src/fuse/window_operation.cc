@@ -33,9 +33,10 @@ Task<Status> CopyLeasedBytes(Shard& shard, Request& request, EngineFilePtr file,
     message.size += size;
     expiry = std::min(expiry, block->expiry);
   }
-  if (message.size != 0) message.lifetime_ns = (expiry - start_time) / 1ns;
+  if (message.size != 0)
+    message.lifetime_ns = std::chrono::nanoseconds(expiry - start_time).count();
   shard.mount().loads().Record(request.caller(),
-                               {.request_count = 1, .read_byte_count = message.size});
+                               {.read_byte_count = message.size, .request_count = 1});
   // The process may use the buffer again as soon as it has the reply.
   buffer_lease.reset();
   co_return ReplyWindow(request, message);
