@@ -10,6 +10,7 @@
 #include "client/staging.h"
 #include "client/write_batcher.h"
 #include "client/write_order.h"
+#include "client/write_pacer.h"
 #include "protocol/placement.h"
 
 namespace stripeflow::client {
@@ -43,9 +44,12 @@ struct EngineContext {
   ServerPool servers;
   WriteOrder write_order;
   WriteBatcher write_batcher;
+  WritePacer write_pacer;
   BlockPool blocks;
   StagingLimiter write_staging;
   StagingLimiter read_staging;
+  // Until then, reads keep private copies for reconstructions.
+  TimePoint read_staging_end_time = TimePoint::min();
   ClientStatistics statistics;
 };
 

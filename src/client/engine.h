@@ -31,7 +31,7 @@ inline constexpr Duration kDefaultCallTimeout = 10min;
 
 // Who can access the buffers of a read or write while it runs.
 enum class BufferAccess : std::uint8_t {
-  // Anyone, and they may alias each other. The engine accesses each byte once, to copy it (I22).
+  // Anyone, and they may alias each other. The engine only copies to or from them (I22).
   kShared,
   // Only this call, which saves the copy. The buffers of a read are disjoint.
   kExclusive,

@@ -15,6 +15,7 @@ constexpr int kMaxRereadCount = 16;
 Task<Status> ReadAroundSlowHome(ReadSlice& slice, ReadShare& share) {
   Status status = co_await ReadFromHome(slice, share, ReadMode::kDirectUnlessSlow);
   if (status.code() != kBypassedError) co_return status;
+  slice.ExpectReconstructions();
   co_return co_await ReadFromHome(slice, share, ReadMode::kReferrals);
 }
 
@@ -43,7 +44,7 @@ class ReadCall {
       : call_(call),
         read_(read),
         truncate_revision_(truncate_revision),
-        is_staged_(access == BufferAccess::kShared),
+        is_shared_(access == BufferAccess::kShared),
         is_sequential_(read.extents.size() == 1 &&
                        std::exchange(call.read_end(), GetEnd(read.extents[0])) ==
                            read.extents[0].offset),
@@ -57,8 +58,12 @@ class ReadCall {
 
  private:
   Task<Status> ReadNextSlice() {
-    ReadSlice slice{call_, call_.loop().Now(),     truncate_revision_, is_sequential_,
-                    {},    Condition(call_.loop())};
+    ReadSlice slice{.call = call_,
+                    .start_time = call_.loop().Now(),
+                    .truncate_revision = truncate_revision_,
+                    .is_sequential = is_sequential_,
+                    .has_shared_buffers = is_shared_,
+                    .has_overlaps = !read_.copies.empty()};
     slice.shares.reserve(slicer_.shares().size());
     const std::size_t max_flow_size = call_.GetFlowChunkCount() * call_.GetChunkSize();
     std::size_t slice_size = 0;
@@ -66,39 +71,37 @@ class ReadCall {
       slice.shares.emplace_back(source.home(), source.Take(max_flow_size, kMaxFlowExtentCount));
       slice_size += slice.shares.back().buffer.size();
     });
-    StagingArea staging(call_.engine().blocks);
-    if (is_staged_) co_await ReserveStaging(slice, staging);
+    if (is_shared_) co_await ReserveStaging(slice);
     TaskGroup flows(call_.loop());
     for (ReadShare& share : slice.shares) flows.Spawn(ChargeAndFill(slice, share, slice_size));
     SF_CO_RETURN_IF_ERROR(co_await flows.Wait());
-    if (is_staged_ || !read_.copies.empty()) {
+    if (slice.has_overlaps || std::ranges::any_of(slice.shares, &ReadShare::is_staged)) {
       call_.servers().executor().Run(slice.shares.size(),
                                      [&](std::size_t index) { CopyOut(slice.shares[index]); });
     }
     co_return Status();
   }
 
-  Task<> ReserveStaging(ReadSlice& slice, StagingArea& staging) {
+  Task<> ReserveStaging(const ReadSlice& slice) {
     std::vector<ServerId> homes;
-    for (const ReadShare& share : slice.shares) homes.push_back(share.home);
-    co_await call_.engine().read_staging.WaitForCapacity(std::move(homes));
-    for (ReadShare& share : slice.shares) {
-      share.targets = share.buffer.buffers();
-      share.buffer = ScatterBuffer(staging.Allocate(share.buffer.size()));
+    for (const ReadShare& share : slice.shares) {
+      homes.push_back(share.home);
+      if (call_.servers().IsActing(share.home)) slice.ExpectReconstructions();
     }
+    co_await call_.engine().read_staging.WaitForCapacity(std::move(homes));
   }
 
   Task<Status> ChargeAndFill(ReadSlice& slice, ReadShare& share, std::size_t slice_size) {
     StagingLimiter::Charge charge;
-    if (is_staged_) charge = call_.engine().read_staging.AddCharge(share.home, slice_size);
+    if (is_shared_) charge = call_.engine().read_staging.AddCharge(share.home, slice_size);
     co_return co_await FillShare(slice, share);
   }
 
   void CopyOut(const ReadShare& share) const {
     const std::vector<MutableByteView>& buffers = share.buffer.buffers();
-    ZipScattered(buffers, is_staged_ ? share.targets : buffers,
-                 [this](ByteView data, MutableByteView target) {
-                   if (is_staged_) std::memcpy(target.data(), data.data(), data.size());
+    ZipScattered(buffers, share.is_staged() ? share.targets : buffers,
+                 [&](ByteView data, MutableByteView target) {
+                   if (share.is_staged()) std::memcpy(target.data(), data.data(), data.size());
                    read_.CopyOverlaps(data, target);
                  });
   }
@@ -106,7 +109,7 @@ class ReadCall {
   Call& call_;
   const NormalizedRead& read_;
   Revision truncate_revision_;
-  bool is_staged_;
+  bool is_shared_;
   bool is_sequential_;
   Slicer<ReadExtent> slicer_;
 };

@@ -17,7 +17,7 @@ constexpr int kMaxChecksumErrorCount = 3;
 // all credits, and payloads are received straight into it.
 class ReadFlow final : public ClientFlow {
  public:
-  ReadFlow(ServerRequest& request, const ReadSlice& slice, ReadShare& share)
+  ReadFlow(ServerRequest& request, ReadSlice& slice, ReadShare& share)
       : ClientFlow(request, slice.call.servers().read_loads()),
         slice_(slice),
         share_(share),
@@ -51,16 +51,16 @@ class ReadFlow final : public ClientFlow {
 
   Status HandleFrame(const Frame& frame) override {
     if (frame.payload_size == 0) SF_RETURN_IF_ERROR(BeginChunk(frame));
+    std::uint32_t expected_crc = 0;
     for (const ReadPiece& piece : chunk_.pieces) {
-      const std::uint32_t crc =
-          piece.size == frame.payload_size
-              ? frame.payload_crc
-              : ComputeScatteredCrc(share_.buffer.GetRange(piece.flow_offset, piece.size));
-      if (crc != piece.crc) {
-        return MakeError(kChecksumError, "received {} bytes with a wrong checksum", piece.size);
-      }
-      share_.pieces.push_back(piece);
+      expected_crc = CombineCrc32c(expected_crc, piece.crc, piece.size);
     }
+    if (frame.payload_crc != expected_crc) {
+      return MakeError(kChecksumError, "received {} bytes with a wrong checksum",
+                       frame.payload_size);
+    }
+    if (slice_.IsPrivate(share_))
+      std::ranges::copy(chunk_.pieces, std::back_inserter(share_.pieces));
     std::ranges::move(chunk_.referrals, std::back_inserter(share_.referrals));
     chunk_offset_ = GetChunkEnd();
     if (chunk_offset_ == share_.buffer.size()) Succeed();
@@ -84,6 +84,8 @@ class ReadFlow final : public ClientFlow {
               "the file was truncated during the read"};
     }
     SF_ASSIGN_OR_RETURN(const std::vector<Extent> ranges, ListDataRanges(frame.payload_size));
+    if (!chunk_.referrals.empty()) slice_.ExpectReconstructions();
+    if (chunk_offset_ == 0) slice_.StageIfNeeded(share_);
     std::uint64_t offset = chunk_offset_;
     for (const Extent& range : ranges) {
       if (range.offset < offset || range.end() > GetChunkEnd()) {
@@ -127,7 +129,7 @@ class ReadFlow final : public ClientFlow {
     }
   }
 
-  const ReadSlice& slice_;
+  ReadSlice& slice_;
   ReadShare& share_;
   std::size_t chunk_size_;
   std::size_t chunk_offset_ = 0;

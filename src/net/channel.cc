@@ -161,7 +161,7 @@ class Channel::Implementation final : public Connection::Handler {
     state_ = State::kOpen;
     handshake_timer_.Cancel();
     connection_->AllowLargeFrames();
-    if (batcher_ != nullptr) connection_->EnablePayloadChecksums();
+    if (batcher_ != nullptr) connection_->EnablePrivateChecksums();
     state_changed_.NotifyAll();
     return {};
   }

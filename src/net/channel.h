@@ -44,7 +44,8 @@ class Channel {
   };
 
   // With `server_id`, a peer that is not that storage server is a connection failure. With
-  // `batcher`, which must outlive the channel, frames have their `payload_crc`.
+  // `batcher`, which must outlive the channel, frames have their `payload_crc`, which does not
+  // depend on the contents of their buffers.
   Channel(EventLoop& loop, Network& network, Credentials credentials, std::string address,
           std::optional<std::uint32_t> server_id = std::nullopt,
           TransferBatcher* batcher = nullptr);

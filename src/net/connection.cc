@@ -11,6 +11,7 @@ namespace {
 constexpr std::size_t kScratchSize = 32 * kKiB;
 constexpr std::size_t kLookaheadSize = 2 * kKiB;
 constexpr std::size_t kMaxReceiveBufferCount = 256;
+constexpr std::size_t kPrivateCopySize = 64 * kKiB;
 // A connection yields to the others after receiving this much.
 constexpr std::size_t kReceiveQuantum = 512 * kKiB;
 
@@ -115,12 +116,18 @@ void Connection::Receive() {
 Connection::ReadOutcome Connection::ReadSocket(MutableByteView scratch) const {
   if (!socket_) return {};
   std::array<iovec, kMaxReceiveBufferCount + 1> buffers;
-  const std::size_t direct_count = std::min(payload_buffers_.size(), kMaxReceiveBufferCount);
+  std::size_t direct_count = std::min(payload_buffers_.size(), kMaxReceiveBufferCount);
   std::size_t direct_size = 0;
   for (std::size_t index = 0; index < direct_count; ++index) {
     const MutableByteView buffer = payload_buffers_.rbegin()[index];
     buffers[index] = {buffer.data(), buffer.size()};
     direct_size += buffer.size();
+  }
+  alignas(64) std::array<std::byte, kPrivateCopySize> private_copy;
+  if (copies_payloads_ && direct_count != 0) {
+    direct_count = 1;
+    direct_size = std::min(direct_size, private_copy.size());
+    buffers[0] = {private_copy.data(), direct_size};
   }
   const std::size_t scratch_size =
       std::min(scratch.size(),
@@ -130,6 +137,7 @@ Connection::ReadOutcome Connection::ReadSocket(MutableByteView scratch) const {
   const Result<std::size_t> received = socket_->Read(std::span(buffers).first(direct_count + 1));
   if (!received.ok()) return {received.status()};
   const std::size_t received_direct_size = std::min(*received, direct_size);
+  if (copies_payloads_) CopyPayload(std::span(private_copy).first(received_direct_size));
   return {.direct_size = received_direct_size,
           .payload_crc = checksums_payloads_
                              ? ExtendCrc(frame_.payload_crc, buffers, received_direct_size)
@@ -147,7 +155,7 @@ bool Connection::FinishRead(const ReadOutcome& outcome) {
   total_received_size_ += outcome.direct_size + outcome.input.size();
   if (outcome.direct_size > 0) {
     frame_.payload_crc = outcome.payload_crc;
-    ConsumePayload(nullptr, outcome.direct_size);
+    ConsumePayload(outcome.direct_size);
   }
   ConsumeInput(outcome.input);
   if (socket_) handler_.OnTransfer();
@@ -168,7 +176,8 @@ void Connection::ConsumeInput(ByteView input) {
     const std::size_t size = std::min(input.size(), payload_remaining_size_);
     if (checksums_payloads_)
       frame_.payload_crc = ComputeCrc32c(input.first(size), frame_.payload_crc);
-    ConsumePayload(input.data(), size);
+    CopyPayload(input.first(size));
+    ConsumePayload(size);
     input = input.subspan(size);
   }
 }
@@ -235,15 +244,20 @@ void Connection::StartFrame(ByteView prefix) {
   std::reverse(payload_buffers_.begin(), payload_buffers_.end());
 }
 
-void Connection::ConsumePayload(const std::byte* source, std::size_t size) {
+void Connection::CopyPayload(ByteView source) const {
+  for (auto buffer = payload_buffers_.rbegin();
+       !source.empty() && buffer != payload_buffers_.rend(); ++buffer) {
+    const std::size_t size = std::min(source.size(), buffer->size());
+    std::memcpy(buffer->data(), source.data(), size);
+    source = source.subspan(size);
+  }
+}
+
+void Connection::ConsumePayload(std::size_t size) {
   payload_remaining_size_ -= size;
   while (size > 0 && !payload_buffers_.empty()) {
     MutableByteView& buffer = payload_buffers_.back();
     const std::size_t part_size = std::min(size, buffer.size());
-    if (source != nullptr) {
-      std::memcpy(buffer.data(), source, part_size);
-      source += part_size;
-    }
     size -= part_size;
     buffer = buffer.subspan(part_size);
     if (buffer.empty()) payload_buffers_.pop_back();

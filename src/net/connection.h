@@ -39,6 +39,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void AllowLargeFrames() { allows_large_frames_ = true; }
   // Sets Frame::payload_crc, on the receiving thread and while the bytes are in its cache.
   void EnablePayloadChecksums() { checksums_payloads_ = true; }
+  // The same for payload buffers that others may access (I22). The checksum is that of a private
+  // copy, which is small enough to stay in the cache.
+  void EnablePrivateChecksums() { checksums_payloads_ = copies_payloads_ = true; }
   void Close();
   // See Socket::DiscardOnClose. Only before Close.
   void DiscardOnClose() { socket_->DiscardOnClose(); }
@@ -92,8 +95,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   ByteView ConsumePrefix(ByteView input);
   Result<std::size_t> GetPrefixSize(ByteView start) const;
   void StartFrame(ByteView prefix);
-  // Advances the payload by `size` bytes, which are copied from `source` unless it is null.
-  void ConsumePayload(const std::byte* source, std::size_t size);
+  // Stores the next bytes of the payload in its buffers, unless it is being discarded.
+  void CopyPayload(ByteView source) const;
+  void ConsumePayload(std::size_t size);
 
   EventLoop& loop_;
   std::unique_ptr<Socket> socket_;  // Null after Close.
@@ -101,6 +105,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   TransferBatcher* batcher_;
   bool allows_large_frames_ = false;
   bool checksums_payloads_ = false;
+  bool copies_payloads_ = false;
 
   SendQueue send_queue_;
   bool is_flush_scheduled_ = false;

@@ -121,6 +121,19 @@ TEST_P(SharedBufferTest, ManyLongOverlappingWritesFinishInOrder) {
   EXPECT_EQ(scenario.ReadBytes(buffers[0].size()), buffers.back());
 }
 
+TEST_P(SharedBufferTest, HealthyReadsKeepNoCopy) {
+  BufferScenario scenario(config_);
+  const ByteVector data = MakeBytes(40 * kStripeSize);
+  SF_EXPECT_OK(scenario.Wait(scenario.StartWrite(0, data)));
+  ByteVector actual(data.size());
+  const auto read = scenario.StartRead({{0, actual}});
+  EXPECT_TRUE(scenario.simulator.RunUntil([&] {
+    EXPECT_EQ(scenario.client().engine().GetStagedSize(), 0U);
+    return read->has_value();
+  }));
+  EXPECT_EQ(actual, data);
+}
+
 // The paused holder makes the client compute new parity, or send its mirror later.
 TEST(SharedBufferParityTest, WriteFromAChangingBufferSurvivesTheLossOfEachDisk) {
   for (const std::uint32_t unit_count : {1, 2, 3}) {

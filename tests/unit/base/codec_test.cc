@@ -39,6 +39,17 @@ TEST(CodecTest, CountBeyondTheInputIsRefused) {
   EXPECT_FALSE(Decode<std::vector<std::uint64_t>>(Encode(std::uint32_t{0xffffffff})).ok());
 }
 
+TEST(Crc32cTest, CombinesTheChecksumsOfTwoRanges) {
+  ByteVector bytes(70'001);
+  for (std::size_t index = 0; index < bytes.size(); ++index) bytes[index] = std::byte(index % 251);
+  for (const std::size_t prefix_size : {0, 1, 4465, 65'536, 70'000, 70'001}) {
+    const ByteView suffix = ByteView(bytes).subspan(prefix_size);
+    EXPECT_EQ(CombineCrc32c(ComputeCrc32c(ByteView(bytes).first(prefix_size)),
+                            ComputeCrc32c(suffix), suffix.size()),
+              ComputeCrc32c(bytes));
+  }
+}
+
 TEST(Crc32cTest, MatchesTheStandardCheckValueInOneOrTwoParts) {
   EXPECT_EQ(ComputeCrc32c(AsBytes("123456789")), 0xe3069283U);
   EXPECT_EQ(ComputeCrc32c(AsBytes("6789"), ComputeCrc32c(AsBytes("12345"))), 0xe3069283U);
