@@ -7,7 +7,7 @@ namespace {
 
 constexpr std::size_t kFileCacheSize = 4 * kMiB;
 // The memory of a cached file, beyond its encoded size.
-constexpr std::size_t kCachedFileOverhead = 192;
+constexpr std::size_t kCachedFileOverhead = 224;
 
 // 0 unless the data is on this server.
 std::int64_t GetCharge(const StoredFragment& stored) {
@@ -91,7 +91,8 @@ Result<IndexUpdater::CachedFile*> IndexUpdater::LoadFile(FileId file) {
   SF_ASSIGN_OR_RETURN(const auto bytes, snapshot_->Get(MakeKey(KeySpace::kFile, file)));
   SF_ASSIGN_OR_RETURN(auto entry, DecodeOptionalValue<FileEntry>(bytes));
   CachedFile& loaded = files_[file];
-  loaded = entry ? CachedFile{std::move(*entry), bytes->size()} : CachedFile{.unused_offset = 0};
+  loaded = entry ? CachedFile{std::move(*entry), bytes->size()}
+                 : CachedFile{.unused_offset = 0, .versions = {.max_forgotten = 0}};
   cached_size_ += kCachedFileOverhead + loaded.encoded_size;
   return &loaded;
 }
@@ -203,9 +204,10 @@ Status IndexUpdater::ApplyRecord(const PutFragment& record, const DataAddress& a
                                  CachedFile& file) {
   const FragmentKey key = record.entry.fragment.GetKey();
   std::string index_key = MakeRecordKey(record.file, RecordKind::kFragment, key);
+  const bool may_be_stored = recent_keys_.TestAndAdd(record.file, file.versions, key);
   if (key.offset >= file.unused_offset) {
     file.unused_offset = key.offset + 1;
-  } else {
+  } else if (may_be_stored) {
     SF_ASSIGN_OR_RETURN(const auto current, Load<StoredFragment>(index_key));
     if (current && !CanReplace(record.entry.state, current->entry.state)) return {};
     if (current) RemoveFragment(record.file, *current);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "store/index_queries.h"
+#include "store/recent_keys.h"
 
 namespace stripeflow {
 
@@ -38,6 +39,7 @@ class IndexUpdater {
     std::size_t encoded_size = 0;
     // No fragment starts at or after this offset. It is unknown for a file that the index had.
     std::uint64_t unused_offset = UINT64_MAX;
+    RecentKeys::FileVersions versions;
   };
 
   template <typename Update>
@@ -76,6 +78,7 @@ class IndexUpdater {
   // A cache that is emptied between updates when it has outgrown its bound.
   std::unordered_map<FileId, CachedFile> files_;
   std::size_t cached_size_ = 0;
+  RecentKeys recent_keys_;
   // No smaller file awaits a purge; nullopt if none does.
   std::optional<FileId> first_purge_file_ = 0;
 
