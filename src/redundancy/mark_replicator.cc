@@ -24,18 +24,23 @@ MarkReplicator::MarkReplicator(RedundancyContext& context)
     tasks_.Spawn(Run());
 }
 
-void MarkReplicator::NoteMarks(FileId file, const std::vector<Dependency>& holders) {
+void MarkReplicator::NoteMarks(const UpdateFile& update, const std::vector<Dependency>& holders) {
   for (const Dependency& holder : holders) {
-    if (holder.server != context_.server_id()) AddPendingFile(holder.server, file);
+    if (holder.server != context_.server_id()) AddPendingFile(holder.server, update.file, update.update);
   }
 }
 
-void MarkReplicator::AddPendingFile(ServerId target, FileId file) {
+void MarkReplicator::AddPendingFile(ServerId target, FileId file, const FileState& state) {
   if (pending_.empty()) file_added_.NotifyAll();
-  if (pending_.size() < kMaxPendingCount) {
-    pending_.emplace(target, file);
-  } else {
+  if (pending_.size() >= kMaxPendingCount) {
     has_overflowed_ = true;
+    return;
+  }
+  const auto [entry, is_new] = pending_.try_emplace({target, file});
+  if (state.marks.empty()) {
+    entry->second = {};
+  } else if (is_new || !entry->second.marks.empty()) {
+    entry->second.Merge(state);
   }
 }
 
@@ -44,9 +49,9 @@ Task<> MarkReplicator::Run() {
     if (!listing_cursor_ && std::exchange(has_overflowed_, false)) listing_cursor_ = 0;
     // After an error, the next round lists the same page.
     std::ignore = co_await AddRecentFiles();
-    PendingSet pending = std::exchange(pending_, {});
+    PendingMap pending = std::exchange(pending_, {});
     co_await SleepFor(context_.loop, kReplicationDelay);
-    co_await context_.store.WaitForPendingAppends();
+    co_await context_.store.WaitForPendingAppends();  // Otherwise the copy could be the only one.
     co_await Replicate(std::move(pending));
     has_backlog_ = std::exchange(has_failed_, false) || listing_cursor_ || has_overflowed_;
     if (!has_backlog_ && pending_.empty()) co_await file_added_.Wait();
@@ -76,21 +81,22 @@ Task<Status> MarkReplicator::AddRecentFiles() {
   co_return Status();
 }
 
-Task<> MarkReplicator::Replicate(PendingSet pending) {
-  std::map<ServerId, std::vector<FileId>> files_by_target;
-  std::vector<FileId> unassigned_files;
-  for (const auto& [target, file] : pending) {
+Task<> MarkReplicator::Replicate(PendingMap pending) {
+  std::map<ServerId, std::vector<FileMarks>> files_by_target;
+  std::vector<FileMarks> unassigned_files;
+  for (auto& [key, state] : pending) {
+    const auto [target, file] = key;
     const ServerInfo* info = context_.peers.view().FindServer(target);
     const bool is_usable = info != nullptr && info->HasLiveDisk();
-    (is_usable ? files_by_target[target] : unassigned_files).push_back(file);
+    (is_usable ? files_by_target[target] : unassigned_files).push_back({file, std::move(state.marks)});
   }
   const auto assign_file = [&](std::size_t index) -> Task<> {
-    const FileId file = unassigned_files[index];
-    const Result<ServerId> target = co_await ChooseTarget(file);
+    FileMarks& file = unassigned_files[index];
+    const Result<ServerId> target = co_await ChooseTarget(file.file);
     if (!target.ok()) {
-      RecordFailure(file);
+      RecordFailure(file.file);
     } else if (*target != kNoServer) {
-      files_by_target[*target].push_back(file);
+      files_by_target[*target].push_back(std::move(file));
     }
   };
   co_await ForEachConcurrently(unassigned_files.size(), kConcurrentLookupCount, assign_file);
@@ -99,7 +105,7 @@ Task<> MarkReplicator::Replicate(PendingSet pending) {
     const auto& [target, files] = *next_target++;
     const Status status = co_await SendMarks(target, files);
     if (status.ok()) co_return;
-    for (const FileId file : files) RecordFailure(file);
+    for (const FileMarks& file : files) RecordFailure(file.file);
   };
   co_await ForEachConcurrently(files_by_target.size(), kConcurrentTargetCount, send_to_next_target);
 }
@@ -117,15 +123,19 @@ Task<Result<ServerId>> MarkReplicator::ChooseTarget(FileId file) {
   co_return ChooseMarkHolder(context_, **layout);
 }
 
-Task<Status> MarkReplicator::SendMarks(ServerId target, std::span<const FileId> files) {
+Task<Status> MarkReplicator::SendMarks(ServerId target, std::span<const FileMarks> files) {
   while (!files.empty()) {
     ReplicateMarksRequest request;
     for (std::size_t mark_count = 0; !files.empty() && mark_count < kMaxRequestMarkCount &&
                                      request.files.size() < kMaxReplicatedFileCount;
          files = files.subspan(1)) {
-      SF_CO_ASSIGN_OR_RETURN(FileState state, co_await context_.store.GetFileState(files.front()));
-      mark_count += state.marks.size();
-      if (!state.marks.empty()) request.files.push_back({files.front(), std::move(state.marks)});
+      FileMarks file = files.front();
+      if (file.marks.empty()) {
+        SF_CO_ASSIGN_OR_RETURN(FileState state, co_await context_.store.GetFileState(file.file));
+        file.marks = std::move(state.marks);
+      }
+      mark_count += file.marks.size();
+      if (!file.marks.empty()) request.files.push_back(std::move(file));
     }
     if (request.files.empty()) break;
     SF_CO_RETURN_IF_ERROR(co_await context_.peers.Call(target, request, kIndexCallTimeout));

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <map>
-#include <set>
+#include <span>
 
 #include "protocol/mark_messages.h"
 #include "redundancy/context.h"
@@ -15,29 +15,30 @@ class MarkReplicator {
  public:
   explicit MarkReplicator(RedundancyContext& context);
 
-  // Call before appending a client's marks. `holders` are the servers to which it sends them.
-  void NoteMarks(FileId file, const std::vector<Dependency>& holders);
+  // Call before appending a client's `update`. `holders` are the servers to which it sends the marks.
+  void NoteMarks(const UpdateFile& update, const std::vector<Dependency>& holders);
   // Whether marks that are older than the latest round may lack their copy. They must stay recent,
   // because a restart checks only the recent files.
   bool has_backlog() const { return has_backlog_; }
 
  private:
-  // The server that should have the file's marks, or kNoServer for any in another domain.
-  using PendingSet = std::set<std::pair<ServerId, FileId>>;
+  // By the server that should have the marks, or kNoServer for any in another domain. A state
+  // without marks stands for all marks of the file.
+  using PendingMap = std::map<std::pair<ServerId, FileId>, FileState>;
 
   Task<> Run();
-  void AddPendingFile(ServerId target, FileId file);
+  void AddPendingFile(ServerId target, FileId file, const FileState& state = {});
   // Continues the listing of the recent files, until it ends or `pending_` is half full.
   Task<Status> AddRecentFiles();
-  Task<> Replicate(PendingSet pending);
+  Task<> Replicate(PendingMap pending);
   // Returns kNoServer if the file needs no copy.
   Task<Result<ServerId>> ChooseTarget(FileId file);
-  Task<Status> SendMarks(ServerId target, std::span<const FileId> files);
+  Task<Status> SendMarks(ServerId target, std::span<const FileMarks> files);
   void RecordFailure(FileId file);
   Task<Result<EmptyReply>> HandleReplicate(ReplicateMarksRequest request);
 
   RedundancyContext& context_;
-  PendingSet pending_;
+  PendingMap pending_;
   // Set after a start, and after `pending_` has overflowed.
   std::optional<FileId> listing_cursor_ = 0;
   bool has_overflowed_ = false;

@@ -149,8 +149,8 @@ void RedundancyManager::NoteResentGroup(FileId file, const ParityGroup& group) {
   components_->tracker.NoteResentGroup(file, group.members.front().fragment.GetKey());
 }
 
-void RedundancyManager::NoteMarks(FileId file, const std::vector<Dependency>& holders) {
-  components_->mark_replicator.NoteMarks(file, holders);
+void RedundancyManager::NoteMarks(const UpdateFile& update, const std::vector<Dependency>& holders) {
+  components_->mark_replicator.NoteMarks(update, holders);
 }
 
 void RedundancyManager::NoteTruncate(FileId file) { components_->tracker.NoteTruncate(file); }

@@ -73,10 +73,10 @@ Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request, std::uint
     SF_CO_RETURN_IF_ERROR(context_.redundancy.CheckFence(dependency));
     SF_CO_RETURN_IF_ERROR(context_.redundancy.CheckDomains(request.domain_revision));
   }
-  context_.redundancy.NoteMarks(request.file, request.dependencies);
   const std::uint64_t end = std::ranges::max(request.marks, {}, &SizeMark::end).end;
-  Record record =
+  UpdateFile record =
       context_.MakeMarkRecord(request.file, std::move(request.marks), request.write_time_ns);
+  context_.redundancy.NoteMarks(record, request.dependencies);
   SF_CO_ASSIGN_OR_RETURN(const Commit commit,
                          co_await CommitChange(request.file, std::move(record)));
   SF_CO_RETURN_IF_ERROR(CheckCommit(commit));

@@ -1,3 +1,4 @@
+#include "simulation/cluster/store_contents.h"
 #include "simulation/scenario.h"
 
 // A write fails after one server has stored its size mark. A size query may skip that server.
@@ -43,9 +44,9 @@ TEST_F(UnreplicatedMarkTest, IsCopiedByItsServer) {
   ExpectSameSizeWithoutTheHome();
 }
 
-TEST_F(UnreplicatedMarkTest, IsCopiedToAnotherServerIfTheMirrorIsDown) {
-  mirror_.Kill();
-  scenario_.RunFor(30s);
+TEST_F(UnreplicatedMarkTest, IsCopiedToAnotherServerIfTheMirrorIsUnreachable) {
+  scenario_.fabric().Partition(home_.host(), mirror_.host());
+  scenario_.RunFor(2min);
   ExpectSameSizeWithoutTheHome();
 }
 
@@ -77,6 +78,22 @@ TEST_F(UnreplicatedMarkTest, IsCopiedAfterALongPartitionAndACrash) {
   ASSERT_TRUE(scenario_.RunUntilHealthy());
   scenario_.RunFor(3s);
   ExpectSameSizeWithoutTheHome();
+}
+
+// Each server has other marks of the file than its neighbors, which they do not need.
+TEST(MarkReplicationTest, AcknowledgedMarksCostNoFurtherRecord) {
+  Scenario scenario({});
+  scenario.RunFor(5s);
+  TrackedFile& file = scenario.CreateFile();
+  for (std::uint64_t index = 0; index < 4; ++index) scenario.Write(file, {index * kStripeSize, 1});
+  const auto list_states = [&] {
+    std::vector<FileState> states;
+    for (const FileRecords& records : ListAllRecords(scenario)) states.push_back(records.state);
+    return states;
+  };
+  const std::vector<FileState> expected_states = list_states();
+  scenario.RunFor(5s);
+  EXPECT_EQ(list_states(), expected_states);
 }
 
 }  // namespace
