@@ -44,18 +44,21 @@ void ServerLink::RecordChunk() {
 
 void ServerLink::BeginRequest() {
   if (request_count_++ > 0) return;
-  silence_start_time_ = loop_.Now();
+  probe_time_ = loop_.Now();
+  // Calls with short timeouts may follow each other while the server stays silent.
+  if (is_responsive_) silence_start_time_ = loop_.Now();
   if (!silence_timer_.is_pending()) CheckSilence();
 }
 
 void ServerLink::CheckSilence() {
   if (request_count_ == 0) return;
   const Duration interval = pool_.options().probe_interval;
-  if (loop_.Now() >= silence_start_time_ + interval) {
-    silence_start_time_ = loop_.Now();
+  probe_time_ = std::max(probe_time_, silence_start_time_);
+  if (loop_.Now() >= probe_time_ + interval) {
+    probe_time_ = loop_.Now();
     StartProbe();
   }
-  silence_timer_.StartAt(silence_start_time_ + interval, [this] { CheckSilence(); });
+  silence_timer_.StartAt(probe_time_ + interval, [this] { CheckSilence(); });
 }
 
 void ServerLink::RecordReply() {
@@ -88,21 +91,17 @@ void ServerLink::StartProbe() {
   if (!std::exchange(is_probing_, true)) probes_.Spawn(RunProbe());
 }
 
-Task<> ServerLink::ReportProbeTimeouts() {
-  for (;;) {
-    const std::uint64_t initial_reply_count = reply_count_;
-    co_await SleepFor(loop_, pool_.options().probe_interval);
-    if (reply_count_ == initial_reply_count) is_responsive_ = false;
-  }
-}
-
 // The server may have failed over, or moved to another host. Each interval counts separately,
 // because the server can answer an earlier request and then fail before it answers the probe.
-Task<> ServerLink::RefreshViewWhileSilent() {
-  for (;;) {
+Task<> ServerLink::WatchSilence() {
+  const Duration probe_interval = pool_.options().probe_interval;
+  const Duration interval = std::min(kHeartbeatInterval, probe_interval);
+  for (Duration silent_time{};;) {
     const std::uint64_t initial_reply_count = reply_count_;
-    co_await SleepFor(loop_, kHeartbeatInterval);
-    if (reply_count_ == initial_reply_count) pool_.RefreshView();
+    co_await SleepFor(loop_, interval);
+    silent_time = reply_count_ == initial_reply_count ? silent_time + interval : Duration();
+    if (silent_time >= probe_interval) is_responsive_ = false;
+    if (silent_time > Duration()) pool_.RefreshView();
   }
 }
 
@@ -113,8 +112,7 @@ Task<> ServerLink::RunProbe() {
   ping.Start();
   TaskScope watchers;
   watchers.Spawn(DisconnectIfDead(channel_, pool_.options().probe_interval));
-  watchers.Spawn(ReportProbeTimeouts());
-  watchers.Spawn(RefreshViewWhileSilent());
+  watchers.Spawn(WatchSilence());
   const Result<PingReply> reply = co_await ping;
   if (reply.ok()) {
     RecordReply();

@@ -37,6 +37,10 @@ class ServerLink {
   void EndRequest() { --request_count_; }
   void RecordReply();
   std::uint64_t reply_count() const { return reply_count_; }
+  // For how long the open requests have had no reply.
+  Duration GetSilenceDuration() const {
+    return request_count_ > 0 ? loop_.Now() - silence_start_time_ : Duration();
+  }
   // Returns the time of the next connection attempt, which all waiting requests share.
   TimePoint RecordConnectionFailure();
 
@@ -51,8 +55,7 @@ class ServerLink {
  private:
   void CheckSilence();
   Task<> RunProbe();
-  Task<> ReportProbeTimeouts();
-  Task<> RefreshViewWhileSilent();
+  Task<> WatchSilence();
   bool HasBacklog() const;
 
   ServerPool& pool_;
@@ -64,6 +67,7 @@ class ServerLink {
 
   std::size_t request_count_ = 0;
   TimePoint silence_start_time_;
+  TimePoint probe_time_;  // Of the latest probe that the silence has caused.
   bool is_responsive_ = true;
   int failure_count_ = 0;  // Since the last reply.
   TimePoint reconnect_time_;

@@ -39,7 +39,10 @@ Task<> ServerPool::RunRefresh() {
   while (std::exchange(is_refresh_requested_, false)) {
     const auto view = co_await meta_.GetView(Duration::zero(), loop_.Now() + kRefreshTimeout);
     // After a failure, the requests that still cannot connect ask again.
-    if (view.ok()) channels_.Update(*meta_.cached_view());
+    if (view.ok()) {
+      channels_.Update(*meta_.cached_view());
+      reachability_.Update(*meta_.cached_view());
+    }
     co_await SleepFor(loop_, AddJitter(loop_, kRefreshInterval));
   }
 }
@@ -52,6 +55,11 @@ ServerLink& ServerPool::GetLink(ServerId server) {
   ServerLink& link = links_.try_emplace(server, *this, server, channel).first->second;
   if (info == nullptr || !info->is_live) link.MarkUnresponsive();
   return link;
+}
+
+Duration ServerPool::GetSilenceDuration(ServerId server) const {
+  const auto link = links_.find(server);
+  return link != links_.end() ? link->second.GetSilenceDuration() : Duration();
 }
 
 bool ServerPool::IsPreferred(ServerId server) {

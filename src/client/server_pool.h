@@ -4,6 +4,7 @@
 
 #include "client/engine.h"
 #include "client/load_table.h"
+#include "client/reachability_check.h"
 #include "client/server_link.h"
 #include "meta_client/channel_table.h"
 #include "meta_client/meta_client.h"
@@ -31,6 +32,8 @@ class ServerPool {
   void RefreshView();
   const ClusterSettings& GetSettings() const { return meta_.cached_view()->settings; }
   ServerLink& GetLink(ServerId server);
+  // As for ServerLink. It creates no link.
+  Duration GetSilenceDuration(ServerId server) const;
 
   // Whether `server` has failed over to an acting owner, which stores nothing.
   bool IsActing(ServerId server) const { return meta_.cached_view()->IsActing(server); }
@@ -55,6 +58,7 @@ class ServerPool {
   LoadTable read_loads_;
   std::optional<Duration> commit_latency_;  // A moving average.
   std::map<ServerId, ServerLink> links_;
+  ReachabilityCheck reachability_{*this, meta_};
   bool is_refresh_requested_ = false;
   TaskScope refreshes_;
 };

@@ -5,6 +5,7 @@
 #include "meta/file_queries.h"
 #include "meta/registration.h"
 #include "meta/shard_moves.h"
+#include "meta/unfit_servers.h"
 
 namespace stripeflow::meta {
 namespace {
@@ -226,6 +227,7 @@ Task<Result<EmptyReply>> ShutDownServer(Operation& operation, const ShutDownRequ
       co_await PublishProgress(operation, request.server, request.incarnation, request.progress));
   record.is_live = false;
   record.is_expired = record.is_shut_down = true;
+  if (request.is_unfit) WriteUnfitServer(operation, request.server, {request.incarnation});
   WriteServer(operation, request.server, record);
   co_return EmptyReply();
 }
@@ -290,6 +292,7 @@ Task<Result<EmptyReply>> RemoveServer(Operation& operation, const RemoveServerRe
   WriteServer(operation, request.server, record);
   operation.Delete(kShards.GetKey(request.server));
   operation.Delete(kServerLeases.GetKey(request.server));
+  operation.Delete(kUnfitServers.GetKey(request.server));
   co_return EmptyReply();
 }
 

@@ -20,6 +20,7 @@
 #include "meta/request_expiry.h"
 #include "meta/service_metrics.h"
 #include "meta/session_manager.h"
+#include "meta/unfit_servers.h"
 #include "net/service.h"
 
 namespace stripeflow {
@@ -138,6 +139,9 @@ class RunningService final : public MetaService {
     RouteOperation<UpdateDomainRequest>("update_domain",
                                         std::bind_front(UpdateDomain, std::ref(views_)));
     RouteOperation<ReportSpaceRequest>("report_space", ReportSpace);
+    RouteOperation<ReportUnreachableRequest>(
+        "report_unreachable",
+        std::bind_front(ReportUnreachable, std::ref(views_), std::cref(runner_.loop())));
     RouteOperation<RemoveServerRequest>("remove_server", RemoveServer);
     Route<RegisterRequest>("register", std::bind_front(&Membership::Register, &membership_));
     Route<AcceptRestoreRequest>("accept_restore",

@@ -59,6 +59,7 @@ inline constexpr Table kServerLeases{"/stripeflow/progress/"};  // Server id: Se
 inline constexpr Table kShards{"/stripeflow/shard/"};           // Server id: ShardRecord.
 inline constexpr Table kDomains{"/stripeflow/domain/"};         // Server id: ServerDomain.
 inline constexpr Table kFullServers{"/stripeflow/full/"};       // Server id: Marker.
+inline constexpr Table kUnfitServers{"/stripeflow/unfit/"};     // Server id: UnfitRecord.
 inline constexpr Table kSessions{"/stripeflow/session/"};       // Session id: SessionRecord.
 inline constexpr Table kSessionLeases{"/stripeflow/lease/"};    // Session id: SessionLease.
 inline constexpr Table kOrphans{"/stripeflow/orphan/"};         // Session id, file id: Marker.
@@ -130,6 +131,13 @@ struct ShardRecord {
   Incarnation disk_incarnation = 0;
   std::int64_t failover_time_ns = 0;
   SF_FIELDS(state, disk_incarnation, failover_time_ns)
+};
+
+// See ServerInfo::unfit_revision. It has no meaning for later incarnations.
+struct UnfitRecord {
+  Incarnation incarnation = 0;
+  std::int64_t report_time_ns = 0;  // 0 if the server has given up its shard.
+  SF_FIELDS(incarnation, report_time_ns)
 };
 
 // Exists while the session is open.

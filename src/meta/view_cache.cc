@@ -33,7 +33,8 @@ Task<Status> ViewCache::Reload() {
                                    kShards.GetRange(),
                                    kDomains.GetRange(),
                                    {kDomainChangeKey},
-                                   kFullServers.GetRange()}};
+                                   kFullServers.GetRange(),
+                                   kUnfitServers.GetRange()}};
   SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(read));
   ClusterView view{.settings = settings(), .has_failover = view_->has_failover};
   std::map<ServerId, ShardState> shards;
@@ -61,6 +62,14 @@ Task<Status> ViewCache::Reload() {
                             .is_shut_down = record.is_shut_down,
                             .shard = shards[id],
                             .is_short_of_space = full_servers.contains(id)});
+  }
+  for (const KeyValue& entry : result.ranges[6].entries) {
+    SF_CO_ASSIGN_OR_RETURN(const UnfitRecord record, DecodeValue<UnfitRecord>(entry));
+    const auto server =
+        std::ranges::find(view.servers, kUnfitServers.ParseId(entry.key), &ServerInfo::id);
+    if (server != view.servers.end() && server->incarnation == record.incarnation) {
+      server->unfit_revision = entry.revision;
+    }
   }
   SF_CO_RETURN_IF_ERROR(AddDomains(result.ranges[3], result.ranges[4], view));
   view_ = std::make_shared<const ClusterView>(std::move(view));

@@ -95,10 +95,14 @@ struct ServerInfo {
   ShardState shard;
   // It has far less free space than the others, so new layouts leave it out if they can.
   bool is_short_of_space = false;
+  // Of the latest record that this incarnation has given up its shard, or that a client cannot
+  // reach it. Otherwise 0.
+  Revision unfit_revision = 0;
   ServerDomain domain;
   std::optional<DomainId> domain_id;  // Unset while any server has no domain name.
   SF_FIELDS(id, address, incarnation, is_live, is_degraded, needs_repair, is_draining,
-            expired_revision, is_shut_down, shard, is_short_of_space, domain, domain_id)
+            expired_revision, is_shut_down, shard, is_short_of_space, unfit_revision, domain,
+            domain_id)
 };
 
 struct ClusterView {
@@ -311,7 +315,18 @@ struct ShutDownRequest {
   ServerId server = 0;
   Incarnation incarnation = 0;
   ServerProgress progress;
-  SF_FIELDS(server, incarnation, progress)
+  bool is_unfit = false;  // The server gives up its shard, so no restart is waited for.
+  SF_FIELDS(server, incarnation, progress, is_unfit)
+};
+
+// From a client that gets answers from all other failure domains, but none from this live server.
+// The server gives up its shard if parity covers that. ENXIO if there is no such server.
+struct ReportUnreachableRequest {
+  static constexpr MessageType kType = 182;
+  using Reply = EmptyReply;
+  ServerId server = 0;
+  Incarnation incarnation = 0;
+  SF_FIELDS(server, incarnation)
 };
 
 struct ProgressBarrierReply {

@@ -1,6 +1,7 @@
 #include "protocol/shard_map.h"
 
 #include <map>
+#include <tuple>
 
 #include "base/mix_bits.h"
 
@@ -47,9 +48,11 @@ ServerId ChooseActingOwner(const ClusterView& view, ServerId shard) {
     if (server.IsActing() && server.expired_revision == 0)
       ++shard_counts[server.shard.acting_owner];
   }
-  // The hash spreads shards that expire together, and keeps the choice stable among views.
+  // The shard's own domain may be about to fail too. The hash spreads shards that expire together,
+  // and keeps the choice stable among views.
   const auto get_rank = [&](ServerId server) {
-    return std::pair(shard_counts[server], MixBits(std::uint64_t{shard} << 32U | server));
+    return std::tuple(view.AreLostTogether(server, shard), shard_counts[server],
+                      MixBits(std::uint64_t{shard} << 32U | server));
   };
   ServerId chosen = kNoServer;
   for (const ServerInfo& server : view.servers) {

@@ -26,7 +26,8 @@ MarkReplicator::MarkReplicator(RedundancyContext& context)
 
 void MarkReplicator::NoteMarks(const UpdateFile& update, const std::vector<Dependency>& holders) {
   for (const Dependency& holder : holders) {
-    if (holder.server != context_.server_id()) AddPendingFile(holder.server, update.file, update.update);
+    if (holder.server != context_.server_id())
+      AddPendingFile(holder.server, update.file, update.update);
   }
 }
 
@@ -88,7 +89,8 @@ Task<> MarkReplicator::Replicate(PendingMap pending) {
     const auto [target, file] = key;
     const ServerInfo* info = context_.peers.view().FindServer(target);
     const bool is_usable = info != nullptr && info->HasLiveDisk();
-    (is_usable ? files_by_target[target] : unassigned_files).push_back({file, std::move(state.marks)});
+    (is_usable ? files_by_target[target] : unassigned_files)
+        .push_back({file, std::move(state.marks)});
   }
   const auto assign_file = [&](std::size_t index) -> Task<> {
     FileMarks& file = unassigned_files[index];

@@ -15,7 +15,8 @@ class MarkReplicator {
  public:
   explicit MarkReplicator(RedundancyContext& context);
 
-  // Call before appending a client's `update`. `holders` are the servers to which it sends the marks.
+  // Call before appending a client's `update`. `holders` are the servers to which it sends the
+  // marks.
   void NoteMarks(const UpdateFile& update, const std::vector<Dependency>& holders);
   // Whether marks that are older than the latest round may lack their copy. They must stay recent,
   // because a restart checks only the recent files.

@@ -149,7 +149,8 @@ void RedundancyManager::NoteResentGroup(FileId file, const ParityGroup& group) {
   components_->tracker.NoteResentGroup(file, group.members.front().fragment.GetKey());
 }
 
-void RedundancyManager::NoteMarks(const UpdateFile& update, const std::vector<Dependency>& holders) {
+void RedundancyManager::NoteMarks(const UpdateFile& update,
+                                  const std::vector<Dependency>& holders) {
   components_->mark_replicator.NoteMarks(update, holders);
 }
 

@@ -99,7 +99,8 @@ class RedundancyManager {
   void NoteFragment(FileId file, const FragmentKey& key);
   // Call for a group that its writer may also have stored under another id.
   void NoteResentGroup(FileId file, const ParityGroup& group);
-  // Call before appending a client's `update`. `holders` are the servers to which it sends the marks.
+  // Call before appending a client's `update`. `holders` are the servers to which it sends the
+  // marks.
   void NoteMarks(const UpdateFile& update, const std::vector<Dependency>& holders);
   // Call after a truncate has committed.
   void NoteTruncate(FileId file);

@@ -27,7 +27,8 @@ ServerOptions MakeOwnerOptions(const ServerOptions& host, ServerId shard, std::s
 // A recalled shard waits for its disk's registration.
 Duration GetGracePeriod(const ServerInfo& server, const ClusterSettings& settings) {
   if (server.shard.is_recalled) return settings.GetLeaseDuration();
-  const bool may_restart = server.is_shut_down && !server.IsActing() && !server.shard.is_evacuating;
+  const bool may_restart = server.is_shut_down && !server.IsActing() &&
+                           !server.shard.is_evacuating && server.unfit_revision == 0;
   return may_restart ? kShutDownGracePeriod : 0s;
 }
 

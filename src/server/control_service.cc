@@ -30,9 +30,8 @@ void ControlService::RegisterHandler(
       });
 }
 
-ControlService::ControlService(const ServerContext& context, FileEventApplier& events,
-                               Function<LoadReport()> get_load)
-    : context_(context), events_(events), get_load_(std::move(get_load)) {
+ControlService::ControlService(const ServerContext& context, FileEventApplier& events)
+    : context_(context), events_(events) {
   RegisterHandler(&ControlService::GrantWriteVersion);
   RegisterHandler(&ControlService::GrantTruncateVersion);
   RegisterHandler(&ControlService::CommitMark);
@@ -84,7 +83,7 @@ Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request, std::uint
                                         session_id)) {
     co_await context_.size_watches.WaitForWatchers(request.file, session_id);
   }
-  co_return WriteAck{commit.position, commit.truncate_revision, get_load_()};
+  co_return WriteAck{commit.position, commit.truncate_revision, GetWriteLoad()};
 }
 
 Task<Result<EmptyReply>> ControlService::AnnounceTruncate(AnnounceTruncateRequest request,
@@ -110,7 +109,7 @@ Task<Result<WriteAck>> ControlService::CommitLocations(LocationRequest request) 
     appends.push_back(CommitLocation(request.file, std::move(location)));
   }
   const std::vector<Result<Commit>> commits = co_await WhenAll(std::move(appends));
-  WriteAck ack{.load = get_load_()};
+  WriteAck ack{.load = GetWriteLoad()};
   for (const Result<Commit>& commit : commits) {
     SF_CO_RETURN_IF_ERROR(CheckCommit(commit));
     ack.position = std::max(ack.position, commit->position);
@@ -130,26 +129,16 @@ Status ControlService::CheckLocation(const LocationRequest& request,
   return context_.redundancy.CheckLocation(request.file, location, request.home_incarnation);
 }
 
-Duration ControlService::GetLocationLatency() const {
-  constexpr Duration kMinIdleTime = 250ms;
-  const Duration idle_time = context_.loop.Now() - last_location_time_;
-  const bool is_idle =
-      pending_location_count_ == 0 && idle_time > std::max(kMinIdleTime, location_latency_);
-  return is_idle ? Duration() : location_latency_;
-}
-
 Task<Result<Commit>> ControlService::CommitLocation(FileId file, FragmentLocation location) {
   const TimePoint start_time = context_.loop.Now();
-  ++pending_location_count_;
-  const ScopeExit end_location([this] {
-    --pending_location_count_;
-    last_location_time_ = context_.loop.Now();
-  });
+  std::optional<Duration> latency;
+  context_.health.BeginLocation();
+  const ScopeExit end_location([&] { context_.health.EndLocation(latency); });
   Record record =
       PutFragment{file, {location.fragment, FragmentState::kRemote, location.delegate.server}};
   Result<Commit> commit = co_await CommitChange(file, std::move(record));
   if (commit.ok()) {
-    location_latency_ += (context_.loop.Now() - start_time - location_latency_) / 8;
+    latency = context_.loop.Now() - start_time;
     handed_off_size_ += location.fragment.GetSize();
     context_.redundancy.NoteFragment(file, location.fragment.GetKey());
   }

@@ -12,14 +12,10 @@ namespace stripeflow {
 // check verifies the lease after each has chosen its answer.
 class ControlService {
  public:
-  // Registers the handlers. `get_load` reports the load of the write flows.
-  ControlService(const ServerContext& context, FileEventApplier& events,
-                 Function<LoadReport()> get_load);
+  // Registers the handlers.
+  ControlService(const ServerContext& context, FileEventApplier& events);
 
   std::uint64_t handed_off_size() const { return handed_off_size_; }
-  // A moving average of the time that a location record takes to commit, or 0 while no call has
-  // recently waited for one.
-  Duration GetLocationLatency() const;
 
  private:
   // `method` may also take the id of the caller's session.
@@ -44,14 +40,11 @@ class ControlService {
   Task<Result<Commit>> CommitChange(FileId file, Record record);
   Status CheckLocation(const LocationRequest& request, const FragmentLocation& location) const;
   Task<Result<Commit>> CommitLocation(FileId file, FragmentLocation location);
+  LoadReport GetWriteLoad() const { return context_.health.writes().stragglers.GetReport(); }
 
   const ServerContext& context_;
   FileEventApplier& events_;
-  Function<LoadReport()> get_load_;
   std::uint64_t handed_off_size_ = 0;
-  Duration location_latency_{};
-  std::size_t pending_location_count_ = 0;
-  TimePoint last_location_time_;
   TaskScope commits_;
 };
 

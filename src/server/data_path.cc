@@ -8,7 +8,6 @@ namespace stripeflow {
 namespace {
 
 constexpr int kFloorUpdateCountPerLifetime = 16;
-constexpr Duration kMinPaceSettingLatency = 50ms;
 
 // The margin covers the error between a client's clock rate and the server's.
 Duration GetFloorDelay(const ClusterSettings& settings) {
@@ -41,15 +40,12 @@ DataPath::DataPath(const Dependencies& dependencies, const ServerOptions& option
       store_(dependencies.store),
       membership_(dependencies.membership),
       events_(dependencies.events),
-      has_been_absent_(options.absence_count != 0),
       versions_(loop_, registration.incarnation, store_.GetVariable(Variable::kVersionFloor),
                 GetFloorDelay(registration.view.settings)),
       changes_(loop_),
       size_watches_(loop_, dependencies.service),
       redundancy_(loop_, dependencies.network, dependencies.service, store_, dependencies.meta,
                   *this, MakeRedundancyOptions(options, registration), membership_.view()),
-      peer_loads_(loop_, dependencies.network, options.cluster_key, options.server_id,
-                  membership_.view()),
       context_{loop_,
                dependencies.service,
                store_,
@@ -59,13 +55,13 @@ DataPath::DataPath(const Dependencies& dependencies, const ServerOptions& option
                changes_,
                size_watches_,
                redundancy_,
-               peer_loads_,
+               dependencies.health,
                options.server_id,
                options.IsActing(),
                registration.view.settings.chunk_size},
       writes_(context_, options.flows, std::move(write_pool)),
       reads_(context_, options.flows),
-      control_(context_, events_, [this] { return writes_.scheduler().GetLoadReport(); }) {
+      control_(context_, events_) {
   RegisterSharedHandlers(dependencies.service);
   tasks_.Spawn(LogVersionFloor(registration.view.settings.GetVersionLifetime() /
                                kFloorUpdateCountPerLifetime));
@@ -104,23 +100,6 @@ Task<> DataPath::LogVersionFloor(Duration interval) {
     const Result<Commit> commit = co_await CommitRecord(loop_, store_, std::move(record));
     if (!commit.ok()) co_return;
   }
-}
-
-void DataPath::UpdatePeers(const ClusterView& view) {
-  redundancy_.UpdatePeers(view);
-  peer_loads_.UpdatePeers(view);
-}
-
-bool DataPath::SetsPace(Duration lateness) {
-  // Reads that wait for a catch-up do not count as load.
-  if (has_been_absent_ && !redundancy_.IsCaughtUp() && lateness > 2 * kMinPaceSettingLatency)
-    return true;
-  const bool is_write_slow = writes_.scheduler().GetLoadReport().IsSlow();
-  const Duration location_latency = is_write_slow ? control_.GetLocationLatency() : Duration();
-  if (!is_write_slow && !reads_.scheduler().GetLoadReport().IsSlow()) return false;
-  const std::optional<Load> peers =
-      peer_loads_.MakeSource(is_write_slow ? &PingReply::write_load : &PingReply::read_load)();
-  return peers && lateness + location_latency > 2 * peers->delay + kMinPaceSettingLatency;
 }
 
 void DataPath::CollectMetrics(ServerMetrics& metrics) const {

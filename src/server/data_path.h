@@ -20,21 +20,20 @@ class DataPath final : private RedundancyHost {
     MetaClient& meta;
     Membership& membership;
     FileEventApplier& events;
+    HealthMonitor& health;
   };
 
   // Registers the handlers of every data message and starts the background work.
   DataPath(const Dependencies& dependencies, const ServerOptions& options,
            const RegisterReply& registration, std::shared_ptr<BufferPool> write_pool);
 
-  void UpdatePeers(const ClusterView& view);
+  void UpdatePeers(const ClusterView& view) { redundancy_.UpdatePeers(view); }
   void NoteTruncate(FileId file) {
     changes_.RecordChange(file);
     changes_.RevokeLeases(file);
     redundancy_.NoteTruncate(file);
   }
-  // Whether this server is slow, and its event loop's `lateness` or its location records take much
-  // longer than a whole flow takes at its peers.
-  bool SetsPace(Duration lateness);
+  bool IsCaughtUp() const { return redundancy_.IsCaughtUp(); }
   // Fills in the flow, handoff and redundancy fields.
   void CollectMetrics(ServerMetrics& metrics) const;
 
@@ -55,12 +54,10 @@ class DataPath final : private RedundancyHost {
   Store& store_;
   Membership& membership_;
   FileEventApplier& events_;
-  const bool has_been_absent_;
   VersionAuthority versions_;
   ChangeTable changes_;
   SizeWatchTable size_watches_;
   RedundancyManager redundancy_;
-  PeerLoadSampler peer_loads_;
   const ServerContext context_;
   WriteService writes_;
   ReadService reads_;

@@ -44,8 +44,7 @@ bool FlowScheduler::ServiceOrder::operator()(const Flow* left, const Flow* right
 }
 
 FlowScheduler::FlowScheduler(EventLoop& loop, const FlowOptions& options, std::size_t pool_size,
-                             std::size_t buffer_size, StallHandler on_stall,
-                             StragglerDetector::PeerLoadSource get_peer_load)
+                             std::size_t buffer_size, StallHandler on_stall, FlowHealth& health)
     : loop_(loop),
       options_(options),
       buffer_size_(buffer_size),
@@ -54,8 +53,8 @@ FlowScheduler::FlowScheduler(EventLoop& loop, const FlowOptions& options, std::s
       reserved_count_(buffer_count_ / 8),
       session_buffer_limit_(std::max(buffer_count_ / 4, 1U)),
       ring_depth_(std::min(options.ring_depth, session_buffer_limit_)),
-      load_(loop, buffer_size),
-      stragglers_(loop, load_, std::move(get_peer_load)),
+      load_(health.load),
+      stragglers_(health.stragglers),
       backlog_(loop),
       scan_timer_(loop) {}
 

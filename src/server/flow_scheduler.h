@@ -8,8 +8,8 @@
 #include "protocol/status_messages.h"
 #include "server/backlog_limiter.h"
 #include "server/flow.h"
+#include "server/health_monitor.h"
 #include "server/server_options.h"
-#include "server/straggler_detector.h"
 
 namespace stripeflow {
 
@@ -22,8 +22,7 @@ class FlowScheduler {
   using StallHandler = Function<void(FlowPeer&)>;
 
   FlowScheduler(EventLoop& loop, const FlowOptions& options, std::size_t pool_size,
-                std::size_t buffer_size, StallHandler on_stall,
-                StragglerDetector::PeerLoadSource get_peer_load);
+                std::size_t buffer_size, StallHandler on_stall, FlowHealth& health);
   ~FlowScheduler();
 
   // Admits `flow`, or answers Busy or Bypass. A stream id that is in use closes the session.
@@ -107,8 +106,8 @@ class FlowScheduler {
   bool is_pool_exhausted_ = false;
   Duration mean_peer_delay_{};
 
-  LoadMeter load_;
-  StragglerDetector stragglers_;
+  LoadMeter& load_;
+  StragglerDetector& stragglers_;
   BacklogLimiter backlog_;
   FlowStatus counters_;
   LatencyBuckets latencies_;

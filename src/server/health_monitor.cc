@@ -4,36 +4,79 @@ namespace stripeflow {
 namespace {
 
 constexpr int kSampleCountPerTimeout = 20;
+constexpr Duration kMinBottleneckLatency = 50ms;
+constexpr Duration kMinLocationIdleTime = 250ms;
 
 }  // namespace
 
-HealthMonitor::HealthMonitor(EventLoop& loop, Store& store, Duration timeout, PaceCheck sets_pace,
-                             Callback on_sample)
+HealthMonitor::HealthMonitor(EventLoop& loop, Network& network, Store& store,
+                             const ClusterView& view, Options options)
     : loop_(loop),
       store_(store),
-      interval_(timeout / kSampleCountPerTimeout),
-      sets_pace_(std::move(sets_pace)),
-      on_sample_(std::move(on_sample)) {
+      options_(std::move(options)),
+      timeout_(view.settings.GetLeaseDuration()),
+      peer_loads_(loop, network, options_.cluster_key, options_.server_id, view),
+      writes_(loop, view.settings.chunk_size, peer_loads_.MakeSource(&PingReply::write_load)),
+      reads_(loop, view.settings.chunk_size, peer_loads_.MakeSource(&PingReply::read_load)) {
   tasks_.Spawn(Run());
 }
 
 Health HealthMonitor::GetHealth() const {
   const bool is_hung = std::max(write_stall_count_, read_stall_count_) >= kSampleCountPerTimeout;
   if (is_hung) return Health::kDiskHung;
-  return crawl_time_ >= kSampleCountPerTimeout * interval_ ? Health::kCrawling : Health::kGood;
+  if (loop_.Now() < unreachable_end_time_) return Health::kUnreachable;
+  if (crawl_time_ >= timeout_) return Health::kCrawling;
+  return writes_.stragglers.IsSlow() || reads_.stragglers.IsSlow() ? Health::kSlow : Health::kGood;
+}
+
+// Clients repeat their reports, so each counts only briefly.
+void HealthMonitor::UpdateView(const ClusterView& view) {
+  peer_loads_.UpdatePeers(view);
+  const ServerInfo* self = view.FindServer(options_.server_id);
+  if (self == nullptr || self->unfit_revision <= unfit_revision_) return;
+  unfit_revision_ = self->unfit_revision;
+  // The client's probes may have begun before this server could answer them.
+  if (serving_start_time_ && loop_.Now() >= *serving_start_time_ + timeout_ / 2 &&
+      !options_.is_refusing()) {
+    unreachable_end_time_ = loop_.Now() + timeout_ / 4;
+  }
+}
+
+void HealthMonitor::EndLocation(std::optional<Duration> latency) {
+  --pending_location_count_;
+  last_location_time_ = loop_.Now();
+  if (latency) location_latency_ += (*latency - location_latency_) / 8;
+}
+
+Duration HealthMonitor::GetLocationLatency() const {
+  const Duration idle_time = loop_.Now() - last_location_time_;
+  const bool is_idle =
+      pending_location_count_ == 0 && idle_time > std::max(kMinLocationIdleTime, location_latency_);
+  return is_idle ? Duration() : location_latency_;
+}
+
+bool HealthMonitor::IsBottleneck(Duration lateness) {
+  if (lateness > 2 * kMinBottleneckLatency && options_.is_returning()) return true;
+  const bool is_write_slow = writes_.stragglers.IsSlow();
+  if (!is_write_slow && !reads_.stragglers.IsSlow()) return false;
+  const Duration latency = lateness + (is_write_slow ? GetLocationLatency() : Duration());
+  const std::optional<Load> peers =
+      peer_loads_.MakeSource(is_write_slow ? &PingReply::write_load : &PingReply::read_load)();
+  return peers && latency > 2 * peers->delay + kMinBottleneckLatency;
 }
 
 Task<> HealthMonitor::Run() {
+  const Duration interval = timeout_ / kSampleCountPerTimeout;
   while (true) {
-    const TimePoint due_time = loop_.Now() + interval_;
+    const TimePoint due_time = loop_.Now() + interval;
     co_await SleepUntil(loop_, due_time);
     const Duration lateness = loop_.Now() - due_time;
     // A starved process takes few samples, but one pause must not be enough.
-    const Duration weight = interval_ + std::min(lateness, 4 * interval_);
-    crawl_time_ = std::clamp(crawl_time_ + (sets_pace_(lateness) ? weight : -weight),
-                             Duration::zero(), kSampleCountPerTimeout * interval_);
+    const Duration weight = interval + std::min(lateness, 4 * interval);
+    crawl_time_ = std::clamp(crawl_time_ + (IsBottleneck(lateness) ? weight : -weight),
+                             Duration::zero(), timeout_);
     SampleDisk();
-    on_sample_();
+    options_.on_sample();
   }
 }
 

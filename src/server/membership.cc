@@ -84,8 +84,8 @@ Task<> Membership::RefreshWitness() {
   if (reply.ok()) witness_.NoteReply(*reply);
 }
 
-Task<Status> Membership::ShutDown() {
-  const ShutDownRequest request{server_id_, incarnation_, GetProgress()};
+Task<Status> Membership::ShutDown(bool is_unfit) {
+  const ShutDownRequest request{server_id_, incarnation_, GetProgress(), is_unfit};
   co_return (co_await meta_.Call(request, loop_.Now() + kShutDownTimeout)).status();
 }
 

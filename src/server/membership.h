@@ -28,7 +28,7 @@ class Membership {
   // Stores the evidence of the last changes to etcd, if it answers. Call it before Store::Close.
   Task<> RefreshWitness();
   // Publishes the end of the log. Call it after Store::Close.
-  Task<Status> ShutDown();
+  Task<Status> ShutDown(bool is_unfit);
 
  private:
   Task<Status> SendHeartbeat(bool is_recovered);

@@ -17,7 +17,7 @@ ReadService::ReadService(const ServerContext& context, const FlowOptions& option
     : resources_{.context = context,
                  .scheduler = FlowScheduler(context.loop, options, options.read_pool_size,
                                             context.chunk_size, CloseStalledReader,
-                                            context.peer_loads.MakeSource(&PingReply::read_load))} {
+                                            context.health.reads())} {
   context.service.HandleFrames(
       ReadRequest::kType,
       [this](const SessionPtr& session, const Frame& frame) { OpenFlow(session, frame); });

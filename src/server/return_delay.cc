@@ -30,13 +30,13 @@ Task<> WaitBeforeReturn(MetaClient& meta, Network& network, const ServerOptions&
     const Duration lease_duration = (*view)->settings.GetLeaseDuration();
     const StatusRequest request;
     const Result<ServerStatus> status = co_await channel.Call(request, loop.Now() + lease_duration);
-    if (status.ok()) {
-      const std::uint64_t count = status->reads.completed_count + status->handoff.handed_off_bytes;
-      if (std::exchange(activity_count, count) != count) activity_time = loop.Now();
-    }
-    const int factor = 1 << std::min(options.absence_count, kMaxDoublingCount);
-    if (loop.Now() - activity_time > kMinIdleLeaseCount * lease_duration ||
-        loop.Now() - start_time > factor * kFirstAbsenceLeaseCount * lease_duration) {
+    if (!status.ok()) continue;
+    const std::uint64_t count = status->reads.completed_count + status->handoff.handed_off_bytes;
+    if (std::exchange(activity_count, count) != count) activity_time = loop.Now();
+    const Duration unit =
+        lease_duration * (1 << std::min(options.absence_count, kMaxDoublingCount));
+    if (loop.Now() - activity_time > kMinIdleLeaseCount * unit ||
+        loop.Now() - start_time > kFirstAbsenceLeaseCount * unit) {
       co_return;
     }
   }

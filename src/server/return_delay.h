@@ -5,9 +5,10 @@
 
 namespace stripeflow {
 
-// For a server that has given up its shard because it was too slow. Only load shows whether it has
-// recovered, and each attempt slows a job down. So this waits until clients have left the shard
-// idle, or for a time that doubles with each absence. It returns at once if the disk is needed.
+// For a server that has given up its shard because it was too slow or unreachable. Only load shows
+// whether it has recovered, and each attempt delays a job. So this waits until clients have left
+// the shard idle, or for a longer time. Both times double with each absence, and count only once
+// the server reaches its acting owner. It returns at once if the disk is needed.
 Task<> WaitBeforeReturn(MetaClient& meta, Network& network, const ServerOptions& options);
 
 }  // namespace stripeflow

@@ -4,8 +4,8 @@
 #include "redundancy/redundancy_manager.h"
 #include "server/change_table.h"
 #include "server/file_event_applier.h"
+#include "server/health_monitor.h"
 #include "server/lease.h"
-#include "server/peer_load_sampler.h"
 #include "server/size_watch_table.h"
 #include "server/version_authority.h"
 #include "store/store.h"
@@ -23,7 +23,7 @@ struct ServerContext {
   ChangeTable& changes;
   SizeWatchTable& size_watches;
   RedundancyManager& redundancy;
-  PeerLoadSampler& peer_loads;
+  HealthMonitor& health;
   ServerId server_id = 0;
   bool is_acting = false;  // See ServerOptions::acting_owner.
   std::size_t chunk_size = 0;

@@ -135,17 +135,24 @@ class StorageServer::Implementation {
     });
     membership_.emplace(*meta_, store_, *events_, options_.server_id, registration,
                         [this](const ClusterView& view) { HandleView(view); });
-    if (!options_.IsActing()) {
-      health_.emplace(
-          loop_, store_, registration.view.settings.GetLeaseDuration(),
-          [this](Duration lateness) { return data_path_ && data_path_->SetsPace(lateness); },
-          [this] { GiveUpShardIfUnfit(); });
-    }
+    health_.emplace(loop_, network_, store_, registration.view, MakeHealthOptions());
     HandleView(registration.view);
+  }
+
+  HealthMonitor::Options MakeHealthOptions() {
+    return {.server_id = options_.server_id,
+            .cluster_key = options_.cluster_key,
+            .is_returning =
+                [this] {
+                  return options_.absence_count != 0 && data_path_ && !data_path_->IsCaughtUp();
+                },
+            .is_refusing = [this] { return service_ && !service_->GetRecentRefusal().ok(); },
+            .on_sample = [this] { GiveUpShardIfUnfit(); }};
   }
 
   void HandleView(const ClusterView& view) {
     if (host_) host_->on_view(view);
+    health_->UpdateView(view);
     if (data_path_) data_path_->UpdatePeers(view);
     if (!options_.IsActing()) return acting_owners_.UpdateView(view, *service_);
     const ServerInfo* self = view.FindServer(options_.server_id);
@@ -154,16 +161,23 @@ class StorageServer::Implementation {
 
   void GiveUpShardIfUnfit() {
     const ServerId id = options_.server_id;
-    if (end_state_ || !membership_->lease().IsValid() || !CanFailOver(membership_->view(), id))
+    const ClusterView& view = membership_->view();
+    if (options_.IsActing() || end_state_ || !membership_->lease().IsValid() ||
+        !CanFailOver(view, id)) {
       return;
-    if (health_->GetHealth() == Health::kDiskHung) {
+    }
+    const Health health = health_->GetHealth();
+    if (health == Health::kDiskHung) {
       End(MakeError(kShardMovedError, "the disk has made no progress for {} ms",
-                    membership_->view().settings.lease_duration_ms));
-    } else if (health_->GetHealth() == Health::kCrawling &&
-               !IsOtherServerRepairing(membership_->view(), id)) {
-      was_crawling_ = true;
+                    view.settings.lease_duration_ms));
+    } else if (health == Health::kUnreachable) {
+      delays_return_ = true;
+      End(MakeError(kShardMovedError, "a client that reaches the other servers cannot reach {}",
+                    view.FindServer(id)->address));
+    } else if (health == Health::kCrawling && !IsOtherServerRepairing(view, id)) {
+      delays_return_ = true;
       End(MakeError(kShardMovedError, "it is too slow for handoff to hide"));
-    } else if (IsDiskWithdrawn(membership_->view(), id)) {
+    } else if (IsDiskWithdrawn(view, id)) {
       End(MakeError(kShardMovedError, "the server is being drained"));
     }
   }
@@ -172,9 +186,9 @@ class StorageServer::Implementation {
   // published position covers every acknowledged record, so the store need not be closed.
   Task<Status> Withdraw(Status reason) {
     spdlog::warn("server {}: gives up its shard: {}", options_.server_id, reason.message());
-    std::ignore = co_await membership_->ShutDown();
+    std::ignore = co_await membership_->ShutDown(/*is_unfit=*/true);
     TaskScope wait;
-    if (was_crawling_) wait.Spawn(WaitBeforeReturn(*meta_, network_, options_));
+    if (delays_return_) wait.Spawn(WaitBeforeReturn(*meta_, network_, options_));
     while (end_state_ == ServerState::kWithdrawn &&
            (wait.size() != 0 || health_->GetHealth() == Health::kDiskHung)) {
       co_await SleepFor(loop_, kHeartbeatInterval / 4);
@@ -195,10 +209,11 @@ class StorageServer::Implementation {
     }
     // The read leases of the previous incarnation are unknown.
     if (incarnation_ > 1) co_await SleepUntil(loop_, lease_expiry);
-    data_path_.emplace(
-        DataPath::Dependencies{network_, *service_, store_, *meta_, *membership_, *events_},
-        options_, registration, std::move(pool));
+    data_path_.emplace(DataPath::Dependencies{network_, *service_, store_, *meta_, *membership_,
+                                              *events_, *health_},
+                       options_, registration, std::move(pool));
     service_->SetIdentity({options_.server_id, incarnation_});
+    health_->StartServing();
     spdlog::info("server {}: serving on {} as incarnation {}", options_.server_id,
                  service_->GetAddress(), incarnation_);
     co_return Status();
@@ -208,7 +223,7 @@ class StorageServer::Implementation {
     if (!membership_) co_return Status();
     co_await membership_->RefreshWitness();
     SF_CO_RETURN_IF_ERROR(co_await store_.Close());
-    const Status status = co_await membership_->ShutDown();
+    const Status status = co_await membership_->ShutDown(/*is_unfit=*/false);
     if (!status.ok()) {
       spdlog::warn("server {}: the next start will count as unclean: {}", options_.server_id,
                    status.message());
@@ -238,7 +253,7 @@ class StorageServer::Implementation {
   const TimePoint start_time_;
   Incarnation incarnation_ = 0;
   std::optional<ServerState> end_state_;
-  bool was_crawling_ = false;
+  bool delays_return_ = false;
   Promise<Status> outcome_;
   ActingOwners acting_owners_;
 

@@ -38,6 +38,7 @@ class StragglerDetector {
   bool IsBacklogExcessive() const;
   // Whether most of the backlog has lately been on the link rather than at the disk.
   bool IsLimitedByLink() const { return 2 * mean_in_transit_count_ > mean_used_count_; }
+  bool IsSlow() const { return clock_.Now() < slow_end_time_; }
   LoadReport GetReport() const;
 
  private:
@@ -52,7 +53,6 @@ class StragglerDetector {
     TimePoint update_time_;
   };
 
-  bool IsSlow() const { return clock_.Now() < slow_end_time_; }
   // Returns whether the load of the peers is known.
   bool UpdatePeerLoad();
   // `fraction` is this server's rate over that of its peers.

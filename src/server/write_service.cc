@@ -7,8 +7,7 @@ WriteService::WriteService(const ServerContext& context, const FlowOptions& opti
     : resources_{context, std::move(pool),
                  FlowScheduler(
                      context.loop, options, options.write_pool_size, context.chunk_size,
-                     [this](FlowPeer& peer) { RevokeCredits(peer); },
-                     context.peer_loads.MakeSource(&PingReply::write_load))} {
+                     [this](FlowPeer& peer) { RevokeCredits(peer); }, context.health.writes())} {
   context.service.HandleFrames(
       WriteRequest::kType,
       [this](const SessionPtr& session, const Frame& frame) { OpenFlow(session, frame); });

@@ -189,6 +189,91 @@ TEST_F(FailoverTest, ServerWithoutMetadataServiceLosesItsClients) {
   ExpectAllCallsSucceed();
 }
 
+class UnreachableServerTest : public FailoverTest {
+ protected:
+  void PartitionFromClients(ServerId id) {
+    for (const auto& client : scenario_->clients()) {
+      scenario_->fabric().PartitionOneWay(client->host(), GetServer(id).host());
+    }
+  }
+  void PartitionFromServers(ServerId id) {
+    for (const auto& server : scenario_->servers()) {
+      if (server->id() != id) scenario_->fabric().Partition(server->host(), GetServer(id).host());
+    }
+  }
+  Incarnation GetIncarnation(ServerId id) {
+    return scenario_->GetView().FindServer(id)->incarnation;
+  }
+};
+
+TEST_F(UnreachableServerTest, GivesUpItsShardUntilThePartitionHasEnded) {
+  config_.lease_duration = 10s;
+  ExpectOneLeaseOfDelay([&] { PartitionFromClients(1); });
+  scenario_->fabric().HealAll();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  ExpectAllCallsSucceed();
+  EXPECT_EQ(GetIncarnation(1), 3);
+}
+
+TEST_F(UnreachableServerTest, FailsNoCallOfOneClientThoughItKeepsReturning) {
+  Start(kNeverRebuilds);
+  scenario_->fabric().Partition(scenario_->clients()[1]->host(), GetServer(1).host());
+  for (int round = 0; round < 3; ++round) {
+    ExpectAllCallsSucceed();
+    EXPECT_TRUE(IsActing(1));
+    ASSERT_TRUE(scenario_->RunUntilHealthy());
+  }
+}
+
+TEST_F(UnreachableServerTest, IsRebuiltIfItReachesOnlyTheMetadataService) {
+  Start(/*rebuild_delay=*/3min);
+  PartitionFromClients(1);
+  PartitionFromServers(1);
+  ExpectAllCallsSucceed();
+  WaitForRebuild(1);
+  scenario_->RunFor(10min);
+  EXPECT_EQ(GetIncarnation(1), 2);
+}
+
+TEST_F(UnreachableServerTest, HostWithTwoDisksGivesUpBothShards) {
+  config_.server_count = 8;
+  config_.domain_count = 4;
+  Start(kNeverRebuilds);
+  ASSERT_TRUE(scenario_->RunUntilDomainsAreProtected());
+  for (const ServerId id : {1, 5}) PartitionFromClients(id);
+  ExpectAllCallsSucceed();
+}
+
+TEST_F(UnreachableServerTest, CallsWithShortTimeoutsAddUp) {
+  config_.lease_duration = 10s;
+  Start(kNeverRebuilds);
+  PartitionFromClients(1);
+  for (int attempt = 0;
+       !scenario_->Run(scenario_->client().Write(*file_, {kWholeFile}, 4s)).ok();) {
+    ASSERT_LT(++attempt, 6);
+  }
+}
+
+TEST_F(UnreachableServerTest, ClientThatMissesTwoDomainsMovesNoShard) {
+  Start(kNeverRebuilds);
+  for (const ServerId id : {1, 2}) PartitionFromClients(id);
+  ExpectReadToTimeOut();
+  for (const ServerId id : {1, 2}) EXPECT_EQ(GetIncarnation(id), 1);
+}
+
+TEST_F(UnreachableServerTest, PartitionOfLessThanALeaseMovesNoShard) {
+  config_.lease_duration = 10s;
+  Start(kNeverRebuilds);
+  PartitionFromClients(1);
+  const auto write =
+      scenario_->Start(scenario_->client().Write(*file_, {kWholeFile}, kLongTimeout));
+  scenario_->RunFor(6s);
+  scenario_->fabric().HealAll();
+  SF_EXPECT_OK(scenario_->Wait(write));
+  scenario_->RunFor(1min);
+  EXPECT_EQ(GetIncarnation(1), 1);
+}
+
 TEST_F(FailoverTest, ClientFollowsAServerThatFailsBetweenAReplyAndItsProbe) {
   config_.lease_duration = 10s;
   config_.engine.avoids_stragglers = false;
