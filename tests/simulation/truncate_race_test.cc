@@ -53,6 +53,7 @@ TEST_P(TruncateRaceTest, TruncateFinishesWhileTheFileIsWrittenContinuously) {
 }
 
 TEST_P(TruncateRaceTest, TruncateThatWaitsForAServerDelaysNoWriteToTheOthers) {
+  config_.has_failover = false;  // Otherwise the truncate would stop waiting.
   Scenario scenario(config_);
   TrackedFile& file = scenario.CreateFile();
   scenario.fabric().Partition("client0", scenario.GetHome(file, kSecondWrite.offset).host());
