@@ -10,10 +10,10 @@ namespace {
 
 constexpr std::uint64_t kMaxSmallWriteSize = 128 * kKiB;
 constexpr Duration kSampleInterval = 20ms;
-// A write passes its loop five times, and waits there each time, so the loops must not be busy.
-constexpr double kMaxUtilization = 0.7;
+// A write passes its loop five times, and waits there each time, so no loop may be saturated.
+constexpr double kMaxUtilization = 0.85;
 // A loop with fewer writes spends more on each, so the count falls only with a margin.
-constexpr double kMaxUtilizationAfterRemoval = 0.55;
+constexpr double kMaxUtilizationAfterRemoval = 0.7;
 // Fewer writers for each loop would rarely share a group.
 constexpr std::size_t kMinWriterCountPerLoop = 8;
 
