@@ -40,10 +40,13 @@ Status MakeMovedError(const DataAddress& address) {
                    address.generation);
 }
 
-std::shared_ptr<ReadCache> MakeCache(const StoreOptions& options) {
+std::shared_ptr<ReadCache> MakeCache(const StoreOptions& options, const SegmentTable& segments) {
   const std::size_t slot_size = RoundUp(options.chunk_size, kBlockSize);
-  return std::make_shared<ReadCache>(slot_size,
-                                     std::max(options.read_cache_size / slot_size, kMinSlotCount));
+  return std::make_shared<ReadCache>(
+      slot_size, std::max(options.read_cache_size / slot_size, kMinSlotCount),
+      [&segments](const ReadCache::Slot& slot) {
+        return segments.GetLiveSize({slot.segment, slot.start.generation}) == 0;
+      });
 }
 
 }  // namespace
@@ -102,7 +105,7 @@ LogReader::LogReader(EventLoop& loop, LogDevice& device, const LogGeometry& geom
       scheduler_(device.scheduler()),
       geometry_(geometry),
       segments_(segments),
-      cache_(MakeCache(options)),
+      cache_(MakeCache(options, segments)),
       background_reads_(loop, kMaxBackgroundReadCount),
       idle_timer_(loop) {}
 
@@ -391,7 +394,7 @@ void LogReader::StartRead(const DataAddress& address, Range range, std::uint32_t
   for (std::uint32_t offset = range.begin; offset < range.end; offset = slots.back()->end()) {
     const std::uint32_t lead_size = offset < anchor ? (anchor - offset) % slot_size : 0;
     const std::uint32_t size = std::min(lead_size != 0 ? lead_size : slot_size, range.end - offset);
-    slots.push_back(&cache_->Insert({address.generation, offset}, size));
+    slots.push_back(&cache_->Insert(address.segment, {address.generation, offset}, size));
     buffers.push_back(slots.back()->bytes());
   }
   const std::uint32_t size = range.end - range.begin;

@@ -31,17 +31,21 @@ std::uint32_t ReadCache::FindPreviousEnd(LogOffset position) const {
   return previous.start.generation == position.generation ? previous.end() : 0;
 }
 
-ReadCache::Slot& ReadCache::Insert(LogOffset start, std::uint32_t size) {
+ReadCache::Slot& ReadCache::Insert(std::uint32_t segment, LogOffset start, std::uint32_t size) {
   SF_CHECK(size <= slot_size_ && pinned_.size() < slot_count_);
   const bool is_full =
       pinned_.size() + reserved_.size() + prefetched_.size() + delivered_.size() == slot_count_;
   if (delivered_.size() > slot_count_ / kDeliveredDivisor) {
-    Evict(delivered_);
+    Evict(delivered_.front());
   } else if (is_full) {
-    Evict(!prefetched_.empty() ? prefetched_ : !delivered_.empty() ? delivered_ : reserved_);
+    Evict((!prefetched_.empty()  ? prefetched_
+           : !delivered_.empty() ? delivered_
+                                 : reserved_)
+              .front());
   }
   Slot& slot = pinned_.emplace_back();
   slot.start = start;
+  slot.segment = segment;
   slot.unread_size = slot.size = size;
   slot.buffer = TakeBuffer();
   slot.pin_count = 1;
@@ -60,6 +64,7 @@ std::size_t ReadCache::CountNeededSlots(TimePoint now) {
 }
 
 std::byte* ReadCache::TakeBuffer() {
+  if (free_buffers_.empty()) EvictObsoleteSlots();
   if (free_buffers_.empty()) {
     const std::size_t count = std::min(DivideRoundingUp(kHugePageSize, slot_size_), slot_count_);
     slabs_.push_back(BlockBuffer::AllocateOnHugePages(count * slot_size_));
@@ -72,10 +77,19 @@ std::byte* ReadCache::TakeBuffer() {
   return buffer;
 }
 
-void ReadCache::Evict(std::list<Slot>& list) {
-  free_buffers_.push_back(list.front().buffer);
-  index_.erase(list.front().start);
-  list.pop_front();
+void ReadCache::Evict(Slot& slot) {
+  free_buffers_.push_back(slot.buffer);
+  index_.erase(slot.start);
+  slot.list->erase(slot.position);
+}
+
+void ReadCache::EvictObsoleteSlots() {
+  for (std::list<Slot>* list : {&prefetched_, &delivered_}) {
+    for (auto next = list->begin(); next != list->end();) {
+      Slot& slot = *next++;
+      if (is_obsolete_(slot)) Evict(slot);
+    }
+  }
 }
 
 void ReadCache::MoveTo(std::list<Slot>& list, Slot& slot) {
@@ -115,9 +129,9 @@ void ReadCache::Invalidate(Slot& slot) {
 }
 
 void ReadCache::Clear() {
-  while (!reserved_.empty()) Evict(reserved_);
-  while (!prefetched_.empty()) Evict(prefetched_);
-  while (!delivered_.empty()) Evict(delivered_);
+  while (!reserved_.empty()) Evict(reserved_.front());
+  while (!prefetched_.empty()) Evict(prefetched_.front());
+  while (!delivered_.empty()) Evict(delivered_.front());
   if (!pinned_.empty()) return;
   free_buffers_.clear();
   slabs_.clear();

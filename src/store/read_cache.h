@@ -29,6 +29,7 @@ class ReadCache {
  public:
   struct Slot {
     LogOffset start;
+    std::uint32_t segment = 0;
     std::uint32_t size = 0;
     // The bytes that no reader has asked for yet.
     std::uint32_t unread_size = 0;
@@ -52,8 +53,9 @@ class ReadCache {
     std::list<Slot>::iterator position;
   };
 
-  ReadCache(std::size_t slot_size, std::size_t slot_count)
-      : slot_size_(slot_size), slot_count_(slot_count) {}
+  // Insert reuses the slots that `is_obsolete` selects before it allocates memory.
+  ReadCache(std::size_t slot_size, std::size_t slot_count, Function<bool(const Slot&)> is_obsolete)
+      : slot_size_(slot_size), slot_count_(slot_count), is_obsolete_(std::move(is_obsolete)) {}
 
   std::size_t slot_size() const { return slot_size_; }
   std::size_t slot_count() const { return slot_count_; }
@@ -66,7 +68,7 @@ class ReadCache {
   // The end of the last slot of the same generation that starts before `position`, or 0.
   std::uint32_t FindPreviousEnd(LogOffset position) const;
   // Adds a pinned, loading slot for a range that is not cached. Not all slots may be pinned.
-  Slot& Insert(LogOffset start, std::uint32_t size);
+  Slot& Insert(std::uint32_t segment, LogOffset start, std::uint32_t size);
 
   // Runs the waiters and releases the pin of Insert. After an error the slot is dropped.
   void FinishLoading(Slot& slot, const Status& status);
@@ -82,11 +84,13 @@ class ReadCache {
 
  private:
   void MoveTo(std::list<Slot>& list, Slot& slot);
-  void Evict(std::list<Slot>& list);
+  void Evict(Slot& slot);
+  void EvictObsoleteSlots();
   std::byte* TakeBuffer();
 
   const std::size_t slot_size_;
   const std::size_t slot_count_;
+  Function<bool(const Slot&)> is_obsolete_;
   // Allocated on demand, each for several slots.
   std::vector<BlockBuffer> slabs_;
   std::vector<std::byte*> free_buffers_;
