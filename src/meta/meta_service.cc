@@ -14,6 +14,7 @@
 #include "meta/file_attributes.h"
 #include "meta/file_id_floor.h"
 #include "meta/file_queries.h"
+#include "meta/leased_store.h"
 #include "meta/load_table.h"
 #include "meta/membership.h"
 #include "meta/quota_manager.h"
@@ -57,7 +58,8 @@ class RunningService final : public MetaService {
         measured_store_(loop, ordered_store_),
         guard_(loop, measured_store_, settings.GetLeaseDuration()),
         sampler_(loop, guard_, store, *exchange_, settings.cluster_id),
-        batching_store_(loop, sampler_),
+        leased_store_(loop, sampler_),
+        batching_store_(loop, leased_store_),
         store_(batching_store_),
         space_(loop, store),
         runner_(loop, store_),
@@ -296,6 +298,7 @@ class RunningService final : public MetaService {
   MeasuredStore measured_store_;
   RollbackGuard guard_;
   EtcdPositionSampler sampler_;
+  LeasedStore leased_store_;
   BatchingStore batching_store_;
   RecordingStore store_;
   SpaceLimiter space_;

@@ -1,0 +1,80 @@
+#include "meta/leased_store.h"
+#include "unit/meta/meta_fixture.h"
+
+namespace stripeflow::meta {
+namespace {
+
+class CacheLeaseTest : public MetaFixture {
+ protected:
+  void SetUp() override {
+    StartServers(3);
+    ASSERT_TRUE(Create("/file").ok());
+    reader_ = StartClient("reader", 0);
+    client_ = StartClient("writer", 1);
+  }
+
+  int LookUpAtHolder(const std::string& path) {
+    return RunTask(reader_->meta.Call(LookupRequest{{.path = path}}, GetDeadline()))
+        .status()
+        .code();
+  }
+  bool HasLeaseKey() {
+    return !database_.Apply({.reads = {{kCacheLeaseKey}}})->ranges[0].entries.empty();
+  }
+  // Service 0 then has both names in its cache.
+  void FillCache() {
+    simulator_.RunFor(11s);
+    for (int count = 0; count < 50; ++count) {
+      ASSERT_EQ(LookUpAtHolder("/file"), 0);
+      ASSERT_EQ(LookUpAtHolder("/absent"), ENOENT);
+    }
+    ASSERT_TRUE(HasLeaseKey());
+  }
+
+  std::unique_ptr<ClientProcess> reader_;
+};
+
+TEST_F(CacheLeaseTest, TheHolderAnswersWithoutEtcdForOneTerm) {
+  FillCache();
+  ASSERT_EQ(LookUpAtHolder("/not-cached"), ENOENT);
+  faults_.is_unavailable = true;
+  const LookupRequest lookup{{.path = "/file"}};
+  EXPECT_TRUE(RunTask(reader_->meta.Call(lookup, simulator_.Now() + 1s)).ok());
+  simulator_.RunFor(LeasedStore::kTerm);
+  EXPECT_EQ(RunTask(reader_->meta.Call(lookup, simulator_.Now() + 1s)).status().code(), ETIMEDOUT);
+}
+
+TEST_F(CacheLeaseTest, TheHolderShowsEachChangeOfAnotherServiceAtOnce) {
+  for (int round = 0; round < 10; ++round) {
+    FillCache();
+    ASSERT_EQ(Rename("/file", "/absent"), 0);
+    EXPECT_EQ(LookUpAtHolder("/file"), ENOENT);
+    EXPECT_EQ(LookUpAtHolder("/absent"), 0);
+    ASSERT_EQ(Rename("/absent", "/file"), 0);
+  }
+}
+
+TEST_F(CacheLeaseTest, APausedHolderDelaysAChangeOnlyForItsTerm) {
+  FillCache();
+  services_[0].process->Pause();
+  const TimePoint start_time = simulator_.Now();
+  ASSERT_EQ(Remove("/file"), 0);
+  EXPECT_LT(simulator_.Now() - start_time, 5 * LeasedStore::kTerm);
+  services_[0].process->Resume();
+  EXPECT_EQ(LookUpAtHolder("/file"), ENOENT);
+}
+
+TEST_F(CacheLeaseTest, TheHolderShowsItsOwnChangesDespiteLateAndRepeatedWrites) {
+  client_ = StartClient("local-writer", 0);
+  FillCache();
+  faults_ = {.duplicate_probability = 0.02, .late_probability = 0.02};
+  for (int round = 0; round < 300; ++round) {
+    ASSERT_EQ(Rename("/file", "/absent"), 0);
+    ASSERT_EQ(LookUpAtHolder("/file"), ENOENT);
+    ASSERT_EQ(Rename("/absent", "/file"), 0);
+    ASSERT_EQ(LookUpAtHolder("/file"), 0);
+  }
+}
+
+}  // namespace
+}  // namespace stripeflow::meta
