@@ -229,8 +229,12 @@ void ReplyEntry(Shard& shard, Request& request, const FileInfo& info) {
 }
 
 Task<Status> GetAttributes(Shard& shard, Request& request, FileId id, bool is_for_seek) {
-  if (auto directory = shard.mount().hints().FindDirectory(id, shard.loop().Now())) {
-    shard.mount().directories().PrepareReply(*directory, shard.loop().Now());
+  const TimePoint now = shard.loop().Now();
+  std::optional<FileInfo> directory = shard.mount().hints().FindDirectory(id, now);
+  if (!directory)
+    directory = shard.mount().prepared_creates().FindDirectory(request.caller().pid, id, now);
+  if (directory) {
+    shard.mount().directories().PrepareReply(*directory, now);
     const fuse_entry_param entry = MakeEntry(*directory, 0);
     // Without a timeout, so that the kernel does not extend their validity.
     request.Reply(fuse_reply_attr, &entry.attr, 0.0);

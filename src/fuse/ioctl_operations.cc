@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/run_on_executor.h"
+#include "fuse/create_steps.h"
 #include "fuse/data_operations.h"
 #include "fuse/mount.h"
 #include "fuse/shim_transfer.h"
@@ -131,6 +132,9 @@ void ServeIoctl(fuse_req_t raw, fuse_ino_t id, unsigned command, void* argument,
   } else if (is_regular && command == kClaimOffsetIoctl) {
     shard.Submit(Request(raw), ClaimOffset, file->fh,
                  static_cast<OffsetClaim>(reinterpret_cast<std::uintptr_t>(argument)));
+  } else if (!is_regular && command == kCreateIoctl) {
+    shard.mount().GetNamespaceShard().Submit(Request(raw), ServeCreateStep, id, file->fh,
+                                             ReadMessage<CreateMessage>(input, input_size));
   } else if (command == kGetStripingIoctl) {
     shard.Submit(Request(raw), GetStriping, id);
   } else if (command == kSetStripingIoctl) {

@@ -9,11 +9,20 @@
 namespace stripeflow::mount {
 namespace {
 
+constexpr Duration kOrphanBatchInterval = 25ms;
+
 Result<FileType> ToFileType(mode_t mode) {
   if (S_ISREG(mode)) return FileType::kRegular;
   if (S_ISDIR(mode)) return FileType::kDirectory;
   if (S_ISLNK(mode)) return FileType::kSymlink;
   return MakeError(EPERM, "the file type of mode={:o} is not supported", mode);
+}
+
+// The releases of a series of unlinks leave together, so the service commits them together.
+Task<Status> ReleaseOrphanInBatch(Shard& shard, FileId id, Orphan orphan) {
+  const Duration phase = shard.loop().Now().time_since_epoch() % kOrphanBatchInterval;
+  co_await SleepFor(shard.loop(), kOrphanBatchInterval - phase);
+  co_return co_await ReleaseOrphan(shard, id, std::move(orphan));
 }
 
 // Runs on the file's shard, which alone knows whether the file is open.
@@ -23,7 +32,10 @@ void AdoptOrphan(Shard& shard, FileId id, const Orphan& orphan) {
   if (node && node->open_count != 0) {
     node->orphan = orphan;
   } else {
-    shard.RunDetached(ReleaseOrphan(shard, id, orphan));
+    // That shard's connection leads to the service that has just removed the name.
+    Shard& sender = shard.mount().GetNamespaceShard();
+    sender.Post(
+        [&sender, id, orphan] { sender.RunDetached(ReleaseOrphanInBatch(sender, id, orphan)); });
   }
 }
 
@@ -58,19 +70,19 @@ Task<Status> RemoveName(Shard& shard, MetaRequest request,
 
 }  // namespace
 
-Task<Result<FileInfo>> CreateFile(Shard& shard, const Request& request, PathReference path,
-                                  mode_t mode, std::string symlink_target) {
+Task<Result<FileInfo>> CreateFile(Shard& shard, fuse_ctx caller, PathReference path, mode_t mode,
+                                  std::string symlink_target) {
   SF_CO_ASSIGN_OR_RETURN(const FileType type, ToFileType(mode));
-  SF_CO_RETURN_IF_ERROR(co_await ChargeNewFile(shard, request.caller().uid));
+  SF_CO_RETURN_IF_ERROR(co_await ChargeNewFile(shard, caller.uid));
   const CreateRequest create{
       .path = std::move(path),
       .type = type,
       .mode = mode & ALLPERMS,
-      .uid = request.caller().uid,
-      .gid = request.caller().gid,
+      .uid = caller.uid,
+      .gid = caller.gid,
       .default_striping = {shard.options().stripe_size, shard.options().stripe_count},
       .symlink_target = std::move(symlink_target),
-      .caller = DescribeCaller(request.caller())};
+      .caller = DescribeCaller(caller)};
   shard.mount().hints().ForgetDirectory(create.path.base);
   const TimePoint start_time = shard.loop().Now();
   SF_CO_ASSIGN_OR_RETURN(CreateReply reply, co_await shard.link().CallMeta(create));
@@ -81,7 +93,8 @@ Task<Result<FileInfo>> CreateFile(Shard& shard, const Request& request, PathRefe
 Task<Status> MakeNode(Shard& shard, Request& request, PathReference path, mode_t mode,
                       std::string symlink_target) {
   SF_CO_ASSIGN_OR_RETURN(const FileInfo info,
-                         co_await CreateFile(shard, request, path, mode, symlink_target));
+                         co_await CreateFile(shard, request.caller(), path, mode, symlink_target));
+  shard.mount().prepared_creates().NoteExistingName(path);
   const fuse_entry_param entry = MakeEntry(info, 0);
   request.Reply(fuse_reply_entry, &entry);
   co_return Status();
@@ -91,6 +104,7 @@ Task<Status> Link(Shard& shard, Request& request, FileId id, PathReference path)
   shard.mount().hints().ForgetDirectory(path.base);
   const LinkRequest link{id, std::move(path), DescribeCaller(request.caller())};
   SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().CallMeta(link));
+  shard.mount().prepared_creates().NoteExistingName(link.path);
   std::uint64_t size = 0;
   if (info.type == FileType::kRegular) {
     SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
@@ -135,7 +149,9 @@ Task<Status> Rename(Shard& shard, Request& request, PathReference source, PathRe
                              .target = std::move(target),
                              .allows_replace = flags == 0,
                              .caller = DescribeCaller(request.caller())};
-  co_return co_await RemoveName(shard, rename, &MetaClient::Rename);
+  SF_CO_RETURN_IF_ERROR(co_await RemoveName(shard, rename, &MetaClient::Rename));
+  shard.mount().prepared_creates().NoteExistingName(rename.target);
+  co_return Status();
 }
 
 Task<Status> ReleaseOrphan(Shard& shard, FileId id, Orphan orphan) {

@@ -128,6 +128,7 @@ void AddDirectoryOperations(fuse_lowlevel_ops& table) {
     Submit(raw, id, ReadDirectory, id, reinterpret_cast<DirectoryCursor*>(file->fh), offset, size);
   };
   table.releasedir = [](fuse_req_t raw, fuse_ino_t /*id*/, fuse_file_info* file) {
+    GetMount(raw).prepared_creates().EndAll(file->fh);
     delete reinterpret_cast<DirectoryCursor*>(file->fh);
     fuse_reply_err(raw, 0);
   };

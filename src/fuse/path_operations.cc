@@ -1,9 +1,11 @@
 #include "fuse/path_operations.h"
 
+#include "base/scope_exit.h"
 #include "fuse/attribute_operations.h"
 #include "fuse/handle_operations.h"
 #include "fuse/mount.h"
 #include "fuse/namespace_operations.h"
+#include "mount_protocol/create_protocol.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -41,16 +43,60 @@ Status ReplyDeleted(Request& request, FileSnapshot snapshot) {
   return {};
 }
 
+// Another process of this host may have opened the file under another name since its creation.
+Task<Status> OpenDeferred(Shard& shard, Request& request, CreatedFile file, int flags,
+                          JobSettings job) {
+  if (shard.files().Find(file.info.id)) {
+    return OpenExisting(shard, request, std::move(file.info), flags & ~O_TRUNC, std::move(job));
+  }
+  return OpenCreated(shard, request, std::move(file.info), flags, std::move(job), file.start_time);
+}
+
+// Returns true if the request belongs to a create outside the directory's lock, and is served.
+bool ServeDeferredCreate(Shard& shard, Request& request, const PathReference& path, mode_t mode,
+                         int flags, const JobSettings& job) {
+  Mount& mount = shard.mount();
+  const fuse_ctx caller = request.caller();
+  if (const auto file = mount.prepared_creates().TakeCreatedFile(caller.pid, path)) {
+    mount.prepared_creates().NoteExistingName(path);
+    mount.retries().SaveSnapshot(caller.pid, {file->info}, shard.loop().Now());
+    mount.GetShard(file->info.id).Submit(std::move(request), OpenDeferred, *file, flags, job);
+    return true;
+  }
+  // The second open may check the mode, which does not apply to the open that creates a file.
+  const bool may_reopen = (mode & S_IRUSR) != 0 && (mode & S_IWUSR) != 0;
+  if (!may_reopen || !mount.prepared_creates().Defer(path, {caller, mode}, shard.loop().Now()))
+    return false;
+  request.ReplyStatus(kCreateDeferredError);
+  return true;
+}
+
 }  // namespace
 
 Task<Status> LookUpPath(Shard& shard, Request& request, PathReference path) {
   const bool is_retrying = IsRetrying(shard, request);
+  PreparedCreates& creates = shard.mount().prepared_creates();
+  if (const auto prepared =
+          creates.FindLookupResult(request.caller().pid, path, shard.loop().Now())) {
+    if (!prepared->file) co_return Status(ENOENT, "the name is to be created");
+    if (prepared->is_own) {
+      // As in CreatePath, the call must not be repeated.
+      shard.mount().retries().SaveSnapshot(request.caller().pid, {*prepared->file},
+                                           shard.loop().Now());
+    }
+    if (prepared->is_own || !is_retrying) {
+      creates.NoteExistingName(path);
+      ReplyEntry(shard, request, *prepared->file);
+      co_return Status();
+    }
+  }
   const LookupRequest lookup{.path = std::move(path)};
   for (FileId deleted_id = 0;;) {
     const TimePoint start_time = shard.loop().Now();
     SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().CallMeta(lookup));
     shard.mount().hints().SaveLookup(request.caller().pid, lookup.path, info, start_time,
                                      shard.loop().Now());
+    creates.NoteExistingName(lookup.path);
     // After a restore of etcd, a name can lead to a deleted file for good.
     if (is_retrying && std::exchange(deleted_id, info.id) != info.id) {
       const bool exists = co_await SaveSnapshot(shard, request, info);
@@ -95,12 +141,17 @@ Task<Status> OpenPath(Shard& shard, Request& request, FileId id, int flags, JobS
 
 Task<Status> CreatePath(Shard& shard, Request& request, PathReference path, mode_t mode, int flags,
                         JobSettings job) {
+  if (ServeDeferredCreate(shard, request, path, mode, flags, job)) co_return Status();
+  const ScopeExit end_sequence([&, thread_id = request.caller().pid] {
+    shard.mount().prepared_creates().End(thread_id, path);
+  });
   const bool is_retrying = IsRetrying(shard, request);
   const LookupRequest lookup{.path = path};
   while (true) {
     const TimePoint start_time = shard.loop().Now();
-    Result<FileInfo> info = co_await CreateFile(shard, request, path, mode);
+    Result<FileInfo> info = co_await CreateFile(shard, request.caller(), path, mode);
     if (info.ok()) {
+      shard.mount().prepared_creates().NoteExistingName(path);
       // Also in the first attempt, since the call has taken effect and must not be repeated.
       shard.mount().retries().SaveSnapshot(request.caller().pid, {*info}, shard.loop().Now());
       shard.mount().GetShard(info->id).Submit(std::move(request), OpenCreated, *info, flags, job,

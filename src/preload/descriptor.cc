@@ -34,20 +34,25 @@ bool IsCacheable(int descriptor) {
   return static_cast<std::size_t>(descriptor) < kCachedDescriptorCount;
 }
 
+std::optional<bool> FindProbeResult(std::uint64_t mount_key) {
+  const std::uint64_t cached =
+      probed_mounts[mount_key % probed_mounts.size()].load(std::memory_order_relaxed);
+  return cached >> 1 == mount_key ? std::optional((cached & 1) != 0) : std::nullopt;
+}
+
 bool IsStripeflowMount(int descriptor, std::uint64_t mount_key) {
-  std::atomic<std::uint64_t>& entry = probed_mounts[mount_key % probed_mounts.size()];
-  const std::uint64_t cached = entry.load(std::memory_order_relaxed);
-  if (cached >> 1 == mount_key) return (cached & 1) != 0;
+  if (const std::optional<bool> cached = FindProbeResult(mount_key)) return *cached;
   const long version = SendIoctl(descriptor, kProbeIoctl);
   // An O_PATH descriptor says nothing about its mount.
   if (version < 0 && errno == EBADF) return false;
   const bool is_stripeflow = version == kShimProtocolVersion;
-  entry.store(mount_key << 1 | (is_stripeflow ? 1 : 0), std::memory_order_relaxed);
+  probed_mounts[mount_key % probed_mounts.size()].store(mount_key << 1 | (is_stripeflow ? 1 : 0),
+                                                        std::memory_order_relaxed);
   return is_stripeflow;
 }
 
-std::optional<FileKey> QueryKernel(int descriptor) {
-  const ErrnoGuard errno_guard;
+// Returns nullopt unless the file has the type `type_bits` and may be on a FUSE mount.
+std::optional<FileKey> ReadFileKey(int descriptor, mode_t type_bits) {
   struct statx attributes {};
   // AT_STATX_DONT_SYNC answers from the kernel's inode, without a request to the file system.
   if (::syscall(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC,
@@ -55,11 +60,20 @@ std::optional<FileKey> QueryKernel(int descriptor) {
     return std::nullopt;
   }
   // FUSE mounts have an anonymous device, whose major number is 0.
-  if (!S_ISREG(attributes.stx_mode) || attributes.stx_dev_major != 0) return std::nullopt;
-  const std::uint64_t mount_key =
-      attributes.stx_mnt_id << kMinorBitCount | attributes.stx_dev_minor;
-  if (!IsStripeflowMount(descriptor, mount_key)) return std::nullopt;
-  return FileKey{mount_key, attributes.stx_ino};
+  if ((attributes.stx_mode & S_IFMT) != type_bits || attributes.stx_dev_major != 0)
+    return std::nullopt;
+  return FileKey{attributes.stx_mnt_id << kMinorBitCount | attributes.stx_dev_minor,
+                 attributes.stx_ino};
+}
+
+std::optional<FileKey> QueryKernel(int descriptor) {
+  const ErrnoGuard errno_guard;
+  const std::optional<FileKey> key = ReadFileKey(descriptor, S_IFREG);
+  return key && IsStripeflowMount(descriptor, key->mount_key) ? key : std::nullopt;
+}
+
+int OpenDirectory(int base, const char* path, int flags) {
+  return static_cast<int>(::syscall(SYS_openat, base, path, flags | O_DIRECTORY | O_CLOEXEC));
 }
 
 bool HasChildProcess() {
@@ -107,6 +121,19 @@ std::optional<FileKey> IdentifyFile(int descriptor, std::size_t transfer_size) {
   const std::optional<FileKey> key = QueryKernel(descriptor);
   is_foreign.store(!key, std::memory_order_relaxed);
   return key;
+}
+
+int OpenMountDirectory(int base, const char* path) {
+  // O_PATH has no effect on another file system.
+  const int location = OpenDirectory(base, path, O_PATH);
+  if (location < 0) return -1;
+  const std::optional<FileKey> key = ReadFileKey(location, S_IFDIR);
+  const bool is_candidate = key && FindProbeResult(key->mount_key).value_or(true);
+  const int directory = is_candidate ? OpenDirectory(location, ".", O_RDONLY) : -1;
+  ::syscall(SYS_close, location);
+  if (directory < 0 || IsStripeflowMount(directory, key->mount_key)) return directory;
+  ::syscall(SYS_close, directory);
+  return -1;
 }
 
 bool IsOffsetPrivate(int descriptor) {
