@@ -7,8 +7,12 @@ namespace stripeflow {
 namespace {
 
 std::vector<std::string> FormatRow(std::string label, const SpaceStatus& space) {
-  return {std::move(label), FormatSize(space.capacity_bytes), FormatSize(space.used_bytes),
-          FormatSize(space.available_bytes), FormatUsedPercent(space)};
+  return {std::move(label),
+          FormatSize(space.capacity_bytes),
+          FormatSize(space.used_bytes),
+          FormatSize(space.available_bytes),
+          FormatUsedPercent(space),
+          FormatSize(space.reserved_bytes)};
 }
 
 class DiskFreeCommand final : public MonitorCommand {
@@ -20,7 +24,7 @@ class DiskFreeCommand final : public MonitorCommand {
     std::vector<SpaceStatus> spaces;
     Json servers = Json::array();
     std::vector<std::vector<std::string>> rows = {
-        {"SERVER", "CAPACITY", "USED", "AVAILABLE", "USE"}};
+        {"SERVER", "CAPACITY", "USED", "AVAILABLE", "USE", "RESERVED"}};
     for (const ServerSnapshot& server : snapshot.servers) {
       Json& description =
           servers.emplace_back(Json{{"id", server.info.id}, {"state", server.GetState()}});
@@ -37,7 +41,7 @@ class DiskFreeCommand final : public MonitorCommand {
     rows.push_back(FormatRow("total", total));
     Json report = DescribeSpace(total);
     report["servers"] = std::move(servers);
-    is_json() ? PrintJson(report) : fmt::print("{}", FormatTable("lrrrr", rows));
+    is_json() ? PrintJson(report) : fmt::print("{}", FormatTable("lrrrrr", rows));
     return {};
   }
 };
@@ -45,7 +49,9 @@ class DiskFreeCommand final : public MonitorCommand {
 const CommandRegistration<DiskFreeCommand> kRegistration({
     .name = "df",
     .summary = "Show the used and available space of each server",
-    .details = "Used space includes parity. The total covers the servers that answer, and counts "
+    .details = "Used space includes parity. Reserved space is kept for the rebuild of a lost "
+               "failure domain, and is not part of the capacity. The total covers the servers that "
+               "answer, and counts "
                "the free space of a shared file system once.",
     .examples = {"stripeflow df", "stripeflow df --json | jq .available_bytes"},
 });

@@ -46,6 +46,11 @@ class ServerCommand : public Command {
         .SetValueName("HOST:PORT");
     options.AddString("failure-domain", server_options_.failure_domain,
                       "Servers with the same name may be lost together (default: the host name)");
+    options.AddChoice(
+        "rebuild-reserve", server_options_.reserve_policy,
+        {{"auto", ReservePolicy::kAuto}, {"on", ReservePolicy::kOn}, {"off", ReservePolicy::kOff}},
+        "Whether to keep space for the rebuild of a lost failure domain; auto does "
+        "unless the cluster is on one host and has fewer than 16 domains");
     monitoring_.Define(options);
     options.AddSize("pool-size", server_options_.flows.write_pool_size, "Memory for write buffers");
     options.AddSize("cache-size", store_options_.read_cache_size,

@@ -55,7 +55,8 @@ Json DescribeServer(const ServerSnapshot& server) {
 Json DescribeSpace(const SpaceStatus& space) {
   return {{"capacity_bytes", space.capacity_bytes},
           {"used_bytes", space.used_bytes},
-          {"available_bytes", space.available_bytes}};
+          {"available_bytes", space.available_bytes},
+          {"reserved_bytes", space.reserved_bytes}};
 }
 
 std::string FormatServerNotes(const ServerSnapshot& server) {

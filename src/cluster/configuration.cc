@@ -39,14 +39,11 @@ void AddSetting(OptionSet& options, ConfigValues& values, const std::string& nam
                    });
 }
 
-Result<std::string> ParseRedundancy(const std::string& text) {
-  if (text == "parity" || text == "none") return text;
-  return MakeError(EINVAL, "\"{}\" is not one of parity, none", text);
-}
-
-Result<std::string> ParseSwitch(const std::string& text) {
-  if (text == "on" || text == "off") return text;
-  return MakeError(EINVAL, "\"{}\" is not one of on, off", text);
+auto MakeChoiceParser(std::vector<std::string> choices) {
+  return [choices = std::move(choices)](const std::string& text) -> Result<std::string> {
+    if (std::ranges::count(choices, text) != 0) return text;
+    return MakeError(EINVAL, "\"{}\" is not one of {}", text, fmt::join(choices, ", "));
+  };
 }
 
 std::uint32_t ClampTo32Bits(std::uint64_t value) {
@@ -77,15 +74,18 @@ void ProcessSettings::DefineOptions(OptionSet& options) {
   };
   AddSetting(options, meta, "redundancy", "parity|none",
              "Whether data survives the loss of a disk (default: parity, or none with one server)",
-             ParseRedundancy, std::identity());
+             MakeChoiceParser({"parity", "none"}), std::identity());
   add_size(meta, "chunk-size", "Largest unit of a flow; see \"meta --help\"");
   add_duration("lease-duration", "Lease of servers and lock holders; see \"meta --help\"");
   add_duration("version-lifetime", "Longest time that a write may take; see \"meta --help\"");
   AddSetting(options, meta, "failover", "on|off",
-             "Whether the others take over from a lost server (default: on)", ParseSwitch,
-             std::identity());
+             "Whether the others take over from a lost server (default: on)",
+             MakeChoiceParser({"on", "off"}), std::identity());
   add_duration("rebuild-delay", "Time from a failover until the rebuild (default: 10min)");
   add_size(server, "capacity", "Size limit of each server's data");
+  AddSetting(options, server, "rebuild-reserve", "auto|on|off",
+             "Whether servers keep space for a rebuild; see \"server --help\"",
+             MakeChoiceParser({"auto", "on", "off"}), std::identity());
   add_size(server, "pool-size", "Each server's write buffers; see \"server --help\"");
   add_size(server, "cache-size", "Each server's read cache; see \"server --help\"");
   AddSetting(options, server, "ring-depth", "N", "Buffers for each flow; see \"server --help\"",

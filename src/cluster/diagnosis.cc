@@ -16,6 +16,7 @@
 #include "cluster/damaged_files.h"
 #include "config/toml_file.h"
 #include "config/units.h"
+#include "protocol/rebuild_reserve.h"
 #include "protocol/shard_map.h"
 
 namespace stripeflow {
@@ -174,7 +175,8 @@ void CheckRebuildRoom(const ClusterSnapshot& snapshot, std::vector<Finding>& fin
   findings.push_back(
       {"rebuild room", Severity::kWarning,
        fmt::format("a lost failure domain needs {}, and the others have {} available",
-                   FormatSize(largest->second), FormatSize(total.available_bytes)),
+                   FormatSize(largest->second),
+                   FormatSize(total.available_bytes + total.reserved_bytes)),
        "delete files or add servers; until then a lost server's data is not rebuilt"});
 }
 

@@ -4,6 +4,7 @@
 
 #include "config/units.h"
 #include "protocol/placement.h"
+#include "protocol/rebuild_reserve.h"
 #include "protocol/shard_map.h"
 
 namespace stripeflow {
@@ -30,7 +31,8 @@ Status CheckCluster(const ClusterSnapshot& snapshot, const ServerSnapshot& drain
   const std::uint64_t used_bytes = drained.status.ok() ? drained.status->space.used_bytes : 0;
   if (HasRoomForRebuild(total, used_bytes)) return {};
   return MakeError(ENOSPC, "server {} uses {}, and the others have only {} available", id,
-                   FormatSize(used_bytes), FormatSize(total.available_bytes));
+                   FormatSize(used_bytes),
+                   FormatSize(total.available_bytes + total.reserved_bytes));
 }
 
 }  // namespace

@@ -8,8 +8,6 @@
 namespace stripeflow {
 namespace {
 
-constexpr std::uint64_t kMinFreeSpaceDivisor = 32;
-
 bool CanHostActingOwner(const ServerInfo& server) {
   return server.is_live && !server.IsActing() && !server.shard.is_evacuating;
 }
@@ -66,10 +64,6 @@ bool IsDiskWithdrawn(const ClusterView& view, ServerId shard) {
   const ServerInfo* info = view.FindServer(shard);
   return info != nullptr && info->shard.is_evacuating && !info->shard.is_retired &&
          (info->shard.is_rebuilt || CanFailOver(view, shard));
-}
-
-bool HasRoomForRebuild(const SpaceStatus& total, std::uint64_t lost_bytes) {
-  return lost_bytes + total.capacity_bytes / kMinFreeSpaceDivisor <= total.available_bytes;
 }
 
 }  // namespace stripeflow

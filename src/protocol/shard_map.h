@@ -1,7 +1,6 @@
 #pragma once
 
 #include "protocol/meta_membership_messages.h"
-#include "protocol/space_status.h"
 
 // When a shard moves, and where. Servers and the metadata service evaluate the same functions on
 // the cluster view. They are only policy: leases, fences and complete listings keep answers right.
@@ -23,8 +22,5 @@ ServerId ChooseActingOwner(const ClusterView& view, ServerId shard);
 
 // Whether the disk of `shard` should stay out of service, because its data is being moved for good.
 bool IsDiskWithdrawn(const ClusterView& view, ServerId shard);
-
-// Whether disks with the `total` space can take `lost_bytes` more, and still accept new writes.
-bool HasRoomForRebuild(const SpaceStatus& total, std::uint64_t lost_bytes);
 
 }  // namespace stripeflow

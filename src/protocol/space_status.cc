@@ -17,6 +17,11 @@ SpaceStatus SumSpace(std::span<const SpaceStatus> servers) {
     counted_size += shared.counted_bytes - excess_size;
     total.capacity_bytes += server.capacity_bytes - excess_size;
     total.used_bytes += server.used_bytes;
+    // It is proportional to the capacity.
+    const double excess_fraction = excess_size / std::max<double>(server.capacity_bytes, 1);
+    total.reserved_bytes +=
+        static_cast<std::uint64_t>(server.reserved_bytes * (1 - excess_fraction));
+    total.copied_bytes += server.copied_bytes;
     total.available_bytes += server.available_bytes - excess_size;
   }
   return total;

@@ -20,7 +20,10 @@ struct SpaceStatus {
   std::uint64_t used_bytes = 0;
   std::uint64_t available_bytes = 0;
   SharedSpace shared;
-  SF_FIELDS(capacity_bytes, used_bytes, available_bytes, shared)
+  // Free space beyond the capacity that is kept for a rebuild; see GetClientFraction.
+  std::uint64_t reserved_bytes = 0;
+  std::uint64_t copied_bytes = 0;  // What unfinished rebuilds have stored so far.
+  SF_FIELDS(capacity_bytes, used_bytes, available_bytes, shared, reserved_bytes, copied_bytes)
 };
 
 // Returns the sum over `servers`, in which the free space of each file system counts once.

@@ -9,6 +9,7 @@
 #include "redundancy/rebuild.h"
 #include "redundancy/regrouper.h"
 #include "redundancy/relocation.h"
+#include "redundancy/reserve_keeper.h"
 #include "redundancy/scan_service.h"
 #include "redundancy/scrubber.h"
 #include "redundancy/shard_rebuild.h"
@@ -45,7 +46,8 @@ struct RedundancyManager::Components {
   FullDiskCheck full_disk_check{context, tracker};
   Scrubber scrubber{context, catch_up, recovery, tracker};
   Rebuild rebuild{context, catch_up, recovery, scrubber};
-  ShardService shard_service{context, [this](FileId file, const FragmentKey& key) {
+  ReserveKeeper reserve{context};
+  ShardService shard_service{context, reserve, [this](FileId file, const FragmentKey& key) {
                                context.recent_ranges.Note(file, key);
                                tracker.NoteFragment(file, key);
                              }};
@@ -67,6 +69,7 @@ RedundancyManager::~RedundancyManager() = default;
 
 void RedundancyManager::UpdatePeers(const ClusterView& view) {
   components_->context.peers.Update(view);
+  components_->reserve.UpdateLimit();
 }
 
 Status RedundancyManager::CheckFence(const Dependency& dependency) const {

@@ -7,6 +7,7 @@
 #include "net/service.h"
 #include "protocol/data_messages.h"
 #include "protocol/meta_membership_messages.h"
+#include "protocol/rebuild_reserve.h"
 #include "redundancy/redundancy_host.h"
 #include "store/store.h"
 
@@ -26,6 +27,7 @@ struct RedundancyOptions {
   Duration quiet_period = 1s;
   // The most fragments per home that one step of a scan holds in memory.
   std::size_t page_size = 512;
+  ReservePolicy reserve_policy = ReservePolicy::kAuto;
 };
 
 enum class RedundancyPhase : std::uint8_t { kCatchingUp, kRebuilding, kHealthy };

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "protocol/shard_map.h"
+#include "protocol/rebuild_reserve.h"
 #include "protocol/shard_messages.h"
 #include "protocol/status_messages.h"
 #include "redundancy/file_cursor.h"
@@ -67,11 +67,15 @@ Task<Status> ShardRebuild::CheckRoom() {
                         survivors.size());
   }
   const SpaceStatus total = SumSpace(spaces);
-  const std::uint64_t needed_bytes = total.used_bytes / survivors.size() * absent_count;
+  // An earlier acting owner may have done a part.
+  const std::uint64_t copied_bytes = std::min(total.copied_bytes, total.used_bytes);
+  const std::uint64_t lost_bytes =
+      (total.used_bytes - copied_bytes) / survivors.size() * absent_count;
+  const std::uint64_t needed_bytes = lost_bytes - std::min(lost_bytes, copied_bytes);
   context_.statistics.remaining_bytes = needed_bytes / std::max<std::size_t>(absent_count, 1);
   if (HasRoomForRebuild(total, needed_bytes)) co_return Status();
-  co_return MakeError(ENOSPC, "it needs about {} bytes, and the survivors have available_bytes={}",
-                      needed_bytes, total.available_bytes);
+  co_return MakeError(ENOSPC, "it needs about {} bytes, and the survivors have {} free",
+                      needed_bytes, total.available_bytes + total.reserved_bytes);
 }
 
 Task<> ShardRebuild::RebuildFile(const ListedFile& file, TimePoint start_time) {

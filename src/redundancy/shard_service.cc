@@ -85,9 +85,10 @@ Task<Result<ShardListing>> ListForeignFragments(RedundancyContext& context,
   co_return listing;
 }
 
-ShardService::ShardService(RedundancyContext& context,
+ShardService::ShardService(RedundancyContext& context, ReserveKeeper& reserve,
                            Function<void(FileId, const FragmentKey&)> on_copy)
     : context_(context),
+      reserve_(reserve),
       on_copy_(std::move(on_copy)),
       copy_permits_(context.loop, kConcurrentCopyCount) {
   context.HandleCalls(*this, &ShardService::HandleList);
@@ -133,6 +134,7 @@ Task<Result<StoreCopyReply>> ShardService::HandleStoreCopy(StoreCopyRequest requ
   on_copy_(request.file, fragment.GetKey());
   SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, record, bytes));
   on_copy_(request.file, fragment.GetKey());
+  reserve_.NoteCopy(fragment);
   co_return StoreCopyReply{context_.throttle.IsForegroundActive()};
 }
 

@@ -2,6 +2,7 @@
 
 #include "protocol/shard_messages.h"
 #include "redundancy/context.h"
+#include "redundancy/reserve_keeper.h"
 
 namespace stripeflow {
 
@@ -14,7 +15,8 @@ Task<Result<ShardListing>> ListForeignFragments(RedundancyContext& context,
 class ShardService {
  public:
   // `on_copy` runs after a copy has committed.
-  ShardService(RedundancyContext& context, Function<void(FileId, const FragmentKey&)> on_copy);
+  ShardService(RedundancyContext& context, ReserveKeeper& reserve,
+               Function<void(FileId, const FragmentKey&)> on_copy);
 
  private:
   Task<Result<ShardListing>> HandleList(ListShardRequest request);
@@ -22,6 +24,7 @@ class ShardService {
   Task<Result<EmptyReply>> HandleMergeState(MergeStateRequest request);
 
   RedundancyContext& context_;
+  ReserveKeeper& reserve_;
   Function<void(FileId, const FragmentKey&)> on_copy_;
   // The first listing after a fence waits for the appends that were accepted before it.
   std::uint64_t drained_fence_count_ = 0;

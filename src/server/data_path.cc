@@ -22,7 +22,8 @@ RedundancyOptions MakeRedundancyOptions(const ServerOptions& options,
 
           .repair_order = registration.repair,
           .is_acting = options.IsActing(),
-          .page_size = options.scan_page_size};
+          .page_size = options.scan_page_size,
+          .reserve_policy = options.reserve_policy};
 }
 
 // Connections that the client ended are routine.

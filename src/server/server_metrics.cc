@@ -37,6 +37,7 @@ void AddDiskMetrics(MetricList& list, const SpaceStatus& space, const DiskStatus
   list.AddValue("space_capacity_bytes", "Size limit of the log", space.capacity_bytes);
   list.AddValue("space_used_bytes", "Live records", space.used_bytes);
   list.AddValue("space_available_bytes", "Space for new data", space.available_bytes);
+  list.AddValue("space_reserved_bytes", "Free space kept for a rebuild", space.reserved_bytes);
   list.AddValue("disk_written_bytes_total", "Log writes", disk.written_bytes);
   list.AddValue("disk_read_bytes_total", "Log reads", disk.read_bytes);
   list.AddValue("disk_cleaned_bytes_total", "Live data moved by cleaning", disk.cleaned_bytes);

@@ -7,6 +7,7 @@
 #include "base/event_loop.h"
 #include "net/credentials.h"
 #include "protocol/data_messages.h"
+#include "protocol/rebuild_reserve.h"
 
 namespace stripeflow {
 
@@ -61,6 +62,7 @@ struct ServerOptions {
   // A connection is closed after this long without progress in the middle of a frame.
   Duration stall_timeout = 20s;
   FlowOptions flows;
+  ReservePolicy reserve_policy = ReservePolicy::kAuto;
   // The most fragments per home in one step of a catch-up, rebuild or reconciliation.
   std::size_t scan_page_size = 512;
 };

@@ -78,8 +78,9 @@ class StorageServer::Implementation {
     status.metrics_address = options_.metrics_address;
     status.session_count = service_ ? service_->GetSessionCount() : 0;
     if (service_) status.connection_error = service_->GetRecentRefusal().message();
-    status.space = {statistics.capacity_bytes, statistics.used_bytes, statistics.available_bytes,
-                    statistics.shared_space};
+    status.space = {statistics.capacity_bytes,  statistics.used_bytes,
+                    statistics.available_bytes, statistics.shared_space,
+                    statistics.withheld_bytes,  store_.GetVariable(Variable::kRebuildCopiedBytes)};
     status.disk = GetDiskStatus(statistics);
     if (data_path_) data_path_->CollectMetrics(metrics);
     status.state = GetState(metrics.redundancy.phase);

@@ -146,6 +146,9 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
     }
     if (committer_.is_index_read_only())
       usable_size = statistics.capacity_bytes = statistics.used_bytes;
+    statistics.withheld_bytes =
+        std::max(usable_size - GetBackgroundReserve(usable_size), statistics.capacity_bytes) -
+        statistics.capacity_bytes;
     statistics.available_bytes = statistics.capacity_bytes - statistics.used_bytes;
     statistics.reserve_bytes = usable_size - std::min(usable_size, statistics.capacity_bytes);
     statistics.cleaned_bytes = cleaner_.moved_size();
@@ -172,6 +175,8 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
   bool HasFreeSpace(std::uint64_t size) const override {
     return unadmitted_.empty() && CanReserve(size + kMaxFragmentOverhead, IoPriority::kForeground);
   }
+
+  void SetClientFraction(double fraction) override { client_fraction_ = fraction; }
 
   Task<> WaitForPendingAppends() override { return WaitForEpoch(epoch_++); }
 
@@ -248,8 +253,12 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
     return segments_.GetUsableSize(log_size / geometry_.segment_size);
   }
 
+  std::uint64_t GetClientLimit(std::uint64_t usable_size) const {
+    return client_fraction_ * (usable_size - GetBackgroundReserve(usable_size));
+  }
+
   std::uint64_t GetClientCapacity(std::uint64_t usable_size) const {
-    return std::max(usable_size - GetBackgroundReserve(usable_size), segments_.live_size());
+    return std::max(GetClientLimit(usable_size), segments_.live_size());
   }
 
   // Reduces the capacity in `statistics` to what the file system can provide.
@@ -302,7 +311,10 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
 
   std::uint64_t GetSizeLimit(IoPriority priority) const {
     const std::uint64_t size = segments_.GetUsableSize();
-    return priority == IoPriority::kBackground ? size : size - GetBackgroundReserve(size);
+    if (priority == IoPriority::kBackground) return size;
+    const std::optional<DiskSpace> space = devices_.disk->GetSpace();
+    if (!space || client_fraction_ == 1) return GetClientLimit(size);
+    return GetClientLimit(std::min(size, GetUsableSize(space->size + space->free_size)));
   }
 
   bool CanReserve(std::uint64_t charge, IoPriority priority) const {
@@ -421,6 +433,7 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
 
   std::deque<PendingAppend> unadmitted_;
   std::uint64_t reserved_size_ = 0;
+  double client_fraction_ = 1;
   std::uint64_t epoch_ = 0;
   std::map<std::uint64_t, std::size_t> pending_counts_;
   Condition append_finished_;

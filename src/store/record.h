@@ -56,6 +56,7 @@ enum class Variable : std::uint8_t {
   // falls.
   kFileIdWatermark,
   kRewrittenGeneration,  // Segments up to this generation are rewritten by file.
+  kRebuildCopiedBytes,   // What the unfinished rebuilds of absent disks have stored here.
 };
 
 struct SetVariable {

@@ -119,8 +119,9 @@ struct StoreStatistics {
   std::uint64_t used_bytes = 0;       // Live records.
   std::uint64_t available_bytes = 0;  // What new data can use, after cleaning.
   SharedSpace shared_space;
-  std::uint64_t reserve_bytes = 0;  // What background records can use beyond `available_bytes`.
-  std::uint64_t written_bytes = 0;  // Counters since the start, as the disk saw them.
+  std::uint64_t reserve_bytes = 0;   // What background records can use beyond `available_bytes`.
+  std::uint64_t withheld_bytes = 0;  // The part of that which SetClientFraction withholds.
+  std::uint64_t written_bytes = 0;   // Counters since the start, as the disk saw them.
   std::uint64_t read_bytes = 0;
   std::uint64_t cleaned_bytes = 0;
   // An upper bound of the log that the rewrite by file has yet to process.
@@ -182,6 +183,9 @@ class Store {
   virtual void Append(AppendRequest request) = 0;
   // Whether a record with `size` bytes of data, appended now, is certain not to fail with ENOSPC.
   virtual bool HasFreeSpace(std::uint64_t size) const = 0;
+  // Lets foreground records fill only `fraction` of the capacity, and lowers the reported capacity
+  // likewise. Initially 1.
+  virtual void SetClientFraction(double fraction) = 0;
   // Finishes when every record appended before the call has committed or failed.
   virtual Task<> WaitForPendingAppends() = 0;
 

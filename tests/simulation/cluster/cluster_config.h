@@ -32,6 +32,7 @@ struct ClusterConfig {
   Duration version_lifetime = 30s;
   bool has_failover = true;
   Duration rebuild_delay = 10min;
+  ReservePolicy reserve_policy = ReservePolicy::kOff;  // As in a small cluster on one host.
   Duration stall_timeout = 5s;
   std::size_t scan_page_size = 16;
   simulator::FabricOptions fabric;

@@ -168,6 +168,9 @@ RunPlan GenerateRunPlan(std::uint64_t seed, Focus focus) {
   if (focus == Focus::kDomains || (focus == Focus::kAny && draws_domains)) {
     AddFailureDomains(random, plan.cluster);
   }
+  // The reserve takes up to half of a disk, so it needs one that is large or may fill up anyway.
+  if ((plan.has_small_disks || plan.cluster.store.capacity == 128 * kMiB) && random.Draw(0.5))
+    plan.cluster.reserve_policy = ReservePolicy::kOn;
   return plan;
 }
 

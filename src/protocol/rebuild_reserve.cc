@@ -1,0 +1,87 @@
+#include "protocol/rebuild_reserve.h"
+
+#include <map>
+#include <numeric>
+
+#include "net/socket_address.h"
+#include "protocol/fragment.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr double kMinFreeFractionAfterRebuild = 1.0 / 32;
+
+// Some of a cluster's disks.
+class DiskSet {
+ public:
+  void Add(const ServerInfo& server) { ++counts_[server.GetDomain()]; }
+  void RemoveLargestDomain() {
+    counts_.erase(
+        std::ranges::max_element(counts_, {}, [](const auto& entry) { return entry.second; }));
+  }
+
+  std::size_t GetDomainCount() const { return counts_.size(); }
+  double CountDisks() const {
+    return std::accumulate(counts_.begin(), counts_.end(), 0.0,
+                           [](double sum, const auto& entry) { return sum + entry.second; });
+  }
+  // The part of the widest possible group that is not parity. It needs two domains.
+  double GetDataFraction() const {
+    const double member_count = std::min<std::size_t>(kMaxGroupMemberCount, counts_.size() - 1);
+    return member_count / (member_count + 1);
+  }
+  // In units of one disk's capacity.
+  double GetDataCapacity() const { return CountDisks() * GetDataFraction(); }
+
+ private:
+  std::map<DomainId, std::size_t> counts_;
+};
+
+bool IsOnOneHost(const ClusterView& view) {
+  const auto get_host = [](const ServerInfo& server) {
+    const Result<HostAndPort> address = SplitAddress(server.address);
+    return address.ok() ? address->host : server.address;
+  };
+  return std::ranges::all_of(view.servers, [&](const ServerInfo& server) {
+    return get_host(server) == get_host(view.servers.front());
+  });
+}
+
+}  // namespace
+
+double GetClientFraction(const ClusterView& view, ReservePolicy policy, double copied_fraction) {
+  if (!view.has_failover || policy == ReservePolicy::kOff) return 1;
+  DiskSet configured;  // All but the drained ones.
+  DiskSet used;        // Those that have their share of the data.
+  DiskSet present;     // Those that will have it once the pending rebuilds have ended.
+  for (const ServerInfo& server : view.servers) {
+    const ShardState& shard = server.shard;
+    if (!shard.is_evacuating || !shard.is_rebuilt) configured.Add(server);
+    // The copies of a shard that has returned stay until the end of its repair.
+    if (shard.is_rebuilt || shard.has_returned) continue;
+    used.Add(server);
+    if (!server.IsActing()) present.Add(server);
+  }
+  if (configured.GetDomainCount() < 3 || present.GetDomainCount() < 2) return 1;
+  if (policy == ReservePolicy::kAuto && configured.GetDomainCount() < kMinLocalDomainCount &&
+      IsOnOneHost(view)) {
+    return 1;
+  }
+  configured.RemoveLargestDomain();
+  const double data_capacity = configured.GetDataCapacity() * (1 - kMinFreeFractionAfterRebuild);
+  const double initial_fraction = data_capacity / used.GetDataCapacity();
+  const double final_fraction = data_capacity / present.GetDataCapacity();
+  // What the rebuild of a full cluster copies to each survivor. Narrower groups add more parity.
+  const double max_copied_fraction =
+      initial_fraction * used.GetDataFraction() * (used.CountDisks() / present.CountDisks() - 1);
+  const double progress =
+      max_copied_fraction > 0 ? std::min(copied_fraction / max_copied_fraction, 1.0) : 0;
+  return std::min(initial_fraction + progress * (final_fraction - initial_fraction), 1.0);
+}
+
+bool HasRoomForRebuild(const SpaceStatus& total, std::uint64_t lost_bytes) {
+  return lost_bytes + total.capacity_bytes * kMinFreeFractionAfterRebuild <=
+         total.available_bytes + total.reserved_bytes;
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "protocol/meta_membership_messages.h"
+#include "protocol/space_status.h"
+
+// The space that servers withhold from clients, so that a lost failure domain can be rebuilt. The
+// calculation assumes disks of equal capacity.
+namespace stripeflow {
+
+enum class ReservePolicy : std::uint8_t {
+  kAuto,  // Like kOn, except in a cluster on one host with fewer than kMinLocalDomainCount domains.
+  kOn,
+  kOff,
+};
+
+// From this many domains on, the reserve is less than a tenth.
+inline constexpr std::size_t kMinLocalDomainCount = 16;
+
+// The fraction of a server's capacity that clients may fill. The data that the cluster can hold is
+// the same before, during and after a rebuild, so the fraction rises as the rebuild uses the
+// reserve. `copied_fraction` is the part of the capacity that the copies of an unfinished rebuild
+// have taken on this server.
+double GetClientFraction(const ClusterView& view, ReservePolicy policy, double copied_fraction = 0);
+
+// Whether disks with the `total` space can take `lost_bytes` more, and still have some left.
+bool HasRoomForRebuild(const SpaceStatus& total, std::uint64_t lost_bytes);
+
+}  // namespace stripeflow

@@ -1,0 +1,41 @@
+#include "redundancy/reserve_keeper.h"
+
+#include "redundancy/store_access.h"
+
+namespace stripeflow {
+
+ReserveKeeper::ReserveKeeper(RedundancyContext& context)
+    : context_(context), copied_bytes_(context.store.GetVariable(Variable::kRebuildCopiedBytes)) {
+  if (context.IsActing()) return;
+  UpdateLimit();
+  tasks_.Spawn(SaveProgress());
+}
+
+void ReserveKeeper::UpdateLimit() {
+  const ClusterView& view = context_.peers.view();
+  if (std::ranges::none_of(view.servers, &ServerInfo::HasAbsentDisk)) copied_bytes_ = 0;
+  const StoreStatistics space = context_.store.GetStatistics();
+  const double copied_fraction =
+      static_cast<double>(copied_bytes_) / (space.capacity_bytes + space.withheld_bytes + 1);
+  context_.store.SetClientFraction(
+      GetClientFraction(view, context_.options.reserve_policy, copied_fraction));
+}
+
+void ReserveKeeper::NoteCopy(const Fragment& fragment) {
+  const ServerInfo* home = context_.peers.view().FindServer(fragment.home);
+  if (home == nullptr || !home->HasAbsentDisk()) return;
+  copied_bytes_ += fragment.GetSize();
+  UpdateLimit();
+}
+
+Task<> ReserveKeeper::SaveProgress() {
+  while (true) {
+    co_await SleepFor(context_.loop, kHeartbeatInterval);
+    if (copied_bytes_ == context_.store.GetVariable(Variable::kRebuildCopiedBytes)) continue;
+    const Record record = SetVariable{Variable::kRebuildCopiedBytes, copied_bytes_};
+    // After a failure, the next round tries again.
+    std::ignore = co_await AppendRecord(context_, record);
+  }
+}
+
+}  // namespace stripeflow

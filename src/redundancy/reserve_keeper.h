@@ -1,0 +1,26 @@
+#pragma once
+
+#include "redundancy/context.h"
+
+namespace stripeflow {
+
+// Keeps the part of this server's store that clients may fill at GetClientFraction.
+class ReserveKeeper {
+ public:
+  explicit ReserveKeeper(RedundancyContext& context);
+
+  // Call with every new cluster view.
+  void UpdateLimit();
+  // Call after storing a copy of `fragment` for its acting owner.
+  void NoteCopy(const Fragment& fragment);
+
+ private:
+  // Stores `copied_bytes_` now and then, so that a restart forgets little of it.
+  Task<> SaveProgress();
+
+  RedundancyContext& context_;
+  std::uint64_t copied_bytes_;  // Since a disk has become absent.
+  TaskScope tasks_;
+};
+
+}  // namespace stripeflow

@@ -1,0 +1,120 @@
+#include "simulation/scenario.h"
+
+namespace stripeflow::simulation {
+namespace {
+
+constexpr std::uint64_t kFileSize = 60 * kStripeSize;
+
+class RebuildReserveTest : public testing::Test {
+ protected:
+  RebuildReserveTest() { config_.store.capacity = 4 * kMiB; }
+
+  // Writes new files until the cluster refuses one, which it deletes.
+  void FillCluster() {
+    while (true) {
+      const std::string name = fmt::format("/file-{}", name_count_++);
+      TrackedFile& file = scenario_->CreateFile(name);
+      scenario_->history.allowances().is_disk_full = true;
+      const Status status = scenario_->Run(scenario_->client().Write(file, {{0, kFileSize}}, 10s));
+      if (!status.ok()) {
+        EXPECT_EQ(status.code(), ENOSPC) << status.message();
+        return RemoveFile(name);
+      }
+      files_.emplace(name, &file);
+    }
+  }
+  void RemoveFile(const std::string& name) {
+    SF_EXPECT_OK(scenario_->Run(scenario_->client().Move(name, kNoName, kLongTimeout)));
+    files_.erase(name);
+  }
+  void RemoveFiles(std::size_t count) {
+    for (; count > 0; --count) RemoveFile(std::string(files_.begin()->first));
+    scenario_->RunFor(5s);
+  }
+  void ExpectFilesIntact() {
+    for (const auto& [name, file] : files_)
+      EXPECT_EQ(scenario_->Read(*file, {0, kFileSize}, 1).size(), kFileSize);
+  }
+  ServerNode& GetServer(ServerId id) { return *scenario_->servers()[id]; }
+  void CutPowerOfDomain(ServerId first) {
+    for (const ServerId id : scenario_->ListDomain(first)) GetServer(id).CutPower();
+  }
+  void WaitForRebuildOfDomain(ServerId first) {
+    for (const ServerId id : scenario_->ListDomain(first)) {
+      const auto is_rebuilt = [&] { return scenario_->GetView().FindServer(id)->shard.is_rebuilt; };
+      ASSERT_TRUE(scenario_->RunUntil(is_rebuilt, 5min, "expected a rebuild"));
+    }
+  }
+
+  ClusterConfig config_ = {
+      .server_count = 5, .rebuild_delay = 20s, .reserve_policy = ReservePolicy::kAuto};
+  std::optional<Scenario> scenario_;
+  std::map<std::string, TrackedFile*> files_;
+  std::size_t name_count_ = 0;
+};
+
+TEST_F(RebuildReserveTest, ClusterThatClientsHaveFilledIsRebuiltAndSurvivesASecondLoss) {
+  for (const auto& [server_count, domain_count] : {std::pair(3, 0), {4, 0}, {7, 0}, {8, 4}}) {
+    config_.server_count = server_count;
+    config_.domain_count = domain_count;
+    files_.clear();
+    scenario_.emplace(config_);
+    FillCluster();
+    const SpaceStatus space = GetServer(0).GetStatus().space;
+    EXPECT_LT(space.available_bytes, space.capacity_bytes / 8);
+    EXPECT_GT(space.reserved_bytes, space.capacity_bytes / 8);
+    CutPowerOfDomain(0);
+    FillCluster();
+    ASSERT_NO_FATAL_FAILURE(WaitForRebuildOfDomain(0));
+    CutPowerOfDomain(1);
+    ExpectFilesIntact();
+  }
+}
+
+TEST_F(RebuildReserveTest, RebuildTakesNoSpaceFromClientsAndResumesAfterAPowerLoss) {
+  scenario_.emplace(config_);
+  FillCluster();
+  RemoveFiles(files_.size() / 8);
+  for (const auto& server : scenario_->servers())
+    server->drive().options().bytes_per_second = 256 * kKiB;
+  const SpaceStatus initial = GetServer(1).GetStatus().space;
+  CutPowerOfDomain(0);
+  const auto has_used_the_reserve = [&] {
+    const SpaceStatus space = GetServer(1).GetStatus().space;
+    return space.copied_bytes > initial.used_bytes / 6;
+  };
+  ASSERT_TRUE(scenario_->RunUntil(has_used_the_reserve, 5min, "expected most of a rebuild"));
+  ASSERT_GT(GetServer(1).GetStatus().space.used_bytes, initial.capacity_bytes);
+  for (ServerId id = 1; id < config_.server_count; ++id) {
+    GetServer(id).CutPower();
+    GetServer(id).Start();
+  }
+  scenario_->Write(scenario_->CreateFile("/during"), {0, kFileSize / 2});
+  ASSERT_FALSE(scenario_->GetView().FindServer(0)->shard.is_rebuilt);
+  WaitForRebuildOfDomain(0);
+  scenario_->Write(scenario_->CreateFile("/after"), {0, kFileSize});
+  ExpectFilesIntact();
+}
+
+TEST_F(RebuildReserveTest, ClusterThatIsAlreadyFullerKeepsReadingAndDeleting) {
+  config_.reserve_policy = ReservePolicy::kOff;
+  scenario_.emplace(config_);
+  FillCluster();
+  RemoveFiles(files_.size() / 8);
+  for (const auto& server : scenario_->servers()) {
+    server->Kill();
+    server->options().reserve_policy = ReservePolicy::kAuto;
+    server->Start();
+    ASSERT_TRUE(scenario_->RunUntilHealthy());
+  }
+  const std::size_t file_count = files_.size();
+  FillCluster();
+  EXPECT_EQ(files_.size(), file_count);
+  EXPECT_EQ(GetServer(0).GetStatus().space.available_bytes, 0);
+  ExpectFilesIntact();
+  RemoveFiles(file_count / 2);
+  scenario_->Write(scenario_->CreateFile("/new"), {0, kFileSize});
+}
+
+}  // namespace
+}  // namespace stripeflow::simulation
