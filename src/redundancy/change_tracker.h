@@ -28,6 +28,7 @@ class ChangeTracker {
   std::optional<std::vector<std::pair<FileId, WindowRange>>> ListPendingRanges() const;
   // Runs the jobs that may free bytes, also for the changes that have none yet.
   Task<> RunAllJobs();
+  const ObsoleteExchange& exchange() const { return exchange_; }
   JobQueue& queue() { return queue_; }
 
  private:

@@ -36,6 +36,10 @@ Task<Result<bool>> FullDiskCheck::FindReclaimableSpace() {
            context_.statistics.freed_record_count != initial_count;
   };
   SF_CO_RETURN_IF_ERROR(co_await context_.host.SyncFileEvents());
+  // Passes would only compete with it.
+  if (context_.loop.Now() - tracker_.exchange().progress_time() < context_.options.quiet_period) {
+    co_return true;
+  }
   co_await tracker_.RunAllJobs();
   if (has_freed_space()) co_return true;
   auto ranges = tracker_.ListPendingRanges();

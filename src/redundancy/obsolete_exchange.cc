@@ -10,7 +10,7 @@ constexpr std::uint64_t kRoundCountPerFreeSpace = 8;
 constexpr std::size_t kMaxRoundFragmentCount = 16384;
 // Otherwise a round follows after these fractions of the quiet period.
 constexpr int kRoundCountPerQuietPeriod = 2;
-constexpr int kUrgentRoundCountPerQuietPeriod = 32;
+constexpr int kUrgentRoundCountPerQuietPeriod = 16;
 // In quiet periods: how long a fragment waits for the parity of its replacements, for the other
 // members of its group, and for those if its server is short of space.
 constexpr int kQueryTimeoutCount = 8;
@@ -97,7 +97,7 @@ bool ObsoleteExchange::IsRoundFull() const {
 }
 
 // Writes wait once the dead bytes exceed the free space, and then start no round.
-bool ObsoleteExchange::IsShortOfSpace() const { return dead_bytes_ > available_bytes_ * 3 / 4; }
+bool ObsoleteExchange::IsShortOfSpace() const { return dead_bytes_ > available_bytes_; }
 
 Task<> ObsoleteExchange::WaitForRound() {
   is_idle_ = true;

@@ -99,7 +99,7 @@ Task<Status> Scrubber::ScrubFragments(ScrubReply& reply) {
   SF_CO_ASSIGN_OR_RETURN(const auto fragments, co_await context_.store.ListFragments(
                                                    cursor.file, cursor.fragment, limit));
   const auto scrub = [&](std::size_t index) {
-    return ScrubFragment(cursor.file, fragments[index].entry, reply.counts);
+    return ScrubFragment(cursor.file, fragments[index], reply.counts);
   };
   SF_CO_RETURN_IF_ERROR(co_await TryForEach(fragments.size(), kConcurrentReadCount, scrub));
   if (fragments.size() < limit) {
@@ -116,7 +116,7 @@ Task<Status> Scrubber::ScrubGroups(ScrubReply& reply) {
   SF_CO_ASSIGN_OR_RETURN(const auto groups,
                          co_await context_.store.ListGroups(cursor.file, *cursor.group, limit));
   const auto scrub = [&](std::size_t index) {
-    return ScrubGroup(cursor.file, groups[index].group, reply.counts);
+    return ScrubGroup(cursor.file, groups[index], reply.counts);
   };
   SF_CO_RETURN_IF_ERROR(co_await TryForEach(groups.size(), kConcurrentReadCount, scrub));
   if (groups.size() < limit || groups.back().group.id == std::numeric_limits<GroupId>::max()) {
@@ -127,11 +127,22 @@ Task<Status> Scrubber::ScrubGroups(ScrubReply& reply) {
   co_return Status();
 }
 
+Task<bool> Scrubber::VerifyListedData(DataAddress address, ScrubCounts& counts) {
+  const Result<SharedBytes> data =
+      co_await context_.store.ReadData(address, IoPriority::kBackground);
+  if (data.ok()) counts.verified_bytes += data->view.size();
+  co_return data.ok();
+}
+
 // A delegate's copy is verified when its home pulls it back, which the home's scrub does.
-Task<Status> Scrubber::ScrubFragment(FileId file, const FragmentEntry& entry, ScrubCounts& counts) {
+Task<Status> Scrubber::ScrubFragment(FileId file, const StoredFragment& stored,
+                                     ScrubCounts& counts) {
+  const FragmentEntry& entry = stored.entry;
   const FragmentKey key = entry.fragment.GetKey();
   if (key.home != context_.server_id()) co_return Status();
   if (entry.state == FragmentState::kStored) {
+    const bool is_intact = co_await VerifyListedData(stored.address, counts);
+    if (is_intact) co_return Status();
     const Result<SharedBytes> data =
         co_await ReadFragmentData(context_.store, file, key, IoPriority::kBackground);
     if (data.ok()) counts.verified_bytes += data->view.size();
@@ -149,7 +160,10 @@ Task<Status> Scrubber::ScrubFragment(FileId file, const FragmentEntry& entry, Sc
   co_return Status();
 }
 
-Task<Status> Scrubber::ScrubGroup(FileId file, const ParityGroup& group, ScrubCounts& counts) {
+Task<Status> Scrubber::ScrubGroup(FileId file, const StoredGroup& stored, ScrubCounts& counts) {
+  const bool is_intact = co_await VerifyListedData(stored.address, counts);
+  if (is_intact) co_return Status();
+  const ParityGroup& group = stored.group;
   Result<SharedBytes> parity =
       co_await ReadParityData(context_.store, file, group.id, IoPriority::kBackground);
   if (parity.ok()) counts.verified_bytes += parity->view.size();

@@ -20,8 +20,10 @@ class Scrubber {
   Task<Status> ScrubPage(ScrubReply& reply);
   Task<Status> ScrubFragments(ScrubReply& reply);
   Task<Status> ScrubGroups(ScrubReply& reply);
-  Task<Status> ScrubFragment(FileId file, const FragmentEntry& entry, ScrubCounts& counts);
-  Task<Status> ScrubGroup(FileId file, const ParityGroup& group, ScrubCounts& counts);
+  // Saves a lookup. After a failure the record is looked up again, since it may have changed.
+  Task<bool> VerifyListedData(DataAddress address, ScrubCounts& counts);
+  Task<Status> ScrubFragment(FileId file, const StoredFragment& stored, ScrubCounts& counts);
+  Task<Status> ScrubGroup(FileId file, const StoredGroup& stored, ScrubCounts& counts);
 
   Task<Result<FileIdPage>> HandleListDamaged(ListDamagedRequest request);
   Task<Result<bool>> HasLostLiveFragment(FileId file);

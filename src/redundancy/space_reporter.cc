@@ -11,6 +11,10 @@ constexpr Duration kStatusTimeout = kIndexCallTimeout;
 // space differs by a few records. Leaving some out would narrow a new file for its whole lifetime,
 // although the next deletion frees space on all of them.
 constexpr double kMinMeanFreeFraction = 0.02;
+// A server reports a shortage after this many consecutive samples, between which it has freed less
+// than this fraction of its capacity.
+constexpr int kMinShortSampleCount = 4;
+constexpr double kMinFreedFraction = 0.002;
 
 // Until then, the bandwidth of all servers matters more than an even fill.
 bool IsNearlyFull(const SpaceStatus& space) {
@@ -31,7 +35,8 @@ SpaceReporter::SpaceReporter(RedundancyContext& context) : context_(context) {
 }
 
 Task<> SpaceReporter::Run() {
-  for (;;) {
+  int short_count = 0;
+  for (std::uint64_t previous_bytes = 0;;) {
     co_await SleepFor(context_.loop, kHeartbeatInterval);
     const StoreStatistics statistics = context_.store.GetStatistics();
     const SpaceStatus space{.capacity_bytes = statistics.capacity_bytes,
@@ -42,7 +47,16 @@ Task<> SpaceReporter::Run() {
     if (self == nullptr) continue;
     const ReportSpaceRequest request{self->id,
                                      IsShortOfSpace(space, mean_bytes, self->is_short_of_space)};
-    if (request.is_short_of_space == self->is_short_of_space) continue;
+    // The peers may have freed a deleted or truncated file a little earlier than this server, and
+    // the file that replaces it would then be narrow for its whole lifetime.
+    const bool is_freeing =
+        space.available_bytes > previous_bytes + kMinFreedFraction * space.capacity_bytes;
+    previous_bytes = space.available_bytes;
+    short_count = request.is_short_of_space && !is_freeing ? short_count + 1 : 0;
+    if (request.is_short_of_space == self->is_short_of_space ||
+        (request.is_short_of_space && short_count < kMinShortSampleCount)) {
+      continue;
+    }
     // After a failure, the next round tries again.
     std::ignore = co_await context_.meta.Call(request, context_.loop.Now() + kMetaCallTimeout);
   }

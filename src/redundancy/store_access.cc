@@ -29,12 +29,23 @@ Task<Status> AppendRecord(RedundancyContext& context, Record record, SharedBytes
 }
 
 Task<Status> AppendRecords(RedundancyContext& context, std::vector<Record> records) {
-  std::vector<Task<Status>> appends;
-  appends.reserve(records.size());
-  for (Record& record : records) appends.push_back(AppendRecord(context, std::move(record)));
-  const std::vector<Status> statuses = co_await WhenAll(std::move(appends));
-  for (const Status& status : statuses) SF_CO_RETURN_IF_ERROR(status);
-  co_return Status();
+  struct Progress {
+    std::size_t pending_count = 0;
+    Status status;
+    Promise<Status> outcome;
+  };
+  if (records.empty()) co_return Status();
+  const auto progress =
+      std::make_shared<Progress>(Progress{records.size(), {}, Promise<Status>(context.loop)});
+  const auto on_commit = [progress](const Result<Commit>& commit) {
+    if (!commit.ok()) progress->status = commit.status();
+    if (--progress->pending_count == 0) progress->outcome.Set(progress->status);
+  };
+  for (Record& record : records) {
+    context.store.Append(
+        {.record = std::move(record), .priority = IoPriority::kBackground, .on_commit = on_commit});
+  }
+  co_return co_await progress->outcome.Wait();
 }
 
 Task<Result<SharedBytes>> ReadFragmentData(Store& store, FileId file, FragmentKey key,

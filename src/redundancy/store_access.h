@@ -10,7 +10,7 @@ namespace stripeflow {
 // These append before their first suspension, so a check just before the co_await still holds.
 Task<Status> AppendRecord(RedundancyContext& context, Record record, SharedBytes data = {},
                           IoPriority priority = IoPriority::kBackground);
-// For records without data.
+// For records without data or damage marks.
 Task<Status> AppendRecords(RedundancyContext& context, std::vector<Record> records);
 
 // These look a record up again if cleaning moves it. ENOENT if this server does not have the data,

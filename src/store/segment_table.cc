@@ -171,9 +171,9 @@ void SegmentTable::SetGrowthEnabled(bool is_enabled) {
   max_count_ = is_enabled ? configured_count_ : 0;
 }
 
-std::optional<SegmentUsage> SegmentTable::ChooseVictim(bool is_urgent) const {
+std::optional<SegmentUsage> SegmentTable::ChooseVictim(double max_live_fraction) const {
   std::optional<SegmentUsage> victim;
-  std::uint64_t limit = is_urgent ? payload_size_ + 1 : payload_size_ * 3 / 4;
+  auto limit = static_cast<std::uint64_t>(max_live_fraction * payload_size_) + 1;
   for (std::uint32_t index = 0; index < segments_.size(); ++index) {
     const Segment& segment = segments_[index];
     if (segment.state != State::kSealed || segment.live_size >= limit) continue;

@@ -73,9 +73,9 @@ class SegmentTable {
   // While the file system is full, the capacity is what is already allocated.
   void SetGrowthEnabled(bool is_enabled);
 
-  // The sealed segment with the least live data, if cleaning it gains space. Unless `is_urgent`,
-  // it must be cheap to clean.
-  std::optional<SegmentUsage> ChooseVictim(bool is_urgent) const;
+  // The sealed segment with the least live data, if that is at most `max_live_fraction` of what a
+  // segment holds. With 1, cleaning it still gains space.
+  std::optional<SegmentUsage> ChooseVictim(double max_live_fraction) const;
   // Call after cleaning. If `victim` still has live data, excludes it from ChooseVictim and returns
   // true.
   bool Quarantine(const SegmentUsage& victim);

@@ -11,6 +11,9 @@ namespace {
 
 // While space is plentiful, dead segments are released this often.
 constexpr Duration kReleaseInterval = 1s;
+constexpr std::size_t kMinFreeTarget = SegmentTable::kFreeCountForData + 1;
+// Until writes wait for it, the cleaner leaves the segments with more live data than this.
+constexpr double kMaxLiveFraction = 0.75;
 // After the file system was full.
 constexpr Duration kFullRetryDelay = 1s;
 
@@ -34,8 +37,7 @@ void SpaceManager::Update() {
 
 // Grows with the log, so that a small store stays small and a busy one never waits.
 std::size_t SpaceManager::GetFreeTarget() const {
-  return SegmentTable::kFreeCountForData + 1 +
-         std::min<std::size_t>(parts_.segments.allocated_count() / 16, 32);
+  return kMinFreeTarget + std::min<std::size_t>(parts_.segments.allocated_count() / 16, 32);
 }
 
 void SpaceManager::StartJob(bool& is_running, Task<Status> job) {
@@ -55,7 +57,11 @@ void SpaceManager::CheckpointIfDue() {
     interval = options_.checkpoint_interval;
   }
   if (parts_.segments.dead_count() > 0) {
-    const bool is_space_low = parts_.segments.free_count() < GetFreeTarget();
+    // A checkpoint flushes the index, so it waits until it doubles the segments that data may use.
+    const std::size_t free_count = parts_.segments.free_count();
+    const bool is_space_low =
+        free_count < GetFreeTarget() &&
+        free_count <= SegmentTable::kFreeCountForData + parts_.segments.dead_count();
     interval = is_space_low ? 0s : std::min(interval, kReleaseInterval);
   }
   if (parts_.committer.is_index_read_only()) interval = kFullRetryDelay;
@@ -101,7 +107,7 @@ void SpaceManager::GrowIfDue() {
     return;
   }
   // Overshoots, because fallocate waits for the file's direct I/O to drain.
-  const std::size_t count = 2 * target - SegmentTable::kFreeCountForData - 1 - available_count;
+  const std::size_t count = 2 * target - kMinFreeTarget - available_count;
   StartJob(is_growing_, Grow(std::min<std::size_t>(count, segments.GetGrowthLimit())));
 }
 
@@ -135,7 +141,13 @@ void SpaceManager::CleanIfDue() {
   }
   const bool is_urgent =
       parts_.writer.is_blocked() && available_count < SegmentTable::kFreeCountForData;
-  if (const std::optional<SegmentUsage> victim = segments.ChooseVictim(is_urgent)) {
+  // The segments of a file that is being overwritten die by themselves, a little later. So the more
+  // segments are still available, the emptier a victim must be.
+  const std::size_t spare_count = available_count - std::min(available_count, kMinFreeTarget);
+  const double shortage =
+      spare_count == 0 ? 1 : 1 - 1.0 * spare_count / (GetFreeTarget() - kMinFreeTarget);
+  const double max_live_fraction = is_urgent ? 1 : shortage * shortage * kMaxLiveFraction;
+  if (const std::optional<SegmentUsage> victim = segments.ChooseVictim(max_live_fraction)) {
     StartJob(is_cleaning_, Clean(*victim));
   }
 }

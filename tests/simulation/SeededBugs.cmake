@@ -46,3 +46,9 @@ stripeflow_add_seeded_bug(no_fence redundancy/peer_table.cc
 
 stripeflow_add_seeded_bug(read_lease_never_expires client/cached_file.cc
   "send_time + kReadLeaseTerm}" "TimePoint::max()}")
+
+stripeflow_add_seeded_bug(obsolete_without_parity redundancy/obsolete_exchange.cc
+  "reply->has_group[index] != 0" "true")
+
+stripeflow_add_seeded_bug(group_freed_with_live_member redundancy/obsolete_groups.cc
+  "group->obsolete_mask == group->GetFullMask()" "true")

@@ -33,6 +33,30 @@ TEST(GrowthTest, DoubledClusterFillsItsNewServersBeforeAnyWriteFails) {
   fill(0.93);
 }
 
+// Each server applies the deletion after its own heartbeat, and these are out of phase.
+TEST(GrowthTest, FileThatReplacesADeletedOneGetsAllServers) {
+  ClusterConfig config = {.server_count = 8};
+  config.store.capacity = 2 * kMiB;
+  Scenario scenario(config);
+  for (const auto& server : scenario.servers()) {
+    server->Kill();
+    server->Start();
+    scenario.RunFor(kHeartbeatInterval / config.server_count);
+  }
+  ASSERT_TRUE(scenario.RunUntilHealthy());
+  for (Duration delay = 0s; delay < 2 * kHeartbeatInterval; delay += kHeartbeatInterval / 4) {
+    TrackedFile& file = scenario.CreateFile();
+    ASSERT_EQ(file.handle.layout.stripe_count, config.server_count) << delay / 1ms;
+    scenario.RunFor(2 * kHeartbeatInterval);
+    for (std::uint64_t offset = 0; GetFillFraction(scenario) < 0.8; offset += 256 * kKiB) {
+      scenario.Write(file, {offset, 256 * kKiB});
+    }
+    scenario.RunFor(2 * kHeartbeatInterval);
+    SF_EXPECT_OK(scenario.Run(scenario.client().Move("/file", kNoName, kLongTimeout)));
+    scenario.RunFor(delay);
+  }
+}
+
 TEST(GrowthTest, AFullServerGetsNewFilesIfItsPeersAreFullToo) {
   const SpaceStatus space{.capacity_bytes = 64 * kMiB, .available_bytes = 64 * kKiB};
   for (const bool was_short : {false, true}) {

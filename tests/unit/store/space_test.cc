@@ -39,6 +39,22 @@ TEST_F(SpaceTest, AFullDiskAcceptsADeletionAndThenData) {
   EXPECT_OK(VerifyAll(added));
 }
 
+// The rest of their data may be about to die too, as in a file that is being overwritten.
+TEST_F(SpaceTest, HalfLiveSegmentsAreNotCleanedWhileManyAreFree) {
+  constexpr std::uint32_t kSegmentCount = 256;
+  options.capacity = kSegmentCount * kSegmentSize;
+  ASSERT_OK(Restart());
+  const std::vector<PutFragment> first = MakeChunks(1, options.capacity / kChunkSize);
+  const std::vector<PutFragment> second = MakeChunks(2, first.size());
+  for (std::size_t index = 0, segment = 0; segment < kSegmentCount - 14; ++index) {
+    ASSERT_OK(AppendAll<PutFragment>({first.at(index), second.at(index)}));
+    segment = GetAddress(first[index]).segment;
+  }
+  ASSERT_OK(Append(MakeDeletion(1)));
+  simulator.RunFor(10s);
+  EXPECT_EQ(store->GetStatistics().cleaned_bytes, 0);
+}
+
 TEST_F(SpaceTest, AFullDiskAcceptsAnyNumberOfControlRecords) {
   const std::vector<PutFragment> survivors = FillDisk();
   for (std::uint64_t end = 1; end <= 2 * options.capacity / kBlockSize; ++end) {
