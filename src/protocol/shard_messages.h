@@ -6,9 +6,6 @@
 namespace stripeflow {
 
 struct ShardListing {
-  Incarnation incarnation = 0;
-  // The server is an acting owner whose disk is not rebuilt, or is repairing lost records.
-  bool lacks_records = false;
   // Read after `entries`, so it has every deletion or truncate that has removed one.
   FileState state;
   // kMissing for a member of a group, with this server as its holder, and kRemote for a copy.
@@ -16,17 +13,13 @@ struct ShardListing {
   // The longest distance from first to last byte among the visited fragments, reported or not.
   std::uint64_t max_span = 0;
   std::optional<WindowBound> next;  // Keys from here on were not visited.
-  SF_FIELDS(incarnation, lacks_records, state, entries, max_span, next)
+  SF_FIELDS(state, entries, max_span, next)
 };
 
-// Fences the incarnations before `dependencies`, which include the shard's epoch, and lists what
-// the server knows of the shard's fragments. A server answers even while it is unproven.
-struct ListShardRequest {
-  static constexpr MessageType kType = 100;
-  using Reply = ShardListing;
+// Asks what a server knows of the fragments of one shard in one file.
+struct ShardQuery {
   FileId file = 0;
   ServerId shard = 0;
-  std::vector<Dependency> dependencies;
   // The server first applies the file events up to this revision.
   Revision min_revision = 0;
   // Truncates up to this revision are left out of the reply.
@@ -37,8 +30,28 @@ struct ListShardRequest {
   Extent range;
   std::uint32_t max_entry_count = 0;
   LogPosition position = 0;  // Members that the home acknowledged up to here are left out.
-  SF_FIELDS(file, shard, dependencies, min_revision, known_truncate_revision, keys, range,
-            max_entry_count, position)
+  SF_FIELDS(file, shard, min_revision, known_truncate_revision, keys, range, max_entry_count,
+            position)
+};
+
+inline constexpr std::size_t kMaxShardQueryCount = 64;
+
+struct ListShardReply {
+  Incarnation incarnation = 0;
+  // The server is an acting owner whose disk is not rebuilt, or is repairing lost records.
+  bool lacks_records = false;
+  std::vector<ShardListing> listings;  // For the first queries: as many as fit, and at least one.
+  SF_FIELDS(incarnation, lacks_records, listings)
+};
+
+// Fences the incarnations before `dependencies`, which include the shard's epoch, and answers the
+// queries. A server answers even while it is unproven.
+struct ListShardRequest {
+  static constexpr MessageType kType = 100;
+  using Reply = ListShardReply;
+  std::vector<Dependency> dependencies;
+  std::vector<ShardQuery> queries;  // From 1 to kMaxShardQueryCount.
+  SF_FIELDS(dependencies, queries)
 };
 
 struct RelocationOrder {

@@ -128,14 +128,14 @@ class ScanPageBuilder {
 
   Task<Result<bool>> AddMembersAndCopies(ScanCursor cursor) {
     const ServerId home = request_.requester.server;
-    const ListShardRequest request{
+    const ShardQuery query{
         .file = cursor.file,
         .shard = home,
         .keys = {WindowBound::FromKey(cursor.member)},
         .range = kAllOffsets,
         .max_entry_count = static_cast<std::uint32_t>(context_.options.page_size),
         .position = request_.position};
-    SF_CO_ASSIGN_OR_RETURN(ShardListing listing, co_await ListForeignFragments(context_, request));
+    SF_CO_ASSIGN_OR_RETURN(ShardListing listing, co_await ListForeignFragments(context_, query));
     ++page_count_;
     size_ += Encode(listing.entries).size();
     reply_.files.back().members = std::move(listing.entries);

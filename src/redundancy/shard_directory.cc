@@ -93,17 +93,17 @@ Task<Result<std::vector<StoredFragment>>> ShardDirectory::ListFragments(FileId f
                                                                         std::size_t limit) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> loaded, co_await GetLoadedFile(file));
   FragmentMap entries;
-  ListShardRequest request{.file = file, .keys = {start}, .range = kAllOffsets};
-  while (!loaded->state.is_deleted && entries.size() < limit && request.keys.start < kEndOfFile) {
+  ShardQuery query{.file = file, .keys = {start}, .range = kAllOffsets};
+  while (!loaded->state.is_deleted && entries.size() < limit && query.keys.start < kEndOfFile) {
     // Each server has about an equal part of the descriptors.
-    request.max_entry_count = 4 * (limit - entries.size()) / loaded->layout.servers.size() + 1;
-    SF_CO_ASSIGN_OR_RETURN(MergedListing listing, co_await ListUncached(*loaded, request));
+    query.max_entry_count = 4 * (limit - entries.size()) / loaded->layout.servers.size() + 1;
+    SF_CO_ASSIGN_OR_RETURN(MergedListing listing, co_await ListUncached(*loaded, query));
     listing.entries.erase(listing.entries.lower_bound(listing.end.ToKey(shard_)),
                           listing.entries.end());
     listing.entries.erase(listing.entries.begin(),
                           listing.entries.lower_bound(start.ToKey(shard_)));
     entries.merge(listing.entries);
-    request.keys.start = listing.end;
+    query.keys.start = listing.end;
   }
   if (loaded->state.is_deleted) entries.clear();
   AddListedEntries(file, entries);
@@ -116,23 +116,23 @@ Task<Result<RangeSnapshot>> ShardDirectory::FindUncached(FileId file, std::vecto
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> loaded, co_await GetLoadedFile(file));
   if (loaded->state.is_deleted) co_return RangeSnapshot{loaded->state};
   const Extent span = GetSpan(ranges);
-  const ListShardRequest request{
+  const ShardQuery query{
       .file = file,
       .keys = {{span.offset - std::min(span.offset, loaded->max_span)}, {span.end()}},
       .range = span,
       .max_entry_count = kUnlimitedCount};
-  SF_CO_ASSIGN_OR_RETURN(MergedListing listing, co_await ListUncached(*loaded, request));
+  SF_CO_ASSIGN_OR_RETURN(MergedListing listing, co_await ListUncached(*loaded, query));
   std::erase_if(listing.entries, [&](const auto& item) {
     return loaded->state.is_deleted || !HaveCommonBytes(item.second.fragment.extents, ranges);
   });
   co_return RangeSnapshot{loaded->state, ToStoredFragments(std::move(listing.entries))};
 }
 
-Task<Result<MergedListing>> ShardDirectory::ListUncached(File& file, ListShardRequest request) {
-  const auto puts = concurrent_puts_.emplace(concurrent_puts_.end(), request.file, FragmentMap());
+Task<Result<MergedListing>> ShardDirectory::ListUncached(File& file, ShardQuery query) {
+  const auto puts = concurrent_puts_.emplace(concurrent_puts_.end(), query.file, FragmentMap());
   const ScopeExit stop_collecting([&] { concurrent_puts_.erase(puts); });
-  request.known_truncate_revision = file.state.GetTruncateRevision();
-  SF_CO_ASSIGN_OR_RETURN(MergedListing listing, co_await lister_.List(file.layout, request));
+  query.known_truncate_revision = file.state.GetTruncateRevision();
+  SF_CO_ASSIGN_OR_RETURN(MergedListing listing, co_await lister_.List(file.layout, query));
   MergeListedState(file, listing.state);
   for (const auto& [key, entry] : puts->second) MergeEntry(listing.entries, entry);
   co_return listing;
@@ -216,9 +216,9 @@ Task<> ShardDirectory::RunLoad(BucketKey key, BucketPtr bucket, bool loads_file)
 
 Task<Status> ShardDirectory::LoadBucket(BucketKey key, Bucket& bucket, bool loads_file) {
   File& file = *bucket.file;
-  ListShardRequest request{.file = key.first,
-                           .range = {key.second * bucket_size_, bucket_size_},
-                           .max_entry_count = kUnlimitedCount};
+  ShardQuery query{.file = key.first,
+                   .range = {key.second * bucket_size_, bucket_size_},
+                   .max_entry_count = kUnlimitedCount};
   if (loads_file) {
     // Earlier truncates come from the other servers, and later ones as events.
     const LookupRequest lookup{.path = {.base = key.first}};
@@ -227,16 +227,16 @@ Task<Status> ShardDirectory::LoadBucket(BucketKey key, Bucket& bucket, bool load
     if (file.state.is_deleted) co_return Status();
     SF_CO_RETURN_IF_ERROR(info);
     file.layout = info->layout;
-    request.min_revision = info->last_truncate.revision;
+    query.min_revision = info->last_truncate.revision;
   } else {
     if (!file.outcome) co_await file.load_ended.Wait();
     SF_CO_RETURN_IF_ERROR(file.outcome.value_or(Status()));
     if (file.state.is_deleted) co_return Status();
-    request.known_truncate_revision = file.state.GetTruncateRevision();
-    request.keys = {{request.range.offset - std::min(request.range.offset, file.max_span)},
-                    {request.range.end()}};
+    query.known_truncate_revision = file.state.GetTruncateRevision();
+    query.keys = {{query.range.offset - std::min(query.range.offset, file.max_span)},
+                  {query.range.end()}};
   }
-  SF_CO_ASSIGN_OR_RETURN(const MergedListing listing, co_await lister_.List(file.layout, request));
+  SF_CO_ASSIGN_OR_RETURN(const MergedListing listing, co_await lister_.List(file.layout, query));
   MergeListedState(file, listing.state);
   file.max_span = std::max(file.max_span, listing.max_span);
   const auto cached = buckets_.find(key);

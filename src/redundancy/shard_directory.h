@@ -68,7 +68,7 @@ class ShardDirectory {
   Task<> RunLoad(BucketKey key, BucketPtr bucket, bool loads_file);
   Task<Status> LoadBucket(BucketKey key, Bucket& bucket, bool loads_file);
   // For what the cache cannot answer. The result also has the fragments that are put meanwhile.
-  Task<Result<MergedListing>> ListUncached(File& file, ListShardRequest request);
+  Task<Result<MergedListing>> ListUncached(File& file, ShardQuery query);
   Task<Result<RangeSnapshot>> FindUncached(FileId file, std::vector<Extent> ranges);
   void MergeListedState(File& file, const FileState& listed);
   void AddListedEntries(FileId file, const FragmentMap& entries);

@@ -1,14 +1,29 @@
 #include "redundancy/shard_lister.h"
 
-#include "redundancy/task_helpers.h"
-
 namespace stripeflow {
 namespace {
 
-// Below the number of calls that a server accepts from one session.
 constexpr std::size_t kConcurrentListingCount = 256;
+// To one server. A slow query does not stop the others.
+constexpr std::size_t kConcurrentRequestCount = 2;
 
 }  // namespace
+
+// The answers of all servers to one query.
+struct ShardLister::Collection {
+  explicit Collection(EventLoop& loop) : finished(loop) {}
+
+  void FinishServer(const Status& server_status) {
+    if (status.ok()) status = server_status;
+    if (--pending_count == 0) finished.NotifyAll();
+  }
+
+  MergedListing merged;
+  std::vector<ServerId> lacking_servers;
+  Status status;
+  std::size_t pending_count = 0;
+  Condition finished;
+};
 
 void MergeEntry(FragmentMap& entries, const FragmentEntry& entry) {
   const auto [known, is_new] = entries.try_emplace(entry.fragment.GetKey(), entry);
@@ -23,70 +38,111 @@ void MergeEntry(FragmentMap& entries, const FragmentEntry& entry) {
 
 ShardLister::ShardLister(EventLoop& loop, Network& network, const SecretKey& cluster_key,
                          const ClusterView& view, ServerId shard)
-    : shard_(shard),
+    : loop_(loop),
+      shard_(shard),
       peers_(loop, network, cluster_key, view),
       permits_(loop, kConcurrentListingCount) {}
 
-Task<Result<MergedListing>> ShardLister::List(const Layout& layout, ListShardRequest request) {
+Task<Result<MergedListing>> ShardLister::List(const Layout& layout, ShardQuery query) {
   const Semaphore::Permit permit = co_await permits_.Acquire();
-  request.shard = shard_;
-  std::vector<ServerId> lacking_servers;
+  query.shard = shard_;
+  const auto collection = std::make_shared<Collection>(loop_);
+  collection->merged.end = query.keys.end;
+  std::vector<ServerId>& lacking_servers = collection->lacking_servers;
+  std::vector<Dependency> sources;
   for (const ServerId id : layout.servers) {
     const ServerInfo* server = peers_.view().FindServer(id);
     if (server == nullptr || (id != shard_ && server->expired_revision != 0)) {
       co_return MakeError(kRetryError, "shard={} waits for server={}, which is down", shard_, id);
     }
-    request.dependencies.push_back({id, server->incarnation});
-    if (id == shard_ && (server->HasAbsentDisk() || server->is_degraded))
+    if (id != shard_) {
+      sources.push_back({id, server->incarnation});
+    } else if (server->HasAbsentDisk() || server->is_degraded) {
       lacking_servers.push_back(id);
+    }
   }
-  MergedListing merged{.end = request.keys.end};
-  const auto list_server = [&](std::size_t index) -> Task<Status> {
-    const Dependency server = request.dependencies[index];
-    if (server.server == shard_) co_return Status();
-    SF_CO_ASSIGN_OR_RETURN(const bool lacks_records, co_await ListServer(server, request, merged));
-    if (lacks_records) lacking_servers.push_back(server.server);
-    co_return Status();
-  };
-  const std::size_t server_count = layout.servers.size();
-  const Status status = co_await TryForEach(server_count, server_count, list_server);
-  if (merged.state.is_deleted) co_return merged;
-  if (!status.ok()) co_return MakeError(kRetryError, "shard={}: {}", shard_, status.message());
+  collection->pending_count = sources.size();
+  for (const Dependency& source : sources)
+    AddQuery(source.server, {collection, source.incarnation, query});
+  while (collection->pending_count > 0) co_await collection->finished.Wait();
+  if (collection->merged.state.is_deleted) co_return std::move(collection->merged);
+  if (!collection->status.ok()) {
+    co_return MakeError(kRetryError, "shard={}: {}", shard_, collection->status.message());
+  }
   for (const ServerId server : lacking_servers) {
     if (peers_.view().AreLostTogether(server, lacking_servers.front())) continue;
     co_return MakeError(kRetryError, "shard={} waits for the disk of server={} or server={}",
                         shard_, lacking_servers.front(), server);
   }
-  co_return merged;
+  co_return std::move(collection->merged);
 }
 
-Task<Result<bool>> ShardLister::ListServer(Dependency server, ListShardRequest request,
-                                           MergedListing& merged) {
-  bool lacks_records = false;
-  while (true) {
-    SF_CO_ASSIGN_OR_RETURN(const ShardListing listing,
-                           co_await peers_.Call(server.server, request, kIndexCallTimeout));
-    // A copy on a disk that was lost since counts only if holders refuse the groups that rely on
-    // it.
-    if (listing.incarnation != server.incarnation) {
-      co_return MakeError(kRetryError, "server={} has incarnation={}, expected {}", server.server,
-                          listing.incarnation, server.incarnation);
+void ShardLister::AddQuery(ServerId server, PendingQuery pending) {
+  ServerQueue& queue = queues_[server];
+  queue.queries.push_back(std::move(pending));
+  if (queue.request_count == kConcurrentRequestCount) return;
+  ++queue.request_count;
+  senders_.Spawn(SendQueries(server));
+}
+
+Task<> ShardLister::SendQueries(ServerId server) {
+  co_await YieldToLoop(loop_);  // Other files may be about to ask too.
+  ServerQueue& queue = queues_[server];
+  while (!queue.queries.empty()) {
+    ListShardRequest request;
+    // The view is at least as new as the one that each query was made with.
+    for (const ServerInfo& info : peers_.view().servers) {
+      request.dependencies.push_back({info.id, info.incarnation});
     }
-    lacks_records |= listing.lacks_records;
-    merged.state.Merge(listing.state);
-    merged.max_span = std::max(merged.max_span, listing.max_span);
-    for (const FragmentEntry& entry : listing.entries) {
-      SF_CO_RETURN_IF_ERROR(ValidateFragment(entry.fragment, peers_.view().settings.chunk_size));
-      MergeEntry(merged.entries, entry);
+    std::vector<PendingQuery> batch;
+    for (; !queue.queries.empty() && batch.size() < kMaxShardQueryCount;
+         queue.queries.pop_front()) {
+      request.queries.push_back(queue.queries.front().query);
+      batch.push_back(std::move(queue.queries.front()));
     }
-    if (!listing.next) co_return lacks_records;
-    if (listing.entries.size() >= request.max_entry_count) {
-      merged.end = std::min(merged.end, *listing.next);
-      co_return lacks_records;
+    Result<ListShardReply> reply = co_await peers_.Call(server, request, kIndexCallTimeout);
+    if (reply.ok() && reply->listings.empty()) {
+      reply = MakeError(EPROTO, "server={} answered none of query_count={}", server, batch.size());
     }
-    request.keys.start = *listing.next;
-    request.max_entry_count -= listing.entries.size();
+    for (std::size_t index = 0; index < batch.size(); ++index) {
+      const Result<bool> is_repeated =
+          reply.ok() ? MergeListing(server, *reply, index, batch[index]) : reply.status();
+      if (is_repeated.ok() && *is_repeated) {
+        queue.queries.push_back(std::move(batch[index]));
+      } else {
+        batch[index].collection->FinishServer(is_repeated.status());
+      }
+    }
   }
+  --queue.request_count;
+}
+
+Result<bool> ShardLister::MergeListing(ServerId server, const ListShardReply& reply,
+                                       std::size_t index, PendingQuery& pending) const {
+  // A copy on a disk that was lost since counts only if holders refuse the groups that rely on it.
+  if (reply.incarnation != pending.incarnation) {
+    return MakeError(kRetryError, "server={} has incarnation={}, expected {}", server,
+                     reply.incarnation, pending.incarnation);
+  }
+  if (index >= reply.listings.size()) return true;
+  const ShardListing& listing = reply.listings[index];
+  MergedListing& merged = pending.collection->merged;
+  if (reply.lacks_records) pending.collection->lacking_servers.push_back(server);
+  merged.state.Merge(listing.state);
+  merged.max_span = std::max(merged.max_span, listing.max_span);
+  for (const FragmentEntry& entry : listing.entries) {
+    SF_RETURN_IF_ERROR(ValidateFragment(entry.fragment, peers_.view().settings.chunk_size));
+    MergeEntry(merged.entries, entry);
+  }
+  if (!listing.next) return false;
+  ShardQuery& query = pending.query;
+  if (listing.entries.size() >= query.max_entry_count) {
+    merged.end = std::min(merged.end, *listing.next);
+    return false;
+  }
+  query.keys.start = *listing.next;
+  query.max_entry_count -= listing.entries.size();
+  return true;
 }
 
 }  // namespace stripeflow

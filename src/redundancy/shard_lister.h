@@ -1,6 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <map>
+#include <memory>
 
 #include "base/async.h"
 #include "protocol/shard_messages.h"
@@ -31,18 +33,36 @@ class ShardLister {
 
   void UpdateView(const ClusterView& view) { peers_.Update(view); }
 
-  // Asks every other server of `layout`, and fills in the shard and the dependencies of `request`.
+  // Asks every other server of `layout`, and fills in the shard of `query`.
   // Each server is asked until it has reported `max_entry_count` entries or visited all keys.
   // Returns kRetryError unless all answer and at most one domain lacks records (I20).
-  Task<Result<MergedListing>> List(const Layout& layout, ListShardRequest request);
+  Task<Result<MergedListing>> List(const Layout& layout, ShardQuery query);
 
  private:
-  // Returns whether `server` lacks records.
-  Task<Result<bool>> ListServer(Dependency server, ListShardRequest request, MergedListing& merged);
+  struct Collection;
+  struct PendingQuery {
+    std::shared_ptr<Collection> collection;
+    Incarnation incarnation = 0;  // That the server must answer with.
+    ShardQuery query;
+  };
+  // After a failover every open file needs every server, so their queries share requests.
+  struct ServerQueue {
+    std::deque<PendingQuery> queries;
+    std::size_t request_count = 0;
+  };
 
+  void AddQuery(ServerId server, PendingQuery pending);
+  Task<> SendQueries(ServerId server);
+  // Returns whether the server must be asked again, with the updated query.
+  Result<bool> MergeListing(ServerId server, const ListShardReply& reply, std::size_t index,
+                            PendingQuery& pending) const;
+
+  EventLoop& loop_;
   const ServerId shard_;
   PeerTable peers_;
   Semaphore permits_;
+  std::map<ServerId, ServerQueue> queues_;
+  TaskScope senders_;
 };
 
 }  // namespace stripeflow

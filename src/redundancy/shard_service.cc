@@ -3,6 +3,7 @@
 #include "redundancy/extents.h"
 #include "redundancy/member_fetch.h"
 #include "redundancy/store_access.h"
+#include "redundancy/task_helpers.h"
 
 namespace stripeflow {
 namespace {
@@ -12,6 +13,8 @@ constexpr std::size_t kFirstPageSize = 16;
 // These bound the time and the size of one reply.
 constexpr std::size_t kMaxPageCountPerCall = 128;
 constexpr std::size_t kMaxReplyExtentCount = 4096;
+constexpr std::size_t kMaxReplySize = kMaxBodySize / 2;
+constexpr std::size_t kConcurrentQueryCount = 16;
 constexpr std::size_t kConcurrentCopyCount = 64;
 
 // The entries from `start`. `end` is lowered to the first key that the page does not cover.
@@ -57,24 +60,24 @@ Task<Result<ByteVector>> RecoverFragment(PeerTable& peers, FileId file, const Fr
 }  // namespace
 
 Task<Result<ShardListing>> ListForeignFragments(RedundancyContext& context,
-                                                const ListShardRequest& request) {
+                                                const ShardQuery& query) {
   ShardListing listing;
-  const FragmentKey end = request.keys.end.ToKey(request.shard);
-  FragmentKey cursor = request.keys.start.ToKey(request.shard);
+  const FragmentKey end = query.keys.end.ToKey(query.shard);
+  FragmentKey cursor = query.keys.start.ToKey(query.shard);
   std::size_t limit = std::min(kFirstPageSize, context.options.page_size);
   for (std::size_t page_count = 0, extent_count = 0; cursor < end; ++page_count) {
     if (page_count == kMaxPageCountPerCall || extent_count >= kMaxReplyExtentCount ||
-        listing.entries.size() >= request.max_entry_count) {
+        listing.entries.size() >= query.max_entry_count) {
       listing.next = WindowBound::FromKey(cursor);
       break;
     }
     FragmentKey page_end = end;
-    SF_CO_ASSIGN_OR_RETURN(auto entries, co_await ListPage(context, request.file, request.position,
+    SF_CO_ASSIGN_OR_RETURN(auto entries, co_await ListPage(context, query.file, query.position,
                                                            cursor, limit, page_end));
     for (FragmentEntry& entry : entries) {
       const Extent span = GetSpan(entry.fragment.extents);
       listing.max_span = std::max(listing.max_span, span.size);
-      if (span.offset >= request.range.end() || span.end() <= request.range.offset) continue;
+      if (span.offset >= query.range.end() || span.end() <= query.range.offset) continue;
       extent_count += entry.fragment.extents.size();
       listing.entries.push_back(std::move(entry));
     }
@@ -96,29 +99,46 @@ ShardService::ShardService(RedundancyContext& context, ReserveKeeper& reserve,
   context.HandleCalls(*this, &ShardService::HandleMergeState);
 }
 
-Task<Result<ShardListing>> ShardService::HandleList(ListShardRequest request) {
-  if (request.shard == context_.server_id() || request.max_entry_count == 0) {
-    co_return MakeError(EINVAL, "server={} cannot list shard={} with max_entry_count={}",
-                        context_.server_id(), request.shard, request.max_entry_count);
+Task<Result<ListShardReply>> ShardService::HandleList(ListShardRequest request) {
+  const std::vector<ShardQuery>& queries = request.queries;
+  if (queries.empty() || queries.size() > kMaxShardQueryCount) {
+    co_return MakeError(EINVAL, "query_count={} is not between 1 and {}", queries.size(),
+                        kMaxShardQueryCount);
   }
-  if (context_.IsActing()) {
-    co_return ShardListing{context_.options.incarnation, context_.HasAbsentDisk()};
-  }
+  ListShardReply reply{context_.options.incarnation, context_.HasAbsentDisk()};
+  reply.listings.resize(queries.size());
+  if (context_.IsActing()) co_return reply;
   for (const Dependency& current : request.dependencies) context_.peers.RaiseFence(current);
   if (const std::uint64_t count = context_.peers.fence_count(); count > drained_fence_count_) {
     co_await context_.store.WaitForPendingAppends();
     drained_fence_count_ = std::max(drained_fence_count_, count);
   }
-  SF_CO_RETURN_IF_ERROR(co_await context_.host.WaitForFileEvents(request.min_revision));
+  const Revision revision = std::ranges::max(queries, {}, &ShardQuery::min_revision).min_revision;
+  SF_CO_RETURN_IF_ERROR(co_await context_.host.WaitForFileEvents(revision));
   // The repair may end during the listing.
   const bool had_lost_records = context_.has_lost_records;
-  SF_CO_ASSIGN_OR_RETURN(ShardListing listing, co_await ListForeignFragments(context_, request));
-  SF_CO_ASSIGN_OR_RETURN(listing.state, co_await context_.store.GetFileState(request.file));
+  const auto answer_query = [&](std::size_t index) -> Task<Status> {
+    SF_CO_ASSIGN_OR_RETURN(reply.listings[index], co_await AnswerQuery(queries[index]));
+    co_return Status();
+  };
+  SF_CO_RETURN_IF_ERROR(co_await TryForEach(queries.size(), kConcurrentQueryCount, answer_query));
+  reply.lacks_records = had_lost_records || context_.has_lost_records;
+  while (reply.listings.size() > 1 && Encode(reply).size() > kMaxReplySize) {
+    reply.listings.resize(reply.listings.size() / 2);
+  }
+  co_return reply;
+}
+
+Task<Result<ShardListing>> ShardService::AnswerQuery(const ShardQuery& query) {
+  if (query.shard == context_.server_id() || query.max_entry_count == 0) {
+    co_return MakeError(EINVAL, "server={} cannot list shard={} with max_entry_count={}",
+                        context_.server_id(), query.shard, query.max_entry_count);
+  }
+  SF_CO_ASSIGN_OR_RETURN(ShardListing listing, co_await ListForeignFragments(context_, query));
+  SF_CO_ASSIGN_OR_RETURN(listing.state, co_await context_.store.GetFileState(query.file));
   std::erase_if(listing.state.truncates, [&](const Truncate& truncate) {
-    return truncate.revision <= request.known_truncate_revision;
+    return truncate.revision <= query.known_truncate_revision;
   });
-  listing.incarnation = context_.options.incarnation;
-  listing.lacks_records = had_lost_records || context_.has_lost_records;
   co_return listing;
 }
 

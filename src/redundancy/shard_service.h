@@ -9,7 +9,7 @@ namespace stripeflow {
 // Lists what `store` knows of the fragments of another home: the members of its groups, and its
 // copies. Fills in `entries`, `max_span` and `next`.
 Task<Result<ShardListing>> ListForeignFragments(RedundancyContext& context,
-                                                const ListShardRequest& request);
+                                                const ShardQuery& query);
 
 // Answers the acting owners of other shards.
 class ShardService {
@@ -19,7 +19,8 @@ class ShardService {
                Function<void(FileId, const FragmentKey&)> on_copy);
 
  private:
-  Task<Result<ShardListing>> HandleList(ListShardRequest request);
+  Task<Result<ListShardReply>> HandleList(ListShardRequest request);
+  Task<Result<ShardListing>> AnswerQuery(const ShardQuery& query);
   Task<Result<StoreCopyReply>> HandleStoreCopy(StoreCopyRequest request);
   Task<Result<EmptyReply>> HandleMergeState(MergeStateRequest request);
 
