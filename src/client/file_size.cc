@@ -12,10 +12,10 @@ namespace stripeflow::client {
 namespace {
 
 // Repeats the request while the server's answer is older than a truncate that this client knows.
-Task<Result<SizeReply>> FetchCurrentSize(Call& call, ServerId server) {
+Task<Result<SizeReply>> FetchCurrentSize(Call& call, ServerId server, bool allows_provisional) {
   KnownSize& known = call.known_size();
   for (int lag_count = 0;; ++lag_count) {
-    const SizeRequest request{call.file(), known.truncate_revision};
+    const SizeRequest request{call.file(), known.truncate_revision, allows_provisional};
     SF_CO_ASSIGN_OR_RETURN(const SizeReply reply,
                            co_await CallServer(call, server, "size query", request));
     if (reply.size > kMaxFileSize) {
@@ -31,15 +31,21 @@ Task<Result<SizeReply>> FetchCurrentSize(Call& call, ServerId server) {
 // One question to every server of the set. The replies are merged into the call's known size.
 class SizeRound {
  public:
-  SizeRound(Call& call, std::uint64_t sufficient_size)
+  SizeRound(Call& call, std::uint64_t sufficient_size, bool allows_provisional)
       : call_(call),
         sufficient_size_(sufficient_size),
+        allows_provisional_(allows_provisional),
         pending_servers_(call.layout().servers),
         data_sizes_(pending_servers_.size(), kMaxFileSize),
         spare_count_(call.has_parity() ? 1 : 0),
         changed_(call.loop()) {}
 
-  // Returns false if a truncate made some of the replies obsolete.
+  // Whether a server was left out although another may have lost its copy of a mark.
+  bool NeedsFinalReplies() const {
+    return has_provisional_reply_ && reply_count_ < data_sizes_.size();
+  }
+
+  // Returns false if a truncate made some of the replies obsolete, or if NeedsFinalReplies.
   Task<Result<bool>> Run() {
     const TimePoint start_time = call_.loop().Now();
     for (std::size_t index = 0; index < data_sizes_.size(); ++index) queries_.Spawn(Query(index));
@@ -49,7 +55,8 @@ class SizeRound {
     }
     if (IsSufficient()) co_return true;
     SF_CO_RETURN_IF_ERROR(error_);
-    if (min_revision_ < call_.known_size().truncate_revision) co_return false;
+    if (min_revision_ < call_.known_size().truncate_revision || NeedsFinalReplies())
+      co_return false;
     call_.hole_size() = ComputeHoleSize();
     if (damaged_server_ == kNoServer) co_return true;
     if (call_.accepts_lost_size()) {
@@ -64,6 +71,8 @@ class SizeRound {
 
  private:
   static constexpr Duration kMinGracePeriod = 20ms;
+  // Longer than the delay between two connection attempts.
+  static constexpr Duration kProvisionalGracePeriod = 1s;
 
   bool IsSufficient() const { return call_.known_size().size >= sufficient_size_; }
   bool CanFinish() const {
@@ -83,6 +92,10 @@ class SizeRound {
   // The last server adds nothing that was acknowledged, but it may have the only copy of a failed
   // write's mark. Waiting briefly keeps the size stable in a healthy cluster.
   Task<> WaitForLastServer(Duration elapsed) {
+    if (has_provisional_reply_) {
+      co_await changed_.WaitUntil(call_.loop().Now() + kProvisionalGracePeriod);
+      co_return;
+    }
     ServerLink& link = call_.servers().GetLink(pending_servers_[0]);
     if (!link.CheckResponsive()) co_return;
     const bool is_notified =
@@ -92,9 +105,11 @@ class SizeRound {
 
   Task<> Query(std::size_t server_index) {
     const ServerId server = call_.layout().servers[server_index];
-    const Result<SizeReply> reply = co_await FetchCurrentSize(call_, server);
+    const Result<SizeReply> reply = co_await FetchCurrentSize(call_, server, allows_provisional_);
     std::erase(pending_servers_, server);
     if (reply.ok()) {
+      ++reply_count_;
+      has_provisional_reply_ |= reply->is_provisional;
       min_revision_ = std::min(min_revision_, reply->truncate_revision);
       data_sizes_[server_index] = reply->data_size.value_or(kMaxFileSize);
       if (reply->is_damaged) damaged_server_ = server;
@@ -108,6 +123,9 @@ class SizeRound {
 
   Call& call_;
   std::uint64_t sufficient_size_;
+  bool allows_provisional_;
+  bool has_provisional_reply_ = false;
+  std::size_t reply_count_ = 0;
   std::vector<ServerId> pending_servers_;
   std::vector<std::uint64_t> data_sizes_;  // Upper bounds, in the order of the layout.
   std::size_t spare_count_;                // How many more servers may be missed.
@@ -146,17 +164,19 @@ Task<Result<Revision>> CommitTruncate(Call& call, std::uint64_t size) {
 
 Task<Result<KnownSize>> QuerySize(Call& call, std::uint64_t sufficient_size) {
   SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
-  while (call.known_size().size < sufficient_size) {
-    SizeRound round(call, sufficient_size);
+  for (bool allows_provisional = true; call.known_size().size < sufficient_size;) {
+    SizeRound round(call, sufficient_size, allows_provisional);
     SF_CO_ASSIGN_OR_RETURN(const bool is_consistent, co_await round.Run());
     if (is_consistent) break;
+    if (round.NeedsFinalReplies()) allows_provisional = false;
   }
   co_return call.known_size();
 }
 
 Task<Status> ApplyTruncates(Call& call, ServerId server, Revision revision) {
   call.known_size().Merge(revision, 0);
-  const Result<SizeReply> reply = co_await FetchCurrentSize(call, server);
+  const Result<SizeReply> reply =
+      co_await FetchCurrentSize(call, server, /*allows_provisional=*/true);
   co_return reply.status();
 }
 

@@ -205,7 +205,10 @@ struct SizeReply {
   // An upper bound of the bytes of this home that are not holes, if the server knows one.
   std::optional<std::uint64_t> data_size;
   std::int64_t write_time_ns = 0;  // See FileState::GetWriteTime.
-  SF_FIELDS(size, truncate_revision, is_damaged, data_size, write_time_ns)
+  // The server has crashed, and an undetected rollback may have removed marks. Such a reply counts
+  // only if no other server is left out.
+  bool is_provisional = false;
+  SF_FIELDS(size, truncate_revision, is_damaged, data_size, write_time_ns, is_provisional)
 };
 
 struct SizeRequest {
@@ -214,7 +217,8 @@ struct SizeRequest {
   FileId file = 0;
   // The server first applies the metadata service's file events up to this revision.
   Revision min_revision = 0;
-  SF_FIELDS(file, min_revision)
+  bool allows_provisional = false;
+  SF_FIELDS(file, min_revision, allows_provisional)
 };
 
 // Opens a read flow. Its *flow offsets* address the concatenation of `extents`. Chunk `n` covers

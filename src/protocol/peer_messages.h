@@ -44,7 +44,9 @@ struct ScanReply {
   std::optional<ScanCursor> next;
   // The peer has lost records too, and their repair is unfinished.
   bool has_lost_records = false;
-  SF_FIELDS(files, next, has_lost_records)
+  // False if the peer has no member that the requester acknowledged after its `position`.
+  bool may_have_members = true;
+  SF_FIELDS(files, next, has_lost_records, may_have_members)
 };
 
 // Fences the requester's earlier incarnations, and returns what their disk may have lost after
@@ -64,7 +66,9 @@ struct ScanRequest {
   // The requester's shard had an acting owner. The peer also reports its copies, as kRemote, and
   // reports all members as kMissing, since their delegates may have changed.
   bool includes_copies = false;
-  SF_FIELDS(requester, position, is_stale, cursor, checks_all_layouts, includes_copies)
+  // If false, the reply has no files, and its cost does not depend on their number.
+  bool lists_files = true;
+  SF_FIELDS(requester, position, is_stale, cursor, checks_all_layouts, includes_copies, lists_files)
 };
 
 // The reply's payload is the fragment, which the holder reconstructs from its parity. ENOENT if no

@@ -35,6 +35,7 @@ CatchUp::CatchUp(RedundancyContext& context, DamageMarker& marker)
       progress_time_(context.loop.Now()),
       peer_scanned_(context.loop),
       all_scanned_(context.loop),
+      check_permits_(context.loop, kConcurrentScanCount),
       scan_permits_(context.loop, kConcurrentScanCount) {
   const std::optional<PendingRepair>& order = context.options.repair_order;
   if (!order) return;
@@ -46,16 +47,29 @@ CatchUp::CatchUp(RedundancyContext& context, DamageMarker& marker)
   for (const ServerId peer : order->skipped_peers) unscanned_peers_.erase(peer);
   unscanned_peers_.erase(context.server_id());
   unscanned_peers_.insert(context.server_id());
+  // A drain may have sealed files, which only a scan tells.
+  if (!context.HasStaleDisk() && !has_returned_ &&
+      std::ranges::none_of(context.peers.view().servers, &ServerInfo::is_draining)) {
+    unchecked_peers_.emplace(unscanned_peers_.begin(), unscanned_peers_.end());
+  }
   tasks_.Spawn(Run());
 }
 
-Task<Status> CatchUp::WaitUntilCaughtUp(FileId file, TimePoint deadline) {
-  if (IsCaughtUp()) co_return Status();
-  co_return co_await WaitUntilScanned(file, deadline);
+bool CatchUp::HasOnlyMarksPending() const {
+  return !IsCaughtUp() && unchecked_peers_ && unchecked_peers_->empty();
+}
+
+bool CatchUp::IsCaughtUp(CatchUpScope scope) const {
+  return IsCaughtUp() || (scope == CatchUpScope::kWithoutMarks && HasOnlyMarksPending());
+}
+
+Task<Status> CatchUp::WaitUntilCaughtUp(FileId file, TimePoint deadline, CatchUpScope scope) {
+  if (IsCaughtUp(scope)) co_return Status();
+  co_return co_await WaitUntilScanned(file, deadline, scope);
 }
 
 Task<Status> CatchUp::WaitUntilRangesCaughtUp(FileId file, std::vector<Extent> ranges,
-                                              TimePoint deadline) {
+                                              TimePoint deadline, CatchUpScope scope) {
   while (has_returned_ && !IsCaughtUp() && context_.loop.Now() < deadline) {
     const Status status = co_await LoadRanges(file, ranges);
     if (status.code() != kRetryError) co_return status;
@@ -65,7 +79,7 @@ Task<Status> CatchUp::WaitUntilRangesCaughtUp(FileId file, std::vector<Extent> r
     if (catch_up_status.code() != kRetryError) co_return catch_up_status;
     co_await all_scanned_.WaitUntil(context_.loop.Now() + kRangeRetryDelay);
   }
-  co_return co_await WaitUntilCaughtUp(file, deadline);
+  co_return co_await WaitUntilCaughtUp(file, deadline, scope);
 }
 
 // No pass changes the file before it has caught up, so what the directory has cached stays
@@ -86,21 +100,22 @@ Task<Status> CatchUp::LoadRanges(FileId file, std::vector<Extent> ranges) {
   co_return co_await ApplyFile(scanned, /*is_scan=*/false);
 }
 
-Task<Status> CatchUp::WaitUntilScanned(FileId file, TimePoint deadline) {
-  SF_CO_RETURN_IF_ERROR(co_await WaitWhileScansAdvance(deadline));
-  if (IsCaughtUp()) co_return Status();
+Task<Status> CatchUp::WaitUntilScanned(FileId file, TimePoint deadline, CatchUpScope scope) {
+  SF_CO_RETURN_IF_ERROR(co_await WaitWhileScansAdvance(deadline, scope));
+  if (IsCaughtUp(scope)) co_return Status();
   const Result<LayoutPtr> layout = co_await context_.layouts.GetLayout(file);
   if (layout.status().code() == ESTALE) co_return layout.status();
   if (!layout.ok()) co_return Status(kRetryError, layout.status().message());
   while (const std::optional<ServerId> peer = FindUnscannedPeer(**layout)) {
+    if (IsCaughtUp(scope)) break;
     const bool is_notified = co_await peer_scanned_.WaitUntil(deadline);
     if (!is_notified) co_return MakeWaitError(*peer);
   }
   co_return Status();
 }
 
-Task<Status> CatchUp::WaitWhileScansAdvance(TimePoint deadline) {
-  while (!IsCaughtUp() && context_.loop.Now() < progress_time_ + kStallTime) {
+Task<Status> CatchUp::WaitWhileScansAdvance(TimePoint deadline, CatchUpScope scope) {
+  while (!IsCaughtUp(scope) && context_.loop.Now() < progress_time_ + kStallTime) {
     if (context_.loop.Now() >= deadline) co_return MakeWaitError(*unscanned_peers_.begin());
     co_await all_scanned_.WaitUntil(std::min(deadline, progress_time_ + kStallTime));
   }
@@ -154,7 +169,8 @@ Task<> CatchUp::ScanPeer(ServerId peer) {
   // All servers may be queued at one slow peer. With a fixed timeout, every page could be late.
   Duration timeout = kIndexCallTimeout;
   const auto scan_pages = [&]() -> Task<Status> {
-    const Status status = co_await ScanPages(peer, cursor, timeout);
+    Status status = co_await CheckFragments(peer, timeout);
+    if (status.ok()) status = co_await ScanPages(peer, cursor, timeout);
     if (status.code() == ETIMEDOUT) timeout = std::min(2 * timeout, kDataCallTimeout);
     co_return status;
   };
@@ -169,11 +185,39 @@ Task<> CatchUp::FinishScan(ServerId peer) {
   const auto mark_files = [this] { return marker_.MarkSharedFiles(); };
   co_await RetryUntilDone(context_, "the marking of damaged files", mark_files);
   unscanned_peers_.erase(unscanned_peers_.find(peer));
+  FinishCheck(peer);
   peer_scanned_.NotifyAll();
   if (!IsCaughtUp()) co_return;
   context_.is_scanning_after_return = false;
   if (directory_) directory_->DropCache();
   all_scanned_.NotifyAll();
+}
+
+Task<Status> CatchUp::CheckFragments(ServerId peer, Duration timeout) {
+  if (!unchecked_peers_ || !unchecked_peers_->contains(peer)) co_return Status();
+  const Semaphore::Permit permit = co_await check_permits_.Acquire();
+  if (!context_.peers.Contains(peer)) co_return Status();
+  SF_CO_ASSIGN_OR_RETURN(const bool needs_scan, CheckScanNeeded(peer));
+  if (!needs_scan) co_return Status();
+  SF_CO_ASSIGN_OR_RETURN(const ScanReply reply, co_await FetchScanSummary(peer, timeout));
+  if (reply.may_have_members || reply.has_lost_records) {
+    unchecked_peers_.reset();
+  }
+  FinishCheck(peer);
+  co_return Status();
+}
+
+void CatchUp::FinishCheck(ServerId peer) {
+  if (!unchecked_peers_ || unchecked_peers_->erase(peer) == 0 || !HasOnlyMarksPending()) return;
+  peer_scanned_.NotifyAll();
+  all_scanned_.NotifyAll();
+}
+
+Task<Result<ScanReply>> CatchUp::FetchScanSummary(ServerId peer, Duration timeout) {
+  const ScanRequest request{.requester = {context_.server_id(), context_.options.incarnation},
+                            .position = context_.options.repair_order->position,
+                            .lists_files = false};
+  co_return co_await context_.peers.Call(peer, request, timeout);
 }
 
 Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor,
@@ -188,6 +232,8 @@ Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor
     }
     SF_CO_ASSIGN_OR_RETURN(const bool needs_scan, CheckScanNeeded(peer));
     if (!needs_scan) break;
+    // The check has skipped the peer, which has come back since.
+    if (unchecked_peers_ && unchecked_peers_->contains(peer)) unchecked_peers_.reset();
     // A stale disk may be a copy from the middle of an earlier repair, so its position says
     // nothing.
     const bool is_stale = context_.HasStaleDisk();
@@ -283,10 +329,7 @@ Task<Result<bool>> CatchUp::QueryLostRecords(ServerId peer, Duration timeout) {
     co_return MakeError(kRetryError, "the disk of server={} is absent", peer);
   }
   if (info.IsActing()) co_return false;
-  const ScanRequest request{.requester = {context_.server_id(), context_.options.incarnation},
-                            .position = context_.options.repair_order->position};
-  SF_CO_ASSIGN_OR_RETURN(const ScanReply reply,
-                         co_await context_.peers.Call(peer, request, timeout));
+  SF_CO_ASSIGN_OR_RETURN(const ScanReply reply, co_await FetchScanSummary(peer, timeout));
   co_return reply.has_lost_records;
 }
 

@@ -26,11 +26,16 @@ class CatchUp {
   CatchUp(RedundancyContext& context, DamageMarker& marker);
 
   bool IsCaughtUp() const { return unscanned_peers_.empty(); }
+  // After a crash, one reply of each peer shows that no fragment was lost, long before the scans
+  // end.
+  bool HasOnlyMarksPending() const;
   // kRetryError at `deadline`, and ESTALE for a deleted file.
-  Task<Status> WaitUntilCaughtUp(FileId file, TimePoint deadline);
+  Task<Status> WaitUntilCaughtUp(FileId file, TimePoint deadline,
+                                 CatchUpScope scope = CatchUpScope::kAll);
   // The same for the file's state and the local `ranges` only. After a failover, which leaves much
   // to scan, these are loaded from the peers at once.
-  Task<Status> WaitUntilRangesCaughtUp(FileId file, std::vector<Extent> ranges, TimePoint deadline);
+  Task<Status> WaitUntilRangesCaughtUp(FileId file, std::vector<Extent> ranges, TimePoint deadline,
+                                       CatchUpScope scope);
   // For calls from peers, which retry.
   Task<Status> WaitBrieflyUntilCaughtUp(FileId file) {
     return WaitUntilCaughtUp(file, context_.loop.Now() + 2s);
@@ -41,13 +46,18 @@ class CatchUp {
   std::vector<AffectedFile> TakeRecentFiles();
 
  private:
-  Task<Status> WaitUntilScanned(FileId file, TimePoint deadline);
-  Task<Status> WaitWhileScansAdvance(TimePoint deadline);
+  bool IsCaughtUp(CatchUpScope scope) const;
+  Task<Status> WaitUntilScanned(FileId file, TimePoint deadline, CatchUpScope scope);
+  Task<Status> WaitWhileScansAdvance(TimePoint deadline, CatchUpScope scope);
   Task<Status> LoadRanges(FileId file, std::vector<Extent> ranges);
   Status MakeWaitError(ServerId peer) const;
   Task<> Run();
   Task<> ScanPeer(ServerId peer);
   Task<> FinishScan(ServerId peer);
+  // Asks whether `peer` knows of fragments that this disk may lack.
+  Task<Status> CheckFragments(ServerId peer, Duration timeout);
+  void FinishCheck(ServerId peer);
+  Task<Result<ScanReply>> FetchScanSummary(ServerId peer, Duration timeout);
   // Advances `cursor`, which is nullopt after the last page.
   Task<Status> ScanPages(ServerId peer, std::optional<ScanCursor>& cursor, Duration timeout);
   // kRetryError if the scan must wait for the peer's disk.
@@ -74,6 +84,8 @@ class CatchUp {
   std::set<ServerId> absent_peers_;  // Their scans were skipped.
   // Includes this server until the file events are applied, which no file can do without.
   std::multiset<ServerId> unscanned_peers_;  // Once for each unfinished scan.
+  // Those that CheckFragments still needs. Unset if only the scans can prove the fragments current.
+  std::optional<std::set<ServerId>> unchecked_peers_;
   std::map<FileId, AffectedFile> recent_files_;
   std::set<FileId> excluded_files_;
   // For each recent file, the last reported state that needs no more records. Most peers repeat it.
@@ -84,6 +96,7 @@ class CatchUp {
   Revision directory_revision_ = 0;          // Of its view.
   Condition peer_scanned_;
   Condition all_scanned_;
+  Semaphore check_permits_;
   Semaphore scan_permits_;
   TaskScope tasks_;
 };

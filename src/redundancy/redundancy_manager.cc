@@ -120,8 +120,12 @@ Status RedundancyManager::CheckDiskStaysFull(TimePoint start_time, TimePoint dea
 bool RedundancyManager::IsCaughtUp() const { return components_->catch_up.IsCaughtUp(); }
 
 Task<Status> RedundancyManager::WaitUntilRangesCaughtUp(FileId file, std::vector<Extent> ranges,
-                                                        TimePoint deadline) {
-  return components_->catch_up.WaitUntilRangesCaughtUp(file, std::move(ranges), deadline);
+                                                        TimePoint deadline, CatchUpScope scope) {
+  return components_->catch_up.WaitUntilRangesCaughtUp(file, std::move(ranges), deadline, scope);
+}
+
+bool RedundancyManager::HasOnlyMarksPending() const {
+  return components_->catch_up.HasOnlyMarksPending();
 }
 
 Task<Status> RedundancyManager::WaitUntilCaughtUp(FileId file, TimePoint deadline) {

@@ -30,6 +30,9 @@ struct RedundancyOptions {
   ReservePolicy reserve_policy = ReservePolicy::kAuto;
 };
 
+// What an answer needs to be current. A read of bytes below a known size needs no size marks.
+enum class CatchUpScope : std::uint8_t { kAll, kWithoutMarks };
+
 enum class RedundancyPhase : std::uint8_t { kCatchingUp, kRebuilding, kHealthy };
 
 // Counters run from the start of the process.
@@ -89,7 +92,10 @@ class RedundancyManager {
   bool IsCaughtUp() const;
   Task<Status> WaitUntilCaughtUp(FileId file, TimePoint deadline);
   // The same for the file's state and the ascending local `ranges` only, which may be sooner.
-  Task<Status> WaitUntilRangesCaughtUp(FileId file, std::vector<Extent> ranges, TimePoint deadline);
+  Task<Status> WaitUntilRangesCaughtUp(FileId file, std::vector<Extent> ranges, TimePoint deadline,
+                                       CatchUpScope scope);
+  // Whether the catch-up has finished only for CatchUpScope::kWithoutMarks.
+  bool HasOnlyMarksPending() const;
 
   // Returns the verified data of a fragment of this home that is kMissing, kRemote, or kStored with
   // a checksum error, from its delegate or from parity. Missing and damaged data is also stored.

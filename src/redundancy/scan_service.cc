@@ -22,6 +22,14 @@ class ScanPageBuilder {
                                                     request.requester.server) > request.position) {}
 
   Task<Result<ScanReply>> Build() {
+    if (request_.lists_files) SF_CO_RETURN_IF_ERROR(co_await AddFiles());
+    reply_.has_lost_records = context_.has_lost_records;
+    reply_.may_have_members = has_members_;
+    co_return std::move(reply_);
+  }
+
+ private:
+  Task<Status> AddFiles() {
     Store& store = context_.store;
     const std::size_t limit = context_.options.page_size;
     const LogPosition min_position =
@@ -44,12 +52,9 @@ class ScanPageBuilder {
     const auto check_layout = [this](std::size_t index) {
       return CheckLayout(reply_.files[index]);
     };
-    SF_CO_RETURN_IF_ERROR(co_await TryForEach(reply_.files.size(), limit, check_layout));
-    reply_.has_lost_records = context_.has_lost_records;
-    co_return std::move(reply_);
+    co_return co_await TryForEach(reply_.files.size(), limit, check_layout);
   }
 
- private:
   Task<Status> CheckLayout(ScannedFile& scanned) {
     const auto needs_lookup = [this](const SizeMark& mark) {
       return request_.checks_all_layouts || mark.home == context_.server_id();
@@ -177,7 +182,8 @@ Task<Result<ScanReply>> ScanService::HandleScan(CallContext& call, ScanRequest r
   context_.peers.RaiseFence(request.requester);
   // A later page follows a first page, or a restart of this server, which ends its appends too.
   if (request.cursor.file == 0) co_await context_.store.WaitForPendingAppends();
-  const Semaphore::Permit permit = co_await permits_.Acquire();
+  Semaphore::Permit permit;
+  if (request.lists_files) permit = co_await permits_.Acquire();
   // The requester has timed out, and its retry is further back in the queue.
   if (!call.session->is_open()) co_return MakeError(ENOTCONN, "the session is closed");
   ScanPageBuilder builder(context_, request);

@@ -177,9 +177,13 @@ Task<Result<SizeReply>> ControlService::GetSize(SizeRequest request) {
   const FileId file = request.file;
   if (!context_.redundancy.IsCaughtUp()) {
     const std::vector<Extent> no_ranges;
+    const CatchUpScope scope =
+        request.allows_provisional ? CatchUpScope::kWithoutMarks : CatchUpScope::kAll;
     SF_CO_RETURN_IF_ERROR(co_await context_.redundancy.WaitUntilRangesCaughtUp(
-        file, no_ranges, context_.loop.Now() + kCatchUpTimeout));
+        file, no_ranges, context_.loop.Now() + kCatchUpTimeout, scope));
   }
+  const bool is_provisional =
+      request.allows_provisional && context_.redundancy.HasOnlyMarksPending();
   SF_CO_RETURN_IF_ERROR(co_await events_.WaitForRevision(request.min_revision));
   // A truncate returns on this reply, so no reader may still use older bytes.
   const TimePoint lease_expiry = context_.changes.GetRevokedExpiry(file);
@@ -194,9 +198,9 @@ Task<Result<SizeReply>> ControlService::GetSize(SizeRequest request) {
   if (!state.damage_marks.empty() && state.GetTruncateRevision() < request.min_revision) {
     co_return MakeError(EIO, "the truncate of revision={} was lost", request.min_revision);
   }
-  co_return SizeReply{state.GetSize(), state.GetTruncateRevision(),
-                      state.IsSizeDamaged(context_.server_id), summary.fragment_size,
-                      state.GetWriteTime()};
+  co_return SizeReply{
+      state.GetSize(),       state.GetTruncateRevision(), state.IsSizeDamaged(context_.server_id),
+      summary.fragment_size, state.GetWriteTime(),        is_provisional};
 }
 
 Task<Result<ChangeReply>> ControlService::GetChanges(ChangeRequest request,

@@ -147,7 +147,7 @@ Task<Status> ReadFlow::WaitUntilCaughtUp() {
   const ServerContext& context = resources_.context;
   const TimePoint start_time = context.loop.Now();
   const Status status = co_await context.redundancy.WaitUntilRangesCaughtUp(
-      file_, extents_, start_time + kCatchUpTimeout);
+      file_, extents_, start_time + kCatchUpTimeout, CatchUpScope::kWithoutMarks);
   if (context.loop.Now() - start_time > LoadMeter::kWindow / 4) resources_.scheduler.ResetRate();
   co_return status;
 }

@@ -128,5 +128,63 @@ TEST(CatchUpTest, RepairedPeerDoesNotMakeTheScanAfterAReturnWaitForAnAbsentDisk)
   EXPECT_EQ(scenario.Read(file, extent, 1).size(), 12 * kStripeSize);
 }
 
+// Each peer's scan takes several seconds, with one of 200 files in a page.
+class SlowScanTest : public testing::Test {
+ protected:
+  SlowScanTest() {
+    for (int index = 0; index < 200; ++index) {
+      scenario_.Write(scenario_.CreateFile(fmt::format("/other-{}", index)), kRow);
+    }
+    file_ = &scenario_.CreateFile();
+    scenario_.Write(*file_, kRow);
+    scenario_.RunFor(3s);
+  }
+
+  // The paused metadata service keeps the rollback undetected.
+  void RollBackChange(ServerNode& server, const Callback& change) {
+    const simulator::DriveContents snapshot = server.drive().contents();
+    scenario_.metas()[0]->SetPaused(true);
+    change();
+    server.CutPower();
+    server.ReplaceDrive(snapshot);
+    scenario_.metas()[0]->SetPaused(false);
+    server.Start();
+  }
+
+  static constexpr Extent kRow = {0, 4 * kStripeSize};
+  Scenario scenario_{{.meta_count = 1,
+                      .lease_duration = 10s,
+                      .version_lifetime = 15min,
+                      .has_failover = false,
+                      .scan_page_size = 1,
+                      .fabric = {.min_delay = 15ms, .max_delay = 15ms}}};
+  TrackedFile* file_ = nullptr;
+};
+
+TEST_F(SlowScanTest, ReadsAndSizeQueriesDoNotWaitAfterAPowerLoss) {
+  for (const auto& server : scenario_.servers()) server->Kill();
+  for (const auto& server : scenario_.servers()) server->Start();
+  EXPECT_EQ(scenario_.GetSize(*file_, 1), kRow.size);
+  EXPECT_EQ(scenario_.Read(*file_, kRow, 1).size(), kRow.size);
+  for (const auto& server : scenario_.servers()) {
+    EXPECT_EQ(server->GetStatus().state, ServerState::kCatchingUp);
+  }
+}
+
+TEST_F(SlowScanTest, ReadWaitsForAFragmentThatWasRolledBack) {
+  RollBackChange(scenario_.GetHome(*file_, 0), [&] { scenario_.Write(*file_, {0, 100}); });
+  EXPECT_EQ(scenario_.Read(*file_, kRow, 1).size(), kRow.size);
+}
+
+TEST_F(SlowScanTest, SizeQueryThatMissesAServerWaitsForAMarkThatWasRolledBack) {
+  ServerNode& home = scenario_.GetHome(*file_, 0);
+  RollBackChange(home, [&] {
+    SF_EXPECT_OK(scenario_.Run(scenario_.client().Extend(*file_, kRow.size + 1, kLongTimeout)));
+  });
+  const ServerNode& mirror = *scenario_.servers()[(home.id() + 1) % scenario_.servers().size()];
+  scenario_.fabric().Partition(scenario_.clients()[1]->host(), mirror.host());
+  EXPECT_EQ(scenario_.GetSize(*file_, 1), kRow.size + 1);
+}
+
 }  // namespace
 }  // namespace stripeflow::simulation

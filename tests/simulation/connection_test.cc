@@ -39,6 +39,7 @@ TEST_P(ConnectionTest, AttemptInBackoffDoesNotOutlastTheOutage) {
 
 // The held bytes stand for the kernel's backoff of a retransmission.
 TEST_P(ConnectionTest, ConnectionInBackoffIsReplacedWhenTheOutageEnds) {
+  config_.has_failover = false;  // Otherwise the write would stop using this connection.
   for (const Duration outage : {7s, 13s, 21s}) {
     Scenario scenario(config_);
     TrackedFile& file = scenario.CreateFile();
