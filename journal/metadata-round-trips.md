@@ -14,7 +14,7 @@ The floor is one read for a lookup, and a read and a write for a mutation.
 
 | Option | Outcome |
 |---|---|
-| Cache entries, and trust them | Not built. It needs invalidation between services that may be paused. |
+| Cache entries, and trust them | It needs invalidation between services that may be paused. [Built later](metadata-cache.md), with a lease. |
 | Run a mutation on cached values, and compare them all in its commit | It saves one of two round trips, but one failed comparison makes a whole merged batch run alone. [Added later](mount.md#creates-in-one-directory), only for keys that the service has recently read or written. |
 | **Predict the keys, and read them all at once** | Chosen. `PathHints` remembers which id each name had. The operation then runs unchanged on `SnapshotStore`, so every value is read from etcd during the call, and a wrong hint only costs the old round trips. The snapshot is dropped at the first key that it lacks, so reads never go back in time. |
 | **More calls at once in the tools** | Chosen: 256 instead of 32 for metadata calls and files up to 512 KiB, and the directories of one depth concurrently. The service merges them. |

@@ -115,7 +115,7 @@ The kernel holds the directory's lock during a create, so 256 processes on one h
 one after another. On an overloaded machine that halved a checkpoint (491 against 1,114 MiB/s, one
 run). On a quiet one the early ranks fill the disks meanwhile, and the mount reaches 98% of the C API
 (86% in the worst of three runs). Creating through an ioctl from the preload library would avoid the
-lock, but also the kernel's permission checks and read-only bind mounts, so it was not built.
+lock, but also the kernel's permission checks and read-only bind mounts, so it was not built. A [later design](parallel-creates.md) keeps them.
 
 The creates cost the restart instead. They stagger the ranks in the log, so readers that start together are far apart
 in it. B1 on the array profile, with a file for each process and 1 MiB calls, on a busy machine (one run each):
