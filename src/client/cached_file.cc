@@ -14,6 +14,8 @@ namespace {
 constexpr std::uint64_t kMaxBlockSize = 64 * kKiB;
 // A reader that still waits then makes its own call.
 constexpr Duration kFetchTimeout = 1min;
+// A slow fetch counts as congestion for this many times its duration.
+constexpr int kCongestionTimeFactor = 4;
 
 }  // namespace
 
@@ -34,6 +36,12 @@ CachedFile::CachedFile(EngineContext& engine, const FileHandle& handle, std::siz
 CachedFile::~CachedFile() {
   *is_usable_ = false;
   for (const auto& [offset, block] : blocks_) total_size_ -= block.size;
+}
+
+bool CachedFile::IsCongested() const {
+  const TimePoint now = engine_.servers.loop().Now();
+  return now < congestion_end_ ||
+         (!fetch_start_times_.empty() && now - *fetch_start_times_.begin() > kReadLeaseTerm);
 }
 
 std::uint64_t CachedFile::StartFetches(Extent range) {
@@ -165,9 +173,15 @@ Task<> CachedFile::RenewLease(ServerId home) {
 Task<> CachedFile::FetchBlocks(std::vector<ReadExtent> extents) {
   std::uint64_t total_size = 0;
   for (const ReadExtent& extent : extents) total_size += extent.data.size();
-  Call call(engine_, file_, "read-ahead", engine_.servers.loop().Now() + kFetchTimeout);
+  EventLoop& loop = engine_.servers.loop();
+  const auto start_time = fetch_start_times_.insert(loop.Now());
+  Call call(engine_, file_, "read-ahead", *start_time + kFetchTimeout);
   const Result<std::uint64_t> size =
       co_await call.Run(RunRead(call, extents, BufferAccess::kExclusive));
+  if (const Duration latency = loop.Now() - *start_time; latency > kReadLeaseTerm) {
+    congestion_end_ = std::max(congestion_end_, loop.Now() + kCongestionTimeFactor * latency);
+  }
+  fetch_start_times_.erase(start_time);
   if (!size.ok() || *size != total_size) co_return MakeUnusable();
   for (const ReadExtent& extent : extents) blocks_.at(extent.offset).has_arrived = true;
   changed_.NotifyAll();

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "client/call.h"
 
@@ -23,6 +24,9 @@ class CachedFile {
 
   // False once its leases are released, a fetch has failed or a home has refused a lease.
   bool is_usable() const { return *is_usable_; }
+  // Whether a fetch takes longer than a lease term, or recently has. It then waits in a queue, which
+  // more fetches would only lengthen.
+  bool IsCongested() const;
   // Only bytes below this size are fetched.
   KnownSize& known_size() { return file_->known_size; }
   bool HasBlock(std::uint64_t offset) const { return FindBlock(offset) != nullptr; }
@@ -70,6 +74,8 @@ class CachedFile {
   std::map<std::uint64_t, Block> blocks_;  // By offset.
   std::map<ServerId, Lease> leases_;
   std::uint64_t queried_size_ = 0;  // The known size when UpdateSize last started.
+  std::multiset<TimePoint> fetch_start_times_;  // Of the fetches in progress.
+  TimePoint congestion_end_ = TimePoint::min();
   Condition changed_;
   TaskScope tasks_;
 };

@@ -88,6 +88,10 @@ std::optional<LeasedBytes> ClientEngine::GetLeasedBytes(const EngineFilePtr& fil
   return read_ahead_->GetLeasedBytes(file->handle.id, offset);
 }
 
+std::optional<LeasedBytes> ClientEngine::ReadLeasedBytes(const EngineFilePtr& file, Extent extent) {
+  return read_ahead_->ReadLeasedBytes(file, extent);
+}
+
 Task<Result<std::uint64_t>> ClientEngine::GetSize(EngineFilePtr file, TimePoint deadline) {
   Call call(*context_, std::move(file), "size query", deadline);
   co_return co_await call.Run(RunGetSize(call));

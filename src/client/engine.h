@@ -111,6 +111,9 @@ class ClientEngine {
                                    TimePoint deadline, BufferAccess access = BufferAccess::kShared);
   // Returns the cached block that contains `offset`, if any.
   std::optional<LeasedBytes> GetLeasedBytes(const EngineFilePtr& file, std::uint64_t offset) const;
+  // The same for the start of `extent`, if that block is current. The part of `extent` in the block
+  // then counts as read, so the engine fetches further ahead.
+  std::optional<LeasedBytes> ReadLeasedBytes(const EngineFilePtr& file, Extent extent);
   Task<Result<std::uint64_t>> GetSize(EngineFilePtr file, TimePoint deadline);
   // GetSize, which also has the handler called once for the next change of the size. The watch
   // lasts for 2 s from this call or from the latest GetChanges, unless a connection fails.

@@ -21,6 +21,12 @@ void AdvanceStream(ReadStream& stream, CachedFile& file, Extent extent, std::uin
       extent.offset - std::min(extent.offset, kKeptBlockCount * block_size);
   if (drop_end > stream.drop_end)
     file.DropBlocksBetween(std::exchange(stream.drop_end, drop_end), drop_end);
+  if (file.IsCongested()) {
+    stream.window_size = 2 * block_size;
+    // One block still serves several smaller reads with one disk operation.
+    if (extent.size < block_size) stream.fetch_end = file.StartFetches(extent);
+    return;
+  }
   // Half a window at a time, so that each home gets several blocks in one call.
   if (stream.fetch_end < extent.end() + stream.window_size / 2 || !file.HasBlock(extent.offset) ||
       !file.HasBlock(extent.end() - 1)) {
@@ -68,6 +74,19 @@ std::optional<LeasedBytes> ReadAhead::GetLeasedBytes(FileId file, std::uint64_t 
   return entry->second.file->GetLeasedBytes(offset);
 }
 
+std::optional<LeasedBytes> ReadAhead::ReadLeasedBytes(const EngineFilePtr& file, Extent extent) {
+  std::optional<LeasedBytes> block = GetLeasedBytes(file->handle.id, extent.offset);
+  if (!block || !block->IsCurrent(engine_.servers.loop().Now())) return std::nullopt;
+  extent.size = std::min(extent.size, block->extent.end() - extent.offset);
+  const std::uint64_t block_size = CachedFile::GetBlockExtent(file->handle.layout, 0).size;
+  ReadStream& stream = file->read_streams.RecordRead(extent, block_size);
+  const std::shared_ptr<CachedFile> cached_file = GetFile(file->handle);
+  if (stream.read_count >= kMinStreamReadCount) {
+    AdvanceStream(stream, *cached_file, extent, block_size);
+  }
+  return block;
+}
+
 void ReadAhead::PrepareChange(FileId file) {
   const auto entry = entries_.find(file);
   if (entry != entries_.end()) entry->second.file->ReleaseLeases();
@@ -86,10 +105,13 @@ void ReadAhead::RemoveUnusedData() {
   const TimePoint now = engine_.servers.loop().Now();
   std::erase_if(entries_, [now](const auto& item) {
     const Entry& entry = item.second;
-    return entry.file.use_count() == 1 && entry.last_use_time + kIdleTime <= now;
+    return entry.file.use_count() == 1 && entry.last_use_time + kIdleTime <= now &&
+           !(entry.file->is_usable() && entry.file->IsCongested());
   });
   for (auto& [id, entry] : entries_) {
     if (entry.file.use_count() > 1) entry.last_use_time = now;
+    // The reader is about to use the blocks that arrived before the one that it waits for.
+    if (entry.file->is_usable() && entry.file->IsCongested()) continue;
     entry.file->DropBlocksFetchedBefore(entry.file->is_usable() ? now - kMaxBlockAge : now);
   }
   if (!entries_.empty()) timer_.StartAfter(kIdleTime / 4, [this] { RemoveUnusedData(); });

@@ -16,6 +16,8 @@ class ReadAhead {
   // Returns true if it has filled `target`. Otherwise the caller reads from the servers.
   Task<bool> Read(EngineFilePtr file, ReadExtent target, TimePoint deadline);
   std::optional<LeasedBytes> GetLeasedBytes(FileId file, std::uint64_t offset) const;
+  // See ClientEngine::ReadLeasedBytes.
+  std::optional<LeasedBytes> ReadLeasedBytes(const EngineFilePtr& file, Extent extent);
   // Call it before this engine changes `file`, so that the change need not wait for its leases.
   void PrepareChange(FileId file);
 

@@ -156,7 +156,8 @@ Task<Status> TransferRead(Shard& shard, Request& request, EngineFilePtr file, Re
   if (call.fills_page_cache()) {
     SF_CO_RETURN_IF_ERROR(co_await PreparePageReadReply(shard, call, *data));
   } else if (auto block = shard.link().engine().GetLeasedBytes(file, call.extent.end())) {
-    shard.mount().leased_blocks().Store(call.file, call.accessor.handle_id, std::move(*block));
+    shard.mount().leased_blocks().Store(call.file, call.accessor.handle_id, {&shard, file},
+                                        std::move(*block));
   }
   shard.mount().loads().Record(request.caller(), {.read_byte_count = data->size()});
   request.ReplyBytes(*data);

@@ -3,20 +3,21 @@
 #include <array>
 #include <atomic>
 #include <mutex>
+#include <vector>
 
-#include "client/engine.h"
+#include "fuse/file_node.h"
 
 namespace stripeflow::mount {
 
-// For each handle that reads sequentially, the block that it will read next. The threads that
-// receive the kernel's requests answer from it, which saves a thread switch for each small read.
-// Thread-safe.
+// For each handle that reads sequentially, the blocks that it will read next. The threads that
+// receive the kernel's requests answer from them, and have a shard add the following block
+// meanwhile, so a small read waits for no shard. Thread-safe.
 class LeasedBlockTable {
  public:
   explicit LeasedBlockTable(const Clock& clock) : clock_(clock) {}
 
-  // Handle ids are unique only together with their file.
-  void Store(FileId file, std::uint64_t handle_id, LeasedBytes block);
+  // Handle ids are unique only together with their file. `block` is from the engine of `path`.
+  void Store(FileId file, std::uint64_t handle_id, TransferPath path, LeasedBytes block);
   void Remove(FileId file, std::uint64_t handle_id);
   // Returns the bytes of `extent`, or null unless they are current.
   std::shared_ptr<const std::byte> Find(FileId file, std::uint64_t handle_id, Extent extent);
@@ -28,18 +29,30 @@ class LeasedBlockTable {
  private:
   // A collision only sends reads to their shard.
   static constexpr std::size_t kSlotCount = 509;
+  // Two for each of the runs that an engine tracks.
+  static constexpr std::size_t kMaxBlockCount = 16;
 
+  struct Block {
+    LeasedBytes bytes;
+    bool is_successor_requested = false;
+  };
   struct Slot {
+    Block* FindBlock(std::uint64_t offset, TimePoint now);
+    void AddBlock(LeasedBytes bytes, TimePoint now);
+
     std::mutex mutex;
     std::uint64_t handle_id = 0;
     FileId file = 0;
-    LeasedBytes block;
+    TransferPath path;
+    std::vector<Block> blocks;  // The oldest first.
   };
 
   Slot& GetSlot(FileId file, std::uint64_t handle_id) {
     return slots_[(31 * file + handle_id) % kSlotCount];
   }
   std::atomic<int>& GetBufferingCount(FileId file) { return buffering_counts_[file % kSlotCount]; }
+  // Call it when a read reaches `block`, with the mutex of `slot`.
+  void RequestSuccessor(Slot& slot, Block& block);
 
   const Clock& clock_;
   std::array<Slot, kSlotCount> slots_;

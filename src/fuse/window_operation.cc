@@ -1,19 +1,18 @@
 #include "fuse/window_operation.h"
 
+#include <cstring>
+
 #include "fuse/mount.h"
 
 namespace stripeflow::mount {
 namespace {
-
-// Only a lease that expires during the copy makes it wait.
-constexpr Duration kCopyTimeout = 50ms;
 
 Status ReplyWindow(Request& request, const WindowMessage& message) {
   request.Reply(fuse_reply_ioctl, 0, &message, sizeof(message));
   return {};
 }
 
-// Runs on the shard that reads for the handle. The engine's reads also advance its read-ahead.
+// Runs on the shard that reads for the handle.
 Task<Status> CopyLeasedBytes(Shard& shard, Request& request, EngineFilePtr file,
                              std::shared_ptr<SharedBufferTable::Lease> buffer_lease,
                              WindowMessage message) {
@@ -22,14 +21,11 @@ Task<Status> CopyLeasedBytes(Shard& shard, Request& request, EngineFilePtr file,
   const TimePoint start_time = shard.loop().Now();
   TimePoint expiry = TimePoint::max();
   while (message.size < window.size()) {
-    const std::uint64_t offset = message.offset + message.size;
-    const std::optional<LeasedBytes> block = engine.GetLeasedBytes(file, offset);
-    if (!block || !block->IsCurrent(shard.loop().Now())) break;
-    const std::size_t size = std::min(block->extent.end() - offset, window.size() - message.size);
-    std::vector<ReadExtent> extents = {{offset, window.subspan(message.size, size)}};
-    const Result<std::uint64_t> copied_size =
-        co_await engine.Read(file, std::move(extents), start_time + kCopyTimeout);
-    if (!copied_size.ok() || *copied_size != size) break;
+    const Extent rest{message.offset + message.size, window.size() - message.size};
+    const std::optional<LeasedBytes> block = engine.ReadLeasedBytes(file, rest);
+    if (!block) break;
+    const std::size_t size = std::min(block->extent.end() - rest.offset, rest.size);
+    std::memcpy(&window[message.size], &block->data[rest.offset - block->extent.offset], size);
     message.size += size;
     expiry = std::min(expiry, block->expiry);
   }

@@ -60,6 +60,25 @@ TEST_P(ReadAheadTest, ASlowReaderRenewsItsLeasesAndFetchesEachByteOnce) {
   EXPECT_LE(scenario_->client(kReader).statistics().read_byte_count, kFileSize + 2 * kStripeSize);
 }
 
+TEST_P(ReadAheadTest, AReaderThatWaitsForSecondsFetchesEachByteOnce) {
+  if (GetParam() == Redundancy::kParity) GTEST_SKIP() << "a failover would outdate the blocks";
+  ReadNext(16 * kStripeSize / kReadSize);
+  ServerNode& home = scenario_->GetHome(*file_, 0);
+  while (offset_ < kFileSize) {
+    home.SetPaused(true);
+    const Extent extent{std::exchange(offset_, offset_ + kStripeSize), kStripeSize};
+    const auto status =
+        scenario_->Start(scenario_->client(kReader).Read(*file_, {extent}, kLongTimeout), kReader);
+    scenario_->RunFor(20ms);
+    if (status->has_value()) continue;
+    scenario_->RunFor(6s);
+    home.SetPaused(false);
+    SF_EXPECT_OK(scenario_->Wait(status));
+  }
+  home.SetPaused(false);
+  EXPECT_LE(scenario_->client(kReader).statistics().read_byte_count, kFileSize + 2 * kStripeSize);
+}
+
 TEST_P(ReadAheadTest, StridedReadsFetchNothingAheadAndDelayNoWrite) {
   for (std::uint64_t offset = 0; offset < kFileSize; offset += kStripeSize) {
     scenario_->Read(*file_, {offset, kReadSize}, kReader);
