@@ -71,6 +71,12 @@ std::future<bool> StartThread(std::packaged_task<bool()> task) {
 
 }  // namespace
 
+bool CacheHiddenDirectory(const KernelConnection& connection) {
+  return StartThread(std::packaged_task<bool()>([&path = connection.hidden_directory] {
+           return IsolateDescriptors() && FileDescriptor(::open(path.c_str(), O_PATH)).is_valid();
+         })).get();
+}
+
 bool KernelInode::DiscardPendingReplies() const { return Invalidate(-1, 0); }
 
 bool KernelInode::RaiseInflatedSize(std::uint64_t size) const {

@@ -19,6 +19,10 @@ struct KernelConnection {
   bool flush_takes_lock = false;  // See KernelProperties.
 };
 
+// Makes the kernel cache the name of the hidden directory. That lookup needs the lock of the root
+// directory, which a create holds while it may wait for one of the functions below.
+bool CacheHiddenDirectory(const KernelConnection& connection);
+
 // Changes the kernel's inode of one file. Except for the first two, these functions may block on
 // requests to the mount, so they must not run on a shard. `connection` must outlive them.
 class KernelInode {

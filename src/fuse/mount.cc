@@ -48,6 +48,8 @@ Result<std::unique_ptr<Mount>> Mount::Create(EventLoop& loop, MountOptions optio
       [&loop, callback = std::make_shared<Callback>(std::move(on_unmounted))] {
         loop.Post([callback] { (*callback)(); });
       });
+  // After a failure, the first use looks it up.
+  CacheHiddenDirectory(mount->connection_);
   mount->RunHousekeeping();
   return mount;
 }

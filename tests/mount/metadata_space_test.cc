@@ -34,15 +34,28 @@ TEST_F(FullEtcdTest, CreatesFailWhileTheClusterKeepsServing) {
     return ::symlink(target.c_str(), GetPath(std::to_string(index)).c_str()) == 0 ? 0 : errno;
   };
   std::size_t link_count = 0;
-  // The first refusals start a compaction, which makes some room.
-  ASSERT_TRUE(WaitUntil([&] {
+  // Refusals start compactions, each of which may make some room until the next creates.
+  const auto fill_etcd = [&] {
     int code = 0;
     while ((code = create_link(link_count)) == 0) ++link_count;
     EXPECT_EQ(code, ENOSPC);
     return GetFreeFileCount() == 0;
-  }));
-  EXPECT_THAT(cluster().GetStatus()["problems"].dump(), HasSubstr("etcd: it is"));
-  EXPECT_THAT(cluster().Run({"doctor"}).output, HasSubstr("of its quota of 8"));
+  };
+  // Each answer must name the problem if etcd was full both before and after it.
+  const auto query_while_full = [&](const auto& query) {
+    std::string answer;
+    EXPECT_TRUE(WaitUntil([&] {
+      if (!fill_etcd()) return false;
+      answer = query();
+      const std::size_t full_link_count = link_count;
+      return fill_etcd() && link_count == full_link_count;
+    }));
+    return answer;
+  };
+  EXPECT_THAT(query_while_full([&] { return cluster().GetStatus()["problems"].dump(); }),
+              HasSubstr("etcd: it is"));
+  EXPECT_THAT(query_while_full([&] { return cluster().Run({"doctor"}).output; }),
+              HasSubstr("of its quota of 8"));
 
   std::string text;
   std::ifstream(GetSecondPath("file")) >> text;
