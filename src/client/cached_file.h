@@ -24,8 +24,8 @@ class CachedFile {
 
   // False once its leases are released, a fetch has failed or a home has refused a lease.
   bool is_usable() const { return *is_usable_; }
-  // Whether a fetch takes longer than a lease term, or recently has. It then waits in a queue, which
-  // more fetches would only lengthen.
+  // Whether a fetch takes longer than a lease term, or recently has. It then waits in a queue,
+  // which more fetches would only lengthen.
   bool IsCongested() const;
   // Only bytes below this size are fetched.
   KnownSize& known_size() { return file_->known_size; }
@@ -73,7 +73,7 @@ class CachedFile {
   const std::shared_ptr<std::atomic<bool>> is_usable_ = std::make_shared<std::atomic<bool>>(true);
   std::map<std::uint64_t, Block> blocks_;  // By offset.
   std::map<ServerId, Lease> leases_;
-  std::uint64_t queried_size_ = 0;  // The known size when UpdateSize last started.
+  std::uint64_t queried_size_ = 0;              // The known size when UpdateSize last started.
   std::multiset<TimePoint> fetch_start_times_;  // Of the fetches in progress.
   TimePoint congestion_end_ = TimePoint::min();
   Condition changed_;

@@ -74,7 +74,8 @@ std::future<bool> StartThread(std::packaged_task<bool()> task) {
 bool CacheHiddenDirectory(const KernelConnection& connection) {
   return StartThread(std::packaged_task<bool()>([&path = connection.hidden_directory] {
            return IsolateDescriptors() && FileDescriptor(::open(path.c_str(), O_PATH)).is_valid();
-         })).get();
+         }))
+      .get();
 }
 
 bool KernelInode::DiscardPendingReplies() const { return Invalidate(-1, 0); }

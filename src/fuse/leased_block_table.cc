@@ -62,7 +62,8 @@ void LeasedBlockTable::RequestSuccessor(Slot& slot, Block& block) {
     std::optional<LeasedBytes> successor =
         path.shard->link().engine().ReadLeasedBytes(path.file, {extent.end(), extent.size});
     const std::scoped_lock lock(slot.mutex);
-    if (successor && slot.path.file == path.file) slot.AddBlock(std::move(*successor), clock_.Now());
+    if (successor && slot.path.file == path.file)
+      slot.AddBlock(std::move(*successor), clock_.Now());
   });
 }
 
