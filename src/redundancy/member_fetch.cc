@@ -1,6 +1,7 @@
 #include "redundancy/member_fetch.h"
 
 #include "protocol/peer_messages.h"
+#include "redundancy/store_access.h"
 
 namespace stripeflow {
 namespace {
@@ -12,6 +13,40 @@ Task<Result<ByteVector>> CallForData(PeerTable& peers, ServerId server, Request 
   SF_CO_RETURN_IF_ERROR(co_await peers.Call(server, request, timeout, &data));
   SF_CO_RETURN_IF_ERROR(CheckFragmentData(fragment, data));
   co_return data;
+}
+
+// Returns the members of `superset` that are not in `group`, or nullopt if it is no superset.
+std::optional<std::vector<GroupMember>> ListExtraMembers(const ParityGroup& superset,
+                                                         const ParityGroup& group) {
+  std::vector<GroupMember> extra_members = superset.members;
+  const std::size_t common_count = std::erase_if(extra_members, [&](const GroupMember& member) {
+    const GroupMember* kept = FindMember(group, member.fragment.GetKey());
+    return kept != nullptr && kept->fragment.crc == member.fragment.crc;
+  });
+  if (common_count != group.members.size()) return std::nullopt;
+  return extra_members;
+}
+
+// Removes the extra members from the parity of a wider group. ENOENT if none would save reads.
+Task<Result<ByteVector>> DeriveParity(RedundancyContext& context, FileId file,
+                                      const ParityGroup& group) {
+  const FragmentKey key = group.members.front().fragment.GetKey();
+  SF_CO_ASSIGN_OR_RETURN(const auto held_groups, co_await FindGroups(context.store, file, key));
+  for (const ParityGroup& held : held_groups) {
+    const auto extra_members = ListExtraMembers(held, group);
+    if (!extra_members || extra_members->empty() || extra_members->size() >= group.members.size())
+      continue;
+    SF_CO_ASSIGN_OR_RETURN(
+        const SharedBytes held_parity,
+        co_await ReadParityData(context.store, file, held.id, IoPriority::kBackground));
+    ByteVector parity(held_parity.view.begin(), held_parity.view.end());
+    const FragmentFetcher fetch = MakeFetcher(context.peers, file, {});
+    SF_CO_RETURN_IF_ERROR(
+        co_await XorMembers(context.loop, *extra_members, kMemberFetchConcurrency, fetch, parity));
+    parity.resize(group.GetSize());
+    co_return parity;
+  }
+  co_return MakeError(ENOENT, "no wider group has the members of group={}", group.id);
 }
 
 }  // namespace
@@ -39,6 +74,8 @@ FragmentFetcher MakeFetcher(PeerTable& peers, FileId file, FetchOptions options)
 
 Task<Result<SharedBytes>> ComputeParity(RedundancyContext& context, FileId file,
                                         const ParityGroup& group) {
+  Result<ByteVector> derived = co_await DeriveParity(context, file, group);
+  if (derived.ok()) co_return ShareBytes(std::move(*derived));
   ByteVector parity(group.GetSize());
   const FetchOptions options{.allows_recovery = true, .timeout = kDataCallTimeout};
   const FragmentFetcher fetch = MakeFetcher(context.peers, file, options);

@@ -30,7 +30,8 @@ Task<Result<ByteVector>> FetchReconstruction(PeerTable& peers, ServerId holder, 
 // Binds the other arguments of FetchFragment.
 FragmentFetcher MakeFetcher(PeerTable& peers, FileId file, FetchOptions options);
 
-// Returns the XOR of the members of `group`. Homes recover the members that they lack.
+// Returns the XOR of the members of `group`. Homes recover the members that they lack. If this
+// server holds a group with those members and a few more, only the latter are read.
 Task<Result<SharedBytes>> ComputeParity(RedundancyContext& context, FileId file,
                                         const ParityGroup& group);
 

@@ -1,5 +1,6 @@
 #include "redundancy/relocation.h"
 
+#include "base/scope_exit.h"
 #include "redundancy/member_fetch.h"
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
@@ -10,8 +11,10 @@ namespace {
 constexpr std::size_t kConcurrentFragmentCount = 256;
 // While clients are active, one fragment is copied at a time for this many servers. Each copy reads
 // up to 32 disks and takes longer as they get busier, so the rate falls as the load rises.
-constexpr std::size_t kServerCountPerThrottledCopy = 4;
-constexpr std::size_t kMinCopyCount = 4;
+constexpr std::size_t kServerCountPerThrottledCopy = 6;
+constexpr std::size_t kMinCopyCount = 2;
+// More run if the queued ones would otherwise take longer than this, and their calls time out.
+constexpr Duration kMaxQueueTime = kDataCallTimeout / 4;
 
 // For each of `keys`, the servers that the other parts of its groups use.
 std::map<FragmentKey, std::vector<ServerId>> ListGroupServers(const WindowState& state,
@@ -66,6 +69,8 @@ Task<Result<RelocateReply>> RelocationService::HandleRelocate(RelocateRequest re
   if (!context_.IsActing()) {
     co_return MakeError(kFencedError, "server={} has its disk", context_.server_id());
   }
+  order_count_ += request.orders.size();
+  const ScopeExit remove_orders([&] { order_count_ -= request.orders.size(); });
   RelocateReply reply;
   reply.relocations.resize(request.orders.size());
   const auto relocate = [&](std::size_t index) -> Task<Status> {
@@ -118,17 +123,21 @@ Task<Status> RelocationService::VerifyCopy(FileId file, const FragmentEntry& ent
 Task<Status> RelocationService::StoreCopy(FileId file, const Fragment& fragment,
                                           ServerId delegate) {
   const WeightedSemaphore::Permit permit = co_await copy_permits_.Acquire(1);
+  const TimePoint start_time = context_.loop.Now();
   const StoreCopyRequest request{file, fragment};
   SF_CO_ASSIGN_OR_RETURN(const StoreCopyReply reply,
                          co_await context_.peers.Call(delegate, request, kDataCallTimeout));
+  copy_duration_ += (context_.loop.Now() - start_time - copy_duration_) / 8;
   context_.throttle.NoteDelegateReply(reply.has_clients);
   co_return Status();
 }
 
 std::size_t RelocationService::GetCopyLimit() const {
   if (!context_.throttle.IsClusterActive()) return kConcurrentFragmentCount;
-  return std::clamp(context_.peers.GetServerCount() / kServerCountPerThrottledCopy, kMinCopyCount,
-                    kConcurrentFragmentCount);
+  const std::size_t count =
+      std::max<std::size_t>(context_.peers.GetServerCount() / kServerCountPerThrottledCopy,
+                            order_count_ * copy_duration_ / kMaxQueueTime);
+  return std::clamp(count, kMinCopyCount, kConcurrentFragmentCount);
 }
 
 }  // namespace stripeflow

@@ -29,6 +29,8 @@ class RelocationService {
   RedundancyContext& context_;
   Semaphore verification_permits_;
   WeightedSemaphore copy_permits_;
+  std::size_t order_count_ = 0;  // Of the unfinished calls.
+  Duration copy_duration_{};     // A moving average.
 };
 
 }  // namespace stripeflow

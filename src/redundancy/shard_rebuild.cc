@@ -17,7 +17,7 @@ constexpr std::size_t kConcurrentFileCount = 128;
 // In pages. The open windows must keep the copies going while others collect their descriptors.
 // More would only wait, until their calls time out, and occupy the workers that reclamation needs.
 constexpr std::size_t kIdlePageCount = 6;
-constexpr std::size_t kThrottledPageCount = 1;
+constexpr std::size_t kThrottledPageCount = 3;
 // The fixed cost of a pass counts as this fraction of a page.
 constexpr std::size_t kMaxWindowCountPerPage = 16;
 constexpr std::size_t kConcurrentCallCount = 64;

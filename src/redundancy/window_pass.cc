@@ -387,8 +387,10 @@ Task<Status> WindowPass::BuildGroup(std::span<const PlannedMember> members,
     co_return MakeError(kRetryError, "member_count={} of file={} leaves no domain for the parity",
                         members.size(), token_.file);
   }
-  const std::size_t first_index = context_.loop.GenerateRandom() % holders.size();
-  std::rotate(holders.begin(), holders.begin() + first_index, holders.end());
+  auto first = std::ranges::find(holders, members.front().preferred_holder);
+  if (first == holders.end())
+    first = holders.begin() + context_.loop.GenerateRandom() % holders.size();
+  std::rotate(holders.begin(), first, holders.end());
   Status status;
   for (const ServerId holder : holders) {
     const auto reply = co_await context_.peers.Call(holder, request, kDataCallTimeout);

@@ -45,6 +45,7 @@ class Planner {
       return KeepIfLastFinalGroup(state_.groups[index].group);
     });
     for (auto& [key, item] : items_) DecideFragment(key, item);
+    if (goal == Goal::kProtect && !state.acting_servers.empty()) NarrowGroups();
     if (goal != Goal::kFree) FormGroups();
   }
 
@@ -285,6 +286,44 @@ class Planner {
     saved_bytes_ += saved_size;
   }
 
+  // A rebuilt member is often in a domain that its group uses. The group then loses only the member
+  // from that domain, so the others need not be read again.
+  void NarrowGroups() {
+    std::map<FragmentKey, Unprotected> remaining;
+    for (const Unprotected& fragment : unprotected_)
+      remaining.emplace(fragment.member.key, fragment);
+    for (const std::size_t index : plan_.freed_groups) {
+      const HeldGroup& held = state_.groups[index];
+      if (!IsComplete(held.group) || IsDispersed(held)) continue;
+      std::vector<PlannedMember> members = ListDispersedMembers(held, remaining);
+      if (2 * members.size() <= held.group.members.size() + 1) continue;
+      for (const PlannedMember& member : members) remaining.erase(member.key);
+      plan_.new_groups.push_back(std::move(members));
+    }
+    std::erase_if(unprotected_, [&](const Unprotected& fragment) {
+      return !remaining.contains(fragment.member.key);
+    });
+  }
+
+  // The members of an acting owner come first, since no two of them can share another group.
+  std::vector<PlannedMember> ListDispersedMembers(
+      const HeldGroup& held, const std::map<FragmentKey, Unprotected>& candidates) const {
+    std::vector<FragmentKey> keys;
+    for (const GroupMember& member : held.group.members) {
+      const FragmentKey key = member.fragment.GetKey();
+      if (!candidates.contains(key)) continue;
+      keys.insert(state_.acting_servers.contains(key.home) ? keys.begin() : keys.end(), key);
+    }
+    DomainOccupancy occupancy(state_.placement);
+    occupancy.Occupy(held.holder, held.holder);
+    std::vector<PlannedMember> members;
+    for (const FragmentKey& key : keys) {
+      if (!occupancy.Occupy(key.home, state_.GetLocation(state_.fragments.at(key)))) continue;
+      members.push_back({key, candidates.at(key).member.is_provisional, held.holder});
+    }
+    return members;
+  }
+
   // Parity is as large as the largest member, so members of similar sizes go together.
   void FormGroups() {
     std::ranges::stable_sort(unprotected_, [](const Unprotected& left, const Unprotected& right) {
@@ -292,6 +331,7 @@ class Planner {
              std::tie(left.size, right.member.key.offset);
     });
     auto& groups = plan_.new_groups;
+    const std::size_t first_index = groups.size();
     GroupPacker packer(state_.max_member_count);
     for (const Unprotected& fragment : unprotected_) {
       const FragmentKey& key = fragment.member.key;
@@ -299,7 +339,8 @@ class Planner {
       const DomainId location =
           state_.placement.GetDomain(state_.GetLocation(state_.fragments.at(key)));
       const bool takes_two_domains = home != location && !state_.diskless_domains.contains(home);
-      const std::size_t index = packer.AddMember(home, location, takes_two_domains ? 2 : 1);
+      const std::size_t index =
+          first_index + packer.AddMember(home, location, takes_two_domains ? 2 : 1);
       if (index == groups.size()) {
         groups.emplace_back();
         saved_bytes_ -= fragment.size;

@@ -53,6 +53,8 @@ struct WindowState {
 struct PlannedMember {
   FragmentKey key;  // Stands for the copy if the fragment is trimmed.
   bool is_provisional = false;
+  // It holds an old group with all members of the new one, from which it can derive the parity.
+  ServerId preferred_holder = kNoServer;
 };
 
 // The steps run in this order, each only after the previous one has succeeded (I14).

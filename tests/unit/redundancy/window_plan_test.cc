@@ -241,6 +241,20 @@ TEST_F(WindowPlanTest, KeepsADeadFragmentThatMayAlsoBeInAGroupOnAnAbsentDisk) {
   EXPECT_EQ(plan.deferred_offsets, (Extent{0, 1}));
 }
 
+TEST_F(WindowPlanTest, GroupOfARebuiltMemberLosesOnlyTheMemberAtItsDelegate) {
+  const std::vector<FragmentKey> keys = {AddFragment(0, 0), AddFragment(1, 0), AddFragment(2, 0),
+                                         AddFragment(3, 0)};
+  AddGroup(keys);
+  state_.acting_servers = {3};
+  state_.fragments.at(keys[3]).entry.state = FragmentState::kRemote;
+  state_.fragments.at(keys[3]).entry.delegate = 1;
+  const WindowPlan plan = PlanProtection(state_);
+  ASSERT_THAT(plan.new_groups, ElementsAre(SizeIs(3), SizeIs(1)));
+  EXPECT_EQ(plan.new_groups[0][0].preferred_holder, state_.groups[0].holder);
+  EXPECT_EQ(plan.new_groups[1][0].key, keys[1]);
+  EXPECT_THAT(plan.freed_groups, ElementsAre(0));
+}
+
 TEST_F(WindowPlanTest, KeepsOneOfDuplicateGroupsAndPrefersWriters) {
   const std::vector<FragmentKey> keys = {AddFragment(0, 0), AddFragment(1, 0)};
   AddGroup(keys, /*is_provisional=*/true);

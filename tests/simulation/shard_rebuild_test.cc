@@ -1,0 +1,104 @@
+#include "simulation/scenario.h"
+
+// The cost of a rebuild onto the survivors. Times are virtual.
+namespace stripeflow::simulation {
+namespace {
+
+constexpr std::uint32_t kServerCount = 12;
+constexpr std::uint64_t kDiskRate = 4 * kMiB;
+constexpr std::uint32_t kUnitSize = 32 * kKiB;
+constexpr std::uint64_t kRowSize = kServerCount * kUnitSize;
+constexpr std::size_t kFileCount = 48;
+constexpr std::size_t kWriteCountPerFile = 8;
+
+ClusterConfig MakeConfig() {
+  ClusterConfig config{.server_count = kServerCount,
+                       .chunk_size = kUnitSize,
+                       .rebuild_delay = 2 * kHeartbeatInterval,
+                       .scan_page_size = 512,
+                       .flows = {.write_pool_size = 2 * kMiB, .read_pool_size = 2 * kMiB}};
+  config.store.capacity = 128 * kMiB;
+  config.store.segment_size = 2 * kMiB;
+  config.store.read_cache_size = 4 * kMiB;
+  return config;
+}
+
+class ShardRebuildTest : public testing::Test {
+ protected:
+  // As in a checkpoint, the files are interleaved in every log.
+  void WriteFiles(std::uint64_t write_size) {
+    std::vector<TrackedFile*> files(kFileCount);
+    for (std::size_t index = 0; index < kFileCount; ++index)
+      files[index] = &CreateFile(fmt::format("/file-{}", index));
+    for (std::size_t index = 0; index < kWriteCountPerFile; ++index) {
+      for (TrackedFile* file : files) scenario_.Write(*file, {index * write_size, write_size});
+    }
+    scenario_.RunFor(5s);
+    for (const auto& server : scenario_.servers())
+      server->drive().options().bytes_per_second = kDiskRate;
+  }
+
+  TrackedFile& CreateFile(const std::string& name) {
+    return **scenario_.Run(scenario_.client().Create(name, kUnitSize, 0, kLongTimeout));
+  }
+  void StartRebuild() {
+    const std::uint64_t initial_bytes = CountReadBytes();
+    scenario_.servers()[0]->CutPower();
+    ASSERT_TRUE(scenario_.RunUntil([&] { return CountReadBytes() > initial_bytes; }, 1min,
+                                   "expected the start of the rebuild"));
+  }
+  ShardState GetShard() { return scenario_.GetView().FindServer(0)->shard; }
+  void WaitForRebuild() {
+    ASSERT_TRUE(
+        scenario_.RunUntil([&] { return GetShard().is_rebuilt; }, 2min, "expected a rebuild"));
+  }
+  // A unit is not aligned in the log, so its read has one more block.
+  void ExpectIdleRebuildAtTheDiskRate(double read_count_per_unit) {
+    const std::uint64_t lost_bytes = scenario_.servers()[0]->GetStatus().space.used_bytes;
+    const double max_read_bytes = 1.25 * read_count_per_unit * lost_bytes;
+    const std::uint64_t initial_bytes = CountReadBytes();
+    StartRebuild();
+    const Duration duration = scenario_.MeasureTime([&] { WaitForRebuild(); });
+    EXPECT_LT(CountReadBytes() - initial_bytes, max_read_bytes);
+    // The end of the rebuild takes up to a heartbeat to appear in the view.
+    EXPECT_LT(ToSeconds(duration - kHeartbeatInterval),
+              1.1 * max_read_bytes / kDiskRate / (kServerCount - 1));
+  }
+  std::uint64_t CountReadBytes() {
+    std::uint64_t read_bytes = 0;
+    for (ServerId id = 1; id < kServerCount; ++id)
+      read_bytes += scenario_.servers()[id]->GetStatus().disk.read_bytes;
+    return read_bytes;
+  }
+
+  Scenario scenario_{MakeConfig()};
+};
+
+// Each write has two groups of 6, so a delegate is found outside each.
+TEST_F(ShardRebuildTest, SurvivorsReadOnlyTheGroupsOfTheLostDisk) {
+  WriteFiles(kRowSize);
+  ExpectIdleRebuildAtTheDiskRate(kServerCount / 2);
+}
+
+// The member that leaves a group is read twice more.
+TEST_F(ShardRebuildTest, GroupsThatSpanAllServersAreNarrowedWithoutReadingThemAgain) {
+  WriteFiles(kRowSize - kUnitSize);
+  ExpectIdleRebuildAtTheDiskRate(kServerCount - 1 + 2);
+}
+
+TEST_F(ShardRebuildTest, WritesToNewFilesKeepMostOfTheirRate) {
+  const auto write_checkpoint = [&](const std::string& name) {
+    TrackedFile& file = CreateFile(name);
+    return scenario_.MeasureTime([&] { scenario_.Write(file, {0, 256 * kRowSize}); });
+  };
+  WriteFiles(kRowSize);
+  StartRebuild();
+  const Duration rebuild_duration = write_checkpoint("/during");
+  ASSERT_FALSE(GetShard().is_rebuilt);
+  WaitForRebuild();
+  const Duration idle_duration = write_checkpoint("/after");
+  EXPECT_GT(idle_duration / 1ms, 0.9 * (rebuild_duration / 1ms));
+}
+
+}  // namespace
+}  // namespace stripeflow::simulation
