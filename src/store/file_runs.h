@@ -10,7 +10,7 @@
 // them with the same call.
 namespace stripeflow {
 
-// With this much an array reaches its bandwidth. Virtual disks split a longer read in two.
+// With this much an array reaches its bandwidth.
 inline constexpr std::uint64_t kRunSize = 256 * kKiB;
 
 constexpr Extent GetRunRange(std::uint64_t offset) {

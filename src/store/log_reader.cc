@@ -23,6 +23,11 @@ constexpr std::uint64_t kOverduePassCount = 2;
 constexpr Duration kReservationTime = 5s;
 // The rest of a run goes first, because other servers reserve theirs meanwhile, except this often.
 constexpr std::uint64_t kRunStartInterval = 4;
+// Readers return in about the order of their reservations. One that later readers have passed by
+// this much has probably stopped.
+constexpr Duration kMaxReorderingTime = 1s;
+// Scattered reads are widened while at most this fraction of the cache's evictions was never read.
+constexpr double kMaxUnreadFraction = 0.2;
 constexpr std::size_t kMaxBackgroundReadCount = 4;
 constexpr std::size_t kMinSlotCount = 16;
 constexpr Duration kIdleTime = 10s;
@@ -130,9 +135,8 @@ Task<> LogReader::Prefetch(std::vector<PrefetchRange> ranges) {
     const auto request = std::make_shared<Request>(loop_, range.address);
     request->prefetch_kind = range.kind;
     request->run_size = range.run_size;
-    // Behind many requests, the cache would evict the data before the reader's next turn.
     if (request->is_read_ahead() &&
-        (!scheduler_.AreReadOperationsScarce() || pending_.size() >= cache_->slot_count() / 3)) {
+        (!scheduler_.AreReadOperationsScarce() || pending_.size() >= GetReadAheadLimit())) {
       continue;
     }
     if (!Attach(request)) Enqueue(request);
@@ -204,6 +208,11 @@ std::vector<ReadCache::Slot*> LogReader::FindSlots(const DataAddress& address) c
 bool LogReader::Attach(const RequestPointer& request) {
   const std::vector<Slot*> slots = FindSlots(request->address);
   if (slots.empty() || request->is_read_ahead()) return !slots.empty();
+  const Slot& first = *slots.front();
+  if (request->prefetch_kind == PrefetchRange::Kind::kRunContinuation && first.reservation_end &&
+      !first.is_loading) {
+    cache_->EndReservations(*first.reservation_end - kMaxReorderingTime);
+  }
   for (Slot* slot : slots) {
     request->pins.push_back(std::make_shared<Pin>(*this, *slot));
     if (request->prefetch_kind) slot->reservation_end = loop_.Now() + kReservationTime;
@@ -301,7 +310,8 @@ bool LogReader::LoadRequest(Request& request) {
   DataAddress& address = request.address;
   // A server that is far ahead of the others loads only what is asked for.
   const std::size_t run_slot_count = request.run_size / cache_->slot_size();
-  if (cache_->CountNeededSlots(loop_.Now()) + run_slot_count < cache_->slot_count() * 3 / 4) {
+  cache_->EndReservations(loop_.Now());
+  if (cache_->CountNeededSlots() + run_slot_count < cache_->slot_count() * 3 / 4) {
     address.size = std::max(address.size, request.run_size);
   }
   // Finds the gaps between the cached parts, and pins those parts while the gaps get slots.
@@ -343,7 +353,7 @@ bool LogReader::LoadRequest(Request& request) {
   return true;
 }
 
-// Adds the pending neighbours to `gap`, and widens a short sequential read. It stops at the
+// Adds the pending neighbours to `gap`, and widens a short read where that pays. It stops at the
 // nearest cached slots, and the result is larger than `max_size` only if `gap` is.
 LogReader::Range LogReader::ExtendRead(const Request& request, Range gap,
                                        std::size_t max_size) const {
@@ -364,7 +374,17 @@ LogReader::Range LogReader::ExtendRead(const Request& request, Range gap,
     range.end = std::max(range.end, end);
   }
 
-  if (!request.is_sequential) return range;
+  if (!request.is_sequential) {
+    // Thousands of readers start over seconds, and each that is behind the others would take an
+    // operation. In the writers' order, the data around a request is what those will ask for.
+    const bool is_worth_widening = request.prefetch_kind &&
+                                   arrival_order_.size() >= GetReadAheadLimit() &&
+                                   cache_->unread_fraction() <= kMaxUnreadFraction;
+    const std::uint32_t size =
+        std::min(is_worth_widening ? scheduler_.GetSpareReadSize() : 0, size_limit / 2);
+    return Widen(range, {limits.begin, std::max(limits.end, range.end)},
+                 size - size % cache_->slot_size());
+  }
   const std::uint32_t min_size = std::min(kSequentialReadSize, RoundDownToBlock(size_limit / 2));
   // Parity is rarely read, so it is skipped unless that would leave only short reads.
   if (address.neighbours_end - address.neighbours_begin >= min_size / 2) {

@@ -36,12 +36,9 @@ ReadCache::Slot& ReadCache::Insert(std::uint32_t segment, LogOffset start, std::
   const bool is_full =
       pinned_.size() + reserved_.size() + prefetched_.size() + delivered_.size() == slot_count_;
   if (delivered_.size() > slot_count_ / kDeliveredDivisor) {
-    Evict(delivered_.front());
+    Displace(delivered_);
   } else if (is_full) {
-    Evict((!prefetched_.empty()  ? prefetched_
-           : !delivered_.empty() ? delivered_
-                                 : reserved_)
-              .front());
+    Displace(!prefetched_.empty() ? prefetched_ : !delivered_.empty() ? delivered_ : reserved_);
   }
   Slot& slot = pinned_.emplace_back();
   slot.start = start;
@@ -55,12 +52,11 @@ ReadCache::Slot& ReadCache::Insert(std::uint32_t segment, LogOffset start, std::
   return slot;
 }
 
-std::size_t ReadCache::CountNeededSlots(TimePoint now) {
-  while (!reserved_.empty() && reserved_.front().reservation_end <= now) {
+void ReadCache::EndReservations(TimePoint time) {
+  while (!reserved_.empty() && reserved_.front().reservation_end <= time) {
     reserved_.front().reservation_end.reset();
     MoveTo(prefetched_, reserved_.front());
   }
-  return pinned_.size() + reserved_.size();
 }
 
 std::byte* ReadCache::TakeBuffer() {
@@ -81,6 +77,13 @@ void ReadCache::Evict(Slot& slot) {
   free_buffers_.push_back(slot.buffer);
   index_.erase(slot.start);
   slot.list->erase(slot.position);
+}
+
+void ReadCache::Displace(std::list<Slot>& list) {
+  Slot& slot = list.front();
+  unread_fraction_ += (static_cast<double>(slot.unread_size) / slot.size - unread_fraction_) /
+                      static_cast<double>(slot_count_);
+  Evict(slot);
 }
 
 void ReadCache::EvictObsoleteSlots() {
@@ -129,6 +132,7 @@ void ReadCache::Invalidate(Slot& slot) {
 }
 
 void ReadCache::Clear() {
+  unread_fraction_ = 0;
   while (!reserved_.empty()) Evict(reserved_.front());
   while (!prefetched_.empty()) Evict(prefetched_.front());
   while (!delivered_.empty()) Evict(delivered_.front());

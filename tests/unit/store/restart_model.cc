@@ -100,7 +100,9 @@ std::vector<DataAddress> LayOutCheckpoint(const RestartWorkload& workload) {
   std::vector<DataAddress> addresses(workload.writer_count * workload.call_count_per_writer);
   std::vector<std::size_t> call_counts(workload.writer_count);
   for (std::size_t chunk_index = 0; chunk_index < addresses.size();) {
-    for (const std::size_t writer : writers) {
+    for (std::size_t rank = 0; rank < writers.size(); ++rank) {
+      if (rank * workload.start_chunk_count > (chunk_index)*writers.size()) break;
+      const std::size_t writer = writers[rank];
       std::size_t& call = call_counts[writer];
       if (call == workload.call_count_per_writer || engine() % 100 < workload.late_percent)
         continue;
@@ -163,7 +165,13 @@ class RestartModel {
   }
 
  private:
+  Task<> SleepUpTo(Duration max_delay) {
+    if (max_delay != 0s)
+      co_await SleepFor(loop_, Duration(loop_.GenerateRandom() % max_delay.count()));
+  }
+
   Task<> RunReader(std::size_t rank) {
+    co_await SleepUpTo(workload_.max_open_delay);
     const std::size_t end = call_count_ * (rank + 1) / workload_.reader_count;
     for (std::size_t index = call_count_ * rank / workload_.reader_count; index < end; ++index) {
       const std::size_t call = workload_.is_random ? loop_.GenerateRandom() % call_count_ : index;
@@ -178,6 +186,7 @@ class RestartModel {
   // Stands for a read flow.
   Task<> ReadChunk(ModelServer& server, std::size_t call) {
     const IoScheduler& scheduler = server.device.scheduler();
+    co_await SleepUpTo(workload_.max_network_delay);
     Semaphore::Permit buffer;
     if (!scheduler.NeedsLargeReads()) buffer = co_await server.buffers.Acquire();
     if (scheduler.NeedsLargeReads()) {

@@ -24,6 +24,12 @@ struct RestartWorkload {
   std::size_t cache_size = 64 * kMiB;
   // In each round of the log, this share of the writers is late, so they drift apart.
   std::uint32_t late_percent = 25;
+  // The writers start one after another while this many chunks are written.
+  std::size_t start_chunk_count = 0;
+  // Each reader starts after a random time up to this.
+  Duration max_open_delay{};
+  // A request reaches each server after a random time up to this.
+  Duration max_network_delay{};
   // Each run of a file is contiguous, as after idle time.
   bool is_rewritten = false;
   // The disks have no limit on their operations until the readers start.

@@ -34,6 +34,18 @@ TEST(RestartTest, ThousandsOfReadersSweepTheLogOfAnArray) {
   }
 }
 
+// Opens take seconds, so the first writers are done before the last start, and readers start late.
+TEST(RestartTest, ReadersThatStartOverSecondsSweepTheLogOfWritersThatDidToo) {
+  for (const bool is_shared_file : {false, true}) {
+    RestartWorkload workload = kFullFanIn;
+    workload.start_chunk_count = 30'000;
+    workload.max_open_delay = 3s;
+    workload.max_network_delay = 300ms;
+    workload.is_shared_file = is_shared_file;
+    EXPECT_GT(SimulateRestart(workload).mib_per_second, 88) << "is_shared_file=" << is_shared_file;
+  }
+}
+
 TEST(RestartTest, ThousandsOfReadersInAnotherOrderReadNothingInVainOnFlash) {
   RestartWorkload workload = kFullFanIn;
   workload.disk = DiskKind::kFlash;
