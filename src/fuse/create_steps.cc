@@ -40,12 +40,12 @@ Task<Status> Prepare(Shard& shard, pid_t thread_id, std::uint64_t directory_hand
 
 Task<Status> Create(Shard& shard, pid_t thread_id, PathReference path) {
   PreparedCreates& creates = shard.mount().prepared_creates();
-  const TimePoint start_time = shard.loop().Now();
-  const std::optional<DeferredCreate> create = creates.TakeDeferred(thread_id, path, start_time);
+  const std::optional<DeferredCreate> create =
+      creates.TakeDeferred(thread_id, path, shard.loop().Now());
   if (!create) co_return MakeError(EINVAL, "no create of name={} is deferred", path.path);
   SF_CO_ASSIGN_OR_RETURN(FileInfo info,
                          co_await CreateFile(shard, create->caller, path, create->mode));
-  creates.SetCreatedFile(thread_id, path, {std::move(info), start_time}, shard.loop().Now());
+  creates.SetCreatedFile(thread_id, path, std::move(info), shard.loop().Now());
   co_return Status();
 }
 

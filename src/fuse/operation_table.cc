@@ -72,6 +72,9 @@ void AddAttributeOperations(fuse_lowlevel_ops& table) {
   table.getattr = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
     if (id == kHiddenDirectoryId || (id != kRootDirectoryId && IsFromMountThread(raw))) {
       Submit(raw, id, GetHiddenAttributes, id);
+    } else if (GetMount(raw).prepared_creates().IsPreparedIn(fuse_req_ctx(raw)->pid, id)) {
+      // The thread may hold the directory's lock.
+      SubmitToNamespaceShard(raw, GetPathAttributes, id, file != nullptr);
     } else {
       Submit(raw, id, GetPathAttributes, id, file != nullptr);
     }

@@ -43,34 +43,6 @@ Status ReplyDeleted(Request& request, FileSnapshot snapshot) {
   return {};
 }
 
-// Another process of this host may have opened the file under another name since its creation.
-Task<Status> OpenDeferred(Shard& shard, Request& request, CreatedFile file, int flags,
-                          JobSettings job) {
-  if (shard.files().Find(file.info.id)) {
-    return OpenExisting(shard, request, std::move(file.info), flags & ~O_TRUNC, std::move(job));
-  }
-  return OpenCreated(shard, request, std::move(file.info), flags, std::move(job), file.start_time);
-}
-
-// Returns true if the request belongs to a create outside the directory's lock, and is served.
-bool ServeDeferredCreate(Shard& shard, Request& request, const PathReference& path, mode_t mode,
-                         int flags, const JobSettings& job) {
-  Mount& mount = shard.mount();
-  const fuse_ctx caller = request.caller();
-  if (const auto file = mount.prepared_creates().TakeCreatedFile(caller.pid, path)) {
-    mount.prepared_creates().NoteExistingName(path);
-    mount.retries().SaveSnapshot(caller.pid, {file->info}, shard.loop().Now());
-    mount.GetShard(file->info.id).Submit(std::move(request), OpenDeferred, *file, flags, job);
-    return true;
-  }
-  // The second open may check the mode, which does not apply to the open that creates a file.
-  const bool may_reopen = (mode & S_IRUSR) != 0 && (mode & S_IWUSR) != 0;
-  if (!may_reopen || !mount.prepared_creates().Defer(path, {caller, mode}, shard.loop().Now()))
-    return false;
-  request.ReplyStatus(kCreateDeferredError);
-  return true;
-}
-
 }  // namespace
 
 Task<Status> LookUpPath(Shard& shard, Request& request, PathReference path) {
@@ -141,7 +113,13 @@ Task<Status> OpenPath(Shard& shard, Request& request, FileId id, int flags, JobS
 
 Task<Status> CreatePath(Shard& shard, Request& request, PathReference path, mode_t mode, int flags,
                         JobSettings job) {
-  if (ServeDeferredCreate(shard, request, path, mode, flags, job)) co_return Status();
+  // The second open checks the mode, which does not apply to the open that creates a file.
+  const bool may_reopen = (mode & S_IRUSR) != 0 && (mode & S_IWUSR) != 0;
+  if (may_reopen &&
+      shard.mount().prepared_creates().Defer(path, {request.caller(), mode}, shard.loop().Now())) {
+    request.ReplyStatus(kCreateDeferredError);
+    co_return Status();
+  }
   const ScopeExit end_sequence([&, thread_id = request.caller().pid] {
     shard.mount().prepared_creates().End(thread_id, path);
   });

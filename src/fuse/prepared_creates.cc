@@ -10,6 +10,12 @@ void PreparedCreates::Begin(pid_t thread_id, std::uint64_t directory_handle,
   sequences_[thread_id] = {directory_handle, path};
 }
 
+bool PreparedCreates::IsPreparedIn(pid_t thread_id, FileId directory) const {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = sequences_.find(thread_id);
+  return entry != sequences_.end() && entry->second.path.base == directory;
+}
+
 bool PreparedCreates::IsBeingCreated(const PathReference& path) const {
   const std::scoped_lock lock(mutex_);
   return std::ranges::any_of(sequences_,
@@ -26,7 +32,7 @@ bool PreparedCreates::SetLookupResult(pid_t thread_id, const PathReference& path
   sequence->state = file ? State::kFound : State::kAbsent;
   sequence->expiry = now + kLifetime;
   sequence->directory = directory;
-  if (file) sequence->file.info = *file;
+  if (file) sequence->file = *file;
   return true;
 }
 
@@ -57,20 +63,13 @@ std::optional<PreparedLookup> PreparedCreates::FindLookupResult(pid_t thread_id,
   const bool is_current = now < sequence.expiry;
   const bool is_resumed = sequence.state == State::kResumed;
   const bool is_absent = sequence.state == State::kAbsent;
-  if (!sequence.is_name_seen && (is_resumed || (is_absent && is_current))) return PreparedLookup();
+  if (is_absent && is_current && !sequence.is_name_seen) return PreparedLookup();
   // Other states are those of an interrupted sequence.
   if (!is_resumed && !is_absent && sequence.state != State::kFound) return std::nullopt;
   std::optional<PreparedLookup> result;
-  if (is_resumed || (!is_absent && is_current)) result = {sequence.file.info, is_resumed};
+  if (is_resumed || (!is_absent && is_current)) result = {sequence.file, is_resumed};
   sequences_.erase(entry);
   return result;
-}
-
-std::optional<CreatedFile> PreparedCreates::TakeCreatedFile(pid_t thread_id,
-                                                            const PathReference& path) {
-  const std::scoped_lock lock(mutex_);
-  if (Find(thread_id, path, State::kResumed) == nullptr) return std::nullopt;
-  return sequences_.extract(thread_id).mapped().file;
 }
 
 bool PreparedCreates::Defer(const PathReference& path, const DeferredCreate& create,
@@ -97,7 +96,7 @@ std::optional<DeferredCreate> PreparedCreates::TakeDeferred(pid_t thread_id,
   return sequence->create;
 }
 
-void PreparedCreates::SetCreatedFile(pid_t thread_id, const PathReference& path, CreatedFile file,
+void PreparedCreates::SetCreatedFile(pid_t thread_id, const PathReference& path, FileInfo file,
                                      TimePoint now) {
   const std::scoped_lock lock(mutex_);
   Sequence* sequence = Find(thread_id, path, State::kCreating);

@@ -17,14 +17,9 @@ struct DeferredCreate {
   mode_t mode = 0;
 };
 
-struct CreatedFile {
-  FileInfo info;
-  TimePoint start_time;
-};
-
 struct PreparedLookup {
   std::optional<FileInfo> file;
-  bool is_own = false;  // The thread has created it, and another one has already found it.
+  bool is_own = false;  // The thread has created it.
 };
 
 // The threads that are in the sequence of mount_protocol/create_protocol.h, and the answers to
@@ -36,6 +31,7 @@ class PreparedCreates {
 
   // Call it before the lookups whose results go to SetLookupResult. It ends an earlier sequence.
   void Begin(pid_t thread_id, std::uint64_t directory_handle, const PathReference& path);
+  bool IsPreparedIn(pid_t thread_id, FileId directory) const;
   bool IsBeingCreated(const PathReference& path) const;
   // Returns false, without an effect, if `file` is absent but this mount has since seen the name or
   // is about to create it. ENOENT would detach the kernel's entry from the file's other users.
@@ -48,13 +44,12 @@ class PreparedCreates {
   std::optional<FileInfo> FindDirectory(pid_t thread_id, FileId id, TimePoint now) const;
   std::optional<PreparedLookup> FindLookupResult(pid_t thread_id, const PathReference& path,
                                                  TimePoint now);
-  std::optional<CreatedFile> TakeCreatedFile(pid_t thread_id, const PathReference& path);
 
   // Accepts the request of a prepared thread if other threads will need the directory's lock.
   bool Defer(const PathReference& path, const DeferredCreate& create, TimePoint now);
   std::optional<DeferredCreate> TakeDeferred(pid_t thread_id, const PathReference& path,
                                              TimePoint now);
-  void SetCreatedFile(pid_t thread_id, const PathReference& path, CreatedFile file, TimePoint now);
+  void SetCreatedFile(pid_t thread_id, const PathReference& path, FileInfo file, TimePoint now);
   void Resume(pid_t thread_id, const PathReference& path);
 
   void End(pid_t thread_id, const PathReference& path);
@@ -83,7 +78,7 @@ class PreparedCreates {
     TimePoint expiry = TimePoint::min();
     FileInfo directory;
     DeferredCreate create;
-    CreatedFile file;  // Or the one that was found.
+    FileInfo file;  // That was found or created.
   };
 
   Sequence* Find(pid_t thread_id, const PathReference& path, State state);

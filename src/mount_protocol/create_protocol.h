@@ -14,8 +14,8 @@
 //   openat     makes all of the kernel's checks. It is an ordinary open, unless other threads are
 //              creating files in the directory. Then it fails with kCreateDeferredError, and:
 //   kCreate    creates the file, as that request of the kernel has described it.
-//   kResume    makes the thread's next open with O_CREAT return that file.
-//   openat     without O_EXCL and O_TRUNC, since others may have found the file by now.
+//   kResume    makes the thread's next lookup of the name find that file.
+//   openat     without O_CREAT, O_EXCL and O_TRUNC, so it only shares the lock.
 //
 // So an ioctl creates nothing that the kernel would not. kEnd follows a failure.
 namespace stripeflow {

@@ -69,7 +69,7 @@ int CreateInDirectory(int directory, CreateMessage& message, int flags, mode_t m
   // A handler's lookup of the name would get the answer that is meant for the open.
   const SignalGuard signal_guard;
   send(CreateStep::kResume);
-  flags &= ~(O_EXCL | O_TRUNC);
+  flags &= ~(O_CREAT | O_EXCL | O_TRUNC);
   return end_if_failed(open_name());
 }
 

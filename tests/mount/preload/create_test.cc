@@ -29,9 +29,9 @@ class CreateTest : public PreloadFixture {
     std::ranges::copy(name, message.name.begin());
     return ::ioctl(directory_.get(), kCreateIoctl, &message) == 0 ? 0 : errno;
   }
-  int OpenWithoutLibrary(const std::string& name, int flags = O_EXCL) const {
+  int OpenWithoutLibrary(const std::string& name, int flags = O_CREAT | O_EXCL) const {
     const FileDescriptor file(static_cast<int>(
-        ::syscall(SYS_openat, directory_.get(), name.c_str(), O_CREAT | O_RDWR | flags, 0644)));
+        ::syscall(SYS_openat, directory_.get(), name.c_str(), O_RDWR | flags, 0644)));
     return file.is_valid() ? 0 : errno;
   }
 
