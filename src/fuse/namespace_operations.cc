@@ -9,20 +9,11 @@
 namespace stripeflow::mount {
 namespace {
 
-constexpr Duration kOrphanBatchInterval = 25ms;
-
 Result<FileType> ToFileType(mode_t mode) {
   if (S_ISREG(mode)) return FileType::kRegular;
   if (S_ISDIR(mode)) return FileType::kDirectory;
   if (S_ISLNK(mode)) return FileType::kSymlink;
   return MakeError(EPERM, "the file type of mode={:o} is not supported", mode);
-}
-
-// The releases of a series of unlinks leave together, so the service commits them together.
-Task<Status> ReleaseOrphanInBatch(Shard& shard, FileId id, Orphan orphan) {
-  const Duration phase = shard.loop().Now().time_since_epoch() % kOrphanBatchInterval;
-  co_await SleepFor(shard.loop(), kOrphanBatchInterval - phase);
-  co_return co_await ReleaseOrphan(shard, id, std::move(orphan));
 }
 
 // Runs on the file's shard, which alone knows whether the file is open.
@@ -34,8 +25,7 @@ void AdoptOrphan(Shard& shard, FileId id, const Orphan& orphan) {
   } else {
     // That shard's connection leads to the service that has just removed the name.
     Shard& sender = shard.mount().GetNamespaceShard();
-    sender.Post(
-        [&sender, id, orphan] { sender.RunDetached(ReleaseOrphanInBatch(sender, id, orphan)); });
+    sender.Post([&sender, id, orphan] { sender.RunDetached(ReleaseOrphan(sender, id, orphan)); });
   }
 }
 
