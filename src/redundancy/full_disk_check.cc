@@ -8,6 +8,8 @@ namespace {
 // Writes wait for a server or the version floor only if that would free this fraction of the
 // capacity. It exceeds the waste that passes tolerate.
 constexpr double kMinDeadFraction = 0.125;
+// In quiet periods. On overloaded servers, an overwrite frees its data with such gaps.
+constexpr int kMaxExchangeStallCount = 8;
 
 }  // namespace
 
@@ -36,12 +38,14 @@ Task<Result<bool>> FullDiskCheck::FindReclaimableSpace() {
            context_.statistics.freed_record_count != initial_count;
   };
   SF_CO_RETURN_IF_ERROR(co_await context_.host.SyncFileEvents());
+  const auto has_exchanged_within = [&](int quiet_period_count) {
+    return context_.loop.Now() <
+           tracker_.exchange().progress_time() + quiet_period_count * context_.options.quiet_period;
+  };
   // Passes would only compete with it.
-  if (context_.loop.Now() - tracker_.exchange().progress_time() < context_.options.quiet_period) {
-    co_return true;
-  }
+  if (has_exchanged_within(1)) co_return true;
   co_await tracker_.RunAllJobs();
-  if (has_freed_space()) co_return true;
+  if (has_freed_space() || has_exchanged_within(kMaxExchangeStallCount)) co_return true;
   auto ranges = tracker_.ListPendingRanges();
   if (!ranges) co_return true;
   std::uint64_t dead_bytes = 0;

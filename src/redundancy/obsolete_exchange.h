@@ -92,7 +92,7 @@ class ObsoleteExchange {
   TimePoint overwrite_time_ = TimePoint::min();
   std::map<FileFragmentKey, DeadFragment> dead_fragments_;
   std::uint64_t dead_bytes_ = 0;
-  TimePoint progress_time_;
+  TimePoint progress_time_ = TimePoint::min();
   std::map<ServerId, Outbox> outboxes_;
   std::uint64_t available_bytes_ = 0;  // At the start of the round.
   bool has_urgent_peer_ = false;
