@@ -38,7 +38,7 @@ Task<Result<ObsoleteReply>> ObsoleteGroups::HandleKeys(const ObsoleteRequest& re
 }
 
 void ObsoleteGroups::EvictExpiredGroups() {
-  while (!groups_.empty() && context_.loop.Now() - groups_.front().load_time > kCacheLifetime) {
+  while (!groups_.empty() && context_.loop.Now() - groups_.front().use_time > kCacheLifetime) {
     RemoveGroup(groups_.begin());
   }
 }
@@ -74,7 +74,7 @@ Task<Status> ObsoleteGroups::LoadGroup(FileFragmentKey member) {
       groups_.end(), {.file = member.file,
                       .id = stored->group.id,
                       .is_first_group = listed.front().member.fragment.holder_hint != kNoServer,
-                      .load_time = context_.loop.Now()});
+                      .use_time = context_.loop.Now()});
   group->keys.reserve(members.size());
   for (const GroupMember& added : members) {
     const CachedMember cached{group, std::uint64_t{1} << group->keys.size()};
@@ -98,6 +98,8 @@ void ObsoleteGroups::RecordObsoleteMember(const FileFragmentKey& member,
   if (found == members_.end()) return;
   const auto [group, bit] = found->second;
   group->obsolete_mask |= bit;
+  group->use_time = context_.loop.Now();
+  groups_.splice(groups_.end(), groups_, group);
   if (group->is_first_group && group->obsolete_mask == group->GetFullMask()) {
     obsolete_groups.splice(obsolete_groups.end(), RemoveGroup(group));
   }

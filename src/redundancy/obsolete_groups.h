@@ -38,7 +38,7 @@ class ObsoleteGroups {
     std::vector<FragmentKey> keys;
     // Its writer has sent no group with these members before, so none with further ones.
     bool is_first_group = false;
-    TimePoint load_time;
+    TimePoint use_time;  // Of its load, or of the latest report.
     // One bit for each of `keys`.
     std::uint64_t queried_mask = 0;
     std::uint64_t obsolete_mask = 0;
@@ -62,7 +62,7 @@ class ObsoleteGroups {
 
   RedundancyContext& context_;
   ReleaseHandler on_release_;
-  GroupList groups_;  // Oldest first.
+  GroupList groups_;  // By `use_time`.
   std::unordered_map<FileFragmentKey, CachedMember, FileFragmentKeyHash> members_;
   std::size_t key_count_ = 0;  // Of `groups_`.
   Semaphore load_permits_;

@@ -7,6 +7,24 @@ namespace {
 
 // Bounds the memory for descriptors, however many coordinators there are.
 constexpr std::size_t kConcurrentPassCount = 8;
+// A pass that frees more than this fraction of the dead bytes leaves compaction to the next one.
+constexpr double kMinFreedFraction = 0.5;
+
+std::uint64_t SumDeadBytes(const WindowState& state) {
+  std::uint64_t size = 0;
+  for (const auto& [key, known] : state.fragments) {
+    size += known.entry.fragment.GetSize() - SumSizes(known.live_extents);
+  }
+  return size;
+}
+
+std::uint64_t SumFreedBytes(const WindowState& state, const WindowPlan& plan) {
+  std::uint64_t size = 0;
+  for (const FragmentKey& key : plan.freed_fragments) {
+    size += state.fragments.at(key).entry.fragment.GetSize();
+  }
+  return size;
+}
 
 // Returns false if a disk has no room for the plan.
 Task<Result<bool>> ExecuteUnlessFull(WindowPass& pass, const WindowPlan& plan) {
@@ -56,6 +74,15 @@ Task<Result<PassOutcome>> PassWorker::Reconcile(WindowPass& pass,
   reply.deferred_offsets = protection.deferred_offsets;
   reply.has_unreadable_data = HasUnreadableData(pass.state());
   if (request.is_repair || !MayCompactAfter(pass.state(), protection)) co_return outcome;
+  // The rest is probably being overwritten too, and regrouped fragments would need passes again.
+  const std::uint64_t dead_bytes = SumDeadBytes(pass.state());
+  const std::uint64_t freed_bytes = SumFreedBytes(pass.state(), protection);
+  if (request.is_reclamation && freed_bytes > kMinFreedFraction * dead_bytes) {
+    if (freed_bytes < dead_bytes || pass.state().has_full_disk) {
+      AddToHull(reply.deferred_offsets, pass.GetOffsets());
+    }
+    co_return outcome;
+  }
   const std::size_t page_size = context_.options.page_size;
   const std::size_t spare_count = GetMinSpareBytes(pass.state()) / context_.settings.chunk_size;
   if (!protection.IsEmpty() || spare_count < page_size) {

@@ -87,6 +87,25 @@ TEST_F(ObsoleteExchangeTest, OverwriteWithOtherCallBoundsIsFreedWithoutAPass) {
   EXPECT_EQ(CountPasses(), 0);
 }
 
+// The writer's groups are narrower than a pass could make them, but merging them would leave every
+// later overwrite to the passes too.
+TEST_F(ObsoleteExchangeTest, OnlyTheFirstOverwriteAfterARestartNeedsPasses) {
+  const auto write_rows = [&] {
+    for (std::uint64_t row = 0; row < 64; ++row) scenario_.Write(file_, {row * kRowSize, kRowSize});
+    scenario_.RunFor(1min);
+    EXPECT_EQ(MeasureSpaceUsage(scenario_).fragment_bytes, 64 * kRowSize);
+  };
+  write_rows();
+  home_.Kill();
+  home_.Start();
+  ASSERT_TRUE(scenario_.RunUntilHealthy());
+  write_rows();
+  const std::uint64_t pass_count = CountPasses();
+  EXPECT_GT(pass_count, 0);
+  write_rows();
+  EXPECT_EQ(CountPasses(), pass_count);
+}
+
 TEST_F(ObsoleteExchangeTest, GroupStaysWhileAMemberIsLive) {
   scenario_.Write(file_, kTwoUnits);
   scenario_.Write(file_, {0, kStripeSize});
