@@ -44,20 +44,27 @@ void ObsoleteGroups::EvictExpiredGroups() {
 }
 
 Task<Status> ObsoleteGroups::LoadGroups(const ObsoleteRequest& request) {
-  if (ListUncachedKeys(request).empty()) co_return Status();
+  if (TouchCachedGroups(request).empty()) co_return Status();
   // The request before this one may be loading the same groups.
   const Semaphore::Permit permit = co_await load_permits_.Acquire();
-  const std::vector<FileFragmentKey> members = ListUncachedKeys(request);
+  const std::vector<FileFragmentKey> members = TouchCachedGroups(request);
   const auto load = [&](std::size_t index) { return LoadGroup(members[index]); };
   co_return co_await TryForEach(members.size(), kConcurrentQueryCount, load);
 }
 
-std::vector<FileFragmentKey> ObsoleteGroups::ListUncachedKeys(
-    const ObsoleteRequest& request) const {
+std::vector<FileFragmentKey> ObsoleteGroups::TouchCachedGroups(const ObsoleteRequest& request) {
+  const TimePoint now = context_.loop.Now();
   std::vector<FileFragmentKey> uncached;
   for (const auto* members : {&request.queried_keys, &request.obsolete_keys}) {
-    std::ranges::copy_if(*members, std::back_inserter(uncached),
-                         [this](const FileFragmentKey& key) { return !members_.contains(key); });
+    for (const FileFragmentKey& member : *members) {
+      const auto found = members_.find(member);
+      if (found == members_.end()) {
+        uncached.push_back(member);
+      } else {
+        found->second.group->use_time = now;
+        groups_.splice(groups_.end(), groups_, found->second.group);
+      }
+    }
   }
   return uncached;
 }
@@ -98,8 +105,6 @@ void ObsoleteGroups::RecordObsoleteMember(const FileFragmentKey& member,
   if (found == members_.end()) return;
   const auto [group, bit] = found->second;
   group->obsolete_mask |= bit;
-  group->use_time = context_.loop.Now();
-  groups_.splice(groups_.end(), groups_, group);
   if (group->is_first_group && group->obsolete_mask == group->GetFullMask()) {
     obsolete_groups.splice(obsolete_groups.end(), RemoveGroup(group));
   }

@@ -38,7 +38,7 @@ class ObsoleteGroups {
     std::vector<FragmentKey> keys;
     // Its writer has sent no group with these members before, so none with further ones.
     bool is_first_group = false;
-    TimePoint use_time;  // Of its load, or of the latest report.
+    TimePoint use_time;
     // One bit for each of `keys`.
     std::uint64_t queried_mask = 0;
     std::uint64_t obsolete_mask = 0;
@@ -52,7 +52,8 @@ class ObsoleteGroups {
   };
 
   Task<Status> LoadGroups(const ObsoleteRequest& request);
-  std::vector<FileFragmentKey> ListUncachedKeys(const ObsoleteRequest& request) const;
+  // Keeps the cached groups of the keys from being evicted, and returns the other keys.
+  std::vector<FileFragmentKey> TouchCachedGroups(const ObsoleteRequest& request);
   Task<Status> LoadGroup(FileFragmentKey member);
   void RecordQueriedMember(const FileFragmentKey& member);
   // Moves the group to `obsolete_groups` if this was its last member.
