@@ -73,8 +73,10 @@ void LayoutOptimizer::ScheduleResumption(TimePoint time) {
 
 Task<Status> LayoutOptimizer::OptimizeSegments() {
   const std::uint64_t last_generation = parts_.segments.head().generation - 1;
-  if (last_generation <= std::max(done_generation_, declined_generation_)) co_return Status();
   const IoScheduler& scheduler = parts_.device.scheduler();
+  // Reads can reveal a limit that has appeared since the rewrite was declined.
+  const bool is_declined = last_generation <= declined_generation_ && !scheduler.NeedsLargeReads();
+  if (last_generation <= done_generation_ || is_declined) co_return Status();
   const TimePoint probe_time = scheduler.model().probe_time() + kMaxProbeAge;
   if (!scheduler.NeedsLargeReads()) co_await SleepUntil(parts_.loop, probe_time);
   if (parts_.loop.Now() >= probe_time) co_await parts_.device.Probe();

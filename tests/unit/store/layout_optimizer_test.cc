@@ -114,6 +114,24 @@ TEST(LayoutOptimizerTest, ALimitThatAppearsAfterTheCheckpointIsFound) {
   EXPECT_EQ(server.CountScatteredRuns(), 0);
 }
 
+TEST(LayoutOptimizerTest, ALimitThatReadsRevealAfterIdleTimeOnFlashStartsTheRewrite) {
+  InterleavedStore server(DiskLimits{});
+  server.simulator.RunFor(1min);
+  ASSERT_EQ(server.GetMovedSize(), 0);
+  server.drive.options().min_latency = server.drive.options().max_latency = 20ms;
+  const DataAddress address = server.GetAddress(server.files[0][0]);
+  const auto read = [&](std::size_t /*index*/) -> Task<> {
+    const Result<SharedBytes> data =
+        co_await server.store->ReadData(address, IoPriority::kBackground);
+    EXPECT_OK(data);
+  };
+  server.RunTask(ForEachConcurrently(1000, 4, read));
+  ASSERT_TRUE(server.store->NeedsPrefetch());
+  server.simulator.RunFor(1min);
+  EXPECT_EQ(server.CountScatteredRuns(), 0);
+  EXPECT_EQ(server.store->GetStatistics().rewrite_remaining_bytes, 0);
+}
+
 TEST(LayoutOptimizerTest, ItYieldsToWritesAtOnceAndResumesLater) {
   InterleavedStore server;
   ASSERT_TRUE(server.simulator.RunUntil([&] { return server.GetMovedSize() > 0; }));
