@@ -82,19 +82,37 @@ run_scale_model() {
   done
 }
 
-# One unit for each call and server, as on 64 servers with 4 MiB calls; 20 times the servers' caches.
+# One unit for each call and server, as on 64 servers with 4 MiB calls; 47 times the servers' caches.
+# Parity would be a fifth of the log here and is 3% there, so it is off.
 run_restart() {
-  local workload=(--processes 4000 --transfer-size 512KiB --total-size 20000MiB)
-  create_capped_disks 8 4096
+  local server_count=${RESTART_SERVER_COUNT:-8} call_count=${RESTART_CALL_COUNT:-24}
+  local cluster_options=(--redundancy none) pattern repeat write_result start_time
+  local workload=(--processes 4000 --transfer-size $((server_count * 64))KiB
+    --total-size $((server_count * call_count * 250))MiB)
+  # Arguments: LABEL READER_COUNT
+  measure_restart() {
+    record_result "restart: $pattern, $1, $2 readers" "$write_result" \
+      "$(run_phase read : --pattern "$pattern" --transfer-size $((server_count * 64))KiB --processes "$2")"
+  }
+  create_capped_disks "$server_count" $((call_count * 270 + 400))
   for pattern in file-per-process shared; do
-    cap_disks flash 100
-    local read_options=(--processes 3040)
-    measure_checkpoint "restart: flash $pattern, 3040 readers" "${workload[@]}" --pattern "$pattern"
-    cap_disks array 100
-    idle_seconds=300 measure_checkpoint "restart: array $pattern, 3040 readers after idle time" \
-      "${workload[@]}" --pattern "$pattern"
-    read_options=()
-    measure_checkpoint "restart: array $pattern" "${workload[@]}" --pattern "$pattern"
+    is_selected "restart: $pattern" || continue
+    for ((repeat = 0; repeat < ${REPEAT_COUNT:-3}; repeat++)); do
+      cap_disks flash 100
+      create_cluster
+      write_result=$(run_phase write : "${workload[@]}" --pattern "$pattern")
+      measure_restart flash 4000
+      measure_restart flash 3040
+      # The servers find the disks idle and fast, so no rewrite precedes the next readers.
+      sleep 25
+      for index in "${!disk_paths[@]}"; do cap_disk "$index" array 100; done
+      measure_restart "array as written" 4000
+      start_time=$SECONDS
+      until get_status | jq --exit-status 'all(.servers[]; .rewrite_remaining_bytes == 0)' >/dev/null; do sleep 1; done
+      write_result=$(jq ".idle_seconds = $((SECONDS - start_time))" <<<"$write_result")
+      measure_restart "array after idle time" 3040
+      measure_restart "array after idle time" 4000
+    done
   done
 }
 

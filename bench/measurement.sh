@@ -14,8 +14,6 @@ write_fault=:
 read_fault=:
 # Options added to the read phase.
 read_options=()
-# The pause between the two phases.
-idle_seconds=0
 
 start_measurements() {
   mkdir -p "$1"
@@ -170,7 +168,6 @@ measure_checkpoint() {
     create_cluster
     prepare_phase
     write_result=$(run_phase write "$write_fault" "$@")
-    sleep "$idle_seconds"
     unmount_cluster
     stop_cluster
     start_cluster
