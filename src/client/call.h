@@ -51,7 +51,6 @@ struct EngineContext {
   // Until then, reads keep private copies for reconstructions.
   TimePoint read_staging_end_time = TimePoint::min();
   ClientStatistics statistics;
-  std::size_t early_credit_count = 0;  // See ShouldRequestEarlyCredits.
 };
 
 // One call in progress. Its steps retry without limit; the deadline ends them by cancellation.

@@ -43,7 +43,6 @@ class ClientFlow : public StreamHandler {
   void Succeed();
   void Fail(Status error);
   void RecordLoad(const LoadReport& load) { loads_.AddReport(link().id(), load); }
-  bool is_open() const { return stream_id_ != 0; }
   Call& call() const { return request_.call(); }
   ServerLink& link() const { return request_.link(); }
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "base/scope_exit.h"
 #include "client/fragment_writer.h"
 #include "client/server_selector.h"
 #include "client/write_flow.h"
@@ -12,16 +11,9 @@
 namespace stripeflow::client {
 namespace {
 
-// These bound the buffers that an engine holds while it waits for other servers, and for how long
-// (I3). With a higher latency the servers have queues, and a round trip matters little.
-constexpr std::size_t kMaxEarlyCreditCount = 32;
-constexpr Duration kMaxEarlyCreditTime = 65ms;
-
 class ParityFlow final : public WriteFlow {
  public:
   ParityFlow(ServerRequest& request, PendingGroup& group) : WriteFlow(request), group_(group) {}
-
-  using WriteFlow::SetSuspended;
 
   Task<Result<WriteAck>> Run(TimePoint start_time, bool allows_bypass) {
     start_time_ = start_time;
@@ -34,11 +26,7 @@ class ParityFlow final : public WriteFlow {
  private:
   bool IsMirror() const { return group_.fragments.size() == 1; }
   std::size_t GetSize() const {
-    std::size_t size = 0;
-    for (const PendingFragment* fragment : group_.fragments) {
-      size = std::max<std::size_t>(size, fragment->member.fragment.GetSize());
-    }
-    return size;
+    return IsMirror() ? group_.fragments[0]->member.fragment.GetSize() : group_.parity.size();
   }
   void SendChunk(std::size_t /*chunk_index*/) override {
     ParityData message{.is_resent = std::exchange(group_.was_sent, true)};
@@ -108,53 +96,7 @@ Task<Status> WriteHalves(WriteSlice& slice, const PendingGroup& group) {
   co_return co_await writes.Wait();
 }
 
-// Returns whether the data of `slice` is durable in time.
-Task<bool> HoldEarlyCredit(WriteSlice& slice) {
-  Call& call = slice.call;
-  ++call.engine().early_credit_count;
-  const ScopeExit release([&] { --call.engine().early_credit_count; });
-  co_await slice.became_durable.WaitUntil(call.loop().Now() + call.servers().GetCommitTimeout());
-  co_return slice.is_durable;
-}
-
 }  // namespace
-
-bool ShouldRequestEarlyCredits(const WriteSlice& slice) {
-  Call& call = slice.call;
-  const auto is_answering = [&](const PendingShare& share) {
-    return call.servers().IsPreferred(share.home);
-  };
-  // The first write has no latency sample, and may be one of thousands that start together.
-  const bool is_latency_low = call.statistics().written_byte_count != 0 &&
-                              call.servers().GetCommitTimeout() <= kMaxEarlyCreditTime;
-  return !slice.groups.empty() &&
-         call.engine().early_credit_count + slice.groups.size() <= kMaxEarlyCreditCount &&
-         is_latency_low && std::ranges::all_of(slice.shares, is_answering);
-}
-
-Task<bool> TryWriteParityWithEarlyCredit(WriteSlice& slice, PendingGroup& group) {
-  if (group.holder == kNoServer) co_return false;
-  Call& call = slice.call;
-  ServerRequest request(call, group.holder, "parity", RetryPolicy::kOnlyBusy);
-  ParityFlow flow(request, group);
-  flow.SetSuspended(true);
-  RunningTask<Result<WriteAck>> transfer(
-      call.loop(), flow.Run(slice.start_time, call.options().avoids_stragglers));
-  const bool is_durable = co_await HoldEarlyCredit(slice);
-  if (!is_durable) co_return false;
-  // A handoff or a change of the domains may have made the plan invalid (I19).
-  const Placement& placement = call.GetPlacement();
-  if (!group.IsDispersed(placement) ||
-      placement.ExcludeDomains({group.holder}, group.ListMemberServers()).empty()) {
-    co_return false;
-  }
-  group.domain_revision = placement.revision();
-  const StagingLimiter::Charge charge = slice.ChargeStaging(group.holder);
-  flow.SetSuspended(false);
-  FailoverWatch watch = ServerSelector(call).MakeWatch(group.holder);
-  const Result<WriteAck> ack = co_await watch.Run(transfer.Wait());
-  co_return ack.ok();
-}
 
 Task<Status> TryWriteParity(WriteSlice& slice, PendingGroup& group) {
   Call& call = slice.call;

@@ -14,12 +14,7 @@ Task<Status> WriteData(WriteSlice& slice, PendingShare& share) {
   co_return co_await WriteShare(slice, share);
 }
 
-Task<Status> ProtectGroup(WriteSlice& slice, PendingGroup& group, bool requests_early_credit) {
-  if (requests_early_credit) {
-    const bool is_stored = co_await TryWriteParityWithEarlyCredit(slice, group);
-    if (is_stored) co_return Status();
-  }
-  if (!slice.is_durable) co_await slice.became_durable.Wait();
+Task<Status> ProtectGroup(WriteSlice& slice, PendingGroup& group) {
   const StagingLimiter::Charge charge = slice.ChargeStaging(group.holder);
   co_return co_await WriteParity(slice, group);
 }
@@ -99,27 +94,21 @@ class WriteCall {
 
     TaskGroup steps(call_.loop());
     for (PendingShare& share : slice.shares) steps.Spawn(WriteData(slice, share));
-    TaskGroup protection(call_.loop());
-    const bool requests_early_credits = ShouldRequestEarlyCredits(slice);
-    for (PendingGroup& group : slice.groups) {
-      protection.Spawn(ProtectGroup(slice, group, requests_early_credits));
-    }
     // The requests leave first, so that the checksums and parity overlap their round trip.
     co_await YieldToLoop(call_.loop());
     slice.Seal();
     SF_CO_RETURN_IF_ERROR(co_await steps.Wait());
-    slice.is_durable = true;
-    slice.became_durable.NotifyAll();
+    for (PendingGroup& group : slice.groups) steps.Spawn(ProtectGroup(slice, group));
     if (last_share != nullptr) FinishMark(*last_share);
     if (is_batched) {
       writes_mark_ = false;
-      protection.Spawn(batch_entry->Commit(mark_));
+      steps.Spawn(batch_entry->Commit(mark_));
     }
     for (const PendingShare& share : slice.shares) {
       call_.statistics().written_byte_count += share.size;
       AddDurableBytes(share.size);
     }
-    co_return co_await protection.Wait();
+    co_return co_await steps.Wait();
   }
 
   // `share` has the write's last byte, and is acknowledged.

@@ -34,17 +34,10 @@ Status WriteFlow::HandleFrame(const Frame& frame) {
   return {};
 }
 
-void WriteFlow::SetSuspended(bool is_suspended) {
-  is_suspended_ = is_suspended;
-  if (is_ready_ && is_open()) UseCredits(0);
-}
-
 void WriteFlow::UseCredits(std::uint32_t credit_count) {
   SF_CHECK(is_ready_);  // I6
-  credit_count_ += credit_count;
-  if (is_suspended_) return;
   link().RecordChunk();
-  for (; credit_count_ > 0 && sent_count_ < chunk_count_; --credit_count_) SendChunk(sent_count_++);
+  for (; credit_count > 0 && sent_count_ < chunk_count_; --credit_count) SendChunk(sent_count_++);
   last_send_time_ = call().loop().Now();
 }
 

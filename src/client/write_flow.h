@@ -15,8 +15,6 @@ class WriteFlow : public ClientFlow {
   Task<Result<WriteAck>> Transfer(WriteRequest message, TimePoint start_time);
 
   virtual void SendChunk(std::size_t chunk_index) = 0;
-  // While the flow is suspended it keeps its credits, and sends no chunk.
-  void SetSuspended(bool is_suspended);
 
  private:
   Status HandleFrame(const Frame& frame) final;
@@ -24,9 +22,7 @@ class WriteFlow : public ClientFlow {
 
   std::size_t chunk_count_ = 0;
   std::size_t sent_count_ = 0;
-  std::size_t credit_count_ = 0;
   bool is_ready_ = false;
-  bool is_suspended_ = false;
   TimePoint last_send_time_;
   WriteAck ack_;
 };

@@ -62,11 +62,7 @@ struct PendingShare {
 
 struct WriteSlice {
   WriteSlice(Call& call, BufferAccess access)
-      : call(call),
-        access(access),
-        start_time(call.loop().Now()),
-        staging(call.engine().blocks),
-        became_durable(call.loop()) {}
+      : call(call), access(access), start_time(call.loop().Now()), staging(call.engine().blocks) {}
 
   // Takes the next fragments of `source`.
   void AddShare(Share<WriteExtent>& source, WriteOrder::Entry& order, std::size_t max_chunk_count);
@@ -87,8 +83,6 @@ struct WriteSlice {
   std::vector<PendingShare> shares;
   std::vector<PendingGroup> groups;
   bool is_sealed = false;
-  bool is_durable = false;  // Every share is acknowledged.
-  Condition became_durable;
 };
 
 }  // namespace stripeflow::client
