@@ -153,10 +153,13 @@ void CheckServer(const ServerSnapshot& server, std::vector<Finding>& findings) {
 // The largest failure domain must fit into the others.
 void CheckRebuildRoom(const ClusterSnapshot& snapshot, std::vector<Finding>& findings) {
   std::vector<SpaceStatus> spaces;
-  std::map<std::uint64_t, std::uint64_t> used_bytes;  // By domain.
+  std::map<std::uint64_t, std::uint64_t> used_bytes;              // By domain.
+  const bool has_one_domain = snapshot.view.CountDomains() == 1;  // Then each disk is rebuilt.
+  const auto get_domain = [&](const ServerSnapshot& server) {
+    return has_one_domain ? server.info.id : server.info.GetDomain();
+  };
   for (const ServerSnapshot& server : snapshot.servers) {
-    if (server.IsServing())
-      used_bytes[snapshot.view.GetDomain(server.info.id)] += server.status->space.used_bytes;
+    if (server.IsServing()) used_bytes[get_domain(server)] += server.status->space.used_bytes;
   }
   if (!snapshot.view.has_failover || used_bytes.size() < 2) return;
   const auto largest =
@@ -166,8 +169,7 @@ void CheckRebuildRoom(const ClusterSnapshot& snapshot, std::vector<Finding>& fin
       std::ranges::any_of(snapshot.view.servers, &ServerInfo::HasAbsentDisk);
   if (used_bytes.size() < 3 && !has_absent_disk) return;
   for (const ServerSnapshot& server : snapshot.servers) {
-    const bool survives =
-        has_absent_disk || snapshot.view.GetDomain(server.info.id) != largest->first;
+    const bool survives = has_absent_disk || get_domain(server) != largest->first;
     if (server.IsServing() && survives) spaces.push_back(server.status->space);
   }
   const SpaceStatus total = SumSpace(spaces);

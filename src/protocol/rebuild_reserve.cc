@@ -14,7 +14,7 @@ constexpr double kMinFreeFractionAfterRebuild = 1.0 / 32;
 // Some of a cluster's disks.
 class DiskSet {
  public:
-  void Add(const ServerInfo& server) { ++counts_[server.GetDomain()]; }
+  void AddDisk(DomainId domain) { ++counts_[domain]; }
   void RemoveLargestDomain() {
     counts_.erase(
         std::ranges::max_element(counts_, {}, [](const auto& entry) { return entry.second; }));
@@ -54,13 +54,15 @@ double GetClientFraction(const ClusterView& view, ReservePolicy policy, double c
   DiskSet configured;  // All but the drained ones.
   DiskSet used;        // Those that have their share of the data.
   DiskSet present;     // Those that will have it once the pending rebuilds have ended.
+  const bool has_one_domain = view.CountDomains() == 1;  // Then parity protects each disk.
   for (const ServerInfo& server : view.servers) {
+    const DomainId domain = has_one_domain ? server.id : server.GetDomain();
     const ShardState& shard = server.shard;
-    if (!shard.is_evacuating || !shard.is_rebuilt) configured.Add(server);
+    if (!shard.is_evacuating || !shard.is_rebuilt) configured.AddDisk(domain);
     // The copies of a shard that has returned stay until the end of its repair.
     if (shard.is_rebuilt || shard.has_returned) continue;
-    used.Add(server);
-    if (!server.IsActing()) present.Add(server);
+    used.AddDisk(domain);
+    if (!server.IsActing()) present.AddDisk(domain);
   }
   if (configured.GetDomainCount() < 3 || present.GetDomainCount() < 2) return 1;
   if (policy == ReservePolicy::kAuto && configured.GetDomainCount() < kMinLocalDomainCount &&

@@ -43,6 +43,10 @@ TEST(RebuildReserveTest, DefaultLeavesSmallClustersOnOneHostTheirCapacity) {
   EXPECT_EQ(GetClientFraction(MakeView(64, 64), ReservePolicy::kOff), 1);
 }
 
+TEST(RebuildReserveTest, ClusterWithOneDomainKeepsRoomForOneDisk) {
+  EXPECT_DOUBLE_EQ(GetDefaultFraction(MakeView(16, 1)), GetDefaultFraction(MakeView(16, 16)));
+}
+
 TEST(RebuildReserveTest, IsReleasedAsTheRebuildUsesItAndKeptAgainAfterADrain) {
   ClusterView view = MakeView(5, 5);
   const double healthy_fraction = GetDefaultFraction(view);
