@@ -106,10 +106,35 @@ class OperationRunner {
   // With `space`, the writes may be refused, and an outcome without writes may not be stored.
   template <typename Reply>
   Task<Result<Reply>> RunOnce(RequestId id, Body<Reply> body, SpaceLimiter* space = nullptr) {
-    return Repeat<Reply>(std::move(body), kRequests.GetKey(id.client_id, id.sequence), space);
+    return RepeatUnlessDone<Reply>(std::move(body), kRequests.GetKey(id.client_id, id.sequence),
+                                   space, loop_.Now());
   }
 
  private:
+  // In a longer queue, many requests are copies whose originals another service has applied. Their
+  // commits would fail, and make all others of their batches run alone.
+  static constexpr Duration kMaxUncheckedQueueTime = 250ms;
+
+  template <typename Reply>
+  Task<Result<Reply>> RepeatUnlessDone(Body<Reply> body, std::string key, SpaceLimiter* space,
+                                       TimePoint arrival_time) {
+    if (loop_.Now() - arrival_time > kMaxUncheckedQueueTime) {
+      Result<Reply> outcome = co_await ReadOutcome<Reply>(key);
+      if (!IsConflict(outcome.status())) co_return outcome;
+    }
+    co_return co_await Repeat<Reply>(std::move(body), std::move(key), space);
+  }
+
+  // Returns a conflict error if no outcome is stored.
+  template <typename Reply>
+  Task<Result<Reply>> ReadOutcome(std::string key) {
+    SF_CO_ASSIGN_OR_RETURN(const auto record, co_await ReadValue<RequestRecord>(store_, key));
+    if (!record.exists()) co_return MakeConflictError();
+    if (record.value.error_code != 0)
+      co_return Status(record.value.error_code, record.value.content);
+    co_return DecodeValue<Reply>({key, record.value.content, record.revision});
+  }
+
   template <typename Reply>
   Task<Result<Reply>> Repeat(Body<Reply> body, std::optional<std::string> request_key,
                              SpaceLimiter* space) {
@@ -157,11 +182,7 @@ class OperationRunner {
     if (space != nullptr) space->NoteWrites(operation.transaction());
     reply = co_await Commit(operation, std::move(reply));
     if (!IsConflict(reply.status())) co_return reply;
-    SF_CO_ASSIGN_OR_RETURN(const auto record, co_await ReadValue<RequestRecord>(store_, key));
-    if (!record.exists()) co_return reply;
-    if (record.value.error_code != 0)
-      co_return Status(record.value.error_code, record.value.content);
-    co_return DecodeValue<Reply>({key, record.value.content, record.revision});
+    co_return co_await ReadOutcome<Reply>(std::move(key));
   }
 
   // Whether `status` is an outcome that the client gets, rather than a reason to try again.
