@@ -64,10 +64,10 @@ void ChangeTracker::AddJob(const JobKey& key, const Job& job, Duration delay) {
 }
 
 Status ChangeTracker::CheckSpace(Duration age, Duration timeout) const {
-  const std::uint64_t dead_bytes = queue_.dead_bytes() + exchange_.dead_bytes();
+  const std::uint64_t dead_bytes = queue_.dead_bytes() + exchange_.obsolete_bytes();
   // A job that finds the dead bytes of a stalled exchange makes no progress.
   const TimePoint progress_time =
-      std::max(exchange_.dead_bytes() == 0 ? queue_.progress_time() : queue_.free_time(),
+      std::max(exchange_.HasDeadFragments() ? queue_.free_time() : queue_.progress_time(),
                exchange_.progress_time());
   // A write that waits for longer than the version lifetime fails.
   if (dead_bytes == 0 || context_.loop.Now() - progress_time > kMaxStall ||

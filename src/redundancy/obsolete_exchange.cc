@@ -13,9 +13,9 @@ constexpr int kRoundCountPerQuietPeriod = 2;
 constexpr int kUrgentRoundCountPerQuietPeriod = 16;
 // In quiet periods: how long a fragment waits for the parity of its replacements, for the other
 // members of its group, and for those if its server is short of space.
-constexpr int kQueryTimeoutCount = 8;
-constexpr int kReleaseTimeoutCount = 4;
-constexpr int kUrgentReleaseTimeoutCount = 1;
+constexpr int kQueryTimeoutCount = 16;
+constexpr int kReleaseTimeoutCount = 6;
+constexpr int kUrgentReleaseTimeoutCount = 2;
 // Rounds search only a sample, until that has an overwrite. Then they search everything until they
 // have found none for this many quiet periods.
 constexpr std::size_t kSampleCount = 8;
@@ -96,8 +96,8 @@ bool ObsoleteExchange::IsRoundFull() const {
              available_bytes_ / kRoundCountPerFreeSpace;
 }
 
-// Writes wait once the dead bytes exceed the free space, and then start no round.
-bool ObsoleteExchange::IsShortOfSpace() const { return dead_bytes_ > available_bytes_; }
+// Writes wait once the obsolete bytes exceed the free space, and then start no round.
+bool ObsoleteExchange::IsShortOfSpace() const { return obsolete_bytes_ > available_bytes_; }
 
 Task<> ObsoleteExchange::WaitForRound() {
   is_idle_ = true;
@@ -170,7 +170,6 @@ void ObsoleteExchange::AddCandidate(FileId file, const OverwrittenFragment& over
   if (regrouped_.Contains(file, fragment.key)) return on_fallback_(fragment, write_time_);
   const TimePoint now = overwrite_time_ = context_.loop.Now();
   if (!dead_fragments_.try_emplace(fragment, DeadFragment{overwritten.size, now}).second) return;
-  dead_bytes_ += overwritten.size;
   const auto candidate = std::make_shared<Candidate>(
       Candidate{file, overwritten.hidden, overwritten.replacements.size(),
                 now + kQueryTimeoutCount * context_.options.quiet_period});
@@ -188,6 +187,7 @@ void ObsoleteExchange::ReportObsolete(const Candidate& candidate) {
   const auto dead = dead_fragments_.find(fragment);
   if (dead == dead_fragments_.end()) return;
   progress_time_ = context_.loop.Now();
+  if (!dead->second.is_reported) obsolete_bytes_ += dead->second.size;
   dead->second = {dead->second.size, progress_time_, /*is_reported=*/true};
 }
 
@@ -229,7 +229,7 @@ void ObsoleteExchange::ExpireDeadFragments(Duration query_timeout, Duration rele
   std::erase_if(dead_fragments_, [&](const auto& entry) {
     const DeadFragment& dead = entry.second;
     if (now - dead.start_time < (dead.is_reported ? release_timeout : query_timeout)) return false;
-    dead_bytes_ -= dead.size;
+    if (dead.is_reported) obsolete_bytes_ -= dead.size;
     on_fallback_(entry.first, now);
     return true;
   });
@@ -258,7 +258,11 @@ Task<> ObsoleteExchange::FreeFragments(std::vector<FileFragmentKey> fragments) {
   });
   std::vector<Record> records;
   records.reserve(fragments.size());
-  for (const auto& [file, key] : fragments) records.emplace_back(FreeFragment{file, key});
+  for (const FileFragmentKey& fragment : fragments) {
+    records.emplace_back(FreeFragment{fragment.file, fragment.key});
+    const auto dead = dead_fragments_.find(fragment);
+    if (dead != dead_fragments_.end()) dead->second.start_time = context_.loop.Now();
+  }
   const Status status = co_await AppendRecords(context_, std::move(records));
   if (!status.ok() || fragments.empty()) co_return;
   progress_time_ = context_.loop.Now();
@@ -266,7 +270,7 @@ Task<> ObsoleteExchange::FreeFragments(std::vector<FileFragmentKey> fragments) {
   for (const FileFragmentKey& fragment : fragments) {
     context_.recent_ranges.Note(fragment.file, fragment.key);
     const auto dead = dead_fragments_.extract(fragment);
-    if (dead) dead_bytes_ -= dead.mapped().size;
+    if (dead && dead.mapped().is_reported) obsolete_bytes_ -= dead.mapped().size;
   }
 }
 

@@ -32,8 +32,10 @@ class ObsoleteExchange {
   // Passes all unfinished work to the FallbackHandler too.
   void FallBack();
 
-  // Of the overwritten fragments that are neither freed nor passed on.
-  std::uint64_t dead_bytes() const { return dead_bytes_; }
+  // Of the obsolete fragments that are neither freed nor passed on. The other overwritten ones wait
+  // for writes in flight, so making writes wait for them would deadlock.
+  std::uint64_t obsolete_bytes() const { return obsolete_bytes_; }
+  bool HasDeadFragments() const { return !dead_fragments_.empty(); }
   // When one of them last became obsolete or was freed.
   TimePoint progress_time() const { return progress_time_; }
 
@@ -91,7 +93,7 @@ class ObsoleteExchange {
   TimePoint write_time_;                   // Of the latest one.
   TimePoint overwrite_time_ = TimePoint::min();
   std::map<FileFragmentKey, DeadFragment> dead_fragments_;
-  std::uint64_t dead_bytes_ = 0;
+  std::uint64_t obsolete_bytes_ = 0;
   TimePoint progress_time_ = TimePoint::min();
   std::map<ServerId, Outbox> outboxes_;
   std::uint64_t available_bytes_ = 0;  // At the start of the round.
