@@ -33,16 +33,20 @@ std::uint64_t ParseMask(const std::string& status, std::string_view field) {
   return std::strtoull(FindField(status, field).c_str(), nullptr, 16);
 }
 
+// Returns the fields of /proc/PID/stat from the state on, which follows the command name.
+std::vector<std::string> ReadStatFields(pid_t thread_id) {
+  const Result<std::string> text = ReadTextFile(fmt::format("/proc/{0}/task/{0}/stat", thread_id));
+  if (!text.ok()) return {};
+  std::istringstream fields(text->substr(text->rfind(')') + 1));
+  return {std::istream_iterator<std::string>(fields), {}};
+}
+
 // Returns the thread's time in user mode, in clock ticks, or nullopt unless it is runnable.
 std::optional<std::string> ReadUserTimeIfRunnable(pid_t thread_id) {
-  constexpr int kUserTimeIndex = 11;  // Counted from the state, which follows the command name.
-  const Result<std::string> text = ReadTextFile(fmt::format("/proc/{0}/task/{0}/stat", thread_id));
-  if (!text.ok()) return std::nullopt;
-  std::istringstream fields(text->substr(text->rfind(')') + 1));
-  std::string field;
-  if (!(fields >> field) || field != "R") return std::nullopt;
-  for (int index = 0; index < kUserTimeIndex; ++index) fields >> field;
-  return field;
+  constexpr std::size_t kUserTimeIndex = 11;
+  const std::vector<std::string> fields = ReadStatFields(thread_id);
+  if (fields.size() <= kUserTimeIndex || fields[0] != "R") return std::nullopt;
+  return fields[kUserTimeIndex];
 }
 
 }  // namespace
@@ -69,6 +73,12 @@ bool IsThreadExiting(pid_t thread_id) {
   // The flags in /proc/PID/stat need a lock that exec holds while it closes descriptors.
   const Result<std::string> status = ReadStatus(thread_id);
   return !status.ok() || std::strtoull(FindField(*status, "FDSize").c_str(), nullptr, 10) == 0;
+}
+
+std::optional<int> ReadLastCpu(pid_t thread_id) {
+  constexpr std::size_t kCpuIndex = 36;
+  const std::vector<std::string> fields = ReadStatFields(thread_id);
+  return fields.size() > kCpuIndex ? std::optional(std::stoi(fields[kCpuIndex])) : std::nullopt;
 }
 
 bool IsTraced(pid_t thread_id) {

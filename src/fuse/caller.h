@@ -40,6 +40,9 @@ bool IsThreadExiting(pid_t thread_id);
 // Whether a debugger is attached to the thread, or the thread is gone or not visible.
 bool IsTraced(pid_t thread_id);
 
+// Returns the CPU on which the thread has run last, or nullopt if it is not visible.
+std::optional<int> ReadLastCpu(pid_t thread_id);
+
 // Returns false if either thread is gone or not visible.
 bool IsSameProcess(pid_t first_thread_id, pid_t second_thread_id);
 

@@ -49,22 +49,30 @@ std::shared_ptr<const std::byte> LeasedBlockTable::Find(FileId file, std::uint64
     std::memcpy(copy.get() + first_size, last->bytes.data.get(), extent.size - first_size);
     data = {copy, copy.get()};
   }
-  RequestSuccessor(slot, *last);
+  RequestSuccessors(slot, *last);
   return data;
 }
 
-void LeasedBlockTable::RequestSuccessor(Slot& slot, Block& block) {
+void LeasedBlockTable::RequestSuccessors(Slot& slot, Block& block) {
   if (std::exchange(block.is_successor_requested, true)) return;
   const Extent extent = block.bytes.extent;
-  std::erase_if(slot.blocks,
-                [&](const Block& other) { return other.bytes.extent.end() == extent.offset; });
-  slot.path.shard->Post([this, &slot, path = slot.path, extent] {
-    std::optional<LeasedBytes> successor =
-        path.shard->link().engine().ReadLeasedBytes(path.file, {extent.end(), extent.size});
-    const std::scoped_lock lock(slot.mutex);
-    if (successor && slot.path.file == path.file)
-      slot.AddBlock(std::move(*successor), clock_.Now());
+  std::erase_if(slot.blocks, [&](const Block& other) {
+    return extent.offset - other.bytes.extent.end() < kSuccessorCount * extent.size;
   });
+  slot.path.shard->Post([this, &slot, path = slot.path, extent] { AddSuccessors(slot, path, extent); });
+}
+
+void LeasedBlockTable::AddSuccessors(Slot& slot, const TransferPath& path, Extent extent) {
+  ClientEngine& engine = path.shard->link().engine();
+  for (std::size_t index = 0; index < kSuccessorCount; ++index) {
+    std::optional<LeasedBytes> next = engine.ReadLeasedBytes(path.file, {extent.end(), extent.size});
+    const std::scoped_lock lock(slot.mutex);
+    if (!next || slot.path.file != path.file) return;
+    const TimePoint now = clock_.Now();
+    if (Block* const previous = slot.FindBlock(extent.offset, now)) previous->is_successor_requested = true;
+    extent = next->extent;
+    slot.AddBlock(std::move(*next), now);
+  }
 }
 
 LeasedBlockTable::Block* LeasedBlockTable::Slot::FindBlock(std::uint64_t offset, TimePoint now) {

@@ -10,7 +10,7 @@
 namespace stripeflow::mount {
 
 // For each handle that reads sequentially, the blocks that it will read next. The threads that
-// receive the kernel's requests answer from them, and have a shard add the following block
+// receive the kernel's requests answer from them, and have a shard add the following blocks
 // meanwhile, so a small read waits for no shard. Thread-safe.
 class LeasedBlockTable {
  public:
@@ -29,8 +29,10 @@ class LeasedBlockTable {
  private:
   // A collision only sends reads to their shard.
   static constexpr std::size_t kSlotCount = 509;
-  // Two for each of the runs that an engine tracks.
-  static constexpr std::size_t kMaxBlockCount = 16;
+  // The blocks that a shard adds at a time. Waking it costs as much as several reads.
+  static constexpr std::size_t kSuccessorCount = 3;
+  // For the eight runs that an engine tracks.
+  static constexpr std::size_t kMaxBlockCount = 8 * (kSuccessorCount + 1);
 
   struct Block {
     LeasedBytes bytes;
@@ -52,7 +54,9 @@ class LeasedBlockTable {
   }
   std::atomic<int>& GetBufferingCount(FileId file) { return buffering_counts_[file % kSlotCount]; }
   // Call it when a read reaches `block`, with the mutex of `slot`.
-  void RequestSuccessor(Slot& slot, Block& block);
+  void RequestSuccessors(Slot& slot, Block& block);
+  // Runs on the shard of `path`. `extent` is that of a block.
+  void AddSuccessors(Slot& slot, const TransferPath& path, Extent extent);
 
   const Clock& clock_;
   std::array<Slot, kSlotCount> slots_;

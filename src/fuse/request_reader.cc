@@ -40,7 +40,8 @@ void RequestBufferPool::Trim() {
 
 void ReaderProgress::BeginRead(std::size_t thread_index) {
   ThreadState& state = threads_[thread_index];
-  if (state.read_count++ == 0) state.id = ::gettid();
+  if (state.id == 0) state.id = ::gettid();
+  ++state.read_count;
 }
 
 void ReaderProgress::WaitForEarlierRequests() const {
@@ -65,7 +66,8 @@ RequestReader::RequestReader(fuse_session* session, RequestBufferPool& buffers,
       buffers_(buffers),
       on_end_(std::move(on_end)),
       running_count_(thread_count),
-      progress_(std::make_shared<ReaderProgress>(thread_count)) {
+      progress_(std::make_shared<ReaderProgress>(thread_count)),
+      lone_reader_(thread_count) {
   struct sigaction action {};
   action.sa_handler = [](int /*signal*/) {};
   ::sigaction(kWakeupSignal, &action, nullptr);
@@ -94,6 +96,10 @@ void RequestReader::ReadRequests(std::size_t thread_index) {
   ::pthread_setname_np(::pthread_self(), "sf-fuse-reader");
   while (!is_stopping_) {
     if (!current_buffer) current_buffer = buffers_.Acquire();
+    if (lone_reader_.ShouldPause()) {
+      progress_->RecordStop(thread_index);
+      lone_reader_.WaitForEnd();
+    }
     progress_->BeginRead(thread_index);
     const ssize_t size =
         ::read(fuse_session_fd(session_), current_buffer.get(), buffers_.buffer_size());
@@ -101,8 +107,10 @@ void RequestReader::ReadRequests(std::size_t thread_index) {
     if (size < 0 && (errno == EINTR || errno == EAGAIN || errno == ENOENT)) continue;
     if (size <= 0) break;
     const fuse_buf request{.size = static_cast<std::size_t>(size), .mem = current_buffer.get()};
+    lone_reader_.RecordRequest({current_buffer.get(), request.size});
     fuse_session_process_buf(session_, &request);
   }
+  lone_reader_.End();
   progress_->RecordStop(thread_index);
   current_buffer.reset();
   on_end_();

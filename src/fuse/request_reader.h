@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "base/function.h"
+#include "fuse/lone_reader.h"
 
 namespace stripeflow::mount {
 
@@ -52,7 +53,8 @@ class ReaderProgress {
  public:
   explicit ReaderProgress(std::size_t thread_count) : threads_(thread_count) {}
 
-  // Each thread calls these: the first before every read of the device, the second when it stops.
+  // Each thread calls these: the first before every read of the device, the second when it stops
+  // or pauses.
   void BeginRead(std::size_t thread_index);
   void RecordStop(std::size_t thread_index) { threads_[thread_index].id = 0; }
   // Blocks until the requests that the kernel has handed out so far have been passed to their
@@ -91,6 +93,7 @@ class RequestReader {
   std::atomic<bool> is_stopping_ = false;
   std::atomic<std::size_t> running_count_;
   std::shared_ptr<ReaderProgress> progress_;
+  LoneReaderMode lone_reader_;
   std::vector<std::jthread> threads_;
 };
 

@@ -1,3 +1,7 @@
+#include <sched.h>
+
+#include <climits>
+#include <filesystem>
 #include <thread>
 
 #include "mount/support/file_helpers.h"
@@ -39,6 +43,43 @@ TEST_F(MountReadAheadTest, ASequentialReaderSeesEachWriteOfAnotherMount) {
 
 TEST_F(MountReadAheadTest, ASequentialReaderSeesEachWriteOfItsOwnMount) {
   ExpectReadsToFollow(GetPath(""));
+}
+
+// Counts the threads of `pid` that have SCHED_IDLE, or fewer CPUs than its first thread.
+int CountRestrictedThreads(pid_t pid) {
+  const auto count_cpus = [](pid_t thread_id) {
+    cpu_set_t cpus;
+    return ::sched_getaffinity(thread_id, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : INT_MAX;
+  };
+  int count = 0;
+  for (const auto& task : std::filesystem::directory_iterator(fmt::format("/proc/{}/task", pid))) {
+    const pid_t thread_id = std::stoi(task.path().filename());
+    if (::sched_getscheduler(thread_id) == SCHED_IDLE || count_cpus(thread_id) < count_cpus(pid)) {
+      ++count;
+    }
+  }
+  return count;
+}
+
+TEST_F(MountReadAheadTest, ALoneReaderHoldsAThreadOfTheMountOnlyWhileItReads) {
+  if (::geteuid() != 0) GTEST_SKIP() << "the mount needs CAP_SYS_NICE";
+  const std::string text = GenerateText(kMiB, 1);
+  WriteWholeFile(GetSecondPath("file"), text);
+  // The preload library leaves the reads of such a descriptor to the kernel.
+  const FileDescriptor file = OpenFile(GetPath("file"), O_RDWR);
+  const FileDescriptor log = OpenFile(GetPath("log"), O_WRONLY | O_CREAT | O_APPEND);
+  std::jthread reader([&](const std::stop_token& stop) {
+    for (std::size_t offset = 0; !stop.stop_requested(); offset = (offset + kKiB) % kMiB) {
+      ASSERT_TRUE(ReadAt(file, static_cast<off_t>(offset), kKiB) == text.substr(offset, kKiB));
+    }
+  });
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_TRUE(WaitUntil([&] { return CountRestrictedThreads(first_mount().pid()) != 0; }, 2min, 1ms));
+    WriteAt(log, 0, "x");
+  }
+  reader = {};
+  EXPECT_TRUE(WaitUntil([&] { return CountRestrictedThreads(first_mount().pid()) == 0; }));
+  EXPECT_EQ(ReadWholeFile(GetPath("log")), "xxx");
 }
 
 class WriteBehindReadAheadTest : public MountReadAheadTest {

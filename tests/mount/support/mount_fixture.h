@@ -21,6 +21,7 @@ class TestMount {
 
   const std::string& path() const { return directory_.path(); }
   std::string GetPath(const std::string& name) const { return directory_.GetPath(name); }
+  pid_t pid() const { return process_->pid(); }
 
   void Pause();
   void Resume() { process_->SendSignal(SIGCONT); }
