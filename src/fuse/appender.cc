@@ -1,5 +1,7 @@
 #include "fuse/appender.h"
 
+#include <algorithm>
+
 #include "base/scope_exit.h"
 
 namespace stripeflow::mount {
@@ -10,6 +12,9 @@ constexpr Duration kIdleTime = 20ms;
 constexpr Duration kMaxHoldTime = 500ms;
 constexpr Duration kYieldTime = 50ms;
 constexpr std::size_t kMaxRefusalCount = 8;
+// The three times above grow with the latency of an unlock past kIdleTime, up to this factor.
+// Otherwise a slow metadata service would commit a lock and an unlock for each append.
+constexpr int kMaxTimeFactor = 10;
 
 }  // namespace
 
@@ -49,7 +54,7 @@ Task<Result<std::uint64_t>> Appender::Write(Precondition precondition, std::uint
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   idle_timer_.Cancel();
   const ScopeExit start_idle_timer(
-      [this] { idle_timer_.StartAfter(kIdleTime, [this] { tasks_.Spawn(ReleaseLock()); }); });
+      [this] { idle_timer_.StartAfter(time_factor_ * kIdleTime, [this] { tasks_.Spawn(ReleaseLock()); }); });
   SF_CO_RETURN_IF_ERROR(co_await AcquireLock());
   SF_CO_ASSIGN_OR_RETURN(const std::uint64_t size,
                          co_await link_.engine().GetSize(file_, link_.GetDeadline()));
@@ -85,9 +90,9 @@ Task<> Appender::ReleaseLock() {
 Task<Status> Appender::AcquireLock() {
   EventLoop& loop = link_.loop();
   if (loop.Now() < link_.session().GetExpiry(session_)) {
-    if (loop.Now() < grant_time_ + kMaxHoldTime) co_return Status();
+    if (loop.Now() < grant_time_ + time_factor_ * kMaxHoldTime) co_return Status();
     co_await SendUnlock();
-    co_await SleepFor(loop, kYieldTime);
+    co_await SleepFor(loop, time_factor_ * kYieldTime);
   }
   pin_ = link_.PinSession();
   const FileLock lock{.kind = LockKind::kAppend, .mode = LockMode::kExclusive};
@@ -100,8 +105,10 @@ Task<> Appender::SendUnlock() {
   if (!pin_) co_return;
   session_ = 0;
   const FileLock lock{.kind = LockKind::kAppend};
+  const TimePoint start_time = link_.loop().Now();
   // Without a deadline it fails only if the session is lost, which also releases the lock.
   std::ignore = co_await link_.session().SetLock(id_, lock, TimePoint::max());
+  time_factor_ = std::clamp<Duration::rep>((link_.loop().Now() - start_time) / kIdleTime, 1, kMaxTimeFactor);
   pin_.reset();
 }
 

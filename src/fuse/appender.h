@@ -74,6 +74,7 @@ class Appender {
   SessionPin pin_;                 // Set while the lock may be held.
   SessionId session_ = 0;          // Set once the lock is known to be granted.
   TimePoint grant_time_;
+  Duration::rep time_factor_ = 1;
   Timer idle_timer_;
   TaskScope tasks_;
 };
