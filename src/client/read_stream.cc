@@ -9,7 +9,8 @@ namespace {
 bool Continues(const ReadStream& stream, Extent extent, std::uint64_t block_size) {
   if (stream.read_count == 0) return false;
   if (stream.window_size != 0) {
-    return extent.offset + 2 * block_size >= stream.end &&
+    // The mount reports blocks as read before its program has reached them.
+    return extent.offset + 4 * block_size >= stream.end &&
            extent.offset <= stream.end + 2 * block_size;
   }
   return extent.end() > stream.end &&
