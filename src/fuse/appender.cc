@@ -53,8 +53,9 @@ Task<Result<std::uint64_t>> Appender::Write(Precondition precondition, std::uint
                                             ByteView data, SessionId writer_session) {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   idle_timer_.Cancel();
-  const ScopeExit start_idle_timer(
-      [this] { idle_timer_.StartAfter(time_factor_ * kIdleTime, [this] { tasks_.Spawn(ReleaseLock()); }); });
+  const ScopeExit start_idle_timer([this] {
+    idle_timer_.StartAfter(time_factor_ * kIdleTime, [this] { tasks_.Spawn(ReleaseLock()); });
+  });
   SF_CO_RETURN_IF_ERROR(co_await AcquireLock());
   SF_CO_ASSIGN_OR_RETURN(const std::uint64_t size,
                          co_await link_.engine().GetSize(file_, link_.GetDeadline()));
@@ -108,7 +109,8 @@ Task<> Appender::SendUnlock() {
   const TimePoint start_time = link_.loop().Now();
   // Without a deadline it fails only if the session is lost, which also releases the lock.
   std::ignore = co_await link_.session().SetLock(id_, lock, TimePoint::max());
-  time_factor_ = std::clamp<Duration::rep>((link_.loop().Now() - start_time) / kIdleTime, 1, kMaxTimeFactor);
+  time_factor_ =
+      std::clamp<Duration::rep>((link_.loop().Now() - start_time) / kIdleTime, 1, kMaxTimeFactor);
   pin_.reset();
 }
 

@@ -59,17 +59,20 @@ void LeasedBlockTable::RequestSuccessors(Slot& slot, Block& block) {
   std::erase_if(slot.blocks, [&](const Block& other) {
     return extent.offset - other.bytes.extent.end() < kSuccessorCount * extent.size;
   });
-  slot.path.shard->Post([this, &slot, path = slot.path, extent] { AddSuccessors(slot, path, extent); });
+  slot.path.shard->Post(
+      [this, &slot, path = slot.path, extent] { AddSuccessors(slot, path, extent); });
 }
 
 void LeasedBlockTable::AddSuccessors(Slot& slot, const TransferPath& path, Extent extent) {
   ClientEngine& engine = path.shard->link().engine();
   for (std::size_t index = 0; index < kSuccessorCount; ++index) {
-    std::optional<LeasedBytes> next = engine.ReadLeasedBytes(path.file, {extent.end(), extent.size});
+    std::optional<LeasedBytes> next =
+        engine.ReadLeasedBytes(path.file, {extent.end(), extent.size});
     const std::scoped_lock lock(slot.mutex);
     if (!next || slot.path.file != path.file) return;
     const TimePoint now = clock_.Now();
-    if (Block* const previous = slot.FindBlock(extent.offset, now)) previous->is_successor_requested = true;
+    if (Block* const previous = slot.FindBlock(extent.offset, now))
+      previous->is_successor_requested = true;
     extent = next->extent;
     slot.AddBlock(std::move(*next), now);
   }

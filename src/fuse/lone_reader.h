@@ -13,8 +13,8 @@ namespace stripeflow::mount {
 // reply costs more than the read (journal/read-ahead.md). One thread of the RequestReader, the
 // *server*, then runs on the reader's CPU, and the others leave the kernel's wait queue.
 //
-// The server has SCHED_IDLE, or its reply would move the reader to an idle CPU. So one of the others
-// supervises it, and ends the mode if no read is served for a few milliseconds. Thread-safe.
+// The server has SCHED_IDLE, or its reply would move the reader to an idle CPU. So one of the
+// others supervises it, and ends the mode if no read is served for a few milliseconds. Thread-safe.
 class LoneReaderMode {
  public:
   // The mode never starts in a process that could not leave SCHED_IDLE again.

@@ -74,7 +74,8 @@ TEST_F(MountReadAheadTest, ALoneReaderHoldsAThreadOfTheMountOnlyWhileItReads) {
     }
   });
   for (int round = 0; round < 3; ++round) {
-    ASSERT_TRUE(WaitUntil([&] { return CountRestrictedThreads(first_mount().pid()) != 0; }, 2min, 1ms));
+    ASSERT_TRUE(
+        WaitUntil([&] { return CountRestrictedThreads(first_mount().pid()) != 0; }, 2min, 1ms));
     WriteAt(log, 0, "x");
   }
   reader = {};
