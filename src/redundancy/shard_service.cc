@@ -10,6 +10,8 @@ namespace {
 
 // A listing continues into later homes, so the pages start small.
 constexpr std::size_t kFirstPageSize = 16;
+// In units of RedundancyOptions::page_size. A file's first listing visits all its keys.
+constexpr std::size_t kMaxPageSizeFactor = 4;
 // These bound the time and the size of one reply.
 constexpr std::size_t kMaxPageCountPerCall = 128;
 constexpr std::size_t kMaxReplyExtentCount = 4096;
@@ -17,7 +19,9 @@ constexpr std::size_t kMaxReplySize = kMaxBodySize / 2;
 constexpr std::size_t kConcurrentQueryCount = 16;
 constexpr std::size_t kConcurrentCopyCount = 64;
 
-// The entries from `start`. `end` is lowered to the first key that the page does not cover.
+FragmentKey GetKey(const FragmentEntry& entry) { return entry.fragment.GetKey(); }
+
+// The entries from `start`, by key. `end` is lowered to the first key that the page does not cover.
 Task<Result<std::vector<FragmentEntry>>> ListPage(RedundancyContext& context, FileId file,
                                                   LogPosition position, FragmentKey start,
                                                   std::size_t limit, FragmentKey& end) {
@@ -36,10 +40,12 @@ Task<Result<std::vector<FragmentEntry>>> ListPage(RedundancyContext& context, Fi
     stored.member.fragment.holder_hint = context.server_id();
     entries.push_back({std::move(stored.member.fragment), FragmentState::kMissing});
   }
+  const std::size_t member_count = entries.size();
   for (StoredFragment& stored : copies) {
     entries.push_back(
         {std::move(stored.entry.fragment), FragmentState::kRemote, context.server_id()});
   }
+  std::ranges::inplace_merge(entries, entries.begin() + member_count, {}, GetKey);
   std::erase_if(entries,
                 [&](const FragmentEntry& entry) { return entry.fragment.GetKey() >= end; });
   co_return entries;
@@ -65,9 +71,12 @@ Task<Result<ShardListing>> ListForeignFragments(RedundancyContext& context,
   const FragmentKey end = query.keys.end.ToKey(query.shard);
   FragmentKey cursor = query.keys.start.ToKey(query.shard);
   std::size_t limit = std::min(kFirstPageSize, context.options.page_size);
-  for (std::size_t page_count = 0, extent_count = 0; cursor < end; ++page_count) {
-    if (page_count == kMaxPageCountPerCall || extent_count >= kMaxReplyExtentCount ||
-        listing.entries.size() >= query.max_entry_count) {
+  std::size_t extent_count = 0;
+  const auto is_full = [&] {
+    return extent_count >= kMaxReplyExtentCount || listing.entries.size() >= query.max_entry_count;
+  };
+  for (std::size_t page_count = 0; cursor < end; ++page_count) {
+    if (page_count == kMaxPageCountPerCall || is_full()) {
       listing.next = WindowBound::FromKey(cursor);
       break;
     }
@@ -75,6 +84,11 @@ Task<Result<ShardListing>> ListForeignFragments(RedundancyContext& context,
     SF_CO_ASSIGN_OR_RETURN(auto entries, co_await ListPage(context, query.file, query.position,
                                                            cursor, limit, page_end));
     for (FragmentEntry& entry : entries) {
+      // A member and a copy with the same key go into the same reply.
+      if (is_full() && GetKey(listing.entries.back()) != GetKey(entry)) {
+        page_end = GetKey(entry);
+        break;
+      }
       const Extent span = GetSpan(entry.fragment.extents);
       listing.max_span = std::max(listing.max_span, span.size);
       if (span.offset >= query.range.end() || span.end() <= query.range.offset) continue;
@@ -82,8 +96,7 @@ Task<Result<ShardListing>> ListForeignFragments(RedundancyContext& context,
       listing.entries.push_back(std::move(entry));
     }
     cursor = page_end;
-    // A page of fragments with the most extents must still fit a reply.
-    limit = std::min({2 * limit, context.options.page_size, std::size_t{128}});
+    limit = std::min(2 * limit, kMaxPageSizeFactor * context.options.page_size);
   }
   co_return listing;
 }
