@@ -11,6 +11,27 @@ kill_first_server() { wait_for_peak && kill -KILL "$(get_server_pid 0)"; }
 pause_first_server() { wait_for_peak && kill -STOP "$(get_server_pid 0)"; }
 hang_first_disk() { wait_for_peak && fsfreeze --freeze "${disk_paths[0]}"; }
 
+# The first host has the servers whose ids are multiples of `domain_count`.
+kill_first_host() {
+  local pids
+  wait_for_peak
+  mapfile -t pids < <(get_status | jq ".servers[] | select(.id % $domain_count == 0) | .pid")
+  kill -KILL "${pids[@]}"
+}
+
+# Drops the packets of the first server's port. It still reaches the metadata service.
+cut_off_first_server() {
+  local port field
+  port=$(get_status | jq --raw-output '.servers[0].address | sub(".*:"; "")')
+  wait_for_peak
+  tc qdisc add dev lo root handle 1: htb
+  tc class add dev lo parent 1: classid 1:1 htb rate 1mbps
+  tc qdisc add dev lo parent 1:1 pfifo limit 0
+  for field in dport sport; do
+    tc filter add dev lo parent 1: protocol ip u32 match ip "$field" "$port" 0xffff flowid 1:1
+  done
+}
+
 # Argument: STATE
 wait_for_first_server() {
   until [[ $(get_status | jq --raw-output '.servers[0].state') == "$1" ]]; do sleep 0.2; done
@@ -62,6 +83,14 @@ measure_outage() {
     end_outage
     record_result "$label" "$write_result" "$read_result"
   done
+}
+
+# The servers stand for four hosts. The files are smaller, because parity takes a larger share.
+measure_host_loss() {
+  local domain_count=4
+  local cluster_options=(--failure-domains "$domain_count" --rebuild-reserve off)
+  measure_outage "hosts of several disks, healthy" : : --total-size "$((server_count * rate * FAILOVER_SECONDS * 6 / 10))MiB"
+  measure_outage "a host dies in the write" kill_first_host : --total-size "$((server_count * rate * FAILOVER_SECONDS * 5 / 10))MiB"
 }
 
 # After the rebuild of one server, a second one is killed during the restart.
@@ -140,9 +169,11 @@ run_failover() {
   measure_outage "killed in the restart" : kill_first_server
   measure_outage "paused in the write, shared file" pause_first_server : --pattern shared
   measure_outage "hung disk in the write" hang_first_disk :
+  measure_outage "cut off in the write" cut_off_first_server :
   measure_outage "rolling reboot in the write" reboot_servers_in_turn :
   measure_outage "starved CPU in the write" starve_cpu :
   measure_second_loss
+  measure_host_loss
   profile=array
   cap_disks "$profile" "$rate"
   measure_outage "array healthy, 1 MiB" : : --transfer-size 1MiB
