@@ -1,7 +1,6 @@
 #include "client/parity_writer.h"
 
 #include <algorithm>
-#include <array>
 
 #include "client/fragment_writer.h"
 #include "client/server_selector.h"
@@ -60,15 +59,19 @@ Task<Status> SendParity(WriteSlice& slice, PendingGroup& group, ServerId holder,
   }
 }
 
-Task<Status> ResendIfFenced(WriteSlice& slice, PendingFragment& fragment) {
-  const GroupMember& member = fragment.member;
-  const PinRequest request{slice.call.file(), member.fragment.GetKey()};
+// Returns whether the member's home still has it, in the incarnation that acknowledged it.
+Task<Result<bool>> PinMember(Call& call, const GroupMember& member, RetryPolicy policy) {
+  const PinRequest request{call.file(), member.fragment.GetKey()};
   SF_CO_ASSIGN_OR_RETURN(const PinReply pin,
-                         co_await CallServer(slice.call, member.fragment.home, "pin", request));
-  if (!member.delegate && pin.is_present &&
-      pin.incarnation == GetIncarnation(member.home_position)) {
-    co_return Status();
-  }
+                         co_await CallServer(call, member.fragment.home, "pin", request, policy));
+  co_return !member.delegate && pin.is_present &&
+      pin.incarnation == GetIncarnation(member.home_position);
+}
+
+Task<Status> ResendIfFenced(WriteSlice& slice, PendingFragment& fragment) {
+  SF_CO_ASSIGN_OR_RETURN(const bool is_current,
+                         co_await PinMember(slice.call, fragment.member, RetryPolicy::kAlways));
+  if (is_current) co_return Status();
   co_return co_await WriteFragmentToHome(slice, fragment);
 }
 
@@ -79,20 +82,58 @@ Task<Status> ResendFencedMembers(WriteSlice& slice, PendingGroup& group) {
 }
 
 // Freeing relies on a resent group having a subset of the members that it was first sent with.
+Task<Status> WriteSubgroup(WriteSlice& slice, const PendingGroup& group,
+                           std::vector<PendingFragment*> fragments, bool resends_members) {
+  PendingGroup subgroup{.fragments = std::move(fragments)};
+  subgroup.holder = group.holder;
+  subgroup.was_sent = group.was_sent;
+  subgroup.is_pinned = group.is_pinned;
+  if (resends_members) SF_CO_RETURN_IF_ERROR(co_await ResendFencedMembers(slice, subgroup));
+  for (const PendingFragment* fragment : subgroup.fragments) subgroup.AddToParity(*fragment);
+  subgroup.FinishParity();
+  co_return co_await WriteParity(slice, subgroup);
+}
+
 Task<Status> WriteHalves(WriteSlice& slice, const PendingGroup& group) {
   const auto middle = group.fragments.begin() + group.fragments.size() / 2;
-  std::array<PendingGroup, 2> halves;
-  halves[0].fragments.assign(group.fragments.begin(), middle);
-  halves[1].fragments.assign(middle, group.fragments.end());
   TaskGroup writes(slice.call.loop());
-  for (PendingGroup& half : halves) {
-    half.holder = group.holder;
-    half.was_sent = group.was_sent;
-    half.is_pinned = group.is_pinned;
-    for (const PendingFragment* fragment : half.fragments) half.AddToParity(*fragment);
-    half.FinishParity();
-    writes.Spawn(WriteParity(slice, half));
+  writes.Spawn(
+      WriteSubgroup(slice, group, {group.fragments.begin(), middle}, /*resends_members=*/false));
+  writes.Spawn(
+      WriteSubgroup(slice, group, {middle, group.fragments.end()}, /*resends_members=*/false));
+  co_return co_await writes.Wait();
+}
+
+struct PinnedMembers {
+  std::vector<PendingFragment*> current;
+  std::vector<PendingFragment*> delayed;  // They must be sent again, or their homes do not answer.
+};
+
+Task<PinnedMembers> TryPinMembers(Call& call, const PendingGroup& group) {
+  const auto pin_member = [&call](const GroupMember& member) -> Task<bool> {
+    FailoverWatch watch = ServerSelector(call).MakeWatch(member.fragment.home);
+    const Result<bool> is_current =
+        co_await watch.Run(PinMember(call, member, RetryPolicy::kOnlyBusy));
+    co_return is_current.ok() && *is_current;
+  };
+  std::vector<Task<bool>> pins;
+  pins.reserve(group.fragments.size());
+  for (const PendingFragment* fragment : group.fragments)
+    pins.push_back(pin_member(fragment->member));
+  const std::vector<bool> outcomes = co_await WhenAll(std::move(pins));
+  PinnedMembers members;
+  for (std::size_t index = 0; index < outcomes.size(); ++index) {
+    (outcomes[index] ? members.current : members.delayed).push_back(group.fragments[index]);
   }
+  co_return members;
+}
+
+// If the current members waited for the others, the next restart of a rolling reboot could fence
+// the group again, and so on for each of its homes.
+Task<Status> WriteSeparately(WriteSlice& slice, const PendingGroup& group, PinnedMembers members) {
+  TaskGroup writes(slice.call.loop());
+  writes.Spawn(WriteSubgroup(slice, group, std::move(members.current), /*resends_members=*/false));
+  writes.Spawn(WriteSubgroup(slice, group, std::move(members.delayed), /*resends_members=*/true));
   co_return co_await writes.Wait();
 }
 
@@ -139,8 +180,12 @@ Task<Status> WriteParity(WriteSlice& slice, PendingGroup& group) {
       call.RecordFailover(status);
       call.servers().RefreshView();
       co_await SleepFor(call.loop(), ComputeBackoff(call.loop(), fence_count++));
+      PinnedMembers members = co_await TryPinMembers(call, group);
+      group.is_pinned = true;  // Every member is pinned before its next parity is sent.
+      if (members.delayed.empty()) continue;
+      if (!members.current.empty())
+        co_return co_await WriteSeparately(slice, group, std::move(members));
       SF_CO_RETURN_IF_ERROR(co_await ResendFencedMembers(slice, group));
-      group.is_pinned = true;
     } else {
       SF_CO_RETURN_IF_ERROR(selector.RecordFailure(group.holder, status));
     }
