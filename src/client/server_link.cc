@@ -44,26 +44,31 @@ void ServerLink::RecordChunk() {
 
 void ServerLink::BeginRequest() {
   if (request_count_++ > 0) return;
-  probe_time_ = loop_.Now();
+  const TimePoint now = loop_.Now();
   // Calls with short timeouts may follow each other while the server stays silent.
-  if (is_responsive_) silence_start_time_ = loop_.Now();
+  if (is_responsive_) silence_start_time_ = now;
+  probe_time_ = now + pool_.options().probe_interval;
+  // A server that has lost power closes no connection, and may have failed over meanwhile.
+  if (reply_count_ != 0 && now - reply_time_ > pool_.GetSettings().GetLeaseDuration()) {
+    probe_time_ = std::min(probe_time_, now + kHeartbeatInterval);
+    silence_timer_.Cancel();
+  }
   if (!silence_timer_.is_pending()) CheckSilence();
 }
 
 void ServerLink::CheckSilence() {
   if (request_count_ == 0) return;
-  const Duration interval = pool_.options().probe_interval;
-  probe_time_ = std::max(probe_time_, silence_start_time_);
-  if (loop_.Now() >= probe_time_ + interval) {
-    probe_time_ = loop_.Now();
+  if (loop_.Now() >= probe_time_) {
+    probe_time_ = loop_.Now() + pool_.options().probe_interval;
     StartProbe();
   }
-  silence_timer_.StartAt(probe_time_ + interval, [this] { CheckSilence(); });
+  silence_timer_.StartAt(probe_time_, [this] { CheckSilence(); });
 }
 
 void ServerLink::RecordReply() {
   ++reply_count_;
-  silence_start_time_ = loop_.Now();
+  silence_start_time_ = reply_time_ = loop_.Now();
+  probe_time_ = reply_time_ + pool_.options().probe_interval;
   is_responsive_ = true;
   failure_count_ = 0;
 }

@@ -67,7 +67,8 @@ class ServerLink {
 
   std::size_t request_count_ = 0;
   TimePoint silence_start_time_;
-  TimePoint probe_time_;  // Of the latest probe that the silence has caused.
+  TimePoint probe_time_;  // When the next probe is due, unless a reply arrives first.
+  TimePoint reply_time_;  // Of the latest reply.
   bool is_responsive_ = true;
   int failure_count_ = 0;  // Since the last reply.
   TimePoint reconnect_time_;

@@ -274,6 +274,14 @@ TEST_F(UnreachableServerTest, PartitionOfLessThanALeaseMovesNoShard) {
   EXPECT_EQ(GetIncarnation(1), 1);
 }
 
+TEST_F(FailoverTest, IdleClientFindsTheActingOwnerBeforeItsProbeInterval) {
+  config_.engine.probe_interval = 5s;
+  Start(kNeverRebuilds);
+  GetServer(1).CutPower();
+  WaitForFailover(1);
+  EXPECT_LT(scenario_->MeasureTime([&] { scenario_->Write(*file_, kWholeFile); }) / 1ms, 3000);
+}
+
 TEST_F(FailoverTest, ClientFollowsAServerThatFailsBetweenAReplyAndItsProbe) {
   config_.lease_duration = 10s;
   config_.engine.avoids_stragglers = false;
