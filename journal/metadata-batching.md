@@ -71,3 +71,10 @@ runs at most 1,024 namespace operations at a time, and renewals bypass that limi
 average of about 100 (three etcd members, one run each, `metadata_benchmark --files 40000 --concurrency 40000`),
 no lease was lost, the creates took 6.6 s instead of 11.3 s, and the unlinks 13.1 s instead of 21.1 s.
 4,000 unlinks took 1.4 s.
+
+## Copies behind a burst
+
+With three services, 40,000 unlinks took 22 to 28 s against 1 to 3 s for 4,000, on an 8-core virtual machine. Once the queue is longer than
+750 ms, clients send each request to every service. A copy of an applied request fails its batch, whose members then run alone, so each
+service made 37,000 transactions. A mutation that has waited for 250 ms now first reads its stored outcome. That leaves 3,400 transactions,
+and 6.6 to 11.6 s against 0.3 to 1.0 s. The copies' lookups still triple the reads.
