@@ -30,7 +30,10 @@ TEST(RollingRestartTest, FencedGroupDoesNotWaitForTheNextServerThatIsDown) {
   std::vector<std::size_t> member_counts;
   for (const StoredGroup& stored : *groups) {
     const std::vector<GroupMember>& members = stored.group.members;
-    if (members.front().fragment.home == get_home(0).id()) member_counts.push_back(members.size());
+    const auto is_first = [&](const GroupMember& member) {
+      return member.fragment.home == get_home(0).id();
+    };
+    if (std::ranges::any_of(members, is_first)) member_counts.push_back(members.size());
   }
   EXPECT_EQ(member_counts, std::vector<std::size_t>{kMemberCount - 2});
   get_home(3).Kill();
