@@ -43,7 +43,7 @@ descriptor at `exec` or exit, waited for a write to a paused server, and every l
 | Releasing `fcntl` locks | The release request follows the last `close` by a moment, so a conflicting `F_SETLK` waits 250 ms, as `flock` does. A file that is locked at `open` keeps the flush. |
 | Publishing the modification time | It arrives a moment later. The host's first writer keeps the flush, so that a file with one writer has its time when `close` returns. |
 
-That first writer's `close` can still wait, until the server's shard fails over. Two tests closed such a descriptor in a child process, and now avoid it.
+That first writer's `close` could still wait: see [`close` on Linux 6.1 and 6.12](close-on-old-kernels.md).
 
 Under QEMU without KVM, address space randomization made each process translate its code again: a test took 40 s, and 20 s with `norandmaps`.
 
@@ -53,7 +53,7 @@ Under QEMU without KVM, address space randomization made each process translate 
 |---|---|
 | fsx over two mounts, without mappings, 10,000 operations | Passed |
 | fsx on one mount, with mapped reads and writes, 5,000 operations | Passed |
-| fsx over two mounts, with mappings | SIGBUS within 200 operations. I did not trace it, but expect it: fsx touches a mapped page just after the other mount has extended the file, before the poll has raised the kernel's size. |
+| fsx over two mounts, with mappings | SIGBUS within 200 operations. I did not trace it, but expect it: fsx touches a mapped page just after the other mount has extended the file, before the poll has raised the kernel's size. [Size watches](size-watches.md) fixed that. |
 | 23 of ROMIO's tests, with ranks on two mounts, alone and under `run` | 22 passed. `error` fails on ext4 too, on the text of Open MPI's message. |
 
 The first version of the write-back lost a write of the preload library. That write bypassed the kernel, and the invalidation after it then wrote an older store of the same page back.

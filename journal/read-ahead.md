@@ -56,7 +56,7 @@ The mount publishes each handle's next block to the threads that receive the ker
 A third of the simulator's seeds have a sequential reader on each client, with pauses around the term. With a lease that never expires, seed 8 reads stale bytes.
 `stripeflow check --call-mix sequential` does the same with real processes, which it pauses.
 
-## Results
+## First results
 
 No quiet machine was available, so these figures are from one with a load average of 70 to 100 on 32 cores, with four memory-backed servers. I measured no
 change alone, and no baseline in the same run.
@@ -70,3 +70,41 @@ change alone, and no baseline in the same run.
 | xarray `load` of the same two files, with Python's start, s | 3.33, 2.44 | 2.04, 1.17 |
 
 I had read a trace of `ncks` on the narrow file before I let a run skip short gaps, so only the `cdo` and xarray rows are untuned.
+
+## From 181 to over 300 MB/s
+
+The roofline for an 8 KiB read through the mount is one FUSE round trip. With the mount and `dd` pinned to one CPU of an 8-core virtual machine, it took 20 us (405 MB/s), including the
+engine's own work. Unpinned, the same machine needed 100 us, and a 32-core one 45 us. So the cost was not the request but the wakeups: in a virtual machine, sending an interrupt
+took about 11 us, and a halted CPU about 25 us more to run. Each read paid that twice.
+
+MB/s of `dd bs=8k`, from three or more runs each. The steps of the mount add up only where a row says so.
+
+| Change | 8 cores | 32 cores | Verdict |
+|---|---|---|---|
+| Before | 80 | 175 to 185 | |
+| Poll `/dev/fuse` after each small read | 119 to 130 | | |
+| A shard publishes the next block before the reader reaches it | 70 to 88 | 189 to 220 | Kept. |
+| With that: poll | 125 to 167 | 133 to 157 | Dropped. The kernel still wakes a sleeping thread for each request. |
+| With that: all other threads leave the wait queue | | 96 to 122 | Dropped. |
+| With that: both | | 178 to 249 | Dropped. The reader's own CPU still halts. |
+| A polling `SCHED_IDLE` thread on the reader's CPU, beside the others | 97 to 110 | | Dropped. |
+| The kernel's `fuse.wake_here` parameter, which Linux 7.3 has | 202 to 225 | | It is not the default. |
+| **Published blocks, and one `SCHED_IDLE` thread on the reader's CPU, with the others paused** | 264 to 267 | | Chosen. |
+| **The same, with three blocks for each wakeup of the shard** | 271 to 395 | | Chosen. The first read of each block had taken 77 us, and the others about 20. |
+| **Under `run`: windows in shared memory** | 417 to 564 | 415 to 527 | Chosen. |
+
+I had expected polling to be enough, and it made the larger machine slower.
+
+The server needs `SCHED_IDLE`, because the scheduler would otherwise wake the reader on an idle CPU. Such a thread can starve, with the whole mount behind it. So a paused thread checks it every 2 ms,
+and restores its policy if no read was served. That takes `CAP_SYS_NICE`, without which the mode stays off. Reads of 64 KiB gained nothing.
+
+The kernel's page cache with the lease as the attributes' timeout would need no request at all. But that choice is made at `open`, for large reads too, and `stat` would then be stale for a term.
+
+Under `run`, an ioctl copies up to 256 KiB of leased blocks into a shared buffer and returns their lifetime, which the library counts from the start of the ioctl. So a paused mount cannot extend it.
+An engine releases its leases before its own write, so the mount fills no window of a file that is open for writing, and revokes them at such an `open` and at a truncate.
+
+## Under overload
+
+With 4,000 readers of 256 KiB on four servers whose queues were 10 s long, the servers sent 3.6 times the bytes that were used. A block was dropped 5 s after its fetch *began*, while its reader still waited for an
+earlier one, and each wait doubled the window. A simulated reader with one pausing home fetched 3.0 times its file. Now a fetch of more than one lease term stops both the ageing and the fetches ahead, and that reader
+fetches each byte once.
