@@ -29,7 +29,7 @@ From Debian's sources of Linux 6.1.197 and 6.12.124:
 I considered releasing a process's locks at the release request of any file that it had opened. That can drop a live lock: the request also comes when a child closes an inherited descriptor,
 long after the parent did. The check in `/proc` errs only the other way. It reads the caller's system call, because the request does not say whether a lock belongs to the process.
 
-The first version looked only at `/proc/PID/fd`. That directory is empty once the main thread has exited, which would have released the locks of the other threads.
+`/proc/PID/fd` alone would not do. It is empty once the main thread has exited, and the other threads would lose their locks.
 
 The work found a fault on all kernels. If one thread closed a descriptor while another waited in `F_SETLKW`, the mount forgot the later grant, and the lock could not be released.
 

@@ -74,8 +74,8 @@ I had read a trace of `ncks` on the narrow file before I let a run skip short ga
 ## From 181 to over 300 MB/s
 
 The roofline for an 8 KiB read through the mount is one FUSE round trip. With the mount and `dd` pinned to one CPU of an 8-core virtual machine, it took 20 us (405 MB/s), including the
-engine's own work. Unpinned, the same machine needed 100 us, and a 32-core one 45 us. So the cost was not the request but the wakeups: in a virtual machine, sending an interrupt
-took about 11 us, and a halted CPU about 25 us more to run. Each read paid that twice.
+engine's own work. Unpinned, the same machine needed 100 us, and a 32-core one 45 us. So the cost was not the request but the wakeups: by `perf`, sending an interrupt in that
+virtual machine took about 11 us, and I estimate 25 us more for a halted CPU to run. Each read paid that twice.
 
 MB/s of `dd bs=8k`, from three or more runs each. The steps of the mount add up only where a row says so.
 
@@ -83,7 +83,7 @@ MB/s of `dd bs=8k`, from three or more runs each. The steps of the mount add up 
 |---|---|---|---|
 | Before | 80 | 175 to 185 | |
 | Poll `/dev/fuse` after each small read | 119 to 130 | | |
-| A shard publishes the next block before the reader reaches it | 70 to 88 | 189 to 220 | Kept. |
+| A shard publishes the next block before the reader reaches it | 70 to 88 (under `SCHED_BATCH`) | 189 to 220 | Kept. |
 | With that: poll | 125 to 167 | 133 to 157 | Dropped. The kernel still wakes a sleeping thread for each request. |
 | With that: all other threads leave the wait queue | | 96 to 122 | Dropped. |
 | With that: both | | 178 to 249 | Dropped. The reader's own CPU still halts. |
@@ -91,7 +91,7 @@ MB/s of `dd bs=8k`, from three or more runs each. The steps of the mount add up 
 | The kernel's `fuse.wake_here` parameter, which Linux 7.3 has | 202 to 225 | | It is not the default. |
 | **Published blocks, and one `SCHED_IDLE` thread on the reader's CPU, with the others paused** | 264 to 267 | | Chosen. |
 | **The same, with three blocks for each wakeup of the shard** | 271 to 395 | | Chosen. The first read of each block had taken 77 us, and the others about 20. |
-| **Under `run`: windows in shared memory** | 417 to 564 | 415 to 527 | Chosen. |
+| **Under `run`: windows in shared memory** | 367 to 564 | 415 to 527 | Chosen. |
 
 I had expected polling to be enough, and it made the larger machine slower.
 
