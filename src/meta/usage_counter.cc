@@ -13,6 +13,8 @@ constexpr std::size_t kMaxQueryCount = 256;
 constexpr int kIdleFactor = 4;
 constexpr Duration kMinIdleTime = 10ms;
 constexpr Duration kMaxIdleTime = 1min;
+// A mount releases a file that it has removed, unless it is open, just after unlink has returned.
+constexpr Duration kMaxReleaseTime = 1s;
 
 }  // namespace
 
@@ -140,16 +142,30 @@ Task<Status> UsageCounter::InvalidateChangedSizes(Scan& scan, ServerId server,
   co_return Status();
 }
 
+Task<Result<bool>> UsageCounter::WaitForRelease(FileId file) {
+  const KeyRange range{kFiles.GetKey(file)};
+  for (Duration delay = 1ms; 2 * delay < kMaxReleaseTime; delay *= 2) {
+    co_await SleepFor(loop_, delay);
+    SF_CO_ASSIGN_OR_RETURN(const RangeResult record, co_await ReadRange(store_, range));
+    if (record.entries.empty()) co_return true;
+  }
+  co_return false;
+}
+
 Task<Status> UsageCounter::CountFile(Scan& scan, const FileInfo& file, Revision revision) {
   QuotaAmount amount{.file_count = 1};
   if (file.type == FileType::kRegular) {
     CachedSize& cached = sizes_[file.id];
+    if (file.parent == 0 && !std::exchange(cached.is_orphan, true)) {
+      SF_CO_ASSIGN_OR_RETURN(const bool is_released, co_await WaitForRelease(file.id));
+      if (is_released) co_return Status();
+    }
     if (cached.revision != revision) {
       const TimePoint query_time = loop_.Now();
       const Result<std::uint64_t> size = co_await query_size_(file);
       if (size.status().code() == ESTALE) co_return Status();
       // While servers are down, the last known size counts.
-      if (size.ok()) cached = {revision, query_time, *size};
+      if (size.ok()) cached = {revision, query_time, *size, cached.is_orphan};
     }
     amount.byte_count = cached.size;
   }

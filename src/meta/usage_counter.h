@@ -47,6 +47,7 @@ class UsageCounter {
     Revision revision = 0;  // Of the record when the size was asked. 0 makes the next scan ask.
     TimePoint query_time;
     std::uint64_t size = 0;
+    bool is_orphan = false;
   };
   struct Scan {
     TimePoint start_time;
@@ -64,6 +65,8 @@ class UsageCounter {
   // Makes the next count ask for the sizes of those `files` that `server` has changed since.
   Task<Status> InvalidateChangedSizes(Scan& scan, ServerId server,
                                       const std::vector<const FileInfo*>& files);
+  // Returns whether the record of the orphan `file` is deleted soon.
+  Task<Result<bool>> WaitForRelease(FileId file);
   Task<Status> CountFile(Scan& scan, const FileInfo& file, Revision revision);
 
   EventLoop& loop_;

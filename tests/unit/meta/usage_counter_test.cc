@@ -33,7 +33,7 @@ TEST_F(UsageCounterTest, CountsStayExactOverPagesAndAskOnlyForChangedFiles) {
   const auto change_files = [&](FileId first_id, FileId end_id, bool deletes) {
     Transaction transaction;
     for (FileId id = first_id; id < end_id; ++id) {
-      const FileInfo file{.id = id, .uid = 7, .layout = {.servers = {0, 1}}};
+      const FileInfo file{.id = id, .uid = 7, .parent = 1, .layout = {.servers = {0, 1}}};
       deletes ? transaction.deletions.push_back({kFiles.GetKey(id)})
               : transaction.puts.push_back({kFiles.GetKey(id), EncodeValue(file)});
     }
@@ -58,6 +58,26 @@ TEST_F(UsageCounterTest, CountsStayExactOverPagesAndAskOnlyForChangedFiles) {
   written_file = 1001;
   EXPECT_EQ(count_usage(), (QuotaAmount{13'500, 9000}));
   EXPECT_EQ(query_count, 11'002);
+}
+
+TEST_F(UsageCounterTest, ARemovedFileCountsOnlyIfItStaysOpen) {
+  KeyValueStore& store = *services_[0].store;
+  UsageCounter counter(
+      services_[0].process->loop(), store, [](const FileInfo& file) { return ReturnSize(file.id); },
+      [](ServerId /*server*/, const auto& files) { return ReportChanges(files, 0); });
+  Transaction creation;
+  for (const FileId id : {1000, 2000}) {
+    creation.puts.push_back({kFiles.GetKey(id), EncodeValue(FileInfo{.id = id, .uid = 7})});
+  }
+  ASSERT_TRUE(RunTask(store.Execute(creation)).ok());
+  const TimePoint start_time = simulator_.Now();
+  counter.RequestCount(7, start_time);
+  simulator_.RunFor(100ms);
+  Transaction release;
+  release.deletions.push_back({kFiles.GetKey(1000)});
+  ASSERT_TRUE(RunTask(store.Execute(release)).ok());
+  RunTask(counter.WaitForCount(7, start_time, GetDeadline()));
+  EXPECT_EQ(counter.FindCount(7)->usage.at(7), (QuotaAmount{2000, 1}));
 }
 
 }  // namespace
