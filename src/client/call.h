@@ -5,6 +5,7 @@
 
 #include "base/task_group.h"
 #include "client/engine.h"
+#include "client/latency_estimate.h"
 #include "client/read_stream.h"
 #include "client/server_pool.h"
 #include "client/staging.h"
@@ -51,6 +52,8 @@ struct EngineContext {
   // Until then, reads keep private copies for reconstructions.
   TimePoint read_staging_end_time = TimePoint::min();
   ClientStatistics statistics;
+  LatencyEstimate data_latency;  // From the start of a slice with groups until it is durable.
+  LatencyEstimate parity_handshake_latency;
 };
 
 // One call in progress. Its steps retry without limit; the deadline ends them by cancellation.

@@ -16,6 +16,7 @@ class ParityFlow final : public WriteFlow {
 
   Task<Result<WriteAck>> Run(TimePoint start_time, bool allows_bypass) {
     start_time_ = start_time;
+    request_time_ = call().loop().Now();
     const auto size = static_cast<std::uint32_t>(GetSize());
     return Transfer(
         {.chunk_count = 1, .byte_count = size, .is_parity = true, .allows_bypass = allows_bypass},
@@ -26,6 +27,10 @@ class ParityFlow final : public WriteFlow {
   bool IsMirror() const { return group_.fragments.size() == 1; }
   std::size_t GetSize() const {
     return IsMirror() ? group_.fragments[0]->member.fragment.GetSize() : group_.parity.size();
+  }
+  Status CheckReady() override {
+    call().engine().parity_handshake_latency.AddSample(call().loop().Now() - request_time_);
+    return group_.check_credit ? group_.check_credit() : Status();
   }
   void SendChunk(std::size_t /*chunk_index*/) override {
     ParityData message{.is_resent = std::exchange(group_.was_sent, true)};
@@ -46,6 +51,7 @@ class ParityFlow final : public WriteFlow {
 
   PendingGroup& group_;
   TimePoint start_time_;
+  TimePoint request_time_;
 };
 
 Task<Status> SendParity(WriteSlice& slice, PendingGroup& group, ServerId holder,

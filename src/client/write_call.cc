@@ -1,5 +1,6 @@
 #include "client/write_call.h"
 
+#include "client/early_parity.h"
 #include "client/handoff.h"
 #include "client/mark_writer.h"
 #include "client/parity_writer.h"
@@ -14,7 +15,13 @@ Task<Status> WriteData(WriteSlice& slice, PendingShare& share) {
   co_return co_await WriteShare(slice, share);
 }
 
-Task<Status> ProtectGroup(WriteSlice& slice, PendingGroup& group) {
+Task<Status> ProtectGroup(WriteSlice& slice, PendingGroup& group,
+                          std::optional<TimePoint> early_request_time) {
+  if (early_request_time) {
+    const bool is_stored = co_await TryWriteParityEarly(slice, group, *early_request_time);
+    if (is_stored) co_return Status();
+  }
+  if (!slice.is_durable) co_await slice.became_durable.Wait();
   const StagingLimiter::Charge charge = slice.ChargeStaging(group.holder);
   co_return co_await WriteParity(slice, group);
 }
@@ -97,18 +104,27 @@ class WriteCall {
     // The requests leave first, so that the checksums and parity overlap their round trip.
     co_await YieldToLoop(call_.loop());
     slice.Seal();
+    TaskGroup protection(call_.loop());
+    const std::optional<TimePoint> early_request_time = PlanEarlyParityRequests(slice);
+    for (PendingGroup& group : slice.groups) {
+      protection.Spawn(ProtectGroup(slice, group, early_request_time));
+    }
     SF_CO_RETURN_IF_ERROR(co_await steps.Wait());
-    for (PendingGroup& group : slice.groups) steps.Spawn(ProtectGroup(slice, group));
+    slice.is_durable = true;
+    slice.became_durable.NotifyAll();
+    if (!slice.groups.empty()) {
+      call_.engine().data_latency.AddSample(call_.loop().Now() - slice.start_time);
+    }
     if (last_share != nullptr) FinishMark(*last_share);
     if (is_batched) {
       writes_mark_ = false;
-      steps.Spawn(batch_entry->Commit(mark_));
+      protection.Spawn(batch_entry->Commit(mark_));
     }
     for (const PendingShare& share : slice.shares) {
       call_.statistics().written_byte_count += share.size;
       AddDurableBytes(share.size);
     }
-    co_return co_await steps.Wait();
+    co_return co_await protection.Wait();
   }
 
   // `share` has the write's last byte, and is acknowledged.

@@ -14,6 +14,7 @@ Status WriteFlow::HandleFrame(const Frame& frame) {
   if (frame.type == Ready::kType && !is_ready_) {
     SF_ASSIGN_OR_RETURN(const Ready ready, Decode<Ready>(frame.body));
     SF_RETURN_IF_ERROR(call().CheckFence());
+    SF_RETURN_IF_ERROR(CheckReady());
     is_ready_ = true;
     RecordLoad(ready.load);
     AcceptGrant(ready.grant);

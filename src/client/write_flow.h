@@ -14,6 +14,8 @@ class WriteFlow : public ClientFlow {
   // Waits for the window, runs the flow and returns its acknowledgement.
   Task<Result<WriteAck>> Transfer(WriteRequest message, TimePoint start_time);
 
+  // Runs at Ready. An error cancels the flow, which returns its credits.
+  virtual Status CheckReady() { return {}; }
   virtual void SendChunk(std::size_t chunk_index) = 0;
 
  private:

@@ -39,6 +39,8 @@ struct PendingGroup {
   ByteVector parity;  // Empty for a group of one, which is sent from the fragment's buffers.
   std::uint32_t crc = 0;
   Revision domain_revision = 0;  // Of the placement that chose `holder`.
+  // Optional. Called when the holder's credit arrives; an error returns that credit unused.
+  Function<Status()> check_credit;
 };
 
 // The fragments of one slice for one home. They have one version.
@@ -62,7 +64,11 @@ struct PendingShare {
 
 struct WriteSlice {
   WriteSlice(Call& call, BufferAccess access)
-      : call(call), access(access), start_time(call.loop().Now()), staging(call.engine().blocks) {}
+      : call(call),
+        access(access),
+        start_time(call.loop().Now()),
+        staging(call.engine().blocks),
+        became_durable(call.loop()) {}
 
   // Takes the next fragments of `source`.
   void AddShare(Share<WriteExtent>& source, WriteOrder::Entry& order, std::size_t max_chunk_count);
@@ -83,6 +89,8 @@ struct WriteSlice {
   std::vector<PendingShare> shares;
   std::vector<PendingGroup> groups;
   bool is_sealed = false;
+  bool is_durable = false;  // Every share is acknowledged.
+  Condition became_durable;
 };
 
 }  // namespace stripeflow::client
