@@ -3,6 +3,7 @@
 #include "cli/monitor_command.h"
 #include "cli/output.h"
 #include "cluster/server_paging.h"
+#include "protocol/file_list_cursor.h"
 #include "protocol/peer_messages.h"
 
 namespace stripeflow {
@@ -48,12 +49,11 @@ class ReclaimCommand final : public MonitorCommand {
 
   // A file's metadata precedes its data, so this listing has every stored file that still exists.
   static Status EraseKnownFiles(ClusterMonitor& monitor, StoredFiles& files) {
-    ListFilesRequest request;
-    do {
-      SF_ASSIGN_OR_RETURN(const FilePage page, monitor.CallMeta(request, kMetaTimeout));
+    for (FileListCursor cursor; cursor.has_more();) {
+      SF_ASSIGN_OR_RETURN(const FilePage page, monitor.CallMeta(cursor.request(), kMetaTimeout));
       for (const ListedFile& file : page.files) files.erase(file.id);
-      request.first_id = page.next_id;
-    } while (request.first_id != 0);
+      cursor.AdvancePast(page);
+    }
     return {};
   }
 

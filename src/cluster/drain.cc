@@ -1,6 +1,7 @@
 #include "cluster/drain.h"
 
 #include "config/units.h"
+#include "protocol/file_list_cursor.h"
 #include "tools/file_copy.h"
 #include "tools/file_tree.h"
 
@@ -132,19 +133,17 @@ Status SealAndReplace(ClusterMonitor& monitor, FileSystem& cluster, const Listed
 
 Result<std::vector<ListedFile>> ListFilesOfServer(ClusterMonitor& monitor, ServerId server) {
   std::vector<ListedFile> files;
-  ListFilesRequest request{.server = server, .includes_paths = true};
-  do {
-    SF_ASSIGN_OR_RETURN(FilePage page, monitor.CallMeta(request, kCallTimeout));
+  for (FileListCursor cursor({.server = server, .includes_paths = true}); cursor.has_more();) {
+    SF_ASSIGN_OR_RETURN(FilePage page, monitor.CallMeta(cursor.request(), kCallTimeout));
     std::ranges::move(page.files, std::back_inserter(files));
-    request.first_id = page.next_id;
-  } while (request.first_id != 0);
+    cursor.AdvancePast(page);
+  }
   return files;
 }
 
 Status RemoveAbandonedCopies(ClusterMonitor& monitor, ServerId server) {
-  ListFilesRequest request{.includes_paths = true};
-  do {
-    SF_ASSIGN_OR_RETURN(const FilePage page, monitor.CallMeta(request, kCallTimeout));
+  for (FileListCursor cursor({.includes_paths = true}); cursor.has_more();) {
+    SF_ASSIGN_OR_RETURN(const FilePage page, monitor.CallMeta(cursor.request(), kCallTimeout));
     for (const ListedFile& file : page.files) {
       const std::string tag = GetTemporaryTag(server);
       if (!IsTemporaryName(GetBaseName(file.path), tag)) continue;
@@ -153,8 +152,8 @@ Status RemoveAbandonedCopies(ClusterMonitor& monitor, ServerId server) {
         SF_RETURN_IF_ERROR(IgnoreError(status, ENOENT));
       }
     }
-    request.first_id = page.next_id;
-  } while (request.first_id != 0);
+    cursor.AdvancePast(page);
+  }
   return {};
 }
 

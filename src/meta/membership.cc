@@ -6,6 +6,7 @@
 #include "meta/registration.h"
 #include "meta/shard_moves.h"
 #include "meta/unfit_servers.h"
+#include "protocol/file_list_cursor.h"
 
 namespace stripeflow::meta {
 namespace {
@@ -274,9 +275,8 @@ Task<Result<EmptyReply>> RemoveServer(Operation& operation, const RemoveServerRe
                          co_await operation.Read<ShardRecord>(kShards.GetKey(request.server)));
   ShardState& state = shard.value.state;
   // No file is placed on the server while its watched record says that it is draining.
-  ListFilesRequest listing{.server = request.server};
-  do {
-    SF_CO_ASSIGN_OR_RETURN(const FilePage page, co_await ListFiles(operation, listing));
+  for (FileListCursor cursor({.server = request.server}); cursor.has_more();) {
+    SF_CO_ASSIGN_OR_RETURN(const FilePage page, co_await ListFiles(operation, cursor.request()));
     if (!page.files.empty() && state.is_evacuating && state.is_rebuilt) {
       state.is_retired = true;
       WriteShard(operation, request.server, shard.value);
@@ -286,8 +286,8 @@ Task<Result<EmptyReply>> RemoveServer(Operation& operation, const RemoveServerRe
       co_return MakeError(ENOTEMPTY, "server={} is still in the server set of file={}",
                           request.server, page.files[0].id);
     }
-    listing.first_id = page.next_id;
-  } while (listing.first_id != 0);
+    cursor.AdvancePast(page);
+  }
   record.is_removed = true;
   WriteServer(operation, request.server, record);
   operation.Delete(kShards.GetKey(request.server));

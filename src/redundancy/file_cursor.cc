@@ -5,11 +5,9 @@
 namespace stripeflow {
 
 Task<Result<std::vector<ListedFile>>> FileCursor::ListNextPage() {
-  SF_CO_ASSIGN_OR_RETURN(FilePage page,
-                         co_await context_.layouts.ListFiles(context_.server_id(), next_id_));
-  if (next_id_ == 0) id_limit_ = page.id_limit;
-  next_id_ = page.next_id;
-  has_more_ = next_id_ != 0 && next_id_ < id_limit_;
+  SF_CO_ASSIGN_OR_RETURN(FilePage page, co_await context_.layouts.ListFiles(cursor_.request()));
+  if (cursor_.request().first_id == 0) id_limit_ = page.id_limit;
+  cursor_.AdvancePast(page);
   std::erase_if(page.files, [this](const ListedFile& file) { return file.id >= id_limit_; });
   co_return std::move(page.files);
 }

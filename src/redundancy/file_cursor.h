@@ -1,5 +1,8 @@
 #pragma once
 
+#include <limits>
+
+#include "protocol/file_list_cursor.h"
 #include "redundancy/context.h"
 
 namespace stripeflow {
@@ -8,17 +11,17 @@ namespace stripeflow {
 // are created, because it may leave out those that are newer than its first page.
 class FileCursor {
  public:
-  explicit FileCursor(RedundancyContext& context) : context_(context) {}
+  explicit FileCursor(RedundancyContext& context)
+      : context_(context), cursor_({.server = context.server_id()}) {}
 
-  bool has_more() const { return has_more_; }
+  bool has_more() const { return cursor_.has_more() && cursor_.request().first_id < id_limit_; }
   // After an error, the next call lists the same page.
   Task<Result<std::vector<ListedFile>>> ListNextPage();
 
  private:
   RedundancyContext& context_;
-  FileId next_id_ = 0;
-  FileId id_limit_ = 0;
-  bool has_more_ = true;
+  FileListCursor cursor_;
+  FileId id_limit_ = std::numeric_limits<FileId>::max();
 };
 
 // Visits those files, at most `concurrency` at a time, and returns their number. It repeats a

@@ -44,8 +44,7 @@ Result<LayoutPtr> LayoutCache::TakeLayout(const Result<FilePage>& page, FileId f
   return Insert(file, found->layout);
 }
 
-Task<Result<FilePage>> LayoutCache::ListFiles(ServerId server, FileId first_id) {
-  const ListFilesRequest request{.first_id = first_id, .server = server};
+Task<Result<FilePage>> LayoutCache::ListFiles(ListFilesRequest request) {
   SF_CO_ASSIGN_OR_RETURN(FilePage page,
                          co_await meta_.Call(request, meta_.loop().Now() + kMetaCallTimeout));
   for (const ListedFile& file : page.files) Insert(file.id, file.layout);

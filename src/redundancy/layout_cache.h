@@ -18,8 +18,8 @@ class LayoutCache {
 
   // ESTALE if the file is deleted and its layout is not cached. Concurrent misses share a call.
   Task<Result<LayoutPtr>> GetLayout(FileId file);
-  // One page of the files that have `server` in their server set.
-  Task<Result<FilePage>> ListFiles(ServerId server, FileId first_id);
+  // Caches the layouts of the page.
+  Task<Result<FilePage>> ListFiles(ListFilesRequest request);
 
  private:
   using Lookup = std::shared_ptr<std::optional<Result<LayoutPtr>>>;

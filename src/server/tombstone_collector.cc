@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "protocol/file_list_cursor.h"
 #include "protocol/meta_watermark_messages.h"
 #include "redundancy/layout_cache.h"
 #include "redundancy/task_helpers.h"
@@ -97,9 +98,10 @@ Task<Result<std::vector<FileId>>> TombstoneCollector::RaiseWatermark(FileId firs
                          co_await meta_.Call(floor_request, loop.Now() + kMetaCallTimeout));
   const FileId watermark = std::max(reply.floor, GetWatermark());
   std::vector<FileId> live_files;
-  for (ListFilesRequest request{first_id, server_id_}; request.first_id < watermark;) {
+  for (FileListCursor cursor({first_id, server_id_});
+       cursor.has_more() && cursor.request().first_id < watermark;) {
     SF_CO_ASSIGN_OR_RETURN(const FilePage page,
-                           co_await meta_.Call(request, loop.Now() + kMetaCallTimeout));
+                           co_await meta_.Call(cursor.request(), loop.Now() + kMetaCallTimeout));
     const std::size_t start = live_files.size();
     for (const ListedFile& file : page.files) {
       if (file.id < watermark) live_files.push_back(file.id);
@@ -109,7 +111,7 @@ Task<Result<std::vector<FileId>>> TombstoneCollector::RaiseWatermark(FileId firs
     };
     SF_CO_RETURN_IF_ERROR(
         co_await TryForEach(live_files.size() - start, kConcurrentFileCount, add_entry));
-    request.first_id = page.next_id != 0 ? page.next_id : watermark;
+    cursor.AdvancePast(page);
   }
   if (watermark > GetWatermark()) {
     Record record = SetVariable{Variable::kFileIdWatermark, watermark};
