@@ -11,7 +11,7 @@
 // weakened: NO_REFUSAL      It accepts such a group after its scan.
 // weakened: NO_START_FENCE  It does so after a restart.
 // weakened: PURGE_PINNED    The home purges a fragment that the writer has pinned.
-// weakened: KEEP_PASS_OPEN  A pin does not end the purge.
+// weakened: KEEP_PASS_OPEN  A pin does not keep the running purge from freeing the fragment.
 // weakened: NO_BARRIER      Holders free groups before every home has applied the truncate.
 
 bool has_dead = true;

@@ -9,7 +9,7 @@
 // weakened: NO_HOLDER_FENCE  The holder lists its groups without raising its fence.
 // weakened: NO_START_FENCE   A restarted holder accepts the groups of writes that began earlier.
 // weakened: EXPIRE_PINNED    A pinned fragment still expires.
-// weakened: KEEP_PASS_OPEN   A pin does not end the open pass.
+// weakened: KEEP_PASS_OPEN   A pin does not keep the open pass from freeing the fragment.
 // weakened: REPLY_WHILE_FREE The home answers a pin while the record that frees the fragment is queued.
 // weakened: FREE_YOUNG       The pass frees a fragment whose write is too young for the fence.
 

@@ -49,7 +49,7 @@ void PassService::AddOpenPass(const PassToken& token, Extent scope) {
     EndPasses(open_passes_.begin()->first.first, kAllOffsets);
   EndPasses(token.file, scope);
   open_passes_[{token.file, scope.end()}] = {token.id, scope};
-  open_pass_ids_.emplace(token.file, token.id);
+  open_pass_ids_[{token.file, token.id}] = writer_fence_.pin_count();
 }
 
 void PassService::EndPasses(FileId file, Extent scope) {
@@ -71,16 +71,11 @@ Status PassService::CheckToken(const PassToken& token) const {
   return {};
 }
 
-// The open passes may have seen the version as fenced or expired, or be purging it.
-void PassService::PinVersion(FileId file, Version version) {
-  if (writer_fence_.Pin(version)) EndPasses(file, kAllOffsets);
-}
-
 Task<Result<PinReply>> PassService::HandlePin(PinRequest request) {
   if (request.key.home != context_.server_id()) {
     co_return MakeError(EINVAL, "home={} is not server={}", request.key.home, context_.server_id());
   }
-  PinVersion(request.file, request.key.version);
+  writer_fence_.Pin(request.key.version);
   co_await context_.store.WaitForPendingAppends();
   SF_CO_ASSIGN_OR_RETURN(const auto stored,
                          co_await context_.store.GetFragment(request.file, request.key));
@@ -89,7 +84,7 @@ Task<Result<PinReply>> PassService::HandlePin(PinRequest request) {
 
 Status PassService::AdmitFragment(FileId file, const FragmentKey& key) {
   if (key.home != context_.server_id() || key.version >= context_.GetFirstVersion()) return {};
-  PinVersion(file, key.version);
+  writer_fence_.Pin(key.version);
   // The fragment could overtake the record that frees it.
   if (!freeing_keys_.contains({file, key})) return {};
   return MakeError(kRetryError, "the fragment at local_offset={} is being freed", key.offset);
@@ -291,11 +286,17 @@ Task<Result<EmptyReply>> PassService::HandleFree(FreeRequest request) {
 
 Task<Status> PassService::FreeRecords(FreeRequest request) {
   const FileId file = request.token.file;
+  SF_CO_RETURN_IF_ERROR(CheckToken(request.token));
+  // The pass may have seen them as fenced or expired. Ending it at each pin would let the slow
+  // writers of a shared file end every pass.
+  const std::uint64_t pin_count = open_pass_ids_.at({file, request.token.id});
+  const std::size_t pinned_count = std::erase_if(request.fragments, [&](const FragmentKey& key) {
+    return writer_fence_.IsPinnedSince(key.version, pin_count);
+  });
   std::vector<Record> records;
   records.reserve(request.groups.size() + request.fragments.size());
   for (const GroupId id : request.groups) records.emplace_back(FreeGroup{file, id});
   for (const FragmentKey& key : request.fragments) records.emplace_back(FreeFragment{file, key});
-  SF_CO_RETURN_IF_ERROR(CheckToken(request.token));
   std::vector<decltype(freeing_keys_)::iterator> entries;
   for (const FragmentKey& key : request.fragments) {
     if (key.version < context_.GetFirstVersion())
@@ -308,7 +309,9 @@ Task<Status> PassService::FreeRecords(FreeRequest request) {
   context_.recent_ranges.Note(file, request.offsets);
   for (const FragmentKey& key : request.fragments) recovery_.ForgetUnrecoverable(file, key);
   context_.statistics.freed_record_count += request.groups.size() + request.fragments.size();
-  co_return Status();
+  if (pinned_count == 0) co_return Status();
+  co_return MakeError(kFencedError, "writers have pinned fragment_count={} of file={}",
+                      pinned_count, file);
 }
 
 }  // namespace stripeflow

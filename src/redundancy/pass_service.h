@@ -30,7 +30,8 @@ class PassService {
 
   // Checks `token`, and refuses the groups that rely on incarnations before its dependencies.
   Status RaiseFences(const PassToken& token);
-  // Appends before its first suspension.
+  // Appends before its first suspension. It keeps the fragments that were pinned after the pass was
+  // opened, and then returns kFencedError.
   Task<Status> FreeRecords(FreeRequest request);
 
  private:
@@ -55,7 +56,6 @@ class PassService {
   Task<Status> MarkAbsentGroups(const PassToken& token, LocalWindow& window);
   Version GetAbsenceVersion(std::uint64_t absence_id);
   Window MakeWindow(const PassToken& token, LocalWindow local, Version version_floor);
-  void PinVersion(FileId file, Version version);
   std::uint64_t GetSpareBytes() const;
   Task<Result<Fragment>> StoreTrimmedCopy(const PassToken& token, const TrimOrder& order);
 
@@ -66,7 +66,8 @@ class PassService {
   // The latest passes of recently reconciled files, by the end of their disjoint scopes. A pass
   // whose entry is evicted fails.
   std::map<std::pair<FileId, std::uint64_t>, OpenPass> open_passes_;
-  std::set<std::pair<FileId, std::uint64_t>> open_pass_ids_;
+  // By file and id: WriterFence::pin_count when the pass was opened.
+  std::map<std::pair<FileId, std::uint64_t>, std::uint64_t> open_pass_ids_;
   RegroupedVersions regrouped_versions_;
   RegroupedFragments regrouped_fragments_;
   std::map<std::uint64_t, Version> absence_versions_;  // By PassToken::absence_id.

@@ -28,20 +28,21 @@ bool WriterFence::IsExpired(Version version) const {
          !IsPinned(version);
 }
 
-bool WriterFence::IsPinned(Version version) const {
-  return pinned_versions_.contains(version) ||
-         (pinned_range_ && pinned_range_->first <= version && version <= pinned_range_->second);
+bool WriterFence::IsPinnedSince(Version version, std::uint64_t pin_count) const {
+  const auto found = pinned_versions_.find(version);
+  if (found != pinned_versions_.end()) return found->second > pin_count;
+  return pinned_range_ && pinned_range_->first <= version && version <= pinned_range_->second &&
+         range_pin_count_ > pin_count;
 }
 
-bool WriterFence::Pin(Version version) {
-  if (!pinned_versions_.insert(version).second) return false;
-  if (pinned_versions_.size() > kMaxPinnedVersionCount) {
-    const auto [first, last] = pinned_range_.value_or(std::pair(version, version));
-    pinned_range_ = {std::min(first, *pinned_versions_.begin()),
-                     std::max(last, *pinned_versions_.rbegin())};
-    pinned_versions_.clear();
-  }
-  return true;
+void WriterFence::Pin(Version version) {
+  pinned_versions_.try_emplace(version, ++pin_count_);
+  if (pinned_versions_.size() <= kMaxPinnedVersionCount) return;
+  const auto [first, last] = pinned_range_.value_or(std::pair(version, version));
+  pinned_range_ = {std::min(first, pinned_versions_.begin()->first),
+                   std::max(last, pinned_versions_.rbegin()->first)};
+  range_pin_count_ = pin_count_;
+  pinned_versions_.clear();
 }
 
 WriterFence::FileFence& WriterFence::GetFileFence(FileId file) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "redundancy/context.h"
 
@@ -18,9 +17,12 @@ class WriterFence {
   bool IsFenced(Version version) const;
   // Whether they refuse it after any later call of Raise.
   bool IsExpired(Version version) const;
-  // From now on `version` is neither. Returns false if it was pinned before.
-  bool Pin(Version version);
-  bool IsPinned(Version version) const;
+  // From now on `version` is neither.
+  void Pin(Version version);
+  bool IsPinned(Version version) const { return IsPinnedSince(version, 0); }
+  // Whether it was pinned after pin_count() returned `pin_count`.
+  bool IsPinnedSince(Version version, std::uint64_t pin_count) const;
+  std::uint64_t pin_count() const { return pin_count_; }
 
   // As a holder. Refuses the groups of `file` that may have an expired member.
   void Raise(FileId file);
@@ -44,9 +46,11 @@ class WriterFence {
   // Holders refuse the writes that are this old, and homes expire those that are twice as old.
   const Duration delay_;
   Version expired_version_limit_ = 0;
-  std::set<Version> pinned_versions_;
+  std::uint64_t pin_count_ = 0;
+  std::map<Version, std::uint64_t> pinned_versions_;  // With `pin_count_` after their pin.
   // Covers the versions for which `pinned_versions_` had no room.
   std::optional<std::pair<Version, Version>> pinned_range_;
+  std::uint64_t range_pin_count_ = 0;
   // Writes that began earlier are refused. An earlier incarnation may have raised any fence.
   TimePoint min_start_time_ = TimePoint::min();
   std::map<FileId, FileFence> file_fences_;

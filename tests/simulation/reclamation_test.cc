@@ -1,4 +1,5 @@
 #include "protocol/peer_messages.h"
+#include "protocol/pin_messages.h"
 #include "simulation/cluster/protection_audit.h"
 #include "simulation/cluster/space_usage.h"
 #include "simulation/scenario.h"
@@ -116,6 +117,24 @@ TEST_F(ReclamationTest, FragmentThatIsResentAfterARestartIsNoLongerFenced) {
   EXPECT_EQ(CallHome(freeing).status().code(), kFencedError);
   token.id += 2;
   EXPECT_FALSE(CallHome(OpenWindowRequest{token})->fragments.at(0).is_fenced);
+}
+
+// The test acts as the worker. Each slow writer of a shared file pins its own version.
+TEST_F(ReclamationTest, PinKeepsOnlyItsOwnVersionFromAnOpenPass) {
+  for (int round = 0; round < 4; ++round) scenario_.Write(file_, kUnit);
+  const PassToken token = {file_.id(), MakeStamp(100, 0)};
+  std::vector<FragmentKey> keys;
+  const Window window = *CallHome(OpenWindowRequest{token, {}, 16, 16});
+  for (const WindowFragment& listed : window.fragments)
+    keys.push_back(listed.entry.fragment.GetKey());
+  ASSERT_EQ(keys.size(), 4);
+  ASSERT_TRUE(CallHome(PinRequest{file_.id(), keys[2]})->is_present);
+  SF_EXPECT_OK(CallHome(FreeRequest{token, {}, {keys[0]}, kUnit}));
+  EXPECT_EQ(CallHome(FreeRequest{token, {}, {keys[1], keys[2]}, kUnit}).status().code(),
+            kFencedError);
+  const std::vector<StoredFragment> remaining = ListHomeFragments();
+  ASSERT_EQ(remaining.size(), 2);
+  EXPECT_EQ(remaining[0].entry.fragment.GetKey(), keys[2]);
 }
 
 // The pass holds the file's lock, which the repair needs.
