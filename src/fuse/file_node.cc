@@ -2,10 +2,18 @@
 
 #include <algorithm>
 
+#include "base/scope_exit.h"
 #include "client/call.h"
 #include "protocol/write_time.h"
 
 namespace stripeflow::mount {
+namespace {
+
+// How long a size query waits for another one.
+constexpr Duration kMaxQueryDelay = 250ms;
+
+}  // namespace
+
 FileNode::FileNode(ClusterLink& link, const KernelAccess& kernel, WriteBehindBudget& budget,
                    const FileInfo& info, EngineFilePtr engine_file)
     : id(info.id),
@@ -17,9 +25,24 @@ FileNode::FileNode(ClusterLink& link, const KernelAccess& kernel, WriteBehindBud
       link_(link),
       last_info_(info),
       permissions_(Permissions::FromFile(info)),
-      attribute_mutex_(link.loop(), 1) {}
+      attribute_mutex_(link.loop(), 1),
+      query_ended_(link.loop()) {}
 
 Task<Status> FileNode::QuerySize(TimePoint deadline) {
+  // The thousands of opens of a shared file would each ask every server. Any query that starts
+  // after this call did can answer it.
+  const std::uint64_t earlier_query_count = query_count_;
+  const TimePoint call_time = link_.loop().Now();
+  const TimePoint wait_deadline = call_time + std::min((deadline - call_time) / 2, kMaxQueryDelay);
+  while (running_query_count_ != 0 && link_.loop().Now() < wait_deadline) {
+    co_await query_ended_.WaitUntil(wait_deadline);
+    if (last_finished_query_ > earlier_query_count) co_return Status();
+  }
+  ++running_query_count_;
+  const ScopeExit end_query([this] {
+    --running_query_count_;
+    query_ended_.NotifyAll();
+  });
   const std::uint64_t query_number = ++query_count_;
   const std::uint64_t write_count = write_count_;
   const TimePoint start_time = link_.loop().Now();

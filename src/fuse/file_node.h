@@ -136,6 +136,8 @@ class FileNode {
   TimePoint last_write_time_ = TimePoint::min();
   std::int64_t last_write_unix_time_ns_ = 0;
   Semaphore attribute_mutex_;
+  std::size_t running_query_count_ = 0;
+  Condition query_ended_;
 };
 
 // An open file description. The kernel releases it after all its other requests have their replies.
