@@ -199,8 +199,10 @@ TEST_P(AppendTest, SeekEndIsExactOnAFileThatIsOpenForWriting) {
   }
 }
 
-TEST_P(AppendTest, TheFileOffsetIsRightAfterAnAppendThatOpenDidNotAnnounce) {
-  if (GetInterface() == IoInterface::kLibaio) GTEST_SKIP() << "libaio has no file offset";
+// libaio has no file offset.
+using FileOffsetAppendTest = AppendTest;
+
+TEST_P(FileOffsetAppendTest, TheOffsetIsRightAfterAnAppendThatOpenDidNotAnnounce) {
   for (const int call_flags : {RWF_APPEND, 0}) {
     for (const std::size_t size : {std::size_t{3}, 3 * kMiB}) {
       const std::string name = fmt::format("{}-{}", call_flags, size);
@@ -222,8 +224,9 @@ TEST_P(AppendTest, TheFileOffsetIsRightAfterAnAppendThatOpenDidNotAnnounce) {
   }
 }
 
-TEST_P(AppendTest, AStreamFromFdopenAppendsWithTheRightOffset) {
-  if (GetInterface() != IoInterface::kSynchronous) GTEST_SKIP() << "stdio is synchronous";
+using StreamAppendTest = AppendTest;
+
+TEST_P(StreamAppendTest, AStreamFromFdopenAppendsWithTheRightOffset) {
   const FileDescriptor file = OpenFile(GetPath("file"));
   WriteAt(file, 0, "text");
   FILE* const stream = ::fdopen(::dup(file.get()), "a");
@@ -249,6 +252,13 @@ INSTANTIATE_TEST_SUITE_P(Interfaces, AppendTest,
                                                               IoInterface::kLibaio,
                                                               IoInterface::kIoUring),
                                             ::testing::Bool()),
+                         FormatParameters);
+
+INSTANTIATE_TEST_SUITE_P(Interfaces, FileOffsetAppendTest,
+                         ::testing::Combine(::testing::Values(IoInterface::kSynchronous, IoInterface::kIoUring), ::testing::Bool()),
+                         FormatParameters);
+INSTANTIATE_TEST_SUITE_P(Interfaces, StreamAppendTest,
+                         ::testing::Combine(::testing::Values(IoInterface::kSynchronous), ::testing::Bool()),
                          FormatParameters);
 
 class AppendOffsetTest : public MountFixture {
