@@ -74,13 +74,13 @@ Task<Status> ClientEngine::Write(EngineFilePtr file, std::vector<WriteExtent> ex
 }
 
 Task<Result<std::uint64_t>> ClientEngine::Read(EngineFilePtr file, std::vector<ReadExtent> extents,
-                                               TimePoint deadline, BufferAccess access) {
+                                               TimePoint deadline, BufferAccess access, ReadObserver* observer) {
   if (extents.size() == 1) {
     const bool is_filled = co_await read_ahead_->Read(file, extents[0], deadline);
     if (is_filled) co_return extents[0].data.size();
   }
   Call call(*context_, std::move(file), "read", deadline);
-  co_return co_await call.Run(RunRead(call, std::move(extents), access));
+  co_return co_await call.Run(RunRead(call, std::move(extents), access, observer));
 }
 
 std::optional<LeasedBytes> ClientEngine::GetLeasedBytes(const EngineFilePtr& file,

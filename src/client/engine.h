@@ -18,6 +18,7 @@
 namespace stripeflow {
 
 class MetaClient;
+class ReadObserver;
 namespace client {
 struct EngineContext;
 struct EngineFile;
@@ -108,7 +109,8 @@ class ClientEngine {
                      BufferAccess access = BufferAccess::kShared, SizeMarkGate gate = nullptr);
   // Returns how many of the requested bytes lie below the file size.
   Task<Result<std::uint64_t>> Read(EngineFilePtr file, std::vector<ReadExtent> extents,
-                                   TimePoint deadline, BufferAccess access = BufferAccess::kShared);
+                                   TimePoint deadline, BufferAccess access = BufferAccess::kShared,
+                                   ReadObserver* observer = nullptr);
   // Returns the cached block that contains `offset`, if any.
   std::optional<LeasedBytes> GetLeasedBytes(const EngineFilePtr& file, std::uint64_t offset) const;
   // The same for the start of `extent`, if that block is current. The part of `extent` in the block

@@ -1,8 +1,10 @@
 #include "client/write_slice.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/crc32c.h"
+#include "base/streaming_copy.h"
 #include "client/group_planner.h"
 #include "client/scattered_bytes.h"
 #include "client/server_selector.h"
@@ -10,10 +12,39 @@
 namespace stripeflow::client {
 namespace {
 
-void SealGroup(PendingGroup& group) {
+// The staging copy of such a slice leaves the cache before it is sent.
+constexpr std::uint64_t kMinStreamedSliceSize = 4 * kMiB;
+constexpr std::size_t kPrivateCopySize = 16 * kKiB;
+
+// Does the work of Seal and AddToParity on small private copies, and writes the staging copy past
+// the cache. `parity` is empty, or at least as long as the fragment.
+void SealStreaming(PendingFragment& fragment, MutableByteView parity) {
+  alignas(64) std::array<std::byte, kPrivateCopySize> storage;
+  std::uint32_t crc = 0;
+  ZipScattered(fragment.buffers, fragment.staging, [&](ByteView source, MutableByteView target) {
+    for (std::size_t offset = 0; offset < source.size(); offset += storage.size()) {
+      const std::span copy = std::span(storage).first(std::min(storage.size(), source.size() - offset));
+      std::memcpy(copy.data(), &source[offset], copy.size());
+      CopyStreaming(&target[offset], copy.data(), copy.size(), std::memcpy);
+      crc = ComputeCrc32c(copy, crc);
+      if (parity.empty()) continue;
+      XorInto(parity, copy);
+      parity = parity.subspan(copy.size());
+    }
+  });
+  fragment.buffers.assign(fragment.staging.begin(), fragment.staging.end());
+  fragment.member.fragment.crc = crc;
+}
+
+void SealGroup(PendingGroup& group, bool is_streamed) {
   for (PendingFragment* fragment : group.fragments) {
-    fragment->Seal();
-    group.AddToParity(*fragment);
+    if (is_streamed && group.fragments.size() > 1) {
+      group.parity.resize(std::max<std::size_t>(group.parity.size(), fragment->member.fragment.GetSize()));
+      SealStreaming(*fragment, group.parity);
+    } else {
+      fragment->Seal();
+      group.AddToParity(*fragment);
+    }
   }
   group.FinishParity();
 }
@@ -128,11 +159,14 @@ StagingLimiter::Charge WriteSlice::ChargeStaging(ServerId server) const {
 void WriteSlice::Seal() {
   if (std::exchange(is_sealed, true)) return;
   ParallelExecutor& executor = call.servers().executor();
+  const bool is_streamed = access == BufferAccess::kShared && size >= kMinStreamedSliceSize;
   if (!groups.empty()) {
-    executor.Run(groups.size(), [&](std::size_t index) { SealGroup(groups[index]); });
+    executor.Run(groups.size(), [&](std::size_t index) { SealGroup(groups[index], is_streamed); });
   } else {
     executor.Run(shares.size(), [&](std::size_t index) {
-      std::ranges::for_each(shares[index].fragments, &PendingFragment::Seal);
+      for (PendingFragment& fragment : shares[index].fragments) {
+        is_streamed ? SealStreaming(fragment, {}) : fragment.Seal();
+      }
     });
   }
 }

@@ -64,12 +64,15 @@ Task<Status> AdvanceTransfer(Shard& shard, const Request& request, Handle& handl
   });
   if (message.action == TransferAction::kCancel) transfer->Cancel();
   transfer->SetCopiedSize(message.copied_size);
-  co_await transfer->WaitUntilReady(message.wait_size,
-                                    shard.loop().Now() + message.timeout_ms * 1ms);
+  if (message.action != TransferAction::kStart || !transfer->publishes_blocks()) {
+    co_await transfer->WaitUntilReady(message.wait_size,
+                                      shard.loop().Now() + message.timeout_ms * 1ms);
+  }
+  message.publishes_blocks = transfer->publishes_blocks() ? 1 : 0;
   is_running = !transfer->status();
   message.state = is_running ? TransferState::kRunning : TransferState::kDone;
   message.ready_size = transfer->ready_size();
-  message.piece_end = transfer->GetCurrentPieceEnd();
+  message.piece_size = transfer->piece_size();
   message.is_offset_shared = transfers.offset_ownership().is_shared() ? 1 : 0;
   const Status status = transfer->status().value_or(Status());
   if (status.code() == kRefusedError) co_return status;
@@ -127,6 +130,9 @@ void ServeIoctl(fuse_req_t raw, fuse_ino_t id, unsigned command, void* argument,
                  ReadMessage<TransferMessage>(input, input_size));
   } else if (is_regular && command == kFillWindowIoctl) {
     shard.Submit(Request(raw), FillWindow, file->fh, ReadMessage<WindowMessage>(input, input_size));
+  } else if (is_regular && command == kReportCopyIoctl) {
+    PostCopyReport(shard, file->fh, ReadMessage<TransferMessage>(input, input_size));
+    fuse_reply_ioctl(raw, 0, nullptr, 0);
   } else if (is_regular && command == kRegisterBufferIoctl) {
     shard.Submit(Request(raw), RegisterBuffer, ReadMessage<BufferRegistration>(input, input_size));
   } else if (is_regular && command == kClaimOffsetIoctl) {

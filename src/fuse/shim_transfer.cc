@@ -18,6 +18,7 @@ constexpr std::size_t kWriteBehindSizeLimit = 512 * kKiB;
 constexpr std::size_t kMaxPieceSize = 16 * kMiB;
 // With more, the shards alone keep the CPUs busy, and use them better than helpers do.
 constexpr std::size_t kMaxIdleTransferCount = 2;
+constexpr std::size_t kMaxPendingReportCount = 1024;
 
 // Returns where the bytes `piece` of a transfer at `offset` are in the file and in `buffer`.
 template <typename BufferExtent>
@@ -56,8 +57,8 @@ Status CheckTransfer(const Handle& handle, const TransferMessage& message) {
 }  // namespace
 
 std::size_t ChoosePieceSize(std::size_t size, std::size_t buffer_capacity, std::size_t stripe_width,
-                            bool is_mount_idle) {
-  if (size <= buffer_capacity && (size <= kMaxUndividedSize || !is_mount_idle)) return size;
+                            bool overlaps_copy) {
+  if (size <= buffer_capacity && (size <= kMaxUndividedSize || !overlaps_copy)) return size;
   // The process fills or empties one part of the buffer while the mount uses the other.
   const std::size_t max_size = buffer_capacity / 2;
   if (stripe_width > max_size) return max_size;
@@ -73,13 +74,19 @@ ShimTransfer::ShimTransfer(Shard& shard, Handle& handle, SharedBufferTable::Leas
       flags_(message.flags),
       extent_{message.offset, message.size},
       thread_id_(thread_id),
-      is_mount_idle_(shard.mount().shared_buffers().lease_count() <= kMaxIdleTransferCount),
-      piece_size_(ChoosePieceSize(
-          message.size, lease_.buffer()->data().size(),
-          std::size_t{handle.node->layout.stripe_size} * handle.node->layout.stripe_count,
-          is_mount_idle_)),
+      uses_helpers_(message.size >= kMaxUndividedSize &&
+                    shard.mount().shared_buffers().lease_count() <= kMaxIdleTransferCount),
       expiry_(std::make_shared<std::atomic<TimePoint>>(TimePoint::max())),
       changed_(shard.loop()) {
+  const SharedBuffer& buffer = *lease_.buffer();
+  buffer.ResetProgress();
+  if (uses_helpers_ && !is_write() && (flags_ & kTransferAcceptsBlocks) != 0) {
+    block_publisher_.emplace(buffer, extent_.size);
+  }
+  const Layout& layout = handle.node->layout;
+  piece_size_ = ChoosePieceSize(extent_.size, buffer.data().size(),
+                                std::size_t{layout.stripe_size} * layout.stripe_count,
+                                /*overlaps_copy=*/uses_helpers_ && !publishes_blocks());
   SetCopiedSize(message.copied_size);
 }
 
@@ -178,8 +185,7 @@ Task<Status> ShimTransfer::RunPieces() {
   const TransferPath spread_path = is_write() && IsSmallWrite(node.layout, extent_.size)
                                        ? node.small_writes.ChoosePath(shard_, node)
                                        : handle_.transfer_path;
-  const bool uses_helpers = is_mount_idle_ && extent_.size >= kMaxUndividedSize;
-  const std::uint64_t assisted_size = uses_helpers ? extent_.size : 0;
+  const std::uint64_t assisted_size = uses_helpers_ ? extent_.size : 0;
   shard_.link().helpers().BeginTransfer(assisted_size);
   const ScopeExit end_assistance([&] { shard_.link().helpers().EndTransfer(assisted_size); });
   for (std::uint64_t start = 0; start < extent_.size; start += piece_size_) {
@@ -190,7 +196,7 @@ Task<Status> ShimTransfer::RunPieces() {
     if (status_ || is_size_final_) break;
     // The last piece of a write waits for the others, so it needs this object's event loop.
     const bool is_gated = is_write() && start != 0 && piece.end() == extent_.size;
-    const TransferPath& path = is_gated || uses_helpers ? own_path : spread_path;
+    const TransferPath& path = is_gated || uses_helpers_ ? own_path : spread_path;
     ++running_piece_count_;
     tasks_.Spawn(is_write() ? WritePiece(path, piece) : ReadPiece(path, piece),
                  [this, piece](const Result<std::uint64_t>& size) { FinishPiece(piece, size); });
@@ -207,10 +213,14 @@ bool ShimTransfer::CanStartPiece(std::uint64_t end) const {
 }
 
 Task<Result<std::uint64_t>> ShimTransfer::WritePiece(const TransferPath& path, Extent piece) {
-  // The size grows once, when all pieces are durable (I7).
+  // The size grows once, when the data of all pieces is durable (I7). Their parity may follow.
   SizeMarkGate gate;
+  const bool is_local = path.shard == &shard_;
   if (piece.end() < extent_.size) {
-    gate = SkipSizeMark;
+    gate = [this, is_local, size = piece.size] {
+      if (is_local) AddDurableSize(size);
+      return SkipSizeMark();
+    };
   } else if (piece.offset != 0) {
     gate = [this, piece] { return WaitForEarlierPieces(piece.offset); };
   }
@@ -230,20 +240,31 @@ Task<Result<std::uint64_t>> ShimTransfer::WritePiece(const TransferPath& path, E
   };
   Task<Status> task = path.shard->remote_tasks().Run<Status>(shard_.loop(), std::move(write));
   SF_CO_RETURN_IF_ERROR(co_await task);
+  if (!is_local) AddDurableSize(piece.size);
   co_return piece.size;
 }
 
+void ShimTransfer::AddDurableSize(std::uint64_t size) {
+  durable_size_ += size;
+  changed_.NotifyAll();
+}
+
 Task<Result<std::uint64_t>> ShimTransfer::ReadPiece(const TransferPath& path, Extent piece) {
+  // With a publisher the piece runs on this event loop, so it ends with this task.
+  std::optional<BlockPublisher::PieceObserver> observer;
+  if (block_publisher_) observer.emplace(*block_publisher_, piece.offset);
   auto read = [&link = path.shard->link(), file = path.file, buffer = lease_.buffer(),
-               offset = extent_.offset, piece] {
+               offset = extent_.offset, piece, observer = observer ? &*observer : nullptr] {
     return link.engine().Read(file, MapPiece<ReadExtent>(*buffer, offset, piece),
-                              link.GetDeadline(), BufferAccess::kShared);
+                              link.GetDeadline(), BufferAccess::kShared, observer);
   };
-  return path.shard->remote_tasks().Run<Result<std::uint64_t>>(shard_.loop(), std::move(read));
+  Task<Result<std::uint64_t>> task =
+      path.shard->remote_tasks().Run<Result<std::uint64_t>>(shard_.loop(), std::move(read));
+  co_return co_await task;
 }
 
 Task<bool> ShimTransfer::WaitForEarlierPieces(std::uint64_t start) {
-  while (!status_ && ready_size_ < start) co_await changed_.Wait();
+  while (!status_ && durable_size_ < start) co_await changed_.Wait();
   co_return !status_;
 }
 
@@ -259,6 +280,7 @@ void ShimTransfer::FinishPiece(Extent piece, const Result<std::uint64_t>& size) 
     ready_size_ += next.mapped();
     is_size_final_ = ready_size_ == extent_.size || next.mapped() < piece_size_;
   }
+  lease_.buffer()->SetReadySize(ready_size_);
 }
 
 void ShimTransfer::End(Status status) {
@@ -267,6 +289,19 @@ void ShimTransfer::End(Status status) {
   status_ = std::move(status);
   lease_.buffer()->SetTransferFinished();
   changed_.NotifyAll();
+}
+
+void PostCopyReport(Shard& shard, std::uint64_t handle_id, const TransferMessage& message) {
+  static std::atomic<std::size_t> pending_count = 0;
+  if (pending_count >= kMaxPendingReportCount) return;  // I2
+  ++pending_count;
+  shard.Post([&shard, handle_id, message] {
+    --pending_count;
+    const auto transfers = shard.transfers().find(handle_id);
+    if (transfers == shard.transfers().end()) return;
+    const std::shared_ptr<ShimTransfer> transfer = transfers->second.Find(message.buffer_id);
+    if (transfer) transfer->SetCopiedSize(message.copied_size);
+  });
 }
 
 Result<std::shared_ptr<ShimTransfer>> HandleTransfers::Start(Shard& shard, Handle& handle,

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "fuse/block_publisher.h"
 #include "fuse/file_node.h"
 #include "fuse/offset_ownership.h"
 #include "fuse/shared_buffer.h"
@@ -16,9 +17,9 @@ namespace stripeflow::mount {
 inline constexpr int kRefusedError = ENOLCK;
 
 // Returns the size of the pieces that a transfer of `size` bytes is divided into: whole stripes if
-// possible. Dividing one that fits into its buffer pays only while the mount has idle CPUs.
+// possible. One that fits into its buffer is divided only if `overlaps_copy`, which needs idle CPUs.
 std::size_t ChoosePieceSize(std::size_t size, std::size_t buffer_capacity, std::size_t stripe_width,
-                            bool is_mount_idle);
+                            bool overlaps_copy);
 
 // One read or write of the preload library, on the shard of its file. The mount transfers some
 // of its pieces while the process copies others. Destruction cancels it.
@@ -43,10 +44,8 @@ class ShimTransfer {
   bool is_write() const { return (flags_ & kTransferWrites) != 0; }
   pid_t thread_id() const { return thread_id_; }
   std::uint64_t ready_size() const { return ready_size_; }
-  // See TransferMessage::piece_end.
-  std::uint64_t GetCurrentPieceEnd() const {
-    return std::min((copied_size_ / piece_size_ + 1) * piece_size_, extent_.size);
-  }
+  std::size_t piece_size() const { return piece_size_; }
+  bool publishes_blocks() const { return block_publisher_.has_value(); }
   // Set when the transfer has ended.
   const std::optional<Status>& status() const { return status_; }
 
@@ -59,6 +58,7 @@ class ShimTransfer {
   bool CanStartPiece(std::uint64_t end) const;
   Task<Result<std::uint64_t>> WritePiece(const TransferPath& path, Extent piece);
   Task<Result<std::uint64_t>> ReadPiece(const TransferPath& path, Extent piece);
+  void AddDurableSize(std::uint64_t size);
   Task<bool> WaitForEarlierPieces(std::uint64_t start);
   void FinishPiece(Extent piece, const Result<std::uint64_t>& size);
   void End(Status status);
@@ -69,15 +69,17 @@ class ShimTransfer {
   const std::uint32_t flags_;
   const Extent extent_;
   const pid_t thread_id_;
-  // Few other transfers are running, so this one may use the helper threads of its shard.
-  const bool is_mount_idle_;
-  const std::size_t piece_size_;
+  // It is large and few others are running, so it uses the helper threads of its shard.
+  const bool uses_helpers_;
+  std::optional<BlockPublisher> block_publisher_;
+  std::size_t piece_size_ = 0;
   // Until when a piece may use a new version: while the caller and the file's locks are alive.
   const std::shared_ptr<std::atomic<TimePoint>> expiry_;
   // A request is pending, so its thread cannot exit.
   const std::shared_ptr<std::atomic<bool>> is_awaited_ = std::make_shared<std::atomic<bool>>();
   std::uint64_t copied_size_ = 0;
   std::uint64_t ready_size_ = 0;
+  std::uint64_t durable_size_ = 0;  // Of the pieces whose data is durable.
   // The results of the pieces that have finished before an earlier one, by their start.
   std::map<std::uint64_t, std::uint64_t> finished_sizes_;
   std::size_t running_piece_count_ = 0;
@@ -86,6 +88,9 @@ class ShimTransfer {
   Condition changed_;
   TaskScope tasks_;
 };
+
+// Serves kReportCopyIoctl, on any thread. The report reaches `shard` before any later request does.
+void PostCopyReport(Shard& shard, std::uint64_t handle_id, const TransferMessage& message);
 
 // The transfers of one open file description.
 class HandleTransfers {

@@ -2,6 +2,7 @@
 
 #include <sys/ioctl.h>
 
+#include <array>
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
@@ -15,15 +16,25 @@
 namespace stripeflow {
 
 // The result of kProbeIoctl. It changes whenever anything in this file changes incompatibly.
-inline constexpr int kShimProtocolVersion = 0x53460005;
+inline constexpr int kShimProtocolVersion = 0x53460007;
+
+inline constexpr std::size_t kTransferBlockSize = std::size_t{64} << 10;
+inline constexpr std::size_t kTrackedBlockCount = 2048;
 
 // The start of a buffer. The mount never reads it.
 struct alignas(4096) SharedBufferHeader {
+  // TransferMessage::ready_size, without an ioctl. It is valid once kStart has returned.
+  std::atomic<std::uint64_t> ready_size;
   std::atomic<bool> is_transfer_finished;
   // The mount has unmapped the buffer.
   std::atomic<bool> is_revoked;
   // This host may change the file of the window. The process clears it before kFillWindowIoctl.
   std::atomic<bool> is_window_revoked;
+  // These two are valid with TransferMessage::publishes_blocks. Element n modulo the array's size is
+  // n + 1 once block n of a read is in the buffer. A copy of such a block is right only if
+  // `are_blocks_invalid` is still false when `ready_size` has passed it.
+  std::atomic<bool> are_blocks_invalid;
+  std::array<std::atomic<std::uint16_t>, kTrackedBlockCount> filled_blocks;
 };
 
 inline constexpr std::size_t kMinBufferCapacity = std::size_t{256} << 10;
@@ -49,6 +60,8 @@ enum TransferFlags : std::uint32_t {
   kTransferIsSynchronous = 1 << 1,
   // It runs after the earlier transfers with this flag and descriptor that conflict with it.
   kTransferIsOrdered = 1 << 2,
+  // The process can use SharedBufferHeader::filled_blocks. kStart then does not wait if it may.
+  kTransferAcceptsBlocks = 1 << 3,
 };
 
 enum class TransferState : std::uint32_t {
@@ -76,10 +89,12 @@ struct TransferMessage {
   TransferState state = TransferState::kRunning;
   // The leading bytes that are durable, or that have been read. With kDone it is the result.
   std::uint64_t ready_size = 0;
-  // The end of the piece that holds byte `copied_size`. The mount acts on whole pieces.
-  std::uint32_t piece_end = 0;
+  // The mount acts on whole pieces. The last one may be shorter.
+  std::uint32_t piece_size = 0;
   // Several threads have sent kClaimOffsetIoctl for the open file description.
-  std::uint32_t is_offset_shared = 0;
+  std::uint16_t is_offset_shared = 0;
+  // See SharedBufferHeader::filled_blocks. The host has CPU time to spare for polling them.
+  std::uint16_t publishes_blocks = 0;
 };
 
 inline constexpr std::size_t kWindowCapacity = kMinBufferCapacity;
@@ -101,6 +116,9 @@ inline constexpr unsigned kIoctlType = 0xF5;
 inline constexpr unsigned kProbeIoctl = _IO(kIoctlType, 0xA0);
 inline constexpr unsigned kRegisterBufferIoctl = _IOWR(kIoctlType, 0xA3, BufferRegistration);
 inline constexpr unsigned kTransferIoctl = _IOWR(kIoctlType, 0xA4, TransferMessage);
+// Passes `copied_size` to the transfer of `buffer_id`, without waiting for its event loop. It is a
+// hint: the mount may drop it.
+inline constexpr unsigned kReportCopyIoctl = _IOW(kIoctlType, 0xA6, TransferMessage);
 // Returns 1 if the caller's process made the open file description, no other thread has sent this
 // ioctl for it, and no other process has had it. Otherwise 0. The argument is OffsetClaim.
 inline constexpr unsigned kClaimOffsetIoctl = _IO(kIoctlType, 0xA5);

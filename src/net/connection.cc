@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "base/streaming_copy.h"
+
 namespace stripeflow {
 namespace {
 
@@ -113,7 +115,7 @@ void Connection::Receive() {
   }
 }
 
-Connection::ReadOutcome Connection::ReadSocket(MutableByteView scratch) const {
+Connection::ReadOutcome Connection::ReadSocket(MutableByteView scratch, bool is_bulk) const {
   if (!socket_) return {};
   std::array<iovec, kMaxReceiveBufferCount + 1> buffers;
   std::size_t direct_count = std::min(payload_buffers_.size(), kMaxReceiveBufferCount);
@@ -137,7 +139,7 @@ Connection::ReadOutcome Connection::ReadSocket(MutableByteView scratch) const {
   const Result<std::size_t> received = socket_->Read(std::span(buffers).first(direct_count + 1));
   if (!received.ok()) return {received.status()};
   const std::size_t received_direct_size = std::min(*received, direct_size);
-  if (copies_payloads_) CopyPayload(std::span(private_copy).first(received_direct_size));
+  if (copies_payloads_) CopyPayload(std::span(private_copy).first(received_direct_size), is_bulk);
   return {.direct_size = received_direct_size,
           .payload_crc = checksums_payloads_
                              ? ExtendCrc(frame_.payload_crc, buffers, received_direct_size)
@@ -244,11 +246,15 @@ void Connection::StartFrame(ByteView prefix) {
   std::reverse(payload_buffers_.begin(), payload_buffers_.end());
 }
 
-void Connection::CopyPayload(ByteView source) const {
+void Connection::CopyPayload(ByteView source, bool is_bulk) const {
   for (auto buffer = payload_buffers_.rbegin();
        !source.empty() && buffer != payload_buffers_.rend(); ++buffer) {
     const std::size_t size = std::min(source.size(), buffer->size());
-    std::memcpy(buffer->data(), source.data(), size);
+    if (is_bulk) {
+      CopyStreaming(buffer->data(), source.data(), size, std::memcpy);
+    } else {
+      std::memcpy(buffer->data(), source.data(), size);
+    }
     source = source.subspan(size);
   }
 }

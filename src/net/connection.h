@@ -80,7 +80,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   };
 
   // These two only make the system call, so they may run on another thread while the loop waits.
-  ReadOutcome ReadSocket(MutableByteView scratch) const;
+  // With `is_bulk`, another core will use the payload much later, so it bypasses the cache.
+  ReadOutcome ReadSocket(MutableByteView scratch, bool is_bulk = false) const;
   SendQueue::WriteOutcome WriteSocket() const;
   // These return whether to repeat the system call.
   bool FinishRead(const ReadOutcome& outcome);
@@ -96,7 +97,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Result<std::size_t> GetPrefixSize(ByteView start) const;
   void StartFrame(ByteView prefix);
   // Stores the next bytes of the payload in its buffers, unless it is being discarded.
-  void CopyPayload(ByteView source) const;
+  void CopyPayload(ByteView source, bool is_bulk = false) const;
   void ConsumePayload(std::size_t size);
 
   EventLoop& loop_;

@@ -92,7 +92,6 @@ bool StartAsynchronousTransfer(aiocb& block, bool is_write) {
   if (is_write && !CallerMemory(call.buffers, true).CopyNext({buffer->data(), call.size})) {
     return false;
   }
-  buffer->header->is_transfer_finished = false;
   block.__return_value = 0;
   block.__error_code = EINPROGRESS;
   buffer->request.descriptor = call.descriptor;

@@ -1,12 +1,15 @@
 #include "preload/blocking_transfer.h"
 
 #include <pthread.h>
+#include <sched.h>
 
 #include <algorithm>
 #include <climits>
+#include <utility>
 
 #include "mount_protocol/interrupting_signals.h"
 #include "preload/buffer_table.h"
+#include "preload/early_copier.h"
 #include "preload/signal_guard.h"
 #include "preload/system_calls.h"
 
@@ -20,6 +23,9 @@ constexpr std::size_t kMinReadSize = std::size_t{512} << 10;
 // How long a signal that ends the process can stay blocked.
 constexpr std::chrono::milliseconds kFatalSignalDelay = 100ms;
 constexpr std::chrono::milliseconds kSignalPollInterval = 500ms;
+// A read polls for filled blocks without sleeping until the servers have paused for this long.
+constexpr std::chrono::milliseconds kMaxSpinTime = 3ms;
+constexpr std::chrono::milliseconds kBlockPollInterval = 1ms;
 
 // The bytes transferred or a negated errno value. nullopt: the kernel has to repeat the call.
 using TransferResult = std::optional<ssize_t>;
@@ -35,6 +41,7 @@ class BlockingTransfer {
         memory_(call.buffers, call.is_write),
         message_{
             .flags = flags, .buffer_id = buffer.id, .size = std::min(call.size, kMaxTransferSize)} {
+    if (!call.is_write && call.buffers.size() == 1) message_.flags |= kTransferAcceptsBlocks;
   }
 
   // Copies the first bytes of a write. Returns false for an invalid address.
@@ -58,12 +65,14 @@ class BlockingTransfer {
     std::chrono::nanoseconds wait_time = 0ns;
     while (true) {
       message_.wait_size = GetWaitSize();
-      message_.timeout_ms =
-          (wait_time < kFatalSignalDelay ? kFatalSignalDelay : kSignalPollInterval).count();
+      message_.timeout_ms = GetTimeout(wait_time).count();
       if (SendIoctl(call_.descriptor, kTransferIoctl, &message_) != 0) return -errno;
       if (message_.state == TransferState::kRefused) return std::nullopt;
+      if (message_.publishes_blocks != 0 && !early_copier_) {
+        early_copier_.emplace(buffer_, iovec{call_.buffers[0].iov_base, message_.size});
+      }
       message_.action = TransferAction::kContinue;
-      if (!CopyUntil(GetCopyEnd())) return Cancel(std::nullopt);
+      if (!CopyAvailablePieces(/*is_slow=*/wait_time >= kMaxSpinTime)) return Cancel(std::nullopt);
       if (message_.state == TransferState::kDone) return message_.ready_size;
 
       wait_time = ReadMonotonicClock() - start_time;
@@ -72,29 +81,63 @@ class BlockingTransfer {
     }
   }
 
+  std::chrono::milliseconds GetTimeout(std::chrono::nanoseconds wait_time) const {
+    if (wait_time >= kFatalSignalDelay) return kSignalPollInterval;
+    return early_copier_ ? kBlockPollInterval : kFatalSignalDelay;
+  }
+
   std::size_t GetWaitSize() const {
     if (!call_.is_write) return message_.copied_size + 1;
     if (message_.copied_size == message_.size) return message_.size;
+    if (message_.action == TransferAction::kStart) return 0;
     // Only a full buffer makes a writer wait.
-    const bool is_full = message_.copied_size < message_.piece_end;
-    return is_full ? message_.piece_end - buffer_.capacity : 0;
+    return GetPieceEnd() - std::min(GetPieceEnd(), buffer_.capacity);
   }
 
-  // The mount learns of each piece at once, so that it can start the next.
-  std::size_t GetCopyEnd() const {
-    if (!call_.is_write && message_.state == TransferState::kDone) return message_.ready_size;
-    const std::size_t limit = message_.ready_size + (call_.is_write ? buffer_.capacity : 0);
-    return message_.piece_end <= limit ? message_.piece_end : message_.copied_size;
+  // The end of the piece that holds the next byte.
+  std::size_t GetPieceEnd() const {
+    return std::min((message_.copied_size / message_.piece_size + 1) * message_.piece_size,
+                    message_.size);
+  }
+
+  bool CanCopyPiece() const {
+    const std::size_t limit = buffer_.header->ready_size + (call_.is_write ? buffer_.capacity : 0);
+    return message_.copied_size < message_.size && GetPieceEnd() <= limit;
+  }
+
+  // Returns false for an invalid address.
+  bool CopyAvailablePieces(bool is_slow) {
+    if (message_.state == TransferState::kDone) {
+      return call_.is_write || CopyUntil(message_.ready_size);
+    }
+    const std::chrono::nanoseconds start_time = ReadMonotonicClock();
+    std::chrono::nanoseconds progress_time = start_time;
+    for (auto now = start_time; now - start_time < kFatalSignalDelay; now = ReadMonotonicClock()) {
+      if (CanCopyPiece()) {
+        if (!CopyUntil(GetPieceEnd())) return false;
+        // The mount can start a piece once it has the data, or space for it.
+        const bool is_needed = call_.is_write ? CanCopyPiece() : message_.size > buffer_.capacity;
+        if (is_needed) SendIoctl(call_.descriptor, kReportCopyIoctl, &message_);
+        continue;
+      }
+      if (!early_copier_ || buffer_.header->is_transfer_finished) break;
+      const std::optional<bool> has_copied = early_copier_->CopyFilledBlocks(message_.copied_size);
+      if (!has_copied) return false;
+      if (*has_copied) {
+        progress_time = ReadMonotonicClock();
+      } else if (now - progress_time < kMaxSpinTime && !is_slow) {
+        ::sched_yield();
+      } else {
+        break;
+      }
+    }
+    return true;
   }
 
   bool CopyUntil(std::size_t end) {
-    while (message_.copied_size < end) {
-      const std::size_t index = message_.copied_size % buffer_.capacity;
-      const std::size_t size = std::min(end - message_.copied_size, buffer_.capacity - index);
-      if (!memory_.CopyNext({buffer_.data() + index, size})) return false;
-      message_.copied_size += size;
-    }
-    return true;
+    const std::size_t start = std::exchange(message_.copied_size, std::max(end, message_.copied_size));
+    if (early_copier_) return early_copier_->CopyReadyRange(start, end);
+    return memory_.CopyNext({buffer_.data(), buffer_.capacity}, start, end);
   }
 
   TransferResult Cancel(TransferResult result) {
@@ -107,6 +150,7 @@ class BlockingTransfer {
   SharedBuffer& buffer_;
   SignalGuard& signal_guard_;
   CallerMemory memory_;
+  std::optional<EarlyCopier> early_copier_;
   TransferMessage message_;
 };
 

@@ -5,6 +5,7 @@
 #include <climits>
 #include <cstring>
 
+#include "base/streaming_copy.h"
 #include "preload/next_function.h"
 #include "preload/system_calls.h"
 
@@ -17,6 +18,8 @@ using IovecBatch = std::array<iovec, kBatchSize>;
 // No architecture has smaller pages.
 constexpr std::size_t kMinPageSize = 4096;
 constexpr std::size_t kMaxPartSize = (kBatchSize - 1) * kMinPageSize;
+// A buffer of this size does not stay in the cache of one core.
+constexpr std::size_t kMinStreamingSize = std::size_t{4} << 20;
 
 bool CopyInKernel(std::span<const iovec> caller, const iovec& own, bool is_caller_source) {
   const long number = is_caller_source ? SYS_process_vm_writev : SYS_process_vm_readv;
@@ -60,6 +63,16 @@ std::size_t GetTotalSize(std::span<const iovec> buffers) {
   return size;
 }
 
+bool CallerMemory::CopyNext(std::span<std::byte> ring, std::size_t start, std::size_t end) {
+  while (start < end) {
+    const std::size_t index = start % ring.size();
+    const std::size_t size = std::min(end - start, ring.size() - index);
+    if (!CopyNext(ring.subspan(index, size))) return false;
+    start += size;
+  }
+  return true;
+}
+
 bool CallerMemory::CopyNext(std::span<std::byte> shared) {
   // ThreadSanitizer intercepts memcpy, and cannot see the locks of the shared buffers.
   const auto copy = SF_NEXT(__mempcpy);
@@ -74,7 +87,13 @@ bool CallerMemory::CopyNext(std::span<std::byte> shared) {
     std::byte* const caller = static_cast<std::byte*>(buffer.iov_base) + used_size_;
     const std::size_t size = std::min({buffer.iov_len - used_size_, shared.size(), kMaxPartSize});
     if (!ProbePages(caller, size, is_source_)) return false;
-    copy(is_source_ ? shared.data() : caller, is_source_ ? caller : shared.data(), size);
+    std::byte* const target = is_source_ ? shared.data() : caller;
+    const std::byte* const source = is_source_ ? caller : shared.data();
+    if (buffer.iov_len >= kMinStreamingSize) {
+      CopyStreaming(target, source, size, copy);
+    } else {
+      copy(target, source, size);
+    }
     used_size_ += size;
     shared = shared.subspan(size);
   }

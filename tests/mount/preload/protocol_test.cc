@@ -106,6 +106,8 @@ TEST_F(ShimProtocolTest, ArbitraryMessagesAndChangingMemoryDoNoHarm) {
                               .wait_size = choose_value(),
                               .timeout_ms = static_cast<std::uint32_t>(random() % 4)};
       ASSERT_EQ(GetErrno(::ioctl(file.get(), kTransferIoctl, &message)), 0) << index;
+      message.copied_size = choose_value();
+      ASSERT_EQ(GetErrno(::ioctl(file.get(), kReportCopyIoctl, &message)), 0) << index;
     }
   }
   for (const std::uint64_t buffer_id : buffer_ids) {
