@@ -41,7 +41,9 @@ struct CacheReleaser {
   }
 };
 
-std::size_t RoundUpSize(std::size_t size) { return (size + (size == 0 ? 1 : 0) + kSizeStep - 1) / kSizeStep * kSizeStep; }
+std::size_t RoundUpSize(std::size_t size) {
+  return (size + (size == 0 ? 1 : 0) + kSizeStep - 1) / kSizeStep * kSizeStep;
+}
 
 bool ActivateCache() {
   if (state == CacheState::kReleased) return false;
@@ -74,7 +76,8 @@ void operator delete(void* block, std::size_t size) noexcept {
   if (size > kMaxCachedSize || block == nullptr) return std::free(block);
   size = RoundUpSize(size);
   SizeClass& size_class = size_classes[size / kSizeStep];
-  if (size_class.total_size >= kMaxSizePerClass || (state != CacheState::kActive && !ActivateCache())) {
+  if (size_class.total_size >= kMaxSizePerClass ||
+      (state != CacheState::kActive && !ActivateCache())) {
     return std::free(block);
   }
   size_class = {new (block) FreeBlock{size_class.first}, size_class.total_size + size};

@@ -11,7 +11,6 @@
 #include "client/staging.h"
 #include "client/write_batcher.h"
 #include "client/write_order.h"
-#include "client/write_pacer.h"
 #include "protocol/placement.h"
 
 namespace stripeflow::client {
@@ -45,7 +44,6 @@ struct EngineContext {
   ServerPool servers;
   WriteOrder write_order;
   WriteBatcher write_batcher;
-  WritePacer write_pacer;
   BlockPool blocks;
   StagingLimiter write_staging;
   StagingLimiter read_staging;

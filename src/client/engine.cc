@@ -46,7 +46,6 @@ ClientEngine::ClientEngine(EventLoop& loop, Network& network, MetaClient& meta,
           .servers = client::ServerPool(loop, network, meta, credentials, options, executor),
           .write_order = client::WriteOrder(loop),
           .write_batcher = client::WriteBatcher(loop),
-          .write_pacer = client::WritePacer(loop),
           .blocks = client::BlockPool(loop),
           .write_staging = client::StagingLimiter(loop, GetStagingLimit(options)),
           .read_staging = client::StagingLimiter(loop, GetStagingLimit(options))}),
@@ -74,7 +73,8 @@ Task<Status> ClientEngine::Write(EngineFilePtr file, std::vector<WriteExtent> ex
 }
 
 Task<Result<std::uint64_t>> ClientEngine::Read(EngineFilePtr file, std::vector<ReadExtent> extents,
-                                               TimePoint deadline, BufferAccess access, ReadObserver* observer) {
+                                               TimePoint deadline, BufferAccess access,
+                                               ReadObserver* observer) {
   if (extents.size() == 1) {
     const bool is_filled = co_await read_ahead_->Read(file, extents[0], deadline);
     if (is_filled) co_return extents[0].data.size();

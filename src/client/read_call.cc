@@ -40,7 +40,8 @@ Task<Status> FillShare(ReadSlice& slice, ReadShare& share) {
 // Fills the extents of `read`, which lie below the size of `truncate_revision`.
 class ReadCall {
  public:
-  ReadCall(Call& call, const NormalizedRead& read, Revision truncate_revision, BufferAccess access, ReadObserver* observer)
+  ReadCall(Call& call, const NormalizedRead& read, Revision truncate_revision, BufferAccess access,
+           ReadObserver* observer)
       : call_(call),
         read_(read),
         truncate_revision_(truncate_revision),
@@ -65,7 +66,7 @@ class ReadCall {
                     .is_sequential = is_sequential_,
                     .has_shared_buffers = is_shared_,
                     .has_overlaps = !read_.copies.empty(),
- .observer = observer_};
+                    .observer = observer_};
     slice.shares.reserve(slicer_.shares().size());
     const std::size_t max_flow_size = call_.GetFlowChunkCount() * call_.GetChunkSize();
     std::size_t slice_size = 0;

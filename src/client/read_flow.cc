@@ -72,7 +72,8 @@ class ReadFlow final : public ClientFlow {
   void ReportChunk() {
     if (slice_.observer == nullptr || share_.is_staged() || !chunk_.referrals.empty()) return;
     share_.is_observed = true;
-    for (const ByteView bytes : share_.buffer.GetRange(chunk_offset_, GetChunkEnd() - chunk_offset_)) {
+    for (const ByteView bytes :
+         share_.buffer.GetRange(chunk_offset_, GetChunkEnd() - chunk_offset_)) {
       slice_.observer->RecordFilled(bytes);
     }
   }

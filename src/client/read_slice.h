@@ -45,7 +45,7 @@ struct ReadSlice {
   Revision truncate_revision = 0;
   bool is_sequential = false;  // See ReadRequest.
   bool has_shared_buffers = false;
-  bool has_overlaps = false;  // Some bytes belong in several buffers.
+  bool has_overlaps = false;         // Some bytes belong in several buffers.
   ReadObserver* observer = nullptr;  // Optional.
   StagingArea staging{call.engine().blocks};
   std::vector<ReadShare> shares;

@@ -83,10 +83,6 @@ class WriteCall {
       last_share = &slice.shares.back();
       slice.shares.back().logs_write_time = !call_.has_parity();
     });
-    std::optional<WritePacer::Entry> pacer_entry;
-    if (WritePacer::IsPaced(slice.shares.size(), slice.size)) {
-      co_await pacer_entry.emplace(call_.engine().write_pacer).WaitForBatch();
-    }
     std::optional<WriteBatcher::Entry> batch_entry;
     if (call_.has_parity() && slice.size == total_size_ && !gate_ && WriteBatcher::IsSmall(slice)) {
       batch_entry.emplace(call_.engine().write_batcher, slice);

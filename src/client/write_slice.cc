@@ -23,7 +23,8 @@ void SealStreaming(PendingFragment& fragment, MutableByteView parity) {
   std::uint32_t crc = 0;
   ZipScattered(fragment.buffers, fragment.staging, [&](ByteView source, MutableByteView target) {
     for (std::size_t offset = 0; offset < source.size(); offset += storage.size()) {
-      const std::span copy = std::span(storage).first(std::min(storage.size(), source.size() - offset));
+      const std::span copy =
+          std::span(storage).first(std::min(storage.size(), source.size() - offset));
       std::memcpy(copy.data(), &source[offset], copy.size());
       CopyStreaming(&target[offset], copy.data(), copy.size(), std::memcpy);
       crc = ComputeCrc32c(copy, crc);
@@ -39,7 +40,8 @@ void SealStreaming(PendingFragment& fragment, MutableByteView parity) {
 void SealGroup(PendingGroup& group, bool is_streamed) {
   for (PendingFragment* fragment : group.fragments) {
     if (is_streamed && group.fragments.size() > 1) {
-      group.parity.resize(std::max<std::size_t>(group.parity.size(), fragment->member.fragment.GetSize()));
+      group.parity.resize(
+          std::max<std::size_t>(group.parity.size(), fragment->member.fragment.GetSize()));
       SealStreaming(*fragment, group.parity);
     } else {
       fragment->Seal();

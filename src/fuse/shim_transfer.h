@@ -17,7 +17,8 @@ namespace stripeflow::mount {
 inline constexpr int kRefusedError = ENOLCK;
 
 // Returns the size of the pieces that a transfer of `size` bytes is divided into: whole stripes if
-// possible. One that fits into its buffer is divided only if `overlaps_copy`, which needs idle CPUs.
+// possible. One that fits into its buffer is divided only if `overlaps_copy`, which needs idle
+// CPUs.
 std::size_t ChoosePieceSize(std::size_t size, std::size_t buffer_capacity, std::size_t stripe_width,
                             bool overlaps_copy);
 

@@ -30,8 +30,8 @@ struct alignas(4096) SharedBufferHeader {
   std::atomic<bool> is_revoked;
   // This host may change the file of the window. The process clears it before kFillWindowIoctl.
   std::atomic<bool> is_window_revoked;
-  // These two are valid with TransferMessage::publishes_blocks. Element n modulo the array's size is
-  // n + 1 once block n of a read is in the buffer. A copy of such a block is right only if
+  // These two are valid with TransferMessage::publishes_blocks. Element n modulo the array's size
+  // is n + 1 once block n of a read is in the buffer. A copy of such a block is right only if
   // `are_blocks_invalid` is still false when `ready_size` has passed it.
   std::atomic<bool> are_blocks_invalid;
   std::array<std::atomic<std::uint16_t>, kTrackedBlockCount> filled_blocks;

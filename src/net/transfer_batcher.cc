@@ -46,7 +46,8 @@ void TransferBatcher::ReadBatch() {
   std::vector<Connection::ReadOutcome> outcomes(batch.size());
   const auto read_socket = [&](std::size_t index) {
     outcomes[index] = batch[index]->ReadSocket(
-        std::span(scratch_).subspan(index * kScratchSizePerReader, kScratchSizePerReader), /*is_bulk=*/true);
+        std::span(scratch_).subspan(index * kScratchSizePerReader, kScratchSizePerReader),
+        /*is_bulk=*/true);
   };
   // Reading a few headers takes less time than waking a thread.
   if (std::ranges::any_of(batch, &Connection::is_in_frame)) {

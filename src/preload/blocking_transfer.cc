@@ -135,7 +135,8 @@ class BlockingTransfer {
   }
 
   bool CopyUntil(std::size_t end) {
-    const std::size_t start = std::exchange(message_.copied_size, std::max(end, message_.copied_size));
+    const std::size_t start =
+        std::exchange(message_.copied_size, std::max(end, message_.copied_size));
     if (early_copier_) return early_copier_->CopyReadyRange(start, end);
     return memory_.CopyNext({buffer_.data(), buffer_.capacity}, start, end);
   }

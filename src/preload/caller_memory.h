@@ -29,7 +29,7 @@ class CallerMemory {
 
  private:
   std::span<const iovec> buffers_;  // Those that are not finished.
-  std::size_t used_size_;  // Of the first.
+  std::size_t used_size_;           // Of the first.
   bool is_source_;
 };
 

@@ -255,10 +255,13 @@ INSTANTIATE_TEST_SUITE_P(Interfaces, AppendTest,
                          FormatParameters);
 
 INSTANTIATE_TEST_SUITE_P(Interfaces, FileOffsetAppendTest,
-                         ::testing::Combine(::testing::Values(IoInterface::kSynchronous, IoInterface::kIoUring), ::testing::Bool()),
+                         ::testing::Combine(::testing::Values(IoInterface::kSynchronous,
+                                                              IoInterface::kIoUring),
+                                            ::testing::Bool()),
                          FormatParameters);
 INSTANTIATE_TEST_SUITE_P(Interfaces, StreamAppendTest,
-                         ::testing::Combine(::testing::Values(IoInterface::kSynchronous), ::testing::Bool()),
+                         ::testing::Combine(::testing::Values(IoInterface::kSynchronous),
+                                            ::testing::Bool()),
                          FormatParameters);
 
 class AppendOffsetTest : public MountFixture {
