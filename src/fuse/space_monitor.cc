@@ -1,5 +1,7 @@
 #include "fuse/space_monitor.h"
 
+#include <algorithm>
+
 namespace stripeflow::mount {
 namespace {
 
@@ -10,7 +12,7 @@ constexpr Duration kMaxWaitTime = 500ms;
 }  // namespace
 
 SpaceMonitor::SpaceMonitor(ClusterLink& link, Network& network, const Credentials& credentials)
-    : link_(link), channels_(link.loop(), network, credentials), survey_ended_(link.loop()) {}
+    : link_(link), channels_(link.loop(), network, credentials), survey_changed_(link.loop()) {}
 
 Task<SpaceStatus> SpaceMonitor::GetSpace() {
   const TimePoint now = link_.loop().Now();
@@ -18,7 +20,12 @@ Task<SpaceStatus> SpaceMonitor::GetSpace() {
     survey_start_time_ = now;
     tasks_.Spawn(SurveyServers());
   }
-  if (is_surveying_) co_await survey_ended_.WaitUntil(survey_start_time_ + kMaxWaitTime);
+  // Without earlier figures, the file system would appear to have no space.
+  while (is_surveying_ && spaces_.empty()) co_await survey_changed_.Wait();
+  if (is_surveying_) {
+    co_await survey_changed_.WaitUntil(std::max(survey_start_time_, first_answer_time_) +
+                                       kMaxWaitTime);
+  }
   std::vector<SpaceStatus> spaces;
   spaces.reserve(spaces_.size());
   for (const auto& [id, space] : spaces_) spaces.push_back(space);
@@ -40,7 +47,7 @@ Task<> SpaceMonitor::SurveyServers() {
   }
   co_await metadata_query;
   is_surveying_ = false;
-  survey_ended_.NotifyAll();
+  survey_changed_.NotifyAll();
 }
 
 Task<> SpaceMonitor::QueryMetadataSpace() {
@@ -54,7 +61,12 @@ Task<> SpaceMonitor::QueryServer(const ServerInfo& server) {
   const StatusRequest request;
   const Result<ServerStatus> status =
       co_await channels_.GetChannel(server)->Call(request, survey_start_time_ + kSurveyTimeout);
-  if (status.ok()) spaces_[server.id] = status->space;
+  if (!status.ok()) co_return;
+  if (spaces_.empty()) {
+    first_answer_time_ = link_.loop().Now();
+    survey_changed_.NotifyAll();
+  }
+  spaces_[server.id] = status->space;
 }
 
 }  // namespace stripeflow::mount

@@ -30,8 +30,9 @@ class SpaceMonitor {
   std::map<ServerId, SpaceStatus> spaces_;
   MetadataSpace metadata_space_;
   TimePoint survey_start_time_ = TimePoint::min();
+  TimePoint first_answer_time_ = TimePoint::min();
   bool is_surveying_ = false;
-  Condition survey_ended_;
+  Condition survey_changed_;
   TaskScope tasks_;
 };
 

@@ -1,4 +1,5 @@
 #include <sys/file.h>
+#include <sys/statvfs.h>
 #include <sys/time.h>
 #include <sys/wait.h>
 
@@ -206,6 +207,18 @@ TEST_F(FaultTest, DataCallsNeedNoMetadataService) {
   WriteAt(file, kWideSize, text_);
   EXPECT_TRUE(ReadAt(file, kWideSize, kWideSize) == text_);
   cluster().Resume(Meta(0));
+}
+
+TEST_F(FaultTest, TheFirstStatfsWaitsForFigures) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  for (std::uint32_t id = 0; id < 3; ++id) cluster().Pause(Server(id));
+  struct statvfs status {};
+  auto error =
+      std::async(std::launch::async, [&] { return GetErrno(::fstatvfs(file.get(), &status)); });
+  EXPECT_EQ(error.wait_for(1s), std::future_status::timeout);
+  for (std::uint32_t id = 0; id < 3; ++id) cluster().Resume(Server(id));
+  EXPECT_EQ(error.get(), 0);
+  EXPECT_GT(status.f_bavail, 0);
 }
 
 class TimeoutTest : public FaultTest {
