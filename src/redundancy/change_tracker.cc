@@ -51,6 +51,13 @@ void ChangeTracker::NoteResentGroup(FileId file, const FragmentKey& member) {
   if (queue_.IsQueued(key)) queue_.Postpone(key, context_.loop.Now() + delay);
 }
 
+bool ChangeTracker::IsRecentlyResent(FileId file, const ParityGroup& group) const {
+  const Fragment& member = group.members.front().fragment;
+  return member.holder_hint == kNoServer &&
+         queue_.IsQueued(
+             {file, JobKind::kReconcile, member.GetKey().offset / GetRegionSize(context_)});
+}
+
 void ChangeTracker::NoteTruncate(FileId file) {
   AddJob({file, JobKind::kPurge}, {context_.loop.Now()}, 0s);
 }

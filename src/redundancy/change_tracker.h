@@ -19,6 +19,8 @@ class ChangeTracker {
 
   void NoteFragment(FileId file, const FragmentKey& key);
   void NoteResentGroup(FileId file, const FragmentKey& member);
+  // Whether `group` was resent, and the pass for that is still to come.
+  bool IsRecentlyResent(FileId file, const ParityGroup& group) const;
   void NoteTruncate(FileId file);
   // Reconciles all of `file`, even without overlaps, in passes that begin after `change_time`.
   void RequestReconciliation(FileId file, TimePoint change_time);

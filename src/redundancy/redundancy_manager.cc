@@ -36,7 +36,9 @@ struct RedundancyManager::Components {
   PassService pass_service{context, catch_up, recovery, [this](FileId file, Extent offsets) {
                              tracker.queue().NoteFreed(file, offsets);
                            }};
-  PurgeService purge_service{context, pass_service};
+  PurgeService purge_service{context, pass_service, [this](FileId file, const ParityGroup& group) {
+                               return tracker.IsRecentlyResent(file, group);
+                             }};
   PassWorker pass_worker{context};
   DigestService digests{context, catch_up};
   ProtectionCheck protection_check{context};

@@ -98,8 +98,9 @@ Task<Status> PurgeTruncated(RedundancyContext& context, const Layout& layout,
   co_return co_await purge.Run();
 }
 
-PurgeService::PurgeService(RedundancyContext& context, PassService& passes)
-    : context_(context), passes_(passes) {
+PurgeService::PurgeService(RedundancyContext& context, PassService& passes,
+                           ResentPredicate is_recently_resent)
+    : context_(context), passes_(passes), is_recently_resent_(std::move(is_recently_resent)) {
   context.HandleCalls(*this, &PurgeService::HandlePurgeGroups);
   context.HandleCalls(*this, &PurgeService::HandlePurgeFragments);
 }
@@ -136,7 +137,8 @@ Task<Status> PurgeService::PurgeGroupPage(const PassToken& token, const FileStat
       if (IsTruncated(state, key)) dead_keys.push_back(key);
     }
     if (dead_keys.size() == stored.group.members.size()) {
-      freeing.groups.push_back(stored.group.id);
+      // A pass frees a pinned fragment before the version floor only if it sees this group.
+      if (!is_recently_resent_(token.file, stored.group)) freeing.groups.push_back(stored.group.id);
     } else {
       reply.kept_keys.insert(reply.kept_keys.end(), dead_keys.begin(), dead_keys.end());
     }

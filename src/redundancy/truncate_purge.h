@@ -15,7 +15,11 @@ Task<Status> PurgeTruncated(RedundancyContext& context, const Layout& layout,
 // Each server's side, as a holder and as a home.
 class PurgeService {
  public:
-  PurgeService(RedundancyContext& context, PassService& passes);
+  // Whether a writer has sent the group again so recently that its members may still be pinned. A
+  // pass is then scheduled for it.
+  using ResentPredicate = Function<bool(FileId, const ParityGroup&)>;
+
+  PurgeService(RedundancyContext& context, PassService& passes, ResentPredicate is_recently_resent);
 
  private:
   Task<Result<PurgeGroupsReply>> HandlePurgeGroups(PurgeGroupsRequest request);
@@ -28,6 +32,7 @@ class PurgeService {
 
   RedundancyContext& context_;
   PassService& passes_;
+  ResentPredicate is_recently_resent_;
 };
 
 }  // namespace stripeflow

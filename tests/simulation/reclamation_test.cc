@@ -208,5 +208,24 @@ TEST_F(ReclamationTest, FragmentThatReturnsAfterItWasFreedIsFreedAgain) {
   EXPECT_EQ(ListHomeFragments().size(), 1);
 }
 
+TEST(PinnedWriteTest, TruncateFreesTheFragmentsOfAWriteThatPinnedThem) {
+  Scenario scenario(
+      {.version_lifetime = 600min, .has_failover = false, .engine = {.avoids_stragglers = false}});
+  TrackedFile& file = scenario.CreateFile();
+  scenario.Write(file, kRange);
+  ServerNode& mate_home = scenario.GetHome(file, kStripeSize);
+  scenario.fabric().Partition("client0", mate_home.host());
+  const auto write = scenario.Start(scenario.client().Write(file, {{0, 2 * kStripeSize}}, 10min));
+  scenario.RunFor(1s);
+  // Freeing the slow write's first unit raises the fence that refuses its group.
+  scenario.Write(file, kUnit, 1);
+  scenario.RunFor(30s);
+  scenario.fabric().HealAll();
+  SF_EXPECT_OK(scenario.Wait(write));
+  SF_EXPECT_OK(scenario.Run(scenario.client().Truncate(file, 0, kLongTimeout)));
+  scenario.RunFor(1min);
+  EXPECT_EQ(MeasureSpaceUsage(scenario), SpaceUsage());
+}
+
 }  // namespace
 }  // namespace stripeflow::simulation
