@@ -94,7 +94,7 @@ run_restart() {
     record_result "restart: $pattern, $1, $2 readers" "$write_result" \
       "$(run_phase read : --pattern "$pattern" --transfer-size $((server_count * 64))KiB --processes "$2")"
   }
-  create_capped_disks "$server_count" $((call_count * 270 + 400))
+  create_capped_disks "$server_count" $((call_count * 290 + 400))
   for pattern in file-per-process shared; do
     is_selected "restart: $pattern" || continue
     for ((repeat = 0; repeat < ${REPEAT_COUNT:-3}; repeat++)); do
