@@ -115,11 +115,11 @@ count_rebuilt_bytes() { get_status | jq '.servers[0].rebuilt_bytes // 0'; }
 list_rebuild_messages() { grep --no-filename --only-matching "the rebuild of shard=0 $1.*" "$cluster_directory"/logs/server-*.log; }
 wait_for_rebuild_message() { until list_rebuild_messages "$1"; do sleep 0.1; done; }
 
-# Writes a checkpoint, and kills a server whose rebuild starts at once. With `checkpoint`, a second
+# Writes a checkpoint, and kills a server whose rebuild starts after 2 s. With `checkpoint`, a second
 # one is written meanwhile; `healthy` writes it without a fault. The first one is then verified.
 # Arguments: LABEL idle|checkpoint|healthy BENCH_OPTION...
 measure_rebuild() {
-  local label="$prefix $1" mode=$2 cluster_options=(--rebuild-delay 0s) repeat write_result results message
+  local label="$prefix $1" mode=$2 cluster_options=(--rebuild-delay 2s) repeat write_result results message
   is_selected "$label" || return 0
   for ((repeat = 0; repeat < ${REPEAT_COUNT:-3}; repeat++)); do
     results=()

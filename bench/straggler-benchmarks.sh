@@ -105,7 +105,7 @@ measure_stragglers() {
   local rate=${STRAGGLER_MIB_PER_S:-$3} profile prefix
   local workload=(--processes "$2" --transfer-size 4MiB --total-size "$(($1 * rate * STRAGGLER_SECONDS))MiB")
   finish_phase() { remove_faults; }
-  create_capped_disks "$1" $((rate * STRAGGLER_SECONDS * 4 / 3 + 320))
+  create_capped_disks "$1" $((rate * STRAGGLER_SECONDS * 3 / 2 + 320))
   for profile in "${PROFILES[@]}"; do
     cap_disks "$profile" "$rate"
     prefix="stragglers: $1 $profile"
