@@ -74,7 +74,7 @@ run_overload() {
 }
 
 run_scale_model() {
-  create_capped_disks 64 832
+  create_capped_disks 64 864
   cap_disks flash 25
   for redundancy in "${REDUNDANCIES[@]}"; do
     local cluster_options=(--redundancy "$redundancy")
@@ -132,9 +132,9 @@ run_outage() {
 
 # Keeps two checkpoints while the third is written, which fills 80% of the capacity.
 run_steady_state() {
-  local cluster_options=(--capacity 1GiB) round write_result reader_pid
+  local cluster_options=(--capacity 1280MiB) round write_result reader_pid
   local workload=(--processes 256 --transfer-size 4MiB --total-size 4GiB)
-  create_capped_disks 16 1280
+  create_capped_disks 16 1536
   cap_disks flash 100
   create_cluster
   "$stripeflow" bench --phase write --name round-0 "${workload[@]}" >/dev/null

@@ -33,5 +33,5 @@ The view has no capacities, so the fraction assumes equal disks. With unequal on
 
 ## Growth
 
-`CAPACITY_MIB=256 bench/measure-growth OUT 4` fills a cluster to 77%, doubles it, and writes until `ENOSPC`. That came at 97%,
-as it did with 8 servers before the reserve applied to them. Release 0.2.0 stopped at 61%.
+`CAPACITY_MIB=256 bench/measure-growth OUT 4` fills a cluster to 77%, doubles it, and writes until `ENOSPC`. That came at 97%.
+From 8 servers with `--rebuild-reserve on`, it came at 95% of the reported capacity, which is 86% with the reserve. Release 0.2.0 stopped at 61%.
