@@ -15,6 +15,7 @@ HealthMonitor::HealthMonitor(EventLoop& loop, Network& network, Store& store,
       store_(store),
       options_(std::move(options)),
       timeout_(view.settings.GetLeaseDuration()),
+      crawl_timeout_(timeout_ * 3 / 4),
       peer_loads_(loop, network, options_.cluster_key, options_.server_id, view),
       writes_(loop, view.settings.chunk_size, peer_loads_.MakeSource(&PingReply::write_load)),
       reads_(loop, view.settings.chunk_size, peer_loads_.MakeSource(&PingReply::read_load)) {
@@ -25,7 +26,7 @@ Health HealthMonitor::GetHealth() const {
   const bool is_hung = std::max(write_stall_count_, read_stall_count_) >= kSampleCountPerTimeout;
   if (is_hung) return Health::kDiskHung;
   if (loop_.Now() < unreachable_end_time_) return Health::kUnreachable;
-  if (crawl_time_ >= timeout_) return Health::kCrawling;
+  if (crawl_time_ >= crawl_timeout_) return Health::kCrawling;
   return writes_.stragglers.IsSlow() || reads_.stragglers.IsSlow() ? Health::kSlow : Health::kGood;
 }
 
@@ -57,8 +58,15 @@ Duration HealthMonitor::GetLocationLatency() const {
 
 bool HealthMonitor::IsBottleneck(Duration lateness) {
   if (lateness > 2 * kMinBottleneckLatency && options_.is_returning()) return true;
-  const bool is_write_slow = writes_.stragglers.IsSlow();
-  if (!is_write_slow && !reads_.stragglers.IsSlow()) return false;
+  // A starved process serves so few flows that its slow state can expire between two of them.
+  const auto is_slow = [this](const FlowHealth& flows) {
+    return flows.stragglers.IsSlow() ||
+           (crawl_time_ > Duration() && flows.load.GetLoad().delay > timeout_ / 2);
+  };
+  // Location records follow a bypass, however long ago that was.
+  const bool is_write_slow =
+      is_slow(writes_) || pending_location_count_ > 0 || GetLocationLatency() > Duration();
+  if (!is_write_slow && !is_slow(reads_)) return false;
   const Duration latency = lateness + (is_write_slow ? GetLocationLatency() : Duration());
   const std::optional<Load> peers =
       peer_loads_.MakeSource(is_write_slow ? &PingReply::write_load : &PingReply::read_load)();
@@ -67,14 +75,16 @@ bool HealthMonitor::IsBottleneck(Duration lateness) {
 
 Task<> HealthMonitor::Run() {
   const Duration interval = timeout_ / kSampleCountPerTimeout;
-  while (true) {
+  for (Duration recent_lateness{};;) {
     const TimePoint due_time = loop_.Now() + interval;
     co_await SleepUntil(loop_, due_time);
     const Duration lateness = loop_.Now() - due_time;
     // A starved process takes few samples, but one pause must not be enough.
     const Duration weight = interval + std::min(lateness, 4 * interval);
-    crawl_time_ = std::clamp(crawl_time_ + (IsBottleneck(lateness) ? weight : -weight),
-                             Duration::zero(), timeout_);
+    // Its timers fire at random points of its time slices, so one that is on time proves little.
+    recent_lateness = std::max(lateness, recent_lateness / 2);
+    crawl_time_ = std::clamp(crawl_time_ + (IsBottleneck(recent_lateness) ? weight : -interval),
+                             Duration::zero(), crawl_timeout_);
     SampleDisk();
     options_.on_sample();
   }

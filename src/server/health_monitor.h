@@ -39,7 +39,7 @@ class HealthMonitor {
     Callback on_sample;
   };
 
-  // A condition must last for the lease duration to make the server unfit.
+  // A condition must last for about the lease duration to make the server unfit.
   HealthMonitor(EventLoop& loop, Network& network, Store& store, const ClusterView& view,
                 Options options);
 
@@ -67,6 +67,8 @@ class HealthMonitor {
   Store& store_;
   Options options_;
   const Duration timeout_;
+  // Shorter, because finding that the server is slow has already taken seconds.
+  const Duration crawl_timeout_;
   PeerLoadSampler peer_loads_;
   FlowHealth writes_;
   FlowHealth reads_;

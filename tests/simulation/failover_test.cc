@@ -122,6 +122,26 @@ TEST_F(FailoverTest, CrawlingServerGivesUpItsShardUntilTheJobHasEnded) {
   ExpectAllCallsSucceed();
 }
 
+TEST_F(FailoverTest, ServerThatIsStarvedOfCpuGivesUpItsShardSoonAfterALease) {
+  config_.lease_duration = 10s;
+  config_.drive.bytes_per_second = 512 * kKiB;
+  config_.store.capacity = 128 * kMiB;
+  Start(kNeverRebuilds);
+  std::vector<std::shared_ptr<std::optional<Status>>> writes;
+  for (std::uint64_t index = 1; index <= 16; ++index) {
+    writes.push_back(scenario_->Start(
+        scenario_->client().Write(*file_, {{index * kFileSize, kFileSize}}, kLongTimeout)));
+  }
+  scenario_->RunFor(1s);
+  GetServer(1).SetSchedulingDelay(200ms);
+  const Duration delay = scenario_->MeasureTime([&] {
+    scenario_->RunUntil([&] { return GetServer(1).GetStatus().state == ServerState::kWithdrawn; },
+                        1min, "expected a withdrawal");
+  });
+  EXPECT_LT(delay / 1ms, (config_.lease_duration + 5s) / 1ms);
+  for (const auto& write : writes) SF_EXPECT_OK(scenario_->Wait(write));
+}
+
 class CrawlingServerTest : public FailoverTest {
  protected:
   // Slows the disk of server 1 down, and writes until `is_done`.
