@@ -213,14 +213,10 @@ bool ShimTransfer::CanStartPiece(std::uint64_t end) const {
 }
 
 Task<Result<std::uint64_t>> ShimTransfer::WritePiece(const TransferPath& path, Extent piece) {
-  // The size grows once, when the data of all pieces is durable (I7). Their parity may follow.
+  // The size grows once, when all pieces are durable (I7).
   SizeMarkGate gate;
-  const bool is_local = path.shard == &shard_;
   if (piece.end() < extent_.size) {
-    gate = [this, is_local, size = piece.size] {
-      if (is_local) AddDurableSize(size);
-      return SkipSizeMark();
-    };
+    gate = SkipSizeMark;
   } else if (piece.offset != 0) {
     gate = [this, piece] { return WaitForEarlierPieces(piece.offset); };
   }
@@ -240,13 +236,7 @@ Task<Result<std::uint64_t>> ShimTransfer::WritePiece(const TransferPath& path, E
   };
   Task<Status> task = path.shard->remote_tasks().Run<Status>(shard_.loop(), std::move(write));
   SF_CO_RETURN_IF_ERROR(co_await task);
-  if (!is_local) AddDurableSize(piece.size);
   co_return piece.size;
-}
-
-void ShimTransfer::AddDurableSize(std::uint64_t size) {
-  durable_size_ += size;
-  changed_.NotifyAll();
 }
 
 Task<Result<std::uint64_t>> ShimTransfer::ReadPiece(const TransferPath& path, Extent piece) {
@@ -264,7 +254,7 @@ Task<Result<std::uint64_t>> ShimTransfer::ReadPiece(const TransferPath& path, Ex
 }
 
 Task<bool> ShimTransfer::WaitForEarlierPieces(std::uint64_t start) {
-  while (!status_ && durable_size_ < start) co_await changed_.Wait();
+  while (!status_ && ready_size_ < start) co_await changed_.Wait();
   co_return !status_;
 }
 

@@ -59,7 +59,6 @@ class ShimTransfer {
   bool CanStartPiece(std::uint64_t end) const;
   Task<Result<std::uint64_t>> WritePiece(const TransferPath& path, Extent piece);
   Task<Result<std::uint64_t>> ReadPiece(const TransferPath& path, Extent piece);
-  void AddDurableSize(std::uint64_t size);
   Task<bool> WaitForEarlierPieces(std::uint64_t start);
   void FinishPiece(Extent piece, const Result<std::uint64_t>& size);
   void End(Status status);
@@ -80,7 +79,6 @@ class ShimTransfer {
   const std::shared_ptr<std::atomic<bool>> is_awaited_ = std::make_shared<std::atomic<bool>>();
   std::uint64_t copied_size_ = 0;
   std::uint64_t ready_size_ = 0;
-  std::uint64_t durable_size_ = 0;  // Of the pieces whose data is durable.
   // The results of the pieces that have finished before an earlier one, by their start.
   std::map<std::uint64_t, std::uint64_t> finished_sizes_;
   std::size_t running_piece_count_ = 0;
