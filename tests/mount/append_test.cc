@@ -48,11 +48,8 @@ class AppendTest : public MountFixture,
   }
   static long Append(const FileDescriptor& file, std::string_view text, off_t offset = 0,
                      int flags = RWF_APPEND) {
-    long result = Write(file, offset, text, flags);
-    for (int attempt = 0; attempt < 1000 && result == -ESTALE && MayNeedRetry(); ++attempt) {
-      result = Write(file, offset, text, flags);
-    }
-    return result;
+    const long result = Write(file, offset, text, flags);
+    return result == -ESTALE && MayNeedRetry() ? Write(file, offset, text, flags) : result;
   }
   // While the result is open, the first mount does not inflate the inode.
   FileDescriptor OpenForAppending() const {
@@ -67,7 +64,13 @@ TEST_P(AppendTest, TheAppendFlagNeverOverwritesTheDataOfAnotherMount) {
   const FileDescriptor second = OpenFile(GetSecondPath("file"));
   const auto append_all = [](const FileDescriptor* file, std::string_view text) {
     for (int index = 0; index < kAppendCount; ++index) {
-      EXPECT_EQ(Append(*file, text), 1);
+      long result = Append(*file, text);
+      // A retry fails again only if the other mount has appended since the last attempt.
+      for (int attempt = 0; attempt < kAppendCount && result == -ESTALE && MayNeedRetry();
+           ++attempt) {
+        result = Write(*file, 0, text, RWF_APPEND);
+      }
+      EXPECT_EQ(result, 1);
     }
   };
   std::jthread thread(append_all, &first, "a");
