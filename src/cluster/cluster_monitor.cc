@@ -2,9 +2,15 @@
 
 #include <algorithm>
 
+#include "base/async.h"
 #include "net/tcp_network.h"
 
 namespace stripeflow {
+namespace {
+
+constexpr Duration kRetryInterval = 100ms;
+
+}  // namespace
 
 std::string_view ServerSnapshot::GetState() const {
   if (!status.ok()) return "unreachable";
@@ -77,7 +83,14 @@ ClusterSnapshot ClusterMonitor::TakeSnapshot(Duration timeout) {
 
 Status ClusterMonitor::ProbeMeta(const std::string& address, Duration timeout) {
   Channel channel(*loop_, *network_, credentials_, address);
-  return loop_->RunTask(channel.Call(GetClusterViewRequest(), loop_->Now() + timeout)).status();
+  const TimePoint deadline = loop_->Now() + timeout;
+  while (true) {
+    Status status = loop_->RunTask(channel.Call(GetClusterViewRequest(), deadline)).status();
+    if (status.code() != kMetaUnavailableError || loop_->Now() + 2 * kRetryInterval > deadline) {
+      return status;
+    }
+    loop_->RunTask(SleepFor(*loop_, kRetryInterval));
+  }
 }
 
 Task<ServerSnapshot> ClusterMonitor::QueryServer(ServerInfo info, TimePoint deadline) {

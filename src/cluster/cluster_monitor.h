@@ -50,7 +50,8 @@ class ClusterMonitor {
 
   // Fetches the view and then every server's status, waiting up to `timeout` for each step.
   ClusterSnapshot TakeSnapshot(Duration timeout);
-  // Asks only the metadata service at `address` for the view.
+  // Asks only the metadata service at `address` for the view. Retries until `timeout` while the
+  // service cannot use etcd, as after an election.
   Status ProbeMeta(const std::string& address, Duration timeout);
 
   // Sends any request of protocol/meta_messages.h.
