@@ -57,6 +57,10 @@ run_model_calls() {
     measure_interfaces "model_calls: $profile strided 47008" --processes 256 --total-size 2GiB \
       --pattern strided --transfer-size 47008
   done
+  create_capped_disks 8 700
+  cap_disks flash 100
+  measure_interfaces "model_calls: flash strided 47008 on 8 disks" --processes 64 --total-size 1100MiB \
+    --pattern strided --transfer-size 47008
 }
 
 run_interfaces() {

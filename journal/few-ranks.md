@@ -23,7 +23,7 @@ about 1,500 at 16 MiB).
 Neither handshake can go: the first assigns the version ([inline-writes.md](inline-writes.md)), and the
 second posts the buffer (I1), which a client may not hold while it waits for other servers (I3). **With
 16 MiB or less in flight at 2 ms, the disks therefore stay partly idle.** Larger or asynchronous calls
-avoid that.
+avoid that. Part of the second handshake was [later overlapped](parity-handshake.md).
 
 ## Connecting during the create
 

@@ -24,7 +24,7 @@ takes at most 5.1 ms.
 | Holders form groups from the copies of one commit | It works across hosts, but every byte is sent twice. Not built. |
 | **Share parity and size marks once the data is acknowledged** | Chosen. No write waits for another's server. |
 | Also share the data flows of one server | Not built. Frames of one loop iteration already share a system call. |
-| Request the parity's buffer while the data is committed | It saves one of four round trips, but holds a buffer while waiting for other servers (I3). Not built. |
+| Request the parity's buffer while the data is committed | It saves one of four round trips, but holds a buffer while waiting for other servers (I3). See [parity-handshake.md](parity-handshake.md). |
 
 A batch starts when as many writes wait as are still sending, or after the time that the first one's data took.
 Members are sorted by size, because parity is as large as the largest. Groups have at most 16 members, and only
@@ -55,6 +55,62 @@ Eight disks of 100 MiB/s, strided, through `run`; a busy machine, single runs.
 
 The file's event loop was then saturated, at about 150 µs for each write. Its profile is flat: a third in the
 kernel, a fifth in `malloc`.
+
+## Several event loops
+
+On a quiet host, that one loop made 256 processes 31% slower than under 0.2.0: it serves about 8,000 writes a second. Each further
+loop is an engine of its own, with smaller batches and so more parity.
+
+| Option | Verdict |
+|---|---|
+| A loop for each descriptor, as for large writes | The 8-loop column below. |
+| A further loop for every 16 or 32 writes in flight | Not built. On separate machines 50 writes wait for the network while their loop is idle, and would lose half their batch. |
+| Data on many loops, and one batch across them | Not built. Fragments and cancellation would cross threads, to save 4 to 5% of the device's bytes. |
+| **As many loops as keep each below 85% utilization** | Chosen. It is sampled every 20 ms. The file's own loop answers every write, so it transfers data only alone or as the last. |
+
+Strided writes through `run` on flash disks of 100 MiB/s; quiet 32-core host, single runs of 3 s. Cells are MiB/s, and in parentheses the
+bytes that the block devices wrote for each user byte.
+
+| Loops | 1 | 2 | 3 | 4 | 5 | 8 | By utilization (limit 70%) |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 64 processes, 8 disks | 330 (1.65) | 409 (1.72) | 408 (1.74) | 405 (1.80) | | 410 (1.90) | 408, 430 (1.74) |
+| 256 processes, 16 disks | | | 749 (1.53) | | 749 (1.57) | 575 (1.76) | 685 (1.63) |
+
+Fewer loops did as well or better, so the limit became 85%.
+
+## The roofline was wrong
+
+The table at the top counts the store's bytes, 1.2 to 1.3 for each user byte. The device sees 1.74: a commit to space that was never
+written also commits ext4's journal, about 27 KiB and 1 ms in all, and each disk commits 940 times a second. So the disks are at 710 of
+800 MiB/s. 560 MiB/s would leave room for 470 commits a second on each disk. A write waits for two commits in turn, each on several servers,
+which makes about 5.8 ms where 64 processes need 5.1. **On new space the limit is about 490 MiB/s, or 61%,** unless a write needs only one commit.
+That would take parity of unacknowledged data (promise 5) and a size mark that precedes its data (I7).
+
+| Trial, 64 processes and 8 disks | MiB/s | Device bytes | Verdict |
+|---|--:|--:|---|
+| A batch starts when the waiting writes are 300%, 200%, 100%, 50% or 25% of the sending ones | 413, 399, 408, 433, 424 | 1.73 to 1.85 | Kept at 100%. Half gains 6% in one run, nothing on machines, and needs more parity. |
+| Commits at least 0, 1.5 or 2 ms apart (a slower host) | 376, 280, 252 | 1.72, 1.58, 1.56 | Lost: the writers wait for the latency. With 256 processes, 3 ms gave 560 against 496 on a noisy host. |
+| The commit rate falls while the disk is throttled | 383, 376 | 1.72 | It never engaged. |
+
+## On separate machines
+
+8 servers and 10 hosts of 50 ranks, 2 cores each, disks capped at 100 MiB/s; single runs of 3 GiB. Parity allows about 83% here.
+
+| Run | MiB/s between the opens and the tail | Commits a second on each disk |
+|---|--:|--:|
+| Batch threshold 100%, 50%, 200% | 470, 450, 480 | 220 to 650 |
+| Ten minutes later: no spacing | 410 | 190 to 350 |
+| Commits 5, 10 or 15 ms apart | 385, 385, 370 | 110, 70, 60 |
+
+I expected the commits to be the limit, since each costs about 55 KiB on these machines' nested file systems. Spacing them saved those bytes and
+gained nothing, and the disks were almost never throttled. The servers' machines were 70 to 80% busy, of which the server process took 15 to 20 points; the
+rest is the tunnel that carries their traffic, and the kernel. So the likely limit is the cost of a packet, and a write needs about seven: two flows of four
+messages. Only [inline data](inline-writes.md) would halve that, and it breaks I1 and I6.
+
+1 MiB calls to a shared file ran at 665 MiB/s between the opens and the tail, where their parity (3 for 16) allows 674. Unaligned calls to
+Zipf-sized files ran at 670. Whole runs of 10 s averaged 639 for both, so the rest is the start: the slowest open took 1.1 s and 2.2 s. On 64 servers the
+ceilings are 94% and about 93%, and a run must last about 40 s before 2 s of opens and tail leave 88%. Sharing parity between two such writes would raise
+the ceiling to 97%. It was not built, because a degraded read of 1 MiB would then fetch 16 more fragments.
 
 ## E3SM-IO with OMPIO
 
