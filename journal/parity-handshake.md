@@ -24,6 +24,17 @@ No ordering rule changes: parity is still sent after its members are acknowledge
 The engine keeps the mean and the deviation of the data's latency and of the parity's handshake. The lead is the handshake's mean less both
 deviations. Below 0.5 ms no request is early, which excludes loopback, mixed call sizes and servers with queues.
 
+## Result
+
+One process through `run`, 16 flash disks, a round trip of 2 ms, a quiet 32-core host. Median call in ms, three alternating runs:
+
+| Variant | New space | Space that was written before |
+|---|---|---|
+| The request follows the acknowledgements | 13.1, 13.6, 13.9 | |
+| **It precedes them** | 12.1, 11.8, 12.3 | 11.5, 11.3 |
+
+It gains 1.5 of the 2 ms. **The target of 10 ms is missed.**
+
 ## A proposal for I3
 
 I first landed the second option with a bound (32 credits for each engine, each for at most 65 ms, and only while commits take under 20 ms) and

@@ -86,6 +86,10 @@ written also commits ext4's journal, about 27 KiB and 1 ms in all, and each disk
 which makes about 5.8 ms where 64 processes need 5.1. **On new space the limit is about 490 MiB/s, or 61%,** unless a write needs only one commit.
 That would take parity of unacknowledged data (promise 5) and a size mark that precedes its data (I7).
 
+Segments that were written before need no journal. In one quiet run the first checkpoint had 424 MiB/s (1.72 device bytes), and the two after its
+deletion 534 and 525 (1.45), which is 66% of raw. The log reuses its lowest free segments first, so that is what hourly checkpoints get once the first is deleted.
+Writing new segments in idle time would give it to the first ones too; that was not built.
+
 | Trial, 64 processes and 8 disks | MiB/s | Device bytes | Verdict |
 |---|--:|--:|---|
 | A batch starts when the waiting writes are 300%, 200%, 100%, 50% or 25% of the sending ones | 413, 399, 408, 433, 424 | 1.73 to 1.85 | Kept at 100%. Half gains 6% in one run, nothing on machines, and needs more parity. |
