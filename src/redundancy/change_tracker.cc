@@ -176,6 +176,11 @@ Task<Result<bool>> ChangeTracker::PullFragments(FileId file,
     }
     const Result<RestoreOutcome> outcome =
         co_await recovery_.Restore(file, entry.fragment.GetKey());
+    // The delegate's read error may be transient.
+    if (outcome.ok() && *outcome == RestoreOutcome::kUnrecoverable &&
+        entry.state == FragmentState::kRemote && !window[index].live_extents.empty()) {
+      is_at_home = false;
+    }
     if (outcome.status().code() != ENOSPC) co_return outcome.status();
     // The later windows may have the overlaps that make room.
     is_at_home = false;

@@ -42,7 +42,7 @@ class ChangeTracker {
   Task<JobResult> RunJob(JobKey key, Job& job);
   Task<JobResult> Examine(JobKey key, Job& job);
   void AddReclamationJobs(FileId file, const Job& examination, const LocalWindow& window);
-  // Returns whether every fragment of `window` is now at home, or lost for good.
+  // Returns whether every fragment of `window` is now at home, dead, or missing for good.
   Task<Result<bool>> PullFragments(FileId file, const std::vector<WindowFragment>& window);
   Task<JobResult> Purge(JobKey key, Job& job);
   Task<Status> PurgeTruncates(JobKey key, Job& job);

@@ -73,10 +73,18 @@ Task<Result<PassOutcome>> PassWorker::Reconcile(WindowPass& pass,
   if (reply.lacks_space) co_return outcome;
   reply.deferred_offsets = protection.deferred_offsets;
   reply.has_unreadable_data = HasUnreadableData(pass.state());
-  if (request.is_repair || !MayCompactAfter(pass.state(), protection)) co_return outcome;
-  // The rest is probably being overwritten too, and regrouped fragments would need passes again.
+  if (request.is_repair) co_return outcome;
   const std::uint64_t dead_bytes = SumDeadBytes(pass.state());
   const std::uint64_t freed_bytes = SumFreedBytes(pass.state(), protection);
+  const std::size_t spare_count = GetMinSpareBytes(pass.state()) / context_.settings.chunk_size;
+  if (!MayCompactAfter(pass.state(), protection)) {
+    // Compaction may be worthwhile once the disk has room for trimmed copies.
+    if (spare_count == 0 && freed_bytes < dead_bytes) {
+      AddToHull(reply.deferred_offsets, pass.GetOffsets());
+    }
+    co_return outcome;
+  }
+  // The rest is probably being overwritten too, and regrouped fragments would need passes again.
   if (request.is_reclamation && freed_bytes > kMinFreedFraction * dead_bytes) {
     if (freed_bytes < dead_bytes || pass.state().has_full_disk) {
       AddToHull(reply.deferred_offsets, pass.GetOffsets());
@@ -84,7 +92,6 @@ Task<Result<PassOutcome>> PassWorker::Reconcile(WindowPass& pass,
     co_return outcome;
   }
   const std::size_t page_size = context_.options.page_size;
-  const std::size_t spare_count = GetMinSpareBytes(pass.state()) / context_.settings.chunk_size;
   if (!protection.IsEmpty() || spare_count < page_size) {
     SF_CO_RETURN_IF_ERROR(co_await pass.Collect(request.range, std::min(spare_count, page_size)));
     if (pass.needed_scope()) co_return PassOutcome{.needed_scope = pass.needed_scope()};

@@ -227,5 +227,47 @@ TEST(PinnedWriteTest, TruncateFreesTheFragmentsOfAWriteThatPinnedThem) {
   EXPECT_EQ(MeasureSpaceUsage(scenario), SpaceUsage());
 }
 
+TEST(RetriedJobTest, PartlyDeadDataIsTrimmedOnceTheFileSystemHasRoom) {
+  Scenario scenario({.redundancy = Redundancy::kNone});
+  TrackedFile& file = scenario.CreateFile();
+  ServerNode& home = scenario.GetHome(file, 0);
+  scenario.Write(file, kUnit);
+  scenario.Write(file, {0, kStripeSize / 2});
+  home.Kill();
+  home.drive().options().is_index_read_only = true;
+  home.Start();
+  scenario.RunFor(20s);
+  ASSERT_GT(MeasureSpaceUsage(scenario).fragment_bytes, kStripeSize);
+  home.drive().options().is_index_read_only = false;
+  scenario.RunFor(1min);
+  EXPECT_EQ(MeasureSpaceUsage(scenario).fragment_bytes, kStripeSize);
+}
+
+TEST(RetriedJobTest, HandedOffDataReturnsAfterATransientReadError) {
+  Scenario scenario({.redundancy = Redundancy::kNone});
+  TrackedFile& file = scenario.CreateFile();
+  ServerNode& home = scenario.GetHome(file, 0);
+  ServerNode& delegate = scenario.GetHome(file, kStripeSize);
+  scenario.Write(file, kUnit);
+  // Moves the fragment to the delegate, as a handoff would have stored it.
+  const StoredFragment stored = scenario.Run(home.store()->ListFragments(file.id(), {}, 1))->at(0);
+  const Fragment& fragment = stored.entry.fragment;
+  const auto commit = [&](ServerNode& server, Record record, SharedBytes data) {
+    SF_EXPECT_OK(scenario.Run(CommitRecord(scenario.control_loop(), *server.store(),
+                                           std::move(record), std::move(data))));
+  };
+  commit(delegate, PutFragment{file.id(), stored.entry},
+         *scenario.Run(home.store()->ReadData(stored.address, IoPriority::kBackground)));
+  commit(home, FreeFragment{file.id(), fragment.GetKey()}, {});
+  commit(home, PutFragment{file.id(), {fragment, FragmentState::kRemote, delegate.id()}}, {});
+  delegate.InjectIoErrors(&simulator::DriveOptions::read_error_probability, 1);
+  scenario.RunFor(20s);
+  ASSERT_EQ(MeasureSpaceUsage(scenario).absent_bytes, kStripeSize);
+  delegate.InjectIoErrors(&simulator::DriveOptions::read_error_probability, 0);
+  scenario.RunFor(1min);
+  EXPECT_EQ(MeasureSpaceUsage(scenario).absent_bytes, 0);
+  EXPECT_EQ(scenario.Read(file, kUnit, 1).size(), kStripeSize);
+}
+
 }  // namespace
 }  // namespace stripeflow::simulation
