@@ -180,8 +180,8 @@ rocksdb::Options MakeOptions(std::size_t cache_size) {
   // Leveled compaction would rewrite a level for every few flushes. See journal/index-choice.md.
   options.compaction_style = rocksdb::kCompactionStyleUniversal;
   options.level0_file_num_compaction_trigger = 8;
-  options.compaction_options_universal.size_ratio = 100;
-  options.compaction_options_universal.min_merge_width = 4;
+  options.compaction_options_universal.size_ratio = 10;
+  options.compaction_options_universal.min_merge_width = 2;
   options.compaction_options_universal.max_size_amplification_percent = 150;
   options.target_file_size_base = 32 * kMiB;
   options.max_open_files =
