@@ -26,8 +26,6 @@ constexpr std::uint64_t kRunStartInterval = 4;
 // Readers return in about the order of their reservations. One that later readers have passed by
 // this much has probably stopped.
 constexpr Duration kMaxReorderingTime = 1s;
-// Scattered reads are widened while at most this fraction of the cache's evictions was never read.
-constexpr double kMaxUnreadFraction = 0.2;
 constexpr std::size_t kMaxBackgroundReadCount = 4;
 constexpr std::size_t kMinSlotCount = 16;
 constexpr Duration kIdleTime = 10s;
@@ -135,8 +133,9 @@ Task<> LogReader::Prefetch(std::vector<PrefetchRange> ranges) {
     const auto request = std::make_shared<Request>(loop_, range.address);
     request->prefetch_kind = range.kind;
     request->run_size = range.run_size;
+    // Behind many requests, the cache would evict the data before the reader's next turn.
     if (request->is_read_ahead() &&
-        (!scheduler_.AreReadOperationsScarce() || pending_.size() >= GetReadAheadLimit())) {
+        (!scheduler_.AreReadOperationsScarce() || pending_.size() >= cache_->slot_count() / 3)) {
       continue;
     }
     if (!Attach(request)) Enqueue(request);
@@ -353,7 +352,7 @@ bool LogReader::LoadRequest(Request& request) {
   return true;
 }
 
-// Adds the pending neighbours to `gap`, and widens a short read where that pays. It stops at the
+// Adds the pending neighbours to `gap`, and widens a short sequential read. It stops at the
 // nearest cached slots, and the result is larger than `max_size` only if `gap` is.
 LogReader::Range LogReader::ExtendRead(const Request& request, Range gap,
                                        std::size_t max_size) const {
@@ -374,17 +373,7 @@ LogReader::Range LogReader::ExtendRead(const Request& request, Range gap,
     range.end = std::max(range.end, end);
   }
 
-  if (!request.is_sequential) {
-    // Thousands of readers start over seconds, and each that is behind the others would take an
-    // operation. In the writers' order, the data around a request is what those will ask for.
-    const bool is_worth_widening = request.prefetch_kind &&
-                                   arrival_order_.size() >= GetReadAheadLimit() &&
-                                   cache_->unread_fraction() <= kMaxUnreadFraction;
-    const std::uint32_t size =
-        std::min(is_worth_widening ? scheduler_.GetSpareReadSize() : 0, size_limit / 2);
-    return Widen(range, {limits.begin, std::max(limits.end, range.end)},
-                 size - size % cache_->slot_size());
-  }
+  if (!request.is_sequential) return range;
   const std::uint32_t min_size = std::min(kSequentialReadSize, RoundDownToBlock(size_limit / 2));
   // Parity is rarely read, so it is skipped unless that would leave only short reads.
   if (address.neighbours_end - address.neighbours_begin >= min_size / 2) {

@@ -53,8 +53,6 @@ class LogReader {
   void StartReads();
   RequestList& GetList(const Request& request);
   bool HasRunRequests() const { return !run_starts_.empty() || !run_continuations_.empty(); }
-  // Behind this many requests, the cache would evict a read-ahead before its reader's next turn.
-  std::size_t GetReadAheadLimit() const { return cache_->slot_count() / 3; }
   void Enqueue(const RequestPointer& request);
   // Waits for the result of `request`, and withdraws it if the wait is cancelled.
   Task<Result<SharedBytes>> Wait(RequestPointer request);

@@ -36,9 +36,12 @@ ReadCache::Slot& ReadCache::Insert(std::uint32_t segment, LogOffset start, std::
   const bool is_full =
       pinned_.size() + reserved_.size() + prefetched_.size() + delivered_.size() == slot_count_;
   if (delivered_.size() > slot_count_ / kDeliveredDivisor) {
-    Displace(delivered_);
+    Evict(delivered_.front());
   } else if (is_full) {
-    Displace(!prefetched_.empty() ? prefetched_ : !delivered_.empty() ? delivered_ : reserved_);
+    Evict((!prefetched_.empty()  ? prefetched_
+           : !delivered_.empty() ? delivered_
+                                 : reserved_)
+              .front());
   }
   Slot& slot = pinned_.emplace_back();
   slot.start = start;
@@ -77,13 +80,6 @@ void ReadCache::Evict(Slot& slot) {
   free_buffers_.push_back(slot.buffer);
   index_.erase(slot.start);
   slot.list->erase(slot.position);
-}
-
-void ReadCache::Displace(std::list<Slot>& list) {
-  Slot& slot = list.front();
-  unread_fraction_ += (static_cast<double>(slot.unread_size) / slot.size - unread_fraction_) /
-                      static_cast<double>(slot_count_);
-  Evict(slot);
 }
 
 void ReadCache::EvictObsoleteSlots() {
@@ -132,7 +128,6 @@ void ReadCache::Invalidate(Slot& slot) {
 }
 
 void ReadCache::Clear() {
-  unread_fraction_ = 0;
   while (!reserved_.empty()) Evict(reserved_.front());
   while (!prefetched_.empty()) Evict(prefetched_.front());
   while (!delivered_.empty()) Evict(delivered_.front());

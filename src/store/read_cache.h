@@ -60,8 +60,6 @@ class ReadCache {
   std::size_t slot_size() const { return slot_size_; }
   std::size_t slot_count() const { return slot_count_; }
   std::size_t pinned_count() const { return pinned_.size(); }
-  // A moving mean over about one cache size of evictions: the share of the bytes that nobody read.
-  double unread_fraction() const { return unread_fraction_; }
   // Counts the slots that are pinned or reserved.
   std::size_t CountNeededSlots() const { return pinned_.size() + reserved_.size(); }
   // Ends the reservations whose `reservation_end` is at or before `time`.
@@ -89,8 +87,6 @@ class ReadCache {
  private:
   void MoveTo(std::list<Slot>& list, Slot& slot);
   void Evict(Slot& slot);
-  // Evicts the least recently used slot of `list` to make room.
-  void Displace(std::list<Slot>& list);
   void EvictObsoleteSlots();
   std::byte* TakeBuffer();
 
@@ -106,7 +102,6 @@ class ReadCache {
   std::list<Slot> reserved_;
   std::list<Slot> prefetched_;
   std::list<Slot> delivered_;
-  double unread_fraction_ = 0;
 };
 
 }  // namespace stripeflow

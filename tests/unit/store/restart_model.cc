@@ -91,15 +91,15 @@ SegmentTable MakeSegmentTable(std::size_t chunk_count) {
   return {StoreOptions(), kSegmentSize, usages, {.generation = segment + 1, .segment = segment}};
 }
 
-// Returns the addresses by writer and call.
-std::vector<DataAddress> LayOutCheckpoint(const RestartWorkload& workload) {
+// Returns the calls, numbered by writer and offset, in the order of their arrival.
+std::vector<std::size_t> OrderWrites(const RestartWorkload& workload) {
   std::mt19937 engine;
   std::vector<std::size_t> writers(workload.writer_count);
   std::iota(writers.begin(), writers.end(), 0);
   if (!workload.is_shared_file) std::ranges::shuffle(writers, engine);
-  std::vector<DataAddress> addresses(workload.writer_count * workload.call_count_per_writer);
+  std::vector<std::size_t> calls(workload.writer_count * workload.call_count_per_writer);
   std::vector<std::size_t> call_counts(workload.writer_count);
-  for (std::size_t chunk_index = 0; chunk_index < addresses.size();) {
+  for (std::size_t chunk_index = 0; chunk_index < calls.size();) {
     for (std::size_t rank = 0; rank < writers.size(); ++rank) {
       if (rank * workload.start_chunk_count > (chunk_index)*writers.size()) break;
       const std::size_t writer = writers[rank];
@@ -107,19 +107,34 @@ std::vector<DataAddress> LayOutCheckpoint(const RestartWorkload& workload) {
       if (call == workload.call_count_per_writer || engine() % 100 < workload.late_percent)
         continue;
       do {
-        addresses[writer * workload.call_count_per_writer + call++] =
-            GetChunkAddress(chunk_index++);
+        calls[chunk_index++] = writer * workload.call_count_per_writer + call++;
       } while (workload.is_rewritten && call < workload.call_count_per_writer &&
                call * kChunkSize % kRunSize != 0);
     }
   }
+  return calls;
+}
+
+// Returns the addresses by writer and call.
+std::vector<DataAddress> LayOutCheckpoint(const RestartWorkload& workload,
+                                          std::size_t server_index) {
+  std::vector<std::size_t> calls = OrderWrites(workload);
+  std::mt19937 engine(server_index);
+  for (auto begin = calls.begin(), end = begin; begin != calls.end(); begin = end) {
+    end += std::min<std::ptrdiff_t>(1 + engine() % workload.max_round_size, calls.end() - begin);
+    std::sort(begin, end);
+  }
+  std::vector<DataAddress> addresses(calls.size());
+  for (std::size_t index = 0; index < calls.size(); ++index)
+    addresses[calls[index]] = GetChunkAddress(index);
   return addresses;
 }
 
 struct ModelServer {
   ModelServer(EventLoop& loop, const RestartWorkload& workload, const SegmentTable& segments,
-              std::size_t quota_size)
-      : disk(loop, workload.is_limited_late ? DiskKind::kFlash : workload.disk, quota_size),
+              std::size_t quota_size, std::size_t server_index)
+      : addresses(LayOutCheckpoint(workload, server_index)),
+        disk(loop, workload.is_limited_late ? DiskKind::kFlash : workload.disk, quota_size),
         device(loop, disk),
         reader(loop, device, {.segment_size = kSegmentSize}, segments,
                {.read_cache_size = workload.cache_size}),
@@ -127,6 +142,7 @@ struct ModelServer {
     device.EnableProbes([] { return [] { return std::uint64_t{0}; }; });
   }
 
+  const std::vector<DataAddress> addresses;
   ModelDisk disk;
   LogDevice device;
   LogReader reader;
@@ -139,12 +155,12 @@ class RestartModel {
       : loop_(loop),
         workload_(workload),
         call_count_(workload.writer_count * workload.call_count_per_writer),
-        segments_(MakeSegmentTable(call_count_)),
-        addresses_(LayOutCheckpoint(workload)) {
+        segments_(MakeSegmentTable(call_count_)) {
     while (servers_.size() < workload.server_count) {
       const bool is_last = servers_.size() + 1 == workload.server_count;
       servers_.emplace_back(loop, workload, segments_,
-                            10 * kMiB * (is_last ? workload.slowest_percent : 100) / 100);
+                            10 * kMiB * (is_last ? workload.slowest_percent : 100) / 100,
+                            servers_.size());
     }
   }
 
@@ -191,15 +207,15 @@ class RestartModel {
     if (!scheduler.NeedsLargeReads()) buffer = co_await server.buffers.Acquire();
     if (scheduler.NeedsLargeReads()) {
       buffer.reset();
-      Task<> prefetch = server.reader.Prefetch(PlanCall(call));
+      Task<> prefetch = server.reader.Prefetch(PlanCall(server, call));
       co_await prefetch;
       buffer = co_await server.buffers.Acquire();
     }
-    const auto data = co_await server.reader.ReadThroughCache(addresses_[call], false);
+    const auto data = co_await server.reader.ReadThroughCache(server.addresses[call], false);
     SF_CHECK(data.ok());
   }
 
-  std::vector<PrefetchRange> PlanCall(std::size_t call) const {
+  std::vector<PrefetchRange> PlanCall(const ModelServer& server, std::size_t call) const {
     const std::size_t file_call_count =
         workload_.is_shared_file ? call_count_ : workload_.call_count_per_writer;
     const std::size_t first_call = call - call % file_call_count;
@@ -208,8 +224,8 @@ class RestartModel {
     std::vector<StoredFragment> fragments;
     for (std::uint64_t offset = lookup.offset;
          offset < std::min(lookup.end(), file_call_count * kChunkSize); offset += kChunkSize) {
-      fragments.push_back(
-          {{{.extents = {{offset, kChunkSize}}}}, addresses_[first_call + offset / kChunkSize]});
+      fragments.push_back({{{.extents = {{offset, kChunkSize}}}},
+                           server.addresses[first_call + offset / kChunkSize]});
     }
     return PlanPrefetch(std::move(fragments), range, !workload_.is_random);
   }
@@ -218,7 +234,6 @@ class RestartModel {
   const RestartWorkload workload_;
   const std::size_t call_count_;
   const SegmentTable segments_;
-  const std::vector<DataAddress> addresses_;
   std::deque<ModelServer> servers_;
   Duration max_latency_{};
 };

@@ -26,6 +26,8 @@ struct RestartWorkload {
   std::uint32_t late_percent = 25;
   // The writers start one after another while this many chunks are written.
   std::size_t start_chunk_count = 0;
+  // Each server sorts rounds of up to this many chunks by file, and starts them at other times.
+  std::size_t max_round_size = 1;
   // Each reader starts after a random time up to this.
   Duration max_open_delay{};
   // A request reaches each server after a random time up to this.

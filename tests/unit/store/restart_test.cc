@@ -34,15 +34,19 @@ TEST(RestartTest, ThousandsOfReadersSweepTheLogOfAnArray) {
   }
 }
 
-// Opens take seconds, so the first writers are done before the last start, and readers start late.
-TEST(RestartTest, ReadersThatStartOverSecondsSweepTheLogOfWritersThatDidToo) {
+// The first writers were done before the last started, so a rank's chunks are close in the log, and
+// the sweep passes some before their readers can ask for them.
+TEST(RestartTest, ReadersOfWritersThatStartedOverSecondsStillShareOperations) {
   for (const bool is_shared_file : {false, true}) {
     RestartWorkload workload = kFullFanIn;
     workload.start_chunk_count = 30'000;
+    workload.max_round_size = 1200;
     workload.max_open_delay = 3s;
     workload.max_network_delay = 300ms;
     workload.is_shared_file = is_shared_file;
-    EXPECT_GT(SimulateRestart(workload).mib_per_second, 88) << "is_shared_file=" << is_shared_file;
+    const RestartResult result = SimulateRestart(workload);
+    EXPECT_GT(result.mib_per_second, 75) << "is_shared_file=" << is_shared_file;
+    EXPECT_LT(result.read_amplification, 1.06) << "is_shared_file=" << is_shared_file;
   }
 }
 
