@@ -1,8 +1,8 @@
 #include "cluster/cluster_monitor.h"
 
 #include <algorithm>
+#include <thread>
 
-#include "base/async.h"
 #include "net/tcp_network.h"
 
 namespace stripeflow {
@@ -89,7 +89,7 @@ Status ClusterMonitor::ProbeMeta(const std::string& address, Duration timeout) {
     if (status.code() != kMetaUnavailableError || loop_->Now() + 2 * kRetryInterval > deadline) {
       return status;
     }
-    loop_->RunTask(SleepFor(*loop_, kRetryInterval));
+    std::this_thread::sleep_for(kRetryInterval);
   }
 }
 
