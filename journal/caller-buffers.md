@@ -21,6 +21,8 @@ Reads had the same fault. They verified the bytes in the caller's buffer, so a c
 Callers that own their buffers pass `BufferAccess::kExclusive`. The public API has no such flag, because a wrong
 one would lose data silently.
 
+Reads have since [lost their staging copy](one-rank-copies.md#reads-without-staging), except for reconstructions.
+
 ## Bounding the copies
 
 One budget for the engine would let the calls that wait for a paused server stop all others. So does a budget for

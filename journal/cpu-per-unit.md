@@ -71,6 +71,52 @@ That is 11% less CPU time, where the target needs 34% less. **It is missed.** Th
 
 Not tried: a minimum interval between the commits of a busy server, and one index update for several commits.
 
+## The bare program
+
+`experiments/bare_checkpoint` generates, checksums and sends one unit to each server for each call. Its servers verify, write and flush whatever one poll has brought. It has no versions,
+credits, parity or index, and no copy between rank and mount. On the idle 32-core machine, one run each:
+
+| Senders | MiB/s | Servers, s/GB | Senders | All |
+|---|--:|--:|--:|--:|
+| 1,000, with one call each | 8,696 | 1.60 | 1.59 | 3.19 |
+| 64, with 16 calls each | 9,300 | 1.63 | 1.41 | 3.04 |
+
+Fewer, larger messages save it only 5%: on this machine it is bound by its four passes over memory. It is leaner than the program behind the target, against which 0.2.0 had 1.9.
+So 1.25 times is 4.0 s/GB. Two more copies (0.5) and 5% of parity leave 0.2 s/GB, or 13 µs for a unit, for the whole protocol and the index.
+
+## A second attempt
+
+64 servers, 8 mounts of 2 threads, 1,000 ranks, 20 GiB in 4 MiB calls. One build, with each variant selected at run time; one run each, and two of the first row.
+
+| Variant, each alone | MiB/s | Servers, s/GB | Mounts | Ranks | Kept |
+|---|--:|--:|--:|--:|---|
+| All of the next four | 4,673, 4,792 | 3.33, 3.21 | 1.76, 1.79 | 0.70, 0.68 | |
+| Without starting writes in batches of 16 (`experiments/write_batching`) | 4,902 | 3.23 | 1.73 | 0.67 | no |
+| Without a last-in, first-out cache before mimalloc (`experiments/allocation_cache`) | 4,581 | 3.62 | 1.81 | 0.65 | no |
+| Without waking an event loop outside its mutex | 4,676 | 3.17 | 1.89 | 0.72 | no |
+| Without non-temporal stores in the library | 4,689 | 3.43 | 1.84 | 0.77 | yes |
+| The servers sleep 2 ms before each poll | 4,478 | 3.32 | 1.84 | 0.71 | no |
+| `SCHED_BATCH` | 4,788 | 3.14 | 1.73 | 0.67 | no |
+
+**My main guess was wrong.** A profile showed 7 context switches for each unit, so I built the batching. But in such runs only about 130 of the 1,000 ranks were in a call. The
+others probably waited for `open`, which the kernel runs one at a time for each directory. There the servers' sleep of 4 ms had cut their time from 4.4 to 3.0 s/GB. In the series
+above, after the library's `open` had become concurrent, 700 calls were in flight, the queues formed batches by themselves, and neither variant gained.
+
+The allocation cache is within the noise: on one server with 64 KiB calls it gave 1.35 and 1.51 s/GB against 1.52. mimalloc has 7% of a server's samples, and the cache
+only moved them into `operator new`. So that time is cache misses, and I did not cut the 270 allocations one by one.
+
+Three changes were kept on the evidence of a profile on a busy machine, and were not timed alone:
+
+| Change | Share of the samples before | After |
+|---|--:|--:|
+| A new fragment of a shared file needs no index lookup (`store/recent_keys.h`) | 5.4% of the servers | not measured |
+| XOR with AVX2 | 4.8% of the mounts | 1.4% |
+| Concurrent opens of a file share one size query | over 3% of the servers | not measured |
+
+What remains is spread thinly. Of all samples, wake-ups and context switches take 15%, the five copies 20% and the index thread 14%.
+
+One server with 64 KiB calls is bound by its protocol loop, at about 30 µs for a call. 4 GB/s needs 16, or several protocol loops, with the versions and the flow scheduler divided among them. That was not built.
+
 ## One rank's 1 MiB write
 
 It takes four round trips and two commits: request, data, request for parity, parity. At 2 ms that is 8 ms and the commits, and

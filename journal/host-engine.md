@@ -104,9 +104,7 @@ The result, in three alternating runs against 0.2.0. MiB/s as median (worst):
 | Share of the C API | 83% | 57% | 81% | 75% |
 | `run` with pieces of 4 and 8 MiB, instead of 8 and 16 | 1,397 (1,376) | 1,934 (1,878) | 2,836 (2,781) | 2,820 (2,721) |
 
-**The target of 90% is missed, and one rank is slower than under 0.2.0.** The helpers gained for writes, and nothing for reads. A
-likely cause, not confirmed: the pieces of a read arrive almost together, so the library's copy of 2 ms follows the transfer instead of
-overlapping it. Starting each piece only when the previous one's data flows was not tried.
+That missed the target of 90%, and one rank was slower than under 0.2.0. [One rank's copies](one-rank-copies.md) continues from here.
 
 Only the last piece of a write stores a size mark, after all others are durable. Otherwise a reader, or a killed writer, would see zeros.
 
