@@ -171,7 +171,7 @@ A failed write has none, and 9% of that check's writes time out. The load also s
 
 An absent disk accepts no group, so the rule is needed only for fragments from before the absence. Each home notes its next version
 when a pass first names the absence (`specs/absent_versions.pml`). What stays is now bounded by the data at the failover, not by the
-traffic since.
+traffic since. In the same experiment, the survivors then stayed between 106 and 154 MiB, with no trend.
 
 The other way to `ENOSPC` remains, and is intended: a write waits for space for half of its timeout, 1.5 s in that check, and passes wait
 for a stopped server until its lease ends.
@@ -192,3 +192,10 @@ and frees nothing, because every row needs the server that it leaves out.
 | No passes without a server | 108 s and 241 s, but a paused server then stops all freeing, against promise 5 |
 | A dry run before such a pass | Not built: one freed record would still end a pass that frees a thousand |
 | **No such passes, and [freeing without a pass](whole-overwrites.md)** | 207 s and 265 s, with no error. Chosen; it needs only a group's own servers, so the pings went too. |
+
+## Jobs that ended as if finished
+
+| Seed | State | Cause | Fix |
+|---|---|---|---|
+| 92144785 | Handed-off data never returned | A transient read error at the delegate counted as a loss | The job is repeated |
+| 92221343 | Half of a home's bytes stayed dead | The last pass ran while the file system was full, so trimming seemed worthless | Such a pass is repeated |

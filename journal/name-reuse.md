@@ -55,6 +55,9 @@ Repairs keep their own slots at the coordinator, for the reason in [reconciler.m
 
 ## A paused server
 
+The passes of this section [livelocked](full-disks.md#the-overwrite-that-stalled-for-seven-minutes), and the
+[exchange](whole-overwrites.md) has replaced them.
+
 With the coordinator paused, nothing was freed, and writes that never touched it waited 15 s and then filled the disks.
 Making writes skip the wait would only have turned that into `ENOSPC`. So a home with a backlog pings the server set, and
 asks the first server that answers for a pass without the others. Such a pass stores nothing. It frees a fragment only if
