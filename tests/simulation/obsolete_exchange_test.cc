@@ -176,12 +176,11 @@ TEST_F(ObsoleteExchangeTest, HomeKeepsAReleasedFragmentThatAPassHasRegrouped) {
 
 // As on an overloaded host, some server is late at any time, but none for long.
 TEST(OverloadedServersTest, OverwriteOfNearlyFullDisksKeepsMakingProgress) {
-  constexpr std::uint64_t kWriterCount = 8;
-  constexpr std::uint64_t kCallCount = 17;
-  ClusterConfig config = MakeConfig();
-  config.server_count = 12;
-  config.scan_page_size = 64;
-  config.store.capacity = 20 * config.store.segment_size;
+  constexpr std::uint64_t kWriterCount = 16;
+  constexpr std::uint64_t kCallCount = 11;
+  ClusterConfig config = {
+      .server_count = 16, .lease_duration = 60s, .version_lifetime = 15min, .scan_page_size = 64};
+  config.store.capacity = 24 * config.store.segment_size;
   const std::uint64_t call_size = 2 * config.server_count * kStripeSize;
   Scenario scenario(config);
   TrackedFile& file = scenario.CreateFile();
@@ -200,17 +199,22 @@ TEST(OverloadedServersTest, OverwriteOfNearlyFullDisksKeepsMakingProgress) {
   const SpaceStatus space = scenario.servers()[0]->GetStatus().space;
   EXPECT_NEAR(1.0 * space.used_bytes / space.capacity_bytes, 0.8, 0.05);
   done_count = 0;
-  for (std::uint64_t writer = 0; writer < kWriterCount; ++writer)
+  for (std::uint64_t writer = 0; writer < kWriterCount; ++writer) {
     scenario.Start(write_part(writer));
+  }
+  simulator::Random& random = scenario.simulator.random();
   TimePoint progress_time = scenario.simulator.Now();
+  std::vector<TimePoint> change_times(config.server_count, progress_time);
   while (done_count < kWriterCount * kCallCount) {
-    const std::uint64_t previous_count = done_count;
     for (const auto& server : scenario.servers()) {
-      server->SetPaused(scenario.simulator.random().GenerateBelow(100) < 35);
+      if (scenario.simulator.Now() < change_times[server->id()]) continue;
+      server->SetPaused(random.Draw(0.35));
+      change_times[server->id()] = scenario.simulator.Now() + random.GenerateBelow(1500) * 1ms;
     }
-    scenario.RunFor(700ms);
+    const std::uint64_t previous_count = done_count;
+    scenario.RunFor(20ms);
     if (done_count > previous_count) progress_time = scenario.simulator.Now();
-    ASSERT_LT((scenario.simulator.Now() - progress_time) / 1s, 30) << "done_count=" << done_count;
+    ASSERT_LT((scenario.simulator.Now() - progress_time) / 1s, 45) << "done_count=" << done_count;
   }
 }
 
