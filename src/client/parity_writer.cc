@@ -110,6 +110,21 @@ Task<Status> WriteHalves(WriteSlice& slice, const PendingGroup& group) {
   co_return co_await writes.Wait();
 }
 
+// Whether the domains have changed, or the other possible holders have failed, since the delegate
+// of `member` was chosen. The member then goes to its home, so that the delegate can take the
+// parity.
+bool IsDelegateNeededAsHolder(Call& call, const GroupMember& member,
+                              const std::vector<ServerId>& member_servers) {
+  const std::vector<ServerId> holders = ExcludeServers(call.layout().servers, member_servers);
+  if (holders.empty()) return true;
+  ServerPool& servers = call.servers();
+  const auto is_available = [&](ServerId server) {
+    return !servers.IsActing(server) && servers.GetLink(server).CheckResponsive();
+  };
+  return member.delegate && !servers.IsActing(member.fragment.home) &&
+         std::ranges::none_of(holders, is_available);
+}
+
 struct PinnedMembers {
   std::vector<PendingFragment*> current;
   std::vector<PendingFragment*> delayed;  // They must be sent again, or their homes do not answer.
@@ -167,8 +182,8 @@ Task<Status> WriteParity(WriteSlice& slice, PendingGroup& group) {
     if (!group.IsDispersed(placement) || (preferred.empty() && group.fragments.size() > 1)) {
       co_return co_await WriteHalves(slice, group);
     }
-    if (preferred.empty() && ExcludeServers(call.layout().servers, member_servers).empty()) {
-      // The domains have changed since the delegate was chosen.
+    if (preferred.empty() &&
+        IsDelegateNeededAsHolder(call, group.fragments[0]->member, member_servers)) {
       SF_CO_RETURN_IF_ERROR(co_await WriteFragmentToHome(slice, *group.fragments[0]));
       continue;
     }

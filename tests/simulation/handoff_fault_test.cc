@@ -218,5 +218,27 @@ TEST(HandoffDiskLossTest, DelegateLosesItsDiskAndTheClientCrashes) {
   });
 }
 
+// With three servers, a handed-off fragment leaves one for its parity. That one is lost for good.
+TEST(HandoffHolderTest, FragmentGoesHomeIfItsOnlyPossibleHolderIsLost) {
+  for (const bool has_failover : {false, true}) {
+    SCOPED_TRACE(has_failover);
+    Scenario scenario({.server_count = 3,
+                       .version_lifetime = 15min,
+                       .has_failover = has_failover,
+                       .engine = {.slice_size_per_server = 32 * kKiB}});
+    scenario.Write(scenario.CreateFile("/other"), kRange);
+    TrackedFile& file = scenario.CreateFile("/file", /*stripe_count=*/1);
+    ServerNode& home = scenario.GetHome(file, 0);
+    home.drive().options().bytes_per_second = 32 * kKiB;
+    const auto write = scenario.Start(scenario.client().Write(file, {kRange}, kLongTimeout));
+    ASSERT_TRUE(
+        scenario.simulator.RunUntil([&] { return home.GetStatus().handoff.handed_off_bytes > 0; }));
+    scenario.servers()[(home.id() + 1) % 3]->CutPower();
+    home.drive().options() = {};
+    SF_EXPECT_OK(scenario.Wait(write));
+    EXPECT_EQ(scenario.Read(file, kRange, 1).size(), kRange.size);
+  }
+}
+
 }  // namespace
 }  // namespace stripeflow::simulation
