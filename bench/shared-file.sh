@@ -4,6 +4,9 @@
 # CHUNK_KIB (4), PROCESS_COUNT (64), ROW_COUNT (4, the stripe rows of a call) and CAPACITY change
 # the workload. The disks are in memory, or capped flash disks if DISK_MIB_PER_S is set.
 
+# shellcheck source=bench/measurement.sh
+source "$BENCH_DIRECTORY/measurement.sh"
+
 chunk_kib=${CHUNK_KIB:-4}
 
 # Arguments: SERVER_COUNT FRAGMENT_COUNT_PER_SERVER
@@ -13,7 +16,7 @@ create_cluster_for_file() {
   # A fragment is charged about 200 bytes more than its data, and its share of parity. The log
   # keeps part of its capacity for cleaning and repair.
   local parity_width=$((server_count > 33 ? 32 : (server_count + 1) / 2))
-  local capacity_kib=$((fragment_count * (chunk_kib * 10 + 2) * (parity_width + 1) / parity_width * 14 / 100))
+  local capacity_kib=$((fragment_count * (chunk_kib * 10 + 2) * (parity_width + 1) * 14 / parity_width / 100))
   if [[ -n ${DISK_MIB_PER_S:-} ]]; then
     create_capped_disks "$server_count" $((capacity_kib * 115 / 102400 + 64))
     cap_disks flash "$DISK_MIB_PER_S"
