@@ -84,3 +84,18 @@ The target for the rebuild was 90. While groups are as wide as the cluster, the 
 twice, once to reconstruct and once for the narrower groups, which allows about 50 unless the second read
 is cached. The rest was latency: 16 files at a time, and all data through the acting owner's 64 recovery
 permits. It now takes 128 files, and delegates ask the holders directly. The table is from before that.
+
+## A server that only its clients cannot reach
+
+Such a server renews its lease, so nothing moved and calls failed at their timeout.
+
+| Option | Why not |
+|---|---|
+| Clients relay through another server | Keeps the redundancy, but not if the server's storage network is down as a whole, which is the likely case. |
+| Peers probe each other | Costs a mesh of probes, and misses a fault between clients and one server. |
+| A quorum of clients reports | One rank that fails ends a checkpoint, so one client must be enough. |
+| **One client reports, if all other domains answer it** | Chosen. A client with a broken link of its own fails that test, and moves nothing. |
+
+The report goes through etcd into the view, and the server gives up its shard itself, so no new way to end a lease was needed. With the
+server's port dropped on one host, the slowest call took 14.8 s. The return is a guess, since only clients can test it: each wrong one costs
+another 14 s, so the delays double. Two directed tests relied on a partition that outlasts a lease, and now turn failover off.
