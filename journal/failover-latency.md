@@ -32,12 +32,20 @@ right. Only a query that leaves a server out needs the scans. Making the scans c
 
 Each open file asked 63 servers in calls of its own. They now share calls of up to 64 queries.
 
-MANYFILES
+`bench/measure-many-files OUT 64 4000` measures both changes. With 64 servers on 8 cores, the scans take far longer than on 64 machines. Three alternating runs:
+
+| | 3dca039 | bdc76a6 |
+|---|---|---|
+| First read after all servers were killed, from their start, s | 19.8, 23.8, 17.1 | 7.8, 8.4, 8.0 |
+| CPU time of the busiest server for a degraded read of all files, s | 8.0, 7.7, 6.1 | 4.0, 3.6, 3.6 |
+| The same of the median server, s | 3.0, 2.7, 1.5 | 2.8, 2.5, 2.5 |
 
 A file's first load also visits all its descriptors on each holder, to learn how wide a fragment can be. Pages of 128, sized for a reply that they did not fill, became 2,048.
 Storing that width in the index would make the load constant, but changes the disk format.
 
-FIRSTREAD
+Twenty million fragments of 4 KiB do not fit the machines. Fragments of 48 bytes would, but at 4,000 calls a second they would take 80 minutes to write. The load's cost follows the descriptors
+on each survivor, 317,000 for 20 million on 64 servers, so `bench/measure-first-read` used 4 servers and 1.1 million: 367,000 on each. The first read ended 13.1 and 13.7 s after the kill,
+against 11.7 and 12.6 s with 10,000 fragments. The index was in memory, and the old page size was not measured.
 
 ## A starved server lost its own evidence
 
@@ -57,5 +65,5 @@ Sixteen arrays of 10 MiB/s and 40 IOPS wrote 47 MiB/s of 158 with 1 MiB calls. A
 write, which use up the operations. A commit is limited to what the disk writes in 0.1 s, but its fixed operations take longer than that, so it stays at the minimum. The limit of
 the backlog, half a second, has the same feedback.
 
-A trial allowed commits of 32 operations' time, at most 0.8 s, and a backlog of 128 chunks while the server is not slow. It wrote 108 MiB/s, and about 115 after a slow disk had given up its shard.
+A trial (`experiments/store/long_commits.patch`) allowed commits of 32 operations' time, at most 0.8 s, and a backlog of 128 chunks while the server is not slow. It wrote 108 MiB/s, and about 115 after a slow disk had given up its shard.
 It was not adopted: a straggler at a tenth of a 400 IOPS array is this very disk, its location records would wait behind such commits, and that case was not measured.

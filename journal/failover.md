@@ -99,3 +99,6 @@ Such a server renews its lease, so nothing moved and calls failed at their timeo
 The report goes through etcd into the view, and the server gives up its shard itself, so no new way to end a lease was needed. With the
 server's port dropped on one host, the slowest call took 14.8 s. The return is a guess, since only clients can test it: each wrong one costs
 another 14 s, so the delays double. Two directed tests relied on a partition that outlasts a lease, and now turn failover off.
+
+Seed 92322558 showed an older gap. With three domains, a handed-off fragment leaves one for its parity. If that one then failed for good, the
+write waited for it, although it did not need it. The fragment now goes home, and the delegate takes the parity.
