@@ -76,3 +76,24 @@ The server's checkpoints flush smaller tables, which leveled compaction suffers 
 `store_benchmark --index-only`. One real server with `--chunk-size 4KiB` now gave 1.0 at 200,000 fragments, 2.9 at 2 million and
 4.6 at about 12 million, with a peak RSS of 229 MiB; that run was stopped before 21 million. The amplification still grows with
 the logarithm of the size. A full compaction needs a second copy of the index, so large file systems keep more headroom.
+
+## 21 million fragments on one server
+
+`bench/measure-index`, 8 cores, fragments of 256 bytes from 200 writers, one run each. The amplification is all bytes written to the index
+over its size. The server is killed and started after each row.
+
+| Fragments | Index, MB | Size ratio 100, width 4 | **Size ratio 10, width 2** | Peak RSS, MiB | Start, s |
+|--:|--:|--:|--:|--:|--:|
+| 200,000 | 11 | 1.0 | 1.0 | 81 | 0.9 |
+| 2 million | 110 | 3.8 | 3.4 | 121 | 0.9 |
+| 7 million | 392 | 4.7 | 3.8 | 125 | 0.7 |
+| 14 million | 783 | 5.2 | 4.5 | 130 | 0.8 |
+| 21 million | 1,159 | 5.9 | 5.2 | 141 | 0.6 |
+
+With 4,000 writers, the first setting gave 1.0 and 3.3 for the first two rows, at 173 MiB. That run was too slow to finish.
+
+The amplification must grow while a lookup may search only a bounded number of sorted runs. With 8 runs, the best schedule of merges
+(binomial) writes 2.1 times for 60 flushes and 3.8 times for 600, about what 21 million fragments take. A simulation of RocksDB's rules
+gave 3.4 and 5.7 for the first setting, and chose the second from a grid. It predicts a further 15% less with 10 runs, at a seek more for each lookup.
+The second setting with 200% of dead space instead of 150% gave 4.6 against the first's 5.7 in `store_benchmark --index-only`, but needs more headroom. At 64 KiB
+a fragment, the index now writes 0.4% of the log's bytes, so neither seemed worth it.

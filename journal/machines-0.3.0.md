@@ -53,7 +53,7 @@ lock, so a repair can wait behind a reclamation pass that never gets a slot.
 The guest splits a request at about 256 KiB, so the first runs of 320 KiB cost two operations each, and a rewrite that started after
 2 s of idle time ran in the gap before the restart. Both were changed between the commits. In the last row, nobody checked that the
 rewrite had ended, and its flat rate is close to one operation for each unit. The model in virtual time predicts 81 to 90%, so it lacks
-something that the machines have.
+something that the machines have. The split was later [refuted](restart-layout.md#on-machines), and the last row explained.
 
 ## Against 0.2.0 on one host
 

@@ -28,8 +28,8 @@ that gets too far ahead loads single units, which slows it down without a timer.
 
 - With a 1 ms idle time, the simulator found that each interrupted attempt left a read behind, until a slow disk had minutes
   of them. An attempt now starts only on a disk without requests.
-- The first runs had 320 KiB, to leave a fifth of the operations spare. On 64 virtual machines a disk operation is at most
-  256 KiB, so each run took two: 3,040 readers got 37% of raw, and read 1.28 times their bytes. A read within a run also got its
+- The first runs had 320 KiB, to leave a fifth of the operations spare. On 64 virtual machines 3,040 readers got 37% of raw, and read 1.28
+  times their bytes. We blamed a split of requests at 256 KiB, [wrongly](#on-machines). A read within a run also got its
   priority only if the client had flagged it as sequential.
 - The rewrite started after 2 s, in the gap between a checkpoint and its restart, and the restart in the writers' order then got
   61% on those machines. It now starts after 10 s.
@@ -37,3 +37,73 @@ that gets too far ahead loads single units, which slows it down without a timer.
 
 The last three results precede the corrections. A reader that ends within a run wastes the rest of it, which costs a
 checkpoint of 12 calls for each rank about a tenth.
+
+## On machines
+
+4 servers of 2 cores, capped at 100 MiB/s and 400 IOPS by the hypervisor (raw 400), and 80 mounts of 50 ranks under `run` on 8 more
+machines. Calls of 256 KiB give each server the same 4,000 units of 64 KiB as 4 MiB calls on 64 servers. The client's read-ahead, which
+4 MiB calls do not use, was patched off. Parity is off unless stated. 12 calls for each rank are 23 times the cache. Rates are MiB/s of
+single runs, and every byte was verified.
+
+### Why 64 machines missed
+
+| Suspect | Finding |
+|---|---|
+| The guest splits requests at 256 KiB | **Wrong.** `fio` at 264 KiB makes 392 operations a second for 101 MiB/s, and 512 KiB is one operation too. |
+| The rewrite had not ended | It takes 1.1 times the checkpoint after its 10 s of idle time, since reads and writes are capped separately. `rewrite_remaining_bytes` now shows it. |
+| The rewrite never started | **A defect.** A log whose idle disk had been found fast was not examined again until the next write or start, and that run capped the disks after the write. It is fixed, with a test. That it caused the 33% is likely, not confirmed. |
+| The checkpoint was too short | A reader that starts within a run costs an operation. With 3,040 readers and 400 IOPS, the bound is 70% for 10 calls of each writer, 84% for 12 and 91% for 24. |
+| The writers started one after another | Then a rank's units are close in the log, and the sweep passes them before the reader can ask. **Not solved**, see below. |
+
+| Checkpoint | As written, 4,000 readers | Rewritten, 3,040 | Rewritten, 4,000 |
+|---|--:|--:|--:|
+| A file each, 12 calls, slow creates (call p50 1.3 s instead of 2.4) | 283 | 297 | 374 |
+| A file each, 12 calls, parity | 377 | 314 | 336 |
+| Shared, 24 calls | 381 | 354 | 328 |
+
+The last column varies. Its slower runs read 5 to 7% in vain. The model does the same when the lag between servers exceeds the second
+that the cache holds, but we did not confirm that cause.
+
+### Rival layouts
+
+A file each, 12 calls, then 3,040 readers.
+
+| Layout | Write | Bytes rewritten | Restart | Bytes read for each byte |
+|---|--:|--:|--:|--:|
+| As written | 372 | 0 | 170 | 1.63 |
+| Cluster at write time: keep each unit in memory, and append the run again when it is complete (`experiments/store/cluster_on_write.patch`) | 192 | 1.0 | 323 | 1.10 |
+| **Rewrite when idle** (the first two rows above) | 388 without parity | 1.0 (1.06 with parity) | 297, 314 | 1.07, 1.11 |
+
+A writer waits for each unit, so a commit holds one unit of each file, and sorting it clusters nothing. Clustering at write time
+must therefore write twice, which halves the checkpoint, and hold up to 192 KiB for each writer. A stripe of 256 KiB was not measured: the attempt
+used `bench --stripe-size` on a mount, where it has no effect.
+
+### Writers that start over seconds
+
+Each rank waited up to 7 s before its open. Readers in the same order then got 67% on one such checkpoint and 41% on another, with calls of up
+to 58 s. The disks made 400 operations a second until the sweep had left the early part of the log. With writers that start together they get 93%.
+
+| Attempt | Model, one log order | Model, each server's own order | Machines |
+|---|--:|--:|---|
+| None | 81% | 82% | 272, 270, 269; second checkpoint 165 |
+| Widen isolated reads with spare bandwidth (`widen_reads.patch`) | 93% | 84% | 267, 275, 264, alternating with the above; 13% more bytes read |
+| Read three or seven calls ahead if they are close in the log (`deep_read_ahead.patch`) | | 88% | Second checkpoint: 175, 291, 235 with three settings. Inconclusive. |
+| A circular sweep within 32 to 400 MiB | 80 to 85% | | |
+| No overdue requests | 77% instead of 80% | | |
+
+Widening was landed on the model's word and reverted. The model had given all servers the same log, while each really sorts its own rounds.
+It now has that, and staggered starts, and is still 15 points too optimistic here.
+
+### Servers that run ahead
+
+| Change, in the model with 3,040 readers and 12 calls | MiB/s of a server |
+|---|--:|
+| None | 76.3 |
+| Wait for room in the cache instead of loading single units | 67.2 |
+| **End a reservation once later readers have passed it by 1 s**, as those of finished readers are | 78.5 |
+| Both | 78.5 |
+
+The last three rows also loaded the whole rest of a run after a miss. That was not kept.
+
+The first attempt had the client's read-ahead on. Its blocks expired in the servers' queues and were fetched again, so the servers sent 3.6 times
+the bytes and the restart fell to 10% of raw. The client now stops reading ahead while fetches are slow.
