@@ -99,7 +99,7 @@ run_few_ranks() {
     measure_rank_counts "2 ms"
     mkdir "$work_directory/mount"
     "${launcher[@]}" "$stripeflow" mount "$work_directory/mount" >/dev/null
-    launcher=("$stripeflow" run --)
+    launcher+=("$stripeflow" run --)
     measure_warm "few ranks $redundancy 2 ms preload 1 x 1MiB" --processes 1 --transfer-size 1MiB \
       --total-size 120MiB --directory "$work_directory/mount"
     unmount_cluster
