@@ -33,7 +33,7 @@ One process through `run`, 16 flash disks, a round trip of 2 ms, a quiet 32-core
 | The request follows the acknowledgements | 13.1, 13.6, 13.9 | |
 | **It precedes them** | 12.1, 11.8, 12.3 | 11.5, 11.3 |
 
-It gains 1.5 of the 2 ms. **The target of 10 ms is missed.**
+It gains 1.5 of the 2 ms. On commit b397ce9, three runs that alternated with 0.2.0 gave 11.3, 11.8 and 11.5 against 12.6, 12.9 and 12.9. **The target of 10 ms is missed.**
 
 ## A proposal for I3
 

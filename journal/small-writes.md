@@ -80,8 +80,8 @@ Fewer loops did as well or better, so the limit became 85%.
 
 ## The roofline was wrong
 
-The table at the top counts the store's bytes, 1.2 to 1.3 for each user byte. The device sees 1.74: a commit to space that was never
-written also commits ext4's journal, about 27 KiB and 1 ms in all, and each disk commits 940 times a second. So the disks are at 710 of
+The table at the top counts data and parity, about 1.25 bytes for each user byte. The store writes 1.40 and the device sees 1.74: a commit is padded, and on space that was never
+written it also commits ext4's journal, about 27 KiB and 1 ms in all, and each disk commits 940 times a second. So the disks are at 710 of
 800 MiB/s. 560 MiB/s would leave room for 470 commits a second on each disk. A write waits for two commits in turn, each on several servers,
 which makes about 5.8 ms where 64 processes need 5.1. **On new space the limit is about 490 MiB/s, or 61%,** unless a write needs only one commit.
 That would take parity of unacknowledged data (promise 5) and a size mark that precedes its data (I7).
@@ -115,6 +115,24 @@ messages. Only [inline data](inline-writes.md) would halve that, and it breaks I
 Zipf-sized files ran at 670. Whole runs of 10 s averaged 639 for both, so the rest is the start: the slowest open took 1.1 s and 2.2 s. On 64 servers the
 ceilings are 94% and about 93%, and a run must last about 40 s before 2 s of opens and tail leave 88%. Sharing parity between two such writes would raise
 the ceiling to 97%. It was not built, because a degraded read of 1 MiB would then fetch 16 more fragments.
+
+## Against 0.2.0
+
+Commit b397ce9, `bench/run-suite OUT model_calls`, a quiet 32-core host, three alternating runs.
+
+| Strided writes | Release | MiB/s | p99, ms | Store bytes | Server CPU s/GB |
+|---|---|---|--:|--:|--:|
+| 256 processes, 16 disks | 0.2.0 | 488, 539, 580 | 71 | 1.87 | 16.5 |
+| | Now | 822, 798, 872 | 31 | 1.29 | 10.1 |
+| 64 processes, 8 disks | 0.2.0 | 369, 371, 363 | 35 | 1.86 | 14.0 |
+| | Now | 448, 428, 447 | 9.7 | 1.40 | 9.3 |
+
+Part of the first gain is that of faster opens: the slowest took about 700 ms in the trials above, and 85 ms afterwards. One loop had
+1.20 store bytes and 6.3 CPU s/GB with 256 processes, so the further loops cost both.
+
+On a busy host, with 16 ranks under `run` and 8 servers, IOR (`-W -R -C -e`) found no error with 47,008-byte calls through POSIX and through independent and
+collective MPI-IO, nor with 1 MiB calls. The five files of E3SM-IO's F, G and I cases equalled those written to tmpfs. The I case needs ROMIO for that
+reference: on tmpfs too, OMPIO's files differ from ROMIO's.
 
 ## E3SM-IO with OMPIO
 
