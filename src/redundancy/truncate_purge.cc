@@ -136,9 +136,11 @@ Task<Status> PurgeService::PurgeGroupPage(const PassToken& token, const FileStat
       const FragmentKey key = member.fragment.GetKey();
       if (IsTruncated(state, key)) dead_keys.push_back(key);
     }
-    if (dead_keys.size() == stored.group.members.size()) {
-      // A pass frees a pinned fragment before the version floor only if it sees this group.
-      if (!is_recently_resent_(token.file, stored.group)) freeing.groups.push_back(stored.group.id);
+    // A pass frees a pinned fragment before the version floor only if it sees its group. The other
+    // members stay too, so that their homes ask for that pass.
+    if (dead_keys.size() == stored.group.members.size() &&
+        !is_recently_resent_(token.file, stored.group)) {
+      freeing.groups.push_back(stored.group.id);
     } else {
       reply.kept_keys.insert(reply.kept_keys.end(), dead_keys.begin(), dead_keys.end());
     }

@@ -15,8 +15,7 @@ Task<Status> PurgeTruncated(RedundancyContext& context, const Layout& layout,
 // Each server's side, as a holder and as a home.
 class PurgeService {
  public:
-  // Whether a writer has sent the group again so recently that its members may still be pinned. A
-  // pass is then scheduled for it.
+  // Whether a writer has sent the group again so recently that its members may still be pinned.
   using ResentPredicate = Function<bool(FileId, const ParityGroup&)>;
 
   PurgeService(RedundancyContext& context, PassService& passes, ResentPredicate is_recently_resent);

@@ -227,6 +227,32 @@ TEST(PinnedWriteTest, TruncateFreesTheFragmentsOfAWriteThatPinnedThem) {
   EXPECT_EQ(MeasureSpaceUsage(scenario), SpaceUsage());
 }
 
+// Only the holder's memory says that a pass is due for a resent group.
+TEST(PinnedWriteTest, TruncatedResentGroupIsFreedAlthoughItsHolderRestarts) {
+  Scenario scenario({.version_lifetime = 600min, .engine = {.avoids_stragglers = false}});
+  TrackedFile& file = scenario.CreateFile();
+  ServerNode& home = scenario.GetHome(file, 0);
+  scenario.Write(file, kRange);
+  for (const auto& server : scenario.servers()) {
+    if (server.get() != &home) server->drive().options() = {.min_latency = 1s, .max_latency = 1s};
+  }
+  const Extent unit = {kRange.size, kStripeSize};
+  const auto write = scenario.Start(scenario.client().Write(file, {unit}, 10min));
+  scenario.RunFor(500ms);
+  for (const auto& server : scenario.servers()) {
+    scenario.fabric().DropConnections("client0", server->host());
+    server->drive().options() = {};
+  }
+  SF_EXPECT_OK(scenario.Wait(write));
+  SF_EXPECT_OK(scenario.Run(scenario.client().Truncate(file, 0, kLongTimeout)));
+  scenario.RunFor(20s);
+  for (const auto& server : scenario.servers()) server->RequestStop();
+  scenario.RunFor(2s);
+  for (const auto& server : scenario.servers()) server->Start();
+  scenario.RunFor(1min);
+  EXPECT_EQ(MeasureSpaceUsage(scenario), SpaceUsage());
+}
+
 TEST(RetriedJobTest, PartlyDeadDataIsTrimmedOnceTheFileSystemHasRoom) {
   Scenario scenario({.redundancy = Redundancy::kNone});
   TrackedFile& file = scenario.CreateFile();
