@@ -40,6 +40,13 @@ kernel's loop devices. On a busy machine, a pass cost each server about 1.6 ms, 
 group uses. All members were then regrouped, and so read again. Now the group loses only the member on that disk: its holder
 XORs that member out of the old parity. On 8 servers, the disks read 9.1 bytes for each lost one instead of 12.8.
 
+8 cores, 16 flash disks of 25 MiB/s; three alternating runs. The first row has only the first change, since its groups leave room:
+
+| Calls | Before | After |
+|---|---|---|
+| 4 MiB | 19.4, 19.7, 19.9 | 24.8, 24.6, 24.5 |
+| 16 MiB | 11.3, 11.2, 11.3 | 19.5, 19.5, 19.2 |
+
 | Rejected | Why |
 |---|---|
 | Serve the second read from the cache | A window is 32 MiB, and the cache keeps 16 MiB of delivered data. The network would still carry it twice. |
@@ -57,7 +64,8 @@ XORs that member out of the old parity. On 8 servers, the disks read 9.1 bytes f
   coordinator hold it too. Three pages take 25 s.
 
 On 16 disks of 25 MiB/s, a checkpoint during the rebuild wrote 334, 332 and 334 MiB/s against 364, 364 and 362 without a fault.
-That is 92%, of which the lost disk alone takes 6 points. The rebuild advanced by about 5 MiB/s meanwhile.
+That is 92%, of which the lost disk alone takes 6 points. The rebuild advanced by about 5 MiB/s meanwhile. On disks of
+10 MiB/s, the least that the rebuild takes weighs more: one run on a busy machine kept 86%.
 
 ## What remains
 
