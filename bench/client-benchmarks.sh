@@ -5,7 +5,7 @@
 
 # Arguments: CLUSTER_OPTION... The first run touches the memory, which a virtual machine maps lazily.
 create_warm_memory_cluster() {
-  local cluster_options=(--capacity 768MiB "$@")
+  local cluster_options=(--capacity 864MiB "$@")
   raw_rates='{}'
   create_plain_disks 16 /dev/shm
   create_cluster
