@@ -107,3 +107,10 @@ The last three rows also loaded the whole rest of a run after a miss. That was n
 
 The first attempt had the client's read-ahead on. Its blocks expired in the servers' queues and were fetched again, so the servers sent 3.6 times
 the bytes and the restart fell to 10% of raw. The client now stops reading ahead while fetches are slow.
+
+### On loop devices
+
+[Performance](../docs/performance.md#restart-of-thousands-of-readers) has the run on ededebb. An earlier one on ca643f5, which still widened reads, gave
+these MiB/s of 305, in the order of that table: 276, 270, 252, 268 and 291 with a file each, and 266, 264, 262, 218 and 198 with a shared file.
+So the rewritten shared file repeats its 72% with 3,040 readers there, while machines gave 88%. The cause is not known. One difference is that calls
+of 192 KiB use the client's read-ahead, which was off on the machines.
