@@ -13,17 +13,24 @@ chunk_kib=${CHUNK_KIB:-4}
 create_cluster_for_file() {
   server_count=$1
   fragment_count=$2
-  # A fragment is charged about 200 bytes more than its data, and its share of parity. The log
-  # keeps part of its capacity for cleaning and repair.
+  # A fragment is charged its data, its share of parity and about 190 bytes.
   local parity_width=$((server_count > 33 ? 32 : (server_count + 1) / 2))
-  local capacity_kib=$((fragment_count * (chunk_kib * 10 + 2) * (parity_width + 1) * 14 / parity_width / 100))
+  local copy_count=$((server_count > 1 ? parity_width + 1 : 1))
+  local expected_kib=$((fragment_count * (chunk_kib * 1024 * copy_count / parity_width + 190) * 5 / 4096))
+  local capacity_kib=$((expected_kib * 125 / 100)) reported_kib
   if [[ -n ${DISK_MIB_PER_S:-} ]]; then
     create_capped_disks "$server_count" $((capacity_kib * 115 / 102400 + 64))
     cap_disks flash "$DISK_MIB_PER_S"
   else
-    create_plain_disks "$server_count" "${DISK_DIRECTORY:-/dev/shm}"
+    create_plain_disks "$server_count" /dev/shm
   fi
-  cluster_options=(--capacity "${CAPACITY:-${capacity_kib}KiB}" --chunk-size "${chunk_kib}KiB")
+  # Servers keep part of their capacity for cleaning, repair and rebuilds, so a first cluster shows
+  # how much clients get.
+  cluster_options=(--capacity "${capacity_kib}KiB" --chunk-size "${chunk_kib}KiB")
+  create_cluster
+  sleep 3
+  reported_kib=$(get_status | jq '.servers[0].capacity_bytes / 1024 | floor')
+  cluster_options[1]=${CAPACITY:-$((capacity_kib * expected_kib / reported_kib))KiB}
   create_cluster
 }
 
