@@ -51,3 +51,8 @@ A writer waits at most 1 s for a mount, and a mount at most 500 ms for its size 
 either, and are renewed at the poll after a server has restarted or failed over. In those cases the size follows with the poll, as it did before.
 
 Pages that an *existing* mapping has cached also still follow with the poll. A notice for every overwrite would put a round trip to each reading host into every write.
+
+## Checks
+
+On commit ededebb, with two mounts: fsx passed 10,000 operations in each of seven runs, four with mappings and three without, alone and under `run`. 23 of ROMIO's tests and 9 of
+HDF5 1.14.0's parallel tests passed, with ranks on both mounts, alone and under `run`. So did Zarr 3.3 with nested groups, xarray, NumPy's and SciPy's mappings, `tar` and `cp -a`.
