@@ -55,6 +55,27 @@ Single runs. "Capped" is 64 KiB chunks on loop devices; the time is that of the 
 The third row also has a cheaper append of the freeing records. Cleaning only when a write is blocked gave 1.5 disk bytes and was no
 faster. A restarted home that reports its old fragments too, so that their mates are freed, gave 1.03x instead of 1.09x; we left it out.
 
+## Against 3dca039
+
+Alternating runs of 3dca039 and b397ce9 on quiet 8-core machines, with the same `--capacity`. The newer code reserves room for a
+rebuild, so clients see its disks as fuller. Cells are the seconds of the overwrite; the fresh times are in brackets.
+
+| Case | Full, old and new | 3dca039 | b397ce9 |
+|---|---|---|---|
+| 16 capped disks, 10,000 fragments | 80%, 88% | 32.1, 42.7, 37.8 (18.1 to 18.7) | 18.4, 20.3, 23.1 (18.1 to 18.7) |
+| 16 capped disks, 1,000 fragments | 72%, 80% | 9.7, 10.3 (9.2, 9.4) | 8.6, 8.7, 9.7 (9.7 to 10.2) |
+| The same on smaller disks | 87%, 96% | 19.8, 20.6, 21.4 (9.3 to 9.7) | **41.9, 32.5, 25.0** (9.4) |
+| 64 in memory, 5,000 fragments | 81%, 84% | 35.9, 39.2, 33.4 (5.8 to 6.0) | 24.3, 25.7, 23.7 (5.6 to 8.7) |
+| 64 in memory, 50,000 fragments | 80%, 84% | 160, 237, 213 (61, 99, 80) | **145, 322, 265** (67, 66, 81) |
+
+The last row gains nothing, and two of its three runs are slower. The disks wrote less (1.7 to 2.3 bytes for each byte against 2.4 to 2.7), so
+the suspect is the rounds: they also start every half second, so a slow checkpoint pays for more of them, 126 calls a second on each of 64
+servers that share 8 cores. Starting rounds by size alone while writes continue is the next thing to try.
+
+The checkpoint after `rm` failed with `ENOSPC` in three of the old code's twelve runs of the first, third, fourth and fifth rows. It failed in one run
+of the new code, at 96%. We kept no log of that; a server that is short of space in earnest may still be left out of a file that is created
+within a second of the deletion.
+
 ## Wrong guesses, and faults that the benchmark found
 
 - **We expected the passes to be the whole cost of the CPU-bound case.** With no pass at all, 64 servers of 5,000 fragments still
@@ -72,6 +93,8 @@ faster. A restarted home that reports its old fragments too, so that their mates
   time, with half of 16 servers paused at any moment, 4,594 jobs failed that way, and writes got `ENOSPC` after five minutes. A pin now
   only keeps its own version from being freed: 585 calls were done after 160 s instead of 279.
 - **A truncate left a tenth of the file for 17 minutes.** Its purge skips pinned fragments, but freed their groups, and a pass needs to see the group.
+  Our first fix kept only the group. Four random seeds then left that parity for good, because only the holder's memory said
+  that a pass was due. Its members now stay too.
 - **A cached group was evicted while its request waited**, if the checkpoints were exactly a minute apart. A directed test hit that by chance.
 
 ## Limits
@@ -82,4 +105,6 @@ and room for 340, the overwrite ended in `ENOSPC` or crawled. Letting parity and
 
 ## Scrub
 
-It looked up each fragment again after listing it, and now reads the listed address.
+It looked up each fragment again after listing it, and now reads the listed address. With 4 servers, alternating three times, the CPU
+time for each fragment fell from 103 to 115 µs at 20,000 fragments a server and 130 to 135 at 200,000, to 72 to 75 and 64 to 82. One run at
+700,000 took 111. One server without parity takes 68 µs at 200,000 and at 2 million.
