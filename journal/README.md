@@ -11,9 +11,12 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 
 - [The flow protocol](flow-protocol.md)
 - [Size marks, truncates and what a server may forget](size-marks-and-truncate.md)
+- [The size marks of failed writes](size-mark-replication.md)
+- [Modification times](write-times.md)
 - [Admission and scheduling](admission-and-scheduling.md)
 - [Timeouts that fire under honest load](timeouts-under-load.md)
 - [The handshake against inline data for small writes](inline-writes.md)
+- [The parity's handshake](parity-handshake.md)
 - [The server's roofline](server-roofline.md)
 - [Network threads that own their sockets](network-threads.md)
 - [One server with large calls](server-cpu.md)
@@ -38,11 +41,16 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 
 - [Catch-up after a crash or a lost disk](catch-up.md)
 - [Failover: an acting owner without a disk](failover.md)
+- [What made calls wait longer than a lease](failover-latency.md)
+- [The rate of a rebuild onto the survivors](rebuild-rate.md)
+- [Keeping room for the rebuild](rebuild-reserve.md)
+- [Repairs that end under load](repair-under-load.md)
 - [Consecutive disk losses after a return](consecutive-losses-after-a-return.md)
 - [Failure domains](failure-domains.md)
 - [Freeing overwritten data under immutable parity](reconciler.md)
 - [Overwritten data on full disks](full-disks.md)
 - [Reusing a checkpoint's name](name-reuse.md)
+- [Overwriting a checkpoint in place](whole-overwrites.md)
 - [What parity costs a client](parity-cost.md)
 - [Straggler detection](straggler-detection.md)
 - [Handoff and reconstruction](write-handoff.md)
@@ -59,11 +67,15 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 - [The FUSE mount](mount.md)
 - [The size in the kernel's inode](kernel-size.md)
 - [Appends by their offset, and the kernel's caches](appends-and-kernel-caches.md)
+- [The file offset after an append](append-offsets.md)
+- [Size watches: a new mapping after another host's extension](size-watches.md)
+- [`close` on Linux 6.1 and 6.12](close-on-old-kernels.md)
 - [Shared mappings, holes, and older kernels](mappings-and-holes.md)
 - [Path calls that race another mount](path-races.md)
 - [Shared files and large calls through the mount](shared-file-writes.md)
 - [How the preload library takes over data calls](preload-library.md)
 - [One engine for each host](host-engine.md)
+- [One rank's copies](one-rank-copies.md)
 - [Write-behind](write-behind.md)
 
 ## Metadata and operation
@@ -71,6 +83,9 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 - [Leases without etcd's leases](metadata-leases.md)
 - [4,000 creates at once](metadata-batching.md)
 - [Round trips of a metadata call](metadata-round-trips.md)
+- [A cache lease for lookups](metadata-cache.md)
+- [Creates outside the directory's lock](parallel-creates.md)
+- [What grew over a thousand rotations](flat-year.md)
 - [The end of tombstones](tombstones.md)
 - [Keeping etcd below its quota](etcd-space.md)
 - [Old etcd disks and stale reads](etcd-rollback.md)

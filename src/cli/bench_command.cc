@@ -154,9 +154,10 @@ class BenchCommand final : public Command {
                     "Existing directory in which to work. A path without sf: is accessed with "
                     "POSIX calls, so it can be any mounted file system");
     options.AddString("name", bench_.name, "Name of the checkpoint's subdirectory");
-    options.AddSize("stripe-size", bench_.stripe_size, "Stripe size (default: the cluster's)", 1);
+    options.AddSize("stripe-size", bench_.stripe_size,
+                    "With an sf: directory: stripe size (default: the cluster's)", 1);
     options.AddInteger("stripe-count", bench_.stripe_count,
-                       "Servers for each file (default: the cluster's)", 1);
+                       "With an sf: directory: servers for each file (default: the cluster's)", 1);
     options.AddInteger("client-threads", bench_.client.max_thread_count,
                        "Most I/O threads in each process (default: by CPU count)", 1, 64);
     options.AddFlag("avoid-stragglers", avoids_stragglers_,
