@@ -9,8 +9,15 @@ intermediate and the bad runs, and what each taught.
 |---|---|---|---|--:|
 | 9275fa7, with the host engine | 5,790, 5,938 | 5,376, 5,442 | 1,712, 3,697 | 9.9 s |
 | 8fcb456, also with shared parity, read-ahead and the disk scheduler | 5,943, 6,234 | 5,244, 5,921 | 2,485, 4,076 | 7.6 s |
+| ededebb, with concurrent creates and small writes on several loops | 5,726, 6,210 | 5,461, 6,189 | 2,155, 4,289 | 2.3 s |
+| The same with six servers on overloaded hypervisors | 5,020, 4,715 | | | 5.7 s |
 
-The healthy runs handed off no byte, against up to 1.6% in 0.2.0, without a change to the detector. The likely cause is that a
+The ededebb rows ran on other machines than the earlier ones, beside 150 to 250 cores of other tests, so they do not separate the code from the hardware. The
+steady write rate was 6,180, and much of the loss is in the tail, above all in the strided run, whose steady rate was 2,850 and whose tail took 6 s.
+Of the six machines that we replaced, one had lost 179 CPU seconds to its hypervisor in eight minutes. The restart reconstructed nothing around it.
+Removing the 4,000 files through one mount took about 200 s, or 50 ms each, with three metadata services; we did not find out why.
+
+The earlier healthy runs handed off no byte, against up to 1.6% in 0.2.0, without a change to the detector. The likely cause is that a
 server now has 80 connections instead of 4,000. The strided rate between the opens and the tail is 3,200, half of raw.
 
 The second run that "did not end" in 0.2.0 was probably its cleanup: with 16 servers on b6706a2, one mount took 100 s to unlink
@@ -36,10 +43,26 @@ answered one request after a probe had started. Test silent failures, not only r
 | The same with 128 files in progress, 8fcb456 | 35 |
 | 12 servers on 6 hosts under `check`'s overwrites, 8fcb456 | 0.3 to 0.4 |
 
-The last row is an open defect. After one host was destroyed, one shard took 133 s for 53 MiB, and the other had rebuilt 75 MiB after
+The last row was a defect. After one host was destroyed, one shard took 133 s for 53 MiB, and the other had rebuilt 75 MiB after
 265 s. No call failed, but the cluster stayed unprotected. On one host, such a rebuild had not ended after 192 s, and ended within 1 s once
 the workload paused, so it is starvation. The suspect, from reading: `PassScheduler::WaitForSlot` is not FIFO and runs under the scope's
 lock, so a repair can wait behind a reclamation pass that never gets a slot.
+
+The starvation was confirmed and [fixed](repair-under-load.md). On ededebb the idle rebuild ran at 70 MiB/s (1,207 MiB in 17 s), and at 2 to 3 during a
+restart or a checkpoint, whose steady rate was about 5,900 against 6,180 without a fault.
+
+### Earlier losses
+
+On 8fcb456 with 250 GiB, three machines were destroyed in turn, each after the previous one's rebuild. The clients ran 6fe6c33.
+
+| Case | MiB/s | Slowest call, s | MiB/s after the failover |
+|---|--:|--:|--:|
+| Second loss, during a restart | 4,542 | 23.2 | about 5,700 |
+| Third loss, during a checkpoint on 62 disks | 4,573 | 17.5 | about 5,500 |
+| The 61 other servers are killed and started in turn, 3 s apart: checkpoint | 4,300 | 40.3 | |
+| The same, during its restart | 2,831 | 10.4 | |
+
+The [causes of the two slowest calls](failover-latency.md) were fixed, but not measured on machines again.
 
 ## Restart from arrays
 
@@ -49,11 +72,16 @@ lock, so a repair can wait behind a reclamation pass that never gets a slot.
 | b1872ef | 3,040 readers after the rewrite | 2,394 | 37% |
 | 8fcb456 | 4,000 readers; capped after the write | 5,194 | 81% |
 | 8fcb456 | 3,040 readers after 65 s of idle time | 2,087 | 33% |
+| ededebb | 4,000 readers; capped after the write; 24 calls each | 5,879 | 92% |
+| ededebb | 3,040 readers after the rewrite had ended on every server | 1,680 | 26% |
 
 The guest splits a request at about 256 KiB, so the first runs of 320 KiB cost two operations each, and a rewrite that started after
-2 s of idle time ran in the gap before the restart. Both were changed between the commits. In the last row, nobody checked that the
+2 s of idle time ran in the gap before the restart. Both were changed between the commits. In the fourth row, nobody checked that the
 rewrite had ended, and its flat rate is close to one operation for each unit. The model in virtual time predicts 81 to 90%, so it lacks
-something that the machines have. The split was later [refuted](restart-layout.md#on-machines), and the last row explained.
+something that the machines have. The split was later [refuted](restart-layout.md#on-machines), and we blamed the fourth row on a rewrite that had not run.
+
+The last row shows that this was not enough. Each server completed 400 reads of 64 KiB a second, read 1.4 disk bytes for each byte served, and had about
+200 active reads. Four servers with 80 mounts had given 74 to 88%, so that setup is too small a model as well.
 
 ## Against 0.2.0 on one host
 
@@ -92,15 +120,15 @@ and several rounds.
 | 08ff1ec | about 48,000 | 3 | Tombstones lost with a whole domain; two that resembled the previous round's |
 | 8fcb456 | 108,000 | 5 | A spurious `EIO` from an acting owner (3), the stall above, needless damage marks |
 | 6e83d0d | 101,520 | 3 | Segments of an abandoned branch of the log (2); damage marks from a superseded process |
-| ef6a8e7 | 101,500 | 1 | Seed 50098277, open |
+| ef6a8e7 | 101,500 | 1 | A failed write's [size mark](size-mark-replication.md) on one server |
+| 3dca039 | 108,000, and part of 36,000 with the failover focus | 1 | The same |
+| e8ca279 | 49,000 | 0 | |
+| 5bd9e54 | 42,000 | 1 | An idle client that was slow to find the acting owner |
+| 9311865 | 79,800 | 3 | Two jobs that ended as if finished; a handed-off fragment without a possible holder |
+| ededebb | Stopped early | 5 | Parity that a truncate's purge left behind, from a fix of the hour before |
+| 89e87f1 | 100,800 | 1 | Parity that was never freed (seed 116241384, failover focus) |
 
 The wrong size of the second round was a truncate that committed during a catch-up scan, fixed in ef6a8e7.
 
-In seed 50098277, two reads of an idle file differ, on two servers after several failed writes and a short failover. It resembles
-the first round's, where a failed write had left its size mark on one server and either server could answer the size. That is not confirmed.
-
-Gaps that were found by reading, and not reproduced:
-
-- `LogVerifier` does not compare the segment boundaries before the index's head.
-- `DamageRequest` and `ProbeRequest` do not carry the sender's incarnation, so a superseded process might still store a damage mark.
-- `CheckScanNeeded` can wait for an absent disk because of a peer whose repair has ended.
+Three gaps that we had found by reading were all real, and each was reproduced before its fix: segment boundaries that `LogVerifier` did not compare,
+damage marks from a superseded process, and a scan that waited for an absent disk because of a repaired peer.
