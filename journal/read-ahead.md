@@ -71,7 +71,7 @@ change alone, and no baseline in the same run.
 
 I had read a trace of `ncks` on the narrow file before I let a run skip short gaps, so only the `cdo` and xarray rows are untuned.
 
-## From 181 to over 300 MB/s
+## Toward 300 MB/s
 
 The roofline for an 8 KiB read through the mount is one FUSE round trip. With the mount and `dd` pinned to one CPU of an 8-core virtual machine, it took 20 us (405 MB/s), including the
 engine's own work. Unpinned, the same machine needed 100 us, and a 32-core one 45 us. So the cost was not the request but the wakeups: by `perf`, sending an interrupt in that
@@ -92,6 +92,9 @@ MB/s of `dd bs=8k`, from three or more runs each. The steps of the mount add up 
 | **Published blocks, and one `SCHED_IDLE` thread on the reader's CPU, with the others paused** | 264 to 267 | | Chosen. |
 | **The same, with three blocks for each wakeup of the shard** | 271 to 395 | | Chosen. The first read of each block had taken 77 us, and the others about 20. |
 | **Under `run`: windows in shared memory** | 367 to 564 | 415 to 527 | Chosen. |
+
+On the final code, `bench/measure-small-reads` gave only 157 to 176 MB/s through the mount on a 32-core machine, and 240 to 267 on another that was busy. It reads a file once, where the rows above repeat
+the read, and the first machine's virtual CPUs waited for their host. I have not found the cause, so the gain of the chosen mode is shown only on 8 cores.
 
 I had expected polling to be enough, and it made the larger machine slower.
 
