@@ -73,7 +73,7 @@ The [causes of the two slowest calls](failover-latency.md) were fixed, but not m
 | 8fcb456 | 4,000 readers; capped after the write | 5,194 | 81% |
 | 8fcb456 | 3,040 readers after 65 s of idle time | 2,087 | 33% |
 | ededebb | 4,000 readers; capped after the write; 24 calls each | 5,879 | 92% |
-| ededebb | 3,040 readers after the rewrite had ended on every server | 1,680 | 26% |
+| ededebb | 3,040 readers after every server had reported the end of its rewrite | 1,680 | 26% |
 
 The guest splits a request at about 256 KiB, so the first runs of 320 KiB cost two operations each, and a rewrite that started after
 2 s of idle time ran in the gap before the restart. Both were changed between the commits. In the fourth row, nobody checked that the
@@ -81,7 +81,7 @@ rewrite had ended, and its flat rate is close to one operation for each unit. Th
 something that the machines have. The split was later [refuted](restart-layout.md#on-machines), and we blamed the fourth row on a rewrite that had not run.
 
 The last row shows that this was not enough. Each server completed 400 reads of 64 KiB a second, read 1.4 disk bytes for each byte served, and had about
-200 active reads. Four servers with 80 mounts had given 74 to 88%, so that setup is too small a model as well.
+200 active reads. Four servers with 80 mounts had given 74 to 88%, so that setup is too small a model as well. We then found [two causes](restart-layout.md#why-64-machines-gave-26).
 
 ## Against 0.2.0 on one host
 

@@ -114,3 +114,18 @@ the bytes and the restart fell to 10% of raw. The client now stops reading ahead
 these MiB/s of 305, in the order of that table: 276, 270, 252, 268 and 291 with a file each, and 266, 264, 262, 218 and 198 with a shared file.
 So the rewritten shared file repeats its 72% with 3,040 readers there, while machines gave 88%. The cause is not known. One difference is that calls
 of 192 KiB use the client's read-ahead, which was off on the machines.
+
+## Why 64 machines gave 26%
+
+After a rewrite that had reported its end, 3,040 readers got [26% of raw](machines-0.3.0.md#restart-from-arrays). Two independent defects each reproduce such a
+rate in virtual time (`experiments/store/restart_diagnosis.patch`). **Neither is fixed**, and neither was confirmed on machines.
+
+1. **The rewrite turns `NeedsLargeReads()` off.** It alternates reads and writes, so each averages about 60 MiB/s. From reading, `DiskModel::RecordSample` takes
+   that as the bandwidth, which is below 192 KiB x 400 IOPS, and reads of 64 KiB never raise it again. On a disk with a 100 ms quota, 10 of 18 runs stayed off and served
+   about 415 reads a second; the others served 1,505. With `--disk-bandwidth`, 0 of 6 stayed off. One such server holds the whole restart at 28%, and 64 servers are more
+   likely to have one than 4. `rewrite_remaining_bytes` is 0 while the flag is off, so it **reported the end early** in 17 of 18 runs.
+2. **The client's window of 16 flows is too small** for a mount with one event loop and 38 readers. Reads of cached data wait behind those that start a run, and the
+   runs are evicted meanwhile. The model had no window. With one, 16 gives 41%, 24 gives 68%, and 32 gives 91%; 4,000 readers need 64.
+
+The servers that we sampled had about 200 active reads, which fits the first defect. The planned fixes: do not lower a byte rate from samples of a rewrite, keep the flag until a
+probe measures more IOPS, and allow 128 reads of up to 128 KiB in a window. To test the explanation without them, use `server --disk-bandwidth 100MiB` and `mount --threads 4`.
