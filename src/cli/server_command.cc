@@ -158,7 +158,9 @@ class ServerCommand : public Command {
     StorageServer server(loop, network, *directory.store, server_options_);
     server_ = &server;
     const ScopeExit forget_server([this] { server_ = nullptr; });
-    co_return co_await server.Run();
+    const Status status = co_await server.Run();
+    if (server.HasDelayedReturn()) ++server_options_.delayed_return_count;
+    co_return status;
   }
 
   StorageServer* server_ = nullptr;  // While it runs.

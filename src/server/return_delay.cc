@@ -13,10 +13,16 @@ constexpr std::uint32_t kMaxDoublingCount = 4;
 
 }  // namespace
 
-Task<> WaitBeforeReturn(MetaClient& meta, Network& network, const ServerOptions& options) {
+Task<> WaitBeforeReturn(MetaClient& meta, Network& network, const ServerOptions& options,
+                        Health cause) {
   EventLoop& loop = meta.loop();
   const ServerId id = options.server_id;
   const TimePoint start_time = loop.Now();
+  const std::uint32_t early_attempt_count = cause == Health::kUnreachable ? 1 : 0;
+  const bool is_early_attempt = options.delayed_return_count < early_attempt_count;
+  const std::uint32_t doubling_count =
+      is_early_attempt ? 0 : options.delayed_return_count - early_attempt_count;
+  const int absence_lease_count = is_early_attempt ? kMinIdleLeaseCount : kFirstAbsenceLeaseCount;
   TimePoint activity_time = start_time;
   std::uint64_t activity_count = 0;
   while (true) {
@@ -33,10 +39,9 @@ Task<> WaitBeforeReturn(MetaClient& meta, Network& network, const ServerOptions&
     if (!status.ok()) continue;
     const std::uint64_t count = status->reads.completed_count + status->handoff.handed_off_bytes;
     if (std::exchange(activity_count, count) != count) activity_time = loop.Now();
-    const Duration unit =
-        lease_duration * (1 << std::min(options.absence_count, kMaxDoublingCount));
+    const Duration unit = lease_duration * (1 << std::min(doubling_count, kMaxDoublingCount));
     if (loop.Now() - activity_time > kMinIdleLeaseCount * unit ||
-        loop.Now() - start_time > kFirstAbsenceLeaseCount * unit) {
+        loop.Now() - start_time > absence_lease_count * unit) {
       co_return;
     }
   }

@@ -41,6 +41,8 @@ struct ServerOptions {
   ServerId acting_owner = kNoServer;
   // How often StorageServer::Run has returned kShardMovedError in this process.
   std::uint32_t absence_count = 0;
+  // After how many of those runs StorageServer::HasDelayedReturn was true.
+  std::uint32_t delayed_return_count = 0;
   std::string listen_address = "127.0.0.1:0";
   // The address that clients use. Empty stands for the bound address, and port 0 for its port.
   std::string advertised_address;

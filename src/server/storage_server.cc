@@ -68,6 +68,8 @@ class StorageServer::Implementation {
     outcome_.Set(std::move(outcome));
   }
 
+  bool HasDelayedReturn() const { return return_delay_cause_.has_value(); }
+
   ServerMetrics GetMetrics() const {
     const StoreStatistics statistics = store_.GetStatistics();
     ServerMetrics metrics;
@@ -172,11 +174,11 @@ class StorageServer::Implementation {
       End(MakeError(kShardMovedError, "the disk has made no progress for {} ms",
                     view.settings.lease_duration_ms));
     } else if (health == Health::kUnreachable) {
-      delays_return_ = true;
+      return_delay_cause_ = health;
       End(MakeError(kShardMovedError, "a client that reaches the other servers cannot reach {}",
                     view.FindServer(id)->address));
     } else if (health == Health::kCrawling && !IsOtherServerRepairing(view, id)) {
-      delays_return_ = true;
+      return_delay_cause_ = health;
       End(MakeError(kShardMovedError, "it is too slow for handoff to hide"));
     } else if (IsDiskWithdrawn(view, id)) {
       End(MakeError(kShardMovedError, "the server is being drained"));
@@ -189,7 +191,9 @@ class StorageServer::Implementation {
     spdlog::warn("server {}: gives up its shard: {}", options_.server_id, reason.message());
     std::ignore = co_await membership_->ShutDown(/*is_unfit=*/true);
     TaskScope wait;
-    if (delays_return_) wait.Spawn(WaitBeforeReturn(*meta_, network_, options_));
+    if (return_delay_cause_) {
+      wait.Spawn(WaitBeforeReturn(*meta_, network_, options_, *return_delay_cause_));
+    }
     while (end_state_ == ServerState::kWithdrawn &&
            (wait.size() != 0 || health_->GetHealth() == Health::kDiskHung)) {
       co_await SleepFor(loop_, kHeartbeatInterval / 4);
@@ -254,7 +258,7 @@ class StorageServer::Implementation {
   const TimePoint start_time_;
   Incarnation incarnation_ = 0;
   std::optional<ServerState> end_state_;
-  bool delays_return_ = false;
+  std::optional<Health> return_delay_cause_;
   Promise<Status> outcome_;
   ActingOwners acting_owners_;
 
@@ -279,6 +283,8 @@ StorageServer::~StorageServer() = default;
 Task<Status> StorageServer::Run() { return implementation_->Run(); }
 
 void StorageServer::RequestStop() { implementation_->End(Status()); }
+
+bool StorageServer::HasDelayedReturn() const { return implementation_->HasDelayedReturn(); }
 
 ServerStatus StorageServer::GetStatus() const { return GetMetrics().status; }
 

@@ -43,6 +43,9 @@ class StorageServer {
   Task<Status> Run();
   // Makes Run finish the appends in progress and record a clean shutdown.
   void RequestStop();
+  // Whether the server has given up its shard because it was too slow or unreachable. If so, run
+  // the next server with a higher `delayed_return_count`.
+  bool HasDelayedReturn() const;
 
   ServerStatus GetStatus() const;
   ServerMetrics GetMetrics() const;

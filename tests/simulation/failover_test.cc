@@ -224,7 +224,53 @@ class UnreachableServerTest : public FailoverTest {
   Incarnation GetIncarnation(ServerId id) {
     return scenario_->GetView().FindServer(id)->incarnation;
   }
+  // Keeps every shard active, so that no server returns because its shard is idle.
+  void ReadForLeases(int lease_count) {
+    const TimePoint end_time = scenario_->simulator.Now() + lease_count * config_.lease_duration;
+    while (scenario_->simulator.Now() < end_time) {
+      scenario_->Read(*file_, {0, config_.server_count * kStripeSize}, 1);
+      scenario_->RunFor(config_.lease_duration / 2);
+    }
+  }
+  void ExpectReturnAfterShortPartition(int lease_count) {
+    PartitionFromClients(1);
+    ExpectFileIntact();
+    ASSERT_TRUE(IsActing(1));
+    scenario_->fabric().HealAll();
+    ReadForLeases(lease_count);
+    EXPECT_FALSE(IsActing(1));
+  }
 };
+
+TEST_F(UnreachableServerTest, ReturnsUnderLoadSoonAfterAShortPartition) {
+  config_.lease_duration = 5s;
+  Start(/*rebuild_delay=*/2s);
+  ExpectReturnAfterShortPartition(/*lease_count=*/5);
+  ReadForLeases(5);
+  ExpectReturnAfterShortPartition(/*lease_count=*/32);
+  ExpectAllCallsSucceed();
+}
+
+TEST_F(UnreachableServerTest, EarlierLeaseExpiryDoesNotDelayTheReturn) {
+  config_.lease_duration = 5s;
+  Start(/*rebuild_delay=*/2s);
+  GetServer(1).SetPaused(true);
+  WaitForFailover(1);
+  GetServer(1).SetPaused(false);
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  ExpectReturnAfterShortPartition(/*lease_count=*/5);
+}
+
+TEST_F(UnreachableServerTest, LastingPartitionUnderLoadDoublesTheAbsence) {
+  config_.lease_duration = 5s;
+  Start(kNeverRebuilds);
+  PartitionFromClients(1);
+  // A return and the failover after it take one incarnation each.
+  ReadForLeases(30);
+  EXPECT_EQ(GetIncarnation(1), 4);
+  ReadForLeases(60);
+  EXPECT_EQ(GetIncarnation(1), 6);
+}
 
 TEST_F(UnreachableServerTest, GivesUpItsShardUntilThePartitionHasEnded) {
   config_.lease_duration = 10s;

@@ -61,9 +61,11 @@ void ServerNode::DestroyProgram() {
 
 // Like the server command.
 Task<Status> ServerNode::RunServer() {
+  options_.delayed_return_count = 0;
   for (options_.absence_count = 0;; ++options_.absence_count) {
     const Status status = co_await ServeDrive();
     if (status.code() != kShardMovedError) co_return status;
+    if (server_->HasDelayedReturn()) ++options_.delayed_return_count;
     server_.reset();
     store_.reset();
   }
