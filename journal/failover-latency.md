@@ -67,3 +67,21 @@ the backlog, half a second, has the same feedback.
 
 A trial (`experiments/store/long_commits.patch`) allowed commits of 32 operations' time, at most 0.8 s, and a backlog of 128 chunks while the server is not slow. It wrote 108 MiB/s, and about 115 after a slow disk had given up its shard.
 It was not adopted: a straggler at a tenth of a 400 IOPS array is this very disk, its location records would wait behind such commits, and that case was not measured.
+
+## A short partition kept a server away for minutes
+
+`stripeflow check --seed 152 --servers 8 --failure-domains 4` once failed with `replace-server: the cluster is not healthy after 5min: server 2 is rebuilt`. Its logs were lost.
+That message comes from the wait *before* the replacement, so the first guess, an inherited `unfit/` record, was wrong. A record also counts only for its own incarnation.
+
+Under load, an unreachable server stayed away for 30 leases, doubled for each earlier absence of the process, even a lease expiry or a drain. The check has a lease of 5 s,
+so one earlier absence was enough for its 5 minutes. That this happened in the failed run is an inference. Simulated with that lease and steady reads:
+
+| From the end of the partition to the return, s | Before | After |
+|---|---|---|
+| First, second and third partition of a process | 150, 306, 600 | 15, 155, 305 |
+| The same after one lease expiry | 306, 606, 1205 | 20, 150, 300 |
+| The process is restarted | 5 | 5 |
+
+Only absences with a delayed return now count, and an unreachable server makes one attempt after 3 leases. A lasting partition stalls calls once more for that.
+The count never decays, so the check can still time out at a process's third partition, at its second absence for crawling, or when absences of several servers overlap.
+The full solution is evidence instead of a timer: the absent server would keep listening, and the reporting client would probe it. That was not built.
