@@ -79,6 +79,29 @@ nobody objects to a snapshot that lacks only such changes. Closing that would ma
 The history checker has a new fault, `roll-back-etcd`. Applied to 0.2.0 (`--seed 12`), its first injection
 reported `ENOENT` for an acknowledged name.
 
+## The position lagged the acknowledgement
+
+**Wrong guess: a position that is sampled "within milliseconds" of a change is early enough.** On a loaded host,
+`roll-back-etcd` killed both current members between the reply to a create and the status call. The snapshot and the
+lagging member both reached the previous position and elected a leader. The services noticed the loss and refused all calls.
+It recurred once in 85 injections (`check --faults roll-back-etcd,kill-cluster,kill-etcd,pause-etcd
+--fault-interval 200ms`, six runs at once): a service had seen revision 201, and all four servers had stored the position of revision 200.
+
+| Option | Outcome |
+|---|---|
+| Sample sooner | Only narrows the window. |
+| Announce "unknown" while a seen revision has no position | No latency, but if one member is dead and the leader crashes after a commit, two current disks wait for ever. |
+| Derive the index from the revision | Reads add entries without revisions, so the result is too low. |
+| **Acknowledge a change after its sample** | Chosen. Concurrent changes share a status call. A retry that finds its request record waits too. Each change takes one more round trip to etcd, without a flush; earlier figures for creates and unlinks lack it. |
+
+What remains, from reading the code; neither has been observed:
+
+- A change that was committed but never acknowledged can still be lost this way. If a service has seen it, the services
+  refuse all calls, as above.
+- A snapshot that starts because a running peer's log reaches the position is not bound to vote for that peer. If the
+  lagging third member was silent for 3 s and then asks first, those two can form a majority. The fix would be to let the
+  snapshot vote only after it has received the peer's log.
+
 ## Stale reads
 
 | Option | Outcome |

@@ -6,6 +6,8 @@
 namespace stripeflow::meta {
 
 // Asks etcd for its log position after each change, since the reply to a transaction lacks it.
+// A change succeeds only once the announced position includes it; otherwise two members that both
+// lack it could pass their startup check.
 // Renewals of leases do not count as changes, so the servers of an idle cluster store nothing.
 class EtcdPositionSampler final : public KeyValueStore {
  public:
@@ -15,6 +17,7 @@ class EtcdPositionSampler final : public KeyValueStore {
   Task<Result<TransactionResult>> Execute(Transaction transaction) override;
 
  private:
+  Task<Status> WaitForSample(Revision revision);
   Task<> SampleAfterChanges();
 
   EventLoop& loop_;
@@ -25,8 +28,10 @@ class EtcdPositionSampler final : public KeyValueStore {
   std::uint64_t term_ = 0;
   std::uint64_t generation_ = 0;
   Revision change_revision_ = 0;
+  Revision sampled_revision_ = 0;
   TimePoint change_time_;
   Condition changed_;
+  Condition sampled_;
   TaskScope worker_;
 };
 

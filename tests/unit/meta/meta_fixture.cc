@@ -36,7 +36,11 @@ class FaultyStore final : public KeyValueDatabase {
     co_await SleepFor(loop_, AddJitter(loop_, 1ms));
     co_return result;
   }
-  Task<Result<DatabaseStatus>> GetStatus() override { co_return database_.GetStatus(); }
+  Task<Result<DatabaseStatus>> GetStatus() override {
+    if (faults_.is_status_unavailable)
+      co_return MakeError(kMetaUnavailableError, "injected outage");
+    co_return database_.GetStatus();
+  }
   Task<Status> Compact(Revision /*revision*/) override { co_return database_.Compact(); }
 
  private:

@@ -19,6 +19,8 @@ namespace stripeflow::meta {
 // What the stores of all services do to transactions.
 struct StoreFaults {
   bool is_unavailable = false;
+  // Transactions still succeed, but their log position stays unknown.
+  bool is_status_unavailable = false;
   // That a write is executed twice, as after a failover between etcd members.
   double duplicate_probability = 0;
   // That a write fails, and is executed up to 2 s later.

@@ -122,6 +122,23 @@ TEST_F(RollbackTest, AServerThatWasAbsentAtTheRestoreIsAdmittedAndMissesNoEvent)
   EXPECT_EQ(ReadEvents(0, applied_revision).size(), 1);
 }
 
+// Otherwise a snapshot and a lagging member would both reach the announced position, and vote.
+TEST_F(RollbackTest, NeitherAChangeNorItsRetrySucceedsBeforeItsLogPositionIsKnown) {
+  const auto client = StartClient("creator", 0);
+  const CreateRequest request{.path = {.path = "/new"}};
+  faults_.is_status_unavailable = true;
+  const Status status = RunTask(client->meta.Call(request, GetDeadline())).status();
+  EXPECT_EQ(status.code(), ETIMEDOUT);
+  EXPECT_THAT(status.message(), HasSubstr("has not reported the log position"));
+
+  faults_.is_status_unavailable = false;
+  const Revision revision = database_.GetStatus().revision;
+  ASSERT_TRUE(RunTask(client->meta.Remove({{.path = "/new"}}, GetDeadline())).ok());
+  const auto position = RunTask(client->meta.Call(ExchangeEtcdPositionRequest(), GetDeadline()));
+  ASSERT_TRUE(position.ok());
+  EXPECT_GT(position->revision, revision);
+}
+
 TEST_F(RollbackTest, StaleReadsGiveNoWrongAnswer) {
   const FileId file = Create("/new")->id;
   faults_.stale_database = backup_;
