@@ -200,3 +200,25 @@ and frees nothing, because every row needs the server that it leaves out.
 |---|---|---|---|
 | 92144785 | Handed-off data never returned | A transient read error at the delegate counted as a loss | The job is repeated |
 | 92221343 | Half of a home's bytes stayed dead | The last pass ran while the file system was full, so trimming seemed worthless | Such a pass is repeated |
+
+## A writer's group that stayed after its holder returned
+
+`simulate --focus failover --replay 116241384` failed at 89e87f1, as 1 of 100,800 seeds: 4,096 bytes of parity were never freed. No data was
+at risk. We first suspected the truncate's purge, which had caused a similar leak. A trace of the passes showed that it took no part:
+
+1. A write's group on server 3 had two members. A truncate hid one, and server 3 was paused and failed over.
+2. The rebuild gave the live member a provisional group. A later pass fenced the writer and freed the dead member, which ended the homes' jobs.
+3. Server 3 returned with its disk. Its repair's pass found the old group incomplete, but kept it as the live member's last final
+   group (`KeepIfLastFinalGroup`), and reported its offset as deferred.
+4. Only the jobs of `ChangeTracker` repeat a pass for deferred offsets. A repair ignores them, so no pass followed.
+
+| Option | Assessment |
+|---|---|
+| The repair queues a job for its deferred offsets | Not built. Every write in flight defers offsets, so a repair under load would be followed by passes over most of a file. |
+| **A group with a freed member is not kept as the last final group** | Chosen. Such a group can reconstruct nothing, and `DecideGroup` has already found that no fragment needs it. |
+
+The cost: if the remaining member is overwritten while it is young or pinned, it waits for the writer fence or the version floor, as it
+did before the holder returned.
+
+Not reproduced, and found only by reading: a repair still ignores deferred offsets, so a last final group that has all its members but
+violates I19 could stay in the same way, until the next pass over its offsets.

@@ -207,7 +207,10 @@ class Planner {
   }
 
   // A fragment that is left with only provisional groups would wait for the version floor again.
+  // A group with a freed member is never kept: no home has a job that would repeat the pass for it.
   bool KeepIfLastFinalGroup(const ParityGroup& group) {
+    const auto is_freed = [this](const GroupMember& member) { return FindItem(member) == nullptr; };
+    if (std::ranges::any_of(group.members, is_freed)) return false;
     const bool is_needed = std::ranges::any_of(group.members, [this](const GroupMember& member) {
       const Item* item = FindItem(member);
       return item != nullptr && !member.is_provisional && item->NeedsFinalGroup() &&

@@ -175,6 +175,19 @@ TEST_F(WindowPlanTest, FreesWritersGroupOnlyTogetherWithTheProvisionalOne) {
   EXPECT_THAT(plan.freed_fragments, ElementsAre(dead));
 }
 
+// The state after a holder returns from a failover in which one member was freed.
+TEST_F(WindowPlanTest, FreesWritersGroupThatLacksMemberAlthoughTheProvisionalOneStays) {
+  const FragmentKey freed = AddFragment(0, 0);
+  const FragmentKey live = AddFragment(1, 0);
+  AddGroup({freed, live});
+  AddGroup({live}, /*is_provisional=*/true);
+  state_.fragments.erase(freed);
+  const WindowPlan plan = PlanProtection(state_);
+  EXPECT_THAT(plan.freed_groups, ElementsAre(0));
+  EXPECT_THAT(plan.freed_fragments, IsEmpty());
+  EXPECT_FALSE(plan.deferred_offsets);
+}
+
 TEST_F(WindowPlanTest, TrimsOnlyWhatTheHomeHasRoomFor) {
   for (std::uint64_t row = 0; row < 4; ++row) AddGroup({AddFragment(0, row * kSize, 100)});
   state_.spare_bytes[0] = 250;
