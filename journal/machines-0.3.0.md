@@ -127,6 +127,10 @@ and several rounds.
 | 9311865 | 79,800 | 3 | Two jobs that ended as if finished; a handed-off fragment without a possible holder |
 | ededebb | Stopped early | 5 | Parity that a truncate's purge left behind, from a fix of the hour before |
 | 89e87f1 | 100,800 | 1 | Parity that was never freed (seed 116241384, failover focus) |
+| 99355d0 | 100,800 | 1 | **Open:** older bytes after a loss beyond parity |
+
+In `simulate --focus failover --replay 126482731` on 99355d0, call 542 reads write 370 where the acknowledged write 434 should be. Write 434 overlapped a lease expiry
+of server 3, server 2 was then lost, and server 1's disk was wiped. Other reads of that range fail with `EIO`, as promised. The cause is not known.
 
 The wrong size of the second round was a truncate that committed during a catch-up scan, fixed in ef6a8e7.
 
