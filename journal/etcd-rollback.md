@@ -94,7 +94,7 @@ It recurred once in 85 injections (`check --faults roll-back-etcd,kill-cluster,k
 | Derive the index from the revision | Reads add entries without revisions, so the result is too low. |
 | **Acknowledge a change after its sample** | Chosen. Concurrent changes share a status call. A retry that finds its request record waits too. Each change takes one more round trip to etcd, without a flush; earlier figures for creates and unlinks lack it. |
 
-What remains, from reading the code; neither has been observed:
+What remains. The first case occurred in 1 of 40 runs that crashed both current members 8 ms into a create; the second is from reading the code.
 
 - A change that was committed but never acknowledged can still be lost this way. If a service has seen it, the services
   refuse all calls, as above.

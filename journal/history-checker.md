@@ -318,3 +318,22 @@ Another client extended a checked file to 2^50 bytes, and 4 of 14 runs reported 
 misses of 12 further trials, the first call after the injection that could show the size was a truncate, which legally removed it:
 4% of the calls are truncates and 10% size queries, and 4 / 14 is that ratio. Each truncate now follows a size query at once. Then 1 of 24
 trials was missed, with a truncate in progress at the injection, after which no call can observe the size.
+
+## The independent check of 89e87f1
+
+Each run took 30 minutes and had no violation and no `ENOSPC`.
+
+| Run | Calls | Faults |
+|---|--:|--:|
+| Parity | 162,280 | 404 |
+| `run`, two mounts, four domains | 111,522 | 546 |
+| `none` | 72,772 | 1,166 |
+| `run`, sequential readers | 1,946,967 | 515 |
+| Disk and etcd faults | 122,354 | 213 |
+| Host faults, with a lost host and a drain | 431,348 | 31 |
+| Whole overwrites, with 89 emptied disks | 14,452 | 110 |
+| 11 machines | 1,229,672 | 45 |
+
+These passes prove less than they seem to. The second and third commands had failed on ededebb, whose causes 89e87f1 still has: etcd
+[lost two revisions](etcd-rollback.md), and a server [stayed away](failover-latency.md) for five minutes. A reinstallation deleted both runs' logs,
+so each cause is inferred. The fixes got one-host runs of only 7 to 14 minutes.
