@@ -23,31 +23,7 @@ Appender::Appender(ClusterLink& link, FileId id, EngineFilePtr file)
       id_(id),
       file_(std::move(file)),
       mutex_(link.loop(), 1),
-      turn_ended_(link.loop()),
       idle_timer_(link.loop()) {}
-
-Appender::Turn::Turn(Appender& appender, std::uint64_t kernel_offset)
-    : appender_(appender),
-      position_(appender.turn_offsets_.insert(kernel_offset)),
-      failure_count_(appender.turn_failure_count_) {}
-
-Appender::Turn::~Turn() {
-  appender_.turn_offsets_.erase(position_);
-  appender_.turn_ended_.NotifyAll();
-}
-
-Task<> Appender::Turn::WaitUntilFirst() const {
-  while (appender_.turn_offsets_.begin() != position_) co_await appender_.turn_ended_.Wait();
-}
-
-void Appender::Turn::RecordFailure(Status failure) const {
-  ++appender_.turn_failure_count_;
-  appender_.last_turn_failure_ = std::move(failure);
-}
-
-Status Appender::Turn::GetEarlierFailure() const {
-  return failure_count_ == appender_.turn_failure_count_ ? Status() : appender_.last_turn_failure_;
-}
 
 Task<Result<std::uint64_t>> Appender::Write(Precondition precondition, std::uint64_t offset,
                                             ByteView data, SessionId writer_session) {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "fuse/cluster_link.h"
 
 namespace stripeflow::mount {
@@ -11,28 +9,6 @@ namespace stripeflow::mount {
 class Appender {
  public:
   Appender(ClusterLink& link, FileId id, EngineFilePtr file);
-
-  // The position of a request among those that may belong to one append. The kernel sends the
-  // requests of an asynchronous call concurrently, and one such call at a time.
-  class Turn {
-   public:
-    Turn(Appender& appender, std::uint64_t kernel_offset);
-    Turn(const Turn&) = delete;
-    Turn& operator=(const Turn&) = delete;
-    ~Turn();
-
-    // Returns when no request with a lower offset has a turn.
-    Task<> WaitUntilFirst() const;
-    // The requests that have a turn at the time of a failure fail too, so that none stores a
-    // later part of the call.
-    void RecordFailure(Status failure) const;
-    Status GetEarlierFailure() const;
-
-   private:
-    Appender& appender_;
-    std::multiset<std::uint64_t>::iterator position_;
-    std::uint64_t failure_count_;
-  };
 
   // Returns the offset of `data`. `writer_session` holds the writer's own locks, or is 0.
   Task<Result<std::uint64_t>> Append(ByteView data, SessionId writer_session) {
@@ -66,10 +42,6 @@ class Appender {
   FileId id_;
   EngineFilePtr file_;
   Semaphore mutex_;
-  std::multiset<std::uint64_t> turn_offsets_;
-  Condition turn_ended_;
-  std::uint64_t turn_failure_count_ = 0;
-  Status last_turn_failure_;
   std::size_t refusal_count_ = 0;  // Of AppendAt, since the last write.
   SessionPin pin_;                 // Set while the lock may be held.
   SessionId session_ = 0;          // Set once the lock is known to be granted.

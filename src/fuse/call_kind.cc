@@ -13,13 +13,11 @@
 #include <vector>
 
 #include "base/file_descriptor.h"
-#include "base/text_file.h"
 
 namespace stripeflow::mount {
 namespace {
 
 constexpr std::uint64_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND of Linux 6.9.
-constexpr std::size_t kMaxMappingListSize = 64 * kMiB;
 
 // The line in /proc/PID/syscall.
 struct SystemCall {
@@ -43,20 +41,22 @@ bool ReadMemory(pid_t thread_id, const std::vector<iovec>& sources, std::vector<
          static_cast<ssize_t>(target.iov_len);
 }
 
-// Whether any control block of an io_submit call may have RWF_APPEND.
-bool MaySubmitAppend(pid_t thread_id, const SystemCall& call) {
+// The request may belong to any control block of the io_submit call.
+CallKind ClassifySubmission(pid_t thread_id, const SystemCall& call) {
   const std::uint64_t block_count = call.arguments[1];
-  if (block_count > UIO_MAXIOV) return true;
+  if (block_count > UIO_MAXIOV) return CallKind::kOpaqueSubmit;
   std::vector<void*> addresses(block_count);
   // NOLINTNEXTLINE(performance-no-int-to-ptr): it is an address in the caller's process.
   const iovec list{reinterpret_cast<void*>(call.arguments[2]), block_count * sizeof(void*)};
-  if (!ReadMemory(thread_id, {list}, addresses)) return true;
+  if (!ReadMemory(thread_id, {list}, addresses)) return CallKind::kOpaqueSubmit;
   std::vector<iovec> sources;
   sources.reserve(block_count);
   for (void* address : addresses) sources.push_back({address, sizeof(iocb)});
   std::vector<iocb> blocks(block_count);
   const auto is_append = [](const iocb& block) { return (block.aio_rw_flags & RWF_APPEND) != 0; };
-  return !ReadMemory(thread_id, sources, blocks) || std::ranges::any_of(blocks, is_append);
+  if (!ReadMemory(thread_id, sources, blocks)) return CallKind::kOpaqueSubmit;
+  if (std::ranges::none_of(blocks, is_append)) return CallKind::kWrite;
+  return std::ranges::all_of(blocks, is_append) ? CallKind::kAppend : CallKind::kOpaqueSubmit;
 }
 
 // Returns the sum of the sizes in the iovec array of `call`, or 0 if it is unreadable.
@@ -102,7 +102,7 @@ SystemCallInfo ClassifySystemCall(pid_t thread_id, const SystemCall& call) {
               moves_offset ? ReadVectorSize(thread_id, call) : 0};
     }
     case SYS_io_submit:
-      return {MaySubmitAppend(thread_id, call) ? CallKind::kOpaqueSubmit : CallKind::kSubmit,
+      return {ClassifySubmission(thread_id, call),
               /*may_move_file_offset=*/false};
     case SYS_io_uring_enter:
       return {CallKind::kOpaqueSubmit};
@@ -135,13 +135,6 @@ SystemCallInfo ReadSystemCall(pid_t thread_id) {
   if (::read(file.get(), text.data(), text.size() - 1) <= 0) return {CallKind::kUnreadable};
   if (std::string_view(text.data()).starts_with("running")) return {CallKind::kRunning};
   return ClassifySystemCall(thread_id, ParseSystemCall(text.data()));
-}
-
-bool UsesAsynchronousIo(pid_t thread_id) {
-  const Result<std::string> mappings =
-      ReadTextFile(fmt::format("/proc/{}/maps", thread_id), kMaxMappingListSize);
-  return !mappings.ok() || mappings->find("[aio]") != std::string::npos ||
-         mappings->find("[io_uring]") != std::string::npos;
 }
 
 }  // namespace stripeflow::mount

@@ -9,11 +9,10 @@
 namespace stripeflow::mount {
 
 enum class CallKind : std::uint8_t {
-  kWrite,          // A synchronous write with neither of the next two flags.
-  kAppend,         // pwritev2 with RWF_APPEND.
+  kWrite,          // A write or io_submit with neither of the next two flags.
+  kAppend,         // pwritev2 or io_submit with RWF_APPEND.
   kNoAppend,       // pwritev2 with RWF_NOAPPEND.
-  kSubmit,         // io_submit without RWF_APPEND.
-  kOpaqueSubmit,   // Any other io_submit, or io_uring.
+  kOpaqueSubmit,   // io_submit with mixed flags, or io_uring.
   kTruncate,       // ftruncate.
   kFileOperation,  // open, access or truncate, which need no size.
   kProcessLock,    // fcntl with F_SETLK or F_SETLKW.
@@ -33,10 +32,7 @@ struct SystemCallInfo {
   std::uint64_t size = 0;  // Of a synchronous write that moves the file offset, otherwise 0.
 };
 
-// Returns the call that `thread_id` is in now, which may follow that of an asynchronous request.
+// Returns the call that `thread_id` is in now.
 SystemCallInfo ReadSystemCall(pid_t thread_id);
-
-// Whether the process has mapped a ring of libaio or io_uring.
-bool UsesAsynchronousIo(pid_t thread_id);
 
 }  // namespace stripeflow::mount

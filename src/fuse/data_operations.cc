@@ -1,6 +1,5 @@
 #include "fuse/data_operations.h"
 
-#include "base/run_on_executor.h"
 #include "fuse/append_operation.h"
 #include "fuse/call_restart.h"
 #include "fuse/caller.h"
@@ -44,15 +43,6 @@ Task<Status> ContinueOn(Shard& target, Shard& shard, Request& request,
   if (&target == &shard) co_return co_await operation(shard, request, std::move(arguments)...);
   target.Submit(std::move(request), operation, std::move(arguments)...);
   co_return Status();
-}
-
-Task<> WaitForEarlierRequests(Shard& shard, const WriteCall& call, const Appender::Turn& turn) {
-  const auto wait = [progress = call.reader_progress] {
-    progress->WaitForEarlierRequests();
-    return true;
-  };
-  co_await RunOnExecutor(shard.loop(), shard.executor(), wait);
-  co_await turn.WaitUntilFirst();
 }
 
 Task<Status> WritePossibleAppend(Shard& shard, FileNode& node, const WriteCall& call,
@@ -105,10 +95,7 @@ Task<Status> FinishWrite(Shard& shard, Request& request, WriteCall call, Status 
     request.ReplyStatus(kRestartError);
     co_return Status();
   }
-  if (!status.ok()) {
-    handle.has_write_failed = true;
-    co_return ReportIfFailed(status, "write", request, *handle.node, &handle);
-  }
+  if (!status.ok()) co_return ReportIfFailed(status, "write", request, *handle.node, &handle);
   handle.node->RecordWrite(call.offset + call.data.size());
   co_await handle.node->kernel_size.PrepareWriteReply(call.GetKernelExtent());
   handle.node->kernel_size.EndWrite(std::move(call.token));
@@ -216,22 +203,8 @@ Task<Status> Copy(Shard& shard, Request& request, std::uint64_t source_handle_id
 Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
   Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
   call.token = handle.node->kernel_size.BeginWrite();
-  std::optional<Appender::Turn> turn(std::in_place, handle.node->appender, call.kernel_offset);
   co_await ResolveWrite(shard, handle, request.caller().pid, call);
-  const bool needs_turn = ((call.flags & O_APPEND) != 0 || call.may_be_append) &&
-                          !IsSynchronousWrite(call.system_call.kind);
-  if (needs_turn) {
-    co_await WaitForEarlierRequests(shard, call, *turn);
-  } else {
-    turn.reset();
-  }
-  const Status earlier_failure = turn ? turn->GetEarlierFailure() : Status();
-  if (!earlier_failure.ok()) {
-    co_return co_await FinishWrite(shard, request, std::move(call), earlier_failure);
-  }
   const Result<bool> is_written = co_await WriteOnOwnShard(shard, request, handle, call);
-  if (turn && !is_written.ok()) turn->RecordFailure(is_written.status());
-  turn.reset();
   if (!is_written.ok() || *is_written) {
     co_return co_await FinishWrite(shard, request, std::move(call), is_written.status());
   }

@@ -30,7 +30,6 @@ struct WriteCall {
   bool may_be_append = false;
   bool clears_privileges = false;  // The caller lacks CAP_FSETID.
   RequestBufferPool::Buffer buffer;
-  std::shared_ptr<const ReaderProgress> reader_progress;  // Null for a copy.
   KernelSize::WriteToken token;
 };
 

@@ -157,8 +157,6 @@ struct Handle {
   JobSettings job;  // Of the process that opened it for writing.
   std::uint64_t failure_count = 0;
   TransferPath transfer_path;
-  bool may_be_asynchronous = false;  // A writer's process uses libaio or io_uring.
-  bool has_write_failed = false;     // Since the last truncate.
 };
 
 }  // namespace stripeflow::mount

@@ -19,13 +19,14 @@ constexpr std::uint32_t kLocklessFlushMinorVersion = 45;
 constexpr std::size_t kDefaultPageLimit = 256;
 // Larger requests would mainly add memory.
 constexpr std::size_t kMaxRequestSize = 16 * kMiB;
-// Bounds the requests of O_DIRECT asynchronous I/O and of read-ahead for mmap.
+// Bounds the requests that fill the page cache or write it back.
 constexpr std::uint16_t kMaxBackgroundRequestCount = 256;
-// Left out: ATOMIC_O_TRUNC and HANDLE_KILLPRIV, so that the kernel sends setattr for both, and
-// READDIRPLUS, whose attributes would expire at once.
-constexpr std::uint32_t kFeatures = FUSE_ASYNC_READ | FUSE_ASYNC_DIO | FUSE_AUTO_INVAL_DATA |
-                                    FUSE_BIG_WRITES | FUSE_FLOCK_LOCKS | FUSE_MAX_PAGES |
-                                    FUSE_PARALLEL_DIROPS | FUSE_POSIX_LOCKS | FUSE_INIT_EXT;
+// Left out: ATOMIC_O_TRUNC and HANDLE_KILLPRIV, so that the kernel sends setattr for both;
+// READDIRPLUS, whose attributes would expire at once; and ASYNC_DIO, with which the requests of
+// libaio and io_uring outlive the inode's lock and their process, and never move the file offset.
+constexpr std::uint32_t kFeatures = FUSE_ASYNC_READ | FUSE_AUTO_INVAL_DATA | FUSE_BIG_WRITES |
+                                    FUSE_FLOCK_LOCKS | FUSE_MAX_PAGES | FUSE_PARALLEL_DIROPS |
+                                    FUSE_POSIX_LOCKS | FUSE_INIT_EXT;
 // FUSE_DIRECT_IO_ALLOW_MMAP. Before the protocol of Linux 6.9 it serializes all writes to a file.
 constexpr std::uint32_t kAllowMmapFlag2 = 1 << 4;
 constexpr std::uint32_t kMappingMinorVersion = 40;

@@ -184,8 +184,7 @@ void AddDataOperations(fuse_lowlevel_ops& table) {
                      .data = AsBytes({data, size}),
                      .flags = file->flags,
                      .clears_privileges = MustClearPrivileges(data),
-                     .buffer = RequestReader::TakeCurrentBuffer(),
-                     .reader_progress = RequestReader::GetCurrentProgress()});
+                     .buffer = RequestReader::TakeCurrentBuffer()});
   };
   table.copy_file_range = [](fuse_req_t raw, fuse_ino_t source, off_t source_offset,
                              fuse_file_info* source_file, fuse_ino_t target, off_t target_offset,

@@ -48,28 +48,6 @@ class RequestBufferPool {
   std::size_t min_idle_count_ = 0;
 };
 
-// How far the threads of a RequestReader have come. Thread-safe.
-class ReaderProgress {
- public:
-  explicit ReaderProgress(std::size_t thread_count) : threads_(thread_count) {}
-
-  // Each thread calls these: the first before every read of the device, the second when it stops
-  // or pauses.
-  void BeginRead(std::size_t thread_index);
-  void RecordStop(std::size_t thread_index) { threads_[thread_index].id = 0; }
-  // Blocks until the requests that the kernel has handed out so far have been passed to their
-  // operations. The threads read concurrently, so they do that in any order.
-  void WaitForEarlierRequests() const;
-
- private:
-  struct alignas(64) ThreadState {
-    std::atomic<pid_t> id = 0;
-    std::atomic<std::uint64_t> read_count = 0;
-  };
-
-  std::vector<ThreadState> threads_;
-};
-
 // Threads that read requests from the kernel and call the session's operations.
 class RequestReader {
  public:
@@ -81,18 +59,15 @@ class RequestReader {
   // Takes the buffer of the request that the calling thread is processing, so that its payload
   // stays valid after the operation has returned.
   static RequestBufferPool::Buffer TakeCurrentBuffer();
-  // Returns the progress of the reader that the calling thread belongs to.
-  static std::shared_ptr<const ReaderProgress> GetCurrentProgress();
 
  private:
-  void ReadRequests(std::size_t thread_index);
+  void ReadRequests();
 
   fuse_session* session_;
   RequestBufferPool& buffers_;
   Callback on_end_;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<std::size_t> running_count_;
-  std::shared_ptr<ReaderProgress> progress_;
   LoneReaderMode lone_reader_;
   std::vector<std::jthread> threads_;
 };

@@ -81,7 +81,6 @@ TEST_P(AppendTest, TheAppendFlagNeverOverwritesTheDataOfAnotherMount) {
   EXPECT_EQ(std::ranges::count(text, 'b'), kAppendCount);
 }
 
-// The kernel sends the requests of an asynchronous call concurrently.
 TEST_P(AppendTest, ALargeAppendFollowsTheDataOfAnotherMountInOrder) {
   const FileDescriptor other = OpenFile(GetSecondPath("file"), O_WRONLY | O_CREAT | O_APPEND);
   std::string expected;
@@ -193,6 +192,32 @@ TEST_P(AppendTest, AFailedWriteKeepsTheDataOfAnotherMount) {
   ::munmap(unreadable, 1);
 }
 
+TEST_P(AppendTest, AnAppendFollowsAWriteDuringWhichTheInflationEnded) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  const std::string text = GenerateText(32 * kMiB, 1);
+  std::jthread writer([&] { EXPECT_EQ(Write(file, 0, text), std::ssize(text)); });
+  while (GetAttributes(file).st_size == 0) continue;
+  const FileDescriptor appender = OpenForAppending();
+  writer.join();
+  ASSERT_EQ(Append(file, "record"), 6);
+  EXPECT_TRUE(ReadFile() == text + "record");
+}
+
+TEST_P(AppendTest, AnAppendThatReachesTheQuotaKeepsTheDataOfAnotherMount) {
+  ASSERT_EQ(cluster().Run({"quota", "set", "--default", "--bytes", "1536KiB"}).exit_status, 0);
+  const FileDescriptor file = OpenForAppending();
+  // Root has no quota.
+  ASSERT_TRUE(::geteuid() != 0 || ::fchown(file.get(), 12345, 0) == 0);
+  ASSERT_TRUE(WaitUntil([&] {
+    return GetErrno(::ftruncate(file.get(), 2 * kMiB)) == EDQUOT || ::ftruncate(file.get(), 0) != 0;
+  }));
+  WriteAt(OpenFile(GetSecondPath("file")), 0, "text");
+  const std::string text = GenerateText(4 * kMiB, 1);
+  const long result = Write(file, 0, text);
+  EXPECT_LT(result, std::ssize(text));
+  EXPECT_TRUE(ReadFile() == "text" + text.substr(0, std::max(result, 0L)));
+}
+
 TEST_P(AppendTest, SeekEndIsExactOnAFileThatIsOpenForWriting) {
   const FileDescriptor file = OpenFile(GetPath("file"));
   ASSERT_EQ(::unlink(GetPath("file").c_str()), 0);
@@ -216,15 +241,18 @@ TEST_P(FileOffsetAppendTest, TheOffsetIsRightAfterAnAppendThatOpenDidNotAnnounce
       ASSERT_EQ(::fcntl(file.get(), F_SETFL, call_flags == 0 ? O_APPEND : 0), 0);
       for (std::size_t count = 1; count <= 2; ++count) {
         ASSERT_EQ(Append(file, text, /*offset=*/-1, call_flags), size);
-        // The kernel's asynchronous FUSE path stores the start of the call, and never advances.
-        const std::size_t end = 8 + count * size;
-        const bool may_advance_nothing = GetInterface() == IoInterface::kIoUring;
-        EXPECT_THAT(::lseek(file.get(), 0, SEEK_CUR),
-                    AnyOf(end, may_advance_nothing ? end - size : end));
+        EXPECT_EQ(::lseek(file.get(), 0, SEEK_CUR), 8 + count * size);
       }
       EXPECT_TRUE(ReadWholeFile(GetSecondPath(name)) == "textmore" + text + text);
     }
   }
+}
+
+TEST_P(FileOffsetAppendTest, WritesAtTheFileOffsetAdvanceIt) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  for (const std::string_view text : {"a", "b", "c"})
+    ASSERT_EQ(Write(file, /*offset=*/-1, text), 1);
+  EXPECT_EQ(ReadFile(), "abc");
 }
 
 using StreamAppendTest = AppendTest;

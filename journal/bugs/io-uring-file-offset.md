@@ -1,0 +1,14 @@
+# io_uring writes at the file offset replaced each other
+
+**Found by** a test of append offsets, and confirmed by an independent model-run test of the mount: three acknowledged
+writes at offset -1 left only the last.
+
+**Cause.** With `FUSE_ASYNC_DIO`, the kernel passes libaio and io_uring calls to `fuse_direct_IO`, which advances only
+its own copy of the offset.
+
+**Fix.** The mount no longer requests the flag, and Linux 7.3 then advances the offset. By their source, Linux 6.1 and 6.12
+still take that path for a descriptor with `O_DIRECT`.
+
+**Cost.** `io_submit` returns when its calls have ended, so one libaio thread has one call in flight. Not measured.
+
+**Test.** `FileOffsetAppendTest.WritesAtTheFileOffsetAdvanceIt`.
