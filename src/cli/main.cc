@@ -104,7 +104,6 @@ void RaiseDescriptorLimit() {
 }  // namespace stripeflow
 
 int main(int argc, char** argv) {
-  stripeflow::RaiseDescriptorLimit();
   std::vector<std::string> arguments(argv + 1, argv + argc);
   // "help COMMAND" is "COMMAND --help".
   if (!arguments.empty() && arguments.front() == "help") {
@@ -112,6 +111,8 @@ int main(int argc, char** argv) {
     arguments.emplace_back("--help");
   }
   const stripeflow::CommandEntry* entry = stripeflow::TakeCommand(arguments);
+  // The command of `run` would inherit the limit.
+  if (entry != nullptr && entry->description.name != "run") stripeflow::RaiseDescriptorLimit();
   try {
     return entry != nullptr ? stripeflow::RunCommand(*entry, arguments)
                             : stripeflow::RunWithoutCommand(arguments);

@@ -1,32 +1,21 @@
 #include "fuse/caller.h"
 
-#include <fcntl.h>
-#include <sched.h>
+#include <unistd.h>
 
 #include <cstdlib>
-#include <filesystem>
 #include <iterator>
 #include <sstream>
 #include <thread>
 
 #include "base/event_loop.h"
 #include "base/text_file.h"
+#include "mount_protocol/process_tree.h"
 
 namespace stripeflow::mount {
 namespace {
 
-constexpr std::size_t kMaxEnvironmentSize = 8 * kMiB;
-
 Result<std::string> ReadStatus(pid_t thread_id) {
   return ReadTextFile(fmt::format("/proc/{}/status", thread_id));
-}
-
-// Returns the rest of the line that starts with `field` and a colon.
-std::string FindField(const std::string& status, std::string_view field) {
-  const std::size_t position = status.find(fmt::format("\n{}:", field));
-  if (position == std::string::npos) return {};
-  const std::size_t start = status.find(':', position) + 1;
-  return status.substr(start, status.find('\n', start) - start);
 }
 
 std::uint64_t ParseMask(const std::string& status, std::string_view field) {
@@ -99,25 +88,6 @@ void WaitUntilReplyIsProcessed(pid_t thread_id) {
   while (user_time && ReadUserTimeIfRunnable(thread_id) == user_time) {
     std::this_thread::sleep_for(1ms);
   }
-}
-
-JobSettings ReadJobSettings(pid_t thread_id) {
-  const Result<std::string> environment =
-      ReadTextFile(fmt::format("/proc/{}/environ", thread_id), kMaxEnvironmentSize);
-  return environment.ok() ? ParseJobSettings(*environment) : JobSettings();
-}
-
-void ReportToCallerJob(pid_t thread_id, std::string_view job_id, std::string_view message) {
-  if (job_id.empty()) return;
-  ReportJobFailure(job_id, message);
-  const std::string path = fmt::format("/proc/{}/ns/net", thread_id);
-  std::error_code error;
-  if (std::filesystem::equivalent(path, "/proc/self/ns/net", error) || error) return;
-  // Abstract socket addresses belong to a network namespace, and setns affects only its thread.
-  std::thread([&] {
-    const FileDescriptor network(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    if (::setns(network.get(), CLONE_NEWNET) == 0) ReportJobFailure(job_id, message);
-  }).join();
 }
 
 }  // namespace stripeflow::mount

@@ -4,10 +4,7 @@
 
 #include <cstdint>
 #include <optional>
-#include <string_view>
 #include <vector>
-
-#include "mount_protocol/job.h"
 
 // What /proc tells about the thread that made a request. `thread_id` is 0 for a thread outside the
 // mount's PID namespace.
@@ -48,11 +45,5 @@ bool IsSameProcess(pid_t first_thread_id, pid_t second_thread_id);
 
 // Blocks until the kernel has finished with the last reply that was sent to `thread_id`.
 void WaitUntilReplyIsProcessed(pid_t thread_id);
-
-// Returns the defaults if the environment is not readable.
-JobSettings ReadJobSettings(pid_t thread_id);
-
-// Calls ReportJobFailure, also in the network namespace of `thread_id` if the mount may enter it.
-void ReportToCallerJob(pid_t thread_id, std::string_view job_id, std::string_view message);
 
 }  // namespace stripeflow::mount

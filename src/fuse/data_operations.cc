@@ -2,7 +2,6 @@
 
 #include "fuse/append_operation.h"
 #include "fuse/call_restart.h"
-#include "fuse/caller.h"
 #include "fuse/caller_intent.h"
 #include "fuse/mount.h"
 #include "fuse/page_operations.h"
@@ -95,7 +94,7 @@ Task<Status> FinishWrite(Shard& shard, Request& request, WriteCall call, Status 
     request.ReplyStatus(kRestartError);
     co_return Status();
   }
-  if (!status.ok()) co_return ReportIfFailed(status, "write", request, *handle.node, &handle);
+  SF_CO_RETURN_IF_ERROR(status);
   handle.node->RecordWrite(call.offset + call.data.size());
   co_await handle.node->kernel_size.PrepareWriteReply(call.GetKernelExtent());
   handle.node->kernel_size.EndWrite(std::move(call.token));
@@ -127,19 +126,10 @@ Task<Result<ByteView>> ReadData(ClusterLink& link, EngineFilePtr file, Extent ex
   co_return ByteView(buffer, size);
 }
 
-Task<Status> FailRead(Shard& shard, Request& request, std::uint64_t handle_id, Status status) {
-  co_return ReportIfFailed(status, "read", request, *shard.files().GetHandle(handle_id).node,
-                           nullptr);
-}
-
-Task<Status> TransferRead(Shard& shard, Request& request, EngineFilePtr file, ReadCall call,
-                          Shard* owner) {
+Task<Status> TransferRead(Shard& shard, Request& request, EngineFilePtr file, ReadCall call) {
   const RequestBufferPool::Buffer buffer = shard.mount().buffers().Acquire();
   const Result<ByteView> data = co_await ReadData(shard.link(), file, call.extent, buffer.get());
-  if (!data.ok()) {
-    co_return co_await ContinueOn(*owner, shard, request, FailRead, call.accessor.handle_id,
-                                  data.status());
-  }
+  SF_CO_RETURN_IF_ERROR(data);
   if (call.fills_page_cache()) {
     SF_CO_RETURN_IF_ERROR(co_await PreparePageReadReply(shard, call, *data));
   } else if (auto block = shard.link().engine().GetLeasedBytes(file, call.extent.end())) {
@@ -179,7 +169,7 @@ Task<Status> Read(Shard& shard, Request& request, ReadCall call) {
   co_await DrainBeforeRead(*handle.node, call.extent);
   const TransferPath path =
       call.fills_page_cache() ? TransferPath{&shard, handle.node->file} : handle.transfer_path;
-  co_return co_await ContinueOn(*path.shard, shard, request, TransferRead, path.file, call, &shard);
+  co_return co_await ContinueOn(*path.shard, shard, request, TransferRead, path.file, call);
 }
 
 Task<Status> Copy(Shard& shard, Request& request, std::uint64_t source_handle_id, Extent source,
@@ -190,11 +180,12 @@ Task<Status> Copy(Shard& shard, Request& request, std::uint64_t source_handle_id
   co_await DrainBeforeRead(node, source);
   const Result<ByteView> data =
       co_await ReadData(shard.link(), node.file, source, write.buffer.get());
-  if (!data.ok()) co_return co_await FailRead(shard, request, source_handle_id, data.status());
+  SF_CO_RETURN_IF_ERROR(data);
   write.data = *data;
   if (write.data.empty()) {
     request.Reply(fuse_reply_write, 0);
   } else {
+    request.SetIoCall({"write", target, write.accessor.handle_id});
     shard.mount().GetShard(target).Submit(std::move(request), Write, std::move(write));
   }
   co_return Status();
@@ -215,7 +206,7 @@ Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
                                 std::move(call), &shard);
 }
 
-Task<Status> Allocate(Shard& shard, Request& request, std::uint64_t handle_id, int mode,
+Task<Status> Allocate(Shard& shard, Request& /*request*/, std::uint64_t handle_id, int mode,
                       Extent extent) {
   if (mode != 0) co_return MakeError(EOPNOTSUPP, "fallocate mode={:#x} is not supported", mode);
   const Handle& handle = shard.files().GetHandle(handle_id);
@@ -226,7 +217,7 @@ Task<Status> Allocate(Shard& shard, Request& request, std::uint64_t handle_id, i
     node.RecordWrite(extent.end());
     co_await node.kernel_size.PrepareWriteReply({extent.end() - 1, 1});
   }
-  co_return ReportIfFailed(status, "fallocate", request, node, &handle);
+  co_return status;
 }
 
 Task<Status> Truncate(Shard& shard, const Request& request, std::shared_ptr<FileNode> node,
@@ -242,23 +233,7 @@ Task<Status> Truncate(Shard& shard, const Request& request, std::shared_ptr<File
   }
   const Status status = co_await ChangeSize(shard, *node, handle_id, &ClientEngine::Truncate, size);
   if (status.ok()) node->last_known_size = size;
-  // The kernel repeats a call with a path.
-  if (status.code() == ESTALE && handle_id == 0) co_return status;
-  co_return ReportIfFailed(status, "truncate", request, *node, nullptr);
-}
-
-Status ReportIfFailed(const Status& status, std::string_view operation, const Request& request,
-                      const FileNode& node, const Handle* handle) {
-  if (status.ok()) return {};
-  const pid_t pid = request.caller().pid;
-  Status failure = status.WithContext(
-      fmt::format("{} of {} (file={}) by pid={}", operation, node.name, node.id, pid));
-  const std::string caller_job = ReadJobSettings(pid).job_id;
-  ReportToCallerJob(pid, caller_job, failure.message());
-  if (handle != nullptr && handle->job.job_id != caller_job) {
-    ReportToCallerJob(pid, handle->job.job_id, failure.message());
-  }
-  return failure;
+  co_return status;
 }
 
 }  // namespace stripeflow::mount

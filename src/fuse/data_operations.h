@@ -1,7 +1,5 @@
 #pragma once
 
-#include <string_view>
-
 #include "fuse/call_kind.h"
 #include "fuse/request_reader.h"
 #include "fuse/shard.h"
@@ -45,10 +43,5 @@ Task<Status> Allocate(Shard& shard, Request& request, std::uint64_t handle_id, i
 // Part of setattr, so it does not reply. `handle_id` may be 0.
 Task<Status> Truncate(Shard& shard, const Request& request, std::shared_ptr<FileNode> node,
                       std::uint64_t size, std::uint64_t handle_id);
-
-// Returns `status` with the file's name. A failure is also reported to the jobs of the caller and
-// of `handle`, which may be null.
-Status ReportIfFailed(const Status& status, std::string_view operation, const Request& request,
-                      const FileNode& node, const Handle* handle);
 
 }  // namespace stripeflow::mount

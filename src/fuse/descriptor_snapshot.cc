@@ -1,27 +1,10 @@
 #include "fuse/descriptor_snapshot.h"
 
-#include <fcntl.h>
-#include <fmt/format.h>
-#include <sys/stat.h>
-#include <sys/sysmacros.h>
-
 #include <algorithm>
-#include <filesystem>
+
+#include "mount_protocol/process_tree.h"
 
 namespace stripeflow::mount {
-namespace {
-
-// Lists a directory of /proc whose names are numbers.
-std::vector<int> ListNumbers(const std::string& directory, std::error_code& error) {
-  std::vector<int> numbers;
-  for (std::filesystem::directory_iterator entry(directory, error);
-       !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
-    numbers.push_back(std::stoi(entry->path().filename()));
-  }
-  return numbers;
-}
-
-}  // namespace
 
 std::optional<DescriptorSnapshot> DescriptorSnapshot::Take(pid_t process_id, pid_t thread_id,
                                                            dev_t device, FileId file) {
@@ -52,12 +35,9 @@ bool DescriptorSnapshot::HasClosedAny() const {
 std::optional<bool> DescriptorSnapshot::RefersToFile(pid_t thread_id, int descriptor) const {
   const std::string path =
       fmt::format("/proc/{}/task/{}/fd/{}", process_id_, thread_id, descriptor);
-  struct statx attributes {};
-  if (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &attributes) != 0) {
-    return errno == ENOENT ? std::optional(false) : std::nullopt;
-  }
-  return attributes.stx_ino == file_ &&
-         makedev(attributes.stx_dev_major, attributes.stx_dev_minor) == device_;
+  const Result<FileIdentity> file = ReadFileIdentity(path);
+  if (file.ok()) return *file == FileIdentity{device_, file_};
+  return file.status().code() == ENOENT ? std::optional(false) : std::nullopt;
 }
 
 bool DescriptorSnapshot::IsClosedInThread(pid_t thread_id) const {

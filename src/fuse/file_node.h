@@ -7,13 +7,13 @@
 #include <string>
 
 #include "fuse/appender.h"
+#include "fuse/job_table.h"
 #include "fuse/kernel_size.h"
 #include "fuse/lock_holders.h"
 #include "fuse/page_copies.h"
 #include "fuse/permissions.h"
 #include "fuse/write_behind.h"
 #include "fuse/write_routing.h"
-#include "mount_protocol/job.h"
 
 namespace stripeflow::mount {
 
@@ -154,7 +154,7 @@ struct Handle {
   std::uint64_t id = 0;
   std::shared_ptr<FileNode> node;
   int flags = 0;
-  JobSettings job;  // Of the process that opened it for writing.
+  JobSettings job;  // Of the process that opened it.
   std::uint64_t failure_count = 0;
   TransferPath transfer_path;
 };

@@ -23,6 +23,7 @@ class FileTable {
   Task<Result<std::shared_ptr<FileNode>>> Load(FileId id);
   const NodeMap& open_nodes() const { return open_nodes_; }
 
+  const auto& handles() const { return handles_; }
   Handle& OpenHandle(std::shared_ptr<FileNode> node, int flags, JobSettings job);
   // `handle_id` must be open.
   Handle& GetHandle(std::uint64_t handle_id) { return handles_.at(handle_id); }

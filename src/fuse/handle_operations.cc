@@ -180,18 +180,16 @@ Task<Status> Flush(Shard& shard, Request& request, Accessor accessor) {
     co_await node->kernel_size.WaitForBarrier();
   }
   if (unlock) std::ignore = co_await unlock->WaitUntil(shard.loop().Now() + kCloseTimeout);
-  co_return ReportIfFailed(handle.GetBufferedWriteStatus(), "close", request, *node, &handle);
+  co_return handle.GetBufferedWriteStatus();
 }
 
-Task<Status> Synchronize(Shard& shard, Request& request, std::uint64_t handle_id) {
+Task<Status> Synchronize(Shard& shard, Request& /*request*/, std::uint64_t handle_id) {
   const Handle& handle = shard.files().GetHandle(handle_id);
   FileNode& node = *handle.node;
   const std::uint64_t failure_count = node.write_behind.failure_count();
   co_await node.write_behind.Drain();
-  const Status status = node.write_behind.failure_count() != failure_count
-                            ? node.write_behind.last_failure()
-                            : handle.GetBufferedWriteStatus();
-  co_return ReportIfFailed(status, "fsync", request, node, &handle);
+  co_return node.write_behind.failure_count() != failure_count ? node.write_behind.last_failure()
+                                                               : handle.GetBufferedWriteStatus();
 }
 
 Task<Status> Release(Shard& shard, Request& /*request*/, std::uint64_t handle_id) {

@@ -82,8 +82,7 @@ Task<Status> AdvanceTransfer(Shard& shard, const Request& request, Handle& handl
         transfer->ready_size();
     shard.mount().loads().Record(request.caller(), load);
   }
-  co_return ReportIfFailed(status, transfer->is_write() ? "write" : "read", request, *handle.node,
-                           transfer->is_write() ? &handle : nullptr);
+  co_return status;
 }
 
 Task<Status> ServeTransfer(Shard& shard, Request& request, std::uint64_t handle_id,

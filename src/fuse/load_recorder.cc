@@ -9,6 +9,7 @@ namespace stripeflow::mount {
 namespace {
 
 constexpr std::size_t kMaxEnvironmentSize = 1 * kMiB;
+constexpr std::size_t kMaxQueueSize = 4096;
 constexpr const char* kUnknownJob = "(unknown)";
 constexpr std::array kJobVariables = {"SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID"};
 
@@ -39,20 +40,34 @@ std::string ReadJobName(pid_t thread_id) {
 }  // namespace
 
 void LoadRecorder::Record(const fuse_ctx& caller, const LoadAmount& amount) {
-  Partition& partition = GetPartition(caller);
+  Partition& partition = GetPartition(caller.pid);
   const std::scoped_lock lock(partition.mutex);
   partition.threads[{caller.uid, caller.pid}].amount += amount;
 }
 
-void LoadRecorder::IdentifyCaller(const fuse_ctx& caller) {
-  Partition& partition = GetPartition(caller);
+bool LoadRecorder::QueueCaller(const fuse_ctx& caller) {
+  Partition& partition = GetPartition(caller.pid);
   const Key key(caller.uid, caller.pid);
-  std::unique_lock lock(partition.mutex);
-  if (!partition.threads[key].job.empty()) return;
-  lock.unlock();
-  const std::string job = ReadJobName(caller.pid);
-  lock.lock();
-  partition.threads[key].job = job.empty() ? kUnknownJob : job;
+  const std::scoped_lock lock(partition.mutex);
+  std::string& job = partition.threads[key].job;
+  if (!job.empty()) return false;
+  job = kUnknownJob;
+  const std::scoped_lock queue_lock(queue_mutex_);
+  if (queue_.size() < kMaxQueueSize) queue_.push_back(key);
+  return queue_.size() == 1;
+}
+
+void LoadRecorder::IdentifyQueuedCallers() {
+  for (std::unique_lock queue_lock(queue_mutex_); !queue_.empty(); queue_.pop_front()) {
+    const Key key = queue_.front();
+    queue_lock.unlock();
+    if (std::string job = ReadJobName(key.second); !job.empty()) {
+      Partition& partition = GetPartition(key.second);
+      const std::scoped_lock lock(partition.mutex);
+      partition.threads[key].job = std::move(job);
+    }
+    queue_lock.lock();
+  }
 }
 
 std::vector<JobLoad> LoadRecorder::TakeLoads() {

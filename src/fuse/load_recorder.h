@@ -3,6 +3,7 @@
 #include <fuse_lowlevel.h>
 
 #include <array>
+#include <deque>
 #include <map>
 #include <mutex>
 
@@ -15,9 +16,13 @@ namespace stripeflow::mount {
 class LoadRecorder {
  public:
   void Record(const fuse_ctx& caller, const LoadAmount& amount);
-  // Names the job of a new thread, which may have exited by the next TakeLoads. May block.
-  void IdentifyCaller(const fuse_ctx& caller);
-  // Returns the load since the previous call. May block.
+  // Queues a thread without a job name, which may have exited by the next TakeLoads. Returns true
+  // if IdentifyQueuedCallers has to be started.
+  bool QueueCaller(const fuse_ctx& caller);
+  // These two read environments, which needs the mmap lock of a caller. The caller can hold that
+  // while it waits for the mount, so no request may wait for them.
+  void IdentifyQueuedCallers();
+  // Returns the load since the previous call.
   std::vector<JobLoad> TakeLoads();
 
  private:
@@ -32,11 +37,11 @@ class LoadRecorder {
     std::map<Key, Thread> threads;
   };
 
-  Partition& GetPartition(const fuse_ctx& caller) {
-    return partitions_[caller.pid % partitions_.size()];
-  }
+  Partition& GetPartition(pid_t thread_id) { return partitions_[thread_id % partitions_.size()]; }
 
   std::array<Partition, 16> partitions_;
+  std::mutex queue_mutex_;
+  std::deque<Key> queue_;  // The first one is being identified.
 };
 
 }  // namespace stripeflow::mount

@@ -11,6 +11,12 @@ constexpr Duration kReportTimeout = 2s;
 
 }  // namespace
 
+void IdentifyCaller(Shard& shard, const fuse_ctx& caller) {
+  LoadRecorder& recorder = shard.mount().loads();
+  if (!recorder.QueueCaller(caller)) return;
+  shard.Post([&] { shard.executor().Run([&] { recorder.IdentifyQueuedCallers(); }, [] {}); });
+}
+
 Task<> ReportLoadPeriodically(Shard& shard) {
   EventLoop& loop = shard.loop();
   ReportLoadRequest report;

@@ -24,19 +24,18 @@ void DeflateRange(const FileNode& node, FileLock& lock) {
   lock.end = node.kernel_size.DeflateOffset(lock.end);
 }
 
-Task<Status> CheckNotLost(Shard& shard, const Request& request, const Handle& handle,
-                          SessionId session) {
+Task<Status> CheckNotLost(Shard& shard, SessionId session) {
   const Status status = co_await shard.link().VerifyLocks(session);
   if (status.ok()) co_return Status();
-  co_return ReportIfFailed({ENOLCK, status.message()}, "lock", request, *handle.node, &handle);
+  co_return Status(ENOLCK, status.message());
 }
 
-Task<Status> Unlock(Shard& shard, const Request& request, const Handle& handle, FileLock lock) {
+Task<Status> Unlock(Shard& shard, const Handle& handle, FileLock lock) {
   FileNode& node = *handle.node;
   if (!node.lock_holders.Contains(GetHolderKey(lock))) co_return Status();
   co_await node.write_behind.Drain();
   const SessionId session = node.lock_holders.FindSession(GetHolderKey(lock));
-  const Status lease_status = co_await CheckNotLost(shard, request, handle, session);
+  const Status lease_status = co_await CheckNotLost(shard, session);
   node.lock_holders.BeginRequest(lock, handle.id, shard.link().PinSession());
   const Result<SessionId> result =
       co_await shard.link().session().SetLock(node.id, lock, shard.link().GetDeadline());
@@ -49,7 +48,7 @@ Task<Status> Lock(Shard& shard, Request& request, const Handle& handle, FileLock
                   TimePoint wait_deadline) {
   FileNode& node = *handle.node;
   const SessionId held_session = node.lock_holders.FindSession(GetHolderKey(lock));
-  SF_CO_RETURN_IF_ERROR(co_await CheckNotLost(shard, request, handle, held_session));
+  SF_CO_RETURN_IF_ERROR(co_await CheckNotLost(shard, held_session));
   // A downgrade lets readers in.
   if (held_session != 0 && lock.mode == LockMode::kShared) co_await node.write_behind.Drain();
 
@@ -73,7 +72,7 @@ Task<Status> Lock(Shard& shard, Request& request, const Handle& handle, FileLock
 
 Task<Status> ApplyLock(Shard& shard, Request& request, const Handle& handle, FileLock lock,
                        bool waits) {
-  if (lock.mode == LockMode::kUnlocked) co_return co_await Unlock(shard, request, handle, lock);
+  if (lock.mode == LockMode::kUnlocked) co_return co_await Unlock(shard, handle, lock);
   TimePoint wait_deadline = waits ? TimePoint::max() : TimePoint::min();
   if (lock.kind == LockKind::kFlock || shard.mount().connection().flush_takes_lock) {
     wait_deadline = std::max(wait_deadline, shard.loop().Now() + kReleaseGracePeriod);
@@ -85,7 +84,7 @@ Task<Status> ApplyLock(Shard& shard, Request& request, const Handle& handle, Fil
       const Status status = co_await Lock(shard, request, handle, lock, TimePoint::min());
       if (status.code() != EAGAIN) co_return status;
       const FileLock unlock = MakeUnlock(GetHolderKey(lock));
-      SF_CO_RETURN_IF_ERROR(co_await Unlock(shard, request, handle, unlock));
+      SF_CO_RETURN_IF_ERROR(co_await Unlock(shard, handle, unlock));
     }
   }
   if (lock.kind == LockKind::kFlock || !shard.mount().connection().flush_takes_lock) {

@@ -29,8 +29,8 @@ Status CheckMountPoint(const std::string& path) {
 
 std::string FormatKernelOptions(const MountOptions& options) {
   // With default_permissions the kernel checks every access against the file's mode and owner.
-  return fmt::format("fsname=stripeflow,subtype=stripeflow,default_permissions,noatime{}{}",
-                     options.allows_other_users ? ",allow_other" : "",
+  return fmt::format("fsname={},subtype=stripeflow,default_permissions,noatime{}{}",
+                     FormatMountSource(), options.allows_other_users ? ",allow_other" : "",
                      options.is_read_only ? ",ro" : "");
 }
 
@@ -42,6 +42,7 @@ Result<std::unique_ptr<Mount>> Mount::Create(EventLoop& loop, MountOptions optio
   std::unique_ptr<Mount> mount(new Mount(loop, std::move(options)));
   SF_RETURN_IF_ERROR(mount->CreateShards());
   SF_RETURN_IF_ERROR(mount->MountSession());
+  SF_RETURN_IF_ERROR(mount->jobs_.Start(fuse_session_fd(mount->session_.get())));
   for (const auto& shard : mount->shards_) shard->Start();
   mount->reader_ = std::make_unique<RequestReader>(
       mount->session_.get(), *mount->buffers_, mount->shards_.size(),
@@ -58,6 +59,7 @@ Mount::Mount(EventLoop& loop, MountOptions options)
     : options_(std::move(options)), clock_(loop), housekeeping_timer_(loop) {}
 
 Mount::~Mount() {
+  jobs_.Stop();
   reader_.reset();
   // Shards post to each other, so all must stop before any is destroyed.
   for (const auto& shard : shards_) shard->RequestStop();

@@ -38,6 +38,7 @@ class Mount {
   const KernelConnection& connection() const { return connection_; }
   DirectoryPermissions& directories() { return directories_; }
   QuotaTable& quotas() { return quotas_; }
+  JobTable& jobs() { return jobs_; }
   LeasedBlockTable& leased_blocks() { return leased_blocks_; }
   LoadRecorder& loads() { return loads_; }
   NamespaceHints& hints() { return hints_; }
@@ -62,6 +63,7 @@ class Mount {
   PreparedCreates prepared_creates_;
   RetryTable retries_;
   QuotaTable quotas_;
+  JobTable jobs_{options_.mount_point};
   LoadRecorder loads_;
   LeasedBlockTable leased_blocks_{clock_};
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};

@@ -6,12 +6,12 @@
 #include <cstring>
 
 #include "fuse/attribute_operations.h"
-#include "fuse/caller.h"
 #include "fuse/data_operations.h"
 #include "fuse/directory_operations.h"
 #include "fuse/handle_operations.h"
 #include "fuse/hidden_directory.h"
 #include "fuse/ioctl_operations.h"
+#include "fuse/load_reporter.h"
 #include "fuse/lock_operations.h"
 #include "fuse/mount.h"
 #include "fuse/namespace_operations.h"
@@ -35,16 +35,18 @@ void Submit(fuse_req_t raw, FileId id, Operation operation, Arguments... argumen
 }
 
 template <typename Operation, typename... Arguments>
+void SubmitIo(fuse_req_t raw, IoCall call, Operation operation, Arguments... arguments) {
+  GetMount(raw).loads().Record(*fuse_req_ctx(raw), {.request_count = 1});
+  GetMount(raw).GetShard(call.file).Submit(Request(raw, call), operation, std::move(arguments)...);
+}
+
+template <typename Operation, typename... Arguments>
 void SubmitToNamespaceShard(fuse_req_t raw, Operation operation, Arguments... arguments) {
   GetMount(raw).loads().Record(*fuse_req_ctx(raw), {.request_count = 1});
   GetMount(raw).GetNamespaceShard().Submit(Request(raw), operation, std::move(arguments)...);
 }
 
 bool IsFromMountThread(fuse_req_t raw) { return IsMountThread(fuse_req_ctx(raw)->pid); }
-
-JobSettings ReadWriterJob(fuse_req_t raw, int flags) {
-  return (flags & O_ACCMODE) == O_RDONLY ? JobSettings() : ReadJobSettings(fuse_req_ctx(raw)->pid);
-}
 
 Extent MakeExtent(off_t offset, std::uint64_t size) {
   return {static_cast<std::uint64_t>(offset), size};
@@ -65,7 +67,7 @@ void AddAttributeOperations(fuse_lowlevel_ops& table) {
     } else if (name == GetHiddenDirectoryName() && IsFromMountThread(raw)) {
       SubmitToNamespaceShard(raw, LookUpHiddenDirectory);
     } else {
-      GetMount(raw).loads().IdentifyCaller(*fuse_req_ctx(raw));
+      IdentifyCaller(GetMount(raw).GetNamespaceShard(), *fuse_req_ctx(raw));
       SubmitToNamespaceShard(raw, LookUpPath, PathReference{parent, name});
     }
   };
@@ -81,10 +83,14 @@ void AddAttributeOperations(fuse_lowlevel_ops& table) {
   };
   table.setattr = [](fuse_req_t raw, fuse_ino_t id, struct stat* attributes, int fields,
                      fuse_file_info* file) {
+    const std::uint64_t handle_id = file != nullptr ? file->fh : 0;
     if (IsFromMountThread(raw)) {
       Submit(raw, id, FinishBarrier, id);
+    } else if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
+      SubmitIo(raw, {"truncate", id, handle_id}, SetPathAttributes, id, *attributes, fields,
+               handle_id);
     } else {
-      Submit(raw, id, SetPathAttributes, id, *attributes, fields, file != nullptr ? file->fh : 0);
+      Submit(raw, id, SetPathAttributes, id, *attributes, fields, handle_id);
     }
   };
   table.statfs = [](fuse_req_t raw, fuse_ino_t /*id*/) {
@@ -139,18 +145,18 @@ void AddDirectoryOperations(fuse_lowlevel_ops& table) {
 
 void AddHandleOperations(fuse_lowlevel_ops& table) {
   table.open = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
-    Submit(raw, id, OpenPath, id, file->flags, ReadWriterJob(raw, file->flags));
+    Submit(raw, id, OpenPath, id, file->flags);
   };
   table.create = [](fuse_req_t raw, fuse_ino_t parent, const char* name, mode_t mode,
                     fuse_file_info* file) {
-    SubmitToNamespaceShard(raw, CreatePath, PathReference{parent, name}, mode, file->flags,
-                           ReadWriterJob(raw, file->flags));
+    SubmitToNamespaceShard(raw, CreatePath, PathReference{parent, name}, mode, file->flags);
   };
   table.flush = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
-    Submit(raw, id, Flush, Accessor{file->fh, file->lock_owner});
+    SubmitIo(raw, {"close", id, file->fh, IoCallKind::kClose}, Flush,
+             Accessor{file->fh, file->lock_owner});
   };
   table.fsync = [](fuse_req_t raw, fuse_ino_t id, int /*is_data_only*/, fuse_file_info* file) {
-    Submit(raw, id, Synchronize, file->fh);
+    SubmitIo(raw, {"fsync", id, file->fh}, Synchronize, file->fh);
   };
   table.release = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
     Submit(raw, id, Release, file->fh);
@@ -171,35 +177,39 @@ void ServeRead(fuse_req_t raw, fuse_ino_t id, size_t size, off_t offset, fuse_fi
     fuse_reply_err(raw, EIO);
     return;
   }
-  Submit(raw, id, Read, call);
+  SubmitIo(raw, {"read", id, file->fh}, Read, call);
 }
 
 void AddDataOperations(fuse_lowlevel_ops& table) {
   table.read = ServeRead;
   table.write = [](fuse_req_t raw, fuse_ino_t id, const char* data, size_t size, off_t offset,
                    fuse_file_info* file) {
-    Submit(raw, id, file->writepage != 0 ? WritePages : Write,
-           WriteCall{.accessor = {file->fh, file->lock_owner},
-                     .kernel_offset = static_cast<std::uint64_t>(offset),
-                     .data = AsBytes({data, size}),
-                     .flags = file->flags,
-                     .clears_privileges = MustClearPrivileges(data),
-                     .buffer = RequestReader::TakeCurrentBuffer()});
+    const IoCall call = file->writepage != 0
+                            ? IoCall{"write-back", id, file->fh, IoCallKind::kWriteBack}
+                            : IoCall{"write", id, file->fh};
+    SubmitIo(raw, call, file->writepage != 0 ? WritePages : Write,
+             WriteCall{.accessor = {file->fh, file->lock_owner},
+                       .kernel_offset = static_cast<std::uint64_t>(offset),
+                       .data = AsBytes({data, size}),
+                       .flags = file->flags,
+                       .clears_privileges = MustClearPrivileges(data),
+                       .buffer = RequestReader::TakeCurrentBuffer()});
   };
   table.copy_file_range = [](fuse_req_t raw, fuse_ino_t source, off_t source_offset,
                              fuse_file_info* source_file, fuse_ino_t target, off_t target_offset,
                              fuse_file_info* target_file, size_t size, int /*flags*/) {
-    Submit(raw, source, Copy, source_file->fh, MakeExtent(source_offset, size), target,
-           WriteCall{.accessor = {target_file->fh},
-                     .kernel_offset = static_cast<std::uint64_t>(target_offset),
-                     .is_copy = true});
+    SubmitIo(raw, {"copy", source, source_file->fh}, Copy, source_file->fh,
+             MakeExtent(source_offset, size), target,
+             WriteCall{.accessor = {target_file->fh},
+                       .kernel_offset = static_cast<std::uint64_t>(target_offset),
+                       .is_copy = true});
   };
   table.lseek = [](fuse_req_t raw, fuse_ino_t id, off_t offset, int whence, fuse_file_info* file) {
     Submit(raw, id, SeekDataOrHole, file->fh, offset, whence);
   };
   table.fallocate = [](fuse_req_t raw, fuse_ino_t id, int mode, off_t offset, off_t size,
                        fuse_file_info* file) {
-    Submit(raw, id, Allocate, file->fh, mode, MakeExtent(offset, size));
+    SubmitIo(raw, {"fallocate", id, file->fh}, Allocate, file->fh, mode, MakeExtent(offset, size));
   };
 }
 
@@ -209,11 +219,12 @@ void AddLockOperations(fuse_lowlevel_ops& table) {
   };
   table.setlk = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file, struct flock* range,
                    int waits) {
-    Submit(raw, id, SetLock, file->fh, ConvertFcntlLock(*range, file->lock_owner), waits != 0);
+    SubmitIo(raw, {"lock", id, file->fh, IoCallKind::kLock}, SetLock, file->fh,
+             ConvertFcntlLock(*range, file->lock_owner), waits != 0);
   };
   table.flock = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file, int operation) {
-    Submit(raw, id, SetLock, file->fh, ConvertFlockOperation(operation, file->lock_owner),
-           (operation & LOCK_NB) == 0);
+    SubmitIo(raw, {"lock", id, file->fh, IoCallKind::kLock}, SetLock, file->fh,
+             ConvertFlockOperation(operation, file->lock_owner), (operation & LOCK_NB) == 0);
   };
 }
 

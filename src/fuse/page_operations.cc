@@ -42,7 +42,7 @@ Task<Status> WritePages(Shard& shard, Request& request, WriteCall call) {
     const SessionId session = node.lock_holders.FindEarliestSession(shard.link().session());
     const Status status =
         co_await shard.link().WriteUnderLocks(session, node.file, std::move(changes));
-    if (!status.ok()) co_return ReportIfFailed(status, "write-back", request, node, &handle);
+    SF_CO_RETURN_IF_ERROR(status);
     node.RecordWrite(end_offset);
     node.page_copies.Record(call.kernel_offset, call.data);
   }

@@ -3,6 +3,7 @@
 #include "base/scope_exit.h"
 #include "fuse/attribute_operations.h"
 #include "fuse/handle_operations.h"
+#include "fuse/job_operations.h"
 #include "fuse/mount.h"
 #include "fuse/namespace_operations.h"
 #include "mount_protocol/create_protocol.h"
@@ -103,16 +104,17 @@ Task<Status> ReadPathSymlink(Shard& shard, Request& request, FileId id) {
   co_return Status();
 }
 
-Task<Status> OpenPath(Shard& shard, Request& request, FileId id, int flags, JobSettings job) {
+Task<Status> OpenPath(Shard& shard, Request& request, FileId id, int flags) {
   const std::optional<FileSnapshot> snapshot = FindSnapshot(shard, request, id);
+  SF_CO_ASSIGN_OR_RETURN(JobSettings job, co_await FindCallerJobs(shard, request));
   if (snapshot && !shard.files().Find(id))
     SF_CO_RETURN_IF_ERROR(shard.files().Update(snapshot->info));
   co_return co_await Open(shard, request, id, flags, std::move(job),
                           /*accepts_deleted=*/snapshot.has_value());
 }
 
-Task<Status> CreatePath(Shard& shard, Request& request, PathReference path, mode_t mode, int flags,
-                        JobSettings job) {
+Task<Status> CreatePath(Shard& shard, Request& request, PathReference path, mode_t mode,
+                        int flags) {
   // The second open checks the mode, which does not apply to the open that creates a file.
   const bool may_reopen = (mode & S_IRUSR) != 0 && (mode & S_IWUSR) != 0;
   if (may_reopen &&
@@ -124,6 +126,7 @@ Task<Status> CreatePath(Shard& shard, Request& request, PathReference path, mode
     shard.mount().prepared_creates().End(thread_id, path);
   });
   const bool is_retrying = IsRetrying(shard, request);
+  SF_CO_ASSIGN_OR_RETURN(const JobSettings job, co_await FindCallerJobs(shard, request));
   const LookupRequest lookup{.path = path};
   while (true) {
     const TimePoint start_time = shard.loop().Now();

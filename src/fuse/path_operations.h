@@ -14,8 +14,7 @@ Task<Status> GetPathAttributes(Shard& shard, Request& request, FileId id, bool i
 Task<Status> SetPathAttributes(Shard& shard, Request& request, FileId id, struct stat attributes,
                                int fields, std::uint64_t handle_id);
 Task<Status> ReadPathSymlink(Shard& shard, Request& request, FileId id);
-Task<Status> OpenPath(Shard& shard, Request& request, FileId id, int flags, JobSettings job);
-Task<Status> CreatePath(Shard& shard, Request& request, PathReference path, mode_t mode, int flags,
-                        JobSettings job);
+Task<Status> OpenPath(Shard& shard, Request& request, FileId id, int flags);
+Task<Status> CreatePath(Shard& shard, Request& request, PathReference path, mode_t mode, int flags);
 
 }  // namespace stripeflow::mount

@@ -8,7 +8,7 @@
 namespace stripeflow::mount {
 
 bool Request::ShouldInterrupt(Duration wait_time) const {
-  if (!is_pending()) return false;
+  if (!is_pending() || interrupt_policy_ == InterruptPolicy::kNever) return false;
   // The kernel sends its notice once, for the first signal of any kind.
   const bool has_signal = fuse_req_interrupted(raw_) != 0;
   if (has_signal && interrupt_policy_ == InterruptPolicy::kAnySignal) return true;

@@ -3,6 +3,7 @@
 #include <fuse_lowlevel.h>
 
 #include <cstdint>
+#include <optional>
 #include <utility>
 
 #include "base/event_loop.h"
@@ -16,20 +17,37 @@ enum class InterruptPolicy : std::uint8_t {
   kTerminationOrExit,
   // For the wait of a blocking lock.
   kAnySignal,
+  kNever,
+};
+
+enum class IoCallKind : std::uint8_t { kData, kClose, kLock, kWriteBack };
+
+// A call whose failure makes a job fail: see job_operations.h.
+struct IoCall {
+  const char* name = "";
+  fuse_ino_t file = 0;
+  std::uint64_t handle_id = 0;  // 0 for a call with a path.
+  IoCallKind kind = IoCallKind::kData;
 };
 
 // A request of the kernel. It gets exactly one reply: EIO on destruction if there was none before.
 class Request {
  public:
-  explicit Request(fuse_req_t raw) : raw_(raw), caller_(*fuse_req_ctx(raw)) {}
+  explicit Request(fuse_req_t raw, std::optional<IoCall> io_call = std::nullopt)
+      : raw_(raw), caller_(*fuse_req_ctx(raw)), io_call_(io_call) {}
   Request(Request&& other) noexcept
-      : raw_(std::exchange(other.raw_, nullptr)), caller_(other.caller_) {}
+      : raw_(std::exchange(other.raw_, nullptr)),
+        caller_(other.caller_),
+        io_call_(other.io_call_) {}
   ~Request() {
     if (is_pending()) ReplyStatus(EIO);
   }
 
   bool is_pending() const { return raw_ != nullptr; }
   const fuse_ctx& caller() const { return caller_; }
+  const std::optional<IoCall>& io_call() const { return io_call_; }
+  void SetIoCall(const IoCall& call) { io_call_ = call; }
+  IoCall TakeIoCall() { return *std::exchange(io_call_, std::nullopt); }
 
   void SetInterruptPolicy(InterruptPolicy policy) { interrupt_policy_ = policy; }
   // Whether to cancel the request, which has waited for `wait_time`, and reply EINTR.
@@ -49,6 +67,7 @@ class Request {
  private:
   fuse_req_t raw_;
   fuse_ctx caller_;
+  std::optional<IoCall> io_call_;
   InterruptPolicy interrupt_policy_ = InterruptPolicy::kTermination;
 };
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/task_group.h"
+#include "fuse/job_operations.h"
 #include "fuse/load_reporter.h"
 #include "fuse/mount.h"
 #include "mount_protocol/system_call.h"
@@ -25,6 +26,7 @@ Shard::Shard(Mount& mount, const MountOptions& options, std::unique_ptr<EpollLoo
       network_(CreateTcpNetwork(*loop_)),
       link_(*loop_, *network_, options),
       executor_(*loop_, "sf-fuse-inode", kMaxExecutorThreadCount),
+      job_executor_(*loop_, "sf-fuse-job", kMaxExecutorThreadCount),
       files_(link_, {*loop_, executor_, mount.connection()},
              options.write_behind_size / options.shard_count),
       space_monitor_(link_, *network_, {.secret = options.cluster_key}) {
@@ -34,6 +36,8 @@ Shard::Shard(Mount& mount, const MountOptions& options, std::unique_ptr<EpollLoo
 void Shard::Start() {
   thread_ = std::jthread([this] {
     ::pthread_setname_np(::pthread_self(), "sf-fuse-shard");
+    // Every open needs one, also once the host has reached its thread limit.
+    std::ignore = job_executor_.EnsureThread();
     periodic_tasks_.Spawn(MonitorOpenFiles());
     periodic_tasks_.Spawn(RunMaintenance());
     if (this == &mount_.GetNamespaceShard()) periodic_tasks_.Spawn(ReportLoadPeriodically(*this));
@@ -63,6 +67,10 @@ Task<> Shard::RunRequest(Request request, BoundOperation operation) {
   // The operation's task is destroyed before the reply, so that it cannot act after it.
   const Status status = co_await WaitUnlessInterrupted(request, operation(request));
   if (!request.is_pending()) co_return;
+  if (IsJobFailure(request, status)) {
+    Shard& owner = mount_.GetShard(request.io_call()->file);
+    co_return owner.Submit(std::move(request), ReportJobFailure, status);
+  }
   const int error = status.ok() ? 0 : ToErrno(status);
   if (error == EIO)
     spdlog::error("request of pid={}: {:?}", request.caller().pid, status.message());
@@ -101,6 +109,7 @@ Task<> Shard::FlushOpenFiles() {
 
 Task<Status> Shard::Shutdown() {
   is_stopping_ = true;
+  ReportStopToJobs(*this);
   requests_.CancelAll();
   transfers_.clear();
   remote_tasks_.CancelAll();

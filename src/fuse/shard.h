@@ -56,6 +56,8 @@ class Shard {
   // See EpollLoop::GetWaitTime.
   Duration GetWaitTime() const { return loop_->GetWaitTime(); }
   Executor& executor() { return executor_; }
+  // For the JobTable. The threads of `executor` may all be waiting for a failed call to return.
+  Executor& job_executor() { return job_executor_; }
   ClusterLink& link() { return link_; }
   FileTable& files() { return files_; }
   ChangeMonitor& change_monitor() { return change_monitor_; }
@@ -81,6 +83,7 @@ class Shard {
   std::unique_ptr<Network> network_;
   ClusterLink link_;
   ThreadPool executor_;
+  ThreadPool job_executor_;
   FileTable files_;
   ChangeMonitor change_monitor_{link_, files_};
   SpaceMonitor space_monitor_;

@@ -1,87 +1,114 @@
 #include "mount_protocol/job.h"
 
-#include <arpa/inet.h>
-#include <linux/filter.h>
 #include <sys/random.h>
-#include <sys/socket.h>
+#include <sys/un.h>
 
-#include <array>
+#include <algorithm>
 #include <cstring>
-#include <vector>
+#include <filesystem>
+#include <set>
+#include <sstream>
+
+#include "base/text_file.h"
 
 namespace stripeflow {
 namespace {
 
-// Filtering in the kernel keeps other users from filling the queue, which would lose real reports.
-bool RequireSecret(int socket, std::string_view secret) {
-  std::vector<sock_filter> program;
-  for (std::uint32_t offset = 0; offset < secret.size(); offset += sizeof(std::uint32_t)) {
-    std::uint32_t word = 0;
-    std::memcpy(&word, secret.data() + offset, sizeof(word));
-    program.push_back(BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offset));
-    program.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ntohl(word), 1, 0));
-    program.push_back(BPF_STMT(BPF_RET | BPF_K, 0));
+// A job name is the prefix, one of two separators, and a random suffix.
+constexpr std::string_view kNamePrefix = "stripeflow";
+constexpr char kDefaultSeparator = ':';
+constexpr char kWriteBehindSeparator = '+';
+constexpr std::size_t kSuffixSize = 4;
+constexpr std::string_view kSuffixCharacters =
+    "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
+constexpr std::size_t kMaxSocketListSize = 256 * kMiB;
+constexpr std::string_view kMountSource = "stripeflow";
+// PROC_PID_INIT_INO of Linux.
+constexpr std::string_view kInitialPidNamespace = "pid:[4026531836]";
+
+// Creates a socket, and calls bind or connect with the abstract address `name`.
+Result<FileDescriptor> OpenSocket(std::string_view name, decltype(::connect) attach) {
+  FileDescriptor socket(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  sockaddr_un address{.sun_family = AF_UNIX};
+  std::ranges::copy(name, address.sun_path + 1);
+  if (!socket.is_valid() || attach(socket.get(), reinterpret_cast<sockaddr*>(&address),
+                                   offsetof(sockaddr_un, sun_path) + 1 + name.size()) != 0) {
+    return MakeSystemError(fmt::format("open the socket of job {:?}", name));
   }
-  program.push_back(BPF_STMT(BPF_RET | BPF_K, kJobSecretSize + kMaxReportSize));
-  const sock_fprog filter{static_cast<unsigned short>(program.size()), program.data()};
-  return ::setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)) == 0;
+  return socket;
 }
 
-std::string_view FindVariable(std::string_view environment, std::string_view name) {
-  while (!environment.empty()) {
-    const std::string_view entry = environment.substr(0, environment.find('\0'));
-    if (entry.starts_with(name) && entry.substr(name.size()).starts_with('=')) {
-      return entry.substr(name.size() + 1);
-    }
-    environment.remove_prefix(std::min(entry.size() + 1, environment.size()));
-  }
-  return {};
-}
-
-bool IsTrustedSender(msghdr& message) {
-  const cmsghdr* header = CMSG_FIRSTHDR(&message);
-  if (header == nullptr || header->cmsg_type != SCM_CREDENTIALS) return false;
-  ucred sender{};
-  std::memcpy(&sender, CMSG_DATA(header), sizeof(sender));
-  return sender.uid == 0 || sender.uid == ::getuid() || ::getuid() == 0;
+// Returns an empty string if /proc is not mounted.
+std::string ReadNamespace(std::string_view type) {
+  std::error_code error;
+  return std::filesystem::read_symlink(fmt::format("/proc/self/ns/{}", type), error);
 }
 
 }  // namespace
 
-JobSettings ParseJobSettings(std::string_view environment) {
-  const std::string_view job_id = FindVariable(environment, kJobVariable);
-  return {.job_id = std::string(IsValidJobId(job_id) ? job_id : ""),
-          .uses_write_behind = FindVariable(environment, kWriteBehindVariable) == "1"};
+JobMessage JobMessage::Create(JobMessageType type, std::string_view text) {
+  JobMessage message{.type = type};
+  text.copy(message.text.data(), message.text.size());
+  return message;
 }
 
-Result<JobListener> JobListener::Create() {
-  std::array<std::uint8_t, (kJobNameSize + kJobSecretSize) / 2> bytes{};
-  if (::getentropy(bytes.data(), bytes.size()) != 0) return MakeSystemError("getentropy");
-  std::string job_id = fmt::format("{:02x}", fmt::join(bytes, ""));
-  JobAddress address(job_id);
-  FileDescriptor socket(CreateJobSocket());
-  const int is_enabled = 1;
-  if (!socket.is_valid() || !RequireSecret(socket.get(), job_id.substr(kJobNameSize)) ||
-      ::setsockopt(socket.get(), SOL_SOCKET, SO_PASSCRED, &is_enabled, sizeof(is_enabled)) != 0 ||
-      ::bind(socket.get(), address.get(), JobAddress::size()) != 0) {
-    return MakeSystemError("create the socket for failure reports");
-  }
-  return JobListener(std::move(job_id), std::move(socket));
+std::string JobMessage::GetText() const {
+  return {text.data(), ::strnlen(text.data(), text.size())};
 }
 
-std::optional<std::string> JobListener::ReceiveReport() {
-  std::array<char, kJobSecretSize + kMaxReportSize> text;
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(ucred))> control;
+bool IsJobName(std::string_view name) {
+  return name.size() == kNamePrefix.size() + 1 + kSuffixSize && name.starts_with(kNamePrefix) &&
+         (name[kNamePrefix.size()] == kDefaultSeparator || UsesWriteBehind(name));
+}
+
+bool UsesWriteBehind(std::string_view job_name) {
+  return job_name[kNamePrefix.size()] == kWriteBehindSeparator;
+}
+
+Result<JobSocket> CreateJobListener(bool uses_write_behind) {
   while (true) {
-    iovec buffer{text.data(), text.size()};
-    msghdr message{.msg_iov = &buffer,
-                   .msg_iovlen = 1,
-                   .msg_control = control.data(),
-                   .msg_controllen = control.size()};
-    const ssize_t size = ::recvmsg(socket_.get(), &message, 0);
-    if (size < 0) return std::nullopt;
-    if (IsTrustedSender(message)) return std::string(text.data(), size).substr(kJobSecretSize);
+    std::array<std::uint8_t, kSuffixSize> bytes{};
+    if (::getentropy(bytes.data(), bytes.size()) != 0) return MakeSystemError("getentropy");
+    std::string name(kNamePrefix);
+    name += uses_write_behind ? kWriteBehindSeparator : kDefaultSeparator;
+    for (const std::uint8_t byte : bytes)
+      name += kSuffixCharacters[byte % kSuffixCharacters.size()];
+    Result<FileDescriptor> socket = OpenSocket(name, ::bind);
+    if (socket.status().code() == EADDRINUSE) continue;
+    SF_RETURN_IF_ERROR(socket);
+    const int is_enabled = 1;
+    if (::setsockopt(socket->get(), SOL_SOCKET, SO_PASSCRED, &is_enabled, sizeof(is_enabled)) !=
+            0 ||
+        ::listen(socket->get(), SOMAXCONN) != 0) {
+      return MakeSystemError("listen for failure reports");
+    }
+    return JobSocket{std::move(name), std::move(*socket)};
   }
+}
+
+Result<FileDescriptor> ConnectToJob(std::string_view job_name) {
+  return OpenSocket(job_name, ::connect);
+}
+
+Result<std::vector<std::string>> ListJobNames() {
+  SF_ASSIGN_OR_RETURN(const std::string table, ReadTextFile("/proc/net/unix", kMaxSocketListSize));
+  std::set<std::string> names;
+  std::istringstream fields(table);
+  for (std::string field; fields >> field;) {
+    if (field.starts_with('@') && IsJobName(field.substr(1))) names.insert(field.substr(1));
+  }
+  return std::vector(names.begin(), names.end());
+}
+
+std::string FormatMountSource() {
+  const std::string pid_namespace = ReadNamespace("pid");
+  if (pid_namespace == kInitialPidNamespace) return std::string(kMountSource);
+  return fmt::format("{}:{}:{}", kMountSource, pid_namespace, ReadNamespace("net"));
+}
+
+bool CanMountFindJob(std::string_view source) {
+  return source == kMountSource || source.find(ReadNamespace("pid")) != std::string_view::npos ||
+         source.find(ReadNamespace("net")) != std::string_view::npos;
 }
 
 }  // namespace stripeflow

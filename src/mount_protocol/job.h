@@ -1,45 +1,66 @@
 #pragma once
 
+#include <sys/socket.h>
 #include <sys/types.h>
 
+#include <array>
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/file_descriptor.h"
 #include "base/result.h"
-#include "mount_protocol/job_report.h"
 
+// A job is a `stripeflow run` process and its descendants. That process has a *job name* as its
+// command name, and listens on the abstract socket of that name. So a mount finds a caller's jobs
+// in /proc/PID/status, which needs neither ptrace access nor a lock that the caller can hold.
+//
+// A mount connects before it opens the job's first file. A connection that ends without kGoodbye
+// shows that the mount has died. When the command has exited, `run` shuts its side down and waits
+// for kGoodbye.
 namespace stripeflow {
 
-inline constexpr const char* kWriteBehindVariable = "STRIPEFLOW_WRITE_BEHIND";
-
-struct JobSettings {
-  std::string job_id;  // Empty outside a job.
-  bool uses_write_behind = false;
+enum class JobMessageType : std::uint64_t {
+  kHello,
+  kFailure,
+  // The mount cannot see the caller, which has `file_id` open and waits until the job has closed
+  // the connection, or the mount has.
+  kUnattributedFailure,
+  kGoodbye,
 };
 
-// Parses the contents of /proc/PID/environ.
-JobSettings ParseJobSettings(std::string_view environment);
+struct JobMessage {
+  // Truncates `text`.
+  static JobMessage Create(JobMessageType type, std::string_view text = {});
+  std::string GetText() const;
 
-// Receives the reports of one job.
-class JobListener {
- public:
-  static Result<JobListener> Create();
-
-  const std::string& job_id() const { return job_id_; }
-  // Readable when a report is queued.
-  int descriptor() const { return socket_.get(); }
-  // Returns the next report without blocking. The kernel drops datagrams without the job's secret.
-  // Those of users other than this process's user and root are dropped too, unless it runs as root.
-  std::optional<std::string> ReceiveReport();
-
- private:
-  JobListener(std::string job_id, FileDescriptor socket)
-      : job_id_(std::move(job_id)), socket_(std::move(socket)) {}
-
-  std::string job_id_;
-  FileDescriptor socket_;
+  JobMessageType type = JobMessageType::kHello;
+  std::uint64_t device = 0;
+  std::uint64_t file_id = 0;
+  std::array<char, 1024> text{};  // The mount point for kHello, or the cause of a failure.
 };
+
+bool IsJobName(std::string_view name);
+bool UsesWriteBehind(std::string_view job_name);
+
+struct JobSocket {
+  std::string name;
+  FileDescriptor descriptor;
+};
+
+// These return non-blocking sockets. The listener has a new job name, and receives credentials.
+Result<JobSocket> CreateJobListener(bool uses_write_behind);
+Result<FileDescriptor> ConnectToJob(std::string_view job_name);
+
+// Returns the jobs that listen in the network namespace of the calling thread.
+Result<std::vector<std::string>> ListJobNames();
+
+// Returns the source for a mount by this process, as /proc/mounts shows it. Outside the initial PID
+// namespace it names the namespaces of the mount.
+std::string FormatMountSource();
+// Whether a mount with `source` can find a job of this process, by its pid or by its socket.
+bool CanMountFindJob(std::string_view source);
 
 }  // namespace stripeflow

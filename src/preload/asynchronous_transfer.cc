@@ -41,7 +41,6 @@ void SendMessage(SharedBuffer& buffer, TransferMessage message, SignalGuard& sig
   if (has_reply && message.state == TransferState::kRunning) return;
 
   const ssize_t result = has_reply ? TakeResult(buffer, call, message, signal_guard) : -1;
-  if (result < 0) ReportIfMountIsDead(call);
   const int error = result < 0 ? errno : 0;
   if (message.state != TransferState::kDone) buffer.Discard();
   request.block = nullptr;

@@ -18,9 +18,7 @@ ssize_t ExecuteDataCall(DataCall call, SystemCall system_call) {
   if (call.size == 0) call.size = GetTotalSize(call.buffers);
   std::optional<ssize_t> transferred_size = TryWindowRead(call, *file);
   if (!transferred_size) transferred_size = TryTransfer(call, *file);
-  const ssize_t result = transferred_size ? *transferred_size : system_call();
-  if (result < 0) ReportIfMountIsDead(call);
-  return result;
+  return transferred_size ? *transferred_size : system_call();
 }
 
 }  // namespace stripeflow::preload

@@ -3,50 +3,11 @@
 #include <fcntl.h>
 #include <sys/resource.h>
 
-#include <array>
-#include <charconv>
-#include <cstdlib>
-#include <limits>
-
-#include "mount_protocol/job_report.h"
 #include "mount_protocol/shim_protocol.h"
 #include "preload/next_function.h"
 #include "preload/system_calls.h"
 
 namespace stripeflow::preload {
-namespace {
-
-// Formats without allocating, and drops what does not fit.
-template <std::size_t kCapacity>
-class FixedString {
- public:
-  FixedString& operator<<(std::string_view text) {
-    const std::size_t size = std::min(text.size(), kCapacity - size_);
-    std::copy_n(text.data(), size, text_.data() + size_);
-    size_ += size;
-    return *this;
-  }
-  FixedString& operator<<(std::size_t number) {
-    std::array<char, std::numeric_limits<std::size_t>::digits10 + 1> digits;
-    return *this << std::string_view(digits.data(),
-                                     std::to_chars(digits.begin(), digits.end(), number).ptr);
-  }
-  std::string_view view() const { return {text_.data(), size_}; }
-  const char* c_str() const { return text_.data(); }
-
- private:
-  std::array<char, kCapacity + 1> text_{};
-  std::size_t size_ = 0;
-};
-
-// Copied at load time, because getenv is not async-signal-safe.
-const auto kJobId = [] {
-  FixedString<kJobNameSize + kJobSecretSize + 1> job_id;
-  if (const char* value = std::getenv(kJobVariable)) job_id << value;
-  return job_id;
-}();
-
-}  // namespace
 
 std::optional<std::uint32_t> GetTransferFlags(const DataCall& call) {
   const long flags = ::syscall(SYS_fcntl, call.descriptor, F_GETFL);
@@ -90,20 +51,6 @@ ssize_t RepeatReservedCall(const DataCall& call, const FileKey& file, off_t offs
   const ssize_t result = RepeatThroughKernel(call, file, offset);
   ReturnUnusedRange(call, offset, result);
   return result;
-}
-
-void ReportIfMountIsDead(const DataCall& call) {
-  if (errno != ENOTCONN && errno != ECONNABORTED) return;
-  const ErrnoGuard errno_guard;
-  FixedString<32> link;
-  link << "/proc/self/fd/" << call.descriptor;
-  std::array<char, 512> path;
-  const ssize_t path_size = ::readlink(link.c_str(), path.data(), path.size());
-  FixedString<640> message;
-  message << (call.is_write ? "write" : "read") << " of size=" << call.size << " on "
-          << std::string_view(path.data(), std::max(path_size, 0L)) << " by pid=" << ::getpid()
-          << ": the mount has exited";
-  ReportJobFailure(kJobId.view(), message.view());
 }
 
 }  // namespace stripeflow::preload

@@ -37,7 +37,4 @@ void ReturnUnusedRange(const DataCall& call, off_t offset, ssize_t result);
 // RepeatThroughKernel, and then ReturnUnusedRange.
 ssize_t RepeatReservedCall(const DataCall& call, const FileKey& file, off_t offset);
 
-// Tells the job about the failure of `call` in errno if the mount cannot, because it has died.
-void ReportIfMountIsDead(const DataCall& call);
-
 }  // namespace stripeflow::preload

@@ -12,8 +12,6 @@ namespace {
 using ::testing::ContainsRegex;
 using ::testing::HasSubstr;
 
-constexpr int kIoFailureStatus = 74;
-
 class FailedIoTest : public ProgramFixture {
  protected:
   Arguments GetClusterArguments() const override {
@@ -82,6 +80,14 @@ TEST(RunCommandTest, PassesOnArgumentsExitStatusAndSignals) {
   const CommandResult missing = run({"no-such-program"});
   EXPECT_EQ(missing.exit_status, 127);
   EXPECT_THAT(missing.error_output, HasSubstr("no-such-program: No such file"));
+}
+
+TEST(RunCommandTest, KeepsTheDescriptorLimitAndStartsAScriptWithoutAnInterpreterLine) {
+  const TemporaryDirectory directory;
+  const CommandResult result = RunCommand(
+      {"sh", "-c", R"(echo 'ulimit -n' > "$1"; chmod +x "$1"; ulimit -S -n 500; "$0" run -- "$1")",
+       STRIPEFLOW_EXECUTABLE, directory.GetPath("script")});
+  EXPECT_EQ(result.output, "500\n") << result;
 }
 
 using MountCommandTest = MountFixture;

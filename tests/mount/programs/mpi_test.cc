@@ -49,6 +49,33 @@ TEST_P(MpiTest, RomioDataSievingOverTwoMountsIsRightInEveryRun) {
   )sh")));
 }
 
+// ROMIO takes the text before a colon for a file system type, crashes in a nonblocking collective
+// write, and lets the data sieving of one rank erase the contiguous writes of another.
+TEST_P(MpiTest, RunKeepsTheMpiIoComponentAndTheProgramSearchOfMpirun) {
+  EXPECT_TRUE(IsOk(RunScript(R"sh(
+    cd "$LOCAL"
+    cat > program.c << END
+      #include <mpi.h>
+      int main(int count, char** arguments) {
+        int rank;
+        MPI_File file;
+        MPI_Request request;
+        MPI_Init(&count, &arguments);
+        MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+        MPI_File_set_errhandler(MPI_FILE_NULL, MPI_ERRORS_ARE_FATAL);
+        MPI_File_open(MPI_COMM_WORLD, arguments[1], MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL,
+                      &file);
+        MPI_File_iwrite_at_all(file, rank, "ab" + rank, 1, MPI_BYTE, &request);
+        MPI_Wait(&request, MPI_STATUS_IGNORE);
+        MPI_File_close(&file);
+        return MPI_Finalize();
+      }
+END
+    mpicc -o local_program program.c
+    $RUN -- mpirun -n 2 local_program "$FIRST/restart_12:00:00")sh")));
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("restart_12:00:00")), "ab");
+}
+
 TEST_P(MpiTest, AKilledModelResumesOnAnotherRankCountWithIdenticalResults) {
   EXPECT_TRUE(IsOk(RunScript(R"sh(
     $RUN -- mpirun -n 4 bash -c 'echo $$ >> "$LOCAL/pids"

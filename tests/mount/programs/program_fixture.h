@@ -7,6 +7,8 @@
 
 namespace stripeflow::test {
 
+inline constexpr int kIoFailureStatus = 74;
+
 enum class Interface : std::uint8_t { kMount, kPreload, kWriteBehind };
 
 inline const auto kMountAndPreload = ::testing::Values(Interface::kMount, Interface::kPreload);

@@ -42,6 +42,13 @@ END
     done)sh")));
 }
 
+// Settings of MPI-IO and of gfortran change what a correct program reads and writes.
+TEST_P(RuntimeTest, RunSetsNoVariableThatChangesIo) {
+  const CommandResult result = RunScript(
+      "env -i $RUN -- /usr/bin/env | grep -vE '^(LD_PRELOAD|ASAN_OPTIONS)=' | cut -d= -f1");
+  EXPECT_EQ(result.output, "OMPI_MCA_orte_fork_agent\nPRTE_MCA_odls_base_exec_agent\n");
+}
+
 TEST_P(RuntimeTest, OpenMpi4And5StartTheirRanksUnderRun) {
   const CommandResult result =
       RunScript("$RUN -- printenv OMPI_MCA_orte_fork_agent PRTE_MCA_odls_base_exec_agent");

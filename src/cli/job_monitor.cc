@@ -1,0 +1,196 @@
+#include "cli/job_monitor.h"
+
+#include <sys/prctl.h>
+#include <sys/sysmacros.h>
+
+#include <algorithm>
+#include <cstring>
+#include <iterator>
+#include <sstream>
+
+#include "base/text_file.h"
+#include "mount_protocol/process_tree.h"
+#include "mount_protocol/shim_protocol.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr std::size_t kMaxMountTableSize = 256 * kMiB;
+// Any user can connect. Past this count the oldest connection without kHello is closed.
+constexpr std::ptrdiff_t kMaxUntrustedCount = 256;
+// What a user namespace shows for a user that it does not map.
+constexpr uid_t kOverflowUid = 65534;
+
+struct MountEntry {
+  std::string device;  // "major:minor"
+  std::string mount_point;
+  std::string source;
+  uid_t owner = 0;
+  bool allows_other_users = false;
+};
+
+Result<std::vector<MountEntry>> ListMounts() {
+  SF_ASSIGN_OR_RETURN(const std::string table,
+                      ReadTextFile("/proc/self/mountinfo", kMaxMountTableSize));
+  std::vector<MountEntry> mounts;
+  std::istringstream lines(table);
+  for (std::string line; std::getline(lines, line);) {
+    std::istringstream stream(line);
+    // The line ends with the type, the source and the options: see proc(5).
+    const std::vector<std::string> fields(std::istream_iterator<std::string>(stream), {});
+    if (fields.end()[-3] != "fuse.stripeflow") continue;
+    const std::string& options = fields.back();
+    const std::size_t owner_index = options.find('=', options.find("user_id=")) + 1;
+    mounts.push_back({fields[2], fields[4], fields.end()[-2],
+                      static_cast<uid_t>(std::stoul(options.substr(owner_index))),
+                      options.find("allow_other") != std::string::npos});
+  }
+  return mounts;
+}
+
+bool AreAllUsersMapped() {
+  const Result<std::string> map = ReadTextFile("/proc/self/uid_map");
+  return !map.ok() || map->find(std::to_string(UINT32_MAX)) != std::string::npos;
+}
+
+// Returns like recv.
+ssize_t ReceiveMessage(int socket, JobMessage& message, ucred& sender) {
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(ucred))> control{};
+  iovec buffer{&message, sizeof(message)};
+  msghdr header{.msg_iov = &buffer,
+                .msg_iovlen = 1,
+                .msg_control = control.data(),
+                .msg_controllen = control.size()};
+  const ssize_t size = ::recvmsg(socket, &header, MSG_DONTWAIT);
+  const cmsghdr* const item = CMSG_FIRSTHDR(&header);
+  if (size > 0 && item != nullptr && item->cmsg_type == SCM_CREDENTIALS) {
+    std::memcpy(&sender, CMSG_DATA(item), sizeof(sender));
+  }
+  return size;
+}
+
+bool MayBeOwnFailure(const JobMessage& message, int socket) {
+  if (MayTreeHaveOpenFile(::getpid(), {message.device, message.file_id})) return true;
+  // If the mount has stopped waiting, the caller may have closed the file since.
+  pollfd event{socket, POLLIN};
+  return ::poll(&event, 1, 0) != 0;
+}
+
+std::string DescribeDeadMount(const std::string& mount_point) {
+  return fmt::format("the mount on {} has exited", mount_point);
+}
+
+}  // namespace
+
+Status JobMonitor::Start(bool uses_write_behind) {
+  SF_RETURN_IF_ERROR(InspectMounts());
+  SF_ASSIGN_OR_RETURN(JobSocket socket, CreateJobListener(uses_write_behind));
+  listener_ = std::move(socket.descriptor);
+  // As a subreaper, this process stays an ancestor of the job's orphans.
+  if (::prctl(PR_SET_CHILD_SUBREAPER, 1) != 0 || ::prctl(PR_SET_NAME, socket.name.c_str()) != 0) {
+    return MakeSystemError("prctl");
+  }
+  return {};
+}
+
+Status JobMonitor::InspectMounts() {
+  SF_ASSIGN_OR_RETURN(const std::vector<MountEntry> mounts, ListMounts());
+  trusted_uids_ = {0, ::geteuid()};
+  for (const MountEntry& mount : mounts) {
+    if (!mount.allows_other_users && mount.owner != ::geteuid()) continue;
+    if (!CanMountFindJob(mount.source)) {
+      return MakeError(ENOTSUP,
+                       "the mount on {} cannot report failed calls to this process: start `run` in "
+                       "the PID namespace or the network namespace of the mount",
+                       mount.mount_point);
+    }
+    const bool is_service_user = trusted_uids_.insert(mount.owner).second;
+    if (is_service_user && !AreAllUsersMapped()) trusted_uids_.insert(kOverflowUid);
+  }
+  std::error_code error;
+  for (const int descriptor : ListNumbers("/proc/self/fd", error)) {
+    const Result<FileIdentity> file = ReadFileIdentity(fmt::format("/proc/self/fd/{}", descriptor));
+    if (!file.ok()) continue;
+    const std::string device = fmt::format("{}:{}", major(file->device), minor(file->device));
+    const auto mount = std::ranges::find(mounts, device, &MountEntry::device);
+    if (mount != mounts.end()) inherited_descriptors_[descriptor] = mount->mount_point;
+  }
+  return error ? MakeSystemError("list /proc/self/fd", error.value()) : Status();
+}
+
+std::vector<pollfd> JobMonitor::GetEvents() const {
+  std::vector<pollfd> events = {{listener_.get(), POLLIN}};
+  for (const Connection& connection : connections_) {
+    events.push_back({connection.socket.get(), POLLIN});
+  }
+  return events;
+}
+
+std::vector<std::string> JobMonitor::ReceiveFailures() {
+  std::vector<std::string> failures;
+  while (true) {
+    ReceiveFromConnections(failures);
+    FileDescriptor socket(::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+    if (!socket.is_valid()) break;
+    connections_.push_back({std::move(socket)});
+    const auto is_untrusted = [](const Connection& connection) { return !connection.mount_point; };
+    if (std::ranges::count_if(connections_, is_untrusted) > kMaxUntrustedCount) {
+      // The sender then knows whether its kHello has arrived.
+      ::shutdown(std::ranges::find_if(connections_, is_untrusted)->socket.get(), SHUT_RD);
+    }
+  }
+  if (errno != EAGAIN && listener_.is_valid()) {
+    failures.push_back(MakeSystemError("accept the connection of a mount").message());
+    listener_ = FileDescriptor();
+  }
+  return failures;
+}
+
+std::vector<std::string> JobMonitor::Finish() {
+  ::prctl(PR_SET_NAME, "stripeflow");
+  std::vector<std::string> failures = ReceiveFailures();
+  listener_ = FileDescriptor();
+  connections_.remove_if([](const Connection& connection) { return !connection.mount_point; });
+  for (const Connection& connection : connections_) ::shutdown(connection.socket.get(), SHUT_WR);
+  while (!connections_.empty()) {
+    std::vector<pollfd> events = GetEvents();
+    ::poll(events.data(), events.size(), -1);
+    ReceiveFromConnections(failures);
+  }
+  for (const auto& [descriptor, mount_point] : inherited_descriptors_) {
+    if (::ioctl(descriptor, kProbeIoctl) < 0 && (errno == ENOTCONN || errno == ECONNABORTED)) {
+      failures.push_back(DescribeDeadMount(mount_point));
+    }
+  }
+  return failures;
+}
+
+void JobMonitor::ReceiveFromConnections(std::vector<std::string>& failures) {
+  connections_.remove_if(
+      [&](Connection& connection) { return !ReceiveMessages(connection, failures); });
+}
+
+bool JobMonitor::ReceiveMessages(Connection& connection, std::vector<std::string>& failures) const {
+  while (true) {
+    JobMessage message;
+    ucred sender{.uid = static_cast<uid_t>(-1)};
+    const ssize_t size = ReceiveMessage(connection.socket.get(), message, sender);
+    if (size < 0 && errno == EAGAIN) return true;
+    if (size <= 0) {
+      if (connection.mount_point) failures.push_back(DescribeDeadMount(*connection.mount_point));
+      return false;
+    }
+    if (message.type == JobMessageType::kHello && trusted_uids_.contains(sender.uid)) {
+      connection.mount_point = message.GetText();
+    } else if (!connection.mount_point || message.type == JobMessageType::kGoodbye) {
+      return false;
+    } else if (message.type == JobMessageType::kUnattributedFailure) {
+      if (MayBeOwnFailure(message, connection.socket.get())) failures.push_back(message.GetText());
+      return false;
+    } else {
+      failures.push_back(message.GetText());
+    }
+  }
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <poll.h>
+
+#include <list>
+#include <map>
+#include <set>
+
+#include "mount_protocol/job.h"
+
+namespace stripeflow {
+
+// Makes this process the root of a job, and collects the failures of the job's I/O: see
+// mount_protocol/job.h.
+class JobMonitor {
+ public:
+  // Fails if a mount could not find the job.
+  Status Start(bool uses_write_behind);
+
+  // ReceiveFailures has work when one of these is ready.
+  std::vector<pollfd> GetEvents() const;
+  // Returns the causes of the new failures, without blocking.
+  std::vector<std::string> ReceiveFailures();
+  // Ends the job, waits for the mounts that it has used, and returns its remaining failures.
+  std::vector<std::string> Finish();
+
+ private:
+  struct Connection {
+    FileDescriptor socket;
+    std::optional<std::string> mount_point;  // Set once a trusted user has sent kHello.
+  };
+
+  Status InspectMounts();
+  // Returns false if the connection has ended.
+  bool ReceiveMessages(Connection& connection, std::vector<std::string>& failures) const;
+  void ReceiveFromConnections(std::vector<std::string>& failures);
+
+  FileDescriptor listener_;
+  std::set<uid_t> trusted_uids_;
+  // The mount points of the descriptors that the job inherits. No open announces their use.
+  std::map<int, std::string> inherited_descriptors_;
+  std::list<Connection> connections_;
+};
+
+}  // namespace stripeflow

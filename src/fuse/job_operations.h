@@ -1,0 +1,19 @@
+#pragma once
+
+#include "fuse/shard.h"
+
+namespace stripeflow::mount {
+
+// Returns the jobs of the caller of an open.
+Task<Result<JobSettings>> FindCallerJobs(Shard& shard, const Request& request);
+
+// Whether `status`, as the result of `request`, makes the caller's jobs fail.
+bool IsJobFailure(const Request& request, const Status& status);
+
+// Reports such a failure and returns it with the file's name. It runs on the file's shard.
+Task<Status> ReportJobFailure(Shard& shard, Request& request, Status status);
+
+// Tells the jobs that have files open on `shard` that the mount stops.
+void ReportStopToJobs(Shard& shard);
+
+}  // namespace stripeflow::mount

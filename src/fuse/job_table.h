@@ -1,0 +1,93 @@
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "mount_protocol/job.h"
+#include "mount_protocol/process_tree.h"
+
+namespace stripeflow::mount {
+
+// The mount's connection to a job. Destruction sends kGoodbye. Thread-safe.
+class JobConnection {
+ public:
+  explicit JobConnection(FileDescriptor socket);
+  ~JobConnection();
+
+  // Returns false if the job has ended, or if its queue is full of earlier failures.
+  bool Send(JobMessage message) const;
+  // Returns whether the job has closed the connection, after waiting up to `timeout_ms` for that.
+  bool WaitForClose(int timeout_ms) const;
+  int descriptor() const { return socket_.get(); }
+  // Of the `run` process.
+  const ucred& credentials() const { return credentials_; }
+
+ private:
+  FileDescriptor socket_;
+  ucred credentials_{};
+};
+
+using JobConnections = std::set<std::shared_ptr<const JobConnection>>;
+
+// The jobs of a thread. There are several if `run` is nested.
+struct JobSettings {
+  JobConnections connections;
+  // The mount cannot see the thread, so `connections` has every job that it may belong to.
+  bool is_ambiguous = false;
+  bool uses_write_behind = false;
+};
+
+struct JobFailure {
+  std::optional<fuse_ctx> caller;  // Write-back has none.
+  // The jobs that opened the file. They are told whoever made the call.
+  JobConnections opener_jobs;
+  // Set if the caller has a descriptor for this file during the call.
+  std::optional<FileIdentity> open_file;
+  std::string description;
+};
+
+// Finds the jobs of callers: see mount_protocol/job.h. Thread-safe. Its functions read /proc, so
+// they must not run on a shard.
+class JobTable {
+ public:
+  explicit JobTable(std::string_view mount_point);
+
+  // Starts the thread that answers ending jobs while `fuse_descriptor` is connected.
+  Status Start(int fuse_descriptor);
+  void Stop() { thread_ = {}; }
+
+  // Fails if `caller` may be in a job that could not be told of a failure.
+  Result<JobSettings> FindJobs(const fuse_ctx& caller);
+  // Call it before the reply, so that the job cannot end first.
+  Status ReportFailure(const JobFailure& failure);
+
+ private:
+  using ConnectionPtr = std::shared_ptr<const JobConnection>;
+
+  Result<std::vector<Ancestor>> ListVisibleAncestors(pid_t thread_id) const;
+  Result<JobSettings> ConnectToAncestors(const std::vector<Ancestor>& ancestors);
+  Result<ConnectionPtr> ConnectToProcess(const Ancestor& process);
+  // With `is_exclusive`, the connections are new and not kept for reuse.
+  Result<JobConnections> ConnectToUserJobs(uid_t uid, bool is_exclusive);
+  Status ReportToUserJobs(uid_t uid, const JobFailure& failure);
+  Status SendHello(const JobConnection& job) const;
+  void RemoveEndedJobs(int fuse_descriptor);
+
+  const JobMessage hello_;
+  // /proc belongs to the mount's PID namespace.
+  const bool is_proc_usable_;
+  std::mutex mutex_;
+  // By job name. A job that is known to use the mount stays connected until it ends.
+  std::map<std::string, ConnectionPtr> known_jobs_;
+  std::map<std::string, std::weak_ptr<const JobConnection>> candidate_jobs_;
+  FileDescriptor epoll_;
+  FileDescriptor stop_event_;
+  std::jthread thread_;
+};
+
+}  // namespace stripeflow::mount

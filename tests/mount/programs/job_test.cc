@@ -1,0 +1,177 @@
+// `run` exits with 0 only if no call of its job has failed, and passes signals on unchanged.
+
+#include <sys/mman.h>
+
+#include <filesystem>
+#include <thread>
+
+#include "mount/programs/program_fixture.h"
+
+namespace stripeflow::test {
+namespace {
+
+using ::testing::HasSubstr;
+
+class JobTest : public ProgramFixture {
+ protected:
+  Arguments GetClusterArguments() const override {
+    return {"--servers", "1", "--redundancy", "none"};
+  }
+  Arguments GetMountArguments() const override { return {"--timeout", "4s"}; }
+
+  pid_t GetServerPid() { return cluster().FindPid(Server(0)).value(); }
+};
+
+TEST_P(JobTest, TheDeathOfAMountFailsOnlyTheJobsThatUseIt) {
+  const CommandResult result = RunScript(fmt::format(R"sh(
+    cd "$LOCAL"
+    wait='touch $0; until test -e killed; do sleep 0.05; done; true'
+    $RUN -- sh -c "exec 3> $FIRST/opened; $wait" opener & opener=$!
+    $RUN -- sh -c "$wait" inheritor > "$FIRST/inherited" & inheritor=$!
+    $RUN -- sh -c "exec 3> $SECOND/other; $wait" other & other=$!
+    until test -e opener -a -e inheritor -a -e other; do sleep 0.05; done
+    kill -KILL {}
+    while stat -f "$FIRST" > /dev/null; do sleep 0.05; done
+    touch killed
+    for job in $opener $inheritor $other; do wait $job && echo 0 || echo $?; done)sh",
+                                                     first_mount().pid()));
+  first_mount().Kill();
+  EXPECT_EQ(result.output, "74\n74\n0\n") << result;
+  EXPECT_THAT(result.error_output, HasSubstr(first_mount().path() + " has exited"));
+}
+
+TEST_P(JobTest, AForcedUnmountFailsAJobWithAnOpenFile) {
+  if (::geteuid() != 0) GTEST_SKIP() << "a forced unmount needs root";
+  const CommandResult result =
+      RunScript(R"($RUN -- sh -c 'exec 3> "$FIRST/file"; umount -f "$FIRST"; echo x >&3; true')");
+  EXPECT_EQ(result.exit_status, kIoFailureStatus) << result;
+}
+
+TEST_P(JobTest, AFailedBufferedWriteToAnInheritedDescriptorFailsTheJob) {
+  const TestMount mount(cluster(), {"--write-behind", "--timeout", "4s"});
+  const CommandResult result = RunScript(fmt::format(
+      "$RUN -- sh -c 'kill -KILL {}; echo text' > {}", GetServerPid(), mount.GetPath("file")));
+  EXPECT_EQ(result.exit_status, kIoFailureStatus) << result;
+}
+
+TEST_P(JobTest, AnOrphanWithoutAnEnvironmentBelongsToTheJob) {
+  const CommandResult result = RunScript(fmt::format(R"sh(
+    echo "sleep 0.2; exec 3> $FIRST/file; kill -KILL {}; echo text >&3" > "$LOCAL/script"
+    $RUN -- sh -c '(env -i setsid sh "$LOCAL/script" &) | cat')sh",
+                                                     GetServerPid()));
+  EXPECT_EQ(result.exit_status, kIoFailureStatus) << result;
+}
+
+TEST_P(JobTest, AFailedWriteFailsAJobInARootlessContainer) {
+  if (::geteuid() != 0) GTEST_SKIP() << "changing the user needs root";
+  const CommandResult result = RunScript(fmt::format(R"sh(
+    cd "$LOCAL" && cp {} stripeflow && chmod 777 . "$FIRST"
+    (until test -e opened; do sleep 0.05; done; kill -KILL {}) |
+      setpriv --reuid 60001 --regid 60001 --clear-groups unshare --user --map-current-user \
+        ./stripeflow run --no-preload -- \
+        sh -c 'exec 3> "$FIRST/file"; touch opened; cat; echo text >&3; true')sh",
+                                                     STRIPEFLOW_EXECUTABLE, GetServerPid()));
+  EXPECT_EQ(result.exit_status, kIoFailureStatus) << result;
+}
+
+TEST_P(JobTest, AMountInAnotherPidNamespaceFailsOnlyTheJobOfAFailedWrite) {
+  if (::geteuid() != 0) GTEST_SKIP() << "a PID namespace needs root";
+  const CommandResult result =
+      RunScript(fmt::format(R"sh(
+    cd "$LOCAL" && mkdir point
+    {} unshare --pid --fork --kill-child {} mount --foreground --threads 2 --timeout 4s point &
+    trap 'touch done; fusermount3 -u -z point; wait' EXIT
+    until mountpoint -q point; do sleep 0.05; done
+    $RUN -- sh -c 'exec 3> point/other; touch opened; until test -e done; do sleep 0.05; done' &
+    until test -e opened; do sleep 0.05; done
+    $RUN -- sh -c 'exec 3> point/file; kill -KILL {}; echo text >&3; true' || echo $?
+    touch done
+    wait $!)sh",
+                            cluster().GetConfigVariable(), STRIPEFLOW_EXECUTABLE, GetServerPid()));
+  EXPECT_TRUE(IsOk(result));
+  EXPECT_EQ(result.output, "74\n") << result;
+}
+
+INSTANTIATE_TEST_SUITE_P(Programs, JobTest, kMountAndPreload, ::testing::PrintToStringParamName());
+
+using CallerTest = MountFixture;
+
+// The thread that waits in munmap holds the mmap lock of its process.
+TEST_F(CallerTest, ACallerWhoseMmapLockIsHeldIsServed) {
+  WriteWholeFile(GetPath("file"), "text");
+  const TemporaryDirectory local;
+  ChildProcess child([&] {
+    const FileDescriptor file = OpenFile(GetPath("file"));
+    void* const mapping = ::mmap(nullptr, 4, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+    if (mapping == MAP_FAILED) return errno;
+    const std::string path = GetPath("missing");
+    const std::string marker = local.GetPath("served");
+    const std::string wait_channel = fmt::format("/proc/self/task/{}/wchan", ::gettid());
+    std::atomic<bool> is_unmapping = false;
+    std::atomic<bool> has_started = false;
+    const std::jthread caller([&] {
+      for (std::array<char, 64> name{}; !is_unmapping || name[0] <= '9'; has_started = true) {
+        std::this_thread::sleep_for(10ms);
+        name = {};
+        const FileDescriptor channel(::open(wait_channel.c_str(), O_RDONLY));
+        if (is_unmapping) std::ignore = ::read(channel.get(), name.data(), name.size());
+      }
+      std::ignore = ::access(path.c_str(), F_OK);
+      ::mkdir(marker.c_str(), 0700);
+    });
+    WaitUntil([&] { return has_started.load(); });
+    *static_cast<char*>(mapping) = 'n';
+    for (std::uint32_t id = 0; id < 3; ++id) cluster().Pause(Server(id));
+    is_unmapping = true;
+    return GetErrno(::munmap(mapping, 4));
+  });
+  EXPECT_TRUE(WaitUntil(
+      [&] { return std::filesystem::exists(local.GetPath("served")) || child.Wait(0s) != -1; },
+      30s));
+  for (std::uint32_t id = 0; id < 3; ++id) cluster().Resume(Server(id));
+  if (child.Wait() == ENODEV) GTEST_SKIP() << "shared mappings need Linux 6.9";
+  EXPECT_EQ(child.Wait(), 0);
+}
+
+// Runs a command under `run` in a new process group. It evaluates `statement` with all signals
+// blocked, and prints the signals that it receives.
+std::string ListReceivedSignals(const std::string& statement) {
+  const std::string program = fmt::format(R"py(
+import os, signal
+signals = signal.valid_signals() - {{signal.SIGCHLD}}
+signal.pthread_sigmask(signal.SIG_BLOCK, signals)
+def print_signals():
+    os.kill(os.getppid(), signal.SIGRTMAX)
+    while (number := signal.sigtimedwait(signals, 30).si_signo) != signal.SIGRTMAX:
+        print(number, end=" ")
+print_signals()
+{}
+print_signals())py",
+                                          statement);
+  return RunCommand({"setsid", "--wait", STRIPEFLOW_EXECUTABLE, "run", "--no-preload", "--",
+                     "python3", "-c", program})
+      .output;
+}
+
+TEST(RunSignalTest, ASignalForTheProcessGroupArrivesOnce) {
+  EXPECT_EQ(ListReceivedSignals("os.kill(0, signal.SIGUSR1); print(signal.sigwait(signals))"),
+            fmt::format("{}\n", SIGUSR1));
+}
+
+TEST(RunSignalTest, EverySignalIsForwarded) {
+  for (const int signal : {SIGALRM, SIGURG, SIGXCPU, SIGTSTP, SIGCONT, SIGABRT, SIGRTMIN + 3}) {
+    EXPECT_EQ(ListReceivedSignals(fmt::format("os.kill(os.getppid(), {})", signal)),
+              fmt::format("{} ", signal));
+  }
+}
+
+TEST(RunSignalTest, TheCommandDoesNotSurviveSigkill) {
+  const CommandResult result = RunCommand(
+      {"sh", "-c",
+       R"("$0" run --no-preload -- sh -c 'kill -KILL $PPID; for i in $(seq 100); do sleep 0.1; done; echo alive' | cat)",
+       STRIPEFLOW_EXECUTABLE});
+  EXPECT_EQ(result.output, "");
+}
+
+}  // namespace
+}  // namespace stripeflow::test
