@@ -171,7 +171,8 @@ Status DisposableCluster::Scrub(Duration timeout) {
     SF_ASSIGN_OR_RETURN(const std::string text, ReadTextFile(paths.standard_output));
     const auto report = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
     // A later attempt would pass once the workload has overwritten the lost data.
-    if (report.is_object() && report["unrecoverable_count"] != 0) {
+    if (report.is_object() &&
+        (report["unrecoverable_count"] != 0 || report["damaged_file_count"] != 0)) {
       return MakeError(EIO, "a scrub has found lost data: {}", report.dump());
     }
     if (status.ok()) return {};

@@ -38,9 +38,10 @@ class DamagedCommand final : public MonitorCommand {
 const CommandRegistration<DamagedCommand> kRegistration({
     .name = "damaged",
     .summary = "List the files that have lost more than parity covers",
-    .details = "Reads of the lost ranges of these files fail with EIO. Removing a file or "
-               "truncating it to 0 bytes clears the damage. A server learns of a checksum error "
-               "when it reads the data, so run `stripeflow scrub` first for a complete list.",
+    .details =
+        "Reads of the lost ranges of these files fail with EIO. Removing a file, or "
+        "overwriting and truncating it, clears the damage. A server learns of a checksum error "
+        "when it reads the data, so run `stripeflow scrub` first for a complete list.",
     .examples = {"stripeflow damaged", "stripeflow damaged --json | jq -r '.files[].path'"},
 });
 

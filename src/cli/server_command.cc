@@ -11,6 +11,7 @@
 #include "net/socket_address.h"
 #include "net/tcp_network.h"
 #include "net/threaded_tcp_network.h"
+#include "protocol/placement.h"
 #include "server/etcd_position_keeper.h"
 #include "server/registration.h"
 #include "server/storage_server.h"
@@ -122,7 +123,7 @@ class ServerCommand : public Command {
     const ServerId id = server_options_.server_id;
     const bool is_covered = view.settings.redundancy == Redundancy::kParity &&
                             std::ranges::none_of(view.servers, [&](const ServerInfo& server) {
-                              return !view.AreLostTogether(server.id, id) &&
+                              return !IsLossCoveredInAllFiles(view, server.id, id) &&
                                      (server.is_degraded || server.HasAbsentDisk());
                             });
     if (!is_covered && !server_options_.accepts_data_loss) return std::nullopt;

@@ -185,8 +185,9 @@ void CheckRebuildRoom(const ClusterSnapshot& snapshot, std::vector<Finding>& fin
 void CheckDamage(ClusterMonitor& monitor, const ClusterSnapshot& snapshot,
                  std::vector<Finding>& findings) {
   std::vector<ServerInfo> servers;
-  for (const ServerSnapshot& server : snapshot.servers) {
-    if (server.IsServing()) servers.push_back(server.info);
+  for (const ServerInfo& info : snapshot.view.servers) {
+    const ServerSnapshot& server = *snapshot.FindServer(info.id);
+    if (server.IsServing() || (info.IsActing() && server.status.ok())) servers.push_back(info);
   }
   const auto [files, completeness] = ListDamagedFiles(monitor, servers, kProbeTimeout);
   if (!files.empty()) {

@@ -61,7 +61,7 @@ Status EvacuateServer(ClusterMonitor& monitor, ServerId server,
       SF_RETURN_IF_ERROR(monitor.CallMeta(request, kCallTimeout));
     } else if (snapshot.metadata_status.ok() && !shard.is_evacuating) {
       return MakeError(ECANCELED, "the drain of server {} was cancelled", server);
-    } else if (shard.is_rebuilt) {
+    } else if (shard.is_rebuilt && drained->info.IsActing()) {
       return {};
     }
     SF_RETURN_IF_ERROR(

@@ -20,9 +20,12 @@ std::string FindServerExposure(const ClusterView& view, const ServerSnapshot& se
                        info.domain.configured_name);
   }
   if (view.CountDomains() > 1 && info.domain.regrouped_revision < view.domain_revision) {
+    return fmt::format("server {} is regrouping its files by failure domain", info.id);
+  }
+  if (view.CountDomains() > 1 && info.has_single_domain_file) {
     return fmt::format(
-        "server {} is regrouping its files by failure domain; its log names any file that needs a "
-        "new copy",
+        "server {} has a file within one failure domain; its log names the file that needs a new "
+        "copy",
         info.id);
   }
   return "";

@@ -15,6 +15,7 @@ void WriteDomain(Operation& operation, ServerId id, const ServerDomain& domain) 
 // A host that has changed its name keeps its domain, so new servers must join that one.
 std::string FindNameInForce(const ClusterView& view, const std::string& configured_name) {
   for (const ServerInfo& server : view.servers) {
+    if (server.shard.is_retired) continue;
     if (server.domain.configured_name == configured_name) return server.domain.name;
   }
   return configured_name;
@@ -25,7 +26,9 @@ Task<Result<bool>> EndsSingleDomain(Operation& operation, const ClusterView& vie
                                     const std::string& name) {
   if (view.CountDomains() > 1) co_return false;
   operation.Watch(kMembershipKey, view.revision);
-  if (view.servers.empty() || view.servers[0].domain.name == name) co_return false;
+  const auto first = std::ranges::find_if(
+      view.servers, [](const ServerInfo& server) { return !server.shard.is_retired; });
+  if (first == view.servers.end() || first->domain.name == name) co_return false;
   SF_CO_ASSIGN_OR_RETURN(const auto next_file_id, co_await operation.Read<FileId>(kNextFileIdKey));
   co_return next_file_id.exists();
 }
@@ -68,8 +71,14 @@ Task<Result<EmptyReply>> UpdateDomain(ViewCache& views, Operation& operation,
     operation.Watch(kMembershipKey, view->revision);
     operation.Write(kDomainChangeKey, Marker());
     domain.name = domain.configured_name;
-  } else if (request.regrouped_revision > domain.regrouped_revision) {
+  } else if (request.regrouped_revision > domain.regrouped_revision &&
+             request.has_single_domain_file) {
     domain.regrouped_revision = request.regrouped_revision;
+    operation.Write(kSingleDomainServers.GetKey(request.server), Marker());
+  } else if (request.regrouped_revision >= domain.regrouped_revision &&
+             !request.has_single_domain_file) {
+    domain.regrouped_revision = request.regrouped_revision;
+    operation.Delete(kSingleDomainServers.GetKey(request.server));
   } else {
     co_return EmptyReply();
   }
@@ -93,7 +102,7 @@ Status AddDomains(const RangeResult& records, const RangeResult& change, Cluster
     server.domain_id = ids.try_emplace(server.domain.name, server.id).first->second;
   }
   view.are_domains_protected =
-      ids.size() > 1 && std::ranges::none_of(view.servers, [&](const ServerInfo& server) {
+      view.CountDomains() > 1 && std::ranges::none_of(view.servers, [&](const ServerInfo& server) {
         return server.domain.regrouped_revision < view.domain_revision;
       });
   return {};

@@ -57,6 +57,7 @@ Task<Status> RenewLease(Operation& operation, const HeartbeatRequest& request) {
   if (record.is_shut_down) {
     co_return MakeError(kSupersededError, "server={} has shut down", request.server);
   }
+  if (request.uses_disk) SF_CO_RETURN_IF_ERROR(co_await MarkDiskInUse(operation, request.server));
   if (request.is_recovered)
     SF_CO_RETURN_IF_ERROR(co_await FinishShardRepair(operation, request.server));
   const bool ends_repair = request.is_recovered && record.repair;
@@ -277,7 +278,8 @@ Task<Result<EmptyReply>> RemoveServer(Operation& operation, const RemoveServerRe
   // No file is placed on the server while its watched record says that it is draining.
   for (FileListCursor cursor({.server = request.server}); cursor.has_more();) {
     SF_CO_ASSIGN_OR_RETURN(const FilePage page, co_await ListFiles(operation, cursor.request()));
-    if (!page.files.empty() && state.is_evacuating && state.is_rebuilt) {
+    if (!page.files.empty() && state.is_evacuating && state.is_rebuilt &&
+        state.acting_owner != kNoServer) {
       state.is_retired = true;
       WriteShard(operation, request.server, shard.value);
       co_return EmptyReply();
@@ -293,6 +295,7 @@ Task<Result<EmptyReply>> RemoveServer(Operation& operation, const RemoveServerRe
   operation.Delete(kShards.GetKey(request.server));
   operation.Delete(kServerLeases.GetKey(request.server));
   operation.Delete(kUnfitServers.GetKey(request.server));
+  operation.Delete(kSingleDomainServers.GetKey(request.server));
   co_return EmptyReply();
 }
 

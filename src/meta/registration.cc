@@ -124,10 +124,12 @@ Task<Result<RegisterReply>> RegisterServer(Operation& operation, ViewCache& view
   if (shard_state.acting_owner != kNoServer) {
     // The disk lacks the writes since the failover. The event log waits for it until it is rebuilt.
     if (reply.disk_state == DiskState::kCurrent) reply.disk_state = DiskState::kUnclean;
-    if (shard_state.is_rebuilt) reply.disk_state = DiskState::kStale;
     WriteShard(operation, request.server,
-               {{.has_returned = true, .is_evacuating = shard_state.is_evacuating}});
+               {{.is_rebuilt = shard_state.is_rebuilt,
+                 .has_returned = true,
+                 .is_evacuating = shard_state.is_evacuating}});
   }
+  if (shard_state.is_rebuilt) reply.disk_state = DiskState::kStale;
 
   ServerProgress progress = reply.published;
   Stored<FileId> next_file_id;

@@ -60,11 +60,13 @@ inline constexpr Table kShards{"/stripeflow/shard/"};           // Server id: Sh
 inline constexpr Table kDomains{"/stripeflow/domain/"};         // Server id: ServerDomain.
 inline constexpr Table kFullServers{"/stripeflow/full/"};       // Server id: Marker.
 inline constexpr Table kUnfitServers{"/stripeflow/unfit/"};     // Server id: UnfitRecord.
-inline constexpr Table kSessions{"/stripeflow/session/"};       // Session id: SessionRecord.
-inline constexpr Table kSessionLeases{"/stripeflow/lease/"};    // Session id: SessionLease.
-inline constexpr Table kOrphans{"/stripeflow/orphan/"};         // Session id, file id: Marker.
-inline constexpr Table kLockedFiles{"/stripeflow/locked/"};     // Session id, file id: Marker.
-inline constexpr Table kLocks{"/stripeflow/lock/"};             // File id: vector of FileLock.
+// Server id: Marker. See ServerInfo::has_single_domain_file.
+inline constexpr Table kSingleDomainServers{"/stripeflow/single-domain/"};
+inline constexpr Table kSessions{"/stripeflow/session/"};     // Session id: SessionRecord.
+inline constexpr Table kSessionLeases{"/stripeflow/lease/"};  // Session id: SessionLease.
+inline constexpr Table kOrphans{"/stripeflow/orphan/"};       // Session id, file id: Marker.
+inline constexpr Table kLockedFiles{"/stripeflow/locked/"};   // Session id, file id: Marker.
+inline constexpr Table kLocks{"/stripeflow/lock/"};           // File id: vector of FileLock.
 
 // The value of a key that matters only by its existence or its revision.
 struct Marker {

@@ -32,6 +32,8 @@ Task<Result<RegisterReply>> RegisterActingOwner(Operation& operation, ViewCache&
   }
   state.acting_owner = request.acting_owner;
   state.is_recalled = false;
+  // A disk has registered, but has never served.
+  if (state.is_rebuilt && std::exchange(state.has_returned, false)) record.repair.reset();
   WriteShard(operation, id, shard.value);
 
   // The disk id, the pending repair and the published progress stay those of the disk.
@@ -54,6 +56,15 @@ Task<Result<bool>> RecallShard(Operation& operation, ServerId id) {
   if (state.acting_owner == kNoServer) co_return false;
   if (!std::exchange(state.is_recalled, true)) WriteShard(operation, id, shard.value);
   co_return true;
+}
+
+Task<Status> MarkDiskInUse(Operation& operation, ServerId id) {
+  SF_CO_ASSIGN_OR_RETURN(auto shard, co_await operation.Read<ShardRecord>(kShards.GetKey(id)));
+  ShardState& state = shard.value.state;
+  if (state.acting_owner == kNoServer && std::exchange(state.is_rebuilt, false)) {
+    WriteShard(operation, id, shard.value);
+  }
+  co_return Status();
 }
 
 Task<Status> FinishShardRepair(Operation& operation, ServerId id) {

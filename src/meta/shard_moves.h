@@ -18,6 +18,9 @@ Task<Result<RegisterReply>> RegisterActingOwner(Operation& operation, ViewCache&
 // Asks the shard's acting owner to release it. Returns whether there is one.
 Task<Result<bool>> RecallShard(Operation& operation, ServerId id);
 
+// Records that the disk which has taken a rebuilt shard back is needed from now on.
+Task<Status> MarkDiskInUse(Operation& operation, ServerId id);
+
 // Records that the acting owner has rebuilt the shard, or that the repair after its return has
 // ended.
 Task<Status> FinishShardRepair(Operation& operation, ServerId id);

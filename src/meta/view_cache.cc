@@ -6,6 +6,17 @@
 #include "meta/failure_domains.h"
 
 namespace stripeflow::meta {
+namespace {
+
+std::set<ServerId> ParseServerIds(const Table& table, const RangeResult& range) {
+  std::set<ServerId> ids;
+  for (const KeyValue& entry : range.entries) {
+    ids.insert(static_cast<ServerId>(table.ParseId(entry.key)));
+  }
+  return ids;
+}
+
+}  // namespace
 
 void WriteServer(Operation& operation, ServerId id, const ServerRecord& record) {
   operation.Write(kServers.GetKey(id), record);
@@ -34,7 +45,8 @@ Task<Status> ViewCache::Reload() {
                                    kDomains.GetRange(),
                                    {kDomainChangeKey},
                                    kFullServers.GetRange(),
-                                   kUnfitServers.GetRange()}};
+                                   kUnfitServers.GetRange(),
+                                   kSingleDomainServers.GetRange()}};
   SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(read));
   ClusterView view{.settings = settings(), .has_failover = view_->has_failover};
   std::map<ServerId, ShardState> shards;
@@ -42,10 +54,9 @@ Task<Status> ViewCache::Reload() {
     SF_CO_ASSIGN_OR_RETURN(const ShardRecord record, DecodeValue<ShardRecord>(entry));
     shards[static_cast<ServerId>(kShards.ParseId(entry.key))] = record.state;
   }
-  std::set<ServerId> full_servers;
-  for (const KeyValue& entry : result.ranges[5].entries) {
-    full_servers.insert(static_cast<ServerId>(kFullServers.ParseId(entry.key)));
-  }
+  const std::set<ServerId> full_servers = ParseServerIds(kFullServers, result.ranges[5]);
+  const std::set<ServerId> single_domain_servers =
+      ParseServerIds(kSingleDomainServers, result.ranges[7]);
   for (const KeyValue& marker : result.ranges[0].entries) view.revision = marker.revision;
   for (const KeyValue& entry : result.ranges[1].entries) {
     SF_CO_ASSIGN_OR_RETURN(const ServerRecord record, DecodeValue<ServerRecord>(entry));
@@ -61,7 +72,8 @@ Task<Status> ViewCache::Reload() {
                             .expired_revision = record.is_expired ? entry.revision : 0,
                             .is_shut_down = record.is_shut_down,
                             .shard = shards[id],
-                            .is_short_of_space = full_servers.contains(id)});
+                            .is_short_of_space = full_servers.contains(id),
+                            .has_single_domain_file = single_domain_servers.contains(id)});
   }
   for (const KeyValue& entry : result.ranges[6].entries) {
     SF_CO_ASSIGN_OR_RETURN(const UnfitRecord record, DecodeValue<UnfitRecord>(entry));

@@ -17,15 +17,13 @@ const TruncateBoundary* FindLaterBoundary(const Truncate& truncate, ServerId ser
 
 // Returns whether `update` was added. A later truncate to the same size or less replaces one.
 bool AddTruncate(std::vector<Truncate>& truncates, const Truncate& update) {
-  const auto replaces = [](const Truncate& later, const Truncate& earlier) {
-    return later.revision >= earlier.revision && later.size <= earlier.size;
-  };
-  if (std::ranges::any_of(truncates, [&](const auto& known) { return replaces(known, update); })) {
-    return false;
-  }
-  std::erase_if(truncates, [&](const Truncate& known) { return replaces(update, known); });
-  truncates.insert(std::ranges::upper_bound(truncates, update.revision, {}, &Truncate::revision),
-                   update);
+  // Sizes increase with the revision, so the first later truncate is the smallest.
+  const auto later = std::ranges::lower_bound(truncates, update.revision, {}, &Truncate::revision);
+  if (later != truncates.end() && later->size <= update.size) return false;
+  const auto end = std::ranges::upper_bound(truncates, update.revision, {}, &Truncate::revision);
+  const auto start =
+      std::ranges::lower_bound(truncates.begin(), end, update.size, {}, &Truncate::size);
+  truncates.insert(truncates.erase(start, end), update);
   return true;
 }
 
@@ -112,15 +110,13 @@ Version FileState::GetDamageVersion(ServerId server) const {
   return mark == damage_marks.end() ? 0 : mark->version;
 }
 
-bool FileState::HasDamagedBytes() const {
-  return std::ranges::any_of(damage_marks, [this](const DamageMark& mark) {
-    return GetVisibleEnd(mark.server, mark.version) != 0;
-  });
+std::uint64_t FileState::GetDamageEnd(ServerId server) const {
+  const Version damage_version = GetDamageVersion(server);
+  return damage_version == 0 ? 0 : GetVisibleEnd(server, damage_version);
 }
 
 bool FileState::IsSizeDamaged(ServerId server) const {
-  const Version damage_version = GetDamageVersion(server);
-  return damage_version != 0 && GetVisibleEnd(server, damage_version) == kMaxFileSize;
+  return GetDamageEnd(server) == kMaxFileSize;
 }
 
 }  // namespace stripeflow

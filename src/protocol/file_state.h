@@ -87,8 +87,9 @@ struct FileState {
   Version GetDamageVersion(ServerId server) const;
   // Whether `server` may have lost marks that no later truncate has replaced.
   bool IsSizeDamaged(ServerId server) const;
-  // Whether a damage mark covers bytes that no later truncate has removed.
-  bool HasDamagedBytes() const;
+  // The local offset up to which no later truncate has removed what the damage mark of `server`
+  // covers; 0 without a mark.
+  std::uint64_t GetDamageEnd(ServerId server) const;
 };
 
 }  // namespace stripeflow

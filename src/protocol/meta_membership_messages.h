@@ -41,7 +41,8 @@ struct ShardState {
   // The server that runs the shard's acting owner while its disk is absent, or kNoServer.
   ServerId acting_owner = kNoServer;
   bool is_rebuild_due = false;
-  // Other disks have all data and parity of the absent one.
+  // Other disks have all data and parity of the absent one. That lasts until a disk serves the
+  // shard again, which is later than its registration.
   bool is_rebuilt = false;
   // The disk waits to register, so the acting owner must release the shard.
   bool is_recalled = false;
@@ -100,9 +101,11 @@ struct ServerInfo {
   Revision unfit_revision = 0;
   ServerDomain domain;
   std::optional<DomainId> domain_id;  // Unset while any server has no domain name.
+  // It is in the server set of a file that has no server in another domain.
+  bool has_single_domain_file = false;
   SF_FIELDS(id, address, incarnation, is_live, is_degraded, needs_repair, is_draining,
             expired_revision, is_shut_down, shard, is_short_of_space, unfit_revision, domain,
-            domain_id)
+            domain_id, has_single_domain_file)
 };
 
 struct ClusterView {
@@ -112,7 +115,7 @@ struct ClusterView {
   bool has_failover = false;        // Shards move when their leases end. It needs parity.
   // Of the last change of domains after which stored data may violate I19.
   Revision domain_revision = 0;
-  // There are several domains, and all data is known to meet I19.
+  // There are several domains, and all files that span them are known to meet I19.
   bool are_domains_protected = false;
   SF_FIELDS(revision, settings, servers, domain_revision, are_domains_protected, has_failover)
 
@@ -135,11 +138,9 @@ struct ClusterView {
     const ServerInfo* server = FindServer(id);
     return server != nullptr ? server->GetDomain() : id;
   }
-  std::size_t CountDomains() const {
-    return std::ranges::count_if(
-        servers, [](const ServerInfo& server) { return server.GetDomain() == server.id; });
-  }
-  // Whether parity covers the loss of both disks at once.
+  // Retired servers do not count.
+  std::size_t CountDomains() const;
+  // Whether parity covers the loss of both disks at once, in the files that span several domains.
   bool AreLostTogether(ServerId first, ServerId second) const {
     return first == second || (are_domains_protected && GetDomain(first) == GetDomain(second));
   }
@@ -303,8 +304,10 @@ struct HeartbeatRequest {
   // incarnation, at or before `progress.position`. From an acting owner: the shard is rebuilt.
   bool is_recovered = false;
   EtcdWitness witness;
+  // The disk is about to store records for clients and peers, which ends ShardState::is_rebuilt.
+  bool uses_disk = false;
   SF_FIELDS(server, incarnation, progress, known_view_revision, events_after_revision, is_recovered,
-            witness)
+            witness, uses_disk)
 };
 
 // Ends the incarnation and its lease. The server has stopped answering, and its log ends at
@@ -353,13 +356,14 @@ struct AcceptRestoreRequest {
 };
 
 // Puts the server's configured domain in force if that is due. Otherwise it raises
-// ServerDomain::regrouped_revision.
+// ServerDomain::regrouped_revision, and sets ServerInfo::has_single_domain_file.
 struct UpdateDomainRequest {
   static constexpr MessageType kType = 180;
   using Reply = EmptyReply;
   ServerId server = 0;
   Revision regrouped_revision = 0;
-  SF_FIELDS(server, regrouped_revision)
+  bool has_single_domain_file = false;
+  SF_FIELDS(server, regrouped_revision, has_single_domain_file)
 };
 
 struct ReportSpaceRequest {

@@ -39,14 +39,24 @@ struct ScannedFile {
   SF_FIELDS(file, state, members, coordinator, is_excluded, recent_ranges)
 };
 
+// States that a server has lost records, and that their repair is unfinished.
+struct RecordLoss {
+  Version version = 0;  // Of the server's damage marks, if the loss exceeds what parity covers.
+  FileId file_id_limit = std::numeric_limits<FileId>::max();  // Later files have lost nothing.
+  bool operator==(const RecordLoss&) const = default;
+  SF_FIELDS(version, file_id_limit)
+};
+
 struct ScanReply {
   std::vector<ScannedFile> files;
   std::optional<ScanCursor> next;
-  // The peer has lost records too, and their repair is unfinished.
-  bool has_lost_records = false;
+  std::optional<RecordLoss> loss;
   // False if the peer has no member that the requester acknowledged after its `position`.
   bool may_have_members = true;
-  SF_FIELDS(files, next, has_lost_records, may_have_members)
+  // Fragments of the peer's shard below this version may have had no descriptor but on the
+  // requester's earlier disk and on one other. 0 if the peer's own disk describes them all.
+  Version foreign_version_limit = 0;
+  SF_FIELDS(files, next, loss, may_have_members, foreign_version_limit)
 };
 
 // Fences the requester's earlier incarnations, and returns what their disk may have lost after
@@ -101,14 +111,14 @@ struct ProbeRequest {
   SF_FIELDS(file, key, delegate, requester)
 };
 
-// Stores a copy of another server's damage mark.
+// Stores a copy of another server's damage marks.
 struct DamageRequest {
   static constexpr MessageType kType = 78;
   using Reply = EmptyReply;
   FileId file = 0;
-  DamageMark mark;
-  Incarnation incarnation = 0;  // Of `mark.server`, the sender. A superseded one gets kFencedError.
-  SF_FIELDS(file, mark, incarnation)
+  std::vector<DamageMark> marks;
+  Dependency sender;  // A superseded one gets kFencedError.
+  SF_FIELDS(file, marks, sender)
 };
 
 struct KeyList {
@@ -468,12 +478,14 @@ struct FileIdPage {
   SF_FIELDS(files, next)
 };
 
-// Lists the files of which this server is known to have lost bytes or marks.
+// Lists the files of which this server is known to have lost bytes or marks, or for which it stores
+// such a damage mark of an acting owner.
 struct ListDamagedRequest {
   static constexpr MessageType kType = 77;
   using Reply = FileIdPage;
   FileId start = 0;
-  SF_FIELDS(start)
+  bool is_single_file = false;  // Checks only the file `start`, and only this server's shard.
+  SF_FIELDS(start, is_single_file)
 };
 
 // Lists the files of which this server has records, apart from the deleted ones.

@@ -24,8 +24,9 @@ Placement::Placement(const ClusterView& view, const Layout& layout)
     domains_.emplace_back(id, server != nullptr ? server->GetDomain() : id);
   }
   std::ranges::sort(domains_);
-  const std::size_t domain_count = CountDomains(layout.servers);
-  if (domain_count == 1 || domain_count == layout.servers.size()) domains_.clear();
+  if (CountDomains(layout.servers) == layout.servers.size() || IsWithinOneDomain(view, layout)) {
+    domains_.clear();
+  }
 }
 
 DomainId Placement::GetDomain(ServerId server) const {
@@ -92,7 +93,36 @@ std::size_t GroupPacker::AddMember(DomainId home, DomainId location, std::size_t
 }
 
 bool IsWithinOneDomain(const ClusterView& view, const Layout& layout) {
-  return CountServersByDomain(view, layout.servers).size() == 1;
+  std::optional<DomainId> domain;
+  for (const ServerId id : layout.servers) {
+    const ServerInfo* server = view.FindServer(id);
+    if (server != nullptr && server->shard.is_retired) continue;
+    if (domain && domain != view.GetDomain(id)) return false;
+    domain = view.GetDomain(id);
+  }
+  return domain.has_value();
+}
+
+bool IsLossCovered(const ClusterView& view, const Layout& layout, ServerId first, ServerId second) {
+  return first == second ||
+         (view.AreLostTogether(first, second) && !IsWithinOneDomain(view, layout));
+}
+
+bool IsLossCovered(const ClusterView& view, const Layout& layout,
+                   std::span<const ServerId> servers) {
+  return std::ranges::all_of(servers, [&](ServerId server) {
+    return IsLossCovered(view, layout, server, servers.front());
+  });
+}
+
+bool IsLossCoveredInAllFiles(const ClusterView& view, ServerId first, ServerId second) {
+  if (first == second) return true;
+  const auto has_single_domain_file = [&](ServerId id) {
+    const ServerInfo* server = view.FindServer(id);
+    return server != nullptr && server->has_single_domain_file;
+  };
+  return view.AreLostTogether(first, second) &&
+         !(has_single_domain_file(first) && has_single_domain_file(second));
 }
 
 std::vector<ServerId> InterleaveDomains(const ClusterView& view, std::vector<ServerId> servers) {
@@ -122,8 +152,12 @@ double GetParityFraction(const ClusterView& view, const std::vector<ServerId>& s
 
 bool NeedsDomainChange(const ClusterView& view, ServerId server) {
   const ServerInfo* self = view.FindServer(server);
-  if (self == nullptr || self->domain.configured_name == self->domain.name) return false;
+  if (self == nullptr || self->shard.is_retired ||
+      self->domain.configured_name == self->domain.name) {
+    return false;
+  }
   return std::ranges::any_of(view.servers, [self](const ServerInfo& other) {
+    if (other.shard.is_retired) return false;
     return (other.domain.configured_name == self->domain.configured_name) !=
            (other.domain.name == self->domain.name);
   });

@@ -68,8 +68,14 @@ class GroupPacker {
   std::map<DomainId, std::size_t> next_indexes_;
 };
 
-// Whether all servers of `layout` are in one domain.
+// Whether all servers of `layout`, apart from retired ones, are in one domain.
 bool IsWithinOneDomain(const ClusterView& view, const Layout& layout);
+// Whether the parity of a file with `layout` covers the loss of both disks at once.
+bool IsLossCovered(const ClusterView& view, const Layout& layout, ServerId first, ServerId second);
+// The same for all of `servers`.
+bool IsLossCovered(const ClusterView& view, const Layout& layout,
+                   std::span<const ServerId> servers);
+bool IsLossCoveredInAllFiles(const ClusterView& view, ServerId first, ServerId second);
 
 // Orders `servers` so that each domain is spread evenly, and neighbors differ in their domains.
 std::vector<ServerId> InterleaveDomains(const ClusterView& view, std::vector<ServerId> servers);

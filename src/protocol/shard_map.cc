@@ -1,6 +1,7 @@
 #include "protocol/shard_map.h"
 
 #include <map>
+#include <set>
 #include <tuple>
 
 #include "base/mix_bits.h"
@@ -15,8 +16,8 @@ bool CanHostActingOwner(const ServerInfo& server) {
 }  // namespace
 
 bool LacksDisk(const ServerInfo& server) {
-  if (server.IsActing()) return !server.shard.is_rebuilt;
-  return !server.is_live || server.is_degraded;
+  if (server.shard.is_rebuilt) return false;
+  return server.IsActing() || !server.is_live || server.is_degraded;
 }
 
 bool CanFailOver(const ClusterView& view, ServerId shard) {
@@ -30,6 +31,16 @@ bool CanFailOver(const ClusterView& view, ServerId shard) {
   return has_survivor;
 }
 
+bool CanWriteWithout(const ClusterView& view, ServerId shard) {
+  const bool has_one_domain = view.CountDomains() == 1;  // Then each disk counts as one.
+  std::set<DomainId> domains;
+  for (const ServerInfo& server : view.servers) {
+    if (server.id == shard || !server.HasLiveDisk()) continue;
+    domains.insert(has_one_domain ? server.id : server.GetDomain());
+  }
+  return domains.size() >= 2;
+}
+
 bool IsOtherServerRepairing(const ClusterView& view, ServerId shard) {
   return std::ranges::any_of(view.servers, [shard](const ServerInfo& server) {
     return server.id != shard && server.needs_repair && server.HasLiveDisk();
@@ -40,7 +51,7 @@ ServerId ChooseActingOwner(const ClusterView& view, ServerId shard) {
   const ServerInfo* info = view.FindServer(shard);
   if (info == nullptr || info->expired_revision == 0) return kNoServer;
   // A shard that has moved already needs an owner in any case.
-  if (!info->IsActing() && !CanFailOver(view, shard)) return kNoServer;
+  if (!info->IsActing() && !info->shard.is_rebuilt && !CanFailOver(view, shard)) return kNoServer;
   std::map<ServerId, std::size_t> shard_counts;
   for (const ServerInfo& server : view.servers) {
     if (server.IsActing() && server.expired_revision == 0)

@@ -13,6 +13,9 @@ bool LacksDisk(const ServerInfo& server);
 // Whether parity covers the absence of the disk of `shard`, together with all other absences.
 bool CanFailOver(const ClusterView& view, ServerId shard);
 
+// Whether writes, which need two failure domains, could continue without the disk of `shard`.
+bool CanWriteWithout(const ClusterView& view, ServerId shard);
+
 // Whether a server other than `shard` has a pending repair. Data may lack parity until it ends, so
 // `shard` should not take its disk out of service voluntarily.
 bool IsOtherServerRepairing(const ClusterView& view, ServerId shard);

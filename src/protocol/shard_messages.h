@@ -13,7 +13,9 @@ struct ShardListing {
   // The longest distance from first to last byte among the visited fragments, reported or not.
   std::uint64_t max_span = 0;
   std::optional<WindowBound> next;  // Keys from here on were not visited.
-  SF_FIELDS(state, entries, max_span, next)
+  // `state` has only the first of the requested truncates, and the other fields are empty.
+  bool has_more_truncates = false;
+  SF_FIELDS(state, entries, max_span, next, has_more_truncates)
 };
 
 // Asks what a server knows of the fragments of one shard in one file.
@@ -38,10 +40,10 @@ inline constexpr std::size_t kMaxShardQueryCount = 64;
 
 struct ListShardReply {
   Incarnation incarnation = 0;
-  // The server is an acting owner whose disk is not rebuilt, or is repairing lost records.
-  bool lacks_records = false;
+  bool has_absent_disk = false;  // The server is an acting owner whose disk is not rebuilt.
+  std::optional<RecordLoss> loss;
   std::vector<ShardListing> listings;  // For the first queries: as many as fit, and at least one.
-  SF_FIELDS(incarnation, lacks_records, listings)
+  SF_FIELDS(incarnation, has_absent_disk, loss, listings)
 };
 
 // Fences the incarnations before `dependencies`, which include the shard's epoch, and answers the

@@ -1,7 +1,9 @@
 #include "redundancy/catch_up.h"
 
+#include "protocol/placement.h"
 #include "redundancy/extents.h"
 #include "redundancy/fragment_window.h"
+#include "redundancy/scan_service.h"
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
 
@@ -153,6 +155,12 @@ std::optional<ServerId> CatchUp::FindUnscannedPeer(const Layout& layout) const {
 
 Task<> CatchUp::Run() {
   co_await SleepFor(context_.loop, 0s);  // The host may still be under construction.
+  if (context_.has_lost_records) {
+    for (const ServerId peer : context_.peers.ListIds()) {
+      // After a failure, the marker asks again when it needs the answer.
+      tasks_.Spawn(marker_.GetForeignVersionLimit(peer), [](const Result<Version>& /*limit*/) {});
+    }
+  }
   // Events come first: one that leaves the log before this call has reached every peer.
   co_await ReplayFileEvents(context_);
 
@@ -182,7 +190,13 @@ Task<> CatchUp::ScanPeer(ServerId peer) {
 }
 
 Task<> CatchUp::FinishScan(ServerId peer) {
-  const auto mark_files = [this] { return marker_.MarkSharedFiles(); };
+  scanned_peers_.insert(peer);
+  const auto mark_files = [this] {
+    LossMap losses = lossy_peers_;
+    std::erase_if(losses,
+                  [this](const auto& entry) { return !scanned_peers_.contains(entry.first); });
+    return marker_.MarkSharedFiles(std::move(losses));
+  };
   co_await RetryUntilDone(context_, "the marking of damaged files", mark_files);
   unscanned_peers_.erase(unscanned_peers_.find(peer));
   FinishCheck(peer);
@@ -199,8 +213,8 @@ Task<Status> CatchUp::CheckFragments(ServerId peer, Duration timeout) {
   if (!context_.peers.Contains(peer)) co_return Status();
   SF_CO_ASSIGN_OR_RETURN(const bool needs_scan, CheckScanNeeded(peer));
   if (!needs_scan) co_return Status();
-  SF_CO_ASSIGN_OR_RETURN(const ScanReply reply, co_await FetchScanSummary(peer, timeout));
-  if (reply.may_have_members || reply.has_lost_records) {
+  SF_CO_ASSIGN_OR_RETURN(const ScanReply reply, co_await FetchScanSummary(context_, peer, timeout));
+  if (reply.may_have_members || reply.loss) {
     unchecked_peers_.reset();
   }
   FinishCheck(peer);
@@ -211,13 +225,6 @@ void CatchUp::FinishCheck(ServerId peer) {
   if (!unchecked_peers_ || unchecked_peers_->erase(peer) == 0 || !HasOnlyMarksPending()) return;
   peer_scanned_.NotifyAll();
   all_scanned_.NotifyAll();
-}
-
-Task<Result<ScanReply>> CatchUp::FetchScanSummary(ServerId peer, Duration timeout) {
-  const ScanRequest request{.requester = {context_.server_id(), context_.options.incarnation},
-                            .position = context_.options.repair_order->position,
-                            .lists_files = false};
-  co_return co_await context_.peers.Call(peer, request, timeout);
 }
 
 Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor,
@@ -247,9 +254,9 @@ Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor
                               has_returned_};
     SF_CO_ASSIGN_OR_RETURN(const ScanReply reply,
                            co_await context_.peers.Call(peer, request, timeout));
-    if (reply.has_lost_records) {
+    if (reply.loss) {
       SF_CO_ASSIGN_OR_RETURN(const bool is_lossy, co_await RecheckLossyPeers(peer, timeout));
-      if (is_lossy) AddLossyPeer(peer);
+      if (is_lossy) AddLossyPeer(peer, *reply.loss);
     }
     const auto apply_file = [&](std::size_t index) -> Task<Status> {
       const Status status = co_await ApplyFile(reply.files[index], /*is_scan=*/true);
@@ -274,9 +281,12 @@ Result<bool> CatchUp::CheckScanNeeded(ServerId peer) {
     return !(view.has_failover && is_complete && info.expired_revision != 0);
   }
   if (!info.HasAbsentDisk()) return false;
-  const auto is_elsewhere = [&](ServerId server) { return !view.AreLostTogether(server, peer); };
+  const auto is_elsewhere = [&](ServerId server) {
+    return !IsLossCoveredInAllFiles(view, server, peer);
+  };
   if ((context_.has_lost_records && is_elsewhere(context_.server_id())) ||
-      (has_returned_ && std::ranges::any_of(lossy_peers_, is_elsewhere))) {
+      (has_returned_ &&
+       std::ranges::any_of(lossy_peers_, is_elsewhere, &LossMap::value_type::first))) {
     return MakeError(kRetryError, "the disk of server={} is absent", peer);
   }
   // What was written during a failover is described in two domains, so only one may be skipped.
@@ -305,9 +315,10 @@ void CatchUp::RescanAbsentPeers() {
 // of the peer's files, and a pass waits until this server has caught up on the file. A repaired
 // peer therefore shares no file with this server that still depends on a scan.
 Task<Status> CatchUp::RemoveRepairedPeers(ServerId peer, Duration timeout) {
-  const std::set<ServerId> earlier_peers = lossy_peers_;
-  for (const ServerId earlier_peer : earlier_peers) {
-    if (context_.peers.view().AreLostTogether(earlier_peer, peer)) continue;
+  if (!has_returned_) co_return Status();
+  const LossMap earlier_losses = lossy_peers_;
+  for (const auto& [earlier_peer, loss] : earlier_losses) {
+    if (IsLossCoveredInAllFiles(context_.peers.view(), earlier_peer, peer)) continue;
     SF_CO_ASSIGN_OR_RETURN(const bool is_lossy, co_await QueryLostRecords(earlier_peer, timeout));
     if (!is_lossy) lossy_peers_.erase(earlier_peer);
   }
@@ -315,7 +326,7 @@ Task<Status> CatchUp::RemoveRepairedPeers(ServerId peer, Duration timeout) {
 }
 
 Task<Result<bool>> CatchUp::RecheckLossyPeers(ServerId peer, Duration timeout) {
-  if (lossy_peers_.contains(peer)) co_return true;
+  if (!has_returned_ || lossy_peers_.contains(peer)) co_return true;
   SF_CO_RETURN_IF_ERROR(co_await RemoveRepairedPeers(peer, timeout));
   if (lossy_peers_.empty()) co_return true;
   // The reply of `peer` may be older than the other losses.
@@ -329,18 +340,12 @@ Task<Result<bool>> CatchUp::QueryLostRecords(ServerId peer, Duration timeout) {
     co_return MakeError(kRetryError, "the disk of server={} is absent", peer);
   }
   if (info.IsActing()) co_return false;
-  SF_CO_ASSIGN_OR_RETURN(const ScanReply reply, co_await FetchScanSummary(peer, timeout));
-  co_return reply.has_lost_records;
+  SF_CO_ASSIGN_OR_RETURN(const ScanReply reply, co_await FetchScanSummary(context_, peer, timeout));
+  co_return reply.loss.has_value();
 }
 
-void CatchUp::AddLossyPeer(ServerId peer) {
-  if (!context_.peers.view().AreLostTogether(peer, context_.server_id()))
-    marker_.AddLossyPeer(peer);
-  if (!has_returned_ || !lossy_peers_.insert(peer).second) return;
-  context_.has_lost_records |=
-      !context_.peers.view().AreLostTogether(peer, *lossy_peers_.begin()) ||
-      !context_.peers.view().AreLostTogether(peer, *lossy_peers_.rbegin());
-  RescanAbsentPeers();
+void CatchUp::AddLossyPeer(ServerId peer, const RecordLoss& loss) {
+  if (lossy_peers_.insert_or_assign(peer, loss).second && has_returned_) RescanAbsentPeers();
 }
 
 Status CatchUp::AddRecentFile(const ScannedFile& scanned) {
@@ -374,13 +379,7 @@ Task<Status> CatchUp::ApplyFile(const ScannedFile& scanned, bool is_scan) {
     SF_CO_ASSIGN_OR_RETURN(FileState state, co_await context_.store.GetFileState(file));
     if (state.Merge(scanned.state)) {
       SF_CO_ASSIGN_OR_RETURN(const bool belongs, co_await BelongsToServerSet(scanned));
-      UpdateFile update{file, scanned.state};
-      // Two disks that were lost after the rebuild may have had the only descriptors of a fragment.
-      if (has_returned_ && context_.HasStaleDisk() && scanned.state.HasDamagedBytes()) {
-        const Version version = MakeStamp(context_.options.repair_order->stale_incarnation, 0);
-        update.update.Merge({.damage_marks = {{context_.server_id(), version}}});
-      }
-      if (belongs) records.emplace_back(std::move(update));
+      if (belongs) records.emplace_back(UpdateFile{file, scanned.state});
     }
   }
   std::vector<FragmentKey> absent_keys;

@@ -57,7 +57,6 @@ class CatchUp {
   // Asks whether `peer` knows of fragments that this disk may lack.
   Task<Status> CheckFragments(ServerId peer, Duration timeout);
   void FinishCheck(ServerId peer);
-  Task<Result<ScanReply>> FetchScanSummary(ServerId peer, Duration timeout);
   // Advances `cursor`, which is nullopt after the last page.
   Task<Status> ScanPages(ServerId peer, std::optional<ScanCursor>& cursor, Duration timeout);
   // kRetryError if the scan must wait for the peer's disk.
@@ -69,7 +68,7 @@ class CatchUp {
   Task<Result<bool>> RecheckLossyPeers(ServerId peer, Duration timeout);
   // Whether `peer` has lost records, and their repair is unfinished.
   Task<Result<bool>> QueryLostRecords(ServerId peer, Duration timeout);
-  void AddLossyPeer(ServerId peer);
+  void AddLossyPeer(ServerId peer, const RecordLoss& loss);
   Status AddRecentFile(const ScannedFile& scanned);
   bool IsStateApplied(const ScannedFile& scanned) const;
   Task<Status> ApplyFile(const ScannedFile& scanned, bool is_scan);
@@ -80,8 +79,9 @@ class CatchUp {
   DamageMarker& marker_;
   // The shard had an acting owner, so peers have fragments that this disk never had.
   const bool has_returned_;
-  std::set<ServerId> lossy_peers_;   // Only with `has_returned_`.
-  std::set<ServerId> absent_peers_;  // Their scans were skipped.
+  LossMap lossy_peers_;
+  std::set<ServerId> scanned_peers_;  // Their damage marks are stored here.
+  std::set<ServerId> absent_peers_;   // Their scans were skipped.
   // Includes this server until the file events are applied, which no file can do without.
   std::multiset<ServerId> unscanned_peers_;  // Once for each unfinished scan.
   // Those that CheckFragments still needs. Unset if only the scans can prove the fragments current.

@@ -272,22 +272,39 @@ Task<ChangeTracker::JobResult> ChangeTracker::Release(JobKey key, const Job& job
 }
 
 Task<> ChangeTracker::SweepFiles() {
-  const Duration quiet_period = context_.options.quiet_period;
-  const std::size_t limit = context_.options.page_size;
   while (true) {
-    co_await SleepFor(context_.loop, quiet_period);
+    co_await SleepFor(context_.loop, context_.options.quiet_period);
+    // The rebuild, or the sweep after the disk's return, visits every file.
+    if (context_.HasAbsentDisk()) needs_sweep_ = false;
     if (!sweep_cursor_ && std::exchange(needs_sweep_, false)) sweep_cursor_ = 0;
     if (!sweep_cursor_ || queue_.size() > JobQueue::kMaxJobCount / 2) continue;
-    const auto files = co_await context_.store.ListFiles(*sweep_cursor_, limit);
-    if (!files.ok()) continue;
-    for (const FileListing& listing : *files) {
-      if (listing.state.is_deleted) continue;
-      const JobKind kind = listing.state.truncates.empty() ? JobKind::kExamine : JobKind::kPurge;
-      AddJob({listing.file, kind}, {context_.loop.Now()}, quiet_period);
-      AddJob({listing.file, JobKind::kRelease}, {context_.loop.Now()}, quiet_period);
-    }
-    sweep_cursor_ = files->size() < limit ? std::nullopt : std::optional(files->back().file + 1);
+    auto sweep =
+        context_.IsActing() ? SweepListedFiles(*sweep_cursor_) : SweepStoredFiles(*sweep_cursor_);
+    const Result<std::optional<FileId>> next = co_await sweep;
+    if (next.ok()) sweep_cursor_ = *next;
   }
+}
+
+Task<Result<std::optional<FileId>>> ChangeTracker::SweepStoredFiles(FileId start) {
+  const Duration quiet_period = context_.options.quiet_period;
+  const std::size_t limit = context_.options.page_size;
+  SF_CO_ASSIGN_OR_RETURN(const auto files, co_await context_.store.ListFiles(start, limit));
+  for (const FileListing& listing : files) {
+    if (listing.state.is_deleted) continue;
+    const JobKind kind = listing.state.truncates.empty() ? JobKind::kExamine : JobKind::kPurge;
+    AddJob({listing.file, kind}, {context_.loop.Now()}, quiet_period);
+    AddJob({listing.file, JobKind::kRelease}, {context_.loop.Now()}, quiet_period);
+  }
+  co_return files.size() < limit ? std::nullopt : std::optional(files.back().file + 1);
+}
+
+Task<Result<std::optional<FileId>>> ChangeTracker::SweepListedFiles(FileId start) {
+  const ListFilesRequest request{start, context_.server_id()};
+  SF_CO_ASSIGN_OR_RETURN(const FilePage page, co_await context_.layouts.ListFiles(request));
+  for (const ListedFile& file : page.files) {
+    AddJob({file.id, JobKind::kPurge}, {context_.loop.Now()}, context_.options.quiet_period);
+  }
+  co_return page.next_id == 0 ? std::nullopt : std::optional(page.next_id);
 }
 
 }  // namespace stripeflow

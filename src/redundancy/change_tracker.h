@@ -51,6 +51,10 @@ class ChangeTracker {
   Task<JobResult> Reconcile(JobKey key, Job& job);
   Task<JobResult> Release(JobKey key, const Job& job);
   Task<> SweepFiles();
+  // These add the jobs for one page of files from `start`, and return the start of the next.
+  Task<Result<std::optional<FileId>>> SweepStoredFiles(FileId start);
+  // An acting owner stores no files, so the metadata service lists them.
+  Task<Result<std::optional<FileId>>> SweepListedFiles(FileId start);
 
   RedundancyContext& context_;
   CatchUp& catch_up_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/peer_messages.h"
 #include "redundancy/layout_cache.h"
 #include "redundancy/peer_table.h"
 #include "redundancy/recent_ranges.h"
@@ -27,6 +28,9 @@ struct RedundancyContext {
   bool is_repairing = options.repair_order.has_value();
   // The shard had an acting owner, and the scan for what was written meanwhile is unfinished.
   bool is_scanning_after_return = false;
+  // The disk has returned after a rebuild, and the scrub of the data that it has kept is
+  // unfinished.
+  bool has_unverified_data = false;
   std::uint64_t damage_record_count = 0;  // The committed records that had a damage mark.
   TimePoint next_warning_time;            // Limits the log messages of RetryUntilDone.
 
@@ -36,6 +40,14 @@ struct RedundancyContext {
   // Whether the pending repair is that of a disk which was found stale, rather than of a crash.
   bool HasStaleDisk() const {
     return options.repair_order && options.repair_order->stale_incarnation != 0;
+  }
+  // Nullopt unless `has_lost_records`.
+  std::optional<RecordLoss> GetRecordLoss() const {
+    if (!has_lost_records) return std::nullopt;
+    if (!HasStaleDisk()) return RecordLoss{GetFirstVersion()};
+    // A restart during the repair must not mark what was written since the loss.
+    const PendingRepair& order = *options.repair_order;
+    return RecordLoss{MakeStamp(order.stale_incarnation, 0), order.file_id_limit};
   }
 
   ShardState GetShardState() const {

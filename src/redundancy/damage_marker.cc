@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/placement.h"
 #include "redundancy/file_cursor.h"
+#include "redundancy/scan_service.h"
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
 
@@ -11,58 +13,105 @@ namespace {
 
 constexpr std::size_t kConcurrentFileCount = 256;
 
+std::vector<ServerId> ListServers(const LossMap& losses) {
+  std::vector<ServerId> servers;
+  for (const auto& [server, loss] : losses) servers.push_back(server);
+  return servers;
+}
+
+// False if no file can need a mark, which saves their listing.
+bool MayExceedParity(const RedundancyContext& context, std::vector<ServerId> lossy_servers) {
+  if (context.settings.redundancy == Redundancy::kNone) return context.has_lost_records;
+  if (!context.has_lost_records && !context.is_scanning_after_return) return false;
+  if (context.has_lost_records) lossy_servers.push_back(context.server_id());
+  return !std::ranges::all_of(lossy_servers, [&](ServerId server) {
+    return IsLossCoveredInAllFiles(context.peers.view(), server, lossy_servers.back());
+  });
+}
+
 }  // namespace
 
+std::vector<ServerId> ListUnmarkedLosses(const LossMap& losses, FileId file, const FileState& state,
+                                         ServerId shard) {
+  std::vector<ServerId> servers;
+  for (const auto& [server, loss] : losses) {
+    const bool is_marked =
+        state.GetDamageVersion(shard) != 0 && state.GetDamageVersion(server) >= loss.version;
+    if (file < loss.file_id_limit && !is_marked) servers.push_back(server);
+  }
+  return servers;
+}
+
 DamageMarker::DamageMarker(RedundancyContext& context)
-    : context_(context),
-      needs_marks_without_parity_(context.settings.redundancy == Redundancy::kNone),
-      marking_mutex_(context.loop, 1) {
+    : context_(context), marking_mutex_(context.loop, 1) {
   context.HandleCalls(*this, &DamageMarker::HandleDamage);
 }
 
-Task<Status> DamageMarker::MarkSharedFiles() {
+Task<Status> DamageMarker::MarkSharedFiles(LossMap losses) {
   const Semaphore::Permit lock = co_await marking_mutex_.Acquire();
-  if (context_.settings.redundancy == Redundancy::kNone) unmarked_peers_.clear();
-  if (!context_.has_lost_records || (unmarked_peers_.empty() && !needs_marks_without_parity_)) {
-    co_return Status();
+  auto current_losses = std::make_pair(losses, context_.GetRecordLoss());
+  const std::vector<ServerId> peers = ListServers(losses);
+  if (current_losses == marked_losses_ || !MayExceedParity(context_, peers)) co_return Status();
+  std::size_t file_count = 0;
+  for (FileCursor cursor(context_); cursor.has_more();) {
+    SF_CO_ASSIGN_OR_RETURN(const std::vector<ListedFile> files, co_await cursor.ListNextPage());
+    const auto mark_file = [&](std::size_t index) -> Task<Status> {
+      const Result<bool> is_damaged = co_await MarkFileIfDamaged(files[index], losses);
+      if (is_damaged.ok() && *is_damaged) ++file_count;
+      co_return is_damaged.status().code() == ESTALE ? Status() : is_damaged.status();
+    };
+    SF_CO_RETURN_IF_ERROR(co_await TryForEach(files.size(), kConcurrentFileCount, mark_file));
   }
-  const std::set<ServerId> peers = unmarked_peers_;
-  SF_CO_ASSIGN_OR_RETURN(const std::size_t file_count, co_await MarkFiles(peers));
   // A file that was deleted meanwhile has no mark, so it needs its tombstone before any read.
   SF_CO_RETURN_IF_ERROR(co_await context_.host.SyncFileEvents());
-  spdlog::error("more is lost than parity covers: file_count={} are damaged; lossy_peers=[{}]",
-                file_count, fmt::join(peers, ","));
-  for (const ServerId peer : peers) unmarked_peers_.erase(peer);
-  needs_marks_without_parity_ = false;
+  if (file_count != 0) {
+    spdlog::error("more is lost than parity covers: file_count={} are damaged; lossy_peers=[{}]",
+                  file_count, fmt::join(peers, ","));
+  }
+  marked_losses_ = std::move(current_losses);
   co_return Status();
 }
 
-Task<Result<std::size_t>> DamageMarker::MarkFiles(const std::set<ServerId>& lossy_peers) {
-  const PendingRepair& order = *context_.options.repair_order;
-  const bool is_stale = context_.HasStaleDisk();
-  // A restart during the repair must not mark what was written since the loss.
-  const Version version =
-      MakeStamp(is_stale ? order.stale_incarnation : context_.options.incarnation, 0);
-  std::size_t file_count = 0;
-  const auto mark_file = [&](const ListedFile& file) -> Task<Status> {
-    if (is_stale && file.id >= order.file_id_limit) co_return Status();
-    std::vector<ServerId> peers = file.layout.servers;
-    std::erase_if(peers, [&](ServerId server) { return !lossy_peers.contains(server); });
-    if (peers.empty() && file.layout.redundancy == Redundancy::kParity) co_return Status();
-    ++file_count;
-    const Status status = co_await MarkFile(file.id, version, std::move(peers));
-    co_return status.code() == ESTALE ? Status() : status;
+Task<Result<bool>> DamageMarker::MarkFileIfDamaged(const ListedFile& file,
+                                                   const LossMap& all_losses) {
+  const ServerId self = context_.server_id();
+  LossMap losses = all_losses;
+  std::erase_if(losses, [&](const auto& entry) {
+    return !IsInServerSet(file.layout, entry.first) || file.id >= entry.second.file_id_limit;
+  });
+  std::vector<ServerId> peers = ListServers(losses);
+  const auto is_covered = [&](ServerId peer) {
+    return IsLossCovered(context_.peers.view(), file.layout, peer, self);
   };
-  for (FileCursor cursor(context_); cursor.has_more();) {
-    SF_CO_ASSIGN_OR_RETURN(const std::vector<ListedFile> files, co_await cursor.ListNextPage());
-    const auto mark_index = [&](std::size_t index) { return mark_file(files[index]); };
-    SF_CO_RETURN_IF_ERROR(co_await TryForEach(files.size(), kConcurrentFileCount, mark_index));
+  Version version = 0;
+  const std::optional<RecordLoss> own_loss = context_.GetRecordLoss();
+  if (own_loss && file.id < own_loss->file_id_limit &&
+      (file.layout.redundancy == Redundancy::kNone || !std::ranges::all_of(peers, is_covered))) {
+    version = own_loss->version;
   }
-  co_return file_count;
+  // Only two peers describe what was written or rebuilt while the shard had an acting owner.
+  if (context_.is_scanning_after_return && peers.size() > 1) {
+    SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context_.store.GetFileState(file.id));
+    if (!IsLossCovered(context_.peers.view(), file.layout,
+                       ListUnmarkedLosses(losses, file.id, state, self))) {
+      version = context_.GetFirstVersion();
+    }
+  }
+  if (version == 0) co_return false;
+  SF_CO_RETURN_IF_ERROR(co_await MarkFile(file.id, file.layout, version, std::move(peers)));
+  co_return true;
 }
 
-Task<Status> DamageMarker::MarkFile(FileId file, Version version, std::vector<ServerId> peers) {
-  const DamageRequest request{file, {context_.server_id(), version}, context_.options.incarnation};
+Task<Status> DamageMarker::MarkFile(FileId file, const Layout& layout, Version version,
+                                    std::vector<ServerId> peers) {
+  const ServerId self = context_.server_id();
+  SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context_.store.GetFileState(file));
+  DamageRequest request{.file = file, .sender = {self, context_.options.incarnation}};
+  SF_CO_ASSIGN_OR_RETURN(request.marks, co_await ListForeignMarks(file, layout, state));
+  if (request.marks.empty() && state.GetDamageVersion(self) >= version) co_return Status();
+  request.marks.push_back({self, version});
+  // ListUnmarkedLosses relies on finding this server's mark only together with the earlier ones.
+  request.marks.insert(request.marks.end(), state.damage_marks.begin(), state.damage_marks.end());
   for (const ServerId peer : peers) {
     SF_CO_RETURN_IF_ERROR(co_await context_.peers.Call(peer, request, kIndexCallTimeout));
   }
@@ -70,10 +119,39 @@ Task<Status> DamageMarker::MarkFile(FileId file, Version version, std::vector<Se
   co_return reply.status();
 }
 
+Task<Result<std::vector<DamageMark>>> DamageMarker::ListForeignMarks(FileId file,
+                                                                     const Layout& layout,
+                                                                     const FileState& state) {
+  std::vector<DamageMark> marks;
+  if (!context_.has_lost_records) co_return marks;
+  LossMap own_loss;
+  own_loss[context_.server_id()] = *context_.GetRecordLoss();
+  for (const ServerId shard : layout.servers) {
+    if (ListUnmarkedLosses(own_loss, file, state, shard).empty()) continue;
+    SF_CO_ASSIGN_OR_RETURN(const Version limit, co_await GetForeignVersionLimit(shard));
+    if (limit != 0) marks.push_back({shard, limit});
+  }
+  co_return marks;
+}
+
+Task<Result<Version>> DamageMarker::GetForeignVersionLimit(ServerId shard) {
+  const ServerInfo* info = context_.peers.view().FindServer(shard);
+  if (shard == context_.server_id() || info == nullptr ||
+      (!info->IsActing() && !info->shard.has_returned)) {
+    co_return Version{0};
+  }
+  if (!foreign_version_limits_.contains(shard)) {
+    SF_CO_ASSIGN_OR_RETURN(const ScanReply reply,
+                           co_await FetchScanSummary(context_, shard, kIndexCallTimeout));
+    foreign_version_limits_.try_emplace(shard, reply.foreign_version_limit);
+  }
+  co_return foreign_version_limits_.at(shard);
+}
+
 Task<Result<EmptyReply>> DamageMarker::HandleDamage(DamageRequest request) {
-  SF_CO_RETURN_IF_ERROR(context_.peers.CheckFence({request.mark.server, request.incarnation}));
+  SF_CO_RETURN_IF_ERROR(context_.peers.CheckFence(request.sender));
   UpdateFile update{request.file};
-  update.update.damage_marks.push_back(request.mark);
+  update.update.Merge({.damage_marks = std::move(request.marks)});
   SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, update));
   co_return EmptyReply{};
 }

@@ -61,8 +61,11 @@ Task<Result<EmptyReply>> FetchService::HandleFetchFragment(CallContext& call,
                               : ReadFragmentData(context_.store, request.file, request.key,
                                                  GetDiskPriority(priority, request.is_sequential));
   Result<SharedBytes> data = co_await read;
-  if (data.status().code() == ENOENT && request.key.home == context_.server_id()) {
-    if (was_scanning) {
+  const bool is_absent = data.status().code() == ENOENT;
+  const bool may_have_copy =
+      is_absent || (data.status().code() == EIO && context_.has_unverified_data);
+  if (may_have_copy && request.key.home == context_.server_id()) {
+    if (was_scanning && is_absent) {
       co_return MakeError(kRetryError, "server={} is catching up", context_.server_id());
     }
     if (!request.allows_recovery) {
@@ -87,8 +90,13 @@ Task<Result<SharedBytes>> FetchService::FetchFromDelegate(const FetchFragmentReq
                                                      request.file, stored->entry.fragment, options);
     if (data.ok()) co_return ShareBytes(std::move(*data));
     if (data.status().code() != ENOENT) co_return data.status();
+  } else if (error.code() == EIO) {
+    Result<ByteVector> data =
+        co_await recovery_.FetchOtherCopy(request.file, stored->entry, options.priority);
+    if (data.ok()) co_return ShareBytes(std::move(*data));
+    if (!IsLossError(data.status())) co_return data.status();
   }
-  // It may have been pulled back meanwhile.
+  // It may have been pulled back or repaired meanwhile.
   co_return co_await ReadFragmentData(context_.store, request.file, request.key, options.priority);
 }
 

@@ -44,6 +44,8 @@ Task<Result<SharedBytes>> FragmentRecovery::Recover(FileId file, FragmentEntry e
   if (!context_.IsActing() && (is_background || entry.state != FragmentState::kRemote)) {
     const Status stored = co_await StoreData(file, entry, data, priority);
     if (is_background) SF_CO_RETURN_IF_ERROR(stored);
+  } else {
+    ForgetUnrecoverable(file, entry.fragment.GetKey());
   }
   co_return data;
 }
@@ -108,6 +110,9 @@ Task<Result<ByteVector>> FragmentRecovery::FetchDataOrWait(FileId file, const Fr
   const bool has_moved =
       context_.peers.view().has_failover && context_.peers.fence_count() != fence_count;
   if (!IsLossError(data.status()) || (!has_absent_disk && !has_moved)) co_return data;
+  SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context_.store.GetFileState(file));
+  const FragmentKey key = entry.fragment.GetKey();
+  if (key.version < state.GetDamageVersion(key.home) || IsUnrecoverable(file, key)) co_return data;
   co_return MakeError(kRetryError, "the data may be on an absent disk: {}",
                       data.status().message());
 }
@@ -143,13 +148,12 @@ Task<Result<ByteVector>> FragmentRecovery::FetchData(FileId file, const Fragment
     MergeError(error, data.status());
   }
   // The delegate of a rebuilt fragment may have been absent when the entry was made.
-  if (entry.state != FragmentState::kStored && IsLossError(error) &&
-      (!is_remote || error.code() != ENOENT)) {
-    Result<ByteVector> data = co_await FetchOtherCopy(file, *layout, entry, priority);
-    if (data.ok()) co_return data;
+  if (IsLossError(error) && (!is_remote || error.code() != ENOENT)) {
+    Result<ByteVector> data = co_await FetchOtherCopy(file, entry, priority);
+    if (!IsLossError(data.status())) co_return data;
   }
   if (is_remote && error.code() == ENOENT) {
-    Result<ByteVector> data = co_await FetchOtherCopy(file, *layout, entry, priority);
+    Result<ByteVector> data = co_await FetchOtherCopy(file, entry, priority);
     if (data.status().code() != ENOENT) co_return data;
     // Whatever the outcome, the caller starts again from the index.
     const Status revoked = co_await revoker_.Revoke(file, *layout, entry);
@@ -170,12 +174,12 @@ Task<Result<ByteVector>> FragmentRecovery::Reconstruct(FileId file, const Layout
                                    ask_holder);
 }
 
-Task<Result<ByteVector>> FragmentRecovery::FetchOtherCopy(FileId file, const Layout& layout,
-                                                          const FragmentEntry& entry,
+Task<Result<ByteVector>> FragmentRecovery::FetchOtherCopy(FileId file, const FragmentEntry& entry,
                                                           IoPriority priority) {
+  SF_CO_ASSIGN_OR_RETURN(const LayoutPtr layout, co_await context_.layouts.GetLayout(file));
   const FetchOptions options{priority};
   Status error = MakeError(ENOENT, "no other delegate has the fragment");
-  for (const ServerId server : layout.servers) {
+  for (const ServerId server : layout->servers) {
     if (server == entry.fragment.home || server == entry.delegate) continue;
     Result<ByteVector> data =
         co_await FetchFragment(context_.peers, server, file, entry.fragment, options);
@@ -239,9 +243,12 @@ Task<Status> FragmentRecovery::CheckUnchanged(FileId file, const FragmentEntry& 
 }
 
 bool FragmentRecovery::IsReadable(FileId file, const FragmentEntry& entry) const {
-  if (entry.state != FragmentState::kStored) return false;
+  return entry.state == FragmentState::kStored && !IsUnrecoverable(file, entry.fragment.GetKey());
+}
+
+bool FragmentRecovery::IsUnrecoverable(FileId file, const FragmentKey& key) const {
   const auto found = unrecoverable_.find(file);
-  return found == unrecoverable_.end() || !found->second.contains(entry.fragment.GetKey());
+  return found != unrecoverable_.end() && found->second.contains(key);
 }
 
 std::vector<FragmentKey> FragmentRecovery::ListUnrecoverable(FileId file) const {

@@ -24,6 +24,10 @@ class FragmentRecovery {
   Task<Result<SharedBytes>> ReadOrRecover(FileId file, FragmentKey key, IoPriority priority);
   // Makes this home store the fragment. Fails only if a later attempt may succeed.
   Task<Result<RestoreOutcome>> Restore(FileId file, FragmentKey key);
+  // Returns the data of a fragment of this home from any server that has a copy. A client that has
+  // changed delegates leaves a second one, and a rebuild one of a fragment that this disk has.
+  Task<Result<ByteVector>> FetchOtherCopy(FileId file, const FragmentEntry& entry,
+                                          IoPriority priority);
 
   // Whether the entry is kStored, and not known to be damaged.
   bool IsReadable(FileId file, const FragmentEntry& entry) const;
@@ -34,15 +38,14 @@ class FragmentRecovery {
   void ForgetUnrecoverable(FileId file, const FragmentKey& key);
 
  private:
-  // FetchData, but no data counts as lost while a disk of the file is absent (I20).
+  // FetchData, but no data counts as lost while a disk of the file is absent (I20), unless it did
+  // before.
   Task<Result<ByteVector>> FetchDataOrWait(FileId file, const FragmentEntry& entry,
                                            IoPriority priority);
+  bool IsUnrecoverable(FileId file, const FragmentKey& key) const;
   Task<Result<ByteVector>> FetchData(FileId file, const FragmentEntry& entry, IoPriority priority);
   Task<Result<ByteVector>> Reconstruct(FileId file, const Layout& layout, const Fragment& fragment,
                                        IoPriority priority);
-  // A client that has changed delegates leaves a second copy, which prevents the revocation.
-  Task<Result<ByteVector>> FetchOtherCopy(FileId file, const Layout& layout,
-                                          const FragmentEntry& entry, IoPriority priority);
   // Cuts a trimmed copy from its original again. The original stays until the copy has parity.
   Task<Result<ByteVector>> RepeatTrim(FileId file, const Fragment& copy, IoPriority priority);
   // Turns an `error` of FetchData into that of Recover, and records a loss.

@@ -1,6 +1,7 @@
 #include "redundancy/location_revoker.h"
 
 #include "base/scope_exit.h"
+#include "protocol/placement.h"
 #include "redundancy/fragment_window.h"
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
@@ -9,9 +10,10 @@ namespace stripeflow {
 namespace {
 
 // The group is in neither the home's domain nor the delegate's (I19).
-bool MayHoldGroup(const ClusterView& view, ServerId server, const FragmentEntry& entry) {
-  return !view.AreLostTogether(server, entry.fragment.home) &&
-         !view.AreLostTogether(server, entry.delegate);
+bool MayHoldGroup(const ClusterView& view, const Layout& layout, ServerId server,
+                  const FragmentEntry& entry) {
+  return !IsLossCovered(view, layout, server, entry.fragment.home) &&
+         !IsLossCovered(view, layout, server, entry.delegate);
 }
 
 }  // namespace
@@ -38,7 +40,7 @@ Task<Status> LocationRevoker::Revoke(FileId file, const Layout& layout,
   for (const ServerId server : layout.servers) {
     const ServerInfo* info = view.FindServer(server);
     if ((info != nullptr && info->HasAbsentDisk() &&
-         (MayHoldGroup(view, server, entry) || is_damaged)) ||
+         (MayHoldGroup(view, layout, server, entry) || is_damaged)) ||
         view.IsActing(server) != context_.peers.view().IsActing(server)) {
       co_return MakeError(kRetryError, "the disk of server={} is absent", server);
     }
@@ -47,7 +49,8 @@ Task<Status> LocationRevoker::Revoke(FileId file, const Layout& layout,
   SF_CO_ASSIGN_OR_RETURN(const bool is_live, co_await IsFragmentLive(context_.store, file, key));
   if (is_damaged && is_live) {
     std::vector<ServerId> peers(1, entry.delegate);
-    SF_CO_RETURN_IF_ERROR(co_await marker_.MarkFile(file, key.version + 1, std::move(peers)));
+    SF_CO_RETURN_IF_ERROR(
+        co_await marker_.MarkFile(file, layout, key.version + 1, std::move(peers)));
   }
   SF_CO_ASSIGN_OR_RETURN(const auto current, co_await context_.store.GetFragment(file, key));
   if (!current || current->entry.state != FragmentState::kRemote ||
@@ -73,7 +76,7 @@ Task<Result<bool>> LocationRevoker::ProbeServerSet(FileId file, const Layout& la
     }
     if (server == entry.delegate) {
       request.delegate.incarnation = reply.incarnation;
-    } else if (MayHoldGroup(context_.peers.view(), server, entry)) {
+    } else if (MayHoldGroup(context_.peers.view(), layout, server, entry)) {
       // The home's rolled-back disk may list a freed fragment.
       has_lost_records |= reply.has_lost_records;
     }

@@ -23,7 +23,7 @@ Task<Status> CopyMarksToOtherDomain(RedundancyContext& context, FileId file, con
   SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context.store.GetFileState(file));
   if (state.marks.empty() && state.damage_marks.empty()) co_return Status();
   SF_CO_ASSIGN_OR_RETURN(const ServerId target, ChooseMarkHolder(context, layout));
-  const MergeStateRequest request{file, state};
+  const MergeStateRequest request{file, {.marks = state.marks, .damage_marks = state.damage_marks}};
   const auto reply = co_await context.peers.Call(target, request, kIndexCallTimeout);
   co_return reply.status();
 }

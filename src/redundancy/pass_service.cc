@@ -19,6 +19,13 @@ constexpr std::size_t kConcurrentFragmentCount = 64;
 constexpr std::size_t kConcurrentBuildCount = 32;
 constexpr std::size_t kMaxWindowFragmentCount = 2048;
 
+// Data of any size can have the checksum of zeros, but a single changed bit always changes a CRC.
+SharedBytes MakePlaceholderParity(const ParityGroup& group) {
+  ByteVector parity(group.GetSize());
+  if (ComputeCrc32c(parity) == group.members.front().fragment.crc) parity.front() = std::byte{1};
+  return ShareBytes(std::move(parity));
+}
+
 }  // namespace
 
 PassService::PassService(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery,
@@ -263,8 +270,10 @@ Task<Result<EmptyReply>> PassService::HandleBuildGroup(BuildGroupRequest request
   SF_CO_RETURN_IF_ERROR(ValidateGroup(group, context_.server_id(), context_.settings.chunk_size));
   const Semaphore::Permit permit = co_await build_permits_.Acquire();
   SF_CO_RETURN_IF_ERROR(CheckToken(request.token));
-  SharedBytes parity = ShareBytes(ByteVector(request.is_placeholder ? group.GetSize() : 0));
-  if (!request.is_placeholder) {
+  SharedBytes parity;
+  if (request.is_placeholder) {
+    parity = MakePlaceholderParity(group);
+  } else {
     SF_CO_ASSIGN_OR_RETURN(parity, co_await ComputeParity(context_, request.token.file, group));
   }
   group.crc = ComputeCrc32c(parity.view);

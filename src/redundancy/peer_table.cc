@@ -53,11 +53,14 @@ Task<Result<ByteVector>> PeerTable::CallEncoded(ServerId server, MessageType typ
     co_return MakeError(ENOTCONN, "server={} is not in the cluster view", server);
   }
   const std::shared_ptr<Channel> channel = channels_.GetChannel(*peer);
+  const std::uint64_t received_size = channel->GetProgress().received_size;
   Result<ByteVector> reply =
       co_await channel->CallEncoded(type, std::move(body), loop_.Now() + timeout, payload);
   if (reply.ok()) co_return reply;
-  // After a partition, a new connection succeeds long before TCP retransmits on the old one.
-  if (reply.status().code() == ETIMEDOUT) channel->Disconnect("a call timed out");
+  // After a partition, a new connection succeeds long before TCP retransmits on the old one. One
+  // that is only slow may be delivering the reply to another call.
+  const bool is_silent = channel->GetProgress().received_size == received_size;
+  if (reply.status().code() == ETIMEDOUT && is_silent) channel->Disconnect("a call timed out");
   co_return reply.status().WithContext(fmt::format("server={}", server));
 }
 

@@ -25,6 +25,7 @@ Rebuild::Rebuild(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery
       scrubber_(scrubber),
       start_time_(context.loop.Now()),
       restore_queue_(context, recovery) {
+  context.has_unverified_data = needs_scrub_ && context.is_scanning_after_return;
   if (context.is_repairing) tasks_.Spawn(Run());
 }
 
@@ -43,11 +44,16 @@ Task<> Rebuild::Run() {
     spdlog::info("rebuilt after {:.3f} s: rebuilt_bytes={}", ToSeconds(loop.Now() - start_time_),
                  statistics.rebuilt_bytes);
   }
+  // Delegates keep their copies until then, and the passes may need that space.
+  const bool scrubs_first = context_.has_unverified_data;
+  if (scrubs_first) co_await ForEachAffectedFile(&Rebuild::ScrubFile, kScrubFileCount);
+  context_.has_unverified_data = false;
   statistics.remaining_bytes = 0;
   std::uint64_t file_count = co_await SkipProtectedFiles();
   file_count += co_await ForEachAffectedFile(&Rebuild::ProtectFile, kProtectFileCount);
   co_await RetryUnreadableFiles();
-  if (needs_scrub_) co_await ForEachAffectedFile(&Rebuild::ScrubFile, kScrubFileCount);
+  if (needs_scrub_ && !scrubs_first)
+    co_await ForEachAffectedFile(&Rebuild::ScrubFile, kScrubFileCount);
   const auto finish_repair = [this] { return FinishRepair(); };
   co_await RetryUntilDone(context_, "the end of the repair", finish_repair);
   spdlog::info("protected after {:.3f} s: file_count={}", ToSeconds(loop.Now() - start_time_),

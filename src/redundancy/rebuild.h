@@ -39,7 +39,7 @@ class Rebuild {
   Scrubber& scrubber_;
   // The records that a stale disk has lost may include repairs of the data that it has kept.
   const bool needs_scrub_ =
-      context_.has_lost_records && context_.store.GetStatistics().used_bytes != 0;
+      context_.HasStaleDisk() && context_.store.GetStatistics().used_bytes != 0;
   const TimePoint start_time_;
   TimePoint min_pass_time_ = start_time_;        // Earlier passes do not count.
   TimePoint retry_deadline_ = TimePoint::max();  // The first retry after it is the last.

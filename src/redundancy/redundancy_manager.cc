@@ -1,6 +1,7 @@
 #include "redundancy/redundancy_manager.h"
 
 #include "redundancy/coordinator.h"
+#include "redundancy/damage_lister.h"
 #include "redundancy/fetch_service.h"
 #include "redundancy/full_disk_check.h"
 #include "redundancy/pass_service.h"
@@ -47,6 +48,7 @@ struct RedundancyManager::Components {
   ChangeTracker tracker{context, catch_up, recovery, copies, pass_service.regrouped_fragments()};
   FullDiskCheck full_disk_check{context, tracker};
   Scrubber scrubber{context, catch_up, recovery, tracker};
+  DamageLister damage_lister{context, catch_up, recovery};
   Rebuild rebuild{context, catch_up, recovery, scrubber};
   ReserveKeeper reserve{context};
   ShardService shard_service{context, reserve, [this](FileId file, const FragmentKey& key) {

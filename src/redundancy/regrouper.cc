@@ -32,13 +32,16 @@ Task<> Regrouper::Run() {
       if (regrouped_revision != revision) co_await RegroupFiles(revision);
       if (IsOutdated(revision)) continue;
       regrouped_revision = revision;
-      std::ignore = co_await UpdateDomain(revision);
+      std::ignore = co_await ReportRegrouping(revision, is_reported);
+    } else if (is_reported && self->has_single_domain_file) {
+      std::ignore = co_await ReportRegrouping(revision, is_reported);
     }
   }
 }
 
-Task<Status> Regrouper::UpdateDomain(Revision regrouped_revision) {
-  const UpdateDomainRequest request{context_.server_id(), regrouped_revision};
+Task<Status> Regrouper::UpdateDomain(Revision regrouped_revision, bool has_single_domain_file) {
+  const UpdateDomainRequest request{context_.server_id(), regrouped_revision,
+                                    has_single_domain_file};
   const auto reply = co_await context_.meta.Call(request, context_.loop.Now() + kMetaCallTimeout);
   co_return reply.status();
 }
@@ -64,21 +67,36 @@ Task<> Regrouper::RegroupFiles(Revision revision) {
     co_await RetryUntilDone(context_, name, reconcile);
   };
   co_await ForEachFileOfServer(context_, kConcurrentFileCount, regroup_file);
-  co_await RetryUntilDone(context_, kTaskName, [&] { return CheckServerSets(revision); });
   spdlog::info("{} ended after {} ms", kTaskName, (context_.loop.Now() - start_time) / 1ms);
 }
 
-Task<Status> Regrouper::CheckServerSets(Revision revision) {
-  FileCursor cursor(context_);
-  while (cursor.has_more() && !IsOutdated(revision)) {
-    SF_CO_ASSIGN_OR_RETURN(const std::vector<ListedFile> files, co_await cursor.ListNextPage());
-    for (const ListedFile& file : files) {
-      if (!IsWithinOneDomain(view(), file.layout)) continue;
-      co_return MakeError(
-          kRetryError, "all servers of file={} are in one domain; replace it with a copy", file.id);
+Task<Status> Regrouper::ReportRegrouping(Revision revision, bool is_reported) {
+  SF_CO_ASSIGN_OR_RETURN(const std::optional<FileId> file, co_await FindSingleDomainFile());
+  if (std::exchange(single_domain_file_, file) != file && file) {
+    spdlog::warn("all servers of file={} are in one domain; replace it with a copy", *file);
+  }
+  if (is_reported && file) co_return Status();
+  co_return co_await UpdateDomain(revision, file.has_value());
+}
+
+Task<Result<std::optional<FileId>>> Regrouper::FindSingleDomainFile() {
+  // While the last one remains, the other files need not be listed.
+  if (single_domain_file_) {
+    const GetLayoutsRequest request{std::vector<FileId>(1, *single_domain_file_)};
+    SF_CO_ASSIGN_OR_RETURN(
+        const FilePage page,
+        co_await context_.meta.Call(request, context_.loop.Now() + kMetaCallTimeout));
+    if (!page.files.empty() && IsWithinOneDomain(view(), page.files.front().layout)) {
+      co_return single_domain_file_;
     }
   }
-  co_return Status();
+  for (FileCursor cursor(context_); cursor.has_more();) {
+    SF_CO_ASSIGN_OR_RETURN(const std::vector<ListedFile> files, co_await cursor.ListNextPage());
+    for (const ListedFile& file : files) {
+      if (IsWithinOneDomain(view(), file.layout)) co_return std::optional(file.id);
+    }
+  }
+  co_return std::optional<FileId>();
 }
 
 }  // namespace stripeflow

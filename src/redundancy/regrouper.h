@@ -13,15 +13,17 @@ class Regrouper {
 
  private:
   Task<> Run();
-  Task<Status> UpdateDomain(Revision regrouped_revision);
+  Task<Status> UpdateDomain(Revision regrouped_revision, bool has_single_domain_file = false);
+  // Reports that `revision` is regrouped, and whether a file of this server lies within one domain.
+  Task<Status> ReportRegrouping(Revision revision, bool is_reported);
   // Returns early if the domains change again after `revision`.
   Task<> RegroupFiles(Revision revision);
-  // Fails while a file of this server lies within one domain.
-  Task<Status> CheckServerSets(Revision revision);
+  Task<Result<std::optional<FileId>>> FindSingleDomainFile();
   bool IsOutdated(Revision revision) const { return view().domain_revision != revision; }
   const ClusterView& view() const { return context_.peers.view(); }
 
   RedundancyContext& context_;
+  std::optional<FileId> single_domain_file_;  // The last one that was found.
   TaskScope tasks_;
 };
 

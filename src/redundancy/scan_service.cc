@@ -23,7 +23,7 @@ class ScanPageBuilder {
 
   Task<Result<ScanReply>> Build() {
     if (request_.lists_files) SF_CO_RETURN_IF_ERROR(co_await AddFiles());
-    reply_.has_lost_records = context_.has_lost_records;
+    reply_.loss = context_.GetRecordLoss();
     reply_.may_have_members = has_members_;
     co_return std::move(reply_);
   }
@@ -173,9 +173,30 @@ class ScanPageBuilder {
 
 }  // namespace
 
+Task<Result<ScanReply>> FetchScanSummary(RedundancyContext& context, ServerId peer,
+                                         Duration timeout) {
+  const ScanRequest request{.requester = {context.server_id(), context.options.incarnation},
+                            .position = context.options.repair_order->position,
+                            .lists_files = false};
+  co_return co_await context.peers.Call(peer, request, timeout);
+}
+
 ScanService::ScanService(RedundancyContext& context)
     : context_(context), permits_(context.loop, kConcurrentScanCount) {
   context.HandleCalls(*this, &ScanService::HandleScan);
+  if (!context.IsActing()) return;
+  for (const ServerInfo& server : context.peers.view().servers) {
+    initial_incarnations_[server.id] = server.incarnation;
+  }
+}
+
+Version ScanService::GetForeignVersionLimit(const Dependency& requester) {
+  if (!context_.IsActing())
+    return context_.is_scanning_after_return ? context_.GetFirstVersion() : 0;
+  const auto initial = initial_incarnations_.find(requester.server);
+  const bool has_started_later =
+      initial != initial_incarnations_.end() && initial->second >= requester.incarnation;
+  return has_started_later ? context_.GetFirstVersion() : context_.host.AllocateVersion();
 }
 
 Task<Result<ScanReply>> ScanService::HandleScan(CallContext& call, ScanRequest request) {
@@ -189,8 +210,9 @@ Task<Result<ScanReply>> ScanService::HandleScan(CallContext& call, ScanRequest r
   ScanPageBuilder builder(context_, request);
   SF_CO_ASSIGN_OR_RETURN(ScanReply reply, co_await builder.Build());
   // A later incarnation may have finished the requester's repair. The requester would count this
-  // server's `has_lost_records` as a concurrent loss, and mark intact files as damaged.
+  // server's `loss` as a concurrent one, and mark intact files as damaged.
   SF_CO_RETURN_IF_ERROR(context_.peers.CheckFence(request.requester));
+  reply.foreign_version_limit = GetForeignVersionLimit(request.requester);
   co_return std::move(reply);
 }
 

@@ -1,9 +1,15 @@
 #pragma once
 
+#include <map>
+
 #include "protocol/peer_messages.h"
 #include "redundancy/context.h"
 
 namespace stripeflow {
+
+// Asks `peer` for a ScanReply without files. Needs a PendingRepair.
+Task<Result<ScanReply>> FetchScanSummary(RedundancyContext& context, ServerId peer,
+                                         Duration timeout);
 
 // Answers the catch-up scans of peers.
 class ScanService {
@@ -12,8 +18,11 @@ class ScanService {
 
  private:
   Task<Result<ScanReply>> HandleScan(CallContext& call, ScanRequest request);
+  // See ScanReply.
+  Version GetForeignVersionLimit(const Dependency& requester);
 
   RedundancyContext& context_;
+  std::map<ServerId, Incarnation> initial_incarnations_;  // In the view at this server's start.
   Semaphore permits_;
 };
 

@@ -5,7 +5,7 @@
 #include <numeric>
 
 #include "base/crc32c.h"
-#include "redundancy/fragment_window.h"
+#include "protocol/shard_messages.h"
 #include "redundancy/member_fetch.h"
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
@@ -30,20 +30,31 @@ Task<Result<FileId>> FindFileIdLimit(Store& store) {
   co_return limit;
 }
 
+// Visits `limit` files from `start`, and returns those that are not deleted.
+Task<Result<FileIdPage>> ListStoredFiles(Store& store, FileId start, std::size_t limit) {
+  SF_CO_ASSIGN_OR_RETURN(const auto files, co_await store.ListFiles(start, limit));
+  FileIdPage page;
+  for (const FileListing& listing : files) {
+    if (!listing.state.is_deleted) page.files.push_back(listing.file);
+  }
+  if (files.size() == limit) page.next = files.back().file + 1;
+  co_return page;
+}
+
 }  // namespace
 
 Scrubber::Scrubber(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery,
                    ChangeTracker& tracker)
     : context_(context), catch_up_(catch_up), recovery_(recovery), tracker_(tracker) {
   context.HandleCalls(*this, &Scrubber::HandleScrub);
-  context.HandleCalls(*this, &Scrubber::HandleListDamaged);
   context.HandleCalls(*this, &Scrubber::HandleListStoredFiles);
 }
 
 Task<> Scrubber::ScrubFile(FileId file) {
   ScrubReply progress{.next = ScrubCursor{file}};
   const auto scrub_pages = [&]() -> Task<Status> {
-    while (progress.next->file == file) SF_CO_RETURN_IF_ERROR(co_await ScrubPage(progress));
+    while (progress.next->file == file)
+      SF_CO_RETURN_IF_ERROR(co_await ScrubPage(progress, Scope::kStoredData));
     co_return Status();
   };
   co_await RetryUntilDone(context_, fmt::format("the scrub of file={}", file), scrub_pages);
@@ -53,7 +64,8 @@ Task<Result<ScrubReply>> Scrubber::HandleScrub(ScrubRequest request) {
   FileId id_limit = request.cursor.file_id_limit;
   if (request.cursor.file == 0) {
     change_time_ = context_.loop.Now();
-    SF_CO_ASSIGN_OR_RETURN(id_limit, co_await FindFileIdLimit(context_.store));
+    auto search = context_.IsActing() ? LoadFileList(0) : FindFileIdLimit(context_.store);
+    SF_CO_ASSIGN_OR_RETURN(id_limit, co_await search);
   }
   SF_CO_ASSIGN_OR_RETURN(ScrubReply reply, co_await ScrubNextPage(request));
   if (reply.next && reply.next->file >= id_limit) reply.next.reset();
@@ -61,21 +73,38 @@ Task<Result<ScrubReply>> Scrubber::HandleScrub(ScrubRequest request) {
   co_return reply;
 }
 
+Task<Result<FileIdPage>> Scrubber::FindNextFile(FileId start) {
+  if (!context_.IsActing()) {
+    SF_CO_ASSIGN_OR_RETURN(FileIdPage page, co_await ListStoredFiles(context_.store, start, 1));
+    if (!page.files.empty() || !page.next) co_return page;
+    // A longer page is needed only to skip deleted files.
+    co_return co_await ListStoredFiles(context_.store, start, context_.options.page_size);
+  }
+  if (start < listed_start_ || (listed_files_.next_id != 0 && start >= listed_files_.next_id)) {
+    SF_CO_RETURN_IF_ERROR(co_await LoadFileList(start));
+  }
+  FileIdPage page;
+  const auto file = std::ranges::lower_bound(listed_files_.files, start, {}, &ListedFile::id);
+  if (file != listed_files_.files.end()) page.files.push_back(file->id);
+  if (listed_files_.next_id != 0) page.next = listed_files_.next_id;
+  co_return page;
+}
+
+Task<Result<FileId>> Scrubber::LoadFileList(FileId start) {
+  const ListFilesRequest request{start, context_.server_id()};
+  SF_CO_ASSIGN_OR_RETURN(listed_files_, co_await context_.layouts.ListFiles(request));
+  listed_start_ = start;
+  co_return listed_files_.id_limit;
+}
+
 Task<Result<ScrubReply>> Scrubber::ScrubNextPage(ScrubRequest request) {
   ScrubReply reply{.next = request.cursor};
-  // A page of files is needed only to skip deleted ones.
-  SF_CO_ASSIGN_OR_RETURN(auto files, co_await context_.store.ListFiles(request.cursor.file, 1));
-  if (!files.empty() && files.front().state.is_deleted) {
-    SF_CO_ASSIGN_OR_RETURN(
-        files, co_await context_.store.ListFiles(request.cursor.file, context_.options.page_size));
-  }
-  if (files.empty()) co_return ScrubReply{};
-  const auto listing = std::ranges::find_if(
-      files, [](const FileListing& candidate) { return !candidate.state.is_deleted; });
-  if (listing == files.end()) co_return ScrubReply{.next = ScrubCursor{files.back().file + 1}};
-  const FileId file = listing->file;
+  SF_CO_ASSIGN_OR_RETURN(const FileIdPage page, co_await FindNextFile(request.cursor.file));
+  if (page.files.empty())
+    co_return page.next ? ScrubReply{.next = ScrubCursor{*page.next}} : ScrubReply{};
+  const FileId file = page.files.front();
   if (file != request.cursor.file) reply.next = ScrubCursor{file};
-  const Status status = co_await ScrubPage(reply);
+  const Status status = co_await ScrubPage(reply, Scope::kAllData);
   if (status.code() == ESTALE) co_return ScrubReply{.next = ScrubCursor{file + 1}};
   SF_CO_RETURN_IF_ERROR(status);
   // This also protects the data of failed writes, which nothing else looks for.
@@ -84,22 +113,24 @@ Task<Result<ScrubReply>> Scrubber::ScrubNextPage(ScrubRequest request) {
   co_return reply;
 }
 
-Task<Status> Scrubber::ScrubPage(ScrubReply& reply) {
+Task<Status> Scrubber::ScrubPage(ScrubReply& reply, Scope scope) {
   const TimePoint start_time = context_.loop.Now();
   SF_CO_RETURN_IF_ERROR(co_await catch_up_.WaitBrieflyUntilCaughtUp(reply.next->file));
-  if (!reply.next->group) SF_CO_RETURN_IF_ERROR(co_await ScrubFragments(reply));
+  if (!reply.next->group) SF_CO_RETURN_IF_ERROR(co_await ScrubFragments(reply, scope));
   if (reply.next->group) SF_CO_RETURN_IF_ERROR(co_await ScrubGroups(reply));
   co_await context_.throttle.YieldToForeground(start_time);
   co_return Status();
 }
 
-Task<Status> Scrubber::ScrubFragments(ScrubReply& reply) {
+Task<Status> Scrubber::ScrubFragments(ScrubReply& reply, Scope scope) {
   ScrubCursor& cursor = *reply.next;
   const std::size_t limit = context_.options.page_size;
   SF_CO_ASSIGN_OR_RETURN(const auto fragments, co_await context_.store.ListFragments(
                                                    cursor.file, cursor.fragment, limit));
-  const auto scrub = [&](std::size_t index) {
-    return ScrubFragment(cursor.file, fragments[index], reply.counts);
+  const auto scrub = [&](std::size_t index) -> Task<Status> {
+    const bool is_stored = fragments[index].entry.state == FragmentState::kStored;
+    if (scope == Scope::kStoredData && !is_stored) co_return Status();
+    co_return co_await ScrubFragment(cursor.file, fragments[index], reply.counts);
   };
   SF_CO_RETURN_IF_ERROR(co_await TryForEach(fragments.size(), kConcurrentReadCount, scrub));
   if (fragments.size() < limit) {
@@ -134,7 +165,16 @@ Task<bool> Scrubber::VerifyListedData(DataAddress address, ScrubCounts& counts) 
   co_return data.ok();
 }
 
-// A delegate's copy is verified when its home pulls it back, which the home's scrub does.
+Task<Status> Scrubber::RepairCopy(FileId file, const FragmentEntry& entry) {
+  const StoreCopyRequest request{file, entry.fragment};
+  SF_CO_RETURN_IF_ERROR(co_await context_.peers.Call(entry.delegate, request, kDataCallTimeout));
+  spdlog::warn("repaired the copy of file={} at delegate={} after a checksum error", file,
+               entry.delegate);
+  context_.statistics.repaired_bytes += entry.fragment.GetSize();
+  co_return Status();
+}
+
+// A delegate's copy is verified by its home, which pulls it back, or by its acting owner.
 Task<Status> Scrubber::ScrubFragment(FileId file, const StoredFragment& stored,
                                      ScrubCounts& counts) {
   const FragmentEntry& entry = stored.entry;
@@ -149,6 +189,14 @@ Task<Status> Scrubber::ScrubFragment(FileId file, const StoredFragment& stored,
     if (data.ok() || data.status().code() == ENOENT) co_return Status();
     if (data.status().code() != EIO) co_return data.status();
   }
+  bool has_damaged_copy = false;
+  if (context_.IsActing() && entry.state == FragmentState::kRemote) {
+    const Result<ByteVector> copy =
+        co_await FetchFragment(context_.peers, entry.delegate, file, entry.fragment, {});
+    if (copy.ok()) counts.verified_bytes += copy->size();
+    if (!IsLossError(copy.status())) co_return copy.status();
+    has_damaged_copy = copy.status().code() == EIO;
+  }
   const Result<SharedBytes> data = co_await recovery_.Recover(file, entry, IoPriority::kBackground);
   if (IsLossError(data.status())) {
     if (data.status().code() == EIO) ++counts.unrecoverable_count;
@@ -156,7 +204,9 @@ Task<Status> Scrubber::ScrubFragment(FileId file, const StoredFragment& stored,
   }
   SF_CO_RETURN_IF_ERROR(data);
   counts.verified_bytes += data->view.size();
-  if (entry.state != FragmentState::kRemote) ++counts.repaired_count;
+  if (has_damaged_copy) SF_CO_RETURN_IF_ERROR(co_await RepairCopy(file, entry));
+  if (context_.IsActing() ? has_damaged_copy : entry.state != FragmentState::kRemote)
+    ++counts.repaired_count;
   co_return Status();
 }
 
@@ -187,52 +237,9 @@ Task<Status> Scrubber::ScrubGroup(FileId file, const StoredGroup& stored, ScrubC
   co_return Status();
 }
 
-Task<Result<FileIdPage>> Scrubber::HandleListDamaged(ListDamagedRequest request) {
-  if (!catch_up_.IsCaughtUp()) co_return MakeError(kRetryError, "the server is still catching up");
-  const std::size_t limit = context_.options.page_size;
-  const std::uint64_t record_count = context_.damage_record_count;
-  if (unmarked_.damage_record_count != record_count) unmarked_ = {record_count, 0};
-  const FileId start = std::min(std::max(request.start, unmarked_.end),
-                                recovery_.FindUnrecoverableFile(request.start));
-  SF_CO_ASSIGN_OR_RETURN(const auto files, co_await context_.store.ListFiles(start, limit));
-  FileIdPage page;
-  if (files.size() == limit) page.next = files.back().file + 1;
-  FileId unmarked_end = page.next.value_or(std::numeric_limits<FileId>::max());
-  for (const FileListing& listing : files) {
-    const FileState& state = listing.state;
-    SF_CO_ASSIGN_OR_RETURN(const bool has_lost_fragment,
-                           co_await HasLostLiveFragment(listing.file));
-    const Version damage_version = state.GetDamageVersion(context_.server_id());
-    const bool is_marked =
-        damage_version != 0 && state.GetVisibleEnd(context_.server_id(), damage_version) != 0;
-    if (is_marked) unmarked_end = std::min(unmarked_end, listing.file);
-    if (is_marked || has_lost_fragment) page.files.push_back(listing.file);
-  }
-  if (unmarked_.damage_record_count == record_count && start <= unmarked_.end) {
-    unmarked_.end = std::max(unmarked_.end, unmarked_end);
-  }
-  co_return page;
-}
-
-Task<Result<bool>> Scrubber::HasLostLiveFragment(FileId file) {
-  for (const FragmentKey& key : recovery_.ListUnrecoverable(file)) {
-    SF_CO_ASSIGN_OR_RETURN(const bool is_live, co_await IsFragmentLive(context_.store, file, key));
-    if (is_live) co_return true;
-    recovery_.ForgetUnrecoverable(file, key);
-  }
-  co_return false;
-}
-
 Task<Result<FileIdPage>> Scrubber::HandleListStoredFiles(ListStoredFilesRequest request) {
   if (!catch_up_.IsCaughtUp()) co_return MakeError(kRetryError, "the server is still catching up");
-  const std::size_t limit = context_.options.page_size;
-  SF_CO_ASSIGN_OR_RETURN(const auto files, co_await context_.store.ListFiles(request.start, limit));
-  FileIdPage page;
-  for (const FileListing& listing : files) {
-    if (!listing.state.is_deleted) page.files.push_back(listing.file);
-  }
-  if (files.size() == limit) page.next = files.back().file + 1;
-  co_return page;
+  co_return co_await ListStoredFiles(context_.store, request.start, context_.options.page_size);
 }
 
 }  // namespace stripeflow

@@ -4,29 +4,35 @@
 
 namespace stripeflow {
 
-// Serves `stripeflow scrub`, `damaged` and `reclaim`. The commands hold the cursors.
+// Serves `stripeflow scrub` and `reclaim`. The commands hold the cursors.
 class Scrubber {
  public:
   Scrubber(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery,
            ChangeTracker& tracker);
 
-  // Verifies and repairs this server's data and parity of `file`, with retries.
+  // Verifies and repairs the data and parity of `file` that this disk stores, with retries.
   Task<> ScrubFile(FileId file);
 
  private:
+  // kAllData includes the fragments that are missing or at a delegate.
+  enum class Scope : std::uint8_t { kStoredData, kAllData };
+
   Task<Result<ScrubReply>> HandleScrub(ScrubRequest request);
+  // A page that begins with the shard's first file from `start` on, or is empty.
+  Task<Result<FileIdPage>> FindNextFile(FileId start);
+  // Fills `listed_files_`, and returns an id above those of all files.
+  Task<Result<FileId>> LoadFileList(FileId start);
   // These scrub one page from `reply.next`, and advance it.
   Task<Result<ScrubReply>> ScrubNextPage(ScrubRequest request);
-  Task<Status> ScrubPage(ScrubReply& reply);
-  Task<Status> ScrubFragments(ScrubReply& reply);
+  Task<Status> ScrubPage(ScrubReply& reply, Scope scope);
+  Task<Status> ScrubFragments(ScrubReply& reply, Scope scope);
   Task<Status> ScrubGroups(ScrubReply& reply);
   // Saves a lookup. After a failure the record is looked up again, since it may have changed.
   Task<bool> VerifyListedData(DataAddress address, ScrubCounts& counts);
   Task<Status> ScrubFragment(FileId file, const StoredFragment& stored, ScrubCounts& counts);
+  Task<Status> RepairCopy(FileId file, const FragmentEntry& entry);
   Task<Status> ScrubGroup(FileId file, const StoredGroup& stored, ScrubCounts& counts);
 
-  Task<Result<FileIdPage>> HandleListDamaged(ListDamagedRequest request);
-  Task<Result<bool>> HasLostLiveFragment(FileId file);
   Task<Result<FileIdPage>> HandleListStoredFiles(ListStoredFilesRequest request);
 
   RedundancyContext& context_;
@@ -36,11 +42,9 @@ class Scrubber {
   // When the scrub began or last found a loss. Every server asks for passes over each file, and
   // those that began after this time serve them all.
   TimePoint change_time_ = context_.loop.Now();
-  // No file below `end` had a damage mark at that count, so repeated status queries scan nothing.
-  struct {
-    std::uint64_t damage_record_count = 0;
-    FileId end = 0;
-  } unmarked_;
+  // An acting owner stores no files. This is the metadata service's page from `listed_start_`.
+  FilePage listed_files_;
+  FileId listed_start_ = std::numeric_limits<FileId>::max();
 };
 
 }  // namespace stripeflow

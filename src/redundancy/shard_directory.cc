@@ -35,15 +35,12 @@ ShardDirectory::ShardDirectory(Network& network, MetaClient& meta, const Redunda
       shard_(options.server_id),
       bucket_size_(view.settings.chunk_size * DivideRoundingUp(options.page_size, 8)),
       max_entry_count_(2 * options.page_size * options.page_size + 8 * kBucketOverhead),
-      version_limit_(MakeStamp(options.incarnation, 0)),
       lister_(loop_, network, options.cluster_key, view, shard_) {
   UpdateView(view);
 }
 
 void ShardDirectory::UpdateView(const ClusterView& view) {
   lister_.UpdateView(view);
-  const ServerInfo* self = view.FindServer(shard_);
-  is_rebuilt_ = self != nullptr && self->shard.is_rebuilt;
   std::vector<Incarnation> incarnations(view.servers.size());
   std::ranges::transform(view.servers, incarnations.begin(), &ServerInfo::incarnation);
   if (std::exchange(incarnations_, incarnations) == incarnations) return;
@@ -133,13 +130,12 @@ Task<Result<MergedListing>> ShardDirectory::ListUncached(File& file, ShardQuery 
   const ScopeExit stop_collecting([&] { concurrent_puts_.erase(puts); });
   query.known_truncate_revision = file.state.GetTruncateRevision();
   SF_CO_ASSIGN_OR_RETURN(MergedListing listing, co_await lister_.List(file.layout, query));
-  MergeListedState(file, listing.state);
+  file.state.Merge(listing.state);
   for (const auto& [key, entry] : puts->second) MergeEntry(listing.entries, entry);
   co_return listing;
 }
 
 void ShardDirectory::PutFragment(FileId file, const FragmentEntry& entry) {
-  version_limit_ = std::max(version_limit_, entry.fragment.version + 1);
   for (auto& [listed_file, puts] : concurrent_puts_) {
     if (listed_file == file) MergeEntry(puts, entry);
   }
@@ -237,21 +233,12 @@ Task<Status> ShardDirectory::LoadBucket(BucketKey key, Bucket& bucket, bool load
                   {query.range.end()}};
   }
   SF_CO_ASSIGN_OR_RETURN(const MergedListing listing, co_await lister_.List(file.layout, query));
-  MergeListedState(file, listing.state);
+  file.state.Merge(listing.state);
   file.max_span = std::max(file.max_span, listing.max_span);
   const auto cached = buckets_.find(key);
   if (cached == buckets_.end() || cached->second.get() != &bucket) co_return Status();
   AddListedEntries(key.first, listing.entries);
   co_return Status();
-}
-
-// Two disks that were lost together may have had the only descriptors of a rebuilt fragment.
-void ShardDirectory::MergeListedState(File& file, const FileState& listed) {
-  const std::vector<DamageMark> known_marks = file.state.damage_marks;
-  file.state.Merge(listed);
-  if (is_rebuilt_ && file.state.damage_marks != known_marks && file.state.HasDamagedBytes()) {
-    file.state.Merge({.damage_marks = {{shard_, version_limit_}}});
-  }
 }
 
 // A failed write leaves copies without a location, which buckets that were loaded earlier lack. A

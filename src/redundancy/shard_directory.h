@@ -70,7 +70,6 @@ class ShardDirectory {
   // For what the cache cannot answer. The result also has the fragments that are put meanwhile.
   Task<Result<MergedListing>> ListUncached(File& file, ShardQuery query);
   Task<Result<RangeSnapshot>> FindUncached(FileId file, std::vector<Extent> ranges);
-  void MergeListedState(File& file, const FileState& listed);
   void AddListedEntries(FileId file, const FragmentMap& entries);
   void AddEntry(Bucket& bucket, const FragmentEntry& entry);
   // The cached buckets that the fragment belongs to. It raises the file's `max_span`.
@@ -83,8 +82,6 @@ class ShardDirectory {
   const ServerId shard_;
   const std::uint64_t bucket_size_;
   const std::size_t max_entry_count_;
-  Version version_limit_;  // Above those of all fragments that were put.
-  bool is_rebuilt_ = false;
   ShardLister lister_;
   std::vector<Incarnation> incarnations_;  // Of the servers in the view.
   std::map<FileId, std::shared_ptr<File>> files_;

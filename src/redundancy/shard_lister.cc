@@ -1,5 +1,8 @@
 #include "redundancy/shard_lister.h"
 
+#include "protocol/placement.h"
+#include "redundancy/damage_marker.h"
+
 namespace stripeflow {
 namespace {
 
@@ -19,7 +22,8 @@ struct ShardLister::Collection {
   }
 
   MergedListing merged;
-  std::vector<ServerId> lacking_servers;
+  std::vector<ServerId> lacking_servers;  // Apart from those in `losses`.
+  LossMap losses;
   Status status;
   std::size_t pending_count = 0;
   Condition finished;
@@ -48,7 +52,6 @@ Task<Result<MergedListing>> ShardLister::List(const Layout& layout, ShardQuery q
   query.shard = shard_;
   const auto collection = std::make_shared<Collection>(loop_);
   collection->merged.end = query.keys.end;
-  std::vector<ServerId>& lacking_servers = collection->lacking_servers;
   std::vector<Dependency> sources;
   for (const ServerId id : layout.servers) {
     const ServerInfo* server = peers_.view().FindServer(id);
@@ -58,7 +61,7 @@ Task<Result<MergedListing>> ShardLister::List(const Layout& layout, ShardQuery q
     if (id != shard_) {
       sources.push_back({id, server->incarnation});
     } else if (server->HasAbsentDisk() || server->is_degraded) {
-      lacking_servers.push_back(id);
+      collection->lacking_servers.push_back(id);
     }
   }
   collection->pending_count = sources.size();
@@ -69,12 +72,23 @@ Task<Result<MergedListing>> ShardLister::List(const Layout& layout, ShardQuery q
   if (!collection->status.ok()) {
     co_return MakeError(kRetryError, "shard={}: {}", shard_, collection->status.message());
   }
-  for (const ServerId server : lacking_servers) {
-    if (peers_.view().AreLostTogether(server, lacking_servers.front())) continue;
-    co_return MakeError(kRetryError, "shard={} waits for the disk of server={} or server={}",
-                        shard_, lacking_servers.front(), server);
-  }
+  SF_CO_RETURN_IF_ERROR(CheckComplete(layout, query.file, *collection));
   co_return std::move(collection->merged);
+}
+
+Status ShardLister::CheckComplete(const Layout& layout, FileId file, Collection& collection) const {
+  std::vector<ServerId>& servers = collection.lacking_servers;
+  // The marks of the other servers do not cover what the shard's own disk has.
+  const FileState no_marks;
+  const FileState& state =
+      std::ranges::count(servers, shard_) == 0 ? collection.merged.state : no_marks;
+  std::ranges::copy(ListUnmarkedLosses(collection.losses, file, state, shard_),
+                    std::back_inserter(servers));
+  if (IsLossCovered(peers_.view(), layout, servers)) return {};
+  std::ranges::sort(servers);
+  servers.erase(std::unique(servers.begin(), servers.end()), servers.end());
+  return MakeError(kRetryError, "shard={} waits for the disks of servers=[{}]", shard_,
+                   fmt::join(servers, ","));
 }
 
 void ShardLister::AddQuery(ServerId server, PendingQuery pending) {
@@ -127,15 +141,19 @@ Result<bool> ShardLister::MergeListing(ServerId server, const ListShardReply& re
   if (index >= reply.listings.size()) return true;
   const ShardListing& listing = reply.listings[index];
   MergedListing& merged = pending.collection->merged;
-  if (reply.lacks_records) pending.collection->lacking_servers.push_back(server);
+  if (reply.has_absent_disk) pending.collection->lacking_servers.push_back(server);
+  if (reply.loss) pending.collection->losses[server] = *reply.loss;
   merged.state.Merge(listing.state);
+  ShardQuery& query = pending.query;
+  query.known_truncate_revision =
+      std::max(query.known_truncate_revision, listing.state.GetTruncateRevision());
+  if (listing.has_more_truncates) return true;
   merged.max_span = std::max(merged.max_span, listing.max_span);
   for (const FragmentEntry& entry : listing.entries) {
     SF_RETURN_IF_ERROR(ValidateFragment(entry.fragment, peers_.view().settings.chunk_size));
     MergeEntry(merged.entries, entry);
   }
   if (!listing.next) return false;
-  ShardQuery& query = pending.query;
   if (listing.entries.size() >= query.max_entry_count) {
     merged.end = std::min(merged.end, *listing.next);
     return false;

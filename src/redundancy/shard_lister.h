@@ -35,7 +35,8 @@ class ShardLister {
 
   // Asks every other server of `layout`, and fills in the shard of `query`.
   // Each server is asked until it has reported `max_entry_count` entries or visited all keys.
-  // Returns kRetryError unless all answer and at most one domain lacks records (I20).
+  // Returns kRetryError unless all answer and at most one domain lacks records (I20). Losses
+  // that damage marks record do not count.
   Task<Result<MergedListing>> List(const Layout& layout, ShardQuery query);
 
  private:
@@ -51,6 +52,8 @@ class ShardLister {
     std::size_t request_count = 0;
   };
 
+  // kRetryError if both descriptors of a fragment may be missing from `collection`.
+  Status CheckComplete(const Layout& layout, FileId file, Collection& collection) const;
   void AddQuery(ServerId server, PendingQuery pending);
   Task<> SendQueries(ServerId server);
   // Returns whether the server must be asked again, with the updated query.

@@ -108,7 +108,8 @@ Task<Result<std::size_t>> ShardRebuild::GetWindowWeight(const ListedFile& file) 
 }
 
 Task<Status> ShardRebuild::CopyMarks(const ListedFile& file) {
-  SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context_.store.GetFileState(file.id));
+  SF_CO_ASSIGN_OR_RETURN(FileState state, co_await context_.store.GetFileState(file.id));
+  state.truncates.clear();  // Every server gets them as events.
   if (state.is_deleted || state == FileState()) co_return Status();
   const MergeStateRequest request{file.id, state};
   const auto send_state = [&](std::size_t index) -> Task<Status> {

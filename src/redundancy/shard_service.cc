@@ -16,6 +16,7 @@ constexpr std::size_t kMaxPageSizeFactor = 4;
 constexpr std::size_t kMaxPageCountPerCall = 128;
 constexpr std::size_t kMaxReplyExtentCount = 4096;
 constexpr std::size_t kMaxReplySize = kMaxBodySize / 2;
+constexpr std::size_t kMaxReplyBoundaryCount = 8192;  // Of the truncates of one file.
 constexpr std::size_t kConcurrentQueryCount = 16;
 constexpr std::size_t kConcurrentCopyCount = 64;
 
@@ -129,13 +130,13 @@ Task<Result<ListShardReply>> ShardService::HandleList(ListShardRequest request) 
   const Revision revision = std::ranges::max(queries, {}, &ShardQuery::min_revision).min_revision;
   SF_CO_RETURN_IF_ERROR(co_await context_.host.WaitForFileEvents(revision));
   // The repair may end during the listing.
-  const bool had_lost_records = context_.has_lost_records;
+  reply.loss = context_.GetRecordLoss();
   const auto answer_query = [&](std::size_t index) -> Task<Status> {
     SF_CO_ASSIGN_OR_RETURN(reply.listings[index], co_await AnswerQuery(queries[index]));
     co_return Status();
   };
   SF_CO_RETURN_IF_ERROR(co_await TryForEach(queries.size(), kConcurrentQueryCount, answer_query));
-  reply.lacks_records = had_lost_records || context_.has_lost_records;
+  if (!reply.loss) reply.loss = context_.GetRecordLoss();
   while (reply.listings.size() > 1 && Encode(reply).size() > kMaxReplySize) {
     reply.listings.resize(reply.listings.size() / 2);
   }
@@ -149,9 +150,21 @@ Task<Result<ShardListing>> ShardService::AnswerQuery(const ShardQuery& query) {
   }
   SF_CO_ASSIGN_OR_RETURN(ShardListing listing, co_await ListForeignFragments(context_, query));
   SF_CO_ASSIGN_OR_RETURN(listing.state, co_await context_.store.GetFileState(query.file));
-  std::erase_if(listing.state.truncates, [&](const Truncate& truncate) {
+  std::vector<Truncate>& truncates = listing.state.truncates;
+  std::erase_if(truncates, [&](const Truncate& truncate) {
     return truncate.revision <= query.known_truncate_revision;
   });
+  std::size_t count = 0;
+  for (std::size_t boundary_count = 0;
+       count < truncates.size() && boundary_count < kMaxReplyBoundaryCount; ++count) {
+    boundary_count += truncates[count].boundaries.size() + 1;
+  }
+  if (count < truncates.size()) {
+    ShardListing page{.has_more_truncates = true};
+    std::move(truncates.begin(), truncates.begin() + count,
+              std::back_inserter(page.state.truncates));
+    co_return page;
+  }
   co_return listing;
 }
 

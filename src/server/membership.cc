@@ -49,6 +49,15 @@ Task<Status> Membership::KeepLease() {
   }
 }
 
+Task<Status> Membership::StartUsingDisk() {
+  const ServerInfo* self = view_.FindServer(server_id_);
+  if (self == nullptr || self->IsActing() || !self->shard.is_rebuilt) co_return Status();
+  uses_disk_ = true;
+  const Status status = co_await RenewLease();
+  uses_disk_ = false;
+  co_return status;
+}
+
 Task<Status> Membership::FinishRepair() { return SendHeartbeat(/*is_recovered=*/true); }
 
 Task<Status> Membership::SendHeartbeat(bool is_recovered) {
@@ -74,7 +83,8 @@ HeartbeatRequest Membership::MakeHeartbeat(bool is_recovered) const {
           .known_view_revision = view_.revision,
           .events_after_revision = events_.applied_revision(),
           .is_recovered = is_recovered,
-          .witness = witness_.GetWitness(events_.applied_revision())};
+          .witness = witness_.GetWitness(events_.applied_revision()),
+          .uses_disk = uses_disk_};
 }
 
 Task<> Membership::RefreshWitness() {

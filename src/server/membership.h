@@ -24,6 +24,9 @@ class Membership {
   Task<Status> RenewLease();
   // Renews the lease periodically, and returns the error that ends this incarnation.
   Task<Status> KeepLease();
+  // Call it before the first answer. It ends the state in which a rebuilt shard needs no disk, and
+  // fails like RenewLease.
+  Task<Status> StartUsingDisk();
   Task<Status> FinishRepair();
   // Stores the evidence of the last changes to etcd, if it answers. Call it before Store::Close.
   Task<> RefreshWitness();
@@ -47,6 +50,7 @@ class Membership {
   Function<void(const ClusterView&)> on_view_;
   Lease lease_;
   WitnessRecorder witness_;
+  bool uses_disk_ = false;  // See HeartbeatRequest.
 };
 
 }  // namespace stripeflow

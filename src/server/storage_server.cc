@@ -214,6 +214,7 @@ class StorageServer::Implementation {
     }
     // The read leases of the previous incarnation are unknown.
     if (incarnation_ > 1) co_await SleepUntil(loop_, lease_expiry);
+    SF_CO_RETURN_IF_ERROR(co_await membership_->StartUsingDisk());
     data_path_.emplace(DataPath::Dependencies{network_, *service_, store_, *meta_, *membership_,
                                               *events_, *health_},
                        options_, registration, std::move(pool));

@@ -1,5 +1,7 @@
 #include <algorithm>
+#include <cstring>
 
+#include "base/crc32c.h"
 #include "base/text_file.h"
 #include "cluster_redundancy/disk_faults.h"
 #include "cluster_redundancy/modeled_file.h"
@@ -45,6 +47,77 @@ void ExpectStatusAndDoctorNameDamage(const TestCluster& cluster) {
   const CommandResult doctor = cluster.Run({"doctor"});
   EXPECT_TRUE(FailsWith(doctor, "checks failed"));
   EXPECT_THAT(doctor.output, ::testing::ContainsRegex("error +damaged files"));
+}
+
+// Damages a stripe unit, or its mirror, on each of `servers`.
+void FlipBitOfCopies(const TestCluster& cluster, const std::vector<std::uint32_t>& servers,
+                     ByteView unit) {
+  for (const std::uint32_t server : servers) cluster.Stop(Server(server));
+  for (const std::uint32_t server : servers)
+    EXPECT_GE(FlipBits(cluster, server, unit.first(32)), 1);
+  for (const std::uint32_t server : servers) cluster.Start(Server(server));
+  cluster.WaitUntilHealthy();
+}
+
+TEST(DamageTest, ScrubRepairsAndReportsTheDataOfADrainedServer) {
+  const TestCluster cluster(GetClusterArguments(3));
+  ModeledFile file(cluster.Connect(), "/file", 1, /*stripe_count=*/1);
+  file.Write(0, 4 * kUnitSize);
+  const std::vector<std::uint32_t> servers = GetValue(cluster.Connect().Stat("/file")).servers;
+  ASSERT_TRUE(
+      cluster.Run({"server", "drain", "--migrate", "--id", std::to_string(servers[0])}).ok());
+  // Of the other two servers, one has the copy of a unit and one its mirror.
+  for (const std::uint32_t server : {servers[1], servers[2]}) {
+    FlipBitOfCopies(cluster, {server}, file.contents());
+    ASSERT_EQ(ReadUnit(file, 3), 0);  // It waits for the acting owner.
+    EXPECT_EQ(RunScrub(cluster)["repaired_count"], 1);
+  }
+  FlipBitOfCopies(cluster, {servers[1], servers[2]}, file.contents());
+  ASSERT_EQ(ReadUnit(file, 3), 0);
+  EXPECT_TRUE(FailsWith(cluster.Run({"scrub"}), "data is lost"));
+  EXPECT_THAT(ListDamagedPaths(cluster), ElementsAre("/file"));
+  ExpectStatusAndDoctorNameDamage(cluster);
+}
+
+TEST(DamageTest, ScrubFailsWhileADiskIsAbsent) {
+  const TestCluster cluster(GetClusterArguments(3));
+  ModeledFile file(cluster.Connect(), "/file", 1);
+  file.Write(0, 1 * kMiB);
+  cluster.Kill(Server(1));
+  ASSERT_TRUE(file.Verify(cluster.Connect()));  // It waits for the failover.
+  EXPECT_TRUE(FailsWith(cluster.Run({"scrub"}), "the disk of server=1 is absent"));
+}
+
+TEST(DamageTest, ScrubFailsUntilAFileWithoutSurvivingRecordsIsRewritten) {
+  const TestCluster cluster(GetClusterArguments(2));
+  ModeledFile file(cluster.Connect(), "/file", 1);
+  file.Write(0, 4 * kUnitSize);
+  EmptyDisks(cluster, {0, 1});
+  cluster.WaitUntilHealthy();
+  EXPECT_TRUE(FailsWith(cluster.Run({"scrub"}), "data is lost"));
+  file.Truncate(4 * kUnitSize);
+  file.Write(0, 4 * kUnitSize - 1);
+  EXPECT_TRUE(FailsWith(cluster.Run({"scrub"}), "data is lost"));
+  file.Write(4 * kUnitSize - 1, 1);
+  EXPECT_EQ(RunScrub(cluster)["damaged_file_count"], 0);
+}
+
+TEST(DamageTest, LostDataWithTheChecksumOfZerosIsNotReadAsZeros) {
+  const TestCluster cluster(GetClusterArguments(2));
+  const ModeledFile file(cluster.Connect(), "/file", 1);
+  // Without the inversions, the checksum of data that ends with its own checksum is 0.
+  ByteVector data(kUnitSize);
+  for (std::size_t index = 0; index < 32; ++index)
+    data[index] = static_cast<std::byte>(7 * index + 1);
+  const std::uint32_t crc = ~ComputeCrc32c(ByteView(data).first(kUnitSize - 4), UINT32_MAX);
+  std::memcpy(&data[kUnitSize - 4], &crc, 4);
+  ASSERT_EQ(ComputeCrc32c(data), ComputeCrc32c(ByteVector(kUnitSize)));
+  ASSERT_TRUE(IsOk(file.file().Write(0, data)));
+  const std::vector<std::uint32_t> servers = GetValue(cluster.Connect().Stat("/file")).servers;
+  FlipBitOfCopies(cluster, {servers[0]}, data);
+  EmptyDisks(cluster, {servers[1]});
+  cluster.WaitUntilHealthy();
+  EXPECT_EQ(file.file().Read(0, data).status().code(), EIO);
 }
 
 TEST(DamageTest, ReadRepairsFlippedBit) {

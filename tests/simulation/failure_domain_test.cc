@@ -130,7 +130,10 @@ TEST_F(FailureDomainTest, FileWithinOneDomainKeepsTheClusterUnprotectedUntilItIs
     if (std::ranges::count(file.handle.layout.servers, id) == 0) RestartInDomain(id, "second");
   }
   scenario_->RunFor(1min);
-  EXPECT_FALSE(scenario_->GetView().are_domains_protected);
+  for (const ServerInfo& server : scenario_->GetView().servers) {
+    EXPECT_EQ(server.has_single_domain_file,
+              std::ranges::count(file.handle.layout.servers, server.id) != 0);
+  }
   SF_EXPECT_OK(
       scenario_->Run(scenario_->client().Move("/file", std::string(kNoName), kLongTimeout)));
   WaitForProtection();

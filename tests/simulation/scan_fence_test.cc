@@ -34,7 +34,7 @@ TEST(ScanFenceTest, PeerWithLostRecordsRefusesTheScanOfASupersededIncarnation) {
   EXPECT_EQ(scan_peer(old_incarnation).status().code(), kFencedError);
   const Result<ScanReply> reply = scan_peer(get_incarnation());
   ASSERT_TRUE(reply.ok()) << reply.status().message();
-  EXPECT_TRUE(reply->has_lost_records);
+  EXPECT_TRUE(reply->loss);
 }
 
 // The requests of a home that was paused, and arrive after its successor has repaired the shard.
@@ -68,7 +68,7 @@ class SupersededHomeTest : public testing::Test {
 
 TEST_F(SupersededHomeTest, CannotMarkAFileAsDamaged) {
   const DamageMark mark = {home_.id(), MakeStamp(current_.incarnation, 0)};
-  EXPECT_EQ(CallPeer(DamageRequest{file_.id(), mark, superseded_.incarnation}), kFencedError);
+  EXPECT_EQ(CallPeer(DamageRequest{file_.id(), {mark}, superseded_}), kFencedError);
   // The home would copy the mark in its next scan, and then fail reads with EIO.
   scenario_.RepairDisk(home_, {});
   EXPECT_EQ(scenario_.Read(file_, kRange, 1).size(), kRange.size);

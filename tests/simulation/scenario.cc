@@ -3,6 +3,9 @@
 #include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
 
+#include "simulation/cluster/store_contents.h"
+#include "store/log_format.h"
+
 namespace stripeflow::simulation {
 namespace {
 
@@ -57,6 +60,19 @@ void Scenario::RepairDisk(ServerNode& server, simulator::DriveContents contents)
   server.ReplaceDrive(std::move(contents));
   server.Start();
   EXPECT_TRUE(RunUntilHealthy());
+}
+
+void Scenario::FlipBitOfEachRecord(ServerNode& server) {
+  const auto flip_bit = [&](const DataAddress& address) {
+    server.drive().contents().log.FlipBit(
+        kFirstSegmentOffset + address.segment * config.store.segment_size + address.offset, 0);
+  };
+  for (const FileRecords& records : ListAllRecords(*this)) {
+    if (records.server != server.id()) continue;
+    for (const StoredFragment& stored : records.fragments) flip_bit(stored.address);
+    for (const StoredGroup& stored : records.groups) flip_bit(stored.address);
+    EXPECT_FALSE(records.groups.empty());
+  }
 }
 
 Status Scenario::Wait(const std::shared_ptr<std::optional<Status>>& status) {

@@ -27,6 +27,8 @@ class Scenario : public Cluster {
   std::uint64_t GetSize(TrackedFile& file, std::size_t client_index = 0);
   // Restarts `server` on `contents`, and runs until the cluster is healthy.
   void RepairDisk(ServerNode& server, simulator::DriveContents contents);
+  // Damages all data and parity of `server`. Every server must be running.
+  void FlipBitOfEachRecord(ServerNode& server);
 
   // Starts a call in the background. The result is set when it returns.
   template <typename T>

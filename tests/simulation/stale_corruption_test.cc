@@ -1,6 +1,4 @@
-#include "simulation/cluster/store_contents.h"
 #include "simulation/scenario.h"
-#include "store/log_format.h"
 
 namespace stripeflow::simulation {
 namespace {
@@ -14,20 +12,6 @@ class StaleCorruptionTest : public testing::Test {
     scenario_.RunFor(5s);
   }
 
-  void FlipBitOfEachRecord() {
-    const auto flip_bit = [&](const DataAddress& address) {
-      const std::uint64_t segment_size = scenario_.config.store.segment_size;
-      server_.drive().contents().log.FlipBit(
-          kFirstSegmentOffset + address.segment * segment_size + address.offset, 0);
-    };
-    for (const FileRecords& records : ListAllRecords(scenario_)) {
-      if (records.server != server_.id()) continue;
-      for (const StoredFragment& stored : records.fragments) flip_bit(stored.address);
-      for (const StoredGroup& stored : records.groups) flip_bit(stored.address);
-      EXPECT_FALSE(records.groups.empty());
-    }
-  }
-
   Scenario scenario_{ClusterConfig()};
   TrackedFile& file_ = scenario_.CreateFile();
   ServerNode& server_ = *scenario_.servers()[0];
@@ -35,7 +19,7 @@ class StaleCorruptionTest : public testing::Test {
 
 // An incomplete replay of the log has the same effect as this rollback.
 TEST_F(StaleCorruptionTest, RepairsThatARollbackUndoesAreRepeatedBeforeTheServerIsHealthy) {
-  FlipBitOfEachRecord();
+  scenario_.FlipBitOfEachRecord(server_);
   const simulator::DriveContents corrupt_contents = server_.drive().contents();
   SF_EXPECT_OK(scenario_.Run(scenario_.Scrub(scenario_.simulator.Now() + kLongTimeout)));
   scenario_.RunFor(5s);

@@ -89,7 +89,8 @@ bool Cluster::RunUntilDomainsAreProtected() {
   const auto is_protected = [this] {
     const ClusterView view = GetView();
     return view.are_domains_protected && std::ranges::none_of(servers_, [&](const auto& server) {
-             return NeedsDomainChange(view, server->id());
+             return NeedsDomainChange(view, server->id()) ||
+                    view.FindServer(server->id())->has_single_domain_file;
            });
   };
   return RunUntil(is_protected, 10min, "expected the regrouping to end");

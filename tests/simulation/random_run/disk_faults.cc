@@ -131,6 +131,11 @@ Task<> FaultInjector::EraseDrive(ServerNode& server, bool keeps_log) {
   server.Start();
 }
 
+Task<> FaultInjector::WipeTwoDisks() {
+  faults_.Spawn(WipeDisk());
+  return WipeDisk();
+}
+
 bool FaultInjector::IsDamageRepairable() const {
   return plan_.cluster.redundancy == Redundancy::kParity &&
          plan_.damage != Damage::kBeyondRedundancy;

@@ -55,11 +55,15 @@ Task<> FaultInjector::HangDisk() {
   options.max_latency = plan_.cluster.drive.max_latency;
 }
 
-Task<> FaultInjector::DrainServer() {
+Task<> FaultInjector::WaitUntilStopped() {
+  while (!is_stopped_) co_await SleepFor(loop_, 500ms);
+}
+
+Task<> FaultInjector::DrainUntil(Task<> wait) {
   const ServerId id = ChooseServer().id();
   spdlog::info("server={}: drain", id);
   co_await cluster_.SetEvacuating(id, true);
-  co_await WaitForOutageEnd();
+  co_await wait;
   spdlog::info("server={}: drain cancelled", id);
   co_await cluster_.SetEvacuating(id, false);
 }

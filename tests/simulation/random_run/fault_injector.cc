@@ -16,6 +16,7 @@ FaultInjector::FaultInjector(Cluster& cluster, const RunPlan& plan, Workload& wo
   scope_.Spawn(InjectFaults());
   if (plan.cluster.starts_without_domains) faults_.Spawn(AssignDomains());
   if (plan.has_straggler) faults_.Spawn(KeepOneDiskSlow());
+  if (plan.moves_shards && random_.Draw(0.3)) faults_.Spawn(DrainUntil(WaitUntilStopped()));
   if (plan.loses_disks_in_turn) faults_.Spawn(LoseDisksInTurn());
   if (plan.damage == Damage::kDiskLoss) scope_.Spawn(WatchRepairs());
   scope_.Spawn(SuperviseServers());
@@ -47,6 +48,9 @@ void FaultInjector::ChooseFaultKinds() {
     kinds_.insert(kinds_.end(), 5, {"flap_server", &FaultInjector::FlapServer});
     if (random_.Draw(0.5)) kinds_.push_back({"hang_disk", &FaultInjector::HangDisk});
     if (random_.Draw(0.5)) kinds_.push_back({"drain_server", &FaultInjector::DrainServer});
+    if (plan_.damage == Damage::kBeyondRedundancy) {
+      kinds_.insert(kinds_.end(), 2, {"wipe_two_disks", &FaultInjector::WipeTwoDisks});
+    }
   }
   if (plan_.cluster.domain_count != 0 && plan_.moves_shards) {
     kinds_.insert(kinds_.end(), 4, {"take_domain_away", &FaultInjector::TakeDomainAway});

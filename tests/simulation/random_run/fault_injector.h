@@ -77,7 +77,9 @@ class FaultInjector {
   Task<> TakeServerAway(ServerNode& server);
   Task<> FlapServer();
   Task<> HangDisk();
-  Task<> DrainServer();
+  Task<> DrainServer() { return DrainUntil(WaitForOutageEnd()); }
+  Task<> DrainUntil(Task<> wait);
+  Task<> WaitUntilStopped();
   // domain_faults.cc
   Task<> AssignDomains();
   // The servers that may lose their disks together with server `id`.
@@ -94,6 +96,7 @@ class FaultInjector {
   Task<> LoseDisksInTurn();
   Task<> LoadRepair(ServerNode& server);
   Task<> WipeDisk() { return EraseDrive(ChooseServer(), /*keeps_log=*/false); }
+  Task<> WipeTwoDisks();
   Task<> WipeIndex() { return EraseDrive(ChooseServer(), /*keeps_log=*/true); }
   Task<> EraseDrive(ServerNode& server, bool keeps_log);
   Task<> RollBackDisk() { return RollBackDiskBy(plan_.duration); }

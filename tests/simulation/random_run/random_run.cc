@@ -206,10 +206,43 @@ class RandomRun {
         server.ReplaceDrive(random.Draw(0.5) ? server.drive().contents()
                                              : simulator::DriveContents());
       }
+      if (random.Draw(0.2)) CheckTwoLossesBesideRebuiltShards(lost_ids);
     }
     for (const ServerId id : lost_ids) cluster_.servers()[id]->Start();
     VerifyFiles();
     WaitForServers();
+    VerifyFiles();
+  }
+
+  // The repairs must end and no byte may be wrong. A file that is written again has no damage.
+  void CheckTwoLossesBesideRebuiltShards(const std::set<ServerId>& rebuilt_ids) {
+    std::set<ServerId> ids;
+    while (ids.size() < 2) {
+      const ServerId id = cluster_.simulator.random().Choose(cluster_.servers())->id();
+      if (!rebuilt_ids.contains(id)) ids.insert(id);
+    }
+    cluster_.coverage.Add("disk.two_losses_beside_rebuilt_shard");
+    allowances_.has_lost_data = true;
+    for (const ServerId id : ids) cluster_.servers()[id]->ReplaceDrive({});
+    for (const ServerId id : ids) cluster_.servers()[id]->Start();
+    const auto is_healthy = [this](ServerId id) {
+      return cluster_.servers()[id]->GetStatus().state == ServerState::kHealthy;
+    };
+    if (!cluster_.RunUntil([&] { return std::ranges::all_of(ids, is_healthy); }, 10min,
+                           "expected two repairs to end"))
+      return;
+    for (auto& [id, file] : history_.files()) {
+      const Extent range = workload_.GetActiveRange(file);
+      for (int index = 0; index < 16; ++index) {
+        const std::uint64_t offset =
+            cluster_.simulator.random().GenerateBetween(range.offset, range.end());
+        ExpectNoTimeout(
+            cluster_.Run(ChooseClient().Read(file, {{offset, 64}}, kCallTimeout)).status());
+      }
+      ExpectNoTimeout(cluster_.Run(ChooseClient().Write(file, {range}, kCallTimeout)));
+      ExpectNoTimeout(cluster_.Run(ChooseClient().Truncate(file, range.end(), kCallTimeout)));
+    }
+    allowances_.has_lost_data = false;
     VerifyFiles();
   }
 

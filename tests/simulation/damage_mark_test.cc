@@ -1,0 +1,196 @@
+#include <gmock/gmock.h>
+
+#include "simulation/failover_fixture.h"
+
+// Losses beyond parity beside a shard that has moved. The oracle rejects zeros and older writes.
+namespace stripeflow::simulation {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class DamageMarkTest : public FailoverTest {
+ protected:
+  void EmptyDisks(const std::vector<ServerId>& ids) {
+    scenario_->history.allowances().has_lost_data = true;
+    for (const ServerId id : ids) GetServer(id).ReplaceDrive({});
+    for (const ServerId id : ids) GetServer(id).Start();
+  }
+  void WaitForState(ServerId id, ServerState state) {
+    ASSERT_TRUE(
+        scenario_->RunUntil([&] { return GetServer(id).GetStatus().state == state; }, 5min,
+                            fmt::format("expected server={} to be {}", id, GetStateName(state))));
+  }
+  void EmptyAndRepairDisks(const std::vector<ServerId>& ids) {
+    EmptyDisks(ids);
+    for (const ServerId id : ids) WaitForState(id, ServerState::kHealthy);
+  }
+  void RebuildShard(ServerId id) {
+    GetServer(id).CutPower();
+    WaitForRebuild(id);
+  }
+  void ReturnShard(ServerId id) {
+    GetServer(id).Start();
+    ASSERT_TRUE(scenario_->RunUntilHealthy());
+  }
+  // The homes of the stripe units whose reads fail.
+  std::set<ServerId> ListDamagedHomes(TrackedFile& file) {
+    std::set<ServerId> homes;
+    for (std::uint64_t offset = 0; offset < kFileSize / 2 && !HasFailure(); offset += kStripeSize) {
+      const auto bytes =
+          scenario_->Run(scenario_->client().Read(file, {{offset, kStripeSize}}, kLongTimeout));
+      if (bytes.ok()) continue;
+      EXPECT_EQ(bytes.status().code(), EIO) << bytes.status().message();
+      homes.insert(scenario_->GetHome(file, offset).id());
+    }
+    return homes;
+  }
+  void TruncateToSameSize() {
+    SF_EXPECT_OK(scenario_->Run(scenario_->client().Truncate(*file_, kFileSize, kLongTimeout)));
+  }
+};
+
+TEST_F(DamageMarkTest, FailoverDuringARepairRevealsNoOlderWrite) {
+  config_.server_count = 3;
+  Start(kNeverRebuilds);
+  // The partition keeps the repair from ending.
+  scenario_->fabric().Partition(GetServer(0).host(), GetServer(1).host());
+  EmptyDisks({0});
+  WaitForState(0, ServerState::kCatchingUp);
+  const std::array files = {file_, &scenario_->CreateFile("/newer")};
+  for (TrackedFile* file : files) scenario_->Write(*file, kWholeFile);
+  GetServer(0).Kill();
+  scenario_->fabric().HealAll();
+  for (TrackedFile* file : files) scenario_->Write(*file, kWholeFile);
+  EmptyDisks({1, 2});
+  ReturnShard(0);
+  for (TrackedFile* file : files) EXPECT_THAT(ListDamagedHomes(*file), ElementsAre(0, 1, 2));
+}
+
+TEST_F(DamageMarkTest, FileThatIsNewerThanTheFirstOfTwoLossesIsIntact) {
+  Start(kNeverRebuilds);
+  scenario_->fabric().Partition(GetServer(0).host(), GetServer(2).host());
+  EmptyDisks({0});
+  WaitForState(0, ServerState::kCatchingUp);
+  TrackedFile& newer_file = scenario_->CreateFile("/newer");
+  scenario_->Write(newer_file, kWholeFile);
+  EmptyDisks({1});
+  WaitForState(1, ServerState::kRebuilding);
+  scenario_->fabric().HealAll();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  EXPECT_THAT(ListDamagedHomes(newer_file), IsEmpty());
+}
+
+TEST_F(DamageMarkTest, TwoRepairsEndBesideARebuiltShardWhoseLossStaysAnError) {
+  config_.server_count = 3;
+  Start(/*rebuild_delay=*/20s);
+  RebuildShard(2);
+  scenario_->Write(*file_, kWholeFile);
+  EmptyAndRepairDisks({0, 1});
+  EXPECT_THAT(ListDamagedHomes(*file_), ElementsAre(0, 1, 2));
+  ReturnShard(2);
+  EXPECT_THAT(ListDamagedHomes(*file_), ElementsAre(0, 1, 2));
+  GetServer(2).CutPower();
+  EXPECT_THAT(ListDamagedHomes(*file_), ElementsAre(0, 1, 2));
+}
+
+TEST_F(DamageMarkTest, TruncateThatKeepsOnlyBytesOfARebuiltShardKeepsThemDamaged) {
+  config_.server_count = 3;
+  Start(/*rebuild_delay=*/0s);
+  const std::vector<ServerId> ids = file_->handle.layout.servers;
+  RebuildShard(ids[0]);
+  EmptyAndRepairDisks({ids[1], ids[2]});
+  SF_EXPECT_OK(scenario_->Run(scenario_->client().Truncate(*file_, 100, kLongTimeout)));
+  EXPECT_EQ(
+      scenario_->Run(scenario_->client().Read(*file_, {{0, 100}}, kLongTimeout)).status().code(),
+      EIO);
+}
+
+TEST_F(DamageMarkTest, RewrittenFileSurvivesTheRebuildAndReturnOfAThirdServer) {
+  Start(/*rebuild_delay=*/0s);
+  EmptyAndRepairDisks({0, 1});
+  scenario_->Write(*file_, kWholeFile);
+  TruncateToSameSize();
+  scenario_->history.allowances().has_lost_data = false;
+  RebuildShard(2);
+  ExpectFileIntact();
+  ReturnShard(2);
+  ExpectFileIntact();
+}
+
+TEST_F(DamageMarkTest, OverwriteOfADamagedFileOnARebuiltShardSurvivesARestart) {
+  Start(/*rebuild_delay=*/0s);
+  SF_EXPECT_OK(scenario_->Run(scenario_->client().Truncate(*file_, 1, kLongTimeout)));
+  EmptyAndRepairDisks({0, 1});
+  RebuildShard(2);
+  scenario_->Write(*file_, kWholeFile);
+  GetServer(3).Kill();
+  GetServer(3).Start();
+  scenario_->RunFor(20s);
+  EXPECT_THAT(ListDamagedHomes(*file_), IsEmpty());
+}
+
+TEST_F(DamageMarkTest, OverwriteDuringTwoRepairsSurvivesRestartsAndAReturn) {
+  Start(/*rebuild_delay=*/0s);
+  RebuildShard(2);
+  // Its unreadable data prolongs the repairs after each start.
+  scenario_->Write(scenario_->CreateFile("/lost"), kWholeFile);
+  EmptyDisks({0, 1});
+  for (const ServerId id : {0, 1}) WaitForState(id, ServerState::kRebuilding);
+  scenario_->Write(*file_, kWholeFile);
+  for (const ServerId id : {0, 1, 3, 4}) {
+    GetServer(id).Kill();
+    GetServer(id).Start();
+  }
+  EXPECT_THAT(ListDamagedHomes(*file_), IsEmpty());
+  GetServer(2).Start();
+  WaitForState(2, ServerState::kRebuilding);
+  EXPECT_TRUE(scenario_->GetView().FindServer(0)->is_degraded);
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  EXPECT_THAT(ListDamagedHomes(*file_), IsEmpty());
+}
+
+TEST_F(DamageMarkTest, DamagedFileDoesNotBlockALaterRebuildOrLoseMoreInIt) {
+  Start(/*rebuild_delay=*/0s);
+  EmptyAndRepairDisks({0, 1});
+  scenario_->RepairDisk(GetServer(0), GetServer(0).drive().contents());
+  RebuildShard(2);
+  EXPECT_THAT(ListDamagedHomes(*file_), ElementsAre(0, 1));
+}
+
+TEST_F(DamageMarkTest, LostDiskOutsideTheServerSetDamagesNothing) {
+  config_.server_count = 6;
+  Start(kNeverRebuilds);
+  TrackedFile& narrow_file = scenario_->CreateFile("/narrow", 1);
+  scenario_->Write(narrow_file, kWholeFile);
+  const std::vector<ServerId> ids = narrow_file.handle.layout.servers;
+  ServerId unrelated_id = 0;
+  while (std::ranges::count(ids, unrelated_id) != 0) ++unrelated_id;
+  GetServer(ids[0]).CutPower();
+  WaitForFailover(ids[0]);
+  EmptyDisks({ids[1], unrelated_id});
+  scenario_->RunFor(20s);
+  ReturnShard(ids[0]);
+  EXPECT_THAT(ListDamagedHomes(narrow_file), IsEmpty());
+}
+
+TEST_F(DamageMarkTest, LostDomainDamagesOnlyTheFilesThatLieWithinIt) {
+  config_ = {.server_count = 8, .domain_count = 1};
+  Start(kNeverRebuilds);
+  TrackedFile& narrow_file = scenario_->CreateFile("/narrow", 1);
+  scenario_->Write(narrow_file, kWholeFile);
+  const std::vector<ServerId> ids = narrow_file.handle.layout.servers;
+  for (ServerId id = 0; id < config_.server_count; ++id) {
+    if (std::ranges::count(ids, id) != 0) continue;
+    GetServer(id).Kill();
+    GetServer(id).options().failure_domain = "second";
+    ReturnShard(id);
+  }
+  scenario_->RunFor(1min);
+  EmptyAndRepairDisks(ids);
+  EXPECT_THAT(ListDamagedHomes(*file_), IsEmpty());
+  EXPECT_THAT(ListDamagedHomes(narrow_file), ElementsAre(ids[0]));
+}
+
+}  // namespace
+}  // namespace stripeflow::simulation

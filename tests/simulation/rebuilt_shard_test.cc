@@ -1,0 +1,90 @@
+#include "simulation/failover_fixture.h"
+
+namespace stripeflow::simulation {
+namespace {
+
+using RebuiltShardTest = FailoverTest;
+
+TEST_F(RebuiltShardTest, CorruptDisksThatReturnAreRepairedFromTheRebuiltCopies) {
+  Start(/*rebuild_delay=*/0s);
+  std::map<ServerId, simulator::DriveContents> corrupt_contents;
+  for (const ServerId id : {0, 1}) {
+    scenario_->FlipBitOfEachRecord(GetServer(id));
+    corrupt_contents[id] = GetServer(id).drive().contents();
+    scenario_->FlipBitOfEachRecord(GetServer(id));  // The disk stays intact until its rebuild.
+  }
+  for (const ServerId id : {0, 1}) {
+    GetServer(id).ReplaceDrive(corrupt_contents[id]);
+    WaitForRebuild(id);
+  }
+  for (const ServerId id : {0, 1}) GetServer(id).Start();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  scenario_->RunFor(2min);
+  scenario_->RepairDisk(GetServer(2), {});
+  ExpectFileIntact();
+}
+
+TEST_F(RebuiltShardTest, StaysRebuiltAfterAStartThatFailsBeforeItServes) {
+  Start(/*rebuild_delay=*/1min);
+  GetServer(0).CutPower();
+  WaitForRebuild(0);
+  GetServer(1).CutPower();
+  WaitForFailover(1);
+  // The server rejects this value after its registration and its first heartbeat.
+  GetServer(0).options().flows.write_pool_size = 0;
+  for (const Duration down_time : {20s, 0s}) {
+    GetServer(0).Start();
+    ASSERT_TRUE(
+        scenario_->RunUntil([&] { return !GetServer(0).is_running(); }, 1min, "expected an exit"));
+    scenario_->RunFor(down_time);
+    EXPECT_EQ(IsActing(0), down_time != 0s);
+  }
+  GetServer(0).options().flows = config_.flows;
+  GetServer(0).ReplaceDrive({});
+  GetServer(0).Start();
+  scenario_->RepairDisk(GetServer(1), {});
+  ExpectAllCallsSucceed();
+}
+
+TEST_F(RebuiltShardTest, NewActingOwnerFreesOverwrittenData) {
+  Start(/*rebuild_delay=*/0s);
+  TrackedFile& narrow_file = scenario_->CreateFile("/narrow", 1);
+  const ServerId home = scenario_->GetHome(narrow_file, 0).id();
+  GetServer(home).CutPower();
+  WaitForRebuild(home);
+  scenario_->Write(narrow_file, kWholeFile);
+  scenario_->RunFor(2min);
+  const std::uint64_t used_bytes = GetUsedBytes();
+  ServerNode& host = GetServer(GetShard(home).acting_owner);
+  scenario_->Write(narrow_file, kWholeFile);
+  host.RequestStop();
+  ASSERT_TRUE(scenario_->RunUntil([&] { return !host.is_running(); }, 1min, "expected an exit"));
+  host.Start();
+  scenario_->RunFor(5min);
+  EXPECT_LT(GetUsedBytes(), used_bytes + kFileSize / 4);
+}
+
+TEST_F(RebuiltShardTest, FileWithMoreTruncatesThanFitAFrameFailsOverAndIsRebuilt) {
+  config_.server_count = 3;
+  Start(/*rebuild_delay=*/0s);
+  // The simulated index is too slow for thousands of truncates, so these have the size of a file's
+  // with many more servers. They hide nothing.
+  Truncate truncate{.size = kFileSize};
+  for (ServerId id = 0; id < 128; ++id) truncate.boundaries.push_back({id, 1, kFileSize});
+  for (std::uint64_t index = 0; index <= kMaxBodySize / Encode(truncate).size(); ++index) {
+    ++truncate.revision;
+    ++truncate.size;
+    for (const auto& server : scenario_->servers()) {
+      server->store()->Append(
+          {.record = UpdateFile{file_->id(), {.truncates = {truncate}}},
+           .on_commit = [](const Result<Commit>& commit) { SF_EXPECT_OK(commit); }});
+    }
+  }
+  scenario_->RunFor(5s);
+  GetServer(1).CutPower();
+  scenario_->Read(*file_, kWholeFile);
+  WaitForRebuild(1);
+}
+
+}  // namespace
+}  // namespace stripeflow::simulation
