@@ -1,20 +1,12 @@
-#include <unistd.h>
-
 #include <csignal>
 
 #include "cli/command.h"
 #include "etcd/etcd_backup.h"
+#include "etcd/etcd_invocation.h"
 #include "etcd/startup_check.h"
 
 namespace stripeflow {
 namespace {
-
-// etcd refuses flags that a variable also sets, and would reach its peers through a proxy.
-bool IsInterferingVariable(std::string_view assignment) {
-  const std::string_view name = assignment.substr(0, assignment.find('='));
-  return (name.starts_with("ETCD_") && name != "ETCD_UNSUPPORTED_ARCH") ||
-         name.ends_with("_proxy") || name.ends_with("_PROXY");
-}
 
 class EtcdCommand : public Command {
  public:
@@ -44,19 +36,10 @@ class EtcdCommand : public Command {
   Status Run(const OptionSet& /*options*/) override {
     SF_RETURN_IF_ERROR(member_.Validate());
     std::signal(SIGPIPE, SIG_IGN);
-    SF_RETURN_IF_ERROR(WaitUntilMemberMayVote(member_));
-    std::vector<std::string> arguments = member_.GetArguments();
-    std::vector<char*> argument_pointers;
-    argument_pointers.reserve(arguments.size() + 1);
-    for (std::string& argument : arguments) argument_pointers.push_back(argument.data());
-    argument_pointers.push_back(nullptr);
-    std::vector<char*> environment;
-    for (char** variable = environ; *variable != nullptr; ++variable) {
-      if (!IsInterferingVariable(*variable)) environment.push_back(*variable);
-    }
-    environment.push_back(nullptr);
-    ::execvpe("etcd", argument_pointers.data(), environment.data());
-    return MakeSystemError("cannot run etcd from $PATH (Debian package: etcd-server)");
+    SF_ASSIGN_OR_RETURN(const EtcdMember member, WaitUntilMemberMayVote(member_));
+    const EtcdInvocation invocation(member.GetArguments());
+    invocation.Execute();
+    return MakeSystemError(kEtcdExecErrorMessage);
   }
 
  protected:

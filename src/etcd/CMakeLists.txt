@@ -15,4 +15,4 @@ stripeflow_add_module(etcd sf_protocol)
 target_sources(sf_etcd PRIVATE ${generated_directory}/etcd_kv.pb.cc)
 target_include_directories(sf_etcd SYSTEM PRIVATE ${generated_directory})
 target_link_libraries(sf_etcd PRIVATE sf_http nlohmann_json::nlohmann_json OpenSSL::Crypto
-                                      PkgConfig::GRPC spdlog::spdlog)
+                                      OpenSSL::SSL PkgConfig::GRPC spdlog::spdlog)

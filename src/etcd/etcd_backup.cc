@@ -7,9 +7,13 @@
 
 #include <filesystem>
 #include <set>
+#include <thread>
 
 #include "base/text_file.h"
 #include "etcd/certificates.h"
+#include "etcd/etcd_client.h"
+#include "etcd/rollback_record.h"
+#include "net/epoll_loop.h"
 
 namespace stripeflow {
 namespace {
@@ -17,6 +21,28 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kNamePrefix = "stripeflow-etcd-";
+// The attempts outlast an election.
+constexpr Duration kBarrierTimeout = 8s;
+constexpr Duration kAttemptTimeout = 4s;
+constexpr Duration kRetryDelay = 200ms;
+
+// A member saves a snapshot of its own database, even if that is far behind the others.
+Status CheckMemberIsCurrent(const EtcdMember& member) {
+  SF_ASSIGN_OR_RETURN(const auto loop, EpollLoop::Create());
+  SF_ASSIGN_OR_RETURN(const auto client, EtcdClient::Create(*loop, member.client_addresses,
+                                                            member.certificate_directory));
+  const TimePoint deadline = loop->Now() + kBarrierTimeout;
+  while (true) {
+    const Result<RollbackRecord> record =
+        loop->RunTask(ReadRollbackRecord(*client, member.index, kAttemptTimeout));
+    if (record.ok() && record->description.empty()) return {};
+    if (record.ok()) return MakeError(ESTALE, "etcd was rolled back: {}", record->description);
+    if (loop->Now() >= deadline) {
+      return record.status().WithContext("cannot confirm that the member has the latest changes");
+    }
+    std::this_thread::sleep_for(kRetryDelay);
+  }
+}
 
 Status CheckFreeSpace(const EtcdMember& member, const std::string& output_directory) {
   const std::string database_path = member.data_directory + "/member/snap/db";
@@ -82,6 +108,7 @@ Status BackUpEtcdMember(const EtcdMember& member, const std::string& output_dire
   SF_RETURN_IF_ERROR(CheckFreeSpace(member, output_directory));
   const std::string path = fmt::format("{}/{}{:%Y%m%dT%H%M%SZ}.db", output_directory, kNamePrefix,
                                        fmt::gmtime(std::time(nullptr)));
+  SF_RETURN_IF_ERROR(CheckMemberIsCurrent(member));
   SF_RETURN_IF_ERROR(SaveSnapshot(member, path));
   return RemoveOldSnapshots(output_directory, keep_count);
 }

@@ -47,34 +47,37 @@ std::string EtcdMember::GetPeerListenAddress() const {
 }
 
 std::vector<std::string> EtcdMember::GetArguments() const {
-  std::vector<std::string> members;
-  members.reserve(peer_addresses.size());
-  for (const std::string& address : peer_addresses) {
-    members.push_back(fmt::format("{}=https://{}", GetMemberName(members.size()), address));
-  }
-  std::vector<std::string> arguments = {
-      "etcd",
-      "--name=" + GetMemberName(index),
-      "--data-dir=" + data_directory,
-      "--listen-client-urls=https://" + GetClientListenAddress(),
-      "--listen-peer-urls=https://" + GetPeerListenAddress(),
-      "--advertise-client-urls=https://" + client_addresses[index],
-      "--initial-advertise-peer-urls=https://" + peer_addresses[index],
-      fmt::format("--initial-cluster={}", fmt::join(members, ",")),
-      fmt::format("--initial-cluster-state={}", joins ? "existing" : "new"),
-      fmt::format("--max-txn-ops={}", kMaxTransactionOperationCount),
-      fmt::format("--max-request-bytes={}", 8 * kMiB),
-      fmt::format("--quota-backend-bytes={}", quota),
-      "--auto-compaction-mode=periodic",
-      "--auto-compaction-retention=1m",
-      "--snapshot-count=10000",
-      "--pre-vote",
-      "--enable-grpc-gateway=false",
-      "--logger=zap",
-      "--log-level=warn"};
+  std::vector<std::string> arguments = GetCommonArguments();
+  arguments.insert(
+      arguments.end(),
+      {"--data-dir=" + data_directory, "--listen-client-urls=https://" + GetClientListenAddress(),
+       "--listen-peer-urls=https://" + GetPeerListenAddress(), "--log-level=warn"});
   if (forces_new_cluster) arguments.emplace_back("--force-new-cluster");
   AddTlsArguments(CertificatePaths(certificate_directory), arguments);
   return arguments;
+}
+
+std::vector<std::string> EtcdMember::GetCommonArguments() const {
+  std::vector<std::string> members;
+  for (std::size_t other = 0; other < peer_addresses.size(); ++other) {
+    if (missing_indexes.contains(other)) continue;
+    members.push_back(fmt::format("{}=https://{}", GetMemberName(other), peer_addresses[other]));
+  }
+  return {"etcd",
+          "--name=" + GetMemberName(index),
+          "--advertise-client-urls=https://" + client_addresses[index],
+          "--initial-advertise-peer-urls=https://" + peer_addresses[index],
+          fmt::format("--initial-cluster={}", fmt::join(members, ",")),
+          fmt::format("--initial-cluster-state={}", joins ? "existing" : "new"),
+          fmt::format("--max-txn-ops={}", kMaxTransactionOperationCount),
+          fmt::format("--max-request-bytes={}", 8 * kMiB),
+          fmt::format("--quota-backend-bytes={}", quota),
+          "--auto-compaction-mode=periodic",
+          "--auto-compaction-retention=1m",
+          "--snapshot-count=10000",
+          "--pre-vote",
+          "--enable-grpc-gateway=false",
+          "--logger=zap"};
 }
 
 }  // namespace stripeflow

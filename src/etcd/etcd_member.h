@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,8 @@ struct EtcdMember {
   std::string GetPeerListenAddress() const;
   // The command line of etcd, with the settings that the metadata service relies on.
   std::vector<std::string> GetArguments() const;
+  // The same without the data directory, the listen addresses, the certificates and the log level.
+  std::vector<std::string> GetCommonArguments() const;
 
   // In the two lists, which cover all members.
   std::uint32_t index = 0;
@@ -29,6 +32,8 @@ struct EtcdMember {
   std::uint64_t quota = 8 * kGiB;
   // It was added to a running cluster. This has no effect once the member has data.
   bool joins = false;
+  // The configured members that the cluster which it joins does not have yet.
+  std::set<std::size_t> missing_indexes;
   // It removes all other members from its cluster, and keeps its data.
   bool forces_new_cluster = false;
 };

@@ -4,6 +4,8 @@
 #include <string>
 
 #include "base/codec.h"
+#include "base/event_loop.h"
+#include "base/task.h"
 
 namespace stripeflow {
 
@@ -20,5 +22,12 @@ struct RollbackRecord {
   std::int64_t unix_time_ns = 0;
   SF_FIELDS(generation, description, unix_time_ns)
 };
+
+class EtcdClient;
+
+// Reads it through etcd's log, so a success also proves that the member at `index` belongs to a
+// majority and has applied every entry that was committed before the call.
+Task<Result<RollbackRecord>> ReadRollbackRecord(EtcdClient& client, std::size_t index,
+                                                Duration timeout);
 
 }  // namespace stripeflow

@@ -3,12 +3,14 @@
 #include <httplib.h>
 #include <spdlog/spdlog.h>
 
+#include <map>
 #include <nlohmann/json.hpp>
-#include <set>
 
 #include "etcd/certificates.h"
 #include "etcd/etcd_client.h"
+#include "etcd/log_catch_up.h"
 #include "etcd/member_directory.h"
+#include "etcd/peer_proxy.h"
 #include "etcd/rollback_record.h"
 #include "etcd/startup_listener.h"
 #include "net/epoll_loop.h"
@@ -28,7 +30,7 @@ constexpr Duration kEmptyAnnouncementTime = 15s;
 // A member does not answer between its check and the start of etcd.
 constexpr Duration kMinAbsenceTime = 3s;
 
-enum class PeerState : std::uint8_t { kEmpty, kWaiting, kRunning };
+enum class PeerState : std::uint8_t { kEmpty, kWaiting, kCatchingUp, kRunning };
 
 struct Peer {
   std::size_t index = 0;
@@ -45,6 +47,12 @@ struct PeerSurvey {
   Status failure;           // Of the last one that did not.
 };
 
+// How a member that has passed the check must start.
+struct StartupPlan {
+  std::optional<LogSource> log_source;  // If it may vote only once it has this log.
+  std::set<std::size_t> missing_indexes;
+};
+
 bool IsFinal(const Status& status) { return status.ok() || status.code() == EMEDIUMTYPE; }
 
 class StartupCheck {
@@ -55,19 +63,19 @@ class StartupCheck {
         paths_(member.certificate_directory),
         majority_count_(member.peer_addresses.size() / 2 + 1) {}
 
-  Status Run() {
+  Result<StartupPlan> Run() {
     SF_ASSIGN_OR_RETURN(loop_, EpollLoop::Create());
     SF_ASSIGN_OR_RETURN(listener_, StartupListener::Create(member_, data_));
     const bool is_empty = data_.state == MemberDataState::kEmpty;
     TimePoint message_time = loop_->Now() + kMessageInterval;
     while (true) {
       const PeerSurvey survey = SurveyPeers();
-      Status status = is_empty ? CheckHasNotServed(survey) : CheckVoteIsSafe(survey);
-      if (IsFinal(status)) return status;
+      Result<StartupPlan> plan = is_empty ? CheckHasNotServed(survey) : CheckVoteIsSafe(survey);
+      if (IsFinal(plan.status())) return plan;
       if (loop_->Now() > message_time) {
         spdlog::warn("this etcd member {}, and waits for {}",
                      is_empty ? "has no data" : "may have an old copy of its data",
-                     status.message());
+                     plan.status().message());
         message_time = loop_->Now() + kMessageInterval;
       }
       std::this_thread::sleep_for(kPollInterval);
@@ -85,6 +93,9 @@ class StartupCheck {
     const httplib::Result response = client.Get(kMemberListPath);
     if (!response) return MakeError(EHOSTDOWN, "{} error", httplib::to_string(response.error()));
     if (response->status == kHttpStatusOfEmptyMember) return Peer{index, PeerState::kEmpty};
+    if (response->status == kHttpStatusOfCatchingUpMember) {
+      return Peer{index, PeerState::kCatchingUp};
+    }
     if (response->status == kHttpStatusOfWaitingMember) {
       SF_ASSIGN_OR_RETURN(const auto log_end, Decode<RaftPosition>(AsBytes(response->body)));
       return Peer{index, PeerState::kWaiting, log_end};
@@ -102,7 +113,7 @@ class StartupCheck {
       if (index == member_.index) continue;
       Result<Peer> peer = QueryPeer(index);
       if (peer.ok()) {
-        if (peer->state != PeerState::kRunning) restarted_peers_.insert(index);
+        if (peer->state != PeerState::kRunning) restarted_log_ends_[index] = peer->log_end;
         survey.peers.push_back(std::move(*peer));
       } else {
         survey.failure =
@@ -124,13 +135,33 @@ class StartupCheck {
     return nlohmann::json::object();
   }
 
-  std::optional<RaftPosition> FindCandidateLogEnd(const Peer& peer) const {
-    return listener_->FindCandidateLogEnd(
-        FindMemberEntry(peer, peer.index).value("id", std::uint64_t{0}));
+  std::uint64_t GetMemberId(const Peer& peer) const {
+    return FindMemberEntry(peer, peer.index).value("id", std::uint64_t{0});
+  }
+
+  // Empty if `peer` may be, or follow, a leader that was elected before this member started.
+  std::optional<RaftPosition> FindLogEnd(const Peer& peer) const {
+    if (const auto log_end = listener_->FindCandidateLogEnd(GetMemberId(peer))) return log_end;
+    const auto entry = restarted_log_ends_.find(peer.index);
+    if (entry == restarted_log_ends_.end()) return std::nullopt;
+    return entry->second;
+  }
+
+  // After --force-new-cluster, the members are added one at a time.
+  std::set<std::size_t> FindMissingMembers(const PeerSurvey& survey) const {
+    std::set<std::size_t> indexes;
+    if (!member_.joins || survey.Count(PeerState::kRunning) == 0) return indexes;
+    for (std::size_t index = 0; index < member_.peer_addresses.size(); ++index) {
+      const auto lacks_member = [&](const Peer& peer) {
+        return FindMemberEntry(peer, index).empty();
+      };
+      if (std::ranges::all_of(survey.peers, lacks_member)) indexes.insert(index);
+    }
+    return indexes;
   }
 
   // A member publishes its client URLs when it first serves.
-  Status CheckHasNotServed(const PeerSurvey& survey) const {
+  Result<StartupPlan> CheckHasNotServed(const PeerSurvey& survey) const {
     for (const Peer& peer : survey.peers) {
       if (!FindMemberEntry(peer, member_.index).contains("clientURLs")) continue;
       return MakeError(EMEDIUMTYPE,
@@ -138,37 +169,50 @@ class StartupCheck {
                        "disk, or see \"Replace an etcd member\" in operations.md",
                        member_.data_directory);
     }
-    SF_RETURN_IF_ERROR(survey.failure);
-    if (survey.Count(PeerState::kWaiting) == 0) return {};
+    StartupPlan plan{.missing_indexes = FindMissingMembers(survey)};
+    if (plan.missing_indexes.contains(member_.index)) {
+      return MakeError(EAGAIN, "\"etcdctl member add\" with --peer-urls=https://{}",
+                       member_.peer_addresses[member_.index]);
+    }
+    std::set<std::size_t> checked_indexes = plan.missing_indexes;
+    for (const Peer& peer : survey.peers) checked_indexes.insert(peer.index);
+    if (checked_indexes.size() + 1 < member_.peer_addresses.size()) return survey.failure;
+    if (survey.Count(PeerState::kWaiting) + survey.Count(PeerState::kCatchingUp) == 0) return plan;
     return MakeError(EAGAIN, "the members with data to start");
   }
 
-  Status CheckVoteIsSafe(const PeerSurvey& survey) {
-    const bool has_majority = survey.Count(PeerState::kRunning) >= majority_count_;
-    if (has_majority) {
-      Status status = JoinServingMajority(survey);
+  Result<StartupPlan> CheckVoteIsSafe(const PeerSurvey& survey) {
+    const std::size_t running_count = survey.Count(PeerState::kRunning);
+    const bool is_current = CheckReachesCommittedPosition(data_.log_end).ok();
+    if (running_count >= majority_count_) {
+      const Status status = JoinServingMajority(survey);
+      if (status.ok()) return StartupPlan();
       // The others may be unable to reach each other.
-      if (IsFinal(status) || !CheckReachesCommittedPosition(data_.log_end).ok()) return status;
+      if (IsFinal(status) || !is_current) return status;
+    } else if (running_count + survey.Count(PeerState::kCatchingUp) >= majority_count_) {
+      return MakeError(EAGAIN, "another member to catch up");
     }
-    RaftPosition max_log_end = data_.log_end;
+    LogSource longest{.log_end = data_.log_end};
     for (const Peer& peer : survey.peers) {
       const std::string& address = member_.peer_addresses[peer.index];
       if (peer.state == PeerState::kWaiting &&
           std::tie(peer.log_end, member_.index) > std::tie(data_.log_end, peer.index)) {
         return MakeError(EAGAIN, "the member at {} to start first", address);
       }
-      if (MayHaveEarlierLeader(peer)) {
-        return MakeError(EAGAIN, "the member at {} to ask for a vote", address);
-      }
-      max_log_end = std::max(max_log_end, FindCandidateLogEnd(peer).value_or(RaftPosition()));
+      if (peer.state != PeerState::kRunning) continue;
+      const std::optional<RaftPosition> log_end = FindLogEnd(peer);
+      if (!log_end) return MakeError(EAGAIN, "the member at {} to ask for a vote", address);
+      if (*log_end > longest.log_end) longest = {GetMemberId(peer), *log_end};
     }
-    if (survey.failure.ok()) return {};
-    if (max_log_end != data_.log_end && !CheckReachesCommittedPosition(data_.log_end).ok() &&
-        loop_->Now() - answer_count_change_time_ < kMinAbsenceTime) {
+    if (is_current) return StartupPlan();
+    StartupPlan plan;
+    if (longest.log_end != data_.log_end) plan.log_source = longest;
+    if (survey.failure.ok()) return plan;
+    if (plan.log_source && loop_->Now() - answer_count_change_time_ < kMinAbsenceTime) {
       return survey.failure;
     }
-    Status status = CheckReachesCommittedPosition(max_log_end);
-    if (status.ok()) return status;
+    const Status status = CheckReachesCommittedPosition(longest.log_end);
+    if (status.ok()) return plan;
     return MakeError(EAGAIN, "{}; {}", survey.failure.message(), status.message());
   }
 
@@ -191,13 +235,8 @@ class StartupCheck {
                      log_end.term, log_end.index, committed.term, committed.index);
   }
 
-  // Whether `peer` may be, or follow, a leader that was elected before this member started.
-  bool MayHaveEarlierLeader(const Peer& peer) const {
-    return !restarted_peers_.contains(peer.index) && !FindCandidateLogEnd(peer);
-  }
-
   Status JoinServingMajority(const PeerSurvey& survey) {
-    const Result<RollbackRecord> record = ReadRollbackRecord(survey);
+    const Result<RollbackRecord> record = ReadRecordFromPeer(survey);
     if (!record.ok()) return record.status().WithContext("the other members");
     SF_RETURN_IF_ERROR(CheckNotDiverged(*record));
     return ReplaceLeader(survey).WithContext("a change of leader");
@@ -216,16 +255,12 @@ class StartupCheck {
   }
 
   // Its success also proves that a majority without this member has every committed entry.
-  Result<RollbackRecord> ReadRollbackRecord(const PeerSurvey& survey) {
+  Result<RollbackRecord> ReadRecordFromPeer(const PeerSurvey& survey) {
     // A new client, because gRPC delays reconnections to members that were down.
     SF_ASSIGN_OR_RETURN(client_, EtcdClient::Create(*loop_, member_.client_addresses,
                                                     member_.certificate_directory));
-    const Transaction read{.reads = {{kRollbackKey}}, .deletions = {{kAbsentKey}}};
     const auto peer = std::ranges::find(survey.peers, PeerState::kRunning, &Peer::state);
-    SF_ASSIGN_OR_RETURN(const TransactionResult result,
-                        loop_->RunTask(client_->Execute(peer->index, read, kCallTimeout)));
-    if (result.ranges[0].entries.empty()) return RollbackRecord();
-    return Decode<RollbackRecord>(AsBytes(result.ranges[0].entries[0].value));
+    return loop_->RunTask(ReadRollbackRecord(*client_, peer->index, kCallTimeout));
   }
 
   // A leader remembers what this member has acknowledged and never sends it again, which makes the
@@ -238,7 +273,7 @@ class StartupCheck {
       SF_ASSIGN_OR_RETURN(const EtcdMemberStatus status,
                           loop_->RunTask(client_->GetStatus(peer.index, kCallTimeout)));
       if (status.IsLeader()) {
-        if (!MayHaveEarlierLeader(peer)) return {};
+        if (FindLogEnd(peer)) return {};
         leader_index = peer.index;
       } else {
         follower_id = status.member_id;
@@ -255,20 +290,33 @@ class StartupCheck {
   std::unique_ptr<EpollLoop> loop_;
   std::unique_ptr<EtcdClient> client_;
   std::unique_ptr<StartupListener> listener_;
-  std::set<std::size_t> restarted_peers_;  // Those that were seen before they ran etcd.
+  // By index, for the peers that were seen before they ran etcd.
+  std::map<std::size_t, RaftPosition> restarted_log_ends_;
   std::size_t answer_count_ = 0;
   TimePoint answer_count_change_time_;
 };
 
-}  // namespace
-
-Status WaitUntilMemberMayVote(const EtcdMember& member) {
+Result<EtcdMember> PrepareMember(EtcdMember member) {
   SF_ASSIGN_OR_RETURN(const MemberData data, InspectMemberDirectory(member.data_directory));
   if (member.peer_addresses.size() > 1 && !member.forces_new_cluster) {
-    SF_RETURN_IF_ERROR(StartupCheck(member, data).Run());
+    SF_ASSIGN_OR_RETURN(const StartupPlan plan, StartupCheck(member, data).Run());
+    if (plan.log_source) SF_RETURN_IF_ERROR(CatchUpLog(member, *plan.log_source));
+    member.missing_indexes = plan.missing_indexes;
   }
-  if (data.state == MemberDataState::kOriginal) return {};
-  return StampMemberDirectory(member.data_directory);
+  if (data.state != MemberDataState::kOriginal) {
+    SF_RETURN_IF_ERROR(StampMemberDirectory(member.data_directory));
+  }
+  return member;
+}
+
+}  // namespace
+
+Result<EtcdMember> WaitUntilMemberMayVote(const EtcdMember& member) {
+  while (true) {
+    Result<EtcdMember> prepared = PrepareMember(member);
+    if (prepared.status().code() != EAGAIN) return prepared;
+    spdlog::warn("this etcd member has not caught up: {}", prepared.status().message());
+  }
 }
 
 }  // namespace stripeflow

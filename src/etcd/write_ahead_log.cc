@@ -19,7 +19,7 @@ constexpr std::uint64_t kMaxRecordSize = 64 * kMiB;
 
 struct LogFileEnd {
   std::optional<RaftPosition> last_entry;
-  // A snapshot from the leader replaces the entries before it.
+  // A snapshot from the leader replaces the entries before it, once a state record commits it.
   RaftPosition last_snapshot;
 };
 
@@ -42,18 +42,24 @@ Result<LogFileEnd> ReadLogFile(const std::string& path) {
   if (!file) return MakeSystemError("open " + path);
   LogFileEnd end;
   std::uint32_t crc = 0;
+  RaftPosition newest_snapshot;
+  std::uint64_t committed_index = 0;
   while (const std::optional<etcd::LogRecord> record = ReadRecord(file)) {
     crc = record->type() == etcd::LogRecord::CRC ? record->crc()
                                                  : ComputeCrc32c(AsBytes(record->data()), crc);
     if (crc != record->crc()) break;
     etcd::LogEntry entry;
     etcd::LogSnapshot snapshot;
+    etcd::LogState state;
     if (record->type() == etcd::LogRecord::ENTRY && entry.ParseFromString(record->data())) {
       end.last_entry = {entry.term(), entry.index()};
     } else if (record->type() == etcd::LogRecord::SNAPSHOT &&
                snapshot.ParseFromString(record->data())) {
-      end.last_snapshot = std::max(end.last_snapshot, {snapshot.term(), snapshot.index()});
+      newest_snapshot = std::max(newest_snapshot, {snapshot.term(), snapshot.index()});
+    } else if (record->type() == etcd::LogRecord::STATE && state.ParseFromString(record->data())) {
+      committed_index = state.committed_index();
     }
+    if (newest_snapshot.index <= committed_index) end.last_snapshot = newest_snapshot;
   }
   if (file.bad()) return MakeSystemError("read " + path, EIO);
   return end;

@@ -7,6 +7,7 @@
 #include "base/scope_exit.h"
 #include "base/text_file.h"
 #include "cluster_meta/etcd_fixture.h"
+#include "etcd/certificates.h"
 #include "etcd/etcd_client.h"
 #include "etcd/etcd_member.h"
 #include "etcd/member_directory.h"
@@ -94,6 +95,19 @@ class EtcdMemberTest : public EtcdFixture {
                             .data_directory = cluster_.GetDataDirectory(Etcd(index)),
                             .certificate_directory = GetCertificateDirectory()};
     return std::make_unique<Subprocess>(member.GetArguments());
+  }
+  // Whether `stripeflow etcd` has ended its check, and has replaced itself or started a child.
+  bool HasStartedEtcd(ProcessName member) const {
+    const std::string path = fmt::format("/proc/{0}/task/{0}/", *cluster_.FindPid(member));
+    return GetValue(ReadTextFile(path + "comm")) == "etcd\n" ||
+           !GetValue(ReadTextFile(path + "children")).empty();
+  }
+  CommandResult AddMember(std::uint32_t index) const {
+    const CertificatePaths paths(GetCertificateDirectory());
+    return RunCommand({"etcdctl", "--endpoints", addresses_.etcd[0], "--cacert", paths.authority,
+                       "--cert", paths.certificate, "--key", paths.private_key, "member", "add",
+                       fmt::format("etcd-{}", index),
+                       "--peer-urls=https://" + addresses_.etcd_peers[index]});
   }
   Result<EtcdMemberStatus> GetStatus(std::size_t index) {
     return loop_->RunTask(client_->GetStatus(index, 10s));
@@ -198,6 +212,23 @@ TEST_F(EtcdMemberTest, ASnapshotDoesNotVoteForARunningMemberThatLags) {
   EXPECT_TRUE(WaitUntil([&] { return IsServing(1); }));
 }
 
+// Member 2 stands for one that was running behind a partition.
+TEST_F(EtcdMemberTest, ASnapshotThatReliesOnAPeerDoesNotVoteForAnother) {
+  CommitWithoutMember2();
+  PutSnapshotBack(Etcd(1));
+  cluster_.Start(Etcd(0));
+  cluster_.Start(Etcd(1));
+  ASSERT_TRUE(WaitUntil([&] { return HasStartedEtcd(Etcd(1)); }));
+  cluster_.Kill(Etcd(0));
+  const auto lagging_member = StartWithoutCheck(2);
+  ASSERT_TRUE(WaitUntil([&] {
+    return IsServing(2) || cluster_.ReadLog(Etcd(1)).find("has not caught up") != std::string::npos;
+  }));
+  cluster_.Start(Etcd(0));
+  EXPECT_TRUE(IsOk(cluster_.Run({"stat", "sf:/new"})));
+  EXPECT_TRUE(WaitUntil([&] { return IsServing(1); }));
+}
+
 TEST_F(EtcdMemberTest, ASnapshotCatchesUpUnderTheLeaderThatItAcknowledged) {
   const std::uint32_t follower = GetValue(GetStatus(0)).IsLeader() ? 1 : 0;
   CopyDirectory(Etcd(follower));
@@ -216,6 +247,22 @@ TEST_F(EtcdMemberTest, ASnapshotCatchesUpFromTheOnlyOtherMember) {
   PutSnapshotBack(Etcd(1));
   cluster_.Start(Etcd(1));
   EXPECT_TRUE(IsOk(cluster_.Run({"rm", "-r", "sf:/new"})));
+}
+
+// After 10,000 entries, a member drops all but the last 5,000, and sends its database instead.
+TEST_F(EtcdMemberTest, AMemberFarBehindCatchesUpFromTheOnlyOtherMember) {
+  cluster_.Kill(Etcd(2));
+  ASSERT_TRUE(IsOk(cluster_.Run({"mkdir", "sf:/new"})));
+  const Transaction barrier{.deletions = {{kAbsentKey}}};
+  while (GetValue(GetStatus(0)).entry.index < 11'000) {
+    std::vector<Task<Result<TransactionResult>>> calls;
+    while (calls.size() < 200) calls.push_back(client_->Execute(0, barrier, 30s));
+    loop_->RunTask(WhenAll(std::move(calls)));
+  }
+  ASSERT_TRUE(IsOk(cluster_.Run({"mkdir", "sf:/new/last"})));
+  cluster_.Kill(Etcd(1));
+  cluster_.Start(Etcd(2));
+  EXPECT_TRUE(IsOk(cluster_.Run({"stat", "sf:/new/last"})));
 }
 
 TEST_F(EtcdMemberTest, TwoMembersServeAfterAPowerLossThatDestroysTheThird) {
@@ -248,6 +295,32 @@ TEST_F(EtcdMemberTest, AnOldDiskThatVotesIsNotServedAndTheCurrentMemberIsKept) {
   old_members = {};
   cluster_.Start(Etcd(0), {"--force-new-cluster"});
   EXPECT_TRUE(IsOk(cluster_.Run({"stat", "sf:/new"})));
+}
+
+TEST_F(EtcdMemberTest, MembersJoinInTurnAfterAForcedNewCluster) {
+  CommitAndStopMembers();
+  cluster_.Start(Etcd(0), {"--force-new-cluster"});
+  for (const std::uint32_t index : {1, 2}) {
+    cluster_.WipeDisk(Etcd(index));
+    ASSERT_TRUE(WaitUntil([&] { return AddMember(index).ok(); }));
+    cluster_.Start(Etcd(index), {"--join"});
+    ASSERT_TRUE(WaitUntil([&] { return IsServing(index); }));
+  }
+  cluster_.Kill(Etcd(0));
+  EXPECT_TRUE(IsOk(cluster_.Run({"stat", "sf:/new"})));
+}
+
+TEST_F(EtcdMemberTest, AMemberWithoutAMajoritySavesNoBackup) {
+  const std::string directory = cluster_.GetScratchPath("backups");
+  const Arguments backup = {"etcd", "backup", "--output-directory=" + directory,
+                            "--config=" + cluster_.directory().GetPath("etcd-0.toml")};
+  cluster_.Kill(Etcd(1));
+  ASSERT_TRUE(WaitUntil([&] { return IsServing(0); }));
+  EXPECT_TRUE(IsOk(cluster_.Run(backup)));
+  std::filesystem::remove_all(directory);
+  cluster_.Kill(Etcd(2));
+  EXPECT_FALSE(cluster_.Run(backup).ok());
+  EXPECT_TRUE(std::filesystem::is_empty(directory));
 }
 
 TEST_F(EtcdMemberTest, TheEndOfTheLogIsItsLastIntactEntry) {
