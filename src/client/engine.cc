@@ -102,6 +102,12 @@ Task<Result<std::uint64_t>> ClientEngine::WatchSize(EngineFilePtr file, TimePoin
   co_return co_await call.Run(size_watcher_->RunWatchSize(call));
 }
 
+Task<Status> ClientEngine::WatchPages(EngineFilePtr file, std::optional<ServerId> server,
+                                      Duration page_age, TimePoint deadline) {
+  Call call(*context_, std::move(file), "page watch", deadline);
+  co_return co_await call.Run(size_watcher_->RunWatchPages(call, server, page_age));
+}
+
 void ClientEngine::SetSizeChangeHandler(SizeChangeHandler handler) {
   size_watcher_->SetHandler(std::move(handler));
 }

@@ -42,9 +42,9 @@ enum class BufferAccess : std::uint8_t {
 // whether the write stores its size mark.
 using SizeMarkGate = Function<Task<bool>()>;
 
-// Is told that another client has changed the size of a watched file. That client's call returns
-// after this task has ended, or after a second.
-using SizeChangeHandler = Function<Task<>(FileId)>;
+// Is told that another client has changed the size of a watched file, or with `pages`, those bytes
+// (see SizeNotice). That client's call returns after this task has ended, or after a second.
+using SizeChangeHandler = Function<Task<>(FileId, ServerId, std::optional<Extent> pages)>;
 
 // One server's answer about one file.
 struct FileChange {
@@ -120,6 +120,11 @@ class ClientEngine {
   // GetSize, which also has the handler called once for the next change of the size. The watch
   // lasts for 2 s from this call or from the latest GetChanges, unless a connection fails.
   Task<Result<std::uint64_t>> WatchSize(EngineFilePtr file, TimePoint deadline);
+  // Has the handler, which must be set, called for each change in the next 2 s at `server`, or else
+  // at all servers that respond. It waits for none. A server that has had no such watch also
+  // reports a change within the last `page_age`.
+  Task<Status> WatchPages(EngineFilePtr file, std::optional<ServerId> server, Duration page_age,
+                          TimePoint deadline);
   // Cancels the tasks of the previous handler. Without a handler, no size is watched.
   void SetSizeChangeHandler(SizeChangeHandler handler);
   Task<Status> Truncate(EngineFilePtr file, std::uint64_t size, TimePoint deadline);

@@ -193,7 +193,7 @@ Task<Status> RunTruncate(Call& call, std::uint64_t size) {
   for (const ServerId server : call.layout().servers) {
     updates.Spawn(ApplyTruncates(call, server, revision));
   }
-  updates.Spawn(AnnounceTruncate(call, revision));
+  updates.Spawn(AnnounceTruncate(call, revision, size));
   co_return co_await updates.Wait();
 }
 

@@ -9,8 +9,7 @@ namespace {
 // A watcher may have missed one server of the file.
 constexpr std::size_t kAnnouncementCount = 2;
 
-Task<Status> AnnounceTruncateTo(Call& call, ServerId server, Revision revision) {
-  const AnnounceTruncateRequest request{call.file(), revision};
+Task<Status> AnnounceTruncateTo(Call& call, ServerId server, AnnounceTruncateRequest request) {
   const Result<EmptyReply> reply = co_await CallServer(call, server, "truncate", request);
   co_return reply.status();
 }
@@ -22,22 +21,38 @@ void SizeWatcher::SetHandler(SizeChangeHandler handler) {
   handler_ = std::move(handler);
 }
 
+SizeWatcher::Stream& SizeWatcher::GetStream(Call& call, ServerId server) {
+  Channel& channel = call.servers().GetLink(server).channel();
+  return streams_.try_emplace(server, handler_, server, channel).first->second;
+}
+
+template <typename Message>
+void SizeWatcher::SendToResponsiveServers(Call& call, const Message& message) {
+  for (const ServerId server : call.layout().servers) {
+    if (handler_ && call.servers().GetLink(server).CheckResponsive())
+      GetStream(call, server).SendWatch(message);
+  }
+}
+
 Task<Result<std::uint64_t>> SizeWatcher::RunWatchSize(Call& call) {
   SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
   const WatchSize message{call.file(),
                           {call.known_size().truncate_revision, call.known_size().size}};
   // Each server receives the watch before the query, so a change shows in one of them.
-  for (const ServerId server : call.layout().servers) {
-    ServerLink& link = call.servers().GetLink(server);
-    if (!handler_ || !link.CheckResponsive()) continue;
-    streams_.try_emplace(server, handler_, link.channel()).first->second.SendWatch(message);
-  }
+  SendToResponsiveServers(call, message);
   co_return co_await RunGetSize(call);
 }
 
-void SizeWatcher::Stream::SendWatch(const WatchSize& message) {
-  if (id_ == 0) id_ = channel_.OpenStream(*this);
-  channel_.Send(id_, message);
+Task<Status> SizeWatcher::RunWatchPages(Call& call, std::optional<ServerId> server,
+                                        Duration page_age) {
+  SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
+  const WatchPages message{call.file(), static_cast<std::uint64_t>(page_age / 1us)};
+  if (server) {
+    GetStream(call, *server).SendWatch(message);
+  } else {
+    SendToResponsiveServers(call, message);
+  }
+  co_return Status();
 }
 
 void SizeWatcher::Stream::OnFrame(const Frame& frame) {
@@ -47,15 +62,15 @@ void SizeWatcher::Stream::OnFrame(const Frame& frame) {
 
 Task<> SizeWatcher::Stream::HandleNotice(SizeNotice notice) {
   const StreamId id = id_;
-  co_await handler_(notice.file);
+  co_await handler_(notice.file, server_, notice.pages);
   channel_.Send(id, notice);
 }
 
-Task<Status> AnnounceTruncate(Call& call, Revision revision) {
+Task<Status> AnnounceTruncate(Call& call, Revision revision, std::uint64_t size) {
   TaskGroup announcements(call.loop());
   const std::vector<ServerId>& servers = call.layout().servers;
   for (std::size_t index = 0; index < std::min(kAnnouncementCount, servers.size()); ++index) {
-    announcements.Spawn(AnnounceTruncateTo(call, servers[index], revision));
+    announcements.Spawn(AnnounceTruncateTo(call, servers[index], {call.file(), revision, size}));
   }
   co_return co_await announcements.Wait();
 }

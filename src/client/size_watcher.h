@@ -14,17 +14,23 @@ class SizeWatcher {
   void SetHandler(SizeChangeHandler handler);
   // Watches the file of `call` on its servers, and then returns its size.
   Task<Result<std::uint64_t>> RunWatchSize(Call& call);
+  // See ClientEngine::WatchPages.
+  Task<Status> RunWatchPages(Call& call, std::optional<ServerId> server, Duration page_age);
 
  private:
   class Stream final : public StreamHandler {
    public:
-    Stream(const SizeChangeHandler& handler, Channel& channel)
-        : handler_(handler), channel_(channel) {}
+    Stream(const SizeChangeHandler& handler, ServerId server, Channel& channel)
+        : handler_(handler), server_(server), channel_(channel) {}
     Stream(const Stream&) = delete;
     Stream& operator=(const Stream&) = delete;
     ~Stream() override { channel_.CloseStream(id_); }
 
-    void SendWatch(const WatchSize& message);
+    template <typename Message>
+    void SendWatch(const Message& message) {
+      if (id_ == 0) id_ = channel_.OpenStream(*this);
+      channel_.Send(id_, message);
+    }
     void OnFrame(const Frame& frame) override;
     void OnError(const Status& /*error*/) override { id_ = 0; }
 
@@ -32,16 +38,21 @@ class SizeWatcher {
     Task<> HandleNotice(SizeNotice notice);
 
     const SizeChangeHandler& handler_;
+    ServerId server_;
     Channel& channel_;
     StreamId id_ = 0;  // 0 while it is closed.
     TaskScope notices_;
   };
+
+  Stream& GetStream(Call& call, ServerId server);
+  template <typename Message>
+  void SendToResponsiveServers(Call& call, const Message& message);
 
   SizeChangeHandler handler_;
   std::map<ServerId, Stream> streams_;
 };
 
 // Returns once the file's watchers have handled the truncate of `revision`.
-Task<Status> AnnounceTruncate(Call& call, Revision revision);
+Task<Status> AnnounceTruncate(Call& call, Revision revision, std::uint64_t size);
 
 }  // namespace stripeflow::client

@@ -14,8 +14,6 @@ namespace {
 constexpr std::int64_t kNsPerSecond = 1'000'000'000;
 constexpr std::uint64_t kStatBlockSize = 512;
 constexpr std::size_t kPreferredTransferSize = kMiB;
-// chmod and its like must work while servers are down, so they wait only this long for the size.
-constexpr Duration kSizeHintTimeout = 500ms;
 constexpr Duration kLookupResultLifetime = 10ms;
 
 timespec ToTimespec(std::int64_t time_ns) {
@@ -55,9 +53,10 @@ void ReplyEntryWithoutData(Shard& shard, Request& request, FileInfo info) {
 Task<Status> ReplyRegularEntry(Shard& shard, Request& request, FileInfo info) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
   node->ApplyWriteTimes(node->GetBufferedWriteTime(), info);
+  co_await node->kernel_size.WaitUntilIdle();
   const std::uint64_t size = node->ChooseLookupSize();
   const fuse_entry_param entry = MakeEntry(info, size);
-  node->kernel_size.RecordReply(size);
+  node->kernel_size.PrepareAttributeReply(size);
   request.Reply(fuse_reply_entry, &entry);
   node->last_lookup.reset();
   // While the file is not open here, a thread reaches it only through a path. So its next getattr
@@ -96,25 +95,25 @@ Task<Result<FileInfo>> FetchAttributes(Shard& shard, const Request& request, Fil
 
 Task<Status> GetRegularAttributes(Shard& shard, Request& request, std::shared_ptr<FileNode> node,
                                   bool is_for_seek) {
-  const FileNode::ExactSizeToken token = is_for_seek ? node->GetExactSizeToken() : nullptr;
-  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await FetchAttributes(shard, request, *node));
   KernelSize& kernel_size = node->kernel_size;
-  co_await kernel_size.WaitUntilIdle();
+  if (is_for_seek) kernel_size.RecordInodeLock();
+  const bool may_deflate = is_for_seek || kernel_size.writer_count() == 0;
+  const FileNode::ExactSizeToken token = may_deflate ? node->GetExactSizeToken() : nullptr;
+  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await FetchAttributes(shard, request, *node));
   const std::uint64_t size = node->queried_size();
   fuse_entry_param entry = MakeEntry(info, size);
   // tar takes a file without blocks for one hole, and does not read it.
   const std::uint64_t data_size = std::max(node->queried_data_size(), std::min(size, kBlockSize));
   entry.attr.st_blocks = DivideRoundingUp(data_size, kStatBlockSize);
   if (is_for_seek) {
-    SF_CO_RETURN_IF_ERROR(co_await kernel_size.PrepareSeek(size, request.caller().pid));
+    SF_CO_RETURN_IF_ERROR(co_await kernel_size.PrepareSeek(request.caller().pid));
+  } else if (node->open_count == 0) {
+    co_await kernel_size.RaiseSize();
   } else {
-    co_await kernel_size.RaiseSize(size);
+    if (may_deflate && kernel_size.NeedsDeflation()) co_await kernel_size.LowerSize();
+    co_await kernel_size.CorrectSize();
   }
-  if (kernel_size.StaysInflated()) {
-    kernel_size.DiscardPendingReplies();
-  } else {
-    kernel_size.RecordReply(size);
-  }
+  kernel_size.PrepareAttributeReply(size);
   request.Reply(fuse_reply_attr, &entry.attr, entry.attr_timeout);
   co_return Status();
 }
@@ -127,24 +126,15 @@ Task<Status> ReplyWithoutSize(Shard& shard, Request& request, FileNode& node, St
   if (node.UpdatePermissions(info)) node.kernel_size.RequestRefresh();
   // With a smaller inode, the kernel would end some reads without a request.
   co_await node.kernel_size.InflateForUnknownSize();
-  if (!node.kernel_size.is_inflated()) {
-    // An open for appending has forbidden it, and fails here.
-    if (node.open_count == 0) node.kernel_size.RecordLastClose();
-    co_return failure;
-  }
-  ReplyAttributes(request, info, node.kernel_size.lower_bound());
+  if (!node.kernel_size.is_inflated()) co_return failure;
+  ReplyAttributes(request, info, node.kernel_size.size());
   co_return Status();
 }
 
-// Replies to setattr with the result of `update`, and with the size if it arrives by `deadline`.
+// Replies to setattr with the result of `update`.
 Task<Status> ReplyUpdated(Request& request, std::shared_ptr<FileNode> node,
-                          Task<Result<FileInfo>> update, TimePoint deadline) {
-  const FileNode::ExactSizeToken token =
-      node->kernel_size.writer_count() == 0 ? node->GetExactSizeToken() : nullptr;
-  Task<Status> query = node->QuerySize(deadline);
-  query.Start();
+                          Task<Result<FileInfo>> update) {
   SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await update);
-  std::ignore = co_await query;
   node->ApplyWriteTimes(node->GetBufferedWriteTime(), info);
   const std::uint64_t size = co_await node->kernel_size.PrepareSetattr(request.caller().pid);
   ReplyAttributes(request, info, size);
@@ -179,7 +169,17 @@ Task<Status> TruncateAndReply(Shard& shard, Request& request, SetAttributesReque
   const bool has_update = update.mode || update.uid || update.gid;
   Task<Result<FileInfo>> task = has_update ? node->SetAttributes(request.caller(), update)
                                            : shard.link().LookUpFile(node->id);
-  co_return co_await ReplyUpdated(request, node, std::move(task), shard.link().GetDeadline());
+  const FileNode::ExactSizeToken token =
+      node->kernel_size.writer_count() == 0 ? node->GetExactSizeToken() : nullptr;
+  Task<Status> query = node->QuerySize(shard.link().GetDeadline());
+  query.Start();
+  SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await task);
+  std::ignore = co_await query;
+  node->ApplyWriteTimes(node->GetBufferedWriteTime(), info);
+  const std::uint64_t inode_size =
+      co_await node->kernel_size.PrepareTruncateReply(request.caller().pid);
+  ReplyAttributes(request, info, inode_size);
+  co_return Status();
 }
 
 }  // namespace
@@ -276,8 +276,7 @@ Task<Status> SetAttributes(Shard& shard, Request& request, FileId id, struct sta
     SF_CO_ASSIGN_OR_RETURN(node, shard.files().Update(info));
     task = shard.link().LookUpFile(id);
   }
-  co_return co_await ReplyUpdated(request, node, std::move(task),
-                                  shard.loop().Now() + kSizeHintTimeout);
+  co_return co_await ReplyUpdated(request, node, std::move(task));
 }
 
 Task<Status> GetFileSystemStatus(Shard& shard, Request& request) {

@@ -7,10 +7,10 @@
 #include <sys/wait.h>
 
 #include <future>
-#include <thread>
 
 #include "fuse/call_kind.h"
 #include "fuse/caller.h"
+#include "fuse/detached_thread.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -42,13 +42,14 @@ bool ScheduleCallRestart(pid_t thread_id) {
   std::promise<bool> attached;
   std::future<bool> is_attached = attached.get_future();
   // All ptrace calls must come from one thread. Its exit detaches, whatever has failed.
-  std::thread([thread_id, attached = std::move(attached)]() mutable {
-    const bool will_stop = ::ptrace(PTRACE_SEIZE, thread_id, nullptr, nullptr) == 0 &&
-                           ::ptrace(PTRACE_INTERRUPT, thread_id, nullptr, nullptr) == 0;
-    attached.set_value(will_stop);
-    if (will_stop) RestartAtNextStop(thread_id);
-  }).detach();
-  return is_attached.get();
+  const bool is_started =
+      StartDetachedThread([thread_id, attached = std::move(attached)]() mutable {
+        const bool will_stop = ::ptrace(PTRACE_SEIZE, thread_id, nullptr, nullptr) == 0 &&
+                               ::ptrace(PTRACE_INTERRUPT, thread_id, nullptr, nullptr) == 0;
+        attached.set_value(will_stop);
+        if (will_stop) RestartAtNextStop(thread_id);
+      });
+  return is_started && is_attached.get();
 }
 
 }  // namespace stripeflow::mount

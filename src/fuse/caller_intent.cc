@@ -23,13 +23,6 @@ Task<SystemCallInfo> WaitForSystemCall(Shard& shard, pid_t thread_id) {
   co_return call;
 }
 
-bool MayBeInodeSize(const KernelSize& kernel_size, std::uint64_t size) {
-  const AppendFilter& filter = kernel_size.append_filter();
-  return kernel_size.IsInflatedOffset(size) ||
-         (size >= filter.GetWrittenEnd() && size <= kernel_size.upper_bound() &&
-          !filter.IsSkippedSize(size));
-}
-
 }  // namespace
 
 Task<CallKind> FindCallKind(Shard& shard, pid_t thread_id) {
@@ -43,7 +36,7 @@ Task<> ResolveWrite(Shard& shard, Handle& handle, pid_t thread_id, WriteCall& ca
   const Extent extent = call.GetKernelExtent();
   const bool has_flag = (call.flags & O_APPEND) != 0;
   call.offset = extent.offset;
-  if (call.is_copy || (!has_flag && !kernel_size.append_filter().MayBeAppend(extent))) co_return;
+  if (call.is_copy || (!has_flag && !kernel_size.MayBeInodeSize(extent.offset))) co_return;
   const bool is_inflated_offset = kernel_size.IsInflatedOffset(extent.offset);
   call.system_call = co_await WaitForSystemCall(shard, thread_id);
   switch (call.system_call.kind) {
@@ -68,12 +61,12 @@ Task<> ResolveWrite(Shard& shard, Handle& handle, pid_t thread_id, WriteCall& ca
 Task<Result<bool>> ResolveTruncate(Shard& shard, Handle& handle, pid_t thread_id,
                                    std::uint64_t size) {
   FileNode& node = *handle.node;
-  if (!MayBeInodeSize(node.kernel_size, size)) co_return true;
+  if (!node.kernel_size.MayBeInodeSize(size)) co_return true;
   const CallKind kind = co_await FindCallKind(shard, thread_id);
   if (kind == CallKind::kTruncate) co_return true;
   SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(shard.link().GetDeadline()));
   if (size == node.queried_size()) co_return false;
-  co_await node.kernel_size.PrepareTruncateRetry();
+  co_await node.kernel_size.PrepareRetry();
   co_return MakeError(ESTALE, "the truncate to size={} by pid={} may be the kernel's own", size,
                       thread_id);
 }

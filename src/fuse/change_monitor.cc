@@ -1,6 +1,7 @@
 #include "fuse/change_monitor.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/scope_exit.h"
 
@@ -9,26 +10,34 @@ namespace {
 
 bool NeedsPoll(const FileNode& node, TimePoint now) {
   const KernelSize& kernel_size = node.kernel_size;
-  if (kernel_size.has_cached_pages()) return true;
+  if (node.pages.may_be_cached()) return true;
   // Most files are open only briefly.
   if (now < node.watch.size_time + ChangeMonitor::kInterval) return false;
   return !kernel_size.StaysInflated() || !node.IsBeingWritten(now - ChangeMonitor::kInterval);
 }
 
+Extent ConvertToFileRange(const Layout& layout, ServerId server, Extent range) {
+  if (range.size == 0) return range;
+  const auto index = std::ranges::find(layout.servers, server) - layout.servers.begin();
+  const std::uint64_t offset = layout.ToFileOffset(index, range.offset);
+  return {offset, layout.ToFileOffset(index, range.end() - 1) + 1 - offset};
+}
+
 Task<> UpdatePages(std::shared_ptr<FileNode> node) {
   const ScopeExit end_update([&] { node->watch.is_updating_pages = false; });
-  co_await node->kernel_size.DiscardPages();
+  co_await node->pages.Discard({});
 }
 
 Task<> InflateInode(std::shared_ptr<FileNode> node) {
-  co_await node->kernel_size.InflateForUnknownSize();
+  const ScopeExit end_update([&] { node->watch.is_inflating = false; });
+  co_await node->kernel_size.InflateForLostWatch();
 }
 
 }  // namespace
 
 ChangeMonitor::ChangeMonitor(ClusterLink& link, const FileTable& files)
     : link_(link), files_(files), size_update_ended_(link.loop()) {
-  link_.engine().SetSizeChangeHandler([this](FileId file) { return HandleSizeNotice(file); });
+  link_.engine().SetSizeChangeHandler(std::bind_front(&ChangeMonitor::HandleSizeNotice, this));
 }
 
 void ChangeMonitor::Stop() {
@@ -36,16 +45,29 @@ void ChangeMonitor::Stop() {
   tasks_.CancelAll();
 }
 
-Task<> ChangeMonitor::HandleSizeNotice(FileId file) {
+Task<> ChangeMonitor::HandleSizeNotice(FileId file, ServerId server, std::optional<Extent> pages) {
   const std::shared_ptr<FileNode> node = files_.Find(file);
   if (!node) co_return;
-  node->RecordSizeNotice();
-  co_await CoverSizeChange(node);
+  // After a truncate, the size comes first, so that no page past it is written back.
+  if (!pages || pages->size == 0) {
+    node->RecordSizeNotice();
+    co_await CoverSizeChange(node);
+  }
+  if (pages) co_await node->pages.Discard(ConvertToFileRange(node->layout, server, *pages));
+}
+
+Task<> ChangeMonitor::BeginPageRead(FileNode& node) {
+  const bool is_watched = node.pages.may_be_cached();
+  node.pages.RecordRead();
+  if (is_watched) co_return;
+  node.watch.page_time = link_.loop().Now();
+  // The read fails for the same cause.
+  std::ignore = co_await link_.engine().WatchPages(node.file, std::nullopt, Duration::zero(),
+                                                   link_.GetDeadline());
 }
 
 Task<> ChangeMonitor::CoverSizeChange(std::shared_ptr<FileNode> node) {
-  // Only a readable descriptor can be mapped.
-  if (node->reader_count == 0 || node->is_size_watched()) co_return;
+  if (node->open_count == 0 || node->is_size_watched()) co_return;
   // The inflation covers all later extensions too, and needs no server.
   if (!node->is_exact_size_needed()) co_await node->kernel_size.InflateForUnknownSize();
   if (node->kernel_size.StaysInflated() && !node->is_exact_size_needed()) co_return;
@@ -55,7 +77,7 @@ Task<> ChangeMonitor::CoverSizeChange(std::shared_ptr<FileNode> node) {
     StartSizeUpdate(node);
     // The writer must not wait for a server that it does not use itself.
     const TimePoint deadline = watch.size_update_time + kAnswerTimeout;
-    if (link_.loop().Now() >= deadline) co_return;
+    if (link_.loop().Now() >= deadline) co_return co_await node->kernel_size.InflateForLostWatch();
     if (watch.is_updating_size) co_await size_update_ended_.WaitUntil(deadline);
   }
 }
@@ -86,7 +108,13 @@ Task<> ChangeMonitor::PollServer(ServerId server, NodeList nodes) {
     const std::shared_ptr<FileNode>& node = nodes[index];
     if (node->open_count == 0) continue;
     const FileChange change = changes.ok() ? (*changes)[index] : FileChange{link_.loop().Now()};
-    if (change.time >= node->watch.page_time) StartPageUpdate(node);
+    if (!changes.ok()) {
+      StartPageUpdate(node);
+    } else if (node->pages.may_be_cached()) {
+      const Duration page_age = link_.loop().Now() - node->watch.page_time + kAnswerTimeout;
+      std::ignore =
+          co_await link_.engine().WatchPages(node->file, server, page_age, link_.GetDeadline());
+    }
     if (change.time >= node->watch.size_time || (node->NeedsSizeWatch() && !change.is_watched)) {
       StartSizeUpdate(node);
     }
@@ -100,9 +128,11 @@ void ChangeMonitor::HandleLateServers(const std::shared_ptr<FileNode>& node) {
   });
   if (late_count != 0) StartPageUpdate(node);
   // With parity, a second server has each size mark.
-  if (late_count > (node->layout.redundancy == Redundancy::kParity ? 1 : 0)) StartSizeUpdate(node);
-  if (node->watch.is_updating_size && node->watch.size_update_time < limit &&
-      !node->kernel_size.is_inflated()) {
+  const bool is_watch_lost = late_count > (node->layout.redundancy == Redundancy::kParity ? 1 : 0);
+  if (is_watch_lost) StartSizeUpdate(node);
+  const bool is_query_late = node->watch.is_updating_size && node->watch.size_update_time < limit;
+  if ((is_watch_lost || is_query_late) && !node->kernel_size.is_inflated() &&
+      !std::exchange(node->watch.is_inflating, true)) {
     tasks_.Spawn(InflateInode(node));
   }
 }
@@ -114,11 +144,7 @@ void ChangeMonitor::StartSizeUpdate(const std::shared_ptr<FileNode>& node) {
 }
 
 void ChangeMonitor::StartPageUpdate(const std::shared_ptr<FileNode>& node) {
-  if (node->watch.is_updating_pages) return;
-  node->watch.page_time = link_.loop().Now();
-  if (!node->kernel_size.has_cached_pages()) return;
-  node->watch.is_updating_pages = true;
-  tasks_.Spawn(UpdatePages(node));
+  if (!std::exchange(node->watch.is_updating_pages, true)) tasks_.Spawn(UpdatePages(node));
 }
 
 Task<> ChangeMonitor::UpdateSize(std::shared_ptr<FileNode> node) {

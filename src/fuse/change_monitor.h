@@ -6,12 +6,12 @@
 
 namespace stripeflow::mount {
 
-// The kernel answers some reads from its inode and its page cache, without a request. This asks the
-// servers of one shard's open files for changes, and updates the kernel within a fraction of a
-// second. It leaves out the files that this mount is writing and whose inode is inflated.
+// The kernel answers some calls from its inode and its page cache, without a request. So each size
+// query watches the size, each read of pages watches the bytes, and another host's change waits
+// until this class has updated the kernel.
 //
-// A fault past the inode's size raises SIGBUS, so an extension cannot wait for that poll. Each size
-// query also watches the size, and another host's extension waits for HandleSizeNotice.
+// It also polls the servers of one shard's open files, which renews the watches and finds lost
+// ones. That leaves out the files that this mount is writing and whose inode is inflated.
 class ChangeMonitor {
  public:
   static constexpr Duration kInterval = 200ms;
@@ -23,6 +23,8 @@ class ChangeMonitor {
   // Makes the inode of an open file at least as large as the file, if the mount has had a notice
   // since the last size query.
   Task<> CoverSizeChange(std::shared_ptr<FileNode> node);
+  // Await it before each read for the page cache.
+  Task<> BeginPageRead(FileNode& node);
   void Stop();
 
  private:
@@ -31,7 +33,7 @@ class ChangeMonitor {
   // After this long without an answer, a server's bytes count as changed.
   static constexpr Duration kAnswerTimeout = 500ms;
 
-  Task<> HandleSizeNotice(FileId file);
+  Task<> HandleSizeNotice(FileId file, ServerId server, std::optional<Extent> pages);
   Task<> PollServer(ServerId server, NodeList nodes);
   void HandleLateServers(const std::shared_ptr<FileNode>& node);
   void StartSizeUpdate(const std::shared_ptr<FileNode>& node);

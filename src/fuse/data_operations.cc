@@ -50,7 +50,7 @@ Task<Status> WritePossibleAppend(Shard& shard, FileNode& node, const WriteCall& 
       co_await node.appender.WriteUnlessOccupied(call.offset, call.data, session);
   if (offset.status().code() == ESTALE) {
     SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(shard.link().GetDeadline()));
-    co_await node.kernel_size.PrepareWriteRetry(call.GetKernelExtent());
+    co_await node.kernel_size.PrepareRetry();
   }
   co_return offset.status();
 }
@@ -88,6 +88,13 @@ Task<Result<bool>> WriteOnOwnShard(Shard& shard, const Request& request, Handle&
   co_return true;
 }
 
+// After a copy, the kernel drops the target's pages with the stores to their other bytes. With this
+// reply it sends ordinary writes instead.
+bool RefuseCopyIfMappable(Request& request, const FileNode& node, const WriteCall& call) {
+  if (call.is_copy && node.read_write_count != 0) request.ReplyStatus(EOPNOTSUPP);
+  return !request.is_pending();
+}
+
 Task<Status> FinishWrite(Shard& shard, Request& request, WriteCall call, Status status) {
   Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
   if (status.code() == kRestartError) {
@@ -96,8 +103,13 @@ Task<Status> FinishWrite(Shard& shard, Request& request, WriteCall call, Status 
   }
   SF_CO_RETURN_IF_ERROR(status);
   handle.node->RecordWrite(call.offset + call.data.size());
-  co_await handle.node->kernel_size.PrepareWriteReply(call.GetKernelExtent());
-  handle.node->kernel_size.EndWrite(std::move(call.token));
+  const bool may_be_append = call.may_be_append || (call.flags & O_APPEND) != 0;
+  const auto append_end =
+      may_be_append ? std::optional(call.GetKernelExtent().end()) : std::nullopt;
+  const Extent extent{call.offset, call.data.size()};
+  co_await handle.node->kernel_size.PrepareWriteReply(extent, append_end);
+  if (RefuseCopyIfMappable(request, *handle.node, call)) co_return Status();
+  if (call.is_copy) handle.node->kernel_size.RecordCopyReply();
   shard.mount().loads().Record(request.caller(), {.written_byte_count = call.data.size()});
   request.Reply(fuse_reply_write, call.data.size());
   co_return Status();
@@ -111,28 +123,11 @@ Task<Status> TransferWrite(Shard& shard, Request& request, EngineFilePtr file, W
   co_return co_await ContinueOn(*owner, shard, request, FinishWrite, std::move(call), status);
 }
 
-Task<> DrainBeforeRead(FileNode& node, Extent extent) {
-  // A buffered write changes no byte past its end.
-  if (extent.offset < node.write_behind.GetEndOffset()) co_await node.write_behind.Drain();
-}
-
-// Returns the part of `buffer` that was filled.
-Task<Result<ByteView>> ReadData(ClusterLink& link, EngineFilePtr file, Extent extent,
-                                std::byte* buffer) {
-  std::vector<ReadExtent> extents = {{extent.offset, {buffer, extent.size}}};
-  SF_CO_ASSIGN_OR_RETURN(const std::uint64_t size,
-                         co_await link.engine().Read(file, std::move(extents), link.GetDeadline(),
-                                                     BufferAccess::kExclusive));
-  co_return ByteView(buffer, size);
-}
-
 Task<Status> TransferRead(Shard& shard, Request& request, EngineFilePtr file, ReadCall call) {
   const RequestBufferPool::Buffer buffer = shard.mount().buffers().Acquire();
   const Result<ByteView> data = co_await ReadData(shard.link(), file, call.extent, buffer.get());
   SF_CO_RETURN_IF_ERROR(data);
-  if (call.fills_page_cache()) {
-    SF_CO_RETURN_IF_ERROR(co_await PreparePageReadReply(shard, call, *data));
-  } else if (auto block = shard.link().engine().GetLeasedBytes(file, call.extent.end())) {
+  if (auto block = shard.link().engine().GetLeasedBytes(file, call.extent.end())) {
     shard.mount().leased_blocks().Store(call.file, call.accessor.handle_id, {&shard, file},
                                         std::move(*block));
   }
@@ -145,6 +140,7 @@ Task<Status> TransferRead(Shard& shard, Request& request, EngineFilePtr file, Re
 template <typename Method>
 Task<Status> ChangeSize(Shard& shard, FileNode& node, std::uint64_t handle_id, Method method,
                         std::uint64_t size) {
+  node.kernel_size.RecordInodeLock();
   const KernelSize::WriteToken token = node.kernel_size.BeginWrite();
   shard.files().RevokeWindows(node.id);
   co_await node.write_behind.Drain();
@@ -159,16 +155,30 @@ Task<Status> ChangeSize(Shard& shard, FileNode& node, std::uint64_t handle_id, M
 
 }  // namespace
 
+Task<> DrainBeforeRead(FileNode& node, Extent extent) {
+  // A buffered write changes no byte past its end.
+  if (extent.offset < node.write_behind.GetEndOffset()) co_await node.write_behind.Drain();
+}
+
+Task<Result<ByteView>> ReadData(ClusterLink& link, EngineFilePtr file, Extent extent,
+                                std::byte* buffer) {
+  std::vector<ReadExtent> extents = {{extent.offset, {buffer, extent.size}}};
+  SF_CO_ASSIGN_OR_RETURN(const std::uint64_t size,
+                         co_await link.engine().Read(file, std::move(extents), link.GetDeadline(),
+                                                     BufferAccess::kExclusive));
+  co_return ByteView(buffer, size);
+}
+
 Task<Status> Read(Shard& shard, Request& request, ReadCall call) {
   const std::size_t max_size = shard.mount().buffers().max_transfer_size();
   if (call.extent.size > max_size) {
     co_return MakeError(EIO, "read size={} exceeds {}", call.extent.size, max_size);
   }
   const Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
-  if (call.fills_page_cache()) handle.node->kernel_size.RecordPageRead();
+  if (call.fills_page_cache())
+    co_return co_await ReadPages(shard, request, handle.node, call.extent);
   co_await DrainBeforeRead(*handle.node, call.extent);
-  const TransferPath path =
-      call.fills_page_cache() ? TransferPath{&shard, handle.node->file} : handle.transfer_path;
+  const TransferPath path = handle.transfer_path;
   co_return co_await ContinueOn(*path.shard, shard, request, TransferRead, path.file, call);
 }
 
@@ -193,6 +203,8 @@ Task<Status> Copy(Shard& shard, Request& request, std::uint64_t source_handle_id
 
 Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
   Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
+  handle.node->kernel_size.RecordInodeLock();
+  if (RefuseCopyIfMappable(request, *handle.node, call)) co_return Status();
   call.token = handle.node->kernel_size.BeginWrite();
   co_await ResolveWrite(shard, handle, request.caller().pid, call);
   const Result<bool> is_written = co_await WriteOnOwnShard(shard, request, handle, call);

@@ -31,6 +31,12 @@ struct WriteCall {
   KernelSize::WriteToken token;
 };
 
+// Waits for the buffered writes that may change `extent`.
+Task<> DrainBeforeRead(FileNode& node, Extent extent);
+// Returns the part of `buffer` that was filled.
+Task<Result<ByteView>> ReadData(ClusterLink& link, EngineFilePtr file, Extent extent,
+                                std::byte* buffer);
+
 Task<Status> Read(Shard& shard, Request& request, ReadCall call);
 Task<Status> Write(Shard& shard, Request& request, WriteCall call);
 // Serves copy_file_range, which the kernel would otherwise serve from its page cache. It runs on

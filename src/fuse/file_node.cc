@@ -19,7 +19,8 @@ FileNode::FileNode(ClusterLink& link, const KernelAccess& kernel, WriteBehindBud
     : id(info.id),
       layout(info.layout),
       file(std::move(engine_file)),
-      kernel_size(kernel, id, last_known_size),
+      pages(kernel, id),
+      kernel_size(kernel, id, last_known_size, pages),
       appender(link, id, file),
       write_behind(link, budget, file),
       link_(link),
@@ -34,17 +35,16 @@ Task<Status> FileNode::QuerySize(TimePoint deadline) {
   const std::uint64_t earlier_query_count = query_count_;
   const TimePoint call_time = link_.loop().Now();
   const TimePoint wait_deadline = call_time + std::min((deadline - call_time) / 2, kMaxQueryDelay);
-  while (running_query_count_ != 0 && link_.loop().Now() < wait_deadline) {
+  while (!written_ends_.empty() && link_.loop().Now() < wait_deadline) {
     co_await query_ended_.WaitUntil(wait_deadline);
     if (last_finished_query_ > earlier_query_count) co_return Status();
   }
-  ++running_query_count_;
-  const ScopeExit end_query([this] {
-    --running_query_count_;
+  const std::uint64_t query_number = ++query_count_;
+  const std::uint64_t& written_end = written_ends_[query_number];
+  const ScopeExit end_query([&] {
+    written_ends_.erase(query_number);
     query_ended_.NotifyAll();
   });
-  const std::uint64_t query_number = ++query_count_;
-  const std::uint64_t write_count = write_count_;
   const TimePoint start_time = link_.loop().Now();
   // Taken first, because a batch may finish after the servers have answered.
   const std::uint64_t buffered_end = write_behind.GetEndOffset();
@@ -56,13 +56,19 @@ Task<Status> FileNode::QuerySize(TimePoint deadline) {
     last_finished_query_ = query_number;
     queried_size_ = std::max(size, buffered_end);
     queried_data_size_ = queried_size_ - (buffered_end != 0 ? 0 : std::min(size, file->hole_size));
-    last_known_size = std::max(queried_size_, write_count == write_count_ ? 0 : last_known_size);
+    last_known_size = std::max(queried_size_, written_end);
   }
   co_return Status();
 }
 
+Task<Result<bool>> FileNode::LowerKernelSize() {
+  const ExactSizeToken token = GetExactSizeToken();
+  SF_CO_RETURN_IF_ERROR(co_await QuerySize(link_.GetDeadline()));
+  co_return co_await kernel_size.LowerSize();
+}
+
 void FileNode::RecordWrite(std::uint64_t end_offset) {
-  ++write_count_;
+  for (auto& [query_number, end] : written_ends_) end = std::max(end, end_offset);
   last_known_size = std::max(last_known_size, end_offset);
   last_write_time_ = link_.loop().Now();
   last_write_unix_time_ns_ = link_.loop().GetUnixTimeNs();
@@ -74,9 +80,8 @@ void FileNode::RecordFirstOpen() {
 }
 
 std::uint64_t FileNode::ChooseLookupSize() const {
-  if (kernel_size.StaysInflated()) return kernel_size.lower_bound();
-  // Above the lower bound, the getattr could not correct the size of a file that has shrunk.
-  return open_count == 0 ? std::min(last_known_size, kernel_size.lower_bound()) : last_known_size;
+  if (open_count != 0 || kernel_size.StaysInflated()) return kernel_size.size();
+  return std::min(last_known_size, kernel_size.size());
 }
 
 void FileNode::ApplyWriteTimes(std::int64_t buffered_time_ns, FileInfo& info) const {

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -42,6 +43,7 @@ struct ChangeWatch {
   std::uint64_t size_update_count = 0;  // Of the updates that have ended.
   bool is_updating_size = false;
   bool is_updating_pages = false;
+  bool is_inflating = false;
 };
 
 // The state of a regular file that is open or was recently used. It belongs to one shard.
@@ -66,10 +68,14 @@ class FileNode {
   void RecordSizeNotice() { unwatched_query_count_ = query_count_; }
   // Whether each extension by another host is in queried_size, or will cause a notice.
   bool is_size_watched() const { return last_finished_query_ > unwatched_query_count_; }
-  // Whether a new mapping could end at an outdated size.
-  bool NeedsSizeWatch() const { return reader_count != 0 && !kernel_size.StaysInflated(); }
+  // Whether a new mapping could end, or an append start, at an outdated size.
+  bool NeedsSizeWatch() const { return open_count != 0 && !kernel_size.StaysInflated(); }
   ExactSizeToken GetExactSizeToken() const { return exact_size_token_; }
-  bool is_exact_size_needed() const { return exact_size_token_.use_count() > 1; }
+  bool is_exact_size_needed() const {
+    return exact_size_token_.use_count() > 1 || pages.may_be_cached();
+  }
+  // Queries the size, and returns the result of KernelSize::LowerSize.
+  Task<Result<bool>> LowerKernelSize();
 
   // Whether a write is in progress, or has ended since `time`.
   bool IsBeingWritten(TimePoint time) const {
@@ -108,8 +114,9 @@ class FileNode {
   std::uint64_t last_known_size = 0;  // For replies that cannot wait for a query.
   std::optional<LookupResult> last_lookup;
   std::size_t open_count = 0;
-  std::size_t reader_count = 0;  // The handles that are open for reading.
+  std::size_t read_write_count = 0;  // The handles through which a mapping can store.
   ChangeWatch watch;
+  KernelPages pages;
   KernelSize kernel_size;
   bool is_unlinked = false;
   std::optional<Orphan> orphan;
@@ -125,7 +132,8 @@ class FileNode {
   FileInfo last_info_;
   Permissions permissions_;
   bool have_permissions_changed_ = false;
-  std::uint64_t write_count_ = 0;
+  // For each running query, by its number, the highest end of the writes since it began.
+  std::map<std::uint64_t, std::uint64_t> written_ends_;
   std::uint64_t query_count_ = 0;
   std::uint64_t last_finished_query_ = 0;
   std::uint64_t unwatched_query_count_ = 0;
@@ -136,7 +144,6 @@ class FileNode {
   TimePoint last_write_time_ = TimePoint::min();
   std::int64_t last_write_unix_time_ns_ = 0;
   Semaphore attribute_mutex_;
-  std::size_t running_query_count_ = 0;
   Condition query_ended_;
 };
 

@@ -45,20 +45,20 @@ Handle& FileTable::OpenHandle(std::shared_ptr<FileNode> node, int flags, JobSett
   const std::uint64_t failure_count = node->write_behind.failure_count();
   const std::uint64_t id = ++last_handle_id_;
   Handle& handle = handles_[id] = {id, std::move(node), flags, std::move(job), failure_count};
-  if (handle.can_read()) ++handle.node->reader_count;
-  if (handle.can_write()) {
-    RevokeWindows(handle.node->id);
-    handle.node->kernel_size.AddWriter();
-  }
+  if (handle.can_read() && handle.can_write()) ++handle.node->read_write_count;
+  if (handle.can_write()) RevokeWindows(handle.node->id);
+  handle.node->kernel_size.AddHandle(flags);
   return handle;
 }
 
 void FileTable::CloseHandle(std::uint64_t handle_id) {
-  FileNode& node = *GetHandle(handle_id).node;
-  if (GetHandle(handle_id).can_read()) --node.reader_count;
-  if (GetHandle(handle_id).can_write()) node.kernel_size.RemoveWriter();
+  const Handle& handle = GetHandle(handle_id);
+  FileNode& node = *handle.node;
+  if (handle.can_read() && handle.can_write()) --node.read_write_count;
+  if (handle.can_write()) node.kernel_size.RemoveWriter();
   if (--node.open_count == 0) {
     node.kernel_size.RecordLastClose();
+    node.pages.RecordLastClose();
     RevokeWindows(node.id);
     open_nodes_.erase(node.id);
   }

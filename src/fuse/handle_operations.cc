@@ -28,7 +28,10 @@ bool SkipsFlush(Shard& shard, const Handle& handle, pid_t thread_id) {
 fuse_open_out MakeOpenReply(Shard& shard, const Handle& handle) {
   const std::uint32_t flush_flag =
       shard.transfers()[handle.id].offset_ownership().sees_closes() ? 0 : FOPEN_NOFLUSH;
-  return {.fh = handle.id, .open_flags = FOPEN_DIRECT_IO | kParallelDirectWrites | flush_flag};
+  // A read into a mapping would fill pages that this open has dropped.
+  const std::uint32_t cache_flag = handle.node->page_copies.is_empty() ? 0 : FOPEN_KEEP_CACHE;
+  return {.fh = handle.id,
+          .open_flags = FOPEN_DIRECT_IO | kParallelDirectWrites | flush_flag | cache_flag};
 }
 
 fuse_entry_out MakeEntryReply(const FileInfo& info, std::uint64_t size) {
@@ -93,7 +96,7 @@ void CloseHandle(Shard& shard, std::uint64_t handle_id) {
   if (shard.files().GetHandle(handle_id).may_buffer())
     leased_blocks.RemoveBufferingHandle(node->id);
   shard.files().CloseHandle(handle_id);
-  if (node->kernel_size.writer_count() == 0) node->page_copies.Clear();
+  if (node->read_write_count == 0) node->page_copies.Clear();
   shard.RunDetached(FinishRelease(shard, node, handle_id));
 }
 
@@ -111,13 +114,35 @@ void ReplyToCreate(Shard& shard, Request& request, const Handle& handle, const F
   ReplyOrClose(shard, request, handle, reply);
 }
 
+// Opens a file that may have data. `created` is set for a create request.
+Task<Status> OpenAndReply(Shard& shard, Request& request, std::shared_ptr<FileNode> node, int flags,
+                          JobSettings job, const FileInfo* created) {
+  const Handle& handle = OpenHandle(shard, request, node, flags, std::move(job));
+  const ScopeExit close_if_cancelled([&] {
+    if (request.is_pending()) CloseHandle(shard, handle.id);
+  });
+  if (node->kernel_size.NeedsDeflation()) {
+    const Result<bool> is_lowered = co_await node->LowerKernelSize();
+    if ((flags & O_APPEND) != 0 && is_lowered.status().code() != ESTALE)
+      SF_CO_RETURN_IF_ERROR(is_lowered);
+  }
+  co_await node->kernel_size.PrepareOpen(flags);
+  co_await shard.change_monitor().CoverSizeChange(node);
+  if (created == nullptr) {
+    ReplyOrClose(shard, request, handle, MakeOpenReply(shard, handle));
+  } else {
+    const std::uint64_t size = co_await node->kernel_size.PrepareCreateReply(request.caller().pid);
+    ReplyToCreate(shard, request, handle, *created, size);
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Status> OpenCreated(Shard& shard, Request& request, FileInfo info, int flags, JobSettings job,
                          TimePoint start_time) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
-  if ((flags & O_APPEND) != 0) node->kernel_size.ForbidInflation();
-  const std::uint64_t size = node->kernel_size.PrepareCreate((flags & O_ACCMODE) != O_RDONLY);
+  const std::uint64_t size = node->kernel_size.PrepareCreate(flags);
   const Handle& handle = OpenHandle(shard, request, node, flags, std::move(job));
   node->watch.size_time = start_time;
   // The kernel's permission check asks for the attributes before open returns.
@@ -135,31 +160,17 @@ Task<Status> OpenExisting(Shard& shard, Request& request, FileInfo info, int fla
     const Status status = co_await Truncate(shard, request, node, 0, /*handle_id=*/0);
     if (status.code() != ESTALE) SF_CO_RETURN_IF_ERROR(status);
   }
-  // The kernel stores the size in this reply even if it has a newer one.
-  co_await node->kernel_size.Deflate();
-  const std::uint64_t size = node->ChooseLookupSize();
-  node->kernel_size.RecordReply(size);
-  ReplyToCreate(shard, request, OpenHandle(shard, request, node, flags, std::move(job)), info,
-                size);
-  co_return Status();
+  co_return co_await OpenAndReply(shard, request, node, flags, std::move(job), &info);
 }
 
 Task<Status> Open(Shard& shard, Request& request, FileId id, int flags, JobSettings job,
                   bool accepts_deleted) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, co_await shard.files().Load(id));
   SF_CO_RETURN_IF_ERROR(node->RecheckOpen(request.caller(), flags));
-  if ((flags & O_APPEND) != 0) co_await node->kernel_size.Deflate();
   if (node->is_unlinked && node->open_count == 0 && !accepts_deleted) {
     co_return MakeError(ESTALE, "file={} was removed", id);
   }
-  const Handle& handle = OpenHandle(shard, request, node, flags, std::move(job));
-  const ScopeExit close_if_cancelled([&] {
-    if (request.is_pending()) CloseHandle(shard, handle.id);
-  });
-  if (handle.can_write()) co_await node->kernel_size.WaitForBarrier();
-  co_await shard.change_monitor().CoverSizeChange(node);
-  ReplyOrClose(shard, request, handle, MakeOpenReply(shard, handle));
-  co_return Status();
+  co_return co_await OpenAndReply(shard, request, node, flags, std::move(job), nullptr);
 }
 
 Task<Status> Flush(Shard& shard, Request& request, Accessor accessor) {
@@ -174,11 +185,9 @@ Task<Status> Flush(Shard& shard, Request& request, Accessor accessor) {
   if (node->lock_holders.Contains(owner)) {
     unlock = shard.RunDetached(ReleaseProcessLocks(shard, node, owner));
   }
-  if (handle.can_write()) {
-    co_await node->write_behind.Drain();
-    // A barrier would make an unmount fail with EBUSY.
-    co_await node->kernel_size.WaitForBarrier();
-  }
+  if (handle.can_write()) co_await node->write_behind.Drain();
+  // A barrier would make an unmount fail with EBUSY.
+  co_await node->kernel_size.WaitForBarrier();
   if (unlock) std::ignore = co_await unlock->WaitUntil(shard.loop().Now() + kCloseTimeout);
   co_return handle.GetBufferedWriteStatus();
 }

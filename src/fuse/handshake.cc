@@ -19,12 +19,13 @@ constexpr std::uint32_t kLocklessFlushMinorVersion = 45;
 constexpr std::size_t kDefaultPageLimit = 256;
 // Larger requests would mainly add memory.
 constexpr std::size_t kMaxRequestSize = 16 * kMiB;
-// Bounds the requests that fill the page cache or write it back.
-constexpr std::uint16_t kMaxBackgroundRequestCount = 256;
+// Of the requests for the page cache. Past this count the kernel reads ahead less. It must not
+// queue them, since those that wait for one server would block all others, and all releases.
+constexpr std::uint16_t kCongestionRequestCount = 192;
 // Left out: ATOMIC_O_TRUNC and HANDLE_KILLPRIV, so that the kernel sends setattr for both;
 // READDIRPLUS, whose attributes would expire at once; and ASYNC_DIO, with which the requests of
 // libaio and io_uring outlive the inode's lock and their process, and never move the file offset.
-constexpr std::uint32_t kFeatures = FUSE_ASYNC_READ | FUSE_AUTO_INVAL_DATA | FUSE_BIG_WRITES |
+constexpr std::uint32_t kFeatures = FUSE_ASYNC_READ | FUSE_EXPLICIT_INVAL_DATA | FUSE_BIG_WRITES |
                                     FUSE_FLOCK_LOCKS | FUSE_MAX_PAGES | FUSE_PARALLEL_DIROPS |
                                     FUSE_POSIX_LOCKS | FUSE_INIT_EXT;
 // FUSE_DIRECT_IO_ALLOW_MMAP. Before the protocol of Linux 6.9 it serializes all writes to a file.
@@ -66,8 +67,8 @@ Result<KernelProperties> AnswerInitRequest(fuse_session* session) {
            .minor = kMinorVersion,
            .max_readahead = request.body.max_readahead,
            .flags = request.body.flags & kFeatures,
-           .max_background = kMaxBackgroundRequestCount,
-           .congestion_threshold = kMaxBackgroundRequestCount * 3 / 4,
+           .max_background = UINT16_MAX,
+           .congestion_threshold = kCongestionRequestCount,
            .max_write = static_cast<std::uint32_t>(max_size),
            .time_gran = 1,
            .max_pages = static_cast<std::uint16_t>(page_count),

@@ -29,8 +29,8 @@ Result<std::shared_ptr<FileNode>> FindNode(Shard& shard, FileId id) {
 }
 
 fuse_entry_param MakeFileEntry(FileNode& node) {
-  const std::uint64_t size = node.kernel_size.GetInodeSize();
-  node.kernel_size.RecordReply(size);
+  const std::uint64_t size = node.kernel_size.size();
+  node.kernel_size.PrepareAttributeReply(size);
   return MakeEntry(node.last_info(), size);
 }
 

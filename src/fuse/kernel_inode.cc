@@ -11,19 +11,17 @@
 
 #include <array>
 #include <future>
-#include <thread>
 #include <tuple>
 
 #include "base/file_descriptor.h"
-#include "mount_protocol/inflated_size.h"
+#include "fuse/detached_thread.h"
+#include "fuse/inflated_size.h"
 #include "mount_protocol/private_descriptors.h"
 
 namespace stripeflow::mount {
 namespace {
 
-// More than the asynchronous writes that can complete while lseek holds the inode's lock.
-constexpr int kMaxQueryCount = 300;
-constexpr std::chrono::microseconds kPollInterval(200);
+constexpr int kMaxQueryCount = 100;
 // A path walk may wait for the lock of the root directory, whose holder may wait for the caller.
 constexpr std::chrono::seconds kRefreshTimeout(30);
 
@@ -48,7 +46,7 @@ std::optional<struct statx> QueryAttributes(int descriptor, int flags) {
   return attributes;
 }
 
-// The completion of an asynchronous write also makes the kernel discard a reply.
+// Each write that completes makes the kernel discard a reply.
 bool QueryUntilApplied(int descriptor) {
   const auto get_fields = [](const struct statx& attributes) {
     return std::tuple(attributes.stx_size, attributes.stx_mode, attributes.stx_uid,
@@ -63,10 +61,11 @@ bool QueryUntilApplied(int descriptor) {
   return false;
 }
 
+// The result is false at the host's thread limit.
 std::future<bool> StartThread(std::packaged_task<bool()> task) {
   std::future<bool> result = task.get_future();
-  std::thread(std::move(task)).detach();
-  return result;
+  if (StartDetachedThread(std::move(task))) return result;
+  return std::async(std::launch::deferred, [] { return false; });
 }
 
 }  // namespace
@@ -82,7 +81,7 @@ bool KernelInode::DiscardPendingReplies() const { return Invalidate(-1, 0); }
 
 bool KernelInode::RaiseInflatedSize(std::uint64_t size) const {
   // Each RaiseSize leaves an empty page in the cache.
-  return DiscardPages(kInflationSize - 1, kMaxInflatableSize + 1) && RaiseSize(size);
+  return DiscardPages(kInflationSize - 1, kInflationStepCount * kInflationStep) && RaiseSize(size);
 }
 
 bool KernelInode::DiscardPages(std::uint64_t offset, std::uint64_t size) const {
@@ -105,22 +104,14 @@ bool KernelInode::Refresh(std::optional<std::uint64_t> sufficient_size) const {
   return RunOnFile(refresh, /*has_timeout=*/true);
 }
 
-bool KernelInode::LowerSize(std::uint64_t limit) const {
-  const auto lower_size = [limit](int descriptor) {
-    const auto is_lowered = [&] {
-      const std::optional<struct statx> cached = QueryAttributes(descriptor, AT_STATX_DONT_SYNC);
-      return cached && cached->stx_size < limit;
-    };
-    if (is_lowered()) return true;
-    const std::future<bool> queries = StartThread(
-        std::packaged_task<bool()>([copy = FileDescriptor(::dup(descriptor))]() mutable {
-          return QueryUntilApplied(FileDescriptor(std::move(copy)).get());
-        }));
-    while (queries.wait_for(kPollInterval) == std::future_status::timeout && !is_lowered())
-      continue;
-    return is_lowered();
+std::optional<std::uint64_t> KernelInode::ReadSize() const {
+  const auto size = std::make_shared<std::uint64_t>();
+  const auto read_size = [size](int descriptor) {
+    const std::optional<struct statx> cached = QueryAttributes(descriptor, AT_STATX_DONT_SYNC);
+    if (cached) *size = cached->stx_size;
+    return cached.has_value();
   };
-  return RunOnFile(lower_size, /*has_timeout=*/true);
+  return RunOnFile(read_size, /*has_timeout=*/true) ? std::optional(*size) : std::nullopt;
 }
 
 bool KernelInode::RunBarrier() const {

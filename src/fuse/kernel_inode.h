@@ -7,6 +7,8 @@
 #include <optional>
 #include <string>
 
+#include "base/event_loop.h"
+#include "base/executor.h"
 #include "protocol/layout.h"
 
 namespace stripeflow::mount {
@@ -17,6 +19,13 @@ struct KernelConnection {
   dev_t device = 0;               // The st_dev of the mount's files.
   std::string hidden_directory;   // The absolute path: see fuse/hidden_directory.h.
   bool flush_takes_lock = false;  // See KernelProperties.
+};
+
+// What the mount can do to the kernel from one shard.
+struct KernelAccess {
+  EventLoop& loop;
+  Executor& executor;
+  const KernelConnection& connection;
 };
 
 // Makes the kernel cache the name of the hidden directory. That lookup needs the lock of the root
@@ -43,15 +52,14 @@ class KernelInode {
   // Sets the size to `size`, unless it is larger already. Also works during a truncate.
   bool RaiseSize(std::uint64_t size) const;
 
-  // The next three make system calls on the file, through the hidden directory. They return false
+  // The next three make system calls on the file, through the hidden directory. They fail
   // if the mount point no longer leads to this mount.
 
   // Makes the kernel apply the reply to a new getattr request, unless its size is `sufficient_size`
   // already.
   bool Refresh(std::optional<std::uint64_t> sufficient_size) const;
-  // Refreshes until the size is below `limit`. Unlike Refresh, it does not wait for the kernel to
-  // drop the cached pages, so a page may stay locked meanwhile.
-  bool LowerSize(std::uint64_t limit) const;
+  // Waits for no page.
+  std::optional<std::uint64_t> ReadSize() const;
   // Makes the kernel send a setattr request that changes nothing. The kernel holds the inode's lock
   // exclusively for it, and never discards its reply.
   bool RunBarrier() const;

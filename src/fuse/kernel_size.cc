@@ -1,5 +1,6 @@
 #include "fuse/kernel_size.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -12,301 +13,425 @@
 namespace stripeflow::mount {
 namespace {
 
-// A barrier may wait for a call that waits for a server.
-constexpr Duration kBarrierTimeout = 1s;
+// A barrier, or a truncation of pages, may wait for a call that waits for a server.
+constexpr Duration kKernelTimeout = 1s;
+constexpr Duration kPollInterval = 2ms;
+constexpr std::size_t kMaxRecentSizeCount = 1024;
+
+bool IsForWriting(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
 }  // namespace
 
-KernelSize::KernelSize(const KernelAccess& access, FileId file, const std::uint64_t& file_size)
-    : access_(access), file_(file), file_size_(file_size), update_ended_(access.loop) {}
+KernelSize::KernelSize(const KernelAccess& access, FileId file, const std::uint64_t& file_size,
+                       KernelPages& pages)
+    : access_(access),
+      file_(file),
+      file_size_(file_size),
+      pages_(pages),
+      state_changed_(access.loop) {}
 
-std::uint64_t KernelSize::PrepareCreate(bool is_for_writing) {
-  const bool inflates = is_for_writing && !is_inflation_forbidden_;
-  was_inflated_ |= inflates;
-  lower_bound_ = upper_bound_ = inflates ? kInflationSize : 0;
-  return lower_bound_;
+bool KernelSize::NeedsDeflation() const {
+  if (!is_open_ || StaysInflated()) return false;
+  if (ShouldInflate()) return MayBeInflated() && !IsInflatedOffset(inflated_size_ + kInflationStep);
+  return MayBeInflated() || (writer_count_ != 0 && !is_exact_);
 }
 
-void KernelSize::AddWriter() {
-  if (writer_count_++ == 0 && update_ == Update::kNone) {
-    if (CanInflate() && !is_seeking_ && !last_thread_id_) RaiseInflatedSize(file_size_);
-    append_filter_.Reset(lower_bound_);
-  }
-  if (HasWrongInflation()) StartBarrierIfNeeded();
+bool KernelSize::MayBeInodeSize(std::uint64_t offset) const {
+  return offset == size_ || IsInflatedOffset(offset) || recent_sizes_.contains(offset) ||
+         has_unrecorded_sizes_;
+}
+
+std::uint64_t KernelSize::PrepareCreate(int flags) {
+  const bool inflates = IsForWriting(flags) && (flags & O_APPEND) == 0;
+  was_inflated_ |= inflates;
+  is_exact_ = true;
+  size_ = inflated_size_ = inflates ? kInflationSize : 0;
+  return size_;
+}
+
+void KernelSize::AddHandle(int flags) {
+  if (!std::exchange(is_open_, true)) DiscardPendingReplies();
+  if ((flags & O_APPEND) != 0) ForbidInflation();
+  if (IsForWriting(flags) && writer_count_++ == 0) ForgetEarlierSizes();
 }
 
 void KernelSize::RecordLastClose() {
+  is_open_ = false;
   is_inflation_forbidden_ = false;
+  has_read_last_page_ = false;
   is_inflation_postponed_ = false;
   has_barrier_failed_ = false;
-  // The next open drops all pages.
-  discarded_page_read_count_ = page_read_count_;
+  lock_holder_ = LockHolder::kNone;
 }
 
-void KernelSize::EndWrite(WriteToken token) {
-  token.reset();
-  is_inflation_postponed_ = false;
-  if (HasWrongInflation()) StartBarrierIfNeeded();
+Task<> KernelSize::PrepareOpen(int flags) {
+  if (IsForWriting(flags)) {
+    co_await WaitUntilStable(ShouldInflate() ? LockHolder::kReadsSize
+                                             : LockHolder::kTruncatesPages);
+    if (ShouldInflate() && !is_inflated() && lock_holder_ == LockHolder::kNone) StoreInflatedSize();
+  }
+  co_await RaiseSize();
+  if (IsForWriting(flags) && writer_count_ == 1) ForgetEarlierSizes();
 }
 
-void KernelSize::RecordReply(std::uint64_t size) {
-  lower_bound_ = std::min(lower_bound_, size);
-  upper_bound_ = std::max(upper_bound_, size);
-  append_filter_.RecordSize(size);
+void KernelSize::RecordInodeLock() {
+  storing_thread_id_ = 0;
+  if (std::exchange(lock_holder_, LockHolder::kNone) != LockHolder::kNone)
+    state_changed_.NotifyAll();
+}
+
+Task<> KernelSize::PrepareWriteReply(Extent extent, std::optional<std::uint64_t> append_end) {
+  co_await PrepareIoctlWriteReply(extent);
+  // A write that completes during a refresh would make the kernel discard it.
+  co_await WaitUntilIdle();
+  if (std::exchange(needs_refresh_, false)) {
+    // The next reply that overlaps no write has the same effect, so a failure is only a delay.
+    Task<bool> update = RunUpdate(Update::kRefresh, std::nullopt,
+                                  [inode = GetInode()] { return inode.Refresh(std::nullopt); });
+    co_await update;
+    co_await WaitUntilIdle();
+  }
+  if (ShouldInflate() && !is_inflated() && truncation_count_ == 0) StoreInflatedSize();
+  ForgetEarlierSizes();
+  if (!append_end) co_return;
+  // The call's next request starts there, and the kernel finally raises the inode to it.
+  RecordRecentSize(*append_end);
+  if (*append_end > size_) is_exact_ = false;
+}
+
+Task<> KernelSize::PrepareIoctlWriteReply(Extent extent) {
+  if (std::exchange(is_inflation_postponed_, false)) StartBarrierIfNeeded();
+  co_await RaiseSize();
+  // Linux 6.1 keeps the cached pages even of a direct write.
+  co_await pages_.Discard(extent);
+}
+
+Task<> KernelSize::PrepareRetry() {
+  co_await WaitUntilStable(LockHolder::kTruncatesPages);
+  co_await StoreSize(file_size_);
+  recent_sizes_.clear();
+  has_unrecorded_sizes_ = false;
 }
 
 Task<> KernelSize::WaitUntilIdle() {
-  while (update_ != Update::kNone) co_await update_ended_.Wait();
+  while (update_ != Update::kNone) co_await state_changed_.Wait();
 }
 
-Task<> KernelSize::RaiseSize(std::uint64_t size) {
-  if (is_inflated() && size <= kMaxInflatableSize) {
-    RaiseInflatedSize(size);
-    if (is_inflated()) co_return;
-  }
-  if (size <= lower_bound_) co_return;
-  append_filter_.RecordRaise(upper_bound_, size);
-  upper_bound_ = std::max(upper_bound_, size);
-  auto raise_size = [inode = GetInode(), size, has_pages = has_cached_pages(),
-                     old_size = std::exchange(lower_bound_, size),
-                     last_thread_id = last_thread_id_.value_or(0)] {
-    // A late setattr reply would undo this update, and a late lseek would return its size.
-    WaitUntilReplyIsProcessed(last_thread_id);
-    // A cached page has zeros past the old size.
-    const bool is_discarded =
-        has_pages ? inode.DiscardPages(old_size) : inode.DiscardPendingReplies();
-    return is_discarded && inode.RaiseSize(size) ? Outcome::kUpdated : Outcome::kFailed;
-  };
-  // The state of a thread outside the mount's PID namespace is unknown.
-  if (last_thread_id_ != 0) last_thread_id_.reset();
-  Task<> update = RunUpdate(Update::kRaise, std::move(raise_size));
-  co_await update;
+void KernelSize::PrepareAttributeReply(std::uint64_t size) {
+  if (size == size_ && update_ != Update::kRaise) return;
+  if (is_open_ || StaysInflated() || size > size_) return DiscardPendingReplies();
+  SetSize(size);
+  is_exact_ = false;
 }
 
-Task<> KernelSize::CorrectSize() {
-  co_await WaitUntilIdle();
-  const bool has_shrunk = file_size_ < DeflateOffset(lower_bound_) ||
-                          (upper_bound_ != kUnknown && file_size_ < DeflateOffset(upper_bound_));
-  if (has_shrunk) {
-    co_await Refresh(StaysInflated() ? kInflationSize + file_size_ : file_size_);
-    co_await WaitUntilIdle();
-  }
-  co_await RaiseSize(file_size_);
-}
-
-Task<Status> KernelSize::PrepareSeek(std::uint64_t size, pid_t thread_id) {
-  // lseek holds the inode's lock, so no write or setattr is in progress.
-  last_thread_id_.reset();
-  is_seeking_ = true;
-  const ScopeExit end_seek([&] {
-    is_seeking_ = false;
-    last_thread_id_ = thread_id;
-    StartBarrierIfNeeded();
-  });
-  const bool may_be_inflated = MayBeInflated();
-  Task<> update = upper_bound_ <= size ? RaiseSize(size) : Refresh(size);
-  co_await update;
-  append_filter_.Reset(lower_bound_);
+Task<Status> KernelSize::PrepareSeek(pid_t thread_id) {
   if (ShouldInflate()) {
     Task<bool> query = RunOnExecutor(access_.loop, access_.executor,
                                      [thread_id] { return CanRestartCalls(thread_id); });
     const bool can_restart = co_await query;
     is_inflation_postponed_ = !can_restart;
   }
-  if (!may_be_inflated || upper_bound_ != kUnknown) co_return Status();
+  ++deflation_count_;
+  const ScopeExit end_seek([this] {
+    --deflation_count_;
+    lock_holder_ = std::max(lock_holder_, LockHolder::kReadsSize);
+    StartBarrierIfNeeded();
+  });
+  const bool is_lowered = co_await LowerSize();
+  // lseek holds the inode's lock, so no earlier write can still raise the inode.
+  is_exact_ = is_lowered;
+  co_await RaiseSize();
+  ForgetEarlierSizes();
+  if (is_lowered || !MayBeInflated()) co_return Status();
   // The reply to the next lseek then gives the inode its size.
   is_inflation_forbidden_ = true;
-  upper_bound_ = kInflationSize - 1;
+  inflated_size_ = 0;
   co_return MakeError(EIO, "lseek of file={} needs the mount at its original mount point", file_);
 }
 
 Task<std::uint64_t> KernelSize::PrepareSetattr(pid_t thread_id) {
+  RecordInodeLock();
+  co_await WaitUntilStable(LockHolder::kTruncatesPages);
+  if (ShouldInflate() && !is_inflated()) StoreInflatedSize();
+  RecordFinalReply(thread_id, size_);
+  ForgetEarlierSizes();
+  co_return size_;
+}
+
+// The kernel suspends write-back until this reply, so nothing here may wait for a dirty page.
+Task<std::uint64_t> KernelSize::PrepareTruncateReply(pid_t thread_id) {
+  RecordInodeLock();
+  co_await WaitUntilStable(LockHolder::kTruncatesPages);
+  // The kernel drops the pages past the end only if the reply has the real size.
+  const bool is_inflated =
+      !pages_.may_be_cached() && (ShouldInflate() || StaysInflated()) && StoreInflatedSize();
+  if (!is_inflated && is_open_) co_await StoreSize(file_size_);
   co_await WaitUntilIdle();
-  // setattr holds the inode's lock, so the previous such reply was processed.
-  last_thread_id_.reset();
-  if (ShouldInflate()) RaiseInflatedSize(file_size_);
-  const std::uint64_t size = file_size_ + (ShouldInflate() && is_inflated() ? kInflationSize : 0);
-  if (size == file_size_) last_thread_id_ = thread_id;
-  lower_bound_ = std::min(lower_bound_, size);
-  upper_bound_ = size;
-  append_filter_.Reset(size);
-  co_return size;
+  const std::uint64_t real_size = is_open_ ? std::min(size_, file_size_) : file_size_;
+  RecordFinalReply(thread_id, is_inflated ? size_ : real_size);
+  ForgetEarlierSizes();
+  co_return size_;
 }
 
-Task<> KernelSize::PrepareWriteReply(Extent extent) {
-  // A write that completes during a refresh would make the kernel discard it.
-  while (lowering_count_ != 0 || update_ == Update::kRefresh ||
-         (needs_refresh_ && update_ != Update::kNone)) {
-    co_await update_ended_.Wait();
-  }
-  if (std::exchange(needs_refresh_, false)) {
-    Task<> update = RunUpdate(Update::kRefresh, [inode = GetInode()] {
-      // The next reply that overlaps no write has the same effect, so a failure is only a delay.
-      inode.Refresh(std::nullopt);
-      return Outcome::kUpdated;
-    });
-    co_await update;
-  }
-  // Linux 6.1 keeps the cached pages of a direct write.
-  if (has_cached_pages()) co_await DiscardWrittenPages(extent);
-  upper_bound_ = std::max(upper_bound_, extent.end());
-  append_filter_.RecordWrite(extent);
-  // The kernel does not see that a write has extended the file.
-  if (is_inflated()) RaiseInflatedSize(file_size_);
+Task<std::uint64_t> KernelSize::PrepareCreateReply(pid_t thread_id) {
+  co_await WaitUntilStable(LockHolder::kStoresSize);
+  co_return RecordFinalReply(thread_id, size_);
 }
 
-Task<> KernelSize::PrepareIoctlWriteReply(Extent extent) {
-  if (std::exchange(is_inflation_postponed_, false)) StartBarrierIfNeeded();
-  if (has_cached_pages()) co_await DiscardWrittenPages(extent);
-  // One update serves all writes that wait.
-  while (update_ != Update::kNone) {
-    const bool is_sufficient = DeflateOffset(lower_bound_) >= extent.end();
-    co_await update_ended_.Wait();
-    if (is_sufficient) co_return;
-  }
-  co_await RaiseSize(file_size_);
+std::uint64_t KernelSize::RecordFinalReply(pid_t thread_id, std::uint64_t size) {
+  storing_thread_id_ = thread_id;
+  const bool may_truncate = is_open_ && (size != size_ || !is_exact_);
+  if (may_truncate) lock_holder_ = LockHolder::kTruncatesPages;
+  // The state of a thread outside the mount's PID namespace is unknown.
+  if (thread_id == 0) lock_holder_ = LockHolder::kStoresSize;
+  if (size != size_) SetSize(size);
+  if (!is_inflated()) inflated_size_ = 0;
+  is_exact_ = true;
+  if (may_truncate) StartBarrier();
+  return size;
 }
 
-Task<> KernelSize::PrepareWriteRetry(Extent extent) {
+std::optional<std::uint64_t> KernelSize::LimitPageRead(pid_t thread_id, Extent extent,
+                                                       std::uint64_t data_size) {
+  if (data_size == extent.size && (is_inflated() || extent.end() <= page_limit_)) return data_size;
+  has_read_last_page_ = true;
+  if (MayBeInflated() || update_ == Update::kRefresh) return std::nullopt;
+  // The kernel may zero the bytes past its size at any time, and they would count as stored.
+  const std::uint64_t size = std::clamp(page_limit_, extent.offset, extent.end()) - extent.offset;
+  if (data_size < size) return std::nullopt;
+  if (page_limit_ == size_) reading_thread_id_ = thread_id;
+  has_incomplete_page_ |= data_size > size;
+  return size;
+}
+
+Task<> KernelSize::RaiseSize() {
+  const std::uint64_t required_size = file_size_;
+  while (true) {
+    co_await WaitUntilIdle();
+    const std::uint64_t size = file_size_;
+    const std::uint64_t old_size = size_;
+    const std::uint64_t covered_size = size < kInflationStep ? DeflateOffset(old_size) : old_size;
+    if (covered_size >= std::min(required_size, size)) co_return;
+    if (!is_inflated()) {
+      // A cached page has zeros past the old size.
+      page_limit_ = std::max(page_limit_, size);
+      co_await pages_.Discard({old_size, size - old_size});
+    }
+    co_await WaitUntilStable(LockHolder::kTruncatesPages);
+    // Otherwise the inode was lowered meanwhile.
+    if (is_inflated() || page_limit_ >= size) co_await StoreSize(std::min(size, file_size_));
+  }
+}
+
+Task<> KernelSize::CorrectSize() {
+  const auto may_be_too_large = [this] {
+    return DeflateOffset(size_) > file_size_ || (writer_count_ != 0 && !is_exact_);
+  };
+  if (may_be_too_large()) co_await WaitUntilStable(LockHolder::kStoresSize);
+  if (may_be_too_large() && (!is_inflated() || pages_.may_be_cached() || !StoreInflatedSize())) {
+    co_await LowerSize();
+    StartBarrierIfNeeded();
+  }
+  co_await RaiseSize();
+}
+
+Task<bool> KernelSize::LowerSize() {
+  ++deflation_count_;
+  const ScopeExit end_deflation([this] { --deflation_count_; });
+  TimePoint deadline = access_.loop.Now() + kKernelTimeout;
+  while (true) {
+    co_await WaitUntilStable(LockHolder::kStoresSize);
+    if (is_exact_ && size_ <= file_size_) co_return true;
+    const bool is_lowered = co_await TryLowerSize();
+    if (is_lowered) co_return true;
+    const std::optional<std::uint64_t> inode_size = co_await ReadInodeSize();
+    if (!inode_size) break;
+    // The kernel discards the reply during a truncate, and during an extending fallocate or copy.
+    if (has_active_write()) deadline = access_.loop.Now() + kKernelTimeout;
+    if (access_.loop.Now() >= deadline) co_return false;
+    co_await SleepFor(access_.loop, kPollInterval);
+  }
+  // The mount point is gone, so the next replies have to lower the inode.
   co_await WaitUntilIdle();
-  co_await RaiseSize(file_size_);
-  if (extent.offset >= lower_bound_) co_return;
-  append_filter_.RecordWrite({extent.offset, std::min(extent.end(), lower_bound_) - extent.offset});
-}
-
-Task<> KernelSize::PrepareTruncateRetry() {
-  co_await WaitUntilIdle();
-  co_await RaiseSize(file_size_);
-  // A truncate holds the inode's lock.
-  append_filter_.Reset(lower_bound_);
-}
-
-bool KernelSize::RecordShortPageRead(std::uint64_t end_offset) {
-  // The kernel lowers the size itself, unless a write completes meanwhile. splice would then return
-  // zeros past the end of the file.
-  const bool is_too_large = MayBeInflated() || (was_inflated_ && last_thread_id_) ||
-                            (lower_bound_ > end_offset && end_offset < kInflationSize);
-  is_inflation_forbidden_ = true;
-  RecordReply(end_offset);
-  return is_too_large;
-}
-
-Task<> KernelSize::LowerForPageRead(std::uint64_t end_offset) {
-  // It does not wait for other updates, since they may be waiting for this page.
-  ++lowering_count_;
-  const ScopeExit end_lowering([this] {
-    --lowering_count_;
-    update_ended_.NotifyAll();
-  });
-  Task<bool> update =
-      RunOnExecutor(access_.loop, access_.executor,
-                    [inode = GetInode(), limit = std::max(end_offset, file_size_) + 1] {
-                      return inode.LowerSize(limit) || inode.LowerSize(kInflationSize);
-                    });
-  const bool is_lowered = co_await update;
-  if (is_lowered && !has_active_write()) upper_bound_ = std::min(upper_bound_, kInflationSize - 1);
-}
-
-Task<> KernelSize::DiscardPages() {
-  const std::uint64_t page_read_count = page_read_count_;
-  co_await DiscardWrittenPages({0, 0});
-  discarded_page_read_count_ = std::max(discarded_page_read_count_, page_read_count);
+  SetSize(std::min(size_, file_size_));
+  is_exact_ = false;
+  co_return false;
 }
 
 Task<> KernelSize::InflateForUnknownSize() {
   is_size_unknown_ = true;
   co_await WaitUntilIdle();
-  if (is_inflated() || !CanInflate() || is_seeking_) co_return;
-  if (last_thread_id_) {
-    Task<> update = RunUpdate(Update::kRaise, [thread_id = *last_thread_id_] {
-      WaitUntilReplyIsProcessed(thread_id);
-      return Outcome::kUpdated;
-    });
-    last_thread_id_.reset();
-    co_await update;
-    if (update_ != Update::kNone || !CanInflate() || is_seeking_ || last_thread_id_) co_return;
-  }
-  RaiseInflatedSize(file_size_);
+  if (is_inflated() || !CanInflate()) co_return;
+  co_await WaitUntilStable(LockHolder::kReadsSize);
+  if (!is_inflated() && CanInflate() && lock_holder_ == LockHolder::kNone) StoreInflatedSize();
+}
+
+Task<> KernelSize::InflateForLostWatch() {
+  if (has_read_last_page_ && !is_inflation_forbidden_) co_await pages_.Discard({});
+  if (!pages_.may_be_cached()) has_read_last_page_ = false;
+  co_await InflateForUnknownSize();
 }
 
 Task<> KernelSize::Deflate() {
-  is_inflation_forbidden_ = true;
-  co_await WaitUntilIdle();
-  if (MayBeInflated()) co_await Refresh(file_size_);
+  ForbidInflation();
+  co_await LowerSize();
+  co_await RaiseSize();
 }
 
 void KernelSize::StartBarrierIfNeeded() {
-  if (writer_count_ == 0 || has_active_write() || is_barrier_running_ || has_barrier_failed_)
-    return;
-  if (!HasWrongInflation() && (is_inflated() || append_filter_.min_offset() >= lower_bound_))
-    return;
-  is_barrier_running_ = true;
+  if (writer_count_ == 0 || has_active_write()) return;
+  if ((ShouldInflate() && !is_inflated()) || !recent_sizes_.empty()) StartBarrier();
+}
+
+void KernelSize::StartBarrier() {
+  if (has_barrier_failed_ || std::exchange(is_barrier_running_, true)) return;
   const auto run_barrier = [inode = GetInode()] { return inode.RunBarrier(); };
   updates_.Spawn(RunOnExecutor(access_.loop, access_.executor, run_barrier), [this](bool has_run) {
     is_barrier_running_ = false;
     has_barrier_failed_ = !has_run;
-    update_ended_.NotifyAll();
+    state_changed_.NotifyAll();
   });
 }
 
 Task<> KernelSize::WaitForBarrier() {
-  const TimePoint deadline = access_.loop.Now() + kBarrierTimeout;
+  const TimePoint deadline = access_.loop.Now() + kKernelTimeout;
   while (is_barrier_running_ && !has_active_write() && access_.loop.Now() < deadline) {
-    co_await update_ended_.WaitUntil(deadline);
+    co_await state_changed_.WaitUntil(deadline);
   }
 }
 
-bool KernelSize::HasWrongInflation() const {
-  if (!ShouldInflate()) return MayBeInflated();
-  return !is_inflated() || append_filter_.min_offset() < kInflationSize;
+bool KernelSize::CanInflate() const {
+  return !is_inflation_forbidden_ && !has_read_last_page_ && !is_inflation_postponed_ &&
+         deflation_count_ == 0 && file_size_ < kInflationStep;
 }
 
-void KernelSize::RaiseInflatedSize(std::uint64_t size) {
-  size = kInflationSize + std::min(size, kMaxInflatableSize);
-  if (size <= lower_bound_) return;
+void KernelSize::SetSize(std::uint64_t size) {
+  page_limit_ = size < size_ ? size : std::max(page_limit_, size);
+  RecordRecentSize(std::exchange(size_, size));
+}
+
+void KernelSize::RecordRecentSize(std::uint64_t size) {
+  if (writer_count_ == 0 || size == size_ || IsInflatedOffset(size)) return;
+  has_unrecorded_sizes_ |= recent_sizes_.size() >= kMaxRecentSizeCount;
+  if (!has_unrecorded_sizes_) recent_sizes_.insert(size);
+}
+
+void KernelSize::ForgetEarlierSizes() {
+  if (!is_exact_ && has_active_write()) return;
+  recent_sizes_.clear();
+  has_unrecorded_sizes_ = false;
+}
+
+Task<> KernelSize::WaitUntilStable(LockHolder stage) {
+  const TimePoint deadline = access_.loop.Now() + kKernelTimeout;
+  while (true) {
+    co_await WaitUntilIdle();
+    const bool may_raise = stage != LockHolder::kStoresSize;
+    if (storing_thread_id_ == 0 && may_raise) std::swap(storing_thread_id_, reading_thread_id_);
+    if (const pid_t thread_id = std::exchange(storing_thread_id_, 0)) {
+      Task<bool> update = RunUpdate(Update::kRaise, std::nullopt, [thread_id] {
+        WaitUntilReplyIsProcessed(thread_id);
+        return true;
+      });
+      co_await update;
+      continue;
+    }
+    const bool needs_barrier = lock_holder_ >= stage && !has_barrier_failed_;
+    const bool is_truncating = truncation_count_ != 0 && may_raise;
+    if ((!needs_barrier && !is_truncating) || access_.loop.Now() >= deadline) co_return;
+    if (needs_barrier) StartBarrier();
+    co_await state_changed_.WaitUntil(deadline);
+  }
+}
+
+bool KernelSize::StoreInflatedSize() {
+  const std::uint64_t old_size = std::max(inflated_size_, kInflationSize);
   was_inflated_ = true;
-  lower_bound_ = size;
-  upper_bound_ = std::max(upper_bound_, size);
-  if (!GetInode().RaiseInflatedSize(size)) ForgetBounds();
+  std::uint64_t size = old_size - DeflateOffset(old_size) + file_size_;
+  if (size < old_size || (MayBeInflated() && !is_exact_)) size += kInflationStep;
+  if (!IsInflatedOffset(size) || size < size_ || file_size_ >= kInflationStep) return false;
+  if (size != size_ && !GetInode().RaiseInflatedSize(size)) {
+    spdlog::warn("cannot inflate the kernel's size of file={}", file_);
+  }
+  SetSize(size);
+  inflated_size_ = size;
+  is_exact_ = true;
+  return true;
 }
 
-void KernelSize::ForgetBounds() {
-  spdlog::warn("cannot update the kernel's size of file={}", file_);
-  RecordReply(0);
-  upper_bound_ = kUnknown;
-}
-
-Task<> KernelSize::Refresh(std::uint64_t size) {
-  append_filter_.RecordSize(size);
-  lower_bound_ = size;
-  upper_bound_ = size;
-  // It fails during a truncate, whose reply then sets the size.
-  return RunUpdate(Update::kRefresh, [inode = GetInode(), size] {
-    if (inode.Refresh(size)) return Outcome::kUpdated;
-    return inode.RaiseSize(size) ? Outcome::kOnlyRaised : Outcome::kFailed;
+Task<> KernelSize::StoreSize(std::uint64_t size) {
+  if (is_inflated() && size < kInflationStep) {
+    // With a larger size, it needs no further step.
+    is_exact_ = true;
+    if (size > DeflateOffset(size_)) StoreInflatedSize();
+    co_return;
+  }
+  if (size <= size_) co_return;
+  const Extent added{size_, size - size_};
+  SetSize(size);
+  const auto raise_size = [inode = GetInode(), size] {
+    return inode.DiscardPendingReplies() && inode.RaiseSize(size);
+  };
+  Task<bool> update = RunUpdate(Update::kRaise, size, raise_size, [this, added](bool is_raised) {
+    if (!is_raised) spdlog::warn("cannot raise the kernel's size of file={}", file_);
+    if (std::exchange(has_incomplete_page_, false)) updates_.Spawn(pages_.Discard(added));
   });
-}
-
-Task<> KernelSize::DiscardWrittenPages(Extent extent) {
-  Task<bool> update =
-      RunOnExecutor(access_.loop, access_.executor,
-                    [inode = GetInode(), offset = DeflateOffset(extent.offset),
-                     size = extent.size] { return inode.DiscardPages(offset, size); });
   co_await update;
 }
 
-Task<> KernelSize::RunUpdate(Update kind, Function<Outcome()> update) {
+Task<bool> KernelSize::TryLowerSize() {
+  const std::uint64_t old_size = size_;
+  const std::uint64_t size = std::min(size_, file_size_);
+  // A write whose thread has not processed its reply yet may raise the inode again.
+  const bool becomes_exact = writer_count_ == 0 || DeflateOffset(old_size) <= size;
+  SetSize(size);
+  const auto refresh = [inode = GetInode(), size] { return inode.Refresh(size); };
+  return RunUpdate(Update::kRefresh, size, refresh, [=, this](bool is_lowered) {
+    if (!is_lowered) return SetSize(old_size);
+    inflated_size_ = 0;
+    is_exact_ = becomes_exact;
+  });
+}
+
+Task<bool> KernelSize::RunUpdate(Update kind, std::optional<std::uint64_t> expected_size,
+                                 Function<bool()> update, Function<void(bool)> on_end) {
   update_ = kind;
-  const Promise<bool> done(access_.loop);
+  const bool may_truncate = kind == Update::kRefresh && expected_size;
+  if (may_truncate) ++truncation_count_;
+  const Promise<bool> result(access_.loop);
   updates_.Spawn(RunOnExecutor(access_.loop, access_.executor, std::move(update)),
-                 [this, done](Outcome outcome) {
-                   if (outcome == Outcome::kOnlyRaised) upper_bound_ = kUnknown;
-                   if (outcome == Outcome::kFailed) ForgetBounds();
-                   update_ = Update::kNone;
-                   done.Set(true);
-                   update_ended_.NotifyAll();
+                 [this, may_truncate, result](bool is_updated) {
+                   if (may_truncate) --truncation_count_;
+                   result.Set(is_updated);
+                   state_changed_.NotifyAll();
                  });
-  co_await done.Wait();
+  const Promise<bool> done(access_.loop);
+  updates_.Spawn(WaitForUpdate(result, expected_size),
+                 [this, done, on_end = std::move(on_end)](bool is_updated) {
+                   update_ = Update::kNone;
+                   if (on_end) on_end(is_updated);
+                   done.Set(is_updated);
+                   state_changed_.NotifyAll();
+                 });
+  return done.Wait();
+}
+
+Task<bool> KernelSize::WaitForUpdate(Promise<bool> result,
+                                     std::optional<std::uint64_t> expected_size) {
+  for (Duration interval = kPollInterval; expected_size;
+       interval = std::min(2 * interval, kKernelTimeout)) {
+    const std::optional<bool> is_updated = co_await result.WaitUntil(access_.loop.Now() + interval);
+    if (is_updated) co_return *is_updated;
+    const std::optional<std::uint64_t> size = co_await ReadInodeSize();
+    // Without the mount point only a raise runs, and it sets the size before it locks a page.
+    if (size == expected_size || (!size && interval == kKernelTimeout)) co_return true;
+  }
+  co_return co_await result.Wait();
+}
+
+Task<std::optional<std::uint64_t>> KernelSize::ReadInodeSize() const {
+  return RunOnExecutor(access_.loop, access_.executor,
+                       [inode = GetInode()] { return inode.ReadSize(); });
 }
 
 }  // namespace stripeflow::mount

@@ -1,164 +1,182 @@
 #pragma once
 
 #include <cstdint>
-#include <limits>
 #include <memory>
 #include <optional>
+#include <set>
 
-#include "base/async.h"
-#include "base/executor.h"
 #include "base/result.h"
-#include "fuse/append_filter.h"
-#include "fuse/kernel_inode.h"
-#include "mount_protocol/inflated_size.h"
+#include "fuse/inflated_size.h"
+#include "fuse/kernel_pages.h"
 
 namespace stripeflow::mount {
 
-// What the mount can do to the kernel from one shard.
-struct KernelAccess {
-  EventLoop& loop;
-  Executor& executor;
-  const KernelConnection& connection;
-};
-
-// Keeps the size in the kernel's inode of one file, and its cached pages, from giving a wrong
-// answer. A correct getattr reply is not enough (journal/kernel-size.md):
+// Controls the size in the kernel's inode of one file. Without a request, the kernel uses that size
+// as the offset of an append, and as the end of mappings, copies and write-back.
 //
-// - The kernel discards the reply if the inode has changed since the request, or during a truncate.
-// - lseek with SEEK_END then uses the inode's size.
-// - During an extending truncate or fallocate, stat returns at most the inode's size. The mount
-//   learns of such a call too late, so every stat must expect one.
+// A thread whose reply has another size than the inode later truncates the page cache at that size,
+// with any stores and at a time that the mount cannot observe. So while the file is open, only a
+// truncate's reply changes the size. This class makes all other changes, one at a time, and before
+// the reply to the request that causes them (journal/bugs/replies-truncate-mapped-pages.md).
 //
-// This class tracks bounds on that size, which include the replies that the kernel has yet to
-// process, and corrects the inode before a reply whose size the bounds do not guarantee.
-//
-// While the file is open for writing, the inode is *inflated*: its size is the file's size plus
-// kInflationSize. The offset of a request then shows whether it is an append, no read ends early,
-// and the kernel does not run extending writes one at a time. SEEK_END ends the inflation until the
-// next barrier (KernelInode::RunBarrier). Appends and the page cache end it until the last close.
+// While the file is open for writing, the inode is *inflated*: its size is far above the file's.
+// The offset of a request then shows whether it is an append, no read ends early, and the kernel
+// does not run extending writes one at a time. SEEK_END ends the inflation until the next write or
+// barrier (KernelInode::RunBarrier). Appends and a cached last page end it until the last close.
 class KernelSize {
  public:
   // Held while a write is in progress. It may be destroyed on any thread.
   using WriteToken = std::shared_ptr<const void>;
 
-  // `file_size` is the latest size that the mount knows, and outlives this object.
-  KernelSize(const KernelAccess& access, FileId file, const std::uint64_t& file_size);
+  // `file_size` is the latest size that the mount knows. It and `pages` outlive this object.
+  KernelSize(const KernelAccess& access, FileId file, const std::uint64_t& file_size,
+             KernelPages& pages);
 
-  std::uint64_t lower_bound() const { return lower_bound_; }
-  std::uint64_t upper_bound() const { return upper_bound_; }
-  const AppendFilter& append_filter() const { return append_filter_; }
-  bool has_cached_pages() const { return page_read_count_ != discarded_page_read_count_; }
+  // The inode's size, once the update in progress has ended.
+  std::uint64_t size() const { return size_; }
   std::size_t writer_count() const { return writer_count_; }
   bool has_active_write() const { return write_token_.use_count() > 1; }
-  bool is_inflated() const { return IsInflatedOffset(lower_bound_) && !is_inflation_forbidden_; }
-  bool MayBeInflated() const { return was_inflated_ && upper_bound_ >= kInflationSize; }
-  // Whether attributes that the kernel receives now should leave its inode inflated.
-  bool StaysInflated() const { return is_inflated() && (writer_count_ != 0 || is_size_unknown_); }
-  // The size for a reply that the kernel should store.
-  std::uint64_t GetInodeSize() const { return StaysInflated() ? lower_bound_ : file_size_; }
+  bool is_inflated() const { return IsInflatedOffset(size_); }
+  bool MayBeInflated() const { return inflated_size_ != 0; }
+  bool StaysInflated() const {
+    return is_inflated() && !is_inflation_forbidden_ && (writer_count_ != 0 || is_size_unknown_);
+  }
+  // Whether the file is open, and its inode may be larger than its handles allow.
+  bool NeedsDeflation() const;
   // Whether the kernel computed `offset` from the size of the inflated inode.
   bool IsInflatedOffset(std::uint64_t offset) const {
     return was_inflated_ && stripeflow::IsInflatedOffset(offset);
   }
   // Returns what the kernel would have computed without inflation.
   std::uint64_t DeflateOffset(std::uint64_t offset) const {
-    return IsInflatedOffset(offset) ? offset - kInflationSize : offset;
+    return IsInflatedOffset(offset) ? (offset - kInflationSize) % kInflationStep : offset;
   }
+  // Whether the holder of the inode's lock may have computed `offset` from the inode's size.
+  bool MayBeInodeSize(std::uint64_t offset) const;
 
-  // For a file that this mount is creating, before AddWriter. Returns the size for the reply.
-  std::uint64_t PrepareCreate(bool is_for_writing);
-  // Count the handles that are open for writing.
-  void AddWriter();
+  // For a file that this mount is creating, before AddHandle. Returns the size for the reply.
+  std::uint64_t PrepareCreate(int flags);
+  // `flags` are those of open(2).
+  void AddHandle(int flags);
   void RemoveWriter() { --writer_count_; }
   void RecordLastClose();
+  // Await it between AddHandle and the reply.
+  Task<> PrepareOpen(int flags);
+
+  // Call it for a request that holds the inode's lock.
+  void RecordInodeLock();
   WriteToken BeginWrite() const { return write_token_; }
-  void EndWrite(WriteToken token);
-
-  // Call it before each getattr or lookup reply that the kernel may store.
-  void RecordReply(std::uint64_t size);
-  void RecordPageRead() { ++page_read_count_; }
-  // For a change that the kernel must see even if writes keep discarding the replies that carry it.
-  void RequestRefresh() { needs_refresh_ = true; }
-  // Makes the kernel use the getattr reply that follows for its caller only.
-  void DiscardPendingReplies() const { GetInode().DiscardPendingReplies(); }
-
-  // Await it before choosing the size of a getattr reply, except for a thread of the mount, and do
-  // not suspend between that and the next call on this object.
-  Task<> WaitUntilIdle();
-  // Makes the inode's size at least `size`, not counting its inflation.
-  Task<> RaiseSize(std::uint64_t size);
-  // Makes the inode's size that of the file, which may have shrunk.
-  Task<> CorrectSize();
-  // Makes the inode's size `size` or a newer one. `thread_id` is in lseek. Fails if it cannot, and
-  // the inode may be inflated.
-  Task<Status> PrepareSeek(std::uint64_t size, pid_t thread_id);
-  // Returns the size for the reply to the setattr of `thread_id`, which must follow at once.
-  Task<std::uint64_t> PrepareSetattr(pid_t thread_id);
   // Await it before the reply to a write or fallocate request, once `file_size` includes it.
-  Task<> PrepareWriteReply(Extent extent);
+  // `append_end` is the kernel's end of a write that may be an append.
+  Task<> PrepareWriteReply(Extent extent, std::optional<std::uint64_t> append_end = std::nullopt);
   // The same for a write that the kernel does not see.
   Task<> PrepareIoctlWriteReply(Extent extent);
-  // Await it before refusing a write of `extent`, or a truncate, that may have come from the
-  // inode's size. The call is not refused again for the same data.
-  Task<> PrepareWriteRetry(Extent extent);
-  Task<> PrepareTruncateRetry();
-  // Call it for a read of the page cache that ends with the file, at `end_offset`. If it returns
-  // true, update `file_size` and await LowerForPageRead before the reply.
-  bool RecordShortPageRead(std::uint64_t end_offset);
-  Task<> LowerForPageRead(std::uint64_t end_offset);
-  // Drops all cached pages.
-  Task<> DiscardPages();
+  // After the reply to copy_file_range, its thread truncates the pages of the target range.
+  void RecordCopyReply() { lock_holder_ = LockHolder::kTruncatesPages; }
+  // Await it before refusing a write or truncate that may have come from the inode's size, so that
+  // the call is not refused again.
+  Task<> PrepareRetry();
+
+  // For a change that the kernel must see even if writes keep discarding the replies that carry it.
+  void RequestRefresh() { needs_refresh_ = true; }
+  // Await it before a lookup or getattr reply, except for a thread of the mount.
+  Task<> WaitUntilIdle();
+  // Call it directly before such a reply, with its size.
+  void PrepareAttributeReply(std::uint64_t size);
+  // Makes the kernel use the lookup or getattr reply that follows for its caller only.
+  void DiscardPendingReplies() const { GetInode().DiscardPendingReplies(); }
+  // Gives the inode the file's size for an lseek. Fails if it cannot, and the inode may be
+  // inflated.
+  Task<Status> PrepareSeek(pid_t thread_id);
+  // The kernel never discards the reply to a setattr, link or create. These return the size for
+  // such a reply to `thread_id`, which must follow at once.
+  Task<std::uint64_t> PrepareSetattr(pid_t thread_id);
+  Task<std::uint64_t> PrepareTruncateReply(pid_t thread_id);
+  Task<std::uint64_t> PrepareCreateReply(pid_t thread_id);
+
+  // A read of `extent` by `thread_id` for the page cache has returned `data_size` bytes. Returns
+  // how many of them the reply has, or nullopt if the inode is larger than they say, since it would
+  // then show zeros.
+  std::optional<std::uint64_t> LimitPageRead(pid_t thread_id, Extent extent,
+                                             std::uint64_t data_size);
+
+  // Makes the inode's size at least that of the file, not counting its inflation.
+  Task<> RaiseSize();
+  // Makes it that of the file, which may have shrunk.
+  Task<> CorrectSize();
+  // Ends the inflation, and makes the inode's size at most that of the file. It waits for no page.
+  // Returns false if that has failed.
+  Task<bool> LowerSize();
 
   // Inflates the inode, unless that is forbidden, so that no read ends at an outdated size.
   Task<> InflateForUnknownSize();
+  // The same, but it first drops a cached last page, which would forbid that.
+  Task<> InflateForLostWatch();
   void RecordKnownSize() { is_size_unknown_ = false; }
   // The file offset after an append comes from the inode's size, so this forbids inflation.
   void ForbidInflation() { is_inflation_forbidden_ = true; }
   // Forbids inflation, and gives the inode the file's size.
   Task<> Deflate();
 
-  // Starts a barrier if the inode should be inflated and is not, or the reverse, or if the append
-  // filter is outdated. It does not while a write is in progress: the barrier would wait for that
-  // write, and every later write for the barrier.
+  // Starts a barrier if the inode should be inflated and is not, or has had other sizes since the
+  // last one. It does not while a write is in progress: the barrier would wait for that write, and
+  // every later write for the barrier.
   void StartBarrierIfNeeded();
   Task<> WaitForBarrier();
 
  private:
   enum class Update : std::uint8_t { kNone, kRaise, kRefresh };
-  enum class Outcome : std::uint8_t { kUpdated, kOnlyRaised, kFailed };
-
-  static constexpr std::uint64_t kUnknown = std::numeric_limits<std::uint64_t>::max();
+  // What a thread that has its reply may still do before it releases the inode's lock.
+  enum class LockHolder : std::uint8_t { kNone, kReadsSize, kTruncatesPages, kStoresSize };
 
   KernelInode GetInode() const { return {access_.connection, file_}; }
+  bool CanInflate() const;
   bool ShouldInflate() const { return writer_count_ != 0 && CanInflate(); }
-  bool CanInflate() const {
-    return !is_inflation_forbidden_ && !is_inflation_postponed_ && file_size_ <= kMaxInflatableSize;
-  }
-  bool HasWrongInflation() const;
-  // No reply to an lseek may be pending.
-  void RaiseInflatedSize(std::uint64_t size);
-  void ForgetBounds();
-  Task<> Refresh(std::uint64_t size);
-  Task<> DiscardWrittenPages(Extent extent);
-  // `update` runs to its end even if the returned task is cancelled.
-  Task<> RunUpdate(Update kind, Function<Outcome()> update);
+  void SetSize(std::uint64_t size);
+  void RecordRecentSize(std::uint64_t size);
+  void ForgetEarlierSizes();
+  std::uint64_t RecordFinalReply(pid_t thread_id, std::uint64_t size);
+
+  // Returns when the size may change: no update is in progress, and no thread is still at `stage`
+  // or an earlier one.
+  Task<> WaitUntilStable(LockHolder stage);
+  // These need a stable size. The first returns false if the inflated size cannot grow further.
+  bool StoreInflatedSize();
+  Task<> StoreSize(std::uint64_t size);
+  Task<bool> TryLowerSize();
+  // Runs `update` on the executor, even if the returned task is cancelled. The task ends as soon as
+  // the inode has `expected_size`, since `update` may then wait for a locked page.
+  Task<bool> RunUpdate(Update kind, std::optional<std::uint64_t> expected_size,
+                       Function<bool()> update, Function<void(bool)> on_end = nullptr);
+  Task<bool> WaitForUpdate(Promise<bool> result, std::optional<std::uint64_t> expected_size);
+  Task<std::optional<std::uint64_t>> ReadInodeSize() const;
+  void StartBarrier();
 
   KernelAccess access_;
   FileId file_;
   const std::uint64_t& file_size_;
-  // The kernel may still have the inode from before this object existed.
-  std::uint64_t lower_bound_ = 0;
-  std::uint64_t upper_bound_ = kUnknown;
-  AppendFilter append_filter_;
-  // The last thread in setattr or lseek, if it may not have processed its reply yet.
-  std::optional<pid_t> last_thread_id_;
+  KernelPages& pages_;
+  std::uint64_t size_ = 0;
+  // Otherwise the inode may be larger: the kernel may have it from before this object existed, or
+  // may have discarded a reply.
+  bool is_exact_ = false;
+  std::uint64_t inflated_size_ = 0;  // The latest, or 0 if the inode is certainly not inflated.
+  std::uint64_t page_limit_ = 0;  // Where cached pages end: `size_`, or the size of a coming raise.
+  // The other sizes that the holder of the inode's lock may have seen, apart from inflated ones.
+  std::set<std::uint64_t> recent_sizes_;
+  bool has_unrecorded_sizes_ = false;
+  pid_t storing_thread_id_ = 0;  // A thread that may not have stored the size in its reply yet.
+  pid_t reading_thread_id_ = 0;  // One that has the last page, and may not have read the size yet.
+  LockHolder lock_holder_ = LockHolder::kNone;
+  std::size_t truncation_count_ = 0;  // The updates that may still truncate pages.
+  std::size_t deflation_count_ = 0;   // The calls in progress that must not see an inflation.
   std::size_t writer_count_ = 0;
   WriteToken write_token_ = std::make_shared<char>();
-  std::uint64_t page_read_count_ = 0;
-  std::uint64_t discarded_page_read_count_ = 0;
-  bool is_seeking_ = false;
+  bool is_open_ = false;
   bool was_inflated_ = false;  // At any time.
   bool is_inflation_forbidden_ = false;
+  bool has_read_last_page_ = false;
+  bool has_incomplete_page_ = false;  // LimitPageRead has left out bytes of the file.
   // Until the next write, which may be an append that cannot be restarted: fdopen sets O_APPEND and
   // then seeks to the end.
   bool is_inflation_postponed_ = false;
@@ -167,8 +185,7 @@ class KernelSize {
   bool is_barrier_running_ = false;
   bool has_barrier_failed_ = false;  // Since the last close.
   Update update_ = Update::kNone;
-  std::size_t lowering_count_ = 0;  // The calls of LowerForPageRead in progress.
-  Condition update_ended_;
+  Condition state_changed_;
   TaskScope updates_;
 };
 

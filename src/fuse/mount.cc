@@ -82,6 +82,7 @@ Status Mount::CreateShards() {
   while (shards_.size() < options_.shard_count + 1) {
     SF_ASSIGN_OR_RETURN(std::unique_ptr<EpollLoop> loop, EpollLoop::Create());
     shards_.push_back(std::make_unique<Shard>(*this, options_, std::move(loop)));
+    SF_RETURN_IF_ERROR(shards_.back()->executor().EnsureThread());
   }
   return {};
 }

@@ -10,9 +10,6 @@ namespace {
 
 constexpr std::size_t kMaxTotalSize = 512 * kMiB;
 constexpr std::size_t kMinDroppedSize = kMiB;
-// Equal bytes between two changes that are closer than this count as stored too. Otherwise an array
-// of numbers would become one extent for each of them.
-constexpr std::size_t kMinGapSize = 16;
 
 const auto kPageSize = static_cast<std::size_t>(::getpagesize());
 std::atomic<std::size_t> total_size = 0;
@@ -34,12 +31,9 @@ void PageCopies::Record(std::uint64_t offset, ByteView data) {
 std::vector<WriteExtent> PageCopies::FindChanges(std::uint64_t offset, ByteView data) const {
   std::vector<WriteExtent> changes;
   const auto add_change = [&](std::size_t start, std::size_t end) {
-    if (!changes.empty()) {
-      const std::size_t last_start = changes.back().offset - offset;
-      if (start < last_start + changes.back().data.size() + kMinGapSize) {
-        start = last_start;
-        changes.pop_back();
-      }
+    if (!changes.empty() && changes.back().offset + changes.back().data.size() == offset + start) {
+      start = changes.back().offset - offset;
+      changes.pop_back();
     }
     changes.push_back({offset + start, data.subspan(start, end - start)});
   };

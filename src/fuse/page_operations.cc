@@ -7,27 +7,46 @@ namespace {
 
 Task<Status> DropPagesAndCopies(std::shared_ptr<FileNode> node) {
   const std::uint64_t record_count = node->page_copies.record_count();
-  co_await node->kernel_size.DiscardPages();
+  co_await node->pages.Discard({});
   node->page_copies.DropUpTo(record_count);
   node->is_dropping_page_copies = false;
   co_return Status();
 }
 
-}  // namespace
-
-Task<Status> PreparePageReadReply(Shard& shard, ReadCall call, ByteView data) {
-  const std::shared_ptr<FileNode> node = shard.files().GetHandle(call.accessor.handle_id).node;
-  const std::uint64_t end_offset = call.extent.offset + data.size();
-  if (data.size() < call.extent.size && node->kernel_size.RecordShortPageRead(end_offset)) {
-    SF_CO_RETURN_IF_ERROR(co_await node->QuerySize(shard.link().GetDeadline()));
-    co_await node->kernel_size.LowerForPageRead(end_offset);
-  }
-  // An open drops the cached pages, so a later writer needs no copy of these.
-  if (node->kernel_size.writer_count() == 0) co_return Status();
+void RecordPageCopies(Shard& shard, const std::shared_ptr<FileNode>& node, std::uint64_t offset,
+                      ByteView data) {
+  // mmap drops the cached pages, so a later writer needs no copy of these.
+  if (node->read_write_count == 0) return;
   if (node->page_copies.IsOverLimit() && !std::exchange(node->is_dropping_page_copies, true)) {
     shard.RunDetached(DropPagesAndCopies(node));
   }
-  node->page_copies.Record(call.extent.offset, data);
+  node->page_copies.Record(offset, data);
+}
+
+}  // namespace
+
+Task<Status> ReadPages(Shard& shard, Request& request, std::shared_ptr<FileNode> node,
+                       Extent extent) {
+  co_await shard.change_monitor().BeginPageRead(*node);
+  const RequestBufferPool::Buffer buffer = shard.mount().buffers().Acquire();
+  const pid_t thread_id = request.caller().pid;
+  std::optional<std::uint64_t> size;
+  while (!size) {
+    co_await DrainBeforeRead(*node, extent);
+    SF_CO_ASSIGN_OR_RETURN(const ByteView data,
+                           co_await ReadData(shard.link(), node->file, extent, buffer.get()));
+    size = node->kernel_size.LimitPageRead(thread_id, extent, data.size());
+    if (size) break;
+    SF_CO_ASSIGN_OR_RETURN(const bool is_lowered, co_await node->LowerKernelSize());
+    // If the file has grown since the read, the read is repeated.
+    size =
+        is_lowered ? node->kernel_size.LimitPageRead(thread_id, extent, data.size()) : data.size();
+  }
+  // The kernel fills the rest with zeros.
+  std::fill(buffer.get() + *size, buffer.get() + extent.size, std::byte{0});
+  RecordPageCopies(shard, node, extent.offset, {buffer.get(), extent.size});
+  shard.mount().loads().Record(request.caller(), {.read_byte_count = *size});
+  request.ReplyBytes({buffer.get(), *size});
   co_return Status();
 }
 

@@ -5,8 +5,8 @@
 // The requests of the kernel's page cache, which mappings use.
 namespace stripeflow::mount {
 
-// Await it on the file's shard, before the reply to `call` with `data`.
-Task<Status> PreparePageReadReply(Shard& shard, ReadCall call, ByteView data);
+Task<Status> ReadPages(Shard& shard, Request& request, std::shared_ptr<FileNode> node,
+                       Extent extent);
 // Stores the bytes that a program has changed through a shared mapping.
 Task<Status> WritePages(Shard& shard, Request& request, WriteCall call);
 

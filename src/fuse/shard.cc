@@ -13,7 +13,8 @@ namespace stripeflow::mount {
 namespace {
 
 constexpr Duration kMaintenanceInterval = 10s;
-constexpr std::size_t kMaxExecutorThreadCount = 64;
+// A thread may wait for a page that waits for a server, so each file has its own limit instead.
+constexpr std::size_t kMaxExecutorThreadCount = SIZE_MAX;
 constexpr Duration kShutdownTimeout = 10s;
 constexpr Duration kCloseSessionTimeout = 2s;
 

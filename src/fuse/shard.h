@@ -55,7 +55,7 @@ class Shard {
   EventLoop& loop() { return *loop_; }
   // See EpollLoop::GetWaitTime.
   Duration GetWaitTime() const { return loop_->GetWaitTime(); }
-  Executor& executor() { return executor_; }
+  ThreadPool& executor() { return executor_; }
   // For the JobTable. The threads of `executor` may all be waiting for a failed call to return.
   Executor& job_executor() { return job_executor_; }
   ClusterLink& link() { return link_; }

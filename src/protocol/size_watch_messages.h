@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <utility>
 
 #include "net/frame.h"
@@ -9,7 +10,8 @@
 
 // A mount's kernel faults on a mapped page past its own copy of the size, without a request. So a
 // mount watches the size of its files, and a server tells it of an extension before it acknowledges
-// that to the writer (journal/size-watches.md).
+// that to the writer (journal/size-watches.md). While the kernel has cached pages of a file, the
+// same holds for every change.
 namespace stripeflow {
 
 // Ordered by time: between two truncates, a file only grows.
@@ -32,12 +34,26 @@ struct WatchSize {
   SF_FIELDS(file, known)
 };
 
-// From the server: the watch has ended. The client sends it back once it has handled the change.
+// Asks for a SizeNotice with `pages` on this stream, for each write or truncate of `file` by
+// another connection. It has no reply, and must be repeated to keep the watch from expiring.
+struct WatchPages {
+  static constexpr MessageType kType = 43;
+  FileId file = 0;
+  // A new watch gets a notice for all pages if the file has changed within this time.
+  std::uint64_t page_age_us = 0;
+  SF_FIELDS(file, page_age_us)
+};
+
+// From the server. Without `pages`, the size watch has ended. The client sends it back once it has
+// handled the change.
 struct SizeNotice {
   static constexpr MessageType kType = 41;
   FileId file = 0;
   std::uint64_t id = 0;
-  SF_FIELDS(file, id)
+  // A write's range in the server's local offsets, or with a size of 0, all bytes from a file
+  // offset on.
+  std::optional<Extent> pages;
+  SF_FIELDS(file, id, pages)
 };
 
 // Returns once the server has applied the truncate, and the file's watchers have handled it.
@@ -46,7 +62,8 @@ struct AnnounceTruncateRequest {
   using Reply = EmptyReply;
   FileId file = 0;
   Revision revision = 0;
-  SF_FIELDS(file, revision)
+  std::uint64_t size = 0;
+  SF_FIELDS(file, revision, size)
 };
 
 }  // namespace stripeflow

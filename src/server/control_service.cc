@@ -89,13 +89,15 @@ Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request, std::uint
 Task<Result<EmptyReply>> ControlService::AnnounceTruncate(AnnounceTruncateRequest request,
                                                           std::uint64_t session_id) {
   SF_CO_RETURN_IF_ERROR(co_await events_.WaitForRevision(request.revision));
+  context_.size_watches.SendPageNotices(request.file, {.offset = request.size}, session_id);
   if (context_.size_watches.SendNotices(request.file, {request.revision}, session_id)) {
     co_await context_.size_watches.WaitForWatchers(request.file, session_id);
   }
   co_return EmptyReply();
 }
 
-Task<Result<WriteAck>> ControlService::CommitLocations(LocationRequest request) {
+Task<Result<WriteAck>> ControlService::CommitLocations(LocationRequest request,
+                                                       std::uint64_t session_id) {
   if (request.locations.empty() || request.locations.size() > kMaxFlowChunkCount) {
     co_return MakeError(EINVAL, "location_count={} is not between 1 and {}",
                         request.locations.size(), kMaxFlowChunkCount);
@@ -106,9 +108,10 @@ Task<Result<WriteAck>> ControlService::CommitLocations(LocationRequest request) 
   std::vector<Task<Result<Commit>>> appends;
   for (FragmentLocation& location : request.locations) {
     SF_CO_RETURN_IF_ERROR(CheckLocation(request, location));
-    appends.push_back(CommitLocation(request.file, std::move(location)));
+    appends.push_back(CommitLocation(request.file, std::move(location), session_id));
   }
   const std::vector<Result<Commit>> commits = co_await WhenAll(std::move(appends));
+  co_await context_.size_watches.WaitForWatchers(request.file, session_id);
   WriteAck ack{.load = GetWriteLoad()};
   for (const Result<Commit>& commit : commits) {
     SF_CO_RETURN_IF_ERROR(CheckCommit(commit));
@@ -129,7 +132,8 @@ Status ControlService::CheckLocation(const LocationRequest& request,
   return context_.redundancy.CheckLocation(request.file, location, request.home_incarnation);
 }
 
-Task<Result<Commit>> ControlService::CommitLocation(FileId file, FragmentLocation location) {
+Task<Result<Commit>> ControlService::CommitLocation(FileId file, FragmentLocation location,
+                                                    std::uint64_t session_id) {
   const TimePoint start_time = context_.loop.Now();
   std::optional<Duration> latency;
   context_.health.BeginLocation();
@@ -141,6 +145,8 @@ Task<Result<Commit>> ControlService::CommitLocation(FileId file, FragmentLocatio
     latency = context_.loop.Now() - start_time;
     handed_off_size_ += location.fragment.GetSize();
     context_.redundancy.NoteFragment(file, location.fragment.GetKey());
+    context_.size_watches.SendPageNotices(file, GetEnclosingRange(location.fragment.extents),
+                                          session_id);
   }
   co_return commit;
 }

@@ -28,7 +28,7 @@ class ControlService {
   Task<Result<WriteAck>> CommitMark(MarkRequest request, std::uint64_t session_id);
   Task<Result<EmptyReply>> AnnounceTruncate(AnnounceTruncateRequest request,
                                             std::uint64_t session_id);
-  Task<Result<WriteAck>> CommitLocations(LocationRequest request);
+  Task<Result<WriteAck>> CommitLocations(LocationRequest request, std::uint64_t session_id);
   Task<Result<EmptyReply>> SealFile(SealRequest request);
   Task<Result<SizeReply>> GetSize(SizeRequest request);
   Task<Result<ChangeReply>> GetChanges(ChangeRequest request, std::uint64_t session_id);
@@ -39,7 +39,8 @@ class ControlService {
   Task<Status> WaitUntilCurrent(FileId file, Revision revision);
   Task<Result<Commit>> CommitChange(FileId file, Record record);
   Status CheckLocation(const LocationRequest& request, const FragmentLocation& location) const;
-  Task<Result<Commit>> CommitLocation(FileId file, FragmentLocation location);
+  Task<Result<Commit>> CommitLocation(FileId file, FragmentLocation location,
+                                      std::uint64_t session_id);
   LoadReport GetWriteLoad() const { return context_.health.writes().stragglers.GetReport(); }
 
   const ServerContext& context_;

@@ -6,7 +6,12 @@
 
 namespace stripeflow {
 
-SizeWatchTable::SizeWatchTable(EventLoop& loop, Service& service) : loop_(loop) {
+SizeWatchTable::SizeWatchTable(EventLoop& loop, Service& service, const ChangeTable& changes)
+    : loop_(loop), changes_(changes) {
+  service.HandleFrames(WatchPages::kType, [this](const SessionPtr& session, const Frame& frame) {
+    const std::optional<WatchPages> message = DecodeOrClose<WatchPages>(*session, frame);
+    if (message) AddPageWatch(session, frame.stream_id, *message);
+  });
   service.HandleFrames(WatchSize::kType, [this](const SessionPtr& session, const Frame& frame) {
     const std::optional<WatchSize> message = DecodeOrClose<WatchSize>(*session, frame);
     if (message) AddWatch(session, frame.stream_id, *message);
@@ -48,22 +53,35 @@ bool SizeWatchTable::SendNotices(FileId file, SizeVersion version,
       ++entry;
       continue;
     }
-    if (const SessionPtr session = watch.session.lock(); session && session->is_open()) {
-      const std::uint64_t id = ++last_notice_id_;
-      notices_[file].push_back(std::make_shared<Notice>(
-          Notice{id, session_id, loop_.Now() + kNoticeTimeout, Condition(loop_)}));
-      session->Send(watch.stream_id, SizeNotice{file, id});
-    }
+    SendNotice(file, watch, std::nullopt);
     entry = watches_.erase(entry);
   }
   return !ListPendingNotices(file, writer_session_id).empty();
+}
+
+void SizeWatchTable::SendPageNotices(FileId file, Extent range, std::uint64_t writer_session_id) {
+  for (auto entry = page_watches_.lower_bound({file, 0});
+       entry != page_watches_.end() && entry->first.first == file; ++entry) {
+    if (entry->first.second != writer_session_id) SendNotice(file, entry->second, range);
+  }
+}
+
+void SizeWatchTable::SendNotice(FileId file, const Watch& watch, std::optional<Extent> pages) {
+  const SessionPtr session = watch.session.lock();
+  if (!session || !session->is_open()) return;
+  const std::uint64_t id = ++last_notice_id_;
+  notices_[file].push_back(std::make_shared<Notice>(
+      Notice{id, session->id(), loop_.Now() + kNoticeTimeout, Condition(loop_)}));
+  session->Send(watch.stream_id, SizeNotice{file, id, pages});
 }
 
 // An earlier notice counts too: its watcher has no watch that this change could have ended.
 Task<> SizeWatchTable::WaitForWatchers(FileId file, std::uint64_t writer_session_id) {
   const NoticeList notices = ListPendingNotices(file, writer_session_id);
   for (const std::shared_ptr<Notice>& notice : notices) {
-    if (notice->deadline > loop_.Now()) co_await notice->ended.WaitUntil(notice->deadline);
+    if (notice->deadline <= loop_.Now()) continue;
+    const bool is_answered = co_await notice->ended.WaitUntil(notice->deadline);
+    if (!is_answered) page_watches_.erase({file, notice->session_id});
   }
 }
 
@@ -79,6 +97,20 @@ void SizeWatchTable::AddWatch(const SessionPtr& session, StreamId stream_id,
   // An existing watch keeps its size, since the client may not have applied the new one yet.
   Watch& watch = watches_.try_emplace(key, Watch{session, stream_id, message.known}).first->second;
   watch.expiry = loop_.Now() + kWatchLifetime;
+  if (!removal_timer_.is_pending()) RemoveExpiredEntries();
+}
+
+void SizeWatchTable::AddPageWatch(const SessionPtr& session, StreamId stream_id,
+                                  const WatchPages& message) {
+  const std::pair key(message.file, session->id());
+  const Watch watch{
+      .session = session, .stream_id = stream_id, .expiry = loop_.Now() + kWatchLifetime};
+  const bool is_new = !page_watches_.contains(key);
+  if (is_new &&
+      static_cast<std::uint64_t>(changes_.GetIdleTime(message.file) / 1us) < message.page_age_us) {
+    SendNotice(message.file, watch, Extent{});
+  }
+  if (!is_new || page_watches_.size() < kMaxWatchCount) page_watches_[key] = watch;
   if (!removal_timer_.is_pending()) RemoveExpiredEntries();
 }
 
@@ -100,12 +132,14 @@ SizeWatchTable::NoticeList SizeWatchTable::ListPendingNotices(
 
 void SizeWatchTable::RemoveExpiredEntries() {
   const TimePoint now = loop_.Now();
-  std::erase_if(watches_, [now](const auto& entry) { return entry.second.expiry <= now; });
+  for (WatchMap* watches : {&watches_, &page_watches_}) {
+    std::erase_if(*watches, [now](const auto& entry) { return entry.second.expiry <= now; });
+  }
   for (auto& [file, notices] : notices_) {
     std::erase_if(notices, [now](const auto& notice) { return notice->deadline <= now; });
   }
   std::erase_if(notices_, [](const auto& entry) { return entry.second.empty(); });
-  if (watches_.empty() && notices_.empty()) return;
+  if (watches_.empty() && page_watches_.empty() && notices_.empty()) return;
   removal_timer_.StartAfter(kWatchLifetime / 2, [this] { RemoveExpiredEntries(); });
 }
 

@@ -8,19 +8,25 @@
 #include "base/async.h"
 #include "net/service.h"
 #include "protocol/size_watch_messages.h"
+#include "server/change_table.h"
 
 namespace stripeflow {
 
-// The clients that watch the size of a file, and the notices that they have yet to send back. It is
-// not durable: a mount finds out about a lost watch at its next poll.
+// `extents` are ascending and not empty.
+inline Extent GetEnclosingRange(const std::vector<Extent>& extents) {
+  return {extents.front().offset, extents.back().end() - extents.front().offset};
+}
+
+// The clients that watch the size or the pages of a file, and the notices that they have yet to
+// send back. It is not durable: a mount finds out about a lost watch at its next poll.
 class SizeWatchTable {
  public:
   // A writer waits this long at most for a watcher, which then has no watch until it runs again.
   static constexpr Duration kNoticeTimeout = 1s;
   static constexpr Duration kWatchLifetime = 2s;
 
-  // Registers the handlers of WatchSize and SizeNotice.
-  SizeWatchTable(EventLoop& loop, Service& service);
+  // Registers the handlers of WatchSize, WatchPages and SizeNotice.
+  SizeWatchTable(EventLoop& loop, Service& service, const ChangeTable& changes);
 
   // Returns false if the session has no watch on `file`, and could have one.
   bool RenewWatch(FileId file, std::uint64_t session_id);
@@ -29,6 +35,8 @@ class SizeWatchTable {
   // Call it once a change is visible. Returns whether its acknowledgement must wait for
   // WaitForWatchers.
   bool SendNotices(FileId file, SizeVersion version, std::uint64_t writer_session_id);
+  // The same for changed bytes. `range` is as in SizeNotice.
+  void SendPageNotices(FileId file, Extent range, std::uint64_t writer_session_id);
   Task<> WaitForWatchers(FileId file, std::uint64_t writer_session_id);
   // The same with a callback, which is dropped if this table is destroyed first.
   void RunAfterWatchers(FileId file, std::uint64_t writer_session_id, Callback callback) {
@@ -48,19 +56,24 @@ class SizeWatchTable {
     TimePoint deadline;
     Condition ended;
   };
+  using WatchMap = std::map<std::pair<FileId, std::uint64_t>, Watch>;  // By file and session id.
   using NoticeList = std::vector<std::shared_ptr<Notice>>;
 
   static constexpr std::size_t kMaxWatchCount = 262144;
 
   Task<> WaitAndRun(FileId file, std::uint64_t writer_session_id, Callback callback);
   void AddWatch(const SessionPtr& session, StreamId stream_id, const WatchSize& message);
+  void AddPageWatch(const SessionPtr& session, StreamId stream_id, const WatchPages& message);
+  void SendNotice(FileId file, const Watch& watch, std::optional<Extent> pages);
   void EndNotice(Notice& notice) const;
   // Returns the notices of `file` that `writer_session_id` must wait for.
   NoticeList ListPendingNotices(FileId file, std::uint64_t writer_session_id) const;
   void RemoveExpiredEntries();
 
   EventLoop& loop_;
-  std::map<std::pair<FileId, std::uint64_t>, Watch> watches_;  // By file and session id.
+  const ChangeTable& changes_;
+  WatchMap watches_;
+  WatchMap page_watches_;
   std::unordered_map<FileId, NoticeList> notices_;
   std::uint64_t last_notice_id_ = 0;
   Timer removal_timer_{loop_};

@@ -35,6 +35,8 @@ class WriteFlow::Chunk {
   }
 
   std::optional<FragmentKey> key;  // Nullopt for parity.
+  Extent range;                    // Of a fragment.
+  std::uint64_t session_id = 0;
   TimePoint append_time;
 
  private:
@@ -159,8 +161,11 @@ Result<Record> WriteFlow::MakeParityRecord(ParityData message, const Frame& fram
 void WriteFlow::AppendChunk(Record record, std::shared_ptr<Chunk> chunk) {
   const ServerContext& context = resources_.context;
   const ByteView data = chunk->data();
-  if (const auto* put = std::get_if<PutFragment>(&record))
+  if (const auto* put = std::get_if<PutFragment>(&record)) {
     chunk->key = put->entry.fragment.GetKey();
+    chunk->range = GetEnclosingRange(put->entry.fragment.extents);
+    chunk->session_id = session().id();
+  }
   if (chunk->key) context.changes.BeginChange(file_);
   may_run_out_of_space_ |= has_mark() && !context.store.HasFreeSpace(data.size());
   ++pending_append_count_;
@@ -183,6 +188,7 @@ void WriteFlow::OnChunkCommit(const Chunk& chunk, const Result<Commit>& commit) 
   if (commit.ok() && chunk.key) {
     if (chunk.key->home != context.server_id) resources_.delegated_size += chunk.data().size();
     context.redundancy.NoteFragment(file_, *chunk.key);
+    context.size_watches.SendPageNotices(file_, chunk.range, chunk.session_id);
   }
   OnCommit(commit);
 }
@@ -233,9 +239,8 @@ void WriteFlow::AcknowledgeAfterWatchers() {
   // The client may rely on `latest_mark` instead of sending its own.
   const std::uint64_t end = std::max(mark_end_, ack_.latest_mark ? ack_.latest_mark->end : 0);
   SizeWatchTable& watches = resources_.context.size_watches;
-  if (end == 0 || !watches.SendNotices(file_, {ack_.truncate_revision, end}, session().id())) {
-    return SendAck();
-  }
+  const SizeVersion version = end == 0 ? SizeVersion() : SizeVersion{ack_.truncate_revision, end};
+  if (!watches.SendNotices(file_, version, session().id())) return SendAck();
   watches.RunAfterWatchers(file_, session().id(), [flow = shared_from_this()] {
     if (flow->is_active()) static_cast<WriteFlow&>(*flow).SendAck();
   });

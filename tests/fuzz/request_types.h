@@ -20,17 +20,19 @@
 namespace stripeflow::fuzz {
 
 // Every message that a storage server accepts.
-using ServerRequests = std::tuple<
-    WriteRequest, FragmentData, ParityData, ReadRequest, Credit, Cancel, VersionRequest,
-    TruncateVersionRequest, MarkRequest, LocationRequest, SizeRequest, ChangeRequest, SeekRequest,
-    FetchFragmentRequest, FetchParityRequest, PingRequest, StatusRequest, ScanRequest,
-    ReconstructRequest, ProbeRequest, ReleaseRequest, ReconcileRequest, OpenWindowRequest,
-    ListGroupsRequest, RestoreRequest, TrimRequest, BuildGroupRequest, FreeRequest,
-    FreeCopiesRequest, ScrubRequest, ListDamagedRequest, ListStoredFilesRequest, SealRequest,
-    DamageRequest, DigestRequest, FileDigestsRequest, FindProtectedRequest, ExtendWindowRequest,
-    PinRequest, RunPassRequest, PurgeRequest, PurgeGroupsRequest, PurgeFragmentsRequest,
-    ListShardRequest, StoreCopyRequest, MergeStateRequest, RelocateRequest, ObsoleteRequest,
-    ReplicateMarksRequest, ReadLeaseRequest, WatchSize, SizeNotice, AnnounceTruncateRequest>;
+using ServerRequests =
+    std::tuple<WriteRequest, FragmentData, ParityData, ReadRequest, Credit, Cancel, VersionRequest,
+               TruncateVersionRequest, MarkRequest, LocationRequest, SizeRequest, ChangeRequest,
+               SeekRequest, FetchFragmentRequest, FetchParityRequest, PingRequest, StatusRequest,
+               ScanRequest, ReconstructRequest, ProbeRequest, ReleaseRequest, ReconcileRequest,
+               OpenWindowRequest, ListGroupsRequest, RestoreRequest, TrimRequest, BuildGroupRequest,
+               FreeRequest, FreeCopiesRequest, ScrubRequest, ListDamagedRequest,
+               ListStoredFilesRequest, SealRequest, DamageRequest, DigestRequest,
+               FileDigestsRequest, FindProtectedRequest, ExtendWindowRequest, PinRequest,
+               RunPassRequest, PurgeRequest, PurgeGroupsRequest, PurgeFragmentsRequest,
+               ListShardRequest, StoreCopyRequest, MergeStateRequest, RelocateRequest,
+               ObsoleteRequest, ReplicateMarksRequest, ReadLeaseRequest, WatchSize, WatchPages,
+               SizeNotice, AnnounceTruncateRequest>;
 
 // Every message that a metadata service accepts.
 using MetaRequests = std::tuple<

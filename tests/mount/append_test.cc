@@ -218,6 +218,19 @@ TEST_P(AppendTest, AnAppendThatReachesTheQuotaKeepsTheDataOfAnotherMount) {
   EXPECT_TRUE(ReadFile() == "text" + text.substr(0, std::max(result, 0L)));
 }
 
+TEST_P(AppendTest, AnAppendFollowsTheTruncatesOfAnotherMount) {
+  const FileDescriptor appender = OpenForAppending();
+  const FileDescriptor file = OpenFile(GetPath("file"), O_WRONLY);
+  WriteAt(appender, 0, GenerateText(10000, 1));
+  for (const int size : {0, 100000}) {
+    ASSERT_EQ(::truncate(GetSecondPath("file").c_str(), size), 0);
+    ASSERT_EQ(Write(file, 0, "record", RWF_APPEND), 6);
+    const std::string text = ReadFile();
+    ASSERT_EQ(text.size(), size + 6);
+    ASSERT_TRUE(text.ends_with("record"));
+  }
+}
+
 TEST_P(AppendTest, SeekEndIsExactOnAFileThatIsOpenForWriting) {
   const FileDescriptor file = OpenFile(GetPath("file"));
   ASSERT_EQ(::unlink(GetPath("file").c_str()), 0);
@@ -269,6 +282,13 @@ TEST_P(StreamAppendTest, AStreamFromFdopenAppendsWithTheRightOffset) {
   EXPECT_EQ(std::fclose(stream), 0);
   EXPECT_EQ(::lseek(file.get(), 0, SEEK_CUR), 8);
   EXPECT_EQ(ReadFile(), "textmore");
+}
+
+TEST_P(StreamAppendTest, AnnouncedAppendsSucceedWhileAnotherThreadOpensAndClosesTheFile) {
+  const std::jthread opener([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) OpenFile(GetPath("file"));
+  });
+  for (int round = 0; round < 60; ++round) ASSERT_EQ(::write(OpenForAppending().get(), "x", 1), 1);
 }
 
 std::string FormatParameters(const ::testing::TestParamInfo<AppendTest::ParamType>& info) {

@@ -1,8 +1,10 @@
 #include <sys/mman.h>
 #include <sys/utsname.h>
 
+#include <atomic>
 #include <cstdio>
 #include <span>
+#include <thread>
 
 #include "mount/support/file_helpers.h"
 #include "mount/support/mount_fixture.h"
@@ -37,6 +39,7 @@ class SharedMapping {
   ~SharedMapping() { ::munmap(bytes_.data(), bytes_.size()); }
 
   std::string_view GetText() const { return {bytes_.data(), bytes_.size()}; }
+  char* data() { return bytes_.data(); }
   void Store(std::size_t offset, std::string_view text) { text.copy(&bytes_[offset], text.size()); }
   int Synchronize() { return GetErrno(::msync(bytes_.data(), bytes_.size(), MS_SYNC)); }
 
@@ -59,7 +62,7 @@ TEST_F(MappingTest, AReadOnlySharedMappingShowsTheFileAndFollowsBothMounts) {
   EXPECT_TRUE(mapping.GetText() == text);
   text = GenerateText(text.size(), 3);
   WriteAt(OpenFile(GetSecondPath("file")), 0, text);
-  EXPECT_TRUE(WaitUntil([&] { return mapping.GetText() == text; }, 30s));
+  EXPECT_TRUE(mapping.GetText() == text);
 }
 
 TEST_F(MappingTest, StoresKeepWhatAnotherMountHasWrittenToTheSamePage) {
@@ -116,6 +119,175 @@ std::string ReadNewMapping(const FileDescriptor& file, std::size_t size) {
   EXPECT_EQ(::write(copy.get(), mapping, size), static_cast<ssize_t>(size));
   ::munmap(mapping, size);
   return ReadAt(copy, 0, size);
+}
+
+std::jthread RunRepeatedly(const std::function<void()>& function) {
+  return std::jthread([function](const std::stop_token& stop) {
+    while (!stop.stop_requested()) function();
+  });
+}
+
+// `file_` and `other_` are one empty file, on the first and the second mount.
+class MappedFileTest : public MountFixture {
+ protected:
+  static constexpr int kReadWrite = PROT_READ | PROT_WRITE;
+
+  void SetUp() override {
+    if (!HasSharedMappings()) GTEST_SKIP() << "it needs Linux 6.9";
+    MountFixture::SetUp();
+    if (IsSkipped()) return;
+    file_ = OpenFile(GetPath("file"));
+    other_ = OpenFile(GetSecondPath("file"));
+  }
+
+  FileDescriptor file_;
+  FileDescriptor other_;
+};
+
+TEST_F(MappedFileTest, AFileWithADirtyLastPageGrowsDuringSizeQueries) {
+  const std::jthread queries = RunRepeatedly([&] { GetAttributes(file_); });
+  ChildProcess child([&] {
+    SharedMapping mapping(file_, kMiB, kReadWrite);
+    for (int size = 1; size <= 50; ++size) {
+      if (::ftruncate(file_.get(), size) != 0) return errno;
+      mapping.Store(size - 1, "x");
+    }
+    return 0;
+  });
+  ASSERT_EQ(child.Wait(1min), 0);
+  EXPECT_EQ(ReadAt(other_, 0, kMiB), std::string(50, 'x'));
+}
+
+TEST_F(MappedFileTest, WriteBackDoesNotUndoATruncate) {
+  for (const FileDescriptor* file : {&file_, &other_}) {
+    ASSERT_EQ(::ftruncate(file->get(), 8 * kMiB), 0);
+    SharedMapping mapping(file_, 8 * kMiB, kReadWrite);
+    mapping.Store(kMiB, "removed");
+    ASSERT_EQ(::ftruncate(file->get(), 4096), 0);
+    ASSERT_EQ(mapping.Synchronize(), 0);
+    EXPECT_EQ(GetAttributes(other_).st_size, 4096);
+  }
+}
+
+TEST_F(MappedFileTest, AStoreOfTheValueBeforeAnotherMountsWriteIsKept) {
+  WriteAt(other_, 0, "none");
+  SharedMapping mapping(file_, 4, kReadWrite);
+  for (int round = 0; round < 5; ++round) {
+    mapping.Store(0, "idle");
+    ASSERT_EQ(mapping.Synchronize(), 0);
+    ASSERT_EQ(ReadAt(other_, 0, 4), "idle");
+    WriteAt(other_, 0, "busy");
+  }
+}
+
+TEST_F(MappedFileTest, WriteBackKeepsAnotherMountsByteBetweenTwoStores) {
+  ASSERT_EQ(::ftruncate(other_.get(), 500), 0);
+  SharedMapping mapping(file_, 500, kReadWrite);
+  for (int offset = 0; offset < 500; offset += 100) {
+    mapping.Store(offset, "a");
+    mapping.Store(offset + 2, "c");
+    WriteAt(other_, offset + 1, "b");
+    ASSERT_EQ(mapping.Synchronize(), 0);
+    EXPECT_EQ(ReadAt(other_, offset, 3), "abc");
+  }
+}
+
+TEST_F(MappedFileTest, StoresAtTheEndOfAGrowingFileSurviveOtherCalls) {
+  constexpr int kRecordSize = 128;
+  constexpr int kRecordCount = 400;
+  std::atomic<int> size = 0;
+  SharedMapping mapping(file_, kMiB, kReadWrite);
+  std::string expected(std::size_t{kRecordSize} * kRecordCount, 'x');
+  WriteAt(other_, 0, "x");
+  mapping.Store(0, "x");
+  {
+    const std::jthread times = RunRepeatedly([&] { ::futimens(file_.get(), nullptr); });
+    const std::jthread modes = RunRepeatedly([&] { ::chmod(GetPath("file").c_str(), 0644); });
+    const std::jthread writer([&] {
+      for (; size < std::ssize(expected); size += kRecordSize)
+        WriteAt(other_, size, std::string(kRecordSize, 'x'));
+    });
+    for (int offset = 0; offset < std::ssize(expected); offset += kRecordSize) {
+      while (size <= offset) std::this_thread::sleep_for(100us);
+      mapping.Store(offset, "M");
+      expected[offset] = 'M';
+    }
+  }
+  ASSERT_EQ(mapping.Synchronize(), 0);
+  EXPECT_TRUE(ReadAt(other_, 0, kMiB) == expected);
+}
+
+TEST_F(MappedFileTest, StoresSurviveTheEndOfTheInflationDuringLookups) {
+  constexpr std::size_t kSize = 4 * kMiB + 100;
+  for (int round = 0; round < 10; ++round) {
+    const std::string name = std::to_string(round);
+    const FileDescriptor file = OpenFile(GetPath(name));
+    const FileDescriptor other = OpenFile(GetSecondPath(name));
+    const std::jthread lookups = RunRepeatedly([&] { TryOpen(GetPath(name), O_PATH); });
+    ASSERT_EQ(::ftruncate(other.get(), kSize), 0);
+    SharedMapping mapping(file, kSize, kReadWrite);
+    mapping.Store(0, "first");
+    mapping.Store(kSize - 4, "last");
+    ASSERT_EQ(mapping.Synchronize(), 0);
+    ASSERT_EQ(ReadAt(other, 0, 5) + ReadAt(other, kSize - 4, 5), "firstlast");
+  }
+}
+
+TEST_F(MappedFileTest, AReadIntoAMappingSurvivesOpensAndWritesToOtherPages) {
+  const std::string text = GenerateText(2 * kMiB, 1);
+  const FileDescriptor source = OpenFile(GetPath("source"));
+  WriteAt(source, 0, text);
+  WriteAt(other_, kMiB, "x");
+  SharedMapping mapping(file_, kMiB, kReadWrite);
+  const std::jthread opens = RunRepeatedly([&] { TryOpen(GetPath("file"), O_RDONLY); });
+  const std::jthread writes = RunRepeatedly([&] { WriteAt(other_, kMiB, "x"); });
+  for (int offset = 0; offset < 10; ++offset) {
+    ASSERT_EQ(::pread(source.get(), mapping.data(), kMiB, offset), kMiB);
+    ASSERT_EQ(mapping.Synchronize(), 0);
+    ASSERT_TRUE(ReadAt(other_, 0, kMiB) == text.substr(offset, kMiB));
+  }
+}
+
+TEST_F(MappedFileTest, ACopyKeepsTheStoresToOtherBytesOfItsPage) {
+  const FileDescriptor source = OpenFile(GetPath("source"));
+  WriteAt(source, 0, "copy");
+  WriteAt(file_, 4000, "copy");
+  SharedMapping mapping(file_, 4000, kReadWrite);
+  const std::jthread copies = RunRepeatedly([&] {
+    std::array<off64_t, 2> offsets = {0, 4000};
+    EXPECT_EQ(::copy_file_range(source.get(), offsets.data(), file_.get(), &offsets[1], 4, 0), 4);
+  });
+  for (int offset = 0; offset < 500; ++offset) {
+    mapping.Store(offset, "x");
+    std::this_thread::sleep_for(200us);
+  }
+  ASSERT_EQ(mapping.Synchronize(), 0);
+  EXPECT_TRUE(ReadAt(other_, 0, 500) == std::string(500, 'x'));
+}
+
+TEST_F(MappedFileTest, SeekDataFindsAStore) {
+  ASSERT_EQ(::ftruncate(file_.get(), 2 * kMiB), 0);
+  SharedMapping mapping(file_, 2 * kMiB, kReadWrite);
+  mapping.Store(kMiB, "x");
+  EXPECT_EQ(::lseek(file_.get(), 0, SEEK_DATA), kMiB);
+}
+
+TEST_F(MappingTest, TheEndOfAGrowingFileCanBeMappedAndLinked) {
+  const FileDescriptor writer = OpenFile(GetSecondPath("file"));
+  std::atomic<int> size = 1;
+  WriteAt(writer, 0, "x");
+  const std::jthread writes = RunRepeatedly([&] {
+    WriteAt(writer, size, std::string(3000, 'x'));
+    size += 3000;
+  });
+  for (int round = 0; round < 40; ++round) {
+    const FileDescriptor file = OpenFile(GetPath("file"), O_RDONLY);
+    ASSERT_TRUE(round % 2 == 0 ||
+                ::link(GetPath("file").c_str(), GetPath(std::to_string(round)).c_str()) == 0);
+    for (const int end = size + 6000; size < end;) std::this_thread::sleep_for(100us);
+    const std::size_t mapped_size = size;
+    ASSERT_TRUE(ReadNewMapping(file, mapped_size) == std::string(mapped_size, 'x'));
+  }
 }
 
 class NewMappingTest : public MountFixture, public testing::WithParamInterface<const char*> {

@@ -184,6 +184,34 @@ TEST_F(SizeTest, SizesAndAppendsFollowExtendingWritesOfTwoMountsDuringOtherCalls
   }
 }
 
+TEST_F(SizeTest, SeekEndFollowsAnotherMountsTruncateDuringOverwrites) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  const FileDescriptor other = OpenFile(GetSecondPath("file"));
+  std::array<std::jthread, 4> threads;
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) WriteAt(file, 0, "-");
+    });
+  }
+  for (off_t size = 1; size <= 20; ++size) {
+    WriteAt(other, 100, "x");
+    ASSERT_EQ(GetAttributes(file).st_size, 101);
+    ASSERT_EQ(::ftruncate(other.get(), size), 0);
+    ASSERT_EQ(::lseek(file.get(), 0, SEEK_END), size);
+  }
+}
+
+TEST_F(SizeTest, ASpliceOfAGrowingFileHasOnlyWrittenBytes) {
+  for (int round = 0; round < 30; ++round) {
+    const FileDescriptor writer = OpenFile(GetSecondPath(std::to_string(round)));
+    WriteAt(writer, 0, "x");
+    const FileDescriptor file = OpenFile(GetPath(std::to_string(round)));
+    const std::jthread extension([&] { WriteAt(writer, 1, "x"); });
+    std::this_thread::sleep_for(round * 50us);
+    ASSERT_EQ(SpliceAt(file, 0).find_first_not_of('x'), std::string::npos);
+  }
+}
+
 int GetUnreadSize(const FileDescriptor& file) {
   int size = -1;
   EXPECT_EQ(::ioctl(file.get(), FIONREAD, &size), 0);

@@ -77,6 +77,26 @@ TEST_F(SizeWatchTest, ASilentWatcherDelaysTheWritesOfOneTimeout) {
   EXPECT_LT(simulator_.Now() - start_time, kNoticeTimeout * 3 / 2);
 }
 
+TEST_F(SizeWatchTest, EachOverwriteWaitsForAPageWatcherUntilItIsSilent) {
+  stream_->Send(WatchPages{file_});
+  ASSERT_TRUE(IsWatched());
+  for (const bool answers : {true, true, false}) {
+    Task<Result<WriteAck>> write = WriteWithMark(client_, 3);
+    write.Start();
+    const Result<SizeNotice> notice = Run(stream_->Receive<SizeNotice>());
+    ASSERT_EQ(notice->pages, (Extent{3, 1}));
+    simulator_.RunFor(kNoticeTimeout / 2);
+    ASSERT_FALSE(write.is_done());
+    if (answers) stream_->Send(*notice);
+    simulator_.RunFor(answers ? kNoticeTimeout / 10 : kNoticeTimeout);
+    ASSERT_TRUE(write.is_done());
+  }
+  EXPECT_TRUE(Run(WriteWithMark(client_, 3)).ok());
+  EXPECT_FALSE(stream_->has_frame());
+  stream_->Send(WatchPages{file_, /*page_age_us=*/1'000'000});
+  EXPECT_EQ(Run(stream_->Receive<SizeNotice>())->pages, Extent{});
+}
+
 TEST_F(SizeWatchTest, AClosedConnectionEndsTheWait) {
   Task<Result<WriteAck>> write = WriteWithMark(client_, 10);
   write.Start();
