@@ -1,5 +1,6 @@
 #include <fcntl.h>
 
+#include <array>
 #include <atomic>
 #include <climits>
 #include <new>
@@ -30,10 +31,16 @@ struct sf_operation {
 namespace stripeflow {
 namespace {
 
-thread_local std::string error_message;
+// It has no destructor, which would run before the atexit handlers that may still call the API.
+// It fits two paths and a cause.
+thread_local std::array<char, 2 * PATH_MAX + 1024> error_message;
+
+void SetErrorMessage(std::string_view text) {
+  error_message[text.copy(error_message.data(), error_message.size() - 1)] = '\0';
+}
 
 int ToReturnValue(const Status& status) {
-  if (!status.ok()) error_message = status.message();
+  if (!status.ok()) SetErrorMessage(status.message());
   return -status.code();
 }
 
@@ -51,7 +58,7 @@ auto Invoke(std::initializer_list<const void*> required, Body body)
     }
     return ToReturnValue(body());
   } catch (const std::bad_alloc&) {
-    error_message = "out of memory";
+    SetErrorMessage("out of memory");
     return -ENOMEM;
   }
 }
@@ -154,7 +161,7 @@ int SetAttributes(sf_client* client, const char* path, const AttributeUpdate& up
 // Functions with C linkage are the same functions in every namespace.
 extern "C" {
 
-const char* sf_get_error_message() { return error_message.c_str(); }
+const char* sf_get_error_message() { return error_message.data(); }
 
 int sf_connect(const char* config_path, sf_client** client) {
   return Invoke({client}, [&]() -> Status {

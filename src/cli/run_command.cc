@@ -119,11 +119,11 @@ const CommandRegistration<RunCommand> kRegistration(
     {.name = "run",
      .summary = "Run a program with faster access to a mount, and check its I/O",
      .details =
-         "The program uses files on a Stripeflow mount. Its reads and writes reach the mount "
+         "The program uses files on a Stripeflow mount. Its pread and pwrite calls reach the mount "
          "through shared memory. The exit status is the program's, or 74 if the program reported "
          "success although some of its I/O failed.",
      .examples = {"stripeflow run -- ./model", "mpirun -n 64 stripeflow run -- ./model",
-                  "stripeflow run --write-behind -- mpirun -n 64 ./model"}});
+                  "stripeflow run --abort-on-error -- mpirun -n 64 ./model"}});
 
 }  // namespace
 }  // namespace stripeflow

@@ -66,21 +66,20 @@ EngineFilePtr ClientEngine::AddFence(const EngineFilePtr& file, std::function<bo
 }
 
 Task<Status> ClientEngine::Write(EngineFilePtr file, std::vector<WriteExtent> extents,
-                                 TimePoint deadline, BufferAccess access, SizeMarkGate gate) {
+                                 TimePoint deadline, BufferAccess access) {
   read_ahead_->PrepareChange(file->handle.id);
   Call call(*context_, std::move(file), "write", deadline);
-  co_return co_await call.Run(RunWrite(call, std::move(extents), access, std::move(gate)));
+  co_return co_await call.Run(RunWrite(call, std::move(extents), access));
 }
 
 Task<Result<std::uint64_t>> ClientEngine::Read(EngineFilePtr file, std::vector<ReadExtent> extents,
-                                               TimePoint deadline, BufferAccess access,
-                                               ReadObserver* observer) {
+                                               TimePoint deadline, BufferAccess access) {
   if (extents.size() == 1) {
     const bool is_filled = co_await read_ahead_->Read(file, extents[0], deadline);
     if (is_filled) co_return extents[0].data.size();
   }
   Call call(*context_, std::move(file), "read", deadline);
-  co_return co_await call.Run(RunRead(call, std::move(extents), access, observer));
+  co_return co_await call.Run(RunRead(call, std::move(extents), access));
 }
 
 std::optional<LeasedBytes> ClientEngine::GetLeasedBytes(const EngineFilePtr& file,

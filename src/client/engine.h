@@ -18,7 +18,6 @@
 namespace stripeflow {
 
 class MetaClient;
-class ReadObserver;
 namespace client {
 struct EngineContext;
 struct EngineFile;
@@ -37,10 +36,6 @@ enum class BufferAccess : std::uint8_t {
   // Only this call, which saves the copy. The buffers of a read are disjoint.
   kExclusive,
 };
-
-// Lets several writes act as one. It is awaited once the write's data is durable, and returns
-// whether the write stores its size mark.
-using SizeMarkGate = Function<Task<bool>()>;
 
 // Is told that another client has changed the size of a watched file, or with `pages`, those bytes
 // (see SizeNotice). That client's call returns after this task has ended, or after a second.
@@ -106,11 +101,10 @@ class ClientEngine {
 
   // Overlapping writes to one file id take effect in the order in which their tasks were started.
   Task<Status> Write(EngineFilePtr file, std::vector<WriteExtent> extents, TimePoint deadline,
-                     BufferAccess access = BufferAccess::kShared, SizeMarkGate gate = nullptr);
+                     BufferAccess access = BufferAccess::kShared);
   // Returns how many of the requested bytes lie below the file size.
   Task<Result<std::uint64_t>> Read(EngineFilePtr file, std::vector<ReadExtent> extents,
-                                   TimePoint deadline, BufferAccess access = BufferAccess::kShared,
-                                   ReadObserver* observer = nullptr);
+                                   TimePoint deadline, BufferAccess access = BufferAccess::kShared);
   // Returns the cached block that contains `offset`, if any.
   std::optional<LeasedBytes> GetLeasedBytes(const EngineFilePtr& file, std::uint64_t offset) const;
   // The same for the start of `extent`, if that block is current. The part of `extent` in the block

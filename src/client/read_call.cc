@@ -40,12 +40,10 @@ Task<Status> FillShare(ReadSlice& slice, ReadShare& share) {
 // Fills the extents of `read`, which lie below the size of `truncate_revision`.
 class ReadCall {
  public:
-  ReadCall(Call& call, const NormalizedRead& read, Revision truncate_revision, BufferAccess access,
-           ReadObserver* observer)
+  ReadCall(Call& call, const NormalizedRead& read, Revision truncate_revision, BufferAccess access)
       : call_(call),
         read_(read),
         truncate_revision_(truncate_revision),
-        observer_(observer),
         is_shared_(access == BufferAccess::kShared),
         is_sequential_(read.extents.size() == 1 &&
                        std::exchange(call.read_end(), GetEnd(read.extents[0])) ==
@@ -65,8 +63,7 @@ class ReadCall {
                     .truncate_revision = truncate_revision_,
                     .is_sequential = is_sequential_,
                     .has_shared_buffers = is_shared_,
-                    .has_overlaps = !read_.copies.empty(),
-                    .observer = observer_};
+                    .has_overlaps = !read_.copies.empty()};
     slice.shares.reserve(slicer_.shares().size());
     const std::size_t max_flow_size = call_.GetFlowChunkCount() * call_.GetChunkSize();
     std::size_t slice_size = 0;
@@ -112,7 +109,6 @@ class ReadCall {
   Call& call_;
   const NormalizedRead& read_;
   Revision truncate_revision_;
-  ReadObserver* observer_;
   bool is_shared_;
   bool is_sequential_;
   Slicer<ReadExtent> slicer_;
@@ -121,17 +117,14 @@ class ReadCall {
 }  // namespace
 
 Task<Result<std::uint64_t>> RunRead(Call& call, std::vector<ReadExtent> extents,
-                                    BufferAccess access, ReadObserver* observer) {
+                                    BufferAccess access) {
   const std::uint64_t end = GetReadEnd(extents);
   for (;;) {
     SF_CO_ASSIGN_OR_RETURN(const KnownSize known, co_await QuerySize(call, end));
     const NormalizedRead read = NormalizeReadExtents(extents, known.size);
-    ReadCall attempt(call, read, known.truncate_revision, access, observer);
+    ReadCall attempt(call, read, known.truncate_revision, access);
     const Status status = co_await attempt.Run();
-    if (status.code() == kTruncatedError) {
-      if (observer != nullptr) observer->Invalidate();
-      continue;
-    }
+    if (status.code() == kTruncatedError) continue;
     SF_CO_RETURN_IF_ERROR(status);
     call.statistics().read_byte_count += read.byte_count;
     co_return read.byte_count;

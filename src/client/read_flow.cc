@@ -26,7 +26,6 @@ class ReadFlow final : public ClientFlow {
   Task<Status> Run(ReadMode mode) {
     share_.pieces.clear();
     share_.referrals.clear();
-    if (std::exchange(share_.is_observed, false)) slice_.observer->Invalidate();
     const Semaphore::Permit permit = co_await link().AcquireFlowPermit(FlowKind::kRead);
     ReadRequest message{.extents = share_.extents,
                         .prefers_referrals = mode == ReadMode::kReferrals,
@@ -62,20 +61,10 @@ class ReadFlow final : public ClientFlow {
     }
     if (slice_.IsPrivate(share_))
       std::ranges::copy(chunk_.pieces, std::back_inserter(share_.pieces));
-    ReportChunk();
     std::ranges::move(chunk_.referrals, std::back_inserter(share_.referrals));
     chunk_offset_ = GetChunkEnd();
     if (chunk_offset_ == share_.buffer.size()) Succeed();
     return {};
-  }
-
-  void ReportChunk() {
-    if (slice_.observer == nullptr || share_.is_staged() || !chunk_.referrals.empty()) return;
-    share_.is_observed = true;
-    for (const ByteView bytes :
-         share_.buffer.GetRange(chunk_offset_, GetChunkEnd() - chunk_offset_)) {
-      slice_.observer->RecordFilled(bytes);
-    }
   }
 
   std::size_t GetChunkEnd() const {

@@ -3,7 +3,6 @@
 #include <vector>
 
 #include "client/call.h"
-#include "client/read_observer.h"
 #include "client/scattered_bytes.h"
 #include "client/share.h"
 
@@ -29,7 +28,6 @@ struct ReadShare {
   std::vector<ReadPiece> pieces;  // Empty if others can access `buffer`.
   std::vector<ReadReferral> referrals;
   bool is_flow_complete = false;
-  bool is_observed = false;  // Some of `buffer` was reported to the slice's observer.
 };
 
 struct ReadSlice {
@@ -45,8 +43,7 @@ struct ReadSlice {
   Revision truncate_revision = 0;
   bool is_sequential = false;  // See ReadRequest.
   bool has_shared_buffers = false;
-  bool has_overlaps = false;         // Some bytes belong in several buffers.
-  ReadObserver* observer = nullptr;  // Optional.
+  bool has_overlaps = false;  // Some bytes belong in several buffers.
   StagingArea staging{call.engine().blocks};
   std::vector<ReadShare> shares;
   Condition flow_completed{call.loop()};

@@ -29,11 +29,9 @@ Task<Status> ProtectGroup(WriteSlice& slice, PendingGroup& group,
 class WriteCall {
  public:
   // `extents` are normalized and not empty.
-  WriteCall(Call& call, const std::vector<WriteExtent>& extents, BufferAccess access,
-            SizeMarkGate gate)
+  WriteCall(Call& call, const std::vector<WriteExtent>& extents, BufferAccess access)
       : call_(call),
         access_(access),
-        gate_(std::move(gate)),
         slicer_(call, extents),
         order_(call.engine().write_order, call.file(), extents, GetShareSizes()),
         total_size_(GetTotalSize(extents)),
@@ -84,13 +82,13 @@ class WriteCall {
       slice.shares.back().logs_write_time = !call_.has_parity();
     });
     std::optional<WriteBatcher::Entry> batch_entry;
-    if (call_.has_parity() && slice.size == total_size_ && !gate_ && WriteBatcher::IsSmall(slice)) {
+    if (call_.has_parity() && slice.size == total_size_ && WriteBatcher::IsSmall(slice)) {
       batch_entry.emplace(call_.engine().write_batcher, slice);
     }
     const bool is_batched = batch_entry && batch_entry->is_batched();
     if (call_.has_parity()) {
       if (!is_batched) slice.PlanParity();
-    } else if (slice.shares[0].size == total_size_ && !gate_) {
+    } else if (slice.shares[0].size == total_size_) {
       slice.shares[0].mark_end = mark_.end;
     }
     if (access_ == BufferAccess::kShared) co_await slice.ReserveStaging();
@@ -136,20 +134,11 @@ class WriteCall {
   void AddDurableBytes(std::uint64_t size) {
     durable_size_ += size;
     SF_CHECK(durable_size_ <= total_size_);  // I7
-    if (durable_size_ == total_size_ && (writes_mark_ || gate_)) tasks_.Spawn(WriteMark());
-  }
-
-  Task<Status> WriteMark() {
-    if (gate_) {
-      const bool is_open = co_await gate_();
-      if (!is_open || !writes_mark_) co_return Status();
-    }
-    co_return co_await WriteSizeMark(call_, mark_);
+    if (durable_size_ == total_size_ && writes_mark_) tasks_.Spawn(WriteSizeMark(call_, mark_));
   }
 
   Call& call_;
   BufferAccess access_;
-  SizeMarkGate gate_;
   bool writes_mark_ = true;
   Slicer<WriteExtent> slicer_;
   WriteOrder::Entry order_;
@@ -161,11 +150,10 @@ class WriteCall {
 
 }  // namespace
 
-Task<Status> RunWrite(Call& call, std::vector<WriteExtent> extents, BufferAccess access,
-                      SizeMarkGate gate) {
+Task<Status> RunWrite(Call& call, std::vector<WriteExtent> extents, BufferAccess access) {
   SF_CO_ASSIGN_OR_RETURN(extents, NormalizeWriteExtents(std::move(extents)));
   if (extents.empty()) co_return Status();
-  WriteCall write(call, extents, access, std::move(gate));
+  WriteCall write(call, extents, access);
   co_return co_await write.Run();
 }
 

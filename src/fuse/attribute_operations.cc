@@ -231,8 +231,6 @@ void ReplyEntry(Shard& shard, Request& request, const FileInfo& info) {
 Task<Status> GetAttributes(Shard& shard, Request& request, FileId id, bool is_for_seek) {
   const TimePoint now = shard.loop().Now();
   std::optional<FileInfo> directory = shard.mount().hints().FindDirectory(id, now);
-  if (!directory)
-    directory = shard.mount().prepared_creates().FindDirectory(request.caller().pid, id, now);
   if (directory) {
     shard.mount().directories().PrepareReply(*directory, now);
     const fuse_entry_param entry = MakeEntry(*directory, 0);

@@ -40,11 +40,11 @@ std::optional<std::string> ReadUserTimeIfRunnable(pid_t thread_id) {
 
 }  // namespace
 
-std::optional<SignalSet> ReadPendingSignals(pid_t thread_id) {
+std::optional<SignalSet> ReadPendingSignals(pid_t thread_id, std::uint64_t deferred_signals) {
   const Result<std::string> status = ReadStatus(thread_id);
   if (!status.ok()) return std::nullopt;
   return SignalSet((ParseMask(*status, "SigPnd") | ParseMask(*status, "ShdPnd")) &
-                   ~ParseMask(*status, "SigBlk"));
+                   (~ParseMask(*status, "SigBlk") | deferred_signals));
 }
 
 std::optional<Privileges> ReadPrivileges(pid_t thread_id) {

@@ -19,8 +19,8 @@ class SignalSet {
   std::uint64_t bits_;
 };
 
-// Returns the signals that are pending and not blocked.
-std::optional<SignalSet> ReadPendingSignals(pid_t thread_id);
+// Returns the signals that are pending and either not blocked or in `deferred_signals`.
+std::optional<SignalSet> ReadPendingSignals(pid_t thread_id, std::uint64_t deferred_signals = 0);
 
 struct Privileges {
   uid_t file_system_uid = 0;

@@ -80,9 +80,9 @@ EngineFilePtr ClusterLink::FenceFile(SessionId session, EngineFilePtr file) {
 }
 
 Task<Status> ClusterLink::WriteUnderLocks(SessionId session, EngineFilePtr file,
-                                          std::vector<WriteExtent> extents) {
-  Task<Status> write = engine_.Write(FenceFile(session, std::move(file)), std::move(extents),
-                                     GetDeadline(), BufferAccess::kExclusive);
+                                          std::vector<WriteExtent> extents, BufferAccess access) {
+  Task<Status> write =
+      engine_.Write(FenceFile(session, std::move(file)), std::move(extents), GetDeadline(), access);
   if (session == 0) co_return co_await write;
 
   if (session_.GetExpiry(session) <= loop_.Now()) co_return MakeLostLockError();

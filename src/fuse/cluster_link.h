@@ -58,7 +58,8 @@ class ClusterLink {
   // Writes, but fails with EIO unless the locks of `session` are held from start to end. The write
   // starts when the task does, and is cancelled when the lease runs out.
   Task<Status> WriteUnderLocks(SessionId session, EngineFilePtr file,
-                               std::vector<WriteExtent> extents);
+                               std::vector<WriteExtent> extents,
+                               BufferAccess access = BufferAccess::kExclusive);
 
  private:
   EventLoop& loop_;

@@ -12,7 +12,8 @@ namespace stripeflow::mount {
 namespace {
 
 bool MayBuffer(const Handle& handle, const WriteCall& call) {
-  return handle.job.uses_write_behind && !call.may_be_append &&
+  // The request of a copy lacks the descriptor's flags.
+  return handle.job.uses_write_behind && !call.is_copy && !call.may_be_append &&
          (call.flags & (O_APPEND | O_DSYNC | O_DIRECT)) == 0;
 }
 
@@ -33,15 +34,6 @@ Task<Status> ClearPrivilegeBits(ClusterLink& link, const Request& request, FileN
   const SetAttributesRequest update{.file = node.id, .mode = clear_bits(info.mode)};
   const Result<FileInfo> updated = co_await node.SetAttributes(request.caller(), update);
   co_return updated.status();
-}
-
-// Continues `request` with `operation` on `target`, which may be the current shard.
-template <typename... Parameters, typename... Arguments>
-Task<Status> ContinueOn(Shard& target, Shard& shard, Request& request,
-                        Shard::Operation<Parameters...> operation, Arguments... arguments) {
-  if (&target == &shard) co_return co_await operation(shard, request, std::move(arguments)...);
-  target.Submit(std::move(request), operation, std::move(arguments)...);
-  co_return Status();
 }
 
 Task<Status> WritePossibleAppend(Shard& shard, FileNode& node, const WriteCall& call,
@@ -69,7 +61,9 @@ Task<Result<bool>> WriteOnOwnShard(Shard& shard, const Request& request, Handle&
     SF_CO_RETURN_IF_ERROR(co_await ClearPrivilegeBits(shard.link(), request, node));
   }
   if (MayBuffer(handle, call)) {
-    const bool is_buffered = co_await node.write_behind.Add(call.offset, call.data, session);
+    const BufferedWriter writer{handle.id, request.caller().pid};
+    const bool is_buffered =
+        co_await node.write_behind.Add(call.offset, call.data, session, writer);
     if (is_buffered) co_return true;
   }
   co_await node.write_behind.Drain();

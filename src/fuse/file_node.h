@@ -164,6 +164,7 @@ struct Handle {
   JobSettings job;  // Of the process that opened it.
   std::uint64_t failure_count = 0;
   TransferPath transfer_path;
+  bool skips_flush = false;  // The kernel sends no request when it is closed.
 };
 
 }  // namespace stripeflow::mount

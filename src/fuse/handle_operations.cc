@@ -4,10 +4,12 @@
 
 #include "base/scope_exit.h"
 #include "fuse/attribute_operations.h"
+#include "fuse/caller.h"
 #include "fuse/data_operations.h"
 #include "fuse/lock_operations.h"
 #include "fuse/mount.h"
 #include "fuse/namespace_operations.h"
+#include "mount_protocol/interrupting_signals.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -25,9 +27,8 @@ bool SkipsFlush(Shard& shard, const Handle& handle, pid_t thread_id) {
 }
 
 // libfuse 3.14 cannot set kParallelDirectWrites, so these replies use the kernel's structures.
-fuse_open_out MakeOpenReply(Shard& shard, const Handle& handle) {
-  const std::uint32_t flush_flag =
-      shard.transfers()[handle.id].offset_ownership().sees_closes() ? 0 : FOPEN_NOFLUSH;
+fuse_open_out MakeOpenReply(const Handle& handle) {
+  const std::uint32_t flush_flag = handle.skips_flush ? FOPEN_NOFLUSH : 0;
   // A read into a mapping would fill pages that this open has dropped.
   const std::uint32_t cache_flag = handle.node->page_copies.is_empty() ? 0 : FOPEN_KEEP_CACHE;
   return {.fh = handle.id,
@@ -54,9 +55,7 @@ Handle& OpenHandle(Shard& shard, const Request& request, const std::shared_ptr<F
                    int flags, JobSettings job) {
   job.uses_write_behind |= shard.options().uses_write_behind;
   Handle& handle = shard.files().OpenHandle(node, flags, std::move(job));
-  shard.transfers()[handle.id].offset_ownership() = {
-      request.caller().pid,
-      /*sees_closes=*/!SkipsFlush(shard, handle, request.caller().pid)};
+  handle.skips_flush = SkipsFlush(shard, handle, request.caller().pid);
   if (handle.may_buffer()) shard.mount().leased_blocks().AddBufferingHandle(node->id);
   handle.transfer_path = {&shard, node->file};
   // One event loop would limit the throughput of a file that many processes share.
@@ -75,6 +74,27 @@ Task<Status> ReleaseProcessLocks(Shard& shard, std::shared_ptr<FileNode> node,
   co_return Status();
 }
 
+// Once an interrupted close has returned, its process can be reaped and started again on another
+// mount. So its buffered writes must get no new version from then on (I6).
+Task<> DrainForClose(Request& request, const Handle& handle) {
+  WriteBehindBuffer& buffer = handle.node->write_behind;
+  bool is_drained = false;
+  const ScopeExit discard_if_interrupted([&] {
+    if (is_drained) return;
+    buffer.Discard([&](const BufferedWriter& writer) {
+      return writer.handle_id == handle.id &&
+             (IsSameProcess(request.caller().pid, writer.thread_id) ||
+              IsThreadExiting(writer.thread_id));
+    });
+  });
+  // A killed process loses only writes that are stalled.
+  request.SetInterruptPolicy(InterruptPolicy::kNever);
+  co_await buffer.Drain(/*max_age=*/kInterruptDelay);
+  request.SetInterruptPolicy(InterruptPolicy::kTerminationOrExit);
+  co_await buffer.Drain();
+  is_drained = true;
+}
+
 Task<Status> FinishRelease(Shard& shard, std::shared_ptr<FileNode> node, std::uint64_t handle_id) {
   std::optional<Orphan> orphan;
   if (node->open_count == 0) orphan.swap(node->orphan);
@@ -90,7 +110,6 @@ Task<Status> FinishRelease(Shard& shard, std::shared_ptr<FileNode> node, std::ui
 
 void CloseHandle(Shard& shard, std::uint64_t handle_id) {
   const std::shared_ptr<FileNode> node = shard.files().GetHandle(handle_id).node;
-  shard.transfers().erase(handle_id);
   LeasedBlockTable& leased_blocks = shard.mount().leased_blocks();
   leased_blocks.Remove(node->id, handle_id);
   if (shard.files().GetHandle(handle_id).may_buffer())
@@ -110,7 +129,7 @@ void ReplyToCreate(Shard& shard, Request& request, const Handle& handle, const F
   const struct {
     fuse_entry_out entry;
     fuse_open_out open;
-  } reply{MakeEntryReply(info, size), MakeOpenReply(shard, handle)};
+  } reply{MakeEntryReply(info, size), MakeOpenReply(handle)};
   ReplyOrClose(shard, request, handle, reply);
 }
 
@@ -129,7 +148,7 @@ Task<Status> OpenAndReply(Shard& shard, Request& request, std::shared_ptr<FileNo
   co_await node->kernel_size.PrepareOpen(flags);
   co_await shard.change_monitor().CoverSizeChange(node);
   if (created == nullptr) {
-    ReplyOrClose(shard, request, handle, MakeOpenReply(shard, handle));
+    ReplyOrClose(shard, request, handle, MakeOpenReply(handle));
   } else {
     const std::uint64_t size = co_await node->kernel_size.PrepareCreateReply(request.caller().pid);
     ReplyToCreate(shard, request, handle, *created, size);
@@ -177,15 +196,12 @@ Task<Status> Flush(Shard& shard, Request& request, Accessor accessor) {
   request.SetInterruptPolicy(InterruptPolicy::kTerminationOrExit);
   const Handle& handle = shard.files().GetHandle(accessor.handle_id);
   const std::shared_ptr<FileNode> node = handle.node;
-  HandleTransfers& transfers = shard.transfers()[handle.id];
-  transfers.offset_ownership().RecordClose(request.caller().pid);
-  transfers.RemoveOrphans();
   std::optional<Promise<Status>> unlock;
   const LockHolders::Key owner(LockKind::kFcntl, accessor.owner);
   if (node->lock_holders.Contains(owner)) {
     unlock = shard.RunDetached(ReleaseProcessLocks(shard, node, owner));
   }
-  if (handle.can_write()) co_await node->write_behind.Drain();
+  if (handle.can_write()) co_await DrainForClose(request, handle);
   // A barrier would make an unmount fail with EBUSY.
   co_await node->kernel_size.WaitForBarrier();
   if (unlock) std::ignore = co_await unlock->WaitUntil(shard.loop().Now() + kCloseTimeout);

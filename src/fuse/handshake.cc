@@ -1,6 +1,7 @@
 #include "fuse/handshake.h"
 
 #include <linux/fuse.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -79,6 +80,11 @@ Result<KernelProperties> AnswerInitRequest(fuse_session* session) {
   const fuse_buf buffer{.size = static_cast<std::size_t>(request_size), .mem = &request};
   fuse_session_process_buf(session, &buffer);
   return KernelProperties{max_size, kernel_minor_version < kLocklessFlushMinorVersion};
+}
+
+bool IsAborted(int fuse_descriptor) {
+  pollfd event{.fd = fuse_descriptor};
+  return ::poll(&event, 1, 0) > 0;
 }
 
 }  // namespace stripeflow::mount

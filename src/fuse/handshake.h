@@ -19,4 +19,7 @@ struct KernelProperties {
 // Answers the kernel's first request on a newly mounted `session`.
 Result<KernelProperties> AnswerInitRequest(fuse_session* session);
 
+// Whether the kernel has ended the connection, after an unmount or `umount -f`.
+bool IsAborted(int fuse_descriptor);
+
 }  // namespace stripeflow::mount

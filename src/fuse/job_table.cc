@@ -12,6 +12,7 @@
 
 #include "base/event_loop.h"
 #include "fuse/caller.h"
+#include "fuse/handshake.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -136,8 +137,7 @@ Status JobTable::SendHello(const JobConnection& job) const {
 void JobTable::RemoveEndedJobs(int fuse_descriptor) {
   const auto answer_if_ended = [&](const ConnectionPtr& job) {
     // After an abort, calls fail without a request. The mount then stops, and reports that.
-    pollfd abort_event{.fd = fuse_descriptor};
-    if (!job->WaitForClose(0) || ::poll(&abort_event, 1, 0) > 0) return false;
+    if (!job->WaitForClose(0) || IsAborted(fuse_descriptor)) return false;
     job->Send(JobMessage::Create(JobMessageType::kGoodbye));
     return true;
   };

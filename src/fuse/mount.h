@@ -9,7 +9,6 @@
 #include "fuse/load_recorder.h"
 #include "fuse/mount_options.h"
 #include "fuse/namespace_hints.h"
-#include "fuse/prepared_creates.h"
 #include "fuse/quota_table.h"
 #include "fuse/request_reader.h"
 #include "fuse/retry_table.h"
@@ -42,7 +41,6 @@ class Mount {
   LeasedBlockTable& leased_blocks() { return leased_blocks_; }
   LoadRecorder& loads() { return loads_; }
   NamespaceHints& hints() { return hints_; }
-  PreparedCreates& prepared_creates() { return prepared_creates_; }
   RetryTable& retries() { return retries_; }
   RequestBufferPool& buffers() { return *buffers_; }
   SharedBufferTable& shared_buffers() { return shared_buffers_; }
@@ -60,7 +58,6 @@ class Mount {
   SharedBufferTable shared_buffers_{clock_, options_.shared_memory_size};
   DirectoryPermissions directories_;
   NamespaceHints hints_;
-  PreparedCreates prepared_creates_;
   RetryTable retries_;
   QuotaTable quotas_;
   JobTable jobs_{options_.mount_point};

@@ -84,7 +84,6 @@ Task<Status> MakeNode(Shard& shard, Request& request, PathReference path, mode_t
                       std::string symlink_target) {
   SF_CO_ASSIGN_OR_RETURN(const FileInfo info,
                          co_await CreateFile(shard, request.caller(), path, mode, symlink_target));
-  shard.mount().prepared_creates().NoteExistingName(path);
   const fuse_entry_param entry = MakeEntry(info, 0);
   request.Reply(fuse_reply_entry, &entry);
   co_return Status();
@@ -94,7 +93,6 @@ Task<Status> Link(Shard& shard, Request& request, FileId id, PathReference path)
   shard.mount().hints().ForgetDirectory(path.base);
   const LinkRequest link{id, std::move(path), DescribeCaller(request.caller())};
   SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().CallMeta(link));
-  shard.mount().prepared_creates().NoteExistingName(link.path);
   std::uint64_t size = 0;
   if (info.type == FileType::kRegular) {
     SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
@@ -140,7 +138,6 @@ Task<Status> Rename(Shard& shard, Request& request, PathReference source, PathRe
                              .allows_replace = flags == 0,
                              .caller = DescribeCaller(request.caller())};
   SF_CO_RETURN_IF_ERROR(co_await RemoveName(shard, rename, &MetaClient::Rename));
-  shard.mount().prepared_creates().NoteExistingName(rename.target);
   co_return Status();
 }
 

@@ -74,9 +74,6 @@ void AddAttributeOperations(fuse_lowlevel_ops& table) {
   table.getattr = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
     if (id == kHiddenDirectoryId || (id != kRootDirectoryId && IsFromMountThread(raw))) {
       Submit(raw, id, GetHiddenAttributes, id);
-    } else if (GetMount(raw).prepared_creates().IsPreparedIn(fuse_req_ctx(raw)->pid, id)) {
-      // The thread may hold the directory's lock.
-      SubmitToNamespaceShard(raw, GetPathAttributes, id, file != nullptr);
     } else {
       Submit(raw, id, GetPathAttributes, id, file != nullptr);
     }
@@ -137,7 +134,6 @@ void AddDirectoryOperations(fuse_lowlevel_ops& table) {
     Submit(raw, id, ReadDirectory, id, reinterpret_cast<DirectoryCursor*>(file->fh), offset, size);
   };
   table.releasedir = [](fuse_req_t raw, fuse_ino_t /*id*/, fuse_file_info* file) {
-    GetMount(raw).prepared_creates().EndAll(file->fh);
     delete reinterpret_cast<DirectoryCursor*>(file->fh);
     fuse_reply_err(raw, 0);
   };

@@ -6,7 +6,6 @@
 #include "fuse/job_operations.h"
 #include "fuse/mount.h"
 #include "fuse/namespace_operations.h"
-#include "mount_protocol/create_protocol.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -48,28 +47,12 @@ Status ReplyDeleted(Request& request, FileSnapshot snapshot) {
 
 Task<Status> LookUpPath(Shard& shard, Request& request, PathReference path) {
   const bool is_retrying = IsRetrying(shard, request);
-  PreparedCreates& creates = shard.mount().prepared_creates();
-  if (const auto prepared =
-          creates.FindLookupResult(request.caller().pid, path, shard.loop().Now())) {
-    if (!prepared->file) co_return Status(ENOENT, "the name is to be created");
-    if (prepared->is_own) {
-      // As in CreatePath, the call must not be repeated.
-      shard.mount().retries().SaveSnapshot(request.caller().pid, {*prepared->file},
-                                           shard.loop().Now());
-    }
-    if (prepared->is_own || !is_retrying) {
-      creates.NoteExistingName(path);
-      ReplyEntry(shard, request, *prepared->file);
-      co_return Status();
-    }
-  }
   const LookupRequest lookup{.path = std::move(path)};
   for (FileId deleted_id = 0;;) {
     const TimePoint start_time = shard.loop().Now();
     SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().CallMeta(lookup));
     shard.mount().hints().SaveLookup(request.caller().pid, lookup.path, info, start_time,
                                      shard.loop().Now());
-    creates.NoteExistingName(lookup.path);
     // After a restore of etcd, a name can lead to a deleted file for good.
     if (is_retrying && std::exchange(deleted_id, info.id) != info.id) {
       const bool exists = co_await SaveSnapshot(shard, request, info);
@@ -115,16 +98,6 @@ Task<Status> OpenPath(Shard& shard, Request& request, FileId id, int flags) {
 
 Task<Status> CreatePath(Shard& shard, Request& request, PathReference path, mode_t mode,
                         int flags) {
-  // The second open checks the mode, which does not apply to the open that creates a file.
-  const bool may_reopen = (mode & S_IRUSR) != 0 && (mode & S_IWUSR) != 0;
-  if (may_reopen &&
-      shard.mount().prepared_creates().Defer(path, {request.caller(), mode}, shard.loop().Now())) {
-    request.ReplyStatus(kCreateDeferredError);
-    co_return Status();
-  }
-  const ScopeExit end_sequence([&, thread_id = request.caller().pid] {
-    shard.mount().prepared_creates().End(thread_id, path);
-  });
   const bool is_retrying = IsRetrying(shard, request);
   SF_CO_ASSIGN_OR_RETURN(const JobSettings job, co_await FindCallerJobs(shard, request));
   const LookupRequest lookup{.path = path};
@@ -132,7 +105,6 @@ Task<Status> CreatePath(Shard& shard, Request& request, PathReference path, mode
     const TimePoint start_time = shard.loop().Now();
     Result<FileInfo> info = co_await CreateFile(shard, request.caller(), path, mode);
     if (info.ok()) {
-      shard.mount().prepared_creates().NoteExistingName(path);
       // Also in the first attempt, since the call has taken effect and must not be repeated.
       shard.mount().retries().SaveSnapshot(request.caller().pid, {*info}, shard.loop().Now());
       shard.mount().GetShard(info->id).Submit(std::move(request), OpenCreated, *info, flags, job,

@@ -13,10 +13,11 @@ bool Request::ShouldInterrupt(Duration wait_time) const {
   const bool has_signal = fuse_req_interrupted(raw_) != 0;
   if (has_signal && interrupt_policy_ == InterruptPolicy::kAnySignal) return true;
   const bool is_delay_over = wait_time >= kInterruptDelay;
-  const bool may_be_exiting = interrupt_policy_ == InterruptPolicy::kTerminationOrExit;
-  if (!has_signal && !(may_be_exiting && is_delay_over)) return false;
+  const bool may_lack_notice =
+      interrupt_policy_ == InterruptPolicy::kTerminationOrExit || deferred_signals_ != 0;
+  if (!has_signal && !(may_lack_notice && is_delay_over)) return false;
 
-  const std::optional<SignalSet> pending = ReadPendingSignals(caller_.pid);
+  const std::optional<SignalSet> pending = ReadPendingSignals(caller_.pid, deferred_signals_);
   if (!pending) return has_signal && is_delay_over;
   // The kernel adds SIGKILL to every thread when any signal is about to end the process.
   if (pending->Contains(SIGKILL)) return true;

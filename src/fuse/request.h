@@ -38,7 +38,8 @@ class Request {
   Request(Request&& other) noexcept
       : raw_(std::exchange(other.raw_, nullptr)),
         caller_(other.caller_),
-        io_call_(other.io_call_) {}
+        io_call_(other.io_call_),
+        deferred_signals_(other.deferred_signals_) {}
   ~Request() {
     if (is_pending()) ReplyStatus(EIO);
   }
@@ -50,6 +51,8 @@ class Request {
   IoCall TakeIoCall() { return *std::exchange(io_call_, std::nullopt); }
 
   void SetInterruptPolicy(InterruptPolicy policy) { interrupt_policy_ = policy; }
+  // See TransferMessage::deferred_signals. They interrupt the request as if they were not blocked.
+  void SetDeferredSignals(std::uint64_t signals) { deferred_signals_ = signals; }
   // Whether to cancel the request, which has waited for `wait_time`, and reply EINTR.
   bool ShouldInterrupt(Duration wait_time) const;
 
@@ -68,6 +71,7 @@ class Request {
   fuse_req_t raw_;
   fuse_ctx caller_;
   std::optional<IoCall> io_call_;
+  std::uint64_t deferred_signals_ = 0;
   InterruptPolicy interrupt_policy_ = InterruptPolicy::kTermination;
 };
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/task_group.h"
+#include "fuse/handshake.h"
 #include "fuse/job_operations.h"
 #include "fuse/load_reporter.h"
 #include "fuse/mount.h"
@@ -112,8 +113,12 @@ Task<Status> Shard::Shutdown() {
   is_stopping_ = true;
   ReportStopToJobs(*this);
   requests_.CancelAll();
-  transfers_.clear();
-  remote_tasks_.CancelAll();
+  // The writers can then exit without waiting for their data (I6).
+  if (IsAborted(mount_.connection().descriptor)) {
+    for (const auto& entry : files_.open_nodes()) {
+      entry.second->write_behind.Discard([](const BufferedWriter& /*writer*/) { return true; });
+    }
+  }
   periodic_tasks_.CancelAll();
   change_monitor_.Stop();
   const TimePoint deadline = loop_->Now() + kShutdownTimeout;

@@ -7,9 +7,7 @@
 #include "base/thread_pool.h"
 #include "fuse/change_monitor.h"
 #include "fuse/file_table.h"
-#include "fuse/remote_tasks.h"
 #include "fuse/request.h"
-#include "fuse/shim_transfer.h"
 #include "fuse/space_monitor.h"
 #include "net/epoll_loop.h"
 
@@ -61,9 +59,6 @@ class Shard {
   ClusterLink& link() { return link_; }
   FileTable& files() { return files_; }
   ChangeMonitor& change_monitor() { return change_monitor_; }
-  RemoteTasks& remote_tasks() { return remote_tasks_; }
-  // By handle id.
-  std::map<std::uint64_t, HandleTransfers>& transfers() { return transfers_; }
   SpaceMonitor& space_monitor() { return space_monitor_; }
 
  private:
@@ -88,12 +83,19 @@ class Shard {
   ChangeMonitor change_monitor_{link_, files_};
   SpaceMonitor space_monitor_;
   bool is_stopping_ = false;
-  RemoteTasks remote_tasks_{*loop_};
-  std::map<std::uint64_t, HandleTransfers> transfers_;
   TaskScope periodic_tasks_;
   TaskScope detached_tasks_;
   TaskScope requests_;
   std::jthread thread_;
 };
+
+// Continues `request` with `operation` on `target`, which may be the current shard.
+template <typename... Parameters, typename... Arguments>
+Task<Status> ContinueOn(Shard& target, Shard& shard, Request& request,
+                        Shard::Operation<Parameters...> operation, Arguments... arguments) {
+  if (&target == &shard) co_return co_await operation(shard, request, std::move(arguments)...);
+  target.Submit(std::move(request), operation, std::move(arguments)...);
+  co_return Status();
+}
 
 }  // namespace stripeflow::mount

@@ -70,6 +70,8 @@ Result<std::shared_ptr<SharedBuffer>> SharedBuffer::Map(const FileDescriptor& me
 
 SharedBuffer::~SharedBuffer() {
   header_->is_revoked = true;
+  // The process keeps its mapping until its next call.
+  if (header_->is_in_use == 0) ::madvise(data().data(), capacity_, MADV_REMOVE);
   ::munmap(header_, sizeof(SharedBufferHeader) + capacity_);
 }
 
@@ -103,7 +105,8 @@ Result<SharedBufferTable::Lease> SharedBufferTable::Acquire(uid_t uid, std::uint
   User& user = users_[uid];
   const auto entry = user.entries.find(buffer_id);
   if (entry == user.entries.end() || std::exchange(entry->second.is_leased, true)) {
-    return MakeError(ENOENT, "uid={} has no idle buffer with id={:#x}", uid, buffer_id);
+    return MakeError(kUnknownBufferError, "uid={} has no idle buffer with id={:#x}", uid,
+                     buffer_id);
   }
   ++lease_count_;
   return Lease(*this, uid, buffer_id, entry->second.buffer);

@@ -29,21 +29,6 @@ class SharedBuffer {
   ~SharedBuffer();
 
   MutableByteView data() const { return {reinterpret_cast<std::byte*>(header_ + 1), capacity_}; }
-  void ResetProgress() const {
-    header_->ready_size = 0;
-    header_->is_transfer_finished = false;
-  }
-  void SetReadySize(std::uint64_t size) const { header_->ready_size = size; }
-  // See SharedBufferHeader::filled_blocks.
-  void ResetBlocks() const {
-    for (auto& block : header_->filled_blocks) block.store(0, std::memory_order_relaxed);
-    header_->are_blocks_invalid = false;
-  }
-  void SetBlockFilled(std::size_t number) const {
-    header_->filled_blocks[number % kTrackedBlockCount] = static_cast<std::uint16_t>(number + 1);
-  }
-  void InvalidateBlocks() const { header_->are_blocks_invalid = true; }
-  void SetTransferFinished() const { header_->is_transfer_finished = true; }
   void RevokeWindow() const { header_->is_window_revoked = true; }
 
  private:

@@ -22,7 +22,8 @@ WriteBehindBuffer::WriteBehindBuffer(ClusterLink& link, WriteBehindBudget& budge
       submit_timer_(link.loop()),
       batch_finished_(link.loop()) {}
 
-Task<bool> WriteBehindBuffer::Add(std::uint64_t offset, ByteView data, SessionId session) {
+Task<bool> WriteBehindBuffer::Add(std::uint64_t offset, ByteView data, SessionId session,
+                                  BufferedWriter writer) {
   while (!HasSpace(data.size() + kOverheadSize)) {
     if (batches_.empty()) co_return false;
     if (batches_.begin()->first == open_number_) {
@@ -31,14 +32,31 @@ Task<bool> WriteBehindBuffer::Add(std::uint64_t offset, ByteView data, SessionId
       co_await batch_finished_.Wait();
     }
   }
-  Append(offset, data, session);
+  Append(offset, data, session, writer);
   co_return true;
 }
 
-Task<> WriteBehindBuffer::Drain() {
+Task<> WriteBehindBuffer::Drain(std::optional<Duration> max_age) {
   SubmitOpenBatch();
   const std::uint64_t end_number = open_number_;
-  while (!batches_.empty() && batches_.begin()->first < end_number) co_await batch_finished_.Wait();
+  while (!batches_.empty() && batches_.begin()->first < end_number) {
+    if (!max_age) {
+      co_await batch_finished_.Wait();
+      continue;
+    }
+    const TimePoint deadline = batches_.begin()->second.start_time + *max_age;
+    if (link_.loop().Now() >= deadline) break;
+    co_await batch_finished_.WaitUntil(deadline);
+  }
+}
+
+void WriteBehindBuffer::Discard(const Function<bool(const BufferedWriter&)>& is_selected) {
+  for (auto entry = batches_.begin(); entry != batches_.end();) {
+    const auto& [number, batch] = *entry++;
+    if (std::ranges::any_of(batch.writers, std::cref(is_selected))) {
+      FinishBatch(number, {EIO, "its process did not wait for it"});
+    }
+  }
 }
 
 std::uint64_t WriteBehindBuffer::GetEndOffset() const {
@@ -51,11 +69,16 @@ bool WriteBehindBuffer::HasSpace(std::size_t size) const {
   return used_size_ + size <= kMaxSizePerFile && budget_.used_size + size <= budget_.capacity;
 }
 
-void WriteBehindBuffer::Append(std::uint64_t offset, ByteView data, SessionId session) {
+void WriteBehindBuffer::Append(std::uint64_t offset, ByteView data, SessionId session,
+                               BufferedWriter writer) {
   const auto open_batch = batches_.find(open_number_);
   if (open_batch != batches_.end() && open_batch->second.session != session) SubmitOpenBatch();
   Batch& batch = batches_[open_number_];
-  if (batch.runs.empty()) submit_timer_.StartAfter(kMaxBatchAge, [this] { SubmitOpenBatch(); });
+  if (batch.runs.empty()) {
+    batch.start_time = link_.loop().Now();
+    submit_timer_.StartAfter(kMaxBatchAge, [this] { SubmitOpenBatch(); });
+  }
+  batch.writers.insert(writer);
 
   if (batch.runs.empty() || batch.runs.back().offset + batch.runs.back().data.size() != offset) {
     batch.runs.push_back({.offset = offset});
@@ -75,7 +98,8 @@ void WriteBehindBuffer::SubmitOpenBatch() {
   if (!batches_.contains(open_number_)) return;
   submit_timer_.Cancel();
   // The engine applies overlapping writes in the order in which they start.
-  tasks_.Spawn(WriteBatch(open_number_++));
+  const std::uint64_t number = open_number_++;
+  batches_.at(number).write.Spawn(WriteBatch(number));
 }
 
 Task<> WriteBehindBuffer::WriteBatch(std::uint64_t number) {
@@ -84,6 +108,13 @@ Task<> WriteBehindBuffer::WriteBatch(std::uint64_t number) {
   extents.reserve(batch.runs.size());
   for (const Run& run : batch.runs) extents.push_back({run.offset, run.data});
   const Status status = co_await link_.WriteUnderLocks(batch.session, file_, std::move(extents));
+  // The batch owns this coroutine.
+  link_.loop().Defer(guard_.Bind([this, number, status] { FinishBatch(number, status); }));
+}
+
+void WriteBehindBuffer::FinishBatch(std::uint64_t number, const Status& status) {
+  if (!batches_.contains(number)) return;
+  const Batch& batch = batches_.at(number);
   if (!status.ok()) {
     ++failure_count_;
     last_failure_ = status.WithContext("an earlier buffered write failed");

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "fuse/cluster_link.h"
@@ -13,6 +14,12 @@ struct WriteBehindBudget {
   std::size_t used_size = 0;
 };
 
+struct BufferedWriter {
+  std::uint64_t handle_id = 0;
+  pid_t thread_id = 0;
+  auto operator<=>(const BufferedWriter&) const = default;
+};
+
 // Gathers one file's small writes into extent lists and writes those in the background, in order.
 class WriteBehindBuffer {
  public:
@@ -21,9 +28,12 @@ class WriteBehindBuffer {
   // Copies `data`, after waiting for this file's earlier writes if the budget is used up. Returns
   // false if other files use the whole budget; this buffer is then empty. `session` holds the
   // writer's locks, or is 0.
-  Task<bool> Add(std::uint64_t offset, ByteView data, SessionId session);
-  // Waits until the writes that were added before this call are durable or have failed.
-  Task<> Drain();
+  Task<bool> Add(std::uint64_t offset, ByteView data, SessionId session, BufferedWriter writer);
+  // Waits until the writes that were added before this call are durable or have failed, or until
+  // one of them has been buffered for `max_age`.
+  Task<> Drain(std::optional<Duration> max_age = std::nullopt);
+  // Cancels each unfinished batch that has a write of a selected writer. It counts as failed.
+  void Discard(const Function<bool(const BufferedWriter&)>& is_selected);
 
   bool is_empty() const { return batches_.empty(); }
   // The highest end offset of the unfinished writes, or 0.
@@ -41,12 +51,16 @@ class WriteBehindBuffer {
     std::size_t size = 0;  // As charged to the budget.
     std::uint64_t end_offset = 0;
     SessionId session = 0;
+    TimePoint start_time;
+    std::set<BufferedWriter> writers;
+    TaskScope write;
   };
 
   bool HasSpace(std::size_t size) const;
-  void Append(std::uint64_t offset, ByteView data, SessionId session);
+  void Append(std::uint64_t offset, ByteView data, SessionId session, BufferedWriter writer);
   void SubmitOpenBatch();
   Task<> WriteBatch(std::uint64_t number);
+  void FinishBatch(std::uint64_t number, const Status& status);
 
   ClusterLink& link_;
   WriteBehindBudget& budget_;
@@ -59,7 +73,7 @@ class WriteBehindBuffer {
   Status last_failure_;
   Timer submit_timer_;
   Condition batch_finished_;
-  TaskScope tasks_;
+  LifetimeGuard guard_;
 };
 
 }  // namespace stripeflow::mount

@@ -7,8 +7,8 @@
 namespace stripeflow::preload {
 
 // Runs `call` through a shared buffer and returns like the system call. Returns nullopt, with errno
-// and the file offset unchanged, if the kernel has to serve the call.
-std::optional<ssize_t> TryTransfer(const DataCall& call, const FileKey& file);
+// unchanged, if the kernel has to serve the call.
+std::optional<ssize_t> TryTransfer(DataCall call, const FileKey& file);
 
 // Runs `call` through a shared buffer if possible, and otherwise by invoking `system_call`.
 template <typename SystemCall>

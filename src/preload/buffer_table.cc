@@ -37,6 +37,13 @@ BufferTable* GetOrCreateTable() {
   return process_table;
 }
 
+// See SharedBufferHeader::is_in_use.
+void SetInUse(SharedBuffer& buffer, bool is_in_use) {
+  if (buffer.header == nullptr) return;
+  buffer.header->is_in_use = is_in_use ? 1 : 0;
+  if (buffer.header->is_revoked) buffer.Discard();
+}
+
 // Returns the buffer's lock if it is idle and satisfies `is_suitable`.
 template <typename Predicate>
 BufferLock FindIdleBuffer(Predicate is_suitable) {
@@ -53,8 +60,8 @@ BufferLock AddBuffer(BufferTable& table) {
   std::size_t count = table.used_count;
   while (count < table.buffers.size()) {
     if (!table.used_count.compare_exchange_weak(count, count + 1)) continue;
-    BufferLock lock = TryLockBuffer(table.buffers[count]);
-    if (lock && lock->request.block == nullptr && lock->window.size == 0) return lock;
+    BufferLock lock = TryLockIdleBuffer(table.buffers[count]);
+    if (lock && lock->window.size == 0) return lock;
   }
   return nullptr;
 }
@@ -96,7 +103,8 @@ bool RegisterBuffer(SharedBuffer& buffer, int descriptor, std::uint64_t mount_ke
   buffer.id = registration.buffer_id;
   buffer.requested_capacity = capacity;
   buffer.capacity = registration.capacity;
-  return true;
+  SetInUse(buffer, true);
+  return buffer.header != nullptr;
 }
 
 }  // namespace
@@ -113,16 +121,15 @@ bool SharedBuffer::HasCurrentWindow() const {
   return window.size != 0 && ReadMonotonicClock() < window.expiry && !header->is_window_revoked;
 }
 
-BufferLock TryLockBuffer(SharedBuffer& buffer) {
-  return BufferLock(buffer.is_locked.exchange(true) ? nullptr : &buffer);
+void BufferUnlocker::operator()(SharedBuffer* buffer) const {
+  SetInUse(*buffer, false);
+  buffer->is_locked = false;
 }
 
 BufferLock TryLockIdleBuffer(SharedBuffer& buffer) {
-  if (buffer.request.block != nullptr) return nullptr;
-  BufferLock lock = TryLockBuffer(buffer);
-  if (!lock || buffer.request.block != nullptr) return nullptr;
-  if (buffer.header != nullptr && buffer.header->is_revoked) buffer.Discard();
-  return lock;
+  if (buffer.is_locked.exchange(true)) return nullptr;
+  SetInUse(buffer, true);
+  return BufferLock(&buffer);
 }
 
 BufferLock AcquireBuffer(int descriptor, std::uint64_t mount_key, std::size_t size) {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <aio.h>
-
 #include <atomic>
 #include <chrono>
 #include <memory>
@@ -13,15 +11,6 @@
 // The process's shared buffers. The table is lock-free, nobody waits for an entry, and a forked
 // child starts with an empty one.
 namespace stripeflow::preload {
-
-// The request of POSIX aio whose transfer uses a buffer.
-struct AsynchronousRequest {
-  std::atomic<aiocb*> block;
-  std::atomic<int> descriptor;
-  FileKey file;
-  bool is_write;
-  std::chrono::nanoseconds poll_time;  // Of the latest ioctl.
-};
 
 // The bytes of a file at the start of a buffer: see kFillWindowIoctl.
 struct Window {
@@ -35,7 +24,7 @@ struct Window {
 // All zeros is an unused entry. Only the thread that has locked it uses the other members.
 struct SharedBuffer {
   std::byte* data() const { return reinterpret_cast<std::byte*>(header + 1); }
-  // For a buffer that the mount has revoked or may still be using.
+  // For a buffer that the mount does not have.
   void Discard();
   // Whether the window answers a read that has begun by now.
   bool HasCurrentWindow() const;
@@ -46,19 +35,18 @@ struct SharedBuffer {
   std::uint64_t id;
   std::size_t requested_capacity;
   std::size_t capacity;
-  AsynchronousRequest request;
+  // Kept here, so that a child of a signal handler cannot send its parent's.
+  TransferMessage message;
   Window window;
 };
 
 struct BufferUnlocker {
-  void operator()(SharedBuffer* buffer) const { buffer->is_locked = false; }
+  void operator()(SharedBuffer* buffer) const;
 };
-// Hold a SignalGuard for as long as one exists.
+// A signal handler that jumps past its destruction leaves the entry locked for good.
 using BufferLock = std::unique_ptr<SharedBuffer, BufferUnlocker>;
 
-// Returns null if another thread has the lock.
-BufferLock TryLockBuffer(SharedBuffer& buffer);
-// Also returns null if an asynchronous transfer uses the buffer. Discards a revoked one.
+// Returns null if the buffer is locked. Discards a revoked one.
 BufferLock TryLockIdleBuffer(SharedBuffer& buffer);
 
 // Returns an idle buffer without a window for a transfer of `size` bytes, which may exceed its

@@ -27,26 +27,28 @@ bool CopyInKernel(std::span<const iovec> caller, const iovec& own, bool is_calle
          static_cast<long>(own.iov_len);
 }
 
-// Has the kernel read or overwrite one byte of each page. A whole copy by the kernel would take
+// Has the kernel copy one byte of each page. A whole copy by the kernel would take
 // more than twice as long as this and memcpy together.
-bool ProbePages(std::byte* caller, std::size_t size, bool is_caller_source) {
+bool ProbePages(std::byte* caller, std::span<const std::byte> shared, bool is_caller_source) {
   IovecBatch probes;
-  std::size_t count = 0;
-  for (std::size_t index = 0; index < size; index += kMinPageSize) {
-    probes[count++] = {caller + index, 1};
-  }
-  probes[count++] = {caller + size - 1, 1};
   std::array<std::byte, kBatchSize> bytes{};
+  std::size_t count = 0;
+  const auto add_probe = [&](std::size_t index) {
+    if (!is_caller_source) bytes[count] = shared[index];
+    probes[count++] = {caller + index, 1};
+  };
+  for (std::size_t index = 0; index < shared.size(); index += kMinPageSize) add_probe(index);
+  add_probe(shared.size() - 1);
   return CopyInKernel({probes.data(), count}, {bytes.data(), count}, is_caller_source);
 }
-
-}  // namespace
 
 bool ReadCallerMemory(const void* source, void* target, std::size_t size) {
   const ErrnoGuard errno_guard;
   const iovec caller{const_cast<void*>(source), size};
   return CopyInKernel({&caller, 1}, {target, size}, /*is_caller_source=*/true);
 }
+
+}  // namespace
 
 std::size_t GetTotalSize(std::span<const iovec> buffers) {
   std::size_t size = 0;
@@ -63,16 +65,6 @@ std::size_t GetTotalSize(std::span<const iovec> buffers) {
   return size;
 }
 
-bool CallerMemory::CopyNext(std::span<std::byte> ring, std::size_t start, std::size_t end) {
-  while (start < end) {
-    const std::size_t index = start % ring.size();
-    const std::size_t size = std::min(end - start, ring.size() - index);
-    if (!CopyNext(ring.subspan(index, size))) return false;
-    start += size;
-  }
-  return true;
-}
-
 bool CallerMemory::CopyNext(std::span<std::byte> shared) {
   // ThreadSanitizer intercepts memcpy, and cannot see the locks of the shared buffers.
   const auto copy = SF_NEXT(__mempcpy);
@@ -86,7 +78,7 @@ bool CallerMemory::CopyNext(std::span<std::byte> shared) {
     }
     std::byte* const caller = static_cast<std::byte*>(buffer.iov_base) + used_size_;
     const std::size_t size = std::min({buffer.iov_len - used_size_, shared.size(), kMaxPartSize});
-    if (!ProbePages(caller, size, is_source_)) return false;
+    if (!ProbePages(caller, shared.first(size), is_source_)) return false;
     std::byte* const target = is_source_ ? shared.data() : caller;
     const std::byte* const source = is_source_ ? caller : shared.data();
     if (buffer.iov_len >= kMinStreamingSize) {

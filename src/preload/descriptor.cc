@@ -1,13 +1,10 @@
 #include "preload/descriptor.h"
 
 #include <fcntl.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
-#include <sys/wait.h>
 
 #include <array>
 #include <atomic>
-#include <csignal>
 
 #include "mount_protocol/shim_protocol.h"
 #include "preload/system_calls.h"
@@ -21,12 +18,8 @@ constexpr std::size_t kUncachedTransferSize = std::size_t{256} << 10;
 constexpr unsigned kStatxUniqueMountId = 0x4000;
 constexpr int kMinorBitCount = 20;
 constexpr std::size_t kCachedDescriptorCount = 65536;
-constexpr std::uint64_t kSharedOffset = UINT64_MAX;
 
 std::array<std::atomic<bool>, kCachedDescriptorCount> is_foreign_descriptor;
-// The GetClaimKey under which the file offset was claimed, kSharedOffset, or 0.
-std::array<std::atomic<std::uint64_t>, kCachedDescriptorCount> offset_claims;
-std::atomic<std::uint32_t> sent_descriptor_count;
 // Direct-mapped. An entry is a mount key, shifted left by one, plus 1 for a Stripeflow mount.
 std::array<std::atomic<std::uint64_t>, 251> probed_mounts;
 
@@ -51,8 +44,8 @@ bool IsStripeflowMount(int descriptor, std::uint64_t mount_key) {
   return is_stripeflow;
 }
 
-// Returns nullopt unless the file has the type `type_bits` and may be on a FUSE mount.
-std::optional<FileKey> ReadFileKey(int descriptor, mode_t type_bits) {
+// Returns nullopt unless the file is regular and may be on a FUSE mount.
+std::optional<FileKey> ReadFileKey(int descriptor) {
   struct statx attributes {};
   // AT_STATX_DONT_SYNC answers from the kernel's inode, without a request to the file system.
   if (::syscall(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC,
@@ -60,7 +53,7 @@ std::optional<FileKey> ReadFileKey(int descriptor, mode_t type_bits) {
     return std::nullopt;
   }
   // FUSE mounts have an anonymous device, whose major number is 0.
-  if ((attributes.stx_mode & S_IFMT) != type_bits || attributes.stx_dev_major != 0)
+  if ((attributes.stx_mode & S_IFMT) != S_IFREG || attributes.stx_dev_major != 0)
     return std::nullopt;
   return FileKey{attributes.stx_mnt_id << kMinorBitCount | attributes.stx_dev_minor,
                  attributes.stx_ino};
@@ -68,46 +61,8 @@ std::optional<FileKey> ReadFileKey(int descriptor, mode_t type_bits) {
 
 std::optional<FileKey> QueryKernel(int descriptor) {
   const ErrnoGuard errno_guard;
-  const std::optional<FileKey> key = ReadFileKey(descriptor, S_IFREG);
+  const std::optional<FileKey> key = ReadFileKey(descriptor);
   return key && IsStripeflowMount(descriptor, key->mount_key) ? key : std::nullopt;
-}
-
-int OpenDirectory(int base, const char* path, int flags) {
-  return static_cast<int>(::syscall(SYS_openat, base, path, flags | O_DIRECTORY | O_CLOEXEC));
-}
-
-bool HasChildProcess() {
-  siginfo_t child{};
-  return ::syscall(SYS_waitid, P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT | __WALL, nullptr) ==
-         0;
-}
-
-// Every reaped child raises it.
-long CountChildPageFaults() {
-  rusage usage{};
-  ::syscall(SYS_getrusage, RUSAGE_CHILDREN, &usage);
-  return usage.ru_minflt;
-}
-
-// The count survives exec.
-const long kInitialChildPageFaultCount = CountChildPageFaults();
-
-// Such children leave no trace in CountChildPageFaults.
-bool AreChildrenReapedAutomatically() {
-  struct sigaction action {};
-  ::sigaction(SIGCHLD, nullptr, &action);
-  return action.sa_handler == SIG_IGN || (action.sa_flags & SA_NOCLDWAIT) != 0;
-}
-
-// Differs among threads, and after each event that may have shared a description.
-std::uint64_t GetClaimKey(long child_page_fault_count) {
-  const auto event_count =
-      static_cast<std::uint32_t>(child_page_fault_count + sent_descriptor_count);
-  return static_cast<std::uint64_t>(::gettid()) << 32 | event_count;
-}
-
-bool SendClaim(int descriptor, OffsetClaim claim) {
-  return ::syscall(SYS_ioctl, descriptor, kClaimOffsetIoctl, claim) == 1;
 }
 
 }  // namespace
@@ -123,51 +78,9 @@ std::optional<FileKey> IdentifyFile(int descriptor, std::size_t transfer_size) {
   return key;
 }
 
-int OpenMountDirectory(int base, const char* path) {
-  // O_PATH has no effect on another file system.
-  const int location = OpenDirectory(base, path, O_PATH);
-  if (location < 0) return -1;
-  const std::optional<FileKey> key = ReadFileKey(location, S_IFDIR);
-  const bool is_candidate = key && FindProbeResult(key->mount_key).value_or(true);
-  const int directory = is_candidate ? OpenDirectory(location, ".", O_RDONLY) : -1;
-  ::syscall(SYS_close, location);
-  if (directory < 0 || IsStripeflowMount(directory, key->mount_key)) return directory;
-  ::syscall(SYS_close, directory);
-  return -1;
-}
-
-bool IsOffsetPrivate(int descriptor) {
-  const ErrnoGuard errno_guard;
-  if (!IsCacheable(descriptor) || offset_claims[descriptor] == kSharedOffset) return false;
-  // A child may have inherited the descriptor. Once it has exited, the mount knows whether it had.
-  if (HasChildProcess()) return false;
-  const long page_fault_count = CountChildPageFaults();
-  const std::uint64_t key = GetClaimKey(page_fault_count);
-  const bool may_miss_children = AreChildrenReapedAutomatically();
-  if (offset_claims[descriptor] == key && !may_miss_children) return true;
-  const bool had_child = may_miss_children || page_fault_count != kInitialChildPageFaultCount;
-  const bool is_claimed =
-      SendClaim(descriptor, had_child ? OffsetClaim::kAfterChild : OffsetClaim::kWithoutChild);
-  offset_claims[descriptor] = is_claimed ? key : kSharedOffset;
-  return is_claimed;
-}
-
-void RecordSharedOffset(int descriptor) {
-  if (IsCacheable(descriptor)) offset_claims[descriptor] = kSharedOffset;
-}
-
-void RenounceOffset(int descriptor) {
-  if (!QueryKernel(descriptor)) return;
-  const ErrnoGuard errno_guard;
-  SendClaim(descriptor, OffsetClaim::kRenounce);
-  // Duplicates of the descriptor have their own cached claims.
-  ++sent_descriptor_count;
-}
-
 void ForgetDescriptor(int descriptor) {
   if (!IsCacheable(descriptor)) return;
   is_foreign_descriptor[descriptor].store(false, std::memory_order_relaxed);
-  offset_claims[descriptor].store(0, std::memory_order_relaxed);
 }
 
 }  // namespace stripeflow::preload

@@ -20,19 +20,7 @@ struct FileKey {
 // large `transfer_size` bypasses the cache.
 std::optional<FileKey> IdentifyFile(int descriptor, std::size_t transfer_size);
 
-// Opens the directory at `path` for ioctls, if it is on a Stripeflow mount and readable. Otherwise
-// it returns -1 and may change errno. The lowest unused descriptor stays unused.
-int OpenMountDirectory(int base, const char* path);
-
-// Whether only the calling thread is known to use the file offset of `descriptor`, which is on a
-// mount. The kernel locks that offset during a call and this library cannot, so a writer that was
-// killed would leave a gap before the next writer's data.
-bool IsOffsetPrivate(int descriptor);
-void RecordSharedOffset(int descriptor);
-// Call it before any descriptor is sent over a socket.
-void RenounceOffset(int descriptor);
-
-// Drops the cached answers for a descriptor that was closed or replaced.
+// Drops the cached answer for a descriptor that was closed or replaced.
 void ForgetDescriptor(int descriptor);
 
 }  // namespace stripeflow::preload

@@ -4,7 +4,6 @@
 
 #include <cstdio>
 
-#include "preload/asynchronous_transfer.h"
 #include "preload/descriptor.h"
 #include "preload/next_function.h"
 
@@ -12,8 +11,6 @@ namespace {
 
 template <typename Function, typename... Arguments>
 int ReleaseDescriptor(int descriptor, Function function, Arguments... arguments) {
-  // Their results can be collected only through this descriptor.
-  stripeflow::preload::FinishAsynchronousTransfers(descriptor);
   const int result = function(arguments...);
   stripeflow::preload::ForgetDescriptor(descriptor);
   return result;

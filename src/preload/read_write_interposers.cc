@@ -1,4 +1,5 @@
-// The read and write families. On a 64-bit system the names with "64" are aliases.
+// The pread and pwrite families. Calls that use the file offset stay with the kernel, because only
+// it can lock that offset. On a 64-bit system the names with "64" are aliases.
 
 #include <sys/uio.h>
 #include <unistd.h>
@@ -20,11 +21,6 @@ std::span<const iovec> MakeSpan(const iovec* buffers, int count) {
   return {buffers, static_cast<std::size_t>(count)};
 }
 
-// For preadv2 and pwritev2.
-std::optional<off_t> ParseOffset(off_t offset) {
-  return offset == -1 ? std::nullopt : std::optional(offset);
-}
-
 // Calls of preadv2 and pwritev2 with other flags are left to the kernel.
 bool AreFlagsRedundant(int flags) { return (flags & ~RWF_HIPRI) == 0; }
 
@@ -35,31 +31,15 @@ extern "C" {
 
 [[noreturn]] void __chk_fail();
 
-ssize_t read(int descriptor, void* data, size_t size) {
-  const iovec buffer{data, size};
-  return ExecuteDataCall({descriptor, false, {&buffer, 1}, std::nullopt, size},
-                         [&] { return SF_NEXT(read)(descriptor, data, size); });
-}
-
 ssize_t pread(int descriptor, void* data, size_t size, off_t offset) {
   const iovec buffer{data, size};
   return ExecuteDataCall({descriptor, false, {&buffer, 1}, offset, size},
                          [&] { return SF_NEXT(pread)(descriptor, data, size, offset); });
 }
 
-ssize_t __read_chk(int descriptor, void* data, size_t size, size_t capacity) {
-  if (size > capacity) __chk_fail();
-  return read(descriptor, data, size);
-}
-
 ssize_t __pread_chk(int descriptor, void* data, size_t size, off_t offset, size_t capacity) {
   if (size > capacity) __chk_fail();
   return pread(descriptor, data, size, offset);
-}
-
-ssize_t readv(int descriptor, const iovec* buffers, int count) {
-  return ExecuteDataCall({descriptor, false, MakeSpan(buffers, count)},
-                         [&] { return SF_NEXT(readv)(descriptor, buffers, count); });
 }
 
 ssize_t preadv(int descriptor, const iovec* buffers, int count, off_t offset) {
@@ -72,25 +52,13 @@ ssize_t preadv2(int descriptor, const iovec* buffers, int count, off_t offset, i
     return SF_NEXT(preadv2)(descriptor, buffers, count, offset, flags);
   };
   if (!AreFlagsRedundant(flags)) return system_call();
-  return ExecuteDataCall({descriptor, false, MakeSpan(buffers, count), ParseOffset(offset)},
-                         system_call);
-}
-
-ssize_t write(int descriptor, const void* data, size_t size) {
-  const iovec buffer{const_cast<void*>(data), size};
-  return ExecuteDataCall({descriptor, true, {&buffer, 1}, std::nullopt, size},
-                         [&] { return SF_NEXT(write)(descriptor, data, size); });
+  return ExecuteDataCall({descriptor, false, MakeSpan(buffers, count), offset}, system_call);
 }
 
 ssize_t pwrite(int descriptor, const void* data, size_t size, off_t offset) {
   const iovec buffer{const_cast<void*>(data), size};
   return ExecuteDataCall({descriptor, true, {&buffer, 1}, offset, size},
                          [&] { return SF_NEXT(pwrite)(descriptor, data, size, offset); });
-}
-
-ssize_t writev(int descriptor, const iovec* buffers, int count) {
-  return ExecuteDataCall({descriptor, true, MakeSpan(buffers, count)},
-                         [&] { return SF_NEXT(writev)(descriptor, buffers, count); });
 }
 
 ssize_t pwritev(int descriptor, const iovec* buffers, int count, off_t offset) {
@@ -103,8 +71,7 @@ ssize_t pwritev2(int descriptor, const iovec* buffers, int count, off_t offset, 
     return SF_NEXT(pwritev2)(descriptor, buffers, count, offset, flags);
   };
   if (!AreFlagsRedundant(flags)) return system_call();
-  return ExecuteDataCall({descriptor, true, MakeSpan(buffers, count), ParseOffset(offset)},
-                         system_call);
+  return ExecuteDataCall({descriptor, true, MakeSpan(buffers, count), offset}, system_call);
 }
 
 [[gnu::alias("pread")]] ssize_t pread64(int, void*, size_t, off64_t);

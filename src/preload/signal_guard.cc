@@ -1,27 +1,15 @@
 #include "preload/signal_guard.h"
 
-#include <poll.h>
 #include <pthread.h>
-
-#include <algorithm>
-#include <optional>
-#include <utility>
-
-#include "mount_protocol/interrupting_signals.h"
-#include "preload/system_calls.h"
 
 namespace stripeflow::preload {
 namespace {
 
-// Returns the SA_ flags of the signal's handler, or nullopt if it has none.
-std::optional<int> GetHandlerFlags(int signal) {
+bool HasHandler(int signal) {
   struct sigaction action {};
   ::sigaction(signal, nullptr, &action);
-  if (action.sa_handler == SIG_DFL || action.sa_handler == SIG_IGN) return std::nullopt;
-  return action.sa_flags;
+  return action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN;
 }
-
-bool HasHandler(int signal) { return GetHandlerFlags(signal).has_value(); }
 
 }  // namespace
 
@@ -31,49 +19,33 @@ SignalGuard::SignalGuard() {
   ::pthread_sigmask(SIG_BLOCK, &all_signals, &original_mask_);
 }
 
-SignalGuard::~SignalGuard() { ::pthread_sigmask(SIG_SETMASK, &original_mask_, nullptr); }
-
-void SignalGuard::UnblockUnhandledSignals() {
-  if (!std::exchange(are_unhandled_signals_blocked_, false)) return;
-  sigset_t mask = original_mask_;
-  for (int signal = 1; signal < NSIG; ++signal) {
-    if (HasHandler(signal)) sigaddset(&mask, signal);
-  }
-  ::pthread_sigmask(SIG_SETMASK, &mask, nullptr);
+SignalGuard::~SignalGuard() {
+  if (is_deferring_) ::pthread_sigmask(SIG_SETMASK, &original_mask_, nullptr);
 }
 
-bool SignalGuard::IsInterrupted() const {
+bool SignalGuard::UnblockUnlessPending() {
   sigset_t pending;
   ::sigpending(&pending);
-  return std::ranges::any_of(kInterruptingSignals, [&](int signal) {
-    return sigismember(&pending, signal) == 1 && sigismember(&original_mask_, signal) == 0 &&
-           HasHandler(signal);
-  });
-}
-
-InterruptibleWait::InterruptibleWait(bool has_timeout) {
-  const ErrnoGuard errno_guard;
-  sigset_t interrupting_signals;
-  sigemptyset(&interrupting_signals);
-  ::pthread_sigmask(SIG_BLOCK, nullptr, &original_mask_);
-  sleep_mask_ = original_mask_;
   for (int signal = 1; signal < NSIG; ++signal) {
-    const std::optional<int> flags = GetHandlerFlags(signal);
-    if (!flags) continue;
-    const bool interrupts = has_timeout || (*flags & SA_RESTART) == 0;
-    sigaddset(interrupts ? &interrupting_signals : &sleep_mask_, signal);
+    if (sigismember(&pending, signal) == 1 && sigismember(&original_mask_, signal) == 0)
+      return false;
   }
-  ::pthread_sigmask(SIG_BLOCK, &interrupting_signals, nullptr);
-}
-
-InterruptibleWait::~InterruptibleWait() {
+  is_deferring_ = false;
   ::pthread_sigmask(SIG_SETMASK, &original_mask_, nullptr);
+  return true;
 }
 
-bool InterruptibleWait::Sleep(std::chrono::nanoseconds duration) const {
-  const ErrnoGuard errno_guard;
-  const timespec timeout{.tv_nsec = duration.count()};
-  return ::ppoll(nullptr, 0, &timeout, &sleep_mask_) == 0;
+std::uint64_t SignalGuard::UnblockUnhandledSignals() {
+  if (deferred_signals_) return *deferred_signals_;
+  sigset_t mask = original_mask_;
+  deferred_signals_ = 0;
+  for (int signal = 1; signal < NSIG; ++signal) {
+    if (sigismember(&mask, signal) == 1 || !HasHandler(signal)) continue;
+    sigaddset(&mask, signal);
+    *deferred_signals_ |= std::uint64_t{1} << (signal - 1);
+  }
+  ::pthread_sigmask(SIG_SETMASK, &mask, nullptr);
+  return *deferred_signals_;
 }
 
 }  // namespace stripeflow::preload

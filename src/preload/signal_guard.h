@@ -1,7 +1,8 @@
 #pragma once
 
-#include <chrono>
 #include <csignal>
+#include <cstdint>
+#include <optional>
 
 namespace stripeflow::preload {
 
@@ -14,33 +15,16 @@ class SignalGuard {
   SignalGuard& operator=(const SignalGuard&) = delete;
   ~SignalGuard();
 
-  // From now on the signals without a handler take their default action. It costs a system call for
-  // each signal, so it is for calls that have already waited.
-  void UnblockUnhandledSignals();
-  // Whether one of kInterruptingSignals is waiting for its handler.
-  bool IsInterrupted() const;
+  // Ends the deferral and returns true, unless a signal has arrived during it.
+  bool UnblockUnlessPending();
+  // From now on the signals without a handler take their default action. Returns the others, as
+  // TransferMessage::deferred_signals. It costs a system call for each signal.
+  std::uint64_t UnblockUnhandledSignals();
 
  private:
   sigset_t original_mask_;
-  bool are_unhandled_signals_blocked_ = true;
-};
-
-// A wait that consists of many sleeps, and that a signal handler interrupts as it would one futex
-// wait: always if the wait has a timeout, and otherwise unless the handler has SA_RESTART.
-class InterruptibleWait {
- public:
-  explicit InterruptibleWait(bool has_timeout);
-  InterruptibleWait(const InterruptibleWait&) = delete;
-  InterruptibleWait& operator=(const InterruptibleWait&) = delete;
-  ~InterruptibleWait();
-
-  // Returns false if a handler has interrupted the wait. `duration` is below one second.
-  bool Sleep(std::chrono::nanoseconds duration) const;
-
- private:
-  sigset_t original_mask_;
-  // Handlers that interrupt run only during a sleep, and the others only between sleeps.
-  sigset_t sleep_mask_;
+  bool is_deferring_ = true;
+  std::optional<std::uint64_t> deferred_signals_;
 };
 
 }  // namespace stripeflow::preload

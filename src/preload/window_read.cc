@@ -95,22 +95,15 @@ bool IsReadable(int descriptor) {
   return flags >= 0 && (flags & (O_ACCMODE | O_PATH)) == O_RDONLY;
 }
 
-// Sets `offset` to that of the call, unless nothing was done.
-bool CopyFromWindow(const DataCall& call, const FileKey& file, off_t& offset) {
+bool CopyFromWindow(const DataCall& call, const FileKey& file) {
   const ErrnoGuard errno_guard;
-  if (!IsReadable(call.descriptor)) return false;
-  if (!call.offset && !IsOffsetPrivate(call.descriptor)) return false;
-  const off_t expected_offset = call.offset ? *call.offset : ::lseek(call.descriptor, 0, SEEK_CUR);
-  if (!IsEligibleRange(call, expected_offset)) return false;
+  if (!IsReadable(call.descriptor) || !IsEligibleRange(call)) return false;
   const SignalGuard signal_guard;
-  const BufferLock buffer = LoadWindow(call, file, expected_offset);
+  const BufferLock buffer = LoadWindow(call, file, call.offset);
   if (!buffer) return false;
-  // An unknown other user of the file offset may have moved it.
-  offset = call.offset ? *call.offset : ReserveRange(call);
-  if (offset != expected_offset) return false;
   buffer->window.use_time = ReadMonotonicClock();
   return CallerMemory(call.buffers, /*is_source=*/false)
-      .CopyNext({buffer->data() + (offset - buffer->window.offset), call.size});
+      .CopyNext({buffer->data() + (call.offset - buffer->window.offset), call.size});
 }
 
 }  // namespace
@@ -118,10 +111,7 @@ bool CopyFromWindow(const DataCall& call, const FileKey& file, off_t& offset) {
 std::optional<ssize_t> TryWindowRead(const DataCall& call, const FileKey& file) {
   if (call.is_write || call.size == 0 || call.size > kMaxReadSize) return std::nullopt;
   ::pthread_testcancel();
-  off_t offset = -1;
-  if (CopyFromWindow(call, file, offset)) return call.size;
-  if (offset < 0) return std::nullopt;
-  return RepeatReservedCall(call, file, offset);
+  return CopyFromWindow(call, file) ? std::optional(call.size) : std::nullopt;
 }
 
 }  // namespace stripeflow::preload

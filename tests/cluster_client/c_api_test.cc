@@ -1,6 +1,8 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "stripeflow/stripeflow.h"
 #include "support/test_cluster.h"
 
@@ -25,6 +27,25 @@ class CApiTest : public testing::Test {
   sf_client* client_ = nullptr;
   sf_file* file_ = nullptr;
 };
+
+// Like an atexit handler, the destructor runs after those of the library's thread-local objects.
+TEST_F(CApiTest, AFailureDuringExitChangesNoMemoryOfTheProgram) {
+  struct ExitHandler {
+    ~ExitHandler() {
+      std::vector<std::string> records(1024);
+      for (std::size_t index = 0; index < records.size(); ++index)
+        records[index].assign(index / 4, 'x');
+      EXPECT_EQ(sf_unlink(client, "/missing"), -ENOENT);
+      EXPECT_THAT(sf_get_error_message(), HasSubstr("/missing"));
+      for (const std::string& record : records) EXPECT_EQ(record, std::string(record.size(), 'x'));
+    }
+    sf_client* client;
+  };
+  std::thread([this] {
+    thread_local ExitHandler handler{client_};
+    EXPECT_EQ(sf_unlink(handler.client, "/missing"), -ENOENT);
+  }).join();
+}
 
 TEST_F(CApiTest, TransfersAndAttributes) {
   std::string first = "hello, ";

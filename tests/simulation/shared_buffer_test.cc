@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "client/read_observer.h"
 #include "simulation/scenario.h"
 
 // Calls whose buffers change or alias each other (I22). They bypass the history.
@@ -23,9 +22,8 @@ class BufferScenario : public Scenario {
   auto StartWrite(std::uint64_t offset, ByteView data) {
     return Start(client().engine().Write(opened_, {{offset, data}}, GetDeadline()));
   }
-  auto StartRead(std::vector<ReadExtent> extents, ReadObserver* observer = nullptr) {
-    return Start(client().engine().Read(opened_, std::move(extents), GetDeadline(),
-                                        BufferAccess::kShared, observer));
+  auto StartRead(std::vector<ReadExtent> extents) {
+    return Start(client().engine().Read(opened_, std::move(extents), GetDeadline()));
   }
   auto StartTruncate(std::uint64_t size) {
     return Start(client().engine().Truncate(opened_, size, GetDeadline()));
@@ -137,45 +135,6 @@ TEST_P(SharedBufferTest, HealthyReadsKeepNoCopy) {
     return read->has_value();
   }));
   EXPECT_EQ(actual, data);
-}
-
-// Copies what a read reports, as the preload library does.
-struct CopyingObserver final : ReadObserver {
-  explicit CopyingObserver(std::size_t size) : buffer(size), copy(size) {}
-  void RecordFilled(ByteView bytes) override {
-    std::ranges::copy(bytes, copy.begin() + (bytes.data() - buffer.data()));
-    filled_size += bytes.size();
-  }
-  void Invalidate() override { is_invalid = true; }
-
-  ByteVector buffer;
-  ByteVector copy;
-  std::size_t filled_size = 0;
-  bool is_invalid = false;
-};
-
-TEST_P(SharedBufferTest, AnObserverSeesEachByteOfAnUnalignedReadOnce) {
-  BufferScenario scenario(config_);
-  const ByteVector data = MakeBytes(40 * kStripeSize);
-  SF_EXPECT_OK(scenario.Wait(scenario.StartWrite(100, data)));
-  CopyingObserver observer(data.size());
-  SF_EXPECT_OK(scenario.Wait(scenario.StartRead({{100, observer.buffer}}, &observer)));
-  EXPECT_FALSE(observer.is_invalid);
-  EXPECT_EQ(observer.filled_size, data.size());
-  EXPECT_EQ(observer.copy, data);
-}
-
-TEST_P(SharedBufferTest, AReadThatStartsAgainInvalidatesWhatItReported) {
-  config_.engine = {.slice_size_per_server = kStripeSize, .max_slice_count = 1};
-  BufferScenario scenario(config_);
-  const ByteVector data = MakeBytes(1000 * kStripeSize);
-  SF_EXPECT_OK(scenario.Wait(scenario.StartWrite(0, data)));
-  CopyingObserver observer(data.size());
-  const auto read = scenario.StartRead({{0, observer.buffer}}, &observer);
-  ASSERT_TRUE(scenario.simulator.RunUntil([&] { return observer.filled_size != 0; }));
-  SF_EXPECT_OK(scenario.Wait(scenario.StartTruncate(0)));
-  SF_EXPECT_OK(scenario.Wait(read));
-  EXPECT_TRUE(observer.is_invalid);
 }
 
 // The paused holder makes the client compute new parity, or send its mirror later.

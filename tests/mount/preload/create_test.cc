@@ -1,12 +1,11 @@
+#include <sys/inotify.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 
 #include <atomic>
 #include <filesystem>
 #include <thread>
 
 #include "mount/preload/preload_fixture.h"
-#include "mount_protocol/create_protocol.h"
 
 namespace stripeflow::test {
 namespace {
@@ -15,64 +14,24 @@ class CreateTest : public PreloadFixture {
  protected:
   static constexpr std::size_t kThreadCount = 16;
 
-  // Another thread seems to be creating a file for as long as `directory_` is open.
-  void SetUp() override {
-    PreloadFixture::SetUp();
-    directory_ = FileDescriptor(::open(first_mount().path().c_str(), O_RDONLY | O_DIRECTORY));
-    std::jthread([&] { EXPECT_EQ(SendStep(CreateStep::kPrepare, "other"), 0); });
-  }
-  void TearDown() override { directory_ = FileDescriptor(); }
-
-  // These return an errno value or 0.
-  int SendStep(CreateStep step, std::string_view name) const {
-    CreateMessage message{step};
-    std::ranges::copy(name, message.name.begin());
-    return ::ioctl(directory_.get(), kCreateIoctl, &message) == 0 ? 0 : errno;
-  }
-  int OpenWithoutLibrary(const std::string& name, int flags = O_CREAT | O_EXCL) const {
-    const FileDescriptor file(static_cast<int>(
-        ::syscall(SYS_openat, directory_.get(), name.c_str(), O_RDWR | flags, 0644)));
-    return file.is_valid() ? 0 : errno;
-  }
-
   template <typename Body>
   static void RunThreads(Body body) {
     std::vector<std::jthread> threads;
     threads.reserve(kThreadCount);
     for (std::size_t index = 0; index < kThreadCount; ++index) threads.emplace_back(body, index);
   }
-
-  FileDescriptor directory_;
 };
 
-TEST_F(CreateTest, TheFileIsCreatedBetweenTwoOpens) {
-  // A step that is delayed for long makes the sequence an ordinary open.
-  std::string name;
-  ASSERT_TRUE(WaitUntil([&] {
-    name += 'x';
-    if (SendStep(CreateStep::kPrepare, name) != 0) return false;
-    if (OpenWithoutLibrary(name) != kCreateDeferredError) return false;
-    EXPECT_FALSE(std::filesystem::exists(GetSecondPath(name)));
-    return SendStep(CreateStep::kCreate, name) == 0;
-  }));
-  FileDescriptor early_file;
-  std::jthread([&] { early_file = FileDescriptor(::open(GetPath(name).c_str(), O_WRONLY)); });
-  EXPECT_EQ(::write(early_file.get(), "early", 5), 5);
-  ASSERT_EQ(SendStep(CreateStep::kResume, name), 0);
-  EXPECT_EQ(OpenWithoutLibrary(name, /*flags=*/0), 0);
-  EXPECT_EQ(ReadWholeFile(GetPath(name)), "early");
-  EXPECT_EQ(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", early_file.get())),
-            GetPath(name));
-  EXPECT_EQ(OpenWithoutLibrary(name), EEXIST);
-}
-
-TEST_F(CreateTest, AnIoctlCreatesNothingThatTheKernelHasNotRequested) {
-  EXPECT_EQ(SendStep(CreateStep::kCreate, "file"), EINVAL);
-  EXPECT_EQ(SendStep(CreateStep::kPrepare, "file"), 0);
-  EXPECT_EQ(SendStep(CreateStep::kCreate, "file"), EINVAL);
-  EXPECT_EQ(SendStep(CreateStep::kPrepare, "../file"), EINVAL);
-  EXPECT_EQ(SendStep(static_cast<CreateStep>(99), "file"), EINVAL);
-  EXPECT_FALSE(std::filesystem::exists(GetSecondPath("file")));
+// A create that consists of several calls would open another file if its name changed between them.
+TEST_F(CreateTest, ConcurrentOpensCreateTheirFilesInTheKernel) {
+  const FileDescriptor events(::inotify_init1(IN_NONBLOCK));
+  ASSERT_GE(::inotify_add_watch(events.get(), GetPath("").c_str(), IN_CREATE), 0);
+  RunThreads([&](std::size_t index) {
+    OpenFile(GetPath(std::to_string(index)), O_WRONLY | O_CREAT | O_EXCL);
+  });
+  // Each name is padded to the size of an event.
+  std::array<char, 2 * sizeof(inotify_event) * kThreadCount> buffer{};
+  EXPECT_EQ(::read(events.get(), buffer.data(), buffer.size()), std::ssize(buffer));
 }
 
 TEST_F(CreateTest, AnOpenHasItsUsualResults) {

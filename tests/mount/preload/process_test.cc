@@ -1,6 +1,5 @@
 // The library leaves its process as it would be without it.
 
-#include <aio.h>
 #include <sched.h>
 #include <sys/time.h>
 
@@ -23,7 +22,12 @@ void StartAlarm(void (*handler)(int), std::chrono::microseconds interval) {
   ::setitimer(ITIMER_REAL, &timer, nullptr);
 }
 
-bool WriteState() { return ::write(state_descriptor, state.data(), kStateSize) == kStateSize; }
+bool WriteAtEnd(std::span<const char> data) {
+  const off_t offset = ::lseek(state_descriptor, 0, SEEK_END);
+  return ::pwrite(state_descriptor, data.data(), data.size(), offset) == std::ssize(data);
+}
+
+bool WriteState() { return WriteAtEnd(state); }
 
 TEST_F(ProcessTest, ASignalHandlerWritesWhileItsThreadIsInMalloc) {
   for (int trial = 0; trial < 20; ++trial) {
@@ -49,12 +53,13 @@ TEST_F(ProcessTest, ASignalHandlerNeverSeesHalfAWrite) {
       state_descriptor = OpenFile(GetPath("file"), O_WRONLY | O_CREAT | O_TRUNC).Release();
       StartAlarm([](int /*signal*/) { ::_exit(WriteState() ? 0 : 2); }, 10ms + trial * 1ms);
       const std::string text(9 * kMiB, 'y');
-      while (::write(state_descriptor, text.data(), text.size()) > 0) continue;
+      while (WriteAtEnd(text)) continue;
       return 1;
     });
     ASSERT_EQ(child.Wait(), 0);
     const std::string contents = ReadWholeFile(GetSecondPath("file"));
     EXPECT_EQ(contents.find_first_not_of('y'), contents.size() - kStateSize);
+    EXPECT_EQ(contents.size() % (9 * kMiB), kStateSize);
   }
 }
 
@@ -62,9 +67,6 @@ TEST_F(ProcessTest, TheProcessStaysSingleThreaded) {
   ChildProcess child([&] {
     const FileDescriptor file = OpenFile(GetPath("file"));
     WriteAt(file, 0, GenerateText(9 * kMiB, 1));
-    aiocb block{.aio_fildes = file.get(), .aio_buf = state.data(), .aio_nbytes = kStateSize};
-    if (::aio_write(&block) != 0) return 10;
-    while (::aio_error(&block) == EINPROGRESS) continue;
     // Like a new user namespace, this is refused to a process with several threads.
     if (::unshare(CLONE_THREAD) != 0) return 11;
     return static_cast<int>(

@@ -27,16 +27,16 @@ class ShimProtocolTest : public PreloadFixture {
     EXPECT_EQ(::ioctl(file.get(), kRegisterBufferIoctl, &registration), 0);
     return registration.buffer_id;
   }
-  static TransferState Transfer(const FileDescriptor& file, std::uint64_t buffer_id,
-                                std::uint32_t flags, std::size_t size = 4) {
+  // Returns nullopt if the caller has no such buffer.
+  static std::optional<TransferState> Transfer(const FileDescriptor& file, std::uint64_t buffer_id,
+                                               std::uint32_t flags, std::size_t size = 4) {
     TransferMessage message{.flags = flags,
                             .buffer_id = buffer_id,
-                            .size = size,
-                            .copied_size = size,
-                            .wait_size = size,
-                            .timeout_ms = 600'000};
-    EXPECT_EQ(::ioctl(file.get(), kTransferIoctl, &message), 0);
-    return message.state;
+                            .file_id = GetAttributes(file).st_ino,
+                            .size = size};
+    if (::ioctl(file.get(), kTransferIoctl, &message) == 0) return message.state;
+    EXPECT_EQ(errno, kUnknownBufferError);
+    return std::nullopt;
   }
 };
 
@@ -75,7 +75,7 @@ TEST_F(ShimProtocolTest, AUserCannotUseTheMemoryOfAnother) {
   ChildProcess child([&] {
     if (::setuid(60'001) != 0) return 1;
     if (RegisterBuffer(file, memory) != 0) return 2;
-    return Transfer(file, buffer_id, kTransferWrites) == TransferState::kRefused ? 0 : 3;
+    return Transfer(file, buffer_id, kTransferWrites) ? 3 : 0;
   });
   EXPECT_EQ(child.Wait(), 0);
 }
@@ -94,25 +94,20 @@ TEST_F(ShimProtocolTest, ArbitraryMessagesAndChangingMemoryDoNoHarm) {
     });
     constexpr std::array<std::uint64_t, 8> kValues = {0,        1,        47'008,    kMiB,
                                                       kMiB + 1, 5 * kMiB, INT64_MAX, UINT64_MAX};
+    const std::uint64_t file_id = GetAttributes(file).st_ino;
     std::mt19937 random(1);
     const auto choose_value = [&] { return kValues[random() % kValues.size()]; };
     for (int index = 0; index < 2000; ++index) {
-      TransferMessage message{.action = static_cast<TransferAction>(random() % 4),
-                              .flags = static_cast<std::uint32_t>(random()),
+      TransferMessage message{.flags = random(),
                               .buffer_id = buffer_ids[random() % buffer_ids.size()],
+                              .file_id = random() % 4 != 0 ? file_id : choose_value(),
                               .offset = choose_value(),
                               .size = choose_value(),
-                              .copied_size = choose_value(),
-                              .wait_size = choose_value(),
-                              .timeout_ms = static_cast<std::uint32_t>(random() % 4)};
-      ASSERT_EQ(GetErrno(::ioctl(file.get(), kTransferIoctl, &message)), 0) << index;
-      message.copied_size = choose_value();
-      ASSERT_EQ(GetErrno(::ioctl(file.get(), kReportCopyIoctl, &message)), 0) << index;
+                              .deferred_signals = choose_value()};
+      ASSERT_THAT(GetErrno(::ioctl(file.get(), kTransferIoctl, &message)),
+                  ::testing::AnyOf(0, kUnknownBufferError))
+          << index;
     }
-  }
-  for (const std::uint64_t buffer_id : buffer_ids) {
-    TransferMessage message{.action = TransferAction::kCancel, .buffer_id = buffer_id};
-    ::ioctl(file.get(), kTransferIoctl, &message);
   }
   const std::string text = GenerateText(12 * kMiB, 1);
   WriteAt(file, 0, text);

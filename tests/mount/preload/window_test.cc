@@ -87,9 +87,7 @@ TEST_F(WindowTest, InvalidCallsFailAsInTheKernel) {
   const off_t offset = ReadUntilWindowHit();
   char byte = 0;
   EXPECT_EQ(GetErrno(::pread(reference.get(), &byte, 1, offset)), EBADF);
-  ASSERT_EQ(::lseek(file_.get(), offset, SEEK_SET), offset);
-  EXPECT_EQ(GetErrno(::read(file_.get(), unwritable, 1)), EFAULT);
-  EXPECT_EQ(::lseek(file_.get(), 0, SEEK_CUR), offset);
+  EXPECT_EQ(GetErrno(::pread(file_.get(), unwritable, 1, offset)), EFAULT);
   ::munmap(unwritable, 1);
 }
 

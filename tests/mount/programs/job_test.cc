@@ -47,6 +47,21 @@ TEST_P(JobTest, AForcedUnmountFailsAJobWithAnOpenFile) {
   EXPECT_EQ(result.exit_status, kIoFailureStatus) << result;
 }
 
+TEST_P(JobTest, AnInterruptedWriteFailsTheJob) {
+  const TestMount mount(cluster(), {});
+  const CommandResult result = RunScript(fmt::format(R"sh($RUN -- python3 -c '
+import os, signal, subprocess
+signal.signal(signal.SIGTERM, lambda *_: os._exit(0))
+file = os.open("{}", os.O_WRONLY | os.O_CREAT)
+os.kill({}, signal.SIGKILL)
+subprocess.Popen("until grep -q request_wait /proc/$PPID/wchan; do sleep 0.05; done; kill $PPID",
+                 shell=True)
+os.pwrite(file, bytes(1 << 20), 0)')sh",
+                                                     mount.GetPath("file"), GetServerPid()));
+  EXPECT_EQ(result.exit_status, kIoFailureStatus) << result;
+  EXPECT_THAT(result.error_output, HasSubstr("interrupted"));
+}
+
 TEST_P(JobTest, AFailedBufferedWriteToAnInheritedDescriptorFailsTheJob) {
   const TestMount mount(cluster(), {"--write-behind", "--timeout", "4s"});
   const CommandResult result = RunScript(fmt::format(

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <system_error>
 
+#include "base/text_file.h"
 #include "support/test_helpers.h"
 
 namespace stripeflow::test {
@@ -75,6 +76,10 @@ int SetRangeLock(const FileDescriptor& file, short type, off_t start, off_t size
   range.l_start = start;
   range.l_len = size;
   return GetErrno(::fcntl(file.get(), command, &range));
+}
+
+bool IsWaitingForMount(pid_t thread_id) {
+  return GetValue(ReadTextFile(fmt::format("/proc/{}/wchan", thread_id))) == "request_wait_answer";
 }
 
 std::string GenerateText(std::size_t size, std::uint64_t seed) {

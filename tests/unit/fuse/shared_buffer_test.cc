@@ -3,8 +3,6 @@
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 
-#include "fuse/shim_transfer.h"
-
 namespace stripeflow::mount {
 namespace {
 
@@ -54,6 +52,19 @@ TEST_F(SharedBufferTableTest, ThreadsConvergeToEqualShares) {
   }
 }
 
+TEST_F(SharedBufferTableTest, TheDataOfADroppedBufferIsFreedUnlessItsProcessUsesIt) {
+  for (const std::uint8_t is_in_use : {0, 1}) {
+    ASSERT_NE(Register(1, kMiB).buffer_id, 0);
+    ASSERT_EQ(::pwrite(memory_.get(), &is_in_use, 1, offsetof(SharedBufferHeader, is_in_use)), 1);
+    ASSERT_EQ(::pwrite(memory_.get(), "x", 1, kMiB), 1);
+    clock_.time += 1min;
+    table_.RemoveUnused();
+    char byte = '?';
+    ASSERT_EQ(::pread(memory_.get(), &byte, 1, kMiB), 1);
+    EXPECT_EQ(byte, is_in_use != 0 ? 'x' : '\0');
+  }
+}
+
 TEST_F(SharedBufferTableTest, OneThreadOrUserCannotExhaustTheOthers) {
   while (Register(1, kMiB).buffer_id != 0) continue;
   EXPECT_EQ(Register(2, 8 * kMiB).capacity, 8 * kMiB);
@@ -80,14 +91,6 @@ TEST_F(SharedBufferTableTest, ABufferHasOneTransferAndExpiresOnlyWhenIdle) {
   clock_.time += 1min;
   table_.RemoveUnused();
   EXPECT_EQ(table_.GetUsedCapacity(kUser), 0);
-}
-
-TEST(PieceSizeTest, PiecesAreWholeStripesThatFitTwiceIntoTheBuffer) {
-  EXPECT_EQ(ChoosePieceSize(4 * kMiB, 4 * kMiB, kMiB, true), 4 * kMiB);
-  EXPECT_EQ(ChoosePieceSize(16 * kMiB, 16 * kMiB, kMiB, true), 8 * kMiB);
-  EXPECT_EQ(ChoosePieceSize(16 * kMiB, 16 * kMiB, kMiB, false), 16 * kMiB);
-  EXPECT_EQ(ChoosePieceSize(kGiB, 128 * kMiB, 3 * kMiB, false), 15 * kMiB);
-  EXPECT_EQ(ChoosePieceSize(4 * kMiB, kMiB, 4 * kMiB, true), kMiB / 2);
 }
 
 }  // namespace

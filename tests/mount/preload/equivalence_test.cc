@@ -1,0 +1,108 @@
+// Cases in which a library's call could differ from the system call.
+
+#include <aio.h>
+#include <sys/mman.h>
+
+#include <thread>
+
+#include "mount/preload/preload_fixture.h"
+
+namespace stripeflow::test {
+namespace {
+
+using EquivalenceTest = PreloadFixture;
+
+aiocb MakeWriteBlock(const FileDescriptor& file, std::string& text) {
+  return {.aio_fildes = file.get(), .aio_buf = text.data(), .aio_nbytes = text.size()};
+}
+
+int WaitForResult(const aiocb& block) {
+  WaitUntil([&] { return ::aio_error(&block) != EINPROGRESS; });
+  return ::aio_error(&block);
+}
+
+TEST_F(EquivalenceTest, AWriteContinuesOnItsFileWhenItsDescriptorIsReplaced) {
+  const std::string text = GenerateText(kMiB / 2, 1);
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  const FileDescriptor other = OpenFile(GetPath("other"));
+  for (std::uint32_t id = 0; id < 3; ++id) cluster().Pause(Server(id));
+  const std::jthread replacer([&, writer_id = ::gettid()] {
+    // A registration of a buffer waits only briefly.
+    const auto is_waiting = [&, count = 0]() mutable {
+      count = IsWaitingForMount(writer_id) ? count + 1 : 0;
+      return count == 20;
+    };
+    EXPECT_TRUE(WaitUntil(is_waiting));
+    ::dup2(other.get(), file.get());
+    for (std::uint32_t id = 0; id < 3; ++id) cluster().Resume(Server(id));
+  });
+  EXPECT_EQ(TryWriteAt(file, 0, text), 0);
+  EXPECT_TRUE(ReadWholeFile(GetSecondPath("file")) + ReadWholeFile(GetSecondPath("other")) == text);
+}
+
+TEST_F(EquivalenceTest, AFinishedAioWriteIsNotRepeated) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  std::string text = "old";
+  aiocb block = MakeWriteBlock(file, text);
+  std::thread([&] { EXPECT_EQ(::aio_write(&block), 0); }).join();
+  EXPECT_TRUE(WaitUntil([&] { return ReadWholeFile(GetSecondPath("file")) == "old"; }));
+  WriteAt(file, 0, "new");
+  ::close(::dup(file.get()));
+  EXPECT_EQ(WaitForResult(block), 0);
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "new");
+}
+
+TEST_F(EquivalenceTest, AioRequestsOfAllKindsRunInOrderAndDoNotBlock) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  std::string first_text(4 * kMiB, 'a');
+  std::string second_text(4 * kMiB, 'b');
+  std::array blocks = {MakeWriteBlock(file, first_text), MakeWriteBlock(file, second_text),
+                       aiocb{.aio_fildes = file.get()}};
+  blocks[0].aio_sigevent.sigev_signo = SIGURG;
+  for (std::uint32_t id = 0; id < 3; ++id) cluster().Pause(Server(id));
+  ChildProcess child([&] {
+    if (::aio_write(&blocks[0]) != 0 || ::aio_write(&blocks[1]) != 0) return 1;
+    if (::aio_fsync(O_SYNC, &blocks[2]) != 0) return 2;
+    for (std::uint32_t id = 0; id < 3; ++id) cluster().Resume(Server(id));
+    return WaitForResult(blocks[2]);
+  });
+  ASSERT_EQ(child.Wait(1min), 0);
+  EXPECT_TRUE(ReadWholeFile(GetSecondPath("file")) == second_text);
+}
+
+TEST_F(EquivalenceTest, AReadStoresOnlyTheBytesOfTheFile) {
+  std::string data(4 * kMiB, 'x');
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  WriteAt(file, 0, data);
+  const std::jthread observer([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) ASSERT_EQ(std::atomic_ref(data[128 * kKiB]).load(), 'x');
+  });
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_EQ(::pread(file.get(), data.data(), data.size(), 0), std::ssize(data));
+  }
+}
+
+// A thread's buffer has 256 KiB.
+class SmallBufferTest : public PreloadFixture {
+  Arguments GetMountArguments() const override { return {"--shared-memory-size", "1MiB"}; }
+};
+
+TEST_F(SmallBufferTest, AHandledSigtermDoesNotFailAWriteThatHasMadeProgress) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  ChildProcess writer([&] {
+    std::signal(SIGTERM, [](int /*signal*/) {});
+    const void* data = ::mmap(nullptr, kGiB, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    return GetErrno(::pwrite(file.get(), data, kGiB, 0));
+  });
+  ASSERT_TRUE(WaitUntil([&] { return IsWaitingForMount(writer.pid()); }, 1min, 1ms));
+  ::kill(writer.pid(), SIGTERM);
+  WaitUntil([&] {
+    return GetAttributes(GetSecondPath("file")).st_size > 1 << 20 || writer.Wait(0s) != -1;
+  });
+  // The signal ends the call, with a short count, only once it stalls.
+  for (std::uint32_t id = 0; id < 3; ++id) cluster().Pause(Server(id));
+  EXPECT_EQ(writer.Wait(), 0);
+}
+
+}  // namespace
+}  // namespace stripeflow::test

@@ -1,0 +1,114 @@
+// A write gets no new version once its process has ended (I6), so it cannot replace the data of
+// the job's restart.
+
+#include <aio.h>
+
+#include <thread>
+
+#include "base/text_file.h"
+#include "mount/support/asynchronous_io.h"
+#include "mount/support/file_helpers.h"
+#include "mount/support/mount_fixture.h"
+
+namespace stripeflow::test {
+namespace {
+
+class WriterExitTest : public MountFixture {
+ protected:
+  Arguments GetClusterArguments() const override {
+    return {"--servers", "1", "--redundancy", "none"};
+  }
+  Arguments GetMountArguments() const override { return {"--write-behind"}; }
+
+  // Starts a process that opens "file", pauses the server and calls `write`.
+  std::unique_ptr<ChildProcess> StartStalledWriter(
+      int flags, const std::function<int(const FileDescriptor&)>& write) {
+    WriteWholeFile(GetSecondPath("file"), "initial");
+    auto writer = std::make_unique<ChildProcess>([&] {
+      const FileDescriptor file = OpenFile(GetPath("file"), O_RDWR | flags);
+      cluster().Pause(Server(0));
+      WriteWholeFile(cluster().GetScratchPath("paused"), "");
+      return write(file);
+    });
+    EXPECT_TRUE(
+        WaitUntil([&] { return TryOpen(cluster().GetScratchPath("paused"), O_RDONLY) == 0; }));
+    return writer;
+  }
+
+  void ExpectNoLateWrite() {
+    cluster().Resume(Server(0));
+    EXPECT_FALSE(WaitUntil([&] { return ReadWholeFile(GetSecondPath("file")) != "initial"; }, 2s));
+  }
+};
+
+TEST_F(WriterExitTest, TheStalledBufferedWritesOfAKilledProcessFail) {
+  WriteWholeFile(GetPath("file"), "");
+  const FileDescriptor survivor = OpenFile(GetPath("file"));
+  const auto writer = StartStalledWriter(0, [](const FileDescriptor& file) {
+    WriteAt(file, 0, "late");
+    return ::kill(::getpid(), SIGKILL);
+  });
+  ASSERT_EQ(writer->Wait(), 128 + SIGKILL);
+  ExpectNoLateWrite();
+  EXPECT_EQ(GetErrno(::fsync(survivor.get())), EIO);
+}
+
+TEST_F(WriterExitTest, AnInterruptedCloseLeavesNoBufferedWrite) {
+  const auto writer = StartStalledWriter(0, [](const FileDescriptor& file) -> int {
+    WriteAt(file, 0, "late");
+    std::signal(SIGTERM, [](int /*signal*/) {});
+    const std::jthread signaler([closer = ::pthread_self()] {
+      while (::pthread_kill(closer, SIGTERM) == 0) std::this_thread::sleep_for(50ms);
+    });
+    ::_exit(GetErrno(::close(file.get())));
+  });
+  ASSERT_EQ(writer->Wait(), EINTR);
+  ExpectNoLateWrite();
+}
+
+TEST_F(WriterExitTest, AKilledChildLeavesTheBufferedWritesOfItsParent) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  cluster().Pause(Server(0));
+  WriteAt(file, 0, "text");
+  EXPECT_EQ(ChildProcess([] { return ::kill(::getpid(), SIGKILL); }).Wait(), 128 + SIGKILL);
+  cluster().Resume(Server(0));
+  EXPECT_EQ(GetErrno(::fsync(file.get())), 0);
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "text");
+}
+
+TEST_F(WriterExitTest, TheIoUringWriteOfAKilledProcessEnds) {
+  if (!IsAvailable(IoInterface::kIoUring)) GTEST_SKIP() << "io_uring is not available";
+  const auto writer = StartStalledWriter(O_DIRECT, [](const FileDescriptor& file) {
+    return static_cast<int>(WriteWith(IoInterface::kIoUring, file, 0, std::string_view("late")));
+  });
+  ASSERT_EQ(writer->Wait(500ms), -1);
+  ::kill(writer->pid(), SIGKILL);
+  ASSERT_EQ(writer->Wait(), 128 + SIGKILL);
+  ExpectNoLateWrite();
+}
+
+TEST_F(WriterExitTest, AnAioWriteEndsAtExec) {
+  const auto writer = StartStalledWriter(O_SYNC, [](const FileDescriptor& file) {
+    std::string text = "late";
+    ::fcntl(file.get(), F_SETFD, 0);
+    aiocb block{.aio_fildes = file.get(), .aio_buf = text.data(), .aio_nbytes = text.size()};
+    if (::aio_write(&block) != 0) return 1;
+    std::this_thread::sleep_for(200ms);
+    return ::execlp("sleep", "sleep", "1000", nullptr);
+  });
+  const std::string name_path = fmt::format("/proc/{}/comm", writer->pid());
+  ASSERT_TRUE(WaitUntil([&] { return GetValue(ReadTextFile(name_path)) == "sleep\n"; }));
+  ExpectNoLateWrite();
+}
+
+TEST_F(WriterExitTest, ACopyToASynchronousDescriptorIsDurableWhenItReturns) {
+  WriteWholeFile(GetPath("source"), "text");
+  const FileDescriptor source = OpenFile(GetPath("source"), O_RDONLY);
+  const FileDescriptor target = OpenFile(GetPath("file"), O_WRONLY | O_CREAT | O_SYNC);
+  ASSERT_EQ(::copy_file_range(source.get(), nullptr, target.get(), nullptr, 4, 0), 4);
+  first_mount().Kill();
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "text");
+}
+
+}  // namespace
+}  // namespace stripeflow::test
