@@ -136,6 +136,8 @@ class ServerCommand : public Command {
     while (true) {
       SF_CO_ASSIGN_OR_RETURN(const ClusterView view, co_await FetchView(loop, network));
       store_options_.chunk_size = view.settings.chunk_size;
+      store_options_.records_commits_in_superblock =
+          view.settings.redundancy != Redundancy::kParity;
       const std::optional<LossPermit> loss_permit = GetLossPermit(view);
       SF_CO_ASSIGN_OR_RETURN(
           const DirectoryStore directory,

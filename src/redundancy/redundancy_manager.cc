@@ -10,6 +10,7 @@
 #include "redundancy/rebuild.h"
 #include "redundancy/regrouper.h"
 #include "redundancy/relocation.h"
+#include "redundancy/replaced_segment_repair.h"
 #include "redundancy/reserve_keeper.h"
 #include "redundancy/scan_service.h"
 #include "redundancy/scrubber.h"
@@ -59,6 +60,7 @@ struct RedundancyManager::Components {
   ShardRebuild shard_rebuild{context};
   Regrouper regrouper{context};
   SpaceReporter space_reporter{context};
+  ReplacedSegmentRepair segment_repair{context, scrubber};
 };
 
 RedundancyManager::RedundancyManager(EventLoop& loop, Network& network, Service& service,
@@ -181,6 +183,7 @@ void RedundancyManager::EndForegroundAppend() {
 
 RedundancyStatistics RedundancyManager::GetStatistics() const {
   RedundancyStatistics statistics = components_->context.statistics;
+  if (components_->segment_repair.is_running()) statistics.phase = RedundancyPhase::kRebuilding;
   if (components_->context.is_repairing) {
     statistics.phase = components_->catch_up.IsCaughtUp() ? RedundancyPhase::kRebuilding
                                                           : RedundancyPhase::kCatchingUp;

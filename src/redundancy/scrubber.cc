@@ -70,6 +70,7 @@ Task<Result<ScrubReply>> Scrubber::HandleScrub(ScrubRequest request) {
   SF_CO_ASSIGN_OR_RETURN(ScrubReply reply, co_await ScrubNextPage(request));
   if (reply.next && reply.next->file >= id_limit) reply.next.reset();
   if (reply.next) reply.next->file_id_limit = id_limit;
+  if (!reply.next) SF_CO_RETURN_IF_ERROR(co_await context_.store.ScrubMetadata());
   co_return reply;
 }
 

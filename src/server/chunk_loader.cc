@@ -18,6 +18,12 @@ constexpr std::size_t kFragmentReadConcurrency = 64;
 // With these bounds a ReadData body stays small, however fragmented the file is.
 constexpr std::size_t kMinWholeFragmentSize = 4 * kKiB;
 constexpr std::size_t kMaxReferralCount = 32;
+// An extent takes 120 bytes of memory, or 300 if it is a whole fragment. A window's buffers cover
+// one extent for this many of their bytes.
+constexpr std::size_t kBytesPerCoveredExtent = 256;
+constexpr std::size_t kExtentBudget = 1 << 18;
+// Bounds how long the resolution of one window occupies the event loop.
+constexpr std::size_t kMaxWindowExtentCount = 1 << 16;
 
 enum class Delivery : std::uint8_t {
   kPinnedFragment,  // A whole fragment, sent from the store's cache.
@@ -183,24 +189,66 @@ class WindowAssembler {
 
 }  // namespace
 
-Task<Result<std::vector<LoadedChunk>>> LoadChunks(const ServerContext& context, ReadWindow window) {
+std::vector<Extent> TakeExtents(std::vector<Extent>& extents, std::size_t& next_index,
+                                std::uint64_t size) {
+  std::vector<Extent> taken;
+  while (size > 0 && next_index < extents.size()) {
+    Extent& extent = extents[next_index];
+    const std::uint64_t taken_size = std::min(size, extent.size);
+    taken.push_back({extent.offset, taken_size});
+    extent = {extent.offset + taken_size, extent.size - taken_size};
+    size -= taken_size;
+    if (extent.size == 0) ++next_index;
+  }
+  return taken;
+}
+
+ChunkLoader::ChunkLoader(const ServerContext& context)
+    : context_(context), extent_budget_(context.loop, [] { return kExtentBudget; }) {}
+
+Task<Result<std::vector<LoadedChunk>>> ChunkLoader::LoadChunks(ReadWindow window) {
+  std::size_t max_extent_count = window.chunk_count * context_.chunk_size / kBytesPerCoveredExtent;
+  WeightedSemaphore::Permit permit;
   Status status;
-  for (int attempt = 0; attempt < kMaxLookupCount; ++attempt) {
-    SF_CO_ASSIGN_OR_RETURN(
-        RangeSnapshot snapshot,
-        co_await context.store.FindFragments(window.file, context.server_id, window.ranges));
-    if (snapshot.state.is_sealed) {
-      SF_CO_RETURN_IF_ERROR(co_await context.CheckNotReplaced(window.file));
+  for (int attempt = 0; attempt < kMaxLookupCount;) {
+    SF_CO_ASSIGN_OR_RETURN(LimitedSnapshot found,
+                           co_await context_.store.FindFragmentsWithLimit(
+                               window.file, context_.server_id, window.ranges, max_extent_count));
+    if (found.extent_count > max_extent_count) {
+      permit.reset();
+      if (found.extent_count > kMaxWindowExtentCount && window.chunk_count > 1) {
+        co_return co_await LoadChunksSeparately(window);
+      }
+      // With a margin for the writes until the next lookup.
+      max_extent_count = found.extent_count + found.extent_count / 4;
+      permit = co_await extent_budget_.Acquire(max_extent_count);
+      continue;
+    }
+    if (found.snapshot.state.is_sealed) {
+      SF_CO_RETURN_IF_ERROR(co_await context_.CheckNotReplaced(window.file));
     }
     SF_CO_ASSIGN_OR_RETURN(
         const std::vector<ReadSegment> segments,
-        PlanRead(snapshot, context.server_id, window.ranges, context.chunk_size));
-    WindowAssembler assembler(context, window, std::move(snapshot), segments);
+        PlanRead(found.snapshot, context_.server_id, window.ranges, context_.chunk_size));
+    WindowAssembler assembler(context_, window, std::move(found.snapshot), segments);
     status = co_await assembler.ReadFragments();
     if (status.ok()) co_return assembler.TakeChunks();
     if (status.code() != EAGAIN) break;
+    ++attempt;
   }
   co_return status;
+}
+
+Task<Result<std::vector<LoadedChunk>>> ChunkLoader::LoadChunksSeparately(ReadWindow window) {
+  std::vector<Extent> ranges = std::exchange(window.ranges, {});
+  window.chunk_count = 1;
+  std::vector<LoadedChunk> chunks;
+  for (std::size_t index = 0; index < ranges.size(); window.flow_offset += context_.chunk_size) {
+    window.ranges = TakeExtents(ranges, index, context_.chunk_size);
+    SF_CO_ASSIGN_OR_RETURN(std::vector<LoadedChunk> loaded, co_await LoadChunks(window));
+    chunks.push_back(std::move(loaded.front()));
+  }
+  co_return chunks;
 }
 
 }  // namespace stripeflow

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "protocol/data_messages.h"
+#include "redundancy/weighted_semaphore.h"
 #include "server/server_context.h"
 
 namespace stripeflow {
@@ -21,9 +22,27 @@ struct LoadedChunk {
   Payload payload;
 };
 
-// Resolves `window` against one snapshot of the index and reads its data, reconstructing what is
-// damaged or missing. The result pins at most one cache slot for each chunk, and holds at most one
-// copy of the window. The disk must be known to be current for the file.
-Task<Result<std::vector<LoadedChunk>>> LoadChunks(const ServerContext& context, ReadWindow window);
+// Loads the windows of all read flows. Resolving an extent takes far more memory than a small
+// extent's data, so windows with many extents share a budget of their own.
+class ChunkLoader {
+ public:
+  explicit ChunkLoader(const ServerContext& context);
+
+  // Resolves each chunk of `window` against one snapshot of the index and reads its data,
+  // reconstructing what is damaged or missing. The result pins at most one cache slot for each
+  // chunk, and holds at most one copy of the window. The disk must be known to be current for the
+  // file.
+  Task<Result<std::vector<LoadedChunk>>> LoadChunks(ReadWindow window);
+
+ private:
+  Task<Result<std::vector<LoadedChunk>>> LoadChunksSeparately(ReadWindow window);
+
+  const ServerContext& context_;
+  WeightedSemaphore extent_budget_;
+};
+
+// Removes up to `size` bytes from `extents`, from `next_index` on, and advances `next_index`.
+std::vector<Extent> TakeExtents(std::vector<Extent>& extents, std::size_t& next_index,
+                                std::uint64_t size);
 
 }  // namespace stripeflow

@@ -108,17 +108,10 @@ void ReadFlow::OnGrant(std::uint32_t count) {
 }
 
 ReadWindow ReadFlow::TakeWindow(std::uint32_t chunk_count) {
-  ReadWindow window{file_, {}, next_flow_offset_, chunk_count, prefers_referrals_};
-  std::uint64_t free_size = chunk_count * resources_.context.chunk_size;
-  next_flow_offset_ += free_size;
-  while (free_size > 0 && next_extent_index_ < extents_.size()) {
-    Extent& extent = extents_[next_extent_index_];
-    const std::uint64_t size = std::min(free_size, extent.size);
-    window.ranges.push_back({extent.offset, size});
-    extent = {extent.offset + size, extent.size - size};
-    free_size -= size;
-    if (extent.size == 0) ++next_extent_index_;
-  }
+  const std::uint64_t size = chunk_count * resources_.context.chunk_size;
+  ReadWindow window{file_, TakeExtents(extents_, next_extent_index_, size), next_flow_offset_,
+                    chunk_count, prefers_referrals_};
+  next_flow_offset_ += size;
   return window;
 }
 
@@ -130,7 +123,7 @@ Task<> ReadFlow::LoadWindow(ReadWindow window, WindowSlot slot) {
   const std::uint32_t disk_chunk_count = prefers_referrals_ ? 0 : chunk_count;
   const TimePoint start_time = scheduler.backlog().StartTransfer(disk_chunk_count);
   Result<std::vector<LoadedChunk>> chunks =
-      co_await LoadChunks(resources_.context, std::move(window));
+      co_await resources_.loader.LoadChunks(std::move(window));
   scheduler.backlog().FinishTransfer(start_time, disk_chunk_count);
   if (!is_active())
     scheduler.RecordTransfer(*this, disk_chunk_count * resources_.context.chunk_size);

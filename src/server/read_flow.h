@@ -18,6 +18,7 @@ struct ReadResources {
   std::size_t extent_count = 0;
   FlowScheduler scheduler;
   DeliveryTracker deliveries{context.loop};
+  ChunkLoader loader{context};
   // A load finishes even if its flow ends, because the disk read keeps its memory until then.
   TaskScope loads;
 };

@@ -25,10 +25,10 @@ Task<Result<std::optional<LogBatch>>> BatchReader::ReadAnyBatch(std::uint32_t se
                                                                 std::uint32_t offset) {
   const std::uint32_t max_size = geometry_.segment_size - offset;
   SF_CO_ASSIGN_OR_RETURN(SharedBytes bytes,
-                         co_await ReadBytes(segment, offset, offset + kBlockSize));
+                         co_await SalvageBytes(segment, offset, offset + kBlockSize));
   const std::size_t envelope_size = GetEnvelopeSize(bytes.view);
   if (envelope_size > std::min<std::size_t>(max_size, kMaxBatchSize)) co_return std::nullopt;
-  SF_CO_ASSIGN_OR_RETURN(bytes, co_await ReadBytes(segment, offset, offset + envelope_size));
+  SF_CO_ASSIGN_OR_RETURN(bytes, co_await SalvageBytes(segment, offset, offset + envelope_size));
   std::optional<LogBatch> batch = DecodeBatch(bytes.view, max_size);
   if (!batch || batch->header.log_id != geometry_.log_id ||
       batch->header.start.segment != segment || batch->header.start.offset != offset) {
@@ -41,8 +41,9 @@ Task<Result<std::optional<LogBatch>>> BatchReader::ReadAnyBatch(std::uint32_t se
 Task<Result<bool>> BatchReader::IsHeaderDamaged(LogCursor cursor) {
   SF_CO_ASSIGN_OR_RETURN(const std::optional<LogBatch> batch,
                          co_await ReadAnyBatch(cursor.segment, cursor.offset));
-  SF_CO_ASSIGN_OR_RETURN(const SharedBytes block, co_await ReadBytes(cursor.segment, cursor.offset,
-                                                                     cursor.offset + kBlockSize));
+  SF_CO_ASSIGN_OR_RETURN(
+      const SharedBytes block,
+      co_await SalvageBytes(cursor.segment, cursor.offset, cursor.offset + kBlockSize));
   std::uint64_t log_id = 0;
   std::memcpy(&log_id, &block.view[kEnvelopePrefixSize], sizeof(log_id));
   const std::size_t size = GetEnvelopeSize(block.view);
@@ -51,6 +52,14 @@ Task<Result<bool>> BatchReader::IsHeaderDamaged(LogCursor cursor) {
       geometry_.GetDiskOffset(cursor.segment, cursor.offset) + size > device_.GetInitialSize();
   co_return !batch && !is_truncated &&
       std::popcount(log_id ^ geometry_.log_id) <= kMaxFlippedBitCount;
+}
+
+Task<Result<SharedBytes>> BatchReader::SalvageBytes(std::uint32_t segment, std::uint32_t begin,
+                                                    std::uint32_t end) {
+  Result<SharedBytes> bytes = co_await ReadBytes(segment, begin, end);
+  if (bytes.ok()) co_return bytes;
+  co_return co_await device_.ReadRangeSkippingBadBlocks(geometry_.GetDiskOffset(segment, begin),
+                                                        end - begin);
 }
 
 Task<Result<SharedBytes>> BatchReader::ReadBytes(std::uint32_t segment, std::uint32_t begin,
@@ -63,7 +72,9 @@ Task<Result<SharedBytes>> BatchReader::ReadBytes(std::uint32_t segment, std::uin
                             kMinReadSize, kReadAheadSize);
     const std::size_t ahead_size =
         std::min<std::size_t>(read_size_, geometry_.segment_size - begin);
-    SF_CO_ASSIGN_OR_RETURN(window_, co_await device_.ReadRange(offset, std::max(size, ahead_size)));
+    Result<SharedBytes> window = co_await device_.ReadRange(offset, std::max(size, ahead_size));
+    if (!window.ok() && ahead_size > size) co_return co_await device_.ReadRange(offset, size);
+    SF_CO_ASSIGN_OR_RETURN(window_, std::move(window));
     window_offset_ = offset;
   }
   co_return SharedBytes{window_.view.subspan(offset - window_offset_, size), window_.owner};

@@ -21,6 +21,9 @@ class BatchReader {
   // Returns the unverified bytes from `begin` up to `end` of `segment`.
   Task<Result<SharedBytes>> ReadBytes(std::uint32_t segment, std::uint32_t begin,
                                       std::uint32_t end);
+  // The same with zeros for bad blocks, which then count as any other damage.
+  Task<Result<SharedBytes>> SalvageBytes(std::uint32_t segment, std::uint32_t begin,
+                                         std::uint32_t end);
 
  private:
   LogDevice& device_;

@@ -49,10 +49,15 @@ class Disk {
   virtual void Submit(std::vector<DiskOperation> chain) = 0;
   // Reserves space for the range, so that writing it cannot fail with ENOSPC. Keeps its contents.
   virtual void Allocate(std::uint64_t offset, std::uint64_t size, Completion on_done) = 0;
+  // Returns the space from `size` on to the file system.
+  virtual void Truncate(std::uint64_t size, Completion on_done) = 0;
   // When the disk was opened, nothing was stored at or after this offset.
   virtual std::uint64_t GetInitialSize() const { return UINT64_MAX; }
-  // How much Allocate can reserve according to a recent query, or nullopt if that is unknown.
+  // The end of what earlier processes have allocated.
+  virtual std::uint64_t GetAllocatedSize() const { return 0; }
+  // How much Allocate can reserve according to the last query, or nullopt if that is unknown.
   virtual std::optional<DiskSpace> GetSpace() const { return std::nullopt; }
+  virtual void RefreshSpace(Completion on_done) { on_done({}); }
 };
 
 }  // namespace stripeflow

@@ -15,6 +15,8 @@ namespace {
 constexpr std::uint64_t kSmallHeadroomDivisor = 32;
 constexpr std::uint64_t kLargeHeadroomDivisor = 256;
 constexpr std::uint64_t kMinLargeHeadroom = 1 * kGiB;
+// Both write buffers of the index, compressed.
+constexpr std::uint64_t kMaxFlushSize = 8 * kMiB;
 
 // Device numbers are unique only under one running kernel.
 std::uint64_t GetKernelId() {
@@ -36,9 +38,13 @@ std::optional<DiskSpace> QueryDiskSpace(int descriptor) {
   const std::uint64_t headroom =
       std::min({free_size, total_size / kSmallHeadroomDivisor,
                 std::max(kMinLargeHeadroom, total_size / kLargeHeadroomDivisor)});
-  return DiskSpace{.size = static_cast<std::uint64_t>(file.st_size),
+  const auto size = static_cast<std::uint64_t>(file.st_size);
+  const std::uint64_t flush_size =
+      std::min({size + free_size, total_size / kSmallHeadroomDivisor, kMaxFlushSize});
+  return DiskSpace{.size = size,
                    .free_size = free_size - headroom,
-                   .file_system_id = GetKernelId() + space.f_fsid + file.st_dev};
+                   .file_system_id = GetKernelId() + space.f_fsid + file.st_dev,
+                   .max_size = size + free_size - flush_size};
 }
 
 }  // namespace stripeflow

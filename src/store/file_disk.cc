@@ -1,10 +1,12 @@
 #include "store/file_disk.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
 
 #include <algorithm>
 #include <cstring>
+#include <mutex>
 
 #include "base/file_descriptor.h"
 #include "base/thread_pool.h"
@@ -14,7 +16,8 @@ namespace {
 
 // Above the number of operations that the store issues at once, so that none waits for a thread.
 constexpr std::size_t kMaxThreadCount = 32;
-constexpr Duration kSpaceQueryInterval = 1s;
+// XFS needs as much free space as a call of fallocate covers, even where the file has blocks.
+constexpr std::uint64_t kMaxReallocationSize = 8 * kMiB;
 
 // Adjacent buffers become one element.
 template <typename View>
@@ -76,10 +79,7 @@ class FileDisk final : public Disk {
         path_(std::move(path)),
         initial_size_(initial_size),
         space_(QueryDiskSpace(file_.get())),
-        space_timer_(loop),
-        pool_(loop, "disk", kMaxThreadCount) {
-    ScheduleSpaceQuery();
-  }
+        pool_(loop, "disk", kMaxThreadCount) {}
 
   // One job, so that no operation waits for two thread wake-ups.
   void Submit(std::vector<DiskOperation> operations) override {
@@ -99,24 +99,44 @@ class FileDisk final : public Disk {
   }
 
   void Allocate(std::uint64_t offset, std::uint64_t size, Completion on_done) override {
-    const auto status = std::make_shared<Status>();
-    pool_.Run([this, status, offset, size] { *status = AllocateRange(offset, size); },
-              [status, on_done = std::move(on_done)] { on_done(std::move(*status)); });
+    RunWithSpaceLock([this, offset, size] { return AllocateRange(offset, size); },
+                     std::move(on_done));
+  }
+
+  void Truncate(std::uint64_t size, Completion on_done) override {
+    const auto truncate = [this, size] {
+      if (::ftruncate(file_.get(), static_cast<off_t>(size)) == 0) return Status();
+      return DescribeError("truncate", size, errno);
+    };
+    RunWithSpaceLock(truncate, std::move(on_done));
   }
 
   std::uint64_t GetInitialSize() const override { return initial_size_; }
+  std::uint64_t GetAllocatedSize() const override { return initial_size_; }
   std::optional<DiskSpace> GetSpace() const override { return space_; }
 
- private:
-  void ScheduleSpaceQuery() {
-    space_timer_.StartAfter(kSpaceQueryInterval, [this] {
-      const auto space = std::make_shared<std::optional<DiskSpace>>();
-      pool_.Run([this, space] { *space = QueryDiskSpace(file_.get()); },
-                [this, space] {
-                  space_ = *space;
-                  ScheduleSpaceQuery();
-                });
+  void RefreshSpace(Completion on_done) override {
+    const auto space = std::make_shared<std::optional<DiskSpace>>();
+    const auto query = [this, space] {
+      *space = QueryDiskSpace(file_.get());
+      return Status();
+    };
+    RunWithSpaceLock(query, [this, space, on_done = std::move(on_done)](const Status& status) {
+      if (*space) space_ = *space;
+      on_done(status);
     });
+  }
+
+ private:
+  template <typename Work>
+  void RunWithSpaceLock(Work work, Completion on_done) {
+    const auto status = std::make_shared<Status>();
+    pool_.Run(
+        [this, status, work] {
+          const std::lock_guard lock(space_mutex_);
+          *status = work();
+        },
+        [status, on_done = std::move(on_done)] { on_done(std::move(*status)); });
   }
 
   Status DescribeError(std::string_view operation, std::uint64_t offset, int code) const {
@@ -152,8 +172,23 @@ class FileDisk final : public Disk {
     if (space && offset + size > space->size + space->free_size) {
       return DescribeError("allocate", offset, ENOSPC);
     }
+    const std::uint64_t end = offset + size;
+    struct stat file = {};
+    if (::fstat(file_.get(), &file) != 0) return DescribeError("allocate", offset, errno);
+    const std::uint64_t stored_end = std::clamp<std::uint64_t>(file.st_size, offset, end);
+    // A copy of the file can be sparse.
+    const bool has_holes = static_cast<std::uint64_t>(file.st_blocks) * S_BLKSIZE + offset <
+                           static_cast<std::uint64_t>(file.st_size);
+    for (; has_holes && offset < stored_end; offset += kMaxReallocationSize) {
+      SF_RETURN_IF_ERROR(
+          ReserveBlocks(offset, std::min(kMaxReallocationSize, stored_end - offset)));
+    }
+    return stored_end < end ? ReserveBlocks(stored_end, end - stored_end) : Status();
+  }
+
+  Status ReserveBlocks(std::uint64_t offset, std::uint64_t size) const {
     while (::fallocate(file_.get(), 0, static_cast<off_t>(offset), static_cast<off_t>(size)) != 0) {
-      // Without fallocate, the check of the free space above is the only protection.
+      // Without fallocate, the check of the free space is the only protection.
       if (errno == EOPNOTSUPP) break;
       if (errno != EINTR) return DescribeError("allocate", offset, errno);
     }
@@ -165,7 +200,8 @@ class FileDisk final : public Disk {
   const std::string path_;
   const std::uint64_t initial_size_;
   std::optional<DiskSpace> space_;
-  Timer space_timer_;
+  // Makes a query see the file's size and the free space at the same time.
+  std::mutex space_mutex_;
   ThreadPool pool_;
 };
 

@@ -37,6 +37,12 @@ class Index {
   // Atomic. A crash keeps a prefix of the batches, which includes all those before the last Flush.
   virtual Status Write(const IndexBatch& batch) = 0;
   virtual Status Flush() = 0;
+  // Reads the stored entries from the disk, and rewrites the files that only opening reads.
+  virtual Status Scrub() { return {}; }
+  // The free space that a compaction of the whole index, after all of it is deleted, still needs.
+  virtual std::uint64_t GetCompactionSize() { return 0; }
+  // Frees the space of deleted entries if they are a large part of the index.
+  virtual Status CompactDeletedEntries() { return {}; }
 };
 
 }  // namespace stripeflow

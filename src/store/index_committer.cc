@@ -75,6 +75,7 @@ void IndexCommitter::FinishUpdate(Update& update) {
     return;
   }
   RecordChanges(*changes);
+  if (update.flushed.batches.empty()) ++purge_step_count_;
   for (const LogBatch& batch : update.flushed.batches) applied_size_ += batch.size;
   StartUpdate();
   for (std::size_t index = 0; index < tickets.size(); ++index) {

@@ -28,6 +28,7 @@ class IndexCommitter {
   LogPosition position() const { return position_; }
   // The log bytes applied since the start.
   std::uint64_t applied_size() const { return applied_size_; }
+  std::uint64_t purge_step_count() const { return purge_step_count_; }
   // Whether deleted files may still hold space.
   bool is_purging() const { return needs_purge_ && !is_index_read_only_; }
   bool is_idle() const { return !is_running_; }
@@ -61,6 +62,7 @@ class IndexCommitter {
 
   LogPosition position_;
   std::uint64_t applied_size_ = 0;
+  std::uint64_t purge_step_count_ = 0;
   std::map<Variable, std::uint64_t> variables_;
   std::map<ServerId, LogPosition> member_positions_;
 };

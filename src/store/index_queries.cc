@@ -6,6 +6,9 @@
 namespace stripeflow::index_queries {
 namespace {
 
+// A few milliseconds of work.
+constexpr std::size_t kScanPageKeyCount = 4096;
+
 template <typename T, typename Visit>
 Status ScanAll(IndexSnapshot& snapshot, std::string_view begin, std::string_view end, Visit visit) {
   return ScanValues<T>(snapshot, begin, end, [&](std::string_view key, T value) {
@@ -84,24 +87,38 @@ Status ScanRanges(IndexSnapshot& snapshot, FileId file, RecordKind kind, ServerI
 
 FragmentKey GetKey(const StoredFragment& stored) { return stored.entry.fragment.GetKey(); }
 
-// Adds the fragments that have an alias in `searched` to `fragments`, and keeps them in key order.
-Status AddAliasedFragments(IndexSnapshot& snapshot, FileId file, ServerId home,
-                           const std::vector<Extent>& searched,
-                           std::vector<StoredFragment>& fragments) {
+// Visits the fragments that have an alias in `searched`, but not their own key.
+template <typename Visit>
+Status VisitAliasedFragments(IndexSnapshot& snapshot, FileId file, ServerId home,
+                             const std::vector<Extent>& searched, Visit visit) {
   std::set<FragmentKey> keys;
+  const auto add_key = [&](std::string_view, const FragmentKey& key) {
+    const auto range = std::ranges::upper_bound(searched, key.offset, {}, &Extent::end);
+    if (range == searched.end() || range->offset > key.offset) keys.insert(key);
+  };
   SF_RETURN_IF_ERROR(
-      ScanRanges<FragmentKey>(snapshot, file, RecordKind::kAlias, home, searched,
-                              [&](std::string_view, const FragmentKey& key) { keys.insert(key); }));
-  for (const StoredFragment& stored : fragments) keys.erase(GetKey(stored));
+      ScanRanges<FragmentKey>(snapshot, file, RecordKind::kAlias, home, searched, add_key));
   for (const FragmentKey& key : keys) {
     SF_ASSIGN_OR_RETURN(
         auto stored,
         GetValue<StoredFragment>(snapshot, MakeRecordKey(file, RecordKind::kFragment, key)));
     if (!stored) return MakeError(EIO, "index: an alias of file={} has no fragment", file);
-    fragments.push_back(std::move(*stored));
+    visit(std::move(*stored));
   }
-  std::ranges::sort(fragments, {}, GetKey);
   return {};
+}
+
+// Returns the entry that would move the record with `key` and `value`, if it has data.
+Result<std::optional<LogEntry>> MakeMoveEntry(std::string_view key, std::string_view value) {
+  const FileId file = ParseFirstKeyPart(key);
+  if (ParseRecordKind(key) == RecordKind::kGroup) {
+    SF_ASSIGN_OR_RETURN(StoredGroup stored, DecodeValue<StoredGroup>(value));
+    return LogEntry{.record = PutGroup{file, std::move(stored.group)}, .source = stored.address};
+  }
+  if (ParseRecordKind(key) != RecordKind::kFragment) return std::nullopt;
+  SF_ASSIGN_OR_RETURN(StoredFragment stored, DecodeValue<StoredFragment>(value));
+  if (stored.entry.state != FragmentState::kStored) return std::nullopt;
+  return LogEntry{.record = PutFragment{file, std::move(stored.entry)}, .source = stored.address};
 }
 
 template <typename Stored>
@@ -141,22 +158,32 @@ Result<FileSummary> GetFileSummary(IndexSnapshot& snapshot, FileId file) {
 
 Result<RangeSnapshot> FindFragments(IndexSnapshot& snapshot, FileId file, ServerId home,
                                     const std::vector<Extent>& ranges) {
+  SF_ASSIGN_OR_RETURN(LimitedSnapshot found,
+                      FindFragmentsWithLimit(snapshot, file, home, ranges, SIZE_MAX));
+  return std::move(found.snapshot);
+}
+
+Result<LimitedSnapshot> FindFragmentsWithLimit(IndexSnapshot& snapshot, FileId file, ServerId home,
+                                               const std::vector<Extent>& ranges,
+                                               std::size_t max_extent_count) {
   SF_ASSIGN_OR_RETURN(FileEntry entry, GetFileEntry(snapshot, file));
   RangeSnapshot found{.state = std::move(entry.state)};
-  if (found.state.is_deleted) return found;
+  if (found.state.is_deleted) return LimitedSnapshot{std::move(found)};
+  std::size_t extent_count = 0;
+  const auto add_fragment = [&](StoredFragment stored) {
+    if (!HasOverlap(stored.entry.fragment, ranges)) return;
+    extent_count += stored.entry.fragment.extents.size();
+    if (extent_count <= max_extent_count) found.fragments.push_back(std::move(stored));
+  };
   const std::vector<Extent> searched = GetSearchRanges(ranges, entry.max_run_size);
-  SF_RETURN_IF_ERROR(ScanRanges<StoredFragment>(snapshot, file, RecordKind::kFragment, home,
-                                                searched,
-                                                [&](std::string_view, StoredFragment stored) {
-                                                  found.fragments.push_back(std::move(stored));
-                                                }));
+  SF_RETURN_IF_ERROR(ScanRanges<StoredFragment>(
+      snapshot, file, RecordKind::kFragment, home, searched,
+      [&](std::string_view, StoredFragment stored) { add_fragment(std::move(stored)); }));
   if (entry.has_aliases) {
-    SF_RETURN_IF_ERROR(AddAliasedFragments(snapshot, file, home, searched, found.fragments));
+    SF_RETURN_IF_ERROR(VisitAliasedFragments(snapshot, file, home, searched, add_fragment));
+    std::ranges::sort(found.fragments, {}, GetKey);
   }
-  std::erase_if(found.fragments, [&](const StoredFragment& stored) {
-    return !HasOverlap(stored.entry.fragment, ranges);
-  });
-  return found;
+  return LimitedSnapshot{std::move(found), extent_count};
 }
 
 Result<std::optional<StoredFragment>> GetFragment(IndexSnapshot& snapshot, FileId file,
@@ -212,6 +239,29 @@ Result<std::vector<LogEntry>> FindLiveEntries(IndexSnapshot& snapshot, const Log
     if (is_live) live_entries.emplace_back(entry).source = address;
   }
   return live_entries;
+}
+
+Result<LiveEntryPage> ScanLiveEntries(IndexSnapshot& snapshot,
+                                      const std::set<std::uint64_t>& generations,
+                                      const std::string& start_key) {
+  LiveEntryPage page{.next_key = std::nullopt};
+  Status decoding;
+  std::size_t key_count = 0;
+  const auto visit = [&](std::string_view key, std::string_view value) {
+    if (++key_count > kScanPageKeyCount) {
+      page.next_key = key;
+      return false;
+    }
+    Result<std::optional<LogEntry>> entry = MakeMoveEntry(key, value);
+    decoding = entry.status();
+    if (entry.ok() && *entry && generations.contains((*entry)->source->generation)) {
+      page.entries.push_back(std::move(**entry));
+    }
+    return decoding.ok();
+  };
+  SF_RETURN_IF_ERROR(snapshot.Scan(start_key, GetPrefixEnd(MakeKey(KeySpace::kRecord)), visit));
+  SF_RETURN_IF_ERROR(decoding);
+  return page;
 }
 
 }  // namespace stripeflow::index_queries

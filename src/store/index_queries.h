@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "store/index_schema.h"
@@ -21,6 +22,9 @@ Result<FileState> GetFileState(IndexSnapshot& snapshot, FileId file);
 Result<FileSummary> GetFileSummary(IndexSnapshot& snapshot, FileId file);
 Result<RangeSnapshot> FindFragments(IndexSnapshot& snapshot, FileId file, ServerId home,
                                     const std::vector<Extent>& ranges);
+Result<LimitedSnapshot> FindFragmentsWithLimit(IndexSnapshot& snapshot, FileId file, ServerId home,
+                                               const std::vector<Extent>& ranges,
+                                               std::size_t max_extent_count);
 Result<std::optional<StoredFragment>> GetFragment(IndexSnapshot& snapshot, FileId file,
                                                   const FragmentKey& key);
 Result<std::optional<StoredGroup>> GetGroup(IndexSnapshot& snapshot, FileId file, GroupId group);
@@ -36,5 +40,16 @@ Result<std::vector<StoredMember>> ListMembers(IndexSnapshot& snapshot, FileId fi
 
 // Returns the entries of `batch` whose data the index still refers to, with `source` set to it.
 Result<std::vector<LogEntry>> FindLiveEntries(IndexSnapshot& snapshot, const LogBatch& batch);
+
+struct LiveEntryPage {
+  std::vector<LogEntry> entries;
+  // Nullopt after the last page.
+  std::optional<std::string> next_key = MakeKey(KeySpace::kRecord);
+};
+// Like FindLiveEntries for all batches of the segments with `generations`, without their headers.
+// The pages together scan the whole index.
+Result<LiveEntryPage> ScanLiveEntries(IndexSnapshot& snapshot,
+                                      const std::set<std::uint64_t>& generations,
+                                      const std::string& start_key);
 
 }  // namespace stripeflow::index_queries

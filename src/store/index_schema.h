@@ -102,20 +102,22 @@ std::string EncodeValue(const T& value) {
   return std::string(AsString(Encode(value)));
 }
 
+// The size of the last field of T if an earlier disk format lacks it. It then decodes from zeros.
+template <typename T>
+inline constexpr std::size_t kAddedFieldSize = 0;
+template <>
+inline constexpr std::size_t kAddedFieldSize<FileEntry> = sizeof(bool);
+template <>
+inline constexpr std::size_t kAddedFieldSize<StoredFragment> = sizeof(DataAddress::hash);
+template <>
+inline constexpr std::size_t kAddedFieldSize<StoredGroup> = sizeof(DataAddress::hash);
+
 template <typename T>
 Result<T> DecodeValue(std::string_view bytes) {
   Result<T> value = Decode<T>(AsBytes(bytes));
+  if (!value.ok()) value = Decode<T>(AsBytes(std::string(bytes).append(kAddedFieldSize<T>, '\0')));
   if (value.ok()) return value;
   return MakeError(EIO, "index: {}", value.status().message());
-}
-
-// An entry of disk format 1 ends before `fragment_size`.
-template <>
-inline Result<FileEntry> DecodeValue<FileEntry>(std::string_view bytes) {
-  Result<FileEntry> entry = Decode<FileEntry>(AsBytes(bytes));
-  if (!entry.ok()) entry = Decode<FileEntry>(AsBytes(std::string(bytes) + '\0'));
-  if (entry.ok()) return entry;
-  return MakeError(EIO, "index: {}", entry.status().message());
 }
 
 template <typename T>

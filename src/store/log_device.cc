@@ -3,9 +3,19 @@
 #include <spdlog/spdlog.h>
 
 #include "store/disk_probe.h"
+#include "store/superblock.h"
 
 namespace stripeflow {
 namespace {
+
+constexpr int kBlockReadAttemptCount = 8;
+constexpr Duration kBlockRetryDelay = 5ms;
+
+// Linux has many codes for a failed request, such as ENODATA for a medium error, EILSEQ, EAGAIN and
+// EUCLEAN. The callers give some of them other meanings.
+Status ConvertToIoError(const Status& status) {
+  return status.ok() ? status : Status(EIO, status.message());
+}
 
 template <typename View>
 std::uint64_t GetTotalSize(const std::vector<View>& buffers) {
@@ -58,9 +68,9 @@ Task<> LogDevice::Probe() {
 void LogDevice::Read(std::uint64_t offset, std::vector<MutableByteView> buffers, Callback inspect,
                      Disk::Completion on_done) {
   const DiskCost cost = scheduler_.BeginRead(GetTotalSize(buffers));
-  auto finish = [this, cost, on_done = std::move(on_done)](Status status) {
+  auto finish = [this, cost, on_done = std::move(on_done)](const Status& status) {
     FinishRequest(Direction::kRead, cost);
-    on_done(std::move(status));
+    on_done(ConvertToIoError(status));
   };
   Submit(MakeChain(
       DiskOperation{DiskRead{offset, std::move(buffers), std::move(inspect)}, std::move(finish)}));
@@ -76,6 +86,42 @@ Task<Result<SharedBytes>> LogDevice::ReadRange(std::uint64_t offset, std::size_t
   co_return SharedBytes{buffer->view().subspan(padding, size), buffer};
 }
 
+Task<Result<SharedBytes>> LogDevice::ReadRangeSkippingBadBlocks(std::uint64_t offset,
+                                                                std::size_t size) {
+  const std::size_t padding = offset % kBlockSize;
+  const auto blocks = std::make_shared<ByteVector>(RoundUp(padding + size, kBlockSize));
+  SF_CO_RETURN_IF_ERROR(co_await CopyReadableBlocks(offset - padding, *blocks));
+  co_return SharedBytes{ByteView(*blocks).subspan(padding, size), blocks};
+}
+
+Task<Status> LogDevice::CopyReadableBlocks(std::uint64_t offset, MutableByteView target) {
+  for (int attempt = 0; attempt < kBlockReadAttemptCount; ++attempt) {
+    const Result<SharedBytes> bytes = co_await ReadRange(offset, target.size());
+    if (bytes.ok()) {
+      std::ranges::copy(bytes->view, target.begin());
+      co_return Status();
+    }
+    const bool is_disk_readable = co_await IsSuperblockReadable();
+    if (!is_disk_readable) co_return bytes.status();
+    if (target.size() > kBlockSize) {
+      const std::size_t half_size = RoundUp(target.size() / 2, kBlockSize);
+      SF_CO_RETURN_IF_ERROR(co_await CopyReadableBlocks(offset, target.first(half_size)));
+      co_return co_await CopyReadableBlocks(offset + half_size, target.subspan(half_size));
+    }
+    co_await SleepFor(loop_, kBlockRetryDelay);
+  }
+  spdlog::warn("the block at offset={} of the log is unreadable", offset);
+  co_return Status();
+}
+
+Task<bool> LogDevice::IsSuperblockReadable() {
+  for (std::size_t copy = 0; copy < kSuperblockCopyCount; ++copy) {
+    const Result<SharedBytes> block = co_await ReadRange(copy * kBlockSize, kBlockSize);
+    if (block.ok()) co_return true;
+  }
+  co_return false;
+}
+
 void LogDevice::Write(std::uint64_t offset, std::vector<ByteView> buffers,
                       Disk::Completion on_done) {
   Submit(MakeChain(BeginWrite({offset, std::move(buffers)}, std::move(on_done))));
@@ -83,16 +129,28 @@ void LogDevice::Write(std::uint64_t offset, std::vector<ByteView> buffers,
 
 DiskOperation LogDevice::BeginWrite(DiskWrite write, Disk::Completion on_done) {
   const DiskCost cost = scheduler_.BeginWrite(GetTotalSize(write.buffers));
-  return {std::move(write), [this, cost, on_done = std::move(on_done)](Status status) {
+  return {std::move(write), [this, cost, on_done = std::move(on_done)](const Status& status) {
             FinishRequest(Direction::kWrite, cost);
             RecordOutcome(status);
-            on_done(std::move(status));
+            on_done(ConvertToIoError(status));
           }};
 }
 
 Task<Status> LogDevice::Allocate(std::uint64_t offset, std::uint64_t size) {
   const Promise<Status> done(loop_);
   disk_.Allocate(offset, size, MakeCompletion(done));
+  return done.Wait();
+}
+
+Task<Status> LogDevice::RefreshSpace() {
+  const Promise<Status> done(loop_);
+  disk_.RefreshSpace(MakeCompletion(done));
+  return done.Wait();
+}
+
+Task<Status> LogDevice::Truncate(std::uint64_t size) {
+  const Promise<Status> done(loop_);
+  disk_.Truncate(size, MakeCompletion(done));
   return done.Wait();
 }
 
@@ -154,7 +212,7 @@ void LogDevice::FinishFlush(const std::vector<Disk::Completion>& waiters) {
 }
 
 void LogDevice::RecordOutcome(const Status& status) {
-  if (failure_.ok()) failure_ = status;
+  if (failure_.ok()) failure_ = ConvertToIoError(status);
 }
 
 void LogDevice::ReportStatistics(StoreStatistics& statistics) const {

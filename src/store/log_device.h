@@ -12,7 +12,7 @@ namespace stripeflow {
 // The store's access to its Disk: charges every request to the IoScheduler, probes the disk for it,
 // and shares flushes between requesters.
 // Only one flush runs at a time, so that its error cannot be reported to another flush instead.
-// After a failed write or flush, every flush fails.
+// After a failed write or flush, every flush fails. Reads, writes and flushes fail only with EIO.
 class LogDevice {
  public:
   // Returns a function that chooses the offsets of written blocks.
@@ -36,8 +36,13 @@ class LogDevice {
             Disk::Completion on_done);
   // Reads the blocks that cover the range, and returns exactly the range.
   Task<Result<SharedBytes>> ReadRange(std::uint64_t offset, std::size_t size);
+  // Like ReadRange, but bad blocks read as zeros. A block is bad if it fails repeatedly while the
+  // superblock is readable, so an outage of the whole disk is still an error.
+  Task<Result<SharedBytes>> ReadRangeSkippingBadBlocks(std::uint64_t offset, std::size_t size);
   void Write(std::uint64_t offset, std::vector<ByteView> buffers, Disk::Completion on_done);
   Task<Status> Allocate(std::uint64_t offset, std::uint64_t size);
+  Task<Status> RefreshSpace();
+  Task<Status> Truncate(std::uint64_t size);
   std::uint64_t GetInitialSize() const { return disk_.GetInitialSize(); }
 
   // Waits for the next flush to start and finish. Starts one unless another requester does so
@@ -53,6 +58,9 @@ class LogDevice {
   void ReportStatistics(StoreStatistics& statistics) const;
 
  private:
+  Task<bool> IsSuperblockReadable();
+  // Leaves `target` as it is where a block is bad.
+  Task<Status> CopyReadableBlocks(std::uint64_t offset, MutableByteView target);
   void Submit(std::vector<DiskOperation> chain);
   void FinishRequest(Direction direction, const DiskCost& cost);
   void StartProbe();
@@ -88,6 +96,9 @@ struct LogGeometry {
 
   std::uint64_t GetDiskOffset(std::uint32_t segment, std::uint32_t offset) const {
     return kFirstSegmentOffset + std::uint64_t{segment} * segment_size + offset;
+  }
+  std::uint64_t CountSegments(std::uint64_t disk_size) const {
+    return (disk_size - std::min(disk_size, kFirstSegmentOffset)) / segment_size;
   }
   std::uint64_t GetDiskEnd(const LogBatch& batch) const {
     return GetDiskOffset(batch.header.start.segment, batch.header.start.offset) + batch.size;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/crc32c.h"
+#include "base/mix_bits.h"
 
 namespace stripeflow {
 namespace {
@@ -106,7 +107,21 @@ bool HasValidSuccessor(const LogBatch& batch, std::size_t max_size) {
          batch.size < max_size;
 }
 
+// Reads the hashes that follow the header from disk format 3 on.
+bool DecodeHashes(Decoder& decoder, LogBatch& batch) {
+  if (decoder.remaining_size() == 0) return true;
+  if (!decoder.Read(batch.data_hash.emplace())) return false;
+  for (DataAddress& address : batch.addresses) {
+    if (address.size != 0 && !decoder.Read(address.hash)) return false;
+  }
+  return decoder.remaining_size() == 0;
+}
+
 }  // namespace
+
+std::uint64_t ExtendBatchHash(std::uint64_t batch_hash, std::uint32_t entry_hash) {
+  return MixBits(batch_hash + entry_hash);
+}
 
 bool IsWellFormed(const LogEntry& entry) {
   const auto* put = std::get_if<PutFragment>(&entry.record);
@@ -124,15 +139,32 @@ bool IsWellFormed(const LogEntry& entry) {
          (!entry.is_aligned || data->size % kBlockSize == 0);
 }
 
-BatchSizer::BatchSizer() : packed_size_(kEnvelopePrefixSize + Encode(BatchHeader{}).size()) {}
+BatchSizer::BatchSizer()
+    : packed_size_(kEnvelopePrefixSize + Encode(BatchHeader{}).size() + sizeof(std::uint64_t)) {}
 
 void BatchSizer::Add(const LogEntry& entry, std::size_t encoded_size) {
-  packed_size_ += encoded_size;
+  packed_size_ += encoded_size + (entry.data_size != 0 ? sizeof(DataAddress::hash) : 0);
   (entry.is_aligned ? aligned_size_ : packed_size_) += entry.data_size;
 }
 
-EncodedBatch EncodeBatch(BatchHeader header, const std::vector<SharedBytes>& data) {
-  const ByteVector payload = Encode(header);
+EncodedBatch EncodeBatch(BatchHeader header, const std::vector<SharedBytes>& data,
+                         const DataHasher& hasher) {
+  std::uint64_t data_hash = 0;
+  std::vector<std::uint32_t> hashes(data.size());
+  for (std::size_t index = 0; index < data.size(); ++index) {
+    if (data[index].view.empty()) continue;
+    hashes[index] = hasher.ComputeHash(data[index].view);
+    data_hash = ExtendBatchHash(data_hash, hashes[index]);
+    // Damaged data moves with its original hash, so it stays detectable.
+    const std::optional<DataAddress>& source = header.entries[index].source;
+    if (source && source->hash != 0) hashes[index] = source->hash;
+  }
+  ByteVector payload = Encode(header);
+  Encoder encoder(payload);
+  encoder.Write(data_hash);
+  for (const std::uint32_t hash : hashes) {
+    if (hash != 0) encoder.Write(hash);
+  }
   BlockBuffer head(GetPackedEnd(header, kEnvelopePrefixSize + payload.size()));
   const std::size_t envelope_size = WriteEnvelope(payload, head.view());
   MutableByteView remainder = head.view().subspan(envelope_size);
@@ -143,17 +175,26 @@ EncodedBatch EncodeBatch(BatchHeader header, const std::vector<SharedBytes>& dat
     remainder = remainder.subspan(bytes.size());
   }
   std::memset(remainder.data(), 0, remainder.size());
-  return {*LayOutBatch(std::move(header), envelope_size, SIZE_MAX), std::move(head)};
+  LogBatch batch = *LayOutBatch(std::move(header), envelope_size, SIZE_MAX);
+  batch.data_hash = data_hash;
+  for (std::size_t index = 0; index < data.size(); ++index) {
+    batch.addresses[index].hash = hashes[index];
+  }
+  return {std::move(batch), std::move(head)};
 }
 
 std::optional<LogBatch> DecodeBatch(ByteView bytes, std::size_t max_size) {
   const std::optional<ByteView> payload = OpenEnvelope(bytes);
   if (!payload) return std::nullopt;
-  Result<BatchHeader> header = Decode<BatchHeader>(*payload);
-  if (!header.ok() || !std::ranges::all_of(header->entries, IsWellFormed)) return std::nullopt;
+  Decoder decoder(*payload);
+  BatchHeader header;
+  if (!decoder.Read(header) || !std::ranges::all_of(header.entries, IsWellFormed)) {
+    return std::nullopt;
+  }
   std::optional<LogBatch> batch = LayOutBatch(
-      std::move(*header), kEnvelopePrefixSize + payload->size(), std::min(max_size, kMaxBatchSize));
-  return batch && HasValidSuccessor(*batch, max_size) ? std::move(batch) : std::nullopt;
+      std::move(header), kEnvelopePrefixSize + payload->size(), std::min(max_size, kMaxBatchSize));
+  if (!batch || !HasValidSuccessor(*batch, max_size)) return std::nullopt;
+  return DecodeHashes(decoder, *batch) ? std::move(batch) : std::nullopt;
 }
 
 std::size_t WriteEnvelope(ByteView payload, MutableByteView output) {

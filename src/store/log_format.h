@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "store/block_buffer.h"
-#include "store/store.h"
+#include "store/data_hasher.h"
 
 // The layout of the log: a chain of batches in fixed-size segments. See docs/disk-format.md.
 namespace stripeflow {
@@ -59,7 +59,13 @@ struct LogBatch {
   std::vector<DataAddress> addresses;
   // On disk, in whole blocks.
   std::uint32_t size = 0;
+  // Of the data as it was written, even if the cleaner moved it damaged. See ExtendBatchHash.
+  // Nullopt for a batch of disk format 1 or 2.
+  std::optional<std::uint64_t> data_hash;
 };
+
+// LogBatch::data_hash starts as 0, and is extended with the hash of each entry that has data.
+std::uint64_t ExtendBatchHash(std::uint64_t batch_hash, std::uint32_t entry_hash);
 
 // Computes the size of a batch while its entries are chosen.
 class BatchSizer {
@@ -83,7 +89,8 @@ struct EncodedBatch {
 };
 
 // `data` has one element for each entry.
-EncodedBatch EncodeBatch(BatchHeader header, const std::vector<SharedBytes>& data);
+EncodedBatch EncodeBatch(BatchHeader header, const std::vector<SharedBytes>& data,
+                         const DataHasher& hasher);
 // Returns nullopt unless `bytes` start with an intact header of a batch of at most `max_size`.
 std::optional<LogBatch> DecodeBatch(ByteView bytes, std::size_t max_size);
 

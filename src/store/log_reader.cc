@@ -96,7 +96,8 @@ struct LogReader::Request {
   std::vector<std::shared_ptr<Pin>> pins;
   bool is_sequential = false;
   std::size_t loading_count = 0;
-  Status status;
+  // Of the disk operations, which may cover more than `address`.
+  Status read_status;
 
   bool is_read_ahead() const { return prefetch_kind == PrefetchRange::Kind::kReadAhead; }
 };
@@ -124,7 +125,9 @@ Task<Result<SharedBytes>> LogReader::ReadThroughCache(DataAddress address, bool 
     ++miss_count_;
     Enqueue(request);
   }
-  co_return co_await Wait(request);
+  Result<SharedBytes> data = co_await Wait(request);
+  if (request->read_status.ok()) co_return data;
+  co_return co_await ReadInBackground(address);
 }
 
 Task<> LogReader::Prefetch(std::vector<PrefetchRange> ranges) {
@@ -183,7 +186,7 @@ Task<Result<SharedBytes>> LogReader::ReadInBackground(DataAddress address) {
   if (!segments_.Contains(address)) co_return MakeMovedError(address);
   const std::uint64_t offset = geometry_.GetDiskOffset(address.segment, address.offset);
   SF_CO_ASSIGN_OR_RETURN(SharedBytes bytes, co_await device_.ReadRange(offset, address.size));
-  SF_CO_RETURN_IF_ERROR(Verify(address, ComputeCrc32c(bytes.view)));
+  SF_CO_RETURN_IF_ERROR(Verify(address, hasher_.MatchesAddress(bytes.view, address)));
   co_return bytes;
 }
 
@@ -218,7 +221,7 @@ bool LogReader::Attach(const RequestPointer& request) {
     if (!slot->is_loading) continue;
     ++request->loading_count;
     slot->waiters.emplace_back([this, request](const Status& status) {
-      if (!status.ok()) request->status = status;
+      if (!status.ok()) request->read_status = status;
       if (--request->loading_count == 0) Complete(*request);
     });
   }
@@ -243,24 +246,27 @@ void LogReader::Complete(Request& request) {
   }
   if (pins.size() > 1) bytes = copy;
   SF_CHECK(bytes.size() == address.size);  // I9
-  if (request.status.ok()) {
+  Status status = request.read_status;
+  if (status.ok()) {
     const Slot& first = pins.front()->slot();
     const bool has_crc =
         first.crc && first.start.offset == address.offset && first.size == address.size;
-    request.status = Verify(address, has_crc ? *first.crc : ComputeCrc32c(bytes));
+    const bool has_matching_slot =
+        first.crc == address.crc && (address.hash == 0 || first.hash == address.hash);
+    status = Verify(address, has_crc ? has_matching_slot : hasher_.MatchesAddress(bytes, address));
   }
-  if (request.status.ok()) return request.done.Set(SharedBytes{bytes, pins.front()});
+  if (status.ok()) return request.done.Set(SharedBytes{bytes, pins.front()});
   for (const std::shared_ptr<Pin>& pin : pins) cache_->Invalidate(pin->slot());
-  request.done.Set(request.status);
+  request.done.Set(status);
 }
 
 // A segment can be reused while it is read. Such a read is never delivered.
-Status LogReader::Verify(const DataAddress& address, std::uint32_t crc) {
+Status LogReader::Verify(const DataAddress& address, bool has_matching_data) {
   if (!segments_.Contains(address)) return MakeMovedError(address);
-  if (crc == address.crc) return {};
+  if (has_matching_data) return {};
   ++checksum_error_count_;
-  return MakeError(EIO, "checksum error in segment={} at offset={}: crc={:#x}, expected {:#x}",
-                   address.segment, address.offset, crc, address.crc);
+  return MakeError(EIO, "checksum error in segment={} at offset={} with size={}", address.segment,
+                   address.offset, address.size);
 }
 
 void LogReader::Schedule() {
@@ -310,7 +316,8 @@ bool LogReader::LoadRequest(Request& request) {
   // A server that is far ahead of the others loads only what is asked for.
   const std::size_t run_slot_count = request.run_size / cache_->slot_size();
   cache_->EndReservations(loop_.Now());
-  if (cache_->CountNeededSlots() + run_slot_count < cache_->slot_count() * 3 / 4) {
+  if (run_slot_count + 1 < Disk::kMaxBufferCount &&
+      cache_->CountNeededSlots() + run_slot_count < cache_->slot_count() * 3 / 4) {
     address.size = std::max(address.size, request.run_size);
   }
   // Finds the gaps between the cached parts, and pins those parts while the gaps get slots.
@@ -410,8 +417,12 @@ void LogReader::StartRead(const DataAddress& address, Range range, std::uint32_t
   ++read_count_;
   reading_size_ += size;
   // Full chunks match their slots, so their checksums can be computed off the loop.
-  auto compute_crcs = [chunks = address.size % slot_size == 0 ? slots : std::vector<Slot*>()] {
-    for (Slot* slot : chunks) slot->crc = ComputeCrc32c(slot->bytes());
+  auto compute_crcs = [this,
+                       chunks = address.size % slot_size == 0 ? slots : std::vector<Slot*>()] {
+    for (Slot* slot : chunks) {
+      slot->crc = ComputeCrc32c(slot->bytes());
+      slot->hash = hasher_.ComputeHash(slot->bytes());
+    }
   };
   device_.Read(geometry_.GetDiskOffset(address.segment, range.begin), std::move(buffers),
                std::move(compute_crcs),

@@ -47,7 +47,7 @@ class LogReader {
   std::vector<Slot*> FindSlots(const DataAddress& address) const;
   bool Attach(const RequestPointer& request);
   void Complete(Request& request);
-  Status Verify(const DataAddress& address, std::uint32_t crc);
+  Status Verify(const DataAddress& address, bool has_matching_data);
 
   void Schedule();
   void StartReads();
@@ -71,6 +71,7 @@ class LogReader {
   LogDevice& device_;
   const IoScheduler& scheduler_;
   const LogGeometry geometry_;
+  const DataHasher hasher_{geometry_.log_id};
   const SegmentTable& segments_;
   // Shared with the pins, which may outlive the store.
   const std::shared_ptr<ReadCache> cache_;

@@ -4,11 +4,13 @@
 #include <functional>
 #include <map>
 
+#include "base/run_on_executor.h"
 #include "store/layout_optimizer.h"
 #include "store/log_reader.h"
 #include "store/log_verifier.h"
 #include "store/open_store.h"
 #include "store/recovery.h"
+#include "store/replaced_segment_search.h"
 #include "store/space_manager.h"
 
 namespace stripeflow {
@@ -48,6 +50,7 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
         geometry_{log.superblock.log_id, log.superblock.segment_size},
         has_lost_records_(log.has_lost_records),
         was_closed_cleanly_(log.superblock.is_closed_cleanly && !log.has_lost_records),
+        damaged_generations_(log.damaged_generations),
         append_finished_(loop),
         device_(loop, *devices_.disk, options.disk_limits),
         segments_(options, geometry_.segment_size, log.summary.segments, log.summary.head->cursor),
@@ -58,9 +61,10 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
         reader_(loop, device_, geometry_, segments_, options),
         writer_(loop, device_, geometry_, segments_, log.summary.head->cursor, *this),
         committer_(*devices_.executor, *devices_.index, log.summary, segments_, *this),
-        cleaner_(loop, device_, geometry_, listings_, std::bind_front(&LogStore::AppendMove, this)),
-        space_({loop, *devices_.executor, *devices_.index, device_, segments_, superblock_, writer_,
-                committer_, cleaner_, *this},
+        cleaner_(loop, device_, geometry_, segments_, listings_,
+                 std::bind_front(&LogStore::AppendMove, this)),
+        space_({loop, *devices_.executor, *devices_.index, *devices_.disk, device_, segments_,
+                superblock_, writer_, committer_, cleaner_, *this},
                geometry_, options),
         optimizer_({loop, device_, segments_, listings_, reader_, cleaner_,
                     std::bind_front(&LogStore::SaveRewrittenGeneration, this)},
@@ -84,12 +88,32 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
     // Recovery has verified them.
     if (has_lost_records_) co_return Status();
     LogVerifier verifier(loop_, device_, *devices_.executor, *devices_.index, geometry_,
-                         segments_.ListUsedSegments(), segments_.head());
+                         segments_.ListUsedSegments(), segments_.head(),
+                         superblock_.superblock().flushed_position);
     const Status status = co_await verifier.VerifyAll();
     if (status.code() != kIndexDamagedError) co_return status;
     const LogPosition next_position = GetPosition() + 1;
     SF_CO_RETURN_IF_ERROR(co_await superblock_.RecordLoss(next_position, next_position));
     co_return status;
+  }
+
+  Task<Result<std::vector<FileId>>> FindFilesInReplacedSegments() override {
+    ReplacedSegmentSearch search{device_,   geometry_, segments_,
+                                 listings_, reader_,   damaged_generations_};
+    co_return co_await search.FindFiles();
+  }
+
+  Task<Status> ScrubMetadata() override {
+    SF_CO_RETURN_IF_ERROR(failure_);
+    Task<Status> scrub = RunOnExecutor(loop_, *devices_.executor, [&index = *devices_.index] {
+      SF_RETURN_IF_ERROR(index.Flush());
+      return index.Scrub();
+    });
+    Status status = co_await scrub;
+    if (status.code() == kIndexReadOnlyError) co_return Status(ENOSPC, status.message());
+    if (status.ok()) status = co_await superblock_.RewriteCopies();
+    if (!status.ok()) HandleFailure(status);
+    co_return failure_;
   }
 
   Task<Status> Start(StoreIdentity identity, Incarnation incarnation) override {
@@ -98,10 +122,11 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
     if (incarnation == 0) co_return Status();
     device_.EnableProbes([this] { return MakeProbeOffsetGenerator(); });
     co_await device_.Probe();
+    SF_CO_RETURN_IF_ERROR(co_await space_.Start());
     state_ = State::kRunning;
     writer_.SetIncarnation(incarnation);
     committer_.Start();
-    if (committer_.is_index_read_only()) space_.Update();
+    space_.Update();
     if (options_.rewrites_when_idle && !committer_.is_index_read_only()) {
       optimizer_.Start(GetVariable(Variable::kRewrittenGeneration));
     }
@@ -153,6 +178,7 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
     statistics.reserve_bytes = usable_size - std::min(usable_size, statistics.capacity_bytes);
     statistics.cleaned_bytes = cleaner_.moved_size();
     statistics.rewrite_remaining_bytes = optimizer_.GetRemainingSize();
+    statistics.index_step_count = committer_.purge_step_count() + cleaner_.scanned_page_count();
     device_.ReportStatistics(statistics);
     reader_.ReportStatistics(statistics);
     return statistics;
@@ -189,6 +215,12 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
   Task<Result<RangeSnapshot>> FindFragments(FileId file, ServerId home,
                                             std::vector<Extent> ranges) override {
     return RunQuery(lookups_, index_queries::FindFragments, file, home, std::move(ranges));
+  }
+  Task<Result<LimitedSnapshot>> FindFragmentsWithLimit(FileId file, ServerId home,
+                                                       std::vector<Extent> ranges,
+                                                       std::size_t max_extent_count) override {
+    return RunQuery(lookups_, index_queries::FindFragmentsWithLimit, file, home, std::move(ranges),
+                    max_extent_count);
   }
   Task<Result<std::optional<StoredFragment>>> GetFragment(FileId file, FragmentKey key) override {
     return RunQuery(lookups_, index_queries::GetFragment, file, key);
@@ -249,8 +281,7 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
   }
 
   std::uint64_t GetUsableSize(std::uint64_t disk_size) const {
-    const std::uint64_t log_size = disk_size - std::min(disk_size, kFirstSegmentOffset);
-    return segments_.GetUsableSize(log_size / geometry_.segment_size);
+    return segments_.GetUsableSize(geometry_.CountSegments(disk_size));
   }
 
   std::uint64_t GetClientLimit(std::uint64_t usable_size) const {
@@ -383,6 +414,11 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
     }
   }
 
+  void RecordCommit(LogPosition position, Disk::Completion on_done) override {
+    if (!options_.records_commits_in_superblock) return on_done({});
+    commit_task_.Spawn(superblock_.RecordCommit(position), std::move(on_done));
+  }
+
   void HandleFlushed(FlushedBatches flushed) override {
     const LogPosition position = flushed.batches.back().header.position();
     committer_.Enqueue(std::move(flushed));
@@ -426,6 +462,7 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
   const LogGeometry geometry_;
   const bool has_lost_records_;
   const bool was_closed_cleanly_;
+  const std::set<std::uint64_t> damaged_generations_;
   State state_ = State::kRecovered;
   Status failure_;
   int reported_code_ = EIO;
@@ -449,6 +486,7 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
   SegmentCleaner cleaner_;
   SpaceManager space_;
   LayoutOptimizer optimizer_;
+  TaskScope commit_task_;
   LifetimeGuard guard_;
 };
 

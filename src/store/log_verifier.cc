@@ -27,7 +27,7 @@ bool IsBefore(const LogCursor& left, const LogCursor& right) {
 
 LogVerifier::LogVerifier(EventLoop& loop, LogDevice& device, Executor& executor, Index& index,
                          const LogGeometry& geometry, std::vector<SegmentUsage> segments,
-                         const LogCursor& head)
+                         const LogCursor& head, LogPosition flushed_position)
     : loop_(loop),
       reader_(device, geometry),
       executor_(executor),
@@ -36,7 +36,8 @@ LogVerifier::LogVerifier(EventLoop& loop, LogDevice& device, Executor& executor,
       geometry_(geometry),
       segments_(std::move(segments)),
       head_(head),
-      verified_start_(head) {
+      verified_start_(head),
+      has_reached_head_(flushed_position >= head.previous_position) {
   std::erase_if(segments_, [&](const SegmentUsage& usage) {
     if (usage.generation > head.generation) return true;
     return usage.generation == head.generation ? head.offset == 0 : usage.live_size == 0;
@@ -82,9 +83,10 @@ Task<Result<LogPosition>> LogVerifier::VerifySegment(SegmentUsage usage) {
   while (cursor.segment == usage.segment && cursor != head_) {
     SF_CO_ASSIGN_OR_RETURN(std::optional<LogBatch> batch, co_await reader_.ReadBatch(cursor));
     if (!batch) {
-      SF_CO_ASSIGN_OR_RETURN(const bool is_damaged, co_await reader_.IsHeaderDamaged(cursor));
-      if (is_damaged) co_return start.previous_position;
-      co_return MakeMismatchError(cursor);
+      SF_CO_ASSIGN_OR_RETURN(const bool is_damaged, co_await IsDamageLocal(cursor));
+      if (!is_damaged) co_return MakeMismatchError(cursor);
+      damaged_generations_.insert(usage.generation);
+      co_return start.previous_position;
     }
     const BatchHeader& header = batch->header;
     if (cursor.offset == 0) cursor = start = header.start;
@@ -114,7 +116,35 @@ Task<Result<LogPosition>> LogVerifier::VerifySegment(SegmentUsage usage) {
                         usage.segment, live_size, usage.live_size);
   }
   verified_start_ = start;
+  has_reached_head_ |= cursor == head_;
   co_return start.previous_position;
+}
+
+Task<Result<bool>> LogVerifier::IsDamageLocal(LogCursor cursor) {
+  SF_CO_ASSIGN_OR_RETURN(const bool has_flipped_bits, co_await reader_.IsHeaderDamaged(cursor));
+  if (has_flipped_bits) co_return true;
+  const std::uint32_t header_block_end = cursor.offset + kBlockSize;
+  if (geometry_.GetDiskOffset(cursor.segment, header_block_end) > log_size_) co_return false;
+  const DataHasher hasher(geometry_.log_id);
+  bool has_later_record = false;
+  bool has_intact_record = false;
+  for (index_queries::LiveEntryPage page; page.next_key;) {
+    auto scan = RunOnExecutor(loop_, executor_, [&index = index_, cursor, key = *page.next_key] {
+      return index_queries::ScanLiveEntries(*index.TakeSnapshot(), {cursor.generation}, key);
+    });
+    SF_CO_ASSIGN_OR_RETURN(page, co_await scan);
+    for (const LogEntry& entry : page.entries) {
+      const DataAddress& address = *entry.source;
+      const std::uint32_t end = address.offset + address.size;
+      if (geometry_.GetDiskOffset(address.segment, end) > log_size_) co_return false;
+      if (has_intact_record || address.offset < header_block_end) continue;
+      SF_CO_ASSIGN_OR_RETURN(const SharedBytes data,
+                             co_await reader_.SalvageBytes(address.segment, address.offset, end));
+      has_later_record = true;
+      has_intact_record = hasher.MatchesAddress(data.view, address);
+    }
+  }
+  co_return has_later_record ? has_intact_record : has_reached_head_;
 }
 
 Task<Result<std::uint64_t>> LogVerifier::SumLiveCharges(LogBatch batch) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/executor.h"
@@ -13,20 +14,22 @@ namespace stripeflow {
 // show it: a restore or a copy can replace the log, or a part of it, and keep the index.
 //
 // A segment matches if its batches lead to the index's head or to a segment that matches, or else
-// if they describe all the live records that the index has in it. It reads only headers. A header
-// with flipped bits is damage to one batch and no mismatch.
+// if they describe all the live records that the index has in it. Where a header is missing,
+// the data decides: the segment is only damaged if it still has any of the later live records.
 class LogVerifier {
  public:
   // `segments` describe `index`, which must not change meanwhile. Batches from
-  // `head` on are not verified.
+  // `head` on are not verified. `flushed_position` is from the superblock.
   LogVerifier(EventLoop& loop, LogDevice& device, Executor& executor, Index& index,
               const LogGeometry& geometry, std::vector<SegmentUsage> segments,
-              const LogCursor& head);
+              const LogCursor& head, LogPosition flushed_position);
 
   // Verifies the segments in use that have batches after `position`, the latest two before them,
   // and those of ListSuffixMaxima. Returns kIndexDamagedError for a mismatch.
   Task<Status> VerifyAfter(LogPosition position);
   Task<Status> VerifyAll() { return VerifyAfter(0); }
+  // Of the verified segments that match, but lack a header.
+  const std::set<std::uint64_t>& damaged_generations() const { return damaged_generations_; }
 
  private:
   // Indices into `segments_` of a bounded number of segments whose generation exceeds that of all
@@ -34,6 +37,8 @@ class LogVerifier {
   std::vector<std::size_t> ListSuffixMaxima() const;
   // Returns the position that precedes the segment.
   Task<Result<LogPosition>> VerifySegment(SegmentUsage usage);
+  // Whether the lack of a header at `cursor` is damage to an otherwise current segment.
+  Task<Result<bool>> IsDamageLocal(LogCursor cursor);
   Task<Result<std::uint64_t>> SumLiveCharges(LogBatch batch);
 
   EventLoop& loop_;
@@ -47,6 +52,9 @@ class LogVerifier {
   const LogCursor head_;
   // The start of the segment that was verified last, unless it had a damaged header.
   std::optional<LogCursor> verified_start_;
+  // Whether the superblock or the headers show that this log has reached `head_`.
+  bool has_reached_head_;
+  std::set<std::uint64_t> damaged_generations_;
 };
 
 }  // namespace stripeflow

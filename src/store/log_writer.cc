@@ -140,7 +140,7 @@ void LogWriter::WriteBatch(Selection selection, const LogCursor& next, bool star
   const std::uint64_t offset = geometry_.GetDiskOffset(cursor_.segment, cursor_.offset);
   cursor_ = header.next;
 
-  EncodedBatch encoded = EncodeBatch(std::move(header), selection.data);
+  EncodedBatch encoded = EncodeBatch(std::move(header), selection.data, hasher_);
   std::vector<ByteView> buffers = {MakeContiguous(encoded.head.view())};
   for (std::size_t index = 0; index < selection.data.size(); ++index) {
     if (encoded.batch.header.entries[index].is_aligned) {
@@ -162,7 +162,7 @@ void LogWriter::WriteBatch(Selection selection, const LogCursor& next, bool star
   if (starts_commit && write_count_ == 1 && queue_.empty() && !device_.is_flushing()) {
     is_flushing_ = true;
     device_.WriteAndFlush(offset, std::move(buffers), std::move(on_written),
-                          [this](const Status& status) { FinishCommit(status); });
+                          [this](const Status& status) { FinishFlush(status); });
   } else {
     device_.Write(offset, std::move(buffers), std::move(on_written));
   }
@@ -215,7 +215,13 @@ void LogWriter::FlushIfWritten() {
     uncommitted_size_ -= unflushed_[committing_count_].batch.size;
   }
   is_flushing_ = true;
-  device_.Flush(0s, [this](const Status& status) { FinishCommit(status); });
+  device_.Flush(0s, [this](const Status& status) { FinishFlush(status); });
+}
+
+void LogWriter::FinishFlush(const Status& status) {
+  if (is_stopped_ || !status.ok()) return FinishCommit(status);
+  listener_.RecordCommit(unflushed_[committing_count_ - 1].batch.header.position(),
+                         [this](const Status& outcome) { FinishCommit(outcome); });
 }
 
 void LogWriter::FinishCommit(const Status& status) {

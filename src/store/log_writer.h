@@ -22,6 +22,8 @@ class LogWriter {
   class Listener {
    public:
     virtual ~Listener() = default;
+    // The batches up to `position` are flushed. Their commit ends when `on_done` runs.
+    virtual void RecordCommit(LogPosition /*position*/, Disk::Completion on_done) { on_done({}); }
     // In log order.
     virtual void HandleFlushed(FlushedBatches flushed) = 0;
     // The writer has opened a segment, or waits for one.
@@ -76,12 +78,14 @@ class LogWriter {
   std::size_t AddZeros(const LogBatch& batch, std::vector<ByteView>& buffers);
   void FinishWrite(LogPosition position, const Status& status);
   void FlushIfWritten();
+  void FinishFlush(const Status& status);
   void FinishCommit(const Status& status);
 
   EventLoop& loop_;
   LogDevice& device_;
   IoScheduler& scheduler_;
   const LogGeometry geometry_;
+  const DataHasher hasher_{geometry_.log_id};
   SegmentTable& segments_;
   Listener& listener_;
 

@@ -76,7 +76,25 @@ class OverlayIndex final : public Index {
     return (*files_)->Flush();
   }
 
+  Status Scrub() override { return IsWritable() ? (*files_)->Scrub() : MakeReadOnlyError(); }
+  Status CompactDeletedEntries() override {
+    return IsWritable() ? (*files_)->CompactDeletedEntries() : Status();
+  }
+  std::uint64_t GetCompactionSize() override {
+    const std::shared_lock lock(mutex_);
+    return files_.ok() ? (*files_)->GetCompactionSize() : 0;
+  }
+
  private:
+  static Status MakeReadOnlyError() {
+    return MakeError(kIndexReadOnlyError, "the file system has no space for the index");
+  }
+
+  bool IsWritable() {
+    const std::shared_lock lock(mutex_);
+    return is_writable_;
+  }
+
   // Later snapshots wait, so that overlapping ones cannot starve an update.
   std::unique_lock<std::shared_mutex> LockExclusively() {
     const std::lock_guard turn(turn_mutex_);
@@ -94,7 +112,7 @@ class OverlayIndex final : public Index {
       if (status.code() != kIndexFullError) return status;
       SF_RETURN_IF_ERROR(Reopen(IndexMode::kReadOnly));
     }
-    return MakeError(kIndexReadOnlyError, "the file system has no space for the index");
+    return MakeReadOnlyError();
   }
 
   Status Reopen(IndexMode mode) {

@@ -34,8 +34,9 @@ class ReadCache {
     // The bytes that no reader has asked for yet.
     std::uint32_t unread_size = 0;
     bool is_loading = true;
-    // Of all of `bytes()`. The disk's thread may set it while the slot is loading.
+    // Of all of `bytes()`. The disk's thread may set both while the slot is loading.
     std::optional<std::uint32_t> crc;
+    std::uint32_t hash = 0;
     // Until its bytes are delivered or this time has passed, the slot is reserved.
     std::optional<TimePoint> reservation_end;
     // Run when loading ends.

@@ -82,15 +82,26 @@ class Recovery {
     log.is_index_read_only = is_index_read_only_;
     log.superblock.checkpoint_position = is_index_read_only_ ? initial_position : position;
     if (is_index_read_only_) log.retained_segments = ListRetainedSegments(initial, log.summary);
+    // The log may have been shortened by free segments.
+    const LogGeometry geometry{.segment_size = log.superblock.segment_size};
+    std::erase_if(log.summary.segments, [&](const SegmentUsage& usage) {
+      return usage.live_size == 0 &&
+             geometry.GetDiskOffset(usage.segment, 0) >= device_.GetInitialSize();
+    });
     co_return log;
   }
 
  private:
   Task<Result<Superblock>> LoadSuperblock(std::uint32_t segment_size) {
-    SF_CO_ASSIGN_OR_RETURN(const SharedBytes blocks,
-                           co_await device_.ReadRange(0, kSuperblockCopyCount * kBlockSize));
-    SF_CO_ASSIGN_OR_RETURN(const std::optional<Superblock> stored, DecodeSuperblock(blocks.view));
+    constexpr std::size_t kSize = kSuperblockCopyCount * kBlockSize;
+    Result<SharedBytes> blocks = co_await device_.ReadRange(0, kSize);
+    const Status read_status = blocks.status();
+    if (!blocks.ok()) blocks = co_await device_.ReadRangeSkippingBadBlocks(0, kSize);
+    SF_CO_RETURN_IF_ERROR(blocks);
+    SF_CO_ASSIGN_OR_RETURN(const std::optional<Superblock> stored, DecodeSuperblock(blocks->view));
     if (stored) co_return *stored;
+    // An unreadable copy does not show that the disk is empty.
+    SF_CO_RETURN_IF_ERROR(read_status);
     Superblock superblock{.segment_size = segment_size};
     loop_.FillSecureRandom(std::as_writable_bytes(std::span(&superblock.log_id, 1)));
     co_return superblock;
@@ -110,12 +121,14 @@ class Recovery {
 
   // Up to its `flushed_position`, the superblock shows that the log is as recent as the index.
   // The replay has read the batches from `head` on.
-  Task<Status> VerifyIndexedBatches(const RecoveredLog& log, LogCursor head) {
+  Task<Status> VerifyIndexedBatches(RecoveredLog& log, LogCursor head) {
     const Superblock& superblock = log.superblock;
     LogVerifier verifier(loop_, device_, executor_, index_,
-                         {superblock.log_id, superblock.segment_size}, log.summary.segments, head);
+                         {superblock.log_id, superblock.segment_size}, log.summary.segments, head,
+                         flushed_position_);
     const Status status =
         co_await verifier.VerifyAfter(log.has_lost_records ? 0 : superblock.flushed_position);
+    log.damaged_generations = verifier.damaged_generations();
     if (status.code() != kIndexDamagedError) co_return status;
     // Once the index is replaced, nothing else would show that the log has lost records.
     SuperblockWriter writer(loop_, device_, superblock, nullptr);
@@ -148,10 +161,11 @@ class Recovery {
     BatchReader first_reader(device_, geometry);
     SF_CO_ASSIGN_OR_RETURN(const auto first, co_await first_reader.ReadAnyBatch(cursor.segment, 0));
     if (first) flushed_position_ = std::max(flushed_position_, first->header.flushed_position);
+    const DataHasher hasher(geometry.log_id);
     for (LogBatch& batch : unverified) {
       // If later flushed batches are missing, the data of this one may be too.
       if (batch.header.position() != flushed_position_) {
-        SF_CO_ASSIGN_OR_RETURN(const bool is_complete, co_await VerifyData(reader, batch));
+        SF_CO_ASSIGN_OR_RETURN(const bool is_complete, co_await VerifyData(reader, hasher, batch));
         if (!is_complete) break;
       }
       SF_CO_RETURN_IF_ERROR(co_await Accept(batch));
@@ -159,24 +173,37 @@ class Recovery {
     co_return co_await ApplyAccepted();
   }
 
-  static Task<Result<bool>> VerifyData(BatchReader& reader, const LogBatch& batch) {
+  static Task<Result<bool>> VerifyData(BatchReader& reader, const DataHasher& hasher,
+                                       const LogBatch& batch) {
     const LogCursor& start = batch.header.start;
     SF_CO_ASSIGN_OR_RETURN(
         const SharedBytes bytes,
-        co_await reader.ReadBytes(start.segment, start.offset, start.offset + batch.size));
+        co_await reader.SalvageBytes(start.segment, start.offset, start.offset + batch.size));
+    std::uint64_t data_hash = 0;
     for (std::size_t index = 0; index < batch.addresses.size(); ++index) {
       const DataAddress& address = batch.addresses[index];
       const ByteView data = bytes.view.subspan(address.offset - start.offset, address.size);
-      if (data.empty() || ComputeCrc32c(data) == address.crc) continue;
-      const std::optional<DataAddress>& source = batch.header.entries[index].source;
-      if (!source) co_return false;
-      // The cleaner also moves damaged data, so only an intact source shows that the copy is torn.
-      SF_CO_ASSIGN_OR_RETURN(const SharedBytes original,
-                             co_await reader.ReadBytes(source->segment, source->offset,
-                                                       source->offset + source->size));
-      if (ComputeCrc32c(original.view) == address.crc) co_return false;
+      if (data.empty()) continue;
+      data_hash = ExtendBatchHash(data_hash, hasher.ComputeHash(data));
+      if (batch.data_hash) continue;
+      SF_CO_ASSIGN_OR_RETURN(
+          const bool is_complete,
+          co_await VerifyUnhashedData(reader, batch.header.entries[index], address.crc, data));
+      if (!is_complete) co_return false;
     }
-    co_return true;
+    co_return batch.data_hash.value_or(data_hash) == data_hash;
+  }
+
+  // For a batch of disk format 1 or 2.
+  static Task<Result<bool>> VerifyUnhashedData(BatchReader& reader, const LogEntry& entry,
+                                               std::uint32_t crc, ByteView data) {
+    const std::optional<DataAddress>& source = entry.source;
+    if (!source) co_return ComputeCrc32c(data) == crc;
+    // The cleaner also moves damaged data, so only an intact source shows that the copy is torn.
+    SF_CO_ASSIGN_OR_RETURN(const SharedBytes original,
+                           co_await reader.SalvageBytes(source->segment, source->offset,
+                                                        source->offset + source->size));
+    co_return std::ranges::equal(original.view, data) || ComputeCrc32c(original.view) != crc;
   }
 
   Task<Status> Accept(LogBatch& batch) {

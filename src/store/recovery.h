@@ -17,6 +17,8 @@ struct RecoveredLog {
   // Segments that a later recovery would need. They are none unless `is_index_read_only`.
   std::vector<std::uint32_t> retained_segments;
   bool has_lost_records = false;
+  // See LogVerifier::damaged_generations.
+  std::set<std::uint64_t> damaged_generations;
 };
 
 // Replays the log from the index's cursor to the first batch that is incomplete. It writes to the

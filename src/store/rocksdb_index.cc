@@ -1,5 +1,6 @@
 #include "store/rocksdb_index.h"
 
+#include <fcntl.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
@@ -13,6 +14,7 @@
 
 #include "base/bytes.h"
 #include "base/descriptor_limit.h"
+#include "base/file_descriptor.h"
 #include "base/tsan_suppressions.h"
 #include "store/store.h"
 
@@ -28,13 +30,17 @@ class ErrorConverter {
 
   Status Convert(const rocksdb::Status& status) const {
     if (status.ok()) return {};
-    // RocksDB has no code for an exceeded quota.
-    if (status.IsNoSpace() ||
-        status.ToString().ends_with(std::generic_category().message(EDQUOT))) {
+    // RocksDB keeps most system errors only as text.
+    const auto has_code = [text = status.ToString()](int code) {
+      return text.ends_with(std::generic_category().message(code));
+    };
+    if (status.IsNoSpace() || has_code(EDQUOT)) {
       return MakeError(kIndexFullError, "index: {}", status.ToString());
     }
-    // Other errors, such as a lack of descriptors, leave the files intact.
-    const bool is_damaged = status.IsCorruption() || status.IsPathNotFound();
+    // ENODATA and EILSEQ are errors of the medium. Others, such as a lack of descriptors, leave the
+    // files intact.
+    const bool is_damaged =
+        status.IsCorruption() || status.IsPathNotFound() || has_code(ENODATA) || has_code(EILSEQ);
     const bool is_marked = is_damaged && std::ofstream(marker_path_).is_open();
     return MakeError(is_marked ? kIndexDamagedError : EIO, "index: {}", status.ToString());
   }
@@ -138,7 +144,56 @@ class RocksDbIndex final : public Index {
     return errors_.Convert(database_->Flush(rocksdb::FlushOptions()));
   }
 
+  Status Scrub() override {
+    // Any flush that has an entry replaces MANIFEST and CURRENT.
+    SF_RETURN_IF_ERROR(Write({{"", std::nullopt}}));
+    SF_RETURN_IF_ERROR(Flush());
+    for (const std::filesystem::path& path : ListFiles()) {
+      const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+      if (file.is_valid()) ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+    }
+    return errors_.Convert(database_->VerifyChecksum());
+  }
+
+  std::uint64_t GetCompactionSize() override {
+    std::uint64_t live_size = 0;
+    database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &live_size);
+    // The live files, a compaction's copy of them, and half as much for tombstones.
+    std::uint64_t size = live_size * 5 / 2;
+    for (const std::filesystem::path& path : ListFiles()) {
+      std::error_code error;
+      const std::uint64_t file_size = std::filesystem::file_size(path, error);
+      if (!error) size -= std::min(size, file_size);
+    }
+    return size;
+  }
+
+  Status CompactDeletedEntries() override {
+    constexpr std::uint64_t kMaxEntriesPerTombstone = 5;
+    rocksdb::TablePropertiesCollection tables;
+    SF_RETURN_IF_ERROR(errors_.Convert(database_->GetPropertiesOfAllTables(&tables)));
+    std::uint64_t entry_count = 0;
+    std::uint64_t tombstone_count = 0;
+    for (const auto& [name, table] : tables) {
+      entry_count += table->num_entries;
+      tombstone_count += table->num_deletions;
+    }
+    if (tombstone_count * kMaxEntriesPerTombstone <= entry_count) return {};
+    return errors_.Convert(database_->CompactRange({}, nullptr, nullptr));
+  }
+
  private:
+  // It omits the files that cannot be listed.
+  std::vector<std::filesystem::path> ListFiles() const {
+    std::vector<std::filesystem::path> paths;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(database_->GetName(), error), end;
+         !error && entry != end; entry.increment(error)) {
+      paths.push_back(entry->path());
+    }
+    return paths;
+  }
+
   // RocksDB keeps the blocks of deleted files until the cache is full, however small the index is.
   void ClearCacheIfMostlyObsolete() {
     // Above the ratio at which the blocks compress.
@@ -180,6 +235,9 @@ rocksdb::Options MakeOptions(std::size_t cache_size) {
   // Leveled compaction would rewrite a level for every few flushes. See journal/index-choice.md.
   options.compaction_style = rocksdb::kCompactionStyleUniversal;
   options.level0_file_num_compaction_trigger = 8;
+  // Writes and flushes never wait for a compaction, which may have no space until they free some.
+  options.level0_slowdown_writes_trigger = options.level0_stop_writes_trigger = 1 << 30;
+  options.soft_pending_compaction_bytes_limit = options.hard_pending_compaction_bytes_limit = 0;
   options.compaction_options_universal.size_ratio = 10;
   options.compaction_options_universal.min_merge_width = 2;
   options.compaction_options_universal.max_size_amplification_percent = 150;
@@ -188,7 +246,8 @@ rocksdb::Options MakeOptions(std::size_t cache_size) {
       static_cast<int>(std::clamp<std::uint64_t>(GetDescriptorLimit() / 16, 20, 512));
   options.table_cache_numshardbits = 2;
   options.max_file_opening_threads = 1;
-  options.max_manifest_file_size = 16 * kMiB;
+  // Each flush writes a new manifest from memory, so damage to the old one does not last.
+  options.max_manifest_file_size = 1;
   // The defaults preallocate space for a write-ahead log that stays empty, and start a timer job.
   options.allow_fallocate = false;
   options.stats_dump_period_sec = 0;

@@ -79,9 +79,7 @@ std::uint64_t SegmentTable::GetUsableSize(std::uint64_t segment_count) const {
 
 bool SegmentTable::CanWrite(SpaceClass space_class) const {
   if (space_class == SpaceClass::kData) return free_.size() >= kFreeCountForData;
-  // A store without data needs no reserve, so an idle server allocates nothing.
-  return space_class == SpaceClass::kRelocation || free_.size() >= kFreeCountForControl ||
-         live_size_ == 0;
+  return space_class == SpaceClass::kRelocation || free_.size() >= kFreeCountForControl;
 }
 
 bool SegmentTable::Contains(const DataAddress& address) const {
@@ -171,6 +169,28 @@ void SegmentTable::SetGrowthEnabled(bool is_enabled) {
   max_count_ = is_enabled ? configured_count_ : 0;
 }
 
+void SegmentTable::SetCountLimit(std::uint64_t count) {
+  count_limit_ = std::clamp<std::uint64_t>(count, kReservedCount, kMaxSegmentCount);
+}
+
+// With one segment less, cleaning can still free the segments that control records need.
+bool SegmentTable::CanShrink() const {
+  return allocated_count() > count_limit_ && free_.size() > kFreeCountForControl &&
+         live_size_ <= GetUsableSize(allocated_count());
+}
+
+bool SegmentTable::RemoveExcessSegment() {
+  if (!CanShrink() || free_.erase(allocated_count() - 1) == 0) return false;
+  segments_.pop_back();
+  return true;
+}
+
+std::optional<SegmentUsage> SegmentTable::ChooseExcessVictim() const {
+  const Segment& last = segments_.back();
+  if (!CanShrink() || last.state != State::kSealed) return std::nullopt;
+  return SegmentUsage{allocated_count() - 1, last.generation, last.live_size};
+}
+
 std::optional<SegmentUsage> SegmentTable::ChooseVictim(double max_live_fraction) const {
   std::optional<SegmentUsage> victim;
   auto limit = static_cast<std::uint64_t>(max_live_fraction * payload_size_) + 1;
@@ -184,11 +204,23 @@ std::optional<SegmentUsage> SegmentTable::ChooseVictim(double max_live_fraction)
 }
 
 bool SegmentTable::Quarantine(const SegmentUsage& victim) {
+  if (GetLiveSize(victim) == 0) return false;
   Segment& segment = segments_[victim.segment];
-  if (segment.generation != victim.generation || segment.state != State::kSealed) return false;
+  if (segment.state != State::kSealed) return false;
   segment.state = State::kQuarantined;
   ++quarantined_count_;
   return true;
+}
+
+std::optional<SegmentUsage> SegmentTable::FindQuarantined(std::uint32_t segment) const {
+  for (std::uint32_t step = 1; quarantined_count_ != 0 && step <= allocated_count(); ++step) {
+    const std::uint32_t index = (segment + step) % allocated_count();
+    const Segment& found = segments_[index];
+    if (found.state == State::kQuarantined) {
+      return SegmentUsage{index, found.generation, found.live_size};
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace stripeflow

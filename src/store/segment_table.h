@@ -29,7 +29,7 @@ class SegmentTable {
   std::uint64_t live_size() const { return live_size_; }
   // Up to this `live_size`, cleaning can always free a segment.
   std::uint64_t GetUsableSize() const {
-    return GetUsableSize(std::max(max_count_, allocated_count()));
+    return GetUsableSize(std::min(std::max(max_count_, allocated_count()), count_limit_));
   }
   // The same for a log of `segment_count` segments.
   std::uint64_t GetUsableSize(std::uint64_t segment_count) const;
@@ -37,14 +37,14 @@ class SegmentTable {
   std::size_t free_count() const { return free_.size(); }
   std::size_t dead_count() const { return dead_count_; }
   std::uint32_t GetGrowthLimit() const {
-    return max_count_ - std::min(max_count_, allocated_count());
+    const std::uint32_t count = std::min(max_count_, count_limit_);
+    return count - std::min(count, allocated_count());
   }
   bool CanWrite(SpaceClass space_class) const;
 
   // 0 if the segment of `usage` has been reused.
   std::uint64_t GetLiveSize(const SegmentUsage& usage) const {
-    const Segment& segment = segments_[usage.segment];
-    return segment.generation == usage.generation ? segment.live_size : 0;
+    return Contains({usage.generation, usage.segment}) ? segments_[usage.segment].live_size : 0;
   }
   // Whether `address` still refers to the current use of its segment.
   bool Contains(const DataAddress& address) const;
@@ -73,12 +73,24 @@ class SegmentTable {
   // While the file system is full, the capacity is what is already allocated.
   void SetGrowthEnabled(bool is_enabled);
 
+  // Segments beyond `count` take space that the index needs, so they do not count as usable.
+  void SetCountLimit(std::uint64_t count);
+  bool IsLimitedByIndex() const {
+    return count_limit_ < std::max(configured_count_, allocated_count());
+  }
+  // Removes the last segment if it is beyond the limit and free, and the reserves allow that.
+  bool RemoveExcessSegment();
+  // The last segment, if cleaning it lets RemoveExcessSegment remove it.
+  std::optional<SegmentUsage> ChooseExcessVictim() const;
+
   // The sealed segment with the least live data, if that is at most `max_live_fraction` of what a
   // segment holds. With 1, cleaning it still gains space.
   std::optional<SegmentUsage> ChooseVictim(double max_live_fraction) const;
   // Call after cleaning. If `victim` still has live data, excludes it from ChooseVictim and returns
   // true.
   bool Quarantine(const SegmentUsage& victim);
+  // The next quarantined segment after `segment`, in cyclic order.
+  std::optional<SegmentUsage> FindQuarantined(std::uint32_t segment) const;
 
  private:
   enum class State : std::uint8_t { kFree, kOpen, kSealed, kQuarantined, kDead };
@@ -88,6 +100,7 @@ class SegmentTable {
     State state = State::kFree;
   };
 
+  bool CanShrink() const;
   void MarkDeadIfEmpty(std::uint32_t segment);
 
   const std::uint32_t segment_size_;
@@ -95,6 +108,7 @@ class SegmentTable {
   const std::uint64_t payload_size_;
   const std::uint32_t configured_count_;
   std::uint32_t max_count_;
+  std::uint32_t count_limit_ = kMaxSegmentCount;
   std::vector<Segment> segments_;
   std::set<std::uint32_t> free_;
   // In log order; the first one has the head.

@@ -16,6 +16,9 @@ constexpr std::size_t kMinFreeTarget = SegmentTable::kFreeCountForData + 1;
 constexpr double kMaxLiveFraction = 0.75;
 // After the file system was full.
 constexpr Duration kFullRetryDelay = 1s;
+constexpr Duration kIndexSpaceInterval = 500ms;
+// A read error can be transient, and a repair can replace the record that has it.
+constexpr Duration kCleaningRetryDelay = 5s;
 
 }  // namespace
 
@@ -25,12 +28,53 @@ SpaceManager::SpaceManager(Parts parts, const LogGeometry& geometry, const Store
       options_(options),
       checkpoint_time_(parts.loop.Now()),
       checkpoint_timer_(parts.loop),
-      growth_timer_(parts.loop) {}
+      growth_timer_(parts.loop),
+      quarantine_timer_(parts.loop) {}
+
+Task<Status> SpaceManager::Start() {
+  SegmentTable& segments = parts_.segments;
+  const auto stored_count =
+      static_cast<std::uint32_t>(geometry_.CountSegments(parts_.disk.GetAllocatedSize()));
+  SF_CO_ASSIGN_OR_RETURN(const bool is_allocated, co_await AllocateUpTo(stored_count));
+  if (!is_allocated) spdlog::warn("the log is sparse, and its file system has no space to fill it");
+  segments.AddSegments(stored_count - std::min(stored_count, segments.allocated_count()));
+  co_await UpdateCountLimit();
+  if (parts_.disk.GetSpace()) jobs_.Spawn(MonitorIndexSpace());
+  co_return Status();
+}
+
+Task<> SpaceManager::UpdateCountLimit() {
+  if (!parts_.disk.GetSpace()) co_return;
+  auto query = RunOnExecutor(parts_.loop, parts_.executor,
+                             [&index = parts_.index] { return index.GetCompactionSize(); });
+  std::ignore = co_await parts_.device.RefreshSpace();
+  compaction_size_ = co_await query;
+  const std::uint64_t max_size = parts_.disk.GetSpace()->max_size;
+  parts_.segments.SetCountLimit(
+      geometry_.CountSegments(max_size - std::min(max_size, compaction_size_)));
+}
+
+Task<> SpaceManager::MonitorIndexSpace() {
+  Index& index = parts_.index;
+  while (!is_stopped_) {
+    co_await SleepFor(parts_.loop, kIndexSpaceInterval);
+    co_await UpdateCountLimit();
+    Update();
+    if (parts_.segments.IsLimitedByIndex() && !is_compacting_ && !is_stopped_ &&
+        !parts_.committer.is_purging() && compaction_size_ > geometry_.segment_size) {
+      StartJob(is_compacting_, RunOnExecutor(parts_.loop, parts_.executor, [&index] {
+                 const Status status = index.CompactDeletedEntries();
+                 return status.code() == kIndexFullError ? Status() : status;
+               }));
+    }
+  }
+}
 
 void SpaceManager::Update() {
   if (is_stopped_) return;
   CheckpointIfDue();
   GrowIfDue();
+  ShrinkIfDue();
   CleanIfDue();
   FailIfStalled();
 }
@@ -87,6 +131,7 @@ Task<Status> SpaceManager::WriteCheckpoint() {
   }
   SF_CO_RETURN_IF_ERROR(status);
   if (parts_.committer.is_index_read_only()) {
+    co_await UpdateCountLimit();
     spdlog::info("the file system has space for the index again");
     parts_.committer.set_index_read_only(false);
     parts_.committer.Start();
@@ -101,30 +146,39 @@ Task<Status> SpaceManager::WriteCheckpoint() {
 void SpaceManager::GrowIfDue() {
   const SegmentTable& segments = parts_.segments;
   const std::size_t available_count = segments.free_count() + segments.dead_count();
-  const bool has_demand = parts_.writer.is_blocked() || segments.live_size() > 0;
   const std::size_t target = GetFreeTarget();
-  if (is_growing_ || !has_demand || available_count >= target || segments.GetGrowthLimit() == 0) {
-    return;
-  }
+  if (is_resizing_ || available_count >= target || segments.GetGrowthLimit() == 0) return;
   // Overshoots, because fallocate waits for the file's direct I/O to drain.
   const std::size_t count = 2 * target - kMinFreeTarget - available_count;
-  StartJob(is_growing_, Grow(std::min<std::size_t>(count, segments.GetGrowthLimit())));
+  StartJob(is_resizing_, Grow(std::min<std::size_t>(count, segments.GetGrowthLimit())));
+}
+
+void SpaceManager::ShrinkIfDue() {
+  SegmentTable& segments = parts_.segments;
+  if (is_resizing_ || !segments.RemoveExcessSegment()) return;
+  confirmed_count_ = std::min(confirmed_count_, segments.allocated_count());
+  StartJob(is_resizing_,
+           parts_.device.Truncate(geometry_.GetDiskOffset(segments.allocated_count(), 0)));
+}
+
+Task<Result<bool>> SpaceManager::AllocateUpTo(std::uint32_t total_count) {
+  if (total_count <= confirmed_count_) co_return true;
+  const std::uint64_t offset = geometry_.GetDiskOffset(confirmed_count_, 0);
+  const Status status =
+      co_await parts_.device.Allocate(offset, geometry_.GetDiskOffset(total_count, 0) - offset);
+  if (status.code() == ENOSPC || status.code() == EDQUOT || status.code() == EFBIG) co_return false;
+  if (!status.ok()) co_return Status(EIO, status.message());
+  confirmed_count_ = total_count;
+  co_return true;
 }
 
 Task<Status> SpaceManager::Grow(std::uint32_t count) {
   for (; count > 0; count /= 2) {
-    const std::uint32_t total_count = parts_.segments.allocated_count() + count;
-    const std::uint64_t offset = geometry_.GetDiskOffset(confirmed_count_, 0);
-    const Status status =
-        co_await parts_.device.Allocate(offset, geometry_.GetDiskOffset(total_count, 0) - offset);
-    if (status.ok()) {
-      parts_.segments.AddSegments(count);
-      confirmed_count_ = total_count;
-      co_return status;
-    }
-    if (status.code() != ENOSPC && status.code() != EDQUOT && status.code() != EFBIG) {
-      co_return status;
-    }
+    SF_CO_ASSIGN_OR_RETURN(const bool is_allocated,
+                           co_await AllocateUpTo(parts_.segments.allocated_count() + count));
+    if (!is_allocated) continue;
+    parts_.segments.AddSegments(count);
+    co_return Status();
   }
   parts_.segments.SetGrowthEnabled(false);
   growth_timer_.StartAfter(kFullRetryDelay, [this] { parts_.segments.SetGrowthEnabled(true); });
@@ -133,12 +187,22 @@ Task<Status> SpaceManager::Grow(std::uint32_t count) {
 
 void SpaceManager::CleanIfDue() {
   const SegmentTable& segments = parts_.segments;
-  const std::size_t available_count = segments.free_count() + segments.dead_count();
   // A purge frees space without moving anything.
-  if (is_cleaning_ || parts_.committer.is_purging() || parts_.committer.is_index_read_only() ||
-      segments.GetGrowthLimit() > 0 || available_count >= GetFreeTarget()) {
+  if (is_cleaning_ || parts_.committer.is_purging() || parts_.committer.is_index_read_only()) {
     return;
   }
+  std::optional<SegmentUsage> victim = segments.ChooseExcessVictim();
+  if (!victim) victim = ChooseEmptiestVictim();
+  if (!victim && !quarantine_timer_.is_pending()) {
+    victim = segments.FindQuarantined(last_failed_segment_);
+  }
+  if (victim) StartJob(is_cleaning_, Clean(*victim));
+}
+
+std::optional<SegmentUsage> SpaceManager::ChooseEmptiestVictim() const {
+  const SegmentTable& segments = parts_.segments;
+  const std::size_t available_count = segments.free_count() + segments.dead_count();
+  if (segments.GetGrowthLimit() > 0 || available_count >= GetFreeTarget()) return std::nullopt;
   const bool is_urgent =
       parts_.writer.is_blocked() && available_count < SegmentTable::kFreeCountForData;
   // The segments of a file that is being overwritten die by themselves, a little later. So the more
@@ -147,9 +211,7 @@ void SpaceManager::CleanIfDue() {
   const double shortage =
       spare_count == 0 ? 1 : 1 - 1.0 * spare_count / (GetFreeTarget() - kMinFreeTarget);
   const double max_live_fraction = is_urgent ? 1 : shortage * shortage * kMaxLiveFraction;
-  if (const std::optional<SegmentUsage> victim = segments.ChooseVictim(max_live_fraction)) {
-    StartJob(is_cleaning_, Clean(*victim));
-  }
+  return segments.ChooseVictim(max_live_fraction);
 }
 
 Task<Status> SpaceManager::Clean(SegmentUsage victim) {
@@ -158,12 +220,16 @@ Task<Status> SpaceManager::Clean(SegmentUsage victim) {
   if (parts_.segments.Quarantine(victim) && !is_stopped_) {
     spdlog::error("segment={} cannot be cleaned: {}", victim.segment, status.message());
   }
+  if (parts_.segments.GetLiveSize(victim) != 0) {
+    last_failed_segment_ = victim.segment;
+    quarantine_timer_.StartAfter(kCleaningRetryDelay, [this] { Update(); });
+  }
   co_return Status();
 }
 
 void SpaceManager::FailIfStalled() {
   LogWriter& writer = parts_.writer;
-  const bool can_progress = is_checkpointing_ || is_growing_ ||
+  const bool can_progress = is_checkpointing_ || is_resizing_ ||
                             (is_cleaning_ && !writer.is_exhausted()) ||
                             !parts_.committer.is_idle() || !writer.is_idle();
   if (!writer.is_blocked() || can_progress) return;

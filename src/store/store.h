@@ -72,20 +72,22 @@ struct DataAddress {
   // kind (fragments or parity) in the batch.
   std::uint32_t neighbours_begin = 0;
   std::uint32_t neighbours_end = 0;
-  bool operator==(const DataAddress&) const = default;
+  // From DataHasher; 0 for data that disk format 1 or 2 wrote. It is encoded separately.
+  std::uint32_t hash = 0;
   SF_FIELDS(generation, segment, offset, size, crc, neighbours_begin, neighbours_end)
+  bool operator==(const DataAddress& other) const { return GetFields() == other.GetFields(); }
 };
 
 struct StoredFragment {
   FragmentEntry entry;
   DataAddress address;  // Only for kStored.
-  SF_FIELDS(entry, address)
+  SF_FIELDS(entry, address, address.hash)
 };
 
 struct StoredGroup {
   ParityGroup group;
   DataAddress address;
-  SF_FIELDS(group, address)
+  SF_FIELDS(group, address, address.hash)
 };
 
 // One member of a group that this server holds.
@@ -114,6 +116,12 @@ struct RangeSnapshot {
   std::vector<StoredFragment> fragments;  // Each once, hidden or not.
 };
 
+// The result of Store::FindFragmentsWithLimit.
+struct LimitedSnapshot {
+  RangeSnapshot snapshot;        // Incomplete if `extent_count` exceeds the limit.
+  std::size_t extent_count = 0;  // Of all fragments.
+};
+
 struct StoreStatistics {
   std::uint64_t capacity_bytes = 0;
   std::uint64_t used_bytes = 0;       // Live records.
@@ -133,6 +141,8 @@ struct StoreStatistics {
   std::uint64_t cache_hit_count = 0;
   std::uint64_t cache_miss_count = 0;
   std::uint64_t checksum_error_count = 0;
+  // Steps of the purges and index scans for which appends may wait without any write.
+  std::uint64_t index_step_count = 0;
 };
 
 // The part of a log with `usable_size` bytes that only background records may use.
@@ -158,6 +168,14 @@ class Store {
   // Call before Start if the disk is older than it should be: its index may then refer to segments
   // that the log has since reused. After kIndexDamagedError, open the data directory again.
   virtual Task<Status> VerifyAllSegments() = 0;
+  // Call after Start. Returns the files with damaged data in segments whose first batch is missing,
+  // as in a range of the log that was zeroed or restored from another copy.
+  virtual Task<Result<std::vector<FileId>>> FindFilesInReplacedSegments() {
+    co_return std::vector<FileId>();
+  }
+  // Verifies or rewrites all that the next start needs apart from the data of records: the index's
+  // files and both copies of the superblock. That start replays no batch from before the call.
+  virtual Task<Status> ScrubMetadata() { co_return Status(); }
   // Formats an empty disk with `identity`, and makes `incarnation` durable. Incarnation 0 only
   // formats. Appends need another call, with an incarnation above every earlier one.
   virtual Task<Status> Start(StoreIdentity identity, Incarnation incarnation) = 0;
@@ -198,6 +216,13 @@ class Store {
   // The fragments of `home` that overlap any of the ascending local `ranges`.
   virtual Task<Result<RangeSnapshot>> FindFragments(FileId file, ServerId home,
                                                     std::vector<Extent> ranges) = 0;
+  // The same, but beyond `max_extent_count` it may only count the extents.
+  virtual Task<Result<LimitedSnapshot>> FindFragmentsWithLimit(FileId file, ServerId home,
+                                                               std::vector<Extent> ranges,
+                                                               std::size_t /*max_extent_count*/) {
+    SF_CO_ASSIGN_OR_RETURN(RangeSnapshot snapshot, co_await FindFragments(file, home, ranges));
+    co_return LimitedSnapshot{std::move(snapshot)};
+  }
   virtual Task<Result<std::optional<StoredFragment>>> GetFragment(FileId file, FragmentKey key) = 0;
   virtual Task<Result<std::optional<StoredGroup>>> GetGroup(FileId file, GroupId group) = 0;
 

@@ -28,6 +28,9 @@ struct StoreOptions {
   // passed. Recovery replays only what follows.
   std::uint64_t checkpoint_size = 256 * kMiB;
   Duration checkpoint_interval = 5s;
+  // Whether a commit also waits until the superblock records it. Only then can recovery distinguish
+  // damage to the latest committed batch from a torn write.
+  bool records_commits_in_superblock = false;
   DiskLimits disk_limits;
   // Whether a disk that needs large reads is rewritten by file once it has been idle for
   // `rewrite_idle_time`.

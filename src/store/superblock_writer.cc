@@ -46,6 +46,12 @@ Task<Semaphore::Permit> SuperblockWriter::LockWithoutDelay() {
   return mutex_.Acquire();
 }
 
+Task<Status> SuperblockWriter::RecordCommit(LogPosition flushed_position) {
+  const Semaphore::Permit lock = co_await LockWithoutDelay();
+  superblock_.flushed_position = std::max(superblock_.flushed_position, flushed_position);
+  co_return co_await WriteCopy(0s);
+}
+
 Task<Status> SuperblockWriter::RecordCheckpoint(LogPosition checkpoint_position) {
   const Semaphore::Permit lock = co_await LockWithoutDelay();
   superblock_.checkpoint_position = std::max(superblock_.checkpoint_position, checkpoint_position);
@@ -66,6 +72,15 @@ Task<Status> SuperblockWriter::RecordState(StoreIdentity identity, Incarnation i
   superblock_.identity = identity;
   superblock_.incarnation = incarnation;
   superblock_.is_closed_cleanly = is_closed_cleanly;
+  co_return co_await WriteAllCopies();
+}
+
+Task<Status> SuperblockWriter::RewriteCopies() {
+  const Semaphore::Permit lock = co_await LockWithoutDelay();
+  co_return co_await WriteAllCopies();
+}
+
+Task<Status> SuperblockWriter::WriteAllCopies() {
   for (std::size_t copy = 0; copy < kSuperblockCopyCount; ++copy) {
     SF_CO_RETURN_IF_ERROR(co_await WriteCopy(0s));
   }

@@ -17,6 +17,8 @@ class SuperblockWriter {
 
   // Raises `flushed_position` in the background, a few times a second, sharing the log's flushes.
   void RecordProgress(LogPosition flushed_position);
+  // Raises `flushed_position`, and makes it durable at once.
+  Task<Status> RecordCommit(LogPosition flushed_position);
   // Raises `checkpoint_position`, and makes it durable together with the recorded progress.
   Task<Status> RecordCheckpoint(LogPosition checkpoint_position);
   // Records that the log once reached `position` and no longer does. Every later recovery then
@@ -24,10 +26,13 @@ class SuperblockWriter {
   Task<Status> RecordLoss(LogPosition position, LogPosition min_index_position);
   // Makes the state durable in both copies, so that damage to one cannot bring back an older state.
   Task<Status> RecordState(StoreIdentity identity, Incarnation incarnation, bool is_closed_cleanly);
+  // Overwrites both copies, which repairs a damaged one.
+  Task<Status> RewriteCopies();
 
  private:
   Task<> WriteProgress();
   Task<Semaphore::Permit> LockWithoutDelay();
+  Task<Status> WriteAllCopies();
   Task<Status> WriteCopy(Duration max_flush_delay);
 
   EventLoop& loop_;

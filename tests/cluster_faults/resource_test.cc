@@ -1,8 +1,11 @@
 #include <sys/socket.h>
 
+#include <atomic>
 #include <ctime>
 #include <thread>
 
+#include "check/child_process.h"
+#include "cluster_faults/sanitizers.h"
 #include "net/socket_address.h"
 #include "support/test_cluster.h"
 
@@ -51,6 +54,37 @@ TEST_P(FullDiskTest, KeepsItsDataAcrossACrashAndAcceptsWritesAfterADeletion) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Redundancy, FullDiskTest, ::testing::Values("parity", "none"));
+
+TEST(ServerMemoryTest, ReadsOfManySmallExtentsStayWithinTheBound) {
+  constexpr std::size_t kFileSize = 256 * kKiB;
+  const TestCluster cluster({"--servers", "1"});
+  const ByteVector data = GenerateBytes(kFileSize, 1);
+  const Client writer = cluster.Connect({.timeout = 2min});
+  for (const std::uint64_t start : {0, 1}) {
+    std::vector<WriteExtent> extents;
+    for (std::uint64_t offset = start; offset < kFileSize; offset += 2) {
+      extents.push_back({offset, ByteView(data).subspan(offset, 1)});
+    }
+    ASSERT_TRUE(IsOk(GetValue(writer.Open("/file", kCreate)).WriteExtents(extents)));
+  }
+  std::atomic<std::size_t> finished_count = 0;
+  std::vector<std::jthread> readers;
+  while (readers.size() < 32) {
+    readers.emplace_back([&] {
+      const Client client = cluster.Connect({.timeout = 5min});
+      ByteVector bytes(kFileSize);
+      EXPECT_EQ(GetValue(GetValue(client.Open("/file", {})).Read(0, bytes)), kFileSize);
+      EXPECT_TRUE(bytes == data);
+      ++finished_count;
+    });
+  }
+  std::uint64_t peak_size = 0;
+  for (const pid_t pid = *cluster.FindPid(Server(0)); finished_count < readers.size();) {
+    peak_size = std::max(peak_size, check::GetResidentSize(pid));
+    std::this_thread::sleep_for(10ms);
+  }
+  EXPECT_TRUE(kIsSanitized || peak_size < 256 * kMiB) << peak_size;
+}
 
 constexpr int kDescriptorLimit = 200;
 

@@ -4,6 +4,7 @@
 #include "simulation/cluster/space_usage.h"
 #include "simulation/scenario.h"
 #include "store/commit_record.h"
+#include "store/log_device.h"
 
 namespace stripeflow::simulation {
 namespace {
@@ -97,6 +98,43 @@ TEST(DuplicateParityTest, GroupThatWasResentAroundAPausedHolderIsFreed) {
   EXPECT_EQ(MeasureSpaceUsage(scenario).parity_bytes, kStripeSize);
 }
 
+TEST(PurgeTest, AnAppendThatWaitsForALongPurgeIsNoHungDisk) {
+  ClusterConfig config{.server_count = 1, .redundancy = Redundancy::kNone};
+  config.store.capacity = 2 * kMiB;
+  Scenario scenario(config);
+  ServerNode& server = *scenario.servers()[0];
+  Store& store = *server.store();
+  const FileId deleted_file = scenario.CreateFile("/deleted").id();
+  const FileId new_file = scenario.CreateFile("/new").id();
+  const SharedBytes data = ShareBytes(ByteVector(kStripeSize));
+  const auto make_record = [](FileId file, std::uint64_t index, FragmentState state) -> Record {
+    return PutFragment{file,
+                       {{.version = 1, .extents = {{index * kStripeSize, kStripeSize}}}, state}};
+  };
+  // The purge frees no space until it has removed the entries without data.
+  for (std::uint64_t index = 0; index < 20'000; ++index) {
+    const bool has_data = index > 19'000;
+    store.Append(
+        {.record = make_record(deleted_file, index,
+                               has_data ? FragmentState::kStored : FragmentState::kMissing),
+         .data = has_data ? data : SharedBytes()});
+  }
+  scenario.RunFor(1s);
+  server.drive().options().index_latency = 200ms;
+  const Record deletion = UpdateFile{deleted_file, {.is_deleted = true}};
+  SF_EXPECT_OK(scenario.Run(CommitRecord(scenario.control_loop(), store, deletion)));
+  std::optional<Status> status;
+  store.Append({.record = make_record(new_file, 0, FragmentState::kStored),
+                .data = data,
+                .on_commit = [&](const Result<Commit>& commit) { status = commit.status(); }});
+  const Duration wait_time = scenario.MeasureTime([&] {
+    for (; !status; scenario.RunFor(100ms))
+      EXPECT_EQ(server.GetStatus().state, ServerState::kHealthy);
+  });
+  SF_EXPECT_OK(*status);
+  EXPECT_GT(wait_time, config.lease_duration);
+}
+
 TEST(LostDiskTest, EmptyOrOldDiskIsRefusedWithoutParity) {
   for (const bool is_empty : {false, true}) {
     Scenario scenario({.redundancy = Redundancy::kNone});
@@ -160,6 +198,46 @@ TEST(LostDiskTest, TransientReadErrorsDuringARepairLeaveNothingUnprotected) {
   failing_server.ReplaceDrive({});
   failing_server.Start();
   EXPECT_EQ(scenario.Read(file, kRange, 1).size(), kRange.size);
+}
+
+TEST(LostDiskTest, AZeroedSegmentIsRestoredBeforeItsServerIsHealthy) {
+  Scenario scenario({});
+  const std::uint64_t segment_size = scenario.config.store.segment_size;
+  const Extent range{0, 8 * segment_size * scenario.servers().size()};
+  TrackedFile& file = scenario.CreateFile();
+  scenario.Write(file, range);
+  scenario.RunFor(1min);
+  ServerNode& server = *scenario.servers()[0];
+  server.CutPower();
+  server.Start();
+  ASSERT_TRUE(scenario.RunUntilHealthy());
+  server.CutPower();
+  const std::uint64_t offset = kFirstSegmentOffset + 3 * segment_size;
+  server.drive().contents().log.CopyRange({}, offset, offset + segment_size);
+  server.Start();
+  ASSERT_TRUE(scenario.RunUntilHealthy());
+  scenario.RepairDisk(*scenario.servers()[1], {});
+  EXPECT_EQ(scenario.Read(file, range, 1).size(), range.size);
+}
+
+TEST(LostDiskTest, WithoutParityDamageRightAfterAnAcknowledgementGivesEio) {
+  Scenario scenario({.redundancy = Redundancy::kNone});
+  TrackedFile& file = scenario.CreateFile();
+  const Extent unit{0, kStripeSize};
+  ServerNode& server = scenario.GetHome(file, 0);
+  scenario.Write(file, kRange);
+  scenario.RunFor(1s);
+  scenario.Write(file, unit);
+  const auto found =
+      scenario.Run(server.store()->FindFragments(file.id(), server.GetStatus().server_id, {unit}));
+  const DataAddress address = found->fragments.back().address;
+  server.CutPower();
+  server.drive().contents().index = {};
+  const LogGeometry geometry{.segment_size = scenario.config.store.segment_size};
+  server.drive().contents().log.FlipBit(geometry.GetDiskOffset(address.segment, address.offset), 0);
+  server.Start();
+  scenario.history.allowances().has_lost_data = true;
+  EXPECT_EQ(scenario.Run(scenario.client(1).Read(file, {unit}, kLongTimeout)).status().code(), EIO);
 }
 
 TEST(LostDiskTest, TwoLostDisksGiveEioOnlyForTheirFiles) {

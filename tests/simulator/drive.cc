@@ -10,7 +10,8 @@ namespace {
 // Runs each job, and later its completion, after a random delay.
 class SimulatedExecutor final : public Executor {
  public:
-  SimulatedExecutor(EventLoop& loop, Random& random) : loop_(loop), random_(random) {}
+  SimulatedExecutor(EventLoop& loop, Random& random, const DriveOptions& options)
+      : loop_(loop), random_(random), options_(options) {}
 
   void Run(Callback work, Callback on_done) override {
     const auto job = jobs_.emplace(jobs_.end(), loop_, std::move(work), std::move(on_done));
@@ -34,10 +35,11 @@ class SimulatedExecutor final : public Executor {
   };
   using JobList = std::list<Job>;
 
-  Duration GenerateDelay() { return random_.GenerateSkewed(1us, 1ms); }
+  Duration GenerateDelay() { return options_.index_latency / 2 + random_.GenerateSkewed(1us, 1ms); }
 
   EventLoop& loop_;
   Random& random_;
+  const DriveOptions& options_;
   JobList jobs_;
 };
 
@@ -54,7 +56,7 @@ StoreDevices Drive::OpenDevices(EventLoop& loop) {
   Random& random = scheduler_.random();
   return {.disk = std::make_unique<SimulatedDisk>(loop, *this),
           .index = std::make_unique<SimulatedIndex>(contents_.index, options_, random),
-          .executor = std::make_unique<SimulatedExecutor>(loop, random)};
+          .executor = std::make_unique<SimulatedExecutor>(loop, random, options_)};
 }
 
 void Drive::LosePower() {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <limits>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -40,13 +41,17 @@ struct DriveOptions {
   // Each operation takes a random time in this range, so operations complete out of order.
   Duration min_latency = 20us;
   Duration max_latency = 500us;
+  // Added to each job of the index.
+  Duration index_latency{};
   // Shared by reads and writes. 0 is unlimited.
   std::uint64_t bytes_per_second = 0;
   // Allocating more gives ENOSPC.
   std::uint64_t capacity = std::numeric_limits<std::uint64_t>::max();
   // Whether the index keeps its updates in memory, as after a start on a full file system.
   bool is_index_read_only = false;
-  // The probabilities of EIO. A failed flush also drops the write cache.
+  // Reading a block with one of these offsets fails until the block is written.
+  std::set<std::uint64_t> bad_block_offsets;
+  // The probabilities of an error. A failed flush also drops the write cache.
   double read_error_probability = 0;
   double write_error_probability = 0;
   double flush_error_probability = 0;

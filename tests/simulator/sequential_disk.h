@@ -26,6 +26,9 @@ class SequentialDisk : public Disk {
     }
   }
 
+  // A disk that reports no space is never truncated.
+  void Truncate(std::uint64_t /*size*/, Completion /*on_done*/) final { SF_CHECK(false); }
+
   virtual void Read(std::uint64_t offset, std::vector<MutableByteView> buffers, Callback inspect,
                     Completion on_done) = 0;
   virtual void Write(std::uint64_t offset, std::vector<ByteView> buffers, Completion on_done) = 0;

@@ -38,9 +38,15 @@ void SimulatedDisk::Read(std::uint64_t offset, std::vector<MutableByteView> buff
                          Callback inspect, Completion on_done) {
   ++drive_.read_count_;
   const std::size_t size = CheckBuffers(buffers);
-  auto execute = [this, offset, buffers = std::move(buffers),
+  auto execute = [this, offset, size, buffers = std::move(buffers),
                   inspect = std::move(inspect)](Operation&) mutable -> Status {
-    if (random_.Draw(drive_.options_.read_error_probability)) return MakeSystemError("read", EIO);
+    if (random_.Draw(drive_.options_.read_error_probability)) {
+      return MakeSystemError("read", random_.Choose({EIO, ENOLINK, ETIMEDOUT, EAGAIN, EUCLEAN}));
+    }
+    const std::set<std::uint64_t>& bad_offsets = drive_.options_.bad_block_offsets;
+    if (bad_offsets.lower_bound(offset) != bad_offsets.lower_bound(offset + size)) {
+      return MakeSystemError("read", ENODATA);
+    }
     for (const MutableByteView buffer : buffers) {
       drive_.contents_.log.Read(offset, buffer);
       offset += buffer.size();
@@ -62,6 +68,9 @@ void SimulatedDisk::Write(std::uint64_t offset, std::vector<ByteView> buffers, C
       return MakeSystemError("write", EIO);
     }
     drive_.contents_.log.Write(write.offset, write.data);
+    std::set<std::uint64_t>& bad_offsets = drive_.options_.bad_block_offsets;
+    bad_offsets.erase(bad_offsets.lower_bound(write.offset),
+                      bad_offsets.lower_bound(write.offset + write.data.size()));
     return {};
   };
   Operation& write = Schedule(data.size(), std::move(execute), std::move(on_done));

@@ -75,6 +75,8 @@ Task<Status> ServerNode::ServeDrive() {
   EventLoop& loop = process().loop();
   StoreOptions store_options = environment().config.store;
   store_options.chunk_size = environment().config.chunk_size;
+  store_options.records_commits_in_superblock =
+      environment().config.redundancy != Redundancy::kParity;
   Task<Result<std::unique_ptr<Store>>> open =
       OpenStore(loop, drive_.OpenDevices(loop), store_options);
   SF_CO_ASSIGN_OR_RETURN(store_, co_await open);

@@ -129,6 +129,19 @@ TEST_F(DamagedIndexTest, AfterSegmentsWereReusedOnlyAPermitDiscardsTheIndex) {
   EXPECT_OK(Verify());
 }
 
+TEST_F(DamagedIndexTest, AScrubRepairsTheManifestAndReportsADamagedTable) {
+  WriteAndClose(4);
+  ASSERT_OK(Restart());
+  for (const char* name_part : {"MANIFEST", "CURRENT"}) {
+    test::DamageIndexFiles(path_, name_part);
+    ASSERT_OK(RunTask(store().ScrubMetadata()));
+    ASSERT_OK(Restart());
+    EXPECT_OK(Verify());
+  }
+  test::DamageIndexFiles(path_, ".sst");
+  EXPECT_THAT(RunTask(store().ScrubMetadata()).message(), HasSubstr("Corruption"));
+}
+
 TEST_F(DamagedIndexTest, AMissingLogIsAnEmptyDiskOnlyWithAPermit) {
   WriteAndClose(0);
   fs::remove(path_ / "log");

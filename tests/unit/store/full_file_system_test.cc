@@ -3,8 +3,10 @@
 #include <fstream>
 
 #include "base/async.h"
+#include "base/mix_bits.h"
 #include "simulator/simulated_index.h"
 #include "store/overlay_index.h"
+#include "store/rocksdb_index.h"
 #include "unit/store/data_directory_fixture.h"
 
 namespace stripeflow::store_test {
@@ -48,20 +50,14 @@ TEST(OverlayIndexTest, MatchesAnOrdinaryIndexBeforeAndAfterItIsStored) {
   }
 }
 
-// The data directory is on a small tmpfs, which another program fills.
-class FullFileSystemTest : public DataDirectoryTest {
+// The data directory is on a small tmpfs.
+class SmallFileSystemTest : public DataDirectoryTest {
  protected:
   void SetUp() override {
     std::filesystem::create_directory(root_);
     if (::mount("tmpfs", root_.c_str(), "tmpfs", 0, "size=16M") != 0) {
       GTEST_SKIP() << "mounting tmpfs needs root";
     }
-    ASSERT_OK(Restart());
-    ASSERT_OK(Write(MakeChunks(2, 100)));
-    ASSERT_OK(Restart());
-    ASSERT_OK(Write(chunks_));
-    std::ofstream filler(root_ / "filler");
-    while (filler << std::string(kBlockSize, 'x') << std::flush) continue;
   }
   void TearDown() override {
     opened_ = {};
@@ -76,6 +72,25 @@ class FullFileSystemTest : public DataDirectoryTest {
   }
 
   const std::filesystem::path root_ = path_.parent_path();
+};
+
+// Another program has filled the file system.
+class FullFileSystemTest : public SmallFileSystemTest {
+ protected:
+  void SetUp() override {
+    SmallFileSystemTest::SetUp();
+    if (IsSkipped()) return;
+    ASSERT_OK(Restart());
+    ASSERT_OK(Write(MakeChunks(2, 100)));
+    ASSERT_OK(Restart());
+    ASSERT_OK(Write(chunks_));
+    FillFileSystem();
+  }
+  void FillFileSystem() const {
+    std::ofstream filler(root_ / "filler", std::ios::app);
+    while (filler << std::string(kBlockSize, 'x') << std::flush) continue;
+  }
+
   const std::vector<PutFragment> chunks_ = MakeChunks(1, 100);
 };
 
@@ -110,11 +125,68 @@ TEST_F(FullFileSystemTest, AFailedCheckpointAsksForAReopening) {
   ASSERT_OK(Append(MakeDeletion(2)));
   EXPECT_TRUE(test::WaitUntil([&] {
     EXPECT_OK(RunTask(RunLoopBriefly()));
+    // The other program also takes the space that the log returns.
+    FillFileSystem();
+    std::ignore = Append(MakeMark(1, 1));
     return !failure.ok();
   }));
   EXPECT_TRUE(RequiresReopening(failure)) << failure.message();
   ASSERT_OK(Restart());
   EXPECT_OK(RunTask(VerifyFragments(store(), chunks_)));
+}
+
+TEST_F(SmallFileSystemTest, TheLogShrinksForAGrowingIndexAndGrowsAgainAfterDeletions) {
+  options_.capacity = 16 * kMiB;
+  options_.index_cache_size = 1 * kMiB;
+  ASSERT_OK(Restart());
+  const std::uint64_t capacity = store().GetStatistics().capacity_bytes;
+  EXPECT_ERROR(ENOSPC, Write(MakeChunks(1, options_.capacity / kChunkSize + 1)));
+  ASSERT_OK(Append(MakeDeletion(1)));
+  // Like the server, it opens the directory again if the index had no space.
+  const auto run_with_reopening = [&](const auto& operation) {
+    return test::WaitUntil([&] {
+      const Status status = operation();
+      if (status.code() == EIO) {
+        EXPECT_OK(Restart());
+      }
+      if (!status.ok()) {
+        EXPECT_OK(RunTask(RunLoopBriefly()));
+      }
+      return status.ok();
+    });
+  };
+  // These take more than twice the file system's headroom in the index.
+  for (Version version = 0; version < 20000;) {
+    std::vector<PutFragment> fragments;
+    for (; fragments.size() < 1000; ++version) {
+      fragments.push_back(MakeFragment(2, MixBits(version), {{MixBits(~version) >> 8, 1}}));
+    }
+    ASSERT_TRUE(run_with_reopening([&] { return Write(fragments); })) << "version=" << version;
+  }
+  ASSERT_TRUE(run_with_reopening([&] { return Append(MakeDeletion(2)); }));
+  for (const PutFragment& chunk : MakeChunks(3, capacity * 9 / 10 / kChunkSize)) {
+    ASSERT_TRUE(run_with_reopening([&] { return Append(chunk); }));
+  }
+}
+
+TEST_F(SmallFileSystemTest, FlushesOfTheIndexDoNotWaitForACompactionThatHasNoSpace) {
+  std::unique_ptr<Index> index;
+  for (std::uint64_t step = 0; step < 40; ++step) {
+    const std::string value(AsString(MakeData(step, step < 7 ? 1300 * kKiB : 1).view));
+    const auto write_table = [&]() -> Status {
+      if (!index) {
+        SF_ASSIGN_OR_RETURN(index, OpenRocksDbIndex(root_ / "index", 32 * kMiB));
+      }
+      SF_RETURN_IF_ERROR(index->Write({{"0", ""}, {fmt::format("1{}", step), value}, {"2", ""}}));
+      return index->Flush();
+    };
+    // The compaction's output fills the file system for a moment.
+    ASSERT_TRUE(test::WaitUntil([&] {
+      const Status status = write_table();
+      if (status.code() == kIndexFullError) index.reset();
+      return status.ok();
+    }));
+  }
 }
 
 }  // namespace

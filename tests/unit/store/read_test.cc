@@ -75,6 +75,18 @@ TEST_F(ReadTest, AFailedReadIsNotCached) {
   EXPECT_OK(RunTask(StartRead(0)));
 }
 
+TEST(PrefetchTest, ARunOfManySmallBatchesStaysWithinTheBufferCountOfARead) {
+  SimulatedStore server;
+  server.options = {.chunk_size = kBlockSize, .disk_limits = server.options.disk_limits};
+  ASSERT_OK(server.Restart());
+  for (Version version = 0; version < 1500; ++version) {
+    ASSERT_OK(server.Append(MakeFragment(1, version, {{100 * version, 100}})));
+  }
+  Task<> prefetch = server.store->Prefetch(1, kHome, {0, 100}, /*is_sequential=*/false);
+  prefetch.Start();
+  EXPECT_OK(server.Verify(MakeFragment(1, 1, {{100, 100}})));
+}
+
 TEST_F(ReadTest, PrefetchStopsAtTheEndOfTheLog) {
   for (const PutFragment& chunk : MakeChunks(2, 30)) {
     ASSERT_OK(Append(chunk));

@@ -122,6 +122,33 @@ TEST_F(RecoveryTest, DamagedDataInTheLastAcknowledgedBatchIsAReadError) {
   EXPECT_OK(Verify(chunks_[3]));
 }
 
+TEST_F(RecoveryTest, WithRecordedCommitsDamageRightAfterACommitIsNoTornWrite) {
+  options.records_commits_in_superblock = true;
+  ASSERT_OK(Restart());
+  AppendChunks();
+  LosePowerAndIndexUpdates({});
+  DamageData(3);
+  ASSERT_OK(Open());
+  EXPECT_ERROR(EIO, Verify(chunks_[3]));
+  LosePowerAndIndexUpdates({});
+  DamageHeader(3);
+  ASSERT_OK(Open());
+  EXPECT_TRUE(store->HasLostRecords());
+}
+
+TEST_F(RecoveryTest, AfterAScrubEarlierDamageToMetadataDoesNotAffectAStart) {
+  AppendChunks();
+  simulator.RunFor(200ms);
+  DamageHeader(1);
+  DamageSuperblock(0);
+  DamageSuperblock(1);
+  ASSERT_OK(RunTask(store->ScrubMetadata()));
+  LosePower();
+  ASSERT_OK(Restart());
+  EXPECT_FALSE(store->HasLostRecords());
+  EXPECT_OK(VerifyAll(chunks_));
+}
+
 TEST_F(RecoveryTest, ADamagedHeaderIsReportedUntilTheLogContinues) {
   AppendChunks();
   simulator.RunFor(200ms);

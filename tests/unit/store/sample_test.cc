@@ -155,8 +155,8 @@ TEST_P(SampleTest, AStoreWithCleanedSegmentsOpensWholeAndAcceptsWrites) {
   VerifyStoreAfterCleaning();
 }
 
-INSTANTIATE_TEST_SUITE_P(Format, SampleTest, testing::Values(1, 2));
-INSTANTIATE_TEST_SUITE_P(Format, CrashedSampleTest, testing::Values(1, 2));
+INSTANTIATE_TEST_SUITE_P(Format, SampleTest, testing::Values(1, 2, 3));
+INSTANTIATE_TEST_SUITE_P(Format, CrashedSampleTest, testing::Values(1, 2, 3));
 
 }  // namespace
 }  // namespace stripeflow::store_test

@@ -70,6 +70,11 @@ class SimulatedStore {
   DataAddress GetAddress(const PutFragment& put) {
     return RunTask(store->GetFragment(put.file, put.entry.fragment.GetKey()))->value().address;
   }
+  std::uint64_t GetDiskOffset(const PutFragment& put) {
+    const DataAddress address = GetAddress(put);
+    const LogGeometry geometry{.segment_size = options.segment_size};
+    return geometry.GetDiskOffset(address.segment, address.offset);
+  }
   void FlipBit(std::uint32_t segment, std::uint32_t offset) {
     const LogGeometry geometry{.segment_size = options.segment_size};
     drive.contents().log.FlipBit(geometry.GetDiskOffset(segment, offset), 0);

@@ -19,10 +19,21 @@ class SpaceTest : public StoreTest {
   }
 };
 
-TEST_F(SpaceTest, AStoreWithoutDataAllocatesNothing) {
-  ASSERT_OK(Append(SetVariable{Variable::kEventRevision, 1}));
+TEST_F(SpaceTest, AStoreWithoutDataWritesOnlyToItsAllocatedReserve) {
   simulator.RunFor(10s);
-  EXPECT_EQ(drive.contents().allocated_size, 0);
+  drive.options().capacity = 0;
+  for (std::uint64_t end = 1; end <= 500; ++end) ASSERT_OK(Append(MakeMark(1, end)));
+  EXPECT_EQ(drive.contents().allocated_size, kFirstSegmentOffset + 5 * kSegmentSize);
+  EXPECT_LE(drive.contents().log.GetSize(), drive.contents().allocated_size);
+}
+
+TEST_F(SpaceTest, ALogThatCannotGrowKeepsItsReserveThroughARestart) {
+  ASSERT_OK(AppendAll(MakeChunks(1, 200)));
+  ASSERT_OK(RunTask(store->Close()));
+  options.capacity = 8 * kSegmentSize;
+  ASSERT_OK(Restart());
+  ASSERT_OK(Append(MakeDeletion(1)));
+  EXPECT_OK(AppendAll(MakeChunks(2, 100)));
 }
 
 TEST_F(SpaceTest, AFullDiskAcceptsADeletionAndThenData) {

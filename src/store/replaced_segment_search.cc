@@ -1,0 +1,39 @@
+#include "store/replaced_segment_search.h"
+
+#include "store/batch_reader.h"
+#include "store/index_queries.h"
+
+namespace stripeflow {
+
+// One read at a time, so that clients keep most of the disk's operations.
+Task<Result<std::vector<FileId>>> ReplacedSegmentSearch::FindFiles() {
+  const std::vector<SegmentUsage> usages = segments.ListUsedSegments();
+  for (const SegmentUsage& usage : usages) SF_CO_RETURN_IF_ERROR(co_await CheckFirstHeader(usage));
+  std::set<FileId> files;
+  const auto searched = std::make_shared<const std::set<std::uint64_t>>(generations);
+  for (index_queries::LiveEntryPage page; page.next_key && !searched->empty();) {
+    auto query = queries.Run([searched, key = *page.next_key](IndexSnapshot& snapshot) {
+      return index_queries::ScanLiveEntries(snapshot, *searched, key);
+    });
+    SF_CO_ASSIGN_OR_RETURN(page, co_await query);
+    for (const LogEntry& entry : page.entries) {
+      const FileId file = ParseFirstKeyPart(MakeDataKey(entry.record));
+      if (files.contains(file)) continue;
+      // After EAGAIN, the cleaner may have moved damaged data.
+      const Result<SharedBytes> data = co_await reader.ReadInBackground(*entry.source);
+      if (!data.ok()) files.insert(file);
+    }
+  }
+  co_return std::vector(files.begin(), files.end());
+}
+
+Task<Status> ReplacedSegmentSearch::CheckFirstHeader(SegmentUsage usage) {
+  if (segments.GetLiveSize(usage) == 0) co_return Status();
+  BatchReader batch_reader(device, geometry);
+  const LogCursor start{.generation = usage.generation, .segment = usage.segment};
+  SF_CO_ASSIGN_OR_RETURN(const auto batch, co_await batch_reader.ReadBatch(start));
+  if (!batch && segments.GetLiveSize(usage) != 0) generations.insert(usage.generation);
+  co_return Status();
+}
+
+}  // namespace stripeflow

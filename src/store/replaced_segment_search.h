@@ -1,0 +1,25 @@
+#pragma once
+
+#include <set>
+
+#include "store/log_reader.h"
+#include "store/query_runner.h"
+
+namespace stripeflow {
+
+// Implements Store::FindFilesInReplacedSegments while the store runs. Recovery reads only a bounded
+// number of segments; this reads the first header of each.
+struct ReplacedSegmentSearch {
+  Task<Result<std::vector<FileId>>> FindFiles();
+  Task<Status> CheckFirstHeader(SegmentUsage usage);
+
+  LogDevice& device;
+  const LogGeometry& geometry;
+  const SegmentTable& segments;
+  QueryRunner& queries;
+  LogReader& reader;
+  // Of the segments that are known to lack a header.
+  std::set<std::uint64_t> generations;
+};
+
+}  // namespace stripeflow
