@@ -92,7 +92,10 @@ TEST_F(ShardRebuildTest, WritesToNewFilesKeepMostOfTheirRate) {
     return scenario_.MeasureTime([&] { scenario_.Write(file, {0, 256 * kRowSize}); });
   };
   WriteFiles(kRowSize);
-  StartRebuild();
+  // The write must begin before the first copy ends, or the rebuild finds the cluster idle.
+  const std::uint64_t initial_bytes = CountReadBytes();
+  scenario_.servers()[0]->CutPower();
+  ASSERT_TRUE(scenario_.simulator.RunUntil([&] { return CountReadBytes() > initial_bytes; }));
   const Duration rebuild_duration = write_checkpoint("/during");
   ASSERT_FALSE(GetShard().is_rebuilt);
   WaitForRebuild();
