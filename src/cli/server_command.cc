@@ -162,7 +162,7 @@ class ServerCommand : public Command {
     server_ = &server;
     const ScopeExit forget_server([this] { server_ = nullptr; });
     const Status status = co_await server.Run();
-    if (server.HasDelayedReturn()) ++server_options_.delayed_return_count;
+    server_options_.delayed_return_count = server.GetDelayedReturnCount();
     co_return status;
   }
 

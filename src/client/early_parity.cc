@@ -35,7 +35,8 @@ std::optional<TimePoint> PlanEarlyParityRequests(const WriteSlice& slice) {
 Task<bool> TryWriteParityEarly(WriteSlice& slice, PendingGroup& group, TimePoint request_time) {
   co_await slice.became_durable.WaitUntil(request_time);
   if (slice.is_durable) co_return false;
-  const StagingLimiter::Charge charge = slice.ChargeStaging(group.holder);
+  const StagingLimiter::Charge charge =
+      slice.ChargeStaging(group.holder, StagingLimiter::Role::kHolder);
   group.check_credit = [&] { return CheckCredit(slice, group); };
   const ScopeExit remove_check([&] { group.check_credit = nullptr; });
   const Status status = co_await TryWriteParity(slice, group);

@@ -49,6 +49,8 @@ class SizeRound {
   Task<Result<bool>> Run() {
     const TimePoint start_time = call_.loop().Now();
     for (std::size_t index = 0; index < data_sizes_.size(); ++index) queries_.Spawn(Query(index));
+    const auto is_acting = [this](ServerId server) { return call_.servers().IsActing(server); };
+    if (std::ranges::any_of(pending_servers_, is_acting)) queries_.Spawn(SkipRebuiltShards());
     while (!CanFinish()) co_await changed_.Wait();
     if (!IsSufficient() && error_.ok() && !pending_servers_.empty()) {
       co_await WaitForLastServer(call_.loop().Now() - start_time);
@@ -71,6 +73,7 @@ class SizeRound {
 
  private:
   static constexpr Duration kMinGracePeriod = 20ms;
+  static constexpr Duration kActingOwnerGracePeriod = 100ms;
   // Longer than the delay between two connection attempts.
   static constexpr Duration kProvisionalGracePeriod = 1s;
 
@@ -101,6 +104,20 @@ class SizeRound {
     const bool is_notified =
         co_await changed_.WaitUntil(call_.loop().Now() + kMinGracePeriod + elapsed);
     if (!is_notified) link.MarkUnresponsive();
+  }
+
+  // They store no marks, and are silent whenever their host is. The view is from after the start of
+  // the query, because a disk may have returned.
+  Task<> SkipRebuiltShards() {
+    co_await SleepFor(call_.loop(), kActingOwnerGracePeriod);
+    const auto view =
+        co_await call_.engine().meta.GetView(kActingOwnerGracePeriod / 2, call_.deadline());
+    if (!view.ok()) co_return;
+    const std::size_t count = std::erase_if(pending_servers_, [&](ServerId id) {
+      const ServerInfo* server = (*view)->FindServer(id);
+      return server != nullptr && server->shard.is_rebuilt;
+    });
+    if (count != 0 && CanFinish()) changed_.NotifyAll();
   }
 
   Task<> Query(std::size_t server_index) {

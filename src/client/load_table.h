@@ -16,9 +16,20 @@ class LoadTable {
   explicit LoadTable(const Clock& clock) : clock_(clock) {}
 
   void AddReport(ServerId server, const LoadReport& report) {
-    entries_[server] = {report, clock_.Now()};
+    Entry& entry = entries_[server];
+    entry.report = report;
+    entry.time = clock_.Now();
   }
   bool IsSlow(ServerId server) const { return GetReport(server).IsSlow(); }
+  // A server whose disk hangs may keep reporting a low load.
+  void MarkStalled(ServerId server) {
+    entries_[server].stall_end_time = clock_.Now() + kMaxReportAge;
+  }
+  bool IsStalled(ServerId server) const {
+    const auto entry = entries_.find(server);
+    return entry != entries_.end() && clock_.Now() < entry->second.stall_end_time;
+  }
+  void ClearStall(ServerId server) { entries_[server].stall_end_time = {}; }
   Duration GetQueueDelay(ServerId server) const { return GetReport(server).queue_delay_us * 1us; }
   // The rate of `server` as a fraction of its peers' rate, or 1 unless it is slow.
   double GetRateFraction(ServerId server) const {
@@ -33,6 +44,7 @@ class LoadTable {
   struct Entry {
     LoadReport report;
     TimePoint time;
+    TimePoint stall_end_time;
   };
 
   LoadReport GetReport(ServerId server) const {

@@ -83,9 +83,9 @@ class ReadCall {
   }
 
   Task<> ReserveStaging(const ReadSlice& slice) {
-    std::vector<ServerId> homes;
+    std::vector<StagingLimiter::AccountId> homes;
     for (const ReadShare& share : slice.shares) {
-      homes.push_back(share.home);
+      homes.emplace_back(share.home, StagingLimiter::Role::kHome);
       if (call_.servers().IsActing(share.home)) slice.ExpectReconstructions();
     }
     co_await call_.engine().read_staging.WaitForCapacity(std::move(homes));
@@ -93,7 +93,9 @@ class ReadCall {
 
   Task<Status> ChargeAndFill(ReadSlice& slice, ReadShare& share, std::size_t slice_size) {
     StagingLimiter::Charge charge;
-    if (is_shared_) charge = call_.engine().read_staging.AddCharge(share.home, slice_size);
+    if (is_shared_)
+      charge = call_.engine().read_staging.AddCharge({share.home, StagingLimiter::Role::kHome},
+                                                     slice_size);
     co_return co_await FillShare(slice, share);
   }
 

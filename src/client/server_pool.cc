@@ -64,10 +64,12 @@ Duration ServerPool::GetSilenceDuration(ServerId server) const {
 
 bool ServerPool::IsPreferred(ServerId server) {
   return !IsActing(server) && GetLink(server).CheckResponsive() &&
+         !write_loads_.IsStalled(server) &&
          !(options_.avoids_stragglers && write_loads_.IsSlow(server));
 }
 
 void ServerPool::RecordCommitLatency(ServerId server, Duration latency) {
+  write_loads_.ClearStall(server);
   if (write_loads_.IsSlow(server)) return;
   // The cap keeps a paused server's one long sample from raising the timeout for all.
   const Duration average = commit_latency_.value_or(latency);

@@ -57,8 +57,9 @@ Status FailoverWatch::CheckServer() {
   const Duration elapsed = call_.loop().Now() - start_time_;
   if (link_.reply_count() == initial_reply_count_) {
     link_.MarkUnresponsive();
-  } else if (!loads_.IsSlow(link_.id()) && elapsed < kMinHangTime + 8 * interval_) {
-    return {};
+  } else if (!loads_.IsSlow(link_.id())) {
+    if (elapsed < kMinHangTime + 8 * interval_) return {};
+    loads_.MarkStalled(link_.id());
   }
   return MakeError(kRetryError, "no answer from server {} within {} ms", link_.id(), elapsed / 1ms);
 }

@@ -59,24 +59,24 @@ void StagingLimiter::Charge::Releaser::operator()(Account* account) const {
   account->released.NotifyAll();
 }
 
-Task<> StagingLimiter::WaitForCapacity(std::vector<ServerId> servers) {
-  const auto is_full = [this](ServerId server) { return GetAccount(server).size >= max_size_; };
+Task<> StagingLimiter::WaitForCapacity(std::vector<AccountId> accounts) {
+  const auto is_full = [this](AccountId id) { return GetAccount(id).size >= max_size_; };
   for (;;) {
-    const auto full_server = std::ranges::find_if(servers, is_full);
-    if (full_server == servers.end()) co_return;
-    Account& account = GetAccount(*full_server);
+    const auto full_account = std::ranges::find_if(accounts, is_full);
+    if (full_account == accounts.end()) co_return;
+    Account& account = GetAccount(*full_account);
     const Semaphore::Permit permit = co_await account.queue.Acquire();
     while (account.size >= max_size_) co_await account.released.Wait();
   }
 }
 
-StagingLimiter::Charge StagingLimiter::AddCharge(ServerId server, std::size_t slice_size) {
-  return {GetAccount(server),
+StagingLimiter::Charge StagingLimiter::AddCharge(AccountId id, std::size_t slice_size) {
+  return {GetAccount(id),
           std::max(slice_size, DivideRoundingUp(max_size_, kMaxSliceCountPerServer))};
 }
 
-StagingLimiter::Account& StagingLimiter::GetAccount(ServerId server) {
-  return accounts_.try_emplace(server, loop_).first->second;
+StagingLimiter::Account& StagingLimiter::GetAccount(AccountId id) {
+  return accounts_.try_emplace(id, loop_).first->second;
 }
 
 }  // namespace stripeflow::client

@@ -60,6 +60,11 @@ class StagingLimiter {
   struct Account;
 
  public:
+  // Parity has accounts of its own: it can move to another holder, unlike data that waits for a
+  // home.
+  enum class Role : std::uint8_t { kHome, kHolder };
+  using AccountId = std::pair<ServerId, Role>;
+
   // Released on destruction.
   class Charge {
    public:
@@ -77,10 +82,10 @@ class StagingLimiter {
   StagingLimiter(EventLoop& loop, std::size_t max_size_per_server)
       : loop_(loop), max_size_(max_size_per_server) {}
 
-  // Returns when all `servers` are below their limit. Add the charges before the next suspension.
-  Task<> WaitForCapacity(std::vector<ServerId> servers);
+  // Returns when all `accounts` are below their limit. Add the charges before the next suspension.
+  Task<> WaitForCapacity(std::vector<AccountId> accounts);
   // Never waits, and may exceed the limit.
-  Charge AddCharge(ServerId server, std::size_t slice_size);
+  Charge AddCharge(AccountId id, std::size_t slice_size);
 
  private:
   struct Account {
@@ -90,11 +95,11 @@ class StagingLimiter {
     Condition released;
   };
 
-  Account& GetAccount(ServerId server);
+  Account& GetAccount(AccountId id);
 
   EventLoop& loop_;
   std::size_t max_size_;
-  std::map<ServerId, Account> accounts_;
+  std::map<AccountId, Account> accounts_;
 };
 
 }  // namespace stripeflow::client

@@ -64,7 +64,8 @@ class WriteBatcher::SharedRequest {
     if (is_protected) co_return Status();
     PendingGroup mirror{.fragments = {&fragment}, .was_sent = group.was_sent};
     mirror.FinishParity();
-    const StagingLimiter::Charge charge = slice.ChargeStaging(kNoServer);
+    const StagingLimiter::Charge charge =
+        slice.ChargeStaging(kNoServer, StagingLimiter::Role::kHolder);
     co_return co_await WriteParity(slice, mirror);
   }
 

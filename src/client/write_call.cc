@@ -11,7 +11,8 @@ namespace stripeflow::client {
 namespace {
 
 Task<Status> WriteData(WriteSlice& slice, PendingShare& share) {
-  const StagingLimiter::Charge charge = slice.ChargeStaging(share.home);
+  const StagingLimiter::Charge charge =
+      slice.ChargeStaging(share.home, StagingLimiter::Role::kHome);
   co_return co_await WriteShare(slice, share);
 }
 
@@ -22,7 +23,8 @@ Task<Status> ProtectGroup(WriteSlice& slice, PendingGroup& group,
     if (is_stored) co_return Status();
   }
   if (!slice.is_durable) co_await slice.became_durable.Wait();
-  const StagingLimiter::Charge charge = slice.ChargeStaging(group.holder);
+  const StagingLimiter::Charge charge =
+      slice.ChargeStaging(group.holder, StagingLimiter::Role::kHolder);
   co_return co_await WriteParity(slice, group);
 }
 

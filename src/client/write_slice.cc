@@ -137,15 +137,17 @@ void WriteSlice::PlanParity() {
 }
 
 Task<> WriteSlice::ReserveStaging() {
-  std::vector<ServerId> servers;
+  using Role = StagingLimiter::Role;
+  std::vector<StagingLimiter::AccountId> accounts;
   for (const PendingShare& share : shares) {
     // A slice that held a charge during this wait could block its own predecessor.
     co_await share.order->WaitForPredecessors(share.stripe_index);
-    servers.push_back(share.home);
+    accounts.emplace_back(share.home, Role::kHome);
   }
-  for (const PendingGroup& group : groups) servers.push_back(group.holder);
-  if (groups.empty()) servers.push_back(kNoServer);  // Stands for holders that are chosen later.
-  co_await call.engine().write_staging.WaitForCapacity(std::move(servers));
+  for (const PendingGroup& group : groups) accounts.emplace_back(group.holder, Role::kHolder);
+  // Stands for holders that are chosen later.
+  if (groups.empty()) accounts.emplace_back(kNoServer, Role::kHolder);
+  co_await call.engine().write_staging.WaitForCapacity(std::move(accounts));
   for (PendingShare& share : shares) {
     for (PendingFragment& fragment : share.fragments) {
       fragment.staging = staging.Allocate(fragment.member.fragment.GetSize());
@@ -153,9 +155,9 @@ Task<> WriteSlice::ReserveStaging() {
   }
 }
 
-StagingLimiter::Charge WriteSlice::ChargeStaging(ServerId server) const {
+StagingLimiter::Charge WriteSlice::ChargeStaging(ServerId server, StagingLimiter::Role role) const {
   if (access == BufferAccess::kExclusive) return {};
-  return call.engine().write_staging.AddCharge(server, size);
+  return call.engine().write_staging.AddCharge({server, role}, size);
 }
 
 void WriteSlice::Seal() {

@@ -77,7 +77,7 @@ struct WriteSlice {
   // Waits until the limits allow a copy of the slice, and allocates it. Call it after PlanParity.
   Task<> ReserveStaging();
   // Hold the result while the slice waits for `server`.
-  StagingLimiter::Charge ChargeStaging(ServerId server) const;
+  StagingLimiter::Charge ChargeStaging(ServerId server, StagingLimiter::Role role) const;
   // Computes all checksums and parity, on the first call.
   void Seal();
 

@@ -13,6 +13,9 @@ namespace {
 
 // Long enough for a heartbeat that has to fail over from a paused service.
 constexpr Duration kLivenessTimeout = 3 * kHeartbeatInterval;
+// Servers that stop together have sent their last heartbeats at different times. The first of them
+// to expire must not look like a single failure, so this replaces kLivenessTimeout at that moment.
+constexpr Duration kCommonFailureTimeout = 2 * kHeartbeatInterval;
 
 Task<Result<ServerRecord>> ReadServer(Operation& operation, ServerId id) {
   SF_CO_ASSIGN_OR_RETURN(auto stored, co_await operation.Read<ServerRecord>(kServers.GetKey(id)));
@@ -189,18 +192,29 @@ Task<Status> Membership::CheckLeases() {
   SF_CO_ASSIGN_OR_RETURN(const RangeResult leases, co_await ReadRange(runner_.store(), range));
   tracker_.Update(leases.entries);
   std::vector<Task<Status>> updates;
+  std::vector<Task<Status>> expiries;
+  std::vector<Renewal> late_renewals;
   for (const KeyValue& lease : leases.entries) {
     const ServerInfo* server =
         view->FindServer(static_cast<ServerId>(kServerLeases.ParseId(lease.key)));
     if (server == nullptr || server->expired_revision != 0) continue;
     if (server->IsActing() && !server->shard.is_rebuild_due)
       updates.push_back(StartRebuild(server->id));
-    const bool is_expired = tracker_.IsExpired(lease.key);
-    if (is_expired || (server->is_live && tracker_.GetIdleTime(lease.key) > kLivenessTimeout)) {
-      updates.push_back(MarkDown({server->id, lease.revision}, is_expired));
+    const Renewal renewal{server->id, lease.revision};
+    const Duration idle_time = tracker_.GetIdleTime(lease.key);
+    if (tracker_.IsExpired(lease.key)) {
+      expiries.push_back(MarkDown(renewal, /*is_expired=*/true));
+    } else if (server->is_live && idle_time > kLivenessTimeout) {
+      updates.push_back(MarkDown(renewal, /*is_expired=*/false));
+    } else if (server->is_live && idle_time > kCommonFailureTimeout) {
+      late_renewals.push_back(renewal);
     }
   }
-  co_return co_await WhenAllSucceed(std::move(updates));
+  if (expiries.empty()) late_renewals.clear();
+  for (const Renewal& renewal : late_renewals)
+    updates.push_back(MarkDown(renewal, /*is_expired=*/false));
+  SF_CO_RETURN_IF_ERROR(co_await WhenAllSucceed(std::move(updates)));
+  co_return co_await WhenAllSucceed(std::move(expiries));
 }
 
 Task<Status> Membership::StartRebuild(ServerId id) {

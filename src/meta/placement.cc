@@ -4,6 +4,7 @@
 #include <numeric>
 #include <set>
 
+#include "base/mix_bits.h"
 #include "protocol/placement.h"
 
 namespace stripeflow::meta {
@@ -77,6 +78,11 @@ Result<Layout> ChooseLayout(const ClusterView& view, FileId id, std::uint32_t st
   usable = InterleaveDomains(view, std::move(usable));
   // clang 14 cannot compile the std::ranges::subrange that std::ranges::rotate returns.
   std::rotate(usable.begin(), usable.begin() + start_index, usable.end());
+  // A lost server's data is rebuilt on the spares, so they must not always be its neighbors.
+  if (set_size < usable.size()) {
+    const auto others = usable.begin() + layout.stripe_count;
+    std::rotate(others, others + MixBits(id) % (usable.size() - layout.stripe_count), usable.end());
+  }
   layout.servers.assign(usable.begin(), usable.begin() + set_size);
   if (layout.redundancy != Redundancy::kParity || view.CountDomains() == 1) return layout;
   AddMissingDomains(view, std::span(usable).subspan(set_size), layout);

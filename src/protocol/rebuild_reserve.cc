@@ -49,7 +49,8 @@ bool IsOnOneHost(const ClusterView& view) {
 
 }  // namespace
 
-double GetClientFraction(const ClusterView& view, ReservePolicy policy, double copied_fraction) {
+double GetClientFraction(const ClusterView& view, ReservePolicy policy, double copied_fraction,
+                         double old_fraction) {
   if (!view.has_failover || policy == ReservePolicy::kOff) return 1;
   DiskSet configured;  // All but the drained ones.
   DiskSet used;        // Those that have their share of the data.
@@ -76,8 +77,11 @@ double GetClientFraction(const ClusterView& view, ReservePolicy policy, double c
   // What the rebuild of a full cluster copies to each survivor. Narrower groups add more parity.
   const double max_copied_fraction =
       initial_fraction * used.GetDataFraction() * (used.CountDisks() / present.CountDisks() - 1);
+  const double unneeded_fraction = std::max(1 - old_fraction / initial_fraction, 0.0);
   const double progress =
-      max_copied_fraction > 0 ? std::min(copied_fraction / max_copied_fraction, 1.0) : 0;
+      max_copied_fraction > 0
+          ? std::min(unneeded_fraction + copied_fraction / max_copied_fraction, 1.0)
+          : 0;
   return std::min(initial_fraction + progress * (final_fraction - initial_fraction), 1.0);
 }
 

@@ -20,7 +20,10 @@ inline constexpr std::size_t kMinLocalDomainCount = 16;
 // the same before, during and after a rebuild, so the fraction rises as the rebuild uses the
 // reserve. `copied_fraction` is the part of the capacity that the copies of an unfinished rebuild
 // have taken on this server.
-double GetClientFraction(const ClusterView& view, ReservePolicy policy, double copied_fraction = 0);
+// At most `old_fraction` of it holds records from before the absence, and the rebuild needs less
+// room in proportion.
+double GetClientFraction(const ClusterView& view, ReservePolicy policy, double copied_fraction = 0,
+                         double old_fraction = 1);
 
 // Whether disks with the `total` space can take `lost_bytes` more, and still have some left.
 bool HasRoomForRebuild(const SpaceStatus& total, std::uint64_t lost_bytes);

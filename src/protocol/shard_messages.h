@@ -42,8 +42,10 @@ struct ListShardReply {
   Incarnation incarnation = 0;
   bool has_absent_disk = false;  // The server is an acting owner whose disk is not rebuilt.
   std::optional<RecordLoss> loss;
+  // The groups that passes had begun to free in this incarnation, at the end of the listing.
+  std::uint64_t freed_group_count = 0;
   std::vector<ShardListing> listings;  // For the first queries: as many as fit, and at least one.
-  SF_FIELDS(incarnation, has_absent_disk, loss, listings)
+  SF_FIELDS(incarnation, has_absent_disk, loss, freed_group_count, listings)
 };
 
 // Fences the incarnations before `dependencies`, which include the shard's epoch, and answers the

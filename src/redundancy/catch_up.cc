@@ -1,6 +1,7 @@
 #include "redundancy/catch_up.h"
 
 #include "protocol/placement.h"
+#include "protocol/shard_map.h"
 #include "redundancy/extents.h"
 #include "redundancy/fragment_window.h"
 #include "redundancy/scan_service.h"
@@ -169,6 +170,48 @@ Task<> CatchUp::Run() {
   std::vector<ServerId> peers(unscanned_peers_.begin(), unscanned_peers_.end());
   std::rotate(peers.begin(), std::ranges::upper_bound(peers, context_.server_id()), peers.end());
   for (const ServerId peer : peers) tasks_.Spawn(ScanPeer(peer));
+  co_await ReportUnreachablePeers();
+}
+
+Task<> CatchUp::ReportUnreachablePeers() {
+  std::map<ServerId, TimePoint> contact_times;
+  while (!IsCaughtUp()) {
+    co_await all_scanned_.WaitUntil(context_.loop.Now() + kHeartbeatInterval);
+    const ClusterView& view = context_.peers.view();
+    const std::vector<ServerId> peers(unscanned_peers_.begin(), unscanned_peers_.end());
+    const auto can_fail_over = [&](ServerId peer) {
+      return view.AreLostTogether(peer, peers.front()) && CanFailOver(view, peer) &&
+             CanWriteWithout(view, peer);
+    };
+    if (!std::ranges::all_of(peers, can_fail_over)) {
+      contact_times.clear();
+      continue;
+    }
+    const auto check_peer = [&](std::size_t index) {
+      return ReportIfUnreachable(
+          peers[index], contact_times.try_emplace(peers[index], context_.loop.Now()).first->second);
+    };
+    co_await ForEachConcurrently(peers.size(), kConcurrentScanCount, check_peer);
+  }
+}
+
+// A new connection needs neither the peer's disk nor its queue of scans.
+Task<> CatchUp::ReportIfUnreachable(ServerId peer, TimePoint& contact_time) {
+  EventLoop& loop = context_.loop;
+  const Duration lease_duration = context_.settings.GetLeaseDuration();
+  const ServerInfo* info = context_.peers.view().FindServer(peer);
+  if (info == nullptr || !info->HasLiveDisk()) {
+    contact_time = loop.Now();
+    co_return;
+  }
+  const ReportUnreachableRequest request{peer, info->incarnation};
+  Channel channel(loop, context_.peers.network(), {.secret = context_.options.cluster_key},
+                  info->address);
+  const auto identity = co_await channel.WaitUntilConnected(loop.Now() + lease_duration);
+  if (identity.ok()) contact_time = loop.Now();
+  if (loop.Now() - contact_time < lease_duration) co_return;
+  // After a failure, the next round reports again.
+  std::ignore = co_await context_.meta.Call(request, loop.Now() + kMetaCallTimeout);
 }
 
 Task<> CatchUp::ScanPeer(ServerId peer) {

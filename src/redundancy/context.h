@@ -31,6 +31,7 @@ struct RedundancyContext {
   // The disk has returned after a rebuild, and the scrub of the data that it has kept is
   // unfinished.
   bool has_unverified_data = false;
+  std::uint64_t freed_group_count = 0;    // Those that passes have begun to free.
   std::uint64_t damage_record_count = 0;  // The committed records that had a damage mark.
   TimePoint next_warning_time;            // Limits the log messages of RetryUntilDone.
 

@@ -83,14 +83,16 @@ Task<Result<SharedBytes>> FetchService::FetchFromDelegate(const FetchFragmentReq
                                                           Status error) {
   SF_CO_ASSIGN_OR_RETURN(const auto stored,
                          co_await context_.store.GetFragment(request.file, request.key));
-  if (!stored || stored->entry.state == FragmentState::kMissing) co_return error;
+  // An acting owner may have listed the fragment while its delegate was silent.
+  const bool is_rebuilt = context_.GetShardState().is_rebuilt;
+  if (!stored || (stored->entry.state == FragmentState::kMissing && !is_rebuilt)) co_return error;
   const FetchOptions options{.priority = GetPriority(request.is_background)};
   if (stored->entry.state == FragmentState::kRemote) {
     Result<ByteVector> data = co_await FetchFragment(context_.peers, stored->entry.delegate,
                                                      request.file, stored->entry.fragment, options);
     if (data.ok()) co_return ShareBytes(std::move(*data));
     if (data.status().code() != ENOENT) co_return data.status();
-  } else if (error.code() == EIO) {
+  } else if (error.code() == EIO || is_rebuilt) {
     Result<ByteVector> data =
         co_await recovery_.FetchOtherCopy(request.file, stored->entry, options.priority);
     if (data.ok()) co_return ShareBytes(std::move(*data));

@@ -304,6 +304,7 @@ Task<Status> PassService::FreeRecords(FreeRequest request) {
   });
   std::vector<Record> records;
   records.reserve(request.groups.size() + request.fragments.size());
+  context_.freed_group_count += request.groups.size();
   for (const GroupId id : request.groups) records.emplace_back(FreeGroup{file, id});
   for (const FragmentKey& key : request.fragments) records.emplace_back(FreeFragment{file, key});
   std::vector<decltype(freeing_keys_)::iterator> entries;

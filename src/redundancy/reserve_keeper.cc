@@ -13,12 +13,15 @@ ReserveKeeper::ReserveKeeper(RedundancyContext& context)
 
 void ReserveKeeper::UpdateLimit() {
   const ClusterView& view = context_.peers.view();
-  if (std::ranges::none_of(view.servers, &ServerInfo::HasAbsentDisk)) copied_bytes_ = 0;
   const StoreStatistics space = context_.store.GetStatistics();
-  const double copied_fraction =
-      static_cast<double>(copied_bytes_) / (space.capacity_bytes + space.withheld_bytes + 1);
-  context_.store.SetClientFraction(
-      GetClientFraction(view, context_.options.reserve_policy, copied_fraction));
+  min_used_bytes_ = std::min(min_used_bytes_, space.used_bytes);
+  if (std::ranges::none_of(view.servers, &ServerInfo::HasAbsentDisk)) {
+    copied_bytes_ = 0;
+    min_used_bytes_ = UINT64_MAX;
+  }
+  const double capacity = space.capacity_bytes + space.withheld_bytes + 1;
+  context_.store.SetClientFraction(GetClientFraction(
+      view, context_.options.reserve_policy, copied_bytes_ / capacity, min_used_bytes_ / capacity));
 }
 
 void ReserveKeeper::NoteCopy(const Fragment& fragment) {
@@ -31,6 +34,7 @@ void ReserveKeeper::NoteCopy(const Fragment& fragment) {
 Task<> ReserveKeeper::SaveProgress() {
   while (true) {
     co_await SleepFor(context_.loop, kHeartbeatInterval);
+    if (min_used_bytes_ != UINT64_MAX) UpdateLimit();
     if (copied_bytes_ == context_.store.GetVariable(Variable::kRebuildCopiedBytes)) continue;
     const Record record = SetVariable{Variable::kRebuildCopiedBytes, copied_bytes_};
     // After a failure, the next round tries again.

@@ -15,11 +15,12 @@ class ReserveKeeper {
   void NoteCopy(const Fragment& fragment);
 
  private:
-  // Stores `copied_bytes_` now and then, so that a restart forgets little of it.
+  // Follows deletions, and stores `copied_bytes_` so that a restart forgets little of it.
   Task<> SaveProgress();
 
   RedundancyContext& context_;
-  std::uint64_t copied_bytes_;  // Since a disk has become absent.
+  std::uint64_t copied_bytes_;                 // Since a disk has become absent.
+  std::uint64_t min_used_bytes_ = UINT64_MAX;  // In that time.
   TaskScope tasks_;
 };
 

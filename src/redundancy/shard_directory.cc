@@ -232,7 +232,8 @@ Task<Status> ShardDirectory::LoadBucket(BucketKey key, Bucket& bucket, bool load
     query.keys = {{query.range.offset - std::min(query.range.offset, file.max_span)},
                   {query.range.end()}};
   }
-  SF_CO_ASSIGN_OR_RETURN(const MergedListing listing, co_await lister_.List(file.layout, query));
+  SF_CO_ASSIGN_OR_RETURN(const MergedListing listing,
+                         co_await lister_.ListAvailable(file.layout, query));
   file.state.Merge(listing.state);
   file.max_span = std::max(file.max_span, listing.max_span);
   const auto cached = buckets_.find(key);

@@ -9,6 +9,7 @@ namespace {
 constexpr std::size_t kConcurrentListingCount = 256;
 // To one server. A slow query does not stop the others.
 constexpr std::size_t kConcurrentRequestCount = 2;
+constexpr Duration kSilenceTimeout = 500ms;
 
 }  // namespace
 
@@ -16,16 +17,20 @@ constexpr std::size_t kConcurrentRequestCount = 2;
 struct ShardLister::Collection {
   explicit Collection(EventLoop& loop) : finished(loop) {}
 
-  void FinishServer(const Status& server_status) {
+  void FinishServer(ServerId server, const Status& server_status) {
     if (status.ok()) status = server_status;
-    if (--pending_count == 0) finished.NotifyAll();
+    if (!server_status.ok()) failed_servers.insert(server);
+    pending_servers.erase(server);
+    finished.NotifyAll();
   }
 
   MergedListing merged;
   std::vector<ServerId> lacking_servers;  // Apart from those in `losses`.
   LossMap losses;
   Status status;
-  std::size_t pending_count = 0;
+  std::set<ServerId> pending_servers;
+  std::set<ServerId> failed_servers;
+  std::map<ServerId, std::uint64_t> freed_group_counts;  // From the last reply of each server.
   Condition finished;
 };
 
@@ -49,31 +54,95 @@ ShardLister::ShardLister(EventLoop& loop, Network& network, const SecretKey& clu
 
 Task<Result<MergedListing>> ShardLister::List(const Layout& layout, ShardQuery query) {
   const Semaphore::Permit permit = co_await permits_.Acquire();
-  query.shard = shard_;
-  const auto collection = std::make_shared<Collection>(loop_);
-  collection->merged.end = query.keys.end;
-  std::vector<Dependency> sources;
+  SF_CO_ASSIGN_OR_RETURN(const auto collection, StartCollection(layout, query, {}));
+  co_return co_await FinishCollection(layout, query.file, *collection);
+}
+
+// Without its copy, a fragment is known only from its group, which a pass may move from a server
+// that has yet to list to one that has. The first round therefore only dates the second, which
+// counts if no server has freed a group in between.
+Task<Result<MergedListing>> ShardLister::ListAvailable(const Layout& layout, ShardQuery query) {
+  const ServerInfo* self = peers_.view().FindServer(shard_);
+  if (self == nullptr || !self->shard.is_rebuilt) co_return co_await List(layout, query);
+  const Semaphore::Permit permit = co_await permits_.Acquire();
+  std::set<ServerId> skipped_servers;
   for (const ServerId id : layout.servers) {
     const ServerInfo* server = peers_.view().FindServer(id);
+    if (id != shard_ && server != nullptr && server->expired_revision != 0)
+      skipped_servers.insert(id);
+  }
+  SF_CO_ASSIGN_OR_RETURN(const auto first, StartCollection(layout, query, skipped_servers));
+  skipped_servers.merge(co_await WaitForResponsiveServers(*first));
+  if (skipped_servers.empty() ||
+      !IsLossCovered(peers_.view(), layout,
+                     std::vector(skipped_servers.begin(), skipped_servers.end()))) {
+    co_return co_await FinishCollection(layout, query.file, *first);
+  }
+  for (const ServerId server : first->pending_servers) {
+    std::erase_if(queues_[server].queries,
+                  [&](const PendingQuery& pending) { return pending.collection == first; });
+  }
+  SF_CO_ASSIGN_OR_RETURN(const auto second, StartCollection(layout, query, skipped_servers));
+  SF_CO_ASSIGN_OR_RETURN(MergedListing listing,
+                         co_await FinishCollection(layout, query.file, *second));
+  if (!std::ranges::includes(first->freed_group_counts, second->freed_group_counts)) {
+    co_return MakeError(kRetryError,
+                        "groups were freed while shard={} was listed without server={}", shard_,
+                        *skipped_servers.begin());
+  }
+  co_return listing;
+}
+
+Result<std::shared_ptr<ShardLister::Collection>> ShardLister::StartCollection(
+    const Layout& layout, ShardQuery query, const std::set<ServerId>& skipped_servers) {
+  query.shard = shard_;
+  auto collection = std::make_shared<Collection>(loop_);
+  collection->merged.end = query.keys.end;
+  collection->lacking_servers = std::vector(skipped_servers.begin(), skipped_servers.end());
+  std::vector<Dependency> sources;
+  for (const ServerId id : layout.servers) {
+    if (skipped_servers.contains(id)) continue;
+    const ServerInfo* server = peers_.view().FindServer(id);
     if (server == nullptr || (id != shard_ && server->expired_revision != 0)) {
-      co_return MakeError(kRetryError, "shard={} waits for server={}, which is down", shard_, id);
+      return MakeError(kRetryError, "shard={} waits for server={}, which is down", shard_, id);
     }
     if (id != shard_) {
       sources.push_back({id, server->incarnation});
+      collection->pending_servers.insert(id);
     } else if (server->HasAbsentDisk() || server->is_degraded) {
       collection->lacking_servers.push_back(id);
     }
   }
-  collection->pending_count = sources.size();
   for (const Dependency& source : sources)
     AddQuery(source.server, {collection, source.incarnation, query});
-  while (collection->pending_count > 0) co_await collection->finished.Wait();
-  if (collection->merged.state.is_deleted) co_return std::move(collection->merged);
-  if (!collection->status.ok()) {
-    co_return MakeError(kRetryError, "shard={}: {}", shard_, collection->status.message());
+  return collection;
+}
+
+Task<std::set<ServerId>> ShardLister::WaitForResponsiveServers(Collection& collection) {
+  const TimePoint start_time = loop_.Now();
+  while (!collection.pending_servers.empty()) {
+    TimePoint deadline = TimePoint::min();
+    for (const ServerId server : collection.pending_servers) {
+      deadline = std::max(
+          deadline, queues_[server].silence_start_time.value_or(start_time) + kSilenceTimeout);
+    }
+    if (loop_.Now() >= deadline) break;
+    co_await collection.finished.WaitUntil(deadline);
   }
-  SF_CO_RETURN_IF_ERROR(CheckComplete(layout, query.file, *collection));
-  co_return std::move(collection->merged);
+  std::set<ServerId> servers = collection.pending_servers;
+  servers.insert(collection.failed_servers.begin(), collection.failed_servers.end());
+  co_return servers;
+}
+
+Task<Result<MergedListing>> ShardLister::FinishCollection(const Layout& layout, FileId file,
+                                                          Collection& collection) {
+  while (!collection.pending_servers.empty()) co_await collection.finished.Wait();
+  if (collection.merged.state.is_deleted) co_return std::move(collection.merged);
+  if (!collection.status.ok()) {
+    co_return MakeError(kRetryError, "shard={}: {}", shard_, collection.status.message());
+  }
+  SF_CO_RETURN_IF_ERROR(CheckComplete(layout, file, collection));
+  co_return std::move(collection.merged);
 }
 
 Status ShardLister::CheckComplete(const Layout& layout, FileId file, Collection& collection) const {
@@ -114,7 +183,9 @@ Task<> ShardLister::SendQueries(ServerId server) {
       request.queries.push_back(queue.queries.front().query);
       batch.push_back(std::move(queue.queries.front()));
     }
+    if (!queue.silence_start_time) queue.silence_start_time = loop_.Now();
     Result<ListShardReply> reply = co_await peers_.Call(server, request, kIndexCallTimeout);
+    if (reply.ok()) queue.silence_start_time.reset();
     if (reply.ok() && reply->listings.empty()) {
       reply = MakeError(EPROTO, "server={} answered none of query_count={}", server, batch.size());
     }
@@ -124,7 +195,7 @@ Task<> ShardLister::SendQueries(ServerId server) {
       if (is_repeated.ok() && *is_repeated) {
         queue.queries.push_back(std::move(batch[index]));
       } else {
-        batch[index].collection->FinishServer(is_repeated.status());
+        batch[index].collection->FinishServer(server, is_repeated.status());
       }
     }
   }
@@ -142,6 +213,7 @@ Result<bool> ShardLister::MergeListing(ServerId server, const ListShardReply& re
   const ShardListing& listing = reply.listings[index];
   MergedListing& merged = pending.collection->merged;
   if (reply.has_absent_disk) pending.collection->lacking_servers.push_back(server);
+  pending.collection->freed_group_counts[server] = reply.freed_group_count;
   if (reply.loss) pending.collection->losses[server] = *reply.loss;
   merged.state.Merge(listing.state);
   ShardQuery& query = pending.query;

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "base/async.h"
 #include "protocol/shard_messages.h"
@@ -38,6 +39,9 @@ class ShardLister {
   // Returns kRetryError unless all answer and at most one domain lacks records (I20). Losses
   // that damage marks record do not count.
   Task<Result<MergedListing>> List(const Layout& layout, ShardQuery query);
+  // The same, but for a rebuilt shard a silent server only counts as lacking records. The fragments
+  // of which it has copies are then kMissing, or absent if they were never acknowledged.
+  Task<Result<MergedListing>> ListAvailable(const Layout& layout, ShardQuery query);
 
  private:
   struct Collection;
@@ -50,8 +54,16 @@ class ShardLister {
   struct ServerQueue {
     std::deque<PendingQuery> queries;
     std::size_t request_count = 0;
+    std::optional<TimePoint> silence_start_time;  // Set while a request has had no reply since.
   };
 
+  // Sends `query` to the other servers of `layout`, apart from `skipped_servers`.
+  Result<std::shared_ptr<Collection>> StartCollection(const Layout& layout, ShardQuery query,
+                                                      const std::set<ServerId>& skipped_servers);
+  // Waits until all servers have answered or are silent, and returns the latter.
+  Task<std::set<ServerId>> WaitForResponsiveServers(Collection& collection);
+  Task<Result<MergedListing>> FinishCollection(const Layout& layout, FileId file,
+                                               Collection& collection);
   // kRetryError if both descriptors of a fragment may be missing from `collection`.
   Status CheckComplete(const Layout& layout, FileId file, Collection& collection) const;
   void AddQuery(ServerId server, PendingQuery pending);

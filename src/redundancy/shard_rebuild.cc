@@ -21,6 +21,7 @@ constexpr std::size_t kThrottledPageCount = 3;
 // The fixed cost of a pass counts as this fraction of a page.
 constexpr std::size_t kMaxWindowCountPerPage = 16;
 constexpr std::size_t kConcurrentCallCount = 64;
+constexpr Duration kEstimateInterval = 1min;
 
 }  // namespace
 
@@ -69,13 +70,43 @@ Task<Status> ShardRebuild::CheckRoom() {
   const SpaceStatus total = SumSpace(spaces);
   // An earlier acting owner may have done a part.
   const std::uint64_t copied_bytes = std::min(total.copied_bytes, total.used_bytes);
-  const std::uint64_t lost_bytes =
-      (total.used_bytes - copied_bytes) / survivors.size() * absent_count;
-  const std::uint64_t needed_bytes = lost_bytes - std::min(lost_bytes, copied_bytes);
+  const auto get_needed_bytes = [&](std::uint64_t shard_size) {
+    return shard_size * absent_count - std::min(shard_size * absent_count, copied_bytes);
+  };
+  std::uint64_t shard_size = (total.used_bytes - copied_bytes) / survivors.size();
+  // A server that was added later holds less.
+  if (!HasRoomForRebuild(total, get_needed_bytes(shard_size)) &&
+      context_.loop.Now() >= next_estimate_time_) {
+    SF_CO_ASSIGN_OR_RETURN(shard_size, co_await EstimateShardSize(shard_size));
+    next_estimate_time_ = context_.loop.Now() + kEstimateInterval;
+  }
+  const std::uint64_t needed_bytes = get_needed_bytes(shard_size);
   context_.statistics.remaining_bytes = needed_bytes / std::max<std::size_t>(absent_count, 1);
-  if (HasRoomForRebuild(total, needed_bytes)) co_return Status();
+  if (shard_size == 0 || HasRoomForRebuild(total, needed_bytes)) co_return Status();
   co_return MakeError(ENOSPC, "it needs about {} bytes, and the survivors have {} free",
                       needed_bytes, total.available_bytes + total.reserved_bytes);
+}
+
+Task<Result<std::uint64_t>> ShardRebuild::EstimateShardSize(std::uint64_t max_bytes) {
+  std::uint64_t size = 0;
+  for (FileCursor cursor(context_); cursor.has_more() && size < max_bytes;) {
+    SF_CO_ASSIGN_OR_RETURN(const std::vector<ListedFile> files, co_await cursor.ListNextPage());
+    const auto add_file = [&](std::size_t index) -> Task<Status> {
+      SF_CO_ASSIGN_OR_RETURN(const FileState state,
+                             co_await context_.store.GetFileState(files[index].id));
+      const Layout& layout = files[index].layout;
+      const std::size_t server_index =
+          std::ranges::find(layout.servers, context_.server_id()) - layout.servers.begin();
+      const std::uint64_t data_size = server_index < layout.stripe_count
+                                          ? layout.GetLocalSize(server_index, state.GetSize())
+                                          : 0;
+      // At worst, the parity is a copy.
+      size = std::min(max_bytes, size + data_size + state.GetSize() / layout.servers.size());
+      co_return Status();
+    };
+    SF_CO_RETURN_IF_ERROR(co_await TryForEach(files.size(), kConcurrentFileCount, add_file));
+  }
+  co_return size;
 }
 
 Task<> ShardRebuild::RebuildFile(const ListedFile& file, TimePoint start_time) {

@@ -17,6 +17,8 @@ class ShardRebuild {
   Task<> Run();
   // ENOSPC unless the survivors have room for the data of the absent disks.
   Task<Status> CheckRoom();
+  // About the most that this shard's disk can hold of its files, but at most `max_bytes`.
+  Task<Result<std::uint64_t>> EstimateShardSize(std::uint64_t max_bytes);
   Task<> RebuildFile(const ListedFile& file, TimePoint start_time);
   std::size_t GetWindowWeightLimit() const;
   // The estimated number of this shard's fragments in one window of `file`.
@@ -26,6 +28,7 @@ class ShardRebuild {
 
   RedundancyContext& context_;
   WeightedSemaphore window_permits_;  // In fragments of this shard.
+  TimePoint next_estimate_time_;
   TaskScope tasks_;
 };
 

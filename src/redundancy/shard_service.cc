@@ -137,6 +137,7 @@ Task<Result<ListShardReply>> ShardService::HandleList(ListShardRequest request) 
   };
   SF_CO_RETURN_IF_ERROR(co_await TryForEach(queries.size(), kConcurrentQueryCount, answer_query));
   if (!reply.loss) reply.loss = context_.GetRecordLoss();
+  reply.freed_group_count = context_.freed_group_count;
   while (reply.listings.size() > 1 && Encode(reply).size() > kMaxReplySize) {
     reply.listings.resize(reply.listings.size() / 2);
   }

@@ -8,10 +8,14 @@ namespace stripeflow {
 
 // For a server that has given up its shard with the `cause` kCrawling or kUnreachable. Only load
 // shows whether it has recovered, and each attempt delays a job. So this waits until clients have
-// left the shard idle, or for a longer time. Both times double with `options.delayed_return_count`,
+// left the shard idle, or for a longer time. Both times double with `delayed_return_count`,
 // and count only once the server reaches its acting owner. It returns at once if the disk is
 // needed. Most partitions are short, so an unreachable server makes one early attempt first.
 Task<> WaitBeforeReturn(MetaClient& meta, Network& network, const ServerOptions& options,
-                        Health cause);
+                        Health cause, std::uint32_t delayed_return_count);
+
+// Lowers `delayed_return_count` for a server that has kept its shard for `service_time`.
+std::uint32_t DecayReturnCount(std::uint32_t delayed_return_count, Duration service_time,
+                               const ClusterSettings& settings);
 
 }  // namespace stripeflow

@@ -41,7 +41,7 @@ struct ServerOptions {
   ServerId acting_owner = kNoServer;
   // How often StorageServer::Run has returned kShardMovedError in this process.
   std::uint32_t absence_count = 0;
-  // After how many of those runs StorageServer::HasDelayedReturn was true.
+  // How many recent ones of those runs ended because the server was too slow or unreachable.
   std::uint32_t delayed_return_count = 0;
   std::string listen_address = "127.0.0.1:0";
   // The address that clients use. Empty stands for the bound address, and port 0 for its port.

@@ -42,8 +42,10 @@ class StorageServer::Implementation {
         acting_owners_(loop, network, options_) {}
 
   Task<Status> Run() {
-    store_.SetFailureHandler(
-        guard_.Bind([this](const Status& error) { End(error.WithContext("the disk failed")); }));
+    store_.SetFailureHandler(guard_.Bind([this](const Status& error) {
+      has_failed_disk_ = !RequiresReopening(error);
+      End(error.WithContext("the disk failed"));
+    }));
     tasks_.Spawn(Serve(), [this](Status error) { End(std::move(error)); });
     const Status status = co_await outcome_.Wait();
     tasks_.CancelAll();
@@ -52,6 +54,10 @@ class StorageServer::Implementation {
     if (events_) events_->Stop();
     co_await acting_owners_.Stop();
     if (status.code() == kShardMovedError) co_return co_await Withdraw(status);
+    // Otherwise a process that is restarted after each failure would keep the lease for ever.
+    if (has_failed_disk_ && membership_ && CanFailOver(membership_->view(), options_.server_id)) {
+      std::ignore = co_await membership_->ShutDown(/*is_unfit=*/true);
+    }
     SF_CO_RETURN_IF_ERROR(status);
     co_return co_await ShutDown();
   }
@@ -68,7 +74,7 @@ class StorageServer::Implementation {
     outcome_.Set(std::move(outcome));
   }
 
-  bool HasDelayedReturn() const { return return_delay_cause_.has_value(); }
+  std::uint32_t delayed_return_count() const { return delayed_return_count_; }
 
   ServerMetrics GetMetrics() const {
     const StoreStatistics statistics = store_.GetStatistics();
@@ -177,7 +183,8 @@ class StorageServer::Implementation {
       return_delay_cause_ = health;
       End(MakeError(kShardMovedError, "a client that reaches the other servers cannot reach {}",
                     view.FindServer(id)->address));
-    } else if (health == Health::kCrawling && !IsOtherServerRepairing(view, id)) {
+    } else if (health == Health::kCrawling && CanWriteWithout(view, id) &&
+               !IsOtherServerRepairing(view, id)) {
       return_delay_cause_ = health;
       End(MakeError(kShardMovedError, "it is too slow for handoff to hide"));
     } else if (IsDiskWithdrawn(view, id)) {
@@ -192,7 +199,10 @@ class StorageServer::Implementation {
     std::ignore = co_await membership_->ShutDown(/*is_unfit=*/true);
     TaskScope wait;
     if (return_delay_cause_) {
-      wait.Spawn(WaitBeforeReturn(*meta_, network_, options_, *return_delay_cause_));
+      const std::uint32_t count = DecayReturnCount(delayed_return_count_, loop_.Now() - start_time_,
+                                                   membership_->view().settings);
+      delayed_return_count_ = count + 1;
+      wait.Spawn(WaitBeforeReturn(*meta_, network_, options_, *return_delay_cause_, count));
     }
     while (end_state_ == ServerState::kWithdrawn &&
            (wait.size() != 0 || health_->GetHealth() == Health::kDiskHung)) {
@@ -260,6 +270,8 @@ class StorageServer::Implementation {
   Incarnation incarnation_ = 0;
   std::optional<ServerState> end_state_;
   std::optional<Health> return_delay_cause_;
+  std::uint32_t delayed_return_count_ = options_.delayed_return_count;
+  bool has_failed_disk_ = false;
   Promise<Status> outcome_;
   ActingOwners acting_owners_;
 
@@ -285,7 +297,9 @@ Task<Status> StorageServer::Run() { return implementation_->Run(); }
 
 void StorageServer::RequestStop() { implementation_->End(Status()); }
 
-bool StorageServer::HasDelayedReturn() const { return implementation_->HasDelayedReturn(); }
+std::uint32_t StorageServer::GetDelayedReturnCount() const {
+  return implementation_->delayed_return_count();
+}
 
 ServerStatus StorageServer::GetStatus() const { return GetMetrics().status; }
 

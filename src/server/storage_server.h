@@ -43,9 +43,8 @@ class StorageServer {
   Task<Status> Run();
   // Makes Run finish the appends in progress and record a clean shutdown.
   void RequestStop();
-  // Whether the server has given up its shard because it was too slow or unreachable. If so, run
-  // the next server with a higher `delayed_return_count`.
-  bool HasDelayedReturn() const;
+  // The ServerOptions::delayed_return_count for the next server of this process.
+  std::uint32_t GetDelayedReturnCount() const;
 
   ServerStatus GetStatus() const;
   ServerMetrics GetMetrics() const;

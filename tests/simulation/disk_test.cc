@@ -15,6 +15,7 @@ class DiskTest : public RedundancyTest {};
 SF_INSTANTIATE_REDUNDANCY_TEST(DiskTest);
 
 TEST_P(DiskTest, FailedFlushIsNeverAcknowledged) {
+  config_.has_failover = false;  // Otherwise delegates would take the write.
   Scenario scenario(config_);
   TrackedFile& file = scenario.CreateFile();
   scenario.Write(file, kRange);

@@ -30,6 +30,34 @@ TEST_F(FailoverTest, ServerWithHungDiskGivesUpItsShardUntilTheDiskAnswers) {
   ExpectAllCallsSucceed();
 }
 
+TEST_F(FailoverTest, HungDiskDelaysAtMostOneWriteToAnotherServer) {
+  config_.lease_duration = 30s;
+  Start(kNeverRebuilds);
+  scenario_->RunFor(5s);
+  GetServer(1).drive().options() = {.min_latency = 1min, .max_latency = 1min};
+  int delayed_count = 0;
+  for (std::uint64_t offset = 0; offset < kFileSize; offset += kStripeSize) {
+    if (scenario_->GetHome(*file_, offset).id() != 0) continue;
+    delayed_count += scenario_->MeasureTime([&] {
+      scenario_->Write(*file_, {kFileSize * 5 + offset, 100});
+    }) > 1s;
+  }
+  EXPECT_LE(delayed_count, 1);
+}
+
+TEST_F(FailoverTest, ServerThatIsRestartedAfterEachDiskFailureFailsOver) {
+  config_.lease_duration = 10s;
+  Start(kNeverRebuilds);
+  GetServer(1).InjectIoErrors(&simulator::DriveOptions::write_error_probability, 1);
+  const auto write =
+      scenario_->Start(scenario_->client().Write(*file_, {kWholeFile}, kLongTimeout));
+  ASSERT_TRUE(
+      scenario_->RunUntil([&] { return !GetServer(1).is_running(); }, 1min, "expected an exit"));
+  scenario_->RunFor(5s);  // The restart delay of the systemd unit.
+  EXPECT_TRUE(write->has_value());
+  SF_EXPECT_OK(scenario_->Wait(write));
+}
+
 TEST_F(FailoverTest, CrawlingServerGivesUpItsShardUntilTheJobHasEnded) {
   config_.drive.bytes_per_second = 512 * kKiB;
   config_.store.capacity = 128 * kMiB;
@@ -123,6 +151,19 @@ TEST_F(CrawlingServerTest, KeepsItsShardUntilTheRepairOfAnotherServerHasEnded) {
   EXPECT_TRUE(IsActing(1));
 }
 
+TEST_F(CrawlingServerTest, KeepsItsShardIfWritesWouldStopWithoutIt) {
+  config_.server_count = 2;
+  config_.lease_duration = 10s;
+  config_.store.capacity = 128 * kMiB;
+  Start(kNeverRebuilds);
+  GetServer(1).SetSchedulingDelay(200ms);
+  for (std::uint64_t index = 1; index <= 16; ++index) {
+    scenario_->Start(scenario_->client().Write(*file_, {{index * kFileSize, kFileSize}}, 1min));
+  }
+  scenario_->RunFor(1min);
+  EXPECT_EQ(scenario_->GetView().FindServer(1)->incarnation, 1);
+}
+
 TEST_F(CrawlingServerTest, ExitsWhenItIsReplacedWhileItWaitsToReturn) {
   WriteToSlowDiskUntil(
       [](const ServerStatus& status) { return status.state == ServerState::kWithdrawn; });
@@ -181,6 +222,35 @@ TEST_F(UnreachableServerTest, ReturnsUnderLoadSoonAfterAShortPartition) {
   ExpectReturnAfterShortPartition(/*lease_count=*/5);
   ReadForLeases(5);
   ExpectReturnAfterShortPartition(/*lease_count=*/32);
+  ExpectAllCallsSucceed();
+}
+
+TEST_F(UnreachableServerTest, ReturnsSoonAfterEachOfSeveralDistantPartitions) {
+  config_.lease_duration = 5s;
+  Start(kNeverRebuilds);
+  for (int round = 0; round < 3; ++round) {
+    ExpectReturnAfterShortPartition(/*lease_count=*/5);
+    scenario_->RunFor(40 * config_.lease_duration);
+  }
+}
+
+TEST_F(UnreachableServerTest, RebuiltServerStaysAwayWhenAnotherIsLost) {
+  config_.lease_duration = 5s;
+  Start(/*rebuild_delay=*/90s);
+  PartitionFromClients(1);
+  while (!GetShard(1).is_rebuilt && !HasFailure()) ReadForLeases(1);
+  GetServer(2).CutPower();
+  const Duration delay = scenario_->MeasureTime([&] { scenario_->Write(*file_, kWholeFile); });
+  EXPECT_LT(delay / 1ms, (config_.lease_duration + 6s) / 1ms);
+  scenario_->RunFor(30s);
+  EXPECT_TRUE(IsActing(1));
+}
+
+TEST_F(UnreachableServerTest, FailsOverIfARestartedPeerCannotReachIt) {
+  Start(kNeverRebuilds);
+  PartitionFromServers(1);
+  GetServer(2).Kill();
+  GetServer(2).Start();
   ExpectAllCallsSucceed();
 }
 
@@ -486,16 +556,31 @@ TEST_F(FailoverTest, MassOutageAndMetadataOutageMoveNoShard) {
   for (const ServerInfo& server : scenario_->GetView().servers) EXPECT_EQ(server.incarnation, 1);
 }
 
+TEST_F(FailoverTest, MassOutageMovesNoShardAtAnyPhaseOfTheHeartbeats) {
+  config_.lease_duration = 3s;
+  for (std::uint64_t seed = 1; seed <= 300; ++seed) {
+    scenario_.emplace(config_, seed);
+    scenario_->RunFor(3s + seed * 10ms);
+    for (const ServerId id : {1, 2}) GetServer(id).SetPaused(true);
+    scenario_->RunFor(3 * config_.lease_duration);
+    ASSERT_FALSE(IsActing(1) || IsActing(2)) << "seed=" << seed;
+  }
+}
+
+void FillThreeQuarters(Scenario& scenario) {
+  const auto get_space = [&] { return scenario.servers()[0]->GetStatus().space; };
+  TrackedFile& filler = scenario.CreateFile("/filler");
+  for (std::uint64_t offset = 0; get_space().used_bytes < get_space().capacity_bytes * 3 / 4;
+       offset += kFileSize / 4) {
+    scenario.Write(filler, {offset, kFileSize / 4});
+  }
+}
+
 TEST_F(FailoverTest, RebuildWaitsForRoom) {
   config_.server_count = 3;
   config_.store.capacity = 32 * config_.store.segment_size;
   Start(/*rebuild_delay=*/0s);
-  const std::uint64_t capacity = GetServer(0).GetStatus().space.capacity_bytes;
-  TrackedFile& filler = scenario_->CreateFile("/filler");
-  for (std::uint64_t offset = 0; GetServer(0).GetStatus().space.used_bytes < capacity * 3 / 4;
-       offset += kFileSize / 4) {
-    scenario_->Write(filler, {offset, kFileSize / 4});
-  }
+  FillThreeQuarters(*scenario_);
   GetServer(1).CutPower();
   const std::uint64_t used_bytes = GetUsedBytes();
   scenario_->RunFor(2min);
@@ -503,6 +588,18 @@ TEST_F(FailoverTest, RebuildWaitsForRoom) {
   ExpectAllCallsSucceed();
   SF_EXPECT_OK(scenario_->Run(scenario_->client().Move("/filler", kNoName, kLongTimeout)));
   WaitForRebuild(1);
+}
+
+TEST_F(FailoverTest, NearlyEmptyServerIsRebuiltInAFullCluster) {
+  config_.server_count = 3;
+  config_.store.capacity = 32 * config_.store.segment_size;
+  Start(/*rebuild_delay=*/0s);
+  FillThreeQuarters(*scenario_);
+  scenario_->AddServer();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  scenario_->Write(scenario_->CreateFile("/small"), {0, 4 * kStripeSize});
+  GetServer(3).CutPower();
+  WaitForRebuild(3);
 }
 
 TEST_F(FailoverTest, FirstReadListsOnlyItsRange) {

@@ -71,6 +71,20 @@ TEST_F(RebuildReserveTest, ClusterThatClientsHaveFilledIsRebuiltAndSurvivesASeco
   }
 }
 
+TEST_F(RebuildReserveTest, NewDataUsesTheReserveThatTheRebuildDoesNotNeed) {
+  config_.rebuild_delay = 1000min;
+  scenario_.emplace(config_);
+  FillCluster();
+  const std::size_t file_count = files_.size();
+  CutPowerOfDomain(0);
+  scenario_->RunFor(20s);
+  RemoveFiles(file_count);
+  TrackedFile& file = scenario_->CreateFile("/checkpoint");
+  for (std::size_t index = 0; index < file_count * 7 / 8; ++index) {
+    scenario_->Write(file, {index * kFileSize, kFileSize});
+  }
+}
+
 TEST_F(RebuildReserveTest, RebuildTakesNoSpaceFromClientsAndResumesAfterAPowerLoss) {
   scenario_.emplace(config_);
   FillCluster();

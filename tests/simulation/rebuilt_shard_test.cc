@@ -46,6 +46,47 @@ TEST_F(RebuiltShardTest, StaysRebuiltAfterAStartThatFailsBeforeItServes) {
   ExpectAllCallsSucceed();
 }
 
+TEST_F(RebuiltShardTest, PausedServerDelaysOnlyTheReadsThatItAnswers) {
+  config_.lease_duration = 10s;
+  Start(/*rebuild_delay=*/0s);
+  GetServer(0).CutPower();
+  WaitForRebuild(0);
+  for (ServerId id = 1; id < config_.server_count; ++id) {
+    // A restart empties the cache of the acting owner.
+    GetServer(id).RequestStop();
+    ASSERT_TRUE(
+        scenario_->RunUntil([&] { return !GetServer(id).is_running(); }, 1min, "expected an exit"));
+    GetServer(id).Start();
+    scenario_->RunFor(30s);
+    scenario_->Read(*file_, {0, config_.server_count * kStripeSize});
+    GetServer(id).SetPaused(true);
+    SF_EXPECT_OK(scenario_->Run(scenario_->client().GetSize(*file_, 2s)));
+    for (std::uint64_t offset = 0; offset < kFileSize && GetShard(0).acting_owner != id;
+         offset += kStripeSize) {
+      if (scenario_->GetHome(*file_, offset).id() != 0) continue;
+      SF_EXPECT_OK(scenario_->Run(scenario_->client().Read(*file_, {{offset, kStripeSize}}, 3s)));
+    }
+    GetServer(id).SetPaused(false);
+    scenario_->RunFor(30s);
+  }
+}
+
+TEST_F(RebuiltShardTest, HostOfARemovedServerCanBeRenamed) {
+  config_.domain_count = 1;
+  Start(kNeverRebuilds);
+  scenario_->Run(scenario_->SetEvacuating(0, true));
+  WaitForRebuild(0);
+  SF_EXPECT_OK(
+      scenario_->Run(scenario_->client().meta().Call(RemoveServerRequest{0}, TimePoint::max())));
+  for (const auto& server : scenario_->servers()) {
+    server->Kill();
+    server->options().failure_domain = "renamed";
+    if (server->id() != 0) server->Start();
+  }
+  scenario_->RunFor(1min);
+  ExpectAllCallsSucceed();
+}
+
 TEST_F(RebuiltShardTest, NewActingOwnerFreesOverwrittenData) {
   Start(/*rebuild_delay=*/0s);
   TrackedFile& narrow_file = scenario_->CreateFile("/narrow", 1);

@@ -50,6 +50,22 @@ class BufferScenario : public Scenario {
   EngineFilePtr opened_;
 };
 
+TEST(StagingTest, WritesThatWaitForAPausedHomeBlockNoWriteThatChoosesItAsHolder) {
+  BufferScenario scenario({.lease_duration = 30s});
+  const ByteVector data = MakeBytes(kStripeSize);
+  const std::uint64_t row_size = scenario.config.server_count * kStripeSize;
+  SF_EXPECT_OK(scenario.Wait(scenario.StartWrite(0, MakeBytes(row_size))));
+  scenario.GetHome(scenario.file, 0).SetPaused(true);
+  for (std::uint64_t row = 0; row < 64; ++row) scenario.StartWrite(row * row_size, data);
+  // The only possible holder of the other units of a row is the paused server.
+  const ByteVector other_data = MakeBytes(row_size - kStripeSize);
+  for (std::uint64_t row = 0; row < 4; ++row) {
+    const auto write = scenario.StartWrite(row * row_size + kStripeSize, other_data);
+    EXPECT_LT(scenario.MeasureTime([&] { SF_EXPECT_OK(scenario.Wait(write)); }) / 1ms, 1000);
+  }
+  scenario.clients()[0]->Kill();  // Its writes refer to `data`.
+}
+
 class SharedBufferTest : public RedundancyTest {};
 SF_INSTANTIATE_REDUNDANCY_TEST(SharedBufferTest);
 

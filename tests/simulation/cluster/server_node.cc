@@ -65,7 +65,7 @@ Task<Status> ServerNode::RunServer() {
   for (options_.absence_count = 0;; ++options_.absence_count) {
     const Status status = co_await ServeDrive();
     if (status.code() != kShardMovedError) co_return status;
-    if (server_->HasDelayedReturn()) ++options_.delayed_return_count;
+    options_.delayed_return_count = server_->GetDelayedReturnCount();
     server_.reset();
     store_.reset();
   }

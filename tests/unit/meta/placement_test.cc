@@ -24,6 +24,17 @@ TEST(PlacementTest, ServerSetHasTheStripeAndDistinctSpares) {
   EXPECT_EQ(ChooseLayout(MakeView(2), 7, 0, 8)->stripe_count, 2);
 }
 
+TEST(PlacementTest, SparesOfOneHomeAreSpreadOverAllOtherServers) {
+  const ClusterView view = MakeView(16);
+  std::vector<int> counts(16);
+  for (FileId id = 0; id < 16 * 1000; id += 16) {
+    const Layout layout = *ChooseLayout(view, id, 0, 1);
+    ASSERT_EQ(layout.servers[0], 0);
+    for (const ServerId server : layout.servers) ++counts[server];
+  }
+  for (ServerId server = 1; server < 16; ++server) EXPECT_NEAR(counts[server], 3 * 1000 / 15, 50);
+}
+
 TEST(PlacementTest, ConsecutiveFilesStartOnEveryServer) {
   for (const ServerId server_count : {2, 16, 64, 128, 1000}) {
     const ClusterView view = MakeView(server_count);
