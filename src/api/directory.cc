@@ -145,6 +145,11 @@ Result<FileAttributes> Directory::Stat(std::string_view path) const {
   }
 }
 
+Result<FileAttributes> Directory::StatWithoutSize(std::string_view path) const {
+  SF_ASSIGN_OR_RETURN(const FileInfo info, LookUp(path, /*follows_symlink=*/false));
+  return ToAttributes(info);
+}
+
 Result<std::vector<DirectoryEntryInfo>> Directory::List(std::string_view path) const {
   SF_ASSIGN_OR_RETURN(const PathReference directory, ParsePath(path));
   const auto read = [&](IoThread& thread) {

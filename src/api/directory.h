@@ -20,6 +20,8 @@ class Directory {
   Result<FileInfo> LookUp(std::string_view path, bool follows_symlink) const;
   Result<File> Open(std::string_view path, const OpenOptions& options) const;
   Result<FileAttributes> Stat(std::string_view path) const;
+  // Asks no storage server, so a regular file has size 0 and lacks the times of its writes.
+  Result<FileAttributes> StatWithoutSize(std::string_view path) const;
   Result<std::vector<DirectoryEntryInfo>> List(std::string_view path) const;
   Result<FileId> MakeDirectory(std::string_view path, std::uint32_t mode) const;
   Status Remove(std::string_view path, bool is_directory) const;

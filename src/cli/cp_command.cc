@@ -58,8 +58,9 @@ class CopyCommand final : public FileCommand {
   }
 
   Status Run(const OptionSet& options) override {
-    if (is_json() && destination_ == "-") {
-      return MakeError(EINVAL, "--json and the destination - both need the standard output");
+    if (is_json() && (destination_ == "-" || destination_ == kStandardOutputPath)) {
+      return MakeError(EINVAL, "--json and the destination {} both need the standard output",
+                       destination_);
     }
     std::vector<Location> sources;
     for (const std::string& source : sources_) {

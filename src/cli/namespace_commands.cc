@@ -124,6 +124,7 @@ class MoveCommand final : public ChangeCommand {
     if (!targets_.insert(target.path).second) {
       return MakeError(EEXIST, "two sources would be moved to {}", target.ToString());
     }
+    SF_RETURN_IF_ERROR(CheckNotLinkTarget(source, target));
     return source.directory->Rename(source.path, *target.directory, target.path);
   }
 

@@ -37,6 +37,9 @@ class ClusterFile final : public FileAccess {
   // Every write is durable when it returns.
   Status Flush() override { return {}; }
   Result<std::uint64_t> GetId() const override { return file_.id(); }
+  Result<FileAttributes> GetAttributes() const override {
+    return AddPath(metadata_.Stat(""), display_path_);
+  }
   Status SetAttributes(const AttributeUpdate& update) override {
     return AddPath(metadata_.SetAttributes("", update), display_path_);
   }
@@ -84,6 +87,9 @@ class ClusterFileSystem final : public FileSystem {
   }
   Result<FileAttributes> Stat(const std::string& path) override {
     return AddPath(directory_.Stat(path), FormatPath(path));
+  }
+  Result<FileAttributes> LookUp(const std::string& path) override {
+    return AddPath(directory_.StatWithoutSize(path), FormatPath(path));
   }
   Result<std::vector<DirectoryEntryInfo>> ListDirectory(const std::string& path) override {
     return AddPath(directory_.List(path), FormatPath(path));

@@ -38,6 +38,22 @@ Result<std::unique_ptr<FileAccess>> OpenSource(const FileCopy& copy, const CopyO
   return options.salvage->WrapFile(std::move(source), copy.source.ToString(), copy.attributes);
 }
 
+Status MakeSizeChangeError(const FileCopy& copy) {
+  return MakeError(EAGAIN, "{} changed from size={} during the copy", copy.source.ToString(),
+                   copy.attributes.size);
+}
+
+// Call it after the last read. `initial` is from before the first one. A source that is truncated
+// and written again has its old size, but the reads in between have returned holes.
+Status CheckSourceUnchanged(const FileCopy& copy, const FileAccess& source,
+                            const FileAttributes& initial) {
+  if (!S_ISREG(copy.attributes.mode)) return {};
+  SF_ASSIGN_OR_RETURN(const FileAttributes current, source.GetAttributes());
+  if (current.size != copy.attributes.size) return MakeSizeChangeError(copy);
+  if (current.modification_time_ns == initial.modification_time_ns) return {};
+  return MakeError(EAGAIN, "{} was modified during the copy", copy.source.ToString());
+}
+
 // A file under a temporary name. It is removed unless Commit succeeds.
 class ReplacementFile {
  public:
@@ -50,14 +66,14 @@ class ReplacementFile {
   }
 
   Status Create() {
-    const Result<FileAttributes> existing = file_system().Stat(copy_.target.path);
+    const Result<FileAttributes> existing = file_system().LookUp(copy_.target.path);
+    SF_RETURN_IF_ERROR(IgnoreError(existing.status(), ENOENT));
     if (existing.ok() && S_ISDIR(existing->mode)) {
       return MakeSystemError("cannot replace " + copy_.target.ToString(), EISDIR);
     }
     if (existing.ok() && S_ISREG(existing->mode)) replaced_attributes_ = *existing;
-    // If the target exists or cannot be examined, its permissions may be stricter than the
-    // source's.
-    const std::uint32_t mask = existing.status().code() == ENOENT ? options_.umask : 0077;
+    // The permissions of an existing target may be stricter than the source's.
+    const std::uint32_t mask = existing.ok() ? 0077 : options_.umask;
     auto file = file_system().Open(path_, {.can_write = true,
                                            .creates = true,
                                            .is_exclusive = true,
@@ -147,27 +163,23 @@ class BlockCopier {
       if (read_size != size) return MakeSizeChangeError(copy);
       SF_RETURN_IF_ERROR(target_->WriteSparsely(offset, {buffer.data(), size}));
     }
-    if (++copied_block_count_ == GetBlockCount(copy)) SF_RETURN_IF_ERROR(Commit(copy));
+    if (++copied_block_count_ == GetBlockCount(copy)) SF_RETURN_IF_ERROR(Commit(copy, options));
     return size;
   }
 
  private:
-  static Status MakeSizeChangeError(const FileCopy& copy) {
-    return MakeError(EAGAIN, "{} changed from size={} during the copy", copy.source.ToString(),
-                     copy.attributes.size);
-  }
-
   Status Open(const FileCopy& copy, const CopyOptions& options) {
     SF_ASSIGN_OR_RETURN(source_, OpenSource(copy, options));
+    SF_ASSIGN_OR_RETURN(initial_attributes_, source_->GetAttributes());
     target_ = std::make_unique<ReplacementFile>(copy, options);
     return target_->Create();
   }
 
-  Status Commit(const FileCopy& copy) {
-    std::byte extra_byte{};
-    SF_ASSIGN_OR_RETURN(const std::uint64_t extra_size,
-                        source_->Read(copy.attributes.size, {&extra_byte, 1}));
-    if (extra_size > 0) return MakeSizeChangeError(copy);
+  Status Commit(const FileCopy& copy, const CopyOptions& options) {
+    // The source of a drain is sealed, but its times may be set.
+    if (!options.take_copy) {
+      SF_RETURN_IF_ERROR(CheckSourceUnchanged(copy, *source_, initial_attributes_));
+    }
     SF_RETURN_IF_ERROR(target_->Commit(copy.attributes.size));
     source_.reset();
     target_.reset();
@@ -177,6 +189,7 @@ class BlockCopier {
   std::once_flag open_flag_;
   Status open_status_;
   std::unique_ptr<FileAccess> source_;
+  FileAttributes initial_attributes_;
   std::unique_ptr<ReplacementFile> target_;
   std::atomic<std::uint64_t> copied_block_count_ = 0;
 };
@@ -236,16 +249,21 @@ Status CopyFiles(const std::vector<FileCopy>& files, const CopyOptions& options)
 Result<std::uint64_t> CopyStream(const FileCopy& copy, bool is_target_regular,
                                  const CopyOptions& options) {
   SF_ASSIGN_OR_RETURN(const auto source, OpenSource(copy, options));
+  SF_ASSIGN_OR_RETURN(const FileAttributes initial_attributes, source->GetAttributes());
+  const auto transfer = [&](const auto& write) -> Result<std::uint64_t> {
+    SF_ASSIGN_OR_RETURN(const std::uint64_t size, TransferBlocks(*source, options, write));
+    SF_RETURN_IF_ERROR(CheckSourceUnchanged(copy, *source, initial_attributes));
+    return size;
+  };
   if (!is_target_regular) {
     SF_ASSIGN_OR_RETURN(const auto target,
                         copy.target.directory->Open(copy.target.path, {.can_write = true}));
-    return TransferBlocks(*source, options, std::bind_front(&FileAccess::Write, target.get()));
+    return transfer(std::bind_front(&FileAccess::Write, target.get()));
   }
   ReplacementFile target(copy, options);
   SF_RETURN_IF_ERROR(target.Create());
-  SF_ASSIGN_OR_RETURN(
-      const std::uint64_t size,
-      TransferBlocks(*source, options, std::bind_front(&ReplacementFile::WriteSparsely, &target)));
+  SF_ASSIGN_OR_RETURN(const std::uint64_t size,
+                      transfer(std::bind_front(&ReplacementFile::WriteSparsely, &target)));
   SF_RETURN_IF_ERROR(target.Commit(size));
   return size;
 }

@@ -31,6 +31,7 @@ class FileAccess {
   virtual Status Flush() = 0;
   // As in FileAttributes::id.
   virtual Result<std::uint64_t> GetId() const = 0;
+  virtual Result<FileAttributes> GetAttributes() const = 0;
   virtual Status SetAttributes(const AttributeUpdate& update) = 0;
   // Returns false only if the range is known to be a hole.
   virtual bool MayHaveData(std::uint64_t /*offset*/, std::uint64_t /*size*/) { return true; }
@@ -71,6 +72,8 @@ class FileSystem {
                                                    const OpenOptions& options) = 0;
   // Does not follow a symbolic link in the last component.
   virtual Result<FileAttributes> Stat(const std::string& path) = 0;
+  // Stat for the id, the mode and the owner alone. It also succeeds for a damaged file.
+  virtual Result<FileAttributes> LookUp(const std::string& path) { return Stat(path); }
   virtual Result<std::vector<DirectoryEntryInfo>> ListDirectory(const std::string& path) = 0;
   virtual Status RemoveDirectory(const std::string& path) = 0;
   virtual Status Unlink(const std::string& path) = 0;

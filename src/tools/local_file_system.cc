@@ -9,12 +9,11 @@
 #include <climits>
 
 #include "base/file_descriptor.h"
+#include "base/unix_time.h"
 #include "tools/file_system.h"
 
 namespace stripeflow {
 namespace {
-
-constexpr std::int64_t kNanosecondsPerSecond = 1'000'000'000;
 
 Status CheckCall(int return_value, std::string_view action, const std::string& path) {
   if (return_value >= 0) return {};
@@ -22,15 +21,19 @@ Status CheckCall(int return_value, std::string_view action, const std::string& p
   return MakeSystemError(fmt::format("cannot {} {}", action, path), code);
 }
 
-std::int64_t ToNanoseconds(const timespec& time) {
-  return time.tv_sec * kNanosecondsPerSecond + time.tv_nsec;
+timespec ToTimespecOrOmit(std::optional<std::int64_t> time_ns) {
+  return time_ns ? ToTimespec(*time_ns) : timespec{0, UTIME_OMIT};
 }
 
-timespec ToTimespec(std::optional<std::int64_t> time_ns) {
-  if (!time_ns) return {0, UTIME_OMIT};
-  const std::chrono::nanoseconds time(*time_ns);
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
-  return {seconds.count(), (time - seconds).count()};
+FileAttributes ToAttributes(const struct stat& status) {
+  return FileAttributes{.id = status.st_ino,
+                        .mode = status.st_mode,
+                        .uid = status.st_uid,
+                        .gid = status.st_gid,
+                        .size = static_cast<std::uint64_t>(status.st_size),
+                        .access_time_ns = ToNanoseconds(status.st_atim),
+                        .modification_time_ns = ToNanoseconds(status.st_mtim),
+                        .change_time_ns = ToNanoseconds(status.st_ctim)};
 }
 
 // Reopening a redirected stream by its path would lose its position and O_APPEND.
@@ -47,8 +50,8 @@ Status SetFileAttributes(int descriptor, const AttributeUpdate& update, const st
         CheckCall(::fchown(descriptor, update.uid.value_or(-1), update.gid.value_or(-1)),
                   "set the owner of", path));
   }
-  const std::array times = {ToTimespec(update.access_time_ns),
-                            ToTimespec(update.modification_time_ns)};
+  const std::array times = {ToTimespecOrOmit(update.access_time_ns),
+                            ToTimespecOrOmit(update.modification_time_ns)};
   SF_RETURN_IF_ERROR(CheckCall(::futimens(descriptor, times.data()), "set the times of", path));
   if (!update.mode) return {};
   return CheckCall(::fchmod(descriptor, *update.mode), "set the mode of", path);
@@ -120,9 +123,13 @@ class LocalFile final : public FileAccess {
   Status Flush() override { return CheckCall(::fsync(file_.get()), "flush", path_); }
 
   Result<std::uint64_t> GetId() const override {
+    SF_ASSIGN_OR_RETURN(const FileAttributes attributes, GetAttributes());
+    return attributes.id;
+  }
+  Result<FileAttributes> GetAttributes() const override {
     struct stat status {};
     SF_RETURN_IF_ERROR(CheckCall(::fstat(file_.get(), &status), "access", path_));
-    return status.st_ino;
+    return ToAttributes(status);
   }
   Status SetAttributes(const AttributeUpdate& update) override {
     return SetFileAttributes(file_.get(), update, path_);
@@ -195,14 +202,7 @@ class LocalFileSystem final : public FileSystem {
   Result<FileAttributes> Stat(const std::string& path) override {
     struct stat status {};
     SF_RETURN_IF_ERROR(CallAt(::fstatat, "access", path, &status, AT_SYMLINK_NOFOLLOW));
-    return FileAttributes{.id = status.st_ino,
-                          .mode = status.st_mode,
-                          .uid = status.st_uid,
-                          .gid = status.st_gid,
-                          .size = static_cast<std::uint64_t>(status.st_size),
-                          .access_time_ns = ToNanoseconds(status.st_atim),
-                          .modification_time_ns = ToNanoseconds(status.st_mtim),
-                          .change_time_ns = ToNanoseconds(status.st_ctim)};
+    return ToAttributes(status);
   }
 
   Result<std::vector<DirectoryEntryInfo>> ListDirectory(const std::string& path) override {

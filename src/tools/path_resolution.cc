@@ -1,6 +1,9 @@
 #include "tools/path_resolution.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
+
+#include "tools/file_tree.h"
 
 #include <algorithm>
 
@@ -80,8 +83,8 @@ class PathWalk {
 
   static Status CheckTarget(const Location& entry, const Symlink& link, const Location& target) {
     if (!entry.directory->IsPrivileged() || link.uid == 0 || link.uid == ::geteuid()) return {};
-    Result<FileAttributes> attributes = target.directory->Stat(target.path);
-    if (attributes.status().code() == ENOENT) attributes = target.directory->Stat(".");
+    Result<FileAttributes> attributes = target.directory->LookUp(target.path);
+    if (attributes.status().code() == ENOENT) attributes = target.directory->LookUp(".");
     SF_RETURN_IF_ERROR(attributes);
     if (attributes->uid == link.uid) return {};
     return MakeError(EACCES,
@@ -113,6 +116,21 @@ Result<DirectoryPtr> FindDirectory(const Location& location) {
   const int code = directory.status().code();
   if (code == ENOENT || code == ENOTDIR) return DirectoryPtr();
   return directory;
+}
+
+Status CheckNotLinkTarget(const Location& source, const Location& target) {
+  const Result<FileAttributes> replaced = target.directory->LookUp(target.path);
+  if (!replaced.ok()) return IgnoreError(replaced.status(), ENOENT);
+  if (!S_ISREG(replaced->mode)) return {};
+  Result<Location> resolved = FollowSymlinks(source);
+  const Result<FileAttributes> file =
+      resolved.ok() ? resolved->directory->LookUp(resolved->path) : resolved.status();
+  const int code = file.status().code();
+  if (code == ENOENT || code == ENOTDIR || code == ELOOP) return {};
+  SF_RETURN_IF_ERROR(file);
+  // Two file systems may use the same id.
+  if (file->id != replaced->id || file->change_time_ns != replaced->change_time_ns) return {};
+  return MakeError(EINVAL, "{} and {} are the same file", source.ToString(), target.ToString());
 }
 
 Status MakeDirectories(FileSystem& file_system, const std::string& path, std::uint32_t mode) {

@@ -16,6 +16,10 @@ Result<DirectoryPtr> ResolveDirectory(const Location& location);
 // Returns null if `location` is missing or not a directory.
 Result<DirectoryPtr> FindDirectory(const Location& location);
 
+// Returns EINVAL if `source` leads to the file that `target` names. Replacing `target` with a
+// symbolic link to itself would destroy that file.
+Status CheckNotLinkTarget(const Location& source, const Location& target);
+
 // Creates the directory and its missing ancestors.
 Status MakeDirectories(FileSystem& file_system, const std::string& path, std::uint32_t mode = 0755);
 

@@ -42,6 +42,7 @@ class SalvagedFile final : public FileAccess {
   Status Extend(std::uint64_t size) override { return file_->Extend(size); }
   Status Flush() override { return file_->Flush(); }
   Result<std::uint64_t> GetId() const override { return file_->GetId(); }
+  Result<FileAttributes> GetAttributes() const override { return file_->GetAttributes(); }
   Status SetAttributes(const AttributeUpdate& update) override {
     return file_->SetAttributes(update);
   }

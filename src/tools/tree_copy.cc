@@ -153,6 +153,7 @@ class CopyPlan {
   static Status CopySymlink(const FileCopy& copy) {
     FileSystem& directory = *copy.target.directory;
     SF_ASSIGN_OR_RETURN(const Symlink link, copy.source.directory->ReadSymlink(copy.source.path));
+    SF_RETURN_IF_ERROR(CheckNotLinkTarget(copy.source, copy.target));
     const std::string temporary_name = MakeTemporaryName();
     SF_RETURN_IF_ERROR(directory.CreateSymlink(link.target, temporary_name));
     Status status = directory.Rename(temporary_name, directory, copy.target.path);

@@ -125,5 +125,25 @@ TEST_F(FileToolsTest, NamespaceCommandsReportWhatTheyDid) {
   EXPECT_TRUE(IsOk(cluster_.Run({"rm", "-f", "sf:/absent"})));
 }
 
+TEST_F(FileToolsTest, ASymbolicLinkNeverReplacesItsOwnTarget) {
+  const std::string path = WriteLocalFile("tree/data/file", 1000);
+  fs::create_directory(cluster_.GetScratchPath("tree/links"));
+  fs::create_symlink("../data/file", cluster_.GetScratchPath("tree/links/file"));
+  ASSERT_TRUE(IsOk(cluster_.Run({"cp", "-r", cluster_.GetScratchPath("tree"), "sf:/"})));
+  EXPECT_TRUE(
+      FailsWith(cluster_.Run({"cp", "-r", "sf:/tree/links/.", "sf:/tree/data"}), "same file"));
+  EXPECT_TRUE(FailsWith(cluster_.Run({"mv", "sf:/tree/links/file", "sf:/tree/data"}), "same file"));
+  EXPECT_TRUE(IsOk(CompareWithCluster(path, "sf:/tree/data/file")));
+
+  ASSERT_TRUE(IsOk(cluster_.Run({"cp", WriteLocalFile("other", 1), "sf:/tree/links"})));
+  EXPECT_TRUE(IsOk(cluster_.Run({"mv", "sf:/tree/links/file", "sf:/tree/links/other"})));
+  EXPECT_TRUE(IsOk(CompareWithCluster(path, "sf:/tree/links/other")));
+}
+
+TEST_F(FileToolsTest, TheReportNeverJoinsTheCopiedData) {
+  EXPECT_TRUE(FailsWith(cluster_.Run({"cp", "--json", WriteLocalFile("file", 1), "/dev/stdout"}),
+                        "both need the standard output"));
+}
+
 }  // namespace
 }  // namespace stripeflow::test

@@ -213,6 +213,21 @@ TEST(DamageTest, DoubleLossFailsAffectedRangesAndNothingElse) {
   EXPECT_THAT(ListDamagedPaths(cluster), IsEmpty());
 }
 
+TEST(DamageTest, ACopyOverAFileWithoutASizeKeepsItsOwnerAndMode) {
+  const TestCluster cluster(GetClusterArguments(4));
+  const Client client = cluster.Connect();
+  ModeledFile(client, "/file", 1).Write(0, 8 * kUnitSize);
+  ASSERT_TRUE(IsOk(client.SetAttributes("/file", {.mode = 0664, .uid = 1234, .gid = 2345})));
+  EmptyDisks(cluster, {1, 2});
+  cluster.WaitUntilHealthy();
+  ASSERT_EQ(client.Stat("/file").status().code(), EIO);
+  ASSERT_TRUE(IsOk(cluster.Run({"cp", cluster.GetConfigPath(), "sf:/file"})));
+  const FileAttributes attributes = GetValue(client.Stat("/file"));
+  EXPECT_EQ(attributes.mode & 0777, 0664);
+  EXPECT_EQ(attributes.uid, 1234);
+  EXPECT_EQ(attributes.gid, 2345);
+}
+
 TEST(DamageTest, SalvageCopiesEverySurvivingByteAndListsTheRest) {
   constexpr std::uint32_t kServerCount = 5;
   const TestCluster cluster(GetClusterArguments(kServerCount));
