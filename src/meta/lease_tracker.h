@@ -22,8 +22,8 @@ class LeaseTracker {
   LeaseTracker(const Clock& clock, Duration lease_duration)
       : clock_(clock), lease_duration_(lease_duration) {}
 
-  // `leases` are all lease keys, just read. After a gap between two calls, in which the store may
-  // have been unavailable to the holders too, every lease counts as renewed.
+  // `leases` are all lease keys, just read. A gap between two calls, in which the store may
+  // have been unavailable to the holders too, does not count as idle time.
   void Update(const std::vector<KeyValue>& leases);
   // `key` must be from the last Update.
   Duration GetIdleTime(const std::string& key) const;
@@ -34,13 +34,14 @@ class LeaseTracker {
  private:
   struct Observation {
     Revision revision = 0;
-    TimePoint first_time;
+    Duration idle_time{};     // At most the time since `revision` was first observed.
     bool is_renewal = false;  // An earlier revision was observed before it.
   };
 
   const Clock& clock_;
   Duration lease_duration_;
   TimePoint update_time_;
+  bool had_gap_ = false;  // Before the last Update.
   std::map<std::string, Observation> observations_;
 };
 

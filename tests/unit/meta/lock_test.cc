@@ -137,6 +137,20 @@ TEST_F(SessionTest, SessionOutlastsAnOutageOfTheStore) {
   EXPECT_EQ(SetLock(other_, kShared), EAGAIN);
 }
 
+TEST_F(SessionTest, RepeatedOutagesOfTheStoreOnlyPauseALease) {
+  ASSERT_EQ(SetLock(holder_, kShared), 0);
+  const SessionId session = *RunTask(other_.SetLock(kFile, kShared, GetDeadline()));
+  simulator_.fabric().SetIsolated("holder", true);
+  for (int round = 0; round < 5; ++round) {
+    faults_.is_unavailable = true;
+    simulator_.RunFor(2s);
+    faults_.is_unavailable = false;
+    simulator_.RunFor(4s);
+  }
+  EXPECT_EQ(SetLock(other_, kExclusive), 0);
+  EXPECT_TRUE(RunTask(other_.WaitUntilValid(session, GetDeadline())).ok());
+}
+
 TEST_F(SessionTest, DelayedLockRequestsChangeNothing) {
   FileLock lock = kExclusive;
   lock.session = 8;
