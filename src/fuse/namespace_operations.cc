@@ -42,14 +42,15 @@ void SaveDirectory(Shard& shard, const std::optional<FileInfo>& directory, TimeP
 // after it was applied, the orphan is deleted when the session ends.
 template <typename MetaRequest>
 Task<Status> RemoveName(Shard& shard, MetaRequest request,
-                        Task<Result<RemoveReply>> (MetaClient::*send)(MetaRequest, TimePoint)) {
+                        Task<Result<RemoveReply>> (MetaClient::*send)(MetaRequest, TimePoint,
+                                                                      FileId*)) {
   ClusterLink& link = shard.link();
   Orphan orphan{.pin = link.PinSession()};
   SF_CO_ASSIGN_OR_RETURN(orphan.session, co_await link.session().Open(link.GetDeadline()));
   request.orphan_session = orphan.session;
   const TimePoint start_time = shard.loop().Now();
   SF_CO_ASSIGN_OR_RETURN(const RemoveReply reply,
-                         co_await (link.meta().*send)(request, link.GetDeadline()));
+                         co_await (link.meta().*send)(request, link.GetDeadline(), nullptr));
   SaveDirectory(shard, reply.directory, start_time);
   if (const FileId id = reply.removed_file) {
     Shard& owner = shard.mount().GetShard(id);

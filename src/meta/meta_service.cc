@@ -120,6 +120,7 @@ class RunningService final : public MetaService {
                                        std::bind_front(GetFileIdFloor, std::cref(runner_.loop()),
                                                        views_.settings().GetLeaseDuration()));
     RouteOperation<GetLayoutsRequest>("get_layouts", GetLayouts);
+    RouteOperation<GetRequestEpochRequest>("get_request_epoch", GetRequestEpoch);
     RouteOperation<CreateRequest>("create", std::bind_front(&DirectoryTree::Create, &tree_));
     RouteOperation<LinkRequest>("link", std::bind_front(&DirectoryTree::Link, &tree_));
     RouteOperation<RemoveRequest>("remove", std::bind_front(&DirectoryTree::Remove, &tree_));

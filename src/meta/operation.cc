@@ -28,6 +28,17 @@ Task<Result<Revision>> Operation::Commit() {
   co_return result.revision;
 }
 
+Task<Result<Stored<RequestRecord>>> OperationRunner::ReadRequestRecord(RequestId id) {
+  const Transaction read{.reads = {{GetOutcomeKey(id)}, {kRequestEpochKey}}};
+  SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(read));
+  SF_CO_ASSIGN_OR_RETURN(auto record, DecodeStored<RequestRecord>(result.ranges[0]));
+  if (record.exists()) co_return record;
+  SF_CO_ASSIGN_OR_RETURN(const auto epoch, DecodeStored<Marker>(result.ranges[1]));
+  if (epoch.revision == id.epoch) co_return MakeConflictError();
+  co_return MakeError(kOutdatedEpochError, "the request has epoch={}, expected epoch={}", id.epoch,
+                      epoch.revision);
+}
+
 Task<Status> OperationRunner::BackOff(TimePoint start_time, std::size_t conflict_count) {
   if (conflict_count < kImmediateRetryCount) co_return Status();
   if (loop_.Now() - start_time > kConflictTimeout) {

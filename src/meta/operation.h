@@ -10,6 +10,9 @@
 
 namespace stripeflow::meta {
 
+// A Marker, whose revision is the current RequestId::epoch.
+inline constexpr const char* kRequestEpochKey = "/stripeflow/request_epoch";
+
 // What an operation has read is outdated. OperationRunner starts the operation again.
 inline Status MakeConflictError() { return {ERESTART, "conflict with a concurrent operation"}; }
 inline bool IsConflict(const Status& error) { return error.code() == ERESTART; }
@@ -106,8 +109,7 @@ class OperationRunner {
   // With `space`, the writes may be refused, and an outcome without writes may not be stored.
   template <typename Reply>
   Task<Result<Reply>> RunOnce(RequestId id, Body<Reply> body, SpaceLimiter* space = nullptr) {
-    return RepeatUnlessDone<Reply>(std::move(body), kRequests.GetKey(id.client_id, id.sequence),
-                                   space, loop_.Now());
+    return RepeatUnlessDone<Reply>(std::move(body), id, space, loop_.Now());
   }
 
  private:
@@ -116,34 +118,38 @@ class OperationRunner {
   static constexpr Duration kMaxUncheckedQueueTime = 250ms;
 
   template <typename Reply>
-  Task<Result<Reply>> RepeatUnlessDone(Body<Reply> body, std::string key, SpaceLimiter* space,
+  Task<Result<Reply>> RepeatUnlessDone(Body<Reply> body, RequestId id, SpaceLimiter* space,
                                        TimePoint arrival_time) {
     if (loop_.Now() - arrival_time > kMaxUncheckedQueueTime) {
-      Result<Reply> outcome = co_await ReadOutcome<Reply>(key);
+      Result<Reply> outcome = co_await ReadOutcome<Reply>(id);
       if (!IsConflict(outcome.status())) co_return outcome;
     }
-    co_return co_await Repeat<Reply>(std::move(body), std::move(key), space);
+    co_return co_await Repeat<Reply>(std::move(body), id, space);
   }
 
-  // Returns a conflict error if no outcome is stored.
+  static std::string GetOutcomeKey(RequestId id) {
+    return kRequests.GetKey(id.client_id, id.sequence);
+  }
+  // If no outcome is stored, it returns kOutdatedEpochError or a conflict error.
+  Task<Result<Stored<RequestRecord>>> ReadRequestRecord(RequestId id);
+
   template <typename Reply>
-  Task<Result<Reply>> ReadOutcome(std::string key) {
-    SF_CO_ASSIGN_OR_RETURN(const auto record, co_await ReadValue<RequestRecord>(store_, key));
-    if (!record.exists()) co_return MakeConflictError();
+  Task<Result<Reply>> ReadOutcome(RequestId id) {
+    SF_CO_ASSIGN_OR_RETURN(const auto record, co_await ReadRequestRecord(id));
     if (record.value.error_code != 0)
       co_return Status(record.value.error_code, record.value.content);
-    co_return DecodeValue<Reply>({key, record.value.content, record.revision});
+    co_return DecodeValue<Reply>({GetOutcomeKey(id), record.value.content, record.revision});
   }
 
   template <typename Reply>
-  Task<Result<Reply>> Repeat(Body<Reply> body, std::optional<std::string> request_key,
+  Task<Result<Reply>> Repeat(Body<Reply> body, std::optional<RequestId> request_id,
                              SpaceLimiter* space) {
     const TimePoint start_time = loop_.Now();
     for (std::size_t conflict_count = 0;; ++conflict_count) {
       Operation operation(store_, conflict_count > 0);
       Result<Reply> reply = co_await body(operation);
-      if (request_key && IsFinal(reply.status())) {
-        reply = co_await CommitOnce(operation, *request_key, std::move(reply), space);
+      if (request_id && IsFinal(reply.status())) {
+        reply = co_await CommitOnce(operation, *request_id, std::move(reply), space);
       } else if (reply.ok() && operation.transaction().has_writes()) {
         reply = co_await Commit(operation, std::move(reply));
       }
@@ -160,7 +166,7 @@ class OperationRunner {
   }
 
   template <typename Reply>
-  Task<Result<Reply>> CommitOnce(Operation& operation, std::string key, Result<Reply> reply,
+  Task<Result<Reply>> CommitOnce(Operation& operation, RequestId id, Result<Reply> reply,
                                  SpaceLimiter* space) {
     if (!reply.ok()) operation.DiscardWrites();
     if (space != nullptr && operation.transaction().has_writes()) {
@@ -171,7 +177,9 @@ class OperationRunner {
         operation.DiscardWrites();
       }
     }
+    const std::string key = GetOutcomeKey(id);
     operation.Watch(key, 0);
+    operation.Watch(kRequestEpochKey, id.epoch);
     const bool has_writes = operation.transaction().has_writes();
     if (has_writes) operation.Write(kLastMutationKey, Marker());
     if (has_writes || space == nullptr || space->CheckRoom(WriteClass::kOutcomeOnly).ok()) {
@@ -182,7 +190,7 @@ class OperationRunner {
     if (space != nullptr) space->NoteWrites(operation.transaction());
     reply = co_await Commit(operation, std::move(reply));
     if (!IsConflict(reply.status())) co_return reply;
-    co_return co_await ReadOutcome<Reply>(std::move(key));
+    co_return co_await ReadOutcome<Reply>(id);
   }
 
   // Whether `status` is an outcome that the client gets, rather than a reason to try again.

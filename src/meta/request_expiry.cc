@@ -12,13 +12,17 @@ Task<Status> RequestExpiry::ExpireNextSlice() {
       kRequests.GetRange(next_slice_index_ * kSliceIdCount, kMaxTransactionOperationCount / 2);
   next_slice_index_ = (next_slice_index_ + 1) % kSliceCount;
   if (next_slice_index_ != 0) slice.end = kRequests.GetKey(next_slice_index_ * kSliceIdCount);
-  Transaction read{.reads = {std::move(slice)}};
+  Transaction read{.reads = {std::move(slice), {kRequestEpochKey}}};
   while (true) {
     SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(read));
     const RangeResult& page = result.ranges[0];
+    SF_CO_ASSIGN_OR_RETURN(const auto epoch, DecodeStored<Marker>(result.ranges[1]));
     Transaction deletion;
     for (const KeyValue& entry : page.entries) {
-      if (entry.revision <= expired_revision_) deletion.deletions.push_back({entry.key});
+      if (entry.revision > expired_revision_) continue;
+      deletion.deletions.push_back({entry.key});
+      if (entry.revision > epoch.revision)
+        deletion.puts = {{kRequestEpochKey, EncodeValue(Marker())}};
     }
     if (deletion.has_writes()) SF_CO_RETURN_IF_ERROR(co_await store_.Execute(deletion));
     // A client's outcomes are in the order of their age, so a page without an expired one ends its
@@ -32,6 +36,12 @@ Task<Status> RequestExpiry::ExpireNextSlice() {
       co_return Status();
     }
   }
+}
+
+Task<Result<RequestEpochReply>> GetRequestEpoch(Operation& operation,
+                                                const GetRequestEpochRequest& /*request*/) {
+  SF_CO_ASSIGN_OR_RETURN(const auto epoch, co_await operation.Read<Marker>(kRequestEpochKey));
+  co_return RequestEpochReply{epoch.revision};
 }
 
 }  // namespace stripeflow::meta

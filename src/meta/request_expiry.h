@@ -6,7 +6,8 @@
 
 namespace stripeflow::meta {
 
-// Deletes the stored outcomes of mutations that no client repeats any more. etcd visits every key
+// Deletes the stored outcomes of mutations that no client repeats any more, and ends their
+// RequestId::epoch. etcd visits every key
 // of a range for each page of it, so one step covers only a slice of the client ids.
 class RequestExpiry {
  public:
@@ -30,5 +31,8 @@ class RequestExpiry {
   std::deque<RevisionSample> samples_;  // Those of the last kMinRetentionTime.
   Revision expired_revision_ = 0;
 };
+
+Task<Result<RequestEpochReply>> GetRequestEpoch(Operation& operation,
+                                                const GetRequestEpochRequest& request);
 
 }  // namespace stripeflow::meta

@@ -3,6 +3,7 @@
 #include <iterator>
 
 #include "base/scope_exit.h"
+#include "protocol/meta_space_messages.h"
 
 namespace stripeflow {
 namespace {
@@ -48,6 +49,24 @@ Task<Result<ByteVector>> MetaClient::CallEncoded(MessageType type, ByteVector bo
       fmt::format("call to the metadata service at {} timed out", fmt::join(addresses, ",")));
 }
 
+// No outcome expires before `deadline`. So until then, kOutdatedEpochError shows that no copy was
+// applied, and the request may continue in the next epoch.
+Task<Result<ByteVector>> MetaClient::CallMutation(MessageType type,
+                                                  Function<ByteVector(RequestId)> encode,
+                                                  TimePoint deadline) {
+  deadline = std::min(deadline, loop_.Now() + kMaxMutationRetryTime);
+  RequestId id{client_id_, ++last_sequence_};
+  while (true) {
+    id.epoch = request_epoch_;
+    Result<ByteVector> reply = co_await CallEncoded(type, encode(id), deadline);
+    if (reply.status().code() != kOutdatedEpochError) co_return reply;
+    if (request_epoch_ != id.epoch) continue;
+    const GetRequestEpochRequest request;
+    SF_CO_ASSIGN_OR_RETURN(const RequestEpochReply current, co_await Call(request, deadline));
+    request_epoch_ = current.epoch;
+  }
+}
+
 Task<Result<EntryVersion>> MetaClient::ReadEntryVersion(PathReference path, TimePoint deadline) {
   // Without its trailing slashes the path names the entry itself, even if that is a symlink.
   while (path.path.size() > 1 && path.path.ends_with('/')) path.path.pop_back();
@@ -58,23 +77,27 @@ Task<Result<EntryVersion>> MetaClient::ReadEntryVersion(PathReference path, Time
   co_return file.status();
 }
 
-Task<Result<RemoveReply>> MetaClient::Remove(RemoveRequest request, TimePoint deadline) {
+Task<Result<RemoveReply>> MetaClient::Remove(RemoveRequest request, TimePoint deadline,
+                                             FileId* unlinked_file) {
   for (bool has_version = request.expected.file != 0;; has_version = false) {
     if (!has_version) {
       SF_CO_ASSIGN_OR_RETURN(request.expected, co_await ReadEntryVersion(request.path, deadline));
     }
+    if (unlinked_file != nullptr) *unlinked_file = request.expected.file;
     Result<RemoveReply> reply = co_await Call(request, deadline);
     if (reply.status().code() != kPreconditionError) co_return reply;
   }
 }
 
-Task<Result<RemoveReply>> MetaClient::Rename(RenameRequest request, TimePoint deadline) {
+Task<Result<RemoveReply>> MetaClient::Rename(RenameRequest request, TimePoint deadline,
+                                             FileId* unlinked_file) {
   while (true) {
     Task<Result<EntryVersion>> target = ReadEntryVersion(request.target, deadline);
     target.Start();
     SF_CO_ASSIGN_OR_RETURN(request.expected_source,
                            co_await ReadEntryVersion(request.source, deadline));
     SF_CO_ASSIGN_OR_RETURN(request.expected_target, co_await target);
+    if (unlinked_file != nullptr) *unlinked_file = request.expected_target.file;
     Result<RemoveReply> reply = co_await Call(request, deadline);
     if (reply.status().code() != kPreconditionError) co_return reply;
   }

@@ -32,19 +32,23 @@ class MetaClient {
   Task<Result<typename Request::Reply>> Call(const Request& request, TimePoint deadline) {
     using Reply = typename Request::Reply;
     if constexpr (requires { request.request_id; }) {
-      Request mutation = request;
-      mutation.request_id = {client_id_, ++last_sequence_};
-      deadline = std::min(deadline, loop_.Now() + kMaxMutationRetryTime);
-      return Channel::DecodeReply<Reply>(CallEncoded(Request::kType, Encode(mutation), deadline));
+      auto encode = [mutation = request](RequestId id) mutable {
+        mutation.request_id = id;
+        return Encode(mutation);
+      };
+      return Channel::DecodeReply<Reply>(CallMutation(Request::kType, std::move(encode), deadline));
     } else {
       return Channel::DecodeReply<Reply>(CallEncoded(Request::kType, Encode(request), deadline));
     }
   }
 
   // These read the state that the request is conditional on, and start again if it changes. Remove
-  // first tries `expected`, if that is set.
-  Task<Result<RemoveReply>> Remove(RemoveRequest request, TimePoint deadline);
-  Task<Result<RemoveReply>> Rename(RenameRequest request, TimePoint deadline);
+  // first tries `expected`, if that is set. `unlinked_file`, unless null, gets the file that the
+  // latest request may unlink, or 0, also if the call fails or is cancelled.
+  Task<Result<RemoveReply>> Remove(RemoveRequest request, TimePoint deadline,
+                                   FileId* unlinked_file = nullptr);
+  Task<Result<RemoveReply>> Rename(RenameRequest request, TimePoint deadline,
+                                   FileId* unlinked_file = nullptr);
   Task<Result<FileInfo>> SetAttributes(SetAttributesRequest request, TimePoint deadline);
   Task<Result<RegisterReply>> Register(RegisterRequest request, TimePoint deadline);
 
@@ -61,6 +65,8 @@ class MetaClient {
 
  private:
   Task<Result<ByteVector>> CallEncoded(MessageType type, ByteVector body, TimePoint deadline);
+  Task<Result<ByteVector>> CallMutation(MessageType type, Function<ByteVector(RequestId)> encode,
+                                        TimePoint deadline);
   Task<Result<EntryVersion>> ReadEntryVersion(PathReference path, TimePoint deadline);
   Task<Status> FetchView(TimePoint deadline);
 
@@ -69,6 +75,7 @@ class MetaClient {
   Failover failover_;
   std::uint64_t client_id_ = 0;
   std::uint64_t last_sequence_ = 0;
+  Revision request_epoch_ = 0;
   std::shared_ptr<const ClusterView> view_;
   std::uint64_t view_request_count_ = 0;
   // Of the last request that succeeded.

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "net/frame.h"
+#include "protocol/version.h"
 
 namespace stripeflow {
 
@@ -30,6 +31,18 @@ struct MetadataSpace {
 struct GetMetadataSpaceRequest {
   static constexpr MessageType kType = 200;
   using Reply = MetadataSpace;
+  SF_FIELDS()
+};
+
+struct RequestEpochReply {
+  Revision epoch = 0;
+  SF_FIELDS(epoch)
+};
+
+// See RequestId::epoch.
+struct GetRequestEpochRequest {
+  static constexpr MessageType kType = 210;
+  using Reply = RequestEpochReply;
   SF_FIELDS()
 };
 

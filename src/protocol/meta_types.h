@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "base/event_loop.h"
+#include "protocol/version.h"
 
 // Definitions that all messages of the metadata service share.
 namespace stripeflow {
@@ -15,6 +16,8 @@ inline constexpr int kMetaUnavailableError = EHOSTDOWN;
 inline constexpr int kPreconditionError = EBADE;
 // The client session has expired, and its locks and orphans are released.
 inline constexpr int kSessionLostError = ENOLCK;
+// A mutation has an outdated RequestId::epoch and no stored outcome, and was not applied.
+inline constexpr int kOutdatedEpochError = EBADR;
 
 // A client repeats one mutation for at most this long. The service keeps its result for longer.
 inline constexpr Duration kMaxMutationRetryTime = 2min;
@@ -23,8 +26,11 @@ inline constexpr Duration kMaxMutationRetryTime = 2min;
 struct RequestId {
   std::uint64_t client_id = 0;  // Random.
   std::uint64_t sequence = 0;
+  // The mutation applies only while this is the current epoch. The services start a new one before
+  // they delete an outcome, so no copy of a request can outlive its outcome.
+  Revision epoch = 0;
   bool operator==(const RequestId&) const = default;
-  SF_FIELDS(client_id, sequence)
+  SF_FIELDS(client_id, sequence, epoch)
 };
 
 // Identifies a client session. Random and never 0.

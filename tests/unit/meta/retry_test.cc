@@ -107,6 +107,21 @@ TEST_F(RetryTest, CopyOfARequestGetsTheFirstOutcome) {
   EXPECT_EQ(CountKeys(kRequests), 0);
 }
 
+TEST_F(RetryTest, CopyThatOutlivesItsOutcomeIsRefused) {
+  const CreateRequest create{.path = {.path = "/f"}, .request_id = {9, 1}};
+  const CreateRequest refused_create{.path = {.path = "/f"}, .request_id = {9, 2}};
+  ASSERT_TRUE(SendWithoutNewId(create).ok());
+  ASSERT_EQ(SendWithoutNewId(refused_create).status().code(), EEXIST);
+  ASSERT_EQ(Remove("/f"), 0);
+  simulator_.RunFor(RequestExpiry::kMinRetentionTime + 1min);
+  ASSERT_EQ(CountKeys(kRequests), 0);
+  for (const CreateRequest& copy : {create, refused_create}) {
+    EXPECT_FALSE(SendWithoutNewId(copy).ok());
+    EXPECT_EQ(LookUp("/f").status().code(), ENOENT);
+  }
+  EXPECT_TRUE(Create("/f").ok());
+}
+
 TEST_F(RetryTest, CallsFailOverFromAPausedService) {
   for (std::size_t index = 0; index < kServiceCount; ++index) {
     services_[index].process->Pause();
