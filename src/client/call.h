@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <string>
 
 #include "base/task_group.h"
@@ -36,6 +37,8 @@ struct EngineFile {
   ReadStreamTable read_streams;
   std::uint64_t hole_size = 0;     // A lower bound, from the latest exact size query.
   std::int64_t write_time_ns = 0;  // The latest one in a size reply.
+  // By home. Each truncate up to this version is in `known_size`, or will never commit.
+  std::map<ServerId, Version> resolved_truncate_versions;
 };
 
 // The state that all calls of one engine share.
@@ -77,6 +80,11 @@ class Call {
   std::int64_t& write_time_ns() const { return file_->write_time_ns; }
   std::uint64_t& read_end() const { return file_->read_end; }
   TimePoint deadline() const { return deadline_; }
+  std::map<ServerId, Version>& resolved_truncate_versions() const {
+    return file_->resolved_truncate_versions;
+  }
+  // While it is set, the call's size queries carry it as SizeRequest::append.
+  std::optional<AppendAnnouncement>& announced_append() { return announced_append_; }
 
   // Call it between receiving a version and using it.
   Status CheckFence() const {
@@ -117,6 +125,7 @@ class Call {
   EngineFilePtr file_;
   const char* name_;
   TimePoint deadline_;
+  std::optional<AppendAnnouncement> announced_append_;
   std::list<const ServerRequest*> requests_;
   std::string last_failover_;
   Placement placement_;

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "client/append_call.h"
 #include "client/file_queries.h"
 #include "client/file_size.h"
 #include "client/read_ahead.h"
@@ -70,6 +71,21 @@ Task<Status> ClientEngine::Write(EngineFilePtr file, std::vector<WriteExtent> ex
   read_ahead_->PrepareChange(file->handle.id);
   Call call(*context_, std::move(file), "write", deadline);
   co_return co_await call.Run(RunWrite(call, std::move(extents), access));
+}
+
+Task<Result<AppendPosition>> ClientEngine::GetEndPosition(EngineFilePtr file, TimePoint deadline) {
+  Call call(*context_, std::move(file), "size query", deadline);
+  SF_CO_ASSIGN_OR_RETURN(const client::KnownSize known,
+                         co_await call.Run(QuerySize(call, client::kExactSize)));
+  co_return AppendPosition{known.size, known.truncate_revision};
+}
+
+Task<Result<AppendOutcome>> ClientEngine::TryAppend(EngineFilePtr file, AppendPosition position,
+                                                    ByteView data, Function<Status()> check_locks,
+                                                    TimePoint deadline) {
+  read_ahead_->PrepareChange(file->handle.id);
+  Call call(*context_, std::move(file), "append", deadline);
+  co_return co_await call.Run(RunAppend(call, position, data, std::move(check_locks)));
 }
 
 Task<Result<std::uint64_t>> ClientEngine::Read(EngineFilePtr file, std::vector<ReadExtent> extents,

@@ -73,6 +73,20 @@ struct LeasedBytes {
   std::shared_ptr<const std::atomic<bool>> is_held;
 };
 
+// An offset that is valid until the file's next truncate.
+struct AppendPosition {
+  std::uint64_t offset = 0;
+  std::int64_t truncate_revision = 0;
+};
+
+enum class AppendOutcome : std::uint8_t {
+  kWritten,
+  // Nothing was stored, because the file was truncated or a byte of the range was written.
+  kConflict,
+  // The data was stored, but another append has announced a part of its range meanwhile.
+  kOverlapped,
+};
+
 struct SeekQuery {
   Extent range;
   bool finds_data = false;  // Otherwise a hole. The end of the file counts as one.
@@ -102,6 +116,13 @@ class ClientEngine {
   // Overlapping writes to one file id take effect in the order in which their tasks were started.
   Task<Status> Write(EngineFilePtr file, std::vector<WriteExtent> extents, TimePoint deadline,
                      BufferAccess access = BufferAccess::kShared);
+  // GetSize, for TryAppend.
+  Task<Result<AppendPosition>> GetEndPosition(EngineFilePtr file, TimePoint deadline);
+  // Writes `data`, to which it has exclusive access, in a serial order with the writes and
+  // truncates of all clients. Appends need a lock against each other. `check_locks` runs once the
+  // write is ordered, and its error ends the call before anything is stored.
+  Task<Result<AppendOutcome>> TryAppend(EngineFilePtr file, AppendPosition position, ByteView data,
+                                        Function<Status()> check_locks, TimePoint deadline);
   // Returns how many of the requested bytes lie below the file size.
   Task<Result<std::uint64_t>> Read(EngineFilePtr file, std::vector<ReadExtent> extents,
                                    TimePoint deadline, BufferAccess access = BufferAccess::kShared);

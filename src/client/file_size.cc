@@ -15,7 +15,8 @@ namespace {
 Task<Result<SizeReply>> FetchCurrentSize(Call& call, ServerId server, bool allows_provisional) {
   KnownSize& known = call.known_size();
   for (int lag_count = 0;; ++lag_count) {
-    const SizeRequest request{call.file(), known.truncate_revision, allows_provisional};
+    const SizeRequest request{call.file(), known.truncate_revision, allows_provisional,
+                              call.announced_append()};
     SF_CO_ASSIGN_OR_RETURN(const SizeReply reply,
                            co_await CallServer(call, server, "size query", request));
     if (reply.size > kMaxFileSize) {
@@ -161,12 +162,15 @@ Status ValidateSize(std::uint64_t size) {
 // Returns the revision of a committed truncate to `size` that began after this call did.
 Task<Result<Revision>> CommitTruncate(Call& call, std::uint64_t size) {
   MetaClient& meta = call.engine().meta;
-  const LookupRequest lookup{.path = {.base = call.file()}};
-  SF_CO_ASSIGN_OR_RETURN(const FileInfo file, co_await meta.Call(lookup, call.deadline()));
-  const Revision initial_revision = file.last_truncate.revision;
-  TruncateRequest request{.file = file.id, .expected_revision = initial_revision, .size = size};
-  for (;;) {
-    SF_CO_ASSIGN_OR_RETURN(request.versions, co_await FetchTruncateVersions(call));
+  const TruncateStateRequest query{call.file()};
+  SF_CO_ASSIGN_OR_RETURN(const TruncateReply state, co_await meta.Call(query, call.deadline()));
+  const Revision initial_revision = state.last_truncate.revision;
+  TruncateRequest request{.file = call.file(),
+                          .expected_revision = initial_revision,
+                          .size = size,
+                          .expected_fence_revision = state.fence_revision};
+  for (std::uint32_t write_hold_ms = 0;;) {
+    SF_CO_ASSIGN_OR_RETURN(request.versions, co_await FetchTruncateVersions(call, write_hold_ms));
     SF_CO_RETURN_IF_ERROR(call.CheckFence());
     SF_CO_ASSIGN_OR_RETURN(const TruncateReply reply, co_await meta.Call(request, call.deadline()));
     const LastTruncate& last = reply.last_truncate;
@@ -174,6 +178,10 @@ Task<Result<Revision>> CommitTruncate(Call& call, std::uint64_t size) {
     const bool is_adopted = last.size == size && last.previous_revision > initial_revision;
     if (reply.is_committed || is_adopted) co_return last.revision;
     request.expected_revision = last.revision;
+    if (std::exchange(request.expected_fence_revision, reply.fence_revision) !=
+        reply.fence_revision) {
+      write_hold_ms = IncreaseWriteHold(write_hold_ms);
+    }
   }
 }
 

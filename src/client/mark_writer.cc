@@ -16,6 +16,7 @@ Task<Status> SendMark(Call& call, ServerId server, MarkRequest request, RetryPol
     call.servers().RecordCommitLatency(server, call.loop().Now() - start_time);
   }
   call.known_size().Merge(ack.truncate_revision, 0);
+  call.engine().write_order.RecordAppends(call.file(), ack.appends);
   co_return Status();
 }
 

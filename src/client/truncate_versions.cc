@@ -29,11 +29,14 @@ Task<Result<std::vector<TruncateGrant>>> FetchGrants(Call& call, std::uint32_t w
 
 }  // namespace
 
+std::uint32_t IncreaseWriteHold(std::uint32_t write_hold_ms) {
+  return std::clamp(2 * write_hold_ms, kMinWriteHoldMs, kMaxWriteHoldMs);
+}
+
 // The second round shows that no write got a version since the first. The hold serves only
 // progress, and the first attempt has none, so that waiting for a paused server delays no write.
-Task<Result<std::vector<Version>>> FetchTruncateVersions(Call& call) {
-  for (std::uint32_t write_hold_ms = 0;;
-       write_hold_ms = std::clamp(2 * write_hold_ms, kMinWriteHoldMs, kMaxWriteHoldMs)) {
+Task<Result<std::vector<Version>>> FetchTruncateVersions(Call& call, std::uint32_t& write_hold_ms) {
+  for (;; write_hold_ms = IncreaseWriteHold(write_hold_ms)) {
     SF_CO_ASSIGN_OR_RETURN(const auto grants, co_await FetchGrants(call, write_hold_ms));
     std::vector<Version> versions(grants.size());
     std::ranges::transform(grants, versions.begin(), &TruncateGrant::version);

@@ -31,9 +31,11 @@ Task<Status> ProtectGroup(WriteSlice& slice, PendingGroup& group,
 class WriteCall {
  public:
   // `extents` are normalized and not empty.
-  WriteCall(Call& call, const std::vector<WriteExtent>& extents, BufferAccess access)
+  WriteCall(Call& call, const std::vector<WriteExtent>& extents, BufferAccess access,
+            GrantMap grants = {})
       : call_(call),
         access_(access),
+        grants_(std::move(grants)),
         slicer_(call, extents),
         order_(call.engine().write_order, call.file(), extents, GetShareSizes()),
         total_size_(GetTotalSize(extents)),
@@ -50,6 +52,8 @@ class WriteCall {
     SF_CHECK(!status.ok() || durable_size_ == total_size_);  // I16
     co_return status;
   }
+
+  std::vector<WriteExtent> ListAppendedParts() const { return order_.ListAppendedParts(); }
 
  private:
   std::vector<std::uint64_t> GetShareSizes() const {
@@ -79,6 +83,7 @@ class WriteCall {
     const PendingShare* last_share = nullptr;
     slicer_.TakeSlice([&](Share<WriteExtent>& source) {
       slice.AddShare(source, order_, GetFlowChunkCount(source));
+      if (!grants_.empty()) slice.shares.back().AcceptGrant(grants_.at(source.home()));
       if (!IsLastByteTaken(source)) return;
       last_share = &slice.shares.back();
       slice.shares.back().logs_write_time = !call_.has_parity();
@@ -141,6 +146,7 @@ class WriteCall {
 
   Call& call_;
   BufferAccess access_;
+  GrantMap grants_;  // Empty if the flows take the versions.
   bool writes_mark_ = true;
   Slicer<WriteExtent> slicer_;
   WriteOrder::Entry order_;
@@ -156,7 +162,23 @@ Task<Status> RunWrite(Call& call, std::vector<WriteExtent> extents, BufferAccess
   SF_CO_ASSIGN_OR_RETURN(extents, NormalizeWriteExtents(std::move(extents)));
   if (extents.empty()) co_return Status();
   WriteCall write(call, extents, access);
-  co_return co_await write.Run();
+  SF_CO_RETURN_IF_ERROR(co_await write.Run());
+  // Once is enough, since any later append sees the first attempt.
+  const std::vector<WriteExtent> appended_parts = write.ListAppendedParts();
+  if (appended_parts.empty()) co_return Status();
+  WriteCall rewrite(call, appended_parts, access);
+  co_return co_await rewrite.Run();
+}
+
+Task<Result<AppendOutcome>> WriteWithGrants(Call& call, const std::vector<WriteExtent>& extents,
+                                            const GrantMap& grants,
+                                            Function<Status()> check_locks) {
+  WriteCall write(call, extents, BufferAccess::kExclusive, grants);
+  // The next holder of the lock announces its append after this, so `write` learns of it.
+  SF_CO_RETURN_IF_ERROR(check_locks());
+  SF_CO_RETURN_IF_ERROR(co_await write.Run());
+  co_return write.ListAppendedParts().empty() ? AppendOutcome::kWritten
+                                              : AppendOutcome::kOverlapped;
 }
 
 }  // namespace stripeflow::client

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/async.h"
+#include "protocol/data_messages.h"
 #include "protocol/layout.h"
 #include "stripeflow/types.h"
 
@@ -22,7 +23,7 @@ class WriteOrder {
     // `extents` are normalized and outlive the entry. `share_sizes` has the write's byte count for
     // each stripe index.
     Entry(WriteOrder& order, FileId file, std::span<const WriteExtent> extents,
-          std::vector<std::uint64_t> share_sizes);
+          std::vector<std::uint64_t> share_sizes, bool is_append = false);
     Entry(const Entry&) = delete;
     Entry& operator=(const Entry&) = delete;
     ~Entry();
@@ -30,8 +31,15 @@ class WriteOrder {
     Task<> WaitForPredecessors(std::uint32_t stripe_index);
     // Records that `size` more bytes of this write have their version.
     void AddVersionedBytes(std::uint32_t stripe_index, std::uint64_t size);
+    // Returns the parts of this write that other clients' appends may have replaced, less those
+    // that this client has written again since.
+    std::vector<WriteExtent> ListAppendedParts() const;
 
    private:
+    friend class WriteOrder;
+
+    // Empty for an append, which replaces no earlier write.
+    Extent GetSpan() const;
     Entry* FindPredecessor(std::uint32_t stripe_index) const;
 
     WriteOrder& order_;
@@ -41,12 +49,22 @@ class WriteOrder {
     std::span<const WriteExtent> extents_;
     std::vector<std::uint64_t> unversioned_sizes_;
     Condition changed_;
+    TimePoint start_time_;
+    bool is_append_;
+    Extent appended_span_;
+    Extent later_span_;  // Of the finished writes between this entry and the next.
   };
 
-  explicit WriteOrder(EventLoop& loop) : loop_(loop) {}
+  explicit WriteOrder(EventLoop& loop);
+
+  // Identifies this client's announcements.
+  std::uint64_t client_id() const { return client_id_; }
+  // Call it with each WriteAck of `file`.
+  void RecordAppends(FileId file, const std::vector<RecentAppend>& appends);
 
  private:
   EventLoop& loop_;
+  std::uint64_t client_id_ = 0;
   std::map<FileId, std::list<Entry*>> entries_by_file_;
 };
 

@@ -1,6 +1,7 @@
 #include "fuse/append_operation.h"
 
 #include "base/run_on_executor.h"
+#include "base/scope_exit.h"
 #include "fuse/call_restart.h"
 
 namespace stripeflow::mount {
@@ -39,12 +40,16 @@ Task<Status> Append(Shard& shard, FileNode& node, pid_t thread_id, WriteCall& ca
   // An error for a later request of a call would only shorten that call.
   if (system_call.may_move_file_offset && system_call.size == call.data.size()) {
     const Result<std::uint64_t> offset =
-        co_await node.appender.AppendAt(call.kernel_offset, call.data, session);
+        co_await node.appender.AppendAt(call.kernel_offset, call.data, session, thread_id);
     if (offset.ok()) call.offset = *offset;
     if (offset.status().code() != ESTALE) co_return offset.status();
+    bool will_restart = false;
+    const ScopeExit cancel_restart([&] {
+      if (!will_restart) node.appender.CancelRestart(thread_id);
+    });
     SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(shard.link().GetDeadline()));
     co_await node.kernel_size.CorrectSize();
-    const bool will_restart = co_await ScheduleRestart(shard, thread_id);
+    will_restart = co_await ScheduleRestart(shard, thread_id);
     if (will_restart) co_return Status(kRestartError, "the inode's size was outdated");
   }
   SF_CO_ASSIGN_OR_RETURN(call.offset, co_await node.appender.Append(call.data, session));

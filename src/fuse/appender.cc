@@ -11,7 +11,6 @@ constexpr Duration kIdleTime = 20ms;
 // A mount that appends without pause leaves the lock free for kYieldTime after each kMaxHoldTime.
 constexpr Duration kMaxHoldTime = 500ms;
 constexpr Duration kYieldTime = 50ms;
-constexpr std::size_t kMaxRefusalCount = 8;
 // The three times above grow with the latency of an unlock past kIdleTime, up to this factor.
 // Otherwise a slow metadata service would commit a lock and an unlock for each append.
 constexpr int kMaxTimeFactor = 10;
@@ -25,38 +24,80 @@ Appender::Appender(ClusterLink& link, FileId id, EngineFilePtr file)
       mutex_(link.loop(), 1),
       idle_timer_(link.loop()) {}
 
-Task<Result<std::uint64_t>> Appender::Write(Precondition precondition, std::uint64_t offset,
-                                            ByteView data, SessionId writer_session) {
+Task<Result<std::uint64_t>> Appender::Append(ByteView data, SessionId writer_session) {
+  return Write([](AppendPosition end) { return end.offset; }, data, writer_session);
+}
+
+Task<Result<std::uint64_t>> Appender::AppendAt(std::uint64_t expected_offset, ByteView data,
+                                               SessionId writer_session, pid_t thread_id) {
+  std::optional<AppendPosition> earlier_end;
+  if (const auto entry = refusal_ends_.extract(thread_id)) earlier_end = entry.mapped();
+  const auto select_offset = [=, this](AppendPosition end) -> Result<std::uint64_t> {
+    // The append precedes the extensions since its first attempt, so they cannot starve it.
+    const bool has_only_grown =
+        earlier_end && earlier_end->truncate_revision == end.truncate_revision;
+    const std::uint64_t min_offset = has_only_grown ? earlier_end->offset : end.offset;
+    if (min_offset <= expected_offset && expected_offset <= end.offset) return expected_offset;
+    return MakeError(ESTALE, "size={} differs from the append's offset={}", end.offset,
+                     expected_offset);
+  };
+  AppendPosition last_end;
+  Task<Result<std::uint64_t>> write = Write(
+      [&](AppendPosition end) { return select_offset(last_end = end); }, data, writer_session);
+  Result<std::uint64_t> offset = co_await write;
+  if (offset.status().code() == ESTALE) refusal_ends_[thread_id] = last_end;
+  co_return offset;
+}
+
+Task<Result<std::uint64_t>> Appender::WriteUnlessOccupied(std::uint64_t offset, ByteView data,
+                                                          SessionId writer_session) {
+  return Write([offset](AppendPosition /*end*/) { return offset; }, data, writer_session);
+}
+
+Task<Result<std::uint64_t>> Appender::Write(OffsetSelector select_offset, ByteView data,
+                                            SessionId writer_session) {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   idle_timer_.Cancel();
   const ScopeExit start_idle_timer([this] {
     idle_timer_.StartAfter(time_factor_ * kIdleTime, [this] { tasks_.Spawn(ReleaseLock()); });
   });
-  SF_CO_RETURN_IF_ERROR(co_await AcquireLock());
-  SF_CO_ASSIGN_OR_RETURN(const std::uint64_t size,
-                         co_await link_.engine().GetSize(file_, link_.GetDeadline()));
-  if (precondition == Precondition::kEndsAtOffset && size != offset &&
-      refusal_count_++ < kMaxRefusalCount) {
-    co_return MakeError(ESTALE, "size={} differs from the append's offset={}", size, offset);
+  const TimePoint deadline = link_.GetDeadline();
+  while (true) {
+    const auto offset = co_await TryWrite(select_offset, data, writer_session, deadline);
+    if (offset.status().code() != kSessionLostError) SF_CO_RETURN_IF_ERROR(offset);
+    SF_CO_RETURN_IF_ERROR(co_await link_.VerifyLocks(writer_session));
+    if (offset.ok() && *offset) co_return **offset;
   }
-  refusal_count_ = 0;
-  const Extent extent{precondition == Precondition::kUnoccupied ? offset : size, data.size()};
-  if (extent.offset < size) SF_CO_RETURN_IF_ERROR(co_await CheckUnoccupied(extent));
-  // Only one session is valid at a time, so after this check `session_` stands for both.
-  SF_CO_RETURN_IF_ERROR(co_await link_.VerifyLocks(writer_session));
-  std::vector<WriteExtent> extents = {{extent.offset, data}};
-  SF_CO_RETURN_IF_ERROR(co_await link_.WriteUnderLocks(session_, file_, std::move(extents)));
-  co_return extent.offset;
 }
 
-Task<Status> Appender::CheckUnoccupied(Extent extent) {
-  const SeekQuery query{.range = extent, .finds_data = true};
-  SF_CO_ASSIGN_OR_RETURN(const std::optional<std::uint64_t> data_offset,
-                         co_await link_.engine().Seek(file_, query, link_.GetDeadline()));
-  if (!data_offset) co_return Status();
-  co_return MakeError(ESTALE,
-                      "the call may be an append, and another client has written at offset={}",
-                      *data_offset);
+Task<Result<std::optional<std::uint64_t>>> Appender::TryWrite(const OffsetSelector& select_offset,
+                                                              ByteView data,
+                                                              SessionId writer_session,
+                                                              TimePoint deadline) {
+  SF_CO_RETURN_IF_ERROR(co_await AcquireLock());
+  SF_CO_ASSIGN_OR_RETURN(const AppendPosition end,
+                         co_await link_.engine().GetEndPosition(file_, deadline));
+  SF_CO_ASSIGN_OR_RETURN(const std::uint64_t offset, select_offset(end));
+  const auto check_locks = [this, writer_session] {
+    for (const SessionId session : {session_, writer_session}) {
+      if (session != 0 && link_.session().GetExpiry(session) <= link_.loop().Now())
+        return MakeSessionLostError(session);
+    }
+    return Status();
+  };
+  auto append =
+      link_.engine().TryAppend(file_, {offset, end.truncate_revision}, data, check_locks, deadline);
+  SF_CO_ASSIGN_OR_RETURN(const AppendOutcome outcome, co_await append);
+  if (outcome == AppendOutcome::kConflict) {
+    if (offset >= end.offset) co_return std::optional<std::uint64_t>();
+    co_return MakeError(
+        ESTALE, "the call may be an append, and another client has changed the file at offset={}",
+        offset);
+  }
+  // While the lock is held, such an announcement is a delayed one of an earlier holder.
+  if (outcome == AppendOutcome::kOverlapped)
+    SF_CO_RETURN_IF_ERROR(co_await link_.VerifyLocks(session_));
+  co_return std::optional(offset);
 }
 
 Task<> Appender::ReleaseLock() {

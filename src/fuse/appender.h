@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "fuse/cluster_link.h"
 
 namespace stripeflow::mount {
@@ -11,30 +13,31 @@ class Appender {
   Appender(ClusterLink& link, FileId id, EngineFilePtr file);
 
   // Returns the offset of `data`. `writer_session` holds the writer's own locks, or is 0.
-  Task<Result<std::uint64_t>> Append(ByteView data, SessionId writer_session) {
-    return Write(Precondition::kNone, 0, data, writer_session);
-  }
-  // The same, but it returns ESTALE unless the file ends at `expected_offset`. After a few refusals
-  // in a row it appends regardless, so that a writer without the lock cannot starve the caller.
+  Task<Result<std::uint64_t>> Append(ByteView data, SessionId writer_session);
+  // The same, but it returns ESTALE unless the file has ended at `expected_offset` during the
+  // system call of `thread_id`. After ESTALE, that call must be restarted or passed to
+  // CancelRestart.
   Task<Result<std::uint64_t>> AppendAt(std::uint64_t expected_offset, ByteView data,
-                                       SessionId writer_session) {
-    return Write(Precondition::kEndsAtOffset, expected_offset, data, writer_session);
-  }
+                                       SessionId writer_session, pid_t thread_id);
+  void CancelRestart(pid_t thread_id) { refusal_ends_.erase(thread_id); }
   // For a write that may be meant as an append. It stores `data` at `offset`, but returns ESTALE
   // instead if a byte in that range has been written.
   Task<Result<std::uint64_t>> WriteUnlessOccupied(std::uint64_t offset, ByteView data,
-                                                  SessionId writer_session) {
-    return Write(Precondition::kUnoccupied, offset, data, writer_session);
-  }
+                                                  SessionId writer_session);
   // Returns when the lock is released or lost. Await it before destruction.
   Task<> ReleaseLock();
 
  private:
-  enum class Precondition : std::uint8_t { kNone, kEndsAtOffset, kUnoccupied };
+  // Returns the offset of the write for the current end of the file.
+  using OffsetSelector = Function<Result<std::uint64_t>(AppendPosition end)>;
 
-  Task<Result<std::uint64_t>> Write(Precondition precondition, std::uint64_t offset, ByteView data,
+  Task<Result<std::uint64_t>> Write(OffsetSelector select_offset, ByteView data,
                                     SessionId writer_session);
-  Task<Status> CheckUnoccupied(Extent extent);
+  // Returns nullopt if the end has moved, and kSessionLostError if the lock is lost. It has then
+  // stored nothing.
+  Task<Result<std::optional<std::uint64_t>>> TryWrite(const OffsetSelector& select_offset,
+                                                      ByteView data, SessionId writer_session,
+                                                      TimePoint deadline);
   Task<Status> AcquireLock();
   Task<> SendUnlock();
 
@@ -42,9 +45,10 @@ class Appender {
   FileId id_;
   EngineFilePtr file_;
   Semaphore mutex_;
-  std::size_t refusal_count_ = 0;  // Of AppendAt, since the last write.
-  SessionPin pin_;                 // Set while the lock may be held.
-  SessionId session_ = 0;          // Set once the lock is known to be granted.
+  // By thread: the end of the file when AppendAt refused its current system call.
+  std::map<pid_t, AppendPosition> refusal_ends_;
+  SessionPin pin_;         // Set while the lock may be held.
+  SessionId session_ = 0;  // Set once the lock is known to be granted.
   TimePoint grant_time_;
   Duration::rep time_factor_ = 1;
   Timer idle_timer_;

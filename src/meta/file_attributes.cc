@@ -9,6 +9,21 @@
 namespace stripeflow::meta {
 namespace {
 
+// Markers, whose revisions are the `fence_revision` of files. Files share them, so that they need
+// no deletion: a collision only makes a truncate take its versions again.
+constexpr Table kTruncateFences{"/stripeflow/truncate_fence/"};
+constexpr std::uint64_t kTruncateFenceCount = 4093;
+
+std::string GetFenceKey(FileId file) { return kTruncateFences.GetKey(file % kTruncateFenceCount); }
+
+// Also prefetches the file.
+Task<Result<Revision>> ReadFenceRevision(Operation& operation, FileId file) {
+  std::vector<KeyRange> keys = {{GetFenceKey(file)}, {kFiles.GetKey(file)}};
+  SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::move(keys)));
+  SF_CO_ASSIGN_OR_RETURN(const auto fence, co_await operation.Read<Marker>(GetFenceKey(file)));
+  co_return fence.revision;
+}
+
 Result<Truncate> MakeTruncate(const Layout& layout, const TruncateRequest& request) {
   if (request.size > kMaxFileSize) {
     return MakeError(EFBIG, "size={} exceeds {}", request.size, kMaxFileSize);
@@ -67,22 +82,34 @@ Task<Result<FileInfo>> FileAttributes::Set(Operation& operation,
 
 Task<Result<TruncateReply>> FileAttributes::CommitTruncate(Operation& operation,
                                                            const TruncateRequest& request) {
+  SF_CO_ASSIGN_OR_RETURN(const Revision fence_revision,
+                         co_await ReadFenceRevision(operation, request.file));
   SF_CO_ASSIGN_OR_RETURN(FileInfo file, co_await ReadFile(operation, request.file));
   if (file.type != FileType::kRegular) {
     co_return MakeError(file.type == FileType::kDirectory ? EISDIR : EINVAL,
                         "file={} is not a regular file", file.id);
   }
   SF_CO_ASSIGN_OR_RETURN(Truncate truncate, MakeTruncate(file.layout, request));
-  if (file.last_truncate.revision != request.expected_revision) {
+  if (file.last_truncate.revision != request.expected_revision ||
+      fence_revision != request.expected_fence_revision) {
     // The refusal stays true whatever happens to the file, so it needs no watch.
     operation.DiscardWatches();
-    co_return TruncateReply{false, file.last_truncate};
+    co_return TruncateReply{false, file.last_truncate, fence_revision};
   }
   file.last_truncate = {kCommitRevision, request.expected_revision, request.size};
   file.modification_time_ns = file.change_time_ns = clock_.GetUnixTimeNs();
   operation.Write(kFiles.GetKey(file.id), file);
   events_.Append(operation, {file.id, file.layout.servers, std::move(truncate)});
-  co_return TruncateReply{true, file.last_truncate};
+  co_return TruncateReply{true, file.last_truncate, fence_revision};
+}
+
+Task<Result<TruncateReply>> GetTruncateState(Operation& operation,
+                                             const TruncateStateRequest& request) {
+  SF_CO_ASSIGN_OR_RETURN(const Revision fence_revision,
+                         co_await ReadFenceRevision(operation, request.file));
+  SF_CO_ASSIGN_OR_RETURN(const FileInfo file, co_await ReadFile(operation, request.file));
+  if (request.fences) operation.Write(GetFenceKey(file.id), Marker());
+  co_return TruncateReply{false, file.last_truncate, fence_revision};
 }
 
 }  // namespace stripeflow::meta

@@ -20,4 +20,7 @@ class FileAttributes {
   RecordingStore& records_;
 };
 
+Task<Result<TruncateReply>> GetTruncateState(Operation& operation,
+                                             const TruncateStateRequest& request);
+
 }  // namespace stripeflow::meta

@@ -131,6 +131,7 @@ class RunningService final : public MetaService {
         "delete_unknown_file", std::bind_front(&DirectoryTree::DeleteUnknownFile, &tree_));
     RouteOperation<SetAttributesRequest>("set_attributes",
                                          std::bind_front(&FileAttributes::Set, &attributes_));
+    RouteOperation<TruncateStateRequest>("get_truncate_state", GetTruncateState);
     RouteOperation<TruncateRequest>("truncate",
                                     std::bind_front(&FileAttributes::CommitTruncate, &attributes_));
   }

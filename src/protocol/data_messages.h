@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -127,6 +128,26 @@ struct ParityData {
   SF_FIELDS(group, is_resent, age_us, domain_revision)
 };
 
+// Returns the smallest extent that contains the bytes of both.
+inline Extent GetSpanningExtent(Extent first, Extent second) {
+  if (first.size == 0 || second.size == 0) return first.size == 0 ? second : first;
+  const std::uint64_t offset = std::min(first.offset, second.offset);
+  return {offset, std::max(first.end(), second.end()) - offset};
+}
+
+// A range of the file for which an append has taken its versions.
+struct AppendAnnouncement {
+  Extent extent;
+  std::uint64_t client_id = 0;  // Random, or 0 for several clients.
+  SF_FIELDS(extent, client_id)
+};
+
+struct RecentAppend {
+  AppendAnnouncement append;
+  std::uint64_t age_us = 0;
+  SF_FIELDS(append, age_us)
+};
+
 // Everything in the flow or call is durable and visible.
 struct WriteAck {
   static constexpr MessageType kType = 24;
@@ -136,7 +157,9 @@ struct WriteAck {
   // After fragments: a durable mark of their home. Without parity it replaces one that it
   // dominates.
   std::optional<SizeMark> latest_mark;
-  SF_FIELDS(position, truncate_revision, load, latest_mark)
+  // As of after the commit. Those that are younger than the write may have missed it.
+  std::vector<RecentAppend> appends;
+  SF_FIELDS(position, truncate_revision, load, latest_mark, appends)
 };
 
 // Takes a write's version without a flow: for a handoff or an extension.
@@ -218,7 +241,9 @@ struct SizeRequest {
   // The server first applies the metadata service's file events up to this revision.
   Revision min_revision = 0;
   bool allows_provisional = false;
-  SF_FIELDS(file, min_revision, allows_provisional)
+  // Announces an append. Each write is then in the reply, or gets this range in its WriteAck.
+  std::optional<AppendAnnouncement> append;
+  SF_FIELDS(file, min_revision, allows_provisional, append)
 };
 
 // Opens a read flow. Its *flow offsets* address the concatenation of `extents`. Chunk `n` covers

@@ -212,10 +212,22 @@ struct SetAttributesRequest {
 };
 
 struct TruncateReply {
-  // False if the file's last truncate was not `expected_revision`.
+  // False if `expected_revision` or `expected_fence_revision` was outdated.
   bool is_committed = false;
   LastTruncate last_truncate;
-  SF_FIELDS(is_committed, last_truncate)
+  Revision fence_revision = 0;
+  SF_FIELDS(is_committed, last_truncate, fence_revision)
+};
+
+// Reads the state that a TruncateRequest is conditional on.
+struct TruncateStateRequest {
+  static constexpr MessageType kType = 211;
+  using Reply = TruncateReply;
+  FileId file = 0;
+  // Also changes the `fence_revision`, so that no truncate commits versions that it has taken so
+  // far.
+  bool fences = false;
+  SF_FIELDS(file, fences)
 };
 
 // Commits a truncate, appends it to the event log and sets the modification time.
@@ -226,9 +238,10 @@ struct TruncateRequest {
   // `last_truncate.revision`, as read before `versions` were taken.
   Revision expected_revision = 0;
   std::uint64_t size = 0;
-  std::vector<Version> versions;  // One for each of `layout.servers`, in that order.
+  std::vector<Version> versions;         // One for each of `layout.servers`, in that order.
+  Revision expected_fence_revision = 0;  // Read with `expected_revision`.
   RequestId request_id;
-  SF_FIELDS(file, expected_revision, size, versions, request_id)
+  SF_FIELDS(file, expected_revision, size, versions, expected_fence_revision, request_id)
 };
 
 struct DirectoryEntry {

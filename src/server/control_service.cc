@@ -83,7 +83,10 @@ Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request, std::uint
                                         session_id)) {
     co_await context_.size_watches.WaitForWatchers(request.file, session_id);
   }
-  co_return WriteAck{commit.position, commit.truncate_revision, GetWriteLoad()};
+  co_return WriteAck{.position = commit.position,
+                     .truncate_revision = commit.truncate_revision,
+                     .load = GetWriteLoad(),
+                     .appends = context_.appends.ListAppends(request.file)};
 }
 
 Task<Result<EmptyReply>> ControlService::AnnounceTruncate(AnnounceTruncateRequest request,
@@ -112,7 +115,7 @@ Task<Result<WriteAck>> ControlService::CommitLocations(LocationRequest request,
   }
   const std::vector<Result<Commit>> commits = co_await WhenAll(std::move(appends));
   co_await context_.size_watches.WaitForWatchers(request.file, session_id);
-  WriteAck ack{.load = GetWriteLoad()};
+  WriteAck ack{.load = GetWriteLoad(), .appends = context_.appends.ListAppends(request.file)};
   for (const Result<Commit>& commit : commits) {
     SF_CO_RETURN_IF_ERROR(CheckCommit(commit));
     ack.position = std::max(ack.position, commit->position);
@@ -181,6 +184,7 @@ Task<Status> ControlService::WaitUntilCurrent(FileId file, Revision revision) {
 
 Task<Result<SizeReply>> ControlService::GetSize(SizeRequest request) {
   const FileId file = request.file;
+  if (request.append) context_.appends.RecordAppend(file, *request.append);
   if (!context_.redundancy.IsCaughtUp()) {
     const std::vector<Extent> no_ranges;
     const CatchUpScope scope =

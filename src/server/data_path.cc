@@ -54,6 +54,7 @@ DataPath::DataPath(const Dependencies& dependencies, const ServerOptions& option
                events_,
                versions_,
                changes_,
+               appends_,
                size_watches_,
                redundancy_,
                dependencies.health,

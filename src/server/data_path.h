@@ -56,6 +56,7 @@ class DataPath final : private RedundancyHost {
   FileEventApplier& events_;
   VersionAuthority versions_;
   ChangeTable changes_;
+  AppendTable appends_{loop_};
   SizeWatchTable size_watches_;
   RedundancyManager redundancy_;
   const ServerContext context_;

@@ -2,6 +2,7 @@
 
 #include "net/service.h"
 #include "redundancy/redundancy_manager.h"
+#include "server/append_table.h"
 #include "server/change_table.h"
 #include "server/file_event_applier.h"
 #include "server/health_monitor.h"
@@ -21,6 +22,7 @@ struct ServerContext {
   FileEventApplier& events;
   VersionAuthority& versions;
   ChangeTable& changes;
+  AppendTable& appends;
   SizeWatchTable& size_watches;
   RedundancyManager& redundancy;
   HealthMonitor& health;

@@ -249,6 +249,7 @@ void WriteFlow::AcknowledgeAfterWatchers() {
 void WriteFlow::SendAck() {
   FlowScheduler& scheduler = resources_.scheduler;
   ack_.load = scheduler.GetLoadReport();
+  if (!is_parity_) ack_.appends = resources_.context.appends.ListAppends(file_);
   SF_CHECK(ungranted_count_ == 0 &&
            ack_.position <= resources_.context.store.GetPosition());  // I16
   session().Send(stream_id(), ack_);

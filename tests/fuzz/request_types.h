@@ -35,15 +35,17 @@ using ServerRequests =
                SizeNotice, AnnounceTruncateRequest>;
 
 // Every message that a metadata service accepts.
-using MetaRequests = std::tuple<
-    LookupRequest, CreateRequest, RemoveRequest, RenameRequest, ReleaseOrphanRequest,
-    SetAttributesRequest, TruncateRequest, ReadDirectoryRequest, ListFilesRequest,
-    GetLayoutsRequest, LinkRequest, GetQuotaRequest, SetQuotaRequest, ReportLoadRequest,
-    GetLoadRequest, OpenSessionRequest, RenewSessionRequest, CloseSessionRequest, SetLockRequest,
-    TestLockRequest, GetClusterViewRequest, RegisterRequest, GetFileEventsRequest, HeartbeatRequest,
-    ShutDownRequest, SetDrainingRequest, ProgressBarrierRequest, RemoveServerRequest,
-    DeleteUnknownFileRequest, AcceptRestoreRequest, GetMetadataSpaceRequest, FileIdFloorRequest,
-    UpdateDomainRequest, ReportSpaceRequest, ReportUnreachableRequest, ExchangeEtcdPositionRequest>;
+using MetaRequests =
+    std::tuple<LookupRequest, CreateRequest, RemoveRequest, RenameRequest, ReleaseOrphanRequest,
+               SetAttributesRequest, TruncateRequest, ReadDirectoryRequest, ListFilesRequest,
+               GetLayoutsRequest, LinkRequest, GetQuotaRequest, SetQuotaRequest, ReportLoadRequest,
+               GetLoadRequest, OpenSessionRequest, RenewSessionRequest, CloseSessionRequest,
+               SetLockRequest, TestLockRequest, GetClusterViewRequest, RegisterRequest,
+               GetFileEventsRequest, HeartbeatRequest, ShutDownRequest, SetDrainingRequest,
+               ProgressBarrierRequest, RemoveServerRequest, DeleteUnknownFileRequest,
+               AcceptRestoreRequest, GetMetadataSpaceRequest, FileIdFloorRequest,
+               UpdateDomainRequest, ReportSpaceRequest, ReportUnreachableRequest,
+               ExchangeEtcdPositionRequest, GetRequestEpochRequest, TruncateStateRequest>;
 
 // Calls `visit` with a default value of the type of `Types` that `selector` selects.
 template <typename Types, typename Visitor>

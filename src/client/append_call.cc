@@ -1,0 +1,86 @@
+#include "client/append_call.h"
+
+#include <algorithm>
+
+#include "client/extent_list.h"
+#include "client/file_queries.h"
+#include "client/file_size.h"
+#include "client/server_request.h"
+#include "client/write_call.h"
+
+namespace stripeflow::client {
+namespace {
+
+Task<Status> FetchGrant(Call& call, ServerId home, GrantMap& grants) {
+  SF_CO_ASSIGN_OR_RETURN(grants[home], co_await FetchVersion(call, home));
+  co_return Status();
+}
+
+Task<Result<GrantMap>> FetchGrants(Call& call, Extent extent) {
+  const Layout& layout = call.layout();
+  GrantMap grants;
+  TaskGroup fetches(call.loop());
+  for (std::uint32_t index = 0; index < layout.stripe_count; ++index) {
+    if (layout.GetLocalSize(index, extent.offset) < layout.GetLocalSize(index, extent.end())) {
+      fetches.Spawn(FetchGrant(call, layout.servers[index], grants));
+    }
+  }
+  SF_CO_RETURN_IF_ERROR(co_await fetches.Wait());
+  co_return grants;
+}
+
+// Afterwards, each truncate below `grants` is in the call's known size, or will never commit.
+Task<Status> ResolveEarlierTruncates(Call& call, const GrantMap& grants) {
+  std::map<ServerId, Version>& resolved = call.resolved_truncate_versions();
+  const auto is_resolved = [&](const auto& entry) {
+    return entry.second.mark_version <= resolved[entry.first];
+  };
+  if (std::ranges::all_of(grants, is_resolved)) co_return Status();
+  const TruncateStateRequest request{.file = call.file(), .fences = true};
+  SF_CO_ASSIGN_OR_RETURN(const TruncateReply state,
+                         co_await call.engine().meta.Call(request, call.deadline()));
+  call.known_size().Merge(state.last_truncate.revision, 0);
+  for (const auto& [home, grant] : grants) resolved[home] = grant.mark_version;
+  co_return Status();
+}
+
+// Returns whether `extent` is free.
+Task<Result<bool>> AnnounceAppend(Call& call, Extent extent, Revision truncate_revision) {
+  call.announced_append() = {extent, call.engine().write_order.client_id()};
+  SF_CO_ASSIGN_OR_RETURN(const KnownSize known, co_await QuerySize(call, kExactSize));
+  call.announced_append().reset();
+  std::optional<std::uint64_t> data_offset;
+  if (known.size > extent.offset) {
+    const SeekQuery query{.range = extent, .finds_data = true};
+    SF_CO_ASSIGN_OR_RETURN(data_offset, co_await RunSeek(call, query));
+  }
+  co_return !data_offset && call.known_size().truncate_revision == truncate_revision;
+}
+
+Task<Status> OrderAndWrite(Call& call, AppendPosition position, ByteView data,
+                           Function<Status()> check_locks, AppendOutcome& outcome) {
+  SF_CO_ASSIGN_OR_RETURN(const auto extents, NormalizeWriteExtents({{position.offset, data}}));
+  const Extent extent{position.offset, data.size()};
+  SF_CO_ASSIGN_OR_RETURN(const GrantMap grants, co_await FetchGrants(call, extent));
+  SF_CO_RETURN_IF_ERROR(co_await ResolveEarlierTruncates(call, grants));
+  SF_CO_ASSIGN_OR_RETURN(const bool is_free,
+                         co_await AnnounceAppend(call, extent, position.truncate_revision));
+  if (!is_free) co_return Status();
+  SF_CO_ASSIGN_OR_RETURN(outcome,
+                         co_await WriteWithGrants(call, extents, grants, std::move(check_locks)));
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Result<AppendOutcome>> RunAppend(Call& call, AppendPosition position, ByteView data,
+                                      Function<Status()> check_locks) {
+  if (data.empty()) co_return AppendOutcome::kWritten;
+  SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
+  AppendOutcome outcome = AppendOutcome::kConflict;
+  SF_CO_RETURN_IF_ERROR(co_await call.RunWithinVersionLifetime(
+      OrderAndWrite(call, position, data, std::move(check_locks), outcome)));
+  co_return outcome;
+}
+
+}  // namespace stripeflow::client

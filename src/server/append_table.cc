@@ -1,0 +1,34 @@
+#include "server/append_table.h"
+
+namespace stripeflow {
+
+void AppendTable::RecordAppend(FileId file, AppendAnnouncement append) {
+  const auto [position, is_new] = entries_.try_emplace(file);
+  auto& [announcements, queue_position] = position->second;
+  if (!is_new) eviction_queue_.erase(queue_position);
+  queue_position = eviction_queue_.insert(eviction_queue_.end(), file);
+  if (announcements.size() == kMaxAnnouncementCount) {
+    const AppendAnnouncement& oldest = announcements[0].append;
+    AppendAnnouncement& merged = announcements[1].append;
+    merged.extent = GetSpanningExtent(oldest.extent, merged.extent);
+    if (merged.client_id != oldest.client_id) merged.client_id = 0;
+    announcements.erase(announcements.begin());
+  }
+  announcements.push_back({append, clock_.Now()});
+  if (eviction_queue_.size() > kMaxFileCount) {
+    entries_.erase(eviction_queue_.front());
+    eviction_queue_.pop_front();
+  }
+}
+
+std::vector<RecentAppend> AppendTable::ListAppends(FileId file) const {
+  std::vector<RecentAppend> appends;
+  const auto entry = entries_.find(file);
+  if (entry == entries_.end()) return appends;
+  for (const auto& [append, time] : entry->second.announcements) {
+    appends.push_back({append, static_cast<std::uint64_t>((clock_.Now() - time) / 1us)});
+  }
+  return appends;
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,109 @@
+#include <algorithm>
+#include <atomic>
+#include <future>
+#include <thread>
+
+#include "mount/support/file_helpers.h"
+#include "mount/support/mount_fixture.h"
+
+namespace stripeflow::test {
+namespace {
+
+class AppendOrderTest : public MountFixture {
+ protected:
+  static constexpr std::size_t kRecordSize = 100;
+
+  Arguments GetClusterArguments() const override {
+    return {"--servers",  "3",   "--lease-duration", "3s",
+            "--failover", "off", "--redundancy",     GetRedundancy()};
+  }
+  virtual std::string GetRedundancy() const { return "parity"; }
+
+  FileDescriptor OpenLog() const { return OpenFile(GetPath("log"), O_RDWR | O_CREAT | O_APPEND); }
+  static std::future<int> StartAppend(const FileDescriptor& log) {
+    return std::async(std::launch::async, [&log] {
+      return GetErrno(::write(log.get(), std::string(kRecordSize, 'a').data(), kRecordSize));
+    });
+  }
+
+  // Both serial orders leave the write's record at its offset.
+  void ExpectAppendsToSpareConcurrentWrites() {
+    const FileDescriptor log = OpenLog();
+    const File other = GetValue(cluster().Connect().Open("/log", {.can_write = true}));
+    const std::string record(kRecordSize, 'w');
+    for (int round = 0; round < 200; ++round) {
+      const std::uint64_t size = GetValue(other.GetSize());
+      std::future<int> append = StartAppend(log);
+      std::this_thread::sleep_for(round * 10us);
+      ASSERT_TRUE(IsOk(other.Write(size, AsBytes(record))));
+      ASSERT_EQ(append.get(), 0);
+      ASSERT_EQ(ReadAt(log, size, kRecordSize), record) << "round " << round;
+    }
+  }
+};
+
+TEST_F(AppendOrderTest, AnAppendNeverReplacesAConcurrentWrite) {
+  ExpectAppendsToSpareConcurrentWrites();
+}
+
+class AppendOrderWithoutParityTest : public AppendOrderTest {
+  std::string GetRedundancy() const override { return "none"; }
+};
+
+TEST_F(AppendOrderWithoutParityTest, AnAppendNeverReplacesAConcurrentWrite) {
+  ExpectAppendsToSpareConcurrentWrites();
+}
+
+TEST_F(AppendOrderTest, AnAppendNeverUndoesAConcurrentTruncate) {
+  const FileDescriptor log = OpenLog();
+  const File other = GetValue(cluster().Connect().Open("/log", {.can_write = true}));
+  std::atomic<int> append_count = 0;
+  const std::jthread appender([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); ++append_count) EXPECT_EQ(StartAppend(log).get(), 0);
+  });
+  for (int round = 0; round < 30; ++round) {
+    ASSERT_TRUE(IsOk(other.Truncate(0)));
+    const int earlier_count = append_count;
+    ASSERT_TRUE(WaitUntil([&] { return append_count > earlier_count + 1; }, 2min, 1ms));
+    std::byte first_byte{};
+    ASSERT_EQ(GetValue(other.Read(0, {&first_byte, 1})), 1);
+    ASSERT_EQ(first_byte, std::byte{'a'}) << "round " << round;
+  }
+}
+
+TEST_F(AppendOrderTest, TheOffsetIsRightWhileAnotherHostExtendsTheFile) {
+  const FileDescriptor log = OpenLog();
+  const File other = GetValue(cluster().Connect().Open("/log", {.can_write = true}));
+  std::atomic<std::uint64_t> size = 0;
+  std::array<std::jthread, 8> extenders;
+  for (std::jthread& extender : extenders) {
+    extender = std::jthread([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) EXPECT_TRUE(IsOk(other.Extend(size += kMiB)));
+    });
+  }
+  for (int round = 0; round < 100; ++round) {
+    const std::string record = fmt::format("{:08}", round);
+    ASSERT_EQ(::write(log.get(), record.data(), record.size()), record.size());
+    ASSERT_EQ(ReadAt(log, ::lseek(log.get(), 0, SEEK_CUR) - record.size(), record.size()), record);
+  }
+}
+
+TEST_F(AppendOrderTest, AnAppendOutlastsTheLeaseOfItsMount) {
+  const FileDescriptor log = OpenLog();
+  ASSERT_EQ(StartAppend(log).get(), 0);
+  const FileDescriptor lock_file = OpenFile(GetPath("lock"));
+  const FileDescriptor second_lock_file = OpenFile(GetSecondPath("lock"));
+  ASSERT_EQ(SetRangeLock(lock_file, F_WRLCK, 0, 0), 0);
+  for (std::uint32_t id = 0; id < 3; ++id) cluster().Pause(Server(id));
+  std::future<int> append = StartAppend(log);
+  EXPECT_EQ(append.wait_for(500ms), std::future_status::timeout);
+  first_mount().Pause();
+  for (std::uint32_t id = 0; id < 3; ++id) cluster().Resume(Server(id));
+  EXPECT_EQ(SetRangeLock(second_lock_file, F_WRLCK, 0, 0, F_SETLKW), 0);
+  first_mount().Resume();
+  EXPECT_EQ(append.get(), 0);
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("log")), std::string(2 * kRecordSize, 'a'));
+}
+
+}  // namespace
+}  // namespace stripeflow::test
