@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/unix_time.h"
 #include "fuse/caller_intent.h"
 #include "fuse/data_operations.h"
 #include "fuse/mount.h"
@@ -11,22 +12,9 @@
 namespace stripeflow::mount {
 namespace {
 
-constexpr std::int64_t kNsPerSecond = 1'000'000'000;
 constexpr std::uint64_t kStatBlockSize = 512;
 constexpr std::size_t kPreferredTransferSize = kMiB;
 constexpr Duration kLookupResultLifetime = 10ms;
-
-timespec ToTimespec(std::int64_t time_ns) {
-  const std::int64_t remainder = (time_ns % kNsPerSecond + kNsPerSecond) % kNsPerSecond;
-  return {(time_ns - remainder) / kNsPerSecond, remainder};
-}
-
-// Clamps to the representable range, from the year 1677 to 2262.
-std::int64_t ToNanoseconds(const timespec& time) {
-  constexpr std::int64_t kMaxSeconds = std::numeric_limits<std::int64_t>::max() / kNsPerSecond - 1;
-  return std::clamp<std::int64_t>(time.tv_sec, -kMaxSeconds, kMaxSeconds) * kNsPerSecond +
-         time.tv_nsec;
-}
 
 void ReplyAttributes(Request& request, const FileInfo& info, std::uint64_t size) {
   const fuse_entry_param entry = MakeEntry(info, size);
@@ -59,6 +47,7 @@ Task<Status> ReplyRegularEntry(Shard& shard, Request& request, FileInfo info) {
   node->kernel_size.PrepareAttributeReply(size);
   request.Reply(fuse_reply_entry, &entry);
   node->last_lookup.reset();
+  node->was_looked_up = true;
   // While the file is not open here, a thread reaches it only through a path. So its next getattr
   // belongs to this system call, or follows a newer lookup.
   if (node->open_count == 0) SaveLookupResult(shard, request, *node, {info});

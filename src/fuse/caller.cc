@@ -75,6 +75,11 @@ bool IsTraced(pid_t thread_id) {
   return !status.ok() || std::strtoull(FindField(*status, "TracerPid").c_str(), nullptr, 10) != 0;
 }
 
+pid_t ReadProcessId(pid_t thread_id) {
+  const Result<std::string> status = ReadStatus(thread_id);
+  return status.ok() ? std::strtol(FindField(*status, "Tgid").c_str(), nullptr, 10) : 0;
+}
+
 bool IsSameProcess(pid_t first_thread_id, pid_t second_thread_id) {
   return ::access(fmt::format("/proc/{}/task/{}", first_thread_id, second_thread_id).c_str(),
                   F_OK) == 0;

@@ -40,6 +40,9 @@ bool IsTraced(pid_t thread_id);
 // Returns the CPU on which the thread has run last, or nullopt if it is not visible.
 std::optional<int> ReadLastCpu(pid_t thread_id);
 
+// Returns 0 if the thread is gone or not visible.
+pid_t ReadProcessId(pid_t thread_id);
+
 // Returns false if either thread is gone or not visible.
 bool IsSameProcess(pid_t first_thread_id, pid_t second_thread_id);
 

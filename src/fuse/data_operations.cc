@@ -18,7 +18,9 @@ bool MayBuffer(const Handle& handle, const WriteCall& call) {
 }
 
 // Returns the session that holds the locks of `accessor`, or 0. Fails if they are lost.
-Task<Result<SessionId>> VerifyLocks(Shard& shard, const FileNode& node, Accessor accessor) {
+Task<Result<SessionId>> VerifyLocks(Shard& shard, const Request& request, const FileNode& node,
+                                    Accessor accessor) {
+  accessor.thread_id = request.caller().pid;
   const SessionId session = node.lock_holders.FindSession(accessor, shard.link().session());
   SF_CO_RETURN_IF_ERROR(co_await shard.link().VerifyLocks(session));
   co_return session;
@@ -56,7 +58,8 @@ Task<Result<bool>> WriteOnOwnShard(Shard& shard, const Request& request, Handle&
                             ? ChargeAppend(shard, node, call.data.size())
                             : ChargeSize(shard, node, call.offset + call.data.size());
   SF_CO_RETURN_IF_ERROR(co_await charge);
-  SF_CO_ASSIGN_OR_RETURN(const SessionId session, co_await VerifyLocks(shard, node, call.accessor));
+  SF_CO_ASSIGN_OR_RETURN(const SessionId session,
+                         co_await VerifyLocks(shard, request, node, call.accessor));
   if (call.clears_privileges) {
     SF_CO_RETURN_IF_ERROR(co_await ClearPrivilegeBits(shard.link(), request, node));
   }
@@ -132,15 +135,16 @@ Task<Status> TransferRead(Shard& shard, Request& request, EngineFilePtr file, Re
 
 // Calls ClientEngine::Truncate or ClientEngine::Extend after the earlier writes.
 template <typename Method>
-Task<Status> ChangeSize(Shard& shard, FileNode& node, std::uint64_t handle_id, Method method,
-                        std::uint64_t size) {
+Task<Status> ChangeSize(Shard& shard, const Request& request, FileNode& node,
+                        std::uint64_t handle_id, Method method, std::uint64_t size) {
   node.kernel_size.RecordInodeLock();
   const KernelSize::WriteToken token = node.kernel_size.BeginWrite();
   shard.files().RevokeWindows(node.id);
   co_await node.write_behind.Drain();
   SF_CO_RETURN_IF_ERROR(co_await ChargeSize(shard, node, size));
   const Accessor accessor{.handle_id = handle_id};
-  SF_CO_ASSIGN_OR_RETURN(const SessionId session, co_await VerifyLocks(shard, node, accessor));
+  SF_CO_ASSIGN_OR_RETURN(const SessionId session,
+                         co_await VerifyLocks(shard, request, node, accessor));
   ClusterLink& link = shard.link();
   Task<Status> change =
       (link.engine().*method)(link.FenceFile(session, node.file), size, link.GetDeadline());
@@ -212,13 +216,13 @@ Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
                                 std::move(call), &shard);
 }
 
-Task<Status> Allocate(Shard& shard, Request& /*request*/, std::uint64_t handle_id, int mode,
+Task<Status> Allocate(Shard& shard, Request& request, std::uint64_t handle_id, int mode,
                       Extent extent) {
   if (mode != 0) co_return MakeError(EOPNOTSUPP, "fallocate mode={:#x} is not supported", mode);
   const Handle& handle = shard.files().GetHandle(handle_id);
   FileNode& node = *handle.node;
   const Status status =
-      co_await ChangeSize(shard, node, handle_id, &ClientEngine::Extend, extent.end());
+      co_await ChangeSize(shard, request, node, handle_id, &ClientEngine::Extend, extent.end());
   if (status.ok()) {
     node.RecordWrite(extent.end());
     co_await node.kernel_size.PrepareWriteReply({extent.end() - 1, 1});
@@ -237,7 +241,8 @@ Task<Status> Truncate(Shard& shard, const Request& request, std::shared_ptr<File
       co_return Status();
     }
   }
-  const Status status = co_await ChangeSize(shard, *node, handle_id, &ClientEngine::Truncate, size);
+  const Status status =
+      co_await ChangeSize(shard, request, *node, handle_id, &ClientEngine::Truncate, size);
   if (status.ok()) node->last_known_size = size;
   co_return status;
 }

@@ -109,7 +109,10 @@ bool FileNode::UpdatePermissions(const FileInfo& info) {
 }
 
 Status FileNode::RecheckOpen(const fuse_ctx& caller, int flags) const {
-  return have_permissions_changed_ ? CheckOpen(caller, permissions_, flags) : Status();
+  if (permissions_.version == 0) return {};
+  // A node without a lookup replaces an evicted one, which may have seen any change.
+  return CheckOpen(caller, permissions_, flags,
+                   /*accepts_unknown_groups=*/was_looked_up && !have_permissions_changed_);
 }
 
 }  // namespace stripeflow::mount

@@ -113,13 +113,14 @@ class FileNode {
   std::string name;                   // For messages.
   std::uint64_t last_known_size = 0;  // For replies that cannot wait for a query.
   std::optional<LookupResult> last_lookup;
+  bool was_looked_up = false;
   std::size_t open_count = 0;
   std::size_t read_write_count = 0;  // The handles through which a mapping can store.
   ChangeWatch watch;
   KernelPages pages;
   KernelSize kernel_size;
   bool is_unlinked = false;
-  std::optional<Orphan> orphan;
+  std::vector<Orphan> orphans;  // Each session that may own the unlinked file.
   LockHolders lock_holders;
   Appender appender;
   PageCopies page_copies;

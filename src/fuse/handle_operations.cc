@@ -8,7 +8,7 @@
 #include "fuse/data_operations.h"
 #include "fuse/lock_operations.h"
 #include "fuse/mount.h"
-#include "fuse/namespace_operations.h"
+#include "fuse/orphan_operations.h"
 #include "mount_protocol/interrupting_signals.h"
 
 namespace stripeflow::mount {
@@ -66,14 +66,6 @@ Handle& OpenHandle(Shard& shard, const Request& request, const std::shared_ptr<F
   return handle;
 }
 
-// Finishes the buffered writes first, since they may rely on the locks.
-Task<Status> ReleaseProcessLocks(Shard& shard, std::shared_ptr<FileNode> node,
-                                 LockHolders::Key owner) {
-  co_await node->write_behind.Drain();
-  co_await ReleaseAllLocks(shard, *node, owner);
-  co_return Status();
-}
-
 // Once an interrupted close has returned, its process can be reaped and started again on another
 // mount. So its buffered writes must get no new version from then on (I6).
 Task<> DrainForClose(Request& request, const Handle& handle) {
@@ -96,15 +88,14 @@ Task<> DrainForClose(Request& request, const Handle& handle) {
 }
 
 Task<Status> FinishRelease(Shard& shard, std::shared_ptr<FileNode> node, std::uint64_t handle_id) {
-  std::optional<Orphan> orphan;
-  if (node->open_count == 0) orphan.swap(node->orphan);
-  co_await node->write_behind.Drain();
-  // The kernel may reuse the lock owner for a new handle at any suspension.
-  while (const auto owner = node->lock_holders.FindByHandle(handle_id)) {
-    co_await ReleaseAllLocks(shard, *node, *owner);
+  std::vector<Orphan> orphans;
+  if (node->open_count == 0) orphans.swap(node->orphans);
+  for (const LockHolders::Key& owner : node->lock_holders.CloseByHandle(handle_id)) {
+    std::ignore = co_await ReleaseClosedLocks(shard, node, owner);
   }
+  co_await node->write_behind.Drain();
   if (node->open_count == 0) co_await node->appender.ReleaseLock();
-  if (orphan) co_return co_await ReleaseOrphan(shard, node->id, *orphan);
+  for (Orphan& orphan : orphans) AdoptOrphan(shard, node->id, std::move(orphan));
   co_return Status();
 }
 
@@ -198,8 +189,8 @@ Task<Status> Flush(Shard& shard, Request& request, Accessor accessor) {
   const std::shared_ptr<FileNode> node = handle.node;
   std::optional<Promise<Status>> unlock;
   const LockHolders::Key owner(LockKind::kFcntl, accessor.owner);
-  if (node->lock_holders.Contains(owner)) {
-    unlock = shard.RunDetached(ReleaseProcessLocks(shard, node, owner));
+  if (node->lock_holders.MarkClosed(owner)) {
+    unlock = shard.RunDetached(ReleaseClosedLocks(shard, node, owner));
   }
   if (handle.can_write()) co_await DrainForClose(request, handle);
   // A barrier would make an unmount fail with EBUSY.

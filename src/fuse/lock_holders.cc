@@ -21,11 +21,20 @@ void SubtractRange(std::map<std::uint64_t, std::uint64_t>& ends_by_start, std::u
 
 }  // namespace
 
-void LockHolders::BeginRequest(const FileLock& lock, std::uint64_t handle_id, SessionPin pin) {
+std::uint64_t LockHolders::BeginRequest(const FileLock& lock, std::uint64_t handle_id,
+                                        SessionPin pin) {
   Holder& holder = holders_[GetHolderKey(lock)];
   holder.handle_id = handle_id;
   holder.pin = std::move(pin);
   ++holder.unanswered_count;
+  if (holder.record_id == 0) holder.record_id = ++last_record_id_;
+  return holder.record_id;
+}
+
+void LockHolders::RecordRequester(const FileLock& lock, pid_t process_id, bool can_write) {
+  Holder& holder = holders_.at(GetHolderKey(lock));
+  holder.process_id = process_id;
+  holder.is_writer |= can_write || lock.mode == LockMode::kExclusive;
 }
 
 void LockHolders::AbortRequest(const FileLock& lock) {
@@ -53,6 +62,34 @@ void LockHolders::CommitRequest(const FileLock& lock, SessionId session) {
 SessionPin LockHolders::Remove(const Key& key) {
   auto node = holders_.extract(key);
   return node ? std::move(node.mapped().pin) : nullptr;
+}
+
+bool LockHolders::MarkClosed(const Key& key) {
+  const auto entry = holders_.find(key);
+  if (entry == holders_.end()) return false;
+  entry->second.is_closed = true;
+  return true;
+}
+
+std::vector<LockHolders::Key> LockHolders::CloseByHandle(std::uint64_t handle_id) {
+  std::vector<Key> keys;
+  for (auto& [key, holder] : holders_) {
+    if (holder.handle_id != handle_id) continue;
+    holder.is_closed = true;
+    keys.push_back(key);
+  }
+  return keys;
+}
+
+bool LockHolders::IsClosed(const Key& key) const {
+  const auto entry = holders_.find(key);
+  return entry != holders_.end() && entry->second.is_closed;
+}
+
+bool LockHolders::IsCurrent(const Key& key, std::uint64_t record_id) const {
+  const auto entry = holders_.find(key);
+  return entry != holders_.end() && entry->second.record_id == record_id &&
+         !entry->second.is_closed;
 }
 
 void LockHolders::RecordDescriptors(const Key& key, SnapshotPtr snapshot) {
@@ -97,8 +134,12 @@ SessionId LockHolders::FindEarliestSessionIf(const MetaSession& session, Predica
 }
 
 SessionId LockHolders::FindSession(const Accessor& accessor, const MetaSession& session) const {
+  std::optional<pid_t> process_id;
   return FindEarliestSessionIf(session, [&](const Key& key, const Holder& holder) {
-    return key.second == accessor.owner || holder.handle_id == accessor.handle_id;
+    if (key.second == accessor.owner || holder.handle_id == accessor.handle_id) return true;
+    if (!process_id) process_id = ReadProcessId(accessor.thread_id);
+    // Processes outside the mount's PID namespace are told apart only by their lock owner.
+    return holder.process_id == *process_id && (*process_id != 0 || accessor.owner == 0);
   });
 }
 
@@ -106,11 +147,9 @@ SessionId LockHolders::FindEarliestSession(const MetaSession& session) const {
   return FindEarliestSessionIf(session, [](const Key&, const Holder&) { return true; });
 }
 
-std::optional<LockHolders::Key> LockHolders::FindByHandle(std::uint64_t handle_id) const {
-  for (const auto& [key, holder] : holders_) {
-    if (holder.handle_id == handle_id) return key;
-  }
-  return std::nullopt;
+SessionId LockHolders::FindEarliestWriterSession(const MetaSession& session) const {
+  return FindEarliestSessionIf(session,
+                               [](const Key&, const Holder& holder) { return holder.is_writer; });
 }
 
 }  // namespace stripeflow::mount

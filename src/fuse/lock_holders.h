@@ -13,6 +13,7 @@ namespace stripeflow::mount {
 struct Accessor {
   std::uint64_t handle_id = 0;  // The open file description.
   std::uint64_t owner = 0;      // The kernel's lock owner: for a write, the process.
+  pid_t thread_id = 0;          // Many requests name no owner.
 };
 
 // This mount's record of who holds locks on one file, and under which session. The metadata service
@@ -22,14 +23,25 @@ class LockHolders {
   using Key = std::pair<LockKind, std::uint64_t>;  // With the lock owner.
   using SnapshotPtr = std::shared_ptr<const DescriptorSnapshot>;
 
-  // Notes a request that may be granted even if no reply arrives.
-  void BeginRequest(const FileLock& lock, std::uint64_t handle_id, SessionPin pin);
+  // Notes a request that may be granted even if no reply arrives. Returns the id of the
+  // owner's record, which is never reused.
+  std::uint64_t BeginRequest(const FileLock& lock, std::uint64_t handle_id, SessionPin pin);
+  // Call it after BeginRequest of a lock. `process_id` is 0 if it is unknown.
+  void RecordRequester(const FileLock& lock, pid_t process_id, bool can_write);
   // Notes that such a request was refused.
   void AbortRequest(const FileLock& lock);
   // Notes that `session` has applied such a request, which may be an unlock.
   void CommitRequest(const FileLock& lock, SessionId session);
   // Drops the record of an owner, whose locks the caller must then release.
   SessionPin Remove(const Key& key);
+  // Notes that a close has ended the locks of `key`, which are not released yet. Returns false if
+  // it has none.
+  bool MarkClosed(const Key& key);
+  // MarkClosed for each owner whose latest request came through `handle_id`. Returns those owners.
+  std::vector<Key> CloseByHandle(std::uint64_t handle_id);
+  bool IsClosed(const Key& key) const;
+  // Whether the record that BeginRequest returned is neither closed nor removed.
+  bool IsCurrent(const Key& key, std::uint64_t record_id) const;
 
   // For kernels that may not report a close: see fuse/close_monitor.h. A null `snapshot` stands for
   // a holder that only the release of its handle ends. A granted lock drops the record.
@@ -46,16 +58,20 @@ class LockHolders {
   bool Contains(const Key& key) const { return holders_.contains(key); }
   // Returns the session under which `key` holds any range, or 0.
   SessionId FindSession(const Key& key) const;
-  // Returns the session with the earliest expiry among the locks that `accessor` holds or that were
-  // taken through its handle, or 0.
+  // Returns the session with the earliest expiry among the locks that the process of `accessor` has
+  // taken or that were taken through its handle, or 0.
   SessionId FindSession(const Accessor& accessor, const MetaSession& session) const;
-  // Returns an owner whose latest request came through `handle_id`.
-  std::optional<Key> FindByHandle(std::uint64_t handle_id) const;
   // Returns the session with the earliest expiry among all locks, or 0.
   SessionId FindEarliestSession(const MetaSession& session) const;
+  // The same without the shared locks of read-only descriptors, for a write that names no process.
+  SessionId FindEarliestWriterSession(const MetaSession& session) const;
 
  private:
   struct Holder {
+    std::uint64_t record_id = 0;
+    pid_t process_id = 0;
+    bool is_writer = false;
+    bool is_closed = false;
     std::uint64_t handle_id = 0;
     SessionId session = 0;
     std::map<std::uint64_t, std::uint64_t> ends_by_start;  // Disjoint ranges.
@@ -68,6 +84,7 @@ class LockHolders {
   SessionId FindEarliestSessionIf(const MetaSession& session, Predicate is_match) const;
 
   std::map<Key, Holder> holders_;
+  std::uint64_t last_record_id_ = 0;
   TaskScope tasks_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <sys/file.h>
 
+#include "fuse/caller.h"
 #include "fuse/close_monitor.h"
 #include "fuse/data_operations.h"
 #include "fuse/mount.h"
@@ -44,15 +45,24 @@ Task<Status> Unlock(Shard& shard, const Handle& handle, FileLock lock) {
   co_return lease_status;
 }
 
-Task<Status> Lock(Shard& shard, Request& request, const Handle& handle, FileLock lock,
-                  TimePoint wait_deadline) {
+// Returns false if a close has overtaken the request, so that its release may include the lock.
+Task<Result<bool>> TryLock(Shard& shard, Request& request, const Handle& handle, FileLock lock,
+                           TimePoint wait_deadline) {
   FileNode& node = *handle.node;
+  // The kernel also gives the lock owner of a closed file to a new one.
+  while (node.lock_holders.IsClosed(GetHolderKey(lock))) {
+    const Promise<Status> release =
+        shard.RunDetached(ReleaseClosedLocks(shard, handle.node, GetHolderKey(lock)));
+    std::ignore = co_await release.Wait();
+  }
   const SessionId held_session = node.lock_holders.FindSession(GetHolderKey(lock));
   SF_CO_RETURN_IF_ERROR(co_await CheckNotLost(shard, held_session));
   // A downgrade lets readers in.
   if (held_session != 0 && lock.mode == LockMode::kShared) co_await node.write_behind.Drain();
 
-  node.lock_holders.BeginRequest(lock, handle.id, shard.link().PinSession());
+  const std::uint64_t record_id =
+      node.lock_holders.BeginRequest(lock, handle.id, shard.link().PinSession());
+  node.lock_holders.RecordRequester(lock, ReadProcessId(request.caller().pid), handle.can_write());
   const bool is_blocking = wait_deadline == TimePoint::max();
   Task<Result<SessionId>> acquisition = shard.link().AcquireLock(
       node.id, lock, wait_deadline, [&request, is_blocking](bool is_waiting) {
@@ -60,14 +70,22 @@ Task<Status> Lock(Shard& shard, Request& request, const Handle& handle, FileLock
                                                              : InterruptPolicy::kTermination);
       });
   const Result<SessionId> session = co_await acquisition;
-  if (session.status().code() == EAGAIN) node.lock_holders.AbortRequest(lock);
+  const bool is_current = node.lock_holders.IsCurrent(GetHolderKey(lock), record_id);
+  if (is_current && session.status().code() == EAGAIN) node.lock_holders.AbortRequest(lock);
   if (!session.ok()) co_return session.status();
-  // Another thread's close has dropped the record while this one waited.
-  if (!node.lock_holders.Contains(GetHolderKey(lock))) {
-    node.lock_holders.BeginRequest(lock, handle.id, shard.link().PinSession());
+  if (is_current) node.lock_holders.CommitRequest(lock, *session);
+  co_return is_current;
+}
+
+Task<Status> Lock(Shard& shard, Request& request, const Handle& handle, FileLock lock,
+                  TimePoint wait_deadline) {
+  while (true) {
+    SF_CO_ASSIGN_OR_RETURN(const bool is_held,
+                           co_await TryLock(shard, request, handle, lock, wait_deadline));
+    if (is_held) co_return Status();
+    // The grant may also have followed the release, so the next close must find a record.
+    handle.node->lock_holders.BeginRequest(lock, handle.id, shard.link().PinSession());
   }
-  node.lock_holders.CommitRequest(lock, *session);
-  co_return Status();
 }
 
 Task<Status> ApplyLock(Shard& shard, Request& request, const Handle& handle, FileLock lock,
@@ -143,6 +161,13 @@ Task<Status> SetLock(Shard& shard, Request& request, std::uint64_t handle_id, Fi
   // EAGAIN from any other operation becomes EIO.
   if (status.code() == EAGAIN) request.ReplyStatus(EAGAIN);
   co_return status;
+}
+
+Task<Status> ReleaseClosedLocks(Shard& shard, std::shared_ptr<FileNode> node,
+                                LockHolders::Key owner) {
+  co_await node->write_behind.Drain();
+  if (node->lock_holders.IsClosed(owner)) co_await ReleaseAllLocks(shard, *node, owner);
+  co_return Status();
 }
 
 Task<> ReleaseAllLocks(Shard& shard, FileNode& node, LockHolders::Key owner) {

@@ -17,6 +17,10 @@ Task<Status> TestLock(Shard& shard, Request& request, FileId id, FileLock lock);
 Task<Status> SetLock(Shard& shard, Request& request, std::uint64_t handle_id, FileLock lock,
                      bool waits);
 
+// Releases the locks that LockHolders::MarkClosed has ended, after the buffered writes that may
+// rely on them. A later lock of `owner` waits for this.
+Task<Status> ReleaseClosedLocks(Shard& shard, std::shared_ptr<FileNode> node,
+                                LockHolders::Key owner);
 // Returns when all locks of `owner` are released or lost.
 Task<> ReleaseAllLocks(Shard& shard, FileNode& node, LockHolders::Key owner);
 

@@ -2,8 +2,10 @@
 
 #include <cstdio>
 
+#include "base/scope_exit.h"
 #include "fuse/attribute_operations.h"
 #include "fuse/mount.h"
+#include "fuse/orphan_operations.h"
 #include "fuse/quota_operations.h"
 
 namespace stripeflow::mount {
@@ -16,19 +18,6 @@ Result<FileType> ToFileType(mode_t mode) {
   return MakeError(EPERM, "the file type of mode={:o} is not supported", mode);
 }
 
-// Runs on the file's shard, which alone knows whether the file is open.
-void AdoptOrphan(Shard& shard, FileId id, const Orphan& orphan) {
-  const std::shared_ptr<FileNode> node = shard.files().Find(id);
-  if (node) node->is_unlinked = true;
-  if (node && node->open_count != 0) {
-    node->orphan = orphan;
-  } else {
-    // That shard's connection leads to the service that has just removed the name.
-    Shard& sender = shard.mount().GetNamespaceShard();
-    sender.Post([&sender, id, orphan] { sender.RunDetached(ReleaseOrphan(sender, id, orphan)); });
-  }
-}
-
 // A slow reply may be the stored outcome of an earlier copy of the request.
 void SaveDirectory(Shard& shard, const std::optional<FileInfo>& directory, TimePoint start_time) {
   const TimePoint now = shard.loop().Now();
@@ -38,8 +27,7 @@ void SaveDirectory(Shard& shard, const std::optional<FileInfo>& directory, TimeP
 }
 
 // Sends a RemoveRequest or RenameRequest. The file that loses its name always becomes an orphan
-// first, so that opening a file needs no call to the metadata service. If the request is cancelled
-// after it was applied, the orphan is deleted when the session ends.
+// first, so that opening a file needs no call to the metadata service.
 template <typename MetaRequest>
 Task<Status> RemoveName(Shard& shard, MetaRequest request,
                         Task<Result<RemoveReply>> (MetaClient::*send)(MetaRequest, TimePoint,
@@ -49,13 +37,21 @@ Task<Status> RemoveName(Shard& shard, MetaRequest request,
   SF_CO_ASSIGN_OR_RETURN(orphan.session, co_await link.session().Open(link.GetDeadline()));
   request.orphan_session = orphan.session;
   const TimePoint start_time = shard.loop().Now();
-  SF_CO_ASSIGN_OR_RETURN(const RemoveReply reply,
-                         co_await (link.meta().*send)(request, link.GetDeadline(), nullptr));
-  SaveDirectory(shard, reply.directory, start_time);
-  if (const FileId id = reply.removed_file) {
+  FileId id = 0;
+  auto* adopt = AdoptPossibleOrphan;
+  // It also runs if the call is cancelled, after which the request may still be applied.
+  const ScopeExit post_adoption([&] {
+    if (id == 0) return;
     Shard& owner = shard.mount().GetShard(id);
-    owner.Post([&owner, id, orphan] { AdoptOrphan(owner, id, orphan); });
+    owner.Post([&owner, adopt, id, orphan] { adopt(owner, id, orphan); });
+  });
+  const Result<RemoveReply> reply = co_await (link.meta().*send)(request, link.GetDeadline(), &id);
+  if (reply.status().code() != ETIMEDOUT) {
+    id = reply.ok() ? reply->removed_file : 0;
+    adopt = AdoptOrphan;
   }
+  SF_CO_RETURN_IF_ERROR(reply);
+  SaveDirectory(shard, reply->directory, start_time);
   co_return Status();
 }
 
@@ -140,13 +136,6 @@ Task<Status> Rename(Shard& shard, Request& request, PathReference source, PathRe
                              .caller = DescribeCaller(request.caller())};
   SF_CO_RETURN_IF_ERROR(co_await RemoveName(shard, rename, &MetaClient::Rename));
   co_return Status();
-}
-
-Task<Status> ReleaseOrphan(Shard& shard, FileId id, Orphan orphan) {
-  const ReleaseOrphanRequest release{.session = orphan.session, .file = id};
-  // After a failure the file is deleted when the session ends.
-  const Result<EmptyReply> reply = co_await shard.link().CallMeta(release);
-  co_return reply.status();
 }
 
 }  // namespace stripeflow::mount

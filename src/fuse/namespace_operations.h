@@ -20,7 +20,4 @@ Task<Status> RemoveDirectory(Shard& shard, Request& request, PathReference path)
 Task<Status> Rename(Shard& shard, Request& request, PathReference source, PathReference target,
                     unsigned flags);
 
-// Deletes the data of a file that has neither a name nor a handle.
-Task<Status> ReleaseOrphan(Shard& shard, FileId id, Orphan orphan);
-
 }  // namespace stripeflow::mount

@@ -58,7 +58,7 @@ Task<Status> WritePages(Shard& shard, Request& request, WriteCall call) {
   if (!changes.empty()) {
     const std::uint64_t end_offset = changes.back().offset + changes.back().data.size();
     co_await node.write_behind.Drain();
-    const SessionId session = node.lock_holders.FindEarliestSession(shard.link().session());
+    const SessionId session = node.lock_holders.FindEarliestWriterSession(shard.link().session());
     const Status status =
         co_await shard.link().WriteUnderLocks(session, node.file, std::move(changes));
     SF_CO_RETURN_IF_ERROR(status);

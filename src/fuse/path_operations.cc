@@ -29,6 +29,7 @@ Task<Result<std::uint64_t>> QuerySize(Shard& shard, const FileInfo& info) {
 
 // Returns false if `info` has been deleted, so that its name must be looked up again.
 Task<bool> SaveSnapshot(Shard& shard, const Request& request, const FileInfo& info) {
+  if (!shard.mount().retries().TryHold(info.id, shard.loop().Now())) co_return false;
   const Result<std::uint64_t> size = co_await QuerySize(shard, info);
   if (size.ok()) {
     shard.mount().retries().SaveSnapshot(request.caller().pid, {info, *size}, shard.loop().Now());

@@ -59,9 +59,10 @@ Caller DescribeCaller(const fuse_ctx& context) {
   return caller;
 }
 
-Status CheckOpen(const fuse_ctx& context, const Permissions& file, int flags) {
+Status CheckOpen(const fuse_ctx& context, const Permissions& file, int flags,
+                 bool accepts_unknown_groups) {
   Caller caller = DescribeCaller(context);
-  caller.has_unknown_groups = false;
+  caller.has_unknown_groups &= accepts_unknown_groups;
   return CheckAccess(caller, file, GetRequiredBits(flags));
 }
 

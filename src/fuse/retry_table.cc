@@ -43,10 +43,19 @@ std::optional<FileSnapshot> RetryTable::TakeAttributes(pid_t thread_id, FileId i
   return snapshot;
 }
 
+bool RetryTable::TrySetState(FileId id, bool is_held, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  DeletionState& state = deletion_states_[id];
+  if (now < state.expiry && state.is_held != is_held) return false;
+  state = {is_held, now + kEntryLifetime};
+  return true;
+}
+
 void RetryTable::RemoveExpired(TimePoint now) {
   const std::scoped_lock lock(mutex_);
   std::erase_if(retry_expiries_, [&](const auto& entry) { return entry.second <= now; });
   std::erase_if(snapshots_, [&](const auto& entry) { return entry.second.expiry <= now; });
+  std::erase_if(deletion_states_, [&](const auto& entry) { return entry.second.expiry <= now; });
 }
 
 }  // namespace stripeflow::mount

@@ -30,6 +30,10 @@ class RetryTable {
   std::optional<FileSnapshot> FindSnapshot(pid_t thread_id, FileId id, TimePoint now) const;
   // As FindSnapshot, but only once for a regular file. A later getattr may be that of an fstat.
   std::optional<FileSnapshot> TakeAttributes(pid_t thread_id, FileId id, TimePoint now);
+  // A repeated call cannot look its name up again, so its file must stay until it is open. TryHold
+  // returns false if this mount is deleting the file, and TryRelease while the file is held.
+  bool TryHold(FileId id, TimePoint now) { return TrySetState(id, /*is_held=*/true, now); }
+  bool TryRelease(FileId id, TimePoint now) { return TrySetState(id, /*is_held=*/false, now); }
   void RemoveExpired(TimePoint now);
 
  private:
@@ -39,9 +43,17 @@ class RetryTable {
     bool is_size_taken = false;
   };
 
+  struct DeletionState {
+    bool is_held = false;  // Otherwise it is released.
+    TimePoint expiry = TimePoint::min();
+  };
+
+  bool TrySetState(FileId id, bool is_held, TimePoint now);
+
   mutable std::mutex mutex_;
   std::map<pid_t, TimePoint> retry_expiries_;
   std::map<std::pair<pid_t, FileId>, SavedSnapshot> snapshots_;
+  std::map<FileId, DeletionState> deletion_states_;
 };
 
 }  // namespace stripeflow::mount

@@ -47,6 +47,9 @@ class Shard {
 
   // Runs `task` to its end, even if the operation that waits for the returned promise is cancelled.
   Promise<Status> RunDetached(Task<Status> task);
+  void RunUntilShutdown(Task<> task) {
+    if (!is_stopping_) periodic_tasks_.Spawn(std::move(task));
+  }
 
   Mount& mount() { return mount_; }
   const MountOptions& options() const { return options_; }

@@ -1,4 +1,5 @@
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 
@@ -180,6 +181,29 @@ TEST_F(WriteBehindLockTest, NoIncrementOfALockedCounterIsLost) {
   EXPECT_EQ(ReadWholeFile(GetPath("counter")), std::to_string(kProcessCount * kIncrementCount));
 }
 
+class DelayedReleaseTest : public WriteBehindLockTest {
+  Arguments GetClusterArguments() const override {
+    return {"--servers", "3", "--lease-duration", "60s"};
+  }
+};
+
+// The close returns while its release still waits for the buffered write.
+TEST_F(DelayedReleaseTest, SparesALockThatFollowsTheClose) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  FileDescriptor reader = OpenFile(GetPath("file"), O_RDONLY);
+  const FileDescriptor second = OpenFile(GetSecondPath("file"));
+  ASSERT_EQ(SetRangeLock(file, F_WRLCK, 0, 2), 0);
+  cluster().Pause(Server(0));
+  WriteAt(file, 0, GenerateText(256 * kKiB, 1));
+  reader = FileDescriptor();
+  auto error = std::async(std::launch::async, [&] { return SetRangeLock(file, F_WRLCK, 0, 1); });
+  error.wait_for(1s);
+  cluster().Resume(Server(0));
+  ASSERT_EQ(error.get(), 0);
+  EXPECT_EQ(SetRangeLock(second, F_WRLCK, 1, 1, F_SETLKW), 0);
+  EXPECT_EQ(SetRangeLock(second, F_WRLCK, 0, 1), EAGAIN);
+}
+
 class LockLeaseTest : public MountFixture {
   Arguments GetClusterArguments() const override {
     return {"--servers", "3", "--lease-duration", "3s"};
@@ -219,6 +243,53 @@ TEST_F(LockLeaseTest, AHolderThatLostItsLockCannotWriteUntilItUnlocks) {
   EXPECT_EQ(SetRangeLock(first, F_UNLCK, 0, 10), ENOLCK);
   EXPECT_EQ(SetRangeLock(first, F_WRLCK, 20, 10), 0);
   EXPECT_EQ(TryWriteAt(first, 20, "again"), 0);
+}
+
+TEST_F(LockLeaseTest, ALostLockFencesEveryChangeThroughAnotherDescriptor) {
+  WriteWholeFile(GetPath("source"), "stale");
+  const FileDescriptor source = OpenFile(GetPath("source"));
+  const FileDescriptor range_locked = OpenFile(GetPath("fcntl"));
+  const FileDescriptor file_locked = OpenFile(GetPath("flock"));
+  ASSERT_EQ(SetRangeLock(range_locked, F_WRLCK, 0, 0), 0);
+  ASSERT_EQ(Flock(file_locked, LOCK_EX), 0);
+
+  first_mount().Pause();
+  EXPECT_EQ(SetRangeLock(OpenFile(GetSecondPath("fcntl")), F_WRLCK, 0, 0, F_SETLKW), 0);
+  EXPECT_EQ(Flock(OpenFile(GetSecondPath("flock")), LOCK_EX), 0);
+  first_mount().Resume();
+
+  for (const std::string name : {"fcntl", "flock"}) {
+    SCOPED_TRACE(name);
+    WriteWholeFile(GetSecondPath(name), "second");
+    const FileDescriptor other = OpenFile(GetPath(name));
+    off_t source_offset = 0;
+    EXPECT_EQ(GetErrno(::copy_file_range(source.get(), &source_offset, other.get(), nullptr, 5, 0)),
+              EIO);
+    EXPECT_EQ(TryWriteAt(other, 0, "stale"), EIO);
+    EXPECT_EQ(GetErrno(::ftruncate(other.get(), 1)), EIO);
+    EXPECT_EQ(GetErrno(::fallocate(other.get(), 0, 0, 100)), EIO);
+    EXPECT_EQ(GetErrno(::truncate(GetPath(name).c_str(), 1)), EIO);
+    EXPECT_EQ(TryOpen(GetPath(name), O_WRONLY | O_TRUNC), EIO);
+    EXPECT_EQ(ReadWholeFile(GetSecondPath(name)), "second");
+  }
+}
+
+TEST_F(LockLeaseTest, TheLostLockOfAReaderSparesTheMappedStoresOfAnotherProcess) {
+  WriteWholeFile(GetPath("file"), "old");
+  const FileDescriptor reader = OpenFile(GetPath("file"), O_RDONLY);
+  ASSERT_EQ(Flock(reader, LOCK_SH), 0);
+  first_mount().Pause();
+  EXPECT_EQ(Flock(OpenFile(GetSecondPath("file")), LOCK_EX), 0);
+  first_mount().Resume();
+  ChildProcess writer([&] {
+    void* data = ::mmap(nullptr, 3, PROT_WRITE, MAP_SHARED, OpenFile(GetPath("file")).get(), 0);
+    if (data == MAP_FAILED) return errno;
+    std::memcpy(data, "new", 3);
+    return GetErrno(::msync(data, 3, MS_SYNC));
+  });
+  if (writer.Wait() == ENODEV) GTEST_SKIP() << "the kernel has no shared mappings of direct files";
+  EXPECT_EQ(writer.Wait(), 0);
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "new");
 }
 
 TEST_F(LockLeaseTest, AFenceRejectsCallsThatTheServersOrderAfterTheLease) {

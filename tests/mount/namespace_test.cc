@@ -2,6 +2,8 @@
 #include <sys/statvfs.h>
 #include <sys/xattr.h>
 
+#include <array>
+#include <atomic>
 #include <filesystem>
 #include <set>
 #include <thread>
@@ -121,6 +123,28 @@ TEST_F(NamespaceTest, AnUnlinkedOrReplacedFileLivesUntilItsLastClose) {
   unlinked = FileDescriptor();
   char byte = 0;
   EXPECT_TRUE(WaitUntil([&] { return GetErrno(::pread(remote.get(), &byte, 1, 0)) == ESTALE; }));
+}
+
+TEST_F(NamespaceTest, AnOpenThatRacesAReplacementOnItsMountGetsAUsableFile) {
+  WriteWholeFile(GetPath("latest"), "text");
+  std::atomic<bool> is_done = false;
+  std::array<std::jthread, 16> readers;
+  for (std::jthread& reader : readers) {
+    reader = std::jthread([&] {
+      while (!is_done && !HasFailure()) {
+        const FileDescriptor file(::open(GetPath("latest").c_str(), O_RDONLY));
+        struct stat attributes {};
+        EXPECT_EQ(GetErrno(::fstat(file.get(), &attributes)), 0);
+      }
+    });
+  }
+  constexpr int kVersionCount = 500;
+  for (int index = 0; index < kVersionCount; ++index)
+    WriteWholeFile(GetPath(std::to_string(index)), "text");
+  for (int index = 0; index < kVersionCount; ++index) {
+    EXPECT_EQ(Rename(GetPath(std::to_string(index)), GetPath("latest")), 0);
+  }
+  is_done = true;
 }
 
 TEST_F(NamespaceTest, ModificationTimeFollowsWritesAndExplicitChanges) {

@@ -8,6 +8,7 @@
 
 #include "mount/support/file_helpers.h"
 #include "mount/support/mount_fixture.h"
+#include "tools/parallel.h"
 
 namespace stripeflow::test {
 namespace {
@@ -160,6 +161,24 @@ TEST_F(PermissionTest, AWriteByAnotherUserClearsTheSetUserIdBit) {
   ASSERT_EQ(::chmod(GetPath("program").c_str(), S_ISUID | 0777), 0);
   EXPECT_EQ(RunAsUser([&] { return TryWriteAt(OpenFile(GetPath("program")), 0, "x"); }), 0);
   EXPECT_EQ(GetAttributes(GetSecondPath("program")).st_mode & ALLPERMS, 0777);
+}
+
+TEST_F(PermissionTest, AnotherMountsChangeOfModeAppliesToAFileThatLeftTheMountsTable) {
+  constexpr int kOtherFileCount = 2200;
+  const TestMount mount(cluster(), {"--threads", "1"});
+  const Client client = cluster().Connect();
+  ASSERT_TRUE(IsOk(RunInParallel(kOtherFileCount, /*thread_count=*/64, [&](std::size_t index) {
+    return client.Open(fmt::format("/{}", index), {.can_write = true, .creates = true}).status();
+  })));
+  WriteWholeFile(GetPath("file"), "public");
+  ASSERT_EQ(::chmod(GetPath("file").c_str(), 0666), 0);
+  const FileDescriptor reference = OpenFile(mount.GetPath("file"), O_PATH);
+  ASSERT_EQ(::chmod(GetPath("file").c_str(), 0600), 0);
+  WriteWholeFile(GetPath("file"), "secret");
+  for (int index = 0; index < kOtherFileCount; ++index) {
+    GetAttributes(mount.GetPath(std::to_string(index)));
+  }
+  EXPECT_EQ(OpenAsUser(fmt::format("/proc/self/fd/{}", reference.get()), O_RDWR), EACCES);
 }
 
 }  // namespace

@@ -1,2 +1,2 @@
-stripeflow_add_module(mount_test_support sf_test_support sf_mount_protocol)
+stripeflow_add_module(mount_test_support sf_test_support sf_mount_protocol sf_check)
 add_dependencies(sf_mount_test_support stripeflow_preload)

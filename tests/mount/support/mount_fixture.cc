@@ -13,8 +13,9 @@ bool IsMounted(const std::string& path) {
 TestMount::TestMount(const TestCluster& cluster, const Arguments& arguments,
                      const Arguments& launcher) {
   Arguments command = launcher;
-  command.insert(command.end(),
-                 {STRIPEFLOW_EXECUTABLE, "mount", "--foreground", "--threads", "2", path()});
+  command.insert(command.end(), {STRIPEFLOW_EXECUTABLE, "mount", "--foreground", path()});
+  if (std::ranges::count(arguments, "--threads") == 0)
+    command.insert(command.end(), {"--threads", "2"});
   command.insert(command.end(), arguments.begin(), arguments.end());
   process_ = std::make_unique<Subprocess>(command, Arguments{cluster.GetConfigVariable()});
   WaitUntil([this] { return IsMounted(path()) || !process_->IsRunning(); }, 1min, 5ms);

@@ -40,7 +40,7 @@ TEST(LockHoldersTest, AnUnansweredRequestIsKeptForTheReleaseAtClose) {
   holders.BeginRequest(lock, kHandleId, std::make_shared<char>());
   ApplyLock(holders, {}, kSession);
   EXPECT_EQ(holders.FindSession(kOwner), 0);
-  EXPECT_EQ(holders.FindByHandle(kHandleId), kOwner);
+  EXPECT_EQ(holders.CloseByHandle(kHandleId), std::vector{kOwner});
   EXPECT_NE(holders.Remove(kOwner), nullptr);
   EXPECT_FALSE(holders.Contains(kOwner));
 }
