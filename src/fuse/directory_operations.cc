@@ -5,31 +5,19 @@
 namespace stripeflow::mount {
 namespace {
 
-Task<Status> LoadFirstPage(ClusterLink& link, FileId id, DirectoryCursor& cursor) {
-  const ReadDirectoryRequest request{.path = {.base = id}};
-  SF_CO_ASSIGN_OR_RETURN(cursor.page, co_await link.CallMeta(request));
-  DirectoryPage& page = cursor.page;
-  page.has_more &= !page.entries.empty();
-  page.entries.insert(page.entries.begin(), {"..", page.parent, FileType::kDirectory});
-  page.entries.insert(page.entries.begin(), {".", id, FileType::kDirectory});
-  cursor.first_offset = 0;
-  cursor.is_loaded = true;
-  co_return Status();
-}
-
-// Loads the page that contains `offset`, or the last page.
+// Loads the pages up to the one that contains `offset`.
 Task<Status> SeekCursor(ClusterLink& link, FileId id, DirectoryCursor& cursor,
                         std::uint64_t offset) {
-  if (!cursor.is_loaded || offset == 0 || offset < cursor.first_offset) {
-    SF_CO_RETURN_IF_ERROR(co_await LoadFirstPage(link, id, cursor));
-  }
-  while (cursor.page.has_more && !cursor.page.entries.empty() &&
-         offset >= cursor.first_offset + cursor.page.entries.size()) {
-    const ReadDirectoryRequest request{.path = {.base = id},
-                                       .after_name = cursor.page.entries.back().name};
+  if (offset == 0) cursor = {};
+  while (cursor.has_more && offset >= cursor.entries.size()) {
+    ReadDirectoryRequest request{.path = {.base = id}};
+    if (!cursor.entries.empty()) request.after_name = cursor.entries.back().name;
     SF_CO_ASSIGN_OR_RETURN(DirectoryPage page, co_await link.CallMeta(request));
-    cursor.first_offset += cursor.page.entries.size();
-    cursor.page = std::move(page);
+    if (cursor.entries.empty()) {
+      cursor.entries = {{".", id, FileType::kDirectory}, {"..", page.parent, FileType::kDirectory}};
+    }
+    cursor.has_more = page.has_more && !page.entries.empty();
+    std::ranges::move(page.entries, std::back_inserter(cursor.entries));
   }
   co_return Status();
 }
@@ -41,8 +29,8 @@ Task<Status> ReadDirectory(Shard& shard, Request& request, FileId id, DirectoryC
   SF_CO_RETURN_IF_ERROR(co_await SeekCursor(shard.link(), id, *cursor, offset));
   std::string output(max_size, '\0');
   std::size_t size = 0;
-  for (; offset - cursor->first_offset < cursor->page.entries.size(); ++offset) {
-    const DirectoryEntry& entry = cursor->page.entries[offset - cursor->first_offset];
+  for (; offset < cursor->entries.size(); ++offset) {
+    const DirectoryEntry& entry = cursor->entries[offset];
     struct stat attributes {};
     attributes.st_ino = entry.id;
     attributes.st_mode = ToTypeBits(entry.type);

@@ -1,15 +1,16 @@
 #pragma once
 
+#include <deque>
+
 #include "fuse/shard.h"
 
 namespace stripeflow::mount {
 
-// An open directory. It holds one page of entries, so its memory does not grow with the directory.
-// The offset of an entry is its index, with "." and ".." first.
+// An open directory. It keeps the entries since the last rewind, so that an offset stays valid
+// whichever names are removed. The offset of an entry is its index, with "." and ".." first.
 struct DirectoryCursor {
-  DirectoryPage page;
-  std::uint64_t first_offset = 0;  // Of `page`.
-  bool is_loaded = false;
+  std::deque<DirectoryEntry> entries;
+  bool has_more = true;
 };
 
 // The kernel sends one such request at a time for each `cursor`.

@@ -10,6 +10,7 @@
 
 #include "mount/support/file_helpers.h"
 #include "mount/support/mount_fixture.h"
+#include "tools/parallel.h"
 
 namespace stripeflow::test {
 namespace {
@@ -83,6 +84,27 @@ TEST_F(NamespaceTest, ListsADirectoryOfSeveralPagesAndRewinds) {
   expected.insert("new");
   ::rewinddir(directory.get());
   EXPECT_EQ(read_names(), expected);
+}
+
+TEST_F(NamespaceTest, ADirectoryPositionSurvivesTheRemovalOfEarlierEntries) {
+  constexpr std::size_t kFileCount = 2500;
+  const Client client = cluster().Connect();
+  ASSERT_TRUE(IsOk(RunInParallel(kFileCount, /*thread_count=*/64, [&](std::size_t index) {
+    return client.MakeDirectory(fmt::format("/{:04}", index));
+  })));
+  const std::unique_ptr<DIR, int (*)(DIR*)> directory(::opendir(GetPath("").c_str()), ::closedir);
+  const auto read_names = [&](std::size_t max_count) {
+    std::vector<std::string> names;
+    for (const dirent* entry; names.size() < max_count && (entry = ::readdir(directory.get()));) {
+      names.emplace_back(entry->d_name);
+    }
+    return names;
+  };
+  fs::remove(GetPath(read_names(10).back()));
+  const long position = ::telldir(directory.get());
+  const std::vector<std::string> expected_names = read_names(kFileCount);
+  ::seekdir(directory.get(), position);
+  EXPECT_EQ(read_names(kFileCount), expected_names);
 }
 
 TEST_F(NamespaceTest, RacingCreatesOnTwoMountsOpenTheSameFile) {
