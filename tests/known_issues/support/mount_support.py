@@ -1,0 +1,34 @@
+"""Shared code of the mount tests: a cluster that aborts its FUSE connections at exit, and child
+processes.
+"""
+import os
+import signal
+import sys
+
+from cluster_harness import Cluster, libc
+
+IS_CONTROL = "--control" in sys.argv[2:]
+
+
+class MountCluster(Cluster):
+    def __init__(self, *options):
+        super().__init__(
+            *(() if "--servers" in options else ("--servers", 3)), "--capacity", "512MiB", *options
+        )
+        self.child_pids = []
+
+    def mount(self, name, *options, **keywords):
+        return super().mount(name, "--threads", "2", *options, **keywords)
+
+    def __exit__(self, *arguments):
+        for pid in self.child_pids:
+            os.kill(pid, signal.SIGKILL)
+        # MNT_FORCE aborts the connection, which ends the waits that resist SIGKILL.
+        for path, _ in self.mounts:
+            libc.umount2(path.encode(), 1)
+        super().__exit__(*arguments)
+
+
+def write_file(path, data):
+    with open(path, "wb") as file:
+        file.write(data)
