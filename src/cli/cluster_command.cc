@@ -27,6 +27,8 @@ class UpCommand final : public Command {
     options.AddInteger("etcd-members", layout_.etcd_count, "Number of etcd members (default: 1)", 1,
                        kMaxMetadataProcessCount);
     layout_.settings.DefineOptions(options);
+    options.AddFlag("accept-data-loss", launch_.accepts_data_loss,
+                    "Start servers on empty or stale disks although no parity covers their loss");
     options.AddDuration("timeout", launch_.timeout, "Longest wait until the cluster serves");
     AddJsonOption(options, is_json_);
   }

@@ -4,6 +4,7 @@
 #include "cli/output.h"
 #include "cluster/server_paging.h"
 #include "protocol/file_list_cursor.h"
+#include "protocol/meta_restore_messages.h"
 #include "protocol/peer_messages.h"
 
 namespace stripeflow {
@@ -61,7 +62,7 @@ class ReclaimCommand final : public MonitorCommand {
     for (const auto& [file, servers] : files) {
       SF_RETURN_IF_ERROR(monitor.CallMeta(DeleteUnknownFileRequest{file, servers}, kMetaTimeout));
     }
-    return {};
+    return monitor.CallMeta(ReleaseRetainedFilesRequest(), kMetaTimeout).status();
   }
 
   bool deletes_ = false;

@@ -14,6 +14,7 @@
 #include "protocol/placement.h"
 #include "server/etcd_position_keeper.h"
 #include "server/registration.h"
+#include "server/snapshot_file.h"
 #include "server/storage_server.h"
 #include "store/data_directory.h"
 
@@ -133,6 +134,8 @@ class ServerCommand : public Command {
   // Opening the directory again rebuilds a damaged index, and makes one without space read-only.
   Task<Status> Serve(EventLoop& loop, Network& network) {
     EtcdPositionKeeper position_keeper(loop, network, server_options_, data_directory_);
+    const std::unique_ptr<SnapshotFile> snapshot_file = CreateSnapshotFile(loop, data_directory_);
+    server_options_.snapshot_file = snapshot_file.get();
     while (true) {
       SF_CO_ASSIGN_OR_RETURN(const ClusterView view, co_await FetchView(loop, network));
       store_options_.chunk_size = view.settings.chunk_size;
@@ -180,7 +183,8 @@ class ReplaceServerCommand final : public ServerCommand {
     ServerCommand::DefineOptions(options);
     server_options_.is_replacement = true;
     options.AddFlag("accept-data-loss", server_options_.accepts_data_loss,
-                    "Without parity: admit the disk, and answer EIO for the data that is lost");
+                    "Admit an empty or stale disk although no parity covers its loss, and answer "
+                    "EIO for the data that is lost");
   }
 };
 

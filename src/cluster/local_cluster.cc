@@ -31,6 +31,11 @@ Status CreateDirectories(const std::string& path) {
   return MakeDirectories(*CreateLocalFileSystem(), path);
 }
 
+bool IsMissingOrEmpty(const std::string& path) {
+  std::error_code error;
+  return std::filesystem::is_empty(path, error) || error == std::errc::no_such_file_or_directory;
+}
+
 std::vector<Daemon> ListDaemons(const ClusterDirectory& directory, Role role) {
   std::vector<Daemon> daemons;
   for (const ProcessName name : directory.ListProcesses(role))
@@ -64,6 +69,8 @@ class Launcher {
     AddProcesses(Role::kEtcd);
     AddProcesses(Role::kMeta);
     SF_RETURN_IF_ERROR(WaitUntilReady(&Launcher::CheckMetadata));
+    SF_ASSIGN_OR_RETURN(view_, monitor_->CallMeta(GetClusterViewRequest(), options_.timeout));
+    if (!options_.accepts_data_loss) SF_RETURN_IF_ERROR(CheckDisksArePresent());
     AddProcesses(Role::kServer);
     SF_RETURN_IF_ERROR(WaitUntilReady(&Launcher::CheckServers));
     // Each metadata service now has every server in its view, for the layouts of new files.
@@ -80,6 +87,35 @@ class Launcher {
     for (Daemon& daemon : ListDaemons(directory_, role)) processes_.push_back({std::move(daemon)});
   }
 
+  // The servers would wait for each other until the timeout.
+  Status CheckDisksArePresent() const {
+    std::optional<ServerId> first_server;
+    std::string first_path;
+    for (const ProcessName name : directory_.ListProcesses(Role::kServer)) {
+      const ServerInfo* server = view_.FindServer(name.index);
+      SF_ASSIGN_OR_RETURN(const std::string path, directory_.GetDataDirectory(name));
+      if (server == nullptr || server->shard.is_rebuilt || !IsMissingOrEmpty(path)) continue;
+      if (!first_server) {
+        first_server = name.index;
+        first_path = path;
+      } else if (!view_.AreLostTogether(*first_server, name.index)) {
+        return MakeError(ENOMEDIUM,
+                         "the data directories {} and {} are missing or empty; mount the disks, "
+                         "or give their data up with --accept-data-loss",
+                         first_path, path);
+      }
+    }
+    return {};
+  }
+
+  std::vector<std::string> GetExtraArguments(ProcessName name) const {
+    if (!options_.accepts_data_loss || name.role != Role::kServer ||
+        view_.FindServer(name.index) == nullptr) {
+      return {};
+    }
+    return {"replace", "--accept-data-loss"};
+  }
+
   // A process that was killed just before this command may still have been running at the previous
   // call, so each call can start processes.
   Status SuperviseProcesses() {
@@ -87,7 +123,8 @@ class Launcher {
     for (Process& process : processes_) {
       if (process.daemon.FindPid()) continue;
       if (!std::exchange(process.is_started, true)) {
-        SF_RETURN_IF_ERROR(process.daemon.Start(options_.executable));
+        SF_RETURN_IF_ERROR(
+            process.daemon.Start(options_.executable, GetExtraArguments(process.daemon.name())));
       } else if (failure.ok()) {
         failure = MakeError(ECHILD, "{} exited: {}", process.daemon.name().ToString(),
                             process.daemon.DescribeLog());
@@ -144,6 +181,7 @@ class Launcher {
   const LaunchOptions& options_;
   const TimePoint deadline_;
   std::unique_ptr<ClusterMonitor> monitor_;
+  ClusterView view_;  // From before the start of the storage servers.
   std::vector<Process> processes_;
 };
 

@@ -13,6 +13,8 @@ namespace stripeflow {
 struct LaunchOptions {
   std::string executable;
   Duration timeout = 2min;
+  // Gives up the data of empty and stale disks, even if no parity covers their loss.
+  bool accepts_data_loss = false;
   // Gets the reason of a long wait, every few seconds.
   std::function<void(const std::string& reason)> on_wait;
 };

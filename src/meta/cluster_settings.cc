@@ -64,14 +64,15 @@ Task<Result<ClusterSettings>> LoadOrCreateSettings(Operation& operation, EventLo
     SF_CO_RETURN_IF_ERROR(ValidateSettings(initial));
     co_return CreateCluster(operation, loop, initial);
   }
-  if (format.entries[0].value == "1" || format.entries[0].value == "2") {
+  const std::string& version = format.entries[0].value;
+  if (version == "1" || version == "2" || version == "3") {
     // Its values are valid as they are. The new number keeps older services from starting.
     operation.Watch(kFormatKey, format.entries[0].revision);
     operation.transaction().puts.push_back({kFormatKey, std::to_string(kFormatVersion)});
-  } else if (format.entries[0].value != std::to_string(kFormatVersion)) {
+  } else if (version != std::to_string(kFormatVersion)) {
     co_return MakeError(EPROTONOSUPPORT,
                         "etcd holds format_version={}, but this release supports only 1 to {}",
-                        format.entries[0].value, kFormatVersion);
+                        version, kFormatVersion);
   }
   SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await operation.Read<ClusterSettings>(kSettingsKey));
   const ClusterSettings requested = ApplyOptions(stored.value, options);

@@ -16,19 +16,25 @@ struct FloorRecord {
 Task<Result<FileIdFloorReply>> GetFileIdFloor(const Clock& clock, Duration max_age,
                                               Operation& operation,
                                               const FileIdFloorRequest& request) {
-  std::vector<KeyRange> keys = {{kFileIdFloorKey}, {kNextFileIdKey}};
+  std::vector<KeyRange> keys = {{kFileIdFloorKey}, {kNextFileIdKey}, {kRestoreKey}};
   SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::move(keys)));
   SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await operation.Read<FloorRecord>(kFileIdFloorKey));
   SF_CO_ASSIGN_OR_RETURN(const auto next_id, co_await operation.Read<FileId>(kNextFileIdKey));
+  SF_CO_ASSIGN_OR_RETURN(const auto restore, co_await operation.Read<RestoreRecord>(kRestoreKey));
   const std::int64_t now_ns = clock.GetUnixTimeNs();
   const bool is_recent = Duration(std::abs(now_ns - stored.value.unix_time_ns)) < max_age;
   if (stored.value.floor >= next_id.value || (is_recent && !request.must_be_current)) {
-    co_return FileIdFloorReply{stored.value.floor};
+    co_return FileIdFloorReply{stored.value.floor, restore.value.retained_ids};
   }
   operation.Write(kFileIdFloorKey, FloorRecord{next_id.value, now_ns});
   // A create compares this key, and takes its id from a block that was reserved after its revision.
   operation.Write(kMembershipKey, Marker());
-  co_return FileIdFloorReply{next_id.value};
+  co_return FileIdFloorReply{next_id.value, restore.value.retained_ids};
+}
+
+Task<Result<FileId>> ReadFileIdFloor(Operation& operation) {
+  SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await operation.Read<FloorRecord>(kFileIdFloorKey));
+  co_return stored.value.floor;
 }
 
 }  // namespace stripeflow::meta

@@ -9,5 +9,6 @@ namespace stripeflow::meta {
 Task<Result<FileIdFloorReply>> GetFileIdFloor(const Clock& clock, Duration max_age,
                                               Operation& operation,
                                               const FileIdFloorRequest& request);
+Task<Result<FileId>> ReadFileIdFloor(Operation& operation);
 
 }  // namespace stripeflow::meta

@@ -116,6 +116,8 @@ Task<Result<RegisterReply>> Membership::TryRegister(Operation& operation,
     SF_CO_RETURN_IF_ERROR(
         co_await guard_.CheckWitness(operation.store(), request.server, request.witness));
   }
+  SF_CO_ASSIGN_OR_RETURN(const auto restore, co_await operation.Read<RestoreRecord>(kRestoreKey));
+  if (restore.value.is_pending) co_return MakePendingRestoreError();
   if (request.acting_owner != kNoServer) {
     co_return co_await RegisterActingOwner(operation, views_, request,
                                            runner_.loop().GetUnixTimeNs());
@@ -146,7 +148,14 @@ Task<Result<HeartbeatReply>> Membership::TryHeartbeat(Operation& operation,
   SF_CO_ASSIGN_OR_RETURN(const auto mutation,
                          co_await ReadValue<Marker>(operation.store(), kLastMutationKey));
   reply.last_mutation_revision = mutation.revision;
-  SF_CO_RETURN_IF_ERROR(co_await RenewLease(operation, request));
+  const Status status = co_await RenewLease(operation, request);
+  if (request.witness.generation < reply.generation) {
+    SF_CO_ASSIGN_OR_RETURN(const auto restore, co_await operation.Read<RestoreRecord>(kRestoreKey));
+    if (restore.value.is_pending || status.code() == kSupersededError) {
+      co_return MakeError(kShardMovedError, "etcd was restored from a backup");
+    }
+  }
+  SF_CO_RETURN_IF_ERROR(status);
   co_return reply;
 }
 

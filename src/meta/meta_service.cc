@@ -19,6 +19,7 @@
 #include "meta/membership.h"
 #include "meta/quota_manager.h"
 #include "meta/request_expiry.h"
+#include "meta/restore_manager.h"
 #include "meta/service_metrics.h"
 #include "meta/session_manager.h"
 #include "meta/unfit_servers.h"
@@ -41,7 +42,7 @@ template <typename Request>
 constexpr bool kNeedsConfirmedEtcd =
     kIsNoneOf<Request, GetClusterViewRequest, RegisterRequest, HeartbeatRequest,
               GetFileEventsRequest, RenewSessionRequest, AcceptRestoreRequest,
-              GetMetadataSpaceRequest, ReportLoadRequest, GetLoadRequest>;
+              ReportMembershipRequest, GetMetadataSpaceRequest, ReportLoadRequest, GetLoadRequest>;
 
 // A deletion of an open file needs a session, and users cannot repeat these calls at will.
 template <typename Request>
@@ -70,6 +71,7 @@ class RunningService final : public MetaService {
         tree_(runner_, views_, events_, hints_, store_),
         attributes_(loop, events_, store_),
         membership_(runner_, views_, events_, guard_, options.rebuild_delay),
+        restores_(runner_, views_, guard_),
         locks_(runner_, space_),
         sessions_(runner_, settings, tree_, locks_),
         request_expiry_(loop, store_),
@@ -150,6 +152,12 @@ class RunningService final : public MetaService {
     Route<RegisterRequest>("register", std::bind_front(&Membership::Register, &membership_));
     Route<AcceptRestoreRequest>("accept_restore",
                                 [this](AcceptRestoreRequest) { return guard_.AcceptRestore(); });
+    Route<ReportMembershipRequest>("report_membership",
+                                   std::bind_front(&RestoreManager::AddReport, &restores_));
+    Route<GetMembershipSnapshotRequest>(
+        "get_membership_snapshot",
+        [this](GetMembershipSnapshotRequest) { return restores_.GetSnapshot(); });
+    RouteOperation<ReleaseRetainedFilesRequest>("release_retained_files", ReleaseRetainedFiles);
     Route<ProgressBarrierRequest>("progress_barrier", [this](ProgressBarrierRequest) {
       return membership_.CreateProgressBarrier();
     });
@@ -189,6 +197,7 @@ class RunningService final : public MetaService {
     tasks_.Spawn(Repeat(SpaceLimiter::kPollInterval, [this] { return space_.Poll(); }));
     tasks_.Spawn(Repeat(RollbackGuard::kPollInterval, [this] { return guard_.Poll(); }));
     tasks_.Spawn(Repeat(LeaseTracker::kPollInterval, [this] { return membership_.CheckLeases(); }));
+    tasks_.Spawn(Repeat(LeaseTracker::kPollInterval, [this] { return restores_.FinishIfReady(); }));
     tasks_.Spawn(
         RepeatIfConfirmed(LeaseTracker::kPollInterval, [this] { return sessions_.CheckLeases(); }));
     tasks_.Spawn(RepeatIfConfirmed(kEventLogInterval, [this] { return events_.SortNewEvents(); }));
@@ -313,6 +322,7 @@ class RunningService final : public MetaService {
   DirectoryTree tree_;
   FileAttributes attributes_;
   Membership membership_;
+  RestoreManager restores_;
   LockManager locks_;
   SessionManager sessions_;
   RequestExpiry request_expiry_;

@@ -1,8 +1,12 @@
 #include "meta/registration.h"
 
 #include "meta/failure_domains.h"
+#include "meta/file_queries.h"
 #include "meta/shard_moves.h"
 #include "net/tcp_network.h"
+#include "protocol/file_list_cursor.h"
+#include "protocol/placement.h"
+#include "protocol/shard_map.h"
 
 namespace stripeflow::meta {
 namespace {
@@ -92,6 +96,38 @@ Result<DiskState> ClassifyDisk(const RegisterRequest& request, const ServerRecor
                    request.server, staleness);
 }
 
+Status CheckFileSurvives(const ClusterView& view, const ListedFile& file, ServerId server) {
+  for (const ServerId id : file.layout.servers) {
+    const ServerInfo* peer = view.FindServer(id);
+    if (peer == nullptr || !LacksDisk(*peer) || IsLossCovered(view, file.layout, id, server))
+      continue;
+    return MakeError(kMetaUnavailableError,
+                     "the disk of server={} is empty or stale, and parity does not cover that "
+                     "while server={} is down or lacks its disk too. Bring either disk back, or "
+                     "give the data up with \"stripeflow server replace --accept-data-loss\"",
+                     server, id);
+  }
+  return {};
+}
+
+// The right disk may only be unmounted, and the registration of a stale one gives it up (I20).
+Task<Status> CheckLossIsCovered(Operation& operation, ViewCache& views, ServerId server) {
+  SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views.GetCurrentView());
+  operation.Watch(kMembershipKey, view->revision);
+  const auto is_second_loss = [&](const ServerInfo& peer) {
+    return LacksDisk(peer) && !IsLossCoveredInAllFiles(*view, peer.id, server);
+  };
+  if (std::ranges::none_of(view->servers, is_second_loss)) co_return Status();
+  for (FileListCursor cursor({.server = server}); cursor.has_more();) {
+    SF_CO_ASSIGN_OR_RETURN(const FilePage page, co_await ListFiles(operation, cursor.request()));
+    for (const ListedFile& file : page.files) {
+      SF_CO_RETURN_IF_ERROR(CheckFileSurvives(*view, file, server));
+    }
+    cursor.AdvancePast(page);
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Result<RegisterReply>> RegisterServer(Operation& operation, ViewCache& views,
@@ -104,9 +140,20 @@ Task<Result<RegisterReply>> RegisterServer(Operation& operation, ViewCache& view
   SF_CO_ASSIGN_OR_RETURN(const auto shard,
                          co_await operation.Read<ShardRecord>(kShards.GetKey(request.server)));
   const ShardState& shard_state = shard.value.state;
-  SF_CO_RETURN_IF_ERROR(CheckPredecessor(request, stored, shard_state));
+  const Status predecessor_status = CheckPredecessor(request, stored, shard_state);
+  // A disk that must wait does not recall the shard from its acting owner.
+  if (predecessor_status.code() != EADDRINUSE || shard_state.acting_owner == kNoServer) {
+    SF_CO_RETURN_IF_ERROR(predecessor_status);
+  }
   SF_CO_ASSIGN_OR_RETURN(const auto lease, co_await operation.Read<ServerProgress>(lease_key));
   ServerRecord& record = stored.value;
+  const bool resumes_repair = record.is_degraded && record.disk_id == request.disk_id;
+  if (redundancy == Redundancy::kParity && stored.exists() && !request.accepts_data_loss &&
+      !shard_state.is_rebuilt && !resumes_repair &&
+      !ExplainStaleness(request, record, lease.value).empty()) {
+    SF_CO_RETURN_IF_ERROR(co_await CheckLossIsCovered(operation, views, request.server));
+  }
+  SF_CO_RETURN_IF_ERROR(predecessor_status);
   const Incarnation last_incarnation = std::max(record.incarnation, request.disk_incarnation);
   if (last_incarnation >= kMaxIncarnation) {
     co_return MakeError(EOVERFLOW, "server={} has used all of its incarnations", request.server);

@@ -38,13 +38,14 @@ Task<Result<TransactionResult>> RollbackGuard::Execute(Transaction transaction) 
 }
 
 Task<Status> RollbackGuard::Poll() {
-  Transaction read{.reads = {{kRollbackKey}, {kLastMutationKey}}};
+  Transaction read{.reads = {{kRollbackKey}, {kLastMutationKey}, {kRestoreKey}}};
   const bool reads_leases = !is_confirmed_;
   if (reads_leases) read.reads.push_back(kServerLeases.GetRange());
   const Revision min_revision = mutation_revision_;
   SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(std::move(read)));
   SF_CO_ASSIGN_OR_RETURN(const auto stored, DecodeStored<RollbackRecord>(result.ranges[0]));
   SF_CO_ASSIGN_OR_RETURN(const auto mutation, DecodeStored<Marker>(result.ranges[1]));
+  SF_CO_ASSIGN_OR_RETURN(const auto restore, DecodeStored<RestoreRecord>(result.ranges[2]));
   NoteResult(result);
   if (stored.value.generation > generation_) {
     SF_CO_RETURN_IF_ERROR(co_await StartGeneration(stored.value.generation));
@@ -68,18 +69,20 @@ Task<Status> RollbackGuard::Poll() {
   rollback_description_ = stored.value.description;
   record_revision_ = stored.revision;
   has_polled_ = true;
-  if (is_rolled_back()) {
+  is_restore_pending_ = restore.value.is_pending;
+  if (is_rolled_back() || is_restore_pending_) {
     WithdrawConfirmation();
     co_return Status();
   }
   mutation_revision_ = std::max(mutation_revision_, mutation.revision);
-  if (reads_leases) CountRenewals(result.ranges[2].entries, result.revision);
+  if (reads_leases) CountRenewals(result.ranges[3].entries, result.revision);
   co_return Status();
 }
 
 Status RollbackGuard::CheckConfirmed() const {
   if (is_rolled_back()) return MakeRollbackError();
   if (is_confirmed_) return {};
+  if (is_restore_pending_) return MakePendingRestoreError();
   return MakeError(kMetaUnavailableError,
                    "waiting for storage servers to confirm that etcd at revision={} is current",
                    start_revision_);
@@ -89,7 +92,8 @@ Task<Status> RollbackGuard::CheckWitness(SnapshotStore& snapshot, ServerId serve
                                          EtcdWitness witness) {
   const std::string lease_key = kServerLeases.GetKey(server);
   const std::string server_key = kServers.GetKey(server);
-  std::vector<KeyRange> keys = {{lease_key}, {server_key}, {kLastEventKey}, {kLastMutationKey}};
+  std::vector<KeyRange> keys = {
+      {lease_key}, {server_key}, {kLastEventKey}, {kLastMutationKey}, {kRestoreKey}};
   SF_CO_RETURN_IF_ERROR(co_await snapshot.Prefetch(std::move(keys)));
   if (witness.generation < generation_) {
     co_return co_await RaiseRevision(std::max(witness.lease_revision, witness.event_revision));
@@ -119,6 +123,12 @@ Task<Result<EmptyReply>> RollbackGuard::AcceptRestore() {
     const std::uint64_t generation = std::max(static_cast<std::uint64_t>(now_ns / 1000),
                                               std::max(stored.value.generation, generation_) + 1);
     operation.Write(kRollbackKey, RollbackRecord{generation, "", now_ns});
+    SF_CO_ASSIGN_OR_RETURN(const auto earlier, co_await operation.Read<RestoreRecord>(kRestoreKey));
+    operation.Write(kRestoreKey, RestoreRecord{.generation = generation,
+                                               .is_pending = true,
+                                               .retained_ids = earlier.value.retained_ids});
+    operation.transaction().deletions.push_back(kRestoreReports.GetRange());
+    operation.Write(kMembershipKey, Marker());
     co_return EmptyReply();
   });
   co_return co_await accept;

@@ -6,6 +6,12 @@
 
 namespace stripeflow::meta {
 
+inline Status MakePendingRestoreError() {
+  return {kMetaUnavailableError,
+          "etcd was restored, and waits for the old leases to expire and for the storage servers "
+          "to start"};
+}
+
 // Stops the service while etcd lacks changes that it has acknowledged, as after its members came
 // back with old disks.
 //
@@ -33,7 +39,11 @@ class RollbackGuard final : public KeyValueStore {
   // `snapshot`.
   Task<Status> CheckWitness(SnapshotStore& snapshot, ServerId server, EtcdWitness witness);
   std::uint64_t generation() const { return generation_; }
+  bool is_restore_pending() const { return is_restore_pending_; }
+  // RestoreManager does the rest.
   Task<Result<EmptyReply>> AcceptRestore();
+  // Lets revisions increase across an accepted restore, so that no cache or server skips a change.
+  Task<Status> RaiseRevision(Revision target_revision);
 
  private:
   void NoteResult(const TransactionResult& result);
@@ -44,8 +54,6 @@ class RollbackGuard final : public KeyValueStore {
   void NoteRollback(std::string description);
   Task<Status> StartGeneration(std::uint64_t generation);
   void CountRenewals(const std::vector<KeyValue>& leases, Revision revision);
-  // Lets revisions increase across an accepted restore, so that no cache or server skips a change.
-  Task<Status> RaiseRevision(Revision target_revision);
 
   EventLoop& loop_;
   KeyValueStore& store_;
@@ -53,6 +61,7 @@ class RollbackGuard final : public KeyValueStore {
   std::uint64_t generation_ = 0;
   std::uint64_t term_ = 0;
   bool has_polled_ = false;
+  bool is_restore_pending_ = false;
   Revision max_revision_ = 0;
   Revision mutation_revision_ = 0;  // Of kLastMutationKey, which heartbeats do not raise.
   Revision record_revision_ = 0;    // Of kRollbackKey.

@@ -8,12 +8,13 @@
 
 #include "etcd/key_value_store.h"
 #include "protocol/meta_messages.h"
+#include "protocol/meta_watermark_messages.h"
 
 // The keys and values in etcd. docs/metadata.md describes them.
 namespace stripeflow::meta {
 
 // Increase it with any change to a key or to a stored type, including the stored replies.
-inline constexpr std::uint32_t kFormatVersion = 3;
+inline constexpr std::uint32_t kFormatVersion = 4;
 
 // In a stored value or reply: the revision of the transaction that writes it.
 inline constexpr Revision kCommitRevision = -1;
@@ -45,6 +46,11 @@ inline constexpr const char* kDomainChangeKey = "/stripeflow/domain_change";  //
 inline constexpr const char* kMembershipKey = "/stripeflow/membership";       // Marker.
 inline constexpr const char* kLastEventKey = "/stripeflow/last_event";        // Marker.
 inline constexpr const char* kLastMutationKey = "/stripeflow/last_mutation";  // Marker.
+inline constexpr const char* kRestoreKey = "/stripeflow/restore";             // RestoreRecord.
+// While a restore is pending: the latest reported MembershipSnapshot, and a Marker for each server
+// id that has reported.
+inline constexpr const char* kRestoreSnapshotKey = "/stripeflow/restore_snapshot";
+inline constexpr Table kRestoreReports{"/stripeflow/restore_report/"};
 
 inline constexpr Table kFiles{"/stripeflow/file/"};     // File id: FileInfo.
 inline constexpr Table kEntries{"/stripeflow/entry/"};  // Directory id, name: EntryRecord.
@@ -140,6 +146,16 @@ struct UnfitRecord {
   Incarnation incarnation = 0;
   std::int64_t report_time_ns = 0;  // 0 if the server has given up its shard.
   SF_FIELDS(incarnation, report_time_ns)
+};
+
+// Of the last accepted restore.
+struct RestoreRecord {
+  std::uint64_t generation = 0;
+  bool is_pending = false;
+  // The entries of the snapshot that have replaced the backup's. From 1 on, no report is taken.
+  std::uint64_t rewritten_count = 0;
+  FileIdRange retained_ids;
+  SF_FIELDS(generation, is_pending, rewritten_count, retained_ids)
 };
 
 // Exists while the session is open.

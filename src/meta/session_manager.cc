@@ -1,5 +1,7 @@
 #include "meta/session_manager.h"
 
+#include "etcd/rollback_record.h"
+
 namespace stripeflow::meta {
 namespace {
 
@@ -41,8 +43,14 @@ Task<Result<OpenSessionReply>> SessionManager::Open(Operation& operation,
 
 Task<Result<EmptyReply>> RenewSession(Operation& operation, const RenewSessionRequest& request) {
   const std::string key = kSessionLeases.GetKey(request.session);
+  std::vector<KeyRange> keys = {{key}, {kRollbackKey}};
+  SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::move(keys)));
   SF_CO_ASSIGN_OR_RETURN(const auto lease, co_await operation.Read<SessionLease>(key));
-  if (!lease.exists() || lease.value.is_ended) co_return MakeSessionLostError(request.session);
+  SF_CO_ASSIGN_OR_RETURN(const auto restore, co_await operation.Read<RollbackRecord>(kRollbackKey));
+  // A backup lacks the locks that the session took later.
+  if (!lease.exists() || lease.value.is_ended || lease.revision < restore.revision) {
+    co_return MakeSessionLostError(request.session);
+  }
   operation.Write(key, lease.value);
   co_return EmptyReply();
 }

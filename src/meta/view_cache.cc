@@ -46,7 +46,8 @@ Task<Status> ViewCache::Reload() {
                                    {kDomainChangeKey},
                                    kFullServers.GetRange(),
                                    kUnfitServers.GetRange(),
-                                   kSingleDomainServers.GetRange()}};
+                                   kSingleDomainServers.GetRange(),
+                                   {kRestoreKey}}};
   SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(read));
   ClusterView view{.settings = settings(), .has_failover = view_->has_failover};
   std::map<ServerId, ShardState> shards;
@@ -84,6 +85,11 @@ Task<Status> ViewCache::Reload() {
     }
   }
   SF_CO_RETURN_IF_ERROR(AddDomains(result.ranges[3], result.ranges[4], view));
+  SF_CO_ASSIGN_OR_RETURN(const auto restore, DecodeStored<RestoreRecord>(result.ranges.back()));
+  if (restore.exists()) {
+    view.restore_state =
+        restore.value.is_pending ? RestoreState::kPending : RestoreState::kFinished;
+  }
   view_ = std::make_shared<const ClusterView>(std::move(view));
   co_return Status();
 }

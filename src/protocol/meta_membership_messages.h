@@ -108,6 +108,12 @@ struct ServerInfo {
             domain_id, has_single_domain_file)
 };
 
+enum class RestoreState : std::uint8_t {
+  kNone,     // etcd was never restored from a backup.
+  kPending,  // No server may register until enough have sent a ReportMembershipRequest.
+  kFinished,
+};
+
 struct ClusterView {
   Revision revision = 0;  // Of the last change.
   ClusterSettings settings;
@@ -117,7 +123,9 @@ struct ClusterView {
   Revision domain_revision = 0;
   // There are several domains, and all files that span them are known to meet I19.
   bool are_domains_protected = false;
-  SF_FIELDS(revision, settings, servers, domain_revision, are_domains_protected, has_failover)
+  RestoreState restore_state = RestoreState::kNone;
+  SF_FIELDS(revision, settings, servers, domain_revision, are_domains_protected, has_failover,
+            restore_state)
 
   // Null if there is no such server.
   const ServerInfo* FindServer(ServerId id) const {
@@ -216,7 +224,8 @@ struct RegisterReply {
 //
 // The call waits while the lease of a silent process runs out. EADDRINUSE if another process has
 // renewed the lease within half its duration. EMEDIUMTYPE for a disk of another cluster, a removed
-// server, and a stale disk in a cluster without parity.
+// server, and a stale disk in a cluster without parity. With parity, a stale disk waits while
+// another failure domain lacks a disk.
 struct RegisterRequest {
   static constexpr MessageType kType = 161;
   using Reply = RegisterReply;
@@ -228,11 +237,11 @@ struct RegisterRequest {
   // Names the exclusive lock that the process holds: boot id, device and inode of the locked file.
   // If it equals the previous process's, that process is dead and its lease is not waited for.
   std::string lock_identity;
-  // From the superblock. It exceeds etcd's after etcd was restored from a backup.
+  // From the superblock. The new incarnation is above it.
   Incarnation disk_incarnation = 0;
   LogPosition position = 0;
   bool has_lost_records = false;
-  // Admits a stale disk without parity. Its repair marks the files as damaged.
+  // Admits a stale disk whose loss no parity covers. Its repair marks the files as damaged.
   bool accepts_data_loss = false;
   // The last incarnation, as the process saw it; 0 for a new server. A delayed request of a process
   // that has died therefore cannot supersede its successor.

@@ -5,10 +5,22 @@
 
 namespace stripeflow {
 
+struct FileIdRange {
+  bool empty() const { return begin >= end; }
+  bool Contains(FileId file) const { return begin <= file && file < end; }
+
+  FileId begin = 0;
+  FileId end = 0;
+  SF_FIELDS(begin, end)
+};
+
 struct FileIdFloorReply {
   // No regular file with a lower id will be created.
   FileId floor = 0;
-  SF_FIELDS(floor)
+  // Files that are missing from the namespace may only be newer than its backup, so they do not
+  // count as deleted, and no watermark may rise past them.
+  FileIdRange retained_ids;
+  SF_FIELDS(floor, retained_ids)
 };
 
 struct FileIdFloorRequest {

@@ -50,13 +50,14 @@ struct RecordLoss {
 struct ScanReply {
   std::vector<ScannedFile> files;
   std::optional<ScanCursor> next;
+  FileId watermark = 0;  // The peer's, from before the listing.
   std::optional<RecordLoss> loss;
   // False if the peer has no member that the requester acknowledged after its `position`.
   bool may_have_members = true;
   // Fragments of the peer's shard below this version may have had no descriptor but on the
   // requester's earlier disk and on one other. 0 if the peer's own disk describes them all.
   Version foreign_version_limit = 0;
-  SF_FIELDS(files, next, loss, may_have_members, foreign_version_limit)
+  SF_FIELDS(files, next, watermark, loss, may_have_members, foreign_version_limit)
 };
 
 // Fences the requester's earlier incarnations, and returns what their disk may have lost after

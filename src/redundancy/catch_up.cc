@@ -4,6 +4,7 @@
 #include "protocol/shard_map.h"
 #include "redundancy/extents.h"
 #include "redundancy/fragment_window.h"
+#include "redundancy/lost_events.h"
 #include "redundancy/scan_service.h"
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
@@ -307,6 +308,9 @@ Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor
     };
     SF_CO_RETURN_IF_ERROR(
         co_await TryForEach(reply.files.size(), kConcurrentFileCount, apply_file));
+    if (is_stale && context_.peers.view().restore_state != RestoreState::kNone) {
+      SF_CO_RETURN_IF_ERROR(co_await ExchangeLostEvents(context_, peer, *cursor, reply));
+    }
     cursor = reply.next;
     if (unscanned_peers_.size() > kMaxSlowPeerCount) progress_time_ = context_.loop.Now();
   }
@@ -462,10 +466,9 @@ Task<Result<bool>> CatchUp::BelongsToServerSet(const ScannedFile& scanned) {
   if (!local.empty() && local.front().file == scanned.file) co_return true;
   if (looked_up_files_.size() < kMaxOwnLookupCount) looked_up_files_.insert(scanned.file);
   const Result<LayoutPtr> layout = co_await context_.layouts.GetLayout(scanned.file);
-  // Deleted after the peer listed it. Until the event arrives here, the size must stay right.
+  // If it was deleted after the peer listed it, the size is wrong here until the event is applied.
   if (layout.status().code() == ESTALE) {
-    const Record deletion = UpdateFile{scanned.file, {.is_deleted = true}};
-    SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, deletion));
+    SF_CO_RETURN_IF_ERROR(co_await context_.host.SyncFileEvents());
   }
   SF_CO_RETURN_IF_ERROR(layout);
   co_return IsInServerSet(**layout, context_.server_id());

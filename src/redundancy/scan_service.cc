@@ -32,6 +32,7 @@ class ScanPageBuilder {
   Task<Status> AddFiles() {
     Store& store = context_.store;
     const std::size_t limit = context_.options.page_size;
+    reply_.watermark = store.GetVariable(Variable::kFileIdWatermark);
     const LogPosition min_position =
         request_.is_stale ? 0 : store.GetVariable(Variable::kStablePosition);
     SF_CO_ASSIGN_OR_RETURN(const std::vector<FileListing> files,
@@ -64,7 +65,12 @@ class ScanPageBuilder {
     }
     const Result<LayoutPtr> layout = co_await context_.layouts.GetLayout(scanned.file);
     if (layout.status().code() == ESTALE) {
-      scanned.state = {.is_deleted = true};
+      // Only its event tells a deleted file from one that a restored etcd lacks.
+      SF_CO_RETURN_IF_ERROR(co_await context_.host.SyncFileEvents());
+      SF_CO_ASSIGN_OR_RETURN(const FileState state,
+                             co_await context_.store.GetFileState(scanned.file));
+      scanned.state = {.is_deleted = state.is_deleted};
+      scanned.is_excluded = true;
       co_return Status();
     }
     SF_CO_RETURN_IF_ERROR(layout);

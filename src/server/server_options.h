@@ -11,6 +11,8 @@
 
 namespace stripeflow {
 
+class SnapshotFile;
+
 // Bounds and timeouts of the flow protocol.
 inline constexpr std::uint32_t kMaxRingDepth = 64;
 
@@ -52,11 +54,13 @@ struct ServerOptions {
   std::string failure_domain;
   // Refuses to start unless the cluster already has `server_id`.
   bool is_replacement = false;
-  // Admits a stale disk in a cluster without parity. The lost data then reads as EIO.
+  // Admits a stale disk whose loss no parity covers. The lost data then reads as EIO.
   bool accepts_data_loss = false;
   // DirectoryStore::lock_id. A restart with the same value need not wait for the old lease to
   // expire.
   std::string lock_id;
+  // Required, except for an acting owner. It must outlive the server.
+  SnapshotFile* snapshot_file = nullptr;
   // Only reported in ServerStatus; the endpoint itself is a MetricsEndpoint.
   std::string metrics_address;
   // Further connections are closed at once.

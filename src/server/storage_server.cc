@@ -8,6 +8,7 @@
 #include "server/health_monitor.h"
 #include "server/registration.h"
 #include "server/return_delay.h"
+#include "server/snapshot_keeper.h"
 
 namespace stripeflow {
 namespace {
@@ -99,9 +100,15 @@ class StorageServer::Implementation {
   // Returns only with an error.
   Task<Status> Serve() {
     SF_CO_RETURN_IF_ERROR(Listen());
+    TaskScope reporter;
+    if (!options_.IsActing()) {
+      snapshots_.emplace(*meta_, options_);
+      reporter.Spawn(snapshots_->ReportToRestores(store_));
+    }
     SF_CO_ASSIGN_OR_RETURN(
         const RegisterReply registration,
         co_await RegisterServer(*meta_, store_, options_, service_->GetAddress()));
+    reporter.CancelAll();
     Join(registration);
     SF_CO_RETURN_IF_ERROR(co_await membership_->RenewLease());
     tasks_.Spawn(OpenDataPath(registration), [this](Status status) {
@@ -162,6 +169,7 @@ class StorageServer::Implementation {
   void HandleView(const ClusterView& view) {
     if (host_) host_->on_view(view);
     health_->UpdateView(view);
+    if (snapshots_) snapshots_->NoteView(view);
     if (data_path_) data_path_->UpdatePeers(view);
     if (!options_.IsActing()) return acting_owners_.UpdateView(view, *service_);
     const ServerInfo* self = view.FindServer(options_.server_id);
@@ -225,6 +233,10 @@ class StorageServer::Implementation {
     // The read leases of the previous incarnation are unknown.
     if (incarnation_ > 1) co_await SleepUntil(loop_, lease_expiry);
     SF_CO_RETURN_IF_ERROR(co_await membership_->StartUsingDisk());
+    // A restore must know that this disk lacks records, or that a rebuilt shard needs it again.
+    if (registration.repair && registration.repair->stale_incarnation != 0) {
+      co_await snapshots_->SaveSnapshot();
+    }
     data_path_.emplace(DataPath::Dependencies{network_, *service_, store_, *meta_, *membership_,
                                               *events_, *health_},
                        options_, registration, std::move(pool));
@@ -277,6 +289,7 @@ class StorageServer::Implementation {
 
   // Each of these uses the ones before it, and the service's handlers use them all.
   std::optional<MetaClient> meta_;
+  std::optional<SnapshotKeeper> snapshots_;
   std::optional<FileEventApplier> events_;
   std::optional<Membership> membership_;
   std::optional<HealthMonitor> health_;

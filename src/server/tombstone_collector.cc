@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "protocol/file_list_cursor.h"
-#include "protocol/meta_watermark_messages.h"
 #include "redundancy/layout_cache.h"
 #include "redundancy/task_helpers.h"
 #include "store/commit_record.h"
@@ -52,7 +51,9 @@ Task<Status> TombstoneCollector::CollectIfWorthwhile() {
   tombstone_count_ = tombstone_count_ - earlier_count + stored_count;
   if (stored_count < max_tombstone_count_) co_return Status();
   // The next check counts again, since the floor may be below the latest tombstones.
-  co_return (co_await RaiseWatermark(GetWatermark(), /*must_be_current=*/false)).status();
+  SF_CO_ASSIGN_OR_RETURN(const auto floor, co_await FetchFloor(/*must_be_current=*/false));
+  const FileIdRange ids{GetWatermark(), GetNextWatermark(floor)};
+  co_return (co_await RaiseWatermark(ids.end, ids)).status();
 }
 
 Task<Result<std::size_t>> TombstoneCollector::CountTombstones() {
@@ -70,13 +71,15 @@ Task<Result<std::size_t>> TombstoneCollector::CountTombstones() {
 Task<Status> TombstoneCollector::ReconcileWithNamespace() {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   // The watermark comes first, so that no late write adds an entry after the comparison.
+  SF_CO_ASSIGN_OR_RETURN(const auto floor, co_await FetchFloor(/*must_be_current=*/true));
+  const FileIdRange ids{0, std::max(floor.floor, GetWatermark())};
   SF_CO_ASSIGN_OR_RETURN(const std::vector<FileId> live_files,
-                         co_await RaiseWatermark(0, /*must_be_current=*/true));
-  for (FileId first_id = 0; first_id < GetWatermark();) {
+                         co_await RaiseWatermark(GetNextWatermark(floor), ids));
+  for (FileId first_id = 0; first_id < ids.end;) {
     SF_CO_ASSIGN_OR_RETURN(const auto page, co_await store_.ListFiles(first_id, kPageFileCount));
     const auto delete_if_unlisted = [&](std::size_t index) -> Task<Status> {
       const FileId file = page[index].file;
-      if (page[index].state.is_deleted || file >= GetWatermark() ||
+      if (page[index].state.is_deleted || file >= ids.end || floor.retained_ids.Contains(file) ||
           std::ranges::binary_search(live_files, file)) {
         co_return Status();
       }
@@ -90,24 +93,31 @@ Task<Status> TombstoneCollector::ReconcileWithNamespace() {
   co_return Status();
 }
 
-Task<Result<std::vector<FileId>>> TombstoneCollector::RaiseWatermark(FileId first_id,
-                                                                     bool must_be_current) {
+Task<Result<FileIdFloorReply>> TombstoneCollector::FetchFloor(bool must_be_current) {
+  const FileIdFloorRequest request{must_be_current};
+  co_return co_await meta_.Call(request, meta_.loop().Now() + kMetaCallTimeout);
+}
+
+FileId TombstoneCollector::GetNextWatermark(const FileIdFloorReply& floor) const {
+  return std::max(GetWatermark(),
+                  floor.retained_ids.empty() ? floor.floor : floor.retained_ids.begin);
+}
+
+Task<Result<std::vector<FileId>>> TombstoneCollector::RaiseWatermark(FileId watermark,
+                                                                     FileIdRange ids) {
   EventLoop& loop = meta_.loop();
-  const FileIdFloorRequest floor_request{must_be_current};
-  SF_CO_ASSIGN_OR_RETURN(const FileIdFloorReply reply,
-                         co_await meta_.Call(floor_request, loop.Now() + kMetaCallTimeout));
-  const FileId watermark = std::max(reply.floor, GetWatermark());
   std::vector<FileId> live_files;
-  for (FileListCursor cursor({first_id, server_id_});
-       cursor.has_more() && cursor.request().first_id < watermark;) {
+  for (FileListCursor cursor({ids.begin, server_id_});
+       cursor.has_more() && cursor.request().first_id < ids.end;) {
     SF_CO_ASSIGN_OR_RETURN(const FilePage page,
                            co_await meta_.Call(cursor.request(), loop.Now() + kMetaCallTimeout));
     const std::size_t start = live_files.size();
     for (const ListedFile& file : page.files) {
-      if (file.id < watermark) live_files.push_back(file.id);
+      if (file.id < ids.end) live_files.push_back(file.id);
     }
-    const auto add_entry = [&](std::size_t index) {
-      return AddEntryIfAbsent(live_files[start + index]);
+    const auto add_entry = [&](std::size_t index) -> Task<Status> {
+      if (live_files[start + index] >= watermark) co_return Status();
+      co_return co_await AddEntryIfAbsent(live_files[start + index]);
     };
     SF_CO_RETURN_IF_ERROR(
         co_await TryForEach(live_files.size() - start, kConcurrentFileCount, add_entry));

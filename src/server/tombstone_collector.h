@@ -4,6 +4,7 @@
 
 #include "base/async.h"
 #include "meta_client/meta_client.h"
+#include "protocol/meta_watermark_messages.h"
 #include "store/store.h"
 
 namespace stripeflow {
@@ -28,8 +29,10 @@ class TombstoneCollector {
   Task<Status> CollectIfWorthwhile();
   // Stops counting at `max_tombstone_count_`.
   Task<Result<std::size_t>> CountTombstones();
-  // Returns the live files of this server from `first_id` up to the new watermark.
-  Task<Result<std::vector<FileId>>> RaiseWatermark(FileId first_id, bool must_be_current);
+  Task<Result<FileIdFloorReply>> FetchFloor(bool must_be_current);
+  FileId GetNextWatermark(const FileIdFloorReply& floor) const;
+  // Returns the live files of this server in `ids`, which must cover the rise to `watermark`.
+  Task<Result<std::vector<FileId>>> RaiseWatermark(FileId watermark, FileIdRange ids);
   Task<Status> AddEntryIfAbsent(FileId file);
   Task<Status> UpdateState(FileId file, bool is_deleted);
 

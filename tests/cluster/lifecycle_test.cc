@@ -100,6 +100,22 @@ TEST(LifecycleTest, ServersRejoinAfterEtcdIsRestoredFromAnOlderBackup) {
   EXPECT_TRUE(IsOk(cluster.Run({"bench", "--total-size", "16MiB"})));
 }
 
+TEST(LifecycleTest, UpRefusesToStartWithoutTheDisks) {
+  const TestCluster cluster({"--servers", "3"});
+  ASSERT_TRUE(IsOk(cluster.Run(kWritePhase)));
+  cluster.Down();
+  const std::array paths = {cluster.GetDataDirectory(Server(0)),
+                            cluster.GetDataDirectory(Server(2))};
+  for (const std::string& path : paths) std::filesystem::rename(path, path + ".unmounted");
+  EXPECT_FALSE(IsOk(cluster.TryUp({})));
+  for (const std::string& path : paths) {
+    ASSERT_FALSE(std::filesystem::exists(path));
+    std::filesystem::rename(path + ".unmounted", path);
+  }
+  cluster.Up();
+  EXPECT_TRUE(IsOk(cluster.Run(kReadPhase)));
+}
+
 TEST(LifecycleTest, BackupSavesAValidSnapshotAndKeepsOnlyTheLatestOnes) {
   const TestCluster cluster({"--servers", "1"});
   const std::string directory = cluster.GetDataDirectory(Etcd(0)) + "-backups";

@@ -17,9 +17,7 @@ class UpgradeTest : public ::testing::TestWithParam<const char*> {
     for (const ProcessName name : {Etcd(0), Server(0), Server(1), Server(2), Server(3)}) {
       cluster_.WipeDisk(name);
     }
-    const std::string sample =
-        fmt::format("{}/cluster-{}.tar.xz", STRIPEFLOW_SAMPLE_DIRECTORY, GetParam());
-    EXPECT_TRUE(IsOk(RunCommand({"tar", "-xpf", sample, "-C", cluster_.directory().path()})));
+    EXPECT_TRUE(IsOk(RunCommand({"tar", "-xpf", sample_, "-C", cluster_.directory().path()})));
     cluster_.Up();
     cluster_.WaitUntilHealthy();
   }
@@ -32,6 +30,8 @@ class UpgradeTest : public ::testing::TestWithParam<const char*> {
     EXPECT_EQ(fs::status(copy + "/directory/replaced").permissions(), fs::perms{0640});
   }
 
+  const std::string sample_ =
+      fmt::format("{}/cluster-{}.tar.xz", STRIPEFLOW_SAMPLE_DIRECTORY, GetParam());
   const TestCluster cluster_{{"--servers", "4", "--capacity", "16MiB", "--lease-duration", "5s"}};
   const std::string expected_ = cluster_.directory().GetPath("expected");
 };
@@ -80,7 +80,26 @@ TEST_P(UpgradeTest, TheLockAndTheOrphanOfADeadMountAreReleased) {
   }));
 }
 
-INSTANTIATE_TEST_SUITE_P(Releases, UpgradeTest, ::testing::Values("0.1.0"));
+TEST_P(UpgradeTest, TheEtcdDataFromBeforeTheUpgradeCanBeRestored) {
+  for (const ServerId id : {1, 2}) {
+    cluster_.Stop(Server(id));
+    cluster_.WipeDisk(Server(id));
+    cluster_.Up();
+    cluster_.WaitUntilHealthy();
+  }
+  cluster_.Down();
+  cluster_.WipeDisk(Etcd(0));
+  ASSERT_TRUE(
+      IsOk(RunCommand({"tar", "-xpf", sample_, "-C", cluster_.directory().path(), "etcd-0"})));
+  cluster_.Start(Etcd(0));
+  cluster_.Start(Meta(0));
+  ASSERT_TRUE(WaitUntil([&] { return bool{IsOk(cluster_.Run({"etcd", "accept-restore"}))}; }));
+  cluster_.Up();
+  cluster_.WaitUntilHealthy();
+  ExpectFilesAreIntact();
+}
+
+INSTANTIATE_TEST_SUITE_P(Releases, UpgradeTest, ::testing::Values("0.1.0", "0.3.0"));
 
 }  // namespace
 }  // namespace stripeflow::test

@@ -26,7 +26,7 @@ void EmptyDisks(const TestCluster& cluster, const std::vector<std::uint32_t>& se
     cluster.Kill(Server(server));
     cluster.WipeDisk(Server(server));
   }
-  cluster.Up();
+  cluster.Up(servers.size() > 1 ? Arguments{"--accept-data-loss"} : Arguments());
 }
 
 std::string CopyDisk(const TestCluster& cluster, std::uint32_t server) {

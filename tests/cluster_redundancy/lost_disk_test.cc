@@ -75,7 +75,7 @@ TEST_F(LostDiskTest, ResumesAfterCrashInMidRebuild) {
   cluster_.WipeDisk(Server(servers[1]));
   // A scan of the other peers adds entries, and the paused one keeps the repair from finishing.
   cluster_.Pause(Server(servers[2]));
-  cluster_.Start(Server(servers[1]));
+  cluster_.Start(Server(servers[1]), {"replace", "--accept-data-loss"});
   ASSERT_TRUE(WaitUntil([&] { return SumServerField(cluster_, "rebuild_remaining_bytes") > 0; }));
   cluster_.Kill(Server(servers[1]));
   cluster_.Resume(Server(servers[2]));

@@ -6,6 +6,7 @@
 #include "protocol/mark_messages.h"
 #include "protocol/meta_messages.h"
 #include "protocol/meta_position_messages.h"
+#include "protocol/meta_restore_messages.h"
 #include "protocol/meta_space_messages.h"
 #include "protocol/meta_watermark_messages.h"
 #include "protocol/obsolete_messages.h"
@@ -43,7 +44,8 @@ using MetaRequests =
                SetLockRequest, TestLockRequest, GetClusterViewRequest, RegisterRequest,
                GetFileEventsRequest, HeartbeatRequest, ShutDownRequest, SetDrainingRequest,
                ProgressBarrierRequest, RemoveServerRequest, DeleteUnknownFileRequest,
-               AcceptRestoreRequest, GetMetadataSpaceRequest, FileIdFloorRequest,
+               AcceptRestoreRequest, GetMembershipSnapshotRequest, ReportMembershipRequest,
+               ReleaseRetainedFilesRequest, GetMetadataSpaceRequest, FileIdFloorRequest,
                UpdateDomainRequest, ReportSpaceRequest, ReportUnreachableRequest,
                ExchangeEtcdPositionRequest, GetRequestEpochRequest, TruncateStateRequest>;
 

@@ -293,7 +293,7 @@ TEST_F(TwoLostDisksTest, AFileWithoutASizeCanBeReadInPartAndReplaced) {
   const FileAttributes layout = GetValue(cluster().Connect().Stat("/file"));
   for (const std::size_t index : {0, 1}) cluster().Kill(Server(layout.servers[index]));
   for (const std::size_t index : {0, 1}) cluster().WipeDisk(Server(layout.servers[index]));
-  cluster().Up();
+  cluster().Up({"--accept-data-loss"});
   cluster().WaitUntilHealthy();
 
   const FileDescriptor file = OpenFile(GetPath("file"), O_RDONLY);

@@ -25,6 +25,7 @@ struct DriveContents {
   BlockDevice log;
   IndexContents index;
   std::uint64_t allocated_size = 0;
+  std::string membership_snapshot;
 };
 
 // The parts of a data directory that an incomplete restore takes from another copy.

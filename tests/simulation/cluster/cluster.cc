@@ -112,6 +112,21 @@ Task<> Cluster::SetEvacuating(ServerId id, bool is_evacuating) {
   }
 }
 
+void Cluster::RestoreEtcd(const MemoryDatabase& backup) {
+  const auto database = std::make_shared<MemoryDatabase>(backup);
+  for (const auto& meta : metas_) {
+    meta->Kill();
+    meta->set_database(database);
+    meta->Start();
+  }
+}
+
+Task<> Cluster::AcceptRestore() {
+  const AcceptRestoreRequest request;
+  const Result<EmptyReply> reply = co_await control_meta_->Call(request, TimePoint::max());
+  history.Expect(reply.status(), "accept-restore");
+}
+
 Task<Status> Cluster::Scrub(TimePoint deadline) {
   for (const auto& server : servers_) {
     for (std::optional<ScrubCursor> cursor = ScrubCursor(); cursor;) {

@@ -26,6 +26,7 @@ class Cluster : public Environment {
   std::vector<Node*> ListNodes() const;
   // The loop of a process that no fault affects.
   EventLoop& control_loop() { return control_process_.loop(); }
+  MetaClient& control_meta() { return *control_meta_; }
 
   // The servers that are configured to be in the failure domain of server `id`.
   std::vector<ServerId> ListDomain(ServerId id) const;
@@ -53,6 +54,11 @@ class Cluster : public Environment {
   ClusterView GetView();
   // Starts or cancels a drain that moves the server's shard. It retries until that succeeds.
   Task<> SetEvacuating(ServerId id, bool is_evacuating);
+  MemoryDatabase BackUpEtcd() const { return metas_[0]->database(); }
+  // Restarts the metadata services on `backup`.
+  void RestoreEtcd(const MemoryDatabase& backup);
+  // Like `stripeflow etcd accept-restore`.
+  Task<> AcceptRestore();
   // Has every server verify and repair all its records, like `stripeflow scrub`.
   Task<Status> Scrub(TimePoint deadline);
   // Stops early at a violation.

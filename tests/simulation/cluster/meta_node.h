@@ -26,6 +26,12 @@ class MetaNode final : public Node, private KeyValueDatabase {
   ~MetaNode() override { Kill(); }
 
   std::string GetAddress() const { return host() + ":7000"; }
+  MemoryDatabase& database() const { return *database_; }
+  // Transactions that are on their way still go to the previous database.
+  void set_database(std::shared_ptr<MemoryDatabase> database) {
+    database_ = std::move(database);
+    stale_database_.reset();
+  }
   EtcdOptions& etcd_options() { return etcd_options_; }
   std::size_t CountKeys(const meta::Table& table) const {
     return database_->Apply({.reads = {table.GetRange()}})->ranges[0].total_count;

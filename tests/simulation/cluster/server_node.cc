@@ -15,6 +15,7 @@ ServerNode::ServerNode(Environment& environment, std::string host, ServerId id)
     options_.failure_domain = environment.config.GetDomainName(id);
   }
   options_.lock_id = this->host();
+  options_.snapshot_file = &snapshot_file_;
   options_.stall_timeout = environment.config.stall_timeout;
   options_.scan_page_size = environment.config.scan_page_size;
   options_.reserve_policy = environment.config.reserve_policy;
@@ -48,6 +49,10 @@ void ServerNode::ReplaceDrive(simulator::DriveContents contents) {
 
 void ServerNode::CreateProgram() {
   exit_status_.reset();
+  // The operator gives up the disks of a test that loses more than parity covers.
+  if (environment().config.redundancy == Redundancy::kParity) {
+    options_.accepts_data_loss |= environment().history.allowances().has_lost_data;
+  }
   scope_.Spawn(RunServer(), [this](Status status) { HandleExit(std::move(status)); });
 }
 

@@ -4,6 +4,7 @@
 
 #include "server/storage_server.h"
 #include "simulation/cluster/node.h"
+#include "simulator/memory_snapshot_file.h"
 
 namespace stripeflow::simulation {
 
@@ -41,6 +42,7 @@ class ServerNode final : public Node {
   void HandleExit(Status status);
 
   simulator::Drive drive_;
+  MemorySnapshotFile snapshot_file_{drive_.contents().membership_snapshot};
   ServerOptions options_;
   std::optional<Status> exit_status_;
   bool has_had_io_errors_ = false;

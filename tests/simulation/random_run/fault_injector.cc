@@ -15,6 +15,7 @@ FaultInjector::FaultInjector(Cluster& cluster, const RunPlan& plan, Workload& wo
   ChooseFaultKinds();
   scope_.Spawn(InjectFaults());
   if (plan.cluster.starts_without_domains) faults_.Spawn(AssignDomains());
+  if (plan.restores_etcd) faults_.Spawn(RestoreEtcd());
   if (plan.has_straggler) faults_.Spawn(KeepOneDiskSlow());
   if (plan.moves_shards && random_.Draw(0.3)) faults_.Spawn(DrainUntil(WaitUntilStopped()));
   if (plan.loses_disks_in_turn) faults_.Spawn(LoseDisksInTurn());
@@ -120,6 +121,9 @@ void FaultInjector::HandleServerExit(ServerNode& server) {
     cluster_.coverage.Add("server.exited_after_io_error");
   } else if (status.code() == EADDRINUSE && IsPredecessorRunning(server.id())) {
     cluster_.coverage.Add("server.refused_beside_predecessor");
+  } else if (status.code() == kSupersededError && plan_.restores_etcd &&
+             server.drive().contents().membership_snapshot.empty()) {
+    // Its empty disk registered just before the restore, and no snapshot has that.
   } else {
     cluster_.history.Expect(status, server.host() + " exited");
   }

@@ -80,6 +80,8 @@ class FaultInjector {
   Task<> DrainServer() { return DrainUntil(WaitForOutageEnd()); }
   Task<> DrainUntil(Task<> wait);
   Task<> WaitUntilStopped();
+  // restore_fault.cc
+  Task<> RestoreEtcd();
   // domain_faults.cc
   Task<> AssignDomains();
   // The servers that may lose their disks together with server `id`.

@@ -154,6 +154,8 @@ void AddFailureDomains(Random& random, ClusterConfig& config) {
 
 RunPlan GenerateRunPlan(std::uint64_t seed, Focus focus) {
   Random random(~seed);  // The run itself uses `seed`.
+  const bool requires_restore = focus == Focus::kRestore;
+  if (requires_restore) focus = Focus::kAny;
   RunPlan plan = GenerateGeneralPlan(random);
   const bool draws_repair = random.Draw(0.25);
   const bool draws_focus = focus == Focus::kAny || focus == Focus::kDomains;
@@ -171,6 +173,9 @@ RunPlan GenerateRunPlan(std::uint64_t seed, Focus focus) {
   // The reserve takes up to half of a disk, so it needs one that is large or may fill up anyway.
   if ((plan.has_small_disks || plan.cluster.store.capacity == 128 * kMiB) && random.Draw(0.5))
     plan.cluster.reserve_policy = ReservePolicy::kOn;
+  // Beyond the redundancy, only the latest contents of etcd reveal a rolled-back disk.
+  plan.restores_etcd =
+      (random.Draw(0.1) || requires_restore) && plan.damage != Damage::kBeyondRedundancy;
   return plan;
 }
 

@@ -22,6 +22,7 @@ enum class Focus : std::uint8_t {
   kDomains,   // One of the others, with parity and several servers in each failure domain.
   kRepair,    // Parity, and one lost disk after another, with few other faults at a high rate.
   kFailover,  // Parity, and outages that outlast the lease, hung disks and drains.
+  kRestore,   // One of the others, with a backup of etcd and its restore.
 };
 
 // The parameters of one random run. Each run gets its own, since runs with few kinds of calls and
@@ -52,6 +53,7 @@ struct RunPlan {
   // A disk is lost soon after each repair, and crashes interrupt the repairs.
   bool loses_disks_in_turn = false;
   bool moves_shards = false;  // Most faults make a shard fail over.
+  bool restores_etcd = false;
 };
 
 RunPlan GenerateRunPlan(std::uint64_t seed, Focus focus);

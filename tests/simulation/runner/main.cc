@@ -79,11 +79,9 @@ int main(int argument_count, char** arguments) {
                                        "Run one seed and log its calls and faults");
   app.add_flag("--list-records", options.lists_records, "Also log the records of the stores")
       ->needs(replay);
-  const std::map<std::string, Focus> focus_names = {{"any", Focus::kAny},
-                                                    {"general", Focus::kGeneral},
-                                                    {"repair", Focus::kRepair},
-                                                    {"domains", Focus::kDomains},
-                                                    {"failover", Focus::kFailover}};
+  const std::map<std::string, Focus> focus_names = {
+      {"any", Focus::kAny},         {"general", Focus::kGeneral},   {"repair", Focus::kRepair},
+      {"domains", Focus::kDomains}, {"failover", Focus::kFailover}, {"restore", Focus::kRestore}};
   app.add_option("--focus", options.focus, "The kind of plan. A replay needs the same value")
       ->transform(CLI::CheckedTransformer(focus_names));
   app.add_option("--first-seed", options.first_seed, "The first seed to run");

@@ -1,3 +1,5 @@
+#include "meta_client/meta_session.h"
+#include "protocol/meta_restore_messages.h"
 #include "unit/meta/meta_fixture.h"
 
 namespace stripeflow::meta {
@@ -25,6 +27,26 @@ class RollbackTest : public MetaFixture {
     const Status status = LookUp("/current").status();
     EXPECT_EQ(status.code(), ETIMEDOUT);
     EXPECT_THAT(status.message(), HasSubstr(cause));
+  }
+
+  // Has the servers in `heartbeats_` report, and register again.
+  void AcceptRestore() {
+    const auto heartbeats = std::exchange(heartbeats_, {});
+    ASSERT_EQ(GetCode(AcceptRestoreRequest()), 0);
+    for (const auto& [server, heartbeat] : heartbeats) {
+      const ReportMembershipRequest report{GetView().settings.cluster_id, server,
+                                           heartbeat.witness};
+      ASSERT_EQ(GetCode(report), 0);
+    }
+    for (const auto& [server, heartbeat] : heartbeats)
+      heartbeats_[server] = RegisterAgain(heartbeat);
+  }
+
+  HeartbeatRequest RegisterAgain(HeartbeatRequest heartbeat) {
+    RegisterRequest request = MakeRegistration(heartbeat.server);
+    request.witness = heartbeat.witness;
+    heartbeat.incarnation = Register(request)->incarnation;
+    return heartbeat;
   }
 
   MemoryDatabase backup_;
@@ -91,7 +113,7 @@ TEST_F(RollbackTest, EachRestoreOfTheSameBackupMustBeAccepted) {
     database_ = backup_;
     if (restore_count == 1) RestartServices();
     ExpectRefusal("etcd was rolled back");
-    ASSERT_EQ(GetCode(AcceptRestoreRequest()), 0);
+    AcceptRestore();
     EXPECT_EQ(Rename("/current", "/previous"), 0);
     EXPECT_GT(GetView().revision, view_revision);
     simulator_.RunFor(2 * kHeartbeatInterval);
@@ -112,14 +134,30 @@ TEST_F(RollbackTest, AServerThatWasAbsentAtTheRestoreIsAdmittedAndMissesNoEvent)
   simulator_.RunFor(100ms);
   database_ = backup_;
   RestartServices();
-  ASSERT_EQ(GetCode(AcceptRestoreRequest()), 0);
+  AcceptRestore();
   simulator_.RunFor(1s);
 
-  EXPECT_EQ(GetCode(late_heartbeat), 0);
+  EXPECT_EQ(GetCode(late_heartbeat), kShardMovedError);
+  EXPECT_EQ(GetCode(RegisterAgain(late_heartbeat)), 0);
   EXPECT_TRUE(ReadEvents(0, applied_revision).empty());
   EXPECT_GT(Create("/file")->id, last_file);
   ASSERT_EQ(Remove("/file"), 0);
   EXPECT_EQ(ReadEvents(0, applied_revision).size(), 1);
+}
+
+TEST_F(RollbackTest, TheHolderOfALockThatTheBackupLacksLosesItsSessionFirst) {
+  const auto holder_client = StartClient("holder");
+  MetaSession holder(holder_client->meta);
+  MetaSession other(client_->meta);
+  const SessionId session = *RunTask(holder.Open(GetDeadline()));
+  const FileId file = LookUp("/previous")->id;
+  backup_ = database_;
+  const FileLock lock{.mode = LockMode::kExclusive};
+  ASSERT_TRUE(RunTask(holder.SetLock(file, lock, GetDeadline())).ok());
+  database_ = backup_;
+  AcceptRestore();
+  ASSERT_TRUE(RunTask(other.SetLock(file, lock, GetDeadline())).ok());
+  EXPECT_LT(holder.GetExpiry(session), simulator_.Now());
 }
 
 // Otherwise a snapshot and a lagging member would both reach the announced position, and vote.

@@ -1,0 +1,61 @@
+#include "meta/membership_snapshot.h"
+
+#include <map>
+#include <tuple>
+
+namespace stripeflow::meta {
+namespace {
+
+// None of these values ever falls.
+auto GetProgress(const SnapshotEntry& entry) {
+  return std::tuple(entry.server.is_removed, entry.shard.state.is_retired,
+                    entry.server.incarnation);
+}
+
+}  // namespace
+
+Task<Result<MembershipSnapshot>> ReadMembershipSnapshot(KeyValueStore& store, ViewCache& views) {
+  const Transaction read{
+      .reads = {{kMembershipKey}, {kRestoreKey}, kServers.GetRange(), kShards.GetRange()}};
+  SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store.Execute(read));
+  SF_CO_ASSIGN_OR_RETURN(const auto marker, DecodeStored<Marker>(result.ranges[0]));
+  SF_CO_ASSIGN_OR_RETURN(const auto restore, DecodeStored<RestoreRecord>(result.ranges[1]));
+  SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views.GetCurrentView());
+  MembershipSnapshot snapshot{.cluster_id = view->settings.cluster_id,
+                              .generation = restore.value.generation,
+                              .revision = marker.revision,
+                              .has_domain_change = view->domain_revision != 0};
+  std::map<std::uint64_t, ShardRecord> shards;
+  for (const KeyValue& stored : result.ranges[3].entries) {
+    SF_CO_ASSIGN_OR_RETURN(shards[kShards.ParseId(stored.key)], DecodeValue<ShardRecord>(stored));
+  }
+  for (const KeyValue& stored : result.ranges[2].entries) {
+    SnapshotEntry& entry = snapshot.entries.emplace_back();
+    entry.id = static_cast<ServerId>(kServers.ParseId(stored.key));
+    SF_CO_ASSIGN_OR_RETURN(entry.server, DecodeValue<ServerRecord>(stored));
+    entry.server.lock_identity.clear();
+    entry.shard = shards[entry.id];
+    if (const ServerInfo* info = view->FindServer(entry.id)) {
+      entry.domain = info->domain;
+      entry.is_regrouped = info->domain.regrouped_revision >= view->domain_revision;
+      entry.has_single_domain_file = info->has_single_domain_file;
+    }
+  }
+  co_return snapshot;
+}
+
+MembershipSnapshot MergeSnapshots(const MembershipSnapshot& backup, MembershipSnapshot reported) {
+  reported.has_domain_change |= backup.has_domain_change;
+  std::vector<SnapshotEntry>& entries = reported.entries;
+  for (const SnapshotEntry& entry : backup.entries) {
+    const auto found = std::ranges::lower_bound(entries, entry.id, {}, &SnapshotEntry::id);
+    if (found == entries.end() || found->id != entry.id) {
+      entries.insert(found, entry);
+    } else if (GetProgress(entry) > GetProgress(*found)) {
+      *found = entry;
+    }
+  }
+  return reported;
+}
+
+}  // namespace stripeflow::meta

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <vector>
+
+#include "meta/view_cache.h"
+
+// The copy of the membership that each storage server keeps, so that it outlasts a restore of etcd.
+namespace stripeflow::meta {
+
+struct SnapshotEntry {
+  ServerId id = 0;
+  ServerRecord server;
+  ShardRecord shard;
+  ServerDomain domain;
+  bool is_regrouped = true;
+  bool has_single_domain_file = false;
+  SF_FIELDS(id, server, shard, domain, is_regrouped, has_single_domain_file)
+};
+
+struct MembershipSnapshot {
+  std::uint32_t format_version = kFormatVersion;
+  std::uint64_t cluster_id = 0;
+  // These two order the snapshots of a cluster.
+  std::uint64_t generation = 0;
+  Revision revision = 0;
+  bool has_domain_change = false;
+  std::vector<SnapshotEntry> entries;  // By id, removed servers included.
+  SF_FIELDS(format_version, cluster_id, generation, revision, has_domain_change, entries)
+};
+
+Task<Result<MembershipSnapshot>> ReadMembershipSnapshot(KeyValueStore& store, ViewCache& views);
+
+// Returns the later entry of each server. The revision of `backup` proves nothing, since etcd has
+// run on since the restore.
+MembershipSnapshot MergeSnapshots(const MembershipSnapshot& backup, MembershipSnapshot reported);
+
+}  // namespace stripeflow::meta

@@ -1,0 +1,237 @@
+#include "meta/restore_manager.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "meta/file_id_floor.h"
+#include "meta/membership_snapshot.h"
+
+namespace stripeflow::meta {
+namespace {
+
+// The reports lag etcd by a few seconds. These exceed what it can have issued in that time.
+constexpr Incarnation kIncarnationGap = 1024;
+constexpr Revision kRevisionGap = 4096;
+// Each server takes up to five operations.
+constexpr std::size_t kBatchServerCount = kMaxTransactionOperationCount / 8;
+
+// Returns the servers that have not reported, unless the other reports are sufficient. Some server
+// of the final membership must be among the reporters.
+std::vector<ServerId> FindAwaitedServers(const MembershipSnapshot& snapshot,
+                                         const std::set<std::uint64_t>& reporters,
+                                         Redundancy redundancy) {
+  std::vector<SnapshotEntry> members = snapshot.entries;
+  std::erase_if(members, [](const SnapshotEntry& entry) {
+    return entry.server.is_removed || entry.shard.state.is_retired;
+  });
+  const bool has_domains = std::ranges::any_of(members, [&](const SnapshotEntry& entry) {
+    return entry.domain.name != members.front().domain.name;
+  });
+  std::vector<ServerId> missing_servers;
+  std::set<std::string> domains;
+  std::set<std::string> reported_domains;
+  std::set<std::string> missing_domains;
+  for (const SnapshotEntry& entry : members) {
+    const std::string domain = has_domains ? entry.domain.name : std::to_string(entry.id);
+    domains.insert(domain);
+    if (reporters.contains(entry.id)) {
+      reported_domains.insert(domain);
+    } else if (!entry.shard.state.is_rebuilt) {
+      missing_servers.push_back(entry.id);
+      missing_domains.insert(domain);
+    }
+  }
+  const bool is_covered = missing_domains.size() == 1 || redundancy == Redundancy::kNone;
+  if (is_covered && 2 * reported_domains.size() >= domains.size()) return {};
+  return missing_servers;
+}
+
+// The disk may lack events that only the lost etcd had, and the writes of a failover that no report
+// shows. A repair that is not degraded finds both, and counts as no loss.
+void OrderFullRepair(SnapshotEntry& entry, FileId file_id_limit, Redundancy redundancy) {
+  ServerRecord& record = entry.server;
+  if (!record.repair || record.repair->stale_incarnation == 0) {
+    record.repair = {.stale_incarnation = record.incarnation + 1, .file_id_limit = file_id_limit};
+  }
+  record.repair_view_revision = 0;
+  ShardState& state = entry.shard.state;
+  state.has_returned |= state.acting_owner == kNoServer && redundancy == Redundancy::kParity;
+}
+
+// Makes the server look stopped, above every incarnation that it may have had.
+void EndIncarnations(SnapshotEntry& entry, bool has_reported) {
+  ServerRecord& record = entry.server;
+  record.incarnation = std::min(record.incarnation + kIncarnationGap, kMaxIncarnation);
+  record.is_live = false;
+  record.is_expired = record.is_shut_down = true;
+  // A disk that was about to return may have served since. Only its own report shows that.
+  ShardState& state = entry.shard.state;
+  if (!has_reported && (state.is_recalled || state.acting_owner == kNoServer)) {
+    state.is_rebuilt = false;
+  }
+}
+
+// `position` is the last that the entry's disk is known to have published.
+void WriteEntry(Operation& operation, SnapshotEntry entry, LogPosition position) {
+  const auto write_or_delete = [&](const Table& table, bool exists, const auto& value) {
+    if (exists && !entry.server.is_removed) {
+      operation.Write(table.GetKey(entry.id), value);
+    } else {
+      operation.Delete(table.GetKey(entry.id));
+    }
+  };
+  WriteServer(operation, entry.id, entry.server);
+  entry.domain.regrouped_revision = entry.is_regrouped ? kCommitRevision : 0;
+  write_or_delete(kShards, true, entry.shard);
+  write_or_delete(kServerLeases, true, ServerProgress{.position = position});
+  write_or_delete(kDomains, !entry.domain.name.empty(), entry.domain);
+  write_or_delete(kSingleDomainServers, entry.has_single_domain_file, Marker());
+}
+
+// Returns 0 if the backup has another disk for the server.
+Task<Result<LogPosition>> ReadBackupPosition(Operation& operation, const SnapshotEntry& entry) {
+  SF_CO_ASSIGN_OR_RETURN(const auto record, co_await ReadValue<ServerRecord>(
+                                                operation.store(), kServers.GetKey(entry.id)));
+  SF_CO_ASSIGN_OR_RETURN(const auto lease, co_await ReadValue<ServerProgress>(
+                                               operation.store(), kServerLeases.GetKey(entry.id)));
+  co_return record.value.disk_id == entry.server.disk_id ? lease.value.position : 0;
+}
+
+// The files that the backup lacks have ids between its floor and the clock, which ids follow.
+Task<Status> RetainUnknownFiles(Operation& operation, RestoreRecord& restore, const Clock& clock) {
+  SF_CO_ASSIGN_OR_RETURN(const auto next_id, co_await operation.Read<FileId>(kNextFileIdKey));
+  FileIdRange& range = restore.retained_ids;
+  if (range.empty()) {
+    SF_CO_ASSIGN_OR_RETURN(range.begin, co_await ReadFileIdFloor(operation));
+  }
+  range.end = std::max(next_id.value, static_cast<FileId>(clock.GetUnixTimeNs() / 1000));
+  operation.Write(kNextFileIdKey, range.end);
+  co_return Status();
+}
+
+Task<Result<EmptyReply>> StoreReport(Operation& operation, const ReportMembershipRequest& request) {
+  SF_CO_ASSIGN_OR_RETURN(const auto restore, co_await operation.Read<RestoreRecord>(kRestoreKey));
+  if (!restore.value.is_pending || restore.value.rewritten_count != 0) co_return EmptyReply();
+  operation.Write(kRestoreReports.GetKey(request.server), Marker());
+  const auto snapshot = Decode<MembershipSnapshot>(AsBytes(request.snapshot));
+  if (!snapshot.ok() || snapshot->format_version != kFormatVersion ||
+      snapshot->cluster_id != request.cluster_id) {
+    co_return EmptyReply();
+  }
+  SF_CO_ASSIGN_OR_RETURN(const auto latest,
+                         co_await operation.Read<MembershipSnapshot>(kRestoreSnapshotKey));
+  if (std::pair(snapshot->generation, snapshot->revision) >
+      std::pair(latest.value.generation, latest.value.revision)) {
+    operation.Write(kRestoreSnapshotKey, *snapshot);
+  }
+  co_return EmptyReply();
+}
+
+}  // namespace
+
+Task<Result<MembershipSnapshotReply>> RestoreManager::GetSnapshot() {
+  SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views_.GetCurrentView());
+  const Semaphore::Permit permit = co_await snapshot_mutex_.Acquire();
+  if (snapshot_revision_ < view->revision) {
+    SF_CO_ASSIGN_OR_RETURN(const MembershipSnapshot snapshot,
+                           co_await ReadMembershipSnapshot(runner_.store(), views_));
+    snapshot_revision_ = snapshot.revision;
+    encoded_snapshot_ = EncodeValue(snapshot);
+  }
+  co_return MembershipSnapshotReply{encoded_snapshot_};
+}
+
+Task<Result<EmptyReply>> RestoreManager::AddReport(ReportMembershipRequest request) {
+  if (request.cluster_id != views_.settings().cluster_id) {
+    co_return MakeError(EMEDIUMTYPE, "cluster_id={:x} is not this cluster's", request.cluster_id);
+  }
+  SF_CO_ASSIGN_OR_RETURN(
+      const auto report,
+      co_await ReadValue<Marker>(runner_.store(), kRestoreReports.GetKey(request.server)));
+  if (report.exists() || !guard_.is_restore_pending()) co_return EmptyReply();
+  const Revision revision =
+      std::min(std::max(request.witness.lease_revision, request.witness.event_revision),
+               std::numeric_limits<Revision>::max() - kRevisionGap);
+  SF_CO_RETURN_IF_ERROR(co_await guard_.RaiseRevision(revision + kRevisionGap));
+  auto update = runner_.Run<EmptyReply>(
+      [&](Operation& operation) { return StoreReport(operation, request); });
+  co_return co_await update;
+}
+
+Task<Status> RestoreManager::FinishIfReady() {
+  if (!guard_.is_restore_pending()) co_return Status();
+  const TimePoint now = runner_.loop().Now();
+  const Duration lease_duration = views_.settings().GetLeaseDuration();
+  if (std::exchange(pending_generation_, guard_.generation()) != guard_.generation()) {
+    // The margin allows for clocks that run at different rates.
+    lease_end_time_ = now + lease_duration + lease_duration / 10;
+  }
+  if (now < lease_end_time_) co_return Status();
+  auto rewrite = runner_.Run<std::vector<ServerId>>(
+      [this](Operation& operation) { return RewriteNextServers(operation); });
+  SF_CO_ASSIGN_OR_RETURN(const std::vector<ServerId> awaited_servers, co_await rewrite);
+  if (!awaited_servers.empty() && now >= next_log_time_) {
+    spdlog::warn("the restore waits for the start of servers=[{}]",
+                 fmt::join(awaited_servers, ","));
+    next_log_time_ = now + lease_duration;
+  }
+  co_return Status();
+}
+
+Task<Result<std::vector<ServerId>>> RestoreManager::RewriteNextServers(Operation& operation) {
+  std::vector<ServerId> awaited_servers;
+  SF_CO_ASSIGN_OR_RETURN(auto stored, co_await operation.Read<RestoreRecord>(kRestoreKey));
+  RestoreRecord& restore = stored.value;
+  if (!restore.is_pending || restore.generation != pending_generation_) co_return awaited_servers;
+  const KeyRange report_range = kRestoreReports.GetRange();
+  SF_CO_ASSIGN_OR_RETURN(const auto reports, co_await ReadRange(operation.store(), report_range));
+  std::set<std::uint64_t> reporters;
+  for (const KeyValue& report : reports.entries)
+    reporters.insert(kRestoreReports.ParseId(report.key));
+  SF_CO_ASSIGN_OR_RETURN(auto latest,
+                         co_await operation.Read<MembershipSnapshot>(kRestoreSnapshotKey));
+  MembershipSnapshot& snapshot = latest.value;
+  const Redundancy redundancy = views_.settings().redundancy;
+  if (restore.rewritten_count == 0) {
+    SF_CO_ASSIGN_OR_RETURN(const MembershipSnapshot backup,
+                           co_await ReadMembershipSnapshot(runner_.store(), views_));
+    snapshot = MergeSnapshots(backup, std::move(snapshot));
+    awaited_servers = FindAwaitedServers(snapshot, reporters, redundancy);
+    if (!awaited_servers.empty()) co_return awaited_servers;
+    SF_CO_RETURN_IF_ERROR(co_await RetainUnknownFiles(operation, restore, runner_.loop()));
+    if (snapshot.has_domain_change) operation.Write(kDomainChangeKey, Marker());
+  }
+
+  const std::size_t end =
+      std::min(restore.rewritten_count + kBatchServerCount, snapshot.entries.size());
+  for (; restore.rewritten_count < end; ++restore.rewritten_count) {
+    SnapshotEntry entry = snapshot.entries[restore.rewritten_count];
+    SF_CO_ASSIGN_OR_RETURN(const LogPosition position,
+                           co_await ReadBackupPosition(operation, entry));
+    EndIncarnations(entry, reporters.contains(entry.id));
+    if (!entry.shard.state.is_rebuilt) OrderFullRepair(entry, restore.retained_ids.end, redundancy);
+    WriteEntry(operation, std::move(entry), position);
+  }
+  restore.is_pending = end < snapshot.entries.size();
+  if (restore.is_pending) {
+    operation.Write(kRestoreSnapshotKey, snapshot);
+  } else {
+    operation.Delete(kRestoreSnapshotKey);
+    operation.transaction().deletions.push_back(report_range);
+  }
+  operation.Write(kRestoreKey, restore);
+  operation.Write(kMembershipKey, Marker());
+  co_return awaited_servers;
+}
+
+Task<Result<EmptyReply>> ReleaseRetainedFiles(Operation& operation,
+                                              const ReleaseRetainedFilesRequest& /*request*/) {
+  SF_CO_ASSIGN_OR_RETURN(auto restore, co_await operation.Read<RestoreRecord>(kRestoreKey));
+  if (!std::exchange(restore.value.retained_ids, {}).empty()) {
+    operation.Write(kRestoreKey, restore.value);
+  }
+  co_return EmptyReply();
+}
+
+}  // namespace stripeflow::meta

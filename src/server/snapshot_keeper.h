@@ -1,0 +1,34 @@
+#pragma once
+
+#include "meta_client/meta_client.h"
+#include "server/server_options.h"
+#include "store/store.h"
+
+namespace stripeflow {
+
+// Saves the membership after each change, and reports it to a restored etcd (docs/restore.md).
+class SnapshotKeeper {
+ public:
+  // `options.snapshot_file` must be set.
+  SnapshotKeeper(MetaClient& meta, const ServerOptions& options)
+      : meta_(meta), options_(options), mutex_(meta.loop(), 1) {}
+
+  // Never returns. Run it while the server waits for its registration.
+  Task<> ReportToRestores(const Store& store);
+  // Saves the current membership soon.
+  void NoteView(const ClusterView& view);
+  // Waits for the metadata service. A failed write is only logged, since the peers have copies.
+  Task<> SaveSnapshot();
+
+ private:
+  Task<> SaveChanges();
+
+  MetaClient& meta_;
+  const ServerOptions& options_;
+  std::size_t server_count_ = 0;
+  bool has_changed_ = false;
+  Semaphore mutex_;
+  TaskScope saver_;
+};
+
+}  // namespace stripeflow

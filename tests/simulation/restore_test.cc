@@ -1,0 +1,218 @@
+#include "simulation/cluster/protection_audit.h"
+#include "simulation/scenario.h"
+
+// Restores of etcd from a backup, with changes of the servers and the files in between.
+namespace stripeflow::simulation {
+namespace {
+
+constexpr Extent kWholeFile = {0, 40 * kStripeSize};
+
+class RestoreTest : public testing::Test {
+ protected:
+  // Writes a file over all servers, and takes the backup.
+  void Start() {
+    scenario_.emplace(config_);
+    file_ = &scenario_->CreateFile();
+    scenario_->Write(*file_, kWholeFile);
+    backup_ = scenario_->BackUpEtcd();
+  }
+
+  ServerNode& GetServer(ServerId id) { return *scenario_->servers()[id]; }
+  void RestartServer(ServerId id) {
+    GetServer(id).Kill();
+    GetServer(id).Start();
+    EXPECT_TRUE(scenario_->RunUntilHealthy());
+  }
+  void WaitForRebuild(ServerId id) {
+    const auto is_rebuilt = [&] {
+      const ServerInfo server = *scenario_->GetView().FindServer(id);
+      return server.is_live && server.shard.is_rebuilt;
+    };
+    ASSERT_TRUE(scenario_->RunUntil(is_rebuilt, 5min, "expected a rebuild"));
+  }
+  void LoseServer(ServerId id) {
+    GetServer(id).Kill();
+    WaitForRebuild(id);
+  }
+  // Enough to make the servers raise their watermarks.
+  void DeleteManyFiles() {
+    for (std::size_t index = 0; index < 3 * config_.scan_page_size; ++index) {
+      scenario_->CreateFile("/temporary");
+      SF_EXPECT_OK(scenario_->Run(scenario_->client().Move("/temporary", kNoName, kLongTimeout)));
+    }
+    scenario_->RunFor(5 * config_.lease_duration);
+  }
+
+  // Follows the runbook, but leaves `absent_servers` stopped.
+  void Restore(const std::set<ServerId>& absent_servers = {}) {
+    for (Node* node : scenario_->ListNodes()) node->Kill();
+    scenario_->RestoreEtcd(backup_);
+    scenario_->Run(scenario_->AcceptRestore());
+    for (const auto& server : scenario_->servers()) {
+      if (!absent_servers.contains(server->id())) server->Start();
+    }
+    for (const auto& client : scenario_->clients()) client->Start();
+  }
+
+  // The history checks the size and the bytes.
+  void ExpectIntact(TrackedFile& file) {
+    const std::uint64_t size = scenario_->GetSize(file, 1);
+    EXPECT_EQ(scenario_->Read(file, {0, size + 1}, 1).size(), size);
+  }
+  void ExpectIntactDuringAndAfterRepair() {
+    ExpectIntact(*file_);
+    ASSERT_TRUE(scenario_->RunUntilHealthy());
+    ExpectIntact(*file_);
+  }
+
+  ClusterConfig config_ = {.server_count = 5};
+  std::optional<Scenario> scenario_;
+  TrackedFile* file_ = nullptr;
+  MemoryDatabase backup_;
+};
+
+TEST_F(RestoreTest, AnActingOwnerReusesNoIncarnation) {
+  Start();
+  for (int count = 0; count < 2; ++count) RestartServer(1);
+  scenario_->Write(*file_, kWholeFile);
+  Restore({1});
+  scenario_->Write(*file_, kWholeFile);
+  ExpectIntact(*file_);
+  GetServer(1).Start();
+  ExpectIntactDuringAndAfterRepair();
+}
+
+TEST_F(RestoreTest, WritesOfAFailoverSurvive) {
+  Start();
+  GetServer(1).Kill();
+  scenario_->Write(*file_, {0, 2 * kWholeFile.size});
+  scenario_->RunFor(5s);
+  Restore();
+  ExpectIntactDuringAndAfterRepair();
+  SF_EXPECT_OK(AuditProtection(*scenario_));
+}
+
+TEST_F(RestoreTest, AnEmptyDiskGetsTheWritesOfLaterIncarnations) {
+  Start();
+  for (int count = 0; count < 2; ++count) RestartServer(1);
+  scenario_->Write(*file_, {0, 2 * kWholeFile.size});
+  GetServer(1).ReplaceDrive({});
+  Restore();
+  ExpectIntactDuringAndAfterRepair();
+}
+
+TEST_F(RestoreTest, AServerThatHasReturnedIsRebuiltAgain) {
+  config_.rebuild_delay = 0s;
+  Start();
+  LoseServer(1);
+  backup_ = scenario_->BackUpEtcd();
+  RestartServer(1);
+  for (std::uint64_t offset = 0; offset < 2 * kWholeFile.size; offset += kStripeSize)
+    scenario_->Write(*file_, {offset, kStripeSize});
+  scenario_->RunFor(5 * config_.version_lifetime);
+  Restore({1});
+  scenario_->RunFor(1min);
+  WaitForRebuild(1);
+  for (const ServerId id : {2, 3, 4, 0}) {
+    GetServer(id).ReplaceDrive({});
+    GetServer(id).Start();
+    scenario_->RunFor(1min);
+    ExpectIntact(*file_);
+  }
+}
+
+TEST_F(RestoreTest, ServersThatWereRebuiltSinceTheBackupAreNotNeeded) {
+  config_.rebuild_delay = 0s;
+  Start();
+  LoseServer(1);
+  LoseServer(2);
+  scenario_->Write(*file_, kWholeFile);
+  Restore({1, 2});
+  ExpectIntact(*file_);
+  scenario_->Write(*file_, kWholeFile);
+  ExpectIntact(*file_);
+}
+
+TEST_F(RestoreTest, AnAbsentServerLearnsOfATruncate) {
+  Start();
+  GetServer(1).Kill();
+  for (const std::uint64_t size : {std::uint64_t{0}, kWholeFile.size})
+    SF_EXPECT_OK(scenario_->Run(scenario_->client().Truncate(*file_, size, kLongTimeout)));
+  scenario_->RunFor(5s);
+  Restore();
+  ExpectIntactDuringAndAfterRepair();
+}
+
+TEST_F(RestoreTest, ATruncateThatOnlyALateServerHasAppliedReachesTheOthers) {
+  Start();
+  const Layout& layout = file_->handle.layout;
+  TruncateRequest request{.file = file_->id(), .size = kWholeFile.size};
+  request.versions.assign(layout.servers.size(), MakeStamp(2, 0));
+  scenario_->RunFor(5s);
+  for (const auto& server : scenario_->servers()) server->SetPaused(server->id() != 1);
+  SF_EXPECT_OK(scenario_->Run(scenario_->control_meta().Call(request, TimePoint::max())));
+  scenario_->RunFor(2 * kHeartbeatInterval);
+  Restore({1});
+  ExpectIntact(*file_);
+  scenario_->RunFor(1min);
+  RestartServer(1);
+  ExpectIntact(*file_);
+}
+
+TEST_F(RestoreTest, AnAbsentServerLearnsOfADeletionBelowTheWatermarks) {
+  Start();
+  // The repair gives server 1 the size mark, so it could answer a read alone.
+  scenario_->RepairDisk(GetServer(1), {});
+  backup_ = scenario_->BackUpEtcd();
+  GetServer(1).Kill();
+  SF_EXPECT_OK(scenario_->Run(scenario_->client().Move("/file", kNoName, kLongTimeout)));
+  DeleteManyFiles();
+  Restore();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  const SizeRequest request{file_->id()};
+  const auto reply = scenario_->Run(scenario_->CallServer(GetServer(1), request, TimePoint::max()));
+  EXPECT_EQ(reply.status().code(), ESTALE);
+}
+
+TEST_F(RestoreTest, DisksThatWereReplacedSinceTheBackupAreNoLoss) {
+  Start();
+  scenario_->RepairDisk(GetServer(1), {});
+  scenario_->RepairDisk(GetServer(2), {});
+  Restore();
+  ExpectIntactDuringAndAfterRepair();
+}
+
+TEST_F(RestoreTest, RunningServersAndClientsContinue) {
+  Start();
+  RestartServer(1);
+  scenario_->Write(*file_, kWholeFile);
+  scenario_->RestoreEtcd(backup_);
+  scenario_->RunFor(2s);
+  scenario_->Run(scenario_->AcceptRestore());
+  scenario_->RunFor(config_.lease_duration);
+  scenario_->Write(*file_, {100, kWholeFile.size});
+  ExpectIntactDuringAndAfterRepair();
+}
+
+TEST_F(RestoreTest, ANewerBackupStillHasItsFiles) {
+  for (const Redundancy redundancy : {Redundancy::kParity, Redundancy::kNone}) {
+    config_.redundancy = redundancy;
+    Start();
+    TrackedFile& large_file = scenario_->CreateFile("/large");
+    TrackedFile& small_file = scenario_->CreateFile("/small");
+    scenario_->Write(large_file, kWholeFile);
+    scenario_->Write(small_file, {0, 100});
+    const MemoryDatabase newer_backup = scenario_->BackUpEtcd();
+    Restore();
+    ASSERT_TRUE(scenario_->RunUntilHealthy());
+    RestartServer(1);
+    DeleteManyFiles();
+    backup_ = newer_backup;
+    Restore();
+    ExpectIntact(large_file);
+    ExpectIntact(small_file);
+  }
+}
+
+}  // namespace
+}  // namespace stripeflow::simulation
