@@ -49,8 +49,13 @@ Task<Result<FileInfo>> FileAttributes::Set(Operation& operation,
   SF_CO_RETURN_IF_ERROR(co_await AddDirectoryTimes(operation, file));
   const std::int64_t now_ns = clock_.GetUnixTimeNs();
   const bool sets_permissions = request.mode || request.uid || request.gid;
-  if (sets_permissions && file.permission_version++ != request.expected_permission_version) {
+  if (sets_permissions && file.permission_version != request.expected_permission_version) {
     co_return MakeError(kPreconditionError, "the mode or owner of file={} has changed", file.id);
+  }
+  // The clock orders it after the changes that a mount has seen and a restored etcd lacks.
+  if (sets_permissions) {
+    file.permission_version =
+        std::max(file.permission_version + 1, static_cast<std::uint64_t>(now_ns));
   }
   if (request.caller) SF_CO_RETURN_IF_ERROR(CheckUpdate(*request.caller, file, request));
   if (request.striping) {

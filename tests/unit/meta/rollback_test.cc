@@ -160,6 +160,19 @@ TEST_F(RollbackTest, TheHolderOfALockThatTheBackupLacksLosesItsSessionFirst) {
   EXPECT_LT(holder.GetExpiry(session), simulator_.Now());
 }
 
+// A mount keeps the permissions with the highest version that it has seen.
+TEST_F(RollbackTest, AChangeOfModeSupersedesThoseThatTheBackupLacks) {
+  const auto set_mode = [&](std::uint32_t mode) {
+    const SetAttributesRequest request{.file = kRootDirectoryId, .mode = mode};
+    return RunTask(client_->meta.SetAttributes(request, GetDeadline()))->permission_version;
+  };
+  set_mode(0755);
+  const std::uint64_t lost_version = set_mode(0777);
+  database_ = backup_;
+  AcceptRestore();
+  EXPECT_GT(set_mode(0700), lost_version);
+}
+
 // Otherwise a snapshot and a lagging member would both reach the announced position, and vote.
 TEST_F(RollbackTest, NeitherAChangeNorItsRetrySucceedsBeforeItsLogPositionIsKnown) {
   const auto client = StartClient("creator", 0);
