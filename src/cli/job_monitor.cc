@@ -70,7 +70,7 @@ ssize_t ReceiveMessage(int socket, JobMessage& message, ucred& sender) {
 }
 
 bool MayBeOwnFailure(const JobMessage& message, int socket) {
-  if (MayTreeHaveOpenFile(::getpid(), {message.device, message.file_id})) return true;
+  if (MayOwnTreeHaveOpenFile({message.device, message.file_id})) return true;
   // If the mount has stopped waiting, the caller may have closed the file since.
   pollfd event{socket, POLLIN};
   return ::poll(&event, 1, 0) != 0;

@@ -61,6 +61,7 @@ class ReadCall {
     ReadSlice slice{.call = call_,
                     .start_time = call_.loop().Now(),
                     .truncate_revision = truncate_revision_,
+                    .call_end = GetEnd(read_.extents.back()),
                     .is_sequential = is_sequential_,
                     .has_shared_buffers = is_shared_,
                     .has_overlaps = !read_.copies.empty()};

@@ -30,7 +30,8 @@ class ReadFlow final : public ClientFlow {
     ReadRequest message{.extents = share_.extents,
                         .prefers_referrals = mode == ReadMode::kReferrals,
                         .allows_bypass = mode == ReadMode::kDirectUnlessSlow,
-                        .is_sequential = slice_.is_sequential};
+                        .is_sequential = slice_.is_sequential,
+                        .call_end = slice_.call_end};
     message.credit_count = DivideRoundingUp(share_.buffer.size(), chunk_size_);
     co_return co_await Open(message, slice_.start_time);
   }
@@ -78,9 +79,10 @@ class ReadFlow final : public ClientFlow {
     }
     SF_ASSIGN_OR_RETURN(chunk_, Decode<ReadData>(frame.body));
     RecordLoad(chunk_.load);
-    if (chunk_.truncate_revision != slice_.truncate_revision) {
-      call().known_size().Merge(chunk_.truncate_revision, 0);
-      return {chunk_.truncate_revision > slice_.truncate_revision ? kTruncatedError : kLaggingError,
+    call().known_size().Merge(chunk_.truncate_revision, 0);
+    const bool is_lagging = chunk_.truncate_revision < slice_.truncate_revision;
+    if (is_lagging || chunk_.overlapping_truncate_revision > slice_.truncate_revision) {
+      return {is_lagging ? kLaggingError : kTruncatedError,
               "the file was truncated during the read"};
     }
     SF_ASSIGN_OR_RETURN(const std::vector<Extent> ranges, ListDataRanges(frame.payload_size));

@@ -11,7 +11,7 @@ enum class ReadMode : std::uint8_t {
 };
 
 // Fills the share's buffer from its home, with verified data and zeros for holes, apart from the
-// ranges of `share.referrals`. Returns kTruncatedError if the home knows a later truncate.
+// ranges of `share.referrals`. Returns kTruncatedError after a truncate within the call's range.
 Task<Status> ReadFromHome(ReadSlice& slice, ReadShare& share, ReadMode mode);
 
 }  // namespace stripeflow::client

@@ -39,8 +39,10 @@ struct ReadSlice {
 
   Call& call;
   TimePoint start_time;
-  // That of the size which the read uses. All data must be from the same revision.
+  // That of the size which the read uses. All data must be from that revision, or from a later one
+  // without a truncate to less than `call_end`.
   Revision truncate_revision = 0;
+  std::uint64_t call_end = 0;
   bool is_sequential = false;  // See ReadRequest.
   bool has_shared_buffers = false;
   bool has_overlaps = false;  // Some bytes belong in several buffers.

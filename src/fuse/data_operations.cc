@@ -64,7 +64,7 @@ Task<Result<bool>> WriteOnOwnShard(Shard& shard, const Request& request, Handle&
     SF_CO_RETURN_IF_ERROR(co_await ClearPrivilegeBits(shard.link(), request, node));
   }
   if (MayBuffer(handle, call)) {
-    const BufferedWriter writer{handle.id, request.caller().pid};
+    const BufferedWriter writer = handle.IdentifyWriter(request.caller().pid);
     const bool is_buffered =
         co_await node.write_behind.Add(call.offset, call.data, session, writer);
     if (is_buffered) co_return true;

@@ -4,6 +4,7 @@
 
 #include "base/scope_exit.h"
 #include "client/call.h"
+#include "fuse/caller.h"
 #include "protocol/write_time.h"
 
 namespace stripeflow::mount {
@@ -113,6 +114,13 @@ Status FileNode::RecheckOpen(const fuse_ctx& caller, int flags) const {
   // A node without a lookup replaces an evicted one, which may have seen any change.
   return CheckOpen(caller, permissions_, flags,
                    /*accepts_unknown_groups=*/was_looked_up && !have_permissions_changed_);
+}
+
+BufferedWriter Handle::IdentifyWriter(pid_t thread_id) {
+  if (std::exchange(last_writer_thread_id, thread_id) != thread_id) {
+    last_writer_process_id = ReadProcessId(thread_id);
+  }
+  return {id, last_writer_process_id};
 }
 
 }  // namespace stripeflow::mount

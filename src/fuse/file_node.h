@@ -158,6 +158,8 @@ struct Handle {
     const bool has_failed = can_write() && node->write_behind.failure_count() != failure_count;
     return has_failed ? node->write_behind.last_failure() : Status();
   }
+  // `thread_id` must be waiting for the reply to its write.
+  BufferedWriter IdentifyWriter(pid_t thread_id);
 
   std::uint64_t id = 0;
   std::shared_ptr<FileNode> node;
@@ -165,6 +167,8 @@ struct Handle {
   JobSettings job;  // Of the process that opened it.
   std::uint64_t failure_count = 0;
   TransferPath transfer_path;
+  pid_t last_writer_thread_id = 0;
+  pid_t last_writer_process_id = 0;
   bool skips_flush = false;  // The kernel sends no request when it is closed.
 };
 

@@ -73,10 +73,10 @@ Task<> DrainForClose(Request& request, const Handle& handle) {
   bool is_drained = false;
   const ScopeExit discard_if_interrupted([&] {
     if (is_drained) return;
+    const pid_t process_id = ReadProcessId(request.caller().pid);
     buffer.Discard([&](const BufferedWriter& writer) {
       return writer.handle_id == handle.id &&
-             (IsSameProcess(request.caller().pid, writer.thread_id) ||
-              IsThreadExiting(writer.thread_id));
+             (writer.process_id == process_id || writer.process_id == 0 || process_id == 0);
     });
   });
   // A killed process loses only writes that are stalled.

@@ -100,7 +100,7 @@ Task<Status> WriteFromBuffer(Shard& shard, Request& request, EngineFilePtr file,
 }
 
 Task<Status> StartWrite(Shard& shard, Request& request, Transfer transfer) {
-  const Handle& handle = shard.files().GetHandle(transfer.handle_id);
+  Handle& handle = shard.files().GetHandle(transfer.handle_id);
   FileNode& node = *handle.node;
   const Extent extent = transfer.extent();
   SF_CO_RETURN_IF_ERROR(handle.GetBufferedWriteStatus());
@@ -113,7 +113,7 @@ Task<Status> StartWrite(Shard& shard, Request& request, Transfer transfer) {
     if (node.lock_holders.FindEarliestSession(shard.link().session()) != 0) {
       co_return ReplyTransfer(shard, request, transfer, std::nullopt);
     }
-    const BufferedWriter writer{handle.id, request.caller().pid};
+    const BufferedWriter writer = handle.IdentifyWriter(request.caller().pid);
     const bool is_buffered =
         co_await node.write_behind.Add(extent.offset, transfer.data(), /*session=*/0, writer);
     if (is_buffered) co_return co_await FinishWrite(shard, request, std::move(transfer));

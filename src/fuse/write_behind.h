@@ -16,7 +16,7 @@ struct WriteBehindBudget {
 
 struct BufferedWriter {
   std::uint64_t handle_id = 0;
-  pid_t thread_id = 0;
+  pid_t process_id = 0;  // 0 if the mount cannot see it.
   auto operator<=>(const BufferedWriter&) const = default;
 };
 

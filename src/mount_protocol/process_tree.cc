@@ -81,8 +81,12 @@ Result<FileIdentity> ReadFileIdentity(const std::string& link_path) {
                       attributes.stx_ino};
 }
 
-bool MayTreeHaveOpenFile(pid_t pid, FileIdentity file) {
+bool MayOwnTreeHaveOpenFile(FileIdentity file) {
   std::error_code error;
+  // /proc may belong to an outer PID namespace.
+  const std::string name = std::filesystem::read_symlink("/proc/self", error);
+  if (error) return true;
+  const pid_t pid = std::stoi(name);
   const std::vector<int> processes = ListNumbers("/proc", error);
   return error || std::ranges::any_of(processes, [&](pid_t process) {
            const Result<std::vector<Ancestor>> ancestors = ListAncestors(process);

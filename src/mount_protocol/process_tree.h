@@ -37,7 +37,7 @@ struct FileIdentity {
 // Returns the file behind a link in /proc/PID/fd, without a request to its file system.
 Result<FileIdentity> ReadFileIdentity(const std::string& link_path);
 
-// Whether `pid` or one of its descendants has `file` open, or cannot be inspected.
-bool MayTreeHaveOpenFile(pid_t pid, FileIdentity file);
+// Whether this process or one of its descendants has `file` open, or cannot be inspected.
+bool MayOwnTreeHaveOpenFile(FileIdentity file);
 
 }  // namespace stripeflow

@@ -261,8 +261,9 @@ struct ReadRequest {
   bool allows_bypass = false;
   // The call starts where the previous read of the handle ended, so the server may read ahead.
   bool is_sequential = false;
+  std::uint64_t call_end = 0;  // The file offset at which the whole call ends.
   SF_FIELDS(file, extents, credit_count, timeout_ms, age_us, prefers_referrals, allows_bypass,
-            is_sequential)
+            is_sequential, call_end)
 };
 
 // A range of flow offsets whose bytes are in the payload. If `version` is not 0, the piece is a
@@ -293,7 +294,9 @@ struct ReadData {
   std::vector<ReadReferral> referrals;
   Revision truncate_revision = 0;
   LoadReport load;
-  SF_FIELDS(pieces, referrals, truncate_revision, load)
+  // Of the latest truncate to less than ReadRequest::call_end, or 0.
+  Revision overlapping_truncate_revision = 0;
+  SF_FIELDS(pieces, referrals, truncate_revision, load, overlapping_truncate_revision)
 };
 
 // The reply's payload is the fragment's verified data. ENOENT if this server has no entry for it.

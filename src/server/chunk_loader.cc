@@ -64,8 +64,13 @@ class WindowAssembler {
                  std::move(part->data));
       }
     }
+    const std::vector<Truncate>& truncates = snapshot_.state.truncates;
+    const auto past_call =
+        std::ranges::lower_bound(truncates, window_.call_end, {}, &Truncate::size);
     for (LoadedChunk& chunk : chunks_) {
       chunk.message.truncate_revision = snapshot_.state.GetTruncateRevision();
+      chunk.message.overlapping_truncate_revision =
+          past_call == truncates.begin() ? 0 : past_call[-1].revision;
     }
     return std::move(chunks_);
   }

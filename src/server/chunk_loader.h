@@ -15,6 +15,7 @@ struct ReadWindow {
   std::uint32_t flow_offset = 0;  // Of the first byte; a multiple of the chunk size.
   std::uint32_t chunk_count = 0;
   bool prefers_referrals = false;
+  std::uint64_t call_end = 0;  // See ReadRequest.
 };
 
 struct LoadedChunk {

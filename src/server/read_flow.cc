@@ -41,6 +41,7 @@ ReadFlow::ReadFlow(ReadResources& resources, StreamId stream_id, ReadRequest req
       resources_(resources),
       file_(request.file),
       prefers_referrals_(request.prefers_referrals),
+      call_end_(request.call_end),
       is_sequential_(request.is_sequential),
       allows_prefetch_(!prefers_referrals_ && request.extents.size() == 1 &&
                        size <= kMaxPrefetchSize),
@@ -109,8 +110,12 @@ void ReadFlow::OnGrant(std::uint32_t count) {
 
 ReadWindow ReadFlow::TakeWindow(std::uint32_t chunk_count) {
   const std::uint64_t size = chunk_count * resources_.context.chunk_size;
-  ReadWindow window{file_, TakeExtents(extents_, next_extent_index_, size), next_flow_offset_,
-                    chunk_count, prefers_referrals_};
+  ReadWindow window{file_,
+                    TakeExtents(extents_, next_extent_index_, size),
+                    next_flow_offset_,
+                    chunk_count,
+                    prefers_referrals_,
+                    call_end_};
   next_flow_offset_ += size;
   return window;
 }

@@ -56,6 +56,7 @@ class ReadFlow final : public Flow {
   ReadResources& resources_;
   const FileId file_;
   const bool prefers_referrals_;
+  const std::uint64_t call_end_;
   const bool is_sequential_;
   bool allows_prefetch_;
   bool is_prepared_ = false;

@@ -69,7 +69,7 @@ TEST_F(WriterExitTest, AnInterruptedCloseLeavesNoBufferedWrite) {
 TEST_F(WriterExitTest, AKilledChildLeavesTheBufferedWritesOfItsParent) {
   const FileDescriptor file = OpenFile(GetPath("file"));
   cluster().Pause(Server(0));
-  WriteAt(file, 0, "text");
+  std::thread([&] { WriteAt(file, 0, "text"); }).join();
   EXPECT_EQ(ChildProcess([] { return ::kill(::getpid(), SIGKILL); }).Wait(), 128 + SIGKILL);
   cluster().Resume(Server(0));
   EXPECT_EQ(GetErrno(::fsync(file.get())), 0);

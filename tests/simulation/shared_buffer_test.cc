@@ -153,6 +153,27 @@ TEST_P(SharedBufferTest, HealthyReadsKeepNoCopy) {
   EXPECT_EQ(actual, data);
 }
 
+TEST_P(SharedBufferTest, OnlyATruncateWithinItsRangeRestartsARead) {
+  config_.engine = {.slice_size_per_server = kStripeSize, .max_slice_count = 1};
+  BufferScenario scenario(config_);
+  const ByteVector data = MakeBytes(1000 * kStripeSize);
+  SF_EXPECT_OK(scenario.Wait(scenario.StartWrite(0, data)));
+  ByteVector actual(data.size());
+  const auto read = scenario.StartRead({{0, actual}});
+  for (std::size_t growth = 0; growth < 2000 && !read->has_value(); ++growth) {
+    SF_EXPECT_OK(scenario.Wait(scenario.StartTruncate(data.size() + growth)));
+  }
+  EXPECT_TRUE(read->has_value());
+  SF_EXPECT_OK(scenario.Wait(read));
+  EXPECT_EQ(actual, data);
+
+  actual.back() = std::byte{1};
+  const auto truncated_read = scenario.StartRead({{0, actual}});
+  SF_EXPECT_OK(scenario.Wait(scenario.StartTruncate(data.size() - 1)));
+  SF_EXPECT_OK(scenario.Wait(truncated_read));
+  EXPECT_EQ(actual.back(), std::byte{1});
+}
+
 // The paused holder makes the client compute new parity, or send its mirror later.
 TEST(SharedBufferParityTest, WriteFromAChangingBufferSurvivesTheLossOfEachDisk) {
   for (const std::uint32_t unit_count : {1, 2, 3}) {

@@ -1,8 +1,12 @@
 // Cases in which a library's call could differ from the system call.
 
 #include <aio.h>
+#include <gtest/gtest-spi.h>
+#include <sys/inotify.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 
+#include <latch>
 #include <thread>
 
 #include "mount/preload/preload_fixture.h"
@@ -34,6 +38,7 @@ TEST_F(EquivalenceTest, AWriteContinuesOnItsFileWhenItsDescriptorIsReplaced) {
     };
     EXPECT_TRUE(WaitUntil(is_waiting));
     ::dup2(other.get(), file.get());
+    std::this_thread::sleep_for(1s);
     for (std::uint32_t id = 0; id < 3; ++id) cluster().Resume(Server(id));
   });
   EXPECT_EQ(TryWriteAt(file, 0, text), 0);
@@ -80,6 +85,53 @@ TEST_F(EquivalenceTest, AReadStoresOnlyTheBytesOfTheFile) {
   for (int index = 0; index < 100; ++index) {
     ASSERT_EQ(::pread(file.get(), data.data(), data.size(), 0), std::ssize(data));
   }
+}
+
+TEST_F(EquivalenceTest, ACopyHasTheResultOfTheSystemCall) {
+  WriteWholeFile(cluster().GetScratchPath("source"), "text");
+  const FileDescriptor source = OpenFile(cluster().GetScratchPath("source"));
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  EXPECT_EQ(::copy_file_range(source.get(), nullptr, file.get(), nullptr, 1, 0),
+            ::syscall(SYS_copy_file_range, source.get(), nullptr, file.get(), nullptr, 1L, 0L));
+}
+
+TEST_F(EquivalenceTest, AHandledSigtermEndsAStalledWriteBesideAnotherThread) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  ChildProcess writer([&] {
+    WriteAt(file, 0, "text");
+    for (std::uint32_t id = 0; id < 3; ++id) cluster().Pause(Server(id));
+    std::signal(SIGTERM, [](int /*signal*/) {});
+    std::latch started(1);
+    std::thread([&] {
+      started.count_down();
+      ::pause();
+    }).detach();
+    started.wait();
+    WriteWholeFile(cluster().GetScratchPath("ready"), "");
+    return TryWriteAt(file, 0, "text");
+  });
+  ASSERT_TRUE(WaitUntil([&] {
+    return TryOpen(cluster().GetScratchPath("ready"), O_RDONLY) == 0 &&
+           IsWaitingForMount(writer.pid());
+  }));
+  ::kill(writer.pid(), SIGTERM);
+  EXPECT_EQ(writer.Wait(1min), EINTR);
+}
+
+TEST_F(EquivalenceTest, AWriteRaisesAnInotifyEvent) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  const FileDescriptor events(::inotify_init1(IN_NONBLOCK));
+  ASSERT_GE(::inotify_add_watch(events.get(), GetPath("file").c_str(), IN_MODIFY), 0);
+  const auto take_event = [&] {
+    inotify_event event{};
+    return ::read(events.get(), &event, sizeof(event)) > 0;
+  };
+  ChildProcess writer([&] { return GetErrno(::write(OpenFile(GetPath("file")).get(), "x", 1)); });
+  ASSERT_EQ(writer.Wait(), 0);
+  EXPECT_TRUE(take_event());
+  WriteAt(file, 0, "x");
+  // Known bug: the kernel raises no event for the library's ioctl.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(take_event()), "take_event");
 }
 
 // A thread's buffer has 256 KiB.

@@ -296,6 +296,24 @@ TEST_F(SharedLogTest, AKilledWriterLeavesNoGapBeforeAnOrphanedGrandchild) {
   ExpectNoGapWithGrandchild(SIG_DFL);
 }
 
+TEST_F(StalledServerTest, AKilledProcessLeavesNoGapInALogThatItsThreadsShare) {
+  WriteWholeFile(GetPath("file"), "");
+  const std::uint32_t stalled_server = FindServer(0);
+  ChildProcess writer([&] {
+    const FileDescriptor log = OpenFile(GetPath("file"));
+    cluster().Pause(Server(stalled_server));
+    const std::string record(kUnitSize, 'x');
+    const std::jthread first([&] { return ::write(log.get(), record.data(), record.size()); });
+    std::this_thread::sleep_for(300ms);
+    const std::jthread second([&] { ::dprintf(log.get(), "last"); });
+    std::this_thread::sleep_for(300ms);
+    return ::kill(::getpid(), SIGKILL);
+  });
+  EXPECT_EQ(writer.Wait(), 128 + SIGKILL);
+  cluster().Resume(Server(stalled_server));
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")).find('\0'), std::string::npos);
+}
+
 TEST_F(SharedLogTest, AKilledWriterThatIgnoresItsChildrenLeavesNoGap) {
   ExpectNoGapWithGrandchild(SIG_IGN);
 }

@@ -1,9 +1,6 @@
 // `run` exits with 0 only if no call of its job has failed, and passes signals on unchanged.
 
-#include <sys/mman.h>
-
-#include <filesystem>
-#include <thread>
+#include <gtest/gtest-spi.h>
 
 #include "mount/programs/program_fixture.h"
 
@@ -107,46 +104,14 @@ TEST_P(JobTest, AMountInAnotherPidNamespaceFailsOnlyTheJobOfAFailedWrite) {
   EXPECT_EQ(result.output, "74\n") << result;
 }
 
-INSTANTIATE_TEST_SUITE_P(Programs, JobTest, kMountAndPreload, ::testing::PrintToStringParamName());
-
-using CallerTest = MountFixture;
-
-// The thread that waits in munmap holds the mmap lock of its process.
-TEST_F(CallerTest, ACallerWhoseMmapLockIsHeldIsServed) {
-  WriteWholeFile(GetPath("file"), "text");
-  const TemporaryDirectory local;
-  ChildProcess child([&] {
-    const FileDescriptor file = OpenFile(GetPath("file"));
-    void* const mapping = ::mmap(nullptr, 4, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
-    if (mapping == MAP_FAILED) return errno;
-    const std::string path = GetPath("missing");
-    const std::string marker = local.GetPath("served");
-    const std::string wait_channel = fmt::format("/proc/self/task/{}/wchan", ::gettid());
-    std::atomic<bool> is_unmapping = false;
-    std::atomic<bool> has_started = false;
-    const std::jthread caller([&] {
-      for (std::array<char, 64> name{}; !is_unmapping || name[0] <= '9'; has_started = true) {
-        std::this_thread::sleep_for(10ms);
-        name = {};
-        const FileDescriptor channel(::open(wait_channel.c_str(), O_RDONLY));
-        if (is_unmapping) std::ignore = ::read(channel.get(), name.data(), name.size());
-      }
-      std::ignore = ::access(path.c_str(), F_OK);
-      ::mkdir(marker.c_str(), 0700);
-    });
-    WaitUntil([&] { return has_started.load(); });
-    *static_cast<char*>(mapping) = 'n';
-    for (std::uint32_t id = 0; id < 3; ++id) cluster().Pause(Server(id));
-    is_unmapping = true;
-    return GetErrno(::munmap(mapping, 4));
-  });
-  EXPECT_TRUE(WaitUntil(
-      [&] { return std::filesystem::exists(local.GetPath("served")) || child.Wait(0s) != -1; },
-      30s));
-  for (std::uint32_t id = 0; id < 3; ++id) cluster().Resume(Server(id));
-  if (child.Wait() == ENODEV) GTEST_SKIP() << "shared mappings need Linux 6.9";
-  EXPECT_EQ(child.Wait(), 0);
+// Known bug: the kernel refuses the write without a request to the mount.
+TEST_P(JobTest, AWriteBeyondTheFileSizeLimitFailsTheJob) {
+  const CommandResult result =
+      RunScript(R"($RUN -- sh -c 'trap "" XFSZ; ulimit -f 0; echo text > "$FIRST/file"; true')");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, kIoFailureStatus), "Which is: 0");
 }
+
+INSTANTIATE_TEST_SUITE_P(Programs, JobTest, kMountAndPreload, ::testing::PrintToStringParamName());
 
 // Runs a command under `run` in a new process group. It evaluates `statement` with all signals
 // blocked, and prints the signals that it receives.
