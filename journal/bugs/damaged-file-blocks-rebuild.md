@@ -7,9 +7,11 @@ other files time out.
 
 **Cause.** While a disk is absent, every failed recovery was retried, even for data that had been lost before.
 
-**Fix.** A fragment below its home's damage mark, or one that the home had already found unrecoverable, counts as lost
-at once. Other fragments still wait, since the absent disk may have what they need.
+**Fix.** A fragment counts as lost at once if it is below its home's damage mark, if the home had already found it
+unrecoverable, or if it has a placeholder. The passes after a `scrub` give lost fragments one. Other fragments still
+wait, since the absent disk may have what they need.
 
-**Cost.** None.
+**Cost.** A placeholder is as large as its fragment.
 
-**Test.** `DamageMarkTest.DamagedFileDoesNotBlockALaterRebuildOrLoseMoreInIt`
+**Test.** `DamageMarkTest.DamagedFileDoesNotBlockALaterRebuildOrLoseMoreInIt`,
+`DamageMarkTest.DataThatAScrubHasFoundLostDoesNotBlockTheRebuildOfItsHome`

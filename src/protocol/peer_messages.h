@@ -97,7 +97,8 @@ struct ProbeReply {
   Incarnation incarnation = 0;
   bool has_lost_records = false;
   bool has_copy = false;  // The fragment itself or a group that has it.
-  SF_FIELDS(incarnation, has_lost_records, has_copy)
+  bool has_placeholder = false;
+  SF_FIELDS(incarnation, has_lost_records, has_copy, has_placeholder)
 };
 
 // Fences the earlier incarnations of `delegate`, then looks for a handed-off fragment.
@@ -193,8 +194,10 @@ struct ReconcileRequest {
   // After waiting for another pass, the coordinator replies without a pass of its own. The other
   // has probably freed the same data, and the caller examines the range again.
   bool is_optional = false;
+  // For the repair after a rebuild, which has put narrower groups on the other disks.
+  bool widens_groups = false;
   SF_FIELDS(file, range, max_age_us, skips_protected, is_repair, is_reclamation, records_losses,
-            share_percent, is_optional)
+            share_percent, is_optional, widens_groups)
 
   double GetShare() const { return std::min(share_percent / 100.0, 1.0); }
 };

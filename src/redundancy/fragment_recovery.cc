@@ -110,11 +110,25 @@ Task<Result<ByteVector>> FragmentRecovery::FetchDataOrWait(FileId file, const Fr
   const bool has_moved =
       context_.peers.view().has_failover && context_.peers.fence_count() != fence_count;
   if (!IsLossError(data.status()) || (!has_absent_disk && !has_moved)) co_return data;
-  SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context_.store.GetFileState(file));
-  const FragmentKey key = entry.fragment.GetKey();
-  if (key.version < state.GetDamageVersion(key.home) || IsUnrecoverable(file, key)) co_return data;
+  const Result<bool> is_known = co_await IsKnownLoss(file, **layout, entry.fragment.GetKey());
+  if (is_known.ok() && *is_known) co_return data;
   co_return MakeError(kRetryError, "the data may be on an absent disk: {}",
                       data.status().message());
+}
+
+Task<Result<bool>> FragmentRecovery::IsKnownLoss(FileId file, const Layout& layout,
+                                                 FragmentKey key) {
+  SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context_.store.GetFileState(file));
+  if (key.version < state.GetDamageVersion(key.home) || IsUnrecoverable(file, key)) co_return true;
+  const Dependency self{context_.server_id(), context_.options.incarnation};
+  const ProbeRequest request{file, key, self, self};
+  for (const ServerId server : layout.servers) {
+    if (server == key.home || context_.peers.view().IsActing(server)) continue;
+    SF_CO_ASSIGN_OR_RETURN(const ProbeReply reply,
+                           co_await context_.peers.Call(server, request, kIndexCallTimeout));
+    if (reply.has_placeholder) co_return true;
+  }
+  co_return false;
 }
 
 Task<Result<ByteVector>> FragmentRecovery::FetchData(FileId file, const FragmentEntry& entry,

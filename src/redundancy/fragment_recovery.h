@@ -42,6 +42,7 @@ class FragmentRecovery {
   // before.
   Task<Result<ByteVector>> FetchDataOrWait(FileId file, const FragmentEntry& entry,
                                            IoPriority priority);
+  Task<Result<bool>> IsKnownLoss(FileId file, const Layout& layout, FragmentKey key);
   bool IsUnrecoverable(FileId file, const FragmentKey& key) const;
   Task<Result<ByteVector>> FetchData(FileId file, const FragmentEntry& entry, IoPriority priority);
   Task<Result<ByteVector>> Reconstruct(FileId file, const Layout& layout, const Fragment& fragment,

@@ -5,6 +5,7 @@
 #include "redundancy/fragment_window.h"
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
+#include "redundancy/window_plan.h"
 
 namespace stripeflow {
 namespace {
@@ -99,7 +100,7 @@ Task<Result<ProbeReply>> LocationRevoker::HandleProbe(ProbeRequest request) {
   SF_CO_RETURN_IF_ERROR(context_.peers.CheckFence(request.requester));
   const bool has_data = stored && stored->entry.state == FragmentState::kStored;
   co_return ProbeReply{context_.options.incarnation, context_.has_lost_records,
-                       has_data || !groups.empty()};
+                       has_data || !groups.empty(), std::ranges::any_of(groups, IsPlaceholder)};
 }
 
 }  // namespace stripeflow

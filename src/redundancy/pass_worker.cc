@@ -73,6 +73,15 @@ Task<Result<PassOutcome>> PassWorker::Reconcile(WindowPass& pass,
   if (reply.lacks_space) co_return outcome;
   reply.deferred_offsets = protection.deferred_offsets;
   reply.has_unreadable_data = HasUnreadableData(pass.state());
+  if (request.widens_groups) {
+    if (!protection.IsEmpty()) {
+      SF_CO_RETURN_IF_ERROR(
+          co_await pass.Collect({request.range.start, reply.next}, context_.options.page_size));
+      if (pass.needed_scope()) co_return PassOutcome{.needed_scope = pass.needed_scope()};
+    }
+    const WindowPlan widening = PlanWidening(pass.state());
+    SF_CO_RETURN_IF_ERROR(co_await ExecuteUnlessFull(pass, widening));
+  }
   if (request.is_repair) co_return outcome;
   const std::uint64_t dead_bytes = SumDeadBytes(pass.state());
   const std::uint64_t freed_bytes = SumFreedBytes(pass.state(), protection);

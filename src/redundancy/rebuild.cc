@@ -116,6 +116,7 @@ Task<> Rebuild::ProtectFile(AffectedFile file) {
   // A placeholder turns the bytes of a failed write into EIO if their home loses its disk, so a
   // transient read error must not cause one.
   progress.records_losses = min_pass_time_ >= retry_deadline_;
+  progress.widens_groups = context_.HasStaleDisk() && !context_.has_lost_records;
   for (const Extent& range : file.ranges) {
     progress.range = {{range.offset}, {range.end()}};
     const auto protect = [&] { return ProtectRange(file, progress); };

@@ -60,7 +60,8 @@ class RangeDriver {
                                    .is_reclamation = progress_.is_reclamation,
                                    .records_losses = progress_.records_losses,
                                    .share_percent = progress_.share_percent,
-                                   .is_optional = progress_.is_optional};
+                                   .is_optional = progress_.is_optional,
+                                   .widens_groups = progress_.widens_groups};
     SF_CO_ASSIGN_OR_RETURN(const ReconcileReply reply,
                            co_await context_.peers.Call(coordinator_, request, kReconcileTimeout));
     if (!reply.lacks_space) unfinished_starts_.erase(start);

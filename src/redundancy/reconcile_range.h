@@ -14,6 +14,7 @@ struct ReconcileProgress {
   bool is_reclamation = false;
   bool records_losses = false;
   std::uint8_t share_percent = 0;
+  bool widens_groups = false;
   bool is_optional = false;
   // If set, each request holds a permit of `window_weight`.
   WeightedSemaphore* window_permits = nullptr;

@@ -69,12 +69,14 @@ WindowPass::WindowPass(RedundancyContext& context, const RunPassRequest& request
       scope_(request.scope),
       records_losses_(request.window.records_losses),
       token_{request.window.file},
-      state_{.is_reclamation = request.window.is_reclamation} {}
+      state_{.is_reclamation = request.window.is_reclamation,
+             .confirms_losses = !request.window.is_reclamation && !request.window.is_repair} {}
 
 Task<Status> WindowPass::Collect(WindowRange range, std::size_t max_live_count) {
   const std::size_t server_count =
       layout_->redundancy == Redundancy::kParity ? layout_->servers.size() : 1;
   state_ = {.is_reclamation = state_.is_reclamation,
+            .confirms_losses = state_.confirms_losses,
             .max_member_count = std::min<std::size_t>(
                 {kMaxGroupMemberCount, server_count - 1, layout_->stripe_count})};
   group_ids_.clear();

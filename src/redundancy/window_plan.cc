@@ -13,7 +13,7 @@ namespace {
 constexpr double kMaxWasteRatio = 1.08;
 constexpr double kMinSavedFraction = 0.04;
 
-enum class Goal : std::uint8_t { kFree, kProtect, kCompact };
+enum class Goal : std::uint8_t { kFree, kProtect, kWiden, kCompact };
 
 class Planner {
  public:
@@ -35,6 +35,7 @@ class Planner {
         if (item == nullptr) continue;
         item->is_final |= !member.is_provisional;
         item->has_group = true;
+        item->has_placeholder |= IsPlaceholder(held.group);
         item->has_redundancy |= is_complete;
       }
     }
@@ -60,6 +61,7 @@ class Planner {
     bool is_final = false;
     bool has_redundancy = false;  // Before the plan: it is in a complete group, or needs none.
     bool has_group = false;       // Before the plan, complete or not.
+    bool has_placeholder = false;
     bool is_left_to_writer = false;
     bool is_protected = false;
     bool is_in_kept_group = false;
@@ -86,13 +88,12 @@ class Planner {
 
   // With `allows_remote`, a member may be at its delegate, as in the group of a handed-off write.
   bool IsComplete(const ParityGroup& group, bool allows_remote = false) {
-    const bool is_placeholder =
-        group.members.size() == 1 && group.crc != group.members[0].fragment.crc;
-    return !is_placeholder && std::ranges::all_of(group.members, [&](const GroupMember& member) {
-      const Item* item = FindItem(member);
-      if (item == nullptr) return false;
-      return item->known->is_readable || (allows_remote && IsAtDelegate(*item->known));
-    });
+    return !IsPlaceholder(group) &&
+           std::ranges::all_of(group.members, [&](const GroupMember& member) {
+             const Item* item = FindItem(member);
+             if (item == nullptr) return false;
+             return item->known->is_readable || (allows_remote && IsAtDelegate(*item->known));
+           });
   }
 
   // I19. The domains may have changed, or a rebuilt member may be in one that its group uses.
@@ -189,8 +190,10 @@ class Planner {
       is_useful |= !item->is_protected;
       is_pinned |= !item->known->is_readable;
     }
-    const bool protects = IsComplete(group) && IsDispersed(state_.groups[index]) && is_useful &&
-                          !(goal_ == Goal::kCompact && IsWasteful(group));
+    const bool protects =
+        IsComplete(group) && IsDispersed(state_.groups[index]) && is_useful &&
+        !(goal_ == Goal::kCompact && IsWasteful(group)) &&
+        !(goal_ == Goal::kWiden && group.members.size() < state_.max_member_count);
     // An incomplete group still protects while the member that is not at home is at its delegate.
     const bool is_kept = protects || is_pinned || (goal_ == Goal::kFree && is_useful);
     for (const GroupMember& member : group.members) {
@@ -258,8 +261,11 @@ class Planner {
     }
     if (item.is_protected || (item.known->is_outside && !item.is_in_freed_group)) return;
     if (!item.known->is_readable) {
-      if (MayHaveLostParity(key.home) && !item.known->lacks_space && !item.is_in_kept_group &&
-          !item.known->live_extents.empty()) {
+      const bool needs_placeholder =
+          item.is_in_kept_group
+              ? state_.confirms_losses && !item.has_placeholder && !item.known->is_outside
+              : MayHaveLostParity(key.home);
+      if (needs_placeholder && !item.known->lacks_space && !item.known->live_extents.empty()) {
         unrecorded_.push_back({key, !item.is_final});
       }
       return;
@@ -358,18 +364,27 @@ class Planner {
   std::map<ServerId, std::uint64_t> spare_bytes_;
   std::map<FragmentKey, Item> items_;
   std::vector<Unprotected> unprotected_;
-  std::vector<PlannedMember> unrecorded_;  // Live and lost, and in no group.
+  std::vector<PlannedMember> unrecorded_;  // Live and lost, and in need of a placeholder.
   WindowPlan plan_;
   std::int64_t saved_bytes_ = 0;
 };
 
 }  // namespace
 
+bool IsPlaceholder(const ParityGroup& group) {
+  return group.members.size() == 1 && group.crc != group.members[0].fragment.crc;
+}
+
 WindowPlan PlanProtection(const WindowState& state) {
   return Planner(state, Goal::kProtect).TakePlan();
 }
 
 WindowPlan PlanFreeing(const WindowState& state) { return Planner(state, Goal::kFree).TakePlan(); }
+
+WindowPlan PlanWidening(const WindowState& state) {
+  Planner planner(state, Goal::kWiden);
+  return planner.saved_bytes() > 0 ? planner.TakePlan() : WindowPlan();
+}
 
 WindowPlan PlanCompaction(const WindowState& state) {
   std::uint64_t window_size = 0;

@@ -45,6 +45,8 @@ struct WindowState {
   bool has_absent_disk = false;
   std::map<ServerId, std::uint64_t> spare_bytes;  // See Window.
   bool is_reclamation = false;                    // See ReconcileRequest.
+  // Lost fragments get a placeholder even if they have a group, as a lasting record of the loss.
+  bool confirms_losses = false;
   bool has_full_disk = false;
   // 0 without parity.
   std::size_t max_member_count = 0;
@@ -73,6 +75,9 @@ struct WindowPlan {
   }
 };
 
+// See BuildGroupRequest.
+bool IsPlaceholder(const ParityGroup& group);
+
 // Protects every live fragment, and frees the groups and fragments that nothing needs.
 WindowPlan PlanProtection(const WindowState& state);
 
@@ -82,6 +87,9 @@ WindowPlan PlanFreeing(const WindowState& state);
 // Also trims fragments and replaces groups that are partly dead or narrow. The plan is empty if
 // that would save little space.
 WindowPlan PlanCompaction(const WindowState& state);
+
+// Replaces the groups that could have more members, unless that saves no space.
+WindowPlan PlanWidening(const WindowState& state);
 
 // False if PlanCompaction would be empty once `protection` is executed, or is not worth its cost.
 bool MayCompactAfter(const WindowState& state, const WindowPlan& protection);

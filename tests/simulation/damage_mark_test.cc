@@ -158,6 +158,16 @@ TEST_F(DamageMarkTest, DamagedFileDoesNotBlockALaterRebuildOrLoseMoreInIt) {
   EXPECT_THAT(ListDamagedHomes(*file_), ElementsAre(0, 1));
 }
 
+TEST_F(DamageMarkTest, DataThatAScrubHasFoundLostDoesNotBlockTheRebuildOfItsHome) {
+  Start(/*rebuild_delay=*/0s);
+  scenario_->history.allowances().has_lost_data = true;
+  for (const ServerId id : {0, 1}) scenario_->FlipBitOfEachRecord(GetServer(id));
+  SF_EXPECT_OK(scenario_->Run(scenario_->Scrub(scenario_->simulator.Now() + kLongTimeout)));
+  scenario_->RunFor(1min);
+  RebuildShard(0);
+  EXPECT_THAT(ListDamagedHomes(*file_), ElementsAre(0, 1));
+}
+
 TEST_F(DamageMarkTest, LostDiskOutsideTheServerSetDamagesNothing) {
   config_.server_count = 6;
   Start(kNeverRebuilds);

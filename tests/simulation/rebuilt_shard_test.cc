@@ -87,6 +87,19 @@ TEST_F(RebuiltShardTest, HostOfARemovedServerCanBeRenamed) {
   ExpectAllCallsSucceed();
 }
 
+TEST_F(RebuiltShardTest, ReturnRestoresTheSpaceOfTheOtherServers) {
+  config_.server_count = 4;
+  config_.scan_page_size = 512;
+  Start(/*rebuild_delay=*/0s);
+  scenario_->Write(*file_, {kFileSize, 9 * kFileSize});
+  const std::uint64_t used_bytes = GetUsedBytes();
+  GetServer(0).CutPower();
+  WaitForRebuild(0);
+  scenario_->RepairDisk(GetServer(0), {});
+  scenario_->RunFor(2min);
+  EXPECT_LT(GetUsedBytes() - GetServer(0).GetStatus().space.used_bytes, 1.05 * used_bytes * 3 / 4);
+}
+
 TEST_F(RebuiltShardTest, NewActingOwnerFreesOverwrittenData) {
   Start(/*rebuild_delay=*/0s);
   TrackedFile& narrow_file = scenario_->CreateFile("/narrow", 1);
