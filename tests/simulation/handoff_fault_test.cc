@@ -13,6 +13,8 @@ struct Handoff {
   explicit Handoff(Redundancy redundancy)
       : scenario({.server_count = 5,
                   .redundancy = redundancy,
+                  // The slow home needs about 30 s to replay its log and store its share again.
+                  .version_lifetime = 1min,
                   .has_failover = false,  // A home that is this slow would give its shard up.
                   .engine = {.slice_size_per_server = 32 * kKiB}}) {
     scenario.Write(file, kRange);
