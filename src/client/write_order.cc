@@ -5,26 +5,48 @@
 
 namespace stripeflow::client {
 
+template <typename Predicate>
+WriteOrder::Entry* WriteOrder::Entry::FindOverlappedWrite(Predicate is_match) const {
+  const auto& entries = writes_.entries_by_offset;
+  for (auto position = entries.lower_bound(GetEnd(extents_.back())); position != entries.begin();) {
+    const auto [offset, other] = *--position;
+    if (offset + writes_.max_span_size <= extents_.front().offset) break;
+    if (other->sequence_ < sequence_ && DoExtentsOverlap(other->extents_, extents_) &&
+        is_match(*other)) {
+      return other;
+    }
+  }
+  return nullptr;
+}
+
 WriteOrder::Entry::Entry(WriteOrder& order, FileId file, std::span<const WriteExtent> extents,
                          std::vector<std::uint64_t> share_sizes, bool is_append)
     : order_(order),
       file_(file),
-      entries_(order.entries_by_file_[file]),
-      position_(entries_.insert(entries_.end(), this)),
+      writes_(order.writes_by_file_[file]),
+      position_(writes_.entries_by_offset.emplace(extents.front().offset, this)),
+      sequence_(++writes_.last_sequence),
       extents_(extents),
       unversioned_sizes_(std::move(share_sizes)),
       changed_(order.loop_),
       start_time_(order.loop_.Now()),
-      is_append_(is_append) {}
+      is_append_(is_append) {
+  writes_.max_span_size =
+      std::max(writes_.max_span_size, GetEnd(extents.back()) - extents.front().offset);
+  if (is_append) return;  // It replaces no earlier write.
+  FindOverlappedWrite([&](Entry& earlier) {
+    for (const WriteExtent& extent : extents) {
+      std::uint64_t& end = earlier.later_ends_by_offset_[extent.offset];
+      end = std::max(end, GetEnd(extent));
+    }
+    return false;
+  });
+}
 
 WriteOrder::Entry::~Entry() {
   changed_.NotifyAll();
-  if (position_ != entries_.begin()) {
-    Extent& later = (*std::prev(position_))->later_span_;
-    later = GetSpanningExtent(later, GetSpanningExtent(GetSpan(), later_span_));
-  }
-  entries_.erase(position_);
-  if (entries_.empty()) order_.entries_by_file_.erase(file_);
+  writes_.entries_by_offset.erase(position_);
+  if (writes_.entries_by_offset.empty()) order_.writes_by_file_.erase(file_);
 }
 
 Task<> WriteOrder::Entry::WaitForPredecessors(std::uint32_t stripe_index) {
@@ -41,39 +63,30 @@ void WriteOrder::Entry::AddVersionedBytes(std::uint32_t stripe_index, std::uint6
 }
 
 WriteOrder::Entry* WriteOrder::Entry::FindPredecessor(std::uint32_t stripe_index) const {
-  for (auto position = position_; position != entries_.begin();) {
-    Entry* earlier = *--position;
-    const std::vector<std::uint64_t>& sizes = earlier->unversioned_sizes_;
-    if (stripe_index < sizes.size() && sizes[stripe_index] > 0 &&
-        DoExtentsOverlap(earlier->extents_, extents_)) {
-      return earlier;
-    }
-  }
-  return nullptr;
-}
-
-Extent WriteOrder::Entry::GetSpan() const {
-  if (is_append_) return {};
-  return {extents_.front().offset, GetEnd(extents_.back()) - extents_.front().offset};
+  return FindOverlappedWrite([&](const Entry& earlier) {
+    const std::vector<std::uint64_t>& sizes = earlier.unversioned_sizes_;
+    return stripe_index < sizes.size() && sizes[stripe_index] > 0;
+  });
 }
 
 std::vector<WriteExtent> WriteOrder::Entry::ListAppendedParts() const {
   std::vector<WriteExtent> parts;
   if (appended_span_.size == 0) return parts;
-  Extent later = later_span_;
-  for (auto position = std::next(position_); position != entries_.end(); ++position) {
-    later = GetSpanningExtent(later,
-                              GetSpanningExtent((*position)->GetSpan(), (*position)->later_span_));
-  }
-  const auto add_part = [&](const WriteExtent& extent, std::uint64_t offset, std::uint64_t end) {
-    offset = std::max({offset, extent.offset, appended_span_.offset});
-    end = std::min({end, GetEnd(extent), appended_span_.end()});
-    if (offset < end)
-      parts.push_back({offset, extent.data.subspan(offset - extent.offset, end - offset)});
-  };
+  auto later = later_ends_by_offset_.begin();
+  std::uint64_t offset = appended_span_.offset;
   for (const WriteExtent& extent : extents_) {
-    add_part(extent, 0, later.offset);
-    add_part(extent, later.end(), kMaxFileSize);
+    const std::uint64_t end = std::min(GetEnd(extent), appended_span_.end());
+    for (offset = std::max(offset, extent.offset); offset < end;) {
+      const std::uint64_t part_end =
+          later == later_ends_by_offset_.end() ? end : std::min(end, later->first);
+      if (offset < part_end) {
+        parts.push_back({offset, extent.data.subspan(offset - extent.offset, part_end - offset)});
+        offset = part_end;
+      } else {
+        offset = std::max(offset, later->second);
+        ++later;
+      }
+    }
   }
   return parts;
 }
@@ -83,11 +96,11 @@ WriteOrder::WriteOrder(EventLoop& loop) : loop_(loop) {
 }
 
 void WriteOrder::RecordAppends(FileId file, const std::vector<RecentAppend>& appends) {
-  if (appends.empty() || !entries_by_file_.contains(file)) return;
+  if (appends.empty() || !writes_by_file_.contains(file)) return;
   for (const auto& [append, age_us] : appends) {
     const TimePoint latest_time = GetChangeTime(loop_.Now(), age_us);
-    for (Entry* entry : entries_by_file_[file]) {
-      if (entry->start_time_ > latest_time) break;
+    for (const auto& [offset, entry] : writes_by_file_[file].entries_by_offset) {
+      if (entry->start_time_ > latest_time) continue;
       if (entry->is_append_ && append.client_id == client_id_) continue;
       entry->appended_span_ = GetSpanningExtent(entry->appended_span_, append.extent);
     }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <list>
 #include <map>
 #include <span>
 #include <vector>
@@ -16,6 +15,8 @@ namespace stripeflow::client {
 // Orders the overlapping writes of one client. A write asks a home for a version only after every
 // earlier overlapping write has all its versions from that home, so other homes never delay it.
 class WriteOrder {
+  struct FileWrites;
+
  public:
   // Registers one write for as long as it exists.
   class Entry {
@@ -38,21 +39,23 @@ class WriteOrder {
    private:
     friend class WriteOrder;
 
-    // Empty for an append, which replaces no earlier write.
-    Extent GetSpan() const;
+    // Returns the first earlier, overlapping write for which `is_match` holds, or null.
+    template <typename Predicate>
+    Entry* FindOverlappedWrite(Predicate is_match) const;
     Entry* FindPredecessor(std::uint32_t stripe_index) const;
 
     WriteOrder& order_;
     FileId file_;
-    std::list<Entry*>& entries_;
-    std::list<Entry*>::iterator position_;
+    FileWrites& writes_;
+    std::multimap<std::uint64_t, Entry*>::iterator position_;
+    std::uint64_t sequence_;
     std::span<const WriteExtent> extents_;
     std::vector<std::uint64_t> unversioned_sizes_;
     Condition changed_;
     TimePoint start_time_;
     bool is_append_;
     Extent appended_span_;
-    Extent later_span_;  // Of the finished writes between this entry and the next.
+    std::map<std::uint64_t, std::uint64_t> later_ends_by_offset_;  // Of later, overlapping writes.
   };
 
   explicit WriteOrder(EventLoop& loop);
@@ -63,9 +66,15 @@ class WriteOrder {
   void RecordAppends(FileId file, const std::vector<RecentAppend>& appends);
 
  private:
+  struct FileWrites {
+    std::multimap<std::uint64_t, Entry*> entries_by_offset;
+    std::uint64_t max_span_size = 0;  // From the first byte of an entry to its last.
+    std::uint64_t last_sequence = 0;
+  };
+
   EventLoop& loop_;
   std::uint64_t client_id_ = 0;
-  std::map<FileId, std::list<Entry*>> entries_by_file_;
+  std::map<FileId, FileWrites> writes_by_file_;
 };
 
 }  // namespace stripeflow::client

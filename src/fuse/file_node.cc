@@ -113,7 +113,7 @@ Status FileNode::RecheckOpen(const fuse_ctx& caller, int flags) const {
   if (permissions_.version == 0) return {};
   // A node without a lookup replaces an evicted one, which may have seen any change.
   return CheckOpen(caller, permissions_, flags,
-                   /*accepts_unknown_groups=*/was_looked_up && !have_permissions_changed_);
+                   /*accepts_unknown_caller=*/was_looked_up && !have_permissions_changed_);
 }
 
 BufferedWriter Handle::IdentifyWriter(pid_t thread_id) {

@@ -34,6 +34,7 @@ std::uint64_t LockHolders::BeginRequest(const FileLock& lock, std::uint64_t hand
 void LockHolders::RecordRequester(const FileLock& lock, pid_t process_id, bool can_write) {
   Holder& holder = holders_.at(GetHolderKey(lock));
   holder.process_id = process_id;
+  holder.is_exclusive_flock = lock.kind == LockKind::kFlock && lock.mode == LockMode::kExclusive;
   holder.is_writer |= can_write || lock.mode == LockMode::kExclusive;
 }
 
@@ -137,6 +138,8 @@ SessionId LockHolders::FindSession(const Accessor& accessor, const MetaSession& 
   std::optional<pid_t> process_id;
   return FindEarliestSessionIf(session, [&](const Key& key, const Holder& holder) {
     if (key.second == accessor.owner || holder.handle_id == accessor.handle_id) return true;
+    // Any process may have inherited it, as the command of flock(1) does.
+    if (holder.is_exclusive_flock) return true;
     if (!process_id) process_id = ReadProcessId(accessor.thread_id);
     // Processes outside the mount's PID namespace are told apart only by their lock owner.
     return holder.process_id == *process_id && (*process_id != 0 || accessor.owner == 0);

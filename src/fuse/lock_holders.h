@@ -58,8 +58,7 @@ class LockHolders {
   bool Contains(const Key& key) const { return holders_.contains(key); }
   // Returns the session under which `key` holds any range, or 0.
   SessionId FindSession(const Key& key) const;
-  // Returns the session with the earliest expiry among the locks that the process of `accessor` has
-  // taken or that were taken through its handle, or 0.
+  // Returns the session with the earliest expiry among the locks that `accessor` may hold, or 0.
   SessionId FindSession(const Accessor& accessor, const MetaSession& session) const;
   // Returns the session with the earliest expiry among all locks, or 0.
   SessionId FindEarliestSession(const MetaSession& session) const;
@@ -71,6 +70,7 @@ class LockHolders {
     std::uint64_t record_id = 0;
     pid_t process_id = 0;
     bool is_writer = false;
+    bool is_exclusive_flock = false;
     bool is_closed = false;
     std::uint64_t handle_id = 0;
     SessionId session = 0;

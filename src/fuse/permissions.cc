@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <sstream>
+#include <utility>
 
 #include "base/text_file.h"
 #include "fuse/caller.h"
@@ -60,9 +61,9 @@ Caller DescribeCaller(const fuse_ctx& context) {
 }
 
 Status CheckOpen(const fuse_ctx& context, const Permissions& file, int flags,
-                 bool accepts_unknown_groups) {
+                 bool accepts_unknown_caller) {
   Caller caller = DescribeCaller(context);
-  caller.has_unknown_groups &= accepts_unknown_groups;
+  if (std::exchange(caller.has_unknown_groups, false) && accepts_unknown_caller) return {};
   return CheckAccess(caller, file, GetRequiredBits(flags));
 }
 

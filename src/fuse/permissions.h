@@ -12,9 +12,8 @@ namespace stripeflow::mount {
 // Returns the credentials of the thread that made a request.
 Caller DescribeCaller(const fuse_ctx& context);
 // Returns EACCES unless the thread may open a file with the open(2) `flags`. With
-// `accepts_unknown_groups`, it leaves the groups of a thread that /proc does not show to the
-// kernel.
+// `accepts_unknown_caller`, it leaves a thread that /proc does not show to the kernel.
 Status CheckOpen(const fuse_ctx& context, const Permissions& file, int flags,
-                 bool accepts_unknown_groups = false);
+                 bool accepts_unknown_caller = false);
 
 }  // namespace stripeflow::mount

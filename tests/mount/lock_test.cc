@@ -274,6 +274,16 @@ TEST_F(LockLeaseTest, ALostLockFencesEveryChangeThroughAnotherDescriptor) {
   }
 }
 
+TEST_F(LockLeaseTest, ALostFlockFencesAProcessThatHasInheritedIt) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  ASSERT_EQ(Flock(file, LOCK_EX), 0);
+  first_mount().Pause();
+  EXPECT_EQ(Flock(OpenFile(GetSecondPath("file")), LOCK_EX), 0);
+  first_mount().Resume();
+  EXPECT_EQ(ChildProcess([&] { return TryWriteAt(OpenFile(GetPath("file")), 0, "stale"); }).Wait(),
+            EIO);
+}
+
 TEST_F(LockLeaseTest, TheLostLockOfAReaderSparesTheMappedStoresOfAnotherProcess) {
   WriteWholeFile(GetPath("file"), "old");
   const FileDescriptor reader = OpenFile(GetPath("file"), O_RDONLY);

@@ -181,5 +181,16 @@ TEST_F(PermissionTest, AnotherMountsChangeOfModeAppliesToAFileThatLeftTheMountsT
   EXPECT_EQ(OpenAsUser(fmt::format("/proc/self/fd/{}", reference.get()), O_RDWR), EACCES);
 }
 
+TEST_F(PermissionTest, TheKernelDecidesOnTheCapabilitiesOfACallerThatTheMountCannotSee) {
+  TestMount mount(cluster(), {}, {"unshare", "--pid", "--fork", "--kill-child"});
+  WriteWholeFile(GetPath("file"), "text");
+  ASSERT_EQ(::chmod(GetPath("file").c_str(), 0600), 0);
+  EXPECT_EQ(OpenAsUser(mount.GetPath("file"), O_RDONLY), EACCES);
+  EXPECT_TRUE(
+      IsOk(RunCommand({"setpriv", fmt::format("--reuid={}", kUser), "--inh-caps=+dac_read_search",
+                       "--ambient-caps=+dac_read_search", "cat", mount.GetPath("file")})));
+  mount.Kill();
+}
+
 }  // namespace
 }  // namespace stripeflow::test

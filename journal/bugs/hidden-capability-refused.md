@@ -1,0 +1,15 @@
+# The mount refused an open that a capability allows
+
+**Found by:** an independent model-run attempt to break the mount's fixes.
+
+**Symptom:** With the mount in its own PID namespace, a user with `CAP_DAC_READ_SEARCH` got `EACCES` for a
+file whose mode had been changed. It was a regression.
+
+**Cause:** [The new check of every open](permission-check-after-eviction.md) left an invisible caller's groups
+to the kernel, but not its capabilities.
+
+**Fix:** It leaves the whole decision on such a caller to the kernel, if the kernel has the current mode.
+
+**Test:** `PermissionTest.TheKernelDecidesOnTheCapabilitiesOfACallerThatTheMountCannotSee`.
+
+**Open:** once this mount has seen the mode change, it still refuses such a caller, as 0.3.0 does.
