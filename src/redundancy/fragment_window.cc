@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "redundancy/extents.h"
+#include "redundancy/live_fragments.h"
 #include "redundancy/store_access.h"
-#include "redundancy/winner_sweep.h"
 
 namespace stripeflow {
 namespace {
@@ -12,6 +12,8 @@ namespace {
 // For the fragments in the range, and again for those that hide them.
 constexpr std::size_t kMaxExtentCount = 4096;
 constexpr std::size_t kMinPageSize = 64;
+
+FragmentKey GetKey(const StoredFragment& stored) { return stored.entry.fragment.GetKey(); }
 
 std::vector<Extent> GetUnion(const std::vector<StoredFragment>& fragments) {
   std::vector<Extent> extents;
@@ -43,33 +45,15 @@ WindowBound CutWindow(std::vector<StoredFragment>& fragments, ServerId home, Win
   return end;
 }
 
-// Returns, for each fragment of `snapshot`, the parts of `ranges` that it provides.
-std::vector<std::vector<Extent>> FindLiveExtents(const RangeSnapshot& snapshot, ServerId home,
-                                                 const std::vector<Extent>& ranges) {
-  std::vector<std::vector<Extent>> live_extents(snapshot.fragments.size());
-  WinnerSweep sweep(snapshot, home);
-  for (const Extent& range : ranges) {
-    for (std::uint64_t offset = range.offset; offset < range.end();) {
-      std::uint64_t end = range.end();
-      const WinnerSweep::Candidate* winner = sweep.FindWinner(offset, end);
-      if (winner != nullptr)
-        AppendExtent(live_extents[winner->fragment_index], {offset, end - offset});
-      offset = end;
-    }
-  }
-  return live_extents;
-}
-
 // Returns false if too many fragments outside `listed` hide its bytes.
 bool DescribeFragments(const std::vector<StoredFragment>& listed, RangeSnapshot snapshot,
                        std::vector<std::vector<Extent>> live_extents, LocalWindow& window) {
-  const auto get_key = [](const StoredFragment& stored) { return stored.entry.fragment.GetKey(); };
   std::size_t hiding_extent_count = 0;
   for (std::size_t index = 0; index < snapshot.fragments.size(); ++index) {
     FragmentEntry& entry = snapshot.fragments[index].entry;
     std::vector<Extent>& live = live_extents[index];
     const FragmentKey key = entry.fragment.GetKey();
-    const bool is_listed = std::ranges::binary_search(listed, key, {}, get_key);
+    const bool is_listed = std::ranges::binary_search(listed, key, {}, GetKey);
     if (SumSizes(live) != entry.fragment.GetSize()) window.overlap_offsets.push_back(key.offset);
     if (!is_listed && live.empty()) continue;
     if (!is_listed) hiding_extent_count += entry.fragment.extents.size();
@@ -118,8 +102,12 @@ Task<Result<LocalWindow>> ListWindow(Store& store, FileId file, ServerId home, W
     LocalWindow window{range.end, next_offset};
     if (listed.empty()) co_return window;
     const std::vector<Extent> ranges = GetUnion(listed);
-    SF_CO_ASSIGN_OR_RETURN(RangeSnapshot snapshot,
-                           co_await store.FindFragments(file, home, ranges));
+    std::vector<FragmentKey> keys(listed.size());
+    std::ranges::transform(listed, keys.begin(), GetKey);
+    SF_CO_ASSIGN_OR_RETURN(LiveSnapshot found,
+                           co_await FindLiveFragments(store, file, home, ranges, keys));
+    RangeSnapshot& snapshot = found.snapshot;
+    window.overlap_offsets.assign(found.omitted_offsets.begin(), found.omitted_offsets.end());
     if (snapshot.state.is_deleted) co_return MakeError(ESTALE, "file={} is deleted", file);
     auto live_extents = FindLiveExtents(snapshot, home, ranges);
     if (DescribeFragments(listed, std::move(snapshot), std::move(live_extents), window)) {

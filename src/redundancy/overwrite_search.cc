@@ -11,6 +11,7 @@ namespace {
 // A range with more fragments has dead ones that only a pass can free, or tiny ones.
 constexpr std::size_t kMaxFragmentCountPerKey = 8;
 constexpr std::size_t kMinFragmentLimit = 64;
+constexpr std::size_t kMaxExtentCount = 1 << 17;
 // One for the written fragments, one for those that they overlap, and one for their replacements.
 constexpr int kMaxQueryCount = 3;
 
@@ -140,11 +141,14 @@ Task<Result<Overwrites>> FindOverwrites(Store& store, FileId file,
   std::vector<Extent> ranges;
   for (const FragmentKey& key : written_keys) AppendExtent(ranges, {key.offset, chunk_size});
   for (int query_count = 1;; ++query_count) {
-    SF_CO_ASSIGN_OR_RETURN(const RangeSnapshot snapshot,
-                           co_await store.FindFragments(file, written_keys.front().home, ranges));
+    SF_CO_ASSIGN_OR_RETURN(const LimitedSnapshot found,
+                           co_await store.FindFragmentsWithLimit(file, written_keys.front().home,
+                                                                 ranges, kMaxExtentCount));
+    const RangeSnapshot& snapshot = found.snapshot;
     if (snapshot.state.is_deleted) co_return MakeError(ESTALE, "file={} is deleted", file);
-    if (snapshot.fragments.size() >
-        kMinFragmentLimit + kMaxFragmentCountPerKey * written_keys.size()) {
+    if (found.extent_count > kMaxExtentCount ||
+        snapshot.fragments.size() >
+            kMinFragmentLimit + kMaxFragmentCountPerKey * written_keys.size()) {
       co_return Overwrites{.unresolved_keys = {written_keys.begin(), written_keys.end()}};
     }
     OverlapAnalysis analysis(snapshot, ranges, written_keys);

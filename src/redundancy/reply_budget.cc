@@ -30,7 +30,8 @@ class ReplyBudget::Permit {
 };
 
 ReplyBudget::ReplyBudget(EventLoop& loop, std::size_t permit_count)
-    : state_(std::make_shared<State>(State{.foreground_permits = Semaphore(loop, permit_count),
+    : loop_(loop),
+      state_(std::make_shared<State>(State{.foreground_permits = Semaphore(loop, permit_count),
                                            .background_permits = Semaphore(loop, permit_count)})),
       scan_timer_(loop) {}
 
@@ -40,7 +41,14 @@ Task<Result<std::shared_ptr<void>>> ReplyBudget::Acquire(SessionPtr session, IoP
       priority == IoPriority::kForeground ? state->foreground_permits : state->background_permits;
   if (!scan_timer_.is_pending()) StartScanTimer();
   ++state->waiter_count;
-  const ScopeExit end_wait([&] { --state->waiter_count; });
+  const auto [entry, is_new] = state->queue_mutexes.try_emplace({session->id(), &permits});
+  if (is_new) entry->second = std::make_shared<Semaphore>(loop_, 1);
+  const ScopeExit end_wait([&, position = entry] {
+    --state->waiter_count;
+    if (position->second.use_count() == 1) state->queue_mutexes.erase(position);
+  });
+  const std::shared_ptr<Semaphore> queue_mutex = entry->second;
+  const Semaphore::Permit lock = co_await queue_mutex->Acquire();
   Semaphore::Permit permit = co_await permits.Acquire();
   if (!session->is_open()) co_return MakeError(ENOTCONN, "the session is closed");
   co_return std::shared_ptr<void>(std::make_shared<Permit>(state, std::move(permit), session));

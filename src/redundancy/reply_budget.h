@@ -11,6 +11,7 @@ namespace stripeflow {
 
 // Bounds the buffers of one kind of call, from its disk read until the socket has taken its reply.
 // While calls wait, a session that holds permits and does not read its replies is closed (I3).
+// Sessions take turns, so that many stalled ones are closed together.
 class ReplyBudget {
  public:
   ReplyBudget(EventLoop& loop, std::size_t permit_count);
@@ -30,12 +31,15 @@ class ReplyBudget {
     Semaphore background_permits;
     std::map<std::uint64_t, Holder> holders;  // By session id.
     std::size_t waiter_count = 0;
+    // A call holds that of its session id and priority while it waits for a permit.
+    std::map<std::pair<std::uint64_t, const Semaphore*>, std::shared_ptr<Semaphore>> queue_mutexes;
   };
   class Permit;
 
   void StartScanTimer();
   void CloseStalledSessions();
 
+  EventLoop& loop_;
   const std::shared_ptr<State> state_;
   Timer scan_timer_;
 };

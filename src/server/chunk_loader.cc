@@ -5,6 +5,7 @@
 
 #include "base/async.h"
 #include "base/crc32c.h"
+#include "redundancy/live_fragments.h"
 #include "server/read_plan.h"
 
 namespace stripeflow {
@@ -227,7 +228,13 @@ Task<Result<std::vector<LoadedChunk>>> ChunkLoader::LoadChunks(ReadWindow window
       // With a margin for the writes until the next lookup.
       max_extent_count = found.extent_count + found.extent_count / 4;
       permit = co_await extent_budget_.Acquire(max_extent_count);
-      continue;
+      if (max_extent_count <= kExtentBudget) continue;
+      // A chunk with that many extents has mostly overwritten ones.
+      auto search =
+          FindLiveFragments(context_.store, window.file, context_.server_id, window.ranges);
+      SF_CO_ASSIGN_OR_RETURN(LiveSnapshot live, co_await search);
+      found.snapshot = std::move(live.snapshot);
+      max_extent_count = kExtentBudget;
     }
     if (found.snapshot.state.is_sealed) {
       SF_CO_RETURN_IF_ERROR(co_await context_.CheckNotReplaced(window.file));

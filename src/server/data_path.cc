@@ -99,8 +99,8 @@ Task<> DataPath::LogVersionFloor(Duration interval) {
     const Version floor = versions_.AdvanceFloor();
     if (floor == GetVersionFloor()) continue;
     Record record = SetVariable{Variable::kVersionFloor, floor};
-    const Result<Commit> commit = co_await CommitRecord(loop_, store_, std::move(record));
-    if (!commit.ok()) co_return;
+    // After ENOSPC, the next interval tries again.
+    std::ignore = co_await CommitRecord(loop_, store_, std::move(record));
   }
 }
 

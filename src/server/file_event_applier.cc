@@ -34,6 +34,7 @@ void FileEventApplier::Stop() {
 }
 
 void FileEventApplier::NotePage(const FileEventPage& page) {
+  if (logged_revision_) return RequestPass();
   if (has_missed_deletions_ || page.horizon > applied_revision_) return RequestPass();
   if (page.events.empty()) applied_revision_ = std::max(applied_revision_, page.through_revision);
   if (!page.events.empty() || page.has_more) RequestPass();
@@ -77,10 +78,24 @@ Task<> FileEventApplier::RunPasses() {
   }
 }
 
+Task<Status> FileEventApplier::ApplyNewEvents() {
+  if (!logged_revision_) co_return co_await ApplyEventsAfter(applied_revision_);
+  const Record probe =
+      SetVariable{Variable::kEventRevision, static_cast<std::uint64_t>(*logged_revision_)};
+  const Result<Commit> commit = co_await CommitRecord(meta_.loop(), store_, probe);
+  if (!commit.ok()) co_return co_await ApplyEventsAfter(applied_revision_);
+  const std::uint64_t unlogged_count = unlogged_count_;
+  SF_CO_RETURN_IF_ERROR(co_await ApplyEventsAfter(*logged_revision_));
+  if (unlogged_count_ == unlogged_count) {
+    logged_revision_.reset();
+    AppendVariable(store_, Variable::kEventRevision, applied_revision_);
+  }
+  co_return Status();
+}
+
 // Behind the horizon, a revision counts as applied only once the later events and a comparison with
 // the namespace have made up for the dropped ones.
-Task<Status> FileEventApplier::ApplyNewEvents() {
-  Revision revision = applied_revision_;
+Task<Status> FileEventApplier::ApplyEventsAfter(Revision revision) {
   for (bool has_more = true; has_more;) {
     const GetFileEventsRequest request{server_id_, revision};
     SF_CO_ASSIGN_OR_RETURN(FileEventPage page,
@@ -99,7 +114,8 @@ Task<Status> FileEventApplier::ApplyNewEvents() {
       }
     }
     applied_revision_ = std::max(applied_revision_, revision);
-    if (has_changes) AppendVariable(store_, Variable::kEventRevision, applied_revision_);
+    if (has_changes && !logged_revision_)
+      AppendVariable(store_, Variable::kEventRevision, applied_revision_);
   }
   co_return Status();
 }
@@ -115,12 +131,18 @@ Task<Status> FileEventApplier::ApplyEvents(std::vector<FileEvent> events) {
 
 Task<Status> FileEventApplier::ApplyEvent(FileEvent event) {
   const bool is_truncate = !event.update.is_deleted;
-  Record record = UpdateFile{event.file, std::move(event.update)};
-  const Result<Commit> commit = co_await CommitRecord(meta_.loop(), store_, std::move(record));
-  if (commit.status().code() == ESTALE) co_return Status();
-  if (commit.ok() && is_truncate) on_truncate_(event.file);
-  if (commit.ok() && !is_truncate && tombstones_) tombstones_->NoteDeletion(event.file);
-  co_return commit.status();
+  const UpdateFile record{event.file, std::move(event.update)};
+  Task<Result<Commit>> commit = CommitRecord(meta_.loop(), store_, record);
+  Status status = (co_await commit).status();
+  if (status.code() == ENOSPC) {
+    logged_revision_ = GetDurableRevision();
+    ++unlogged_count_;
+    status = co_await store_.ApplyWithoutLogging(record);
+  }
+  if (status.code() == ESTALE) co_return Status();
+  if (status.ok() && is_truncate) on_truncate_(event.file);
+  if (status.ok() && !is_truncate && tombstones_) tombstones_->NoteDeletion(event.file);
+  co_return status;
 }
 
 }  // namespace stripeflow

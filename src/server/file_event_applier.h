@@ -9,6 +9,9 @@ namespace stripeflow {
 
 // Applies the metadata service's deletions and truncates to the store, in revision order. Applying
 // an event again changes nothing, so after a crash it resumes from the last logged revision.
+//
+// If the log has no space, events take effect only in memory. The metadata service then keeps them,
+// and they are applied again once there is space.
 class FileEventApplier {
  public:
   struct Options {
@@ -24,8 +27,9 @@ class FileEventApplier {
   FileEventApplier(MetaClient& meta, Store& store, const Options& options,
                    Function<void(FileId)> on_truncate);
 
-  // The events up to this revision are durable.
+  // The events up to this revision are visible.
   Revision applied_revision() const { return applied_revision_; }
+  Revision GetDurableRevision() const { return logged_revision_.value_or(applied_revision_); }
   // Takes a page that was requested after an earlier value of applied_revision.
   void NotePage(const FileEventPage& page);
 
@@ -41,6 +45,7 @@ class FileEventApplier {
   void RequestPass();
   Task<> RunPasses();
   Task<Status> ApplyNewEvents();
+  Task<Status> ApplyEventsAfter(Revision revision);
   Task<Status> ApplyEvents(std::vector<FileEvent> events);
   Task<Status> ApplyEvent(FileEvent event);
 
@@ -48,6 +53,9 @@ class FileEventApplier {
   Store& store_;
   const ServerId server_id_;
   Revision applied_revision_;
+  // Set while events after it may be only in memory.
+  std::optional<Revision> logged_revision_;
+  std::uint64_t unlogged_count_ = 0;
   bool has_missed_deletions_;
   std::optional<TombstoneCollector> tombstones_;
   Function<void(FileId)> on_truncate_;

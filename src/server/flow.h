@@ -21,7 +21,11 @@ struct FlowPeer {
   std::uint32_t buffer_count = 0;
   // The part of `buffer_count` that waits for the peer to send or to receive.
   std::uint32_t awaited_count = 0;
+  std::uint32_t scanned_awaited_count = 0;  // As of the last scan.
   TimePoint progress_time;
+  // The chunks that the peer has transferred since the last scan, and in the interval before it.
+  std::uint32_t chunk_count = 0;
+  std::uint32_t previous_chunk_count = 0;
   // A lower bound of the stall timeout, which doubles with each stall of this peer. Otherwise a
   // peer that is slower than the others would lose its buffers on every retry.
   Duration min_stall_timeout{};

@@ -161,6 +161,7 @@ void FlowScheduler::StopAwaitingPeer(Flow& flow, std::uint32_t count) {
 
 void FlowScheduler::RecordPeerProgress(FlowPeer& peer) {
   const TimePoint now = loop_.Now();
+  ++peer.chunk_count;
   const Duration peer_delay = now - std::exchange(peer.progress_time, now);
   if (2 * peer_delay < options_.credit_timeout)
     peer.min_stall_timeout -= peer.min_stall_timeout / 32;
@@ -231,15 +232,24 @@ void FlowScheduler::ScheduleDispatch() {
   loop_.Defer(guard_.Bind([this] { DispatchBuffers(); }));
 }
 
+// From the second half of the pool, a peer then holds only as many buffers as it has recently used.
+// That doubles with each round trip of a fast peer.
+std::uint32_t FlowScheduler::LimitGrant(const FlowPeer& peer, std::uint32_t count) const {
+  if (!has_slow_links_ || used_count_ + count <= buffer_count_ / 2) return count;
+  const std::uint32_t limit = 1 + peer.chunk_count + peer.previous_chunk_count;
+  return std::min(count, limit - std::min(limit, peer.buffer_count));
+}
+
 void FlowScheduler::DispatchBuffers() {
   const std::uint32_t backlog_limit = std::max(backlog_.GetChunkLimit(), ring_depth_);
   is_pool_exhausted_ = false;
   while (!queue_.empty()) {
     Flow& flow = **queue_.begin();
     FlowPeer& peer = flow.peer();
-    const std::uint32_t count = flow.GetDemand();
+    const std::uint32_t demand = flow.GetDemand();
+    const std::uint32_t count = LimitGrant(peer, demand);
     if (count == 0 || peer.probe_time || peer.buffer_count + count > session_buffer_limit_) {
-      peer.has_deferred_flows |= count != 0;
+      peer.has_deferred_flows |= demand != 0;
       Dequeue(flow);
       continue;
     }
@@ -323,16 +333,21 @@ void FlowScheduler::ScanFlows() {
   std::vector<std::shared_ptr<Flow>> expired_flows;
   std::vector<FlowPeer*> stalled_peers;
   std::uint32_t awaited_count = 0;
+  std::uint32_t slow_count = 0;
   idle_count_ = 0;
   for (const auto& entry : peers_) {
     FlowPeer& peer = *entry.second;
     awaited_count += peer.awaited_count;
+    peer.previous_chunk_count = std::exchange(peer.chunk_count, 0);
+    const std::uint32_t count = std::exchange(peer.scanned_awaited_count, peer.awaited_count);
+    slow_count += std::min(peer.awaited_count, count - std::min(count, peer.previous_chunk_count));
     if (now - peer.progress_time >= kScanInterval) idle_count_ += peer.awaited_count;
     if (IsStalled(peer, now, needs_buffers)) stalled_peers.push_back(&peer);
     for (const auto& [stream_id, flow] : peer.flows) {
       if (now >= flow->deadline()) expired_flows.push_back(flow);
     }
   }
+  has_slow_links_ = slow_count >= buffer_count_ / 4;
   for (const std::shared_ptr<Flow>& flow : expired_flows) {
     FailFlow(*flow,
              MakeError(ETIMEDOUT, "flow exceeded timeout_ms={}", flow->parameters_.timeout / 1ms));

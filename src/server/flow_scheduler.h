@@ -76,6 +76,8 @@ class FlowScheduler {
   void Dequeue(Flow& flow);
   void RequeueDeferredFlows(FlowPeer& peer);
   void ScheduleDispatch();
+  // Lowers `count` while slow links hold much of the pool.
+  std::uint32_t LimitGrant(const FlowPeer& peer, std::uint32_t count) const;
   void DispatchBuffers();
   Duration GetStallTimeout(const FlowPeer& peer) const;
   Duration GetMaxStallTimeout() const;
@@ -102,6 +104,8 @@ class FlowScheduler {
   std::uint32_t prefetch_count_ = 0;
   // As of the last scan: buffers that wait for idle peers, and so are not the store's backlog.
   std::uint32_t idle_count_ = 0;
+  // As of the last scan: a quarter of the pool has waited for peers since the scan before it.
+  bool has_slow_links_ = false;
   bool is_dispatch_scheduled_ = false;
   bool is_pool_exhausted_ = false;
   Duration mean_peer_delay_{};

@@ -106,7 +106,7 @@ ServerProgress Membership::GetProgress() const {
     return {.position = disk_position_,
             .event_revision = self->shard.is_rebuilt ? events_.applied_revision() : 0};
   }
-  return {store_.GetPosition(), view_.revision, events_.applied_revision()};
+  return {store_.GetPosition(), view_.revision, events_.GetDurableRevision()};
 }
 
 }  // namespace stripeflow

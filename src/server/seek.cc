@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "redundancy/live_fragments.h"
+
 namespace stripeflow {
 namespace {
 
@@ -65,9 +67,9 @@ Task<Result<SeekReply>> SeekInIndex(Store& store, SeekRequest request) {
     end = std::min(end, page.back().entry.fragment.GetKey().offset + 1);
   }
   std::vector<Extent> ranges = {AlignOutward(offset, end, request.block_size)};
-  SF_CO_ASSIGN_OR_RETURN(
-      const RangeSnapshot snapshot,
-      co_await store.FindFragments(request.file, request.home, std::move(ranges)));
+  auto search = FindLiveFragments(store, request.file, request.home, std::move(ranges));
+  SF_CO_ASSIGN_OR_RETURN(const LiveSnapshot found, co_await search);
+  const RangeSnapshot& snapshot = found.snapshot;
   if (snapshot.state.is_deleted) co_return MakeError(ESTALE, "file={} is deleted", request.file);
   const std::uint64_t found_offset =
       FindOffset(ListDataBlocks(snapshot, request), offset, request.finds_data);

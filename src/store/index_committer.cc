@@ -17,8 +17,9 @@ std::uint64_t GetOrZero(const std::map<Key, std::uint64_t>& values, Key key) {
 }  // namespace
 
 struct IndexCommitter::Update {
-  // Empty for a purge.
+  // Both are empty for a purge.
   FlushedBatches flushed;
+  std::optional<UpdateFile> unlogged;
   std::optional<Result<IndexChanges>> changes;
 };
 
@@ -47,17 +48,32 @@ void IndexCommitter::Enqueue(FlushedBatches flushed) {
   StartUpdate();
 }
 
+void IndexCommitter::EnqueueUnlogged(UpdateFile record, Promise<Status> done) {
+  if (!failure_.ok()) return done.Set(failure_);
+  unlogged_.push_back({std::move(record), std::move(done)});
+  StartUpdate();
+}
+
 void IndexCommitter::StartUpdate() {
-  if (is_running_ || !failure_.ok() || (queued_.batches.empty() && !is_purging())) return;
+  if (is_running_ || !failure_.ok()) return;
+  if (queued_.batches.empty() && unlogged_.empty() && !is_purging()) return;
   is_running_ = true;
-  was_last_update_purge_ = is_purging() && (queued_.batches.empty() || !was_last_update_purge_);
   const auto update = std::make_shared<Update>();
-  if (!was_last_update_purge_) update->flushed = std::exchange(queued_, {});
+  if (!unlogged_.empty()) {
+    update->unlogged = unlogged_.front().record;
+  } else {
+    was_last_update_purge_ = is_purging() && (queued_.batches.empty() || !was_last_update_purge_);
+    if (!was_last_update_purge_) update->flushed = std::exchange(queued_, {});
+  }
   executor_.Run(
-      [update, updater = updater_] {
+      [update, updater = updater_, position = position_] {
         const std::vector<LogBatch>& batches = update->flushed.batches;
-        update->changes =
-            batches.empty() ? updater->Purge(kRecordsPerPurge) : updater->Apply(batches);
+        if (update->unlogged) {
+          update->changes = updater->ApplyUnlogged(*update->unlogged, position);
+        } else {
+          update->changes =
+              batches.empty() ? updater->Purge(kRecordsPerPurge) : updater->Apply(batches);
+        }
       },
       [this, update] { FinishUpdate(*update); });
 }
@@ -71,10 +87,15 @@ void IndexCommitter::FinishUpdate(Update& update) {
     listener_.HandleFailure(failure_);
     std::ranges::move(queued_.tickets, std::back_inserter(tickets));
     queued_ = {};
+    for (const UnloggedRecord& unlogged : std::exchange(unlogged_, {})) unlogged.done.Set(failure_);
     for (AppendTicket& ticket : tickets) listener_.RejectAppend(std::move(ticket), failure_);
     return;
   }
   RecordChanges(*changes);
+  if (update.unlogged) {
+    unlogged_.front().done.Set(Status());
+    unlogged_.pop_front();
+  }
   if (update.flushed.batches.empty()) ++purge_step_count_;
   for (const LogBatch& batch : update.flushed.batches) applied_size_ += batch.size;
   StartUpdate();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "base/executor.h"
@@ -41,9 +42,15 @@ class IndexCommitter {
   bool is_index_read_only() const { return is_index_read_only_; }
   void set_index_read_only(bool is_read_only) { is_index_read_only_ = is_read_only; }
   void Enqueue(FlushedBatches flushed);
+  // See Store::ApplyWithoutLogging.
+  void EnqueueUnlogged(UpdateFile record, Promise<Status> done);
 
  private:
   struct Update;
+  struct UnloggedRecord {
+    UpdateFile record;
+    Promise<Status> done;
+  };
 
   void StartUpdate();
   void FinishUpdate(Update& update);
@@ -54,6 +61,7 @@ class IndexCommitter {
   Listener& listener_;
   const std::shared_ptr<IndexUpdater> updater_;
   FlushedBatches queued_;
+  std::deque<UnloggedRecord> unlogged_;
   Status failure_;
   bool is_running_ = false;
   bool is_index_read_only_ = false;

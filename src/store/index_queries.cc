@@ -8,6 +8,7 @@ namespace {
 
 // A few milliseconds of work.
 constexpr std::size_t kScanPageKeyCount = 4096;
+constexpr std::size_t kMinPrunedExtentCount = 16384;
 
 template <typename T, typename Visit>
 Status ScanAll(IndexSnapshot& snapshot, std::string_view begin, std::string_view end, Visit visit) {
@@ -108,6 +109,29 @@ Status VisitAliasedFragments(IndexSnapshot& snapshot, FileId file, ServerId home
   return {};
 }
 
+// Calls `on_added` with the incomplete result after each fragment that it appends to it.
+template <typename OnAdded>
+Result<RangeSnapshot> CollectFragments(IndexSnapshot& snapshot, FileId file, ServerId home,
+                                       const std::vector<Extent>& ranges, OnAdded on_added) {
+  SF_ASSIGN_OR_RETURN(FileEntry entry, GetFileEntry(snapshot, file));
+  RangeSnapshot found{.state = std::move(entry.state)};
+  if (found.state.is_deleted) return found;
+  const auto add_fragment = [&](StoredFragment stored) {
+    if (!HasOverlap(stored.entry.fragment, ranges)) return;
+    found.fragments.push_back(std::move(stored));
+    on_added(found);
+  };
+  const std::vector<Extent> searched = GetSearchRanges(ranges, entry.max_run_size);
+  SF_RETURN_IF_ERROR(ScanRanges<StoredFragment>(
+      snapshot, file, RecordKind::kFragment, home, searched,
+      [&](std::string_view, StoredFragment stored) { add_fragment(std::move(stored)); }));
+  if (entry.has_aliases) {
+    SF_RETURN_IF_ERROR(VisitAliasedFragments(snapshot, file, home, searched, add_fragment));
+    std::ranges::sort(found.fragments, {}, GetKey);
+  }
+  return found;
+}
+
 // Returns the entry that would move the record with `key` and `value`, if it has data.
 Result<std::optional<LogEntry>> MakeMoveEntry(std::string_view key, std::string_view value) {
   const FileId file = ParseFirstKeyPart(key);
@@ -158,32 +182,36 @@ Result<FileSummary> GetFileSummary(IndexSnapshot& snapshot, FileId file) {
 
 Result<RangeSnapshot> FindFragments(IndexSnapshot& snapshot, FileId file, ServerId home,
                                     const std::vector<Extent>& ranges) {
-  SF_ASSIGN_OR_RETURN(LimitedSnapshot found,
-                      FindFragmentsWithLimit(snapshot, file, home, ranges, SIZE_MAX));
-  return std::move(found.snapshot);
+  return CollectFragments(snapshot, file, home, ranges, [](RangeSnapshot& /*found*/) {});
 }
 
 Result<LimitedSnapshot> FindFragmentsWithLimit(IndexSnapshot& snapshot, FileId file, ServerId home,
                                                const std::vector<Extent>& ranges,
                                                std::size_t max_extent_count) {
-  SF_ASSIGN_OR_RETURN(FileEntry entry, GetFileEntry(snapshot, file));
-  RangeSnapshot found{.state = std::move(entry.state)};
-  if (found.state.is_deleted) return LimitedSnapshot{std::move(found)};
   std::size_t extent_count = 0;
-  const auto add_fragment = [&](StoredFragment stored) {
-    if (!HasOverlap(stored.entry.fragment, ranges)) return;
-    extent_count += stored.entry.fragment.extents.size();
-    if (extent_count <= max_extent_count) found.fragments.push_back(std::move(stored));
+  const auto count_extents = [&](RangeSnapshot& found) {
+    extent_count += found.fragments.back().entry.fragment.extents.size();
+    if (extent_count > max_extent_count) found.fragments.pop_back();
   };
-  const std::vector<Extent> searched = GetSearchRanges(ranges, entry.max_run_size);
-  SF_RETURN_IF_ERROR(ScanRanges<StoredFragment>(
-      snapshot, file, RecordKind::kFragment, home, searched,
-      [&](std::string_view, StoredFragment stored) { add_fragment(std::move(stored)); }));
-  if (entry.has_aliases) {
-    SF_RETURN_IF_ERROR(VisitAliasedFragments(snapshot, file, home, searched, add_fragment));
-    std::ranges::sort(found.fragments, {}, GetKey);
-  }
+  SF_ASSIGN_OR_RETURN(RangeSnapshot found,
+                      CollectFragments(snapshot, file, home, ranges, count_extents));
   return LimitedSnapshot{std::move(found), extent_count};
+}
+
+Result<RangeSnapshot> FindFragmentsWithPruning(IndexSnapshot& snapshot, FileId file, ServerId home,
+                                               const std::vector<Extent>& ranges,
+                                               const FragmentPruner& prune) {
+  std::size_t kept_count = 0;
+  std::size_t added_count = 0;
+  return CollectFragments(snapshot, file, home, ranges, [&](RangeSnapshot& found) {
+    added_count += found.fragments.back().entry.fragment.extents.size();
+    if (added_count < std::max(kept_count, kMinPrunedExtentCount)) return;
+    prune(found);
+    kept_count = added_count = 0;
+    for (const StoredFragment& stored : found.fragments) {
+      kept_count += stored.entry.fragment.extents.size();
+    }
+  });
 }
 
 Result<std::optional<StoredFragment>> GetFragment(IndexSnapshot& snapshot, FileId file,

@@ -25,6 +25,9 @@ Result<RangeSnapshot> FindFragments(IndexSnapshot& snapshot, FileId file, Server
 Result<LimitedSnapshot> FindFragmentsWithLimit(IndexSnapshot& snapshot, FileId file, ServerId home,
                                                const std::vector<Extent>& ranges,
                                                std::size_t max_extent_count);
+Result<RangeSnapshot> FindFragmentsWithPruning(IndexSnapshot& snapshot, FileId file, ServerId home,
+                                               const std::vector<Extent>& ranges,
+                                               const FragmentPruner& prune);
 Result<std::optional<StoredFragment>> GetFragment(IndexSnapshot& snapshot, FileId file,
                                                   const FragmentKey& key);
 Result<std::optional<StoredGroup>> GetGroup(IndexSnapshot& snapshot, FileId file, GroupId group);

@@ -121,6 +121,15 @@ Result<IndexChanges> IndexUpdater::Apply(const std::vector<LogBatch>& batches) {
   });
 }
 
+Result<IndexChanges> IndexUpdater::ApplyUnlogged(const UpdateFile& record, LogPosition position) {
+  return RunUpdate([&]() -> Status {
+    // Position 0 stands for a file without an entry.
+    SF_RETURN_IF_ERROR(ApplyEntry({record}, {}, std::max<LogPosition>(position, 1)));
+    if (changes_.outcomes.back().ok()) changed_files_.push_back(record.file);
+    return {};
+  });
+}
+
 Status IndexUpdater::ApplyBatch(const LogBatch& batch) {
   const BatchHeader& header = batch.header;
   if (header.start.offset == 0) {

@@ -52,7 +52,8 @@ void LayoutOptimizer::Interrupt() {
 }
 
 std::uint64_t LayoutOptimizer::GetRemainingSize() const {
-  if (!is_enabled_ || !parts_.device.scheduler().NeedsLargeReads()) return 0;
+  // A pass continues even if its own load changes the disk's estimated limits.
+  if (!is_enabled_ || (!last_generation_ && !parts_.device.scheduler().NeedsLargeReads())) return 0;
   const std::uint64_t generation = last_generation_.value_or(parts_.segments.head().generation - 1);
   const std::uint64_t segment_count = generation - std::min(generation, done_generation_);
   return std::min(segment_count * geometry_.segment_size, parts_.segments.live_size());

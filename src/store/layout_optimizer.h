@@ -32,7 +32,7 @@ class LayoutOptimizer {
   void Stop();
   // Call for every other use of the disk. The optimizer stops at once, until the disk is idle.
   void Interrupt();
-  // An upper bound of the log that is still to be rewritten. 0 unless the disk needs large reads.
+  // An upper bound of the log that is still to be rewritten. 0 if no pass is due or running.
   std::uint64_t GetRemainingSize() const;
 
  private:

@@ -198,6 +198,12 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
     AdmitAppends();
   }
 
+  Task<Status> ApplyWithoutLogging(const UpdateFile& record) override {
+    const Promise<Status> done(loop_);
+    committer_.EnqueueUnlogged(record, done);
+    return done.Wait();
+  }
+
   bool HasFreeSpace(std::uint64_t size) const override {
     return unadmitted_.empty() && CanReserve(size + kMaxFragmentOverhead, IoPriority::kForeground);
   }
@@ -221,6 +227,12 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
                                                        std::size_t max_extent_count) override {
     return RunQuery(lookups_, index_queries::FindFragmentsWithLimit, file, home, std::move(ranges),
                     max_extent_count);
+  }
+  Task<Result<RangeSnapshot>> FindFragmentsWithPruning(FileId file, ServerId home,
+                                                       std::vector<Extent> ranges,
+                                                       const FragmentPruner& prune) override {
+    return RunQuery(lookups_, index_queries::FindFragmentsWithPruning, file, home,
+                    std::move(ranges), prune);
   }
   Task<Result<std::optional<StoredFragment>>> GetFragment(FileId file, FragmentKey key) override {
     return RunQuery(lookups_, index_queries::GetFragment, file, key);

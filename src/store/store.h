@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -122,6 +123,10 @@ struct LimitedSnapshot {
   std::size_t extent_count = 0;  // Of all fragments.
 };
 
+// Removes the fragments that the caller does not need from an incomplete snapshot. It runs on
+// another thread.
+using FragmentPruner = std::function<void(RangeSnapshot&)>;
+
 struct StoreStatistics {
   std::uint64_t capacity_bytes = 0;
   std::uint64_t used_bytes = 0;       // Live records.
@@ -199,6 +204,10 @@ class Store {
   // so that repair and compaction work on a disk that is full for clients. The caller bounds the
   // number of pending appends.
   virtual void Append(AppendRequest request) = 0;
+  // For a record that Append has refused with ENOSPC: makes it visible to queries, but not durable.
+  virtual Task<Status> ApplyWithoutLogging(const UpdateFile& /*record*/) {
+    co_return MakeError(ENOTSUP, "the store has no index");
+  }
   // Whether a record with `size` bytes of data, appended now, is certain not to fail with ENOSPC.
   virtual bool HasFreeSpace(std::uint64_t size) const = 0;
   // Lets foreground records fill only `fraction` of the capacity, and lowers the reported capacity
@@ -222,6 +231,12 @@ class Store {
                                                                std::size_t /*max_extent_count*/) {
     SF_CO_ASSIGN_OR_RETURN(RangeSnapshot snapshot, co_await FindFragments(file, home, ranges));
     co_return LimitedSnapshot{std::move(snapshot)};
+  }
+  // Like FindFragments, but it may call `prune` whenever it holds many extents.
+  virtual Task<Result<RangeSnapshot>> FindFragmentsWithPruning(FileId file, ServerId home,
+                                                               std::vector<Extent> ranges,
+                                                               const FragmentPruner& /*prune*/) {
+    return FindFragments(file, home, std::move(ranges));
   }
   virtual Task<Result<std::optional<StoredFragment>>> GetFragment(FileId file, FragmentKey key) = 0;
   virtual Task<Result<std::optional<StoredGroup>>> GetGroup(FileId file, GroupId group) = 0;

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 
 #include "protocol/peer_messages.h"
@@ -99,6 +101,38 @@ TEST(DuplicateParityTest, GroupThatWasResentAroundAPausedHolderIsFreed) {
   EXPECT_EQ(MeasureSpaceUsage(scenario).parity_bytes, kStripeSize);
 }
 
+using ReadOnlyIndexTest = RedundancyTest;
+SF_INSTANTIATE_REDUNDANCY_TEST(ReadOnlyIndexTest);
+
+TEST_P(ReadOnlyIndexTest, TruncatesAndRestartsWorkAfterTheLogHasRunOutOfSegments) {
+  Scenario scenario(config_);
+  TrackedFile& file = scenario.CreateFile();
+  scenario.Write(file, kRange);
+  ServerNode& server = scenario.GetHome(file, 0);
+  simulator::DriveOptions& options = server.drive().options();
+  std::uint64_t size = kRange.size;
+  const auto restart_and_read = [&] {
+    server.CutPower();
+    server.Start();
+    EXPECT_EQ(scenario.Read(file, kRange, 1).size(), size);
+  };
+  options.is_index_read_only = true;
+  options.capacity = 0;
+  restart_and_read();
+  for (int round = 0; round < 3; ++round) {
+    for (int count = 0; count < 150 && !HasFailure(); ++count) {
+      SF_EXPECT_OK(scenario.Run(scenario.client().Truncate(file, --size, kLongTimeout)));
+    }
+    restart_and_read();
+  }
+  options = config_.drive;
+  scenario.RunFor(10s);
+  scenario.Write(file, {kRange.size - 1, 1});
+  size = kRange.size;
+  restart_and_read();
+  EXPECT_TRUE(scenario.RunUntilHealthy());
+}
+
 TEST(PurgeTest, AnAppendThatWaitsForALongPurgeIsNoHungDisk) {
   ClusterConfig config{.server_count = 1, .redundancy = Redundancy::kNone};
   config.store.capacity = 2 * kMiB;
@@ -150,6 +184,27 @@ TEST(LostDiskTest, EmptyOrOldDiskIsRefusedWithoutParity) {
     ASSERT_TRUE(server.exit_status());
     EXPECT_EQ(server.exit_status()->code(), EMEDIUMTYPE);
   }
+}
+
+// Expected to fail: only a heartbeat stores the log's position outside the disk.
+TEST(KnownIssueTest, ARollbackToAfterTheLastHeartbeatIsRefusedWithoutParity) {
+  Scenario scenario({.redundancy = Redundancy::kNone});
+  TrackedFile& file = scenario.CreateFile();
+  ServerNode& server = scenario.GetHome(file, 0);
+  scenario.Write(file, kRange);
+  scenario.RunFor(2 * kHeartbeatInterval);
+  for (const auto& meta : scenario.metas()) meta->SetPaused(true);
+  const simulator::DriveContents snapshot = server.drive().contents();
+  scenario.Write(file, {0, kStripeSize});
+  server.ReplaceDrive(snapshot);
+  for (const auto& meta : scenario.metas()) {
+    meta->Kill();
+    meta->Start();
+  }
+  server.Start();
+  scenario.RunFor(20s);
+  const bool is_refused = server.exit_status().has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
 }
 
 TEST(LostDiskTest, EveryDiskCanBeLostInTurnAndItsRebuildInterrupted) {

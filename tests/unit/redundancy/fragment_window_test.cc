@@ -42,6 +42,20 @@ TEST_F(FragmentWindowTest, InterleavedFragmentsDoNotOverlap) {
   EXPECT_THAT(List({{10}}).overlap_offsets, IsEmpty());
 }
 
+TEST_F(FragmentWindowTest, AListingDoesNotLoadEveryOverwriteOfItsRange) {
+  std::vector<Extent> extents;
+  while (extents.size() < kMaxFragmentExtentCount) extents.push_back({2 * extents.size(), 1});
+  const FragmentKey first_key = Write(extents);
+  for (int count = 0; count < 600; ++count) Write(extents);
+  const FragmentKey last_key = Write(extents);
+  const LocalWindow window = List({}, /*limit=*/10);
+  EXPECT_THAT(window.fragments, SizeIs(11));
+  EXPECT_THAT(GetLiveExtents(window, first_key), IsEmpty());
+  EXPECT_EQ(GetLiveExtents(window, last_key), extents);
+  // It has an element for each dead fragment that was in memory at the end.
+  EXPECT_LT(window.overlap_offsets.size(), 200);
+}
+
 TEST_F(FragmentWindowTest, NewerVersionsAndTruncatesHideBytes) {
   const FragmentKey dead = Write({{40, 10}});
   const FragmentKey split = Write({{0, 100}});

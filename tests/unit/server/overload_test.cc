@@ -113,22 +113,35 @@ TEST_F(OverloadTest, LoadReportPredictsDelayAndRate) {
   EXPECT_NEAR(load.rate_kib_per_s * kKiB, kDiskRate, kDiskRate / 3.0);
 }
 
-TEST_F(OverloadTest, StalledFetchesLoseTheirPermitsToOtherClients) {
-  StartCappedCluster();
-  Write(0, GenerateData(kTestChunkSize));
-  const FetchFragmentRequest request{.file = file_, .key = {.version = MakeStamp(1, 1)}};
-  RawClient& stalled = AddClient();
-  ASSERT_TRUE(Run(stalled.Call(PingRequest{})).ok());
-  for (int index = 0; index < 500; ++index) {
-    paused_streams_.emplace_back(stalled.channel()).Send(request);
-  }
-  ASSERT_TRUE(simulator_.RunUntil([&] { return stalled.channel().GetUnsentSize() == 0; }));
-  stalled.process().Pause();
-  simulator_.RunFor(100ms);
+class StalledFetchTest : public OverloadTest {
+ protected:
+  void ExpectFetchWithin(Duration max_delay, int stalled_count) {
+    StartCappedCluster();
+    Write(0, GenerateData(kTestChunkSize));
+    const FetchFragmentRequest request{.file = file_, .key = {.version = MakeStamp(1, 1)}};
+    for (int client_count = 0; client_count < stalled_count; ++client_count) {
+      RawClient& stalled = AddClient();
+      ASSERT_TRUE(Run(stalled.Call(PingRequest{})).ok());
+      for (int index = 0; index < 500; ++index) {
+        paused_streams_.emplace_back(stalled.channel()).Send(request);
+      }
+      ASSERT_TRUE(simulator_.RunUntil([&] { return stalled.channel().GetUnsentSize() == 0; }));
+      stalled.process().Pause();
+    }
+    simulator_.RunFor(100ms);
 
-  const TimePoint start_time = simulator_.Now();
-  ASSERT_TRUE(Run(client_.Call(request)).ok());
-  EXPECT_LT(simulator_.Now() - start_time, 5s);
+    const TimePoint start_time = simulator_.Now();
+    ASSERT_TRUE(Run(client_.Call(request)).ok());
+    EXPECT_LT(simulator_.Now() - start_time, max_delay);
+  }
+};
+
+TEST_F(StalledFetchTest, StalledFetchesLoseTheirPermitsToOtherClients) {
+  ExpectFetchWithin(5s, /*stalled_count=*/1);
+}
+
+TEST_F(StalledFetchTest, ManyStalledClientsDoNotTakeTurns) {
+  ExpectFetchWithin(5s, /*stalled_count=*/8);
 }
 
 TEST_F(OverloadTest, FullTableAnswersBusyAndAdmitsOlderCall) {
@@ -215,6 +228,27 @@ TEST_F(OverloadTest, CreditTimeoutAdaptsToSlowLink) {
   for (int index = 0; index < 100; ++index) StartWriter();
   WaitForWriters();
   EXPECT_EQ(GetStatus().revoked_credit_count, revoked_count);
+}
+
+TEST_F(OverloadTest, ClientsOnSlowLinksDoNotDelayAFastOne) {
+  StartCappedCluster();
+  std::list<RawClient> slow_clients;
+  TaskScope slow_writes;
+  while (slow_clients.size() < 12) {
+    const std::string host = fmt::format("slow{}", slow_clients.size());
+    RawClient& client = slow_clients.emplace_back(simulator_, host, credentials_);
+    ASSERT_TRUE(Run(client.Call(PingRequest{})).ok());
+    // Fast enough never to count as stalled.
+    simulator_.fabric().SetBandwidth(host, 4 * kTestChunkSize);
+    for (int index = 0; index < 16; ++index) {
+      slow_writes.Spawn(client.Write(MakeWriteRequest(file_, kCallSize), 0, data_),
+                        [](const Result<WriteAck>& /*ack*/) {});
+    }
+  }
+  simulator_.RunFor(3s);
+  const TimePoint start_time = simulator_.Now();
+  Write(0, data_);
+  EXPECT_LT(simulator_.Now() - start_time, 200ms);
 }
 
 TEST_F(OverloadTest, SlowClientAmongFastOnesIsNotStarved) {

@@ -97,6 +97,14 @@ TEST(LayoutOptimizerTest, TheRemainingSizeFallsAndIsZeroOnlyAtTheEnd) {
   EXPECT_EQ(server.store->GetStatistics().rewrite_remaining_bytes, 0);
 }
 
+TEST(LayoutOptimizerTest, TheRemainingSizeOutlastsAFallOfTheEstimatedBandwidth) {
+  InterleavedStore server({.operation_rate = 400});
+  server.drive.options().bytes_per_second = 200 * kKiB;
+  ASSERT_TRUE(server.simulator.RunUntil(
+      [&] { return server.store->GetStatistics().rewrite_remaining_bytes == 0; }));
+  EXPECT_EQ(server.CountScatteredRuns(), 0);
+}
+
 TEST(LayoutOptimizerTest, FlashIsNotRewritten) {
   for (const DiskLimits limits : {DiskLimits{}, DiskLimits{100 * kMiB, 20'000}}) {
     InterleavedStore server(limits);
