@@ -11,6 +11,8 @@ constexpr Duration kStatusTimeout = kIndexCallTimeout;
 // space differs by a few records. Leaving some out would narrow a new file for its whole lifetime,
 // although the next deletion frees space on all of them.
 constexpr double kMinMeanFreeFraction = 0.02;
+// The same for the start of a shortage. Parity makes equal disks differ by a few percent.
+constexpr double kMinInitialMeanFreeFraction = 0.1;
 // A server reports a shortage after this many consecutive samples, between which it has freed less
 // than this fraction of its capacity.
 constexpr int kMinShortSampleCount = 4;
@@ -25,8 +27,8 @@ bool IsNearlyFull(const SpaceStatus& space) {
 
 // A server that stays near this fraction of the mean fills up together with the others.
 bool IsShortOfSpace(const SpaceStatus& space, std::uint64_t mean_available_bytes, bool was_short) {
-  return IsNearlyFull(space) &&
-         mean_available_bytes >= kMinMeanFreeFraction * space.capacity_bytes &&
+  const double min_fraction = was_short ? kMinMeanFreeFraction : kMinInitialMeanFreeFraction;
+  return IsNearlyFull(space) && mean_available_bytes >= min_fraction * space.capacity_bytes &&
          space.available_bytes < mean_available_bytes * (was_short ? 0.7 : 0.6);
 }
 

@@ -61,7 +61,8 @@ TEST(GrowthTest, AFullServerGetsNewFilesIfItsPeersAreFullToo) {
   const SpaceStatus space{.capacity_bytes = 64 * kMiB, .available_bytes = 64 * kKiB};
   for (const bool was_short : {false, true}) {
     EXPECT_FALSE(IsShortOfSpace(space, /*mean_available_bytes=*/256 * kKiB, was_short));
-    EXPECT_TRUE(IsShortOfSpace(space, /*mean_available_bytes=*/2 * kMiB, was_short));
+    EXPECT_EQ(IsShortOfSpace(space, /*mean_available_bytes=*/2 * kMiB, was_short), was_short);
+    EXPECT_TRUE(IsShortOfSpace(space, /*mean_available_bytes=*/7 * kMiB, was_short));
   }
 }
 
