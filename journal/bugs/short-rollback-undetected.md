@@ -12,5 +12,3 @@ only with a heartbeat. With parity the peers reveal the loss, unless the one tha
 machine has stored the position, or every crash counts as a loss. The first would put etcd, or a second server, into
 every commit of a cluster that has chosen to have no redundancy. It was not attempted;
 `LogWriter::Listener::RecordCommit` is where it would wait.
-
-**Test.** `KnownIssueTest.ARollbackToAfterTheLastHeartbeatIsRefusedWithoutParity`

@@ -50,7 +50,7 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
         geometry_{log.superblock.log_id, log.superblock.segment_size},
         has_lost_records_(log.has_lost_records),
         was_closed_cleanly_(log.superblock.is_closed_cleanly && !log.has_lost_records),
-        damaged_generations_(log.damaged_generations),
+        verification_backlog_(log.verification_backlog),
         append_finished_(loop),
         device_(loop, *devices_.disk, options.disk_limits),
         segments_(options, geometry_.segment_size, log.summary.segments, log.summary.head->cursor),
@@ -99,7 +99,7 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
 
   Task<Result<std::vector<FileId>>> FindFilesInReplacedSegments() override {
     ReplacedSegmentSearch search{device_,   geometry_, segments_,
-                                 listings_, reader_,   damaged_generations_};
+                                 listings_, reader_,   verification_backlog_};
     co_return co_await search.FindFiles();
   }
 
@@ -474,7 +474,7 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
   const LogGeometry geometry_;
   const bool has_lost_records_;
   const bool was_closed_cleanly_;
-  const std::set<std::uint64_t> damaged_generations_;
+  const VerificationBacklog verification_backlog_;
   State state_ = State::kRecovered;
   Status failure_;
   int reported_code_ = EIO;

@@ -62,6 +62,14 @@ Task<Status> LogVerifier::VerifyAfter(LogPosition position) {
   co_return Status();
 }
 
+VerificationBacklog LogVerifier::GetBacklog() const {
+  VerificationBacklog backlog{segments_, damaged_generations_};
+  std::erase_if(backlog.unverified_segments, [this](const SegmentUsage& usage) {
+    return verified_generations_.contains(usage.generation);
+  });
+  return backlog;
+}
+
 std::vector<std::size_t> LogVerifier::ListSuffixMaxima() const {
   std::vector<std::size_t> indices;
   for (std::size_t index = 0; index < segments_.size(); ++index) {
@@ -74,6 +82,7 @@ std::vector<std::size_t> LogVerifier::ListSuffixMaxima() const {
 }
 
 Task<Result<LogPosition>> LogVerifier::VerifySegment(SegmentUsage usage) {
+  verified_generations_.insert(usage.generation);
   const std::optional<LogCursor> successor = std::exchange(verified_start_, std::nullopt);
   const bool has_successor =
       successor && successor->generation == usage.generation + (successor->offset == 0 ? 1 : 0);

@@ -10,6 +10,13 @@
 
 namespace stripeflow {
 
+// What a successful verification leaves to ReplacedSegmentSearch.
+struct VerificationBacklog {
+  std::vector<SegmentUsage> unverified_segments;
+  // Of the verified segments that match, but lack a header.
+  std::set<std::uint64_t> damaged_generations;
+};
+
 // Checks that the log holds the batches which the index has applied. Their positions alone do not
 // show it: a restore or a copy can replace the log, or a part of it, and keep the index.
 //
@@ -28,8 +35,7 @@ class LogVerifier {
   // and those of ListSuffixMaxima. Returns kIndexDamagedError for a mismatch.
   Task<Status> VerifyAfter(LogPosition position);
   Task<Status> VerifyAll() { return VerifyAfter(0); }
-  // Of the verified segments that match, but lack a header.
-  const std::set<std::uint64_t>& damaged_generations() const { return damaged_generations_; }
+  VerificationBacklog GetBacklog() const;
 
  private:
   // Indices into `segments_` of a bounded number of segments whose generation exceeds that of all
@@ -54,6 +60,7 @@ class LogVerifier {
   std::optional<LogCursor> verified_start_;
   // Whether the superblock or the headers show that this log has reached `head_`.
   bool has_reached_head_;
+  std::set<std::uint64_t> verified_generations_;
   std::set<std::uint64_t> damaged_generations_;
 };
 

@@ -128,7 +128,7 @@ class Recovery {
                          flushed_position_);
     const Status status =
         co_await verifier.VerifyAfter(log.has_lost_records ? 0 : superblock.flushed_position);
-    log.damaged_generations = verifier.damaged_generations();
+    log.verification_backlog = verifier.GetBacklog();
     if (status.code() != kIndexDamagedError) co_return status;
     // Once the index is replaced, nothing else would show that the log has lost records.
     SuperblockWriter writer(loop_, device_, superblock, nullptr);

@@ -3,6 +3,7 @@
 #include "base/executor.h"
 #include "store/index_queries.h"
 #include "store/log_device.h"
+#include "store/log_verifier.h"
 #include "store/superblock.h"
 
 namespace stripeflow {
@@ -17,8 +18,7 @@ struct RecoveredLog {
   // Segments that a later recovery would need. They are none unless `is_index_read_only`.
   std::vector<std::uint32_t> retained_segments;
   bool has_lost_records = false;
-  // See LogVerifier::damaged_generations.
-  std::set<std::uint64_t> damaged_generations;
+  VerificationBacklog verification_backlog;
 };
 
 // Replays the log from the index's cursor to the first batch that is incomplete. It writes to the

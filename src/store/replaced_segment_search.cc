@@ -7,10 +7,12 @@ namespace stripeflow {
 
 // One read at a time, so that clients keep most of the disk's operations.
 Task<Result<std::vector<FileId>>> ReplacedSegmentSearch::FindFiles() {
-  const std::vector<SegmentUsage> usages = segments.ListUsedSegments();
-  for (const SegmentUsage& usage : usages) SF_CO_RETURN_IF_ERROR(co_await CheckFirstHeader(usage));
+  for (const SegmentUsage& usage : backlog.unverified_segments) {
+    SF_CO_RETURN_IF_ERROR(co_await CheckFirstHeader(usage));
+  }
   std::set<FileId> files;
-  const auto searched = std::make_shared<const std::set<std::uint64_t>>(generations);
+  const auto searched =
+      std::make_shared<const std::set<std::uint64_t>>(backlog.damaged_generations);
   for (index_queries::LiveEntryPage page; page.next_key && !searched->empty();) {
     auto query = queries.Run([searched, key = *page.next_key](IndexSnapshot& snapshot) {
       return index_queries::ScanLiveEntries(snapshot, *searched, key);
@@ -32,7 +34,9 @@ Task<Status> ReplacedSegmentSearch::CheckFirstHeader(SegmentUsage usage) {
   BatchReader batch_reader(device, geometry);
   const LogCursor start{.generation = usage.generation, .segment = usage.segment};
   SF_CO_ASSIGN_OR_RETURN(const auto batch, co_await batch_reader.ReadBatch(start));
-  if (!batch && segments.GetLiveSize(usage) != 0) generations.insert(usage.generation);
+  if (!batch && segments.GetLiveSize(usage) != 0) {
+    backlog.damaged_generations.insert(usage.generation);
+  }
   co_return Status();
 }
 

@@ -1,14 +1,13 @@
 #pragma once
 
-#include <set>
-
 #include "store/log_reader.h"
+#include "store/log_verifier.h"
 #include "store/query_runner.h"
 
 namespace stripeflow {
 
 // Implements Store::FindFilesInReplacedSegments while the store runs. Recovery reads only a bounded
-// number of segments; this reads the first header of each.
+// number of segments; this reads the first header of each other one.
 struct ReplacedSegmentSearch {
   Task<Result<std::vector<FileId>>> FindFiles();
   Task<Status> CheckFirstHeader(SegmentUsage usage);
@@ -18,8 +17,7 @@ struct ReplacedSegmentSearch {
   const SegmentTable& segments;
   QueryRunner& queries;
   LogReader& reader;
-  // Of the segments that are known to lack a header.
-  std::set<std::uint64_t> generations;
+  VerificationBacklog backlog;
 };
 
 }  // namespace stripeflow

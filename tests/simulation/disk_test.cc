@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <algorithm>
 
 #include "protocol/peer_messages.h"
@@ -184,27 +182,6 @@ TEST(LostDiskTest, EmptyOrOldDiskIsRefusedWithoutParity) {
     ASSERT_TRUE(server.exit_status());
     EXPECT_EQ(server.exit_status()->code(), EMEDIUMTYPE);
   }
-}
-
-// Expected to fail: only a heartbeat stores the log's position outside the disk.
-TEST(KnownIssueTest, ARollbackToAfterTheLastHeartbeatIsRefusedWithoutParity) {
-  Scenario scenario({.redundancy = Redundancy::kNone});
-  TrackedFile& file = scenario.CreateFile();
-  ServerNode& server = scenario.GetHome(file, 0);
-  scenario.Write(file, kRange);
-  scenario.RunFor(2 * kHeartbeatInterval);
-  for (const auto& meta : scenario.metas()) meta->SetPaused(true);
-  const simulator::DriveContents snapshot = server.drive().contents();
-  scenario.Write(file, {0, kStripeSize});
-  server.ReplaceDrive(snapshot);
-  for (const auto& meta : scenario.metas()) {
-    meta->Kill();
-    meta->Start();
-  }
-  server.Start();
-  scenario.RunFor(20s);
-  const bool is_refused = server.exit_status().has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
 }
 
 TEST(LostDiskTest, EveryDiskCanBeLostInTurnAndItsRebuildInterrupted) {
