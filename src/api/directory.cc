@@ -15,6 +15,12 @@ std::uint32_t ToModeType(FileType type) {
   return type == FileType::kDirectory ? S_IFDIR : type == FileType::kSymlink ? S_IFLNK : S_IFREG;
 }
 
+// Whether `status` shows that the file `id` was removed or replaced after its lookup, which must be
+// repeated. After a restore of etcd a name can lead to a deleted file, so `deleted_id` counts once.
+bool IsNewlyDeleted(const Status& status, FileId id, FileId& deleted_id) {
+  return status.code() == ESTALE && std::exchange(deleted_id, id) != id;
+}
+
 Result<File> MakeFile(std::shared_ptr<ClientState> client, FileHandle handle, bool can_write) {
   auto state = std::make_shared<OpenFileState>();
   state->client = std::move(client);
@@ -115,13 +121,17 @@ Result<File> Directory::Open(std::string_view path, const OpenOptions& options) 
   if (options.truncates && !options.can_write) {
     return MakeError(EINVAL, "truncating '{}' needs write access", path);
   }
-  SF_ASSIGN_OR_RETURN(const CreateReply found, FindOrCreate(path, options));
-  if (found.file.type != FileType::kRegular) return MakeError(EISDIR, "'{}' is a directory", path);
-  SF_ASSIGN_OR_RETURN(
-      File file, MakeFile(state_, {found.file.id, found.file.layout, state_->accepts_lost_size()},
-                          options.can_write));
-  if (options.truncates && !found.is_created) SF_RETURN_IF_ERROR(file.Truncate(0));
-  return file;
+  for (FileId deleted_id = 0;;) {
+    SF_ASSIGN_OR_RETURN(const CreateReply found, FindOrCreate(path, options));
+    if (found.file.type != FileType::kRegular)
+      return MakeError(EISDIR, "'{}' is a directory", path);
+    SF_ASSIGN_OR_RETURN(
+        File file, MakeFile(state_, {found.file.id, found.file.layout, state_->accepts_lost_size()},
+                            options.can_write));
+    Status status = options.truncates && !found.is_created ? file.Truncate(0) : Status();
+    if (status.ok()) return file;
+    if (!IsNewlyDeleted(status, found.file.id, deleted_id)) return status;
+  }
 }
 
 Result<FileAttributes> Directory::Stat(std::string_view path) const {
@@ -138,8 +148,7 @@ Result<FileAttributes> Directory::Stat(std::string_view path) const {
     if (is_size_lost) size = query_size(/*accepts_lost_size=*/true);
     FileAttributes attributes = ToAttributes(info);
     attributes.is_size_lost = is_size_lost;
-    // The file was removed or replaced after the lookup.
-    if (size.status().code() == ESTALE && std::exchange(deleted_id, info.id) != info.id) continue;
+    if (IsNewlyDeleted(size.status(), info.id, deleted_id)) continue;
     SF_ASSIGN_OR_RETURN(attributes.size, size);
     return attributes;
   }
@@ -194,17 +203,20 @@ Result<FileInfo> Directory::LookUpSymlink(std::string_view path) const {
 }
 
 Status Directory::SetAttributes(std::string_view path, const AttributeUpdate& update) const {
-  SF_ASSIGN_OR_RETURN(const FileInfo file, LookUp(path, /*follows_symlink=*/true));
-  const SetAttributesRequest request{.file = file.id,
-                                     .mode = update.mode,
-                                     .uid = update.uid,
-                                     .gid = update.gid,
-                                     .access_time_ns = update.access_time_ns,
-                                     .modification_time_ns = update.modification_time_ns};
-  const auto set = [&](IoThread& thread) {
-    return thread.meta().SetAttributes(request, state_->GetDeadline());
-  };
-  return state_->Run<Result<FileInfo>>(set).status();
+  for (FileId deleted_id = 0;;) {
+    SF_ASSIGN_OR_RETURN(const FileInfo file, LookUp(path, /*follows_symlink=*/true));
+    const SetAttributesRequest request{.file = file.id,
+                                       .mode = update.mode,
+                                       .uid = update.uid,
+                                       .gid = update.gid,
+                                       .access_time_ns = update.access_time_ns,
+                                       .modification_time_ns = update.modification_time_ns};
+    const auto set = [&](IoThread& thread) {
+      return thread.meta().SetAttributes(request, state_->GetDeadline());
+    };
+    Status status = state_->Run<Result<FileInfo>>(set).status();
+    if (!IsNewlyDeleted(status, file.id, deleted_id)) return status;
+  }
 }
 
 ClientStatistics Directory::GetStatistics() const {

@@ -79,10 +79,13 @@ Status DrainServer(FaultContext& context) {
   SF_ASSIGN_OR_RETURN(const auto monitor, ClusterMonitor::Create(context.options.config_path));
   const Duration timeout = context.options.recovery_timeout;
   const TimePoint deadline = monitor->loop().Now() + timeout;
-  const Status status = EvacuateServer(*monitor, server.index, [&](const RebuildStatus& rebuild) {
-    if (monitor->loop().Now() < deadline) return probe.CallAllServers();
-    return MakeError(ETIMEDOUT, "the drain has remaining_bytes={}", rebuild.remaining_bytes);
-  });
+  SF_RETURN_IF_ERROR(monitor->CallMeta(SetDrainingRequest{server.index, true}, timeout));
+  SF_ASSIGN_OR_RETURN(const auto files, ListFilesOfServer(*monitor, server.index));
+  const Status status =
+      EvacuateServer(*monitor, server.index, files, [&](const RebuildStatus& rebuild) {
+        if (monitor->loop().Now() < deadline) return probe.CallAllServers();
+        return MakeError(ETIMEDOUT, "the drain has remaining_bytes={}", rebuild.remaining_bytes);
+      });
   // The workload may have filled the disks.
   if (status.code() != ENOSPC) SF_RETURN_IF_ERROR(status);
   SF_RETURN_IF_ERROR(monitor->CallMeta(SetDrainingRequest{server.index, false}, timeout));

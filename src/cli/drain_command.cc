@@ -8,11 +8,12 @@
 #include "cluster/daemon.h"
 #include "cluster/drain.h"
 #include "cluster/evacuation.h"
+#include "cluster/migration_recovery.h"
 
 namespace stripeflow {
 namespace {
 
-// A further pass picks up the files that were renamed or truncated during the previous one.
+// A further pass picks up the files that were locked, renamed or truncated during the previous one.
 constexpr int kMaxPassCount = 5;
 constexpr std::size_t kMaxPrintedFileCount = 10;
 
@@ -22,7 +23,7 @@ class DrainCommand final : public MonitorCommand {
     options.AddInteger("id", server_id_, "Server id", 0, kNoServer - 1).Require();
     options.AddFlag("migrate", migrates_, "Move the server's data to the other servers now");
     options.AddFlag("keep", keeps_server_, "Do not remove the server, even if no file uses it");
-    options.AddFlag("cancel", cancels_, "Let new files use the server again");
+    options.AddFlag("cancel", cancels_, "End the drain, and let new files use the server again");
     MonitorCommand::DefineOptions(options);
   }
 
@@ -30,6 +31,7 @@ class DrainCommand final : public MonitorCommand {
   Status RunOnCluster(ClusterMonitor& monitor) override {
     if (migrates_ && cancels_) return MakeError(EINVAL, "--migrate contradicts --cancel");
     SF_RETURN_IF_ERROR(monitor.CallMeta(SetDrainingRequest{server_id_, !cancels_}, kMetaTimeout));
+    if (cancels_ || migrates_) SF_RETURN_IF_ERROR(AbortEarlierMigrations(monitor));
     if (cancels_) {
       PrintResult("active", "New files use it again.");
       return {};
@@ -42,8 +44,23 @@ class DrainCommand final : public MonitorCommand {
     if (files_.empty() && !keeps_server_) return RemoveServer(monitor);
     PrintResult("draining", fmt::format("Files that need its disk: {}", files_.size()));
     if (files_.empty() || !migrates_) return {};
-    return MakeError(EBUSY, "{} files keep changing, or are unlinked but still open",
+    return MakeError(EBUSY, "{} files are locked, keep changing, or are unlinked but still open",
                      files_.size());
+  }
+
+  static Status AbortEarlierMigrations(ClusterMonitor& monitor) {
+    SF_ASSIGN_OR_RETURN(const MigrationSurvey survey, SurveyMigrations(monitor));
+    if (!survey.error.ok()) {
+      PrintMessage("warning: cannot check for sealed files: " + survey.error.message());
+    }
+    return AbortMigrations(monitor, survey);
+  }
+
+  Status CheckNotCancelled(ClusterMonitor& monitor) const {
+    SF_ASSIGN_OR_RETURN(const ClusterView view,
+                        monitor.CallMeta(GetClusterViewRequest(), kMetaTimeout));
+    const ServerInfo* server = view.FindServer(server_id_);
+    return server == nullptr || server->is_draining ? Status() : MakeCancellationError(server_id_);
   }
 
   // Leaves in `files_` those that a move of the shard cannot take off the server.
@@ -51,19 +68,24 @@ class DrainCommand final : public MonitorCommand {
     SF_ASSIGN_OR_RETURN(const ClusterView view,
                         monitor.CallMeta(GetClusterViewRequest(), kMetaTimeout));
     SF_ASSIGN_OR_RETURN(files_, ListFilesOfServer(monitor, server_id_));
-    has_movable_files_ = std::erase_if(files_, [&](const ListedFile& file) {
-                           return CanEvacuate(view, file.layout, server_id_);
-                         }) != 0;
+    const auto is_movable = [&](const ListedFile& file) {
+      return CanEvacuate(view, file.layout, server_id_);
+    };
+    const auto movable =
+        std::stable_partition(files_.begin(), files_.end(), std::not_fn(is_movable));
+    movable_files_.assign(std::move_iterator(movable), std::move_iterator(files_.end()));
+    files_.erase(movable, files_.end());
     return {};
   }
 
   Status MoveShard(ClusterMonitor& monitor) const {
-    if (!has_movable_files_) return {};
+    if (movable_files_.empty()) return {};
     ProgressBar progress("migrate");
-    return EvacuateServer(monitor, server_id_, [&](const RebuildStatus& rebuild) {
+    return EvacuateServer(monitor, server_id_, movable_files_, [&](const RebuildStatus& rebuild) {
       progress.Update(rebuild.rebuilt_bytes, rebuild.rebuilt_bytes + rebuild.remaining_bytes);
       if (!IsTerminationRequested()) return Status();
-      return MakeError(EINTR, "interrupted by a signal; the data keeps moving until --cancel");
+      return MakeError(EINTR,
+                       "interrupted by a signal; a move that has begun continues until --cancel");
     });
   }
 
@@ -71,21 +93,20 @@ class DrainCommand final : public MonitorCommand {
     SF_RETURN_IF_ERROR(ListFilesToCopy(monitor));
     SF_ASSIGN_OR_RETURN(const auto cluster,
                         ConnectClusterFileSystem({.config_path = config_path()}));
-    SF_RETURN_IF_ERROR(RemoveAbandonedCopies(monitor, server_id_));
     ProgressBar progress("migrate");
     std::uint64_t earlier_size = 0;
     std::atomic<std::uint64_t> file_size = 0;
     const auto show_progress = [&](std::uint64_t copied_size) {
       file_size = copied_size;
       progress.Update(earlier_size + copied_size, 0);
-      return Status();
+      return IsTerminationRequested() ? MakeError(EINTR, "interrupted by a signal") : Status();
     };
-    // A signal takes effect between files, because a sealed file is read-only until it is replaced.
     CatchTerminationSignals();
     for (int pass = 0; pass < kMaxPassCount && !files_.empty(); ++pass) {
       for (const ListedFile& file : files_) {
-        if (IsTerminationRequested()) return MakeError(EINTR, "interrupted by a signal");
+        SF_RETURN_IF_ERROR(show_progress(0));
         if (file.path.empty()) continue;
+        SF_RETURN_IF_ERROR(CheckNotCancelled(monitor));
         Status status = MigrateFile(monitor, *cluster, server_id_, file, show_progress);
         if (!status.ok() && status.code() != EAGAIN) return status;
         earlier_size += file_size.exchange(0);
@@ -124,7 +145,7 @@ class DrainCommand final : public MonitorCommand {
   bool migrates_ = false;
   bool keeps_server_ = false;
   bool cancels_ = false;
-  bool has_movable_files_ = false;
+  std::vector<ListedFile> movable_files_;
   std::vector<ListedFile> files_;
 };
 
@@ -135,11 +156,9 @@ const CommandRegistration<DrainCommand> kRegistration({
         "New files leave the server out at once. The server is removed if no file uses it; "
         "otherwise repeat the command later. With --migrate its data is rebuilt on the other "
         "servers, while files stay open and writable. Without parity, and for a file that would "
-        "keep fewer "
-        "than two disks, a copy replaces the file instead: a program that has it open gets an "
-        "error and must "
-        "open it again, and after a failure the file stays read-only until the command is "
-        "repeated.",
+        "keep fewer than two disks, a copy replaces the file instead: a program that has it open "
+        "gets an error and must open it again, and a locked file is not copied. If the command is "
+        "killed, one file stays read-only until it is repeated or cancelled.",
     .examples = {"stripeflow server drain --id 3", "stripeflow server drain --id 3 --migrate"},
 });
 

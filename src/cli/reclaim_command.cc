@@ -2,6 +2,7 @@
 
 #include "cli/monitor_command.h"
 #include "cli/output.h"
+#include "cluster/migration_recovery.h"
 #include "cluster/server_paging.h"
 #include "protocol/file_list_cursor.h"
 #include "protocol/meta_restore_messages.h"
@@ -14,6 +15,8 @@ class ReclaimCommand final : public MonitorCommand {
  public:
   void DefineOptions(OptionSet& options) override {
     options.AddFlag("delete", deletes_, "Delete the data, instead of only counting the files");
+    options.AddFlag("recover-copies", recovers_copies_,
+                    "Recover the files that a drain has copied since the backup");
     MonitorCommand::DefineOptions(options);
   }
 
@@ -22,6 +25,14 @@ class ReclaimCommand final : public MonitorCommand {
   using StoredFiles = std::map<FileId, std::vector<ServerId>>;
 
   Status RunOnCluster(ClusterMonitor& monitor) override {
+    SF_ASSIGN_OR_RETURN(const MigrationSurvey survey, SurveyMigrations(monitor));
+    SF_ASSIGN_OR_RETURN(const auto copies, FindDetachedCopies(monitor, survey));
+    if (recovers_copies_) {
+      SF_RETURN_IF_ERROR(RecoverAndPrint(monitor, copies));
+      return survey.error;
+    }
+    SF_RETURN_IF_ERROR(survey.error);
+    SF_RETURN_IF_ERROR(CheckNoDetachedCopies(copies));
     SF_ASSIGN_OR_RETURN(StoredFiles files, ListStoredFiles(monitor));
     SF_RETURN_IF_ERROR(EraseKnownFiles(monitor, files));
     if (deletes_) SF_RETURN_IF_ERROR(DeleteFiles(monitor, files));
@@ -34,11 +45,23 @@ class ReclaimCommand final : public MonitorCommand {
     return {};
   }
 
+  Status RecoverAndPrint(ClusterMonitor& monitor, const std::vector<DetachedCopy>& copies) const {
+    if (deletes_) return MakeError(EINVAL, "--recover-copies cannot be combined with --delete");
+    SF_RETURN_IF_ERROR(RecoverCopies(monitor, copies));
+    if (is_json()) {
+      PrintJson({{"recovered_file_count", copies.size()}});
+    } else {
+      fmt::print("Recovered files: {}\n", copies.size());
+    }
+    return {};
+  }
+
   static Result<StoredFiles> ListStoredFiles(ClusterMonitor& monitor) {
     SF_ASSIGN_OR_RETURN(const ClusterView view,
                         monitor.CallMeta(GetClusterViewRequest(), kMetaTimeout));
     StoredFiles files;
     for (const ServerInfo& server : view.servers) {
+      if (server.IsActing() || server.shard.is_rebuilt) continue;
       SF_RETURN_IF_ERROR(CallPagesOnServers<ListStoredFilesRequest>(
           monitor, {server}, [&](const FileIdPage& page) {
             for (const FileId file : page.files) files[file].push_back(server.id);
@@ -66,6 +89,7 @@ class ReclaimCommand final : public MonitorCommand {
   }
 
   bool deletes_ = false;
+  bool recovers_copies_ = false;
 };
 
 const CommandRegistration<ReclaimCommand> kRegistration({

@@ -6,6 +6,7 @@ namespace stripeflow::client {
 namespace {
 
 constexpr int kRefreshFailureCount = 4;
+constexpr Duration kLookupTimeout = 2s;
 
 }  // namespace
 
@@ -49,7 +50,12 @@ Task<Status> ServerRequest::WaitForRetry(Status error) {
   }
   ++(is_busy ? call_.statistics().busy_count : call_.statistics().retry_count);
   co_await SleepUntil(loop, retry_time);
-  co_return Status();
+  MetaClient& meta = call_.engine().meta;
+  if (meta.cached_view()->FindServer(link_.id()) != nullptr) co_return Status();
+  // The server is newer than the cached view, or it was removed after its last file was deleted.
+  const LookupRequest lookup{.path = {call_.file()}};
+  const Result<FileInfo> file = co_await meta.Call(lookup, loop.Now() + kLookupTimeout);
+  co_return file.status().code() == ESTALE ? file.status() : Status();
 }
 
 std::string ServerRequest::Describe() const {

@@ -72,7 +72,7 @@ Status ClusterDirectory::MarkServerRemoved(std::uint32_t id) const {
   const ProcessName name{Role::kServer, id};
   const std::string path = GetConfigPath(name);
   if (::rename(path.c_str(), GetPath(name.ToString() + kRemovedSuffix).c_str()) == 0) return {};
-  return MakeSystemError("cannot rename " + path);
+  return errno == ENOENT ? Status() : MakeSystemError("cannot rename " + path);
 }
 
 std::vector<ProcessName> ClusterDirectory::ListFiles(Role role, const std::string& suffix) const {

@@ -12,15 +12,14 @@ namespace stripeflow {
 // Returns the files whose server set includes `server`, with their paths.
 Result<std::vector<ListedFile>> ListFilesOfServer(ClusterMonitor& monitor, ServerId server);
 
-// Removes the temporary files that a killed migration off `server` has left. A concurrent one fails
-// without replacing its file.
-Status RemoveAbandonedCopies(ClusterMonitor& monitor, ServerId server);
+// The errors of a drain that was cancelled, and of one that needs the disk of `server`.
+Status MakeCancellationError(ServerId server);
+Status MakeUnhealthyServerError(const ServerSnapshot& server);
 
-// Seals the file, copies it to the servers that are not draining, and renames the copy over it. The
-// seal makes concurrent writes fail instead of being lost, and it is permanent: after an error the
-// file stays read-only until a later call succeeds.
+// Seals the file, copies it to the servers that are not draining, and replaces it by the copy. The
+// seal makes concurrent writes fail instead of being lost. After an error the file is unsealed.
 //
-// Returns EAGAIN if the file was renamed, truncated or given new permissions meanwhile, and success
+// Returns EAGAIN if the file is locked, or was renamed, linked or truncated meanwhile, and success
 // if it was removed.
 Status MigrateFile(ClusterMonitor& monitor, FileSystem& cluster, ServerId server,
                    const ListedFile& file,

@@ -1,8 +1,12 @@
 #include "cluster/evacuation.h"
 
+#include <numeric>
 #include <thread>
 
+#include "cluster/drain.h"
+#include "cluster/server_paging.h"
 #include "config/units.h"
+#include "protocol/peer_messages.h"
 #include "protocol/placement.h"
 #include "protocol/rebuild_reserve.h"
 #include "protocol/shard_map.h"
@@ -13,57 +17,172 @@ namespace {
 constexpr Duration kCallTimeout = 1min;
 constexpr Duration kSnapshotTimeout = 3s;
 constexpr Duration kPollInterval = 200ms;
+constexpr std::size_t kConcurrentQueryCount = 256;
 
-// Refuses what would leave the shard without its disk and never finish.
-Status CheckCluster(const ClusterSnapshot& snapshot, const ServerSnapshot& drained) {
-  const ServerId id = drained.info.id;
-  if (drained.info.shard.is_rebuilt) return {};
-  std::vector<SpaceStatus> spaces;
-  for (const ServerSnapshot& server : snapshot.servers) {
-    if (server.info.id == id) continue;
-    if (LacksDisk(server.info) && !snapshot.view.AreLostTogether(server.info.id, id)) {
-      return MakeError(EHOSTDOWN, "server {} is {}; restart or replace it first", server.info.id,
-                       server.GetState());
+// The bytes that each other server receives in an evacuation.
+using SpaceDemand = std::map<ServerId, double>;
+
+std::vector<ServerId> ListRemainingServers(const ClusterView& view, const Layout& layout,
+                                           ServerId drained) {
+  std::vector<ServerId> remaining = layout.servers;
+  std::erase_if(remaining, [&](ServerId id) {
+    const ServerInfo* info = view.FindServer(id);
+    return id == drained || info == nullptr || info->IsActing() || info->shard.is_evacuating;
+  });
+  return remaining;
+}
+
+// Returns how many bytes of each file have `server` as their home.
+Result<std::vector<std::uint64_t>> QueryDataSizes(ClusterMonitor& monitor, const ServerInfo& server,
+                                                  const std::vector<ListedFile>& files) {
+  std::vector<std::uint64_t> sizes;
+  while (sizes.size() < files.size()) {
+    std::vector<SizeRequest> requests(std::min(kConcurrentQueryCount, files.size() - sizes.size()));
+    std::vector<Task<Result<SizeReply>>> calls;
+    for (SizeRequest& request : requests) {
+      request.file = files[sizes.size() + calls.size()].id;
+      calls.push_back(
+          monitor.GetChannel(server).Call(request, monitor.loop().Now() + kCallTimeout));
     }
-    if (server.IsServing()) spaces.push_back(server.status->space);
+    for (const Result<SizeReply>& reply : monitor.loop().RunTask(WhenAll(std::move(calls)))) {
+      if (reply.status().code() != ESTALE) SF_RETURN_IF_ERROR(reply);
+      sizes.push_back(reply.ok() ? reply->data_size.value_or(0) : 0);
+    }
   }
-  const SpaceStatus total = SumSpace(spaces);
-  const std::uint64_t used_bytes = drained.status.ok() ? drained.status->space.used_bytes : 0;
-  if (HasRoomForRebuild(total, used_bytes)) return {};
-  return MakeError(ENOSPC, "server {} uses {}, and the others have only {} available", id,
-                   FormatSize(used_bytes),
-                   FormatSize(total.available_bytes + total.reserved_bytes));
+  return sizes;
+}
+
+// A file's records stay within its server set, and its narrower groups need more parity.
+SpaceDemand EstimateDemand(const ClusterView& view, const ServerSnapshot& drained,
+                           const std::vector<ListedFile>& files,
+                           const std::vector<std::uint64_t>& data_sizes) {
+  // A spare has no data of its own, so each file also counts as one byte.
+  const double total_size =
+      std::accumulate(data_sizes.begin(), data_sizes.end(), static_cast<double>(files.size()));
+  SpaceDemand demand;
+  for (std::size_t index = 0; index < data_sizes.size(); ++index) {
+    const Layout& layout = files[index].layout;
+    const std::vector<ServerId> remaining = ListRemainingServers(view, layout, drained.info.id);
+    const auto get_parity_size = [&](const std::vector<ServerId>& servers) {
+      return data_sizes[index] *
+             std::max(1.0, layout.stripe_count * GetParityFraction(view, servers));
+    };
+    const double size = drained.status->space.used_bytes * ((data_sizes[index] + 1) / total_size) +
+                        get_parity_size(remaining) -
+                        get_parity_size(ListRemainingServers(view, layout, kNoServer));
+    for (const ServerId id : remaining) demand[id] += size / remaining.size();
+  }
+  return demand;
+}
+
+Status CheckRoom(const ClusterSnapshot& snapshot, const SpaceDemand& demand) {
+  double pending_size = 0;  // Of other evacuations and rebuilds.
+  for (const ServerSnapshot& server : snapshot.servers) {
+    if (!server.status.ok()) continue;
+    if (server.info.HasAbsentDisk()) pending_size += server.status->rebuild.remaining_bytes;
+    if (server.info.shard.is_evacuating) pending_size += server.status->space.used_bytes;
+  }
+  for (const auto& [id, size] : demand) {
+    const ServerSnapshot& server = *snapshot.FindServer(id);
+    const auto needed_size = static_cast<std::uint64_t>(size + pending_size / demand.size());
+    if (!server.IsServing() || HasRoomForRebuild(server.status->space, needed_size)) continue;
+    const SpaceStatus& space = server.status->space;
+    return MakeError(
+        ENOSPC, "the drain would fill server {}: it gets about {}, and has {} available", id,
+        FormatSize(needed_size), FormatSize(space.available_bytes + space.reserved_bytes));
+  }
+  return {};
+}
+
+// Refuses what would leave the shard without its disk and never finish. `data_sizes` is empty if
+// the disk is absent already.
+Status CheckCluster(const ClusterSnapshot& snapshot, const ServerSnapshot& drained,
+                    const std::vector<ListedFile>& files,
+                    const std::vector<std::uint64_t>& data_sizes) {
+  const ServerId id = drained.info.id;
+  if (!drained.info.is_draining) return MakeCancellationError(id);
+  for (const ListedFile& file : files) {
+    if (CanEvacuate(snapshot.view, file.layout, id)) continue;
+    return MakeError(EAGAIN, "file={} has lost another server meanwhile; repeat the drain",
+                     file.id);
+  }
+  if (drained.info.shard.is_rebuilt) return {};
+  for (const ServerSnapshot& server : snapshot.servers) {
+    if (LacksDisk(server.info) && !snapshot.view.AreLostTogether(server.info.id, id)) {
+      return MakeUnhealthyServerError(server);
+    }
+  }
+  if (!drained.status.ok()) return {};
+  return CheckRoom(snapshot, EstimateDemand(snapshot.view, drained, files, data_sizes));
+}
+
+// The shard is rebuilt from parity, which a checksum error on another disk would prevent. While the
+// drained disk serves, such an error can still be repaired.
+Status ScrubOtherServers(ClusterMonitor& monitor, const ClusterView& view, ServerId drained,
+                         const std::function<Status(const RebuildStatus&)>& on_progress) {
+  std::vector<ServerInfo> servers = view.servers;
+  std::erase_if(
+      servers, [&](const ServerInfo& server) { return server.id == drained || LacksDisk(server); });
+  Status interruption;
+  const auto on_page = [&](const ScrubReply& reply) {
+    if (interruption.ok()) interruption = on_progress(RebuildStatus());
+    return reply.next && interruption.ok() ? std::optional(ScrubRequest{*reply.next})
+                                           : std::nullopt;
+  };
+  const Status status = CallPagesOnServers<ScrubRequest>(monitor, servers, on_page);
+  SF_RETURN_IF_ERROR(interruption);
+  return status.WithContext("the scrub before the drain is incomplete");
+}
+
+Result<ClusterSnapshot> TakeSnapshotWithServer(ClusterMonitor& monitor, ServerId server) {
+  ClusterSnapshot snapshot = monitor.TakeSnapshot(kSnapshotTimeout);
+  if (snapshot.FindServer(server) != nullptr) return snapshot;
+  SF_RETURN_IF_ERROR(snapshot.metadata_status);
+  return MakeError(ENXIO, "server {} is not in the cluster", server);
+}
+
+// The request is conditional on the view that was checked, so concurrent drains see each other.
+Status StartEvacuation(ClusterMonitor& monitor, ServerId server,
+                       const std::vector<ListedFile>& files,
+                       const std::function<Status(const RebuildStatus&)>& on_progress) {
+  std::vector<std::uint64_t> data_sizes;
+  for (bool is_scrubbed = false;;) {
+    SF_ASSIGN_OR_RETURN(const ClusterSnapshot snapshot, TakeSnapshotWithServer(monitor, server));
+    SF_RETURN_IF_ERROR(snapshot.metadata_status);
+    const ServerSnapshot& drained = *snapshot.FindServer(server);
+    if (drained.info.shard.is_evacuating) return {};
+    if (data_sizes.empty() && drained.info.HasLiveDisk() && drained.IsServing()) {
+      SF_ASSIGN_OR_RETURN(data_sizes, QueryDataSizes(monitor, drained.info, files));
+    }
+    SF_RETURN_IF_ERROR(CheckCluster(snapshot, drained, files, data_sizes));
+    if (drained.info.HasLiveDisk() && !std::exchange(is_scrubbed, true)) {
+      SF_RETURN_IF_ERROR(ScrubOtherServers(monitor, snapshot.view, server, on_progress));
+      continue;
+    }
+    const SetDrainingRequest request{
+        .server = server, .evacuates = true, .expected_view_revision = snapshot.view.revision};
+    Status status = monitor.CallMeta(request, kCallTimeout).status();
+    if (status.code() != kPreconditionError) return status;
+  }
 }
 
 }  // namespace
 
 bool CanEvacuate(const ClusterView& view, const Layout& layout, ServerId server) {
-  const auto keeps_disk = [&](ServerId id) {
-    const ServerInfo* info = view.FindServer(id);
-    return id != server && info != nullptr && !info->IsActing() && !info->shard.is_evacuating;
-  };
-  std::vector<ServerId> remaining = layout.servers;
-  std::erase_if(remaining, std::not_fn(keeps_disk));
+  const std::vector<ServerId> remaining = ListRemainingServers(view, layout, server);
   return view.has_failover && Placement(view, layout).CountDomains(remaining) >= 2;
 }
 
 Status EvacuateServer(ClusterMonitor& monitor, ServerId server,
+                      const std::vector<ListedFile>& files,
                       const std::function<Status(const RebuildStatus&)>& on_progress) {
-  for (bool is_requested = false;; std::this_thread::sleep_for(kPollInterval)) {
-    const ClusterSnapshot snapshot = monitor.TakeSnapshot(kSnapshotTimeout);
-    if (!is_requested) SF_RETURN_IF_ERROR(snapshot.metadata_status);
+  SF_RETURN_IF_ERROR(StartEvacuation(monitor, server, files, on_progress));
+  for (;; std::this_thread::sleep_for(kPollInterval)) {
+    SF_ASSIGN_OR_RETURN(const ClusterSnapshot snapshot, TakeSnapshotWithServer(monitor, server));
     const ServerSnapshot* drained = snapshot.FindServer(server);
-    if (drained == nullptr) return MakeError(ENXIO, "server {} is not in the cluster", server);
     const ShardState& shard = drained->info.shard;
-    if (!std::exchange(is_requested, true)) {
-      SF_RETURN_IF_ERROR(CheckCluster(snapshot, *drained));
-      const SetDrainingRequest request{.server = server, .evacuates = true};
-      SF_RETURN_IF_ERROR(monitor.CallMeta(request, kCallTimeout));
-    } else if (snapshot.metadata_status.ok() && !shard.is_evacuating) {
-      return MakeError(ECANCELED, "the drain of server {} was cancelled", server);
-    } else if (shard.is_rebuilt && drained->info.IsActing()) {
-      return {};
-    }
+    if (snapshot.metadata_status.ok() && !shard.is_evacuating) return MakeCancellationError(server);
+    if (shard.is_rebuilt && drained->info.IsActing()) return {};
     SF_RETURN_IF_ERROR(
         on_progress(drained->status.ok() ? drained->status->rebuild : RebuildStatus()));
   }

@@ -10,9 +10,11 @@ namespace stripeflow {
 // Whether `layout` keeps the disks that its data and parity need after `server` is evacuated.
 bool CanEvacuate(const ClusterView& view, const Layout& layout, ServerId server);
 
-// Has the server give its shard up, and waits until that is rebuilt on the other servers. An error
-// from `on_progress` ends the wait, but not the evacuation.
+// Has the server give its shard up, and waits until that is rebuilt on the other servers. `files`
+// are all files of the draining `server`. An error from `on_progress` ends the wait, but not the
+// evacuation.
 Status EvacuateServer(ClusterMonitor& monitor, ServerId server,
+                      const std::vector<ListedFile>& files,
                       const std::function<Status(const RebuildStatus&)>& on_progress);
 
 }  // namespace stripeflow

@@ -13,7 +13,7 @@ std::string FindServerExposure(const ClusterView& view, const ServerSnapshot& se
   if (!info.IsActing() && server.GetState() != "healthy") {
     return fmt::format("server {} is {}", info.id, server.GetState());
   }
-  if (info.domain.name.empty())
+  if (info.domain.name.empty() && !info.shard.is_retired)
     return fmt::format("server {} has not reported its failure domain", info.id);
   if (NeedsDomainChange(view, info.id)) {
     return fmt::format("server {} is moving to failure domain {}", info.id,

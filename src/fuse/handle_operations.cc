@@ -10,6 +10,7 @@
 #include "fuse/mount.h"
 #include "fuse/orphan_operations.h"
 #include "mount_protocol/interrupting_signals.h"
+#include "protocol/migration_messages.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -169,6 +170,8 @@ Task<Status> OpenExisting(Shard& shard, Request& request, FileInfo info, int fla
   if ((flags & O_TRUNC) != 0) {
     const Status status = co_await Truncate(shard, request, node, 0, /*handle_id=*/0);
     if (status.code() != ESTALE) SF_CO_RETURN_IF_ERROR(status);
+    const CheckNotMigratedRequest check{info.id};
+    if (!status.ok()) SF_CO_RETURN_IF_ERROR(co_await shard.link().CallMeta(check));
   }
   co_return co_await OpenAndReply(shard, request, node, flags, std::move(job), &info);
 }

@@ -6,6 +6,7 @@
 #include "fuse/job_operations.h"
 #include "fuse/mount.h"
 #include "fuse/namespace_operations.h"
+#include "protocol/migration_messages.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -37,11 +38,13 @@ Task<bool> SaveSnapshot(Shard& shard, const Request& request, const FileInfo& in
   co_return size.status().code() != ESTALE;
 }
 
-Status ReplyDeleted(Request& request, FileSnapshot snapshot) {
+// Answers as if the call had preceded the deletion. A migrated file lives on in its copy instead.
+Task<Status> ReplyDeleted(Shard& shard, Request& request, FileSnapshot snapshot) {
+  SF_CO_RETURN_IF_ERROR(co_await shard.link().CallMeta(CheckNotMigratedRequest{snapshot.info.id}));
   snapshot.info.parent = 0;
   const fuse_entry_param entry = MakeEntry(snapshot.info, snapshot.size);
   request.Reply(fuse_reply_attr, &entry.attr, 0.0);
-  return {};
+  co_return Status();
 }
 
 }  // namespace
@@ -69,7 +72,7 @@ Task<Status> GetPathAttributes(Shard& shard, Request& request, FileId id, bool i
       shard.mount().retries().TakeAttributes(request.caller().pid, id, shard.loop().Now());
   const Status status = co_await GetAttributes(shard, request, id, is_for_seek);
   if (status.code() != ESTALE || !snapshot || is_for_seek) co_return status;
-  co_return ReplyDeleted(request, *snapshot);
+  co_return co_await ReplyDeleted(shard, request, *snapshot);
 }
 
 Task<Status> SetPathAttributes(Shard& shard, Request& request, FileId id, struct stat attributes,
@@ -77,7 +80,7 @@ Task<Status> SetPathAttributes(Shard& shard, Request& request, FileId id, struct
   const std::optional<FileSnapshot> snapshot = FindSnapshot(shard, request, id);
   const Status status = co_await SetAttributes(shard, request, id, attributes, fields, handle_id);
   if (status.code() != ESTALE || !snapshot || handle_id != 0) co_return status;
-  co_return ReplyDeleted(request, *snapshot);
+  co_return co_await ReplyDeleted(shard, request, *snapshot);
 }
 
 Task<Status> ReadPathSymlink(Shard& shard, Request& request, FileId id) {

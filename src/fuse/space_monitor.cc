@@ -38,7 +38,10 @@ Task<> SpaceMonitor::SurveyServers() {
   metadata_query.Start();
   const auto view = co_await link_.meta().GetView(kMaxAge, survey_start_time_ + kSurveyTimeout);
   if (view.ok()) {
-    std::erase_if(spaces_, [&](const auto& entry) { return !(*view)->FindServer(entry.first); });
+    std::erase_if(spaces_, [&](const auto& entry) {
+      const ServerInfo* server = (*view)->FindServer(entry.first);
+      return server == nullptr || server->shard.is_rebuilt;
+    });
     std::vector<Task<>> queries;
     for (const ServerInfo& info : (*view)->servers) {
       if (info.HasLiveDisk()) queries.push_back(QueryServer(info));

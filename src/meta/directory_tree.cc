@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "meta/hard_links.h"
+#include "meta/migration_manager.h"
 #include "meta/placement.h"
 #include "protocol/permissions.h"
 
@@ -143,6 +144,7 @@ Task<Result<FileInfo>> DirectoryTree::Link(Operation& operation, const LinkReque
   SF_CO_ASSIGN_OR_RETURN(auto stored,
                          co_await operation.Read<FileInfo>(kFiles.GetKey(request.file)));
   FileInfo& file = stored.value;
+  if (!stored.exists()) SF_CO_RETURN_IF_ERROR(co_await CheckNotMigrated(operation, {request.file}));
   if (file.parent == 0) co_return MakeError(ENOENT, "file={} has been removed", request.file);
   if (file.type == FileType::kDirectory)
     co_return MakeError(EPERM, "file={} is a directory", file.id);
@@ -271,9 +273,6 @@ Task<Result<RemoveReply>> DirectoryTree::Rename(Operation& operation,
     }
     SF_CO_RETURN_IF_ERROR(co_await CheckNoCycle(operation, request, file.id, target.parent));
   }
-  if (request.expected_target_permission_version && IsRecordedName(replaced, target)) {
-    SF_CO_RETURN_IF_ERROR(co_await TransferLinks(operation, replaced, file));
-  }
   RemoveReply reply;
   if (target.id != 0) {
     SF_CO_ASSIGN_OR_RETURN(reply, co_await UnlinkFile(operation, request.target, target, replaced,
@@ -281,15 +280,20 @@ Task<Result<RemoveReply>> DirectoryTree::Rename(Operation& operation,
   }
   SF_CO_RETURN_IF_ERROR(
       CheckEntryVersion(GetEntryVersion(replaced), request.expected_target, request.target));
-  if (request.expected_target_permission_version.value_or(replaced.permission_version) !=
-      replaced.permission_version) {
-    co_return MakeError(kPreconditionError, "the mode or owner of {} has changed",
-                        request.target.path);
-  }
   DeleteEntry(operation, source);
   MoveLink(operation, file, source, target);
   LinkFile(operation, file, target);
   co_return reply;
+}
+
+Task<Status> DirectoryTree::ReplaceFile(Operation& operation, FileInfo& original, FileInfo& copy) {
+  SF_CO_RETURN_IF_ERROR(co_await TransferLinks(operation, original, copy));
+  if (copy.parent != 0) DeleteEntry(operation, {copy.parent, copy.name});
+  copy.parent = original.parent;
+  copy.name = original.name;
+  LinkFile(operation, copy, {copy.parent, copy.name});
+  DeleteFile(operation, original);
+  co_return Status();
 }
 
 Task<Result<EmptyReply>> DirectoryTree::ReleaseOrphan(Operation& operation,

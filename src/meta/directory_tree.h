@@ -24,6 +24,8 @@ class DirectoryTree {
   Task<Result<FileInfo>> Link(Operation& operation, const LinkRequest& request);
   Task<Result<RemoveReply>> Remove(Operation& operation, const RemoveRequest& request);
   Task<Result<RemoveReply>> Rename(Operation& operation, const RenameRequest& request);
+  // Deletes `original`, and gives its names to `copy` in place of the one that it may have.
+  Task<Status> ReplaceFile(Operation& operation, FileInfo& original, FileInfo& copy);
   Task<Result<EmptyReply>> ReleaseOrphan(Operation& operation, const ReleaseOrphanRequest& request);
   Task<Result<EmptyReply>> DeleteUnknownFile(Operation& operation,
                                              const DeleteUnknownFileRequest& request);

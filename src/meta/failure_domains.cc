@@ -61,7 +61,11 @@ Task<Result<EmptyReply>> UpdateDomain(ViewCache& views, Operation& operation,
   SF_CO_ASSIGN_OR_RETURN(auto stored,
                          co_await operation.Read<ServerDomain>(kDomains.GetKey(request.server)));
   SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views.GetCurrentView());
-  if (!stored.exists()) co_return MakeError(ENXIO, "server={} has no domain", request.server);
+  // A retired shard regroups its data even if its server never registered a domain.
+  const ServerInfo* server = view->FindServer(request.server);
+  if (!stored.exists() && (server == nullptr || !server->shard.is_retired)) {
+    co_return MakeError(ENXIO, "server={} has no domain", request.server);
+  }
   if (request.regrouped_revision > view->domain_revision) {
     co_return MakeError(EINVAL, "regrouped_revision={} exceeds domain_revision={}",
                         request.regrouped_revision, view->domain_revision);
@@ -95,11 +99,14 @@ Status AddDomains(const RangeResult& records, const RangeResult& change, Cluster
   }
   for (ServerInfo& server : view.servers) server.domain = domains[server.id];
   // A server without a name may be on any host, so until all have one, each disk is a domain.
-  const auto has_name = [](const ServerInfo& server) { return !server.domain.name.empty(); };
-  if (!std::ranges::all_of(view.servers, has_name)) return {};
+  const auto lacks_name = [](const ServerInfo& server) {
+    return server.domain.name.empty() && !server.shard.is_retired;
+  };
+  if (std::ranges::any_of(view.servers, lacks_name)) return {};
   std::map<std::string, DomainId> ids;
   for (ServerInfo& server : view.servers) {
-    server.domain_id = ids.try_emplace(server.domain.name, server.id).first->second;
+    const std::string& name = server.domain.name;
+    server.domain_id = name.empty() ? server.id : ids.try_emplace(name, server.id).first->second;
   }
   view.are_domains_protected =
       view.CountDomains() > 1 && std::ranges::none_of(view.servers, [&](const ServerInfo& server) {

@@ -22,6 +22,7 @@ class PathBuilder {
     path = "/" + file.name;
     std::size_t depth = 0;
     for (FileId id = file.parent; id != kRootDirectoryId; id = directories_[id].parent) {
+      if (path.size() > kMaxPathSize) co_return "..." + path;
       if (!directories_.contains(id)) {
         SF_CO_ASSIGN_OR_RETURN(auto stored,
                                co_await ReadValue<FileInfo>(store_, kFiles.GetKey(id)));

@@ -43,10 +43,6 @@ void MoveLink(Operation& operation, FileInfo& file, const ResolvedPath& source,
 
 Task<Status> TransferLinks(Operation& operation, FileInfo& original, FileInfo& copy) {
   if (original.other_link_count == 0) co_return Status();
-  if (original.other_link_count >= kMaxReplacedLinkCount) {
-    co_return MakeError(EMLINK, "link_count={} exceeds {}", original.other_link_count + 1,
-                        kMaxReplacedLinkCount);
-  }
   const KeyRange range = kLinks.GetChildRange(original.id, kMaxReplacedLinkCount);
   SF_CO_ASSIGN_OR_RETURN(const RangeResult links, co_await ReadRange(operation.store(), range));
   for (const KeyValue& entry : links.entries) {

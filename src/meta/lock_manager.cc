@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "meta/lock_pages.h"
+#include "meta/migration_manager.h"
 
 namespace stripeflow::meta {
 namespace {
@@ -27,6 +28,9 @@ Task<Result<LockReply>> TryLock(Operation& operation, SpaceLimiter& space,
   const SessionId id = request.lock.session;
   auto locks_task = ReadLocks(operation, request.file);
   locks_task.Start();
+  auto migration_check = CheckNotMigrated(operation, {request.file});
+  const bool acquires = request.lock.mode != LockMode::kUnlocked;
+  if (acquires) migration_check.Start();
   SF_CO_ASSIGN_OR_RETURN(const auto session,
                          co_await operation.Read<SessionRecord>(kSessions.GetKey(id)));
   SF_CO_ASSIGN_OR_RETURN(auto stored, co_await locks_task);
@@ -35,6 +39,7 @@ Task<Result<LockReply>> TryLock(Operation& operation, SpaceLimiter& space,
   if (request.sequence < session.value.last_lock_sequence) {
     co_return MakeError(kPreconditionError, "lock sequence={} is outdated", request.sequence);
   }
+  if (acquires) SF_CO_RETURN_IF_ERROR(co_await migration_check);
   const LockReply reply{FindConflict(stored.locks, request.lock)};
   const std::size_t old_count = stored.locks.size();
   if (!reply.conflict) {

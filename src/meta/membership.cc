@@ -261,6 +261,13 @@ Task<Result<EmptyReply>> SetDraining(ViewCache& views, Operation& operation,
                                      const SetDrainingRequest& request) {
   SF_CO_ASSIGN_OR_RETURN(ServerRecord record, co_await ReadServer(operation, request.server));
   if (record.is_removed) co_return MakeError(ENXIO, "server={} was removed", request.server);
+  if (request.expected_view_revision) {
+    SF_CO_ASSIGN_OR_RETURN(const auto view, co_await operation.Read<Marker>(kMembershipKey));
+    if (view.revision != *request.expected_view_revision) {
+      co_return MakeError(kPreconditionError, "the cluster view has changed since revision={}",
+                          *request.expected_view_revision);
+    }
+  }
   if (request.evacuates && !views.cached_view().has_failover) {
     co_return MakeError(ENOTSUP, "shard={} cannot move without parity and failover",
                         request.server);

@@ -17,6 +17,7 @@
 #include "meta/leased_store.h"
 #include "meta/load_table.h"
 #include "meta/membership.h"
+#include "meta/migration_manager.h"
 #include "meta/quota_manager.h"
 #include "meta/request_expiry.h"
 #include "meta/restore_manager.h"
@@ -81,6 +82,7 @@ class RunningService final : public MetaService {
     RouteMembershipCalls();
     RouteLockCalls();
     RouteUserCalls();
+    RouteMigrationCalls();
   }
 
   Task<> Start() {
@@ -180,6 +182,13 @@ class RunningService final : public MetaService {
     RouteOperation<SetQuotaRequest>("set_quota", QuotaManager::Set);
     Route<ReportLoadRequest>("report_load", std::bind_front(&RunningService::AddLoadReport, this));
     Route<GetLoadRequest>("get_load", [this](GetLoadRequest) { return GetLoadRates(); });
+  }
+
+  void RouteMigrationCalls() {
+    RouteOperation<FenceMigrationsRequest>("fence_migrations", FenceMigrations);
+    RouteOperation<ReplaceFileRequest>(
+        "replace_file", std::bind_front(&MigrationManager::ReplaceFile, &migrations_));
+    RouteOperation<CheckNotMigratedRequest>("check_not_migrated", CheckNotMigrated);
   }
 
   void RouteLockCalls() {
@@ -320,6 +329,7 @@ class RunningService final : public MetaService {
   EventCompactor event_compactor_;
   PathHints hints_;
   DirectoryTree tree_;
+  MigrationManager migrations_{tree_};
   FileAttributes attributes_;
   Membership membership_;
   RestoreManager restores_;

@@ -66,6 +66,8 @@ inline constexpr Table kShards{"/stripeflow/shard/"};           // Server id: Sh
 inline constexpr Table kDomains{"/stripeflow/domain/"};         // Server id: ServerDomain.
 inline constexpr Table kFullServers{"/stripeflow/full/"};       // Server id: Marker.
 inline constexpr Table kUnfitServers{"/stripeflow/unfit/"};     // Server id: UnfitRecord.
+// File id: the FileId of the copy that has replaced it.
+inline constexpr Table kMigratedFiles{"/stripeflow/migrated/"};
 // Server id: Marker. See ServerInfo::has_single_domain_file.
 inline constexpr Table kSingleDomainServers{"/stripeflow/single-domain/"};
 inline constexpr Table kSessions{"/stripeflow/session/"};     // Session id: SessionRecord.

@@ -72,7 +72,7 @@ bool FileState::Merge(const FileState& update) {
     if (!IsTruncated(truncates, mark)) is_changed |= AddMark(marks, mark);
   }
   for (const DamageMark& mark : update.damage_marks) is_changed |= AddDamage(damage_marks, mark);
-  if (update.is_sealed) is_changed |= !std::exchange(is_sealed, true);
+  is_changed |= migration.Merge(update.migration);
   return is_changed;
 }
 

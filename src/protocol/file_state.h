@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/layout.h"
+#include "protocol/migration_state.h"
 #include "protocol/version.h"
 
 namespace stripeflow {
@@ -65,10 +66,9 @@ struct FileState {
   std::vector<SizeMark> marks;           // Clamped by `truncates`; none dominates another.
   std::vector<Truncate> truncates;       // By revision; sizes increase.
   std::vector<DamageMark> damage_marks;  // By server, at most one for each.
-  // The file is being migrated to other servers. No later write is acknowledged.
-  bool is_sealed = false;
+  MigrationState migration;
   bool operator==(const FileState&) const = default;
-  SF_FIELDS(is_deleted, marks, truncates, damage_marks, is_sealed)
+  SF_FIELDS(is_deleted, marks, truncates, damage_marks, migration)
 
   // Returns whether this state changed.
   bool Merge(const FileState& update);

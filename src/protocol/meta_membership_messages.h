@@ -391,8 +391,10 @@ struct SetDrainingRequest {
   bool is_draining = true;
   // Sets ShardState::is_evacuating, which ends only with the draining. ENOTSUP without failover.
   bool evacuates = false;
+  // If set, the request is conditional on this ClusterView::revision.
+  std::optional<Revision> expected_view_revision;
   RequestId request_id;
-  SF_FIELDS(server, is_draining, evacuates, request_id)
+  SF_FIELDS(server, is_draining, evacuates, expected_view_revision, request_id)
 };
 
 // Retires a server id for good. ENOTEMPTY unless it is draining, and either its shard is evacuated

@@ -113,7 +113,7 @@ struct CreateRequest {
             symlink_target, caller, request_id)
 };
 
-// Gives `file` another name. ENOENT if it has none left.
+// Gives `file` another name. ENOENT if it has none left, and ESTALE if a copy has replaced it.
 struct LinkRequest {
   static constexpr MessageType kType = 149;
   using Reply = FileInfo;
@@ -170,13 +170,10 @@ struct RenameRequest {
   SessionId orphan_session = 0;  // For the replaced file.
   EntryVersion expected_source;
   EntryVersion expected_target;
-  // For a source that is a copy of the target, with its mode and owner. It gets all names of the
-  // target, which may have up to kMaxReplacedLinkCount.
-  std::optional<std::uint64_t> expected_target_permission_version;
   std::optional<Caller> caller;
   RequestId request_id;
   SF_FIELDS(source, target, allows_replace, orphan_session, expected_source, expected_target,
-            expected_target_permission_version, caller, request_id)
+            caller, request_id)
 };
 
 // Deletes an orphan. Does nothing if `session` does not hold it.
@@ -270,7 +267,9 @@ struct ReadDirectoryRequest {
 struct ListedFile {
   FileId id = 0;
   Layout layout;
-  std::string path;  // Empty for an orphan, and without `includes_paths`.
+  // Empty for an orphan, and without `includes_paths`. Of a path that exceeds kMaxPathSize, it is
+  // "..." and the last components.
+  std::string path;
   SF_FIELDS(id, layout, path)
 };
 

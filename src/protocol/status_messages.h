@@ -126,13 +126,4 @@ struct StatusRequest {
   SF_FIELDS()
 };
 
-// Makes every write of `file` that commits later fail with EROFS, for good. Needs the cluster key.
-// Once all servers of the set have answered, a read returns every acknowledged write.
-struct SealRequest {
-  static constexpr MessageType kType = 49;
-  using Reply = EmptyReply;
-  FileId file = 0;
-  SF_FIELDS(file)
-};
-
 }  // namespace stripeflow

@@ -95,7 +95,8 @@ class ScanPageBuilder {
     size_ += scanned.recent_ranges.size() * sizeof(Extent);
     FileState& output = scanned.state;
     output.is_deleted = state.is_deleted;
-    output.is_sealed = state.is_sealed;
+    output.migration = state.migration;
+    if (state.migration != MigrationState()) size_ += Encode(state.migration).size();
     // After an unclean shutdown, the event log still has every truncate that the disk lacks.
     for (const Truncate& truncate : state.truncates) {
       if (!request_.is_stale || truncate.revision < cursor.truncate_revision) continue;

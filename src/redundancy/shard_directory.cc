@@ -160,6 +160,12 @@ void ShardDirectory::FreeFragment(FileId file, const FragmentKey& key) {
 void ShardDirectory::UpdateFile(FileId file, const FileState& update) {
   const auto found = files_.find(file);
   if (found != files_.end()) found->second->state.Merge(update);
+  if (!update.migration.IsSealed()) return;
+  // The disks have every write that can still be acknowledged, even if its location is not here.
+  for (auto bucket = buckets_.lower_bound({file, 0});
+       bucket != buckets_.end() && bucket->first.first == file;) {
+    EraseBucket(bucket++->first);
+  }
 }
 
 ShardDirectory::BucketPtr ShardDirectory::GetBucket(BucketKey key) {

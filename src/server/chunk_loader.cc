@@ -236,7 +236,7 @@ Task<Result<std::vector<LoadedChunk>>> ChunkLoader::LoadChunks(ReadWindow window
       found.snapshot = std::move(live.snapshot);
       max_extent_count = kExtentBudget;
     }
-    if (found.snapshot.state.is_sealed) {
+    if (found.snapshot.state.migration.IsSealed()) {
       SF_CO_RETURN_IF_ERROR(co_await context_.CheckNotReplaced(window.file));
     }
     SF_CO_ASSIGN_OR_RETURN(

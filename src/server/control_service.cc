@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/scope_exit.h"
+#include "server/migration_service.h"
 #include "server/seek.h"
 #include "store/commit_record.h"
 
@@ -41,8 +42,7 @@ ControlService::ControlService(const ServerContext& context, FileEventApplier& e
   RegisterHandler(&ControlService::GetChanges);
   RegisterHandler(&ControlService::UpdateReadLease);
   RegisterHandler(&ControlService::Seek);
-  context_.service.HandleCalls<SealRequest>(
-      [this](CallContext& /*call*/, SealRequest request) { return SealFile(request); });
+  RegisterMigrationHandlers(context_);
 }
 
 Task<Result<VersionGrant>> ControlService::GrantWriteVersion(VersionRequest request) {
@@ -154,15 +154,6 @@ Task<Result<Commit>> ControlService::CommitLocation(FileId file, FragmentLocatio
   co_return commit;
 }
 
-Task<Result<EmptyReply>> ControlService::SealFile(SealRequest request) {
-  Record record = UpdateFile{request.file, {.is_sealed = true}};
-  SF_CO_RETURN_IF_ERROR(co_await CommitRecord(context_.loop, context_.store, std::move(record)));
-  // The copy may be written once this returns, and a sealed file gets no further read lease.
-  const TimePoint lease_expiry = context_.changes.RevokeLeases(request.file);
-  if (lease_expiry > context_.loop.Now()) co_await SleepUntil(context_.loop, lease_expiry);
-  co_return EmptyReply();
-}
-
 Task<Result<Commit>> ControlService::CommitChange(FileId file, Record record) {
   // The commit also ends the change of a call that was cancelled.
   context_.changes.BeginChange(file);
@@ -203,7 +194,7 @@ Task<Result<SizeReply>> ControlService::GetSize(SizeRequest request) {
   SF_CO_ASSIGN_OR_RETURN(const FileSummary summary, co_await context_.store.GetFileSummary(file));
   const FileState& state = summary.state;
   if (state.is_deleted) co_return MakeError(ESTALE, "the file is deleted");
-  if (state.is_sealed) SF_CO_RETURN_IF_ERROR(co_await context_.CheckNotReplaced(file));
+  if (state.migration.IsSealed()) SF_CO_RETURN_IF_ERROR(co_await context_.CheckNotReplaced(file));
   // The events up to `min_revision` are applied, so a truncate that is still absent was lost.
   if (!state.damage_marks.empty() && state.GetTruncateRevision() < request.min_revision) {
     co_return MakeError(EIO, "the truncate of revision={} was lost", request.min_revision);
@@ -235,7 +226,7 @@ Task<Result<ReadLeaseReply>> ControlService::UpdateReadLease(ReadLeaseRequest re
   if (is_granted) {
     SF_CO_ASSIGN_OR_RETURN(const FileState state,
                            co_await context_.store.GetFileState(request.file));
-    is_granted = !state.is_sealed && !state.is_deleted;
+    is_granted = !state.migration.IsSealed() && !state.is_deleted;
   }
   co_return ReadLeaseReply{is_granted,
                            static_cast<std::uint64_t>(changes.GetIdleTime(request.file) / 1us)};
@@ -248,7 +239,8 @@ Task<Result<SeekReply>> ControlService::Seek(SeekRequest request) {
   }
   SF_CO_RETURN_IF_ERROR(co_await WaitUntilCurrent(request.file, request.min_revision));
   SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context_.store.GetFileState(request.file));
-  if (state.is_sealed) SF_CO_RETURN_IF_ERROR(co_await context_.CheckNotReplaced(request.file));
+  if (state.migration.IsSealed())
+    SF_CO_RETURN_IF_ERROR(co_await context_.CheckNotReplaced(request.file));
   co_return co_await SeekInIndex(context_.store, request);
 }
 

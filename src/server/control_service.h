@@ -29,7 +29,6 @@ class ControlService {
   Task<Result<EmptyReply>> AnnounceTruncate(AnnounceTruncateRequest request,
                                             std::uint64_t session_id);
   Task<Result<WriteAck>> CommitLocations(LocationRequest request, std::uint64_t session_id);
-  Task<Result<EmptyReply>> SealFile(SealRequest request);
   Task<Result<SizeReply>> GetSize(SizeRequest request);
   Task<Result<ChangeReply>> GetChanges(ChangeRequest request, std::uint64_t session_id);
   Task<Result<ReadLeaseReply>> UpdateReadLease(ReadLeaseRequest request);

@@ -178,7 +178,7 @@ Status IndexUpdater::ApplyEntry(const LogEntry& entry, const DataAddress& addres
       if (std::exchange(file->entry.position, position) != position)
         changed_files_.push_back(record.file);
       outcome->truncate_revision = file->entry.state.GetTruncateRevision();
-      outcome->is_sealed = file->entry.state.is_sealed;
+      outcome->is_sealed = file->entry.state.migration.IsSealed();
     } else {
       Save(MakeKey(KeySpace::kVariable, record.variable), record.value);
       changes_.variables[record.variable] = record.value;

@@ -116,6 +116,38 @@ TEST(LifecycleTest, UpRefusesToStartWithoutTheDisks) {
   EXPECT_TRUE(IsOk(cluster.Run(kReadPhase)));
 }
 
+TEST(LifecycleTest, AFileThatADrainHasCopiedIsRecoveredAfterARestore) {
+  for (const char* redundancy : {"none", "parity"}) {
+    SCOPED_TRACE(redundancy);
+    const TestCluster cluster({"--servers", "4", "--redundancy", redundancy, "--failover", "off",
+                               "--lease-duration", "5s"});
+    const auto open_file = [&] {
+      return GetValue(cluster.Connect().Open("/file", {.can_write = true, .creates = true}));
+    };
+    ASSERT_TRUE(IsOk(open_file().Write(0, GenerateBytes(kMiB, 1))));
+    BackUpEtcd(cluster);
+    cluster.Up();
+    cluster.WaitUntilHealthy();
+    ASSERT_TRUE(IsOk(cluster.Run({"server", "drain", "--id", "0", "--migrate", "--keep"})));
+    ASSERT_TRUE(IsOk(cluster.Run({"server", "drain", "--id", "1", "--migrate", "--keep"})));
+    const ByteVector expected = GenerateBytes(kMiB / 2, 2);
+    // A truncate returns only after the servers have applied the earlier deletions.
+    ASSERT_TRUE(IsOk(open_file().Truncate(0)));
+    ASSERT_TRUE(IsOk(open_file().Write(0, expected)));
+    RestoreEtcd(cluster);
+    cluster.WaitUntilHealthy();
+
+    EXPECT_TRUE(FailsWith(cluster.Run({"reclaim", "--delete"}), "--recover-copies"));
+    EXPECT_TRUE(
+        FailsWith(cluster.Run({"server", "drain", "--id", "0", "--migrate"}), "--recover-copies"));
+    ASSERT_TRUE(IsOk(cluster.Run({"reclaim", "--recover-copies"})));
+    ASSERT_TRUE(IsOk(cluster.Run({"reclaim", "--delete"})));
+    ByteVector actual(kMiB);
+    actual.resize(GetValue(open_file().Read(0, actual)));
+    EXPECT_TRUE(actual == expected);
+  }
+}
+
 TEST(LifecycleTest, BackupSavesAValidSnapshotAndKeepsOnlyTheLatestOnes) {
   const TestCluster cluster({"--servers", "1"});
   const std::string directory = cluster.GetDataDirectory(Etcd(0)) + "-backups";

@@ -79,6 +79,16 @@ TEST(DamageTest, ScrubRepairsAndReportsTheDataOfADrainedServer) {
   ExpectStatusAndDoctorNameDamage(cluster);
 }
 
+TEST(DamageTest, ADrainRepairsTheOtherDisksBeforeItGivesOneUp) {
+  const TestCluster cluster(GetClusterArguments(4));
+  ModeledFile file(cluster.Connect(), "/file", 1, /*stripe_count=*/2);
+  file.Write(0, 2 * kUnitSize);
+  FlipBitOfUnit(cluster, file, 0);
+  const std::uint32_t drained = GetValue(cluster.Connect().Stat("/file")).servers[1];
+  ASSERT_TRUE(IsOk(cluster.Run({"server", "drain", "--migrate", "--id", std::to_string(drained)})));
+  EXPECT_TRUE(file.Verify(cluster.Connect()));
+}
+
 TEST(DamageTest, ScrubFailsWhileADiskIsAbsent) {
   const TestCluster cluster(GetClusterArguments(3));
   ModeledFile file(cluster.Connect(), "/file", 1);

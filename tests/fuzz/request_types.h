@@ -9,6 +9,7 @@
 #include "protocol/meta_restore_messages.h"
 #include "protocol/meta_space_messages.h"
 #include "protocol/meta_watermark_messages.h"
+#include "protocol/migration_messages.h"
 #include "protocol/obsolete_messages.h"
 #include "protocol/peer_messages.h"
 #include "protocol/pin_messages.h"
@@ -28,9 +29,9 @@ using ServerRequests =
                ScanRequest, ReconstructRequest, ProbeRequest, ReleaseRequest, ReconcileRequest,
                OpenWindowRequest, ListGroupsRequest, RestoreRequest, TrimRequest, BuildGroupRequest,
                FreeRequest, FreeCopiesRequest, ScrubRequest, ListDamagedRequest,
-               ListStoredFilesRequest, SealRequest, DamageRequest, DigestRequest,
-               FileDigestsRequest, FindProtectedRequest, ExtendWindowRequest, PinRequest,
-               RunPassRequest, PurgeRequest, PurgeGroupsRequest, PurgeFragmentsRequest,
+               ListStoredFilesRequest, UpdateMigrationRequest, ListMigrationsRequest, DamageRequest,
+               DigestRequest, FileDigestsRequest, FindProtectedRequest, ExtendWindowRequest,
+               PinRequest, RunPassRequest, PurgeRequest, PurgeGroupsRequest, PurgeFragmentsRequest,
                ListShardRequest, StoreCopyRequest, MergeStateRequest, RelocateRequest,
                ObsoleteRequest, ReplicateMarksRequest, ReadLeaseRequest, WatchSize, WatchPages,
                SizeNotice, AnnounceTruncateRequest>;
@@ -46,8 +47,9 @@ using MetaRequests =
                ProgressBarrierRequest, RemoveServerRequest, DeleteUnknownFileRequest,
                AcceptRestoreRequest, GetMembershipSnapshotRequest, ReportMembershipRequest,
                ReleaseRetainedFilesRequest, GetMetadataSpaceRequest, FileIdFloorRequest,
-               UpdateDomainRequest, ReportSpaceRequest, ReportUnreachableRequest,
-               ExchangeEtcdPositionRequest, GetRequestEpochRequest, TruncateStateRequest>;
+               UpdateDomainRequest, ReportSpaceRequest, FenceMigrationsRequest, ReplaceFileRequest,
+               CheckNotMigratedRequest, ReportUnreachableRequest, ExchangeEtcdPositionRequest,
+               GetRequestEpochRequest, TruncateStateRequest>;
 
 // Calls `visit` with a default value of the type of `Types` that `selector` selects.
 template <typename Types, typename Visitor>

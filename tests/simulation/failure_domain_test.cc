@@ -93,6 +93,31 @@ TEST_F(FailureDomainTest, DataFromBeforeTheDomainsIsRegroupedAndOldViewsAreRefus
   ExpectEachDomainCanBeLost();
 }
 
+TEST_F(FailureDomainTest, DomainsTakeEffectOnceAServerWithoutOneIsRetired) {
+  config_.starts_without_domains = true;
+  scenario_.emplace(config_);
+  WriteFiles();
+  const ServerId lost_id = config_.server_count - 1;
+  for (ServerId id = 0; id < lost_id; ++id) RestartInDomain(id, config_.GetDomainName(id));
+  GetServer(lost_id).Kill();
+  scenario_->Run(scenario_->SetEvacuating(lost_id, true));
+  const auto wait_for_view = [&](const auto& is_expected) {
+    for (int second = 0; second < 300 && !is_expected(scenario_->GetView()); ++second) {
+      scenario_->RunFor(1s);
+    }
+    return is_expected(scenario_->GetView());
+  };
+  ASSERT_TRUE(
+      wait_for_view([&](const auto& view) { return view.servers[lost_id].shard.is_rebuilt; }));
+  MetaClient& meta = scenario_->client().meta();
+  ASSERT_TRUE(
+      scenario_->Run(meta.Call(RemoveServerRequest{lost_id}, meta.loop().Now() + 1min)).ok());
+  ASSERT_TRUE(wait_for_view(std::mem_fn(&ClusterView::are_domains_protected)));
+  for (const ServerId id : scenario_->ListDomain(0)) GetServer(id).ReplaceDrive({});
+  for (const ServerId id : scenario_->ListDomain(0)) GetServer(id).Start();
+  ExpectFilesIntact();
+}
+
 TEST_F(FailureDomainTest, ClientWithAnOldViewDoesNotUseTheOldDomains) {
   scenario_.emplace(config_);
   for (ServerId id = 4; id < 8; ++id) RestartInDomain(id, fmt::format("single-{}", id));

@@ -1,3 +1,4 @@
+#include "protocol/migration_messages.h"
 #include "unit/meta/meta_fixture.h"
 
 namespace stripeflow::meta {
@@ -58,13 +59,11 @@ TEST_F(LinkTest, ACopyReplacesAllNamesOfItsOriginal) {
     ASSERT_EQ(Link(original, fmt::format("/link-{}", index)), 0);
   }
   const FileId copy = Create("/copy")->id;
-  const RenameRequest request{.source = {.path = "/copy"},
-                              .target = {.path = "/a"},
-                              .expected_target_permission_version = 0};
   ASSERT_EQ(Link(original, "/excess"), 0);
-  EXPECT_EQ(RunTask(client_->meta.Rename(request, GetDeadline())).status().code(), EMLINK);
+  EXPECT_EQ(GetCode(ReplaceFileRequest{*LookUp("/a"), copy}), EMLINK);
   ASSERT_EQ(Remove("/excess"), 0);
-  EXPECT_EQ(RunTask(client_->meta.Rename(request, GetDeadline()))->removed_file, original);
+  EXPECT_EQ(GetCode(ReplaceFileRequest{*LookUp("/a"), copy}), 0);
+  EXPECT_EQ(Link(original, "/excess"), ESTALE);
   ASSERT_EQ(Remove("/a"), 0);
   EXPECT_EQ(LookUp("/link-7")->id, copy);
   EXPECT_EQ(LookUp("/link-7")->other_link_count, kMaxReplacedLinkCount - 2);

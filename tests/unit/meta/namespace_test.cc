@@ -263,17 +263,6 @@ TEST_F(NamespaceTest, FileIdsAreNotReusedAfterRestarts) {
   }
 }
 
-TEST_F(NamespaceTest, ACopyDoesNotReplaceAFileWhoseModeHasChanged) {
-  const FileInfo original = *Create("/original");
-  const RenameRequest request{.source = {.path = "/copy"},
-                              .target = {.path = "/original"},
-                              .expected_source = GetEntryVersion(*Create("/copy")),
-                              .expected_target = GetEntryVersion(original),
-                              .expected_target_permission_version = original.permission_version};
-  ASSERT_EQ(GetCode(SetAttributesRequest{.file = original.id, .mode = 0600}), 0);
-  EXPECT_EQ(GetCode(request), kPreconditionError);
-}
-
 // A service starts these mutations from what it last read, without reading again.
 TEST_F(NamespaceTest, AMutationAfterALookupSeesTheChangesThroughAnotherService) {
   const FileId directory = Create("/directory", FileType::kDirectory)->id;

@@ -35,7 +35,8 @@ std::vector<Record> MakeCleanedSampleRecords() {
   group.group.members[1].is_provisional = true;
   records.insert(
       records.end(),
-      {missing, delegated, group, UpdateFile{3, {.damage_marks = {{kHome, 9}}, .is_sealed = true}},
+      {missing, delegated, group,
+       UpdateFile{3, {.damage_marks = {{kHome, 9}}, .migration = MigrationState(1)}},
        SetVariable{Variable::kVersionFloor, 11}, SetVariable{Variable::kStablePosition, 12},
        SetVariable{Variable::kLostFileIdLimit, 13}});
   for (std::uint64_t index = 1; index <= 300; ++index) {

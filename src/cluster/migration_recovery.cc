@@ -1,0 +1,183 @@
+#include "cluster/migration_recovery.h"
+
+#include <thread>
+
+#include "cluster/migration_steps.h"
+#include "cluster/server_paging.h"
+#include "protocol/file_list_cursor.h"
+#include "tools/file_tree.h"
+
+namespace stripeflow {
+namespace {
+
+constexpr Duration kListTimeout = 15s;
+constexpr Duration kPollInterval = 200ms;
+
+// Whether the storage servers have deleted `file`.
+Result<bool> IsDataDeleted(ClusterMonitor& monitor, const ClusterView& view,
+                           const ListedFile& file) {
+  Status error;
+  bool has_reply = false;
+  for (const ServerId id : file.layout.servers) {
+    const ServerInfo* server = view.FindServer(id);
+    // A server is removed only after all its files.
+    if (server == nullptr) return true;
+    const TimePoint deadline = monitor.loop().Now() + kListTimeout;
+    const Result<SizeReply> reply =
+        monitor.loop().RunTask(monitor.GetChannel(*server).Call(SizeRequest{file.id}, deadline));
+    if (reply.status().code() == ESTALE) return true;
+    has_reply |= reply.ok();
+    if (!reply.ok()) error = reply.status().WithContext(fmt::format("server={}", id));
+  }
+  if (!has_reply) SF_RETURN_IF_ERROR(error);
+  return false;
+}
+
+// Whether the file `id` exists under another name than the temporary one of a copy.
+Result<bool> HasPermanentName(ClusterMonitor& monitor, FileId id) {
+  const Result<FileInfo> file = LookUpFile(monitor, id);
+  SF_RETURN_IF_ERROR(IgnoreError(file.status(), ESTALE));
+  return file.ok() && file->parent != 0 && !IsCopyName(file->name);
+}
+
+Result<bool> IsDetached(ClusterMonitor& monitor, const ClusterView& view,
+                        const ListedFile& original, FileId copy) {
+  SF_ASSIGN_OR_RETURN(const bool is_deleted, IsDataDeleted(monitor, view, original));
+  SF_ASSIGN_OR_RETURN(const bool is_copy_named, HasPermanentName(monitor, copy));
+  if (!is_deleted || is_copy_named) return false;
+  // Only after a restore does a name outlast the data.
+  return HasPermanentName(monitor, original.id);
+}
+
+// Returns the latest copy of each original. Only that one can have replaced it.
+std::map<FileId, FileId> FindLatestCopies(const MigrationSurvey& survey) {
+  std::map<FileId, FileId> copies;
+  for (const auto& [id, state] : survey.files) {
+    for (const FileId original : state.GetOrigin().originals) {
+      FileId& latest = copies.try_emplace(original, id).first->second;
+      if (state.GetOrigin().revision > survey.files.at(latest).GetOrigin().revision) latest = id;
+    }
+  }
+  return copies;
+}
+
+Status RemoveTemporaryCopies(ClusterMonitor& monitor, const MigrationSurvey& survey) {
+  const auto is_listed = [&](ServerId id) { return survey.listed_servers.contains(id); };
+  for (FileListCursor cursor({.includes_paths = true}); cursor.has_more();) {
+    SF_ASSIGN_OR_RETURN(const FilePage page,
+                        monitor.CallMeta(cursor.request(), kMigrationCallTimeout));
+    for (const ListedFile& file : page.files) {
+      // Only its servers can tell that a copy is not detached.
+      if (IsCopyName(GetBaseName(file.path)) &&
+          std::ranges::any_of(file.layout.servers, is_listed)) {
+        SF_RETURN_IF_ERROR(RemoveCopy(monitor, file.id));
+      }
+    }
+    cursor.AdvancePast(page);
+  }
+  return {};
+}
+
+Status ReplaceOriginal(ClusterMonitor& monitor, const DetachedCopy& copy) {
+  SF_ASSIGN_OR_RETURN(const FileInfo original, LookUpFile(monitor, copy.original));
+  const ReplaceFileRequest request{
+      .original = original, .copy = copy.id, .creates_copy = true, .origin = copy.origin};
+  return monitor.CallMeta(request, kMigrationCallTimeout).status();
+}
+
+// The repairs after a restore leave out the files without metadata. This has the servers start them
+// again, and waits until they serve.
+Status RepeatRestoreRepairs(ClusterMonitor& monitor) {
+  const ClusterSnapshot earlier = monitor.TakeSnapshot(kListTimeout);
+  SF_RETURN_IF_ERROR(monitor.CallMeta(AcceptRestoreRequest(), kMigrationCallTimeout));
+  const TimePoint deadline =
+      monitor.loop().Now() + 2 * earlier.settings.GetLeaseDuration() + kMigrationCallTimeout;
+  for (; monitor.loop().Now() < deadline; std::this_thread::sleep_for(kPollInterval)) {
+    const ClusterSnapshot snapshot = monitor.TakeSnapshot(kListTimeout);
+    const auto is_pending = [&](const ServerSnapshot& previous) {
+      const ServerSnapshot* server = snapshot.FindServer(previous.info.id);
+      return previous.IsServing() && server != nullptr &&
+             (!server->IsServing() || server->info.incarnation == previous.info.incarnation);
+    };
+    if (std::ranges::none_of(earlier.servers, is_pending)) return {};
+  }
+  return MakeError(ETIMEDOUT, "the files are recovered, but not all servers have resumed");
+}
+
+}  // namespace
+
+Result<MigrationSurvey> SurveyMigrations(ClusterMonitor& monitor) {
+  SF_ASSIGN_OR_RETURN(const ClusterView view,
+                      monitor.CallMeta(GetClusterViewRequest(), kMigrationCallTimeout));
+  MigrationSurvey survey;
+  const auto add_page = [&](const MigrationPage& page) {
+    for (const ListedMigration& listed : page.files) survey.files[listed.file].Merge(listed.state);
+    return page.next ? std::optional(ListMigrationsRequest{*page.next}) : std::nullopt;
+  };
+  for (const ServerInfo& server : view.servers) {
+    if (server.IsActing() || server.shard.is_rebuilt) continue;
+    const Status status =
+        server.is_live
+            ? CallPagesOnServers<ListMigrationsRequest>(monitor, {server}, add_page, kListTimeout)
+            : MakeError(EHOSTDOWN, "server={} is not running", server.id);
+    if (status.ok()) survey.listed_servers.insert(server.id);
+    if (survey.error.ok()) survey.error = status;
+  }
+  return survey;
+}
+
+Result<std::vector<DetachedCopy>> FindDetachedCopies(ClusterMonitor& monitor,
+                                                     const MigrationSurvey& survey) {
+  const std::map<FileId, FileId> latest_copies = FindLatestCopies(survey);
+  SF_ASSIGN_OR_RETURN(const ClusterView view,
+                      monitor.CallMeta(GetClusterViewRequest(), kMigrationCallTimeout));
+  std::vector<DetachedCopy> copies;
+  for (auto next = latest_copies.begin(); next != latest_copies.end();) {
+    GetLayoutsRequest request;
+    for (; next != latest_copies.end() && request.files.size() < kMaxLayoutRequestCount; ++next) {
+      request.files.push_back(next->first);
+    }
+    SF_ASSIGN_OR_RETURN(const FilePage page, monitor.CallMeta(request, kMigrationCallTimeout));
+    for (const ListedFile& original : page.files) {
+      const FileId id = latest_copies.at(original.id);
+      SF_ASSIGN_OR_RETURN(const bool is_detached, IsDetached(monitor, view, original, id));
+      if (is_detached) copies.push_back({original.id, id, survey.files.at(id).GetOrigin()});
+    }
+  }
+  return copies;
+}
+
+Status CheckNoDetachedCopies(const std::vector<DetachedCopy>& copies) {
+  if (copies.empty()) return {};
+  return MakeError(EBUSY,
+                   "a drain has copied {} files since the backup that etcd was restored from; run "
+                   "\"stripeflow reclaim --recover-copies\" first",
+                   copies.size());
+}
+
+Status RecoverCopies(ClusterMonitor& monitor, const std::vector<DetachedCopy>& copies) {
+  Status status;
+  bool needs_repair = false;
+  for (const DetachedCopy& copy : copies) {
+    needs_repair |= copy.origin.layout.redundancy == Redundancy::kParity;
+    status = IgnoreError(ReplaceOriginal(monitor, copy), ESTALE);
+    if (!status.ok()) break;
+  }
+  if (needs_repair) SF_RETURN_IF_ERROR(RepeatRestoreRepairs(monitor));
+  return status;
+}
+
+Status AbortMigrations(ClusterMonitor& monitor, const MigrationSurvey& survey) {
+  SF_ASSIGN_OR_RETURN(const std::vector<DetachedCopy> copies, FindDetachedCopies(monitor, survey));
+  SF_RETURN_IF_ERROR(CheckNoDetachedCopies(copies));
+  SF_RETURN_IF_ERROR(RemoveTemporaryCopies(monitor, survey));
+  Status error;
+  for (const auto& [id, state] : survey.files) {
+    if (!state.IsSealed()) continue;
+    const Status status = UnsealFile(monitor, id, state.GetSealSequence());
+    if (error.ok()) error = status.WithContext(fmt::format("cannot unseal file={}", id));
+  }
+  return error;
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,128 @@
+#include "meta/migration_manager.h"
+
+#include "meta/lock_pages.h"
+
+namespace stripeflow::meta {
+namespace {
+
+// More than the one key that a replacement adds, so that most keys belong to existing files.
+constexpr std::uint32_t kPrunedKeyCount = 4;
+
+Task<Result<FileInfo>> ReadOriginal(Operation& operation, EntryVersion expected) {
+  SF_CO_ASSIGN_OR_RETURN(FileInfo file, co_await ReadFile(operation, expected.file));
+  if (file.type != FileType::kRegular) {
+    co_return MakeError(EINVAL, "file={} is not a regular file", file.id);
+  }
+  if (GetEntryVersion(file) != expected) {
+    co_return MakeError(kPreconditionError, "file={} was renamed, linked, truncated or fenced",
+                        file.id);
+  }
+  co_return file;
+}
+
+// A lock belongs to the original's id, so it would not exclude a lock on the copy.
+Task<Status> CheckReplacement(Operation& operation, const FileInfo& file) {
+  if (file.parent == 0) co_return MakeError(kPreconditionError, "file={} is unlinked", file.id);
+  if (file.other_link_count >= kMaxReplacedLinkCount) {
+    co_return MakeError(EMLINK, "its link_count={} exceeds {}", file.other_link_count + 1,
+                        kMaxReplacedLinkCount);
+  }
+  SF_CO_ASSIGN_OR_RETURN(const StoredLocks stored, co_await ReadLocks(operation, file.id));
+  for (const FileLock& lock : stored.locks) {
+    if (lock.kind != LockKind::kAppend) co_return MakeError(ETXTBSY, "a process has a lock on it");
+  }
+  co_return Status();
+}
+
+Task<Status> CheckRebuilt(Operation& operation, const std::vector<ServerId>& servers) {
+  if (servers.size() > kMaxServerSetSize) {
+    co_return MakeError(EINVAL, "server_count={} exceeds {}", servers.size(), kMaxServerSetSize);
+  }
+  for (const ServerId id : servers) {
+    SF_CO_ASSIGN_OR_RETURN(const auto shard,
+                           co_await operation.Read<ShardRecord>(kShards.GetKey(id)));
+    if (!shard.value.state.is_rebuilt) {
+      co_return MakeError(kPreconditionError, "server={} has returned during the copy", id);
+    }
+  }
+  co_return Status();
+}
+
+Task<Result<FileInfo>> ReadCopy(Operation& operation, const ReplaceFileRequest& request) {
+  Result<FileInfo> copy = co_await ReadFile(operation, request.copy);
+  if (copy.status().code() == ESTALE && request.creates_copy && request.copy > kRootDirectoryId) {
+    FileInfo created{.id = request.copy, .layout = request.origin.layout};
+    co_return created;
+  }
+  SF_CO_RETURN_IF_ERROR(copy);
+  if (copy->type != FileType::kRegular || copy->id == request.original.id) {
+    co_return MakeError(EINVAL, "copy={} is not another regular file", copy->id);
+  }
+  if (copy->parent == 0 || copy->other_link_count != 0) {
+    co_return MakeError(kPreconditionError, "copy={} was linked or unlinked", copy->id);
+  }
+  co_return copy;
+}
+
+void CopyAttributes(const ReplaceFileRequest& request, const FileInfo& original, FileInfo& copy) {
+  const bool is_time_unchanged =
+      original.modification_time_ns == request.original.modification_time_ns &&
+      original.superseded_write_time_ns == request.original.superseded_write_time_ns;
+  copy.modification_time_ns =
+      is_time_unchanged ? request.origin.modification_time_ns : original.modification_time_ns;
+  copy.superseded_write_time_ns = request.origin.end_time_ns;
+  copy.access_time_ns = original.access_time_ns;
+  copy.mode = original.mode;
+  copy.uid = original.uid;
+  copy.gid = original.gid;
+  ++copy.permission_version;
+}
+
+}  // namespace
+
+Task<Result<EmptyReply>> MigrationManager::ReplaceFile(Operation& operation,
+                                                       const ReplaceFileRequest& request) {
+  SF_CO_ASSIGN_OR_RETURN(FileInfo original,
+                         co_await ReadOriginal(operation, GetEntryVersion(request.original)));
+  SF_CO_RETURN_IF_ERROR(co_await CheckReplacement(operation, original));
+  SF_CO_RETURN_IF_ERROR(co_await CheckRebuilt(operation, request.rebuilt_servers));
+  SF_CO_ASSIGN_OR_RETURN(FileInfo copy, co_await ReadCopy(operation, request));
+  SF_CO_RETURN_IF_ERROR(co_await PruneRecords(operation));
+  CopyAttributes(request, original, copy);
+  SF_CO_RETURN_IF_ERROR(co_await tree_.ReplaceFile(operation, original, copy));
+  operation.Write(kMigratedFiles.GetKey(original.id), copy.id);
+  co_return EmptyReply();
+}
+
+Task<Status> MigrationManager::PruneRecords(Operation& operation) {
+  const KeyRange range = kMigratedFiles.GetRange(next_pruned_id_, kPrunedKeyCount);
+  SF_CO_ASSIGN_OR_RETURN(const RangeResult page, co_await ReadRange(operation.store(), range));
+  for (const KeyValue& entry : page.entries) {
+    SF_CO_ASSIGN_OR_RETURN(const FileId copy, DecodeValue<FileId>(entry));
+    const Transaction read{.reads = {{kFiles.GetKey(copy)}, {kMigratedFiles.GetKey(copy)}}};
+    SF_CO_ASSIGN_OR_RETURN(const auto result, co_await operation.store().Execute(read));
+    if (result.ranges[0].entries.empty() && result.ranges[1].entries.empty()) {
+      operation.Delete(entry.key);
+    }
+  }
+  next_pruned_id_ = page.has_more ? kMigratedFiles.ParseId(page.entries.back().key) + 1 : 0;
+  co_return Status();
+}
+
+Task<Result<FileInfo>> FenceMigrations(Operation& operation,
+                                       const FenceMigrationsRequest& request) {
+  SF_CO_ASSIGN_OR_RETURN(FileInfo file, co_await ReadOriginal(operation, request.expected));
+  if (request.checks_replacement) SF_CO_RETURN_IF_ERROR(co_await CheckReplacement(operation, file));
+  file.entry_revision = kCommitRevision;
+  operation.Write(kFiles.GetKey(file.id), file);
+  co_return file;
+}
+
+Task<Result<EmptyReply>> CheckNotMigrated(Operation& operation, CheckNotMigratedRequest request) {
+  SF_CO_ASSIGN_OR_RETURN(const auto copy,
+                         co_await operation.Read<FileId>(kMigratedFiles.GetKey(request.file)));
+  if (!copy.exists()) co_return EmptyReply();
+  co_return MakeError(ESTALE, "file={} was migrated to other servers; open it again", request.file);
+}
+
+}  // namespace stripeflow::meta

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "meta/directory_tree.h"
+#include "protocol/migration_messages.h"
+
+namespace stripeflow::meta {
+
+// Replaces files by the copies that a drain has made.
+class MigrationManager {
+ public:
+  explicit MigrationManager(DirectoryTree& tree) : tree_(tree) {}
+
+  Task<Result<EmptyReply>> ReplaceFile(Operation& operation, const ReplaceFileRequest& request);
+
+ private:
+  // Checks the next few keys of kMigratedFiles, and deletes those whose copies were deleted.
+  Task<Status> PruneRecords(Operation& operation);
+
+  DirectoryTree& tree_;
+  FileId next_pruned_id_ = 0;
+};
+
+Task<Result<FileInfo>> FenceMigrations(Operation& operation, const FenceMigrationsRequest& request);
+
+// It conflicts with a concurrent replacement of the file.
+Task<Result<EmptyReply>> CheckNotMigrated(Operation& operation, CheckNotMigratedRequest request);
+
+}  // namespace stripeflow::meta

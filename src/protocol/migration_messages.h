@@ -1,0 +1,76 @@
+#pragma once
+
+#include "protocol/meta_namespace_messages.h"
+
+// The calls with which a drain replaces a file by its copy. docs/drain.md has their order.
+namespace stripeflow {
+
+// Merges `update` into the state of `file` on a storage server, and returns the result. Once all
+// servers of the set have sealed the file, a read returns every acknowledged write. An acting owner
+// must get the request after the disks.
+struct UpdateMigrationRequest {
+  static constexpr MessageType kType = 49;
+  using Reply = MigrationState;
+  FileId file = 0;
+  MigrationState update;
+  SF_FIELDS(file, update)
+};
+
+struct ListedMigration {
+  FileId file = 0;
+  MigrationState state;
+  SF_FIELDS(file, state)
+};
+
+struct MigrationPage {
+  std::vector<ListedMigration> files;
+  std::optional<FileId> next;
+  SF_FIELDS(files, next)
+};
+
+// Lists the sealed files and the copies on the disk of a storage server.
+struct ListMigrationsRequest {
+  static constexpr MessageType kType = 57;
+  using Reply = MigrationPage;
+  FileId start = 0;
+  SF_FIELDS(start)
+};
+
+// Gives a file a new `entry_revision`, so that no migration that began earlier can replace it.
+struct FenceMigrationsRequest {
+  static constexpr MessageType kType = 220;
+  using Reply = FileInfo;
+  EntryVersion expected;
+  // Also refuses a file that a ReplaceFileRequest would refuse, with the same error.
+  bool checks_replacement = false;
+  RequestId request_id;
+  SF_FIELDS(expected, checks_replacement, request_id)
+};
+
+// Gives `copy` the names, mode, owner and times of `original`, and deletes that. ETXTBSY if the
+// original is locked, and EMLINK if it has more than kMaxReplacedLinkCount names.
+struct ReplaceFileRequest {
+  static constexpr MessageType kType = 221;
+  using Reply = EmptyReply;
+  // As the client read it. Its EntryVersion must still be current.
+  FileInfo original;
+  FileId copy = 0;
+  // The copy may lack metadata, after a restore of etcd.
+  bool creates_copy = false;
+  // Its modification time applies unless a caller has set one since `original` was read.
+  CopyOrigin origin;
+  // Their disks lack the seal, so they must still be rebuilt.
+  std::vector<ServerId> rebuilt_servers;
+  RequestId request_id;
+  SF_FIELDS(original, copy, creates_copy, origin, rebuilt_servers, request_id)
+};
+
+// ESTALE if a copy has replaced `file`. That may be forgotten once the copy is deleted.
+struct CheckNotMigratedRequest {
+  static constexpr MessageType kType = 222;
+  using Reply = EmptyReply;
+  FileId file = 0;
+  SF_FIELDS(file)
+};
+
+}  // namespace stripeflow

@@ -1,0 +1,56 @@
+#include "server/migration_service.h"
+
+#include "protocol/migration_messages.h"
+#include "store/commit_record.h"
+
+namespace stripeflow {
+namespace {
+
+// With the largest origins, a page still fits kMaxBodySize.
+constexpr std::size_t kPageFileCount = 200;
+
+Task<Result<MigrationState>> UpdateMigration(const ServerContext& context,
+                                             UpdateMigrationRequest request) {
+  const CopyOrigin& origin = request.update.GetOrigin();
+  if (origin.originals.size() > kMaxOriginalCount ||
+      origin.layout.servers.size() > kMaxServerSetSize) {
+    co_return MakeError(EINVAL, "original_count={} or server_count={} is too large",
+                        origin.originals.size(), origin.layout.servers.size());
+  }
+  Record record = UpdateFile{request.file, {.migration = request.update}};
+  SF_CO_RETURN_IF_ERROR(co_await CommitRecord(context.loop, context.store, std::move(record)));
+  // The copy may be written once this returns, and a sealed file gets no further read lease.
+  const TimePoint lease_expiry = context.changes.RevokeLeases(request.file);
+  if (lease_expiry > context.loop.Now()) co_await SleepUntil(context.loop, lease_expiry);
+  SF_CO_ASSIGN_OR_RETURN(FileState state, co_await context.store.GetFileState(request.file));
+  SF_CO_RETURN_IF_ERROR(context.lease.Check());
+  co_return std::move(state.migration);
+}
+
+Task<Result<MigrationPage>> ListMigrations(Store& store, ListMigrationsRequest request) {
+  SF_CO_ASSIGN_OR_RETURN(const auto files, co_await store.ListFiles(request.start, kPageFileCount));
+  MigrationPage page;
+  for (const FileListing& listing : files) {
+    const MigrationState& state = listing.state.migration;
+    if (state.IsSealed() || state.GetOrigin().revision != 0) {
+      page.files.push_back({listing.file, state});
+    }
+  }
+  if (files.size() == kPageFileCount) page.next = files.back().file + 1;
+  co_return page;
+}
+
+}  // namespace
+
+void RegisterMigrationHandlers(const ServerContext& context) {
+  context.service.HandleCalls<UpdateMigrationRequest>(
+      [&context](CallContext& /*call*/, UpdateMigrationRequest request) {
+        return UpdateMigration(context, std::move(request));
+      });
+  context.service.HandleCalls<ListMigrationsRequest>(
+      [&context](CallContext& /*call*/, ListMigrationsRequest request) {
+        return ListMigrations(context.store, request);
+      });
+}
+
+}  // namespace stripeflow

@@ -1,0 +1,71 @@
+#include "meta_client/meta_session.h"
+#include "protocol/migration_messages.h"
+#include "unit/meta/meta_fixture.h"
+
+namespace stripeflow::meta {
+namespace {
+
+class MigrationTest : public MetaFixture {
+ protected:
+  MigrationTest() { StartServers(4); }
+
+  ReplaceFileRequest CreateFileAndCopy(const std::string& path = "/file") {
+    const FileInfo original = *Create(path);
+    return {
+        .original = original, .copy = Create("/copy")->id, .origin = {.modification_time_ns = 5}};
+  }
+};
+
+TEST_F(MigrationTest, ACopyGetsTheAttributesThatWereSetJustBeforeTheReplacement) {
+  const ReplaceFileRequest request = CreateFileAndCopy();
+  ASSERT_EQ(GetCode(SetAttributesRequest{request.original.id, 0600, 7, 8, 9, 10}), 0);
+  ASSERT_EQ(GetCode(request), 0);
+  const FileInfo file = *LookUp("/file");
+  EXPECT_EQ(file.id, request.copy);
+  EXPECT_EQ(std::tuple(file.mode, file.uid, file.gid), std::tuple(0600, 7, 8));
+  EXPECT_EQ(std::tuple(file.access_time_ns, file.modification_time_ns), std::tuple(9, 10));
+  EXPECT_THAT(ListNames("/"), testing::ElementsAre("file"));
+}
+
+TEST_F(MigrationTest, AFileThatWasLockedDuringItsCopyIsNotReplaced) {
+  const ReplaceFileRequest request = CreateFileAndCopy();
+  MetaSession session(client_->meta);
+  const FileLock lock{.mode = LockMode::kShared};
+  ASSERT_TRUE(RunTask(session.SetLock(request.original.id, lock, GetDeadline())).ok());
+  EXPECT_EQ(GetCode(request), ETXTBSY);
+}
+
+TEST_F(MigrationTest, AFileIsNotReplacedAfterATruncateOrTheReturnOfAnUnsealedDisk) {
+  ReplaceFileRequest request = CreateFileAndCopy();
+  request.rebuilt_servers = {1};
+  EXPECT_EQ(GetCode(request), kPreconditionError);
+  request.rebuilt_servers.clear();
+  ASSERT_TRUE(CommitTruncate(request.original, 1).ok());
+  EXPECT_EQ(GetCode(request), kPreconditionError);
+}
+
+TEST_F(MigrationTest, AMigrationIsRecordedForAsLongAsItsCopyExists) {
+  const ReplaceFileRequest kept = CreateFileAndCopy("/kept");
+  ASSERT_EQ(GetCode(kept), 0);
+  for (int round = 0; round < 20; ++round) {
+    ASSERT_EQ(GetCode(CreateFileAndCopy()), 0);
+    ASSERT_EQ(Remove("/file"), 0);
+  }
+  EXPECT_EQ(CountKeys(kMigratedFiles), 2);
+  EXPECT_EQ(GetCode(CheckNotMigratedRequest{kept.original.id}), ESTALE);
+}
+
+TEST_F(MigrationTest, AListingShortensAPathThatExceedsAMessage) {
+  CreateRequest request{.path = {.path = std::string(kMaxNameSize, 'd')},
+                        .type = FileType::kDirectory};
+  for (std::size_t size = 0; size < kMaxBodySize; size += kMaxNameSize) {
+    request.path.base = Call(request)->file.id;
+  }
+  const FileId id = Call(CreateRequest{.path = {request.path.base, "file"}})->file.id;
+  const Result<FilePage> page = Call(ListFilesRequest{.first_id = id, .includes_paths = true});
+  ASSERT_TRUE(page.ok());
+  EXPECT_THAT(page->files.at(0).path, testing::MatchesRegex(R"(\.\.\.(/d+)+/file)"));
+}
+
+}  // namespace
+}  // namespace stripeflow::meta
