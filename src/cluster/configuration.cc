@@ -92,8 +92,10 @@ void ProcessSettings::DefineOptions(OptionSet& options) {
              ParseUnsigned, [](std::uint64_t value) { return std::to_string(value); });
 }
 
-Status ProcessSettings::ValidateServerValues(const std::string& chunk_size) const {
+Status ProcessSettings::ValidateServerValues(const std::string& chunk_size,
+                                             std::uint32_t segment_size) const {
   StoreOptions store;
+  store.segment_size = segment_size;
   FlowOptions flows;
   if (!chunk_size.empty()) {
     SF_ASSIGN_OR_RETURN(store.chunk_size, ParseSize(chunk_size));
@@ -104,7 +106,7 @@ Status ProcessSettings::ValidateServerValues(const std::string& chunk_size) cons
     if (key == "cache_size") flows.read_pool_size = *ParseSize(text) / 2;
     if (key == "ring_depth") flows.ring_depth = ClampTo32Bits(*ParseUnsigned(text));
   }
-  SF_RETURN_IF_ERROR(ChooseSegmentSize(store));
+  if (server.contains("capacity")) SF_RETURN_IF_ERROR(ChooseSegmentSize(store));
   return ValidateFlowOptions(flows, store.chunk_size);
 }
 
@@ -114,6 +116,13 @@ Status ProcessSettings::Resolve(std::size_t server_count) {
   const auto entry = meta.try_emplace("redundancy", server_count > 1 ? "parity" : "none").first;
   if (server_count > 1 || entry->second == "none") return {};
   return MakeError(EINVAL, "--redundancy parity needs at least 2 servers");
+}
+
+std::string GetDefaultSetting(const std::string& key) {
+  const ClusterSettings settings;
+  if (key == "chunk_size") return FormatExactSize(settings.chunk_size);
+  if (key == "lease_duration") return FormatExactDuration(settings.GetLeaseDuration());
+  return key == "version_lifetime" ? FormatExactDuration(settings.GetVersionLifetime()) : "parity";
 }
 
 Status CreateSecrets(const ClusterDirectory& directory, const MetadataAddresses& addresses) {

@@ -18,13 +18,17 @@ using ConfigValues = std::map<std::string, std::string>;
 struct ProcessSettings {
   void DefineOptions(OptionSet& options);
   // Refuses values with which a server would not start. An empty `chunk_size` is the default.
-  Status ValidateServerValues(const std::string& chunk_size) const;
+  // `segment_size` is that of its log, or 0 for a new one.
+  Status ValidateServerValues(const std::string& chunk_size, std::uint32_t segment_size = 0) const;
   // Checks the settings of a new cluster, and selects the default redundancy for `server_count`.
   Status Resolve(std::size_t server_count);
 
   ConfigValues meta;  // Fixed once the cluster has started, except those for failover.
   ConfigValues server;
 };
+
+// Returns the default of a key of ProcessSettings::meta that is fixed, in canonical form.
+std::string GetDefaultSetting(const std::string& key);
 
 // All addresses are "host:port".
 struct MetadataAddresses {

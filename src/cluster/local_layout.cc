@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "config/toml_file.h"
+#include "store/data_directory.h"
 
 namespace stripeflow {
 namespace {
@@ -132,7 +133,7 @@ Status CheckUnchanged(const std::string& key, const std::string& current_value,
                       const std::string& value) {
   if (value == current_value) return {};
   return MakeError(EINVAL, "the existing cluster has {}={}, which cannot be changed to {}", key,
-                   current_value.empty() ? "(default)" : current_value, value);
+                   current_value, value);
 }
 
 Status CheckFixedSettings(const ClusterDirectory& directory, const LocalLayout& layout) {
@@ -141,7 +142,9 @@ Status CheckFixedSettings(const ClusterDirectory& directory, const LocalLayout& 
   SF_RETURN_IF_ERROR(layout.settings.ValidateServerValues(meta.Get("chunk_size")));
   for (const auto& [key, value] : layout.settings.meta) {
     if (key == "failover" || key == "rebuild_delay") continue;
-    SF_RETURN_IF_ERROR(CheckUnchanged(key, meta.Get(key), value));
+    const std::string stored = meta.Get(key);
+    SF_RETURN_IF_ERROR(
+        CheckUnchanged(key, stored.empty() ? GetDefaultSetting(key) : stored, value));
   }
   const auto check_count = [&](const char* key, Role role, std::optional<std::uint32_t> count) {
     const std::size_t current_count = directory.ListProcesses(role).size();
@@ -151,8 +154,11 @@ Status CheckFixedSettings(const ClusterDirectory& directory, const LocalLayout& 
   SF_RETURN_IF_ERROR(check_count("metas", Role::kMeta, layout.meta_count));
   SF_RETURN_IF_ERROR(check_count("etcd_members", Role::kEtcd, layout.etcd_count));
   for (const ProcessName server : directory.ListProcesses(Role::kServer)) {
-    if (server.index >= layout.disks.size()) break;
     SF_ASSIGN_OR_RETURN(const std::string path, directory.GetDataDirectory(server));
+    SF_RETURN_IF_ERROR(
+        layout.settings.ValidateServerValues(meta.Get("chunk_size"), ReadSegmentSize(path))
+            .WithContext(server.ToString()));
+    if (server.index >= layout.disks.size()) continue;
     SF_RETURN_IF_ERROR(
         CheckUnchanged("data_directory", path, GetDataDirectory(layout, server.index)));
   }

@@ -7,11 +7,14 @@
 
 #include <fstream>
 
+#include <fstream>
+
 #include "base/file_descriptor.h"
 #include "base/thread_pool.h"
 #include "store/file_disk.h"
 #include "store/open_store.h"
 #include "store/rocksdb_index.h"
+#include "store/superblock.h"
 
 namespace stripeflow {
 namespace {
@@ -188,6 +191,13 @@ class DirectoryOpener {
 };
 
 }  // namespace
+
+std::uint32_t ReadSegmentSize(const std::filesystem::path& directory) {
+  std::string blocks(kSuperblockCopyCount * kBlockSize, '\0');
+  std::ifstream(directory / "log").read(blocks.data(), std::ssize(blocks));
+  const Result<std::optional<Superblock>> superblock = DecodeSuperblock(AsBytes(blocks));
+  return superblock.ok() && *superblock ? (*superblock)->segment_size : 0;
+}
 
 Task<Result<DirectoryStore>> OpenDataDirectory(EventLoop& loop, std::filesystem::path directory,
                                                StoreOptions options,

@@ -25,6 +25,10 @@ struct LossPermit {
   ServerId server_id = 0;
 };
 
+// Returns the segment size of the log in `directory`, which may be in use, or 0 if it has no
+// readable superblock.
+std::uint32_t ReadSegmentSize(const std::filesystem::path& directory);
+
 // Creates `directory` if needed, locks it and recovers its store. It blocks the loop while it opens
 // the files, so call it before serving. EBUSY: another process holds the lock. See also OpenStore.
 //

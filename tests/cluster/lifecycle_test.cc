@@ -72,6 +72,18 @@ TEST(LifecycleTest, DataSurvivesKillingEveryProcess) {
   EXPECT_TRUE(IsOk(cluster.Run(kReadPhase)));
 }
 
+TEST(LifecycleTest, UpRefusesACapacityThatIsTooSmallForTheExistingLogs) {
+  const TestCluster cluster({"--servers", "1"});
+  EXPECT_TRUE(FailsWith(cluster.TryUp({"--capacity", "32MiB"}), "below the minimum"));
+  cluster.Down();
+  EXPECT_TRUE(IsOk(cluster.TryUp()));
+}
+
+TEST(LifecycleTest, UpAcceptsTheDefaultValuesOfFixedSettings) {
+  const TestCluster cluster({"--servers", "1"});
+  EXPECT_TRUE(IsOk(cluster.TryUp({"--chunk-size", "64KiB", "--version-lifetime", "15min"})));
+}
+
 TEST(LifecycleTest, AStoppedClusterRestartsAlthoughItsPortIsTaken) {
   const TestCluster cluster({"--servers", "1"});
   ASSERT_TRUE(IsOk(cluster.Run(kWritePhase)));
