@@ -12,6 +12,9 @@ failed, so a survivor's `fsync` fails. The close first waits until they are a se
 them. `umount -f` cancels all batches. Cancelling by description alone was rejected: a killed child would drop its parent's
 data.
 
+The first version recorded the writing thread, and took a finished thread for a dead process. A second model-run test found
+that; `AKilledChildLeavesTheBufferedWritesOfItsParent` covers it.
+
 **Cost.** A killed process takes up to 1 s longer to exit. Other processes' writes in the same batches fail too.
 
 **Test.** `WriterExitTest.TheStalledBufferedWritesOfAKilledProcessFail` and `AnInterruptedCloseLeavesNoBufferedWrite`

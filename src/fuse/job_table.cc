@@ -178,7 +178,7 @@ Result<JobTable::ConnectionPtr> JobTable::ConnectToProcess(const Ancestor& proce
     return entry->second;
   }
   SF_ASSIGN_OR_RETURN(FileDescriptor socket, ConnectInNamespace(process));
-  const auto job = std::make_shared<const JobConnection>(std::move(socket));
+  auto job = std::make_shared<const JobConnection>(std::move(socket));
   // Any process can take the name of another user's job.
   if (job->credentials().pid != process.pid) {
     return MakeError(EPERM, "its socket belongs to pid={}", job->credentials().pid);

@@ -17,7 +17,9 @@ struct WriteBehindBudget {
 struct BufferedWriter {
   std::uint64_t handle_id = 0;
   pid_t process_id = 0;  // 0 if the mount cannot see it.
-  auto operator<=>(const BufferedWriter&) const = default;
+  bool operator<(const BufferedWriter& other) const {
+    return std::pair(handle_id, process_id) < std::pair(other.handle_id, other.process_id);
+  }
 };
 
 // Gathers one file's small writes into extent lists and writes those in the background, in order.

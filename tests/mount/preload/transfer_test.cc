@@ -305,7 +305,7 @@ TEST_F(StalledServerTest, AKilledProcessLeavesNoGapInALogThatItsThreadsShare) {
     const std::string record(kUnitSize, 'x');
     const std::jthread first([&] { return ::write(log.get(), record.data(), record.size()); });
     std::this_thread::sleep_for(300ms);
-    const std::jthread second([&] { ::dprintf(log.get(), "last"); });
+    const std::jthread second([&] { ::syscall(SYS_write, log.get(), "last", 4L); });
     std::this_thread::sleep_for(300ms);
     return ::kill(::getpid(), SIGKILL);
   });

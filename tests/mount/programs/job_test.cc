@@ -104,6 +104,30 @@ TEST_P(JobTest, AMountInAnotherPidNamespaceFailsOnlyTheJobOfAFailedWrite) {
   EXPECT_EQ(result.output, "74\n") << result;
 }
 
+TEST_P(JobTest, RunRefusesToStartOutsideBothNamespacesOfAMount) {
+  if (::geteuid() != 0) GTEST_SKIP() << "mounting needs root";
+  const CommandResult result = RunScript(R"sh(unshare --mount sh -ec '
+    mount -i -t fuse.stripeflow -o fd=3,rootmode=40000,user_id=0,group_id=0 \
+      "stripeflow:pid:[1]:net:[2]" "$LOCAL" 3<> /dev/fuse
+    $RUN -- true')sh");
+  EXPECT_TRUE(FailsWith(result, "cannot report failed calls"));
+}
+
+TEST_P(JobTest, AnotherUserCannotFailAJob) {
+  if (::geteuid() != 0) GTEST_SKIP() << "changing the user needs root";
+  // It sends kHello and kFailure.
+  constexpr const char* kScript = R"sh($RUN -- python3 -c '
+import os, socket, struct
+connection = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+os.setuid({})
+connection.connect("\0" + open("/proc/%d/comm" % os.getppid()).read().strip())
+for message_type in (0, 1):
+    try: connection.send(struct.pack("Q", message_type))
+    except OSError: pass')sh";
+  EXPECT_EQ(RunScript(fmt::format(kScript, 0)).exit_status, kIoFailureStatus);
+  EXPECT_TRUE(IsOk(RunScript(fmt::format(kScript, 60'001))));
+}
+
 // Known bug: the kernel refuses the write without a request to the mount.
 TEST_P(JobTest, AWriteBeyondTheFileSizeLimitFailsTheJob) {
   const CommandResult result =

@@ -7,19 +7,81 @@
 namespace stripeflow::client {
 namespace {
 
-TEST(WriteOrderTest, AWriteRepeatsExactlyTheAppendedBytesThatNoLaterWriteHasReplaced) {
-  simulator::Simulator simulator(/*seed=*/1);
-  simulator::Process process(simulator, "client");
-  WriteOrder order(process.loop());
+class WriteOrderTest : public testing::Test {
+ protected:
+  // A write of 100 bytes, half for each of two stripes.
+  struct Write {
+    Write(WriteOrderTest& test, FileId file, std::uint64_t offset)
+        : extents{{offset, test.data_}}, entry(test.order_, file, extents, {50, 50}) {}
+    std::vector<WriteExtent> extents;
+    WriteOrder::Entry entry;
+  };
+
+  Task<> StartWaiting(Write& write, std::uint32_t stripe_index) {
+    Task<> task = write.entry.WaitForPredecessors(stripe_index);
+    task.Start();
+    return task;
+  }
+
+  simulator::Simulator simulator_{1};
+  simulator::Process process_{simulator_, "client"};
+  WriteOrder order_{process_.loop()};
+  ByteVector data_ = ByteVector(100);
+};
+
+TEST_F(WriteOrderTest, DisjointWritesAndOtherFilesDoNotWait) {
+  Write first(*this, 1, 0);
+  Write adjacent(*this, 1, 100);
+  Write other_file(*this, 2, 0);
+  for (Write* write : {&first, &adjacent, &other_file}) {
+    EXPECT_TRUE(StartWaiting(*write, 0).is_done());
+  }
+}
+
+// Comparing each pair of these writes would exceed the timeout of the test.
+TEST_F(WriteOrderTest, HalfAMillionDisjointWritesDoNotWait) {
+  std::list<Write> writes;
+  for (std::uint64_t index = 0; index < 500'000; ++index) {
+    ASSERT_TRUE(StartWaiting(writes.emplace_back(*this, 1, index * 100), 0).is_done());
+  }
+  EXPECT_FALSE(StartWaiting(writes.emplace_back(*this, 1, 50), 0).is_done());
+}
+
+TEST_F(WriteOrderTest, OverlappingWriteWaitsOnlyForTheSameHome) {
+  Write first(*this, 1, 0);
+  Write second(*this, 1, 99);
+  const Task<> stripe_0 = StartWaiting(second, 0);
+  const Task<> stripe_1 = StartWaiting(second, 1);
+  first.entry.AddVersionedBytes(0, 50);
+  first.entry.AddVersionedBytes(1, 49);
+  simulator_.RunFor(1s);
+  EXPECT_TRUE(stripe_0.is_done());
+  EXPECT_FALSE(stripe_1.is_done());
+}
+
+TEST_F(WriteOrderTest, EndOfAPredecessorExposesTheOneBeforeIt) {
+  auto first = std::make_unique<Write>(*this, 1, 0);
+  auto second = std::make_unique<Write>(*this, 1, 0);
+  Write third(*this, 1, 0);
+  const Task<> waiting = StartWaiting(third, 0);
+  second.reset();
+  simulator_.RunFor(1s);
+  EXPECT_FALSE(waiting.is_done());
+  first.reset();
+  simulator_.RunFor(1s);
+  EXPECT_TRUE(waiting.is_done());
+}
+
+TEST_F(WriteOrderTest, AWriteRepeatsExactlyTheAppendedBytesThatNoLaterWriteHasReplaced) {
   constexpr FileId kFile = 7;
   const ByteVector data(100);
   const std::vector<WriteExtent> extents = {{100, data}};
-  const WriteOrder::Entry entry(order, kFile, extents, {100});
+  const WriteOrder::Entry entry(order_, kFile, extents, {100});
   for (const std::uint64_t offset : {0, 130, 135, 300}) {
     const std::vector<WriteExtent> later_extents = {{offset, ByteView(data).first(10)}};
-    const WriteOrder::Entry later_entry(order, kFile, later_extents, {10});
+    const WriteOrder::Entry later_entry(order_, kFile, later_extents, {10});
   }
-  order.RecordAppends(kFile, {{.append = {.extent = {110, 200}}}});
+  order_.RecordAppends(kFile, {{.append = {.extent = {110, 200}}}});
 
   std::vector<Extent> parts;
   for (const WriteExtent& part : entry.ListAppendedParts()) {
