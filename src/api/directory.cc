@@ -36,7 +36,7 @@ Task<Result<std::uint64_t>> QueryServers(IoThread& thread, FileInfo& info, bool 
   SF_CO_ASSIGN_OR_RETURN(const EngineFilePtr file,
                          ClientEngine::OpenFile({info.id, info.layout, accepts_lost_size}));
   const Result<std::uint64_t> size = co_await thread.engine().GetSize(file, deadline);
-  ApplyLoggedWriteTime(file->write_time_ns, thread.loop().GetUnixTimeNs(), info);
+  ApplyLoggedWriteTime(file->write_time_ns, info);
   co_return size;
 }
 

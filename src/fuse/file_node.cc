@@ -86,9 +86,8 @@ std::uint64_t FileNode::ChooseLookupSize() const {
 }
 
 void FileNode::ApplyWriteTimes(std::int64_t buffered_time_ns, FileInfo& info) const {
-  const std::int64_t now_ns = link_.loop().GetUnixTimeNs();
-  ApplyLoggedWriteTime(file->write_time_ns, now_ns, info);
-  if (buffered_time_ns != 0) ApplyWriteTime(buffered_time_ns, now_ns, info);
+  ApplyLoggedWriteTime(file->write_time_ns, info);
+  if (buffered_time_ns != 0) ApplyWriteTime(buffered_time_ns, info);
 }
 
 Task<Result<FileInfo>> FileNode::SetAttributes(const fuse_ctx& caller,

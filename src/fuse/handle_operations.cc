@@ -128,6 +128,7 @@ void ReplyToCreate(Shard& shard, Request& request, const Handle& handle, const F
 // Opens a file that may have data. `created` is set for a create request.
 Task<Status> OpenAndReply(Shard& shard, Request& request, std::shared_ptr<FileNode> node, int flags,
                           JobSettings job, const FileInfo* created) {
+  node->kernel_size.RecordOpener(request.caller().pid, flags);
   const Handle& handle = OpenHandle(shard, request, node, flags, std::move(job));
   const ScopeExit close_if_cancelled([&] {
     if (request.is_pending()) CloseHandle(shard, handle.id);
@@ -153,6 +154,7 @@ Task<Status> OpenAndReply(Shard& shard, Request& request, std::shared_ptr<FileNo
 Task<Status> OpenCreated(Shard& shard, Request& request, FileInfo info, int flags, JobSettings job,
                          TimePoint start_time) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
+  node->kernel_size.RecordOpener(request.caller().pid, flags);
   const std::uint64_t size = node->kernel_size.PrepareCreate(flags);
   const Handle& handle = OpenHandle(shard, request, node, flags, std::move(job));
   node->watch.size_time = start_time;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 
@@ -31,7 +32,7 @@ KernelSize::KernelSize(const KernelAccess& access, FileId file, const std::uint6
       state_changed_(access.loop) {}
 
 bool KernelSize::NeedsDeflation() const {
-  if (!is_open_ || StaysInflated()) return false;
+  if (!is_open_ || (StaysInflated() && !IsLoneWriterLimited())) return false;
   if (ShouldInflate()) return MayBeInflated() && !IsInflatedOffset(inflated_size_ + kInflationStep);
   return MayBeInflated() || (writer_count_ != 0 && !is_exact_);
 }
@@ -41,8 +42,15 @@ bool KernelSize::MayBeInodeSize(std::uint64_t offset) const {
          has_unrecorded_sizes_;
 }
 
+void KernelSize::RecordOpener(pid_t thread_id, int flags) {
+  rlimit limit{};
+  has_limited_writer_ |= IsForWriting(flags) && thread_id != 0 &&
+                         ::prlimit(thread_id, RLIMIT_FSIZE, nullptr, &limit) == 0 &&
+                         limit.rlim_cur != RLIM_INFINITY;
+}
+
 std::uint64_t KernelSize::PrepareCreate(int flags) {
-  const bool inflates = IsForWriting(flags) && (flags & O_APPEND) == 0;
+  const bool inflates = IsForWriting(flags) && (flags & O_APPEND) == 0 && !has_limited_writer_;
   was_inflated_ |= inflates;
   is_exact_ = true;
   size_ = inflated_size_ = inflates ? kInflationSize : 0;
@@ -58,6 +66,7 @@ void KernelSize::AddHandle(int flags) {
 void KernelSize::RecordLastClose() {
   is_open_ = false;
   is_inflation_forbidden_ = false;
+  has_limited_writer_ = false;
   has_read_last_page_ = false;
   is_inflation_postponed_ = false;
   has_barrier_failed_ = false;
@@ -182,11 +191,12 @@ std::uint64_t KernelSize::RecordFinalReply(pid_t thread_id, std::uint64_t size) 
   storing_thread_id_ = thread_id;
   const bool may_truncate = is_open_ && (size != size_ || !is_exact_);
   if (may_truncate) lock_holder_ = LockHolder::kTruncatesPages;
+  // Only a truncate's reply has another size. LowerSize finds out when the kernel has stored it.
+  is_exact_ = !is_open_ || size == size_;
   // The state of a thread outside the mount's PID namespace is unknown.
-  if (thread_id == 0) lock_holder_ = LockHolder::kStoresSize;
-  if (size != size_) SetSize(size);
-  if (!is_inflated()) inflated_size_ = 0;
-  is_exact_ = true;
+  if (thread_id == 0 && is_exact_) lock_holder_ = LockHolder::kStoresSize;
+  SetSize(size);
+  if (is_exact_ && !is_inflated()) inflated_size_ = 0;
   if (may_truncate) StartBarrier();
   return size;
 }
@@ -195,7 +205,9 @@ std::optional<std::uint64_t> KernelSize::LimitPageRead(pid_t thread_id, Extent e
                                                        std::uint64_t data_size) {
   if (data_size == extent.size && (is_inflated() || extent.end() <= page_limit_)) return data_size;
   has_read_last_page_ = true;
-  if (MayBeInflated() || update_ == Update::kRefresh) return std::nullopt;
+  const bool is_shrinking =
+      update_ == Update::kRefresh || (!is_exact_ && lock_holder_ != LockHolder::kNone);
+  if (MayBeInflated() || is_shrinking) return std::nullopt;
   // The kernel may zero the bytes past its size at any time, and they would count as stored.
   const std::uint64_t size = std::clamp(page_limit_, extent.offset, extent.end()) - extent.offset;
   if (data_size < size) return std::nullopt;
@@ -302,7 +314,7 @@ Task<> KernelSize::WaitForBarrier() {
 
 bool KernelSize::CanInflate() const {
   return !is_inflation_forbidden_ && !has_read_last_page_ && !is_inflation_postponed_ &&
-         deflation_count_ == 0 && file_size_ < kInflationStep;
+         !IsLoneWriterLimited() && deflation_count_ == 0 && file_size_ < kInflationStep;
 }
 
 void KernelSize::SetSize(std::uint64_t size) {

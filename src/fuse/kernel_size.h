@@ -54,6 +54,8 @@ class KernelSize {
   // Whether the holder of the inode's lock may have computed `offset` from the inode's size.
   bool MayBeInodeSize(std::uint64_t offset) const;
 
+  // Call it first for each open. The kernel checks the offset of an append against RLIMIT_FSIZE.
+  void RecordOpener(pid_t thread_id, int flags);
   // For a file that this mount is creating, before AddHandle. Returns the size for the reply.
   std::uint64_t PrepareCreate(int flags);
   // `flags` are those of open(2).
@@ -130,6 +132,8 @@ class KernelSize {
   enum class LockHolder : std::uint8_t { kNone, kReadsSize, kTruncatesPages, kStoresSize };
 
   KernelInode GetInode() const { return {access_.connection, file_}; }
+  // Several writers must not wait for each other, whatever their limits are.
+  bool IsLoneWriterLimited() const { return has_limited_writer_ && writer_count_ == 1; }
   bool CanInflate() const;
   bool ShouldInflate() const { return writer_count_ != 0 && CanInflate(); }
   void SetSize(std::uint64_t size);
@@ -175,6 +179,7 @@ class KernelSize {
   bool is_open_ = false;
   bool was_inflated_ = false;  // At any time.
   bool is_inflation_forbidden_ = false;
+  bool has_limited_writer_ = false;
   bool has_read_last_page_ = false;
   bool has_incomplete_page_ = false;  // LimitPageRead has left out bytes of the file.
   // Until the next write, which may be an append that cannot be restarted: fdopen sets O_APPEND and

@@ -19,10 +19,22 @@ FileLock MakeUnlock(const LockHolders::Key& owner) {
   return {.kind = owner.first, .owner = owner.second};
 }
 
-// The kernel resolves SEEK_END with the size in its inode.
-void DeflateRange(const FileNode& node, FileLock& lock) {
-  lock.start = node.kernel_size.DeflateOffset(lock.start);
-  lock.end = node.kernel_size.DeflateOffset(lock.end);
+// The kernel resolves SEEK_END with the size in its inode, which lags other hosts if it is
+// inflated.
+Task<Status> DeflateRange(Shard& shard, FileNode& node, FileLock& lock) {
+  const KernelSize& kernel_size = node.kernel_size;
+  // With an outdated size, a range before the end may start below the inflation.
+  constexpr std::uint64_t kMargin = kInflationStep / 2;
+  if (!kernel_size.IsInflatedOffset(lock.start + kMargin)) co_return Status();
+  const std::uint64_t old_end = kernel_size.DeflateOffset(kernel_size.size()) + kMargin;
+  SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(shard.link().GetDeadline()));
+  const std::uint64_t start =
+      kernel_size.DeflateOffset(lock.start + kMargin) + node.queried_size() - old_end;
+  if (start > kMaxFileSize)
+    co_return MakeError(EINVAL, "the lock starts before the file of size={}", node.queried_size());
+  if (lock.end != kLockToEnd) lock.end = start + (lock.end - lock.start);
+  lock.start = start;
+  co_return Status();
 }
 
 Task<Status> CheckNotLost(Shard& shard, SessionId session) {
@@ -135,7 +147,9 @@ FileLock ConvertFlockOperation(int operation, std::uint64_t owner) {
 }
 
 Task<Status> TestLock(Shard& shard, Request& request, FileId id, FileLock lock) {
-  if (const std::shared_ptr<FileNode> node = shard.files().Find(id)) DeflateRange(*node, lock);
+  if (const std::shared_ptr<FileNode> node = shard.files().Find(id)) {
+    SF_CO_RETURN_IF_ERROR(co_await DeflateRange(shard, *node, lock));
+  }
   MetaSession& session = shard.link().session();
   SF_CO_ASSIGN_OR_RETURN(const std::optional<FileLock> conflict,
                          co_await session.TestLock(id, lock, shard.link().GetDeadline()));
@@ -156,7 +170,7 @@ Task<Status> TestLock(Shard& shard, Request& request, FileId id, FileLock lock) 
 Task<Status> SetLock(Shard& shard, Request& request, std::uint64_t handle_id, FileLock lock,
                      bool waits) {
   const Handle& handle = shard.files().GetHandle(handle_id);
-  DeflateRange(*handle.node, lock);
+  SF_CO_RETURN_IF_ERROR(co_await DeflateRange(shard, *handle.node, lock));
   const Status status = co_await ApplyLock(shard, request, handle, lock, waits);
   // EAGAIN from any other operation becomes EIO.
   if (status.code() == EAGAIN) request.ReplyStatus(EAGAIN);

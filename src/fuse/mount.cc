@@ -111,6 +111,7 @@ Status Mount::MountSession() {
   }
   connection_ = {fuse_session_fd(session_.get()), makedev(root.stx_dev_major, root.stx_dev_minor),
                  mount_point / GetHiddenDirectoryName(), kernel.flush_takes_lock};
+  abort_process_.emplace(connection_.device);
   return {};
 }
 

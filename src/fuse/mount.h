@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "fuse/abort_process.h"
 #include "fuse/directory_permissions.h"
 #include "fuse/leased_block_table.h"
 #include "fuse/load_recorder.h"
@@ -68,6 +69,7 @@ class Mount {
   std::vector<std::unique_ptr<Shard>> shards_;
   std::atomic<std::size_t> rotation_index_ = 0;
   std::unique_ptr<RequestReader> reader_;
+  std::optional<AbortProcess> abort_process_;
 };
 
 }  // namespace stripeflow::mount

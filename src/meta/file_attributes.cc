@@ -103,6 +103,7 @@ Task<Result<TruncateReply>> FileAttributes::CommitTruncate(Operation& operation,
   }
   file.last_truncate = {kCommitRevision, request.expected_revision, request.size};
   file.modification_time_ns = file.change_time_ns = clock_.GetUnixTimeNs();
+  file.superseded_write_time_ns = 0;
   operation.Write(kFiles.GetKey(file.id), file);
   events_.Append(operation, {file.id, file.layout.servers, std::move(truncate)});
   co_return TruncateReply{true, file.last_truncate, fence_revision};

@@ -44,7 +44,7 @@ DataPath::DataPath(const Dependencies& dependencies, const ServerOptions& option
       versions_(loop_, registration.incarnation, store_.GetVariable(Variable::kVersionFloor),
                 GetFloorDelay(registration.view.settings)),
       changes_(loop_),
-      size_watches_(loop_, dependencies.service, changes_),
+      size_watches_(loop_, dependencies.service, changes_, registration.incarnation > 1),
       redundancy_(loop_, dependencies.network, dependencies.service, store_, dependencies.meta,
                   *this, MakeRedundancyOptions(options, registration), membership_.view()),
       context_{loop_,

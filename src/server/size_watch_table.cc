@@ -6,8 +6,13 @@
 
 namespace stripeflow {
 
-SizeWatchTable::SizeWatchTable(EventLoop& loop, Service& service, const ChangeTable& changes)
-    : loop_(loop), changes_(changes) {
+// The server has already waited for the previous read leases.
+SizeWatchTable::SizeWatchTable(EventLoop& loop, Service& service, const ChangeTable& changes,
+                               bool is_restart)
+    : loop_(loop),
+      changes_(changes),
+      unknown_watch_expiry_(is_restart ? loop.Now() + kNoticeTimeout - kReadLeaseTerm
+                                       : TimePoint::min()) {
   service.HandleFrames(WatchPages::kType, [this](const SessionPtr& session, const Frame& frame) {
     const std::optional<WatchPages> message = DecodeOrClose<WatchPages>(*session, frame);
     if (message) AddPageWatch(session, frame.stream_id, *message);
@@ -56,7 +61,8 @@ bool SizeWatchTable::SendNotices(FileId file, SizeVersion version,
     SendNotice(file, watch, std::nullopt);
     entry = watches_.erase(entry);
   }
-  return !ListPendingNotices(file, writer_session_id).empty();
+  return loop_.Now() < unknown_watch_expiry_ ||
+         !ListPendingNotices(file, writer_session_id).empty();
 }
 
 void SizeWatchTable::SendPageNotices(FileId file, Extent range, std::uint64_t writer_session_id) {
@@ -77,6 +83,7 @@ void SizeWatchTable::SendNotice(FileId file, const Watch& watch, std::optional<E
 
 // An earlier notice counts too: its watcher has no watch that this change could have ended.
 Task<> SizeWatchTable::WaitForWatchers(FileId file, std::uint64_t writer_session_id) {
+  if (loop_.Now() < unknown_watch_expiry_) co_await SleepUntil(loop_, unknown_watch_expiry_);
   const NoticeList notices = ListPendingNotices(file, writer_session_id);
   for (const std::shared_ptr<Notice>& notice : notices) {
     if (notice->deadline <= loop_.Now()) continue;

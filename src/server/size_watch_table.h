@@ -25,8 +25,9 @@ class SizeWatchTable {
   static constexpr Duration kNoticeTimeout = 1s;
   static constexpr Duration kWatchLifetime = 2s;
 
-  // Registers the handlers of WatchSize, WatchPages and SizeNotice.
-  SizeWatchTable(EventLoop& loop, Service& service, const ChangeTable& changes);
+  // Registers the handlers of WatchSize, WatchPages and SizeNotice. After a restart, the watchers
+  // of the previous incarnation count as silent.
+  SizeWatchTable(EventLoop& loop, Service& service, const ChangeTable& changes, bool is_restart);
 
   // Returns false if the session has no watch on `file`, and could have one.
   bool RenewWatch(FileId file, std::uint64_t session_id);
@@ -72,6 +73,7 @@ class SizeWatchTable {
 
   EventLoop& loop_;
   const ChangeTable& changes_;
+  TimePoint unknown_watch_expiry_;
   WatchMap watches_;
   WatchMap page_watches_;
   std::unordered_map<FileId, NoticeList> notices_;

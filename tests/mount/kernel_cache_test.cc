@@ -157,6 +157,15 @@ TEST_F(KernelCacheTest, ReadsSeeEachWriteOfTheSameMountAtOnce) {
   }
 }
 
+TEST_F(KernelCacheTest, AWriteReplacesAModificationTimeThatWasSetSlightlyAhead) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  const timespec time{std::time(nullptr) + 1, 1};
+  const std::array times = {time, time};
+  ASSERT_EQ(::futimens(file.get(), times.data()), 0);
+  WriteAt(file, 0, "text");
+  EXPECT_NE(GetAttributes(GetSecondPath("file")).st_mtim.tv_nsec, 1);
+}
+
 TEST_F(KernelCacheTest, TheTimesOfAnIdleOpenFileAreThoseOfItsLastWrite) {
   const auto get_times = [](const struct stat& attributes) {
     return std::tuple(attributes.st_mtime, attributes.st_mtim.tv_nsec, attributes.st_ctime,

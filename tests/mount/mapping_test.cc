@@ -1,8 +1,10 @@
 #include <sys/mman.h>
+#include <sys/mount.h>
 #include <sys/utsname.h>
 
 #include <atomic>
 #include <cstdio>
+#include <future>
 #include <span>
 #include <thread>
 
@@ -343,7 +345,67 @@ TEST_P(NewMappingTest, APausedReaderDoesNotStopExtensionsAndThenFollowsThem) {
   EXPECT_TRUE(ReadNewMapping(file, text.size()) == text);
 }
 
+TEST_P(NewMappingTest, ShowsAnExtensionDirectlyAfterTheServersHaveRestarted) {
+  std::string text;
+  const FileDescriptor file = OpenFile(GetPath("file"), O_RDONLY | O_CREAT);
+  const FileDescriptor writer = OpenFile(GetSecondPath("file"));
+  ExtendFile(writer, 0, 100, text);
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_TRUE(ReadNewMapping(file, text.size()) == text);
+    for (std::uint32_t id = 0; id < 3; ++id) cluster().Kill(Server(id));
+    for (std::uint32_t id = 0; id < 3; ++id) cluster().Start(Server(id));
+    ExtendFile(writer, 0, 9000, text);
+  }
+  EXPECT_TRUE(ReadNewMapping(file, text.size()) == text);
+}
+
 INSTANTIATE_TEST_SUITE_P(Redundancy, NewMappingTest, testing::Values("parity", "none"));
+
+class PausedServerMappingTest : public MountFixture {
+ protected:
+  static constexpr std::size_t kUnitSize = 64 * kKiB;
+
+  Arguments GetClusterArguments() const override {
+    return {"--servers", "2", "--redundancy", "none"};
+  }
+  ProcessName FindHome(const std::string& name, std::size_t unit_index) {
+    return Server(GetValue(cluster().Connect().Stat("/" + name)).servers[unit_index]);
+  }
+};
+
+TEST_F(PausedServerMappingTest, ANewMappingWaitsInsteadOfEndingBeforeAnExtension) {
+  WriteWholeFile(GetSecondPath("file"), "x");
+  const FileDescriptor file = OpenFile(GetPath("file"), O_RDONLY);
+  const FileDescriptor writer = OpenFile(GetSecondPath("file"));
+  ASSERT_EQ(ReadNewMapping(file, 1), "x");
+  const ProcessName server = FindHome("file", 1);
+  cluster().Pause(server);
+  const std::string text = GenerateText(9000, 1);
+  WriteAt(writer, 0, text);
+  auto read = std::async(std::launch::async, [&] { return ReadNewMapping(file, text.size()); });
+  read.wait_for(200ms);
+  cluster().Resume(server);
+  EXPECT_TRUE(read.get() == text);
+}
+
+TEST_F(PausedServerMappingTest, KillingTheMountEndsAWaitingFault) {
+  if (::geteuid() != 0) GTEST_SKIP() << "only root can always abort a FUSE connection";
+  WriteWholeFile(GetPath("file"), GenerateText(kUnitSize, 1));
+  const FileDescriptor file = OpenFile(GetPath("file"), O_RDONLY);
+  const ProcessName server = FindHome("file", 0);
+  cluster().Pause(server);
+  ChildProcess reader([&] {
+    const void* mapping = ::mmap(nullptr, kUnitSize, PROT_READ, MAP_PRIVATE, file.get(), 0);
+    return GetErrno(::write(::memfd_create("copy", 0), mapping, 1));
+  });
+  // Meanwhile the mount begins to drop the pages of the silent server.
+  EXPECT_EQ(reader.Wait(1500ms), -1);
+  ::kill(first_mount().pid(), SIGKILL);
+  EXPECT_EQ(reader.Wait(30s), EFAULT);
+  ::umount2(first_mount().path().c_str(), MNT_FORCE);
+  first_mount().Kill();
+  cluster().Resume(server);
+}
 
 }  // namespace
 }  // namespace stripeflow::test

@@ -248,6 +248,25 @@ TEST_F(SizeTest, AWriteStopsAtTheFileSizeLimit) {
   EXPECT_EQ(GetAttributes(file).st_size, 4);
 }
 
+TEST_F(SizeTest, AnUnannouncedAppendSucceedsBelowTheFileSizeLimit) {
+  ChildProcess child([&] {
+    const rlimit limit{kMiB, kMiB};
+    ::setrlimit(RLIMIT_FSIZE, &limit);
+    const FileDescriptor file = OpenFile(GetPath("file"));
+    ::fcntl(file.get(), F_SETFL, O_APPEND);
+    return GetErrno(::write(file.get(), "text", 4));
+  });
+  EXPECT_EQ(child.Wait(), 0);
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "text");
+}
+
+TEST_F(SizeTest, ALockFromTheEndFollowsAnotherMountsExtension) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  const FileDescriptor other = OpenFile(GetSecondPath("file"));
+  WriteAt(other, 0, "text");
+  ExpectLockFromEndToStartAt(file, other, 4);
+}
+
 // Two handles for writing make the mount inflate the kernel's inode.
 class SharedWriterTest : public MountFixture {
  protected:

@@ -150,7 +150,7 @@ TEST_F(NamespaceTest, ALoggedWriteTimeAppliesUnlessTheTimeWasSetAfterIt) {
   const FileInfo file = *Create("/f");
   const auto get_times = [&](std::int64_t write_time_ns) {
     FileInfo info = *LookUp("/f");
-    ApplyLoggedWriteTime(write_time_ns, /*now_ns=*/write_time_ns, info);
+    ApplyLoggedWriteTime(write_time_ns, info);
     return std::pair(info.modification_time_ns, info.change_time_ns);
   };
   const std::int64_t time_ns = file.change_time_ns + Duration(1min).count();
