@@ -17,10 +17,11 @@ constexpr int kMaxTimeFactor = 10;
 
 }  // namespace
 
-Appender::Appender(ClusterLink& link, FileId id, EngineFilePtr file)
+Appender::Appender(ClusterLink& link, FileId id, EngineFilePtr file, KernelSize& kernel_size)
     : link_(link),
       id_(id),
       file_(std::move(file)),
+      kernel_size_(kernel_size),
       mutex_(link.loop(), 1),
       idle_timer_(link.loop()) {}
 
@@ -58,9 +59,7 @@ Task<Result<std::uint64_t>> Appender::Write(OffsetSelector select_offset, ByteVi
                                             SessionId writer_session) {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   idle_timer_.Cancel();
-  const ScopeExit start_idle_timer([this] {
-    idle_timer_.StartAfter(time_factor_ * kIdleTime, [this] { tasks_.Spawn(ReleaseLock()); });
-  });
+  const ScopeExit start_idle_timer([this] { StartIdleTimer(); });
   const TimePoint deadline = link_.GetDeadline();
   while (true) {
     const auto offset = co_await TryWrite(select_offset, data, writer_session, deadline);
@@ -100,6 +99,13 @@ Task<Result<std::optional<std::uint64_t>>> Appender::TryWrite(const OffsetSelect
   co_return std::optional(offset);
 }
 
+void Appender::StartIdleTimer() {
+  idle_timer_.StartAfter(time_factor_ * kIdleTime, [this] {
+    if (kernel_size_.CheckAppendMayContinue()) return StartIdleTimer();
+    tasks_.Spawn(ReleaseLock());
+  });
+}
+
 Task<> Appender::ReleaseLock() {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   co_await SendUnlock();
@@ -109,6 +115,7 @@ Task<Status> Appender::AcquireLock() {
   EventLoop& loop = link_.loop();
   if (loop.Now() < link_.session().GetExpiry(session_)) {
     if (loop.Now() < grant_time_ + time_factor_ * kMaxHoldTime) co_return Status();
+    if (kernel_size_.CheckAppendMayContinue()) co_return Status();
     co_await SendUnlock();
     co_await SleepFor(loop, time_factor_ * kYieldTime);
   }

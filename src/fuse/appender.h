@@ -3,14 +3,16 @@
 #include <map>
 
 #include "fuse/cluster_link.h"
+#include "fuse/kernel_size.h"
 
 namespace stripeflow::mount {
 
 // Serves appends to one file under a cluster-wide lock, so that appends from different
-// mounts never overwrite each other. It keeps the lock between appends that follow closely.
+// mounts never overwrite each other. It keeps the lock between appends that follow closely,
+// and between the requests of one system call.
 class Appender {
  public:
-  Appender(ClusterLink& link, FileId id, EngineFilePtr file);
+  Appender(ClusterLink& link, FileId id, EngineFilePtr file, KernelSize& kernel_size);
 
   // Returns the offset of `data`. `writer_session` holds the writer's own locks, or is 0.
   Task<Result<std::uint64_t>> Append(ByteView data, SessionId writer_session);
@@ -38,12 +40,14 @@ class Appender {
   Task<Result<std::optional<std::uint64_t>>> TryWrite(const OffsetSelector& select_offset,
                                                       ByteView data, SessionId writer_session,
                                                       TimePoint deadline);
+  void StartIdleTimer();
   Task<Status> AcquireLock();
   Task<> SendUnlock();
 
   ClusterLink& link_;
   FileId id_;
   EngineFilePtr file_;
+  KernelSize& kernel_size_;
   Semaphore mutex_;
   // By thread: the end of the file when AppendAt refused its current system call.
   std::map<pid_t, AppendPosition> refusal_ends_;

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <csignal>
 #include <cstdlib>
 #include <iterator>
 #include <sstream>
@@ -43,8 +44,16 @@ std::optional<std::string> ReadUserTimeIfRunnable(pid_t thread_id) {
 std::optional<SignalSet> ReadPendingSignals(pid_t thread_id, std::uint64_t deferred_signals) {
   const Result<std::string> status = ReadStatus(thread_id);
   if (!status.ok()) return std::nullopt;
-  return SignalSet((ParseMask(*status, "SigPnd") | ParseMask(*status, "ShdPnd")) &
-                   (~ParseMask(*status, "SigBlk") | deferred_signals));
+  std::uint64_t pending = (ParseMask(*status, "SigPnd") | ParseMask(*status, "ShdPnd")) &
+                          (~ParseMask(*status, "SigBlk") | deferred_signals);
+  // The kernel adds SIGKILL by itself for a fatal signal, unless that dumps core.
+  const SignalSet unhandled(pending & ~ParseMask(*status, "SigCgt") &
+                            ~ParseMask(*status, "SigIgn"));
+  for (const int signal :
+       {SIGQUIT, SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV, SIGXCPU, SIGXFSZ, SIGSYS}) {
+    if (unhandled.Contains(signal)) pending |= std::uint64_t{1} << (SIGKILL - 1);
+  }
+  return SignalSet(pending);
 }
 
 std::optional<Privileges> ReadPrivileges(pid_t thread_id) {

@@ -20,6 +20,7 @@ class SignalSet {
 };
 
 // Returns the signals that are pending and either not blocked or in `deferred_signals`.
+// They include SIGKILL if one of them will end the process.
 std::optional<SignalSet> ReadPendingSignals(pid_t thread_id, std::uint64_t deferred_signals = 0);
 
 struct Privileges {

@@ -100,9 +100,8 @@ Task<Status> FinishWrite(Shard& shard, Request& request, WriteCall call, Status 
   }
   SF_CO_RETURN_IF_ERROR(status);
   handle.node->RecordWrite(call.offset + call.data.size());
-  const bool may_be_append = call.may_be_append || (call.flags & O_APPEND) != 0;
   const auto append_end =
-      may_be_append ? std::optional(call.GetKernelExtent().end()) : std::nullopt;
+      call.MayBeAppend() ? std::optional(call.GetKernelExtent().end()) : std::nullopt;
   const Extent extent{call.offset, call.data.size()};
   co_await handle.node->kernel_size.PrepareWriteReply(extent, append_end);
   if (RefuseCopyIfMappable(request, *handle.node, call)) co_return Status();
@@ -205,6 +204,7 @@ Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
   if (RefuseCopyIfMappable(request, *handle.node, call)) co_return Status();
   call.token = handle.node->kernel_size.BeginWrite();
   co_await ResolveWrite(shard, handle, request.caller().pid, call);
+  if (!call.MayBeAppend()) handle.node->kernel_size.RecordAppendEnd();
   const Result<bool> is_written = co_await WriteOnOwnShard(shard, request, handle, call);
   if (!is_written.ok() || *is_written) {
     co_return co_await FinishWrite(shard, request, std::move(call), is_written.status());

@@ -17,6 +17,7 @@ struct ReadCall {
 
 struct WriteCall {
   Extent GetKernelExtent() const { return {kernel_offset, data.size()}; }
+  bool MayBeAppend() const { return may_be_append || (flags & O_APPEND) != 0; }
 
   Accessor accessor;
   std::uint64_t kernel_offset = 0;

@@ -22,7 +22,7 @@ FileNode::FileNode(ClusterLink& link, const KernelAccess& kernel, WriteBehindBud
       file(std::move(engine_file)),
       pages(kernel, id),
       kernel_size(kernel, id, last_known_size, pages),
-      appender(link, id, file),
+      appender(link, id, file, kernel_size),
       write_behind(link, budget, file),
       link_(link),
       last_info_(info),

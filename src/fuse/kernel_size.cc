@@ -17,6 +17,8 @@ namespace {
 // A barrier, or a truncation of pages, may wait for a call that waits for a server.
 constexpr Duration kKernelTimeout = 1s;
 constexpr Duration kPollInterval = 2ms;
+// A request has 256 pages, and each buffer of a writev takes one.
+constexpr std::uint64_t kMinFullRequestSize = 256;
 constexpr std::size_t kMaxRecentSizeCount = 1024;
 
 bool IsForWriting(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
@@ -64,6 +66,7 @@ void KernelSize::AddHandle(int flags) {
 }
 
 void KernelSize::RecordLastClose() {
+  RecordAppendEnd();
   is_open_ = false;
   is_inflation_forbidden_ = false;
   has_limited_writer_ = false;
@@ -105,6 +108,7 @@ Task<> KernelSize::PrepareWriteReply(Extent extent, std::optional<std::uint64_t>
   if (!append_end) co_return;
   // The call's next request starts there, and the kernel finally raises the inode to it.
   RecordRecentSize(*append_end);
+  may_append_continue_ = extent.size >= kMinFullRequestSize;
   if (*append_end > size_) is_exact_ = false;
 }
 
@@ -113,6 +117,11 @@ Task<> KernelSize::PrepareIoctlWriteReply(Extent extent) {
   co_await RaiseSize();
   // Linux 6.1 keeps the cached pages even of a direct write.
   co_await pages_.Discard(extent);
+}
+
+bool KernelSize::CheckAppendMayContinue() {
+  if (may_append_continue_) StartBarrier();
+  return may_append_continue_ && !has_barrier_failed_;
 }
 
 Task<> KernelSize::PrepareRetry() {
@@ -160,6 +169,7 @@ Task<Status> KernelSize::PrepareSeek(pid_t thread_id) {
 
 Task<std::uint64_t> KernelSize::PrepareSetattr(pid_t thread_id) {
   RecordInodeLock();
+  RecordAppendEnd();
   co_await WaitUntilStable(LockHolder::kTruncatesPages);
   if (ShouldInflate() && !is_inflated()) StoreInflatedSize();
   RecordFinalReply(thread_id, size_);

@@ -73,6 +73,9 @@ class KernelSize {
   Task<> PrepareWriteReply(Extent extent, std::optional<std::uint64_t> append_end = std::nullopt);
   // The same for a write that the kernel does not see.
   Task<> PrepareIoctlWriteReply(Extent extent);
+  // Whether the latest append may get further requests. If so, this starts a barrier to find out.
+  bool CheckAppendMayContinue();
+  void RecordAppendEnd() { may_append_continue_ = false; }
   // After the reply to copy_file_range, its thread truncates the pages of the target range.
   void RecordCopyReply() { lock_holder_ = LockHolder::kTruncatesPages; }
   // Await it before refusing a write or truncate that may have come from the inode's size, so that
@@ -180,6 +183,7 @@ class KernelSize {
   bool was_inflated_ = false;  // At any time.
   bool is_inflation_forbidden_ = false;
   bool has_limited_writer_ = false;
+  bool may_append_continue_ = false;
   bool has_read_last_page_ = false;
   bool has_incomplete_page_ = false;  // LimitPageRead has left out bytes of the file.
   // Until the next write, which may be an append that cannot be restarted: fdopen sets O_APPEND and

@@ -19,7 +19,6 @@ bool Request::ShouldInterrupt(Duration wait_time) const {
 
   const std::optional<SignalSet> pending = ReadPendingSignals(caller_.pid, deferred_signals_);
   if (!pending) return has_signal && is_delay_over;
-  // The kernel adds SIGKILL to every thread when any signal is about to end the process.
   if (pending->Contains(SIGKILL)) return true;
   return is_delay_over && std::ranges::any_of(kInterruptingSignals, [&](int signal) {
            return pending->Contains(signal);

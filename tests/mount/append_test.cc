@@ -356,6 +356,26 @@ TEST_F(AppendOffsetTest, SignalsNeitherFailNorRepeatARestartedAppend) {
   }
 }
 
+// The kernel splits each call into four requests.
+TEST_F(AppendOffsetTest, AppendsOfManyBuffersFromTwoMountsAreContiguous) {
+  constexpr std::size_t kRecordSize = 1000;
+  const auto end_time = std::chrono::steady_clock::now() + 3s;
+  const auto append_records = [&](const std::string& path, char letter) {
+    const FileDescriptor file = OpenFile(path, O_WRONLY | O_CREAT | O_APPEND);
+    const std::vector<iovec> buffers(kRecordSize, {&letter, 1});
+    while (std::chrono::steady_clock::now() < end_time) {
+      ASSERT_EQ(::writev(file.get(), buffers.data(), kRecordSize), kRecordSize);
+    }
+  };
+  std::jthread thread(append_records, GetPath("file"), 'a');
+  append_records(GetSecondPath("file"), 'b');
+  thread.join();
+  const std::string text = ReadWholeFile(GetPath("file"));
+  for (std::size_t offset = 0; offset < text.size(); offset += kRecordSize) {
+    ASSERT_TRUE(text.substr(offset, kRecordSize) == std::string(kRecordSize, text[offset]));
+  }
+}
+
 using NoAppendTest = MountFixture;
 
 TEST_F(NoAppendTest, TheFlagOverridesTheDescriptor) {

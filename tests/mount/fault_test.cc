@@ -1,4 +1,5 @@
 #include <sys/file.h>
+#include <sys/resource.h>
 #include <sys/statvfs.h>
 #include <sys/time.h>
 #include <sys/wait.h>
@@ -104,6 +105,20 @@ TEST_F(FaultTest, AWriteWaitsThroughAServerRestartAndHarmlessSignals) {
   cluster().Up();
   EXPECT_EQ(writer.Wait(), 0);
   EXPECT_TRUE(ReadWholeFile(GetSecondPath("file")) == text_);
+}
+
+TEST_F(FaultTest, ASignalThatDumpsCoreEndsAWait) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  cluster().Pause(Server(1));
+  ChildProcess writer([&] {
+    const rlimit no_core{};
+    ::setrlimit(RLIMIT_CORE, &no_core);
+    return TryWriteAt(file, 0, text_);
+  });
+  EXPECT_EQ(writer.Wait(500ms), -1);
+  ::kill(writer.pid(), SIGXCPU);
+  EXPECT_EQ(writer.Wait(30s), 128 + SIGXCPU);
+  cluster().Resume(Server(1));
 }
 
 TEST_F(FaultTest, ClosesDoNotWaitForAWriteThatNeedsAPausedServerNorBlockOtherWrites) {
