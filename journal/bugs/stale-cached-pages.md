@@ -9,4 +9,4 @@ A store of the old value was never written, although `msync` succeeded (29 of 30
 
 **Cost.** MappedFileTest.AStoreOfTheValueBeforeAnotherMountsWriteIsKept`, `SizeWatchTest.EachOverwriteWaitsForAPageWatcherUntilItIsSilent
 
-**Test.** `Such a write takes one more round trip. A host that does not answer delays it by 1 s, once, as do two hosts that write back one page together.`.
+**Test.** `Such a write takes one more round trip. A host that does not answer delays it by 1 s, once.`.

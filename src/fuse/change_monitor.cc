@@ -53,7 +53,7 @@ Task<> ChangeMonitor::HandleSizeNotice(FileId file, ServerId server, std::option
     node->RecordSizeNotice();
     co_await CoverSizeChange(node);
   }
-  if (pages) co_await node->pages.Discard(ConvertToFileRange(node->layout, server, *pages));
+  if (pages) co_await node->pages.DiscardOutdated(ConvertToFileRange(node->layout, server, *pages));
 }
 
 Task<> ChangeMonitor::BeginPageRead(FileNode& node) {

@@ -72,7 +72,7 @@ Task<Status> GetHiddenAttributes(Shard& shard, Request& request, FileId id) {
 
 Task<Status> FinishBarrier(Shard& shard, Request& request, FileId id) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, FindNode(shard, id));
-  const std::uint64_t size = co_await node->kernel_size.PrepareSetattr(request.caller().pid);
+  const std::uint64_t size = co_await node->kernel_size.PrepareSetattr(std::nullopt);
   const fuse_entry_param entry = MakeEntry(node->last_info(), size);
   request.Reply(fuse_reply_attr, &entry.attr, entry.attr_timeout);
   co_return Status();

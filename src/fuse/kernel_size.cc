@@ -88,6 +88,7 @@ Task<> KernelSize::PrepareOpen(int flags) {
 
 void KernelSize::RecordInodeLock() {
   storing_thread_id_ = 0;
+  is_barrier_answered_ = false;
   if (std::exchange(lock_holder_, LockHolder::kNone) != LockHolder::kNone)
     state_changed_.NotifyAll();
 }
@@ -167,12 +168,17 @@ Task<Status> KernelSize::PrepareSeek(pid_t thread_id) {
   co_return MakeError(EIO, "lseek of file={} needs the mount at its original mount point", file_);
 }
 
-Task<std::uint64_t> KernelSize::PrepareSetattr(pid_t thread_id) {
+Task<std::uint64_t> KernelSize::PrepareSetattr(std::optional<pid_t> thread_id) {
   RecordInodeLock();
   RecordAppendEnd();
   co_await WaitUntilStable(LockHolder::kTruncatesPages);
   if (ShouldInflate() && !is_inflated()) StoreInflatedSize();
-  RecordFinalReply(thread_id, size_);
+  if (thread_id) {
+    RecordFinalReply(*thread_id, size_);
+  } else {
+    is_barrier_answered_ = is_barrier_running_;
+    is_exact_ = true;
+  }
   ForgetEarlierSizes();
   co_return size_;
 }
@@ -309,7 +315,7 @@ void KernelSize::StartBarrier() {
   if (has_barrier_failed_ || std::exchange(is_barrier_running_, true)) return;
   const auto run_barrier = [inode = GetInode()] { return inode.RunBarrier(); };
   updates_.Spawn(RunOnExecutor(access_.loop, access_.executor, run_barrier), [this](bool has_run) {
-    is_barrier_running_ = false;
+    is_barrier_running_ = is_barrier_answered_ = false;
     has_barrier_failed_ = !has_run;
     state_changed_.NotifyAll();
   });
@@ -358,7 +364,8 @@ Task<> KernelSize::WaitUntilStable(LockHolder stage) {
       co_await update;
       continue;
     }
-    const bool needs_barrier = lock_holder_ >= stage && !has_barrier_failed_;
+    const bool needs_barrier =
+        (lock_holder_ >= stage && !has_barrier_failed_) || is_barrier_answered_;
     const bool is_truncating = truncation_count_ != 0 && may_raise;
     if ((!needs_barrier && !is_truncating) || access_.loop.Now() >= deadline) co_return;
     if (needs_barrier) StartBarrier();

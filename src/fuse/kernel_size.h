@@ -95,7 +95,7 @@ class KernelSize {
   Task<Status> PrepareSeek(pid_t thread_id);
   // The kernel never discards the reply to a setattr, link or create. These return the size for
   // such a reply to `thread_id`, which must follow at once.
-  Task<std::uint64_t> PrepareSetattr(pid_t thread_id);
+  Task<std::uint64_t> PrepareSetattr(std::optional<pid_t> thread_id);  // Nullopt for a barrier.
   Task<std::uint64_t> PrepareTruncateReply(pid_t thread_id);
   Task<std::uint64_t> PrepareCreateReply(pid_t thread_id);
 
@@ -192,6 +192,7 @@ class KernelSize {
   bool is_size_unknown_ = false;
   bool needs_refresh_ = false;
   bool is_barrier_running_ = false;
+  bool is_barrier_answered_ = false;
   bool has_barrier_failed_ = false;  // Since the last close.
   Update update_ = Update::kNone;
   Condition state_changed_;

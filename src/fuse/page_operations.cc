@@ -54,6 +54,7 @@ Task<Status> ReadPages(Shard& shard, Request& request, std::shared_ptr<FileNode>
 Task<Status> WritePages(Shard& shard, Request& request, WriteCall call) {
   const Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
   FileNode& node = *handle.node;
+  const auto write_back = node.pages.BeginWriteBack(call.GetKernelExtent());
   std::vector<WriteExtent> changes = node.page_copies.FindChanges(call.kernel_offset, call.data);
   if (!changes.empty()) {
     const std::uint64_t end_offset = changes.back().offset + changes.back().data.size();

@@ -36,6 +36,7 @@ class DataPath final : private RedundancyHost {
   bool IsCaughtUp() const { return redundancy_.IsCaughtUp(); }
   // Fills in the flow, handoff and redundancy fields.
   void CollectMetrics(ServerMetrics& metrics) const;
+  const SizeWatchTable& size_watches() const { return size_watches_; }
 
  private:
   Version AllocateVersion() override { return versions_.IssueVersion(); }

@@ -61,8 +61,7 @@ bool SizeWatchTable::SendNotices(FileId file, SizeVersion version,
     SendNotice(file, watch, std::nullopt);
     entry = watches_.erase(entry);
   }
-  return loop_.Now() < unknown_watch_expiry_ ||
-         !ListPendingNotices(file, writer_session_id).empty();
+  return HasUnknownWatches() || !ListPendingNotices(file, writer_session_id).empty();
 }
 
 void SizeWatchTable::SendPageNotices(FileId file, Extent range, std::uint64_t writer_session_id) {
@@ -83,12 +82,16 @@ void SizeWatchTable::SendNotice(FileId file, const Watch& watch, std::optional<E
 
 // An earlier notice counts too: its watcher has no watch that this change could have ended.
 Task<> SizeWatchTable::WaitForWatchers(FileId file, std::uint64_t writer_session_id) {
-  if (loop_.Now() < unknown_watch_expiry_) co_await SleepUntil(loop_, unknown_watch_expiry_);
+  if (HasUnknownWatches()) co_await SleepUntil(loop_, unknown_watch_expiry_);
   const NoticeList notices = ListPendingNotices(file, writer_session_id);
   for (const std::shared_ptr<Notice>& notice : notices) {
     if (notice->deadline <= loop_.Now()) continue;
     const bool is_answered = co_await notice->ended.WaitUntil(notice->deadline);
-    if (!is_answered) page_watches_.erase({file, notice->session_id});
+    const auto watch = page_watches_.find({file, notice->session_id});
+    if (is_answered || watch == page_watches_.end()) continue;
+    // A watcher that has renewed its watch meanwhile still relies on it.
+    if (watch->second.expiry - kWatchLifetime <= loop_.Now() - kNoticeTimeout)
+      page_watches_.erase(watch);
   }
 }
 

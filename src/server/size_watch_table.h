@@ -31,6 +31,7 @@ class SizeWatchTable {
 
   // Returns false if the session has no watch on `file`, and could have one.
   bool RenewWatch(FileId file, std::uint64_t session_id);
+  bool HasUnknownWatches() const { return loop_.Now() < unknown_watch_expiry_; }
   void RemoveSession(const Session& session);
 
   // Call it once a change is visible. Returns whether its acknowledgement must wait for

@@ -269,8 +269,10 @@ class StorageServer::Implementation {
                                                        : ServerState::kFailedOver;
     }
     if (health_->GetHealth() == Health::kDiskHung) return ServerState::kDiskHung;
-    if (phase == RedundancyPhase::kCatchingUp) return ServerState::kCatchingUp;
-    return phase == RedundancyPhase::kRebuilding ? ServerState::kRebuilding : ServerState::kHealthy;
+    if (phase == RedundancyPhase::kRebuilding) return ServerState::kRebuilding;
+    const bool is_caught_up =
+        phase == RedundancyPhase::kHealthy && !data_path_->size_watches().HasUnknownWatches();
+    return is_caught_up ? ServerState::kHealthy : ServerState::kCatchingUp;
   }
 
   EventLoop& loop_;

@@ -236,6 +236,8 @@ void WriteFlow::OnCommit(const Result<Commit>& commit) {
 }
 
 void WriteFlow::AcknowledgeAfterWatchers() {
+  // A delay would make the writer send its parity to another holder.
+  if (is_parity_ && mark_end_ == 0) return SendAck();
   // The client may rely on `latest_mark` instead of sending its own.
   const std::uint64_t end = std::max(mark_end_, ack_.latest_mark ? ack_.latest_mark->end : 0);
   SizeWatchTable& watches = resources_.context.size_watches;

@@ -194,6 +194,22 @@ TEST_F(MappedFileTest, WriteBackKeepsAnotherMountsByteBetweenTwoStores) {
   }
 }
 
+TEST_F(MappedFileTest, OtherPagesStayCurrentAfterTwoMountsHaveWrittenBackOnePage) {
+  constexpr std::size_t kOffset = 8 * kKiB;
+  WriteAt(other_, 2 * kOffset - 1, "-");
+  SharedMapping first(file_, 2 * kOffset, kReadWrite);
+  SharedMapping second(other_, 2 * kOffset, kReadWrite);
+  for (const std::string text : {"a", "b", "c", "d"}) {
+    first.Store(0, text);
+    second.Store(1, text);
+    ASSERT_EQ(first.Synchronize(), 0);
+    ASSERT_EQ(second.Synchronize(), 0);
+    WriteAt(other_, kOffset, text);
+    ASSERT_EQ(first.GetText().substr(kOffset, 1), text);
+    ASSERT_EQ(ReadAt(other_, 0, 2), text + text);
+  }
+}
+
 TEST_F(MappedFileTest, StoresAtTheEndOfAGrowingFileSurviveOtherCalls) {
   constexpr int kRecordSize = 128;
   constexpr int kRecordCount = 400;
