@@ -7,7 +7,9 @@
 namespace stripeflow {
 namespace {
 
-ServerOptions WithHost(ServerOptions options, const std::string& host) {
+ServerOptions WithHost(ServerOptions options, const std::string& host,
+                       SnapshotFile& snapshot_file) {
+  options.snapshot_file = &snapshot_file;
   options.listen_address = host + ":7000";
   options.lock_id = host;
   return options;
@@ -27,7 +29,9 @@ ServerProcess::ServerProcess(simulator::Simulator& simulator, const std::string&
     : process(simulator, host),
       store(*simulator.RunTask(
           OpenStore(process.loop(), drive.OpenDevices(process.loop()), store_options))),
-      server(process.loop(), process.network(), *store, WithHost(std::move(options), host)) {
+      snapshot_file(drive.contents().membership_snapshot),
+      server(process.loop(), process.network(), *store,
+             WithHost(std::move(options), host, snapshot_file)) {
   scope.Spawn(server.Run(), [this](Status status) { outcome = std::move(status); });
 }
 

@@ -10,6 +10,7 @@
 #include "meta_client/meta_client.h"
 #include "server/storage_server.h"
 #include "simulator/drive.h"
+#include "simulator/memory_snapshot_file.h"
 #include "simulator/memory_store.h"
 #include "unit/server/raw_client.h"
 
@@ -26,6 +27,7 @@ struct ServerProcess {
 
   simulator::Process process;
   std::unique_ptr<Store> store;
+  MemorySnapshotFile snapshot_file;
   StorageServer server;
   std::optional<Status> outcome;  // Of Run.
   TaskScope scope;
