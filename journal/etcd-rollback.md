@@ -72,9 +72,8 @@ etcd's revision past what it knew. The same run showed the reverse: services had
 the wrong history, and refused the right one. Now every election withdraws the confirmation, each
 transaction compares the key that holds the verdict, and witnesses advance only with real changes.
 
-What remains: a change of the last heartbeat interval is not in these witnesses. With several members the committed
-position covers it, since a running server has that within milliseconds. With one member, or after a power loss on the servers too,
-nobody objects to a snapshot that lacks only such changes. Closing that would make each change wait for a storage server's disk.
+A change of the last heartbeat interval is not in these witnesses, so each change now
+[waits for storage servers' disks](bugs/etcd-snapshot-lacks-last-change.md).
 
 The history checker has a new fault, `roll-back-etcd`. Applied to 0.2.0 (`--seed 12`), its first injection
 reported `ENOENT` for an acknowledged name.
@@ -94,13 +93,8 @@ It recurred once in 85 injections (`check --faults roll-back-etcd,kill-cluster,k
 | Derive the index from the revision | Reads add entries without revisions, so the result is too low. |
 | **Acknowledge a change after its sample** | Chosen. Concurrent changes share a status call. A retry that finds its request record waits too. Each change takes one more round trip to etcd, without a flush; earlier figures for creates and unlinks lack it. |
 
-What remains. The first case occurred in 1 of 40 runs that crashed both current members 8 ms into a create; the second is from reading the code.
-
-- A change that was committed but never acknowledged can still be lost this way. If a service has seen it, the services
-  refuse all calls, as above.
-- A snapshot that starts because a running peer's log reaches the position is not bound to vote for that peer. If the
-  lagging third member was silent for 3 s and then asks first, those two can form a majority. The fix would be to let the
-  snapshot vote only after it has received the peer's log.
+Two faults remained, and were fixed later: [a lost change that was never acknowledged](bugs/unacknowledged-change-stops-services.md), and
+[a snapshot's vote for the lagging member](bugs/etcd-snapshot-votes-for-lagging-member.md).
 
 ## Stale reads
 

@@ -146,8 +146,9 @@ class ServerCommand : public Command {
           const DirectoryStore directory,
           co_await OpenDataDirectory(loop, data_directory_, store_options_, loss_permit));
       const std::optional<StoreIdentity> identity = directory.store->GetIdentity();
-      if (!identity || identity->cluster_id == view.settings.cluster_id)
-        position_keeper.StartSaving();
+      if (!identity || identity->cluster_id == view.settings.cluster_id) {
+        server_options_.last_etcd_change = position_keeper.StartSaving(view.settings.cluster_id);
+      }
       const Status status = co_await ServeDirectory(loop, network, directory);
       if (status.code() == kShardMovedError) {
         ++server_options_.absence_count;

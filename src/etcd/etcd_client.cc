@@ -35,8 +35,12 @@ etcd::TransactionRequest EncodeTransaction(const Transaction& transaction) {
     const bool is_existence_check = comparison.revision == Comparison::kAnyExisting;
     output.set_key(comparison.key);
     output.set_target(etcd::Comparison::MOD_REVISION);
-    output.set_result(is_existence_check ? etcd::Comparison::GREATER : etcd::Comparison::EQUAL);
-    output.set_mod_revision(is_existence_check ? 0 : comparison.revision);
+    if (is_existence_check || comparison.is_lower_bound) {
+      output.set_result(etcd::Comparison::GREATER);
+      output.set_mod_revision(is_existence_check ? 0 : comparison.revision - 1);
+    } else {
+      output.set_mod_revision(comparison.revision);
+    }
   }
   for (const KeyRange& range : transaction.reads) {
     etcd::Range& output = *request.add_operations()->mutable_read();

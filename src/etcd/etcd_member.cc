@@ -69,7 +69,7 @@ std::vector<std::string> EtcdMember::GetCommonArguments() const {
           "--initial-advertise-peer-urls=https://" + peer_addresses[index],
           fmt::format("--initial-cluster={}", fmt::join(members, ",")),
           fmt::format("--initial-cluster-state={}", joins ? "existing" : "new"),
-          fmt::format("--max-txn-ops={}", kMaxTransactionOperationCount),
+          fmt::format("--max-txn-ops={}", kMaxEtcdOperationCount),
           fmt::format("--max-request-bytes={}", 8 * kMiB),
           fmt::format("--quota-backend-bytes={}", quota),
           "--auto-compaction-mode=periodic",

@@ -80,14 +80,11 @@ class EtcdStore final : public KeyValueDatabase {
                         result.status().message());
   }
 
-  // The first member to reach its own quota stops all of them.
   Task<Result<DatabaseStatus>> GetMemberStatus(std::size_t index, Duration timeout) {
     SF_CO_ASSIGN_OR_RETURN(const auto status, co_await client_->GetStatus(index, timeout));
-    if (!quotas_[index]) SF_CO_RETURN_IF_ERROR(co_await UpdateQuota(index));
-    std::uint64_t quota = UINT64_MAX;
-    for (const auto& member_quota : quotas_) quota = std::min(quota, member_quota.value_or(quota));
+    if (min_quota_ == 0) SF_CO_RETURN_IF_ERROR(co_await UpdateQuota(index));
     co_return DatabaseStatus{
-        status.revision, {quota, status.used_bytes, status.has_space_alarm}, status.entry};
+        status.revision, {min_quota_, status.used_bytes, status.has_space_alarm}, status.entry};
   }
 
   Task<Status> UpdateQuota(std::size_t index) {
@@ -96,7 +93,11 @@ class EtcdStore final : public KeyValueDatabase {
                       std::bind_front(FetchEtcdQuota, addresses_[index], certificate_directory_));
     const Result<std::uint64_t> quota = co_await fetch;
     quotas_[index] = quota.ok() ? std::optional(*quota) : std::nullopt;
-    co_return quota.status();
+    SF_CO_RETURN_IF_ERROR(quota);
+    // The first member to reach its own quota stops all of them.
+    min_quota_ = *quota;
+    for (const auto& other : quotas_) min_quota_ = std::min(min_quota_, other.value_or(min_quota_));
+    co_return Status();
   }
 
   Task<> TrackMember(std::size_t index) {
@@ -125,6 +126,7 @@ class EtcdStore final : public KeyValueDatabase {
   const std::string certificate_directory_;
   Failover failover_;
   std::vector<std::optional<std::uint64_t>> quotas_;  // Of the members that answer.
+  std::uint64_t min_quota_ = 0;
   std::optional<EtcdPosition> announced_position_;
   ThreadPool threads_;
   TaskScope tasks_;

@@ -13,8 +13,10 @@
 
 namespace stripeflow {
 
-// Bounds each list of a Transaction. etcd needs at least this `--max-txn-ops`.
+// Bounds each list of the Transaction of an operation, or of a batch of them.
 inline constexpr std::size_t kMaxTransactionOperationCount = 4096;
+// etcd's `--max-txn-ops`, with room for what the layers of stores add.
+inline constexpr std::size_t kMaxEtcdOperationCount = kMaxTransactionOperationCount + 8;
 
 // Never written. Its deletion makes a transaction go through etcd's log, adds no revision, and is
 // allowed in a full database.
@@ -45,6 +47,7 @@ struct Comparison {
   static constexpr Revision kAnyExisting = -1;
   std::string key;
   Revision revision = 0;
+  bool is_lower_bound = false;  // A later revision satisfies it too. Not for a BatchingStore.
 };
 
 struct Put {

@@ -6,6 +6,12 @@ namespace stripeflow::meta {
 namespace {
 
 constexpr Duration kMaxReplyDelay = 1s;
+// After this time, one more server is asked to save a change.
+constexpr Duration kHedgeDelay = 50ms;
+// A server that is silent for this long is not waited for, once another has saved the change.
+constexpr Duration kWitnessTimeout = 1s;
+// The same while no server has saved it.
+constexpr Duration kFirstWitnessTimeout = 10s;
 
 }  // namespace
 
@@ -16,23 +22,84 @@ void EtcdPositionExchange::SetClusterId(std::uint64_t cluster_id) {
 
 void EtcdPositionExchange::Advance(const EtcdPosition& position) {
   const bool is_foreign = cluster_id_ != 0 && position.cluster_id != cluster_id_;
-  if (!is_foreign && position.IsAfter(position_)) {
-    position_ = position;
+  if (!is_foreign && position_.Merge(position)) {
     // One server gets it at once, so that the cost of a change does not grow with the cluster.
-    const auto reply = std::ranges::find(delayed_replies_, false, &Promise<bool>::is_set);
-    if (reply != delayed_replies_.end()) reply->Set(true);
+    const auto reply = std::ranges::find_if(
+        delayed_replies_, [](const DelayedReply& other) { return !other.requires_save.is_set(); });
+    if (reply != delayed_replies_.end()) reply->requires_save.Set(false);
   }
   database_.AnnouncePosition(position_);
 }
 
-Task<Result<EtcdPosition>> EtcdPositionExchange::Exchange(ExchangeEtcdPositionRequest request) {
+Task<Result<ExchangeEtcdPositionReply>> EtcdPositionExchange::Exchange(
+    SessionPtr session, ExchangeEtcdPositionRequest request) {
   Advance(request.position);
-  if (!position_.IsAfter(request.position)) {
-    const auto reply = delayed_replies_.emplace(delayed_replies_.end(), loop_);
-    const ScopeExit erase_reply([&] { delayed_replies_.erase(reply); });
-    co_await reply->WaitUntil(loop_.Now() + kMaxReplyDelay);
+  const TimePoint deadline = loop_.Now() + kMaxReplyDelay;
+  witnesses_.erase(request.server);
+  if (request.saved_change) witnesses_[request.server] = {session, *request.saved_change, deadline};
+  const auto reply =
+      delayed_replies_.insert(delayed_replies_.end(), {request.server, Promise<bool>(loop_)});
+  const ScopeExit erase_reply([&] { delayed_replies_.erase(reply); });
+  request_arrived_.NotifyAll();
+  // SaveChanges may select this server even if the reply is not delayed.
+  co_await YieldToLoop(loop_);
+  if (position_.IsAfter(request.position)) reply->requires_save.Set(false);
+  const std::optional<bool> requires_save = co_await reply->requires_save.WaitUntil(deadline);
+  if (witnesses_.contains(request.server)) witnesses_[request.server].reply_time = loop_.Now();
+  co_return ExchangeEtcdPositionReply{position_, requires_save.value_or(false)};
+}
+
+Task<> EtcdPositionExchange::SaveLastChange(std::size_t server_count) {
+  const EtcdChange change = required_change_ = position_.last_change;
+  if (saved_change_ >= change || witnesses_.empty()) co_return;
+  quorum_ = GetWitnessQuorum(std::max(server_count, witnesses_.size()));
+  if (worker_.size() == 0) worker_.Spawn(SaveChanges());
+  while (saved_change_ < change) co_await change_saved_.Wait();
+}
+
+Task<> EtcdPositionExchange::SaveChanges() {
+  while (saved_change_ < required_change_) {
+    const EtcdChange change = position_.last_change;
+    std::size_t remaining_count = quorum_;
+    for (TimePoint hedge_time = loop_.Now(); !IsSavedByQuorum(change);) {
+      if (loop_.Now() >= hedge_time) {
+        ++remaining_count;
+        hedge_time = loop_.Now() + kHedgeDelay;
+      }
+      RequestSaves(change, remaining_count);
+      co_await request_arrived_.WaitUntil(hedge_time);
+    }
+    saved_change_ = change;
+    change_saved_.NotifyAll();
   }
-  co_return position_;
+}
+
+void EtcdPositionExchange::RequestSaves(const EtcdChange& change, std::size_t& remaining_count) {
+  for (const DelayedReply& reply : delayed_replies_) {
+    if (remaining_count == 0) return;
+    const auto witness = witnesses_.find(reply.server);
+    if (reply.requires_save.is_set() || witness == witnesses_.end() ||
+        witness->second.saved_change >= change) {
+      continue;
+    }
+    reply.requires_save.Set(true);
+    --remaining_count;
+  }
+}
+
+bool EtcdPositionExchange::IsSavedByQuorum(const EtcdChange& change) const {
+  std::size_t saved_count = 0;
+  Duration min_silence = Duration::max();
+  const TimePoint now = loop_.Now();
+  for (const auto& [server, witness] : witnesses_) {
+    if (witness.saved_change >= change) {
+      ++saved_count;
+    } else if (const SessionPtr session = witness.session.lock(); session && session->is_open()) {
+      min_silence = std::min(min_silence, now - witness.reply_time);
+    }
+  }
+  return saved_count >= quorum_ ||
+         min_silence > (saved_count > 0 ? kWitnessTimeout : kFirstWitnessTimeout);
 }
 
 }  // namespace stripeflow::meta

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <list>
+#include <map>
 
 #include "base/async.h"
 #include "etcd/key_value_store.h"
+#include "net/service.h"
 
 namespace stripeflow::meta {
 
@@ -12,19 +14,44 @@ namespace stripeflow::meta {
 class EtcdPositionExchange {
  public:
   EtcdPositionExchange(EventLoop& loop, KeyValueDatabase& database)
-      : loop_(loop), database_(database) {}
+      : loop_(loop), database_(database), request_arrived_(loop), change_saved_(loop) {}
 
   // From then on it ignores the positions of other clusters.
   void SetClusterId(std::uint64_t cluster_id);
   void Advance(const EtcdPosition& position);
-  Task<Result<EtcdPosition>> Exchange(ExchangeEtcdPositionRequest request);
+  Task<Result<ExchangeEtcdPositionReply>> Exchange(SessionPtr session,
+                                                   ExchangeEtcdPositionRequest request);
+  // Waits until GetWitnessQuorum(`server_count`) servers have the latest change on their disks, or
+  // all that answer, if they are fewer.
+  Task<> SaveLastChange(std::size_t server_count);
 
  private:
+  struct Witness {
+    std::weak_ptr<Session> session;
+    EtcdChange saved_change;
+    TimePoint reply_time;  // Of the last reply, or the deadline of a delayed one.
+  };
+  struct DelayedReply {
+    ServerId server = 0;
+    Promise<bool> requires_save;
+  };
+
+  Task<> SaveChanges();
+  void RequestSaves(const EtcdChange& change, std::size_t& remaining_count);
+  bool IsSavedByQuorum(const EtcdChange& change) const;
+
   EventLoop& loop_;
   KeyValueDatabase& database_;
   std::uint64_t cluster_id_ = 0;
   EtcdPosition position_;
-  std::list<Promise<bool>> delayed_replies_;  // Oldest first.
+  std::list<DelayedReply> delayed_replies_;  // Oldest first.
+  std::map<ServerId, Witness> witnesses_;    // The servers that can save a position.
+  std::size_t quorum_ = 0;
+  EtcdChange required_change_;
+  EtcdChange saved_change_;
+  Condition request_arrived_;
+  Condition change_saved_;
+  TaskScope worker_;
 };
 
 }  // namespace stripeflow::meta

@@ -4,24 +4,10 @@ namespace stripeflow::meta {
 namespace {
 
 constexpr Duration kRetryDelay = 5ms;
-// A server's EtcdWitness is its first heartbeat after a change, so the position must cover that
-// too.
-constexpr Duration kSamplingDuration = 2 * kHeartbeatInterval;
+constexpr Duration kSampleTimeout = 2s;
 
 bool IsChange(const Put& put) {
   return !put.key.starts_with(kServerLeases.prefix) && !put.key.starts_with(kSessionLeases.prefix);
-}
-
-// A retried request succeeds by reading the record of its first attempt. Returns 0 if none was
-// read.
-Revision GetMaxRequestRevision(const TransactionResult& result) {
-  Revision revision = 0;
-  for (const RangeResult& range : result.ranges) {
-    for (const KeyValue& entry : range.entries) {
-      if (entry.key.starts_with(kRequests.prefix)) revision = std::max(revision, entry.revision);
-    }
-  }
-  return revision;
 }
 
 }  // namespace
@@ -34,35 +20,46 @@ EtcdPositionSampler::EtcdPositionSampler(EventLoop& loop, RollbackGuard& guard,
       database_(database),
       exchange_(exchange),
       cluster_id_(cluster_id),
-      changed_(loop),
+      writer_id_(loop.GenerateRandom()),
       sampled_(loop) {
   exchange.SetClusterId(cluster_id);
 }
 
 Task<Result<TransactionResult>> EtcdPositionSampler::Execute(Transaction transaction) {
-  const bool has_change = std::ranges::any_of(transaction.puts, IsChange);
+  const bool is_change = std::ranges::any_of(transaction.puts, IsChange);
+  if (is_change) {
+    transaction.puts.push_back({kLastWriterKey, EncodeValue(writer_id_)});
+    transaction.puts.push_back({kWriters.GetKey(writer_id_), EncodeValue(Marker())});
+  } else {
+    transaction.reads.push_back({kLastWriterKey});
+  }
+  const std::uint64_t generation = guard_.generation();
   Result<TransactionResult> result = co_await guard_.Execute(std::move(transaction));
-  if (!result.ok()) co_return result;
-  const bool is_change = has_change && result->is_applied;
-  const Revision required_revision = is_change ? result->revision : GetMaxRequestRevision(*result);
+  if (!result.ok() || !result->is_applied) co_return result;
+  EtcdChange change{generation, result->revision, writer_id_};
+  if (!is_change) {
+    SF_CO_ASSIGN_OR_RETURN(const auto writer, DecodeStored<std::uint64_t>(result->ranges.back()));
+    result->ranges.pop_back();
+    change = {generation, writer.revision, writer.value};
+  }
   if (result->term != term_ || guard_.generation() != generation_) {
     term_ = result->term;
     generation_ = guard_.generation();
     // After a restore, the revision may be lower than before.
-    change_revision_ = sampled_revision_ = 0;
-  } else if (!is_change && required_revision <= sampled_revision_) {
-    co_return result;
+    required_revision_ = sampled_revision_ = 0;
   }
-  change_revision_ = std::max(change_revision_, result->revision);
-  change_time_ = loop_.Now();
-  changed_.NotifyAll();
-  if (worker_.size() == 0) worker_.Spawn(SampleAfterChanges());
-  SF_CO_RETURN_IF_ERROR(co_await WaitForSample(required_revision));
+  // Each term gets a position, even if the database has no kLastWriterKey yet.
+  SF_CO_RETURN_IF_ERROR(co_await WaitForSample(std::max<Revision>(change.revision, 1)));
+  if (guard_.NoteChange(change))
+    exchange_.Advance({.cluster_id = cluster_id_, .last_change = change});
   co_return result;
 }
 
 Task<Status> EtcdPositionSampler::WaitForSample(Revision revision) {
-  const TimePoint deadline = loop_.Now() + kSamplingDuration;
+  if (sampled_revision_ >= revision) co_return Status();
+  const TimePoint deadline = deadline_ = loop_.Now() + kSampleTimeout;
+  required_revision_ = std::max(required_revision_, revision);
+  if (worker_.size() == 0) worker_.Spawn(SamplePositions());
   while (sampled_revision_ < revision) {
     if (loop_.Now() >= deadline) {
       co_return MakeError(kMetaUnavailableError,
@@ -73,10 +70,10 @@ Task<Status> EtcdPositionSampler::WaitForSample(Revision revision) {
   co_return Status();
 }
 
-Task<> EtcdPositionSampler::SampleAfterChanges() {
-  while (true) {
+Task<> EtcdPositionSampler::SamplePositions() {
+  while (sampled_revision_ < required_revision_ && loop_.Now() < deadline_) {
     const std::uint64_t generation = generation_;
-    const Revision expected_revision = change_revision_;
+    const Revision expected_revision = required_revision_;
     const Result<DatabaseStatus> status = co_await database_.GetStatus();
     if (guard_.is_rolled_back()) co_return;
     if (status.ok()) exchange_.Advance({cluster_id_, generation, status->revision, status->entry});
@@ -84,13 +81,8 @@ Task<> EtcdPositionSampler::SampleAfterChanges() {
       sampled_revision_ = std::max(sampled_revision_, status->revision);
       sampled_.NotifyAll();
     }
-    if (loop_.Now() - change_time_ > kSamplingDuration) co_return;
     // A member may answer before it has applied the change.
-    if (!status.ok() || status->revision < expected_revision) {
-      co_await SleepFor(loop_, kRetryDelay);
-    } else if (sampled_revision_ >= change_revision_) {
-      co_await changed_.WaitUntil(loop_.Now() + kHeartbeatInterval);
-    }
+    if (!status.ok() || status->revision < expected_revision) co_await SleepFor(loop_, kRetryDelay);
   }
 }
 

@@ -5,9 +5,10 @@
 
 namespace stripeflow::meta {
 
-// Asks etcd for its log position after each change, since the reply to a transaction lacks it.
-// A change succeeds only once the announced position includes it; otherwise two members that both
-// lack it could pass their startup check.
+// Marks each change as an EtcdChange, and asks etcd for its log position, since the reply to a
+// transaction lacks it. A transaction succeeds only once the announced position includes every
+// change that it can have seen; otherwise two members that both lack one could pass their startup
+// check.
 // Renewals of leases do not count as changes, so the servers of an idle cluster store nothing.
 class EtcdPositionSampler final : public KeyValueStore {
  public:
@@ -15,22 +16,23 @@ class EtcdPositionSampler final : public KeyValueStore {
                       EtcdPositionExchange& exchange, std::uint64_t cluster_id);
 
   Task<Result<TransactionResult>> Execute(Transaction transaction) override;
+  // Succeeds once the announced position includes `revision`.
+  Task<Status> WaitForSample(Revision revision);
 
  private:
-  Task<Status> WaitForSample(Revision revision);
-  Task<> SampleAfterChanges();
+  Task<> SamplePositions();
 
   EventLoop& loop_;
   RollbackGuard& guard_;
   KeyValueDatabase& database_;
   EtcdPositionExchange& exchange_;
   const std::uint64_t cluster_id_;
+  const std::uint64_t writer_id_;
   std::uint64_t term_ = 0;
   std::uint64_t generation_ = 0;
-  Revision change_revision_ = 0;
+  Revision required_revision_ = 0;
   Revision sampled_revision_ = 0;
-  TimePoint change_time_;
-  Condition changed_;
+  TimePoint deadline_;  // Of the latest WaitForSample.
   Condition sampled_;
   TaskScope worker_;
 };

@@ -23,8 +23,7 @@ bool WritesNamespace(const Transaction& transaction) {
 
 Task<Result<TransactionResult>> LeasedStore::Execute(Transaction transaction) {
   if (WritesNamespace(transaction)) return Write(std::move(transaction));
-  const bool is_read = transaction.comparisons.empty() && !transaction.has_writes() &&
-                       transaction.reads.size() < kMaxTransactionOperationCount;
+  const bool is_read = transaction.comparisons.empty() && !transaction.has_writes();
   return is_read ? Read(std::move(transaction)) : store_.Execute(std::move(transaction));
 }
 

@@ -168,10 +168,10 @@ class RunningService final : public MetaService {
     });
     RouteCall<GetClusterViewRequest>(
         "get_cluster_view", [this](CallContext&, GetClusterViewRequest) { return CopyView(); });
-    RouteCall<HeartbeatRequest>(
-        "heartbeat", [this](CallContext& context, HeartbeatRequest request) {
-          return membership_.HandleHeartbeat(context.session->id(), request);
-        });
+    RouteCall<HeartbeatRequest>("heartbeat",
+                                [this](CallContext& context, HeartbeatRequest request) {
+                                  return HandleHeartbeat(context.session->id(), request);
+                                });
     service_->SetCloseHandler([this](const SessionPtr& session, const Status& /*reason*/) {
       tasks_.Spawn(membership_.HandleDisconnect(session->id()), LogFailure);
     });
@@ -234,6 +234,8 @@ class RunningService final : public MetaService {
     SF_CO_RETURN_IF_ERROR(guard_.CheckConfirmed());
     Result<Reply> reply = co_await call;
     SF_CO_RETURN_IF_ERROR(guard_.CheckConfirmed());
+    co_await exchange_->SaveLastChange(views_.cached_view().servers.size());
+    SF_CO_RETURN_IF_ERROR(guard_.CheckConfirmed());
     co_return reply;
   }
 
@@ -274,6 +276,16 @@ class RunningService final : public MetaService {
     return [body, request = std::move(request)](Operation& operation) {
       return body(operation, request);
     };
+  }
+
+  Task<Result<HeartbeatReply>> HandleHeartbeat(std::uint64_t connection_id,
+                                               HeartbeatRequest request) {
+    SF_CO_ASSIGN_OR_RETURN(HeartbeatReply reply,
+                           co_await membership_.HandleHeartbeat(connection_id, request));
+    if (reply.AdvancesWitness(request.witness)) {
+      SF_CO_RETURN_IF_ERROR(co_await sampler_.WaitForSample(reply.lease_revision));
+    }
+    co_return reply;
   }
 
   Task<Result<MetadataSpace>> GetSpace() const { co_return space_.GetSpace(); }
@@ -368,8 +380,8 @@ Task<Result<std::unique_ptr<MetaService>>> MetaService::Create(EventLoop& loop, 
   SF_CO_ASSIGN_OR_RETURN(auto service, Service::Create(loop, network, service_options));
   // etcd may be waiting for this call. Any other closes its connection until etcd has answered.
   service->HandleCalls<ExchangeEtcdPositionRequest>(
-      [&exchange = *exchange](CallContext&, ExchangeEtcdPositionRequest request) {
-        return exchange.Exchange(request);
+      [&exchange = *exchange](CallContext& context, ExchangeEtcdPositionRequest request) {
+        return exchange.Exchange(context.session, request);
       });
   SF_CO_ASSIGN_OR_RETURN(const auto settings, co_await meta::WaitForSettings(loop, store, options));
   auto running = std::make_unique<meta::RunningService>(loop, network, store, settings, options,

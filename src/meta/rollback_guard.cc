@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "etcd/rollback_record.h"
 
@@ -18,33 +19,31 @@ Task<Result<TransactionResult>> RollbackGuard::Execute(Transaction transaction) 
   if (is_rolled_back()) co_return MakeRollbackError();
   if (!has_polled_) co_return MakeError(kMetaUnavailableError, "etcd has not answered yet");
   const bool is_unconditional = transaction.comparisons.empty();
-  const bool is_mutation = std::ranges::count(transaction.puts, kLastMutationKey, &Put::key) > 0;
   // What another service has found stops this one at once.
   transaction.comparisons.push_back({kRollbackKey, record_revision_});
-  const Revision min_revision = mutation_revision_;
+  transaction.comparisons.push_back(
+      {kWriters.GetKey(last_change_.writer_id), last_change_.revision, /*is_lower_bound=*/true});
   const std::uint64_t term = term_;
   SF_CO_ASSIGN_OR_RETURN(TransactionResult result, co_await store_.Execute(std::move(transaction)));
   NoteResult(result);
-  CheckRevision(result.revision, min_revision);
   if (is_rolled_back()) co_return MakeRollbackError();
   if (result.term != term || (is_unconditional && !result.is_applied)) {
     co_return MakeError(kMetaUnavailableError,
                         "etcd at term={} must be checked for a rollback again", result.term);
   }
-  if (is_mutation && result.is_applied) {
-    mutation_revision_ = std::max(mutation_revision_, result.revision);
-  }
   co_return result;
 }
 
 Task<Status> RollbackGuard::Poll() {
-  Transaction read{.reads = {{kRollbackKey}, {kLastMutationKey}, {kRestoreKey}}};
+  const EtcdChange change = last_change_;
+  Transaction read{.reads = {{kRollbackKey}, {kWriters.GetKey(change.writer_id)}, {kRestoreKey}}};
   const bool reads_leases = !is_confirmed_;
-  if (reads_leases) read.reads.push_back(kServerLeases.GetRange());
-  const Revision min_revision = mutation_revision_;
+  if (reads_leases) {
+    read.reads.insert(read.reads.end(), {kServerLeases.GetRange(), kServers.GetRange()});
+  }
   SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(std::move(read)));
   SF_CO_ASSIGN_OR_RETURN(const auto stored, DecodeStored<RollbackRecord>(result.ranges[0]));
-  SF_CO_ASSIGN_OR_RETURN(const auto mutation, DecodeStored<Marker>(result.ranges[1]));
+  SF_CO_ASSIGN_OR_RETURN(const auto writer, DecodeStored<Marker>(result.ranges[1]));
   SF_CO_ASSIGN_OR_RETURN(const auto restore, DecodeStored<RestoreRecord>(result.ranges[2]));
   NoteResult(result);
   if (stored.value.generation > generation_) {
@@ -57,7 +56,10 @@ Task<Status> RollbackGuard::Poll() {
                     "has seen",
                     stored.value.generation, generation_));
   }
-  CheckRevision(mutation.revision, min_revision);
+  if (change.generation == generation_ && writer.revision < change.revision) {
+    NoteRollback(fmt::format(
+        "it lacks the change at revision={}, which a metadata service has seen", change.revision));
+  }
   if (has_unpublished_rollback_ && stored.value.description.empty()) {
     const RollbackRecord record{stored.value.generation, rollback_description_,
                                 loop_.GetUnixTimeNs()};
@@ -74,8 +76,9 @@ Task<Status> RollbackGuard::Poll() {
     WithdrawConfirmation();
     co_return Status();
   }
-  mutation_revision_ = std::max(mutation_revision_, mutation.revision);
-  if (reads_leases) CountRenewals(result.ranges[3].entries, result.revision);
+  if (reads_leases) {
+    CountRenewals(result.ranges[3].entries, result.ranges[4].entries, result.revision);
+  }
   co_return Status();
 }
 
@@ -94,7 +97,16 @@ Task<Status> RollbackGuard::CheckWitness(SnapshotStore& snapshot, ServerId serve
   const std::string server_key = kServers.GetKey(server);
   std::vector<KeyRange> keys = {
       {lease_key}, {server_key}, {kLastEventKey}, {kLastMutationKey}, {kRestoreKey}};
+  const EtcdChange& change = witness.last_change;
+  const std::string writer_key = kWriters.GetKey(change.writer_id);
+  keys.push_back({writer_key});
   SF_CO_RETURN_IF_ERROR(co_await snapshot.Prefetch(std::move(keys)));
+  SF_CO_ASSIGN_OR_RETURN(const auto writer, co_await ReadValue<Marker>(snapshot, writer_key));
+  if (change.generation >= generation_ && writer.revision < change.revision) {
+    NoteRollback(fmt::format("it lacks the change at revision={}, but server={} has seen it",
+                             change.revision, server));
+    co_return MakeRollbackError();
+  }
   if (witness.generation < generation_) {
     co_return co_await RaiseRevision(std::max(witness.lease_revision, witness.event_revision));
   }
@@ -111,6 +123,12 @@ Task<Status> RollbackGuard::CheckWitness(SnapshotStore& snapshot, ServerId serve
   NoteRollback(fmt::format("it has {}, but server={} has seen {}", stored.ToString(), server,
                            witness.ToString()));
   co_return MakeRollbackError();
+}
+
+bool RollbackGuard::NoteChange(const EtcdChange& change) {
+  if (!is_confirmed_ || is_rolled_back() || change.generation != generation_) return false;
+  last_change_ = std::max(last_change_, change);
+  return true;
 }
 
 Task<Result<EmptyReply>> RollbackGuard::AcceptRestore() {
@@ -146,13 +164,6 @@ void RollbackGuard::WithdrawConfirmation() {
   first_renewal_time_.reset();
 }
 
-void RollbackGuard::CheckRevision(Revision revision, Revision min_revision) {
-  if (revision >= min_revision) return;
-  NoteRollback(
-      fmt::format("its revision={} is below revision={}, which a metadata service has seen",
-                  revision, min_revision));
-}
-
 Status RollbackGuard::MakeRollbackError() const {
   return MakeError(kMetaUnavailableError,
                    "etcd was rolled back: {}. Bring back its current disks, or after a deliberate "
@@ -172,19 +183,29 @@ Task<Status> RollbackGuard::StartGeneration(std::uint64_t generation) {
   if (has_polled_) SF_CO_RETURN_IF_ERROR(co_await RaiseRevision(max_revision_));
   generation_ = generation;
   has_unpublished_rollback_ = false;
-  mutation_revision_ = 0;
+  last_change_ = {};
   co_return Status();
 }
 
 // A server with an old or empty disk confirms an old etcd, so a few servers count only after the
-// others have had the time to object.
-void RollbackGuard::CountRenewals(const std::vector<KeyValue>& leases, Revision revision) {
+// others have had the time to object. The same holds if the silent servers could be all that have
+// saved the last change.
+void RollbackGuard::CountRenewals(const std::vector<KeyValue>& leases,
+                                  const std::vector<KeyValue>& servers, Revision revision) {
   if (start_revision_ == 0) start_revision_ = revision;
-  const auto renewed_count = static_cast<std::size_t>(std::ranges::count_if(
-      leases, [this](const KeyValue& lease) { return lease.revision > start_revision_; }));
-  if (renewed_count > 0 && !first_renewal_time_) first_renewal_time_ = loop_.Now();
-  is_confirmed_ = 2 * renewed_count >= leases.size() ||
-                  (first_renewal_time_ && loop_.Now() - *first_renewal_time_ > lease_duration_);
+  std::set<std::uint64_t> renewed_ids;
+  for (const KeyValue& lease : leases) {
+    if (lease.revision > start_revision_) renewed_ids.insert(kServerLeases.ParseId(lease.key));
+  }
+  const std::size_t silent_count = std::ranges::count_if(servers, [&](const KeyValue& server) {
+    const Result<ServerRecord> record = DecodeValue<ServerRecord>(server);
+    const bool is_down = record.ok() && (record->is_expired || record->is_removed);
+    return !is_down && !renewed_ids.contains(kServers.ParseId(server.key));
+  });
+  if (!renewed_ids.empty() && !first_renewal_time_) first_renewal_time_ = loop_.Now();
+  is_confirmed_ =
+      (2 * renewed_ids.size() >= leases.size() && silent_count < GetWitnessQuorum(leases.size())) ||
+      (first_renewal_time_ && loop_.Now() - *first_renewal_time_ > lease_duration_);
 }
 
 // etcd 3.4.23 has no call that sets its revision, and each transaction adds one.

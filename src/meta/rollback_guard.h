@@ -15,7 +15,7 @@ inline Status MakePendingRestoreError() {
 // Stops the service while etcd lacks changes that it has acknowledged, as after its members came
 // back with old disks.
 //
-// Each service remembers the last mutation that it has seen, and each storage server stores an
+// Each service remembers the last change that it has seen, and each storage server stores an
 // EtcdWitness. The first service to find etcd behind one of them writes a RollbackRecord. All
 // transactions then fail, on every service, until the current disks are back or AcceptRestore
 // starts a new generation.
@@ -38,6 +38,9 @@ class RollbackGuard final : public KeyValueStore {
   // Must precede each write of the lease of `server`. It prefetches that server's keys into
   // `snapshot`.
   Task<Status> CheckWitness(SnapshotStore& snapshot, ServerId server, EtcdWitness witness);
+  // Later transactions need an etcd that has `change`. Returns false, without an effect, while etcd
+  // is not confirmed, because the change may then belong to a history that will be discarded.
+  bool NoteChange(const EtcdChange& change);
   std::uint64_t generation() const { return generation_; }
   bool is_restore_pending() const { return is_restore_pending_; }
   // RestoreManager does the rest.
@@ -48,12 +51,11 @@ class RollbackGuard final : public KeyValueStore {
  private:
   void NoteResult(const TransactionResult& result);
   void WithdrawConfirmation();
-  // `min_revision` is the highest that was known before the transaction started.
-  void CheckRevision(Revision revision, Revision min_revision);
   Status MakeRollbackError() const;
   void NoteRollback(std::string description);
   Task<Status> StartGeneration(std::uint64_t generation);
-  void CountRenewals(const std::vector<KeyValue>& leases, Revision revision);
+  void CountRenewals(const std::vector<KeyValue>& leases, const std::vector<KeyValue>& servers,
+                     Revision revision);
 
   EventLoop& loop_;
   KeyValueStore& store_;
@@ -63,8 +65,8 @@ class RollbackGuard final : public KeyValueStore {
   bool has_polled_ = false;
   bool is_restore_pending_ = false;
   Revision max_revision_ = 0;
-  Revision mutation_revision_ = 0;  // Of kLastMutationKey, which heartbeats do not raise.
-  Revision record_revision_ = 0;    // Of kRollbackKey.
+  EtcdChange last_change_;
+  Revision record_revision_ = 0;  // Of kRollbackKey.
   std::string rollback_description_;
   bool has_unpublished_rollback_ = false;
   // The first revision that Poll saw since the confirmation was withdrawn, or 0.

@@ -46,6 +46,7 @@ inline constexpr const char* kDomainChangeKey = "/stripeflow/domain_change";  //
 inline constexpr const char* kMembershipKey = "/stripeflow/membership";       // Marker.
 inline constexpr const char* kLastEventKey = "/stripeflow/last_event";        // Marker.
 inline constexpr const char* kLastMutationKey = "/stripeflow/last_mutation";  // Marker.
+inline constexpr const char* kLastWriterKey = "/stripeflow/last_writer";      // Its writer id.
 inline constexpr const char* kRestoreKey = "/stripeflow/restore";             // RestoreRecord.
 // While a restore is pending: the latest reported MembershipSnapshot, and a Marker for each server
 // id that has reported.
@@ -58,6 +59,7 @@ inline constexpr Table kLinks{"/stripeflow/link/"};     // File id, directory id
 inline constexpr Table kQuotas{"/stripeflow/quota/"};   // Uid: QuotaAmount, the limits.
 inline constexpr Table kDirectoryTimes{"/stripeflow/time/"};    // Directory id: DirectoryTimes.
 inline constexpr Table kRequests{"/stripeflow/request/"};       // RequestId: RequestRecord.
+inline constexpr Table kWriters{"/stripeflow/writer/"};         // EtcdChange::writer_id: Marker.
 inline constexpr Table kNewEvents{"/stripeflow/new_event/"};    // File id, random: EventRecord.
 inline constexpr Table kEvents{"/stripeflow/event/"};           // Revision, file id: EventRecord.
 inline constexpr Table kServers{"/stripeflow/server/"};         // Server id: ServerRecord.

@@ -9,6 +9,7 @@
 #include "net/frame.h"
 #include "protocol/file_state.h"
 #include "protocol/layout.h"
+#include "protocol/meta_position_messages.h"
 #include "protocol/meta_types.h"
 
 // Cluster settings, membership of the storage servers, and the file event log.
@@ -180,7 +181,8 @@ struct EtcdWitness {
   Revision lease_revision = 0;
   // The end of the event log was at least here.
   Revision event_revision = 0;
-  SF_FIELDS(generation, lease_revision, event_revision)
+  EtcdChange last_change;
+  SF_FIELDS(generation, lease_revision, event_revision, last_change)
 
   std::string ToString() const {
     return fmt::format("generation={} lease_revision={} event_revision={}", generation,
@@ -288,6 +290,12 @@ struct GetFileEventsRequest {
 };
 
 struct HeartbeatReply {
+  // Whether etcd has changed by more than heartbeats since `witness`.
+  bool AdvancesWitness(const EtcdWitness& witness) const {
+    return generation != witness.generation ||
+           std::max(last_mutation_revision, view ? view->revision : 0) > witness.lease_revision;
+  }
+
   // Set if it is newer than `known_view_revision`. Raise the fences from it *before* extending the
   // lease.
   std::optional<ClusterView> view;

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <cstdint>
+#include <optional>
 
 #include "base/codec.h"
 #include "net/frame.h"
+#include "protocol/layout.h"
 #include "protocol/version.h"
 
 namespace stripeflow {
@@ -18,6 +21,23 @@ struct RaftPosition {
   auto operator<=>(const RaftPosition&) const = default;
 };
 
+// A transaction that has changed more than leases. Each process of a metadata service rewrites a
+// key of its own with each change, so the writes of others to an old etcd cannot hide that it is
+// lost.
+struct EtcdChange {
+  std::uint64_t generation = 0;
+  Revision revision = 0;
+  std::uint64_t writer_id = 0;
+  SF_FIELDS(generation, revision, writer_id)
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the defaulted operator.
+  auto operator<=>(const EtcdChange&) const = default;
+};
+
+// How many of `server_count` storage servers save an EtcdChange before a client learns of it.
+inline std::size_t GetWitnessQuorum(std::size_t server_count) {
+  return std::min<std::size_t>(server_count / 2 + 1, 4);
+}
+
 // An entry that etcd has committed, so every majority of current members has a log that reaches it.
 // A restore starts a new log, so the fields before `entry` decide which position is the later one.
 struct EtcdPosition {
@@ -25,22 +45,41 @@ struct EtcdPosition {
   std::uint64_t generation = 0;
   Revision revision = 0;
   RaftPosition entry;
-  SF_FIELDS(cluster_id, generation, revision, entry)
+  EtcdChange last_change;
+  SF_FIELDS(cluster_id, generation, revision, entry, last_change)
   bool operator==(const EtcdPosition&) const = default;
 
   bool IsAfter(const EtcdPosition& other) const {
     return std::tie(generation, revision, entry) >
            std::tie(other.generation, other.revision, other.entry);
   }
+  // Takes the later entry and, within one cluster, the later change. Returns whether `other` has
+  // the later entry.
+  bool Merge(const EtcdPosition& other) {
+    const EtcdPosition previous = *this;
+    if (other.IsAfter(previous)) *this = other;
+    if (previous.cluster_id == other.cluster_id) {
+      last_change = std::max(previous.last_change, other.last_change);
+    }
+    return other.IsAfter(previous);
+  }
+};
+
+struct ExchangeEtcdPositionReply {
+  EtcdPosition position;
+  bool requires_save = false;  // The server must save it before its next request.
+  SF_FIELDS(position, requires_save)
 };
 
 // From a storage server to each metadata service, which answers without etcd. The reply is the
 // later of their positions. The service delays it for up to a second if that is the server's own.
 struct ExchangeEtcdPositionRequest {
   static constexpr MessageType kType = 188;
-  using Reply = EtcdPosition;
+  using Reply = ExchangeEtcdPositionReply;
   EtcdPosition position;
-  SF_FIELDS(position)
+  ServerId server = 0;
+  std::optional<EtcdChange> saved_change;  // Unset if the server cannot save a position.
+  SF_FIELDS(position, server, saved_change)
 };
 
 }  // namespace stripeflow

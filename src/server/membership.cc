@@ -10,20 +10,20 @@ constexpr Duration kShutDownTimeout = 3s;
 
 }  // namespace
 
-Membership::Membership(MetaClient& meta, Store& store, FileEventApplier& events, ServerId server_id,
-                       const RegisterReply& registration,
+Membership::Membership(MetaClient& meta, Store& store, FileEventApplier& events,
+                       const ServerOptions& options, const RegisterReply& registration,
                        Function<void(const ClusterView&)> on_view)
     : meta_(meta),
       loop_(meta.loop()),
       store_(store),
       events_(events),
-      server_id_(server_id),
+      server_id_(options.server_id),
       incarnation_(registration.incarnation),
       disk_position_(registration.published.position),
       view_(registration.view),
       on_view_(std::move(on_view)),
       lease_(loop_),
-      witness_(store) {}
+      witness_(store, options.last_etcd_change) {}
 
 Task<Status> Membership::RenewLease() {
   for (bool is_first_attempt = true;; is_first_attempt = false) {

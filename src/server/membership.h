@@ -3,6 +3,7 @@
 #include "meta_client/meta_client.h"
 #include "server/file_event_applier.h"
 #include "server/lease.h"
+#include "server/server_options.h"
 #include "server/witness_recorder.h"
 #include "store/store.h"
 
@@ -13,7 +14,7 @@ namespace stripeflow {
 class Membership {
  public:
   // `on_view` runs for each newer view, before the lease that came with it is usable.
-  Membership(MetaClient& meta, Store& store, FileEventApplier& events, ServerId server_id,
+  Membership(MetaClient& meta, Store& store, FileEventApplier& events, const ServerOptions& options,
              const RegisterReply& registration, Function<void(const ClusterView&)> on_view);
 
   Lease& lease() { return lease_; }

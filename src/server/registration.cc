@@ -93,6 +93,7 @@ Task<Result<RegisterReply>> RegisterServer(MetaClient& meta, Store& store,
                           .has_lost_records = store.HasLostRecords(),
                           .accepts_data_loss = options.accepts_data_loss,
                           .witness = ReadStoredWitness(store)};
+  request.witness.last_change = *options.last_etcd_change;
   request.failure_domain = options.failure_domain;
   SF_CO_ASSIGN_OR_RETURN(request.address,
                          GetAdvertisedAddress(options.advertised_address, bound_address));

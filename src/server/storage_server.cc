@@ -149,7 +149,7 @@ class StorageServer::Implementation {
     events_.emplace(*meta_, store_, event_options, [this](FileId file) {
       if (data_path_) data_path_->NoteTruncate(file);
     });
-    membership_.emplace(*meta_, store_, *events_, options_.server_id, registration,
+    membership_.emplace(*meta_, store_, *events_, options_, registration,
                         [this](const ClusterView& view) { HandleView(view); });
     health_.emplace(loop_, network_, store_, registration.view, MakeHealthOptions());
     HandleView(registration.view);

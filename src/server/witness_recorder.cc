@@ -17,10 +17,8 @@ void WitnessRecorder::NoteReply(const HeartbeatReply& reply) {
       std::tie(stored_.generation, stored_.lease_revision)) {
     return;
   }
+  if (!reply.AdvancesWitness(stored_)) return;
   const bool is_new_generation = reply.generation != stored_.generation;
-  const Revision change_revision =
-      std::max(reply.last_mutation_revision, reply.view ? reply.view->revision : 0);
-  if (!is_new_generation && change_revision <= stored_.lease_revision) return;
   stored_ = {reply.generation, reply.lease_revision};
   AppendVariable(store_, Variable::kEtcdLeaseRevision,
                  static_cast<std::uint64_t>(stored_.lease_revision));

@@ -11,16 +11,19 @@ EtcdWitness ReadStoredWitness(const Store& store);
 // so that an idle server writes nothing.
 class WitnessRecorder {
  public:
-  explicit WitnessRecorder(Store& store) : store_(store), stored_(ReadStoredWitness(store)) {}
+  // `last_change` is as in ServerOptions.
+  WitnessRecorder(Store& store, std::shared_ptr<const EtcdChange> last_change)
+      : store_(store), stored_(ReadStoredWitness(store)), last_change_(std::move(last_change)) {}
 
   EtcdWitness GetWitness(Revision event_revision) const {
-    return {stored_.generation, stored_.lease_revision, event_revision};
+    return {stored_.generation, stored_.lease_revision, event_revision, *last_change_};
   }
   void NoteReply(const HeartbeatReply& reply);
 
  private:
   Store& store_;
   EtcdWitness stored_;
+  std::shared_ptr<const EtcdChange> last_change_;
 };
 
 }  // namespace stripeflow

@@ -108,9 +108,8 @@ void CheckStore(EpollLoop& loop, KeyValueStore& store) {
   };
   EXPECT_EQ(get_code({.puts = {{"/k", "1"}, {"/k", "2"}}}), EINVAL);
   EXPECT_EQ(get_code({.puts = {{"/k", "1"}}, .deletions = {{"/k"}}}), EINVAL);
-  EXPECT_EQ(get_code({.reads = std::vector(kMaxTransactionOperationCount, KeyRange{"/k"})}), 0);
-  EXPECT_EQ(get_code({.reads = std::vector(kMaxTransactionOperationCount + 1, KeyRange{"/k"})}),
-            EINVAL);
+  EXPECT_EQ(get_code({.reads = std::vector(kMaxEtcdOperationCount, KeyRange{"/k"})}), 0);
+  EXPECT_EQ(get_code({.reads = std::vector(kMaxEtcdOperationCount + 1, KeyRange{"/k"})}), EINVAL);
 }
 
 TEST(MemoryStoreTest, MeetsTheContract) {

@@ -14,7 +14,7 @@ namespace {
 using simulation::Cluster;
 using simulation::ClusterConfig;
 
-constexpr std::uint32_t kChunkSize = ClusterConfig().chunk_size;
+const std::uint32_t kChunkSize = ClusterConfig().chunk_size;
 
 // A connection with a few streams, whose replies are discarded.
 class Sender final : private StreamHandler {

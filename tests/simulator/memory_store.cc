@@ -18,9 +18,9 @@ Status ValidateTransaction(const Transaction& transaction) {
   const std::size_t operation_count =
       std::max(transaction.comparisons.size(),
                transaction.reads.size() + transaction.puts.size() + transaction.deletions.size());
-  if (operation_count > kMaxTransactionOperationCount) {
+  if (operation_count > kMaxEtcdOperationCount) {
     return MakeError(EINVAL, "operation_count={} exceeds {}", operation_count,
-                     kMaxTransactionOperationCount);
+                     kMaxEtcdOperationCount);
   }
   std::set<std::string_view> keys;
   for (const Put& put : transaction.puts) {
@@ -80,6 +80,7 @@ void MemoryDatabase::EraseRange(const KeyRange& range) {
 bool MemoryDatabase::IsSatisfied(const Comparison& comparison) const {
   const auto found = entries_.find(comparison.key);
   if (found == entries_.end()) return comparison.revision == 0;
+  if (comparison.is_lower_bound) return found->second.revision >= comparison.revision;
   return comparison.revision == Comparison::kAnyExisting ||
          comparison.revision == found->second.revision;
 }

@@ -189,7 +189,62 @@ TEST_F(RollbackTest, NeitherAChangeNorItsRetrySucceedsBeforeItsLogPositionIsKnow
   ASSERT_TRUE(RunTask(client->meta.Remove({{.path = "/new"}}, GetDeadline())).ok());
   const auto position = RunTask(client->meta.Call(ExchangeEtcdPositionRequest(), GetDeadline()));
   ASSERT_TRUE(position.ok());
-  EXPECT_GT(position->revision, revision);
+  EXPECT_GT(position->position.revision, revision);
+}
+
+// A snapshot and a lagging member may elect a leader whose log ends at the announced position.
+TEST_F(RollbackTest, TheLossOfEntriesPastTheAnnouncedPositionIsNoRollback) {
+  simulator_.RunFor(5s);
+  backup_ = database_;
+  faults_.is_status_unavailable = true;
+  const CreateRequest request{.path = {.path = "/new"}};
+  ASSERT_EQ(RunTask(client_->meta.Call(request, simulator_.Now() + 2s)).status().code(), ETIMEDOUT);
+  database_ = backup_;
+  database_.ElectLeader();
+  faults_.is_status_unavailable = false;
+  EXPECT_EQ(LookUp("/previous").status().message(), "");
+}
+
+// The position is sampled for the create, but not for the heartbeats that follow it.
+TEST_F(RollbackTest, NoServerWitnessesAHeartbeatPastTheAnnouncedPosition) {
+  ASSERT_TRUE(Create("/new").ok());
+  for (std::size_t index = 0; index < kServiceCount; ++index) {
+    const auto client = StartClient("reader", index);
+    ASSERT_TRUE(RunTask(client->meta.Call(LookupRequest{{.path = "/new"}}, GetDeadline())).ok());
+  }
+  backup_ = database_;
+  faults_.is_status_unavailable = true;
+  simulator_.RunFor(2 * kHeartbeatInterval);
+  database_ = backup_;
+  database_.ElectLeader();
+  faults_.is_status_unavailable = false;
+  EXPECT_EQ(LookUp("/new").status().message(), "");
+}
+
+// The second create would get the revision of the first.
+TEST_F(RollbackTest, AWriteToTheOldEtcdDoesNotHideALostChange) {
+  const auto client = StartClient("writer", 0);
+  const auto create = [&](const std::string& path) {
+    const CreateRequest request{.path = {.path = path}, .type = FileType::kDirectory};
+    return client->meta.Call(request, GetDeadline());
+  };
+  ASSERT_TRUE(RunTask(create("/first")).ok());
+  simulator_.RunFor(2 * kHeartbeatInterval);
+  for (Duration delay = 0us; delay < 6ms; delay += 500us) {
+    backup_ = database_;
+    ASSERT_TRUE(RunTask(create(fmt::format("/lost-{}", delay.count()))).ok());
+    TaskScope pending;
+    pending.Spawn(create(fmt::format("/late-{}", delay.count())),
+                  [](const Result<CreateReply>&) {});
+    simulator_.RunFor(delay);
+    const auto heartbeats = std::exchange(heartbeats_, {});
+    const MemoryDatabase current = std::exchange(database_, backup_);
+    simulator_.RunFor(1s);
+    ASSERT_EQ(services_[0].service->CollectMetrics().state(), "etcd-rolled-back");
+    database_ = current;
+    heartbeats_ = heartbeats;
+    simulator_.RunFor(5s);
+  }
 }
 
 TEST_F(RollbackTest, StaleReadsGiveNoWrongAnswer) {

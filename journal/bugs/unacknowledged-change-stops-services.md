@@ -1,0 +1,18 @@
+# The loss of an unacknowledged change stopped all calls
+
+**Found by** the project's own fault runs, in 1 of 40 that crashed two etcd members 8 ms into a create.
+
+**Symptom.** One of the two returned on a snapshot, and elected the lagging third. No client had seen the create, but every call waited for an operator.
+
+**Cause.** The services and servers remembered revisions that the announced position did not cover yet: a service from its own commit or its poll, and a server
+from its first heartbeat after a change. The members passed their check, and these witnesses then objected.
+
+**Fix.** Every transaction reads which change is the last, and returns only once the position covers it. A service remembers the
+change only then. A heartbeat that a server will store waits for the position too.
+
+**Cost.** One more key in each read, and a status call to etcd by each service that sees a new change.
+
+**Limit.** A server can store such a heartbeat up to a second before any server has flushed its position. If all hosts lose power in that
+second and a member returns on a snapshot, the services can still ask for an operator.
+
+**Tests.** `RollbackTest.TheLossOfEntriesPastTheAnnouncedPositionIsNoRollback` and `NoServerWitnessesAHeartbeatPastTheAnnouncedPosition`.
