@@ -37,8 +37,8 @@ class Listener {
   virtual ~Listener() = default;
   // The bound address, with the port that was chosen for port 0.
   virtual std::string GetAddress() const = 0;
-  // EMFILE if the process should keep its remaining descriptors for other uses.
-  virtual Status CheckDescriptorLimit() const { return {}; }
+  // EMFILE if `percent` of the descriptors that connections may have are in use.
+  virtual Status CheckDescriptorLimit(std::uint32_t /*percent*/) const { return {}; }
 };
 
 // A second event loop, for sockets. Another thread runs it while the Network's loop, the *main

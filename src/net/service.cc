@@ -4,12 +4,17 @@
 #include <map>
 
 #include <algorithm>
+#include "net/handshake_table.h"
 #include "net/routing_service.h"
 
 namespace stripeflow {
 namespace {
 
 constexpr Duration kRefusalReportTime = 5min;
+// From this part of a limit on, handshakes may be only an eighth of the sessions. Peers without the
+// key thus leave room for new connections.
+constexpr std::uint32_t kHandshakeLimitPercent = 75;
+constexpr std::size_t kMinHandshakeLimit = 8;
 
 class ListeningService;
 
@@ -109,21 +114,15 @@ class ListeningService final : public RoutingService, public AcceptedSession::Ow
     return challenge;
   }
 
-  Status CheckSessionLimits() const {
-    if (sessions_.size() < options_.max_session_count) return listener_->CheckDescriptorLimit();
+  Status CheckSessionLimits(std::uint32_t percent) const {
+    if (sessions_.size() * 100 / percent < options_.max_session_count) { return listener_->CheckDescriptorLimit(percent); }
     return MakeError(EMFILE, "the process is at its connection limit of {}",
                      options_.max_session_count);
   }
 
-  // Peers without the key must not keep out those that have it, whose retries find this room.
-  void CloseOldestHandshake(const Status& reason) {
-    for (auto entry = sessions_.lower_bound(first_handshake_id_); entry != sessions_.end();
-         ++entry) {
-      const Pointer session = entry->second;
-      first_handshake_id_ = entry->first + 1;
-      if (session->is_authenticated() || !session->is_open()) continue;
-      return session->Close(reason);
-    }
+  void NoteRefusal(Status reason) {
+    last_refusal_ = std::move(reason);
+    last_refusal_time_ = loop_.Now();
   }
 
   static void Refuse(Socket& socket, const Status& reason) {
@@ -133,18 +132,23 @@ class ListeningService final : public RoutingService, public AcceptedSession::Ow
   }
 
   void Accept(std::unique_ptr<Socket> socket) {
-    const Status limit_status = CheckSessionLimits();
-    if (!limit_status.ok()) {
-      last_refusal_ = limit_status;
-      last_refusal_time_ = loop_.Now();
-      CloseOldestHandshake(limit_status);
-      return Refuse(*socket, limit_status);
+    if (const Status soft_limit = CheckSessionLimits(kHandshakeLimitPercent); !soft_limit.ok()) {
+      if (const Status limit = CheckSessionLimits(100); !limit.ok()) {
+        NoteRefusal(limit);
+        handshakes_.CloseExcess(0, limit);
+        return Refuse(*socket, limit);
+      }
+      const Status reason = soft_limit.WithContext("too many connections have not authenticated");
+      if (handshakes_.CloseExcess(std::max(kMinHandshakeLimit, sessions_.size() / 8), reason)) {
+        NoteRefusal(reason);
+      }
     }
     const std::uint64_t id = ++last_session_id_;
     SocketShard& shard = shards_[id % shards_.size()];
     const auto session =
         std::make_shared<AcceptedSession>(*this, shard, options_, MakeChallenge(), id);
     sessions_.emplace(id, session);
+    handshakes_.Add(session);
     session->Start(std::move(socket));
     ScheduleProgressCheck();
   }
@@ -178,7 +182,7 @@ class ListeningService final : public RoutingService, public AcceptedSession::Ow
   std::deque<SocketShard> shards_;
   std::map<std::uint64_t, Pointer> sessions_;
   std::uint64_t last_session_id_ = 0;
-  std::uint64_t first_handshake_id_ = 0;  // Earlier sessions are authenticated or closed.
+  HandshakeTable handshakes_;
   Status last_refusal_;
   TimePoint last_refusal_time_;
   std::unique_ptr<Listener> listener_;

@@ -17,12 +17,12 @@ constexpr Duration kAcceptRetryDelay = 100ms;
 // For the index's files and for outgoing connections. A store that cannot open a file fails.
 constexpr std::uint64_t kReservedDescriptorCount = 1024;
 
-// Whether the lowest free descriptor is below the reserved ones, which are the highest numbers.
-bool HasUnreservedDescriptor(int open_descriptor) {
+// Whether the lowest free descriptor is below `percent` of the unreserved ones, which are the lowest numbers.
+bool HasUnreservedDescriptor(int open_descriptor, std::uint32_t percent) {
   const std::uint64_t limit = GetDescriptorLimit();
   const FileDescriptor lowest(::fcntl(open_descriptor, F_DUPFD_CLOEXEC, 0));
   const std::uint64_t reserved_count = std::min(kReservedDescriptorCount, limit / 2);
-  return lowest.is_valid() && lowest.get() + reserved_count < limit;
+  return lowest.is_valid() && lowest.get() * std::uint64_t{100} / percent + reserved_count < limit;
 }
 
 class TcpListener final : public Listener {
@@ -41,8 +41,8 @@ class TcpListener final : public Listener {
 
   std::string GetAddress() const override { return GetLocalAddress(descriptor_); }
 
-  Status CheckDescriptorLimit() const override {
-    if (HasUnreservedDescriptor(descriptor_.get())) return {};
+  Status CheckDescriptorLimit(std::uint32_t percent) const override {
+    if (HasUnreservedDescriptor(descriptor_.get(), percent)) return {};
     return MakeError(EMFILE, "the process is at its descriptor limit of {}", GetDescriptorLimit());
   }
 

@@ -73,7 +73,8 @@ class TransportTest : public ::testing::TestWithParam<NetworkThreadOptions> {
                                 {.listen_address = address,
                                  .cluster_key = key_,
                                  .identity = {7, 1},
-                                 .stall_timeout = stall_timeout_});
+                                 .max_session_count = max_session_count_,
+ .stall_timeout = stall_timeout_});
     service_->HandleCalls<EchoRequest>(
         [this](CallContext& context, EchoRequest request) -> Task<Result<EchoRequest>> {
           last_session_ = context.session;
@@ -161,6 +162,7 @@ class TransportTest : public ::testing::TestWithParam<NetworkThreadOptions> {
   std::unique_ptr<EpollLoop> loop_ = *EpollLoop::Create();
   std::unique_ptr<Network> network_ = CreateThreadedTcpNetwork(*loop_, GetParam());
   SecretKey key_{std::byte{1}};
+  std::size_t max_session_count_ = ServiceOptions().max_session_count;
   Duration stall_timeout_ = 10min;
   std::weak_ptr<Session> last_session_;
   std::unique_ptr<Service> service_;
@@ -189,6 +191,26 @@ TEST_P(TransportTest, WrongKeyIsRefused) {
   const auto reply = Call(*Connect({SecretKey{}}), EchoRequest{});
   EXPECT_EQ(reply.status().code(), EACCES);
   EXPECT_THAT(reply.status().message(), HasSubstr("authentication failed"));
+}
+
+TEST_P(TransportTest, SilentPeersThatKeepConnectingDoNotKeepAClientOut) {
+  max_session_count_ = 32;
+  StartService("127.0.0.1:0");
+  std::vector<std::unique_ptr<Socket>> sockets;
+  std::vector<std::unique_ptr<Channel>> channels;
+  while (channels.size() < 4) {
+    for (std::size_t count = 0; count < max_session_count_; ++count) {
+      sockets.push_back(*network_->Connect(service_->GetAddress()));
+      ASSERT_TRUE(loop_->RunTask(WaitUntil([&, has_answer = false]() mutable {
+        std::byte first_byte{};
+        const iovec input{&first_byte, 1};
+        const Result<std::size_t> size = sockets.back()->Read({&input, 1});
+        return has_answer = has_answer || !size.ok() || *size != 0;
+      })));
+    }
+    channels.push_back(Connect({key_}));
+    ASSERT_EQ(Call(*channels.back(), EchoRequest{}).status().message(), "");
+  }
 }
 
 TEST_P(TransportTest, AnotherServerAtTheAddressIsAConnectionError) {
