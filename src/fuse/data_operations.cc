@@ -54,10 +54,10 @@ Task<Result<bool>> WriteOnOwnShard(Shard& shard, const Request& request, Handle&
                                    WriteCall& call) {
   FileNode& node = *handle.node;
   SF_CO_RETURN_IF_ERROR(handle.GetBufferedWriteStatus());
-  Task<Status> charge = (call.flags & O_APPEND) != 0
+  auto charge = (call.flags & O_APPEND) != 0
                             ? ChargeAppend(shard, node, call.data.size())
                             : ChargeSize(shard, node, call.offset + call.data.size());
-  SF_CO_RETURN_IF_ERROR(co_await charge);
+  SF_CO_ASSIGN_OR_RETURN(call.reservation, co_await charge);
   SF_CO_ASSIGN_OR_RETURN(const SessionId session,
                          co_await VerifyLocks(shard, request, node, call.accessor));
   if (call.clears_privileges) {
@@ -66,7 +66,7 @@ Task<Result<bool>> WriteOnOwnShard(Shard& shard, const Request& request, Handle&
   if (MayBuffer(handle, call)) {
     const BufferedWriter writer = handle.IdentifyWriter(request.caller().pid);
     const bool is_buffered =
-        co_await node.write_behind.Add(call.offset, call.data, session, writer);
+        co_await node.write_behind.Add(call.offset, call.data, session, writer, call.reservation);
     if (is_buffered) co_return true;
   }
   co_await node.write_behind.Drain();
@@ -140,7 +140,7 @@ Task<Status> ChangeSize(Shard& shard, const Request& request, FileNode& node,
   const KernelSize::WriteToken token = node.kernel_size.BeginWrite();
   shard.files().RevokeWindows(node.id);
   co_await node.write_behind.Drain();
-  SF_CO_RETURN_IF_ERROR(co_await ChargeSize(shard, node, size));
+  SF_CO_ASSIGN_OR_RETURN(const QuotaReservation reservation, co_await ChargeSize(shard, node, size));
   const Accessor accessor{.handle_id = handle_id};
   SF_CO_ASSIGN_OR_RETURN(const SessionId session,
                          co_await VerifyLocks(shard, request, node, accessor));

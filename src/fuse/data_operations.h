@@ -30,6 +30,7 @@ struct WriteCall {
   bool clears_privileges = false;  // The caller lacks CAP_FSETID.
   RequestBufferPool::Buffer buffer;
   KernelSize::WriteToken token;
+  QuotaReservation reservation;
 };
 
 // Waits for the buffered writes that may change `extent`.

@@ -6,61 +6,88 @@
 namespace stripeflow::mount {
 namespace {
 
-// After a failure the previous limits stay in force.
-constexpr Duration kRefreshTimeout = 5s;
+// Older limits are read again before a charge. If that fails, they stay in force.
+constexpr Duration kLimitLifetime = 3s;
+constexpr Duration kRefreshTimeout = 2s;
+// A count may include calls that the estimate has too. A call waits this long for them to finish.
+constexpr Duration kRecountTimeout = 3s;
+constexpr Duration kRecountDelay = 20ms;
+
+Task<Status> ReadQuota(Shard& shard, std::uint32_t uid, TimePoint deadline) {
+  QuotaTable& quotas = shard.mount().quotas();
+  const TimePoint start_time = shard.loop().Now();
+  const TimePoint count_deadline = shard.link().GetDeadline();
+  const GetQuotaRequest request = quotas.BeginRefresh(uid, start_time);
+  while (true) {
+    SF_CO_ASSIGN_OR_RETURN(const QuotaReply reply, co_await shard.link().meta().Call(request, deadline));
+    quotas.EndRefresh(reply, start_time, /*is_exact=*/false);
+    if (reply.is_current) co_return Status();
+    deadline = count_deadline;
+  }
+}
 
 Task<Status> RefreshQuota(Shard& shard, std::uint32_t uid) {
   QuotaTable& quotas = shard.mount().quotas();
-  const TimePoint start_time = shard.loop().Now();
-  const GetQuotaRequest request = quotas.BeginRefresh(uid);
-  SF_CO_ASSIGN_OR_RETURN(const QuotaReply reply,
-                         co_await shard.link().meta().Call(request, start_time + kRefreshTimeout));
-  quotas.EndRefresh(reply, start_time, /*is_exact=*/false);
-  co_return Status();
+  const bool has_limits = quotas.FindRefreshTime(uid).has_value();
+  const TimePoint deadline = has_limits ? shard.loop().Now() + kRefreshTimeout : shard.link().GetDeadline();
+  const Status status = co_await ReadQuota(shard, uid, deadline);
+  quotas.NoteRefreshEnd(uid, shard.loop().Now(), status.ok());
+  co_return has_limits ? Status() : status;
 }
 
-// With `is_append`, `end_offset` counts from the end of the file.
-Task<Status> ChargeGrowth(Shard& shard, FileNode& node, std::uint64_t end_offset, bool is_append) {
+// `node` is null for a new file.
+Task<Result<QuotaReservation>> ChargeUser(Shard& shard, FileNode* node, QuotaCharge charge) {
   QuotaTable& quotas = shard.mount().quotas();
-  const std::uint32_t uid = node.permissions().uid;
   const auto try_charge = [&] {
-    const std::uint64_t size = node.last_known_size;
-    return quotas.TryCharge({uid, node.id, size, end_offset + (is_append ? size : 0)},
-                            shard.loop().Now());
+    if (node != nullptr) charge.known_size = node->last_known_size;
+    return quotas.TryCharge(charge);
   };
-  if (quotas.TakeRefresh(uid, shard.loop().Now())) shard.RunDetached(RefreshQuota(shard, uid));
-  if (try_charge().ok()) co_return Status();
-  co_await node.write_behind.Drain();
-  SF_CO_RETURN_IF_ERROR(co_await FetchUserQuota(shard, uid));
-  // Other mounts may have raised the size already.
-  SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(shard.link().GetDeadline()));
-  co_return try_charge();
+  const TimePoint now = shard.loop().Now();
+  const bool is_refresh_due = quotas.TakeRefresh(charge.uid, now);
+  if (quotas.FindRefreshTime(charge.uid) < now - kLimitLifetime) {
+    SF_CO_RETURN_IF_ERROR(co_await RefreshQuota(shard, charge.uid));
+  } else if (is_refresh_due) {
+    shard.RunDetached(RefreshQuota(shard, charge.uid));
+  }
+  Result<QuotaReservation> reservation = try_charge();
+  if (reservation.ok()) co_return reservation;
+  if (node != nullptr) {
+    co_await node->write_behind.Drain();
+    // Other mounts may have raised the size already.
+    SF_CO_RETURN_IF_ERROR(co_await node->QuerySize(shard.link().GetDeadline()));
+  }
+  const TimePoint deadline = shard.loop().Now() + kRecountTimeout;
+  while (true) {
+    const bool is_last_count = shard.loop().Now() >= deadline;
+    SF_CO_RETURN_IF_ERROR(co_await FetchUserQuota(shard, charge.uid));
+    reservation = try_charge();
+    if (reservation.status().code() != EAGAIN) co_return reservation;
+    if (is_last_count) co_return Status(EDQUOT, reservation.status().message());
+    co_await SleepFor(shard.loop(), kRecountDelay);
+  }
 }
 
 }  // namespace
 
-Task<Status> ChargeNewFile(Shard& shard, std::uint32_t uid) {
-  QuotaTable& quotas = shard.mount().quotas();
-  if (quotas.TakeRefresh(uid, shard.loop().Now())) std::ignore = co_await RefreshQuota(shard, uid);
-  if (quotas.TryCharge({uid}, shard.loop().Now()).ok()) co_return Status();
-  SF_CO_RETURN_IF_ERROR(co_await FetchUserQuota(shard, uid));
-  co_return quotas.TryCharge({uid}, shard.loop().Now());
+Task<Result<QuotaReservation>> ChargeNewFile(Shard& shard, std::uint32_t uid) {
+  return ChargeUser(shard, nullptr, {uid});
 }
 
-Task<Status> ChargeSize(Shard& shard, FileNode& node, std::uint64_t end_offset) {
-  if (end_offset <= node.last_known_size) co_return Status();
-  co_return co_await ChargeGrowth(shard, node, end_offset, /*is_append=*/false);
+Task<Result<QuotaReservation>> ChargeSize(Shard& shard, FileNode& node, std::uint64_t end_offset) {
+  if (end_offset <= node.last_known_size) co_return QuotaReservation();
+  const QuotaCharge charge{.uid = node.permissions().uid, .file = node.id, .end_offset = end_offset};
+  co_return co_await ChargeUser(shard, &node, charge);
 }
 
-Task<Status> ChargeAppend(Shard& shard, FileNode& node, std::uint64_t size) {
-  return ChargeGrowth(shard, node, size, /*is_append=*/true);
+Task<Result<QuotaReservation>> ChargeAppend(Shard& shard, FileNode& node, std::uint64_t size) {
+  return ChargeUser(shard, &node, {.uid = node.permissions().uid, .file = node.id, .end_offset = size, .is_append = true});
 }
 
 Task<Result<UserQuota>> FetchUserQuota(Shard& shard, std::uint32_t uid) {
   QuotaTable& quotas = shard.mount().quotas();
   const TimePoint start_time = shard.loop().Now();
   Task<Result<QuotaReply>> fetch =
-      FetchCurrentQuota(shard.link().meta(), quotas.BeginRefresh(uid), shard.link().GetDeadline());
+      FetchCurrentQuota(shard.link().meta(), quotas.BeginRefresh(uid, start_time), shard.link().GetDeadline());
   SF_CO_ASSIGN_OR_RETURN(const QuotaReply reply, co_await fetch);
   if (reply.users.size() != 1) {
     co_return MakeError(EPROTO, "the quota of uid={} has user_count={}", uid, reply.users.size());

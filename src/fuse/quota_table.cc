@@ -3,44 +3,80 @@
 namespace stripeflow::mount {
 namespace {
 
-// A charge precedes its effect, so a count that began less than this later may lack it.
+// A call that has failed may take effect later, and the start of a count is known only roughly.
 constexpr Duration kEffectDelay = 10s;
 constexpr Duration kIdleTime = 60min;
 // Bounds the memory while the metadata service is unreachable.
 constexpr std::size_t kMaxPeriodCount = 256;
 
-bool Exceeds(std::uint64_t total, std::uint64_t increase, std::uint64_t limit) {
-  return increase != 0 && limit != 0 && total > limit;
+bool Exceeds(QuotaAmount total, const QuotaAmount& increase, const QuotaAmount& limits) {
+  total += increase;
+  const auto exceeds = [&](std::uint64_t QuotaAmount::*count) {
+    return increase.*count != 0 && limits.*count != 0 && total.*count > limits.*count;
+  };
+  return exceeds(&QuotaAmount::byte_count) || exceeds(&QuotaAmount::file_count);
 }
 
 }  // namespace
 
-Status QuotaTable::TryCharge(const QuotaCharge& charge, TimePoint now) {
+void QuotaReservation::Merge(QuotaReservation other) {
+  if (!other.table_) return;
+  if (table_ && table_.get_deleter().uid == other.table_.get_deleter().uid) {
+    table_.get_deleter().amount += std::exchange(other.table_.get_deleter().amount, {});
+  } else {
+    *this = std::move(other);
+  }
+}
+
+void QuotaReservation::Releaser::operator()(QuotaTable* table) const {
+  if (amount != QuotaAmount()) table->Release(uid, amount);
+}
+
+Result<QuotaReservation> QuotaTable::TryCharge(const QuotaCharge& charge) {
   const std::scoped_lock lock(mutex_);
   User& user = users_[charge.uid];
   const auto charged = user.charged_ends.find(charge.file);
   const std::uint64_t size =
       std::max(charge.known_size, charged == user.charged_ends.end() ? 0 : charged->second);
-  const QuotaAmount increase{std::max(charge.end_offset, size) - size, charge.file == 0 ? 1U : 0U};
-  QuotaAmount total = user.usage;
-  for (const Period& period : user.periods) total += period.amount;
-  total += increase;
-  if (Exceeds(total.byte_count, increase.byte_count, user.limits.byte_count)) {
-    return MakeError(EDQUOT, "uid={} would have {} bytes, and its quota is {}", charge.uid,
-                     total.byte_count, user.limits.byte_count);
+  const QuotaAmount increase{
+      charge.is_append ? charge.end_offset : std::max(charge.end_offset, size) - size,
+      charge.file == 0 ? 1U : 0U};
+  QuotaAmount estimate = user.usage;
+  estimate += user.reserved;
+  for (const Period& period : user.periods) estimate += period.amount;
+  if (Exceeds(estimate, increase, user.limits)) {
+    return MakeError(Exceeds(user.usage, increase, user.limits) ? EDQUOT : EAGAIN,
+                     "uid={} has {} bytes and {} files, and its quota is {} bytes and {} files",
+                     charge.uid, estimate.byte_count, estimate.file_count, user.limits.byte_count,
+                     user.limits.file_count);
   }
-  if (Exceeds(total.file_count, increase.file_count, user.limits.file_count)) {
-    return MakeError(EDQUOT, "uid={} would have {} files, and its quota is {}", charge.uid,
-                     total.file_count, user.limits.file_count);
-  }
-  if (user.periods.empty() || (!user.is_period_open && user.periods.size() < kMaxPeriodCount)) {
+  user.reserved += increase;
+  if (charge.file != 0) user.charged_ends[charge.file] = size + increase.byte_count;
+  return QuotaReservation(*this, charge.uid, increase);
+}
+
+void QuotaTable::Release(std::uint32_t uid, const QuotaAmount& amount) {
+  const std::scoped_lock lock(mutex_);
+  User& user = users_[uid];
+  user.reserved.byte_count -= std::min(user.reserved.byte_count, amount.byte_count);
+  user.reserved.file_count -= amount.file_count;
+  if (user.periods.empty() ||
+      (user.periods.back().end_time != TimePoint::max() && user.periods.size() < kMaxPeriodCount)) {
     user.periods.emplace_back();
   }
-  user.is_period_open = true;
-  user.periods.back().last_charge_time = now;
-  user.periods.back().amount += increase;
-  if (charge.file != 0) user.charged_ends[charge.file] = size + increase.byte_count;
-  return {};
+  user.periods.back().end_time = TimePoint::max();
+  user.periods.back().amount += amount;
+}
+
+std::optional<TimePoint> QuotaTable::FindRefreshTime(std::uint32_t uid) {
+  const std::scoped_lock lock(mutex_);
+  return users_[uid].refresh_time;
+}
+
+void QuotaTable::NoteRefreshEnd(std::uint32_t uid, TimePoint now, bool has_succeeded) {
+  const std::scoped_lock lock(mutex_);
+  std::optional<TimePoint>& refresh_time = users_[uid].refresh_time;
+  if (has_succeeded || refresh_time) refresh_time = now;
 }
 
 bool QuotaTable::TakeRefresh(std::uint32_t uid, TimePoint now) {
@@ -51,10 +87,12 @@ bool QuotaTable::TakeRefresh(std::uint32_t uid, TimePoint now) {
   return true;
 }
 
-GetQuotaRequest QuotaTable::BeginRefresh(std::uint32_t uid) {
+GetQuotaRequest QuotaTable::BeginRefresh(std::uint32_t uid, TimePoint start_time) {
   const std::scoped_lock lock(mutex_);
   User& user = users_[uid];
-  user.is_period_open = false;
+  if (!user.periods.empty() && user.periods.back().end_time == TimePoint::max()) {
+ user.periods.back().end_time = start_time;
+}
   GetQuotaRequest request{.uid = uid};
   for (const auto& entry : std::exchange(user.charged_ends, {})) {
     if (request.grown_files.size() < kMaxGrownFileCount) request.grown_files.push_back(entry.first);
@@ -79,13 +117,13 @@ void QuotaTable::EndRefresh(const QuotaReply& reply, TimePoint start_time, bool 
     counted_time = is_exact ? count_time : count_time - kEffectDelay;
   }
   std::erase_if(user.periods,
-                [&](const Period& period) { return period.last_charge_time <= counted_time; });
+                [&](const Period& period) { return period.end_time <= counted_time; });
 }
 
 void QuotaTable::RemoveIdleUsers(TimePoint now) {
   const std::scoped_lock lock(mutex_);
   std::erase_if(
-      users_, [&](const auto& entry) { return entry.second.next_refresh_time + kIdleTime < now; });
+      users_, [&](const auto& entry) { return entry.second.next_refresh_time + kIdleTime < now && entry.second.reserved == QuotaAmount(); });
 }
 
 }  // namespace stripeflow::mount

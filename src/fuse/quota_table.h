@@ -17,25 +17,55 @@ struct QuotaCharge {
   FileId file = 0;  // 0 for a new file.
   std::uint64_t known_size = 0;
   std::uint64_t end_offset = 0;
+  bool is_append = false;  // `end_offset` then counts from the end of the file.
+};
+
+class QuotaTable;
+
+// The charge of a call that has not finished, which a count may therefore lack. Destroy it once the
+// call has had its effect.
+class QuotaReservation {
+ public:
+  QuotaReservation() = default;
+  QuotaReservation(QuotaTable& table, std::uint32_t uid, QuotaAmount amount)
+      : table_(&table, Releaser{uid, amount}) {}
+
+  // Takes over `other`. If that is of another user, it replaces this one.
+  void Merge(QuotaReservation other);
+
+ private:
+  struct Releaser {
+    void operator()(QuotaTable* table) const;
+    std::uint32_t uid;
+    QuotaAmount amount;
+  };
+
+  std::unique_ptr<QuotaTable, Releaser> table_{nullptr, Releaser{}};
 };
 
 // Estimates each user's usage from above: the last count of the metadata service, plus what this
 // mount has added since. Thread-safe.
 class QuotaTable {
  public:
-  // Returns EDQUOT, without an effect, if the estimate would exceed a limit.
-  Status TryCharge(const QuotaCharge& charge, TimePoint now);
+  // If the estimate would exceed a limit, it has no effect. It then returns EDQUOT if the last count
+  // alone does too, and otherwise EAGAIN.
+  Result<QuotaReservation> TryCharge(const QuotaCharge& charge);
+  // When a refresh last ended, even with an error. Empty until one has succeeded.
+  std::optional<TimePoint> FindRefreshTime(std::uint32_t uid);
+  void NoteRefreshEnd(std::uint32_t uid, TimePoint now, bool has_succeeded);
   // Returns true for one caller in each kQuotaRefreshInterval, which must then refresh the user.
   bool TakeRefresh(std::uint32_t uid, TimePoint now);
-  GetQuotaRequest BeginRefresh(std::uint32_t uid);
-  // `start_time` precedes BeginRefresh. With `is_exact`, the count in `reply` began after it.
+  GetQuotaRequest BeginRefresh(std::uint32_t uid, TimePoint start_time);
+  // With `is_exact`, the count in `reply` began after `start_time`.
   void EndRefresh(const QuotaReply& reply, TimePoint start_time, bool is_exact);
   void RemoveIdleUsers(TimePoint now);
 
  private:
-  // The charges from one refresh to the next.
+  friend class QuotaReservation;
+
+  // The charges that were released from one refresh to the next.
   struct Period {
-    TimePoint last_charge_time;
+    TimePoint end_time = TimePoint::max();
     QuotaAmount amount;
   };
   struct User {
@@ -43,11 +73,14 @@ class QuotaTable {
     QuotaAmount usage;
     TimePoint count_time = TimePoint::min();  // At or before the start of the count of `usage`.
     TimePoint next_refresh_time = TimePoint::min();
+    std::optional<TimePoint> refresh_time;
+    QuotaAmount reserved;
     std::deque<Period> periods;
-    bool is_period_open = false;
     // Keeps concurrent writes from being charged for the same growth.
     std::map<FileId, std::uint64_t> charged_ends;
   };
+
+  void Release(std::uint32_t uid, const QuotaAmount& amount);
 
   std::mutex mutex_;
   std::map<std::uint32_t, User> users_;

@@ -27,6 +27,7 @@ struct Transfer {
   // It is large and few others are running, so it uses the helper threads of the file's shard.
   bool uses_helpers = false;
   SessionId session = 0;  // Of the file's locks.
+  QuotaReservation reservation;
 };
 
 bool IsServable(const Handle& handle, const Transfer& transfer) {
@@ -104,10 +105,10 @@ Task<Status> StartWrite(Shard& shard, Request& request, Transfer transfer) {
   FileNode& node = *handle.node;
   const Extent extent = transfer.extent();
   SF_CO_RETURN_IF_ERROR(handle.GetBufferedWriteStatus());
-  const Status charge = co_await ChargeSize(shard, node, extent.end());
+  Result<QuotaReservation> charge = co_await ChargeSize(shard, node, extent.end());
   // The kernel's requests then write the part that fits.
-  if (charge.code() == EDQUOT) co_return ReplyTransfer(shard, request, transfer, std::nullopt);
-  SF_CO_RETURN_IF_ERROR(charge);
+  if (charge.status().code() == EDQUOT) co_return ReplyTransfer(shard, request, transfer, std::nullopt);
+  SF_CO_ASSIGN_OR_RETURN(transfer.reservation, std::move(charge));
   if (handle.may_buffer() && (transfer.message.flags & kTransferIsSynchronous) == 0 &&
       extent.size < kWriteBehindSizeLimit) {
     if (node.lock_holders.FindEarliestSession(shard.link().session()) != 0) {
@@ -115,7 +116,7 @@ Task<Status> StartWrite(Shard& shard, Request& request, Transfer transfer) {
     }
     const BufferedWriter writer = handle.IdentifyWriter(request.caller().pid);
     const bool is_buffered =
-        co_await node.write_behind.Add(extent.offset, transfer.data(), /*session=*/0, writer);
+        co_await node.write_behind.Add(extent.offset, transfer.data(), /*session=*/0, writer, transfer.reservation);
     if (is_buffered) co_return co_await FinishWrite(shard, request, std::move(transfer));
   }
   co_await node.write_behind.Drain();

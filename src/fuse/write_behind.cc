@@ -23,7 +23,7 @@ WriteBehindBuffer::WriteBehindBuffer(ClusterLink& link, WriteBehindBudget& budge
       batch_finished_(link.loop()) {}
 
 Task<bool> WriteBehindBuffer::Add(std::uint64_t offset, ByteView data, SessionId session,
-                                  BufferedWriter writer) {
+                                  BufferedWriter writer, QuotaReservation& reservation) {
   while (!HasSpace(data.size() + kOverheadSize)) {
     if (batches_.empty()) co_return false;
     if (batches_.begin()->first == open_number_) {
@@ -32,7 +32,7 @@ Task<bool> WriteBehindBuffer::Add(std::uint64_t offset, ByteView data, SessionId
       co_await batch_finished_.Wait();
     }
   }
-  Append(offset, data, session, writer);
+  Append(offset, data, session, writer, std::move(reservation));
   co_return true;
 }
 
@@ -70,7 +70,7 @@ bool WriteBehindBuffer::HasSpace(std::size_t size) const {
 }
 
 void WriteBehindBuffer::Append(std::uint64_t offset, ByteView data, SessionId session,
-                               BufferedWriter writer) {
+                               BufferedWriter writer, QuotaReservation reservation) {
   const auto open_batch = batches_.find(open_number_);
   if (open_batch != batches_.end() && open_batch->second.session != session) SubmitOpenBatch();
   Batch& batch = batches_[open_number_];
@@ -79,6 +79,7 @@ void WriteBehindBuffer::Append(std::uint64_t offset, ByteView data, SessionId se
     submit_timer_.StartAfter(kMaxBatchAge, [this] { SubmitOpenBatch(); });
   }
   batch.writers.insert(writer);
+  batch.reservation.Merge(std::move(reservation));
 
   if (batch.runs.empty() || batch.runs.back().offset + batch.runs.back().data.size() != offset) {
     batch.runs.push_back({.offset = offset});

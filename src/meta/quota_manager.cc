@@ -5,8 +5,10 @@ namespace {
 
 // Below the time after which a client also asks the next service, which would then count too.
 constexpr Duration kMaxWaitTime = 500ms;
-// A request without `max_age_ms` starts a count after the first, and waits for it after the second.
+// A request without `max_age_ms` starts a count after the first, and waits up to kMaxWaitTime for it
+// after the second. After the third, its reply is not current.
 constexpr Duration kRecountAge = 3s;
+constexpr Duration kWaitAge = 4s;
 constexpr Duration kUsageLifetime = 1min;
 constexpr Duration kSizeTimeout = 2s;
 constexpr std::uint64_t kMaxAgeMs = 24 * 60min / 1ms;
@@ -38,7 +40,7 @@ Task<Result<QuotaReply>> QuotaManager::Get(GetQuotaRequest request) {
   counter_.NoteGrownFiles(request.grown_files);
   SF_CO_ASSIGN_OR_RETURN(const LimitTable limits, co_await ReadLimits(request.uid));
   if (request.uid && !request.max_age_ms && FindLimits(limits, *request.uid) == QuotaAmount()) {
-    QuotaReply reply;
+    QuotaReply reply{.is_current = true};
     reply.users.push_back({*request.uid});
     co_return reply;
   }
@@ -46,7 +48,8 @@ Task<Result<QuotaReply>> QuotaManager::Get(GetQuotaRequest request) {
   const TimePoint min_start_time =
       request.max_age_ms ? now - std::chrono::milliseconds(std::min(*request.max_age_ms, kMaxAgeMs))
                          : now - kUsageLifetime;
-  co_await counter_.WaitForCount(request.uid, min_start_time, runner_.loop().Now() + kMaxWaitTime);
+  const TimePoint awaited_time = request.max_age_ms ? min_start_time : now - kWaitAge;
+  co_await counter_.WaitForCount(request.uid, awaited_time, runner_.loop().Now() + kMaxWaitTime);
 
   QuotaReply reply{.is_current = counter_.HasCount(request.uid, min_start_time)};
   std::map<std::uint32_t, QuotaAmount> usage;

@@ -75,6 +75,35 @@ TEST_F(SiteTest, AByteQuotaStopsGrowthButNotOverwritesOrOtherUsers) {
   WriteWholeFile(GetPath("other"), GenerateText(5 * kMiB, 2));
 }
 
+TEST_F(SiteTest, AQuotaAppliesToTheFirstGrowthOnAMount) {
+  {
+    const UserScope user(kUser);
+    ASSERT_EQ(::ftruncate(OpenFile(GetPath("large")).get(), 3 * kMiB), 0);
+    OpenFile(GetPath("file"));
+  }
+  ChangeQuota({"set", "--user", "60001", "--bytes", "4MiB"});
+  EXPECT_EQ(GetErrno(::fallocate(OpenFile(GetSecondPath("file"), O_WRONLY).get(), 0, 0, 2 * kMiB)),
+            EDQUOT);
+}
+
+TEST_F(SiteTest, UnfinishedWritesCountForTheQuota) {
+  ChangeQuota({"set", "--user", "0", "--bytes", "256KiB"});
+  std::vector<FileDescriptor> files;
+  while (files.size() < 8) files.push_back(OpenFile(GetPath(std::to_string(files.size()))));
+  const std::string block = GenerateText(256 * kKiB, 1);
+  cluster().Pause(Server(0));
+  std::atomic<std::size_t> refused_count = 0;
+  std::vector<std::jthread> writers;
+  writers.reserve(files.size());
+  for (const FileDescriptor& file : files) {
+    writers.emplace_back([&] { refused_count += TryWriteAt(file, 0, block) == EDQUOT ? 1 : 0; });
+  }
+  EXPECT_TRUE(WaitUntil([&] { return refused_count != 0; }));
+  cluster().Resume(Server(0));
+  writers.clear();
+  EXPECT_EQ(refused_count, files.size() - 1);
+}
+
 TEST_F(SiteTest, UsageFollowsAFileThatALibraryClientExtends) {
   const File file =
       GetValue(cluster().Connect().Open("/file", {.can_write = true, .creates = true}));
