@@ -25,8 +25,8 @@ what it has written since. A call that exceeds a limit only by that estimate is 
 With one limit, a user who fills etcd also blocks the deletions that would free it, and the `flock` with
 which HDF5 opens a file for reading. So the limits are ordered, and a transaction is classified by the
 keys that it writes, which needs no code in each call. Failed calls have their own limit, because
-each stores an outcome for 3 to 6 minutes and needs no permission. Above it, a delayed copy of a
-failed call may still be applied, under the same conditions as a call that timed out.
+each stores an outcome for 3 to 6 minutes and needs no permission. Above it, [a bounded set of keys](bugs/refused-call-applied-by-delayed-copy.md)
+blocks the delayed copies.
 
 ## Locks
 

@@ -55,9 +55,10 @@ Task<> ClusterLink::CloseSessionIfIdle() {
 
 Task<Result<SessionId>> ClusterLink::AcquireLock(FileId file, FileLock lock,
                                                  TimePoint wait_deadline,
-                                                 Function<void(bool)> on_waiting) {
+                                                 Function<void(bool)> on_waiting,
+                                                 std::uint32_t uid) {
   while (true) {
-    Result<SessionId> session = co_await session_.SetLock(file, lock, GetDeadline());
+    Result<SessionId> session = co_await session_.SetLock(file, lock, GetDeadline(), uid);
     if (session.status().code() != EAGAIN || loop_.Now() >= wait_deadline) co_return session;
     if (on_waiting) on_waiting(true);
     const TimePoint deadline = std::min(wait_deadline, GetDeadline());

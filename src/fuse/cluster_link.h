@@ -48,7 +48,8 @@ class ClusterLink {
   // Acquires `lock`, waiting for conflicting locks until `wait_deadline`, and then returns EAGAIN.
   // `on_waiting` is told when the call enters and leaves a phase in which it acquires nothing.
   Task<Result<SessionId>> AcquireLock(FileId file, FileLock lock, TimePoint wait_deadline,
-                                      Function<void(bool is_waiting)> on_waiting = nullptr);
+                                      Function<void(bool is_waiting)> on_waiting = nullptr,
+                                      std::uint32_t uid = 0);
 
   // Returns EIO if the locks of `session` are lost. Waits while that is unknown. The functions
   // below accept 0, for a caller that holds no lock.

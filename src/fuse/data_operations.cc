@@ -55,8 +55,8 @@ Task<Result<bool>> WriteOnOwnShard(Shard& shard, const Request& request, Handle&
   FileNode& node = *handle.node;
   SF_CO_RETURN_IF_ERROR(handle.GetBufferedWriteStatus());
   auto charge = (call.flags & O_APPEND) != 0
-                            ? ChargeAppend(shard, node, call.data.size())
-                            : ChargeSize(shard, node, call.offset + call.data.size());
+                    ? ChargeAppend(shard, node, call.data.size())
+                    : ChargeSize(shard, node, call.offset + call.data.size());
   SF_CO_ASSIGN_OR_RETURN(call.reservation, co_await charge);
   SF_CO_ASSIGN_OR_RETURN(const SessionId session,
                          co_await VerifyLocks(shard, request, node, call.accessor));
@@ -140,7 +140,8 @@ Task<Status> ChangeSize(Shard& shard, const Request& request, FileNode& node,
   const KernelSize::WriteToken token = node.kernel_size.BeginWrite();
   shard.files().RevokeWindows(node.id);
   co_await node.write_behind.Drain();
-  SF_CO_ASSIGN_OR_RETURN(const QuotaReservation reservation, co_await ChargeSize(shard, node, size));
+  SF_CO_ASSIGN_OR_RETURN(const QuotaReservation reservation,
+                         co_await ChargeSize(shard, node, size));
   const Accessor accessor{.handle_id = handle_id};
   SF_CO_ASSIGN_OR_RETURN(const SessionId session,
                          co_await VerifyLocks(shard, request, node, accessor));

@@ -43,7 +43,8 @@ Task<Status> CheckNotLost(Shard& shard, SessionId session) {
   co_return Status(ENOLCK, status.message());
 }
 
-Task<Status> Unlock(Shard& shard, const Handle& handle, FileLock lock) {
+// An unlock can split a lock in two, which counts for `uid`.
+Task<Status> Unlock(Shard& shard, const Handle& handle, FileLock lock, std::uint32_t uid = 0) {
   FileNode& node = *handle.node;
   if (!node.lock_holders.Contains(GetHolderKey(lock))) co_return Status();
   co_await node.write_behind.Drain();
@@ -51,7 +52,7 @@ Task<Status> Unlock(Shard& shard, const Handle& handle, FileLock lock) {
   const Status lease_status = co_await CheckNotLost(shard, session);
   node.lock_holders.BeginRequest(lock, handle.id, shard.link().PinSession());
   const Result<SessionId> result =
-      co_await shard.link().session().SetLock(node.id, lock, shard.link().GetDeadline());
+      co_await shard.link().session().SetLock(node.id, lock, shard.link().GetDeadline(), uid);
   if (!result.ok() && result.status().code() != kSessionLostError) co_return result.status();
   node.lock_holders.CommitRequest(lock, session);
   co_return lease_status;
@@ -77,10 +78,12 @@ Task<Result<bool>> TryLock(Shard& shard, Request& request, const Handle& handle,
   node.lock_holders.RecordRequester(lock, ReadProcessId(request.caller().pid), handle.can_write());
   const bool is_blocking = wait_deadline == TimePoint::max();
   Task<Result<SessionId>> acquisition = shard.link().AcquireLock(
-      node.id, lock, wait_deadline, [&request, is_blocking](bool is_waiting) {
+      node.id, lock, wait_deadline,
+      [&request, is_blocking](bool is_waiting) {
         request.SetInterruptPolicy(is_waiting && is_blocking ? InterruptPolicy::kAnySignal
                                                              : InterruptPolicy::kTermination);
-      });
+      },
+      request.caller().uid);
   const Result<SessionId> session = co_await acquisition;
   const bool is_current = node.lock_holders.IsCurrent(GetHolderKey(lock), record_id);
   if (is_current && session.status().code() == EAGAIN) node.lock_holders.AbortRequest(lock);
@@ -102,7 +105,9 @@ Task<Status> Lock(Shard& shard, Request& request, const Handle& handle, FileLock
 
 Task<Status> ApplyLock(Shard& shard, Request& request, const Handle& handle, FileLock lock,
                        bool waits) {
-  if (lock.mode == LockMode::kUnlocked) co_return co_await Unlock(shard, handle, lock);
+  if (lock.mode == LockMode::kUnlocked) {
+    co_return co_await Unlock(shard, handle, lock, request.caller().uid);
+  }
   TimePoint wait_deadline = waits ? TimePoint::max() : TimePoint::min();
   if (lock.kind == LockKind::kFlock || shard.mount().connection().flush_takes_lock) {
     wait_deadline = std::max(wait_deadline, shard.loop().Now() + kReleaseGracePeriod);
@@ -174,6 +179,7 @@ Task<Status> SetLock(Shard& shard, Request& request, std::uint64_t handle_id, Fi
   const Status status = co_await ApplyLock(shard, request, handle, lock, waits);
   // EAGAIN from any other operation becomes EIO.
   if (status.code() == EAGAIN) request.ReplyStatus(EAGAIN);
+  if (status.code() == ENOBUFS) request.ReplyStatus(ENOLCK);
   co_return status;
 }
 

@@ -60,7 +60,8 @@ Task<Status> RemoveName(Shard& shard, MetaRequest request,
 Task<Result<FileInfo>> CreateFile(Shard& shard, fuse_ctx caller, PathReference path, mode_t mode,
                                   std::string symlink_target) {
   SF_CO_ASSIGN_OR_RETURN(const FileType type, ToFileType(mode));
-  SF_CO_ASSIGN_OR_RETURN(const QuotaReservation reservation, co_await ChargeNewFile(shard, caller.uid));
+  SF_CO_ASSIGN_OR_RETURN(const QuotaReservation reservation,
+                         co_await ChargeNewFile(shard, caller.uid));
   const CreateRequest create{
       .path = std::move(path),
       .type = type,

@@ -19,7 +19,8 @@ Task<Status> ReadQuota(Shard& shard, std::uint32_t uid, TimePoint deadline) {
   const TimePoint count_deadline = shard.link().GetDeadline();
   const GetQuotaRequest request = quotas.BeginRefresh(uid, start_time);
   while (true) {
-    SF_CO_ASSIGN_OR_RETURN(const QuotaReply reply, co_await shard.link().meta().Call(request, deadline));
+    SF_CO_ASSIGN_OR_RETURN(const QuotaReply reply,
+                           co_await shard.link().meta().Call(request, deadline));
     quotas.EndRefresh(reply, start_time, /*is_exact=*/false);
     if (reply.is_current) co_return Status();
     deadline = count_deadline;
@@ -29,7 +30,8 @@ Task<Status> ReadQuota(Shard& shard, std::uint32_t uid, TimePoint deadline) {
 Task<Status> RefreshQuota(Shard& shard, std::uint32_t uid) {
   QuotaTable& quotas = shard.mount().quotas();
   const bool has_limits = quotas.FindRefreshTime(uid).has_value();
-  const TimePoint deadline = has_limits ? shard.loop().Now() + kRefreshTimeout : shard.link().GetDeadline();
+  const TimePoint deadline =
+      has_limits ? shard.loop().Now() + kRefreshTimeout : shard.link().GetDeadline();
   const Status status = co_await ReadQuota(shard, uid, deadline);
   quotas.NoteRefreshEnd(uid, shard.loop().Now(), status.ok());
   co_return has_limits ? Status() : status;
@@ -75,19 +77,22 @@ Task<Result<QuotaReservation>> ChargeNewFile(Shard& shard, std::uint32_t uid) {
 
 Task<Result<QuotaReservation>> ChargeSize(Shard& shard, FileNode& node, std::uint64_t end_offset) {
   if (end_offset <= node.last_known_size) co_return QuotaReservation();
-  const QuotaCharge charge{.uid = node.permissions().uid, .file = node.id, .end_offset = end_offset};
+  const QuotaCharge charge{
+      .uid = node.permissions().uid, .file = node.id, .end_offset = end_offset};
   co_return co_await ChargeUser(shard, &node, charge);
 }
 
 Task<Result<QuotaReservation>> ChargeAppend(Shard& shard, FileNode& node, std::uint64_t size) {
-  return ChargeUser(shard, &node, {.uid = node.permissions().uid, .file = node.id, .end_offset = size, .is_append = true});
+  return ChargeUser(
+      shard, &node,
+      {.uid = node.permissions().uid, .file = node.id, .end_offset = size, .is_append = true});
 }
 
 Task<Result<UserQuota>> FetchUserQuota(Shard& shard, std::uint32_t uid) {
   QuotaTable& quotas = shard.mount().quotas();
   const TimePoint start_time = shard.loop().Now();
-  Task<Result<QuotaReply>> fetch =
-      FetchCurrentQuota(shard.link().meta(), quotas.BeginRefresh(uid, start_time), shard.link().GetDeadline());
+  Task<Result<QuotaReply>> fetch = FetchCurrentQuota(
+      shard.link().meta(), quotas.BeginRefresh(uid, start_time), shard.link().GetDeadline());
   SF_CO_ASSIGN_OR_RETURN(const QuotaReply reply, co_await fetch);
   if (reply.users.size() != 1) {
     co_return MakeError(EPROTO, "the quota of uid={} has user_count={}", uid, reply.users.size());

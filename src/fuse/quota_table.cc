@@ -91,8 +91,8 @@ GetQuotaRequest QuotaTable::BeginRefresh(std::uint32_t uid, TimePoint start_time
   const std::scoped_lock lock(mutex_);
   User& user = users_[uid];
   if (!user.periods.empty() && user.periods.back().end_time == TimePoint::max()) {
- user.periods.back().end_time = start_time;
-}
+    user.periods.back().end_time = start_time;
+  }
   GetQuotaRequest request{.uid = uid};
   for (const auto& entry : std::exchange(user.charged_ends, {})) {
     if (request.grown_files.size() < kMaxGrownFileCount) request.grown_files.push_back(entry.first);
@@ -122,8 +122,10 @@ void QuotaTable::EndRefresh(const QuotaReply& reply, TimePoint start_time, bool 
 
 void QuotaTable::RemoveIdleUsers(TimePoint now) {
   const std::scoped_lock lock(mutex_);
-  std::erase_if(
-      users_, [&](const auto& entry) { return entry.second.next_refresh_time + kIdleTime < now && entry.second.reserved == QuotaAmount(); });
+  std::erase_if(users_, [&](const auto& entry) {
+    return entry.second.next_refresh_time + kIdleTime < now &&
+           entry.second.reserved == QuotaAmount();
+  });
 }
 
 }  // namespace stripeflow::mount

@@ -47,8 +47,8 @@ class QuotaReservation {
 // mount has added since. Thread-safe.
 class QuotaTable {
  public:
-  // If the estimate would exceed a limit, it has no effect. It then returns EDQUOT if the last count
-  // alone does too, and otherwise EAGAIN.
+  // If the estimate would exceed a limit, it has no effect. It then returns EDQUOT if the last
+  // count alone does too, and otherwise EAGAIN.
   Result<QuotaReservation> TryCharge(const QuotaCharge& charge);
   // When a refresh last ended, even with an error. Empty until one has succeeded.
   std::optional<TimePoint> FindRefreshTime(std::uint32_t uid);

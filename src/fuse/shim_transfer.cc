@@ -107,7 +107,8 @@ Task<Status> StartWrite(Shard& shard, Request& request, Transfer transfer) {
   SF_CO_RETURN_IF_ERROR(handle.GetBufferedWriteStatus());
   Result<QuotaReservation> charge = co_await ChargeSize(shard, node, extent.end());
   // The kernel's requests then write the part that fits.
-  if (charge.status().code() == EDQUOT) co_return ReplyTransfer(shard, request, transfer, std::nullopt);
+  if (charge.status().code() == EDQUOT)
+    co_return ReplyTransfer(shard, request, transfer, std::nullopt);
   SF_CO_ASSIGN_OR_RETURN(transfer.reservation, std::move(charge));
   if (handle.may_buffer() && (transfer.message.flags & kTransferIsSynchronous) == 0 &&
       extent.size < kWriteBehindSizeLimit) {
@@ -115,8 +116,8 @@ Task<Status> StartWrite(Shard& shard, Request& request, Transfer transfer) {
       co_return ReplyTransfer(shard, request, transfer, std::nullopt);
     }
     const BufferedWriter writer = handle.IdentifyWriter(request.caller().pid);
-    const bool is_buffered =
-        co_await node.write_behind.Add(extent.offset, transfer.data(), /*session=*/0, writer, transfer.reservation);
+    const bool is_buffered = co_await node.write_behind.Add(
+        extent.offset, transfer.data(), /*session=*/0, writer, transfer.reservation);
     if (is_buffered) co_return co_await FinishWrite(shard, request, std::move(transfer));
   }
   co_await node.write_behind.Drain();

@@ -31,7 +31,8 @@ class WriteBehindBuffer {
   // Copies `data`, after waiting for this file's earlier writes if the budget is used up. Returns
   // false if other files use the whole budget; this buffer is then empty. `session` holds the
   // writer's locks, or is 0. If it returns true, it has taken `reservation`.
-  Task<bool> Add(std::uint64_t offset, ByteView data, SessionId session, BufferedWriter writer, QuotaReservation& reservation);
+  Task<bool> Add(std::uint64_t offset, ByteView data, SessionId session, BufferedWriter writer,
+                 QuotaReservation& reservation);
   // Waits until the writes that were added before this call are durable or have failed, or until
   // one of them has been buffered for `max_age`.
   Task<> Drain(std::optional<Duration> max_age = std::nullopt);
@@ -61,7 +62,8 @@ class WriteBehindBuffer {
   };
 
   bool HasSpace(std::size_t size) const;
-  void Append(std::uint64_t offset, ByteView data, SessionId session, BufferedWriter writer, QuotaReservation reservation);
+  void Append(std::uint64_t offset, ByteView data, SessionId session, BufferedWriter writer,
+              QuotaReservation reservation);
   void SubmitOpenBatch();
   Task<> WriteBatch(std::uint64_t number);
   void FinishBatch(std::uint64_t number, const Status& status);

@@ -109,12 +109,16 @@ Task<Result<TruncateReply>> FileAttributes::CommitTruncate(Operation& operation,
   co_return TruncateReply{true, file.last_truncate, fence_revision};
 }
 
-Task<Result<TruncateReply>> GetTruncateState(Operation& operation,
+Task<Result<TruncateReply>> GetTruncateState(SpaceLimiter& space, Operation& operation,
                                              const TruncateStateRequest& request) {
   SF_CO_ASSIGN_OR_RETURN(const Revision fence_revision,
                          co_await ReadFenceRevision(operation, request.file));
   SF_CO_ASSIGN_OR_RETURN(const FileInfo file, co_await ReadFile(operation, request.file));
-  if (request.fences) operation.Write(GetFenceKey(file.id), Marker());
+  if (request.fences) {
+    SF_CO_RETURN_IF_ERROR(space.CheckRoom(WriteClass::kEssential));
+    operation.Write(GetFenceKey(file.id), Marker());
+    space.NoteWrites(operation.transaction());
+  }
   co_return TruncateReply{false, file.last_truncate, fence_revision};
 }
 

@@ -20,7 +20,7 @@ class FileAttributes {
   RecordingStore& records_;
 };
 
-Task<Result<TruncateReply>> GetTruncateState(Operation& operation,
+Task<Result<TruncateReply>> GetTruncateState(SpaceLimiter& space, Operation& operation,
                                              const TruncateStateRequest& request);
 
 }  // namespace stripeflow::meta

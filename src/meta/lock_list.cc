@@ -3,13 +3,10 @@
 #include <algorithm>
 
 namespace stripeflow::meta {
-namespace {
 
 bool HaveSameOwner(const FileLock& left, const FileLock& right) {
   return left.session == right.session && left.owner == right.owner;
 }
-
-}  // namespace
 
 Status ValidateLock(const FileLock& lock) {
   if (lock.kind > LockKind::kAppend || lock.mode > LockMode::kExclusive) {

@@ -10,6 +10,7 @@ namespace stripeflow::meta {
 
 using LockList = std::vector<FileLock>;
 
+bool HaveSameOwner(const FileLock& left, const FileLock& right);
 Status ValidateLock(const FileLock& lock);
 
 // Returns a lock of another owner that prevents `lock`.

@@ -8,7 +8,8 @@
 namespace stripeflow::meta {
 namespace {
 
-constexpr std::size_t kMaxLockCount = 16384;
+// Of each kind, so that the locks of users cannot stop appends.
+constexpr std::ptrdiff_t kMaxLockCount = 16384;
 // Below the delay after which a client sends its request to another service.
 constexpr Duration kMaxWaitTime = 400ms;
 constexpr Duration kPollInterval = 20ms;
@@ -23,8 +24,35 @@ void WriteSessionLocks(Operation& operation, FileId file, SessionId session,
   }
 }
 
-Task<Result<LockReply>> TryLock(Operation& operation, SpaceLimiter& space,
-                                const SetLockRequest& request) {
+// Buffers the change of the locks, unless it fails or has a conflict.
+Result<LockReply> ChangeLocks(Operation& operation, SpaceLimiter& space,
+                              const SetLockRequest& request, StoredLocks stored) {
+  const FileLock& lock = request.lock;
+  if (auto conflict = FindConflict(stored.locks, lock)) return LockReply{conflict};
+  const LockList old_locks = stored.locks;
+  ApplyLock(stored.locks, lock);
+  SF_CHECK(!FindConflict(stored.locks, lock));  // I17
+  const bool has_grown = stored.locks.size() > old_locks.size();
+  if (has_grown && std::ranges::count(stored.locks, lock.kind, &FileLock::kind) > kMaxLockCount) {
+    return MakeError(ENOBUFS, "the file has the maximum of {} locks", kMaxLockCount);
+  }
+  if (lock.kind != LockKind::kAppend && (lock.mode != LockMode::kUnlocked || has_grown)) {
+    SF_RETURN_IF_ERROR(space.CheckRoom(WriteClass::kChange, request.uid));
+  }
+  if (stored.locks == old_locks) return LockReply();
+  WriteSessionLocks(operation, request.file, lock.session, stored);
+  operation.Write(kLastMutationKey, Marker());
+  const auto has_same_holder = [&](const FileLock& other) {
+    return other.kind == lock.kind && HaveSameOwner(other, lock);
+  };
+  space.NoteLockCount(request.uid, request.file, lock,
+                      std::ranges::count_if(stored.locks, has_same_holder));
+  return LockReply();
+}
+
+// Returns the outcome.
+Task<Result<SessionRecord>> TryLock(Operation& operation, SpaceLimiter& space,
+                                    const SetLockRequest& request) {
   const SessionId id = request.lock.session;
   auto locks_task = ReadLocks(operation, request.file);
   locks_task.Start();
@@ -35,30 +63,24 @@ Task<Result<LockReply>> TryLock(Operation& operation, SpaceLimiter& space,
                          co_await operation.Read<SessionRecord>(kSessions.GetKey(id)));
   SF_CO_ASSIGN_OR_RETURN(auto stored, co_await locks_task);
   if (!session.exists()) co_return MakeSessionLostError(id);
-  if (request.sequence == session.value.last_lock_sequence) co_return session.value.last_lock_reply;
+  if (request.sequence == session.value.last_lock_sequence) co_return session.value;
   if (request.sequence < session.value.last_lock_sequence) {
     co_return MakeError(kPreconditionError, "lock sequence={} is outdated", request.sequence);
   }
   if (acquires) SF_CO_RETURN_IF_ERROR(co_await migration_check);
-  const LockReply reply{FindConflict(stored.locks, request.lock)};
-  const std::size_t old_count = stored.locks.size();
-  if (!reply.conflict) {
-    ApplyLock(stored.locks, request.lock);
-    SF_CHECK(!FindConflict(stored.locks, request.lock));  // I17
-    if (stored.locks.size() > std::max(old_count, kMaxLockCount)) {
-      co_return MakeError(ENOBUFS, "file={} has {} locks, which is the limit", request.file,
-                          old_count);
-    }
-    WriteSessionLocks(operation, request.file, id, stored);
+  const Result<LockReply> reply = ChangeLocks(operation, space, request, std::move(stored));
+  if (reply.status().code() == kMetaUnavailableError) co_return reply.status();
+  const SessionRecord outcome{request.sequence, reply.ok() ? *reply : LockReply(),
+                              reply.status().code()};
+  // A delayed copy of such an unlock changes nothing either, or follows a later sequence.
+  if (reply.ok() && !acquires && !operation.transaction().has_writes()) {
+    co_return outcome;
   }
-  if (request.lock.mode != LockMode::kUnlocked || stored.locks.size() > old_count) {
-    SF_CO_RETURN_IF_ERROR(space.CheckRoom(WriteClass::kChange));
-  }
+  SF_CO_RETURN_IF_ERROR(space.CheckRoom(WriteClass::kEssential));
   // A refusal is stored too, so that a delayed copy of the request cannot acquire the lock later.
-  operation.Write(kSessions.GetKey(id), SessionRecord{request.sequence, reply});
-  if (!reply.conflict) operation.Write(kLastMutationKey, Marker());
+  operation.Write(kSessions.GetKey(id), outcome);
   space.NoteWrites(operation.transaction());
-  co_return reply;
+  co_return outcome;
 }
 
 Task<Result<EmptyReply>> RemoveLocks(Operation& operation, SessionId session, FileId file) {
@@ -73,11 +95,15 @@ Task<Result<EmptyReply>> RemoveLocks(Operation& operation, SessionId session, Fi
 Task<Result<LockReply>> LockManager::SetLock(SetLockRequest request) {
   SF_CO_RETURN_IF_ERROR(ValidateLock(request.lock));
   if (request.sequence == 0) co_return MakeError(EINVAL, "lock sequence is 0");
-  auto update = runner_.Run<LockReply>(
+  auto update = runner_.Run<SessionRecord>(
       [&](Operation& operation) { return TryLock(operation, space_, request); });
-  Result<LockReply> reply = co_await update;
+  const Result<SessionRecord> outcome = co_await update;
   if (request.lock.mode != LockMode::kExclusive) lock_changed_.NotifyAll();
-  co_return reply;
+  SF_CO_RETURN_IF_ERROR(outcome);
+  const int code = outcome->last_lock_error_code;
+  if (code == 0) co_return outcome->last_lock_reply;
+  co_return MakeError(code, "cannot add a lock to file={}: {}", request.file,
+                      code == ENOSPC ? "the metadata store is full" : "it has too many");
 }
 
 Task<Result<LockReply>> LockManager::TestLock(TestLockRequest request) {
@@ -97,6 +123,7 @@ Task<Status> LockManager::ReleaseLocks(SessionId session, FileId file) {
   auto update = runner_.Run<EmptyReply>(
       [&](Operation& operation) { return RemoveLocks(operation, session, file); });
   const Result<EmptyReply> reply = co_await update;
+  space_.NoteReleasedLocks(session, file);
   lock_changed_.NotifyAll();
   co_return reply.status();
 }

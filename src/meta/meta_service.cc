@@ -135,7 +135,8 @@ class RunningService final : public MetaService {
         "delete_unknown_file", std::bind_front(&DirectoryTree::DeleteUnknownFile, &tree_));
     RouteOperation<SetAttributesRequest>("set_attributes",
                                          std::bind_front(&FileAttributes::Set, &attributes_));
-    RouteOperation<TruncateStateRequest>("get_truncate_state", GetTruncateState);
+    RouteOperation<TruncateStateRequest>("get_truncate_state",
+                                         std::bind_front(GetTruncateState, std::ref(space_)));
     RouteOperation<TruncateRequest>("truncate",
                                     std::bind_front(&FileAttributes::CommitTruncate, &attributes_));
   }
@@ -253,9 +254,11 @@ class RunningService final : public MetaService {
       using Reply = typename Request::Reply;
       if constexpr (requires { request.request_id; }) {
         const RequestId id = request.request_id;
+        std::uint32_t uid = 0;
+        if constexpr (requires { request.caller; }) uid = request.caller ? request.caller->uid : 0;
         return RunWithPermit<Request>(
             runner_.RunOnce<Reply>(id, BindRequest(body, std::move(request)),
-                                   kIsLimitedBySpace<Request> ? &space_ : nullptr));
+                                   kIsLimitedBySpace<Request> ? &space_ : nullptr, uid));
       } else {
         return RunWithPermit<Request>(runner_.Run<Reply>(BindRequest(body, std::move(request))));
       }

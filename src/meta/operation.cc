@@ -39,6 +39,39 @@ Task<Result<Stored<RequestRecord>>> OperationRunner::ReadRequestRecord(RequestId
                       epoch.revision);
 }
 
+Task<Result<Revision>> OperationRunner::CommitWithOutcome(Operation& operation, RequestId id,
+                                                          const RequestRecord& outcome,
+                                                          SpaceLimiter* space, std::uint32_t uid) {
+  const bool has_writes = operation.transaction().has_writes();
+  const bool stores_outcome =
+      has_writes || space == nullptr || space->CheckRoom(WriteClass::kOutcomeOnly, uid).ok();
+  const std::string fence_key =
+      kRequests.GetKey(id.client_id, kFirstSequenceFenceId + id.sequence % kSequenceFenceCount);
+  if (stores_outcome && !operation.is_retry()) {
+    operation.Watch(fence_key, 0);
+  } else {
+    SF_CO_ASSIGN_OR_RETURN(const auto fence, co_await operation.Read<std::uint64_t>(fence_key));
+    if (fence.exists() && fence.value >= id.sequence) {
+      co_return MakeError(kOutdatedEpochError, "the request has sequence={}, expected more than {}",
+                          id.sequence, fence.value);
+    }
+  }
+  operation.Watch(GetOutcomeKey(id), 0);
+  operation.Watch(kRequestEpochKey, id.epoch);
+  if (has_writes) operation.Write(kLastMutationKey, Marker());
+  if (stores_outcome) {
+    operation.Write(GetOutcomeKey(id), outcome);
+  } else {
+    operation.Write(fence_key, id.sequence);
+  }
+  if (space == nullptr) co_return co_await operation.Commit();
+  space->NoteWrites(operation.transaction());
+  const std::int64_t growth = MeasureNamespaceGrowth(operation.transaction(), operation.store());
+  Result<Revision> revision = co_await operation.Commit();
+  if (revision.ok() && stores_outcome) space->NoteMutation(uid, growth, outcome.content.size());
+  co_return revision;
+}
+
 Task<Status> OperationRunner::BackOff(TimePoint start_time, std::size_t conflict_count) {
   if (conflict_count < kImmediateRetryCount) co_return Status();
   if (loop_.Now() - start_time > kConflictTimeout) {

@@ -13,6 +13,12 @@ namespace stripeflow::meta {
 // A Marker, whose revision is the current RequestId::epoch.
 inline constexpr const char* kRequestEpochKey = "/stripeflow/request_epoch";
 
+// Without room for the outcome of a request that has changed nothing, its sequence is stored under
+// one of this many keys, which follow the client's outcomes. That key then blocks each request that
+// maps to it, up to this sequence.
+inline constexpr std::uint64_t kSequenceFenceCount = 256;
+inline constexpr std::uint64_t kFirstSequenceFenceId = UINT64_MAX - kSequenceFenceCount;
+
 // What an operation has read is outdated. OperationRunner starts the operation again.
 inline Status MakeConflictError() { return {ERESTART, "conflict with a concurrent operation"}; }
 inline bool IsConflict(const Status& error) { return error.code() == ERESTART; }
@@ -103,13 +109,15 @@ class OperationRunner {
   // For reads, and for writes that may be applied twice. After an error nothing is written.
   template <typename Reply>
   Task<Result<Reply>> Run(Body<Reply> body) {
-    return Repeat<Reply>(std::move(body), std::nullopt, nullptr);
+    return Repeat<Reply>(std::move(body), std::nullopt, nullptr, 0);
   }
   // Stores the outcome with the writes. Every copy of the request gets that outcome, even an error.
-  // With `space`, the writes may be refused, and an outcome without writes may not be stored.
+  // With `space`, the writes of `uid` may be refused, and further copies of a request without
+  // writes may get kOutdatedEpochError instead.
   template <typename Reply>
-  Task<Result<Reply>> RunOnce(RequestId id, Body<Reply> body, SpaceLimiter* space = nullptr) {
-    return RepeatUnlessDone<Reply>(std::move(body), id, space, loop_.Now());
+  Task<Result<Reply>> RunOnce(RequestId id, Body<Reply> body, SpaceLimiter* space = nullptr,
+                              std::uint32_t uid = 0) {
+    return RepeatUnlessDone<Reply>(std::move(body), id, space, uid, loop_.Now());
   }
 
  private:
@@ -119,12 +127,12 @@ class OperationRunner {
 
   template <typename Reply>
   Task<Result<Reply>> RepeatUnlessDone(Body<Reply> body, RequestId id, SpaceLimiter* space,
-                                       TimePoint arrival_time) {
+                                       std::uint32_t uid, TimePoint arrival_time) {
     if (loop_.Now() - arrival_time > kMaxUncheckedQueueTime) {
       Result<Reply> outcome = co_await ReadOutcome<Reply>(id);
       if (!IsConflict(outcome.status())) co_return outcome;
     }
-    co_return co_await Repeat<Reply>(std::move(body), id, space);
+    co_return co_await Repeat<Reply>(std::move(body), id, space, uid);
   }
 
   static std::string GetOutcomeKey(RequestId id) {
@@ -143,13 +151,13 @@ class OperationRunner {
 
   template <typename Reply>
   Task<Result<Reply>> Repeat(Body<Reply> body, std::optional<RequestId> request_id,
-                             SpaceLimiter* space) {
+                             SpaceLimiter* space, std::uint32_t uid) {
     const TimePoint start_time = loop_.Now();
     for (std::size_t conflict_count = 0;; ++conflict_count) {
       Operation operation(store_, conflict_count > 0);
       Result<Reply> reply = co_await body(operation);
       if (request_id && IsFinal(reply.status())) {
-        reply = co_await CommitOnce(operation, *request_id, std::move(reply), space);
+        reply = co_await CommitOnce(operation, *request_id, std::move(reply), space, uid);
       } else if (reply.ok() && operation.transaction().has_writes()) {
         reply = co_await Commit(operation, std::move(reply));
       }
@@ -167,31 +175,33 @@ class OperationRunner {
 
   template <typename Reply>
   Task<Result<Reply>> CommitOnce(Operation& operation, RequestId id, Result<Reply> reply,
-                                 SpaceLimiter* space) {
+                                 SpaceLimiter* space, std::uint32_t uid) {
     if (!reply.ok()) operation.DiscardWrites();
     if (space != nullptr && operation.transaction().has_writes()) {
-      Status room = space->CheckRoom(ClassifyWrites(operation.transaction()));
+      Status room = space->CheckRoom(ClassifyWrites(operation.transaction()), uid);
       if (!IsFinal(room)) co_return room;
       if (!room.ok()) {
         reply = std::move(room);
         operation.DiscardWrites();
       }
     }
-    const std::string key = GetOutcomeKey(id);
-    operation.Watch(key, 0);
-    operation.Watch(kRequestEpochKey, id.epoch);
-    const bool has_writes = operation.transaction().has_writes();
-    if (has_writes) operation.Write(kLastMutationKey, Marker());
-    if (has_writes || space == nullptr || space->CheckRoom(WriteClass::kOutcomeOnly).ok()) {
-      operation.Write(key,
-                      RequestRecord{reply.status().code(),
-                                    reply.ok() ? EncodeValue(*reply) : reply.status().message()});
+    const RequestRecord outcome{reply.status().code(),
+                                reply.ok() ? EncodeValue(*reply) : reply.status().message()};
+    const Result<Revision> revision =
+        co_await CommitWithOutcome(operation, id, outcome, space, uid);
+    if (!revision.ok()) {
+      const Status& error = revision.status();
+      if (!IsConflict(error) && error.code() != kOutdatedEpochError) co_return error;
+      reply = co_await ReadOutcome<Reply>(id);
+      if (IsConflict(reply.status())) co_return error;
+    } else if (reply.ok()) {
+      ResolveRevision(*reply, *revision);
     }
-    if (space != nullptr) space->NoteWrites(operation.transaction());
-    reply = co_await Commit(operation, std::move(reply));
-    if (!IsConflict(reply.status())) co_return reply;
-    co_return co_await ReadOutcome<Reply>(id);
+    co_return reply;
   }
+  static Task<Result<Revision>> CommitWithOutcome(Operation& operation, RequestId id,
+                                                  const RequestRecord& outcome, SpaceLimiter* space,
+                                                  std::uint32_t uid);
 
   // Whether `status` is an outcome that the client gets, rather than a reason to try again.
   static bool IsFinal(const Status& status) {

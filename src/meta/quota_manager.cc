@@ -5,8 +5,8 @@ namespace {
 
 // Below the time after which a client also asks the next service, which would then count too.
 constexpr Duration kMaxWaitTime = 500ms;
-// A request without `max_age_ms` starts a count after the first, and waits up to kMaxWaitTime for it
-// after the second. After the third, its reply is not current.
+// A request without `max_age_ms` starts a count after the first, and waits up to kMaxWaitTime for
+// it after the second. After the third, its reply is not current.
 constexpr Duration kRecountAge = 3s;
 constexpr Duration kWaitAge = 4s;
 constexpr Duration kUsageLifetime = 1min;

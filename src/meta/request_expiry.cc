@@ -21,6 +21,10 @@ Task<Status> RequestExpiry::ExpireNextSlice() {
     for (const KeyValue& entry : page.entries) {
       if (entry.revision > expired_revision_) continue;
       deletion.deletions.push_back({entry.key});
+      // Unlike an outcome, a fence may be rewritten meanwhile.
+      if (kRequests.ParseId(entry.key, 1) >= kFirstSequenceFenceId) {
+        deletion.comparisons.push_back({entry.key, entry.revision});
+      }
       if (entry.revision > epoch.revision)
         deletion.puts = {{kRequestEpochKey, EncodeValue(Marker())}};
     }

@@ -166,7 +166,8 @@ struct RestoreRecord {
 struct SessionRecord {
   std::uint64_t last_lock_sequence = 0;
   LockReply last_lock_reply;
-  SF_FIELDS(last_lock_sequence, last_lock_reply)
+  std::int32_t last_lock_error_code = 0;
+  SF_FIELDS(last_lock_sequence, last_lock_reply, last_lock_error_code)
 };
 
 // Rewritten by each renewal, and deleted once an ended session's locks and orphans are released.

@@ -17,7 +17,7 @@ Task<Result<TransactionResult>> ReturnRange(Revision revision, RangeResult range
 }  // namespace
 
 Task<Status> SnapshotStore::Prefetch(std::vector<KeyRange> keys) {
-  snapshot_.clear();
+  EndSnapshot();
   if (keys.empty()) co_return Status();
   const Transaction read{.reads = std::move(keys)};
   SF_CO_ASSIGN_OR_RETURN(TransactionResult result, co_await store_.Execute(read));
@@ -33,8 +33,29 @@ Task<Result<TransactionResult>> SnapshotStore::Execute(Transaction transaction) 
     const auto found = snapshot_.find(transaction.reads[0].key);
     if (found != snapshot_.end()) return ReturnRange(revision_, found->second);
   }
-  snapshot_.clear();
+  EndSnapshot();
+  if (IsReadOfOneKey(transaction)) return ReadKey(std::move(transaction));
   return store_.Execute(std::move(transaction));
+}
+
+const KeyValue* SnapshotStore::FindReadEntry(const std::string& key) const {
+  for (const auto* reads : {&snapshot_, &earlier_reads_}) {
+    const auto found = reads->find(key);
+    if (found != reads->end() && !found->second.entries.empty())
+      return found->second.entries.data();
+  }
+  return nullptr;
+}
+
+void SnapshotStore::EndSnapshot() {
+  earlier_reads_.merge(snapshot_);
+  snapshot_.clear();
+}
+
+Task<Result<TransactionResult>> SnapshotStore::ReadKey(Transaction read) {
+  Result<TransactionResult> result = co_await store_.Execute(read);
+  if (result.ok()) earlier_reads_[read.reads[0].key] = result->ranges[0];
+  co_return result;
 }
 
 }  // namespace stripeflow::meta

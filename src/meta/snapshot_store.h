@@ -19,11 +19,17 @@ class SnapshotStore final : public KeyValueStore {
   // Adds `value` to the snapshot without reading it. The caller must verify it.
   void Assume(const std::string& key, const RangeResult& value) { snapshot_[key] = value; }
   Task<Result<TransactionResult>> Execute(Transaction transaction) override;
+  // Returns what an earlier read of `key` alone has found, or null.
+  const KeyValue* FindReadEntry(const std::string& key) const;
 
  private:
+  void EndSnapshot();
+  Task<Result<TransactionResult>> ReadKey(Transaction read);
+
   KeyValueStore& store_;
   Revision revision_ = 0;
   std::map<std::string, RangeResult> snapshot_;
+  std::map<std::string, RangeResult> earlier_reads_;
 };
 
 }  // namespace stripeflow::meta

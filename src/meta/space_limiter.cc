@@ -12,6 +12,15 @@ constexpr std::uint64_t kKeyOverheadBytes = 256;
 // A compaction visits every key, so the growth that starts one is a fraction of the database.
 constexpr std::uint64_t kMinGrowthBytes = 8 * kMiB;
 constexpr Duration kCompactionInterval = 5s;
+constexpr std::uint64_t kReserveShareCount = 16;
+// With its part of the keys of a file that has no other lock.
+constexpr std::uint64_t kLockBytes = 256;
+
+std::uint64_t GetReserveSize(const MetadataSpace& space) { return space.GetCreateLimit() / 10; }
+
+bool UsesReserve(const MetadataSpace& space) {
+  return space.used_bytes + GetReserveSize(space) >= space.GetCreateLimit();
+}
 
 std::uint64_t GetLimit(const MetadataSpace& space, WriteClass write_class) {
   switch (write_class) {
@@ -22,9 +31,11 @@ std::uint64_t GetLimit(const MetadataSpace& space, WriteClass write_class) {
     case WriteClass::kChange:
       return space.quota_bytes / 100 * 65;
     case WriteClass::kDeletion:
+      return space.quota_bytes / 100 * 85;
+    case WriteClass::kEssential:
       break;
   }
-  return space.quota_bytes / 100 * 85;
+  return space.quota_bytes / 100 * 90;
 }
 
 template <typename Write>
@@ -44,6 +55,25 @@ WriteClass ClassifyWrites(const Transaction& transaction) {
   return deletes ? WriteClass::kDeletion : WriteClass::kChange;
 }
 
+std::int64_t MeasureNamespaceGrowth(const Transaction& transaction, const SnapshotStore& reads) {
+  const auto get_size = [](const std::string& key, std::string_view value) -> std::int64_t {
+    const auto has_key = [&](const Table& table) { return key.starts_with(table.prefix); };
+    if (std::ranges::none_of(std::array{kFiles, kEntries, kLinks}, has_key)) return 0;
+    return static_cast<std::int64_t>(kKeyOverheadBytes + key.size() + value.size());
+  };
+  std::int64_t growth = 0;
+  for (const Put& put : transaction.puts) {
+    const KeyValue* previous = reads.FindReadEntry(put.key);
+    growth += get_size(put.key, put.value) -
+              (previous != nullptr ? get_size(put.key, previous->value) : 0);
+  }
+  for (const KeyRange& deletion : transaction.deletions) {
+    const KeyValue* previous = reads.FindReadEntry(deletion.key);
+    growth -= get_size(deletion.key, previous != nullptr ? previous->value : std::string_view());
+  }
+  return growth;
+}
+
 Task<Status> SpaceLimiter::Poll() {
   const std::uint64_t earlier_bytes = current_bytes_;
   SF_CO_ASSIGN_OR_RETURN(const DatabaseStatus status, co_await database_.GetStatus());
@@ -51,8 +81,12 @@ Task<Status> SpaceLimiter::Poll() {
   previous_bytes_ = earlier_bytes;
   current_bytes_ -= earlier_bytes;
   min_used_bytes_ = std::min(min_used_bytes_, measured_.used_bytes);
-  const bool has_grown =
-      measured_.used_bytes - min_used_bytes_ > std::max(kMinGrowthBytes, min_used_bytes_ / 4);
+  if (!UsesReserve(GetSpace())) users_ = {};
+  // Old revisions count for no user, so they must not fill the reserve.
+  const std::uint64_t max_growth = UsesReserve(measured_)
+                                       ? GetReserveSize(measured_) / 8
+                                       : std::max(kMinGrowthBytes, min_used_bytes_ / 4);
+  const bool has_grown = measured_.used_bytes - min_used_bytes_ > max_growth;
   if (!(has_refused_ || has_grown) || clock_.Now() < next_compaction_time_) co_return Status();
   min_used_bytes_ = measured_.used_bytes;
   has_refused_ = false;
@@ -66,13 +100,23 @@ MetadataSpace SpaceLimiter::GetSpace() const {
   return space;
 }
 
-Status SpaceLimiter::CheckRoom(WriteClass write_class) {
+Status SpaceLimiter::CheckRoom(WriteClass write_class, std::uint32_t uid) {
   const MetadataSpace space = GetSpace();
   const std::uint64_t limit = GetLimit(space, write_class);
-  if (space.used_bytes < limit) return {};
+  const bool may_fail = write_class < WriteClass::kDeletion;
+  const std::uint64_t share = GetReserveSize(space) / kReserveShareCount;
+  const bool exceeds_share =
+      may_fail && uid != 0 && UsesReserve(space) && users_.GetSize(uid, clock_.Now()) >= share;
+  if (space.used_bytes < limit && !exceeds_share) return {};
   has_refused_ = true;
   // An excess that is only estimated may be gone after the next measurement.
-  const bool is_final = write_class != WriteClass::kDeletion && measured_.used_bytes >= limit;
+  if (exceeds_share) {
+    return MakeError(
+        UsesReserve(measured_) ? ENOSPC : kMetaUnavailableError,
+        "the metadata store is full: uid={} has used its share of {} bytes of etcd's reserve", uid,
+        share);
+  }
+  const bool is_final = may_fail && measured_.used_bytes >= limit;
   return MakeError(is_final ? ENOSPC : kMetaUnavailableError,
                    "the metadata store is full: etcd has used_bytes={} of quota_bytes={}, and this "
                    "call needs less than {}",
@@ -84,6 +128,16 @@ void SpaceLimiter::NoteWrites(const Transaction& transaction) {
     current_bytes_ += kKeyOverheadBytes + put.key.size() + put.value.size();
   }
   current_bytes_ += transaction.deletions.size() * kKeyOverheadBytes;
+}
+
+void SpaceLimiter::NoteMutation(std::uint32_t uid, std::int64_t growth, std::size_t outcome_size) {
+  if (!UsesReserve(GetSpace())) return;
+  users_.AddMutation(uid, growth, kKeyOverheadBytes + outcome_size, clock_.Now());
+}
+
+void SpaceLimiter::NoteLockCount(std::uint32_t uid, FileId file, const FileLock& lock,
+                                 std::size_t count) {
+  if (UsesReserve(GetSpace())) users_.SetLockSize(uid, file, lock, count * kLockBytes);
 }
 
 }  // namespace stripeflow::meta

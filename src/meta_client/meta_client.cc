@@ -50,14 +50,13 @@ Task<Result<ByteVector>> MetaClient::CallEncoded(MessageType type, ByteVector bo
 }
 
 // No outcome expires before `deadline`. So until then, kOutdatedEpochError shows that no copy was
-// applied, and the request may continue in the next epoch.
+// applied, and the request may continue under a new id.
 Task<Result<ByteVector>> MetaClient::CallMutation(MessageType type,
                                                   Function<ByteVector(RequestId)> encode,
                                                   TimePoint deadline) {
   deadline = std::min(deadline, loop_.Now() + kMaxMutationRetryTime);
-  RequestId id{client_id_, ++last_sequence_};
   while (true) {
-    id.epoch = request_epoch_;
+    const RequestId id{client_id_, ++last_sequence_, request_epoch_};
     Result<ByteVector> reply = co_await CallEncoded(type, encode(id), deadline);
     if (reply.status().code() != kOutdatedEpochError) co_return reply;
     if (request_epoch_ != id.epoch) continue;

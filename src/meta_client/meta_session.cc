@@ -49,20 +49,22 @@ Task<Result<TimePoint>> MetaSession::WaitUntilValid(SessionId session, TimePoint
   co_return MakeSessionLostError(session);
 }
 
-Task<Result<SessionId>> MetaSession::SetLock(FileId file, FileLock lock, TimePoint deadline) {
+Task<Result<SessionId>> MetaSession::SetLock(FileId file, FileLock lock, TimePoint deadline,
+                                             std::uint32_t uid) {
   if (lock.mode == LockMode::kUnlocked && session_ == 0) co_return session_;
   SF_CO_ASSIGN_OR_RETURN(lock.session, co_await Open(deadline));
   const Promise<Result<SessionId>> promise(loop_);
-  tasks_.Spawn(SendLock(file, lock),
+  tasks_.Spawn(SendLock(file, lock, uid),
                [promise](Result<SessionId> result) { promise.Set(std::move(result)); });
   std::optional<Result<SessionId>> result = co_await promise.WaitUntil(deadline);
   if (!result) co_return MakeError(ETIMEDOUT, "lock request for file={} timed out", file);
   co_return std::move(*result);
 }
 
-Task<Result<SessionId>> MetaSession::SendLock(FileId file, FileLock lock) {
+Task<Result<SessionId>> MetaSession::SendLock(FileId file, FileLock lock, std::uint32_t uid) {
   const Semaphore::Permit permit = co_await lock_mutex_.Acquire();
-  const SetLockRequest request{.file = file, .lock = lock, .sequence = ++last_sequence_};
+  const SetLockRequest request{
+      .file = file, .lock = lock, .sequence = ++last_sequence_, .uid = uid};
   while (session_ == lock.session) {
     const Result<LockReply> reply = co_await client_.Call(request, loop_.Now() + lease_duration_);
     if (reply.status().code() == ETIMEDOUT) continue;

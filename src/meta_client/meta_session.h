@@ -27,7 +27,8 @@ class MetaSession {
   // Locks or unlocks a range and returns the session that did; `lock.session` is ignored. Returns
   // EAGAIN on a conflict. Once sent, the request is repeated until it has an answer, even if the
   // task is cancelled or returns ETIMEDOUT, and later requests are applied after it.
-  Task<Result<SessionId>> SetLock(FileId file, FileLock lock, TimePoint deadline);
+  Task<Result<SessionId>> SetLock(FileId file, FileLock lock, TimePoint deadline,
+                                  std::uint32_t uid = 0);
   // F_GETLK: returns a lock that conflicts with `lock`, if any.
   Task<Result<std::optional<FileLock>>> TestLock(FileId file, FileLock lock, TimePoint deadline);
   // Returns once `lock` had no conflict. It acquires nothing, so it can be cancelled at any time.
@@ -36,7 +37,7 @@ class MetaSession {
 
  private:
   Task<> RenewUntilLost(SessionId session);
-  Task<Result<SessionId>> SendLock(FileId file, FileLock lock);
+  Task<Result<SessionId>> SendLock(FileId file, FileLock lock, std::uint32_t uid);
   void MarkLost(SessionId session);
 
   MetaClient& client_;

@@ -115,7 +115,9 @@ class ListeningService final : public RoutingService, public AcceptedSession::Ow
   }
 
   Status CheckSessionLimits(std::uint32_t percent) const {
-    if (sessions_.size() * 100 / percent < options_.max_session_count) { return listener_->CheckDescriptorLimit(percent); }
+    if (sessions_.size() * 100 / percent < options_.max_session_count) {
+      return listener_->CheckDescriptorLimit(percent);
+    }
     return MakeError(EMFILE, "the process is at its connection limit of {}",
                      options_.max_session_count);
   }

@@ -17,7 +17,8 @@ constexpr Duration kAcceptRetryDelay = 100ms;
 // For the index's files and for outgoing connections. A store that cannot open a file fails.
 constexpr std::uint64_t kReservedDescriptorCount = 1024;
 
-// Whether the lowest free descriptor is below `percent` of the unreserved ones, which are the lowest numbers.
+// Whether the lowest free descriptor is below `percent` of the unreserved ones, which are the
+// lowest numbers.
 bool HasUnreservedDescriptor(int open_descriptor, std::uint32_t percent) {
   const std::uint64_t limit = GetDescriptorLimit();
   const FileDescriptor lowest(::fcntl(open_descriptor, F_DUPFD_CLOEXEC, 0));

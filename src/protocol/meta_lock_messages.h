@@ -77,7 +77,8 @@ struct SetLockRequest {
   FileId file = 0;
   FileLock lock;
   std::uint64_t sequence = 0;
-  SF_FIELDS(file, lock, sequence)
+  std::uint32_t uid = 0;  // The user for which a mount acquires the lock.
+  SF_FIELDS(file, lock, sequence, uid)
 };
 
 // Changes nothing.

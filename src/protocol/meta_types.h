@@ -16,7 +16,7 @@ inline constexpr int kMetaUnavailableError = EHOSTDOWN;
 inline constexpr int kPreconditionError = EBADE;
 // The client session has expired, and its locks and orphans are released.
 inline constexpr int kSessionLostError = ENOLCK;
-// A mutation has an outdated RequestId::epoch and no stored outcome, and was not applied.
+// No copy of a mutation was applied or ever will be, because its RequestId is outdated.
 inline constexpr int kOutdatedEpochError = EBADR;
 
 // A client repeats one mutation for at most this long. The service keeps its result for longer.

@@ -20,6 +20,29 @@ class MetadataSpaceTest : public MetaFixture {
     const FileLock lock{.mode = mode, .start = start, .end = end};
     return RunTask(session_.SetLock(file, lock, GetDeadline())).status().code();
   }
+  // Fills etcd with keys that no compaction frees, or with 0 empties it again.
+  void SetFillerPercent(std::uint64_t percent) {
+    ASSERT_TRUE(
+        database_.Apply({.puts = {{"/filler", std::string(kQuota / 100 * percent, 'f')}}}).ok());
+    ASSERT_TRUE(database_.Compact().ok());
+    simulator_.RunFor(1s);
+  }
+  // Unlike Call, it keeps the request's id.
+  template <typename Request>
+  int SendCopy(const Request& request) {
+    Channel channel(client_->process.loop(), client_->process.network(), {}, "meta1:7000");
+    return RunTask(channel.Call(request, GetDeadline())).status().code();
+  }
+  void ExpectOtherUserCanWork() {
+    const Caller caller{.uid = 2};
+    const CreateRequest create{.path = {.path = "/other"}, .uid = caller.uid, .caller = caller};
+    ASSERT_EQ(GetCode(create), 0);
+    const RenameRequest rename{
+        .source = create.path, .target = {.path = "/renamed"}, .caller = caller};
+    EXPECT_TRUE(RunTask(client_->meta.Rename(rename, GetDeadline())).ok());
+    const FileLock lock{.mode = LockMode::kShared, .owner = 2};
+    EXPECT_TRUE(RunTask(session_.SetLock(file_, lock, GetDeadline(), caller.uid)).ok());
+  }
   void ExpectReadsAndDeletionsWork() {
     EXPECT_LT(GetUsedSize(), kQuota * 7 / 10);
     EXPECT_FALSE(Call(CreateRequest{.path = {.path = "/file"}, .is_exclusive = false})->is_created);
@@ -77,6 +100,139 @@ TEST_F(MetadataSpaceTest, LocksDoNotFillItAndCanBeReleased) {
   EXPECT_EQ(code, ENOSPC);
   EXPECT_EQ(SetLock(file_ + 1, LockMode::kUnlocked, 0, 1), 0);
   ExpectReadsAndDeletionsWork();
+}
+
+TEST_F(MetadataSpaceTest, ADelayedCopyOfARefusedMutationIsNotApplied) {
+  const CreateRequest request{.path = {.path = "/late"}, .request_id = {77, 1}};
+  SetFillerPercent(60);
+  ASSERT_EQ(SendCopy(request), ENOSPC);
+  CreateRequest later_request = request;
+  while (++later_request.request_id.sequence < 1000) ASSERT_EQ(SendCopy(later_request), ENOSPC);
+  SetFillerPercent(0);
+  for (const Duration delay : {0min, 5min}) {
+    simulator_.RunFor(delay);
+    EXPECT_NE(SendCopy(request), 0);
+    EXPECT_EQ(LookUp("/late").status().code(), ENOENT);
+  }
+}
+
+TEST_F(MetadataSpaceTest, ADelayedCopyOfARefusedLockIsNotGranted) {
+  const SessionId session = *RunTask(session_.Open(GetDeadline()));
+  const SetLockRequest request{file_, {.mode = LockMode::kExclusive, .session = session}, 1};
+  SetFillerPercent(70);
+  ASSERT_EQ(SendCopy(request), ENOSPC);
+  SetFillerPercent(0);
+  EXPECT_EQ(SendCopy(request), ENOSPC);
+  EXPECT_EQ(CountKeys(kLocks), 0);
+}
+
+TEST_F(MetadataSpaceTest, UnlocksAndAppendsWorkButLeaveRoomForTheLeases) {
+  for (std::uint64_t index = 0; index < 15; ++index) {
+    ASSERT_EQ(SetLock(file_, LockMode::kShared, 2 * index, 2 * index + 1), 0);
+  }
+  SetFillerPercent(86);
+  const auto set_append_lock = [&](int index) {
+    const FileLock lock{LockKind::kAppend,
+                        index % 2 == 0 ? LockMode::kExclusive : LockMode::kUnlocked};
+    return RunTask(session_.SetLock(file_, lock, GetDeadline())).status().code();
+  };
+  const std::array<std::function<int(int)>, 3> calls = {
+      [&](int) { return SetLock(file_, LockMode::kUnlocked, 1000, 1001); },
+      [&](int) { return GetCode(TruncateStateRequest{.file = file_, .fences = true}); },
+      set_append_lock};
+  for (const auto& call : calls) {
+    for (int index = 0; index < 2000; ++index) {
+      ASSERT_EQ(call(index), 0);
+      ASSERT_LT(GetUsedSize(), kQuota / 100 * 93);
+    }
+  }
+}
+
+TEST_F(MetadataSpaceTest, AnAppendLockIsGrantedWhenOtherLocksAreRefused) {
+  SetFillerPercent(70);
+  EXPECT_EQ(SetLock(file_, LockMode::kShared, 0, 1), ENOSPC);
+  EXPECT_TRUE(
+      RunTask(session_.SetLock(file_, {LockKind::kAppend, LockMode::kExclusive}, GetDeadline()))
+          .ok());
+}
+
+TEST_F(MetadataSpaceTest, RecordLocksAtTheirLimitDoNotBlockAnAppend) {
+  database_.set_quota_bytes(kGiB);
+  const FileLock lock{.mode = LockMode::kShared, .session = 1};
+  for (std::uint64_t page = 0; page < 1024; ++page) {
+    const std::string key = page == 0 ? kLocks.GetKey(file_) : kLocks.GetKey(file_, page);
+    ASSERT_TRUE(database_.Apply({.puts = {{key, EncodeValue(std::vector(16, lock))}}}).ok());
+  }
+  EXPECT_EQ(SetLock(file_, LockMode::kShared, 0, 1), ENOBUFS);
+  EXPECT_TRUE(
+      RunTask(session_.SetLock(file_, {LockKind::kAppend, LockMode::kExclusive}, GetDeadline()))
+          .ok());
+}
+
+class UserShareTest : public MetadataSpaceTest {
+ protected:
+  UserShareTest() { database_.set_quota_bytes(4 * kQuota); }
+
+  // Repeats `call` until not even a compaction makes room for it.
+  void FillEtcd(const std::function<int(int)>& call) {
+    for (int count = 0, previous_count = -1; std::exchange(previous_count, count) != count;) {
+      simulator_.RunFor(6s);
+      int code = 0;
+      while ((code = call(count)) == 0) ++count;
+      ASSERT_EQ(code, ENOSPC);
+    }
+  }
+  int CreateSymlink(const std::string& path, std::size_t size) {
+    return GetCode(CreateRequest{.path = {.path = path},
+                                 .type = FileType::kSymlink,
+                                 .uid = caller_.uid,
+                                 .symlink_target = std::string(size, 't'),
+                                 .caller = caller_});
+  }
+
+  const Caller caller_{.uid = 1};
+};
+
+TEST_F(UserShareTest, TheNamesOfOneUserDoNotStopAnother) {
+  int link_count = 0;
+  for (const Duration delay : {0min, 5min, 5min}) {
+    simulator_.RunFor(delay);
+    FillEtcd([&](int) { return CreateSymlink(fmt::format("/{}", ++link_count), kMaxPathSize); });
+  }
+  ExpectOtherUserCanWork();
+}
+
+TEST_F(UserShareTest, TheOutcomesOfOneUserDoNotStopAnother) {
+  ASSERT_EQ(CreateSymlink("/link", kMaxPathSize), 0);
+  const SetAttributesRequest request{
+      .file = LookUp("/link")->id, .access_time_ns = 1, .caller = caller_};
+  FillEtcd([&](int) { return GetCode(request); });
+  ExpectOtherUserCanWork();
+}
+
+TEST_F(UserShareTest, TheLocksOfOneUserDoNotStopAnother) {
+  SetFillerPercent(4 * 44);
+  FillEtcd([&](int index) {
+    const FileLock lock{.mode = LockMode::kShared};
+    return RunTask(session_.SetLock(index + 1, lock, GetDeadline(), caller_.uid)).status().code();
+  });
+  ExpectOtherUserCanWork();
+}
+
+TEST_F(UserShareTest, AUserCanKeepReplacingFilesAndLocksInTheReserve) {
+  SetFillerPercent(4 * 46);
+  for (int round = 0; round < 30; ++round) {
+    ASSERT_EQ(CreateSymlink("/link", 1000), 0) << round;
+    ASSERT_TRUE(
+        RunTask(client_->meta.Remove({.path = {.path = "/link"}, .caller = caller_}, GetDeadline()))
+            .ok());
+    for (std::uint64_t owner = 0; owner < 10; ++owner) {
+      const FileLock lock{.mode = LockMode::kShared, .owner = owner};
+      ASSERT_TRUE(RunTask(session_.SetLock(round + 1, lock, GetDeadline(), caller_.uid)).ok());
+      ASSERT_TRUE(RunTask(session_.SetLock(round + 1, {.owner = owner}, GetDeadline())).ok());
+    }
+    simulator_.RunFor(30s);
+  }
 }
 
 TEST_F(MetadataSpaceTest, ALockCallWritesAFewPagesOfALongList) {

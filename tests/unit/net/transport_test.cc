@@ -74,7 +74,7 @@ class TransportTest : public ::testing::TestWithParam<NetworkThreadOptions> {
                                  .cluster_key = key_,
                                  .identity = {7, 1},
                                  .max_session_count = max_session_count_,
- .stall_timeout = stall_timeout_});
+                                 .stall_timeout = stall_timeout_});
     service_->HandleCalls<EchoRequest>(
         [this](CallContext& context, EchoRequest request) -> Task<Result<EchoRequest>> {
           last_session_ = context.session;
