@@ -30,8 +30,7 @@ in silence, and a reserve in the listener, past which connections waited in the 
 first depended on the limit's size, and neither was visible: `cluster status` said `healthy` or `unreachable`.
 
 Now the listener alone decides. At the limit, a new connection gets an error frame that names the limit, so even a
-refused status query reports the cause, and the oldest connection that has not authenticated is closed to make room for
-the retry. The status also carries the last refusal for five minutes.
+refused status query reports the cause. Connections that have not authenticated are [closed earlier](bugs/unauthenticated-connections-exclude-clients.md). The status also carries the last refusal for five minutes.
 
 The first version admitted the new connection at once, on a margin of the reserve. A closed session frees its
 descriptor only later, so a burst filled the margin for good and the listener stopped accepting. The test found that.
