@@ -10,6 +10,10 @@
 superblock is readable counts as zeroed. An outage of the whole disk remains an error, and an unreadable superblock
 never means an empty disk.
 
+At first, such a block also counted as evidence of a loss. Another model-run test started a server while all of its log
+but the superblock was offline, and it discarded its intact index. A start now fails instead wherever a skipped block would
+cost the index or a batch that may be acknowledged.
+
 **Cost.** None without errors.
 
-**Test.** `BadBlockTest.NoSingleBlockPreventsAStartOrDamagesTwoRecords`
+**Test.** `BadBlockTest.NoSingleBlockPreventsAStartOrDamagesTwoRecords`, `BadBlockTest.AStartWhileTheEndOfTheLogIsOfflineDiscardsNothing`

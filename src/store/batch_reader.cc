@@ -14,6 +14,13 @@ constexpr int kMaxFlippedBitCount = 8;
 
 }  // namespace
 
+Status MakeUnreadableBatchError(const LogCursor& cursor) {
+  return MakeError(EIO,
+                   "the batch in segment={} at offset={} is unreadable. Start again once the disk "
+                   "works; with parity, an empty directory is rebuilt",
+                   cursor.segment, cursor.offset);
+}
+
 Task<Result<std::optional<LogBatch>>> BatchReader::ReadBatch(LogCursor cursor) {
   SF_CO_ASSIGN_OR_RETURN(std::optional<LogBatch> batch,
                          co_await ReadAnyBatch(cursor.segment, cursor.offset));

@@ -4,6 +4,9 @@
 
 namespace stripeflow {
 
+// For a start that would have to discard records because the batch at `cursor` is unreadable.
+Status MakeUnreadableBatchError(const LogCursor& cursor);
+
 // Reads batch headers in log order, several at a time where batches are small. The part of the log
 // that it reads must not change meanwhile.
 class BatchReader {
@@ -21,7 +24,7 @@ class BatchReader {
   // Returns the unverified bytes from `begin` up to `end` of `segment`.
   Task<Result<SharedBytes>> ReadBytes(std::uint32_t segment, std::uint32_t begin,
                                       std::uint32_t end);
-  // The same with zeros for bad blocks, which then count as any other damage.
+  // The same with zeros for bad blocks.
   Task<Result<SharedBytes>> SalvageBytes(std::uint32_t segment, std::uint32_t begin,
                                          std::uint32_t end);
 

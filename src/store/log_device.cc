@@ -110,6 +110,7 @@ Task<Status> LogDevice::CopyReadableBlocks(std::uint64_t offset, MutableByteView
     }
     co_await SleepFor(loop_, kBlockRetryDelay);
   }
+  ++skipped_block_count_;
   spdlog::warn("the block at offset={} of the log is unreadable", offset);
   co_return Status();
 }

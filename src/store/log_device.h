@@ -39,6 +39,8 @@ class LogDevice {
   // Like ReadRange, but bad blocks read as zeros. A block is bad if it fails repeatedly while the
   // superblock is readable, so an outage of the whole disk is still an error.
   Task<Result<SharedBytes>> ReadRangeSkippingBadBlocks(std::uint64_t offset, std::size_t size);
+  // How often that has happened. The error may be transient, so such a block never proves a loss.
+  std::uint64_t skipped_block_count() const { return skipped_block_count_; }
   void Write(std::uint64_t offset, std::vector<ByteView> buffers, Disk::Completion on_done);
   Task<Status> Allocate(std::uint64_t offset, std::uint64_t size);
   Task<Status> RefreshSpace();
@@ -84,6 +86,7 @@ class LogDevice {
   TimePoint flush_start_time_;
   Timer flush_timer_;
 
+  std::uint64_t skipped_block_count_ = 0;
   std::uint64_t flush_count_ = 0;
   Duration flush_time_{};
   TaskScope probe_task_;

@@ -507,9 +507,9 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
 Task<Result<std::unique_ptr<Store>>> OpenStore(EventLoop& loop, StoreDevices devices,
                                                StoreOptions options) {
   SF_CO_ASSIGN_OR_RETURN(const std::uint32_t segment_size, ChooseSegmentSize(options));
-  SF_CO_ASSIGN_OR_RETURN(
-      const RecoveredLog log,
-      co_await RecoverLog(loop, *devices.disk, *devices.index, *devices.executor, segment_size));
+  SF_CO_ASSIGN_OR_RETURN(const RecoveredLog log,
+                         co_await RecoverLog(loop, *devices.disk, *devices.index, *devices.executor,
+                                             segment_size, options.records_commits_in_superblock));
   options.segment_size = log.superblock.segment_size;
   SF_CO_RETURN_IF_ERROR(ChooseSegmentSize(options));
   co_return std::make_unique<LogStore>(loop, std::move(devices), options, log);

@@ -29,6 +29,7 @@ LogVerifier::LogVerifier(EventLoop& loop, LogDevice& device, Executor& executor,
                          const LogGeometry& geometry, std::vector<SegmentUsage> segments,
                          const LogCursor& head, LogPosition flushed_position)
     : loop_(loop),
+      device_(device),
       reader_(device, geometry),
       executor_(executor),
       index_(index),
@@ -90,9 +91,13 @@ Task<Result<LogPosition>> LogVerifier::VerifySegment(SegmentUsage usage) {
   LogCursor cursor = start;
   std::uint64_t live_size = 0;
   while (cursor.segment == usage.segment && cursor != head_) {
+    const std::uint64_t skipped_count = device_.skipped_block_count();
     SF_CO_ASSIGN_OR_RETURN(std::optional<LogBatch> batch, co_await reader_.ReadBatch(cursor));
     if (!batch) {
       SF_CO_ASSIGN_OR_RETURN(const bool is_damaged, co_await IsDamageLocal(cursor));
+      if (!is_damaged && device_.skipped_block_count() != skipped_count) {
+        co_return MakeUnreadableBatchError(cursor);
+      }
       if (!is_damaged) co_return MakeMismatchError(cursor);
       damaged_generations_.insert(usage.generation);
       co_return start.previous_position;
@@ -136,6 +141,7 @@ Task<Result<bool>> LogVerifier::IsDamageLocal(LogCursor cursor) {
   if (geometry_.GetDiskOffset(cursor.segment, header_block_end) > log_size_) co_return false;
   const DataHasher hasher(geometry_.log_id);
   bool has_later_record = false;
+  Status read_status;
   bool has_intact_record = false;
   for (index_queries::LiveEntryPage page; page.next_key;) {
     auto scan = RunOnExecutor(loop_, executor_, [&index = index_, cursor, key = *page.next_key] {
@@ -147,12 +153,14 @@ Task<Result<bool>> LogVerifier::IsDamageLocal(LogCursor cursor) {
       const std::uint32_t end = address.offset + address.size;
       if (geometry_.GetDiskOffset(address.segment, end) > log_size_) co_return false;
       if (has_intact_record || address.offset < header_block_end) continue;
-      SF_CO_ASSIGN_OR_RETURN(const SharedBytes data,
-                             co_await reader_.SalvageBytes(address.segment, address.offset, end));
+      const Result<SharedBytes> data =
+          co_await reader_.ReadBytes(address.segment, address.offset, end);
+      if (!data.ok()) read_status = data.status();
       has_later_record = true;
-      has_intact_record = hasher.MatchesAddress(data.view, address);
+      has_intact_record = data.ok() && hasher.MatchesAddress(data->view, address);
     }
   }
+  if (!has_intact_record) SF_CO_RETURN_IF_ERROR(read_status);
   co_return has_later_record ? has_intact_record : has_reached_head_;
 }
 

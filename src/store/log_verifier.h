@@ -48,6 +48,7 @@ class LogVerifier {
   Task<Result<std::uint64_t>> SumLiveCharges(LogBatch batch);
 
   EventLoop& loop_;
+  const LogDevice& device_;
   BatchReader reader_;
   Executor& executor_;
   Index& index_;

@@ -45,8 +45,12 @@ std::vector<std::uint32_t> ListRetainedSegments(const index_queries::Summary& fl
 
 class Recovery {
  public:
-  Recovery(EventLoop& loop, Disk& disk, Index& index, Executor& executor)
-      : loop_(loop), device_(loop, disk), index_(index), executor_(executor) {}
+  Recovery(EventLoop& loop, Disk& disk, Index& index, Executor& executor, bool are_commits_recorded)
+      : loop_(loop),
+        device_(loop, disk),
+        index_(index),
+        executor_(executor),
+        are_commits_recorded_(are_commits_recorded) {}
 
   Task<Result<RecoveredLog>> Run(std::uint32_t segment_size) {
     RecoveredLog log;
@@ -145,7 +149,9 @@ class Recovery {
     std::deque<LogBatch> unverified;
     LogCursor cursor = log.summary.head.value_or(IndexHead{}).cursor;
     while (true) {
+      const std::uint64_t skipped_count = device_.skipped_block_count();
       SF_CO_ASSIGN_OR_RETURN(std::optional<LogBatch> batch, co_await reader.ReadBatch(cursor));
+      SF_CO_RETURN_IF_ERROR(CheckSkippedBlocks(log.superblock, cursor, skipped_count));
       if (!batch || batch->header.start != cursor) break;
       if (geometry.GetDiskEnd(*batch) > device_.GetInitialSize()) break;
       cursor = batch->header.next;
@@ -165,12 +171,25 @@ class Recovery {
     for (LogBatch& batch : unverified) {
       // If later flushed batches are missing, the data of this one may be too.
       if (batch.header.position() != flushed_position_) {
+        const std::uint64_t skipped_count = device_.skipped_block_count();
         SF_CO_ASSIGN_OR_RETURN(const bool is_complete, co_await VerifyData(reader, hasher, batch));
+        SF_CO_RETURN_IF_ERROR(
+            CheckSkippedBlocks(log.superblock, batch.header.start, skipped_count));
         if (!is_complete) break;
       }
       SF_CO_RETURN_IF_ERROR(co_await Accept(batch));
     }
     co_return co_await ApplyAccepted();
+  }
+
+  // An unreadable block ends the log at `cursor` only if no later batch can have been acknowledged.
+  // `initial_count` is the device's `skipped_block_count` from before the read.
+  Status CheckSkippedBlocks(const Superblock& superblock, const LogCursor& cursor,
+                            std::uint64_t initial_count) const {
+    const bool is_end = (superblock.is_closed_cleanly || are_commits_recorded_) &&
+                        cursor.previous_position >= flushed_position_;
+    if (is_end || device_.skipped_block_count() == initial_count) return {};
+    return MakeUnreadableBatchError(cursor);
   }
 
   static Task<Result<bool>> VerifyData(BatchReader& reader, const DataHasher& hasher,
@@ -225,6 +244,7 @@ class Recovery {
   LogDevice device_;
   Index& index_;
   Executor& executor_;
+  const bool are_commits_recorded_;
   std::shared_ptr<IndexUpdater> updater_;
   LogPosition flushed_position_ = 0;
   bool is_index_read_only_ = false;
@@ -235,8 +255,8 @@ class Recovery {
 }  // namespace
 
 Task<Result<RecoveredLog>> RecoverLog(EventLoop& loop, Disk& disk, Index& index, Executor& executor,
-                                      std::uint32_t segment_size) {
-  Recovery recovery(loop, disk, index, executor);
+                                      std::uint32_t segment_size, bool are_commits_recorded) {
+  Recovery recovery(loop, disk, index, executor, are_commits_recorded);
   co_return co_await recovery.Run(segment_size);
 }
 

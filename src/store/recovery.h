@@ -23,8 +23,8 @@ struct RecoveredLog {
 
 // Replays the log from the index's cursor to the first batch that is incomplete. It writes to the
 // superblock only to record a loss that the index has revealed. `segment_size` is for an empty
-// disk.
+// disk. `are_commits_recorded` is StoreOptions::records_commits_in_superblock.
 Task<Result<RecoveredLog>> RecoverLog(EventLoop& loop, Disk& disk, Index& index, Executor& executor,
-                                      std::uint32_t segment_size);
+                                      std::uint32_t segment_size, bool are_commits_recorded);
 
 }  // namespace stripeflow

@@ -58,6 +58,31 @@ TEST_F(BadBlockTest, NoSingleBlockPreventsAStartOrDamagesTwoRecords) {
   }
 }
 
+TEST_F(BadBlockTest, AStartWhileTheEndOfTheLogIsOfflineDiscardsNothing) {
+  WriteChunks(10);
+  for (const bool is_closed : {false, true}) {
+    if (is_closed) {
+      ASSERT_OK(RunTask(store->Close()));
+      Kill();
+    } else {
+      LosePowerAndIndexUpdates({});
+    }
+    const std::uint64_t size = drive.contents().log.GetSize();
+    for (std::uint64_t offset = size; offset >= kFirstSegmentOffset; offset -= kBlockSize) {
+      SCOPED_TRACE(testing::Message() << "offset=" << offset << " is_closed=" << is_closed);
+      drive.options().bad_block_offsets.insert(offset);
+      const Status status = Open();
+      if (status.code() == EIO) continue;
+      ASSERT_OK(status);
+      ASSERT_FALSE(store->HasLostRecords());
+      ASSERT_TRUE(RunTask(store->GetFileState(2))->is_deleted);
+    }
+    drive.options().bad_block_offsets.clear();
+    ASSERT_OK(Restart());
+    EXPECT_OK(VerifyAll(live_chunks_));
+  }
+}
+
 TEST_F(BadBlockTest, CleaningNeedsNeitherHeadersNorDeadData) {
   WriteChunks(90);
   drive.options().bad_block_offsets = dead_offsets_;
