@@ -67,6 +67,11 @@ class InputReader {
   void Fill(std::optional<T>& value) {
     if (Take<bool>()) value = Take<T>();
   }
+  template <typename... Types>
+  void Fill(std::variant<Types...>& value) {
+    std::size_t index = TakeByte() % sizeof...(Types);
+    ((index-- == 0 ? Fill(value.template emplace<Types>()) : void()), ...);
+  }
   template <typename T>
   requires std::is_class_v<T>
   void Fill(T& value) {
