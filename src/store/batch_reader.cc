@@ -78,7 +78,7 @@ Task<Result<SharedBytes>> BatchReader::ReadBytes(std::uint32_t segment, std::uin
     read_size_ = std::clamp(previous_batch_size_ < kReadAheadSize ? 4 * read_size_ : 0,
                             kMinReadSize, kReadAheadSize);
     const std::size_t ahead_size =
-        std::min<std::size_t>(read_size_, geometry_.segment_size - begin);
+        reads_ahead_ ? std::min<std::size_t>(read_size_, geometry_.segment_size - begin) : 0;
     Result<SharedBytes> window = co_await device_.ReadRange(offset, std::max(size, ahead_size));
     if (!window.ok() && ahead_size > size) co_return co_await device_.ReadRange(offset, size);
     SF_CO_ASSIGN_OR_RETURN(window_, std::move(window));

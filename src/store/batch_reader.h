@@ -11,8 +11,8 @@ Status MakeUnreadableBatchError(const LogCursor& cursor);
 // that it reads must not change meanwhile.
 class BatchReader {
  public:
-  BatchReader(LogDevice& device, const LogGeometry& geometry)
-      : device_(device), geometry_(geometry) {}
+  BatchReader(LogDevice& device, const LogGeometry& geometry, bool reads_ahead = true)
+      : device_(device), geometry_(geometry), reads_ahead_(reads_ahead) {}
 
   // Returns nullopt unless an intact header of this log and generation is at `cursor`. It does not
   // compare `previous_position`.
@@ -31,6 +31,7 @@ class BatchReader {
  private:
   LogDevice& device_;
   const LogGeometry geometry_;
+  const bool reads_ahead_;
   SharedBytes window_;
   std::uint64_t window_offset_ = 0;
   std::size_t read_size_ = 0;

@@ -31,7 +31,7 @@ Task<Result<std::vector<FileId>>> ReplacedSegmentSearch::FindFiles() {
 
 Task<Status> ReplacedSegmentSearch::CheckFirstHeader(SegmentUsage usage) {
   if (segments.GetLiveSize(usage) == 0) co_return Status();
-  BatchReader batch_reader(device, geometry);
+  BatchReader batch_reader(device, geometry, /*reads_ahead=*/false);
   const LogCursor start{.generation = usage.generation, .segment = usage.segment};
   SF_CO_ASSIGN_OR_RETURN(const auto batch, co_await batch_reader.ReadBatch(start));
   if (!batch && segments.GetLiveSize(usage) != 0) {
