@@ -198,6 +198,11 @@ Task<Result<FileInfo>> DirectoryTree::MakeFile(Operation& operation, const Creat
     const Striping striping =
         MergeStriping({request.stripe_size, request.stripe_count},
                       MergeStriping(parent.striping, request.default_striping));
+    // A layout is permanent, and the other servers are probably about to start too.
+    if (views_.HasRecentRestart() && LacksMostServers(*view)) {
+      co_return MakeError(kMetaUnavailableError,
+                          "a new file waits for the servers that are starting");
+    }
     SF_CO_ASSIGN_OR_RETURN(
         file.layout, ChooseLayout(*view, file.id, striping.stripe_size, striping.stripe_count));
     operation.Watch(kMembershipKey, view->revision);

@@ -53,6 +53,21 @@ void AddMissingDomains(const ClusterView& view, std::span<const ServerId> candid
 
 }  // namespace
 
+bool LacksMostServers(const ClusterView& view) {
+  Layout layout{.redundancy = Redundancy::kParity};
+  std::vector<ServerId> live_servers;
+  std::vector<ServerId> down_servers;
+  for (const ServerInfo& server : view.servers) {
+    if (server.is_draining || server.shard.is_rebuilt) continue;
+    layout.servers.push_back(server.id);
+    (server.HasLiveDisk() ? live_servers : down_servers).push_back(server.id);
+  }
+  const Placement placement(view, layout);
+  return placement.CountDomains(down_servers) > 1 &&
+         (live_servers.size() <= down_servers.size() ||
+          placement.CountDomains(live_servers) < kMinDomainCount);
+}
+
 Result<Layout> ChooseLayout(const ClusterView& view, FileId id, std::uint32_t stripe_size,
                             std::uint32_t stripe_count) {
   Layout layout{.stripe_size = stripe_size != 0 ? stripe_size : kDefaultStripeSize,

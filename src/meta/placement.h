@@ -10,4 +10,8 @@ namespace stripeflow::meta {
 Result<Layout> ChooseLayout(const ClusterView& view, FileId id, std::uint32_t stripe_size,
                             std::uint32_t stripe_count);
 
+// Whether so many servers are down that a new file would have at most half of them, or could not be
+// written after one more loss. The loss of a single failure domain never counts.
+bool LacksMostServers(const ClusterView& view);
+
 }  // namespace stripeflow::meta

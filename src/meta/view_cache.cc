@@ -25,7 +25,8 @@ void WriteServer(Operation& operation, ServerId id, const ServerRecord& record) 
 
 ViewCache::ViewCache(EventLoop& loop, KeyValueStore& store, const ClusterSettings& settings,
                      bool has_failover)
-    : store_(store),
+    : clock_(loop),
+      store_(store),
       view_(std::make_shared<const ClusterView>(
           ClusterView{.settings = settings, .has_failover = has_failover})),
       reload_mutex_(loop, 1) {}
@@ -89,6 +90,13 @@ Task<Status> ViewCache::Reload() {
   if (restore.exists()) {
     view.restore_state =
         restore.value.is_pending ? RestoreState::kPending : RestoreState::kFinished;
+  }
+  for (const ServerInfo& server : view.servers) {
+    const ServerInfo* earlier = view_->FindServer(server.id);
+    if (server.HasLiveDisk() && server.incarnation > 1 &&
+        (earlier == nullptr || !earlier->HasLiveDisk())) {
+      restart_end_time_ = clock_.Now() + settings().GetLeaseDuration();
+    }
   }
   view_ = std::make_shared<const ClusterView>(std::move(view));
   co_return Status();

@@ -24,10 +24,14 @@ class ViewCache {
   }
   // The same, as of a read from `store`, which may be an operation's snapshot.
   Task<Result<std::shared_ptr<const ClusterView>>> GetCurrentView(KeyValueStore& store);
+  // Whether a restarted server has become live within the last lease duration.
+  bool HasRecentRestart() const { return clock_.Now() < restart_end_time_; }
 
  private:
   Task<Status> Reload();
 
+  const Clock& clock_;
+  TimePoint restart_end_time_;
   KeyValueStore& store_;
   std::shared_ptr<const ClusterView> view_;
   Semaphore reload_mutex_;

@@ -58,6 +58,17 @@ TEST_F(FailoverTest, ServerThatIsRestartedAfterEachDiskFailureFailsOver) {
   SF_EXPECT_OK(scenario_->Wait(write));
 }
 
+TEST_F(FailoverTest, WriteWhoseFlushFailsIsAcknowledgedOnlyOnceDelegatesHaveIt) {
+  Start(kNeverRebuilds);
+  GetServer(1).InjectIoErrors(&simulator::DriveOptions::flush_error_probability, 1);
+  scenario_->Write(*file_, kWholeFile);
+  EXPECT_TRUE(IsActing(1));
+  GetServer(1).InjectIoErrors(&simulator::DriveOptions::flush_error_probability, 0);
+  for (const auto& server : scenario_->servers()) server->CutPower();
+  for (const auto& server : scenario_->servers()) server->Start();
+  ExpectFileIntact();
+}
+
 TEST_F(FailoverTest, CrawlingServerGivesUpItsShardUntilTheJobHasEnded) {
   config_.drive.bytes_per_second = 512 * kKiB;
   config_.store.capacity = 128 * kMiB;
@@ -564,6 +575,26 @@ TEST_F(FailoverTest, MassOutageMovesNoShardAtAnyPhaseOfTheHeartbeats) {
     for (const ServerId id : {1, 2}) GetServer(id).SetPaused(true);
     scenario_->RunFor(3 * config_.lease_duration);
     ASSERT_FALSE(IsActing(1) || IsActing(2)) << "seed=" << seed;
+  }
+}
+
+TEST_F(FailoverTest, CreateWaitsBrieflyForTheOtherServersOfAStartingCluster) {
+  Start(kNeverRebuilds);
+  for (const std::uint32_t started_count : {config_.server_count, 2U}) {
+    for (const auto& server : scenario_->servers()) server->CutPower();
+    scenario_->RunFor(20s);
+    const auto create = scenario_->Start(
+        scenario_->client().Create(fmt::format("/{}", started_count), kStripeSize, 0, 20s));
+    for (ServerId id = 0; id < started_count; ++id) {
+      GetServer(id).Start();
+      if (id == 1) scenario_->RunFor(config_.lease_duration * 3 / 4);
+    }
+    SF_EXPECT_OK(scenario_->Wait(create));
+    const LookupRequest lookup{.path = {.path = fmt::format("/{}", started_count)}};
+    const Result<FileInfo> file =
+        scenario_->Run(scenario_->client().meta().Call(lookup, TimePoint::max()));
+    ASSERT_TRUE(file.ok());
+    EXPECT_EQ(file->layout.servers.size(), started_count);
   }
 }
 
