@@ -4,9 +4,10 @@
 
 **Cause.** Changes less than 16 bytes apart were merged into one extent.
 
-**Fix.** Only changed bytes are written.
+**Fix.** Only changed bytes are written. That alone made each 16-bit integer an extent: 48 MiB took 1,370 MiB of memory. So pages with many small
+changes are written whole, [ordered like an append](append-undoes-truncate.md), if the file still has the bytes of their copies.
 
-**Cost.** Storing 32 MiB of consecutive 64-bit integers over zeros took 4.47 s instead of 0.34 s, and reading them 0.61 s instead of 0.14 s.
-Random bytes took 0.54 s instead of 0.49 s. One run each, on a busy machine.
+**Cost.** Storing 32 MiB of consecutive 64-bit integers took 0.76 s instead of 0.34 s, and 4.47 s as separate extents, which remain
+where hosts share such pages. One run each, on a busy machine.
 
-**Test.** `MappedFileTest.WriteBackKeepsAnotherMountsByteBetweenTwoStores`.
+**Test.** `MappedFileTest.WriteBackKeepsAnotherMountsByteBetweenTwoStores`, `TwoMountsStoreAlternateBytesAtTheSameTime` and `SmallIntegersTakeNoMoreSpaceThanTheirPages`.

@@ -5,6 +5,7 @@
 #include "client/extent_list.h"
 #include "client/file_queries.h"
 #include "client/file_size.h"
+#include "client/read_call.h"
 #include "client/server_request.h"
 #include "client/write_call.h"
 
@@ -44,17 +45,29 @@ Task<Status> ResolveEarlierTruncates(Call& call, const GrantMap& grants) {
   co_return Status();
 }
 
-// Returns whether `extent` is free.
-Task<Result<bool>> AnnounceAppend(Call& call, Extent extent, Revision truncate_revision) {
+Task<Result<bool>> HasBytes(Call& call, std::uint64_t offset, ByteView expected) {
+  ByteVector bytes(expected.size());
+  std::vector<ReadExtent> extents = {{offset, bytes}};
+  SF_CO_ASSIGN_OR_RETURN(const std::uint64_t size,
+                         co_await RunRead(call, std::move(extents), BufferAccess::kExclusive));
+  co_return size == bytes.size() && std::ranges::equal(bytes, expected);
+}
+
+// Returns whether `extent` is free, or holds the data to replace.
+Task<Result<bool>> AnnounceAppend(Call& call, Extent extent, AppendPosition position) {
   call.announced_append() = {extent, call.engine().write_order.client_id()};
   SF_CO_ASSIGN_OR_RETURN(const KnownSize known, co_await QuerySize(call, kExactSize));
   call.announced_append().reset();
   std::optional<std::uint64_t> data_offset;
-  if (known.size > extent.offset) {
+  if (!position.replaced_data.empty()) {
+    SF_CO_ASSIGN_OR_RETURN(const bool is_unchanged,
+                           co_await HasBytes(call, extent.offset, position.replaced_data));
+    if (!is_unchanged) co_return false;
+  } else if (known.size > extent.offset) {
     const SeekQuery query{.range = extent, .finds_data = true};
     SF_CO_ASSIGN_OR_RETURN(data_offset, co_await RunSeek(call, query));
   }
-  co_return !data_offset && call.known_size().truncate_revision == truncate_revision;
+  co_return !data_offset && call.known_size().truncate_revision == position.truncate_revision;
 }
 
 Task<Status> OrderAndWrite(Call& call, AppendPosition position, ByteView data,
@@ -63,8 +76,7 @@ Task<Status> OrderAndWrite(Call& call, AppendPosition position, ByteView data,
   const Extent extent{position.offset, data.size()};
   SF_CO_ASSIGN_OR_RETURN(const GrantMap grants, co_await FetchGrants(call, extent));
   SF_CO_RETURN_IF_ERROR(co_await ResolveEarlierTruncates(call, grants));
-  SF_CO_ASSIGN_OR_RETURN(const bool is_free,
-                         co_await AnnounceAppend(call, extent, position.truncate_revision));
+  SF_CO_ASSIGN_OR_RETURN(const bool is_free, co_await AnnounceAppend(call, extent, position));
   if (!is_free) co_return Status();
   SF_CO_ASSIGN_OR_RETURN(outcome,
                          co_await WriteWithGrants(call, extents, grants, std::move(check_locks)));

@@ -77,6 +77,9 @@ struct LeasedBytes {
 struct AppendPosition {
   std::uint64_t offset = 0;
   std::int64_t truncate_revision = 0;
+  // For TryAppend: the bytes that the range must hold. Without them, it must never have been
+  // written.
+  ByteView replaced_data;
 };
 
 enum class AppendOutcome : std::uint8_t {

@@ -55,14 +55,28 @@ Task<Result<std::uint64_t>> Appender::WriteUnlessOccupied(std::uint64_t offset, 
   return Write([offset](AppendPosition /*end*/) { return offset; }, data, writer_session);
 }
 
+Task<Status> Appender::Replace(std::uint64_t offset, ByteView replaced_data, ByteView data,
+                               SessionId writer_session, Function<Status()> check) {
+  const auto select_offset = [offset](AppendPosition end) -> Result<std::uint64_t> {
+    if (offset < end.offset) return offset;
+    return MakeError(ESTALE, "size={} is not above offset={}", end.offset, offset);
+  };
+  const Replacement replacement{replaced_data, std::move(check)};
+  const Result<std::uint64_t> result =
+      co_await Write(select_offset, data, writer_session, &replacement);
+  co_return result.status();
+}
+
 Task<Result<std::uint64_t>> Appender::Write(OffsetSelector select_offset, ByteView data,
-                                            SessionId writer_session) {
+                                            SessionId writer_session,
+                                            const Replacement* replacement) {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   idle_timer_.Cancel();
   const ScopeExit start_idle_timer([this] { StartIdleTimer(); });
   const TimePoint deadline = link_.GetDeadline();
   while (true) {
-    const auto offset = co_await TryWrite(select_offset, data, writer_session, deadline);
+    const auto offset =
+        co_await TryWrite(select_offset, data, writer_session, replacement, deadline);
     if (offset.status().code() != kSessionLostError) SF_CO_RETURN_IF_ERROR(offset);
     SF_CO_RETURN_IF_ERROR(co_await link_.VerifyLocks(writer_session));
     if (offset.ok() && *offset) co_return **offset;
@@ -72,20 +86,22 @@ Task<Result<std::uint64_t>> Appender::Write(OffsetSelector select_offset, ByteVi
 Task<Result<std::optional<std::uint64_t>>> Appender::TryWrite(const OffsetSelector& select_offset,
                                                               ByteView data,
                                                               SessionId writer_session,
+                                                              const Replacement* replacement,
                                                               TimePoint deadline) {
   SF_CO_RETURN_IF_ERROR(co_await AcquireLock());
   SF_CO_ASSIGN_OR_RETURN(const AppendPosition end,
                          co_await link_.engine().GetEndPosition(file_, deadline));
   SF_CO_ASSIGN_OR_RETURN(const std::uint64_t offset, select_offset(end));
-  const auto check_locks = [this, writer_session] {
+  const auto check_locks = [this, writer_session, replacement] {
     for (const SessionId session : {session_, writer_session}) {
       if (session != 0 && link_.session().GetExpiry(session) <= link_.loop().Now())
         return MakeSessionLostError(session);
     }
-    return Status();
+    return replacement != nullptr ? replacement->check() : Status();
   };
-  auto append =
-      link_.engine().TryAppend(file_, {offset, end.truncate_revision}, data, check_locks, deadline);
+  const AppendPosition position{offset, end.truncate_revision,
+                                replacement != nullptr ? replacement->data : ByteView()};
+  auto append = link_.engine().TryAppend(file_, position, data, check_locks, deadline);
   SF_CO_ASSIGN_OR_RETURN(const AppendOutcome outcome, co_await append);
   if (outcome == AppendOutcome::kConflict) {
     if (offset >= end.offset) co_return std::optional<std::uint64_t>();

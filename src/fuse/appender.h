@@ -26,6 +26,10 @@ class Appender {
   // instead if a byte in that range has been written.
   Task<Result<std::uint64_t>> WriteUnlessOccupied(std::uint64_t offset, ByteView data,
                                                   SessionId writer_session);
+  // Stores `data` at `offset` if the file has `replaced_data` there and `check` passes once the
+  // write is ordered. Otherwise it returns ESTALE. A concurrent write of another client wins.
+  Task<Status> Replace(std::uint64_t offset, ByteView replaced_data, ByteView data,
+                       SessionId writer_session, Function<Status()> check);
   // Returns when the lock is released or lost. Await it before destruction.
   Task<> ReleaseLock();
 
@@ -33,12 +37,19 @@ class Appender {
   // Returns the offset of the write for the current end of the file.
   using OffsetSelector = Function<Result<std::uint64_t>(AppendPosition end)>;
 
+  struct Replacement {
+    ByteView data;
+    Function<Status()> check;
+  };
+
   Task<Result<std::uint64_t>> Write(OffsetSelector select_offset, ByteView data,
-                                    SessionId writer_session);
+                                    SessionId writer_session,
+                                    const Replacement* replacement = nullptr);
   // Returns nullopt if the end has moved, and kSessionLostError if the lock is lost. It has then
   // stored nothing.
   Task<Result<std::optional<std::uint64_t>>> TryWrite(const OffsetSelector& select_offset,
                                                       ByteView data, SessionId writer_session,
+                                                      const Replacement* replacement,
                                                       TimePoint deadline);
   void StartIdleTimer();
   Task<Status> AcquireLock();

@@ -23,6 +23,7 @@ FileNode::FileNode(ClusterLink& link, const KernelAccess& kernel, WriteBehindBud
       pages(kernel, id),
       kernel_size(kernel, id, last_known_size, pages),
       appender(link, id, file, kernel_size),
+      fragmented_write_back_mutex(link.loop(), 1),
       write_behind(link, budget, file),
       link_(link),
       last_info_(info),

@@ -124,6 +124,7 @@ class FileNode {
   LockHolders lock_holders;
   Appender appender;
   PageCopies page_copies;
+  Semaphore fragmented_write_back_mutex;  // Bounds the memory for their extents.
   bool is_dropping_page_copies = false;
   WriteBehindBuffer write_behind;
   SmallWriteRouter small_writes;

@@ -269,6 +269,7 @@ Task<bool> KernelSize::LowerSize() {
   TimePoint deadline = access_.loop.Now() + kKernelTimeout;
   while (true) {
     co_await WaitUntilStable(LockHolder::kStoresSize);
+    page_limit_ = std::min(page_limit_, std::max(size_, file_size_));
     if (is_exact_ && size_ <= file_size_) co_return true;
     const bool is_lowered = co_await TryLowerSize();
     if (is_lowered) co_return true;
@@ -374,7 +375,7 @@ Task<> KernelSize::WaitUntilStable(LockHolder stage) {
 }
 
 bool KernelSize::StoreInflatedSize() {
-  const std::uint64_t old_size = std::max(inflated_size_, kInflationSize);
+  const std::uint64_t old_size = std::max(inflated_size_, is_inflated() ? size_ : kInflationSize);
   was_inflated_ = true;
   std::uint64_t size = old_size - DeflateOffset(old_size) + file_size_;
   if (size < old_size || (MayBeInflated() && !is_exact_)) size += kInflationStep;

@@ -51,6 +51,17 @@ std::vector<WriteExtent> PageCopies::FindChanges(std::uint64_t offset, ByteView 
   return changes;
 }
 
+std::optional<ByteVector> PageCopies::GetBytes(Extent extent) const {
+  ByteVector bytes;
+  while (bytes.size() < extent.size) {
+    const auto copy = copies_.find(extent.offset + bytes.size());
+    if (copy == copies_.end()) return std::nullopt;
+    bytes.insert(bytes.end(), copy->second.bytes.begin(), copy->second.bytes.end());
+  }
+  bytes.resize(extent.size);
+  return bytes;
+}
+
 bool PageCopies::IsOverLimit() const {
   return total_size > kMaxTotalSize && copies_.size() * kPageSize >= kMinDroppedSize;
 }

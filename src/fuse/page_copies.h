@@ -1,9 +1,11 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/bytes.h"
+#include "protocol/layout.h"
 #include "stripeflow/types.h"
 
 namespace stripeflow::mount {
@@ -22,6 +24,8 @@ class PageCopies {
   void Record(std::uint64_t offset, ByteView data);
   // Returns the parts of `data` that differ from the copies, or have none.
   std::vector<WriteExtent> FindChanges(std::uint64_t offset, ByteView data) const;
+  // Returns the copies of the aligned `extent`, or nullopt if one is missing.
+  std::optional<ByteVector> GetBytes(Extent extent) const;
 
   bool is_empty() const { return copies_.empty(); }
   // Whether the copies of all files exceed their limit, and this file has many.

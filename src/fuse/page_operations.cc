@@ -5,6 +5,13 @@
 namespace stripeflow::mount {
 namespace {
 
+// The descriptors of so many changes would take more space than the pages.
+bool IsFragmented(const std::vector<WriteExtent>& changes, ByteView pages) {
+  constexpr std::size_t kMinCount = 64;
+  constexpr std::size_t kDescriptorSize = 64;
+  return changes.size() > std::max(kMinCount, pages.size() / kDescriptorSize);
+}
+
 Task<Status> DropPagesAndCopies(std::shared_ptr<FileNode> node) {
   const std::uint64_t record_count = node->page_copies.record_count();
   co_await node->pages.Discard({});
@@ -21,6 +28,23 @@ void RecordPageCopies(Shard& shard, const std::shared_ptr<FileNode>& node, std::
     shard.RunDetached(DropPagesAndCopies(node));
   }
   node->page_copies.Record(offset, data);
+}
+
+// Writes the pages whole, if their unchanged bytes undo no other write. Returns false otherwise.
+Task<Result<bool>> TryReplacePages(Shard& shard, FileNode& node, const WriteCall& call,
+                                   SessionId session) {
+  const std::optional<ByteVector> copies = node.page_copies.GetBytes(call.GetKernelExtent());
+  if (!copies) co_return false;
+  // The writes of the same engine do not give way to it.
+  const auto check_no_writes = [&node, start_time = shard.loop().Now()] {
+    return node.IsBeingWritten(start_time) ? Status(ESTALE, "this mount writes to the file")
+                                           : Status();
+  };
+  Task<Status> replacement =
+      node.appender.Replace(call.kernel_offset, *copies, call.data, session, check_no_writes);
+  const Status status = co_await replacement;
+  if (status.code() == ETIMEDOUT) co_return status;
+  co_return status.ok();
 }
 
 }  // namespace
@@ -60,9 +84,18 @@ Task<Status> WritePages(Shard& shard, Request& request, WriteCall call) {
     const std::uint64_t end_offset = changes.back().offset + changes.back().data.size();
     co_await node.write_behind.Drain();
     const SessionId session = node.lock_holders.FindEarliestWriterSession(shard.link().session());
-    const Status status =
-        co_await shard.link().WriteUnderLocks(session, node.file, std::move(changes));
-    SF_CO_RETURN_IF_ERROR(status);
+    Semaphore::Permit permit;
+    if (IsFragmented(changes, call.data)) {
+      changes = std::vector<WriteExtent>();
+      permit = co_await node.fragmented_write_back_mutex.Acquire();
+      SF_CO_ASSIGN_OR_RETURN(const bool is_replaced,
+                             co_await TryReplacePages(shard, node, call, session));
+      if (!is_replaced) changes = node.page_copies.FindChanges(call.kernel_offset, call.data);
+    }
+    if (!changes.empty()) {
+      SF_CO_RETURN_IF_ERROR(
+          co_await shard.link().WriteUnderLocks(session, node.file, std::move(changes)));
+    }
     node.RecordWrite(end_offset);
     node.page_copies.Record(call.kernel_offset, call.data);
   }

@@ -1,5 +1,7 @@
+#include <gtest/gtest-spi.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
+#include <sys/syscall.h>
 #include <sys/utsname.h>
 
 #include <atomic>
@@ -8,6 +10,7 @@
 #include <span>
 #include <thread>
 
+#include "base/text_file.h"
 #include "mount/support/file_helpers.h"
 #include "mount/support/mount_fixture.h"
 
@@ -192,6 +195,38 @@ TEST_F(MappedFileTest, WriteBackKeepsAnotherMountsByteBetweenTwoStores) {
     ASSERT_EQ(mapping.Synchronize(), 0);
     EXPECT_EQ(ReadAt(other_, offset, 3), "abc");
   }
+}
+
+TEST_F(MappedFileTest, TwoMountsStoreAlternateBytesAtTheSameTime) {
+  constexpr std::size_t kSize = 16 * kKiB;
+  constexpr std::size_t kRoundCount = 5;
+  ASSERT_EQ(::ftruncate(file_.get(), kRoundCount * kSize), 0);
+  SharedMapping first(file_, kRoundCount * kSize, kReadWrite);
+  SharedMapping second(other_, kRoundCount * kSize, kReadWrite);
+  std::string expected;
+  for (std::size_t round = 1; round <= kRoundCount; ++round) {
+    for (; expected.size() < round * kSize; expected += "ab") {
+      first.Store(expected.size(), "a");
+      second.Store(expected.size() + 1, "b");
+    }
+    const std::jthread thread([&] { EXPECT_EQ(first.Synchronize(), 0); });
+    EXPECT_EQ(second.Synchronize(), 0);
+  }
+  EXPECT_TRUE(ReadAt(other_, 0, kMiB) == expected);
+}
+
+TEST_F(MappedFileTest, SmallIntegersTakeNoMoreSpaceThanTheirPages) {
+  constexpr std::size_t kSize = 8 * kMiB;
+  const auto get_used_size = [&] {
+    return ParseJsonOutput(cluster().Run({"df", "--json"}))["used_bytes"].get<std::uint64_t>();
+  };
+  ASSERT_EQ(::ftruncate(file_.get(), kSize), 0);
+  const std::uint64_t old_used_size = get_used_size();
+  SharedMapping mapping(file_, kSize, kReadWrite);
+  for (std::size_t offset = 0; offset < kSize; offset += 2) mapping.Store(offset, "x");
+  ASSERT_EQ(mapping.Synchronize(), 0);
+  EXPECT_LT(get_used_size(), old_used_size + 4 * kSize);
+  EXPECT_TRUE(ReadAt(other_, 0, kSize) == mapping.GetText());
 }
 
 TEST_F(MappedFileTest, OtherPagesStayCurrentAfterTwoMountsHaveWrittenBackOnePage) {
@@ -402,6 +437,92 @@ TEST_F(PausedServerMappingTest, ANewMappingWaitsInsteadOfEndingBeforeAnExtension
   read.wait_for(200ms);
   cluster().Resume(server);
   EXPECT_TRUE(read.get() == text);
+}
+
+class NarrowFileMappingTest : public MountFixture {
+  Arguments GetClusterArguments() const override { return {"--servers", "3", "--failover", "off"}; }
+};
+
+TEST_F(NarrowFileMappingTest, HundredsOfWaitingPageReadsDelayNoOtherFile) {
+  const TestMount mount(cluster(), {"--stripe-count", "1"});
+  const std::string text = GenerateText(4096, 1);
+  const Client client = cluster().Connect();
+  std::array<std::vector<FileDescriptor>, 2> files_by_server;
+  for (int index = 0; files_by_server[0].size() < 260; ++index) {
+    const std::string name = std::to_string(index);
+    FileDescriptor file = OpenFile(mount.GetPath(name), O_RDWR | O_CREAT | O_APPEND);
+    const auto server = GetValue(client.Stat("/" + name)).servers[0];
+    if (server == 2 || (server == 1 && !files_by_server[1].empty())) continue;
+    ASSERT_EQ(::fallocate(file.get(), 0, 0, std::ssize(text)), 0);
+    files_by_server.at(server).push_back(std::move(file));
+  }
+  cluster().Pause(Server(0));
+  std::vector<std::jthread> readers;
+  for (const FileDescriptor& file : files_by_server[0]) {
+    void* const mapping = ::mmap(nullptr, 1, PROT_READ, MAP_PRIVATE, file.get(), 0);
+    readers.emplace_back([mapping] {
+      EXPECT_EQ(*static_cast<char*>(mapping), 0);
+      ::munmap(mapping, 1);
+    });
+  }
+  // Meanwhile the mount begins to drop the pages of the silent server.
+  std::this_thread::sleep_for(1500ms);
+  auto other = std::async(std::launch::async, [&] {
+    WriteAt(files_by_server[1].at(0), 0, text);
+    return ReadNewMapping(files_by_server[1].at(0), 2 * text.size());
+  });
+  EXPECT_EQ(other.wait_for(30s), std::future_status::ready);
+  cluster().Resume(Server(0));
+  EXPECT_TRUE(other.get().ends_with(text));
+}
+
+bool IsInSystemCall(pid_t thread_id, int number) {
+  const Result<std::string> text = ReadTextFile(fmt::format("/proc/{}/syscall", thread_id));
+  return text.ok() && text->starts_with(fmt::format("{} ", number));
+}
+
+// A known bug: see journal/bugs/mmap-during-write-deadlocks.md.
+TEST_F(PausedServerMappingTest, ASharedMappingCanBeCreatedDuringAnotherThreadsWrite) {
+  if (!HasSharedMappings()) GTEST_SKIP() << "it needs Linux 6.9";
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  cluster().Pause(Server(0));
+  ChildProcess child([&] {
+    constexpr std::size_t kSize = 17 * kMiB;
+    const void* zeros = ::mmap(nullptr, kSize, PROT_READ, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    std::atomic<pid_t> thread_id = 0;
+    const std::jthread writer([&] {
+      thread_id = ::gettid();
+      ::syscall(SYS_pwrite64, file.get(), zeros, kSize, 0);
+    });
+    WaitUntil([&] { return IsInSystemCall(thread_id, SYS_pwrite64); });
+    return ::mmap(nullptr, 1, PROT_READ, MAP_SHARED, file.get(), 0) == MAP_FAILED ? errno : 0;
+  });
+  EXPECT_TRUE(WaitUntil([&] {
+    return IsInSystemCall(child.pid(), SYS_mmap) && child.Wait(500ms) == -1 &&
+           IsInSystemCall(child.pid(), SYS_mmap);
+  }));
+  cluster().Resume(Server(0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(child.Wait(3s), 0), "Which is: -1");
+}
+
+// A known bug: the kernel's wait for write-back is not killable.
+TEST_F(PausedServerMappingTest, AKilledProcessDoesNotWaitForWriteBack) {
+  if (!HasSharedMappings()) GTEST_SKIP() << "it needs Linux 6.9";
+  WriteWholeFile(GetPath("file"), "-");
+  ChildProcess child([&] {
+    SharedMapping mapping(OpenFile(GetPath("file")), 1, PROT_READ | PROT_WRITE);
+    mapping.Store(0, "x");
+    ::raise(SIGSTOP);
+    return mapping.Synchronize();
+  });
+  WaitUntilStopped(child.pid());
+  const ProcessName server = FindHome("file", 0);
+  cluster().Pause(server);
+  ::kill(child.pid(), SIGCONT);
+  EXPECT_EQ(child.Wait(1s), -1);
+  ::kill(child.pid(), SIGKILL);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(child.Wait(2s), 128 + SIGKILL), "Which is: -1");
+  cluster().Resume(server);
 }
 
 TEST_F(PausedServerMappingTest, KillingTheMountEndsAWaitingFault) {

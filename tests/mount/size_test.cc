@@ -1,8 +1,10 @@
+#include <gtest/gtest-spi.h>
 #include <pthread.h>
 #include <sched.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/ptrace.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -265,6 +267,25 @@ TEST_F(SizeTest, ALockFromTheEndFollowsAnotherMountsExtension) {
   const FileDescriptor other = OpenFile(GetSecondPath("file"));
   WriteAt(other, 0, "text");
   ExpectLockFromEndToStartAt(file, other, 4);
+}
+
+// Known bugs: see journal/bugs/inflation-is-visible.md.
+TEST_F(SizeTest, TheInflationChangesNoResult) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  WriteAt(file, 0, "text");
+  struct statx cached {};
+  ASSERT_EQ(::statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &cached), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cached.stx_size, 4), "stx_size");
+  off64_t target_offset = 4;
+  const ssize_t copied_size =
+      ::copy_file_range(file.get(), nullptr, file.get(), &target_offset, kMiB, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copied_size, 4), "copied_size");
+  ChildProcess traced_appender([&] {
+    ::ptrace(PTRACE_TRACEME, 0, nullptr, nullptr);
+    ::fcntl(file.get(), F_SETFL, O_APPEND);
+    return GetErrno(::write(file.get(), "+", 1));
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(traced_appender.Wait(), 0), "traced_appender");
 }
 
 // Two handles for writing make the mount inflate the kernel's inode.
