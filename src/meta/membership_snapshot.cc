@@ -6,6 +6,15 @@
 namespace stripeflow::meta {
 namespace {
 
+template <typename T>
+Result<std::map<std::uint64_t, T>> DecodeById(const Table& table, const RangeResult& range) {
+  std::map<std::uint64_t, T> values;
+  for (const KeyValue& entry : range.entries) {
+    SF_ASSIGN_OR_RETURN(values[table.ParseId(entry.key)], DecodeValue<T>(entry));
+  }
+  return values;
+}
+
 // None of these values ever falls.
 auto GetProgress(const SnapshotEntry& entry) {
   return std::tuple(entry.server.is_removed, entry.shard.state.is_retired,
@@ -16,25 +25,23 @@ auto GetProgress(const SnapshotEntry& entry) {
 
 Task<Result<MembershipSnapshot>> ReadMembershipSnapshot(KeyValueStore& store, ViewCache& views) {
   const Transaction read{
-      .reads = {{kMembershipKey}, {kRestoreKey}, kServers.GetRange(), kShards.GetRange()}};
+      .reads = {kServerLeases.GetRange(), {kRestoreKey}, kServers.GetRange(), kShards.GetRange()}};
   SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store.Execute(read));
-  SF_CO_ASSIGN_OR_RETURN(const auto marker, DecodeStored<Marker>(result.ranges[0]));
   SF_CO_ASSIGN_OR_RETURN(const auto restore, DecodeStored<RestoreRecord>(result.ranges[1]));
   SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views.GetCurrentView());
   MembershipSnapshot snapshot{.cluster_id = view->settings.cluster_id,
                               .generation = restore.value.generation,
-                              .revision = marker.revision,
+                              .revision = result.revision,
                               .has_domain_change = view->domain_revision != 0};
-  std::map<std::uint64_t, ShardRecord> shards;
-  for (const KeyValue& stored : result.ranges[3].entries) {
-    SF_CO_ASSIGN_OR_RETURN(shards[kShards.ParseId(stored.key)], DecodeValue<ShardRecord>(stored));
-  }
+  SF_CO_ASSIGN_OR_RETURN(auto leases, DecodeById<ServerProgress>(kServerLeases, result.ranges[0]));
+  SF_CO_ASSIGN_OR_RETURN(auto shards, DecodeById<ShardRecord>(kShards, result.ranges[3]));
   for (const KeyValue& stored : result.ranges[2].entries) {
     SnapshotEntry& entry = snapshot.entries.emplace_back();
     entry.id = static_cast<ServerId>(kServers.ParseId(stored.key));
     SF_CO_ASSIGN_OR_RETURN(entry.server, DecodeValue<ServerRecord>(stored));
     entry.server.lock_identity.clear();
     entry.shard = shards[entry.id];
+    entry.position = leases[entry.id].position;
     if (const ServerInfo* info = view->FindServer(entry.id)) {
       entry.domain = info->domain;
       entry.is_regrouped = info->domain.regrouped_revision >= view->domain_revision;
@@ -53,6 +60,9 @@ MembershipSnapshot MergeSnapshots(const MembershipSnapshot& backup, MembershipSn
       entries.insert(found, entry);
     } else if (GetProgress(entry) > GetProgress(*found)) {
       *found = entry;
+    } else if (entry.server.incarnation == found->server.incarnation &&
+               entry.server.disk_id == found->server.disk_id) {
+      found->position = std::max(found->position, entry.position);
     }
   }
   return reported;

@@ -12,9 +12,10 @@ struct SnapshotEntry {
   ServerRecord server;
   ShardRecord shard;
   ServerDomain domain;
+  LogPosition position = 0;  // The published one.
   bool is_regrouped = true;
   bool has_single_domain_file = false;
-  SF_FIELDS(id, server, shard, domain, is_regrouped, has_single_domain_file)
+  SF_FIELDS(id, server, shard, domain, position, is_regrouped, has_single_domain_file)
 };
 
 struct MembershipSnapshot {

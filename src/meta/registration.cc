@@ -2,6 +2,7 @@
 
 #include "meta/failure_domains.h"
 #include "meta/file_queries.h"
+#include "meta/restore_manager.h"
 #include "meta/shard_moves.h"
 #include "net/tcp_network.h"
 #include "protocol/file_list_cursor.h"
@@ -148,12 +149,15 @@ Task<Result<RegisterReply>> RegisterServer(Operation& operation, ViewCache& view
   SF_CO_ASSIGN_OR_RETURN(const auto lease, co_await operation.Read<ServerProgress>(lease_key));
   ServerRecord& record = stored.value;
   const bool resumes_repair = record.is_degraded && record.disk_id == request.disk_id;
-  if (redundancy == Redundancy::kParity && stored.exists() && !request.accepts_data_loss &&
-      !shard_state.is_rebuilt && !resumes_repair &&
-      !ExplainStaleness(request, record, lease.value).empty()) {
+  const bool lacks_records = stored.exists() && !shard_state.is_rebuilt &&
+                             !ExplainStaleness(request, record, lease.value).empty();
+  if (redundancy == Redundancy::kParity && lacks_records && !request.accepts_data_loss &&
+      !resumes_repair) {
     SF_CO_RETURN_IF_ERROR(co_await CheckLossIsCovered(operation, views, request.server));
   }
   SF_CO_RETURN_IF_ERROR(predecessor_status);
+  if (lacks_records)
+    SF_CO_RETURN_IF_ERROR(co_await NoteLossOfRetainedFiles(operation, request.server));
   const Incarnation last_incarnation = std::max(record.incarnation, request.disk_incarnation);
   if (last_incarnation >= kMaxIncarnation) {
     co_return MakeError(EOVERFLOW, "server={} has used all of its incarnations", request.server);

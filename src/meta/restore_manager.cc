@@ -72,8 +72,7 @@ void EndIncarnations(SnapshotEntry& entry, bool has_reported) {
   }
 }
 
-// `position` is the last that the entry's disk is known to have published.
-void WriteEntry(Operation& operation, SnapshotEntry entry, LogPosition position) {
+void WriteEntry(Operation& operation, SnapshotEntry entry) {
   const auto write_or_delete = [&](const Table& table, bool exists, const auto& value) {
     if (exists && !entry.server.is_removed) {
       operation.Write(table.GetKey(entry.id), value);
@@ -84,18 +83,9 @@ void WriteEntry(Operation& operation, SnapshotEntry entry, LogPosition position)
   WriteServer(operation, entry.id, entry.server);
   entry.domain.regrouped_revision = entry.is_regrouped ? kCommitRevision : 0;
   write_or_delete(kShards, true, entry.shard);
-  write_or_delete(kServerLeases, true, ServerProgress{.position = position});
+  write_or_delete(kServerLeases, true, ServerProgress{.position = entry.position});
   write_or_delete(kDomains, !entry.domain.name.empty(), entry.domain);
   write_or_delete(kSingleDomainServers, entry.has_single_domain_file, Marker());
-}
-
-// Returns 0 if the backup has another disk for the server.
-Task<Result<LogPosition>> ReadBackupPosition(Operation& operation, const SnapshotEntry& entry) {
-  SF_CO_ASSIGN_OR_RETURN(const auto record, co_await ReadValue<ServerRecord>(
-                                                operation.store(), kServers.GetKey(entry.id)));
-  SF_CO_ASSIGN_OR_RETURN(const auto lease, co_await ReadValue<ServerProgress>(
-                                               operation.store(), kServerLeases.GetKey(entry.id)));
-  co_return record.value.disk_id == entry.server.disk_id ? lease.value.position : 0;
 }
 
 // The files that the backup lacks have ids between its floor and the clock, which ids follow.
@@ -133,10 +123,12 @@ Task<Result<EmptyReply>> StoreReport(Operation& operation, const ReportMembershi
 Task<Result<MembershipSnapshotReply>> RestoreManager::GetSnapshot() {
   SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views_.GetCurrentView());
   const Semaphore::Permit permit = co_await snapshot_mutex_.Acquire();
-  if (snapshot_revision_ < view->revision) {
+  const TimePoint now = runner_.loop().Now();
+  if (snapshot_revision_ < view->revision || now - snapshot_time_ > kHeartbeatInterval) {
     SF_CO_ASSIGN_OR_RETURN(const MembershipSnapshot snapshot,
                            co_await ReadMembershipSnapshot(runner_.store(), views_));
     snapshot_revision_ = snapshot.revision;
+    snapshot_time_ = now;
     encoded_snapshot_ = EncodeValue(snapshot);
   }
   co_return MembershipSnapshotReply{encoded_snapshot_};
@@ -207,11 +199,9 @@ Task<Result<std::vector<ServerId>>> RestoreManager::RewriteNextServers(Operation
       std::min(restore.rewritten_count + kBatchServerCount, snapshot.entries.size());
   for (; restore.rewritten_count < end; ++restore.rewritten_count) {
     SnapshotEntry entry = snapshot.entries[restore.rewritten_count];
-    SF_CO_ASSIGN_OR_RETURN(const LogPosition position,
-                           co_await ReadBackupPosition(operation, entry));
     EndIncarnations(entry, reporters.contains(entry.id));
     if (!entry.shard.state.is_rebuilt) OrderFullRepair(entry, restore.retained_ids.end, redundancy);
-    WriteEntry(operation, std::move(entry), position);
+    WriteEntry(operation, std::move(entry));
   }
   restore.is_pending = end < snapshot.entries.size();
   if (restore.is_pending) {
@@ -223,6 +213,16 @@ Task<Result<std::vector<ServerId>>> RestoreManager::RewriteNextServers(Operation
   operation.Write(kRestoreKey, restore);
   operation.Write(kMembershipKey, Marker());
   co_return awaited_servers;
+}
+
+Task<Status> NoteLossOfRetainedFiles(Operation& operation, ServerId server) {
+  SF_CO_ASSIGN_OR_RETURN(auto stored, co_await operation.Read<RestoreRecord>(kRestoreKey));
+  RestoreRecord& restore = stored.value;
+  if (!restore.retained_ids.empty() && std::ranges::count(restore.lossy_servers, server) == 0) {
+    restore.lossy_servers.push_back(server);
+    operation.Write(kRestoreKey, restore);
+  }
+  co_return Status();
 }
 
 Task<Result<EmptyReply>> ReleaseRetainedFiles(Operation& operation,

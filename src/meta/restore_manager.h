@@ -30,11 +30,15 @@ class RestoreManager {
   RollbackGuard& guard_;
   Semaphore snapshot_mutex_;
   Revision snapshot_revision_ = 0;
+  TimePoint snapshot_time_;
   std::string encoded_snapshot_;
   std::uint64_t pending_generation_ = 0;
   TimePoint lease_end_time_;  // Of all leases from before `pending_generation_`.
   TimePoint next_log_time_;
 };
+
+// Call it when a disk registers that lacks acknowledged records.
+Task<Status> NoteLossOfRetainedFiles(Operation& operation, ServerId server);
 
 Task<Result<EmptyReply>> ReleaseRetainedFiles(Operation& operation,
                                               const ReleaseRetainedFilesRequest& request);

@@ -159,7 +159,9 @@ struct RestoreRecord {
   // The entries of the snapshot that have replaced the backup's. From 1 on, no report is taken.
   std::uint64_t rewritten_count = 0;
   FileIdRange retained_ids;
-  SF_FIELDS(generation, is_pending, rewritten_count, retained_ids)
+  // They have lost records since, and no repair covers the retained files.
+  std::vector<ServerId> lossy_servers;
+  SF_FIELDS(generation, is_pending, rewritten_count, retained_ids, lossy_servers)
 };
 
 // Exists while the session is open.

@@ -8,7 +8,12 @@ Task<Result<std::vector<ListedFile>>> FileCursor::ListNextPage() {
   SF_CO_ASSIGN_OR_RETURN(FilePage page, co_await context_.layouts.ListFiles(cursor_.request()));
   if (cursor_.request().first_id == 0) id_limit_ = page.id_limit;
   cursor_.AdvancePast(page);
-  std::erase_if(page.files, [this](const ListedFile& file) { return file.id >= id_limit_; });
+  // A file with a server that the view lacks is newer than the view, or is deleted and only listed
+  // by a restored etcd.
+  const auto is_known = [this](ServerId server) { return context_.peers.Contains(server); };
+  std::erase_if(page.files, [&](const ListedFile& file) {
+    return file.id >= id_limit_ || !std::ranges::all_of(file.layout.servers, is_known);
+  });
   co_return std::move(page.files);
 }
 

@@ -128,9 +128,6 @@ Task<> Rebuild::ProtectFile(AffectedFile file) {
 }
 
 Task<Status> Rebuild::ProtectRange(AffectedFile& file, ReconcileProgress& progress) {
-  // A restored etcd lists deleted files, and their servers may have left the cluster.
-  SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context_.store.GetFileState(file.id));
-  if (state.is_deleted) co_return Status();
   if (file.coordinator == kNoServer) {
     SF_CO_ASSIGN_OR_RETURN(const LayoutPtr layout, co_await context_.layouts.GetLayout(file.id));
     if (!IsInServerSet(*layout, context_.server_id())) co_return Status();

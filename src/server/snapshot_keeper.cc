@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kCallTimeout = 10s;
 constexpr Duration kRetryDelay = 500ms;
+// The published positions change without the view.
+constexpr Duration kRefreshInterval = 1min;
 // Between two saves by any servers of the cluster, on average, while the view keeps changing.
 constexpr Duration kMinClusterSaveInterval = 20ms;
 
@@ -36,14 +38,18 @@ Task<> SnapshotKeeper::ReportToRestores(const Store& store) {
 void SnapshotKeeper::NoteView(const ClusterView& view) {
   server_count_ = view.servers.size();
   has_changed_ = true;
+  changed_.NotifyAll();
   if (saver_.size() == 0) saver_.Spawn(SaveChanges());
 }
 
 Task<> SnapshotKeeper::SaveChanges() {
-  while (std::exchange(has_changed_, false)) {
+  EventLoop& loop = meta_.loop();
+  while (true) {
+    has_changed_ = false;
     co_await SaveSnapshot();
     const Duration interval = kMinClusterSaveInterval * static_cast<int>(server_count_);
-    co_await SleepFor(meta_.loop(), AddJitter(meta_.loop(), interval));
+    co_await SleepFor(loop, AddJitter(loop, interval));
+    if (!has_changed_) co_await changed_.WaitUntil(loop.Now() + AddJitter(loop, kRefreshInterval));
   }
 }
 

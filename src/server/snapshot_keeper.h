@@ -6,12 +6,13 @@
 
 namespace stripeflow {
 
-// Saves the membership after each change, and reports it to a restored etcd (docs/restore.md).
+// Saves the membership periodically and after each change, and reports it to a restored etcd
+// (docs/restore.md).
 class SnapshotKeeper {
  public:
   // `options.snapshot_file` must be set.
   SnapshotKeeper(MetaClient& meta, const ServerOptions& options)
-      : meta_(meta), options_(options), mutex_(meta.loop(), 1) {}
+      : meta_(meta), options_(options), changed_(meta.loop()), mutex_(meta.loop(), 1) {}
 
   // Never returns. Run it while the server waits for its registration.
   Task<> ReportToRestores(const Store& store);
@@ -27,6 +28,7 @@ class SnapshotKeeper {
   const ServerOptions& options_;
   std::size_t server_count_ = 0;
   bool has_changed_ = false;
+  Condition changed_;
   Semaphore mutex_;
   TaskScope saver_;
 };

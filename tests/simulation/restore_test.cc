@@ -182,6 +182,61 @@ TEST_F(RestoreTest, DisksThatWereReplacedSinceTheBackupAreNoLoss) {
   ExpectIntactDuringAndAfterRepair();
 }
 
+TEST_F(RestoreTest, AnOldDiskFromAfterTheBackupIsRefusedWithoutParity) {
+  config_.redundancy = Redundancy::kNone;
+  Start();
+  const simulator::DriveContents old_disk = GetServer(1).drive().contents();
+  scenario_->Write(*file_, kWholeFile);
+  scenario_->RunFor(2min);
+  GetServer(1).ReplaceDrive(old_disk);
+  Restore();
+  scenario_->RunFor(1min);
+  EXPECT_EQ(GetServer(1).exit_status().value_or(Status()).code(), EMEDIUMTYPE);
+}
+
+TEST_F(RestoreTest, ADeletedFileOnARemovedServerBlocksNoRebuild) {
+  config_.rebuild_delay = 0s;
+  Start();
+  const ServerId removed_server = file_->handle.layout.servers[0];
+  const ServerId lost_server = file_->handle.layout.servers[1];
+  SF_EXPECT_OK(scenario_->Run(scenario_->client().Move("/file", kNoName, kLongTimeout)));
+  MetaClient& meta = scenario_->control_meta();
+  SF_EXPECT_OK(scenario_->Run(meta.Call(SetDrainingRequest{removed_server}, TimePoint::max())));
+  SF_EXPECT_OK(scenario_->Run(meta.Call(RemoveServerRequest{removed_server}, TimePoint::max())));
+  scenario_->RunFor(5s);
+  Restore({removed_server, lost_server});
+  WaitForRebuild(lost_server);
+  const auto is_repaired = [&] {
+    return std::ranges::none_of(scenario_->GetView().servers, &ServerInfo::needs_repair);
+  };
+  EXPECT_TRUE(scenario_->RunUntil(is_repaired, 1min, "expected the repairs to end"));
+}
+
+TEST_F(RestoreTest, AFileThatNoRepairHasCoveredGivesNoWrongBytes) {
+  for (const Redundancy redundancy : {Redundancy::kParity, Redundancy::kNone}) {
+    config_.redundancy = redundancy;
+    Start();
+    TrackedFile& file = scenario_->CreateFile("/newer");
+    scenario_->Write(file, kWholeFile);
+    const MemoryDatabase newer_backup = scenario_->BackUpEtcd();
+    Restore();
+    ASSERT_TRUE(scenario_->RunUntilHealthy());
+    scenario_->history.allowances().has_lost_data = true;
+    for (const ServerId id : {1, 2, 3}) {
+      GetServer(id).options().accepts_data_loss = true;
+      scenario_->RepairDisk(GetServer(id), {});
+    }
+    backup_ = newer_backup;
+    Restore();
+    file.possible_names.insert(kNoName);
+    for (std::uint64_t offset = 0; offset < kWholeFile.size; offset += kStripeSize) {
+      const auto bytes =
+          scenario_->Run(scenario_->client().Read(file, {{offset, kStripeSize}}, kLongTimeout));
+      EXPECT_NE(bytes.status().code(), ETIMEDOUT);
+    }
+  }
+}
+
 TEST_F(RestoreTest, RunningServersAndClientsContinue) {
   Start();
   RestartServer(1);
