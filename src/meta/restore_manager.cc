@@ -49,14 +49,11 @@ std::vector<ServerId> FindAwaitedServers(const MembershipSnapshot& snapshot,
 
 // The disk may lack events that only the lost etcd had, and the writes of a failover that no report
 // shows. A repair that is not degraded finds both, and counts as no loss.
-void OrderFullRepair(SnapshotEntry& entry, FileId file_id_limit, Redundancy redundancy) {
-  ServerRecord& record = entry.server;
+void OrderFullRepair(ServerRecord& record, FileId file_id_limit) {
   if (!record.repair || record.repair->stale_incarnation == 0) {
     record.repair = {.stale_incarnation = record.incarnation + 1, .file_id_limit = file_id_limit};
   }
   record.repair_view_revision = 0;
-  ShardState& state = entry.shard.state;
-  state.has_returned |= state.acting_owner == kNoServer && redundancy == Redundancy::kParity;
 }
 
 // Makes the server look stopped, above every incarnation that it may have had.
@@ -184,12 +181,11 @@ Task<Result<std::vector<ServerId>>> RestoreManager::RewriteNextServers(Operation
   SF_CO_ASSIGN_OR_RETURN(auto latest,
                          co_await operation.Read<MembershipSnapshot>(kRestoreSnapshotKey));
   MembershipSnapshot& snapshot = latest.value;
-  const Redundancy redundancy = views_.settings().redundancy;
   if (restore.rewritten_count == 0) {
     SF_CO_ASSIGN_OR_RETURN(const MembershipSnapshot backup,
                            co_await ReadMembershipSnapshot(runner_.store(), views_));
     snapshot = MergeSnapshots(backup, std::move(snapshot));
-    awaited_servers = FindAwaitedServers(snapshot, reporters, redundancy);
+    awaited_servers = FindAwaitedServers(snapshot, reporters, views_.settings().redundancy);
     if (!awaited_servers.empty()) co_return awaited_servers;
     SF_CO_RETURN_IF_ERROR(co_await RetainUnknownFiles(operation, restore, runner_.loop()));
     if (snapshot.has_domain_change) operation.Write(kDomainChangeKey, Marker());
@@ -200,7 +196,7 @@ Task<Result<std::vector<ServerId>>> RestoreManager::RewriteNextServers(Operation
   for (; restore.rewritten_count < end; ++restore.rewritten_count) {
     SnapshotEntry entry = snapshot.entries[restore.rewritten_count];
     EndIncarnations(entry, reporters.contains(entry.id));
-    if (!entry.shard.state.is_rebuilt) OrderFullRepair(entry, restore.retained_ids.end, redundancy);
+    if (!entry.shard.state.is_rebuilt) OrderFullRepair(entry.server, restore.retained_ids.end);
     WriteEntry(operation, std::move(entry));
   }
   restore.is_pending = end < snapshot.entries.size();

@@ -30,12 +30,20 @@ Task<> ReplayFileEvents(RedundancyContext& context) {
   co_await RetryUntilDone(context, "the replay of file events", apply_events);
 }
 
+// A stale disk that is not degraded has returned, or follows a restore of etcd, which may have lost
+// a failover.
+bool MayHaveHadActingOwner(const RedundancyContext& context) {
+  return context.GetShardState().has_returned ||
+         (context.settings.redundancy == Redundancy::kParity && context.HasStaleDisk() &&
+          !context.peers.view().FindServer(context.server_id())->is_degraded);
+}
+
 }  // namespace
 
 CatchUp::CatchUp(RedundancyContext& context, DamageMarker& marker)
     : context_(context),
       marker_(marker),
-      has_returned_(context.GetShardState().has_returned),
+      has_returned_(MayHaveHadActingOwner(context)),
       progress_time_(context.loop.Now()),
       peer_scanned_(context.loop),
       all_scanned_(context.loop),
@@ -322,6 +330,9 @@ Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor
 Result<bool> CatchUp::CheckScanNeeded(ServerId peer) {
   const ClusterView& view = context_.peers.view();
   const ServerInfo& info = *view.FindServer(peer);
+  // After a restore, the server that starts later exchanges the file events in both directions.
+  if (context_.settings.redundancy == Redundancy::kNone && !context_.has_lost_records)
+    return info.expired_revision == 0;
   if (!info.IsActing()) {
     const bool is_complete =
         !context_.HasStaleDisk() && !context_.has_lost_records && !has_returned_;

@@ -80,7 +80,7 @@ class CatchUp {
 
   RedundancyContext& context_;
   DamageMarker& marker_;
-  // The shard had an acting owner, so peers have fragments that this disk never had.
+  // The shard may have had an acting owner, so peers may have fragments that this disk never had.
   const bool has_returned_;
   LossMap lossy_peers_;
   std::set<ServerId> scanned_peers_;  // Their damage marks are stored here.

@@ -90,7 +90,8 @@ Task<Result<bool>> DamageMarker::MarkFileIfDamaged(const ListedFile& file,
     version = own_loss->version;
   }
   // Only two peers describe what was written or rebuilt while the shard had an acting owner.
-  if (context_.is_scanning_after_return && peers.size() > 1) {
+  if (context_.is_scanning_after_return && context_.GetShardState().has_returned &&
+      peers.size() > 1) {
     SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context_.store.GetFileState(file.id));
     if (!IsLossCovered(context_.peers.view(), file.layout,
                        ListUnmarkedLosses(losses, file.id, state, self))) {

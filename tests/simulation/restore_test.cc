@@ -237,6 +237,46 @@ TEST_F(RestoreTest, AFileThatNoRepairHasCoveredGivesNoWrongBytes) {
   }
 }
 
+TEST_F(RestoreTest, TwoLostDisksLeaveTheBytesOfTheOthersReadable) {
+  Start();
+  scenario_->history.allowances().has_lost_data = true;
+  for (const std::uint64_t index : {1, 2})
+    scenario_->GetHome(*file_, index * kStripeSize).ReplaceDrive({});
+  Restore();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  for (const std::uint64_t index : {0, 3, 4}) {
+    EXPECT_EQ(scenario_->Read(*file_, {index * kStripeSize, kStripeSize}).size(), kStripeSize);
+  }
+}
+
+TEST_F(RestoreTest, WritesOfAFailoverThatNoSnapshotShowsSurvive) {
+  Start();
+  scenario_->RunFor(5s);
+  const std::string snapshot = GetServer(0).drive().contents().membership_snapshot;
+  GetServer(1).Kill();
+  scenario_->Write(*file_, {0, 2 * kWholeFile.size});
+  for (const auto& server : scenario_->servers())
+    server->drive().contents().membership_snapshot = snapshot;
+  Restore({2});
+  const std::vector<ServerId>& servers = file_->handle.layout.servers;
+  const auto index = static_cast<std::uint64_t>(std::ranges::find(servers, 1) - servers.begin());
+  // A read may have to wait for server 2, but must not return the old bytes.
+  for (std::uint64_t row = 0; row < 8; ++row) {
+    const std::vector<Extent> extents = {
+        {(row * servers.size() + index) * kStripeSize, kStripeSize}};
+    std::ignore = scenario_->Run(scenario_->client().Read(*file_, extents, 30s));
+  }
+  GetServer(2).Start();
+  ExpectIntactDuringAndAfterRepair();
+}
+
+TEST_F(RestoreTest, WithoutParityAnAbsentServerBlocksOnlyItsOwnBytes) {
+  config_.redundancy = Redundancy::kNone;
+  Start();
+  Restore({scenario_->GetHome(*file_, kStripeSize).id()});
+  EXPECT_EQ(scenario_->Read(*file_, {0, kStripeSize}).size(), kStripeSize);
+}
+
 TEST_F(RestoreTest, RunningServersAndClientsContinue) {
   Start();
   RestartServer(1);
