@@ -181,12 +181,20 @@ Task<Status> Scrubber::ScrubFragment(FileId file, const StoredFragment& stored,
   const FragmentEntry& entry = stored.entry;
   const FragmentKey key = entry.fragment.GetKey();
   if (key.home != context_.server_id()) co_return Status();
+  // The read errors that made it count as lost may have been transient.
+  const auto note_intact_data = [&] {
+    counts.verified_bytes += entry.fragment.GetSize();
+    recovery_.ForgetUnrecoverable(file, key);
+  };
   if (entry.state == FragmentState::kStored) {
     const bool is_intact = co_await VerifyListedData(stored.address, counts);
-    if (is_intact) co_return Status();
+    if (is_intact) {
+      recovery_.ForgetUnrecoverable(file, key);
+      co_return Status();
+    }
     const Result<SharedBytes> data =
         co_await ReadFragmentData(context_.store, file, key, IoPriority::kBackground);
-    if (data.ok()) counts.verified_bytes += data->view.size();
+    if (data.ok()) note_intact_data();
     if (data.ok() || data.status().code() == ENOENT) co_return Status();
     if (data.status().code() != EIO) co_return data.status();
   }
@@ -194,7 +202,7 @@ Task<Status> Scrubber::ScrubFragment(FileId file, const StoredFragment& stored,
   if (context_.IsActing() && entry.state == FragmentState::kRemote) {
     const Result<ByteVector> copy =
         co_await FetchFragment(context_.peers, entry.delegate, file, entry.fragment, {});
-    if (copy.ok()) counts.verified_bytes += copy->size();
+    if (copy.ok()) note_intact_data();
     if (!IsLossError(copy.status())) co_return copy.status();
     has_damaged_copy = copy.status().code() == EIO;
   }

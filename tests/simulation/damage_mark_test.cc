@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "protocol/peer_messages.h"
 #include "simulation/failover_fixture.h"
 
 // Losses beyond parity beside a shard that has moved. The oracle rejects zeros and older writes.
@@ -166,6 +167,26 @@ TEST_F(DamageMarkTest, DataThatAScrubHasFoundLostDoesNotBlockTheRebuildOfItsHome
   scenario_->RunFor(1min);
   RebuildShard(0);
   EXPECT_THAT(ListDamagedHomes(*file_), ElementsAre(0, 1));
+}
+
+TEST_F(DamageMarkTest, ScrubClearsTheDamageOfTransientReadErrors) {
+  Start(kNeverRebuilds);
+  const auto set_error_probability = [&](double probability) {
+    for (const auto& server : scenario_->servers())
+      server->InjectIoErrors(&simulator::DriveOptions::read_error_probability, probability);
+  };
+  const auto list_damaged_files = [&] {
+    return scenario_
+        ->Run(scenario_->CallServer(scenario_->GetHome(*file_, 0), ListDamagedRequest(),
+                                    TimePoint::max()))
+        ->files;
+  };
+  set_error_probability(1);
+  EXPECT_FALSE(scenario_->Run(scenario_->client().Read(*file_, {{0, 100}}, kLongTimeout)).ok());
+  set_error_probability(0);
+  EXPECT_THAT(list_damaged_files(), ElementsAre(file_->id()));
+  SF_EXPECT_OK(scenario_->Run(scenario_->Scrub(scenario_->simulator.Now() + kLongTimeout)));
+  EXPECT_THAT(list_damaged_files(), IsEmpty());
 }
 
 TEST_F(DamageMarkTest, LostDiskOutsideTheServerSetDamagesNothing) {
