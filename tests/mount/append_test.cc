@@ -194,10 +194,12 @@ TEST_P(AppendTest, AFailedWriteKeepsTheDataOfAnotherMount) {
 
 TEST_P(AppendTest, AnAppendFollowsAWriteDuringWhichTheInflationEnded) {
   const FileDescriptor file = OpenFile(GetPath("file"));
-  const std::string text = GenerateText(32 * kMiB, 1);
+  const std::string text = GenerateText(256 * kKiB, 1);
+  cluster().Pause(Server(0));
   std::jthread writer([&] { EXPECT_EQ(Write(file, 0, text), std::ssize(text)); });
-  while (GetAttributes(file).st_size == 0) continue;
+  std::this_thread::sleep_for(200ms);
   const FileDescriptor appender = OpenForAppending();
+  cluster().Resume(Server(0));
   writer.join();
   ASSERT_EQ(Append(file, "record"), 6);
   EXPECT_TRUE(ReadFile() == text + "record");
