@@ -21,9 +21,10 @@ constexpr std::size_t kListingJobCount = 1;
 
 SharedBytes AlignAddress(SharedBytes data) {
   if (reinterpret_cast<std::uintptr_t>(data.view.data()) % kBlockSize == 0) return data;
-  const auto copy = std::make_shared<BlockBuffer>(data.view.size());
-  std::ranges::copy(data.view, copy->view().begin());
-  return {copy->view(), copy};
+  // The copy keeps the owner, so that the time of its release does not depend on an address.
+  const auto copy = std::make_shared<std::pair<BlockBuffer, SharedBytes>>(data.view.size(), data);
+  std::ranges::copy(data.view, copy->first.view().begin());
+  return {copy->first.view(), copy};
 }
 
 PendingAppend MakePendingAppend(LogEntry entry, SharedBytes data, CommitHandler on_commit) {

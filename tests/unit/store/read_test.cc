@@ -75,6 +75,18 @@ TEST_F(ReadTest, AFailedReadIsNotCached) {
   EXPECT_OK(RunTask(StartRead(0)));
 }
 
+TEST_F(StoreTest, AnAppendHoldsItsOwnerUntilTheWriteWhateverItsAddress) {
+  for (const std::size_t offset : {0, 1}) {
+    SharedBytes data = MakeData(1, 2 * kBlockSize);
+    data.view = data.view.subspan(offset, kBlockSize);
+    const std::weak_ptr owner = data.owner;
+    store->Append({.record = MakeFragment(1, 1, {{0, kBlockSize}}), .data = std::move(data)});
+    EXPECT_FALSE(owner.expired()) << "offset=" << offset;
+    simulator.RunFor(1s);
+    EXPECT_TRUE(owner.expired()) << "offset=" << offset;
+  }
+}
+
 TEST(PrefetchTest, ARunOfManySmallBatchesStaysWithinTheBufferCountOfARead) {
   SimulatedStore server;
   server.options = {.chunk_size = kBlockSize, .disk_limits = server.options.disk_limits};
