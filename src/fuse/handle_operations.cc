@@ -9,6 +9,7 @@
 #include "fuse/lock_operations.h"
 #include "fuse/mount.h"
 #include "fuse/orphan_operations.h"
+#include "fuse/quota_operations.h"
 #include "mount_protocol/interrupting_signals.h"
 #include "protocol/migration_messages.h"
 
@@ -133,6 +134,7 @@ Task<Status> OpenAndReply(Shard& shard, Request& request, std::shared_ptr<FileNo
   const ScopeExit close_if_cancelled([&] {
     if (request.is_pending()) CloseHandle(shard, handle.id);
   });
+  if (handle.can_write()) SF_CO_RETURN_IF_ERROR(co_await LoadQuota(shard, node->permissions().uid));
   if (node->kernel_size.NeedsDeflation()) {
     const Result<bool> is_lowered = co_await node->LowerKernelSize();
     if ((flags & O_APPEND) != 0 && is_lowered.status().code() != ESTALE)

@@ -121,7 +121,6 @@ void Mount::RunHousekeeping() {
   directories_.RemoveExpired(clock_.Now());
   hints_.RemoveExpired(clock_.Now());
   retries_.RemoveExpired(clock_.Now());
-  quotas_.RemoveIdleUsers(clock_.Now());
   housekeeping_timer_.StartAfter(kHousekeepingInterval, [this] { RunHousekeeping(); });
 }
 

@@ -9,6 +9,8 @@ namespace {
 // Older limits are read again before a charge. If that fails, they stay in force.
 constexpr Duration kLimitLifetime = 3s;
 constexpr Duration kRefreshTimeout = 2s;
+// How long a call waits for that if the user had no quota.
+constexpr Duration kUnlimitedUserTimeout = 250ms;
 // A count may include calls that the estimate has too. A call waits this long for them to finish.
 constexpr Duration kRecountTimeout = 3s;
 constexpr Duration kRecountDelay = 20ms;
@@ -47,7 +49,11 @@ Task<Result<QuotaReservation>> ChargeUser(Shard& shard, FileNode* node, QuotaCha
   const TimePoint now = shard.loop().Now();
   const bool is_refresh_due = quotas.TakeRefresh(charge.uid, now);
   if (quotas.FindRefreshTime(charge.uid) < now - kLimitLifetime) {
-    SF_CO_RETURN_IF_ERROR(co_await RefreshQuota(shard, charge.uid));
+    const TimePoint deadline =
+        quotas.IsUnlimited(charge.uid) ? now + kUnlimitedUserTimeout : TimePoint::max();
+    const Promise<Status> refresh = shard.RunDetached(RefreshQuota(shard, charge.uid));
+    const std::optional<Status> status = co_await refresh.WaitUntil(deadline);
+    if (status) SF_CO_RETURN_IF_ERROR(*status);
   } else if (is_refresh_due) {
     shard.RunDetached(RefreshQuota(shard, charge.uid));
   }
@@ -70,6 +76,11 @@ Task<Result<QuotaReservation>> ChargeUser(Shard& shard, FileNode* node, QuotaCha
 }
 
 }  // namespace
+
+Task<Status> LoadQuota(Shard& shard, std::uint32_t uid) {
+  if (shard.mount().quotas().FindRefreshTime(uid)) co_return Status();
+  co_return co_await RefreshQuota(shard, uid);
+}
 
 Task<Result<QuotaReservation>> ChargeNewFile(Shard& shard, std::uint32_t uid) {
   return ChargeUser(shard, nullptr, {uid});

@@ -5,7 +5,6 @@ namespace {
 
 // A call that has failed may take effect later, and the start of a count is known only roughly.
 constexpr Duration kEffectDelay = 10s;
-constexpr Duration kIdleTime = 60min;
 // Bounds the memory while the metadata service is unreachable.
 constexpr std::size_t kMaxPeriodCount = 256;
 
@@ -73,6 +72,12 @@ std::optional<TimePoint> QuotaTable::FindRefreshTime(std::uint32_t uid) {
   return users_[uid].refresh_time;
 }
 
+bool QuotaTable::IsUnlimited(std::uint32_t uid) {
+  const std::scoped_lock lock(mutex_);
+  const User& user = users_[uid];
+  return user.refresh_time && user.limits == QuotaAmount();
+}
+
 void QuotaTable::NoteRefreshEnd(std::uint32_t uid, TimePoint now, bool has_succeeded) {
   const std::scoped_lock lock(mutex_);
   std::optional<TimePoint>& refresh_time = users_[uid].refresh_time;
@@ -118,14 +123,6 @@ void QuotaTable::EndRefresh(const QuotaReply& reply, TimePoint start_time, bool 
   }
   std::erase_if(user.periods,
                 [&](const Period& period) { return period.end_time <= counted_time; });
-}
-
-void QuotaTable::RemoveIdleUsers(TimePoint now) {
-  const std::scoped_lock lock(mutex_);
-  std::erase_if(users_, [&](const auto& entry) {
-    return entry.second.next_refresh_time + kIdleTime < now &&
-           entry.second.reserved == QuotaAmount();
-  });
 }
 
 }  // namespace stripeflow::mount

@@ -52,13 +52,14 @@ class QuotaTable {
   Result<QuotaReservation> TryCharge(const QuotaCharge& charge);
   // When a refresh last ended, even with an error. Empty until one has succeeded.
   std::optional<TimePoint> FindRefreshTime(std::uint32_t uid);
+  // False while the limits are unknown.
+  bool IsUnlimited(std::uint32_t uid);
   void NoteRefreshEnd(std::uint32_t uid, TimePoint now, bool has_succeeded);
   // Returns true for one caller in each kQuotaRefreshInterval, which must then refresh the user.
   bool TakeRefresh(std::uint32_t uid, TimePoint now);
   GetQuotaRequest BeginRefresh(std::uint32_t uid, TimePoint start_time);
   // With `is_exact`, the count in `reply` began after `start_time`.
   void EndRefresh(const QuotaReply& reply, TimePoint start_time, bool is_exact);
-  void RemoveIdleUsers(TimePoint now);
 
  private:
   friend class QuotaReservation;

@@ -86,6 +86,16 @@ TEST_F(SiteTest, AQuotaAppliesToTheFirstGrowthOnAMount) {
             EDQUOT);
 }
 
+TEST_F(SiteTest, TheFirstGrowthOfAnOpenFileNeedsNoMetadataService) {
+  OpenFile(GetPath("file"));
+  const FileDescriptor file = OpenFile(GetSecondPath("file"), O_WRONLY);
+  ASSERT_EQ(TryWriteAt(OpenFile(GetPath("file")), 0, "a"), 0);
+  ASSERT_EQ(ReadWholeFile(GetSecondPath("file")), "a");
+  cluster().Pause(Meta(0));
+  EXPECT_EQ(TryWriteAt(file, 0, "longer"), 0);
+  cluster().Resume(Meta(0));
+}
+
 TEST_F(SiteTest, UnfinishedWritesCountForTheQuota) {
   ChangeQuota({"set", "--user", "0", "--bytes", "256KiB"});
   std::vector<FileDescriptor> files;
