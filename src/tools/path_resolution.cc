@@ -97,6 +97,17 @@ class PathWalk {
   int symlink_count_ = 0;
 };
 
+Result<bool> LeadsToFile(const Location& location, const FileAttributes& expected) {
+  Result<Location> resolved = FollowSymlinks(location);
+  const Result<FileAttributes> file =
+      resolved.ok() ? resolved->directory->LookUp(resolved->path) : resolved.status();
+  const int code = file.status().code();
+  if (code == ENOENT || code == ENOTDIR || code == ELOOP) return false;
+  SF_RETURN_IF_ERROR(file);
+  // A file of the cluster has the same id on a mount. An unrelated file rarely has all three.
+  return file->id == expected.id && file->mode == expected.mode && file->uid == expected.uid;
+}
+
 }  // namespace
 
 Result<Location> ResolveParent(const Location& location) {
@@ -122,14 +133,14 @@ Status CheckNotLinkTarget(const Location& source, const Location& target) {
   const Result<FileAttributes> replaced = target.directory->LookUp(target.path);
   if (!replaced.ok()) return IgnoreError(replaced.status(), ENOENT);
   if (!S_ISREG(replaced->mode)) return {};
-  Result<Location> resolved = FollowSymlinks(source);
-  const Result<FileAttributes> file =
-      resolved.ok() ? resolved->directory->LookUp(resolved->path) : resolved.status();
-  const int code = file.status().code();
-  if (code == ENOENT || code == ENOTDIR || code == ELOOP) return {};
-  SF_RETURN_IF_ERROR(file);
-  // Two file systems may use the same id.
-  if (file->id != replaced->id || file->change_time_ns != replaced->change_time_ns) return {};
+  SF_ASSIGN_OR_RETURN(bool is_same_file, LeadsToFile(source, *replaced));
+  // On a mount, an absolute target is a path of the host.
+  const Result<Symlink> link = source.directory->ReadSymlink(source.path);
+  if (!is_same_file && link.ok() && link->target.starts_with('/')) {
+    SF_ASSIGN_OR_RETURN(is_same_file,
+                        LeadsToFile({CreateLocalFileSystem(), link->target}, *replaced));
+  }
+  if (!is_same_file) return IgnoreError(link.status(), EINVAL);
   return MakeError(EINVAL, "{} and {} are the same file", source.ToString(), target.ToString());
 }
 

@@ -52,5 +52,17 @@ TEST_F(LinkTest, TarAndCpKeepLinks) {
   EXPECT_EQ(ReadWholeFile(GetPath("snapshot/sub/link")), "text\n");
 }
 
+TEST_F(MountFixture, TheFileCommandsNeverReplaceAFileWithALinkToItsPathOnTheMount) {
+  WriteWholeFile(GetPath("file"), "text");
+  const std::string local_directory = cluster().GetScratchPath("links");
+  for (const std::string& directory : {GetPath("links"), local_directory}) {
+    ASSERT_EQ(::mkdir(directory.c_str(), 0755), 0);
+    ASSERT_EQ(::symlink(GetPath("file").c_str(), (directory + "/file").c_str()), 0);
+  }
+  EXPECT_TRUE(FailsWith(cluster().Run({"cp", "-r", local_directory + "/.", "sf:/"}), "same file"));
+  EXPECT_TRUE(FailsWith(cluster().Run({"mv", "sf:/links/file", "sf:/file"}), "same file"));
+  EXPECT_EQ(ReadWholeFile(GetPath("file")), "text");
+}
+
 }  // namespace
 }  // namespace stripeflow::test

@@ -189,6 +189,9 @@ TEST_F(PermissionTest, TheKernelDecidesOnTheCapabilitiesOfACallerThatTheMountCan
   EXPECT_TRUE(
       IsOk(RunCommand({"setpriv", fmt::format("--reuid={}", kUser), "--inh-caps=+dac_read_search",
                        "--ambient-caps=+dac_read_search", "cat", mount.GetPath("file")})));
+  // The death of such a mount with an open file would fail the jobs of concurrent tests.
+  GetAttributes(mount.GetPath("file"));
+  EXPECT_TRUE(IsOk(RunCommand({"fusermount3", "-u", "-z", mount.path()})));
   mount.Kill();
 }
 
