@@ -6,7 +6,7 @@
 the newer size, and the kernel padded the older, shorter data.
 
 **Fix.** The read waits for the exact size that the update sets, and is repeated if its data ends before the inode. The next growth waits
-until the reading thread has run. `filemap_splice_read` takes a cached page before it reads the size, so a thread that is preempted between the two, for
+until the reading thread has run, and until the kernel has truncated the pages; without the latter, 3 of 5 runs had one bad copy. `filemap_splice_read` takes a cached page before it reads the size, so a thread that is preempted between the two, for
 a whole extension, can still see padding. The mount gets no request in that case.
 
 **Test.** `SizeTest.ASpliceOfAGrowingFileHasOnlyWrittenBytes`.

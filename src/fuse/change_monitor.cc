@@ -8,6 +8,8 @@
 namespace stripeflow::mount {
 namespace {
 
+constexpr Duration kRenewalDelay = 5ms;
+
 bool NeedsPoll(const FileNode& node, TimePoint now) {
   const KernelSize& kernel_size = node.kernel_size;
   if (node.pages.may_be_cached()) return true;
@@ -26,6 +28,15 @@ Extent ConvertToFileRange(const Layout& layout, ServerId server, Extent range) {
 Task<> UpdatePages(std::shared_ptr<FileNode> node) {
   const ScopeExit end_update([&] { node->watch.is_updating_pages = false; });
   co_await node->pages.Discard({});
+}
+
+Task<> RenewSizeWatch(ClusterLink& link, std::shared_ptr<FileNode> node) {
+  const TimePoint now = link.loop().Now();
+  // One renewal serves the answers of all servers to one poll.
+  if (now < node->watch.renewal_time) co_return;
+  node->watch.renewal_time = now + kRenewalDelay;
+  co_await SleepUntil(link.loop(), node->watch.renewal_time);
+  std::ignore = co_await link.engine().WatchSize(node->file, now + ChangeMonitor::kInterval);
 }
 
 Task<> InflateInode(std::shared_ptr<FileNode> node) {
@@ -88,7 +99,7 @@ void ChangeMonitor::PollServers() {
   for (const auto& [id, node] : files_.open_nodes()) {
     node->kernel_size.StartBarrierIfNeeded();
     if (!NeedsPoll(*node, now)) continue;
-    if (!poll_start_times_.empty()) HandleLateServers(node);
+    HandleLateServers(node);
     for (const ServerId server : node->layout.servers) {
       if (!poll_start_times_.contains(server)) nodes_by_server[server].push_back(node);
     }
@@ -115,9 +126,10 @@ Task<> ChangeMonitor::PollServer(ServerId server, NodeList nodes) {
       std::ignore =
           co_await link_.engine().WatchPages(node->file, server, page_age, link_.GetDeadline());
     }
-    if (change.time >= node->watch.size_time || (node->NeedsSizeWatch() && !change.is_watched)) {
-      StartSizeUpdate(node);
-    }
+    const bool needs_watch = node->NeedsSizeWatch() && !change.is_watched;
+    // A running query may wait for a server's catch-up, and has sent its watches before.
+    if (needs_watch && node->watch.is_updating_size) tasks_.Spawn(RenewSizeWatch(link_, node));
+    if (change.time >= node->watch.size_time || needs_watch) StartSizeUpdate(node);
   }
 }
 

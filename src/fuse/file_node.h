@@ -41,6 +41,7 @@ struct ChangeWatch {
   TimePoint page_time = TimePoint::min();
   TimePoint size_update_time;           // When the latest update began.
   std::uint64_t size_update_count = 0;  // Of the updates that have ended.
+  TimePoint renewal_time = TimePoint::min();
   bool is_updating_size = false;
   bool is_updating_pages = false;
   bool is_inflating = false;

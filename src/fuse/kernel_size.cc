@@ -240,6 +240,9 @@ Task<> KernelSize::RaiseSize() {
     const std::uint64_t old_size = size_;
     const std::uint64_t covered_size = size < kInflationStep ? DeflateOffset(old_size) : old_size;
     if (covered_size >= std::min(required_size, size)) co_return;
+    // A truncation in progress would zero the bytes past the old size of a page that is read now.
+    co_await WaitUntilStable(LockHolder::kTruncatesPages);
+    if (size_ != old_size) continue;
     if (!is_inflated()) {
       // A cached page has zeros past the old size.
       page_limit_ = std::max(page_limit_, size);
@@ -415,6 +418,7 @@ Task<bool> KernelSize::TryLowerSize() {
   // A write whose thread has not processed its reply yet may raise the inode again.
   const bool becomes_exact = writer_count_ == 0 || DeflateOffset(old_size) <= size;
   SetSize(size);
+  page_limit_ = size;
   const auto refresh = [inode = GetInode(), size] { return inode.Refresh(size); };
   return RunUpdate(Update::kRefresh, size, refresh, [=, this](bool is_lowered) {
     if (!is_lowered) return SetSize(old_size);
