@@ -210,6 +210,11 @@ void CheckMetadataSpace(ClusterMonitor& monitor, std::vector<Finding>& findings)
                         GetMetaAdvice(space.status())});
     return;
   }
+  for (const std::string& address : space->unreachable_members) {
+    findings.push_back({"etcd", Severity::kWarning,
+                        fmt::format("the member at {} does not answer", address),
+                        "start it, or see \"Replace an etcd member\" in operations.md"});
+  }
   const std::uint64_t free_count = space->GetFreeFileCount();
   if (free_count * 100 > space->GetFileCapacity() * kMinAvailablePercent) return;
   const char* state = free_count > 0 ? "is nearly full" : "is full, so creates fail";

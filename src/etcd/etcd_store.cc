@@ -1,6 +1,7 @@
 #include "etcd/etcd_store.h"
 
 #include <functional>
+#include <set>
 
 #include "base/failover.h"
 #include "base/run_on_executor.h"
@@ -83,8 +84,11 @@ class EtcdStore final : public KeyValueDatabase {
   Task<Result<DatabaseStatus>> GetMemberStatus(std::size_t index, Duration timeout) {
     SF_CO_ASSIGN_OR_RETURN(const auto status, co_await client_->GetStatus(index, timeout));
     if (min_quota_ == 0) SF_CO_RETURN_IF_ERROR(co_await UpdateQuota(index));
-    co_return DatabaseStatus{
-        status.revision, {min_quota_, status.used_bytes, status.has_space_alarm}, status.entry};
+    MetadataSpace space{min_quota_, status.used_bytes, status.has_space_alarm};
+    unreachable_members_.erase(addresses_[index]);
+    space.unreachable_members.assign(unreachable_members_.begin(), unreachable_members_.end());
+    DatabaseStatus result{status.revision, std::move(space), status.entry};
+    co_return result;
   }
 
   Task<Status> UpdateQuota(std::size_t index) {
@@ -103,6 +107,11 @@ class EtcdStore final : public KeyValueDatabase {
   Task<> TrackMember(std::size_t index) {
     for (TimePoint quota_time = loop_.Now() + kQuotaPollInterval;;) {
       const auto status = co_await client_->GetStatus(index, kFirstAttemptTimeout);
+      if (status.ok()) {
+        unreachable_members_.erase(addresses_[index]);
+      } else {
+        unreachable_members_.insert(addresses_[index]);
+      }
       // A call to a follower takes one more round trip, to the leader.
       if (status.ok() && status->IsLeader()) failover_.Prefer(index);
       if (!status.ok() && announced_position_) {
@@ -128,6 +137,7 @@ class EtcdStore final : public KeyValueDatabase {
   std::vector<std::optional<std::uint64_t>> quotas_;  // Of the members that answer.
   std::uint64_t min_quota_ = 0;
   std::optional<EtcdPosition> announced_position_;
+  std::set<std::string> unreachable_members_;
   ThreadPool threads_;
   TaskScope tasks_;
 };

@@ -14,7 +14,9 @@ struct MetadataSpace {
   std::uint64_t used_bytes = 0;
   // etcd has reached its quota, and refuses all writes until its alarm is cleared.
   bool has_alarm = false;
-  SF_FIELDS(quota_bytes, used_bytes, has_alarm)
+  // The addresses of the members that did not answer their last poll.
+  std::vector<std::string> unreachable_members;
+  SF_FIELDS(quota_bytes, used_bytes, has_alarm, unreachable_members)
 
   // The use at which creates get ENOSPC. The rest is for leases, deletions and other changes.
   std::uint64_t GetCreateLimit() const { return quota_bytes / 2; }

@@ -191,6 +191,15 @@ TEST(MonitoringTest, TopAndDoctorNameAStoppedServer) {
   EXPECT_THAT(cluster.Run({"cluster", "status"}).output, HasSubstr("2 of 3 servers are healthy"));
 }
 
+TEST(MonitoringTest, DoctorWarnsOfADeadEtcdMember) {
+  const TestCluster cluster({"--servers", "1", "--etcd-members", "3"});
+  cluster.Kill(Etcd(1));
+  EXPECT_TRUE(WaitUntil([&] {
+    return ::testing::Value(cluster.Run({"doctor"}).output,
+                            ::testing::ContainsRegex("warning +etcd +the member at"));
+  }));
+}
+
 TEST(MonitoringTest, DoctorWarnsOfACapacityAboveTheFileSystemsSize) {
   const TestCluster cluster({"--servers", "1"});
   EXPECT_THAT(cluster.Run({"doctor"}).output, ::testing::ContainsRegex("ok +capacity"));
