@@ -8,6 +8,7 @@
 #include <future>
 #include <mutex>
 
+#include "base/descriptor_limit.h"
 #include "tools/file_tree.h"
 #include "tools/parallel.h"
 
@@ -217,6 +218,8 @@ Status CopyBlocks(const std::vector<const FileCopy*>& files, std::size_t concurr
   for (const FileCopy* file : files) {
     first_block_indexes.push_back(first_block_indexes.back() + BlockCopier::GetBlockCount(*file));
   }
+  // Each thread may have a local source and target open. The other half is for connections.
+  concurrency = std::clamp<std::size_t>(GetDescriptorLimit() / 4, 1, concurrency);
   std::vector<BlockCopier> copiers(files.size());
   return RunInParallel(first_block_indexes.back(), concurrency, [&](std::size_t block_index) {
     const std::size_t index = std::ranges::upper_bound(first_block_indexes, block_index) -

@@ -20,7 +20,15 @@ Status RunInParallel(std::size_t count, std::size_t thread_count,
   };
   {
     std::vector<std::jthread> workers;
-    while (workers.size() + 1 < std::min(count, thread_count)) workers.emplace_back(run_worker);
+    try {
+      while (workers.size() + 1 < std::min(count, thread_count)) workers.emplace_back(run_worker);
+    } catch (const std::system_error& error) {
+      if (!has_failed.exchange(true)) {
+        first_error = MakeSystemError(
+            "cannot start a thread; check the limits of processes and address space",
+            error.code().value());
+      }
+    }
     run_worker();
   }
   return first_error;

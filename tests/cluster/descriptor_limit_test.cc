@@ -1,5 +1,8 @@
 #include <sys/socket.h>
 
+#include <filesystem>
+#include <fstream>
+
 #include "net/socket_address.h"
 #include "support/test_cluster.h"
 
@@ -37,6 +40,16 @@ TEST(DescriptorLimitTest, IdleConnectionsLeaveDescriptorsToTheIndex) {
   // More than the capacity, so segments must be reused, which takes a checkpoint.
   for (int round = 0; round < 5; ++round) write_and_remove();
   EXPECT_EQ(cluster.FindPid(Server(0)), pid);
+}
+
+TEST(DescriptorLimitTest, ARecursiveCopyStaysWithinTheLimit) {
+  const TestCluster cluster({"--servers", "1"});
+  const std::string source = cluster.GetScratchPath("source");
+  std::filesystem::create_directory(source);
+  for (int index = 0; index < 600; ++index)
+    std::ofstream(fmt::format("{}/{}", source, index)) << index;
+  EXPECT_TRUE(IsOk(RunCommand({"prlimit", "--nofile=128", STRIPEFLOW_EXECUTABLE, "cp", "-r",
+                               "--config", cluster.GetConfigPath(), source, "sf:/copy"})));
 }
 
 }  // namespace
