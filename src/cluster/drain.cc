@@ -63,14 +63,15 @@ Result<FileCopy> PlanCopy(FileSystem& cluster, const std::string& path, const Fi
 // is complete; an incomplete one is removed.
 Status SealAndReplace(ClusterMonitor& monitor, FileSystem& cluster, const std::string& path,
                       CopyOptions options, ReplaceFileRequest& request) {
-  const Revision revision = request.original.entry_revision;
+  const EntryVersion fenced_version = GetEntryVersion(request.original);
+  const Revision revision = fenced_version.entry_revision;
   const MigrationState seal(MakeSealSequence(revision));
   SF_ASSIGN_OR_RETURN(const MigrationState state, UpdateMigration(monitor, request.original, seal));
-  // Its times and its last truncate must be from after the last write.
+  // Its times must be from after the last write.
   SF_ASSIGN_OR_RETURN(request.original, LookUpFile(monitor, request.original.id));
   if (state.GetSealSequence() != seal.GetSealSequence() ||
-      request.original.entry_revision != revision) {
-    return MakeError(EAGAIN, "it was renamed or linked, or another drain is using it");
+      GetEntryVersion(request.original) != fenced_version) {
+    return MakeError(EAGAIN, "it was renamed, linked or truncated, or another drain is using it");
   }
   SF_ASSIGN_OR_RETURN(const FileCopy plan, PlanCopy(cluster, path, request.original));
   options.take_copy = [&](std::unique_ptr<FileAccess> copy) { request.copy = *copy->GetId(); };

@@ -19,6 +19,8 @@ Task<Result<MigrationState>> UpdateMigration(const ServerContext& context,
   }
   Record record = UpdateFile{request.file, {.migration = request.update}};
   SF_CO_RETURN_IF_ERROR(co_await CommitRecord(context.loop, context.store, std::move(record)));
+  // The copy must have the truncates that were committed before its migration began.
+  if (request.update.IsSealed()) SF_CO_RETURN_IF_ERROR(co_await context.events.Synchronize());
   // The copy may be written once this returns, and a sealed file gets no further read lease.
   const TimePoint lease_expiry = context.changes.RevokeLeases(request.file);
   if (lease_expiry > context.loop.Now()) co_await SleepUntil(context.loop, lease_expiry);

@@ -74,6 +74,24 @@ TEST_F(DrainSafetyTest, ACancelledMigrationUnsealsItsFileAndCannotReplaceIt) {
   EXPECT_TRUE(IsOk(file_->Write(0, data_)));
 }
 
+TEST_F(DrainSafetyTest, ACopyHasATruncateThatTheServersHadNotApplied) {
+  StartCluster({"--redundancy", "none"});
+  // A heartbeat may bring the truncate to a server before the seal, so one round is not enough.
+  for (std::uint64_t size = 3 * kMiB; size <= 5 * kMiB; size += kMiB) {
+    const FileInfo file = GetValue(monitor_->CallMeta(LookupRequest{{.path = "/file"}}, 1min));
+    const TruncateRequest truncate{
+        .file = file.id,
+        .expected_revision = file.last_truncate.revision,
+        .size = size,
+        .versions = std::vector<Version>(file.layout.servers.size()),
+        .expected_fence_revision =
+            GetValue(monitor_->CallMeta(TruncateStateRequest{file.id}, 1min)).fence_revision};
+    ASSERT_TRUE(GetValue(monitor_->CallMeta(truncate, 1min)).is_committed);
+    ASSERT_TRUE(IsOk(MigrateWithCallback([] { return Status(); })));
+    EXPECT_EQ(GetValue(client_->Stat("/file")).size, size);
+  }
+}
+
 TEST_F(DrainSafetyTest, TheLastServerOfOneOfTwoDomainsIsNotDrained) {
   StartCluster({"--failure-domains", "2"});
   EXPECT_TRUE(FailsWith(RunDrain("1"), "needs 2 failure domains"));
