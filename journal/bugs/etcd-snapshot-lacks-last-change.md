@@ -17,6 +17,7 @@ a service that knows it cannot write to an older etcd.
 |---|---|
 | One marker key for all services | A registration on the old etcd raises its revision, which hides the loss. |
 | Compare the log position at the start of a single member | A deliberate restore has a new log, and etcd would have to wait for a service and a server. |
+| Wait only for the connected servers | A model-run test showed that a restarted service then acknowledges changes before the first has reconnected. |
 | One witness | A service would have to hear from every server before it serves. |
 | A majority of all servers | 501 flushes for one `mkdir` with 1,000 servers. |
 

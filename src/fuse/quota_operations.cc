@@ -18,15 +18,11 @@ constexpr Duration kRecountDelay = 20ms;
 Task<Status> ReadQuota(Shard& shard, std::uint32_t uid, TimePoint deadline) {
   QuotaTable& quotas = shard.mount().quotas();
   const TimePoint start_time = shard.loop().Now();
-  const TimePoint count_deadline = shard.link().GetDeadline();
   const GetQuotaRequest request = quotas.BeginRefresh(uid, start_time);
-  while (true) {
-    SF_CO_ASSIGN_OR_RETURN(const QuotaReply reply,
-                           co_await shard.link().meta().Call(request, deadline));
-    quotas.EndRefresh(reply, start_time, /*is_exact=*/false);
-    if (reply.is_current) co_return Status();
-    deadline = count_deadline;
-  }
+  SF_CO_ASSIGN_OR_RETURN(const QuotaReply reply,
+                         co_await shard.link().meta().Call(request, deadline));
+  quotas.EndRefresh(reply, start_time, /*is_exact=*/false);
+  co_return Status();
 }
 
 Task<Status> RefreshQuota(Shard& shard, std::uint32_t uid) {

@@ -35,8 +35,10 @@ Task<Result<ExchangeEtcdPositionReply>> EtcdPositionExchange::Exchange(
     SessionPtr session, ExchangeEtcdPositionRequest request) {
   Advance(request.position);
   const TimePoint deadline = loop_.Now() + kMaxReplyDelay;
-  witnesses_.erase(request.server);
-  if (request.saved_change) witnesses_[request.server] = {session, *request.saved_change, deadline};
+  Witness& witness = witnesses_[request.server];
+  witness.session.reset();
+  if (request.saved_change)
+    witness = {session, *request.saved_change, witness.live_incarnation, deadline};
   const auto reply =
       delayed_replies_.insert(delayed_replies_.end(), {request.server, Promise<bool>(loop_)});
   const ScopeExit erase_reply([&] { delayed_replies_.erase(reply); });
@@ -45,8 +47,23 @@ Task<Result<ExchangeEtcdPositionReply>> EtcdPositionExchange::Exchange(
   co_await YieldToLoop(loop_);
   if (position_.IsAfter(request.position)) reply->requires_save.Set(false);
   const std::optional<bool> requires_save = co_await reply->requires_save.WaitUntil(deadline);
-  if (witnesses_.contains(request.server)) witnesses_[request.server].reply_time = loop_.Now();
+  if (request.saved_change) witness.reply_time = loop_.Now();
   co_return ExchangeEtcdPositionReply{position_, requires_save.value_or(false)};
+}
+
+void EtcdPositionExchange::ExpectServers(const ClusterView& view) {
+  if (std::exchange(view_revision_, view.revision) == view.revision) return;
+  for (const ServerInfo& server : view.servers) {
+    Witness& witness = witnesses_[server.id];
+    const Incarnation incarnation = server.HasLiveDisk() ? server.incarnation : 0;
+    if (std::exchange(witness.live_incarnation, incarnation) != incarnation && incarnation != 0) {
+      witness.reply_time = std::max(witness.reply_time, loop_.Now());
+    }
+  }
+  // A server that has sent its request before it opened its disk may be able to save by now.
+  for (const DelayedReply& reply : delayed_replies_) {
+    if (witnesses_[reply.server].session.expired()) reply.requires_save.Set(false);
+  }
 }
 
 Task<> EtcdPositionExchange::SaveLastChange(std::size_t server_count) {
@@ -77,9 +94,9 @@ Task<> EtcdPositionExchange::SaveChanges() {
 void EtcdPositionExchange::RequestSaves(const EtcdChange& change, std::size_t& remaining_count) {
   for (const DelayedReply& reply : delayed_replies_) {
     if (remaining_count == 0) return;
-    const auto witness = witnesses_.find(reply.server);
-    if (reply.requires_save.is_set() || witness == witnesses_.end() ||
-        witness->second.saved_change >= change) {
+    const Witness& witness = witnesses_[reply.server];
+    if (reply.requires_save.is_set() || witness.session.expired() ||
+        witness.saved_change >= change) {
       continue;
     }
     reply.requires_save.Set(true);
@@ -94,7 +111,8 @@ bool EtcdPositionExchange::IsSavedByQuorum(const EtcdChange& change) const {
   for (const auto& [server, witness] : witnesses_) {
     if (witness.saved_change >= change) {
       ++saved_count;
-    } else if (const SessionPtr session = witness.session.lock(); session && session->is_open()) {
+    } else if (const SessionPtr session = witness.session.lock();
+               witness.live_incarnation != 0 || (session && session->is_open())) {
       min_silence = std::min(min_silence, now - witness.reply_time);
     }
   }

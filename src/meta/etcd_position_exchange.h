@@ -6,6 +6,7 @@
 #include "base/async.h"
 #include "etcd/key_value_store.h"
 #include "net/service.h"
+#include "protocol/meta_membership_messages.h"
 
 namespace stripeflow::meta {
 
@@ -21,15 +22,18 @@ class EtcdPositionExchange {
   void Advance(const EtcdPosition& position);
   Task<Result<ExchangeEtcdPositionReply>> Exchange(SessionPtr session,
                                                    ExchangeEtcdPositionRequest request);
+  // SaveLastChange then also waits for the live servers of `view` that are not connected yet.
+  void ExpectServers(const ClusterView& view);
   // Waits until GetWitnessQuorum(`server_count`) servers have the latest change on their disks, or
   // all that answer, if they are fewer.
   Task<> SaveLastChange(std::size_t server_count);
 
  private:
   struct Witness {
-    std::weak_ptr<Session> session;
+    std::weak_ptr<Session> session;  // Empty if the server cannot save a position.
     EtcdChange saved_change;
-    TimePoint reply_time;  // Of the last reply, or the deadline of a delayed one.
+    Incarnation live_incarnation = 0;  // 0 unless the server is expected.
+    TimePoint reply_time;              // Of the last reply, or the deadline of a delayed one.
   };
   struct DelayedReply {
     ServerId server = 0;
@@ -45,7 +49,8 @@ class EtcdPositionExchange {
   std::uint64_t cluster_id_ = 0;
   EtcdPosition position_;
   std::list<DelayedReply> delayed_replies_;  // Oldest first.
-  std::map<ServerId, Witness> witnesses_;    // The servers that can save a position.
+  std::map<ServerId, Witness> witnesses_;
+  Revision view_revision_ = 0;
   std::size_t quorum_ = 0;
   EtcdChange required_change_;
   EtcdChange saved_change_;

@@ -56,6 +56,7 @@ class RunningService final : public MetaService {
                  const ClusterSettings& settings, const MetaServiceOptions& options,
                  std::unique_ptr<EtcdPositionExchange> exchange, std::unique_ptr<Service> service)
       : exchange_(std::move(exchange)),
+        expects_position_keepers_(options.expects_position_keepers),
         ordered_store_(store),
         measured_store_(loop, ordered_store_),
         guard_(loop, measured_store_, settings.GetLeaseDuration()),
@@ -235,6 +236,7 @@ class RunningService final : public MetaService {
     SF_CO_RETURN_IF_ERROR(guard_.CheckConfirmed());
     Result<Reply> reply = co_await call;
     SF_CO_RETURN_IF_ERROR(guard_.CheckConfirmed());
+    if (expects_position_keepers_) exchange_->ExpectServers(views_.cached_view());
     co_await exchange_->SaveLastChange(views_.cached_view().servers.size());
     SF_CO_RETURN_IF_ERROR(guard_.CheckConfirmed());
     co_return reply;
@@ -329,6 +331,7 @@ class RunningService final : public MetaService {
   }
 
   std::unique_ptr<EtcdPositionExchange> exchange_;
+  const bool expects_position_keepers_;
   LogOrderedStore ordered_store_;
   MeasuredStore measured_store_;
   RollbackGuard guard_;

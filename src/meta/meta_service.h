@@ -28,6 +28,8 @@ struct MetaServiceOptions {
   // These are not stored. Give all services of a cluster the same values.
   bool has_failover = true;                       // Ignored without parity.
   Duration rebuild_delay = kDefaultRebuildDelay;  // From a failover to the start of the rebuild.
+  // Whether each live storage server has an EtcdPositionKeeper, which a change must wait for.
+  bool expects_position_keepers = false;
   // The event log is compacted when more events than this are older than a lease duration.
   std::uint32_t max_event_count = 16384;
 };

@@ -6,10 +6,9 @@ namespace {
 // Below the time after which a client also asks the next service, which would then count too.
 constexpr Duration kMaxWaitTime = 500ms;
 // A request without `max_age_ms` starts a count after the first, and waits up to kMaxWaitTime for
-// it after the second. After the third, its reply is not current.
+// it after the second.
 constexpr Duration kRecountAge = 3s;
 constexpr Duration kWaitAge = 4s;
-constexpr Duration kUsageLifetime = 1min;
 constexpr Duration kSizeTimeout = 2s;
 constexpr std::uint64_t kMaxAgeMs = 24 * 60min / 1ms;
 // What fits in one reply. The users with the most bytes are kept.
@@ -47,9 +46,8 @@ Task<Result<QuotaReply>> QuotaManager::Get(GetQuotaRequest request) {
   if (!request.max_age_ms) counter_.RequestCount(request.uid, now - kRecountAge);
   const TimePoint min_start_time =
       request.max_age_ms ? now - std::chrono::milliseconds(std::min(*request.max_age_ms, kMaxAgeMs))
-                         : now - kUsageLifetime;
-  const TimePoint awaited_time = request.max_age_ms ? min_start_time : now - kWaitAge;
-  co_await counter_.WaitForCount(request.uid, awaited_time, runner_.loop().Now() + kMaxWaitTime);
+                         : now - kWaitAge;
+  co_await counter_.WaitForCount(request.uid, min_start_time, runner_.loop().Now() + kMaxWaitTime);
 
   QuotaReply reply{.is_current = counter_.HasCount(request.uid, min_start_time)};
   std::map<std::uint32_t, QuotaAmount> usage;

@@ -8,12 +8,16 @@ class WitnessQuorumTest : public MetaFixture {
   // Starts one server for each entry, which is the time that its disk needs for a position.
   void StartWitnesses(const std::vector<Duration>& save_times) {
     StartServers(save_times.size());
+    ConnectWitnesses(save_times);
+    simulator_.RunFor(2s);
+  }
+
+  void ConnectWitnesses(const std::vector<Duration>& save_times) {
     saved_changes_.resize(save_times.size());
     for (ServerId server = 0; server < save_times.size(); ++server) {
       witnesses_.push_back(StartClient(fmt::format("witness{}", server), 0));
       tasks_.Spawn(ExchangePositions(server, save_times[server]));
     }
-    simulator_.RunFor(2s);
   }
 
   Task<> ExchangePositions(ServerId server, Duration save_time) {
@@ -58,6 +62,14 @@ TEST_F(WitnessQuorumTest, AChangeWaitsForOneDiskIfAllAreSlow) {
   StartWitnesses({60min, 5s, 60min});
   EXPECT_LT(MeasureCreate(), 7s);
   EXPECT_EQ(CountWitnessesOfCreate(), 1);
+}
+
+TEST_F(WitnessQuorumTest, AChangeWaitsForLiveServersThatHaveNotConnectedYet) {
+  ASSERT_TRUE(StartService(0, {.expects_position_keepers = true}).ok());
+  StartServers(3);
+  simulator_.ScheduleAfter(500ms, [this] { ConnectWitnesses({10ms, 20ms, 30ms}); });
+  EXPECT_LT(MeasureCreate(), 1s);
+  EXPECT_GE(CountWitnessesOfCreate(), 2);
 }
 
 TEST_F(WitnessQuorumTest, TheFlushesForAChangeDoNotGrowWithTheCluster) {
