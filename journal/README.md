@@ -95,6 +95,14 @@ B4 one client, B5 overload, B7 a slow disk, and B8 faults during a checkpoint.
 - [Upgrades, restores and lost etcd members](upgrade-and-restore.md)
 - [Draining a server](draining.md)
 
+## Bugs
+
+[`bugs/`](bugs) has one entry for each bug: who found it, how it showed, its cause, its fix and its test. Two designs
+replaced mechanisms that had caused several:
+
+- [How a job is identified](job-identity.md)
+- [Which calls the preload library serves](exact-calls.md)
+
 ## Checking and measuring
 
 - [Checking the promises in a deterministic simulator](simulation.md)
