@@ -9,4 +9,9 @@ foreach(script IN LISTS scripts)
                                                 $<TARGET_FILE:stripeflow_executable>)
   set_tests_properties(ExpectedFailure.${name} PROPERTIES LABELS known_issues TIMEOUT 900
                                                           SKIP_RETURN_CODE 77)
+  # The death of a mount in another PID namespace fails the jobs of concurrent tests.
+  file(READ ${script} text)
+  if(text MATCHES "--pid")
+    set_tests_properties(ExpectedFailure.${name} PROPERTIES RUN_SERIAL ON)
+  endif()
 endforeach()

@@ -4,6 +4,7 @@ processes.
 import os
 import signal
 import sys
+import time
 
 from cluster_harness import Cluster, libc
 
@@ -29,6 +30,19 @@ class MountCluster(Cluster):
         super().__exit__(*arguments)
 
 
+def read_file(path):
+    with open(path, "rb") as file:
+        return file.read()
+
+
 def write_file(path, data):
     with open(path, "wb") as file:
         file.write(data)
+
+
+def wait_until(predicate, timeout=30):
+    deadline = time.monotonic() + timeout
+    while not predicate():
+        if time.monotonic() >= deadline:
+            raise TimeoutError(f"the condition was not met within timeout={timeout} s")
+        time.sleep(0.002)
