@@ -86,6 +86,7 @@ Task<Status> ClusterLink::WriteUnderLocks(SessionId session, EngineFilePtr file,
       engine_.Write(FenceFile(session, std::move(file)), std::move(extents), GetDeadline(), access);
   if (session == 0) co_return co_await write;
 
+  const SessionPin pin = PinSession();
   if (session_.GetExpiry(session) <= loop_.Now()) co_return MakeLostLockError();
   RunningTask<Status> running_write(loop_, std::move(write));
   while (true) {

@@ -100,7 +100,13 @@ Task<> Shard::MonitorOpenFiles() {
 Task<> Shard::RunMaintenance() {
   while (true) {
     co_await SleepFor(*loop_, AddJitter(*loop_, kMaintenanceInterval));
-    co_await link_.CloseSessionIfIdle();
+    // A change stays fenced by the session of a lock that is released while it runs.
+    const auto is_being_changed = [](const auto& entry) {
+      return entry.second->kernel_size.has_active_write() ||
+             entry.second->write_behind.GetEndOffset() != 0;
+    };
+    if (std::ranges::none_of(files_.open_nodes(), is_being_changed))
+      co_await link_.CloseSessionIfIdle();
   }
 }
 

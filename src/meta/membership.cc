@@ -34,6 +34,11 @@ Task<Result<ServerRecord>> PublishProgress(Operation& operation, ServerId id,
   if (!stored.exists() || stored.value.is_removed) {
     co_return MakeError(kSupersededError, "server={} is not a member of the cluster", id);
   }
+  if (stored.value.incarnation < incarnation) {
+    co_return MakeError(kShardMovedError,
+                        "etcd lacks the registration of incarnation={} of server={}", incarnation,
+                        id);
+  }
   if (stored.value.incarnation != incarnation) {
     SF_CO_ASSIGN_OR_RETURN(const auto shard,
                            co_await operation.Read<ShardRecord>(kShards.GetKey(id)));

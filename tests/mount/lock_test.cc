@@ -204,6 +204,20 @@ TEST_F(DelayedReleaseTest, SparesALockThatFollowsTheClose) {
   EXPECT_EQ(SetRangeLock(second, F_WRLCK, 0, 1), EAGAIN);
 }
 
+TEST_F(DelayedReleaseTest, AWaitingWriteOutlastsTheReleaseOfTheLockThatFencesIt) {
+  const FileDescriptor file = OpenFile(GetSecondPath("file"));
+  const FileDescriptor holder = OpenFile(GetSecondPath("file"), O_RDONLY);
+  ASSERT_EQ(Flock(holder, LOCK_EX), 0);
+  cluster().Pause(Server(0));
+  ChildProcess writer([&] { return TryWriteAt(file, 0, GenerateText(256 * kKiB, 1)); });
+  EXPECT_EQ(writer.Wait(1s), -1);
+  EXPECT_EQ(Flock(holder, LOCK_UN), 0);
+  // The mount closes an idle session within 20 s.
+  writer.Wait(21s);
+  cluster().Resume(Server(0));
+  EXPECT_EQ(writer.Wait(), 0);
+}
+
 class LockLeaseTest : public MountFixture {
   Arguments GetClusterArguments() const override {
     return {"--servers", "3", "--lease-duration", "3s"};

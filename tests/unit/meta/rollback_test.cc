@@ -52,6 +52,11 @@ class RollbackTest : public MetaFixture {
   MemoryDatabase backup_;
 };
 
+TEST_F(RollbackTest, AServerWhoseRegistrationWasLostIsToldToRegisterAgain) {
+  const Incarnation incarnation = GetView().FindServer(0)->incarnation + 1;
+  EXPECT_EQ(GetCode(HeartbeatRequest{.server = 0, .incarnation = incarnation}), kShardMovedError);
+}
+
 TEST_F(RollbackTest, RunningServicesRefuseUntilTheCurrentContentsAreBack) {
   const auto heartbeats = std::exchange(heartbeats_, {});
   simulator_.RunFor(100ms);
