@@ -110,5 +110,6 @@ replaced mechanisms that had caused several:
 - [How `stripeflow bench` measures](benchmark-method.md)
 - [Baseline](baseline.md)
 - [Figures of release 0.2.0](figures-0.2.0.md)
+- [What the fixes of 0.4.0 cost a checkpoint](costs-0.4.0.md)
 - [Failover and the host engine on 64 machines](machines-0.3.0.md)
 - [64 servers and 4,000 processes on separate machines](full-fan-in.md)

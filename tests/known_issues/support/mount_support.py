@@ -9,6 +9,7 @@ import time
 from cluster_harness import Cluster, libc
 
 IS_CONTROL = "--control" in sys.argv[2:]
+PAGE_SIZE = 4096
 
 
 class MountCluster(Cluster):
