@@ -54,10 +54,14 @@ TEST_F(PowerLossTest, ProtectedFilesShareTheirCommits) {
   const auto is_caught_up = [&] { return server.GetStatus().state == ServerState::kRebuilding; };
   ASSERT_TRUE(scenario_.RunUntil(is_caught_up, kLongTimeout, "expected the end of the scan"));
   const std::uint64_t initial_count = server.store()->GetStatistics().flush_count;
-  ASSERT_TRUE(scenario_.RunUntilHealthy());
+  // Afterwards the server only waits for its size watches, and stores its peers' changes of the
+  // view.
+  ASSERT_TRUE(scenario_.RunUntil([&] { return !is_caught_up(); }, kLongTimeout,
+                                 "expected the end of the repair"));
   // A commit for each file, 16 files at a time, would reach the limit. The count also includes an
   // etcd witness for each change of the view.
   EXPECT_LT(server.store()->GetStatistics().flush_count - initial_count, kFileCount / 16);
+  EXPECT_TRUE(scenario_.RunUntilHealthy());
 }
 
 }  // namespace

@@ -122,6 +122,7 @@ class FaultInjector {
   std::set<const Node*> reserved_nodes_;  // Never iterated.
   const ServerId flipping_server_;
   ServerId repairing_server_ = kNoServer;  // Its domain has lost a disk and is not healthy yet.
+  std::set<ServerId> cancelled_drains_;
   bool may_reject_index_ = false;
   bool is_stopped_ = false;
   TaskScope faults_;
