@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/cluster/protection_audit.h"
 #include "simulation/scenario.h"
 
@@ -52,6 +54,21 @@ class RestoreTest : public testing::Test {
       if (!absent_servers.contains(server->id())) server->Start();
     }
     for (const auto& client : scenario_->clients()) client->Start();
+  }
+
+  // Replaces the paused server 0, and restores etcd once `is_due` holds. The replacement then stays
+  // down. Returns whether the old process serves again.
+  bool DoesReplacedProcessReturn(const std::function<bool()>& is_due) {
+    ServerNode& old_server = GetServer(0);
+    old_server.SetPaused(true);
+    scenario_->ReplaceServer(0);
+    EXPECT_TRUE(scenario_->RunUntil(is_due, 5min, "expected the replacement"));
+    GetServer(0).Kill();
+    scenario_->RestoreEtcd(backup_);
+    scenario_->Run(scenario_->AcceptRestore());
+    old_server.SetPaused(false);
+    scenario_->RunFor(1min);
+    return old_server.is_running() && old_server.GetStatus().state == ServerState::kHealthy;
   }
 
   // The history checks the size and the bytes.
@@ -307,6 +324,40 @@ TEST_F(RestoreTest, ANewerBackupStillHasItsFiles) {
     ExpectIntact(large_file);
     ExpectIntact(small_file);
   }
+}
+
+TEST_F(RestoreTest, ADrainThatWasCancelledSinceTheBackupStaysCancelled) {
+  Start();
+  scenario_->Run(scenario_->SetEvacuating(0, true));
+  WaitForRebuild(0);
+  backup_ = scenario_->BackUpEtcd();
+  scenario_->Run(scenario_->SetEvacuating(0, false));
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  Restore();
+  ExpectIntactDuringAndAfterRepair();
+}
+
+TEST_F(RestoreTest, AReplacedProcessDoesNotReturnOnceItsReplacementWasHealthy) {
+  Start();
+  EXPECT_FALSE(DoesReplacedProcessReturn(
+      [&] { return GetServer(0).GetStatus().state == ServerState::kHealthy; }));
+}
+
+// An expected failure: only the absent replacement has saved a snapshot with itself.
+TEST_F(RestoreTest, AReplacedProcessDoesNotReturnOnceItsReplacementHasServed) {
+  Start();
+  const bool has_returned = DoesReplacedProcessReturn(
+      [&] { return GetServer(0).GetStatus().state != ServerState::kStarting; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_returned), "has_returned");
+}
+
+// An expected failure: no server has saved a snapshot with the replacement.
+TEST_F(RestoreTest, AReplacedProcessDoesNotReturnOnceItsReplacementHasRegistered) {
+  config_.has_failover = false;
+  Start();
+  const bool has_returned = DoesReplacedProcessReturn(
+      [&] { return scenario_->GetView().FindServer(0)->incarnation > 1; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_returned), "has_returned");
 }
 
 }  // namespace

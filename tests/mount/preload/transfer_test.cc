@@ -7,6 +7,7 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
+#include <future>
 
 #include <thread>
 
@@ -177,6 +178,26 @@ TEST_F(StalledServerTest, StalledAsynchronousWritesDoNotDelayOthers) {
     EXPECT_EQ(::aio_suspend(&pending, 1, nullptr), 0);
     EXPECT_EQ(::aio_return(&block), kUnitSize);
   }
+}
+
+TEST_F(StalledServerTest, ManyStalledWritesDoNotDelayAnother) {
+  constexpr std::size_t kStalledCount = 200;
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  const std::string text = GenerateText(kUnitSize, 1);
+  const std::uint32_t stalled_server = FindServer(0);
+  cluster().Pause(Server(stalled_server));
+  std::vector<std::future<int>> writes;
+  for (std::size_t index = 0; index < kStalledCount; ++index) {
+    writes.push_back(std::async(
+        std::launch::async, [&, index] { return TryWriteAt(file, 3 * index * kUnitSize, text); }));
+  }
+  EXPECT_EQ(writes.back().wait_for(1s), std::future_status::timeout);
+  auto other_write =
+      std::async(std::launch::async, [&] { return TryWriteAt(file, kUnitSize, text); });
+  EXPECT_EQ(other_write.wait_for(1min), std::future_status::ready);
+  cluster().Resume(Server(stalled_server));
+  EXPECT_EQ(other_write.get(), 0);
+  for (std::future<int>& write : writes) EXPECT_EQ(write.get(), 0);
 }
 
 TEST_F(StalledServerTest, ALargeWriteExtendsTheFileOnlyWhenAllOfItIsDurable) {

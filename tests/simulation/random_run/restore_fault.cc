@@ -72,10 +72,11 @@ Task<> FaultInjector::RestoreEtcd() {
            !server->drive().contents().membership_snapshot.empty() &&
            server->GetStatus().state == ServerState::kStarting;
   };
-  // A restore may give the id back to the predecessor, but the run tracks only the replacement.
+  // Until a replacement first serves, a restore can give its id back to the predecessor. That is a
+  // known issue, which RestoreTest shows.
   const auto is_being_replaced = [this](const auto& server) {
     return IsPredecessorRunning(server->id()) &&
-           server->GetStatus().state == ServerState::kStarting;
+           server->drive().contents().membership_snapshot.empty();
   };
   while (std::ranges::any_of(cluster_.clients(), is_reserved) ||
          std::ranges::any_of(cluster_.metas(), is_reserved) ||
