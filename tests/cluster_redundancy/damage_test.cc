@@ -50,10 +50,11 @@ void ExpectStatusAndDoctorNameDamage(const TestCluster& cluster) {
 }
 
 // Damages a stripe unit, or its mirror, on each of `servers`.
+// All `servers` restart, so that no pass that an earlier scrub has queued repairs the damage.
 void FlipBitOfCopies(const TestCluster& cluster, const std::vector<std::uint32_t>& servers,
-                     ByteView unit) {
+                     const std::vector<std::uint32_t>& damaged_servers, ByteView unit) {
   for (const std::uint32_t server : servers) cluster.Stop(Server(server));
-  for (const std::uint32_t server : servers)
+  for (const std::uint32_t server : damaged_servers)
     EXPECT_GE(FlipBits(cluster, server, unit.first(32)), 1);
   for (const std::uint32_t server : servers) cluster.Start(Server(server));
   cluster.WaitUntilHealthy();
@@ -67,12 +68,13 @@ TEST(DamageTest, ScrubRepairsAndReportsTheDataOfADrainedServer) {
   ASSERT_TRUE(
       cluster.Run({"server", "drain", "--migrate", "--id", std::to_string(servers[0])}).ok());
   // Of the other two servers, one has the copy of a unit and one its mirror.
-  for (const std::uint32_t server : {servers[1], servers[2]}) {
-    FlipBitOfCopies(cluster, {server}, file.contents());
+  const std::vector<std::uint32_t> remaining_servers = {servers[1], servers[2]};
+  for (const std::uint32_t server : remaining_servers) {
+    FlipBitOfCopies(cluster, remaining_servers, {server}, file.contents());
     ASSERT_EQ(ReadUnit(file, 3), 0);  // It waits for the acting owner.
     EXPECT_EQ(RunScrub(cluster)["repaired_count"], 1);
   }
-  FlipBitOfCopies(cluster, {servers[1], servers[2]}, file.contents());
+  FlipBitOfCopies(cluster, remaining_servers, remaining_servers, file.contents());
   ASSERT_EQ(ReadUnit(file, 3), 0);
   EXPECT_TRUE(FailsWith(cluster.Run({"scrub"}), "data is lost"));
   EXPECT_THAT(ListDamagedPaths(cluster), ElementsAre("/file"));
@@ -124,7 +126,7 @@ TEST(DamageTest, LostDataWithTheChecksumOfZerosIsNotReadAsZeros) {
   ASSERT_EQ(ComputeCrc32c(data), ComputeCrc32c(ByteVector(kUnitSize)));
   ASSERT_TRUE(IsOk(file.file().Write(0, data)));
   const std::vector<std::uint32_t> servers = GetValue(cluster.Connect().Stat("/file")).servers;
-  FlipBitOfCopies(cluster, {servers[0]}, data);
+  FlipBitOfCopies(cluster, {servers[0]}, {servers[0]}, data);
   EmptyDisks(cluster, {servers[1]});
   cluster.WaitUntilHealthy();
   EXPECT_EQ(file.file().Read(0, data).status().code(), EIO);

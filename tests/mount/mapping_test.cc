@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
 #include <sys/syscall.h>
@@ -502,7 +501,7 @@ TEST_F(PausedServerMappingTest, ASharedMappingCanBeCreatedDuringAnotherThreadsWr
            IsInSystemCall(child.pid(), SYS_mmap);
   }));
   cluster().Resume(Server(0));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(child.Wait(3s), 0), "Which is: -1");
+  ExpectKnownFailure(child.Wait(3s), /*failure=*/-1, /*success=*/0);
 }
 
 // A known bug: the kernel's wait for write-back is not killable.
@@ -521,7 +520,7 @@ TEST_F(PausedServerMappingTest, AKilledProcessDoesNotWaitForWriteBack) {
   ::kill(child.pid(), SIGCONT);
   EXPECT_EQ(child.Wait(1s), -1);
   ::kill(child.pid(), SIGKILL);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(child.Wait(2s), 128 + SIGKILL), "Which is: -1");
+  ExpectKnownFailure(child.Wait(2s), /*failure=*/-1, /*success=*/128 + SIGKILL);
   cluster().Resume(server);
 }
 

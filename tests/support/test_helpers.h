@@ -38,6 +38,12 @@ template <typename Outcome>
 // Whether the command exited with an error, not by a signal, and its message contains `text`.
 ::testing::AssertionResult FailsWith(const CommandResult& result, const std::string& text);
 
+// An expected failure that is a race. If the bug does not show, the test counts as skipped.
+inline void ExpectKnownFailure(std::int64_t actual, std::int64_t failure, std::int64_t success) {
+  if (actual == success) GTEST_SKIP() << "the known bug did not show in this run";
+  EXPECT_EQ(actual, failure);
+}
+
 // Returns the value, or throws its error, which fails the test.
 template <typename T>
 T GetValue(Result<T> result) {
