@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <pthread.h>
 #include <sched.h>
 #include <sys/ioctl.h>
@@ -274,17 +275,17 @@ TEST_F(SizeTest, TheInflationChangesNoResult) {
   WriteAt(file, 0, "text");
   struct statx cached {};
   ASSERT_EQ(::statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &cached), 0);
-  ExpectKnownFailure(cached.stx_size == 4, /*failure=*/false, /*success=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cached.stx_size, 4), "stx_size");
   off64_t target_offset = 4;
   const ssize_t copied_size =
       ::copy_file_range(file.get(), nullptr, file.get(), &target_offset, kMiB, 0);
-  ExpectKnownFailure(copied_size, /*failure=*/-1, /*success=*/4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copied_size, 4), "copied_size");
   ChildProcess traced_appender([&] {
     ::ptrace(PTRACE_TRACEME, 0, nullptr, nullptr);
     ::fcntl(file.get(), F_SETFL, O_APPEND);
     return GetErrno(::write(file.get(), "+", 1));
   });
-  ExpectKnownFailure(traced_appender.Wait(), /*failure=*/ESTALE, /*success=*/0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(traced_appender.Wait(), 0), "traced_appender");
 }
 
 // Two handles for writing make the mount inflate the kernel's inode.
