@@ -17,4 +17,4 @@ that; `AKilledChildLeavesTheBufferedWritesOfItsParent` covers it.
 
 **Cost.** A killed process takes up to 1 s longer to exit. Other processes' writes in the same batches fail too.
 
-**Test.** `WriterExitTest.TheStalledBufferedWritesOfAKilledProcessFail` and `AnInterruptedCloseLeavesNoBufferedWrite`
+**Test.** `StalledBufferTest.TheStalledBufferedWritesOfAKilledProcessFail` and `AnInterruptedCloseLeavesNoBufferedWrite`

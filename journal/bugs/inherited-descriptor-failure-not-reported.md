@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `JobTest.AFailedBufferedWriteToAnInheritedDescriptorFailsTheJob`
+**Test.** `BufferedJobTest.AFailedBufferedWriteToAnInheritedDescriptorFailsTheJob`

@@ -4,6 +4,6 @@
 
 **Cause.** Each write-back waited for the other host to drop the page, which waited for that host's write-back. After 1 s the server took both for silent.
 
-**Fix.** A mount answers as soon as it has begun to drop a page that it is writing back. A server keeps a watch that was renewed during its wait.
+**Fix.** A write-back [no longer waits](write-back-keeps-stale-pages.md) for other hosts while its mount has a notice to answer. A server keeps a watch that was renewed during its wait.
 
 **Test.** `MappedFileTest.OtherPagesStayCurrentAfterTwoMountsHaveWrittenBackOnePage`.

@@ -7,6 +7,6 @@ A store of the old value was never written, although `msync` succeeded (29 of 30
 
 **Fix.** A mount with cached pages watches them. Servers send it the range of each write or truncate, and acknowledge that call once the pages are dropped.
 
-**Cost.** MappedFileTest.AStoreOfTheValueBeforeAnotherMountsWriteIsKept`, `SizeWatchTest.EachOverwriteWaitsForAPageWatcherUntilItIsSilent
+**Cost.** Such a write takes one more round trip. A host that does not answer delays it by 1 s, once.
 
-**Test.** `Such a write takes one more round trip. A host that does not answer delays it by 1 s, once.`.
+**Test.** `MappedFileTest.AStoreOfTheValueBeforeAnotherMountsWriteIsKept`, `SizeWatchTest.EachOverwriteWaitsForAPageWatcherUntilItIsSilent`.

@@ -18,13 +18,10 @@ Task<Status> FetchGrant(Call& call, ServerId home, GrantMap& grants) {
 }
 
 Task<Result<GrantMap>> FetchGrants(Call& call, Extent extent) {
-  const Layout& layout = call.layout();
   GrantMap grants;
   TaskGroup fetches(call.loop());
-  for (std::uint32_t index = 0; index < layout.stripe_count; ++index) {
-    if (layout.GetLocalSize(index, extent.offset) < layout.GetLocalSize(index, extent.end())) {
-      fetches.Spawn(FetchGrant(call, layout.servers[index], grants));
-    }
+  for (const ServerId home : ListHomes(call.layout(), extent)) {
+    fetches.Spawn(FetchGrant(call, home, grants));
   }
   SF_CO_RETURN_IF_ERROR(co_await fetches.Wait());
   co_return grants;

@@ -24,13 +24,21 @@ std::size_t Call::GetFlowChunkCount() const {
                                  kMaxFlowChunkCount);
 }
 
-Task<Status> Call::RunWithinVersionLifetime(Task<Status> task) {
-  const TimePoint expiry = loop().Now() + servers().GetSettings().GetVersionLifetime();
+Task<Status> Call::RunWithinVersionLifetime(Task<Status> task,
+                                            std::optional<TimePoint> start_time) {
+  const TimePoint expiry =
+      start_time.value_or(loop().Now()) + servers().GetSettings().GetVersionLifetime();
   RunningTask<Status> running(loop(), std::move(task));
   const bool is_done = co_await running.WaitUntil(expiry);
   if (is_done && loop().Now() < expiry) co_return running.TakeResult();
   co_return DescribeTimeout(
       fmt::format("version_lifetime_ms={} exceeded", servers().GetSettings().version_lifetime_ms));
+}
+
+void Call::RecordAck(ServerId server, const WriteAck& ack) const {
+  engine_.write_order.RecordAppends(file(), ack.appends);
+  if (ack.has_pending_notices)
+    engine_.notice_waiter.RecordPendingNotices(servers(), file(), server);
 }
 
 void Call::RecordFailover(const Status& error) {

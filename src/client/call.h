@@ -7,6 +7,7 @@
 #include "base/task_group.h"
 #include "client/engine.h"
 #include "client/latency_estimate.h"
+#include "client/notice_waiter.h"
 #include "client/read_stream.h"
 #include "client/server_pool.h"
 #include "client/staging.h"
@@ -55,6 +56,7 @@ struct EngineContext {
   ClientStatistics statistics;
   LatencyEstimate data_latency;  // From the start of a slice with groups until it is durable.
   LatencyEstimate parity_handshake_latency;
+  NoticeWaiter notice_waiter;
 };
 
 // One call in progress. Its steps retry without limit; the deadline ends them by cancellation.
@@ -109,8 +111,12 @@ class Call {
   }
 
   // Runs a step that uses versions. Servers free what is older than the version lifetime, so the
-  // step is cancelled then and never succeeds later.
-  Task<Status> RunWithinVersionLifetime(Task<Status> task);
+  // step is cancelled then and never succeeds later. `start_time` is for versions from before it.
+  Task<Status> RunWithinVersionLifetime(Task<Status> task,
+                                        std::optional<TimePoint> start_time = std::nullopt);
+
+  // Call it with each acknowledgement.
+  void RecordAck(ServerId server, const WriteAck& ack) const;
 
   // Records why work moved away from a server, for the message of a later timeout.
   void RecordFailover(const Status& error);

@@ -37,6 +37,13 @@ std::size_t GetStagingLimit(const EngineOptions& options) {
   return options.max_slice_count * options.slice_size_per_server * 64;
 }
 
+template <typename T>
+Task<T> RunAndWaitForWatchers(Call& call, Task<T> change) {
+  T result = co_await change;
+  if (result.ok()) co_await call.engine().notice_waiter.WaitForWatchers(call.file());
+  co_return result;
+}
+
 }  // namespace
 
 ClientEngine::ClientEngine(EventLoop& loop, Network& network, MetaClient& meta,
@@ -70,7 +77,28 @@ Task<Status> ClientEngine::Write(EngineFilePtr file, std::vector<WriteExtent> ex
                                  TimePoint deadline, BufferAccess access) {
   read_ahead_->PrepareChange(file->handle.id);
   Call call(*context_, std::move(file), "write", deadline);
-  co_return co_await call.Run(RunWrite(call, std::move(extents), access));
+  co_return co_await call.Run(
+      RunAndWaitForWatchers(call, RunWrite(call, std::move(extents), access)));
+}
+
+Task<Status> ClientEngine::WriteBack(EngineFilePtr file, std::vector<WriteExtent> extents,
+                                     const WriteVersions* versions, TimePoint deadline) {
+  read_ahead_->PrepareChange(file->handle.id);
+  Call call(*context_, std::move(file), "write", deadline);
+  Task<Status> write = RunWrite(call, std::move(extents), BufferAccess::kExclusive, versions);
+  if (versions == nullptr) co_return co_await call.Run(std::move(write));
+  co_return co_await call.Run(
+      call.RunWithinVersionLifetime(std::move(write), versions->start_time));
+}
+
+Task<Result<WriteVersions>> ClientEngine::FetchWriteVersions(EngineFilePtr file, Extent extent,
+                                                             TimePoint deadline) {
+  Call call(*context_, std::move(file), "write", deadline);
+  co_return co_await call.Run(RunFetchWriteVersions(call, extent));
+}
+
+Task<> ClientEngine::WaitForWatchers(FileId file) {
+  return context_->notice_waiter.WaitForWatchers(file);
 }
 
 Task<Result<AppendPosition>> ClientEngine::GetEndPosition(EngineFilePtr file, TimePoint deadline) {
@@ -85,7 +113,9 @@ Task<Result<AppendOutcome>> ClientEngine::TryAppend(EngineFilePtr file, AppendPo
                                                     TimePoint deadline) {
   read_ahead_->PrepareChange(file->handle.id);
   Call call(*context_, std::move(file), "append", deadline);
-  co_return co_await call.Run(RunAppend(call, position, data, std::move(check_locks)));
+  Task<Result<AppendOutcome>> append = RunAppend(call, position, data, std::move(check_locks));
+  if (!position.replaced_data.empty()) co_return co_await call.Run(std::move(append));
+  co_return co_await call.Run(RunAndWaitForWatchers(call, std::move(append)));
 }
 
 Task<Result<std::uint64_t>> ClientEngine::Read(EngineFilePtr file, std::vector<ReadExtent> extents,
@@ -135,7 +165,7 @@ Task<Status> ClientEngine::Truncate(EngineFilePtr file, std::uint64_t size, Time
 
 Task<Status> ClientEngine::Extend(EngineFilePtr file, std::uint64_t size, TimePoint deadline) {
   Call call(*context_, std::move(file), "extension", deadline);
-  co_return co_await call.Run(RunExtend(call, size));
+  co_return co_await call.Run(RunAndWaitForWatchers(call, RunExtend(call, size)));
 }
 
 Task<Result<std::optional<std::uint64_t>>> ClientEngine::Seek(EngineFilePtr file, SeekQuery query,

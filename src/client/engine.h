@@ -18,6 +18,7 @@
 namespace stripeflow {
 
 class MetaClient;
+struct WriteVersions;
 namespace client {
 struct EngineContext;
 struct EngineFile;
@@ -38,8 +39,10 @@ enum class BufferAccess : std::uint8_t {
 };
 
 // Is told that another client has changed the size of a watched file, or with `pages`, those bytes
-// (see SizeNotice). That client's call returns after this task has ended, or after a second.
-using SizeChangeHandler = Function<Task<>(FileId, ServerId, std::optional<Extent> pages)>;
+// (see SizeNotice). That client's call returns after this task has ended, or a second after its
+// start or its latest call of `extend_timeout`.
+using SizeChangeHandler =
+    Function<Task<>(FileId, ServerId, std::optional<Extent> pages, Callback extend_timeout)>;
 
 // One server's answer about one file.
 struct FileChange {
@@ -78,7 +81,7 @@ struct AppendPosition {
   std::uint64_t offset = 0;
   std::int64_t truncate_revision = 0;
   // For TryAppend: the bytes that the range must hold. Without them, it must never have been
-  // written.
+  // written. With them, the call leaves out WaitForWatchers, as WriteBack does.
   ByteView replaced_data;
 };
 
@@ -119,6 +122,15 @@ class ClientEngine {
   // Overlapping writes to one file id take effect in the order in which their tasks were started.
   Task<Status> Write(EngineFilePtr file, std::vector<WriteExtent> extents, TimePoint deadline,
                      BufferAccess access = BufferAccess::kShared);
+  // Write, for data from a cache, to which it has exclusive access. It leaves out WaitForWatchers.
+  // `versions` is null, or covers `extents` and outlives the task.
+  Task<Status> WriteBack(EngineFilePtr file, std::vector<WriteExtent> extents,
+                         const WriteVersions* versions, TimePoint deadline);
+  // Orders a write of `extent`, which is not empty, before its data is passed to WriteBack.
+  Task<Result<WriteVersions>> FetchWriteVersions(EngineFilePtr file, Extent extent,
+                                                 TimePoint deadline);
+  // Waits until the kernels of other mounts reflect this engine's durable changes of `file`.
+  Task<> WaitForWatchers(FileId file);
   // GetSize, for TryAppend.
   Task<Result<AppendPosition>> GetEndPosition(EngineFilePtr file, TimePoint deadline);
   // Writes `data`, to which it has exclusive access, in a serial order with the writes and

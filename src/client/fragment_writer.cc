@@ -15,7 +15,8 @@ class FragmentFlow final : public WriteFlow {
 
   Task<Result<WriteAck>> Run(bool allows_bypass) {
     WriteRequest message{.chunk_count = static_cast<std::uint32_t>(fragments_.size()),
-                         .allows_bypass = allows_bypass};
+                         .allows_bypass = allows_bypass,
+                         .has_version = share_ == nullptr || share_->grant.has_value()};
     for (const PendingFragment& fragment : fragments_) {
       message.byte_count += fragment.member.fragment.GetSize();
     }

@@ -92,7 +92,7 @@ Task<Status> CommitLocations(WriteSlice& slice, std::span<PendingFragment> fragm
   const Result<WriteAck> ack = co_await CallServer(slice.call, home, "location", request);
   SF_CO_RETURN_IF_ERROR(ack);
   slice.call.servers().write_loads().AddReport(home, ack->load);
-  slice.call.engine().write_order.RecordAppends(request.file, ack->appends);
+  slice.call.RecordAck(home, *ack);
   for (PendingFragment& fragment : fragments) {
     if (!fragment.member.delegate) continue;
     fragment.member.home_position = ack->position;

@@ -16,7 +16,7 @@ Task<Status> SendMark(Call& call, ServerId server, MarkRequest request, RetryPol
     call.servers().RecordCommitLatency(server, call.loop().Now() - start_time);
   }
   call.known_size().Merge(ack.truncate_revision, 0);
-  call.engine().write_order.RecordAppends(call.file(), ack.appends);
+  call.RecordAck(server, ack);
   co_return Status();
 }
 
@@ -102,8 +102,7 @@ class MirroredMarkWriter {
   int fence_count_ = 0;
 };
 
-Task<Status> WriteCopies(Call& call, SizeMark mark, ServerId primary) {
-  std::vector<SizeMark> marks(1, mark);
+Task<Status> WriteCopies(Call& call, std::vector<SizeMark> marks, ServerId primary) {
   if (call.has_parity()) {
     MirroredMarkWriter writer(call, std::move(marks), primary);
     co_return co_await writer.Run();
@@ -113,17 +112,18 @@ Task<Status> WriteCopies(Call& call, SizeMark mark, ServerId primary) {
   co_return co_await SendMark(call, primary, request, RetryPolicy::kAlways);
 }
 
-Task<Status> WriteAroundActingOwner(Call& call, SizeMark mark) {
+Task<Status> WriteAroundActingOwner(Call& call, std::vector<SizeMark> marks) {
+  const ServerId home = marks.back().home;
   ServerSelector selector(call);
   const std::vector<ServerId> excluded;
   for (;;) {
     const std::vector<ServerId> preferred = selector.ListPreferred(excluded);
-    ServerId primary = preferred.empty() ? kNoServer : FindSuccessor(preferred, mark.home);
+    ServerId primary = preferred.empty() ? kNoServer : FindSuccessor(preferred, home);
     if (primary == kNoServer) {
       SF_CO_ASSIGN_OR_RETURN(primary, co_await selector.ChooseFallback(excluded));
     }
     FailoverWatch watch = selector.MakeWatch(primary);
-    Status status = co_await watch.Run(WriteCopies(call, mark, primary));
+    Status status = co_await watch.Run(WriteCopies(call, marks, primary));
     if (status.ok()) co_return status;
     SF_CO_RETURN_IF_ERROR(selector.RecordFailure(primary, status));
   }
@@ -131,23 +131,24 @@ Task<Status> WriteAroundActingOwner(Call& call, SizeMark mark) {
 
 // Any server of the set can hold a mark. With aligned calls, all marks of a file have one home, and
 // that file's writer would otherwise finish long after the others if the home is slow.
-Task<Status> WriteAroundSlowHome(Call& call, SizeMark mark) {
+Task<Status> WriteAroundSlowHome(Call& call, std::vector<SizeMark> marks) {
+  const ServerId home = marks.back().home;
   ServerPool& servers = call.servers();
-  if (call.options().avoids_stragglers && servers.write_loads().IsSlow(mark.home)) {
+  if (call.options().avoids_stragglers && servers.write_loads().IsSlow(home)) {
     const std::vector<ServerId> preferred = ListPreferredServers(call);
     if (call.GetPlacement().CountDomains(preferred) >= (call.has_parity() ? 2 : 1)) {
-      const ServerId primary = FindSuccessor(preferred, mark.home);
+      const ServerId primary = FindSuccessor(preferred, home);
       FailoverWatch watch(call, primary, servers.write_loads(), servers.GetCommitTimeout());
-      Status status = co_await watch.Run(WriteCopies(call, mark, primary));
+      Status status = co_await watch.Run(WriteCopies(call, marks, primary));
       if (status.ok()) co_return status;
       call.RecordFailover(status);
     }
   }
-  if (!servers.IsActing(mark.home)) {
-    Status status = co_await WriteCopies(call, mark, mark.home);
+  if (!servers.IsActing(home)) {
+    Status status = co_await WriteCopies(call, marks, home);
     if (status.code() != kNoDiskError) co_return status;
   }
-  co_return co_await WriteAroundActingOwner(call, mark);
+  co_return co_await WriteAroundActingOwner(call, marks);
 }
 
 }  // namespace
@@ -161,8 +162,9 @@ Task<Status> TryWriteSizeMarks(Call& call, std::vector<SizeMark> marks) {
   co_return co_await watch.Run(writer.Run());
 }
 
-Task<Status> WriteSizeMark(Call& call, SizeMark mark) {
-  return call.RunWithinVersionLifetime(WriteAroundSlowHome(call, mark));
+Task<Status> WriteSizeMark(Call& call, SizeMark mark, std::vector<SizeMark> other_marks) {
+  other_marks.push_back(mark);
+  return call.RunWithinVersionLifetime(WriteAroundSlowHome(call, std::move(other_marks)));
 }
 
 }  // namespace stripeflow::client

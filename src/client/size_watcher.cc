@@ -62,7 +62,11 @@ void SizeWatcher::Stream::OnFrame(const Frame& frame) {
 
 Task<> SizeWatcher::Stream::HandleNotice(SizeNotice notice) {
   const StreamId id = id_;
-  co_await handler_(notice.file, server_, notice.pages);
+  const auto extend_timeout = [&] {
+    channel_.Send(id, SizeNotice{.file = notice.file, .id = notice.id, .is_delayed = true});
+  };
+  Task<> handling = handler_(notice.file, server_, notice.pages, extend_timeout);
+  co_await handling;
   channel_.Send(id, notice);
 }
 

@@ -4,6 +4,7 @@
 #include "client/handoff.h"
 #include "client/mark_writer.h"
 #include "client/parity_writer.h"
+#include "client/server_request.h"
 #include "client/slicer.h"
 #include "client/write_slice.h"
 
@@ -28,6 +29,12 @@ Task<Status> ProtectGroup(WriteSlice& slice, PendingGroup& group,
   co_return co_await WriteParity(slice, group);
 }
 
+Task<Status> FetchBufferedGrant(Call& call, ServerId home, BufferedGrant& grant) {
+  const BufferedVersionRequest request{call.file()};
+  SF_CO_ASSIGN_OR_RETURN(grant, co_await CallServer(call, home, "version request", request));
+  co_return Status();
+}
+
 class WriteCall {
  public:
   // `extents` are normalized and not empty.
@@ -43,6 +50,15 @@ class WriteCall {
     const Layout& layout = call.layout();
     mark_.end = GetEnd(extents.back());
     mark_.home = layout.servers[layout.GetStripeIndex(mark_.end - 1)];
+  }
+
+  // Call it before Run.
+  void UseVersions(const WriteVersions& versions) {
+    order_.SetStartTime(versions.start_time);
+    for (const auto& [home, reply] : versions.grants) grants_[home] = reply.grant;
+    for (const auto& [home, end] : versions.end_offsets) {
+      if (home != mark_.home) other_marks_.push_back({home, grants_.at(home).mark_version, end});
+    }
   }
 
   Task<Status> Run() {
@@ -89,7 +105,8 @@ class WriteCall {
       slice.shares.back().logs_write_time = !call_.has_parity();
     });
     std::optional<WriteBatcher::Entry> batch_entry;
-    if (call_.has_parity() && slice.size == total_size_ && WriteBatcher::IsSmall(slice)) {
+    if (call_.has_parity() && slice.size == total_size_ && other_marks_.empty() &&
+        WriteBatcher::IsSmall(slice)) {
       batch_entry.emplace(call_.engine().write_batcher, slice);
     }
     const bool is_batched = batch_entry && batch_entry->is_batched();
@@ -135,13 +152,15 @@ class WriteCall {
     // With parity, the second copy of the home's mark may be missing. See specs/covered_marks.pml.
     const bool is_covered =
         !call_.has_parity() && share.durable_mark && share.durable_mark->Dominates(mark_);
-    writes_mark_ = !share.mark_end && !is_covered;
+    writes_mark_ = (!share.mark_end && !is_covered) || !other_marks_.empty();
   }
 
   void AddDurableBytes(std::uint64_t size) {
     durable_size_ += size;
     SF_CHECK(durable_size_ <= total_size_);  // I7
-    if (durable_size_ == total_size_ && writes_mark_) tasks_.Spawn(WriteSizeMark(call_, mark_));
+    if (durable_size_ == total_size_ && writes_mark_) {
+      tasks_.Spawn(WriteSizeMark(call_, mark_, other_marks_));
+    }
   }
 
   Call& call_;
@@ -153,21 +172,52 @@ class WriteCall {
   std::uint64_t total_size_;
   std::uint64_t durable_size_ = 0;
   SizeMark mark_;
+  std::vector<SizeMark> other_marks_;  // See WriteVersions::end_offsets.
   TaskGroup tasks_;
 };
 
 }  // namespace
 
-Task<Status> RunWrite(Call& call, std::vector<WriteExtent> extents, BufferAccess access) {
+Task<Status> RunWrite(Call& call, std::vector<WriteExtent> extents, BufferAccess access,
+                      const WriteVersions* versions) {
   SF_CO_ASSIGN_OR_RETURN(extents, NormalizeWriteExtents(std::move(extents)));
   if (extents.empty()) co_return Status();
   WriteCall write(call, extents, access);
+  if (versions != nullptr) write.UseVersions(*versions);
   SF_CO_RETURN_IF_ERROR(co_await write.Run());
   // Once is enough, since any later append sees the first attempt.
   const std::vector<WriteExtent> appended_parts = write.ListAppendedParts();
   if (appended_parts.empty()) co_return Status();
   WriteCall rewrite(call, appended_parts, access);
   co_return co_await rewrite.Run();
+}
+
+Task<Result<WriteVersions>> RunFetchWriteVersions(Call& call, Extent extent) {
+  if (extent.offset > kMaxFileSize || extent.size > kMaxFileSize - extent.offset) {
+    co_return MakeError(EFBIG, "offset={} and size={} exceed max_file_size={}", extent.offset,
+                        extent.size, kMaxFileSize);
+  }
+  SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
+  const Layout& layout = call.layout();
+  WriteVersions versions{.start_time = call.loop().Now()};
+  versions.end_offsets[layout.servers[layout.GetStripeIndex(extent.end() - 1)]] = extent.end();
+  TaskGroup fetches(call.loop());
+  for (const ServerId home : ListHomes(layout, extent)) {
+    fetches.Spawn(FetchBufferedGrant(call, home, versions.grants[home]));
+  }
+  SF_CO_RETURN_IF_ERROR(co_await fetches.Wait());
+  SF_CO_RETURN_IF_ERROR(call.CheckFence());
+  co_return versions;
+}
+
+std::vector<ServerId> ListHomes(const Layout& layout, Extent extent) {
+  std::vector<ServerId> homes;
+  for (std::uint32_t index = 0; index < layout.stripe_count; ++index) {
+    if (layout.GetLocalSize(index, extent.offset) < layout.GetLocalSize(index, extent.end())) {
+      homes.push_back(layout.servers[index]);
+    }
+  }
+  return homes;
 }
 
 Task<Result<AppendOutcome>> WriteWithGrants(Call& call, const std::vector<WriteExtent>& extents,

@@ -3,13 +3,21 @@
 #include <vector>
 
 #include "client/call.h"
+#include "client/write_versions.h"
 
 namespace stripeflow::client {
 
 // Writes `extents` in slices, several at a time. Each slice sends its data and then its parity. The
 // size mark follows the data of all slices, concurrently with the last parity. Bytes that a
 // concurrent append has announced are then written again, which orders this call after it.
-Task<Status> RunWrite(Call& call, std::vector<WriteExtent> extents, BufferAccess access);
+Task<Status> RunWrite(Call& call, std::vector<WriteExtent> extents, BufferAccess access,
+                      const WriteVersions* versions = nullptr);
+
+// See ClientEngine::FetchWriteVersions.
+Task<Result<WriteVersions>> RunFetchWriteVersions(Call& call, Extent extent);
+
+// Returns the servers to which `layout` maps the bytes of `extent`.
+std::vector<ServerId> ListHomes(const Layout& layout, Extent extent);
 
 using GrantMap = std::map<ServerId, VersionGrant>;
 

@@ -27,7 +27,7 @@ Status WriteFlow::HandleFrame(const Frame& frame) {
     RecordLoad(ack_.load);
     call().servers().RecordCommitLatency(link().id(), call().loop().Now() - last_send_time_);
     call().known_size().Merge(ack_.truncate_revision, 0);
-    call().engine().write_order.RecordAppends(call().file(), ack_.appends);
+    call().RecordAck(link().id(), ack_);
     Succeed();
   } else {
     return MakeError(EPROTO, "unexpected message type={} after {} of {} chunks", frame.type,

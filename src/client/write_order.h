@@ -29,6 +29,8 @@ class WriteOrder {
     Entry& operator=(const Entry&) = delete;
     ~Entry();
 
+    // For a write that has taken its versions earlier.
+    void SetStartTime(TimePoint start_time) { start_time_ = start_time; }
     Task<> WaitForPredecessors(std::uint32_t stripe_index);
     // Records that `size` more bytes of this write have their version.
     void AddVersionedBytes(std::uint32_t stripe_index, std::uint64_t size);

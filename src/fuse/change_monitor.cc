@@ -47,7 +47,10 @@ Task<> InflateInode(std::shared_ptr<FileNode> node) {
 }  // namespace
 
 ChangeMonitor::ChangeMonitor(ClusterLink& link, const FileTable& files)
-    : link_(link), files_(files), size_update_ended_(link.loop()) {
+    : link_(link),
+      files_(files),
+      size_update_ended_(link.loop()),
+      write_back_may_end_(link.loop()) {
   link_.engine().SetSizeChangeHandler(std::bind_front(&ChangeMonitor::HandleSizeNotice, this));
 }
 
@@ -56,15 +59,33 @@ void ChangeMonitor::Stop() {
   tasks_.CancelAll();
 }
 
-Task<> ChangeMonitor::HandleSizeNotice(FileId file, ServerId server, std::optional<Extent> pages) {
+Task<> ChangeMonitor::HandleSizeNotice(FileId file, ServerId server, std::optional<Extent> pages,
+                                       Callback extend_timeout) {
   const std::shared_ptr<FileNode> node = files_.Find(file);
   if (!node) co_return;
+  ++node->watch.notice_count;
+  const ScopeExit end_notice([&] { --node->watch.notice_count; });
+  write_back_may_end_.NotifyAll();
   // After a truncate, the size comes first, so that no page past it is written back.
   if (!pages || pages->size == 0) {
     node->RecordSizeNotice();
     co_await CoverSizeChange(node);
   }
-  if (pages) co_await node->pages.DiscardOutdated(ConvertToFileRange(node->layout, server, *pages));
+  if (!pages) co_return;
+  co_await node->pages.Discard(ConvertToFileRange(node->layout, server, *pages),
+                               std::move(extend_timeout));
+}
+
+Task<> ChangeMonitor::FinishWriteBack(FileNode& node) {
+  bool is_visible = false;
+  const auto wait_for_watchers = [&]() -> Task<> {
+    co_await link_.engine().WaitForWatchers(node.id);
+    is_visible = true;
+    write_back_may_end_.NotifyAll();
+  };
+  Task<> wait = wait_for_watchers();
+  wait.Start();
+  while (!is_visible && node.watch.notice_count == 0) co_await write_back_may_end_.Wait();
 }
 
 Task<> ChangeMonitor::BeginPageRead(FileNode& node) {

@@ -25,6 +25,9 @@ class ChangeMonitor {
   Task<> CoverSizeChange(std::shared_ptr<FileNode> node);
   // Await it before each read for the page cache.
   Task<> BeginPageRead(FileNode& node);
+  // Await it before the reply to a write-back. It waits for the other hosts' kernels, but not while
+  // this mount handles a notice of the file: that may need the reply, and so may the other hosts.
+  Task<> FinishWriteBack(FileNode& node);
   void Stop();
 
  private:
@@ -33,7 +36,8 @@ class ChangeMonitor {
   // After this long without an answer, a server's bytes count as changed.
   static constexpr Duration kAnswerTimeout = 500ms;
 
-  Task<> HandleSizeNotice(FileId file, ServerId server, std::optional<Extent> pages);
+  Task<> HandleSizeNotice(FileId file, ServerId server, std::optional<Extent> pages,
+                          Callback extend_timeout);
   Task<> PollServer(ServerId server, NodeList nodes);
   void HandleLateServers(const std::shared_ptr<FileNode>& node);
   void StartSizeUpdate(const std::shared_ptr<FileNode>& node);
@@ -44,6 +48,7 @@ class ChangeMonitor {
   const FileTable& files_;
   std::map<ServerId, TimePoint> poll_start_times_;  // Of the polls in progress.
   Condition size_update_ended_;
+  Condition write_back_may_end_;
   TaskScope tasks_;
 };
 

@@ -82,8 +82,18 @@ EngineFilePtr ClusterLink::FenceFile(SessionId session, EngineFilePtr file) {
 
 Task<Status> ClusterLink::WriteUnderLocks(SessionId session, EngineFilePtr file,
                                           std::vector<WriteExtent> extents, BufferAccess access) {
-  Task<Status> write =
-      engine_.Write(FenceFile(session, std::move(file)), std::move(extents), GetDeadline(), access);
+  return RunUnderLocks(session, engine_.Write(FenceFile(session, std::move(file)),
+                                              std::move(extents), GetDeadline(), access));
+}
+
+Task<Status> ClusterLink::WriteBackUnderLocks(SessionId session, EngineFilePtr file,
+                                              std::vector<WriteExtent> extents,
+                                              const WriteVersions* versions) {
+  return RunUnderLocks(session, engine_.WriteBack(FenceFile(session, std::move(file)),
+                                                  std::move(extents), versions, GetDeadline()));
+}
+
+Task<Status> ClusterLink::RunUnderLocks(SessionId session, Task<Status> write) {
   if (session == 0) co_return co_await write;
 
   const SessionPin pin = PinSession();

@@ -61,8 +61,14 @@ class ClusterLink {
   Task<Status> WriteUnderLocks(SessionId session, EngineFilePtr file,
                                std::vector<WriteExtent> extents,
                                BufferAccess access = BufferAccess::kExclusive);
+  // The same for ClientEngine::WriteBack.
+  Task<Status> WriteBackUnderLocks(SessionId session, EngineFilePtr file,
+                                   std::vector<WriteExtent> extents,
+                                   const WriteVersions* versions = nullptr);
 
  private:
+  Task<Status> RunUnderLocks(SessionId session, Task<Status> write);
+
   EventLoop& loop_;
   Duration timeout_;
   MetaClient meta_;

@@ -65,8 +65,9 @@ Task<Result<bool>> WriteOnOwnShard(Shard& shard, const Request& request, Handle&
   }
   if (MayBuffer(handle, call)) {
     const BufferedWriter writer = handle.IdentifyWriter(request.caller().pid);
-    const bool is_buffered =
-        co_await node.write_behind.Add(call.offset, call.data, session, writer, call.reservation);
+    SF_CO_ASSIGN_OR_RETURN(
+        const bool is_buffered,
+        co_await node.write_behind.Add(call.offset, call.data, session, writer, call.reservation));
     if (is_buffered) co_return true;
   }
   co_await node.write_behind.Drain();

@@ -76,6 +76,11 @@ void FileNode::RecordWrite(std::uint64_t end_offset) {
   last_write_unix_time_ns_ = link_.loop().GetUnixTimeNs();
 }
 
+Task<> FileNode::WaitUntilVisible() {
+  co_await write_behind.Drain();
+  co_await link_.engine().WaitForWatchers(id);
+}
+
 void FileNode::RecordFirstOpen() {
   watch.size_time = query_start_time_;
   watch.page_time = link_.loop().Now();

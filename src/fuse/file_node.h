@@ -42,6 +42,7 @@ struct ChangeWatch {
   TimePoint size_update_time;           // When the latest update began.
   std::uint64_t size_update_count = 0;  // Of the updates that have ended.
   TimePoint renewal_time = TimePoint::min();
+  std::size_t notice_count = 0;  // Of the notices that have no answer yet.
   bool is_updating_size = false;
   bool is_updating_pages = false;
   bool is_inflating = false;
@@ -82,6 +83,9 @@ class FileNode {
   bool IsBeingWritten(TimePoint time) const {
     return kernel_size.has_active_write() || last_write_time_ >= time;
   }
+  // Waits until the earlier buffered writes and write-backs have ended, and other hosts' mappings
+  // show them.
+  Task<> WaitUntilVisible();
   // Call it before the first handle is added.
   void RecordFirstOpen();
 

@@ -199,7 +199,10 @@ Task<Status> Flush(Shard& shard, Request& request, Accessor accessor) {
   if (node->lock_holders.MarkClosed(owner)) {
     unlock = shard.RunDetached(ReleaseClosedLocks(shard, node, owner));
   }
-  if (handle.can_write()) co_await DrainForClose(request, handle);
+  if (handle.can_write()) {
+    co_await DrainForClose(request, handle);
+    co_await shard.link().engine().WaitForWatchers(node->id);
+  }
   // A barrier would make an unmount fail with EBUSY.
   co_await node->kernel_size.WaitForBarrier();
   if (unlock) std::ignore = co_await unlock->WaitUntil(shard.loop().Now() + kCloseTimeout);
@@ -210,7 +213,8 @@ Task<Status> Synchronize(Shard& shard, Request& /*request*/, std::uint64_t handl
   const Handle& handle = shard.files().GetHandle(handle_id);
   FileNode& node = *handle.node;
   const std::uint64_t failure_count = node.write_behind.failure_count();
-  co_await node.write_behind.Drain();
+  node.kernel_size.RecordInodeLock();
+  co_await node.WaitUntilVisible();
   co_return node.write_behind.failure_count() != failure_count ? node.write_behind.last_failure()
                                                                : handle.GetBufferedWriteStatus();
 }

@@ -47,7 +47,7 @@ Task<Status> CheckNotLost(Shard& shard, SessionId session) {
 Task<Status> Unlock(Shard& shard, const Handle& handle, FileLock lock, std::uint32_t uid = 0) {
   FileNode& node = *handle.node;
   if (!node.lock_holders.Contains(GetHolderKey(lock))) co_return Status();
-  co_await node.write_behind.Drain();
+  co_await node.WaitUntilVisible();
   const SessionId session = node.lock_holders.FindSession(GetHolderKey(lock));
   const Status lease_status = co_await CheckNotLost(shard, session);
   node.lock_holders.BeginRequest(lock, handle.id, shard.link().PinSession());
@@ -71,7 +71,7 @@ Task<Result<bool>> TryLock(Shard& shard, Request& request, const Handle& handle,
   const SessionId held_session = node.lock_holders.FindSession(GetHolderKey(lock));
   SF_CO_RETURN_IF_ERROR(co_await CheckNotLost(shard, held_session));
   // A downgrade lets readers in.
-  if (held_session != 0 && lock.mode == LockMode::kShared) co_await node.write_behind.Drain();
+  if (held_session != 0 && lock.mode == LockMode::kShared) co_await node.WaitUntilVisible();
 
   const std::uint64_t record_id =
       node.lock_holders.BeginRequest(lock, handle.id, shard.link().PinSession());
@@ -185,7 +185,7 @@ Task<Status> SetLock(Shard& shard, Request& request, std::uint64_t handle_id, Fi
 
 Task<Status> ReleaseClosedLocks(Shard& shard, std::shared_ptr<FileNode> node,
                                 LockHolders::Key owner) {
-  co_await node->write_behind.Drain();
+  co_await node->WaitUntilVisible();
   if (node->lock_holders.IsClosed(owner)) co_await ReleaseAllLocks(shard, *node, owner);
   co_return Status();
 }

@@ -1,6 +1,7 @@
 #include "fuse/page_operations.h"
 
 #include "fuse/mount.h"
+#include "protocol/size_watch_messages.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -51,6 +52,7 @@ Task<Result<bool>> TryReplacePages(Shard& shard, FileNode& node, const WriteCall
 
 Task<Status> ReadPages(Shard& shard, Request& request, std::shared_ptr<FileNode> node,
                        Extent extent) {
+  KernelPages::Transfer transfer(node->pages, extent);
   co_await shard.change_monitor().BeginPageRead(*node);
   const RequestBufferPool::Buffer buffer = shard.mount().buffers().Acquire();
   const pid_t thread_id = request.caller().pid;
@@ -59,6 +61,11 @@ Task<Status> ReadPages(Shard& shard, Request& request, std::shared_ptr<FileNode>
     co_await DrainBeforeRead(*node, extent);
     SF_CO_ASSIGN_OR_RETURN(const ByteView data,
                            co_await ReadData(shard.link(), node->file, extent, buffer.get()));
+    // A writer does not wait for a stalled read, which may have its old bytes. It waits for the
+    // second attempt, so that writes cannot starve the read.
+    const bool may_be_outdated =
+        transfer.first_discard_time < shard.loop().Now() - kNoticeTimeout / 2;
+    if (may_be_outdated && !std::exchange(transfer.delays_notices, true)) continue;
     size = node->kernel_size.LimitPageRead(thread_id, extent, data.size());
     if (size) break;
     SF_CO_ASSIGN_OR_RETURN(const bool is_lowered, co_await node->LowerKernelSize());
@@ -78,7 +85,8 @@ Task<Status> ReadPages(Shard& shard, Request& request, std::shared_ptr<FileNode>
 Task<Status> WritePages(Shard& shard, Request& request, WriteCall call) {
   const Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
   FileNode& node = *handle.node;
-  const auto write_back = node.pages.BeginWriteBack(call.GetKernelExtent());
+  KernelPages::Transfer transfer(node.pages, call.GetKernelExtent());
+  transfer.delays_notices = true;
   std::vector<WriteExtent> changes = node.page_copies.FindChanges(call.kernel_offset, call.data);
   if (!changes.empty()) {
     const std::uint64_t end_offset = changes.back().offset + changes.back().data.size();
@@ -87,17 +95,22 @@ Task<Status> WritePages(Shard& shard, Request& request, WriteCall call) {
     Semaphore::Permit permit;
     if (IsFragmented(changes, call.data)) {
       changes = std::vector<WriteExtent>();
+      // The holder of the append lock may be waiting for these pages.
+      transfer.delays_notices = false;
       permit = co_await node.fragmented_write_back_mutex.Acquire();
       SF_CO_ASSIGN_OR_RETURN(const bool is_replaced,
                              co_await TryReplacePages(shard, node, call, session));
+      transfer.delays_notices = true;
       if (!is_replaced) changes = node.page_copies.FindChanges(call.kernel_offset, call.data);
     }
     if (!changes.empty()) {
       SF_CO_RETURN_IF_ERROR(
-          co_await shard.link().WriteUnderLocks(session, node.file, std::move(changes)));
+          co_await shard.link().WriteBackUnderLocks(session, node.file, std::move(changes)));
     }
     node.RecordWrite(end_offset);
     node.page_copies.Record(call.kernel_offset, call.data);
+    permit.reset();
+    co_await shard.change_monitor().FinishWriteBack(node);
   }
   request.Reply(fuse_reply_write, call.data.size());
   co_return Status();

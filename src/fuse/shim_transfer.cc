@@ -116,8 +116,10 @@ Task<Status> StartWrite(Shard& shard, Request& request, Transfer transfer) {
       co_return ReplyTransfer(shard, request, transfer, std::nullopt);
     }
     const BufferedWriter writer = handle.IdentifyWriter(request.caller().pid);
-    const bool is_buffered = co_await node.write_behind.Add(
-        extent.offset, transfer.data(), /*session=*/0, writer, transfer.reservation);
+    SF_CO_ASSIGN_OR_RETURN(
+        const bool is_buffered,
+        co_await node.write_behind.Add(extent.offset, transfer.data(), /*session=*/0, writer,
+                                       transfer.reservation));
     if (is_buffered) co_return co_await FinishWrite(shard, request, std::move(transfer));
   }
   co_await node.write_behind.Drain();

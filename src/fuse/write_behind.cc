@@ -8,6 +8,8 @@ namespace {
 constexpr std::size_t kMaxBatchSize = 4 * kMiB;
 constexpr std::size_t kMaxRunCount = 4096;
 constexpr std::size_t kMaxSizePerFile = 4 * kMaxBatchSize;
+// Each write is a batch while other hosts write to the file.
+constexpr std::size_t kMaxBatchCount = 64;
 constexpr Duration kMaxBatchAge = 100ms;
 // Charged for each write, so that tiny writes cannot exceed the budget with their bookkeeping.
 constexpr std::size_t kOverheadSize = 64;
@@ -22,8 +24,12 @@ WriteBehindBuffer::WriteBehindBuffer(ClusterLink& link, WriteBehindBudget& budge
       submit_timer_(link.loop()),
       batch_finished_(link.loop()) {}
 
-Task<bool> WriteBehindBuffer::Add(std::uint64_t offset, ByteView data, SessionId session,
-                                  BufferedWriter writer, QuotaReservation& reservation) {
+Task<Result<bool>> WriteBehindBuffer::Add(std::uint64_t offset, ByteView data, SessionId session,
+                                          BufferedWriter writer, QuotaReservation& reservation) {
+  Task<Result<WriteVersions>> fetch = link_.engine().FetchWriteVersions(
+      link_.FenceFile(session, file_), {offset, data.size()}, link_.GetDeadline());
+  const Result<WriteVersions> versions = co_await fetch;
+  SF_CO_RETURN_IF_ERROR(ConvertFenceError(versions.status()));
   while (!HasSpace(data.size() + kOverheadSize)) {
     if (batches_.empty()) co_return false;
     if (batches_.begin()->first == open_number_) {
@@ -32,7 +38,7 @@ Task<bool> WriteBehindBuffer::Add(std::uint64_t offset, ByteView data, SessionId
       co_await batch_finished_.Wait();
     }
   }
-  Append(offset, data, session, writer, std::move(reservation));
+  Append(offset, data, session, writer, std::move(reservation), *versions);
   co_return true;
 }
 
@@ -66,18 +72,25 @@ std::uint64_t WriteBehindBuffer::GetEndOffset() const {
 }
 
 bool WriteBehindBuffer::HasSpace(std::size_t size) const {
-  return used_size_ + size <= kMaxSizePerFile && budget_.used_size + size <= budget_.capacity;
+  return batches_.size() < kMaxBatchCount && used_size_ + size <= kMaxSizePerFile &&
+         budget_.used_size + size <= budget_.capacity;
 }
 
 void WriteBehindBuffer::Append(std::uint64_t offset, ByteView data, SessionId session,
-                               BufferedWriter writer, QuotaReservation reservation) {
+                               BufferedWriter writer, QuotaReservation reservation,
+                               const WriteVersions& versions) {
   const auto open_batch = batches_.find(open_number_);
-  if (open_batch != batches_.end() && open_batch->second.session != session) SubmitOpenBatch();
+  if (open_batch != batches_.end() &&
+      (open_batch->second.session != session ||
+       !open_batch->second.versions.CanMerge(versions, submitted_versions_))) {
+    SubmitOpenBatch();
+  }
   Batch& batch = batches_[open_number_];
   if (batch.runs.empty()) {
     batch.start_time = link_.loop().Now();
     submit_timer_.StartAfter(kMaxBatchAge, [this] { SubmitOpenBatch(); });
   }
+  batch.versions.Merge(versions);
   batch.writers.insert(writer);
   batch.reservation.Merge(std::move(reservation));
 
@@ -98,8 +111,10 @@ void WriteBehindBuffer::Append(std::uint64_t offset, ByteView data, SessionId se
 void WriteBehindBuffer::SubmitOpenBatch() {
   if (!batches_.contains(open_number_)) return;
   submit_timer_.Cancel();
-  // The engine applies overlapping writes in the order in which they start.
   const std::uint64_t number = open_number_++;
+  for (const auto& [home, reply] : batches_.at(number).versions.grants) {
+    submitted_versions_[home] = std::max(submitted_versions_[home], reply.grant.version);
+  }
   batches_.at(number).write.Spawn(WriteBatch(number));
 }
 
@@ -108,7 +123,8 @@ Task<> WriteBehindBuffer::WriteBatch(std::uint64_t number) {
   std::vector<WriteExtent> extents;
   extents.reserve(batch.runs.size());
   for (const Run& run : batch.runs) extents.push_back({run.offset, run.data});
-  const Status status = co_await link_.WriteUnderLocks(batch.session, file_, std::move(extents));
+  const Status status =
+      co_await link_.WriteBackUnderLocks(batch.session, file_, std::move(extents), &batch.versions);
   // The batch owns this coroutine.
   link_.loop().Defer(guard_.Bind([this, number, status] { FinishBatch(number, status); }));
 }

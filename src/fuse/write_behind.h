@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "client/write_versions.h"
 #include "fuse/cluster_link.h"
 #include "fuse/quota_table.h"
 
@@ -23,16 +24,17 @@ struct BufferedWriter {
   }
 };
 
-// Gathers one file's small writes into extent lists and writes those in the background, in order.
+// Gathers one file's small writes into extent lists and writes those in the background.
 class WriteBehindBuffer {
  public:
   WriteBehindBuffer(ClusterLink& link, WriteBehindBudget& budget, EngineFilePtr file);
 
-  // Copies `data`, after waiting for this file's earlier writes if the budget is used up. Returns
-  // false if other files use the whole budget; this buffer is then empty. `session` holds the
-  // writer's locks, or is 0. If it returns true, it has taken `reservation`.
-  Task<bool> Add(std::uint64_t offset, ByteView data, SessionId session, BufferedWriter writer,
-                 QuotaReservation& reservation);
+  // Takes the write's versions and copies `data`, after waiting for this file's earlier writes if
+  // the budget is used up. Returns false if other files use the whole budget; this buffer is then
+  // empty. `session` holds the writer's locks, or is 0. If it returns true, it has taken
+  // `reservation`.
+  Task<Result<bool>> Add(std::uint64_t offset, ByteView data, SessionId session,
+                         BufferedWriter writer, QuotaReservation& reservation);
   // Waits until the writes that were added before this call are durable or have failed, or until
   // one of them has been buffered for `max_age`.
   Task<> Drain(std::optional<Duration> max_age = std::nullopt);
@@ -56,6 +58,7 @@ class WriteBehindBuffer {
     std::uint64_t end_offset = 0;
     SessionId session = 0;
     TimePoint start_time;
+    WriteVersions versions;
     std::set<BufferedWriter> writers;
     QuotaReservation reservation;
     TaskScope write;
@@ -63,7 +66,7 @@ class WriteBehindBuffer {
 
   bool HasSpace(std::size_t size) const;
   void Append(std::uint64_t offset, ByteView data, SessionId session, BufferedWriter writer,
-              QuotaReservation reservation);
+              QuotaReservation reservation, const WriteVersions& versions);
   void SubmitOpenBatch();
   Task<> WriteBatch(std::uint64_t number);
   void FinishBatch(std::uint64_t number, const Status& status);
@@ -74,6 +77,7 @@ class WriteBehindBuffer {
   // By number. The one with `open_number_`, if present, is still being filled.
   std::map<std::uint64_t, Batch> batches_;
   std::uint64_t open_number_ = 0;
+  std::map<ServerId, Version> submitted_versions_;  // The highest of each home.
   std::size_t used_size_ = 0;
   std::uint64_t failure_count_ = 0;
   Status last_failure_;

@@ -80,8 +80,9 @@ struct WriteRequest {
   bool allows_bypass = false;
   // Unless 0, it is logged like `mark`. For a write without parity that may send no MarkRequest.
   std::int64_t write_time_ns = 0;
+  bool has_version = false;  // The fragments will not use the version of this flow's Ready.
   SF_FIELDS(file, chunk_count, byte_count, timeout_ms, age_us, is_parity, mark, allows_bypass,
-            write_time_ns)
+            write_time_ns, has_version)
 };
 
 struct VersionGrant {
@@ -159,13 +160,30 @@ struct WriteAck {
   std::optional<SizeMark> latest_mark;
   // As of after the commit. Those that are younger than the write may have missed it.
   std::vector<RecentAppend> appends;
-  SF_FIELDS(position, truncate_revision, load, latest_mark, appends)
+  // Other mounts' kernels may still have old bytes or an old size: see WaitForWatchersRequest.
+  bool has_pending_notices = false;
+  SF_FIELDS(position, truncate_revision, load, latest_mark, appends, has_pending_notices)
 };
 
 // Takes a write's version without a flow: for a handoff or an extension.
 struct VersionRequest {
   static constexpr MessageType kType = 25;
   using Reply = VersionGrant;
+  FileId file = 0;
+  SF_FIELDS(file)
+};
+
+struct BufferedGrant {
+  VersionGrant grant;
+  // From this version on, only this connection's buffered writes have taken versions of the file.
+  Version first_exclusive_version = 0;
+  SF_FIELDS(grant, first_exclusive_version)
+};
+
+// Takes the version of a write that returns before its data is sent.
+struct BufferedVersionRequest {
+  static constexpr MessageType kType = 39;
+  using Reply = BufferedGrant;
   FileId file = 0;
   SF_FIELDS(file)
 };

@@ -4,15 +4,19 @@
 #include <optional>
 #include <utility>
 
+#include "base/event_loop.h"
 #include "net/frame.h"
 #include "protocol/layout.h"
 #include "protocol/version.h"
 
 // A mount's kernel faults on a mapped page past its own copy of the size, without a request. So a
-// mount watches the size of its files, and a server tells it of an extension before it acknowledges
-// that to the writer (journal/size-watches.md). While the kernel has cached pages of a file, the
+// mount watches the size of its files, and a server tells it of an extension before the writer's
+// call returns (journal/size-watches.md). While the kernel has cached pages of a file, the
 // same holds for every change.
 namespace stripeflow {
+
+// A writer waits this long for a silent watcher, which then has no watch until it runs again.
+inline constexpr Duration kNoticeTimeout = 1s;
 
 // Ordered by time: between two truncates, a file only grows.
 struct SizeVersion {
@@ -53,7 +57,23 @@ struct SizeNotice {
   // A write's range in the server's local offsets, or with a size of 0, all bytes from a file
   // offset on.
   std::optional<Extent> pages;
-  SF_FIELDS(file, id, pages)
+  // From the client: it has not handled the change yet, and kNoticeTimeout starts again.
+  bool is_delayed = false;
+  SF_FIELDS(file, id, pages, is_delayed)
+};
+
+struct WaitForWatchersReply {
+  bool has_pending_notices = false;
+  SF_FIELDS(has_pending_notices)
+};
+
+// Returns once the other connections' pending notices of `file` have ended, or after
+// kNoticeTimeout.
+struct WaitForWatchersRequest {
+  static constexpr MessageType kType = 38;
+  using Reply = WaitForWatchersReply;
+  FileId file = 0;
+  SF_FIELDS(file)
 };
 
 // Returns once the server has applied the truncate, and the file's watchers have handled it.

@@ -34,11 +34,13 @@ void ControlService::RegisterHandler(
 ControlService::ControlService(const ServerContext& context, FileEventApplier& events)
     : context_(context), events_(events) {
   RegisterHandler(&ControlService::GrantWriteVersion);
+  RegisterHandler(&ControlService::GrantBufferedVersion);
   RegisterHandler(&ControlService::GrantTruncateVersion);
   RegisterHandler(&ControlService::CommitMark);
   RegisterHandler(&ControlService::CommitLocations);
   RegisterHandler(&ControlService::GetSize);
   RegisterHandler(&ControlService::AnnounceTruncate);
+  RegisterHandler(&ControlService::WaitForWatchers);
   RegisterHandler(&ControlService::GetChanges);
   RegisterHandler(&ControlService::UpdateReadLease);
   RegisterHandler(&ControlService::Seek);
@@ -47,6 +49,11 @@ ControlService::ControlService(const ServerContext& context, FileEventApplier& e
 
 Task<Result<VersionGrant>> ControlService::GrantWriteVersion(VersionRequest request) {
   co_return context_.versions.GrantWriteVersion(request.file);
+}
+
+Task<Result<BufferedGrant>> ControlService::GrantBufferedVersion(BufferedVersionRequest request,
+                                                                 std::uint64_t session_id) {
+  co_return context_.versions.GrantBufferedVersion(request.file, session_id);
 }
 
 Task<Result<TruncateGrant>> ControlService::GrantTruncateVersion(TruncateVersionRequest request) {
@@ -79,14 +86,13 @@ Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request, std::uint
   SF_CO_ASSIGN_OR_RETURN(const Commit commit,
                          co_await CommitChange(request.file, std::move(record)));
   SF_CO_RETURN_IF_ERROR(CheckCommit(commit));
-  if (context_.size_watches.SendNotices(request.file, {commit.truncate_revision, end},
-                                        session_id)) {
-    co_await context_.size_watches.WaitForWatchers(request.file, session_id);
-  }
+  const bool has_pending_notices =
+      context_.size_watches.SendNotices(request.file, {commit.truncate_revision, end}, session_id);
   co_return WriteAck{.position = commit.position,
                      .truncate_revision = commit.truncate_revision,
                      .load = GetWriteLoad(),
-                     .appends = context_.appends.ListAppends(request.file)};
+                     .appends = context_.appends.ListAppends(request.file),
+                     .has_pending_notices = has_pending_notices};
 }
 
 Task<Result<EmptyReply>> ControlService::AnnounceTruncate(AnnounceTruncateRequest request,
@@ -94,9 +100,16 @@ Task<Result<EmptyReply>> ControlService::AnnounceTruncate(AnnounceTruncateReques
   SF_CO_RETURN_IF_ERROR(co_await events_.WaitForRevision(request.revision));
   context_.size_watches.SendPageNotices(request.file, {.offset = request.size}, session_id);
   if (context_.size_watches.SendNotices(request.file, {request.revision}, session_id)) {
-    co_await context_.size_watches.WaitForWatchers(request.file, session_id);
+    co_await context_.size_watches.WaitForWatchers(request.file, session_id, TimePoint::max());
   }
   co_return EmptyReply();
+}
+
+Task<Result<WaitForWatchersReply>> ControlService::WaitForWatchers(WaitForWatchersRequest request,
+                                                                   std::uint64_t session_id) {
+  const bool have_ended = co_await context_.size_watches.WaitForWatchers(
+      request.file, session_id, context_.loop.Now() + kNoticeTimeout);
+  co_return WaitForWatchersReply{.has_pending_notices = !have_ended};
 }
 
 Task<Result<WriteAck>> ControlService::CommitLocations(LocationRequest request,
@@ -114,8 +127,8 @@ Task<Result<WriteAck>> ControlService::CommitLocations(LocationRequest request,
     appends.push_back(CommitLocation(request.file, std::move(location), session_id));
   }
   const std::vector<Result<Commit>> commits = co_await WhenAll(std::move(appends));
-  co_await context_.size_watches.WaitForWatchers(request.file, session_id);
   WriteAck ack{.load = GetWriteLoad(), .appends = context_.appends.ListAppends(request.file)};
+  ack.has_pending_notices = context_.size_watches.HasPendingNotices(request.file, session_id);
   for (const Result<Commit>& commit : commits) {
     SF_CO_RETURN_IF_ERROR(CheckCommit(commit));
     ack.position = std::max(ack.position, commit->position);

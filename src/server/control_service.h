@@ -24,10 +24,14 @@ class ControlService {
       Task<Result<typename Request::Reply>> (ControlService::*method)(Request, SessionId...));
 
   Task<Result<VersionGrant>> GrantWriteVersion(VersionRequest request);
+  Task<Result<BufferedGrant>> GrantBufferedVersion(BufferedVersionRequest request,
+                                                   std::uint64_t session_id);
   Task<Result<TruncateGrant>> GrantTruncateVersion(TruncateVersionRequest request);
   Task<Result<WriteAck>> CommitMark(MarkRequest request, std::uint64_t session_id);
   Task<Result<EmptyReply>> AnnounceTruncate(AnnounceTruncateRequest request,
                                             std::uint64_t session_id);
+  Task<Result<WaitForWatchersReply>> WaitForWatchers(WaitForWatchersRequest request,
+                                                     std::uint64_t session_id);
   Task<Result<WriteAck>> CommitLocations(LocationRequest request, std::uint64_t session_id);
   Task<Result<SizeReply>> GetSize(SizeRequest request);
   Task<Result<ChangeReply>> GetChanges(ChangeRequest request, std::uint64_t session_id);

@@ -26,9 +26,13 @@ SizeWatchTable::SizeWatchTable(EventLoop& loop, Service& service, const ChangeTa
     const auto found = message ? notices_.find(message->file) : notices_.end();
     if (found == notices_.end()) return;
     std::erase_if(found->second, [&](const std::shared_ptr<Notice>& notice) {
-      const bool is_match = notice->id == message->id && notice->session_id == session->id();
-      if (is_match) EndNotice(*notice);
-      return is_match;
+      if (notice->id != message->id || notice->session_id != session->id()) return false;
+      if (message->is_delayed) {
+        notice->deadline = loop_.Now() + kNoticeTimeout;
+      } else {
+        EndNotice(*notice);
+      }
+      return !message->is_delayed;
     });
   });
 }
@@ -61,7 +65,7 @@ bool SizeWatchTable::SendNotices(FileId file, SizeVersion version,
     SendNotice(file, watch, std::nullopt);
     entry = watches_.erase(entry);
   }
-  return HasUnknownWatches() || !ListPendingNotices(file, writer_session_id).empty();
+  return HasPendingNotices(file, writer_session_id);
 }
 
 void SizeWatchTable::SendPageNotices(FileId file, Extent range, std::uint64_t writer_session_id) {
@@ -81,23 +85,24 @@ void SizeWatchTable::SendNotice(FileId file, const Watch& watch, std::optional<E
 }
 
 // An earlier notice counts too: its watcher has no watch that this change could have ended.
-Task<> SizeWatchTable::WaitForWatchers(FileId file, std::uint64_t writer_session_id) {
+Task<bool> SizeWatchTable::WaitForWatchers(FileId file, std::uint64_t writer_session_id,
+                                           TimePoint deadline) {
   if (HasUnknownWatches()) co_await SleepUntil(loop_, unknown_watch_expiry_);
   const NoticeList notices = ListPendingNotices(file, writer_session_id);
   for (const std::shared_ptr<Notice>& notice : notices) {
     if (notice->deadline <= loop_.Now()) continue;
-    const bool is_answered = co_await notice->ended.WaitUntil(notice->deadline);
+    bool is_answered = false;
+    while (notice->deadline > loop_.Now()) {
+      if (deadline <= loop_.Now()) co_return false;
+      is_answered = co_await notice->ended.WaitUntil(std::min(deadline, notice->deadline));
+    }
     const auto watch = page_watches_.find({file, notice->session_id});
     if (is_answered || watch == page_watches_.end()) continue;
     // A watcher that has renewed its watch meanwhile still relies on it.
     if (watch->second.expiry - kWatchLifetime <= loop_.Now() - kNoticeTimeout)
       page_watches_.erase(watch);
   }
-}
-
-Task<> SizeWatchTable::WaitAndRun(FileId file, std::uint64_t writer_session_id, Callback callback) {
-  co_await WaitForWatchers(file, writer_session_id);
-  callback();
+  co_return true;
 }
 
 void SizeWatchTable::AddWatch(const SessionPtr& session, StreamId stream_id,

@@ -21,8 +21,6 @@ inline Extent GetEnclosingRange(const std::vector<Extent>& extents) {
 // send back. It is not durable: a mount finds out about a lost watch at its next poll.
 class SizeWatchTable {
  public:
-  // A writer waits this long at most for a watcher, which then has no watch until it runs again.
-  static constexpr Duration kNoticeTimeout = 1s;
   static constexpr Duration kWatchLifetime = 2s;
 
   // Registers the handlers of WatchSize, WatchPages and SizeNotice. After a restart, the watchers
@@ -34,16 +32,16 @@ class SizeWatchTable {
   bool HasUnknownWatches() const { return loop_.Now() < unknown_watch_expiry_; }
   void RemoveSession(const Session& session);
 
-  // Call it once a change is visible. Returns whether its acknowledgement must wait for
-  // WaitForWatchers.
+  // Call it once a change is visible. Returns HasPendingNotices.
   bool SendNotices(FileId file, SizeVersion version, std::uint64_t writer_session_id);
   // The same for changed bytes. `range` is as in SizeNotice.
   void SendPageNotices(FileId file, Extent range, std::uint64_t writer_session_id);
-  Task<> WaitForWatchers(FileId file, std::uint64_t writer_session_id);
-  // The same with a callback, which is dropped if this table is destroyed first.
-  void RunAfterWatchers(FileId file, std::uint64_t writer_session_id, Callback callback) {
-    waits_.Spawn(WaitAndRun(file, writer_session_id, std::move(callback)));
+  // Whether a change must not return to its caller before WaitForWatchers.
+  bool HasPendingNotices(FileId file, std::uint64_t writer_session_id) const {
+    return HasUnknownWatches() || !ListPendingNotices(file, writer_session_id).empty();
   }
+  // Returns false if a notice from before this call is still pending at `deadline`.
+  Task<bool> WaitForWatchers(FileId file, std::uint64_t writer_session_id, TimePoint deadline);
 
  private:
   struct Watch {
@@ -63,7 +61,6 @@ class SizeWatchTable {
 
   static constexpr std::size_t kMaxWatchCount = 262144;
 
-  Task<> WaitAndRun(FileId file, std::uint64_t writer_session_id, Callback callback);
   void AddWatch(const SessionPtr& session, StreamId stream_id, const WatchSize& message);
   void AddPageWatch(const SessionPtr& session, StreamId stream_id, const WatchPages& message);
   void SendNotice(FileId file, const Watch& watch, std::optional<Extent> pages);
@@ -80,7 +77,6 @@ class SizeWatchTable {
   std::unordered_map<FileId, NoticeList> notices_;
   std::uint64_t last_notice_id_ = 0;
   Timer removal_timer_{loop_};
-  TaskScope waits_;
 };
 
 }  // namespace stripeflow

@@ -16,7 +16,7 @@ VersionAuthority::VersionAuthority(const Clock& clock, Incarnation incarnation, 
   samples_.push_back({clock_.Now(), last_version_ + 1});
 }
 
-Result<VersionGrant> VersionAuthority::GrantWriteVersion(FileId file) {
+Result<VersionGrant> VersionAuthority::GrantWriteVersion(FileId file, bool ends_exclusion) {
   if (const auto entry = truncated_files_.find(file); entry != truncated_files_.end()) {
     if (clock_.Now() < entry->second.write_hold_end) {
       return MakeError(EBUSY, "a truncate of file={} is taking its versions", file);
@@ -25,10 +25,22 @@ Result<VersionGrant> VersionAuthority::GrantWriteVersion(FileId file) {
   }
   const VersionGrant grant{IssueVersion(), mark_versions_[file % kTruncateTableSize]};
   SF_CHECK(grant.version > grant.mark_version);  // I5
+  if (ends_exclusion) exclusive_writers_.erase(file);
   return grant;
 }
 
+Result<BufferedGrant> VersionAuthority::GrantBufferedVersion(FileId file,
+                                                             std::uint64_t session_id) {
+  SF_ASSIGN_OR_RETURN(const VersionGrant grant, GrantWriteVersion(file, /*ends_exclusion=*/false));
+  if (exclusive_writers_.size() >= kMaxExclusiveWriterCount) exclusive_writers_.clear();
+  ExclusiveWriter& writer = exclusive_writers_[file];
+  if (writer.first_version == 0 || writer.session_id != session_id)
+    writer = {session_id, grant.version};
+  return BufferedGrant{grant, writer.first_version};
+}
+
 TruncateGrant VersionAuthority::GrantTruncateVersion(FileId file, Duration write_hold) {
+  exclusive_writers_.erase(file);
   TruncatedFile& state = TrackTruncatedFile(file);
   state.write_hold_end = std::max(state.write_hold_end, clock_.Now() + write_hold);
   mark_versions_[file % kTruncateTableSize] = IssueVersion();

@@ -17,8 +17,10 @@ class VersionAuthority {
   VersionAuthority(const Clock& clock, Incarnation incarnation, Version floor, Duration lifetime);
 
   // Each returns a version above all earlier ones. GrantWriteVersion returns EBUSY instead during
-  // the `write_hold` of a truncate of the same file.
-  Result<VersionGrant> GrantWriteVersion(FileId file);
+  // the `write_hold` of a truncate of the same file, and so does GrantBufferedVersion. A version
+  // that unbuffered data may use must have `ends_exclusion`: see BufferedGrant.
+  Result<VersionGrant> GrantWriteVersion(FileId file, bool ends_exclusion = true);
+  Result<BufferedGrant> GrantBufferedVersion(FileId file, std::uint64_t session_id);
   TruncateGrant GrantTruncateVersion(FileId file, Duration write_hold);
   Version IssueVersion() { return ++last_version_; }
   Version last_version() const { return last_version_; }
@@ -41,6 +43,12 @@ class VersionAuthority {
     Version last_write_version = 0;
     TimePoint write_hold_end;
   };
+  struct ExclusiveWriter {
+    std::uint64_t session_id = 0;
+    Version first_version = 0;
+  };
+  // An eviction only ends a batch of buffered writes.
+  static constexpr std::size_t kMaxExclusiveWriterCount = 65536;
   // A collision only makes marks merge less often.
   static constexpr std::size_t kTruncateTableSize = 4093;
   // An eviction can only make a truncate take its versions again.
@@ -56,6 +64,7 @@ class VersionAuthority {
   std::array<Version, kTruncateTableSize> mark_versions_{};
   std::unordered_map<FileId, TruncatedFile> truncated_files_;
   std::deque<FileId> eviction_queue_;
+  std::unordered_map<FileId, ExclusiveWriter> exclusive_writers_;  // See BufferedGrant.
 };
 
 }  // namespace stripeflow

@@ -56,6 +56,7 @@ WriteFlow::WriteFlow(WriteResources& resources, StreamId stream_id, const WriteR
       file_(request.file),
       open_time_(resources.context.loop.Now()),
       is_parity_(request.is_parity),
+      uses_version_(!request.is_parity && !request.has_version),
       mark_(request.mark),
       write_time_ns_(request.write_time_ns),
       ungranted_count_(request.chunk_count),
@@ -79,7 +80,7 @@ Status WriteFlow::SendCredits(std::uint32_t count) {
   SF_RETURN_IF_ERROR(resources_.context.lease.Check());
   VersionGrant grant;
   if (!has_started()) {
-    SF_ASSIGN_OR_RETURN(grant, resources_.context.versions.GrantWriteVersion(file_));
+    SF_ASSIGN_OR_RETURN(grant, resources_.context.versions.GrantWriteVersion(file_, uses_version_));
     if (mark_ && mark_->version == 0) mark_->version = grant.mark_version;
   }
   ungranted_count_ -= count;
@@ -100,7 +101,8 @@ Status WriteFlow::SendCredits(std::uint32_t count) {
 
 std::optional<VersionGrant> WriteFlow::GrantBypassVersion() {
   if (is_parity_ || has_started() || !resources_.context.lease.Check().ok()) return std::nullopt;
-  const Result<VersionGrant> grant = resources_.context.versions.GrantWriteVersion(file_);
+  const Result<VersionGrant> grant =
+      resources_.context.versions.GrantWriteVersion(file_, uses_version_);
   return grant.ok() ? std::optional(*grant) : std::nullopt;
 }
 
@@ -232,24 +234,20 @@ void WriteFlow::OnCommit(const Result<Commit>& commit) {
   }
   if (!commit_status.ok()) return scheduler.FailFlow(*this, commit_status);
   if (has_mark()) return AppendMark();
-  AcknowledgeAfterWatchers();
+  SendAck();
 }
 
-void WriteFlow::AcknowledgeAfterWatchers() {
-  // A delay would make the writer send its parity to another holder.
-  if (is_parity_ && mark_end_ == 0) return SendAck();
+bool WriteFlow::SendSizeNotices() {
+  if (is_parity_ && mark_end_ == 0) return false;
   // The client may rely on `latest_mark` instead of sending its own.
   const std::uint64_t end = std::max(mark_end_, ack_.latest_mark ? ack_.latest_mark->end : 0);
-  SizeWatchTable& watches = resources_.context.size_watches;
   const SizeVersion version = end == 0 ? SizeVersion() : SizeVersion{ack_.truncate_revision, end};
-  if (!watches.SendNotices(file_, version, session().id())) return SendAck();
-  watches.RunAfterWatchers(file_, session().id(), [flow = shared_from_this()] {
-    if (flow->is_active()) static_cast<WriteFlow&>(*flow).SendAck();
-  });
+  return resources_.context.size_watches.SendNotices(file_, version, session().id());
 }
 
 void WriteFlow::SendAck() {
   FlowScheduler& scheduler = resources_.scheduler;
+  ack_.has_pending_notices = SendSizeNotices();
   ack_.load = scheduler.GetLoadReport();
   if (!is_parity_) ack_.appends = resources_.context.appends.ListAppends(file_);
   SF_CHECK(ungranted_count_ == 0 &&

@@ -51,13 +51,15 @@ class WriteFlow final : public Flow {
   bool has_mark() const { return mark_ || write_time_ns_ > 0; }
   void AppendMark();
   void OnCommit(const Result<Commit>& commit);
-  void AcknowledgeAfterWatchers();
+  // Returns WriteAck::has_pending_notices.
+  bool SendSizeNotices();
   void SendAck();
 
   WriteResources& resources_;
   const FileId file_;
   const TimePoint open_time_;
   const bool is_parity_;
+  const bool uses_version_;
   // Both are reset once they are appended.
   std::optional<SizeMark> mark_;
   std::int64_t write_time_ns_;

@@ -34,7 +34,7 @@ using ServerRequests =
                PinRequest, RunPassRequest, PurgeRequest, PurgeGroupsRequest, PurgeFragmentsRequest,
                ListShardRequest, StoreCopyRequest, MergeStateRequest, RelocateRequest,
                ObsoleteRequest, ReplicateMarksRequest, ReadLeaseRequest, WatchSize, WatchPages,
-               SizeNotice, AnnounceTruncateRequest>;
+               SizeNotice, AnnounceTruncateRequest, WaitForWatchersRequest, BufferedVersionRequest>;
 
 // Every message that a metadata service accepts.
 using MetaRequests =

@@ -272,9 +272,26 @@ TEST_F(WriteBehindTest, ABufferedWriteKeepsAModificationTimeThatIsSetAfterIt) {
   EXPECT_EQ(GetAttributes(GetSecondPath("file")).st_mtime, 5);
 }
 
-TEST_F(WriteBehindTest, AFailureIsReportedByEveryLaterWriteFsyncAndClose) {
-  FileDescriptor file = OpenFile(GetPath("file"));
+TEST_F(WriteBehindTest, AWriteThatItsHomeCannotOrderFails) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
   cluster().Kill(Server(1));
+  EXPECT_EQ(TryWriteAt(file, 0, text_), EIO);
+}
+
+class BufferedWriteFailureTest : public WriteBehindFixture {
+ protected:
+  Arguments GetMountArguments() const override {
+    Arguments arguments = WriteBehindFixture::GetMountArguments();
+    arguments.insert(arguments.end(), {"--timeout", "4s", "--write-behind-size", "2MiB"});
+    return arguments;
+  }
+
+  const std::string text_ = GenerateText(kWideSize, 1);
+};
+
+TEST_F(BufferedWriteFailureTest, AFailureIsReportedByEveryLaterWriteFsyncAndClose) {
+  FileDescriptor file = OpenFile(GetPath("file"));
+  cluster().Kill(FindParityServer("file"));
   EXPECT_EQ(TryWriteAt(file, 0, text_), 0);
   EXPECT_EQ(GetErrno(::fsync(file.get())), EIO);
   cluster().Up();
@@ -289,9 +306,9 @@ TEST_F(WriteBehindTest, AFailureIsReportedByEveryLaterWriteFsyncAndClose) {
   EXPECT_TRUE(ReadWholeFile(GetSecondPath("file")) == text_);
 }
 
-TEST_F(WriteBehindTest, AWriterStopsAtTheMemoryLimit) {
+TEST_F(BufferedWriteFailureTest, AWriterStopsAtTheMemoryLimit) {
   const FileDescriptor file = OpenFile(GetPath("file"));
-  cluster().Kill(Server(1));
+  cluster().Kill(FindParityServer("file"));
   std::size_t accepted_size = 0;
   while (accepted_size < 64 * kMiB && TryWriteAt(file, accepted_size, text_) == 0) {
     accepted_size += kWideSize;

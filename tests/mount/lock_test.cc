@@ -193,12 +193,13 @@ TEST_F(DelayedReleaseTest, SparesALockThatFollowsTheClose) {
   FileDescriptor reader = OpenFile(GetPath("file"), O_RDONLY);
   const FileDescriptor second = OpenFile(GetSecondPath("file"));
   ASSERT_EQ(SetRangeLock(file, F_WRLCK, 0, 2), 0);
-  cluster().Pause(Server(0));
-  WriteAt(file, 0, GenerateText(256 * kKiB, 1));
+  const std::uint32_t home = FindHome("file", 0).index;
+  for (const std::uint32_t id : {home + 1, home + 2}) cluster().Pause(Server(id % 3));
+  WriteAt(file, 0, GenerateText(64 * kKiB, 1));
   reader = FileDescriptor();
   auto error = std::async(std::launch::async, [&] { return SetRangeLock(file, F_WRLCK, 0, 1); });
   error.wait_for(1s);
-  cluster().Resume(Server(0));
+  for (const std::uint32_t id : {home + 1, home + 2}) cluster().Resume(Server(id % 3));
   ASSERT_EQ(error.get(), 0);
   EXPECT_EQ(SetRangeLock(second, F_WRLCK, 1, 1, F_SETLKW), 0);
   EXPECT_EQ(SetRangeLock(second, F_WRLCK, 0, 1), EAGAIN);

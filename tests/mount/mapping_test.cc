@@ -6,6 +6,7 @@
 #include <atomic>
 #include <cstdio>
 #include <future>
+#include <mutex>
 #include <span>
 #include <thread>
 
@@ -244,6 +245,33 @@ TEST_F(MappedFileTest, OtherPagesStayCurrentAfterTwoMountsHaveWrittenBackOnePage
   }
 }
 
+TEST_F(MappedFileTest, NoIncrementIsLostWhileBothMountsWriteBackItsPage) {
+  constexpr std::size_t kSize = 64 * kKiB;
+  constexpr int kIncrementCount = 60;
+  ASSERT_EQ(::ftruncate(file_.get(), 2 * kSize), 0);
+  std::mutex mutex;
+  const auto increment_counter = [&](const FileDescriptor& file, std::size_t own_offset) {
+    SharedMapping mapping(file, kSize, kReadWrite);
+    const std::jthread stores = RunRepeatedly([&] {
+      for (std::size_t offset = own_offset; offset < kSize; offset += 4096)
+        ++mapping.data()[offset];
+      EXPECT_EQ(mapping.Synchronize(), 0);
+    });
+    for (int index = 0; index < kIncrementCount; ++index) {
+      std::this_thread::sleep_for(1ms);
+      const std::scoped_lock lock(mutex);
+      mapping.data()[kSize - 1] =
+          static_cast<char>(*static_cast<volatile char*>(&mapping.data()[kSize - 1]) + 1);
+      EXPECT_EQ(mapping.Synchronize(), 0);
+    }
+  };
+  {
+    const std::jthread thread([&] { increment_counter(other_, 1); });
+    increment_counter(file_, 0);
+  }
+  EXPECT_EQ(ReadAt(file_, kSize - 1, 1).at(0), 2 * kIncrementCount);
+}
+
 TEST_F(MappedFileTest, StoresAtTheEndOfAGrowingFileSurviveOtherCalls) {
   constexpr int kRecordSize = 128;
   constexpr int kRecordCount = 400;
@@ -418,9 +446,6 @@ class PausedServerMappingTest : public MountFixture {
   Arguments GetClusterArguments() const override {
     return {"--servers", "2", "--redundancy", "none"};
   }
-  ProcessName FindHome(const std::string& name, std::size_t unit_index) {
-    return Server(GetValue(cluster().Connect().Stat("/" + name)).servers[unit_index]);
-  }
 };
 
 TEST_F(PausedServerMappingTest, ANewMappingWaitsInsteadOfEndingBeforeAnExtension) {
@@ -436,6 +461,46 @@ TEST_F(PausedServerMappingTest, ANewMappingWaitsInsteadOfEndingBeforeAnExtension
   read.wait_for(200ms);
   cluster().Resume(server);
   EXPECT_TRUE(read.get() == text);
+}
+
+TEST_F(PausedServerMappingTest, AWriteWaitsForAStalledWriteBackOfItsPage) {
+  if (!HasSharedMappings()) GTEST_SKIP() << "it needs Linux 6.9";
+  WriteWholeFile(GetSecondPath("file"), std::string(4 * kUnitSize, '-'));
+  const FileDescriptor writer = OpenFile(GetSecondPath("file"));
+  SharedMapping mapping(OpenFile(GetPath("file")), 2 * kUnitSize, PROT_READ | PROT_WRITE);
+  const ProcessName server = FindHome("file", 1);
+  mapping.Store(kUnitSize - 4097, std::string(4098, 's'));
+  cluster().Pause(server);
+  auto write_back = std::async(std::launch::async, [&] { return mapping.Synchronize(); });
+  write_back.wait_for(200ms);
+  auto load = std::async(std::launch::async, [&] {
+    WriteAt(writer, kUnitSize - 4098, "new");
+    return mapping.GetText()[kUnitSize - 4096];
+  });
+  load.wait_for(2500ms);
+  cluster().Resume(server);
+  EXPECT_EQ(write_back.get(), 0);
+  const char loaded_byte = load.get();
+  EXPECT_EQ(loaded_byte, ReadAt(writer, kUnitSize - 4096, 1).at(0));
+}
+
+TEST_F(PausedServerMappingTest, AStalledPageReadKeepsNoLaterPageCached) {
+  if (!HasSharedMappings()) GTEST_SKIP() << "it needs Linux 6.9";
+  WriteWholeFile(GetSecondPath("file"), std::string(4 * kUnitSize, '-'));
+  SharedMapping mapping(OpenFile(GetPath("file"), O_RDONLY), 4 * kUnitSize, PROT_READ);
+  ASSERT_EQ(::madvise(mapping.data(), 4 * kUnitSize, MADV_RANDOM), 0);
+  const ProcessName server = FindHome("file", 0);
+  ASSERT_EQ(mapping.GetText()[2 * kUnitSize], '-');
+  cluster().Pause(server);
+  const std::jthread reader([&] { EXPECT_EQ(mapping.GetText()[0], '-'); });
+  // The server may be unreachable only for this mount, and accept the writes of others.
+  EXPECT_TRUE(WaitUntil(
+      [&] {
+        unsigned char is_cached = 1;
+        return ::mincore(mapping.data() + 2 * kUnitSize, 1, &is_cached) == 0 && is_cached == 0;
+      },
+      30s));
+  cluster().Resume(server);
 }
 
 class NarrowFileMappingTest : public MountFixture {

@@ -41,39 +41,13 @@ class WriterExitTest : public MountFixture {
   }
 };
 
-TEST_F(WriterExitTest, TheStalledBufferedWritesOfAKilledProcessFail) {
-  WriteWholeFile(GetPath("file"), "");
-  const FileDescriptor survivor = OpenFile(GetPath("file"));
-  const auto writer = StartStalledWriter(0, [](const FileDescriptor& file) {
-    WriteAt(file, 0, "late");
-    return ::kill(::getpid(), SIGKILL);
-  });
+TEST_F(WriterExitTest, ABufferedWriteThatWaitsForItsVersionEndsWithItsProcess) {
+  const auto writer =
+      StartStalledWriter(0, [](const FileDescriptor& file) { return TryWriteAt(file, 0, "late"); });
+  ASSERT_EQ(writer->Wait(500ms), -1);
+  ::kill(writer->pid(), SIGKILL);
   ASSERT_EQ(writer->Wait(), 128 + SIGKILL);
   ExpectNoLateWrite();
-  EXPECT_EQ(GetErrno(::fsync(survivor.get())), EIO);
-}
-
-TEST_F(WriterExitTest, AnInterruptedCloseLeavesNoBufferedWrite) {
-  const auto writer = StartStalledWriter(0, [](const FileDescriptor& file) -> int {
-    WriteAt(file, 0, "late");
-    std::signal(SIGTERM, [](int /*signal*/) {});
-    const std::jthread signaler([closer = ::pthread_self()] {
-      while (::pthread_kill(closer, SIGTERM) == 0) std::this_thread::sleep_for(50ms);
-    });
-    ::_exit(GetErrno(::close(file.get())));
-  });
-  ASSERT_EQ(writer->Wait(), EINTR);
-  ExpectNoLateWrite();
-}
-
-TEST_F(WriterExitTest, AKilledChildLeavesTheBufferedWritesOfItsParent) {
-  const FileDescriptor file = OpenFile(GetPath("file"));
-  cluster().Pause(Server(0));
-  std::thread([&] { WriteAt(file, 0, "text"); }).join();
-  EXPECT_EQ(ChildProcess([] { return ::kill(::getpid(), SIGKILL); }).Wait(), 128 + SIGKILL);
-  cluster().Resume(Server(0));
-  EXPECT_EQ(GetErrno(::fsync(file.get())), 0);
-  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "text");
 }
 
 TEST_F(WriterExitTest, TheIoUringWriteOfAKilledProcessEnds) {
@@ -107,6 +81,60 @@ TEST_F(WriterExitTest, ACopyToASynchronousDescriptorIsDurableWhenItReturns) {
   const FileDescriptor target = OpenFile(GetPath("file"), O_WRONLY | O_CREAT | O_SYNC);
   ASSERT_EQ(::copy_file_range(source.get(), nullptr, target.get(), nullptr, 4, 0), 4);
   first_mount().Kill();
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "text");
+}
+
+// The parity server of "file" is paused at the start.
+class StalledBufferTest : public WriteBehindFixture {
+ protected:
+  void SetUp() override {
+    WriteBehindFixture::SetUp();
+    if (IsSkipped()) return;
+    file_ = OpenFile(GetPath("file"));
+    survivor_ = OpenFile(GetPath("file"));
+    parity_server_ = FindParityServer("file");
+    cluster().Pause(parity_server_);
+  }
+
+  void ExpectDroppedWrite() {
+    cluster().Resume(parity_server_);
+    WriteAt(OpenFile(GetSecondPath("file")), 0, "restart");
+    EXPECT_EQ(GetErrno(::fsync(survivor_.get())), EIO);
+    EXPECT_FALSE(WaitUntil([&] { return ReadWholeFile(GetSecondPath("file")) != "restart"; }, 2s));
+  }
+
+  FileDescriptor file_;
+  FileDescriptor survivor_;
+  ProcessName parity_server_;
+};
+
+TEST_F(StalledBufferTest, TheStalledBufferedWritesOfAKilledProcessFail) {
+  ChildProcess writer([&] {
+    WriteAt(file_, 0, "late");
+    return ::kill(::getpid(), SIGKILL);
+  });
+  ASSERT_EQ(writer.Wait(), 128 + SIGKILL);
+  ExpectDroppedWrite();
+}
+
+TEST_F(StalledBufferTest, AnInterruptedCloseLeavesNoBufferedWrite) {
+  ChildProcess writer([&]() -> int {
+    WriteAt(file_, 0, "late");
+    std::signal(SIGTERM, [](int /*signal*/) {});
+    const std::jthread signaler([closer = ::pthread_self()] {
+      while (::pthread_kill(closer, SIGTERM) == 0) std::this_thread::sleep_for(50ms);
+    });
+    ::_exit(GetErrno(::close(file_.get())));
+  });
+  ASSERT_EQ(writer.Wait(), EINTR);
+  ExpectDroppedWrite();
+}
+
+TEST_F(StalledBufferTest, AKilledChildLeavesTheBufferedWritesOfItsParent) {
+  std::thread([&] { WriteAt(file_, 0, "text"); }).join();
+  EXPECT_EQ(ChildProcess([] { return ::kill(::getpid(), SIGKILL); }).Wait(), 128 + SIGKILL);
+  cluster().Resume(parity_server_);
+  EXPECT_EQ(GetErrno(::fsync(file_.get())), 0);
   EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "text");
 }
 

@@ -59,13 +59,6 @@ os.pwrite(file, bytes(1 << 20), 0)')sh",
   EXPECT_THAT(result.error_output, HasSubstr("interrupted"));
 }
 
-TEST_P(JobTest, AFailedBufferedWriteToAnInheritedDescriptorFailsTheJob) {
-  const TestMount mount(cluster(), {"--write-behind", "--timeout", "4s"});
-  const CommandResult result = RunScript(fmt::format(
-      "$RUN -- sh -c 'kill -KILL {}; echo text' > {}", GetServerPid(), mount.GetPath("file")));
-  EXPECT_EQ(result.exit_status, kIoFailureStatus) << result;
-}
-
 TEST_P(JobTest, AnOrphanWithoutAnEnvironmentBelongsToTheJob) {
   const CommandResult result = RunScript(fmt::format(R"sh(
     echo "sleep 0.2; exec 3> $FIRST/file; kill -KILL {}; echo text >&3" > "$LOCAL/script"
@@ -136,6 +129,18 @@ TEST_P(JobTest, AWriteBeyondTheFileSizeLimitFailsTheJob) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Programs, JobTest, kMountAndPreload, ::testing::PrintToStringParamName());
+
+using BufferedJobTest = WriteBehindFixture;
+
+TEST_F(BufferedJobTest, AFailedBufferedWriteToAnInheritedDescriptorFailsTheJob) {
+  const TestMount mount(cluster(), {"--write-behind", "--timeout", "4s"});
+  WriteWholeFile(GetPath("file"), "");
+  const std::string script =
+      fmt::format(R"("$0" run --no-preload -- sh -c 'kill -KILL {}; echo text' 1<> {})",
+                  cluster().FindPid(FindParityServer("file")).value(), mount.GetPath("file"));
+  const CommandResult result = RunCommand({"sh", "-c", script, STRIPEFLOW_EXECUTABLE});
+  EXPECT_EQ(result.exit_status, kIoFailureStatus) << result;
+}
 
 // Runs a command under `run` in a new process group. It evaluates `statement` with all signals
 // blocked, and prints the signals that it receives.

@@ -49,11 +49,25 @@ class MountFixture : public ::testing::Test {
   TestMount& first_mount() { return *first_mount_; }
   std::string GetPath(const std::string& name) const { return first_mount_->GetPath(name); }
   std::string GetSecondPath(const std::string& name) const { return second_mount_->GetPath(name); }
+  ProcessName FindHome(const std::string& name, std::size_t unit_index) {
+    return Server(GetValue(cluster().Connect().Stat("/" + name)).servers.at(unit_index));
+  }
 
  private:
   std::optional<TestCluster> cluster_;
   std::optional<TestMount> first_mount_;
   std::optional<TestMount> second_mount_;
+};
+
+// A file that the first mount creates has all its data on one server. Without the other one, its
+// buffered writes return, but cannot become durable.
+class WriteBehindFixture : public MountFixture {
+ protected:
+  Arguments GetClusterArguments() const override { return {"--servers", "2", "--failover", "off"}; }
+  Arguments GetMountArguments() const override { return {"--write-behind", "--stripe-count", "1"}; }
+  ProcessName FindParityServer(const std::string& name) {
+    return Server(1 - FindHome(name, 0).index);
+  }
 };
 
 }  // namespace stripeflow::test

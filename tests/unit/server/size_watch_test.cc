@@ -5,8 +5,6 @@
 namespace stripeflow {
 namespace {
 
-constexpr Duration kNoticeTimeout = SizeWatchTable::kNoticeTimeout;
-
 class SizeWatchTest : public ServerFixture {
  protected:
   void SetUp() override {
@@ -20,10 +18,20 @@ class SizeWatchTest : public ServerFixture {
 
   bool IsWatched() { return Run(watcher_->Call(ChangeRequest{{file_}}))->files.at(0).is_watched; }
 
+  // As the engine does.
+  Task<Result<WriteAck>> RunAndWaitForWatchers(RawClient& client, Task<Result<WriteAck>> change) {
+    SF_CO_ASSIGN_OR_RETURN(const WriteAck ack, co_await change);
+    const WaitForWatchersRequest request{file_};
+    for (WaitForWatchersReply reply{ack.has_pending_notices}; reply.has_pending_notices;) {
+      SF_CO_ASSIGN_OR_RETURN(reply, co_await client.Call(request));
+    }
+    co_return ack;
+  }
+
   Task<Result<WriteAck>> WriteWithMark(RawClient& client, std::uint64_t offset) {
     WriteRequest request = MakeWriteRequest(file_, 1);
     request.mark = SizeMark{.end = offset + 1};
-    return client.Write(request, offset, "x");
+    return RunAndWaitForWatchers(client, client.Write(request, offset, "x"));
   }
 
   template <typename Reply>
@@ -50,7 +58,8 @@ TEST_F(SizeWatchTest, AnExtendingFlowWaitsForTheWatcher) {
 
 TEST_F(SizeWatchTest, AnExtendingMarkWaitsForTheWatcher) {
   const SizeMark mark{.version = Run(client_.Call(VersionRequest{file_}))->mark_version, .end = 11};
-  ExpectToWaitForWatcher(client_.Call(MarkRequest{.file = file_, .marks = {mark}}));
+  ExpectToWaitForWatcher(
+      RunAndWaitForWatchers(client_, client_.Call(MarkRequest{.file = file_, .marks = {mark}})));
 }
 
 TEST_F(SizeWatchTest, ATruncateWaitsForTheWatcher) {
@@ -95,6 +104,20 @@ TEST_F(SizeWatchTest, EachOverwriteWaitsForAPageWatcherUntilItIsSilent) {
   EXPECT_FALSE(stream_->has_frame());
   stream_->Send(WatchPages{file_, /*page_age_us=*/1'000'000});
   EXPECT_EQ(Run(stream_->Receive<SizeNotice>())->pages, Extent{});
+}
+
+TEST_F(SizeWatchTest, ADelayedWatcherExtendsTheTimeout) {
+  Task<Result<WriteAck>> write = WriteWithMark(client_, 10);
+  write.Start();
+  Result<SizeNotice> notice = Run(stream_->Receive<SizeNotice>());
+  notice->is_delayed = true;
+  for (int index = 0; index < 10; ++index) {
+    stream_->Send(*notice);
+    simulator_.RunFor(kNoticeTimeout / 2);
+  }
+  EXPECT_FALSE(write.is_done());
+  simulator_.RunFor(kNoticeTimeout);
+  EXPECT_TRUE(write.is_done());
 }
 
 TEST_F(SizeWatchTest, AClosedConnectionEndsTheWait) {

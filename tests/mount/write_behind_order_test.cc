@@ -1,0 +1,63 @@
+// A buffered write is ordered when it returns, however late its data is sent.
+
+#include <random>
+#include <thread>
+
+#include "mount/support/file_helpers.h"
+#include "mount/support/mount_fixture.h"
+
+namespace stripeflow::test {
+namespace {
+
+constexpr std::size_t kUnitSize = 64 * kKiB;
+
+class WriteBehindOrderTest : public MountFixture, public testing::WithParamInterface<const char*> {
+  Arguments GetClusterArguments() const override {
+    return {"--servers", "3", "--redundancy", GetParam()};
+  }
+  Arguments GetMountArguments() const override { return {"--write-behind"}; }
+};
+
+TEST_P(WriteBehindOrderTest, OverwritesFromSeveralMountsNeedNoFsync) {
+  constexpr std::size_t kRegionSize = 3 * kUnitSize;
+  const TestMount mount(cluster(), {"--write-behind"});
+  const std::array files = {OpenFile(GetPath("file")), OpenFile(mount.GetPath("file")),
+                            OpenFile(GetSecondPath("file"))};
+  const auto overwrite_region = [&](std::size_t region_index) {
+    const auto start = static_cast<off_t>(region_index * kRegionSize);
+    std::mt19937 random(region_index);
+    std::string expected(kRegionSize, '-');
+    WriteAt(files[0], start, expected);
+    for (int index = 0; index < 100; ++index) {
+      const std::string text = GenerateText(1 + random() % kUnitSize, random());
+      const auto offset = static_cast<off_t>(random() % (kRegionSize - text.size()));
+      WriteAt(files[random() % files.size()], start + offset, text);
+      expected.replace(offset, text.size(), text);
+    }
+    for (const FileDescriptor& file : files) EXPECT_EQ(::fsync(file.get()), 0);
+    EXPECT_TRUE(ReadAt(files[2], start, kRegionSize) == expected);
+  };
+  overwrite_region(0);
+  std::array<std::jthread, 4> threads;
+  for (std::size_t index = 0; index < threads.size(); ++index)
+    threads[index] = std::jthread(overwrite_region, index);
+}
+
+TEST_P(WriteBehindOrderTest, AnotherMountsTruncateRemovesOnlyTheEarlierWrites) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  const FileDescriptor other = OpenFile(GetSecondPath("file"));
+  // The two writes have different homes, and then the same.
+  for (const off_t offset : {kUnitSize, 3 * kUnitSize}) {
+    WriteAt(file, offset, "removed");
+    ASSERT_EQ(::ftruncate(other.get(), 0), 0);
+    WriteAt(file, 0, "kept");
+    ASSERT_EQ(::fsync(file.get()), 0);
+    EXPECT_TRUE(ReadAt(other, 0, kMiB) == "kept");
+    EXPECT_EQ(GetAttributes(file).st_size, 4);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Redundancy, WriteBehindOrderTest, testing::Values("parity", "none"));
+
+}  // namespace
+}  // namespace stripeflow::test
