@@ -1,16 +1,31 @@
-# Open: `mmap` during another thread's write deadlocks the process
+# `mmap` during another thread's write deadlocked the process
 
-**Found by** an independent model-run test of the mount (4 of 4). SIGKILL ends the process, and no data is lost.
+**Found by** an independent model-run test of the mount (4 of 4). SIGKILL ended the process, and no data was lost.
 
 **Cause.** The cycle is in the kernel. The first `MAP_SHARED` mapping of a file holds the process's mmap lock and waits in
 `fuse_file_cached_io_open` for all parallel direct writes. Such a write needs that lock if its buffer is not resident. Neither has a
-request that the mount could answer. It needs both `FOPEN_PARALLEL_DIRECT_WRITES` and `FUSE_DIRECT_IO_ALLOW_MMAP`.
+request that the mount could answer.
 
 | Option | Result |
 |---|---|
 | No parallel writes, or none for `O_RDWR` | Tried without the flag: no deadlock, but 5 of 5 ranks waited behind one that needed a paused server. MPI-IO, Fortran and `dd` open with `O_RDWR`. |
 | Decide for each process at `open` | The flag is fixed then, and the program has one thread at that time, like `dd`. |
-| No shared mappings | It withdraws a feature. |
-| `FOPEN_PASSTHROUGH` to a second FUSE connection that serves only mappings | Not built. By the source, `mmap` then skips the wait. It needs `CAP_SYS_ADMIN`, and a second inode to keep coherent. |
+| An inode for each process | Not built. Two processes' mappings would no longer share memory. |
+| **`FOPEN_PASSTHROUGH` with `FOPEN_DIRECT_IO`** | Chosen. It is the only other path through `fuse_file_mmap` that skips the wait. |
 
-**Test.** `PausedServerMappingTest.ASharedMappingCanBeCreatedDuringAnotherThreadsWrite`, which is expected to fail.
+**Fix.** Each open file has a *backing* inode on a second FUSE connection, which only `mmap` uses. The kernel does not relate it to the
+*front* inode, so the mount keeps its size, and writes its stores back before a read, write, copy, truncate, `fsync` or `close`.
+The backing file shares the descriptor's handle, so a mapping still keeps a `flock` and an unlinked file.
+It is no direct file, so `mmap` [drops no pages](read-into-mapping.md) any more.
+
+On Linux 7.3, `splice` reads the front inode's pages, and a store sends no request. So a read for either inode first drops its pages from the other.
+
+**What remains.** The kernel grants passthrough only with `CAP_SYS_ADMIN`. Other mounts keep parallel writes, and so the deadlock.
+If a page fault and a `splice` read the same page at the same time, one of them cannot wait for the other. By the code, a
+second `splice` can then miss a store until the first one's page has been dropped.
+
+**Cost.** Two more requests for each `open`, and a lookup for the first. While a file is mapped and open for writing, each of the calls above
+starts a thread. `syncfs` and `sync_file_range` no longer write stores back.
+
+**Test.** `PausedServerMappingTest.ASharedMappingCanBeCreatedDuringAnotherThreadsWrite`. `WithoutBackingFiles.Mappings` runs all mapping tests
+in the other mode, where this one is expected to fail.

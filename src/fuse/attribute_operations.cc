@@ -89,6 +89,7 @@ Task<Status> GetRegularAttributes(Shard& shard, Request& request, std::shared_pt
   const bool may_deflate = is_for_seek || kernel_size.writer_count() == 0;
   const FileNode::ExactSizeToken token = may_deflate ? node->GetExactSizeToken() : nullptr;
   SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await FetchAttributes(shard, request, *node));
+  co_await node->backing.CorrectSize();
   const std::uint64_t size = node->queried_size();
   fuse_entry_param entry = MakeEntry(info, size);
   // tar takes a file without blocks for one hole, and does not read it.

@@ -7,6 +7,8 @@
 // The kernel caches no name and no attribute of a regular file, so mounts never disagree.
 namespace stripeflow::mount {
 
+inline constexpr double kUnlimitedTimeoutSeconds = 1e9;
+
 // Returns the file type bits of st_mode.
 mode_t ToTypeBits(FileType type);
 fuse_entry_param MakeEntry(const FileInfo& info, std::uint64_t size);

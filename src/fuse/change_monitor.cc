@@ -11,11 +11,10 @@ namespace {
 constexpr Duration kRenewalDelay = 5ms;
 
 bool NeedsPoll(const FileNode& node, TimePoint now) {
-  const KernelSize& kernel_size = node.kernel_size;
   if (node.pages.may_be_cached()) return true;
   // Most files are open only briefly.
   if (now < node.watch.size_time + ChangeMonitor::kInterval) return false;
-  return !kernel_size.StaysInflated() || !node.IsBeingWritten(now - ChangeMonitor::kInterval);
+  return !node.StaysInflated() || !node.IsBeingWritten(now - ChangeMonitor::kInterval);
 }
 
 Extent ConvertToFileRange(const Layout& layout, ServerId server, Extent range) {
@@ -41,7 +40,7 @@ Task<> RenewSizeWatch(ClusterLink& link, std::shared_ptr<FileNode> node) {
 
 Task<> InflateInode(std::shared_ptr<FileNode> node) {
   const ScopeExit end_update([&] { node->watch.is_inflating = false; });
-  co_await node->kernel_size.InflateForLostWatch();
+  co_await node->InflateForLostWatch();
 }
 
 }  // namespace
@@ -101,15 +100,15 @@ Task<> ChangeMonitor::BeginPageRead(FileNode& node) {
 Task<> ChangeMonitor::CoverSizeChange(std::shared_ptr<FileNode> node) {
   if (node->open_count == 0 || node->is_size_watched()) co_return;
   // The inflation covers all later extensions too, and needs no server.
-  if (!node->is_exact_size_needed()) co_await node->kernel_size.InflateForUnknownSize();
-  if (node->kernel_size.StaysInflated() && !node->is_exact_size_needed()) co_return;
+  if (!node->is_exact_size_needed()) co_await node->InflateForUnknownSize();
+  if (node->StaysInflated() && !node->is_exact_size_needed()) co_return;
   ChangeWatch& watch = node->watch;
   const std::uint64_t update_count = watch.size_update_count + (watch.is_updating_size ? 2 : 1);
   while (watch.size_update_count < update_count) {
     StartSizeUpdate(node);
     // The writer must not wait for a server that it does not use itself.
     const TimePoint deadline = watch.size_update_time + kAnswerTimeout;
-    if (link_.loop().Now() >= deadline) co_return co_await node->kernel_size.InflateForLostWatch();
+    if (link_.loop().Now() >= deadline) co_return co_await node->InflateForLostWatch();
     if (watch.is_updating_size) co_await size_update_ended_.WaitUntil(deadline);
   }
 }
@@ -164,7 +163,7 @@ void ChangeMonitor::HandleLateServers(const std::shared_ptr<FileNode>& node) {
   const bool is_watch_lost = late_count > (node->layout.redundancy == Redundancy::kParity ? 1 : 0);
   if (is_watch_lost) StartSizeUpdate(node);
   const bool is_query_late = node->watch.is_updating_size && node->watch.size_update_time < limit;
-  if ((is_watch_lost || is_query_late) && !node->kernel_size.is_inflated() &&
+  if ((is_watch_lost || is_query_late) && !node->is_inflated() &&
       !std::exchange(node->watch.is_inflating, true)) {
     tasks_.Spawn(InflateInode(node));
   }
@@ -189,8 +188,7 @@ Task<> ChangeMonitor::UpdateSize(std::shared_ptr<FileNode> node) {
   const Status status = co_await node->QuerySize(link_.GetDeadline());
   if (node->open_count == 0) co_return;
   // The reads then reach the mount, and report the error.
-  Task<> update =
-      status.ok() ? node->kernel_size.CorrectSize() : node->kernel_size.InflateForUnknownSize();
+  Task<> update = status.ok() ? node->CorrectSize() : node->InflateForUnknownSize();
   co_await update;
   if (status.code() != ETIMEDOUT) node->watch.size_time = node->watch.size_update_time;
 }

@@ -63,6 +63,7 @@ Task<Result<bool>> WriteOnOwnShard(Shard& shard, const Request& request, Handle&
   if (call.clears_privileges) {
     SF_CO_RETURN_IF_ERROR(co_await ClearPrivilegeBits(shard.link(), request, node));
   }
+  co_await node.WriteBackStores({call.offset, call.data.size()});
   if (MayBuffer(handle, call)) {
     const BufferedWriter writer = handle.IdentifyWriter(request.caller().pid);
     SF_CO_ASSIGN_OR_RETURN(
@@ -89,7 +90,8 @@ Task<Result<bool>> WriteOnOwnShard(Shard& shard, const Request& request, Handle&
 // After a copy, the kernel drops the target's pages with the stores to their other bytes. With this
 // reply it sends ordinary writes instead.
 bool RefuseCopyIfMappable(Request& request, const FileNode& node, const WriteCall& call) {
-  if (call.is_copy && node.read_write_count != 0) request.ReplyStatus(EOPNOTSUPP);
+  if (call.is_copy && node.read_write_count != 0 && !node.backing.is_attached())
+    request.ReplyStatus(EOPNOTSUPP);
   return !request.is_pending();
 }
 
@@ -104,6 +106,7 @@ Task<Status> FinishWrite(Shard& shard, Request& request, WriteCall call, Status 
   const auto append_end =
       call.MayBeAppend() ? std::optional(call.GetKernelExtent().end()) : std::nullopt;
   const Extent extent{call.offset, call.data.size()};
+  co_await handle.node->backing.RaiseSize();
   co_await handle.node->kernel_size.PrepareWriteReply(extent, append_end);
   if (RefuseCopyIfMappable(request, *handle.node, call)) co_return Status();
   if (call.is_copy) handle.node->kernel_size.RecordCopyReply();
@@ -152,6 +155,13 @@ Task<Status> ChangeSize(Shard& shard, const Request& request, FileNode& node,
   co_return ConvertFenceError(co_await change);
 }
 
+Task<Status> TruncateBackingFile(Shard& shard, std::shared_ptr<FileNode> node, std::uint64_t size) {
+  // Another host may have extended the file since the truncate.
+  std::ignore = co_await node->QuerySize(shard.link().GetDeadline());
+  co_await node->backing.Truncate(size);
+  co_return Status();
+}
+
 }  // namespace
 
 Task<> DrainBeforeRead(FileNode& node, Extent extent) {
@@ -175,7 +185,9 @@ Task<Status> Read(Shard& shard, Request& request, ReadCall call) {
   }
   const Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
   if (call.fills_page_cache())
-    co_return co_await ReadPages(shard, request, handle.node, call.extent);
+    co_return co_await ReadPages(shard, request, handle.node, call.extent,
+                                 /*is_backing_read=*/false);
+  co_await handle.node->WriteBackStores(call.extent);
   co_await DrainBeforeRead(*handle.node, call.extent);
   const TransferPath path = handle.transfer_path;
   co_return co_await ContinueOn(*path.shard, shard, request, TransferRead, path.file, call);
@@ -186,6 +198,7 @@ Task<Status> Copy(Shard& shard, Request& request, std::uint64_t source_handle_id
   FileNode& node = *shard.files().GetHandle(source_handle_id).node;
   source.size = std::min(source.size, shard.mount().buffers().max_transfer_size());
   write.buffer = shard.mount().buffers().Acquire();
+  co_await node.WriteBackStores(source);
   co_await DrainBeforeRead(node, source);
   const Result<ByteView> data =
       co_await ReadData(shard.link(), node.file, source, write.buffer.get());
@@ -227,6 +240,7 @@ Task<Status> Allocate(Shard& shard, Request& request, std::uint64_t handle_id, i
       co_await ChangeSize(shard, request, node, handle_id, &ClientEngine::Extend, extent.end());
   if (status.ok()) {
     node.RecordWrite(extent.end());
+    co_await node.backing.RaiseSize();
     co_await node.kernel_size.PrepareWriteReply({extent.end() - 1, 1});
   }
   co_return status;
@@ -243,10 +257,14 @@ Task<Status> Truncate(Shard& shard, const Request& request, std::shared_ptr<File
       co_return Status();
     }
   }
-  const Status status =
-      co_await ChangeSize(shard, request, *node, handle_id, &ClientEngine::Truncate, size);
-  if (status.ok()) node->last_known_size = size;
-  co_return status;
+  // A later write-back would extend the file again.
+  co_await node->WriteBackStores({});
+  SF_CO_RETURN_IF_ERROR(
+      co_await ChangeSize(shard, request, *node, handle_id, &ClientEngine::Truncate, size));
+  node->last_known_size = size;
+  if (!node->backing.NeedsSizeUpdates()) co_return Status();
+  const Promise<Status> done = shard.RunDetached(TruncateBackingFile(shard, node, size));
+  co_return co_await done.Wait();
 }
 
 }  // namespace stripeflow::mount

@@ -22,6 +22,7 @@ FileNode::FileNode(ClusterLink& link, const KernelAccess& kernel, WriteBehindBud
       file(std::move(engine_file)),
       pages(kernel, id),
       kernel_size(kernel, id, last_known_size, pages),
+      backing(kernel, id, last_known_size),
       appender(link, id, file, kernel_size),
       fragmented_write_back_mutex(link.loop(), 1),
       write_behind(link, budget, file),
@@ -63,10 +64,29 @@ Task<Status> FileNode::QuerySize(TimePoint deadline) {
   co_return Status();
 }
 
-Task<Result<bool>> FileNode::LowerKernelSize() {
+Task<Result<bool>> FileNode::LowerKernelSize(KernelSize& inode_size) {
   const ExactSizeToken token = GetExactSizeToken();
   SF_CO_RETURN_IF_ERROR(co_await QuerySize(link_.GetDeadline()));
-  co_return co_await kernel_size.LowerSize();
+  co_return co_await inode_size.LowerSize();
+}
+
+Task<> FileNode::CorrectSize() {
+  co_await backing.CorrectSize();
+  co_await kernel_size.CorrectSize();
+}
+
+Task<> FileNode::InflateForUnknownSize() {
+  if (backing.NeedsSizeUpdates()) co_await backing.kernel_size().InflateForUnknownSize();
+  co_await kernel_size.InflateForUnknownSize();
+}
+
+Task<> FileNode::InflateForLostWatch() {
+  if (backing.NeedsSizeUpdates()) co_await backing.kernel_size().InflateForLostWatch();
+  co_await kernel_size.InflateForLostWatch();
+}
+
+Task<> FileNode::WriteBackStores(Extent extent) {
+  if (backing.is_mapped() && MayHaveStores()) co_await backing.WriteBack(extent);
 }
 
 void FileNode::RecordWrite(std::uint64_t end_offset) {
@@ -119,6 +139,12 @@ Status FileNode::RecheckOpen(const fuse_ctx& caller, int flags) const {
   // A node without a lookup replaces an evicted one, which may have seen any change.
   return CheckOpen(caller, permissions_, flags,
                    /*accepts_unknown_caller=*/was_looked_up && !have_permissions_changed_);
+}
+
+Status Handle::TakeWriteBackFailure() {
+  if (known_write_back_failure == node->write_back_failure) return {};
+  known_write_back_failure = node->write_back_failure;
+  return *known_write_back_failure;
 }
 
 BufferedWriter Handle::IdentifyWriter(pid_t thread_id) {

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "fuse/appender.h"
+#include "fuse/backing_file.h"
 #include "fuse/job_table.h"
 #include "fuse/kernel_size.h"
 #include "fuse/lock_holders.h"
@@ -71,13 +72,25 @@ class FileNode {
   // Whether each extension by another host is in queried_size, or will cause a notice.
   bool is_size_watched() const { return last_finished_query_ > unwatched_query_count_; }
   // Whether a new mapping could end, or an append start, at an outdated size.
-  bool NeedsSizeWatch() const { return open_count != 0 && !kernel_size.StaysInflated(); }
+  bool NeedsSizeWatch() const { return open_count != 0 && !StaysInflated(); }
   ExactSizeToken GetExactSizeToken() const { return exact_size_token_; }
   bool is_exact_size_needed() const {
-    return exact_size_token_.use_count() > 1 || pages.may_be_cached();
+    return exact_size_token_.use_count() > 1 || pages.may_be_cached() || backing.is_mapped();
   }
-  // Queries the size, and returns the result of KernelSize::LowerSize.
-  Task<Result<bool>> LowerKernelSize();
+  // Queries the size, and returns the result of KernelSize::LowerSize for one of the inodes.
+  Task<Result<bool>> LowerKernelSize(KernelSize& inode_size);
+
+  // The functions of KernelSize, for both inodes.
+  bool is_inflated() const { return kernel_size.is_inflated() && !backing.MayEndEarly(); }
+  bool StaysInflated() const { return kernel_size.StaysInflated() && !backing.MayEndEarly(); }
+  Task<> CorrectSize();
+  Task<> InflateForUnknownSize();
+  Task<> InflateForLostWatch();
+
+  // Whether a mapping may have dirty pages, or pages that a read is filling.
+  bool MayHaveStores() const { return !page_copies.is_empty(); }
+  // See BackingFile::WriteBack. Without a backing file, the kernel does it before its request.
+  Task<> WriteBackStores(Extent extent);
 
   // Whether a write is in progress, or has ended since `time`.
   bool IsBeingWritten(TimePoint time) const {
@@ -124,6 +137,9 @@ class FileNode {
   ChangeWatch watch;
   KernelPages pages;
   KernelSize kernel_size;
+  BackingFile backing;
+  std::shared_ptr<const Status> write_back_failure;  // The latest one of the backing inode.
+  bool has_all_page_copies = false;                  // Of the backing inode's cached pages.
   bool is_unlinked = false;
   std::vector<Orphan> orphans;  // Each session that may own the unlinked file.
   LockHolders lock_holders;
@@ -164,6 +180,8 @@ struct Handle {
     const bool has_failed = can_write() && node->write_behind.failure_count() != failure_count;
     return has_failed ? node->write_behind.last_failure() : Status();
   }
+  // Returns the node's latest write-back failure, once, if this handle was open then.
+  Status TakeWriteBackFailure();
   // `thread_id` must be waiting for the reply to its write.
   BufferedWriter IdentifyWriter(pid_t thread_id);
 
@@ -175,7 +193,10 @@ struct Handle {
   TransferPath transfer_path;
   pid_t last_writer_thread_id = 0;
   pid_t last_writer_process_id = 0;
-  bool skips_flush = false;  // The kernel sends no request when it is closed.
+  bool skips_flush = false;   // The kernel sends no request when it is closed.
+  int kernel_file_count = 1;  // With the backing file, which a mapping keeps open, it is 2.
+  std::shared_ptr<const Status> known_write_back_failure =
+      node ? node->write_back_failure : nullptr;
 };
 
 }  // namespace stripeflow::mount

@@ -20,6 +20,15 @@ namespace {
 constexpr Duration kCloseTimeout = 5s;
 // FOPEN_PARALLEL_DIRECT_WRITES of Linux 6.2. Older kernels ignore it.
 constexpr std::uint32_t kParallelDirectWrites = 1 << 6;
+// FOPEN_PASSTHROUGH of Linux 6.9. With FOPEN_DIRECT_IO it applies only to mmap.
+constexpr std::uint32_t kPassthrough = 1 << 7;
+
+// fuse_open_out of Linux 6.9.
+struct OpenReply {
+  std::uint64_t handle_id = 0;
+  std::uint32_t flags = 0;
+  std::uint32_t backing_id = 0;
+};
 
 // A close that takes the inode's lock waits for every write in progress, and every later write
 // waits for it. So it is skipped, unless it has to report buffered writes or release locks.
@@ -29,12 +38,13 @@ bool SkipsFlush(Shard& shard, const Handle& handle, pid_t thread_id) {
 }
 
 // libfuse 3.14 cannot set kParallelDirectWrites, so these replies use the kernel's structures.
-fuse_open_out MakeOpenReply(const Handle& handle) {
-  const std::uint32_t flush_flag = handle.skips_flush ? FOPEN_NOFLUSH : 0;
+OpenReply MakeOpenReply(const Handle& handle) {
+  const FileNode& node = *handle.node;
+  const std::uint32_t flags =
+      FOPEN_DIRECT_IO | kParallelDirectWrites | (handle.skips_flush ? FOPEN_NOFLUSH : 0);
+  if (node.backing.is_attached()) return {handle.id, flags | kPassthrough, node.backing.id()};
   // A read into a mapping would fill pages that this open has dropped.
-  const std::uint32_t cache_flag = handle.node->page_copies.is_empty() ? 0 : FOPEN_KEEP_CACHE;
-  return {.fh = handle.id,
-          .open_flags = FOPEN_DIRECT_IO | kParallelDirectWrites | flush_flag | cache_flag};
+  return {handle.id, flags | (node.MayHaveStores() ? FOPEN_KEEP_CACHE : 0)};
 }
 
 fuse_entry_out MakeEntryReply(const FileInfo& info, std::uint64_t size) {
@@ -89,6 +99,12 @@ Task<> DrainForClose(Request& request, const Handle& handle) {
   is_drained = true;
 }
 
+Task<Status> WriteBackAndUnlock(Shard& shard, std::shared_ptr<FileNode> node,
+                                LockHolders::Key owner) {
+  co_await node->WriteBackStores({});
+  co_return co_await ReleaseClosedLocks(shard, node, owner);
+}
+
 Task<Status> FinishRelease(Shard& shard, std::shared_ptr<FileNode> node, std::uint64_t handle_id) {
   std::vector<Orphan> orphans;
   if (node->open_count == 0) orphans.swap(node->orphans);
@@ -108,7 +124,15 @@ void CloseHandle(Shard& shard, std::uint64_t handle_id) {
   if (shard.files().GetHandle(handle_id).may_buffer())
     leased_blocks.RemoveBufferingHandle(node->id);
   shard.files().CloseHandle(handle_id);
-  if (node->read_write_count == 0) node->page_copies.Clear();
+  node->backing.RemoveExpectedOpen(handle_id);
+  if (node->read_write_count == 0) {
+    node->page_copies.Clear();
+    node->has_all_page_copies = false;
+  }
+  if (node->open_count == 0) {
+    if (node->backing.is_mapped()) leased_blocks.RemoveBufferingHandle(node->id);
+    node->backing.Detach();
+  }
   shard.RunDetached(FinishRelease(shard, node, handle_id));
 }
 
@@ -121,7 +145,7 @@ void ReplyToCreate(Shard& shard, Request& request, const Handle& handle, const F
                    std::uint64_t size) {
   const struct {
     fuse_entry_out entry;
-    fuse_open_out open;
+    OpenReply open;
   } reply{MakeEntryReply(info, size), MakeOpenReply(handle)};
   ReplyOrClose(shard, request, handle, reply);
 }
@@ -135,13 +159,19 @@ Task<Status> OpenAndReply(Shard& shard, Request& request, std::shared_ptr<FileNo
     if (request.is_pending()) CloseHandle(shard, handle.id);
   });
   if (handle.can_write()) SF_CO_RETURN_IF_ERROR(co_await LoadQuota(shard, node->permissions().uid));
+  SF_CO_RETURN_IF_ERROR(co_await node->backing.Attach());
+  if (handle.can_read() && handle.can_write() && !node->has_all_page_copies) {
+    if (node->backing.is_mapped()) co_await node->pages.Discard({});
+    node->has_all_page_copies = true;
+  }
   if (node->kernel_size.NeedsDeflation()) {
-    const Result<bool> is_lowered = co_await node->LowerKernelSize();
+    const Result<bool> is_lowered = co_await node->LowerKernelSize(node->kernel_size);
     if ((flags & O_APPEND) != 0 && is_lowered.status().code() != ESTALE)
       SF_CO_RETURN_IF_ERROR(is_lowered);
   }
   co_await node->kernel_size.PrepareOpen(flags);
   co_await shard.change_monitor().CoverSizeChange(node);
+  co_await node->backing.ExpectOpen(request.caller().pid, handle.id);
   if (created == nullptr) {
     ReplyOrClose(shard, request, handle, MakeOpenReply(handle));
   } else {
@@ -156,9 +186,11 @@ Task<Status> OpenAndReply(Shard& shard, Request& request, std::shared_ptr<FileNo
 Task<Status> OpenCreated(Shard& shard, Request& request, FileInfo info, int flags, JobSettings job,
                          TimePoint start_time) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
+  SF_CO_RETURN_IF_ERROR(co_await node->backing.Attach());
   node->kernel_size.RecordOpener(request.caller().pid, flags);
   const std::uint64_t size = node->kernel_size.PrepareCreate(flags);
   const Handle& handle = OpenHandle(shard, request, node, flags, std::move(job));
+  co_await node->backing.ExpectOpen(request.caller().pid, handle.id);
   node->watch.size_time = start_time;
   // The kernel's permission check asks for the attributes before open returns.
   SaveLookupResult(shard, request, *node, {.info = info, .is_new_file = true});
@@ -192,20 +224,22 @@ Task<Status> Open(Shard& shard, Request& request, FileId id, int flags, JobSetti
 
 Task<Status> Flush(Shard& shard, Request& request, Accessor accessor) {
   request.SetInterruptPolicy(InterruptPolicy::kTerminationOrExit);
-  const Handle& handle = shard.files().GetHandle(accessor.handle_id);
+  Handle& handle = shard.files().GetHandle(accessor.handle_id);
   const std::shared_ptr<FileNode> node = handle.node;
   std::optional<Promise<Status>> unlock;
   const LockHolders::Key owner(LockKind::kFcntl, accessor.owner);
   if (node->lock_holders.MarkClosed(owner)) {
-    unlock = shard.RunDetached(ReleaseClosedLocks(shard, node, owner));
+    unlock = shard.RunDetached(WriteBackAndUnlock(shard, node, owner));
   }
   if (handle.can_write()) {
     co_await DrainForClose(request, handle);
+    co_await node->WriteBackStores({});
     co_await shard.link().engine().WaitForWatchers(node->id);
   }
   // A barrier would make an unmount fail with EBUSY.
   co_await node->kernel_size.WaitForBarrier();
   if (unlock) std::ignore = co_await unlock->WaitUntil(shard.loop().Now() + kCloseTimeout);
+  if (handle.can_write()) SF_CO_RETURN_IF_ERROR(handle.TakeWriteBackFailure());
   co_return handle.GetBufferedWriteStatus();
 }
 
@@ -213,14 +247,21 @@ Task<Status> Synchronize(Shard& shard, Request& /*request*/, std::uint64_t handl
   const Handle& handle = shard.files().GetHandle(handle_id);
   FileNode& node = *handle.node;
   const std::uint64_t failure_count = node.write_behind.failure_count();
-  node.kernel_size.RecordInodeLock();
   co_await node.WaitUntilVisible();
   co_return node.write_behind.failure_count() != failure_count ? node.write_behind.last_failure()
                                                                : handle.GetBufferedWriteStatus();
 }
 
+Task<Status> SynchronizeWithStores(Shard& shard, Request& request, std::uint64_t handle_id) {
+  Handle& handle = shard.files().GetHandle(handle_id);
+  handle.node->kernel_size.RecordInodeLock();
+  co_await handle.node->WriteBackStores({});
+  SF_CO_RETURN_IF_ERROR(handle.TakeWriteBackFailure());
+  co_return co_await Synchronize(shard, request, handle_id);
+}
+
 Task<Status> Release(Shard& shard, Request& /*request*/, std::uint64_t handle_id) {
-  CloseHandle(shard, handle_id);
+  if (--shard.files().GetHandle(handle_id).kernel_file_count == 0) CloseHandle(shard, handle_id);
   co_return Status();
 }
 

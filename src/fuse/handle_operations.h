@@ -17,6 +17,8 @@ Task<Status> OpenExisting(Shard& shard, Request& request, FileInfo info, int fla
 Task<Status> Flush(Shard& shard, Request& request, Accessor accessor);
 Task<Status> Synchronize(Shard& shard, Request& request, std::uint64_t handle_id);
 // Runs some time after the last close.
+// The same, after a write-back of the backing inode.
+Task<Status> SynchronizeWithStores(Shard& shard, Request& request, std::uint64_t handle_id);
 Task<Status> Release(Shard& shard, Request& request, std::uint64_t handle_id);
 
 }  // namespace stripeflow::mount

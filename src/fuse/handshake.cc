@@ -1,11 +1,15 @@
 #include "fuse/handshake.h"
 
+#include <fcntl.h>
 #include <linux/fuse.h>
 #include <poll.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cstdlib>
+#include <cstring>
 
 #include "base/bytes.h"
 #include "base/text_file.h"
@@ -32,6 +36,11 @@ constexpr std::uint32_t kFeatures = FUSE_ASYNC_READ | FUSE_EXPLICIT_INVAL_DATA |
 // FUSE_DIRECT_IO_ALLOW_MMAP. Before the protocol of Linux 6.9 it serializes all writes to a file.
 constexpr std::uint32_t kAllowMmapFlag2 = 1 << 4;
 constexpr std::uint32_t kMappingMinorVersion = 40;
+// FUSE_PASSTHROUGH, and the field max_stack_depth, which follows flags2.
+constexpr std::uint32_t kPassthroughFlag2 = 1 << 5;
+constexpr std::uint32_t kMaxStackDepth = 1;
+constexpr std::size_t kMaxStackDepthOffset =
+    offsetof(fuse_init_out, flags2) + sizeof(std::uint32_t);
 
 // Linux 6.13 made the limit configurable.
 std::size_t ReadPageLimit() {
@@ -41,7 +50,7 @@ std::size_t ReadPageLimit() {
 
 }  // namespace
 
-Result<KernelProperties> AnswerInitRequest(fuse_session* session) {
+Result<KernelProperties> AnswerInitRequest(fuse_session* session, bool requests_passthrough) {
   const int descriptor = fuse_session_fd(session);
   struct {
     fuse_in_header header;
@@ -60,7 +69,7 @@ Result<KernelProperties> AnswerInitRequest(fuse_session* session) {
   // A buffer that is not aligned needs one more page.
   const std::size_t page_count = std::min(ReadPageLimit(), kMaxRequestSize / page_size + 1);
   const std::size_t max_size = page_count * page_size;
-  const struct {
+  struct {
     fuse_out_header header;
     fuse_init_out body;
   } reply{{.len = sizeof(reply), .unique = request.header.unique},
@@ -74,12 +83,25 @@ Result<KernelProperties> AnswerInitRequest(fuse_session* session) {
            .time_gran = 1,
            .max_pages = static_cast<std::uint16_t>(page_count),
            .flags2 = kernel_minor_version >= kMappingMinorVersion ? kAllowMmapFlag2 : 0}};
+  if (requests_passthrough) {
+    reply.body.flags2 |= request.body.flags2 & kPassthroughFlag2;
+    std::memcpy(reinterpret_cast<std::byte*>(&reply.body) + kMaxStackDepthOffset, &kMaxStackDepth,
+                sizeof(kMaxStackDepth));
+  }
   if (::write(descriptor, &reply, sizeof(reply)) < 0) return MakeSystemError("answer FUSE_INIT");
 
   // libfuse serves nothing before it has seen this request. The kernel ignores its second reply.
   const fuse_buf buffer{.size = static_cast<std::size_t>(request_size), .mem = &request};
   fuse_session_process_buf(session, &buffer);
   return KernelProperties{max_size, kernel_minor_version < kLocklessFlushMinorVersion};
+}
+
+Result<dev_t> ReadDeviceNumber(const std::string& path) {
+  struct statx root {};
+  if (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &root) != 0) {
+    return MakeSystemError(fmt::format("statx of {}", path));
+  }
+  return makedev(root.stx_dev_major, root.stx_dev_minor);
 }
 
 bool IsAborted(int fuse_descriptor) {

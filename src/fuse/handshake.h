@@ -3,10 +3,14 @@
 #include <fuse_lowlevel.h>
 
 #include <cstddef>
+#include <memory>
+#include <string>
 
 #include "base/result.h"
 
 namespace stripeflow::mount {
+
+using Session = std::unique_ptr<fuse_session, void (*)(fuse_session*)>;
 
 struct KernelProperties {
   // The largest read or write request, into which the kernel splits larger calls. It follows the
@@ -17,7 +21,10 @@ struct KernelProperties {
 };
 
 // Answers the kernel's first request on a newly mounted `session`.
-Result<KernelProperties> AnswerInitRequest(fuse_session* session);
+Result<KernelProperties> AnswerInitRequest(fuse_session* session, bool requests_passthrough);
+
+// Returns the st_dev of the root directory `path`, without a request.
+Result<dev_t> ReadDeviceNumber(const std::string& path);
 
 // Whether the kernel has ended the connection, after an unmount or `umount -f`.
 bool IsAborted(int fuse_descriptor);

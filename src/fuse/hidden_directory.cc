@@ -9,9 +9,6 @@
 namespace stripeflow::mount {
 namespace {
 
-// A lookup of an expired entry would need the lock of the root directory.
-constexpr double kDirectoryTimeoutSeconds = 1e9;
-
 fuse_entry_param MakeDirectoryEntry() {
   const FileInfo info{.id = kHiddenDirectoryId,
                       .type = FileType::kDirectory,
@@ -19,7 +16,8 @@ fuse_entry_param MakeDirectoryEntry() {
                       .uid = ::geteuid(),
                       .gid = ::getegid()};
   fuse_entry_param entry = MakeEntry(info, 0);
-  entry.attr_timeout = entry.entry_timeout = kDirectoryTimeoutSeconds;
+  // A lookup of an expired entry would need the lock of the root directory.
+  entry.attr_timeout = entry.entry_timeout = kUnlimitedTimeoutSeconds;
   return entry;
 }
 

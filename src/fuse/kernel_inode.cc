@@ -14,6 +14,7 @@
 #include <tuple>
 
 #include "base/file_descriptor.h"
+#include "fuse/backing_connection.h"
 #include "fuse/detached_thread.h"
 #include "fuse/inflated_size.h"
 #include "mount_protocol/private_descriptors.h"
@@ -88,6 +89,12 @@ bool KernelInode::DiscardPages(std::uint64_t offset, std::uint64_t size) const {
   return Invalidate(static_cast<std::int64_t>(offset), static_cast<std::int64_t>(size));
 }
 
+bool KernelInode::DiscardPagesOfBothInodes(Extent extent) const {
+  if (connection_.backing != nullptr)
+    KernelInode(connection_.backing->connection(), file_).DiscardPages(extent.offset, extent.size);
+  return DiscardPages(extent.offset, extent.size);
+}
+
 bool KernelInode::RaiseSize(std::uint64_t size) const {
   if (size == 0) return true;
   // FUSE_NOTIFY_STORE extends the inode before it copies its data, of which it needs one byte. That
@@ -122,19 +129,34 @@ bool KernelInode::RunBarrier() const {
   return RunOnFile(keep_owner, /*has_timeout=*/false);
 }
 
+bool KernelInode::WriteBackPages(Extent extent) const {
+  const auto write_back = [extent](int descriptor) {
+    if (extent.size == 0) {
+      ::fdatasync(descriptor);
+    } else {
+      // A direct read writes back its range before it fails for the null buffer. Before Linux 6.16,
+      // sync_file_range would not wait for the replies.
+      ::syscall(SYS_pread64, descriptor, nullptr, extent.size, extent.offset);
+    }
+    return true;
+  };
+  return RunOnFile(write_back, /*has_timeout=*/false, O_RDONLY);
+}
+
 bool KernelInode::Invalidate(std::int64_t offset, std::int64_t size) const {
   const fuse_notify_inval_inode_out range{.ino = file_, .off = offset, .len = size};
   return SendNotification(connection_.descriptor, FUSE_NOTIFY_INVAL_INODE, range) == 0;
 }
 
-bool KernelInode::RunOnFile(std::function<bool(int descriptor)> action, bool has_timeout) const {
-  std::future<bool> result = StartThread(
-      std::packaged_task<bool()>([path = fmt::format("{}/{}", connection_.hidden_directory, file_),
-                                  device = connection_.device, action = std::move(action)] {
+bool KernelInode::RunOnFile(std::function<bool(int descriptor)> action, bool has_timeout,
+                            int open_flags) const {
+  std::future<bool> result = StartThread(std::packaged_task<bool()>(
+      [path = fmt::format("{}/{}", connection_.hidden_directory, file_),
+       device = connection_.device, action = std::move(action), open_flags] {
         // If this process is killed, a thread that waits for the mount ends only when the FUSE
         // device is closed. So that thread must not hold it open.
         if (!IsolateDescriptors()) return false;
-        const FileDescriptor file(::open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+        const FileDescriptor file(::open(path.c_str(), open_flags | O_NOFOLLOW | O_CLOEXEC));
         const std::optional<struct statx> found = QueryAttributes(file.get(), AT_STATX_DONT_SYNC);
         return found && makedev(found->stx_dev_major, found->stx_dev_minor) == device &&
                action(file.get());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <fcntl.h>
 #include <sys/types.h>
 
 #include <cstdint>
@@ -13,12 +14,15 @@
 
 namespace stripeflow::mount {
 
+class BackingConnection;
+
 // The kernel's side of a mount.
 struct KernelConnection {
   int descriptor = -1;            // Of /dev/fuse.
   dev_t device = 0;               // The st_dev of the mount's files.
   std::string hidden_directory;   // The absolute path: see fuse/hidden_directory.h.
   bool flush_takes_lock = false;  // See KernelProperties.
+  BackingConnection* backing = nullptr;
 };
 
 // What the mount can do to the kernel from one shard.
@@ -49,10 +53,12 @@ class KernelInode {
   // Discards the pending replies, and drops the cached pages from `offset` on. A `size` of 0 stands
   // for all of them.
   bool DiscardPages(std::uint64_t offset, std::uint64_t size = 0) const;
+  // The same, also for the backing inode.
+  bool DiscardPagesOfBothInodes(Extent extent) const;
   // Sets the size to `size`, unless it is larger already. Also works during a truncate.
   bool RaiseSize(std::uint64_t size) const;
 
-  // The next three make system calls on the file, through the hidden directory. They fail
+  // The next four make system calls on the file, through the hidden directory. They fail
   // if the mount point no longer leads to this mount.
 
   // Makes the kernel apply the reply to a new getattr request, unless its size is `sufficient_size`
@@ -63,11 +69,15 @@ class KernelInode {
   // Makes the kernel send a setattr request that changes nothing. The kernel holds the inode's lock
   // exclusively for it, and never discards its reply.
   bool RunBarrier() const;
+  // Writes back the dirty pages of `extent` in a backing inode, or all of them for a size of 0.
+  // Returns false if it could not try.
+  bool WriteBackPages(Extent extent) const;
 
  private:
   bool Invalidate(std::int64_t offset, std::int64_t size) const;
-  // Runs `action` on a new thread, with an O_PATH descriptor of the file.
-  bool RunOnFile(std::function<bool(int descriptor)> action, bool has_timeout) const;
+  // Runs `action` on a new thread, with a descriptor of the file that has `open_flags`.
+  bool RunOnFile(std::function<bool(int descriptor)> action, bool has_timeout,
+                 int open_flags = O_PATH) const;
 
   const KernelConnection& connection_;
   FileId file_;

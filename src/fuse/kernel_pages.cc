@@ -83,7 +83,7 @@ std::vector<Promise<bool>> KernelPages::StartDiscards(Extent extent) {
 Task<> KernelPages::RunDiscard(Extent extent, Semaphore& threads, Promise<bool> done) {
   const Semaphore::Permit permit = co_await threads.Acquire();
   const auto discard = [inode = KernelInode(access_.connection, file_), extent] {
-    return inode.DiscardPages(extent.offset, extent.size);
+    return inode.DiscardPagesOfBothInodes(extent);
   };
   co_await RunOnExecutor(access_.loop, access_.executor, discard);
   done.Set(true);

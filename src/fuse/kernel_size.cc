@@ -273,7 +273,10 @@ Task<bool> KernelSize::LowerSize() {
   while (true) {
     co_await WaitUntilStable(LockHolder::kStoresSize);
     page_limit_ = std::min(page_limit_, std::max(size_, file_size_));
-    if (is_exact_ && size_ <= file_size_) co_return true;
+    if (is_exact_ && size_ <= file_size_) {
+      inflated_size_ = 0;
+      co_return true;
+    }
     const bool is_lowered = co_await TryLowerSize();
     if (is_lowered) co_return true;
     const std::optional<std::uint64_t> inode_size = co_await ReadInodeSize();
@@ -302,6 +305,16 @@ Task<> KernelSize::InflateForLostWatch() {
   if (has_read_last_page_ && !is_inflation_forbidden_) co_await pages_.Discard({});
   if (!pages_.may_be_cached()) has_read_last_page_ = false;
   co_await InflateForUnknownSize();
+}
+
+Task<> KernelSize::InflateUnknownInode() {
+  co_await WaitUntilStable(LockHolder::kReadsSize);
+  size_ = page_limit_ = 0;
+  inflated_size_ = kInflationSize;
+  is_exact_ = false;
+  is_open_ = true;
+  if (CanInflate()) StoreInflatedSize();
+  co_await RaiseSize();
 }
 
 Task<> KernelSize::Deflate() {

@@ -117,6 +117,8 @@ class KernelSize {
   Task<> InflateForUnknownSize();
   // The same, but it first drops a cached last page, which would forbid that.
   Task<> InflateForLostWatch();
+  // The same for an inode without pages in use, of which nothing is known. It counts as an open.
+  Task<> InflateUnknownInode();
   void RecordKnownSize() { is_size_unknown_ = false; }
   // The file offset after an append comes from the inode's size, so this forbids inflation.
   void ForbidInflation() { is_inflation_forbidden_ = true; }

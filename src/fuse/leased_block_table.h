@@ -22,7 +22,8 @@ class LeasedBlockTable {
   // Returns the bytes of `extent`, or null unless they are current.
   std::shared_ptr<const std::byte> Find(FileId file, std::uint64_t handle_id, Extent extent);
 
-  // Counts the handles with write-behind. No lease covers what they have buffered.
+  // Counts the handles with write-behind, and mapped backing files. No lease covers what they
+  // buffer.
   void AddBufferingHandle(FileId file) { ++GetBufferingCount(file); }
   void RemoveBufferingHandle(FileId file) { --GetBufferingCount(file); }
 

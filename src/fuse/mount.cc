@@ -1,7 +1,7 @@
 #include "fuse/mount.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
-#include <sys/sysmacros.h>
 
 #include <array>
 #include <filesystem>
@@ -61,10 +61,12 @@ Mount::Mount(EventLoop& loop, MountOptions options)
 Mount::~Mount() {
   jobs_.Stop();
   reader_.reset();
+  if (backing_) backing_->StopReading();
   // Shards post to each other, so all must stop before any is destroyed.
   for (const auto& shard : shards_) shard->RequestStop();
   for (const auto& shard : shards_) shard->Join();
   // This ends the requests of the shards' own executors, which their destructors wait for.
+  if (backing_) backing_->Disconnect();
   if (session_) {
     fuse_session_exit(session_.get());
     fuse_session_unmount(session_.get());
@@ -87,31 +89,44 @@ Status Mount::CreateShards() {
   return {};
 }
 
+Session Mount::CreateSession(const fuse_lowlevel_ops& operations) {
+  std::string program = "stripeflow";
+  std::string kernel_options = "-o" + FormatKernelOptions(options_);
+  std::array words = {program.data(), kernel_options.data()};
+  fuse_args arguments = FUSE_ARGS_INIT(words.size(), words.data());
+  Session session(fuse_session_new(&arguments, &operations, sizeof(operations), this),
+                  fuse_session_destroy);
+  fuse_opt_free_args(&arguments);
+  return session;
+}
+
 Status Mount::MountSession() {
   std::error_code error;
   const std::filesystem::path mount_point = std::filesystem::canonical(options_.mount_point, error);
   if (error)
     return MakeSystemError(fmt::format("mount point {}", options_.mount_point), error.value());
-  std::string program = "stripeflow";
-  std::string kernel_options = "-o" + FormatKernelOptions(options_);
-  std::array words = {program.data(), kernel_options.data()};
-  fuse_args arguments = FUSE_ARGS_INIT(words.size(), words.data());
-  const fuse_lowlevel_ops operations = MakeOperationTable();
-  session_.reset(fuse_session_new(&arguments, &operations, sizeof(operations), this));
-  fuse_opt_free_args(&arguments);
+  session_ = CreateSession(MakeOperationTable());
   if (!session_ || fuse_session_mount(session_.get(), options_.mount_point.c_str()) != 0) {
     return MakeError(EIO, "cannot mount {}: FUSE needs fusermount3 and access to /dev/fuse",
                      options_.mount_point);
   }
-  SF_ASSIGN_OR_RETURN(const KernelProperties kernel, AnswerInitRequest(session_.get()));
+  auto backing = BackingConnection::Create(CreateSession(MakeBackingOperationTable()));
+  SF_ASSIGN_OR_RETURN(const KernelProperties kernel,
+                      AnswerInitRequest(session_.get(), backing.ok()));
   buffers_ = std::make_unique<RequestBufferPool>(kernel.max_transfer_size);
-  struct statx root {};
-  if (::statx(AT_FDCWD, options_.mount_point.c_str(), AT_STATX_DONT_SYNC, 0, &root) != 0) {
-    return MakeSystemError(fmt::format("statx of {}", options_.mount_point));
-  }
-  connection_ = {fuse_session_fd(session_.get()), makedev(root.stx_dev_major, root.stx_dev_minor),
-                 mount_point / GetHiddenDirectoryName(), kernel.flush_takes_lock};
+  SF_ASSIGN_OR_RETURN(const dev_t device, ReadDeviceNumber(options_.mount_point));
+  connection_ = {fuse_session_fd(session_.get()), device, mount_point / GetHiddenDirectoryName(),
+                 kernel.flush_takes_lock};
   abort_process_.emplace(connection_.device);
+  const Status status =
+      backing.ok() ? (*backing)->Start(connection_.descriptor, *buffers_) : backing.status();
+  if (status.ok()) {
+    backing_ = std::move(*backing);
+    connection_.backing = backing_.get();
+  } else {
+    spdlog::info("mappings get no backing files, which need Linux 6.9 and CAP_SYS_ADMIN: {}",
+                 status.message());
+  }
   return {};
 }
 

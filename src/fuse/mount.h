@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "fuse/abort_process.h"
+#include "fuse/backing_connection.h"
 #include "fuse/directory_permissions.h"
 #include "fuse/leased_block_table.h"
 #include "fuse/load_recorder.h"
@@ -49,6 +50,7 @@ class Mount {
  private:
   Mount(EventLoop& loop, MountOptions options);
   Status CreateShards();
+  Session CreateSession(const fuse_lowlevel_ops& operations);
   Status MountSession();
   void RunHousekeeping();
 
@@ -64,7 +66,8 @@ class Mount {
   JobTable jobs_{options_.mount_point};
   LoadRecorder loads_;
   LeasedBlockTable leased_blocks_{clock_};
-  std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};
+  Session session_{nullptr, fuse_session_destroy};
+  std::unique_ptr<BackingConnection> backing_;
   KernelConnection connection_;
   std::vector<std::unique_ptr<Shard>> shards_;
   std::atomic<std::size_t> rotation_index_ = 0;

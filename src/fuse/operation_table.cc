@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "fuse/attribute_operations.h"
+#include "fuse/backing_operations.h"
 #include "fuse/data_operations.h"
 #include "fuse/directory_operations.h"
 #include "fuse/handle_operations.h"
@@ -152,12 +153,17 @@ void AddHandleOperations(fuse_lowlevel_ops& table) {
              Accessor{file->fh, file->lock_owner});
   };
   table.fsync = [](fuse_req_t raw, fuse_ino_t id, int /*is_data_only*/, fuse_file_info* file) {
-    SubmitIo(raw, {"fsync", id, file->fh}, Synchronize, file->fh);
+    SubmitIo(raw, {"fsync", id, file->fh}, SynchronizeWithStores, file->fh);
   };
   table.release = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
     Submit(raw, id, Release, file->fh);
   };
   table.ioctl = ServeIoctl;
+}
+
+// A shard locks such pages in KernelInode::RaiseInflatedSize, so they must not wait for it.
+bool HasInflatedPages(Extent extent) {
+  return IsInflatedOffset(extent.offset) || IsInflatedOffset(extent.end());
 }
 
 void ServeRead(fuse_req_t raw, fuse_ino_t id, size_t size, off_t offset, fuse_file_info* file) {
@@ -168,29 +174,31 @@ void ServeRead(fuse_req_t raw, fuse_ino_t id, size_t size, off_t offset, fuse_fi
       Request(raw).ReplyBytes({data.get(), size});
       return;
     }
-  } else if (IsInflatedOffset(call.extent.offset) || IsInflatedOffset(call.extent.end())) {
-    // A shard locks such pages in KernelInode::RaiseInflatedSize, so they must not wait for it.
+  } else if (HasInflatedPages(call.extent)) {
     fuse_reply_err(raw, EIO);
     return;
   }
   SubmitIo(raw, {"read", id, file->fh}, Read, call);
 }
 
+template <Shard::Operation<WriteCall> WriteBack>
+void ServeWrite(fuse_req_t raw, fuse_ino_t id, const char* data, size_t size, off_t offset,
+                fuse_file_info* file) {
+  const IoCall call = file->writepage != 0
+                          ? IoCall{"write-back", id, file->fh, IoCallKind::kWriteBack}
+                          : IoCall{"write", id, file->fh};
+  SubmitIo(raw, call, file->writepage != 0 ? WriteBack : Write,
+           WriteCall{.accessor = {file->fh, file->lock_owner},
+                     .kernel_offset = static_cast<std::uint64_t>(offset),
+                     .data = AsBytes({data, size}),
+                     .flags = file->flags,
+                     .clears_privileges = MustClearPrivileges(data),
+                     .buffer = RequestReader::TakeCurrentBuffer()});
+}
+
 void AddDataOperations(fuse_lowlevel_ops& table) {
   table.read = ServeRead;
-  table.write = [](fuse_req_t raw, fuse_ino_t id, const char* data, size_t size, off_t offset,
-                   fuse_file_info* file) {
-    const IoCall call = file->writepage != 0
-                            ? IoCall{"write-back", id, file->fh, IoCallKind::kWriteBack}
-                            : IoCall{"write", id, file->fh};
-    SubmitIo(raw, call, file->writepage != 0 ? WritePages : Write,
-             WriteCall{.accessor = {file->fh, file->lock_owner},
-                       .kernel_offset = static_cast<std::uint64_t>(offset),
-                       .data = AsBytes({data, size}),
-                       .flags = file->flags,
-                       .clears_privileges = MustClearPrivileges(data),
-                       .buffer = RequestReader::TakeCurrentBuffer()});
-  };
+  table.write = ServeWrite<WritePages>;
   table.copy_file_range = [](fuse_req_t raw, fuse_ino_t source, off_t source_offset,
                              fuse_file_info* source_file, fuse_ino_t target, off_t target_offset,
                              fuse_file_info* target_file, size_t size, int /*flags*/) {
@@ -234,6 +242,38 @@ fuse_lowlevel_ops MakeOperationTable() {
   AddHandleOperations(table);
   AddDataOperations(table);
   AddLockOperations(table);
+  return table;
+}
+
+fuse_lowlevel_ops MakeBackingOperationTable() {
+  fuse_lowlevel_ops table{};
+  table.lookup = [](fuse_req_t raw, fuse_ino_t /*parent*/, const char* name) {
+    LookUpBackingFile(Request(raw), std::strtoull(name, nullptr, 10));
+  };
+  table.getattr = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* /*file*/) {
+    Submit(raw, id, GetBackingAttributes, id);
+  };
+  table.open = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* /*file*/) {
+    if (!IsFromMountThread(raw))
+      return GetMount(raw).GetShard(id).Submit(Request(raw), OpenBackingFile, id);
+    // KernelInode::WriteBackPages needs no handle.
+    const fuse_open_out reply{.open_flags = FOPEN_DIRECT_IO | FOPEN_KEEP_CACHE | FOPEN_NOFLUSH};
+    Request(raw).ReplyBytes(std::as_bytes(std::span(&reply, 1)));
+  };
+  table.read = [](fuse_req_t raw, fuse_ino_t id, size_t size, off_t offset, fuse_file_info* file) {
+    const Extent extent = MakeExtent(offset, size);
+    if (file->fh == 0 || HasInflatedPages(extent)) return Request(raw).ReplyStatus(EIO);
+    SubmitIo(raw, {"read", id, file->fh}, ReadBackingPages, file->fh, extent);
+  };
+  table.write = ServeWrite<WriteBackingPages>;
+  table.fsync = [](fuse_req_t raw, fuse_ino_t id, int /*is_data_only*/, fuse_file_info* file) {
+    if (file->fh == 0) return Request(raw).ReplyStatus(0);
+    SubmitIo(raw, {"fsync", id, file->fh}, SynchronizeBackingFile, file->fh);
+  };
+  table.release = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
+    if (file->fh == 0) return Request(raw).ReplyStatus(0);
+    GetMount(raw).GetShard(id).Submit(Request(raw), Release, file->fh);
+  };
   return table;
 }
 

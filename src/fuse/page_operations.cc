@@ -23,7 +23,7 @@ Task<Status> DropPagesAndCopies(std::shared_ptr<FileNode> node) {
 
 void RecordPageCopies(Shard& shard, const std::shared_ptr<FileNode>& node, std::uint64_t offset,
                       ByteView data) {
-  // mmap drops the cached pages, so a later writer needs no copy of these.
+  // A later writer's open or mmap drops these pages, so it needs no copy of them.
   if (node->read_write_count == 0) return;
   if (node->page_copies.IsOverLimit() && !std::exchange(node->is_dropping_page_copies, true)) {
     shard.RunDetached(DropPagesAndCopies(node));
@@ -51,9 +51,11 @@ Task<Result<bool>> TryReplacePages(Shard& shard, FileNode& node, const WriteCall
 }  // namespace
 
 Task<Status> ReadPages(Shard& shard, Request& request, std::shared_ptr<FileNode> node,
-                       Extent extent) {
+                       Extent extent, bool is_backing_read) {
   KernelPages::Transfer transfer(node->pages, extent);
   co_await shard.change_monitor().BeginPageRead(*node);
+  co_await node->backing.DiscardOtherPages(extent, is_backing_read);
+  KernelSize& kernel_size = is_backing_read ? node->backing.kernel_size() : node->kernel_size;
   const RequestBufferPool::Buffer buffer = shard.mount().buffers().Acquire();
   const pid_t thread_id = request.caller().pid;
   std::optional<std::uint64_t> size;
@@ -66,16 +68,16 @@ Task<Status> ReadPages(Shard& shard, Request& request, std::shared_ptr<FileNode>
     const bool may_be_outdated =
         transfer.first_discard_time < shard.loop().Now() - kNoticeTimeout / 2;
     if (may_be_outdated && !std::exchange(transfer.delays_notices, true)) continue;
-    size = node->kernel_size.LimitPageRead(thread_id, extent, data.size());
+    size = kernel_size.LimitPageRead(thread_id, extent, data.size());
     if (size) break;
-    SF_CO_ASSIGN_OR_RETURN(const bool is_lowered, co_await node->LowerKernelSize());
+    SF_CO_ASSIGN_OR_RETURN(const bool is_lowered, co_await node->LowerKernelSize(kernel_size));
     // If the file has grown since the read, the read is repeated.
-    size =
-        is_lowered ? node->kernel_size.LimitPageRead(thread_id, extent, data.size()) : data.size();
+    size = is_lowered ? kernel_size.LimitPageRead(thread_id, extent, data.size()) : data.size();
   }
   // The kernel fills the rest with zeros.
   std::fill(buffer.get() + *size, buffer.get() + extent.size, std::byte{0});
-  RecordPageCopies(shard, node, extent.offset, {buffer.get(), extent.size});
+  if (is_backing_read || !node->backing.is_attached())
+    RecordPageCopies(shard, node, extent.offset, {buffer.get(), extent.size});
   shard.mount().loads().Record(request.caller(), {.read_byte_count = *size});
   request.ReplyBytes({buffer.get(), *size});
   co_return Status();

@@ -6,7 +6,7 @@
 namespace stripeflow::mount {
 
 Task<Status> ReadPages(Shard& shard, Request& request, std::shared_ptr<FileNode> node,
-                       Extent extent);
+                       Extent extent, bool is_backing_read);
 // Stores the bytes that a program has changed through a shared mapping.
 Task<Status> WritePages(Shard& shard, Request& request, WriteCall call);
 

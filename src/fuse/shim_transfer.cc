@@ -79,6 +79,7 @@ Task<Status> ReadIntoBuffer(Shard& shard, Request& request, EngineFilePtr file, 
 Task<Status> FinishWrite(Shard& shard, Request& request, Transfer transfer) {
   FileNode& node = *shard.files().GetHandle(transfer.handle_id).node;
   node.RecordWrite(transfer.extent().end());
+  co_await node.backing.RaiseSize();
   co_await node.kernel_size.PrepareIoctlWriteReply(transfer.extent());
   co_return ReplyTransfer(shard, request, transfer, transfer.message.size);
 }

@@ -5,6 +5,15 @@ add_subdirectory(programs)
 
 stripeflow_add_test(mount sf_mount_test_support)
 
+# Without fsopen, root's mounts have no backing files, like those of other users.
+add_executable(without_fsopen ../installation/without_io_uring.c)
+target_compile_definitions(without_fsopen PRIVATE REFUSED_CALL=SYS_fsopen)
+add_test(NAME WithoutBackingFiles.Mappings
+         COMMAND sh -c [[test "$(id -u)" = 0 || exit 77 && exec "$@"]] sh
+                 $<TARGET_FILE:without_fsopen> $<TARGET_FILE:mount_test> --gtest_filter=*Mapp*Test.*)
+set_tests_properties(WithoutBackingFiles.Mappings PROPERTIES LABELS mount TIMEOUT 900
+                                                             SKIP_RETURN_CODE 77)
+
 # ThreadSanitizer assumes one descriptor table for each process, and allows no thread after a fork.
 if(STRIPEFLOW_SANITIZE MATCHES thread)
   return()

@@ -1,5 +1,7 @@
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
+#include <sys/sendfile.h>
 #include <sys/syscall.h>
 #include <sys/utsname.h>
 
@@ -29,6 +31,12 @@ bool HasSharedMappings() {
   std::pair<int, int> version;
   std::sscanf(system.release, "%d.%d", &version.first, &version.second);
   return version >= std::pair(6, 9);
+}
+
+// Whether the mounts give mappings a backing file, which needs CAP_SYS_ADMIN.
+bool HasBackingFiles() {
+  return HasSharedMappings() &&
+         FileDescriptor(static_cast<int>(::syscall(SYS_fsopen, "fuse", 0))).is_valid();
 }
 
 class SharedMapping {
@@ -328,6 +336,28 @@ TEST_F(MappedFileTest, AReadIntoAMappingSurvivesOpensAndWritesToOtherPages) {
   }
 }
 
+TEST_F(MappedFileTest, AReadIntoAMappingSurvivesAnotherMapping) {
+  const FileDescriptor source = OpenFile(GetPath("source"));
+  WriteAt(source, 0, "x");
+  WriteAt(other_, 0, "-");
+  SharedMapping mapping(other_, 1, kReadWrite);
+  first_mount().Pause();
+  std::atomic<pid_t> thread_id = 0;
+  std::jthread reader([&] {
+    ASSERT_EQ(mapping.GetText(), "-");
+    thread_id = ::gettid();
+    EXPECT_EQ(::syscall(SYS_pread64, source.get(), mapping.data(), 1, 0), 1);
+  });
+  EXPECT_TRUE(WaitUntil([&] { return thread_id != 0 && IsWaitingForMount(thread_id); }));
+  const SharedMapping second_mapping(other_, 1, PROT_READ);
+  first_mount().Resume();
+  reader.join();
+  // A known bug without backing files: see journal/bugs/read-into-mapping.md.
+  if (!HasBackingFiles())
+    return ExpectKnownFailure(mapping.data()[0], /*failure=*/'-', /*success=*/'x');
+  EXPECT_EQ(mapping.GetText(), "x");
+}
+
 TEST_F(MappedFileTest, ACopyKeepsTheStoresToOtherBytesOfItsPage) {
   const FileDescriptor source = OpenFile(GetPath("source"));
   WriteAt(source, 0, "copy");
@@ -343,6 +373,69 @@ TEST_F(MappedFileTest, ACopyKeepsTheStoresToOtherBytesOfItsPage) {
   }
   ASSERT_EQ(mapping.Synchronize(), 0);
   EXPECT_TRUE(ReadAt(other_, 0, 500) == std::string(500, 'x'));
+}
+
+TEST_F(MappedFileTest, ReadsCopiesAndSendfileOfTheSameMountSeeEachStore) {
+  std::string expected = GenerateText(64 * kKiB, 1);
+  WriteAt(file_, 0, expected);
+  const FileDescriptor target = OpenFile(GetPath("target"));
+  SharedMapping mapping(file_, expected.size(), kReadWrite);
+  const auto store = [&](off_t offset) { mapping.data()[offset] = ++expected[offset]; };
+  for (off_t offset = 0; offset < 20; ++offset) {
+    store(offset);
+    ASSERT_EQ(ReadAt(file_, offset, 1), expected.substr(offset, 1));
+  }
+  for (int round = 0; round < 10; ++round) {
+    store(0);
+    off_t offset = 0;
+    ASSERT_EQ(round < 5 ? ::sendfile(target.get(), file_.get(), &offset, 1)
+                        : ::copy_file_range(file_.get(), &offset, target.get(), nullptr, 1, 0),
+              1);
+    ASSERT_EQ(ReadAt(target, round, 1), expected.substr(0, 1));
+  }
+}
+
+TEST_F(MappedFileTest, StoresSurviveAConcurrentSendfileOfTheirPage) {
+  const std::string text = GenerateText(300, 1);
+  ASSERT_EQ(::ftruncate(file_.get(), std::ssize(text)), 0);
+  const FileDescriptor target(::memfd_create("target", MFD_CLOEXEC));
+  SharedMapping mapping(file_, text.size(), kReadWrite);
+  const std::jthread sender = RunRepeatedly([&] {
+    off_t offset = 0;
+    EXPECT_EQ(::sendfile(target.get(), file_.get(), &offset, 1), 1);
+  });
+  for (std::size_t offset = 0; offset < text.size(); ++offset) {
+    mapping.data()[offset] = text[offset];
+    std::this_thread::sleep_for(100us);
+  }
+  ASSERT_EQ(::fsync(file_.get()), 0);
+  EXPECT_TRUE(ReadAt(other_, 0, kMiB) == text);
+}
+
+TEST_F(MappedFileTest, SendfileReadsTheLastPageDirectlyAfterATruncate) {
+  const FileDescriptor target(::memfd_create("target", MFD_CLOEXEC));
+  ChildProcess child([&] {
+    for (int round = 0; round < 50; ++round) {
+      const FileDescriptor file = OpenFile(GetPath(std::to_string(round)));
+      const auto send_byte = [&](off_t offset) {
+        return ::sendfile(target.get(), file.get(), &offset, 1) == 1;
+      };
+      if (::ftruncate(file.get(), kMiB + 2) != 0 || !send_byte(0)) return EIO;
+      if (::ftruncate(file.get(), kMiB + 1) != 0 || !send_byte(kMiB)) return EIO;
+    }
+    return 0;
+  });
+  EXPECT_EQ(child.Wait(), 0);
+}
+
+TEST_F(MappedFileTest, AMappingKeepsTheFlockOfItsClosedDescriptor) {
+  ASSERT_EQ(::flock(file_.get(), LOCK_EX), 0);
+  {
+    const SharedMapping mapping(std::exchange(file_, {}), 1, PROT_READ);
+    std::this_thread::sleep_for(100ms);
+    EXPECT_EQ(GetErrno(::flock(other_.get(), LOCK_EX | LOCK_NB)), EWOULDBLOCK);
+  }
+  EXPECT_EQ(::flock(other_.get(), LOCK_EX), 0);
 }
 
 TEST_F(MappedFileTest, SeekDataFindsAStore) {
@@ -545,10 +638,11 @@ bool IsInSystemCall(pid_t thread_id, int number) {
   return text.ok() && text->starts_with(fmt::format("{} ", number));
 }
 
-// A known bug: see journal/bugs/mmap-during-write-deadlocks.md.
+// A known bug without backing files: see journal/bugs/mmap-during-write-deadlocks.md.
 TEST_F(PausedServerMappingTest, ASharedMappingCanBeCreatedDuringAnotherThreadsWrite) {
   if (!HasSharedMappings()) GTEST_SKIP() << "it needs Linux 6.9";
   const FileDescriptor file = OpenFile(GetPath("file"));
+  const FileDescriptor progress(::memfd_create("progress", MFD_CLOEXEC));
   cluster().Pause(Server(0));
   ChildProcess child([&] {
     constexpr std::size_t kSize = 17 * kMiB;
@@ -559,14 +653,56 @@ TEST_F(PausedServerMappingTest, ASharedMappingCanBeCreatedDuringAnotherThreadsWr
       ::syscall(SYS_pwrite64, file.get(), zeros, kSize, 0);
     });
     WaitUntil([&] { return IsInSystemCall(thread_id, SYS_pwrite64); });
-    return ::mmap(nullptr, 1, PROT_READ, MAP_SHARED, file.get(), 0) == MAP_FAILED ? errno : 0;
+    const SharedMapping mapping(file, 1, PROT_READ);
+    return TryWriteAt(progress, 0, "mapped");
   });
-  EXPECT_TRUE(WaitUntil([&] {
-    return IsInSystemCall(child.pid(), SYS_mmap) && child.Wait(500ms) == -1 &&
-           IsInSystemCall(child.pid(), SYS_mmap);
-  }));
+  const auto is_mapped = [&] { return !ReadAt(progress, 0, 1).empty(); };
+  EXPECT_TRUE(WaitUntil(
+      [&] {
+        return is_mapped() || (!HasBackingFiles() && IsInSystemCall(child.pid(), SYS_mmap) &&
+                               child.Wait(500ms) == -1 && IsInSystemCall(child.pid(), SYS_mmap));
+      },
+      30s));
   cluster().Resume(Server(0));
-  ExpectKnownFailure(child.Wait(3s), /*failure=*/-1, /*success=*/0);
+  if (is_mapped()) {
+    EXPECT_EQ(child.Wait(), 0);
+  } else {
+    ExpectKnownFailure(child.Wait(3s), /*failure=*/-1, /*success=*/0);
+  }
+}
+
+TEST_F(PausedServerMappingTest, AFaultOnTheLastPageNeedsNoMetadataService) {
+  if (!HasBackingFiles()) GTEST_SKIP() << "it needs CAP_SYS_ADMIN";
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  WriteAt(file, 0, "x");
+  const SharedMapping mapping(file, 1, PROT_READ);
+  cluster().Pause(Meta(0));
+  // The kernel then has to ask for the attributes of the root directory.
+  std::this_thread::sleep_for(200ms);
+  std::future<char> load = std::async(std::launch::async, [&] { return mapping.GetText()[0]; });
+  EXPECT_EQ(load.wait_for(20s), std::future_status::ready);
+  cluster().Resume(Meta(0));
+  EXPECT_EQ(load.get(), 'x');
+}
+
+class WriteBackTimeoutTest : public PausedServerMappingTest {
+  Arguments GetMountArguments() const override { return {"--timeout", "5s"}; }
+};
+
+TEST_F(WriteBackTimeoutTest, FsyncOfEachDescriptorReportsTheFailureOnce) {
+  if (!HasSharedMappings()) GTEST_SKIP() << "it needs Linux 6.9";
+  WriteWholeFile(GetSecondPath("file"), "-");
+  const std::array files = {OpenFile(GetPath("file")), OpenFile(GetPath("file"))};
+  const ProcessName server = FindHome("file", 0);
+  SharedMapping mapping(files[0], 1, PROT_READ | PROT_WRITE);
+  mapping.Store(0, "x");
+  cluster().Pause(server);
+  const int error = GetErrno(::fsync(files[0].get()));
+  cluster().Resume(server);
+  // On a slow host, the mount may write the page back before the pause.
+  EXPECT_TRUE(error == EIO || ReadWholeFile(GetSecondPath("file")) == "x");
+  EXPECT_EQ(GetErrno(::fsync(files[1].get())), error);
+  EXPECT_EQ(::fsync(files[0].get()), 0);
 }
 
 // A known bug: the kernel's wait for write-back is not killable.
