@@ -1,4 +1,4 @@
-# A restore lets a replaced process serve again (open)
+# A restore let a replaced process serve again
 
 **Found by:** the random simulation, in 2 of 9,600 seeds, and an independent model-run review of the change to
 that test.
@@ -8,10 +8,13 @@ process, which still ran, served again. No acknowledged write was lost in these 
 
 **Cause:** A replacement saves a snapshot only before it serves, so none had its disk id yet.
 
-**Fix:** None yet. The first guess was that the test was wrong, because the runbook stops every server first;
-the review showed that it breaks the promise that a replaced process never answers again. The random restore
-now waits for a replacement's first snapshot.
+**Fix:** A report to a restore names the disk's last registration, which overrides an older snapshot. A
+replacement that may be absent at the restore is known to others: heartbeats publish the view that a server has
+saved, and a stale disk serves only once enough servers have saved its registration. That also covers a
+disk that returns after a rebuild. `server drain` waits in the same way, so a restore no longer undoes it or
+its cancellation. The random restore again includes these windows.
 
-**Test:** `RestoreTest.AReplacedProcessDoesNotReturnOnceItsReplacementHasRegistered`, an expected failure.
-`AReplacedProcessDoesNotReturnOnceItsReplacementHasServed` shows the same for a replacement that dies just after it
-begins to serve, before its peers have saved a snapshot. Whether its writes then survive was not tested.
+**Cost:** Those starts and commands take up to two heartbeats longer.
+
+**Test:** `RestoreTest.AReplacedProcessDoesNotReturnOnceItsReplacementHasRegistered`, `...HasServed`, and
+`ADrainThatWasCancelledSinceTheBackupStaysCancelled`.

@@ -1,13 +1,22 @@
 # A second restore returned zeros for files that had lost disks since the first
 
-**Found by** the model that rewrote the restore, in a simulation. An older backup was restored, three disks were replaced in turn,
-and a newer backup was restored. A file that only the newer one had read as zeros.
+**Found by** the model that rewrote the restore, in a simulation, and by independent model-run tests of the runbook. An older backup
+was restored, a disk was replaced, and a newer backup was restored while another disk was lost or absent. A file that only the newer
+backup had read as zeros.
 
-**Cause.** A repair needs the layout, so it neither protects nor marks the files that the backup lacks.
+**Cause.** A repair needs the layout, so it neither protects nor marks the files that the backup lacks. It ended all the same, and
+nothing recorded that these files still lacked a disk. The rebuild of a shard had the same fault.
 
-**Fix.** etcd lists the servers that have lost records since the restore. Once that exceeds parity, their watermarks pass the kept
-files, which then give `ESTALE`. Still open: two failed domains, one
-of which is rebuilt, or absent at the second
-restore. Counting the repaired disks as lost again was rejected, because one real loss would then damage every file.
+**Fix.** The end of a repair or rebuild records the etcd revisions whose files it has skipped, and the servers' snapshots carry that
+record. A later restore turns it into a loss of the files that were created at those revisions. The usual rules then repair them, wait,
+or mark them as damaged. A descriptor of a skipped file gets `ESTALE` from a server whose loss parity may not cover.
 
-**Test.** `RestoreTest.AFileThatNoRepairHasCoveredGivesNoWrongBytes`.
+| Rejected option | Reason |
+|---|---|
+| Count the repaired disks as lost again | One real loss would then damage every file. |
+| Count the skipped files as deleted | It was tried, and [deleted intact data](second-restore-deletes-files.md). |
+| Select the files by their ids | Ids are allocated in blocks, so the range includes files that were repaired. |
+
+**Cost.** etcd format 5. A restore reads the record of every file once more.
+
+**Test.** `SecondRestoreTest`.

@@ -31,6 +31,7 @@ class DrainCommand final : public MonitorCommand {
   Status RunOnCluster(ClusterMonitor& monitor) override {
     if (migrates_ && cancels_) return MakeError(EINVAL, "--migrate contradicts --cancel");
     SF_RETURN_IF_ERROR(monitor.CallMeta(SetDrainingRequest{server_id_, !cancels_}, kMetaTimeout));
+    SF_RETURN_IF_ERROR(WaitForSnapshots(monitor));
     if (cancels_ || migrates_) SF_RETURN_IF_ERROR(AbortEarlierMigrations(monitor));
     if (cancels_) {
       PrintResult("active", "New files use it again.");
@@ -125,6 +126,7 @@ class DrainCommand final : public MonitorCommand {
       SF_RETURN_IF_ERROR(StopDaemons({server}, Duration::zero()));
       SF_RETURN_IF_ERROR(directory.MarkServerRemoved(server_id_));
     }
+    SF_RETURN_IF_ERROR(WaitForSnapshots(monitor));
     PrintResult("removed", "Its process exits, and its data directory can be deleted.");
     return {};
   }

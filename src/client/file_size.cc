@@ -116,7 +116,7 @@ class SizeRound {
     if (!view.ok()) co_return;
     const std::size_t count = std::erase_if(pending_servers_, [&](ServerId id) {
       const ServerInfo* server = (*view)->FindServer(id);
-      return server != nullptr && server->shard.is_rebuilt;
+      return server != nullptr && server->shard.is_rebuilt && !server->deferred_loss;
     });
     if (count != 0 && CanFinish()) changed_.NotifyAll();
   }

@@ -4,6 +4,7 @@
 #include "config/units.h"
 #include "meta/placement.h"
 #include "protocol/file_list_cursor.h"
+#include "protocol/meta_restore_messages.h"
 #include "protocol/placement.h"
 #include "tools/file_copy.h"
 #include "tools/file_tree.h"
@@ -123,6 +124,12 @@ Result<std::vector<ListedFile>> ListFilesOfServer(ClusterMonitor& monitor, Serve
     cursor.AdvancePast(page);
   }
   return files;
+}
+
+Status WaitForSnapshots(ClusterMonitor& monitor) {
+  SF_ASSIGN_OR_RETURN(const ClusterView view,
+                      monitor.CallMeta(GetClusterViewRequest(), kMigrationCallTimeout));
+  return monitor.CallMeta(WaitForSnapshotsRequest{view.revision}, kMigrationCallTimeout).status();
 }
 
 Status MakeCancellationError(ServerId server) {

@@ -13,6 +13,9 @@ namespace stripeflow {
 Result<std::vector<ListedFile>> ListFilesOfServer(ClusterMonitor& monitor, ServerId server);
 
 // The errors of a drain that was cancelled, and of one that needs the disk of `server`.
+// Returns once a restore of etcd would keep the current membership.
+Status WaitForSnapshots(ClusterMonitor& monitor);
+
 Status MakeCancellationError(ServerId server);
 Status MakeUnhealthyServerError(const ServerSnapshot& server);
 

@@ -157,13 +157,15 @@ Status CheckNoDetachedCopies(const std::vector<DetachedCopy>& copies) {
 
 Status RecoverCopies(ClusterMonitor& monitor, const std::vector<DetachedCopy>& copies) {
   Status status;
-  bool needs_repair = false;
+  SF_ASSIGN_OR_RETURN(const ClusterView view,
+                      monitor.CallMeta(GetClusterViewRequest(), kMigrationCallTimeout));
+  const bool needs_repair = view.settings.redundancy == Redundancy::kParity ||
+                            std::ranges::any_of(view.servers, &ServerInfo::MayLackUnknownFiles);
   for (const DetachedCopy& copy : copies) {
-    needs_repair |= copy.origin.layout.redundancy == Redundancy::kParity;
     status = IgnoreError(ReplaceOriginal(monitor, copy), ESTALE);
     if (!status.ok()) break;
   }
-  if (needs_repair) SF_RETURN_IF_ERROR(RepeatRestoreRepairs(monitor));
+  if (needs_repair && !copies.empty()) SF_RETURN_IF_ERROR(RepeatRestoreRepairs(monitor));
   return status;
 }
 

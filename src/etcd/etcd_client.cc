@@ -73,7 +73,7 @@ Result<TransactionResult> DecodeResponse(etcd::TransactionResponse response,
     output.total_count = range.total_count();
     for (etcd::Entry& entry : *range.mutable_entries()) {
       output.entries.push_back({std::move(*entry.mutable_key()), std::move(*entry.mutable_value()),
-                                entry.mod_revision()});
+                                entry.mod_revision(), entry.create_revision()});
     }
   }
   return result;

@@ -26,6 +26,7 @@ struct KeyValue {
   std::string key;
   std::string value;
   Revision revision = 0;  // Of the last put.
+  Revision creation_revision = 0;
   bool operator==(const KeyValue&) const = default;
 };
 

@@ -11,18 +11,9 @@ struct FloorRecord {
   SF_FIELDS(floor, unix_time_ns)
 };
 
-FileIdRange GetRetainedIds(const RestoreRecord& restore, const ClusterView& view, ServerId server) {
-  const auto is_covered = [&](ServerId other) {
-    return view.settings.redundancy == Redundancy::kParity && view.AreLostTogether(other, server);
-  };
-  const bool is_lossy = std::ranges::count(restore.lossy_servers, server) != 0;
-  return is_lossy && !std::ranges::all_of(restore.lossy_servers, is_covered) ? FileIdRange()
-                                                                             : restore.retained_ids;
-}
-
 }  // namespace
 
-Task<Result<FileIdFloorReply>> GetFileIdFloor(const Clock& clock, const ViewCache& views,
+Task<Result<FileIdFloorReply>> GetFileIdFloor(const Clock& clock, Duration max_age,
                                               Operation& operation,
                                               const FileIdFloorRequest& request) {
   std::vector<KeyRange> keys = {{kFileIdFloorKey}, {kNextFileIdKey}, {kRestoreKey}};
@@ -30,18 +21,15 @@ Task<Result<FileIdFloorReply>> GetFileIdFloor(const Clock& clock, const ViewCach
   SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await operation.Read<FloorRecord>(kFileIdFloorKey));
   SF_CO_ASSIGN_OR_RETURN(const auto next_id, co_await operation.Read<FileId>(kNextFileIdKey));
   SF_CO_ASSIGN_OR_RETURN(const auto restore, co_await operation.Read<RestoreRecord>(kRestoreKey));
-  const FileIdRange retained_ids =
-      GetRetainedIds(restore.value, views.cached_view(), request.server);
   const std::int64_t now_ns = clock.GetUnixTimeNs();
-  const bool is_recent =
-      Duration(std::abs(now_ns - stored.value.unix_time_ns)) < views.settings().GetLeaseDuration();
+  const bool is_recent = Duration(std::abs(now_ns - stored.value.unix_time_ns)) < max_age;
   if (stored.value.floor >= next_id.value || (is_recent && !request.must_be_current)) {
-    co_return FileIdFloorReply{stored.value.floor, retained_ids};
+    co_return FileIdFloorReply{stored.value.floor, restore.value.retained_ids};
   }
   operation.Write(kFileIdFloorKey, FloorRecord{next_id.value, now_ns});
   // A create compares this key, and takes its id from a block that was reserved after its revision.
   operation.Write(kMembershipKey, Marker());
-  co_return FileIdFloorReply{next_id.value, retained_ids};
+  co_return FileIdFloorReply{next_id.value, restore.value.retained_ids};
 }
 
 Task<Result<FileId>> ReadFileIdFloor(Operation& operation) {

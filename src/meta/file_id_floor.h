@@ -1,12 +1,12 @@
 #pragma once
 
-#include "meta/view_cache.h"
+#include "meta/operation.h"
 #include "protocol/meta_watermark_messages.h"
 
 namespace stripeflow::meta {
 
-// Raises the floor of the file ids, unless the request allows a recent one.
-Task<Result<FileIdFloorReply>> GetFileIdFloor(const Clock& clock, const ViewCache& views,
+// Raises the floor of the file ids, unless the request allows one of `max_age`.
+Task<Result<FileIdFloorReply>> GetFileIdFloor(const Clock& clock, Duration max_age,
                                               Operation& operation,
                                               const FileIdFloorRequest& request);
 Task<Result<FileId>> ReadFileIdFloor(Operation& operation);

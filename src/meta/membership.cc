@@ -5,6 +5,7 @@
 #include "meta/file_queries.h"
 #include "meta/registration.h"
 #include "meta/shard_moves.h"
+#include "meta/skipped_files.h"
 #include "meta/unfit_servers.h"
 #include "protocol/file_list_cursor.h"
 
@@ -66,8 +67,10 @@ Task<Status> RenewLease(Operation& operation, const HeartbeatRequest& request) {
     co_return MakeError(kSupersededError, "server={} has shut down", request.server);
   }
   if (request.uses_disk) SF_CO_RETURN_IF_ERROR(co_await MarkDiskInUse(operation, request.server));
-  if (request.is_recovered)
+  if (request.is_recovered) {
+    SF_CO_RETURN_IF_ERROR(co_await UpdateSkippedFiles(operation, request.server, record));
     SF_CO_RETURN_IF_ERROR(co_await FinishShardRepair(operation, request.server));
+  }
   const bool ends_repair = request.is_recovered && record.repair;
   if (ends_repair) {
     record.repair.reset();

@@ -24,8 +24,11 @@ auto GetProgress(const SnapshotEntry& entry) {
 }  // namespace
 
 Task<Result<MembershipSnapshot>> ReadMembershipSnapshot(KeyValueStore& store, ViewCache& views) {
-  const Transaction read{
-      .reads = {kServerLeases.GetRange(), {kRestoreKey}, kServers.GetRange(), kShards.GetRange()}};
+  const Transaction read{.reads = {kServerLeases.GetRange(),
+                                   {kRestoreKey},
+                                   kServers.GetRange(),
+                                   kShards.GetRange(),
+                                   kSkippedFiles.GetRange()}};
   SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store.Execute(read));
   SF_CO_ASSIGN_OR_RETURN(const auto restore, DecodeStored<RestoreRecord>(result.ranges[1]));
   SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views.GetCurrentView());
@@ -48,6 +51,10 @@ Task<Result<MembershipSnapshot>> ReadMembershipSnapshot(KeyValueStore& store, Vi
       entry.has_single_domain_file = info->has_single_domain_file;
     }
   }
+  for (const KeyValue& stored : result.ranges[4].entries) {
+    SF_CO_ASSIGN_OR_RETURN(snapshot.skipped_files.emplace_back(),
+                           DecodeValue<SkippedFiles>(stored));
+  }
   co_return snapshot;
 }
 
@@ -60,10 +67,17 @@ MembershipSnapshot MergeSnapshots(const MembershipSnapshot& backup, MembershipSn
       entries.insert(found, entry);
     } else if (GetProgress(entry) > GetProgress(*found)) {
       *found = entry;
-    } else if (entry.server.incarnation == found->server.incarnation &&
-               entry.server.disk_id == found->server.disk_id) {
-      found->position = std::max(found->position, entry.position);
+    } else {
+      if (entry.server.incarnation == found->server.incarnation &&
+          entry.server.disk_id == found->server.disk_id) {
+        found->position = std::max(found->position, entry.position);
+      }
+      continue;
     }
+    const auto is_of_entry = [&](const SkippedFiles& record) { return record.server == entry.id; };
+    std::erase_if(reported.skipped_files, is_of_entry);
+    std::ranges::copy_if(backup.skipped_files, std::back_inserter(reported.skipped_files),
+                         is_of_entry);
   }
   return reported;
 }

@@ -26,7 +26,9 @@ struct MembershipSnapshot {
   Revision revision = 0;
   bool has_domain_change = false;
   std::vector<SnapshotEntry> entries;  // By id, removed servers included.
-  SF_FIELDS(format_version, cluster_id, generation, revision, has_domain_change, entries)
+  std::vector<SkippedFiles> skipped_files;
+  SF_FIELDS(format_version, cluster_id, generation, revision, has_domain_change, entries,
+            skipped_files)
 };
 
 Task<Result<MembershipSnapshot>> ReadMembershipSnapshot(KeyValueStore& store, ViewCache& views);

@@ -121,9 +121,9 @@ class RunningService final : public MetaService {
     Route<GetMetadataSpaceRequest>("get_metadata_space",
                                    [this](GetMetadataSpaceRequest) { return GetSpace(); });
     RouteOperation<ListFilesRequest>("list_files", ListFiles);
-    RouteOperation<FileIdFloorRequest>(
-        "get_file_id_floor",
-        std::bind_front(GetFileIdFloor, std::cref(runner_.loop()), std::cref(views_)));
+    RouteOperation<FileIdFloorRequest>("get_file_id_floor",
+                                       std::bind_front(GetFileIdFloor, std::cref(runner_.loop()),
+                                                       views_.settings().GetLeaseDuration()));
     RouteOperation<GetLayoutsRequest>("get_layouts", GetLayouts);
     RouteOperation<GetRequestEpochRequest>("get_request_epoch", GetRequestEpoch);
     RouteOperation<CreateRequest>("create", std::bind_front(&DirectoryTree::Create, &tree_));
@@ -161,6 +161,8 @@ class RunningService final : public MetaService {
     Route<GetMembershipSnapshotRequest>(
         "get_membership_snapshot",
         [this](GetMembershipSnapshotRequest) { return restores_.GetSnapshot(); });
+    Route<WaitForSnapshotsRequest>(
+        "wait_for_snapshots", std::bind_front(&RestoreManager::CheckSnapshotsSaved, &restores_));
     RouteOperation<ReleaseRetainedFilesRequest>("release_retained_files", ReleaseRetainedFiles);
     Route<ProgressBarrierRequest>("progress_barrier", [this](ProgressBarrierRequest) {
       return membership_.CreateProgressBarrier();

@@ -1,6 +1,7 @@
 #include "meta/migration_manager.h"
 
 #include "meta/lock_pages.h"
+#include "meta/skipped_files.h"
 
 namespace stripeflow::meta {
 namespace {
@@ -52,6 +53,7 @@ Task<Result<FileInfo>> ReadCopy(Operation& operation, const ReplaceFileRequest& 
   Result<FileInfo> copy = co_await ReadFile(operation, request.copy);
   if (copy.status().code() == ESTALE && request.creates_copy && request.copy > kRootDirectoryId) {
     FileInfo created{.id = request.copy, .layout = request.origin.layout};
+    SF_CO_RETURN_IF_ERROR(co_await NoteRecoveredCopy(operation, created, request.origin.revision));
     co_return created;
   }
   SF_CO_RETURN_IF_ERROR(copy);

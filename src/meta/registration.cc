@@ -2,8 +2,8 @@
 
 #include "meta/failure_domains.h"
 #include "meta/file_queries.h"
-#include "meta/restore_manager.h"
 #include "meta/shard_moves.h"
+#include "meta/skipped_files.h"
 #include "net/tcp_network.h"
 #include "protocol/file_list_cursor.h"
 #include "protocol/placement.h"
@@ -100,11 +100,12 @@ Result<DiskState> ClassifyDisk(const RegisterRequest& request, const ServerRecor
 Status CheckFileSurvives(const ClusterView& view, const ListedFile& file, ServerId server) {
   for (const ServerId id : file.layout.servers) {
     const ServerInfo* peer = view.FindServer(id);
-    if (peer == nullptr || !LacksDisk(*peer) || IsLossCovered(view, file.layout, id, server))
-      continue;
+    if (peer == nullptr || IsLossCovered(view, file.layout, id, server)) continue;
+    const bool lacks_file = peer->deferred_loss && peer->deferred_loss->AffectsFile(file.id);
+    if (!LacksDisk(*peer) && !lacks_file) continue;
     return MakeError(kMetaUnavailableError,
                      "the disk of server={} is empty or stale, and parity does not cover that "
-                     "while server={} is down or lacks its disk too. Bring either disk back, or "
+                     "while server={} is down or lacks its data too. Bring either disk back, or "
                      "give the data up with \"stripeflow server replace --accept-data-loss\"",
                      server, id);
   }
@@ -116,7 +117,8 @@ Task<Status> CheckLossIsCovered(Operation& operation, ViewCache& views, ServerId
   SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views.GetCurrentView());
   operation.Watch(kMembershipKey, view->revision);
   const auto is_second_loss = [&](const ServerInfo& peer) {
-    return LacksDisk(peer) && !IsLossCoveredInAllFiles(*view, peer.id, server);
+    return (LacksDisk(peer) || peer.deferred_loss) &&
+           !IsLossCoveredInAllFiles(*view, peer.id, server);
   };
   if (std::ranges::none_of(view->servers, is_second_loss)) co_return Status();
   for (FileListCursor cursor({.server = server}); cursor.has_more();) {
@@ -149,15 +151,13 @@ Task<Result<RegisterReply>> RegisterServer(Operation& operation, ViewCache& view
   SF_CO_ASSIGN_OR_RETURN(const auto lease, co_await operation.Read<ServerProgress>(lease_key));
   ServerRecord& record = stored.value;
   const bool resumes_repair = record.is_degraded && record.disk_id == request.disk_id;
-  const bool lacks_records = stored.exists() && !shard_state.is_rebuilt &&
-                             !ExplainStaleness(request, record, lease.value).empty();
-  if (redundancy == Redundancy::kParity && lacks_records && !request.accepts_data_loss &&
-      !resumes_repair) {
+  const bool lacks_records =
+      stored.exists() && !ExplainStaleness(request, record, lease.value).empty();
+  if (redundancy == Redundancy::kParity && lacks_records && !shard_state.is_rebuilt &&
+      !request.accepts_data_loss && !resumes_repair) {
     SF_CO_RETURN_IF_ERROR(co_await CheckLossIsCovered(operation, views, request.server));
   }
   SF_CO_RETURN_IF_ERROR(predecessor_status);
-  if (lacks_records)
-    SF_CO_RETURN_IF_ERROR(co_await NoteLossOfRetainedFiles(operation, request.server));
   const Incarnation last_incarnation = std::max(record.incarnation, request.disk_incarnation);
   if (last_incarnation >= kMaxIncarnation) {
     co_return MakeError(EOVERFLOW, "server={} has used all of its incarnations", request.server);
@@ -181,6 +181,10 @@ Task<Result<RegisterReply>> RegisterServer(Operation& operation, ViewCache& view
                  .is_evacuating = shard_state.is_evacuating}});
   }
   if (shard_state.is_rebuilt) reply.disk_state = DiskState::kStale;
+  if (shard_state.is_rebuilt && lacks_records) {
+    SF_CO_RETURN_IF_ERROR(
+        co_await NoteLossOfSkippedFiles(operation, request.server, reply.incarnation));
+  }
 
   ServerProgress progress = reply.published;
   Stored<FileId> next_file_id;

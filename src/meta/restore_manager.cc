@@ -2,10 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <map>
 #include <set>
 
 #include "meta/file_id_floor.h"
 #include "meta/membership_snapshot.h"
+#include "meta/skipped_files.h"
 
 namespace stripeflow::meta {
 namespace {
@@ -13,14 +15,45 @@ namespace {
 // The reports lag etcd by a few seconds. These exceed what it can have issued in that time.
 constexpr Incarnation kIncarnationGap = 1024;
 constexpr Revision kRevisionGap = 4096;
-// Each server takes up to five operations.
+// Each server takes up to six operations.
 constexpr std::size_t kBatchServerCount = kMaxTransactionOperationCount / 8;
+
+// The disk with the latest registration among those that have reported for one server.
+struct ReportedDisk {
+  std::uint64_t id = 0;
+  Incarnation incarnation = 0;
+};
+using ReporterMap = std::map<std::uint64_t, ReportedDisk>;
+
+ReporterMap ParseReports(const RangeResult& reports) {
+  ReporterMap reporters;
+  for (const KeyValue& report : reports.entries) {
+    const Result<Incarnation> incarnation = DecodeValue<Incarnation>(report);
+    if (!incarnation.ok()) continue;  // It has format 4, so its server reports again.
+    ReportedDisk& disk = reporters[kRestoreReports.ParseId(report.key)];
+    if (*incarnation > disk.incarnation)
+      disk = {kRestoreReports.ParseId(report.key, 1), *incarnation};
+  }
+  return reporters;
+}
+
+// Repeats the registration of a replacement that is later than the snapshot.
+void AddReplacement(SnapshotEntry& entry, const ReportedDisk& disk,
+                    std::vector<SkippedFiles>& skipped_files) {
+  ServerRecord& record = entry.server;
+  if (disk.id == record.disk_id || disk.incarnation <= record.incarnation) return;
+  record.disk_id = disk.id;
+  record.incarnation = disk.incarnation;
+  record.is_degraded = !entry.shard.state.is_rebuilt;
+  record.repair.reset();
+  const auto skipped = std::ranges::find(skipped_files, entry.id, &SkippedFiles::server);
+  if (skipped != skipped_files.end()) skipped->stale_incarnation = disk.incarnation;
+}
 
 // Returns the servers that have not reported, unless the other reports are sufficient. Some server
 // of the final membership must be among the reporters.
 std::vector<ServerId> FindAwaitedServers(const MembershipSnapshot& snapshot,
-                                         const std::set<std::uint64_t>& reporters,
-                                         Redundancy redundancy) {
+                                         const ReporterMap& reporters, Redundancy redundancy) {
   std::vector<SnapshotEntry> members = snapshot.entries;
   std::erase_if(members, [](const SnapshotEntry& entry) {
     return entry.server.is_removed || entry.shard.state.is_retired;
@@ -69,7 +102,8 @@ void EndIncarnations(SnapshotEntry& entry, bool has_reported) {
   }
 }
 
-void WriteEntry(Operation& operation, SnapshotEntry entry) {
+void WriteEntry(Operation& operation, SnapshotEntry entry,
+                const std::vector<SkippedFiles>& skipped_files) {
   const auto write_or_delete = [&](const Table& table, bool exists, const auto& value) {
     if (exists && !entry.server.is_removed) {
       operation.Write(table.GetKey(entry.id), value);
@@ -83,6 +117,9 @@ void WriteEntry(Operation& operation, SnapshotEntry entry) {
   write_or_delete(kServerLeases, true, ServerProgress{.position = entry.position});
   write_or_delete(kDomains, !entry.domain.name.empty(), entry.domain);
   write_or_delete(kSingleDomainServers, entry.has_single_domain_file, Marker());
+  const auto skipped = std::ranges::find(skipped_files, entry.id, &SkippedFiles::server);
+  const bool has_skipped_files = skipped != skipped_files.end();
+  write_or_delete(kSkippedFiles, has_skipped_files, has_skipped_files ? *skipped : SkippedFiles());
 }
 
 // The files that the backup lacks have ids between its floor and the clock, which ids follow.
@@ -100,9 +137,10 @@ Task<Status> RetainUnknownFiles(Operation& operation, RestoreRecord& restore, co
 Task<Result<EmptyReply>> StoreReport(Operation& operation, const ReportMembershipRequest& request) {
   SF_CO_ASSIGN_OR_RETURN(const auto restore, co_await operation.Read<RestoreRecord>(kRestoreKey));
   if (!restore.value.is_pending || restore.value.rewritten_count != 0) co_return EmptyReply();
-  operation.Write(kRestoreReports.GetKey(request.server), Marker());
-  const auto snapshot = Decode<MembershipSnapshot>(AsBytes(request.snapshot));
-  if (!snapshot.ok() || snapshot->format_version != kFormatVersion ||
+  operation.Write(kRestoreReports.GetKey(request.server, request.disk_id),
+                  request.disk_incarnation);
+  const auto snapshot = DecodeValue<MembershipSnapshot>({.value = request.snapshot});
+  if (!snapshot.ok() || snapshot->format_version > kFormatVersion ||
       snapshot->cluster_id != request.cluster_id) {
     co_return EmptyReply();
   }
@@ -131,13 +169,45 @@ Task<Result<MembershipSnapshotReply>> RestoreManager::GetSnapshot() {
   co_return MembershipSnapshotReply{encoded_snapshot_};
 }
 
+Task<Result<EmptyReply>> RestoreManager::CheckSnapshotsSaved(WaitForSnapshotsRequest request) {
+  SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views_.GetCurrentView());
+  const KeyRange range = kServerLeases.GetRange();
+  SF_CO_ASSIGN_OR_RETURN(const RangeResult leases, co_await ReadRange(runner_.store(), range));
+  const bool has_domains = view->CountDomains() > 1;
+  const bool has_parity = view->settings.redundancy == Redundancy::kParity;
+  std::set<DomainId> saved_domains;
+  std::map<DomainId, ServerId> pending_servers;
+  for (const KeyValue& lease : leases.entries) {
+    const auto id = static_cast<ServerId>(kServerLeases.ParseId(lease.key));
+    const ServerInfo* server = view->FindServer(id);
+    if (server == nullptr || !server->HasLiveDisk() || id == request.excluded_server) continue;
+    SF_CO_ASSIGN_OR_RETURN(const ServerProgress progress, DecodeValue<ServerProgress>(lease));
+    const DomainId domain = has_domains ? server->GetDomain() : id;
+    if (progress.view_revision >= request.view_revision) {
+      saved_domains.insert(domain);
+    } else {
+      pending_servers[domain] = id;
+    }
+  }
+  // The domains must include a reporter of each set that FindAwaitedServers accepts.
+  if (!has_parity)
+    std::erase_if(saved_domains, [&](DomainId id) { return pending_servers.contains(id); });
+  const std::size_t domain_count = has_domains ? view->CountDomains() : view->servers.size();
+  if (pending_servers.empty() || saved_domains.size() > (has_parity ? 1 : domain_count / 2)) {
+    co_return EmptyReply();
+  }
+  co_return MakeError(kMetaUnavailableError, "server={} has not saved the view of revision={}",
+                      pending_servers.begin()->second, request.view_revision);
+}
+
 Task<Result<EmptyReply>> RestoreManager::AddReport(ReportMembershipRequest request) {
   if (request.cluster_id != views_.settings().cluster_id) {
     co_return MakeError(EMEDIUMTYPE, "cluster_id={:x} is not this cluster's", request.cluster_id);
   }
   SF_CO_ASSIGN_OR_RETURN(
       const auto report,
-      co_await ReadValue<Marker>(runner_.store(), kRestoreReports.GetKey(request.server)));
+      co_await ReadValue<Incarnation>(runner_.store(),
+                                      kRestoreReports.GetKey(request.server, request.disk_id)));
   if (report.exists() || !guard_.is_restore_pending()) co_return EmptyReply();
   const Revision revision =
       std::min(std::max(request.witness.lease_revision, request.witness.event_revision),
@@ -175,9 +245,7 @@ Task<Result<std::vector<ServerId>>> RestoreManager::RewriteNextServers(Operation
   if (!restore.is_pending || restore.generation != pending_generation_) co_return awaited_servers;
   const KeyRange report_range = kRestoreReports.GetRange();
   SF_CO_ASSIGN_OR_RETURN(const auto reports, co_await ReadRange(operation.store(), report_range));
-  std::set<std::uint64_t> reporters;
-  for (const KeyValue& report : reports.entries)
-    reporters.insert(kRestoreReports.ParseId(report.key));
+  const ReporterMap reporters = ParseReports(reports);
   SF_CO_ASSIGN_OR_RETURN(auto latest,
                          co_await operation.Read<MembershipSnapshot>(kRestoreSnapshotKey));
   MembershipSnapshot& snapshot = latest.value;
@@ -188,6 +256,12 @@ Task<Result<std::vector<ServerId>>> RestoreManager::RewriteNextServers(Operation
     awaited_servers = FindAwaitedServers(snapshot, reporters, views_.settings().redundancy);
     if (!awaited_servers.empty()) co_return awaited_servers;
     SF_CO_RETURN_IF_ERROR(co_await RetainUnknownFiles(operation, restore, runner_.loop()));
+    SF_CO_RETURN_IF_ERROR(co_await FindRestoredFiles(operation, snapshot.skipped_files));
+    for (SnapshotEntry& entry : snapshot.entries) {
+      // Without a reported snapshot, the repair of the replacement may have ended long ago.
+      if (snapshot.revision != 0 && reporters.contains(entry.id))
+        AddReplacement(entry, reporters.at(entry.id), snapshot.skipped_files);
+    }
     if (snapshot.has_domain_change) operation.Write(kDomainChangeKey, Marker());
   }
 
@@ -197,7 +271,7 @@ Task<Result<std::vector<ServerId>>> RestoreManager::RewriteNextServers(Operation
     SnapshotEntry entry = snapshot.entries[restore.rewritten_count];
     EndIncarnations(entry, reporters.contains(entry.id));
     if (!entry.shard.state.is_rebuilt) OrderFullRepair(entry.server, restore.retained_ids.end);
-    WriteEntry(operation, std::move(entry));
+    WriteEntry(operation, std::move(entry), snapshot.skipped_files);
   }
   restore.is_pending = end < snapshot.entries.size();
   if (restore.is_pending) {
@@ -211,21 +285,12 @@ Task<Result<std::vector<ServerId>>> RestoreManager::RewriteNextServers(Operation
   co_return awaited_servers;
 }
 
-Task<Status> NoteLossOfRetainedFiles(Operation& operation, ServerId server) {
-  SF_CO_ASSIGN_OR_RETURN(auto stored, co_await operation.Read<RestoreRecord>(kRestoreKey));
-  RestoreRecord& restore = stored.value;
-  if (!restore.retained_ids.empty() && std::ranges::count(restore.lossy_servers, server) == 0) {
-    restore.lossy_servers.push_back(server);
-    operation.Write(kRestoreKey, restore);
-  }
-  co_return Status();
-}
-
 Task<Result<EmptyReply>> ReleaseRetainedFiles(Operation& operation,
                                               const ReleaseRetainedFilesRequest& /*request*/) {
   SF_CO_ASSIGN_OR_RETURN(auto restore, co_await operation.Read<RestoreRecord>(kRestoreKey));
   if (!std::exchange(restore.value.retained_ids, {}).empty()) {
     operation.Write(kRestoreKey, restore.value);
+    SF_CO_RETURN_IF_ERROR(co_await ForgetSkippedFiles(operation));
   }
   co_return EmptyReply();
 }

@@ -16,6 +16,8 @@ class RestoreManager {
       : runner_(runner), views_(views), guard_(guard), snapshot_mutex_(runner.loop(), 1) {}
 
   Task<Result<MembershipSnapshotReply>> GetSnapshot();
+  // Returns kMetaUnavailableError, on which the client retries, until the snapshots are saved.
+  Task<Result<EmptyReply>> CheckSnapshotsSaved(WaitForSnapshotsRequest request);
   Task<Result<EmptyReply>> AddReport(ReportMembershipRequest request);
   // Ends a pending restore once the old leases have expired and enough servers have reported. Call
   // it periodically.
@@ -36,9 +38,6 @@ class RestoreManager {
   TimePoint lease_end_time_;  // Of all leases from before `pending_generation_`.
   TimePoint next_log_time_;
 };
-
-// Call it when a disk registers that lacks acknowledged records.
-Task<Status> NoteLossOfRetainedFiles(Operation& operation, ServerId server);
 
 Task<Result<EmptyReply>> ReleaseRetainedFiles(Operation& operation,
                                               const ReleaseRetainedFilesRequest& request);

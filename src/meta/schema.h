@@ -14,7 +14,7 @@
 namespace stripeflow::meta {
 
 // Increase it with any change to a key or to a stored type, including the stored replies.
-inline constexpr std::uint32_t kFormatVersion = 4;
+inline constexpr std::uint32_t kFormatVersion = 5;
 
 // In a stored value or reply: the revision of the transaction that writes it.
 inline constexpr Revision kCommitRevision = -1;
@@ -48,8 +48,10 @@ inline constexpr const char* kLastEventKey = "/stripeflow/last_event";        //
 inline constexpr const char* kLastMutationKey = "/stripeflow/last_mutation";  // Marker.
 inline constexpr const char* kLastWriterKey = "/stripeflow/last_writer";      // Its writer id.
 inline constexpr const char* kRestoreKey = "/stripeflow/restore";             // RestoreRecord.
-// While a restore is pending: the latest reported MembershipSnapshot, and a Marker for each server
-// id that has reported.
+// RevisionRanges: the revisions of the histories that restores have discarded.
+inline constexpr const char* kDiscardedRevisionsKey = "/stripeflow/discarded_revisions";
+// While a restore is pending: the latest reported MembershipSnapshot, and the Incarnation of each
+// server id and disk id that has reported.
 inline constexpr const char* kRestoreSnapshotKey = "/stripeflow/restore_snapshot";
 inline constexpr Table kRestoreReports{"/stripeflow/restore_report/"};
 
@@ -68,6 +70,7 @@ inline constexpr Table kShards{"/stripeflow/shard/"};           // Server id: Sh
 inline constexpr Table kDomains{"/stripeflow/domain/"};         // Server id: ServerDomain.
 inline constexpr Table kFullServers{"/stripeflow/full/"};       // Server id: Marker.
 inline constexpr Table kUnfitServers{"/stripeflow/unfit/"};     // Server id: UnfitRecord.
+inline constexpr Table kSkippedFiles{"/stripeflow/skipped/"};   // Server id: SkippedFiles.
 // File id: the FileId of the copy that has replaced it.
 inline constexpr Table kMigratedFiles{"/stripeflow/migrated/"};
 // Server id: Marker. See ServerInfo::has_single_domain_file.
@@ -159,9 +162,28 @@ struct RestoreRecord {
   // The entries of the snapshot that have replaced the backup's. From 1 on, no report is taken.
   std::uint64_t rewritten_count = 0;
   FileIdRange retained_ids;
-  // They have lost records since, and no repair covers the retained files.
-  std::vector<ServerId> lossy_servers;
-  SF_FIELDS(generation, is_pending, rewritten_count, retained_ids, lossy_servers)
+  std::vector<ServerId> reserved;  // Only format 4 uses it.
+  SF_FIELDS(generation, is_pending, rewritten_count, retained_ids, reserved)
+};
+
+struct RevisionRange {
+  Revision begin = 0;
+  Revision end = 0;
+  SF_FIELDS(begin, end)
+};
+using RevisionRanges = std::vector<RevisionRange>;  // Disjoint, in increasing order.
+
+// The files that the repairs and rebuilds of a server have left out, because etcd lacked them.
+struct SkippedFiles {
+  ServerId server = 0;
+  // Of the stale disk's registration. 0 if only a rebuild has left the files out.
+  Incarnation stale_incarnation = 0;
+  RevisionRanges creation_revisions;
+  // Those of the files that were in etcd at the last restore.
+  std::vector<FileIdRange> restored_ids;
+  // Encloses the copies among the files that have got a new record in etcd since then.
+  FileIdRange recovered_ids;
+  SF_FIELDS(server, stale_incarnation, creation_revisions, restored_ids, recovered_ids)
 };
 
 // Exists while the session is open.
@@ -221,6 +243,10 @@ Result<T> DecodeValue(const KeyValue& entry) {
       suffix = EncodeValue(std::uint32_t{0}) + EncodeValue(Striping()) + suffix;
       value = Decode<T>(AsBytes(entry.value + suffix));
     }
+  }
+  if constexpr (requires { value->skipped_files; }) {
+    // A MembershipSnapshot of format 4 ends before `skipped_files`.
+    if (!value.ok()) value = Decode<T>(AsBytes(entry.value + EncodeValue(T().skipped_files)));
   }
   if (!value.ok()) return MakeError(EIO, "etcd key={}: {}", entry.key, value.status().message());
   ResolveRevision(*value, entry.revision);

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "meta/failure_domains.h"
+#include "meta/skipped_files.h"
 
 namespace stripeflow::meta {
 namespace {
@@ -48,6 +49,7 @@ Task<Status> ViewCache::Reload() {
                                    kFullServers.GetRange(),
                                    kUnfitServers.GetRange(),
                                    kSingleDomainServers.GetRange(),
+                                   kSkippedFiles.GetRange(),
                                    {kRestoreKey}}};
   SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(read));
   ClusterView view{.settings = settings(), .has_failover = view_->has_failover};
@@ -86,6 +88,7 @@ Task<Status> ViewCache::Reload() {
     }
   }
   SF_CO_RETURN_IF_ERROR(AddDomains(result.ranges[3], result.ranges[4], view));
+  SF_CO_RETURN_IF_ERROR(AddSkippedFiles(result.ranges[8], view));
   SF_CO_ASSIGN_OR_RETURN(const auto restore, DecodeStored<RestoreRecord>(result.ranges.back()));
   if (restore.exists()) {
     view.restore_state =

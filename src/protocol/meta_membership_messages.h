@@ -11,6 +11,7 @@
 #include "protocol/layout.h"
 #include "protocol/meta_position_messages.h"
 #include "protocol/meta_types.h"
+#include "protocol/record_loss.h"
 
 // Cluster settings, membership of the storage servers, and the file event log.
 namespace stripeflow {
@@ -77,6 +78,8 @@ struct ServerInfo {
   bool HasLiveDisk() const { return is_live && !IsActing(); }
   // Whether some data or parity is only on a disk that the shard has left.
   bool HasAbsentDisk() const { return IsActing() && !shard.is_rebuilt; }
+  // Whether it may have lost records of the files that a restored etcd lacks.
+  bool MayLackUnknownFiles() const { return has_skipped_files || is_degraded; }
   DomainId GetDomain() const { return domain_id.value_or(id); }
 
   ServerId id = 0;
@@ -104,9 +107,14 @@ struct ServerInfo {
   std::optional<DomainId> domain_id;  // Unset while any server has no domain name.
   // It is in the server set of a file that has no server in another domain.
   bool has_single_domain_file = false;
+  // A repair or rebuild of its disk has left out the files that a restored etcd lacked.
+  bool has_skipped_files = false;
+  // Those of the files that a later restore has brought back, until a repair or rebuild covers
+  // them.
+  std::optional<RecordLoss> deferred_loss;
   SF_FIELDS(id, address, incarnation, is_live, is_degraded, needs_repair, is_draining,
             expired_revision, is_shut_down, shard, is_short_of_space, unfit_revision, domain,
-            domain_id, has_single_domain_file)
+            domain_id, has_single_domain_file, has_skipped_files, deferred_loss)
 };
 
 enum class RestoreState : std::uint8_t {
@@ -165,7 +173,7 @@ struct GetClusterViewRequest {
 // What a server has made durable.
 struct ServerProgress {
   LogPosition position = 0;
-  // The revision of a view that the server had *before* it took `position`. A peer whose
+  // The revision of a view that the server had saved *before* it took `position`. A peer whose
   // `expired_revision` is from 1 to this value holds nothing that depends on a later position.
   Revision view_revision = 0;
   // File events up to this revision are in the log at or before `position`.

@@ -19,6 +19,16 @@ struct GetMembershipSnapshotRequest {
   SF_FIELDS()
 };
 
+// Returns once so many storage servers have saved the view of `view_revision`, or a later one, that
+// a restore finds it even without the report of `excluded_server`.
+struct WaitForSnapshotsRequest {
+  static constexpr MessageType kType = 173;
+  using Reply = EmptyReply;
+  Revision view_revision = 0;
+  ServerId excluded_server = kNoServer;
+  SF_FIELDS(view_revision, excluded_server)
+};
+
 // Does nothing unless the view has RestoreState::kPending. EMEDIUMTYPE for a wrong `cluster_id`.
 struct ReportMembershipRequest {
   static constexpr MessageType kType = 171;
@@ -27,7 +37,10 @@ struct ReportMembershipRequest {
   ServerId server = 0;
   EtcdWitness witness;
   std::string snapshot;  // The latest that the server has saved. Empty if there is none.
-  SF_FIELDS(cluster_id, server, witness, snapshot)
+  // From the superblock. They show a registration that no snapshot has.
+  std::uint64_t disk_id = 0;
+  Incarnation disk_incarnation = 0;
+  SF_FIELDS(cluster_id, server, witness, snapshot, disk_id, disk_incarnation)
 };
 
 // Empties FileIdFloorReply::retained_ids.

@@ -11,6 +11,7 @@ struct FileIdRange {
 
   FileId begin = 0;
   FileId end = 0;
+  bool operator==(const FileIdRange&) const = default;
   SF_FIELDS(begin, end)
 };
 
@@ -18,8 +19,7 @@ struct FileIdFloorReply {
   // No regular file with a lower id will be created.
   FileId floor = 0;
   // Files that are missing from the namespace may only be newer than its backup, so they do not
-  // count as deleted, and no watermark may rise past them. Empty for a server that has lost more of
-  // them than parity covers: it must not answer with holes.
+  // count as deleted, and no watermark may rise past them.
   FileIdRange retained_ids;
   SF_FIELDS(floor, retained_ids)
 };
@@ -30,8 +30,7 @@ struct FileIdFloorRequest {
   // The floor must exceed the id of every file that was created before the call. Otherwise it may
   // be up to a lease duration old, so that servers share the cost of raising it.
   bool must_be_current = false;
-  ServerId server = kNoServer;
-  SF_FIELDS(must_be_current, server)
+  SF_FIELDS(must_be_current)
 };
 
 }  // namespace stripeflow

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/data_messages.h"
+#include "protocol/record_loss.h"
 
 // Calls between storage servers, and from the commands that check redundancy. All need the cluster
 // key.
@@ -37,14 +38,6 @@ struct ScannedFile {
   // lost.
   std::vector<Extent> recent_ranges;
   SF_FIELDS(file, state, members, coordinator, is_excluded, recent_ranges)
-};
-
-// States that a server has lost records, and that their repair is unfinished.
-struct RecordLoss {
-  Version version = 0;  // Of the server's damage marks, if the loss exceeds what parity covers.
-  FileId file_id_limit = std::numeric_limits<FileId>::max();  // Later files have lost nothing.
-  bool operator==(const RecordLoss&) const = default;
-  SF_FIELDS(version, file_id_limit)
 };
 
 struct ScanReply {

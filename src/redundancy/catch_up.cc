@@ -44,6 +44,7 @@ CatchUp::CatchUp(RedundancyContext& context, DamageMarker& marker)
     : context_(context),
       marker_(marker),
       has_returned_(MayHaveHadActingOwner(context)),
+      start_time_(context.loop.Now()),
       progress_time_(context.loop.Now()),
       peer_scanned_(context.loop),
       all_scanned_(context.loop),
@@ -165,7 +166,7 @@ std::optional<ServerId> CatchUp::FindUnscannedPeer(const Layout& layout) const {
 
 Task<> CatchUp::Run() {
   co_await SleepFor(context_.loop, 0s);  // The host may still be under construction.
-  if (context_.has_lost_records) {
+  if (context_.GetRecordLoss()) {
     for (const ServerId peer : context_.peers.ListIds()) {
       // After a failure, the marker asks again when it needs the answer.
       tasks_.Spawn(marker_.GetForeignVersionLimit(peer), [](const Result<Version>& /*limit*/) {});
@@ -285,12 +286,16 @@ Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor
   const Semaphore::Permit permit = co_await scan_permits_.Acquire();
   // A server is removed from the cluster only when no file has it in its server set.
   while (cursor && context_.peers.Contains(peer)) {
-    if (context_.peers.view().FindServer(peer)->HasAbsentDisk()) {
+    if (HasAbsentDisk(peer)) {
       SF_CO_RETURN_IF_ERROR(co_await RemoveRepairedPeers(peer, timeout));
       if (!context_.peers.Contains(peer)) break;
     }
     SF_CO_ASSIGN_OR_RETURN(const bool needs_scan, CheckScanNeeded(peer));
-    if (!needs_scan) break;
+    if (!needs_scan) {
+      const ServerInfo info = *context_.peers.view().FindServer(peer);
+      if (!info.shard.is_rebuilt || !info.deferred_loss) break;
+      co_return co_await AddLossyPeer(peer, *info.deferred_loss, timeout);
+    }
     // The check has skipped the peer, which has come back since.
     if (unchecked_peers_ && unchecked_peers_->contains(peer)) unchecked_peers_.reset();
     // A stale disk may be a copy from the middle of an earlier repair, so its position says
@@ -306,10 +311,7 @@ Task<Status> CatchUp::ScanPages(ServerId peer, std::optional<ScanCursor>& cursor
                               has_returned_};
     SF_CO_ASSIGN_OR_RETURN(const ScanReply reply,
                            co_await context_.peers.Call(peer, request, timeout));
-    if (reply.loss) {
-      SF_CO_ASSIGN_OR_RETURN(const bool is_lossy, co_await RecheckLossyPeers(peer, timeout));
-      if (is_lossy) AddLossyPeer(peer, *reply.loss);
-    }
+    if (reply.loss) SF_CO_RETURN_IF_ERROR(co_await AddLossyPeer(peer, *reply.loss, timeout));
     const auto apply_file = [&](std::size_t index) -> Task<Status> {
       const Status status = co_await ApplyFile(reply.files[index], /*is_scan=*/true);
       co_return status.code() == ESTALE ? Status() : status;
@@ -333,26 +335,23 @@ Result<bool> CatchUp::CheckScanNeeded(ServerId peer) {
   // After a restore, the server that starts later exchanges the file events in both directions.
   if (context_.settings.redundancy == Redundancy::kNone && !context_.has_lost_records)
     return info.expired_revision == 0;
-  if (!info.IsActing()) {
+  if (!info.IsActing() && !HasAbsentDisk(peer)) {
     const bool is_complete =
         !context_.HasStaleDisk() && !context_.has_lost_records && !has_returned_;
     return !(view.has_failover && is_complete && info.expired_revision != 0);
   }
-  if (!info.HasAbsentDisk()) return false;
+  if (!HasAbsentDisk(peer)) return false;
   const auto is_elsewhere = [&](ServerId server) {
     return !IsLossCoveredInAllFiles(view, server, peer);
   };
-  if ((context_.has_lost_records && is_elsewhere(context_.server_id())) ||
+  if ((context_.GetRecordLoss() && is_elsewhere(context_.server_id())) ||
       (has_returned_ &&
        std::ranges::any_of(lossy_peers_, is_elsewhere, &LossMap::value_type::first))) {
     return MakeError(kRetryError, "the disk of server={} is absent", peer);
   }
   // What was written during a failover is described in two domains, so only one may be skipped.
   if (has_returned_ && std::ranges::any_of(absent_peers_, is_elsewhere)) {
-    const auto is_absent = [&](ServerId server) {
-      return view.IsActing(server) && view.FindServer(server)->HasAbsentDisk();
-    };
-    if (std::ranges::any_of(absent_peers_, is_absent)) {
+    if (std::ranges::any_of(absent_peers_, std::bind_front(&CatchUp::HasAbsentDisk, this))) {
       return MakeError(kRetryError, "the disks of server={} and server={} are absent", peer,
                        *absent_peers_.begin());
     }
@@ -360,6 +359,16 @@ Result<bool> CatchUp::CheckScanNeeded(ServerId peer) {
   }
   absent_peers_.insert(peer);
   return false;
+}
+
+bool CatchUp::HasAbsentDisk(ServerId peer) const {
+  const ClusterView& view = context_.peers.view();
+  const ServerInfo* info = view.FindServer(peer);
+  if (info == nullptr) return false;
+  if (info->IsActing() || view.has_failover || !has_returned_) return info->HasAbsentDisk();
+  // A restore ends every lease, so the peers get one lease duration to start.
+  return info->expired_revision != 0 &&
+         context_.loop.Now() - start_time_ > context_.settings.GetLeaseDuration();
 }
 
 void CatchUp::RescanAbsentPeers() {
@@ -397,13 +406,17 @@ Task<Result<bool>> CatchUp::QueryLostRecords(ServerId peer, Duration timeout) {
   if (info.HasAbsentDisk()) {
     co_return MakeError(kRetryError, "the disk of server={} is absent", peer);
   }
-  if (info.IsActing()) co_return false;
+  if (info.IsActing()) co_return info.deferred_loss.has_value();
   SF_CO_ASSIGN_OR_RETURN(const ScanReply reply, co_await FetchScanSummary(context_, peer, timeout));
   co_return reply.loss.has_value();
 }
 
-void CatchUp::AddLossyPeer(ServerId peer, const RecordLoss& loss) {
-  if (lossy_peers_.insert_or_assign(peer, loss).second && has_returned_) RescanAbsentPeers();
+Task<Status> CatchUp::AddLossyPeer(ServerId peer, const RecordLoss& loss, Duration timeout) {
+  SF_CO_ASSIGN_OR_RETURN(const bool is_lossy, co_await RecheckLossyPeers(peer, timeout));
+  if (is_lossy && lossy_peers_.insert_or_assign(peer, loss).second && has_returned_) {
+    RescanAbsentPeers();
+  }
+  co_return Status();
 }
 
 Status CatchUp::AddRecentFile(const ScannedFile& scanned) {

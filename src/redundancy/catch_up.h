@@ -64,6 +64,8 @@ class CatchUp {
   Task<Status> ScanPages(ServerId peer, std::optional<ScanCursor>& cursor, Duration timeout);
   // kRetryError if the scan must wait for the peer's disk.
   Result<bool> CheckScanNeeded(ServerId peer);
+  // Like ServerInfo::HasAbsentDisk, but also without failover after a restore.
+  bool HasAbsentDisk(ServerId peer) const;
   void RescanAbsentPeers();
   // Removes those from `lossy_peers_` that are repaired, and outside the domain of `peer`.
   Task<Status> RemoveRepairedPeers(ServerId peer, Duration timeout);
@@ -71,7 +73,7 @@ class CatchUp {
   Task<Result<bool>> RecheckLossyPeers(ServerId peer, Duration timeout);
   // Whether `peer` has lost records, and their repair is unfinished.
   Task<Result<bool>> QueryLostRecords(ServerId peer, Duration timeout);
-  void AddLossyPeer(ServerId peer, const RecordLoss& loss);
+  Task<Status> AddLossyPeer(ServerId peer, const RecordLoss& loss, Duration timeout);
   Status AddRecentFile(const ScannedFile& scanned);
   bool IsStateApplied(const ScannedFile& scanned) const;
   Task<Status> ApplyFile(const ScannedFile& scanned, bool is_scan);
@@ -82,6 +84,7 @@ class CatchUp {
   DamageMarker& marker_;
   // The shard may have had an acting owner, so peers may have fragments that this disk never had.
   const bool has_returned_;
+  const TimePoint start_time_;
   LossMap lossy_peers_;
   std::set<ServerId> scanned_peers_;  // Their damage marks are stored here.
   std::set<ServerId> absent_peers_;   // Their scans were skipped.

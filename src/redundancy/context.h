@@ -42,13 +42,16 @@ struct RedundancyContext {
   bool HasStaleDisk() const {
     return options.repair_order && options.repair_order->stale_incarnation != 0;
   }
-  // Nullopt unless `has_lost_records`.
+  // Nullopt unless `has_lost_records`, or the view has a deferred loss.
   std::optional<RecordLoss> GetRecordLoss() const {
-    if (!has_lost_records) return std::nullopt;
+    if (!has_lost_records) {
+      const ServerInfo* self = peers.view().FindServer(server_id());
+      return self != nullptr ? self->deferred_loss : std::nullopt;
+    }
     if (!HasStaleDisk()) return RecordLoss{GetFirstVersion()};
     // A restart during the repair must not mark what was written since the loss.
     const PendingRepair& order = *options.repair_order;
-    return RecordLoss{MakeStamp(order.stale_incarnation, 0), order.file_id_limit};
+    return RecordLoss{MakeStamp(order.stale_incarnation, 0), {{0, order.file_id_limit}}};
   }
 
   ShardState GetShardState() const {

@@ -21,9 +21,10 @@ std::vector<ServerId> ListServers(const LossMap& losses) {
 
 // False if no file can need a mark, which saves their listing.
 bool MayExceedParity(const RedundancyContext& context, std::vector<ServerId> lossy_servers) {
-  if (context.settings.redundancy == Redundancy::kNone) return context.has_lost_records;
-  if (!context.has_lost_records && !context.is_scanning_after_return) return false;
-  if (context.has_lost_records) lossy_servers.push_back(context.server_id());
+  const bool has_loss = context.GetRecordLoss().has_value();
+  if (context.settings.redundancy == Redundancy::kNone) return has_loss;
+  if (!has_loss && !context.is_scanning_after_return) return false;
+  if (has_loss) lossy_servers.push_back(context.server_id());
   return !std::ranges::all_of(lossy_servers, [&](ServerId server) {
     return IsLossCoveredInAllFiles(context.peers.view(), server, lossy_servers.back());
   });
@@ -37,9 +38,20 @@ std::vector<ServerId> ListUnmarkedLosses(const LossMap& losses, FileId file, con
   for (const auto& [server, loss] : losses) {
     const bool is_marked =
         state.GetDamageVersion(shard) != 0 && state.GetDamageVersion(server) >= loss.version;
-    if (file < loss.file_id_limit && !is_marked) servers.push_back(server);
+    if (loss.AffectsFile(file) && !is_marked) servers.push_back(server);
   }
   return servers;
+}
+
+bool MaySkipDamagedFiles(const ClusterView& view, ServerId server) {
+  const ServerInfo* self = view.FindServer(server);
+  if (view.restore_state == RestoreState::kNone || self == nullptr || !self->MayLackUnknownFiles())
+    return false;
+  return view.settings.redundancy == Redundancy::kNone ||
+         std::ranges::any_of(view.servers, [&](const ServerInfo& peer) {
+           return peer.id != server && peer.MayLackUnknownFiles() &&
+                  !IsLossCoveredInAllFiles(view, peer.id, server);
+         });
 }
 
 DamageMarker::DamageMarker(RedundancyContext& context)
@@ -77,7 +89,7 @@ Task<Result<bool>> DamageMarker::MarkFileIfDamaged(const ListedFile& file,
   const ServerId self = context_.server_id();
   LossMap losses = all_losses;
   std::erase_if(losses, [&](const auto& entry) {
-    return !IsInServerSet(file.layout, entry.first) || file.id >= entry.second.file_id_limit;
+    return !IsInServerSet(file.layout, entry.first) || !entry.second.AffectsFile(file.id);
   });
   std::vector<ServerId> peers = ListServers(losses);
   const auto is_covered = [&](ServerId peer) {
@@ -85,7 +97,7 @@ Task<Result<bool>> DamageMarker::MarkFileIfDamaged(const ListedFile& file,
   };
   Version version = 0;
   const std::optional<RecordLoss> own_loss = context_.GetRecordLoss();
-  if (own_loss && file.id < own_loss->file_id_limit &&
+  if (own_loss && own_loss->AffectsFile(file.id) &&
       (file.layout.redundancy == Redundancy::kNone || !std::ranges::all_of(peers, is_covered))) {
     version = own_loss->version;
   }
@@ -124,9 +136,8 @@ Task<Result<std::vector<DamageMark>>> DamageMarker::ListForeignMarks(FileId file
                                                                      const Layout& layout,
                                                                      const FileState& state) {
   std::vector<DamageMark> marks;
-  if (!context_.has_lost_records) co_return marks;
   LossMap own_loss;
-  own_loss[context_.server_id()] = *context_.GetRecordLoss();
+  if (const auto loss = context_.GetRecordLoss()) own_loss[context_.server_id()] = *loss;
   for (const ServerId shard : layout.servers) {
     if (ListUnmarkedLosses(own_loss, file, state, shard).empty()) continue;
     SF_CO_ASSIGN_OR_RETURN(const Version limit, co_await GetForeignVersionLimit(shard));

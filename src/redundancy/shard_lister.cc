@@ -106,6 +106,7 @@ Result<std::shared_ptr<ShardLister::Collection>> ShardLister::StartCollection(
     if (server == nullptr || (id != shard_ && server->expired_revision != 0)) {
       return MakeError(kRetryError, "shard={} waits for server={}, which is down", shard_, id);
     }
+    if (server->deferred_loss) collection->losses[id] = *server->deferred_loss;
     if (id != shard_) {
       sources.push_back({id, server->incarnation});
       collection->pending_servers.insert(id);

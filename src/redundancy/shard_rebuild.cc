@@ -27,7 +27,8 @@ constexpr Duration kEstimateInterval = 1min;
 
 ShardRebuild::ShardRebuild(RedundancyContext& context)
     : context_(context), window_permits_(context.loop, [this] { return GetWindowWeightLimit(); }) {
-  if (context.HasAbsentDisk()) tasks_.Spawn(Run());
+  if (context.HasAbsentDisk() || (context.IsActing() && context.GetRecordLoss()))
+    tasks_.Spawn(Run());
 }
 
 Task<> ShardRebuild::Run() {

@@ -236,8 +236,8 @@ Task<Result<std::vector<LoadedChunk>>> ChunkLoader::LoadChunks(ReadWindow window
       found.snapshot = std::move(live.snapshot);
       max_extent_count = kExtentBudget;
     }
-    if (found.snapshot.state.migration.IsSealed()) {
-      SF_CO_RETURN_IF_ERROR(co_await context_.CheckNotReplaced(window.file));
+    if (context_.NeedsExistenceCheck(found.snapshot.state)) {
+      SF_CO_RETURN_IF_ERROR(co_await context_.CheckFileExists(window.file, found.snapshot.state));
     }
     SF_CO_ASSIGN_OR_RETURN(
         const std::vector<ReadSegment> segments,

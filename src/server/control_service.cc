@@ -207,7 +207,8 @@ Task<Result<SizeReply>> ControlService::GetSize(SizeRequest request) {
   SF_CO_ASSIGN_OR_RETURN(const FileSummary summary, co_await context_.store.GetFileSummary(file));
   const FileState& state = summary.state;
   if (state.is_deleted) co_return MakeError(ESTALE, "the file is deleted");
-  if (state.migration.IsSealed()) SF_CO_RETURN_IF_ERROR(co_await context_.CheckNotReplaced(file));
+  if (context_.NeedsExistenceCheck(state))
+    SF_CO_RETURN_IF_ERROR(co_await context_.CheckFileExists(file, state));
   // The events up to `min_revision` are applied, so a truncate that is still absent was lost.
   if (!state.damage_marks.empty() && state.GetTruncateRevision() < request.min_revision) {
     co_return MakeError(EIO, "the truncate of revision={} was lost", request.min_revision);
@@ -252,8 +253,8 @@ Task<Result<SeekReply>> ControlService::Seek(SeekRequest request) {
   }
   SF_CO_RETURN_IF_ERROR(co_await WaitUntilCurrent(request.file, request.min_revision));
   SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context_.store.GetFileState(request.file));
-  if (state.migration.IsSealed())
-    SF_CO_RETURN_IF_ERROR(co_await context_.CheckNotReplaced(request.file));
+  if (context_.NeedsExistenceCheck(state))
+    SF_CO_RETURN_IF_ERROR(co_await context_.CheckFileExists(request.file, state));
   co_return co_await SeekInIndex(context_.store, request);
 }
 

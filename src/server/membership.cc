@@ -11,12 +11,14 @@ constexpr Duration kShutDownTimeout = 3s;
 }  // namespace
 
 Membership::Membership(MetaClient& meta, Store& store, FileEventApplier& events,
-                       const ServerOptions& options, const RegisterReply& registration,
+                       const SnapshotKeeper* snapshots, const ServerOptions& options,
+                       const RegisterReply& registration,
                        Function<void(const ClusterView&)> on_view)
     : meta_(meta),
       loop_(meta.loop()),
       store_(store),
       events_(events),
+      snapshots_(snapshots),
       server_id_(options.server_id),
       incarnation_(registration.incarnation),
       disk_position_(registration.published.position),
@@ -106,7 +108,8 @@ ServerProgress Membership::GetProgress() const {
     return {.position = disk_position_,
             .event_revision = self->shard.is_rebuilt ? events_.applied_revision() : 0};
   }
-  return {store_.GetPosition(), view_.revision, events_.GetDurableRevision()};
+  return {store_.GetPosition(), snapshots_ != nullptr ? snapshots_->saved_revision() : 0,
+          events_.GetDurableRevision()};
 }
 
 }  // namespace stripeflow

@@ -4,6 +4,7 @@
 #include "server/file_event_applier.h"
 #include "server/lease.h"
 #include "server/server_options.h"
+#include "server/snapshot_keeper.h"
 #include "server/witness_recorder.h"
 #include "store/store.h"
 
@@ -13,8 +14,10 @@ namespace stripeflow {
 // view of the other servers.
 class Membership {
  public:
-  // `on_view` runs for each newer view, before the lease that came with it is usable.
-  Membership(MetaClient& meta, Store& store, FileEventApplier& events, const ServerOptions& options,
+  // `on_view` runs for each newer view, before the lease that came with it is usable. An acting
+  // owner has no `snapshots`.
+  Membership(MetaClient& meta, Store& store, FileEventApplier& events,
+             const SnapshotKeeper* snapshots, const ServerOptions& options,
              const RegisterReply& registration, Function<void(const ClusterView&)> on_view);
 
   Lease& lease() { return lease_; }
@@ -43,6 +46,7 @@ class Membership {
   EventLoop& loop_;
   Store& store_;
   FileEventApplier& events_;
+  const SnapshotKeeper* const snapshots_;
   const ServerId server_id_;
   const Incarnation incarnation_;
   const LogPosition

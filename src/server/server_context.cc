@@ -8,10 +8,13 @@ Task<Status> ServerContext::WaitUntilCaughtUp(FileId file, Duration timeout) con
   return redundancy.WaitUntilCaughtUp(file, loop.Now() + timeout);
 }
 
-Task<Status> ServerContext::CheckNotReplaced(FileId file) const {
+Task<Status> ServerContext::CheckFileExists(FileId file, const FileState& state) const {
+  if (redundancy.MayHaveUnmarkedDamage())
+    SF_CO_RETURN_IF_ERROR(co_await redundancy.CheckFileExists(file));
+  if (!state.migration.IsSealed()) co_return Status();
   SF_CO_RETURN_IF_ERROR(co_await events.Synchronize());
-  SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await store.GetFileState(file));
-  if (!state.is_deleted) co_return Status();
+  SF_CO_ASSIGN_OR_RETURN(const FileState current_state, co_await store.GetFileState(file));
+  if (!current_state.is_deleted) co_return Status();
   co_return MakeError(ESTALE, "file={} was migrated to other servers; open it again", file);
 }
 

@@ -32,9 +32,14 @@ struct ServerContext {
 
   // Returns kRetryError unless the disk is known to be current for `file` within `timeout` (I11).
   Task<Status> WaitUntilCaughtUp(FileId file, Duration timeout) const;
-  // A copy may have replaced a sealed file, and have newer bytes. Await this before answering from
-  // such a file. Returns ESTALE if it was replaced before the call.
-  Task<Status> CheckNotReplaced(FileId file) const;
+  // A copy may have replaced a sealed file, and have newer bytes. A file that a restored etcd lacks
+  // may be damaged without a mark.
+  bool NeedsExistenceCheck(const FileState& state) const {
+    return state.migration.IsSealed() || redundancy.MayHaveUnmarkedDamage();
+  }
+  // Await this before answering from such a file. Returns ESTALE if it was replaced before the
+  // call, or if etcd lacks it.
+  Task<Status> CheckFileExists(FileId file, const FileState& state) const;
   // Checks a client's descriptor, and its version if this server is the home.
   Status CheckFragment(const Fragment& fragment) const;
   Status CheckMark(const SizeMark& mark) const;

@@ -30,6 +30,8 @@ Task<> SnapshotKeeper::ReportToRestores(const Store& store) {
     if (!identity || (store.GetLastIncarnation() == 0 && !options_.accepts_data_loss)) continue;
     ReportMembershipRequest request{identity->cluster_id, identity->server_id,
                                     ReadStoredWitness(store)};
+    request.disk_id = identity->disk_id;
+    request.disk_incarnation = store.GetLastIncarnation();
     request.snapshot = co_await options_.snapshot_file->Load();
     std::ignore = co_await meta_.Call(request, loop.Now() + kCallTimeout);
   }
@@ -37,9 +39,21 @@ Task<> SnapshotKeeper::ReportToRestores(const Store& store) {
 
 void SnapshotKeeper::NoteView(const ClusterView& view) {
   server_count_ = view.servers.size();
+  view_revision_ = view.revision;
   has_changed_ = true;
   changed_.NotifyAll();
   if (saver_.size() == 0) saver_.Spawn(SaveChanges());
+}
+
+Task<> SnapshotKeeper::WaitUntilSaved(Revision revision) {
+  co_await SaveSnapshot();
+  const WaitForSnapshotsRequest request{revision, options_.server_id};
+  while (true) {
+    const auto reply = co_await meta_.Call(request, meta_.loop().Now() + kCallTimeout);
+    if (reply.ok()) co_return;
+    spdlog::warn("server {}: waiting to serve: {}", options_.server_id, reply.status().message());
+    co_await SleepFor(meta_.loop(), kRetryDelay);
+  }
 }
 
 Task<> SnapshotKeeper::SaveChanges() {
@@ -55,12 +69,14 @@ Task<> SnapshotKeeper::SaveChanges() {
 
 Task<> SnapshotKeeper::SaveSnapshot() {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
+  const Revision revision = view_revision_;
   const GetMembershipSnapshotRequest request;
   while (true) {
     auto reply = co_await meta_.Call(request, meta_.loop().Now() + kCallTimeout);
     if (reply.ok()) {
       const Status status = co_await options_.snapshot_file->Save(std::move(reply->snapshot));
       if (!status.ok()) spdlog::warn("cannot save the membership: {}", status.message());
+      saved_revision_ = revision;
     }
     if (reply.status().code() != ETIMEDOUT) co_return;
   }

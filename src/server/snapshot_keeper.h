@@ -18,15 +18,20 @@ class SnapshotKeeper {
   Task<> ReportToRestores(const Store& store);
   // Saves the current membership soon.
   void NoteView(const ClusterView& view);
-  // Waits for the metadata service. A failed write is only logged, since the peers have copies.
-  Task<> SaveSnapshot();
+  // Returns once a restore would find the view of `revision`, with this server or without it.
+  Task<> WaitUntilSaved(Revision revision);
+  Revision saved_revision() const { return saved_revision_; }
 
  private:
+  // Waits for the metadata service. A failed write is only logged, since the peers have copies.
+  Task<> SaveSnapshot();
   Task<> SaveChanges();
 
   MetaClient& meta_;
   const ServerOptions& options_;
   std::size_t server_count_ = 0;
+  Revision view_revision_ = 0;
+  Revision saved_revision_ = 0;
   bool has_changed_ = false;
   Condition changed_;
   Semaphore mutex_;

@@ -149,8 +149,8 @@ class StorageServer::Implementation {
     events_.emplace(*meta_, store_, event_options, [this](FileId file) {
       if (data_path_) data_path_->NoteTruncate(file);
     });
-    membership_.emplace(*meta_, store_, *events_, options_, registration,
-                        [this](const ClusterView& view) { HandleView(view); });
+    membership_.emplace(*meta_, store_, *events_, snapshots_ ? &*snapshots_ : nullptr, options_,
+                        registration, [this](const ClusterView& view) { HandleView(view); });
     health_.emplace(loop_, network_, store_, registration.view, MakeHealthOptions());
     HandleView(registration.view);
   }
@@ -234,8 +234,10 @@ class StorageServer::Implementation {
     if (incarnation_ > 1) co_await SleepUntil(loop_, lease_expiry);
     SF_CO_RETURN_IF_ERROR(co_await membership_->StartUsingDisk());
     // A restore must know that this disk lacks records, or that a rebuilt shard needs it again.
-    if (registration.repair && registration.repair->stale_incarnation != 0) {
-      co_await snapshots_->SaveSnapshot();
+    const ServerInfo* self = registration.view.FindServer(options_.server_id);
+    if (registration.repair && registration.repair->stale_incarnation != 0 && self != nullptr &&
+        (self->is_degraded || self->shard.has_returned)) {
+      co_await snapshots_->WaitUntilSaved(membership_->view().revision);
     }
     data_path_.emplace(DataPath::Dependencies{network_, *service_, store_, *meta_, *membership_,
                                               *events_, *health_},

@@ -94,7 +94,7 @@ Task<Status> TombstoneCollector::ReconcileWithNamespace() {
 }
 
 Task<Result<FileIdFloorReply>> TombstoneCollector::FetchFloor(bool must_be_current) {
-  const FileIdFloorRequest request{must_be_current, server_id_};
+  const FileIdFloorRequest request{must_be_current};
   co_return co_await meta_.Call(request, meta_.loop().Now() + kMetaCallTimeout);
 }
 

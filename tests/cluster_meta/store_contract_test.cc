@@ -33,8 +33,9 @@ class StoreContract {
   void CheckRevisions() {
     const std::string binary("\0\xff", 2);
     const Revision first = Execute({.puts = {{GetKey("a"), binary}, {GetKey("b"), ""}}}).revision;
-    EXPECT_THAT(Read({GetKey("a")}).entries, ElementsAre(KeyValue{GetKey("a"), binary, first}));
-    EXPECT_THAT(Read({GetKey("b")}).entries, ElementsAre(KeyValue{GetKey("b"), "", first}));
+    EXPECT_THAT(Read({GetKey("a")}).entries,
+                ElementsAre(KeyValue{GetKey("a"), binary, first, first}));
+    EXPECT_THAT(Read({GetKey("b")}).entries, ElementsAre(KeyValue{GetKey("b"), "", first, first}));
     const TransactionResult second =
         Execute({.reads = {{GetKey("b")}}, .puts = {{GetKey("b"), "new"}}});
     EXPECT_GT(second.revision, first);

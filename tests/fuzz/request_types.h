@@ -46,10 +46,10 @@ using MetaRequests =
                GetFileEventsRequest, HeartbeatRequest, ShutDownRequest, SetDrainingRequest,
                ProgressBarrierRequest, RemoveServerRequest, DeleteUnknownFileRequest,
                AcceptRestoreRequest, GetMembershipSnapshotRequest, ReportMembershipRequest,
-               ReleaseRetainedFilesRequest, GetMetadataSpaceRequest, FileIdFloorRequest,
-               UpdateDomainRequest, ReportSpaceRequest, FenceMigrationsRequest, ReplaceFileRequest,
-               CheckNotMigratedRequest, ReportUnreachableRequest, ExchangeEtcdPositionRequest,
-               GetRequestEpochRequest, TruncateStateRequest>;
+               WaitForSnapshotsRequest, ReleaseRetainedFilesRequest, GetMetadataSpaceRequest,
+               FileIdFloorRequest, UpdateDomainRequest, ReportSpaceRequest, FenceMigrationsRequest,
+               ReplaceFileRequest, CheckNotMigratedRequest, ReportUnreachableRequest,
+               ExchangeEtcdPositionRequest, GetRequestEpochRequest, TruncateStateRequest>;
 
 // Calls `visit` with a default value of the type of `Types` that `selector` selects.
 template <typename Types, typename Visitor>

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "simulation/cluster/protection_audit.h"
 #include "simulation/scenario.h"
 
@@ -56,14 +54,15 @@ class RestoreTest : public testing::Test {
     for (const auto& client : scenario_->clients()) client->Start();
   }
 
-  // Replaces the paused server 0, and restores etcd once `is_due` holds. The replacement then stays
-  // down. Returns whether the old process serves again.
-  bool DoesReplacedProcessReturn(const std::function<bool()>& is_due) {
+  // Replaces the paused server 0, and restores etcd once `is_due` holds. Returns whether the old
+  // process serves again.
+  bool DoesReplacedProcessReturn(const std::function<bool()>& is_due,
+                                 bool kills_replacement = true) {
     ServerNode& old_server = GetServer(0);
     old_server.SetPaused(true);
     scenario_->ReplaceServer(0);
     EXPECT_TRUE(scenario_->RunUntil(is_due, 5min, "expected the replacement"));
-    GetServer(0).Kill();
+    if (kills_replacement) GetServer(0).Kill();
     scenario_->RestoreEtcd(backup_);
     scenario_->Run(scenario_->AcceptRestore());
     old_server.SetPaused(false);
@@ -229,31 +228,6 @@ TEST_F(RestoreTest, ADeletedFileOnARemovedServerBlocksNoRebuild) {
   EXPECT_TRUE(scenario_->RunUntil(is_repaired, 1min, "expected the repairs to end"));
 }
 
-TEST_F(RestoreTest, AFileThatNoRepairHasCoveredGivesNoWrongBytes) {
-  for (const Redundancy redundancy : {Redundancy::kParity, Redundancy::kNone}) {
-    config_.redundancy = redundancy;
-    Start();
-    TrackedFile& file = scenario_->CreateFile("/newer");
-    scenario_->Write(file, kWholeFile);
-    const MemoryDatabase newer_backup = scenario_->BackUpEtcd();
-    Restore();
-    ASSERT_TRUE(scenario_->RunUntilHealthy());
-    scenario_->history.allowances().has_lost_data = true;
-    for (const ServerId id : {1, 2, 3}) {
-      GetServer(id).options().accepts_data_loss = true;
-      scenario_->RepairDisk(GetServer(id), {});
-    }
-    backup_ = newer_backup;
-    Restore();
-    file.possible_names.insert(kNoName);
-    for (std::uint64_t offset = 0; offset < kWholeFile.size; offset += kStripeSize) {
-      const auto bytes =
-          scenario_->Run(scenario_->client().Read(file, {{offset, kStripeSize}}, kLongTimeout));
-      EXPECT_NE(bytes.status().code(), ETIMEDOUT);
-    }
-  }
-}
-
 TEST_F(RestoreTest, TwoLostDisksLeaveTheBytesOfTheOthersReadable) {
   Start();
   scenario_->history.allowances().has_lost_data = true;
@@ -294,6 +268,16 @@ TEST_F(RestoreTest, WithoutParityAnAbsentServerBlocksOnlyItsOwnBytes) {
   EXPECT_EQ(scenario_->Read(*file_, {0, kStripeSize}).size(), kStripeSize);
 }
 
+TEST_F(RestoreTest, WithoutFailoverAnAbsentServerBlocksOnlyItsOwnBytes) {
+  config_.has_failover = false;
+  Start();
+  ServerNode& absent_server = scenario_->GetHome(*file_, kStripeSize);
+  Restore({absent_server.id()});
+  EXPECT_EQ(scenario_->Read(*file_, {0, kStripeSize}).size(), kStripeSize);
+  absent_server.Start();
+  ExpectIntactDuringAndAfterRepair();
+}
+
 TEST_F(RestoreTest, RunningServersAndClientsContinue) {
   Start();
   RestartServer(1);
@@ -332,7 +316,6 @@ TEST_F(RestoreTest, ADrainThatWasCancelledSinceTheBackupStaysCancelled) {
   WaitForRebuild(0);
   backup_ = scenario_->BackUpEtcd();
   scenario_->Run(scenario_->SetEvacuating(0, false));
-  ASSERT_TRUE(scenario_->RunUntilHealthy());
   Restore();
   ExpectIntactDuringAndAfterRepair();
 }
@@ -343,21 +326,172 @@ TEST_F(RestoreTest, AReplacedProcessDoesNotReturnOnceItsReplacementWasHealthy) {
       [&] { return GetServer(0).GetStatus().state == ServerState::kHealthy; }));
 }
 
-// An expected failure: only the absent replacement has saved a snapshot with itself.
 TEST_F(RestoreTest, AReplacedProcessDoesNotReturnOnceItsReplacementHasServed) {
   Start();
-  const bool has_returned = DoesReplacedProcessReturn(
-      [&] { return GetServer(0).GetStatus().state != ServerState::kStarting; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_returned), "has_returned");
+  EXPECT_FALSE(DoesReplacedProcessReturn(
+      [&] { return GetServer(0).GetStatus().state != ServerState::kStarting; }));
 }
 
-// An expected failure: no server has saved a snapshot with the replacement.
 TEST_F(RestoreTest, AReplacedProcessDoesNotReturnOnceItsReplacementHasRegistered) {
   config_.has_failover = false;
   Start();
-  const bool has_returned = DoesReplacedProcessReturn(
-      [&] { return scenario_->GetView().FindServer(0)->incarnation > 1; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_returned), "has_returned");
+  EXPECT_FALSE(DoesReplacedProcessReturn([&] { return GetServer(0).GetStatus().incarnation > 1; },
+                                         /*kills_replacement=*/false));
+  ExpectIntactDuringAndAfterRepair();
+}
+
+// The first restore uses a backup that lacks `newer_file_`, and the second one a backup that has
+// it.
+class SecondRestoreTest : public RestoreTest {
+ protected:
+  void RestoreOlderBackup() {
+    newer_file_ = &scenario_->CreateFile("/newer");
+    scenario_->Write(*newer_file_, kWholeFile);
+    const MemoryDatabase newer_backup = scenario_->BackUpEtcd();
+    Restore();
+    ASSERT_TRUE(scenario_->RunUntilHealthy());
+    backup_ = newer_backup;
+  }
+  void ReplaceDisks(const std::set<ServerId>& ids) {
+    for (const ServerId id : ids) {
+      GetServer(id).options().accepts_data_loss = config_.redundancy == Redundancy::kNone;
+      scenario_->RepairDisk(GetServer(id), {});
+    }
+  }
+
+  // Reads each stripe unit of `newer_file_`, whose bytes the history checks. Only the units of
+  // `lost_homes` may fail, and only with `error_code`.
+  void ExpectReadableExcept(const std::set<ServerId>& lost_homes, int error_code = EIO) {
+    for (std::uint64_t offset = 0; offset < kWholeFile.size / 2; offset += kStripeSize) {
+      const Status status =
+          scenario_->Run(scenario_->client().Read(*newer_file_, {{offset, kStripeSize}}, 20s))
+              .status();
+      const ServerId home = scenario_->GetHome(*newer_file_, offset).id();
+      EXPECT_TRUE(status.ok() || (status.code() == error_code && lost_homes.contains(home)))
+          << "home=" << home << ": " << status.message();
+    }
+  }
+
+  TrackedFile* newer_file_ = nullptr;
+};
+
+TEST_F(SecondRestoreTest, AFileWithOneOfTwoReplacedDisksIsRepaired) {
+  Start();
+  for (const bool is_draining : {true, false}) {
+    const SetDrainingRequest request{0, is_draining};
+    SF_EXPECT_OK(scenario_->Run(scenario_->control_meta().Call(request, TimePoint::max())));
+    if (is_draining) RestoreOlderBackup();
+  }
+  ReplaceDisks({0, 3});
+  Restore();
+  ExpectIntact(*newer_file_);
+  ExpectIntactDuringAndAfterRepair();
+  SF_EXPECT_OK(AuditProtection(*scenario_));
+  ReplaceDisks({1, 2});
+  Restore();
+  ExpectIntact(*newer_file_);
+}
+
+TEST_F(SecondRestoreTest, ALossBeyondParityDamagesOnlyItsOwnBytesOfTheNewerFile) {
+  for (const Redundancy redundancy : {Redundancy::kParity, Redundancy::kNone}) {
+    config_.redundancy = redundancy;
+    Start();
+    RestoreOlderBackup();
+    scenario_->history.allowances().has_lost_data = true;
+    std::set<ServerId> lost_homes = {newer_file_->handle.layout.servers[1]};
+    if (redundancy == Redundancy::kParity) lost_homes.insert(newer_file_->handle.layout.servers[2]);
+    ReplaceDisks(lost_homes);
+    Restore();
+    ASSERT_TRUE(scenario_->RunUntilHealthy());
+    ExpectReadableExcept(lost_homes);
+    if (redundancy == Redundancy::kParity) ExpectIntact(*file_);
+  }
+}
+
+TEST_F(SecondRestoreTest, AnOpenFileThatTheBackupLacksReadsNoHoles) {
+  for (const Redundancy redundancy : {Redundancy::kParity, Redundancy::kNone}) {
+    config_.redundancy = redundancy;
+    Start();
+    RestoreOlderBackup();
+    scenario_->history.allowances().has_lost_data = true;
+    ReplaceDisks({1, 2});
+    newer_file_->possible_names.insert(kNoName);
+    ExpectReadableExcept({0, 1, 2, 3, 4}, ESTALE);
+  }
+}
+
+TEST_F(SecondRestoreTest, AnAbsentServerBesideAReplacedDiskReadsNoHoles) {
+  Start();
+  RestoreOlderBackup();
+  ReplaceDisks({1});
+  Restore({2});
+  ExpectIntact(*file_);
+  ExpectReadableExcept({0, 1, 2, 3, 4}, ETIMEDOUT);
+  GetServer(2).Start();
+  ExpectIntact(*newer_file_);
+  ExpectIntactDuringAndAfterRepair();
+}
+
+TEST_F(SecondRestoreTest, ASecondEmptyDiskWaitsUntilTheLossIsAccepted) {
+  Start();
+  RestoreOlderBackup();
+  const std::vector<ServerId>& servers = newer_file_->handle.layout.servers;
+  ReplaceDisks({servers[1]});
+  ServerNode& server = GetServer(servers[2]);
+  server.ReplaceDrive({});
+  Restore();
+  scenario_->RunFor(1min);
+  EXPECT_EQ(server.GetStatus().state, ServerState::kStarting);
+  scenario_->history.allowances().has_lost_data = true;
+  RestartServer(server.id());
+  ExpectReadableExcept({servers[1], servers[2]});
+  ExpectIntact(*file_);
+}
+
+TEST_F(SecondRestoreTest, ARebuiltShardIsRebuiltForTheNewerFile) {
+  config_.rebuild_delay = 0s;
+  Start();
+  RestoreOlderBackup();
+  LoseServer(1);
+  scenario_->RunFor(5s);
+  Restore({1});
+  scenario_->RunFor(2min);
+  EXPECT_FALSE(scenario_->GetView().FindServer(1)->deferred_loss);
+  GetServer(2).ReplaceDrive({});
+  GetServer(2).Start();
+  scenario_->RunFor(1min);
+  EXPECT_EQ(GetServer(2).GetStatus().state, ServerState::kHealthy);
+  ExpectIntact(*newer_file_);
+}
+
+TEST_F(SecondRestoreTest, ARebuiltShardCountsAsALossOfTheNewerFile) {
+  config_.rebuild_delay = 0s;
+  for (const bool gets_empty_disk : {false, true}) {
+    Start();
+    RestoreOlderBackup();
+    const std::vector<ServerId>& servers = newer_file_->handle.layout.servers;
+    ReplaceDisks({servers[1]});
+    LoseServer(servers[2]);
+    if (gets_empty_disk) ReplaceDisks({servers[2]});
+    scenario_->RunFor(5s);
+    scenario_->history.allowances().has_lost_data = true;
+    Restore(gets_empty_disk ? std::set<ServerId>() : std::set{servers[2]});
+    scenario_->RunFor(2min);
+    EXPECT_EQ(GetServer(servers[1]).GetStatus().state, ServerState::kHealthy);
+    ExpectReadableExcept({servers[1], servers[2]});
+    ExpectIntact(*file_);
+  }
+}
+
+TEST_F(SecondRestoreTest, ADiskThatReturnsAfterItsRebuildIsNoLoss) {
+  config_.rebuild_delay = 0s;
+  Start();
+  RestoreOlderBackup();
+  LoseServer(1);
+  RestartServer(1);
+  ReplaceDisks({2});
+  Restore();
+  ExpectIntact(*newer_file_);
 }
 
 }  // namespace

@@ -55,8 +55,12 @@ Result<TransactionResult> MemoryDatabase::Apply(const Transaction& transaction) 
   for (const KeyRange& range : transaction.deletions) EraseRange(range);
   if (entries_.size() != old_count || !transaction.puts.empty()) ++revision_;
   for (const Put& put : transaction.puts) {
+    const auto found = entries_.find(put.key);
+    const Revision creation_revision =
+        found != entries_.end() ? found->second.creation_revision : revision_;
     EraseRange({put.key});
-    live_bytes_ += GetStoredSize(entries_[put.key] = {put.key, put.value, revision_});
+    live_bytes_ +=
+        GetStoredSize(entries_[put.key] = {put.key, put.value, revision_, creation_revision});
   }
   result.is_applied = true;
   result.revision = revision_;

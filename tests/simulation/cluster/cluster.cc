@@ -5,6 +5,8 @@
 #include "protocol/peer_messages.h"
 #include "protocol/placement.h"
 
+#include "protocol/meta_restore_messages.h"
+
 namespace stripeflow::simulation {
 
 Cluster::Cluster(std::uint64_t seed, const ClusterConfig& cluster_config)
@@ -109,6 +111,13 @@ Task<> Cluster::SetEvacuating(ServerId id, bool is_evacuating) {
     const Result<EmptyReply> reply = co_await control_meta_->Call(request, TimePoint::max());
     is_done = reply.status().code() != ETIMEDOUT;
     if (is_done) history.Expect(reply.status(), "drain");
+  }
+  const GetClusterViewRequest view_request;
+  for (bool is_saved = is_evacuating; !is_saved;) {
+    const auto view = co_await control_meta_->Call(view_request, TimePoint::max());
+    if (!view.ok()) continue;
+    const WaitForSnapshotsRequest wait_request{view->revision};
+    is_saved = (co_await control_meta_->Call(wait_request, TimePoint::max())).ok();
   }
 }
 

@@ -62,12 +62,12 @@ Task<> FaultInjector::WaitUntilStopped() {
 Task<> FaultInjector::DrainUntil(Task<> wait) {
   const ServerId id = ChooseServer().id();
   spdlog::info("server={}: drain", id);
-  cancelled_drains_.erase(id);
   co_await cluster_.SetEvacuating(id, true);
   co_await wait;
   spdlog::info("server={}: drain cancelled", id);
-  cancelled_drains_.insert(id);
+  ++pending_cancellation_count_;
   co_await cluster_.SetEvacuating(id, false);
+  --pending_cancellation_count_;
 }
 
 }  // namespace stripeflow::simulation

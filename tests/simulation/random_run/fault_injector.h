@@ -122,7 +122,8 @@ class FaultInjector {
   std::set<const Node*> reserved_nodes_;  // Never iterated.
   const ServerId flipping_server_;
   ServerId repairing_server_ = kNoServer;  // Its domain has lost a disk and is not healthy yet.
-  std::set<ServerId> cancelled_drains_;
+  std::size_t pending_cancellation_count_ =
+      0;  // Of drains. The operator starts no restore meanwhile.
   bool may_reject_index_ = false;
   bool is_stopped_ = false;
   TaskScope faults_;

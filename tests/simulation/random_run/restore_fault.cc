@@ -72,16 +72,10 @@ Task<> FaultInjector::RestoreEtcd() {
            !server->drive().contents().membership_snapshot.empty() &&
            server->GetStatus().state == ServerState::kStarting;
   };
-  // Until a replacement first serves, a restore can give its id back to the predecessor. That is a
-  // known issue, which RestoreTest shows.
-  const auto is_being_replaced = [this](const auto& server) {
-    return IsPredecessorRunning(server->id()) &&
-           server->drive().contents().membership_snapshot.empty();
-  };
   while (std::ranges::any_of(cluster_.clients(), is_reserved) ||
          std::ranges::any_of(cluster_.metas(), is_reserved) ||
          std::ranges::any_of(cluster_.servers(), has_unregistered_old_disk) ||
-         std::ranges::any_of(cluster_.servers(), is_being_replaced)) {
+         pending_cancellation_count_ != 0) {
     co_await SleepFor(loop_, 10ms);
   }
   spdlog::info("etcd: restore");
@@ -95,10 +89,6 @@ Task<> FaultInjector::RestoreEtcd() {
   const std::map<FileId, FileInfo> restored_files = ListFiles(backup);
   cluster_.RestoreEtcd(backup);
   co_await cluster_.AcceptRestore();
-  // The runbook repeats a cancellation, which no snapshot may have.
-  for (ServerId id = 0; id < cluster_.servers().size(); ++id) {
-    if (cancelled_drains_.contains(id)) co_await cluster_.SetEvacuating(id, false);
-  }
   co_await CleanUpRestore(cluster_, restored_files, latest_files);
   for (const auto& client : cluster_.clients()) {
     client->Start();
