@@ -5,6 +5,7 @@
 #include "cluster/migration_recovery.h"
 #include "cluster/server_paging.h"
 #include "protocol/file_list_cursor.h"
+#include "protocol/meta_lock_messages.h"
 #include "protocol/meta_restore_messages.h"
 #include "protocol/peer_messages.h"
 
@@ -17,6 +18,8 @@ class ReclaimCommand final : public MonitorCommand {
     options.AddFlag("delete", deletes_, "Delete the data, instead of only counting the files");
     options.AddFlag("recover-copies", recovers_copies_,
                     "Recover the files that a drain has copied since the backup");
+    options.AddFlag("silent-mounts", selects_silent_mounts_,
+                    "Select the open, unlinked files of mounts that have stopped answering");
     MonitorCommand::DefineOptions(options);
   }
 
@@ -25,6 +28,7 @@ class ReclaimCommand final : public MonitorCommand {
   using StoredFiles = std::map<FileId, std::vector<ServerId>>;
 
   Status RunOnCluster(ClusterMonitor& monitor) override {
+    if (selects_silent_mounts_) return ReclaimOrphans(monitor);
     SF_ASSIGN_OR_RETURN(const MigrationSurvey survey, SurveyMigrations(monitor));
     SF_ASSIGN_OR_RETURN(const auto copies, FindDetachedCopies(monitor, survey));
     if (recovers_copies_) {
@@ -53,6 +57,30 @@ class ReclaimCommand final : public MonitorCommand {
     } else {
       fmt::print("Recovered files: {}\n", copies.size());
     }
+    return {};
+  }
+
+  Status ReclaimOrphans(ClusterMonitor& monitor) const {
+    if (recovers_copies_) {
+      return MakeError(EINVAL, "--recover-copies cannot be combined with --silent-mounts");
+    }
+    std::vector<SilentSession> sessions;
+    for (ListSilentSessionsRequest request;; request.after_id = sessions.back().id) {
+      SF_ASSIGN_OR_RETURN(const SilentSessionList page, monitor.CallMeta(request, kMetaTimeout));
+      if (page.sessions.empty()) break;
+      sessions.insert(sessions.end(), page.sessions.begin(), page.sessions.end());
+    }
+    nlohmann::json mounts = nlohmann::json::array();
+    if (!is_json()) fmt::print("Silent mounts with unlinked files: {}\n", sessions.size());
+    for (const auto& [id, owner] : sessions) {
+      if (deletes_) SF_RETURN_IF_ERROR(monitor.CallMeta(CloseSessionRequest{id}, kMetaTimeout));
+      mounts.push_back({{"host", owner.host}, {"pid", owner.pid}});
+      if (!is_json()) {
+        fmt::print("  host={:?} pid={}{}\n", owner.host, owner.pid,
+                   deletes_ ? " (files now deleted)" : "");
+      }
+    }
+    if (is_json()) PrintJson({{"silent_mounts", mounts}, {"is_deleted", deletes_}});
     return {};
   }
 
@@ -90,6 +118,7 @@ class ReclaimCommand final : public MonitorCommand {
 
   bool deletes_ = false;
   bool recovers_copies_ = false;
+  bool selects_silent_mounts_ = false;
 };
 
 const CommandRegistration<ReclaimCommand> kRegistration({

@@ -21,7 +21,7 @@ ClusterLink::ClusterLink(EventLoop& loop, Network& network, const MountOptions& 
     : loop_(loop),
       timeout_(options.timeout),
       meta_(loop, network, {.secret = options.cluster_key}, options.meta_addresses),
-      session_(meta_),
+      session_(meta_, GetOwnProcessIdentity()),
       helpers_(loop, options.shard_count - 1),
       engine_(loop, network, meta_, {.secret = options.cluster_key},
               {.read_ahead_size = 4 * kMiB, .read_ahead_cache_size = 64 * kMiB}, &helpers_) {}
@@ -49,7 +49,7 @@ SessionPin ClusterLink::PinSession() {
 
 Task<> ClusterLink::CloseSessionIfIdle() {
   if (std::exchange(was_session_pinned_, false) || session_pin_.use_count() > 1) co_return;
-  // After a failure the lease expires instead.
+  // After a failure the next call tries again.
   std::ignore = co_await session_.Close(loop_.Now() + kCloseSessionTimeout);
 }
 

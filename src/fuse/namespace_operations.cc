@@ -50,6 +50,10 @@ Task<Status> RemoveName(Shard& shard, MetaRequest request,
     id = reply.ok() ? reply->removed_file : 0;
     adopt = AdoptOrphan;
   }
+  if (reply.status().code() == kSessionLostError) {
+    link.session().MarkLost(orphan.session);
+    co_return co_await RemoveName(shard, request, send);
+  }
   SF_CO_RETURN_IF_ERROR(reply);
   SaveDirectory(shard, reply->directory, start_time);
   co_return Status();

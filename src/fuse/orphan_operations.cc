@@ -9,7 +9,7 @@ constexpr Duration kPollInterval = 1s;
 
 Task<Status> ReleaseOrphan(Shard& shard, FileId id, Orphan orphan) {
   const ReleaseOrphanRequest release{.session = orphan.session, .file = id};
-  // After a failure the file is deleted when the session ends.
+  // After a failure the file is deleted when the session is closed.
   const Result<EmptyReply> reply = co_await shard.link().CallMeta(release);
   co_return reply.status();
 }
@@ -47,6 +47,16 @@ void AdoptOrphan(Shard& shard, FileId id, Orphan orphan) {
 
 void AdoptPossibleOrphan(Shard& shard, FileId id, Orphan orphan) {
   shard.RunUntilShutdown(AdoptOnceUnlinked(shard, id, std::move(orphan)));
+}
+
+Task<Status> DeleteOrphansOfExitedMounts(ClusterLink& link) {
+  const ListSilentSessionsRequest request{.host_process = GetOwnProcessIdentity()};
+  SF_CO_ASSIGN_OR_RETURN(const SilentSessionList list, co_await link.CallMeta(request));
+  for (const SilentSession& session : list.sessions) {
+    const CloseSessionRequest close{session.id};
+    if (HasExited(session.owner)) SF_CO_RETURN_IF_ERROR(co_await link.CallMeta(close));
+  }
+  co_return Status();
 }
 
 }  // namespace stripeflow::mount

@@ -7,6 +7,7 @@
 #include "fuse/job_operations.h"
 #include "fuse/load_reporter.h"
 #include "fuse/mount.h"
+#include "fuse/orphan_operations.h"
 #include "mount_protocol/system_call.h"
 #include "net/tcp_network.h"
 
@@ -107,6 +108,8 @@ Task<> Shard::RunMaintenance() {
     };
     if (std::ranges::none_of(files_.open_nodes(), is_being_changed))
       co_await link_.CloseSessionIfIdle();
+    if (this == &mount_.GetNamespaceShard())
+      std::ignore = co_await DeleteOrphansOfExitedMounts(link_);
   }
 }
 

@@ -367,15 +367,14 @@ Task<Result<RemoveReply>> DirectoryTree::UnlinkFile(Operation& operation, const 
     const std::string key = kSessions.GetKey(orphan_session);
     SF_CO_ASSIGN_OR_RETURN(const auto session,
                            co_await ReadValue<SessionRecord>(operation.store(), key));
-    if (session.exists()) {
-      file.parent = 0;
-      file.name.clear();
-      file.change_time_ns = clock_.GetUnixTimeNs();
-      operation.Watch(key, Comparison::kAnyExisting);
-      operation.Write(kFiles.GetKey(file.id), file);
-      operation.Write(kOrphans.GetKey(orphan_session, file.id), Marker());
-      co_return RemoveReply{file.id};
-    }
+    if (!session.exists()) co_return MakeSessionLostError(orphan_session);
+    file.parent = 0;
+    file.name.clear();
+    file.change_time_ns = clock_.GetUnixTimeNs();
+    operation.Watch(key, Comparison::kAnyExisting);
+    operation.Write(kFiles.GetKey(file.id), file);
+    operation.Write(kOrphans.GetKey(orphan_session, file.id), Marker());
+    co_return RemoveReply{file.id};
   }
   DeleteFile(operation, file);
   co_return RemoveReply{file.id};

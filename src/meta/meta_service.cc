@@ -201,6 +201,8 @@ class RunningService final : public MetaService {
     RouteOperation<RenewSessionRequest>("renew_session", RenewSession);
     Route<CloseSessionRequest>("close_session",
                                std::bind_front(&SessionManager::Close, &sessions_));
+    Route<ListSilentSessionsRequest>("list_silent_sessions",
+                                     std::bind_front(&SessionManager::ListSilent, &sessions_));
     Route<SetLockRequest>("set_lock", std::bind_front(&LockManager::SetLock, &locks_));
     Route<TestLockRequest>("test_lock", std::bind_front(&LockManager::TestLock, &locks_));
   }

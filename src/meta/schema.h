@@ -77,6 +77,7 @@ inline constexpr Table kMigratedFiles{"/stripeflow/migrated/"};
 inline constexpr Table kSingleDomainServers{"/stripeflow/single-domain/"};
 inline constexpr Table kSessions{"/stripeflow/session/"};     // Session id: SessionRecord.
 inline constexpr Table kSessionLeases{"/stripeflow/lease/"};  // Session id: SessionLease.
+inline constexpr Table kSessionOwners{"/stripeflow/owner/"};  // Session id: ProcessIdentity.
 inline constexpr Table kOrphans{"/stripeflow/orphan/"};       // Session id, file id: Marker.
 inline constexpr Table kLockedFiles{"/stripeflow/locked/"};   // Session id, file id: Marker.
 inline constexpr Table kLocks{"/stripeflow/lock/"};           // File id: vector of FileLock.

@@ -6,6 +6,7 @@ namespace stripeflow::meta {
 namespace {
 
 constexpr std::uint32_t kReleaseBatchSize = 128;
+constexpr Duration kRetainedSessionCheckInterval = 10s;
 
 // Returns whether the session has ended and is not yet cleaned up.
 Task<Result<bool>> WriteSessionEnd(Operation& operation, SessionId id,
@@ -37,26 +38,30 @@ Task<Result<OpenSessionReply>> SessionManager::Open(Operation& operation,
     co_return MakeError(EEXIST, "session={:x} is reserved or in use", request.session);
   }
   operation.Write(key, SessionLease());
+  operation.Write(kSessionOwners.GetKey(request.session), request.owner);
   operation.Write(kSessions.GetKey(request.session), SessionRecord());
   co_return OpenSessionReply{lease_duration_ms_};
 }
 
-Task<Result<EmptyReply>> RenewSession(Operation& operation, const RenewSessionRequest& request) {
+Task<Result<RenewSessionReply>> RenewSession(Operation& operation,
+                                             const RenewSessionRequest& request) {
   const std::string key = kSessionLeases.GetKey(request.session);
   std::vector<KeyRange> keys = {{key}, {kRollbackKey}};
   SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::move(keys)));
   SF_CO_ASSIGN_OR_RETURN(const auto lease, co_await operation.Read<SessionLease>(key));
   SF_CO_ASSIGN_OR_RETURN(const auto restore, co_await operation.Read<RollbackRecord>(kRollbackKey));
-  // A backup lacks the locks that the session took later.
-  if (!lease.exists() || lease.value.is_ended || lease.revision < restore.revision) {
-    co_return MakeSessionLostError(request.session);
+  if (!lease.exists()) co_return MakeSessionLostError(request.session);
+  // A backup lacks the locks that the session took later, so its lease must expire.
+  if (!lease.value.is_ended && lease.revision < restore.revision) {
+    co_return RenewSessionReply{.has_lost_locks = true};
   }
   operation.Write(key, lease.value);
-  co_return EmptyReply();
+  co_return RenewSessionReply{.has_lost_locks = lease.value.is_ended};
 }
 
 Task<Result<EmptyReply>> SessionManager::Close(CloseSessionRequest request) {
-  SF_CO_RETURN_IF_ERROR(co_await EndSession(request.session, std::nullopt));
+  SF_CO_RETURN_IF_ERROR(
+      co_await EndSession(request.session, std::nullopt, /*deletes_orphans=*/true));
   co_return EmptyReply();
 }
 
@@ -64,19 +69,41 @@ Task<Status> SessionManager::CheckLeases() {
   const KeyRange range = kSessionLeases.GetRange();
   SF_CO_ASSIGN_OR_RETURN(const RangeResult leases, co_await ReadRange(runner_.store(), range));
   tracker_.Update(leases.entries);
+  auto earlier_sessions = std::exchange(retained_sessions_, {});
+  silent_sessions_.clear();
   for (const KeyValue& entry : leases.entries) {
     SF_CO_ASSIGN_OR_RETURN(const SessionLease lease, DecodeValue<SessionLease>(entry));
     const SessionId id = kSessionLeases.ParseId(entry.key);
+    if (lease.is_ended && earlier_sessions.contains(id)) {
+      const RetainedSession& retained = retained_sessions_[id] = std::move(earlier_sessions[id]);
+      if (tracker_.IsExpired(entry.key)) silent_sessions_[id] = retained.owner;
+      if (runner_.loop().Now() < retained.check_time + kRetainedSessionCheckInterval) continue;
+    }
     if ((lease.is_ended || tracker_.IsExpired(entry.key)) && ending_sessions_.insert(id).second) {
+      const bool deletes_orphans = tracker_.GetIdleTime(entry.key) > kOrphanRetention;
       // After a failure, the next check starts it again.
-      tasks_.Spawn(EndSession(id, entry.revision),
+      tasks_.Spawn(EndSession(id, entry.revision, deletes_orphans),
                    [this, id](const Status& /*result*/) { ending_sessions_.erase(id); });
     }
   }
   co_return Status();
 }
 
-Task<Status> SessionManager::EndSession(SessionId id, std::optional<Revision> lease_revision) {
+Task<Result<SilentSessionList>> SessionManager::ListSilent(
+    ListSilentSessionsRequest request) const {
+  SilentSessionList list;
+  const std::optional<ProcessIdentity>& peer = request.host_process;
+  for (const auto& [id, owner] : silent_sessions_) {
+    if (id <= request.after_id) continue;
+    if (peer && owner.host != peer->host && owner.boot_id != peer->boot_id) continue;
+    list.sessions.push_back({id, owner});
+    if (list.sessions.size() == SilentSessionList::kMaxSize) break;
+  }
+  co_return list;
+}
+
+Task<Status> SessionManager::EndSession(SessionId id, std::optional<Revision> lease_revision,
+                                        bool deletes_orphans) {
   auto end = runner_.Run<bool>(
       [&](Operation& operation) { return WriteSessionEnd(operation, id, lease_revision); });
   SF_CO_ASSIGN_OR_RETURN(const bool is_ended, co_await end);
@@ -84,9 +111,25 @@ Task<Status> SessionManager::EndSession(SessionId id, std::optional<Revision> le
   auto locks =
       ReleaseAll(kLockedFiles, id, [&](FileId file) { return locks_.ReleaseLocks(id, file); });
   SF_CO_RETURN_IF_ERROR(co_await locks);
-  auto orphans = ReleaseAll(kOrphans, id, [&](FileId file) { return ReleaseOrphan(id, file); });
-  SF_CO_RETURN_IF_ERROR(co_await orphans);
-  const Transaction deletion{.deletions = {{kSessionLeases.GetKey(id)}}};
+  if (deletes_orphans) {
+    auto orphans = ReleaseAll(kOrphans, id, [&](FileId file) { return ReleaseOrphan(id, file); });
+    SF_CO_RETURN_IF_ERROR(co_await orphans);
+  }
+  co_return co_await DeleteUnlessRetained(id);
+}
+
+// An ended session gets no further orphans.
+Task<Status> SessionManager::DeleteUnlessRetained(SessionId id) {
+  const KeyRange range = kOrphans.GetChildRange(id, 1);
+  const std::string owner_key = kSessionOwners.GetKey(id);
+  SF_CO_ASSIGN_OR_RETURN(const RangeResult orphans, co_await ReadRange(runner_.store(), range));
+  if (!orphans.entries.empty()) {
+    SF_CO_ASSIGN_OR_RETURN(const auto owner,
+                           co_await ReadValue<ProcessIdentity>(runner_.store(), owner_key));
+    retained_sessions_[id] = {owner.value, runner_.loop().Now()};
+    co_return Status();
+  }
+  const Transaction deletion{.deletions = {{kSessionLeases.GetKey(id)}, {owner_key}}};
   const Result<TransactionResult> result = co_await runner_.store().Execute(deletion);
   co_return result.status();
 }

@@ -2,9 +2,10 @@
 
 namespace stripeflow {
 
-MetaSession::MetaSession(MetaClient& client)
+MetaSession::MetaSession(MetaClient& client, ProcessIdentity owner)
     : client_(client),
       loop_(client.loop()),
+      owner_(std::move(owner)),
       open_mutex_(loop_, 1),
       lock_mutex_(loop_, 1),
       lease_changed_(loop_) {}
@@ -16,7 +17,7 @@ Task<Result<SessionId>> MetaSession::Open(TimePoint deadline) {
     if (expiry.ok()) co_return session_;
     if (expiry.status().code() != kSessionLostError) co_return expiry.status();
   }
-  OpenSessionRequest request;
+  OpenSessionRequest request{.owner = owner_};
   loop_.FillSecureRandom(std::as_writable_bytes(std::span(&request.session, 1)));
   request.session |= 1;
   const TimePoint send_time = loop_.Now();
@@ -24,16 +25,20 @@ Task<Result<SessionId>> MetaSession::Open(TimePoint deadline) {
   session_ = request.session;
   lease_duration_ = std::chrono::milliseconds(reply.lease_duration_ms);
   expiry_ = send_time + lease_duration_;
-  tasks_.Spawn(RenewUntilLost(session_));
+  renewed_sessions_.insert(session_);
+  tasks_.Spawn(RenewUntilClosed(session_));
   co_return session_;
 }
 
 Task<Status> MetaSession::Close(TimePoint deadline) {
-  if (session_ == 0) co_return Status();
-  const CloseSessionRequest request{.session = session_};
   MarkLost(session_);
-  const Result<EmptyReply> reply = co_await client_.Call(request, deadline);
-  co_return reply.status();
+  closing_sessions_.merge(renewed_sessions_);
+  while (!closing_sessions_.empty()) {
+    const CloseSessionRequest request{.session = *closing_sessions_.begin()};
+    SF_CO_RETURN_IF_ERROR(co_await client_.Call(request, deadline));
+    closing_sessions_.erase(request.session);
+  }
+  co_return Status();
 }
 
 TimePoint MetaSession::GetExpiry(SessionId session) const {
@@ -93,14 +98,16 @@ Task<Status> MetaSession::WaitForLock(FileId file, FileLock lock, TimePoint dead
   }
 }
 
-Task<> MetaSession::RenewUntilLost(SessionId session) {
+Task<> MetaSession::RenewUntilClosed(SessionId session) {
   const RenewSessionRequest request{.session = session};
-  while (session_ == session) {
+  while (renewed_sessions_.contains(session)) {
     co_await SleepFor(loop_, std::min(2 * kHeartbeatInterval, lease_duration_ / 4));
     const TimePoint send_time = loop_.Now();
-    const Result<EmptyReply> reply =
+    const Result<RenewSessionReply> reply =
         co_await client_.Call(request, send_time + lease_duration_ / 2);
-    if (reply.status().code() == kSessionLostError) MarkLost(session);
+    const bool is_deleted = reply.status().code() == kSessionLostError;
+    if (is_deleted) renewed_sessions_.erase(session);
+    if (is_deleted || (reply.ok() && reply->has_lost_locks)) MarkLost(session);
     if (reply.ok() && session_ == session) {
       expiry_ = send_time + lease_duration_;
       lease_changed_.NotifyAll();

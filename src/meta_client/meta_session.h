@@ -1,21 +1,24 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "meta_client/meta_client.h"
 
 namespace stripeflow {
 
-// A client session, which owns locks and orphans and ends when its process stops renewing it. It
-// is opened on first use. After it is lost, the next use opens a new one with another id.
+// A client session, which owns locks and orphans. It is opened on first use, and loses its
+// locks when its process stops renewing it. The next use then opens a new one with another id, and
+// the lost one is renewed for as long as it has orphans.
 class MetaSession {
  public:
   // `client` must outlive this object.
-  explicit MetaSession(MetaClient& client);
+  explicit MetaSession(MetaClient& client, ProcessIdentity owner = {});
 
   // Returns the id of the current session, for `orphan_session`.
   Task<Result<SessionId>> Open(TimePoint deadline);
-  // Releases all locks and orphans. Without this call they are released when the lease expires.
+  // Releases all locks and orphans, also those of lost sessions. It may be repeated after a
+  // failure.
   Task<Status> Close(TimePoint deadline);
 
   // The time until which the locks of `session` are certainly held. In the past if it is lost.
@@ -23,6 +26,8 @@ class MetaSession {
   // Returns a future expiry, after waiting for a renewal if necessary. kSessionLostError if the
   // session is lost.
   Task<Result<TimePoint>> WaitUntilValid(SessionId session, TimePoint deadline);
+  // Call it when a request of `session` has returned kSessionLostError.
+  void MarkLost(SessionId session);
 
   // Locks or unlocks a range and returns the session that did; `lock.session` is ignored. Returns
   // EAGAIN on a conflict. Once sent, the request is repeated until it has an answer, even if the
@@ -36,12 +41,14 @@ class MetaSession {
   Task<Status> WaitForLock(FileId file, FileLock lock, TimePoint deadline);
 
  private:
-  Task<> RenewUntilLost(SessionId session);
+  Task<> RenewUntilClosed(SessionId session);
   Task<Result<SessionId>> SendLock(FileId file, FileLock lock, std::uint32_t uid);
-  void MarkLost(SessionId session);
 
   MetaClient& client_;
   EventLoop& loop_;
+  ProcessIdentity owner_;
+  std::set<SessionId> renewed_sessions_;
+  std::set<SessionId> closing_sessions_;
   SessionId session_ = 0;
   Duration lease_duration_{};
   TimePoint expiry_;

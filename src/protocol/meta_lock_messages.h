@@ -3,10 +3,12 @@
 #include <cstdint>
 #include <limits>
 #include <optional>
+#include <vector>
 
 #include "net/frame.h"
 #include "protocol/layout.h"
 #include "protocol/meta_types.h"
+#include "protocol/process_identity.h"
 
 // Client sessions and cluster-wide advisory locks. Use them through MetaSession.
 namespace stripeflow {
@@ -44,14 +46,21 @@ struct OpenSessionRequest {
   static constexpr MessageType kType = 192;
   using Reply = OpenSessionReply;
   SessionId session = 0;
+  ProcessIdentity owner;
   RequestId request_id;
-  SF_FIELDS(session, request_id)
+  SF_FIELDS(session, owner, request_id)
 };
 
-// kSessionLostError if the session has expired.
+struct RenewSessionReply {
+  bool has_lost_locks = false;
+  SF_FIELDS(has_lost_locks)
+};
+
+// An expired session has lost its locks for good, but can be renewed for as long as it has orphans.
+// After that the result is kSessionLostError.
 struct RenewSessionRequest {
   static constexpr MessageType kType = 193;
-  using Reply = EmptyReply;
+  using Reply = RenewSessionReply;
   SessionId session = 0;
   SF_FIELDS(session)
 };
@@ -62,6 +71,27 @@ struct CloseSessionRequest {
   using Reply = EmptyReply;
   SessionId session = 0;
   SF_FIELDS(session)
+};
+
+struct SilentSession {
+  SessionId id = 0;
+  ProcessIdentity owner;
+  SF_FIELDS(id, owner)
+};
+
+struct SilentSessionList {
+  static constexpr std::size_t kMaxSize = 1024;
+  std::vector<SilentSession> sessions;
+  SF_FIELDS(sessions)
+};
+
+// Lists, by id, the expired sessions that have orphans and are not being renewed.
+struct ListSilentSessionsRequest {
+  static constexpr MessageType kType = 197;
+  using Reply = SilentSessionList;
+  std::optional<ProcessIdentity> host_process;  // Selects the sessions of its host.
+  SessionId after_id = 0;
+  SF_FIELDS(host_process, after_id)
 };
 
 struct LockReply {

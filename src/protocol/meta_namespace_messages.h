@@ -152,7 +152,8 @@ struct RemoveRequest {
   using Reply = RemoveReply;
   PathReference path;
   bool is_directory = false;
-  // If not 0, a removed regular file lives on as an orphan until this session releases it or ends.
+  // If not 0, a removed regular file lives on as an orphan until this session releases it or is
+  // closed. The result is kSessionLostError if the session has expired.
   SessionId orphan_session = 0;
   EntryVersion expected;
   std::optional<Caller> caller;

@@ -14,7 +14,7 @@ namespace stripeflow {
 inline constexpr int kMetaUnavailableError = EHOSTDOWN;
 // The state that a mutation is conditional on has changed, and the mutation did nothing.
 inline constexpr int kPreconditionError = EBADE;
-// The client session has expired, and its locks and orphans are released.
+// The client session has expired, and its locks are released.
 inline constexpr int kSessionLostError = ENOLCK;
 // No copy of a mutation was applied or ever will be, because its RequestId is outdated.
 inline constexpr int kOutdatedEpochError = EBADR;

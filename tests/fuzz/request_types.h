@@ -42,14 +42,15 @@ using MetaRequests =
                SetAttributesRequest, TruncateRequest, ReadDirectoryRequest, ListFilesRequest,
                GetLayoutsRequest, LinkRequest, GetQuotaRequest, SetQuotaRequest, ReportLoadRequest,
                GetLoadRequest, OpenSessionRequest, RenewSessionRequest, CloseSessionRequest,
-               SetLockRequest, TestLockRequest, GetClusterViewRequest, RegisterRequest,
-               GetFileEventsRequest, HeartbeatRequest, ShutDownRequest, SetDrainingRequest,
-               ProgressBarrierRequest, RemoveServerRequest, DeleteUnknownFileRequest,
-               AcceptRestoreRequest, GetMembershipSnapshotRequest, ReportMembershipRequest,
-               WaitForSnapshotsRequest, ReleaseRetainedFilesRequest, GetMetadataSpaceRequest,
-               FileIdFloorRequest, UpdateDomainRequest, ReportSpaceRequest, FenceMigrationsRequest,
-               ReplaceFileRequest, CheckNotMigratedRequest, ReportUnreachableRequest,
-               ExchangeEtcdPositionRequest, GetRequestEpochRequest, TruncateStateRequest>;
+               ListSilentSessionsRequest, SetLockRequest, TestLockRequest, GetClusterViewRequest,
+               RegisterRequest, GetFileEventsRequest, HeartbeatRequest, ShutDownRequest,
+               SetDrainingRequest, ProgressBarrierRequest, RemoveServerRequest,
+               DeleteUnknownFileRequest, AcceptRestoreRequest, GetMembershipSnapshotRequest,
+               ReportMembershipRequest, WaitForSnapshotsRequest, ReleaseRetainedFilesRequest,
+               GetMetadataSpaceRequest, FileIdFloorRequest, UpdateDomainRequest, ReportSpaceRequest,
+               FenceMigrationsRequest, ReplaceFileRequest, CheckNotMigratedRequest,
+               ReportUnreachableRequest, ExchangeEtcdPositionRequest, GetRequestEpochRequest,
+               TruncateStateRequest>;
 
 // Calls `visit` with a default value of the type of `Types` that `selector` selects.
 template <typename Types, typename Visitor>

@@ -1,6 +1,7 @@
 #include <random>
 
 #include "meta/lock_list.h"
+#include "meta/session_manager.h"
 #include "meta_client/meta_session.h"
 #include "unit/meta/meta_fixture.h"
 
@@ -50,7 +51,8 @@ class SessionTest : public MetaFixture {
     return RunTask(session.SetLock(kFile, lock, GetDeadline())).status().code();
   }
   void ExpectNoSessionState() {
-    for (const Table& table : {kSessions, kSessionLeases, kLocks, kLockedFiles, kOrphans}) {
+    for (const Table& table :
+         {kSessions, kSessionLeases, kSessionOwners, kLocks, kLockedFiles, kOrphans}) {
       EXPECT_EQ(CountKeys(table), 0) << table.prefix;
     }
   }
@@ -177,16 +179,50 @@ TEST_F(SessionTest, OrphanLivesUntilItIsReleased) {
   EXPECT_EQ(ReadEvents(0).size(), 1);
 }
 
-TEST_F(SessionTest, ExpiredSessionLeavesNothingBehind) {
+TEST_F(SessionTest, ExpiredSessionLeavesNothingBehindOnceItIsClosed) {
   StartServers(2);
   const SessionId session = *RunTask(holder_.SetLock(kFile, kExclusive, GetDeadline()));
   for (int index = 0; index < 200; ++index) CreateOrphan(session);
   holder_client_->process.CutPower();
   simulator_.RunFor(kLeaseExpiryTime);
-  CreateOrphan(session);
+  EXPECT_EQ(CountKeys(kLocks), 0);
+  EXPECT_EQ(CountKeys(kOrphans), 200);
+  EXPECT_EQ(GetCode(CloseSessionRequest{session}), 0);
   ExpectNoSessionState();
   EXPECT_EQ(CountKeys(kFiles), 1);
-  EXPECT_EQ(ReadEvents(0).size(), 201);
+  EXPECT_EQ(ReadEvents(0).size(), 200);
+}
+
+TEST_F(SessionTest, AnExpiredSessionWithoutOrphansIsDeletedAndRemovesNoName) {
+  StartServers(2);
+  const SessionId session = *RunTask(holder_.SetLock(kFile, kExclusive, GetDeadline()));
+  holder_client_->process.CutPower();
+  simulator_.RunFor(kLeaseExpiryTime);
+  ExpectNoSessionState();
+  ASSERT_TRUE(Create("/f").ok());
+  const RemoveRequest removal{.path = {.path = "/f"}, .orphan_session = session};
+  EXPECT_EQ(RunTask(client_->meta.Remove(removal, GetDeadline())).status().code(),
+            kSessionLostError);
+  EXPECT_TRUE(LookUp("/f").ok());
+}
+
+TEST_F(SessionTest, TheRetentionOfOrphansEndsOnlyForAHolderThatStaysSilent) {
+  StartServers(2);
+  const FileId kept = CreateOrphan(*RunTask(holder_.Open(GetDeadline())));
+  const FileId abandoned = CreateOrphan(*RunTask(other_.Open(GetDeadline())));
+  simulator_.fabric().SetIsolated("holder", true);
+  other_client_->process.CutPower();
+  simulator_.RunFor(1min);
+  EXPECT_EQ(Call(ListSilentSessionsRequest())->sessions.size(), 2);
+  simulator_.fabric().SetIsolated("holder", false);
+  simulator_.RunFor(SessionManager::kOrphanRetention - 2min);
+  EXPECT_EQ(Call(ListSilentSessionsRequest())->sessions.size(), 1);
+  EXPECT_EQ(GetCode(LookupRequest{{abandoned}}), 0);
+  simulator_.RunFor(2min);
+  EXPECT_EQ(GetCode(LookupRequest{{abandoned}}), ESTALE);
+  EXPECT_EQ(GetCode(LookupRequest{{kept}}), 0);
+  EXPECT_TRUE(RunTask(holder_.Close(GetDeadline())).ok());
+  ExpectNoSessionState();
 }
 
 }  // namespace

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "net/frame.h"
+
+namespace stripeflow {
+
+// Names a process so that another one on its host can tell that it has exited. Fields that are
+// unknown are empty or 0.
+struct ProcessIdentity {
+  std::string host;  // The machine id and the host name.
+  std::string boot_id;
+  std::uint64_t pid_namespace = 0;
+  std::int32_t pid = 0;
+  SF_FIELDS(host, boot_id, pid_namespace, pid)
+};
+
+const ProcessIdentity& GetOwnProcessIdentity();
+
+// Returns false unless this process can establish that `process` has exited.
+bool HasExited(const ProcessIdentity& process);
+
+}  // namespace stripeflow
