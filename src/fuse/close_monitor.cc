@@ -1,7 +1,6 @@
 #include "fuse/close_monitor.h"
 
 #include "base/run_on_executor.h"
-#include "fuse/caller_intent.h"
 #include "fuse/lock_operations.h"
 #include "fuse/mount.h"
 
@@ -35,10 +34,9 @@ Task<> PollDescriptors(Shard& shard, FileNode& node, LockHolders::Key owner, Sna
 
 }  // namespace
 
-Task<> StartCloseMonitor(Shard& shard, FileNode& node, FileLock lock, pid_t thread_id) {
+Task<> StartCloseMonitor(Shard& shard, FileNode& node, FileLock lock, pid_t thread_id,
+                         CallKind kind) {
   const LockHolders::Key owner = GetHolderKey(lock);
-  // The request does not show whether the lock belongs to the process.
-  const CallKind kind = co_await FindCallKind(shard, thread_id);
   if (kind == CallKind::kOpenFileLock) node.lock_holders.RecordDescriptors(owner, nullptr);
   if (kind != CallKind::kProcessLock) co_return;
   const auto take_snapshot = [process_id = static_cast<pid_t>(lock.pid), thread_id,

@@ -54,18 +54,18 @@ Task<> ClusterLink::CloseSessionIfIdle() {
 }
 
 Task<Result<SessionId>> ClusterLink::AcquireLock(FileId file, FileLock lock,
-                                                 TimePoint wait_deadline,
-                                                 Function<void(bool)> on_waiting,
-                                                 std::uint32_t uid) {
+                                                 TimePoint wait_deadline) {
   while (true) {
-    Result<SessionId> session = co_await session_.SetLock(file, lock, GetDeadline(), uid);
+    Result<SessionId> session = co_await session_.SetLock(file, lock, GetDeadline());
     if (session.status().code() != EAGAIN || loop_.Now() >= wait_deadline) co_return session;
-    if (on_waiting) on_waiting(true);
-    const TimePoint deadline = std::min(wait_deadline, GetDeadline());
-    const Status status = co_await session_.WaitForLock(file, lock, deadline);
-    if (on_waiting) on_waiting(false);
-    if (!status.ok() && status.code() != ETIMEDOUT) co_return status;
+    SF_CO_RETURN_IF_ERROR(co_await WaitForLock(file, lock, wait_deadline));
   }
+}
+
+Task<Status> ClusterLink::WaitForLock(FileId file, FileLock lock, TimePoint wait_deadline) {
+  const TimePoint deadline = std::min(wait_deadline, GetDeadline());
+  const Status status = co_await session_.WaitForLock(file, lock, deadline);
+  co_return status.code() == ETIMEDOUT ? Status() : status;
 }
 
 Task<Status> ClusterLink::VerifyLocks(SessionId session) {

@@ -46,10 +46,11 @@ class ClusterLink {
   Task<> CloseSessionIfIdle();
 
   // Acquires `lock`, waiting for conflicting locks until `wait_deadline`, and then returns EAGAIN.
-  // `on_waiting` is told when the call enters and leaves a phase in which it acquires nothing.
-  Task<Result<SessionId>> AcquireLock(FileId file, FileLock lock, TimePoint wait_deadline,
-                                      Function<void(bool is_waiting)> on_waiting = nullptr,
-                                      std::uint32_t uid = 0);
+  Task<Result<SessionId>> AcquireLock(FileId file, FileLock lock, TimePoint wait_deadline);
+  // Returns when another attempt to acquire `lock` is due.
+  Task<Status> WaitForLock(FileId file, FileLock lock, TimePoint wait_deadline);
+  // Held from the sending of a user's lock request until LockHolders has its outcome.
+  Semaphore& lock_record_mutex() { return lock_record_mutex_; }
 
   // Returns EIO if the locks of `session` are lost. Waits while that is unknown. The functions
   // below accept 0, for a caller that holds no lock.
@@ -75,6 +76,7 @@ class ClusterLink {
   MetaSession session_;
   internal::HelperThreads helpers_;
   ClientEngine engine_;
+  Semaphore lock_record_mutex_{loop_, 1};
   SessionPin session_pin_ = std::make_shared<char>();
   bool was_session_pinned_ = false;
 };

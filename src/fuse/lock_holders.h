@@ -16,6 +16,12 @@ struct Accessor {
   pid_t thread_id = 0;          // Many requests name no owner.
 };
 
+struct LockRequester {
+  pid_t process_id = 0;  // 0 if it is unknown.
+  bool can_write = false;
+  bool is_process_lock = false;  // Otherwise other processes may inherit the lock.
+};
+
 // This mount's record of who holds locks on one file, and under which session. The metadata service
 // decides conflicts. This record tells whose writes must fail when a session is lost.
 class LockHolders {
@@ -26,12 +32,18 @@ class LockHolders {
   // Notes a request that may be granted even if no reply arrives. Returns the id of the
   // owner's record, which is never reused.
   std::uint64_t BeginRequest(const FileLock& lock, std::uint64_t handle_id, SessionPin pin);
-  // Call it after BeginRequest of a lock. `process_id` is 0 if it is unknown.
-  void RecordRequester(const FileLock& lock, pid_t process_id, bool can_write);
+  // Call it after BeginRequest of a lock.
+  void RecordRequester(const FileLock& lock, const LockRequester& requester);
   // Notes that such a request was refused.
   void AbortRequest(const FileLock& lock);
   // Notes that `session` has applied such a request, which may be an unlock.
   void CommitRequest(const FileLock& lock, SessionId session);
+  // Notes that the owner of `lock` may hold less than its record says.
+  void MarkLost(const FileLock& lock);
+  // Returns the first part of the range of `lock` that has one recorded mode, with that mode.
+  FileLock GetFirstRecordedPart(FileLock lock) const;
+  // Whether `lock` unlocks or downgrades a recorded range.
+  bool IsWeakenedBy(FileLock lock) const;
   // Drops the record of an owner, whose locks the caller must then release.
   SessionPin Remove(const Key& key);
   // Notes that a close has ended the locks of `key`, which are not released yet. Returns false if
@@ -66,20 +78,28 @@ class LockHolders {
   SessionId FindEarliestWriterSession(const MetaSession& session) const;
 
  private:
+  struct Range {
+    std::uint64_t end = 0;
+    LockMode mode = LockMode::kUnlocked;
+  };
+  using RangesByStart = std::map<std::uint64_t, Range>;
+
   struct Holder {
     std::uint64_t record_id = 0;
     pid_t process_id = 0;
     bool is_writer = false;
-    bool is_exclusive_flock = false;
+    bool is_process_lock = false;
+    bool has_exclusive_range = false;
     bool is_closed = false;
     std::uint64_t handle_id = 0;
     SessionId session = 0;
-    std::map<std::uint64_t, std::uint64_t> ends_by_start;  // Disjoint ranges.
+    RangesByStart ranges;  // Disjoint.
     std::size_t unanswered_count = 0;
     SessionPin pin;
     std::optional<SnapshotPtr> descriptors;
   };
 
+  static void SubtractRange(RangesByStart& ranges, std::uint64_t start, std::uint64_t end);
   template <typename Predicate>
   SessionId FindEarliestSessionIf(const MetaSession& session, Predicate is_match) const;
 

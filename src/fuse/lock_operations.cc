@@ -2,7 +2,9 @@
 
 #include <sys/file.h>
 
+#include "base/scope_exit.h"
 #include "fuse/caller.h"
+#include "fuse/caller_intent.h"
 #include "fuse/close_monitor.h"
 #include "fuse/data_operations.h"
 #include "fuse/mount.h"
@@ -11,8 +13,8 @@ namespace stripeflow::mount {
 namespace {
 
 // The kernel reports the last close of a file after close has returned. So a non-blocking flock
-// waits this long for a lock that its holder may already have given up. So does fcntl where a close
-// may send no flush request.
+// waits this long for a lock that its holder may already have given up. So does fcntl for an open
+// file description lock, and where a close may send no flush request.
 constexpr Duration kReleaseGracePeriod = 250ms;
 
 FileLock MakeUnlock(const LockHolders::Key& owner) {
@@ -43,71 +45,131 @@ Task<Status> CheckNotLost(Shard& shard, SessionId session) {
   co_return Status(ENOLCK, status.message());
 }
 
-// An unlock can split a lock in two, which counts for `uid`.
-Task<Status> Unlock(Shard& shard, const Handle& handle, FileLock lock, std::uint32_t uid = 0) {
-  FileNode& node = *handle.node;
+// Gives up what the request for `lock` may have acquired, although its call has failed.
+Task<> RevokeRequest(Shard& shard, std::shared_ptr<FileNode> node, FileLock lock,
+                     std::uint64_t record_id) {
+  ClusterLink& link = shard.link();
+  while (lock.start < lock.end) {
+    const Semaphore::Permit permit = co_await link.lock_record_mutex().Acquire();
+    const FileLock part = node->lock_holders.GetFirstRecordedPart(lock);
+    if (part.mode < lock.mode) {
+      const Result<SessionId> result =
+          co_await link.session().SetLock(node->id, part, link.GetDeadline());
+      if (result.status().code() == ETIMEDOUT) continue;
+    }
+    lock.start = part.end;
+  }
+  if (node->lock_holders.IsCurrent(GetHolderKey(lock), record_id))
+    node->lock_holders.AbortRequest(lock);
+}
+
+struct LockCall {
+  Request& request;
+  const Handle& handle;
+  LockRequester requester;
+};
+
+// Returns false if a close has overtaken the request, so that its release may include the lock.
+Task<Result<bool>> SendRequest(Shard& shard, const LockCall& call, FileLock lock) {
+  ClusterLink& link = shard.link();
+  LockHolders& holders = call.handle.node->lock_holders;
+  const TimePoint deadline = link.GetDeadline();
+  const Semaphore::Permit permit = co_await link.lock_record_mutex().Acquire();
+  const std::uint64_t record_id = holders.BeginRequest(lock, call.handle.id, link.PinSession());
+  if (lock.mode != LockMode::kUnlocked) holders.RecordRequester(lock, call.requester);
+  // Such a request cannot be revoked, since another owner may take the range at once.
+  const bool weakens_lock = holders.IsWeakenedBy(lock);
+  if (weakens_lock) call.request.SetInterruptPolicy(InterruptPolicy::kFatalSignal);
+  bool has_outcome = false;
+  const ScopeExit revoke_without_outcome([&] {
+    if (has_outcome) return;
+    if (weakens_lock) holders.MarkLost(lock);
+    shard.RunUntilShutdown(RevokeRequest(shard, call.handle.node, lock, record_id));
+  });
+  // An unlock can split a lock in two, so it also counts for the user.
+  const Result<SessionId> session = co_await link.session().SetLock(
+      call.handle.node->id, lock, deadline, call.request.caller().uid);
+  call.request.SetInterruptPolicy(InterruptPolicy::kTermination);
+  has_outcome = session.status().code() != ETIMEDOUT;
+  const bool is_current = holders.IsCurrent(GetHolderKey(lock), record_id);
+  const bool is_lost_unlock =
+      lock.mode == LockMode::kUnlocked && session.status().code() == kSessionLostError;
+  if (!session.ok() && !is_lost_unlock) {
+    if (is_current && has_outcome) holders.AbortRequest(lock);
+    co_return session.status();
+  }
+  if (is_current) holders.CommitRequest(lock, is_lost_unlock ? 0 : *session);
+  co_return is_current;
+}
+
+Task<Status> Unlock(Shard& shard, const LockCall& call, FileLock lock) {
+  FileNode& node = *call.handle.node;
   if (!node.lock_holders.Contains(GetHolderKey(lock))) co_return Status();
   co_await node.WaitUntilVisible();
   const SessionId session = node.lock_holders.FindSession(GetHolderKey(lock));
   const Status lease_status = co_await CheckNotLost(shard, session);
-  node.lock_holders.BeginRequest(lock, handle.id, shard.link().PinSession());
-  const Result<SessionId> result =
-      co_await shard.link().session().SetLock(node.id, lock, shard.link().GetDeadline(), uid);
-  if (!result.ok() && result.status().code() != kSessionLostError) co_return result.status();
-  node.lock_holders.CommitRequest(lock, session);
+  SF_CO_RETURN_IF_ERROR(co_await SendRequest(shard, call, lock));
   co_return lease_status;
 }
 
-// Returns false if a close has overtaken the request, so that its release may include the lock.
-Task<Result<bool>> TryLock(Shard& shard, Request& request, const Handle& handle, FileLock lock,
-                           TimePoint wait_deadline) {
-  FileNode& node = *handle.node;
+// Returns the result of SendRequest.
+Task<Result<bool>> TryLock(Shard& shard, const LockCall& call, FileLock lock) {
+  FileNode& node = *call.handle.node;
   // The kernel also gives the lock owner of a closed file to a new one.
   while (node.lock_holders.IsClosed(GetHolderKey(lock))) {
     const Promise<Status> release =
-        shard.RunDetached(ReleaseClosedLocks(shard, handle.node, GetHolderKey(lock)));
+        shard.RunDetached(ReleaseClosedLocks(shard, call.handle.node, GetHolderKey(lock)));
     std::ignore = co_await release.Wait();
   }
   const SessionId held_session = node.lock_holders.FindSession(GetHolderKey(lock));
   SF_CO_RETURN_IF_ERROR(co_await CheckNotLost(shard, held_session));
   // A downgrade lets readers in.
   if (held_session != 0 && lock.mode == LockMode::kShared) co_await node.WaitUntilVisible();
-
-  const std::uint64_t record_id =
-      node.lock_holders.BeginRequest(lock, handle.id, shard.link().PinSession());
-  node.lock_holders.RecordRequester(lock, ReadProcessId(request.caller().pid), handle.can_write());
-  const bool is_blocking = wait_deadline == TimePoint::max();
-  Task<Result<SessionId>> acquisition = shard.link().AcquireLock(
-      node.id, lock, wait_deadline,
-      [&request, is_blocking](bool is_waiting) {
-        request.SetInterruptPolicy(is_waiting && is_blocking ? InterruptPolicy::kAnySignal
-                                                             : InterruptPolicy::kTermination);
-      },
-      request.caller().uid);
-  const Result<SessionId> session = co_await acquisition;
-  const bool is_current = node.lock_holders.IsCurrent(GetHolderKey(lock), record_id);
-  if (is_current && session.status().code() == EAGAIN) node.lock_holders.AbortRequest(lock);
-  if (!session.ok()) co_return session.status();
-  if (is_current) node.lock_holders.CommitRequest(lock, *session);
-  co_return is_current;
+  co_return co_await SendRequest(shard, call, lock);
 }
 
-Task<Status> Lock(Shard& shard, Request& request, const Handle& handle, FileLock lock,
-                  TimePoint wait_deadline) {
+// Returns EAGAIN if a conflict lasts until `wait_deadline`.
+Task<Status> Lock(Shard& shard, const LockCall& call, FileLock lock, TimePoint wait_deadline) {
+  FileNode& node = *call.handle.node;
   while (true) {
-    SF_CO_ASSIGN_OR_RETURN(const bool is_held,
-                           co_await TryLock(shard, request, handle, lock, wait_deadline));
-    if (is_held) co_return Status();
-    // The grant may also have followed the release, so the next close must find a record.
-    handle.node->lock_holders.BeginRequest(lock, handle.id, shard.link().PinSession());
+    const Result<bool> is_held = co_await TryLock(shard, call, lock);
+    if (is_held.ok() && !*is_held) {
+      // The grant may also have followed the release, so the next close must find a record.
+      node.lock_holders.BeginRequest(lock, call.handle.id, shard.link().PinSession());
+      continue;
+    }
+    if (is_held.status().code() != EAGAIN || shard.loop().Now() >= wait_deadline) {
+      co_return is_held.status();
+    }
+    if (wait_deadline == TimePoint::max())
+      call.request.SetInterruptPolicy(InterruptPolicy::kAnySignal);
+    SF_CO_RETURN_IF_ERROR(co_await shard.link().WaitForLock(node.id, lock, wait_deadline));
+    call.request.SetInterruptPolicy(InterruptPolicy::kTermination);
+  }
+}
+
+// Returns a lock that conflicts with `lock` and has outlasted any grace period.
+Task<Result<std::optional<FileLock>>> FindLastingConflict(Shard& shard, FileId id, FileLock lock) {
+  ClusterLink& link = shard.link();
+  const TimePoint wait_deadline = shard.loop().Now() + kReleaseGracePeriod;
+  while (true) {
+    SF_CO_ASSIGN_OR_RETURN(const std::optional<FileLock> conflict,
+                           co_await link.session().TestLock(id, lock, link.GetDeadline()));
+    if (!conflict || conflict->pid != 0 || shard.loop().Now() >= wait_deadline) co_return conflict;
+    SF_CO_RETURN_IF_ERROR(co_await link.WaitForLock(id, lock, wait_deadline));
   }
 }
 
 Task<Status> ApplyLock(Shard& shard, Request& request, const Handle& handle, FileLock lock,
                        bool waits) {
-  if (lock.mode == LockMode::kUnlocked) {
-    co_return co_await Unlock(shard, handle, lock, request.caller().uid);
-  }
+  LockCall call{request, handle};
+  if (lock.mode == LockMode::kUnlocked) co_return co_await Unlock(shard, call, lock);
+  // The request does not show whether the lock belongs to the process.
+  CallKind kind = CallKind::kOther;
+  if (lock.kind == LockKind::kFcntl) kind = co_await FindCallKind(shard, request.caller().pid);
+  if (kind == CallKind::kOpenFileLock) lock.pid = 0;
+  call.requester = {ReadProcessId(request.caller().pid), handle.can_write(),
+                    kind == CallKind::kProcessLock};
   TimePoint wait_deadline = waits ? TimePoint::max() : TimePoint::min();
   if (lock.kind == LockKind::kFlock || shard.mount().connection().flush_takes_lock) {
     wait_deadline = std::max(wait_deadline, shard.loop().Now() + kReleaseGracePeriod);
@@ -116,18 +178,23 @@ Task<Status> ApplyLock(Shard& shard, Request& request, const Handle& handle, Fil
     if (handle.node->lock_holders.FindSession(GetHolderKey(lock)) != 0) {
       // As on a local file system, a conversion that conflicts gives up the old lock. Otherwise two
       // holders that both upgrade would wait for each other.
-      const Status status = co_await Lock(shard, request, handle, lock, TimePoint::min());
+      const Status status = co_await Lock(shard, call, lock, TimePoint::min());
       if (status.code() != EAGAIN) co_return status;
       const FileLock unlock = MakeUnlock(GetHolderKey(lock));
-      SF_CO_RETURN_IF_ERROR(co_await Unlock(shard, handle, unlock));
+      SF_CO_RETURN_IF_ERROR(co_await Unlock(shard, call, unlock));
     }
+    co_return co_await Lock(shard, call, lock, wait_deadline);
   }
-  if (lock.kind == LockKind::kFlock || !shard.mount().connection().flush_takes_lock) {
-    co_return co_await Lock(shard, request, handle, lock, wait_deadline);
+  while (!shard.mount().connection().flush_takes_lock) {
+    const Status status = co_await Lock(shard, call, lock, wait_deadline);
+    if (status.code() != EAGAIN) co_return status;
+    SF_CO_ASSIGN_OR_RETURN(const std::optional<FileLock> conflict,
+                           co_await FindLastingConflict(shard, handle.node->id, lock));
+    if (conflict) co_return status;
   }
   co_await ReleaseLocksIfClosed(shard, *handle.node, GetHolderKey(lock));
-  SF_CO_RETURN_IF_ERROR(co_await Lock(shard, request, handle, lock, wait_deadline));
-  co_await StartCloseMonitor(shard, *handle.node, lock, request.caller().pid);
+  SF_CO_RETURN_IF_ERROR(co_await Lock(shard, call, lock, wait_deadline));
+  co_await StartCloseMonitor(shard, *handle.node, lock, request.caller().pid, kind);
   co_return Status();
 }
 
@@ -157,7 +224,7 @@ Task<Status> TestLock(Shard& shard, Request& request, FileId id, FileLock lock) 
   }
   MetaSession& session = shard.link().session();
   SF_CO_ASSIGN_OR_RETURN(const std::optional<FileLock> conflict,
-                         co_await session.TestLock(id, lock, shard.link().GetDeadline()));
+                         co_await FindLastingConflict(shard, id, lock));
   struct flock range {};
   range.l_type = F_UNLCK;
   if (conflict) {

@@ -12,7 +12,8 @@ bool Request::ShouldInterrupt(Duration wait_time) const {
   // The kernel sends its notice once, for the first signal of any kind.
   const bool has_signal = fuse_req_interrupted(raw_) != 0;
   if (has_signal && interrupt_policy_ == InterruptPolicy::kAnySignal) return true;
-  const bool is_delay_over = wait_time >= kInterruptDelay;
+  const bool is_delay_over =
+      wait_time >= kInterruptDelay && interrupt_policy_ != InterruptPolicy::kFatalSignal;
   const bool may_lack_notice =
       interrupt_policy_ == InterruptPolicy::kTerminationOrExit || deferred_signals_ != 0;
   if (!has_signal && !(may_lack_notice && is_delay_over)) return false;

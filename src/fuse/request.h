@@ -17,6 +17,7 @@ enum class InterruptPolicy : std::uint8_t {
   kTerminationOrExit,
   // For the wait of a blocking lock.
   kAnySignal,
+  kFatalSignal,
   kNever,
 };
 

@@ -26,7 +26,7 @@ struct FileLock {
   std::uint64_t start = 0;
   std::uint64_t end = kLockToEnd;
   std::uint64_t owner = 0;
-  std::uint32_t pid = 0;  // Only reported.
+  std::uint32_t pid = 0;  // 0 if it is unknown, and for an open file description lock.
   SessionId session = 0;
   bool operator==(const FileLock&) const = default;
   SF_FIELDS(kind, mode, start, end, owner, pid, session)

@@ -156,6 +156,72 @@ TEST_F(LockTest, AnySignalInterruptsAWaitForALock) {
   EXPECT_EQ(waiter.Wait(), EINTR);
 }
 
+TEST_F(LockTest, AnOpenFileLockEndsWithItsLastClose) {
+  // The release follows the close, so a stalled machine can delay it beyond the grace period.
+  constexpr int kRoundCount = 60;
+  int refusal_count = 0;
+  for (int round = 0; round < kRoundCount; ++round) {
+    FileDescriptor holder = OpenFile(GetPath("file"));
+    const FileDescriptor successor = OpenFile(GetSecondPath("file"));
+    ASSERT_EQ(SetRangeLock(holder, F_WRLCK, 0, 0, F_OFD_SETLKW), 0);
+    holder = FileDescriptor();
+    refusal_count += FindConflict(successor).l_type != F_UNLCK;
+  }
+  EXPECT_LT(refusal_count, kRoundCount / 4);
+}
+
+class InterruptedLockTest : public MountFixture {
+ protected:
+  // Returns the errno of a call that gets a handled SIGINT while the metadata service is paused.
+  int SetLockWithSignal(const FileDescriptor& file, short type) {
+    struct sigaction action {};
+    struct sigaction old_action {};
+    action.sa_handler = [](int /*signal*/) {};
+    ::sigaction(SIGINT, &action, &old_action);
+    cluster().Pause(Meta(0));
+    std::atomic<pid_t> thread_id = 0;
+    auto error = std::async(std::launch::async, [&] {
+      thread_id = ::gettid();
+      return SetRangeLock(file, type, 0, 0);
+    });
+    EXPECT_TRUE(WaitUntil([&] { return thread_id != 0 && IsWaitingForMount(thread_id); }));
+    ::tgkill(::getpid(), thread_id, SIGINT);
+    error.wait_for(2s);
+    cluster().Resume(Meta(0));
+    error.wait();
+    ::sigaction(SIGINT, &old_action, nullptr);
+    return error.get();
+  }
+};
+
+TEST_F(InterruptedLockTest, AFailedAcquisitionLeavesTheEarlierLocks) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  const FileDescriptor second = OpenFile(GetSecondPath("file"));
+  ASSERT_EQ(SetRangeLock(file, F_RDLCK, 10, 10), 0);
+  ASSERT_EQ(SetRangeLock(file, F_WRLCK, 20, 10), 0);
+  const int error = SetLockWithSignal(file, F_WRLCK);
+  if (error == 0) GTEST_SKIP() << "the service resumed before the mount noticed the signal";
+  ASSERT_EQ(error, EINTR);
+  // The mount's requests apply in order.
+  ASSERT_EQ(SetRangeLock(file, F_WRLCK, 20, 10), 0);
+  EXPECT_TRUE(WaitUntil([&] { return SetRangeLock(second, F_WRLCK, 30, 0) == 0; }, 30s));
+  EXPECT_EQ(SetRangeLock(second, F_WRLCK, 0, 10), 0);
+  EXPECT_EQ(SetRangeLock(second, F_RDLCK, 10, 10), 0);
+  EXPECT_EQ(SetRangeLock(second, F_WRLCK, 10, 10), EAGAIN);
+  EXPECT_EQ(SetRangeLock(second, F_RDLCK, 20, 10), EAGAIN);
+  EXPECT_EQ(TryWriteAt(file, 20, "text"), 0);
+}
+
+TEST_F(InterruptedLockTest, ADowngradeAndAnUnlockComplete) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  const FileDescriptor second = OpenFile(GetSecondPath("file"));
+  ASSERT_EQ(SetRangeLock(file, F_WRLCK, 0, 0), 0);
+  for (const short type : {F_RDLCK, F_UNLCK}) {
+    EXPECT_EQ(SetLockWithSignal(file, type), 0);
+    EXPECT_EQ(FindConflict(second).l_type, type);
+  }
+}
+
 class WriteBehindLockTest : public MountFixture {
   Arguments GetMountArguments() const override { return {"--write-behind"}; }
 };
@@ -294,6 +360,16 @@ TEST_F(LockLeaseTest, ALostFlockFencesAProcessThatHasInheritedIt) {
   ASSERT_EQ(Flock(file, LOCK_EX), 0);
   first_mount().Pause();
   EXPECT_EQ(Flock(OpenFile(GetSecondPath("file")), LOCK_EX), 0);
+  first_mount().Resume();
+  EXPECT_EQ(ChildProcess([&] { return TryWriteAt(OpenFile(GetPath("file")), 0, "stale"); }).Wait(),
+            EIO);
+}
+
+TEST_F(LockLeaseTest, ALostOpenFileLockFencesAProcessThatHasInheritedIt) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  ASSERT_EQ(SetRangeLock(file, F_WRLCK, 0, 0, F_OFD_SETLK), 0);
+  first_mount().Pause();
+  EXPECT_EQ(SetRangeLock(OpenFile(GetSecondPath("file")), F_WRLCK, 0, 0, F_SETLKW), 0);
   first_mount().Resume();
   EXPECT_EQ(ChildProcess([&] { return TryWriteAt(OpenFile(GetPath("file")), 0, "stale"); }).Wait(),
             EIO);
