@@ -110,6 +110,14 @@ SystemCallInfo ClassifySystemCall(pid_t thread_id, const SystemCall& call) {
       return {CallKind::kTruncate};
     case SYS_fcntl:
       return {ClassifyFcntlCommand(static_cast<int>(call.arguments[1]))};
+#ifdef SYS_rename
+    case SYS_rename:
+#endif
+#ifdef SYS_renameat
+    case SYS_renameat:
+#endif
+    case SYS_renameat2:
+      return {CallKind::kRename};
 #ifdef SYS_open  // Newer architectures have only the calls that take a directory.
     case SYS_open:
     case SYS_creat:

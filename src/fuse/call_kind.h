@@ -17,6 +17,7 @@ enum class CallKind : std::uint8_t {
   kFileOperation,  // open, access or truncate, which need no size.
   kProcessLock,    // fcntl with F_SETLK or F_SETLKW.
   kOpenFileLock,   // fcntl with F_OFD_SETLK or F_OFD_SETLKW.
+  kRename,
   kOther,
   kRunning,     // The thread does not sleep yet, or does not wait for its request.
   kUnreadable,  // The mount has no ptrace access to the thread.

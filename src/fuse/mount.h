@@ -12,6 +12,7 @@
 #include "fuse/mount_options.h"
 #include "fuse/namespace_hints.h"
 #include "fuse/quota_table.h"
+#include "fuse/removed_directories.h"
 #include "fuse/request_reader.h"
 #include "fuse/retry_table.h"
 #include "fuse/shard.h"
@@ -43,6 +44,7 @@ class Mount {
   LeasedBlockTable& leased_blocks() { return leased_blocks_; }
   LoadRecorder& loads() { return loads_; }
   NamespaceHints& hints() { return hints_; }
+  RemovedDirectories& removed_directories() { return removed_directories_; }
   RetryTable& retries() { return retries_; }
   RequestBufferPool& buffers() { return *buffers_; }
   SharedBufferTable& shared_buffers() { return shared_buffers_; }
@@ -61,6 +63,7 @@ class Mount {
   SharedBufferTable shared_buffers_{clock_, options_.shared_memory_size};
   DirectoryPermissions directories_;
   NamespaceHints hints_;
+  RemovedDirectories removed_directories_;
   RetryTable retries_;
   QuotaTable quotas_;
   JobTable jobs_{options_.mount_point};

@@ -1,6 +1,12 @@
 #include "fuse/namespace_hints.h"
 
 namespace stripeflow::mount {
+namespace {
+
+// Covers the time between two lookups of one system call.
+constexpr Duration kLookupLifetime = 10min;
+
+}  // namespace
 
 void NamespaceHints::SaveDirectory(const FileInfo& directory, TimePoint now) {
   const std::scoped_lock lock(mutex_);
@@ -49,13 +55,30 @@ std::optional<EntryVersion> NamespaceHints::TakeLookup(pid_t thread_id, const Pa
   return saved.mapped().version;
 }
 
+bool NamespaceHints::IsRenamedSinceLookup(pid_t thread_id, const PathReference& path,
+                                          const FileInfo& file) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = lookups_.find(thread_id);
+  if (found == lookups_.end()) return false;
+  const SavedLookup& saved = found->second;
+  return saved.version.file == file.id && saved.version.entry_revision != file.entry_revision &&
+         saved.path.GetFields() != path.GetFields();
+}
+
+void NamespaceHints::ForgetLookup(pid_t thread_id) {
+  const std::scoped_lock lock(mutex_);
+  lookups_.erase(thread_id);
+}
+
 void NamespaceHints::RemoveExpired(TimePoint now) {
   const std::scoped_lock lock(mutex_);
   const auto is_expired = [now](const auto& entry) {
     return entry.second.save_time + kMaxDirectoryAttributeAge < now;
   };
   std::erase_if(directories_, is_expired);
-  std::erase_if(lookups_, is_expired);
+  std::erase_if(lookups_, [now](const auto& entry) {
+    return entry.second.save_time + kLookupLifetime < now;
+  });
 }
 
 }  // namespace stripeflow::mount

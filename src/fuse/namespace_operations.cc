@@ -122,11 +122,15 @@ Task<Status> Unlink(Shard& shard, Request& request, PathReference path) {
 
 Task<Status> RemoveDirectory(Shard& shard, Request& request, PathReference path) {
   shard.mount().hints().ForgetDirectory(path.base);
-  const RemoveRequest remove{
+  const LookupRequest lookup{.path = path};
+  RemoveRequest remove{
       .path = std::move(path), .is_directory = true, .caller = DescribeCaller(request.caller())};
-  const Result<RemoveReply> reply =
-      co_await shard.link().meta().Remove(remove, shard.link().GetDeadline());
-  co_return reply.status();
+  SF_CO_ASSIGN_OR_RETURN(const FileInfo directory, co_await shard.link().CallMeta(lookup));
+  remove.expected = GetEntryVersion(directory);
+  SF_CO_ASSIGN_OR_RETURN(const RemoveReply reply,
+                         co_await shard.link().meta().Remove(remove, shard.link().GetDeadline()));
+  if (reply.removed_file == directory.id) shard.mount().removed_directories().Add(directory);
+  co_return Status();
 }
 
 Task<Status> Rename(Shard& shard, Request& request, PathReference source, PathReference target,
@@ -135,6 +139,7 @@ Task<Status> Rename(Shard& shard, Request& request, PathReference source, PathRe
     co_return MakeError(EINVAL, "rename flags={:#x} are not supported", flags);
   }
   for (const FileId id : {source.base, target.base}) shard.mount().hints().ForgetDirectory(id);
+  shard.mount().hints().ForgetLookup(request.caller().pid);
   const RenameRequest rename{.source = std::move(source),
                              .target = std::move(target),
                              .allows_replace = flags == 0,

@@ -117,6 +117,10 @@ void AddNamespaceOperations(fuse_lowlevel_ops& table) {
   table.rmdir = [](fuse_req_t raw, fuse_ino_t parent, const char* name) {
     Submit(raw, parent, RemoveDirectory, PathReference{parent, name});
   };
+  table.forget = [](fuse_req_t raw, fuse_ino_t id, std::uint64_t /*lookup_count*/) {
+    GetMount(raw).removed_directories().Forget(id);
+    fuse_reply_none(raw);
+  };
   table.rename = [](fuse_req_t raw, fuse_ino_t parent, const char* name, fuse_ino_t new_parent,
                     const char* new_name, unsigned flags) {
     Submit(raw, parent, Rename, PathReference{parent, name}, PathReference{new_parent, new_name},

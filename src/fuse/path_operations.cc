@@ -2,6 +2,7 @@
 
 #include "base/scope_exit.h"
 #include "fuse/attribute_operations.h"
+#include "fuse/caller_intent.h"
 #include "fuse/handle_operations.h"
 #include "fuse/job_operations.h"
 #include "fuse/mount.h"
@@ -47,6 +48,22 @@ Task<Status> ReplyDeleted(Shard& shard, Request& request, FileSnapshot snapshot)
   co_return Status();
 }
 
+// The kernel looks up a rename's source and then its target, and reports success without a request
+// if both are one inode. So if another mount has renamed the file in between, the second lookup
+// gets an inode of its own. The rename request has only names, and any other use gives ESTALE.
+Task<bool> ReplyIfRenamedConcurrently(Shard& shard, Request& request, const PathReference& path,
+                                      const FileInfo& info) {
+  static std::atomic<FileId> next_alias_id = FileId{3} << 62;
+  if (!shard.mount().hints().IsRenamedSinceLookup(request.caller().pid, path, info))
+    co_return false;
+  const CallKind kind = co_await FindCallKind(shard, request.caller().pid);
+  if (kind != CallKind::kRename) co_return false;
+  fuse_entry_param entry = MakeEntry(info, 0);
+  entry.ino = next_alias_id++;
+  request.Reply(fuse_reply_entry, &entry);
+  co_return true;
+}
+
 }  // namespace
 
 Task<Status> LookUpPath(Shard& shard, Request& request, PathReference path) {
@@ -55,6 +72,8 @@ Task<Status> LookUpPath(Shard& shard, Request& request, PathReference path) {
   for (FileId deleted_id = 0;;) {
     const TimePoint start_time = shard.loop().Now();
     SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().CallMeta(lookup));
+    const bool is_answered = co_await ReplyIfRenamedConcurrently(shard, request, lookup.path, info);
+    if (is_answered) co_return Status();
     shard.mount().hints().SaveLookup(request.caller().pid, lookup.path, info, start_time,
                                      shard.loop().Now());
     // After a restore of etcd, a name can lead to a deleted file for good.
@@ -68,6 +87,12 @@ Task<Status> LookUpPath(Shard& shard, Request& request, PathReference path) {
 }
 
 Task<Status> GetPathAttributes(Shard& shard, Request& request, FileId id, bool is_for_seek) {
+  if (const std::optional<FileInfo> directory = shard.mount().removed_directories().Find(id)) {
+    fuse_entry_param entry = MakeEntry(*directory, 0);
+    entry.attr.st_nlink = 0;
+    request.Reply(fuse_reply_attr, &entry.attr, 0.0);
+    co_return Status();
+  }
   const std::optional<FileSnapshot> snapshot =
       shard.mount().retries().TakeAttributes(request.caller().pid, id, shard.loop().Now());
   const Status status = co_await GetAttributes(shard, request, id, is_for_seek);

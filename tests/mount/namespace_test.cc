@@ -100,11 +100,30 @@ TEST_F(NamespaceTest, ADirectoryPositionSurvivesTheRemovalOfEarlierEntries) {
     }
     return names;
   };
+  const long first_position = ::telldir(directory.get());
   fs::remove(GetPath(read_names(10).back()));
   const long position = ::telldir(directory.get());
   const std::vector<std::string> expected_names = read_names(kFileCount);
   ::seekdir(directory.get(), position);
   EXPECT_EQ(read_names(kFileCount), expected_names);
+  ::seekdir(directory.get(), first_position);
+  EXPECT_EQ(read_names(kFileCount + 2).size(), kFileCount + 1);
+  ::seekdir(directory.get(), position);
+  EXPECT_EQ(read_names(kFileCount), expected_names);
+}
+
+TEST_F(NamespaceTest, ARemovedWorkingDirectoryHasAttributesAndAParent) {
+  ASSERT_EQ(::mkdir(GetPath("directory").c_str(), 0700), 0);
+  const FileDescriptor directory = OpenFile(GetPath("directory"), O_PATH);
+  ASSERT_EQ(::rmdir(GetPath("directory").c_str()), 0);
+  struct statx attributes {};
+  ASSERT_EQ(
+      GetErrno(::statx(directory.get(), ".", AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &attributes)),
+      0);
+  EXPECT_EQ(attributes.stx_mode, S_IFDIR | 0700);
+  EXPECT_EQ(attributes.stx_nlink, 0);
+  EXPECT_EQ(GetErrno(::faccessat(directory.get(), "..", X_OK, 0)), 0);
+  EXPECT_EQ(GetErrno(::mkdirat(directory.get(), "child", 0700)), ENOENT);
 }
 
 TEST_F(NamespaceTest, RacingCreatesOnTwoMountsOpenTheSameFile) {

@@ -98,5 +98,29 @@ TEST_F(PathRaceTest, ACreateNeverOpensAnotherUsersPrivateFile) {
   }
 }
 
+TEST_F(PathRaceTest, OneOfTwoRenamesOfTheSameSourceToTheSameTargetSucceeds) {
+  Duration rename_time = 5ms;
+  for (int index = 0; index < kCallCount; ++index) {
+    const std::string source = fmt::format("{}.queued", index);
+    const std::string target = fmt::format("{}.claimed", index);
+    if (index % 2 == 0) {
+      WriteWholeFile(GetPath(source), "");
+    } else {
+      ASSERT_EQ(::mkdir(GetPath(source).c_str(), 0755), 0);
+    }
+    std::array<int, 2> errors{};
+    std::jthread second([&, delay = rename_time * (index % 20) / 20] {
+      std::this_thread::sleep_for(delay);
+      errors[1] = GetErrno(::rename(GetSecondPath(source).c_str(), GetSecondPath(target).c_str()));
+    });
+    const auto start_time = std::chrono::steady_clock::now();
+    errors[0] = GetErrno(::rename(GetPath(source).c_str(), GetPath(target).c_str()));
+    rename_time = std::chrono::steady_clock::now() - start_time;
+    second.join();
+    ASSERT_THAT(errors, ::testing::UnorderedElementsAre(0, ENOENT)) << source;
+    ASSERT_EQ(GetAttributes(GetPath(target)).st_ino, GetAttributes(GetSecondPath(target)).st_ino);
+  }
+}
+
 }  // namespace
 }  // namespace stripeflow::test
