@@ -8,7 +8,7 @@
 **Cause:** The kernel asks for the directory's attributes for each permission check, and its record was
 deleted.
 
-**Fix:** The mount keeps the attributes of a directory that it has removed with `rmdir` until the kernel
+**Fix:** The mount keeps the attributes of a directory that it has removed until the kernel
 forgets the inode. One that another mount has removed gives `ESTALE`, as on NFS.
 
 **Test:** `NamespaceTest.ARemovedWorkingDirectoryHasAttributesAndAParent`.

@@ -7,12 +7,12 @@
 #include "fuse/abort_process.h"
 #include "fuse/backing_connection.h"
 #include "fuse/directory_permissions.h"
+#include "fuse/kernel_directories.h"
 #include "fuse/leased_block_table.h"
 #include "fuse/load_recorder.h"
 #include "fuse/mount_options.h"
 #include "fuse/namespace_hints.h"
 #include "fuse/quota_table.h"
-#include "fuse/removed_directories.h"
 #include "fuse/request_reader.h"
 #include "fuse/retry_table.h"
 #include "fuse/shard.h"
@@ -38,13 +38,14 @@ class Mount {
   // of a directory.
   Shard& GetNamespaceShard() { return *shards_.back(); }
   const KernelConnection& connection() const { return connection_; }
+  fuse_session* session() { return session_.get(); }
   DirectoryPermissions& directories() { return directories_; }
   QuotaTable& quotas() { return quotas_; }
   JobTable& jobs() { return jobs_; }
   LeasedBlockTable& leased_blocks() { return leased_blocks_; }
   LoadRecorder& loads() { return loads_; }
   NamespaceHints& hints() { return hints_; }
-  RemovedDirectories& removed_directories() { return removed_directories_; }
+  KernelDirectories& kernel_directories() { return kernel_directories_; }
   RetryTable& retries() { return retries_; }
   RequestBufferPool& buffers() { return *buffers_; }
   SharedBufferTable& shared_buffers() { return shared_buffers_; }
@@ -63,7 +64,7 @@ class Mount {
   SharedBufferTable shared_buffers_{clock_, options_.shared_memory_size};
   DirectoryPermissions directories_;
   NamespaceHints hints_;
-  RemovedDirectories removed_directories_;
+  KernelDirectories kernel_directories_;
   RetryTable retries_;
   QuotaTable quotas_;
   JobTable jobs_{options_.mount_point};

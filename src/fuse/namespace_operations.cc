@@ -26,6 +26,12 @@ void SaveDirectory(Shard& shard, const std::optional<FileInfo>& directory, TimeP
   }
 }
 
+// A change that has been sent may apply whatever its caller does, and a program that repeats it
+// after EINTR would get EEXIST or ENOENT.
+void ForbidInterruption(Request& request) {
+  request.SetInterruptPolicy(InterruptPolicy::kFatalSignal);
+}
+
 // Sends a RemoveRequest or RenameRequest. The file that loses its name always becomes an orphan
 // first, so that opening a file needs no call to the metadata service.
 template <typename MetaRequest>
@@ -61,8 +67,9 @@ Task<Status> RemoveName(Shard& shard, MetaRequest request,
 
 }  // namespace
 
-Task<Result<FileInfo>> CreateFile(Shard& shard, fuse_ctx caller, PathReference path, mode_t mode,
+Task<Result<FileInfo>> CreateFile(Shard& shard, Request& request, PathReference path, mode_t mode,
                                   std::string symlink_target) {
+  const fuse_ctx caller = request.caller();
   SF_CO_ASSIGN_OR_RETURN(const FileType type, ToFileType(mode));
   SF_CO_ASSIGN_OR_RETURN(const QuotaReservation reservation,
                          co_await ChargeNewFile(shard, caller.uid));
@@ -75,6 +82,7 @@ Task<Result<FileInfo>> CreateFile(Shard& shard, fuse_ctx caller, PathReference p
       .default_striping = {shard.options().stripe_size, shard.options().stripe_count},
       .symlink_target = std::move(symlink_target),
       .caller = DescribeCaller(caller)};
+  ForbidInterruption(request);
   shard.mount().hints().ForgetDirectory(create.path.base);
   const TimePoint start_time = shard.loop().Now();
   SF_CO_ASSIGN_OR_RETURN(CreateReply reply, co_await shard.link().CallMeta(create));
@@ -85,7 +93,8 @@ Task<Result<FileInfo>> CreateFile(Shard& shard, fuse_ctx caller, PathReference p
 Task<Status> MakeNode(Shard& shard, Request& request, PathReference path, mode_t mode,
                       std::string symlink_target) {
   SF_CO_ASSIGN_OR_RETURN(const FileInfo info,
-                         co_await CreateFile(shard, request.caller(), path, mode, symlink_target));
+                         co_await CreateFile(shard, request, path, mode, symlink_target));
+  shard.mount().kernel_directories().RecordLookup(path, info);
   const fuse_entry_param entry = MakeEntry(info, 0);
   request.Reply(fuse_reply_entry, &entry);
   co_return Status();
@@ -93,6 +102,7 @@ Task<Status> MakeNode(Shard& shard, Request& request, PathReference path, mode_t
 
 Task<Status> Link(Shard& shard, Request& request, FileId id, PathReference path) {
   shard.mount().hints().ForgetDirectory(path.base);
+  ForbidInterruption(request);
   const LinkRequest link{id, std::move(path), DescribeCaller(request.caller())};
   SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().CallMeta(link));
   std::uint64_t size = 0;
@@ -117,19 +127,17 @@ Task<Status> Unlink(Shard& shard, Request& request, PathReference path) {
   hints.ForgetDirectory(path.base);
   RemoveRequest remove{.path = std::move(path), .caller = DescribeCaller(request.caller())};
   remove.expected = hints.TakeLookup(request.caller().pid, remove.path).value_or(EntryVersion());
+  ForbidInterruption(request);
   return RemoveName(shard, remove, &MetaClient::Remove);
 }
 
 Task<Status> RemoveDirectory(Shard& shard, Request& request, PathReference path) {
   shard.mount().hints().ForgetDirectory(path.base);
-  const LookupRequest lookup{.path = path};
-  RemoveRequest remove{
+  const RemoveRequest remove{
       .path = std::move(path), .is_directory = true, .caller = DescribeCaller(request.caller())};
-  SF_CO_ASSIGN_OR_RETURN(const FileInfo directory, co_await shard.link().CallMeta(lookup));
-  remove.expected = GetEntryVersion(directory);
-  SF_CO_ASSIGN_OR_RETURN(const RemoveReply reply,
-                         co_await shard.link().meta().Remove(remove, shard.link().GetDeadline()));
-  if (reply.removed_file == directory.id) shard.mount().removed_directories().Add(directory);
+  ForbidInterruption(request);
+  SF_CO_RETURN_IF_ERROR(co_await shard.link().meta().Remove(remove, shard.link().GetDeadline()));
+  shard.mount().kernel_directories().RecordRemoval(remove.path);
   co_return Status();
 }
 
@@ -144,7 +152,9 @@ Task<Status> Rename(Shard& shard, Request& request, PathReference source, PathRe
                              .target = std::move(target),
                              .allows_replace = flags == 0,
                              .caller = DescribeCaller(request.caller())};
+  ForbidInterruption(request);
   SF_CO_RETURN_IF_ERROR(co_await RemoveName(shard, rename, &MetaClient::Rename));
+  shard.mount().kernel_directories().RecordRename(rename.source, rename.target);
   co_return Status();
 }
 

@@ -7,7 +7,7 @@
 namespace stripeflow::mount {
 
 // Creates a name that must not exist, owned by the caller. `mode` has the file type bits.
-Task<Result<FileInfo>> CreateFile(Shard& shard, fuse_ctx caller, PathReference path, mode_t mode,
+Task<Result<FileInfo>> CreateFile(Shard& shard, Request& request, PathReference path, mode_t mode,
                                   std::string symlink_target = {});
 
 // Serves mknod, mkdir and symlink.

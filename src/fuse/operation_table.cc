@@ -23,8 +23,7 @@
 namespace stripeflow::mount {
 namespace {
 
-// Inode numbers are file ids. They are never reused, so the mount needs no table of them and
-// ignores the kernel's lookup counts.
+// Inode numbers are file ids. They are never reused, so the mount needs no table of them.
 static_assert(FUSE_ROOT_ID == kRootDirectoryId);
 
 Mount& GetMount(fuse_req_t raw) { return *static_cast<Mount*>(fuse_req_userdata(raw)); }
@@ -117,8 +116,8 @@ void AddNamespaceOperations(fuse_lowlevel_ops& table) {
   table.rmdir = [](fuse_req_t raw, fuse_ino_t parent, const char* name) {
     Submit(raw, parent, RemoveDirectory, PathReference{parent, name});
   };
-  table.forget = [](fuse_req_t raw, fuse_ino_t id, std::uint64_t /*lookup_count*/) {
-    GetMount(raw).removed_directories().Forget(id);
+  table.forget = [](fuse_req_t raw, fuse_ino_t id, std::uint64_t lookup_count) {
+    GetMount(raw).kernel_directories().Forget(id, lookup_count);
     fuse_reply_none(raw);
   };
   table.rename = [](fuse_req_t raw, fuse_ino_t parent, const char* name, fuse_ino_t new_parent,

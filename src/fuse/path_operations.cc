@@ -1,6 +1,8 @@
 #include "fuse/path_operations.h"
 
+#include "base/run_on_executor.h"
 #include "base/scope_exit.h"
+#include "base/task_group.h"
 #include "fuse/attribute_operations.h"
 #include "fuse/caller_intent.h"
 #include "fuse/handle_operations.h"
@@ -14,6 +16,8 @@ namespace {
 
 // A lookup must also work while the servers are down.
 constexpr Duration kSizeTimeout = 1s;
+// The caller of a lookup may hold the lock that an invalidation waits for.
+constexpr Duration kInvalidationTimeout = 1s;
 
 bool IsRetrying(Shard& shard, const Request& request) {
   return shard.mount().retries().IsRetrying(request.caller().pid, shard.loop().Now());
@@ -64,6 +68,21 @@ Task<bool> ReplyIfRenamedConcurrently(Shard& shard, Request& request, const Path
   co_return true;
 }
 
+// The kernel keeps one name for each directory. If another mount has moved `file`, the kernel moves
+// that name too, but gives ESTALE if the old parent is locked (__d_unalias). So the mount drops the
+// old name first, which works unless a process is using it.
+Task<> DropOldDirectoryName(Shard& shard, const PathReference& path, const FileInfo& file) {
+  const std::optional<PathReference> old_path =
+      shard.mount().kernel_directories().FindPath(file.id);
+  if (!old_path || old_path->base == path.base) co_return;
+  const auto invalidate = [session = shard.mount().session(), old = *old_path] {
+    return fuse_lowlevel_notify_inval_entry(session, old.base, old.path.c_str(), old.path.size());
+  };
+  RunningTask<int> invalidation(shard.loop(),
+                                RunOnExecutor(shard.loop(), shard.executor(), invalidate));
+  co_await invalidation.WaitUntil(shard.loop().Now() + kInvalidationTimeout);
+}
+
 }  // namespace
 
 Task<Status> LookUpPath(Shard& shard, Request& request, PathReference path) {
@@ -81,13 +100,16 @@ Task<Status> LookUpPath(Shard& shard, Request& request, PathReference path) {
       const bool exists = co_await SaveSnapshot(shard, request, info);
       if (!exists) continue;
     }
+    co_await DropOldDirectoryName(shard, lookup.path, info);
+    shard.mount().kernel_directories().RecordLookup(lookup.path, info);
     ReplyEntry(shard, request, info);
     co_return Status();
   }
 }
 
 Task<Status> GetPathAttributes(Shard& shard, Request& request, FileId id, bool is_for_seek) {
-  if (const std::optional<FileInfo> directory = shard.mount().removed_directories().Find(id)) {
+  if (const std::optional<FileInfo> directory =
+          shard.mount().kernel_directories().FindRemoved(id)) {
     fuse_entry_param entry = MakeEntry(*directory, 0);
     entry.attr.st_nlink = 0;
     request.Reply(fuse_reply_attr, &entry.attr, 0.0);
@@ -132,7 +154,7 @@ Task<Status> CreatePath(Shard& shard, Request& request, PathReference path, mode
   const LookupRequest lookup{.path = path};
   while (true) {
     const TimePoint start_time = shard.loop().Now();
-    Result<FileInfo> info = co_await CreateFile(shard, request.caller(), path, mode);
+    Result<FileInfo> info = co_await CreateFile(shard, request, path, mode);
     if (info.ok()) {
       // Also in the first attempt, since the call has taken effect and must not be repeated.
       shard.mount().retries().SaveSnapshot(request.caller().pid, {*info}, shard.loop().Now());

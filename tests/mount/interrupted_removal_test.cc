@@ -45,5 +45,38 @@ TEST_F(InterruptedRemovalTest, AnOpenFileLivesUntilItsLastCloseIfTheUnlinkIsKill
   EXPECT_TRUE(WaitUntil(is_deleted));
 }
 
+TEST_F(InterruptedRemovalTest, AChangeThatFailsWithEintrIsNotApplied) {
+  struct sigaction action {};
+  struct sigaction old_action {};
+  action.sa_handler = [](int /*signal*/) {};
+  ::sigaction(SIGHUP, &action, &old_action);
+  const auto call_until_uninterrupted = [](const auto& call) {
+    int error = EINTR;
+    while (error == EINTR) error = GetErrno(call());
+    return error;
+  };
+  std::vector<std::jthread> threads;
+  for (int index = 0; index < 16; ++index) {
+    const std::string parent = GetPath(std::to_string(index));
+    ASSERT_EQ(::mkdir(parent.c_str(), 0755), 0);
+    threads.emplace_back([=, source = parent + "/old",
+                          target = parent + "/new"](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        ASSERT_EQ(call_until_uninterrupted([&] { return ::mkdir(source.c_str(), 0755); }), 0);
+        ASSERT_EQ(
+            call_until_uninterrupted([&] { return ::rename(source.c_str(), target.c_str()); }), 0);
+        ASSERT_EQ(call_until_uninterrupted([&] { return ::rmdir(target.c_str()); }), 0);
+      }
+    });
+  }
+  cluster().Pause(Meta(0));
+  std::this_thread::sleep_for(100ms);
+  for (std::jthread& thread : threads) ::pthread_kill(thread.native_handle(), SIGHUP);
+  std::this_thread::sleep_for(2s);
+  cluster().Resume(Meta(0));
+  threads.clear();
+  ::sigaction(SIGHUP, &old_action, nullptr);
+}
+
 }  // namespace
 }  // namespace stripeflow::test

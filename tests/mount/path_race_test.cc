@@ -122,5 +122,23 @@ TEST_F(PathRaceTest, OneOfTwoRenamesOfTheSameSourceToTheSameTargetSucceeds) {
   }
 }
 
+TEST_F(PathRaceTest, ADirectoryIsFoundAfterAnotherMountHasMovedItOutOfABusyOne) {
+  for (const char* name : {"old", "new"}) ASSERT_EQ(::mkdir(GetPath(name).c_str(), 0755), 0);
+  const std::jthread creator([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      EXPECT_EQ(GetErrno(::symlink("target", GetPath("old/link").c_str())), 0);
+      EXPECT_EQ(GetErrno(::unlink(GetPath("old/link").c_str())), 0);
+    }
+  });
+  for (int index = 0; index < kCallCount / 4; ++index) {
+    const std::string source = fmt::format("old/{}", index);
+    const std::string target = fmt::format("new/{}", index);
+    ASSERT_EQ(::mkdir(GetPath(source).c_str(), 0755), 0);
+    ASSERT_EQ(::mkdir(GetPath(source + "/child").c_str(), 0755), 0);
+    ASSERT_EQ(::rename(GetSecondPath(source).c_str(), GetSecondPath(target).c_str()), 0);
+    ASSERT_EQ(TryOpen(GetPath(target + "/child"), O_RDONLY), 0);
+  }
+}
+
 }  // namespace
 }  // namespace stripeflow::test

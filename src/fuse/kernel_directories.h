@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <optional>
+#include <unordered_map>
+
+#include "protocol/meta_namespace_messages.h"
+
+namespace stripeflow::mount {
+
+// The directories of which the kernel has an inode, each under the one name that it has there.
+// Thread-safe.
+class KernelDirectories {
+ public:
+  // Call it before each reply that names `file`.
+  void RecordLookup(const PathReference& path, const FileInfo& file);
+  // Call these two after a change through this mount.
+  void RecordRemoval(const PathReference& path);
+  void RecordRename(const PathReference& source, const PathReference& target);
+  void Forget(FileId id, std::uint64_t lookup_count);
+
+  std::optional<PathReference> FindPath(FileId id) const;
+  // The last attributes of a directory that this mount has removed, such as a working directory.
+  std::optional<FileInfo> FindRemoved(FileId id) const;
+
+ private:
+  using Name = std::pair<FileId, std::string>;  // With its parent.
+
+  struct Entry {
+    FileInfo info;
+    std::optional<Name> name;
+    std::uint64_t lookup_count = 0;
+    bool is_removed = false;
+  };
+
+  // Returns the entry that had the name, or null.
+  Entry* ReleaseName(const Name& name);
+  void AssignName(Entry& entry, const Name& name);
+
+  mutable std::mutex mutex_;
+  std::unordered_map<FileId, Entry> entries_;
+  std::map<Name, FileId> ids_by_name_;
+};
+
+}  // namespace stripeflow::mount
