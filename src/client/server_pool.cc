@@ -27,6 +27,7 @@ Task<Status> ServerPool::LoadView(TimePoint deadline) {
   if (!meta_.cached_view()) {
     SF_CO_RETURN_IF_ERROR(co_await meta_.GetView(Duration::max(), deadline));
   }
+  if (meta_.clock().NeedsSample()) RefreshView();
   co_return Status();
 }
 

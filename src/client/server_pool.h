@@ -13,7 +13,7 @@
 namespace stripeflow::client {
 
 // What one engine knows about the storage servers: addresses, links and load. It asks the metadata
-// service only for the first view and after connection failures.
+// service only for the first view, after connection failures, and to correct its clock.
 class ServerPool {
  public:
   // `executor` is optional.

@@ -33,9 +33,9 @@ Task<Result<FileInfo>> ClusterLink::LookUpFile(FileId id) {
 Task<Result<FileInfo>> ClusterLink::SetAttributes(fuse_ctx caller, SetAttributesRequest request,
                                                   std::optional<Permissions> known) {
   request.caller = DescribeCaller(caller);
-  if (known) {
+  if (known && meta_.cached_view()) {
     request.expected_permission_version = known->version;
-    request.call_time_ns = loop_.GetUnixTimeNs();
+    request.call_time_ns = meta_.clock().GetUnixTimeNs();
     Result<FileInfo> info = co_await CallMeta(request);
     if (info.status().code() != kPreconditionError) co_return info;
   }

@@ -5,6 +5,7 @@
 #include "meta/file_queries.h"
 #include "meta/path_resolver.h"
 #include "protocol/permissions.h"
+#include "protocol/write_time.h"
 
 namespace stripeflow::meta {
 namespace {
@@ -74,7 +75,7 @@ Task<Result<FileInfo>> FileAttributes::Set(Operation& operation,
   file.access_time_ns = request.access_time_ns.value_or(file.access_time_ns);
   if (request.modification_time_ns) {
     file.modification_time_ns = *request.modification_time_ns;
-    file.superseded_write_time_ns = request.call_time_ns;
+    file.superseded_write_time_ns = std::min(request.call_time_ns, now_ns + kMaxClockSkewNs);
   }
   file.change_time_ns = now_ns;
   operation.Write(kFiles.GetKey(file.id), file);

@@ -307,7 +307,9 @@ class RunningService final : public MetaService {
 
   Task<Result<ClusterView>> CopyView() {
     SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views_.GetCurrentView());
-    co_return *view;
+    ClusterView copy = *view;
+    copy.service_time_ns = runner_.loop().GetUnixTimeNs();
+    co_return copy;
   }
 
   Task<Status> TrimEvents() {

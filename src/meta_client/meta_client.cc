@@ -104,7 +104,9 @@ Task<Result<RemoveReply>> MetaClient::Rename(RenameRequest request, TimePoint de
 
 Task<Result<FileInfo>> MetaClient::SetAttributes(SetAttributesRequest request, TimePoint deadline) {
   const LookupRequest lookup{.path = {.base = request.file}};
-  request.call_time_ns = loop().GetUnixTimeNs();
+  if (request.modification_time_ns)
+    SF_CO_RETURN_IF_ERROR(co_await GetView(Duration::max(), deadline));
+  request.call_time_ns = clock_.GetUnixTimeNs();
   while (true) {
     if (request.mode || request.uid || request.gid) {
       SF_CO_ASSIGN_OR_RETURN(const FileInfo file, co_await Call(lookup, deadline));
@@ -166,6 +168,7 @@ Task<Status> MetaClient::FetchView(TimePoint deadline) {
   const TimePoint request_time = loop_.Now();
   const GetClusterViewRequest request;
   SF_CO_ASSIGN_OR_RETURN(ClusterView view, co_await Call(request, deadline));
+  clock_.AddSample(view.service_time_ns);
   UpdateView(std::move(view));
   view_request_number_ = request_number;
   view_request_time_ = request_time;

@@ -8,6 +8,7 @@
 #include "base/event_loop.h"
 #include "base/failover.h"
 #include "base/task.h"
+#include "meta_client/cluster_clock.h"
 #include "net/channel.h"
 #include "protocol/meta_messages.h"
 
@@ -25,6 +26,8 @@ class MetaClient {
              const std::vector<std::string>& addresses);
 
   EventLoop& loop() const { return loop_; }
+  // Each fetch of the view adds a sample.
+  const ClusterClock& clock() const { return clock_; }
 
   // Sends any request of protocol/meta_messages.h. A mutation gets a new `request_id`, under which
   // it is applied at most once.
@@ -71,6 +74,7 @@ class MetaClient {
   Task<Status> FetchView(TimePoint deadline);
 
   EventLoop& loop_;
+  ClusterClock clock_{loop_};
   std::vector<std::unique_ptr<Channel>> channels_;
   Failover failover_;
   std::uint64_t client_id_ = 0;

@@ -133,8 +133,9 @@ struct ClusterView {
   // There are several domains, and all files that span them are known to meet I19.
   bool are_domains_protected = false;
   RestoreState restore_state = RestoreState::kNone;
+  std::int64_t service_time_ns = 0;  // Only in the reply to GetClusterViewRequest.
   SF_FIELDS(revision, settings, servers, domain_revision, are_domains_protected, has_failover,
-            restore_state)
+            restore_state, service_time_ns)
 
   // Null if there is no such server.
   const ServerInfo* FindServer(ServerId id) const {

@@ -90,6 +90,24 @@ TEST_P(WriteTimeTest, TheTimeOfAnOverwriteSurvivesTheLossOfTheMountAndAllServers
   }
 }
 
+TEST_P(WriteTimeTest, AWriteFromAHostWithASlowClockAdvancesTheTime) {
+  // The library that faketime(1) preloads. That command would stay the mount's parent.
+  const TestMount mount(cluster(), {},
+                        {"env", "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1", "FAKETIME=-1h",
+                         "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1",
+                         "ASAN_OPTIONS=verify_asan_link_order=0"});
+  WriteWholeFile(GetPath("file"), "old");
+  const FileDescriptor file = OpenFile(mount.GetPath("file"));
+  const std::int64_t old_time_ns = ToNanoseconds(GetAttributes(GetPath("file")).st_mtim);
+  // The corrected clock lags by the latency of one reply.
+  EXPECT_TRUE(WaitUntil(
+      [&] {
+        WriteAt(file, 0, "new");
+        return ToNanoseconds(GetAttributes(GetPath("file")).st_mtim) > old_time_ns;
+      },
+      20s));
+}
+
 INSTANTIATE_TEST_SUITE_P(Redundancy, WriteTimeTest, ::testing::Values("parity", "none"));
 
 TEST_F(FaultTest, AWriteWaitsThroughAServerRestartAndHarmlessSignals) {
