@@ -30,3 +30,4 @@ the mount, the job, or a server and the job, and then wrote the file again throu
 ## Not covered
 
 A call that the kernel fails by itself, such as a write beyond `ulimit -f` with SIGXFSZ ignored, never reaches the mount.
+Only [the library](bugs/size-limit-not-reported.md) can report it.

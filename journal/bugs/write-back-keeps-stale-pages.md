@@ -11,7 +11,7 @@ To break [that cycle](shared-page-ends-watch.md), a mount answered before it had
 A write-back leaves that step out while its mount has a notice to answer. `fsync`, `msync`, `close` and an unlock then wait for it, when no page depends on them.
 
 A transfer that waited for a paused server had the same effect, since the writer gave up after 1 s. A mount now extends that timeout during a write-back,
-repeats a page read that a writer may have overtaken, and drops the pages around a transfer separately.
+and drops the pages around a transfer separately.
 
 | Rejected option | Result |
 |---|---|

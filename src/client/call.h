@@ -40,6 +40,7 @@ struct EngineFile {
   std::int64_t write_time_ns = 0;  // The latest one in a size reply.
   // By home. Each truncate up to this version is in `known_size`, or will never commit.
   std::map<ServerId, Version> resolved_truncate_versions;
+  TimePoint progress_time = TimePoint::min();  // When a call last finished one of several slices.
 };
 
 // The state that all calls of one engine share.
@@ -81,6 +82,7 @@ class Call {
   std::uint64_t& hole_size() const { return file_->hole_size; }
   std::int64_t& write_time_ns() const { return file_->write_time_ns; }
   std::uint64_t& read_end() const { return file_->read_end; }
+  void RecordProgress() const { file_->progress_time = loop().Now(); }
   TimePoint deadline() const { return deadline_; }
   std::map<ServerId, Version>& resolved_truncate_versions() const {
     return file_->resolved_truncate_versions;

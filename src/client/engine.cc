@@ -147,10 +147,10 @@ Task<Result<std::uint64_t>> ClientEngine::WatchSize(EngineFilePtr file, TimePoin
   co_return co_await call.Run(size_watcher_->RunWatchSize(call));
 }
 
-Task<Status> ClientEngine::WatchPages(EngineFilePtr file, std::optional<ServerId> server,
+Task<Status> ClientEngine::WatchPages(EngineFilePtr file, std::vector<ServerId> servers,
                                       Duration page_age, TimePoint deadline) {
   Call call(*context_, std::move(file), "page watch", deadline);
-  co_return co_await call.Run(size_watcher_->RunWatchPages(call, server, page_age));
+  co_return co_await call.Run(size_watcher_->RunWatchPages(call, std::move(servers), page_age));
 }
 
 void ClientEngine::SetSizeChangeHandler(SizeChangeHandler handler) {

@@ -150,10 +150,10 @@ class ClientEngine {
   // GetSize, which also has the handler called once for the next change of the size. The watch
   // lasts for 2 s from this call or from the latest GetChanges, unless a connection fails.
   Task<Result<std::uint64_t>> WatchSize(EngineFilePtr file, TimePoint deadline);
-  // Has the handler, which must be set, called for each change in the next 2 s at `server`, or else
-  // at all servers that respond. It waits for none. A server that has had no such watch also
+  // Has the handler, which must be set, called for each change in the next 2 s at `servers`.
+  // It waits for none. A server that has had no such watch also
   // reports a change within the last `page_age`.
-  Task<Status> WatchPages(EngineFilePtr file, std::optional<ServerId> server, Duration page_age,
+  Task<Status> WatchPages(EngineFilePtr file, std::vector<ServerId> servers, Duration page_age,
                           TimePoint deadline);
   // Cancels the tasks of the previous handler. Without a handler, no size is watched.
   void SetSizeChangeHandler(SizeChangeHandler handler);

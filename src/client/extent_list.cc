@@ -74,6 +74,16 @@ Result<std::vector<WriteExtent>> NormalizeWriteExtents(std::vector<WriteExtent> 
   return extents;
 }
 
+std::vector<ServerId> ListHomes(const Layout& layout, Extent extent) {
+  std::vector<ServerId> homes;
+  for (std::uint32_t index = 0; index < layout.stripe_count; ++index) {
+    if (layout.GetLocalSize(index, extent.offset) < layout.GetLocalSize(index, extent.end())) {
+      homes.push_back(layout.servers[index]);
+    }
+  }
+  return homes;
+}
+
 bool DoExtentsOverlap(std::span<const WriteExtent> left, std::span<const WriteExtent> right) {
   while (!left.empty() && !right.empty()) {
     if (GetEnd(left.back()) <= right[0].offset || GetEnd(right.back()) <= left[0].offset) break;

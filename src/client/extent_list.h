@@ -28,6 +28,9 @@ std::uint64_t GetTotalSize(const std::vector<ExtentType>& extents) {
 // Where extents overlap, the later one wins. Returns EFBIG for an extent past kMaxFileSize.
 Result<std::vector<WriteExtent>> NormalizeWriteExtents(std::vector<WriteExtent> extents);
 
+// Returns the servers to which `layout` maps the bytes of `extent`.
+std::vector<ServerId> ListHomes(const Layout& layout, Extent extent);
+
 // Both lists must be normalized.
 bool DoExtentsOverlap(std::span<const WriteExtent> left, std::span<const WriteExtent> right);
 

@@ -26,32 +26,23 @@ SizeWatcher::Stream& SizeWatcher::GetStream(Call& call, ServerId server) {
   return streams_.try_emplace(server, handler_, server, channel).first->second;
 }
 
-template <typename Message>
-void SizeWatcher::SendToResponsiveServers(Call& call, const Message& message) {
-  for (const ServerId server : call.layout().servers) {
-    if (handler_ && call.servers().GetLink(server).CheckResponsive())
-      GetStream(call, server).SendWatch(message);
-  }
-}
-
 Task<Result<std::uint64_t>> SizeWatcher::RunWatchSize(Call& call) {
   SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
   const WatchSize message{call.file(),
                           {call.known_size().truncate_revision, call.known_size().size}};
   // Each server receives the watch before the query, so a change shows in one of them.
-  SendToResponsiveServers(call, message);
+  for (const ServerId server : call.layout().servers) {
+    if (handler_ && call.servers().GetLink(server).CheckResponsive())
+      GetStream(call, server).SendWatch(message);
+  }
   co_return co_await RunGetSize(call);
 }
 
-Task<Status> SizeWatcher::RunWatchPages(Call& call, std::optional<ServerId> server,
+Task<Status> SizeWatcher::RunWatchPages(Call& call, std::vector<ServerId> servers,
                                         Duration page_age) {
   SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
   const WatchPages message{call.file(), static_cast<std::uint64_t>(page_age / 1us)};
-  if (server) {
-    GetStream(call, *server).SendWatch(message);
-  } else {
-    SendToResponsiveServers(call, message);
-  }
+  for (const ServerId server : servers) GetStream(call, server).SendWatch(message);
   co_return Status();
 }
 

@@ -15,7 +15,7 @@ class SizeWatcher {
   // Watches the file of `call` on its servers, and then returns its size.
   Task<Result<std::uint64_t>> RunWatchSize(Call& call);
   // See ClientEngine::WatchPages.
-  Task<Status> RunWatchPages(Call& call, std::optional<ServerId> server, Duration page_age);
+  Task<Status> RunWatchPages(Call& call, std::vector<ServerId> servers, Duration page_age);
 
  private:
   class Stream final : public StreamHandler {
@@ -45,8 +45,6 @@ class SizeWatcher {
   };
 
   Stream& GetStream(Call& call, ServerId server);
-  template <typename Message>
-  void SendToResponsiveServers(Call& call, const Message& message);
 
   SizeChangeHandler handler_;
   std::map<ServerId, Stream> streams_;

@@ -210,16 +210,6 @@ Task<Result<WriteVersions>> RunFetchWriteVersions(Call& call, Extent extent) {
   co_return versions;
 }
 
-std::vector<ServerId> ListHomes(const Layout& layout, Extent extent) {
-  std::vector<ServerId> homes;
-  for (std::uint32_t index = 0; index < layout.stripe_count; ++index) {
-    if (layout.GetLocalSize(index, extent.offset) < layout.GetLocalSize(index, extent.end())) {
-      homes.push_back(layout.servers[index]);
-    }
-  }
-  return homes;
-}
-
 Task<Result<AppendOutcome>> WriteWithGrants(Call& call, const std::vector<WriteExtent>& extents,
                                             const GrantMap& grants,
                                             Function<Status()> check_locks) {

@@ -16,9 +16,6 @@ Task<Status> RunWrite(Call& call, std::vector<WriteExtent> extents, BufferAccess
 // See ClientEngine::FetchWriteVersions.
 Task<Result<WriteVersions>> RunFetchWriteVersions(Call& call, Extent extent);
 
-// Returns the servers to which `layout` maps the bytes of `extent`.
-std::vector<ServerId> ListHomes(const Layout& layout, Extent extent);
-
 using GrantMap = std::map<ServerId, VersionGrant>;
 
 // The write of an append. `extents` are normalized, and `grants` has each of their homes.

@@ -15,6 +15,8 @@ namespace {
 constexpr std::uint64_t kStatBlockSize = 512;
 constexpr std::size_t kPreferredTransferSize = kMiB;
 constexpr Duration kLookupResultLifetime = 10ms;
+// A dirty page of the truncated inode waits for the reply.
+constexpr Duration kTruncateDiscardTimeout = 1s;
 
 void ReplyAttributes(Request& request, const FileInfo& info, std::uint64_t size) {
   const fuse_entry_param entry = MakeEntry(info, size);
@@ -149,6 +151,11 @@ SetAttributesRequest MakeUpdate(FileId id, const struct stat& attributes, int fi
   return update;
 }
 
+Task<Status> DiscardTruncatedPages(std::shared_ptr<FileNode> node, std::uint64_t size) {
+  co_await node->pages.Discard({size, 0});
+  co_return Status();
+}
+
 // A truncate sets the modification time by itself.
 Task<Status> TruncateAndReply(Shard& shard, Request& request, SetAttributesRequest update,
                               std::uint64_t size, std::uint64_t handle_id) {
@@ -165,6 +172,11 @@ Task<Status> TruncateAndReply(Shard& shard, Request& request, SetAttributesReque
   query.Start();
   SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await task);
   std::ignore = co_await query;
+  // The kernel drops no page if another host has restored the previous size meanwhile.
+  if (node->last_known_size > size) {
+    const Promise<Status> discard = shard.RunDetached(DiscardTruncatedPages(node, size));
+    std::ignore = co_await discard.WaitUntil(shard.loop().Now() + kTruncateDiscardTimeout);
+  }
   node->ApplyWriteTimes(node->GetBufferedWriteTime(), info);
   const std::uint64_t inode_size =
       co_await node->kernel_size.PrepareTruncateReply(request.caller().pid);

@@ -4,6 +4,7 @@
 
 #include "base/run_on_executor.h"
 #include "base/scope_exit.h"
+#include "fuse/page_drops.h"
 
 namespace stripeflow::mount {
 
@@ -60,6 +61,7 @@ void BackingFile::RemoveExpectedOpen(std::uint64_t handle_id) {
 void BackingFile::RecordPageRead() {
   is_mapped_ = true;
   pages_.RecordRead();
+  pages_.RecordWritablePages();
 }
 
 bool BackingFile::NeedsSizeUpdates() const {
@@ -101,6 +103,8 @@ Task<> BackingFile::DiscardOtherPages(Extent extent, bool is_backing_read) {
   if (!is_mapped_ || !has_front_pages_) co_return;
   const KernelInode other((is_backing_read ? front_ : access_).connection, file_);
   Task<bool> discard = RunOnExecutor(access_.loop, access_.executor, [other, extent] {
+    const PageDrop drop;
+    drop.WaitForReplies();
     return other.DiscardPages(extent.offset, extent.size);
   });
   if (!is_backing_read) {

@@ -59,15 +59,33 @@ CallKind ClassifySubmission(pid_t thread_id, const SystemCall& call) {
   return std::ranges::all_of(blocks, is_append) ? CallKind::kAppend : CallKind::kOpaqueSubmit;
 }
 
-// Returns the sum of the sizes in the iovec array of `call`, or 0 if it is unreadable.
-std::uint64_t ReadVectorSize(pid_t thread_id, const SystemCall& call) {
+// Returns the iovec array of `call`, which is empty if it is unreadable.
+std::vector<iovec> ReadVector(pid_t thread_id, const SystemCall& call) {
   std::vector<iovec> buffers(std::min<std::uint64_t>(call.arguments[2], UIO_MAXIOV));
   // NOLINTNEXTLINE(performance-no-int-to-ptr): it is an address in the caller's process.
   const iovec list{reinterpret_cast<void*>(call.arguments[1]), buffers.size() * sizeof(iovec)};
-  if (!ReadMemory(thread_id, {list}, buffers)) return 0;
+  if (!ReadMemory(thread_id, {list}, buffers)) buffers.clear();
+  return buffers;
+}
+
+std::uint64_t ReadVectorSize(pid_t thread_id, const SystemCall& call) {
   std::uint64_t size = 0;
-  for (const iovec& buffer : buffers) size += buffer.iov_len;
+  for (const iovec& buffer : ReadVector(thread_id, call)) size += buffer.iov_len;
   return size;
+}
+
+ReadArguments ParseReadArguments(pid_t thread_id, const SystemCall& call) {
+  ReadArguments read{.descriptor = static_cast<int>(call.arguments[0])};
+  if (call.number != SYS_read && call.number != SYS_readv) {
+    read.offset = static_cast<off_t>(call.arguments[3]);
+  }
+  if (call.number == SYS_read || call.number == SYS_pread64) {
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): it is an address in the caller's process.
+    read.buffers = {{reinterpret_cast<void*>(call.arguments[1]), call.arguments[2]}};
+  } else {
+    read.buffers = ReadVector(thread_id, call);
+  }
+  return read;
 }
 
 CallKind ClassifyWriteFlags(std::uint64_t flags) {
@@ -85,6 +103,12 @@ SystemCallInfo ClassifySystemCall(pid_t thread_id, const SystemCall& call) {
   // A worker thread of io_uring has no user stack, and the other registers of its creator.
   if (call.stack_pointer == 0) return {CallKind::kOpaqueSubmit};
   switch (call.number) {
+    case SYS_read:
+    case SYS_readv:
+    case SYS_pread64:
+    case SYS_preadv:
+    case SYS_preadv2:
+      return {.kind = CallKind::kOther, .read = ParseReadArguments(thread_id, call)};
     case SYS_write:
       return {.size = call.arguments[2]};
     case SYS_writev:

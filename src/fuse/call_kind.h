@@ -1,8 +1,11 @@
 #pragma once
 
 #include <sys/types.h>
+#include <sys/uio.h>
 
 #include <cstdint>
+#include <optional>
+#include <vector>
 
 // Some requests do not show what their caller asked for, so the mount reads its system call from
 // /proc (journal/kernel-size.md). These functions may block, so they must not run on a shard.
@@ -27,10 +30,18 @@ inline bool IsSynchronousWrite(CallKind kind) {
   return kind == CallKind::kWrite || kind == CallKind::kAppend;
 }
 
+// Of read, pread and their vectored forms.
+struct ReadArguments {
+  int descriptor = -1;
+  off_t offset = -1;  // Negative for the file offset.
+  std::vector<iovec> buffers;
+};
+
 struct SystemCallInfo {
   CallKind kind = CallKind::kWrite;
   bool may_move_file_offset = true;
   std::uint64_t size = 0;  // Of a synchronous write that moves the file offset, otherwise 0.
+  std::optional<ReadArguments> read;
 };
 
 // Returns the call that `thread_id` is in now.

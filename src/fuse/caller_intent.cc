@@ -16,14 +16,14 @@ Task<SystemCallInfo> PollSystemCall(Shard& shard, pid_t thread_id) {
   });
 }
 
+}  // namespace
+
 // The thread waits for its reply, but may not sleep yet.
 Task<SystemCallInfo> WaitForSystemCall(Shard& shard, pid_t thread_id) {
   SystemCallInfo call{CallKind::kRunning};
   while (call.kind == CallKind::kRunning) call = co_await PollSystemCall(shard, thread_id);
   co_return call;
 }
-
-}  // namespace
 
 Task<CallKind> FindCallKind(Shard& shard, pid_t thread_id) {
   const SystemCallInfo call = co_await WaitForSystemCall(shard, thread_id);

@@ -7,6 +7,7 @@
 namespace stripeflow::mount {
 
 // Returns the call of a thread whose request is synchronous.
+Task<SystemCallInfo> WaitForSystemCall(Shard& shard, pid_t thread_id);
 Task<CallKind> FindCallKind(Shard& shard, pid_t thread_id);
 
 // With RWF_APPEND, a write has that size as its offset, and no flag. This sets O_APPEND in

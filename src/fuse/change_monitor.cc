@@ -4,6 +4,8 @@
 #include <functional>
 
 #include "base/scope_exit.h"
+#include "client/extent_list.h"
+#include "protocol/migration_messages.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -27,6 +29,13 @@ Extent ConvertToFileRange(const Layout& layout, ServerId server, Extent range) {
 Task<> UpdatePages(std::shared_ptr<FileNode> node) {
   const ScopeExit end_update([&] { node->watch.is_updating_pages = false; });
   co_await node->pages.Discard({});
+}
+
+// The pages of a deleted file stay valid, but those of a migrated one miss the writes to its copy.
+Task<> DiscardPagesIfMigrated(ClusterLink& link, std::shared_ptr<FileNode> node) {
+  const CheckNotMigratedRequest check{node->id};
+  const auto reply = co_await link.CallMeta(check);
+  if (!reply.ok()) co_await node->pages.Discard({});
 }
 
 Task<> RenewSizeWatch(ClusterLink& link, std::shared_ptr<FileNode> node) {
@@ -87,13 +96,20 @@ Task<> ChangeMonitor::FinishWriteBack(FileNode& node) {
   while (!is_visible && node.watch.notice_count == 0) co_await write_back_may_end_.Wait();
 }
 
-Task<> ChangeMonitor::BeginPageRead(FileNode& node) {
+Task<> ChangeMonitor::BeginPageRead(FileNode& node, Extent extent) {
   const bool is_watched = node.pages.may_be_cached();
   node.pages.RecordRead();
-  if (is_watched) co_return;
+  // A home that is paused may have let the watch expire by the time that it serves the read.
+  if (is_watched) co_return co_await RenewPageWatches(node, client::ListHomes(node.layout, extent));
   node.watch.page_time = link_.loop().Now();
   // The read fails for the same cause.
-  std::ignore = co_await link_.engine().WatchPages(node.file, std::nullopt, Duration::zero(),
+  std::ignore = co_await link_.engine().WatchPages(node.file, node.layout.servers, Duration::zero(),
+                                                   link_.GetDeadline());
+}
+
+Task<> ChangeMonitor::RenewPageWatches(FileNode& node, std::vector<ServerId> servers) {
+  const Duration page_age = link_.loop().Now() - node.watch.page_time + kAnswerTimeout;
+  std::ignore = co_await link_.engine().WatchPages(node.file, std::move(servers), page_age,
                                                    link_.GetDeadline());
 }
 
@@ -142,9 +158,7 @@ Task<> ChangeMonitor::PollServer(ServerId server, NodeList nodes) {
     if (!changes.ok()) {
       StartPageUpdate(node);
     } else if (node->pages.may_be_cached()) {
-      const Duration page_age = link_.loop().Now() - node->watch.page_time + kAnswerTimeout;
-      std::ignore =
-          co_await link_.engine().WatchPages(node->file, server, page_age, link_.GetDeadline());
+      co_await RenewPageWatches(*node, std::vector(1, server));
     }
     const bool needs_watch = node->NeedsSizeWatch() && !change.is_watched;
     // A running query may wait for a server's catch-up, and has sent its watches before.
@@ -187,6 +201,9 @@ Task<> ChangeMonitor::UpdateSize(std::shared_ptr<FileNode> node) {
   });
   const Status status = co_await node->QuerySize(link_.GetDeadline());
   if (node->open_count == 0) co_return;
+  if (status.code() == ESTALE && node->pages.may_be_cached()) {
+    tasks_.Spawn(DiscardPagesIfMigrated(link_, node));
+  }
   // The reads then reach the mount, and report the error.
   Task<> update = status.ok() ? node->CorrectSize() : node->InflateForUnknownSize();
   co_await update;

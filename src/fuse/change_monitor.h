@@ -24,7 +24,7 @@ class ChangeMonitor {
   // since the last size query.
   Task<> CoverSizeChange(std::shared_ptr<FileNode> node);
   // Await it before each read for the page cache.
-  Task<> BeginPageRead(FileNode& node);
+  Task<> BeginPageRead(FileNode& node, Extent extent);
   // Await it before the reply to a write-back. It waits for the other hosts' kernels, but not while
   // this mount handles a notice of the file: that may need the reply, and so may the other hosts.
   Task<> FinishWriteBack(FileNode& node);
@@ -38,6 +38,7 @@ class ChangeMonitor {
 
   Task<> HandleSizeNotice(FileId file, ServerId server, std::optional<Extent> pages,
                           Callback extend_timeout);
+  Task<> RenewPageWatches(FileNode& node, std::vector<ServerId> servers);
   Task<> PollServer(ServerId server, NodeList nodes);
   void HandleLateServers(const std::shared_ptr<FileNode>& node);
   void StartSizeUpdate(const std::shared_ptr<FileNode>& node);

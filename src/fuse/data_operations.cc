@@ -6,6 +6,7 @@
 #include "fuse/mount.h"
 #include "fuse/page_operations.h"
 #include "fuse/quota_operations.h"
+#include "fuse/read_reply.h"
 #include "fuse/write_routing.h"
 
 namespace stripeflow::mount {
@@ -132,8 +133,7 @@ Task<Status> TransferRead(Shard& shard, Request& request, EngineFilePtr file, Re
                                         std::move(*block));
   }
   shard.mount().loads().Record(request.caller(), {.read_byte_count = data->size()});
-  request.ReplyBytes(*data);
-  co_return Status();
+  co_return co_await ReplyToRead(shard, request, call.file, call.extent.offset, *data);
 }
 
 // Calls ClientEngine::Truncate or ClientEngine::Extend after the earlier writes.

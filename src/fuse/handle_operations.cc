@@ -86,10 +86,12 @@ Task<> DrainForClose(Request& request, const Handle& handle) {
   const ScopeExit discard_if_interrupted([&] {
     if (is_drained) return;
     const pid_t process_id = ReadProcessId(request.caller().pid);
+    const std::uint64_t failure_count = buffer.failure_count();
     buffer.Discard([&](const BufferedWriter& writer) {
       return writer.handle_id == handle.id &&
              (writer.process_id == process_id || writer.process_id == 0 || process_id == 0);
     });
+    if (buffer.failure_count() != failure_count) request.RecordDroppedWrites();
   });
   // A killed process loses only writes that are stalled.
   request.SetInterruptPolicy(InterruptPolicy::kNever);

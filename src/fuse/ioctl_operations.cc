@@ -45,6 +45,10 @@ Task<Status> RegisterBuffer(Shard& shard, Request& request, BufferRegistration r
   co_return Status();
 }
 
+Task<Status> ReportSizeLimit(Shard& /*shard*/, Request& /*request*/) {
+  co_return Status(EFBIG, "the call exceeds the RLIMIT_FSIZE of its process");
+}
+
 template <typename Message>
 Message ReadMessage(const void* input, std::size_t input_size) {
   // The kernel takes the size from the command.
@@ -67,6 +71,8 @@ void ServeIoctl(fuse_req_t raw, fuse_ino_t id, unsigned command, void* /*argumen
     const auto message = ReadMessage<TransferMessage>(input, input_size);
     const IoCall call{(message.flags & kTransferWrites) != 0 ? "write" : "read", id, file->fh};
     shard.Submit(Request(raw, call), ServeTransfer, file->fh, message);
+  } else if (is_regular && command == kReportSizeLimitIoctl) {
+    shard.Submit(Request(raw, IoCall{"write", id, file->fh}), ReportSizeLimit);
   } else if (is_regular && command == kFillWindowIoctl) {
     shard.Submit(Request(raw), FillWindow, file->fh, ReadMessage<WindowMessage>(input, input_size));
   } else if (is_regular && command == kRegisterBufferIoctl) {

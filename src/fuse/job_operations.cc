@@ -43,7 +43,7 @@ bool IsJobFailure(const Request& request, const Status& status) {
   if (request.io_call()->kind == IoCallKind::kLock) return error == ENOLCK;
   // The kernel repeats a call with a path.
   if (error == ESTALE) return request.io_call()->handle_id != 0;
-  if (error == EINTR) {
+  if (error == EINTR && !request.io_call()->has_dropped_writes) {
     // A killed process gets no result that it could ignore.
     const std::optional<SignalSet> pending = ReadPendingSignals(request.caller().pid);
     return !pending || !pending->Contains(SIGKILL);

@@ -14,7 +14,6 @@
 #include <tuple>
 
 #include "base/file_descriptor.h"
-#include "fuse/backing_connection.h"
 #include "fuse/detached_thread.h"
 #include "fuse/inflated_size.h"
 #include "mount_protocol/private_descriptors.h"
@@ -87,12 +86,6 @@ bool KernelInode::RaiseInflatedSize(std::uint64_t size) const {
 
 bool KernelInode::DiscardPages(std::uint64_t offset, std::uint64_t size) const {
   return Invalidate(static_cast<std::int64_t>(offset), static_cast<std::int64_t>(size));
-}
-
-bool KernelInode::DiscardPagesOfBothInodes(Extent extent) const {
-  if (connection_.backing != nullptr)
-    KernelInode(connection_.backing->connection(), file_).DiscardPages(extent.offset, extent.size);
-  return DiscardPages(extent.offset, extent.size);
 }
 
 bool KernelInode::RaiseSize(std::uint64_t size) const {

@@ -53,8 +53,6 @@ class KernelInode {
   // Discards the pending replies, and drops the cached pages from `offset` on. A `size` of 0 stands
   // for all of them.
   bool DiscardPages(std::uint64_t offset, std::uint64_t size = 0) const;
-  // The same, also for the backing inode.
-  bool DiscardPagesOfBothInodes(Extent extent) const;
   // Sets the size to `size`, unless it is larger already. Also works during a truncate.
   bool RaiseSize(std::uint64_t size) const;
 

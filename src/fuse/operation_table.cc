@@ -16,6 +16,7 @@
 #include "fuse/lock_operations.h"
 #include "fuse/mount.h"
 #include "fuse/namespace_operations.h"
+#include "fuse/page_drops.h"
 #include "fuse/page_operations.h"
 #include "fuse/path_operations.h"
 #include "fuse/seek_operation.h"
@@ -173,9 +174,11 @@ void ServeRead(fuse_req_t raw, fuse_ino_t id, size_t size, off_t offset, fuse_fi
   const ReadCall call{id, {file->fh, file->lock_owner}, MakeExtent(offset, size)};
   if (!call.fills_page_cache()) {
     if (const auto data = GetMount(raw).leased_blocks().Find(id, file->fh, call.extent)) {
-      GetMount(raw).loads().Record(*fuse_req_ctx(raw), {.read_byte_count = size});
-      Request(raw).ReplyBytes({data.get(), size});
-      return;
+      const auto reply = [&] {
+        GetMount(raw).loads().Record(*fuse_req_ctx(raw), {.read_byte_count = size});
+        Request(raw).ReplyBytes({data.get(), size});
+      };
+      if (ReplyUnlessPagesDropped(fuse_req_ctx(raw)->pid, reply)) return;
     }
   } else if (HasInflatedPages(call.extent)) {
     fuse_reply_err(raw, EIO);

@@ -24,7 +24,21 @@ void PageCopies::Record(std::uint64_t offset, ByteView data) {
     if (copy.bytes.empty()) total_size += kPageSize;
     copy.bytes.assign(page.begin(), page.end());
     copy.bytes.resize(kPageSize);
+    copy.is_unknown.clear();
     copy.record_number = record_count_;
+  }
+}
+
+void PageCopies::RecordFailedWrite(const std::vector<WriteExtent>& changes) {
+  for (const WriteExtent& change : changes) {
+    const std::uint64_t end = change.offset + change.data.size();
+    for (auto entry = copies_.lower_bound(change.offset - change.offset % kPageSize);
+         entry != copies_.end() && entry->first < end; ++entry) {
+      auto& [offset, copy] = *entry;
+      copy.is_unknown.resize(kPageSize);
+      std::fill(copy.is_unknown.begin() + (std::max(change.offset, offset) - offset),
+                copy.is_unknown.begin() + std::min(end - offset, kPageSize), true);
+    }
   }
 }
 
@@ -44,8 +58,12 @@ std::vector<WriteExtent> PageCopies::FindChanges(std::uint64_t offset, ByteView 
       add_change(start, end);
       continue;
     }
+    const std::vector<bool>& is_unknown = copy->second.is_unknown;
     for (std::size_t index = start; index < end; ++index) {
-      if (data[index] != copy->second.bytes[index - start]) add_change(index, index + 1);
+      if (data[index] != copy->second.bytes[index - start] ||
+          (!is_unknown.empty() && is_unknown[index - start])) {
+        add_change(index, index + 1);
+      }
     }
   }
   return changes;

@@ -22,7 +22,9 @@ class PageCopies {
 
   // The kernel's pages from the aligned `offset` on now hold `data`, padded with zeros.
   void Record(std::uint64_t offset, ByteView data);
-  // Returns the parts of `data` that differ from the copies, or have none.
+  // The file may have the old or the new bytes of `changes`, until their pages are recorded again.
+  void RecordFailedWrite(const std::vector<WriteExtent>& changes);
+  // Returns the parts of `data` that differ from the copies, have none, or have had a failed write.
   std::vector<WriteExtent> FindChanges(std::uint64_t offset, ByteView data) const;
   // Returns the copies of the aligned `extent`, or nullopt if one is missing.
   std::optional<ByteVector> GetBytes(Extent extent) const;
@@ -38,6 +40,7 @@ class PageCopies {
  private:
   struct Copy {
     ByteVector bytes;
+    std::vector<bool> is_unknown;  // For each byte, or empty.
     std::uint64_t record_number = 0;
   };
 

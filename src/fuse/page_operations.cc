@@ -1,10 +1,16 @@
 #include "fuse/page_operations.h"
 
+#include "base/scope_exit.h"
 #include "fuse/mount.h"
+#include "fuse/page_drops.h"
 #include "protocol/size_watch_messages.h"
 
 namespace stripeflow::mount {
 namespace {
+
+// How long a write waits for a read of its pages. It doubles with each attempt of that read, so
+// that writes cannot starve it.
+constexpr Duration kFirstReadTimeout = kNoticeTimeout / 4;
 
 // The descriptors of so many changes would take more space than the pages.
 bool IsFragmented(const std::vector<WriteExtent>& changes, ByteView pages) {
@@ -29,6 +35,7 @@ void RecordPageCopies(Shard& shard, const std::shared_ptr<FileNode>& node, std::
     shard.RunDetached(DropPagesAndCopies(node));
   }
   node->page_copies.Record(offset, data);
+  node->pages.RecordWritablePages();
 }
 
 // Writes the pages whole, if their unchanged bytes undo no other write. Returns false otherwise.
@@ -52,24 +59,26 @@ Task<Result<bool>> TryReplacePages(Shard& shard, FileNode& node, const WriteCall
 
 Task<Status> ReadPages(Shard& shard, Request& request, std::shared_ptr<FileNode> node,
                        Extent extent, bool is_backing_read) {
-  KernelPages::Transfer transfer(node->pages, extent);
-  co_await shard.change_monitor().BeginPageRead(*node);
+  const KernelConnection& front = shard.mount().connection();
+  Duration timeout = kFirstReadTimeout;
+  const auto transfer = std::make_shared<KernelPages::Transfer>(
+      KernelPages::Transfer{extent, is_backing_read ? &front.backing->connection() : &front,
+                            shard.loop().Now() + timeout});
+  const auto end_transfer = node->pages.BeginTransfer(transfer);
+  co_await shard.change_monitor().BeginPageRead(*node, extent);
   co_await node->backing.DiscardOtherPages(extent, is_backing_read);
   KernelSize& kernel_size = is_backing_read ? node->backing.kernel_size() : node->kernel_size;
   const RequestBufferPool::Buffer buffer = shard.mount().buffers().Acquire();
   const pid_t thread_id = request.caller().pid;
   std::optional<std::uint64_t> size;
-  while (!size) {
+  while (!size || transfer->is_outdated) {
+    if (std::exchange(transfer->is_outdated, false))
+      transfer->deadline = shard.loop().Now() + (timeout *= 2);
     co_await DrainBeforeRead(*node, extent);
     SF_CO_ASSIGN_OR_RETURN(const ByteView data,
                            co_await ReadData(shard.link(), node->file, extent, buffer.get()));
-    // A writer does not wait for a stalled read, which may have its old bytes. It waits for the
-    // second attempt, so that writes cannot starve the read.
-    const bool may_be_outdated =
-        transfer.first_discard_time < shard.loop().Now() - kNoticeTimeout / 2;
-    if (may_be_outdated && !std::exchange(transfer.delays_notices, true)) continue;
     size = kernel_size.LimitPageRead(thread_id, extent, data.size());
-    if (size) break;
+    if (size) continue;
     SF_CO_ASSIGN_OR_RETURN(const bool is_lowered, co_await node->LowerKernelSize(kernel_size));
     // If the file has grown since the read, the read is repeated.
     size = is_lowered ? kernel_size.LimitPageRead(thread_id, extent, data.size()) : data.size();
@@ -87,28 +96,36 @@ Task<Status> ReadPages(Shard& shard, Request& request, std::shared_ptr<FileNode>
 Task<Status> WritePages(Shard& shard, Request& request, WriteCall call) {
   const Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
   FileNode& node = *handle.node;
-  KernelPages::Transfer transfer(node.pages, call.GetKernelExtent());
-  transfer.delays_notices = true;
+  const auto transfer =
+      std::make_shared<KernelPages::Transfer>(KernelPages::Transfer{call.GetKernelExtent()});
+  const auto end_transfer = node.pages.BeginTransfer(transfer);
+  const PageDrop drop;  // The kernel also writes back the pages that it is dropping by itself.
   std::vector<WriteExtent> changes = node.page_copies.FindChanges(call.kernel_offset, call.data);
   if (!changes.empty()) {
     const std::uint64_t end_offset = changes.back().offset + changes.back().data.size();
+    bool is_written = false;
+    const ScopeExit record_failure([&] {
+      PageCopies& copies = node.page_copies;
+      if (!is_written) copies.RecordFailedWrite(copies.FindChanges(call.kernel_offset, call.data));
+    });
     co_await node.write_behind.Drain();
     const SessionId session = node.lock_holders.FindEarliestWriterSession(shard.link().session());
     Semaphore::Permit permit;
     if (IsFragmented(changes, call.data)) {
       changes = std::vector<WriteExtent>();
       // The holder of the append lock may be waiting for these pages.
-      transfer.delays_notices = false;
+      transfer->deadline = TimePoint::min();
       permit = co_await node.fragmented_write_back_mutex.Acquire();
       SF_CO_ASSIGN_OR_RETURN(const bool is_replaced,
                              co_await TryReplacePages(shard, node, call, session));
-      transfer.delays_notices = true;
+      transfer->deadline = TimePoint::max();
       if (!is_replaced) changes = node.page_copies.FindChanges(call.kernel_offset, call.data);
     }
     if (!changes.empty()) {
       SF_CO_RETURN_IF_ERROR(
           co_await shard.link().WriteBackUnderLocks(session, node.file, std::move(changes)));
     }
+    is_written = true;
     node.RecordWrite(end_offset);
     node.page_copies.Record(call.kernel_offset, call.data);
     permit.reset();

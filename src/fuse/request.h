@@ -3,6 +3,7 @@
 #include <fuse_lowlevel.h>
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <utility>
 
@@ -29,6 +30,7 @@ struct IoCall {
   fuse_ino_t file = 0;
   std::uint64_t handle_id = 0;  // 0 for a call with a path.
   IoCallKind kind = IoCallKind::kData;
+  bool has_dropped_writes = false;  // Buffered ones, which have returned.
 };
 
 // A request of the kernel. It gets exactly one reply: EIO on destruction if there was none before.
@@ -49,11 +51,15 @@ class Request {
   const fuse_ctx& caller() const { return caller_; }
   const std::optional<IoCall>& io_call() const { return io_call_; }
   void SetIoCall(const IoCall& call) { io_call_ = call; }
+  void RecordDroppedWrites() { io_call_->has_dropped_writes = true; }
   IoCall TakeIoCall() { return *std::exchange(io_call_, std::nullopt); }
 
   void SetInterruptPolicy(InterruptPolicy policy) { interrupt_policy_ = policy; }
   // See TransferMessage::deferred_signals. They interrupt the request as if they were not blocked.
   void SetDeferredSignals(std::uint64_t signals) { deferred_signals_ = signals; }
+  // On the current shard, the request counts as waiting only since `*time`.
+  void SetProgressTime(std::shared_ptr<const TimePoint> time) { progress_time_ = std::move(time); }
+  TimePoint GetProgressTime() const { return progress_time_ ? *progress_time_ : TimePoint::min(); }
   // Whether to cancel the request, which has waited for `wait_time`, and reply EINTR.
   bool ShouldInterrupt(Duration wait_time) const;
 
@@ -73,6 +79,7 @@ class Request {
   fuse_ctx caller_;
   std::optional<IoCall> io_call_;
   std::uint64_t deferred_signals_ = 0;
+  std::shared_ptr<const TimePoint> progress_time_;
   InterruptPolicy interrupt_policy_ = InterruptPolicy::kTermination;
 };
 

@@ -90,7 +90,8 @@ Task<Status> Shard::WaitUnlessInterrupted(const Request& request, Task<Status> t
   while (true) {
     const bool is_done = co_await running_task.WaitUntil(loop_->Now() + kInterruptPollInterval);
     if (is_done) co_return running_task.TakeResult();
-    if (request.ShouldInterrupt(loop_->Now() - start_time)) co_return Status(EINTR, "interrupted");
+    const Duration wait_time = loop_->Now() - std::max(start_time, request.GetProgressTime());
+    if (request.ShouldInterrupt(wait_time)) co_return Status(EINTR, "interrupted");
   }
 }
 

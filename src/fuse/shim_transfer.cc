@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/scope_exit.h"
+#include "client/call.h"
 #include "fuse/mount.h"
 #include "fuse/quota_operations.h"
 #include "fuse/write_routing.h"
@@ -69,6 +70,7 @@ auto BeginAssistance(ClusterLink& link, const Transfer& transfer) {
 
 Task<Status> ReadIntoBuffer(Shard& shard, Request& request, EngineFilePtr file, Transfer transfer) {
   const auto assistance = BeginAssistance(shard.link(), transfer);
+  request.SetProgressTime({file, &file->progress_time});
   std::vector<ReadExtent> extents = {{transfer.message.offset, transfer.data()}};
   SF_CO_ASSIGN_OR_RETURN(
       const std::uint64_t size,
@@ -87,6 +89,7 @@ Task<Status> FinishWrite(Shard& shard, Request& request, Transfer transfer) {
 Task<Status> WriteFromBuffer(Shard& shard, Request& request, EngineFilePtr file,
                              Transfer transfer) {
   const auto assistance = BeginAssistance(shard.link(), transfer);
+  request.SetProgressTime({file, &file->progress_time});
   std::vector<WriteExtent> extents = {{transfer.message.offset, transfer.data()}};
   const Status status = co_await shard.link().WriteUnderLocks(
       transfer.session, file, std::move(extents), BufferAccess::kShared);

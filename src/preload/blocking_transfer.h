@@ -2,6 +2,7 @@
 
 #include "preload/caller_memory.h"
 #include "preload/data_call.h"
+#include "preload/size_limit.h"
 #include "preload/window_read.h"
 
 namespace stripeflow::preload {
@@ -18,7 +19,9 @@ ssize_t ExecuteDataCall(DataCall call, SystemCall system_call) {
   if (call.size == 0) call.size = GetTotalSize(call.buffers);
   std::optional<ssize_t> transferred_size = TryWindowRead(call, *file);
   if (!transferred_size) transferred_size = TryTransfer(call, *file);
-  return transferred_size ? *transferred_size : system_call();
+  if (transferred_size) return *transferred_size;
+  const ssize_t result = system_call();
+  return call.is_write ? CheckWriteResult(call.descriptor, call.size, result) : result;
 }
 
 }  // namespace stripeflow::preload

@@ -28,8 +28,9 @@ class DataPath final : private RedundancyHost {
            const RegisterReply& registration, std::shared_ptr<BufferPool> write_pool);
 
   void UpdatePeers(const ClusterView& view) { redundancy_.UpdatePeers(view); }
-  void NoteTruncate(FileId file) {
+  void NoteFileEvent(FileId file, bool is_truncate) {
     changes_.RecordChange(file);
+    if (!is_truncate) return;
     changes_.RevokeLeases(file);
     redundancy_.NoteTruncate(file);
   }

@@ -14,14 +14,14 @@ constexpr Duration kRetryDelay = 500ms;
 }  // namespace
 
 FileEventApplier::FileEventApplier(MetaClient& meta, Store& store, const Options& options,
-                                   Function<void(FileId)> on_truncate)
+                                   Function<void(FileId, bool is_truncate)> on_event)
     : meta_(meta),
       store_(store),
       server_id_(options.server_id),
       applied_revision_(options.applied_revision),
       has_missed_deletions_(options.has_missed_deletions ||
                             store.GetVariable(Variable::kLostFileIdLimit) != 0),
-      on_truncate_(std::move(on_truncate)),
+      on_event_(std::move(on_event)),
       pass_finished_(meta.loop()) {
   if (options.max_tombstone_count) {
     tombstones_.emplace(meta, store, server_id_, *options.max_tombstone_count);
@@ -140,7 +140,7 @@ Task<Status> FileEventApplier::ApplyEvent(FileEvent event) {
     status = co_await store_.ApplyWithoutLogging(record);
   }
   if (status.code() == ESTALE) co_return Status();
-  if (status.ok() && is_truncate) on_truncate_(event.file);
+  if (status.ok()) on_event_(event.file, is_truncate);
   if (status.ok() && !is_truncate && tombstones_) tombstones_->NoteDeletion(event.file);
   co_return status;
 }

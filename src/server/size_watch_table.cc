@@ -47,7 +47,7 @@ bool SizeWatchTable::RenewWatch(FileId file, std::uint64_t session_id) {
 void SizeWatchTable::RemoveSession(const Session& session) {
   for (const auto& [file, notices] : notices_) {
     for (const std::shared_ptr<Notice>& notice : notices) {
-      if (notice->session_id == session.id()) EndNotice(*notice);
+      if (notice->session_id == session.id() && !notice->has_pages) EndNotice(*notice);
     }
   }
 }
@@ -62,7 +62,7 @@ bool SizeWatchTable::SendNotices(FileId file, SizeVersion version,
       ++entry;
       continue;
     }
-    SendNotice(file, watch, std::nullopt);
+    SendNotice(file, session_id, watch, std::nullopt);
     entry = watches_.erase(entry);
   }
   return HasPendingNotices(file, writer_session_id);
@@ -71,17 +71,21 @@ bool SizeWatchTable::SendNotices(FileId file, SizeVersion version,
 void SizeWatchTable::SendPageNotices(FileId file, Extent range, std::uint64_t writer_session_id) {
   for (auto entry = page_watches_.lower_bound({file, 0});
        entry != page_watches_.end() && entry->first.first == file; ++entry) {
-    if (entry->first.second != writer_session_id) SendNotice(file, entry->second, range);
+    const std::uint64_t session_id = entry->first.second;
+    if (session_id != writer_session_id) SendNotice(file, session_id, entry->second, range);
   }
 }
 
-void SizeWatchTable::SendNotice(FileId file, const Watch& watch, std::optional<Extent> pages) {
+void SizeWatchTable::SendNotice(FileId file, std::uint64_t session_id, const Watch& watch,
+                                std::optional<Extent> pages) {
   const SessionPtr session = watch.session.lock();
-  if (!session || !session->is_open()) return;
+  const bool is_open = session && session->is_open();
+  // A mount keeps its pages until it has noticed that its connection is closed.
+  if (!is_open && !pages) return;
   const std::uint64_t id = ++last_notice_id_;
   notices_[file].push_back(std::make_shared<Notice>(
-      Notice{id, session->id(), loop_.Now() + kNoticeTimeout, Condition(loop_)}));
-  session->Send(watch.stream_id, SizeNotice{file, id, pages});
+      Notice{id, session_id, pages.has_value(), loop_.Now() + kNoticeTimeout, Condition(loop_)}));
+  if (is_open) session->Send(watch.stream_id, SizeNotice{file, id, pages});
 }
 
 // An earlier notice counts too: its watcher has no watch that this change could have ended.
@@ -123,7 +127,7 @@ void SizeWatchTable::AddPageWatch(const SessionPtr& session, StreamId stream_id,
   const bool is_new = !page_watches_.contains(key);
   if (is_new &&
       static_cast<std::uint64_t>(changes_.GetIdleTime(message.file) / 1us) < message.page_age_us) {
-    SendNotice(message.file, watch, Extent{});
+    SendNotice(message.file, session->id(), watch, Extent{});
   }
   if (!is_new || page_watches_.size() < kMaxWatchCount) page_watches_[key] = watch;
   if (!removal_timer_.is_pending()) RemoveExpiredEntries();

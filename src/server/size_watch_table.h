@@ -53,6 +53,7 @@ class SizeWatchTable {
   struct Notice {
     std::uint64_t id = 0;
     std::uint64_t session_id = 0;
+    bool has_pages = false;
     TimePoint deadline;
     Condition ended;
   };
@@ -63,7 +64,8 @@ class SizeWatchTable {
 
   void AddWatch(const SessionPtr& session, StreamId stream_id, const WatchSize& message);
   void AddPageWatch(const SessionPtr& session, StreamId stream_id, const WatchPages& message);
-  void SendNotice(FileId file, const Watch& watch, std::optional<Extent> pages);
+  void SendNotice(FileId file, std::uint64_t session_id, const Watch& watch,
+                  std::optional<Extent> pages);
   void EndNotice(Notice& notice) const;
   // Returns the notices of `file` that `writer_session_id` must wait for.
   NoticeList ListPendingNotices(FileId file, std::uint64_t writer_session_id) const;

@@ -146,8 +146,8 @@ class StorageServer::Implementation {
                 : static_cast<Revision>(store_.GetVariable(Variable::kEventRevision)),
         .has_missed_deletions = registration.repair && registration.repair->stale_incarnation != 0};
     if (!options_.IsActing()) event_options.max_tombstone_count = 2 * options_.scan_page_size;
-    events_.emplace(*meta_, store_, event_options, [this](FileId file) {
-      if (data_path_) data_path_->NoteTruncate(file);
+    events_.emplace(*meta_, store_, event_options, [this](FileId file, bool is_truncate) {
+      if (data_path_) data_path_->NoteFileEvent(file, is_truncate);
     });
     membership_.emplace(*meta_, store_, *events_, snapshots_ ? &*snapshots_ : nullptr, options_,
                         registration, [this](const ClusterView& view) { HandleView(view); });

@@ -1,4 +1,5 @@
 #include <sys/file.h>
+#include <sys/sendfile.h>
 #include <sys/statvfs.h>
 
 #include "mount/support/file_helpers.h"
@@ -30,6 +31,19 @@ TEST_F(MountDrainTest, AMigrationNeverGivesALockASecondHolder) {
   const FileDescriptor new_holder = OpenFile(GetPath("lock"));
   EXPECT_EQ(GetErrno(::flock(new_holder.get(), LOCK_EX | LOCK_NB)), 0);
   EXPECT_EQ(GetErrno(::flock(contender.get(), LOCK_EX | LOCK_NB)), ESTALE);
+}
+
+TEST_F(MountDrainTest, AMigrationDropsTheCachedPages) {
+  WriteWholeFile(GetPath("file"), GenerateText(kMiB, 1));
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  const FileDescriptor copy = OpenFile(cluster().GetScratchPath("copy"));
+  const auto send_byte = [&] {
+    off_t offset = 0;
+    return ::sendfile(copy.get(), file.get(), &offset, 1);
+  };
+  ASSERT_EQ(send_byte(), 1);
+  ASSERT_TRUE(IsOk(MigrateFiles("0")));
+  EXPECT_TRUE(WaitUntil([&] { return send_byte() < 0; }, 30s));
 }
 
 // A descriptor stands for a call with a path whose lookup has preceded the replacement.

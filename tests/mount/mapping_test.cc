@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "base/text_file.h"
+#include "mount/support/asynchronous_io.h"
 #include "mount/support/file_helpers.h"
 #include "mount/support/mount_fixture.h"
 
@@ -438,6 +439,53 @@ TEST_F(MappedFileTest, AMappingKeepsTheFlockOfItsClosedDescriptor) {
   EXPECT_EQ(::flock(other_.get(), LOCK_EX), 0);
 }
 
+TEST_F(MappedFileTest, APageFromALateServerIsWatched) {
+  WriteAt(other_, kMiB, "-");
+  const SharedMapping mapping(file_, 3, PROT_READ);
+  const ProcessName server = FindHome("file", 0);
+  cluster().Pause(server);
+  GetAttributes(file_);
+  auto load = std::async(std::launch::async, [&] { return mapping.GetText()[0]; });
+  load.wait_for(10ms);
+  cluster().Resume(server);
+  ASSERT_EQ(load.get(), 0);
+  WriteAt(other_, 0, "new");
+  EXPECT_EQ(mapping.GetText(), "new");
+}
+
+// A known bug: see journal/bugs/paused-mount-keeps-pages.md.
+TEST_F(MappedFileTest, APausedMountShowsNoOldBytes) {
+  WriteAt(other_, 0, "old");
+  const SharedMapping mapping(file_, 3, PROT_READ);
+  ASSERT_EQ(mapping.GetText(), "old");
+  first_mount().Pause();
+  WriteAt(other_, 0, "new");
+  auto load = std::async(std::launch::async, [&] { return mapping.GetText()[0]; });
+  load.wait_for(2s);
+  first_mount().Resume();
+  ExpectKnownFailure(load.get(), /*failure=*/'o', /*success=*/'n');
+}
+
+TEST_F(MappedFileTest, ATruncateDropsItsPagesIfAnotherMountRestoresTheSize) {
+  const FileDescriptor copy(::memfd_create("copy", MFD_CLOEXEC));
+  const auto send_byte = [&](off_t offset) {
+    ::lseek(copy.get(), 0, SEEK_SET);
+    EXPECT_EQ(::sendfile(copy.get(), file_.get(), &offset, 1), 1);
+    return ReadAt(copy, 0, 1).at(0);
+  };
+  const auto write_last_byte = [&] { WriteAt(other_, kMiB, "-"); };
+  write_last_byte();
+  send_byte(kMiB);  // It ends the inflation.
+  const std::jthread writes = RunRepeatedly(write_last_byte);
+  for (int round = 0; round < 50; ++round) {
+    WriteAt(file_, 0, "x");
+    ASSERT_EQ(send_byte(0), 'x');
+    ASSERT_EQ(::ftruncate(file_.get(), 0), 0);
+    write_last_byte();
+    ASSERT_EQ(send_byte(0), 0);
+  }
+}
+
 TEST_F(MappedFileTest, SeekDataFindsAStore) {
   ASSERT_EQ(::ftruncate(file_.get(), 2 * kMiB), 0);
   SharedMapping mapping(file_, 2 * kMiB, kReadWrite);
@@ -594,6 +642,94 @@ TEST_F(PausedServerMappingTest, AStalledPageReadKeepsNoLaterPageCached) {
       },
       30s));
   cluster().Resume(server);
+}
+
+TEST_F(PausedServerMappingTest, WritesOvertakeAStalledPageRead) {
+  if (!HasSharedMappings()) GTEST_SKIP() << "it needs Linux 6.9";
+  WriteWholeFile(GetSecondPath("file"), std::string(4 * kUnitSize, '-'));
+  const FileDescriptor writer = OpenFile(GetSecondPath("file"));
+  const SharedMapping mapping(OpenFile(GetPath("file"), O_RDONLY), 4 * kUnitSize, PROT_READ);
+  const ProcessName server = FindHome("file", 0);
+  cluster().Pause(server);
+  // The kernel also reads ahead into the second unit.
+  auto load = std::async(std::launch::async, [&] { return std::string(mapping.GetText()); });
+  load.wait_for(200ms);
+  auto writes = std::async(std::launch::async, [&] {
+    for (int index = 0; index < 100; ++index) WriteAt(writer, kUnitSize, std::to_string(index));
+  });
+  EXPECT_EQ(writes.wait_for(1min), std::future_status::ready);
+  cluster().Resume(server);
+  EXPECT_EQ(load.get().substr(kUnitSize, 2), "99");
+}
+
+TEST_F(PausedServerMappingTest, AReadIntoAMappingSurvivesTheLossOfItsPages) {
+  if (!HasSharedMappings()) GTEST_SKIP() << "it needs Linux 6.9";
+  if (::geteuid() != 0) GTEST_SKIP() << "the mount needs ptrace access";
+  const std::string text = GenerateText(kUnitSize, 1);
+  WriteWholeFile(GetPath("source"), text);
+  const FileDescriptor source = OpenFile(GetPath("source"), O_RDONLY);
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  ASSERT_EQ(::ftruncate(file.get(), 4 * kUnitSize), 0);
+  SharedMapping mapping(file, 2 * kUnitSize, PROT_READ | PROT_WRITE);
+  std::string expected(mapping.GetText());
+  ASSERT_EQ(::lseek(source.get(), 5, SEEK_SET), 5);
+  const ProcessName server = FindHome("source", 0);
+  cluster().Pause(server);
+  {
+    const std::jthread reader(
+        [&] { EXPECT_EQ(::read(source.get(), mapping.data() + 7, 9000), 9000); });
+    const std::jthread vector_reader([&] {
+      std::array<char, 10> header{};
+      const std::array<iovec, 2> buffers = {
+          {{header.data(), header.size()}, {mapping.data() + kUnitSize, 9000}}};
+      EXPECT_EQ(::preadv(source.get(), buffers.data(), buffers.size(), 100), 9010);
+    });
+    // Meanwhile the mount drops the pages, because a server is silent.
+    std::this_thread::sleep_for(1500ms);
+    cluster().Resume(server);
+  }
+  ASSERT_EQ(mapping.Synchronize(), 0);
+  expected.replace(7, 9000, text, 5, 9000).replace(kUnitSize, 9000, text, 110, 9000);
+  EXPECT_TRUE(ReadAt(OpenFile(GetSecondPath("file")), 0, expected.size()) == expected);
+}
+
+// A known bug: see journal/bugs/page-drop-loses-read.md.
+TEST_F(PausedServerMappingTest, ALibaioReadIntoAMappingSurvivesTheLossOfItsPages) {
+  if (!HasSharedMappings()) GTEST_SKIP() << "it needs Linux 6.9";
+  WriteWholeFile(GetPath("source"), "x");
+  WriteWholeFile(GetPath("file"), "-");
+  const FileDescriptor source = OpenFile(GetPath("source"), O_RDONLY);
+  SharedMapping mapping(OpenFile(GetPath("file")), 1, PROT_READ | PROT_WRITE);
+  ASSERT_EQ(mapping.GetText(), "-");
+  const ProcessName server = FindHome("source", 0);
+  cluster().Pause(server);
+  auto read = std::async(std::launch::async, [&] {
+    return ReadWith(IoInterface::kLibaio, source, 0, {mapping.data(), 1});
+  });
+  read.wait_for(1500ms);
+  cluster().Resume(server);
+  ASSERT_EQ(read.get(), 1);
+  ExpectKnownFailure(mapping.GetText()[0], /*failure=*/'-', /*success=*/'x');
+}
+
+class FailedWriteBackTest : public PausedServerMappingTest {
+  Arguments GetMountArguments() const override { return {"--timeout", "4s"}; }
+};
+
+TEST_F(FailedWriteBackTest, LaterStoresOfTheOldOrTheNewBytesAreWritten) {
+  if (!HasSharedMappings()) GTEST_SKIP() << "it needs Linux 6.9";
+  WriteWholeFile(GetSecondPath("file"), std::string(4 * kUnitSize, 'a'));
+  SharedMapping mapping(OpenFile(GetPath("file")), 2 * kUnitSize, PROT_READ | PROT_WRITE);
+  const ProcessName server = FindHome("file", 1);
+  mapping.Store(kUnitSize - 2, "bbbb");
+  cluster().Pause(server);
+  // It fails, unless the kernel has written the pages back earlier.
+  mapping.Synchronize();
+  cluster().Resume(server);
+  cluster().WaitUntilHealthy();
+  mapping.Store(kUnitSize - 2, "abab");
+  ASSERT_EQ(mapping.Synchronize(), 0);
+  EXPECT_EQ(ReadAt(OpenFile(GetSecondPath("file")), kUnitSize - 2, 4), "abab");
 }
 
 class NarrowFileMappingTest : public MountFixture {

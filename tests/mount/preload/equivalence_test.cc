@@ -14,7 +14,32 @@
 namespace stripeflow::test {
 namespace {
 
-using EquivalenceTest = PreloadFixture;
+class EquivalenceTest : public PreloadFixture {
+ protected:
+  // Returns a process with two threads that has got SIGTERM during a stalled write of `text`.
+  std::unique_ptr<ChildProcess> StartTerminatedWriter(const std::string& text) {
+    const FileDescriptor file = OpenFile(GetPath("file"));
+    auto writer = std::make_unique<ChildProcess>([&] {
+      WriteAt(file, 0, "text");
+      for (std::uint32_t id = 0; id < 3; ++id) cluster().Pause(Server(id));
+      std::signal(SIGTERM, [](int /*signal*/) {});
+      std::latch started(1);
+      std::thread([&] {
+        started.count_down();
+        ::pause();
+      }).detach();
+      started.wait();
+      WriteWholeFile(cluster().GetScratchPath("ready"), "");
+      return TryWriteAt(file, 0, text);
+    });
+    EXPECT_TRUE(WaitUntil([&] {
+      return TryOpen(cluster().GetScratchPath("ready"), O_RDONLY) == 0 &&
+             IsWaitingForMount(writer->pid());
+    }));
+    ::kill(writer->pid(), SIGTERM);
+    return writer;
+  }
+};
 
 aiocb MakeWriteBlock(const FileDescriptor& file, std::string& text) {
   return {.aio_fildes = file.get(), .aio_buf = text.data(), .aio_nbytes = text.size()};
@@ -96,26 +121,7 @@ TEST_F(EquivalenceTest, ACopyHasTheResultOfTheSystemCall) {
 }
 
 TEST_F(EquivalenceTest, AHandledSigtermEndsAStalledWriteBesideAnotherThread) {
-  const FileDescriptor file = OpenFile(GetPath("file"));
-  ChildProcess writer([&] {
-    WriteAt(file, 0, "text");
-    for (std::uint32_t id = 0; id < 3; ++id) cluster().Pause(Server(id));
-    std::signal(SIGTERM, [](int /*signal*/) {});
-    std::latch started(1);
-    std::thread([&] {
-      started.count_down();
-      ::pause();
-    }).detach();
-    started.wait();
-    WriteWholeFile(cluster().GetScratchPath("ready"), "");
-    return TryWriteAt(file, 0, "text");
-  });
-  ASSERT_TRUE(WaitUntil([&] {
-    return TryOpen(cluster().GetScratchPath("ready"), O_RDONLY) == 0 &&
-           IsWaitingForMount(writer.pid());
-  }));
-  ::kill(writer.pid(), SIGTERM);
-  EXPECT_EQ(writer.Wait(1min), EINTR);
+  EXPECT_EQ(StartTerminatedWriter("text")->Wait(1min), EINTR);
 }
 
 TEST_F(EquivalenceTest, AWriteRaisesAnInotifyEvent) {
@@ -135,7 +141,7 @@ TEST_F(EquivalenceTest, AWriteRaisesAnInotifyEvent) {
 }
 
 // A thread's buffer has 256 KiB.
-class SmallBufferTest : public PreloadFixture {
+class SmallBufferTest : public EquivalenceTest {
   Arguments GetMountArguments() const override { return {"--shared-memory-size", "1MiB"}; }
 };
 
@@ -154,6 +160,12 @@ TEST_F(SmallBufferTest, AHandledSigtermDoesNotFailAWriteThatHasMadeProgress) {
   // The signal ends the call, with a short count, only once it stalls.
   for (std::uint32_t id = 0; id < 3; ++id) cluster().Pause(Server(id));
   EXPECT_EQ(writer.Wait(), 0);
+}
+
+// A known bug: the library blocks the signal during a call of several pieces.
+TEST_F(SmallBufferTest, AHandledSigtermEndsALargeStalledWriteBesideAnotherThread) {
+  const auto writer = StartTerminatedWriter(GenerateText(kMiB, 1));
+  ExpectKnownFailure(writer->Wait(3s), /*failure=*/-1, /*success=*/EINTR);
 }
 
 }  // namespace

@@ -180,6 +180,25 @@ TEST_F(StalledServerTest, StalledAsynchronousWritesDoNotDelayOthers) {
   }
 }
 
+// A known bug: the C library runs the requests of one descriptor in order.
+TEST_F(StalledServerTest, AStalledAsynchronousWriteDelaysNoOtherOfItsDescriptor) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  std::string text = "text";
+  const std::uint32_t stalled_server = FindServer(0);
+  cluster().Pause(Server(stalled_server));
+  std::array<aiocb, 2> blocks{};
+  blocks.fill({.aio_fildes = file.get(), .aio_buf = text.data(), .aio_nbytes = text.size()});
+  blocks[1].aio_offset = kUnitSize;
+  for (aiocb& block : blocks) ASSERT_EQ(::aio_write(&block), 0);
+  WaitUntil([&] { return ::aio_error(&blocks[1]) != EINPROGRESS; }, 2s);
+  const int error = ::aio_error(&blocks[1]);
+  cluster().Resume(Server(stalled_server));
+  for (const aiocb& block : blocks) {
+    EXPECT_TRUE(WaitUntil([&] { return ::aio_error(&block) == 0; }));
+  }
+  ExpectKnownFailure(error, /*failure=*/EINPROGRESS, /*success=*/0);
+}
+
 TEST_F(StalledServerTest, ManyStalledWritesDoNotDelayAnother) {
   constexpr std::size_t kStalledCount = 200;
   const FileDescriptor file = OpenFile(GetPath("file"));

@@ -121,11 +121,28 @@ for message_type in (0, 1):
   EXPECT_TRUE(IsOk(RunScript(fmt::format(kScript, 60'001))));
 }
 
-// Known bug: the kernel refuses the write without a request to the mount.
 TEST_P(JobTest, AWriteBeyondTheFileSizeLimitFailsTheJob) {
-  const CommandResult result =
-      RunScript(R"($RUN -- sh -c 'trap "" XFSZ; ulimit -f 0; echo text > "$FIRST/file"; true')");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, kIoFailureStatus), "Which is: 0");
+  // Python ignores SIGXFSZ.
+  const auto run_call = [&](const char* call) {
+    return RunScript(fmt::format(R"sh($RUN -- prlimit --fsize=2 python3 -c '
+import os
+file = os.open("{}", os.O_WRONLY | os.O_CREAT)
+try: os.{}
+except OSError: pass')sh",
+                                 GetPath("file"), call))
+        .exit_status;
+  };
+  EXPECT_EQ(run_call("write(file, bytes(2))"), 0);
+  for (const char* call :
+       {"write(file, bytes(3))", "pwrite(file, bytes(1), 2)", "ftruncate(file, 3)"}) {
+    const int exit_status = run_call(call);
+    if (GetParam() == Interface::kPreload) {
+      EXPECT_EQ(exit_status, kIoFailureStatus) << call;
+    } else {
+      // Known bug: the kernel refuses the call without a request to the mount.
+      EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exit_status, kIoFailureStatus), "Which is: 0");
+    }
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Programs, JobTest, kMountAndPreload, ::testing::PrintToStringParamName());
@@ -139,6 +156,17 @@ TEST_F(BufferedJobTest, AFailedBufferedWriteToAnInheritedDescriptorFailsTheJob) 
       fmt::format(R"("$0" run --no-preload -- sh -c 'kill -KILL {}; echo text' 1<> {})",
                   cluster().FindPid(FindParityServer("file")).value(), mount.GetPath("file"));
   const CommandResult result = RunCommand({"sh", "-c", script, STRIPEFLOW_EXECUTABLE});
+  EXPECT_EQ(result.exit_status, kIoFailureStatus) << result;
+}
+
+TEST_F(BufferedJobTest, TheDroppedWritesOfAKilledChildFailTheJob) {
+  WriteWholeFile(GetPath("file"), "");
+  const ProcessName server = FindParityServer("file");
+  const std::string script =
+      fmt::format("sh -c 'exec 1<> {}; kill -KILL {}; echo text; kill -KILL $$'; true",
+                  GetPath("file"), cluster().FindPid(server).value());
+  const CommandResult result =
+      RunCommand({STRIPEFLOW_EXECUTABLE, "run", "--no-preload", "--", "sh", "-c", script});
   EXPECT_EQ(result.exit_status, kIoFailureStatus) << result;
 }
 

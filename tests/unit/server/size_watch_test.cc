@@ -129,6 +129,16 @@ TEST_F(SizeWatchTest, AClosedConnectionEndsTheWait) {
   EXPECT_TRUE(write.is_done());
 }
 
+TEST_F(SizeWatchTest, APageWatcherWithAClosedConnectionCountsAsSilent) {
+  stream_->Send(WatchPages{file_});
+  ASSERT_TRUE(IsWatched());
+  watcher_->channel().Disconnect("the test closes it");
+  simulator_.RunFor(kNoticeTimeout / 10);
+  const TimePoint start_time = simulator_.Now();
+  for (int index = 0; index < 2; ++index) EXPECT_TRUE(Run(WriteWithMark(client_, 3)).ok());
+  EXPECT_EQ((simulator_.Now() - start_time) / kNoticeTimeout, 1);
+}
+
 TEST_F(SizeWatchTest, AWatchLastsOnlyWhileItIsRenewed) {
   for (int index = 0; index < 10; ++index) {
     simulator_.RunFor(SizeWatchTable::kWatchLifetime / 2);

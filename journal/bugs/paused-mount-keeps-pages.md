@@ -1,0 +1,13 @@
+# Open: a paused mount keeps old cached pages
+
+**Found by** reading the code. While a mount's process is stopped, another host's write returns after 1 s, and mappings still show the old bytes.
+
+**Cause.** A load from a cached page makes no request, and FUSE has no timeout for pages. Only the mount's notification drops them.
+
+| Option | Why it was not built |
+|---|---|
+| Writers wait until the mount runs again | One stopped reader would stop a checkpoint. |
+| A second process sends the notifications | It blocks at the first page that is dirty or being read, since `invalidate_inode_pages2_range` waits for the stopped mount. A frozen container stops it too. |
+| That process aborts the FUSE connection | Mapped pages stay readable, and every program of the host loses its files. |
+
+**Test.** `MappedFileTest.APausedMountShowsNoOldBytes` expects the failure.
