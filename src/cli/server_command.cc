@@ -95,6 +95,7 @@ class ServerCommand : public Command {
   Status RunServer(EpollLoop& loop) {
     const Promise<Status> outcome(loop);
     SF_ASSIGN_OR_RETURN(const auto signals, TerminationHandler::Create(loop, [&] {
+                          is_stop_requested_ = true;
                           if (server_ == nullptr) return outcome.Set(Status());
                           server_->RequestStop();
                         }));
@@ -155,6 +156,10 @@ class ServerCommand : public Command {
       } else if (!RequiresReopening(status)) {
         co_return status;
       }
+      if (is_stop_requested_) {
+        spdlog::warn("the next start will count as unclean: {}", status.message());
+        co_return Status();
+      }
       // The operator accepted the loss that existed at the start, not a later one.
       server_options_.accepts_data_loss = false;
     }
@@ -171,6 +176,7 @@ class ServerCommand : public Command {
   }
 
   StorageServer* server_ = nullptr;  // While it runs.
+  bool is_stop_requested_ = false;
   StoreOptions store_options_;
   std::size_t network_thread_count_ = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 4U);
   std::string data_directory_;

@@ -1,9 +1,11 @@
+#include <sys/mount.h>
 #include <sys/socket.h>
 
 #include <atomic>
 #include <ctime>
 #include <thread>
 
+#include "base/scope_exit.h"
 #include "check/child_process.h"
 #include "cluster_faults/sanitizers.h"
 #include "net/socket_address.h"
@@ -54,6 +56,24 @@ TEST_P(FullDiskTest, KeepsItsDataAcrossACrashAndAcceptsWritesAfterADeletion) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Redundancy, FullDiskTest, ::testing::Values("parity", "none"));
+
+TEST(FullFileSystemTest, AServerStopsAndKeepsItsData) {
+  const TemporaryDirectory disk;
+  if (::mount("tmpfs", disk.path().c_str(), "tmpfs", 0, "size=256m") != 0) {
+    GTEST_SKIP() << "mounting a tmpfs needs CAP_SYS_ADMIN";
+  }
+  const ScopeExit unmount([&] { ::umount2(disk.path().c_str(), MNT_DETACH); });
+  const TestCluster cluster({"--disks", disk.path(), "--capacity", "64MiB"});
+  const Client client = cluster.Connect();
+  const File file = GetValue(client.Open("/file", kCreate));
+  ASSERT_TRUE(IsOk(WriteBlock(file, 0)));
+  Subprocess({"cp", "--sparse=never", "/dev/zero", disk.GetPath("filler")}).Wait();
+  ASSERT_EQ(::kill(cluster.FindPid(Server(0)).value(), SIGTERM), 0);
+  ASSERT_TRUE(WaitUntil([&] { return !cluster.FindPid(Server(0)); }, 1min));
+  ASSERT_EQ(::unlink(disk.GetPath("filler").c_str()), 0);
+  cluster.Up();
+  ExpectBlocks(file, 1);
+}
 
 TEST(ServerMemoryTest, ReadsOfManySmallExtentsStayWithinTheBound) {
   constexpr std::size_t kFileSize = 256 * kKiB;
