@@ -70,7 +70,7 @@ class Launcher {
     AddProcesses(Role::kMeta);
     SF_RETURN_IF_ERROR(WaitUntilReady(&Launcher::CheckMetadata));
     SF_ASSIGN_OR_RETURN(view_, monitor_->CallMeta(GetClusterViewRequest(), options_.timeout));
-    if (!options_.accepts_data_loss) SF_RETURN_IF_ERROR(CheckDisksArePresent());
+    SF_RETURN_IF_ERROR(options_.accepts_data_loss ? StopWaitingServers() : CheckDisksArePresent());
     AddProcesses(Role::kServer);
     SF_RETURN_IF_ERROR(WaitUntilReady(&Launcher::CheckServers));
     // Each metadata service now has every server in its view, for the layouts of new files.
@@ -85,6 +85,16 @@ class Launcher {
 
   void AddProcesses(Role role) {
     for (Daemon& daemon : ListDaemons(directory_, role)) processes_.push_back({std::move(daemon)});
+  }
+
+  // Only a new process can accept a loss.
+  Status StopWaitingServers() {
+    std::vector<Daemon> daemons = ListDaemons(directory_, Role::kServer);
+    std::erase_if(daemons, [&](const Daemon& daemon) {
+      const ServerInfo* server = view_.FindServer(daemon.name().index);
+      return server == nullptr || server->HasLiveDisk() || server->shard.is_evacuating;
+    });
+    return StopDaemons(daemons, kServerStopTimeout);
   }
 
   // The servers would wait for each other until the timeout.

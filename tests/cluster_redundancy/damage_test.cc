@@ -312,5 +312,33 @@ TEST(DamageTest, EmptyDiskWithoutParityIsRefusedUnlessLossIsAccepted) {
   EXPECT_THAT(ListDamagedPaths(cluster), ElementsAre("/file"));
 }
 
+TEST(DamageTest, UpAcceptsALossForServersThatAlreadyWaitForThatDecision) {
+  const TestCluster cluster(GetClusterArguments(4, "parity"));
+  const std::array servers = {Server(1), Server(2)};
+  const auto get_copy_path = [&](ProcessName server) {
+    return cluster.GetScratchPath(server.ToString());
+  };
+  cluster.Down();
+  for (const ProcessName server : servers) {
+    ASSERT_TRUE(IsOk(
+        Subprocess({"cp", "-a", cluster.GetDataDirectory(server), get_copy_path(server)}).Wait()));
+  }
+  cluster.Up();
+  ModeledFile(cluster.Connect(), "/file", 1).Write(0, 1 * kMiB);
+  cluster.Down();
+  for (const ProcessName server : servers) {
+    const std::string path = cluster.GetDataDirectory(server);
+    cluster.WipeDisk(server);
+    ASSERT_EQ(::rename(get_copy_path(server).c_str(), path.c_str()), 0);
+  }
+  ASSERT_TRUE(WaitUntil([&] {
+    EXPECT_FALSE(cluster.TryUp({"--timeout", "5s"}).ok());
+    return cluster.FindPid(servers[1]).has_value();
+  }));
+  cluster.Up({"--accept-data-loss"});
+  cluster.WaitUntilHealthy();
+  EXPECT_THAT(ListDamagedPaths(cluster), ElementsAre("/file"));
+}
+
 }  // namespace
 }  // namespace stripeflow::test
