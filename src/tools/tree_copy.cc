@@ -146,8 +146,11 @@ class CopyPlan {
 
   Status SetDirectoryAttributes(Directory& directory) const {
     if (!directory.is_created && !options_.preserves_attributes) return {};
-    return directory.target->SetOwnAttributes(
-        GetCopyAttributes(directory.copy.attributes, options_));
+    AttributeUpdate update = GetCopyAttributes(directory.copy.attributes, options_);
+    // The target's own bit gives later files the group of their project.
+    SF_ASSIGN_OR_RETURN(const FileAttributes target, directory.target->LookUp("."));
+    update.mode = update.mode.value_or(0) | (target.mode & S_ISGID);
+    return directory.target->SetOwnAttributes(update);
   }
 
   static Status CopySymlink(const FileCopy& copy) {

@@ -97,6 +97,16 @@ TEST_F(FileToolsTest, AReplacedFileKeepsItsOwnerAndMode) {
   EXPECT_EQ(fs::file_size(target), 10U);
 }
 
+TEST_F(FileToolsTest, ACopiedDirectoryKeepsTheSetGroupIdBitThatItInherits) {
+  const std::string source = cluster_.GetScratchPath("input");
+  fs::create_directories(source + "/child");
+  const Client client = cluster_.Connect();
+  ASSERT_TRUE(IsOk(client.MakeDirectory("/project")));
+  ASSERT_TRUE(IsOk(client.SetAttributes("/project", {.mode = 02775})));
+  ASSERT_TRUE(IsOk(cluster_.Run({"cp", "-r", source, "sf:/project"})));
+  EXPECT_NE(GetValue(client.Stat("/project/input/child")).mode & S_ISGID, 0U);
+}
+
 TEST_F(FileToolsTest, PipesAndDevicesAreStreamed) {
   const std::string path = WriteLocalFile("input", 9 * kMiB + 5);
   ASSERT_TRUE(IsOk(RunScript(R"(cat "$1" | "$0" cp - sf:/piped)", path)));
