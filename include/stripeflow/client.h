@@ -47,7 +47,7 @@ class STRIPEFLOW_EXPORT Operation {
   std::shared_ptr<internal::OperationState> state_;
 };
 
-// An open file. It has no position and caches no data, so there is nothing to flush or close.
+// An open file. It has no position and buffers no writes, so there is nothing to flush or close.
 class STRIPEFLOW_EXPORT File {
  public:
   explicit File(std::shared_ptr<internal::OpenFileState> state) : state_(std::move(state)) {}
