@@ -77,6 +77,7 @@ class Call {
   FileId file() const { return file_->handle.id; }
   const Layout& layout() const { return file_->handle.layout; }
   bool accepts_lost_size() const { return file_->handle.accepts_lost_size; }
+  SessionId lock_session() const { return file_->handle.lock_session; }
   bool has_parity() const { return layout().redundancy == Redundancy::kParity; }
   KnownSize& known_size() const { return file_->known_size; }
   std::uint64_t& hole_size() const { return file_->hole_size; }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/layout.h"
+#include "protocol/meta_types.h"
 
 namespace stripeflow {
 
@@ -9,6 +10,7 @@ struct FileHandle {
   FileId id = 0;
   Layout layout;
   bool accepts_lost_size = false;  // See ClientOptions.
+  SessionId lock_session = 0;      // See TruncateRequest.
 };
 
 }  // namespace stripeflow

@@ -168,7 +168,8 @@ Task<Result<Revision>> CommitTruncate(Call& call, std::uint64_t size) {
   TruncateRequest request{.file = call.file(),
                           .expected_revision = initial_revision,
                           .size = size,
-                          .expected_fence_revision = state.fence_revision};
+                          .expected_fence_revision = state.fence_revision,
+                          .lock_session = call.lock_session()};
   for (std::uint32_t write_hold_ms = 0;;) {
     SF_CO_ASSIGN_OR_RETURN(request.versions, co_await FetchTruncateVersions(call, write_hold_ms));
     SF_CO_RETURN_IF_ERROR(call.CheckFence());

@@ -258,7 +258,7 @@ Task<Status> SetAttributes(Shard& shard, Request& request, FileId id, struct sta
                            int fields, std::uint64_t handle_id) {
   shard.mount().hints().ForgetDirectory(id);
   const SetAttributesRequest update =
-      MakeUpdate(id, attributes, fields, shard.loop().GetUnixTimeNs());
+      MakeUpdate(id, attributes, fields, shard.link().meta().clock().GetUnixTimeNs());
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
     co_return co_await TruncateAndReply(shard, request, update, attributes.st_size, handle_id);
   }

@@ -133,7 +133,8 @@ SystemCallInfo ClassifySystemCall(pid_t thread_id, const SystemCall& call) {
     case SYS_ftruncate:
       return {CallKind::kTruncate};
     case SYS_fcntl:
-      return {ClassifyFcntlCommand(static_cast<int>(call.arguments[1]))};
+      return {.kind = ClassifyFcntlCommand(static_cast<int>(call.arguments[1])),
+              .lock_address = call.arguments[2]};
 #ifdef SYS_rename
     case SYS_rename:
 #endif
@@ -167,6 +168,14 @@ SystemCallInfo ReadSystemCall(pid_t thread_id) {
   if (::read(file.get(), text.data(), text.size() - 1) <= 0) return {CallKind::kUnreadable};
   if (std::string_view(text.data()).starts_with("running")) return {CallKind::kRunning};
   return ClassifySystemCall(thread_id, ParseSystemCall(text.data()));
+}
+
+std::optional<int> ReadLockWhence(pid_t thread_id, const SystemCallInfo& call) {
+  std::vector<struct flock> ranges(1);
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): it is an address in the caller's process.
+  const iovec source{reinterpret_cast<void*>(call.lock_address), sizeof(struct flock)};
+  if (!ReadMemory(thread_id, {source}, ranges)) return std::nullopt;
+  return ranges[0].l_whence;
 }
 
 }  // namespace stripeflow::mount

@@ -42,9 +42,12 @@ struct SystemCallInfo {
   bool may_move_file_offset = true;
   std::uint64_t size = 0;  // Of a synchronous write that moves the file offset, otherwise 0.
   std::optional<ReadArguments> read;
+  std::uint64_t lock_address = 0;  // Of the struct flock of fcntl.
 };
 
 // Returns the call that `thread_id` is in now.
 SystemCallInfo ReadSystemCall(pid_t thread_id);
+// Returns `l_whence` of a lock call, or nullopt if it is unreadable.
+std::optional<int> ReadLockWhence(pid_t thread_id, const SystemCallInfo& call);
 
 }  // namespace stripeflow::mount

@@ -1,6 +1,7 @@
 #include "fuse/cluster_link.h"
 
 #include "base/task_group.h"
+#include "client/call.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -76,8 +77,10 @@ Task<Status> ClusterLink::VerifyLocks(SessionId session) {
 
 EngineFilePtr ClusterLink::FenceFile(SessionId session, EngineFilePtr file) {
   if (session == 0) return file;
-  return ClientEngine::AddFence(
+  file = ClientEngine::AddFence(
       file, [this, session] { return loop_.Now() < session_.GetExpiry(session); });
+  file->handle.lock_session = session;
+  return file;
 }
 
 Task<Status> ClusterLink::WriteUnderLocks(SessionId session, EngineFilePtr file,

@@ -93,7 +93,7 @@ void FileNode::RecordWrite(std::uint64_t end_offset) {
   for (auto& [query_number, end] : written_ends_) end = std::max(end, end_offset);
   last_known_size = std::max(last_known_size, end_offset);
   last_write_time_ = link_.loop().Now();
-  last_write_unix_time_ns_ = link_.loop().GetUnixTimeNs();
+  last_write_unix_time_ns_ = link_.meta().clock().GetUnixTimeNs();
 }
 
 Task<> FileNode::WaitUntilVisible() {

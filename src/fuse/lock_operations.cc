@@ -2,6 +2,7 @@
 
 #include <sys/file.h>
 
+#include "base/run_on_executor.h"
 #include "base/scope_exit.h"
 #include "fuse/caller.h"
 #include "fuse/caller_intent.h"
@@ -21,14 +22,28 @@ FileLock MakeUnlock(const LockHolders::Key& owner) {
   return {.kind = owner.first, .owner = owner.second};
 }
 
+// Programs also lock at offsets that are hashes. `distance` is from the end of the inode, and
+// decides only if the call is unreadable.
+Task<bool> IsRelativeToEnd(Shard& shard, pid_t thread_id, std::int64_t distance) {
+  constexpr std::int64_t kMaxDistance = 4 * kGiB;
+  const SystemCallInfo call = co_await WaitForSystemCall(shard, thread_id);
+  const auto read_whence = [thread_id, call] { return ReadLockWhence(thread_id, call); };
+  const std::optional<int> whence =
+      co_await RunOnExecutor(shard.loop(), shard.executor(), read_whence);
+  co_return whence ? *whence == SEEK_END : std::abs(distance) <= kMaxDistance;
+}
+
 // The kernel resolves SEEK_END with the size in its inode, which lags other hosts if it is
 // inflated.
-Task<Status> DeflateRange(Shard& shard, FileNode& node, FileLock& lock) {
+Task<Status> DeflateRange(Shard& shard, pid_t thread_id, FileNode& node, FileLock& lock) {
   const KernelSize& kernel_size = node.kernel_size;
   // With an outdated size, a range before the end may start below the inflation.
   constexpr std::uint64_t kMargin = kInflationStep / 2;
   if (!kernel_size.IsInflatedOffset(lock.start + kMargin)) co_return Status();
   const std::uint64_t old_end = kernel_size.DeflateOffset(kernel_size.size()) + kMargin;
+  const bool is_relative = co_await IsRelativeToEnd(
+      shard, thread_id, kernel_size.DeflateOffset(lock.start + kMargin) - old_end);
+  if (!is_relative) co_return Status();
   SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(shard.link().GetDeadline()));
   const std::uint64_t start =
       kernel_size.DeflateOffset(lock.start + kMargin) + node.queried_size() - old_end;
@@ -220,7 +235,7 @@ FileLock ConvertFlockOperation(int operation, std::uint64_t owner) {
 
 Task<Status> TestLock(Shard& shard, Request& request, FileId id, FileLock lock) {
   if (const std::shared_ptr<FileNode> node = shard.files().Find(id)) {
-    SF_CO_RETURN_IF_ERROR(co_await DeflateRange(shard, *node, lock));
+    SF_CO_RETURN_IF_ERROR(co_await DeflateRange(shard, request.caller().pid, *node, lock));
   }
   MetaSession& session = shard.link().session();
   SF_CO_ASSIGN_OR_RETURN(const std::optional<FileLock> conflict,
@@ -242,7 +257,7 @@ Task<Status> TestLock(Shard& shard, Request& request, FileId id, FileLock lock) 
 Task<Status> SetLock(Shard& shard, Request& request, std::uint64_t handle_id, FileLock lock,
                      bool waits) {
   const Handle& handle = shard.files().GetHandle(handle_id);
-  SF_CO_RETURN_IF_ERROR(co_await DeflateRange(shard, *handle.node, lock));
+  SF_CO_RETURN_IF_ERROR(co_await DeflateRange(shard, request.caller().pid, *handle.node, lock));
   const Status status = co_await ApplyLock(shard, request, handle, lock, waits);
   // EAGAIN from any other operation becomes EIO.
   if (status.code() == EAGAIN) request.ReplyStatus(EAGAIN);

@@ -6,6 +6,7 @@
 #include "meta/hard_links.h"
 #include "meta/migration_manager.h"
 #include "meta/placement.h"
+#include "meta/session_check.h"
 #include "protocol/permissions.h"
 
 namespace stripeflow::meta {
@@ -364,14 +365,10 @@ Task<Result<RemoveReply>> DirectoryTree::UnlinkFile(Operation& operation, const 
     co_return RemoveReply();
   }
   if (file.type == FileType::kRegular && orphan_session != 0) {
-    const std::string key = kSessions.GetKey(orphan_session);
-    SF_CO_ASSIGN_OR_RETURN(const auto session,
-                           co_await ReadValue<SessionRecord>(operation.store(), key));
-    if (!session.exists()) co_return MakeSessionLostError(orphan_session);
+    SF_CO_RETURN_IF_ERROR(co_await RequireOpenSession(operation, orphan_session));
     file.parent = 0;
     file.name.clear();
     file.change_time_ns = clock_.GetUnixTimeNs();
-    operation.Watch(key, Comparison::kAnyExisting);
     operation.Write(kFiles.GetKey(file.id), file);
     operation.Write(kOrphans.GetKey(orphan_session, file.id), Marker());
     co_return RemoveReply{file.id};

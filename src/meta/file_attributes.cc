@@ -4,6 +4,7 @@
 
 #include "meta/file_queries.h"
 #include "meta/path_resolver.h"
+#include "meta/session_check.h"
 #include "protocol/permissions.h"
 #include "protocol/write_time.h"
 
@@ -96,6 +97,9 @@ Task<Result<TruncateReply>> FileAttributes::CommitTruncate(Operation& operation,
                         "file={} is not a regular file", file.id);
   }
   SF_CO_ASSIGN_OR_RETURN(Truncate truncate, MakeTruncate(file.layout, request));
+  if (request.lock_session != 0) {
+    SF_CO_RETURN_IF_ERROR(co_await RequireOpenSession(operation, request.lock_session));
+  }
   if (file.last_truncate.revision != request.expected_revision ||
       fence_revision != request.expected_fence_revision) {
     // The refusal stays true whatever happens to the file, so it needs no watch.

@@ -238,8 +238,11 @@ struct TruncateRequest {
   std::uint64_t size = 0;
   std::vector<Version> versions;         // One for each of `layout.servers`, in that order.
   Revision expected_fence_revision = 0;  // Read with `expected_revision`.
+  // If not 0, the caller relies on its locks, and gets kSessionLostError once it has expired.
+  SessionId lock_session = 0;
   RequestId request_id;
-  SF_FIELDS(file, expected_revision, size, versions, expected_fence_revision, request_id)
+  SF_FIELDS(file, expected_revision, size, versions, expected_fence_revision, lock_session,
+            request_id)
 };
 
 struct DirectoryEntry {

@@ -1,10 +1,8 @@
 #include <thread>
 
-#include "check/relay.h"
-#include "cluster/port_reservation.h"
-#include "config/client_config.h"
 #include "mount/support/file_helpers.h"
 #include "mount/support/mount_fixture.h"
+#include "mount/support/relayed_mount.h"
 
 namespace stripeflow::test {
 namespace {
@@ -12,13 +10,8 @@ namespace {
 using InterruptedRemovalTest = MountFixture;
 
 TEST_F(InterruptedRemovalTest, AnOpenFileLivesUntilItsLastCloseIfTheUnlinkIsKilled) {
-  const std::string address = GetValue(PortReservation().ReserveAddresses(1))[0];
-  const ClientConfig config = GetValue(LoadClientConfig(cluster().GetConfigPath()));
-  const auto relay = GetValue(check::Relay::Create(address, config.meta_addresses[0]));
-  const std::string config_path = cluster().GetScratchPath("client.toml");
-  WriteWholeFile(config_path,
-                 fmt::format("meta = [{:?}]\nkey_file = {:?}\n", address, config.key_file));
-  const TestMount mount(cluster(), {"--config", config_path});
+  const RelayedMount relayed(cluster());
+  const auto& [relay, mount] = relayed;
   FileDescriptor file = OpenFile(mount.GetPath("file"), O_RDWR | O_CREAT | O_CLOEXEC);
   WriteAt(file, 0, "text");
   const Client client = cluster().Connect();

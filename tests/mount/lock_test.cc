@@ -9,8 +9,10 @@
 #include <list>
 #include <thread>
 
+#include "fuse/inflated_size.h"
 #include "mount/support/file_helpers.h"
 #include "mount/support/mount_fixture.h"
+#include "mount/support/relayed_mount.h"
 
 namespace stripeflow::test {
 namespace {
@@ -154,6 +156,16 @@ TEST_F(LockTest, AnySignalInterruptsAWaitForALock) {
     return SetRangeLock(OpenFile(GetPath("file")), F_WRLCK, 0, 0, F_SETLKW);
   });
   EXPECT_EQ(waiter.Wait(), EINTR);
+}
+
+TEST_F(LockTest, AnAbsoluteOffsetInTheInflatedRangeIsLockedAsItIs) {
+  const FileDescriptor writer = OpenFile(GetPath("file"));
+  const FileDescriptor reader = OpenFile(GetSecondPath("file"), O_RDONLY);
+  for (const std::uint64_t offset :
+       {kInflationSize, kInflationSize - 1, kInflationSize + kInflationStep / 3}) {
+    EXPECT_EQ(SetRangeLock(writer, F_WRLCK, offset, 1), 0);
+    EXPECT_EQ(SetRangeLock(reader, F_RDLCK, offset, 1), EAGAIN);
+  }
 }
 
 TEST_F(LockTest, AnOpenFileLockEndsWithItsLastClose) {
@@ -373,6 +385,24 @@ TEST_F(LockLeaseTest, ALostOpenFileLockFencesAProcessThatHasInheritedIt) {
   first_mount().Resume();
   EXPECT_EQ(ChildProcess([&] { return TryWriteAt(OpenFile(GetPath("file")), 0, "stale"); }).Wait(),
             EIO);
+}
+
+TEST_F(LockLeaseTest, ATruncateDoesNotCommitAfterItsLockIsLost) {
+  const RelayedMount holder(cluster());
+  const FileDescriptor file = OpenFile(holder.mount.GetPath("file"));
+  const FileDescriptor second = OpenFile(GetSecondPath("file"));
+  WriteAt(file, 0, "text");
+  ASSERT_EQ(Flock(file, LOCK_EX), 0);
+  // The truncate gets its last version just after the partition has begun.
+  cluster().Pause(Server(0));
+  auto error = std::async(std::launch::async, [&] { return GetErrno(::ftruncate(file.get(), 0)); });
+  error.wait_for(500ms);
+  holder.relay->SetCondition({.blocks_requests = true});
+  cluster().Resume(Server(0));
+  EXPECT_EQ(Flock(second, LOCK_EX), 0);
+  holder.relay->SetCondition({});
+  EXPECT_EQ(error.get(), EIO);
+  EXPECT_EQ(ReadAt(second, 0, 100), "text");
 }
 
 TEST_F(LockLeaseTest, TheLostLockOfAReaderSparesTheMappedStoresOfAnotherProcess) {
