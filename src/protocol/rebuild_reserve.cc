@@ -86,8 +86,9 @@ double GetClientFraction(const ClusterView& view, ReservePolicy policy, double c
 }
 
 bool HasRoomForRebuild(const SpaceStatus& total, std::uint64_t lost_bytes) {
-  return lost_bytes + total.capacity_bytes * kMinFreeFractionAfterRebuild <=
-         total.available_bytes + total.reserved_bytes;
+  const double margin =
+      std::min<double>(lost_bytes, total.capacity_bytes * kMinFreeFractionAfterRebuild);
+  return lost_bytes + margin <= total.available_bytes + total.reserved_bytes;
 }
 
 }  // namespace stripeflow

@@ -37,6 +37,19 @@ std::map<FragmentKey, std::vector<ServerId>> ListGroupServers(const WindowState&
   return servers;
 }
 
+// The probability of each server is proportional to its free space, so that they fill up together.
+ServerId ChooseByFreeSpace(EventLoop& loop, const std::vector<ServerId>& servers,
+                           const std::map<ServerId, std::uint64_t>& spare_bytes) {
+  ServerId chosen = kNoServer;
+  std::uint64_t total_weight = 0;
+  for (const ServerId server : servers) {
+    const std::uint64_t weight = spare_bytes.at(server) + 1;
+    total_weight += weight;
+    if (loop.GenerateRandom() % total_weight < weight) chosen = server;
+  }
+  return chosen;
+}
+
 }  // namespace
 
 std::vector<RelocationOrder> ChooseDelegates(EventLoop& loop, const WindowState& state,
@@ -48,12 +61,14 @@ std::vector<RelocationOrder> ChooseDelegates(EventLoop& loop, const WindowState&
   for (const FragmentKey& key : keys) {
     const std::vector<ServerId> delegates = state.placement.ListDelegates(key.home, candidates);
     std::vector<ServerId> choices = state.placement.ExcludeDomains(delegates, used_servers.at(key));
+    const auto is_full = [&](ServerId server) { return state.spare_bytes.at(server) == 0; };
+    if (!std::ranges::all_of(delegates, is_full)) std::erase_if(choices, is_full);
     if (choices.empty()) choices = delegates;
     const FragmentEntry& entry = state.fragments.at(key).entry;
     const bool leaves_no_holder =
         entry.state == FragmentState::kRemote &&
         state.placement.ExcludeDomains(candidates, {key.home, entry.delegate}).empty();
-    orders.push_back({key, choices[loop.GenerateRandom() % choices.size()], leaves_no_holder});
+    orders.push_back({key, ChooseByFreeSpace(loop, choices, state.spare_bytes), leaves_no_holder});
   }
   return orders;
 }

@@ -8,8 +8,9 @@
 // Stores the fragments of a shard that has an acting owner at delegates.
 namespace stripeflow {
 
-// Proposes a delegate among `candidates` for each of `keys`. It prefers one that leaves the
-// fragment's group in distinct failure domains, so that the group need not be replaced.
+// Proposes a delegate among `candidates` for each of `keys`. It prefers one that has spare
+// bytes and leaves the fragment's group in distinct failure domains, so that the group need not be
+// replaced.
 std::vector<RelocationOrder> ChooseDelegates(EventLoop& loop, const WindowState& state,
                                              const std::vector<ServerId>& candidates,
                                              std::span<const FragmentKey> keys);

@@ -2,10 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/placement.h"
 #include "protocol/rebuild_reserve.h"
 #include "protocol/shard_messages.h"
 #include "protocol/status_messages.h"
 #include "redundancy/file_cursor.h"
+#include "redundancy/fragment_window.h"
 #include "redundancy/reconcile_range.h"
 #include "redundancy/task_helpers.h"
 
@@ -21,7 +23,8 @@ constexpr std::size_t kThrottledPageCount = 3;
 // The fixed cost of a pass counts as this fraction of a page.
 constexpr std::size_t kMaxWindowCountPerPage = 16;
 constexpr std::size_t kConcurrentCallCount = 64;
-constexpr Duration kEstimateInterval = 1min;
+// While the rebuild waits for room, it pauses for this multiple of the last measurement's duration.
+constexpr int kMeasurementPauseFactor = 16;
 
 }  // namespace
 
@@ -46,67 +49,95 @@ Task<> ShardRebuild::Run() {
                context_.statistics.rebuilt_bytes);
 }
 
-// Files are striped evenly, so an absent disk is taken to hold as much as an average survivor.
+// The measurement lists every fragment, so it is skipped if there is room for absent disks that are
+// as full as an average survivor.
 Task<Status> ShardRebuild::CheckRoom() {
-  std::vector<ServerId> survivors;
-  std::size_t absent_count = 0;
-  for (const ServerInfo& server : context_.peers.view().servers) {
-    if (server.HasLiveDisk()) survivors.push_back(server.id);
-    absent_count += server.HasAbsentDisk();
-  }
+  const ClusterView view = context_.peers.view();
   std::vector<SpaceStatus> spaces;
-  const auto add_space = [&](std::size_t index) -> Task<Status> {
+  std::vector<std::uint64_t> other_sizes;  // Of the other pending rebuilds; 0 if unknown.
+  const auto add_server = [&](std::size_t index) -> Task<Status> {
+    const ServerInfo& server = view.servers[index];
+    if (server.id == context_.server_id() || server.shard.is_rebuilt) co_return Status();
+    if (!server.is_live) {
+      if (view.AreLostTogether(server.id, context_.server_id())) other_sizes.push_back(0);
+      co_return Status();
+    }
     const StatusRequest request;
-    SF_CO_ASSIGN_OR_RETURN(
-        const ServerStatus status,
-        co_await context_.peers.Call(survivors[index], request, kIndexCallTimeout));
-    spaces.push_back(status.space);
+    SF_CO_ASSIGN_OR_RETURN(const ServerStatus status,
+                           co_await context_.peers.Call(server.id, request, kIndexCallTimeout));
+    if (server.IsActing()) {
+      other_sizes.push_back(status.rebuild.remaining_bytes);
+    } else {
+      spaces.push_back(status.space);
+    }
     co_return Status();
   };
-  SF_CO_RETURN_IF_ERROR(co_await TryForEach(survivors.size(), kConcurrentCallCount, add_space));
-  if (survivors.size() < 2) {
+  SF_CO_RETURN_IF_ERROR(co_await TryForEach(view.servers.size(), kConcurrentCallCount, add_server));
+  if (spaces.size() < 2) {
     co_return MakeError(ENOSPC, "data and parity need 2 servers, but survivor_count={}",
-                        survivors.size());
+                        spaces.size());
   }
   const SpaceStatus total = SumSpace(spaces);
   // An earlier acting owner may have done a part.
   const std::uint64_t copied_bytes = std::min(total.copied_bytes, total.used_bytes);
-  const auto get_needed_bytes = [&](std::uint64_t shard_size) {
-    return shard_size * absent_count - std::min(shard_size * absent_count, copied_bytes);
-  };
-  std::uint64_t shard_size = (total.used_bytes - copied_bytes) / survivors.size();
-  // A server that was added later holds less.
-  if (!HasRoomForRebuild(total, get_needed_bytes(shard_size)) &&
-      context_.loop.Now() >= next_estimate_time_) {
-    SF_CO_ASSIGN_OR_RETURN(shard_size, co_await EstimateShardSize(shard_size));
-    next_estimate_time_ = context_.loop.Now() + kEstimateInterval;
+  std::uint64_t estimated_size = (total.used_bytes - copied_bytes) / spaces.size();
+  estimated_size -= std::min(estimated_size, copied_bytes / (other_sizes.size() + 1));
+  std::uint64_t other_bytes = 0;
+  for (const std::uint64_t size : other_sizes) other_bytes += size != 0 ? size : estimated_size;
+  std::uint64_t& remaining_bytes = context_.statistics.remaining_bytes;
+  if (!next_measurement_time_ && HasRoomForRebuild(total, estimated_size + other_bytes)) {
+    remaining_bytes = estimated_size;
+    co_return Status();
   }
-  const std::uint64_t needed_bytes = get_needed_bytes(shard_size);
-  context_.statistics.remaining_bytes = needed_bytes / std::max<std::size_t>(absent_count, 1);
-  if (shard_size == 0 || HasRoomForRebuild(total, needed_bytes)) co_return Status();
+  const TimePoint start_time = context_.loop.Now();
+  if (start_time >= next_measurement_time_.value_or(start_time)) {
+    remaining_bytes = co_await MeasureRemainingSize();
+    next_measurement_time_ =
+        context_.loop.Now() + kMeasurementPauseFactor * (context_.loop.Now() - start_time);
+  }
+  const std::uint64_t needed_bytes = remaining_bytes + other_bytes;
+  if (remaining_bytes == 0 || HasRoomForRebuild(total, needed_bytes)) co_return Status();
   co_return MakeError(ENOSPC, "it needs about {} bytes, and the survivors have {} free",
                       needed_bytes, total.available_bytes + total.reserved_bytes);
 }
 
-Task<Result<std::uint64_t>> ShardRebuild::EstimateShardSize(std::uint64_t max_bytes) {
+Task<std::uint64_t> ShardRebuild::MeasureRemainingSize() {
   std::uint64_t size = 0;
-  for (FileCursor cursor(context_); cursor.has_more() && size < max_bytes;) {
-    SF_CO_ASSIGN_OR_RETURN(const std::vector<ListedFile> files, co_await cursor.ListNextPage());
-    const auto add_file = [&](std::size_t index) -> Task<Status> {
-      SF_CO_ASSIGN_OR_RETURN(const FileState state,
-                             co_await context_.store.GetFileState(files[index].id));
-      const Layout& layout = files[index].layout;
-      const std::size_t server_index =
-          std::ranges::find(layout.servers, context_.server_id()) - layout.servers.begin();
-      const std::uint64_t data_size = server_index < layout.stripe_count
-                                          ? layout.GetLocalSize(server_index, state.GetSize())
-                                          : 0;
-      // At worst, the parity is a copy.
-      size = std::min(max_bytes, size + data_size + state.GetSize() / layout.servers.size());
-      co_return Status();
-    };
-    SF_CO_RETURN_IF_ERROR(co_await TryForEach(files.size(), kConcurrentFileCount, add_file));
-  }
+  const auto add_file = [&](const ListedFile& file) -> Task<> {
+    const std::uint64_t data_size = co_await MeasureMissingData(file);
+    size += data_size * (1 + GetParityFraction(context_.peers.view(), file.layout.servers));
+  };
+  co_await ForEachFileOfServer(context_, kConcurrentFileCount, add_file);
+  co_return size;
+}
+
+Task<std::uint64_t> ShardRebuild::MeasureMissingData(const ListedFile& file) {
+  const ServerId shard = context_.server_id();
+  const Layout& layout = file.layout;
+  const std::size_t server_index =
+      std::ranges::find(layout.servers, shard) - layout.servers.begin();
+  if (server_index >= layout.stripe_count) co_return 0;
+  std::uint64_t size = 0;
+  std::optional<WindowRange> range;  // What is appended later is at delegates already.
+  const auto add_windows = [&]() -> Task<Status> {
+    SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context_.store.GetFileState(file.id));
+    if (!range) range = WindowRange{.end = {layout.GetLocalSize(server_index, state.GetSize())}};
+    while (range->start < range->end) {
+      SF_CO_ASSIGN_OR_RETURN(
+          const LocalWindow window,
+          co_await ListWindow(context_.store, file.id, shard, *range, context_.options.page_size));
+      for (const WindowFragment& listed : window.fragments) {
+        const WindowBound bound = WindowBound::FromKey(listed.entry.fragment.GetKey());
+        if (listed.entry.state == FragmentState::kMissing && !listed.live_extents.empty() &&
+            bound >= range->start && bound < window.end) {
+          size += listed.entry.fragment.GetSize();
+        }
+      }
+      range->start = window.end;
+    }
+    co_return Status();
+  };
+  co_await RetryUntilDone(context_, fmt::format("the listing of file={}", file.id), add_windows);
   co_return size;
 }
 
@@ -144,12 +175,20 @@ Task<Status> ShardRebuild::CopyMarks(const ListedFile& file) {
   state.truncates.clear();  // Every server gets them as events.
   if (state.is_deleted || state == FileState()) co_return Status();
   const MergeStateRequest request{file.id, state};
+  std::vector<ServerId> holders;
+  Status full_disk_error;
   const auto send_state = [&](std::size_t index) -> Task<Status> {
-    const auto reply =
-        co_await context_.peers.Call(file.layout.servers[index], request, kIndexCallTimeout);
-    co_return reply.status().code() == kNoDiskError ? Status() : reply.status();
+    const ServerId server = file.layout.servers[index];
+    const Status status =
+        GetStatus(co_await context_.peers.Call(server, request, kIndexCallTimeout));
+    if (status.ok()) holders.push_back(server);
+    if (status.code() == ENOSPC) full_disk_error = status;
+    co_return status.code() == kNoDiskError || status.code() == ENOSPC ? Status() : status;
   };
-  co_return co_await TryForEach(file.layout.servers.size(), kConcurrentCallCount, send_state);
+  SF_CO_RETURN_IF_ERROR(
+      co_await TryForEach(file.layout.servers.size(), kConcurrentCallCount, send_state));
+  const Placement placement(context_.peers.view(), file.layout);
+  co_return placement.CountDomains(holders) >= 2 ? Status() : full_disk_error;
 }
 
 }  // namespace stripeflow

@@ -17,8 +17,10 @@ class ShardRebuild {
   Task<> Run();
   // ENOSPC unless the survivors have room for the data of the absent disks.
   Task<Status> CheckRoom();
-  // About the most that this shard's disk can hold of its files, but at most `max_bytes`.
-  Task<Result<std::uint64_t>> EstimateShardSize(std::uint64_t max_bytes);
+  // The missing data of all files, and the share of their parity that the absent disk holds.
+  Task<std::uint64_t> MeasureRemainingSize();
+  // The total size of this shard's live fragments of which no delegate has a copy.
+  Task<std::uint64_t> MeasureMissingData(const ListedFile& file);
   Task<> RebuildFile(const ListedFile& file, TimePoint start_time);
   std::size_t GetWindowWeightLimit() const;
   // The estimated number of this shard's fragments in one window of `file`.
@@ -27,8 +29,8 @@ class ShardRebuild {
   Task<Status> CopyMarks(const ListedFile& file);
 
   RedundancyContext& context_;
-  WeightedSemaphore window_permits_;  // In fragments of this shard.
-  TimePoint next_estimate_time_;
+  WeightedSemaphore window_permits_;                // In fragments of this shard.
+  std::optional<TimePoint> next_measurement_time_;  // Unset before the first one.
   TaskScope tasks_;
 };
 

@@ -303,19 +303,30 @@ Task<Result<std::vector<RestoreOutcome>>> WindowPass::CallRestore(
     SF_CO_RETURN_IF_ERROR(CheckCount(reply.outcomes.size(), keys.size()));
     co_return std::move(reply.outcomes);
   }
+  co_return co_await CallRelocate(home, keys);
+}
+
+Task<Result<std::vector<RestoreOutcome>>> WindowPass::CallRelocate(
+    ServerId home, std::span<const FragmentKey> keys) {
   const RelocateRequest request{token_.file,
                                 ChooseDelegates(context_.loop, state_, disk_servers_, keys)};
   SF_CO_ASSIGN_OR_RETURN(const RelocateReply reply,
                          co_await context_.peers.Call(home, request, kDataCallTimeout));
   SF_CO_RETURN_IF_ERROR(CheckCount(reply.relocations.size(), keys.size()));
   std::vector<RestoreOutcome> outcomes;
+  bool has_found_full_delegate = false;
   for (const Relocation& relocation : reply.relocations) {
-    FragmentEntry& entry = state_.fragments.at(keys[outcomes.size()]).entry;
+    const RelocationOrder& order = request.orders[outcomes.size()];
     outcomes.push_back(relocation.outcome);
+    if (relocation.outcome == RestoreOutcome::kDiskFull) {
+      has_found_full_delegate |= std::exchange(state_.spare_bytes.at(order.delegate), 0) != 0;
+    }
     if (relocation.outcome != RestoreOutcome::kReadable) continue;
+    FragmentEntry& entry = state_.fragments.at(order.key).entry;
     entry.state = FragmentState::kRemote;
     entry.delegate = relocation.delegate;
   }
+  if (has_found_full_delegate) co_return co_await CallRelocate(home, keys);
   co_return outcomes;
 }
 

@@ -58,6 +58,9 @@ class WindowPass {
   Task<Status> RestoreAtHome(ServerId home, const std::vector<FragmentKey>& keys);
   Task<Result<std::vector<RestoreOutcome>>> CallRestore(ServerId home,
                                                         std::span<const FragmentKey> keys);
+  // CallRestore for an acting owner. It is repeated without the delegates that turn out to be full.
+  Task<Result<std::vector<RestoreOutcome>>> CallRelocate(ServerId home,
+                                                         std::span<const FragmentKey> keys);
 
   Task<Result<TrimResults>> TrimFragments(const WindowPlan& plan);
   GroupMember MakeMember(const PlannedMember& planned, const TrimResults& trimmed) const;

@@ -1,0 +1,94 @@
+#include "simulation/failover_fixture.h"
+
+// Rebuilds and returns on disks with little free space.
+namespace stripeflow::simulation {
+namespace {
+
+class RebuildRoomTest : public FailoverTest {
+ protected:
+  RebuildRoomTest() { config_.store.capacity = 4 * kMiB; }
+
+  SpaceStatus GetSpace(ServerId id) { return GetServer(id).GetStatus().space; }
+
+  // Appends to a new file until `fraction` of the capacity of server 0 is used.
+  void FillServers(double fraction) {
+    TrackedFile& filler = scenario_->CreateFile("/filler");
+    for (std::uint64_t offset = 0;
+         GetSpace(0).used_bytes < fraction * GetSpace(0).capacity_bytes && !HasFailure();
+         offset += kFileSize / 4) {
+      scenario_->Write(filler, {offset, kFileSize / 4});
+    }
+  }
+};
+
+TEST_F(RebuildRoomTest, RebuildThatFitsTheReserveResumesAfterARestartOfItsActingOwner) {
+  config_.server_count = 3;
+  config_.reserve_policy = ReservePolicy::kOn;
+  // The rebuild doubles the usage of the survivors.
+  for (const double usage_factor : {1.5, 1.9}) {
+    Start(/*rebuild_delay=*/0s);
+    FillServers(0.95);
+    for (const auto& server : scenario_->servers())
+      server->drive().options().bytes_per_second = 256 * kKiB;
+    GetServer(1).CutPower();
+    const double restart_bytes = usage_factor * GetUsedBytes();
+    ASSERT_TRUE(scenario_->RunUntil([&] { return GetUsedBytes() > restart_bytes; }, 5min,
+                                    "expected most of a rebuild"));
+    ASSERT_FALSE(GetShard(1).is_rebuilt);
+    ServerNode& owner = GetServer(GetShard(1).acting_owner);
+    owner.Kill();
+    owner.Start();
+    ASSERT_NO_FATAL_FAILURE(WaitForRebuild(1));
+    ExpectFileIntact();
+  }
+}
+
+TEST_F(RebuildRoomTest, HolesNeedNoRoom) {
+  config_.server_count = 3;
+  Start(/*rebuild_delay=*/0s);
+  FillServers(0.85);
+  scenario_->AddServer();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  scenario_->Write(scenario_->CreateFile("/sparse"), {64 * kMiB, 4 * kStripeSize});
+  GetServer(3).CutPower();
+  WaitForRebuild(3);
+}
+
+TEST_F(RebuildRoomTest, RebuildsOfOneDomainWaitIfTheyDoNotFitTogether) {
+  config_.server_count = 9;
+  config_.domain_count = 3;
+  Start(/*rebuild_delay=*/0s);
+  FillServers(0.75);
+  for (const ServerId id : scenario_->ListDomain(1)) GetServer(id).CutPower();
+  scenario_->RunFor(20s);
+  ExpectAllCallsSucceed();
+}
+
+TEST_F(RebuildRoomTest, OneFullSurvivorDoesNotBlockTheRebuild) {
+  // With a writable index, the server reports free space until an allocation has failed.
+  for (const bool has_writable_index : {false, true}) {
+    Start(/*rebuild_delay=*/0s);
+    FillServers(0.25);
+    simulator::Drive& drive = GetServer(0).drive();
+    if (has_writable_index) {
+      drive.options().capacity = drive.contents().allocated_size;
+    } else {
+      GetServer(0).RequestStop();
+      scenario_->RunFor(1s);
+      drive.options().is_index_read_only = true;
+      GetServer(0).Start();
+      ASSERT_TRUE(scenario_->RunUntilHealthy());
+    }
+    scenario_->history.allowances().is_disk_full = true;
+    const Status status =
+        scenario_->Run(scenario_->client().Write(*file_, {{kFileSize, 4 * kMiB}}, 10s));
+    ASSERT_EQ(status.code(), ENOSPC);
+    GetServer(1).CutPower();
+    ASSERT_NO_FATAL_FAILURE(WaitForRebuild(1));
+    GetServer(2).CutPower();
+    ExpectFileIntact();
+  }
+}
+
+}  // namespace
+}  // namespace stripeflow::simulation
