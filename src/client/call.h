@@ -12,6 +12,7 @@
 #include "client/server_pool.h"
 #include "client/staging.h"
 #include "client/write_batcher.h"
+#include "client/write_confirmer.h"
 #include "client/write_order.h"
 #include "protocol/placement.h"
 
@@ -49,6 +50,7 @@ struct EngineContext {
   ServerPool servers;
   WriteOrder write_order;
   WriteBatcher write_batcher;
+  WriteConfirmer write_confirmer{servers};
   BlockPool blocks;
   StagingLimiter write_staging;
   StagingLimiter read_staging;

@@ -4,6 +4,7 @@
 
 #include "client/file_queries.h"
 #include "client/mark_writer.h"
+#include "client/reported_sizes.h"
 #include "client/server_request.h"
 #include "client/size_watcher.h"
 #include "client/truncate_versions.h"
@@ -22,7 +23,7 @@ Task<Result<SizeReply>> FetchCurrentSize(Call& call, ServerId server, bool allow
     if (reply.size > kMaxFileSize) {
       co_return MakeError(EPROTO, "server {} reported size={}", server, reply.size);
     }
-    known.Merge(reply.truncate_revision, reply.size);
+    known.Merge(reply.truncate_revision, call.has_parity() ? 0 : reply.size);  // See ReportedSizes.
     call.write_time_ns() = std::max(call.write_time_ns(), reply.write_time_ns);
     if (reply.truncate_revision >= request.min_revision) co_return reply;
     co_await SleepFor(call.loop(), ComputeBackoff(call.loop(), lag_count));
@@ -39,6 +40,7 @@ class SizeRound {
         pending_servers_(call.layout().servers),
         data_sizes_(pending_servers_.size(), kMaxFileSize),
         spare_count_(call.has_parity() ? 1 : 0),
+        reported_sizes_(call),
         changed_(call.loop()) {}
 
   // Whether a server was left out although another may have lost its copy of a mark.
@@ -46,7 +48,8 @@ class SizeRound {
     return has_provisional_reply_ && reply_count_ < data_sizes_.size();
   }
 
-  // Returns false if a truncate made some of the replies obsolete, or if NeedsFinalReplies.
+  // Returns false if a truncate made some of the replies obsolete, if the only server with the
+  // largest size has failed, or if NeedsFinalReplies.
   Task<Result<bool>> Run() {
     const TimePoint start_time = call_.loop().Now();
     for (std::size_t index = 0; index < data_sizes_.size(); ++index) queries_.Spawn(Query(index));
@@ -54,7 +57,11 @@ class SizeRound {
     if (std::ranges::any_of(pending_servers_, is_acting)) queries_.Spawn(SkipRebuiltShards());
     while (!CanFinish()) co_await changed_.Wait();
     if (!IsSufficient() && error_.ok() && !pending_servers_.empty()) {
-      co_await WaitForLastServer(call_.loop().Now() - start_time);
+      co_await WaitForLastServers(call_.loop().Now() - start_time);
+    }
+    while (!IsSufficient() && reported_sizes_.GetMaximum() > call_.known_size().size) {
+      SF_CO_ASSIGN_OR_RETURN(const bool is_copied, co_await reported_sizes_.ReplicateMaximum());
+      if (!is_copied) co_return false;
     }
     if (IsSufficient()) co_return true;
     SF_CO_RETURN_IF_ERROR(error_);
@@ -80,7 +87,8 @@ class SizeRound {
 
   bool IsSufficient() const { return call_.known_size().size >= sufficient_size_; }
   bool CanFinish() const {
-    return IsSufficient() || !error_.ok() || pending_servers_.size() <= spare_count_;
+    return IsSufficient() || reported_sizes_.GetMaximum() >= sufficient_size_ || !error_.ok() ||
+           pending_servers_.size() <= spare_count_;
   }
 
   std::uint64_t ComputeHoleSize() const {
@@ -93,18 +101,24 @@ class SizeRound {
     return hole_size;
   }
 
-  // The last server adds nothing that was acknowledged, but it may have the only copy of a failed
-  // write's mark. Waiting briefly keeps the size stable in a healthy cluster.
-  Task<> WaitForLastServer(Duration elapsed) {
-    if (has_provisional_reply_) {
-      co_await changed_.WaitUntil(call_.loop().Now() + kProvisionalGracePeriod);
-      co_return;
+  // The last servers add nothing that was acknowledged and is needed, but they may have the second
+  // copy of a mark, or the only copy of a failed write's mark.
+  Task<> WaitForLastServers(Duration elapsed) {
+    ServerPool& servers = call_.servers();
+    const auto is_responsive = [&](ServerId id) { return servers.GetLink(id).CheckResponsive(); };
+    const bool needs_all_replies =
+        has_provisional_reply_ && reported_sizes_.GetMaximum() < sufficient_size_;
+    const TimePoint deadline = call_.loop().Now() + (needs_all_replies ? kProvisionalGracePeriod
+                                                                       : kMinGracePeriod + elapsed);
+    while (!IsSufficient() && error_.ok() && !pending_servers_.empty() &&
+           (needs_all_replies || std::ranges::any_of(pending_servers_, is_responsive))) {
+      const bool is_notified = co_await changed_.WaitUntil(deadline);
+      if (is_notified) continue;
+      if (!needs_all_replies && pending_servers_.size() == 1) {
+        servers.GetLink(pending_servers_[0]).MarkUnresponsive();
+      }
+      break;
     }
-    ServerLink& link = call_.servers().GetLink(pending_servers_[0]);
-    if (!link.CheckResponsive()) co_return;
-    const bool is_notified =
-        co_await changed_.WaitUntil(call_.loop().Now() + kMinGracePeriod + elapsed);
-    if (!is_notified) link.MarkUnresponsive();
   }
 
   // They store no marks, and are silent whenever their host is. The view is from after the start of
@@ -127,6 +141,7 @@ class SizeRound {
     std::erase(pending_servers_, server);
     if (reply.ok()) {
       ++reply_count_;
+      reported_sizes_.AddReply(server, *reply);
       has_provisional_reply_ |= reply->is_provisional;
       min_revision_ = std::min(min_revision_, reply->truncate_revision);
       data_sizes_[server_index] = reply->data_size.value_or(kMaxFileSize);
@@ -150,6 +165,7 @@ class SizeRound {
   Revision min_revision_ = INT64_MAX;
   ServerId damaged_server_ = kNoServer;
   Status error_;
+  ReportedSizes reported_sizes_;
   Condition changed_;
   TaskScope queries_;
 };

@@ -1,5 +1,6 @@
 #include "client/write_call.h"
 
+#include "base/scope_exit.h"
 #include "client/early_parity.h"
 #include "client/handoff.h"
 #include "client/mark_writer.h"
@@ -63,6 +64,9 @@ class WriteCall {
 
   Task<Status> Run() {
     SF_CO_RETURN_IF_ERROR(co_await call_.servers().LoadView(call_.deadline()));
+    WriteConfirmer& confirmer = call_.engine().write_confirmer;
+    confirmer.BeginWrite();
+    const ScopeExit end_write([&] { confirmer.EndWrite(); });
     const auto write_slice = [this] { return call_.RunWithinVersionLifetime(WriteNextSlice()); };
     const Status status = co_await slicer_.RunSlices(tasks_, write_slice);
     SF_CHECK(!status.ok() || durable_size_ == total_size_);  // I16
@@ -142,7 +146,17 @@ class WriteCall {
       call_.statistics().written_byte_count += share.size;
       AddDurableBytes(share.size);
     }
-    co_return co_await protection.Wait();
+    SF_CO_RETURN_IF_ERROR(co_await protection.Wait());
+    if (call_.has_parity()) ConfirmSlice(slice);
+    co_return Status();
+  }
+
+  void ConfirmSlice(const WriteSlice& slice) {
+    for (const PendingShare& share : slice.shares) {
+      for (const PendingFragment& fragment : share.fragments) {
+        call_.engine().write_confirmer.AddFragment(call_.file(), fragment.member.fragment.GetKey());
+      }
+    }
   }
 
   // `share` has the write's last byte, and is acknowledged.

@@ -12,7 +12,15 @@ struct FileMarks {
   SF_FIELDS(file, marks)
 };
 
-// Between storage servers: stores those of the sender's size marks that the receiver lacks.
+// Returns the receiver's size marks of `file`.
+struct GetMarksRequest {
+  static constexpr MessageType kType = 108;
+  using Reply = FileMarks;
+  FileId file = 0;
+  SF_FIELDS(file)
+};
+
+// Stores those of another server's size marks that the receiver lacks.
 struct ReplicateMarksRequest {
   static constexpr MessageType kType = 104;
   using Reply = EmptyReply;

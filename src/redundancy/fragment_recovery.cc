@@ -24,9 +24,10 @@ constexpr int kSearchCount = 2;
 }  // namespace
 
 FragmentRecovery::FragmentRecovery(RedundancyContext& context, LocationRevoker& revoker,
-                                   ReturnHandler on_return)
+                                   FragmentRevoker& fragment_revoker, ReturnHandler on_return)
     : context_(context),
       revoker_(revoker),
+      fragment_revoker_(fragment_revoker),
       on_return_(std::move(on_return)),
       foreground_permits_(context.loop, kForegroundRecoveryCount),
       background_permits_(context.loop, kBackgroundRecoveryCount),
@@ -73,6 +74,7 @@ Task<Status> FragmentRecovery::ClassifyFailure(FileId file, const FragmentEntry&
 
 Task<Result<SharedBytes>> FragmentRecovery::ReadOrRecover(FileId file, FragmentKey key,
                                                           IoPriority priority) {
+  SF_CO_RETURN_IF_ERROR(context_.CheckNotRevoking(file, key));
   Result<SharedBytes> data = co_await ReadFragmentData(context_.store, file, key, priority);
   if (data.ok() || !IsLossError(data.status()) || key.home != context_.server_id()) co_return data;
   SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await context_.store.GetFragment(file, key));
@@ -109,7 +111,14 @@ Task<Result<ByteVector>> FragmentRecovery::FetchDataOrWait(FileId file, const Fr
   Result<ByteVector> data = co_await FetchData(file, entry, priority);
   const bool has_moved =
       context_.peers.view().has_failover && context_.peers.fence_count() != fence_count;
-  if (!IsLossError(data.status()) || (!has_absent_disk && !has_moved)) co_return data;
+  if (!IsLossError(data.status())) co_return data;
+  if (!has_absent_disk && !has_moved) {
+    const Result<bool> is_revoked = co_await fragment_revoker_.TryRevoke(file, **layout, entry);
+    if (is_revoked.ok() && !*is_revoked) co_return data;
+    // The caller starts again from the index.
+    co_return MakeError(kRetryError, "the data of an unacknowledged write is unreadable{}{}",
+                        is_revoked.ok() ? "" : ": ", is_revoked.status().message());
+  }
   const Result<bool> is_known = co_await IsKnownLoss(file, **layout, entry.fragment.GetKey());
   if (is_known.ok() && *is_known) co_return data;
   co_return MakeError(kRetryError, "the data may be on an absent disk: {}",

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "protocol/peer_messages.h"
 #include "redundancy/damage_marker.h"
 
@@ -12,9 +10,6 @@ namespace stripeflow {
 class LocationRevoker {
  public:
   LocationRevoker(RedundancyContext& context, DamageMarker& marker);
-
-  // Returns kRetryError while a client's record for this fragment would race with its revocation.
-  Status CheckNotRevoking(FileId file, const FragmentKey& key) const;
 
   // Frees the kRemote `entry` unless the fragment or a group with it exists somewhere, which gives
   // EEXIST. If a second server has lost records, they may have included that group: the file is
@@ -28,7 +23,6 @@ class LocationRevoker {
 
   RedundancyContext& context_;
   DamageMarker& marker_;
-  std::set<std::pair<FileId, FragmentKey>> revoking_;
 };
 
 }  // namespace stripeflow

@@ -19,6 +19,7 @@ constexpr std::size_t kMaxRequestMarkCount = 4096;
 
 MarkReplicator::MarkReplicator(RedundancyContext& context)
     : context_(context), file_added_(context.loop) {
+  context.HandleCalls(*this, &MarkReplicator::HandleGetMarks);
   context.HandleCalls(*this, &MarkReplicator::HandleReplicate);
   if (context.settings.redundancy == Redundancy::kParity && !context.IsActing())
     tasks_.Spawn(Run());
@@ -148,6 +149,11 @@ Task<Status> MarkReplicator::SendMarks(ServerId target, std::span<const FileMark
 void MarkReplicator::RecordFailure(FileId file) {
   has_failed_ = true;
   AddPendingFile(kNoServer, file);
+}
+
+Task<Result<FileMarks>> MarkReplicator::HandleGetMarks(GetMarksRequest request) {
+  SF_CO_ASSIGN_OR_RETURN(FileState state, co_await context_.store.GetFileState(request.file));
+  co_return FileMarks{request.file, std::move(state.marks)};
 }
 
 Task<Result<EmptyReply>> MarkReplicator::HandleReplicate(ReplicateMarksRequest request) {

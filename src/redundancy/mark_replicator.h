@@ -36,6 +36,7 @@ class MarkReplicator {
   Task<Result<ServerId>> ChooseTarget(FileId file);
   Task<Status> SendMarks(ServerId target, std::span<const FileMarks> files);
   void RecordFailure(FileId file);
+  Task<Result<FileMarks>> HandleGetMarks(GetMarksRequest request);
   Task<Result<EmptyReply>> HandleReplicate(ReplicateMarksRequest request);
 
   RedundancyContext& context_;

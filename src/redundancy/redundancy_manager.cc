@@ -2,11 +2,15 @@
 
 #include "redundancy/coordinator.h"
 #include "redundancy/damage_lister.h"
+#include "redundancy/failed_write_protector.h"
 #include "redundancy/fetch_service.h"
 #include "redundancy/full_disk_check.h"
+#include "redundancy/mark_replicator.h"
+#include "redundancy/mirror_service.h"
 #include "redundancy/pass_service.h"
 #include "redundancy/pass_worker.h"
 #include "redundancy/protection_check.h"
+#include "redundancy/read_protector.h"
 #include "redundancy/rebuild.h"
 #include "redundancy/regrouper.h"
 #include "redundancy/relocation.h"
@@ -27,17 +31,22 @@ struct RedundancyManager::Components {
   RedundancyContext context;
   DamageMarker marker{context};
   LocationRevoker revoker{context, marker};
-  FragmentRecovery recovery{context, revoker, [this](FileId file, const FragmentKey& key) {
-                              tracker.NoteFragment(file, key);
-                            }};
+  CatchUp catch_up{context, marker};
+  UnconfirmedFragments unconfirmed{context};
+  WriterFence writer_fence{context};
+  FragmentRevoker fragment_revoker{context, unconfirmed, writer_fence};
+  FragmentRecovery recovery{
+      context, revoker, fragment_revoker,
+      [this](FileId file, const FragmentKey& key) { tracker.NoteFragment(file, key); }};
   FetchService fetch_service{context, recovery};
   ScanService scan_service{context};
   MarkReplicator mark_replicator{context};
-  StablePosition stable_position{context, mark_replicator};
-  CatchUp catch_up{context, marker};
-  PassService pass_service{context, catch_up, recovery, [this](FileId file, Extent offsets) {
-                             tracker.queue().NoteFreed(file, offsets);
-                           }};
+  FailedWriteProtector failed_writes{context, unconfirmed};
+  StablePosition stable_position{
+      context, [this] { return mark_replicator.has_backlog() || failed_writes.HasBacklog(); }};
+  PassService pass_service{
+      context, catch_up, recovery, writer_fence,
+      [this](FileId file, Extent offsets) { tracker.queue().NoteFreed(file, offsets); }};
   PurgeService purge_service{context, pass_service, [this](FileId file, const ParityGroup& group) {
                                return tracker.IsRecentlyResent(file, group);
                              }};
@@ -47,6 +56,8 @@ struct RedundancyManager::Components {
   Coordinator coordinator{context, digests};
   DelegatedCopies copies{context, catch_up};
   ChangeTracker tracker{context, catch_up, recovery, copies, pass_service.regrouped_fragments()};
+  MirrorService mirror_service{context, pass_service, tracker};
+  ReadProtector read_protector{context, unconfirmed, pass_service.regrouped_fragments()};
   FullDiskCheck full_disk_check{context, tracker};
   Scrubber scrubber{context, catch_up, recovery, tracker};
   DamageLister damage_lister{context, catch_up, recovery};
@@ -102,7 +113,8 @@ Status RedundancyManager::CheckDomains(Revision domain_revision) const {
 
 Status RedundancyManager::CheckFragment(FileId file, const FragmentKey& key) {
   SF_RETURN_IF_ERROR(components_->pass_service.AdmitFragment(file, key));
-  return components_->revoker.CheckNotRevoking(file, key);
+  SF_RETURN_IF_ERROR(components_->context.CheckNotRevoking(file, key));
+  return components_->unconfirmed.AdmitFragment(file, key);
 }
 
 Status RedundancyManager::CheckLocation(FileId file, const FragmentLocation& location,
@@ -158,6 +170,17 @@ Task<Result<SharedBytes>> RedundancyManager::RecoverFragment(FileId file, Fragme
   if (data->status().code() == ENOENT) co_return Status(kRetryError, data->status().message());
   co_return std::move(*data);
 }
+
+bool RedundancyManager::IsUnconfirmed(FileId file, const FragmentEntry& entry) const {
+  return components_->unconfirmed.Contains(file, entry);
+}
+
+Task<Status> RedundancyManager::ProtectFragment(FileId file, FragmentEntry entry,
+                                                TimePoint deadline) {
+  return components_->read_protector.ProtectFragment(file, std::move(entry), deadline);
+}
+
+void RedundancyManager::PrepareShutdown() { components_->unconfirmed.LogFinalBound(); }
 
 void RedundancyManager::NoteFragment(FileId file, const FragmentKey& key) {
   components_->context.throttle.NoteForegroundRequest();

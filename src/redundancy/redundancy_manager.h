@@ -72,9 +72,9 @@ class RedundancyManager {
   // `open_time` is when the flow of `parity` arrived.
   Status CheckFence(FileId file, const ParityData& parity, TimePoint open_time) const;
   Status CheckDomains(Revision domain_revision) const;
-  // Call in the same way before appending a client's fragment. Returns kRetryError while a location
-  // record with the same key is being revoked, the fragment is being freed, or the file's tombstone
-  // may be lost.
+  // Call in the same way before appending a client's fragment. Returns kRetryError while the
+  // fragment is being revoked or freed, or the logged bound of the unconfirmed versions is above
+  // it.
   Status CheckFragment(FileId file, const FragmentKey& key);
   // CheckFragment and CheckFence, for a location record. See LocationRequest::home_incarnation.
   Status CheckLocation(FileId file, const FragmentLocation& location, Incarnation home_incarnation);
@@ -107,6 +107,14 @@ class RedundancyManager {
   // kRetryError, also at `deadline`: look the range up again. EIO: more was lost than parity
   // covers.
   Task<Result<SharedBytes>> RecoverFragment(FileId file, FragmentEntry entry, TimePoint deadline);
+
+  // Whether a fragment of this home may be in no group. A read must then call ProtectFragment.
+  bool IsUnconfirmed(FileId file, const FragmentEntry& entry) const;
+  // Returns once the fragment is in a group, or no other domain has a disk with room for one.
+  // Errors are as for RecoverFragment.
+  Task<Status> ProtectFragment(FileId file, FragmentEntry entry, TimePoint deadline);
+  // Call after the last write, before the store is closed.
+  void PrepareShutdown();
 
   // Call after a client's fragment or location record has committed, also as a delegate.
   void NoteFragment(FileId file, const FragmentKey& key);

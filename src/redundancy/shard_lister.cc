@@ -37,9 +37,11 @@ struct ShardLister::Collection {
 void MergeEntry(FragmentMap& entries, const FragmentEntry& entry) {
   const auto [known, is_new] = entries.try_emplace(entry.fragment.GetKey(), entry);
   if (is_new) return;
-  if (entry.state == FragmentState::kMissing) {
-    known->second.fragment.holder_hint = entry.fragment.holder_hint;
-  } else if (known->second.state == FragmentState::kMissing) {
+  ServerId& holder = known->second.fragment.holder_hint;
+  if (entry.state == FragmentState::kMissing || holder == kNoServer) {
+    holder = entry.fragment.holder_hint;
+  }
+  if (known->second.state == FragmentState::kMissing) {
     known->second.state = entry.state;
     known->second.delegate = entry.delegate;
   }
@@ -222,7 +224,8 @@ Result<bool> ShardLister::MergeListing(ServerId server, const ListShardReply& re
       std::max(query.known_truncate_revision, listing.state.GetTruncateRevision());
   if (listing.has_more_truncates) return true;
   merged.max_span = std::max(merged.max_span, listing.max_span);
-  for (const FragmentEntry& entry : listing.entries) {
+  for (FragmentEntry entry : listing.entries) {
+    if (entry.state != FragmentState::kMissing) entry.fragment.holder_hint = kNoServer;
     SF_RETURN_IF_ERROR(ValidateFragment(entry.fragment, peers_.view().settings.chunk_size));
     MergeEntry(merged.entries, entry);
   }

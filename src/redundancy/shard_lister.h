@@ -14,7 +14,7 @@ namespace stripeflow {
 using FragmentMap = std::map<FragmentKey, FragmentEntry>;
 
 // Adds `entry`, or what it tells of a known fragment: a group names the holder, a copy the
-// delegate.
+// delegate. A listed fragment without a group has no `holder_hint`.
 void MergeEntry(FragmentMap& entries, const FragmentEntry& entry);
 
 // What the servers of a file know of one shard's fragments.

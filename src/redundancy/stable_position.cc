@@ -11,8 +11,8 @@ constexpr int kSampleCount = 8;
 
 }  // namespace
 
-StablePosition::StablePosition(RedundancyContext& context, const MarkReplicator& mark_replicator)
-    : context_(context), mark_replicator_(mark_replicator) {
+StablePosition::StablePosition(RedundancyContext& context, Function<bool()> has_backlog)
+    : context_(context), has_backlog_(std::move(has_backlog)) {
   if (context.settings.redundancy == Redundancy::kParity && !context.IsActing())
     tasks_.Spawn(Run());
 }
@@ -26,7 +26,7 @@ Task<> StablePosition::Run() {
     samples.push_back(SamplePosition());
     co_await SleepFor(context_.loop, delay / kSampleCount);
     if (samples.size() < kSampleCount) continue;
-    if (!mark_replicator_.has_backlog() &&
+    if (!has_backlog_() &&
         samples.front() >= context_.store.GetVariable(Variable::kStablePosition)) {
       co_await Advance(samples.front());
     }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "redundancy/context.h"
-#include "redundancy/mark_replicator.h"
 
 namespace stripeflow {
 
@@ -10,7 +9,8 @@ namespace stripeflow {
 // other records are all before their servers' published positions.
 class StablePosition {
  public:
-  StablePosition(RedundancyContext& context, const MarkReplicator& mark_replicator);
+  // The position does not advance while `has_backlog` returns true.
+  StablePosition(RedundancyContext& context, Function<bool()> has_backlog);
 
  private:
   // A position whose writes have ended, and a barrier that was created after that.
@@ -26,7 +26,7 @@ class StablePosition {
   Task<> Advance(LogPosition position);
 
   RedundancyContext& context_;
-  const MarkReplicator& mark_replicator_;
+  Function<bool()> has_backlog_;
   std::optional<Candidate> candidate_;
   LogPosition sampled_position_ = 0;
   LogPosition variable_position_ = 0;  // Of the latest record of the variable.

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <cstring>
+#include <set>
 
 #include "base/async.h"
 #include "base/crc32c.h"
 #include "redundancy/live_fragments.h"
+#include "redundancy/task_helpers.h"
 #include "server/read_plan.h"
 
 namespace stripeflow {
@@ -42,6 +44,25 @@ class WindowAssembler {
     chunks_.resize(window.chunk_count);
     parts_.reserve(segments.size());
     for (const ReadSegment& segment : segments) AddPart(segment);
+  }
+
+  // I24.
+  Task<Status> ProtectFragments() {
+    RedundancyManager& redundancy = context_.redundancy;
+    std::set<std::uint32_t> indexes;
+    for (const Part& part : parts_) {
+      if (redundancy.IsUnconfirmed(window_.file, GetFragment(part).entry)) {
+        indexes.insert(part.segment.fragment_index);
+      }
+    }
+    if (indexes.empty()) co_return Status();
+    const TimePoint deadline = context_.loop.Now() + kRecoveryTimeout;
+    auto next_index = indexes.begin();
+    const auto protect_next_fragment = [&](std::size_t /*index*/) {
+      return redundancy.ProtectFragment(window_.file, snapshot_.fragments[*next_index++].entry,
+                                        deadline);
+    };
+    co_return co_await TryForEach(indexes.size(), kFragmentReadConcurrency, protect_next_fragment);
   }
 
   Task<Status> ReadFragments() {
@@ -243,7 +264,8 @@ Task<Result<std::vector<LoadedChunk>>> ChunkLoader::LoadChunks(ReadWindow window
         const std::vector<ReadSegment> segments,
         PlanRead(found.snapshot, context_.server_id, window.ranges, context_.chunk_size));
     WindowAssembler assembler(context_, window, std::move(found.snapshot), segments);
-    status = co_await assembler.ReadFragments();
+    status = co_await assembler.ProtectFragments();
+    if (status.ok()) status = co_await assembler.ReadFragments();
     if (status.ok()) co_return assembler.TakeChunks();
     if (status.code() != EAGAIN) break;
     ++attempt;

@@ -34,6 +34,7 @@ class DataPath final : private RedundancyHost {
     changes_.RevokeLeases(file);
     redundancy_.NoteTruncate(file);
   }
+  void PrepareShutdown() { redundancy_.PrepareShutdown(); }
   bool IsCaughtUp() const { return redundancy_.IsCaughtUp(); }
   // Fills in the flow, handoff and redundancy fields.
   void CollectMetrics(ServerMetrics& metrics) const;

@@ -51,6 +51,7 @@ class StorageServer::Implementation {
     const Status status = co_await outcome_.Wait();
     tasks_.CancelAll();
     service_.reset();
+    if (data_path_ && status.ok()) data_path_->PrepareShutdown();
     data_path_.reset();
     if (events_) events_->Stop();
     co_await acting_owners_.Stop();

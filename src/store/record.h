@@ -57,6 +57,7 @@ enum class Variable : std::uint8_t {
   kFileIdWatermark,
   kRewrittenGeneration,  // Segments up to this generation are rewritten by file.
   kRebuildCopiedBytes,   // What the unfinished rebuilds of absent disks have stored here.
+  kConfirmedVersion,     // This home's live fragments below this version have been in a group.
 };
 
 struct SetVariable {

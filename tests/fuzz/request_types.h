@@ -2,6 +2,7 @@
 
 #include <tuple>
 
+#include "protocol/confirmation_messages.h"
 #include "protocol/data_messages.h"
 #include "protocol/mark_messages.h"
 #include "protocol/meta_messages.h"
@@ -33,8 +34,9 @@ using ServerRequests =
                DigestRequest, FileDigestsRequest, FindProtectedRequest, ExtendWindowRequest,
                PinRequest, RunPassRequest, PurgeRequest, PurgeGroupsRequest, PurgeFragmentsRequest,
                ListShardRequest, StoreCopyRequest, MergeStateRequest, RelocateRequest,
-               ObsoleteRequest, ReplicateMarksRequest, ReadLeaseRequest, WatchSize, WatchPages,
-               SizeNotice, AnnounceTruncateRequest, WaitForWatchersRequest, BufferedVersionRequest>;
+               ObsoleteRequest, ReplicateMarksRequest, ConfirmFragments, FindGroupRequest,
+               MirrorRequest, GetMarksRequest, ReadLeaseRequest, WatchSize, WatchPages, SizeNotice,
+               AnnounceTruncateRequest, WaitForWatchersRequest, BufferedVersionRequest>;
 
 // Every message that a metadata service accepts.
 using MetaRequests =

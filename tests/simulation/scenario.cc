@@ -62,15 +62,16 @@ void Scenario::RepairDisk(ServerNode& server, simulator::DriveContents contents)
   EXPECT_TRUE(RunUntilHealthy());
 }
 
+void Scenario::FlipBit(ServerNode& server, const DataAddress& address) {
+  server.drive().contents().log.FlipBit(
+      kFirstSegmentOffset + address.segment * config.store.segment_size + address.offset, 0);
+}
+
 void Scenario::FlipBitOfEachRecord(ServerNode& server) {
-  const auto flip_bit = [&](const DataAddress& address) {
-    server.drive().contents().log.FlipBit(
-        kFirstSegmentOffset + address.segment * config.store.segment_size + address.offset, 0);
-  };
   for (const FileRecords& records : ListAllRecords(*this)) {
     if (records.server != server.id()) continue;
-    for (const StoredFragment& stored : records.fragments) flip_bit(stored.address);
-    for (const StoredGroup& stored : records.groups) flip_bit(stored.address);
+    for (const StoredFragment& stored : records.fragments) FlipBit(server, stored.address);
+    for (const StoredGroup& stored : records.groups) FlipBit(server, stored.address);
     EXPECT_FALSE(records.groups.empty());
   }
 }

@@ -27,6 +27,7 @@ class Scenario : public Cluster {
   std::uint64_t GetSize(TrackedFile& file, std::size_t client_index = 0);
   // Restarts `server` on `contents`, and runs until the cluster is healthy.
   void RepairDisk(ServerNode& server, simulator::DriveContents contents);
+  void FlipBit(ServerNode& server, const DataAddress& address);
   // Damages all data and parity of `server`. Every server must be running.
   void FlipBitOfEachRecord(ServerNode& server);
 

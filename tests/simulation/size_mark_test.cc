@@ -39,6 +39,14 @@ class UnreplicatedMarkTest : public testing::Test {
   ServerNode& mirror_ = scenario_.GetHome(file_, kStripeSize);
 };
 
+TEST_F(UnreplicatedMarkTest, IsCopiedByTheQueryThatSeesIt) { ExpectSameSizeWithoutTheHome(); }
+
+TEST_F(UnreplicatedMarkTest, IsCopiedByTheReadThatSeesIt) {
+  EXPECT_EQ(scenario_.Read(file_, {0, kWriteEnd}).size(), kWriteEnd);
+  home_.CutPower();
+  EXPECT_EQ(scenario_.GetSize(file_, 1), kWriteEnd);
+}
+
 TEST_F(UnreplicatedMarkTest, IsCopiedByItsServer) {
   scenario_.RunFor(3s);
   ExpectSameSizeWithoutTheHome();

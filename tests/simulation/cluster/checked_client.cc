@@ -116,10 +116,7 @@ Task<Result<ByteVector>> CheckedClient::Read(TrackedFile& file, std::vector<Exte
   const Result<std::uint64_t> size = co_await engine_.Read(
       OpenFile(file), buffer.ListInRandomOrder(environment_.simulator.random()), call.deadline,
       GetAccess(call));
-  const bool is_unrepairable = size.status().code() == EIO &&
-                               history_.allowances().has_flipped_bits &&
-                               file.oracle.HasUnacknowledgedWrite(extents, call.start);
-  FinishCall(call, size.status(), is_unrepairable || IsPermitted(file, size.status()));
+  FinishCall(call, size.status(), IsPermitted(file, size.status()));
   if (!size.ok()) co_return size.status();
   SF_CHECK(*size <= buffer.bytes().size());
   const ByteView bytes = buffer.bytes().first(*size);
@@ -129,7 +126,7 @@ Task<Result<ByteVector>> CheckedClient::Read(TrackedFile& file, std::vector<Exte
 
 void CheckedClient::CheckRead(TrackedFile& file, const Call& call,
                               const std::vector<Extent>& extents, ByteView bytes) {
-  const Query query = FinishQuery(call);
+  const Query query = FinishQuery(file, call);
   std::uint64_t minimum_size = 0;
   std::uint64_t maximum_size = kMaxFileSize;
   for (const Extent& extent : extents) {
@@ -152,7 +149,7 @@ Task<Result<std::uint64_t>> CheckedClient::GetSize(TrackedFile& file, Duration t
   FinishCall(call, size.status(), IsPermitted(file, size.status()));
   if (size.ok()) {
     spdlog::debug("#{}: size {}", call.start, *size);
-    history_.Expect(file.oracle.CheckSize(FinishQuery(call), *size, *size), call.description);
+    history_.Expect(file.oracle.CheckSize(FinishQuery(file, call), *size, *size), call.description);
   }
   co_return size;
 }
@@ -226,10 +223,21 @@ bool CheckedClient::IsPermitted(const TrackedFile& file, const Status& error) co
          (error.code() == EIO && (allowances.has_io_errors || allowances.has_lost_data));
 }
 
-Query CheckedClient::FinishQuery(const Call& call) {
+Query CheckedClient::FinishQuery(const TrackedFile& file, const Call& call) {
   const Allowances& allowances = history_.allowances();
+  // Where no group can be stored, reads return unacknowledged data without one.
+  const auto may_lack_holder = [&](const std::set<ServerId>& acting_shards) {
+    const std::uint32_t domain_count = environment_.config.domain_count;
+    std::set<ServerId> domains;
+    for (const ServerId server : file.handle.layout.servers) {
+      if (!acting_shards.contains(server))
+        domains.insert(domain_count == 0 ? server : server % domain_count);
+    }
+    return !acting_shards.empty() && (domains.size() < 2 || allowances.is_disk_full);
+  };
   return {call.start, history_.NextTick(),
-          !allowances.is_disk_damaged && !allowances.has_failed_over};
+          !allowances.is_disk_damaged &&
+              std::ranges::none_of(allowances.acting_shard_sets, may_lack_holder)};
 }
 
 }  // namespace stripeflow::simulation

@@ -54,7 +54,7 @@ class CheckedClient {
   // Reports a violation for an error that is neither a timeout nor `is_permitted`.
   void FinishCall(const Call& call, const Status& status, bool is_permitted);
   bool IsPermitted(const TrackedFile& file, const Status& error) const;
-  Query FinishQuery(const Call& call);
+  Query FinishQuery(const TrackedFile& file, const Call& call);
   Task<Status> RunMutation(TrackedFile& file, Call call, Mutation mutation, Task<Status> task);
   void CheckRead(TrackedFile& file, const Call& call, const std::vector<Extent>& extents,
                  ByteView bytes);

@@ -32,7 +32,12 @@ void MetaNode::DestroyProgram() {
 
 void MetaNode::NoteShardUpdate(const Put& put) {
   const ShardState state = Decode<meta::ShardRecord>(AsBytes(put.value))->state;
-  environment().history.allowances().has_failed_over |= state.acting_owner != kNoServer;
+  auto& shard_sets = environment().history.allowances().acting_shard_sets;
+  std::set<ServerId> shards = shard_sets.back();
+  const auto shard = static_cast<ServerId>(meta::kShards.ParseId(put.key));
+  shards.erase(shard);
+  if (state.acting_owner != kNoServer || state.has_returned) shards.insert(shard);
+  if (shards != shard_sets.back()) shard_sets.push_back(std::move(shards));
   Coverage& coverage = environment().coverage;
   coverage.Add("shard.acting", state.acting_owner != kNoServer);
   coverage.Add("shard.rebuilt", state.is_rebuilt);

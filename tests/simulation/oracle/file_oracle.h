@@ -33,8 +33,7 @@ struct Mutation {
 struct Query {
   Tick start = 0;
   Tick end = 0;
-  // Whether what earlier queries saw of unacknowledged writes must still be there. It need not be
-  // once a disk is damaged, because such data may have no parity.
+  // Whether what earlier queries saw of unacknowledged writes must still be there.
   bool is_monotonic = true;
 };
 

@@ -1,0 +1,196 @@
+#include "simulation/failover_fixture.h"
+
+// A write stores its data on one server and fails before it sends parity.
+namespace stripeflow::simulation {
+namespace {
+
+constexpr Extent kFirstUnit = {0, kStripeSize};
+
+class FailedWriteTest : public FailoverTest {
+ protected:
+  void StartCluster(Duration rebuild_delay = kNeverRebuilds) { Start(rebuild_delay); }
+  // No overlap then causes a pass, which would add parity.
+  void StartWithSparseFile() {
+    StartCluster();
+    file_ = &scenario_->CreateFile("/sparse");
+    SF_EXPECT_OK(scenario_->Run(scenario_->client().Extend(*file_, kFileSize, kLongTimeout)));
+  }
+  void StartWithRebuiltHome() {
+    StartCluster(/*rebuild_delay=*/0s);
+    GetHome().CutPower();
+    WaitForRebuild(GetHome().id());
+  }
+
+  ServerNode& GetHome() { return scenario_->GetHome(*file_, 0); }
+  ByteVector ReadFirstUnit() { return scenario_->Read(*file_, kFirstUnit, 1); }
+
+  // The write also has a unit of a server that its client cannot reach.
+  void FailWrite() {
+    std::uint64_t offset = kStripeSize;
+    if (GetShard(GetHome().id()).acting_owner == scenario_->GetHome(*file_, offset).id())
+      offset += kStripeSize;
+    old_bytes_ = scenario_->Read(*file_, kFirstUnit);
+    scenario_->fabric().Partition(scenario_->clients()[0]->host(),
+                                  scenario_->GetHome(*file_, offset).host());
+    const Status status =
+        scenario_->Run(scenario_->client().Write(*file_, {kFirstUnit, {offset, kStripeSize}}, 1s));
+    EXPECT_EQ(status.code(), ETIMEDOUT);
+    scenario_->fabric().HealAll();
+  }
+
+  // Returns the server that stores the latest fragment of the first unit, and its address.
+  std::pair<ServerNode*, DataAddress> FindFailedData() {
+    std::pair<ServerNode*, DataAddress> location;
+    Version version = 0;
+    for (const auto& server : scenario_->servers()) {
+      if (server->store() == nullptr) continue;
+      const auto snapshot =
+          scenario_->Run(server->store()->FindFragments(file_->id(), GetHome().id(), {kFirstUnit}));
+      for (const StoredFragment& stored : snapshot->fragments) {
+        if (stored.entry.fragment.version < version) continue;
+        version = stored.entry.fragment.version;
+        location = {server.get(), stored.address};
+      }
+    }
+    return location;
+  }
+  void CorruptFailedData() {
+    const auto [server, address] = FindFailedData();
+    scenario_->FlipBit(*server, address);
+  }
+  ByteVector ReadNewBytes() {
+    ByteVector bytes = ReadFirstUnit();
+    EXPECT_NE(bytes, old_bytes_);
+    return bytes;
+  }
+  void ExpectReadToSurviveFailover() {
+    const ByteVector new_bytes = ReadNewBytes();
+    GetHome().CutPower();
+    EXPECT_EQ(ReadFirstUnit(), new_bytes);
+  }
+  void RestartHome() {
+    GetHome().RequestStop();
+    ASSERT_TRUE(scenario_->RunUntil([&] { return GetHome().exit_status().has_value(); }, 1min,
+                                    "expected the home to exit"));
+    GetHome().Start();
+  }
+
+  ByteVector old_bytes_;
+};
+
+TEST_F(FailedWriteTest, BytesThatWereReadSurviveAFailover) {
+  StartCluster();
+  FailWrite();
+  ExpectReadToSurviveFailover();
+}
+
+TEST_F(FailedWriteTest, BytesThatWereReadAfterARestartSurviveAFailover) {
+  StartCluster();
+  FailWrite();
+  scenario_->RunFor(5s);
+  RestartHome();
+  ExpectReadToSurviveFailover();
+}
+
+TEST_F(FailedWriteTest, BytesThatAreFirstReadLongAfterARestartSurviveAFailover) {
+  StartWithSparseFile();
+  FailWrite();
+  RestartHome();
+  scenario_->RunFor(5min);
+  ExpectReadToSurviveFailover();
+}
+
+TEST_F(FailedWriteTest, BytesThatAreFirstReadMuchLaterSurviveALostDisk) {
+  StartWithSparseFile();
+  FailWrite();
+  scenario_->RunFor(5min);
+  const ByteVector new_bytes = ReadNewBytes();
+  scenario_->RepairDisk(GetHome(), {});
+  EXPECT_EQ(ReadFirstUnit(), new_bytes);
+}
+
+TEST_F(FailedWriteTest, BytesThatWereReadFromARebuiltShardSurviveTheLossOfTheirDelegate) {
+  StartWithRebuiltHome();
+  FailWrite();
+  const ByteVector new_bytes = ReadNewBytes();
+  FindFailedData().first->CutPower();
+  scenario_->RunFor(1min);
+  EXPECT_EQ(ReadFirstUnit(), new_bytes);
+}
+
+TEST_F(FailedWriteTest, ReadWaitsForNoSinglePausedServer) {
+  config_.has_failover = false;
+  for (std::uint64_t index = 1; index < config_.server_count; ++index) {
+    StartCluster();
+    FailWrite();
+    scenario_->GetHome(*file_, index * kStripeSize).SetPaused(true);
+    EXPECT_LT(scenario_->MeasureTime([&] { ReadNewBytes(); }) / 1ms, 1000);
+  }
+}
+
+TEST_F(FailedWriteTest, ReadOfAnAcknowledgedWriteNeedsOnlyItsHome) {
+  StartCluster();
+  old_bytes_ = ReadFirstUnit();
+  scenario_->Write(*file_, kFirstUnit);
+  for (const auto& server : scenario_->servers()) server->SetPaused(server.get() != &GetHome());
+  EXPECT_LT(scenario_->MeasureTime([&] { ReadNewBytes(); }) / 1ms, 100);
+}
+
+TEST_F(FailedWriteTest, CorruptBytesKeepTheOldValue) {
+  StartCluster();
+  FailWrite();
+  CorruptFailedData();
+  EXPECT_EQ(ReadFirstUnit(), old_bytes_);
+}
+
+TEST_F(FailedWriteTest, CorruptBytesKeepTheOldValueAfterARestart) {
+  StartCluster();
+  FailWrite();
+  RestartHome();
+  ASSERT_TRUE(scenario_->RunUntil([&] { return GetHome().store() != nullptr; }, 1min,
+                                  "expected the store to recover"));
+  CorruptFailedData();
+  EXPECT_EQ(ReadFirstUnit(), old_bytes_);
+}
+
+TEST_F(FailedWriteTest, CorruptBytesOfARebuiltShardKeepTheOldValue) {
+  StartWithRebuiltHome();
+  FailWrite();
+  CorruptFailedData();
+  EXPECT_EQ(ReadFirstUnit(), old_bytes_);
+}
+
+TEST_F(FailedWriteTest, CorruptBytesThatWereReadKeepTheNewValue) {
+  StartCluster();
+  FailWrite();
+  const ByteVector new_bytes = ReadNewBytes();
+  CorruptFailedData();
+  RestartHome();  // Empties the read cache.
+  EXPECT_EQ(ReadFirstUnit(), new_bytes);
+}
+
+// The home's crash makes the fragment unconfirmed, and the lost disk had its only group.
+TEST_F(FailedWriteTest, CorruptAcknowledgedBytesWhoseParityIsLostGiveEio) {
+  config_.has_failover = false;
+  config_.server_count = 2;
+  StartCluster();
+  FailWrite();  // Keeps the logged bound below the next write.
+  scenario_->Write(*file_, kFirstUnit);
+  scenario_->RunFor(3s);
+  GetHome().CutPower();
+  GetHome().Start();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  CorruptFailedData();
+  scenario_->history.allowances().has_lost_data = true;
+  ServerNode& holder = scenario_->GetHome(*file_, kStripeSize);
+  holder.ReplaceDrive({});
+  holder.Start();
+  for (int read_count = 0; read_count < 60; ++read_count) {
+    const auto bytes = scenario_->Run(scenario_->client(1).Read(*file_, {kFirstUnit}, 1min));
+    ASSERT_EQ(bytes.status().code(), EIO);
+    scenario_->RunFor(1s);
+  }
+}
+
+}  // namespace
+}  // namespace stripeflow::simulation
