@@ -69,6 +69,16 @@ class WriteBatcher::SharedRequest {
     co_return co_await WriteParity(slice, mirror);
   }
 
+  // The marks follow the parity (I7). If a group fails, each write sends its own mark later.
+  Task<Status> WriteMarks(std::vector<std::shared_ptr<SharedRequest>> parity_requests,
+                          std::vector<SizeMark> marks) const {
+    for (const auto& request : parity_requests) {
+      const bool is_protected = co_await request->Wait();
+      if (!is_protected) co_return MakeError(kRetryError, "a group of the batch has failed");
+    }
+    co_return co_await TryWriteSizeMarks(oldest_->call, std::move(marks));
+  }
+
   PendingGroup group;  // Empty for size marks.
 
  private:
@@ -111,8 +121,8 @@ Task<Status> WriteBatcher::Entry::Commit(SizeMark mark) {
   for (PendingFragment* fragment : ListFragments(slice_)) {
     steps.Spawn((*request++)->Protect(slice_, *fragment));
   }
-  steps.Spawn(CommitMark());
-  co_return co_await steps.Wait();
+  SF_CO_RETURN_IF_ERROR(co_await steps.Wait());
+  co_return co_await CommitMark();
 }
 
 Task<Status> WriteBatcher::Entry::CommitMark() {
@@ -171,7 +181,11 @@ void WriteBatcher::StartBatch(FileQueue& queue) {
     entry->batch_started_.NotifyAll();
   }
   StartGroups(entries);
-  request->Start(TryWriteSizeMarks(request->oldest().call, std::move(state.marks)));
+  std::vector<std::shared_ptr<SharedRequest>> parity_requests;
+  for (const Entry* entry : entries) {
+    std::ranges::copy(entry->parity_requests_, std::back_inserter(parity_requests));
+  }
+  request->Start(request->WriteMarks(std::move(parity_requests), std::move(state.marks)));
 }
 
 void WriteBatcher::StartGroups(const std::vector<Entry*>& entries) {

@@ -142,12 +142,10 @@ class WriteCall {
       writes_mark_ = false;
       protection.Spawn(batch_entry->Commit(mark_));
     }
-    for (const PendingShare& share : slice.shares) {
-      call_.statistics().written_byte_count += share.size;
-      AddDurableBytes(share.size);
-    }
+    call_.statistics().written_byte_count += slice.size;
     SF_CO_RETURN_IF_ERROR(co_await protection.Wait());
     if (call_.has_parity()) ConfirmSlice(slice);
+    AddDurableBytes(slice.size);
     co_return Status();
   }
 

@@ -34,12 +34,12 @@ class EarlyParityTest : public testing::Test {
   TrackedFile& file_ = scenario_.CreateFile();
 };
 
-TEST_F(EarlyParityTest, ALoneWriterNeedsFewerThanFourRoundTripsForEachWrite) {
+TEST_F(EarlyParityTest, ALoneWriterNeedsFewerThanFiveRoundTripsForEachWrite) {
   constexpr int kWriteCount = 20;
   const Duration time = scenario_.MeasureTime([&] {
     for (int index = 0; index < kWriteCount; ++index) scenario_.Write(file_, kExtent);
   });
-  EXPECT_LT(time / kWriteCount / 1us, kRoundTripTime * 15 / 4 / 1us);
+  EXPECT_LT(time / kWriteCount / 1us, kRoundTripTime * 5 / 1us);
   SF_EXPECT_OK(AuditProtection(scenario_));
 }
 

@@ -118,6 +118,20 @@ TEST_F(FailedWriteTest, BytesThatWereReadFromARebuiltShardSurviveTheLossOfTheirD
   EXPECT_EQ(ReadFirstUnit(), new_bytes);
 }
 
+TEST_F(FailedWriteTest, SizeIsRaisedOnlyIfTheBytesSurviveAFailover) {
+  config_.server_count = 3;
+  config_.fabric.min_delay = config_.fabric.max_delay = 2ms;
+  Status status(ETIMEDOUT, "no write has started");
+  for (Duration timeout = 1ms; !status.ok(); timeout += 2ms) {
+    StartCluster();
+    status = scenario_->Run(scenario_->client().Write(*file_, {{kFileSize, kFileSize}}, timeout));
+    scenario_->RunFor(100ms);
+    scenario_->GetHome(*file_, kFileSize).CutPower();
+    const ByteVector bytes = scenario_->Read(*file_, {kFileSize, kFileSize}, 1);
+    ASSERT_EQ(std::ranges::count(bytes, std::byte{0}), 0) << "timeout_ms=" << timeout / 1ms;
+  }
+}
+
 TEST_F(FailedWriteTest, ReadWaitsForNoSinglePausedServer) {
   config_.has_failover = false;
   for (std::uint64_t index = 1; index < config_.server_count; ++index) {
