@@ -30,6 +30,12 @@ class DiskSet {
     const double member_count = std::min<std::size_t>(kMaxGroupMemberCount, counts_.size() - 1);
     return member_count / (member_count + 1);
   }
+  // The same for a group that has spanned one more domain. In a small file, the member that leaves
+  // it has no other to share its new parity with.
+  double GetSplitDataFraction() const {
+    if (counts_.size() > kMaxGroupMemberCount) return GetDataFraction();
+    return counts_.size() / (counts_.size() + 2.0);
+  }
   // In units of one disk's capacity.
   double GetDataCapacity() const { return CountDisks() * GetDataFraction(); }
 
@@ -60,8 +66,7 @@ double GetClientFraction(const ClusterView& view, ReservePolicy policy, double c
     const DomainId domain = has_one_domain ? server.id : server.GetDomain();
     const ShardState& shard = server.shard;
     if (!shard.is_evacuating || !shard.is_rebuilt) configured.AddDisk(domain);
-    // The copies of a shard that has returned stay until the end of its repair.
-    if (shard.is_rebuilt || shard.has_returned) continue;
+    if (shard.is_rebuilt) continue;
     used.AddDisk(domain);
     if (!server.IsActing()) present.AddDisk(domain);
   }
@@ -72,8 +77,14 @@ double GetClientFraction(const ClusterView& view, ReservePolicy policy, double c
   }
   configured.RemoveLargestDomain();
   const double data_capacity = configured.GetDataCapacity() * (1 - kMinFreeFractionAfterRebuild);
-  const double initial_fraction = data_capacity / used.GetDataCapacity();
-  const double final_fraction = data_capacity / present.GetDataCapacity();
+  const auto get_fraction = [&](const DiskSet& disks) {
+    const bool may_split_groups = disks.GetDomainCount() > configured.GetDomainCount();
+    const double factor =
+        may_split_groups ? configured.GetSplitDataFraction() / configured.GetDataFraction() : 1;
+    return data_capacity / disks.GetDataCapacity() * factor;
+  };
+  const double initial_fraction = get_fraction(used);
+  const double final_fraction = get_fraction(present);
   // What the rebuild of a full cluster copies to each survivor. Narrower groups add more parity.
   const double max_copied_fraction =
       initial_fraction * used.GetDataFraction() * (used.CountDisks() / present.CountDisks() - 1);

@@ -20,8 +20,14 @@ void ReserveKeeper::UpdateLimit() {
     min_used_bytes_ = UINT64_MAX;
   }
   const double capacity = space.capacity_bytes + space.withheld_bytes + 1;
-  context_.store.SetClientFraction(GetClientFraction(
-      view, context_.options.reserve_policy, copied_bytes_ / capacity, min_used_bytes_ / capacity));
+  const double fraction = GetClientFraction(view, context_.options.reserve_policy,
+                                            copied_bytes_ / capacity, min_used_bytes_ / capacity);
+  // The copies of a shard that has returned stay until the end of its repair.
+  const bool has_copies = std::ranges::any_of(view.servers, [this](const ServerInfo& server) {
+    return server.shard.has_returned && server.id != context_.server_id();
+  });
+  client_fraction_ = has_copies ? std::max(client_fraction_, fraction) : fraction;
+  context_.store.SetClientFraction(client_fraction_);
 }
 
 void ReserveKeeper::NoteCopy(const Fragment& fragment) {

@@ -21,6 +21,7 @@ class ReserveKeeper {
   RedundancyContext& context_;
   std::uint64_t copied_bytes_;                 // Since a disk has become absent.
   std::uint64_t min_used_bytes_ = UINT64_MAX;  // In that time.
+  double client_fraction_ = 0;
   TaskScope tasks_;
 };
 

@@ -38,7 +38,7 @@ TEST(RebuildReserveTest, LowersTheCapacityOfASmallLocalClusterOnlyOnRequest) {
   EXPECT_EQ(RunBench(cluster, "write", "third", kMiB), 0);
   const nlohmann::json space = GetSpace(cluster);
   const double reduced_capacity = space["capacity_bytes"];
-  EXPECT_NEAR(reduced_capacity / capacity, 0.646, 0.01);
+  EXPECT_NEAR(reduced_capacity / capacity, 0.581, 0.01);
   EXPECT_NEAR(reduced_capacity + space["reserved_bytes"].get<double>(), capacity, 8);
 }
 

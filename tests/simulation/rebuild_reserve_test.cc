@@ -10,12 +10,12 @@ class RebuildReserveTest : public testing::Test {
   RebuildReserveTest() { config_.store.capacity = 4 * kMiB; }
 
   // Writes new files until the cluster refuses one, which it deletes.
-  void FillCluster() {
+  void FillCluster(std::uint64_t file_size = kFileSize) {
     while (true) {
       const std::string name = fmt::format("/file-{}", name_count_++);
       TrackedFile& file = scenario_->CreateFile(name);
       scenario_->history.allowances().is_disk_full = true;
-      const Status status = scenario_->Run(scenario_->client().Write(file, {{0, kFileSize}}, 10s));
+      const Status status = scenario_->Run(scenario_->client().Write(file, {{0, file_size}}, 10s));
       if (!status.ok()) {
         EXPECT_EQ(status.code(), ENOSPC) << status.message();
         return RemoveFile(name);
@@ -71,6 +71,30 @@ TEST_F(RebuildReserveTest, ClusterThatClientsHaveFilledIsRebuiltAndSurvivesASeco
   }
 }
 
+// The only group of each file spans all servers, so the rebuild replaces it by two.
+TEST_F(RebuildReserveTest, ClusterThatIsFullOfSmallFilesIsRebuilt) {
+  scenario_.emplace(config_);
+  FillCluster((config_.server_count - 1) * kStripeSize);
+  CutPowerOfDomain(0);
+  WaitForRebuildOfDomain(0);
+}
+
+TEST_F(RebuildReserveTest, ReturnAfterAShortAbsenceDoesNotReleaseTheReserve) {
+  config_.rebuild_delay = 1000min;
+  scenario_.emplace(config_);
+  FillCluster();
+  const std::uint64_t reserved_bytes = GetServer(1).GetStatus().space.reserved_bytes;
+  CutPowerOfDomain(0);
+  scenario_->RunFor(10s);
+  GetServer(0).drive().options() = {.min_latency = 200ms, .max_latency = 200ms};
+  GetServer(0).Start();
+  for (int step = 0; step < 600; ++step) {
+    scenario_->RunFor(100ms);
+    ASSERT_GT(GetServer(1).GetStatus().space.reserved_bytes, reserved_bytes / 2);
+  }
+  EXPECT_TRUE(scenario_->IsHealthy());
+}
+
 TEST_F(RebuildReserveTest, NewDataUsesTheReserveThatTheRebuildDoesNotNeed) {
   config_.rebuild_delay = 1000min;
   scenario_.emplace(config_);
@@ -95,10 +119,9 @@ TEST_F(RebuildReserveTest, RebuildTakesNoSpaceFromClientsAndResumesAfterAPowerLo
   CutPowerOfDomain(0);
   const auto has_used_the_reserve = [&] {
     const SpaceStatus space = GetServer(1).GetStatus().space;
-    return space.copied_bytes > initial.used_bytes / 6;
+    return space.copied_bytes > 0 && space.used_bytes > initial.capacity_bytes;
   };
   ASSERT_TRUE(scenario_->RunUntil(has_used_the_reserve, 5min, "expected most of a rebuild"));
-  ASSERT_GT(GetServer(1).GetStatus().space.used_bytes, initial.capacity_bytes);
   for (ServerId id = 1; id < config_.server_count; ++id) {
     GetServer(id).CutPower();
     GetServer(id).Start();

@@ -24,7 +24,7 @@ double GetDefaultFraction(const ClusterView& view, double copied_fraction = 0) {
 
 TEST(RebuildReserveTest, CoversTheLargestDomainAndTheParityOfNarrowerGroups) {
   EXPECT_DOUBLE_EQ(GetDefaultFraction(MakeView(3, 3)), kMargin / 2);
-  EXPECT_DOUBLE_EQ(GetDefaultFraction(MakeView(64, 16)), kMargin * 14 / 15);
+  EXPECT_DOUBLE_EQ(GetDefaultFraction(MakeView(64, 16)), kMargin * 15 / 17);
   EXPECT_DOUBLE_EQ(GetDefaultFraction(MakeView(64, 64)), kMargin * 63 / 64);
   EXPECT_DOUBLE_EQ(GetDefaultFraction(MakeView(41, 40)), kMargin * 39 / 41);
 }
