@@ -4,11 +4,40 @@
 
 #include "base/task_group.h"
 #include "redundancy/extents.h"
+#include "redundancy/task_helpers.h"
 
 namespace stripeflow {
 namespace {
 
 constexpr std::size_t kMaxConcurrentRegionCount = 64;
+constexpr std::size_t kConcurrentCallCount = 64;
+// A range without an end gets one after this many windows.
+constexpr std::size_t kMaxUnboundedWindowCount = 2;
+
+// Returns a bound above `start_offset` that no fragment or member has reached at the start of the
+// call. Later ones need no pass, since their writers protect them.
+Task<Result<WindowBound>> FindEndOfRecords(RedundancyContext& context, FileId file,
+                                           std::uint64_t start_offset) {
+  SF_CO_ASSIGN_OR_RETURN(const LayoutPtr layout, co_await context.layouts.GetLayout(file));
+  std::vector<ServerId> servers = layout->servers;
+  if (layout->redundancy != Redundancy::kParity) servers.assign(1, context.server_id());
+  std::uint64_t end_bucket = start_offset / kBucketSize + 1;
+  const auto raise_end = [&](std::size_t index) -> Task<Status> {
+    while (end_bucket <= kMaxFileSize / kBucketSize) {
+      const DigestRequest request{file, end_bucket, /*bucket_count=*/0};
+      SF_CO_ASSIGN_OR_RETURN(
+          const DigestReply reply,
+          co_await context.peers.Call(servers[index], request, kDataCallTimeout));
+      if (reply.next_offset == kEndOfFile.offset) break;
+      // The steps grow, so the search overtakes any writer.
+      end_bucket = std::max(end_bucket, reply.next_offset / kBucketSize * 9 / 8 + 1);
+    }
+    co_return Status();
+  };
+  SF_CO_RETURN_IF_ERROR(co_await TryForEach(servers.size(), kConcurrentCallCount, raise_end));
+  co_return end_bucket > kMaxFileSize / kBucketSize ? kEndOfFile
+                                                    : WindowBound{end_bucket * kBucketSize};
+}
 
 class RangeDriver {
  public:
@@ -75,6 +104,14 @@ class RangeDriver {
       AddToHull(progress_.deferred_offsets, *reply.deferred_offsets);
     }
     progress_.has_unreadable_data |= reply.has_unreadable_data;
+    // Otherwise the passes would follow a file that grows faster than they advance.
+    if (++window_count_ == kMaxUnboundedWindowCount && reply.next < kEndOfFile &&
+        progress_.range.end.offset >= kMaxFileSize) {
+      SF_CO_ASSIGN_OR_RETURN(
+          const WindowBound end,
+          co_await FindEndOfRecords(context_, file_, progress_.range.start.offset));
+      progress_.range.end = std::min(progress_.range.end, end);
+    }
     co_return Status();
   }
 
@@ -84,7 +121,7 @@ class RangeDriver {
     const std::uint64_t step = std::max<std::uint64_t>(min_size / region_size, 1) * region_size;
     WindowBound& start = progress_.range.start;
     TaskGroup regions(context_.loop);
-    for (std::size_t count = 0; start < end; ++count) {
+    for (std::size_t count = 0; start < std::min(end, progress_.range.end); ++count) {
       WindowRange region{start, end};
       const std::uint64_t offset = std::max(start.offset, hole_end_);
       if (offset < kMaxFileSize && step < kMaxFileSize) {
@@ -113,6 +150,7 @@ class RangeDriver {
   // No fragment starts between the requested ranges and this offset. Groups may still name some, so
   // the hole joins the next region.
   std::uint64_t hole_end_ = 0;
+  std::size_t window_count_ = 0;
 };
 
 }  // namespace

@@ -26,11 +26,11 @@ ClusterConfig MakeConfig() {
 class ShardRebuildTest : public testing::Test {
  protected:
   // As in a checkpoint, the files are interleaved in every log.
-  void WriteFiles(std::uint64_t write_size) {
+  void WriteFiles(std::uint64_t write_size, std::size_t write_count = kWriteCountPerFile) {
     std::vector<TrackedFile*> files(kFileCount);
     for (std::size_t index = 0; index < kFileCount; ++index)
       files[index] = &CreateFile(fmt::format("/file-{}", index));
-    for (std::size_t index = 0; index < kWriteCountPerFile; ++index) {
+    for (std::size_t index = 0; index < write_count; ++index) {
       for (TrackedFile* file : files) scenario_.Write(*file, {index * write_size, write_size});
     }
     scenario_.RunFor(5s);
@@ -40,6 +40,10 @@ class ShardRebuildTest : public testing::Test {
 
   TrackedFile& CreateFile(const std::string& name) {
     return **scenario_.Run(scenario_.client().Create(name, kUnitSize, 0, kLongTimeout));
+  }
+  Duration WriteCheckpoint(const std::string& name) {
+    TrackedFile& file = CreateFile(name);
+    return scenario_.MeasureTime([&] { scenario_.Write(file, {0, 256 * kRowSize}); });
   }
   void StartRebuild() {
     const std::uint64_t initial_bytes = CountReadBytes();
@@ -87,20 +91,27 @@ TEST_F(ShardRebuildTest, GroupsThatSpanAllServersAreNarrowedWithoutReadingThemAg
 }
 
 TEST_F(ShardRebuildTest, WritesToNewFilesKeepMostOfTheirRate) {
-  const auto write_checkpoint = [&](const std::string& name) {
-    TrackedFile& file = CreateFile(name);
-    return scenario_.MeasureTime([&] { scenario_.Write(file, {0, 256 * kRowSize}); });
-  };
   WriteFiles(kRowSize);
   // The write must begin before the first copy ends, or the rebuild finds the cluster idle.
   const std::uint64_t initial_bytes = CountReadBytes();
   scenario_.servers()[0]->CutPower();
   ASSERT_TRUE(scenario_.simulator.RunUntil([&] { return CountReadBytes() > initial_bytes; }));
-  const Duration rebuild_duration = write_checkpoint("/during");
+  const Duration rebuild_duration = WriteCheckpoint("/during");
   ASSERT_FALSE(GetShard().is_rebuilt);
   WaitForRebuild();
-  const Duration idle_duration = write_checkpoint("/after");
+  const Duration idle_duration = WriteCheckpoint("/after");
   EXPECT_GT(idle_duration / 1ms, 0.9 * (rebuild_duration / 1ms));
+}
+
+TEST_F(ShardRebuildTest, RebuildAtTheIdleRateYieldsToAWriteThatStartsLater) {
+  WriteFiles(kRowSize, 3 * kWriteCountPerFile);
+  StartRebuild();
+  scenario_.RunFor(200ms);
+  WriteCheckpoint("/first");  // It competes with the copies that are in flight.
+  const Duration rebuild_duration = WriteCheckpoint("/during");
+  ASSERT_FALSE(GetShard().is_rebuilt);
+  WaitForRebuild();
+  EXPECT_GT(WriteCheckpoint("/after") / 1ms, 0.7 * (rebuild_duration / 1ms));
 }
 
 }  // namespace

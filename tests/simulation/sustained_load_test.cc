@@ -43,6 +43,20 @@ class SustainedLoadTest : public testing::Test {
     }
   }
 
+  // The writes are sparse, so the offsets grow quickly and take little space.
+  Task<> AppendForever(TrackedFile& file) {
+    constexpr std::size_t kConcurrentWriteCount = 64;
+    std::uint64_t offset = 0;
+    const auto write_next = [&](std::size_t /*index*/) -> Task<> {
+      std::vector<Extent> extents(1, {offset += 16 * kStripeSize, 16});
+      const Status status = co_await scenario_->client().Write(file, extents, kLongTimeout);
+      SF_EXPECT_OK(status);
+    };
+    while (!HasFailure()) {
+      co_await ForEachConcurrently(kConcurrentWriteCount, kConcurrentWriteCount, write_next);
+    }
+  }
+
   Task<> CreateFilesForever() {
     for (std::size_t index = 0; !HasFailure(); ++index) {
       const std::string name = fmt::format("/new-{}", index);
@@ -119,6 +133,22 @@ TEST_F(SustainedLoadTest, RepairAfterAReturnEnds) {
   GetServer(1).Start();
   ExpectRepair();
   ExpectFilesSurviveTheLossOf(2);
+}
+
+TEST_F(SustainedLoadTest, RepairEndsBehindAFileThatGrowsFaster) {
+  config_.server_count = 3;
+  config_.scan_page_size = 16;
+  config_.has_failover = false;
+  config_.store.capacity = 256 * kMiB;
+  config_.drive = {.min_latency = 2ms, .max_latency = 10ms};
+  config_.fabric.max_delay = 2ms;
+  scenario_.emplace(config_);
+  scenario_->clients()[0]->scope().Spawn(AppendForever(scenario_->CreateFile()));
+  scenario_->RunFor(2s);
+  GetServer(1).ReplaceDrive({});
+  GetServer(1).Start();
+  EXPECT_TRUE(scenario_->RunUntil([&] { return scenario_->IsHealthy(); }, 3 * kTaskTimeout,
+                                  "expected the end of the repair"));
 }
 
 TEST_F(SustainedLoadTest, RegroupingEnds) {
