@@ -36,7 +36,7 @@ class ParityFlow final : public WriteFlow {
     ParityData message{.is_resent = std::exchange(group_.was_sent, true)};
     if (!group_.is_pinned) message.age_us = ToMicroseconds(call().loop().Now() - start_time_);
     message.domain_revision = group_.domain_revision;
-    message.group.id = call().loop().GenerateRandom();
+    message.group.id = call().loop().GenerateRandom() | kPlaceholderIdLimit;
     message.group.members.reserve(group_.fragments.size());
     for (const PendingFragment* fragment : group_.fragments) {
       GroupMember& member = message.group.members.emplace_back(fragment->member);

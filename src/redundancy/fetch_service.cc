@@ -2,6 +2,7 @@
 
 #include "redundancy/member_fetch.h"
 #include "redundancy/store_access.h"
+#include "redundancy/window_plan.h"
 
 namespace stripeflow {
 namespace {
@@ -24,6 +25,13 @@ void SetReplyPayload(CallContext& call, SharedBytes data, std::shared_ptr<void> 
 Status MakeNoGroupError(FileId file, const FragmentKey& key) {
   return MakeError(ENOENT, "file={} has no group with home={} and offset={} on this server", file,
                    key.home, key.offset);
+}
+
+// Zeros in a placeholder can pass the checksum of its member.
+Status CheckUsableParity(const ParityGroup& group, ByteView parity) {
+  const auto is_zero = [](std::byte value) { return value == std::byte{0}; };
+  if (!IsPlaceholder(group) || !std::ranges::all_of(parity, is_zero)) return {};
+  return MakeError(EIO, "group={} is the placeholder of a lost fragment", group.id);
 }
 
 }  // namespace
@@ -111,6 +119,7 @@ Task<Result<ParityGroup>> FetchService::HandleFetchParity(CallContext& call,
   if (groups.empty()) co_return MakeNoGroupError(file, request.member);
   SF_CO_ASSIGN_OR_RETURN(SharedBytes parity,
                          co_await ReadParityData(context_.store, file, groups[0].id, priority));
+  SF_CO_RETURN_IF_ERROR(CheckUsableParity(groups[0], parity.view));
   SetReplyPayload(call, std::move(parity), std::move(permit));
   co_return std::move(groups[0]);
 }
@@ -149,6 +158,7 @@ Task<Result<ByteVector>> FetchService::ReconstructMember(FileId file, ParityGrou
   const IoPriority disk_priority = GetDiskPriority(priority, options.is_sequential);
   SF_CO_ASSIGN_OR_RETURN(SharedBytes parity,
                          co_await ReadParityData(context_.store, file, group.id, disk_priority));
+  SF_CO_RETURN_IF_ERROR(CheckUsableParity(group, parity.view));
   ByteVector data(parity.view.begin(), parity.view.end());
   parity = {};  // Unpins the cache before waiting for other servers.
   const ReconstructionSources sources{MakeFetcher(context_.peers, file, options),

@@ -45,7 +45,8 @@ Task<Result<FindGroupReply>> MirrorService::HandleFindGroup(FindGroupRequest req
 
 Task<Result<EmptyReply>> MirrorService::HandleMirror(MirrorRequest request) {
   const Fragment& fragment = request.member.fragment;
-  ParityGroup group{.id = context_.loop.GenerateRandom(), .crc = fragment.crc};
+  ParityGroup group{.id = context_.loop.GenerateRandom() | kPlaceholderIdLimit,
+                    .crc = fragment.crc};
   group.members.push_back(request.member);
   SF_CO_RETURN_IF_ERROR(ValidateGroup(group, context_.server_id(), context_.settings.chunk_size));
   const Semaphore::Permit permit = co_await permits_.Acquire();

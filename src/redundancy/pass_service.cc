@@ -268,7 +268,7 @@ Task<Result<Fragment>> PassService::StoreTrimmedCopy(const PassToken& token,
 }
 
 Task<Result<EmptyReply>> PassService::HandleBuildGroup(BuildGroupRequest request) {
-  GroupId id = context_.loop.GenerateRandom();
+  GroupId id = context_.loop.GenerateRandom() | kPlaceholderIdLimit;
   if (request.is_placeholder) id %= kPlaceholderIdLimit;
   ParityGroup group{id, std::move(request.members)};
   SF_CO_RETURN_IF_ERROR(ValidateGroup(group, context_.server_id(), context_.settings.chunk_size));

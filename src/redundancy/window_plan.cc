@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/crc32c.h"
 #include "redundancy/extents.h"
 
 namespace stripeflow {
@@ -372,7 +373,11 @@ class Planner {
 }  // namespace
 
 bool IsPlaceholder(const ParityGroup& group) {
-  return group.members.size() == 1 && group.crc != group.members[0].fragment.crc;
+  if (group.members.size() != 1) return false;
+  // Up to release 0.3.0, a placeholder stored zeros even if its member has their checksum.
+  return group.crc != group.members[0].fragment.crc ||
+         (group.id < kPlaceholderIdLimit &&
+          group.crc == ComputeCrc32c(ByteVector(group.GetSize())));
 }
 
 WindowPlan PlanProtection(const WindowState& state) {

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/crc32c.h"
 #include "protocol/peer_messages.h"
 #include "simulation/failover_fixture.h"
 
@@ -221,6 +222,32 @@ TEST_F(DamageMarkTest, LostDomainDamagesOnlyTheFilesThatLieWithinIt) {
   EmptyAndRepairDisks(ids);
   EXPECT_THAT(ListDamagedHomes(*file_), IsEmpty());
   EXPECT_THAT(ListDamagedHomes(narrow_file), ElementsAre(ids[0]));
+}
+
+// Release 0.3.0 stored zeros as the placeholder, also for lost data that has their checksum.
+TEST(OldPlaceholderTest, IsNotReadAsZeros) {
+  Scenario scenario({.server_count = 2, .has_failover = false});
+  TrackedFile& file = scenario.CreateFile();
+  scenario.Write(file, {0, kStripeSize});
+  ServerNode& home = scenario.GetHome(file, 0);
+  const SharedBytes zeros = ShareBytes(ByteVector(kStripeSize));
+  const Fragment lost{.home = home.id(),
+                      .version = MakeStamp(1, 1000),
+                      .extents = {{0, kStripeSize}},
+                      .crc = ComputeCrc32c(zeros.view)};
+  scenario.GetHome(file, kStripeSize)
+      .store()
+      ->Append(
+          {.record = PutGroup{file.id(),
+                              {.id = 1, .members = {{lost, MakeStamp(1, 1)}}, .crc = lost.crc}},
+           .data = zeros,
+           .on_commit = [](const Result<Commit>& commit) { SF_EXPECT_OK(commit); }});
+  scenario.RunFor(2s);
+  scenario.history.allowances().has_lost_data = true;
+  scenario.RepairDisk(home, {});
+  EXPECT_EQ(
+      scenario.Run(scenario.client().Read(file, {{0, kStripeSize}}, kLongTimeout)).status().code(),
+      EIO);
 }
 
 }  // namespace
