@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/scenario.h"
 
@@ -250,6 +251,20 @@ TEST_P(StragglerReadTest, RestartReconstructsAroundASlowDisk) {
 
 TEST_P(StragglerReadTest, RestartReconstructsAroundASlowLink) {
   EXPECT_GT(MeasureReadRatio([&] { checkpoint_.LimitLink(); }), 0.7);
+}
+
+// An expected failure: one parity cannot replace two members of a group.
+TEST(KnownStragglerIssueTest, RestartReconstructsAroundThreeSlowDisks) {
+  Checkpoint checkpoint(MakeConfig(Redundancy::kParity));
+  checkpoint.StartWriting();
+  checkpoint.scenario().RunFor(5s);
+  checkpoint.Stop();
+  for (const ServerId id : {1, 3, 6}) {
+    checkpoint.scenario().servers()[id]->drive().options().bytes_per_second = kDiskRate / 10;
+  }
+  checkpoint.StartReading();
+  const double efficiency = checkpoint.MeasureEfficiency();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(efficiency, 0.3), "efficiency");
 }
 
 TEST(StragglerCatchUpTest, ALateCatchUpDoesNotMakeAServerSlow) {

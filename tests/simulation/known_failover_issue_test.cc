@@ -1,0 +1,83 @@
+#include <gtest/gtest-spi.h>
+
+#include "simulation/cluster/store_contents.h"
+#include "simulation/failover_fixture.h"
+
+// Expected failures. Each shows one of the README's known issues.
+namespace stripeflow::simulation {
+namespace {
+
+class KnownFailoverIssueTest : public FailoverTest {
+ protected:
+  // Appends to the file until a write fails with ENOSPC.
+  void FillFile() {
+    scenario_->history.allowances().is_disk_full = true;
+    Status status;
+    for (std::uint64_t offset = kFileSize; status.ok(); offset += kFileSize) {
+      status = scenario_->Run(scenario_->client().Write(*file_, {{offset, kFileSize}}, 10s));
+    }
+    ASSERT_EQ(status.code(), ENOSPC);
+  }
+};
+
+TEST_F(KnownFailoverIssueTest, ListOfGrowingTruncatesIsBounded) {
+  constexpr std::size_t kTruncateCount = 300;
+  Start(kNeverRebuilds);
+  for (std::size_t index = 1; index <= kTruncateCount; ++index) {
+    SF_EXPECT_OK(scenario_->Run(scenario_->client().Truncate(*file_, kFileSize + index, 1min)));
+  }
+  scenario_->RunFor(4 * config_.version_lifetime);
+  const std::size_t stored_count =
+      scenario_->Run(GetServer(0).store()->GetFileState(file_->id()))->truncates.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(stored_count, kTruncateCount), "stored_count");
+}
+
+TEST_F(KnownFailoverIssueTest, RebuildEndsDespiteCorruptionThatNoScrubHasFound) {
+  Start(/*rebuild_delay=*/0s);
+  scenario_->FlipBitOfEachRecord(GetServer(2));
+  GetServer(1).CutPower();
+  WaitForFailover(1);
+  scenario_->RunFor(1min);
+  const bool is_rebuilt = GetShard(1).is_rebuilt;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_rebuilt), "is_rebuilt");
+  // An empty disk ends the wait.
+  scenario_->RepairDisk(GetServer(1), {});
+}
+
+TEST_F(KnownFailoverIssueTest, HungDiskDelaysNoWriteToAnotherServer) {
+  config_.lease_duration = 30s;
+  Start(kNeverRebuilds);
+  GetServer(1).drive().options() = {.min_latency = 1min, .max_latency = 1min};
+  const Duration delay = scenario_->MeasureTime([&] {
+    for (std::uint64_t offset = 0; offset < kFileSize; offset += kStripeSize) {
+      if (scenario_->GetHome(*file_, offset).id() == 0) scenario_->Write(*file_, {offset, 100});
+    }
+  });
+  const std::int64_t delay_ms = delay / 1ms;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay_ms, 1000), "delay_ms");
+}
+
+TEST_F(KnownFailoverIssueTest, CrashedServerAnswersBesideADeadOneWithoutFailover) {
+  config_.has_failover = false;
+  Start(kNeverRebuilds);
+  ServerNode& home = scenario_->GetHome(*file_, 0);
+  scenario_->GetHome(*file_, kStripeSize).CutPower();
+  home.CutPower();
+  home.Start();
+  const bool has_answered = scenario_->Run(scenario_->client().Read(*file_, {{0, 100}}, 1min)).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_answered), "has_answered");
+}
+
+TEST_F(KnownFailoverIssueTest, OldFileCanUseTheSpaceOfAddedServers) {
+  config_.store.capacity = 2 * kMiB;
+  Start(kNeverRebuilds);
+  for (std::uint32_t index = 0; index < config_.server_count; ++index) scenario_->AddServer();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  FillFile();
+  const std::uint64_t used_bytes = GetUsedBytes();
+  const std::uint64_t old_capacity = config_.server_count * config_.store.capacity;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(used_bytes, old_capacity), "used_bytes");
+}
+
+}  // namespace
+}  // namespace stripeflow::simulation
