@@ -96,6 +96,9 @@ Task<Status> ViewCache::Reload() {
   }
   for (const ServerInfo& server : view.servers) {
     const ServerInfo* earlier = view_->FindServer(server.id);
+    if (server.HasLiveDisk() && earlier != nullptr && !earlier->IsActing() && !earlier->is_live) {
+      recovery_end_time_ = clock_.Now() + 2 * kHeartbeatInterval;
+    }
     if (server.HasLiveDisk() && server.incarnation > 1 &&
         (earlier == nullptr || !earlier->HasLiveDisk())) {
       restart_end_time_ = clock_.Now() + settings().GetLeaseDuration();

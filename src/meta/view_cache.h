@@ -26,12 +26,15 @@ class ViewCache {
   Task<Result<std::shared_ptr<const ClusterView>>> GetCurrentView(KeyValueStore& store);
   // Whether a restarted server has become live within the last lease duration.
   bool HasRecentRestart() const { return clock_.Now() < restart_end_time_; }
+  // Whether a disk has just become live again. Others that were down with it may be about to.
+  bool HasRecentRecovery() const { return clock_.Now() < recovery_end_time_; }
 
  private:
   Task<Status> Reload();
 
   const Clock& clock_;
   TimePoint restart_end_time_;
+  TimePoint recovery_end_time_;
   KeyValueStore& store_;
   std::shared_ptr<const ClusterView> view_;
   Semaphore reload_mutex_;

@@ -9,6 +9,8 @@
 namespace stripeflow {
 namespace {
 
+constexpr std::size_t kCoarseShardCount = 8;
+
 bool CanHostActingOwner(const ServerInfo& server) {
   return server.is_live && !server.IsActing() && !server.shard.is_evacuating;
 }
@@ -59,9 +61,15 @@ ServerId ChooseActingOwner(const ClusterView& view, ServerId shard) {
   }
   // The shard's own domain may be about to fail too. The hash spreads shards that expire together,
   // and keeps the choice stable among views.
+  // An acting owner that has given up cannot reach some server. The choice then varies with the
+  // epoch, and less with the load, so that it does not alternate between the ends of one link.
+  const bool has_given_up = info->IsActing() && info->unfit_revision != 0;
+  const std::uint64_t salt = has_given_up ? MixBits(info->incarnation) : 0;
   const auto get_rank = [&](ServerId server) {
-    return std::tuple(view.AreLostTogether(server, shard), shard_counts[server],
-                      MixBits(std::uint64_t{shard} << 32U | server));
+    return std::tuple(has_given_up && view.AreLostTogether(server, info->shard.acting_owner),
+                      view.AreLostTogether(server, shard),
+                      shard_counts[server] / (has_given_up ? kCoarseShardCount : 1),
+                      MixBits((std::uint64_t{shard} << 32U | server) + salt));
   };
   ServerId chosen = kNoServer;
   for (const ServerInfo& server : view.servers) {

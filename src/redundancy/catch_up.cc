@@ -24,10 +24,46 @@ constexpr std::size_t kMaxOwnLookupCount = 32;
 constexpr std::size_t kMaxSlowPeerCount = 2;
 constexpr Duration kStallTime = 1s;
 constexpr Duration kRangeRetryDelay = 100ms;
+constexpr std::size_t kMaxRecordBoundaryCount = 1024;
 
 Task<> ReplayFileEvents(RedundancyContext& context) {
   const auto apply_events = [&context] { return context.host.SyncFileEvents(); };
   co_await RetryUntilDone(context, "the replay of file events", apply_events);
+}
+
+// All truncates of a file together can exceed the size of a record.
+std::vector<Record> SplitIntoRecords(FileId file, FileState state) {
+  const std::vector<Truncate> truncates = std::exchange(state.truncates, {});
+  std::vector<Record> records(1, UpdateFile{file, std::move(state)});
+  std::size_t boundary_count = 0;
+  for (const Truncate& truncate : truncates) {
+    if (boundary_count >= kMaxRecordBoundaryCount) {
+      records.emplace_back(UpdateFile{file});
+      boundary_count = 0;
+    }
+    std::get<UpdateFile>(records.back()).update.truncates.push_back(truncate);
+    boundary_count += truncate.boundaries.size() + 1;
+  }
+  return records;
+}
+
+// Returns the servers that should fail over if `self` cannot reach `peers`: those, if they are one
+// domain, and otherwise `self`. If other servers catch up too, it is unknown which side is cut off.
+std::vector<ServerId> ChooseUnreachableSide(const ClusterView& view, ServerId self,
+                                            std::vector<ServerId> peers) {
+  const auto is_in_first_domain = [&](ServerId peer) {
+    return view.AreLostTogether(peer, peers.front());
+  };
+  if (!std::ranges::all_of(peers, is_in_first_domain)) {
+    const auto is_repairing_elsewhere = [&](const ServerInfo& server) {
+      return server.needs_repair && server.HasLiveDisk() && !view.AreLostTogether(server.id, self);
+    };
+    if (std::ranges::any_of(view.servers, is_repairing_elsewhere)) return {};
+    peers = {self};
+  }
+  std::erase_if(peers,
+                [&](ServerId id) { return !CanFailOver(view, id) || !CanWriteWithout(view, id); });
+  return peers;
 }
 
 // A stale disk that is not degraded has returned, or follows a restore of etcd, which may have lost
@@ -184,44 +220,29 @@ Task<> CatchUp::Run() {
 }
 
 Task<> CatchUp::ReportUnreachablePeers() {
-  std::map<ServerId, TimePoint> contact_times;
   while (!IsCaughtUp()) {
     co_await all_scanned_.WaitUntil(context_.loop.Now() + kHeartbeatInterval);
-    const ClusterView& view = context_.peers.view();
-    const std::vector<ServerId> peers(unscanned_peers_.begin(), unscanned_peers_.end());
-    const auto can_fail_over = [&](ServerId peer) {
-      return view.AreLostTogether(peer, peers.front()) && CanFailOver(view, peer) &&
-             CanWriteWithout(view, peer);
-    };
-    if (!std::ranges::all_of(peers, can_fail_over)) {
-      contact_times.clear();
+    if (!context_.peers.view().has_failover || context_.loop.Now() < progress_time_ + kStallTime)
       continue;
-    }
-    const auto check_peer = [&](std::size_t index) {
-      return ReportIfUnreachable(
-          peers[index], contact_times.try_emplace(peers[index], context_.loop.Now()).first->second);
+    const std::vector<ServerId> peers(unscanned_peers_.begin(), unscanned_peers_.end());
+    std::vector<ServerId> unreachable_peers;
+    const auto check_peer = [&](std::size_t index) -> Task<> {
+      const bool is_unreachable = co_await context_.peers.CheckUnreachable(peers[index]);
+      if (is_unreachable) unreachable_peers.push_back(peers[index]);
     };
-    co_await ForEachConcurrently(peers.size(), kConcurrentScanCount, check_peer);
+    co_await ForEachConcurrently(peers.size(), peers.size(), check_peer);
+    std::erase_if(unreachable_peers,
+                  [&](ServerId peer) { return !unscanned_peers_.contains(peer); });
+    const std::vector<ServerId> servers =
+        ChooseUnreachableSide(context_.peers.view(), context_.server_id(), unreachable_peers);
+    for (const ServerId server : servers) {
+      const ServerInfo* info = context_.peers.view().FindServer(server);
+      if (info == nullptr) continue;
+      const ReportUnreachableRequest request{server, info->incarnation};
+      // After a failure, the next round reports again.
+      std::ignore = co_await context_.meta.Call(request, context_.loop.Now() + kMetaCallTimeout);
+    }
   }
-}
-
-// A new connection needs neither the peer's disk nor its queue of scans.
-Task<> CatchUp::ReportIfUnreachable(ServerId peer, TimePoint& contact_time) {
-  EventLoop& loop = context_.loop;
-  const Duration lease_duration = context_.settings.GetLeaseDuration();
-  const ServerInfo* info = context_.peers.view().FindServer(peer);
-  if (info == nullptr || !info->HasLiveDisk()) {
-    contact_time = loop.Now();
-    co_return;
-  }
-  const ReportUnreachableRequest request{peer, info->incarnation};
-  Channel channel(loop, context_.peers.network(), {.secret = context_.options.cluster_key},
-                  info->address);
-  const auto identity = co_await channel.WaitUntilConnected(loop.Now() + lease_duration);
-  if (identity.ok()) contact_time = loop.Now();
-  if (loop.Now() - contact_time < lease_duration) co_return;
-  // After a failure, the next round reports again.
-  std::ignore = co_await context_.meta.Call(request, loop.Now() + kMetaCallTimeout);
 }
 
 Task<> CatchUp::ScanPeer(ServerId peer) {
@@ -450,7 +471,7 @@ Task<Status> CatchUp::ApplyFile(const ScannedFile& scanned, bool is_scan) {
     SF_CO_ASSIGN_OR_RETURN(FileState state, co_await context_.store.GetFileState(file));
     if (state.Merge(scanned.state)) {
       SF_CO_ASSIGN_OR_RETURN(const bool belongs, co_await BelongsToServerSet(scanned));
-      if (belongs) records.emplace_back(UpdateFile{file, scanned.state});
+      if (belongs) records = SplitIntoRecords(file, scanned.state);
     }
   }
   std::vector<FragmentKey> absent_keys;

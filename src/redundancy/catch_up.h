@@ -52,9 +52,8 @@ class CatchUp {
   Task<Status> LoadRanges(FileId file, std::vector<Extent> ranges);
   Status MakeWaitError(ServerId peer) const;
   Task<> Run();
-  // Has the last unscanned domain fail over if it keeps its leases but cannot be reached.
+  // Has one side fail over if unscanned peers keep their leases but cannot be reached.
   Task<> ReportUnreachablePeers();
-  Task<> ReportIfUnreachable(ServerId peer, TimePoint& contact_time);
   Task<> ScanPeer(ServerId peer);
   Task<> FinishScan(ServerId peer);
   // Asks whether `peer` knows of fragments that this disk may lack.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/async.h"
 #include "protocol/data_messages.h"
 
 namespace stripeflow {
@@ -31,6 +32,21 @@ std::vector<ServerId> PeerTable::ListIds() const {
   ids.reserve(view_.servers.size());
   for (const ServerInfo& peer : view_.servers) ids.push_back(peer.id);
   return ids;
+}
+
+Task<bool> PeerTable::CheckUnreachable(ServerId server) {
+  const TimePoint deadline = loop_.Now() + view_.settings.GetLeaseDuration();
+  for (std::optional<Incarnation> incarnation;;) {
+    const ServerInfo* peer = view_.FindServer(server);
+    if (peer == nullptr || !peer->HasLiveDisk()) co_return false;
+    if (incarnation && incarnation != peer->incarnation) co_return false;
+    if (loop_.Now() >= deadline) co_return true;
+    incarnation = peer->incarnation;
+    const std::unique_ptr<Channel> channel = channels_.GetChannel(*peer)->Clone();
+    const auto identity = co_await channel->WaitUntilConnected(deadline);
+    if (identity.ok()) co_return false;
+    co_await SleepUntil(loop_, std::min(deadline, loop_.Now() + kHeartbeatInterval));
+  }
 }
 
 void PeerTable::RaiseFence(const Dependency& current) {

@@ -34,6 +34,10 @@ class PeerTable {
   std::vector<ServerId> ListIds() const;
   std::size_t GetServerCount() const { return view_.servers.size(); }
 
+  // Whether `server` keeps a live disk for a lease, but accepts no connection from this server. A
+  // new connection needs neither its disk nor its queues.
+  Task<bool> CheckUnreachable(ServerId server);
+
   // From now on, dependencies on earlier incarnations of `current.server` are refused.
   void RaiseFence(const Dependency& current);
   Status CheckFence(const Dependency& dependency) const;

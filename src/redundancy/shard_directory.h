@@ -23,6 +23,7 @@ class ShardDirectory {
 
   void UpdateView(const ClusterView& view);
   void DropCache();
+  bool IsPartitioned() const { return lister_.is_partitioned(); }
 
   // As the methods of Store, for this shard.
   Task<Result<FileState>> GetFileState(FileId file);

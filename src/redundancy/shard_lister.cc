@@ -188,7 +188,11 @@ Task<> ShardLister::SendQueries(ServerId server) {
     }
     if (!queue.silence_start_time) queue.silence_start_time = loop_.Now();
     Result<ListShardReply> reply = co_await peers_.Call(server, request, kIndexCallTimeout);
-    if (reply.ok()) queue.silence_start_time.reset();
+    if (reply.ok()) {
+      queue.silence_start_time.reset();
+    } else if (!std::exchange(queue.is_checking_partition, true)) {
+      senders_.Spawn(CheckPartition(server));
+    }
     if (reply.ok() && reply->listings.empty()) {
       reply = MakeError(EPROTO, "server={} answered none of query_count={}", server, batch.size());
     }
@@ -203,6 +207,14 @@ Task<> ShardLister::SendQueries(ServerId server) {
     }
   }
   --queue.request_count;
+}
+
+Task<> ShardLister::CheckPartition(ServerId server) {
+  const bool is_unreachable = co_await peers_.CheckUnreachable(server);
+  queues_[server].is_checking_partition = false;
+  // A rebuilt shard is listed without that server.
+  const ServerInfo* self = peers_.view().FindServer(shard_);
+  is_partitioned_ |= is_unreachable && self != nullptr && self->HasAbsentDisk();
 }
 
 Result<bool> ShardLister::MergeListing(ServerId server, const ListShardReply& reply,

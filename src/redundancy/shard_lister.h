@@ -42,6 +42,8 @@ class ShardLister {
   // The same, but for a rebuilt shard a silent server only counts as lacking records. The fragments
   // of which it has copies are then kMissing, or absent if they were never acknowledged.
   Task<Result<MergedListing>> ListAvailable(const Layout& layout, ShardQuery query);
+  // Whether a listing has needed a server that keeps its lease but cannot be reached from here.
+  bool is_partitioned() const { return is_partitioned_; }
 
  private:
   struct Collection;
@@ -55,6 +57,7 @@ class ShardLister {
     std::deque<PendingQuery> queries;
     std::size_t request_count = 0;
     std::optional<TimePoint> silence_start_time;  // Set while a request has had no reply since.
+    bool is_checking_partition = false;
   };
 
   // Sends `query` to the other servers of `layout`, apart from `skipped_servers`.
@@ -68,6 +71,7 @@ class ShardLister {
   Status CheckComplete(const Layout& layout, FileId file, Collection& collection) const;
   void AddQuery(ServerId server, PendingQuery pending);
   Task<> SendQueries(ServerId server);
+  Task<> CheckPartition(ServerId server);
   // Returns whether the server must be asked again, with the updated query.
   Result<bool> MergeListing(ServerId server, const ListShardReply& reply, std::size_t index,
                             PendingQuery& pending) const;
@@ -77,6 +81,7 @@ class ShardLister {
   PeerTable peers_;
   Semaphore permits_;
   std::map<ServerId, ServerQueue> queues_;
+  bool is_partitioned_ = false;
   TaskScope senders_;
 };
 

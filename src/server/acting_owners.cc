@@ -40,7 +40,8 @@ struct ActingOwners::Owner {
       : store(loop, network, options, cluster_id),
         server(loop, network, store, options,
                StorageServer::Host{&service,
-                                   [this](const ClusterView& view) { store.UpdateView(view); }}) {}
+                                   [this](const ClusterView& view) { store.UpdateView(view); },
+                                   [this] { return store.IsPartitioned(); }}) {}
 
   ActingStore store;
   StorageServer server;

@@ -16,6 +16,7 @@ class ActingStore final : public Store {
 
   // Call with the view of the registration, after Start, and with every later one.
   void UpdateView(const ClusterView& view);
+  bool IsPartitioned() const { return directory_ && directory_->IsPartitioned(); }
 
   std::optional<StoreIdentity> GetIdentity() const override { return identity_; }
   Incarnation GetLastIncarnation() const override { return options_.incarnation; }

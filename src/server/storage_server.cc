@@ -43,10 +43,8 @@ class StorageServer::Implementation {
         acting_owners_(loop, network, options_) {}
 
   Task<Status> Run() {
-    store_.SetFailureHandler(guard_.Bind([this](const Status& error) {
-      has_failed_disk_ = !RequiresReopening(error);
-      End(error.WithContext("the disk failed"));
-    }));
+    store_.SetFailureHandler(
+        guard_.Bind([this](const Status& error) { End(error.WithContext("the disk failed")); }));
     tasks_.Spawn(Serve(), [this](Status error) { End(std::move(error)); });
     const Status status = co_await outcome_.Wait();
     tasks_.CancelAll();
@@ -57,7 +55,8 @@ class StorageServer::Implementation {
     co_await acting_owners_.Stop();
     if (status.code() == kShardMovedError) co_return co_await Withdraw(status);
     // Otherwise a process that is restarted after each failure would keep the lease for ever.
-    if (has_failed_disk_ && membership_ && CanFailOver(membership_->view(), options_.server_id)) {
+    if (!status.ok() && !RequiresReopening(status) && membership_ &&
+        CanFailOver(membership_->view(), options_.server_id)) {
       std::ignore = co_await membership_->ShutDown(/*is_unfit=*/true);
     }
     SF_CO_RETURN_IF_ERROR(status);
@@ -180,6 +179,10 @@ class StorageServer::Implementation {
   void GiveUpShardIfUnfit() {
     const ServerId id = options_.server_id;
     const ClusterView& view = membership_->view();
+    if (host_ && !end_state_ && host_->is_partitioned()) {
+      return End(MakeError(kShardMovedError, "server={} cannot reach a live server of its files",
+                           options_.acting_owner));
+    }
     if (options_.IsActing() || end_state_ || !membership_->lease().IsValid() ||
         !CanFailOver(view, id)) {
       return;
@@ -288,7 +291,6 @@ class StorageServer::Implementation {
   std::optional<ServerState> end_state_;
   std::optional<Health> return_delay_cause_;
   std::uint32_t delayed_return_count_ = options_.delayed_return_count;
-  bool has_failed_disk_ = false;
   Promise<Status> outcome_;
   ActingOwners acting_owners_;
 

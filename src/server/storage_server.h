@@ -28,6 +28,8 @@ class StorageServer {
     Service* service = nullptr;  // Needed only when Run starts.
     // Gets the view of the registration and each later one.
     std::function<void(const ClusterView&)> on_view;
+    // Whether the shard needs a live server that this host cannot reach.
+    std::function<bool()> is_partitioned;
   };
 
   // `store` is open but not started. `host` is set if `options.IsActing()`.

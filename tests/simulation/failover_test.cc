@@ -265,6 +265,26 @@ TEST_F(UnreachableServerTest, FailsOverIfARestartedPeerCannotReachIt) {
   ExpectAllCallsSucceed();
 }
 
+TEST_F(UnreachableServerTest, FailsOverIfItRestartsAndCannotReachItsPeers) {
+  Start(kNeverRebuilds);
+  PartitionFromServers(1);
+  GetServer(1).Kill();
+  GetServer(1).Start();
+  ExpectAllCallsSucceed();
+}
+
+TEST_F(UnreachableServerTest, ActingOwnerThatCannotReachOnePeerGivesUpTheShard) {
+  for (ServerId peer = 0; peer < 4; ++peer) {
+    Start(kNeverRebuilds);
+    GetServer(4).CutPower();
+    WaitForFailover(4);
+    const ServerId owner = GetShard(4).acting_owner;
+    if (owner == peer) continue;
+    scenario_->fabric().Partition(GetServer(owner).host(), GetServer(peer).host());
+    ExpectFileIntact();
+  }
+}
+
 TEST_F(UnreachableServerTest, EarlierLeaseExpiryDoesNotDelayTheReturn) {
   config_.lease_duration = 5s;
   Start(/*rebuild_delay=*/2s);
@@ -576,6 +596,31 @@ TEST_F(FailoverTest, MassOutageMovesNoShardAtAnyPhaseOfTheHeartbeats) {
     scenario_->RunFor(3 * config_.lease_duration);
     ASSERT_FALSE(IsActing(1) || IsActing(2)) << "seed=" << seed;
   }
+}
+
+TEST_F(FailoverTest, LastServerToReturnFromAMassOutageKeepsItsShard) {
+  Start(kNeverRebuilds);
+  for (const ServerId id : {1, 2}) GetServer(id).SetPaused(true);
+  scenario_->RunFor(3 * config_.lease_duration);
+  GetServer(1).SetPaused(false);
+  scenario_->RunFor(1500ms);
+  GetServer(2).SetPaused(false);
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  for (const ServerInfo& server : scenario_->GetView().servers) EXPECT_EQ(server.incarnation, 1);
+}
+
+TEST_F(FailoverTest, ServerThatIsRestartedAfterEachFailedStartFailsOver) {
+  config_.lease_duration = 10s;
+  Start(kNeverRebuilds);
+  GetServer(1).RequestStop();
+  scenario_->RunFor(1s);
+  GetServer(1).options().flows.write_pool_size = 1;
+  const auto read = scenario_->Start(scenario_->client().Read(*file_, {kWholeFile}, 20s));
+  while (!read->has_value()) {
+    GetServer(1).Start();
+    scenario_->RunFor(5s);  // The restart delay of the systemd unit.
+  }
+  SF_EXPECT_OK(**read);
 }
 
 TEST_F(FailoverTest, CreateWaitsBrieflyForTheOtherServersOfAStartingCluster) {

@@ -118,7 +118,7 @@ TEST_F(RebuiltShardTest, NewActingOwnerFreesOverwrittenData) {
   EXPECT_LT(GetUsedBytes(), used_bytes + kFileSize / 4);
 }
 
-TEST_F(RebuiltShardTest, FileWithMoreTruncatesThanFitAFrameFailsOverAndIsRebuilt) {
+TEST_F(RebuiltShardTest, FileWithMoreTruncatesThanFitAFrameFailsOverIsRebuiltAndReturns) {
   config_.server_count = 3;
   Start(/*rebuild_delay=*/0s);
   // The simulated index is too slow for thousands of truncates, so these have the size of a file's
@@ -138,6 +138,14 @@ TEST_F(RebuiltShardTest, FileWithMoreTruncatesThanFitAFrameFailsOverAndIsRebuilt
   GetServer(1).CutPower();
   scenario_->Read(*file_, kWholeFile);
   WaitForRebuild(1);
+  GetServer(1).ReplaceDrive({});
+  GetServer(1).Start();
+  for (int read_count = 0; read_count < 1000 && !scenario_->IsHealthy() && !HasFailure();
+       ++read_count) {
+    scenario_->Read(*file_, {0, config_.server_count * kStripeSize});
+    scenario_->RunFor(20ms);
+  }
+  EXPECT_TRUE(scenario_->IsHealthy());
 }
 
 }  // namespace

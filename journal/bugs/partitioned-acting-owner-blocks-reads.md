@@ -1,0 +1,13 @@
+# An acting owner that could not reach one server blocked its shard
+
+**Found by** an independent model-run test of the core.
+
+**Symptom.** One server was dead, and the link between its acting owner and one other server was cut. Reads of the shard timed out until the link was back.
+
+**Cause.** An acting owner lists its shard at every other server, and never gave the shard up.
+
+**Fix.** It gives up if a listing fails and that server keeps its lease but accepts no connection for a lease. The next owner is in another domain, and varies with the epoch.
+
+**Cost.** While a server is cut off from all possible owners, the shard keeps moving as long as it is read.
+
+**Test.** `UnreachableServerTest.ActingOwnerThatCannotReachOnePeerGivesUpTheShard`
