@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <array>
+#include <climits>
 #include <cstdlib>
 #include <vector>
 
@@ -137,12 +138,13 @@ SystemCallInfo ClassifySystemCall(pid_t thread_id, const SystemCall& call) {
               .lock_address = call.arguments[2]};
 #ifdef SYS_rename
     case SYS_rename:
+      return {.kind = CallKind::kRename, .path_addresses = {call.arguments[0], call.arguments[1]}};
 #endif
 #ifdef SYS_renameat
     case SYS_renameat:
 #endif
     case SYS_renameat2:
-      return {CallKind::kRename};
+      return {.kind = CallKind::kRename, .path_addresses = {call.arguments[1], call.arguments[3]}};
 #ifdef SYS_open  // Newer architectures have only the calls that take a directory.
     case SYS_open:
     case SYS_creat:
@@ -168,6 +170,15 @@ SystemCallInfo ReadSystemCall(pid_t thread_id) {
   if (::read(file.get(), text.data(), text.size() - 1) <= 0) return {CallKind::kUnreadable};
   if (std::string_view(text.data()).starts_with("running")) return {CallKind::kRunning};
   return ClassifySystemCall(thread_id, ParseSystemCall(text.data()));
+}
+
+std::filesystem::path ReadPath(pid_t thread_id, std::uint64_t address) {
+  std::vector<char> text(PATH_MAX);
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): it is an address in the caller's process.
+  const iovec source{reinterpret_cast<void*>(address), text.size() - 1};
+  // The read ends early at an unmapped page.
+  ReadMemory(thread_id, {source}, text);
+  return text.data();
 }
 
 std::optional<int> ReadLockWhence(pid_t thread_id, const SystemCallInfo& call) {

@@ -3,7 +3,9 @@
 #include <sys/types.h>
 #include <sys/uio.h>
 
+#include <array>
 #include <cstdint>
+#include <filesystem>
 #include <optional>
 #include <vector>
 
@@ -42,11 +44,14 @@ struct SystemCallInfo {
   bool may_move_file_offset = true;
   std::uint64_t size = 0;  // Of a synchronous write that moves the file offset, otherwise 0.
   std::optional<ReadArguments> read;
-  std::uint64_t lock_address = 0;  // Of the struct flock of fcntl.
+  std::uint64_t lock_address = 0;                 // Of the struct flock of fcntl.
+  std::array<std::uint64_t, 2> path_addresses{};  // Of the source and target of a rename.
 };
 
 // Returns the call that `thread_id` is in now.
 SystemCallInfo ReadSystemCall(pid_t thread_id);
+// Returns the path at `address` in the thread's memory, or an empty one if it is unreadable.
+std::filesystem::path ReadPath(pid_t thread_id, std::uint64_t address);
 // Returns `l_whence` of a lock call, or nullopt if it is unreadable.
 std::optional<int> ReadLockWhence(pid_t thread_id, const SystemCallInfo& call);
 

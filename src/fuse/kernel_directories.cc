@@ -14,13 +14,16 @@ void KernelDirectories::RecordLookup(const PathReference& path, const FileInfo& 
   AssignName(entry, name);
 }
 
-void KernelDirectories::RecordRemoval(const PathReference& path) {
+void KernelDirectories::RecordRemoval(const PathReference& path, FileId removed_id) {
   const std::scoped_lock lock(mutex_);
-  if (Entry* entry = ReleaseName({path.base, path.path})) entry->is_removed = true;
+  ReleaseName({path.base, path.path});
+  const auto found = entries_.find(removed_id);
+  if (found != entries_.end()) found->second.is_removed = true;
 }
 
-void KernelDirectories::RecordRename(const PathReference& source, const PathReference& target) {
-  RecordRemoval(target);
+void KernelDirectories::RecordRename(const PathReference& source, const PathReference& target,
+                                     FileId removed_id) {
+  RecordRemoval(target, removed_id);
   const std::scoped_lock lock(mutex_);
   if (Entry* entry = ReleaseName({source.base, source.path})) {
     AssignName(*entry, {target.base, target.path});

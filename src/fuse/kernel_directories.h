@@ -15,9 +15,9 @@ class KernelDirectories {
  public:
   // Call it before each reply that names `file`.
   void RecordLookup(const PathReference& path, const FileInfo& file);
-  // Call these two after a change through this mount.
-  void RecordRemoval(const PathReference& path);
-  void RecordRename(const PathReference& source, const PathReference& target);
+  // `removed_id` is the file that this mount has removed from `path`, or 0.
+  void RecordRemoval(const PathReference& path, FileId removed_id);
+  void RecordRename(const PathReference& source, const PathReference& target, FileId removed_id);
   void Forget(FileId id, std::uint64_t lookup_count);
 
   std::optional<PathReference> FindPath(FileId id) const;

@@ -84,29 +84,29 @@ struct LockCall {
   LockRequester requester;
 };
 
+struct PendingRequest {
+  std::shared_ptr<FileNode> node;
+  FileLock lock;
+  std::uint32_t uid = 0;  // An unlock can split a lock in two, so it also counts for the user.
+  TimePoint deadline;
+  Semaphore::Permit permit;
+  std::uint64_t record_id = 0;
+};
+
 // Returns false if a close has overtaken the request, so that its release may include the lock.
-Task<Result<bool>> SendRequest(Shard& shard, const LockCall& call, FileLock lock) {
-  ClusterLink& link = shard.link();
-  LockHolders& holders = call.handle.node->lock_holders;
-  const TimePoint deadline = link.GetDeadline();
-  const Semaphore::Permit permit = co_await link.lock_record_mutex().Acquire();
-  const std::uint64_t record_id = holders.BeginRequest(lock, call.handle.id, link.PinSession());
-  if (lock.mode != LockMode::kUnlocked) holders.RecordRequester(lock, call.requester);
-  // Such a request cannot be revoked, since another owner may take the range at once.
-  const bool weakens_lock = holders.IsWeakenedBy(lock);
-  if (weakens_lock) call.request.SetInterruptPolicy(InterruptPolicy::kFatalSignal);
+Task<Result<bool>> SendAndRecord(Shard& shard, PendingRequest pending) {
+  LockHolders& holders = pending.node->lock_holders;
+  const FileLock& lock = pending.lock;
   bool has_outcome = false;
   const ScopeExit revoke_without_outcome([&] {
-    if (has_outcome) return;
-    if (weakens_lock) holders.MarkLost(lock);
-    shard.RunUntilShutdown(RevokeRequest(shard, call.handle.node, lock, record_id));
+    if (has_outcome || shard.is_stopping()) return;
+    if (holders.IsWeakenedBy(lock)) holders.MarkLost(lock);
+    shard.RunUntilShutdown(RevokeRequest(shard, pending.node, lock, pending.record_id));
   });
-  // An unlock can split a lock in two, so it also counts for the user.
-  const Result<SessionId> session = co_await link.session().SetLock(
-      call.handle.node->id, lock, deadline, call.request.caller().uid);
-  call.request.SetInterruptPolicy(InterruptPolicy::kTermination);
+  const Result<SessionId> session = co_await shard.link().session().SetLock(
+      pending.node->id, lock, pending.deadline, pending.uid);
   has_outcome = session.status().code() != ETIMEDOUT;
-  const bool is_current = holders.IsCurrent(GetHolderKey(lock), record_id);
+  const bool is_current = holders.IsCurrent(GetHolderKey(lock), pending.record_id);
   const bool is_lost_unlock =
       lock.mode == LockMode::kUnlocked && session.status().code() == kSessionLostError;
   if (!session.ok() && !is_lost_unlock) {
@@ -115,6 +115,29 @@ Task<Result<bool>> SendRequest(Shard& shard, const LockCall& call, FileLock lock
   }
   if (is_current) holders.CommitRequest(lock, is_lost_unlock ? 0 : *session);
   co_return is_current;
+}
+
+Task<> SendDetached(Shard& shard, PendingRequest pending, Promise<Result<bool>> result) {
+  result.Set(co_await SendAndRecord(shard, std::move(pending)));
+}
+
+// Returns the result of SendAndRecord.
+Task<Result<bool>> SendRequest(Shard& shard, const LockCall& call, FileLock lock) {
+  ClusterLink& link = shard.link();
+  LockHolders& holders = call.handle.node->lock_holders;
+  PendingRequest pending{call.handle.node, lock, call.request.caller().uid, link.GetDeadline()};
+  pending.permit = co_await link.lock_record_mutex().Acquire();
+  pending.record_id = holders.BeginRequest(lock, call.handle.id, link.PinSession());
+  if (lock.mode != LockMode::kUnlocked) holders.RecordRequester(lock, call.requester);
+  if (!holders.IsWeakenedBy(lock)) co_return co_await SendAndRecord(shard, std::move(pending));
+  // It cannot be revoked, since another owner may take the range at once. So it completes even if
+  // its caller is killed.
+  const Promise<Result<bool>> promise(shard.loop());
+  shard.RunUntilShutdown(SendDetached(shard, std::move(pending), promise));
+  call.request.SetInterruptPolicy(InterruptPolicy::kFatalSignal);
+  Result<bool> result = co_await promise.Wait();
+  call.request.SetInterruptPolicy(InterruptPolicy::kTermination);
+  co_return result;
 }
 
 Task<Status> Unlock(Shard& shard, const LockCall& call, FileLock lock) {

@@ -55,14 +55,17 @@ std::optional<EntryVersion> NamespaceHints::TakeLookup(pid_t thread_id, const Pa
   return saved.mapped().version;
 }
 
-bool NamespaceHints::IsRenamedSinceLookup(pid_t thread_id, const PathReference& path,
-                                          const FileInfo& file) const {
+std::optional<std::string> NamespaceHints::FindNameBeforeRename(pid_t thread_id,
+                                                                const PathReference& path,
+                                                                const FileInfo& file) const {
   const std::scoped_lock lock(mutex_);
   const auto found = lookups_.find(thread_id);
-  if (found == lookups_.end()) return false;
+  if (found == lookups_.end()) return std::nullopt;
   const SavedLookup& saved = found->second;
-  return saved.version.file == file.id && saved.version.entry_revision != file.entry_revision &&
-         saved.path.GetFields() != path.GetFields();
+  const bool is_renamed = saved.version.file == file.id &&
+                          saved.version.entry_revision != file.entry_revision &&
+                          saved.path.GetFields() != path.GetFields();
+  return is_renamed ? std::optional(saved.path.path) : std::nullopt;
 }
 
 void NamespaceHints::ForgetLookup(pid_t thread_id) {

@@ -33,8 +33,10 @@ class NamespaceHints {
                   TimePoint start_time, TimePoint now);
   // What the last lookup of `thread_id` found, if it was of `path`. It may be outdated.
   std::optional<EntryVersion> TakeLookup(pid_t thread_id, const PathReference& path);
-  // Whether the last lookup of `thread_id` found `file` under another name, before a rename.
-  bool IsRenamedSinceLookup(pid_t thread_id, const PathReference& path, const FileInfo& file) const;
+  // The other name, if any, under which the last lookup of `thread_id` found `file` before a
+  // rename.
+  std::optional<std::string> FindNameBeforeRename(pid_t thread_id, const PathReference& path,
+                                                  const FileInfo& file) const;
   void ForgetLookup(pid_t thread_id);
 
   void RemoveExpired(TimePoint now);

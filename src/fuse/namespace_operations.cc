@@ -33,11 +33,11 @@ void ForbidInterruption(Request& request) {
 }
 
 // Sends a RemoveRequest or RenameRequest. The file that loses its name always becomes an orphan
-// first, so that opening a file needs no call to the metadata service.
+// first, so that opening a file needs no call to the metadata service. Returns that file, or 0.
 template <typename MetaRequest>
-Task<Status> RemoveName(Shard& shard, MetaRequest request,
-                        Task<Result<RemoveReply>> (MetaClient::*send)(MetaRequest, TimePoint,
-                                                                      FileId*)) {
+Task<Result<FileId>> RemoveName(Shard& shard, MetaRequest request,
+                                Task<Result<RemoveReply>> (MetaClient::*send)(MetaRequest,
+                                                                              TimePoint, FileId*)) {
   ClusterLink& link = shard.link();
   Orphan orphan{.pin = link.PinSession()};
   SF_CO_ASSIGN_OR_RETURN(orphan.session, co_await link.session().Open(link.GetDeadline()));
@@ -62,7 +62,7 @@ Task<Status> RemoveName(Shard& shard, MetaRequest request,
   }
   SF_CO_RETURN_IF_ERROR(reply);
   SaveDirectory(shard, reply->directory, start_time);
-  co_return Status();
+  co_return reply->removed_file;
 }
 
 }  // namespace
@@ -128,7 +128,8 @@ Task<Status> Unlink(Shard& shard, Request& request, PathReference path) {
   RemoveRequest remove{.path = std::move(path), .caller = DescribeCaller(request.caller())};
   remove.expected = hints.TakeLookup(request.caller().pid, remove.path).value_or(EntryVersion());
   ForbidInterruption(request);
-  return RemoveName(shard, remove, &MetaClient::Remove);
+  SF_CO_RETURN_IF_ERROR(co_await RemoveName(shard, remove, &MetaClient::Remove));
+  co_return Status();
 }
 
 Task<Status> RemoveDirectory(Shard& shard, Request& request, PathReference path) {
@@ -136,8 +137,9 @@ Task<Status> RemoveDirectory(Shard& shard, Request& request, PathReference path)
   const RemoveRequest remove{
       .path = std::move(path), .is_directory = true, .caller = DescribeCaller(request.caller())};
   ForbidInterruption(request);
-  SF_CO_RETURN_IF_ERROR(co_await shard.link().meta().Remove(remove, shard.link().GetDeadline()));
-  shard.mount().kernel_directories().RecordRemoval(remove.path);
+  SF_CO_ASSIGN_OR_RETURN(const RemoveReply reply,
+                         co_await shard.link().meta().Remove(remove, shard.link().GetDeadline()));
+  shard.mount().kernel_directories().RecordRemoval(remove.path, reply.removed_file);
   co_return Status();
 }
 
@@ -153,8 +155,9 @@ Task<Status> Rename(Shard& shard, Request& request, PathReference source, PathRe
                              .allows_replace = flags == 0,
                              .caller = DescribeCaller(request.caller())};
   ForbidInterruption(request);
-  SF_CO_RETURN_IF_ERROR(co_await RemoveName(shard, rename, &MetaClient::Rename));
-  shard.mount().kernel_directories().RecordRename(rename.source, rename.target);
+  SF_CO_ASSIGN_OR_RETURN(const FileId removed_id,
+                         co_await RemoveName(shard, rename, &MetaClient::Rename));
+  shard.mount().kernel_directories().RecordRename(rename.source, rename.target, removed_id);
   co_return Status();
 }
 

@@ -52,16 +52,34 @@ Task<Status> ReplyDeleted(Shard& shard, Request& request, FileSnapshot snapshot)
   co_return Status();
 }
 
+// Whether `call` renames `old_name` to `new_name`, and has no directory `new_name` in its paths.
+bool IsRenameBetween(pid_t thread_id, const SystemCallInfo& call, const std::string& old_name,
+                     const std::string& new_name) {
+  const std::filesystem::path source = ReadPath(thread_id, call.path_addresses[0]) / "";
+  const std::filesystem::path target = ReadPath(thread_id, call.path_addresses[1]) / "";
+  const std::filesystem::path name = new_name;
+  return source.parent_path().filename() == old_name && target.parent_path().filename() == name &&
+         std::ranges::count(source, name) == (old_name == new_name ? 1 : 0) &&
+         std::ranges::count(target, name) == 1;
+}
+
 // The kernel looks up a rename's source and then its target, and reports success without a request
 // if both are one inode. So if another mount has renamed the file in between, the second lookup
-// gets an inode of its own. The rename request has only names, and any other use gives ESTALE.
+// gets an inode of its own. The rename request has only names.
 Task<bool> ReplyIfRenamedConcurrently(Shard& shard, Request& request, const PathReference& path,
                                       const FileInfo& info) {
   static std::atomic<FileId> next_alias_id = FileId{3} << 62;
-  if (!shard.mount().hints().IsRenamedSinceLookup(request.caller().pid, path, info))
-    co_return false;
-  const CallKind kind = co_await FindCallKind(shard, request.caller().pid);
-  if (kind != CallKind::kRename) co_return false;
+  const pid_t thread_id = request.caller().pid;
+  const std::optional<std::string> old_name =
+      shard.mount().hints().FindNameBeforeRename(thread_id, path, info);
+  if (!old_name) co_return false;
+  const SystemCallInfo call = co_await WaitForSystemCall(shard, thread_id);
+  if (call.kind != CallKind::kRename) co_return false;
+  const auto check = [thread_id, call, old_name = *old_name, new_name = path.path] {
+    return IsRenameBetween(thread_id, call, old_name, new_name);
+  };
+  const bool is_same_rename = co_await RunOnExecutor(shard.loop(), shard.executor(), check);
+  if (!is_same_rename) co_return false;
   fuse_entry_param entry = MakeEntry(info, 0);
   entry.ino = next_alias_id++;
   request.Reply(fuse_reply_entry, &entry);
@@ -90,7 +108,10 @@ Task<Status> LookUpPath(Shard& shard, Request& request, PathReference path) {
   const LookupRequest lookup{.path = std::move(path)};
   for (FileId deleted_id = 0;;) {
     const TimePoint start_time = shard.loop().Now();
-    SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().CallMeta(lookup));
+    const Result<FileInfo> result = co_await shard.link().CallMeta(lookup);
+    if (result.status().code() == ENOENT)
+      shard.mount().kernel_directories().RecordRemoval(lookup.path, 0);
+    SF_CO_ASSIGN_OR_RETURN(const FileInfo info, result);
     const bool is_answered = co_await ReplyIfRenamedConcurrently(shard, request, lookup.path, info);
     if (is_answered) co_return Status();
     shard.mount().hints().SaveLookup(request.caller().pid, lookup.path, info, start_time,

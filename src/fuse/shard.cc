@@ -77,10 +77,7 @@ Task<> Shard::RunRequest(Request request, BoundOperation operation) {
   const int error = status.ok() ? 0 : ToErrno(status);
   if (error == EIO)
     spdlog::error("request of pid={}: {:?}", request.caller().pid, status.message());
-  if (error == ESTALE) {
-    mount_.retries().BeginRetry(request.caller().pid, loop_->Now());
-    mount_.hints().ForgetLookup(request.caller().pid);
-  }
+  if (error == ESTALE) mount_.retries().BeginRetry(request.caller().pid, loop_->Now());
   request.ReplyStatus(error);
 }
 

@@ -59,6 +59,7 @@ class Shard {
   ThreadPool& executor() { return executor_; }
   // For the JobTable. The threads of `executor` may all be waiting for a failed call to return.
   Executor& job_executor() { return job_executor_; }
+  bool is_stopping() const { return is_stopping_; }
   ClusterLink& link() { return link_; }
   FileTable& files() { return files_; }
   ChangeMonitor& change_monitor() { return change_monitor_; }

@@ -1,42 +1,46 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/event_loop.h"
 
 namespace stripeflow {
 
-// The time for file attributes: the local clock, advanced by as much as it is known to lag that of
-// a metadata service. A write with an earlier time than its file would leave that time unchanged.
+// The time for file attributes: the local clock, or that of a metadata service if it is known to be
+// later. A write with an earlier time than its file would leave that time unchanged.
 class ClusterClock {
  public:
   explicit ClusterClock(const Clock& clock) : clock_(clock) {}
 
   // `service_time_ns` is from a reply that has just arrived.
-  void AddSample(std::int64_t service_time_ns) {
-    sample_ns_ = service_time_ns;
-    sample_time_ = clock_.Now();
-    is_behind_ = clock_.GetUnixTimeNs() < service_time_ns;
+  void AddSample(std::int64_t service_time_ns, TimePoint request_time) {
+    const TimePoint now = clock_.Now();
+    sample_expiry_ = now + kSampleLifetime;
+    std::int64_t offset_ns = shared_offset_ns_;
+    if (offset_ns == 0 && clock_.GetUnixTimeNs() >= service_time_ns) return;
+    const std::int64_t min_ns = service_time_ns - now.time_since_epoch().count();
+    const std::int64_t max_ns = service_time_ns - request_time.time_since_epoch().count();
+    while (!shared_offset_ns_.compare_exchange_weak(offset_ns,
+                                                    std::clamp(offset_ns, min_ns, max_ns))) {
+    }
   }
-  bool NeedsSample() const {
-    return sample_ns_ != 0 && clock_.Now() > sample_time_ + kSampleLifetime;
-  }
+  bool NeedsSample() const { return clock_.Now() > sample_expiry_; }
 
   std::int64_t GetUnixTimeNs() const {
-    // The monotonic clock measures the age, so that a step of the local clock has no effect.
-    const std::int64_t age_ns = (clock_.Now() - sample_time_).count();
-    const std::int64_t drift_ns = is_behind_ ? 0 : age_ns / kDriftDivisor;
-    return std::max(clock_.GetUnixTimeNs(), sample_ns_ + age_ns - drift_ns);
+    return std::max(clock_.GetUnixTimeNs(),
+                    clock_.Now().time_since_epoch().count() + shared_offset_ns_);
   }
 
  private:
   static constexpr Duration kSampleLifetime = 10min;
-  static constexpr std::int64_t kDriftDivisor = 1000;
+
+  // The service's time minus the monotonic clock, or 0 until the local clock has been behind. All
+  // event loops share it, since their times order the writes and utimensat calls of one program.
+  static inline std::atomic<std::int64_t> shared_offset_ns_ = 0;
 
   const Clock& clock_;
-  std::int64_t sample_ns_ = 0;
-  TimePoint sample_time_;
-  bool is_behind_ = false;
+  TimePoint sample_expiry_ = TimePoint::max();
 };
 
 }  // namespace stripeflow

@@ -168,7 +168,7 @@ Task<Status> MetaClient::FetchView(TimePoint deadline) {
   const TimePoint request_time = loop_.Now();
   const GetClusterViewRequest request;
   SF_CO_ASSIGN_OR_RETURN(ClusterView view, co_await Call(request, deadline));
-  clock_.AddSample(view.service_time_ns);
+  clock_.AddSample(view.service_time_ns, request_time);
   UpdateView(std::move(view));
   view_request_number_ = request_number;
   view_request_time_ = request_time;

@@ -234,6 +234,19 @@ TEST_F(InterruptedLockTest, ADowngradeAndAnUnlockComplete) {
   }
 }
 
+TEST_F(InterruptedLockTest, TheUnlockOfAKilledProcessCompletesAndFencesNobody) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  ASSERT_EQ(Flock(file, LOCK_EX), 0);
+  cluster().Pause(Meta(0));
+  ChildProcess child([&] { return Flock(file, LOCK_UN); });
+  EXPECT_TRUE(WaitUntil([&] { return IsWaitingForMount(child.pid()); }));
+  EXPECT_EQ(child.Wait(500ms), -1);
+  ::kill(child.pid(), SIGKILL);
+  child.Wait();
+  cluster().Resume(Meta(0));
+  EXPECT_EQ(TryWriteAt(OpenFile(GetPath("file")), 0, "text"), 0);
+}
+
 class WriteBehindLockTest : public MountFixture {
   Arguments GetMountArguments() const override { return {"--write-behind"}; }
 };

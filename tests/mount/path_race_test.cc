@@ -140,5 +140,22 @@ TEST_F(PathRaceTest, ADirectoryIsFoundAfterAnotherMountHasMovedItOutOfABusyOne) 
   }
 }
 
+TEST_F(PathRaceTest, ARenameWorksInADirectoryThatWasRenamedSinceItsLookup) {
+  ASSERT_EQ(::mkdir(GetPath("old").c_str(), 0755), 0);
+  WriteWholeFile(GetPath("old/old"), "text");
+  GetAttributes(GetPath("old"));
+  ASSERT_EQ(::rename(GetSecondPath("old").c_str(), GetSecondPath("new").c_str()), 0);
+  EXPECT_EQ(GetErrno(::rename(GetPath("new/old").c_str(), GetPath("new/new").c_str())), 0);
+}
+
+TEST_F(PathRaceTest, ADirectoryStaysLiveIfItsOldNameIsReused) {
+  for (const char* name : {"current", "next"}) ASSERT_EQ(::mkdir(GetPath(name).c_str(), 0755), 0);
+  const FileDescriptor directory = OpenFile(GetPath("current"), O_RDONLY);
+  ASSERT_EQ(::rename(GetSecondPath("current").c_str(), GetSecondPath("previous").c_str()), 0);
+  ASSERT_EQ(::rename(GetPath("next").c_str(), GetPath("current").c_str()), 0);
+  ASSERT_EQ(::chmod(GetSecondPath("previous").c_str(), 0700), 0);
+  EXPECT_TRUE(WaitUntil([&] { return GetAttributes(directory).st_mode == (S_IFDIR | 0700); }, 20s));
+}
+
 }  // namespace
 }  // namespace stripeflow::test
