@@ -9,6 +9,7 @@
 #include "cluster/drain.h"
 #include "cluster/evacuation.h"
 #include "cluster/migration_recovery.h"
+#include "cluster/unknown_files.h"
 
 namespace stripeflow {
 namespace {
@@ -81,6 +82,7 @@ class DrainCommand final : public MonitorCommand {
 
   Status MoveShard(ClusterMonitor& monitor) const {
     if (movable_files_.empty()) return {};
+    SF_RETURN_IF_ERROR(CheckNoRetainedFiles(monitor));
     ProgressBar progress("migrate");
     return EvacuateServer(monitor, server_id_, movable_files_, [&](const RebuildStatus& rebuild) {
       progress.Update(rebuild.rebuilt_bytes, rebuild.rebuilt_bytes + rebuild.remaining_bytes);
@@ -118,6 +120,7 @@ class DrainCommand final : public MonitorCommand {
   }
 
   Status RemoveServer(ClusterMonitor& monitor) {
+    SF_RETURN_IF_ERROR(CheckNoRetainedFiles(monitor));
     SF_RETURN_IF_ERROR(monitor.CallMeta(RemoveServerRequest{server_id_}, kMetaTimeout));
     const auto directory = ClusterDirectory::FromClientConfig(config_path());
     if (directory.CheckLocalCluster().ok()) {
@@ -159,8 +162,7 @@ const CommandRegistration<DrainCommand> kRegistration({
         "otherwise repeat the command later. With --migrate its data is rebuilt on the other "
         "servers, while files stay open and writable. Without parity, and for a file that would "
         "keep fewer than two disks, a copy replaces the file instead: a program that has it open "
-        "gets an error and must open it again, and a locked file is not copied. If the command is "
-        "killed, one file stays read-only until it is repeated or cancelled.",
+        "gets an error and must open it again, and a locked file is not copied.",
     .examples = {"stripeflow server drain --id 3", "stripeflow server drain --id 3 --migrate"},
 });
 

@@ -3,11 +3,9 @@
 #include "cli/monitor_command.h"
 #include "cli/output.h"
 #include "cluster/migration_recovery.h"
-#include "cluster/server_paging.h"
-#include "protocol/file_list_cursor.h"
+#include "cluster/unknown_files.h"
 #include "protocol/meta_lock_messages.h"
 #include "protocol/meta_restore_messages.h"
-#include "protocol/peer_messages.h"
 
 namespace stripeflow {
 namespace {
@@ -24,9 +22,6 @@ class ReclaimCommand final : public MonitorCommand {
   }
 
  private:
-  // The servers that store each file.
-  using StoredFiles = std::map<FileId, std::vector<ServerId>>;
-
   Status RunOnCluster(ClusterMonitor& monitor) override {
     if (selects_silent_mounts_) return ReclaimOrphans(monitor);
     SF_ASSIGN_OR_RETURN(const MigrationSurvey survey, SurveyMigrations(monitor));
@@ -37,8 +32,9 @@ class ReclaimCommand final : public MonitorCommand {
     }
     SF_RETURN_IF_ERROR(survey.error);
     SF_RETURN_IF_ERROR(CheckNoDetachedCopies(copies));
-    SF_ASSIGN_OR_RETURN(StoredFiles files, ListStoredFiles(monitor));
-    SF_RETURN_IF_ERROR(EraseKnownFiles(monitor, files));
+    SF_ASSIGN_OR_RETURN(const ClusterView view,
+                        monitor.CallMeta(GetClusterViewRequest(), kMetaTimeout));
+    SF_ASSIGN_OR_RETURN(const StoredFiles files, ListUnknownFiles(monitor, view.servers));
     if (deletes_) SF_RETURN_IF_ERROR(DeleteFiles(monitor, files));
     if (is_json()) {
       PrintJson({{"unknown_file_count", files.size()}, {"is_deleted", deletes_}});
@@ -81,31 +77,6 @@ class ReclaimCommand final : public MonitorCommand {
       }
     }
     if (is_json()) PrintJson({{"silent_mounts", mounts}, {"is_deleted", deletes_}});
-    return {};
-  }
-
-  static Result<StoredFiles> ListStoredFiles(ClusterMonitor& monitor) {
-    SF_ASSIGN_OR_RETURN(const ClusterView view,
-                        monitor.CallMeta(GetClusterViewRequest(), kMetaTimeout));
-    StoredFiles files;
-    for (const ServerInfo& server : view.servers) {
-      if (server.IsActing() || server.shard.is_rebuilt) continue;
-      SF_RETURN_IF_ERROR(CallPagesOnServers<ListStoredFilesRequest>(
-          monitor, {server}, [&](const FileIdPage& page) {
-            for (const FileId file : page.files) files[file].push_back(server.id);
-            return page.next ? std::optional(ListStoredFilesRequest{*page.next}) : std::nullopt;
-          }));
-    }
-    return files;
-  }
-
-  // A file's metadata precedes its data, so this listing has every stored file that still exists.
-  static Status EraseKnownFiles(ClusterMonitor& monitor, StoredFiles& files) {
-    for (FileListCursor cursor; cursor.has_more();) {
-      SF_ASSIGN_OR_RETURN(const FilePage page, monitor.CallMeta(cursor.request(), kMetaTimeout));
-      for (const ListedFile& file : page.files) files.erase(file.id);
-      cursor.AdvancePast(page);
-    }
     return {};
   }
 

@@ -55,7 +55,14 @@ Task<Status> ServerRequest::WaitForRetry(Status error) {
   // The server is newer than the cached view, or it was removed after its last file was deleted.
   const LookupRequest lookup{.path = {call_.file()}};
   const Result<FileInfo> file = co_await meta.Call(lookup, loop.Now() + kLookupTimeout);
-  co_return file.status().code() == ESTALE ? file.status() : Status();
+  if (!file.ok()) co_return file.status().code() == ESTALE ? file.status() : Status();
+  // A restore of etcd brings the names of deleted files back.
+  const auto view = co_await meta.GetView(0s, loop.Now() + kLookupTimeout);
+  if (!view.ok() || (*view)->restore_state != RestoreState::kFinished ||
+      (*view)->FindServer(link_.id()) != nullptr)
+    co_return Status();
+  co_return MakeError(ESTALE, "file={} was deleted before server={} was removed", call_.file(),
+                      link_.id());
 }
 
 std::string ServerRequest::Describe() const {

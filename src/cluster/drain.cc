@@ -14,20 +14,20 @@ namespace {
 
 constexpr Duration kSnapshotTimeout = 10s;
 
-// Returns the servers of `layout` whose shards are rebuilt. All others must be healthy.
-Result<std::vector<ServerId>> ListRebuiltServers(const ClusterSnapshot& snapshot,
+// Returns the incarnations of the servers of `layout`. Each must be healthy or rebuilt.
+Result<std::vector<Dependency>> ListIncarnations(const ClusterSnapshot& snapshot,
                                                  const Layout& layout) {
-  std::vector<ServerId> rebuilt_servers;
+  std::vector<Dependency> incarnations;
   for (const ServerId id : layout.servers) {
     const ServerSnapshot* server = snapshot.FindServer(id);
     if (server == nullptr) return MakeError(ESTALE, "server {} was removed", id);
-    if (server->info.IsActing() && server->info.shard.is_rebuilt) {
-      rebuilt_servers.push_back(id);
-    } else if (server->info.shard.is_evacuating || server->GetState() != "healthy") {
+    const bool is_rebuilt = server->info.IsActing() && server->info.shard.is_rebuilt;
+    if (!is_rebuilt && (server->info.shard.is_evacuating || server->GetState() != "healthy")) {
       return MakeUnhealthyServerError(*server);
     }
+    incarnations.push_back({id, server->info.incarnation});
   }
-  return rebuilt_servers;
+  return incarnations;
 }
 
 // Refuses a copy that would predictably fail after the seal.
@@ -93,7 +93,7 @@ Status TryMigrateFile(ClusterMonitor& monitor, FileSystem& cluster, const Listed
   const ClusterSnapshot snapshot = monitor.TakeSnapshot(kSnapshotTimeout);
   SF_RETURN_IF_ERROR(snapshot.metadata_status);
   ReplaceFileRequest request;
-  SF_ASSIGN_OR_RETURN(request.rebuilt_servers, ListRebuiltServers(snapshot, file.layout));
+  SF_ASSIGN_OR_RETURN(request.sealed_servers, ListIncarnations(snapshot, file.layout));
   SF_ASSIGN_OR_RETURN(const FileInfo original, LookUpFile(monitor, file.id));
   SF_ASSIGN_OR_RETURN(const FileCopy plan, PlanCopy(cluster, file.path, original));
   SF_RETURN_IF_ERROR(CheckRoomForCopy(snapshot, file, plan.attributes.size));
@@ -107,7 +107,7 @@ Status TryMigrateFile(ClusterMonitor& monitor, FileSystem& cluster, const Listed
   if (request.copy != 0) std::ignore = RemoveCopy(monitor, request.copy);
   const Status unseal_status = UnsealFile(monitor, file.id, seal_sequence);
   if (!unseal_status.ok()) {
-    return MakeError(EROFS, "{}; it stays read-only until the drain is repeated or cancelled: {}",
+    return MakeError(EROFS, "{}; it stays read-only until its servers have unsealed it: {}",
                      status.message(), unseal_status.message());
   }
   // A concurrent drain or a user has removed the copy.

@@ -2,8 +2,10 @@
 
 #include <thread>
 
+#include "cluster/drain.h"
 #include "cluster/migration_steps.h"
 #include "cluster/server_paging.h"
+#include "cluster/unknown_files.h"
 #include "protocol/file_list_cursor.h"
 #include "tools/file_tree.h"
 
@@ -13,24 +15,25 @@ namespace {
 constexpr Duration kListTimeout = 15s;
 constexpr Duration kPollInterval = 200ms;
 
-// Whether the storage servers have deleted `file`.
-Result<bool> IsDataDeleted(ClusterMonitor& monitor, const ClusterView& view,
-                           const ListedFile& file) {
+// Returns the revision of the last truncate of `file` on the storage servers, or ESTALE if they
+// have deleted it.
+Result<Revision> FetchTruncateRevision(ClusterMonitor& monitor, const ClusterView& view,
+                                       const ListedFile& file) {
   Status error;
-  bool has_reply = false;
+  std::optional<Revision> revision;
   for (const ServerId id : file.layout.servers) {
     const ServerInfo* server = view.FindServer(id);
     // A server is removed only after all its files.
-    if (server == nullptr) return true;
+    if (server == nullptr) return MakeError(ESTALE, "server={} was removed", id);
     const TimePoint deadline = monitor.loop().Now() + kListTimeout;
     const Result<SizeReply> reply =
         monitor.loop().RunTask(monitor.GetChannel(*server).Call(SizeRequest{file.id}, deadline));
-    if (reply.status().code() == ESTALE) return true;
-    has_reply |= reply.ok();
+    if (reply.status().code() == ESTALE) return reply.status();
+    if (reply.ok()) revision = std::max(revision.value_or(0), reply->truncate_revision);
     if (!reply.ok()) error = reply.status().WithContext(fmt::format("server={}", id));
   }
-  if (!has_reply) SF_RETURN_IF_ERROR(error);
-  return false;
+  if (!revision) return error;
+  return *revision;
 }
 
 // Whether the file `id` exists under another name than the temporary one of a copy.
@@ -41,10 +44,24 @@ Result<bool> HasPermanentName(ClusterMonitor& monitor, FileId id) {
 }
 
 Result<bool> IsDetached(ClusterMonitor& monitor, const ClusterView& view,
-                        const ListedFile& original, FileId copy) {
-  SF_ASSIGN_OR_RETURN(const bool is_deleted, IsDataDeleted(monitor, view, original));
+                        const MigrationSurvey& survey, const ListedFile& original, FileId copy) {
+  const Result<Revision> truncate_revision = FetchTruncateRevision(monitor, view, original);
+  SF_RETURN_IF_ERROR(IgnoreError(truncate_revision.status(), ESTALE));
+  if (truncate_revision.ok()) {
+    // etcd may have been lost before any server applied the deletion. The copy has all contents of
+    // an original that has not changed since its seal.
+    const Revision revision = survey.files.at(copy).GetOrigin().revision;
+    const auto state = survey.files.find(original.id);
+    if (state == survey.files.end() || !state->second.IsSealed() ||
+        state->second.GetSealSequence() > MakeSealSequence(revision) ||
+        *truncate_revision > revision) {
+      return false;
+    }
+    SF_ASSIGN_OR_RETURN(const FileIdRange retained_ids, FetchRetainedIds(monitor));
+    if (copy >= retained_ids.end) return false;
+  }
   SF_ASSIGN_OR_RETURN(const bool is_copy_named, HasPermanentName(monitor, copy));
-  if (!is_deleted || is_copy_named) return false;
+  if (is_copy_named) return false;
   // Only after a restore does a name outlast the data.
   return HasPermanentName(monitor, original.id);
 }
@@ -78,16 +95,24 @@ Status RemoveTemporaryCopies(ClusterMonitor& monitor, const MigrationSurvey& sur
   return {};
 }
 
-Status ReplaceOriginal(ClusterMonitor& monitor, const DetachedCopy& copy) {
-  SF_ASSIGN_OR_RETURN(const FileInfo original, LookUpFile(monitor, copy.original));
-  const ReplaceFileRequest request{
-      .original = original, .copy = copy.id, .creates_copy = true, .origin = copy.origin};
-  return monitor.CallMeta(request, kMigrationCallTimeout).status();
+// Waits until `lock_deadline` for the release of the locks that the backup has.
+Status ReplaceOriginal(ClusterMonitor& monitor, const DetachedCopy& copy, TimePoint lock_deadline) {
+  for (;; std::this_thread::sleep_for(kPollInterval)) {
+    SF_ASSIGN_OR_RETURN(const FileInfo original, LookUpFile(monitor, copy.original));
+    const ReplaceFileRequest request{
+        .original = original, .copy = copy.id, .creates_copy = true, .origin = copy.origin};
+    const Status status = monitor.CallMeta(request, kMigrationCallTimeout).status();
+    if (status.code() != ETXTBSY || monitor.loop().Now() >= lock_deadline) {
+      return status.WithContext(
+          fmt::format("cannot recover file={} ({})", original.id, original.name));
+    }
+  }
 }
 
 // The repairs after a restore leave out the files without metadata. This has the servers start them
 // again, and waits until they serve.
 Status RepeatRestoreRepairs(ClusterMonitor& monitor) {
+  SF_RETURN_IF_ERROR(WaitForSnapshots(monitor));
   const ClusterSnapshot earlier = monitor.TakeSnapshot(kListTimeout);
   SF_RETURN_IF_ERROR(monitor.CallMeta(AcceptRestoreRequest(), kMigrationCallTimeout));
   const TimePoint deadline =
@@ -140,7 +165,7 @@ Result<std::vector<DetachedCopy>> FindDetachedCopies(ClusterMonitor& monitor,
     SF_ASSIGN_OR_RETURN(const FilePage page, monitor.CallMeta(request, kMigrationCallTimeout));
     for (const ListedFile& original : page.files) {
       const FileId id = latest_copies.at(original.id);
-      SF_ASSIGN_OR_RETURN(const bool is_detached, IsDetached(monitor, view, original, id));
+      SF_ASSIGN_OR_RETURN(const bool is_detached, IsDetached(monitor, view, survey, original, id));
       if (is_detached) copies.push_back({original.id, id, survey.files.at(id).GetOrigin()});
     }
   }
@@ -161,9 +186,10 @@ Status RecoverCopies(ClusterMonitor& monitor, const std::vector<DetachedCopy>& c
                       monitor.CallMeta(GetClusterViewRequest(), kMigrationCallTimeout));
   const bool needs_repair = view.settings.redundancy == Redundancy::kParity ||
                             std::ranges::any_of(view.servers, &ServerInfo::MayLackUnknownFiles);
+  const TimePoint lock_deadline = monitor.loop().Now() + 3 * view.settings.GetLeaseDuration();
   for (const DetachedCopy& copy : copies) {
-    status = IgnoreError(ReplaceOriginal(monitor, copy), ESTALE);
-    if (!status.ok()) break;
+    const Status copy_status = IgnoreError(ReplaceOriginal(monitor, copy, lock_deadline), ESTALE);
+    if (status.ok()) status = copy_status;
   }
   if (needs_repair && !copies.empty()) SF_RETURN_IF_ERROR(RepeatRestoreRepairs(monitor));
   return status;

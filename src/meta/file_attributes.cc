@@ -51,6 +51,11 @@ Task<Result<FileInfo>> FileAttributes::Set(Operation& operation,
   SF_CO_RETURN_IF_ERROR(co_await AddDirectoryTimes(operation, file));
   const std::int64_t now_ns = clock_.GetUnixTimeNs();
   const bool sets_permissions = request.mode || request.uid || request.gid;
+  if (sets_permissions && file.permission_version < request.expected_permission_version) {
+    SF_CO_ASSIGN_OR_RETURN(const auto restore, co_await operation.Read<RestoreRecord>(kRestoreKey));
+    file.permission_version =
+        std::max(file.permission_version, GetMinPermissionVersion(restore.value.generation));
+  }
   if (sets_permissions && file.permission_version != request.expected_permission_version) {
     co_return MakeError(kPreconditionError, "the mode or owner of file={} has changed", file.id);
   }

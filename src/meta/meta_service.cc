@@ -192,6 +192,7 @@ class RunningService final : public MetaService {
     RouteOperation<FenceMigrationsRequest>("fence_migrations", FenceMigrations);
     RouteOperation<ReplaceFileRequest>(
         "replace_file", std::bind_front(&MigrationManager::ReplaceFile, &migrations_));
+    RouteOperation<AbortMigrationRequest>("abort_migration", AbortMigration);
     RouteOperation<CheckNotMigratedRequest>("check_not_migrated", CheckNotMigrated);
   }
 
@@ -243,6 +244,11 @@ class RunningService final : public MetaService {
     if (expects_position_keepers_) exchange_->ExpectServers(views_.cached_view());
     co_await exchange_->SaveLastChange(views_.cached_view().servers.size());
     SF_CO_RETURN_IF_ERROR(guard_.CheckConfirmed());
+    if constexpr (std::is_same_v<Reply, FileInfo>) {
+      if (reply.ok())
+        reply->permission_version =
+            std::max(reply->permission_version, GetMinPermissionVersion(guard_.generation()));
+    }
     co_return reply;
   }
 

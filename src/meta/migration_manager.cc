@@ -35,15 +35,20 @@ Task<Status> CheckReplacement(Operation& operation, const FileInfo& file) {
   co_return Status();
 }
 
-Task<Status> CheckRebuilt(Operation& operation, const std::vector<ServerId>& servers) {
+Task<Status> CheckIncarnations(Operation& operation, const std::vector<Dependency>& servers) {
   if (servers.size() > kMaxServerSetSize) {
     co_return MakeError(EINVAL, "server_count={} exceeds {}", servers.size(), kMaxServerSetSize);
   }
-  for (const ServerId id : servers) {
-    SF_CO_ASSIGN_OR_RETURN(const auto shard,
-                           co_await operation.Read<ShardRecord>(kShards.GetKey(id)));
-    if (!shard.value.state.is_rebuilt) {
-      co_return MakeError(kPreconditionError, "server={} has returned during the copy", id);
+  std::vector<KeyRange> keys;
+  keys.reserve(servers.size());
+  for (const Dependency& sealed : servers) keys.push_back({kServers.GetKey(sealed.server)});
+  SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::move(keys)));
+  for (const Dependency& sealed : servers) {
+    SF_CO_ASSIGN_OR_RETURN(const auto server,
+                           co_await operation.Read<ServerRecord>(kServers.GetKey(sealed.server)));
+    if (server.value.incarnation != sealed.incarnation) {
+      co_return MakeError(kPreconditionError, "server={} has restarted during the copy",
+                          sealed.server);
     }
   }
   co_return Status();
@@ -87,7 +92,7 @@ Task<Result<EmptyReply>> MigrationManager::ReplaceFile(Operation& operation,
   SF_CO_ASSIGN_OR_RETURN(FileInfo original,
                          co_await ReadOriginal(operation, GetEntryVersion(request.original)));
   SF_CO_RETURN_IF_ERROR(co_await CheckReplacement(operation, original));
-  SF_CO_RETURN_IF_ERROR(co_await CheckRebuilt(operation, request.rebuilt_servers));
+  SF_CO_RETURN_IF_ERROR(co_await CheckIncarnations(operation, request.sealed_servers));
   SF_CO_ASSIGN_OR_RETURN(FileInfo copy, co_await ReadCopy(operation, request));
   SF_CO_RETURN_IF_ERROR(co_await PruneRecords(operation));
   CopyAttributes(request, original, copy);
@@ -118,6 +123,21 @@ Task<Result<FileInfo>> FenceMigrations(Operation& operation,
   file.entry_revision = kCommitRevision;
   operation.Write(kFiles.GetKey(file.id), file);
   co_return file;
+}
+
+Task<Result<EmptyReply>> AbortMigration(Operation& operation,
+                                        const AbortMigrationRequest& request) {
+  SF_CO_ASSIGN_OR_RETURN(const auto restore, co_await operation.Read<RestoreRecord>(kRestoreKey));
+  if (!restore.value.retained_ids.empty() &&
+      request.seal_sequence < MakeSealSequence(restore.revision)) {
+    co_return MakeError(EROFS, "file={} was sealed before a restore of etcd", request.file);
+  }
+  SF_CO_ASSIGN_OR_RETURN(FileInfo file, co_await ReadFile(operation, request.file));
+  if (MakeSealSequence(file.entry_revision) <= request.seal_sequence) {
+    file.entry_revision = kCommitRevision;
+    operation.Write(kFiles.GetKey(file.id), file);
+  }
+  co_return EmptyReply();
 }
 
 Task<Result<EmptyReply>> CheckNotMigrated(Operation& operation, CheckNotMigratedRequest request) {

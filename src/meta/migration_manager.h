@@ -23,6 +23,7 @@ class MigrationManager {
 Task<Result<FileInfo>> FenceMigrations(Operation& operation, const FenceMigrationsRequest& request);
 
 // It conflicts with a concurrent replacement of the file.
+Task<Result<EmptyReply>> AbortMigration(Operation& operation, const AbortMigrationRequest& request);
 Task<Result<EmptyReply>> CheckNotMigrated(Operation& operation, CheckNotMigratedRequest request);
 
 }  // namespace stripeflow::meta

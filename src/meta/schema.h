@@ -167,6 +167,12 @@ struct RestoreRecord {
   SF_FIELDS(generation, is_pending, rewritten_count, retained_ids, reserved)
 };
 
+// Replies show no lower permission version, so that the backup's mode and owner replace those that
+// a client has from the history which the restore of `generation` has discarded.
+inline std::uint64_t GetMinPermissionVersion(std::uint64_t generation) {
+  return generation * 1000;  // From microseconds to nanoseconds.
+}
+
 struct RevisionRange {
   Revision begin = 0;
   Revision end = 0;

@@ -28,6 +28,10 @@ bool ContainsRevision(const RevisionRanges& ranges, Revision revision) {
   return revision != 0 && FindNextRevision(ranges, revision) == revision;
 }
 
+bool HasUnrepairedLoss(const ServerRecord& server, const ShardState& shard) {
+  return server.is_degraded || (shard.acting_owner != kNoServer && !shard.is_rebuilt);
+}
+
 void WriteSkippedFiles(Operation& operation, const SkippedFiles& record) {
   const std::string key = kSkippedFiles.GetKey(record.server);
   if (record.creation_revisions.empty() && record.recovered_ids.empty()) {
@@ -85,7 +89,7 @@ Task<Status> UpdateSkippedFiles(Operation& operation, ServerId id, const ServerR
   record.server = id;
   record.restored_ids.clear();
   if (server.is_degraded) record.stale_incarnation = server.repair->stale_incarnation;
-  if (server.is_degraded || (is_acting && !shard.value.state.is_rebuilt)) {
+  if (HasUnrepairedLoss(server, shard.value.state)) {
     record.creation_revisions = discarded.value;
   } else if (is_acting || record.stale_incarnation != 0) {
     record.creation_revisions = IntersectRanges(record.creation_revisions, discarded.value);
@@ -111,11 +115,22 @@ Task<Status> NoteRecoveredCopy(Operation& operation, const FileInfo& copy,
   // The backup may have been taken between the start of the migration and the creation of `copy`.
   const Revision creation_revision = FindNextRevision(discarded.value, migration_revision);
   std::vector<KeyRange> keys;
-  for (const ServerId id : copy.layout.servers) keys.push_back({kSkippedFiles.GetKey(id)});
-  SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(keys));
-  for (const KeyRange& key : keys) {
-    SF_CO_ASSIGN_OR_RETURN(auto stored, co_await operation.Read<SkippedFiles>(key.key));
-    if (!ContainsRevision(stored.value.creation_revisions, creation_revision)) continue;
+  for (const ServerId id : copy.layout.servers) {
+    for (const Table& table : {kSkippedFiles, kServers, kShards})
+      keys.push_back({table.GetKey(id)});
+  }
+  SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::move(keys)));
+  for (const ServerId id : copy.layout.servers) {
+    SF_CO_ASSIGN_OR_RETURN(auto stored,
+                           co_await operation.Read<SkippedFiles>(kSkippedFiles.GetKey(id)));
+    SF_CO_ASSIGN_OR_RETURN(const auto server,
+                           co_await operation.Read<ServerRecord>(kServers.GetKey(id)));
+    SF_CO_ASSIGN_OR_RETURN(const auto shard,
+                           co_await operation.Read<ShardRecord>(kShards.GetKey(id)));
+    if (!HasUnrepairedLoss(server.value, shard.value.state) &&
+        !ContainsRevision(stored.value.creation_revisions, creation_revision))
+      continue;
+    stored.value.server = id;
     FileIdRange& ids = stored.value.recovered_ids;
     ids = {ids.empty() ? copy.id : std::min(ids.begin, copy.id), std::max(ids.end, copy.id + 1)};
     WriteSkippedFiles(operation, stored.value);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/fragment.h"
 #include "protocol/meta_namespace_messages.h"
 
 // The calls with which a drain replaces a file by its copy. docs/drain.md has their order.
@@ -47,6 +48,17 @@ struct FenceMigrationsRequest {
   SF_FIELDS(expected, checks_replacement, request_id)
 };
 
+// From a server that has lost the connection of the migration with `seal_sequence`. Afterwards that
+// migration cannot replace the file. EROFS if a restore of etcd may have undone the replacement.
+struct AbortMigrationRequest {
+  static constexpr MessageType kType = 223;
+  using Reply = EmptyReply;
+  FileId file = 0;
+  std::uint64_t seal_sequence = 0;
+  RequestId request_id;
+  SF_FIELDS(file, seal_sequence, request_id)
+};
+
 // Gives `copy` the names, mode, owner and times of `original`, and deletes that. ETXTBSY if the
 // original is locked, and EMLINK if it has more than kMaxReplacedLinkCount names.
 struct ReplaceFileRequest {
@@ -59,10 +71,11 @@ struct ReplaceFileRequest {
   bool creates_copy = false;
   // Its modification time applies unless a caller has set one since `original` was read.
   CopyOrigin origin;
-  // Their disks lack the seal, so they must still be rebuilt.
-  std::vector<ServerId> rebuilt_servers;
+  // The incarnations that have sealed the original, which must still be current. A later one may
+  // have stored a refused write, or have a disk without the seal.
+  std::vector<Dependency> sealed_servers;
   RequestId request_id;
-  SF_FIELDS(original, copy, creates_copy, origin, rebuilt_servers, request_id)
+  SF_FIELDS(original, copy, creates_copy, origin, sealed_servers, request_id)
 };
 
 // ESTALE if a copy has replaced `file`. That may be forgotten once the copy is deleted.

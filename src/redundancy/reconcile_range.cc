@@ -158,7 +158,12 @@ class RangeDriver {
 Task<Status> ReconcileRange(RedundancyContext& context, FileId file, ServerId coordinator,
                             TimePoint change_time, ReconcileProgress& progress) {
   RangeDriver driver(context, file, coordinator, change_time, progress);
-  co_return co_await driver.Run();
+  const Status status = co_await driver.Run();
+  if (status.ok() || context.peers.view().restore_state == RestoreState::kNone) co_return status;
+  // A restored etcd lists deleted files, which may have too few disks left for a pass.
+  const Result<FileState> state = co_await context.store.GetFileState(file);
+  co_return state.ok() && state->is_deleted ? MakeError(ESTALE, "file={} is deleted", file)
+                                            : status;
 }
 
 }  // namespace stripeflow

@@ -79,13 +79,14 @@ Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request, std::uint
     SF_CO_RETURN_IF_ERROR(context_.redundancy.CheckFence(dependency));
     SF_CO_RETURN_IF_ERROR(context_.redundancy.CheckDomains(request.domain_revision));
   }
+  SF_CO_RETURN_IF_ERROR(context_.seals.CheckWritable(request.file));
   const std::uint64_t end = std::ranges::max(request.marks, {}, &SizeMark::end).end;
   UpdateFile record =
       context_.MakeMarkRecord(request.file, std::move(request.marks), request.write_time_ns);
   context_.redundancy.NoteMarks(record, request.dependencies);
   SF_CO_ASSIGN_OR_RETURN(const Commit commit,
                          co_await CommitChange(request.file, std::move(record)));
-  SF_CO_RETURN_IF_ERROR(CheckCommit(commit));
+  SF_CO_RETURN_IF_ERROR(context_.seals.CheckCommit(request.file, commit));
   const bool has_pending_notices =
       context_.size_watches.SendNotices(request.file, {commit.truncate_revision, end}, session_id);
   co_return WriteAck{.position = commit.position,
@@ -130,7 +131,7 @@ Task<Result<WriteAck>> ControlService::CommitLocations(LocationRequest request,
   WriteAck ack{.load = GetWriteLoad(), .appends = context_.appends.ListAppends(request.file)};
   ack.has_pending_notices = context_.size_watches.HasPendingNotices(request.file, session_id);
   for (const Result<Commit>& commit : commits) {
-    SF_CO_RETURN_IF_ERROR(CheckCommit(commit));
+    SF_CO_RETURN_IF_ERROR(context_.seals.CheckCommit(request.file, commit));
     ack.position = std::max(ack.position, commit->position);
     ack.truncate_revision = std::max(ack.truncate_revision, commit->truncate_revision);
   }
@@ -168,6 +169,7 @@ Task<Result<Commit>> ControlService::CommitLocation(FileId file, FragmentLocatio
 }
 
 Task<Result<Commit>> ControlService::CommitChange(FileId file, Record record) {
+  SF_CO_RETURN_IF_ERROR(context_.seals.CheckWritable(file));
   // The commit also ends the change of a call that was cancelled.
   context_.changes.BeginChange(file);
   const Promise<Result<Commit>> commit(context_.loop);

@@ -59,6 +59,7 @@ class DataPath final : private RedundancyHost {
   FileEventApplier& events_;
   VersionAuthority versions_;
   ChangeTable changes_;
+  SealTable seals_;
   AppendTable appends_{loop_};
   SizeWatchTable size_watches_;
   RedundancyManager redundancy_;

@@ -9,13 +9,17 @@ namespace {
 // With the largest origins, a page still fits kMaxBodySize.
 constexpr std::size_t kPageFileCount = 200;
 
-Task<Result<MigrationState>> UpdateMigration(const ServerContext& context,
+Task<Result<MigrationState>> UpdateMigration(const ServerContext& context, SessionPtr session,
                                              UpdateMigrationRequest request) {
   const CopyOrigin& origin = request.update.GetOrigin();
   if (origin.originals.size() > kMaxOriginalCount ||
       origin.layout.servers.size() > kMaxServerSetSize) {
     co_return MakeError(EINVAL, "original_count={} or server_count={} is too large",
                         origin.originals.size(), origin.layout.servers.size());
+  }
+  if (request.update.IsSealed()) {
+    context.seals.AddSeal(request.file, request.update.GetSealSequence(), std::move(session));
+    co_await context.store.WaitForPendingAppends();
   }
   Record record = UpdateFile{request.file, {.migration = request.update}};
   SF_CO_RETURN_IF_ERROR(co_await CommitRecord(context.loop, context.store, std::move(record)));
@@ -25,6 +29,7 @@ Task<Result<MigrationState>> UpdateMigration(const ServerContext& context,
   const TimePoint lease_expiry = context.changes.RevokeLeases(request.file);
   if (lease_expiry > context.loop.Now()) co_await SleepUntil(context.loop, lease_expiry);
   SF_CO_ASSIGN_OR_RETURN(FileState state, co_await context.store.GetFileState(request.file));
+  context.seals.NoteState(request.file, state);
   SF_CO_RETURN_IF_ERROR(context.lease.Check());
   co_return std::move(state.migration);
 }
@@ -46,8 +51,8 @@ Task<Result<MigrationPage>> ListMigrations(Store& store, ListMigrationsRequest r
 
 void RegisterMigrationHandlers(const ServerContext& context) {
   context.service.HandleCalls<UpdateMigrationRequest>(
-      [&context](CallContext& /*call*/, UpdateMigrationRequest request) {
-        return UpdateMigration(context, std::move(request));
+      [&context](CallContext& call, UpdateMigrationRequest request) {
+        return UpdateMigration(context, call.session, std::move(request));
       });
   context.service.HandleCalls<ListMigrationsRequest>(
       [&context](CallContext& /*call*/, ListMigrationsRequest request) {

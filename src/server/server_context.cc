@@ -12,6 +12,8 @@ Task<Status> ServerContext::CheckFileExists(FileId file, const FileState& state)
   if (redundancy.MayHaveUnmarkedDamage())
     SF_CO_RETURN_IF_ERROR(co_await redundancy.CheckFileExists(file));
   if (!state.migration.IsSealed()) co_return Status();
+  // An acting owner sees the seal of the disks before it gets the request of the migration.
+  if (!is_acting) seals.NoteStoredSeal(file);
   SF_CO_RETURN_IF_ERROR(co_await events.Synchronize());
   SF_CO_ASSIGN_OR_RETURN(const FileState current_state, co_await store.GetFileState(file));
   if (!current_state.is_deleted) co_return Status();

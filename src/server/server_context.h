@@ -7,6 +7,7 @@
 #include "server/file_event_applier.h"
 #include "server/health_monitor.h"
 #include "server/lease.h"
+#include "server/seal_table.h"
 #include "server/size_watch_table.h"
 #include "server/version_authority.h"
 #include "store/store.h"
@@ -22,6 +23,7 @@ struct ServerContext {
   FileEventApplier& events;
   VersionAuthority& versions;
   ChangeTable& changes;
+  SealTable& seals;
   AppendTable& appends;
   SizeWatchTable& size_watches;
   RedundancyManager& redundancy;
@@ -47,12 +49,6 @@ struct ServerContext {
   UpdateFile MakeMarkRecord(FileId file, std::vector<SizeMark> marks,
                             std::int64_t write_time_ns) const;
 };
-
-// Whether a client's record may be acknowledged: it is durable and precedes any seal of its file.
-inline Status CheckCommit(const Result<Commit>& commit) {
-  if (!commit.ok() || !commit->is_sealed) return commit.status();
-  return MakeError(EROFS, "the file is being migrated from a draining server; open it again later");
-}
 
 // Decodes the body of `frame`. A malformed body closes `session`.
 template <typename Message>

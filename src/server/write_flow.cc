@@ -132,6 +132,7 @@ void WriteFlow::AcceptChunk(std::shared_ptr<Chunk> chunk, const Frame& frame) {
 // every accepted record being in the log's queue.
 Result<Record> WriteFlow::MakeRecord(const Frame& frame) const {
   SF_RETURN_IF_ERROR(resources_.context.lease.Check());
+  SF_RETURN_IF_ERROR(resources_.context.seals.CheckWritable(file_));
   if (frame.type == ParityData::kType) {
     SF_ASSIGN_OR_RETURN(ParityData message, Decode<ParityData>(frame.body));
     return MakeParityRecord(std::move(message), frame);
@@ -218,7 +219,7 @@ void WriteFlow::OnCommit(const Result<Commit>& commit) {
   --pending_append_count_;
   if (!is_active()) return;
   FlowScheduler& scheduler = resources_.scheduler;
-  const Status commit_status = CheckCommit(commit);
+  const Status commit_status = resources_.context.seals.CheckCommit(file_, commit);
   if (commit_status.ok()) {
     ack_.position = std::max(ack_.position, commit->position);
     ack_.truncate_revision = std::max(ack_.truncate_revision, commit->truncate_revision);
@@ -233,7 +234,10 @@ void WriteFlow::OnCommit(const Result<Commit>& commit) {
     if (!status.ok()) return scheduler.FailFlow(*this, status);
   }
   if (!commit_status.ok()) return scheduler.FailFlow(*this, commit_status);
-  if (has_mark()) return AppendMark();
+  if (has_mark()) {
+    const Status seal_status = resources_.context.seals.CheckWritable(file_);
+    return seal_status.ok() ? AppendMark() : scheduler.FailFlow(*this, seal_status);
+  }
   SendAck();
 }
 

@@ -1,5 +1,6 @@
 #include "cluster/drain.h"
 #include "cluster/evacuation.h"
+#include "cluster/migration_steps.h"
 #include "support/test_cluster.h"
 
 // A drain that cannot finish is refused or undone, and its files stay writable.
@@ -72,6 +73,45 @@ TEST_F(DrainSafetyTest, ACancelledMigrationUnsealsItsFileAndCannotReplaceIt) {
   cluster_->Down();
   cluster_->Up();
   EXPECT_TRUE(IsOk(file_->Write(0, data_)));
+}
+
+TEST_F(DrainSafetyTest, ARefusedWriteReadsTheSameBeforeAndAfterTheReplacement) {
+  StartCluster({"--redundancy", "none"});
+  for (const bool restarts_server : {true, false}) {
+    const Status status = MigrateWithCallback([&] {
+      if (restarts_server) {
+        cluster_->Stop(Server(GetValue(client_->Stat("/file")).servers.at(0)));
+        cluster_->Up();
+      }
+      // A restarted server may have unsealed the file.
+      const Status write_status = file_->Write(0, GenerateBytes(100, 2 + restarts_server));
+      EXPECT_TRUE(restarts_server || write_status.code() == EROFS);
+      return file_->Read(0, data_).status();
+    });
+    EXPECT_EQ(status.code(), restarts_server ? EAGAIN : 0);
+    ExpectOnlyFileHasData();
+    cluster_->WaitUntilHealthy();
+  }
+}
+
+TEST_F(DrainSafetyTest, TheServersUnsealTheFileOfAKilledMigration) {
+  StartCluster({});
+  for (const bool restarts_cluster : {false, true}) {
+    auto drain_monitor = GetValue(ClusterMonitor::Create(cluster_->GetConfigPath()));
+    const FileInfo original = GetValue(monitor_->CallMeta(LookupRequest{{.path = "/file"}}, 1min));
+    const FileInfo fenced =
+        GetValue(monitor_->CallMeta(FenceMigrationsRequest{GetEntryVersion(original)}, 1min));
+    const MigrationState seal(MakeSealSequence(fenced.entry_revision));
+    ASSERT_TRUE(IsOk(UpdateMigration(*drain_monitor, fenced, seal)));
+    EXPECT_EQ(file_->Write(0, data_).code(), EROFS);
+    if (restarts_cluster) {
+      cluster_->Down();
+      cluster_->Up();
+    }
+    drain_monitor.reset();
+    EXPECT_TRUE(WaitUntil([&] { return file_->Write(0, data_).ok(); }));
+    EXPECT_GT(GetValue(LookUpFile(*monitor_, fenced.id)).entry_revision, fenced.entry_revision);
+  }
 }
 
 TEST_F(DrainSafetyTest, ACopyHasATruncateThatTheServersHadNotApplied) {

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/text_file.h"
+#include "cluster/migration_steps.h"
 #include "config/client_config.h"
 #include "net/tcp_network.h"
 #include "support/test_cluster.h"
@@ -158,6 +159,73 @@ TEST(LifecycleTest, AFileThatADrainHasCopiedIsRecoveredAfterARestore) {
     actual.resize(GetValue(open_file().Read(0, actual)));
     EXPECT_TRUE(actual == expected);
   }
+}
+
+// Leaves the servers as a drain does whose deletion of the original has not reached them.
+TEST(LifecycleTest, ACopyIsRecoveredIfTheDeletionOfItsOriginalWasLostWithEtcd) {
+  const TestCluster cluster({"--servers", "2", "--redundancy", "none", "--lease-duration", "5s"});
+  const auto open_file = [&](const char* path) {
+    return GetValue(cluster.Connect().Open(path, {.can_write = true, .creates = true}));
+  };
+  ASSERT_TRUE(IsOk(open_file("/file").Write(0, GenerateBytes(kMiB, 1))));
+  const auto monitor = GetValue(ClusterMonitor::Create(cluster.GetConfigPath()));
+  const FileInfo original = GetValue(monitor->CallMeta(LookupRequest{{.path = "/file"}}, 1min));
+  // The recovery must wait for the expiry of this lock, which is in the backup.
+  const FileLock lock{.mode = LockMode::kShared, .session = 1};
+  ASSERT_TRUE(IsOk(monitor->CallMeta(OpenSessionRequest{lock.session}, 1min)));
+  ASSERT_TRUE(IsOk(monitor->CallMeta(SetLockRequest{original.id, lock, 1}, 1min)));
+  BackUpEtcd(cluster);
+  cluster.Up();
+  const ByteVector expected = GenerateBytes(kMiB, 2);
+  ASSERT_TRUE(IsOk(open_file("/copy").Write(0, expected)));
+  const FileInfo copy = GetValue(monitor->CallMeta(LookupRequest{{.path = "/copy"}}, 1min));
+  const CopyOrigin origin{copy.entry_revision, {original.id}, copy.layout};
+  ASSERT_TRUE(
+      IsOk(UpdateMigration(*monitor, original, MigrationState(MakeSealSequence(origin.revision)))));
+  ASSERT_TRUE(IsOk(UpdateMigration(*monitor, copy, MigrationState(0, origin))));
+  RestoreEtcd(cluster);
+  cluster.WaitUntilHealthy();
+
+  const AbortMigrationRequest abort{original.id, MakeSealSequence(origin.revision)};
+  EXPECT_EQ(monitor->CallMeta(abort, 1min).status().code(), EROFS);
+  EXPECT_TRUE(FailsWith(cluster.Run({"reclaim", "--delete"}), "--recover-copies"));
+  ASSERT_TRUE(IsOk(cluster.Run({"reclaim", "--recover-copies"})));
+  ByteVector actual(kMiB);
+  ASSERT_TRUE(IsOk(open_file("/file").Read(0, actual)));
+  EXPECT_TRUE(actual == expected);
+}
+
+TEST(LifecycleTest, ARecoveredCopyReadsNoHolesFromADiskThatWasLostAfterTheRestore) {
+  const TestCluster cluster({"--servers", "3", "--redundancy", "none", "--lease-duration", "5s"});
+  const auto open_file = [&] {
+    return GetValue(cluster.Connect().Open("/file", {.can_write = true, .creates = true}));
+  };
+  ByteVector data = GenerateBytes(kMiB, 1);
+  ASSERT_TRUE(IsOk(open_file().Write(0, data)));
+  BackUpEtcd(cluster);
+  cluster.Up();
+  cluster.WaitUntilHealthy();
+  ASSERT_TRUE(IsOk(cluster.Run({"server", "drain", "--id", "0", "--migrate", "--keep"})));
+  RestoreEtcd(cluster);
+  cluster.Stop(Server(1));
+  cluster.WipeDisk(Server(1));
+  cluster.Up({"--accept-data-loss"});
+  cluster.WaitUntilHealthy();
+  ASSERT_TRUE(IsOk(cluster.Run({"reclaim", "--recover-copies"})));
+  EXPECT_EQ(open_file().Read(0, data).status().code(), EIO);
+}
+
+TEST(LifecycleTest, AServerIsNotRemovedWhileFilesOfANewerBackupAreKept) {
+  const TestCluster cluster({"--servers", "3", "--redundancy", "none", "--lease-duration", "5s"});
+  BackUpEtcd(cluster);
+  cluster.Up();
+  ASSERT_TRUE(IsOk(cluster.Run(kWritePhase)));
+  RestoreEtcd(cluster);
+  cluster.WaitUntilHealthy();
+  const Arguments drain = {"server", "drain", "--id", "0", "--migrate"};
+  EXPECT_TRUE(FailsWith(cluster.Run(drain), "reclaim --delete"));
+  ASSERT_TRUE(IsOk(cluster.Run({"reclaim", "--delete"})));
+  EXPECT_TRUE(IsOk(cluster.Run(drain)));
 }
 
 TEST(LifecycleTest, BackupSavesAValidSnapshotAndKeepsOnlyTheLatestOnes) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <filesystem>
 
 #include "cluster_meta/etcd_fixture.h"
@@ -9,30 +11,50 @@ namespace {
 class SingleEtcdMemberTest : public EtcdFixture, public testing::WithParamInterface<bool> {
  protected:
   SingleEtcdMemberTest() : EtcdFixture(1) {}
+
+  // Creates a directory, kills `crashed_names`, and gives etcd its disk from before that change.
+  void LoseChange(const std::vector<ProcessName>& crashed_names) {
+    const std::string data_directory = cluster_.GetDataDirectory(Etcd(0));
+    const std::string copy_path = cluster_.GetScratchPath("copy");
+    cluster_.Pause(Etcd(0));
+    ASSERT_TRUE(IsOk(RunCommand({"cp", "-a", data_directory, copy_path})));
+    cluster_.Resume(Etcd(0));
+    ASSERT_TRUE(IsOk(loop_->RunTask(ConnectToMeta()->Call(create_, GetDeadline()))));
+    for (const ProcessName name : crashed_names) cluster_.Kill(name);
+    cluster_.WipeDisk(Etcd(0));
+    std::filesystem::rename(copy_path, data_directory);
+  }
+
+  // Looks the directory up until a service answers or reports a rollback.
+  Status WaitForLookup() {
+    const auto meta = ConnectToMeta();
+    Status status;
+    EXPECT_TRUE(WaitUntil([&] {
+      status = loop_->RunTask(meta->Call(LookupRequest{create_.path}, loop_->Now() + 1s)).status();
+      return status.code() != ETIMEDOUT ||
+             status.message().find("rolled back") != std::string::npos;
+    }));
+    return status;
+  }
+
+  const CreateRequest create_{.path = {.path = "/new"}, .type = FileType::kDirectory};
 };
 
 TEST_P(SingleEtcdMemberTest, ADiskThatLacksOnlyTheLastChangeIsNotServed) {
   std::vector<ProcessName> crashed_names = {Meta(0), Etcd(0)};
   if (GetParam()) crashed_names.insert(crashed_names.end(), {Server(0), Server(1)});
-  const std::string data_directory = cluster_.GetDataDirectory(Etcd(0));
-  const std::string copy_path = cluster_.GetScratchPath("copy");
-  cluster_.Pause(Etcd(0));
-  ASSERT_TRUE(IsOk(RunCommand({"cp", "-a", data_directory, copy_path})));
-  cluster_.Resume(Etcd(0));
-  const auto meta = ConnectToMeta();
-  const CreateRequest create{.path = {.path = "/new"}, .type = FileType::kDirectory};
-  ASSERT_TRUE(IsOk(loop_->RunTask(meta->Call(create, GetDeadline()))));
-  for (const ProcessName name : crashed_names) cluster_.Kill(name);
-  cluster_.WipeDisk(Etcd(0));
-  std::filesystem::rename(copy_path, data_directory);
+  LoseChange(crashed_names);
   for (const ProcessName name : crashed_names) cluster_.Start(name);
+  EXPECT_THAT(WaitForLookup().message(), testing::HasSubstr("etcd was rolled back"));
+}
 
-  Status status;
-  ASSERT_TRUE(WaitUntil([&] {
-    status = loop_->RunTask(meta->Call(LookupRequest{create.path}, loop_->Now() + 1s)).status();
-    return status.code() != ETIMEDOUT || status.message().find("rolled back") != std::string::npos;
-  }));
-  EXPECT_THAT(status.message(), testing::HasSubstr("etcd was rolled back"));
+// An expected failure: no running process has seen the change.
+TEST_F(SingleEtcdMemberTest, ALostChangeIsNoticedWhileItsWitnessesAreDown) {
+  cluster_.Stop(Server(1));
+  LoseChange({Meta(0), Etcd(0), Server(0)});
+  for (const ProcessName name : {Etcd(0), Meta(0), Server(1)}) cluster_.Start(name);
+  const Status status = WaitForLookup();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(status.code(), ENOENT), "status.code()");
 }
 
 INSTANTIATE_TEST_SUITE_P(ServersCrash, SingleEtcdMemberTest, testing::Bool());

@@ -50,9 +50,9 @@ using MetaRequests =
                DeleteUnknownFileRequest, AcceptRestoreRequest, GetMembershipSnapshotRequest,
                ReportMembershipRequest, WaitForSnapshotsRequest, ReleaseRetainedFilesRequest,
                GetMetadataSpaceRequest, FileIdFloorRequest, UpdateDomainRequest, ReportSpaceRequest,
-               FenceMigrationsRequest, ReplaceFileRequest, CheckNotMigratedRequest,
-               ReportUnreachableRequest, ExchangeEtcdPositionRequest, GetRequestEpochRequest,
-               TruncateStateRequest>;
+               FenceMigrationsRequest, AbortMigrationRequest, ReplaceFileRequest,
+               CheckNotMigratedRequest, ReportUnreachableRequest, ExchangeEtcdPositionRequest,
+               GetRequestEpochRequest, TruncateStateRequest>;
 
 // Calls `visit` with a default value of the type of `Types` that `selector` selects.
 template <typename Types, typename Visitor>

@@ -1,3 +1,5 @@
+#include <random>
+
 #include "simulation/cluster/protection_audit.h"
 #include "simulation/scenario.h"
 
@@ -33,6 +35,16 @@ class RestoreTest : public testing::Test {
   void LoseServer(ServerId id) {
     GetServer(id).Kill();
     WaitForRebuild(id);
+  }
+  void SetDraining(ServerId id, bool is_draining) {
+    const SetDrainingRequest request{id, is_draining};
+    SF_EXPECT_OK(scenario_->Run(scenario_->control_meta().Call(request, TimePoint::max())));
+  }
+  void RemoveServer(ServerId id) {
+    SetDraining(id, true);
+    const RemoveServerRequest request{id};
+    SF_EXPECT_OK(scenario_->Run(scenario_->control_meta().Call(request, TimePoint::max())));
+    scenario_->RunFor(5s);
   }
   // Enough to make the servers raise their watermarks.
   void DeleteManyFiles() {
@@ -216,16 +228,38 @@ TEST_F(RestoreTest, ADeletedFileOnARemovedServerBlocksNoRebuild) {
   const ServerId removed_server = file_->handle.layout.servers[0];
   const ServerId lost_server = file_->handle.layout.servers[1];
   SF_EXPECT_OK(scenario_->Run(scenario_->client().Move("/file", kNoName, kLongTimeout)));
-  MetaClient& meta = scenario_->control_meta();
-  SF_EXPECT_OK(scenario_->Run(meta.Call(SetDrainingRequest{removed_server}, TimePoint::max())));
-  SF_EXPECT_OK(scenario_->Run(meta.Call(RemoveServerRequest{removed_server}, TimePoint::max())));
-  scenario_->RunFor(5s);
+  RemoveServer(removed_server);
   Restore({removed_server, lost_server});
   WaitForRebuild(lost_server);
   const auto is_repaired = [&] {
     return std::ranges::none_of(scenario_->GetView().servers, &ServerInfo::needs_repair);
   };
   EXPECT_TRUE(scenario_->RunUntil(is_repaired, 1min, "expected the repairs to end"));
+}
+
+TEST_F(RestoreTest, ACallOnADeletedFileDoesNotWaitForARemovedServer) {
+  Start();
+  SF_EXPECT_OK(scenario_->Run(scenario_->client().Move("/file", kNoName, kLongTimeout)));
+  RemoveServer(0);
+  Restore({0});
+  EXPECT_EQ(GetStatus(scenario_->Run(scenario_->client().Truncate(*file_, 0, kLongTimeout))).code(),
+            ESTALE);
+}
+
+TEST_F(RestoreTest, ADeletedFileWithOneDiskLeftBlocksNoRepair) {
+  Start();
+  for (const ServerId id : {3, 4}) SetDraining(id, true);
+  scenario_->CreateFile("/narrow");
+  backup_ = scenario_->BackUpEtcd();
+  SF_EXPECT_OK(scenario_->Run(scenario_->client().Move("/narrow", kNoName, kLongTimeout)));
+  for (const ServerId id : {0, 1}) {
+    scenario_->Run(scenario_->SetEvacuating(id, true));
+    WaitForRebuild(id);
+  }
+  scenario_->RunFor(5s);
+  Restore();
+  scenario_->RunFor(1min);
+  EXPECT_EQ(GetServer(2).GetStatus().state, ServerState::kHealthy);
 }
 
 TEST_F(RestoreTest, TwoLostDisksLeaveTheBytesOfTheOthersReadable) {
@@ -377,11 +411,8 @@ class SecondRestoreTest : public RestoreTest {
 
 TEST_F(SecondRestoreTest, AFileWithOneOfTwoReplacedDisksIsRepaired) {
   Start();
-  for (const bool is_draining : {true, false}) {
-    const SetDrainingRequest request{0, is_draining};
-    SF_EXPECT_OK(scenario_->Run(scenario_->control_meta().Call(request, TimePoint::max())));
-    if (is_draining) RestoreOlderBackup();
-  }
+  SetDraining(0, true);
+  RestoreOlderBackup();
   ReplaceDisks({0, 3});
   Restore();
   ExpectIntact(*newer_file_);
@@ -480,6 +511,37 @@ TEST_F(SecondRestoreTest, ARebuiltShardCountsAsALossOfTheNewerFile) {
     EXPECT_EQ(GetServer(servers[1]).GetStatus().state, ServerState::kHealthy);
     ExpectReadableExcept({servers[1], servers[2]});
     ExpectIntact(*file_);
+  }
+}
+
+// Each round adds a file and a backup, loses a disk, and restores any of the backups.
+TEST_F(SecondRestoreTest, NoSequenceOfRestoresReturnsWrongBytes) {
+  config_.rebuild_delay = 0s;
+  for (std::uint32_t seed = 0; seed < 4; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    Start();
+    scenario_->history.allowances().has_lost_data = true;
+    std::vector<std::pair<MemoryDatabase, std::vector<TrackedFile*>>> backups = {{backup_, {}}};
+    std::vector<TrackedFile*> files;
+    for (int round = 0; round < 6 && !HasFailure(); ++round) {
+      files.push_back(&scenario_->CreateFile(fmt::format("/file{}", round), 1 + random() % 5));
+      scenario_->Write(*files.back(), kWholeFile);
+      backups.emplace_back(scenario_->BackUpEtcd(), files);
+      const ServerId id = random() % config_.server_count;
+      if (random() % 2 == 0) LoseServer(id);
+      if (random() % 4 != 0) GetServer(id).ReplaceDrive({});
+      GetServer(id).Kill();
+      GetServer(id).Start();
+      scenario_->RunFor(random() % 8000 * 1ms);
+      std::tie(backup_, files) = backups[random() % backups.size()];
+      Restore();
+      for (TrackedFile* file : files) {
+        newer_file_ = file;
+        ExpectReadableExcept({0, 1, 2, 3, 4});
+      }
+      ExpectIntactDuringAndAfterRepair();
+    }
   }
 }
 

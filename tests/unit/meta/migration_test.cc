@@ -35,11 +35,11 @@ TEST_F(MigrationTest, AFileThatWasLockedDuringItsCopyIsNotReplaced) {
   EXPECT_EQ(GetCode(request), ETXTBSY);
 }
 
-TEST_F(MigrationTest, AFileIsNotReplacedAfterATruncateOrTheReturnOfAnUnsealedDisk) {
+TEST_F(MigrationTest, AFileIsNotReplacedAfterATruncateOrANewIncarnation) {
   ReplaceFileRequest request = CreateFileAndCopy();
-  request.rebuilt_servers = {1};
+  request.sealed_servers = {{.server = 1, .incarnation = 7}};
   EXPECT_EQ(GetCode(request), kPreconditionError);
-  request.rebuilt_servers.clear();
+  request.sealed_servers.clear();
   ASSERT_TRUE(CommitTruncate(request.original, 1).ok());
   EXPECT_EQ(GetCode(request), kPreconditionError);
 }

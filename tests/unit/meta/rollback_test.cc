@@ -175,7 +175,9 @@ TEST_F(RollbackTest, AChangeOfModeSupersedesThoseThatTheBackupLacks) {
   const std::uint64_t lost_version = set_mode(0777);
   database_ = backup_;
   AcceptRestore();
-  EXPECT_GT(set_mode(0700), lost_version);
+  const std::uint64_t restored_version = LookUp("/")->permission_version;
+  EXPECT_GT(restored_version, lost_version);
+  EXPECT_GT(set_mode(0700), restored_version);
 }
 
 // Otherwise a snapshot and a lagging member would both reach the announced position, and vote.
