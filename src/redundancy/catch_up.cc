@@ -359,7 +359,7 @@ Result<bool> CatchUp::CheckScanNeeded(ServerId peer) {
   if (!info.IsActing() && !HasAbsentDisk(peer)) {
     const bool is_complete =
         !context_.HasStaleDisk() && !context_.has_lost_records && !has_returned_;
-    return !(view.has_failover && is_complete && info.expired_revision != 0);
+    return !is_complete || info.expired_revision == 0;
   }
   if (!HasAbsentDisk(peer)) return false;
   const auto is_elsewhere = [&](ServerId server) {

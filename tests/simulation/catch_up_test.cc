@@ -171,6 +171,15 @@ TEST_F(SlowScanTest, ReadsAndSizeQueriesDoNotWaitAfterAPowerLoss) {
   }
 }
 
+TEST_F(SlowScanTest, AReadDoesNotWaitForAServerThatStaysDownAfterAPowerLoss) {
+  const ServerId absent_server = scenario_.GetHome(*file_, kStripeSize).id();
+  for (const auto& server : scenario_.servers()) server->Kill();
+  for (const auto& server : scenario_.servers()) {
+    if (server->id() != absent_server) server->Start();
+  }
+  EXPECT_EQ(scenario_.Read(*file_, {0, kStripeSize}, 1).size(), kStripeSize);
+}
+
 TEST_F(SlowScanTest, ReadWaitsForAFragmentThatWasRolledBack) {
   RollBackChange(scenario_.GetHome(*file_, 0), [&] { scenario_.Write(*file_, {0, 100}); });
   EXPECT_EQ(scenario_.Read(*file_, kRow, 1).size(), kRow.size);
