@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "protocol/peer_messages.h"
 #include "simulation/scenario.h"
 #include "store/commit_record.h"
@@ -75,6 +77,22 @@ TEST(DeletionRaceTest, AfterTheLossOfBothCopies) {
   SF_EXPECT_OK(scenario.Run(scenario.client(1).Move("/file", kNoName, kLongTimeout)));
   scenario.fabric().HealAll();
   EXPECT_EQ(scenario.Wait(read).code(), ESTALE);
+}
+
+// A known issue: the home answers until its lease ends.
+TEST(DeletionRaceTest, AHomeThatIsCutOffFromTheMetadataServicesServesNoDeletedFile) {
+  Scenario scenario({.lease_duration = 20s});
+  TrackedFile& file = scenario.CreateFile();
+  scenario.Write(file, kUnit);
+  scenario.Read(file, kUnit);
+  for (const auto& meta : scenario.metas()) {
+    scenario.fabric().Partition(scenario.GetHome(file, 0).host(), meta->host());
+  }
+  SF_EXPECT_OK(scenario.Run(scenario.client(1).Move("/file", kNoName, kLongTimeout)));
+  scenario.RunFor(4 * kHeartbeatInterval);
+  const bool is_served = scenario.Run(scenario.client().Read(file, {kUnit}, 1s)).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_served), "is_served");
+  scenario.fabric().HealAll();
 }
 
 }  // namespace
