@@ -49,6 +49,9 @@ TEST_F(OrphanTest, IsDeletedByAnotherMountOfTheHostOnceItsMountHasDied) {
 }
 
 TEST_F(OrphanTest, IsListedAndDeletedByReclaimWhileItsMountIsSilent) {
+  // A command that inherits the descriptor would wait for the mount when it closes it.
+  const ChildProcess holder([] { return ::pause(); });
+  file_ = FileDescriptor();
   first_mount().Pause();
   const std::string expected_text = fmt::format("pid={}\n", first_mount().pid());
   EXPECT_TRUE(WaitUntil([&] {
