@@ -9,6 +9,7 @@
 #include "fuse/handshake.h"
 #include "fuse/hidden_directory.h"
 #include "fuse/operation_table.h"
+#include "fuse/request_rejecter.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -67,6 +68,7 @@ Mount::~Mount() {
   for (const auto& shard : shards_) shard->Join();
   // This ends the requests of the shards' own executors, which their destructors wait for.
   if (backing_) backing_->Disconnect();
+  if (buffers_) rejecter_ = StartRequestRejecter(connection_.descriptor, buffers_->buffer_size());
   if (session_) {
     fuse_session_exit(session_.get());
     fuse_session_unmount(session_.get());

@@ -73,6 +73,7 @@ class Mount {
   Session session_{nullptr, fuse_session_destroy};
   std::unique_ptr<BackingConnection> backing_;
   KernelConnection connection_;
+  std::jthread rejecter_;
   std::vector<std::unique_ptr<Shard>> shards_;
   std::atomic<std::size_t> rotation_index_ = 0;
   std::unique_ptr<RequestReader> reader_;

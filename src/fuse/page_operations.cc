@@ -11,6 +11,7 @@ namespace {
 // How long a write waits for a read of its pages. It doubles with each attempt of that read, so
 // that writes cannot starve it.
 constexpr Duration kFirstReadTimeout = kNoticeTimeout / 4;
+constexpr int kMaxLoweringFailureCount = 2;
 
 // The descriptors of so many changes would take more space than the pages.
 bool IsFragmented(const std::vector<WriteExtent>& changes, ByteView pages) {
@@ -60,10 +61,10 @@ Task<Result<bool>> TryReplacePages(Shard& shard, FileNode& node, const WriteCall
 Task<Status> ReadPages(Shard& shard, Request& request, std::shared_ptr<FileNode> node,
                        Extent extent, bool is_backing_read) {
   const KernelConnection& front = shard.mount().connection();
+  const TimePoint start_time = shard.loop().Now();
   Duration timeout = kFirstReadTimeout;
-  const auto transfer = std::make_shared<KernelPages::Transfer>(
-      KernelPages::Transfer{extent, is_backing_read ? &front.backing->connection() : &front,
-                            shard.loop().Now() + timeout});
+  const auto transfer = std::make_shared<KernelPages::Transfer>(KernelPages::Transfer{
+      extent, is_backing_read ? &front.backing->connection() : &front, start_time + timeout});
   const auto end_transfer = node->pages.BeginTransfer(transfer);
   co_await shard.change_monitor().BeginPageRead(*node, extent);
   co_await node->backing.DiscardOtherPages(extent, is_backing_read);
@@ -71,6 +72,7 @@ Task<Status> ReadPages(Shard& shard, Request& request, std::shared_ptr<FileNode>
   const RequestBufferPool::Buffer buffer = shard.mount().buffers().Acquire();
   const pid_t thread_id = request.caller().pid;
   std::optional<std::uint64_t> size;
+  int failure_count = 0;
   while (!size || transfer->is_outdated) {
     if (std::exchange(transfer->is_outdated, false))
       transfer->deadline = shard.loop().Now() + (timeout *= 2);
@@ -80,8 +82,17 @@ Task<Status> ReadPages(Shard& shard, Request& request, std::shared_ptr<FileNode>
     size = kernel_size.LimitPageRead(thread_id, extent, data.size());
     if (size) continue;
     SF_CO_ASSIGN_OR_RETURN(const bool is_lowered, co_await node->LowerKernelSize(kernel_size));
-    // If the file has grown since the read, the read is repeated.
-    size = is_lowered ? kernel_size.LimitPageRead(thread_id, extent, data.size()) : data.size();
+    if (is_lowered) {
+      // If the file has grown since the read, the read is repeated.
+      size = kernel_size.LimitPageRead(thread_id, extent, data.size());
+    } else if (is_backing_read ||
+               (!node->backing.is_attached() && !node->IsBeingWritten(start_time))) {
+      // A short reply lowers the inode too, unless the kernel ignores it because of a write. splice
+      // would then return the page's padding.
+      size = data.size();
+    } else if (++failure_count == kMaxLoweringFailureCount) {
+      co_return MakeError(EIO, "cannot lower the kernel's size of file={}", node->id);
+    }
   }
   // The kernel fills the rest with zeros.
   std::fill(buffer.get() + *size, buffer.get() + extent.size, std::byte{0});

@@ -712,24 +712,48 @@ TEST_F(PausedServerMappingTest, ALibaioReadIntoAMappingSurvivesTheLossOfItsPages
   ExpectKnownFailure(mapping.GetText()[0], /*failure=*/'-', /*success=*/'x');
 }
 
-class FailedWriteBackTest : public PausedServerMappingTest {
-  Arguments GetMountArguments() const override { return {"--timeout", "4s"}; }
+class FailedWriteBackTest : public MappedFileTest {
+  Arguments GetClusterArguments() const override {
+    return {"--servers", "2", "--redundancy", "none", "--capacity", "64MiB"};
+  }
 };
 
 TEST_F(FailedWriteBackTest, LaterStoresOfTheOldOrTheNewBytesAreWritten) {
-  if (!HasSharedMappings()) GTEST_SKIP() << "it needs Linux 6.9";
-  WriteWholeFile(GetSecondPath("file"), std::string(4 * kUnitSize, 'a'));
-  SharedMapping mapping(OpenFile(GetPath("file")), 2 * kUnitSize, PROT_READ | PROT_WRITE);
-  const ProcessName server = FindHome("file", 1);
-  mapping.Store(kUnitSize - 2, "bbbb");
-  cluster().Pause(server);
-  // It fails, unless the kernel has written the pages back earlier.
-  mapping.Synchronize();
-  cluster().Resume(server);
-  cluster().WaitUntilHealthy();
-  mapping.Store(kUnitSize - 2, "abab");
+  std::string expected(kMiB, 'a');
+  WriteAt(other_, 0, expected);
+  SharedMapping mapping(file_, kMiB, kReadWrite);
+  {
+    const TestMount mount(cluster(), {"--stripe-count", "1"});
+    const FileDescriptor filler = OpenFile(mount.GetPath("filler"));
+    const std::string text = GenerateText(128 * kKiB, 1);
+    for (off_t offset = 0; TryWriteAt(filler, offset, text) == 0;) offset += std::ssize(text);
+  }
+  mapping.Store(0, std::string(kMiB, 'b'));
+  ASSERT_NE(mapping.Synchronize(), 0);
+  ASSERT_EQ(::unlink(GetSecondPath("filler").c_str()), 0);
+  ASSERT_TRUE(
+      WaitUntil([&] { return TryWriteAt(other_, kMiB, std::string(16 * kMiB, '-')) == 0; }));
+  for (std::size_t offset = 0; offset < kMiB; offset += 4096) expected[offset] = 'b';
+  mapping.Store(0, expected);
   ASSERT_EQ(mapping.Synchronize(), 0);
-  EXPECT_EQ(ReadAt(OpenFile(GetSecondPath("file")), kUnitSize - 2, 4), "abab");
+  EXPECT_TRUE(ReadAt(other_, 0, kMiB) == expected);
+}
+
+TEST_F(MappedFileTest, SendfileReturnsNoPaddingIfTheInflationCannotEnd) {
+  if (::geteuid() != 0) GTEST_SKIP() << "mounting needs root";
+  WriteAt(file_, kMiB, "x");
+  // As during an outage of the metadata service, the mount cannot access its own mount point.
+  const char* const mount_point = first_mount().path().c_str();
+  ASSERT_EQ(::mount("none", mount_point, "tmpfs", 0, nullptr), 0);
+  {
+    const std::jthread queries = RunRepeatedly([&] { GetAttributes(file_); });
+    const std::jthread writes = RunRepeatedly([&] { WriteAt(file_, 0, "x"); });
+    std::this_thread::sleep_for(20ms);
+    const FileDescriptor copy(::memfd_create("copy", MFD_CLOEXEC));
+    off_t offset = kMiB;
+    EXPECT_LE(::sendfile(copy.get(), file_.get(), &offset, 4096), 1);
+  }
+  EXPECT_EQ(::umount2(mount_point, MNT_DETACH), 0);
 }
 
 class NarrowFileMappingTest : public MountFixture {
