@@ -90,6 +90,8 @@ class Call {
   std::map<ServerId, Version>& resolved_truncate_versions() const {
     return file_->resolved_truncate_versions;
   }
+  // The highest SizeReply::buffered_end_offset of this call.
+  std::uint64_t& buffered_end_offset() { return buffered_end_offset_; }
   // While it is set, the call's size queries carry it as SizeRequest::append.
   std::optional<AppendAnnouncement>& announced_append() { return announced_append_; }
 
@@ -136,6 +138,7 @@ class Call {
   EngineFilePtr file_;
   const char* name_;
   TimePoint deadline_;
+  std::uint64_t buffered_end_offset_ = 0;
   std::optional<AppendAnnouncement> announced_append_;
   std::list<const ServerRequest*> requests_;
   std::string last_failover_;

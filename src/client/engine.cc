@@ -103,9 +103,7 @@ Task<> ClientEngine::WaitForWatchers(FileId file) {
 
 Task<Result<AppendPosition>> ClientEngine::GetEndPosition(EngineFilePtr file, TimePoint deadline) {
   Call call(*context_, std::move(file), "size query", deadline);
-  SF_CO_ASSIGN_OR_RETURN(const client::KnownSize known,
-                         co_await call.Run(QuerySize(call, client::kExactSize)));
-  co_return AppendPosition{known.size, known.truncate_revision};
+  co_return co_await call.Run(RunGetEndPosition(call));
 }
 
 Task<Result<AppendOutcome>> ClientEngine::TryAppend(EngineFilePtr file, AppendPosition position,

@@ -131,7 +131,7 @@ class ClientEngine {
                                                  TimePoint deadline);
   // Waits until the kernels of other mounts reflect this engine's durable changes of `file`.
   Task<> WaitForWatchers(FileId file);
-  // GetSize, for TryAppend.
+  // GetSize, for TryAppend. It waits for all clients' earlier buffered writes past the end.
   Task<Result<AppendPosition>> GetEndPosition(EngineFilePtr file, TimePoint deadline);
   // Writes `data`, to which it has exclusive access, in a serial order with the writes and
   // truncates of all clients. Appends need a lock against each other. `check_locks` runs once the

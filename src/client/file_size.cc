@@ -12,6 +12,8 @@
 namespace stripeflow::client {
 namespace {
 
+constexpr Duration kBufferedEndPollInterval = 10ms;
+
 // Repeats the request while the server's answer is older than a truncate that this client knows.
 Task<Result<SizeReply>> FetchCurrentSize(Call& call, ServerId server, bool allows_provisional) {
   KnownSize& known = call.known_size();
@@ -25,6 +27,7 @@ Task<Result<SizeReply>> FetchCurrentSize(Call& call, ServerId server, bool allow
     }
     known.Merge(reply.truncate_revision, call.has_parity() ? 0 : reply.size);  // See ReportedSizes.
     call.write_time_ns() = std::max(call.write_time_ns(), reply.write_time_ns);
+    call.buffered_end_offset() = std::max(call.buffered_end_offset(), reply.buffered_end_offset);
     if (reply.truncate_revision >= request.min_revision) co_return reply;
     co_await SleepFor(call.loop(), ComputeBackoff(call.loop(), lag_count));
   }
@@ -225,6 +228,16 @@ Task<Status> ApplyTruncates(Call& call, ServerId server, Revision revision) {
 Task<Result<std::uint64_t>> RunGetSize(Call& call) {
   SF_CO_ASSIGN_OR_RETURN(const KnownSize known, co_await QuerySize(call, kExactSize));
   co_return known.size;
+}
+
+Task<Result<AppendPosition>> RunGetEndPosition(Call& call) {
+  for (std::uint64_t required_size = kMaxFileSize;;) {
+    SF_CO_ASSIGN_OR_RETURN(const KnownSize known, co_await QuerySize(call, kExactSize));
+    // Later buffered writes are concurrent with this call.
+    required_size = std::min(required_size, std::exchange(call.buffered_end_offset(), 0));
+    if (known.size >= required_size) co_return AppendPosition{known.size, known.truncate_revision};
+    co_await SleepFor(call.loop(), kBufferedEndPollInterval);
+  }
 }
 
 Task<Status> RunTruncate(Call& call, std::uint64_t size) {

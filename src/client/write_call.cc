@@ -30,8 +30,9 @@ Task<Status> ProtectGroup(WriteSlice& slice, PendingGroup& group,
   co_return co_await WriteParity(slice, group);
 }
 
-Task<Status> FetchBufferedGrant(Call& call, ServerId home, BufferedGrant& grant) {
-  const BufferedVersionRequest request{call.file()};
+Task<Status> FetchBufferedGrant(Call& call, ServerId home, std::uint64_t end_offset,
+                                BufferedGrant& grant) {
+  const BufferedVersionRequest request{call.file(), end_offset};
   SF_CO_ASSIGN_OR_RETURN(grant, co_await CallServer(call, home, "version request", request));
   co_return Status();
 }
@@ -215,7 +216,7 @@ Task<Result<WriteVersions>> RunFetchWriteVersions(Call& call, Extent extent) {
   versions.end_offsets[layout.servers[layout.GetStripeIndex(extent.end() - 1)]] = extent.end();
   TaskGroup fetches(call.loop());
   for (const ServerId home : ListHomes(layout, extent)) {
-    fetches.Spawn(FetchBufferedGrant(call, home, versions.grants[home]));
+    fetches.Spawn(FetchBufferedGrant(call, home, extent.end(), versions.grants[home]));
   }
   SF_CO_RETURN_IF_ERROR(co_await fetches.Wait());
   SF_CO_RETURN_IF_ERROR(call.CheckFence());

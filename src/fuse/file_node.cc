@@ -25,6 +25,7 @@ FileNode::FileNode(ClusterLink& link, const KernelAccess& kernel, WriteBehindBud
       backing(kernel, id, last_known_size),
       appender(link, id, file, kernel_size),
       fragmented_write_back_mutex(link.loop(), 1),
+      truncate_mutex(link.loop(), 1),
       write_behind(link, budget, file),
       link_(link),
       last_info_(info),

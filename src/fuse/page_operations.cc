@@ -1,6 +1,5 @@
 #include "fuse/page_operations.h"
 
-#include "base/scope_exit.h"
 #include "fuse/mount.h"
 #include "fuse/page_drops.h"
 #include "protocol/size_watch_messages.h"
@@ -54,6 +53,44 @@ Task<Result<bool>> TryReplacePages(Shard& shard, FileNode& node, const WriteCall
   const Status status = co_await replacement;
   if (status.code() == ETIMEDOUT) co_return status;
   co_return status.ok();
+}
+
+// Leaves out the bytes that a truncate has removed, since they would extend the file again.
+Task<Status> WriteChanges(Shard& shard, FileNode& node, WriteCall& call,
+                          KernelPages::Transfer& transfer) {
+  Semaphore::Permit truncate_permit;
+  if (node.truncate_token.use_count() > 1) {
+    // The truncate may be waiting for a host that waits for these pages.
+    transfer.deadline = TimePoint::min();
+    truncate_permit = co_await node.truncate_mutex.Acquire();
+    transfer.deadline = TimePoint::max();
+    SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(shard.link().GetDeadline()));
+    const Extent extent = call.GetKernelExtent();
+    call.data = call.data.first(std::clamp(node.queried_size(), extent.offset, extent.end()) -
+                                extent.offset);
+  }
+  std::vector<WriteExtent> changes = node.page_copies.FindChanges(call.kernel_offset, call.data);
+  if (changes.empty()) co_return Status();
+  const std::uint64_t end_offset = changes.back().offset + changes.back().data.size();
+  co_await node.write_behind.Drain();
+  const SessionId session = node.lock_holders.FindEarliestWriterSession(shard.link().session());
+  Semaphore::Permit permit;
+  if (IsFragmented(changes, call.data)) {
+    changes = std::vector<WriteExtent>();
+    // The holder of the append lock may be waiting for these pages.
+    transfer.deadline = TimePoint::min();
+    permit = co_await node.fragmented_write_back_mutex.Acquire();
+    SF_CO_ASSIGN_OR_RETURN(const bool is_replaced,
+                           co_await TryReplacePages(shard, node, call, session));
+    transfer.deadline = TimePoint::max();
+    if (!is_replaced) changes = node.page_copies.FindChanges(call.kernel_offset, call.data);
+  }
+  if (!changes.empty()) {
+    SF_CO_RETURN_IF_ERROR(
+        co_await shard.link().WriteBackUnderLocks(session, node.file, std::move(changes)));
+  }
+  node.RecordWrite(end_offset);
+  co_return Status();
 }
 
 }  // namespace
@@ -111,38 +148,16 @@ Task<Status> WritePages(Shard& shard, Request& request, WriteCall call) {
       std::make_shared<KernelPages::Transfer>(KernelPages::Transfer{call.GetKernelExtent()});
   const auto end_transfer = node.pages.BeginTransfer(transfer);
   const PageDrop drop;  // The kernel also writes back the pages that it is dropping by itself.
-  std::vector<WriteExtent> changes = node.page_copies.FindChanges(call.kernel_offset, call.data);
-  if (!changes.empty()) {
-    const std::uint64_t end_offset = changes.back().offset + changes.back().data.size();
-    bool is_written = false;
-    const ScopeExit record_failure([&] {
-      PageCopies& copies = node.page_copies;
-      if (!is_written) copies.RecordFailedWrite(copies.FindChanges(call.kernel_offset, call.data));
-    });
-    co_await node.write_behind.Drain();
-    const SessionId session = node.lock_holders.FindEarliestWriterSession(shard.link().session());
-    Semaphore::Permit permit;
-    if (IsFragmented(changes, call.data)) {
-      changes = std::vector<WriteExtent>();
-      // The holder of the append lock may be waiting for these pages.
-      transfer->deadline = TimePoint::min();
-      permit = co_await node.fragmented_write_back_mutex.Acquire();
-      SF_CO_ASSIGN_OR_RETURN(const bool is_replaced,
-                             co_await TryReplacePages(shard, node, call, session));
-      transfer->deadline = TimePoint::max();
-      if (!is_replaced) changes = node.page_copies.FindChanges(call.kernel_offset, call.data);
-    }
-    if (!changes.empty()) {
-      SF_CO_RETURN_IF_ERROR(
-          co_await shard.link().WriteBackUnderLocks(session, node.file, std::move(changes)));
-    }
-    is_written = true;
-    node.RecordWrite(end_offset);
-    node.page_copies.Record(call.kernel_offset, call.data);
-    permit.reset();
-    co_await shard.change_monitor().FinishWriteBack(node);
+  const ByteView pages = call.data;
+  PageCopies& copies = node.page_copies;
+  const Status status = co_await WriteChanges(shard, node, call, *transfer);
+  if (!status.ok()) {
+    copies.RecordFailedWrite(copies.FindChanges(call.kernel_offset, pages));
+    co_return status;
   }
-  request.Reply(fuse_reply_write, call.data.size());
+  copies.Record(call.kernel_offset, pages);
+  co_await shard.change_monitor().FinishWriteBack(node);
+  request.Reply(fuse_reply_write, pages.size());
   co_return Status();
 }
 

@@ -185,7 +185,8 @@ struct BufferedVersionRequest {
   static constexpr MessageType kType = 39;
   using Reply = BufferedGrant;
   FileId file = 0;
-  SF_FIELDS(file)
+  std::uint64_t end_offset = 0;  // Of the write, in the file.
+  SF_FIELDS(file, end_offset)
 };
 
 inline constexpr std::uint32_t kMaxWriteHoldMs = 2000;
@@ -249,7 +250,10 @@ struct SizeReply {
   // The server has crashed, and an undetected rollback may have removed marks. Such a reply counts
   // only if no other server is left out.
   bool is_provisional = false;
-  SF_FIELDS(size, truncate_revision, is_damaged, data_size, write_time_ns, is_provisional)
+  // The highest end of the recent buffered writes, which may have returned without a size mark.
+  std::uint64_t buffered_end_offset = 0;
+  SF_FIELDS(size, truncate_revision, is_damaged, data_size, write_time_ns, is_provisional,
+            buffered_end_offset)
 };
 
 struct SizeRequest {

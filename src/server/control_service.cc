@@ -53,7 +53,7 @@ Task<Result<VersionGrant>> ControlService::GrantWriteVersion(VersionRequest requ
 
 Task<Result<BufferedGrant>> ControlService::GrantBufferedVersion(BufferedVersionRequest request,
                                                                  std::uint64_t session_id) {
-  co_return context_.versions.GrantBufferedVersion(request.file, session_id);
+  co_return context_.versions.GrantBufferedVersion(request.file, session_id, request.end_offset);
 }
 
 Task<Result<TruncateGrant>> ControlService::GrantTruncateVersion(TruncateVersionRequest request) {
@@ -215,9 +215,13 @@ Task<Result<SizeReply>> ControlService::GetSize(SizeRequest request) {
   if (!state.damage_marks.empty() && state.GetTruncateRevision() < request.min_revision) {
     co_return MakeError(EIO, "the truncate of revision={} was lost", request.min_revision);
   }
-  co_return SizeReply{
-      state.GetSize(),       state.GetTruncateRevision(), state.IsSizeDamaged(context_.server_id),
-      summary.fragment_size, state.GetWriteTime(),        is_provisional};
+  co_return SizeReply{state.GetSize(),
+                      state.GetTruncateRevision(),
+                      state.IsSizeDamaged(context_.server_id),
+                      summary.fragment_size,
+                      state.GetWriteTime(),
+                      is_provisional,
+                      context_.versions.GetBufferedEndOffset(file)};
 }
 
 Task<Result<ChangeReply>> ControlService::GetChanges(ChangeRequest request,

@@ -1,11 +1,20 @@
 #include "server/version_authority.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace stripeflow {
 namespace {
 
 constexpr int kSampleCountPerLifetime = 16;
+
+template <typename Map>
+void QueueForEviction(FileId file, Map& entries, std::deque<FileId>& queue, std::size_t max_count) {
+  queue.push_back(file);
+  if (queue.size() <= max_count) return;
+  entries.erase(queue.front());
+  queue.pop_front();
+}
 
 }  // namespace
 
@@ -25,22 +34,38 @@ Result<VersionGrant> VersionAuthority::GrantWriteVersion(FileId file, bool ends_
   }
   const VersionGrant grant{IssueVersion(), mark_versions_[file % kTruncateTableSize]};
   SF_CHECK(grant.version > grant.mark_version);  // I5
-  if (ends_exclusion) exclusive_writers_.erase(file);
+  if (const auto entry = buffered_files_.find(file);
+      ends_exclusion && entry != buffered_files_.end()) {
+    entry->second.exclusive_session_id.reset();
+  }
   return grant;
 }
 
-Result<BufferedGrant> VersionAuthority::GrantBufferedVersion(FileId file,
-                                                             std::uint64_t session_id) {
+Result<BufferedGrant> VersionAuthority::GrantBufferedVersion(FileId file, std::uint64_t session_id,
+                                                             std::uint64_t end_offset) {
   SF_ASSIGN_OR_RETURN(const VersionGrant grant, GrantWriteVersion(file, /*ends_exclusion=*/false));
-  if (exclusive_writers_.size() >= kMaxExclusiveWriterCount) exclusive_writers_.clear();
-  ExclusiveWriter& writer = exclusive_writers_[file];
-  if (writer.first_version == 0 || writer.session_id != session_id)
-    writer = {session_id, grant.version};
-  return BufferedGrant{grant, writer.first_version};
+  const auto [entry, is_new] = buffered_files_.try_emplace(file);
+  if (is_new)
+    QueueForEviction(file, buffered_files_, buffered_eviction_queue_, kMaxBufferedFileCount);
+  BufferedFile& state = entry->second;
+  if (std::exchange(state.exclusive_session_id, session_id) != session_id) {
+    state.first_exclusive_version = grant.version;
+  }
+  if (end_offset >= GetBufferedEndOffset(file)) {
+    state.end_offset = end_offset;
+    state.end_expiry = clock_.Now() + kBufferedEndLifetime;
+  }
+  return BufferedGrant{grant, state.first_exclusive_version};
+}
+
+std::uint64_t VersionAuthority::GetBufferedEndOffset(FileId file) const {
+  const auto entry = buffered_files_.find(file);
+  const bool is_recent = entry != buffered_files_.end() && clock_.Now() < entry->second.end_expiry;
+  return is_recent ? entry->second.end_offset : 0;
 }
 
 TruncateGrant VersionAuthority::GrantTruncateVersion(FileId file, Duration write_hold) {
-  exclusive_writers_.erase(file);
+  if (buffered_files_.contains(file)) buffered_files_[file] = {};
   TruncatedFile& state = TrackTruncatedFile(file);
   state.write_hold_end = std::max(state.write_hold_end, clock_.Now() + write_hold);
   mark_versions_[file % kTruncateTableSize] = IssueVersion();
@@ -51,11 +76,7 @@ VersionAuthority::TruncatedFile& VersionAuthority::TrackTruncatedFile(FileId fil
   // Any earlier version may have gone to a write of a file that was not tracked.
   const auto [entry, is_new] =
       truncated_files_.try_emplace(file, TruncatedFile{.last_write_version = last_version_});
-  if (is_new) eviction_queue_.push_back(file);
-  if (eviction_queue_.size() > kMaxTruncatedFileCount) {
-    truncated_files_.erase(eviction_queue_.front());
-    eviction_queue_.pop_front();
-  }
+  if (is_new) QueueForEviction(file, truncated_files_, eviction_queue_, kMaxTruncatedFileCount);
   return entry->second;
 }
 

@@ -20,7 +20,10 @@ class VersionAuthority {
   // the `write_hold` of a truncate of the same file, and so does GrantBufferedVersion. A version
   // that unbuffered data may use must have `ends_exclusion`: see BufferedGrant.
   Result<VersionGrant> GrantWriteVersion(FileId file, bool ends_exclusion = true);
-  Result<BufferedGrant> GrantBufferedVersion(FileId file, std::uint64_t session_id);
+  Result<BufferedGrant> GrantBufferedVersion(FileId file, std::uint64_t session_id,
+                                             std::uint64_t end_offset);
+  // See SizeReply::buffered_end_offset.
+  std::uint64_t GetBufferedEndOffset(FileId file) const;
   TruncateGrant GrantTruncateVersion(FileId file, Duration write_hold);
   Version IssueVersion() { return ++last_version_; }
   Version last_version() const { return last_version_; }
@@ -43,12 +46,15 @@ class VersionAuthority {
     Version last_write_version = 0;
     TimePoint write_hold_end;
   };
-  struct ExclusiveWriter {
-    std::uint64_t session_id = 0;
-    Version first_version = 0;
+  struct BufferedFile {
+    std::optional<std::uint64_t> exclusive_session_id;
+    Version first_exclusive_version = 0;
+    std::uint64_t end_offset = 0;
+    TimePoint end_expiry = TimePoint::min();
   };
-  // An eviction only ends a batch of buffered writes.
-  static constexpr std::size_t kMaxExclusiveWriterCount = 65536;
+  // After this long, appends no longer wait for a buffered write, whose mount may have died.
+  static constexpr Duration kBufferedEndLifetime = 5s;
+  static constexpr std::size_t kMaxBufferedFileCount = 65536;
   // A collision only makes marks merge less often.
   static constexpr std::size_t kTruncateTableSize = 4093;
   // An eviction can only make a truncate take its versions again.
@@ -64,7 +70,8 @@ class VersionAuthority {
   std::array<Version, kTruncateTableSize> mark_versions_{};
   std::unordered_map<FileId, TruncatedFile> truncated_files_;
   std::deque<FileId> eviction_queue_;
-  std::unordered_map<FileId, ExclusiveWriter> exclusive_writers_;  // See BufferedGrant.
+  std::unordered_map<FileId, BufferedFile> buffered_files_;
+  std::deque<FileId> buffered_eviction_queue_;
 };
 
 }  // namespace stripeflow

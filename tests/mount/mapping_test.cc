@@ -183,6 +183,22 @@ TEST_F(MappedFileTest, WriteBackDoesNotUndoATruncate) {
   }
 }
 
+TEST_F(MappedFileTest, StoresDuringATruncateDoNotExtendTheFile) {
+  SharedMapping mapping(file_, 4096, kReadWrite);
+  for (int round = 0; round < 10; ++round) {
+    ASSERT_EQ(::ftruncate(file_.get(), 4096), 0);
+    {
+      const std::jthread stores = RunRepeatedly([&] {
+        ++mapping.data()[3000];
+        EXPECT_EQ(mapping.Synchronize(), 0);
+      });
+      std::this_thread::sleep_for(5ms);
+      ASSERT_EQ(::ftruncate(file_.get(), 100), 0);
+    }
+    ASSERT_EQ(GetAttributes(other_).st_size, 100);
+  }
+}
+
 TEST_F(MappedFileTest, AStoreOfTheValueBeforeAnotherMountsWriteIsKept) {
   WriteAt(other_, 0, "none");
   SharedMapping mapping(file_, 4, kReadWrite);

@@ -57,6 +57,26 @@ TEST_P(WriteBehindOrderTest, AnotherMountsTruncateRemovesOnlyTheEarlierWrites) {
   }
 }
 
+TEST_P(WriteBehindOrderTest, AnotherMountsAppendFollowsABufferedWrite) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  const FileDescriptor log = OpenFile(GetSecondPath("file"), O_WRONLY | O_APPEND);
+  WriteAt(file, 0, "header,");
+  ASSERT_EQ(::write(log.get(), "record", 6), 6);
+  ASSERT_EQ(::fsync(file.get()), 0);
+  EXPECT_EQ(ReadAt(file, 0, kMiB), "header,record");
+}
+
+// A known bug: see journal/bugs/buffered-write-replaces-append.md.
+TEST_P(WriteBehindOrderTest, AnAppendFollowsTheBufferedWriteOfAPausedMount) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  WriteAt(file, 0, "w");
+  first_mount().Pause();
+  EXPECT_EQ(::write(OpenFile(GetSecondPath("file"), O_WRONLY | O_APPEND).get(), "a", 1), 1);
+  first_mount().Resume();
+  ASSERT_EQ(::fsync(file.get()), 0);
+  ExpectKnownFailure(GetAttributes(file).st_size, /*failure=*/1, /*success=*/2);
+}
+
 INSTANTIATE_TEST_SUITE_P(Redundancy, WriteBehindOrderTest, testing::Values("parity", "none"));
 
 }  // namespace
