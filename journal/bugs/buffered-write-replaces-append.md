@@ -1,12 +1,14 @@
-# A buffered write replaced another mount's later append
+# A buffered write replaced later appends and writes
 
-**Found by** an independent model-run test of the mount, in 20 of 20 files.
+**Found by** an independent model-run test of the mount. Another mount's append was lost in 20 of 20 files. After another mount had written back many small
+stores to the page, later writes were lost too, even those of the same thread. That last case came with the [early versions](write-behind-reorders-writes.md).
 
-**Cause.** The append saw a size without the buffered write. That write then found the append's announcement, and wrote its bytes again.
+**Cause.** The append or write-back did not see the buffered write. That write then found its announcement, and wrote its bytes again with a new version.
 
-**Fix.** A home remembers the end of the buffered writes that take its versions, and an append waits until the size has reached it.
-**Still open** if the write is stalled for over 5 s, or its home is late or restarts: nothing durable tells a slow writer from a dead one.
+**Fix.** A buffered write is never written again. Its home remembers it for 5 s, during which an append waits until the size has reached its end, and
+a write-back writes only its changes. A batch that was delayed for longer, or whose home has restarted, fails if it finds such an announcement.
 
-**Cost.** Such an append waits for the batch, or for up to 5 s if its mount has died.
+**Cost.** An append waits for as long as another mount's buffered writes extend the file, and for 5 s if that mount has died.
 
-**Test.** `WriteBehindOrderTest.AnotherMountsAppendFollowsABufferedWrite`. `AnAppendFollowsTheBufferedWriteOfAPausedMount` expects the failure.
+**Test.** `WriteBehindOrderTest.AnotherMountsAppendFollowsABufferedWrite` and `ABufferedWriteThatAnAppendHasOvertakenFails`,
+`MappedFileTest.AWriteBackOfManyStoresKeepsTheOrderOfBufferedWrites`.

@@ -67,11 +67,21 @@ Task<Result<bool>> AnnounceAppend(Call& call, Extent extent, AppendPosition posi
   co_return !data_offset && call.known_size().truncate_revision == position.truncate_revision;
 }
 
+// A buffered write cannot write its bytes again after the append, so the append gives way.
+bool MayReplaceBufferedWrite(Call& call, const GrantMap& grants, const AppendPosition& position) {
+  return std::ranges::any_of(grants, [&](const auto& entry) {
+    const std::optional<std::uint64_t>& end_offset = entry.second.buffered_end_offset;
+    return end_offset && (!position.replaced_data.empty() ||
+                          *end_offset > std::max(position.offset, call.known_size().size));
+  });
+}
+
 Task<Status> OrderAndWrite(Call& call, AppendPosition position, ByteView data,
                            Function<Status()> check_locks, AppendOutcome& outcome) {
   SF_CO_ASSIGN_OR_RETURN(const auto extents, NormalizeWriteExtents({{position.offset, data}}));
   const Extent extent{position.offset, data.size()};
   SF_CO_ASSIGN_OR_RETURN(const GrantMap grants, co_await FetchGrants(call, extent));
+  if (MayReplaceBufferedWrite(call, grants, position)) co_return Status();
   SF_CO_RETURN_IF_ERROR(co_await ResolveEarlierTruncates(call, grants));
   SF_CO_ASSIGN_OR_RETURN(const bool is_free, co_await AnnounceAppend(call, extent, position));
   if (!is_free) co_return Status();

@@ -63,6 +63,20 @@ class WriteCall {
     }
   }
 
+  // Call it after Run. A new version would order buffered writes after later ones, so they are
+  // never written again. Appends avoid them instead, for as long as their homes remember them.
+  Status CheckNotReplaced(const WriteVersions& versions) const {
+    const auto is_remembered = [&](const auto& entry) {
+      const auto identity = call_.servers().GetLink(entry.first).channel().GetIdentity();
+      return identity && identity->incarnation == GetIncarnation(entry.second.version) &&
+             call_.loop().Now() - versions.start_time < Duration(kBufferedWriteLifetime) * 7 / 8;
+    };
+    if (std::ranges::all_of(grants_, is_remembered) || order_.ListAppendedParts().empty())
+      return {};
+    return {EIO,
+            "another mount's append or mapping may have replaced the data while it was delayed"};
+  }
+
   Task<Status> Run() {
     SF_CO_RETURN_IF_ERROR(co_await call_.servers().LoadView(call_.deadline()));
     WriteConfirmer& confirmer = call_.engine().write_confirmer;
@@ -198,6 +212,7 @@ Task<Status> RunWrite(Call& call, std::vector<WriteExtent> extents, BufferAccess
   WriteCall write(call, extents, access);
   if (versions != nullptr) write.UseVersions(*versions);
   SF_CO_RETURN_IF_ERROR(co_await write.Run());
+  if (versions != nullptr) co_return write.CheckNotReplaced(*versions);
   // Once is enough, since any later append sees the first attempt.
   const std::vector<WriteExtent> appended_parts = write.ListAppendedParts();
   if (appended_parts.empty()) co_return Status();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <chrono>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -85,10 +86,16 @@ struct WriteRequest {
             write_time_ns, has_version)
 };
 
+// A home remembers the buffered writes of a file for this long after the latest, whose mount may
+// have died.
+inline constexpr std::chrono::seconds kBufferedWriteLifetime{5};
+
 struct VersionGrant {
   Version version = 0;
   Version mark_version = 0;
-  SF_FIELDS(version, mark_version)
+  // Set if a buffered write with a lower version may not have arrived yet: see SizeReply.
+  std::optional<std::uint64_t> buffered_end_offset;
+  SF_FIELDS(version, mark_version, buffered_end_offset)
 };
 
 struct Ready {

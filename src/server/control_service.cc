@@ -221,7 +221,7 @@ Task<Result<SizeReply>> ControlService::GetSize(SizeRequest request) {
                       summary.fragment_size,
                       state.GetWriteTime(),
                       is_provisional,
-                      context_.versions.GetBufferedEndOffset(file)};
+                      context_.versions.GetBufferedEndOffset(file).value_or(0)};
 }
 
 Task<Result<ChangeReply>> ControlService::GetChanges(ChangeRequest request,

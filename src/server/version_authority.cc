@@ -32,7 +32,8 @@ Result<VersionGrant> VersionAuthority::GrantWriteVersion(FileId file, bool ends_
     }
     entry->second.last_write_version = last_version_ + 1;
   }
-  const VersionGrant grant{IssueVersion(), mark_versions_[file % kTruncateTableSize]};
+  const VersionGrant grant{IssueVersion(), mark_versions_[file % kTruncateTableSize],
+                           GetBufferedEndOffset(file)};
   SF_CHECK(grant.version > grant.mark_version);  // I5
   if (const auto entry = buffered_files_.find(file);
       ends_exclusion && entry != buffered_files_.end()) {
@@ -51,21 +52,21 @@ Result<BufferedGrant> VersionAuthority::GrantBufferedVersion(FileId file, std::u
   if (std::exchange(state.exclusive_session_id, session_id) != session_id) {
     state.first_exclusive_version = grant.version;
   }
-  if (end_offset >= GetBufferedEndOffset(file)) {
-    state.end_offset = end_offset;
-    state.end_expiry = clock_.Now() + kBufferedEndLifetime;
-  }
+  state.end_offset = std::max(end_offset, grant.buffered_end_offset.value_or(0));
+  state.expiry = clock_.Now() + kBufferedWriteLifetime;
   return BufferedGrant{grant, state.first_exclusive_version};
 }
 
-std::uint64_t VersionAuthority::GetBufferedEndOffset(FileId file) const {
+std::optional<std::uint64_t> VersionAuthority::GetBufferedEndOffset(FileId file) const {
   const auto entry = buffered_files_.find(file);
-  const bool is_recent = entry != buffered_files_.end() && clock_.Now() < entry->second.end_expiry;
-  return is_recent ? entry->second.end_offset : 0;
+  if (entry == buffered_files_.end() || clock_.Now() >= entry->second.expiry) return std::nullopt;
+  return entry->second.end_offset;
 }
 
 TruncateGrant VersionAuthority::GrantTruncateVersion(FileId file, Duration write_hold) {
-  if (buffered_files_.contains(file)) buffered_files_[file] = {};
+  if (const auto entry = buffered_files_.find(file); entry != buffered_files_.end()) {
+    entry->second = {.expiry = entry->second.expiry};
+  }
   TruncatedFile& state = TrackTruncatedFile(file);
   state.write_hold_end = std::max(state.write_hold_end, clock_.Now() + write_hold);
   mark_versions_[file % kTruncateTableSize] = IssueVersion();

@@ -22,8 +22,8 @@ class VersionAuthority {
   Result<VersionGrant> GrantWriteVersion(FileId file, bool ends_exclusion = true);
   Result<BufferedGrant> GrantBufferedVersion(FileId file, std::uint64_t session_id,
                                              std::uint64_t end_offset);
-  // See SizeReply::buffered_end_offset.
-  std::uint64_t GetBufferedEndOffset(FileId file) const;
+  // See VersionGrant::buffered_end_offset.
+  std::optional<std::uint64_t> GetBufferedEndOffset(FileId file) const;
   TruncateGrant GrantTruncateVersion(FileId file, Duration write_hold);
   Version IssueVersion() { return ++last_version_; }
   Version last_version() const { return last_version_; }
@@ -50,10 +50,8 @@ class VersionAuthority {
     std::optional<std::uint64_t> exclusive_session_id;
     Version first_exclusive_version = 0;
     std::uint64_t end_offset = 0;
-    TimePoint end_expiry = TimePoint::min();
+    TimePoint expiry = TimePoint::min();
   };
-  // After this long, appends no longer wait for a buffered write, whose mount may have died.
-  static constexpr Duration kBufferedEndLifetime = 5s;
   static constexpr std::size_t kMaxBufferedFileCount = 65536;
   // A collision only makes marks merge less often.
   static constexpr std::size_t kTruncateTableSize = 4093;

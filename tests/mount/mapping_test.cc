@@ -240,6 +240,22 @@ TEST_F(MappedFileTest, TwoMountsStoreAlternateBytesAtTheSameTime) {
   EXPECT_TRUE(ReadAt(other_, 0, kMiB) == expected);
 }
 
+TEST_F(MappedFileTest, AWriteBackOfManyStoresKeepsTheOrderOfBufferedWrites) {
+  std::string expected(4096, '-');
+  WriteAt(file_, 0, expected);
+  const TestMount mount(cluster(), {"--write-behind"});
+  const FileDescriptor buffered = OpenFile(mount.GetPath("file"));
+  SharedMapping mapping(file_, expected.size(), kReadWrite);
+  for (std::size_t offset = 100; offset < expected.size(); offset += 2) {
+    mapping.data()[offset] = expected[offset] = 's';
+  }
+  WriteAt(buffered, 0, "old,kept");
+  ASSERT_EQ(mapping.Synchronize(), 0);
+  WriteAt(other_, 0, "new");
+  ASSERT_EQ(::fsync(buffered.get()), 0);
+  EXPECT_TRUE(ReadAt(other_, 0, kMiB) == expected.replace(0, 8, "new,kept"));
+}
+
 TEST_F(MappedFileTest, SmallIntegersTakeNoMoreSpaceThanTheirPages) {
   constexpr std::size_t kSize = 8 * kMiB;
   const auto get_used_size = [&] {

@@ -66,15 +66,14 @@ TEST_P(WriteBehindOrderTest, AnotherMountsAppendFollowsABufferedWrite) {
   EXPECT_EQ(ReadAt(file, 0, kMiB), "header,record");
 }
 
-// A known bug: see journal/bugs/buffered-write-replaces-append.md.
-TEST_P(WriteBehindOrderTest, AnAppendFollowsTheBufferedWriteOfAPausedMount) {
+TEST_P(WriteBehindOrderTest, ABufferedWriteThatAnAppendHasOvertakenFails) {
   const FileDescriptor file = OpenFile(GetPath("file"));
   WriteAt(file, 0, "w");
   first_mount().Pause();
   EXPECT_EQ(::write(OpenFile(GetSecondPath("file"), O_WRONLY | O_APPEND).get(), "a", 1), 1);
   first_mount().Resume();
-  ASSERT_EQ(::fsync(file.get()), 0);
-  ExpectKnownFailure(GetAttributes(file).st_size, /*failure=*/1, /*success=*/2);
+  const int error = GetErrno(::fsync(file.get()));
+  EXPECT_EQ(ReadAt(file, 0, kMiB), error == EIO ? "a" : "wa");
 }
 
 INSTANTIATE_TEST_SUITE_P(Redundancy, WriteBehindOrderTest, testing::Values("parity", "none"));
