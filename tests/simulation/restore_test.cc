@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "simulation/cluster/protection_audit.h"
@@ -80,6 +82,16 @@ class RestoreTest : public testing::Test {
     old_server.SetPaused(false);
     scenario_->RunFor(1min);
     return old_server.is_running() && old_server.GetStatus().state == ServerState::kHealthy;
+  }
+
+  // Overwrites the file during a failover of server 1 that no snapshot shows.
+  void WriteDuringUnsavedFailover() {
+    scenario_->RunFor(5s);
+    const std::string snapshot = GetServer(0).drive().contents().membership_snapshot;
+    GetServer(1).Kill();
+    scenario_->Write(*file_, {0, 2 * kWholeFile.size});
+    for (const auto& server : scenario_->servers())
+      server->drive().contents().membership_snapshot = snapshot;
   }
 
   // The history checks the size and the bytes.
@@ -276,12 +288,7 @@ TEST_F(RestoreTest, TwoLostDisksLeaveTheBytesOfTheOthersReadable) {
 
 TEST_F(RestoreTest, WritesOfAFailoverThatNoSnapshotShowsSurvive) {
   Start();
-  scenario_->RunFor(5s);
-  const std::string snapshot = GetServer(0).drive().contents().membership_snapshot;
-  GetServer(1).Kill();
-  scenario_->Write(*file_, {0, 2 * kWholeFile.size});
-  for (const auto& server : scenario_->servers())
-    server->drive().contents().membership_snapshot = snapshot;
+  WriteDuringUnsavedFailover();
   Restore({2});
   const std::vector<ServerId>& servers = file_->handle.layout.servers;
   const auto index = static_cast<std::uint64_t>(std::ranges::find(servers, 1) - servers.begin());
@@ -293,6 +300,35 @@ TEST_F(RestoreTest, WritesOfAFailoverThatNoSnapshotShowsSurvive) {
   }
   GetServer(2).Start();
   ExpectIntactDuringAndAfterRepair();
+}
+
+// An expected failure: nothing shows that the two disks had newer fragments of server 1.
+TEST_F(RestoreTest, TwoLostDisksHideNoWriteOfAFailoverThatNoSnapshotShows) {
+  config_.server_count = 3;
+  Start();
+  WriteDuringUnsavedFailover();
+  scenario_->history.allowances().has_lost_data = true;
+  for (const ServerId id : {0, 2}) GetServer(id).ReplaceDrive({});
+  Restore();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  scenario_->Write(*file_, {2 * kWholeFile.size, 1});  // The size marks may be lost.
+  for (std::uint64_t offset = 0; offset < 3 * kStripeSize; offset += kStripeSize) {
+    std::ignore = scenario_->Run(scenario_->client().Read(*file_, {{offset, kStripeSize}}, 30s));
+  }
+  EXPECT_NONFATAL_FAILURE(scenario_.reset(), "expected one of");
+}
+
+// An expected failure: only the lost etcd had the position that the disk had published.
+TEST_F(RestoreTest, AnOldDiskFromAfterTheLastSnapshotIsRefusedWithoutParity) {
+  config_.redundancy = Redundancy::kNone;
+  Start();
+  scenario_->RunFor(5s);
+  const simulator::DriveContents old_disk = GetServer(1).drive().contents();
+  scenario_->Write(*file_, kWholeFile);
+  GetServer(1).ReplaceDrive(old_disk);
+  Restore();
+  scenario_->RunFor(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(GetServer(1).is_running()), "is_running");
 }
 
 TEST_F(RestoreTest, WithoutParityAnAbsentServerBlocksOnlyItsOwnBytes) {

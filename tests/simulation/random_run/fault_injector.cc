@@ -121,9 +121,6 @@ void FaultInjector::HandleServerExit(ServerNode& server) {
     cluster_.coverage.Add("server.exited_after_io_error");
   } else if (status.code() == EADDRINUSE && IsPredecessorRunning(server.id())) {
     cluster_.coverage.Add("server.refused_beside_predecessor");
-  } else if (status.code() == kSupersededError && plan_.restores_etcd &&
-             server.drive().contents().membership_snapshot.empty()) {
-    // Its empty disk registered just before the restore, and no snapshot has that.
   } else {
     cluster_.history.Expect(status, server.host() + " exited");
   }
