@@ -1,6 +1,8 @@
 #include <algorithm>
 
+#include "protocol/size_watch_messages.h"
 #include "simulation/scenario.h"
+#include "support/test_helpers.h"
 
 // Times are virtual, so these tests can compare them on any machine.
 namespace stripeflow::simulation {
@@ -8,33 +10,66 @@ namespace {
 
 class IsolationTest : public RedundancyTest {
  protected:
+  struct Timing {
+    Duration total_time{};
+    Duration max_unit_time{};
+  };
+
   // Writes and reads stripe units of every server but the first.
-  static Duration MeasureOtherUnits(Scenario& scenario, TrackedFile& file) {
-    return scenario.MeasureTime([&] {
-      for (std::uint64_t index = 0; index < 600; ++index) {
-        const Extent unit = {index % kUnitCount * kStripeSize, kStripeSize};
-        if (&scenario.GetHome(file, unit.offset) == &scenario.GetHome(file, 0)) continue;
+  static Timing MeasureOtherUnits(Scenario& scenario, TrackedFile& file) {
+    Timing timing;
+    for (std::uint64_t index = 0; index < 600; ++index) {
+      const Extent unit = {index % kUnitCount * kStripeSize, kStripeSize};
+      if (&scenario.GetHome(file, unit.offset) == &scenario.GetHome(file, 0)) continue;
+      const Duration unit_time = scenario.MeasureTime([&] {
         scenario.Write(file, unit);
         scenario.Read(file, unit);
-      }
-    });
+      });
+      timing.total_time += unit_time;
+      timing.max_unit_time = std::max(timing.max_unit_time, unit_time);
+    }
+    return timing;
   }
 
   void ExpectOtherUnitsAtFullSpeed(const Function<void(Scenario&, ServerNode&)>& disable_server) {
     config_.drive = {.min_latency = 2ms, .max_latency = 4ms};
-    config_.has_failover = false;  // The server is unavailable for the whole measurement.
+    const bool fails_over = config_.has_failover && GetParam() == Redundancy::kParity;
     Scenario scenario(config_);
     TrackedFile& file = scenario.CreateFile();
     scenario.Write(file, {0, kUnitCount * kStripeSize});
-    const Duration healthy_time = MeasureOtherUnits(scenario, file);
+    const Duration healthy_time = MeasureOtherUnits(scenario, file).total_time;
+    bool has_stalled = false;
+    // The measurements span the failover or the return of the shard.
+    const auto expect_full_speed = [&](const char* phase) {
+      SCOPED_TRACE(phase);
+      const TimePoint end_time = scenario.simulator.Now() + 3 * config_.lease_duration;
+      while (scenario.simulator.Now() < end_time) {
+        Timing timing = MeasureOtherUnits(scenario, file);
+        EXPECT_LT(timing.max_unit_time / 1ms, kNoticeTimeout / 1ms);
+        if (fails_over && timing.max_unit_time > kNoticeTimeout / 2) {
+          has_stalled = true;
+          timing.total_time -= timing.max_unit_time;
+        }
+        EXPECT_LT(timing.total_time / 1ms, healthy_time * 11 / 10 / 1ms);
+      }
+    };
     disable_server(scenario, scenario.GetHome(file, 0));
     const auto blocked_write =
         scenario.Start(scenario.client().Write(file, {{0, kStripeSize}}, kLongTimeout));
-    EXPECT_LT(MeasureOtherUnits(scenario, file) / 1ms, healthy_time * 11 / 10 / 1ms);
-    EXPECT_FALSE(blocked_write->has_value());
+    expect_full_speed("absence");
+    EXPECT_EQ(blocked_write->has_value(), fails_over);
     scenario.GetHome(file, 0).SetPaused(false);
     scenario.fabric().HealAll();
+    expect_full_speed("return");
     SF_EXPECT_OK(scenario.Wait(blocked_write));
+    // A known bug: a write waits until the watches of the shard's previous incarnation have
+    // expired.
+    if (fails_over) test::ExpectKnownFailure(has_stalled, /*failure=*/true, /*success=*/false);
+  }
+
+  static void PauseServer(Scenario& /*scenario*/, ServerNode& server) { server.SetPaused(true); }
+  static void IsolateServer(Scenario& scenario, ServerNode& server) {
+    scenario.fabric().SetIsolated(server.host(), true);
   }
 
   // A backlog of kBacklogSize takes 8 s on these disks.
@@ -49,13 +84,21 @@ class IsolationTest : public RedundancyTest {
 SF_INSTANTIATE_REDUNDANCY_TEST(IsolationTest);
 
 TEST_P(IsolationTest, PausedServerDoesNotSlowRequestsThatMissIt) {
-  ExpectOtherUnitsAtFullSpeed([](Scenario&, ServerNode& server) { server.SetPaused(true); });
+  ExpectOtherUnitsAtFullSpeed(PauseServer);
+}
+
+TEST_P(IsolationTest, PausedServerDoesNotSlowRequestsThatMissItWithoutFailover) {
+  config_.has_failover = false;
+  ExpectOtherUnitsAtFullSpeed(PauseServer);
 }
 
 TEST_P(IsolationTest, PartitionedServerDoesNotSlowRequestsThatMissIt) {
-  ExpectOtherUnitsAtFullSpeed([](Scenario& scenario, ServerNode& server) {
-    scenario.fabric().SetIsolated(server.host(), true);
-  });
+  ExpectOtherUnitsAtFullSpeed(IsolateServer);
+}
+
+TEST_P(IsolationTest, PartitionedServerDoesNotSlowRequestsThatMissItWithoutFailover) {
+  config_.has_failover = false;
+  ExpectOtherUnitsAtFullSpeed(IsolateServer);
 }
 
 TEST_P(IsolationTest, WriteBacklogDoesNotStarveReadsOrSizeQueries) {

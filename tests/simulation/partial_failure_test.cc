@@ -3,40 +3,71 @@
 namespace stripeflow::simulation {
 namespace {
 
-class PartialFailureTest : public RedundancyTest {
- protected:
-  PartialFailureTest() { config_.has_failover = false; }  // Otherwise the write would succeed.
+struct FailureSettings {
+  const char* name;
+  Redundancy redundancy;
+  bool has_failover;
+  Duration write_timeout;
+};
 
-  // Cuts a server's power when it has 40% of its share of a write, and starts it after the error.
-  static void FailWrite(Scenario& scenario, TrackedFile& file, Extent extent) {
-    constexpr Duration kTimeout = 10s;
+void PrintTo(const FailureSettings& settings, std::ostream* output) { *output << settings.name; }
+
+class PartialFailureTest : public testing::TestWithParam<FailureSettings> {
+ protected:
+  // Cuts a server's power when it has 40% of its share of a write. Returns the write's status.
+  static Status InterruptWrite(Scenario& scenario, TrackedFile& file, Extent extent,
+                               Duration timeout) {
     ServerNode& server = scenario.GetHome(file, 0);
     const std::uint64_t kill_size = scenario.fabric().GetReceivedSize(server.host()) +
                                     extent.size / scenario.servers().size() * 4 / 10;
-    const TimePoint deadline = scenario.simulator.Now() + kTimeout;
-    const auto write = scenario.Start(scenario.client().Write(file, {extent}, kTimeout));
-    ASSERT_TRUE(scenario.simulator.RunUntil(
+    const TimePoint deadline = scenario.simulator.Now() + timeout;
+    const auto write = scenario.Start(scenario.client().Write(file, {extent}, timeout));
+    EXPECT_TRUE(scenario.simulator.RunUntil(
         [&] { return scenario.fabric().GetReceivedSize(server.host()) >= kill_size; }));
     server.CutPower();
-    EXPECT_EQ(scenario.Wait(write).code(), ETIMEDOUT);
-    EXPECT_GE(scenario.simulator.Now(), deadline);
+    Status status = scenario.Wait(write);
+    EXPECT_TRUE(status.ok() || scenario.simulator.Now() >= deadline) << status.message();
     EXPECT_LT(scenario.simulator.Now(), deadline + 100ms);
-    server.Start();
+    return status;
+  }
+
+  // Calls `verify` after the failover, if there is one, and during and after the server's return.
+  static void FailWrite(Scenario& scenario, TrackedFile& file, Extent extent,
+                        const Callback& verify) {
+    EXPECT_EQ(InterruptWrite(scenario, file, extent, GetParam().write_timeout).code(), ETIMEDOUT);
+    if (CanFailOver()) verify();
+    scenario.GetHome(file, 0).Start();
+    verify();
+    ASSERT_TRUE(scenario.RunUntilHealthy());
+    verify();
+  }
+
+  static bool CanFailOver() {
+    return GetParam().has_failover && GetParam().redundancy == Redundancy::kParity;
   }
 
   static constexpr Extent kRange = {0, 4 * kMiB};
+  const ClusterConfig config_ = {.redundancy = GetParam().redundancy,
+                                 .has_failover = GetParam().has_failover};
 };
-SF_INSTANTIATE_REDUNDANCY_TEST(PartialFailureTest);
+// With parity and failover, a write fails only if its timeout ends before the failover.
+INSTANTIATE_TEST_SUITE_P(, PartialFailureTest,
+                         testing::Values(FailureSettings{"None", Redundancy::kNone, true, 10s},
+                                         FailureSettings{"Parity", Redundancy::kParity, true, 3s},
+                                         FailureSettings{"ParityWithoutFailover",
+                                                         Redundancy::kParity, false, 10s}),
+                         testing::PrintToStringParamName());
 
 TEST_P(PartialFailureTest, FailedOverwriteLeavesOldOrNewBytesAndRetryConverges) {
   Scenario scenario(config_);
   TrackedFile& file = scenario.CreateFile();
   scenario.Write(file, kRange);
   const ByteVector old_bytes = scenario.Read(file, kRange, 1);
-  FailWrite(scenario, file, kRange);
-  const ByteVector mixed_bytes = scenario.Read(file, kRange, 1);
-  EXPECT_EQ(mixed_bytes.size(), kRange.size);
-  EXPECT_TRUE(mixed_bytes != old_bytes);
+  FailWrite(scenario, file, kRange, [&] {
+    const ByteVector mixed_bytes = scenario.Read(file, kRange, 1);
+    EXPECT_EQ(mixed_bytes.size(), kRange.size);
+    EXPECT_TRUE(mixed_bytes != old_bytes);
+  });
   scenario.Write(file, kRange);
   EXPECT_EQ(scenario.Read(file, kRange, 1).size(), kRange.size);
 }
@@ -45,9 +76,31 @@ TEST_P(PartialFailureTest, FailedAppendLeavesTheSizeUnchanged) {
   Scenario scenario(config_);
   TrackedFile& file = scenario.CreateFile();
   scenario.Write(file, {0, 1000});
-  FailWrite(scenario, file, {1000, kRange.size});
-  EXPECT_EQ(scenario.GetSize(file, 1), 1000);
-  EXPECT_EQ(scenario.Read(file, kRange, 1).size(), 1000);
+  FailWrite(scenario, file, {1000, kRange.size}, [&] {
+    EXPECT_EQ(scenario.GetSize(file, 1), 1000);
+    EXPECT_EQ(scenario.Read(file, kRange, 1).size(), 1000);
+  });
+}
+
+// The deadlines fall before, during and after the failover. The history checks each byte and size.
+TEST_P(PartialFailureTest, RetryDuringTheAbsenceConvergesForEachDeadline) {
+  constexpr Extent kExtent = {0, 512 * kKiB};
+  Status status;
+  for (Duration timeout = 3s; timeout <= 10s; timeout += 500ms) {
+    SCOPED_TRACE(fmt::format("timeout_ms={}", timeout / 1ms));
+    Scenario scenario(config_);
+    TrackedFile& file = scenario.CreateFile();
+    scenario.Write(file, {0, kExtent.size / 2});
+    status = InterruptWrite(scenario, file, kExtent, timeout);
+    const auto retry = scenario.Start(scenario.client().Write(file, {kExtent}, kLongTimeout));
+    scenario.RunFor(10s);
+    EXPECT_EQ(retry->has_value(), CanFailOver());
+    scenario.GetHome(file, 0).Start();
+    SF_EXPECT_OK(scenario.Wait(retry));
+    ASSERT_TRUE(scenario.RunUntilHealthy());
+    EXPECT_EQ(scenario.Read(file, kRange, 1).size(), kExtent.size);
+  }
+  EXPECT_EQ(status.ok(), CanFailOver());
 }
 
 // From each moment of a call on, the bytes that client 0 sends are delayed. They are released when

@@ -58,9 +58,9 @@ TEST_F(PowerLossTest, ProtectedFilesShareTheirCommits) {
   // view.
   ASSERT_TRUE(scenario_.RunUntil([&] { return !is_caught_up(); }, kLongTimeout,
                                  "expected the end of the repair"));
-  // A commit for each file, 16 files at a time, would reach the limit. The count also includes an
+  // A commit for each file, 16 files at a time, would exceed the limit. The count also includes an
   // etcd witness for each change of the view.
-  EXPECT_LT(server.store()->GetStatistics().flush_count - initial_count, kFileCount / 16);
+  EXPECT_LT(server.store()->GetStatistics().flush_count - initial_count, 8U);
   EXPECT_TRUE(scenario_.RunUntilHealthy());
 }
 

@@ -60,23 +60,42 @@ TEST_P(ReadAheadTest, ASlowReaderRenewsItsLeasesAndFetchesEachByteOnce) {
   EXPECT_LE(scenario_->client(kReader).statistics().read_byte_count, kFileSize + 2 * kStripeSize);
 }
 
-TEST_P(ReadAheadTest, AReaderThatWaitsForSecondsFetchesEachByteOnce) {
-  if (GetParam() == Redundancy::kParity) GTEST_SKIP() << "a failover would outdate the blocks";
-  ReadNext(16 * kStripeSize / kReadSize);
-  ServerNode& home = scenario_->GetHome(*file_, 0);
-  while (offset_ < kFileSize) {
-    home.SetPaused(true);
-    const Extent extent{std::exchange(offset_, offset_ + kStripeSize), kStripeSize};
-    const auto status =
-        scenario_->Start(scenario_->client(kReader).Read(*file_, {extent}, kLongTimeout), kReader);
-    scenario_->RunFor(20ms);
-    if (status->has_value()) continue;
-    scenario_->RunFor(6s);
+class PausedHomeReadAheadTest : public ReadAheadTest {
+ protected:
+  PausedHomeReadAheadTest() { config_.lease_duration = 10s; }  // The default of a real cluster.
+
+  // Reads the file. One home is paused for `pause_duration` whenever a read waits for it.
+  // Returns the number of bytes that the reader has fetched.
+  std::uint64_t ReadWithPauses(Duration pause_duration) {
+    ReadNext(16 * kStripeSize / kReadSize);
+    ServerNode& home = scenario_->GetHome(*file_, 0);
+    while (offset_ < kFileSize) {
+      home.SetPaused(true);
+      const Extent extent{std::exchange(offset_, offset_ + kStripeSize), kStripeSize};
+      const auto status = scenario_->Start(
+          scenario_->client(kReader).Read(*file_, {extent}, kLongTimeout), kReader);
+      scenario_->RunFor(20ms);
+      if (status->has_value()) continue;
+      scenario_->RunFor(pause_duration);
+      home.SetPaused(false);
+      SF_EXPECT_OK(scenario_->Wait(status));
+    }
     home.SetPaused(false);
-    SF_EXPECT_OK(scenario_->Wait(status));
+    return scenario_->client(kReader).statistics().read_byte_count;
   }
-  home.SetPaused(false);
-  EXPECT_LE(scenario_->client(kReader).statistics().read_byte_count, kFileSize + 2 * kStripeSize);
+};
+SF_INSTANTIATE_REDUNDANCY_TEST(PausedHomeReadAheadTest);
+
+TEST_P(PausedHomeReadAheadTest, AReaderThatWaitsForSecondsFetchesEachByteOnce) {
+  EXPECT_LE(ReadWithPauses(6s), kFileSize + 2 * kStripeSize);
+}
+
+// A new incarnation cannot show that the file is unchanged, so the reader drops its cached blocks.
+TEST_P(PausedHomeReadAheadTest, AReaderThatWaitsForAFailoverFetchesEachByteAtMostTwice) {
+  EXPECT_LE(ReadWithPauses(2 * config_.lease_duration), 2 * kFileSize);
+  const ServerId home = scenario_->GetHome(*file_, 0).id();
+  EXPECT_EQ(scenario_->GetView().FindServer(home)->incarnation > 1,
+            GetParam() == Redundancy::kParity);
 }
 
 TEST_P(ReadAheadTest, StridedReadsFetchNothingAheadAndDelayNoWrite) {

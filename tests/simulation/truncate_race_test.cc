@@ -53,17 +53,25 @@ TEST_P(TruncateRaceTest, TruncateFinishesWhileTheFileIsWrittenContinuously) {
 }
 
 TEST_P(TruncateRaceTest, TruncateThatWaitsForAServerDelaysNoWriteToTheOthers) {
-  config_.has_failover = false;  // Otherwise the truncate would stop waiting.
-  Scenario scenario(config_);
-  TrackedFile& file = scenario.CreateFile();
-  scenario.fabric().Partition("client0", scenario.GetHome(file, kSecondWrite.offset).host());
-  const auto truncate = scenario.Start(scenario.client().Truncate(file, 0, 10s));
-  while (!truncate->has_value()) {
-    scenario.Write(file, kFirstWrite, 1);
-    scenario.RunFor(20ms);
+  for (const bool has_failover : {false, true}) {
+    SCOPED_TRACE(fmt::format("has_failover={}", has_failover));
+    config_.has_failover = has_failover;
+    Scenario scenario(config_);
+    TrackedFile& file = scenario.CreateFile();
+    const ServerNode& server = scenario.GetHome(file, kSecondWrite.offset);
+    scenario.fabric().Partition("client0", server.host());
+    const auto truncate = scenario.Start(scenario.client().Truncate(file, 0, 15s));
+    while (!truncate->has_value()) {
+      scenario.Write(file, kFirstWrite, 1);
+      // After a failover the truncate no longer waits, and may hold writes for its second round.
+      if (!scenario.GetView().IsActing(server.id())) {
+        ASSERT_EQ(scenario.client(1).statistics().busy_count, 0);
+      }
+      scenario.RunFor(20ms);
+    }
+    EXPECT_EQ(scenario.Wait(truncate).code(),
+              has_failover && GetParam() == Redundancy::kParity ? 0 : ETIMEDOUT);
   }
-  EXPECT_EQ(scenario.Wait(truncate).code(), ETIMEDOUT);
-  EXPECT_EQ(scenario.client(1).statistics().busy_count, 0);
 }
 
 }  // namespace
