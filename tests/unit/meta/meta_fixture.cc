@@ -14,7 +14,7 @@ class FaultyStore final : public KeyValueDatabase {
       : simulator_(simulator), loop_(loop), database_(database), faults_(faults) {}
 
   Task<Result<TransactionResult>> Execute(Transaction transaction) override {
-    co_await SleepFor(loop_, AddJitter(loop_, 1ms));
+    co_await SleepFor(loop_, AddJitter(loop_, faults_.request_delay));
     if (faults_.is_unavailable) {
       co_await SleepFor(loop_, 2s);
       co_return MakeError(kMetaUnavailableError, "injected outage");

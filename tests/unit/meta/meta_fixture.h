@@ -18,6 +18,7 @@ namespace stripeflow::meta {
 
 // What the stores of all services do to transactions.
 struct StoreFaults {
+  Duration request_delay = 1ms;
   bool is_unavailable = false;
   // Transactions still succeed, but their log position stays unknown.
   bool is_status_unavailable = false;
