@@ -11,6 +11,8 @@
 
 namespace stripeflow::check {
 
+inline constexpr const char* kDefaultServerCapacity = "1GiB";
+
 struct CheckOptions {
   // The path of the `stripeflow` executable, which runs the workers.
   std::string executable;
@@ -44,6 +46,9 @@ struct CheckOptions {
   std::uint64_t max_server_memory = 1024 * kMiB;
 
   std::size_t GetWorkerCount() const { return std::size_t{process_count} * workers_per_process; }
+  // Whether ENOSPC is a permitted result. It is not in a new cluster in which all files together
+  // fit into half of one disk.
+  bool MayFillDisks() const;
   bool uses_mounts() const { return !mount_paths.empty(); }
 };
 

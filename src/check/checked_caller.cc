@@ -80,7 +80,9 @@ bool CheckedCaller::IsAllowedError(const Call& call, int error_code,
   if (requires_success_) return false;
   if (IsMigrationError(error_code)) return history != nullptr && history->is_migrated();
   if (error_code == ECANCELED) return call.cancel_delay_us != 0;
-  if (error_code == ENOSPC) return call.kind == CallKind::kWrite || call.kind == CallKind::kExtend;
+  if (error_code == ENOSPC) {
+    return may_fill_disks_ && (call.kind == CallKind::kWrite || call.kind == CallKind::kExtend);
+  }
   return error_code == ETIMEDOUT || error_code == kWorkerKilledError;
 }
 

@@ -14,6 +14,8 @@ class CheckedCaller {
   CheckedCaller(std::size_t worker_index, Executor& executor, Recorder& recorder)
       : worker_index_(worker_index), executor_(executor), recorder_(recorder) {}
 
+  // Whether a write or an extension may fail with ENOSPC.
+  void set_may_fill_disks(bool may_fill_disks) { may_fill_disks_ = may_fill_disks; }
   // While this is set, a timeout or a full disk is a violation too.
   void set_requires_success(bool requires_success) { requires_success_ = requires_success; }
 
@@ -33,6 +35,7 @@ class CheckedCaller {
   const std::size_t worker_index_;
   Executor& executor_;
   Recorder& recorder_;
+  bool may_fill_disks_ = false;
   bool requires_success_ = false;
 };
 

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text_file.h"
+#include "check/check_options.h"
 #include "check/child_process.h"
 #include "config/units.h"
 
@@ -28,7 +29,7 @@ void ApplyDefaults(LocalLayout& layout) {
   layout.etcd_count = 3;
   layout.settings.meta.insert({{"lease_duration", "5s"}, {"rebuild_delay", "2s"}});
   layout.settings.server.insert(
-      {{"capacity", "1GiB"}, {"pool_size", "8MiB"}, {"cache_size", "16MiB"}});
+      {{"capacity", kDefaultServerCapacity}, {"pool_size", "8MiB"}, {"cache_size", "16MiB"}});
 }
 
 Status CheckHealth(const ClusterSnapshot& snapshot, std::size_t server_count) {

@@ -13,7 +13,7 @@ namespace {
 // The shard moves without an operator, and the probe's calls wait for that.
 Result<IsolationProbe> CreateProbe(FaultContext& context) {
   SF_RETURN_IF_ERROR(context.WaitUntilHealthy());
-  return IsolationProbe::Create(context.options.config_path, context.options.recovery_timeout);
+  return IsolationProbe::Create(context.options, context.options.recovery_timeout);
 }
 
 Status WaitUntilRebuilt(FaultContext& context, ProcessName server) {
@@ -86,8 +86,7 @@ Status DrainServer(FaultContext& context) {
         if (monitor->loop().Now() < deadline) return probe.CallAllServers();
         return MakeError(ETIMEDOUT, "the drain has remaining_bytes={}", rebuild.remaining_bytes);
       });
-  // The workload may have filled the disks.
-  if (status.code() != ENOSPC) SF_RETURN_IF_ERROR(status);
+  if (status.code() != ENOSPC || !context.options.MayFillDisks()) SF_RETURN_IF_ERROR(status);
   SF_RETURN_IF_ERROR(monitor->CallMeta(SetDrainingRequest{server.index, false}, timeout));
   return probe.RemoveFile();
 }

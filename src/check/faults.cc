@@ -61,7 +61,7 @@ Status KillAll(FaultContext& context) {
 Status ProbeIsolation(FaultContext& context) {
   SF_RETURN_IF_ERROR(context.WaitUntilHealthy());
   SF_ASSIGN_OR_RETURN(const IsolationProbe probe,
-                      IsolationProbe::Create(context.options.config_path, kProbeTimeout));
+                      IsolationProbe::Create(context.options, kProbeTimeout));
   const ProcessName server = context.DrawProcess(Role::kServer);
   SF_RETURN_IF_ERROR(context.cluster.SendSignal(server, SIGSTOP));
   const Status status = probe.CallOtherServers(server.index);

@@ -11,14 +11,15 @@ constexpr const char* kPath = "/isolation-probe";
 
 }  // namespace
 
-Result<IsolationProbe> IsolationProbe::Create(const std::string& config_path, Duration timeout) {
+Result<IsolationProbe> IsolationProbe::Create(const CheckOptions& options, Duration timeout) {
   SF_ASSIGN_OR_RETURN(
       Client client,
-      Client::Connect({.config_path = config_path,
+      Client::Connect({.config_path = options.config_path,
                        .timeout = std::chrono::ceil<std::chrono::milliseconds>(timeout)}));
   SF_ASSIGN_OR_RETURN(File file, client.Open(kPath, {.can_write = true, .creates = true}));
   SF_ASSIGN_OR_RETURN(FileAttributes attributes, client.Stat(kPath));
-  return IsolationProbe(std::move(client), std::move(file), std::move(attributes));
+  return IsolationProbe(std::move(client), std::move(file), std::move(attributes),
+                        options.MayFillDisks());
 }
 
 Status IsolationProbe::RemoveFile() const { return client_.Unlink(kPath); }
@@ -34,8 +35,7 @@ Status IsolationProbe::CallOtherServers(std::uint32_t unavailable_id) const {
   });
   for (std::uint32_t index = 0; index < attributes_.stripe_count; ++index) {
     if (index == blocked_index) continue;
-    // A full disk is an answer too.
-    if (const Status status = WriteAndReadUnit(index); !status.ok() && status.code() != ENOSPC) {
+    if (const Status status = WriteAndReadUnit(index); !status.ok()) {
       return status.WithContext(fmt::format("a call on server {} while server {} is unavailable",
                                             servers[index], unavailable_id));
     }
@@ -45,7 +45,7 @@ Status IsolationProbe::CallOtherServers(std::uint32_t unavailable_id) const {
 
 Status IsolationProbe::CallAllServers() const {
   for (std::uint32_t index = 0; index < attributes_.stripe_count; ++index) {
-    if (const Status status = WriteAndReadUnit(index); !status.ok() && status.code() != ENOSPC) {
+    if (const Status status = WriteAndReadUnit(index); !status.ok()) {
       return status.WithContext(fmt::format("a call on server {}", attributes_.servers[index]));
     }
   }
@@ -57,7 +57,9 @@ Status IsolationProbe::WriteAndReadUnit(std::uint32_t unit_index) const {
   ByteVector expected(attributes_.stripe_size);
   ByteVector actual(expected.size());
   FillPattern(attributes_.id, offset, expected);
-  SF_RETURN_IF_ERROR(file_.Write(offset, expected));
+  if (const Status status = file_.Write(offset, expected); !status.ok()) {
+    return status.code() == ENOSPC && may_fill_disks_ ? Status() : status;
+  }
   SF_RETURN_IF_ERROR(file_.Read(offset, actual));
   return actual == expected ? Status() : Status(EIO, "the read differs from the write");
 }

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <string>
-
 #include "base/event_loop.h"
 #include "base/result.h"
+#include "check/check_options.h"
 #include "stripeflow/client.h"
 
 namespace stripeflow::check {
@@ -13,7 +12,7 @@ namespace stripeflow::check {
 class IsolationProbe {
  public:
   // Creates a file that is striped over the live servers. Each call has the timeout `timeout`.
-  static Result<IsolationProbe> Create(const std::string& config_path, Duration timeout);
+  static Result<IsolationProbe> Create(const CheckOptions& options, Duration timeout);
 
   // While the server `unavailable_id` does not answer: starts a write to it, then writes and reads
   // one stripe unit of each other server.
@@ -24,14 +23,18 @@ class IsolationProbe {
   Status RemoveFile() const;
 
  private:
-  IsolationProbe(Client client, File file, FileAttributes attributes)
-      : client_(std::move(client)), file_(std::move(file)), attributes_(std::move(attributes)) {}
+  IsolationProbe(Client client, File file, FileAttributes attributes, bool may_fill_disks)
+      : client_(std::move(client)),
+        file_(std::move(file)),
+        attributes_(std::move(attributes)),
+        may_fill_disks_(may_fill_disks) {}
 
   Status WriteAndReadUnit(std::uint32_t unit_index) const;
 
   Client client_;
   File file_;
   FileAttributes attributes_;
+  bool may_fill_disks_;
 };
 
 }  // namespace stripeflow::check

@@ -42,7 +42,9 @@ Workload::Worker::Worker(const CheckOptions& options, std::size_t worker_index,
       caller(index, executor, recorder),
       generator(options, Random(options.seed, index), first_write_id),
       namespace_cycle(fmt::format("{}/worker-{}", options.directory, index), generator, caller,
-                      options.uses_mounts()) {}
+                      options.uses_mounts()) {
+  caller.set_may_fill_disks(options.MayFillDisks());
+}
 
 Workload::Workload(CheckOptions options, Recorder& recorder)
     : options_(std::move(options)), recorder_(recorder), next_write_id_(DrawFirstWriteId()) {

@@ -183,6 +183,8 @@ TEST_F(HistoryTest, FailedTruncateMustNotCutALaterWrite) {
 
 TEST_F(HistoryTest, OnlyDocumentedErrorsAreAllowedAndNoneAfterTheFaults) {
   EXPECT_TRUE(AcceptsOutcome(CreateWrite(1), {ETIMEDOUT}));
+  EXPECT_FALSE(AcceptsOutcome(CreateWrite(2), {ENOSPC}));
+  caller_.set_may_fill_disks(true);
   EXPECT_TRUE(AcceptsOutcome(CreateWrite(2), {ENOSPC}));
   for (const int error_code : {EIO, ESTALE, ENOENT, ECANCELED, ECHILD, EDEADLK}) {
     EXPECT_FALSE(AcceptsOutcome(CreateWrite(3), {error_code})) << GetErrorName(error_code);
