@@ -12,6 +12,6 @@ A default quota was rejected: it counts neither links, outcomes nor locks, and w
 
 **Cost.** One user gets 45% of etcd's quota instead of 50%. Above 45%, etcd is compacted more often.
 
-**Limits.** The counts are in each service's memory: a restart resets them, and a deletion counts only on the service that makes it. Truncates have no caller, and count for no user.
+**Limits.** The counts are in each service's memory: a restart resets them, and a deletion counts only on the service that makes it.
 
 **Tests.** `UserShareTest`.

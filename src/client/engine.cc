@@ -155,10 +155,11 @@ void ClientEngine::SetSizeChangeHandler(SizeChangeHandler handler) {
   size_watcher_->SetHandler(std::move(handler));
 }
 
-Task<Status> ClientEngine::Truncate(EngineFilePtr file, std::uint64_t size, TimePoint deadline) {
+Task<Status> ClientEngine::Truncate(EngineFilePtr file, std::uint64_t size, TimePoint deadline,
+                                    std::uint32_t uid) {
   read_ahead_->PrepareChange(file->handle.id);
   Call call(*context_, std::move(file), "truncate", deadline);
-  co_return co_await call.Run(RunTruncate(call, size));
+  co_return co_await call.Run(RunTruncate(call, size, uid));
 }
 
 Task<Status> ClientEngine::Extend(EngineFilePtr file, std::uint64_t size, TimePoint deadline) {

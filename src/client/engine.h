@@ -157,7 +157,9 @@ class ClientEngine {
                           TimePoint deadline);
   // Cancels the tasks of the previous handler. Without a handler, no size is watched.
   void SetSizeChangeHandler(SizeChangeHandler handler);
-  Task<Status> Truncate(EngineFilePtr file, std::uint64_t size, TimePoint deadline);
+  // See TruncateRequest for `uid`.
+  Task<Status> Truncate(EngineFilePtr file, std::uint64_t size, TimePoint deadline,
+                        std::uint32_t uid = 0);
   Task<Status> Extend(EngineFilePtr file, std::uint64_t size, TimePoint deadline);
   // Returns the first offset in the range that matches. Nullopt if there is none, or if the range
   // starts at or past the end of the file.

@@ -179,7 +179,7 @@ Status ValidateSize(std::uint64_t size) {
 }
 
 // Returns the revision of a committed truncate to `size` that began after this call did.
-Task<Result<Revision>> CommitTruncate(Call& call, std::uint64_t size) {
+Task<Result<Revision>> CommitTruncate(Call& call, std::uint64_t size, std::uint32_t uid) {
   MetaClient& meta = call.engine().meta;
   const TruncateStateRequest query{call.file()};
   SF_CO_ASSIGN_OR_RETURN(const TruncateReply state, co_await meta.Call(query, call.deadline()));
@@ -188,7 +188,8 @@ Task<Result<Revision>> CommitTruncate(Call& call, std::uint64_t size) {
                           .expected_revision = initial_revision,
                           .size = size,
                           .expected_fence_revision = state.fence_revision,
-                          .lock_session = call.lock_session()};
+                          .lock_session = call.lock_session(),
+                          .uid = uid};
   for (std::uint32_t write_hold_ms = 0;;) {
     SF_CO_ASSIGN_OR_RETURN(request.versions, co_await FetchTruncateVersions(call, write_hold_ms));
     SF_CO_RETURN_IF_ERROR(call.CheckFence());
@@ -240,10 +241,10 @@ Task<Result<AppendPosition>> RunGetEndPosition(Call& call) {
   }
 }
 
-Task<Status> RunTruncate(Call& call, std::uint64_t size) {
+Task<Status> RunTruncate(Call& call, std::uint64_t size, std::uint32_t uid) {
   SF_CO_RETURN_IF_ERROR(ValidateSize(size));
   SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
-  SF_CO_ASSIGN_OR_RETURN(const Revision revision, co_await CommitTruncate(call, size));
+  SF_CO_ASSIGN_OR_RETURN(const Revision revision, co_await CommitTruncate(call, size, uid));
   TaskGroup updates(call.loop());
   for (const ServerId server : call.layout().servers) {
     updates.Spawn(ApplyTruncates(call, server, revision));

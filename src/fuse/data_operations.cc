@@ -137,9 +137,10 @@ Task<Status> TransferRead(Shard& shard, Request& request, EngineFilePtr file, Re
 }
 
 // Calls ClientEngine::Truncate or ClientEngine::Extend after the earlier writes.
-template <typename Method>
+template <typename Method, typename... Arguments>
 Task<Status> ChangeSize(Shard& shard, const Request& request, FileNode& node,
-                        std::uint64_t handle_id, Method method, std::uint64_t size) {
+                        std::uint64_t handle_id, Method method, std::uint64_t size,
+                        Arguments... arguments) {
   node.kernel_size.RecordInodeLock();
   const KernelSize::WriteToken token = node.kernel_size.BeginWrite();
   shard.files().RevokeWindows(node.id);
@@ -150,8 +151,8 @@ Task<Status> ChangeSize(Shard& shard, const Request& request, FileNode& node,
   SF_CO_ASSIGN_OR_RETURN(const SessionId session,
                          co_await VerifyLocks(shard, request, node, accessor));
   ClusterLink& link = shard.link();
-  Task<Status> change =
-      (link.engine().*method)(link.FenceFile(session, node.file), size, link.GetDeadline());
+  Task<Status> change = (link.engine().*method)(link.FenceFile(session, node.file), size,
+                                                link.GetDeadline(), arguments...);
   co_return ConvertFenceError(co_await change);
 }
 
@@ -262,8 +263,8 @@ Task<Status> Truncate(Shard& shard, const Request& request, std::shared_ptr<File
   // It also waits for the write-backs that have not seen the token.
   co_await node->WriteBackStores({});
   Semaphore::Permit permit = co_await node->truncate_mutex.Acquire();
-  SF_CO_RETURN_IF_ERROR(
-      co_await ChangeSize(shard, request, *node, handle_id, &ClientEngine::Truncate, size));
+  SF_CO_RETURN_IF_ERROR(co_await ChangeSize(shard, request, *node, handle_id,
+                                            &ClientEngine::Truncate, size, request.caller().uid));
   node->last_known_size = size;
   permit.reset();
   if (!node->backing.NeedsSizeUpdates()) co_return Status();

@@ -268,6 +268,7 @@ class RunningService final : public MetaService {
         const RequestId id = request.request_id;
         std::uint32_t uid = 0;
         if constexpr (requires { request.caller; }) uid = request.caller ? request.caller->uid : 0;
+        if constexpr (std::is_same_v<Request, TruncateRequest>) uid = request.uid;
         return RunWithPermit<Request>(
             runner_.RunOnce<Reply>(id, BindRequest(body, std::move(request)),
                                    kIsLimitedBySpace<Request> ? &space_ : nullptr, uid));

@@ -210,6 +210,20 @@ TEST_F(UserShareTest, TheOutcomesOfOneUserDoNotStopAnother) {
   ExpectOtherUserCanWork();
 }
 
+TEST_F(UserShareTest, TheTruncatesOfOneUserDoNotStopAnother) {
+  SetFillerPercent(4 * 44);
+  ASSERT_EQ(GetCode(CreateRequest{.path = {.path = "/truncated"}}), 0);
+  const FileInfo file = *LookUp("/truncated");
+  FillEtcd([&](int index) {
+    return GetCode(TruncateRequest{
+        .file = file.id,
+        .expected_revision = LookUp("/truncated")->last_truncate.revision,
+        .versions = std::vector(file.layout.servers.size(), MakeStamp(1, index + 1)),
+        .uid = caller_.uid});
+  });
+  ExpectOtherUserCanWork();
+}
+
 TEST_F(UserShareTest, TheLocksOfOneUserDoNotStopAnother) {
   SetFillerPercent(4 * 44);
   FillEtcd([&](int index) {
