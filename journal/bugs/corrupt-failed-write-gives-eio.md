@@ -9,6 +9,9 @@
 **Fix.** The home frees an unreadable fragment that is [unconfirmed](failed-write-changes-back.md) if no server has a group with it, none has lost
 records, and no disk is absent. It first fences the groups that the writer, a pass or a read may have in flight: such a group would let the old value be freed.
 
+**Faults of the first version.** It ignored the losses that a second restore of etcd brings back, and so freed acknowledged data; an independent
+model-run test found that. A random run found that a group which arrived during the search gave `EIO`.
+
 **Cost.** The read waits until the writer can be fenced: about 6 s after the write, or the version lifetime if it has pinned the fragment.
 
-**Tests.** `FailedWriteTest.Corrupt*`. The random runs no longer accept `EIO` after flipped bits.
+**Tests.** `FailedWriteTest.Corrupt*`, `SecondRestoreTest.CorruptDataWhoseParityWasOnAReplacedDiskIsNoFailedWrite`. The random runs no longer accept `EIO` after flipped bits.

@@ -64,6 +64,11 @@ struct RedundancyContext {
     return RecordLoss{MakeStamp(order.stale_incarnation, 0), {{0, order.file_id_limit}}};
   }
 
+  bool HasLostRecordsOf(FileId file) const {
+    const std::optional<RecordLoss> loss = GetRecordLoss();
+    return has_lost_records || (loss && loss->AffectsFile(file));
+  }
+
   ShardState GetShardState() const {
     const ServerInfo* self = peers.view().FindServer(server_id());
     return self != nullptr ? self->shard : ShardState();

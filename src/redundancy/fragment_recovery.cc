@@ -24,9 +24,11 @@ constexpr int kSearchCount = 2;
 }  // namespace
 
 FragmentRecovery::FragmentRecovery(RedundancyContext& context, LocationRevoker& revoker,
+                                   const UnconfirmedFragments& unconfirmed,
                                    FragmentRevoker& fragment_revoker, ReturnHandler on_return)
     : context_(context),
       revoker_(revoker),
+      unconfirmed_(unconfirmed),
       fragment_revoker_(fragment_revoker),
       on_return_(std::move(on_return)),
       foreground_permits_(context.loop, kForegroundRecoveryCount),
@@ -108,17 +110,21 @@ Task<Result<ByteVector>> FragmentRecovery::FetchDataOrWait(FileId file, const Fr
   SF_CO_RETURN_IF_ERROR(layout);
   const bool has_absent_disk = context_.peers.view().HasAbsentDisk(**layout);
   const std::uint64_t fence_count = context_.peers.fence_count();
+  const bool was_unconfirmed = unconfirmed_.Contains(file, entry);
   Result<ByteVector> data = co_await FetchData(file, entry, priority);
+  if (IsLossError(data.status()) && was_unconfirmed && !has_absent_disk) {
+    const Result<bool> is_revoked = co_await fragment_revoker_.TryRevoke(file, **layout, entry);
+    if (!is_revoked.ok() || *is_revoked) {
+      // The caller starts again from the index.
+      co_return MakeError(kRetryError, "the data of an unacknowledged write is unreadable{}{}",
+                          is_revoked.ok() ? "" : ": ", is_revoked.status().message());
+    }
+    // The writer's group may have arrived since the search.
+    data = co_await FetchData(file, entry, priority);
+  }
   const bool has_moved =
       context_.peers.view().has_failover && context_.peers.fence_count() != fence_count;
-  if (!IsLossError(data.status())) co_return data;
-  if (!has_absent_disk && !has_moved) {
-    const Result<bool> is_revoked = co_await fragment_revoker_.TryRevoke(file, **layout, entry);
-    if (is_revoked.ok() && !*is_revoked) co_return data;
-    // The caller starts again from the index.
-    co_return MakeError(kRetryError, "the data of an unacknowledged write is unreadable{}{}",
-                        is_revoked.ok() ? "" : ": ", is_revoked.status().message());
-  }
+  if (!IsLossError(data.status()) || (!has_absent_disk && !has_moved)) co_return data;
   const Result<bool> is_known = co_await IsKnownLoss(file, **layout, entry.fragment.GetKey());
   if (is_known.ok() && *is_known) co_return data;
   co_return MakeError(kRetryError, "the data may be on an absent disk: {}",

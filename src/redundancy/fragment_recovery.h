@@ -16,7 +16,8 @@ class FragmentRecovery {
   using ReturnHandler = Function<void(FileId, const FragmentKey&)>;
 
   FragmentRecovery(RedundancyContext& context, LocationRevoker& revoker,
-                   FragmentRevoker& fragment_revoker, ReturnHandler on_return);
+                   const UnconfirmedFragments& unconfirmed, FragmentRevoker& fragment_revoker,
+                   ReturnHandler on_return);
 
   // See RedundancyManager::RecoverFragment. Background recovery also stores remote data.
   // ENOENT if the data is gone but no read needs it any more.
@@ -61,6 +62,7 @@ class FragmentRecovery {
 
   RedundancyContext& context_;
   LocationRevoker& revoker_;
+  const UnconfirmedFragments& unconfirmed_;
   FragmentRevoker& fragment_revoker_;
   ReturnHandler on_return_;
   Semaphore foreground_permits_;

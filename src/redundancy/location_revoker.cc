@@ -94,9 +94,7 @@ Task<Result<ProbeReply>> LocationRevoker::HandleProbe(ProbeRequest request) {
   // After the lookups: a later incarnation fences this server before it has anything freed here.
   SF_CO_RETURN_IF_ERROR(context_.peers.CheckFence(request.requester));
   const bool has_data = stored && stored->entry.state == FragmentState::kStored;
-  const std::optional<RecordLoss> loss = context_.GetRecordLoss();
-  co_return ProbeReply{context_.options.incarnation,
-                       context_.has_lost_records || (loss && loss->AffectsFile(request.file)),
+  co_return ProbeReply{context_.options.incarnation, context_.HasLostRecordsOf(request.file),
                        has_data || !groups.empty(), std::ranges::any_of(groups, IsPlaceholder)};
 }
 

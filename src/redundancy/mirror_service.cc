@@ -32,7 +32,7 @@ Task<Result<FindGroupReply>> MirrorService::HandleFindGroup(FindGroupRequest req
     ++fence_count_;
     co_await context_.store.WaitForPendingAppends();
   }
-  FindGroupReply reply{.has_lost_records = context_.has_lost_records};
+  FindGroupReply reply{.has_lost_records = context_.HasLostRecordsOf(request.file)};
   if (!context_.IsActing()) {
     SF_CO_ASSIGN_OR_RETURN(const auto groups,
                            co_await FindGroups(context_.store, request.file, request.key));

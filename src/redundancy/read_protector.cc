@@ -52,14 +52,16 @@ Task<Status> ReadProtector::FindOrCreateGroup(FileId file, FragmentEntry entry) 
   // The store decides when the reads of a deleted file fail.
   if (layout.status().code() == ESTALE) co_return Status();
   if (!layout.ok()) co_return Status(kRetryError, layout.status().message());
+  // Reads continue where no group can be stored: without a disk or without space in another domain.
+  const std::vector<ServerId> holders = ListMirrorHolders(**layout, entry);
+  if (holders.empty()) co_return Status();
   const TimePoint mirror_time = context_.loop.Now() + kHedgeDelay;
   RunningTask<Status> search(context_.loop, FindGroup(file, **layout, entry.fragment));
   co_await search.WaitUntil(mirror_time);
-  if (unconfirmed_.Contains(file, entry)) co_await SleepUntil(context_.loop, mirror_time);
+  if (unconfirmed_.IsAdmitted({file, entry.fragment.GetKey()})) {
+    co_await SleepUntil(context_.loop, mirror_time);
+  }
   if (!unconfirmed_.Contains(file, entry)) co_return Status();
-  // Reads continue where no group can exist: without a disk or without space in another domain.
-  const std::vector<ServerId> holders = ListMirrorHolders(**layout, entry);
-  if (holders.empty()) co_return Status();
   const Status status = co_await CreateMirror(file, entry, holders);
   if (status.code() == ENOSPC) co_return Status();
   co_return status.code() == ENOENT ? Status(kRetryError, status.message()) : status;

@@ -36,7 +36,7 @@ struct RedundancyManager::Components {
   WriterFence writer_fence{context};
   FragmentRevoker fragment_revoker{context, unconfirmed, writer_fence};
   FragmentRecovery recovery{
-      context, revoker, fragment_revoker,
+      context, revoker, unconfirmed, fragment_revoker,
       [this](FileId file, const FragmentKey& key) { tracker.NoteFragment(file, key); }};
   FetchService fetch_service{context, recovery};
   ScanService scan_service{context};

@@ -32,6 +32,10 @@ class UnconfirmedFragments {
   Status AdmitFragment(FileId file, const FragmentKey& key);
   void Confirm(const FileFragmentKey& fragment);
   bool Contains(FileId file, const FragmentEntry& entry) const;
+  // Whether this incarnation has received the unconfirmed fragment, so its writer may still run.
+  bool IsAdmitted(const FileFragmentKey& fragment) const {
+    return admission_times_.contains(fragment);
+  }
   // Appends the exact bound. Call it after the last AdmitFragment, before the store is closed.
   void LogFinalBound() { LogBound(context_.host.GetLastVersion() + 1); }
 
@@ -55,7 +59,8 @@ class UnconfirmedFragments {
   std::optional<VersionRange> unlisted_versions_;
   // A bounded cache of confirmed fragments that would otherwise count as unconfirmed.
   std::set<FileFragmentKey> confirmed_fragments_;
-  Version appended_bound_;
+  const Version initial_bound_;
+  Version appended_bound_ = initial_bound_;
   TaskScope appends_;
   TaskScope tasks_;
 };

@@ -183,6 +183,37 @@ TEST_F(FailedWriteTest, CorruptBytesThatWereReadKeepTheNewValue) {
   EXPECT_EQ(ReadFirstUnit(), new_bytes);
 }
 
+TEST_F(FailedWriteTest, CorruptBytesWhoseParityArrivesDuringTheReadAreRepaired) {
+  config_.server_count = 2;
+  config_.fabric.min_delay = config_.fabric.max_delay = 2ms;
+  for (Duration pause = 180ms; pause < 260ms && !HasFailure(); pause += 2ms) {
+    StartWithSparseFile();
+    ReadFirstUnit();
+    const LogPosition position = GetHome().store()->GetPosition();
+    const auto write =
+        scenario_->Start(scenario_->client().Write(*file_, {kFirstUnit}, kLongTimeout));
+    scenario_->simulator.RunUntil([&] { return GetHome().store()->GetPosition() > position; });
+    scenario_->clients()[0]->SetPaused(true);
+    CorruptFailedData();
+    const auto read =
+        scenario_->Start(scenario_->client(1).Read(*file_, {kFirstUnit}, kLongTimeout), 1);
+    scenario_->simulator.RunFor(pause);
+    scenario_->clients()[0]->SetPaused(false);
+    SF_EXPECT_OK(scenario_->Wait(read));
+    SF_EXPECT_OK(scenario_->Wait(write));
+  }
+}
+
+TEST_F(FailedWriteTest, ReadOfARebuiltShardDoesNotWaitForGroupsOnAnAbsentDisk) {
+  config_.server_count = 3;
+  StartWithRebuiltHome();
+  ServerNode& absent_server = scenario_->GetHome(*file_, kStripeSize);
+  absent_server.CutPower();
+  scenario_->RunFor(30s);
+  ExpectFileIntact();
+  EXPECT_LT(scenario_->MeasureTime([&] { ExpectFileIntact(); }) / 1ms, 200);
+}
+
 // The home's crash makes the fragment unconfirmed, and the lost disk had its only group.
 TEST_F(FailedWriteTest, CorruptAcknowledgedBytesWhoseParityIsLostGiveEio) {
   config_.has_failover = false;

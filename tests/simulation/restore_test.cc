@@ -4,6 +4,7 @@
 
 #include "simulation/cluster/protection_audit.h"
 #include "simulation/scenario.h"
+#include "store/commit_record.h"
 
 // Restores of etcd from a backup, with changes of the servers and the files in between.
 namespace stripeflow::simulation {
@@ -473,6 +474,21 @@ TEST_F(SecondRestoreTest, ALossBeyondParityDamagesOnlyItsOwnBytesOfTheNewerFile)
     ExpectReadableExcept(lost_homes);
     if (redundancy == Redundancy::kParity) ExpectIntact(*file_);
   }
+}
+
+// The history rejects the zeros that a revocation of those fragments would leave.
+TEST_F(SecondRestoreTest, CorruptDataWhoseParityWasOnAReplacedDiskIsNoFailedWrite) {
+  config_.server_count = 2;
+  Start();
+  RestoreOlderBackup();
+  ReplaceDisks({1});
+  scenario_->history.allowances().has_lost_data = true;
+  scenario_->FlipBitOfEachRecord(GetServer(0));
+  // As if the server had not run long enough to raise the bound.
+  AppendVariable(*GetServer(0).store(), Variable::kConfirmedVersion, 1);
+  scenario_->Run(GetServer(0).store()->WaitForPendingAppends());
+  Restore();
+  ExpectReadableExcept({0, 1});
 }
 
 TEST_F(SecondRestoreTest, AnOpenFileThatTheBackupLacksReadsNoHoles) {
