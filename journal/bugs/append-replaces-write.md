@@ -15,8 +15,7 @@ or the write's acknowledgement names the range, and the writer stores those byte
 Waiting for data past the end of the file to become visible was rejected: a failed write looks the same, so
 only a timeout could end the wait.
 
-One case remains in which a write that overlaps an append in time can lose the common bytes. Announcements are
-in memory, so a restart of the mark's servers between the two calls drops one.
+Announcements are in memory, so [a restart needs more](append-replaces-write-after-restart.md).
 
 **Cost:** Up to 16 ranges in each acknowledgement for a file that has had appends.
 

@@ -9,7 +9,10 @@ its own copy of the offset.
 **Fix.** The mount no longer requests the flag, and Linux 7.3 then advances the offset. By their source, Linux 6.1 and 6.12
 still take that path for a descriptor with `O_DIRECT`.
 
+**Open on those kernels.** `fuse_direct_write_iter` chooses the path from the descriptor's flag alone, which no reply changes. `kiocb_done` then stores
+the unchanged offset, also over one that the mount might set meanwhile. The request equals that of a call with its own offset, so the mount cannot refuse it either.
+
 **Cost.** `io_submit` returns when its calls have ended, so one thread has one call in flight, and its later calls wait behind one that needs a
 paused server. fio at depth 32 with 64 KiB calls, on a busy machine: libaio wrote 28 MiB/s instead of 223 and read 45 instead of 418; io_uring 31 instead of 261, and 48 instead of 703.
 
-**Test.** `FileOffsetAppendTest.WritesAtTheFileOffsetAdvanceIt`.
+**Test.** `FileOffsetAppendTest.WritesAtTheFileOffsetAdvanceIt`, and `AppendOffsetTest.ADirectWriteOfIoUringAdvancesTheFileOffset`, which is expected to fail there.

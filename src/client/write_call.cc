@@ -39,14 +39,15 @@ Task<Status> FetchBufferedGrant(Call& call, ServerId home, std::uint64_t end_off
 
 class WriteCall {
  public:
-  // `extents` are normalized and not empty.
+  // `extents` are normalized and not empty. Only an append has `grants`.
   WriteCall(Call& call, const std::vector<WriteExtent>& extents, BufferAccess access,
             GrantMap grants = {})
       : call_(call),
         access_(access),
         grants_(std::move(grants)),
         slicer_(call, extents),
-        order_(call.engine().write_order, call.file(), extents, GetShareSizes()),
+        order_(call.engine().write_order, call.file(), extents, GetShareSizes(),
+               /*is_append=*/!grants_.empty()),
         total_size_(GetTotalSize(extents)),
         tasks_(call.loop()) {
     const Layout& layout = call.layout();
@@ -88,7 +89,16 @@ class WriteCall {
     co_return status;
   }
 
-  std::vector<WriteExtent> ListAppendedParts() const { return order_.ListAppendedParts(); }
+  // Await it after Run.
+  Task<Result<std::vector<WriteExtent>>> FindAppendedParts() {
+    if (order_.may_have_missed_appends()) {
+      const AppendStateRequest request{call_.file()};
+      SF_CO_ASSIGN_OR_RETURN(const AppendStateReply state,
+                             co_await call_.engine().meta.Call(request, call_.deadline()));
+      if (state.may_have_appends) order_.MarkAllAppended();
+    }
+    co_return order_.ListAppendedParts();
+  }
 
  private:
   std::vector<std::uint64_t> GetShareSizes() const {
@@ -214,7 +224,7 @@ Task<Status> RunWrite(Call& call, std::vector<WriteExtent> extents, BufferAccess
   SF_CO_RETURN_IF_ERROR(co_await write.Run());
   if (versions != nullptr) co_return write.CheckNotReplaced(*versions);
   // Once is enough, since any later append sees the first attempt.
-  const std::vector<WriteExtent> appended_parts = write.ListAppendedParts();
+  SF_CO_ASSIGN_OR_RETURN(const auto appended_parts, co_await write.FindAppendedParts());
   if (appended_parts.empty()) co_return Status();
   WriteCall rewrite(call, appended_parts, access);
   co_return co_await rewrite.Run();
@@ -245,8 +255,8 @@ Task<Result<AppendOutcome>> WriteWithGrants(Call& call, const std::vector<WriteE
   // The next holder of the lock announces its append after this, so `write` learns of it.
   SF_CO_RETURN_IF_ERROR(check_locks());
   SF_CO_RETURN_IF_ERROR(co_await write.Run());
-  co_return write.ListAppendedParts().empty() ? AppendOutcome::kWritten
-                                              : AppendOutcome::kOverlapped;
+  SF_CO_ASSIGN_OR_RETURN(const auto appended_parts, co_await write.FindAppendedParts());
+  co_return appended_parts.empty() ? AppendOutcome::kWritten : AppendOutcome::kOverlapped;
 }
 
 }  // namespace stripeflow::client

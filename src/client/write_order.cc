@@ -29,8 +29,8 @@ WriteOrder::Entry::Entry(WriteOrder& order, FileId file, std::span<const WriteEx
       extents_(extents),
       unversioned_sizes_(std::move(share_sizes)),
       changed_(order.loop_),
-      start_time_(order.loop_.Now()),
       is_append_(is_append) {
+  SetStartTime(order.loop_.Now());
   writes_.max_span_size =
       std::max(writes_.max_span_size, GetEnd(extents.back()) - extents.front().offset);
   if (is_append) return;  // It replaces no earlier write.
@@ -47,6 +47,11 @@ WriteOrder::Entry::~Entry() {
   changed_.NotifyAll();
   writes_.entries_by_offset.erase(position_);
   if (writes_.entries_by_offset.empty()) order_.writes_by_file_.erase(file_);
+}
+
+void WriteOrder::Entry::SetStartTime(TimePoint start_time) {
+  start_time_ = start_time;
+  writes_.min_start_time = std::min(writes_.min_start_time, start_time);
 }
 
 Task<> WriteOrder::Entry::WaitForPredecessors(std::uint32_t stripe_index) {
@@ -95,11 +100,19 @@ WriteOrder::WriteOrder(EventLoop& loop) : loop_(loop) {
   loop.FillSecureRandom(std::as_writable_bytes(std::span(&client_id_, 1)));
 }
 
-void WriteOrder::RecordAppends(FileId file, const std::vector<RecentAppend>& appends) {
-  if (appends.empty() || !writes_by_file_.contains(file)) return;
-  for (const auto& [append, age_us] : appends) {
+void WriteOrder::RecordAppends(FileId file, const AppendHistory& appends) {
+  const auto found = writes_by_file_.find(file);
+  if (found == writes_by_file_.end()) return;
+  const FileWrites& writes = found->second;
+  const TimePoint loss_time =
+      appends.max_age_us ? GetChangeTime(loop_.Now(), *appends.max_age_us) : TimePoint::min();
+  if (writes.min_start_time <= loss_time) {
+    for (const auto& [offset, entry] : writes.entries_by_offset)
+      entry->may_have_missed_appends_ |= entry->start_time_ <= loss_time;
+  }
+  for (const auto& [append, age_us] : appends.entries) {
     const TimePoint latest_time = GetChangeTime(loop_.Now(), age_us);
-    for (const auto& [offset, entry] : writes_by_file_[file].entries_by_offset) {
+    for (const auto& [offset, entry] : writes.entries_by_offset) {
       if (entry->start_time_ > latest_time) continue;
       if (entry->is_append_ && append.client_id == client_id_) continue;
       entry->appended_span_ = GetSpanningExtent(entry->appended_span_, append.extent);

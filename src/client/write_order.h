@@ -30,11 +30,14 @@ class WriteOrder {
     ~Entry();
 
     // For a write that has taken its versions earlier.
-    void SetStartTime(TimePoint start_time) { start_time_ = start_time; }
+    void SetStartTime(TimePoint start_time);
     Task<> WaitForPredecessors(std::uint32_t stripe_index);
     // Records that `size` more bytes of this write have their version.
     void AddVersionedBytes(std::uint32_t stripe_index, std::uint64_t size);
-    // Returns the parts of this write that other clients' appends may have replaced, less those
+    // Whether a server may have lost an announcement from after the start of this write.
+    bool may_have_missed_appends() const { return may_have_missed_appends_; }
+    void MarkAllAppended() { appended_span_ = {0, kMaxFileSize}; }
+    // Returns the parts of this write that appends may have replaced, less those
     // that this client has written again since.
     std::vector<WriteExtent> ListAppendedParts() const;
 
@@ -56,6 +59,7 @@ class WriteOrder {
     Condition changed_;
     TimePoint start_time_;
     bool is_append_;
+    bool may_have_missed_appends_ = false;
     Extent appended_span_;
     std::map<std::uint64_t, std::uint64_t> later_ends_by_offset_;  // Of later, overlapping writes.
   };
@@ -65,13 +69,14 @@ class WriteOrder {
   // Identifies this client's announcements.
   std::uint64_t client_id() const { return client_id_; }
   // Call it with each WriteAck of `file`.
-  void RecordAppends(FileId file, const std::vector<RecentAppend>& appends);
+  void RecordAppends(FileId file, const AppendHistory& appends);
 
  private:
   struct FileWrites {
     std::multimap<std::uint64_t, Entry*> entries_by_offset;
     std::uint64_t max_span_size = 0;  // From the first byte of an entry to its last.
     std::uint64_t last_sequence = 0;
+    TimePoint min_start_time = TimePoint::max();
   };
 
   EventLoop& loop_;

@@ -10,7 +10,10 @@ namespace stripeflow::mount {
 // change that. If it is not the end of the file, this corrects the inode and returns kRestartError,
 // with which the request must fail. If the call cannot be restarted, an inflated offset gives
 // ESTALE.
-Task<Status> Append(Shard& shard, FileNode& node, pid_t thread_id, WriteCall& call,
+Task<Status> Append(Shard& shard, Request& request, FileNode& node, WriteCall& call,
                     SessionId session);
+// For a call with `may_be_append`. If its range has data, it fails in the same two ways.
+Task<Status> WritePossibleAppend(Shard& shard, Request& request, FileNode& node,
+                                 const WriteCall& call, SessionId session);
 
 }  // namespace stripeflow::mount

@@ -25,12 +25,20 @@ Appender::Appender(ClusterLink& link, FileId id, EngineFilePtr file, KernelSize&
       mutex_(link.loop(), 1),
       idle_timer_(link.loop()) {}
 
-Task<Result<std::uint64_t>> Appender::Append(ByteView data, SessionId writer_session) {
-  return Write([](AppendPosition end) { return end.offset; }, data, writer_session);
+Task<Result<std::uint64_t>> Appender::Append(ByteView data, Writer writer) {
+  return Write([](AppendPosition end) { return end.offset; }, data, writer);
+}
+
+Task<Result<std::uint64_t>> Appender::ContinueAppend(ByteView data, Writer writer) {
+  const auto select_offset = [this](AppendPosition end) -> Result<std::uint64_t> {
+    if (session_ == last_append_session_ || end.offset == last_append_end_) return end.offset;
+    return MakeError(EIO, "file={} grew while the mount had lost its lock within one append", id_);
+  };
+  return Write(select_offset, data, writer);
 }
 
 Task<Result<std::uint64_t>> Appender::AppendAt(std::uint64_t expected_offset, ByteView data,
-                                               SessionId writer_session, pid_t thread_id) {
+                                               Writer writer, pid_t thread_id) {
   std::optional<AppendPosition> earlier_end;
   if (const auto entry = refusal_ends_.extract(thread_id)) earlier_end = entry.mapped();
   const auto select_offset = [=, this](AppendPosition end) -> Result<std::uint64_t> {
@@ -43,60 +51,67 @@ Task<Result<std::uint64_t>> Appender::AppendAt(std::uint64_t expected_offset, By
                      expected_offset);
   };
   AppendPosition last_end;
-  Task<Result<std::uint64_t>> write = Write(
-      [&](AppendPosition end) { return select_offset(last_end = end); }, data, writer_session);
+  Task<Result<std::uint64_t>> write =
+      Write([&](AppendPosition end) { return select_offset(last_end = end); }, data, writer);
   Result<std::uint64_t> offset = co_await write;
   if (offset.status().code() == ESTALE) refusal_ends_[thread_id] = last_end;
   co_return offset;
 }
 
+bool Appender::RecordRequest(pid_t thread_id, Extent extent, std::uint64_t call_size) {
+  const bool is_first = std::exchange(calling_thread_id_, thread_id) != thread_id ||
+                        call_remainder_.size < extent.size ||
+                        call_remainder_.offset != extent.offset;
+  const std::uint64_t size = is_first ? std::max(call_size, extent.size) : call_remainder_.size;
+  call_remainder_ = {extent.end(), size - extent.size};
+  return is_first;
+}
+
 Task<Result<std::uint64_t>> Appender::WriteUnlessOccupied(std::uint64_t offset, ByteView data,
-                                                          SessionId writer_session) {
-  return Write([offset](AppendPosition /*end*/) { return offset; }, data, writer_session);
+                                                          Writer writer) {
+  return Write([offset](AppendPosition /*end*/) { return offset; }, data, writer);
 }
 
 Task<Status> Appender::Replace(std::uint64_t offset, ByteView replaced_data, ByteView data,
-                               SessionId writer_session, Function<Status()> check) {
+                               Writer writer, Function<Status()> check) {
   const auto select_offset = [offset](AppendPosition end) -> Result<std::uint64_t> {
     if (offset < end.offset) return offset;
     return MakeError(ESTALE, "size={} is not above offset={}", end.offset, offset);
   };
   const Replacement replacement{replaced_data, std::move(check)};
-  const Result<std::uint64_t> result =
-      co_await Write(select_offset, data, writer_session, &replacement);
+  const Result<std::uint64_t> result = co_await Write(select_offset, data, writer, &replacement);
   co_return result.status();
 }
 
 Task<Result<std::uint64_t>> Appender::Write(OffsetSelector select_offset, ByteView data,
-                                            SessionId writer_session,
-                                            const Replacement* replacement) {
+                                            Writer writer, const Replacement* replacement) {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
   idle_timer_.Cancel();
   const ScopeExit start_idle_timer([this] { StartIdleTimer(); });
   const TimePoint deadline = link_.GetDeadline();
   while (true) {
-    const auto offset =
-        co_await TryWrite(select_offset, data, writer_session, replacement, deadline);
+    const auto offset = co_await TryWrite(select_offset, data, writer, replacement, deadline);
     if (offset.status().code() != kSessionLostError) SF_CO_RETURN_IF_ERROR(offset);
-    SF_CO_RETURN_IF_ERROR(co_await link_.VerifyLocks(writer_session));
+    SF_CO_RETURN_IF_ERROR(co_await link_.VerifyLocks(writer.session));
     if (offset.ok() && *offset) co_return **offset;
   }
 }
 
 Task<Result<std::optional<std::uint64_t>>> Appender::TryWrite(const OffsetSelector& select_offset,
-                                                              ByteView data,
-                                                              SessionId writer_session,
+                                                              ByteView data, Writer writer,
                                                               const Replacement* replacement,
                                                               TimePoint deadline) {
   SF_CO_RETURN_IF_ERROR(co_await AcquireLock());
   SF_CO_ASSIGN_OR_RETURN(const AppendPosition end,
                          co_await link_.engine().GetEndPosition(file_, deadline));
   SF_CO_ASSIGN_OR_RETURN(const std::uint64_t offset, select_offset(end));
-  const auto check_locks = [this, writer_session, replacement] {
-    for (const SessionId session : {session_, writer_session}) {
+  const auto check_locks = [this, writer, replacement] {
+    for (const SessionId session : {session_, writer.session}) {
       if (session != 0 && link_.session().GetExpiry(session) <= link_.loop().Now())
         return MakeSessionLostError(session);
     }
+    if (writer.request != nullptr)
+      writer.request->SetInterruptPolicy(InterruptPolicy::kFatalSignal);
     return replacement != nullptr ? replacement->check() : Status();
   };
   const AppendPosition position{offset, end.truncate_revision,
@@ -112,6 +127,10 @@ Task<Result<std::optional<std::uint64_t>>> Appender::TryWrite(const OffsetSelect
   // While the lock is held, such an announcement is a delayed one of an earlier holder.
   if (outcome == AppendOutcome::kOverlapped)
     SF_CO_RETURN_IF_ERROR(co_await link_.VerifyLocks(session_));
+  if (replacement == nullptr) {
+    last_append_session_ = session_;
+    last_append_end_ = offset + data.size();
+  }
   co_return std::optional(offset);
 }
 

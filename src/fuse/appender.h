@@ -4,6 +4,7 @@
 
 #include "fuse/cluster_link.h"
 #include "fuse/kernel_size.h"
+#include "fuse/request.h"
 
 namespace stripeflow::mount {
 
@@ -12,24 +13,38 @@ namespace stripeflow::mount {
 // and between the requests of one system call.
 class Appender {
  public:
+  struct Writer {
+    SessionId session = 0;  // Holds the writer's own locks, or is 0.
+    // A program repeats a call after EINTR, so a handled signal no longer interrupts this request
+    // once its data may be stored.
+    Request* request = nullptr;
+  };
+
   Appender(ClusterLink& link, FileId id, EngineFilePtr file, KernelSize& kernel_size);
 
-  // Returns the offset of `data`. `writer_session` holds the writer's own locks, or is 0.
-  Task<Result<std::uint64_t>> Append(ByteView data, SessionId writer_session);
-  // The same, but it returns ESTALE unless the file has ended at `expected_offset` during the
+  // Returns the offset of `data`.
+  Task<Result<std::uint64_t>> Append(ByteView data, Writer writer);
+  // The same for a later request of a call. It fails if another append may have come in between.
+  Task<Result<std::uint64_t>> ContinueAppend(ByteView data, Writer writer);
+  // Like Append, but it returns ESTALE unless the file has ended at `expected_offset` during the
   // system call of `thread_id`. After ESTALE, that call must be restarted or passed to
   // CancelRestart.
-  Task<Result<std::uint64_t>> AppendAt(std::uint64_t expected_offset, ByteView data,
-                                       SessionId writer_session, pid_t thread_id);
+  Task<Result<std::uint64_t>> AppendAt(std::uint64_t expected_offset, ByteView data, Writer writer,
+                                       pid_t thread_id);
   void CancelRestart(pid_t thread_id) { refusal_ends_.erase(thread_id); }
+  // The kernel splits an append of `call_size` bytes into serial requests. Call it for each, with
+  // its kernel extent. Returns whether that request is the first of its call.
+  bool RecordRequest(pid_t thread_id, Extent extent, std::uint64_t call_size);
+  // Call it if that request fails.
+  void RecordCallEnd() { call_remainder_ = {}; }
   // For a write that may be meant as an append. It stores `data` at `offset`, but returns ESTALE
   // instead if a byte in that range has been written.
   Task<Result<std::uint64_t>> WriteUnlessOccupied(std::uint64_t offset, ByteView data,
-                                                  SessionId writer_session);
+                                                  Writer writer);
   // Stores `data` at `offset` if the file has `replaced_data` there and `check` passes once the
   // write is ordered. Otherwise it returns ESTALE. A concurrent write of another client wins.
-  Task<Status> Replace(std::uint64_t offset, ByteView replaced_data, ByteView data,
-                       SessionId writer_session, Function<Status()> check);
+  Task<Status> Replace(std::uint64_t offset, ByteView replaced_data, ByteView data, Writer writer,
+                       Function<Status()> check);
   // Returns when the lock is released or lost. Await it before destruction.
   Task<> ReleaseLock();
 
@@ -42,13 +57,12 @@ class Appender {
     Function<Status()> check;
   };
 
-  Task<Result<std::uint64_t>> Write(OffsetSelector select_offset, ByteView data,
-                                    SessionId writer_session,
+  Task<Result<std::uint64_t>> Write(OffsetSelector select_offset, ByteView data, Writer writer,
                                     const Replacement* replacement = nullptr);
   // Returns nullopt if the end has moved, and kSessionLostError if the lock is lost. It has then
   // stored nothing.
   Task<Result<std::optional<std::uint64_t>>> TryWrite(const OffsetSelector& select_offset,
-                                                      ByteView data, SessionId writer_session,
+                                                      ByteView data, Writer writer,
                                                       const Replacement* replacement,
                                                       TimePoint deadline);
   void StartIdleTimer();
@@ -62,6 +76,10 @@ class Appender {
   Semaphore mutex_;
   // By thread: the end of the file when AppendAt refused its current system call.
   std::map<pid_t, AppendPosition> refusal_ends_;
+  pid_t calling_thread_id_ = 0;
+  Extent call_remainder_;
+  SessionId last_append_session_ = 0;
+  std::uint64_t last_append_end_ = 0;
   SessionPin pin_;         // Set while the lock may be held.
   SessionId session_ = 0;  // Set once the lock is known to be granted.
   TimePoint grant_time_;

@@ -115,22 +115,22 @@ SystemCallInfo ClassifySystemCall(pid_t thread_id, const SystemCall& call) {
     case SYS_writev:
       return {.size = ReadVectorSize(thread_id, call)};
     case SYS_pwrite64:
+      return {.may_move_file_offset = false, .size = call.arguments[2]};
     case SYS_pwritev:
-      return {.may_move_file_offset = false};
+      return {.may_move_file_offset = false, .size = ReadVectorSize(thread_id, call)};
     case SYS_sendfile:
     case SYS_splice:
     case SYS_copy_file_range:
       return {};
     case SYS_pwritev2: {
       const bool moves_offset = static_cast<off_t>(call.arguments[3]) == -1;
-      return {ClassifyWriteFlags(call.arguments[5]), moves_offset,
-              moves_offset ? ReadVectorSize(thread_id, call) : 0};
+      return {ClassifyWriteFlags(call.arguments[5]), moves_offset, ReadVectorSize(thread_id, call)};
     }
     case SYS_io_submit:
       return {ClassifySubmission(thread_id, call),
               /*may_move_file_offset=*/false};
     case SYS_io_uring_enter:
-      return {CallKind::kOpaqueSubmit};
+      return {.kind = CallKind::kOpaqueSubmit, .repeats_after_eagain = true};
     case SYS_ftruncate:
       return {CallKind::kTruncate};
     case SYS_fcntl:

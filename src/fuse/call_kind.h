@@ -42,7 +42,9 @@ struct ReadArguments {
 struct SystemCallInfo {
   CallKind kind = CallKind::kWrite;
   bool may_move_file_offset = true;
-  std::uint64_t size = 0;  // Of a synchronous write that moves the file offset, otherwise 0.
+  std::uint64_t size = 0;  // Of a synchronous write, otherwise 0.
+  // io_uring_enter only tries a write, and repeats it after EAGAIN.
+  bool repeats_after_eagain = false;
   std::optional<ReadArguments> read;
   std::uint64_t lock_address = 0;                 // Of the struct flock of fcntl.
   std::array<std::uint64_t, 2> path_addresses{};  // Of the source and target of a rename.

@@ -39,19 +39,8 @@ Task<Status> ClearPrivilegeBits(ClusterLink& link, const Request& request, FileN
   co_return updated.status();
 }
 
-Task<Status> WritePossibleAppend(Shard& shard, FileNode& node, const WriteCall& call,
-                                 SessionId session) {
-  const Result<std::uint64_t> offset =
-      co_await node.appender.WriteUnlessOccupied(call.offset, call.data, session);
-  if (offset.status().code() == ESTALE) {
-    SF_CO_RETURN_IF_ERROR(co_await node.QuerySize(shard.link().GetDeadline()));
-    co_await node.kernel_size.PrepareRetry();
-  }
-  co_return offset.status();
-}
-
 // Serves the writes that need the file's own shard. Returns false for the others.
-Task<Result<bool>> WriteOnOwnShard(Shard& shard, const Request& request, Handle& handle,
+Task<Result<bool>> WriteOnOwnShard(Shard& shard, Request& request, Handle& handle,
                                    WriteCall& call) {
   FileNode& node = *handle.node;
   SF_CO_RETURN_IF_ERROR(handle.GetBufferedWriteStatus());
@@ -74,11 +63,11 @@ Task<Result<bool>> WriteOnOwnShard(Shard& shard, const Request& request, Handle&
   }
   co_await node.write_behind.Drain();
   if ((call.flags & O_APPEND) != 0) {
-    SF_CO_RETURN_IF_ERROR(co_await Append(shard, node, request.caller().pid, call, session));
+    SF_CO_RETURN_IF_ERROR(co_await Append(shard, request, node, call, session));
     co_return true;
   }
   if (call.may_be_append) {
-    SF_CO_RETURN_IF_ERROR(co_await WritePossibleAppend(shard, node, call, session));
+    SF_CO_RETURN_IF_ERROR(co_await WritePossibleAppend(shard, request, node, call, session));
     co_return true;
   }
   if (session == 0) co_return false;
@@ -99,7 +88,7 @@ bool RefuseCopyIfMappable(Request& request, const FileNode& node, const WriteCal
 Task<Status> FinishWrite(Shard& shard, Request& request, WriteCall call, Status status) {
   Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
   if (status.code() == kRestartError) {
-    request.ReplyStatus(kRestartError);
+    request.ReplyStatus(call.system_call.repeats_after_eagain ? EAGAIN : kRestartError);
     co_return Status();
   }
   SF_CO_RETURN_IF_ERROR(status);

@@ -49,7 +49,7 @@ Task<Result<bool>> TryReplacePages(Shard& shard, FileNode& node, const WriteCall
                                            : Status();
   };
   Task<Status> replacement =
-      node.appender.Replace(call.kernel_offset, *copies, call.data, session, check_no_writes);
+      node.appender.Replace(call.kernel_offset, *copies, call.data, {session}, check_no_writes);
   const Status status = co_await replacement;
   if (status.code() == ETIMEDOUT) co_return status;
   co_return status.ok();

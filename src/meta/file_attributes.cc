@@ -18,6 +18,17 @@ constexpr std::uint64_t kTruncateFenceCount = 4093;
 
 std::string GetFenceKey(FileId file) { return kTruncateFences.GetKey(file % kTruncateFenceCount); }
 
+// The highest id of the files that have had an append, among those that share a fence.
+struct AppendedFiles {
+  FileId max_id = 0;
+  SF_FIELDS(max_id)
+};
+constexpr Table kAppendedFiles{"/stripeflow/appended/"};
+
+std::string GetAppendedKey(FileId file) {
+  return kAppendedFiles.GetKey(file % kTruncateFenceCount);
+}
+
 // Also prefetches the file.
 Task<Result<Revision>> ReadFenceRevision(Operation& operation, FileId file) {
   std::vector<KeyRange> keys = {{GetFenceKey(file)}, {kFiles.GetKey(file)}};
@@ -126,10 +137,20 @@ Task<Result<TruncateReply>> GetTruncateState(SpaceLimiter& space, Operation& ope
   SF_CO_ASSIGN_OR_RETURN(const FileInfo file, co_await ReadFile(operation, request.file));
   if (request.fences) {
     SF_CO_RETURN_IF_ERROR(space.CheckRoom(WriteClass::kEssential));
+    const AppendStateRequest query{file.id};
+    SF_CO_ASSIGN_OR_RETURN(const AppendStateReply state, co_await GetAppendState(operation, query));
+    if (!state.may_have_appends) operation.Write(GetAppendedKey(file.id), AppendedFiles{file.id});
     operation.Write(GetFenceKey(file.id), Marker());
     space.NoteWrites(operation.transaction());
   }
   co_return TruncateReply{false, file.last_truncate, fence_revision};
+}
+
+Task<Result<AppendStateReply>> GetAppendState(Operation& operation,
+                                              const AppendStateRequest& request) {
+  SF_CO_ASSIGN_OR_RETURN(const auto files,
+                         co_await operation.Read<AppendedFiles>(GetAppendedKey(request.file)));
+  co_return AppendStateReply{request.file <= files.value.max_id};
 }
 
 }  // namespace stripeflow::meta

@@ -22,5 +22,7 @@ class FileAttributes {
 
 Task<Result<TruncateReply>> GetTruncateState(SpaceLimiter& space, Operation& operation,
                                              const TruncateStateRequest& request);
+Task<Result<AppendStateReply>> GetAppendState(Operation& operation,
+                                              const AppendStateRequest& request);
 
 }  // namespace stripeflow::meta

@@ -136,6 +136,7 @@ class RunningService final : public MetaService {
         "delete_unknown_file", std::bind_front(&DirectoryTree::DeleteUnknownFile, &tree_));
     RouteOperation<SetAttributesRequest>("set_attributes",
                                          std::bind_front(&FileAttributes::Set, &attributes_));
+    RouteOperation<AppendStateRequest>("get_append_state", GetAppendState);
     RouteOperation<TruncateStateRequest>("get_truncate_state",
                                          std::bind_front(GetTruncateState, std::ref(space_)));
     RouteOperation<TruncateRequest>("truncate",

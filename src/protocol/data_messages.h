@@ -156,6 +156,13 @@ struct RecentAppend {
   SF_FIELDS(append, age_us)
 };
 
+struct AppendHistory {
+  std::vector<RecentAppend> entries;
+  // The server has lost any announcement that is older, at its start or by an eviction.
+  std::optional<std::uint64_t> max_age_us;
+  SF_FIELDS(entries, max_age_us)
+};
+
 // Everything in the flow or call is durable and visible.
 struct WriteAck {
   static constexpr MessageType kType = 24;
@@ -166,7 +173,7 @@ struct WriteAck {
   // dominates.
   std::optional<SizeMark> latest_mark;
   // As of after the commit. Those that are younger than the write may have missed it.
-  std::vector<RecentAppend> appends;
+  AppendHistory appends;
   // Other mounts' kernels may still have old bytes or an old size: see WaitForWatchersRequest.
   bool has_pending_notices = false;
   SF_FIELDS(position, truncate_revision, load, latest_mark, appends, has_pending_notices)

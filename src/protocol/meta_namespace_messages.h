@@ -228,6 +228,19 @@ struct TruncateStateRequest {
   SF_FIELDS(file, fences)
 };
 
+struct AppendStateReply {
+  // False only if no append to the file has sent a TruncateStateRequest with `fences`.
+  bool may_have_appends = false;
+  SF_FIELDS(may_have_appends)
+};
+
+struct AppendStateRequest {
+  static constexpr MessageType kType = 212;
+  using Reply = AppendStateReply;
+  FileId file = 0;
+  SF_FIELDS(file)
+};
+
 // Commits a truncate, appends it to the event log and sets the modification time.
 struct TruncateRequest {
   static constexpr MessageType kType = 134;

@@ -16,17 +16,21 @@ void AppendTable::RecordAppend(FileId file, AppendAnnouncement append) {
   }
   announcements.push_back({append, clock_.Now()});
   if (eviction_queue_.size() > kMaxFileCount) {
-    entries_.erase(eviction_queue_.front());
+    history_start_time_ =
+        entries_.extract(eviction_queue_.front()).mapped().announcements.back().time;
     eviction_queue_.pop_front();
   }
 }
 
-std::vector<RecentAppend> AppendTable::ListAppends(FileId file) const {
-  std::vector<RecentAppend> appends;
+AppendHistory AppendTable::ListAppends(FileId file) const {
+  const auto get_age_us = [this](TimePoint time) {
+    return static_cast<std::uint64_t>((clock_.Now() - time) / 1us);
+  };
+  AppendHistory appends{.max_age_us = get_age_us(history_start_time_)};
   const auto entry = entries_.find(file);
   if (entry == entries_.end()) return appends;
   for (const auto& [append, time] : entry->second.announcements) {
-    appends.push_back({append, static_cast<std::uint64_t>((clock_.Now() - time) / 1us)});
+    appends.entries.push_back({append, get_age_us(time)});
   }
   return appends;
 }

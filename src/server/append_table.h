@@ -12,11 +12,11 @@ namespace stripeflow {
 // with the latest announcements.
 class AppendTable {
  public:
-  explicit AppendTable(const Clock& clock) : clock_(clock) {}
+  explicit AppendTable(const Clock& clock) : clock_(clock), history_start_time_(clock.Now()) {}
 
   void RecordAppend(FileId file, AppendAnnouncement append);
   // The first entry may stand for several: it spans their ranges and has the age of the latest.
-  std::vector<RecentAppend> ListAppends(FileId file) const;
+  AppendHistory ListAppends(FileId file) const;
 
  private:
   struct Announcement {
@@ -31,6 +31,7 @@ class AppendTable {
   static constexpr std::size_t kMaxAnnouncementCount = 16;
 
   const Clock& clock_;
+  TimePoint history_start_time_;
   std::unordered_map<FileId, Entry> entries_;
   std::list<FileId> eviction_queue_;
 };

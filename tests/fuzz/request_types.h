@@ -52,7 +52,7 @@ using MetaRequests =
                GetMetadataSpaceRequest, FileIdFloorRequest, UpdateDomainRequest, ReportSpaceRequest,
                FenceMigrationsRequest, AbortMigrationRequest, ReplaceFileRequest,
                CheckNotMigratedRequest, ReportUnreachableRequest, ExchangeEtcdPositionRequest,
-               GetRequestEpochRequest, TruncateStateRequest>;
+               GetRequestEpochRequest, TruncateStateRequest, AppendStateRequest>;
 
 // Calls `visit` with a default value of the type of `Types` that `selector` selects.
 template <typename Types, typename Visitor>

@@ -1,3 +1,5 @@
+#include <sys/prctl.h>
+
 #include <algorithm>
 #include <atomic>
 #include <future>
@@ -27,15 +29,20 @@ class AppendOrderTest : public MountFixture {
   }
 
   // Both serial orders leave the write's record at its offset.
-  void ExpectAppendsToSpareConcurrentWrites() {
+  void ExpectAppendsToSpareConcurrentWrites(bool uses_same_mount = false) {
     const FileDescriptor log = OpenLog();
+    const FileDescriptor local = OpenFile(GetPath("log"));
     const File other = GetValue(cluster().Connect().Open("/log", {.can_write = true}));
     const std::string record(kRecordSize, 'w');
     for (int round = 0; round < 200; ++round) {
-      const std::uint64_t size = GetValue(other.GetSize());
+      const std::uint64_t size = GetAttributes(log).st_size;
       std::future<int> append = StartAppend(log);
       std::this_thread::sleep_for(round * 10us);
-      ASSERT_TRUE(IsOk(other.Write(size, AsBytes(record))));
+      if (uses_same_mount) {
+        WriteAt(local, static_cast<off_t>(size), record);
+      } else {
+        ASSERT_TRUE(IsOk(other.Write(size, AsBytes(record))));
+      }
       ASSERT_EQ(append.get(), 0);
       ASSERT_EQ(ReadAt(log, size, kRecordSize), record) << "round " << round;
     }
@@ -44,6 +51,10 @@ class AppendOrderTest : public MountFixture {
 
 TEST_F(AppendOrderTest, AnAppendNeverReplacesAConcurrentWrite) {
   ExpectAppendsToSpareConcurrentWrites();
+}
+
+TEST_F(AppendOrderTest, AnAppendNeverReplacesAConcurrentWriteOfItsMount) {
+  ExpectAppendsToSpareConcurrentWrites(/*uses_same_mount=*/true);
 }
 
 class AppendOrderWithoutParityTest : public AppendOrderTest {
@@ -88,6 +99,27 @@ TEST_F(AppendOrderTest, TheOffsetIsRightWhileAnotherHostExtendsTheFile) {
   }
 }
 
+// Each append is stored, and then waits a second for the paused mount that has the file open.
+TEST_F(AppendOrderTest, AStoredAppendIsNotInterruptedByAHandledSignal) {
+  for (int round = 0; round < 3; ++round) {
+    const std::string name = std::to_string(round);
+    const FileDescriptor watcher = OpenFile(GetPath(name), O_WRONLY | O_CREAT | O_APPEND);
+    GetAttributes(watcher);
+    const FileDescriptor log = OpenFile(GetSecondPath(name), O_RDWR | O_APPEND);
+    ASSERT_EQ(StartAppend(log).get(), 0);
+    first_mount().Pause();
+    for (std::uint32_t id = 0; id < 3; ++id) cluster().Pause(Server(id));
+    std::signal(SIGHUP, [](int /*signal*/) {});
+    std::jthread appender([&] { EXPECT_EQ(TEMP_FAILURE_RETRY(::write(log.get(), "x", 1)), 1); });
+    std::this_thread::sleep_for(400ms);
+    ::pthread_kill(appender.native_handle(), SIGHUP);
+    for (std::uint32_t id = 0; id < 3; ++id) cluster().Resume(Server(id));
+    appender.join();
+    first_mount().Resume();
+    ASSERT_EQ(ReadAt(log, kRecordSize, 2), "x");
+  }
+}
+
 TEST_F(AppendOrderTest, AnAppendOutlastsTheLeaseOfItsMount) {
   const FileDescriptor log = OpenLog();
   ASSERT_EQ(StartAppend(log).get(), 0);
@@ -103,6 +135,24 @@ TEST_F(AppendOrderTest, AnAppendOutlastsTheLeaseOfItsMount) {
   first_mount().Resume();
   EXPECT_EQ(append.get(), 0);
   EXPECT_EQ(ReadWholeFile(GetSecondPath("log")), std::string(2 * kRecordSize, 'a'));
+}
+
+TEST_F(AppendOrderTest, ALargeAppendEndsWhereItsMountHasLostTheLock) {
+  ::prctl(PR_SET_PTRACER, ::getpid());
+  const FileDescriptor log = OpenLog();
+  const FileDescriptor other = OpenFile(GetSecondPath("log"), O_RDWR | O_APPEND);
+  const std::string record(64 * kMiB, 'a');
+  std::future<ssize_t> append = std::async(
+      std::launch::async, [&] { return ::write(log.get(), record.data(), record.size()); });
+  // A failure of its first request would fail the whole call.
+  EXPECT_TRUE(
+      WaitUntil([&] { return GetAttributes(other).st_size > off_t{17 * kMiB}; }, 2min, 1ms));
+  first_mount().Pause();
+  EXPECT_EQ(::write(other.get(), "b", 1), 1);
+  first_mount().Resume();
+  const ssize_t size = append.get();
+  ASSERT_GT(size, 0);
+  EXPECT_EQ(ReadAt(other, 0, size).find_first_not_of('a'), std::string::npos);
 }
 
 }  // namespace

@@ -338,6 +338,49 @@ TEST_F(AppendOffsetTest, FollowsTheAppendsAndTruncatesOfAnotherMount) {
   EXPECT_EQ(ReadWholeFile(GetPath("file")), "xxy");
 }
 
+TEST_F(AppendOffsetTest, IsRightAfterConcurrentAppendsOfSeveralRequests) {
+  constexpr off_t kRecordSize = 300;  // A request has 256 buffers.
+  const auto append_records = [&](const std::string& path, char first_letter) {
+    const FileDescriptor file = OpenFile(path, O_RDWR | O_CREAT | O_APPEND);
+    for (char letter = first_letter; letter < first_letter + 20; ++letter) {
+      const std::vector<iovec> buffers(kRecordSize, {&letter, 1});
+      ASSERT_EQ(::writev(file.get(), buffers.data(), kRecordSize), kRecordSize);
+      const off_t offset = ::lseek(file.get(), 0, SEEK_CUR) - kRecordSize;
+      ASSERT_EQ(ReadAt(file, offset, kRecordSize), std::string(kRecordSize, letter));
+    }
+  };
+  const std::jthread thread(append_records, GetPath("file"), 'a');
+  append_records(GetSecondPath("file"), 'A');
+}
+
+TEST_F(AppendOffsetTest, AnAppendAfterALazyUnmountFollowsATruncate) {
+  const FileDescriptor file = OpenFile(GetPath("file"), O_WRONLY | O_CREAT | O_APPEND);
+  ASSERT_EQ(::write(file.get(), "first", 5), 5);
+  ASSERT_TRUE(IsOk(RunCommand({"fusermount3", "-u", "-z", first_mount().path()})));
+  ASSERT_EQ(::truncate(GetSecondPath("file").c_str(), 0), 0);
+  EXPECT_EQ(ChildProcess([&] { return GetErrno(::write(file.get(), "x", 1)); }).Wait(), 0);
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "x");
+}
+
+TEST_F(AppendOffsetTest, AnUnannouncedDirectAppendOfIoUringSucceeds) {
+  if (!IsAvailable(IoInterface::kIoUring) || !HasKernelVersion(6, 12))
+    GTEST_SKIP() << "it needs the io_uring of Linux 6.12";
+  WriteWholeFile(GetPath("file"), "text");
+  const FileDescriptor file = OpenFile(GetPath("file"), O_WRONLY | O_DIRECT);
+  EXPECT_EQ(WriteWith(IoInterface::kIoUring, file, 0, "+"sv, RWF_APPEND), 1);
+  EXPECT_EQ(ReadWholeFile(GetPath("file")), "text+");
+}
+
+// A known bug of older kernels: see journal/bugs/io-uring-file-offset.md.
+TEST_F(AppendOffsetTest, ADirectWriteOfIoUringAdvancesTheFileOffset) {
+  if (!IsAvailable(IoInterface::kIoUring)) GTEST_SKIP() << "io_uring is not available";
+  const FileDescriptor file = OpenFile(GetPath("file"), O_WRONLY | O_CREAT | O_DIRECT);
+  ASSERT_EQ(WriteWith(IoInterface::kIoUring, file, /*offset=*/-1, "x"sv, 0), 1);
+  const off_t offset = ::lseek(file.get(), 0, SEEK_CUR);
+  if (!HasKernelVersion(7, 3)) return ExpectKnownFailure(offset, /*failure=*/0, /*success=*/1);
+  EXPECT_EQ(offset, 1);
+}
+
 TEST_F(AppendOffsetTest, SignalsNeitherFailNorRepeatARestartedAppend) {
   struct sigaction action {};
   action.sa_handler = [](int) {};

@@ -3,7 +3,6 @@
 #include <sys/mount.h>
 #include <sys/sendfile.h>
 #include <sys/syscall.h>
-#include <sys/utsname.h>
 
 #include <atomic>
 #include <cstdio>
@@ -26,13 +25,7 @@ constexpr bool kIsPreloaded = true;
 constexpr bool kIsPreloaded = false;
 #endif
 
-bool HasSharedMappings() {
-  utsname system{};
-  ::uname(&system);
-  std::pair<int, int> version;
-  std::sscanf(system.release, "%d.%d", &version.first, &version.second);
-  return version >= std::pair(6, 9);
-}
+bool HasSharedMappings() { return HasKernelVersion(6, 9); }
 
 // Whether the mounts give mappings a backing file, which needs CAP_SYS_ADMIN.
 bool HasBackingFiles() {

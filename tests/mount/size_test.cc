@@ -286,6 +286,15 @@ TEST_F(SizeTest, TheInflationChangesNoResult) {
     return GetErrno(::write(file.get(), "+", 1));
   });
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(traced_appender.Wait(), 0), "traced_appender");
+  ChildProcess limited_appender([&] {
+    const FileDescriptor log = OpenFile(GetPath("log"));
+    const rlimit limit{kMiB, kMiB};
+    ::setrlimit(RLIMIT_FSIZE, &limit);
+    std::signal(SIGXFSZ, SIG_IGN);
+    ::fcntl(log.get(), F_SETFL, O_APPEND);
+    return GetErrno(::write(log.get(), "+", 1));
+  });
+  ExpectKnownFailure(limited_appender.Wait(), /*failure=*/EFBIG, /*success=*/0);
 }
 
 // Two handles for writing make the mount inflate the kernel's inode.
@@ -318,6 +327,18 @@ class SharedWriterTest : public MountFixture {
   FileDescriptor first_;
   FileDescriptor second_;
 };
+
+// A known bug: see journal/bugs/kernel-waits-behind-paused-server.md.
+TEST_F(SharedWriterTest, FsyncDoesNotWaitForAnotherDescriptorsWrite) {
+  const ProcessName server = Server(GetValue(cluster().Connect().Stat("/file")).servers[0]);
+  cluster().Pause(server);
+  ChildProcess writer([&] { return GetErrno(::write(first_.get(), "x", 1)); });
+  EXPECT_TRUE(WaitUntil([&] { return writer.Wait(1ms) != -1 || IsWaitingForMount(writer.pid()); }));
+  ChildProcess other([&] { return GetErrno(::fsync(second_.get())); });
+  const int result = other.Wait(1s);
+  cluster().Resume(server);
+  ExpectKnownFailure(result, /*failure=*/-1, /*success=*/0);
+}
 
 TEST_F(SharedWriterTest, AnExtendingWriteDoesNotWaitForOneThatNeedsAPausedServer) {
   const FileAttributes status = GetValue(cluster().Connect().Stat("/file"));

@@ -1,5 +1,6 @@
 #include "mount/support/file_helpers.h"
 
+#include <sys/utsname.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -80,6 +81,14 @@ int SetRangeLock(const FileDescriptor& file, short type, off_t start, off_t size
 
 bool IsWaitingForMount(pid_t thread_id) {
   return GetValue(ReadTextFile(fmt::format("/proc/{}/wchan", thread_id))) == "request_wait_answer";
+}
+
+bool HasKernelVersion(int major, int minor) {
+  utsname system{};
+  ::uname(&system);
+  std::pair<int, int> version;
+  std::sscanf(system.release, "%d.%d", &version.first, &version.second);
+  return version >= std::pair(major, minor);
 }
 
 std::string GenerateText(std::size_t size, std::uint64_t seed) {

@@ -34,6 +34,8 @@ int SetRangeLock(const FileDescriptor& file, short type, off_t start, off_t size
                  int command = F_SETLK);
 // Whether the thread sleeps until a mount has answered its request.
 bool IsWaitingForMount(pid_t thread_id);
+// Whether the kernel has at least that version.
+bool HasKernelVersion(int major, int minor);
 // Returns incompressible text that depends only on `seed`.
 std::string GenerateText(std::size_t size, std::uint64_t seed);
 

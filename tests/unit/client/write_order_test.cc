@@ -81,7 +81,7 @@ TEST_F(WriteOrderTest, AWriteRepeatsExactlyTheAppendedBytesThatNoLaterWriteHasRe
     const std::vector<WriteExtent> later_extents = {{offset, ByteView(data).first(10)}};
     const WriteOrder::Entry later_entry(order_, kFile, later_extents, {10});
   }
-  order_.RecordAppends(kFile, {{.append = {.extent = {110, 200}}}});
+  order_.RecordAppends(kFile, {.entries = {{.append = {.extent = {110, 200}}}}});
 
   std::vector<Extent> parts;
   for (const WriteExtent& part : entry.ListAppendedParts()) {
