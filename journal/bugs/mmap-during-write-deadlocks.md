@@ -21,11 +21,9 @@ It is no direct file, so `mmap` [drops no pages](read-into-mapping.md) any more.
 On Linux 7.3, `splice` reads the front inode's pages, and a store sends no request. So a read for either inode first drops its pages from the other.
 
 **What remains.** The kernel grants passthrough only with `CAP_SYS_ADMIN`. Other mounts keep parallel writes, and so the deadlock.
-If a page fault and a `splice` read the same page at the same time, one of them cannot wait for the other. By the code, a
-second `splice` can then miss a store until the first one's page has been dropped.
 
 **Cost.** Two more requests for each `open`, and a lookup for the first. While a file is mapped and open for writing, each of the calls above
-starts a thread. `syncfs` and `sync_file_range` no longer write stores back.
+starts a thread. `syncfs`, `sync_file_range`, `POSIX_FADV_DONTNEED` and a read-only `close` no longer write stores back.
 
 **Test.** `PausedServerMappingTest.ASharedMappingCanBeCreatedDuringAnotherThreadsWrite`. `WithoutBackingFiles.Mappings` runs all mapping tests
 in the other mode, where this one is expected to fail.

@@ -12,10 +12,14 @@
 #include <csignal>
 #include <tuple>
 
+#include "fuse/handshake.h"
+
 namespace stripeflow::mount {
 namespace {
 
 constexpr int kParentDeathSignal = SIGPWR;
+// A blocking poll would wake the process for each request.
+constexpr timespec kWatchInterval{.tv_nsec = 500'000'000};
 
 FileDescriptor OpenAbortFile(dev_t device) {
   FileDescriptor directory(::open("/sys/fs/fuse/connections", O_PATH | O_CLOEXEC));
@@ -31,26 +35,31 @@ FileDescriptor OpenAbortFile(dev_t device) {
   return FileDescriptor(::openat(directory.get(), name.c_str(), O_WRONLY | O_CLOEXEC));
 }
 
-[[noreturn]] void AbortAfterParentDeath(pid_t parent_id, int abort_file) {
+[[noreturn]] void AbortAfterParentDeath(pid_t parent_id, int abort_file, int watched_descriptor) {
   sigset_t signals;
   ::sigfillset(&signals);
   ::pthread_sigmask(SIG_SETMASK, &signals, nullptr);
   ::prctl(PR_SET_NAME, "sf-fuse-abort");
   ::prctl(PR_SET_PDEATHSIG, kParentDeathSignal);
-  // It must not keep the FUSE device open.
-  if (::dup2(abort_file, 0) != 0 || ::syscall(SYS_close_range, 1, ~0U, 0) != 0) ::_exit(1);
+  // It must not keep its own FUSE device open.
+  if (::dup2(abort_file, 0) != 0) ::_exit(1);
+  const bool is_watching = ::dup2(watched_descriptor, 1) == 1;
+  if (::syscall(SYS_close_range, is_watching ? 2 : 1, ~0U, 0) != 0) ::_exit(1);
   ::sigemptyset(&signals);
   ::sigaddset(&signals, kParentDeathSignal);
-  while (::getppid() == parent_id && ::sigwaitinfo(&signals, nullptr) < 0) continue;
+  while (::getppid() == parent_id && !(is_watching && IsAborted(1))) {
+    if (::sigtimedwait(&signals, nullptr, is_watching ? &kWatchInterval : nullptr) >= 0) break;
+  }
   ::_exit(::write(0, "1", 1) == 1 ? 0 : 1);
 }
 
 }  // namespace
 
-AbortProcess::AbortProcess(dev_t device) : abort_file_(OpenAbortFile(device)) {
+AbortProcess::AbortProcess(dev_t device, int watched_descriptor)
+    : abort_file_(OpenAbortFile(device)) {
   const pid_t parent_id = ::getpid();
   if (abort_file_.is_valid()) process_id_ = ::fork();
-  if (process_id_ == 0) AbortAfterParentDeath(parent_id, abort_file_.get());
+  if (process_id_ == 0) AbortAfterParentDeath(parent_id, abort_file_.get(), watched_descriptor);
 }
 
 AbortProcess::~AbortProcess() {

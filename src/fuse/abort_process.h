@@ -12,8 +12,9 @@ namespace stripeflow::mount {
 // its connection alive, although nothing can answer those reads any more.
 class AbortProcess {
  public:
-  // Starts no process without access to the fusectl file system.
-  explicit AbortProcess(dev_t device);
+  // Starts no process without access to the fusectl file system. It also aborts once the
+  // connection of `watched_descriptor` has ended, as after `umount -f`.
+  explicit AbortProcess(dev_t device, int watched_descriptor = -1);
   AbortProcess(const AbortProcess&) = delete;
   AbortProcess& operator=(const AbortProcess&) = delete;
   // Also aborts the connection.

@@ -7,6 +7,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include "base/scope_exit.h"
+
 namespace stripeflow::mount {
 namespace {
 
@@ -75,7 +77,7 @@ Status BackingConnection::Start(int front_descriptor, RequestBufferPool& buffers
   if (::ioctl(front_descriptor, kCloseBackingIoctl, &invalid_id) != 0 && errno != EINVAL)
     return MakeSystemError("FUSE passthrough");
   front_descriptor_ = front_descriptor;
-  abort_process_.emplace(connection_.device);
+  abort_process_.emplace(connection_.device, front_descriptor);
   reader_.emplace(session_.get(), buffers, kReaderThreadCount, [] {});
   registration_thread_ = std::jthread(std::bind_front(&BackingConnection::RunRegistrations, this));
   return {};
@@ -94,9 +96,11 @@ void BackingConnection::Disconnect() {
 
 Result<BackingId> BackingConnection::RegisterFile(FileId file) {
   Registration registration([this, file]() -> Result<std::uint32_t> {
-    const FileDescriptor inode(::openat(root_.get(), std::to_string(file).c_str(), O_PATH));
-    const BackingMap map{.descriptor = inode.get()};
-    const int id = inode.is_valid() ? ::ioctl(front_descriptor_, kOpenBackingIoctl, &map) : -1;
+    // Not openat and close, for which ThreadSanitizer assumes the process's descriptor table.
+    const BackingMap map{
+        static_cast<int>(::syscall(SYS_openat, root_.get(), std::to_string(file).c_str(), O_PATH))};
+    const ScopeExit close_file([&] { ::syscall(SYS_close, map.descriptor); });
+    const int id = map.descriptor >= 0 ? ::ioctl(front_descriptor_, kOpenBackingIoctl, &map) : -1;
     if (id < 0) return MakeSystemError(fmt::format("register the backing file of file={}", file));
     return static_cast<std::uint32_t>(id);
   });

@@ -7,6 +7,17 @@
 #include "fuse/page_drops.h"
 
 namespace stripeflow::mount {
+namespace {
+
+constexpr Duration kMinDeadlockDelay = 1ms;
+constexpr Duration kMaxDeadlockDelay = 100ms;
+
+Extent IntersectExtents(Extent first, Extent second) {
+  const std::uint64_t offset = std::max(first.offset, second.offset);
+  return {offset, std::max(offset, std::min(first.end(), second.end())) - offset};
+}
+
+}  // namespace
 
 BackingFile::BackingFile(const KernelAccess& front, FileId file, const std::uint64_t& file_size)
     : front_(front),
@@ -84,45 +95,92 @@ Task<> BackingFile::WriteBack(Extent extent) {
   co_await RunOnExecutor(access_.loop, access_.executor, write_back);
 }
 
-auto BackingFile::BeginFrontWait(Extent extent) {
-  state_changed_.NotifyAll();
-  return ScopeExit([this, entry = front_waits_.insert(front_waits_.end(), extent)] {
-    front_waits_.erase(entry);
-  });
-}
-
 Task<> BackingFile::Truncate(std::uint64_t size) {
+  const auto truncate = [&]() -> Task<> {
+    co_await CorrectSize();
+    co_await pages_.Discard({size, 0});
+  };
   // A read of the front inode's last page waits for the truncate's reply.
-  const auto wait = BeginFrontWait({0, UINT64_MAX});
-  co_await CorrectSize();
-  co_await pages_.Discard({size, 0});
+  co_await RunFrontWait({0, UINT64_MAX}, truncate());
 }
 
 Task<> BackingFile::DiscardOtherPages(Extent extent, bool is_backing_read) {
   has_front_pages_ |= !is_backing_read;
   if (!is_mapped_ || !has_front_pages_) co_return;
-  const KernelInode other((is_backing_read ? front_ : access_).connection, file_);
-  Task<bool> discard = RunOnExecutor(access_.loop, access_.executor, [other, extent] {
+  Task<> discard = is_backing_read ? DiscardFrontPages(extent)
+                                   : RunFrontWait(extent, DiscardPages(access_, {extent}));
+  co_await discard;
+}
+
+Task<> BackingFile::DiscardPages(KernelAccess access, std::vector<Extent> extents) const {
+  const auto discard = [inode = KernelInode(access.connection, file_), extents] {
     const PageDrop drop;
     drop.WaitForReplies();
-    return other.DiscardPages(extent.offset, extent.size);
-  });
-  if (!is_backing_read) {
-    const auto wait = BeginFrontWait(extent);
-    co_await discard;
-    co_return;
-  }
-  bool is_discarded = false;
-  TaskScope scope;
-  scope.Spawn(std::move(discard), [&](bool /*has_inode*/) {
-    is_discarded = true;
+    for (const Extent extent : extents) inode.DiscardPages(extent.offset, extent.size);
+    return true;
+  };
+  co_await RunOnExecutor(access.loop, access.executor, discard);
+}
+
+Task<> BackingFile::RunFrontWait(Extent extent, Task<> task) {
+  const auto wait = front_waits_.insert(front_waits_.end(), {extent, kMinDeadlockDelay});
+  const ScopeExit end_wait([&] {
+    front_waits_.erase(wait);
     state_changed_.NotifyAll();
   });
-  const auto overlaps = [&](Extent wait) {
-    return wait.offset < extent.end() && extent.offset < wait.end();
+  state_changed_.NotifyAll();
+  co_await task;
+  for (; !wait->discards.empty(); wait->discards.pop_front()) {
+    Task<>& discard = wait->discards.front();
+    co_await discard;
+  }
+}
+
+std::vector<Extent> BackingFile::SubtractFrontWaits(Extent extent, Duration elapsed_time) const {
+  std::vector<Extent> parts = {extent};
+  for (const FrontWait& wait : front_waits_) {
+    if (elapsed_time < wait.deadlock_delay) continue;
+    const std::uint64_t end = wait.extent.end();
+    for (const Extent part : std::exchange(parts, {})) {
+      for (const Extent side : {Extent{0, wait.extent.offset}, Extent{end, UINT64_MAX - end}}) {
+        if (const Extent rest = IntersectExtents(part, side); rest.size != 0) parts.push_back(rest);
+      }
+    }
+  }
+  return parts;
+}
+
+Task<> BackingFile::DiscardFrontPages(Extent extent) {
+  const TimePoint start_time = access_.loop.Now();
+  std::optional<std::vector<Extent>> started_parts;
+  bool is_discarded = false;
+  const auto discard = [&]() -> Task<> {
+    co_await DiscardPages(front_, *started_parts);
+    is_discarded = true;
+    state_changed_.NotifyAll();
   };
-  while (!is_discarded && std::ranges::none_of(front_waits_, overlaps))
-    co_await state_changed_.Wait();
+  TaskScope scope;
+  Duration elapsed_time{};
+  while (true) {
+    elapsed_time = access_.loop.Now() - start_time;
+    std::vector<Extent> parts = SubtractFrontWaits(extent, elapsed_time);
+    if (parts != started_parts) {
+      scope.CancelAll();
+      started_parts = std::move(parts);
+      is_discarded = false;
+      scope.Spawn(discard());
+    }
+    if (is_discarded) break;
+    co_await state_changed_.WaitUntil(access_.loop.Now() +
+                                      std::max(elapsed_time, kMinDeadlockDelay));
+  }
+  // These pages are locked, so each discard takes effect after this read's reply.
+  for (FrontWait& wait : front_waits_) {
+    const Extent common = IntersectExtents(extent, wait.extent);
+    if (common.size == 0 || elapsed_time < wait.deadlock_delay) continue;
+    wait.discards.emplace_back(DiscardPages(access_, {common})).Start();
+    wait.deadlock_delay = std::min(2 * wait.deadlock_delay, kMaxDeadlockDelay);
+  }
 }
 
 }  // namespace stripeflow::mount

@@ -50,9 +50,19 @@ class BackingFile {
   Task<> DiscardOtherPages(Extent extent, bool is_backing_read);
 
  private:
-  // Until the result is destroyed, no read of `extent` for the backing inode waits for the front
-  // inode's pages, since those may be waiting for it.
-  auto BeginFrontWait(Extent extent);
+  // Locked pages of the front inode wait for pages of the backing inode. A backing read that has
+  // waited for them for `deadlock_delay` proceeds, and adds a discard of its own pages to the wait.
+  struct FrontWait {
+    Extent extent;
+    Duration deadlock_delay;  // It grows, so that page faults cannot starve the wait.
+    std::list<Task<>> discards;
+  };
+
+  Task<> DiscardPages(KernelAccess access, std::vector<Extent> extents) const;
+  Task<> RunFrontWait(Extent extent, Task<> task);
+  // Returns the parts of `extent` for which a backing read still waits after `elapsed_time`.
+  std::vector<Extent> SubtractFrontWaits(Extent extent, Duration elapsed_time) const;
+  Task<> DiscardFrontPages(Extent extent);
 
   KernelAccess front_;
   KernelAccess access_;
@@ -64,7 +74,7 @@ class BackingFile {
   bool is_mapped_ = false;
   bool has_front_pages_ = false;
   std::map<pid_t, std::uint64_t> expected_opens_;  // The handles, by thread.
-  std::list<Extent> front_waits_;
+  std::list<FrontWait> front_waits_;
   Semaphore attach_mutex_;
   Condition state_changed_;
 };

@@ -193,6 +193,7 @@ Task<Status> OpenCreated(Shard& shard, Request& request, FileInfo info, int flag
   const std::uint64_t size = node->kernel_size.PrepareCreate(flags);
   const Handle& handle = OpenHandle(shard, request, node, flags, std::move(job));
   co_await node->backing.ExpectOpen(request.caller().pid, handle.id);
+  node->has_all_page_copies = node->read_write_count != 0;
   node->watch.size_time = start_time;
   // The kernel's permission check asks for the attributes before open returns.
   SaveLookupResult(shard, request, *node, {.info = info, .is_new_file = true});

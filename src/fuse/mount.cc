@@ -126,8 +126,8 @@ Status Mount::MountSession() {
     backing_ = std::move(*backing);
     connection_.backing = backing_.get();
   } else {
-    spdlog::info("mappings get no backing files, which need Linux 6.9 and CAP_SYS_ADMIN: {}",
-                 status.message());
+    spdlog::debug("mappings get no backing files, which need Linux 6.9 and CAP_SYS_ADMIN: {}",
+                  status.message());
   }
   return {};
 }

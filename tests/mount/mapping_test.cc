@@ -365,8 +365,9 @@ TEST_F(MappedFileTest, AReadIntoAMappingSurvivesOpensAndWritesToOtherPages) {
 TEST_F(MappedFileTest, AReadIntoAMappingSurvivesAnotherMapping) {
   const FileDescriptor source = OpenFile(GetPath("source"));
   WriteAt(source, 0, "x");
-  WriteAt(other_, 0, "-");
-  SharedMapping mapping(other_, 1, kReadWrite);
+  const FileDescriptor target = OpenFile(GetSecondPath("target"));
+  WriteAt(target, 0, "-");
+  SharedMapping mapping(target, 1, kReadWrite);
   first_mount().Pause();
   std::atomic<pid_t> thread_id = 0;
   std::jthread reader([&] {
@@ -375,7 +376,7 @@ TEST_F(MappedFileTest, AReadIntoAMappingSurvivesAnotherMapping) {
     EXPECT_EQ(::syscall(SYS_pread64, source.get(), mapping.data(), 1, 0), 1);
   });
   EXPECT_TRUE(WaitUntil([&] { return thread_id != 0 && IsWaitingForMount(thread_id); }));
-  const SharedMapping second_mapping(other_, 1, PROT_READ);
+  const SharedMapping second_mapping(OpenFile(GetSecondPath("target")), 1, PROT_READ);
   first_mount().Resume();
   reader.join();
   // A known bug without backing files: see journal/bugs/read-into-mapping.md.
@@ -436,6 +437,24 @@ TEST_F(MappedFileTest, StoresSurviveAConcurrentSendfileOfTheirPage) {
   }
   ASSERT_EQ(::fsync(file_.get()), 0);
   EXPECT_TRUE(ReadAt(other_, 0, kMiB) == text);
+}
+
+TEST_F(MappedFileTest, SendfileSeesEachStoreDuringAnotherSendfile) {
+  WriteAt(file_, 0, "-");
+  const auto send_byte = [&] {
+    const FileDescriptor target(::memfd_create("target", MFD_CLOEXEC));
+    off_t offset = 0;
+    EXPECT_EQ(::sendfile(target.get(), file_.get(), &offset, 1), 1);
+    return ReadAt(target, 0, 1);
+  };
+  SharedMapping mapping(file_, 1, kReadWrite);
+  const std::jthread sender = RunRepeatedly(send_byte);
+  const auto end_time = std::chrono::steady_clock::now() + 5s;
+  for (int round = 0; std::chrono::steady_clock::now() < end_time; ++round) {
+    const std::string text(1, static_cast<char>(round));
+    mapping.Store(0, text);
+    ASSERT_EQ(send_byte(), text) << "round " << round;
+  }
 }
 
 TEST_F(MappedFileTest, SendfileReadsTheLastPageDirectlyAfterATruncate) {
@@ -908,6 +927,19 @@ TEST_F(PausedServerMappingTest, AKilledProcessDoesNotWaitForWriteBack) {
   ::kill(child.pid(), SIGKILL);
   ExpectKnownFailure(child.Wait(2s), /*failure=*/-1, /*success=*/128 + SIGKILL);
   cluster().Resume(server);
+}
+
+TEST_F(MappingTest, AForcedUnmountEndsAFaultOnAPausedMount) {
+  if (::geteuid() != 0) GTEST_SKIP() << "umount -f needs root";
+  WriteWholeFile(GetPath("file"), "x");
+  void* const mapping =
+      ::mmap(nullptr, 1, PROT_READ, MAP_PRIVATE, OpenFile(GetPath("file"), O_RDONLY).get(), 0);
+  first_mount().Pause();
+  ChildProcess reader([&] { return GetErrno(::write(::memfd_create("copy", 0), mapping, 1)); });
+  ::umount2(first_mount().path().c_str(), MNT_FORCE);
+  EXPECT_EQ(reader.Wait(30s), EFAULT);
+  first_mount().Kill();
+  ::munmap(mapping, 1);
 }
 
 TEST_F(PausedServerMappingTest, KillingTheMountEndsAWaitingFault) {
