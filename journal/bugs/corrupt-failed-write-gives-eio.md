@@ -10,7 +10,7 @@
 records, and no disk is absent. It first fences the groups that the writer, a pass or a read may have in flight: such a group would let the old value be freed.
 
 **Faults of the first version.** It ignored the losses that a second restore of etcd brings back, and so freed acknowledged data; an independent
-model-run test found that. A random run found that a group which arrived during the search gave `EIO`.
+model-run test found that. Random runs found `EIO` when a group arrived during the search, and when the delegate itself had lost records.
 
 **Cost.** The read waits until the writer can be fenced: about 6 s after the write, or the version lifetime if it has pinned the fragment.
 

@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/scope_exit.h"
-#include "protocol/placement.h"
 #include "redundancy/fragment_window.h"
+#include "redundancy/location_revoker.h"
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
 
@@ -12,14 +12,14 @@ namespace stripeflow {
 
 Task<Result<bool>> FragmentRevoker::TryRevoke(FileId file, const Layout& layout,
                                               const FragmentEntry& entry) {
-  if (!unconfirmed_.Contains(file, entry)) co_return false;
+  if (!unconfirmed_.MayRevoke(file, entry)) co_return false;
   const FragmentKey key = entry.fragment.GetKey();
   // The reconciler frees the groups of a dead fragment before the fragment itself.
   SF_CO_ASSIGN_OR_RETURN(const bool is_live, co_await IsFragmentLive(context_.store, file, key));
   if (!is_live) co_return false;
   // Without the fence first, which would end every pass that tries to restore a lost fragment.
   FindGroupRequest request{file, key, context_.options.incarnation};
-  SF_CO_ASSIGN_OR_RETURN(bool may_have_group, co_await MayHaveGroup(layout, request));
+  SF_CO_ASSIGN_OR_RETURN(bool may_have_group, co_await MayHaveGroup(layout, entry, request));
   if (may_have_group) co_return false;
 
   SF_CO_RETURN_IF_ERROR(CheckWriterCanBeFenced(key.version));
@@ -27,7 +27,7 @@ Task<Result<bool>> FragmentRevoker::TryRevoke(FileId file, const Layout& layout,
   context_.revoking_fragments.emplace(file, key);
   const ScopeExit end_revocation([&] { context_.revoking_fragments.erase({file, key}); });
   request.fences_groups = true;
-  SF_CO_ASSIGN_OR_RETURN(may_have_group, co_await MayHaveGroup(layout, request));
+  SF_CO_ASSIGN_OR_RETURN(may_have_group, co_await MayHaveGroup(layout, entry, request));
   if (may_have_group) {
     co_return MakeError(kRetryError, "the fragment at local_offset={} has got a group", key.offset);
   }
@@ -46,17 +46,16 @@ Task<Result<bool>> FragmentRevoker::TryRevoke(FileId file, const Layout& layout,
   co_return true;
 }
 
-Task<Result<bool>> FragmentRevoker::MayHaveGroup(const Layout& layout,
+Task<Result<bool>> FragmentRevoker::MayHaveGroup(const Layout& layout, const FragmentEntry& entry,
                                                  const FindGroupRequest& request) {
   bool may_have_group = false;
   const auto ask_server = [&](std::size_t index) -> Task<Status> {
     const ServerId server = layout.servers[index];
     SF_CO_ASSIGN_OR_RETURN(const FindGroupReply reply,
                            co_await context_.peers.Call(server, request, kIndexCallTimeout));
-    // No group is in the domain of a member's home (I19).
-    may_have_group |= reply.has_group ||
-                      (reply.has_lost_records &&
-                       !IsLossCovered(context_.peers.view(), layout, server, request.key.home));
+    may_have_group |=
+        reply.has_group ||
+        (reply.has_lost_records && MayHoldGroup(context_.peers.view(), layout, server, entry));
     co_return Status();
   };
   const std::size_t count = layout.servers.size();

@@ -19,7 +19,8 @@ class FragmentRevoker {
 
  private:
   // Whether a server has a group with `request.key`, or may have lost one.
-  Task<Result<bool>> MayHaveGroup(const Layout& layout, const FindGroupRequest& request);
+  Task<Result<bool>> MayHaveGroup(const Layout& layout, const FragmentEntry& entry,
+                                  const FindGroupRequest& request);
   // kRetryError if holders would still accept the writer's group after the fence.
   Status CheckWriterCanBeFenced(Version version) const;
 

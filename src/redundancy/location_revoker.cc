@@ -8,16 +8,13 @@
 #include "redundancy/window_plan.h"
 
 namespace stripeflow {
-namespace {
 
-// The group is in neither the home's domain nor the delegate's (I19).
 bool MayHoldGroup(const ClusterView& view, const Layout& layout, ServerId server,
                   const FragmentEntry& entry) {
   return !IsLossCovered(view, layout, server, entry.fragment.home) &&
-         !IsLossCovered(view, layout, server, entry.delegate);
+         (entry.state != FragmentState::kRemote ||
+          !IsLossCovered(view, layout, server, entry.delegate));
 }
-
-}  // namespace
 
 LocationRevoker::LocationRevoker(RedundancyContext& context, DamageMarker& marker)
     : context_(context), marker_(marker) {

@@ -5,6 +5,10 @@
 
 namespace stripeflow {
 
+// The group is in neither the home's domain nor the delegate's (I19).
+bool MayHoldGroup(const ClusterView& view, const Layout& layout, ServerId server,
+                  const FragmentEntry& entry);
+
 // Removes a location record whose delegate lost the data before any parity existed. Such a write
 // was never acknowledged, so its bytes return to their old value instead of failing with EIO.
 class LocationRevoker {

@@ -185,7 +185,8 @@ Window PassService::MakeWindow(const PassToken& token, LocalWindow local, Versio
           .fragments = std::move(local.fragments),
           .incarnation = context_.options.incarnation,
           .version_floor = version_floor,
-          .is_repairing = context_.is_repairing,
+          .is_repairing = context_.is_repairing || context_.HasAbsentDisk() ||
+                          context_.HasLostRecordsOf(token.file),
           .spare_bytes = GetSpareBytes(),
           .is_full = space.available_bytes < kMinFreeFraction * space.capacity_bytes,
           .next_offset = local.next_offset,

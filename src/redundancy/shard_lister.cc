@@ -190,6 +190,7 @@ Task<> ShardLister::SendQueries(ServerId server) {
     Result<ListShardReply> reply = co_await peers_.Call(server, request, kIndexCallTimeout);
     if (reply.ok()) {
       queue.silence_start_time.reset();
+      queue.is_unreachable = false;
     } else if (!std::exchange(queue.is_checking_partition, true)) {
       senders_.Spawn(CheckPartition(server));
     }
@@ -210,11 +211,17 @@ Task<> ShardLister::SendQueries(ServerId server) {
 }
 
 Task<> ShardLister::CheckPartition(ServerId server) {
-  const bool is_unreachable = co_await peers_.CheckUnreachable(server);
-  queues_[server].is_checking_partition = false;
-  // A rebuilt shard is listed without that server.
-  const ServerInfo* self = peers_.view().FindServer(shard_);
-  is_partitioned_ |= is_unreachable && self != nullptr && self->HasAbsentDisk();
+  ServerQueue& queue = queues_[server];
+  queue.is_unreachable = co_await peers_.CheckUnreachable(server);
+  queue.is_checking_partition = false;
+  // A listing can leave out one domain, unless the disk of another is absent.
+  const ClusterView& view = peers_.view();
+  const auto is_left_out_too = [&](const ServerInfo& other) {
+    if (other.id != shard_ && view.AreLostTogether(other.id, server)) return false;
+    return other.HasAbsentDisk() ||
+           (queues_.contains(other.id) && queues_[other.id].is_unreachable);
+  };
+  is_partitioned_ |= queue.is_unreachable && std::ranges::any_of(view.servers, is_left_out_too);
 }
 
 Result<bool> ShardLister::MergeListing(ServerId server, const ListShardReply& reply,

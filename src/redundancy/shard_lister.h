@@ -58,6 +58,7 @@ class ShardLister {
     std::size_t request_count = 0;
     std::optional<TimePoint> silence_start_time;  // Set while a request has had no reply since.
     bool is_checking_partition = false;
+    bool is_unreachable = false;
   };
 
   // Sends `query` to the other servers of `layout`, apart from `skipped_servers`.

@@ -63,12 +63,19 @@ bool UnconfirmedFragments::Contains(FileId file, const FragmentEntry& entry) con
   // A missing fragment is known from its group, and a pass trims only protected ones.
   if (entry.state == FragmentState::kMissing || fragment.key.tag != 0) return false;
   if (admission_times_.contains(fragment)) return true;
-  // Below that bound, only the copies that a scan has added are unconfirmed.
-  if (entry.state == FragmentState::kStored && fragment.key.version < initial_bound_) return false;
   bool is_unlisted = unlisted_versions_ && unlisted_versions_->Contains(fragment.key.version);
+  // A delegate keeps the copy of a failed write past the version floor until it asks the home.
+  is_unlisted |= unlisted_versions_ && entry.state == FragmentState::kRemote &&
+                 fragment.key.version < unlisted_versions_->end;
   // ShardLister sets the hint only if it has listed a group.
   if (context_.IsActing()) is_unlisted |= entry.fragment.holder_hint == kNoServer;
   return is_unlisted && !confirmed_fragments_.contains(fragment);
+}
+
+bool UnconfirmedFragments::MayRevoke(FileId file, const FragmentEntry& entry) const {
+  return Contains(file, entry) &&
+         (entry.state == FragmentState::kRemote || entry.fragment.version >= initial_bound_ ||
+          IsAdmitted({file, entry.fragment.GetKey()}));
 }
 
 std::vector<FileFragmentKey> UnconfirmedFragments::ListAdmittedBefore(TimePoint time) const {

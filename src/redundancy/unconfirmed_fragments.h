@@ -32,6 +32,8 @@ class UnconfirmedFragments {
   Status AdmitFragment(FileId file, const FragmentKey& key);
   void Confirm(const FileFragmentKey& fragment);
   bool Contains(FileId file, const FragmentEntry& entry) const;
+  // Contains, but without the stored fragments that the bound at the start had covered.
+  bool MayRevoke(FileId file, const FragmentEntry& entry) const;
   // Whether this incarnation has received the unconfirmed fragment, so its writer may still run.
   bool IsAdmitted(const FileFragmentKey& fragment) const {
     return admission_times_.contains(fragment);

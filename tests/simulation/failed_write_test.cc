@@ -1,3 +1,4 @@
+#include "simulation/cluster/store_contents.h"
 #include "simulation/failover_fixture.h"
 
 // A write stores its data on one server and fails before it sends parity.
@@ -192,7 +193,8 @@ TEST_F(FailedWriteTest, CorruptBytesWhoseParityArrivesDuringTheReadAreRepaired) 
     const LogPosition position = GetHome().store()->GetPosition();
     const auto write =
         scenario_->Start(scenario_->client().Write(*file_, {kFirstUnit}, kLongTimeout));
-    scenario_->simulator.RunUntil([&] { return GetHome().store()->GetPosition() > position; });
+    ASSERT_TRUE(
+        scenario_->simulator.RunUntil([&] { return GetHome().store()->GetPosition() > position; }));
     scenario_->clients()[0]->SetPaused(true);
     CorruptFailedData();
     const auto read =
@@ -212,6 +214,28 @@ TEST_F(FailedWriteTest, ReadOfARebuiltShardDoesNotWaitForGroupsOnAnAbsentDisk) {
   scenario_->RunFor(30s);
   ExpectFileIntact();
   EXPECT_LT(scenario_->MeasureTime([&] { ExpectFileIntact(); }) / 1ms, 200);
+}
+
+// Without a placeholder, the lost fragment would look like a failed write, or like a hole.
+TEST_F(FailedWriteTest, KnownLossOutlastsTheRebuildOfTheServerWithItsParity) {
+  config_.server_count = 4;
+  StartCluster(/*rebuild_delay=*/0s);
+  file_ = &scenario_->CreateFile("/lost");
+  scenario_->Write(*file_, kFirstUnit);
+  ServerId holder = kNoServer;
+  for (const FileRecords& records : ListAllRecords(*scenario_)) {
+    if (records.file != file_->id() || records.groups.empty()) continue;
+    holder = records.server;
+    scenario_->FlipBit(GetServer(holder), records.groups[0].address);
+  }
+  CorruptFailedData();
+  scenario_->history.allowances().has_lost_data = true;
+  ASSERT_EQ(scenario_->Run(scenario_->client().Read(*file_, {kFirstUnit}, 20s)).status().code(),
+            EIO);
+  GetServer(holder).CutPower();
+  WaitForRebuild(holder);
+  GetHome().CutPower();
+  EXPECT_FALSE(scenario_->Run(scenario_->client().Read(*file_, {kFirstUnit}, 20s)).ok());
 }
 
 // The home's crash makes the fragment unconfirmed, and the lost disk had its only group.

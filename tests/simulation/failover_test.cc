@@ -285,6 +285,20 @@ TEST_F(UnreachableServerTest, ActingOwnerThatCannotReachOnePeerGivesUpTheShard) 
   }
 }
 
+TEST_F(UnreachableServerTest, ActingOwnerOfARebuiltShardThatCannotReachTwoPeersGivesItUp) {
+  Start(/*rebuild_delay=*/0s);
+  GetServer(4).CutPower();
+  WaitForRebuild(4);
+  const ServerId owner = GetShard(4).acting_owner;
+  for (const ServerId distance : {1, 2}) {
+    scenario_->fabric().Partition(GetServer(owner).host(),
+                                  GetServer((owner + distance) % 4).host());
+  }
+  const Extent uncached_range = {100 * kFileSize, kFileSize};
+  scenario_->Write(*file_, uncached_range);
+  scenario_->Read(*file_, uncached_range);
+}
+
 TEST_F(UnreachableServerTest, EarlierLeaseExpiryDoesNotDelayTheReturn) {
   config_.lease_duration = 5s;
   Start(/*rebuild_delay=*/2s);
