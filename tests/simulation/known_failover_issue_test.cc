@@ -57,17 +57,6 @@ TEST_F(KnownFailoverIssueTest, HungDiskDelaysNoWriteToAnotherServer) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay_ms, 1000), "delay_ms");
 }
 
-TEST_F(KnownFailoverIssueTest, CrashedServerAnswersBesideADeadOneWithoutFailover) {
-  config_.has_failover = false;
-  Start(kNeverRebuilds);
-  ServerNode& home = scenario_->GetHome(*file_, 0);
-  scenario_->GetHome(*file_, kStripeSize).CutPower();
-  home.CutPower();
-  home.Start();
-  const bool has_answered = scenario_->Run(scenario_->client().Read(*file_, {{0, 100}}, 1min)).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_answered), "has_answered");
-}
-
 TEST_F(KnownFailoverIssueTest, OldFileCanUseTheSpaceOfAddedServers) {
   config_.store.capacity = 2 * kMiB;
   Start(kNeverRebuilds);
