@@ -1,14 +1,33 @@
-# A rollback of less than a heartbeat is not detected (open)
+# A rollback of less than a heartbeat was not detected
 
 **Found by** reading the code, and then shown on real processes.
 
 **Symptom.** Without parity, a data directory was replaced with a copy from just before an acknowledged write. The
-server started, and returned the old bytes.
+server started, and returned the old bytes. With parity the same happened while the holder of the parity was absent.
 
-**Cause.** The copy equals, byte for byte, the disk after a crash at that moment. The log's position leaves the disk
-only with a heartbeat. With parity the peers reveal the loss, unless the one that holds the parity is absent.
+**Cause.** The copy equals, byte for byte, the disk after a crash at that moment. The log's position left the disk
+only with a heartbeat.
 
-**No fix.** No change to the store can distinguish the two cases. Either each acknowledgement waits until another
-machine has stored the position, or every crash counts as a loss. The first would put etcd, or a second server, into
-every commit of a cluster that has chosen to have no redundancy. It was not attempted;
-`LogWriter::Listener::RecordCommit` is where it would wait.
+**Fix.** The store applies a flush to its index only once etcd has its position, so a rollback to any accepted position is exactly a
+crash. Further flushes proceed meanwhile, and share the next write to etcd. While the metadata service is silent, a peer stores the position
+instead, and a start after a crash asks the peers.
+
+| Option | Why not |
+|---|---|
+| Delay only the clients' acknowledgements | A pass frees old parity on a peer's answer that the new one is stored. |
+| A heartbeat for each commit | Several round trips to etcd instead of one. |
+| Only etcd | Writes would stop at the start of a metadata outage, and at each election. |
+| Only peers | A snapshot of a shared array, or caches that ignore flushes, take the peers' records back too. |
+
+**What remains.** The start waits for the peers for at most half a lease. After a crash during a metadata outage, a rollback is missed if no
+peer that has the position answers. Nothing outside those peers shows that they have one, so closing this means that every server that
+has crashed waits for dead peers, or that no write works during an outage.
+
+**Cost.** With 4 servers in memory on a host with a load of about 100, three runs each: a lone 4 KiB write took 5.9 to 7.7 ms instead of 0.8 to 1.0, and 16
+writers of 4 MiB reached 350 to 459 MiB/s instead of 498 to 557. etcd gets a write for each commit of each server, in shared transactions, so
+its revision grows faster, and a restore has further to raise it. A server without a live peer acknowledges nothing during a metadata outage. A start after a
+crash takes 1 s longer beside one peer that has just failed, and half a lease beside several.
+A location record now passes through the queue of a slow link twice, which lowered the simulated throughput beside one from 85% to 70%. Halving
+that queue's limit gave 91%.
+
+**Tests.** `ShortRollbackTest.*`. The random runs now make short rollbacks with failover, without parity and beyond it.

@@ -135,8 +135,11 @@ class ServerCommand : public Command {
   // Opening the directory again rebuilds a damaged index, and makes one without space read-only.
   Task<Status> Serve(EventLoop& loop, Network& network) {
     EtcdPositionKeeper position_keeper(loop, network, server_options_, data_directory_);
-    const std::unique_ptr<SnapshotFile> snapshot_file = CreateSnapshotFile(loop, data_directory_);
+    const std::unique_ptr<SnapshotFile> snapshot_file =
+        CreateSnapshotFile(loop, data_directory_, "membership");
     server_options_.snapshot_file = snapshot_file.get();
+    const auto peer_position_file = CreateSnapshotFile(loop, data_directory_, "peer_positions");
+    server_options_.peer_position_file = peer_position_file.get();
     while (true) {
       SF_CO_ASSIGN_OR_RETURN(const ClusterView view, co_await FetchView(loop, network));
       store_options_.chunk_size = view.settings.chunk_size;

@@ -7,7 +7,8 @@ constexpr Duration kRetryDelay = 5ms;
 constexpr Duration kSampleTimeout = 2s;
 
 bool IsChange(const Put& put) {
-  return !put.key.starts_with(kServerLeases.prefix) && !put.key.starts_with(kSessionLeases.prefix);
+  return !put.key.starts_with(kServerLeases.prefix) &&
+         !put.key.starts_with(kSessionLeases.prefix) && !put.key.starts_with(kLogPositions.prefix);
 }
 
 }  // namespace

@@ -332,6 +332,7 @@ Task<Result<EmptyReply>> RemoveServer(Operation& operation, const RemoveServerRe
   WriteServer(operation, request.server, record);
   operation.Delete(kShards.GetKey(request.server));
   operation.Delete(kServerLeases.GetKey(request.server));
+  operation.Delete(kLogPositions.GetKey(request.server));
   operation.Delete(kUnfitServers.GetKey(request.server));
   operation.Delete(kSingleDomainServers.GetKey(request.server));
   co_return EmptyReply();

@@ -16,6 +16,7 @@
 #include "meta/file_queries.h"
 #include "meta/leased_store.h"
 #include "meta/load_table.h"
+#include "meta/log_positions.h"
 #include "meta/membership.h"
 #include "meta/migration_manager.h"
 #include "meta/quota_manager.h"
@@ -42,8 +43,9 @@ constexpr bool kIsNoneOf = (!std::is_same_v<Request, Exceptions> && ...);
 template <typename Request>
 constexpr bool kNeedsConfirmedEtcd =
     kIsNoneOf<Request, GetClusterViewRequest, RegisterRequest, HeartbeatRequest,
-              GetFileEventsRequest, RenewSessionRequest, AcceptRestoreRequest,
-              ReportMembershipRequest, GetMetadataSpaceRequest, ReportLoadRequest, GetLoadRequest>;
+              PublishPositionRequest, GetFileEventsRequest, RenewSessionRequest,
+              AcceptRestoreRequest, ReportMembershipRequest, GetMetadataSpaceRequest,
+              ReportLoadRequest, GetLoadRequest>;
 
 // A deletion of an open file needs a session, and users cannot repeat these calls at will.
 template <typename Request>
@@ -155,6 +157,8 @@ class RunningService final : public MetaService {
         std::bind_front(ReportUnreachable, std::ref(views_), std::cref(runner_.loop())));
     RouteOperation<RemoveServerRequest>("remove_server", RemoveServer);
     Route<RegisterRequest>("register", std::bind_front(&Membership::Register, &membership_));
+    Route<PublishPositionRequest>("publish_position",
+                                  std::bind_front(PublishPosition, std::ref(runner_)));
     Route<AcceptRestoreRequest>("accept_restore",
                                 [this](AcceptRestoreRequest) { return guard_.AcceptRestore(); });
     Route<ReportMembershipRequest>("report_membership",

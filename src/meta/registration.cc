@@ -2,6 +2,7 @@
 
 #include "meta/failure_domains.h"
 #include "meta/file_queries.h"
+#include "meta/log_positions.h"
 #include "meta/shard_moves.h"
 #include "meta/skipped_files.h"
 #include "net/tcp_network.h"
@@ -148,7 +149,8 @@ Task<Result<RegisterReply>> RegisterServer(Operation& operation, ViewCache& view
   if (predecessor_status.code() != EADDRINUSE || shard_state.acting_owner == kNoServer) {
     SF_CO_RETURN_IF_ERROR(predecessor_status);
   }
-  SF_CO_ASSIGN_OR_RETURN(const auto lease, co_await operation.Read<ServerProgress>(lease_key));
+  SF_CO_ASSIGN_OR_RETURN(const auto lease,
+                         co_await TakePublishedProgress(operation, request.server));
   ServerRecord& record = stored.value;
   const bool resumes_repair = record.is_degraded && record.disk_id == request.disk_id;
   const bool lacks_records =

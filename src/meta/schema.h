@@ -66,6 +66,7 @@ inline constexpr Table kNewEvents{"/stripeflow/new_event/"};    // File id, rand
 inline constexpr Table kEvents{"/stripeflow/event/"};           // Revision, file id: EventRecord.
 inline constexpr Table kServers{"/stripeflow/server/"};         // Server id: ServerRecord.
 inline constexpr Table kServerLeases{"/stripeflow/progress/"};  // Server id: ServerProgress.
+inline constexpr Table kLogPositions{"/stripeflow/position/"};  // Server id: LogPosition.
 inline constexpr Table kShards{"/stripeflow/shard/"};           // Server id: ShardRecord.
 inline constexpr Table kDomains{"/stripeflow/domain/"};         // Server id: ServerDomain.
 inline constexpr Table kFullServers{"/stripeflow/full/"};       // Server id: Marker.

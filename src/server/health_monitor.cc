@@ -95,7 +95,9 @@ void HealthMonitor::SampleDisk() {
   const bool has_written = std::exchange(position_, store_.GetPosition()) != store_.GetPosition() ||
                            statistics_.written_bytes != earlier.written_bytes ||
                            statistics_.index_step_count != earlier.index_step_count;
-  write_stall_count_ = pending_appends_.size() != 0 && !has_written ? write_stall_count_ + 1 : 0;
+  const bool is_write_stalled =
+      pending_appends_.size() != 0 && !has_written && !options_.is_publishing();
+  write_stall_count_ = is_write_stalled ? write_stall_count_ + 1 : 0;
   if (pending_appends_.size() == 0) pending_appends_.Spawn(store_.WaitForPendingAppends());
   const bool is_read_stalled = statistics_.read_busy_time != earlier.read_busy_time &&
                                statistics_.read_bytes == earlier.read_bytes;

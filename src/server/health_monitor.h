@@ -36,6 +36,8 @@ class HealthMonitor {
     Function<bool()> is_returning;
     // Whether the server has refused connections lately, which clients see as silence.
     Function<bool()> is_refusing;
+    // Whether commits wait for the PositionPublisher, rather than for the disk.
+    Function<bool()> is_publishing;
     Callback on_sample;
   };
 

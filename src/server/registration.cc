@@ -4,6 +4,7 @@
 
 #include "net/socket_address.h"
 #include "protocol/shard_map.h"
+#include "server/peer_positions.h"
 #include "server/witness_recorder.h"
 
 namespace stripeflow {
@@ -83,7 +84,7 @@ Result<std::string> GetAdvertisedAddress(const std::string& advertised_address,
   return address.substr(0, address.rfind(':')) + bound_address.substr(bound_address.rfind(':'));
 }
 
-Task<Result<RegisterReply>> RegisterServer(MetaClient& meta, Store& store,
+Task<Result<RegisterReply>> RegisterServer(MetaClient& meta, Network& network, Store& store,
                                            const ServerOptions& options,
                                            std::string bound_address) {
   RegisterRequest request{.server = options.server_id,
@@ -116,6 +117,20 @@ Task<Result<RegisterReply>> RegisterServer(MetaClient& meta, Store& store,
   request.disk_id = identity.disk_id;
   SF_CO_ASSIGN_OR_RETURN(RegisterReply reply,
                          co_await TakeIncarnation(meta, request, view.settings.GetLeaseDuration()));
+  if (reply.disk_state == DiskState::kNew && !options.IsActing()) {
+    co_await AnnounceNewServer(meta.loop(), network, options, reply.view);
+  }
+  // Only after the registration is the previous incarnation certain to send no further position.
+  LogPosition peer_position = 0;
+  if (reply.disk_state == DiskState::kUnclean && !request.is_returning) {
+    peer_position = co_await QueryPeerPositions(meta, network, options, reply, identity.disk_id);
+  }
+  while (peer_position > request.position && reply.disk_state != DiskState::kStale) {
+    const PublishPositionRequest publication{options.server_id, reply.incarnation, peer_position};
+    std::ignore = co_await meta.Call(publication, meta.loop().Now() + kCallTimeout);
+    SF_CO_ASSIGN_OR_RETURN(
+        reply, co_await TakeIncarnation(meta, request, view.settings.GetLeaseDuration()));
+  }
   // The check can outlast the lease, so a process that has lost its shard does not repeat it.
   if (reply.disk_state == DiskState::kStale && !request.is_returning) {
     SF_CO_RETURN_IF_ERROR(co_await store.VerifyAllSegments());

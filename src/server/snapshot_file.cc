@@ -30,8 +30,8 @@ Status SaveSnapshot(const std::string& path, const std::string& snapshot) {
 
 class LocalSnapshotFile final : public SnapshotFile {
  public:
-  LocalSnapshotFile(EventLoop& loop, std::string path)
-      : loop_(loop), path_(std::move(path)), thread_(loop, "membership", 1) {}
+  LocalSnapshotFile(EventLoop& loop, std::string path, const char* thread_name)
+      : loop_(loop), path_(std::move(path)), thread_(loop, thread_name, 1) {}
 
   Task<std::string> Load() override {
     return RunOnExecutor(loop_, thread_, std::bind_front(LoadSnapshot, path_));
@@ -48,9 +48,9 @@ class LocalSnapshotFile final : public SnapshotFile {
 
 }  // namespace
 
-std::unique_ptr<SnapshotFile> CreateSnapshotFile(EventLoop& loop,
-                                                 const std::string& data_directory) {
-  return std::make_unique<LocalSnapshotFile>(loop, data_directory + "/membership");
+std::unique_ptr<SnapshotFile> CreateSnapshotFile(EventLoop& loop, const std::string& data_directory,
+                                                 const char* name) {
+  return std::make_unique<LocalSnapshotFile>(loop, data_directory + "/" + name, name);
 }
 
 }  // namespace stripeflow

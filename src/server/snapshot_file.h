@@ -9,7 +9,7 @@
 
 namespace stripeflow {
 
-// Holds a server's copy of the membership, on the same disk as its store.
+// A small file on the same disk as a server's store.
 class SnapshotFile {
  public:
   virtual ~SnapshotFile() = default;
@@ -20,7 +20,7 @@ class SnapshotFile {
   virtual Task<Status> Save(std::string snapshot) = 0;
 };
 
-std::unique_ptr<SnapshotFile> CreateSnapshotFile(EventLoop& loop,
-                                                 const std::string& data_directory);
+std::unique_ptr<SnapshotFile> CreateSnapshotFile(EventLoop& loop, const std::string& data_directory,
+                                                 const char* name);
 
 }  // namespace stripeflow

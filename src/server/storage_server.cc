@@ -6,6 +6,8 @@
 #include "server/acting_owners.h"
 #include "server/data_path.h"
 #include "server/health_monitor.h"
+#include "server/peer_positions.h"
+#include "server/position_publisher.h"
 #include "server/registration.h"
 #include "server/return_delay.h"
 #include "server/snapshot_keeper.h"
@@ -51,6 +53,7 @@ class StorageServer::Implementation {
     service_.reset();
     if (data_path_ && status.ok()) data_path_->PrepareShutdown();
     data_path_.reset();
+    publisher_.reset();
     if (events_) events_->Stop();
     co_await acting_owners_.Stop();
     if (status.code() == kShardMovedError) co_return co_await Withdraw(status);
@@ -107,7 +110,7 @@ class StorageServer::Implementation {
     }
     SF_CO_ASSIGN_OR_RETURN(
         const RegisterReply registration,
-        co_await RegisterServer(*meta_, store_, options_, service_->GetAddress()));
+        co_await RegisterServer(*meta_, network_, store_, options_, service_->GetAddress()));
     reporter.CancelAll();
     Join(registration);
     SF_CO_RETURN_IF_ERROR(co_await membership_->RenewLease());
@@ -131,9 +134,24 @@ class StorageServer::Implementation {
                            [this](const SessionPtr& session, const Frame& frame) {
                              session->SendReply(frame.stream_id, GetMetrics().status);
                            });
+    if (!options_.IsActing()) peer_positions_.emplace(loop_, *options_.peer_position_file);
+    service_->HandleCalls<PeerPositionRequest>(
+        [this](CallContext&, PeerPositionRequest request) { return HandlePeerPosition(request); });
+    service_->HandleCalls<RefreshViewRequest>(
+        [this](CallContext&, RefreshViewRequest) { return RefreshView(); });
     meta_.emplace(loop_, network_, Credentials{.secret = options_.cluster_key},
                   options_.meta_addresses);
     return {};
+  }
+
+  Task<Result<PeerPositionReply>> HandlePeerPosition(PeerPositionRequest request) {
+    if (!peer_positions_) co_return MakeNoDiskError(options_.server_id);
+    co_return co_await peer_positions_->HandleRequest(request);
+  }
+
+  Task<Result<EmptyReply>> RefreshView() {
+    if (membership_) SF_CO_RETURN_IF_ERROR(co_await membership_->RenewLease());
+    co_return EmptyReply();
   }
 
   void Join(const RegisterReply& registration) {
@@ -151,6 +169,9 @@ class StorageServer::Implementation {
     });
     membership_.emplace(*meta_, store_, *events_, snapshots_ ? &*snapshots_ : nullptr, options_,
                         registration, [this](const ClusterView& view) { HandleView(view); });
+    if (!options_.IsActing()) {
+      publisher_.emplace(*meta_, network_, store_, *membership_, options_, incarnation_);
+    }
     health_.emplace(loop_, network_, store_, registration.view, MakeHealthOptions());
     HandleView(registration.view);
   }
@@ -163,6 +184,7 @@ class StorageServer::Implementation {
                   return options_.absence_count != 0 && data_path_ && !data_path_->IsCaughtUp();
                 },
             .is_refusing = [this] { return service_ && !service_->GetRecentRefusal().ok(); },
+            .is_publishing = [this] { return publisher_ && publisher_->is_pending(); },
             .on_sample = [this] { GiveUpShardIfUnfit(); }};
   }
 
@@ -299,6 +321,8 @@ class StorageServer::Implementation {
   std::optional<SnapshotKeeper> snapshots_;
   std::optional<FileEventApplier> events_;
   std::optional<Membership> membership_;
+  std::optional<PositionPublisher> publisher_;
+  std::optional<PeerPositionTable> peer_positions_;
   std::optional<HealthMonitor> health_;
   std::optional<DataPath> data_path_;
   std::unique_ptr<Service> service_;

@@ -31,7 +31,7 @@ constexpr double kBufferSampleWeight = 0.3;
 // compared with the peers' queues. A limit below the latency of one flow would lower the measured
 // rate, and with it the admitted bytes, until a healthy server served almost nothing.
 constexpr Duration kMinLinkDelayLimit = 50ms;
-constexpr int kLinkDelayDivisor = 4;
+constexpr int kLinkDelayDivisor = 8;
 // A server stops being slow when it has bypassed no flow for this long.
 constexpr Duration kSlowDuration = 5s;
 // A server whose flows are all too large for its delay limit spends this share of its time on

@@ -43,9 +43,17 @@ LogPosition IndexCommitter::GetMaxMemberPosition(ServerId home) const {
 }
 
 void IndexCommitter::Enqueue(FlushedBatches flushed) {
-  std::ranges::move(flushed.batches, std::back_inserter(queued_.batches));
-  std::ranges::move(flushed.tickets, std::back_inserter(queued_.tickets));
+  queued_.push_back(std::move(flushed));
   StartUpdate();
+}
+
+void IndexCommitter::SetPositionLimit(LogPosition position) {
+  position_limit_ = position;
+  StartUpdate();
+}
+
+bool IndexCommitter::CanCommitNextFlush() const {
+  return !queued_.empty() && queued_.front().batches.back().header.position() <= position_limit_;
 }
 
 void IndexCommitter::EnqueueUnlogged(UpdateFile record, Promise<Status> done) {
@@ -56,14 +64,17 @@ void IndexCommitter::EnqueueUnlogged(UpdateFile record, Promise<Status> done) {
 
 void IndexCommitter::StartUpdate() {
   if (is_running_ || !failure_.ok()) return;
-  if (queued_.batches.empty() && unlogged_.empty() && !is_purging()) return;
+  if (!CanCommitNextFlush() && unlogged_.empty() && !is_purging()) return;
   is_running_ = true;
   const auto update = std::make_shared<Update>();
   if (!unlogged_.empty()) {
     update->unlogged = unlogged_.front().record;
   } else {
-    was_last_update_purge_ = is_purging() && (queued_.batches.empty() || !was_last_update_purge_);
-    if (!was_last_update_purge_) update->flushed = std::exchange(queued_, {});
+    was_last_update_purge_ = is_purging() && (!CanCommitNextFlush() || !was_last_update_purge_);
+    for (; !was_last_update_purge_ && CanCommitNextFlush(); queued_.pop_front()) {
+      std::ranges::move(queued_.front().batches, std::back_inserter(update->flushed.batches));
+      std::ranges::move(queued_.front().tickets, std::back_inserter(update->flushed.tickets));
+    }
   }
   executor_.Run(
       [update, updater = updater_, position = position_] {
@@ -85,8 +96,9 @@ void IndexCommitter::FinishUpdate(Update& update) {
   if (!changes.ok()) {
     failure_ = changes.status();
     listener_.HandleFailure(failure_);
-    std::ranges::move(queued_.tickets, std::back_inserter(tickets));
-    queued_ = {};
+    for (FlushedBatches& flushed : std::exchange(queued_, {})) {
+      std::ranges::move(flushed.tickets, std::back_inserter(tickets));
+    }
     for (const UnloggedRecord& unlogged : std::exchange(unlogged_, {})) unlogged.done.Set(failure_);
     for (AppendTicket& ticket : tickets) listener_.RejectAppend(std::move(ticket), failure_);
     return;

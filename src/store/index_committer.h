@@ -23,6 +23,8 @@ class IndexCommitter {
     virtual void HandleFailure(const Status& status) = 0;
   };
 
+  static constexpr LogPosition kNoLimit = UINT64_MAX;
+
   IndexCommitter(Executor& executor, Index& index, const index_queries::Summary& summary,
                  SegmentTable& segments, Listener& listener);
 
@@ -32,7 +34,7 @@ class IndexCommitter {
   std::uint64_t purge_step_count() const { return purge_step_count_; }
   // Whether deleted files may still hold space.
   bool is_purging() const { return needs_purge_ && !is_index_read_only_; }
-  bool is_idle() const { return !is_running_; }
+  bool is_idle() const { return !is_running_ && queued_.empty(); }
   std::uint64_t GetVariable(Variable variable) const;
   LogPosition GetMaxMemberPosition(ServerId home) const;
 
@@ -42,6 +44,8 @@ class IndexCommitter {
   bool is_index_read_only() const { return is_index_read_only_; }
   void set_index_read_only(bool is_read_only) { is_index_read_only_ = is_read_only; }
   void Enqueue(FlushedBatches flushed);
+  // Flushes that end after `position` stay queued.
+  void SetPositionLimit(LogPosition position);
   // See Store::ApplyWithoutLogging.
   void EnqueueUnlogged(UpdateFile record, Promise<Status> done);
 
@@ -52,6 +56,7 @@ class IndexCommitter {
     Promise<Status> done;
   };
 
+  bool CanCommitNextFlush() const;
   void StartUpdate();
   void FinishUpdate(Update& update);
   void RecordChanges(const IndexChanges& changes);
@@ -60,7 +65,8 @@ class IndexCommitter {
   SegmentTable& segments_;
   Listener& listener_;
   const std::shared_ptr<IndexUpdater> updater_;
-  FlushedBatches queued_;
+  std::deque<FlushedBatches> queued_;
+  LogPosition position_limit_ = kNoLimit;
   std::deque<UnloggedRecord> unlogged_;
   Status failure_;
   bool is_running_ = false;

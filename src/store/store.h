@@ -189,6 +189,11 @@ class Store {
   // Called once, after a failed write or flush or an index error. Every later append fails. After
   // kIndexDamagedError or kIndexFullError, opening the data directory again repairs the store.
   virtual void SetFailureHandler(Function<void(const Status&)> handler) = 0;
+  // `handler` gets the position of each flush, whose batches then wait for AllowCommits. A null
+  // handler ends that.
+  virtual void SetFlushHandler(Function<void(LogPosition)> /*handler*/) {}
+  // Lets the batches up to `position` commit.
+  virtual void AllowCommits(LogPosition /*position*/) {}
 
   // The position of the latest committed batch; 0 for an empty disk.
   virtual LogPosition GetPosition() const = 0;

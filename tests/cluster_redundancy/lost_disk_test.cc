@@ -42,8 +42,7 @@ TEST_F(LostDiskTest, RebuildsDiskRolledBackUnderLoadAndThenSecondDisk) {
   VerifyAcrossSecondLoss(load, 0);
 }
 
-// Without the metadata service the server publishes no position, so the rollback looks like a
-// crash.
+// Without the metadata service only the peers get the position, so to etcd it looks like a crash.
 TEST_F(LostDiskTest, RestoresDataAndParityAfterRollbackThatLooksLikeCrash) {
   ModeledFile file(client_, "/file", 1);
   file.Write(0, 4 * kMiB);

@@ -4,6 +4,7 @@
 
 #include "protocol/confirmation_messages.h"
 #include "protocol/data_messages.h"
+#include "protocol/log_position_messages.h"
 #include "protocol/mark_messages.h"
 #include "protocol/meta_messages.h"
 #include "protocol/meta_position_messages.h"
@@ -32,27 +33,27 @@ using ServerRequests =
                FreeRequest, FreeCopiesRequest, ScrubRequest, ListDamagedRequest,
                ListStoredFilesRequest, UpdateMigrationRequest, ListMigrationsRequest, DamageRequest,
                DigestRequest, FileDigestsRequest, FindProtectedRequest, ExtendWindowRequest,
-               PinRequest, RunPassRequest, PurgeRequest, PurgeGroupsRequest, PurgeFragmentsRequest,
-               ListShardRequest, StoreCopyRequest, MergeStateRequest, RelocateRequest,
-               ObsoleteRequest, ReplicateMarksRequest, ConfirmFragments, FindGroupRequest,
-               MirrorRequest, GetMarksRequest, ReadLeaseRequest, WatchSize, WatchPages, SizeNotice,
-               AnnounceTruncateRequest, WaitForWatchersRequest, BufferedVersionRequest>;
+               PinRequest, PeerPositionRequest, RefreshViewRequest, RunPassRequest, PurgeRequest,
+               PurgeGroupsRequest, PurgeFragmentsRequest, ListShardRequest, StoreCopyRequest,
+               MergeStateRequest, RelocateRequest, ObsoleteRequest, ReplicateMarksRequest,
+               ConfirmFragments, FindGroupRequest, MirrorRequest, GetMarksRequest, ReadLeaseRequest,
+               WatchSize, WatchPages, SizeNotice, AnnounceTruncateRequest, WaitForWatchersRequest,
+               BufferedVersionRequest>;
 
 // Every message that a metadata service accepts.
-using MetaRequests =
-    std::tuple<LookupRequest, CreateRequest, RemoveRequest, RenameRequest, ReleaseOrphanRequest,
-               SetAttributesRequest, TruncateRequest, ReadDirectoryRequest, ListFilesRequest,
-               GetLayoutsRequest, LinkRequest, GetQuotaRequest, SetQuotaRequest, ReportLoadRequest,
-               GetLoadRequest, OpenSessionRequest, RenewSessionRequest, CloseSessionRequest,
-               ListSilentSessionsRequest, SetLockRequest, TestLockRequest, GetClusterViewRequest,
-               RegisterRequest, GetFileEventsRequest, HeartbeatRequest, ShutDownRequest,
-               SetDrainingRequest, ProgressBarrierRequest, RemoveServerRequest,
-               DeleteUnknownFileRequest, AcceptRestoreRequest, GetMembershipSnapshotRequest,
-               ReportMembershipRequest, WaitForSnapshotsRequest, ReleaseRetainedFilesRequest,
-               GetMetadataSpaceRequest, FileIdFloorRequest, UpdateDomainRequest, ReportSpaceRequest,
-               FenceMigrationsRequest, AbortMigrationRequest, ReplaceFileRequest,
-               CheckNotMigratedRequest, ReportUnreachableRequest, ExchangeEtcdPositionRequest,
-               GetRequestEpochRequest, TruncateStateRequest, AppendStateRequest>;
+using MetaRequests = std::tuple<
+    LookupRequest, CreateRequest, RemoveRequest, RenameRequest, ReleaseOrphanRequest,
+    SetAttributesRequest, TruncateRequest, ReadDirectoryRequest, ListFilesRequest,
+    GetLayoutsRequest, LinkRequest, GetQuotaRequest, SetQuotaRequest, ReportLoadRequest,
+    GetLoadRequest, OpenSessionRequest, RenewSessionRequest, CloseSessionRequest,
+    ListSilentSessionsRequest, SetLockRequest, TestLockRequest, GetClusterViewRequest,
+    RegisterRequest, GetFileEventsRequest, HeartbeatRequest, ShutDownRequest, SetDrainingRequest,
+    ProgressBarrierRequest, RemoveServerRequest, DeleteUnknownFileRequest, AcceptRestoreRequest,
+    GetMembershipSnapshotRequest, ReportMembershipRequest, WaitForSnapshotsRequest,
+    ReleaseRetainedFilesRequest, GetMetadataSpaceRequest, FileIdFloorRequest, UpdateDomainRequest,
+    ReportSpaceRequest, FenceMigrationsRequest, AbortMigrationRequest, ReplaceFileRequest,
+    CheckNotMigratedRequest, ReportUnreachableRequest, PublishPositionRequest,
+    ExchangeEtcdPositionRequest, GetRequestEpochRequest, TruncateStateRequest, AppendStateRequest>;
 
 // Calls `visit` with a default value of the type of `Types` that `selector` selects.
 template <typename Types, typename Visitor>

@@ -29,10 +29,9 @@ TEST(CatchUpTest, SizeSurvivesATruncateDuringTheScanAfterAnUndetectedRollback) {
   ServerNode& peer = scenario.GetHome(file, kStripeSize);
   const auto& meta_host = scenario.metas()[0]->host();
   const simulator::DriveContents snapshot = home.drive().contents();
-  scenario.fabric().Partition(home.host(), meta_host);  // No heartbeat publishes the write.
   scenario.Write(file, {0, kStripeSize});
   home.ReplaceDrive(snapshot);
-  scenario.fabric().Heal(home.host(), meta_host);
+  scenario.ResetPublishedPosition(home.id(), 0);
   scenario.fabric().Partition(home.host(), peer.host());
   home.Start();
   ASSERT_TRUE(scenario.RunUntil([&] { return home.GetStatus().state == ServerState::kCatchingUp; },
@@ -140,14 +139,12 @@ class SlowScanTest : public testing::Test {
     scenario_.RunFor(3s);
   }
 
-  // The paused metadata service keeps the rollback undetected.
   void RollBackChange(ServerNode& server, const Callback& change) {
     const simulator::DriveContents snapshot = server.drive().contents();
-    scenario_.metas()[0]->SetPaused(true);
     change();
     server.CutPower();
     server.ReplaceDrive(snapshot);
-    scenario_.metas()[0]->SetPaused(false);
+    scenario_.ResetPublishedPosition(server.id(), 0);
     server.Start();
   }
 

@@ -23,7 +23,9 @@ TEST(DeletionRaceTest, AfterAnUndetectedRollback) {
     if (server.get() != &home) scenario.fabric().Partition(home.host(), server->host());
   }
   home.ReplaceDrive(snapshot);
+  scenario.ResetPublishedPosition(home.id(), 0);
   home.Start();
+  scenario.RunFor(scenario.config.lease_duration / 2);  // The wait for the peers' positions.
   const auto read = scenario.Start(scenario.client().Read(file, {kUnit}, kLongTimeout));
   scenario.RunFor(2 * kHeartbeatInterval);
   for (const auto& meta : scenario.metas()) scenario.fabric().Partition(home.host(), meta->host());

@@ -12,6 +12,11 @@ constexpr Extent kExtent{0, 3 * kStripeSize};
 class EarlyParityTest : public testing::Test {
  protected:
   EarlyParityTest() {
+    // The tests count the client's round trips, not those that publish the log positions.
+    for (const auto& meta : scenario_.metas()) {
+      meta->etcd_options().max_latency = 10us;
+      scenario_.fabric().DisableDelay(meta->host());
+    }
     // These connect to every server, and sample the latencies.
     scenario_.Write(file_, {0, kServerCount * kStripeSize});
     for (int index = 0; index < 30; ++index) scenario_.Write(file_, kExtent);

@@ -38,8 +38,9 @@ TEST(UndetectedRollbackTest, WriteBeforeALongMetadataOutageComesBack) {
   scenario.Write(file, kRange);
   ServerNode& server = scenario.GetHome(file, 0);
   const simulator::DriveContents snapshot = server.drive().contents();
-  scenario.metas()[0]->SetPaused(true);
   scenario.Write(file, {0, kStripeSize});
+  scenario.metas()[0]->SetPaused(true);
+  scenario.ResetPublishedPosition(server.id(), 0);
   server.CutPower();
   server.ReplaceDrive(snapshot);
   scenario.RunFor(3 * scenario.config.version_lifetime);
@@ -75,6 +76,7 @@ TEST(UndetectedRollbackTest, ParityFromARepairIsBuiltAgain) {
     scenario.RunFor(3 * scenario.config.version_lifetime);
     const auto recent_snapshot = MoveParity(scenario, *stale_snapshot);
     if (!recent_snapshot) continue;
+    scenario.ResetPublishedPosition(FindHolder(scenario).id(), 0);
     scenario.RepairDisk(FindHolder(scenario), *recent_snapshot);
     SF_EXPECT_OK(AuditProtection(scenario));
     ++audit_count;
@@ -99,6 +101,7 @@ TEST(UndetectedRollbackTest, OnlyTheRecentRangesOfAFileAreReconciled) {
   const Extent recent_range = {kGiB, 100};
   scenario.Write(file, recent_range);
   ServerNode& holder = FindHolder(scenario);
+  scenario.ResetPublishedPosition(holder.id(), 0);
   scenario.RepairDisk(holder, snapshots[holder.id()]);
   EXPECT_EQ(MeasureSpaceUsage(scenario).parity_bytes, recent_range.size);
 }

@@ -83,6 +83,7 @@ TimePoint Fabric::ComputeArrivalTime(Host& source, Host& target, std::size_t siz
   TimePoint time = scheduler_.Now();
   time = ReserveLink(source.send_idle_time, source.bytes_per_second, time, size);
   time = ReserveLink(target.receive_idle_time, target.bytes_per_second, time, size);
+  if (!source.has_delay || !target.has_delay) return time;
   return time + scheduler_.random().GenerateBetween(options_.min_delay, options_.max_delay);
 }
 

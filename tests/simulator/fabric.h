@@ -53,6 +53,8 @@ class Fabric {
   void SetConnectDelay(const std::string& host, Duration delay) {
     hosts_[host].connect_delay = delay;
   }
+  // Exempts the segments from and to `host` from `min_delay` and `max_delay`.
+  void DisableDelay(const std::string& host) { hosts_[host].has_delay = false; }
   // A host without power sends nothing, so its peers do not see its connections close.
   void SetPowered(const std::string& host, bool is_powered);
 
@@ -65,6 +67,7 @@ class Fabric {
   struct Host {
     bool is_isolated = false;
     bool is_powered = true;
+    bool has_delay = true;
     std::set<const Host*> unreachable_hosts;  // Never iterated.
     std::uint64_t bytes_per_second = 0;
     Duration connect_delay{};

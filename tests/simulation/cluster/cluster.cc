@@ -121,6 +121,16 @@ Task<> Cluster::SetEvacuating(ServerId id, bool is_evacuating) {
   }
 }
 
+void Cluster::ResetPublishedPosition(ServerId id, LogPosition position) {
+  const std::string key = meta::kServerLeases.GetKey(id);
+  auto progress = ReadEtcdValue<ServerProgress>(key);
+  Transaction transaction{.deletions = {{meta::kLogPositions.GetKey(id)}}};
+  if (std::exchange(progress.position, position) > position) {
+    transaction.puts.push_back({key, meta::EncodeValue(progress)});
+  }
+  SF_CHECK(metas_[0]->database().Apply(transaction).ok());
+}
+
 void Cluster::RestoreEtcd(const MemoryDatabase& backup) {
   const auto database = std::make_shared<MemoryDatabase>(backup);
   for (const auto& meta : metas_) {

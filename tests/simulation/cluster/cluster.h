@@ -55,6 +55,15 @@ class Cluster : public Environment {
   // Starts or cancels a drain that moves the server's shard. It retries until that succeeds.
   Task<> SetEvacuating(ServerId id, bool is_evacuating);
   MemoryDatabase BackUpEtcd() const { return metas_[0]->database(); }
+  // Lowers the position that etcd has for the server, as if only peers that do not answer had a
+  // later one. A rollback to `position` then looks like a crash.
+  void ResetPublishedPosition(ServerId id, LogPosition position);
+  // Returns the default value for a missing key.
+  template <typename T>
+  T ReadEtcdValue(const std::string& key) const {
+    const RangeResult range = metas_[0]->database().Apply({.reads = {{key}}})->ranges[0];
+    return range.entries.empty() ? T() : *meta::DecodeValue<T>(range.entries[0]);
+  }
   // Restarts the metadata services on `backup`.
   void RestoreEtcd(const MemoryDatabase& backup);
   // Like `stripeflow etcd accept-restore`.

@@ -43,6 +43,7 @@ class ServerNode final : public Node {
 
   simulator::Drive drive_;
   MemorySnapshotFile snapshot_file_{drive_.contents().membership_snapshot};
+  MemorySnapshotFile peer_position_file_{drive_.contents().peer_positions};
   ServerOptions options_;
   std::optional<Status> exit_status_;
   bool has_had_io_errors_ = false;

@@ -10,18 +10,6 @@ namespace stripeflow::simulation {
 using simulator::DriveContents;
 using simulator::DriveOptions;
 
-namespace {
-
-// Whether `server` has committed a batch that `snapshot` lacks: it has more writes than can be in
-// progress or belong to the superblock.
-bool IsAheadOf(ServerNode& server, const DriveContents& snapshot) {
-  constexpr std::uint64_t kMinWriteCount = 20;
-  return server.drive().contents().log.last_write_id() >
-         snapshot.log.last_write_id() + kMinWriteCount;
-}
-
-}  // namespace
-
 Task<> FaultInjector::SlowDiskOf(ServerNode& server, Duration duration) {
   DriveOptions& options = server.drive().options();
   spdlog::info("{}: slow disk", server.host());
@@ -141,18 +129,12 @@ bool FaultInjector::IsDamageRepairable() const {
          plan_.damage != Damage::kBeyondRedundancy;
 }
 
-// An absent server uses up the fault budget, and with failover the others do not wait for it.
-bool FaultInjector::CoversUndetectedRollback() const {
-  return IsDamageRepairable() && !plan_.cluster.has_failover;
-}
-
-// Beyond the redundancy, only etcd can reveal that a disk lacks its latest records, and only those
-// before the position that the server has published. A lease shows that it has done so.
-Task<bool> FaultInjector::WaitUntilPositionIsPublished(ServerNode& server) {
-  if (CoversUndetectedRollback()) co_return true;
-  if (server.GetStatus().state != ServerState::kHealthy) co_return false;
-  co_await SleepFor(loop_, plan_.cluster.lease_duration + 1s);
-  co_return server.GetStatus().state == ServerState::kHealthy;
+// During a metadata outage only peers have the position, and other faults may take them all away.
+bool FaultInjector::IsLossDetectable(const ServerNode& server) const {
+  const LogPosition position = std::max(
+      cluster_.ReadEtcdValue<ServerProgress>(meta::kServerLeases.GetKey(server.id())).position,
+      cluster_.ReadEtcdValue<LogPosition>(meta::kLogPositions.GetKey(server.id())));
+  return server.store() != nullptr && server.store()->GetPosition() <= position;
 }
 
 Task<> FaultInjector::RollBackDiskBy(Duration max_age) {
@@ -163,9 +145,7 @@ Task<> FaultInjector::RollBackDiskBy(Duration max_age) {
   co_await SleepFor(loop_, random_.GenerateSkewed(5ms, max_age));
   const Reservation reservation = Reserve(server);
   if (!reservation || cluster_.servers()[server.id()].get() != &server) co_return;
-  if (!CoversUndetectedRollback() && !IsAheadOf(server, snapshot)) co_return;
-  const bool is_detectable = co_await WaitUntilPositionIsPublished(server);
-  if (!is_detectable || !BeginDiskLoss(server.id())) co_return;
+  if (!IsLossDetectable(server) || !BeginDiskLoss(server.id())) co_return;
   if (random_.Draw(0.5)) server.CutPower();
   if (random_.Draw(0.3)) snapshot = RestorePartially(server, snapshot);
   server.ReplaceDrive(std::move(snapshot));
@@ -177,8 +157,7 @@ DriveContents FaultInjector::RestorePartially(ServerNode& server, const DriveCon
   server.Kill();
   const simulator::DriveParts parts = {random_.Draw(0.5), random_.Draw(0.5), random_.Draw(0.3)};
   DriveContents contents = MixContents(server.drive().contents(), snapshot, parts);
-  // Without parity, a truncation could take only records after the published position.
-  const bool is_truncated = CoversUndetectedRollback() && random_.Draw(0.25);
+  const bool is_truncated = random_.Draw(0.25);
   if (is_truncated) {
     const std::uint64_t end = std::max(contents.log.GetSize(), kFirstSegmentOffset);
     contents.log.CopyRange({}, random_.GenerateBetween(kFirstSegmentOffset, end), UINT64_MAX);
@@ -218,11 +197,9 @@ Task<> FaultInjector::ReplaceServer() {
 Task<> FaultInjector::FlipBits() {
   ServerNode& server = *cluster_.servers()[flipping_server_];
   const Reservation reservation = Reserve(server);
-  if (!reservation) co_return;
+  if (!reservation || !IsLossDetectable(server)) co_return;
   simulator::BlockDevice& log = server.drive().contents().log;
   const simulator::BlockDevice earlier_log = log;
-  const bool is_detectable = co_await WaitUntilPositionIsPublished(server);
-  if (!is_detectable) co_return;
   Allowances& allowances = cluster_.history.allowances();
   allowances.is_disk_damaged = allowances.has_flipped_bits = true;
   allowances.has_lost_data |= !IsDamageRepairable();

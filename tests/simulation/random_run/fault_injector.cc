@@ -114,6 +114,8 @@ void FaultInjector::HandleServerExit(ServerNode& server) {
     server.options().accepts_data_loss = true;
   } else if (status.code() == EIO && is_corrupt) {
     server.ReplaceDrive({});
+    // A pending restore waits for an empty disk instead of refusing it.
+    server.options().accepts_data_loss |= allowances.has_lost_data;
   } else if (status.code() == kIndexDamagedError && (may_reject_index_ || is_corrupt)) {
     // OpenDataDirectory does the same with an index that does not match the log.
     server.drive().contents().index = {};

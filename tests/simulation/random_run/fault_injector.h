@@ -33,8 +33,7 @@ class FaultInjector {
   Task<> InjectFaults();
   Task<> SuperviseServers();
   bool IsDamageRepairable() const;
-  bool CoversUndetectedRollback() const;
-  Task<bool> WaitUntilPositionIsPublished(ServerNode& server);
+  bool IsLossDetectable(const ServerNode& server) const;
   Task<> WatchRepairs();
   void HandleServerExit(ServerNode& server);
   bool IsPredecessorRunning(ServerId id) const;

@@ -161,7 +161,6 @@ RunPlan GenerateRunPlan(std::uint64_t seed, Focus focus) {
   const bool draws_focus = focus == Focus::kAny || focus == Focus::kDomains;
   if (focus == Focus::kDomains) plan.cluster.redundancy = Redundancy::kParity;
   if (focus == Focus::kRepair || (draws_focus && draws_repair)) FocusOnRepair(random, plan);
-  // Only runs without failover roll a disk back by less than a heartbeat.
   plan.cluster.has_failover = plan.cluster.redundancy == Redundancy::kParity && random.Draw(0.5);
   plan.cluster.rebuild_delay = random.Choose<Duration>({0s, 0s, 3s, 20s});
   const bool draws_failover = !draws_repair && random.Draw(0.25);

@@ -28,6 +28,7 @@ struct ServerProcess {
   simulator::Process process;
   std::unique_ptr<Store> store;
   MemorySnapshotFile snapshot_file;
+  MemorySnapshotFile peer_position_file;
   StorageServer server;
   std::optional<Status> outcome;  // Of Run.
   TaskScope scope;

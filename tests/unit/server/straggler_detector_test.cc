@@ -141,10 +141,10 @@ TEST_F(StragglerDetectorTest, SlowLinkKeepsOnlyAShortQueue) {
   buffers_ = kInTransit;
   StartSlow();
   EXPECT_TRUE(detector_.IsLimitedByLink());
-  // A quarter of the peers' 500 ms is 1.25 MiB at this rate.
-  SetBacklog(1536 * kKiB);
+  // An eighth of the peers' 500 ms is 640 KiB at this rate.
+  SetBacklog(768 * kKiB);
   EXPECT_TRUE(detector_.DecideBypass(kChunkSize));
-  SetBacklog(kMiB);
+  SetBacklog(512 * kKiB);
   EXPECT_FALSE(detector_.DecideBypass(kChunkSize));
 }
 

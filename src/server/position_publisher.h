@@ -1,0 +1,44 @@
+#pragma once
+
+#include "meta_client/channel_table.h"
+#include "protocol/log_position_messages.h"
+#include "server/membership.h"
+
+namespace stripeflow {
+
+// While it exists, the store commits a batch only once its position is durable outside the disk: in
+// etcd or, while the metadata service does not answer, on another server. A disk that is rolled
+// back is therefore either found stale, or lacks nothing that was ever visible (I11).
+class PositionPublisher {
+ public:
+  PositionPublisher(MetaClient& meta, Network& network, Store& store, const Membership& membership,
+                    const ServerOptions& options, Incarnation incarnation);
+  // The server must have stopped answering.
+  ~PositionPublisher() { store_.SetFlushHandler(nullptr); }
+
+  // Whether flushed batches wait for their publication.
+  bool is_pending() const { return confirmed_position_ < flushed_position_; }
+
+ private:
+  Task<> PublishInEtcd();
+  // Sends the positions to the peer at `peer_index` of ListPeers, after a delay.
+  Task<> SendToPeer(std::size_t peer_index);
+  // The most independent ones first.
+  std::vector<const ServerInfo*> ListPeers() const;
+  void ConfirmPosition(LogPosition position);
+
+  MetaClient& meta_;
+  EventLoop& loop_;
+  Store& store_;
+  const Membership& membership_;
+  const ServerId server_id_;
+  const Incarnation incarnation_;
+  const Duration call_timeout_;
+  LogPosition flushed_position_ = 0;
+  LogPosition confirmed_position_ = 0;
+  Condition flushed_;
+  ChannelTable channels_;
+  TaskScope tasks_;
+};
+
+}  // namespace stripeflow

@@ -1,0 +1,108 @@
+#include "simulation/cluster/store_contents.h"
+#include "simulation/scenario.h"
+
+// Rollbacks to a copy from just before the last acknowledged write.
+namespace stripeflow::simulation {
+namespace {
+
+constexpr Extent kUnit = {0, kStripeSize};
+
+// Overwrites kUnit, cuts the power of its home, and restores the disk from before the write.
+ServerNode& RollBackOverwrite(Scenario& scenario, TrackedFile& file) {
+  ServerNode& home = scenario.GetHome(file, 0);
+  simulator::DriveContents snapshot = home.drive().contents();
+  scenario.Write(file, kUnit);
+  home.CutPower();
+  home.ReplaceDrive(std::move(snapshot));
+  return home;
+}
+
+TrackedFile& CreateIdleFile(Scenario& scenario) {
+  TrackedFile& file = scenario.CreateFile();
+  scenario.Write(file, kUnit);
+  scenario.RunFor(3s);
+  return file;
+}
+
+void ExpectRefusedStart(Scenario& scenario, ServerNode& server) {
+  server.Start();
+  scenario.RunFor(5 * scenario.config.lease_duration);
+  ASSERT_TRUE(server.exit_status());
+  EXPECT_EQ(server.exit_status()->code(), EMEDIUMTYPE);
+}
+
+TEST(ShortRollbackTest, IsRefusedWithoutParity) {
+  Scenario scenario({.server_count = 1, .redundancy = Redundancy::kNone});
+  ExpectRefusedStart(scenario, RollBackOverwrite(scenario, CreateIdleFile(scenario)));
+}
+
+TEST(ShortRollbackTest, ReadWaitsForTheAbsentServerThatHasTheParity) {
+  Scenario scenario({});
+  TrackedFile& file = scenario.CreateFile();
+  scenario.RunFor(3s);
+  ServerNode& home = scenario.GetHome(file, 0);
+  const simulator::DriveContents snapshot = home.drive().contents();
+  scenario.Write(file, kUnit);
+  const auto fragments = scenario.Run(home.store()->ListFragments(file.id(), {}, 1));
+  ServerNode& holder = *scenario.servers()[fragments->front().entry.fragment.holder_hint];
+  holder.CutPower();
+  home.ReplaceDrive(snapshot);
+  home.Start();
+  scenario.RunFor(5 * scenario.config.lease_duration);
+  const auto read = scenario.Start(scenario.client().Read(file, {kUnit}, kLongTimeout));
+  scenario.RunFor(5 * scenario.config.lease_duration);
+  EXPECT_FALSE(*read);
+  holder.Start();
+  SF_EXPECT_OK(scenario.Wait(read));
+}
+
+TEST(ShortRollbackTest, IsRefusedAfterAMetadataOutageAndAPowerLossOfAllServers) {
+  Scenario scenario({.meta_count = 1, .redundancy = Redundancy::kNone});
+  TrackedFile& file = CreateIdleFile(scenario);
+  scenario.metas()[0]->Kill();
+  ServerNode& home = RollBackOverwrite(scenario, file);
+  for (const auto& server : scenario.servers()) {
+    server->CutPower();
+    if (server.get() != &home) server->Start();
+  }
+  scenario.metas()[0]->Start();
+  ExpectRefusedStart(scenario, home);
+
+  // The first start has copied the position from the peers to etcd.
+  for (const auto& server : scenario.servers()) server->Kill();
+  ExpectRefusedStart(scenario, home);
+}
+
+TEST(ShortRollbackTest, APausedPeerBlocksNeitherWritesInAMetadataOutageNorARestart) {
+  Scenario scenario({.server_count = 3, .meta_count = 1, .redundancy = Redundancy::kNone});
+  TrackedFile& file = CreateIdleFile(scenario);
+  scenario.GetHome(file, kStripeSize).SetPaused(true);
+  scenario.metas()[0]->Kill();
+  const Duration duration = scenario.MeasureTime([&] {
+    for (int count = 0; count < 20; ++count) scenario.Write(file, kUnit);
+  });
+  EXPECT_LT(duration, 500ms);
+
+  scenario.GetHome(file, 0).Kill();
+  scenario.GetHome(file, 0).Start();
+  scenario.metas()[0]->Start();
+  EXPECT_EQ(scenario.Read(file, kUnit).size(), kUnit.size);
+}
+
+TEST(ShortRollbackTest, AServerWithoutPeersWaitsForTheMetadataService) {
+  Scenario scenario({.server_count = 1, .meta_count = 1, .redundancy = Redundancy::kNone});
+  TrackedFile& file = CreateIdleFile(scenario);
+  scenario.metas()[0]->SetPaused(true);
+  const auto write = scenario.Start(scenario.client().Write(file, {kUnit}, kLongTimeout));
+  scenario.RunFor(3 * scenario.config.lease_duration);
+  EXPECT_FALSE(*write);
+  scenario.metas()[0]->SetPaused(false);
+  EXPECT_TRUE(scenario.simulator.RunUntil([&] {
+    EXPECT_NE(scenario.servers()[0]->GetStatus().state, ServerState::kDiskHung);
+    return write->has_value();
+  }));
+  SF_EXPECT_OK(scenario.Wait(write));
+}
+
+}  // namespace
+}  // namespace stripeflow::simulation
