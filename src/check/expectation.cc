@@ -56,7 +56,8 @@ std::optional<std::size_t> FindForeignByte(const std::vector<WriteId>& write_ids
 
 // Names the source of `data`, which starts at `offset`, from its first aligned word.
 std::string DescribeSource(std::uint64_t offset, std::string_view data) {
-  const std::uint64_t skipped_size = -offset % kWordSize;
+  std::uint64_t skipped_size = -offset % kWordSize;
+  if (IsInLastWordOfSector(offset + skipped_size)) skipped_size += kWordSize;
   std::uint64_t word = 0;
   if (data.size() < skipped_size + kWordSize) return "too few bytes to name their write";
   std::memcpy(&word, data.data() + skipped_size, kWordSize);

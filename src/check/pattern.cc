@@ -1,7 +1,10 @@
 #include "check/pattern.h"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
+
+#include "base/crc32c.h"
 
 namespace stripeflow::check {
 namespace {
@@ -17,6 +20,18 @@ std::uint64_t GetWord(WriteId id, std::uint64_t offset) {
   return id * kIdFactor + offset / kWordSize * kIndexFactor;
 }
 
+// Without the inversions, the CRC of data that ends with its own CRC is 0, like that of zeros.
+std::uint64_t ComputeStoredWord(WriteId id, std::uint64_t offset) {
+  if (id % 2 == 0 || !IsInLastWordOfSector(offset)) return GetWord(id, offset);
+  std::array<std::uint64_t, kSectorSize / kWordSize> words;
+  for (std::size_t index = 0; index < words.size(); ++index) {
+    words[index] = GetWord(id, offset - offset % kSectorSize + index * kWordSize);
+  }
+  const ByteView covered =
+      std::as_bytes(std::span(words)).first(kSectorSize - sizeof(std::uint32_t));
+  return (words.back() & UINT32_MAX) | std::uint64_t{~ComputeCrc32c(covered, UINT32_MAX)} << 32U;
+}
+
 std::uint64_t GetKey(std::uint64_t word) { return word * kInverseIndexFactor; }
 
 }  // namespace
@@ -28,7 +43,7 @@ void FillPattern(WriteId id, std::uint64_t offset, std::span<std::byte> data) {
   }
   while (!data.empty()) {
     const std::uint64_t skipped_size = offset % kWordSize;
-    const std::uint64_t word = GetWord(id, offset) >> (8 * skipped_size);
+    const std::uint64_t word = ComputeStoredWord(id, offset) >> (8 * skipped_size);
     const std::uint64_t size = std::min<std::uint64_t>(kWordSize - skipped_size, data.size());
     // The constant size lets the compiler emit a single store.
     size == kWordSize ? std::memcpy(data.data(), &word, kWordSize)

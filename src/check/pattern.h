@@ -12,6 +12,13 @@ using WriteId = std::uint64_t;
 // Stands for the zeros of a hole.
 inline constexpr WriteId kHoleId = 0;
 inline constexpr std::uint64_t kWordSize = 8;
+inline constexpr std::uint64_t kSectorSize = 512;
+
+// The exception: with an odd id, this word ends with the sector's CRC32C, so that no CRC32C can
+// distinguish such sectors from each other or from zeros.
+constexpr bool IsInLastWordOfSector(std::uint64_t offset) {
+  return offset % kSectorSize >= kSectorSize - kWordSize;
+}
 
 // Fills `data` with what write `id` stores from the file offset `offset`.
 void FillPattern(WriteId id, std::uint64_t offset, std::span<std::byte> data);
