@@ -18,6 +18,7 @@ class ChangeTracker {
                 DelegatedCopies& copies, const RegroupedFragments& regrouped);
 
   void NoteFragment(FileId file, const FragmentKey& key);
+  void AddExamination(const FileFragmentKey& fragment, TimePoint change_time);
   void NoteResentGroup(FileId file, const FragmentKey& member);
   // Whether `group` was resent, and the pass for that is still to come.
   bool IsRecentlyResent(FileId file, const ParityGroup& group) const;
@@ -38,7 +39,6 @@ class ChangeTracker {
 
   WindowRange GetRange(std::uint64_t region) const;
   void AddJob(const JobKey& key, const Job& job, Duration delay);
-  void AddExamination(const FileFragmentKey& fragment, TimePoint change_time);
   Task<JobResult> RunJob(JobKey key, Job& job);
   Task<JobResult> Examine(JobKey key, Job& job);
   void AddReclamationJobs(FileId file, const Job& examination, const LocalWindow& window);

@@ -11,6 +11,8 @@ namespace {
 
 // For the fragments in the range, and again for those that hide them.
 constexpr std::size_t kMaxExtentCount = 4096;
+// For those that hide a window's only fragment. Their descriptors must fit into one message.
+constexpr std::size_t kMaxPrefixExtentCount = 2 * kMaxExtentCount;
 constexpr std::size_t kMinPageSize = 64;
 
 FragmentKey GetKey(const StoredFragment& stored) { return stored.entry.fragment.GetKey(); }
@@ -45,10 +47,23 @@ WindowBound CutWindow(std::vector<StoredFragment>& fragments, ServerId home, Win
   return end;
 }
 
-// Returns false if too many fragments outside `listed` hide its bytes.
-bool DescribeFragments(const std::vector<StoredFragment>& listed, RangeSnapshot snapshot,
+// Returns the number of extents of the fragments outside `listed` that hide its bytes.
+std::size_t CountHidingExtents(const std::vector<StoredFragment>& listed,
+                               const RangeSnapshot& snapshot,
+                               const std::vector<std::vector<Extent>>& live_extents) {
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < snapshot.fragments.size(); ++index) {
+    const Fragment& fragment = snapshot.fragments[index].entry.fragment;
+    if (!live_extents[index].empty() &&
+        !std::ranges::binary_search(listed, fragment.GetKey(), {}, GetKey)) {
+      count += fragment.extents.size();
+    }
+  }
+  return count;
+}
+
+void DescribeFragments(const std::vector<StoredFragment>& listed, RangeSnapshot snapshot,
                        std::vector<std::vector<Extent>> live_extents, LocalWindow& window) {
-  std::size_t hiding_extent_count = 0;
   for (std::size_t index = 0; index < snapshot.fragments.size(); ++index) {
     FragmentEntry& entry = snapshot.fragments[index].entry;
     std::vector<Extent>& live = live_extents[index];
@@ -56,7 +71,6 @@ bool DescribeFragments(const std::vector<StoredFragment>& listed, RangeSnapshot 
     const bool is_listed = std::ranges::binary_search(listed, key, {}, GetKey);
     if (SumSizes(live) != entry.fragment.GetSize()) window.overlap_offsets.push_back(key.offset);
     if (!is_listed && live.empty()) continue;
-    if (!is_listed) hiding_extent_count += entry.fragment.extents.size();
     if (!is_listed || live.size() > kMaxFragmentExtentCount) live = entry.fragment.extents;
     if (is_listed && !live.empty()) ++window.live_count;
     window.dead_bytes += entry.fragment.GetSize() - SumSizes(live);
@@ -64,7 +78,31 @@ bool DescribeFragments(const std::vector<StoredFragment>& listed, RangeSnapshot 
     window.fragments.push_back(
         {.entry = std::move(entry), .live_extents = std::move(live), .is_truncated = is_truncated});
   }
-  return hiding_extent_count <= kMaxExtentCount;
+}
+
+// For a fragment that thousands of tiny extents hide: describes only those that hide a prefix, and
+// counts the remainder as live. Successive passes then trim the fragment.
+LocalWindow DescribePrefix(const StoredFragment& listed, const RangeSnapshot& snapshot,
+                           LocalWindow empty_window) {
+  const Fragment& fragment = listed.entry.fragment;
+  for (Extent prefix = GetHull(fragment.extents.front(), fragment.extents.back()); prefix.size > 0;
+       prefix.size = prefix.size / 4 * 3) {
+    const std::vector<Extent> remainder = SubtractExtents(fragment.extents, {prefix});
+    auto live_extents =
+        FindLiveExtents(snapshot, fragment.home, SubtractExtents(fragment.extents, remainder));
+    for (std::size_t index = 0; index < live_extents.size(); ++index) {
+      if (GetKey(snapshot.fragments[index]) != fragment.GetKey()) continue;
+      for (const Extent& extent : remainder) AppendExtent(live_extents[index], extent);
+    }
+    if (CountHidingExtents({listed}, snapshot, live_extents) > kMaxPrefixExtentCount) continue;
+    LocalWindow window = empty_window;
+    DescribeFragments({listed}, snapshot, std::move(live_extents), window);
+    if (window.dead_bytes != 0) return window;
+    break;
+  }
+  empty_window.fragments = {{listed.entry, fragment.extents}};
+  empty_window.live_count = 1;
+  return empty_window;
 }
 
 // Lists `limit` fragments from `range.start`, or fewer once one is past the range. The pages grow,
@@ -110,17 +148,11 @@ Task<Result<LocalWindow>> ListWindow(Store& store, FileId file, ServerId home, W
     window.overlap_offsets.assign(found.omitted_offsets.begin(), found.omitted_offsets.end());
     if (snapshot.state.is_deleted) co_return MakeError(ESTALE, "file={} is deleted", file);
     auto live_extents = FindLiveExtents(snapshot, home, ranges);
-    if (DescribeFragments(listed, std::move(snapshot), std::move(live_extents), window)) {
+    if (CountHidingExtents(listed, snapshot, live_extents) <= kMaxExtentCount) {
+      DescribeFragments(listed, std::move(snapshot), std::move(live_extents), window);
       co_return window;
     }
-    if (listed.size() == 1) {
-      // Thousands of tiny writes hide this one fragment. It stays until larger ones replace them.
-      const FragmentEntry& entry = listed.front().entry;
-      window.fragments.assign(1, WindowFragment{entry, entry.fragment.extents});
-      window.live_count = 1;
-      window.dead_bytes = 0;
-      co_return window;
-    }
+    if (listed.size() == 1) co_return DescribePrefix(listed.front(), snapshot, std::move(window));
     limit = listed.size() / 2;
   }
 }

@@ -29,11 +29,12 @@ SharedBytes MakePlaceholderParity(const ParityGroup& group) {
 }  // namespace
 
 PassService::PassService(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery,
-                         WriterFence& writer_fence, FreeHandler on_free)
+                         WriterFence& writer_fence, FreeHandler on_free, CopyHandler on_copy)
     : context_(context),
       catch_up_(catch_up),
       recovery_(recovery),
       on_free_(std::move(on_free)),
+      on_copy_(std::move(on_copy)),
       regrouped_versions_(context.GetFirstVersion()),
       regrouped_fragments_(context.GetFirstVersion()),
       writer_fence_(writer_fence),
@@ -265,6 +266,7 @@ Task<Result<Fragment>> PassService::StoreTrimmedCopy(const PassToken& token,
   const Record record = PutFragment{token.file, {copy}};
   SF_CO_RETURN_IF_ERROR(CheckToken(token));
   SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, record, data));
+  on_copy_(token.file, copy.GetKey());
   co_return copy;
 }
 

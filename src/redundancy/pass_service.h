@@ -18,9 +18,11 @@ class PassService {
  public:
   // Called after a pass has freed records at these offsets.
   using FreeHandler = Function<void(FileId, Extent)>;
+  // Called for each trimmed copy, which may still have dead bytes.
+  using CopyHandler = Function<void(FileId, const FragmentKey&)>;
 
   PassService(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery,
-              WriterFence& writer_fence, FreeHandler on_free);
+              WriterFence& writer_fence, FreeHandler on_free, CopyHandler on_copy);
 
   // Call right before appending a client's fragment. One that is resent after a restart of its home
   // is no longer fenced (see WindowFragment). Returns kRetryError while a pass is freeing it.
@@ -64,6 +66,7 @@ class PassService {
   CatchUp& catch_up_;
   FragmentRecovery& recovery_;
   FreeHandler on_free_;
+  CopyHandler on_copy_;
   // The latest passes of recently reconciled files, by the end of their disjoint scopes. A pass
   // whose entry is evicted fails.
   std::map<std::pair<FileId, std::uint64_t>, OpenPass> open_passes_;

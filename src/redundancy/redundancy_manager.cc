@@ -45,8 +45,14 @@ struct RedundancyManager::Components {
   StablePosition stable_position{
       context, [this] { return mark_replicator.has_backlog() || failed_writes.HasBacklog(); }};
   PassService pass_service{
-      context, catch_up, recovery, writer_fence,
-      [this](FileId file, Extent offsets) { tracker.queue().NoteFreed(file, offsets); }};
+      context,
+      catch_up,
+      recovery,
+      writer_fence,
+      [this](FileId file, Extent offsets) { tracker.queue().NoteFreed(file, offsets); },
+      [this](FileId file, const FragmentKey& key) {
+        tracker.AddExamination({file, key}, context.loop.Now());
+      }};
   PurgeService purge_service{context, pass_service, [this](FileId file, const ParityGroup& group) {
                                return tracker.IsRecentlyResent(file, group);
                              }};
