@@ -71,7 +71,8 @@ Task<Result<PassOutcome>> PassWorker::Reconcile(WindowPass& pass,
   ReconcileReply& reply = outcome.reply;
   reply.lacks_space = !is_protected || LacksSpace(pass.state());
   if (reply.lacks_space) co_return outcome;
-  reply.deferred_offsets = protection.deferred_offsets;
+  reply.deferred_offsets =
+      request.is_repair ? protection.deferred_group_offsets : protection.deferred_offsets;
   reply.has_unreadable_data = HasUnreadableData(pass.state());
   if (request.widens_groups) {
     if (!protection.IsEmpty()) {

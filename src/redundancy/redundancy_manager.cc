@@ -67,7 +67,7 @@ struct RedundancyManager::Components {
   FullDiskCheck full_disk_check{context, tracker};
   Scrubber scrubber{context, catch_up, recovery, tracker};
   DamageLister damage_lister{context, catch_up, recovery};
-  Rebuild rebuild{context, catch_up, recovery, scrubber};
+  Rebuild rebuild{context, catch_up, recovery, scrubber, tracker};
   ReserveKeeper reserve{context};
   ShardService shard_service{context, reserve, [this](FileId file, const FragmentKey& key) {
                                context.recent_ranges.Note(file, key);

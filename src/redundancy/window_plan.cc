@@ -228,7 +228,8 @@ class Planner {
       item->is_final_in_kept_group |= !member.is_provisional;
     }
     saved_bytes_ -= group.GetSize();
-    AddToHull(plan_.deferred_offsets, {group.members.front().fragment.GetKey().offset, 1});
+    AddToHull(plan_.deferred_group_offsets, {group.members.front().fragment.GetKey().offset, 1});
+    AddToHull(plan_.deferred_offsets, *plan_.deferred_group_offsets);
     return true;
   }
 

@@ -69,6 +69,8 @@ struct WindowPlan {
   // A writer's group may still arrive, and let a later pass free a fragment or a provisional group.
   // It covers their first offsets.
   std::optional<Extent> deferred_offsets;
+  // The part of them for groups that must still be kept. No home has a job for those.
+  std::optional<Extent> deferred_group_offsets;
 
   bool IsEmpty() const {
     return new_groups.empty() && freed_groups.empty() && freed_fragments.empty();
