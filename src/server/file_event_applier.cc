@@ -82,8 +82,9 @@ Task<Status> FileEventApplier::ApplyNewEvents() {
   if (!logged_revision_) co_return co_await ApplyEventsAfter(applied_revision_);
   const Record probe =
       SetVariable{Variable::kEventRevision, static_cast<std::uint64_t>(*logged_revision_)};
-  const Result<Commit> commit = co_await CommitRecord(meta_.loop(), store_, probe);
-  if (!commit.ok()) co_return co_await ApplyEventsAfter(applied_revision_);
+  Status status = (co_await CommitRecord(meta_.loop(), store_, probe)).status();
+  if (status.ok() && tombstones_) status = co_await tombstones_->LogUnloggedRecords();
+  if (!status.ok()) co_return co_await ApplyEventsAfter(applied_revision_);
   const std::uint64_t unlogged_count = unlogged_count_;
   SF_CO_RETURN_IF_ERROR(co_await ApplyEventsAfter(*logged_revision_));
   if (unlogged_count_ == unlogged_count) {
@@ -109,7 +110,9 @@ Task<Status> FileEventApplier::ApplyEventsAfter(Revision revision) {
       if (has_more) continue;
       if (tombstones_) SF_CO_RETURN_IF_ERROR(co_await tombstones_->ReconcileWithNamespace());
       has_missed_deletions_ = false;
-      if (store_.GetVariable(Variable::kLostFileIdLimit) != 0) {
+      if (tombstones_ && tombstones_->HasUnloggedRecords()) {
+        NoteUnloggedRecord();
+      } else if (store_.GetVariable(Variable::kLostFileIdLimit) != 0) {
         AppendVariable(store_, Variable::kLostFileIdLimit, 0);
       }
     }
@@ -129,14 +132,18 @@ Task<Status> FileEventApplier::ApplyEvents(std::vector<FileEvent> events) {
   co_return Status();
 }
 
+void FileEventApplier::NoteUnloggedRecord() {
+  logged_revision_ = GetDurableRevision();
+  ++unlogged_count_;
+}
+
 Task<Status> FileEventApplier::ApplyEvent(FileEvent event) {
   const bool is_truncate = !event.update.is_deleted;
   const UpdateFile record{event.file, std::move(event.update)};
   Task<Result<Commit>> commit = CommitRecord(meta_.loop(), store_, record);
   Status status = (co_await commit).status();
   if (status.code() == ENOSPC) {
-    logged_revision_ = GetDurableRevision();
-    ++unlogged_count_;
+    NoteUnloggedRecord();
     status = co_await store_.ApplyWithoutLogging(record);
   }
   if (status.code() == ESTALE) co_return Status();

@@ -47,6 +47,7 @@ class FileEventApplier {
   Task<Status> ApplyNewEvents();
   Task<Status> ApplyEventsAfter(Revision revision);
   Task<Status> ApplyEvents(std::vector<FileEvent> events);
+  void NoteUnloggedRecord();
   Task<Status> ApplyEvent(FileEvent event);
 
   MetaClient& meta_;

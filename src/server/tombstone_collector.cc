@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/scope_exit.h"
 #include "protocol/file_list_cursor.h"
 #include "redundancy/layout_cache.h"
 #include "redundancy/task_helpers.h"
@@ -46,6 +47,7 @@ Task<> TombstoneCollector::Run() {
 Task<Status> TombstoneCollector::CollectIfWorthwhile() {
   if (tombstone_count_ < max_tombstone_count_) co_return Status();
   const Semaphore::Permit permit = co_await mutex_.Acquire();
+  if (HasUnloggedRecords()) co_return Status();
   const std::size_t earlier_count = tombstone_count_;
   SF_CO_ASSIGN_OR_RETURN(const std::size_t stored_count, co_await CountTombstones());
   tombstone_count_ = tombstone_count_ - earlier_count + stored_count;
@@ -70,6 +72,8 @@ Task<Result<std::size_t>> TombstoneCollector::CountTombstones() {
 
 Task<Status> TombstoneCollector::ReconcileWithNamespace() {
   const Semaphore::Permit permit = co_await mutex_.Acquire();
+  is_reconciling_ = true;
+  const ScopeExit end_reconciliation([this] { is_reconciling_ = false; });
   // The watermark comes first, so that no late write adds an entry after the comparison.
   SF_CO_ASSIGN_OR_RETURN(const auto floor, co_await FetchFloor(/*must_be_current=*/true));
   const FileIdRange ids{0, std::max(floor.floor, GetWatermark())};
@@ -125,7 +129,7 @@ Task<Result<std::vector<FileId>>> TombstoneCollector::RaiseWatermark(FileId wate
   }
   if (watermark > GetWatermark()) {
     Record record = SetVariable{Variable::kFileIdWatermark, watermark};
-    SF_CO_RETURN_IF_ERROR(co_await CommitRecord(loop, store_, std::move(record)));
+    SF_CO_RETURN_IF_ERROR(co_await ApplyRecord(std::move(record)));
   }
   co_return live_files;
 }
@@ -139,8 +143,28 @@ Task<Status> TombstoneCollector::AddEntryIfAbsent(FileId file) {
 
 Task<Status> TombstoneCollector::UpdateState(FileId file, bool is_deleted) {
   Record record = UpdateFile{file, {.is_deleted = is_deleted}};
-  const Result<Commit> commit = co_await CommitRecord(meta_.loop(), store_, std::move(record));
-  co_return commit.status().code() == ESTALE ? Status() : commit.status();
+  const Status status = co_await ApplyRecord(std::move(record));
+  co_return status.code() == ESTALE ? Status() : status;
+}
+
+// A start waits for the reconciliation, so that must work without space in the log.
+Task<Status> TombstoneCollector::ApplyRecord(Record record) {
+  if (!HasUnloggedRecords()) {
+    const Result<Commit> commit = co_await CommitRecord(meta_.loop(), store_, record);
+    if (commit.status().code() != ENOSPC || !is_reconciling_) co_return commit.status();
+  }
+  unlogged_records_.push_back(record);
+  co_return co_await store_.ApplyWithoutLogging(record);
+}
+
+Task<Status> TombstoneCollector::LogUnloggedRecords() {
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  for (; HasUnloggedRecords(); unlogged_records_.pop_front()) {
+    const Result<Commit> commit =
+        co_await CommitRecord(meta_.loop(), store_, unlogged_records_.front());
+    if (commit.status().code() != ESTALE) SF_CO_RETURN_IF_ERROR(commit);
+  }
+  co_return Status();
 }
 
 }  // namespace stripeflow

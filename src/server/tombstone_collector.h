@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "base/async.h"
@@ -21,6 +22,9 @@ class TombstoneCollector {
   // Deletes the stored files that no longer exist, for a store that may have missed deletions.
   // Afterwards every file that was deleted before the call counts as deleted.
   Task<Status> ReconcileWithNamespace();
+  // Whether it has applied records for which the log had no space.
+  bool HasUnloggedRecords() const { return !unlogged_records_.empty(); }
+  Task<Status> LogUnloggedRecords();
   void Stop() { tasks_.CancelAll(); }
 
  private:
@@ -35,6 +39,7 @@ class TombstoneCollector {
   Task<Result<std::vector<FileId>>> RaiseWatermark(FileId watermark, FileIdRange ids);
   Task<Status> AddEntryIfAbsent(FileId file);
   Task<Status> UpdateState(FileId file, bool is_deleted);
+  Task<Status> ApplyRecord(Record record);
 
   MetaClient& meta_;
   Store& store_;
@@ -42,6 +47,9 @@ class TombstoneCollector {
   const std::size_t max_tombstone_count_;
   // At least the number of tombstones above the watermark, unless that exceeds the maximum.
   std::size_t tombstone_count_;
+  // In order, so that no watermark is logged before the entries of the live files below it.
+  std::deque<Record> unlogged_records_;
+  bool is_reconciling_ = false;
   Semaphore mutex_;
   TaskScope tasks_;
 };

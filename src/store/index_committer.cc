@@ -19,7 +19,7 @@ std::uint64_t GetOrZero(const std::map<Key, std::uint64_t>& values, Key key) {
 struct IndexCommitter::Update {
   // Both are empty for a purge.
   FlushedBatches flushed;
-  std::optional<UpdateFile> unlogged;
+  std::optional<Record> unlogged;
   std::optional<Result<IndexChanges>> changes;
 };
 
@@ -56,7 +56,7 @@ bool IndexCommitter::CanCommitNextFlush() const {
   return !queued_.empty() && queued_.front().batches.back().header.position() <= position_limit_;
 }
 
-void IndexCommitter::EnqueueUnlogged(UpdateFile record, Promise<Status> done) {
+void IndexCommitter::EnqueueUnlogged(Record record, Promise<Status> done) {
   if (!failure_.ok()) return done.Set(failure_);
   unlogged_.push_back({std::move(record), std::move(done)});
   StartUpdate();

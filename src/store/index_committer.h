@@ -47,12 +47,12 @@ class IndexCommitter {
   // Flushes that end after `position` stay queued.
   void SetPositionLimit(LogPosition position);
   // See Store::ApplyWithoutLogging.
-  void EnqueueUnlogged(UpdateFile record, Promise<Status> done);
+  void EnqueueUnlogged(Record record, Promise<Status> done);
 
  private:
   struct Update;
   struct UnloggedRecord {
-    UpdateFile record;
+    Record record;
     Promise<Status> done;
   };
 

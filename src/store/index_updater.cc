@@ -121,11 +121,12 @@ Result<IndexChanges> IndexUpdater::Apply(const std::vector<LogBatch>& batches) {
   });
 }
 
-Result<IndexChanges> IndexUpdater::ApplyUnlogged(const UpdateFile& record, LogPosition position) {
+Result<IndexChanges> IndexUpdater::ApplyUnlogged(const Record& record, LogPosition position) {
   return RunUpdate([&]() -> Status {
     // Position 0 stands for a file without an entry.
     SF_RETURN_IF_ERROR(ApplyEntry({record}, {}, std::max<LogPosition>(position, 1)));
-    if (changes_.outcomes.back().ok()) changed_files_.push_back(record.file);
+    const auto* update = std::get_if<UpdateFile>(&record);
+    if (update != nullptr && changes_.outcomes.back().ok()) changed_files_.push_back(update->file);
     return {};
   });
 }

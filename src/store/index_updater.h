@@ -31,7 +31,7 @@ class IndexUpdater {
   // `batches` continue the log from the cursor that the index holds.
   Result<IndexChanges> Apply(const std::vector<LogBatch>& batches);
   // Applies `record` as if the batch at `position` had it.
-  Result<IndexChanges> ApplyUnlogged(const UpdateFile& record, LogPosition position);
+  Result<IndexChanges> ApplyUnlogged(const Record& record, LogPosition position);
   // Removes about `limit` records of deleted files, or else tombstones below the watermark.
   Result<IndexChanges> Purge(std::size_t limit);
 

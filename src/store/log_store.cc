@@ -205,7 +205,7 @@ class LogStore final : public Store, LogWriter::Listener, IndexCommitter::Listen
     AdmitAppends();
   }
 
-  Task<Status> ApplyWithoutLogging(const UpdateFile& record) override {
+  Task<Status> ApplyWithoutLogging(const Record& record) override {
     const Promise<Status> done(loop_);
     committer_.EnqueueUnlogged(record, done);
     return done.Wait();

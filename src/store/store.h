@@ -209,8 +209,9 @@ class Store {
   // so that repair and compaction work on a disk that is full for clients. The caller bounds the
   // number of pending appends.
   virtual void Append(AppendRequest request) = 0;
-  // For a record that Append has refused with ENOSPC: makes it visible to queries, but not durable.
-  virtual Task<Status> ApplyWithoutLogging(const UpdateFile& /*record*/) {
+  // For an UpdateFile or SetVariable that Append has refused with ENOSPC: makes it visible to
+  // queries, but not durable.
+  virtual Task<Status> ApplyWithoutLogging(const Record& /*record*/) {
     co_return MakeError(ENOTSUP, "the store has no index");
   }
   // Whether a record with `size` bytes of data, appended now, is certain not to fail with ENOSPC.

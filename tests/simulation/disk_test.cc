@@ -131,6 +131,46 @@ TEST_P(ReadOnlyIndexTest, TruncatesAndRestartsWorkAfterTheLogHasRunOutOfSegments
   EXPECT_TRUE(scenario.RunUntilHealthy());
 }
 
+TEST(ExhaustedLogTest, AServerStartsBehindTheHorizonOfTheEventLog) {
+  Scenario scenario({.redundancy = Redundancy::kNone});
+  TrackedFile& file = scenario.CreateFile();
+  scenario.Write(file, kRange);
+  ServerNode& server = scenario.GetHome(file, 0);
+  server.drive().options().is_index_read_only = true;
+  server.drive().options().capacity = 0;
+  const auto restart_server = [&] {
+    server.CutPower();
+    scenario.RunFor(3 * scenario.config.lease_duration);
+    server.Start();
+    ASSERT_TRUE(scenario.RunUntilHealthy());
+  };
+  // The server has no entry for either file.
+  TrackedFile& empty_file = scenario.CreateFile("/empty");
+  const SizeRequest deleted_request{scenario.CreateFile("/deleted").id()};
+  const Record record = UpdateFile{file.id()};
+  // The first restarts free some segments again.
+  for (int round = 0; round < 4; ++round) {
+    restart_server();
+    while (scenario.Run(CommitRecord(scenario.control_loop(), *server.store(), record)).ok())
+      continue;
+  }
+  std::uint64_t size = kRange.size;
+  for (int count = 0; count < 50; ++count) {
+    SF_EXPECT_OK(scenario.Run(scenario.client().Truncate(file, --size, kLongTimeout)));
+  }
+  SF_EXPECT_OK(scenario.Run(scenario.client().Move("/deleted", kNoName, kLongTimeout)));
+  for (int round = 0; round < 2; ++round) {
+    restart_server();
+    EXPECT_EQ(scenario.Read(file, kRange, 1).size(), size);
+    EXPECT_EQ(scenario.GetSize(empty_file, 1), 0);
+    const auto reply =
+        scenario.Run(scenario.CallServer(server, deleted_request, scenario.simulator.Now() + 10s));
+    EXPECT_EQ(reply.status().code(), ESTALE);
+    server.drive().options() = scenario.config.drive;
+    scenario.RunFor(10s);
+  }
+}
+
 TEST(PurgeTest, AnAppendThatWaitsForALongPurgeIsNoHungDisk) {
   ClusterConfig config{.server_count = 1, .redundancy = Redundancy::kNone};
   config.store.capacity = 2 * kMiB;
