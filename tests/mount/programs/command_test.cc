@@ -132,7 +132,7 @@ TEST_F(MountCommandTest, TheCapacityIsLimitedByAFileSystemThatTheServersShare) {
   if (::geteuid() != 0) GTEST_SKIP() << "mounting tmpfs needs root";
   const TemporaryDirectory directory;
   const CommandResult result = RunCommand({"unshare", "--mount", "bash", "-euc", R"sh(
-    cd "$1" && mkdir disk point && mount -t tmpfs -o size=256M disk disk && mkdir disk/{0,1,2}
+    cd "$1" && mkdir disk point && mount -t tmpfs -o size=512M disk disk && mkdir disk/{0,1,2}
     trap 'fusermount3 -u -z point; "$0" cluster down --dir cluster >&2' EXIT
     "$0" cluster up --dir cluster --disks "$1/disk/0,$1/disk/1,$1/disk/2" --capacity 1GiB >&2
     export STRIPEFLOW_CONFIG=$1/cluster/client.toml
@@ -145,8 +145,8 @@ TEST_F(MountCommandTest, TheCapacityIsLimitedByAFileSystemThatTheServersShare) {
   const std::vector<std::uint64_t> sizes(std::istream_iterator<std::uint64_t>(output), {});
   ASSERT_EQ(sizes.size(), 5);
   for (const std::uint64_t size : sizes) {
-    EXPECT_GT(size, 128 * kMiB);
-    EXPECT_LT(size, 256 * kMiB);
+    EXPECT_GT(size, 256 * kMiB);
+    EXPECT_LT(size, 512 * kMiB);
   }
 }
 
