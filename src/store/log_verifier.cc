@@ -58,7 +58,7 @@ Task<Status> LogVerifier::VerifyAfter(LogPosition position) {
   const std::vector<std::size_t> indices = ListSuffixMaxima();
   for (const std::size_t index : indices) {
     if (index < verified_count) continue;
-    SF_CO_RETURN_IF_ERROR((co_await VerifySegment(segments_[index])).status());
+    SF_CO_RETURN_IF_ERROR(co_await VerifySegment(segments_[index]));
   }
   co_return Status();
 }
