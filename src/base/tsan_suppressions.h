@@ -13,8 +13,14 @@ extern "C" [[gnu::used]] inline const char* __tsan_default_suppressions() {
          "race:libabsl\n"
          "race:grpc::\n"
          "called_from_lib:libcpp-httplib.so\n"
+         "race:libcpp-httplib.so\n"
          "called_from_lib:libmicrohttpd.so\n"
          "called_from_lib:librocksdb.so\n"
-         "race:librocksdb.so\n";
+         "race:librocksdb.so\n"
+         // These threads have their own descriptor tables, and ThreadSanitizer assumes one table.
+         "race:IsolateDescriptors\n"
+         "race:CacheHiddenDirectory\n"
+         "race:KernelInode::RunOnFile\n"
+         "race:BackingConnection::RunRegistrations\n";
 }
 #endif
