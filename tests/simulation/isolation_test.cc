@@ -46,7 +46,7 @@ class IsolationTest : public RedundancyTest {
       while (scenario.simulator.Now() < end_time) {
         Timing timing = MeasureOtherUnits(scenario, file);
         EXPECT_LT(timing.max_unit_time / 1ms, kNoticeTimeout / 1ms);
-        if (fails_over && timing.max_unit_time > kNoticeTimeout / 2) {
+        if (fails_over && timing.max_unit_time > kNoticeTimeout / 4) {
           has_stalled = true;
           timing.total_time -= timing.max_unit_time;
         }

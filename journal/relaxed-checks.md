@@ -1,0 +1,27 @@
+# Checks that were relaxed after a failing run
+
+A model that had written none of these changes reviewed each one. The question was whether the check or the product had been wrong.
+
+| Change | At fault | State |
+|---|---|---|
+| e9156cb raised the flush limit of a repair from 8 to 10, and a5377a7 ended the count with the repair. | The check: it also counted the flushes for other servers' changes of the view. The shorter interval is sound, and makes the higher limit unnecessary. | The limit is 8 again. The count is 5, for 160 files. |
+| `check` accepted `ENOSPC` from any write, probe or drain. | The product: such errors came from [overwritten data that was not freed](full-disks.md). | A violation in a new cluster whose files together fit into half of one disk, as they do by default. |
+| The oracle accepted `EIO` for flipped bits in the range of a failed write. | The product: a failed write must leave old or new bytes. | Strict again. |
+| The oracle dropped "what was read stays" once any shard had moved. | The product. | Strict again, except after disk damage, and for a shard that moves while disks may be full or fewer than two domains remain. |
+| Half of the repair and failover seeds accept `ENOSPC` while the faults last. | The product: overwritten data stays while servers are absent. | **Still relaxed**, since that can still fill a disk. Without the allowance, 600 mixed and 700 repair seeds passed on 55c6dcb, which is too few to rule out a failure in CI. The other half has disks of 128 MiB and accepts none. |
+| The oracle accepts `EIO` from any call once a disk has returned errors, until the faults end. | Neither: a fault may cost an error. | Unchanged. It is wider than needed, because it also covers files and times that the errors do not touch. |
+| a5377a7 made the random restore repeat the cancellation of a drain. | The product: a restore undid an acknowledged command. | Removed. The restore waits only for a cancellation that has not returned. |
+| a5377a7 and 7dddef3 delayed the random restore until a replacement had saved a snapshot. | The product: a [replaced process served again](bugs/restore-revives-replaced-process.md). | Removed. |
+| f6fb600 restarts both servers before it damages one copy. | The check: a queued pass could repair the copy before the scrub counted it. | Equally strict. The expected count is still 1. |
+| f6fb600 skips an expected failure whose bug does not show. | The check, since those bugs are races. | Stricter: any result but the known failure and the right one fails. A fixed bug now shows only as a skipped test. |
+
+## Tests that avoided the default settings
+
+The directed tests of promises 2 and 5 turned failover off, and one test of read-ahead skipped parity. They now run both ways.
+
+| Test | With parity and failover |
+|---|---|
+| Failed overwrites and appends | Right during the absence, during the return and after it. A retry converges for deadlines before, during and after the failover. |
+| Calls beside a paused or partitioned server | They [stall once for each move of the shard](bugs/shard-move-stalls-other-writes.md). |
+| A truncate that waits for a server | It holds no write while it waits. It ends after the failover, and may then hold writes like any truncate. |
+| Read-ahead beside a paused server | A pause within the lease fetches each byte once. After a failover the reader drops its blocks, and fetched 27% more. |
