@@ -141,6 +141,11 @@ TEST(ExhaustedLogTest, AServerStartsBehindTheHorizonOfTheEventLog) {
   const auto restart_server = [&] {
     server.CutPower();
     scenario.RunFor(3 * scenario.config.lease_duration);
+    // Their caches still have the dropped events.
+    for (const auto& meta : scenario.metas()) {
+      meta->Kill();
+      meta->Start();
+    }
     server.Start();
     ASSERT_TRUE(scenario.RunUntilHealthy());
   };
@@ -148,12 +153,9 @@ TEST(ExhaustedLogTest, AServerStartsBehindTheHorizonOfTheEventLog) {
   TrackedFile& empty_file = scenario.CreateFile("/empty");
   const SizeRequest deleted_request{scenario.CreateFile("/deleted").id()};
   const Record record = UpdateFile{file.id()};
-  // The first restarts free some segments again.
-  for (int round = 0; round < 4; ++round) {
-    restart_server();
-    while (scenario.Run(CommitRecord(scenario.control_loop(), *server.store(), record)).ok())
-      continue;
-  }
+  restart_server();
+  while (scenario.Run(CommitRecord(scenario.control_loop(), *server.store(), record)).ok())
+    continue;
   std::uint64_t size = kRange.size;
   for (int count = 0; count < 50; ++count) {
     SF_EXPECT_OK(scenario.Run(scenario.client().Truncate(file, --size, kLongTimeout)));
