@@ -66,16 +66,17 @@ class WriteCall {
 
   // Call it after Run. A new version would order buffered writes after later ones, so they are
   // never written again. Appends avoid them instead, for as long as their homes remember them.
-  Status CheckNotReplaced(const WriteVersions& versions) const {
+  Task<Status> CheckNotReplaced(const WriteVersions& versions) {
     const auto is_remembered = [&](const auto& entry) {
       const auto identity = call_.servers().GetLink(entry.first).channel().GetIdentity();
       return identity && identity->incarnation == GetIncarnation(entry.second.version) &&
              call_.loop().Now() - versions.start_time < Duration(kBufferedWriteLifetime) * 7 / 8;
     };
-    if (std::ranges::all_of(grants_, is_remembered) || order_.ListAppendedParts().empty())
-      return {};
-    return {EIO,
-            "another mount's append or mapping may have replaced the data while it was delayed"};
+    if (std::ranges::all_of(grants_, is_remembered)) co_return Status();
+    SF_CO_ASSIGN_OR_RETURN(const auto appended_parts, co_await FindAppendedParts());
+    if (appended_parts.empty()) co_return Status();
+    co_return Status(
+        EIO, "another mount's append or mapping may have replaced the data while it was delayed");
   }
 
   Task<Status> Run() {
@@ -222,7 +223,7 @@ Task<Status> RunWrite(Call& call, std::vector<WriteExtent> extents, BufferAccess
   WriteCall write(call, extents, access);
   if (versions != nullptr) write.UseVersions(*versions);
   SF_CO_RETURN_IF_ERROR(co_await write.Run());
-  if (versions != nullptr) co_return write.CheckNotReplaced(*versions);
+  if (versions != nullptr) co_return co_await write.CheckNotReplaced(*versions);
   // Once is enough, since any later append sees the first attempt.
   SF_CO_ASSIGN_OR_RETURN(const auto appended_parts, co_await write.FindAppendedParts());
   if (appended_parts.empty()) co_return Status();

@@ -1,3 +1,4 @@
+#include "client/write_versions.h"
 #include "simulation/scenario.h"
 
 // A write has stored its first unit, and waits for the home of its second while all servers
@@ -32,13 +33,22 @@ class AppendRestartTest : public testing::Test {
     return bytes;
   }
 
-  void RestartServersAndFinishWrite() {
-    ASSERT_EQ(ReadRecord(), record_);
-    ASSERT_FALSE(write_->has_value());
+  void RestartServers() {
     for (const auto& server : scenario_.servers()) server->RequestStop();
     scenario_.RunFor(1s);
     for (const auto& server : scenario_.servers()) server->Start();
     ASSERT_TRUE(scenario_.RunUntilHealthy());
+  }
+
+  void AppendRecord() {
+    RunOnSecondClient(second_engine_.TryAppend(
+        OpenFile(), {}, record_, [] { return Status(); }, GetDeadline()));
+  }
+
+  void RestartServersAndFinishWrite() {
+    ASSERT_EQ(ReadRecord(), record_);
+    ASSERT_FALSE(write_->has_value());
+    RestartServers();
     scenario_.fabric().HealAll();
     scenario_.clients()[0]->SetPaused(false);
     SF_EXPECT_OK(scenario_.Wait(write_));
@@ -53,10 +63,23 @@ class AppendRestartTest : public testing::Test {
 };
 
 TEST_F(AppendRestartTest, AnAppendDoesNotReplaceTheWrite) {
-  RunOnSecondClient(second_engine_.TryAppend(
-      OpenFile(), {}, record_, [] { return Status(); }, GetDeadline()));
+  AppendRecord();
   RestartServersAndFinishWrite();
   EXPECT_EQ(ReadRecord(), ByteVector(kRecordSize, written_data_[0]));
+}
+
+TEST_F(AppendRestartTest, ABufferedWriteThatAnAppendHasReplacedFails) {
+  scenario_.clients()[0]->Kill();
+  const Result<WriteVersions> versions = scenario_.Run(
+      second_engine_.FetchWriteVersions(OpenFile(), {0, written_data_.size()}, GetDeadline()));
+  ASSERT_TRUE(versions.ok());
+  RestartServers();
+  AppendRecord();
+  ASSERT_EQ(ReadRecord(), record_);
+  RestartServers();
+  const auto write = scenario_.Start(
+      second_engine_.WriteBack(OpenFile(), {{0, written_data_}}, &*versions, GetDeadline()), 1);
+  EXPECT_EQ(scenario_.Wait(write).code(), EIO);
 }
 
 TEST_F(AppendRestartTest, WithoutAppendsTheWriteIsNotRepeated) {
