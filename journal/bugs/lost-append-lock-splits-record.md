@@ -5,7 +5,7 @@ then returned its full size with another host's record inside.
 
 **Cause.** A later request of the call took the lock again.
 
-**Fix.** Under a new session, such a request fails if the file's end has moved, so the call returns a short count. By the code, the fault
+**Fix.** Such a request [follows the previous one](extension-splits-large-append.md), and fails if that range has data, so the call returns a short count. By the code, the fault
 remains where the mount cannot read the call's size: for libaio, io_uring and without ptrace access.
 
 **Test.** `AppendOrderTest.ALargeAppendEndsWhereItsMountHasLostTheLock`.

@@ -30,9 +30,8 @@ Task<Result<std::uint64_t>> Appender::Append(ByteView data, Writer writer) {
 }
 
 Task<Result<std::uint64_t>> Appender::ContinueAppend(ByteView data, Writer writer) {
-  const auto select_offset = [this](AppendPosition end) -> Result<std::uint64_t> {
-    if (session_ == last_append_session_ || end.offset == last_append_end_) return end.offset;
-    return MakeError(EIO, "file={} grew while the mount had lost its lock within one append", id_);
+  const auto select_offset = [this](AppendPosition end) {
+    return std::min(last_append_end_, end.offset);
   };
   return Write(select_offset, data, writer);
 }
@@ -127,10 +126,7 @@ Task<Result<std::optional<std::uint64_t>>> Appender::TryWrite(const OffsetSelect
   // While the lock is held, such an announcement is a delayed one of an earlier holder.
   if (outcome == AppendOutcome::kOverlapped)
     SF_CO_RETURN_IF_ERROR(co_await link_.VerifyLocks(session_));
-  if (replacement == nullptr) {
-    last_append_session_ = session_;
-    last_append_end_ = offset + data.size();
-  }
+  if (replacement == nullptr) last_append_end_ = offset + data.size();
   co_return std::optional(offset);
 }
 

@@ -24,7 +24,8 @@ class Appender {
 
   // Returns the offset of `data`.
   Task<Result<std::uint64_t>> Append(ByteView data, Writer writer);
-  // The same for a later request of a call. It fails if another append may have come in between.
+  // The same for a later request of a call. It follows the previous one, or returns ESTALE if that
+  // range has data.
   Task<Result<std::uint64_t>> ContinueAppend(ByteView data, Writer writer);
   // Like Append, but it returns ESTALE unless the file has ended at `expected_offset` during the
   // system call of `thread_id`. After ESTALE, that call must be restarted or passed to
@@ -78,7 +79,6 @@ class Appender {
   std::map<pid_t, AppendPosition> refusal_ends_;
   pid_t calling_thread_id_ = 0;
   Extent call_remainder_;
-  SessionId last_append_session_ = 0;
   std::uint64_t last_append_end_ = 0;
   SessionPin pin_;         // Set while the lock may be held.
   SessionId session_ = 0;  // Set once the lock is known to be granted.

@@ -137,6 +137,19 @@ TEST_F(AppendOrderTest, AnAppendOutlastsTheLeaseOfItsMount) {
   EXPECT_EQ(ReadWholeFile(GetSecondPath("log")), std::string(2 * kRecordSize, 'a'));
 }
 
+TEST_F(AppendOrderTest, AWritePastItsEndDoesNotSplitALargeAppend) {
+  ::prctl(PR_SET_PTRACER, ::getpid());
+  const FileDescriptor log = OpenLog();
+  const FileDescriptor other = OpenFile(GetSecondPath("log"));
+  const std::string record(16 * kMiB, 'a');
+  std::jthread appender(
+      [&] { EXPECT_EQ(::write(log.get(), record.data(), record.size()), record.size()); });
+  EXPECT_TRUE(WaitUntil([&] { return GetAttributes(other).st_size != 0; }, 2min, 1ms));
+  WriteAt(other, 2 * std::ssize(record), "b");
+  appender.join();
+  EXPECT_TRUE(ReadAt(other, 0, record.size()) == record);
+}
+
 TEST_F(AppendOrderTest, ALargeAppendEndsWhereItsMountHasLostTheLock) {
   ::prctl(PR_SET_PTRACER, ::getpid());
   const FileDescriptor log = OpenLog();
