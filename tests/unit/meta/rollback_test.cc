@@ -1,3 +1,4 @@
+#include "meta/membership_snapshot.h"
 #include "meta_client/meta_session.h"
 #include "protocol/meta_restore_messages.h"
 #include "unit/meta/meta_fixture.h"
@@ -51,6 +52,15 @@ class RollbackTest : public MetaFixture {
 
   MemoryDatabase backup_;
 };
+
+TEST(MembershipSnapshotTest, ASnapshotOfFormat4IsDecoded) {
+  const MembershipSnapshot snapshot{.format_version = 4, .entries = {{.id = 7}}};
+  std::string encoded = EncodeValue(snapshot);
+  encoded.resize(encoded.size() - EncodeValue(snapshot.skipped_files).size());
+  const auto decoded = DecodeValue<MembershipSnapshot>({.value = encoded});
+  ASSERT_TRUE(decoded.ok());
+  EXPECT_EQ(decoded->entries.at(0).id, 7);
+}
 
 TEST_F(RollbackTest, AServerWhoseRegistrationWasLostIsToldToRegisterAgain) {
   const Incarnation incarnation = GetView().FindServer(0)->incarnation + 1;
