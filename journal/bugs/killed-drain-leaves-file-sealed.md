@@ -8,4 +8,7 @@
 the file. A seal from before a restore stays, since the copy may have newer bytes. After a restart of the server, the first write
 can still get `EROFS`.
 
+A model-run review of this fix found that it left a complete copy behind, which a restore then recovered in place of newer bytes.
+The transaction of the fence now deletes that copy, and the recovery skips a copy whose source is unsealed.
+
 **Test.** `DrainSafetyTest.TheServersUnsealTheFileOfAKilledMigration`.

@@ -79,6 +79,8 @@ Status SealAndReplace(ClusterMonitor& monitor, FileSystem& cluster, const std::s
   SF_RETURN_IF_ERROR(CopyFiles({plan}, options));
 
   SF_ASSIGN_OR_RETURN(const FileInfo copy, LookUpFile(monitor, request.copy));
+  const RegisterCopyRequest registration{fenced_version, GetEntryVersion(copy)};
+  SF_RETURN_IF_ERROR(monitor.CallMeta(registration, kMigrationCallTimeout));
   std::vector<FileId> originals = state.GetOrigin().originals;
   if (originals.size() == kMaxOriginalCount) originals.erase(originals.begin());
   originals.push_back(request.original.id);

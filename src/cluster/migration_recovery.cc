@@ -66,10 +66,19 @@ Result<bool> IsDetached(ClusterMonitor& monitor, const ClusterView& view,
   return HasPermanentName(monitor, original.id);
 }
 
+// Whether the file that a copy was made from has become writable again.
+bool IsAbandoned(const MigrationSurvey& survey, const CopyOrigin& origin) {
+  if (origin.originals.empty()) return false;
+  const auto source = survey.files.find(origin.originals.back());
+  return source != survey.files.end() &&
+         source->second.GetSealSequence() > MakeSealSequence(origin.revision);
+}
+
 // Returns the latest copy of each original. Only that one can have replaced it.
 std::map<FileId, FileId> FindLatestCopies(const MigrationSurvey& survey) {
   std::map<FileId, FileId> copies;
   for (const auto& [id, state] : survey.files) {
+    if (IsAbandoned(survey, state.GetOrigin())) continue;
     for (const FileId original : state.GetOrigin().originals) {
       FileId& latest = copies.try_emplace(original, id).first->second;
       if (state.GetOrigin().revision > survey.files.at(latest).GetOrigin().revision) latest = id;

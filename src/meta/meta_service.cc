@@ -197,7 +197,9 @@ class RunningService final : public MetaService {
     RouteOperation<FenceMigrationsRequest>("fence_migrations", FenceMigrations);
     RouteOperation<ReplaceFileRequest>(
         "replace_file", std::bind_front(&MigrationManager::ReplaceFile, &migrations_));
-    RouteOperation<AbortMigrationRequest>("abort_migration", AbortMigration);
+    RouteOperation<AbortMigrationRequest>(
+        "abort_migration", std::bind_front(&MigrationManager::AbortMigration, &migrations_));
+    RouteOperation<RegisterCopyRequest>("register_copy", RegisterCopy);
     RouteOperation<CheckNotMigratedRequest>("check_not_migrated", CheckNotMigrated);
   }
 

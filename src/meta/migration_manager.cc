@@ -98,6 +98,7 @@ Task<Result<EmptyReply>> MigrationManager::ReplaceFile(Operation& operation,
   CopyAttributes(request, original, copy);
   SF_CO_RETURN_IF_ERROR(co_await tree_.ReplaceFile(operation, original, copy));
   operation.Write(kMigratedFiles.GetKey(original.id), copy.id);
+  operation.Delete(kPendingCopies.GetKey(original.id));
   co_return EmptyReply();
 }
 
@@ -125,14 +126,33 @@ Task<Result<FileInfo>> FenceMigrations(Operation& operation,
   co_return file;
 }
 
-Task<Result<EmptyReply>> AbortMigration(Operation& operation,
-                                        const AbortMigrationRequest& request) {
+Task<Result<EmptyReply>> RegisterCopy(Operation& operation, const RegisterCopyRequest& request) {
+  SF_CO_RETURN_IF_ERROR(co_await ReadOriginal(operation, request.original));
+  operation.Write(kPendingCopies.GetKey(request.original.file), request.copy);
+  co_return EmptyReply();
+}
+
+Task<Status> MigrationManager::RemovePendingCopy(Operation& operation, FileId original) {
+  const std::string key = kPendingCopies.GetKey(original);
+  SF_CO_ASSIGN_OR_RETURN(const auto pending, co_await operation.Read<EntryVersion>(key));
+  if (!pending.exists()) co_return Status();
+  operation.Delete(key);
+  const Result<FileInfo> copy = co_await ReadFile(operation, pending.value.file);
+  if (!copy.ok()) co_return copy.status().code() == ESTALE ? Status() : copy.status();
+  if (GetEntryVersion(*copy) != pending.value) co_return Status();
+  const RemoveRequest request{.path = {copy->parent, copy->name}, .expected = pending.value};
+  co_return (co_await tree_.Remove(operation, request)).status();
+}
+
+Task<Result<EmptyReply>> MigrationManager::AbortMigration(Operation& operation,
+                                                          const AbortMigrationRequest& request) {
   SF_CO_ASSIGN_OR_RETURN(const auto restore, co_await operation.Read<RestoreRecord>(kRestoreKey));
   if (!restore.value.retained_ids.empty() &&
       request.seal_sequence < MakeSealSequence(restore.revision)) {
     co_return MakeError(EROFS, "file={} was sealed before a restore of etcd", request.file);
   }
   SF_CO_ASSIGN_OR_RETURN(FileInfo file, co_await ReadFile(operation, request.file));
+  SF_CO_RETURN_IF_ERROR(co_await RemovePendingCopy(operation, file.id));
   if (MakeSealSequence(file.entry_revision) <= request.seal_sequence) {
     file.entry_revision = kCommitRevision;
     operation.Write(kFiles.GetKey(file.id), file);

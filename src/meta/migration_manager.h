@@ -11,8 +11,11 @@ class MigrationManager {
   explicit MigrationManager(DirectoryTree& tree) : tree_(tree) {}
 
   Task<Result<EmptyReply>> ReplaceFile(Operation& operation, const ReplaceFileRequest& request);
+  Task<Result<EmptyReply>> AbortMigration(Operation& operation,
+                                          const AbortMigrationRequest& request);
 
  private:
+  Task<Status> RemovePendingCopy(Operation& operation, FileId original);
   // Checks the next few keys of kMigratedFiles, and deletes those whose copies were deleted.
   Task<Status> PruneRecords(Operation& operation);
 
@@ -23,7 +26,7 @@ class MigrationManager {
 Task<Result<FileInfo>> FenceMigrations(Operation& operation, const FenceMigrationsRequest& request);
 
 // It conflicts with a concurrent replacement of the file.
-Task<Result<EmptyReply>> AbortMigration(Operation& operation, const AbortMigrationRequest& request);
+Task<Result<EmptyReply>> RegisterCopy(Operation& operation, const RegisterCopyRequest& request);
 Task<Result<EmptyReply>> CheckNotMigrated(Operation& operation, CheckNotMigratedRequest request);
 
 }  // namespace stripeflow::meta

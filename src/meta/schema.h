@@ -74,6 +74,8 @@ inline constexpr Table kUnfitServers{"/stripeflow/unfit/"};     // Server id: Un
 inline constexpr Table kSkippedFiles{"/stripeflow/skipped/"};   // Server id: SkippedFiles.
 // File id: the FileId of the copy that has replaced it.
 inline constexpr Table kMigratedFiles{"/stripeflow/migrated/"};
+// File id: the EntryVersion of the complete copy that has not replaced it yet.
+inline constexpr Table kPendingCopies{"/stripeflow/pending_copy/"};
 // Server id: Marker. See ServerInfo::has_single_domain_file.
 inline constexpr Table kSingleDomainServers{"/stripeflow/single-domain/"};
 inline constexpr Table kSessions{"/stripeflow/session/"};     // Session id: SessionRecord.

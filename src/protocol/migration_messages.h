@@ -48,6 +48,17 @@ struct FenceMigrationsRequest {
   SF_FIELDS(expected, checks_replacement, request_id)
 };
 
+// Names the copy that an AbortMigrationRequest must delete, so that no restore recovers it once it
+// is outdated. Send it before the servers log the copy's origin.
+struct RegisterCopyRequest {
+  static constexpr MessageType kType = 224;
+  using Reply = EmptyReply;
+  EntryVersion original;
+  EntryVersion copy;
+  RequestId request_id;
+  SF_FIELDS(original, copy, request_id)
+};
+
 // From a server that has lost the connection of the migration with `seal_sequence`. Afterwards that
 // migration cannot replace the file. EROFS if a restore of etcd may have undone the replacement.
 struct AbortMigrationRequest {

@@ -104,6 +104,10 @@ TEST_F(DrainSafetyTest, TheServersUnsealTheFileOfAKilledMigration) {
     const MigrationState seal(MakeSealSequence(fenced.entry_revision));
     ASSERT_TRUE(IsOk(UpdateMigration(*drain_monitor, fenced, seal)));
     EXPECT_EQ(file_->Write(0, data_).code(), EROFS);
+    ASSERT_TRUE(IsOk(client_->Open("/copy", kCreate)));
+    const FileInfo copy = GetValue(monitor_->CallMeta(LookupRequest{{.path = "/copy"}}, 1min));
+    const RegisterCopyRequest registration{GetEntryVersion(fenced), GetEntryVersion(copy)};
+    ASSERT_TRUE(IsOk(monitor_->CallMeta(registration, 1min)));
     if (restarts_cluster) {
       cluster_->Down();
       cluster_->Up();
@@ -111,6 +115,7 @@ TEST_F(DrainSafetyTest, TheServersUnsealTheFileOfAKilledMigration) {
     drain_monitor.reset();
     EXPECT_TRUE(WaitUntil([&] { return file_->Write(0, data_).ok(); }));
     EXPECT_GT(GetValue(LookUpFile(*monitor_, fenced.id)).entry_revision, fenced.entry_revision);
+    ExpectOnlyFileHasData();
   }
 }
 

@@ -51,8 +51,8 @@ using MetaRequests = std::tuple<
     ProgressBarrierRequest, RemoveServerRequest, DeleteUnknownFileRequest, AcceptRestoreRequest,
     GetMembershipSnapshotRequest, ReportMembershipRequest, WaitForSnapshotsRequest,
     ReleaseRetainedFilesRequest, GetMetadataSpaceRequest, FileIdFloorRequest, UpdateDomainRequest,
-    ReportSpaceRequest, FenceMigrationsRequest, AbortMigrationRequest, ReplaceFileRequest,
-    CheckNotMigratedRequest, ReportUnreachableRequest, PublishPositionRequest,
+    ReportSpaceRequest, FenceMigrationsRequest, AbortMigrationRequest, RegisterCopyRequest,
+    ReplaceFileRequest, CheckNotMigratedRequest, ReportUnreachableRequest, PublishPositionRequest,
     ExchangeEtcdPositionRequest, GetRequestEpochRequest, TruncateStateRequest, AppendStateRequest>;
 
 // Calls `visit` with a default value of the type of `Types` that `selector` selects.
