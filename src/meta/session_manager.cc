@@ -111,21 +111,18 @@ Task<Status> SessionManager::EndSession(SessionId id, std::optional<Revision> le
   auto locks =
       ReleaseAll(kLockedFiles, id, [&](FileId file) { return locks_.ReleaseLocks(id, file); });
   SF_CO_RETURN_IF_ERROR(co_await locks);
-  if (deletes_orphans) {
-    auto orphans = ReleaseAll(kOrphans, id, [&](FileId file) { return ReleaseOrphan(id, file); });
-    SF_CO_RETURN_IF_ERROR(co_await orphans);
-  }
-  co_return co_await DeleteUnlessRetained(id);
-}
-
-// An ended session gets no further orphans.
-Task<Status> SessionManager::DeleteUnlessRetained(SessionId id) {
-  const KeyRange range = kOrphans.GetChildRange(id, 1);
   const std::string owner_key = kSessionOwners.GetKey(id);
+  SF_CO_ASSIGN_OR_RETURN(const auto owner,
+                         co_await ReadValue<ProcessIdentity>(runner_.store(), owner_key));
+  // A session without that record is of an earlier release, whose mounts the upgrade has stopped.
+  if (deletes_orphans || !owner.exists()) {
+    auto release = ReleaseAll(kOrphans, id, [&](FileId file) { return ReleaseOrphan(id, file); });
+    SF_CO_RETURN_IF_ERROR(co_await release);
+  }
+  // An ended session gets no further orphans.
+  const KeyRange range = kOrphans.GetChildRange(id, 1);
   SF_CO_ASSIGN_OR_RETURN(const RangeResult orphans, co_await ReadRange(runner_.store(), range));
   if (!orphans.entries.empty()) {
-    SF_CO_ASSIGN_OR_RETURN(const auto owner,
-                           co_await ReadValue<ProcessIdentity>(runner_.store(), owner_key));
     retained_sessions_[id] = {owner.value, runner_.loop().Now()};
     co_return Status();
   }

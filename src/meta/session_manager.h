@@ -35,7 +35,6 @@ class SessionManager {
   // Does nothing if the session is open and its lease is not at `lease_revision`.
   Task<Status> EndSession(SessionId id, std::optional<Revision> lease_revision,
                           bool deletes_orphans);
-  Task<Status> DeleteUnlessRetained(SessionId id);
   // Calls `release` for each of the session's files in `table`, until there are none.
   Task<Status> ReleaseAll(const Table& table, SessionId id, Function<Task<Status>(FileId)> release);
   Task<Status> ReleaseOrphan(SessionId id, FileId file);
