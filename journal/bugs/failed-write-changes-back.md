@@ -15,10 +15,10 @@ a mirror stored. A logged version bounds the unconfirmed fragments across a rest
 | Hide a fragment until its writer commits it | Not built. It adds a round trip to each write, and a restart still forgets the commits. |
 | Ask the holder at each read | Not built. Reads of acknowledged data would depend on a second server. |
 | Protect with a pass | Only in the background. A pass needs every server of the file, and a paused one is the usual cause of the failure. |
-| Wait when no other domain has a disk with room | Not built. With two hosts and one down, each attempted overwrite would make its range unreadable. Such reads still return unprotected bytes. |
+| Wait when no other domain has a disk with room | Not built. With two hosts and one down, each attempted overwrite would make its range unreadable. Such reads still return unprotected bytes, which an expected failure shows. |
 
 **Cost.** One small message without a reply to each home of a write, shared by concurrent writes; a log record every 2 s on a busy server; a new log variable.
-The first read of a failed write takes 0.2 s longer, and waits while no server of another domain answers and none has failed over. After a crash, that wait also applies
+The first read of a failed write takes up to 0.2 s longer, and waits while no server of another domain answers and none has failed over. After a crash, that wait also applies
 to the writes of the last seconds. A chunk that arrives over 2 s after its version may be sent twice.
 
 **Tests.** `FailedWriteTest.BytesThat*`. The random runs again require that what was read stays when shards move.

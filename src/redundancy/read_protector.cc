@@ -11,6 +11,8 @@ namespace {
 // How long a read waits for the writer's group, and for each holder of a mirror, before it also
 // tries the next option.
 constexpr Duration kHedgeDelay = 200ms;
+// A read does not wait for the confirmation of an older fragment.
+constexpr Duration kMaxWriteAge = 5s;
 constexpr Duration kConfirmationPollInterval = 5ms;
 
 // The other errors are about the fragment, and any holder would return them.
@@ -58,7 +60,7 @@ Task<Status> ReadProtector::FindOrCreateGroup(FileId file, FragmentEntry entry) 
   const TimePoint mirror_time = context_.loop.Now() + kHedgeDelay;
   RunningTask<Status> search(context_.loop, FindGroup(file, **layout, entry.fragment));
   co_await search.WaitUntil(mirror_time);
-  if (unconfirmed_.IsAdmitted({file, entry.fragment.GetKey()})) {
+  if (unconfirmed_.IsAdmittedAfter({file, entry.fragment.GetKey()}, mirror_time - kMaxWriteAge)) {
     co_await SleepUntil(context_.loop, mirror_time);
   }
   if (!unconfirmed_.Contains(file, entry)) co_return Status();

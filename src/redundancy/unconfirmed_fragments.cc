@@ -75,7 +75,7 @@ bool UnconfirmedFragments::Contains(FileId file, const FragmentEntry& entry) con
 bool UnconfirmedFragments::MayRevoke(FileId file, const FragmentEntry& entry) const {
   return Contains(file, entry) &&
          (entry.state == FragmentState::kRemote || entry.fragment.version >= initial_bound_ ||
-          IsAdmitted({file, entry.fragment.GetKey()}));
+          admission_times_.contains({file, entry.fragment.GetKey()}));
 }
 
 std::vector<FileFragmentKey> UnconfirmedFragments::ListAdmittedBefore(TimePoint time) const {

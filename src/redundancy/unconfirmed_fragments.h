@@ -34,9 +34,10 @@ class UnconfirmedFragments {
   bool Contains(FileId file, const FragmentEntry& entry) const;
   // Contains, but without the stored fragments that the bound at the start had covered.
   bool MayRevoke(FileId file, const FragmentEntry& entry) const;
-  // Whether this incarnation has received the unconfirmed fragment, so its writer may still run.
-  bool IsAdmitted(const FileFragmentKey& fragment) const {
-    return admission_times_.contains(fragment);
+  // Whether `fragment` is unconfirmed, and was admitted after `time`.
+  bool IsAdmittedAfter(const FileFragmentKey& fragment, TimePoint time) const {
+    const auto found = admission_times_.find(fragment);
+    return found != admission_times_.end() && found->second > time;
   }
   // Appends the exact bound. Call it after the last AdmitFragment, before the store is closed.
   void LogFinalBound() { LogBound(context_.host.GetLastVersion() + 1); }

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/cluster/store_contents.h"
 #include "simulation/failover_fixture.h"
 
@@ -131,6 +133,29 @@ TEST_F(FailedWriteTest, SizeIsRaisedOnlyIfTheBytesSurviveAFailover) {
     const ByteVector bytes = scenario_->Read(*file_, {kFileSize, kFileSize}, 1);
     ASSERT_EQ(std::ranges::count(bytes, std::byte{0}), 0) << "timeout_ms=" << timeout / 1ms;
   }
+}
+
+// An expected failure: no mirror can be stored, and the read does not wait for one.
+TEST_F(FailedWriteTest, BytesThatWereReadWithoutASecondDiskSurviveAFailover) {
+  config_.server_count = 2;
+  StartWithSparseFile();
+  FailWrite();
+  ServerNode& other_server = scenario_->GetHome(*file_, kStripeSize);
+  other_server.CutPower();
+  WaitForFailover(other_server.id());
+  scenario_->RunFor(2 * kHeartbeatInterval);
+  const ByteVector new_bytes = ReadNewBytes();
+  GetHome().CutPower();
+  other_server.Start();
+  const bool has_new_bytes = ReadFirstUnit() == new_bytes;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_new_bytes), "has_new_bytes");
+}
+
+TEST_F(FailedWriteTest, ReadDoesNotWaitForTheWriterOfAnOldFragment) {
+  StartWithSparseFile();
+  FailWrite();
+  scenario_->RunFor(6s);
+  EXPECT_LT(scenario_->MeasureTime([&] { ReadNewBytes(); }) / 1ms, 200);
 }
 
 TEST_F(FailedWriteTest, ReadWaitsForNoSinglePausedServer) {
