@@ -1,4 +1,4 @@
-# A checksum error in a failed write gave EIO
+# A checksum error in a failed write gives EIO (open)
 
 **Found by** the simulator, whose checker was then relaxed. A script showed it on real processes.
 
@@ -6,12 +6,12 @@
 
 **Cause.** The home treated the fragment like acknowledged data whose parity is lost.
 
-**Fix.** The home frees an unreadable fragment that is [unconfirmed](failed-write-changes-back.md) if no server has a group with it, none has lost
-records, and no disk is absent. It first fences the groups that the writer, a pass or a read may have in flight: such a group would let the old value be freed.
+**Narrowed.** Such data now [gets parity](failed-write-changes-back.md) when it is read, or after 30 s.
 
-**Faults of the first version.** It ignored the losses that a second restore of etcd brings back, and so freed acknowledged data; an independent
-model-run test found that. Random runs found `EIO` when a group arrived during the search, and when the delegate itself had lost records.
+**A fix that was undone.** The home freed an unreadable, unconfirmed fragment if no server had a group with it or had lost records. The script and
+7,000 random runs passed. But an independent model-run test found two ways in which a group vanishes without a trace, a second restore of etcd and
+[a rebuild](rebuild-forgets-a-known-loss.md), and acknowledged bytes then became zeros for good. Both were closed, but a third remains by reasoning: a
+holder that is rolled back by less than a heartbeat. A missing confirmation does not prove that a write failed. Only a durable commit record at each home
+before the acknowledgement would, at the cost of another flush on every server of a write.
 
-**Cost.** The read waits until the writer can be fenced: about 6 s after the write, or the version lifetime if it has pinned the fragment.
-
-**Tests.** `FailedWriteTest.Corrupt*`, `SecondRestoreTest.CorruptDataWhoseParityWasOnAReplacedDiskIsNoFailedWrite`. The random runs no longer accept `EIO` after flipped bits.
+**Test.** `tests/known_issues/corrupt_failed_write_gives_eio.py`, an expected failure.

@@ -13,24 +13,13 @@ struct ConfirmFragments {
   SF_FIELDS(fragments)
 };
 
-struct FindGroupReply {
-  bool has_group = false;  // A placeholder counts.
-  bool has_lost_records = false;
-  SF_FIELDS(has_group, has_lost_records)
-};
-
-// From a home: whether the receiver holds a group with the fragment `key`. kRetryError if the
-// receiver's disk is absent, and kFencedError if `home_incarnation` is superseded.
+// From a home. ENOENT unless the receiver holds a group with the fragment `key`.
 struct FindGroupRequest {
   static constexpr MessageType kType = 106;
-  using Reply = FindGroupReply;
+  using Reply = EmptyReply;
   FileId file = 0;
   FragmentKey key;
-  Incarnation home_incarnation = 0;
-  // Also refuses the groups in flight: those of open passes, of MirrorRequests, and of writers that
-  // are fenced or expired.
-  bool fences_groups = false;
-  SF_FIELDS(file, key, home_incarnation, fences_groups)
+  SF_FIELDS(file, key)
 };
 
 // From a home: the receiver fetches `member` from it, and stores it as a group with one member.

@@ -11,6 +11,7 @@ namespace {
 // Longer than a write waits for a failover.
 constexpr Duration kMaxConfirmationTimeout = 30s;
 constexpr Duration kRoundInterval = 2s;
+constexpr Duration kMaxRetryDelay = 16s;
 constexpr std::size_t kConcurrentFileCount = 16;
 
 }  // namespace
@@ -96,11 +97,15 @@ Task<Status> FailedWriteProtector::ProtectOffsets(FileId file, Extent offsets,
                                                   TimePoint change_time) {
   const Result<LayoutPtr> layout = co_await context_.layouts.GetLayout(file);
   Status status = layout.status();
-  if (status.ok()) {
+  // A read error may be transient, so unreadable data gets a few more passes.
+  for (Duration delay = 1s; status.ok(); delay *= 2) {
     ReconcileProgress progress{
         .range = {{offsets.offset}, {offsets.end()}}, .skips_protected = true, .is_repair = true};
     status = co_await ReconcileRange(context_, file, GetCoordinator(**layout, context_.server_id()),
                                      change_time, progress);
+    if (!progress.has_unreadable_data || delay > kMaxRetryDelay) break;
+    co_await SleepFor(context_.loop, delay);
+    change_time = context_.loop.Now();
   }
   co_return status.code() == ESTALE ? Status() : status;
 }

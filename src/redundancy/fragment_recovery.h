@@ -3,7 +3,6 @@
 #include <map>
 #include <set>
 
-#include "redundancy/fragment_revoker.h"
 #include "redundancy/location_revoker.h"
 
 namespace stripeflow {
@@ -15,9 +14,7 @@ class FragmentRecovery {
   // while that append was pending, so its range must be examined again.
   using ReturnHandler = Function<void(FileId, const FragmentKey&)>;
 
-  FragmentRecovery(RedundancyContext& context, LocationRevoker& revoker,
-                   const UnconfirmedFragments& unconfirmed, FragmentRevoker& fragment_revoker,
-                   ReturnHandler on_return);
+  FragmentRecovery(RedundancyContext& context, LocationRevoker& revoker, ReturnHandler on_return);
 
   // See RedundancyManager::RecoverFragment. Background recovery also stores remote data.
   // ENOENT if the data is gone but no read needs it any more.
@@ -42,7 +39,7 @@ class FragmentRecovery {
 
  private:
   // FetchData, but no data counts as lost while a disk of the file is absent (I20), unless it did
-  // before. Lost data of a failed write is revoked.
+  // before.
   Task<Result<ByteVector>> FetchDataOrWait(FileId file, const FragmentEntry& entry,
                                            IoPriority priority);
   Task<Result<bool>> IsKnownLoss(FileId file, const Layout& layout, FragmentKey key);
@@ -62,8 +59,6 @@ class FragmentRecovery {
 
   RedundancyContext& context_;
   LocationRevoker& revoker_;
-  const UnconfirmedFragments& unconfirmed_;
-  FragmentRevoker& fragment_revoker_;
   ReturnHandler on_return_;
   Semaphore foreground_permits_;
   Semaphore background_permits_;

@@ -2,23 +2,20 @@
 
 #include "protocol/confirmation_messages.h"
 #include "redundancy/change_tracker.h"
-#include "redundancy/pass_service.h"
 
 namespace stripeflow {
 
-// A holder's side of ReadProtector and FragmentRevoker.
+// A holder's side of ReadProtector.
 class MirrorService {
  public:
-  MirrorService(RedundancyContext& context, PassService& passes, ChangeTracker& tracker);
+  MirrorService(RedundancyContext& context, ChangeTracker& tracker);
 
  private:
-  Task<Result<FindGroupReply>> HandleFindGroup(FindGroupRequest request);
+  Task<Result<EmptyReply>> HandleFindGroup(FindGroupRequest request);
   Task<Result<EmptyReply>> HandleMirror(MirrorRequest request);
 
   RedundancyContext& context_;
-  PassService& passes_;
   ChangeTracker& tracker_;
-  std::uint64_t fence_count_ = 0;  // Of the FindGroupRequests with `fences_groups`.
   Semaphore permits_;
 };
 

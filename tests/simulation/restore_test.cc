@@ -476,7 +476,7 @@ TEST_F(SecondRestoreTest, ALossBeyondParityDamagesOnlyItsOwnBytesOfTheNewerFile)
   }
 }
 
-// The history rejects the zeros that a revocation of those fragments would leave.
+// The fragments are unconfirmed and in no group, like those of a failed write.
 TEST_F(SecondRestoreTest, CorruptDataWhoseParityWasOnAReplacedDiskIsNoFailedWrite) {
   config_.server_count = 2;
   Start();

@@ -116,7 +116,10 @@ Task<Result<ByteVector>> CheckedClient::Read(TrackedFile& file, std::vector<Exte
   const Result<std::uint64_t> size = co_await engine_.Read(
       OpenFile(file), buffer.ListInRandomOrder(environment_.simulator.random()), call.deadline,
       GetAccess(call));
-  FinishCall(call, size.status(), IsPermitted(file, size.status()));
+  const bool is_unrepairable = size.status().code() == EIO &&
+                               history_.allowances().has_flipped_bits &&
+                               file.oracle.HasUnacknowledgedWrite(extents, call.start);
+  FinishCall(call, size.status(), is_unrepairable || IsPermitted(file, size.status()));
   if (!size.ok()) co_return size.status();
   SF_CHECK(*size <= buffer.bytes().size());
   const ByteView bytes = buffer.bytes().first(*size);

@@ -33,9 +33,10 @@ struct Allowances {
   bool is_disk_damaged = false;
   // Each set of shards that have had acting owners at the same time; the last is the current one.
   std::vector<std::set<ServerId>> acting_shard_sets = {{}};
-  bool has_flipped_bits = false;  // Until a scrub, no other disk may be lost.
-  bool has_io_errors = false;     // EIO for any call, because a disk returned errors.
-  bool has_lost_data = false;     // EIO for any call, because more is lost than redundancy covers.
+  // EIO for bytes of unacknowledged writes, which may have no parity to repair them from.
+  bool has_flipped_bits = false;
+  bool has_io_errors = false;  // EIO for any call, because a disk returned errors.
+  bool has_lost_data = false;  // EIO for any call, because more is lost than redundancy covers.
 };
 
 // The oracles of all files of a run, and the first violation.
