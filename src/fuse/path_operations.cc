@@ -52,15 +52,16 @@ Task<Status> ReplyDeleted(Shard& shard, Request& request, FileSnapshot snapshot)
   co_return Status();
 }
 
-// Whether `call` renames `old_name` to `new_name`, and has no directory `new_name` in its paths.
+// Whether `call` renames `old_name` to `new_name`, and its paths cannot lead through that file.
 bool IsRenameBetween(pid_t thread_id, const SystemCallInfo& call, const std::string& old_name,
-                     const std::string& new_name) {
+                     const std::string& new_name, FileType type) {
   const std::filesystem::path source = ReadPath(thread_id, call.path_addresses[0]) / "";
   const std::filesystem::path target = ReadPath(thread_id, call.path_addresses[1]) / "";
   const std::filesystem::path name = new_name;
+  const bool is_unique = std::ranges::count(source, name) == (old_name == new_name ? 1 : 0) &&
+                         std::ranges::count(target, name) == 1;
   return source.parent_path().filename() == old_name && target.parent_path().filename() == name &&
-         std::ranges::count(source, name) == (old_name == new_name ? 1 : 0) &&
-         std::ranges::count(target, name) == 1;
+         (is_unique || type == FileType::kRegular);
 }
 
 // The kernel looks up a rename's source and then its target, and reports success without a request
@@ -75,8 +76,9 @@ Task<bool> ReplyIfRenamedConcurrently(Shard& shard, Request& request, const Path
   if (!old_name) co_return false;
   const SystemCallInfo call = co_await WaitForSystemCall(shard, thread_id);
   if (call.kind != CallKind::kRename) co_return false;
-  const auto check = [thread_id, call, old_name = *old_name, new_name = path.path] {
-    return IsRenameBetween(thread_id, call, old_name, new_name);
+  const auto check = [thread_id, call, old_name = *old_name, new_name = path.path,
+                      type = info.type] {
+    return IsRenameBetween(thread_id, call, old_name, new_name, type);
   };
   const bool is_same_rename = co_await RunOnExecutor(shard.loop(), shard.executor(), check);
   if (!is_same_rename) co_return false;

@@ -52,20 +52,33 @@ Result<BufferedGrant> VersionAuthority::GrantBufferedVersion(FileId file, std::u
   if (std::exchange(state.exclusive_session_id, session_id) != session_id) {
     state.first_exclusive_version = grant.version;
   }
-  state.end_offset = std::max(end_offset, grant.buffered_end_offset.value_or(0));
-  state.expiry = clock_.Now() + kBufferedWriteLifetime;
+  const TimePoint now = clock_.Now();
+  if (now >= state.end_expiry) {
+    state.end_offset = grant.buffered_end_offset.value_or(0);
+    state.end_expiry = state.expiry;
+    state.later_end_offset = 0;
+  }
+  state.expiry = now + kBufferedWriteLifetime;
+  state.later_end_offset = std::max(state.later_end_offset, end_offset);
+  if (end_offset >= state.end_offset) {
+    state.end_offset = end_offset;
+    state.end_expiry = state.expiry;
+    state.later_end_offset = 0;
+  }
   return BufferedGrant{grant, state.first_exclusive_version};
 }
 
 std::optional<std::uint64_t> VersionAuthority::GetBufferedEndOffset(FileId file) const {
   const auto entry = buffered_files_.find(file);
   if (entry == buffered_files_.end() || clock_.Now() >= entry->second.expiry) return std::nullopt;
-  return entry->second.end_offset;
+  const BufferedFile& state = entry->second;
+  return clock_.Now() < state.end_expiry ? state.end_offset : state.later_end_offset;
 }
 
 TruncateGrant VersionAuthority::GrantTruncateVersion(FileId file, Duration write_hold) {
   if (const auto entry = buffered_files_.find(file); entry != buffered_files_.end()) {
-    entry->second = {.expiry = entry->second.expiry};
+    // The end offset stays, since the truncate may grow the file or never commit.
+    entry->second.exclusive_session_id.reset();
   }
   TruncatedFile& state = TrackTruncatedFile(file);
   state.write_hold_end = std::max(state.write_hold_end, clock_.Now() + write_hold);

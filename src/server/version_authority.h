@@ -50,6 +50,8 @@ class VersionAuthority {
     std::optional<std::uint64_t> exclusive_session_id;
     Version first_exclusive_version = 0;
     std::uint64_t end_offset = 0;
+    TimePoint end_expiry = TimePoint::min();
+    std::uint64_t later_end_offset = 0;  // Of the writes since the one with `end_offset`.
     TimePoint expiry = TimePoint::min();
   };
   static constexpr std::size_t kMaxBufferedFileCount = 65536;

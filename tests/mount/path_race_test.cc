@@ -2,6 +2,7 @@
 #include <sys/time.h>
 
 #include <array>
+#include <filesystem>
 #include <thread>
 
 #include "mount/support/file_helpers.h"
@@ -102,7 +103,10 @@ TEST_F(PathRaceTest, OneOfTwoRenamesOfTheSameSourceToTheSameTargetSucceeds) {
   Duration rename_time = 5ms;
   for (int index = 0; index < kCallCount; ++index) {
     const std::string source = fmt::format("{}.queued", index);
-    const std::string target = fmt::format("{}.claimed", index);
+    const bool repeats_name = index % 4 == 0;
+    if (repeats_name) std::filesystem::create_directory(GetPath(std::to_string(index)));
+    const std::string target =
+        repeats_name ? fmt::format("{0}/{0}", index) : fmt::format("{}.claimed", index);
     if (index % 2 == 0) {
       WriteWholeFile(GetPath(source), "");
     } else {

@@ -38,5 +38,20 @@ TEST_F(VersionAuthorityTest, WriteHoldAffectsOneFileAndExpires) {
   EXPECT_EQ(versions_.GrantWriteVersion(kFile)->mark_version, version);
 }
 
+TEST_F(VersionAuthorityTest, ABufferedEndOutlastsATruncateGrant) {
+  ASSERT_TRUE(versions_.GrantBufferedVersion(kFile, /*session_id=*/1, 1000).ok());
+  versions_.GrantTruncateVersion(kFile, 0s);
+  EXPECT_EQ(versions_.GetBufferedEndOffset(kFile), 1000);
+}
+
+TEST_F(VersionAuthorityTest, ABufferedEndExpiresDespiteLaterWritesBelowIt) {
+  ASSERT_TRUE(versions_.GrantBufferedVersion(kFile, /*session_id=*/1, 1000).ok());
+  for (const std::uint64_t expected_end : {1000, 10, 10}) {
+    now_ += kBufferedWriteLifetime * 3 / 4;
+    ASSERT_TRUE(versions_.GrantBufferedVersion(kFile, /*session_id=*/2, 10).ok());
+    EXPECT_EQ(versions_.GetBufferedEndOffset(kFile), expected_end);
+  }
+}
+
 }  // namespace
 }  // namespace stripeflow
