@@ -491,7 +491,12 @@ Task<Status> CatchUp::ApplyFile(const ScannedFile& scanned, bool is_scan) {
   };
   SF_CO_RETURN_IF_ERROR(
       co_await TryForEach(scanned.members.size(), kConcurrentLookupCount, check_member));
-  SF_CO_RETURN_IF_ERROR(co_await AppendRecords(context_, std::move(records)));
+  const Status status = co_await AppendRecords(context_, std::move(records));
+  if (status.code() == ENOSPC) {
+    has_lacked_space_ = true;
+    co_return Status(kRetryError, status.message());
+  }
+  SF_CO_RETURN_IF_ERROR(status);
   if (is_scan && is_new_state && !context_.HasStaleDisk()) applied_states_[file] = scanned.state;
   // A dead fragment proves no loss: it may have been freed before a late group listed it.
   for (auto key = absent_keys.begin(); key != absent_keys.end() && !context_.has_lost_records;

@@ -140,6 +140,8 @@ Status RedundancyManager::CheckDiskStaysFull(TimePoint start_time, TimePoint dea
 
 bool RedundancyManager::IsCaughtUp() const { return components_->catch_up.IsCaughtUp(); }
 
+bool RedundancyManager::LacksSpaceForCatchUp() const { return components_->catch_up.LacksSpace(); }
+
 Task<Status> RedundancyManager::WaitUntilRangesCaughtUp(FileId file, std::vector<Extent> ranges,
                                                         TimePoint deadline, CatchUpScope scope) {
   return components_->catch_up.WaitUntilRangesCaughtUp(file, std::move(ranges), deadline, scope);

@@ -94,6 +94,8 @@ class RedundancyManager {
   // The same for the file's state and the ascending local `ranges` only, which may be sooner.
   Task<Status> WaitUntilRangesCaughtUp(FileId file, std::vector<Extent> ranges, TimePoint deadline,
                                        CatchUpScope scope);
+  // Whether the store has refused a record of the unfinished catch-up with ENOSPC.
+  bool LacksSpaceForCatchUp() const;
   // Whether the catch-up has finished only for CatchUpScope::kWithoutMarks.
   bool HasOnlyMarksPending() const;
   // Whether a file that a restored etcd lacks may have lost more than parity covers. It has no

@@ -36,6 +36,7 @@ class DataPath final : private RedundancyHost {
   }
   void PrepareShutdown() { redundancy_.PrepareShutdown(); }
   bool IsCaughtUp() const { return redundancy_.IsCaughtUp(); }
+  bool LacksSpaceForCatchUp() const { return redundancy_.LacksSpaceForCatchUp(); }
   // Fills in the flow, handoff and redundancy fields.
   void CollectMetrics(ServerMetrics& metrics) const;
   const SizeWatchTable& size_watches() const { return size_watches_; }

@@ -25,6 +25,7 @@ HealthMonitor::HealthMonitor(EventLoop& loop, Network& network, Store& store,
 Health HealthMonitor::GetHealth() const {
   const bool is_hung = std::max(write_stall_count_, read_stall_count_) >= kSampleCountPerTimeout;
   if (is_hung) return Health::kDiskHung;
+  if (options_.lacks_space_for_catch_up()) return Health::kDiskFull;
   if (loop_.Now() < unreachable_end_time_) return Health::kUnreachable;
   if (crawl_time_ >= crawl_timeout_) return Health::kCrawling;
   return writes_.stragglers.IsSlow() || reads_.stragglers.IsSlow() ? Health::kSlow : Health::kGood;

@@ -13,6 +13,7 @@ enum class Health : std::uint8_t {
   kSlow,         // Its rate in one direction is far below its peers', so clients bypass it.
   kCrawling,     // It is slow, and the requests that cannot be handed off limit the calls' rate.
   kUnreachable,  // A client that reaches the other failure domains gets no answer from it.
+  kDiskFull,     // Its catch-up cannot store its records, so it cannot answer reads.
   kDiskHung,     // An append or a read has been pending without any progress of its kind.
 };
 
@@ -38,6 +39,7 @@ class HealthMonitor {
     Function<bool()> is_refusing;
     // Whether commits wait for the PositionPublisher, rather than for the disk.
     Function<bool()> is_publishing;
+    Function<bool()> lacks_space_for_catch_up;
     Callback on_sample;
   };
 

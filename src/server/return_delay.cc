@@ -48,11 +48,14 @@ Task<> WaitBeforeReturn(MetaClient& meta, Network& network, const ServerOptions&
       co_return;
     // If the server is still unfit, it could not give the shard up again.
     if (!can_fail_over) continue;
+    // An attempt would interrupt or undo the rebuild.
+    if (cause == Health::kDiskFull && owner->shard.is_rebuild_due) continue;
     const StatusRequest request;
     const Result<ServerStatus> status = co_await channel.Call(request, loop.Now() + lease_duration);
     if (!status.ok()) continue;
     const std::uint64_t count = status->reads.completed_count + status->handoff.handed_off_bytes;
-    if (std::exchange(activity_count, count) != count) activity_time = loop.Now();
+    if (std::exchange(activity_count, count) != count || cause == Health::kDiskFull)
+      activity_time = loop.Now();
     const Duration unit = lease_duration * (1 << std::min(doubling_count, kMaxDoublingCount));
     if (loop.Now() - activity_time > kMinIdleLeaseCount * unit ||
         loop.Now() - start_time > absence_lease_count * unit) {

@@ -11,6 +11,8 @@ namespace stripeflow {
 // left the shard idle, or for a longer time. Both times double with `delayed_return_count`,
 // and count only once the server reaches its acting owner. It returns at once if the disk is
 // needed. Most partitions are short, so an unreachable server makes one early attempt first.
+// With kDiskFull, only the longer time counts, and only until the rebuild is due. Each return
+// applies the deletions since, which may make room.
 Task<> WaitBeforeReturn(MetaClient& meta, Network& network, const ServerOptions& options,
                         Health cause, std::uint32_t delayed_return_count);
 

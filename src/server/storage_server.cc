@@ -185,6 +185,8 @@ class StorageServer::Implementation {
                 },
             .is_refusing = [this] { return service_ && !service_->GetRecentRefusal().ok(); },
             .is_publishing = [this] { return publisher_ && publisher_->is_pending(); },
+            .lacks_space_for_catch_up =
+                [this] { return data_path_ && data_path_->LacksSpaceForCatchUp(); },
             .on_sample = [this] { GiveUpShardIfUnfit(); }};
   }
 
@@ -213,6 +215,9 @@ class StorageServer::Implementation {
     if (health == Health::kDiskHung) {
       End(MakeError(kShardMovedError, "the disk has made no progress for {} ms",
                     view.settings.lease_duration_ms));
+    } else if (health == Health::kDiskFull) {
+      return_delay_cause_ = health;
+      End(MakeError(kShardMovedError, "the disk is too full for the records of its catch-up"));
     } else if (health == Health::kUnreachable) {
       return_delay_cause_ = health;
       End(MakeError(kShardMovedError, "a client that reaches the other servers cannot reach {}",
@@ -238,9 +243,14 @@ class StorageServer::Implementation {
       delayed_return_count_ = count + 1;
       wait.Spawn(WaitBeforeReturn(*meta_, network_, options_, *return_delay_cause_, count));
     }
+    const auto get_free_bytes = [this] {
+      return store_.GetStatistics().shared_space.counted_bytes;
+    };
+    const std::uint64_t initial_free_bytes = get_free_bytes();
     while (end_state_ == ServerState::kWithdrawn &&
            (wait.size() != 0 || health_->GetHealth() == Health::kDiskHung)) {
       co_await SleepFor(loop_, kHeartbeatInterval / 4);
+      if (return_delay_cause_ == Health::kDiskFull && get_free_bytes() > initial_free_bytes) break;
     }
     co_return end_state_ == ServerState::kStopping ? Status() : reason;
   }

@@ -1,4 +1,5 @@
 #include "simulation/failover_fixture.h"
+#include "store/commit_record.h"
 
 // Rebuilds and returns on disks with little free space.
 namespace stripeflow::simulation {
@@ -88,6 +89,35 @@ TEST_F(RebuildRoomTest, OneFullSurvivorDoesNotBlockTheRebuild) {
     GetServer(2).CutPower();
     ExpectFileIntact();
   }
+}
+
+TEST_F(RebuildRoomTest, ServerWithoutRoomForItsCatchUpGivesUpItsShard) {
+  Start(kNeverRebuilds);
+  GetServer(0).Kill();
+  scenario_->Write(*file_, kWholeFile);
+  simulator::Drive& drive = GetServer(0).drive();
+  drive.options() = {.capacity = drive.contents().allocated_size, .is_index_read_only = true};
+  // The partition delays the catch-up until the log is full.
+  for (ServerId id = 1; id < config_.server_count; ++id) {
+    scenario_->fabric().Partition(GetServer(0).host(), GetServer(id).host());
+  }
+  GetServer(0).Start();
+  const auto is_catching_up = [&] {
+    return GetServer(0).GetStatus().state == ServerState::kCatchingUp;
+  };
+  ASSERT_TRUE(scenario_->RunUntil(is_catching_up, 1min, "expected a return"));
+  const Record record = UpdateFile{file_->id()};
+  Status status;
+  while (status.ok()) {
+    status = GetStatus(
+        scenario_->Run(CommitRecord(scenario_->control_loop(), *GetServer(0).store(), record)));
+  }
+  ASSERT_EQ(status.code(), ENOSPC);
+  scenario_->fabric().HealAll();
+  ExpectFileIntact();
+  EXPECT_TRUE(IsActing(0));
+  drive.options() = {};
+  EXPECT_TRUE(scenario_->RunUntilHealthy());
 }
 
 }  // namespace
