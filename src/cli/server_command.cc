@@ -12,6 +12,7 @@
 #include "net/tcp_network.h"
 #include "net/threaded_tcp_network.h"
 #include "protocol/placement.h"
+#include "protocol/shard_map.h"
 #include "server/etcd_position_keeper.h"
 #include "server/registration.h"
 #include "server/snapshot_file.h"
@@ -22,6 +23,9 @@ namespace stripeflow {
 namespace {
 
 constexpr std::size_t kMaxNetworkThreadCount = 64;
+// For a disk that fails within kMinServiceTime of its return. The systemd unit does not restart it.
+constexpr int kFailingDiskStatus = 3;
+constexpr Duration kMinServiceTime = 60min;
 
 Result<std::string> GetHostName() {
   utsname names{};
@@ -85,8 +89,14 @@ class ServerCommand : public Command {
     server_options_.advertised_address = MakeAddressNumeric(server_options_.advertised_address);
     server_options_.flows.read_pool_size = store_options_.read_cache_size / 2;
     SF_ASSIGN_OR_RETURN(const auto loop, EpollLoop::Create());
-    return RunServer(*loop).WithContext(fmt::format("server {}", server_options_.server_id));
+    Status status =
+        RunServer(*loop).WithContext(fmt::format("server {}", server_options_.server_id));
+    if (!has_failing_disk_) return status;
+    spdlog::error("{}; check or replace the disk before the next start", status.message());
+    return {};
   }
+
+  int GetExitStatus() const override { return has_failing_disk_ ? kFailingDiskStatus : 0; }
 
  protected:
   ServerOptions server_options_;
@@ -153,7 +163,16 @@ class ServerCommand : public Command {
       if (!identity || identity->cluster_id == view.settings.cluster_id) {
         server_options_.last_etcd_change = position_keeper.StartSaving(view.settings.cluster_id);
       }
+      const TimePoint start_time = loop.Now();
       const Status status = co_await ServeDirectory(loop, network, directory);
+      const ServerId id = server_options_.server_id;
+      // Each restart would take the shard back, so that it would never be rebuilt.
+      if (status.code() == EIO && view.IsActing(id) && loop.Now() - start_time < kMinServiceTime &&
+          !is_stop_requested_) {
+        const Result<ClusterView> current = co_await FetchView(loop, network);
+        has_failing_disk_ =
+            current.ok() && CanFailOver(*current, id) && CanWriteWithout(*current, id);
+      }
       if (status.code() == kShardMovedError) {
         ++server_options_.absence_count;
       } else if (!RequiresReopening(status)) {
@@ -180,6 +199,7 @@ class ServerCommand : public Command {
 
   StorageServer* server_ = nullptr;  // While it runs.
   bool is_stop_requested_ = false;
+  bool has_failing_disk_ = false;
   StoreOptions store_options_;
   std::size_t network_thread_count_ = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 4U);
   std::string data_directory_;
