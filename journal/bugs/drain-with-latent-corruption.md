@@ -6,6 +6,6 @@
 
 **Fix.** The command scrubs the other servers before the disk is withdrawn.
 
-**Cost.** A drain takes one scrub longer. An error that arises after the scrub still stalls it until `--cancel`.
+**Cost.** A drain takes one scrub longer. [Later errors](late-corruption-blocks-drain.md) needed another fix.
 
 **Test.** `DamageTest.ADrainRepairsTheOtherDisksBeforeItGivesOneUp`.

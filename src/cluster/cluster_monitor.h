@@ -16,6 +16,7 @@
 namespace stripeflow {
 
 struct ServerSnapshot {
+  FileId GetBlockedFile() const { return status.ok() ? status->rebuild.blocked_file : 0; }
   // "healthy" only if the server answers and has nothing left to catch up or rebuild.
   std::string_view GetState() const;
   // Whether it answers writes, reads and size queries.

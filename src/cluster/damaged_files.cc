@@ -1,14 +1,10 @@
 #include "cluster/damaged_files.h"
 
-#include <set>
-
 #include "cluster/server_paging.h"
 #include "protocol/peer_messages.h"
 
 namespace stripeflow {
-namespace {
 
-// Adds those of `ids` that still exist.
 Status FindPaths(ClusterMonitor& monitor, const std::set<FileId>& ids, Duration timeout,
                  std::vector<ListedFile>& files) {
   for (auto id = ids.begin(); id != ids.end();) {
@@ -21,8 +17,6 @@ Status FindPaths(ClusterMonitor& monitor, const std::set<FileId>& ids, Duration 
   }
   return {};
 }
-
-}  // namespace
 
 DamagedFiles ListDamagedFiles(ClusterMonitor& monitor, const std::vector<ServerInfo>& servers,
                               Duration page_timeout) {

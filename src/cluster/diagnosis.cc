@@ -182,6 +182,23 @@ void CheckRebuildRoom(const ClusterSnapshot& snapshot, std::vector<Finding>& fin
        "delete files or add servers; until then a lost server's data is not rebuilt"});
 }
 
+void CheckBlockedFiles(ClusterMonitor& monitor, const ClusterSnapshot& snapshot,
+                       std::vector<Finding>& findings) {
+  std::set<FileId> ids;
+  for (const ServerSnapshot& server : snapshot.servers) {
+    if (server.GetBlockedFile() != 0) ids.insert(server.GetBlockedFile());
+  }
+  std::vector<ListedFile> files;
+  // Other checks report a metadata service that does not answer.
+  std::ignore = FindPaths(monitor, ids, kProbeTimeout, files);
+  for (const ListedFile& file : files) {
+    findings.push_back(
+        {"blocked rebuild", Severity::kError,
+         fmt::format("sf:{} has data that cannot be recovered without an absent disk", file.path),
+         "start that disk's server and run \"stripeflow scrub\", or remove the file"});
+  }
+}
+
 void CheckDamage(ClusterMonitor& monitor, const ClusterSnapshot& snapshot,
                  std::vector<Finding>& findings) {
   std::vector<ServerInfo> servers;
@@ -234,6 +251,7 @@ std::vector<Finding> ListClusterProblems(ClusterMonitor& monitor, const ClusterS
   CheckRebuildRoom(snapshot, findings);
   if (!snapshot.metadata_status.ok()) return findings;
   CheckMetadataSpace(monitor, findings);
+  CheckBlockedFiles(monitor, snapshot, findings);
   CheckDamage(monitor, snapshot, findings);
   return findings;
 }

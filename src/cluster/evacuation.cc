@@ -16,6 +16,8 @@ namespace {
 
 constexpr Duration kCallTimeout = 1min;
 constexpr Duration kSnapshotTimeout = 3s;
+constexpr int kMaxAttemptCount = 3;
+constexpr Duration kReturnTimeout = 1min;
 constexpr Duration kPollInterval = 200ms;
 constexpr std::size_t kConcurrentQueryCount = 256;
 
@@ -166,6 +168,43 @@ Status StartEvacuation(ClusterMonitor& monitor, ServerId server,
   }
 }
 
+// Returns false if the rebuild is blocked by data that only the withdrawn disk can restore.
+Result<bool> WaitForRebuild(ClusterMonitor& monitor, ServerId server,
+                            const std::function<Status(const RebuildStatus&)>& on_progress) {
+  for (;; std::this_thread::sleep_for(kPollInterval)) {
+    SF_ASSIGN_OR_RETURN(const ClusterSnapshot snapshot, TakeSnapshotWithServer(monitor, server));
+    const ServerSnapshot* drained = snapshot.FindServer(server);
+    const ShardState& shard = drained->info.shard;
+    if (snapshot.metadata_status.ok() && !shard.is_evacuating) return MakeCancellationError(server);
+    if (shard.is_rebuilt && drained->info.IsActing()) return true;
+    if (std::ranges::any_of(snapshot.servers, &ServerSnapshot::GetBlockedFile)) return false;
+    SF_RETURN_IF_ERROR(
+        on_progress(drained->status.ok() ? drained->status->rebuild : RebuildStatus()));
+  }
+}
+
+// Takes the withdrawn disk back into service. The server keeps draining.
+Status ReturnShard(ClusterMonitor& monitor, ServerId server,
+                   const std::function<Status(const RebuildStatus&)>& on_progress) {
+  // Only a cancellation ends the evacuation.
+  for (const bool is_draining : {false, true}) {
+    SF_RETURN_IF_ERROR(monitor.CallMeta(SetDrainingRequest{server, is_draining}, kCallTimeout));
+  }
+  const TimePoint deadline = monitor.loop().Now() + kReturnTimeout;
+  for (;; std::this_thread::sleep_for(kPollInterval)) {
+    SF_ASSIGN_OR_RETURN(const ClusterSnapshot snapshot, TakeSnapshotWithServer(monitor, server));
+    const ServerInfo& info = snapshot.FindServer(server)->info;
+    if (info.HasLiveDisk() && !info.needs_repair) return {};
+    if (info.IsActing() && monitor.loop().Now() > deadline) {
+      return MakeError(EIO,
+                       "some data cannot be rebuilt without the disk of server {}, which does not "
+                       "return; \"stripeflow doctor\" names the file",
+                       server);
+    }
+    SF_RETURN_IF_ERROR(on_progress(RebuildStatus()));
+  }
+}
+
 }  // namespace
 
 bool CanEvacuate(const ClusterView& view, const Layout& layout, ServerId server) {
@@ -176,16 +215,15 @@ bool CanEvacuate(const ClusterView& view, const Layout& layout, ServerId server)
 Status EvacuateServer(ClusterMonitor& monitor, ServerId server,
                       const std::vector<ListedFile>& files,
                       const std::function<Status(const RebuildStatus&)>& on_progress) {
-  SF_RETURN_IF_ERROR(StartEvacuation(monitor, server, files, on_progress));
-  for (;; std::this_thread::sleep_for(kPollInterval)) {
-    SF_ASSIGN_OR_RETURN(const ClusterSnapshot snapshot, TakeSnapshotWithServer(monitor, server));
-    const ServerSnapshot* drained = snapshot.FindServer(server);
-    const ShardState& shard = drained->info.shard;
-    if (snapshot.metadata_status.ok() && !shard.is_evacuating) return MakeCancellationError(server);
-    if (shard.is_rebuilt && drained->info.IsActing()) return {};
-    SF_RETURN_IF_ERROR(
-        on_progress(drained->status.ok() ? drained->status->rebuild : RebuildStatus()));
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    SF_RETURN_IF_ERROR(StartEvacuation(monitor, server, files, on_progress));
+    SF_ASSIGN_OR_RETURN(const bool is_rebuilt, WaitForRebuild(monitor, server, on_progress));
+    if (is_rebuilt) return {};
+    SF_RETURN_IF_ERROR(ReturnShard(monitor, server, on_progress));
   }
+  return MakeError(
+      EIO, "unreadable data on other disks has blocked the move of server {} in attempt_count={}",
+      server, kMaxAttemptCount);
 }
 
 }  // namespace stripeflow

@@ -97,7 +97,9 @@ struct HandoffStatus {
 struct RebuildStatus {
   std::uint64_t rebuilt_bytes = 0;
   std::uint64_t remaining_bytes = 0;
-  SF_FIELDS(rebuilt_bytes, remaining_bytes)
+  // A file of which this home cannot recover a fragment without an absent disk, or 0.
+  FileId blocked_file = 0;
+  SF_FIELDS(rebuilt_bytes, remaining_bytes, blocked_file)
 };
 
 struct ServerStatus {

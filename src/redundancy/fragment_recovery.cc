@@ -20,6 +20,10 @@ constexpr Duration kReconstructTimeout = 3 * kFetchTimeout;
 constexpr Duration kForegroundDelegateTimeout = 2s;
 // A search of the server set can miss a group that the reconciler replaces meanwhile.
 constexpr int kSearchCount = 2;
+// A recovery counts as blocked once it has failed for kMinBlockedTime, and until it has not been
+// attempted for kBlockedExpiryTime.
+constexpr Duration kMinBlockedTime = 3s;
+constexpr Duration kBlockedExpiryTime = 30s;
 
 }  // namespace
 
@@ -112,8 +116,25 @@ Task<Result<ByteVector>> FragmentRecovery::FetchDataOrWait(FileId file, const Fr
   if (!IsLossError(data.status()) || (!has_absent_disk && !has_moved)) co_return data;
   const Result<bool> is_known = co_await IsKnownLoss(file, **layout, entry.fragment.GetKey());
   if (is_known.ok() && *is_known) co_return data;
+  NoteBlockedRecovery(file, entry.fragment.GetKey());
   co_return MakeError(kRetryError, "the data may be on an absent disk: {}",
                       data.status().message());
+}
+
+void FragmentRecovery::NoteBlockedRecovery(FileId file, const FragmentKey& key) {
+  const TimePoint now = context_.loop.Now();
+  if (!HasBlockedRecovery()) blocked_ = {file, key, context_.peers.view().revision, now, now};
+  if (blocked_.file == file && blocked_.key == key) blocked_.last_time = now;
+}
+
+bool FragmentRecovery::HasBlockedRecovery() const {
+  return blocked_.view_revision == context_.peers.view().revision &&
+         context_.loop.Now() < blocked_.last_time + kBlockedExpiryTime;
+}
+
+FileId FragmentRecovery::GetBlockedFile() const {
+  const bool is_lasting = blocked_.last_time - blocked_.first_time >= kMinBlockedTime;
+  return HasBlockedRecovery() && is_lasting ? blocked_.file : 0;
 }
 
 Task<Result<bool>> FragmentRecovery::IsKnownLoss(FileId file, const Layout& layout,

@@ -36,8 +36,21 @@ class FragmentRecovery {
   // The first file from `start` on that has such a fragment, or the largest id.
   FileId FindUnrecoverableFile(FileId start) const;
   void ForgetUnrecoverable(FileId file, const FragmentKey& key);
+  // See RebuildStatus::blocked_file.
+  FileId GetBlockedFile() const;
 
  private:
+  // The repeated failures to recover one fragment while a disk is absent.
+  struct BlockedRecovery {
+    FileId file = 0;
+    FragmentKey key;
+    Revision view_revision = 0;
+    TimePoint first_time;
+    TimePoint last_time;
+  };
+
+  void NoteBlockedRecovery(FileId file, const FragmentKey& key);
+  bool HasBlockedRecovery() const;
   // FetchData, but no data counts as lost while a disk of the file is absent (I20), unless it did
   // before.
   Task<Result<ByteVector>> FetchDataOrWait(FileId file, const FragmentEntry& entry,
@@ -64,6 +77,7 @@ class FragmentRecovery {
   Semaphore background_permits_;
   Semaphore pull_permits_;
   std::map<FileId, std::set<FragmentKey>> unrecoverable_;
+  BlockedRecovery blocked_;
 };
 
 }  // namespace stripeflow

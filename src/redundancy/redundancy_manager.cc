@@ -216,6 +216,7 @@ void RedundancyManager::EndForegroundAppend() {
 
 RedundancyStatistics RedundancyManager::GetStatistics() const {
   RedundancyStatistics statistics = components_->context.statistics;
+  statistics.blocked_file = components_->recovery.GetBlockedFile();
   if (components_->segment_repair.is_running()) statistics.phase = RedundancyPhase::kRebuilding;
   if (components_->context.is_repairing) {
     statistics.phase = components_->catch_up.IsCaughtUp() ? RedundancyPhase::kRebuilding

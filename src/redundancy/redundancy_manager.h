@@ -47,6 +47,7 @@ struct RedundancyStatistics {
   std::uint64_t pass_count = 0;            // Passes whose descriptors this server has collected.
   std::uint64_t freed_record_count = 0;    // Overwritten data, obsolete parity and orphans.
   std::uint64_t unrecoverable_fragment_count = 0;  // Currently known; reads of them fail with EIO.
+  FileId blocked_file = 0;                         // See RebuildStatus.
 };
 
 // The server side of parity and handoff: catch-up, rebuild, repair and reclamation. It runs on the

@@ -116,7 +116,8 @@ void DataPath::CollectMetrics(ServerMetrics& metrics) const {
   status.reads = reads_.scheduler().GetStatus();
   status.handoff = {control_.handed_off_size(), writes_.delegated_size(),
                     metrics.redundancy.returned_bytes};
-  status.rebuild = {metrics.redundancy.rebuilt_bytes, metrics.redundancy.remaining_bytes};
+  status.rebuild = {metrics.redundancy.rebuilt_bytes, metrics.redundancy.remaining_bytes,
+                    metrics.redundancy.blocked_file};
 }
 
 }  // namespace stripeflow

@@ -3,6 +3,7 @@
 
 #include "base/crc32c.h"
 #include "base/text_file.h"
+#include "cluster/cluster_monitor.h"
 #include "cluster_redundancy/disk_faults.h"
 #include "cluster_redundancy/modeled_file.h"
 
@@ -79,6 +80,21 @@ TEST(DamageTest, ScrubRepairsAndReportsTheDataOfADrainedServer) {
   EXPECT_TRUE(FailsWith(cluster.Run({"scrub"}), "data is lost"));
   EXPECT_THAT(ListDamagedPaths(cluster), ElementsAre("/file"));
   ExpectStatusAndDoctorNameDamage(cluster);
+}
+
+TEST(DamageTest, ADrainRepairsAChecksumErrorThatItsScrubHasMissed) {
+  const TestCluster cluster(GetClusterArguments(4));
+  ModeledFile file(cluster.Connect(), "/file", 1, /*stripe_count=*/2);
+  file.Write(0, 2 * kUnitSize);
+  FlipBitOfUnit(cluster, file, 0);
+  const std::uint32_t drained = GetValue(cluster.Connect().Stat("/file")).servers[1];
+  const SetDrainingRequest request{.server = drained, .evacuates = true};
+  GetValue(GetValue(ClusterMonitor::Create(cluster.GetConfigPath()))->CallMeta(request, 1min));
+  ASSERT_TRUE(WaitUntil([&] {
+    return cluster.Run({"doctor"}).output.find("sf:/file has data") != std::string::npos;
+  }));
+  ASSERT_TRUE(IsOk(cluster.Run({"server", "drain", "--migrate", "--id", std::to_string(drained)})));
+  EXPECT_TRUE(file.Verify(cluster.Connect()));
 }
 
 TEST(DamageTest, ADrainRepairsTheOtherDisksBeforeItGivesOneUp) {
