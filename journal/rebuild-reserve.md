@@ -29,7 +29,7 @@ one domain, and only the placement treats each disk as one. The warning had the 
 
 ## Limits
 
-The view has no capacities, so the fraction assumes equal disks. With unequal ones, the warning still compares real bytes.
+The view had no capacities, so the fraction assumed equal disks. That was [a bug](bugs/unequal-disks-exceed-rebuild-reserve.md).
 
 ## Growth
 

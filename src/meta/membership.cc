@@ -295,6 +295,7 @@ Task<Result<EmptyReply>> SetDraining(ViewCache& views, Operation& operation,
 
 Task<Result<EmptyReply>> ReportSpace(Operation& operation, const ReportSpaceRequest& request) {
   SF_CO_RETURN_IF_ERROR(co_await ReadServer(operation, request.server));
+  operation.Write(kCapacities.GetKey(request.server), request.capacity_bytes);
   if (request.is_short_of_space) {
     operation.Write(kFullServers.GetKey(request.server), Marker());
   } else {
@@ -334,6 +335,7 @@ Task<Result<EmptyReply>> RemoveServer(Operation& operation, const RemoveServerRe
   operation.Delete(kServerLeases.GetKey(request.server));
   operation.Delete(kLogPositions.GetKey(request.server));
   operation.Delete(kUnfitServers.GetKey(request.server));
+  operation.Delete(kCapacities.GetKey(request.server));
   operation.Delete(kSingleDomainServers.GetKey(request.server));
   co_return EmptyReply();
 }

@@ -70,6 +70,7 @@ inline constexpr Table kLogPositions{"/stripeflow/position/"};  // Server id: Lo
 inline constexpr Table kShards{"/stripeflow/shard/"};           // Server id: ShardRecord.
 inline constexpr Table kDomains{"/stripeflow/domain/"};         // Server id: ServerDomain.
 inline constexpr Table kFullServers{"/stripeflow/full/"};       // Server id: Marker.
+inline constexpr Table kCapacities{"/stripeflow/capacity/"};    // Server id: its size in bytes.
 inline constexpr Table kUnfitServers{"/stripeflow/unfit/"};     // Server id: UnfitRecord.
 inline constexpr Table kSkippedFiles{"/stripeflow/skipped/"};   // Server id: SkippedFiles.
 // File id: the FileId of the copy that has replaced it.

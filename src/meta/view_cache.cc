@@ -50,6 +50,7 @@ Task<Status> ViewCache::Reload() {
                                    kUnfitServers.GetRange(),
                                    kSingleDomainServers.GetRange(),
                                    kSkippedFiles.GetRange(),
+                                   kCapacities.GetRange(),
                                    {kRestoreKey}}};
   SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(read));
   ClusterView view{.settings = settings(), .has_failover = view_->has_failover};
@@ -86,6 +87,12 @@ Task<Status> ViewCache::Reload() {
     if (server != view.servers.end() && server->incarnation == record.incarnation) {
       server->unfit_revision = entry.revision;
     }
+  }
+  for (const KeyValue& entry : result.ranges[9].entries) {
+    const auto server =
+        std::ranges::find(view.servers, kCapacities.ParseId(entry.key), &ServerInfo::id);
+    if (server == view.servers.end()) continue;
+    SF_CO_ASSIGN_OR_RETURN(server->capacity_bytes, DecodeValue<std::uint64_t>(entry));
   }
   SF_CO_RETURN_IF_ERROR(AddDomains(result.ranges[3], result.ranges[4], view));
   SF_CO_RETURN_IF_ERROR(AddSkippedFiles(result.ranges[8], view));

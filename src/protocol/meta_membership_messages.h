@@ -112,9 +112,10 @@ struct ServerInfo {
   // Those of the files that a later restore has brought back, until a repair or rebuild covers
   // them.
   std::optional<RecordLoss> deferred_loss;
+  std::uint64_t capacity_bytes = 0;  // Including the rebuild reserve. 0 if it was never reported.
   SF_FIELDS(id, address, incarnation, is_live, is_degraded, needs_repair, is_draining,
             expired_revision, is_shut_down, shard, is_short_of_space, unfit_revision, domain,
-            domain_id, has_single_domain_file, has_skipped_files, deferred_loss)
+            domain_id, has_single_domain_file, has_skipped_files, deferred_loss, capacity_bytes)
 };
 
 enum class RestoreState : std::uint8_t {
@@ -397,7 +398,8 @@ struct ReportSpaceRequest {
   using Reply = EmptyReply;
   ServerId server = 0;
   bool is_short_of_space = false;
-  SF_FIELDS(server, is_short_of_space)
+  std::uint64_t capacity_bytes = 0;
+  SF_FIELDS(server, is_short_of_space, capacity_bytes)
 };
 
 // ENXIO if there is no such server.

@@ -10,6 +10,9 @@ namespace stripeflow {
 namespace {
 
 constexpr double kMinFreeFractionAfterRebuild = 1.0 / 32;
+constexpr std::size_t kMinDomainCount = 3;
+// Capacities are compared in slices of a disk, so nearly equal ones count as equal.
+constexpr std::size_t kSliceCount = 16;
 
 // Some of a cluster's disks.
 class DiskSet {
@@ -53,16 +56,26 @@ bool IsOnOneHost(const ClusterView& view) {
   });
 }
 
-}  // namespace
+bool IsCapacityAtMost(const ServerInfo& server, std::uint64_t offset) {
+  return server.capacity_bytes != 0 && server.capacity_bytes <= offset;
+}
 
-double GetClientFraction(const ClusterView& view, ReservePolicy policy, double copied_fraction,
-                         double old_fraction) {
-  if (!view.has_failover || policy == ReservePolicy::kOff) return 1;
+// As fractions of a server's capacity.
+struct ReserveLimits {
+  double initial_fraction = 0;  // For clients, before the pending rebuilds.
+  double final_fraction = 0;    // After them.
+  double max_copied_fraction = 0;
+};
+
+// For equal disks in place of those that are larger than `offset`. Nullopt if they keep no reserve.
+std::optional<ReserveLimits> ComputeLimits(const ClusterView& view, std::uint64_t offset,
+                                           std::size_t min_domain_count) {
   DiskSet configured;  // All but the drained ones.
   DiskSet used;        // Those that have their share of the data.
   DiskSet present;     // Those that will have it once the pending rebuilds have ended.
   const bool has_one_domain = view.CountDomains() == 1;  // Then parity protects each disk.
   for (const ServerInfo& server : view.servers) {
+    if (IsCapacityAtMost(server, offset)) continue;
     const DomainId domain = has_one_domain ? server.id : server.GetDomain();
     const ShardState& shard = server.shard;
     if (!shard.is_evacuating || !shard.is_rebuilt) configured.AddDisk(domain);
@@ -70,11 +83,8 @@ double GetClientFraction(const ClusterView& view, ReservePolicy policy, double c
     used.AddDisk(domain);
     if (!server.IsActing()) present.AddDisk(domain);
   }
-  if (configured.GetDomainCount() < 3 || present.GetDomainCount() < 2) return 1;
-  if (policy == ReservePolicy::kAuto && configured.GetDomainCount() < kMinLocalDomainCount &&
-      IsOnOneHost(view)) {
-    return 1;
-  }
+  if (configured.GetDomainCount() < min_domain_count || present.GetDomainCount() < 2)
+    return std::nullopt;
   configured.RemoveLargestDomain();
   const double data_capacity = configured.GetDataCapacity() * (1 - kMinFreeFractionAfterRebuild);
   const auto get_fraction = [&](const DiskSet& disks) {
@@ -88,6 +98,34 @@ double GetClientFraction(const ClusterView& view, ReservePolicy policy, double c
   // What the rebuild of a full cluster copies to each survivor. Narrower groups add more parity.
   const double max_copied_fraction =
       initial_fraction * used.GetDataFraction() * (used.CountDisks() / present.CountDisks() - 1);
+  return ReserveLimits{initial_fraction, final_fraction, max_copied_fraction};
+}
+
+}  // namespace
+
+double GetClientFraction(const ClusterView& view, ReservePolicy policy, double copied_fraction,
+                         double old_fraction, std::uint64_t capacity_bytes) {
+  if (!view.has_failover || policy == ReservePolicy::kOff) return 1;
+  const bool is_local = policy == ReservePolicy::kAuto && IsOnOneHost(view);
+  std::optional<ReserveLimits> slice =
+      ComputeLimits(view, 0, is_local ? kMinLocalDomainCount : kMinDomainCount);
+  if (!slice) return 1;
+  // Once the smaller disks are full, new files leave them out, and so do the rebuilds of those
+  // files.
+  ReserveLimits limits;
+  for (std::size_t index = 0; index < kSliceCount; ++index) {
+    const std::uint64_t offset = capacity_bytes / kSliceCount * index;
+    const auto is_smaller = [offset](const ServerInfo& server) {
+      return IsCapacityAtMost(server, offset);
+    };
+    if (std::ranges::any_of(view.servers, is_smaller)) {
+      slice = ComputeLimits(view, offset, kMinDomainCount).value_or(*slice);
+    }
+    limits.initial_fraction += slice->initial_fraction / kSliceCount;
+    limits.final_fraction += slice->final_fraction / kSliceCount;
+    limits.max_copied_fraction += slice->max_copied_fraction / kSliceCount;
+  }
+  const auto [initial_fraction, final_fraction, max_copied_fraction] = limits;
   const double unneeded_fraction = std::max(1 - old_fraction / initial_fraction, 0.0);
   const double progress =
       max_copied_fraction > 0

@@ -3,8 +3,7 @@
 #include "protocol/meta_membership_messages.h"
 #include "protocol/space_status.h"
 
-// The space that servers withhold from clients, so that a lost failure domain can be rebuilt. The
-// calculation assumes disks of equal capacity.
+// The space that servers withhold from clients, so that a lost failure domain can be rebuilt.
 namespace stripeflow {
 
 enum class ReservePolicy : std::uint8_t {
@@ -21,9 +20,9 @@ inline constexpr std::size_t kMinLocalDomainCount = 16;
 // reserve. `copied_fraction` is the part of the capacity that the copies of an unfinished rebuild
 // have taken on this server.
 // At most `old_fraction` of it holds records from before the absence, and the rebuild needs less
-// room in proportion.
+// room in proportion. With `capacity_bytes`, the reserve allows for disks that are smaller.
 double GetClientFraction(const ClusterView& view, ReservePolicy policy, double copied_fraction = 0,
-                         double old_fraction = 1);
+                         double old_fraction = 1, std::uint64_t capacity_bytes = 0);
 
 // Whether disks with the `total` space can take `lost_bytes` more, and still have some left.
 bool HasRoomForRebuild(const SpaceStatus& total, std::uint64_t lost_bytes);

@@ -20,8 +20,9 @@ void ReserveKeeper::UpdateLimit() {
     min_used_bytes_ = UINT64_MAX;
   }
   const double capacity = space.capacity_bytes + space.withheld_bytes + 1;
-  const double fraction = GetClientFraction(view, context_.options.reserve_policy,
-                                            copied_bytes_ / capacity, min_used_bytes_ / capacity);
+  const double fraction =
+      GetClientFraction(view, context_.options.reserve_policy, copied_bytes_ / capacity,
+                        min_used_bytes_ / capacity, capacity);
   // The copies of a shard that has returned stay until the end of its repair.
   const bool has_copies = std::ranges::any_of(view.servers, [this](const ServerInfo& server) {
     return server.shard.has_returned && server.id != context_.server_id();

@@ -17,6 +17,8 @@ constexpr double kMinInitialMeanFreeFraction = 0.1;
 // than this fraction of its capacity.
 constexpr int kMinShortSampleCount = 4;
 constexpr double kMinFreedFraction = 0.002;
+// On a shared file system the capacity varies, and each report changes the cluster view.
+constexpr double kMinCapacityChange = 1.0 / 32;
 
 // Until then, the bandwidth of all servers matters more than an even fill.
 bool IsNearlyFull(const SpaceStatus& space) {
@@ -47,18 +49,21 @@ Task<> SpaceReporter::Run() {
     if (IsNearlyFull(space)) mean_bytes = co_await FetchMeanAvailableBytes(space.available_bytes);
     const ServerInfo* self = context_.peers.view().FindServer(context_.server_id());
     if (self == nullptr) continue;
-    const ReportSpaceRequest request{self->id,
-                                     IsShortOfSpace(space, mean_bytes, self->is_short_of_space)};
+    const bool is_short = IsShortOfSpace(space, mean_bytes, self->is_short_of_space);
     // The peers may have freed a deleted or truncated file a little earlier than this server, and
     // the file that replaces it would then be narrow for its whole lifetime.
     const bool is_freeing =
         space.available_bytes > previous_bytes + kMinFreedFraction * space.capacity_bytes;
     previous_bytes = space.available_bytes;
-    short_count = request.is_short_of_space && !is_freeing ? short_count + 1 : 0;
-    if (request.is_short_of_space == self->is_short_of_space ||
-        (request.is_short_of_space && short_count < kMinShortSampleCount)) {
-      continue;
-    }
+    short_count = is_short && !is_freeing ? short_count + 1 : 0;
+    const ReportSpaceRequest request{
+        self->id, is_short && (self->is_short_of_space || short_count >= kMinShortSampleCount),
+        statistics.capacity_bytes + statistics.withheld_bytes};
+    // Only the rebuild reserve uses the capacities.
+    const bool has_new_capacity = statistics.withheld_bytes != 0 &&
+                                  std::abs(1.0 * request.capacity_bytes - self->capacity_bytes) >
+                                      kMinCapacityChange * self->capacity_bytes;
+    if (request.is_short_of_space == self->is_short_of_space && !has_new_capacity) continue;
     // After a failure, the next round tries again.
     std::ignore = co_await context_.meta.Call(request, context_.loop.Now() + kMetaCallTimeout);
   }

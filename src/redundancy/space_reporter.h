@@ -9,8 +9,8 @@ namespace stripeflow {
 // `was_short`.
 bool IsShortOfSpace(const SpaceStatus& space, std::uint64_t mean_available_bytes, bool was_short);
 
-// Maintains this server's ServerInfo::is_short_of_space. It asks its peers for their space only
-// while its own disk is nearly full.
+// Maintains this server's ServerInfo::is_short_of_space and capacity_bytes. It asks its peers for
+// their space only while its own disk is nearly full.
 class SpaceReporter {
  public:
   explicit SpaceReporter(RedundancyContext& context);

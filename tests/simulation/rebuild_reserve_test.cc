@@ -79,6 +79,26 @@ TEST_F(RebuildReserveTest, ClusterThatIsFullOfSmallFilesIsRebuilt) {
   WaitForRebuildOfDomain(0);
 }
 
+// Once the small disks are full, new files use only the large ones, and are rebuilt on those.
+TEST_F(RebuildReserveTest, FullClusterWithUnequalDisksIsRebuilt) {
+  config_.server_count = 6;
+  scenario_.emplace(config_);
+  for (const ServerId id : {0, 1, 2}) {
+    GetServer(id).Kill();
+    GetServer(id).store_options().capacity *= 3;
+    GetServer(id).Start();
+    ASSERT_TRUE(scenario_->RunUntilHealthy());
+  }
+  for (int round = 0; round < 2; ++round) {
+    scenario_->RunFor(10s);  // The servers report their space.
+    FillCluster();
+  }
+  ASSERT_GT(GetServer(0).GetStatus().space.used_bytes,
+            2 * GetServer(3).GetStatus().space.used_bytes);
+  CutPowerOfDomain(0);
+  WaitForRebuildOfDomain(0);
+}
+
 TEST_F(RebuildReserveTest, ReturnAfterAShortAbsenceDoesNotReleaseTheReserve) {
   config_.rebuild_delay = 1000min;
   scenario_.emplace(config_);

@@ -5,7 +5,9 @@
 namespace stripeflow::simulation {
 
 ServerNode::ServerNode(Environment& environment, std::string host, ServerId id)
-    : Node(environment, std::move(host)), drive_(environment.simulator) {
+    : Node(environment, std::move(host)),
+      drive_(environment.simulator),
+      store_options_(environment.config.store) {
   drive_.options() = environment.config.drive;
   options_.server_id = id;
   options_.listen_address = this->host() + ":7001";
@@ -21,6 +23,9 @@ ServerNode::ServerNode(Environment& environment, std::string host, ServerId id)
   options_.scan_page_size = environment.config.scan_page_size;
   options_.reserve_policy = environment.config.reserve_policy;
   options_.flows = environment.config.flows;
+  store_options_.chunk_size = environment.config.chunk_size;
+  store_options_.records_commits_in_superblock =
+      environment.config.redundancy != Redundancy::kParity;
 }
 
 void ServerNode::CutPower() {
@@ -79,12 +84,8 @@ Task<Status> ServerNode::RunServer() {
 
 Task<Status> ServerNode::ServeDrive() {
   EventLoop& loop = process().loop();
-  StoreOptions store_options = environment().config.store;
-  store_options.chunk_size = environment().config.chunk_size;
-  store_options.records_commits_in_superblock =
-      environment().config.redundancy != Redundancy::kParity;
   Task<Result<std::unique_ptr<Store>>> open =
-      OpenStore(loop, drive_.OpenDevices(loop), store_options);
+      OpenStore(loop, drive_.OpenDevices(loop), store_options_);
   SF_CO_ASSIGN_OR_RETURN(store_, co_await open);
   server_ = std::make_unique<StorageServer>(loop, process().network(), *store_, options_);
   co_return co_await server_->Run();

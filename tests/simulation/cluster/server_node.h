@@ -18,6 +18,7 @@ class ServerNode final : public Node {
   simulator::Drive& drive() { return drive_; }
   // Changes apply at the next start.
   ServerOptions& options() { return options_; }
+  StoreOptions& store_options() { return store_options_; }
   // Null until the store has recovered.
   Store* store() const { return store_.get(); }
   ServerStatus GetStatus() const { return server_ ? server_->GetStatus() : ServerStatus{}; }
@@ -45,6 +46,7 @@ class ServerNode final : public Node {
   MemorySnapshotFile snapshot_file_{drive_.contents().membership_snapshot};
   MemorySnapshotFile peer_position_file_{drive_.contents().peer_positions};
   ServerOptions options_;
+  StoreOptions store_options_;
   std::optional<Status> exit_status_;
   bool has_had_io_errors_ = false;
   simulator::Scheduler::EventId exit_event_ = 0;
