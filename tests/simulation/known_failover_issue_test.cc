@@ -68,5 +68,20 @@ TEST_F(KnownFailoverIssueTest, OldFileCanUseTheSpaceOfAddedServers) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(used_bytes, old_capacity), "used_bytes");
 }
 
+TEST_F(KnownFailoverIssueTest, PartlyOverwrittenDataOfARebuiltShardIsTrimmed) {
+  config_.server_count = 3;
+  Start(/*rebuild_delay=*/0s);
+  const ServerId home = scenario_->GetHome(*file_, 0).id();
+  GetServer(home).CutPower();
+  ASSERT_NO_FATAL_FAILURE(WaitForRebuild(home));
+  const std::uint64_t initial_bytes = GetUsedBytes();
+  for (std::uint64_t offset = 1; offset <= 32; ++offset) {
+    scenario_->Write(*file_, {offset, kStripeSize - offset});
+  }
+  scenario_->RunFor(4 * config_.version_lifetime);
+  const std::uint64_t used_bytes = GetUsedBytes();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(used_bytes, initial_bytes + 16 * kStripeSize), "used_bytes");
+}
+
 }  // namespace
 }  // namespace stripeflow::simulation
