@@ -108,6 +108,7 @@ Status WindowPass::NoteActingOwners() {
     if (view.IsActing(home.server)) {
       state_.acting_servers.insert(home.server);
       state_.spare_bytes.erase(home.server);
+      state_.packing_seed = MixBits(token_.file);
     } else {
       disk_servers_.push_back(home.server);
     }

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/crc32c.h"
+#include "base/mix_bits.h"
 #include "redundancy/extents.h"
 
 namespace stripeflow {
@@ -337,9 +338,12 @@ class Planner {
 
   // Parity is as large as the largest member, so members of similar sizes go together.
   void FormGroups() {
-    std::ranges::stable_sort(unprotected_, [](const Unprotected& left, const Unprotected& right) {
-      return std::tie(right.size, left.member.key.offset) <
-             std::tie(left.size, right.member.key.offset);
+    const auto get_rank = [this](const Unprotected& fragment) {
+      const FragmentKey& key = fragment.member.key;
+      return std::pair(key.offset, MixBits((key.home + 1) * state_.packing_seed));
+    };
+    std::ranges::stable_sort(unprotected_, [&](const Unprotected& left, const Unprotected& right) {
+      return std::pair(right.size, get_rank(left)) < std::pair(left.size, get_rank(right));
     });
     auto& groups = plan_.new_groups;
     const std::size_t first_index = groups.size();

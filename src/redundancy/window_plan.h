@@ -50,6 +50,8 @@ struct WindowState {
   bool has_full_disk = false;
   // 0 without parity.
   std::size_t max_member_count = 0;
+  // Shuffles the order in which homes join new groups, and so which are left to hold the parity.
+  std::uint64_t packing_seed = 0;
 };
 
 struct PlannedMember {

@@ -65,6 +65,19 @@ TEST_F(RebuildRoomTest, RebuildsOfOneDomainWaitIfTheyDoNotFitTogether) {
   ExpectAllCallsSucceed();
 }
 
+// Each group that has lost its parity is split, and only one server can hold the wider part.
+TEST_F(RebuildRoomTest, SmallFilesFillTheSurvivorsEvenly) {
+  config_.store.capacity = 32 * kMiB;
+  Start(/*rebuild_delay=*/0s);
+  for (int index = 0; index < 2000; ++index) {
+    scenario_->Write(scenario_->CreateFile(fmt::format("/file-{}", index)), {0, 4 * kStripeSize});
+  }
+  GetServer(0).CutPower();
+  ASSERT_NO_FATAL_FAILURE(WaitForRebuild(0));
+  for (const ServerId id : {1, 2, 3, 4})
+    EXPECT_LT(GetSpace(id).used_bytes, 1.035 * GetUsedBytes() / 4);
+}
+
 TEST_F(RebuildRoomTest, OneFullSurvivorDoesNotBlockTheRebuild) {
   // With a writable index, the server reports free space until an allocation has failed.
   for (const bool has_writable_index : {false, true}) {
