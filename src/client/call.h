@@ -97,7 +97,7 @@ class Call {
 
   // Call it between receiving a version and using it.
   Status CheckFence() const {
-    if (!file_->fence || file_->fence()) return {};
+    if ((!file_->fence || file_->fence()) && (!options().fence || options().fence())) return {};
     return {ENOLCK, "the fence rejected the call"};
   }
 

@@ -63,6 +63,7 @@ struct EngineOptions {
   // How far to fetch ahead of one run of small sequential reads at most. 0 disables read-ahead.
   std::size_t read_ahead_size = 512 * kKiB;
   std::size_t read_ahead_cache_size = 16 * kMiB;  // For all files.
+  std::function<bool()> fence;                    // Optional. As for AddFence, but for all files.
 };
 
 // Bytes of a file that the engine has read ahead. Any thread may use them.

@@ -18,14 +18,18 @@ Status ConvertFenceError(Status status) {
   return status.code() == ENOLCK ? MakeLostLockError() : std::move(status);
 }
 
-ClusterLink::ClusterLink(EventLoop& loop, Network& network, const MountOptions& options)
+ClusterLink::ClusterLink(EventLoop& loop, Network& network, const MountOptions& options,
+                         std::function<bool()> fence)
     : loop_(loop),
       timeout_(options.timeout),
       meta_(loop, network, {.secret = options.cluster_key}, options.meta_addresses),
       session_(meta_, GetOwnProcessIdentity()),
       helpers_(loop, options.shard_count - 1),
       engine_(loop, network, meta_, {.secret = options.cluster_key},
-              {.read_ahead_size = 4 * kMiB, .read_ahead_cache_size = 64 * kMiB}, &helpers_) {}
+              {.read_ahead_size = 4 * kMiB,
+               .read_ahead_cache_size = 64 * kMiB,
+               .fence = std::move(fence)},
+              &helpers_) {}
 
 Task<Result<FileInfo>> ClusterLink::LookUpFile(FileId id) {
   return CallMeta(LookupRequest{.path = {.base = id}});

@@ -20,7 +20,9 @@ Status ConvertFenceError(Status status);
 // One event loop's connections to the metadata service and the storage servers.
 class ClusterLink {
  public:
-  ClusterLink(EventLoop& loop, Network& network, const MountOptions& options);
+  // `fence` is as in EngineOptions.
+  ClusterLink(EventLoop& loop, Network& network, const MountOptions& options,
+              std::function<bool()> fence = nullptr);
 
   EventLoop& loop() { return loop_; }
   MetaClient& meta() { return meta_; }

@@ -27,7 +27,9 @@ Shard::Shard(Mount& mount, const MountOptions& options, std::unique_ptr<EpollLoo
       options_(options),
       loop_(std::move(loop)),
       network_(CreateTcpNetwork(*loop_)),
-      link_(*loop_, *network_, options),
+      // After an abort every call has returned an error, so none may use a later version (I6).
+      link_(*loop_, *network_, options,
+            [&mount] { return !IsAborted(mount.connection().descriptor); }),
       executor_(*loop_, "sf-fuse-inode", kMaxExecutorThreadCount),
       job_executor_(*loop_, "sf-fuse-job", kMaxExecutorThreadCount),
       files_(link_, {*loop_, executor_, mount.connection()},

@@ -1,3 +1,4 @@
+#include <sys/mount.h>
 // A write gets no new version once its process has ended (I6), so it cannot replace the data of
 // the job's restart.
 
@@ -136,6 +137,34 @@ TEST_F(StalledBufferTest, AKilledChildLeavesTheBufferedWritesOfItsParent) {
   cluster().Resume(parity_server_);
   EXPECT_EQ(GetErrno(::fsync(file_.get())), 0);
   EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "text");
+}
+
+using AbortedMountTest = MountFixture;
+
+TEST_F(AbortedMountTest, AFailedWriteDoesNotContinueWhenItsMountResumes) {
+  if (::geteuid() != 0) GTEST_SKIP() << "a forced unmount needs root";
+  const std::string old_text(64 * kMiB, 'a');
+  const std::string new_text(old_text.size(), 'b');
+  for (int round = 0; round < 4; ++round) {
+    TestMount mount(cluster(), {});
+    ChildProcess writer([&] {
+      const FileDescriptor file = OpenFile(mount.GetPath("file"));
+      while (TryWriteAt(file, 0, old_text) == 0) continue;
+      return 0;
+    });
+    const FileDescriptor restart = OpenFile(GetPath("file"), O_RDWR | O_CREAT | O_CLOEXEC);
+    ASSERT_TRUE(WaitUntil([&] { return GetAttributes(restart).st_size != 0; }));
+    std::this_thread::sleep_for(20ms * (round + 1));
+    mount.Pause();
+    ::umount2(mount.path().c_str(), MNT_FORCE);
+    EXPECT_EQ(writer.Wait(), 0);
+    WriteAt(restart, 0, new_text);
+    mount.Resume();
+    std::this_thread::sleep_for(500ms);
+    EXPECT_TRUE(ReadAt(restart, 0, new_text.size()) == new_text);
+    mount.Kill();
+    ASSERT_EQ(::unlink(GetPath("file").c_str()), 0);
+  }
 }
 
 }  // namespace
