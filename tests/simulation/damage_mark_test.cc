@@ -154,6 +154,14 @@ TEST_F(DamageMarkTest, OverwriteDuringTwoRepairsSurvivesRestartsAndAReturn) {
 
 TEST_F(DamageMarkTest, DamagedFileDoesNotBlockALaterRebuildOrLoseMoreInIt) {
   Start(/*rebuild_delay=*/0s);
+  // The holders of a size mark are random. If both are lost, no byte of the file is readable.
+  const auto has_size_mark = [&](ServerId id) {
+    return scenario_->Run(GetServer(id).store()->GetFileState(file_->id()))->GetSize() >= kFileSize;
+  };
+  for (std::uint64_t size = kFileSize; std::ranges::none_of(std::array{2U, 3U, 4U}, has_size_mark);
+       size += kStripeSize) {
+    scenario_->Write(*file_, {size, kStripeSize});
+  }
   EmptyAndRepairDisks({0, 1});
   scenario_->RepairDisk(GetServer(0), GetServer(0).drive().contents());
   RebuildShard(2);
