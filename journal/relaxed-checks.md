@@ -25,3 +25,15 @@ The directed tests of promises 2 and 5 turned failover off, and one test of read
 | Calls beside a paused or partitioned server | They [stall once for each move of the shard](bugs/shard-move-stalls-other-writes.md). |
 | A truncate that waits for a server | It holds no write while it waits. It ends after the failover, and may then hold writes like any truncate. |
 | Read-ahead beside a paused server | A pause within the lease fetches each byte once. After a failover the reader drops its blocks, and fetched 27% more. |
+
+## Tests that later fixes changed
+
+Two independent model-run reviews read these changes. They found the following tests weaker than before.
+
+| Test | Change | State |
+|---|---|---|
+| `EarlyParityTest` | The limit rose from 3.75 to 5 round trips, and the metadata hosts have no delay. With that delay a lone write takes 26 ms, against the old limit of 15. | The cost of sending the size mark after the parity, and of publishing each log position. No case bounds the second. |
+| `MountCommandTest.TheCapacityIsLimitedBy...` | The file system and the bounds were doubled, since the value also fell below the old bound without any fix. | The fall is unexplained. |
+| The random runs | They roll a disk back only where that is detectable. | Undetected rollbacks with parity and without failover should return. |
+| `StalledBufferTest` | It stalls the parity server, since a buffered write now waits for its home. Only the error of `fsync` shows the dropped write. | No test has a home that fails between the version and the data. |
+| `LaterStoresOfTheOldOrTheNewBytesAreWritten` | A full disk replaced the paused server. | A write-back that arrives after its timeout is not covered. |

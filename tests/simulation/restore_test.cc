@@ -411,6 +411,16 @@ TEST_F(RestoreTest, AReplacedProcessDoesNotReturnOnceItsReplacementHasRegistered
   ExpectIntactDuringAndAfterRepair();
 }
 
+// A known issue.
+TEST_F(RestoreTest, AReplacedProcessDoesNotReturnIfItsReplacementDiedBeforeItServed) {
+  config_.has_failover = false;
+  Start();
+  const bool has_returned =
+      DoesReplacedProcessReturn([&] { return scenario_->GetView().FindServer(0)->incarnation > 1; },
+                                /*kills_replacement=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_returned), "has_returned");
+}
+
 // The first restore uses a backup that lacks `newer_file_`, and the second one a backup that has
 // it.
 class SecondRestoreTest : public RestoreTest {
