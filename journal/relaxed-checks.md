@@ -4,9 +4,9 @@ A model that had written none of these changes reviewed each one. The question w
 
 | Change | At fault | State |
 |---|---|---|
-| e9156cb raised the flush limit of a repair from 8 to 10, and a5377a7 ended the count with the repair. | The check: it also counted the flushes for other servers' changes of the view. The shorter interval is sound, and makes the higher limit unnecessary. | The limit is 8 again. The count is 5, for 160 files. |
+| e9156cb raised the flush limit of a repair from 8 to 10, and a5377a7 ended the count with the repair. | The check: it also counted the flushes for other servers' changes of the view. The shorter interval is sound, and makes the higher limit unnecessary. | The limit is 8 again. Later fixes raised the total from 5 to 8, so the count now leaves out the flushes of the etcd witness and of the confirmed version. The total must stay below 10. |
 | `check` accepted `ENOSPC` from any write, probe or drain. | The product: such errors came from [overwritten data that was not freed](full-disks.md). | A violation in a new cluster whose files together fit into half of one disk, as they do by default. |
-| The oracle accepted `EIO` for flipped bits in the range of a failed write. | The product: a failed write must leave old or new bytes. | Strict again. |
+| The oracle accepted `EIO` for flipped bits in the range of a failed write. | The product: a failed write must leave old or new bytes. | Still accepted: the fix could free acknowledged data, and was undone. |
 | The oracle dropped "what was read stays" once any shard had moved. | The product. | Strict again, except after disk damage, and for a shard that moves while disks may be full or fewer than two domains remain. |
 | Half of the repair and failover seeds accept `ENOSPC` while the faults last. | The product: overwritten data stays while servers are absent. | **Still relaxed**, since that can still fill a disk. Without the allowance, 600 mixed and 700 repair seeds passed on 55c6dcb, which is too few to rule out a failure in CI. The other half has disks of 128 MiB and accepts none. |
 | The oracle accepts `EIO` from any call once a disk has returned errors, until the faults end. | Neither: a fault may cost an error. | Unchanged. It is wider than needed, because it also covers files and times that the errors do not touch. |

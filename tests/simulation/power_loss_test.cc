@@ -54,13 +54,22 @@ TEST_F(PowerLossTest, ProtectedFilesShareTheirCommits) {
   const auto is_caught_up = [&] { return server.GetStatus().state == ServerState::kRebuilding; };
   ASSERT_TRUE(scenario_.RunUntil(is_caught_up, kLongTimeout, "expected the end of the scan"));
   const std::uint64_t initial_count = server.store()->GetStatistics().flush_count;
-  // Afterwards the server only waits for its size watches, and stores its peers' changes of the
-  // view.
-  ASSERT_TRUE(scenario_.RunUntil([&] { return !is_caught_up(); }, kLongTimeout,
-                                 "expected the end of the repair"));
-  // A commit for each file, 16 files at a time, would exceed the limit. The count also includes an
-  // etcd witness for each change of the view.
-  EXPECT_LT(server.store()->GetStatistics().flush_count - initial_count, 8U);
+  // The server logs these for each change of the view, and on a timer, whatever the repair does.
+  const auto read_variables = [&] {
+    return std::pair(server.store()->GetVariable(Variable::kEtcdLeaseRevision),
+                     server.store()->GetVariable(Variable::kConfirmedVersion));
+  };
+  auto variables = read_variables();
+  std::uint64_t unrelated_count = 0;
+  const auto has_repair_ended = [&] {
+    if (std::exchange(variables, read_variables()) != read_variables()) ++unrelated_count;
+    return !is_caught_up();
+  };
+  ASSERT_TRUE(scenario_.RunUntil(has_repair_ended, kLongTimeout, "expected the end of the repair"));
+  // A commit for each file, 16 files at a time, would exceed both limits.
+  const std::uint64_t flush_count = server.store()->GetStatistics().flush_count - initial_count;
+  EXPECT_LT(flush_count - unrelated_count, 8U);
+  EXPECT_LT(flush_count, kFileCount / 16);
   EXPECT_TRUE(scenario_.RunUntilHealthy());
 }
 
