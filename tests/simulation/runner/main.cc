@@ -26,6 +26,7 @@ struct Options {
   unsigned job_count = GetCpuCount();
   std::uint64_t max_failure_count = 20;
   bool checks_coverage = false;
+  std::map<std::uint64_t, std::string> expected_violations;  // By seed: a part of the message.
 };
 
 int ReplaySeed(const Options& options) {
@@ -60,6 +61,12 @@ int RunManySeeds(const Options& options) {
              if (!result.violation) return true;
              fmt::print("seed {} ({}): {}\n", seed,
                         DescribeRunPlan(GenerateRunPlan(seed, options.focus)), *result.violation);
+             const auto expected = options.expected_violations.find(seed);
+             if (expected != options.expected_violations.end() &&
+                 result.violation->find(expected->second) != std::string::npos) {
+               fmt::print("seed {}: expected failure\n", seed);
+               return true;
+             }
              return ++failure_count < options.max_failure_count;
            });
   const bool is_covered = !options.checks_coverage || CheckCoverage(coverage);
@@ -91,6 +98,8 @@ int main(int argument_count, char** arguments) {
   app.add_option("--max-failures", options.max_failure_count, "Stop after this many failed seeds");
   app.add_flag("--check-coverage", options.checks_coverage,
                "Print how often each path was reached, and fail if one never was");
+  app.add_option("--expect-failure", options.expected_violations,
+                 "A seed that shows a known issue, and a part of its violation");
   CLI11_PARSE(app, argument_count, arguments);
   return options.replayed_seed ? ReplaySeed(options) : RunManySeeds(options);
 }
