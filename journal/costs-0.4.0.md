@@ -17,3 +17,15 @@ stripeflow bench --pattern shared --processes 64 --transfer-size 4MiB --total-si
 
 The new commit was slower in each pair, but both differences in rate are within the spread of the runs. The fixes were
 not timed separately here; the store's hash for each record is the likeliest cause.
+
+## With published log positions
+
+The same method, after each commit began to wait for etcd and each size mark for its parity.
+
+| | `fe29efb` | `a7b9ecb` | Ratio of the medians |
+|---|---|---|--:|
+| Write, MiB/s | 3,643; 3,884; 4,319 | 3,405; 3,617; 3,203 | 0.88 |
+| Read, MiB/s | 8,382; 8,065; 8,353 | 8,437; 8,139; 7,947 | 0.97 |
+| CPU seconds of the whole run | 149; 152; 147 | 160; 159; 162 | 1.07 |
+
+The ranges of the write rate do not overlap. Those of the read rate do.
