@@ -8,6 +8,6 @@
 
 **Fix.** It gives up if a listing fails and that server keeps its lease but accepts no connection for a lease; for a rebuilt shard, if a second domain is unreachable or absent too. The next owner is in another domain, and varies with the epoch.
 
-**Cost.** While a server is cut off from all possible owners, the shard keeps moving as long as it is read.
+**Cost.** A server that is cut off from all possible owners needed [another fix](shard-moves-during-partition.md).
 
 **Test.** `UnreachableServerTest.ActingOwnerThatCannotReachOnePeerGivesUpTheShard`, `.ActingOwnerOfARebuiltShardThatCannotReachTwoPeersGivesItUp`

@@ -109,4 +109,17 @@ struct MergeStateRequest {
   SF_FIELDS(file, state)
 };
 
+struct ReachabilityReply {
+  bool is_reachable = false;
+  SF_FIELDS(is_reachable)
+};
+
+// Whether `server` accepts a connection from the receiver within a quarter of a lease.
+struct ReachabilityRequest {
+  static constexpr MessageType kType = 99;
+  using Reply = ReachabilityReply;
+  ServerId server = 0;
+  SF_FIELDS(server)
+};
+
 }  // namespace stripeflow

@@ -42,11 +42,18 @@ Task<bool> PeerTable::CheckUnreachable(ServerId server) {
     if (incarnation && incarnation != peer->incarnation) co_return false;
     if (loop_.Now() >= deadline) co_return true;
     incarnation = peer->incarnation;
-    const std::unique_ptr<Channel> channel = channels_.GetChannel(*peer)->Clone();
-    const auto identity = co_await channel->WaitUntilConnected(deadline);
-    if (identity.ok()) co_return false;
+    const bool can_connect = co_await CanConnect(server, deadline);
+    if (can_connect) co_return false;
     co_await SleepUntil(loop_, std::min(deadline, loop_.Now() + kHeartbeatInterval));
   }
+}
+
+Task<bool> PeerTable::CanConnect(ServerId server, TimePoint deadline) {
+  const ServerInfo* peer = view_.FindServer(server);
+  if (peer == nullptr) co_return false;
+  const std::unique_ptr<Channel> channel = channels_.GetChannel(*peer)->Clone();
+  const auto identity = co_await channel->WaitUntilConnected(deadline);
+  co_return identity.ok();
 }
 
 void PeerTable::RaiseFence(const Dependency& current) {

@@ -37,6 +37,8 @@ class PeerTable {
   // Whether `server` keeps a live disk for a lease, but accepts no connection from this server. A
   // new connection needs neither its disk nor its queues.
   Task<bool> CheckUnreachable(ServerId server);
+  // One attempt, on a new connection.
+  Task<bool> CanConnect(ServerId server, TimePoint deadline);
 
   // From now on, dependencies on earlier incarnations of `current.server` are refused.
   void RaiseFence(const Dependency& current);

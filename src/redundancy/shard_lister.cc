@@ -1,5 +1,6 @@
 #include "redundancy/shard_lister.h"
 
+#include "base/task_group.h"
 #include "protocol/placement.h"
 #include "redundancy/damage_marker.h"
 
@@ -212,8 +213,15 @@ Task<> ShardLister::SendQueries(ServerId server) {
 
 Task<> ShardLister::CheckPartition(ServerId server) {
   ServerQueue& queue = queues_[server];
-  queue.is_unreachable = co_await peers_.CheckUnreachable(server);
+  RunningTask<bool> check(loop_, peers_.CheckUnreachable(server));
+  const bool has_ended =
+      co_await check.WaitUntil(loop_.Now() + peers_.view().settings.GetLeaseDuration() / 4);
+  // During the check, so that the end of a partition moves no shard.
+  bool is_isolated = false;
+  if (!has_ended) is_isolated = co_await IsIsolated(server);
+  queue.is_unreachable = co_await check.Wait();
   queue.is_checking_partition = false;
+  if (is_isolated) co_return;
   // A listing can leave out one domain, unless the disk of another is absent.
   const ClusterView& view = peers_.view();
   const auto is_left_out_too = [&](const ServerInfo& other) {
@@ -222,6 +230,25 @@ Task<> ShardLister::CheckPartition(ServerId server) {
            (queues_.contains(other.id) && queues_[other.id].is_unreachable);
   };
   is_partitioned_ |= queue.is_unreachable && std::ranges::any_of(view.servers, is_left_out_too);
+}
+
+Task<bool> ShardLister::IsIsolated(ServerId server) {
+  const ClusterView view = peers_.view();
+  if (!view.IsActing(shard_)) co_return false;
+  const ServerId host = view.FindServer(shard_)->shard.acting_owner;
+  const ReachabilityRequest request{server};
+  bool has_reply = false;
+  bool is_reachable = false;
+  const auto ask_peer = [&](std::size_t index) -> Task<> {
+    const ServerInfo& peer = view.servers[index];
+    if (peer.id == server || !peer.HasLiveDisk() || view.AreLostTogether(peer.id, host)) co_return;
+    const Result<ReachabilityReply> reply =
+        co_await peers_.Call(peer.id, request, view.settings.GetLeaseDuration() / 2);
+    has_reply |= reply.ok();
+    is_reachable |= reply.ok() && reply->is_reachable;
+  };
+  co_await ForEachConcurrently(view.servers.size(), view.servers.size(), ask_peer);
+  co_return has_reply && !is_reachable;
 }
 
 Result<bool> ShardLister::MergeListing(ServerId server, const ListShardReply& reply,

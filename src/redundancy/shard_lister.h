@@ -42,7 +42,8 @@ class ShardLister {
   // The same, but for a rebuilt shard a silent server only counts as lacking records. The fragments
   // of which it has copies are then kMissing, or absent if they were never acknowledged.
   Task<Result<MergedListing>> ListAvailable(const Layout& layout, ShardQuery query);
-  // Whether a listing has needed a server that keeps its lease but cannot be reached from here.
+  // Whether a listing has needed a server that keeps its lease but cannot be reached from here,
+  // and another acting owner may reach it.
   bool is_partitioned() const { return is_partitioned_; }
 
  private:
@@ -73,6 +74,8 @@ class ShardLister {
   void AddQuery(ServerId server, PendingQuery pending);
   Task<> SendQueries(ServerId server);
   Task<> CheckPartition(ServerId server);
+  // Whether servers outside this host's domain answer, and none of them can connect to `server`.
+  Task<bool> IsIsolated(ServerId server);
   // Returns whether the server must be asked again, with the updated query.
   Result<bool> MergeListing(ServerId server, const ListShardReply& reply, std::size_t index,
                             PendingQuery& pending) const;

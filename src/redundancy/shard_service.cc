@@ -111,6 +111,7 @@ ShardService::ShardService(RedundancyContext& context, ReserveKeeper& reserve,
   context.HandleCalls(*this, &ShardService::HandleList);
   context.HandleCalls(*this, &ShardService::HandleStoreCopy);
   context.HandleCalls(*this, &ShardService::HandleMergeState);
+  context.HandleCalls(*this, &ShardService::HandleReachability);
 }
 
 Task<Result<ListShardReply>> ShardService::HandleList(ListShardRequest request) {
@@ -190,6 +191,12 @@ Task<Result<EmptyReply>> ShardService::HandleMergeState(MergeStateRequest reques
   const Record record = UpdateFile{request.file, std::move(request.state)};
   SF_CO_RETURN_IF_ERROR(co_await AppendRecord(context_, record));
   co_return EmptyReply{};
+}
+
+Task<Result<ReachabilityReply>> ShardService::HandleReachability(ReachabilityRequest request) {
+  const TimePoint deadline = context_.loop.Now() + context_.settings.GetLeaseDuration() / 4;
+  const bool can_connect = co_await context_.peers.CanConnect(request.server, deadline);
+  co_return ReachabilityReply{can_connect};
 }
 
 }  // namespace stripeflow

@@ -23,6 +23,7 @@ class ShardService {
   Task<Result<ShardListing>> AnswerQuery(const ShardQuery& query);
   Task<Result<StoreCopyReply>> HandleStoreCopy(StoreCopyRequest request);
   Task<Result<EmptyReply>> HandleMergeState(MergeStateRequest request);
+  Task<Result<ReachabilityReply>> HandleReachability(ReachabilityRequest request);
 
   RedundancyContext& context_;
   ReserveKeeper& reserve_;

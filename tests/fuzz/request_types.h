@@ -35,10 +35,10 @@ using ServerRequests =
                DigestRequest, FileDigestsRequest, FindProtectedRequest, ExtendWindowRequest,
                PinRequest, PeerPositionRequest, RefreshViewRequest, RunPassRequest, PurgeRequest,
                PurgeGroupsRequest, PurgeFragmentsRequest, ListShardRequest, StoreCopyRequest,
-               MergeStateRequest, RelocateRequest, ObsoleteRequest, ReplicateMarksRequest,
-               ConfirmFragments, FindGroupRequest, MirrorRequest, GetMarksRequest, ReadLeaseRequest,
-               WatchSize, WatchPages, SizeNotice, AnnounceTruncateRequest, WaitForWatchersRequest,
-               BufferedVersionRequest>;
+               MergeStateRequest, RelocateRequest, ReachabilityRequest, ObsoleteRequest,
+               ReplicateMarksRequest, ConfirmFragments, FindGroupRequest, MirrorRequest,
+               GetMarksRequest, ReadLeaseRequest, WatchSize, WatchPages, SizeNotice,
+               AnnounceTruncateRequest, WaitForWatchersRequest, BufferedVersionRequest>;
 
 // Every message that a metadata service accepts.
 using MetaRequests = std::tuple<

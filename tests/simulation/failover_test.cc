@@ -299,6 +299,25 @@ TEST_F(UnreachableServerTest, ActingOwnerOfARebuiltShardThatCannotReachTwoPeersG
   scenario_->Read(*file_, uncached_range);
 }
 
+TEST_F(UnreachableServerTest, ShardMovesOnlyAwayFromAServerThatIsCutOffFromAllPeers) {
+  for (ServerId isolated = 0; isolated < 4; ++isolated) {
+    Start(kNeverRebuilds);
+    GetServer(4).CutPower();
+    WaitForFailover(4);
+    const Incarnation expected_incarnation =
+        GetIncarnation(4) + (GetShard(4).acting_owner == isolated ? 1 : 0);
+    for (const ServerId distance : {1, 2, 3}) {
+      scenario_->fabric().Partition(GetServer(isolated).host(),
+                                    GetServer((isolated + distance) % 4).host());
+    }
+    ExpectReadToTimeOut();
+    EXPECT_NE(GetShard(4).acting_owner, isolated);
+    EXPECT_EQ(GetIncarnation(4), expected_incarnation);
+    scenario_->fabric().HealAll();
+    ExpectFileIntact();
+  }
+}
+
 TEST_F(UnreachableServerTest, EarlierLeaseExpiryDoesNotDelayTheReturn) {
   config_.lease_duration = 5s;
   Start(/*rebuild_delay=*/2s);
