@@ -9,10 +9,14 @@
 **Fix.** A home reports a fragment whose recovery keeps failing beside an absent disk. A drain then takes its disk back,
 scrubs and starts again. `doctor` names the file.
 
-**Still open.** The rebuild of a dead server waits for an operator. Its disk may have the only copy of the data, or the
-only parity. Once the shard counted as rebuilt, passes would free the other members of that parity, and a corrupt
-fragment without a visible group would be dropped as a failed write. That would turn an outage into a loss.
+The rebuild of a dead server continues without a fragment whose recovery has failed for a minute, if a surviving disk has its group.
+Passes keep that group and all its members, so a disk that returns later still restores the bytes. The acting owner repeats the passes
+over such files at doubling intervals, since read errors may end.
 
-**Cost.** Each new attempt repeats the scrub and the move.
+**Still open.** If the corrupt fragment's only parity is on the dead disk, the rebuild waits for an operator. Only that disk knows the
+other members of the group. Once the shard counted as rebuilt, overwrites would free them, which would turn an outage into a loss.
 
-**Test.** `DamageTest.ADrainRepairsAChecksumErrorThatItsScrubHasMissed`
+**Cost.** Each new attempt of a drain repeats the scrub and the move. After a rebuild, reads of such bytes give `EIO` and no longer wait.
+
+**Tests.** `LatentCorruptionTest.*`, the expected failure `KnownFailoverIssueTest.RebuildEndsDespiteCorruptDataWhoseParityIsOnTheDeadServer`, and
+`DamageTest.ADrainRepairsAChecksumErrorThatItsScrubHasMissed`

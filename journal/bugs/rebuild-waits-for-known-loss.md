@@ -1,15 +1,14 @@
-# A rebuild waits for data that is already lost (open)
+# A rebuild waited for lost data that had been overwritten
 
-**Found by:** the simulator, in seed 2949.
+**Found by** the simulator.
 
-**Symptom:** Beside a rebuilt shard, two disks were emptied, which damaged a file. A further server then died,
-and its rebuild had not ended after 600 s: "the data may be on an absent disk: the parity group has lost a
-second member".
+**Symptom.** Two disks were emptied, and the damaged file was rewritten. A further server then died, and its rebuild had not ended after 600 s.
 
-**Cause:** Not confirmed. The rebuild seems to wait for the dead server's disk for a range that was reported
-as lost before. It may come from the change that keeps a record of lost data in a rebuild.
+**Cause.** A pass restores every member that its groups have outside its window, since it does not know which are dead. One such dead
+fragment had a broken group, and its recovery waited for the absent disk.
 
-**Fix:** None yet.
+**Fix.** The recovery of a dead fragment waits for no disk. The pass keeps that group, and the pass over its own window frees it.
 
-**Test:** `Simulation.RandomSeeds` expects that seed to fail. A seed does not survive a change of the code, so
-the sequence still needs a directed test.
+**Cost.** None.
+
+**Test.** `DamageMarkTest.LostDataThatIsOverwrittenDoesNotBlockALaterRebuild`

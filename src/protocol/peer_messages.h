@@ -90,8 +90,9 @@ struct ProbeReply {
   Incarnation incarnation = 0;
   bool has_lost_records = false;
   bool has_copy = false;  // The fragment itself or a group that has it.
+  bool has_group = false;
   bool has_placeholder = false;
-  SF_FIELDS(incarnation, has_lost_records, has_copy, has_placeholder)
+  SF_FIELDS(incarnation, has_lost_records, has_copy, has_group, has_placeholder)
 };
 
 // Fences the earlier incarnations of `delegate`, then looks for a handed-off fragment.

@@ -20,10 +20,20 @@ constexpr Duration kReconstructTimeout = 3 * kFetchTimeout;
 constexpr Duration kForegroundDelegateTimeout = 2s;
 // A search of the server set can miss a group that the reconciler replaces meanwhile.
 constexpr int kSearchCount = 2;
-// A recovery counts as blocked once it has failed for kMinBlockedTime, and until it has not been
-// attempted for kBlockedExpiryTime.
-constexpr Duration kMinBlockedTime = 3s;
-constexpr Duration kBlockedExpiryTime = 30s;
+// A rebuild continues without a fragment whose recovery has failed for this long.
+constexpr Duration kBlockedRebuildTimeout = 1min;
+
+// Whether `layout` has absent disks, all of which are being rebuilt, and no other server lacks
+// records. A drain does not count, since it can take its disk back.
+bool IsRebuildingDeadServers(const ClusterView& view, const Layout& layout) {
+  const auto allows_rebuild = [&](ServerId id) {
+    const ServerInfo* server = view.FindServer(id);
+    if (server == nullptr) return false;
+    if (!server->HasAbsentDisk()) return server->IsActing() || !server->needs_repair;
+    return server->shard.is_rebuild_due && !server->shard.is_evacuating;
+  };
+  return view.HasAbsentDisk(layout) && std::ranges::all_of(layout.servers, allows_rebuild);
+}
 
 }  // namespace
 
@@ -114,40 +124,35 @@ Task<Result<ByteVector>> FragmentRecovery::FetchDataOrWait(FileId file, const Fr
   const bool has_moved =
       context_.peers.view().has_failover && context_.peers.fence_count() != fence_count;
   if (!IsLossError(data.status()) || (!has_absent_disk && !has_moved)) co_return data;
-  const Result<bool> is_known = co_await IsKnownLoss(file, **layout, entry.fragment.GetKey());
-  if (is_known.ok() && *is_known) co_return data;
-  NoteBlockedRecovery(file, entry.fragment.GetKey());
+  const FragmentKey key = entry.fragment.GetKey();
+  const Duration blocked_time = blocked_.RecordFailure({file, key});
+  const Result<bool> is_lost = co_await CountsAsLost(file, **layout, key, blocked_time);
+  if (is_lost.ok() && *is_lost) {
+    blocked_.RemoveFragment({file, key});
+    co_return data;
+  }
   co_return MakeError(kRetryError, "the data may be on an absent disk: {}",
                       data.status().message());
 }
 
-void FragmentRecovery::NoteBlockedRecovery(FileId file, const FragmentKey& key) {
-  const TimePoint now = context_.loop.Now();
-  if (!HasBlockedRecovery()) blocked_ = {file, key, context_.peers.view().revision, now, now};
-  if (blocked_.file == file && blocked_.key == key) blocked_.last_time = now;
-}
-
-bool FragmentRecovery::HasBlockedRecovery() const {
-  return blocked_.view_revision == context_.peers.view().revision &&
-         context_.loop.Now() < blocked_.last_time + kBlockedExpiryTime;
-}
-
-FileId FragmentRecovery::GetBlockedFile() const {
-  const bool is_lasting = blocked_.last_time - blocked_.first_time >= kMinBlockedTime;
-  return HasBlockedRecovery() && is_lasting ? blocked_.file : 0;
-}
-
-Task<Result<bool>> FragmentRecovery::IsKnownLoss(FileId file, const Layout& layout,
-                                                 FragmentKey key) {
+Task<Result<bool>> FragmentRecovery::CountsAsLost(FileId file, const Layout& layout,
+                                                  FragmentKey key, Duration blocked_time) {
   SF_CO_ASSIGN_OR_RETURN(const FileState state, co_await context_.store.GetFileState(file));
   if (key.version < state.GetDamageVersion(key.home) || IsUnrecoverable(file, key)) co_return true;
+  // A pass also restores the members outside its window, which may be dead. It keeps their groups.
+  SF_CO_ASSIGN_OR_RETURN(const bool is_live, co_await IsFragmentLive(context_.store, file, key));
+  if (!is_live) co_return true;
+  // Passes keep the group of a lost fragment with all its members, so a disk that returns after the
+  // rebuild still restores it. They could not keep those of a group that is on the absent disk.
+  const bool has_timed_out = blocked_time >= kBlockedRebuildTimeout &&
+                             IsRebuildingDeadServers(context_.peers.view(), layout);
   const Dependency self{context_.server_id(), context_.options.incarnation};
   const ProbeRequest request{file, key, self, self};
   for (const ServerId server : layout.servers) {
     if (server == key.home || context_.peers.view().IsActing(server)) continue;
     SF_CO_ASSIGN_OR_RETURN(const ProbeReply reply,
                            co_await context_.peers.Call(server, request, kIndexCallTimeout));
-    if (reply.has_placeholder) co_return true;
+    if (reply.has_placeholder || (has_timed_out && reply.has_group)) co_return true;
   }
   co_return false;
 }
@@ -308,6 +313,7 @@ void FragmentRecovery::RecordUnrecoverable(FileId file, const FragmentKey& key) 
 }
 
 void FragmentRecovery::ForgetUnrecoverable(FileId file, const FragmentKey& key) {
+  blocked_.RemoveFragment({file, key});
   const auto found = unrecoverable_.find(file);
   if (found == unrecoverable_.end()) return;
   context_.statistics.unrecoverable_fragment_count -= found->second.erase(key);

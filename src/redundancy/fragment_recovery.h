@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "redundancy/blocked_recoveries.h"
 #include "redundancy/location_revoker.h"
 
 namespace stripeflow {
@@ -37,25 +38,16 @@ class FragmentRecovery {
   FileId FindUnrecoverableFile(FileId start) const;
   void ForgetUnrecoverable(FileId file, const FragmentKey& key);
   // See RebuildStatus::blocked_file.
-  FileId GetBlockedFile() const;
+  FileId GetBlockedFile() const { return blocked_.GetBlockedFile(); }
 
  private:
-  // The repeated failures to recover one fragment while a disk is absent.
-  struct BlockedRecovery {
-    FileId file = 0;
-    FragmentKey key;
-    Revision view_revision = 0;
-    TimePoint first_time;
-    TimePoint last_time;
-  };
-
-  void NoteBlockedRecovery(FileId file, const FragmentKey& key);
-  bool HasBlockedRecovery() const;
-  // FetchData, but no data counts as lost while a disk of the file is absent (I20), unless it did
-  // before.
+  // FetchData, but no data counts as lost while a disk of the file is absent (I20), unless
+  // CountsAsLost allows it.
   Task<Result<ByteVector>> FetchDataOrWait(FileId file, const FragmentEntry& entry,
                                            IoPriority priority);
-  Task<Result<bool>> IsKnownLoss(FileId file, const Layout& layout, FragmentKey key);
+  // Whether a fragment whose recovery has failed for `blocked_time` waits for no absent disk.
+  Task<Result<bool>> CountsAsLost(FileId file, const Layout& layout, FragmentKey key,
+                                  Duration blocked_time);
   bool IsUnrecoverable(FileId file, const FragmentKey& key) const;
   Task<Result<ByteVector>> FetchData(FileId file, const FragmentEntry& entry, IoPriority priority);
   Task<Result<ByteVector>> Reconstruct(FileId file, const Layout& layout, const Fragment& fragment,
@@ -77,7 +69,7 @@ class FragmentRecovery {
   Semaphore background_permits_;
   Semaphore pull_permits_;
   std::map<FileId, std::set<FragmentKey>> unrecoverable_;
-  BlockedRecovery blocked_;
+  BlockedRecoveries blocked_{context_};
 };
 
 }  // namespace stripeflow

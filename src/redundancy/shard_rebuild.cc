@@ -25,6 +25,8 @@ constexpr std::size_t kMaxWindowCountPerPage = 16;
 constexpr std::size_t kConcurrentCallCount = 64;
 // While the rebuild waits for room, it pauses for this multiple of the last measurement's duration.
 constexpr int kMeasurementPauseFactor = 16;
+constexpr Duration kFirstUnreadableRetryDelay = 4s;
+constexpr Duration kMaxUnreadableRetryDelay = 24 * 60min;
 
 }  // namespace
 
@@ -41,12 +43,29 @@ Task<> ShardRebuild::Run() {
   co_await RetryUntilDone(context_, name, [this] { return CheckRoom(); });
   spdlog::info("{} starts", name);
   const TimePoint start_time = loop.Now();
-  const auto rebuild_file = [&](const ListedFile& file) { return RebuildFile(file, start_time); };
+  const auto rebuild_file = [&](const ListedFile& file) -> Task<> {
+    ++context_.statistics.remaining_file_count;
+    co_await RebuildFile(file, start_time);
+    --context_.statistics.remaining_file_count;
+  };
   co_await ForEachFileOfServer(context_, kConcurrentFileCount, rebuild_file);
   co_await RetryUntilDone(context_, name, [this] { return context_.host.FinishRepair(); });
   context_.statistics.remaining_bytes = 0;
   spdlog::info("{} ended after {} ms: rebuilt_bytes={}", name, (loop.Now() - start_time) / 1ms,
                context_.statistics.rebuilt_bytes);
+  co_await RetryUnreadableFiles();
+}
+
+Task<> ShardRebuild::RetryUnreadableFiles() {
+  for (Duration delay = kFirstUnreadableRetryDelay; !unreadable_files_.empty();
+       delay = std::min(2 * delay, kMaxUnreadableRetryDelay)) {
+    co_await SleepFor(context_.loop, delay);
+    const std::vector<ListedFile> files = std::exchange(unreadable_files_, {});
+    const auto rebuild_file = [&](std::size_t index) {
+      return RebuildFile(files[index], context_.loop.Now());
+    };
+    co_await ForEachConcurrently(files.size(), kConcurrentFileCount, rebuild_file);
+  }
 }
 
 // The measurement lists every fragment, so it is skipped if there is room for absent disks that are
@@ -142,7 +161,6 @@ Task<std::uint64_t> ShardRebuild::MeasureMissingData(const ListedFile& file) {
 }
 
 Task<> ShardRebuild::RebuildFile(const ListedFile& file, TimePoint start_time) {
-  ++context_.statistics.remaining_file_count;
   const std::string name = fmt::format("the rebuild of file={}", file.id);
   const ServerId coordinator = GetCoordinator(file.layout, context_.server_id());
   ReconcileProgress progress{
@@ -153,7 +171,7 @@ Task<> ShardRebuild::RebuildFile(const ListedFile& file, TimePoint start_time) {
   };
   co_await RetryUntilDone(context_, name, reconcile);
   co_await RetryUntilDone(context_, name, [&] { return CopyMarks(file); });
-  --context_.statistics.remaining_file_count;
+  if (progress.has_unreadable_data) unreadable_files_.push_back(file);
 }
 
 std::size_t ShardRebuild::GetWindowWeightLimit() const {

@@ -22,6 +22,9 @@ class ShardRebuild {
   // The total size of this shard's live fragments of which no delegate has a copy.
   Task<std::uint64_t> MeasureMissingData(const ListedFile& file);
   Task<> RebuildFile(const ListedFile& file, TimePoint start_time);
+  // The read errors of other disks may end, so files with unreadable data get passes at growing
+  // intervals.
+  Task<> RetryUnreadableFiles();
   std::size_t GetWindowWeightLimit() const;
   // The estimated number of this shard's fragments in one window of `file`.
   Task<Result<std::size_t>> GetWindowWeight(const ListedFile& file);
@@ -31,6 +34,7 @@ class ShardRebuild {
   RedundancyContext& context_;
   WeightedSemaphore window_permits_;                // In fragments of this shard.
   std::optional<TimePoint> next_measurement_time_;  // Unset before the first one.
+  std::vector<ListedFile> unreadable_files_;
   TaskScope tasks_;
 };
 

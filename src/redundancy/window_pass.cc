@@ -395,6 +395,8 @@ Task<Status> WindowPass::BuildGroup(std::span<const PlannedMember> members,
     occupied.push_back(added.fragment.home);
     if (added.delegate) occupied.push_back(added.delegate->server);
   }
+  if (members.front().excluded_holder != kNoServer)
+    occupied.assign(1, members.front().excluded_holder);
   std::vector<ServerId> holders =
       state_.placement.ExcludeDomains(disk_servers_, std::move(occupied));
   if (holders.empty()) {

@@ -36,7 +36,7 @@ class Planner {
         Item* item = FindItem(member);
         if (item == nullptr) continue;
         item->is_final |= !member.is_provisional;
-        item->has_group = true;
+        item->holders.push_back(held.holder);
         item->has_placeholder |= IsPlaceholder(held.group);
         item->has_redundancy |= is_complete;
       }
@@ -61,8 +61,8 @@ class Planner {
     std::uint64_t live_size = 0;
     // No writer can still add a group with this fragment and mates that the pass has not seen.
     bool is_final = false;
-    bool has_redundancy = false;  // Before the plan: it is in a complete group, or needs none.
-    bool has_group = false;       // Before the plan, complete or not.
+    bool has_redundancy = false;    // Before the plan: it is in a complete group, or needs none.
+    std::vector<ServerId> holders;  // Of its groups before the plan, complete or not.
     bool has_placeholder = false;
     bool is_left_to_writer = false;
     bool is_protected = false;
@@ -131,7 +131,8 @@ class Planner {
         const std::vector<Extent>& extents = hidden->known->entry.fragment.extents;
         if (!HaveCommonBytes(extents, unprotected_extents)) continue;
         const bool is_on_same_disk = !state_.acting_servers.contains(key.home);
-        if (known.is_readable && is_on_same_disk && !hidden->has_group && !state_.has_absent_disk)
+        if (known.is_readable && is_on_same_disk && hidden->holders.empty() &&
+            !state_.has_absent_disk)
           continue;
         hidden->live_size = hidden->GetSize();
         if (hidden->has_redundancy)
@@ -164,7 +165,8 @@ class Planner {
   // fragment hides; if there is none, more parity would take the space that the write waits for.
   bool CanLeaveToWriter(const Item& item) {
     const KnownFragment& known = *item.known;
-    if (!state_.is_reclamation || item.is_final || item.has_group || known.live_extents.empty()) {
+    if (!state_.is_reclamation || item.is_final || !item.holders.empty() ||
+        known.live_extents.empty()) {
       return false;
     }
     if (state_.has_full_disk) return item.AwaitsWriter() && ListHiddenItems(known).empty();
@@ -264,13 +266,7 @@ class Planner {
     }
     if (item.is_protected || (item.known->is_outside && !item.is_in_freed_group)) return;
     if (!item.known->is_readable) {
-      const bool needs_placeholder =
-          item.is_in_kept_group
-              ? state_.confirms_losses && !item.has_placeholder && !item.known->is_outside
-              : MayHaveLostParity(key.home);
-      if (needs_placeholder && !item.known->lacks_space && !item.known->live_extents.empty()) {
-        unrecorded_.push_back({key, !item.is_final});
-      }
+      DecidePlaceholder(key, item);
       return;
     }
     if (item.is_left_to_writer) return;
@@ -283,6 +279,22 @@ class Planner {
       size = item.live_size;
     }
     if (state_.max_member_count != 0) unprotected_.push_back({{key, !item.is_final}, size});
+  }
+
+  void DecidePlaceholder(const FragmentKey& key, const Item& item) {
+    const KnownFragment& known = *item.known;
+    if (known.lacks_space || known.live_extents.empty() || known.is_outside) return;
+    PlannedMember member{key, !item.is_final};
+    // An acting owner lists its shard without one domain, so it needs descriptors in two.
+    const bool has_single_descriptor =
+        state_.acting_servers.contains(key.home) && known.entry.state == FragmentState::kMissing &&
+        !item.holders.empty() &&
+        state_.placement.ExcludeDomains(item.holders, {item.holders.front()}).empty();
+    if (has_single_descriptor) member.excluded_holder = item.holders.front();
+    const bool needs_record = item.is_in_kept_group
+                                  ? state_.confirms_losses && !item.has_placeholder
+                                  : MayHaveLostParity(key.home);
+    if (has_single_descriptor || needs_record) unrecorded_.push_back(member);
   }
 
   // Otherwise a fragment without a group was never acknowledged. It needs no placeholder, with

@@ -59,6 +59,8 @@ struct PlannedMember {
   bool is_provisional = false;
   // It holds an old group with all members of the new one, from which it can derive the parity.
   ServerId preferred_holder = kNoServer;
+  // For a placeholder: all descriptors of the fragment are in this server's domain so far.
+  ServerId excluded_holder = kNoServer;
 };
 
 // The steps run in this order, each only after the previous one has succeeded (I14).

@@ -120,6 +120,22 @@ TEST_F(DamageMarkTest, RewrittenFileSurvivesTheRebuildAndReturnOfAThirdServer) {
   ExpectFileIntact();
 }
 
+// The repair regroups the intact members of broken groups with fragments of other windows. A pass
+// then knows such a group only from outside its window, so all its members count as live.
+TEST_F(DamageMarkTest, LostDataThatIsOverwrittenDoesNotBlockALaterRebuild) {
+  config_ = {.server_count = 8, .scan_page_size = 8};
+  Start(/*rebuild_delay=*/0s);
+  for (std::uint64_t index = 1; index <= 20; ++index) {
+    scenario_->Write(*file_, {index * 37'003 % (kFileSize / 2), index * 10'007 % (kFileSize / 8)});
+  }
+  EmptyAndRepairDisks({0, 1});
+  scenario_->Write(*file_, kWholeFile);
+  TruncateToSameSize();
+  scenario_->history.allowances().has_lost_data = false;
+  EXPECT_LT(scenario_->MeasureTime([&] { RebuildShard(2); }) / 1s, 30);
+  ExpectFileIntact();
+}
+
 TEST_F(DamageMarkTest, OverwriteOfADamagedFileOnARebuiltShardSurvivesARestart) {
   Start(/*rebuild_delay=*/0s);
   SF_EXPECT_OK(scenario_->Run(scenario_->client().Truncate(*file_, 1, kLongTimeout)));
@@ -176,6 +192,18 @@ TEST_F(DamageMarkTest, DataThatAScrubHasFoundLostDoesNotBlockTheRebuildOfItsHome
   scenario_->RunFor(1min);
   RebuildShard(0);
   EXPECT_THAT(ListDamagedHomes(*file_), ElementsAre(0, 1));
+}
+
+TEST_F(DamageMarkTest, LostDataOfARebuiltShardStaysAnErrorAfterTheLossOfItsHolder) {
+  config_.server_count = 4;
+  Start(/*rebuild_delay=*/0s);
+  scenario_->history.allowances().has_lost_data = true;
+  for (const ServerId id : {0, 1}) scenario_->FlipBitOfEachRecord(GetServer(id));
+  SF_EXPECT_OK(scenario_->Run(scenario_->Scrub(scenario_->simulator.Now() + kLongTimeout)));
+  scenario_->RunFor(1min);
+  RebuildShard(0);
+  EmptyAndRepairDisks({2});
+  EXPECT_THAT(ListDamagedHomes(*file_), testing::Contains(0));
 }
 
 TEST_F(DamageMarkTest, ScrubClearsTheDamageOfTransientReadErrors) {
