@@ -8,11 +8,11 @@ created files in `running/`.
 **Cause:** The kernel keeps one name for a directory. `__d_unalias` moves it only if it gets the old parent's
 lock without waiting.
 
-**Fix:** The mount records the name under which the kernel has each directory, and invalidates it before a
-lookup returns the directory in another parent. A name that a process is using, as its working directory or
-for an open file, stays, so that case is still open. A second inode for the moved directory would cover it,
-but would leave those processes with a deleted path for good.
+**Fix:** The mount records the name under which the kernel has each directory, and invalidates it if the
+kernel refuses the move. A name that a process is using stays, and [the mount moves
+it](moved-working-directory-has-old-parent.md). A second inode for the moved directory would leave those
+processes with a deleted path for good.
 
-**Cost:** About 400 bytes for each directory in the kernel's cache.
+**Cost:** About 450 bytes for each directory in the kernel's cache.
 
 **Test:** `PathRaceTest.ADirectoryIsFoundAfterAnotherMountHasMovedItOutOfABusyOne`.

@@ -1,4 +1,4 @@
-# `..` of a directory that another host has moved is its old parent (open)
+# `..` of a directory that another host had moved was its old parent
 
 **Found by:** independent model-run tests of the clients and of the mount.
 
@@ -6,9 +6,21 @@
 and `getcwd` then failed.
 
 **Cause:** The kernel resolves `..` from its own name of the directory, without a request, and moves that name
-only at a lookup of the new path. A rename holds the lock that this move needs.
+only at a lookup of the new path. A rename holds the lock that this move needs. The failure of `getcwd` came
+from [an earlier fix](moved-directory-is-stale.md), which invalidated the old name and could not make sure
+that a lookup followed.
 
-**Fix:** None yet. The mount could look up the new path itself when a `getattr` shows another parent.
+**Fix:** Each step of a path walk checks the directory's permissions, which needs a `getattr`. If its result
+has another name than the kernel, a thread of the mount walks the new path before the reply. A lookup that
+finds a moved directory only records it, and expires the new parent's attributes, so the kernel's second
+attempt triggers the same walk while it holds no lock. The old name is invalidated only after that walk got
+`ESTALE`, and the walk is then repeated.
 
-**Test:** `tests/known_issues/moved_working_directory_has_old_parent.py` and
-`rename_of_moved_directory_breaks_getcwd.py`.
+`getcwd` sends no request, so it has the old path, or `ENOENT` once a lookup has missed that path, until a
+call uses the directory.
+
+**Cost:** The first call in a moved directory makes about three lookups for each component of its path. It
+waits for up to 2 s if it holds a lock that the walk needs.
+
+**Test:** `PathRaceTest.AnOpenDirectoryCanBeRenamedAfterAnotherMountHasMovedIt` and
+`TheParentOfAnOpenDirectoryFollowsAMoveByAnotherMount`.

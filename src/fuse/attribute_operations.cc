@@ -7,7 +7,9 @@
 #include "base/unix_time.h"
 #include "fuse/caller_intent.h"
 #include "fuse/data_operations.h"
+#include "fuse/hidden_directory.h"
 #include "fuse/mount.h"
+#include "fuse/moved_directories.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -244,6 +246,7 @@ Task<Status> GetAttributes(Shard& shard, Request& request, FileId id, bool is_fo
   if (!node) {
     SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().LookUpFile(id));
     if (info.type != FileType::kRegular) {
+      if (!IsMountThread(request.caller().pid)) co_await UpdateKernelName(shard, info);
       ReplyAttributesWithoutData(shard, request, info);
       co_return Status();
     }

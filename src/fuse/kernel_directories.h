@@ -3,6 +3,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <unordered_map>
 
 #include "protocol/meta_namespace_messages.h"
@@ -18,8 +19,16 @@ class KernelDirectories {
   // `removed_id` is the file that this mount has removed from `path`, or 0.
   void RecordRemoval(const PathReference& path, FileId removed_id);
   void RecordRename(const PathReference& source, const PathReference& target, FileId removed_id);
+  // Call it once the kernel has accepted the name in `directory`.
+  void RecordMove(const FileInfo& directory);
   void Forget(FileId id, std::uint64_t lookup_count);
 
+  // The directories that a lookup has found in `parent`, while the kernel had them in another.
+  std::set<FileId> ListMovedChildren(FileId parent) const;
+  void ForgetMovedChild(FileId parent, FileId child);
+
+  bool Contains(FileId id) const;
+  bool HasOutdatedName(const FileInfo& directory) const;
   std::optional<PathReference> FindPath(FileId id) const;
   // The last attributes of a directory that this mount has removed, such as a working directory.
   std::optional<FileInfo> FindRemoved(FileId id) const;
@@ -32,6 +41,7 @@ class KernelDirectories {
     std::optional<Name> name;
     std::uint64_t lookup_count = 0;
     bool is_removed = false;
+    std::set<FileId> moved_children;
   };
 
   // Returns the entry that had the name, or null.

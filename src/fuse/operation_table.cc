@@ -73,10 +73,12 @@ void AddAttributeOperations(fuse_lowlevel_ops& table) {
     }
   };
   table.getattr = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
-    if (id == kHiddenDirectoryId || (id != kRootDirectoryId && IsFromMountThread(raw))) {
-      Submit(raw, id, GetHiddenAttributes, id);
-    } else {
+    if (id != kHiddenDirectoryId && !IsFromMountThread(raw)) {
       Submit(raw, id, GetPathAttributes, id, file != nullptr);
+    } else if (id == kRootDirectoryId || GetMount(raw).kernel_directories().Contains(id)) {
+      Submit(raw, id, GetAttributes, id, /*is_for_seek=*/false);
+    } else {
+      Submit(raw, id, GetHiddenAttributes, id);
     }
   };
   table.setattr = [](fuse_req_t raw, fuse_ino_t id, struct stat* attributes, int fields,

@@ -2,12 +2,12 @@
 
 #include "base/run_on_executor.h"
 #include "base/scope_exit.h"
-#include "base/task_group.h"
 #include "fuse/attribute_operations.h"
 #include "fuse/caller_intent.h"
 #include "fuse/handle_operations.h"
 #include "fuse/job_operations.h"
 #include "fuse/mount.h"
+#include "fuse/moved_directories.h"
 #include "fuse/namespace_operations.h"
 #include "protocol/migration_messages.h"
 
@@ -16,8 +16,6 @@ namespace {
 
 // A lookup must also work while the servers are down.
 constexpr Duration kSizeTimeout = 1s;
-// The caller of a lookup may hold the lock that an invalidation waits for.
-constexpr Duration kInvalidationTimeout = 1s;
 
 bool IsRetrying(Shard& shard, const Request& request) {
   return shard.mount().retries().IsRetrying(request.caller().pid, shard.loop().Now());
@@ -88,19 +86,15 @@ Task<bool> ReplyIfRenamedConcurrently(Shard& shard, Request& request, const Path
   co_return true;
 }
 
-// The kernel keeps one name for each directory. If another mount has moved `file`, the kernel moves
-// that name too, but gives ESTALE if the old parent is locked (__d_unalias). So the mount drops the
-// old name first, which works unless a process is using it.
-Task<> DropOldDirectoryName(Shard& shard, const PathReference& path, const FileInfo& file) {
-  const std::optional<PathReference> old_path =
-      shard.mount().kernel_directories().FindPath(file.id);
-  if (!old_path || old_path->base == path.base) co_return;
-  const auto invalidate = [session = shard.mount().session(), old = *old_path] {
-    return fuse_lowlevel_notify_inval_entry(session, old.base, old.path.c_str(), old.path.size());
-  };
-  RunningTask<int> invalidation(shard.loop(),
-                                RunOnExecutor(shard.loop(), shard.executor(), invalidate));
-  co_await invalidation.WaitUntil(shard.loop().Now() + kInvalidationTimeout);
+// The kernel may refuse a moved directory, and then repeats the path walk once. Without attributes
+// of the parent, that walk sends the getattr request that fuse/moved_directories.h needs.
+void RecordLookup(Mount& mount, const PathReference& path, const FileInfo& file) {
+  mount.kernel_directories().RecordLookup(path, file);
+  for (const FileId id : {path.base, file.id}) {
+    if (!mount.kernel_directories().ListMovedChildren(id).empty()) {
+      KernelInode(mount.connection(), id).DiscardPendingReplies();
+    }
+  }
 }
 
 }  // namespace
@@ -123,8 +117,7 @@ Task<Status> LookUpPath(Shard& shard, Request& request, PathReference path) {
       const bool exists = co_await SaveSnapshot(shard, request, info);
       if (!exists) continue;
     }
-    co_await DropOldDirectoryName(shard, lookup.path, info);
-    shard.mount().kernel_directories().RecordLookup(lookup.path, info);
+    RecordLookup(shard.mount(), lookup.path, info);
     ReplyEntry(shard, request, info);
     co_return Status();
   }
@@ -138,6 +131,7 @@ Task<Status> GetPathAttributes(Shard& shard, Request& request, FileId id, bool i
     request.Reply(fuse_reply_attr, &entry.attr, 0.0);
     co_return Status();
   }
+  co_await UpdateKernelNamesOfChildren(shard, id);
   const std::optional<FileSnapshot> snapshot =
       shard.mount().retries().TakeAttributes(request.caller().pid, id, shard.loop().Now());
   const Status status = co_await GetAttributes(shard, request, id, is_for_seek);

@@ -144,6 +144,39 @@ TEST_F(PathRaceTest, ADirectoryIsFoundAfterAnotherMountHasMovedItOutOfABusyOne) 
   }
 }
 
+std::string ReadKernelPath(const FileDescriptor& descriptor) {
+  return std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor.get()));
+}
+
+TEST_F(PathRaceTest, AnOpenDirectoryCanBeRenamedAfterAnotherMountHasMovedIt) {
+  for (const char* name : {"old", "old/job", "new"}) {
+    ASSERT_EQ(::mkdir(GetPath(name).c_str(), 0755), 0);
+  }
+  const FileDescriptor directory = OpenFile(GetPath("old/job"), O_RDONLY);
+  for (const char* target : {"new/job", "job", "new/renamed", "old/renamed"}) {
+    ASSERT_EQ(::rename(GetSecondPath("old/job").c_str(), GetSecondPath(target).c_str()), 0);
+    ASSERT_EQ(GetErrno(::rename(GetPath(target).c_str(), GetPath("old/job").c_str())), 0) << target;
+    EXPECT_EQ(ReadKernelPath(directory), GetPath("old/job"));
+  }
+}
+
+TEST_F(PathRaceTest, TheParentOfAnOpenDirectoryFollowsAMoveByAnotherMount) {
+  for (const char* name : {"old", "old/job", "old/job/step"}) {
+    ASSERT_EQ(::mkdir(GetPath(name).c_str(), 0755), 0);
+  }
+  for (const char* name : {"other", "other/new"}) {
+    ASSERT_EQ(::mkdir(GetSecondPath(name).c_str(), 0755), 0);
+  }
+  const FileDescriptor directory = OpenFile(GetPath("old/job/step"), O_RDONLY);
+  ASSERT_EQ(::rename(GetSecondPath("old/job").c_str(), GetSecondPath("other/new/job").c_str()), 0);
+  // The documented age of a directory's attributes.
+  std::this_thread::sleep_for(100ms);
+  struct stat parent {};
+  ASSERT_EQ(::fstatat(directory.get(), "../..", &parent, 0), 0);
+  EXPECT_EQ(parent.st_ino, GetAttributes(GetSecondPath("other/new")).st_ino);
+  EXPECT_EQ(ReadKernelPath(directory), GetPath("other/new/job/step"));
+}
+
 TEST_F(PathRaceTest, ARenameWorksInADirectoryThatWasRenamedSinceItsLookup) {
   ASSERT_EQ(::mkdir(GetPath("old").c_str(), 0755), 0);
   WriteWholeFile(GetPath("old/old"), "text");
