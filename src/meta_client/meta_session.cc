@@ -100,13 +100,14 @@ Task<Status> MetaSession::WaitForLock(FileId file, FileLock lock, TimePoint dead
 
 Task<> MetaSession::RenewUntilClosed(SessionId session) {
   const RenewSessionRequest request{.session = session};
-  while (renewed_sessions_.contains(session)) {
-    co_await SleepFor(loop_, std::min(2 * kHeartbeatInterval, lease_duration_ / 4));
+  // A restore of etcd can bring a deleted session back, with its orphans.
+  for (bool is_deleted = false; renewed_sessions_.contains(session);) {
+    co_await SleepFor(loop_, is_deleted ? lease_duration_ / 2
+                                        : std::min(2 * kHeartbeatInterval, lease_duration_ / 4));
     const TimePoint send_time = loop_.Now();
     const Result<RenewSessionReply> reply =
         co_await client_.Call(request, send_time + lease_duration_ / 2);
-    const bool is_deleted = reply.status().code() == kSessionLostError;
-    if (is_deleted) renewed_sessions_.erase(session);
+    is_deleted = reply.status().code() == kSessionLostError;
     if (is_deleted || (reply.ok() && reply->has_lost_locks)) MarkLost(session);
     if (reply.ok() && session_ == session) {
       expiry_ = send_time + lease_duration_;

@@ -9,7 +9,7 @@ namespace stripeflow {
 
 // A client session, which owns locks and orphans. It is opened on first use, and loses its
 // locks when its process stops renewing it. The next use then opens a new one with another id, and
-// the lost one is renewed for as long as it has orphans.
+// the lost one is renewed until Close, since it may have orphans.
 class MetaSession {
  public:
   // `client` must outlive this object.

@@ -225,5 +225,21 @@ TEST_F(SessionTest, TheRetentionOfOrphansEndsOnlyForAHolderThatStaysSilent) {
   ExpectNoSessionState();
 }
 
+TEST_F(SessionTest, ASessionThatASecondRestoreBringsBackIsRenewed) {
+  StartServers(2);
+  CreateOrphan(*RunTask(holder_.Open(GetDeadline())));
+  const KeyValue lease =
+      database_.Apply({.reads = {kSessionLeases.GetRange()}})->ranges[0].entries.at(0);
+  ASSERT_TRUE(database_.Apply({.deletions = {{lease.key}}}).ok());
+  simulator_.RunFor(1min);
+  ASSERT_TRUE(database_.Apply({.puts = {{lease.key, lease.value}}}).ok());
+  for (int second = 0; second < 60; ++second) {
+    simulator_.RunFor(1s);
+    ASSERT_EQ(Call(ListSilentSessionsRequest())->sessions.size(), 0) << second;
+  }
+  EXPECT_TRUE(RunTask(holder_.Close(GetDeadline())).ok());
+  ExpectNoSessionState();
+}
+
 }  // namespace
 }  // namespace stripeflow::meta
