@@ -1,5 +1,6 @@
 #include "fuse/caller.h"
 
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -102,6 +103,31 @@ void WaitUntilReplyIsProcessed(pid_t thread_id) {
   while (user_time && ReadUserTimeIfRunnable(thread_id) == user_time) {
     std::this_thread::sleep_for(1ms);
   }
+}
+
+std::optional<std::uint64_t> ReadFileSizeLimit(pid_t thread_id) {
+  rlimit limit{};
+  if (thread_id == 0 || ::prlimit(thread_id, RLIMIT_FSIZE, nullptr, &limit) != 0 ||
+      limit.rlim_cur == RLIM_INFINITY) {
+    return std::nullopt;
+  }
+  return limit.rlim_cur;
+}
+
+std::string ReadMappingTable(pid_t thread_id) {
+  constexpr std::size_t kMaxTableSize = std::size_t{256} << 20;
+  Result<std::string> table = ReadTextFile(fmt::format("/proc/{}/maps", thread_id), kMaxTableSize);
+  return table.ok() ? std::move(*table) : "";
+}
+
+std::optional<std::uint64_t> ReadFileOffset(pid_t thread_id, int descriptor, FileIdentity file) {
+  const Result<FileIdentity> source =
+      ReadFileIdentity(fmt::format("/proc/{}/fd/{}", thread_id, descriptor));
+  if (!source.ok() || *source != file) return std::nullopt;
+  const Result<std::string> text =
+      ReadTextFile(fmt::format("/proc/{}/fdinfo/{}", thread_id, descriptor));
+  if (!text.ok()) return std::nullopt;
+  return std::strtoull(FindField("\n" + *text, "pos").c_str(), nullptr, 10);
 }
 
 }  // namespace stripeflow::mount

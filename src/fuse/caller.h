@@ -4,7 +4,10 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
+
+#include "mount_protocol/process_tree.h"
 
 // What /proc tells about the thread that made a request. `thread_id` is 0 for a thread outside the
 // mount's PID namespace.
@@ -46,6 +49,15 @@ pid_t ReadProcessId(pid_t thread_id);
 
 // Returns false if either thread is gone or not visible.
 bool IsSameProcess(pid_t first_thread_id, pid_t second_thread_id);
+
+// Returns RLIMIT_FSIZE, or nullopt if it is unlimited or unknown.
+std::optional<std::uint64_t> ReadFileSizeLimit(pid_t thread_id);
+
+// Returns the text of /proc/PID/maps, which is empty without ptrace access. It may block.
+std::string ReadMappingTable(pid_t thread_id);
+
+// Returns the file offset of `descriptor`, or nullopt unless it is known to refer to `file`.
+std::optional<std::uint64_t> ReadFileOffset(pid_t thread_id, int descriptor, FileIdentity file);
 
 // Blocks until the kernel has finished with the last reply that was sent to `thread_id`.
 void WaitUntilReplyIsProcessed(pid_t thread_id);

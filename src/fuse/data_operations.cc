@@ -27,6 +27,18 @@ Task<Result<SessionId>> VerifyLocks(Shard& shard, const Request& request, const 
   co_return session;
 }
 
+// Sets `transfer`, or replies to a continuation, whose refusal is no failure of the caller's job.
+Task<Status> ApplyRingGuard(Shard& shard, Request& request, Handle& handle, Extent extent,
+                            bool is_write, RingOffsetGuard::TransferPtr& transfer) {
+  std::shared_ptr<RingOffsetGuard>& guard = handle.ring_guards[is_write ? 1 : 0];
+  if (!guard) guard = std::make_shared<RingOffsetGuard>(is_write);
+  Result<RingOffsetGuard::TransferPtr> admitted =
+      co_await guard->AdmitRequest(shard, request.caller().pid, handle.node->id, extent);
+  if (admitted.ok()) transfer = std::move(*admitted);
+  if (admitted.status().code() == RingOffsetGuard::kContinuationError) request.ReplyStatus(EIO);
+  co_return admitted.status();
+}
+
 // The kernel leaves this to the file system for a direct write.
 Task<Status> ClearPrivilegeBits(ClusterLink& link, const Request& request, FileNode& node) {
   const auto clear_bits = [](std::uint32_t mode) {
@@ -101,6 +113,7 @@ Task<Status> FinishWrite(Shard& shard, Request& request, WriteCall call, Status 
   if (RefuseCopyIfMappable(request, *handle.node, call)) co_return Status();
   if (call.is_copy) handle.node->kernel_size.RecordCopyReply();
   shard.mount().loads().Record(request.caller(), {.written_byte_count = call.data.size()});
+  RingOffsetGuard::FinishTransfer(std::move(call.ring_transfer), call.data.size());
   request.Reply(fuse_reply_write, call.data.size());
   co_return Status();
 }
@@ -122,6 +135,7 @@ Task<Status> TransferRead(Shard& shard, Request& request, EngineFilePtr file, Re
                                         std::move(*block));
   }
   shard.mount().loads().Record(request.caller(), {.read_byte_count = data->size()});
+  RingOffsetGuard::FinishTransfer(std::move(call.ring_transfer), data->size());
   co_return co_await ReplyToRead(shard, request, call.file, call.extent.offset, *data);
 }
 
@@ -174,14 +188,19 @@ Task<Status> Read(Shard& shard, Request& request, ReadCall call) {
   if (call.extent.size > max_size) {
     co_return MakeError(EIO, "read size={} exceeds {}", call.extent.size, max_size);
   }
-  const Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
+  Handle& handle = shard.files().GetHandle(call.accessor.handle_id);
   if (call.fills_page_cache())
     co_return co_await ReadPages(shard, request, handle.node, call.extent,
                                  /*is_backing_read=*/false);
+  if (call.needs_ring_guard) {
+    SF_CO_RETURN_IF_ERROR(co_await ApplyRingGuard(shard, request, handle, call.extent,
+                                                  /*is_write=*/false, call.ring_transfer));
+  }
   co_await handle.node->WriteBackStores(call.extent);
   co_await DrainBeforeRead(*handle.node, call.extent);
   const TransferPath path = handle.transfer_path;
-  co_return co_await ContinueOn(*path.shard, shard, request, TransferRead, path.file, call);
+  co_return co_await ContinueOn(*path.shard, shard, request, TransferRead, path.file,
+                                std::move(call));
 }
 
 Task<Status> Copy(Shard& shard, Request& request, std::uint64_t source_handle_id, Extent source,
@@ -210,6 +229,11 @@ Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
   if (RefuseCopyIfMappable(request, *handle.node, call)) co_return Status();
   call.token = handle.node->kernel_size.BeginWrite();
   co_await ResolveWrite(shard, handle, request.caller().pid, call);
+  // The kernel computes the offset of an append again for each attempt.
+  if (call.needs_ring_guard && (call.flags & O_APPEND) == 0) {
+    SF_CO_RETURN_IF_ERROR(co_await ApplyRingGuard(shard, request, handle, call.GetKernelExtent(),
+                                                  /*is_write=*/true, call.ring_transfer));
+  }
   if (!call.MayBeAppend()) handle.node->kernel_size.RecordAppendEnd();
   const Result<bool> is_written = co_await WriteOnOwnShard(shard, request, handle, call);
   if (!is_written.ok() || *is_written) {

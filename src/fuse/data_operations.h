@@ -13,6 +13,8 @@ struct ReadCall {
   FileId file = 0;
   Accessor accessor;
   Extent extent;
+  bool needs_ring_guard = false;
+  RingOffsetGuard::TransferPtr ring_transfer;
 };
 
 struct WriteCall {
@@ -28,6 +30,8 @@ struct WriteCall {
   bool is_copy = false;
   bool may_be_append = false;
   bool clears_privileges = false;  // The caller lacks CAP_FSETID.
+  bool needs_ring_guard = false;
+  RingOffsetGuard::TransferPtr ring_transfer;
   RequestBufferPool::Buffer buffer;
   KernelSize::WriteToken token;
   QuotaReservation reservation;

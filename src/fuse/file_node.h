@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <array>
 #include <map>
 #include <memory>
 #include <optional>
@@ -14,6 +15,7 @@
 #include "fuse/lock_holders.h"
 #include "fuse/page_copies.h"
 #include "fuse/permissions.h"
+#include "fuse/ring_offset_guard.h"
 #include "fuse/write_behind.h"
 #include "fuse/write_routing.h"
 
@@ -195,6 +197,7 @@ struct Handle {
   JobSettings job;  // Of the process that opened it.
   std::uint64_t failure_count = 0;
   TransferPath transfer_path;
+  std::array<std::shared_ptr<RingOffsetGuard>, 2> ring_guards;  // For reads and for writes.
   pid_t last_writer_thread_id = 0;
   pid_t last_writer_process_id = 0;
   bool skips_flush = false;   // The kernel sends no request when it is closed.

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 
@@ -45,10 +44,7 @@ bool KernelSize::MayBeInodeSize(std::uint64_t offset) const {
 }
 
 void KernelSize::RecordOpener(pid_t thread_id, int flags) {
-  rlimit limit{};
-  has_limited_writer_ |= IsForWriting(flags) && thread_id != 0 &&
-                         ::prlimit(thread_id, RLIMIT_FSIZE, nullptr, &limit) == 0 &&
-                         limit.rlim_cur != RLIM_INFINITY;
+  has_limited_writer_ |= IsForWriting(flags) && ReadFileSizeLimit(thread_id).has_value();
 }
 
 std::uint64_t KernelSize::PrepareCreate(int flags) {

@@ -172,9 +172,14 @@ bool HasInflatedPages(Extent extent) {
   return IsInflatedOffset(extent.offset) || IsInflatedOffset(extent.end());
 }
 
+bool NeedsRingGuard(fuse_req_t raw, const fuse_file_info& file) {
+  return (file.flags & O_DIRECT) != 0 && GetMount(raw).connection().repeats_ring_offsets;
+}
+
 void ServeRead(fuse_req_t raw, fuse_ino_t id, size_t size, off_t offset, fuse_file_info* file) {
-  const ReadCall call{id, {file->fh, file->lock_owner}, MakeExtent(offset, size)};
-  if (!call.fills_page_cache()) {
+  const ReadCall call{
+      id, {file->fh, file->lock_owner}, MakeExtent(offset, size), NeedsRingGuard(raw, *file)};
+  if (!call.fills_page_cache() && !call.needs_ring_guard) {
     if (const auto data = GetMount(raw).leased_blocks().Find(id, file->fh, call.extent)) {
       const auto reply = [&] {
         GetMount(raw).loads().Record(*fuse_req_ctx(raw), {.read_byte_count = size});
@@ -182,7 +187,7 @@ void ServeRead(fuse_req_t raw, fuse_ino_t id, size_t size, off_t offset, fuse_fi
       };
       if (ReplyUnlessPagesDropped(fuse_req_ctx(raw)->pid, reply)) return;
     }
-  } else if (HasInflatedPages(call.extent)) {
+  } else if (call.fills_page_cache() && HasInflatedPages(call.extent)) {
     fuse_reply_err(raw, EIO);
     return;
   }
@@ -201,6 +206,7 @@ void ServeWrite(fuse_req_t raw, fuse_ino_t id, const char* data, size_t size, of
                      .data = AsBytes({data, size}),
                      .flags = file->flags,
                      .clears_privileges = MustClearPrivileges(data),
+                     .needs_ring_guard = NeedsRingGuard(raw, *file),
                      .buffer = RequestReader::TakeCurrentBuffer()});
 }
 

@@ -6,7 +6,7 @@
 #include <sstream>
 
 #include "base/run_on_executor.h"
-#include "base/text_file.h"
+#include "fuse/caller.h"
 #include "fuse/caller_intent.h"
 #include "fuse/mount.h"
 #include "fuse/page_drops.h"
@@ -14,7 +14,6 @@
 namespace stripeflow::mount {
 namespace {
 
-constexpr std::size_t kMaxMappingTableSize = 256 * kMiB;
 // Only a concurrent change of the same bytes can use them up.
 constexpr int kMaxStoreCount = 8;
 
@@ -26,10 +25,8 @@ struct MappedPart {
 
 // Returns the address ranges of the writable shared mappings of files on `device`.
 std::vector<Extent> ListSharedMappings(pid_t thread_id, dev_t device) {
-  const Result<std::string> table =
-      ReadTextFile(fmt::format("/proc/{}/maps", thread_id), kMaxMappingTableSize);
   std::vector<Extent> mappings;
-  std::istringstream lines(table.ok() ? *table : "");
+  std::istringstream lines(ReadMappingTable(thread_id));
   for (std::string line; std::getline(lines, line);) {
     std::uint64_t start = 0;
     std::uint64_t end = 0;
@@ -47,15 +44,10 @@ std::vector<Extent> ListSharedMappings(pid_t thread_id, dev_t device) {
 // Returns the file offset at which `call` starts, or nullopt unless it reads `file`.
 std::optional<std::uint64_t> FindStartOffset(pid_t thread_id, const ReadArguments& call,
                                              FileIdentity file) {
-  const Result<FileIdentity> source =
-      ReadFileIdentity(fmt::format("/proc/{}/fd/{}", thread_id, call.descriptor));
-  if (!source.ok() || *source != file) return std::nullopt;
-  if (call.offset >= 0) return call.offset;
   // The kernel moves the file offset only when the call ends.
-  const Result<std::string> text =
-      ReadTextFile(fmt::format("/proc/{}/fdinfo/{}", thread_id, call.descriptor));
-  if (!text.ok()) return std::nullopt;
-  return std::strtoull(FindField("\n" + *text, "pos").c_str(), nullptr, 10);
+  const std::optional<std::uint64_t> offset = ReadFileOffset(thread_id, call.descriptor, file);
+  if (offset && call.offset >= 0) return call.offset;
+  return offset;
 }
 
 std::vector<MappedPart> ListMappedParts(pid_t thread_id, const ReadArguments& call,

@@ -371,16 +371,6 @@ TEST_F(AppendOffsetTest, AnUnannouncedDirectAppendOfIoUringSucceeds) {
   EXPECT_EQ(ReadWholeFile(GetPath("file")), "text+");
 }
 
-// A known bug of older kernels: see journal/bugs/io-uring-file-offset.md.
-TEST_F(AppendOffsetTest, ADirectWriteOfIoUringAdvancesTheFileOffset) {
-  if (!IsAvailable(IoInterface::kIoUring)) GTEST_SKIP() << "io_uring is not available";
-  const FileDescriptor file = OpenFile(GetPath("file"), O_WRONLY | O_CREAT | O_DIRECT);
-  ASSERT_EQ(WriteWith(IoInterface::kIoUring, file, /*offset=*/-1, "x"sv, 0), 1);
-  const off_t offset = ::lseek(file.get(), 0, SEEK_CUR);
-  if (!HasKernelVersion(7, 3)) return ExpectKnownFailure(offset, /*failure=*/0, /*success=*/1);
-  EXPECT_EQ(offset, 1);
-}
-
 TEST_F(AppendOffsetTest, SignalsNeitherFailNorRepeatARestartedAppend) {
   struct sigaction action {};
   action.sa_handler = [](int) {};

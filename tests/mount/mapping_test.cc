@@ -860,19 +860,9 @@ TEST_F(PausedServerMappingTest, ASharedMappingCanBeCreatedDuringAnotherThreadsWr
     const SharedMapping mapping(file, 1, PROT_READ);
     return TryWriteAt(progress, 0, "mapped");
   });
-  const auto is_mapped = [&] { return !ReadAt(progress, 0, 1).empty(); };
-  EXPECT_TRUE(WaitUntil(
-      [&] {
-        return is_mapped() || (!HasBackingFiles() && IsInSystemCall(child.pid(), SYS_mmap) &&
-                               child.Wait(500ms) == -1 && IsInSystemCall(child.pid(), SYS_mmap));
-      },
-      30s));
+  EXPECT_TRUE(WaitUntil([&] { return !ReadAt(progress, 0, 1).empty(); }, 30s));
   cluster().Resume(Server(0));
-  if (is_mapped()) {
-    EXPECT_EQ(child.Wait(), 0);
-  } else {
-    ExpectKnownFailure(child.Wait(3s), /*failure=*/-1, /*success=*/0);
-  }
+  EXPECT_EQ(child.Wait(), 0);
 }
 
 TEST_F(PausedServerMappingTest, AFaultOnTheLastPageNeedsNoMetadataService) {

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <linux/io_uring.h>
+#include <sys/types.h>
+
+#include <vector>
+
+namespace stripeflow::mount {
+
+// Returns the submission queue entries of each io_uring of the thread's process, or none without
+// ptrace access. A submitted entry remains until its slot is reused. It may block, so it must not
+// run on a shard.
+std::vector<io_uring_sqe> ReadRingEntries(pid_t thread_id);
+
+}  // namespace stripeflow::mount
