@@ -3,6 +3,7 @@
 #include "base/run_on_executor.h"
 #include "base/scope_exit.h"
 #include "fuse/call_restart.h"
+#include "fuse/mount.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -39,8 +40,11 @@ Task<Status> Append(Shard& shard, Request& request, FileNode& node, WriteCall& c
   if (system_call.may_move_file_offset && node.kernel_size.IsInflatedOffset(call.kernel_offset)) {
     co_return co_await RefuseInflatedAppend(shard, node, thread_id, system_call);
   }
+  const Extent extent = call.GetKernelExtent();
+  const bool is_full = shard.mount().buffers().IsFullTransfer(extent.size);
   const bool is_first_request =
-      node.appender.RecordRequest(thread_id, call.GetKernelExtent(), system_call.size);
+      system_call.size != 0 ? node.appender.RecordRequest(thread_id, extent, system_call.size)
+                            : node.appender.RecordOpaqueRequest(thread_id, extent, is_full);
   Result<std::uint64_t> offset = Status(EINTR, "interrupted");
   const ScopeExit end_failed_call([&] {
     if (!offset.ok()) node.appender.RecordCallEnd();

@@ -66,6 +66,15 @@ bool Appender::RecordRequest(pid_t thread_id, Extent extent, std::uint64_t call_
   return is_first;
 }
 
+bool Appender::RecordOpaqueRequest(pid_t thread_id, Extent extent, bool is_full) {
+  if (!kernel_size_.may_append_continue()) RecordCallEnd();
+  const bool is_first = RecordRequest(thread_id, extent, UINT64_MAX);
+  // Other hosts do not wait for an inflated inode, so there a new call can have the same offset
+  // after their extension has returned.
+  if (!is_full || kernel_size_.IsInflatedOffset(extent.offset)) RecordCallEnd();
+  return is_first;
+}
+
 Task<Result<std::uint64_t>> Appender::WriteUnlessOccupied(std::uint64_t offset, ByteView data,
                                                           Writer writer) {
   return Write([offset](AppendPosition /*end*/) { return offset; }, data, writer);

@@ -1,6 +1,5 @@
 #include "fuse/caller.h"
 
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -103,15 +102,6 @@ void WaitUntilReplyIsProcessed(pid_t thread_id) {
   while (user_time && ReadUserTimeIfRunnable(thread_id) == user_time) {
     std::this_thread::sleep_for(1ms);
   }
-}
-
-std::optional<std::uint64_t> ReadFileSizeLimit(pid_t thread_id) {
-  rlimit limit{};
-  if (thread_id == 0 || ::prlimit(thread_id, RLIMIT_FSIZE, nullptr, &limit) != 0 ||
-      limit.rlim_cur == RLIM_INFINITY) {
-    return std::nullopt;
-  }
-  return limit.rlim_cur;
 }
 
 std::string ReadMappingTable(pid_t thread_id) {

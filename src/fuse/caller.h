@@ -50,9 +50,6 @@ pid_t ReadProcessId(pid_t thread_id);
 // Returns false if either thread is gone or not visible.
 bool IsSameProcess(pid_t first_thread_id, pid_t second_thread_id);
 
-// Returns RLIMIT_FSIZE, or nullopt if it is unlimited or unknown.
-std::optional<std::uint64_t> ReadFileSizeLimit(pid_t thread_id);
-
 // Returns the text of /proc/PID/maps, which is empty without ptrace access. It may block.
 std::string ReadMappingTable(pid_t thread_id);
 

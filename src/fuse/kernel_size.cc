@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 
@@ -44,7 +45,10 @@ bool KernelSize::MayBeInodeSize(std::uint64_t offset) const {
 }
 
 void KernelSize::RecordOpener(pid_t thread_id, int flags) {
-  has_limited_writer_ |= IsForWriting(flags) && ReadFileSizeLimit(thread_id).has_value();
+  rlimit limit{};
+  has_limited_writer_ |= IsForWriting(flags) && thread_id != 0 &&
+                         ::prlimit(thread_id, RLIMIT_FSIZE, nullptr, &limit) == 0 &&
+                         limit.rlim_cur != RLIM_INFINITY;
 }
 
 std::uint64_t KernelSize::PrepareCreate(int flags) {
@@ -118,7 +122,7 @@ Task<> KernelSize::PrepareIoctlWriteReply(Extent extent) {
 
 bool KernelSize::CheckAppendMayContinue() {
   if (may_append_continue_) StartBarrier();
-  return may_append_continue_ && !has_barrier_failed_;
+  return may_append_continue();
 }
 
 Task<> KernelSize::PrepareRetry() {

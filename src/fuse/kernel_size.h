@@ -75,6 +75,7 @@ class KernelSize {
   Task<> PrepareIoctlWriteReply(Extent extent);
   // Whether the latest append may get further requests. If so, this starts a barrier to find out.
   bool CheckAppendMayContinue();
+  bool may_append_continue() const { return may_append_continue_ && !has_barrier_failed_; }
   void RecordAppendEnd() { may_append_continue_ = false; }
   // After the reply to copy_file_range, its thread truncates the pages of the target range.
   void RecordCopyReply() { lock_holder_ = LockHolder::kTruncatesPages; }

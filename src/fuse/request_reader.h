@@ -1,6 +1,7 @@
 #pragma once
 
 #include <fuse_lowlevel.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <memory>
@@ -29,6 +30,11 @@ class RequestBufferPool {
 
   // The size of the largest read or write.
   std::size_t max_transfer_size() const { return max_transfer_size_; }
+  // Whether the kernel may have split a call after a request of `size` bytes. A buffer that is not
+  // aligned leaves part of a page unused.
+  bool IsFullTransfer(std::size_t size) const {
+    return size + ::getpagesize() > max_transfer_size();
+  }
   // It includes room for the header of a request.
   std::size_t buffer_size() const { return max_transfer_size_ + kHeaderSize; }
 

@@ -2,6 +2,8 @@
 
 #include <sys/uio.h>
 
+#include <set>
+
 #include "base/run_on_executor.h"
 #include "base/text_file.h"
 #include "fuse/caller.h"
@@ -11,6 +13,8 @@
 
 namespace stripeflow::mount {
 namespace {
+
+constexpr std::size_t kMaxContinuationCount = 4096;
 
 bool IsWorkerThread(pid_t thread_id) {
   const Result<std::string> name = ReadTextFile(fmt::format("/proc/{}/comm", thread_id));
@@ -24,13 +28,18 @@ bool HasDirection(const io_uring_sqe& entry, bool is_write) {
   return code == IORING_OP_READ || code == IORING_OP_READV || code == IORING_OP_READ_FIXED;
 }
 
-bool UsesFileOffset(pid_t thread_id, FileIdentity file, std::uint64_t offset, bool is_write) {
+enum class OffsetSource : std::uint8_t { kUnknown, kEntry, kFileOffset };
+
+OffsetSource FindOffsetSource(pid_t thread_id, FileIdentity file, std::uint64_t offset,
+                              bool is_write) {
+  bool has_matching_entry = false;
   bool has_explicit_entry = false;
   bool has_registered_file_entry = false;
   std::set<int> descriptors;
   for (const io_uring_sqe& entry : ReadRingEntries(thread_id)) {
     if (!HasDirection(entry, is_write) || (entry.rw_flags & RWF_APPEND) != 0) continue;
     if (entry.off != UINT64_MAX) {
+      has_matching_entry |= entry.off == offset;
       has_explicit_entry |= (entry.flags & IOSQE_FIXED_FILE) != 0 || entry.off == offset;
     } else if ((entry.flags & IOSQE_FIXED_FILE) != 0) {
       has_registered_file_entry = true;
@@ -39,10 +48,11 @@ bool UsesFileOffset(pid_t thread_id, FileIdentity file, std::uint64_t offset, bo
     }
   }
   // /proc does not show the file offset of a registered file.
-  if (has_registered_file_entry && !has_explicit_entry) return true;
-  return std::ranges::any_of(descriptors, [&](int descriptor) {
-    return ReadFileOffset(thread_id, descriptor, file) == offset;
-  });
+  if (has_registered_file_entry && !has_explicit_entry) return OffsetSource::kFileOffset;
+  for (const int descriptor : descriptors) {
+    if (ReadFileOffset(thread_id, descriptor, file) == offset) return OffsetSource::kFileOffset;
+  }
+  return has_matching_entry ? OffsetSource::kEntry : OffsetSource::kUnknown;
 }
 
 }  // namespace
@@ -51,52 +61,65 @@ Task<Result<RingOffsetGuard::TransferPtr>> RingOffsetGuard::AdmitRequest(Shard& 
                                                                          pid_t thread_id,
                                                                          FileId file,
                                                                          Extent extent) {
-  const CallKind kind = co_await FindCallKind(shard, thread_id);
-  if (kind != CallKind::kOpaqueSubmit && kind != CallKind::kUnreadable) co_return TransferPtr();
+  // The submitting thread can run a continuation at the end of any system call.
+  if (TakeContinuation(extent)) {
+    co_return MakeError(kContinuationError,
+                        "io_uring continues a partial transfer at its first offset={}",
+                        extent.offset);
+  }
+  const SystemCallInfo call = co_await WaitForSystemCall(shard, thread_id);
+  if (call.read || IsSynchronousWrite(call.kind)) co_return TransferPtr();
   const FileIdentity identity{shard.mount().connection().device, file};
   const auto inspect_caller = [thread_id, identity, extent, is_write = is_write_] {
     return std::pair(IsWorkerThread(thread_id),
-                     UsesFileOffset(thread_id, identity, extent.offset, is_write));
+                     FindOffsetSource(thread_id, identity, extent.offset, is_write));
   };
-  const auto [is_worker, uses_file_offset] =
+  const auto [is_worker, source] =
       co_await RunOnExecutor(shard.loop(), shard.executor(), inspect_caller);
-  if (uses_file_offset) {
+  if (source == OffsetSource::kFileOffset) {
     co_return MakeError(
         EIO,
         "on this kernel, io_uring with O_DIRECT needs an explicit offset instead of -1 for file={}",
         file);
   }
-  if (is_worker && TakeContinuation(extent.offset)) {
-    co_return MakeError(kContinuationError,
-                        "io_uring continues a partial transfer at its first offset={}",
-                        extent.offset);
-  }
-  // A read gets a continuation only after the submitting thread's own attempt.
-  const bool may_continue = is_worker ? is_write_ : kind == CallKind::kOpaqueSubmit;
-  co_return may_continue ? BeginTransfer(thread_id, extent) : nullptr;
-}
-
-RingOffsetGuard::TransferPtr RingOffsetGuard::BeginTransfer(pid_t thread_id, Extent extent) {
-  const bool may_be_shortened = is_write_ && ReadFileSizeLimit(thread_id) == extent.end();
-  const auto record_end = [self = shared_from_this(), thread_id, extent,
-                           may_be_shortened](Transfer* transfer) {
-    const std::uint64_t size = std::unique_ptr<Transfer>(transfer)->transferred_size;
-    const std::scoped_lock lock(self->mutex_);
-    const auto last_end = self->last_ends_.extract(thread_id);
-    if (size == extent.size && !may_be_shortened) {
-      self->last_ends_[thread_id] = extent.end();
-    } else if (size != 0 || (last_end && last_end.mapped() == extent.offset)) {
-      self->partial_ends_.insert(extent.offset + size);
-    }
+  // A worker does not continue a read.
+  if (is_worker && !is_write_) co_return TransferPtr();
+  const bool is_first = source == OffsetSource::kEntry;
+  // An unreadable call is probably a synchronous one, so only an exact match counts for it.
+  const bool is_full = (is_worker || call.kind != CallKind::kUnreadable) &&
+                       shard.mount().buffers().IsFullTransfer(extent.size);
+  const auto record = [self = shared_from_this(), thread_id, extent, is_first,
+                       is_full](Transfer* transfer) {
+    self->RecordTransfer(thread_id, extent, is_first, is_full,
+                         std::unique_ptr<Transfer>(transfer)->transferred_size);
   };
-  return {new Transfer, record_end};
+  co_return TransferPtr(new Transfer, record);
 }
 
-bool RingOffsetGuard::TakeContinuation(std::uint64_t offset) {
+void RingOffsetGuard::RecordTransfer(pid_t thread_id, Extent extent, bool is_first, bool is_full,
+                                     std::uint64_t transferred_size) {
   const std::scoped_lock lock(mutex_);
-  const auto end = partial_ends_.upper_bound(offset);
-  if (end == partial_ends_.end()) return false;
-  partial_ends_.erase(end);
+  const auto previous = full_extents_.extract(thread_id);
+  const bool is_adjacent = previous && previous.mapped().end() == extent.offset;
+  const std::uint64_t min_offset = is_adjacent ? previous.mapped().offset : extent.offset;
+  const std::uint64_t remaining_size = extent.size - transferred_size;
+  if (remaining_size == 0) {
+    if (is_full) full_extents_[thread_id] = {min_offset, extent.end() - min_offset};
+  } else if (transferred_size != 0 || (is_adjacent && !is_first)) {
+    if (continuations_.size() == kMaxContinuationCount) continuations_.pop_front();
+    continuations_.push_back({min_offset, extent.offset - (transferred_size == 0 ? 1 : 0),
+                              is_full ? 0 : remaining_size, is_full ? UINT64_MAX : remaining_size});
+  }
+}
+
+bool RingOffsetGuard::TakeContinuation(Extent extent) {
+  const std::scoped_lock lock(mutex_);
+  const auto match = std::ranges::find_if(continuations_, [extent](const Continuation& candidate) {
+    return candidate.min_offset <= extent.offset && extent.offset <= candidate.max_offset &&
+           candidate.min_size <= extent.size && extent.size <= candidate.max_size;
+  });
+  if (match == continuations_.end()) return false;
+  continuations_.erase(match);
   return true;
 }
 

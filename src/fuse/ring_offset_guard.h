@@ -1,9 +1,9 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <mutex>
-#include <set>
 
 #include "base/bytes.h"
 #include "base/result.h"
@@ -38,13 +38,25 @@ class RingOffsetGuard : public std::enable_shared_from_this<RingOffsetGuard> {
   }
 
  private:
-  TransferPtr BeginTransfer(pid_t thread_id, Extent extent);
-  bool TakeContinuation(std::uint64_t offset);
+  // The first request of a possible continuation.
+  struct Continuation {
+    std::uint64_t min_offset = 0;
+    std::uint64_t max_offset = 0;
+    std::uint64_t min_size = 0;
+    std::uint64_t max_size = 0;
+  };
+
+  // `is_first` means that an entry has the request's offset, and `is_full` that the call may have a
+  // further request.
+  void RecordTransfer(pid_t thread_id, Extent extent, bool is_first, bool is_full,
+                      std::uint64_t transferred_size);
+  bool TakeContinuation(Extent extent);
 
   const bool is_write_;
   std::mutex mutex_;
-  std::map<pid_t, std::uint64_t> last_ends_;   // By thread, if its last request was complete.
-  std::multiset<std::uint64_t> partial_ends_;  // Of the transfers that may get a continuation.
+  std::map<pid_t, Extent>
+      full_extents_;  // By thread: its latest adjacent requests, if all are full.
+  std::deque<Continuation> continuations_;
 };
 
 }  // namespace stripeflow::mount

@@ -5,6 +5,7 @@
 #include <future>
 #include <thread>
 
+#include "mount/support/asynchronous_io.h"
 #include "mount/support/file_helpers.h"
 #include "mount/support/mount_fixture.h"
 
@@ -137,13 +138,23 @@ TEST_F(AppendOrderTest, AnAppendOutlastsTheLeaseOfItsMount) {
   EXPECT_EQ(ReadWholeFile(GetSecondPath("log")), std::string(2 * kRecordSize, 'a'));
 }
 
-TEST_F(AppendOrderTest, AWritePastItsEndDoesNotSplitALargeAppend) {
+class LargeAppendTest : public AppendOrderTest,
+                        public ::testing::WithParamInterface<IoInterface> {};
+
+INSTANTIATE_TEST_SUITE_P(Interfaces, LargeAppendTest,
+                         ::testing::Values(IoInterface::kSynchronous, IoInterface::kLibaio,
+                                           IoInterface::kIoUring));
+
+TEST_P(LargeAppendTest, IsNotSplitByAWritePastItsEnd) {
+  if (!IsAvailable(GetParam())) GTEST_SKIP() << "io_uring is not available";
   ::prctl(PR_SET_PTRACER, ::getpid());
   const FileDescriptor log = OpenLog();
   const FileDescriptor other = OpenFile(GetSecondPath("log"));
   const std::string record(16 * kMiB, 'a');
-  std::jthread appender(
-      [&] { EXPECT_EQ(::write(log.get(), record.data(), record.size()), record.size()); });
+  std::jthread appender([&] {
+    EXPECT_EQ(WriteWith(GetParam(), log, GetParam() == IoInterface::kLibaio ? 0 : -1, record, 0),
+              record.size());
+  });
   EXPECT_TRUE(WaitUntil([&] { return GetAttributes(other).st_size != 0; }, 2min, 1ms));
   WriteAt(other, 2 * std::ssize(record), "b");
   appender.join();

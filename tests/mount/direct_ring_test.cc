@@ -1,6 +1,4 @@
 // io_uring with O_DIRECT, whose offsets Linux 6.1 and 6.12 do not advance.
-#include <sys/resource.h>
-
 #include "mount/support/asynchronous_io.h"
 #include "mount/support/file_helpers.h"
 #include "mount/support/mount_fixture.h"
@@ -34,7 +32,7 @@ TEST_F(DirectRingTest, WritesAtTheFileOffsetDoNotReplaceEachOther) {
 }
 
 TEST_F(DirectRingTest, AReadPastTheEndRepeatsNoBytes) {
-  for (const std::size_t size : {std::size_t{5000}, std::size_t{kMiB + 5000}}) {
+  for (const std::size_t size : {std::size_t{5000}, std::size_t{kMiB}, std::size_t{kMiB + 5000}}) {
     const std::string text = GenerateText(size, 1);
     WriteAt(file_, 0, text);
     std::string buffer(size + 3000, '\0');
@@ -43,15 +41,23 @@ TEST_F(DirectRingTest, AReadPastTheEndRepeatsNoBytes) {
   }
 }
 
-TEST_F(DirectRingTest, TheRestOfAPartialWriteDoesNotReplaceItsStart) {
-  ChildProcess writer([&] {
-    const rlimit limit{4, 4};
-    ::setrlimit(RLIMIT_FSIZE, &limit);
-    std::signal(SIGXFSZ, SIG_IGN);
-    return static_cast<int>(WriteWith(kRing, file_, 0, "headtail"sv, 0));
-  });
-  EXPECT_EQ(writer.Wait(), 4);
-  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "head");
+class PartialDirectRingTest : public DirectRingTest {
+  Arguments GetClusterArguments() const override {
+    return {"--servers", "2", "--redundancy", "none"};
+  }
+  Arguments GetMountArguments() const override {
+    return {"--stripe-size", "1MiB", "--timeout", "8s"};
+  }
+};
+
+TEST_F(PartialDirectRingTest, TheRestOfAWriteDoesNotReplaceItsStart) {
+  const std::string text = GenerateText(kMiB + 5000, 1);
+  WriteAt(file_, 0, text);
+  const ProcessName server = FindHome("file", 1);
+  cluster().Pause(server);
+  EXPECT_LT(WriteWith(kRing, file_, 0, text, 0), std::ssize(text));
+  cluster().Resume(server);
+  EXPECT_TRUE(ReadWholeFile(GetSecondPath("file")) == text);
 }
 
 // The mount takes any kernel for an old one.
