@@ -33,7 +33,7 @@ Two independent model-run reviews read these changes. They found the following t
 | Test | Change | State |
 |---|---|---|
 | `EarlyParityTest` | The limit rose from 3.75 to 5 round trips, and the metadata hosts have no delay. With that delay a lone write takes 26 ms, against the old limit of 15. | The cost of sending the size mark after the parity, and of publishing each log position. No case bounds the second. |
-| `MountCommandTest.TheCapacityIsLimitedBy...` | The file system and the bounds were doubled, since the value also fell below the old bound without any fix. | The fall is unexplained. |
+| `MountCommandTest.TheCapacityIsLimitedBy...` | The file system and the bounds were doubled, since the value also fell below the old bound without any fix. | The check was wrong. A server samples its file system every 0.5 s, so at first it misses the 40 MiB that each later server allocates: we measured 193, 156 and 119 MiB, and then 119 for all. The test has the small file system again, waits for that, and expects exact numbers of segments. |
 | The random runs | They roll a disk back only where that is detectable. | Undetected rollbacks with parity and without failover should return. |
 | `StalledBufferTest` | It stalls the parity server, since a buffered write now waits for its home. Only the error of `fsync` shows the dropped write. | No test has a home that fails between the version and the data. |
 | `LaterStoresOfTheOldOrTheNewBytesAreWritten` | A full disk replaced the paused server. | A write-back that arrives after its timeout is not covered. |

@@ -132,10 +132,15 @@ TEST_F(MountCommandTest, TheCapacityIsLimitedByAFileSystemThatTheServersShare) {
   if (::geteuid() != 0) GTEST_SKIP() << "mounting tmpfs needs root";
   const TemporaryDirectory directory;
   const CommandResult result = RunCommand({"unshare", "--mount", "bash", "-euc", R"sh(
-    cd "$1" && mkdir disk point && mount -t tmpfs -o size=512M disk disk && mkdir disk/{0,1,2}
+    cd "$1" && mkdir disk point && mount -t tmpfs -o size=256M disk disk && mkdir disk/{0,1,2}
     trap 'fusermount3 -u -z point; "$0" cluster down --dir cluster >&2' EXIT
     "$0" cluster up --dir cluster --disks "$1/disk/0,$1/disk/1,$1/disk/2" --capacity 1GiB >&2
     export STRIPEFLOW_CONFIG=$1/cluster/client.toml
+    # A server samples the free space periodically, so at first it misses the other servers' logs.
+    for _ in {1..300}; do
+      "$0" df --json | jq -e 'all(.servers[]; .capacity_bytes < 120 * 1024 * 1024)' >&2 && break
+      sleep 0.1
+    done
     "$0" mount point >&2
     "$0" df --json | jq '.capacity_bytes, .available_bytes, .servers[0].capacity_bytes'
     df --block-size 1 --output=size,avail point | tail -n 1)sh",
@@ -144,9 +149,11 @@ TEST_F(MountCommandTest, TheCapacityIsLimitedByAFileSystemThatTheServersShare) {
   std::istringstream output(result.output);
   const std::vector<std::uint64_t> sizes(std::istream_iterator<std::uint64_t>(output), {});
   ASSERT_EQ(sizes.size(), 5);
-  for (const std::uint64_t size : sizes) {
-    EXPECT_GT(size, 256 * kMiB);
-    EXPECT_LT(size, 512 * kMiB);
+  // The file system has room for 30 segments. Each server has allocated 5, and reserves 4 of them.
+  constexpr double kClientBytesPerSegment = 7.43 * kMiB;
+  const std::vector<int> expected_segment_counts = {18, 18, 16, 18, 18};
+  for (std::size_t index = 0; index < sizes.size(); ++index) {
+    EXPECT_NEAR(sizes[index] / kClientBytesPerSegment, expected_segment_counts[index], 0.5);
   }
 }
 
