@@ -42,8 +42,8 @@ template <typename Request, typename... Exceptions>
 constexpr bool kIsNoneOf = (!std::is_same_v<Request, Exceptions> && ...);
 template <typename Request>
 constexpr bool kNeedsConfirmedEtcd =
-    kIsNoneOf<Request, GetClusterViewRequest, RegisterRequest, HeartbeatRequest,
-              PublishPositionRequest, GetFileEventsRequest, RenewSessionRequest,
+    kIsNoneOf<Request, GetClusterViewRequest, GetRequestEpochRequest, RegisterRequest,
+              HeartbeatRequest, PublishPositionRequest, GetFileEventsRequest, RenewSessionRequest,
               AcceptRestoreRequest, ReportMembershipRequest, GetMetadataSpaceRequest,
               ReportLoadRequest, GetLoadRequest>;
 

@@ -1,4 +1,5 @@
 #include "meta/membership_snapshot.h"
+#include "meta/request_expiry.h"
 #include "meta_client/meta_session.h"
 #include "protocol/meta_restore_messages.h"
 #include "unit/meta/meta_fixture.h"
@@ -48,6 +49,12 @@ class RollbackTest : public MetaFixture {
     request.witness = heartbeat.witness;
     heartbeat.incarnation = Register(request)->incarnation;
     return heartbeat;
+  }
+
+  // Afterwards, each new client must fetch the request epoch for its first mutation.
+  void ExpireOutcomes() {
+    simulator_.RunFor(RequestExpiry::kMinRetentionTime + 1min);
+    ASSERT_EQ(CountKeys(kRequests), 0);
   }
 
   MemoryDatabase backup_;
@@ -111,6 +118,23 @@ TEST_F(RollbackTest, NewServicesWaitForAWitness) {
   simulator_.RunFor(100ms);
   RestartServices();
   ExpectRefusal("waiting for storage servers");
+}
+
+TEST_F(RollbackTest, NewServerProcessesConfirmAnEtcdWhoseOutcomesHaveExpired) {
+  ExpireOutcomes();
+  const auto heartbeats = std::exchange(heartbeats_, {});
+  simulator_.RunFor(kLeaseExpiryTime);
+  RestartServices();
+  client_ = StartClient("restarted");
+  for (const auto& [server, heartbeat] : heartbeats) {
+    RegisterRequest request = MakeRegistration(server);
+    request.witness = heartbeat.witness;
+    const Result<RegisterReply> reply = Register(request);
+    ASSERT_TRUE(reply.ok()) << reply.status().message();
+    heartbeats_[server] = heartbeat;
+    heartbeats_[server].incarnation = reply->incarnation;
+  }
+  EXPECT_TRUE(LookUp("/previous").ok());
 }
 
 TEST_F(RollbackTest, OneOfFourServersConfirmsOnlyAfterALeaseDuration) {
