@@ -62,7 +62,8 @@ TEST_P(TruncateRaceTest, TruncateThatWaitsForAServerDelaysNoWriteToTheOthers) {
     scenario.fabric().Partition("client0", server.host());
     const auto truncate = scenario.Start(scenario.client().Truncate(file, 0, 15s));
     while (!truncate->has_value()) {
-      scenario.Write(file, kFirstWrite, 1);
+      const Duration time = scenario.MeasureTime([&] { scenario.Write(file, kFirstWrite, 1); });
+      ASSERT_LT(time / 1ms, 100);
       // After a failover the truncate no longer waits, and may hold writes for its second round.
       if (!scenario.GetView().IsActing(server.id())) {
         ASSERT_EQ(scenario.client(1).statistics().busy_count, 0);
