@@ -135,6 +135,7 @@ With its fix, 16 runs of such mixes passed; before it, 1 of 8 had failed, so tha
 | 68a8039 | About 700 of 874, stopped for the next row | About 690 of 815 | TSan, inside the uninstrumented HTTP library; now suppressed. |
 | a53acea | 587, without the mount's tests and most scenarios | 525, without the mount's tests and the scenarios | None |
 | 01f6f00 | All 998, of which 25 are skipped | All 924, of which 26 are skipped | None. Under TSan one test waited for the sanitizer's own thread to stop; fixed in 48b9bad. |
+| 55002a5 | Only 269: the unit tests of `base`, `protocol`, `redundancy`, `client`, `server` and `net` | Only 177: the same without `net` | None. No test failed or was skipped. |
 
 The tests that preload the library into other programs are skipped under both. The four fuzzers ran for 7
 minutes on wire format 2, and the service fuzzer for another 45 CPU minutes, with no failure. Until then that
