@@ -40,7 +40,13 @@ Task<Result<JobSettings>> FindCallerJobs(Shard& shard, const Request& request) {
 bool IsJobFailure(const Request& request, const Status& status) {
   if (status.ok() || !request.io_call()) return false;
   const int error = ToErrno(status);
-  if (request.io_call()->kind == IoCallKind::kLock) return error == ENOLCK;
+  const IoCallKind kind = request.io_call()->kind;
+  if (kind == IoCallKind::kLock) return error == ENOLCK || error == EIO;
+  if (kind == IoCallKind::kMetadata) {
+    // Other errors, such as EEXIST, are answers that correct programs expect.
+    const bool is_fault = error == EIO || error == ENOSPC || error == EDQUOT || error == EINTR;
+    if (!is_fault || IsMountThread(request.caller().pid)) return false;
+  }
   // The kernel repeats a call with a path.
   if (error == ESTALE) return request.io_call()->handle_id != 0;
   if (error == EINTR && !request.io_call()->has_dropped_writes) {

@@ -284,7 +284,7 @@ Task<Status> SetLock(Shard& shard, Request& request, std::uint64_t handle_id, Fi
   const Status status = co_await ApplyLock(shard, request, handle, lock, waits);
   // EAGAIN from any other operation becomes EIO.
   if (status.code() == EAGAIN) request.ReplyStatus(EAGAIN);
-  if (status.code() == ENOBUFS) request.ReplyStatus(ENOLCK);
+  if (status.code() == ENOBUFS) co_return Status(ENOLCK, status.message());
   co_return status;
 }
 

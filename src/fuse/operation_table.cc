@@ -29,6 +29,7 @@ static_assert(FUSE_ROOT_ID == kRootDirectoryId);
 
 Mount& GetMount(fuse_req_t raw) { return *static_cast<Mount*>(fuse_req_userdata(raw)); }
 
+// For requests whose failure no job must hear of.
 template <typename Operation, typename... Arguments>
 void Submit(fuse_req_t raw, FileId id, Operation operation, Arguments... arguments) {
   GetMount(raw).loads().Record(*fuse_req_ctx(raw), {.request_count = 1});
@@ -42,9 +43,15 @@ void SubmitIo(fuse_req_t raw, IoCall call, Operation operation, Arguments... arg
 }
 
 template <typename Operation, typename... Arguments>
-void SubmitToNamespaceShard(fuse_req_t raw, Operation operation, Arguments... arguments) {
+void SubmitToNamespaceShard(fuse_req_t raw, IoCall call, Operation operation,
+                            Arguments... arguments) {
   GetMount(raw).loads().Record(*fuse_req_ctx(raw), {.request_count = 1});
-  GetMount(raw).GetNamespaceShard().Submit(Request(raw), operation, std::move(arguments)...);
+  GetMount(raw).GetNamespaceShard().Submit(Request(raw, call), operation, std::move(arguments)...);
+}
+
+// For a call with a name, `id` is its directory.
+IoCall MakeMetadataCall(const char* name, FileId id) {
+  return {.name = name, .file = id, .kind = IoCallKind::kMetadata};
 }
 
 bool IsFromMountThread(fuse_req_t raw) { return IsMountThread(fuse_req_ctx(raw)->pid); }
@@ -66,15 +73,19 @@ void AddAttributeOperations(fuse_lowlevel_ops& table) {
       const FileId id = std::strtoull(name, nullptr, 10);
       Submit(raw, id, LookUpHiddenFile, id);
     } else if (name == GetHiddenDirectoryName() && IsFromMountThread(raw)) {
-      SubmitToNamespaceShard(raw, LookUpHiddenDirectory);
+      SubmitToNamespaceShard(raw, MakeMetadataCall("lookup", parent), LookUpHiddenDirectory);
     } else {
       IdentifyCaller(GetMount(raw).GetNamespaceShard(), *fuse_req_ctx(raw));
-      SubmitToNamespaceShard(raw, LookUpPath, PathReference{parent, name});
+      SubmitToNamespaceShard(raw, MakeMetadataCall("lookup", parent), LookUpPath,
+                             PathReference{parent, name});
     }
   };
   table.getattr = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
     if (id != kHiddenDirectoryId && !IsFromMountThread(raw)) {
-      Submit(raw, id, GetPathAttributes, id, file != nullptr);
+      // The kernel names the descriptor for SEEK_END, but not for fstat.
+      const IoCall call =
+          file != nullptr ? IoCall{"lseek", id, file->fh} : MakeMetadataCall("stat", id);
+      SubmitIo(raw, call, GetPathAttributes, id, file != nullptr);
     } else if (id == kRootDirectoryId || GetMount(raw).kernel_directories().Contains(id)) {
       Submit(raw, id, GetAttributes, id, /*is_for_seek=*/false);
     } else {
@@ -90,7 +101,8 @@ void AddAttributeOperations(fuse_lowlevel_ops& table) {
       SubmitIo(raw, {"truncate", id, handle_id}, SetPathAttributes, id, *attributes, fields,
                handle_id);
     } else {
-      Submit(raw, id, SetPathAttributes, id, *attributes, fields, handle_id);
+      SubmitIo(raw, MakeMetadataCall("setattr", id), SetPathAttributes, id, *attributes, fields,
+               handle_id);
     }
   };
   table.statfs = [](fuse_req_t raw, fuse_ino_t /*id*/) {
@@ -100,24 +112,29 @@ void AddAttributeOperations(fuse_lowlevel_ops& table) {
 
 void AddNamespaceOperations(fuse_lowlevel_ops& table) {
   table.mknod = [](fuse_req_t raw, fuse_ino_t parent, const char* name, mode_t mode, dev_t) {
-    Submit(raw, parent, MakeNode, PathReference{parent, name}, mode, std::string());
+    SubmitIo(raw, MakeMetadataCall("mknod", parent), MakeNode, PathReference{parent, name}, mode,
+             std::string());
   };
   table.mkdir = [](fuse_req_t raw, fuse_ino_t parent, const char* name, mode_t mode) {
-    Submit(raw, parent, MakeNode, PathReference{parent, name}, S_IFDIR | mode, std::string());
+    SubmitIo(raw, MakeMetadataCall("mkdir", parent), MakeNode, PathReference{parent, name},
+             S_IFDIR | mode, std::string());
   };
   table.symlink = [](fuse_req_t raw, const char* target, fuse_ino_t parent, const char* name) {
-    Submit(raw, parent, MakeNode, PathReference{parent, name}, S_IFLNK | ACCESSPERMS,
-           std::string(target));
+    SubmitIo(raw, MakeMetadataCall("symlink", parent), MakeNode, PathReference{parent, name},
+             S_IFLNK | ACCESSPERMS, std::string(target));
   };
   table.link = [](fuse_req_t raw, fuse_ino_t id, fuse_ino_t parent, const char* name) {
-    Submit(raw, id, Link, id, PathReference{parent, name});
+    SubmitIo(raw, MakeMetadataCall("link", id), Link, id, PathReference{parent, name});
   };
-  table.readlink = [](fuse_req_t raw, fuse_ino_t id) { Submit(raw, id, ReadPathSymlink, id); };
+  table.readlink = [](fuse_req_t raw, fuse_ino_t id) {
+    SubmitIo(raw, MakeMetadataCall("readlink", id), ReadPathSymlink, id);
+  };
   table.unlink = [](fuse_req_t raw, fuse_ino_t parent, const char* name) {
-    SubmitToNamespaceShard(raw, Unlink, PathReference{parent, name});
+    SubmitToNamespaceShard(raw, MakeMetadataCall("unlink", parent), Unlink,
+                           PathReference{parent, name});
   };
   table.rmdir = [](fuse_req_t raw, fuse_ino_t parent, const char* name) {
-    Submit(raw, parent, RemoveDirectory, PathReference{parent, name});
+    SubmitIo(raw, MakeMetadataCall("rmdir", parent), RemoveDirectory, PathReference{parent, name});
   };
   table.forget = [](fuse_req_t raw, fuse_ino_t id, std::uint64_t lookup_count) {
     GetMount(raw).kernel_directories().Forget(id, lookup_count);
@@ -125,8 +142,8 @@ void AddNamespaceOperations(fuse_lowlevel_ops& table) {
   };
   table.rename = [](fuse_req_t raw, fuse_ino_t parent, const char* name, fuse_ino_t new_parent,
                     const char* new_name, unsigned flags) {
-    Submit(raw, parent, Rename, PathReference{parent, name}, PathReference{new_parent, new_name},
-           flags);
+    SubmitIo(raw, MakeMetadataCall("rename", parent), Rename, PathReference{parent, name},
+             PathReference{new_parent, new_name}, flags);
   };
 }
 
@@ -138,7 +155,8 @@ void AddDirectoryOperations(fuse_lowlevel_ops& table) {
   };
   table.readdir = [](fuse_req_t raw, fuse_ino_t id, size_t size, off_t offset,
                      fuse_file_info* file) {
-    Submit(raw, id, ReadDirectory, id, reinterpret_cast<DirectoryCursor*>(file->fh), offset, size);
+    SubmitIo(raw, MakeMetadataCall("readdir", id), ReadDirectory, id,
+             reinterpret_cast<DirectoryCursor*>(file->fh), offset, size);
   };
   table.releasedir = [](fuse_req_t raw, fuse_ino_t /*id*/, fuse_file_info* file) {
     delete reinterpret_cast<DirectoryCursor*>(file->fh);
@@ -148,11 +166,12 @@ void AddDirectoryOperations(fuse_lowlevel_ops& table) {
 
 void AddHandleOperations(fuse_lowlevel_ops& table) {
   table.open = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
-    Submit(raw, id, OpenPath, id, file->flags);
+    SubmitIo(raw, MakeMetadataCall("open", id), OpenPath, id, file->flags);
   };
   table.create = [](fuse_req_t raw, fuse_ino_t parent, const char* name, mode_t mode,
                     fuse_file_info* file) {
-    SubmitToNamespaceShard(raw, CreatePath, PathReference{parent, name}, mode, file->flags);
+    SubmitToNamespaceShard(raw, MakeMetadataCall("create", parent), CreatePath,
+                           PathReference{parent, name}, mode, file->flags);
   };
   table.flush = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
     SubmitIo(raw, {"close", id, file->fh, IoCallKind::kClose}, Flush,
@@ -223,7 +242,7 @@ void AddDataOperations(fuse_lowlevel_ops& table) {
                        .is_copy = true});
   };
   table.lseek = [](fuse_req_t raw, fuse_ino_t id, off_t offset, int whence, fuse_file_info* file) {
-    Submit(raw, id, SeekDataOrHole, file->fh, offset, whence);
+    SubmitIo(raw, {"lseek", id, file->fh}, SeekDataOrHole, file->fh, offset, whence);
   };
   table.fallocate = [](fuse_req_t raw, fuse_ino_t id, int mode, off_t offset, off_t size,
                        fuse_file_info* file) {
@@ -233,7 +252,8 @@ void AddDataOperations(fuse_lowlevel_ops& table) {
 
 void AddLockOperations(fuse_lowlevel_ops& table) {
   table.getlk = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file, struct flock* range) {
-    Submit(raw, id, TestLock, id, ConvertFcntlLock(*range, file->lock_owner));
+    SubmitIo(raw, {"lock", id, file->fh, IoCallKind::kLock}, TestLock, id,
+             ConvertFcntlLock(*range, file->lock_owner));
   };
   table.setlk = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file, struct flock* range,
                    int waits) {

@@ -59,6 +59,66 @@ os.pwrite(file, bytes(1 << 20), 0)')sh",
   EXPECT_THAT(result.error_output, HasSubstr("interrupted"));
 }
 
+// Prints the name of each of $CALLS whose job does not exit with 74, after the call has failed with
+// EIO. All jobs open their files before the process $VICTIM is killed.
+constexpr const char* kIgnoredFailureScript = R"sh(
+  cd "$LOCAL"
+  for call in $CALLS; do
+    mkdir "$FIRST/$call" && echo text > "$FIRST/$call/file"
+    ($RUN -- python3 -c '
+import errno, fcntl, os, sys, time
+call, directory = sys.argv[1:]
+file = os.open(directory + "/file", os.O_RDWR)
+listing = os.scandir(directory)
+open(call, "w").close()
+while not os.path.exists("killed"): time.sleep(0.05)
+try: {
+    "seek_end": lambda: os.lseek(file, 0, os.SEEK_END),
+    "seek_data": lambda: os.lseek(file, 0, os.SEEK_DATA),
+    "fstat": lambda: os.fstat(file),
+    "open": lambda: os.open(directory + "/file", os.O_RDONLY),
+    "rename": lambda: os.rename(directory + "/file", directory + "/new"),
+    "fchmod": lambda: os.fchmod(file, 0o600),
+    "readdir": lambda: list(listing),
+    "lock": lambda: fcntl.flock(file, fcntl.LOCK_EX),
+  }[call]()
+except OSError as error: os._exit(error.errno != errno.EIO)
+os._exit(2)' $call "$FIRST/$call" && status=0 || status=$?
+     test $status = 74 || echo $call $status) &
+  done
+  for call in $CALLS; do until test -e $call; do sleep 0.05; done; done
+  kill -KILL $VICTIM
+  touch killed
+  wait)sh";
+
+TEST_P(JobTest, ACallThatFailsForALostServerFailsTheJob) {
+  const CommandResult result = RunScript(fmt::format(
+      "CALLS='seek_end seek_data fstat open' VICTIM={} {}", GetServerPid(), kIgnoredFailureScript));
+  EXPECT_TRUE(IsOk(result));
+  EXPECT_EQ(result.output, "") << result;
+}
+
+TEST_P(JobTest, ACallThatFailsForALostMetadataServiceFailsTheJob) {
+  const CommandResult result =
+      RunScript(fmt::format("CALLS='rename fchmod readdir lock' VICTIM={} {}",
+                            cluster().FindPid(Meta(0)).value(), kIgnoredFailureScript));
+  cluster().Up();
+  EXPECT_TRUE(IsOk(result));
+  EXPECT_EQ(result.output, "") << result;
+}
+
+TEST_P(JobTest, AnErrorThatDescribesTheFilesDoesNotFailTheJob) {
+  EXPECT_TRUE(IsOk(RunScript(R"sh(cd "$FIRST"; $RUN -- python3 -c '
+import os
+os.makedirs("a/b")
+file = os.open("file", os.O_RDWR | os.O_CREAT)
+for call in (lambda: os.stat("missing"), lambda: os.mkdir("a"), lambda: os.rmdir("a"),
+             lambda: os.mkfifo("pipe"), lambda: os.lseek(file, 0, os.SEEK_DATA)):
+    try: call()
+    except OSError: continue
+    raise SystemExit(1)')sh")));
+}
+
 TEST_P(JobTest, AnOrphanWithoutAnEnvironmentBelongsToTheJob) {
   const CommandResult result = RunScript(fmt::format(R"sh(
     echo "sleep 0.2; exec 3> $FIRST/file; kill -KILL {}; echo text >&3" > "$LOCAL/script"
