@@ -4,8 +4,8 @@
 #include <sys/stat.h>
 
 #include <array>
-#include <filesystem>
 
+#include "base/durable_directory.h"
 #include "base/file_descriptor.h"
 
 namespace stripeflow {
@@ -44,16 +44,6 @@ bool WriteFully(int descriptor, ByteView bytes) {
     if (size > 0) bytes = bytes.subspan(size);
   }
   return true;
-}
-
-Status SyncParentDirectory(const std::string& path) {
-  const std::string parent = std::filesystem::path(path).parent_path() / "";
-  const char* directory_path = parent.empty() ? "." : parent.c_str();
-  const FileDescriptor directory(::open(directory_path, O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!directory.is_valid() || ::fsync(directory.get()) != 0) {
-    return MakeSystemError("cannot flush the directory of " + path);
-  }
-  return {};
 }
 
 }  // namespace stripeflow

@@ -20,7 +20,4 @@ Status WriteTextFile(const std::string& path, std::string_view text, mode_t mode
 // Writes all of `bytes` at the descriptor's position. Returns false and sets errno on failure.
 bool WriteFully(int descriptor, ByteView bytes);
 
-// Makes the entries of the directory that contains `path` durable.
-Status SyncParentDirectory(const std::string& path);
-
 }  // namespace stripeflow

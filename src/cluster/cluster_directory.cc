@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "base/durable_directory.h"
 #include "config/toml_file.h"
 #include "config/units.h"
 
@@ -71,7 +72,9 @@ std::uint32_t ClusterDirectory::GetNextServerId() const {
 Status ClusterDirectory::MarkServerRemoved(std::uint32_t id) const {
   const ProcessName name{Role::kServer, id};
   const std::string path = GetConfigPath(name);
-  if (::rename(path.c_str(), GetPath(name.ToString() + kRemovedSuffix).c_str()) == 0) return {};
+  if (::rename(path.c_str(), GetPath(name.ToString() + kRemovedSuffix).c_str()) == 0) {
+    return SyncParentDirectory(path);
+  }
   return errno == ENOENT ? Status() : MakeSystemError("cannot rename " + path);
 }
 

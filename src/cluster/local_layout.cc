@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/durable_directory.h"
 #include "config/toml_file.h"
 #include "store/data_directory.h"
 
@@ -42,8 +43,8 @@ Result<Disk> InspectDisk(const ClusterDirectory& directory, const LocalLayout& l
   const std::string path = layout.disks.empty() ? directory.path() : layout.disks[id];
   struct stat status {};
   struct statvfs space {};
-  if ((::mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) ||
-      ::stat((path + "/").c_str(), &status) != 0 || ::access(path.c_str(), W_OK | X_OK) != 0 ||
+  SF_RETURN_IF_ERROR(EnsureDirectory(path, 0700).WithContext("cannot use the disk " + path));
+  if (::stat((path + "/").c_str(), &status) != 0 || ::access(path.c_str(), W_OK | X_OK) != 0 ||
       ::statvfs(path.c_str(), &space) != 0) {
     return MakeSystemError("cannot use the disk " + path);
   }

@@ -11,6 +11,7 @@
 #include <array>
 #include <memory>
 
+#include "base/durable_directory.h"
 #include "base/text_file.h"
 
 namespace stripeflow {
@@ -108,9 +109,7 @@ Status CreateCertificates(const std::string& directory, const std::vector<std::s
   SF_ASSIGN_OR_RETURN(const std::string names, FormatAlternativeNames(hosts));
   const CertificatePaths paths(directory);
   if (access(paths.authority.c_str(), F_OK) == 0) return MakeSystemError(paths.authority, EEXIST);
-  if (mkdir(directory.c_str(), 0700) != 0 && errno != EEXIST) {
-    return MakeSystemError("create " + directory);
-  }
+  SF_RETURN_IF_ERROR(EnsureDirectory(directory, 0700));
   const Extensions authority_extensions = {{NID_basic_constraints, "critical,CA:TRUE"},
                                            {NID_key_usage, "critical,keyCertSign"},
                                            {NID_subject_key_identifier, "hash"}};

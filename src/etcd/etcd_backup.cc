@@ -9,6 +9,7 @@
 #include <set>
 #include <thread>
 
+#include "base/durable_directory.h"
 #include "base/text_file.h"
 #include "etcd/certificates.h"
 #include "etcd/etcd_client.h"
@@ -102,9 +103,7 @@ Status RemoveOldSnapshots(const std::string& output_directory, std::size_t keep_
 
 Status BackUpEtcdMember(const EtcdMember& member, const std::string& output_directory,
                         std::size_t keep_count) {
-  if (::mkdir(output_directory.c_str(), 0700) != 0 && errno != EEXIST) {
-    return MakeSystemError("cannot create " + output_directory);
-  }
+  SF_RETURN_IF_ERROR(EnsureDirectory(output_directory, 0700));
   SF_RETURN_IF_ERROR(CheckFreeSpace(member, output_directory));
   const std::string path = fmt::format("{}/{}{:%Y%m%dT%H%M%SZ}.db", output_directory, kNamePrefix,
                                        fmt::gmtime(std::time(nullptr)));

@@ -3,8 +3,8 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <filesystem>
 
+#include "base/durable_directory.h"
 #include "base/text_file.h"
 #include "etcd/write_ahead_log.h"
 
@@ -48,10 +48,8 @@ Result<MemberData> InspectMemberDirectory(const std::string& data_directory) {
 }
 
 Status StampMemberDirectory(const std::string& data_directory) {
-  std::error_code error;
-  std::filesystem::create_directories(data_directory + kMemberPath, error);
-  if (error) return MakeSystemError("cannot create " + data_directory, error.value());
   for (const std::string& path : {data_directory, data_directory + kMemberPath}) {
+    SF_RETURN_IF_ERROR(EnsureDirectoryAndParents(path, S_IRWXU));
     if (::chmod(path.c_str(), S_IRWXU) != 0) return MakeSystemError("chmod " + path);
   }
   SF_RETURN_IF_ERROR(WriteTextFile(data_directory + kStampPath, ""));

@@ -4,6 +4,7 @@
 #include <sodium.h>
 #include <sys/stat.h>
 
+#include "base/durable_directory.h"
 #include "base/file_descriptor.h"
 #include "base/text_file.h"
 

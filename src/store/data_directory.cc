@@ -9,6 +9,7 @@
 
 #include <fstream>
 
+#include "base/durable_directory.h"
 #include "base/file_descriptor.h"
 #include "base/thread_pool.h"
 #include "store/file_disk.h"
@@ -26,11 +27,7 @@ constexpr std::uint64_t kMinIndexSpace = 1 * kMiB;
 constexpr const char* kBootIdPath = "/proc/sys/kernel/random/boot_id";
 
 Result<FileDescriptor> LockDirectory(const std::filesystem::path& directory) {
-  std::error_code error;
-  if (std::filesystem::create_directories(directory, error)) {
-    std::filesystem::permissions(directory, std::filesystem::perms::owner_all, error);
-  }
-  if (error) return MakeSystemError("create the directory", error.value());
+  SF_RETURN_IF_ERROR(EnsureDirectoryAndParents(directory, S_IRWXU));
   // Locking the directory itself leaves no lock file that could be deleted while it is held.
   FileDescriptor lock(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!lock.is_valid()) return MakeSystemError("open the directory");

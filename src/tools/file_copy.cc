@@ -99,12 +99,12 @@ class ReplacementFile {
 
   Status Commit(std::uint64_t size) {
     if (written_size_ < size) SF_RETURN_IF_ERROR(file_->Extend(size));
+    if (!options_.take_copy) SF_RETURN_IF_ERROR(SetFinalAttributes());
     SF_RETURN_IF_ERROR(file_->Flush());
     if (options_.take_copy) {
       options_.take_copy(std::move(file_));
       return {};
     }
-    SF_RETURN_IF_ERROR(SetFinalAttributes());
     SF_RETURN_IF_ERROR(file_system().Rename(path_, file_system(), copy_.target.path));
     file_.reset();
     return {};
@@ -261,7 +261,11 @@ Result<std::uint64_t> CopyStream(const FileCopy& copy, bool is_target_regular,
   if (!is_target_regular) {
     SF_ASSIGN_OR_RETURN(const auto target,
                         copy.target.directory->Open(copy.target.path, {.can_write = true}));
-    return transfer(std::bind_front(&FileAccess::Write, target.get()));
+    SF_ASSIGN_OR_RETURN(const std::uint64_t size,
+                        transfer(std::bind_front(&FileAccess::Write, target.get())));
+    // It may be a block device, or a standard output that is redirected to a file.
+    SF_RETURN_IF_ERROR(target->Flush());
+    return size;
   }
   ReplacementFile target(copy, options);
   SF_RETURN_IF_ERROR(target.Create());

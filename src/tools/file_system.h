@@ -27,7 +27,7 @@ class FileAccess {
   virtual Status Write(std::uint64_t offset, ByteView data) = 0;
   // Raises the size to `size`, which is not below the current size.
   virtual Status Extend(std::uint64_t size) = 0;
-  // Makes the written bytes durable.
+  // Makes the written bytes and the attributes durable.
   virtual Status Flush() = 0;
   // As in FileAttributes::id.
   virtual Result<std::uint64_t> GetId() const = 0;
@@ -49,7 +49,8 @@ using DirectoryPtr = std::shared_ptr<FileSystem>;
 
 // Paths are relative to one directory. That is the root or the working directory, or for the result
 // of OpenDirectory a directory that is identified by its id. An action on a single name in such a
-// directory cannot be redirected by a rename or a symbolic link.
+// directory cannot be redirected by a rename or a symbolic link. The results of MakeDirectory,
+// SetOwnAttributes and Rename are durable when they return.
 class FileSystem {
  public:
   virtual ~FileSystem() = default;

@@ -8,6 +8,7 @@
 #include <array>
 #include <climits>
 
+#include "base/durable_directory.h"
 #include "base/file_descriptor.h"
 #include "base/unix_time.h"
 #include "tools/file_system.h"
@@ -55,6 +56,12 @@ Status SetFileAttributes(int descriptor, const AttributeUpdate& update, const st
   SF_RETURN_IF_ERROR(CheckCall(::futimens(descriptor, times.data()), "set the times of", path));
   if (!update.mode) return {};
   return CheckCall(::fchmod(descriptor, *update.mode), "set the mode of", path);
+}
+
+// Pipes, terminals and the directories of some file systems have no fsync.
+Status SyncFile(int descriptor, const std::string& path) {
+  if (::fsync(descriptor) == 0 || errno == EINVAL) return {};
+  return CheckCall(-1, "flush", path);
 }
 
 // The creation time tells a directory from an earlier one with the same inode number.
@@ -120,7 +127,7 @@ class LocalFile final : public FileAccess {
   Status Extend(std::uint64_t size) override {
     return CheckCall(::ftruncate(file_.get(), size), "extend", path_);
   }
-  Status Flush() override { return CheckCall(::fsync(file_.get()), "flush", path_); }
+  Status Flush() override { return SyncFile(file_.get(), path_); }
 
   Result<std::uint64_t> GetId() const override {
     SF_ASSIGN_OR_RETURN(const FileAttributes attributes, GetAttributes());
@@ -176,13 +183,16 @@ class LocalFileSystem final : public FileSystem {
     // No system call creates a directory and opens it, so another one may have taken the name.
     SF_ASSIGN_OR_RETURN(DirectoryPtr directory, OpenDirectory(path, {}));
     SF_ASSIGN_OR_RETURN(const auto entries, directory->ListDirectory("."));
-    if (entries.empty()) return directory;
-    return MakeReplacedError(FormatPath(path));
+    if (!entries.empty()) return MakeReplacedError(FormatPath(path));
+    SF_RETURN_IF_ERROR(SyncDirectory(path));
+    SF_RETURN_IF_ERROR(SyncDirectory(GetParentPath(path)));
+    return directory;
   }
 
   Status SetOwnAttributes(const AttributeUpdate& update) override {
     SF_ASSIGN_OR_RETURN(const FileDescriptor directory, OpenEntry(".", O_RDONLY));
-    return SetFileAttributes(directory.get(), update, FormatPath("."));
+    SF_RETURN_IF_ERROR(SetFileAttributes(directory.get(), update, FormatPath(".")));
+    return SyncFile(directory.get(), FormatPath("."));
   }
 
   Result<std::unique_ptr<FileAccess>> Open(const std::string& path,
@@ -236,8 +246,9 @@ class LocalFileSystem final : public FileSystem {
     const auto rename = [&](int target, const char* path) {
       return ::renameat(source.get(), source_path.c_str(), target, path);
     };
-    return dynamic_cast<LocalFileSystem&>(target_directory)
-        .CallAt(rename, "rename to", target_path);
+    const auto& target = dynamic_cast<LocalFileSystem&>(target_directory);
+    SF_RETURN_IF_ERROR(target.CallAt(rename, "rename to", target_path));
+    return target.SyncDirectory(GetParentPath(target_path));
   }
   Status CreateSymlink(const std::string& target, const std::string& path) override {
     const auto create = [&](int directory, const char* link_path) {
@@ -298,6 +309,13 @@ class LocalFileSystem final : public FileSystem {
     };
     SF_RETURN_IF_ERROR(CallAt(open, "open", path));
     return file;
+  }
+
+  Status SyncDirectory(const std::string& path) const {
+    const auto sync = [](int directory, const char* entry_path) {
+      return SyncDirectoryAt(directory, entry_path) ? 0 : -1;
+    };
+    return CallAt(sync, "flush", path);
   }
 
   bool FollowsSymlinks() const {
