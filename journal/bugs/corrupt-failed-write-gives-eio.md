@@ -1,4 +1,4 @@
-# A checksum error in a failed write gives EIO (open)
+# A checksum error in a failed write gave EIO
 
 **Found by** the simulator, whose checker was then relaxed. A script showed it on real processes.
 
@@ -6,12 +6,16 @@
 
 **Cause.** The home treated the fragment like acknowledged data whose parity is lost.
 
-**Narrowed.** Such data now [gets parity](failed-write-changes-back.md) when it is read, or after 30 s.
+**Fix.** The home frees an unreadable, unconfirmed fragment if it has never been in a group. Each possible holder proves that by itself: it has no such
+group, refuses those in flight, and its process is older than the fragment's version. That relies neither on etcd nor on the detection of older disks.
 
-**A fix that was undone.** The home freed an unreadable, unconfirmed fragment if no server had a group with it or had lost records. The script and
-7,000 random runs passed. But an independent model-run test found two ways in which a group vanishes without a trace, a second restore of etcd and
-[a rebuild](rebuild-forgets-a-known-loss.md), and acknowledged bytes then became zeros for good. Both were closed, but a third remains by reasoning: a
-holder that is rolled back by less than a heartbeat. A missing confirmation does not prove that a write failed. Only a durable commit record at each home
-before the acknowledgement would, at the cost of another flush on every server of a write.
+**A fix that was undone.** The first attempt only required that no server was known to have lost records. An independent model-run test found two ways in which a group
+vanished without a trace, a second restore of etcd and [a rebuild](rebuild-forgets-a-known-loss.md), and acknowledged bytes became zeros. Each such way needs a new process.
 
-**Test.** `tests/known_issues/corrupt_failed_write_gives_eio.py`, an expected failure.
+**Still open.** If a possible holder has restarted or failed over between the write and the discovery of the error, the bytes still give `EIO`, which the checker allows. All disks then
+have the same contents as after an acknowledged write whose holder was rolled back unnoticed. Only a commit record at each home before the
+acknowledgement would tell them apart, at the cost of another flush on every server of every write.
+
+**Cost.** After a restart, a server makes one small call to each other server. The first read of such bytes waits until the write is about 6 s old.
+
+**Tests.** `FailedWriteTest.CorruptBytes*`, of which `...IfAnotherServerRestartsAfterTheWrite` is an expected failure.

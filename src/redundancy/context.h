@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "protocol/peer_messages.h"
 #include "redundancy/layout_cache.h"
 #include "redundancy/peer_table.h"
@@ -34,6 +36,14 @@ struct RedundancyContext {
   std::uint64_t freed_group_count = 0;    // Those that passes have begun to free.
   std::uint64_t damage_record_count = 0;  // The committed records that had a damage mark.
   TimePoint next_warning_time;            // Limits the log messages of RetryUntilDone.
+  std::set<std::pair<FileId, FragmentKey>> revoking_fragments;
+
+  // Returns kRetryError while a new record or group of this fragment would race with its
+  // revocation.
+  Status CheckNotRevoking(FileId file, const FragmentKey& key) const {
+    if (!revoking_fragments.contains({file, key})) return {};
+    return MakeError(kRetryError, "the fragment at local_offset={} is being revoked", key.offset);
+  }
 
   ServerId server_id() const { return options.server_id; }
   // Lower versions are from earlier incarnations.

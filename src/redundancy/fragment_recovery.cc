@@ -38,9 +38,12 @@ bool IsRebuildingDeadServers(const ClusterView& view, const Layout& layout) {
 }  // namespace
 
 FragmentRecovery::FragmentRecovery(RedundancyContext& context, LocationRevoker& revoker,
-                                   ReturnHandler on_return)
+                                   const UnconfirmedFragments& unconfirmed,
+                                   FragmentRevoker& fragment_revoker, ReturnHandler on_return)
     : context_(context),
       revoker_(revoker),
+      unconfirmed_(unconfirmed),
+      fragment_revoker_(fragment_revoker),
       on_return_(std::move(on_return)),
       foreground_permits_(context.loop, kForegroundRecoveryCount),
       background_permits_(context.loop, kBackgroundRecoveryCount),
@@ -87,6 +90,7 @@ Task<Status> FragmentRecovery::ClassifyFailure(FileId file, const FragmentEntry&
 
 Task<Result<SharedBytes>> FragmentRecovery::ReadOrRecover(FileId file, FragmentKey key,
                                                           IoPriority priority) {
+  SF_CO_RETURN_IF_ERROR(context_.CheckNotRevoking(file, key));
   Result<SharedBytes> data = co_await ReadFragmentData(context_.store, file, key, priority);
   if (data.ok() || !IsLossError(data.status()) || key.home != context_.server_id()) co_return data;
   SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await context_.store.GetFragment(file, key));
@@ -120,7 +124,18 @@ Task<Result<ByteVector>> FragmentRecovery::FetchDataOrWait(FileId file, const Fr
   SF_CO_RETURN_IF_ERROR(layout);
   const bool has_absent_disk = context_.peers.view().HasAbsentDisk(**layout);
   const std::uint64_t fence_count = context_.peers.fence_count();
+  const bool was_unconfirmed = unconfirmed_.Contains(file, entry);
   Result<ByteVector> data = co_await FetchData(file, entry, priority);
+  if (IsLossError(data.status()) && was_unconfirmed && !has_absent_disk) {
+    const Result<bool> is_revoked = co_await fragment_revoker_.TryRevoke(file, **layout, entry);
+    if (!is_revoked.ok() || *is_revoked) {
+      // The caller starts again from the index.
+      co_return MakeError(kRetryError, "the data of an unacknowledged write is unreadable{}{}",
+                          is_revoked.ok() ? "" : ": ", is_revoked.status().message());
+    }
+    // The writer's group may have arrived since the search.
+    data = co_await FetchData(file, entry, priority);
+  }
   const bool has_moved =
       context_.peers.view().has_failover && context_.peers.fence_count() != fence_count;
   if (!IsLossError(data.status()) || (!has_absent_disk && !has_moved)) co_return data;

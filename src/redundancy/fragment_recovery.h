@@ -4,6 +4,7 @@
 #include <set>
 
 #include "redundancy/blocked_recoveries.h"
+#include "redundancy/fragment_revoker.h"
 #include "redundancy/location_revoker.h"
 
 namespace stripeflow {
@@ -15,7 +16,9 @@ class FragmentRecovery {
   // while that append was pending, so its range must be examined again.
   using ReturnHandler = Function<void(FileId, const FragmentKey&)>;
 
-  FragmentRecovery(RedundancyContext& context, LocationRevoker& revoker, ReturnHandler on_return);
+  FragmentRecovery(RedundancyContext& context, LocationRevoker& revoker,
+                   const UnconfirmedFragments& unconfirmed, FragmentRevoker& fragment_revoker,
+                   ReturnHandler on_return);
 
   // See RedundancyManager::RecoverFragment. Background recovery also stores remote data.
   // ENOENT if the data is gone but no read needs it any more.
@@ -42,7 +45,7 @@ class FragmentRecovery {
 
  private:
   // FetchData, but no data counts as lost while a disk of the file is absent (I20), unless
-  // CountsAsLost allows it.
+  // CountsAsLost allows it. Lost data of a failed write is revoked.
   Task<Result<ByteVector>> FetchDataOrWait(FileId file, const FragmentEntry& entry,
                                            IoPriority priority);
   // Whether a fragment whose recovery has failed for `blocked_time` waits for no absent disk.
@@ -64,6 +67,8 @@ class FragmentRecovery {
 
   RedundancyContext& context_;
   LocationRevoker& revoker_;
+  const UnconfirmedFragments& unconfirmed_;
+  FragmentRevoker& fragment_revoker_;
   ReturnHandler on_return_;
   Semaphore foreground_permits_;
   Semaphore background_permits_;

@@ -8,33 +8,25 @@
 #include "redundancy/window_plan.h"
 
 namespace stripeflow {
-namespace {
 
-// The group is in neither the home's domain nor the delegate's (I19).
 bool MayHoldGroup(const ClusterView& view, const Layout& layout, ServerId server,
                   const FragmentEntry& entry) {
   return !IsLossCovered(view, layout, server, entry.fragment.home) &&
-         !IsLossCovered(view, layout, server, entry.delegate);
+         (entry.state != FragmentState::kRemote ||
+          !IsLossCovered(view, layout, server, entry.delegate));
 }
-
-}  // namespace
 
 LocationRevoker::LocationRevoker(RedundancyContext& context, DamageMarker& marker)
     : context_(context), marker_(marker) {
   context.HandleCalls(*this, &LocationRevoker::HandleProbe);
 }
 
-Status LocationRevoker::CheckNotRevoking(FileId file, const FragmentKey& key) const {
-  if (!revoking_.contains({file, key})) return {};
-  return MakeError(kRetryError, "the location at local_offset={} is being revoked", key.offset);
-}
-
 Task<Status> LocationRevoker::Revoke(FileId file, const Layout& layout,
                                      const FragmentEntry& entry) {
   const FragmentKey key = entry.fragment.GetKey();
-  SF_CO_RETURN_IF_ERROR(CheckNotRevoking(file, key));
-  revoking_.emplace(file, key);
-  const ScopeExit end_revocation([&] { revoking_.erase({file, key}); });
+  SF_CO_RETURN_IF_ERROR(context_.CheckNotRevoking(file, key));
+  context_.revoking_fragments.emplace(file, key);
+  const ScopeExit end_revocation([&] { context_.revoking_fragments.erase({file, key}); });
   co_await context_.store.WaitForPendingAppends();
   const ClusterView view = context_.peers.view();
   SF_CO_ASSIGN_OR_RETURN(const bool is_damaged, co_await ProbeServerSet(file, layout, entry));

@@ -1,20 +1,19 @@
 #pragma once
 
-#include <set>
-
 #include "protocol/peer_messages.h"
 #include "redundancy/damage_marker.h"
 
 namespace stripeflow {
+
+// The group is in neither the home's domain nor the delegate's (I19).
+bool MayHoldGroup(const ClusterView& view, const Layout& layout, ServerId server,
+                  const FragmentEntry& entry);
 
 // Removes a location record whose delegate lost the data before any parity existed. Such a write
 // was never acknowledged, so its bytes return to their old value instead of failing with EIO.
 class LocationRevoker {
  public:
   LocationRevoker(RedundancyContext& context, DamageMarker& marker);
-
-  // Returns kRetryError while a client's record for this fragment would race with its revocation.
-  Status CheckNotRevoking(FileId file, const FragmentKey& key) const;
 
   // Frees the kRemote `entry` unless the fragment or a group with it exists somewhere, which gives
   // EEXIST. If a second server has lost records, they may have included that group: the file is
@@ -28,7 +27,6 @@ class LocationRevoker {
 
   RedundancyContext& context_;
   DamageMarker& marker_;
-  std::set<std::pair<FileId, FragmentKey>> revoking_;
 };
 
 }  // namespace stripeflow

@@ -2,20 +2,25 @@
 
 #include "protocol/confirmation_messages.h"
 #include "redundancy/change_tracker.h"
+#include "redundancy/pass_service.h"
+#include "redundancy/start_versions.h"
 
 namespace stripeflow {
 
-// A holder's side of ReadProtector.
+// A holder's side of ReadProtector and FragmentRevoker.
 class MirrorService {
  public:
-  MirrorService(RedundancyContext& context, ChangeTracker& tracker);
+  MirrorService(RedundancyContext& context, PassService& passes, ChangeTracker& tracker);
 
  private:
-  Task<Result<EmptyReply>> HandleFindGroup(FindGroupRequest request);
+  Task<Result<FindGroupReply>> HandleFindGroup(FindGroupRequest request);
   Task<Result<EmptyReply>> HandleMirror(MirrorRequest request);
 
   RedundancyContext& context_;
+  PassService& passes_;
   ChangeTracker& tracker_;
+  std::uint64_t fence_count_ = 0;  // Of the FindGroupRequests with `fences_groups`.
+  StartVersions start_versions_{context_};
   Semaphore permits_;
 };
 

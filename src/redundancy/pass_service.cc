@@ -29,7 +29,7 @@ SharedBytes MakePlaceholderParity(const ParityGroup& group) {
 }  // namespace
 
 PassService::PassService(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery,
-                         FreeHandler on_free, CopyHandler on_copy)
+                         WriterFence& writer_fence, FreeHandler on_free, CopyHandler on_copy)
     : context_(context),
       catch_up_(catch_up),
       recovery_(recovery),
@@ -37,7 +37,7 @@ PassService::PassService(RedundancyContext& context, CatchUp& catch_up, Fragment
       on_copy_(std::move(on_copy)),
       regrouped_versions_(context.GetFirstVersion()),
       regrouped_fragments_(context.GetFirstVersion()),
-      writer_fence_(context),
+      writer_fence_(writer_fence),
       trim_permits_(context.loop, kConcurrentFragmentCount),
       build_permits_(context.loop, kConcurrentBuildCount) {
   context.HandleCalls(*this, &PassService::HandlePin);
@@ -83,6 +83,7 @@ Task<Result<PinReply>> PassService::HandlePin(PinRequest request) {
   if (request.key.home != context_.server_id()) {
     co_return MakeError(EINVAL, "home={} is not server={}", request.key.home, context_.server_id());
   }
+  SF_CO_RETURN_IF_ERROR(context_.CheckNotRevoking(request.file, request.key));
   writer_fence_.Pin(request.key.version);
   co_await context_.store.WaitForPendingAppends();
   SF_CO_ASSIGN_OR_RETURN(const auto stored,
@@ -226,6 +227,9 @@ Task<Result<RestoreReply>> PassService::HandleRestore(RestoreRequest request) {
 Task<Result<TrimReply>> PassService::HandleTrim(TrimRequest request) {
   SF_CO_RETURN_IF_ERROR(CheckToken(request.token));
   // Every home of a new group gets this call first.
+  for (const FragmentKey& key : request.member_keys) {
+    SF_CO_RETURN_IF_ERROR(context_.CheckNotRevoking(request.token.file, key));
+  }
   regrouped_versions_.NotePass(request.token, context_.host.AllocateVersion());
   regrouped_fragments_.Add(request.token.file, request.member_keys);
   // A member that ObsoleteExchange is freeing must be gone before the holder fetches it.

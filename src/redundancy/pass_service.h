@@ -22,7 +22,7 @@ class PassService {
   using CopyHandler = Function<void(FileId, const FragmentKey&)>;
 
   PassService(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery,
-              FreeHandler on_free, CopyHandler on_copy);
+              WriterFence& writer_fence, FreeHandler on_free, CopyHandler on_copy);
 
   // Call right before appending a client's fragment. One that is resent after a restart of its home
   // is no longer fenced (see WindowFragment). Returns kRetryError while a pass is freeing it.
@@ -30,6 +30,8 @@ class PassService {
   RegroupedFragments& regrouped_fragments() { return regrouped_fragments_; }
   WriterFence& writer_fence() { return writer_fence_; }
 
+  // Refuses the further requests of the open passes that overlap `scope`.
+  void EndPasses(FileId file, Extent scope);
   // Checks `token`, and refuses the groups that rely on incarnations before its dependencies.
   Status RaiseFences(const PassToken& token);
   // Appends before its first suspension. It keeps the fragments that were pinned after the pass was
@@ -53,7 +55,6 @@ class PassService {
 
   Task<Status> ApplyTruncates(FileId file, Revision min_revision);
   void AddOpenPass(const PassToken& token, Extent scope);
-  void EndPasses(FileId file, Extent scope);
   Status CheckToken(const PassToken& token) const;
   Task<Status> MarkAbsentGroups(const PassToken& token, LocalWindow& window);
   Version GetAbsenceVersion(std::uint64_t absence_id);
@@ -74,7 +75,7 @@ class PassService {
   RegroupedVersions regrouped_versions_;
   RegroupedFragments regrouped_fragments_;
   std::map<std::uint64_t, Version> absence_versions_;  // By PassToken::absence_id.
-  WriterFence writer_fence_;
+  WriterFence& writer_fence_;
   std::multiset<std::pair<FileId, FragmentKey>> freeing_keys_;  // Of earlier incarnations.
   Semaphore trim_permits_;
   Semaphore build_permits_;

@@ -70,9 +70,11 @@ Task<Status> ReadProtector::FindOrCreateGroup(FileId file, FragmentEntry entry) 
 }
 
 Task<Status> ReadProtector::FindGroup(FileId file, const Layout& layout, const Fragment& fragment) {
-  const FindGroupRequest request{file, fragment.GetKey()};
+  const FindGroupRequest request{file, fragment.GetKey(), context_.options.incarnation};
   const Function<Task<Status>(ServerId)> ask_holder = [&](ServerId holder) -> Task<Status> {
-    co_return GetStatus(co_await context_.peers.Call(holder, request, kIndexCallTimeout));
+    SF_CO_ASSIGN_OR_RETURN(const FindGroupReply reply,
+                           co_await context_.peers.Call(holder, request, kIndexCallTimeout));
+    co_return reply.has_group ? Status() : MakeError(ENOENT, "server={} has no group", holder);
   };
   SF_CO_RETURN_IF_ERROR(co_await CallHolders(context_.loop, layout.servers, fragment,
                                              /*trusts_hint=*/false, ask_holder));

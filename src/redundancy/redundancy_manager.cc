@@ -33,9 +33,11 @@ struct RedundancyManager::Components {
   LocationRevoker revoker{context, marker};
   CatchUp catch_up{context, marker};
   UnconfirmedFragments unconfirmed{context};
-  FragmentRecovery recovery{context, revoker, [this](FileId file, const FragmentKey& key) {
-                              tracker.NoteFragment(file, key);
-                            }};
+  WriterFence writer_fence{context};
+  FragmentRevoker fragment_revoker{context, unconfirmed, writer_fence};
+  FragmentRecovery recovery{
+      context, revoker, unconfirmed, fragment_revoker,
+      [this](FileId file, const FragmentKey& key) { tracker.NoteFragment(file, key); }};
   FetchService fetch_service{context, recovery};
   ScanService scan_service{context};
   MarkReplicator mark_replicator{context};
@@ -43,7 +45,10 @@ struct RedundancyManager::Components {
   StablePosition stable_position{
       context, [this] { return mark_replicator.has_backlog() || failed_writes.HasBacklog(); }};
   PassService pass_service{
-      context, catch_up, recovery,
+      context,
+      catch_up,
+      recovery,
+      writer_fence,
       [this](FileId file, Extent offsets) { tracker.queue().NoteFreed(file, offsets); },
       [this](FileId file, const FragmentKey& key) {
         tracker.AddExamination({file, key}, context.loop.Now());
@@ -57,7 +62,7 @@ struct RedundancyManager::Components {
   Coordinator coordinator{context, digests};
   DelegatedCopies copies{context, catch_up};
   ChangeTracker tracker{context, catch_up, recovery, copies, pass_service.regrouped_fragments()};
-  MirrorService mirror_service{context, tracker};
+  MirrorService mirror_service{context, pass_service, tracker};
   ReadProtector read_protector{context, unconfirmed, pass_service.regrouped_fragments()};
   FullDiskCheck full_disk_check{context, tracker};
   Scrubber scrubber{context, catch_up, recovery, tracker};
@@ -114,7 +119,7 @@ Status RedundancyManager::CheckDomains(Revision domain_revision) const {
 
 Status RedundancyManager::CheckFragment(FileId file, const FragmentKey& key) {
   SF_RETURN_IF_ERROR(components_->pass_service.AdmitFragment(file, key));
-  SF_RETURN_IF_ERROR(components_->revoker.CheckNotRevoking(file, key));
+  SF_RETURN_IF_ERROR(components_->context.CheckNotRevoking(file, key));
   return components_->unconfirmed.AdmitFragment(file, key);
 }
 

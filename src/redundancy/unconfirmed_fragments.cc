@@ -15,7 +15,7 @@ constexpr std::size_t kMaxConfirmedCount = 65536;
 UnconfirmedFragments::UnconfirmedFragments(RedundancyContext& context)
     : context_(context),
       has_parity_(context.settings.redundancy == Redundancy::kParity),
-      appended_bound_(context.store.GetVariable(Variable::kConfirmedVersion)) {
+      initial_bound_(context.store.GetVariable(Variable::kConfirmedVersion)) {
   context.service.HandleFrames(
       ConfirmFragments::kType, [this](const SessionPtr& session, const Frame& frame) {
         const Result<ConfirmFragments> message = Decode<ConfirmFragments>(frame.body);
@@ -24,7 +24,7 @@ UnconfirmedFragments::UnconfirmedFragments(RedundancyContext& context)
       });
   if (!has_parity_ || context.IsActing()) return;
   const Version floor = context.store.GetVariable(Variable::kVersionFloor);
-  Version start = appended_bound_ == 0 ? floor : appended_bound_;
+  Version start = initial_bound_ == 0 ? floor : initial_bound_;
   // The scan also adds the delegates' copies of writes that failed before their location record.
   if (context.is_scanning_after_return) start = std::min(start, floor);
   if (context.options.incarnation > 1)
@@ -70,6 +70,12 @@ bool UnconfirmedFragments::Contains(FileId file, const FragmentEntry& entry) con
   // ShardLister sets the hint only if it has listed a group.
   if (context_.IsActing()) is_unlisted |= entry.fragment.holder_hint == kNoServer;
   return is_unlisted && !confirmed_fragments_.contains(fragment);
+}
+
+bool UnconfirmedFragments::MayRevoke(FileId file, const FragmentEntry& entry) const {
+  return Contains(file, entry) &&
+         (entry.state == FragmentState::kRemote || entry.fragment.version >= initial_bound_ ||
+          admission_times_.contains({file, entry.fragment.GetKey()}));
 }
 
 std::vector<FileFragmentKey> UnconfirmedFragments::ListAdmittedBefore(TimePoint time) const {

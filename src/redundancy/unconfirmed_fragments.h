@@ -32,6 +32,8 @@ class UnconfirmedFragments {
   Status AdmitFragment(FileId file, const FragmentKey& key);
   void Confirm(const FileFragmentKey& fragment);
   bool Contains(FileId file, const FragmentEntry& entry) const;
+  // Contains, but without the stored fragments that the bound at the start had covered.
+  bool MayRevoke(FileId file, const FragmentEntry& entry) const;
   // Whether `fragment` is unconfirmed, and was admitted after `time`.
   bool IsAdmittedAfter(const FileFragmentKey& fragment, TimePoint time) const {
     const auto found = admission_times_.find(fragment);
@@ -60,7 +62,8 @@ class UnconfirmedFragments {
   std::optional<VersionRange> unlisted_versions_;
   // A bounded cache of confirmed fragments that would otherwise count as unconfirmed.
   std::set<FileFragmentKey> confirmed_fragments_;
-  Version appended_bound_;
+  const Version initial_bound_;
+  Version appended_bound_ = initial_bound_;
   TaskScope appends_;
   TaskScope tasks_;
 };

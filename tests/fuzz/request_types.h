@@ -36,8 +36,8 @@ using ServerRequests =
                PinRequest, PeerPositionRequest, RefreshViewRequest, RunPassRequest, PurgeRequest,
                PurgeGroupsRequest, PurgeFragmentsRequest, ListShardRequest, StoreCopyRequest,
                MergeStateRequest, RelocateRequest, ReachabilityRequest, ObsoleteRequest,
-               ReplicateMarksRequest, ConfirmFragments, FindGroupRequest, MirrorRequest,
-               GetMarksRequest, ReadLeaseRequest, WatchSize, WatchPages, SizeNotice,
+               ReplicateMarksRequest, ConfirmFragments, FindGroupRequest, LastVersionRequest,
+               MirrorRequest, GetMarksRequest, ReadLeaseRequest, WatchSize, WatchPages, SizeNotice,
                AnnounceTruncateRequest, WaitForWatchersRequest, BufferedVersionRequest>;
 
 // Every message that a metadata service accepts.

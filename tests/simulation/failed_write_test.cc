@@ -176,6 +176,53 @@ TEST_F(FailedWriteTest, ReadOfAnAcknowledgedWriteNeedsOnlyItsHome) {
   EXPECT_LT(scenario_->MeasureTime([&] { ReadNewBytes(); }) / 1ms, 100);
 }
 
+TEST_F(FailedWriteTest, CorruptBytesKeepTheOldValue) {
+  StartCluster();
+  FailWrite();
+  CorruptFailedData();
+  EXPECT_EQ(ReadFirstUnit(), old_bytes_);
+}
+
+TEST_F(FailedWriteTest, CorruptBytesKeepTheOldValueAfterARestart) {
+  StartCluster();
+  FailWrite();
+  RestartHome();
+  ASSERT_TRUE(scenario_->RunUntil([&] { return GetHome().store() != nullptr; }, 1min,
+                                  "expected the store to recover"));
+  CorruptFailedData();
+  EXPECT_EQ(ReadFirstUnit(), old_bytes_);
+}
+
+TEST_F(FailedWriteTest, CorruptBytesKeepTheOldValueIfAllServersHaveRestartedBeforeTheWrite) {
+  StartCluster();
+  for (const auto& server : scenario_->servers())
+    scenario_->RepairDisk(*server, server->drive().contents());
+  scenario_->RunFor(2 * kHeartbeatInterval);
+  FailWrite();
+  CorruptFailedData();
+  EXPECT_EQ(ReadFirstUnit(), old_bytes_);
+}
+
+// A known issue: that server cannot prove that it has never had a group with them.
+TEST_F(FailedWriteTest, CorruptBytesKeepTheOldValueIfAnotherServerRestartsAfterTheWrite) {
+  StartWithSparseFile();
+  FailWrite();
+  CorruptFailedData();
+  scenario_->history.allowances().has_flipped_bits = true;
+  ServerNode& other_server = scenario_->GetHome(*file_, kStripeSize);
+  scenario_->RepairDisk(other_server, other_server.drive().contents());
+  const int error_code =
+      scenario_->Run(scenario_->client().Read(*file_, {kFirstUnit}, kLongTimeout)).status().code();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(error_code, EIO), "error_code");
+}
+
+TEST_F(FailedWriteTest, CorruptBytesOfARebuiltShardKeepTheOldValue) {
+  StartWithRebuiltHome();
+  FailWrite();
+  CorruptFailedData();
+  EXPECT_EQ(ReadFirstUnit(), old_bytes_);
+}
+
 TEST_F(FailedWriteTest, CorruptBytesThatWereReadKeepTheNewValue) {
   StartCluster();
   FailWrite();
@@ -183,6 +230,28 @@ TEST_F(FailedWriteTest, CorruptBytesThatWereReadKeepTheNewValue) {
   CorruptFailedData();
   RestartHome();  // Empties the read cache.
   EXPECT_EQ(ReadFirstUnit(), new_bytes);
+}
+
+TEST_F(FailedWriteTest, CorruptBytesWhoseParityArrivesDuringTheReadAreRepaired) {
+  config_.server_count = 2;
+  config_.fabric.min_delay = config_.fabric.max_delay = 2ms;
+  for (Duration pause = 180ms; pause < 260ms && !HasFailure(); pause += 2ms) {
+    StartWithSparseFile();
+    ReadFirstUnit();
+    const LogPosition position = GetHome().store()->GetPosition();
+    const auto write =
+        scenario_->Start(scenario_->client().Write(*file_, {kFirstUnit}, kLongTimeout));
+    ASSERT_TRUE(
+        scenario_->simulator.RunUntil([&] { return GetHome().store()->GetPosition() > position; }));
+    scenario_->clients()[0]->SetPaused(true);
+    CorruptFailedData();
+    const auto read =
+        scenario_->Start(scenario_->client(1).Read(*file_, {kFirstUnit}, kLongTimeout), 1);
+    scenario_->simulator.RunFor(pause);
+    scenario_->clients()[0]->SetPaused(false);
+    SF_EXPECT_OK(scenario_->Wait(read));
+    SF_EXPECT_OK(scenario_->Wait(write));
+  }
 }
 
 TEST_F(FailedWriteTest, ReadOfARebuiltShardDoesNotWaitForGroupsOnAnAbsentDisk) {
