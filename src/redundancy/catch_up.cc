@@ -12,6 +12,8 @@
 namespace stripeflow {
 namespace {
 
+// Longer than the delay before a refused record is appended again.
+constexpr Duration kFullDiskLifetime = 2s;
 constexpr std::size_t kConcurrentScanCount = 32;
 constexpr std::size_t kConcurrentFileCount = 128;
 constexpr std::size_t kConcurrentLookupCount = 16;
@@ -491,9 +493,11 @@ Task<Status> CatchUp::ApplyFile(const ScannedFile& scanned, bool is_scan) {
   };
   SF_CO_RETURN_IF_ERROR(
       co_await TryForEach(scanned.members.size(), kConcurrentLookupCount, check_member));
+  const bool has_records = !records.empty();
   const Status status = co_await AppendRecords(context_, std::move(records));
+  if (status.ok() && has_records) full_disk_expiry_ = TimePoint::min();
   if (status.code() == ENOSPC) {
-    has_lacked_space_ = true;
+    full_disk_expiry_ = context_.loop.Now() + kFullDiskLifetime;
     co_return Status(kRetryError, status.message());
   }
   SF_CO_RETURN_IF_ERROR(status);

@@ -26,7 +26,7 @@ class CatchUp {
   CatchUp(RedundancyContext& context, DamageMarker& marker);
 
   bool IsCaughtUp() const { return unscanned_peers_.empty(); }
-  bool LacksSpace() const { return has_lacked_space_ && !IsCaughtUp(); }
+  bool LacksSpace() const { return context_.loop.Now() < full_disk_expiry_ && !IsCaughtUp(); }
   // After a crash, one reply of each peer shows that no fragment was lost, long before the scans
   // end.
   bool HasOnlyMarksPending() const;
@@ -85,7 +85,7 @@ class CatchUp {
   // The shard may have had an acting owner, so peers may have fragments that this disk never had.
   const bool has_returned_;
   const TimePoint start_time_;
-  bool has_lacked_space_ = false;
+  TimePoint full_disk_expiry_ = TimePoint::min();  // In the future if the last append got ENOSPC.
   LossMap lossy_peers_;
   std::set<ServerId> scanned_peers_;  // Their damage marks are stored here.
   std::set<ServerId> absent_peers_;   // Their scans were skipped.

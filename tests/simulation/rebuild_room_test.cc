@@ -104,33 +104,60 @@ TEST_F(RebuildRoomTest, OneFullSurvivorDoesNotBlockTheRebuild) {
   }
 }
 
-TEST_F(RebuildRoomTest, ServerWithoutRoomForItsCatchUpGivesUpItsShard) {
-  Start(kNeverRebuilds);
-  GetServer(0).Kill();
-  scenario_->Write(*file_, kWholeFile);
-  simulator::Drive& drive = GetServer(0).drive();
-  drive.options() = {.capacity = drive.contents().allocated_size, .is_index_read_only = true};
-  // The partition delays the catch-up until the log is full.
-  for (ServerId id = 1; id < config_.server_count; ++id) {
-    scenario_->fabric().Partition(GetServer(0).host(), GetServer(id).host());
+class FullCatchUpTest : public FailoverTest {
+ protected:
+  // Server 0 returns from a failover with a full log. It is still partitioned from its peers.
+  void SetUp() override {
+    Start(kNeverRebuilds);
+    GetServer(0).Kill();
+    scenario_->Write(*file_, kWholeFile);
+    simulator::Drive& drive = GetServer(0).drive();
+    drive.options() = {.capacity = drive.contents().allocated_size, .is_index_read_only = true};
+    // The partition delays the catch-up until the log is full.
+    for (ServerId id = 1; id < config_.server_count; ++id) {
+      scenario_->fabric().Partition(GetServer(0).host(), GetServer(id).host());
+    }
+    GetServer(0).Start();
+    const auto is_catching_up = [&] {
+      return GetServer(0).GetStatus().state == ServerState::kCatchingUp;
+    };
+    ASSERT_TRUE(scenario_->RunUntil(is_catching_up, 1min, "expected a return"));
+    const Record record = UpdateFile{file_->id()};
+    Status status;
+    while (status.ok()) {
+      status = GetStatus(
+          scenario_->Run(CommitRecord(scenario_->control_loop(), *GetServer(0).store(), record)));
+    }
+    ASSERT_EQ(status.code(), ENOSPC);
   }
-  GetServer(0).Start();
-  const auto is_catching_up = [&] {
-    return GetServer(0).GetStatus().state == ServerState::kCatchingUp;
-  };
-  ASSERT_TRUE(scenario_->RunUntil(is_catching_up, 1min, "expected a return"));
-  const Record record = UpdateFile{file_->id()};
-  Status status;
-  while (status.ok()) {
-    status = GetStatus(
-        scenario_->Run(CommitRecord(scenario_->control_loop(), *GetServer(0).store(), record)));
-  }
-  ASSERT_EQ(status.code(), ENOSPC);
+};
+
+TEST_F(FullCatchUpTest, ServerWithoutRoomForItsCatchUpGivesUpItsShard) {
   scenario_->fabric().HealAll();
   ExpectFileIntact();
   EXPECT_TRUE(IsActing(0));
-  drive.options() = {};
+  GetServer(0).drive().options() = {};
   EXPECT_TRUE(scenario_->RunUntilHealthy());
+}
+
+TEST_F(FullCatchUpTest, ServerThatGetsRoomBeforeItCanFailOverKeepsItsShard) {
+  GetServer(1).CutPower();
+  GetServer(2).CutPower();
+  scenario_->RunFor(config_.lease_duration / 2);
+  scenario_->fabric().HealAll();
+  scenario_->RunFor(20s);
+  GetServer(0).drive().options().capacity = simulator::DriveOptions().capacity;
+  scenario_->RunFor(5s);
+  const Incarnation incarnation = GetServer(0).GetStatus().incarnation;
+  // The partition keeps the catch-up from ending before a failover is possible.
+  scenario_->fabric().Partition(GetServer(0).host(), GetServer(1).host());
+  GetServer(1).Start();
+  GetServer(2).Start();
+  scenario_->RunFor(config_.lease_duration * 3 / 4);
+  scenario_->fabric().HealAll();
+  scenario_->RunFor(20s);
+  EXPECT_EQ(scenario_->GetView().FindServer(0)->incarnation, incarnation);
+  ExpectFileIntact();
 }
 
 }  // namespace
