@@ -8,6 +8,7 @@
 
 **Fix.** A client accepts a size only from disks of two domains, and otherwise copies the marks itself before it returns.
 It does not wait for a copy if no other domain answers, since one paused server must not block a size query.
+Such a size can still revert, which an expected failure in `TwoServerMarkTest` shows: the one server that answers cannot tell its mark from an acknowledged one.
 
 **Cost.** A read that needs the size waits for two replies instead of one. A query that races a write may take two more round trips and a flush.
 

@@ -47,6 +47,9 @@ class DamageMarkTest : public FailoverTest {
     }
     return homes;
   }
+  bool HasSizeMark(ServerId id) {
+    return scenario_->Run(GetServer(id).store()->GetFileState(file_->id()))->GetSize() >= kFileSize;
+  }
   void TruncateToSameSize() {
     SF_EXPECT_OK(scenario_->Run(scenario_->client().Truncate(*file_, kFileSize, kLongTimeout)));
   }
@@ -171,9 +174,7 @@ TEST_F(DamageMarkTest, OverwriteDuringTwoRepairsSurvivesRestartsAndAReturn) {
 TEST_F(DamageMarkTest, DamagedFileDoesNotBlockALaterRebuildOrLoseMoreInIt) {
   Start(/*rebuild_delay=*/0s);
   // The holders of a size mark are random. If both are lost, no byte of the file is readable.
-  const auto has_size_mark = [&](ServerId id) {
-    return scenario_->Run(GetServer(id).store()->GetFileState(file_->id()))->GetSize() >= kFileSize;
-  };
+  const auto has_size_mark = [this](ServerId id) { return HasSizeMark(id); };
   for (std::uint64_t size = kFileSize; std::ranges::none_of(std::array{2U, 3U, 4U}, has_size_mark);
        size += kStripeSize) {
     scenario_->Write(*file_, {size, kStripeSize});
@@ -182,6 +183,21 @@ TEST_F(DamageMarkTest, DamagedFileDoesNotBlockALaterRebuildOrLoseMoreInIt) {
   scenario_->RepairDisk(GetServer(0), GetServer(0).drive().contents());
   RebuildShard(2);
   EXPECT_THAT(ListDamagedHomes(*file_), ElementsAre(0, 1));
+}
+
+TEST_F(DamageMarkTest, RebuildAfterTheLossOfBothSizeMarksKeepsTheSizeAnErrorAndTheOtherBytes) {
+  Start(/*rebuild_delay=*/0s);
+  std::vector<ServerId> mark_holders;
+  std::vector<ServerId> other_servers;
+  for (const ServerId id : file_->handle.layout.servers)
+    (HasSizeMark(id) ? mark_holders : other_servers).push_back(id);
+  ASSERT_EQ(mark_holders.size(), 2);
+  EmptyAndRepairDisks(mark_holders);
+  RebuildShard(other_servers.front());
+  EXPECT_EQ(scenario_->Run(scenario_->client(1).GetSize(*file_, kLongTimeout)).status().code(),
+            EIO);
+  TruncateToSameSize();
+  EXPECT_THAT(ListDamagedHomes(*file_), testing::UnorderedElementsAreArray(mark_holders));
 }
 
 TEST_F(DamageMarkTest, DataThatAScrubHasFoundLostDoesNotBlockTheRebuildOfItsHome) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/cluster/store_contents.h"
 #include "simulation/scenario.h"
 
@@ -10,7 +12,7 @@ constexpr std::uint64_t kWriteEnd = 100;
 class UnreplicatedMarkTest : public testing::Test {
  protected:
   // Extends the file like a client that dies after sending the first copy of the mark.
-  UnreplicatedMarkTest() {
+  explicit UnreplicatedMarkTest(const ClusterConfig& config = {}) : scenario_(config) {
     scenario_.RunFor(5s);
     const VersionRequest version_request{file_.id()};
     const VersionGrant grant = *CallHome(version_request);
@@ -33,7 +35,7 @@ class UnreplicatedMarkTest : public testing::Test {
     EXPECT_EQ(scenario_.GetSize(file_, 1), kWriteEnd);
   }
 
-  Scenario scenario_{{}};
+  Scenario scenario_;
   TrackedFile& file_ = scenario_.CreateFile();
   ServerNode& home_ = scenario_.GetHome(file_, 0);
   ServerNode& mirror_ = scenario_.GetHome(file_, kStripeSize);
@@ -86,6 +88,21 @@ TEST_F(UnreplicatedMarkTest, IsCopiedAfterALongPartitionAndACrash) {
   ASSERT_TRUE(scenario_.RunUntilHealthy());
   scenario_.RunFor(3s);
   ExpectSameSizeWithoutTheHome();
+}
+
+class TwoServerMarkTest : public UnreplicatedMarkTest {
+ protected:
+  TwoServerMarkTest() : UnreplicatedMarkTest({.server_count = 2}) {}
+};
+
+// A known issue: the query cannot tell the mark from an acknowledged one, and must not wait.
+TEST_F(TwoServerMarkTest, SizeThatWasReturnedWithoutTheSecondServerSurvivesAFailover) {
+  mirror_.SetPaused(true);
+  EXPECT_EQ(scenario_.GetSize(file_, 0), kWriteEnd);
+  home_.CutPower();
+  mirror_.SetPaused(false);
+  const std::uint64_t later_size = scenario_.GetSize(file_, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(later_size, kWriteEnd), "later_size");
 }
 
 // Each server has other marks of the file than its neighbors, which they do not need.
