@@ -22,7 +22,7 @@ The directed tests of promises 2 and 5 turned failover off, and one test of read
 | Test | With parity and failover |
 |---|---|
 | Failed overwrites and appends | Right during the absence, during the return and after it. A retry converges for deadlines before, during and after the failover. |
-| Calls beside a paused or partitioned server | They [stall once for each move of the shard](bugs/shard-move-stalls-other-writes.md). |
+| Calls beside a paused or partitioned server | They [stalled once for each move of the shard](bugs/shard-move-stalls-other-writes.md), which is fixed. |
 | A truncate that waits for a server | It holds no write while it waits. It ends after the failover, and may then hold writes like any truncate. Every write must take less than 100 ms. |
 | Read-ahead beside a paused server | A pause within the lease fetches each byte once. After a failover the reader drops its blocks, and fetched 27% more. **Still relaxed** without parity: with pauses of two leases the reader fetches 279,552 bytes of a 262,144-byte file, against the strict limit of 270,336. The cause is not diagnosed. |
 

@@ -35,10 +35,11 @@ Task<Status> Call::RunWithinVersionLifetime(Task<Status> task,
       fmt::format("version_lifetime_ms={} exceeded", servers().GetSettings().version_lifetime_ms));
 }
 
-void Call::RecordAck(ServerId server, const WriteAck& ack) const {
+void Call::RecordAck(ServerId server, const WriteAck& ack) {
   engine_.write_order.RecordAppends(file(), ack.appends);
-  if (ack.has_pending_notices)
-    engine_.notice_waiter.RecordPendingNotices(servers(), file(), server);
+  if (!ack.has_pending_notices) return;
+  notifying_servers_.insert(server);
+  engine_.notice_waiter.RecordPendingNotices(servers(), file(), server);
 }
 
 void Call::RecordFailover(const Status& error) {

@@ -123,7 +123,9 @@ class Call {
                                         std::optional<TimePoint> start_time = std::nullopt);
 
   // Call it with each acknowledgement.
-  void RecordAck(ServerId server, const WriteAck& ack) const;
+  void RecordAck(ServerId server, const WriteAck& ack);
+  // The servers at which this call may have to wait for watchers.
+  std::set<ServerId>& notifying_servers() { return notifying_servers_; }
 
   // Records why work moved away from a server, for the message of a later timeout.
   void RecordFailover(const Status& error);
@@ -141,6 +143,7 @@ class Call {
   std::uint64_t buffered_end_offset_ = 0;
   std::optional<AppendAnnouncement> announced_append_;
   std::list<const ServerRequest*> requests_;
+  std::set<ServerId> notifying_servers_;
   std::string last_failover_;
   Placement placement_;
   std::shared_ptr<const ClusterView> placement_view_;

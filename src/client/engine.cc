@@ -40,7 +40,8 @@ std::size_t GetStagingLimit(const EngineOptions& options) {
 template <typename T>
 Task<T> RunAndWaitForWatchers(Call& call, Task<T> change) {
   T result = co_await change;
-  if (result.ok()) co_await call.engine().notice_waiter.WaitForWatchers(call.file());
+  if (result.ok())
+    co_await call.engine().notice_waiter.WaitForWatchers(call.file(), &call.notifying_servers());
   co_return result;
 }
 

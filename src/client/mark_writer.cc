@@ -37,10 +37,10 @@ class MirroredMarkWriter {
     for (;;) {
       SF_CO_ASSIGN_OR_RETURN(const Dependency primary,
                              co_await GetDependency(primary_, RetryPolicy::kAlways));
-      SF_CO_ASSIGN_OR_RETURN(const ServerId mirror, co_await ChooseMirror());
+      SF_CO_ASSIGN_OR_RETURN(mirror_, co_await ChooseMirror());
       std::optional<RunningTask<Status>> primary_copy;
-      FailoverWatch watch = selector_.MakeWatch(mirror);
-      Status status = co_await watch.Run(SendCopies(primary, mirror, primary_copy));
+      FailoverWatch watch = selector_.MakeWatch(mirror_);
+      Status status = co_await watch.Run(SendCopies(primary, mirror_, primary_copy));
       if (status.ok() && primary_copy) {
         status = co_await primary_copy->Wait();
         if (status.code() != kFencedError) co_return status;
@@ -50,10 +50,13 @@ class MirroredMarkWriter {
         call_.servers().RefreshView();
         co_await SleepFor(call_.loop(), ComputeBackoff(call_.loop(), fence_count_++));
       } else {
-        SF_CO_RETURN_IF_ERROR(selector_.RecordFailure(mirror, status));
+        SF_CO_RETURN_IF_ERROR(selector_.RecordFailure(mirror_, status));
       }
     }
   }
+
+  // Call it after Run has succeeded.
+  std::set<ServerId> GetServers() const { return {primary_, mirror_}; }
 
  private:
   Task<Result<ServerId>> ChooseMirror() {
@@ -97,6 +100,7 @@ class MirroredMarkWriter {
   Call& call_;
   std::vector<SizeMark> marks_;
   ServerId primary_;
+  ServerId mirror_ = kNoServer;
   ServerSelector selector_;
   Revision domain_revision_ = 0;  // Of the placement that chose the mirror.
   int fence_count_ = 0;
@@ -154,13 +158,14 @@ Task<Status> WriteAroundSlowHome(Call& call, std::vector<SizeMark> marks) {
 
 }  // namespace
 
-Task<Status> TryWriteSizeMarks(Call& call, std::vector<SizeMark> marks) {
+Task<Result<std::set<ServerId>>> TryWriteSizeMarks(Call& call, std::vector<SizeMark> marks) {
   const ServerId primary = ChooseServer(call, ListPreferredServers(call));
   if (primary == kNoServer)
     co_return MakeError(kRetryError, "no server of file={} answers", call.file());
   MirroredMarkWriter writer(call, std::move(marks), primary);
   FailoverWatch watch = ServerSelector(call).MakeWatch(primary);
-  co_return co_await watch.Run(writer.Run());
+  SF_CO_RETURN_IF_ERROR(co_await watch.Run(writer.Run()));
+  co_return writer.GetServers();
 }
 
 Task<Status> WriteSizeMark(Call& call, SizeMark mark, std::vector<SizeMark> other_marks) {

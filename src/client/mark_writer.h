@@ -10,6 +10,7 @@ Task<Status> WriteSizeMark(Call& call, SizeMark mark, std::vector<SizeMark> othe
 
 // Makes `marks` of a file with parity durable at two servers. It gives up if the first is slow or
 // down.
-Task<Status> TryWriteSizeMarks(Call& call, std::vector<SizeMark> marks);
+// Returns the two servers that have the marks.
+Task<Result<std::set<ServerId>>> TryWriteSizeMarks(Call& call, std::vector<SizeMark> marks);
 
 }  // namespace stripeflow::client

@@ -34,10 +34,11 @@ void NoticeWaiter::RecordPendingNotices(ServerPool& servers, FileId file, Server
   if (++progress->recorded_count == 1) tasks_.Spawn(PollServer(servers, file, server));
 }
 
-Task<> NoticeWaiter::WaitForWatchers(FileId file) {
+Task<> NoticeWaiter::WaitForWatchers(FileId file, const std::set<ServerId>* servers) {
   std::vector<std::pair<std::shared_ptr<Progress>, std::uint64_t>> targets;
   for (auto poll = polls_.lower_bound({file, 0}); poll != polls_.end() && poll->first.first == file;
        ++poll) {
+    if (servers != nullptr && !servers->contains(poll->first.second)) continue;
     targets.emplace_back(poll->second, poll->second->recorded_count);
   }
   for (const auto& [progress, recorded_count] : targets) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "base/async.h"
 #include "client/server_pool.h"
@@ -14,8 +15,9 @@ class NoticeWaiter {
  public:
   // Call it for each WriteAck with `has_pending_notices`. `servers` outlives this object.
   void RecordPendingNotices(ServerPool& servers, FileId file, ServerId server);
-  // Waits for the notices of `file` that were recorded before this call.
-  Task<> WaitForWatchers(FileId file);
+  // Waits for the notices of `file` that were recorded before this call: those of `servers`, or all
+  // if it is null.
+  Task<> WaitForWatchers(FileId file, const std::set<ServerId>* servers = nullptr);
 
  private:
   struct Progress {

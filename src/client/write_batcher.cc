@@ -71,15 +71,18 @@ class WriteBatcher::SharedRequest {
 
   // The marks follow the parity (I7). If a group fails, each write sends its own mark later.
   Task<Status> WriteMarks(std::vector<std::shared_ptr<SharedRequest>> parity_requests,
-                          std::vector<SizeMark> marks) const {
+                          std::vector<SizeMark> marks) {
     for (const auto& request : parity_requests) {
       const bool is_protected = co_await request->Wait();
       if (!is_protected) co_return MakeError(kRetryError, "a group of the batch has failed");
     }
-    co_return co_await TryWriteSizeMarks(oldest_->call, std::move(marks));
+    SF_CO_ASSIGN_OR_RETURN(mark_servers,
+                           co_await TryWriteSizeMarks(oldest_->call, std::move(marks)));
+    co_return Status();
   }
 
-  PendingGroup group;  // Empty for size marks.
+  PendingGroup group;               // Empty for size marks.
+  std::set<ServerId> mark_servers;  // Set once WriteMarks has succeeded.
 
  private:
   void End(bool has_succeeded) {
@@ -127,8 +130,10 @@ Task<Status> WriteBatcher::Entry::Commit(SizeMark mark) {
 
 Task<Status> WriteBatcher::Entry::CommitMark() {
   const bool is_durable = co_await mark_request_->Wait();
-  if (is_durable) co_return Status();
-  co_return co_await WriteSizeMark(slice_.call, mark_);
+  if (!is_durable) co_return co_await WriteSizeMark(slice_.call, mark_);
+  const std::set<ServerId>& servers = mark_request_->mark_servers;
+  slice_.call.notifying_servers().insert(servers.begin(), servers.end());
+  co_return Status();
 }
 
 bool WriteBatcher::IsSmall(WriteSlice& slice) {

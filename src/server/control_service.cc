@@ -71,6 +71,14 @@ Task<Result<WriteAck>> ControlService::CommitMark(MarkRequest request, std::uint
                         kMaxFlowChunkCount);
   }
   for (const SizeMark& mark : request.marks) SF_CO_RETURN_IF_ERROR(context_.CheckMark(mark));
+  // Writes to other homes would wait for the unknown watches too, so they choose another server.
+  const auto is_foreign = [this](const SizeMark& mark) { return mark.home != context_.server_id; };
+  if (context_.size_watches.HasUnknownWatches() && !request.dependencies.empty() &&
+      std::ranges::any_of(request.marks, is_foreign)) {
+    co_return MakeError(kNoDiskError,
+                        "server={} has just started, and takes no other home's size mark",
+                        context_.server_id);
+  }
   if (request.dependencies.size() > kMaxServerSetSize) {
     co_return MakeError(EINVAL, "dependency_count={} exceeds {}", request.dependencies.size(),
                         kMaxServerSetSize);

@@ -2,7 +2,6 @@
 
 #include "protocol/size_watch_messages.h"
 #include "simulation/scenario.h"
-#include "support/test_helpers.h"
 
 // Times are virtual, so these tests can compare them on any machine.
 namespace stripeflow::simulation {
@@ -38,18 +37,13 @@ class IsolationTest : public RedundancyTest {
     TrackedFile& file = scenario.CreateFile();
     scenario.Write(file, {0, kUnitCount * kStripeSize});
     const Duration healthy_time = MeasureOtherUnits(scenario, file).total_time;
-    bool has_stalled = false;
     // The measurements span the failover or the return of the shard.
     const auto expect_full_speed = [&](const char* phase) {
       SCOPED_TRACE(phase);
       const TimePoint end_time = scenario.simulator.Now() + 3 * config_.lease_duration;
       while (scenario.simulator.Now() < end_time) {
-        Timing timing = MeasureOtherUnits(scenario, file);
-        EXPECT_LT(timing.max_unit_time / 1ms, kNoticeTimeout / 1ms);
-        if (fails_over && timing.max_unit_time > kNoticeTimeout / 4) {
-          has_stalled = true;
-          timing.total_time -= timing.max_unit_time;
-        }
+        const Timing timing = MeasureOtherUnits(scenario, file);
+        EXPECT_LT(timing.max_unit_time / 1ms, kNoticeTimeout / 4 / 1ms);
         EXPECT_LT(timing.total_time / 1ms, healthy_time * 11 / 10 / 1ms);
       }
     };
@@ -62,9 +56,6 @@ class IsolationTest : public RedundancyTest {
     scenario.fabric().HealAll();
     expect_full_speed("return");
     SF_EXPECT_OK(scenario.Wait(blocked_write));
-    // A known bug: a write waits until the watches of the shard's previous incarnation have
-    // expired.
-    if (fails_over) test::ExpectKnownFailure(has_stalled, /*failure=*/true, /*success=*/false);
   }
 
   static void PauseServer(Scenario& /*scenario*/, ServerNode& server) { server.SetPaused(true); }
