@@ -41,8 +41,10 @@ std::uint64_t GetMinSpareBytes(const WindowState& state) {
 
 }  // namespace
 
-PassWorker::PassWorker(RedundancyContext& context)
-    : context_(context), permits_(context.loop, kConcurrentPassCount) {
+PassWorker::PassWorker(RedundancyContext& context, DeferralHandler on_deferral)
+    : context_(context),
+      on_deferral_(std::move(on_deferral)),
+      permits_(context.loop, kConcurrentPassCount) {
   context.HandleCalls(*this, &PassWorker::HandleRunPass);
 }
 
@@ -59,8 +61,7 @@ Task<Result<PassOutcome>> PassWorker::HandleRunPass(RunPassRequest request) {
 }
 
 // Freeing comes before compaction, which needs free space.
-Task<Result<PassOutcome>> PassWorker::Reconcile(WindowPass& pass,
-                                                const ReconcileRequest& request) const {
+Task<Result<PassOutcome>> PassWorker::Reconcile(WindowPass& pass, const ReconcileRequest& request) {
   const WindowPlan protection = PlanProtection(pass.state());
   SF_CO_ASSIGN_OR_RETURN(const bool is_protected, co_await ExecuteUnlessFull(pass, protection));
   if (!is_protected) {
@@ -73,6 +74,7 @@ Task<Result<PassOutcome>> PassWorker::Reconcile(WindowPass& pass,
   if (reply.lacks_space) co_return outcome;
   reply.deferred_offsets =
       request.is_repair ? protection.deferred_group_offsets : protection.deferred_offsets;
+  if (request.is_repair && reply.deferred_offsets) on_deferral_(request.file);
   reply.has_unreadable_data = HasUnreadableData(pass.state());
   if (request.widens_groups) {
     if (!protection.IsEmpty()) {

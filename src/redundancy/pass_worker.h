@@ -7,14 +7,19 @@ namespace stripeflow {
 // Runs the passes that coordinators hand to this server.
 class PassWorker {
  public:
-  explicit PassWorker(RedundancyContext& context);
+  // Called if the pass of a repair has kept a group that a later pass can free. No caller of a
+  // repair has a job that would repeat it.
+  using DeferralHandler = Function<void(FileId)>;
+
+  PassWorker(RedundancyContext& context, DeferralHandler on_deferral);
 
  private:
   Task<Result<PassOutcome>> HandleRunPass(RunPassRequest request);
   // These continue a pass that has collected its window.
-  Task<Result<PassOutcome>> Reconcile(WindowPass& pass, const ReconcileRequest& request) const;
+  Task<Result<PassOutcome>> Reconcile(WindowPass& pass, const ReconcileRequest& request);
 
   RedundancyContext& context_;
+  DeferralHandler on_deferral_;
   Semaphore permits_;
 };
 

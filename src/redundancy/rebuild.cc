@@ -19,11 +19,10 @@ constexpr Duration kRetryDuration = 15s;
 }  // namespace
 
 Rebuild::Rebuild(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery,
-                 Scrubber& scrubber, ChangeTracker& tracker)
+                 Scrubber& scrubber)
     : context_(context),
       catch_up_(catch_up),
       scrubber_(scrubber),
-      tracker_(tracker),
       start_time_(context.loop.Now()),
       restore_queue_(context, recovery) {
   context.has_unverified_data = needs_scrub_ && context.is_scanning_after_return;
@@ -123,7 +122,6 @@ Task<> Rebuild::ProtectFile(AffectedFile file) {
     const auto protect = [&] { return ProtectRange(file, progress); };
     co_await RetryUntilDone(context_, fmt::format("the protection of file={}", file.id), protect);
   }
-  if (progress.deferred_offsets) tracker_.RequestReconciliation(file.id, context_.loop.Now());
   if (progress.has_unreadable_data) unreadable_files_.push_back(std::move(file));
   std::uint64_t& remaining_count = context_.statistics.remaining_file_count;
   if (remaining_count != 0) --remaining_count;

@@ -14,7 +14,7 @@ class Rebuild {
  public:
   // Does nothing without a PendingRepair.
   Rebuild(RedundancyContext& context, CatchUp& catch_up, FragmentRecovery& recovery,
-          Scrubber& scrubber, ChangeTracker& tracker);
+          Scrubber& scrubber);
 
  private:
   using FileStep = Task<> (Rebuild::*)(AffectedFile);
@@ -37,7 +37,6 @@ class Rebuild {
   RedundancyContext& context_;
   CatchUp& catch_up_;
   Scrubber& scrubber_;
-  ChangeTracker& tracker_;
   // The records that a stale disk has lost may include repairs of the data that it has kept.
   const bool needs_scrub_ =
       context_.HasStaleDisk() && context_.store.GetStatistics().used_bytes != 0;

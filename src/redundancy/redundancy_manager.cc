@@ -56,7 +56,8 @@ struct RedundancyManager::Components {
   PurgeService purge_service{context, pass_service, [this](FileId file, const ParityGroup& group) {
                                return tracker.IsRecentlyResent(file, group);
                              }};
-  PassWorker pass_worker{context};
+  PassWorker pass_worker{
+      context, [this](FileId file) { tracker.RequestReconciliation(file, context.loop.Now()); }};
   DigestService digests{context, catch_up};
   ProtectionCheck protection_check{context};
   Coordinator coordinator{context, digests};
@@ -67,7 +68,7 @@ struct RedundancyManager::Components {
   FullDiskCheck full_disk_check{context, tracker};
   Scrubber scrubber{context, catch_up, recovery, tracker};
   DamageLister damage_lister{context, catch_up, recovery};
-  Rebuild rebuild{context, catch_up, recovery, scrubber, tracker};
+  Rebuild rebuild{context, catch_up, recovery, scrubber};
   ReserveKeeper reserve{context};
   ShardService shard_service{context, reserve, [this](FileId file, const FragmentKey& key) {
                                context.recent_ranges.Note(file, key);

@@ -37,29 +37,60 @@ TEST_P(StridedOverwriteTest, FreesTheOverwrittenFragment) {
 
 // The writer's group shares the domain of its member, as after a change of the domains. It must
 // stay until the version floor has passed, because the member's other group is provisional.
-TEST(RepairReclamationTest, AGroupThatARepairMustKeepIsFreedLater) {
-  Scenario scenario({.server_count = 6, .domain_count = 3});
-  TrackedFile& file = scenario.CreateFile();
-  scenario.Write(file, {0, kStripeSize});
-  const ServerId home = scenario.GetHome(file, 0).id();
-  const std::vector<FileRecords> all_records = ListAllRecords(scenario);
-  const FileRecords& held = *std::ranges::find_if(
-      all_records, [](const FileRecords& records) { return !records.groups.empty(); });
-  const SharedBytes parity = *scenario.Run(scenario.servers()[held.server]->store()->ReadData(
-      held.groups[0].address, IoPriority::kBackground));
-  const auto store_group = [&](ServerId holder, bool is_provisional) {
-    PutGroup record{file.id(), held.groups[0].group};
-    record.group.members[0].is_provisional = is_provisional;
-    SF_EXPECT_OK(scenario.Run(CommitRecord(scenario.control_loop(),
-                                           *scenario.servers()[holder]->store(), record, parity)));
+class RepairReclamationTest : public testing::Test {
+ protected:
+  RepairReclamationTest() {
+    scenario_.Write(file_, {0, kStripeSize});
+    const ServerId home = scenario_.GetHome(file_, 0).id();
+    const std::vector<FileRecords> all_records = ListAllRecords(scenario_);
+    const FileRecords& held = *std::ranges::find_if(
+        all_records, [](const FileRecords& records) { return !records.groups.empty(); });
+    const SharedBytes parity = *scenario_.Run(scenario_.servers()[held.server]->store()->ReadData(
+        held.groups[0].address, IoPriority::kBackground));
+    const auto store_group = [&](ServerId holder, bool is_provisional) {
+      PutGroup record{file_.id(), held.groups[0].group};
+      record.group.members[0].is_provisional = is_provisional;
+      SF_EXPECT_OK(scenario_.Run(CommitRecord(
+          scenario_.control_loop(), *scenario_.servers()[holder]->store(), record, parity)));
+    };
+    store_group(held.server, /*is_provisional=*/true);
+    store_group((home + 3) % 6, /*is_provisional=*/false);
+    unused_server_ = scenario_.servers()[(held.server + 3) % 6].get();
+  }
+
+  void ExpectOneGroupToBeFreedLater() {
+    ASSERT_EQ(CountParityBytes(), 2 * kStripeSize);
+    scenario_.RunFor(4 * scenario_.config.version_lifetime);
+    EXPECT_EQ(CountParityBytes(), kStripeSize);
+  }
+  std::uint64_t CountParityBytes() {
+    std::uint64_t size = 0;
+    for (const auto& server : scenario_.servers()) {
+      if (server->store() == nullptr) continue;
+      const auto groups = scenario_.Run(server->store()->ListGroups(file_.id(), 0, 16));
+      for (const StoredGroup& stored : *groups) size += stored.group.GetSize();
+    }
+    return size;
+  }
+
+  Scenario scenario_{{.server_count = 6, .domain_count = 3, .rebuild_delay = 0s}};
+  TrackedFile& file_ = scenario_.CreateFile();
+  ServerNode* unused_server_ = nullptr;
+};
+
+TEST_F(RepairReclamationTest, AGroupThatARepairMustKeepIsFreedLater) {
+  scenario_.RepairDisk(*unused_server_, {});
+  ExpectOneGroupToBeFreedLater();
+  SF_EXPECT_OK(AuditProtection(scenario_));
+}
+
+TEST_F(RepairReclamationTest, AGroupThatTheRebuildOfAShardMustKeepIsFreedLater) {
+  unused_server_->CutPower();
+  const auto is_rebuilt = [&] {
+    return scenario_.GetView().FindServer(unused_server_->id())->shard.is_rebuilt;
   };
-  store_group(held.server, /*is_provisional=*/true);
-  store_group((home + 3) % 6, /*is_provisional=*/false);
-  scenario.RepairDisk(*scenario.servers()[(held.server + 3) % 6], {});
-  ASSERT_EQ(MeasureSpaceUsage(scenario).parity_bytes, 2 * kStripeSize);
-  scenario.RunFor(4 * scenario.config.version_lifetime);
-  EXPECT_EQ(MeasureSpaceUsage(scenario).parity_bytes, kStripeSize);
-  SF_EXPECT_OK(AuditProtection(scenario));
+  ASSERT_TRUE(scenario_.RunUntil(is_rebuilt, 1min, "expected a rebuild"));
+  ExpectOneGroupToBeFreedLater();
 }
 
 }  // namespace
