@@ -17,6 +17,12 @@ a mirror stored. A logged version bounds the unconfirmed fragments across a rest
 | Protect with a pass | Only in the background. A pass needs every server of the file, and a paused one is the usual cause of the failure. |
 | Wait when no other domain has a disk with room | Not built. With two hosts and one down, each attempted overwrite would make its range unreadable. Such reads still return unprotected bytes, which an expected failure shows. |
 
+**What cannot be fixed.** Take two domains, of which B is absent. A has an unconfirmed fragment. Its disk is the same whether the write failed, or was
+acknowledged with parity on B and its confirmation was lost. A must return the bytes in the second case, since the loss of one domain fails no call.
+If B then returns and A is lost, B alone must answer, and has never seen them in the first case. The same holds for a size while B is paused.
+Only waiting for both domains avoids it, which makes acknowledged data unreadable after a single fault. A commit record before the acknowledgement
+only moves the doubt to that record. Full disks give the same choice between an error and unprotected bytes.
+
 **Cost.** One small message without a reply to each home of a write, shared by concurrent writes; a log record every 2 s on a busy server; a new log variable.
 The first read of a failed write takes up to 0.2 s longer, and waits while no server of another domain answers and none has failed over. After a crash, that wait also applies
 to the writes of the last seconds. A chunk that arrives over 2 s after its version may be sent twice.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenario.h"
 
 // The cost of a rebuild onto the survivors. Times are virtual.
@@ -112,6 +114,30 @@ TEST_F(ShardRebuildTest, RebuildAtTheIdleRateYieldsToAWriteThatStartsLater) {
   ASSERT_FALSE(GetShard().is_rebuilt);
   WaitForRebuild();
   EXPECT_GT(WriteCheckpoint("/after") / 1ms, 0.7 * (rebuild_duration / 1ms));
+}
+
+// A known issue: beside clients, the rebuild keeps only a few copies in flight, although the disks
+// are almost idle.
+TEST_F(ShardRebuildTest, LightLoadAtMostHalvesTheRateOfARebuild) {
+  WriteFiles(kRowSize, 3 * kWriteCountPerFile);
+  const std::uint64_t lost_bytes = scenario_.servers()[0]->GetStatus().space.used_bytes;
+  const double idle_seconds =
+      1.25 * (kServerCount / 2.0) * lost_bytes / kDiskRate / (kServerCount - 1);
+  StartRebuild();
+  TrackedFile& file = CreateFile("/log");
+  const Duration duration = scenario_.MeasureTime([&] {
+    for (std::uint64_t offset = 0; !GetShard().is_rebuilt && offset < 2000 * kRowSize;
+         offset += kRowSize) {
+      std::vector<Extent> extents;
+      for (std::uint64_t index = 0; index < kServerCount; ++index)
+        extents.push_back({offset + index * kUnitSize, 100});
+      SF_EXPECT_OK(scenario_.Run(scenario_.client().Write(file, extents, kLongTimeout)));
+      scenario_.RunFor(50ms);
+    }
+  });
+  ASSERT_TRUE(GetShard().is_rebuilt);
+  const double rebuild_seconds = ToSeconds(duration - kHeartbeatInterval);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(rebuild_seconds, 2 * idle_seconds), "rebuild_seconds");
 }
 
 }  // namespace
