@@ -9,14 +9,18 @@
 **Fix.** A home reports a fragment whose recovery keeps failing beside an absent disk. A drain then takes its disk back,
 scrubs and starts again. `doctor` names the file.
 
-The rebuild of a dead server continues without a fragment whose recovery has failed for a minute, if a surviving disk has its group.
-Passes keep that group and all its members, so a disk that returns later still restores the bytes. The acting owner repeats the passes
-over such files at doubling intervals, since read errors may end.
+The rebuild of a dead server continues without a fragment whose recovery has failed for a minute. The acting owner repeats the passes
+over such files at doubling intervals, since read errors may end. A disk that returns later must still restore the bytes:
 
-**Still open.** If the corrupt fragment's only parity is on the dead disk, the rebuild waits for an operator. Only that disk knows the
-other members of the group. Once the shard counted as rebuilt, overwrites would free them, which would turn an outage into a loss.
+| The fragment's group is on | What keeps its other members |
+|---|---|
+| A survivor | Passes keep the group of a lost fragment with all its members. |
+| The dead disk | Only that disk knows them. The fragment gets a placeholder. While a file has one beside a rebuilt shard, neither a pass nor a truncate frees a fragment from before the absence. |
+
+The second case first waited for an operator. That left the rest of the file unprotected, and kept every other server from failing over.
 
 **Cost.** Each new attempt of a drain repeats the scrub and the move. After a rebuild, reads of such bytes give `EIO` and no longer wait.
+Until the lost range is overwritten, such a file can keep one more copy of its data, and another after each restart of a home.
+If the placeholder's disk is lost too, the members are not kept until its repair has ended.
 
-**Tests.** `LatentCorruptionTest.*`, the expected failure `KnownFailoverIssueTest.RebuildEndsDespiteCorruptDataWhoseParityIsOnTheDeadServer`, and
-`DamageTest.ADrainRepairsAChecksumErrorThatItsScrubHasMissed`
+**Tests.** `LatentCorruptionTest.*` and `DamageTest.ADrainRepairsAChecksumErrorThatItsScrubHasMissed`

@@ -90,9 +90,8 @@ struct ProbeReply {
   Incarnation incarnation = 0;
   bool has_lost_records = false;
   bool has_copy = false;  // The fragment itself or a group that has it.
-  bool has_group = false;
   bool has_placeholder = false;
-  SF_FIELDS(incarnation, has_lost_records, has_copy, has_group, has_placeholder)
+  SF_FIELDS(incarnation, has_lost_records, has_copy, has_placeholder)
 };
 
 // Fences the earlier incarnations of `delegate`, then looks for a handed-off fragment.
@@ -309,8 +308,11 @@ struct Window {
   // Fragments from this version or tag on are newer than the token's absences, so no absent disk
   // has a group with them.
   Version absence_version = 0;
+  // Fragments from this version on are newer than every absence that has ended in a rebuild.
+  Version last_absence_version = 0;
+  bool has_placeholder = false;  // Anywhere in the file. False without `finds_placeholder`.
   SF_FIELDS(end, fragments, incarnation, version_floor, is_repairing, spare_bytes, is_full,
-            next_offset, absence_version)
+            next_offset, absence_version, last_absence_version, has_placeholder)
 };
 
 // Starts a pass at one server. The token has no dependencies yet.
@@ -324,7 +326,9 @@ struct OpenWindowRequest {
   // The local offsets that contain every fragment which the pass changes or relies on.
   Extent scope = {0, kMaxFileSize};
   Revision min_truncate_revision = 0;  // The server first applies the truncates up to this one.
-  SF_FIELDS(token, range, max_live_count, max_fragment_count, scope, min_truncate_revision)
+  bool finds_placeholder = false;
+  SF_FIELDS(token, range, max_live_count, max_fragment_count, scope, min_truncate_revision,
+            finds_placeholder)
 };
 
 // Adds the members of groups that cross the window's bounds to a pass. The reply has as many of

@@ -157,17 +157,19 @@ Task<Result<bool>> FragmentRecovery::CountsAsLost(FileId file, const Layout& lay
   // A pass also restores the members outside its window, which may be dead. It keeps their groups.
   SF_CO_ASSIGN_OR_RETURN(const bool is_live, co_await IsFragmentLive(context_.store, file, key));
   if (!is_live) co_return true;
-  // Passes keep the group of a lost fragment with all its members, so a disk that returns after the
-  // rebuild still restores it. They could not keep those of a group that is on the absent disk.
-  const bool has_timed_out = blocked_time >= kBlockedRebuildTimeout &&
-                             IsRebuildingDeadServers(context_.peers.view(), layout);
+  // Passes keep the other members of a lost fragment's group, wherever that is, so a disk that
+  // returns after the rebuild still restores it.
+  if (blocked_time >= kBlockedRebuildTimeout &&
+      IsRebuildingDeadServers(context_.peers.view(), layout)) {
+    co_return true;
+  }
   const Dependency self{context_.server_id(), context_.options.incarnation};
   const ProbeRequest request{file, key, self, self};
   for (const ServerId server : layout.servers) {
     if (server == key.home || context_.peers.view().IsActing(server)) continue;
     SF_CO_ASSIGN_OR_RETURN(const ProbeReply reply,
                            co_await context_.peers.Call(server, request, kIndexCallTimeout));
-    if (reply.has_placeholder || (has_timed_out && reply.has_group)) co_return true;
+    if (reply.has_placeholder) co_return true;
   }
   co_return false;
 }

@@ -92,8 +92,7 @@ Task<Result<ProbeReply>> LocationRevoker::HandleProbe(ProbeRequest request) {
   SF_CO_RETURN_IF_ERROR(context_.peers.CheckFence(request.requester));
   const bool has_data = stored && stored->entry.state == FragmentState::kStored;
   co_return ProbeReply{context_.options.incarnation, context_.HasLostRecordsOf(request.file),
-                       has_data || !groups.empty(), !groups.empty(),
-                       std::ranges::any_of(groups, IsPlaceholder)};
+                       has_data || !groups.empty(), std::ranges::any_of(groups, IsPlaceholder)};
 }
 
 }  // namespace stripeflow

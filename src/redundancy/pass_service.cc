@@ -5,6 +5,7 @@
 #include "redundancy/extents.h"
 #include "redundancy/group_listing.h"
 #include "redundancy/member_fetch.h"
+#include "redundancy/rebuilt_disks.h"
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
 
@@ -126,7 +127,11 @@ Task<Result<Window>> PassService::HandleOpenWindow(OpenWindowRequest request) {
                          co_await ListExtendedWindow(context_.store, file, context_.server_id(),
                                                      request.range, max_live_count, max_count));
   SF_CO_RETURN_IF_ERROR(co_await MarkAbsentGroups(request.token, local));
-  co_return MakeWindow(request.token, std::move(local), version_floor);
+  Window window = MakeWindow(request.token, std::move(local), version_floor);
+  if (request.finds_placeholder && !context_.IsActing()) {
+    SF_CO_ASSIGN_OR_RETURN(window.has_placeholder, co_await HasPlaceholder(context_.store, file));
+  }
+  co_return window;
 }
 
 Task<Status> PassService::ApplyTruncates(FileId file, Revision min_revision) {
@@ -171,8 +176,10 @@ Task<Status> PassService::MarkAbsentGroups(const PassToken& token, LocalWindow& 
 Version PassService::GetAbsenceVersion(std::uint64_t absence_id) {
   if (absence_id == 0) return 0;
   if (absence_versions_.size() >= kMaxAbsenceCount) absence_versions_.clear();
-  return absence_versions_.try_emplace(absence_id, context_.host.GetLastVersion() + 1)
-      .first->second;
+  const Version version =
+      absence_versions_.try_emplace(absence_id, context_.host.GetLastVersion() + 1).first->second;
+  last_absence_version_ = std::max(last_absence_version_, version);
+  return version;
 }
 
 Window PassService::MakeWindow(const PassToken& token, LocalWindow local, Version version_floor) {
@@ -191,7 +198,8 @@ Window PassService::MakeWindow(const PassToken& token, LocalWindow local, Versio
           .spare_bytes = GetSpareBytes(),
           .is_full = space.available_bytes < kMinFreeFraction * space.capacity_bytes,
           .next_offset = local.next_offset,
-          .absence_version = GetAbsenceVersion(token.absence_id)};
+          .absence_version = GetAbsenceVersion(token.absence_id),
+          .last_absence_version = last_absence_version_};
 }
 
 Status PassService::RaiseFences(const PassToken& token) {

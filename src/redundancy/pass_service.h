@@ -75,6 +75,8 @@ class PassService {
   RegroupedVersions regrouped_versions_;
   RegroupedFragments regrouped_fragments_;
   std::map<std::uint64_t, Version> absence_versions_;  // By PassToken::absence_id.
+  // A rebuild has opened a pass here, unless it ended before this incarnation began.
+  Version last_absence_version_ = context_.GetFirstVersion();
   WriterFence& writer_fence_;
   std::multiset<std::pair<FileId, FragmentKey>> freeing_keys_;  // Of earlier incarnations.
   Semaphore trim_permits_;

@@ -1,6 +1,7 @@
 #include "redundancy/truncate_purge.h"
 
 #include "redundancy/extents.h"
+#include "redundancy/rebuilt_disks.h"
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
 
@@ -34,7 +35,9 @@ class Purge {
       SF_CO_RETURN_IF_ERROR(context_.peers.CheckFence(server));
     }
     // An absent disk cannot report its groups, so this is left to the passes (I20).
-    if (context_.peers.view().HasAbsentDisk(layout_)) co_return Status();
+    const ClusterView& view = context_.peers.view();
+    if (view.HasAbsentDisk(layout_) || (has_placeholder_ && HasRebuiltDeadDisk(view, layout_)))
+      co_return Status();
     SF_CO_RETURN_IF_ERROR(co_await CallAllServers(&Purge::PurgeGroups));
     if (kept_keys_.size() > kMaxKeptCount) co_return Status();
     co_return co_await CallAllServers(&Purge::PurgeFragments);
@@ -50,10 +53,12 @@ class Purge {
   Task<Status> OpenPass(ServerId server) {
     const OpenWindowRequest request{.token = token_,
                                     .range = {kEndOfFile, kEndOfFile},
-                                    .min_truncate_revision = request_.truncate.revision};
+                                    .min_truncate_revision = request_.truncate.revision,
+                                    .finds_placeholder = true};
     SF_CO_ASSIGN_OR_RETURN(const Window window,
                            co_await context_.peers.Call(server, request, kIndexCallTimeout));
     incarnations_.push_back({server, window.incarnation});
+    has_placeholder_ |= window.has_placeholder;
     co_return Status();
   }
 
@@ -87,6 +92,7 @@ class Purge {
   const std::vector<ServerId> servers_;
   PassToken token_;
   std::vector<Dependency> incarnations_;
+  bool has_placeholder_ = false;
   std::set<FragmentKey> kept_keys_;
 };
 

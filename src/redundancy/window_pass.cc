@@ -4,6 +4,7 @@
 
 #include "base/mix_bits.h"
 #include "redundancy/extents.h"
+#include "redundancy/rebuilt_disks.h"
 #include "redundancy/relocation.h"
 #include "redundancy/store_access.h"
 #include "redundancy/task_helpers.h"
@@ -92,6 +93,7 @@ Task<Status> WindowPass::Collect(WindowRange range, std::size_t max_live_count) 
       for (auto& [key, known] : state_.fragments) known.is_fenced |= known.is_expired;
     }
   }
+  if (has_placeholder_) MarkGroupsOfRebuiltDisks();
   AddOutsideMembers();
   CheckScope();
   if (needed_scope_) co_return Status();
@@ -122,7 +124,8 @@ Status WindowPass::NoteActingOwners() {
   for (const ServerId server : placement.ExcludeDomains(servers_, disk_servers_)) {
     state_.diskless_domains.insert(placement.GetDomain(server));
   }
-  if (GetAbsenceId(view, *layout_) != token_.absence_id) {
+  if (GetAbsenceId(view, *layout_) != token_.absence_id ||
+      HasRebuiltDeadDisk(view, *layout_) != has_rebuilt_dead_disk_) {
     return MakeError(kRetryError, "the absent disks of file={} changed in the pass", token_.file);
   }
   state_.has_absent_disk = view.HasAbsentDisk(*layout_);
@@ -139,9 +142,15 @@ Task<Status> WindowPass::OpenWindows(WindowRange range, std::size_t max_live_cou
             .id = context_.loop.GenerateRandom(),
             .absence_id = GetAbsenceId(context_.peers.view(), *layout_)};
   const std::size_t max_count = GetMaxFragmentCount();
-  const OpenWindowRequest request{token_, range,
-                                  static_cast<std::uint32_t>(std::min(max_live_count, max_count)),
-                                  static_cast<std::uint32_t>(max_count), scope_};
+  has_rebuilt_dead_disk_ = HasRebuiltDeadDisk(context_.peers.view(), *layout_);
+  has_placeholder_ = false;
+  const OpenWindowRequest request{
+      .token = token_,
+      .range = range,
+      .max_live_count = static_cast<std::uint32_t>(std::min(max_live_count, max_count)),
+      .max_fragment_count = static_cast<std::uint32_t>(max_count),
+      .scope = scope_,
+      .finds_placeholder = has_rebuilt_dead_disk_};
   next_offset_ = kEndOfFile.offset;
   end_ = range.end;
   ranges_.clear();
@@ -153,6 +162,8 @@ Task<Status> WindowPass::OpenWindows(WindowRange range, std::size_t max_live_cou
     if (window.is_repairing && records_losses_) state_.repairing_servers.insert(home);
     state_.spare_bytes[home] = window.spare_bytes;
     state_.has_full_disk |= window.is_full;
+    has_placeholder_ |= window.has_placeholder;
+    last_absence_versions_[home] = window.last_absence_version;
     end_ = std::min(end_, window.end);
     next_offset_ = std::min(next_offset_, window.next_offset);
     const FragmentKeyRange listed{range.start.ToKey(home), window.end.ToKey(home)};
@@ -196,6 +207,13 @@ Status WindowPass::AddFragments(Window window, const FragmentKeyRange& listed) {
     if (key < listed.start || key >= listed.end) ranges_.push_back({key, GetNextKey(key)});
   }
   return {};
+}
+
+// See rebuilt_disks.h.
+void WindowPass::MarkGroupsOfRebuiltDisks() {
+  for (auto& [key, known] : state_.fragments) {
+    known.may_have_absent_group |= key.version < last_absence_versions_[key.home];
+  }
 }
 
 // The fence costs every slow write to the file a round trip, so it is raised only to free

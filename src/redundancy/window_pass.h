@@ -47,6 +47,7 @@ class WindowPass {
   Status AddFragments(Window window, const FragmentKeyRange& listed);
   // Notes which homes are acting owners. Fails if a shard has moved since its window was opened.
   Status NoteActingOwners();
+  void MarkGroupsOfRebuiltDisks();
   bool NeedsWriterFence() const;
   // Adds the groups that have a member in `ranges_`, from `first_range_index` on.
   Task<Status> CollectGroups(std::size_t first_range_index, bool fences_writers);
@@ -78,6 +79,9 @@ class WindowPass {
   const bool records_losses_;
   PassToken token_;
   WindowState state_;
+  bool has_rebuilt_dead_disk_ = false;
+  bool has_placeholder_ = false;  // Only set with `has_rebuilt_dead_disk_`.
+  std::map<ServerId, Version> last_absence_versions_;
   WindowBound end_;
   std::uint64_t next_offset_ = 0;
   std::optional<Extent> needed_scope_;

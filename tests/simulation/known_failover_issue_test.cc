@@ -32,18 +32,6 @@ TEST_F(KnownFailoverIssueTest, ListOfGrowingTruncatesIsBounded) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(stored_count, kTruncateCount), "stored_count");
 }
 
-TEST_F(KnownFailoverIssueTest, RebuildEndsDespiteCorruptDataWhoseParityIsOnTheDeadServer) {
-  Start(/*rebuild_delay=*/0s);
-  scenario_->FlipBitOfEachRecord(GetServer(2));
-  GetServer(1).CutPower();
-  WaitForFailover(1);
-  scenario_->RunFor(5min);
-  const bool is_rebuilt = GetShard(1).is_rebuilt;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_rebuilt), "is_rebuilt");
-  // An empty disk ends the wait.
-  scenario_->RepairDisk(GetServer(1), {});
-}
-
 TEST_F(KnownFailoverIssueTest, HungDiskDelaysNoWriteToAnotherServer) {
   config_.lease_duration = 30s;
   Start(kNeverRebuilds);

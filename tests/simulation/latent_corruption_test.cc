@@ -3,7 +3,7 @@
 #include "simulation/cluster/store_contents.h"
 #include "simulation/failover_fixture.h"
 
-// A server dies while a group with one of its fragments has a checksum error that no scrub has
+// A server dies while a group with its fragment or parity has a checksum error that no scrub has
 // found. The oracle rejects zeros and older writes.
 namespace stripeflow::simulation {
 namespace {
@@ -15,8 +15,8 @@ class LatentCorruptionTest : public FailoverTest {
  protected:
   static constexpr ServerId kHolder = 0;
 
-  // Corrupts the first member of a group of kHolder, and rebuilds the home of the second.
-  void RebuildBesideCorruptMember() {
+  // Corrupts the first member of the widest group of kHolder, which it returns.
+  ParityGroup StartWithCorruptMember() {
     Start(/*rebuild_delay=*/0s);
     scenario_->history.allowances().has_lost_data = true;
     const std::vector<FileRecords> records = ListAllRecords(*scenario_);
@@ -26,16 +26,39 @@ class LatentCorruptionTest : public FailoverTest {
     const auto count_members = [](const StoredGroup& stored) {
       return stored.group.members.size();
     };
-    const ParityGroup group =
-        std::ranges::max(get_records(kHolder).groups, {}, count_members).group;
+    ParityGroup group = std::ranges::max(get_records(kHolder).groups, {}, count_members).group;
     const Fragment& corrupt = group.members.at(0).fragment;
     for (const StoredFragment& stored : get_records(corrupt.home).fragments) {
       if (stored.entry.fragment.GetKey() == corrupt.GetKey())
         scenario_->FlipBit(GetServer(corrupt.home), stored.address);
     }
-    dead_server_ = group.members.at(1).fragment.home;
+    return group;
+  }
+  void RebuildServer(ServerId id) {
+    dead_server_ = id;
     GetServer(dead_server_).CutPower();
     WaitForRebuild(dead_server_);
+  }
+  void RebuildBesideCorruptMember() {
+    RebuildServer(StartWithCorruptMember().members.at(1).fragment.home);
+  }
+  void RebuildHolderOfCorruptMember() {
+    StartWithCorruptMember();
+    RebuildServer(kHolder);
+  }
+
+  void OverwriteAllUnitsExcept(const std::set<std::uint64_t>& offsets) {
+    for (std::uint64_t offset = 0; offset < kFileSize; offset += kStripeSize) {
+      if (!offsets.contains(offset)) scenario_->Write(*file_, {offset, kStripeSize});
+    }
+  }
+  void ExpectReturningDiskToRestoreAllData() {
+    scenario_->RunFor(4 * config_.version_lifetime);
+    GetServer(dead_server_).Start();
+    ASSERT_TRUE(scenario_->RunUntilHealthy());
+    EXPECT_THAT(ListDamagedOffsets(), IsEmpty());
+    scenario_->RepairDisk(GetServer(dead_server_), {});
+    EXPECT_THAT(ListDamagedOffsets(), IsEmpty());
   }
 
   // The offsets of the stripe units whose reads fail.
@@ -58,15 +81,75 @@ TEST_F(LatentCorruptionTest, RebuildEndsAndTheReturningDiskStillRestoresBothMemb
   ASSERT_NO_FATAL_FAILURE(RebuildBesideCorruptMember());
   const std::set<std::uint64_t> damaged_offsets = ListDamagedOffsets();
   EXPECT_THAT(damaged_offsets, SizeIs(2));
-  for (std::uint64_t offset = 0; offset < kFileSize; offset += kStripeSize) {
-    if (!damaged_offsets.contains(offset)) scenario_->Write(*file_, {offset, kStripeSize});
+  OverwriteAllUnitsExcept(damaged_offsets);
+  ExpectReturningDiskToRestoreAllData();
+}
+
+TEST_F(LatentCorruptionTest, RebuildOfTheHolderEndsAndItsDiskStillRestoresTheMember) {
+  ASSERT_NO_FATAL_FAILURE(RebuildHolderOfCorruptMember());
+  const std::set<std::uint64_t> damaged_offsets = ListDamagedOffsets();
+  EXPECT_THAT(damaged_offsets, SizeIs(1));
+  OverwriteAllUnitsExcept(damaged_offsets);
+  ExpectReturningDiskToRestoreAllData();
+}
+
+TEST_F(LatentCorruptionTest, DiskOfTheHolderRestoresTheMemberAfterRestartsOfTheSurvivors) {
+  ASSERT_NO_FATAL_FAILURE(RebuildHolderOfCorruptMember());
+  const std::set<std::uint64_t> damaged_offsets = ListDamagedOffsets();
+  for (ServerId id = 1; id < config_.server_count; ++id) {
+    GetServer(id).Kill();
+    GetServer(id).Start();
+    scenario_->RunFor(1min);
   }
+  OverwriteAllUnitsExcept(damaged_offsets);
+  ExpectReturningDiskToRestoreAllData();
+}
+
+TEST_F(LatentCorruptionTest, DiskOfTheHolderRestoresTheMemberAfterATruncateOfTheOthers) {
+  Start(/*rebuild_delay=*/0s);
+  scenario_->history.allowances().has_lost_data = true;
+  const FragmentKey first_key{scenario_->GetHome(*file_, 0).id()};
+  ServerId holder = kNoServer;
+  for (const FileRecords& records : ListAllRecords(*scenario_)) {
+    if (records.server == first_key.home)
+      scenario_->FlipBit(GetServer(records.server), records.fragments.front().address);
+    for (const StoredGroup& stored : records.groups) {
+      for (const GroupMember& member : stored.group.members) {
+        if (member.fragment.home != first_key.home || member.fragment.GetKey().offset != 0)
+          continue;
+        ASSERT_GT(stored.group.members.size(), 1);
+        holder = records.server;
+      }
+    }
+  }
+  ASSERT_NO_FATAL_FAILURE(RebuildServer(holder));
+  SF_EXPECT_OK(scenario_->Run(scenario_->client().Truncate(*file_, kStripeSize, kLongTimeout)));
+  EXPECT_THAT(ListDamagedOffsets(), SizeIs(1));
+  ExpectReturningDiskToRestoreAllData();
+}
+
+TEST_F(LatentCorruptionTest, OverwrittenDataIsFreedOnceTheCorruptMemberIsOverwrittenToo) {
+  ASSERT_NO_FATAL_FAILURE(RebuildHolderOfCorruptMember());
+  const std::set<std::uint64_t> damaged_offsets = ListDamagedOffsets();
+  ASSERT_THAT(damaged_offsets, SizeIs(1));
+  const std::uint64_t initial_bytes = GetUsedBytes();
+  OverwriteAllUnitsExcept(damaged_offsets);
   scenario_->RunFor(4 * config_.version_lifetime);
-  GetServer(dead_server_).Start();
-  ASSERT_TRUE(scenario_->RunUntilHealthy());
-  EXPECT_THAT(ListDamagedOffsets(), IsEmpty());
-  scenario_->RepairDisk(GetServer(dead_server_), {});
-  EXPECT_THAT(ListDamagedOffsets(), IsEmpty());
+  scenario_->Write(*file_, {*damaged_offsets.begin(), kStripeSize});
+  scenario_->RunFor(4 * config_.version_lifetime);
+  // Each write has a mirror, until a pass merges them.
+  EXPECT_LT(GetUsedBytes(), initial_bytes + kFileSize);
+}
+
+TEST_F(LatentCorruptionTest, RebuildEndsBesideADiskWhoseRecordsAreAllCorrupt) {
+  Start(/*rebuild_delay=*/0s);
+  scenario_->history.allowances().has_lost_data = true;
+  scenario_->FlipBitOfEachRecord(GetServer(2));
+  ASSERT_NO_FATAL_FAILURE(RebuildServer(1));
+  const std::set<std::uint64_t> damaged_offsets = ListDamagedOffsets();
+  GetServer(3).CutPower();
+  WaitForFailover(3);
+  EXPECT_EQ(ListDamagedOffsets(), damaged_offsets);
 }
 
 TEST_F(LatentCorruptionTest, LossOfTheHolderAfterTheRebuildChangesNoByte) {
