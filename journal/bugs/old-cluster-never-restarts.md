@@ -1,6 +1,6 @@
 # A cluster that had run for some minutes did not start after a full stop
 
-**Found by:** an independent model-run test of the operator's tools. No release had the bug; the
+**Found by:** independent model-run tests of the operator's tools and of the core. No release had the bug; the
 [request epoch](../../docs/metadata.md#retries-and-delayed-requests) introduced it.
 
 **Symptom:** After `cluster down` and `cluster up`, or a power loss, every server logged "waiting for storage servers to
@@ -11,8 +11,10 @@ minutes. From then on it must fetch the epoch before its first mutation. A servi
 confirmed etcd, but a server confirms only after its registration, which is a mutation. No test's cluster was old enough.
 
 **Fix:** The epoch is served without a confirmation. An epoch from an old etcd does no harm, since each transaction
-compares it. A new cluster now starts with an epoch other than 0, so that every test runs the path of an old cluster.
+compares it.
 
-**Cost:** One more round trip for a process's first mutation in a cluster's first minutes.
+To look for more faults of this kind, a patched build started every cluster with an epoch other than 0. It passed 153 tests of
+the cluster commands, the metadata service on real etcd and the restore. Nine unit tests failed, since they count on a first
+mutation that needs no second round trip, so the patch was not kept.
 
-**Test:** `RollbackTest.NewServerProcessesConfirmAnEtcdWhoseOutcomesHaveExpired`, and every test that restarts a cluster.
+**Test:** `RollbackTest.NewServerProcessesConfirmAnEtcdWhoseOutcomesHaveExpired`.
