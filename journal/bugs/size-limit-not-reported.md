@@ -4,9 +4,11 @@
 
 **Cause.** `generic_write_check_limits` refuses or shortens the write before FUSE sends a request, and the kernel discards an ignored signal.
 
-**Fix.** The library checks the results of `write`, `writev`, the `pwrite` family and `ftruncate`, and tells the mount.
-**Still open** for C stdio, asynchronous I/O, static programs and `--no-preload`: only tracing every process would show those.
+**Fix.** The library checks the results of `write`, `writev`, the `pwrite` family and the calls that copy or set a size, and tells the mount.
+It checks a POSIX aio write before its submission, and the error flag of a C stream at `fclose`, `rewind` and `exit`.
+**Still open** for static programs and `--no-preload`: only tracing every process would show those. The library also misses libaio, io_uring, `splice`,
+`truncate` by path, aio appends, and a stream that ends with `_exit` or whose flag `clearerr` or `freopen` has cleared.
 
-**Cost.** A `getrlimit` call after each short write.
+**Cost.** A `getrlimit` call for each short write, aio write and `fclose`.
 
-**Test.** `JobTest.AWriteBeyondTheFileSizeLimitFailsTheJob`, which expects the failure without the library.
+**Test.** `JobTest.AWriteBeyondTheFileSizeLimitFailsTheJob` and `OtherCallsBeyondTheFileSizeLimitFailTheJob`, which expect the failure without the library.

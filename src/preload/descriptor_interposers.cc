@@ -6,6 +6,8 @@
 
 #include "preload/descriptor.h"
 #include "preload/next_function.h"
+#include "preload/size_limit.h"
+#include "preload/system_calls.h"
 
 namespace {
 
@@ -23,8 +25,10 @@ extern "C" {
 int close(int descriptor) { return ReleaseDescriptor(descriptor, SF_NEXT(close), descriptor); }
 
 int fclose(FILE* stream) {
+  const int flush_error = stripeflow::preload::CheckStream(stream) == 0 ? 0 : errno;
   // Unlike fileno, this does not set errno for a stream without a descriptor.
-  return ReleaseDescriptor(stream->_fileno, SF_NEXT(fclose), stream);
+  const int result = ReleaseDescriptor(stream->_fileno, SF_NEXT(fclose), stream);
+  return flush_error == 0 ? result : stripeflow::preload::FailWith(flush_error);
 }
 
 int dup2(int source, int target) {

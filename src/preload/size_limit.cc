@@ -1,9 +1,14 @@
 #include "preload/size_limit.h"
 
+#include <aio.h>
+#include <fcntl.h>
+#include <stdio_ext.h>
 #include <sys/resource.h>
+#include <sys/sendfile.h>
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "mount_protocol/shim_protocol.h"
@@ -11,14 +16,52 @@
 #include "preload/next_function.h"
 #include "preload/system_calls.h"
 
+// glibc exports its list of open streams, but no header declares it.
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" {
+extern FILE* _IO_list_all;
+void _IO_list_lock();
+void _IO_list_unlock();
+}
+// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
+
 namespace stripeflow::preload {
 namespace {
 
+rlim_t GetSizeLimit() {
+  rlimit limit{};
+  return ::getrlimit(RLIMIT_FSIZE, &limit) == 0 ? limit.rlim_cur : RLIM_INFINITY;
+}
+
+bool IsLimited(int descriptor) {
+  return GetSizeLimit() != RLIM_INFINITY && IdentifyFile(descriptor, SIZE_MAX);
+}
+
 void ReportIfLimited(int descriptor) {
   const ErrnoGuard errno_guard;
-  rlimit limit{};
-  if (::getrlimit(RLIMIT_FSIZE, &limit) != 0 || limit.rlim_cur == RLIM_INFINITY) return;
-  if (IdentifyFile(descriptor, SIZE_MAX)) SendIoctl(descriptor, kReportSizeLimitIoctl);
+  if (IsLimited(descriptor)) SendIoctl(descriptor, kReportSizeLimitIoctl);
+}
+
+// The program may never ask for the result, so this predicts it before the submission.
+void CheckAioWrite(const aiocb& block) {
+  const ErrnoGuard errno_guard;
+  if (block.aio_nbytes == 0 || block.aio_offset < 0) return;
+  if (block.aio_offset + block.aio_nbytes <= GetSizeLimit()) return;
+  const long flags = ::syscall(SYS_fcntl, block.aio_fildes, F_GETFL);
+  if ((flags & O_APPEND) == 0) ReportIfLimited(block.aio_fildes);
+}
+
+// `exit` flushes the open streams after it has run the destructors.
+[[gnu::destructor]] void CheckOpenStreams() {
+  if (GetSizeLimit() == RLIM_INFINITY) return;
+  _IO_list_lock();
+  for (FILE* stream = _IO_list_all; stream != nullptr; stream = stream->_chain) {
+    // A thread that waits for input holds the lock of its stream.
+    if (::ftrylockfile(stream) != 0) continue;
+    CheckStream(stream);
+    ::funlockfile(stream);
+  }
+  _IO_list_unlock();
 }
 
 template <typename T>
@@ -36,21 +79,78 @@ ssize_t CheckWriteResult(int descriptor, std::size_t size, ssize_t result) {
   return CheckError(descriptor, result);
 }
 
+int CheckStream(FILE* stream) {
+  if (::__fwritable(stream) == 0 || stream->_fileno < 0 || !IsLimited(stream->_fileno)) return 0;
+  const int result = ::__fpending(stream) != 0 ? std::fflush(stream) : 0;
+  if (std::ferror(stream) != 0) ReportIfLimited(stream->_fileno);
+  return result;
+}
+
 extern "C" {
 
 ssize_t write(int descriptor, const void* data, size_t size) {
   return CheckWriteResult(descriptor, size, SF_NEXT(write)(descriptor, data, size));
 }
 
-// A sum of the sizes would cost a system call, so only the error counts.
 ssize_t writev(int descriptor, const iovec* buffers, int count) {
-  return CheckError(descriptor, SF_NEXT(writev)(descriptor, buffers, count));
+  const ssize_t result = SF_NEXT(writev)(descriptor, buffers, count);
+  // Only a success shows that `buffers` is readable.
+  std::size_t size = 0;
+  for (const iovec& buffer : std::span(buffers, result > 0 ? count : 0)) size += buffer.iov_len;
+  return CheckWriteResult(descriptor, size, result);
+}
+
+ssize_t sendfile(int target, int source, off_t* offset, size_t size) noexcept {
+  return CheckError(target, SF_NEXT(sendfile)(target, source, offset, size));
+}
+
+ssize_t copy_file_range(int source, off64_t* source_offset, int target, off64_t* target_offset,
+                        size_t size, unsigned flags) {
+  return CheckError(
+      target, SF_NEXT(copy_file_range)(source, source_offset, target, target_offset, size, flags));
 }
 
 int ftruncate(int descriptor, off_t size) noexcept {
   return CheckError(descriptor, SF_NEXT(ftruncate)(descriptor, size));
 }
 
+int fallocate(int descriptor, int mode, off_t offset, off_t size) {
+  return CheckError(descriptor, SF_NEXT(fallocate)(descriptor, mode, offset, size));
+}
+
+int posix_fallocate(int descriptor, off_t offset, off_t size) {
+  const int error = SF_NEXT(posix_fallocate)(descriptor, offset, size);
+  if (error == EFBIG) ReportIfLimited(descriptor);
+  return error;
+}
+
+int aio_write(aiocb* block) noexcept {
+  CheckAioWrite(*block);
+  return SF_NEXT(aio_write)(block);
+}
+
+int lio_listio(int mode, aiocb* const* blocks, int count, sigevent* event) noexcept {
+  for (const aiocb* block : std::span(blocks, std::max(count, 0))) {
+    if (block != nullptr && block->aio_lio_opcode == LIO_WRITE) CheckAioWrite(*block);
+  }
+  return SF_NEXT(lio_listio)(mode, blocks, count, event);
+}
+
+// It clears the error flag.
+void rewind(FILE* stream) {
+  CheckStream(stream);
+  SF_NEXT(rewind)(stream);
+}
+
+int aio_write64(aiocb64* block) noexcept { return aio_write(reinterpret_cast<aiocb*>(block)); }
+
+int lio_listio64(int mode, aiocb64* const* blocks, int count, sigevent* event) noexcept {
+  return lio_listio(mode, reinterpret_cast<aiocb* const*>(blocks), count, event);
+}
+
+[[gnu::alias("sendfile")]] ssize_t sendfile64(int, int, off64_t*, size_t) noexcept;
+[[gnu::alias("fallocate")]] int fallocate64(int, int, off64_t, off64_t);
+[[gnu::alias("posix_fallocate")]] int posix_fallocate64(int, off64_t, off64_t);
 [[gnu::alias("ftruncate")]] int ftruncate64(int, off64_t) noexcept;
 
 }  // extern "C"

@@ -3,11 +3,16 @@
 #include <sys/types.h>
 
 #include <cstddef>
+#include <cstdio>
 
 // The kernel applies RLIMIT_FSIZE without a request, so the library tells the mount of such calls.
 namespace stripeflow::preload {
 
 // `result` and errno are those of a write of `size` bytes. Returns `result`, and preserves errno.
 ssize_t CheckWriteResult(int descriptor, std::size_t size, ssize_t result);
+
+// The C library's own writes bypass this library. So if the limit applies to `stream`, this flushes
+// it and reports its error flag. Returns like fflush.
+int CheckStream(FILE* stream);
 
 }  // namespace stripeflow::preload

@@ -205,6 +205,40 @@ except OSError: pass')sh",
   }
 }
 
+TEST_P(JobTest, OtherCallsBeyondTheFileSizeLimitFailTheJob) {
+  // Each statement makes the file `size` bytes long.
+  const auto run_statement = [&](const char* statement, int size) {
+    return RunScript(fmt::format(R"sh($RUN -- prlimit --fsize=2 python3 -c '
+import contextlib, ctypes as C, os, struct
+libc, size = C.CDLL(None), {}
+libc.fdopen.restype = C.c_void_p
+file = os.open("{}", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+stream, data = C.c_void_p(libc.fdopen(file, b"w")), C.create_string_buffer(b"x" * size)
+block = C.create_string_buffer(struct.pack("iiiPN", file, 1, 0, C.addressof(data), size), 256)
+blocks = (C.c_void_p * 1)(C.addressof(block))
+with contextlib.suppress(OSError):
+    {}')sh",
+                                 size, GetPath("file"), statement))
+        .exit_status;
+  };
+  for (const char* statement :
+       {"libc.fputs(data, stream); assert libc.fclose(stream) == 2 - size",
+        "libc.fputs(data, stream); libc.rewind(stream)", "libc.fputs(data, stream)",
+        "libc.aio_write64(block); libc.aio_suspend(blocks, 1, None)",
+        "libc.lio_listio(0, blocks, 1, None)", "os.writev(file, [bytes(1)] * size)",
+        "os.posix_fallocate(file, 0, size)"}) {
+    SCOPED_TRACE(statement);
+    EXPECT_EQ(run_statement(statement, 2), 0);
+    const int exit_status = run_statement(statement, 3);
+    if (GetParam() == Interface::kPreload) {
+      EXPECT_EQ(exit_status, kIoFailureStatus);
+    } else {
+      // Known bug: the kernel refuses the call without a request to the mount.
+      EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exit_status, kIoFailureStatus), "Which is: 0");
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Programs, JobTest, kMountAndPreload, ::testing::PrintToStringParamName());
 
 using BufferedJobTest = WriteBehindFixture;
