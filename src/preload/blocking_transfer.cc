@@ -41,6 +41,7 @@ class BlockingTransfer {
     const BufferLock buffer = AcquireBuffer(call_.descriptor, file_.mount_key, remaining_size);
     if (!buffer) return false;
     const std::size_t size = std::min(remaining_size, buffer->capacity);
+    if (size < remaining_size && signal_guard.MayDivertInterruptingSignal()) return false;
     if (call_.is_write && !memory_.CopyNext({buffer->data(), size})) return false;
     TransferMessage& message = buffer->message;
     message = {.flags = flags_,

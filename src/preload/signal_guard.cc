@@ -1,6 +1,12 @@
 #include "preload/signal_guard.h"
 
 #include <pthread.h>
+#include <sys/single_threaded.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "mount_protocol/interrupting_signals.h"
 
 namespace stripeflow::preload {
 namespace {
@@ -21,6 +27,14 @@ SignalGuard::SignalGuard() {
 
 SignalGuard::~SignalGuard() {
   if (is_deferring_) ::pthread_sigmask(SIG_SETMASK, &original_mask_, nullptr);
+}
+
+bool SignalGuard::MayDivertInterruptingSignal() const {
+  // The kernel prefers the main thread for a signal to the process.
+  if (::__libc_single_threaded != 0 || ::gettid() != ::getpid()) return false;
+  return std::ranges::any_of(kInterruptingSignals, [&](int signal) {
+    return sigismember(&original_mask_, signal) == 0 && HasHandler(signal);
+  });
 }
 
 bool SignalGuard::UnblockUnlessPending() {

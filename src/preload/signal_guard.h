@@ -15,6 +15,9 @@ class SignalGuard {
   SignalGuard& operator=(const SignalGuard&) = delete;
   ~SignalGuard();
 
+  // Whether another thread could take one of kInterruptingSignals during the deferral, although the
+  // kernel would give it to this thread during a system call.
+  bool MayDivertInterruptingSignal() const;
   // Ends the deferral and returns true, unless a signal has arrived during it.
   bool UnblockUnlessPending();
   // From now on the signals without a handler take their default action. Returns the others, as

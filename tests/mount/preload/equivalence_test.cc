@@ -162,10 +162,9 @@ TEST_F(SmallBufferTest, AHandledSigtermDoesNotFailAWriteThatHasMadeProgress) {
   EXPECT_EQ(writer.Wait(), 0);
 }
 
-// A known bug: the library blocks the signal during a call of several pieces.
 TEST_F(SmallBufferTest, AHandledSigtermEndsALargeStalledWriteBesideAnotherThread) {
   const auto writer = StartTerminatedWriter(GenerateText(kMiB, 1));
-  ExpectKnownFailure(writer->Wait(3s), /*failure=*/-1, /*success=*/EINTR);
+  EXPECT_EQ(writer->Wait(1min), EINTR);
 }
 
 }  // namespace
