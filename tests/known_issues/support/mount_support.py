@@ -10,6 +10,8 @@ from cluster_harness import Cluster, libc
 
 IS_CONTROL = "--control" in sys.argv[2:]
 PAGE_SIZE = 4096
+# A prefix for the mount's command. The control keeps its ptrace access.
+WITHOUT_PTRACE = () if IS_CONTROL else ("setpriv", "--bounding-set", "-sys_ptrace")
 
 
 class MountCluster(Cluster):
