@@ -10,6 +10,14 @@ namespace stripeflow::simulation {
 using simulator::DriveContents;
 using simulator::DriveOptions;
 
+namespace {
+
+LogPosition ReadHeartbeatPosition(const Cluster& cluster, ServerId id) {
+  return cluster.ReadEtcdValue<ServerProgress>(meta::kServerLeases.GetKey(id)).position;
+}
+
+}  // namespace
+
 Task<> FaultInjector::SlowDiskOf(ServerNode& server, Duration duration) {
   DriveOptions& options = server.drive().options();
   spdlog::info("{}: slow disk", server.host());
@@ -131,9 +139,9 @@ bool FaultInjector::IsDamageRepairable() const {
 
 // During a metadata outage only peers have the position, and other faults may take them all away.
 bool FaultInjector::IsLossDetectable(const ServerNode& server) const {
-  const LogPosition position = std::max(
-      cluster_.ReadEtcdValue<ServerProgress>(meta::kServerLeases.GetKey(server.id())).position,
-      cluster_.ReadEtcdValue<LogPosition>(meta::kLogPositions.GetKey(server.id())));
+  const LogPosition position =
+      std::max(ReadHeartbeatPosition(cluster_, server.id()),
+               cluster_.ReadEtcdValue<LogPosition>(meta::kLogPositions.GetKey(server.id())));
   return server.store() != nullptr && server.store()->GetPosition() <= position;
 }
 
@@ -142,13 +150,27 @@ Task<> FaultInjector::RollBackDiskBy(Duration max_age) {
   co_await WaitForDiskWrite(server);
   spdlog::info("{}: snapshot", server.host());
   DriveContents snapshot = server.drive().contents();
+  const LogPosition snapshot_position =
+      server.store() == nullptr ? 0 : server.store()->GetPosition();
   co_await SleepFor(loop_, random_.GenerateSkewed(5ms, max_age));
   const Reservation reservation = Reserve(server);
   if (!reservation || cluster_.servers()[server.id()].get() != &server) co_return;
-  if (!IsLossDetectable(server) || !BeginDiskLoss(server.id())) co_return;
+  // An absent server uses up the fault budget, and with failover the others do not wait for it.
+  const bool may_be_undetected = IsDamageRepairable() && !plan_.cluster.has_failover;
+  if (!may_be_undetected && !IsLossDetectable(server)) co_return;
+  if (!BeginDiskLoss(server.id())) co_return;
   if (random_.Draw(0.5)) server.CutPower();
   if (random_.Draw(0.3)) snapshot = RestorePartially(server, snapshot);
   server.ReplaceDrive(std::move(snapshot));
+  // As after a metadata outage since the last heartbeat, only the peers' records reveal the loss.
+  const bool hides_rollback = may_be_undetected &&
+                              ReadHeartbeatPosition(cluster_, server.id()) <= snapshot_position &&
+                              random_.Draw(0.75);
+  cluster_.coverage.Add("disk.hidden_rollbacks", hides_rollback);
+  if (hides_rollback) {
+    spdlog::info("{}: published position reset to {}", server.host(), snapshot_position);
+    cluster_.ResetPublishedPosition(server.id(), snapshot_position);
+  }
   co_await WaitForFaultEnd();
   server.Start();
 }
