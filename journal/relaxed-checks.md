@@ -24,7 +24,7 @@ The directed tests of promises 2 and 5 turned failover off, and one test of read
 | Failed overwrites and appends | Right during the absence, during the return and after it. A retry converges for deadlines before, during and after the failover. |
 | Calls beside a paused or partitioned server | They [stalled once for each move of the shard](bugs/shard-move-stalls-other-writes.md), which is fixed. |
 | A truncate that waits for a server | It holds no write while it waits. It ends after the failover, and may then hold writes like any truncate. Every write must take less than 100 ms. |
-| Read-ahead beside a paused server | A pause within the lease fetches each byte once. After a failover the reader drops its blocks, and fetched 27% more. **Still relaxed** without parity: with pauses of two leases the reader fetches 279,552 bytes of a 262,144-byte file, against the strict limit of 270,336. The cause is not diagnosed. |
+| Read-ahead beside a paused server | A pause within the lease fetches each byte once. After a failover the reader drops its blocks, and fetched 27% more. With pauses of two leases and no parity it fetches 279,552 bytes of a 262,144-byte file, so the limit of 270,336 does not apply there either. The test pauses the server again before it has served the next block, and after three pauses that fetch reaches its timeout of a minute. By design, the reader then drops its cache: four unread blocks, beside the 1,024 bytes of the two reads before the read-ahead. |
 
 ## Tests that later fixes changed
 
@@ -34,6 +34,6 @@ Two independent model-run reviews read these changes. They found the following t
 |---|---|---|
 | `EarlyParityTest` | The limit rose from 3.75 to 5 round trips, and the metadata hosts have no delay. With that delay a lone write takes 26 ms, against the old limit of 15. | The cost of sending the size mark after the parity, and of publishing each log position. `PositionPublicationCostTest` bounds the second to one round trip for each of the three commits. On 55002a5 a write takes 31.6 ms with the delay, and 19.2 without. |
 | `MountCommandTest.TheCapacityIsLimitedBy...` | The file system and the bounds were doubled, since the value also fell below the old bound without any fix. | The check was wrong. A server samples its file system every 0.5 s, so at first it misses the 40 MiB that each later server allocates: we measured 193, 156 and 119 MiB, and then 119 for all. The test has the small file system again, waits for that, and expects exact numbers of segments. |
-| The random runs | They roll a disk back only where that is detectable. | Undetected rollbacks with parity and without failover should return. |
+| The random runs | They roll a disk back only where that is detectable. | With parity and without failover, they hide rollbacks again. |
 | `StalledBufferTest` | It stalls the parity server, since a buffered write now waits for its home. Only the error of `fsync` shows the dropped write. | No test has a home that fails between the version and the data. |
 | `LaterStoresOfTheOldOrTheNewBytesAreWritten` | A full disk replaced the paused server. | A write-back that arrives after its timeout is not covered. |
