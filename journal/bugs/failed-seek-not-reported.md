@@ -1,6 +1,6 @@
 # `run` exited with 0 after a failed `lseek`, `open` or `rename`
 
-**Found by** an independent model-run test of the clients, for `lseek`. A program that ignores that error writes at its previous offset.
+**Found by** an independent model-run test of the clients, for `lseek` and for a `truncate` whose size query failed. A program that ignores that error writes at its previous offset.
 
 **Cause.** The mount reported only the calls that transfer data or change the size, and lost locks.
 

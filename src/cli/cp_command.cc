@@ -4,6 +4,8 @@
 #include "cli/output.h"
 #include "cli/progress.h"
 #include "cli/signals.h"
+#include "cluster/drain.h"
+#include "cluster/migration_steps.h"
 #include "tools/tree_copy.h"
 
 namespace stripeflow {
@@ -103,11 +105,33 @@ class CopyCommand final : public FileCommand {
       progress.Update(copied_size, total_size);
       return IsTerminationRequested() ? Status(EINTR, "interrupted by a signal") : Status();
     };
+    if (destination.directory != local_ && !salvages_) {
+      options.rewrite_file = [&](const FileCopy& copy) {
+        return RewriteFile(*destination.directory, copy, options);
+      };
+    }
     CatchTerminationSignals();
     return CopyPaths(sources, destination, is_recursive_, options);
   }
 
+  // A rename of the copy would discard the writes that the file has got since it was read.
+  Status RewriteFile(FileSystem& cluster, const FileCopy& copy, const CopyOptions& options) {
+    if (!monitor_) {
+      SF_ASSIGN_OR_RETURN(monitor_, ClusterMonitor::Create(config_path()));
+    }
+    SF_ASSIGN_OR_RETURN(const FileInfo original, LookUpFile(*monitor_, copy.attributes.id));
+    ListedFile file{.id = original.id,
+                    .layout = original.layout,
+                    .path = ToClusterPath(copy.source.ToString())};
+    file.layout.stripe_size = options.stripe_size;
+    file.layout.stripe_count = options.stripe_count;
+    return MigrateFile(*monitor_, cluster, kNoServer, file, [&](std::uint64_t copied_size) {
+      return options.on_progress(copied_size, copy.attributes.size);
+    });
+  }
+
   const DirectoryPtr local_ = CreateLocalFileSystem();
+  std::unique_ptr<ClusterMonitor> monitor_;
   std::vector<std::string> sources_;
   std::string destination_;
   bool is_recursive_ = false;

@@ -20,6 +20,7 @@ class FileCommand : public Command {
   static std::uint32_t GetUmask();
 
   bool is_json() const { return is_json_; }
+  const std::string& config_path() const { return config_path_; }
 
  private:
   std::string config_path_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <typeinfo>
 
 #include "tools/file_tree.h"
 #include "tools/parallel.h"
@@ -23,6 +24,14 @@ Result<Location> ResolveOperand(const Location& location) {
 Result<FileAttributes> GetSourceAttributes(const Location& source) {
   if (source.directory->IsStream(source.path)) return FileAttributes{.mode = S_IFIFO | 0666};
   return source.directory->Stat(source.path);
+}
+
+// For two directories of which one is in the cluster, since local ids are not unique.
+Result<bool> IsSameDirectory(FileSystem& first, FileSystem& second) {
+  if (typeid(first) != typeid(second)) return false;
+  SF_ASSIGN_OR_RETURN(const FileAttributes first_attributes, first.LookUp("."));
+  SF_ASSIGN_OR_RETURN(const FileAttributes second_attributes, second.LookUp("."));
+  return first_attributes.id == second_attributes.id;
 }
 
 // Collects everything to copy before it changes anything.
@@ -44,8 +53,11 @@ class CopyPlan {
       return MakeError(EAGAIN, "{} was replaced during the copy", copy.source.ToString());
     }
     const bool is_target_stream = copy.target.directory->IsStream(copy.target.path);
-    // Files under /proc have contents although their size is 0.
-    if (is_target_stream || copy.attributes.size == 0) {
+    SF_ASSIGN_OR_RETURN(const bool is_rewritten, IsRewritten(copy));
+    if (is_rewritten) {
+      rewritten_files_.push_back(std::move(copy));
+    } else if (is_target_stream || copy.attributes.size == 0) {
+      // Files under /proc have contents although their size is 0.
       streams_.emplace_back(std::move(copy), !is_target_stream);
     } else {
       files_.push_back(std::move(copy));
@@ -57,13 +69,19 @@ class CopyPlan {
     SF_RETURN_IF_ERROR(ForEachDirectory(&CopyPlan::CreateDirectory));
     for (auto& [copy, parent_index] : tree_files_) {
       copy.target.directory = directories_[parent_index].target;
-      (S_ISREG(copy.attributes.mode) ? files_ : symlinks_).push_back(std::move(copy));
+      std::vector<FileCopy>& files =
+          directories_[parent_index].rewrites_files ? rewritten_files_ : files_;
+      (S_ISREG(copy.attributes.mode) ? files : symlinks_).push_back(std::move(copy));
     }
     SF_RETURN_IF_ERROR(CopyFiles(files_, options_));
     SF_RETURN_IF_ERROR(
         RunInParallel(symlinks_.size(), kMetadataConcurrency,
                       [&](std::size_t index) { return CopySymlink(symlinks_[index]); }));
-    CopySummary summary{files_.size() + streams_.size(), 0};
+    CopySummary summary{files_.size() + streams_.size() + rewritten_files_.size(), 0};
+    for (const FileCopy& file : rewritten_files_) {
+      SF_RETURN_IF_ERROR(options_.rewrite_file(file));
+      summary.byte_count += file.attributes.size;
+    }
     for (const FileCopy& file : files_) summary.byte_count += file.attributes.size;
     for (const auto& [copy, is_target_regular] : streams_) {
       SF_ASSIGN_OR_RETURN(const std::uint64_t size, CopyStream(copy, is_target_regular, options_));
@@ -82,7 +100,13 @@ class CopyPlan {
     std::size_t parent_index = 0;  // In `directories_`, unless `depth` is 0.
     DirectoryPtr target;           // Once it exists.
     bool is_created = false;
+    bool rewrites_files = false;
   };
+
+  Result<bool> IsRewritten(const FileCopy& copy) const {
+    if (!options_.rewrite_file || copy.source.path != copy.target.path) return false;
+    return IsSameDirectory(*copy.source.directory, *copy.target.directory);
+  }
 
   // The tree is listed completely first, so a target inside it does not make the copy endless.
   Status AddTree(const FileCopy& root) {
@@ -139,9 +163,17 @@ class CopyPlan {
     directory.is_created = result.ok();
     if (result.status().code() == EEXIST) result = FindDirectory(target);
     SF_ASSIGN_OR_RETURN(directory.target, std::move(result));
-    if (directory.target) return {};
-    return MakeError(ENOTDIR, "cannot replace the file {} with the directory {}", target.ToString(),
-                     directory.copy.source.ToString());
+    if (!directory.target) {
+      return MakeError(ENOTDIR, "cannot replace the file {} with the directory {}",
+                       target.ToString(), directory.copy.source.ToString());
+    }
+    if (directory.is_created || !options_.rewrite_file) return {};
+    const Location& source = directory.copy.source;
+    SF_ASSIGN_OR_RETURN(const DirectoryPtr source_directory,
+                        source.directory->OpenDirectory(source.path, directory.copy.attributes.id));
+    SF_ASSIGN_OR_RETURN(directory.rewrites_files,
+                        IsSameDirectory(*source_directory, *directory.target));
+    return {};
   }
 
   Status SetDirectoryAttributes(Directory& directory) const {
@@ -172,6 +204,7 @@ class CopyPlan {
   std::vector<std::pair<FileCopy, std::size_t>> tree_files_;
   std::vector<FileCopy> files_;
   std::vector<FileCopy> symlinks_;
+  std::vector<FileCopy> rewritten_files_;           // Each is its own target.
   std::vector<std::pair<FileCopy, bool>> streams_;  // With whether the target is a regular file.
 };
 

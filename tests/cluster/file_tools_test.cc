@@ -79,6 +79,37 @@ TEST_F(FileToolsTest, AFailedCopyOrACopyOntoItselfKeepsTheTarget) {
   EXPECT_EQ(cluster_.Run({"ls"}).output, "file\n");
 }
 
+TEST_F(FileToolsTest, ACopyOntoItselfLosesNoAcknowledgedWrite) {
+  const Client client = cluster_.Connect();
+  for (int round = 0; round < 5; ++round) {
+    const File file = GetValue(client.Open("/file", {.can_write = true, .creates = true}));
+    const auto write_value = [&](int value) {
+      return file.Write(0, AsBytes(fmt::format("{:8}", value))).ok();
+    };
+    ASSERT_TRUE(write_value(0));
+    const auto copy = cluster_.Spawn({"cp", "-p", "sf:/file", "sf:/file"});
+    int last_value = 0;
+    while (copy->IsRunning() && write_value(last_value + 1)) ++last_value;
+    ASSERT_TRUE(IsOk(copy->Wait()));
+    // The failed write may have been stored.
+    EXPECT_GE(std::stoi(cluster_.Run({"cp", "sf:/file", "-"}).output), last_value);
+  }
+}
+
+TEST_F(FileToolsTest, ATreeThatIsCopiedOntoItselfGetsNewLayouts) {
+  const std::string path = WriteLocalFile("tree/inner/file", kMiB);
+  WriteLocalFile("tree/empty", 0);
+  ASSERT_TRUE(IsOk(cluster_.Run({"cp", "-r", cluster_.GetScratchPath("tree"), "sf:/"})));
+  const Client client = cluster_.Connect();
+  const Arguments copy = {"cp", "-r", "--json", "--stripe-size", "8KiB", "sf:/tree", "sf:/"};
+  EXPECT_EQ(ParseJsonOutput(cluster_.Run(copy))["files"], 2);
+  for (const char* name : {"/tree/inner/file", "/tree/empty"}) {
+    EXPECT_EQ(GetValue(client.Stat(name)).stripe_size, 8 * kKiB) << name;
+  }
+  EXPECT_TRUE(IsOk(CompareWithCluster(path, "sf:/tree/inner/file")));
+  EXPECT_EQ(cluster_.Run({"ls", "sf:/tree/inner"}).output, "file\n");
+}
+
 TEST_F(FileToolsTest, AReplacedFileKeepsItsOwnerAndMode) {
   const std::string source = WriteLocalFile("source", 10);
   const std::string target = WriteLocalFile("target", 20);

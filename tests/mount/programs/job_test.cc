@@ -77,6 +77,7 @@ try: {
     "seek_data": lambda: os.lseek(file, 0, os.SEEK_DATA),
     "fstat": lambda: os.fstat(file),
     "open": lambda: os.open(directory + "/file", os.O_RDONLY),
+    "truncate": lambda: os.truncate(directory + "/file", 1),
     "rename": lambda: os.rename(directory + "/file", directory + "/new"),
     "fchmod": lambda: os.fchmod(file, 0o600),
     "readdir": lambda: list(listing),
@@ -92,8 +93,9 @@ os._exit(2)' $call "$FIRST/$call" && status=0 || status=$?
   wait)sh";
 
 TEST_P(JobTest, ACallThatFailsForALostServerFailsTheJob) {
-  const CommandResult result = RunScript(fmt::format(
-      "CALLS='seek_end seek_data fstat open' VICTIM={} {}", GetServerPid(), kIgnoredFailureScript));
+  const CommandResult result =
+      RunScript(fmt::format("CALLS='seek_end seek_data fstat open truncate' VICTIM={} {}",
+                            GetServerPid(), kIgnoredFailureScript));
   EXPECT_TRUE(IsOk(result));
   EXPECT_EQ(result.output, "") << result;
 }

@@ -1,0 +1,12 @@
+# A copy of a file onto itself lost a concurrent write
+
+**Found by** an independent model-run test of the operator's tools, within 25 rounds. The manual gives that command to protect a file from a single host.
+
+**Cause.** `cp` checked that the source was unchanged, and renamed the copy over it some round trips later. It ignored locks.
+
+**Fix.** Such a file is sealed and replaced as in a [drain](../../docs/drain.md#copying-a-file), so a concurrent write fails instead.
+A copy with `--salvage` or through a mount's path still replaces its target by a rename.
+
+**Cost.** Such files are copied one at a time, and not while they are locked or one of their servers is down.
+
+**Test.** `FileToolsTest.ACopyOntoItselfLosesNoAcknowledgedWrite` and `ATreeThatIsCopiedOntoItselfGetsNewLayouts`, and `SelfCopyTest.ALockedFileIsRefused`.
