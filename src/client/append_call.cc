@@ -52,7 +52,8 @@ Task<Result<bool>> HasBytes(Call& call, std::uint64_t offset, ByteView expected)
 
 // Returns whether `extent` is free, or holds the data to replace.
 Task<Result<bool>> AnnounceAppend(Call& call, Extent extent, AppendPosition position) {
-  call.announced_append() = {extent, call.engine().write_order.client_id()};
+  call.announced_append() = {extent, call.engine().write_order.client_id(),
+                             /*is_replacement=*/!position.replaced_data.empty()};
   SF_CO_ASSIGN_OR_RETURN(const KnownSize known, co_await QuerySize(call, kExactSize));
   call.announced_append().reset();
   std::optional<std::uint64_t> data_offset;

@@ -67,12 +67,16 @@ class WriteCall {
   // Call it after Run. A new version would order buffered writes after later ones, so they are
   // never written again. Appends avoid them instead, for as long as their homes remember them.
   Task<Status> CheckNotReplaced(const WriteVersions& versions) {
-    const auto is_remembered = [&](const auto& entry) {
+    const bool has_same_homes = std::ranges::all_of(grants_, [&](const auto& entry) {
       const auto identity = call_.servers().GetLink(entry.first).channel().GetIdentity();
-      return identity && identity->incarnation == GetIncarnation(entry.second.version) &&
-             call_.loop().Now() - versions.start_time < Duration(kBufferedWriteLifetime) * 7 / 8;
+      return identity && identity->incarnation == GetIncarnation(entry.second.version);
+    });
+    const auto is_remembered = [&](Duration lifetime) {
+      return has_same_homes && call_.loop().Now() - versions.start_time < lifetime * 7 / 8;
     };
-    if (std::ranges::all_of(grants_, is_remembered)) co_return Status();
+    if (is_remembered(kBufferedWriteLifetime)) co_return Status();
+    if (is_remembered(call_.servers().GetSettings().GetVersionLifetime()))
+      order_.IgnoreReplacements();
     SF_CO_ASSIGN_OR_RETURN(const auto appended_parts, co_await FindAppendedParts());
     if (appended_parts.empty()) co_return Status();
     co_return Status(

@@ -76,11 +76,12 @@ WriteOrder::Entry* WriteOrder::Entry::FindPredecessor(std::uint32_t stripe_index
 
 std::vector<WriteExtent> WriteOrder::Entry::ListAppendedParts() const {
   std::vector<WriteExtent> parts;
-  if (appended_span_.size == 0) return parts;
+  const Extent span = GetSpanningExtent(appended_span_, replaced_span_);
+  if (span.size == 0) return parts;
   auto later = later_ends_by_offset_.begin();
-  std::uint64_t offset = appended_span_.offset;
+  std::uint64_t offset = span.offset;
   for (const WriteExtent& extent : extents_) {
-    const std::uint64_t end = std::min(GetEnd(extent), appended_span_.end());
+    const std::uint64_t end = std::min(GetEnd(extent), span.end());
     for (offset = std::max(offset, extent.offset); offset < end;) {
       const std::uint64_t part_end =
           later == later_ends_by_offset_.end() ? end : std::min(end, later->first);
@@ -115,7 +116,8 @@ void WriteOrder::RecordAppends(FileId file, const AppendHistory& appends) {
     for (const auto& [offset, entry] : writes.entries_by_offset) {
       if (entry->start_time_ > latest_time) continue;
       if (entry->is_append_ && append.client_id == client_id_) continue;
-      entry->appended_span_ = GetSpanningExtent(entry->appended_span_, append.extent);
+      Extent& span = append.is_replacement ? entry->replaced_span_ : entry->appended_span_;
+      span = GetSpanningExtent(span, append.extent);
     }
   }
 }

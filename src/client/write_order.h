@@ -37,6 +37,8 @@ class WriteOrder {
     // Whether a server may have lost an announcement from after the start of this write.
     bool may_have_missed_appends() const { return may_have_missed_appends_; }
     void MarkAllAppended() { appended_span_ = {0, kMaxFileSize}; }
+    // For a buffered write to which the replacements so far have given way.
+    void IgnoreReplacements() { replaced_span_ = {}; }
     // Returns the parts of this write that appends may have replaced, less those
     // that this client has written again since.
     std::vector<WriteExtent> ListAppendedParts() const;
@@ -61,6 +63,7 @@ class WriteOrder {
     bool is_append_;
     bool may_have_missed_appends_ = false;
     Extent appended_span_;
+    Extent replaced_span_;  // See AppendAnnouncement::is_replacement.
     std::map<std::uint64_t, std::uint64_t> later_ends_by_offset_;  // Of later, overlapping writes.
   };
 

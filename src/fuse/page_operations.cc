@@ -42,7 +42,8 @@ void RecordPageCopies(Shard& shard, const std::shared_ptr<FileNode>& node, std::
 Task<Result<bool>> TryReplacePages(Shard& shard, FileNode& node, const WriteCall& call,
                                    SessionId session) {
   const std::optional<ByteVector> copies = node.page_copies.GetBytes(call.GetKernelExtent());
-  if (!copies) co_return false;
+  // The homes report the old buffered writes of other connections only.
+  if (!copies || !node.write_behind.is_idle()) co_return false;
   // The writes of the same engine do not give way to it.
   const auto check_no_writes = [&node, start_time = shard.loop().Now()] {
     return node.IsBeingWritten(start_time) ? Status(ESTALE, "this mount writes to the file")

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/scope_exit.h"
+
 namespace stripeflow::mount {
 namespace {
 
@@ -26,6 +28,8 @@ WriteBehindBuffer::WriteBehindBuffer(ClusterLink& link, WriteBehindBudget& budge
 
 Task<Result<bool>> WriteBehindBuffer::Add(std::uint64_t offset, ByteView data, SessionId session,
                                           BufferedWriter writer, QuotaReservation& reservation) {
+  ++add_count_;
+  const ScopeExit end_add([this] { --add_count_; });
   Task<Result<WriteVersions>> fetch = link_.engine().FetchWriteVersions(
       link_.FenceFile(session, file_), {offset, data.size()}, link_.GetDeadline());
   const Result<WriteVersions> versions = co_await fetch;

@@ -42,6 +42,8 @@ class WriteBehindBuffer {
   void Discard(const Function<bool(const BufferedWriter&)>& is_selected);
 
   bool is_empty() const { return batches_.empty(); }
+  // Whether no unfinished write has a version, or is fetching one.
+  bool is_idle() const { return is_empty() && add_count_ == 0; }
   // The highest end offset of the unfinished writes, or 0.
   std::uint64_t GetEndOffset() const;
   std::uint64_t failure_count() const { return failure_count_; }
@@ -79,6 +81,7 @@ class WriteBehindBuffer {
   std::uint64_t open_number_ = 0;
   std::map<ServerId, Version> submitted_versions_;  // The highest of each home.
   std::size_t used_size_ = 0;
+  std::size_t add_count_ = 0;  // Of the calls of Add in progress.
   std::uint64_t failure_count_ = 0;
   Status last_failure_;
   Timer submit_timer_;

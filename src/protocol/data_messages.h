@@ -147,7 +147,8 @@ inline Extent GetSpanningExtent(Extent first, Extent second) {
 struct AppendAnnouncement {
   Extent extent;
   std::uint64_t client_id = 0;  // Random, or 0 for several clients.
-  SF_FIELDS(extent, client_id)
+  bool is_replacement = false;  // It rewrites mapped pages, and gives way to every buffered write.
+  SF_FIELDS(extent, client_id, is_replacement)
 };
 
 struct RecentAppend {

@@ -12,6 +12,7 @@ void AppendTable::RecordAppend(FileId file, AppendAnnouncement append) {
     AppendAnnouncement& merged = announcements[1].append;
     merged.extent = GetSpanningExtent(oldest.extent, merged.extent);
     if (merged.client_id != oldest.client_id) merged.client_id = 0;
+    merged.is_replacement &= oldest.is_replacement;
     announcements.erase(announcements.begin());
   }
   announcements.push_back({append, clock_.Now()});

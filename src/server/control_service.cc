@@ -47,8 +47,14 @@ ControlService::ControlService(const ServerContext& context, FileEventApplier& e
   RegisterMigrationHandlers(context_);
 }
 
-Task<Result<VersionGrant>> ControlService::GrantWriteVersion(VersionRequest request) {
-  co_return context_.versions.GrantWriteVersion(request.file);
+Task<Result<VersionGrant>> ControlService::GrantWriteVersion(VersionRequest request,
+                                                             std::uint64_t session_id) {
+  SF_CO_ASSIGN_OR_RETURN(VersionGrant grant, context_.versions.GrantWriteVersion(request.file));
+  // An end offset of 0 delays no append, but a replacement of mapped pages gives way.
+  if (context_.versions.MayReceiveBufferedWrite(request.file, session_id)) {
+    grant.buffered_end_offset = grant.buffered_end_offset.value_or(0);
+  }
+  co_return grant;
 }
 
 Task<Result<BufferedGrant>> ControlService::GrantBufferedVersion(BufferedVersionRequest request,

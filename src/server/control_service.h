@@ -23,7 +23,7 @@ class ControlService {
   void RegisterHandler(
       Task<Result<typename Request::Reply>> (ControlService::*method)(Request, SessionId...));
 
-  Task<Result<VersionGrant>> GrantWriteVersion(VersionRequest request);
+  Task<Result<VersionGrant>> GrantWriteVersion(VersionRequest request, std::uint64_t session_id);
   Task<Result<BufferedGrant>> GrantBufferedVersion(BufferedVersionRequest request,
                                                    std::uint64_t session_id);
   Task<Result<TruncateGrant>> GrantTruncateVersion(TruncateVersionRequest request);

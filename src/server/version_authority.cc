@@ -8,12 +8,15 @@ namespace {
 
 constexpr int kSampleCountPerLifetime = 16;
 
+// Returns the evicted entry, if any.
 template <typename Map>
-void QueueForEviction(FileId file, Map& entries, std::deque<FileId>& queue, std::size_t max_count) {
+typename Map::node_type QueueForEviction(FileId file, Map& entries, std::deque<FileId>& queue,
+                                         std::size_t max_count) {
   queue.push_back(file);
-  if (queue.size() <= max_count) return;
-  entries.erase(queue.front());
+  if (queue.size() <= max_count) return {};
+  auto evicted = entries.extract(queue.front());
   queue.pop_front();
+  return evicted;
 }
 
 }  // namespace
@@ -46,9 +49,18 @@ Result<BufferedGrant> VersionAuthority::GrantBufferedVersion(FileId file, std::u
                                                              std::uint64_t end_offset) {
   SF_ASSIGN_OR_RETURN(const VersionGrant grant, GrantWriteVersion(file, /*ends_exclusion=*/false));
   const auto [entry, is_new] = buffered_files_.try_emplace(file);
-  if (is_new)
-    QueueForEviction(file, buffered_files_, buffered_eviction_queue_, kMaxBufferedFileCount);
+  if (is_new) {
+    if (const auto evicted = QueueForEviction(file, buffered_files_, buffered_eviction_queue_,
+                                              kMaxBufferedFileCount)) {
+      evicted_buffered_version_ =
+          std::max(evicted_buffered_version_, evicted.mapped().last_version);
+    }
+  }
   BufferedFile& state = entry->second;
+  if (std::exchange(state.last_session_id, session_id) != session_id) {
+    state.last_other_version = state.last_version;
+  }
+  state.last_version = grant.version;
   if (std::exchange(state.exclusive_session_id, session_id) != session_id) {
     state.first_exclusive_version = grant.version;
   }
@@ -73,6 +85,16 @@ std::optional<std::uint64_t> VersionAuthority::GetBufferedEndOffset(FileId file)
   if (entry == buffered_files_.end() || clock_.Now() >= entry->second.expiry) return std::nullopt;
   const BufferedFile& state = entry->second;
   return clock_.Now() < state.end_expiry ? state.end_offset : state.later_end_offset;
+}
+
+bool VersionAuthority::MayReceiveBufferedWrite(FileId file, std::uint64_t session_id) const {
+  Version version = evicted_buffered_version_;
+  if (const auto entry = buffered_files_.find(file); entry != buffered_files_.end()) {
+    const BufferedFile& state = entry->second;
+    const bool is_last_session = state.last_session_id == session_id;
+    version = std::max(version, is_last_session ? state.last_other_version : state.last_version);
+  }
+  return version != 0 && version >= floor_;
 }
 
 TruncateGrant VersionAuthority::GrantTruncateVersion(FileId file, Duration write_hold) {

@@ -15,6 +15,7 @@
 #include "mount/support/asynchronous_io.h"
 #include "mount/support/file_helpers.h"
 #include "mount/support/mount_fixture.h"
+#include "protocol/data_messages.h"
 
 namespace stripeflow::test {
 namespace {
@@ -247,6 +248,24 @@ TEST_F(MappedFileTest, AWriteBackOfManyStoresKeepsTheOrderOfBufferedWrites) {
   WriteAt(other_, 0, "new");
   ASSERT_EQ(::fsync(buffered.get()), 0);
   EXPECT_TRUE(ReadAt(other_, 0, kMiB) == expected.replace(0, 8, "new,kept"));
+}
+
+TEST_F(MappedFileTest, AWriteBackOfManyStoresKeepsADelayedBufferedWrite) {
+  std::string expected(4096, '-');
+  WriteAt(file_, 0, expected);
+  TestMount mount(cluster(), {"--write-behind"});
+  const FileDescriptor buffered = OpenFile(mount.GetPath("file"));
+  SharedMapping mapping(file_, expected.size(), kReadWrite);
+  WriteAt(buffered, 0, "kept");
+  mount.Pause();
+  std::this_thread::sleep_for(kBufferedWriteLifetime);
+  for (std::size_t offset = 100; offset < expected.size(); offset += 2) {
+    mapping.data()[offset] = expected[offset] = 's';
+  }
+  EXPECT_EQ(mapping.Synchronize(), 0);
+  mount.Resume();
+  EXPECT_EQ(::fsync(buffered.get()), 0);
+  EXPECT_TRUE(ReadAt(other_, 0, kMiB) == expected.replace(0, 4, "kept"));
 }
 
 TEST_F(MappedFileTest, SmallIntegersTakeNoMoreSpaceThanTheirPages) {

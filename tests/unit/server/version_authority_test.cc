@@ -53,5 +53,25 @@ TEST_F(VersionAuthorityTest, ABufferedEndExpiresDespiteLaterWritesBelowIt) {
   }
 }
 
+TEST_F(VersionAuthorityTest, ABufferedWriteOfAnotherSessionCountsUntilItsVersionExpires) {
+  ASSERT_TRUE(versions_.GrantBufferedVersion(kFile, /*session_id=*/1, 10).ok());
+  EXPECT_FALSE(versions_.MayReceiveBufferedWrite(kFile, /*session_id=*/1));
+  EXPECT_FALSE(versions_.MayReceiveBufferedWrite(kFile + 1, /*session_id=*/2));
+  ASSERT_TRUE(versions_.GrantBufferedVersion(kFile, /*session_id=*/2, 10).ok());
+  for (const bool is_expected : {true, true, false}) {
+    now_ += 10min;
+    versions_.AdvanceFloor();
+    EXPECT_EQ(versions_.MayReceiveBufferedWrite(kFile, /*session_id=*/1), is_expected);
+    EXPECT_EQ(versions_.MayReceiveBufferedWrite(kFile, /*session_id=*/2), is_expected);
+  }
+}
+
+TEST_F(VersionAuthorityTest, ABufferedWriteOfAnEvictedFileStillCounts) {
+  for (FileId file = kFile; file < 100'000; ++file) {
+    ASSERT_TRUE(versions_.GrantBufferedVersion(file, /*session_id=*/1, 10).ok());
+  }
+  EXPECT_TRUE(versions_.MayReceiveBufferedWrite(kFile, /*session_id=*/2));
+}
+
 }  // namespace
 }  // namespace stripeflow
