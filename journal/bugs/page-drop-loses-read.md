@@ -8,8 +8,18 @@ The read and `msync` succeeded, and the file had zeros.
 **Fix.** The mount cannot know of a pin in time, so it repairs the result. If pages were dropped or written back since the thread's previous read,
 it looks the destination up in `/proc`, and stores the part that is in a shared mapping through `/proc/PID/mem` before it replies.
 
-**Still open** where that cannot work: libaio, io_uring, a mount without ptrace access, and direct reads of another mount or file system.
+For libaio, the destination is in a control block of the running `io_submit`. That of io_uring is unknown, so the mount answers `EAGAIN` if a file that the process
+maps has lost pages, and the kernel pins again. Drops of those files wait for the repetition, for at most 250 ms.
+
+**Still open** for a mount without ptrace access, for direct reads of another mount or file system, and for the [kernel's own drops](read-into-mapping.md).
+
+| Option | Why it was not built |
+|---|---|
+| Have the kernel repeat a `read` | `fuse_dev_do_write` refuses the restart codes, and a request names no address. |
+| Fail each read that overlaps a drop | Most of them fill ordinary memory, as those of SQLite do. |
+| Delay drops while reads run | The pin precedes the request, and a silent server would keep old pages visible. |
+| Keep a reference to each dropped page, and write back its later changes | Nothing tells the mount when the last pin has ended. |
 
 **Cost.** While a host's writable mappings are being written back or dropped, each of its reads opens two files in `/proc`. Not measured. No signal ends the store.
 
-**Test.** `PausedServerMappingTest.AReadIntoAMappingSurvivesTheLossOfItsPages`. `ALibaioReadIntoAMappingSurvivesTheLossOfItsPages` expects the failure.
+**Test.** `PausedServerMappingTest.AReadIntoAMappingSurvivesTheLossOfItsPages`. `ReadIntoMappingTest` covers each interface. `UntracedMappingTest.AReadSurvivesTheLossOfItsPages` expects the failure.

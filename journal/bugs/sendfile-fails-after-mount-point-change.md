@@ -1,12 +1,15 @@
-# `sendfile` of a mapped file fails once the mount point has another path (open)
+# `sendfile` of a mapped file failed once the mount point had another path
 
 **Found by:** an independent model-run test of the fixes of write-behind and mappings, which caused it.
 
 **Symptom:** After its parent directory was renamed, `sendfile` of the file's last page gave `EIO`.
 
-**Cause:** The mount cannot lower the kernel's size without that path, and then fails the read instead of
+**Cause:** The mount could not lower the kernel's size without that path, and then failed the read instead of
 risking padding.
 
-**Fix:** None yet.
+**Fix:** It then reaches the inode through the reader's descriptor in `/proc`. A descriptor of its own would make every `umount` fail with `EBUSY`.
+Without ptrace access the read still fails.
 
-**Test:** `tests/known_issues/sendfile_fails_after_mount_point_change.py`.
+**Cost:** None while the mount point works.
+
+**Test:** `MappedFileTest.SendfileReadsTheLastPageWithoutTheMountPoint`.

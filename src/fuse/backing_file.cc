@@ -113,11 +113,11 @@ Task<> BackingFile::DiscardOtherPages(Extent extent, bool is_backing_read) {
 }
 
 Task<> BackingFile::DiscardPages(KernelAccess access, std::vector<Extent> extents) const {
-  const auto discard = [inode = KernelInode(access.connection, file_), extents] {
-    const PageDrop drop;
-    drop.WaitForReplies();
-    for (const Extent extent : extents) inode.DiscardPages(extent.offset, extent.size);
-    return true;
+  const auto discard = [inode = KernelInode(access.connection, file_), file = file_, extents] {
+    return RunPageDrop(file, [&] {
+      for (const Extent extent : extents) inode.DiscardPages(extent.offset, extent.size);
+      return true;
+    });
   };
   co_await RunOnExecutor(access.loop, access.executor, discard);
 }

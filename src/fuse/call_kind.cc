@@ -102,7 +102,7 @@ CallKind ClassifyFcntlCommand(int command) {
 
 SystemCallInfo ClassifySystemCall(pid_t thread_id, const SystemCall& call) {
   // A worker thread of io_uring has no user stack, and the other registers of its creator.
-  if (call.stack_pointer == 0) return {CallKind::kOpaqueSubmit};
+  if (call.stack_pointer == 0) return {.kind = CallKind::kOpaqueSubmit, .is_io_uring_thread = true};
   switch (call.number) {
     case SYS_read:
     case SYS_readv:
@@ -121,14 +121,20 @@ SystemCallInfo ClassifySystemCall(pid_t thread_id, const SystemCall& call) {
     case SYS_sendfile:
     case SYS_splice:
     case SYS_copy_file_range:
-      return {};
+      return {.may_read_into_kernel = true};
+    case SYS_execve:
+    case SYS_execveat:
+    case SYS_finit_module:
+      return {.kind = CallKind::kOther, .may_read_into_kernel = true};
     case SYS_pwritev2: {
       const bool moves_offset = static_cast<off_t>(call.arguments[3]) == -1;
       return {ClassifyWriteFlags(call.arguments[5]), moves_offset, ReadVectorSize(thread_id, call)};
     }
     case SYS_io_submit:
-      return {ClassifySubmission(thread_id, call),
-              /*may_move_file_offset=*/false};
+      return {.kind = ClassifySubmission(thread_id, call),
+              .may_move_file_offset = false,
+              .block_list_address = call.arguments[2],
+              .block_count = call.arguments[1]};
     case SYS_io_uring_enter:
       return {.kind = CallKind::kOpaqueSubmit, .repeats_after_eagain = true};
     case SYS_ftruncate:
@@ -170,6 +176,29 @@ SystemCallInfo ReadSystemCall(pid_t thread_id) {
   if (::read(file.get(), text.data(), text.size() - 1) <= 0) return {CallKind::kUnreadable};
   if (std::string_view(text.data()).starts_with("running")) return {CallKind::kRunning};
   return ClassifySystemCall(thread_id, ParseSystemCall(text.data()));
+}
+
+std::vector<ReadArguments> ListReads(pid_t thread_id, const SystemCallInfo& call) {
+  if (call.read) return {*call.read};
+  constexpr std::uint64_t kMaxBlockCount = 1 << 17;  // Twice the default of fs.aio-max-nr.
+  std::vector<void*> addresses(std::min(call.block_count, kMaxBlockCount));
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): it is an address in the caller's process.
+  void* const list_address = reinterpret_cast<void*>(call.block_list_address);
+  // Like io_submit, the read ends early at an unmapped page.
+  ReadMemory(thread_id, {{list_address, addresses.size() * sizeof(void*)}}, addresses);
+  std::vector<ReadArguments> reads;
+  for (void* address : addresses) {
+    std::vector<iocb> blocks(1);
+    if (!ReadMemory(thread_id, {{address, sizeof(iocb)}}, blocks)) continue;
+    const iocb& block = blocks[0];
+    const bool is_vectored = block.aio_lio_opcode == IOCB_CMD_PREADV;
+    if (!is_vectored && block.aio_lio_opcode != IOCB_CMD_PREAD) continue;
+    const SystemCall equivalent{static_cast<std::uint64_t>(is_vectored ? SYS_preadv : SYS_pread64),
+                                {block.aio_fildes, block.aio_buf, block.aio_nbytes,
+                                 static_cast<std::uint64_t>(block.aio_offset)}};
+    reads.push_back(ParseReadArguments(thread_id, equivalent));
+  }
+  return reads;
 }
 
 std::filesystem::path ReadPath(pid_t thread_id, std::uint64_t address) {

@@ -32,7 +32,7 @@ inline bool IsSynchronousWrite(CallKind kind) {
   return kind == CallKind::kWrite || kind == CallKind::kAppend;
 }
 
-// Of read, pread and their vectored forms.
+// Of read, pread, their vectored forms, or a control block of io_submit.
 struct ReadArguments {
   int descriptor = -1;
   off_t offset = -1;  // Negative for the file offset.
@@ -45,13 +45,19 @@ struct SystemCallInfo {
   std::uint64_t size = 0;  // Of a synchronous write, otherwise 0.
   // io_uring_enter only tries a write, and repeats it after EAGAIN.
   bool repeats_after_eagain = false;
+  bool is_io_uring_thread = false;    // A worker repeats a read after EAGAIN only once.
+  bool may_read_into_kernel = false;  // execve and the like.
   std::optional<ReadArguments> read;
+  std::uint64_t block_list_address = 0;  // Of io_submit.
+  std::uint64_t block_count = 0;
   std::uint64_t lock_address = 0;                 // Of the struct flock of fcntl.
   std::array<std::uint64_t, 2> path_addresses{};  // Of the source and target of a rename.
 };
 
 // Returns the call that `thread_id` is in now.
 SystemCallInfo ReadSystemCall(pid_t thread_id);
+// Returns the reads of `call`. A request may belong to any of them.
+std::vector<ReadArguments> ListReads(pid_t thread_id, const SystemCallInfo& call);
 // Returns the path at `address` in the thread's memory, or an empty one if it is unreadable.
 std::filesystem::path ReadPath(pid_t thread_id, std::uint64_t address);
 // Returns `l_whence` of a lock call, or nullopt if it is unreadable.

@@ -17,6 +17,7 @@
 #include "fuse/detached_thread.h"
 #include "fuse/inflated_size.h"
 #include "mount_protocol/private_descriptors.h"
+#include "mount_protocol/process_tree.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -59,6 +60,28 @@ bool QueryUntilApplied(int descriptor) {
     if (cached && get_fields(*cached) == get_fields(*reply)) return true;
   }
   return false;
+}
+
+// The result is invalid unless `path` leads to `file`.
+FileDescriptor OpenVerifiedFile(const std::string& path, int flags, FileIdentity file) {
+  FileDescriptor descriptor(::open(path.c_str(), flags | O_CLOEXEC));
+  const std::optional<struct statx> found = QueryAttributes(descriptor.get(), AT_STATX_DONT_SYNC);
+  if (!found ||
+      FileIdentity{makedev(found->stx_dev_major, found->stx_dev_minor), found->stx_ino} != file)
+    return {};
+  return descriptor;
+}
+
+// Returns an O_PATH descriptor of `file` if `thread_id` has it open. That makes no request.
+FileDescriptor ReopenThreadFile(pid_t thread_id, FileIdentity file) {
+  const std::string directory = fmt::format("/proc/{}/fd", thread_id);
+  std::error_code error;
+  for (const int number : ListNumbers(directory, error)) {
+    FileDescriptor descriptor =
+        OpenVerifiedFile(fmt::format("{}/{}", directory, number), O_PATH, file);
+    if (descriptor.is_valid()) return descriptor;
+  }
+  return {};
 }
 
 // The result is false at the host's thread limit.
@@ -145,14 +168,14 @@ bool KernelInode::RunOnFile(std::function<bool(int descriptor)> action, bool has
                             int open_flags) const {
   std::future<bool> result = StartThread(std::packaged_task<bool()>(
       [path = fmt::format("{}/{}", connection_.hidden_directory, file_),
-       device = connection_.device, action = std::move(action), open_flags] {
+       identity = FileIdentity{connection_.device, file_}, thread_id = opener_thread_id_,
+       action = std::move(action), open_flags] {
         // If this process is killed, a thread that waits for the mount ends only when the FUSE
         // device is closed. So that thread must not hold it open.
         if (!IsolateDescriptors()) return false;
-        const FileDescriptor file(::open(path.c_str(), open_flags | O_NOFOLLOW | O_CLOEXEC));
-        const std::optional<struct statx> found = QueryAttributes(file.get(), AT_STATX_DONT_SYNC);
-        return found && makedev(found->stx_dev_major, found->stx_dev_minor) == device &&
-               action(file.get());
+        FileDescriptor file = OpenVerifiedFile(path, open_flags | O_NOFOLLOW, identity);
+        if (!file.is_valid() && open_flags == O_PATH) file = ReopenThreadFile(thread_id, identity);
+        return file.is_valid() && action(file.get());
       }));
   if (has_timeout && result.wait_for(kRefreshTimeout) == std::future_status::timeout) return false;
   return result.get();

@@ -42,8 +42,9 @@ bool CacheHiddenDirectory(const KernelConnection& connection);
 // requests to the mount, so they must not run on a shard. `connection` must outlive them.
 class KernelInode {
  public:
-  KernelInode(const KernelConnection& connection, FileId file)
-      : connection_(connection), file_(file) {}
+  // `opener_thread_id` is a thread that may have the file open, or 0.
+  KernelInode(const KernelConnection& connection, FileId file, pid_t opener_thread_id = 0)
+      : connection_(connection), file_(file), opener_thread_id_(opener_thread_id) {}
 
   // Makes the kernel ignore the attributes in replies to the lookup and getattr requests that it
   // has issued so far.
@@ -58,8 +59,8 @@ class KernelInode {
   // Sets the size to `size`, unless it is larger already. Also works during a truncate.
   bool RaiseSize(std::uint64_t size) const;
 
-  // The next four make system calls on the file, through the hidden directory. They fail
-  // if the mount point no longer leads to this mount.
+  // The next four make system calls on the file, through the hidden directory. If the mount
+  // point no longer leads to this mount, they need a descriptor of `opener_thread_id`.
 
   // Makes the kernel apply the reply to a new getattr request, unless its size is `sufficient_size`
   // already.
@@ -81,6 +82,7 @@ class KernelInode {
 
   const KernelConnection& connection_;
   FileId file_;
+  pid_t opener_thread_id_;
 };
 
 }  // namespace stripeflow::mount

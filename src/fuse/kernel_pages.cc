@@ -97,10 +97,9 @@ Task<> KernelPages::RunDiscard(KernelInode inode, Extent extent, TransferPtr tra
   }
   Semaphore& threads = transfer ? transfer_threads_ : threads_;
   const Semaphore::Permit permit = co_await threads.Acquire();
-  const auto discard = [inode, extent, may_be_writable = may_be_writable_] {
-    std::optional<PageDrop> drop;
-    if (may_be_writable) drop.emplace().WaitForReplies();
-    return inode.DiscardPages(extent.offset, extent.size);
+  const auto discard = [inode, extent, file = file_, may_be_writable = may_be_writable_] {
+    const auto discard_pages = [&] { return inode.DiscardPages(extent.offset, extent.size); };
+    return may_be_writable ? RunPageDrop(file, discard_pages) : discard_pages();
   };
   co_await RunOnExecutor(access_.loop, access_.executor, discard);
   done.Set(true);

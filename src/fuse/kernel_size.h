@@ -91,6 +91,8 @@ class KernelSize {
   void PrepareAttributeReply(std::uint64_t size);
   // Makes the kernel use the lookup or getattr reply that follows for its caller only.
   void DiscardPendingReplies() const { GetInode().DiscardPendingReplies(); }
+  // Without the mount point, the inode is reached through that thread's descriptor.
+  void RecordReader(pid_t thread_id) { reader_thread_id_ = thread_id; }
   // Gives the inode the file's size for an lseek. Fails if it cannot, and the inode may be
   // inflated.
   Task<Status> PrepareSeek(pid_t thread_id);
@@ -137,7 +139,7 @@ class KernelSize {
   // What a thread that has its reply may still do before it releases the inode's lock.
   enum class LockHolder : std::uint8_t { kNone, kReadsSize, kTruncatesPages, kStoresSize };
 
-  KernelInode GetInode() const { return {access_.connection, file_}; }
+  KernelInode GetInode() const { return {access_.connection, file_, reader_thread_id_}; }
   // Several writers must not wait for each other, whatever their limits are.
   bool IsLoneWriterLimited() const { return has_limited_writer_ && writer_count_ == 1; }
   bool CanInflate() const;
@@ -164,6 +166,7 @@ class KernelSize {
 
   KernelAccess access_;
   FileId file_;
+  pid_t reader_thread_id_ = 0;
   const std::uint64_t& file_size_;
   KernelPages& pages_;
   std::uint64_t size_ = 0;

@@ -119,6 +119,7 @@ Task<Status> ReadPages(Shard& shard, Request& request, std::shared_ptr<FileNode>
                            co_await ReadData(shard.link(), node->file, extent, buffer.get()));
     size = kernel_size.LimitPageRead(thread_id, extent, data.size());
     if (size) continue;
+    kernel_size.RecordReader(thread_id);
     SF_CO_ASSIGN_OR_RETURN(const bool is_lowered, co_await node->LowerKernelSize(kernel_size));
     if (is_lowered) {
       // If the file has grown since the read, the read is repeated.

@@ -16,6 +16,7 @@ namespace {
 
 // Only a concurrent change of the same bytes can use them up.
 constexpr int kMaxStoreCount = 8;
+constexpr Duration kDropPollInterval = 1ms;
 
 // Bytes of the reply, and their address in the caller's process.
 struct MappedPart {
@@ -23,20 +24,30 @@ struct MappedPart {
   std::uint64_t address = 0;
 };
 
-// Returns the address ranges of the writable shared mappings of files on `device`.
-std::vector<Extent> ListSharedMappings(pid_t thread_id, dev_t device) {
-  std::vector<Extent> mappings;
+// The writable shared mappings that a process has of the mount's files.
+struct SharedMappings {
+  std::vector<Extent> address_ranges;
+  std::set<FileId> files;
+  bool has_io_uring = false;  // The process also maps a ring.
+};
+
+SharedMappings ListSharedMappings(pid_t thread_id, dev_t device) {
+  SharedMappings mappings;
   std::istringstream lines(ReadMappingTable(thread_id));
   for (std::string line; std::getline(lines, line);) {
     std::uint64_t start = 0;
     std::uint64_t end = 0;
     unsigned major_number = 0;
     unsigned minor_number = 0;
-    const int field_count = std::sscanf(line.c_str(), "%" SCNx64 "-%" SCNx64 " %*cw%*cs %*x %x:%x",
-                                        &start, &end, &major_number, &minor_number);
-    if (field_count == 4 && makedev(major_number, minor_number) == device) {
-      mappings.push_back({start, end - start});
+    FileId file = 0;
+    const int field_count =
+        std::sscanf(line.c_str(), "%" SCNx64 "-%" SCNx64 " %*cw%*cs %*x %x:%x %" SCNu64, &start,
+                    &end, &major_number, &minor_number, &file);
+    if (field_count == 5 && makedev(major_number, minor_number) == device) {
+      mappings.address_ranges.push_back({start, end - start});
+      mappings.files.insert(file);
     }
+    mappings.has_io_uring |= line.ends_with("[io_uring]");
   }
   return mappings;
 }
@@ -50,26 +61,26 @@ std::optional<std::uint64_t> FindStartOffset(pid_t thread_id, const ReadArgument
   return offset;
 }
 
-std::vector<MappedPart> ListMappedParts(pid_t thread_id, const ReadArguments& call,
-                                        FileIdentity file, Extent extent) {
+// Returns nullopt unless `call` reads all of `extent`.
+std::optional<std::vector<MappedPart>> ListMappedParts(pid_t thread_id, const ReadArguments& call,
+                                                       FileIdentity file, Extent extent,
+                                                       const SharedMappings& mappings) {
   std::vector<MappedPart> parts;
-  const std::vector<Extent> mappings = ListSharedMappings(thread_id, file.device);
-  std::optional<std::uint64_t> offset =
-      mappings.empty() ? std::nullopt : FindStartOffset(thread_id, call, file);
-  if (!offset) return parts;
+  std::optional<std::uint64_t> offset = FindStartOffset(thread_id, call, file);
+  if (!offset || *offset > extent.offset) return std::nullopt;
   for (const iovec& buffer : call.buffers) {
     // Added to a file offset, modulo 2^64, it gives the address.
     const std::uint64_t base = reinterpret_cast<std::uintptr_t>(buffer.iov_base) - *offset;
     const std::uint64_t start_offset = std::max(*offset, extent.offset);
     const std::uint64_t end_offset = std::min(*offset += buffer.iov_len, extent.end());
     if (start_offset >= end_offset) continue;
-    for (const Extent& mapping : mappings) {
+    for (const Extent& mapping : mappings.address_ranges) {
       const std::uint64_t start = std::max(base + start_offset, mapping.offset);
       const std::uint64_t end = std::min(base + end_offset, mapping.end());
       if (start < end) parts.push_back({{start - base - extent.offset, end - start}, start});
     }
   }
-  return parts;
+  return *offset >= extent.end() ? std::optional(parts) : std::nullopt;
 }
 
 // The kernel pins each page for this store too, so it is verified.
@@ -93,20 +104,64 @@ Status StoreParts(pid_t thread_id, const std::vector<MappedPart>& parts, ByteVie
   return {};
 }
 
-Task<Status> StoreInMappings(Shard& shard, Request& request, FileIdentity file,
-                             std::uint64_t offset, ByteView data) {
+// What /proc tells about the memory that a request fills.
+struct Destination {
+  SharedMappings mappings;
+  std::size_t candidate_count =
+      0;                          // Of the reads in the system call that may have made the request.
+  std::vector<MappedPart> parts;  // Of all those reads.
+};
+
+Destination FindDestination(pid_t thread_id, const SystemCallInfo& call, FileIdentity file,
+                            Extent extent) {
+  Destination destination{ListSharedMappings(thread_id, file.device)};
+  if (destination.mappings.files.empty()) return destination;
+  for (const ReadArguments& read : ListReads(thread_id, call)) {
+    if (const auto parts = ListMappedParts(thread_id, read, file, extent, destination.mappings)) {
+      ++destination.candidate_count;
+      destination.parts.insert(destination.parts.end(), parts->begin(), parts->end());
+    }
+  }
+  return destination;
+}
+
+bool IsIoUringRead(const SystemCallInfo& call, const Destination& destination) {
+  if (call.repeats_after_eagain || call.is_io_uring_thread) return true;
+  // A linked operation starts at its thread's next return to user mode, from whatever call.
+  return destination.mappings.has_io_uring && destination.candidate_count == 0 &&
+         call.kind != CallKind::kUnreadable && !call.may_read_into_kernel;
+}
+
+// The destination of io_uring is unknown, but after EAGAIN the kernel pins it again.
+Task<Status> RepeatIoUringRead(Shard& shard, Request& request, const SystemCallInfo& call,
+                               const std::set<FileId>& files) {
   const pid_t thread_id = request.caller().pid;
-  const SystemCallInfo call = co_await WaitForSystemCall(shard, thread_id);
-  if (!call.read) co_return Status();
-  const auto list_parts = [=, arguments = *call.read] {
-    return ListMappedParts(thread_id, arguments, file, {offset, data.size()});
-  };
-  const std::vector<MappedPart> parts =
-      co_await RunOnExecutor(shard.loop(), shard.executor(), list_parts);
-  if (parts.empty()) co_return Status();
+  const Status error =
+      MakeError(EIO, "a mapping of pid={} lost pages during its io_uring read", thread_id);
+  if (call.is_io_uring_thread && ResumePageDrops(thread_id)) co_return error;
+  const TimePoint deadline = shard.link().GetDeadline();
+  while (!SuspendPageDrops(thread_id, files)) {
+    if (shard.loop().Now() >= deadline) co_return error;
+    co_await SleepFor(shard.loop(), kDropPollInterval);
+  }
+  AcknowledgePageDrops(thread_id);
+  request.ReplyStatus(EAGAIN);
+  co_return Status();
+}
+
+Task<Status> StoreInMappings(Shard& shard, Request& request, const Destination& destination,
+                             ByteView data) {
+  if (destination.parts.empty()) co_return Status();
+  // The program may have reused the memory of a read that has completed.
+  if (destination.candidate_count > 1) {
+    co_return MakeError(
+        EIO, "a mapping lost pages during an io_submit with count={} reads of the same bytes",
+        destination.candidate_count);
+  }
   // The store cannot be cancelled, and must not outlast the call.
   request.SetInterruptPolicy(InterruptPolicy::kNever);
-  auto store_parts = [=, copy = ByteVector(data.begin(), data.end())] {
+  auto store_parts = [thread_id = request.caller().pid, parts = destination.parts,
+                      copy = ByteVector(data.begin(), data.end())] {
     return StoreParts(thread_id, parts, copy);
   };
   co_return co_await RunOnExecutor(shard.loop(), shard.executor(), std::move(store_parts));
@@ -116,11 +171,23 @@ Task<Status> StoreInMappings(Shard& shard, Request& request, FileIdentity file,
 
 Task<Status> ReplyToRead(Shard& shard, Request& request, FileId file, std::uint64_t offset,
                          ByteView data) {
-  const auto reply = [&] { request.ReplyBytes(data); };
-  if (ReplyUnlessPagesDropped(request.caller().pid, reply)) co_return Status();
-  const FileIdentity identity{shard.mount().connection().device, file};
-  SF_CO_RETURN_IF_ERROR(co_await StoreInMappings(shard, request, identity, offset, data));
-  AcknowledgePageDrops(request.caller().pid);
+  const pid_t thread_id = request.caller().pid;
+  const auto reply = [&] {
+    AcknowledgePageDrops(thread_id);
+    request.ReplyBytes(data);
+  };
+  if (ReplyUnlessPagesDropped(thread_id, [&] { request.ReplyBytes(data); })) co_return Status();
+  const SystemCallInfo call = co_await WaitForSystemCall(shard, thread_id);
+  const auto find_destination = [=, device = shard.mount().connection().device] {
+    return FindDestination(thread_id, call, {device, file}, {offset, data.size()});
+  };
+  const Destination destination =
+      co_await RunOnExecutor(shard.loop(), shard.executor(), find_destination);
+  if (IsIoUringRead(call, destination)) {
+    if (ReplyUnlessPagesDropped(thread_id, destination.mappings.files, reply)) co_return Status();
+    co_return co_await RepeatIoUringRead(shard, request, call, destination.mappings.files);
+  }
+  SF_CO_RETURN_IF_ERROR(co_await StoreInMappings(shard, request, destination, data));
   reply();
   co_return Status();
 }

@@ -756,24 +756,92 @@ TEST_F(PausedServerMappingTest, AReadIntoAMappingSurvivesTheLossOfItsPages) {
   EXPECT_TRUE(ReadAt(OpenFile(GetSecondPath("file")), 0, expected.size()) == expected);
 }
 
-// A known bug: see journal/bugs/page-drop-loses-read.md.
-TEST_F(PausedServerMappingTest, ALibaioReadIntoAMappingSurvivesTheLossOfItsPages) {
-  if (!HasSharedMappings()) GTEST_SKIP() << "it needs Linux 6.9";
-  WriteWholeFile(GetPath("source"), "x");
-  WriteWholeFile(GetPath("file"), "-");
-  const FileDescriptor source = OpenFile(GetPath("source"), O_RDONLY);
-  SharedMapping mapping(OpenFile(GetPath("file")), 1, PROT_READ | PROT_WRITE);
-  ASSERT_EQ(mapping.GetText(), "-");
-  const ProcessName server = FindHome("source", 0);
-  cluster().Pause(server);
-  auto read = std::async(std::launch::async, [&] {
-    return ReadWith(IoInterface::kLibaio, source, 0, {mapping.data(), 1});
-  });
-  read.wait_for(1500ms);
-  cluster().Resume(server);
-  ASSERT_EQ(read.get(), 1);
-  ExpectKnownFailure(mapping.GetText()[0], /*failure=*/'-', /*success=*/'x');
+class ReadIntoMappingTest : public MappedFileTest, public testing::WithParamInterface<IoInterface> {
+ protected:
+  Arguments GetClusterArguments() const override {
+    return {"--servers", "2", "--redundancy", "none"};
+  }
+
+  void SetUp() override {
+    if (::geteuid() != 0) GTEST_SKIP() << "it needs root";
+    if (!IsAvailable(GetParam())) GTEST_SKIP() << "io_uring is not available";
+    MappedFileTest::SetUp();
+  }
+
+  // Reads 'x' over a mapped '-' while the mount drops that page, and returns the mapped byte.
+  char ReadDuringPageDrop() {
+    WriteWholeFile(GetPath("source"), "x");
+    WriteAt(file_, 0, "-");
+    const FileDescriptor source = OpenFile(GetPath("source"), O_RDONLY);
+    SharedMapping mapping(file_, 1, kReadWrite);
+    EXPECT_EQ(mapping.GetText(), "-");
+    const ProcessName server = FindHome("source", 0);
+    cluster().Pause(server);
+    auto read = std::async(std::launch::async, [&, interface = GetParam()] {
+      return ReadWith(interface, source, 0, {mapping.data(), 1});
+    });
+    read.wait_for(1500ms);
+    cluster().Resume(server);
+    EXPECT_EQ(read.get(), 1);
+    return mapping.GetText()[0];
+  }
+};
+
+TEST_P(ReadIntoMappingTest, SurvivesTheLossOfItsPages) { EXPECT_EQ(ReadDuringPageDrop(), 'x'); }
+
+TEST_P(ReadIntoMappingTest, SurvivesAnotherMountsWritesToItsPage) {
+  constexpr std::size_t kSize = 1000;
+  const std::string text = GenerateText(2 * kSize, 1);
+  const FileDescriptor source = OpenFile(GetPath("source"));
+  WriteAt(source, 0, text);
+  WriteAt(other_, kSize, "x");
+  SharedMapping mapping(file_, kSize, kReadWrite);
+  const std::jthread writes = RunRepeatedly([&] { WriteAt(other_, kSize, "x"); });
+  int success_count = 0;
+  for (off_t offset = 0; offset < 50; ++offset) {
+    const long size = ReadWith(GetParam(), source, offset, {mapping.data(), kSize});
+    // A worker's only repetition fails if a slow host delays it.
+    if (size == -EIO && GetParam() == IoInterface::kIoUringWorker) continue;
+    ASSERT_EQ(size, kSize);
+    ASSERT_TRUE(mapping.GetText() == text.substr(offset, kSize)) << "offset=" << offset;
+    ++success_count;
+  }
+  EXPECT_GT(success_count, 25);
 }
+
+INSTANTIATE_TEST_SUITE_P(Interfaces, ReadIntoMappingTest,
+                         testing::Values(IoInterface::kSynchronous, IoInterface::kLibaio,
+                                         IoInterface::kIoUring, IoInterface::kIoUringWorker));
+
+class UntracedMappingTest : public ReadIntoMappingTest {
+  Arguments GetMountLauncher() const override {
+    return {"setpriv", "--bounding-set", "-sys_ptrace"};
+  }
+};
+
+// A known bug: see journal/bugs/page-drop-loses-read.md.
+TEST_P(UntracedMappingTest, AReadSurvivesTheLossOfItsPages) {
+  ExpectKnownFailure(ReadDuringPageDrop(), /*failure=*/'-', /*success=*/'x');
+}
+
+TEST_P(UntracedMappingTest, SendfileReturnsNoPaddingIfTheInflationCannotEnd) {
+  WriteAt(file_, kMiB, "x");
+  // As during an outage of the metadata service, the mount cannot access its own mount point.
+  const char* const mount_point = first_mount().path().c_str();
+  ASSERT_EQ(::mount("none", mount_point, "tmpfs", 0, nullptr), 0);
+  {
+    const std::jthread queries = RunRepeatedly([&] { GetAttributes(file_); });
+    const std::jthread writes = RunRepeatedly([&] { WriteAt(file_, 0, "x"); });
+    std::this_thread::sleep_for(20ms);
+    const FileDescriptor copy(::memfd_create("copy", MFD_CLOEXEC));
+    off_t offset = kMiB;
+    EXPECT_LE(::sendfile(copy.get(), file_.get(), &offset, 4096), 1);
+  }
+  EXPECT_EQ(::umount2(mount_point, MNT_DETACH), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Interfaces, UntracedMappingTest,
+                         testing::Values(IoInterface::kSynchronous));
 
 class FailedWriteBackTest : public MappedFileTest {
   Arguments GetClusterArguments() const override {
@@ -802,21 +870,15 @@ TEST_F(FailedWriteBackTest, LaterStoresOfTheOldOrTheNewBytesAreWritten) {
   EXPECT_TRUE(ReadAt(other_, 0, kMiB) == expected);
 }
 
-TEST_F(MappedFileTest, SendfileReturnsNoPaddingIfTheInflationCannotEnd) {
-  if (::geteuid() != 0) GTEST_SKIP() << "mounting needs root";
-  WriteAt(file_, kMiB, "x");
-  // As during an outage of the metadata service, the mount cannot access its own mount point.
-  const char* const mount_point = first_mount().path().c_str();
-  ASSERT_EQ(::mount("none", mount_point, "tmpfs", 0, nullptr), 0);
-  {
-    const std::jthread queries = RunRepeatedly([&] { GetAttributes(file_); });
-    const std::jthread writes = RunRepeatedly([&] { WriteAt(file_, 0, "x"); });
-    std::this_thread::sleep_for(20ms);
-    const FileDescriptor copy(::memfd_create("copy", MFD_CLOEXEC));
-    off_t offset = kMiB;
-    EXPECT_LE(::sendfile(copy.get(), file_.get(), &offset, 4096), 1);
-  }
-  EXPECT_EQ(::umount2(mount_point, MNT_DETACH), 0);
+TEST_F(MappedFileTest, SendfileReadsTheLastPageWithoutTheMountPoint) {
+  if (::geteuid() != 0) GTEST_SKIP() << "unmounting needs root";
+  const TestMount mount(cluster(), {});
+  const FileDescriptor file = OpenFile(mount.GetPath("new"));
+  WriteAt(file, 0, "text");
+  const SharedMapping mapping(file, 4, kReadWrite);
+  ASSERT_EQ(::umount2(mount.path().c_str(), MNT_DETACH), 0);
+  const FileDescriptor copy(::memfd_create("copy", MFD_CLOEXEC));
+  EXPECT_EQ(::sendfile(copy.get(), file.get(), nullptr, 4096), 4);
 }
 
 class NarrowFileMappingTest : public MountFixture {

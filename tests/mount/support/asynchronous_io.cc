@@ -51,7 +51,7 @@ FileDescriptor CreateRing(io_uring_params& parameters) {
   return FileDescriptor(static_cast<int>(::syscall(SYS_io_uring_setup, 1, &parameters)));
 }
 
-long RunWithRing(const Transfer& transfer) {
+long RunWithRing(const Transfer& transfer, bool uses_worker) {
   io_uring_params parameters{};
   const FileDescriptor ring = CreateRing(parameters);
   if (!ring.is_valid()) return -errno;
@@ -65,6 +65,7 @@ long RunWithRing(const Transfer& transfer) {
     ::munmap(entry, kBlockSize);
   });
   entry->opcode = transfer.is_write ? IORING_OP_WRITE : IORING_OP_READ;
+  entry->flags = uses_worker ? IOSQE_ASYNC : 0;
   entry->fd = transfer.descriptor;
   entry->off = transfer.offset;
   entry->addr = reinterpret_cast<std::uintptr_t>(transfer.buffer.iov_base);
@@ -79,14 +80,15 @@ long RunWithRing(const Transfer& transfer) {
 
 long RunTransfer(IoInterface interface, const Transfer& transfer) {
   if (interface == IoInterface::kSynchronous) return RunSynchronously(transfer);
-  return interface == IoInterface::kLibaio ? RunWithLibaio(transfer) : RunWithRing(transfer);
+  if (interface == IoInterface::kLibaio) return RunWithLibaio(transfer);
+  return RunWithRing(transfer, interface == IoInterface::kIoUringWorker);
 }
 
 }  // namespace
 
 bool IsAvailable(IoInterface interface) {
   io_uring_params parameters{};
-  return interface != IoInterface::kIoUring || CreateRing(parameters).is_valid();
+  return interface < IoInterface::kIoUring || CreateRing(parameters).is_valid();
 }
 
 long ReadWith(IoInterface interface, const FileDescriptor& file, off_t offset,

@@ -7,7 +7,8 @@
 
 namespace stripeflow::test {
 
-enum class IoInterface : std::uint8_t { kSynchronous, kLibaio, kIoUring };
+// kIoUringWorker sets IOSQE_ASYNC.
+enum class IoInterface : std::uint8_t { kSynchronous, kLibaio, kIoUring, kIoUringWorker };
 
 bool IsAvailable(IoInterface interface);
 
