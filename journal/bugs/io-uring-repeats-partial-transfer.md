@@ -14,3 +14,7 @@ For a call of several requests it knows only a range of offsets. Refusing only w
 for calls of several requests without ptrace access, or with over 256 buffers.
 
 **Test.** `DirectRingTest.AReadPastTheEndRepeatsNoBytes` and `PartialDirectRingTest`, which can fail only on those kernels.
+
+**The run on Linux 6.1.197** (QEMU without KVM, on a busy host, before this fix) covered part of the append, data, lock, page cache and mapping tests: 73 passed, 36 were skipped, and 5 did not end in 200 s.
+Four `KernelCacheTest` cases failed of this bug, and now pass on 6.1 and 6.12. `DataTest.AppendsFromTwoMountsAreAllKeptInOrder` failed after 198 s; its message was not kept.
+With the fix, on a less busy host, that test, those five and 33 more of sizes, appends, locks and the preload library passed on 6.1.

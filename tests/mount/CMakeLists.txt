@@ -10,7 +10,8 @@ add_executable(without_fsopen ../installation/without_io_uring.c)
 target_compile_definitions(without_fsopen PRIVATE REFUSED_CALL=SYS_fsopen)
 add_test(NAME WithoutBackingFiles.Mappings
          COMMAND sh -c [[test "$(id -u)" = 0 || exit 77 && exec "$@"]] sh
-                 $<TARGET_FILE:without_fsopen> $<TARGET_FILE:mount_test> --gtest_filter=*Mapp*Test.*)
+                 $<TARGET_FILE:without_fsopen> $<TARGET_FILE:mount_test>
+                 --gtest_filter=*Mapp*Test.*:SharedWriterTest.AnExtendingWrite*)
 set_tests_properties(WithoutBackingFiles.Mappings PROPERTIES LABELS mount TIMEOUT 900
                                                              SKIP_RETURN_CODE 77)
 

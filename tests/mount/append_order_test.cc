@@ -138,8 +138,30 @@ TEST_F(AppendOrderTest, AnAppendOutlastsTheLeaseOfItsMount) {
   EXPECT_EQ(ReadWholeFile(GetSecondPath("log")), std::string(2 * kRecordSize, 'a'));
 }
 
-class LargeAppendTest : public AppendOrderTest,
-                        public ::testing::WithParamInterface<IoInterface> {};
+class LargeAppendTest : public AppendOrderTest, public ::testing::WithParamInterface<IoInterface> {
+ protected:
+  // Returns whether the record is contiguous after a concurrent write past its end.
+  bool AppendDuringExtension(IoInterface interface, const FileDescriptor& log, int flags) {
+    ::prctl(PR_SET_PTRACER, ::getpid());
+    const FileDescriptor other = OpenFile(GetSecondPath("log"));
+    const std::string record(16 * kMiB, 'a');
+    const off_t offset = interface == IoInterface::kLibaio ? 0 : -1;
+    std::jthread appender(
+        [&] { EXPECT_EQ(WriteWith(interface, log, offset, record, flags), record.size()); });
+    EXPECT_TRUE(WaitUntil([&] { return GetAttributes(other).st_size != 0; }, 2min, 1ms));
+    WriteAt(other, 2 * std::ssize(record), "b");
+    appender.join();
+    return ReadAt(other, 0, record.size()) == record;
+  }
+};
+
+using UnannouncedLargeAppendTest = LargeAppendTest;
+
+TEST_F(UnannouncedLargeAppendTest, IsNotSplitWithLibaio) {
+  ExpectKnownFailure(
+      AppendDuringExtension(IoInterface::kLibaio, OpenFile(GetPath("log")), RWF_APPEND),
+      /*failure=*/false, /*success=*/true);
+}
 
 INSTANTIATE_TEST_SUITE_P(Interfaces, LargeAppendTest,
                          ::testing::Values(IoInterface::kSynchronous, IoInterface::kLibaio,
@@ -147,18 +169,7 @@ INSTANTIATE_TEST_SUITE_P(Interfaces, LargeAppendTest,
 
 TEST_P(LargeAppendTest, IsNotSplitByAWritePastItsEnd) {
   if (!IsAvailable(GetParam())) GTEST_SKIP() << "io_uring is not available";
-  ::prctl(PR_SET_PTRACER, ::getpid());
-  const FileDescriptor log = OpenLog();
-  const FileDescriptor other = OpenFile(GetSecondPath("log"));
-  const std::string record(16 * kMiB, 'a');
-  std::jthread appender([&] {
-    EXPECT_EQ(WriteWith(GetParam(), log, GetParam() == IoInterface::kLibaio ? 0 : -1, record, 0),
-              record.size());
-  });
-  EXPECT_TRUE(WaitUntil([&] { return GetAttributes(other).st_size != 0; }, 2min, 1ms));
-  WriteAt(other, 2 * std::ssize(record), "b");
-  appender.join();
-  EXPECT_TRUE(ReadAt(other, 0, record.size()) == record);
+  EXPECT_TRUE(AppendDuringExtension(GetParam(), OpenLog(), 0));
 }
 
 TEST_F(AppendOrderTest, ALargeAppendEndsWhereItsMountHasLostTheLock) {

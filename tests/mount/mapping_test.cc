@@ -26,14 +26,6 @@ constexpr bool kIsPreloaded = true;
 constexpr bool kIsPreloaded = false;
 #endif
 
-bool HasSharedMappings() { return HasKernelVersion(6, 9); }
-
-// Whether the mounts give mappings a backing file, which needs CAP_SYS_ADMIN.
-bool HasBackingFiles() {
-  return HasSharedMappings() &&
-         FileDescriptor(static_cast<int>(::syscall(SYS_fsopen, "fuse", 0))).is_valid();
-}
-
 class SharedMapping {
  public:
   SharedMapping(const FileDescriptor& file, std::size_t size, int protection)

@@ -1,5 +1,6 @@
 #include "mount/support/file_helpers.h"
 
+#include <sys/syscall.h>
 #include <sys/utsname.h>
 #include <sys/wait.h>
 
@@ -89,6 +90,13 @@ bool HasKernelVersion(int major, int minor) {
   std::pair<int, int> version;
   std::sscanf(system.release, "%d.%d", &version.first, &version.second);
   return version >= std::pair(major, minor);
+}
+
+bool HasSharedMappings() { return HasKernelVersion(6, 9); }
+
+bool HasBackingFiles() {
+  return HasSharedMappings() &&
+         FileDescriptor(static_cast<int>(::syscall(SYS_fsopen, "fuse", 0))).is_valid();
 }
 
 std::string GenerateText(std::size_t size, std::uint64_t seed) {
