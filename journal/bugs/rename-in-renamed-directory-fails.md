@@ -11,4 +11,4 @@ new/b)` failed at each attempt.
 **Fix:** The mount reads both paths from the caller, and uses that inode only if their last components are the
 old and the new name.
 
-**Test:** `PathRaceTest.ARenameWorksInADirectoryThatWasRenamedSinceItsLookup`.
+**Test:** `RenameRaceTest.ARenameWorksInADirectoryThatWasRenamedSinceItsLookup`.

@@ -7,7 +7,7 @@ directory](rename-in-renamed-directory-fails.md).
 
 **Cause:** The mount used no separate inode for a name that also occurs earlier in a path.
 
-**Fix:** That exception no longer applies to regular files, through which no path can lead. It remains for
-directories and symbolic links.
+**Fix:** That exception is gone. A path that leads through the separate inode gets `ESTALE`, and the kernel's
+repetition gets the real one.
 
-**Test:** `PathRaceTest.OneOfTwoRenamesOfTheSameSourceToTheSameTargetSucceeds`.
+**Test:** `RenameRaceTest.OneOfTwoRenamesOfTheSameSourceToTheSameTargetSucceeds`.

@@ -38,7 +38,8 @@ void NamespaceHints::SaveLookup(pid_t thread_id, const PathReference& path, cons
                                 TimePoint start_time, TimePoint now) {
   const std::scoped_lock lock(mutex_);
   RefreshDirectory(file, start_time);
-  lookups_[thread_id] = {path, GetEntryVersion(file), now};
+  // All threads outside the mount's PID namespace have the id 0.
+  lookups_[thread_id] = {path, GetEntryVersion(file), now, /*may_be_rename_source=*/thread_id != 0};
   const auto found = directories_.find(path.base);
   if (found == directories_.end()) return;
   SavedDirectory& saved = found->second;
@@ -62,10 +63,16 @@ std::optional<std::string> NamespaceHints::FindNameBeforeRename(pid_t thread_id,
   const auto found = lookups_.find(thread_id);
   if (found == lookups_.end()) return std::nullopt;
   const SavedLookup& saved = found->second;
-  const bool is_renamed = saved.version.file == file.id &&
+  const bool is_renamed = saved.may_be_rename_source && saved.version.file == file.id &&
                           saved.version.entry_revision != file.entry_revision &&
                           saved.path.GetFields() != path.GetFields();
   return is_renamed ? std::optional(saved.path.path) : std::nullopt;
+}
+
+void NamespaceHints::RuleOutRename(pid_t thread_id) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = lookups_.find(thread_id);
+  if (found != lookups_.end()) found->second.may_be_rename_source = false;
 }
 
 void NamespaceHints::ForgetLookup(pid_t thread_id) {

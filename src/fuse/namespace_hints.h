@@ -37,6 +37,8 @@ class NamespaceHints {
   // rename.
   std::optional<std::string> FindNameBeforeRename(pid_t thread_id, const PathReference& path,
                                                   const FileInfo& file) const;
+  // Call it for a request or a reply that cannot occur between the two lookups of a rename.
+  void RuleOutRename(pid_t thread_id);
   void ForgetLookup(pid_t thread_id);
 
   void RemoveExpired(TimePoint now);
@@ -51,6 +53,7 @@ class NamespaceHints {
     PathReference path;
     EntryVersion version;
     TimePoint save_time;
+    bool may_be_rename_source = false;
   };
 
   // Replaces saved attributes that are older than `directory`, whose lookup began at `start_time`.

@@ -50,21 +50,21 @@ Task<Status> ReplyDeleted(Shard& shard, Request& request, FileSnapshot snapshot)
   co_return Status();
 }
 
-// Whether `call` renames `old_name` to `new_name`, and its paths cannot lead through that file.
-bool IsRenameBetween(pid_t thread_id, const SystemCallInfo& call, const std::string& old_name,
-                     const std::string& new_name, FileType type) {
-  const std::filesystem::path source = ReadPath(thread_id, call.path_addresses[0]) / "";
-  const std::filesystem::path target = ReadPath(thread_id, call.path_addresses[1]) / "";
-  const std::filesystem::path name = new_name;
-  const bool is_unique = std::ranges::count(source, name) == (old_name == new_name ? 1 : 0) &&
-                         std::ranges::count(target, name) == 1;
-  return source.parent_path().filename() == old_name && target.parent_path().filename() == name &&
-         (is_unique || type == FileType::kRegular);
+// Returns false only if /proc shows that `call` does not rename `old_name` to `new_name`.
+bool MayBeRenameBetween(pid_t thread_id, const SystemCallInfo& call, const std::string& old_name,
+                        const std::string& new_name) {
+  if (call.kind == CallKind::kUnreadable || call.kind == CallKind::kOpaqueSubmit) return true;
+  const auto read_name = [&](std::uint64_t address) {
+    return (ReadPath(thread_id, address) / "").parent_path().filename();
+  };
+  return call.kind == CallKind::kRename && read_name(call.path_addresses[0]) == old_name &&
+         read_name(call.path_addresses[1]) == new_name;
 }
 
 // The kernel looks up a rename's source and then its target, and reports success without a request
 // if both are one inode. So if another mount has renamed the file in between, the second lookup
-// gets an inode of its own. The rename request has only names.
+// gets an inode of its own. The rename request has only names. Any other use of that inode gets
+// ESTALE, on which the kernel repeats the path walk.
 Task<bool> ReplyIfRenamedConcurrently(Shard& shard, Request& request, const PathReference& path,
                                       const FileInfo& info) {
   static std::atomic<FileId> next_alias_id = FileId{3} << 62;
@@ -73,14 +73,13 @@ Task<bool> ReplyIfRenamedConcurrently(Shard& shard, Request& request, const Path
       shard.mount().hints().FindNameBeforeRename(thread_id, path, info);
   if (!old_name) co_return false;
   const SystemCallInfo call = co_await WaitForSystemCall(shard, thread_id);
-  if (call.kind != CallKind::kRename) co_return false;
-  const auto check = [thread_id, call, old_name = *old_name, new_name = path.path,
-                      type = info.type] {
-    return IsRenameBetween(thread_id, call, old_name, new_name, type);
+  const auto check = [thread_id, call, old_name = *old_name, new_name = path.path] {
+    return MayBeRenameBetween(thread_id, call, old_name, new_name);
   };
-  const bool is_same_rename = co_await RunOnExecutor(shard.loop(), shard.executor(), check);
-  if (!is_same_rename) co_return false;
+  const bool may_be_rename = co_await RunOnExecutor(shard.loop(), shard.executor(), check);
+  if (!may_be_rename) co_return false;
   fuse_entry_param entry = MakeEntry(info, 0);
+  entry.attr_timeout = 0;
   entry.ino = next_alias_id++;
   request.Reply(fuse_reply_entry, &entry);
   co_return true;
@@ -124,6 +123,7 @@ Task<Status> LookUpPath(Shard& shard, Request& request, PathReference path) {
 }
 
 Task<Status> GetPathAttributes(Shard& shard, Request& request, FileId id, bool is_for_seek) {
+  shard.mount().hints().RuleOutRename(request.caller().pid);
   if (const std::optional<FileInfo> directory =
           shard.mount().kernel_directories().FindRemoved(id)) {
     fuse_entry_param entry = MakeEntry(*directory, 0);

@@ -79,7 +79,10 @@ Task<> Shard::RunRequest(Request request, BoundOperation operation) {
   const int error = status.ok() ? 0 : ToErrno(status);
   if (error == EIO)
     spdlog::error("request of pid={}: {:?}", request.caller().pid, status.message());
-  if (error == ESTALE) mount_.retries().BeginRetry(request.caller().pid, loop_->Now());
+  if (error == ESTALE) {
+    mount_.retries().BeginRetry(request.caller().pid, loop_->Now());
+    mount_.hints().RuleOutRename(request.caller().pid);
+  }
   request.ReplyStatus(error);
 }
 

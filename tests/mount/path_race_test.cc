@@ -1,4 +1,5 @@
 #include <sys/fsuid.h>
+#include <sys/prctl.h>
 #include <sys/time.h>
 
 #include <array>
@@ -99,11 +100,27 @@ TEST_F(PathRaceTest, ACreateNeverOpensAnotherUsersPrivateFile) {
   }
 }
 
-TEST_F(PathRaceTest, OneOfTwoRenamesOfTheSameSourceToTheSameTargetSucceeds) {
+// The parameter says whether the mounts have ptrace access to the test.
+class RenameRaceTest : public MountFixture, public ::testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    MountFixture::SetUp();
+    ::prctl(PR_SET_DUMPABLE, GetParam() ? 1 : 0);
+  }
+  void TearDown() override { ::prctl(PR_SET_DUMPABLE, 1); }
+  Arguments GetMountLauncher() const override {
+    if (GetParam() || ::geteuid() != 0) return {};
+    return {"setpriv", "--bounding-set", "-sys_ptrace"};
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(PtraceAccess, RenameRaceTest, ::testing::Bool());
+
+TEST_P(RenameRaceTest, OneOfTwoRenamesOfTheSameSourceToTheSameTargetSucceeds) {
   Duration rename_time = 5ms;
   for (int index = 0; index < kCallCount; ++index) {
     const std::string source = fmt::format("{}.queued", index);
-    const bool repeats_name = index % 4 == 0;
+    const bool repeats_name = index % 3 == 0;
     if (repeats_name) std::filesystem::create_directory(GetPath(std::to_string(index)));
     const std::string target =
         repeats_name ? fmt::format("{0}/{0}", index) : fmt::format("{}.claimed", index);
@@ -177,12 +194,37 @@ TEST_F(PathRaceTest, TheParentOfAnOpenDirectoryFollowsAMoveByAnotherMount) {
   EXPECT_EQ(ReadKernelPath(directory), GetPath("other/new/job/step"));
 }
 
-TEST_F(PathRaceTest, ARenameWorksInADirectoryThatWasRenamedSinceItsLookup) {
+TEST_P(RenameRaceTest, ARenameWorksInADirectoryThatWasRenamedSinceItsLookup) {
   ASSERT_EQ(::mkdir(GetPath("old").c_str(), 0755), 0);
   WriteWholeFile(GetPath("old/old"), "text");
   GetAttributes(GetPath("old"));
   ASSERT_EQ(::rename(GetSecondPath("old").c_str(), GetSecondPath("new").c_str()), 0);
   EXPECT_EQ(GetErrno(::rename(GetPath("new/old").c_str(), GetPath("new/new").c_str())), 0);
+}
+
+TEST_P(RenameRaceTest, OtherCallsFindAFileThatWasRenamedSinceItsLookup) {
+  WriteWholeFile(GetSecondPath("file"), "text");
+  ASSERT_EQ(::symlink("file", GetSecondPath("link").c_str()), 0);
+  ASSERT_EQ(::mkdir(GetSecondPath("directory").c_str(), 0755), 0);
+  const std::function<int(const char*)> calls[] = {
+      [](const char* path) { return TryOpen(path, O_RDONLY); },
+      [](const char* path) { return GetErrno(::access(path, R_OK)); },
+      [](const char* path) { return GetErrno(::chmod(path, 0700)); },
+      [](const char* path) { return GetErrno(::utimes(path, nullptr)); },
+      [](const char* path) { return GetAttributes(path).st_mode != 0 ? 0 : EIO; }};
+  const std::string new_path = GetPath("new");
+  for (const char* name : {"file", "link", "directory"}) {
+    for (const auto& call : calls) {
+      ASSERT_EQ(TryOpen(GetPath(name), O_PATH | O_NOFOLLOW), 0);
+      std::filesystem::rename(GetSecondPath(name), GetSecondPath("new"));
+      EXPECT_EQ(call(new_path.c_str()), 0) << name << ", index=" << &call - calls;
+      std::filesystem::rename(GetSecondPath("new"), GetSecondPath(name));
+    }
+  }
+  // The kernel does not repeat an open with O_PATH.
+  ASSERT_EQ(GetAttributes(GetPath("file")).st_size, 4);
+  std::filesystem::rename(GetSecondPath("file"), GetSecondPath("new"));
+  EXPECT_EQ(GetAttributes(OpenFile(new_path, O_PATH)).st_size, 4);
 }
 
 TEST_F(PathRaceTest, ADirectoryStaysLiveIfItsOldNameIsReused) {
