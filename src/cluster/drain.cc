@@ -87,6 +87,7 @@ Status SealAndReplace(ClusterMonitor& monitor, FileSystem& cluster, const std::s
   request.origin = {revision, std::move(originals), copy.layout,
                     plan.attributes.modification_time_ns, monitor.loop().GetUnixTimeNs()};
   SF_RETURN_IF_ERROR(UpdateMigration(monitor, copy, MigrationState(0, request.origin)));
+  SF_RETURN_IF_ERROR(UpdateMigration(monitor, request.original, seal, /*suspends_reads=*/true));
   return monitor.CallMeta(request, kMigrationCallTimeout).status();
 }
 

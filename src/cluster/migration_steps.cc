@@ -66,10 +66,11 @@ Result<FileInfo> LookUpFile(ClusterMonitor& monitor, FileId id) {
 }
 
 Result<MigrationState> UpdateMigration(ClusterMonitor& monitor, const FileInfo& file,
-                                       const MigrationState& update) {
+                                       const MigrationState& update, bool suspends_reads) {
   const TimePoint deadline = monitor.loop().Now() + kMigrationCallTimeout;
   for (;; std::this_thread::sleep_for(kRetryDelay)) {
-    auto state = TryUpdateMigration(monitor, file.layout, {file.id, update}, deadline);
+    auto state =
+        TryUpdateMigration(monitor, file.layout, {file.id, update, suspends_reads}, deadline);
     if (state.status().code() != kRetryError || monitor.loop().Now() >= deadline) return state;
   }
 }

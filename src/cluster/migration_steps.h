@@ -17,7 +17,7 @@ Result<FileInfo> LookUpFile(ClusterMonitor& monitor, FileId id);
 
 // Merges `update` into the state of `file` on all its servers, and returns their merged states.
 Result<MigrationState> UpdateMigration(ClusterMonitor& monitor, const FileInfo& file,
-                                       const MigrationState& update);
+                                       const MigrationState& update, bool suspends_reads = false);
 
 // Ends the seal `seal_sequence`, after it has made sure that its migration cannot replace the file.
 // Succeeds if the file is deleted.

@@ -14,7 +14,9 @@ struct UpdateMigrationRequest {
   using Reply = MigrationState;
   FileId file = 0;
   MigrationState update;
-  SF_FIELDS(file, update)
+  // With a seal: reads wait until it ends, and the reply until the mounts have dropped their pages.
+  bool suspends_reads = false;
+  SF_FIELDS(file, update, suspends_reads)
 };
 
 struct ListedMigration {

@@ -1,5 +1,7 @@
 #include "server/migration_service.h"
 
+#include <limits>
+
 #include "protocol/migration_messages.h"
 #include "store/commit_record.h"
 
@@ -8,6 +10,13 @@ namespace {
 
 // With the largest origins, a page still fits kMaxBodySize.
 constexpr std::size_t kPageFileCount = 200;
+
+// A mount's kernel would go on serving the original's pages and size after a write to the copy.
+Task<> RevokeCachedState(const ServerContext& context, FileId file, std::uint64_t session_id) {
+  context.size_watches.SendPageNotices(file, Extent{}, session_id);
+  context.size_watches.SendNotices(file, {std::numeric_limits<Revision>::max()}, session_id);
+  co_await context.size_watches.WaitForWatchers(file, session_id, TimePoint::max());
+}
 
 Task<Result<MigrationState>> UpdateMigration(const ServerContext& context, SessionPtr session,
                                              UpdateMigrationRequest request) {
@@ -18,7 +27,11 @@ Task<Result<MigrationState>> UpdateMigration(const ServerContext& context, Sessi
                         origin.originals.size(), origin.layout.servers.size());
   }
   if (request.update.IsSealed()) {
-    context.seals.AddSeal(request.file, request.update.GetSealSequence(), std::move(session));
+    context.seals.AddSeal(request.file, request.update.GetSealSequence(), session);
+    if (request.suspends_reads) {
+      context.seals.SuspendReads(request.file, request.update.GetSealSequence());
+      co_await RevokeCachedState(context, request.file, session->id());
+    }
     co_await context.store.WaitForPendingAppends();
   }
   Record record = UpdateFile{request.file, {.migration = request.update}};

@@ -1,5 +1,6 @@
 #include "server/seal_table.h"
 
+#include "protocol/data_messages.h"
 #include "protocol/migration_messages.h"
 #include "redundancy/layout_cache.h"
 #include "store/commit_record.h"
@@ -19,6 +20,18 @@ void SealTable::AddSeal(FileId file, std::uint64_t sequence, SessionPtr session)
   Seal& seal = seals_[file];
   if (sequence >= seal.sequence) seal = {sequence, std::move(session)};
   if (poller_.size() == 0) poller_.Spawn(PollSeals());
+}
+
+void SealTable::SuspendReads(FileId file, std::uint64_t sequence) {
+  const auto found = seals_.find(file);
+  if (found != seals_.end() && found->second.sequence == sequence)
+    found->second.suspends_reads = true;
+}
+
+Status SealTable::CheckReadable(FileId file) const {
+  const auto found = seals_.find(file);
+  if (found == seals_.end() || !found->second.suspends_reads) return {};
+  return MakeError(kRetryError, "file={} is being replaced by its copy", file);
 }
 
 void SealTable::NoteState(FileId file, const FileState& state) {

@@ -19,6 +19,9 @@ class SealTable {
   void AddSeal(FileId file, std::uint64_t sequence, SessionPtr session);
   // Call it for a file whose stored state has a seal.
   void NoteStoredSeal(FileId file) { AddSeal(file, 0, nullptr); }
+  // Makes CheckReadable fail while the seal with `sequence` lasts.
+  void SuspendReads(FileId file, std::uint64_t sequence);
+  Status CheckReadable(FileId file) const;
   // Forgets `file` if `state` has ended its seal.
   void NoteState(FileId file, const FileState& state);
 
@@ -33,6 +36,7 @@ class SealTable {
 
     std::uint64_t sequence = 0;
     SessionPtr session;
+    bool suspends_reads = false;
   };
 
   Task<> PollSeals();

@@ -16,7 +16,7 @@ Task<Status> ServerContext::CheckFileExists(FileId file, const FileState& state)
   if (!is_acting) seals.NoteStoredSeal(file);
   SF_CO_RETURN_IF_ERROR(co_await events.Synchronize());
   SF_CO_ASSIGN_OR_RETURN(const FileState current_state, co_await store.GetFileState(file));
-  if (!current_state.is_deleted) co_return Status();
+  if (!current_state.is_deleted) co_return seals.CheckReadable(file);
   co_return MakeError(ESTALE, "file={} was migrated to other servers; open it again", file);
 }
 

@@ -2,6 +2,9 @@
 #include <sys/sendfile.h>
 #include <sys/statvfs.h>
 
+#include <future>
+#include <thread>
+
 #include "mount/support/file_helpers.h"
 #include "mount/support/mount_fixture.h"
 
@@ -44,6 +47,31 @@ TEST_F(MountDrainTest, AMigrationDropsTheCachedPages) {
   ASSERT_EQ(send_byte(), 1);
   ASSERT_TRUE(IsOk(MigrateFiles("0")));
   EXPECT_TRUE(WaitUntil([&] { return send_byte() < 0; }, 30s));
+}
+
+TEST_F(MountDrainTest, NoCachedPageOutlivesTheReplacement) {
+  WriteWholeFile(GetPath("file"), GenerateText(kMiB, 1));
+  const FileDescriptor file = OpenFile(GetPath("file"), O_RDONLY);
+  const FileDescriptor copy = OpenFile(cluster().GetScratchPath("copy"));
+  const std::uint64_t original_id = GetAttributes(file).st_ino;
+  const auto send_byte = [&] {
+    off_t offset = 0;
+    return ::sendfile(copy.get(), file.get(), &offset, 1);
+  };
+  const Client client = cluster().Connect();
+  auto migration = std::async(std::launch::async, [&] { return MigrateFiles("0"); });
+  // The reads bring back the page whenever the mount drops it.
+  const std::jthread reads([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) send_byte();
+  });
+  const auto is_replaced = [&] {
+    const Result<FileAttributes> attributes = client.Stat("/file");
+    return attributes.ok() && attributes->id != original_id;
+  };
+  ASSERT_TRUE(WaitUntil(is_replaced, 2min, 1ms));
+  WriteAt(OpenFile(GetSecondPath("file")), 0, "new");
+  EXPECT_EQ(send_byte(), -1);
+  EXPECT_TRUE(IsOk(migration.get()));
 }
 
 // A descriptor stands for a call with a path whose lookup has preceded the replacement.
