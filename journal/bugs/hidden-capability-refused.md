@@ -10,6 +10,9 @@ to the kernel, but not its capabilities.
 
 **Fix:** It leaves the whole decision on such a caller to the kernel, if the kernel has the current mode.
 
-**Test:** `PermissionTest.TheKernelDecidesOnTheCapabilitiesOfACallerThatTheMountCannotSee`.
+The kernel discards an attribute reply that overlaps a write, so after a change the mount first makes sure that it has applied one.
+If that fails, as without the mount point, the mount still decides by the caller's user and group id alone.
 
-**Open:** once this mount has seen the mode change, it still refuses such a caller, as 0.3.0 does.
+**Cost:** The first `stat` or `open` of such a caller after a change of mode or owner starts a thread.
+
+**Test:** `PermissionTest.TheKernelDecidesOnTheCapabilitiesOfACallerThatTheMountCannotSee`.

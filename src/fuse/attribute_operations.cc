@@ -93,6 +93,7 @@ Task<Status> GetRegularAttributes(Shard& shard, Request& request, std::shared_pt
   const bool may_deflate = is_for_seek || kernel_size.writer_count() == 0;
   const FileNode::ExactSizeToken token = may_deflate ? node->GetExactSizeToken() : nullptr;
   SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await FetchAttributes(shard, request, *node));
+  if (request.caller().pid == 0) co_await node->RefreshKernelPermissions();
   co_await node->backing.CorrectSize();
   const std::uint64_t size = node->queried_size();
   fuse_entry_param entry = MakeEntry(info, size);

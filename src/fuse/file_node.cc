@@ -135,11 +135,25 @@ bool FileNode::UpdatePermissions(const FileInfo& info) {
   return true;
 }
 
+bool FileNode::MayKernelLackPermissions() const {
+  // A node without a lookup replaces an evicted one, which may have seen any change.
+  return permissions_.version != 0 && (!was_looked_up || have_permissions_changed_);
+}
+
+Task<> FileNode::RefreshKernelPermissions() {
+  const std::uint64_t version = permissions_.version;
+  if (!MayKernelLackPermissions() || refreshed_permission_version_ == version) co_return;
+  const bool is_refreshed = co_await kernel_size.RefreshAttributes();
+  has_permission_refresh_failed_ |= !is_refreshed;
+  refreshed_permission_version_ = version;
+}
+
 Status FileNode::RecheckOpen(const fuse_ctx& caller, int flags) const {
   if (permissions_.version == 0) return {};
-  // A node without a lookup replaces an evicted one, which may have seen any change.
+  const bool is_refreshed = caller.pid == 0 && !has_permission_refresh_failed_ &&
+                            refreshed_permission_version_ == permissions_.version;
   return CheckOpen(caller, permissions_, flags,
-                   /*accepts_unknown_caller=*/was_looked_up && !have_permissions_changed_);
+                   /*accepts_unknown_caller=*/is_refreshed || !MayKernelLackPermissions());
 }
 
 Status Handle::TakeWriteBackFailure() {

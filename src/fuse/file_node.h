@@ -124,6 +124,9 @@ class FileNode {
   const FileInfo& last_info() const { return last_info_; }
   // Returns whether they have changed.
   bool UpdatePermissions(const FileInfo& info);
+  // Await it before each getattr reply to a caller outside the mount's PID namespace, whose groups
+  // and capabilities only the kernel can check.
+  Task<> RefreshKernelPermissions();
   // Returns EACCES if a change that the kernel may have missed forbids an open with `flags`.
   Status RecheckOpen(const fuse_ctx& caller, int flags) const;
 
@@ -157,10 +160,15 @@ class FileNode {
   SmallWriteRouter small_writes;
 
  private:
+  bool MayKernelLackPermissions() const;
+
   ClusterLink& link_;
   FileInfo last_info_;
   Permissions permissions_;
   bool have_permissions_changed_ = false;
+  std::uint64_t refreshed_permission_version_ = 0;
+  // An open that the kernel has allowed by an old mode may then arrive at any time.
+  bool has_permission_refresh_failed_ = false;
   // For each running query, by its number, the highest end of the writes since it began.
   std::map<std::uint64_t, std::uint64_t> written_ends_;
   std::uint64_t query_count_ = 0;

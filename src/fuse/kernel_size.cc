@@ -99,9 +99,7 @@ Task<> KernelSize::PrepareWriteReply(Extent extent, std::optional<std::uint64_t>
   co_await WaitUntilIdle();
   if (std::exchange(needs_refresh_, false)) {
     // The next reply that overlaps no write has the same effect, so a failure is only a delay.
-    Task<bool> update = RunUpdate(Update::kRefresh, std::nullopt,
-                                  [inode = GetInode()] { return inode.Refresh(std::nullopt); });
-    co_await update;
+    co_await RefreshAttributes();
     co_await WaitUntilIdle();
   }
   if (ShouldInflate() && !is_inflated() && truncation_count_ == 0) StoreInflatedSize();
@@ -130,6 +128,13 @@ Task<> KernelSize::PrepareRetry() {
   co_await StoreSize(file_size_);
   recent_sizes_.clear();
   has_unrecorded_sizes_ = false;
+}
+
+Task<bool> KernelSize::RefreshAttributes() {
+  co_await WaitUntilIdle();
+  Task<bool> update = RunUpdate(Update::kRefresh, std::nullopt,
+                                [inode = GetInode()] { return inode.Refresh(std::nullopt); });
+  co_return co_await update;
 }
 
 Task<> KernelSize::WaitUntilIdle() {

@@ -85,6 +85,8 @@ class KernelSize {
 
   // For a change that the kernel must see even if writes keep discarding the replies that carry it.
   void RequestRefresh() { needs_refresh_ = true; }
+  // Gives the inode the mode and owner that the mount knows. Returns false if that has failed.
+  Task<bool> RefreshAttributes();
   // Await it before a lookup or getattr reply, except for a thread of the mount.
   Task<> WaitUntilIdle();
   // Call it directly before such a reply, with its size.

@@ -186,9 +186,25 @@ TEST_F(PermissionTest, TheKernelDecidesOnTheCapabilitiesOfACallerThatTheMountCan
   WriteWholeFile(GetPath("file"), "text");
   ASSERT_EQ(::chmod(GetPath("file").c_str(), 0600), 0);
   EXPECT_EQ(OpenAsUser(mount.GetPath("file"), O_RDONLY), EACCES);
-  EXPECT_TRUE(
-      IsOk(RunCommand({"setpriv", fmt::format("--reuid={}", kUser), "--inh-caps=+dac_read_search",
-                       "--ambient-caps=+dac_read_search", "cat", mount.GetPath("file")})));
+  const auto read_with_capability = [&] {
+    return RunCommand({"setpriv", fmt::format("--reuid={}", kUser), "--inh-caps=+dac_read_search",
+                       "--ambient-caps=+dac_read_search", "cat", mount.GetPath("file")});
+  };
+  EXPECT_TRUE(IsOk(read_with_capability()));
+  {
+    // The writes make the kernel discard replies with the new mode.
+    const FileDescriptor file = OpenFile(mount.GetPath("file"));
+    const std::jthread writer([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) WriteAt(file, 0, "t");
+    });
+    for (int round = 0; round < 10; ++round) {
+      EXPECT_EQ(::chmod(GetPath("file").c_str(), 0644), 0);
+      EXPECT_EQ(OpenAsUser(mount.GetPath("file"), O_RDONLY), 0);
+      EXPECT_EQ(::chmod(GetPath("file").c_str(), 0600), 0);
+      EXPECT_EQ(OpenAsUser(mount.GetPath("file"), O_RDONLY), EACCES);
+      EXPECT_TRUE(IsOk(read_with_capability()));
+    }
+  }
   // The death of such a mount with an open file would fail the jobs of concurrent tests.
   GetAttributes(mount.GetPath("file"));
   EXPECT_TRUE(IsOk(RunCommand({"fusermount3", "-u", "-z", mount.path()})));
