@@ -3,6 +3,8 @@
 **Found by** reading the code. While a mount's process is stopped, another host's write returns after 1 s, and mappings still show the old bytes.
 
 **Cause.** A load from a cached page makes no request, and FUSE has no timeout for pages. Only the mount's notification drops them.
+In Linux 6.12, `filemap_map_pages` and `filemap_splice_read` use any up-to-date page without calling the file system, and a mapped page needs no fault at all.
+So after a pause of the whole host, a program can load old bytes before any process of the mount has run.
 
 | Option | Why it was not built |
 |---|---|
