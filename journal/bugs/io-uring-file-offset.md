@@ -6,10 +6,10 @@ writes at offset -1 left only the last.
 **Cause.** With `FUSE_ASYNC_DIO`, the kernel passes libaio and io_uring calls to `fuse_direct_IO`, which advances only
 its own copy of the offset.
 
-**Fix.** The mount no longer requests the flag, and Linux 7.3 then advances the offset. By their source, Linux 6.1 and 6.12
-still take that path for a descriptor with `O_DIRECT`.
+**Fix.** The mount no longer requests the flag. One build of Linux 7.3 then advances the offset. By their source, Linux 6.1 and 6.12
+still take that path for a descriptor with `O_DIRECT`, and [another build of 7.3](io-uring-guard-trusts-version.md) takes it always.
 
-**On those kernels** the mount refuses such calls with `EIO`. Their requests equal those with an explicit offset, so it reads the submission entries of the caller's rings.
+**On those kernels** the mount refuses such calls with `EIO`, except appends, which leave the offset at the start of their record. Their requests equal those with an explicit offset, so it reads the submission entries of the caller's rings.
 
 | Other option | Why not, by the source of Linux 6.1.197 and 6.12.124 |
 |---|---|
@@ -18,7 +18,6 @@ still take that path for a descriptor with `O_DIRECT`.
 | No `FOPEN_DIRECT_IO` for an `open` with `O_DIRECT` | It advances the offset, but serializes all direct writers, and `F_SETFL` (as in `dd`) then gives cached writes. |
 
 **Still open:** without ptrace access; if the entry was reused before the request; for a ring without a descriptor or an entry mapping; and for a registered file while other entries use explicit offsets on registered files.
-Before Linux 7.3, each request with `O_DIRECT` now reads `/proc`; that cost was not measured.
 
 **Cost.** `io_submit` returns when its calls have ended, so one thread has one call in flight, and its later calls wait behind one that needs a
 paused server. fio at depth 32 with 64 KiB calls, on a busy machine: libaio wrote 28 MiB/s instead of 223 and read 45 instead of 418; io_uring 31 instead of 261, and 48 instead of 703.

@@ -29,11 +29,11 @@ Task<Result<SessionId>> VerifyLocks(Shard& shard, const Request& request, const 
 
 // Sets `transfer`, or replies to a continuation, whose refusal is no failure of the caller's job.
 Task<Status> ApplyRingGuard(Shard& shard, Request& request, Handle& handle, Extent extent,
-                            bool is_write, RingOffsetGuard::TransferPtr& transfer) {
+                            bool is_write, RingUse use, RingOffsetGuard::TransferPtr& transfer) {
   std::shared_ptr<RingOffsetGuard>& guard = handle.ring_guards[is_write ? 1 : 0];
   if (!guard) guard = std::make_shared<RingOffsetGuard>(is_write);
   Result<RingOffsetGuard::TransferPtr> admitted =
-      co_await guard->AdmitRequest(shard, request.caller().pid, handle.node->id, extent);
+      co_await guard->AdmitRequest(shard, request.caller().pid, handle.node->id, extent, use);
   if (admitted.ok()) transfer = std::move(*admitted);
   if (admitted.status().code() == RingOffsetGuard::kContinuationError) request.ReplyStatus(EIO);
   co_return admitted.status();
@@ -135,8 +135,7 @@ Task<Status> TransferRead(Shard& shard, Request& request, EngineFilePtr file, Re
                                         std::move(*block));
   }
   shard.mount().loads().Record(request.caller(), {.read_byte_count = data->size()});
-  RingOffsetGuard::FinishTransfer(std::move(call.ring_transfer), data->size());
-  co_return co_await ReplyToRead(shard, request, call.file, call.extent.offset, *data);
+  co_return co_await ReplyToRead(shard, request, call, *data);
 }
 
 // Calls ClientEngine::Truncate or ClientEngine::Extend after the earlier writes.
@@ -192,9 +191,9 @@ Task<Status> Read(Shard& shard, Request& request, ReadCall call) {
   if (call.fills_page_cache())
     co_return co_await ReadPages(shard, request, handle.node, call.extent,
                                  /*is_backing_read=*/false);
-  if (call.needs_ring_guard) {
+  if (call.ring_use != RingUse::kNone) {
     SF_CO_RETURN_IF_ERROR(co_await ApplyRingGuard(shard, request, handle, call.extent,
-                                                  /*is_write=*/false, call.ring_transfer));
+                                                  /*is_write=*/false, call.ring_use, call.ring_transfer));
   }
   co_await handle.node->WriteBackStores(call.extent);
   co_await DrainBeforeRead(*handle.node, call.extent);
@@ -230,9 +229,9 @@ Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
   call.token = handle.node->kernel_size.BeginWrite();
   co_await ResolveWrite(shard, handle, request.caller().pid, call);
   // The kernel computes the offset of an append again for each attempt.
-  if (call.needs_ring_guard && (call.flags & O_APPEND) == 0) {
+  if (call.ring_use != RingUse::kNone && (call.flags & O_APPEND) == 0) {
     SF_CO_RETURN_IF_ERROR(co_await ApplyRingGuard(shard, request, handle, call.GetKernelExtent(),
-                                                  /*is_write=*/true, call.ring_transfer));
+                                                  /*is_write=*/true, call.ring_use, call.ring_transfer));
   }
   if (!call.MayBeAppend()) handle.node->kernel_size.RecordAppendEnd();
   const Result<bool> is_written = co_await WriteOnOwnShard(shard, request, handle, call);

@@ -13,7 +13,7 @@ struct ReadCall {
   FileId file = 0;
   Accessor accessor;
   Extent extent;
-  bool needs_ring_guard = false;
+  RingUse ring_use = RingUse::kNone;
   RingOffsetGuard::TransferPtr ring_transfer;
 };
 
@@ -30,7 +30,7 @@ struct WriteCall {
   bool is_copy = false;
   bool may_be_append = false;
   bool clears_privileges = false;  // The caller lacks CAP_FSETID.
-  bool needs_ring_guard = false;
+  RingUse ring_use = RingUse::kNone;
   RingOffsetGuard::TransferPtr ring_transfer;
   RequestBufferPool::Buffer buffer;
   KernelSize::WriteToken token;

@@ -5,7 +5,6 @@
 #include <poll.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
-#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -42,17 +41,6 @@ constexpr std::uint32_t kPassthroughFlag2 = 1 << 5;
 constexpr std::uint32_t kMaxStackDepth = 1;
 constexpr std::size_t kMaxStackDepthOffset =
     offsetof(fuse_init_out, flags2) + sizeof(std::uint32_t);
-
-// The earliest release that is known to advance the offset of io_uring calls with O_DIRECT.
-constexpr std::pair kRingOffsetKernelVersion(7, 3);
-
-std::pair<int, int> ReadKernelVersion() {
-  utsname system{};
-  ::uname(&system);
-  std::pair<int, int> version;
-  std::sscanf(system.release, "%d.%d", &version.first, &version.second);
-  return version;
-}
 
 // Linux 6.13 made the limit configurable.
 std::size_t ReadPageLimit() {
@@ -106,8 +94,7 @@ Result<KernelProperties> AnswerInitRequest(fuse_session* session, bool requests_
   const fuse_buf buffer{.size = static_cast<std::size_t>(request_size), .mem = &request};
   fuse_session_process_buf(session, &buffer);
   return KernelProperties{max_size, kernel_minor_version < kLocklessFlushMinorVersion,
-                          kernel_minor_version >= kMappingMinorVersion,
-                          ReadKernelVersion() < kRingOffsetKernelVersion};
+                          kernel_minor_version >= kMappingMinorVersion};
 }
 
 Result<dev_t> ReadDeviceNumber(const std::string& path) {

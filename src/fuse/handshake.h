@@ -19,7 +19,6 @@ struct KernelProperties {
   // Whether close takes the inode's lock exclusively before it sends a flush request.
   bool flush_takes_lock = false;
   bool has_shared_mappings = false;
-  bool repeats_ring_offsets = false;  // See RingOffsetGuard.
 };
 
 // Answers the kernel's first request on a newly mounted `session`.

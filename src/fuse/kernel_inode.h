@@ -21,9 +21,8 @@ struct KernelConnection {
   int descriptor = -1;            // Of /dev/fuse.
   dev_t device = 0;               // The st_dev of the mount's files.
   std::string hidden_directory;   // The absolute path: see fuse/hidden_directory.h.
-  bool flush_takes_lock = false;  // For these three, see KernelProperties.
+  bool flush_takes_lock = false;  // For these two, see KernelProperties.
   bool has_shared_mappings = false;
-  bool repeats_ring_offsets = false;
   BackingConnection* backing = nullptr;
 };
 

@@ -52,6 +52,7 @@ Result<std::unique_ptr<Mount>> Mount::Create(EventLoop& loop, MountOptions optio
       });
   // After a failure, the first use looks it up.
   CacheHiddenDirectory(mount->connection_);
+  mount->rings_.ProbeKernel(mount->connection_);
   mount->RunHousekeeping();
   return mount;
 }
@@ -121,8 +122,7 @@ Status Mount::MountSession() {
                  device,
                  mount_point / GetHiddenDirectoryName(),
                  kernel.flush_takes_lock,
-                 kernel.has_shared_mappings,
-                 kernel.repeats_ring_offsets};
+                 kernel.has_shared_mappings};
   abort_process_.emplace(connection_.device);
   const Status status =
       backing.ok() ? (*backing)->Start(connection_.descriptor, *buffers_) : backing.status();

@@ -15,6 +15,7 @@
 #include "fuse/quota_table.h"
 #include "fuse/request_reader.h"
 #include "fuse/retry_table.h"
+#include "fuse/ring_detector.h"
 #include "fuse/shard.h"
 
 namespace stripeflow::mount {
@@ -47,6 +48,7 @@ class Mount {
   NamespaceHints& hints() { return hints_; }
   KernelDirectories& kernel_directories() { return kernel_directories_; }
   RetryTable& retries() { return retries_; }
+  RingDetector& rings() { return rings_; }
   RequestBufferPool& buffers() { return *buffers_; }
   SharedBufferTable& shared_buffers() { return shared_buffers_; }
 
@@ -66,6 +68,7 @@ class Mount {
   NamespaceHints hints_;
   KernelDirectories kernel_directories_;
   RetryTable retries_;
+  RingDetector rings_;
   QuotaTable quotas_;
   JobTable jobs_{options_.mount_point};
   LoadRecorder loads_;

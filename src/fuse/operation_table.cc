@@ -1,6 +1,7 @@
 #include "fuse/operation_table.h"
 
 #include <linux/fuse.h>
+#include <poll.h>
 #include <sys/file.h>
 
 #include <cstring>
@@ -181,6 +182,7 @@ void AddHandleOperations(fuse_lowlevel_ops& table) {
     SubmitIo(raw, {"fsync", id, file->fh}, SynchronizeWithStores, file->fh);
   };
   table.release = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
+    GetMount(raw).rings().RecordRelease(id, file->fh);
     Submit(raw, id, Release, file->fh);
   };
   table.ioctl = ServeIoctl;
@@ -191,14 +193,24 @@ bool HasInflatedPages(Extent extent) {
   return IsInflatedOffset(extent.offset) || IsInflatedOffset(extent.end());
 }
 
-bool NeedsRingGuard(fuse_req_t raw, const fuse_file_info& file) {
-  return (file.flags & O_DIRECT) != 0 && GetMount(raw).connection().repeats_ring_offsets;
+RingUse FindRingUse(fuse_req_t raw, FileId id, const fuse_file_info& file) {
+  return GetMount(raw).rings().ClassifyRequest(id, file.fh, fuse_req_ctx(raw)->pid, file.flags);
+}
+
+// A regular file is always ready. After ENOSYS, the kernel answers that by itself.
+void ServePoll(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file, fuse_pollhandle* notification) {
+  if (notification != nullptr) fuse_pollhandle_destroy(notification);
+  if (GetMount(raw).rings().RecordPoll(id, file->fh, fuse_req_ctx(raw)->pid, file->poll_events)) {
+    fuse_reply_poll(raw, POLLIN | POLLOUT | POLLRDNORM | POLLWRNORM);
+  } else {
+    fuse_reply_err(raw, ENOSYS);
+  }
 }
 
 void ServeRead(fuse_req_t raw, fuse_ino_t id, size_t size, off_t offset, fuse_file_info* file) {
   const ReadCall call{
-      id, {file->fh, file->lock_owner}, MakeExtent(offset, size), NeedsRingGuard(raw, *file)};
-  if (!call.fills_page_cache() && !call.needs_ring_guard) {
+      id, {file->fh, file->lock_owner}, MakeExtent(offset, size), FindRingUse(raw, id, *file)};
+  if (!call.fills_page_cache() && call.ring_use == RingUse::kNone) {
     if (const auto data = GetMount(raw).leased_blocks().Find(id, file->fh, call.extent)) {
       const auto reply = [&] {
         GetMount(raw).loads().Record(*fuse_req_ctx(raw), {.read_byte_count = size});
@@ -225,11 +237,12 @@ void ServeWrite(fuse_req_t raw, fuse_ino_t id, const char* data, size_t size, of
                      .data = AsBytes({data, size}),
                      .flags = file->flags,
                      .clears_privileges = MustClearPrivileges(data),
-                     .needs_ring_guard = NeedsRingGuard(raw, *file),
+                     .ring_use = FindRingUse(raw, id, *file),
                      .buffer = RequestReader::TakeCurrentBuffer()});
 }
 
 void AddDataOperations(fuse_lowlevel_ops& table) {
+  table.poll = ServePoll;
   table.read = ServeRead;
   table.write = ServeWrite<WritePages>;
   table.copy_file_range = [](fuse_req_t raw, fuse_ino_t source, off_t source_offset,

@@ -107,8 +107,8 @@ Status StoreParts(pid_t thread_id, const std::vector<MappedPart>& parts, ByteVie
 // What /proc tells about the memory that a request fills.
 struct Destination {
   SharedMappings mappings;
-  std::size_t candidate_count =
-      0;                          // Of the reads in the system call that may have made the request.
+  // Of the reads in the system call that may have made the request.
+  std::size_t candidate_count = 0;
   std::vector<MappedPart> parts;  // Of all those reads.
 };
 
@@ -169,22 +169,27 @@ Task<Status> StoreInMappings(Shard& shard, Request& request, const Destination& 
 
 }  // namespace
 
-Task<Status> ReplyToRead(Shard& shard, Request& request, FileId file, std::uint64_t offset,
-                         ByteView data) {
+Task<Status> ReplyToRead(Shard& shard, Request& request, ReadCall& read, ByteView data) {
   const pid_t thread_id = request.caller().pid;
-  const auto reply = [&] {
-    AcknowledgePageDrops(thread_id);
+  const auto send_data = [&] {
+    RingOffsetGuard::FinishTransfer(std::move(read.ring_transfer), data.size());
     request.ReplyBytes(data);
   };
-  if (ReplyUnlessPagesDropped(thread_id, [&] { request.ReplyBytes(data); })) co_return Status();
+  const auto reply = [&] {
+    AcknowledgePageDrops(thread_id);
+    send_data();
+  };
+  if (ReplyUnlessPagesDropped(thread_id, send_data)) co_return Status();
   const SystemCallInfo call = co_await WaitForSystemCall(shard, thread_id);
-  const auto find_destination = [=, device = shard.mount().connection().device] {
-    return FindDestination(thread_id, call, {device, file}, {offset, data.size()});
+  const auto find_destination = [thread_id, call, file = FileIdentity{shard.mount().connection().device, read.file},
+   extent = Extent{read.extent.offset, data.size()}] {
+    return FindDestination(thread_id, call, file, extent);
   };
   const Destination destination =
       co_await RunOnExecutor(shard.loop(), shard.executor(), find_destination);
   if (IsIoUringRead(call, destination)) {
     if (ReplyUnlessPagesDropped(thread_id, destination.mappings.files, reply)) co_return Status();
+    RingOffsetGuard::FinishTransfer(std::move(read.ring_transfer), 0);
     co_return co_await RepeatIoUringRead(shard, request, call, destination.mappings.files);
   }
   SF_CO_RETURN_IF_ERROR(co_await StoreInMappings(shard, request, destination, data));

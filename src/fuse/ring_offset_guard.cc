@@ -60,7 +60,7 @@ OffsetSource FindOffsetSource(pid_t thread_id, FileIdentity file, std::uint64_t 
 Task<Result<RingOffsetGuard::TransferPtr>> RingOffsetGuard::AdmitRequest(Shard& shard,
                                                                          pid_t thread_id,
                                                                          FileId file,
-                                                                         Extent extent) {
+                                                                         Extent extent, RingUse use) {
   // The submitting thread can run a continuation at the end of any system call.
   if (TakeContinuation(extent)) {
     co_return MakeError(kContinuationError,
@@ -79,14 +79,13 @@ Task<Result<RingOffsetGuard::TransferPtr>> RingOffsetGuard::AdmitRequest(Shard& 
   if (source == OffsetSource::kFileOffset) {
     co_return MakeError(
         EIO,
-        "on this kernel, io_uring with O_DIRECT needs an explicit offset instead of -1 for file={}",
+        "on this kernel, io_uring needs an explicit offset instead of -1 for file={}",
         file);
   }
-  // A worker does not continue a read.
-  if (is_worker && !is_write_) co_return TransferPtr();
   const bool is_first = source == OffsetSource::kEntry;
-  // An unreadable call is probably a synchronous one, so only an exact match counts for it.
-  const bool is_full = (is_worker || call.kind != CallKind::kUnreadable) &&
+  const bool is_announced = FollowsFullRequest(thread_id, extent.offset, use) || use == RingUse::kFirstRequest;
+  // Any other unreadable call is probably a synchronous one, so only an exact match counts for it.
+  const bool is_full = (is_announced || is_worker || call.kind != CallKind::kUnreadable) &&
                        shard.mount().buffers().IsFullTransfer(extent.size);
   const auto record = [self = shared_from_this(), thread_id, extent, is_first,
                        is_full](Transfer* transfer) {
@@ -110,6 +109,13 @@ void RingOffsetGuard::RecordTransfer(pid_t thread_id, Extent extent, bool is_fir
     continuations_.push_back({min_offset, extent.offset - (transferred_size == 0 ? 1 : 0),
                               is_full ? 0 : remaining_size, is_full ? UINT64_MAX : remaining_size});
   }
+}
+
+bool RingOffsetGuard::FollowsFullRequest(pid_t thread_id, std::uint64_t offset, RingUse use) {
+  const std::scoped_lock lock(mutex_);
+  if (use == RingUse::kFirstRequest) full_extents_.erase(thread_id);
+  const auto previous = full_extents_.find(thread_id);
+  return previous != full_extents_.end() && previous->second.end() == offset;
 }
 
 bool RingOffsetGuard::TakeContinuation(Extent extent) {

@@ -8,13 +8,14 @@
 #include "base/bytes.h"
 #include "base/result.h"
 #include "base/task.h"
+#include "fuse/ring_detector.h"
 #include "protocol/layout.h"
 
 namespace stripeflow::mount {
 
 class Shard;
 
-// Older kernels do not advance the offset of an io_uring call on a descriptor with O_DIRECT. So the
+// Many kernels do not advance the offset of an io_uring call, some only with O_DIRECT. So the
 // next call at the file offset, and the kernel's own continuation of a partial transfer, use the
 // same offset again. This refuses both, for either the reads or the writes of one handle. A refused
 // continuation makes the call return its short count (journal/bugs/io-uring-file-offset.md).
@@ -32,7 +33,7 @@ class RingOffsetGuard : public std::enable_shared_from_this<RingOffsetGuard> {
   explicit RingOffsetGuard(bool is_write) : is_write_(is_write) {}
 
   // Returns null for a request that cannot get a continuation.
-  Task<Result<TransferPtr>> AdmitRequest(Shard& shard, pid_t thread_id, FileId file, Extent extent);
+  Task<Result<TransferPtr>> AdmitRequest(Shard& shard, pid_t thread_id, FileId file, Extent extent, RingUse use);
   static void FinishTransfer(TransferPtr transfer, std::uint64_t transferred_size) {
     if (transfer) std::exchange(transfer, nullptr)->transferred_size = transferred_size;
   }
@@ -51,6 +52,8 @@ class RingOffsetGuard : public std::enable_shared_from_this<RingOffsetGuard> {
   void RecordTransfer(pid_t thread_id, Extent extent, bool is_first, bool is_full,
                       std::uint64_t transferred_size);
   bool TakeContinuation(Extent extent);
+  // Whether the request at `offset` may follow a recorded one of the same call.
+  bool FollowsFullRequest(pid_t thread_id, std::uint64_t offset, RingUse use);
 
   const bool is_write_;
   std::mutex mutex_;

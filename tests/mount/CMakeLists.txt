@@ -5,6 +5,11 @@ add_subdirectory(programs)
 
 stripeflow_add_test(mount sf_mount_test_support)
 
+add_executable(without_ring_setup ../installation/without_io_uring.c)
+set_target_properties(without_ring_setup PROPERTIES RUNTIME_OUTPUT_DIRECTORY
+                                                    ${PROJECT_BINARY_DIR}/tests/bin)
+add_dependencies(sf_mount_test_support without_ring_setup)
+
 # Without fsopen, root's mounts have no backing files, like those of other users.
 add_executable(without_fsopen ../installation/without_io_uring.c)
 target_compile_definitions(without_fsopen PRIVATE REFUSED_CALL=SYS_fsopen)

@@ -243,9 +243,20 @@ TEST_P(AppendTest, SeekEndIsExactOnAFileThatIsOpenForWriting) {
 }
 
 // libaio has no file offset.
-using FileOffsetAppendTest = AppendTest;
+class FileOffsetAppendTest : public AppendTest {
+ protected:
+  // Many kernels do not for io_uring: see journal/bugs/io-uring-file-offset.md. The mount does not
+  // refuse an append for that.
+  bool AdvancesFileOffset() const {
+    if (GetInterface() == IoInterface::kSynchronous) return true;
+    const FileDescriptor log = OpenFile(GetPath("log"), O_WRONLY | O_CREAT | O_APPEND);
+    EXPECT_EQ(Write(log, /*offset=*/-1, "x"), 1);
+    return ::lseek(log.get(), 0, SEEK_CUR) == 1;
+  }
+};
 
 TEST_P(FileOffsetAppendTest, TheOffsetIsRightAfterAnAppendThatOpenDidNotAnnounce) {
+  const std::size_t lag_count = AdvancesFileOffset() ? 0 : 1;
   for (const int call_flags : {RWF_APPEND, 0}) {
     for (const std::size_t size : {std::size_t{3}, 3 * kMiB}) {
       const std::string name = fmt::format("{}-{}", call_flags, size);
@@ -256,15 +267,17 @@ TEST_P(FileOffsetAppendTest, TheOffsetIsRightAfterAnAppendThatOpenDidNotAnnounce
       ASSERT_EQ(::fcntl(file.get(), F_SETFL, call_flags == 0 ? O_APPEND : 0), 0);
       for (std::size_t count = 1; count <= 2; ++count) {
         ASSERT_EQ(Append(file, text, /*offset=*/-1, call_flags), size);
-        EXPECT_EQ(::lseek(file.get(), 0, SEEK_CUR), 8 + count * size);
+        EXPECT_EQ(::lseek(file.get(), 0, SEEK_CUR), 8 + (count - lag_count) * size);
       }
       EXPECT_TRUE(ReadWholeFile(GetSecondPath(name)) == "textmore" + text + text);
     }
   }
+  if (GetInterface() == IoInterface::kIoUring) ExpectKnownFailure(lag_count, /*failure=*/1, /*success=*/0);
 }
 
 TEST_P(FileOffsetAppendTest, WritesAtTheFileOffsetAdvanceIt) {
   const FileDescriptor file = OpenFile(GetPath("file"));
+  if (!AdvancesFileOffset()) GTEST_SKIP() << "DirectRingTest covers this kernel";
   for (const std::string_view text : {"a", "b", "c"})
     ASSERT_EQ(Write(file, /*offset=*/-1, text), 1);
   EXPECT_EQ(ReadFile(), "abc");

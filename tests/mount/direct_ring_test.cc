@@ -1,4 +1,8 @@
-// io_uring with O_DIRECT, whose offsets Linux 6.1 and 6.12 do not advance.
+// io_uring, whose offsets many kernels do not advance.
+#include <sys/prctl.h>
+
+#include <filesystem>
+
 #include "mount/support/asynchronous_io.h"
 #include "mount/support/file_helpers.h"
 #include "mount/support/mount_fixture.h"
@@ -10,36 +14,72 @@ using std::string_view_literals::operator""sv;
 
 constexpr IoInterface kRing = IoInterface::kIoUring;
 
-class DirectRingTest : public MountFixture {
+// The parameters are the flags of the descriptor, the interface, and whether the mounts have ptrace
+// access to this process.
+class DirectRingTest : public MountFixture,
+                       public ::testing::WithParamInterface<std::tuple<int, IoInterface, bool>> {
  protected:
   void SetUp() override {
-    if (!IsAvailable(kRing)) GTEST_SKIP() << "io_uring is not available";
+    if (!IsAvailable(GetRing())) GTEST_SKIP() << "io_uring is not available";
+    ::prctl(PR_SET_PTRACER, ::getpid());
     MountFixture::SetUp();
-    if (!IsSkipped()) file_ = OpenFile(GetPath("file"), O_RDWR | O_CREAT | O_DIRECT);
+    if (IsSkipped()) return;
+    ::prctl(PR_SET_DUMPABLE, HasPtraceAccess() ? 1 : 0);
+    file_ = OpenFile(GetPath("file"), O_RDWR | O_CREAT | std::get<0>(GetParam()));
   }
+  void TearDown() override { ::prctl(PR_SET_DUMPABLE, 1); }
+  Arguments GetMountLauncher() const override {
+    if (HasPtraceAccess() || ::geteuid() != 0) return {};
+    return {"setpriv", "--bounding-set", "-sys_ptrace"};
+  }
+  static IoInterface GetRing() { return std::get<1>(GetParam()); }
+  static bool HasPtraceAccess() { return std::get<2>(GetParam()); }
 
   FileDescriptor file_;
 };
 
-TEST_F(DirectRingTest, WritesAtTheFileOffsetDoNotReplaceEachOther) {
+TEST_P(DirectRingTest, WritesAtTheFileOffsetDoNotReplaceEachOther) {
   std::string acknowledged;
   for (const std::string_view record : {"a"sv, "b"sv, "c"sv}) {
-    const long result = WriteWith(kRing, file_, /*offset=*/-1, record, 0);
-    EXPECT_EQ(result, HasKernelVersion(7, 3) ? 1 : -EIO);
+    const long result = WriteWith(GetRing(), file_, /*offset=*/-1, record, 0);
     if (result == 1) acknowledged += record;
+    EXPECT_EQ(result, acknowledged.empty() && HasPtraceAccess() ? -EIO : 1);
   }
-  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), acknowledged);
+  const std::string text = ReadWholeFile(GetSecondPath("file"));
+  // A known bug: see journal/bugs/io-uring-file-offset.md.
+  if (!HasPtraceAccess()) return ExpectKnownFailure(std::ssize(text), /*failure=*/1, /*success=*/3);
+  EXPECT_EQ(text, acknowledged);
 }
 
-TEST_F(DirectRingTest, AReadPastTheEndRepeatsNoBytes) {
+TEST_P(DirectRingTest, AReadPastTheEndRepeatsNoBytes) {
   for (const std::size_t size : {std::size_t{5000}, std::size_t{kMiB}, std::size_t{kMiB + 5000}}) {
+    // Only a poll shows that an unreadable call of several requests is one of io_uring.
+    const int flags = std::get<0>(GetParam());
+    const bool is_polled = flags != O_NONBLOCK && (flags == 0 || HasKernelVersion(6, 12));
+    if (size >= kMiB && !HasPtraceAccess() && !is_polled) break;
     const std::string text = GenerateText(size, 1);
     WriteAt(file_, 0, text);
     std::string buffer(size + 3000, '\0');
-    EXPECT_EQ(ReadWith(kRing, file_, 0, buffer), size);
+    EXPECT_EQ(ReadWith(GetRing(), file_, 0, buffer), size);
     EXPECT_TRUE(buffer.starts_with(text));
   }
 }
+
+TEST_P(DirectRingTest, ReadsUpToTheEndCanBeRepeated) {
+  WriteAt(file_, 0, GenerateText(2 * kMiB, 1));
+  std::string buffer(kMiB, '\0');
+  for (int pass = 0; pass < 2; ++pass) {
+    for (const off_t offset : {0 * kMiB, 1 * kMiB, 2 * kMiB}) {
+      EXPECT_EQ(ReadWith(GetRing(), file_, offset, buffer), offset < 2 * off_t{kMiB} ? kMiB : 0);
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Descriptors, DirectRingTest,
+    ::testing::Combine(::testing::Values(0, O_DIRECT, O_NONBLOCK),
+                       ::testing::Values(IoInterface::kIoUring, IoInterface::kIoUringWorker),
+                       ::testing::Bool()));
 
 class PartialDirectRingTest : public DirectRingTest {
   Arguments GetClusterArguments() const override {
@@ -50,7 +90,7 @@ class PartialDirectRingTest : public DirectRingTest {
   }
 };
 
-TEST_F(PartialDirectRingTest, TheRestOfAWriteDoesNotReplaceItsStart) {
+TEST_P(PartialDirectRingTest, TheRestOfAWriteDoesNotReplaceItsStart) {
   const std::string text = GenerateText(kMiB + 5000, 1);
   WriteAt(file_, 0, text);
   const ProcessName server = FindHome("file", 1);
@@ -60,12 +100,25 @@ TEST_F(PartialDirectRingTest, TheRestOfAWriteDoesNotReplaceItsStart) {
   EXPECT_TRUE(ReadWholeFile(GetSecondPath("file")) == text);
 }
 
-// The mount takes any kernel for an old one.
+INSTANTIATE_TEST_SUITE_P(Descriptors, PartialDirectRingTest,
+                         ::testing::Combine(::testing::Values(0, O_DIRECT),
+                                            ::testing::Values(kRing), ::testing::Values(true)));
+
+// Without io_uring the mount cannot probe the kernel, and assumes that it advances no offset.
 class OldKernelDirectRingTest : public DirectRingTest {
-  Arguments GetMountLauncher() const override { return {"setarch", "--uname-2.6"}; }
+  void SetUp() override {
+    if (::geteuid() != 0) GTEST_SKIP() << "fusermount3 does not work under a seccomp filter";
+    DirectRingTest::SetUp();
+  }
+  Arguments GetMountLauncher() const override {
+    return {std::filesystem::read_symlink("/proc/self/exe").replace_filename("without_ring_setup")};
+  }
 };
 
-TEST_F(OldKernelDirectRingTest, RefusesOnlyCallsAtTheFileOffset) {
+INSTANTIATE_TEST_SUITE_P(Descriptors, OldKernelDirectRingTest,
+                         ::testing::Values(std::tuple(O_DIRECT, kRing, true)));
+
+TEST_P(OldKernelDirectRingTest, RefusesOnlyCallsAtTheFileOffset) {
   std::string buffer(1, '\0');
   for (const std::string_view record : {"a"sv, "b"sv}) {
     EXPECT_EQ(WriteWith(kRing, file_, 0, record, 0), 1);

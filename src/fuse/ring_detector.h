@@ -1,0 +1,38 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "fuse/kernel_inode.h"
+
+namespace stripeflow::mount {
+
+// Whether a request may come from io_uring on a kernel that does not advance its offset.
+enum class RingUse : std::uint8_t { kNone, kPossible, kFirstRequest };
+
+// Selects the requests that need a RingOffsetGuard, which is too slow for all. Recent kernels poll
+// a handle before io_uring uses it, unless it has O_NONBLOCK. Thread-safe.
+class RingDetector {
+ public:
+  // Call it once the mount serves requests. Without a result, the guard stays on.
+  void ProbeKernel(const KernelConnection& connection);
+
+  // Returns false if no poll matters on this kernel.
+  bool RecordPoll(FileId file, std::uint64_t handle_id, pid_t thread_id, std::uint32_t events);
+  void RecordRelease(FileId file, std::uint64_t handle_id);
+  // `flags` are the descriptor's current status flags.
+  RingUse ClassifyRequest(FileId file, std::uint64_t handle_id, pid_t thread_id, int flags);
+
+ private:
+  enum class GuardScope : std::uint8_t { kNone, kPolledHandles, kAllHandles };
+
+  std::atomic<GuardScope> default_scope_ = GuardScope::kPolledHandles;
+  std::atomic<GuardScope> direct_scope_ = GuardScope::kAllHandles;  // With O_DIRECT.
+  std::mutex mutex_;
+  // For each handle, the threads that have polled it since their last request.
+  std::map<std::pair<FileId, std::uint64_t>, std::set<pid_t>> polled_handles_;
+};
+
+}  // namespace stripeflow::mount
