@@ -67,8 +67,10 @@ Task<Status> Append(Shard& shard, Request& request, FileNode& node, WriteCall& c
     if (is_corrected) will_restart = co_await ScheduleRestart(shard, thread_id);
     if (will_restart) co_return Status(kRestartError, "the inode's size was outdated");
   }
+  const bool may_be_new_call =
+      system_call.size == 0 && node.kernel_size.may_append_start_at_last_end();
   auto append = is_first_request ? node.appender.Append(call.data, writer)
-                                 : node.appender.ContinueAppend(call.data, writer);
+                                 : node.appender.ContinueAppend(call.data, writer, may_be_new_call);
   offset = co_await append;
   if (offset.ok()) call.offset = *offset;
   co_return offset.status();

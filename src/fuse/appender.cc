@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/scope_exit.h"
+#include "protocol/size_watch_messages.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -29,8 +30,17 @@ Task<Result<std::uint64_t>> Appender::Append(ByteView data, Writer writer) {
   return Write([](AppendPosition end) { return end.offset; }, data, writer);
 }
 
-Task<Result<std::uint64_t>> Appender::ContinueAppend(ByteView data, Writer writer) {
-  const auto select_offset = [this](AppendPosition end) {
+Task<Result<std::uint64_t>> Appender::ContinueAppend(ByteView data, Writer writer,
+                                                     bool may_be_new_call) {
+  // An extension returns only once the inode has its size, which a new call would start at, or
+  // after kNoticeTimeout. Until then, the two calls are concurrent.
+  const bool is_ambiguous =
+      may_be_new_call && link_.loop().Now() >= last_append_time_ + kNoticeTimeout;
+  const auto select_offset = [this, is_ambiguous](AppendPosition end) -> Result<std::uint64_t> {
+    if (is_ambiguous && end.offset > last_append_end_) {
+      return MakeError(ESTALE, "size={} is past offset={}, where an append may have to continue",
+                       end.offset, last_append_end_);
+    }
     return std::min(last_append_end_, end.offset);
   };
   return Write(select_offset, data, writer);
@@ -110,6 +120,7 @@ Task<Result<std::optional<std::uint64_t>>> Appender::TryWrite(const OffsetSelect
                                                               const Replacement* replacement,
                                                               TimePoint deadline) {
   SF_CO_RETURN_IF_ERROR(co_await AcquireLock());
+  const TimePoint start_time = link_.loop().Now();
   SF_CO_ASSIGN_OR_RETURN(const AppendPosition end,
                          co_await link_.engine().GetEndPosition(file_, deadline));
   SF_CO_ASSIGN_OR_RETURN(const std::uint64_t offset, select_offset(end));
@@ -135,7 +146,10 @@ Task<Result<std::optional<std::uint64_t>>> Appender::TryWrite(const OffsetSelect
   // While the lock is held, such an announcement is a delayed one of an earlier holder.
   if (outcome == AppendOutcome::kOverlapped)
     SF_CO_RETURN_IF_ERROR(co_await link_.VerifyLocks(session_));
-  if (replacement == nullptr) last_append_end_ = offset + data.size();
+  if (replacement == nullptr) {
+    last_append_end_ = offset + data.size();
+    last_append_time_ = start_time;
+  }
   co_return std::optional(offset);
 }
 

@@ -25,8 +25,9 @@ class Appender {
   // Returns the offset of `data`.
   Task<Result<std::uint64_t>> Append(ByteView data, Writer writer);
   // The same for a later request of a call. It follows the previous one, or returns ESTALE if that
-  // range has data.
-  Task<Result<std::uint64_t>> ContinueAppend(ByteView data, Writer writer);
+  // range has data. If the request `may_be_new_call`, it also does if that call would have to
+  // follow another host's extension instead.
+  Task<Result<std::uint64_t>> ContinueAppend(ByteView data, Writer writer, bool may_be_new_call);
   // Like Append, but it returns ESTALE unless the file has ended at `expected_offset` during the
   // system call of `thread_id`. After ESTALE, that call must be restarted or passed to
   // CancelRestart.
@@ -37,7 +38,7 @@ class Appender {
   // its kernel extent. Returns whether that request is the first of its call.
   bool RecordRequest(pid_t thread_id, Extent extent, std::uint64_t call_size);
   // The same for a call of unknown size, which may continue if the request `is_full`. A new call at
-  // the same offset is concurrent with any extension since, so it may count as a continuation.
+  // the same offset then counts as a continuation.
   bool RecordOpaqueRequest(pid_t thread_id, Extent extent, bool is_full);
   // Call it if that request fails.
   void RecordCallEnd() { call_remainder_ = {}; }
@@ -83,8 +84,9 @@ class Appender {
   pid_t calling_thread_id_ = 0;
   Extent call_remainder_;
   std::uint64_t last_append_end_ = 0;
-  SessionPin pin_;         // Set while the lock may be held.
-  SessionId session_ = 0;  // Set once the lock is known to be granted.
+  TimePoint last_append_time_;  // From before its query of the file's end.
+  SessionPin pin_;              // Set while the lock may be held.
+  SessionId session_ = 0;       // Set once the lock is known to be granted.
   TimePoint grant_time_;
   Duration::rep time_factor_ = 1;
   Timer idle_timer_;

@@ -42,20 +42,26 @@ bool ReadMemory(pid_t thread_id, const std::vector<iovec>& sources, std::vector<
          static_cast<ssize_t>(target.iov_len);
 }
 
-// The request may belong to any control block of the io_submit call.
-CallKind ClassifySubmission(pid_t thread_id, const SystemCall& call) {
+// Of an io_submit call. The result is empty if they are unreadable.
+std::vector<iocb> ReadControlBlocks(pid_t thread_id, const SystemCall& call) {
   const std::uint64_t block_count = call.arguments[1];
-  if (block_count > UIO_MAXIOV) return CallKind::kOpaqueSubmit;
+  if (block_count > UIO_MAXIOV) return {};
   std::vector<void*> addresses(block_count);
   // NOLINTNEXTLINE(performance-no-int-to-ptr): it is an address in the caller's process.
   const iovec list{reinterpret_cast<void*>(call.arguments[2]), block_count * sizeof(void*)};
-  if (!ReadMemory(thread_id, {list}, addresses)) return CallKind::kOpaqueSubmit;
+  if (!ReadMemory(thread_id, {list}, addresses)) return {};
   std::vector<iovec> sources;
   sources.reserve(block_count);
   for (void* address : addresses) sources.push_back({address, sizeof(iocb)});
   std::vector<iocb> blocks(block_count);
+  if (!ReadMemory(thread_id, sources, blocks)) blocks.clear();
+  return blocks;
+}
+
+// The request may belong to any of `blocks`.
+CallKind ClassifySubmission(const std::vector<iocb>& blocks) {
   const auto is_append = [](const iocb& block) { return (block.aio_rw_flags & RWF_APPEND) != 0; };
-  if (!ReadMemory(thread_id, sources, blocks)) return CallKind::kOpaqueSubmit;
+  if (blocks.empty()) return CallKind::kOpaqueSubmit;
   if (std::ranges::none_of(blocks, is_append)) return CallKind::kWrite;
   return std::ranges::all_of(blocks, is_append) ? CallKind::kAppend : CallKind::kOpaqueSubmit;
 }
@@ -73,6 +79,16 @@ std::uint64_t ReadVectorSize(pid_t thread_id, const SystemCall& call) {
   std::uint64_t size = 0;
   for (const iovec& buffer : ReadVector(thread_id, call)) size += buffer.iov_len;
   return size;
+}
+
+// Returns 0 unless `blocks` is a single write.
+std::uint64_t ReadWriteSize(pid_t thread_id, const std::vector<iocb>& blocks) {
+  if (blocks.size() != 1) return 0;
+  const iocb& block = blocks[0];
+  if (block.aio_lio_opcode == IOCB_CMD_PWRITE) return block.aio_nbytes;
+  if (block.aio_lio_opcode != IOCB_CMD_PWRITEV) return 0;
+  return ReadVectorSize(thread_id,
+                        {SYS_pwritev, {block.aio_fildes, block.aio_buf, block.aio_nbytes}});
 }
 
 ReadArguments ParseReadArguments(pid_t thread_id, const SystemCall& call) {
@@ -130,11 +146,14 @@ SystemCallInfo ClassifySystemCall(pid_t thread_id, const SystemCall& call) {
       const bool moves_offset = static_cast<off_t>(call.arguments[3]) == -1;
       return {ClassifyWriteFlags(call.arguments[5]), moves_offset, ReadVectorSize(thread_id, call)};
     }
-    case SYS_io_submit:
-      return {.kind = ClassifySubmission(thread_id, call),
+    case SYS_io_submit: {
+      const std::vector<iocb> blocks = ReadControlBlocks(thread_id, call);
+      return {.kind = ClassifySubmission(blocks),
               .may_move_file_offset = false,
+              .size = ReadWriteSize(thread_id, blocks),
               .block_list_address = call.arguments[2],
               .block_count = call.arguments[1]};
+    }
     case SYS_io_uring_enter:
       return {.kind = CallKind::kOpaqueSubmit, .repeats_after_eagain = true};
     case SYS_ftruncate:

@@ -42,7 +42,7 @@ struct ReadArguments {
 struct SystemCallInfo {
   CallKind kind = CallKind::kWrite;
   bool may_move_file_offset = true;
-  std::uint64_t size = 0;  // Of a synchronous write, otherwise 0.
+  std::uint64_t size = 0;  // Of a call with a single write, otherwise 0.
   // io_uring_enter only tries a write, and repeats it after EAGAIN.
   bool repeats_after_eagain = false;
   bool is_io_uring_thread = false;    // A worker repeats a read after EAGAIN only once.

@@ -193,7 +193,8 @@ Task<Status> Read(Shard& shard, Request& request, ReadCall call) {
                                  /*is_backing_read=*/false);
   if (call.ring_use != RingUse::kNone) {
     SF_CO_RETURN_IF_ERROR(co_await ApplyRingGuard(shard, request, handle, call.extent,
-                                                  /*is_write=*/false, call.ring_use, call.ring_transfer));
+                                                  /*is_write=*/false, call.ring_use,
+                                                  call.ring_transfer));
   }
   co_await handle.node->WriteBackStores(call.extent);
   co_await DrainBeforeRead(*handle.node, call.extent);
@@ -231,7 +232,8 @@ Task<Status> Write(Shard& shard, Request& request, WriteCall call) {
   // The kernel computes the offset of an append again for each attempt.
   if (call.ring_use != RingUse::kNone && (call.flags & O_APPEND) == 0) {
     SF_CO_RETURN_IF_ERROR(co_await ApplyRingGuard(shard, request, handle, call.GetKernelExtent(),
-                                                  /*is_write=*/true, call.ring_use, call.ring_transfer));
+                                                  /*is_write=*/true, call.ring_use,
+                                                  call.ring_transfer));
   }
   if (!call.MayBeAppend()) handle.node->kernel_size.RecordAppendEnd();
   const Result<bool> is_written = co_await WriteOnOwnShard(shard, request, handle, call);

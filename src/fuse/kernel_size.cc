@@ -108,6 +108,7 @@ Task<> KernelSize::PrepareWriteReply(Extent extent, std::optional<std::uint64_t>
   // The call's next request starts there, and the kernel finally raises the inode to it.
   RecordRecentSize(*append_end);
   may_append_continue_ = extent.size >= kMinFullRequestSize;
+  may_append_start_at_last_end_ = *append_end >= size_;
   if (*append_end > size_) is_exact_ = false;
 }
 

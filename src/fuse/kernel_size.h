@@ -76,6 +76,8 @@ class KernelSize {
   // Whether the latest append may get further requests. If so, this starts a barrier to find out.
   bool CheckAppendMayContinue();
   bool may_append_continue() const { return may_append_continue_ && !has_barrier_failed_; }
+  // False if the inode was already larger than the latest append's end at its reply.
+  bool may_append_start_at_last_end() const { return may_append_start_at_last_end_; }
   void RecordAppendEnd() { may_append_continue_ = false; }
   // After the reply to copy_file_range, its thread truncates the pages of the target range.
   void RecordCopyReply() { lock_holder_ = LockHolder::kTruncatesPages; }
@@ -192,6 +194,7 @@ class KernelSize {
   bool is_inflation_forbidden_ = false;
   bool has_limited_writer_ = false;
   bool may_append_continue_ = false;
+  bool may_append_start_at_last_end_ = false;
   bool has_read_last_page_ = false;
   bool has_incomplete_page_ = false;  // LimitPageRead has left out bytes of the file.
   // Until the next write, which may be an append that cannot be restarted: fdopen sets O_APPEND and

@@ -118,11 +118,8 @@ Status Mount::MountSession() {
                       AnswerInitRequest(session_.get(), backing.ok()));
   buffers_ = std::make_unique<RequestBufferPool>(kernel.max_transfer_size);
   SF_ASSIGN_OR_RETURN(const dev_t device, ReadDeviceNumber(options_.mount_point));
-  connection_ = {fuse_session_fd(session_.get()),
-                 device,
-                 mount_point / GetHiddenDirectoryName(),
-                 kernel.flush_takes_lock,
-                 kernel.has_shared_mappings};
+  connection_ = {fuse_session_fd(session_.get()), device, mount_point / GetHiddenDirectoryName(),
+                 kernel.flush_takes_lock, kernel.has_shared_mappings};
   abort_process_.emplace(connection_.device);
   const Status status =
       backing.ok() ? (*backing)->Start(connection_.descriptor, *buffers_) : backing.status();

@@ -181,8 +181,9 @@ Task<Status> ReplyToRead(Shard& shard, Request& request, ReadCall& read, ByteVie
   };
   if (ReplyUnlessPagesDropped(thread_id, send_data)) co_return Status();
   const SystemCallInfo call = co_await WaitForSystemCall(shard, thread_id);
-  const auto find_destination = [thread_id, call, file = FileIdentity{shard.mount().connection().device, read.file},
-   extent = Extent{read.extent.offset, data.size()}] {
+  const auto find_destination = [thread_id, call,
+                                 file = FileIdentity{shard.mount().connection().device, read.file},
+                                 extent = Extent{read.extent.offset, data.size()}] {
     return FindDestination(thread_id, call, file, extent);
   };
   const Destination destination =

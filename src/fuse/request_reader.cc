@@ -75,7 +75,8 @@ void RequestReader::ReadRequests() {
     if (size < 0 && (errno == EINTR || errno == EAGAIN || errno == ENOENT)) continue;
     if (size <= 0) break;
     const fuse_buf request{.size = static_cast<std::size_t>(size), .mem = current_buffer.get()};
-    if (ServeProbeRequest(fuse_session_fd(session_), {current_buffer.get(), request.size})) continue;
+    if (ServeProbeRequest(fuse_session_fd(session_), {current_buffer.get(), request.size}))
+      continue;
     lone_reader_.RecordRequest({current_buffer.get(), request.size});
     fuse_session_process_buf(session_, &request);
   }

@@ -16,7 +16,8 @@ void RingDetector::ProbeKernel(const KernelConnection& connection) {
   }
 }
 
-bool RingDetector::RecordPoll(FileId file, std::uint64_t handle_id, pid_t thread_id, std::uint32_t events) {
+bool RingDetector::RecordPoll(FileId file, std::uint64_t handle_id, pid_t thread_id,
+                              std::uint32_t events) {
   if (default_scope_ != GuardScope::kPolledHandles && direct_scope_ != GuardScope::kPolledHandles)
     return false;
   const std::scoped_lock lock(mutex_);
@@ -29,7 +30,8 @@ void RingDetector::RecordRelease(FileId file, std::uint64_t handle_id) {
   polled_handles_.erase({file, handle_id});
 }
 
-RingUse RingDetector::ClassifyRequest(FileId file, std::uint64_t handle_id, pid_t thread_id, int flags) {
+RingUse RingDetector::ClassifyRequest(FileId file, std::uint64_t handle_id, pid_t thread_id,
+                                      int flags) {
   const GuardScope scope = (flags & O_DIRECT) != 0 ? direct_scope_ : default_scope_;
   if (scope == GuardScope::kNone) return RingUse::kNone;
   if (scope == GuardScope::kAllHandles || (flags & O_NONBLOCK) != 0) return RingUse::kPossible;

@@ -59,8 +59,8 @@ OffsetSource FindOffsetSource(pid_t thread_id, FileIdentity file, std::uint64_t 
 
 Task<Result<RingOffsetGuard::TransferPtr>> RingOffsetGuard::AdmitRequest(Shard& shard,
                                                                          pid_t thread_id,
-                                                                         FileId file,
-                                                                         Extent extent, RingUse use) {
+                                                                         FileId file, Extent extent,
+                                                                         RingUse use) {
   // The submitting thread can run a continuation at the end of any system call.
   if (TakeContinuation(extent)) {
     co_return MakeError(kContinuationError,
@@ -78,12 +78,11 @@ Task<Result<RingOffsetGuard::TransferPtr>> RingOffsetGuard::AdmitRequest(Shard& 
       co_await RunOnExecutor(shard.loop(), shard.executor(), inspect_caller);
   if (source == OffsetSource::kFileOffset) {
     co_return MakeError(
-        EIO,
-        "on this kernel, io_uring needs an explicit offset instead of -1 for file={}",
-        file);
+        EIO, "on this kernel, io_uring needs an explicit offset instead of -1 for file={}", file);
   }
   const bool is_first = source == OffsetSource::kEntry;
-  const bool is_announced = FollowsFullRequest(thread_id, extent.offset, use) || use == RingUse::kFirstRequest;
+  const bool is_announced =
+      FollowsFullRequest(thread_id, extent.offset, use) || use == RingUse::kFirstRequest;
   // Any other unreadable call is probably a synchronous one, so only an exact match counts for it.
   const bool is_full = (is_announced || is_worker || call.kind != CallKind::kUnreadable) &&
                        shard.mount().buffers().IsFullTransfer(extent.size);

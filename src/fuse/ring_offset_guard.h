@@ -33,7 +33,8 @@ class RingOffsetGuard : public std::enable_shared_from_this<RingOffsetGuard> {
   explicit RingOffsetGuard(bool is_write) : is_write_(is_write) {}
 
   // Returns null for a request that cannot get a continuation.
-  Task<Result<TransferPtr>> AdmitRequest(Shard& shard, pid_t thread_id, FileId file, Extent extent, RingUse use);
+  Task<Result<TransferPtr>> AdmitRequest(Shard& shard, pid_t thread_id, FileId file, Extent extent,
+                                         RingUse use);
   static void FinishTransfer(TransferPtr transfer, std::uint64_t transferred_size) {
     if (transfer) std::exchange(transfer, nullptr)->transferred_size = transferred_size;
   }

@@ -158,9 +158,40 @@ class LargeAppendTest : public AppendOrderTest, public ::testing::WithParamInter
 using UnannouncedLargeAppendTest = LargeAppendTest;
 
 TEST_F(UnannouncedLargeAppendTest, IsNotSplitWithLibaio) {
-  ExpectKnownFailure(
-      AppendDuringExtension(IoInterface::kLibaio, OpenFile(GetPath("log")), RWF_APPEND),
-      /*failure=*/false, /*success=*/true);
+  EXPECT_TRUE(AppendDuringExtension(IoInterface::kLibaio, OpenFile(GetPath("log")), RWF_APPEND));
+}
+
+// The mount cannot read the size of a call.
+class UntracedAppendTest : public AppendOrderTest {
+  void SetUp() override {
+    AppendOrderTest::SetUp();
+    ::prctl(PR_SET_DUMPABLE, 0);
+  }
+  void TearDown() override { ::prctl(PR_SET_DUMPABLE, 1); }
+  Arguments GetMountLauncher() const override {
+    if (::geteuid() != 0) return {};
+    return {"setpriv", "--bounding-set", "-sys_ptrace"};
+  }
+};
+
+TEST_F(UntracedAppendTest, ANewCallFollowsAWriteThatAPausedMountHasMissed) {
+  const FileDescriptor log = OpenLog();
+  const FileDescriptor other = OpenFile(GetSecondPath("log"));
+  // It fills exactly one request.
+  const std::unique_ptr<char, void (*)(void*)> record(
+      static_cast<char*>(std::aligned_alloc(kMiB, kMiB)), std::free);
+  std::fill_n(record.get(), kMiB, 'a');
+  ASSERT_EQ(::write(log.get(), record.get(), kMiB), kMiB);
+  first_mount().Pause();
+  WriteAt(other, 8 * kMiB, "b");
+  const std::jthread resumption([&] {
+    std::this_thread::sleep_for(200ms);
+    first_mount().Resume();
+  });
+  int error = GetErrno(::write(log.get(), "c", 1));
+  if (error == ESTALE) error = GetErrno(::write(log.get(), "c", 1));
+  EXPECT_EQ(error, 0);
+  EXPECT_EQ(ReadAt(other, 8 * kMiB, 3), "bc");
 }
 
 INSTANTIATE_TEST_SUITE_P(Interfaces, LargeAppendTest,

@@ -272,7 +272,8 @@ TEST_P(FileOffsetAppendTest, TheOffsetIsRightAfterAnAppendThatOpenDidNotAnnounce
       EXPECT_TRUE(ReadWholeFile(GetSecondPath(name)) == "textmore" + text + text);
     }
   }
-  if (GetInterface() == IoInterface::kIoUring) ExpectKnownFailure(lag_count, /*failure=*/1, /*success=*/0);
+  if (GetInterface() == IoInterface::kIoUring)
+    ExpectKnownFailure(lag_count, /*failure=*/1, /*success=*/0);
 }
 
 TEST_P(FileOffsetAppendTest, WritesAtTheFileOffsetAdvanceIt) {

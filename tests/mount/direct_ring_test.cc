@@ -75,11 +75,11 @@ TEST_P(DirectRingTest, ReadsUpToTheEndCanBeRepeated) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    Descriptors, DirectRingTest,
-    ::testing::Combine(::testing::Values(0, O_DIRECT, O_NONBLOCK),
-                       ::testing::Values(IoInterface::kIoUring, IoInterface::kIoUringWorker),
-                       ::testing::Bool()));
+INSTANTIATE_TEST_SUITE_P(Descriptors, DirectRingTest,
+                         ::testing::Combine(::testing::Values(0, O_DIRECT, O_NONBLOCK),
+                                            ::testing::Values(IoInterface::kIoUring,
+                                                              IoInterface::kIoUringWorker),
+                                            ::testing::Bool()));
 
 class PartialDirectRingTest : public DirectRingTest {
   Arguments GetClusterArguments() const override {
