@@ -6,6 +6,7 @@
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
+#include <csignal>
 #include <cstring>
 #include <filesystem>
 #include <thread>
@@ -46,6 +47,12 @@ bool HasJobEnded(const Ancestor& process) {
   const Result<std::vector<Ancestor>> current = ListAncestors(process.pid);
   return current.ok() && (current->empty() || current->front().name != process.name ||
                           IsThreadExiting(process.pid));
+}
+
+// /proc lacks both a hidden thread and one that has exited. A request outlives its caller if it
+// reads ahead, or after an abort of the connection.
+bool HasCallerExited(const fuse_ctx& caller) {
+  return caller.pid != 0 && ::kill(caller.pid, 0) != 0 && errno == ESRCH;
 }
 
 bool WatchOnce(const FileDescriptor& epoll, int descriptor) {
@@ -108,7 +115,7 @@ Status JobTable::Start(int fuse_descriptor) {
 
 Result<JobSettings> JobTable::FindJobs(const fuse_ctx& caller) {
   SF_ASSIGN_OR_RETURN(const std::vector<Ancestor> ancestors, ListVisibleAncestors(caller.pid));
-  if (!ancestors.empty()) return ConnectToAncestors(ancestors);
+  if (!ancestors.empty() || HasCallerExited(caller)) return ConnectToAncestors(ancestors);
   SF_ASSIGN_OR_RETURN(JobConnections jobs, ConnectToUserJobs(caller.uid, /*is_exclusive=*/false));
   return JobSettings{.connections = std::move(jobs), .is_ambiguous = true};
 }
@@ -119,7 +126,9 @@ Status JobTable::ReportFailure(const JobFailure& failure) {
   if (!failure.caller) return {};
   SF_ASSIGN_OR_RETURN(const std::vector<Ancestor> ancestors,
                       ListVisibleAncestors(failure.caller->pid));
-  if (ancestors.empty()) return ReportToUserJobs(failure.caller->uid, failure);
+  if (ancestors.empty() && !HasCallerExited(*failure.caller)) {
+    return ReportToUserJobs(failure.caller->uid, failure);
+  }
   SF_ASSIGN_OR_RETURN(const JobSettings jobs, ConnectToAncestors(ancestors));
   for (const ConnectionPtr& job : jobs.connections) {
     if (!failure.opener_jobs.contains(job)) job->Send(message);

@@ -121,6 +121,24 @@ for call in (lambda: os.stat("missing"), lambda: os.mkdir("a"), lambda: os.rmdir
     raise SystemExit(1)')sh")));
 }
 
+TEST_P(JobTest, AFailedRequestOfAnExitedProcessDoesNotFailAnotherJob) {
+  WriteWholeFile(GetPath("file"), GenerateText(kMiB, 1));
+  // The kernel reads ahead in the background. The last read waits until that has failed.
+  const CommandResult result = RunScript(fmt::format(R"sh(
+    cd "$LOCAL"
+    $RUN -- sh -c 'exec 3< "$FIRST/file"; touch opened; until test -e done; do sleep 0.05; done' &
+    trap 'touch done' EXIT
+    until test -e opened; do sleep 0.05; done
+    exec 3< "$FIRST/file"
+    kill -KILL {}
+    python3 -c 'import os; os.posix_fadvise(3, 0, 4096, os.POSIX_FADV_WILLNEED)'
+    if python3 -c 'import os; os.sendfile(os.pipe()[1], 3, 0, 1)'; then exit 1; fi
+    touch done
+    wait $!)sh",
+                                                     GetServerPid()));
+  EXPECT_TRUE(IsOk(result));
+}
+
 TEST_P(JobTest, AnOrphanWithoutAnEnvironmentBelongsToTheJob) {
   const CommandResult result = RunScript(fmt::format(R"sh(
     echo "sleep 0.2; exec 3> $FIRST/file; kill -KILL {}; echo text >&3" > "$LOCAL/script"
