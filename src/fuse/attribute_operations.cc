@@ -25,10 +25,18 @@ void ReplyAttributes(Request& request, const FileInfo& info, std::uint64_t size)
   request.Reply(fuse_reply_attr, &entry.attr, entry.attr_timeout);
 }
 
-// These two are for a directory or a symbolic link.
+// These three are for a directory or a symbolic link.
+fuse_entry_param MakeEntryWithoutData(Mount& mount, const FileInfo& info) {
+  fuse_entry_param entry = MakeEntry(info, 0);
+  // Until the kernel has the directory's new name, each path walk must ask again.
+  if (mount.kernel_directories().HasOutdatedName(info)) entry.attr_timeout = 0;
+  return entry;
+}
+
 void ReplyAttributesWithoutData(Shard& shard, Request& request, FileInfo info) {
   shard.mount().directories().PrepareReply(info, shard.loop().Now());
-  ReplyAttributes(request, info, 0);
+  const fuse_entry_param entry = MakeEntryWithoutData(shard.mount(), info);
+  request.Reply(fuse_reply_attr, &entry.attr, entry.attr_timeout);
 }
 
 void ReplyEntryWithoutData(Shard& shard, Request& request, FileInfo info) {
@@ -38,7 +46,7 @@ void ReplyEntryWithoutData(Shard& shard, Request& request, FileInfo info) {
     // This also expires the attributes, so the permission check asks for them again.
     KernelInode(mount.connection(), info.id).DiscardPendingReplies();
   }
-  const fuse_entry_param entry = MakeEntry(info, 0);
+  const fuse_entry_param entry = MakeEntryWithoutData(mount, info);
   request.Reply(fuse_reply_entry, &entry);
 }
 
@@ -236,7 +244,7 @@ void ReplyEntry(Shard& shard, Request& request, const FileInfo& info) {
 Task<Status> GetAttributes(Shard& shard, Request& request, FileId id, bool is_for_seek) {
   const TimePoint now = shard.loop().Now();
   std::optional<FileInfo> directory = shard.mount().hints().FindDirectory(id, now);
-  if (directory) {
+  if (directory && !shard.mount().kernel_directories().HasOutdatedName(*directory)) {
     shard.mount().directories().PrepareReply(*directory, now);
     const fuse_entry_param entry = MakeEntry(*directory, 0);
     // Without a timeout, so that the kernel does not extend their validity.
@@ -247,7 +255,7 @@ Task<Status> GetAttributes(Shard& shard, Request& request, FileId id, bool is_fo
   if (!node) {
     SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().LookUpFile(id));
     if (info.type != FileType::kRegular) {
-      if (!IsMountThread(request.caller().pid)) co_await UpdateKernelName(shard, info);
+      co_await UpdateKernelName(shard, info, request.caller().pid, now);
       ReplyAttributesWithoutData(shard, request, info);
       co_return Status();
     }

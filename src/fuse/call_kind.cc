@@ -116,6 +116,12 @@ CallKind ClassifyFcntlCommand(int command) {
   return is_open_file_lock ? CallKind::kOpenFileLock : CallKind::kOther;
 }
 
+SystemCallInfo ClassifyOpen(std::uint64_t path_address, std::uint64_t flags) {
+  return {.kind = CallKind::kFileOperation,
+          .path_addresses = {path_address},
+          .may_create_file = (flags & O_CREAT) != 0};
+}
+
 SystemCallInfo ClassifySystemCall(pid_t thread_id, const SystemCall& call) {
   // A worker thread of io_uring has no user stack, and the other registers of its creator.
   if (call.stack_pointer == 0) return {.kind = CallKind::kOpaqueSubmit, .is_io_uring_thread = true};
@@ -172,10 +178,25 @@ SystemCallInfo ClassifySystemCall(pid_t thread_id, const SystemCall& call) {
       return {.kind = CallKind::kRename, .path_addresses = {call.arguments[1], call.arguments[3]}};
 #ifdef SYS_open  // Newer architectures have only the calls that take a directory.
     case SYS_open:
+      return ClassifyOpen(call.arguments[0], call.arguments[1]);
     case SYS_creat:
+      return ClassifyOpen(call.arguments[0], O_CREAT);
+    case SYS_link:
+    case SYS_mkdir:
+    case SYS_rmdir:
+    case SYS_symlink:
+    case SYS_unlink:
+#endif
+    case SYS_linkat:
+    case SYS_mkdirat:
+    case SYS_symlinkat:
+    case SYS_unlinkat:
+      return {CallKind::kNameChange};
+    case SYS_openat:
+      return ClassifyOpen(call.arguments[1], call.arguments[2]);
+#ifdef SYS_access
     case SYS_access:
 #endif
-    case SYS_openat:
     case SYS_openat2:
     case SYS_faccessat:
     case SYS_faccessat2:

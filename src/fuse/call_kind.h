@@ -23,6 +23,7 @@ enum class CallKind : std::uint8_t {
   kProcessLock,    // fcntl with F_SETLK or F_SETLKW.
   kOpenFileLock,   // fcntl with F_OFD_SETLK or F_OFD_SETLKW.
   kRename,
+  kNameChange,  // link, mkdir, rmdir, symlink or unlink.
   kOther,
   kRunning,     // The thread does not sleep yet, or does not wait for its request.
   kUnreadable,  // The mount has no ptrace access to the thread.
@@ -30,6 +31,11 @@ enum class CallKind : std::uint8_t {
 
 inline bool IsSynchronousWrite(CallKind kind) {
   return kind == CallKind::kWrite || kind == CallKind::kAppend;
+}
+
+inline bool MayBeRename(CallKind kind) {
+  return kind == CallKind::kRename || kind == CallKind::kUnreadable ||
+         kind == CallKind::kOpaqueSubmit;
 }
 
 // Of read, pread, their vectored forms, or a control block of io_submit.
@@ -51,7 +57,8 @@ struct SystemCallInfo {
   std::uint64_t block_list_address = 0;  // Of io_submit.
   std::uint64_t block_count = 0;
   std::uint64_t lock_address = 0;                 // Of the struct flock of fcntl.
-  std::array<std::uint64_t, 2> path_addresses{};  // Of the source and target of a rename.
+  std::array<std::uint64_t, 2> path_addresses{};  // Of an open, or both paths of a rename.
+  bool may_create_file = false;
 };
 
 // Returns the call that `thread_id` is in now.

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
+#include <algorithm>
 #include <deque>
 #include <filesystem>
 #include <future>
@@ -10,7 +11,9 @@
 #include "base/file_descriptor.h"
 #include "base/run_on_executor.h"
 #include "base/task_group.h"
+#include "fuse/caller_intent.h"
 #include "fuse/detached_thread.h"
+#include "fuse/hidden_directory.h"
 #include "fuse/mount.h"
 #include "mount_protocol/private_descriptors.h"
 
@@ -64,8 +67,11 @@ Task<Result<std::deque<std::string>>> ListPathNames(Shard& shard, FileInfo direc
 }
 
 // A name that no process is using then needs no move.
-Task<> InvalidateName(Shard& shard, PathReference path, TimePoint deadline) {
-  const auto invalidate = [session = shard.mount().session(), path] {
+Task<> InvalidateOldName(Shard& shard, FileInfo directory, TimePoint deadline) {
+  const std::optional<PathReference> path =
+      shard.mount().kernel_directories().FindPath(directory.id);
+  if (!path || path->base == directory.parent) co_return;
+  const auto invalidate = [session = shard.mount().session(), path = *path] {
     return fuse_lowlevel_notify_inval_entry(session, path.base, path.path.c_str(),
                                             path.path.size());
   };
@@ -74,29 +80,55 @@ Task<> InvalidateName(Shard& shard, PathReference path, TimePoint deadline) {
   co_await invalidation.WaitUntil(deadline);
 }
 
-}  // namespace
-
-Task<> UpdateKernelName(Shard& shard, FileInfo directory) {
+Task<Status> MoveKernelName(Shard& shard, FileInfo directory) {
   KernelDirectories& directories = shard.mount().kernel_directories();
-  if (!directories.HasOutdatedName(directory)) co_return;
-  const Result<std::deque<std::string>> names = co_await ListPathNames(shard, directory);
-  if (!names.ok()) co_return;
+  if (!directories.HasOutdatedName(directory)) co_return Status();
+  SF_CO_ASSIGN_OR_RETURN(const std::deque<std::string> names,
+                         co_await ListPathNames(shard, directory));
   const KernelConnection& connection = shard.mount().connection();
   const std::string mount_point = std::filesystem::path(connection.hidden_directory).parent_path();
-  const auto walk = [mount_point, device = connection.device, names = *names] {
+  const auto walk = [mount_point, device = connection.device, names] {
     return WalkPath(mount_point, device, names);
   };
   const TimePoint deadline = shard.loop().Now() + kUpdateTimeout;
   while (true) {
     std::packaged_task<int()> work(walk);
     const int error = co_await RunOnNewThread(shard.loop(), std::move(work), deadline);
-    if (error == 0) directories.RecordMove(directory);
-    if (error != ESTALE || shard.loop().Now() >= deadline) co_return;
-    const std::optional<PathReference> old_path = directories.FindPath(directory.id);
-    if (old_path && old_path->base != directory.parent) {
-      co_await InvalidateName(shard, *old_path, deadline);
+    if (error == 0) break;
+    if (error != ESTALE || shard.loop().Now() >= deadline) {
+      co_return MakeError(error, "cannot walk the path of directory={}", directory.id);
     }
+    co_await InvalidateOldName(shard, directory, deadline);
   }
+  directories.RecordMove(directory);
+  co_return Status();
+}
+
+// A change of names checks its directories a second time, while it holds their locks. A rename that
+// holds or awaits those also has the lock that every move needs.
+Task<bool> MayBlockMove(Shard& shard, FileId directory, pid_t thread_id, TimePoint request_time) {
+  const SystemCallInfo call = co_await WaitForSystemCall(shard, thread_id);
+  if (call.may_create_file) {
+    // It makes no lookup between its two checks, but only ".." needs the new name.
+    const auto lacks_parent = [thread_id, address = call.path_addresses[0]] {
+      return std::ranges::count(ReadPath(thread_id, address), "..") == 0;
+    };
+    co_return co_await RunOnExecutor(shard.loop(), shard.executor(), lacks_parent);
+  }
+  // The first check has preceded that lookup.
+  co_return (MayBeRename(call.kind) || call.kind == CallKind::kNameChange) &&
+      shard.mount().hints().HasRecentSearch(thread_id, directory, request_time);
+}
+
+}  // namespace
+
+Task<> UpdateKernelName(Shard& shard, FileInfo directory, pid_t thread_id, TimePoint request_time) {
+  if (!shard.mount().kernel_directories().HasOutdatedName(directory) || IsMountThread(thread_id))
+    co_return;
+  const bool may_hold_lock = co_await MayBlockMove(shard, directory.id, thread_id, request_time);
+  const Promise<Status> move = shard.RunDetached(MoveKernelName(shard, directory));
+  std::ignore = co_await move.WaitUntil(
+      may_hold_lock ? shard.loop().Now() + kMaxDirectoryAttributeAge : TimePoint::max());
 }
 
 Task<> UpdateKernelNamesOfChildren(Shard& shard, FileId parent) {
@@ -104,7 +136,12 @@ Task<> UpdateKernelNamesOfChildren(Shard& shard, FileId parent) {
   const std::set<FileId> children = directories.ListMovedChildren(parent);
   for (const FileId id : children) {
     const Result<FileInfo> child = co_await shard.link().LookUpFile(id);
-    if (child.ok()) co_await UpdateKernelName(shard, *child);
+    if (child.ok()) {
+      const Status status = co_await MoveKernelName(shard, *child);
+      // The mount may lack access to the path. The caller's own lookup follows.
+      if (!status.ok() && status.code() != ESTALE && status.code() != ETIMEDOUT)
+        co_await InvalidateOldName(shard, *child, shard.loop().Now() + kUpdateTimeout);
+    }
     directories.ForgetMovedChild(parent, id);
   }
 }

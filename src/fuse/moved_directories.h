@@ -8,8 +8,9 @@
 // a thread of the mount makes it, during the getattr request of a path walk's permission check.
 namespace stripeflow::mount {
 
-// Gives the kernel the name of `directory`, unless it has that name already.
-Task<> UpdateKernelName(Shard& shard, FileInfo directory);
+// Gives the kernel the name of `directory`, unless it has that name already. `thread_id` has asked
+// for its attributes at `request_time`.
+Task<> UpdateKernelName(Shard& shard, FileInfo directory, pid_t thread_id, TimePoint request_time);
 // The same for the directories that lookups have found in `parent` since they were moved there.
 Task<> UpdateKernelNamesOfChildren(Shard& shard, FileId parent);
 

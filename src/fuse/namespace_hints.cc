@@ -5,6 +5,8 @@ namespace {
 
 // Covers the time between two lookups of one system call.
 constexpr Duration kLookupLifetime = 10min;
+// Covers the time from a rename's lookups to its permission checks.
+constexpr Duration kSearchLifetime = 2s;
 
 }  // namespace
 
@@ -78,6 +80,19 @@ void NamespaceHints::RuleOutRename(pid_t thread_id) {
 void NamespaceHints::ForgetLookup(pid_t thread_id) {
   const std::scoped_lock lock(mutex_);
   lookups_.erase(thread_id);
+  search_expiries_.erase(search_expiries_.lower_bound({thread_id, 0}),
+                         search_expiries_.lower_bound({thread_id + 1, 0}));
+}
+
+void NamespaceHints::RecordSearch(pid_t thread_id, FileId directory, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  search_expiries_[{thread_id, directory}] = now + kSearchLifetime;
+}
+
+bool NamespaceHints::HasRecentSearch(pid_t thread_id, FileId directory, TimePoint now) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = search_expiries_.find({thread_id, directory});
+  return found != search_expiries_.end() && now < found->second;
 }
 
 void NamespaceHints::RemoveExpired(TimePoint now) {
@@ -86,6 +101,7 @@ void NamespaceHints::RemoveExpired(TimePoint now) {
     return entry.second.save_time + kMaxDirectoryAttributeAge < now;
   };
   std::erase_if(directories_, is_expired);
+  std::erase_if(search_expiries_, [now](const auto& entry) { return entry.second <= now; });
   std::erase_if(lookups_, [now](const auto& entry) {
     return entry.second.save_time + kLookupLifetime < now;
   });

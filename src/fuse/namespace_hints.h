@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <map>
 #include <mutex>
 #include <optional>
 #include <unordered_map>
@@ -41,6 +42,11 @@ class NamespaceHints {
   void RuleOutRename(pid_t thread_id);
   void ForgetLookup(pid_t thread_id);
 
+  // Call it at the end of each lookup in `directory`, whatever its result.
+  void RecordSearch(pid_t thread_id, FileId directory, TimePoint now);
+  // Whether such a lookup of `thread_id` has ended recently, and after its last ForgetLookup.
+  bool HasRecentSearch(pid_t thread_id, FileId directory, TimePoint now) const;
+
   void RemoveExpired(TimePoint now);
 
  private:
@@ -62,6 +68,7 @@ class NamespaceHints {
   mutable std::mutex mutex_;
   std::unordered_map<FileId, SavedDirectory> directories_;
   std::unordered_map<pid_t, SavedLookup> lookups_;
+  std::map<std::pair<pid_t, FileId>, TimePoint> search_expiries_;
 };
 
 }  // namespace stripeflow::mount

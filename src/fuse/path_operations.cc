@@ -53,11 +53,11 @@ Task<Status> ReplyDeleted(Shard& shard, Request& request, FileSnapshot snapshot)
 // Returns false only if /proc shows that `call` does not rename `old_name` to `new_name`.
 bool MayBeRenameBetween(pid_t thread_id, const SystemCallInfo& call, const std::string& old_name,
                         const std::string& new_name) {
-  if (call.kind == CallKind::kUnreadable || call.kind == CallKind::kOpaqueSubmit) return true;
+  if (call.kind != CallKind::kRename) return MayBeRename(call.kind);
   const auto read_name = [&](std::uint64_t address) {
     return (ReadPath(thread_id, address) / "").parent_path().filename();
   };
-  return call.kind == CallKind::kRename && read_name(call.path_addresses[0]) == old_name &&
+  return read_name(call.path_addresses[0]) == old_name &&
          read_name(call.path_addresses[1]) == new_name;
 }
 
@@ -104,6 +104,7 @@ Task<Status> LookUpPath(Shard& shard, Request& request, PathReference path) {
   for (FileId deleted_id = 0;;) {
     const TimePoint start_time = shard.loop().Now();
     const Result<FileInfo> result = co_await shard.link().CallMeta(lookup);
+    shard.mount().hints().RecordSearch(request.caller().pid, lookup.path.base, shard.loop().Now());
     if (result.status().code() == ENOENT)
       shard.mount().kernel_directories().RecordRemoval(lookup.path, 0);
     SF_CO_ASSIGN_OR_RETURN(const FileInfo info, result);

@@ -1,4 +1,5 @@
 #include <sys/fsuid.h>
+#include <sys/mount.h>
 #include <sys/prctl.h>
 #include <sys/time.h>
 
@@ -225,6 +226,45 @@ TEST_P(RenameRaceTest, OtherCallsFindAFileThatWasRenamedSinceItsLookup) {
   ASSERT_EQ(GetAttributes(GetPath("file")).st_size, 4);
   std::filesystem::rename(GetSecondPath("file"), GetSecondPath("new"));
   EXPECT_EQ(GetAttributes(OpenFile(new_path, O_PATH)).st_size, 4);
+}
+
+TEST_F(PathRaceTest, AMovedDirectoryCanBeRenamedIfTheMountCannotWalkItsPath) {
+  if (::geteuid() != 0) GTEST_SKIP() << "unmounting needs root";
+  const TestMount mount(cluster(), {});
+  for (const char* name : {"old", "old/job", "new", "done"}) {
+    ASSERT_EQ(::mkdir(mount.GetPath(name).c_str(), 0755), 0);
+  }
+  const FileDescriptor root = OpenFile(mount.path(), O_RDONLY);
+  ASSERT_EQ(::umount2(mount.path().c_str(), MNT_DETACH), 0);
+  ASSERT_EQ(::rename(GetSecondPath("old/job").c_str(), GetSecondPath("new/job").c_str()), 0);
+  EXPECT_EQ(GetErrno(::renameat(root.get(), "new/job", root.get(), "done/job")), 0);
+}
+
+// The mount must move the directory's name, for which it needs the lock of those renames.
+TEST_F(PathRaceTest, RenamesOutOfADirectoryDoNotKeepItsOldParent) {
+  for (const char* name : {"0", "0/job", "1", "output"}) {
+    ASSERT_EQ(::mkdir(GetPath(name).c_str(), 0755), 0);
+  }
+  const FileDescriptor job = OpenFile(GetPath("0/job"), O_RDONLY);
+  const FileDescriptor output = OpenFile(GetPath("output"), O_RDONLY);
+  std::vector<std::jthread> threads;
+  for (const char* name : {"a", "b", "c", "d"}) {
+    WriteWholeFile(GetPath("0/job/") + name, "");
+    threads.emplace_back([&, name](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        ASSERT_EQ(GetErrno(::renameat(job.get(), name, output.get(), name)), 0);
+        ASSERT_EQ(GetErrno(::renameat(output.get(), name, job.get(), name)), 0);
+      }
+    });
+  }
+  for (int index = 0; index < 4; ++index) {
+    const std::string parent = GetSecondPath(std::to_string(1 - index % 2));
+    std::filesystem::rename(GetSecondPath(fmt::format("{}/job", index % 2)), parent + "/job");
+    std::this_thread::sleep_for(200ms);
+    struct stat found {};
+    ASSERT_EQ(::fstatat(job.get(), "..", &found, 0), 0);
+    EXPECT_EQ(found.st_ino, GetAttributes(parent).st_ino);
+  }
 }
 
 TEST_F(PathRaceTest, ADirectoryStaysLiveIfItsOldNameIsReused) {
