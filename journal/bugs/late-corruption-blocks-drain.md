@@ -18,6 +18,7 @@ over such files at doubling intervals, since read errors may end. A disk that re
 | The dead disk | Only that disk knows them. The fragment gets a placeholder. While a file has one beside a rebuilt shard, neither a pass nor a truncate frees a fragment from before the absence. |
 
 The second case first waited for an operator. That left the rest of the file unprotected, and kept every other server from failing over.
+An independent model-run test then showed that the first case becomes the second when the holder is rebuilt too, which had lost the bytes for good.
 
 **Cost.** Each new attempt of a drain repeats the scrub and the move. After a rebuild, reads of such bytes give `EIO` and no longer wait.
 Until the lost range is overwritten, such a file can keep one more copy of its data, and another after each restart of a home.

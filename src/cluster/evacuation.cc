@@ -3,6 +3,7 @@
 #include <numeric>
 #include <thread>
 
+#include "cluster/damaged_files.h"
 #include "cluster/drain.h"
 #include "cluster/server_paging.h"
 #include "config/units.h"
@@ -118,13 +119,8 @@ Status CheckCluster(const ClusterSnapshot& snapshot, const ServerSnapshot& drain
   return CheckRoom(snapshot, EstimateDemand(snapshot.view, drained, files, data_sizes));
 }
 
-// The shard is rebuilt from parity, which a checksum error on another disk would prevent. While the
-// drained disk serves, such an error can still be repaired.
-Status ScrubOtherServers(ClusterMonitor& monitor, const ClusterView& view, ServerId drained,
-                         const std::function<Status(const RebuildStatus&)>& on_progress) {
-  std::vector<ServerInfo> servers = view.servers;
-  std::erase_if(
-      servers, [&](const ServerInfo& server) { return server.id == drained || LacksDisk(server); });
+Status ScrubServers(ClusterMonitor& monitor, const std::vector<ServerInfo>& servers,
+                    const std::function<Status(const RebuildStatus&)>& on_progress) {
   Status interruption;
   const auto on_page = [&](const ScrubReply& reply) {
     if (interruption.ok()) interruption = on_progress(RebuildStatus());
@@ -133,7 +129,17 @@ Status ScrubOtherServers(ClusterMonitor& monitor, const ClusterView& view, Serve
   };
   const Status status = CallPagesOnServers<ScrubRequest>(monitor, servers, on_page);
   SF_RETURN_IF_ERROR(interruption);
-  return status.WithContext("the scrub before the drain is incomplete");
+  return status.WithContext("the scrub of the drain is incomplete");
+}
+
+// The shard is rebuilt from parity, which a checksum error on another disk would prevent. While the
+// drained disk serves, such an error can still be repaired.
+Status ScrubOtherServers(ClusterMonitor& monitor, const ClusterView& view, ServerId drained,
+                         const std::function<Status(const RebuildStatus&)>& on_progress) {
+  std::vector<ServerInfo> servers = view.servers;
+  std::erase_if(
+      servers, [&](const ServerInfo& server) { return server.id == drained || LacksDisk(server); });
+  return ScrubServers(monitor, servers, on_progress);
 }
 
 Result<ClusterSnapshot> TakeSnapshotWithServer(ClusterMonitor& monitor, ServerId server) {
@@ -144,15 +150,16 @@ Result<ClusterSnapshot> TakeSnapshotWithServer(ClusterMonitor& monitor, ServerId
 }
 
 // The request is conditional on the view that was checked, so concurrent drains see each other.
-Status StartEvacuation(ClusterMonitor& monitor, ServerId server,
-                       const std::vector<ListedFile>& files,
-                       const std::function<Status(const RebuildStatus&)>& on_progress) {
+// Returns whether the other servers were scrubbed while the disk of `server` served.
+Result<bool> StartEvacuation(ClusterMonitor& monitor, ServerId server,
+                             const std::vector<ListedFile>& files,
+                             const std::function<Status(const RebuildStatus&)>& on_progress) {
   std::vector<std::uint64_t> data_sizes;
   for (bool is_scrubbed = false;;) {
     SF_ASSIGN_OR_RETURN(const ClusterSnapshot snapshot, TakeSnapshotWithServer(monitor, server));
     SF_RETURN_IF_ERROR(snapshot.metadata_status);
     const ServerSnapshot& drained = *snapshot.FindServer(server);
-    if (drained.info.shard.is_evacuating) return {};
+    if (drained.info.shard.is_evacuating) return is_scrubbed;
     if (data_sizes.empty() && drained.info.HasLiveDisk() && drained.IsServing()) {
       SF_ASSIGN_OR_RETURN(data_sizes, QueryDataSizes(monitor, drained.info, files));
     }
@@ -164,6 +171,7 @@ Status StartEvacuation(ClusterMonitor& monitor, ServerId server,
     const SetDrainingRequest request{
         .server = server, .evacuates = true, .expected_view_revision = snapshot.view.revision};
     Status status = monitor.CallMeta(request, kCallTimeout).status();
+    if (status.ok()) return is_scrubbed;
     if (status.code() != kPreconditionError) return status;
   }
 }
@@ -181,6 +189,20 @@ Result<bool> WaitForRebuild(ClusterMonitor& monitor, ServerId server,
     SF_RETURN_IF_ERROR(
         on_progress(drained->status.ok() ? drained->status->rebuild : RebuildStatus()));
   }
+}
+
+// The rebuild of a dead server continues without the data that it cannot recover, and only that
+// disk may have it. Servers remember such losses only in memory, so this scrubs first.
+Result<bool> HasDamagedFile(ClusterMonitor& monitor, const std::vector<ListedFile>& files,
+                            const std::function<Status(const RebuildStatus&)>& on_progress) {
+  SF_ASSIGN_OR_RETURN(ClusterView view, monitor.CallMeta(GetClusterViewRequest(), kCallTimeout));
+  std::erase_if(view.servers, LacksDisk);
+  SF_RETURN_IF_ERROR(ScrubServers(monitor, view.servers, on_progress));
+  const DamagedFiles damaged = ListDamagedFiles(monitor, view.servers, kPageTimeout);
+  SF_RETURN_IF_ERROR(damaged.completeness);
+  return std::ranges::any_of(files, [&](const ListedFile& file) {
+    return std::ranges::binary_search(damaged.files, file.id, {}, &ListedFile::id);
+  });
 }
 
 // Takes the withdrawn disk back into service. The server keeps draining.
@@ -216,9 +238,14 @@ Status EvacuateServer(ClusterMonitor& monitor, ServerId server,
                       const std::vector<ListedFile>& files,
                       const std::function<Status(const RebuildStatus&)>& on_progress) {
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-    SF_RETURN_IF_ERROR(StartEvacuation(monitor, server, files, on_progress));
+    SF_ASSIGN_OR_RETURN(const bool is_scrubbed,
+                        StartEvacuation(monitor, server, files, on_progress));
     SF_ASSIGN_OR_RETURN(const bool is_rebuilt, WaitForRebuild(monitor, server, on_progress));
-    if (is_rebuilt) return {};
+    if (is_rebuilt) {
+      if (is_scrubbed) return {};
+      SF_ASSIGN_OR_RETURN(const bool may_need_disk, HasDamagedFile(monitor, files, on_progress));
+      if (!may_need_disk) return {};
+    }
     SF_RETURN_IF_ERROR(ReturnShard(monitor, server, on_progress));
   }
   return MakeError(

@@ -23,13 +23,14 @@ constexpr int kSearchCount = 2;
 // A rebuild continues without a fragment whose recovery has failed for this long.
 constexpr Duration kBlockedRebuildTimeout = 1min;
 
-// Whether `layout` has absent disks, all of which are being rebuilt, and no other server lacks
-// records. A drain does not count, since it can take its disk back.
+// Whether `layout` has absent disks, all of which are being rebuilt, and no other server has lost
+// records. The repair after a crash may wait for the same fragment, so it does not count. A drain
+// is no such rebuild, since it can take its disk back.
 bool IsRebuildingDeadServers(const ClusterView& view, const Layout& layout) {
   const auto allows_rebuild = [&](ServerId id) {
     const ServerInfo* server = view.FindServer(id);
     if (server == nullptr) return false;
-    if (!server->HasAbsentDisk()) return server->IsActing() || !server->needs_repair;
+    if (!server->HasAbsentDisk()) return server->IsActing() || !server->is_degraded;
     return server->shard.is_rebuild_due && !server->shard.is_evacuating;
   };
   return view.HasAbsentDisk(layout) && std::ranges::all_of(layout.servers, allows_rebuild);

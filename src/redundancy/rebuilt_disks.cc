@@ -9,7 +9,7 @@ namespace stripeflow {
 bool HasRebuiltDeadDisk(const ClusterView& view, const Layout& layout) {
   return std::ranges::any_of(layout.servers, [&](ServerId id) {
     const ServerInfo* server = view.FindServer(id);
-    return server != nullptr && server->shard.is_rebuilt && !server->shard.is_evacuating;
+    return server != nullptr && server->shard.is_rebuilt && !server->shard.is_retired;
   });
 }
 

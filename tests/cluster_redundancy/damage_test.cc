@@ -97,6 +97,25 @@ TEST(DamageTest, ADrainRepairsAChecksumErrorThatItsScrubHasMissed) {
   EXPECT_TRUE(file.Verify(cluster.Connect()));
 }
 
+TEST(DamageTest, ADrainKeepsADeadServerThatItsRebuildCouldNotReplace) {
+  Arguments arguments = GetClusterArguments(4);
+  arguments.insert(arguments.end(), {"--rebuild-delay", "1s"});
+  const TestCluster cluster(arguments);
+  ModeledFile file(cluster.Connect(), "/file", 1, /*stripe_count=*/2);
+  file.Write(0, 2 * kUnitSize);
+  FlipBitOfUnit(cluster, file, 0);
+  const std::uint32_t dead_server = GetValue(cluster.Connect().Stat("/file")).servers[1];
+  cluster.Kill(Server(dead_server));
+  ASSERT_TRUE(WaitUntil(
+      [&] { return cluster.GetStatus()["servers"][dead_server]["state"] == "rebuilt"; }, 5min));
+  EXPECT_TRUE(
+      FailsWith(cluster.Run({"server", "drain", "--migrate", "--id", std::to_string(dead_server)}),
+                "cannot be rebuilt without the disk"));
+  cluster.Up();
+  cluster.WaitUntilHealthy();
+  EXPECT_TRUE(file.Verify(cluster.Connect()));
+}
+
 TEST(DamageTest, ADrainRepairsTheOtherDisksBeforeItGivesOneUp) {
   const TestCluster cluster(GetClusterArguments(4));
   ModeledFile file(cluster.Connect(), "/file", 1, /*stripe_count=*/2);

@@ -152,6 +152,42 @@ TEST_F(LatentCorruptionTest, RebuildEndsBesideADiskWhoseRecordsAreAllCorrupt) {
   EXPECT_EQ(ListDamagedOffsets(), damaged_offsets);
 }
 
+TEST_F(LatentCorruptionTest, RebuildEndsAfterACrashOfASurvivor) {
+  const ParityGroup group = StartWithCorruptMember();
+  const ServerId dead_server = group.members.at(1).fragment.home;
+  GetServer(dead_server).CutPower();
+  ASSERT_NO_FATAL_FAILURE(WaitForFailover(dead_server));
+  scenario_->Write(*file_, {kFileSize, kFileSize});
+  GetServer(kHolder).Kill();
+  GetServer(kHolder).Start();
+  ASSERT_NO_FATAL_FAILURE(WaitForRebuild(dead_server));
+  EXPECT_THAT(ListDamagedOffsets(), SizeIs(2));
+}
+
+TEST_F(LatentCorruptionTest, TwoRebuiltDisksStillRestoreTheMembersAfterAnOverwriteOfTheOthers) {
+  ASSERT_NO_FATAL_FAILURE(RebuildBesideCorruptMember());
+  OverwriteAllUnitsExcept(ListDamagedOffsets());
+  scenario_->RunFor(4 * config_.version_lifetime);
+  const ServerId first_server = dead_server_;
+  ASSERT_NO_FATAL_FAILURE(RebuildServer(kHolder));
+  scenario_->RunFor(4 * config_.version_lifetime);
+  GetServer(first_server).Start();
+  GetServer(kHolder).Start();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  EXPECT_THAT(ListDamagedOffsets(), IsEmpty());
+}
+
+TEST_F(LatentCorruptionTest, DiskOfTheHolderRestoresTheMemberIfItReturnsBeforeAnotherRebuiltOne) {
+  ASSERT_NO_FATAL_FAILURE(RebuildBesideCorruptMember());
+  OverwriteAllUnitsExcept(ListDamagedOffsets());
+  const ServerId first_server = dead_server_;
+  ASSERT_NO_FATAL_FAILURE(RebuildServer(kHolder));
+  GetServer(kHolder).Start();
+  scenario_->RunFor(8 * config_.version_lifetime);
+  dead_server_ = first_server;
+  ExpectReturningDiskToRestoreAllData();
+}
+
 TEST_F(LatentCorruptionTest, LossOfTheHolderAfterTheRebuildChangesNoByte) {
   ASSERT_NO_FATAL_FAILURE(RebuildBesideCorruptMember());
   const std::set<std::uint64_t> damaged_offsets = ListDamagedOffsets();
