@@ -72,7 +72,12 @@ Task<Result<ServerId>> ServerSelector::ChooseFallback(std::vector<ServerId> excl
   const std::vector<ServerId> eligible = ExcludeServers(call_.layout().servers, excluded);
   std::vector<ServerId> untried = ExcludeServers(eligible, failed_servers_);
   if (untried.empty()) {
-    if (!std::exchange(has_transient_failure_, false)) co_return last_error_;
+    const Status full_disk_error = std::exchange(full_disk_error_, {});
+    const bool has_rebuilt_server = std::exchange(has_rebuilt_server_, false);
+    if (!std::exchange(has_transient_failure_, false)) {
+      if (!full_disk_error.ok()) co_return full_disk_error;
+      if (!has_rebuilt_server) co_return last_error_;
+    }
     co_await SleepFor(call_.loop(), ComputeBackoff(call_.loop(), round_count_++));
     failed_servers_.clear();
     untried = eligible;
@@ -94,7 +99,11 @@ Status ServerSelector::RecordFailure(ServerId server, const Status& error) {
   failed_servers_.push_back(server);
   last_error_ = error;
   call_.RecordFailover(error);
-  has_transient_failure_ |= is_transient;
+  const ServerInfo* info = call_.engine().meta.cached_view()->FindServer(server);
+  const bool is_rebuilt = error.code() == kNoDiskError && info != nullptr && info->shard.is_rebuilt;
+  has_rebuilt_server_ |= is_rebuilt;
+  has_transient_failure_ |= is_transient && !is_rebuilt;
+  if (error.code() == ENOSPC) full_disk_error_ = error;
   if (error.code() == kRetryError) ++timeout_count_;
   return {};
 }

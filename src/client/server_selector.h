@@ -67,7 +67,8 @@ class ServerSelector {
   // Returns the preferred servers that have not failed, without `excluded`.
   std::vector<ServerId> ListPreferred(const std::vector<ServerId>& excluded) const;
   // Returns any server but `excluded` that has not failed. When all have, it starts again after a
-  // delay, or returns the last error if no failure was transient.
+  // delay, or returns the last error if no failure was transient. Beside full disks, it does not
+  // wait for the return of a rebuilt server.
   Task<Result<ServerId>> ChooseFallback(std::vector<ServerId> excluded);
   // Its interval doubles with each failure, so that a cluster that is slow everywhere still
   // finishes.
@@ -79,7 +80,9 @@ class ServerSelector {
   Call& call_;
   std::vector<ServerId> failed_servers_;
   Status last_error_;
+  Status full_disk_error_;  // Of this round.
   bool has_transient_failure_ = false;
+  bool has_rebuilt_server_ = false;
   int timeout_count_ = 0;
   int round_count_ = 0;
 };

@@ -51,6 +51,23 @@ void AddMissingDomains(const ClusterView& view, std::span<const ServerId> candid
   }
 }
 
+// A layout is permanent, so it has room for the servers that may return. One that is not rebuilt
+// yet exposes the file to a second loss, and is added only if later writes may need its domain.
+void AddAbsentSpares(const ClusterView& view, Layout& layout) {
+  const auto count_domains = [&] { return Placement(view, layout).CountDomains(layout.servers); };
+  const std::size_t max_size = layout.stripe_count + GetSpareCount(layout.redundancy);
+  for (const ServerInfo& server : view.servers) {
+    if (!server.IsActing() || server.is_draining || server.shard.is_retired) continue;
+    if (layout.servers.size() == kMaxServerSetSize) break;
+    const std::size_t domain_count = count_domains();
+    layout.servers.push_back(server.id);
+    const bool adds_missing_domain =
+        domain_count < kMinDomainCount && count_domains() > domain_count;
+    const bool fills_spare = server.shard.is_rebuilt && layout.servers.size() <= max_size;
+    if (!adds_missing_domain && !fills_spare) layout.servers.pop_back();
+  }
+}
+
 }  // namespace
 
 bool LacksMostServers(const ClusterView& view) {
@@ -99,14 +116,16 @@ Result<Layout> ChooseLayout(const ClusterView& view, FileId id, std::uint32_t st
     std::rotate(others, others + MixBits(id) % (usable.size() - layout.stripe_count), usable.end());
   }
   layout.servers.assign(usable.begin(), usable.begin() + set_size);
-  if (layout.redundancy != Redundancy::kParity || view.CountDomains() == 1) return layout;
-  AddMissingDomains(view, std::span(usable).subspan(set_size), layout);
-  if (IsWithinOneDomain(view, layout)) {
+  if (layout.redundancy != Redundancy::kParity) return layout;
+  const bool has_domains = view.CountDomains() != 1;
+  if (has_domains) AddMissingDomains(view, std::span(usable).subspan(set_size), layout);
+  if (has_domains && IsWithinOneDomain(view, layout)) {
     return MakeError(kMetaUnavailableError,
                      "a new file needs 2 failure domains, but only \"{}\" has servers that are "
                      "live and not draining",
                      view.FindServer(usable[0])->domain.name);
   }
+  AddAbsentSpares(view, layout);
   return layout;
 }
 

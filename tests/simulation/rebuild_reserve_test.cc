@@ -53,6 +53,19 @@ class RebuildReserveTest : public testing::Test {
   std::size_t name_count_ = 0;
 };
 
+TEST_F(RebuildReserveTest, ClusterThatWasFilledWithoutOneServerIsRebuiltAfterItsReturn) {
+  scenario_.emplace(config_);
+  CutPowerOfDomain(0);
+  ASSERT_NO_FATAL_FAILURE(WaitForRebuildOfDomain(0));
+  scenario_->RunFor(5s);
+  FillCluster();
+  GetServer(0).Start();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  CutPowerOfDomain(2);
+  ASSERT_NO_FATAL_FAILURE(WaitForRebuildOfDomain(2));
+  ExpectFilesIntact();
+}
+
 TEST_F(RebuildReserveTest, ClusterThatClientsHaveFilledIsRebuiltAndSurvivesASecondLoss) {
   for (const auto& [server_count, domain_count] : {std::pair(3, 0), {4, 0}, {7, 0}, {8, 4}}) {
     config_.server_count = server_count;

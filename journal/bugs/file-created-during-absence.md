@@ -1,0 +1,14 @@
+# A file that was created during an absence could never use that server
+
+**Found by** an independent model-run test of the core.
+
+**Symptom.** With three domains, such a file kept two. The loss of either blocked its writes and the rebuild. With more, files that had filled the cluster left the next rebuild no room.
+
+**Cause.** A layout is permanent, and had only the servers that were live.
+
+**Fix.** A failed-over server becomes a spare of a new file if it is the third domain, or if it is rebuilt and the set lacks spares.
+Earlier files keep their layouts, and so do those from the seconds between a server's death and its failover.
+
+**Cost.** With three domains, a second loss before the rebuild now affects these files like all older ones. Their size queries and passes include the acting owner.
+
+**Test.** `FailoverTest.FileThatIsCreatedDuringAnAbsence*` and `RebuildReserveTest.ClusterThatWasFilledWithoutOneServerIsRebuiltAfterItsReturn`
