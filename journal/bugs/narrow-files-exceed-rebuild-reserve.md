@@ -11,4 +11,4 @@ rebuild did not end.
 
 **Cost.** None.
 
-**Test.** `PlacementTest.SparesOfOneHomeAreSpreadOverAllOtherServers`
+**Test.** `PlacementTest.SparesOfOneHomeAreSpreadOverAllOtherServers`. The expected failure `KnownFailoverIssueTest.ReserveCoversTheNarrowFilesOfAnEarlierRelease` shows the old layouts.

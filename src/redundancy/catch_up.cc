@@ -50,13 +50,15 @@ std::vector<Record> SplitIntoRecords(FileId file, FileState state) {
 }
 
 // Returns the servers that should fail over if `self` cannot reach `peers`: those, if they are one
-// domain, and otherwise `self`. If other servers catch up too, it is unknown which side is cut off.
+// domain and `self` has lost no disk, and otherwise `self`. If other servers catch up too, it is
+// unknown which side is cut off.
 std::vector<ServerId> ChooseUnreachableSide(const ClusterView& view, ServerId self,
                                             std::vector<ServerId> peers) {
-  const auto is_in_first_domain = [&](ServerId peer) {
-    return view.AreLostTogether(peer, peers.front());
+  const auto can_be_left_out = [&](ServerId peer) {
+    return view.AreLostTogether(peer, peers.front()) &&
+           (view.AreLostTogether(peer, self) || !LacksDisk(*view.FindServer(self)));
   };
-  if (!std::ranges::all_of(peers, is_in_first_domain)) {
+  if (!std::ranges::all_of(peers, can_be_left_out)) {
     const auto is_repairing_elsewhere = [&](const ServerInfo& server) {
       return server.needs_repair && server.HasLiveDisk() && !view.AreLostTogether(server.id, self);
     };

@@ -194,6 +194,24 @@ TEST_F(FailoverTest, ServerWithoutMetadataServiceLosesItsClients) {
   ExpectAllCallsSucceed();
 }
 
+TEST_F(FailoverTest, FileThatIsCreatedDuringAnAbsenceSurvivesTheLossOfAnotherOfThreeDomains) {
+  for (const auto& [server_count, domain_count] : {std::pair(3, 0), {6, 3}}) {
+    config_.server_count = server_count;
+    config_.domain_count = domain_count;
+    Start(/*rebuild_delay=*/1min);
+    for (const ServerId id : scenario_->ListDomain(0)) GetServer(id).CutPower();
+    for (const ServerId id : scenario_->ListDomain(0)) WaitForFailover(id);
+    scenario_->RunFor(2 * kHeartbeatInterval);
+    file_ = &scenario_->CreateFile("/new");
+    scenario_->Write(*file_, kWholeFile);
+    for (const ServerId id : scenario_->ListDomain(0)) GetServer(id).Start();
+    ASSERT_TRUE(scenario_->RunUntilHealthy());
+    for (const ServerId id : scenario_->ListDomain(2)) GetServer(id).CutPower();
+    ExpectAllCallsSucceed();
+    ASSERT_NO_FATAL_FAILURE(WaitForRebuild(2));
+  }
+}
+
 class UnreachableServerTest : public FailoverTest {
  protected:
   void PartitionFromClients(ServerId id) {
@@ -270,6 +288,18 @@ TEST_F(UnreachableServerTest, FailsOverIfItRestartsAndCannotReachItsPeers) {
   PartitionFromServers(1);
   GetServer(1).Kill();
   GetServer(1).Start();
+  ExpectAllCallsSucceed();
+}
+
+// The peer cannot fail over beside the empty disk.
+TEST_F(UnreachableServerTest, FailsOverIfItStartsOnAnEmptyDiskAndCannotReachOnePeer) {
+  Start(kNeverRebuilds);
+  GetServer(0).ReplaceDrive({});
+  scenario_->fabric().Partition(GetServer(0).host(), GetServer(1).host());
+  GetServer(0).Start();
+  ExpectFileIntact();
+  scenario_->fabric().HealAll();
+  EXPECT_TRUE(scenario_->RunUntilHealthy());
   ExpectAllCallsSucceed();
 }
 

@@ -56,6 +56,39 @@ TEST_F(KnownFailoverIssueTest, OldFileCanUseTheSpaceOfAddedServers) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(used_bytes, old_capacity), "used_bytes");
 }
 
+// Release 0.3.0 gave each narrow file the next three servers as its spares. Only files that happen
+// to get such a layout are filled here.
+TEST_F(KnownFailoverIssueTest, ReserveCoversTheNarrowFilesOfAnEarlierRelease) {
+  config_.server_count = 16;
+  config_.store.capacity = 4 * kMiB;
+  config_.reserve_policy = ReservePolicy::kOn;
+  Start(/*rebuild_delay=*/0s);
+  std::map<ServerId, TrackedFile*> files;
+  for (int index = 0; files.size() < config_.server_count; ++index) {
+    ASSERT_LT(index, 20000);
+    TrackedFile& file = scenario_->CreateFile(fmt::format("/narrow-{}", index), /*stripe_count=*/1);
+    const std::vector<ServerId>& servers = file.handle.layout.servers;
+    const auto is_next = [&](ServerId id) {
+      return (id + config_.server_count - servers.front()) % config_.server_count < servers.size();
+    };
+    if (std::ranges::all_of(servers, is_next)) files.emplace(servers.front(), &file);
+  }
+  scenario_->history.allowances().is_disk_full = true;
+  Status status;
+  for (std::uint64_t offset = 0; status.ok(); offset += 8 * kStripeSize) {
+    for (auto entry = files.begin(); entry != files.end() && status.ok(); ++entry) {
+      status = scenario_->Run(
+          scenario_->client().Write(*entry->second, {{offset, 8 * kStripeSize}}, 10s));
+    }
+  }
+  ASSERT_EQ(status.code(), ENOSPC);
+  GetServer(1).CutPower();
+  scenario_->RunFor(2min);
+  ASSERT_TRUE(IsActing(1));
+  const bool is_rebuilt = GetShard(1).is_rebuilt;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_rebuilt), "is_rebuilt");
+}
+
 TEST_F(KnownFailoverIssueTest, PartlyOverwrittenDataOfARebuiltShardIsTrimmed) {
   config_.server_count = 3;
   Start(/*rebuild_delay=*/0s);
