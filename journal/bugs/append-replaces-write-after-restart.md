@@ -11,6 +11,6 @@ if the file has had an append. A mount's first append to a file already writes t
 Repeating every such write was rejected: in any file, bytes that another client has overwritten could then come back. Durable announcements would need a new disk format.
 
 **Cost.** A write that spans a server's start makes one call to the metadata service. In a file with appends, or an older one in the same bucket, it is sent twice.
-A buffered write must keep its versions, so it fails with `EIO` there.
+A buffered write must keep its versions, so it fails with `EIO` [if an append may be later](server-restart-fails-buffered-write.md).
 
 **Test.** `AppendRestartTest.AnAppendDoesNotReplaceTheWrite`.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/append_versions.h"
 #include "client/extent_list.h"
 #include "client/file_queries.h"
 #include "client/file_size.h"
@@ -81,9 +82,13 @@ Task<Status> OrderAndWrite(Call& call, AppendPosition position, ByteView data,
                            Function<Status()> check_locks, AppendOutcome& outcome) {
   SF_CO_ASSIGN_OR_RETURN(const auto extents, NormalizeWriteExtents({{position.offset, data}}));
   const Extent extent{position.offset, data.size()};
+  const TimePoint request_time = call.loop().Now();
   SF_CO_ASSIGN_OR_RETURN(const GrantMap grants, co_await FetchGrants(call, extent));
   if (MayReplaceBufferedWrite(call, grants, position)) co_return Status();
-  SF_CO_RETURN_IF_ERROR(co_await ResolveEarlierTruncates(call, grants));
+  TaskGroup records(call.loop());
+  records.Spawn(ResolveEarlierTruncates(call, grants));
+  records.Spawn(RecordAppendVersions(call, grants, request_time));
+  SF_CO_RETURN_IF_ERROR(co_await records.Wait());
   SF_CO_ASSIGN_OR_RETURN(const bool is_free, co_await AnnounceAppend(call, extent, position));
   if (!is_free) co_return Status();
   SF_CO_ASSIGN_OR_RETURN(outcome,

@@ -31,6 +31,12 @@ struct KnownSize {
   std::uint64_t size = 0;
 };
 
+// See client/append_versions.h.
+struct RecordedAppend {
+  Incarnation incarnation = 0;
+  TimePoint request_time;
+};
+
 struct EngineFile {
   FileHandle handle;
   KnownSize known_size;
@@ -41,6 +47,7 @@ struct EngineFile {
   std::int64_t write_time_ns = 0;  // The latest one in a size reply.
   // By home. Each truncate up to this version is in `known_size`, or will never commit.
   std::map<ServerId, Version> resolved_truncate_versions;
+  std::map<ServerId, RecordedAppend> recorded_appends;  // By home.
   TimePoint progress_time = TimePoint::min();  // When a call last finished one of several slices.
 };
 
@@ -90,6 +97,7 @@ class Call {
   std::map<ServerId, Version>& resolved_truncate_versions() const {
     return file_->resolved_truncate_versions;
   }
+  std::map<ServerId, RecordedAppend>& recorded_appends() const { return file_->recorded_appends; }
   // The highest SizeReply::buffered_end_offset of this call.
   std::uint64_t& buffered_end_offset() { return buffered_end_offset_; }
   // While it is set, the call's size queries carry it as SizeRequest::append.

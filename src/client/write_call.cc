@@ -1,6 +1,7 @@
 #include "client/write_call.h"
 
 #include "base/scope_exit.h"
+#include "client/append_versions.h"
 #include "client/early_parity.h"
 #include "client/handoff.h"
 #include "client/mark_writer.h"
@@ -77,8 +78,12 @@ class WriteCall {
     if (is_remembered(kBufferedWriteLifetime)) co_return Status();
     if (is_remembered(call_.servers().GetSettings().GetVersionLifetime()))
       order_.IgnoreReplacements();
-    SF_CO_ASSIGN_OR_RETURN(const auto appended_parts, co_await FindAppendedParts());
-    if (appended_parts.empty()) co_return Status();
+    if (order_.may_have_missed_appends()) {
+      SF_CO_ASSIGN_OR_RETURN(const bool may_be_replaced,
+                             co_await MayHaveLaterAppend(call_, grants_));
+      if (may_be_replaced) order_.MarkAllAppended();
+    }
+    if (order_.ListAppendedParts().empty()) co_return Status();
     co_return Status(
         EIO, "another mount's append or mapping may have replaced the data while it was delayed");
   }

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "etcd/log_ordered_store.h"
+#include "meta/append_versions.h"
 #include "meta/batching_store.h"
 #include "meta/cluster_settings.h"
 #include "meta/etcd_position_sampler.h"
@@ -139,6 +140,9 @@ class RunningService final : public MetaService {
     RouteOperation<SetAttributesRequest>("set_attributes",
                                          std::bind_front(&FileAttributes::Set, &attributes_));
     RouteOperation<AppendStateRequest>("get_append_state", GetAppendState);
+    RouteOperation<RecordAppendVersionsRequest>(
+        "record_append_versions", std::bind_front(RecordAppendVersions, std::ref(space_)));
+    RouteOperation<FindLaterAppendRequest>("find_later_append", FindLaterAppend);
     RouteOperation<TruncateStateRequest>("get_truncate_state",
                                          std::bind_front(GetTruncateState, std::ref(space_)));
     RouteOperation<TruncateRequest>("truncate",

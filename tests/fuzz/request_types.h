@@ -6,6 +6,7 @@
 #include "protocol/data_messages.h"
 #include "protocol/log_position_messages.h"
 #include "protocol/mark_messages.h"
+#include "protocol/meta_append_messages.h"
 #include "protocol/meta_messages.h"
 #include "protocol/meta_position_messages.h"
 #include "protocol/meta_restore_messages.h"
@@ -53,7 +54,8 @@ using MetaRequests = std::tuple<
     ReleaseRetainedFilesRequest, GetMetadataSpaceRequest, FileIdFloorRequest, UpdateDomainRequest,
     ReportSpaceRequest, FenceMigrationsRequest, AbortMigrationRequest, RegisterCopyRequest,
     ReplaceFileRequest, CheckNotMigratedRequest, ReportUnreachableRequest, PublishPositionRequest,
-    ExchangeEtcdPositionRequest, GetRequestEpochRequest, TruncateStateRequest, AppendStateRequest>;
+    ExchangeEtcdPositionRequest, GetRequestEpochRequest, TruncateStateRequest, AppendStateRequest,
+    RecordAppendVersionsRequest, FindLaterAppendRequest>;
 
 // Calls `visit` with a default value of the type of `Types` that `selector` selects.
 template <typename Types, typename Visitor>

@@ -1,24 +1,14 @@
 #include "client/write_versions.h"
 #include "simulation/scenario.h"
 
-// A write has stored its first unit, and waits for the home of its second while all servers
-// restart.
 namespace stripeflow::simulation {
 namespace {
 
-class AppendRestartTest : public testing::Test {
+class RestartFixture : public testing::Test {
  protected:
   static constexpr std::size_t kRecordSize = 100;
 
-  AppendRestartTest() {
-    scenario_.RunFor(5s);
-    scenario_.fabric().Partition(scenario_.clients()[0]->host(),
-                                 scenario_.GetHome(file_, kStripeSize).host());
-    write_ = scenario_.Start(
-        scenario_.client(0).engine().Write(OpenFile(), {{0, written_data_}}, GetDeadline()));
-    scenario_.RunFor(100ms);
-    scenario_.clients()[0]->SetPaused(true);
-  }
+  RestartFixture() { scenario_.RunFor(5s); }
 
   EngineFilePtr OpenFile() { return *ClientEngine::OpenFile(file_.handle); }
   TimePoint GetDeadline() { return scenario_.simulator.Now() + kLongTimeout; }
@@ -27,9 +17,9 @@ class AppendRestartTest : public testing::Test {
     SF_EXPECT_OK(scenario_.Wait(scenario_.Start(std::move(call), 1)));
   }
 
-  ByteVector ReadRecord() {
+  ByteVector ReadRecord(std::uint64_t offset = 0) {
     ByteVector bytes(kRecordSize);
-    RunOnSecondClient(second_engine_.Read(OpenFile(), {{0, bytes}}, GetDeadline()));
+    RunOnSecondClient(second_engine_.Read(OpenFile(), {{offset, bytes}}, GetDeadline()));
     return bytes;
   }
 
@@ -38,6 +28,26 @@ class AppendRestartTest : public testing::Test {
     scenario_.RunFor(1s);
     for (const auto& server : scenario_.servers()) server->Start();
     ASSERT_TRUE(scenario_.RunUntilHealthy());
+  }
+
+  const ByteVector written_data_ = ByteVector(2 * kStripeSize, std::byte{'w'});
+  const ByteVector record_ = ByteVector(kRecordSize, std::byte{'r'});
+  Scenario scenario_{{.redundancy = Redundancy::kNone, .has_failover = false}};
+  TrackedFile& file_ = scenario_.CreateFile();
+  ClientEngine& second_engine_ = scenario_.client(1).engine();
+};
+
+// A write has stored its first unit, and waits for the home of its second while all servers
+// restart.
+class AppendRestartTest : public RestartFixture {
+ protected:
+  AppendRestartTest() {
+    scenario_.fabric().Partition(scenario_.clients()[0]->host(),
+                                 scenario_.GetHome(file_, kStripeSize).host());
+    write_ = scenario_.Start(
+        scenario_.client(0).engine().Write(OpenFile(), {{0, written_data_}}, GetDeadline()));
+    scenario_.RunFor(100ms);
+    scenario_.clients()[0]->SetPaused(true);
   }
 
   void AppendRecord() {
@@ -54,11 +64,6 @@ class AppendRestartTest : public testing::Test {
     SF_EXPECT_OK(scenario_.Wait(write_));
   }
 
-  const ByteVector written_data_ = ByteVector(2 * kStripeSize, std::byte{'w'});
-  const ByteVector record_ = ByteVector(kRecordSize, std::byte{'r'});
-  Scenario scenario_{{.redundancy = Redundancy::kNone, .has_failover = false}};
-  TrackedFile& file_ = scenario_.CreateFile();
-  ClientEngine& second_engine_ = scenario_.client(1).engine();
   std::shared_ptr<std::optional<Status>> write_;
 };
 
@@ -80,6 +85,61 @@ TEST_F(AppendRestartTest, ABufferedWriteThatAnAppendHasReplacedFails) {
   const auto write = scenario_.Start(
       second_engine_.WriteBack(OpenFile(), {{0, written_data_}}, &*versions, GetDeadline()), 1);
   EXPECT_EQ(scenario_.Wait(write).code(), EIO);
+}
+
+class BufferedWriteRestartTest : public RestartFixture {
+ protected:
+  // All calls use one EngineFile, as a mount does.
+  void AppendAt(std::uint64_t offset) {
+    RunOnSecondClient(second_engine_.TryAppend(
+        appended_file_, {offset}, record_, [] { return Status(); }, GetDeadline()));
+    ASSERT_EQ(ReadRecord(offset), record_);
+  }
+
+  void BufferWrite(std::uint64_t offset) {
+    const Result<WriteVersions> versions =
+        scenario_.Run(scenario_.client(0).engine().FetchWriteVersions(
+            OpenFile(), {offset, kRecordSize}, GetDeadline()));
+    ASSERT_TRUE(versions.ok()) << versions.status().message();
+    versions_ = *versions;
+    offset_ = offset;
+  }
+
+  Status WriteBack() {
+    const ByteView data = ByteView(written_data_).first(kRecordSize);
+    return scenario_.Run(scenario_.client(0).engine().WriteBack(OpenFile(), {{offset_, data}},
+                                                                &versions_, GetDeadline()));
+  }
+
+  EngineFilePtr appended_file_ = OpenFile();
+  WriteVersions versions_;
+  std::uint64_t offset_ = 0;
+};
+
+TEST_F(BufferedWriteRestartTest, AnEarlierAppendDoesNotFailTheWrite) {
+  AppendAt(0);
+  BufferWrite(0);
+  RestartServers();
+  SF_EXPECT_OK(WriteBack());
+  EXPECT_EQ(ReadRecord(), ByteVector(kRecordSize, written_data_[0]));
+}
+
+TEST_F(BufferedWriteRestartTest, TheWriteFailsIfASecondAppendOvertookItBeforeTheRestart) {
+  AppendAt(0);
+  BufferWrite(kRecordSize);
+  scenario_.RunFor(kBufferedWriteLifetime);
+  AppendAt(kRecordSize);
+  RestartServers();
+  EXPECT_EQ(WriteBack().code(), EIO);
+}
+
+TEST_F(BufferedWriteRestartTest, TheWriteFailsIfASecondAppendOvertookItBetweenTwoRestarts) {
+  AppendAt(0);
+  BufferWrite(kRecordSize);
+  RestartServers();
+  AppendAt(kRecordSize);
+  RestartServers();
+  EXPECT_EQ(WriteBack().code(), EIO);
 }
 
 TEST_F(AppendRestartTest, WithoutAppendsTheWriteIsNotRepeated) {
