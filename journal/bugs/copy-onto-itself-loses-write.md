@@ -7,6 +7,9 @@
 **Fix.** Such a file is sealed and replaced as in a [drain](../../docs/drain.md#copying-a-file), so a concurrent write fails instead.
 A copy with `--salvage` or through a mount's path still replaces its target by a rename.
 
+An independent model-run test of that fix found two refusals. A tree with two names of one file failed at the second, whose file was already replaced; each file
+is now rewritten once. A sparse file needed free space for its holes, in a drain too; the check now uses the servers' bound of its data.
+
 **Cost.** Such files are copied one at a time, and not while they are locked or one of their servers is down.
 
-**Test.** `FileToolsTest.ACopyOntoItselfLosesNoAcknowledgedWrite` and `ATreeThatIsCopiedOntoItselfGetsNewLayouts`, and `SelfCopyTest.ALockedFileIsRefused`.
+**Test.** `FileToolsTest.ACopyOntoItselfLosesNoAcknowledgedWrite` and `ATreeThatIsCopiedOntoItselfGetsNewLayouts`, `TheHolesOfAFileThatIsCopiedOntoItselfNeedNoSpace`, and `SelfCopyTest`.

@@ -30,6 +30,25 @@ Result<std::vector<Dependency>> ListIncarnations(const ClusterSnapshot& snapshot
   return incarnations;
 }
 
+// Returns an upper bound of the bytes of `file` that are not holes, or `size` if it is unknown.
+std::uint64_t QueryDataSize(ClusterMonitor& monitor, const ClusterView& view, const FileInfo& file,
+                            std::uint64_t size) {
+  const TimePoint deadline = monitor.loop().Now() + kSnapshotTimeout;
+  const SizeRequest request{.file = file.id, .min_revision = file.last_truncate.revision};
+  std::vector<Task<Result<SizeReply>>> calls;
+  for (std::uint32_t index = 0; index < file.layout.stripe_count; ++index) {
+    const ServerInfo* server = view.FindServer(file.layout.servers[index]);
+    if (server == nullptr) return size;
+    calls.push_back(monitor.GetChannel(*server).Call(request, deadline));
+  }
+  std::uint64_t data_size = 0;
+  for (const Result<SizeReply>& reply : monitor.loop().RunTask(WhenAll(std::move(calls)))) {
+    if (!reply.ok() || !reply->data_size) return size;
+    data_size += std::min(*reply->data_size, size - data_size);
+  }
+  return data_size;
+}
+
 // Refuses a copy that would predictably fail after the seal.
 Status CheckRoomForCopy(const ClusterSnapshot& snapshot, const ListedFile& file,
                         std::uint64_t size) {
@@ -99,7 +118,9 @@ Status TryMigrateFile(ClusterMonitor& monitor, FileSystem& cluster, const Listed
   SF_ASSIGN_OR_RETURN(request.sealed_servers, ListIncarnations(snapshot, file.layout));
   SF_ASSIGN_OR_RETURN(const FileInfo original, LookUpFile(monitor, file.id));
   SF_ASSIGN_OR_RETURN(const FileCopy plan, PlanCopy(cluster, file.path, original));
-  SF_RETURN_IF_ERROR(CheckRoomForCopy(snapshot, file, plan.attributes.size));
+  const std::uint64_t data_size =
+      QueryDataSize(monitor, snapshot.view, original, plan.attributes.size);
+  SF_RETURN_IF_ERROR(CheckRoomForCopy(snapshot, file, data_size));
   const FenceMigrationsRequest fence{GetEntryVersion(original), /*checks_replacement=*/true};
   SF_ASSIGN_OR_RETURN(request.original, monitor.CallMeta(fence, kMigrationCallTimeout));
 

@@ -78,7 +78,10 @@ class CopyPlan {
         RunInParallel(symlinks_.size(), kMetadataConcurrency,
                       [&](std::size_t index) { return CopySymlink(symlinks_[index]); }));
     CopySummary summary{files_.size() + streams_.size() + rewritten_files_.size(), 0};
+    std::set<std::uint64_t> rewritten_ids;
     for (const FileCopy& file : rewritten_files_) {
+      // One rewrite replaces the file under all its names.
+      if (!rewritten_ids.insert(file.attributes.id).second) continue;
       SF_RETURN_IF_ERROR(options_.rewrite_file(file));
       summary.byte_count += file.attributes.size;
     }

@@ -96,6 +96,15 @@ TEST_F(FileToolsTest, ACopyOntoItselfLosesNoAcknowledgedWrite) {
   }
 }
 
+TEST_F(FileToolsTest, TheHolesOfAFileThatIsCopiedOntoItselfNeedNoSpace) {
+  const Client client = cluster_.Connect();
+  const File file = GetValue(client.Open("/file", {.can_write = true, .creates = true}));
+  ASSERT_TRUE(file.Write(300 * kMiB, AsBytes(std::string("text"))).ok());
+  ASSERT_TRUE(IsOk(cluster_.Run({"cp", "-p", "sf:/file", "sf:/file"})));
+  EXPECT_EQ(RunScript(R"("$0" cp "$1" - | tail -c 4)", "sf:/file").output, "text");
+  EXPECT_EQ(GetValue(client.Stat("/file")).size, 300 * kMiB + 4);
+}
+
 TEST_F(FileToolsTest, ATreeThatIsCopiedOntoItselfGetsNewLayouts) {
   const std::string path = WriteLocalFile("tree/inner/file", kMiB);
   WriteLocalFile("tree/empty", 0);
