@@ -12,7 +12,7 @@ The old name was invalidated only if the walk got `ESTALE`.
 The kernel does not cache that reply, so the next calls wait before they take the lock.
 If the mount cannot walk the path of a directory that a lookup has found, it invalidates the old name.
 
-**Still open:** on such a mount (after `mount --move`, or of another user than root who lacks access), a directory in use keeps its old `..`.
+**Still open:** on such a mount, a directory in use [keeps its old `..`](moved-directory-unreachable-for-mount.md).
 Without ptrace access, a create can still stall the renames for 2 s.
 
 **Cost:** The mount records each thread's lookups for 2 s.

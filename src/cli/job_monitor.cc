@@ -5,48 +5,19 @@
 
 #include <algorithm>
 #include <cstring>
-#include <iterator>
-#include <sstream>
 
 #include "base/text_file.h"
+#include "mount_protocol/mount_table.h"
 #include "mount_protocol/process_tree.h"
 #include "mount_protocol/shim_protocol.h"
 
 namespace stripeflow {
 namespace {
 
-constexpr std::size_t kMaxMountTableSize = 256 * kMiB;
 // Any user can connect. Past this count the oldest connection without kHello is closed.
 constexpr std::ptrdiff_t kMaxUntrustedCount = 256;
 // What a user namespace shows for a user that it does not map.
 constexpr uid_t kOverflowUid = 65534;
-
-struct MountEntry {
-  std::string device;  // "major:minor"
-  std::string mount_point;
-  std::string source;
-  uid_t owner = 0;
-  bool allows_other_users = false;
-};
-
-Result<std::vector<MountEntry>> ListMounts() {
-  SF_ASSIGN_OR_RETURN(const std::string table,
-                      ReadTextFile("/proc/self/mountinfo", kMaxMountTableSize));
-  std::vector<MountEntry> mounts;
-  std::istringstream lines(table);
-  for (std::string line; std::getline(lines, line);) {
-    std::istringstream stream(line);
-    // The line ends with the type, the source and the options: see proc(5).
-    const std::vector<std::string> fields(std::istream_iterator<std::string>(stream), {});
-    if (fields.end()[-3] != "fuse.stripeflow") continue;
-    const std::string& options = fields.back();
-    const std::size_t owner_index = options.find('=', options.find("user_id=")) + 1;
-    mounts.push_back({fields[2], fields[4], fields.end()[-2],
-                      static_cast<uid_t>(std::stoul(options.substr(owner_index))),
-                      options.find("allow_other") != std::string::npos});
-  }
-  return mounts;
-}
 
 bool AreAllUsersMapped() {
   const Result<std::string> map = ReadTextFile("/proc/self/uid_map");
@@ -111,7 +82,7 @@ Status JobMonitor::InspectMounts() {
   for (const int descriptor : ListNumbers("/proc/self/fd", error)) {
     const Result<FileIdentity> file = ReadFileIdentity(fmt::format("/proc/self/fd/{}", descriptor));
     if (!file.ok()) continue;
-    const std::string device = fmt::format("{}:{}", major(file->device), minor(file->device));
+    const std::string device = FormatDevice(file->device);
     const auto mount = std::ranges::find(mounts, device, &MountEntry::device);
     if (mount != mounts.end()) inherited_descriptors_[descriptor] = mount->mount_point;
   }

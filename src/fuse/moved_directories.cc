@@ -15,6 +15,7 @@
 #include "fuse/detached_thread.h"
 #include "fuse/hidden_directory.h"
 #include "fuse/mount.h"
+#include "mount_protocol/mount_table.h"
 #include "mount_protocol/private_descriptors.h"
 
 namespace stripeflow::mount {
@@ -23,19 +24,35 @@ namespace {
 // The caller of a getattr request may hold a lock that the update waits for.
 constexpr Duration kUpdateTimeout = 2s;
 constexpr Duration kPollInterval = 1ms;
+constexpr int kWalkFlags = O_PATH | O_DIRECTORY | O_CLOEXEC;
+
+bool IsOnDevice(const FileDescriptor& file, dev_t device) {
+  struct statx found {};
+  return ::statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &found) == 0 &&
+         makedev(found.stx_dev_major, found.stx_dev_minor) == device;
+}
+
+// The mount may have been moved from `mount_point`. The result is invalid if no path leads to it.
+FileDescriptor OpenRootDirectory(const std::string& mount_point, dev_t device) {
+  FileDescriptor root(::open(mount_point.c_str(), kWalkFlags));
+  if (IsOnDevice(root, device)) return root;
+  const Result<std::vector<MountEntry>> mounts = ListMounts();
+  if (!mounts.ok()) return {};
+  for (const MountEntry& mount : *mounts) {
+    if (mount.device != FormatDevice(device) || mount.root != "/") continue;
+    root = FileDescriptor(::open(mount.mount_point.c_str(), kWalkFlags));
+    if (IsOnDevice(root, device)) return root;
+  }
+  return {};
+}
 
 // Returns errno or 0. Follows no symbolic link in `names`, and stays within `device`.
 int WalkPath(const std::string& mount_point, dev_t device, const std::deque<std::string>& names) {
   if (!IsolateDescriptors()) return errno;
-  constexpr int kFlags = O_PATH | O_DIRECTORY | O_CLOEXEC;
-  FileDescriptor directory(::open(mount_point.c_str(), kFlags));
+  FileDescriptor directory = OpenRootDirectory(mount_point, device);
   for (const std::string& name : names) {
-    struct statx found {};
-    if (::statx(directory.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &found) != 0) {
-      return errno;
-    }
-    if (makedev(found.stx_dev_major, found.stx_dev_minor) != device) return EXDEV;
-    const int child = ::openat(directory.get(), name.c_str(), kFlags | O_NOFOLLOW);
+    if (!IsOnDevice(directory, device)) return EXDEV;
+    const int child = ::openat(directory.get(), name.c_str(), kWalkFlags | O_NOFOLLOW);
     if (child < 0) return errno;
     directory = FileDescriptor(child);
   }

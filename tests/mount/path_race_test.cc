@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "base/scope_exit.h"
 #include "mount/support/file_helpers.h"
 #include "mount/support/mount_fixture.h"
 
@@ -226,6 +227,43 @@ TEST_P(RenameRaceTest, OtherCallsFindAFileThatWasRenamedSinceItsLookup) {
   ASSERT_EQ(GetAttributes(GetPath("file")).st_size, 4);
   std::filesystem::rename(GetSecondPath("file"), GetSecondPath("new"));
   EXPECT_EQ(GetAttributes(OpenFile(new_path, O_PATH)).st_size, 4);
+}
+
+// Moves the working directory through `other_root`, and expects getcwd to follow it in `root`.
+void ExpectWorkingDirectoryToFollowMoves(const std::string& root, const std::string& other_root) {
+  for (const char* name : {"/old/job", "/new"}) std::filesystem::create_directories(root + name);
+  const ScopeExit restore_directory(
+      [path = std::filesystem::current_path()] { std::filesystem::current_path(path); });
+  std::filesystem::current_path(root + "/old/job");
+  std::filesystem::rename(other_root + "/old/job", other_root + "/new/job");
+  // The documented age of a directory's attributes.
+  std::this_thread::sleep_for(100ms);
+  EXPECT_EQ(GetAttributes("..").st_ino, GetAttributes(other_root + "/new").st_ino);
+  std::array<char, PATH_MAX> buffer{};
+  EXPECT_STREQ(::getcwd(buffer.data(), buffer.size()), (root + "/new/job").c_str());
+
+  std::filesystem::rename(other_root + "/new/job", other_root + "/job");
+  EXPECT_EQ(GetErrno(::rename((root + "/job").c_str(), (root + "/old/job").c_str())), 0);
+  EXPECT_STREQ(::getcwd(buffer.data(), buffer.size()), (root + "/old/job").c_str());
+}
+
+TEST_F(PathRaceTest, GetcwdFollowsAMoveByAnotherMount) {
+  ASSERT_EQ(::mkdir(GetPath("tree").c_str(), 0755), 0);
+  ExpectWorkingDirectoryToFollowMoves(GetPath("tree"), GetSecondPath("tree"));
+}
+
+TEST_F(PathRaceTest, GetcwdFollowsAMoveAfterTheMountHasLeftItsMountPoint) {
+  if (::geteuid() != 0) GTEST_SKIP() << "mounting needs root";
+  const TestMount mount(cluster(), {});
+  const TemporaryDirectory directory;
+  const std::string root = directory.GetPath("mount point");
+  ASSERT_EQ(::mkdir(root.c_str(), 0755), 0);
+  ASSERT_EQ(::mkdir(mount.GetPath("tree").c_str(), 0755), 0);
+  // Unlike MS_MOVE, this also works below a shared mount.
+  ASSERT_EQ(::mount(mount.path().c_str(), root.c_str(), nullptr, MS_BIND, nullptr), 0);
+  const ScopeExit unmount([&] { ::umount2(root.c_str(), MNT_DETACH); });
+  ASSERT_EQ(::umount2(mount.path().c_str(), MNT_DETACH), 0);
+  ExpectWorkingDirectoryToFollowMoves(root + "/tree", GetSecondPath("tree"));
 }
 
 TEST_F(PathRaceTest, AMovedDirectoryCanBeRenamedIfTheMountCannotWalkItsPath) {
