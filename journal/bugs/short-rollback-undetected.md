@@ -19,9 +19,7 @@ instead, and a start after a crash asks the peers.
 | Only etcd | Writes would stop at the start of a metadata outage, and at each election. |
 | Only peers | A snapshot of a shared array, or caches that ignore flushes, take the peers' records back too. |
 
-**What remains.** The start waits for the peers for at most half a lease. After a crash during a metadata outage, a rollback is missed if no
-peer that has the position answers. Nothing outside those peers shows that they have one, so closing this means that every server that
-has crashed waits for dead peers, or that no write works during an outage.
+Which peers a start waits for is the subject of [a later fix](rollback-missed-without-peers.md).
 
 **Cost.** With 4 servers in memory on a host with a load of about 100, three runs each: a lone 4 KiB write took 5.9 to 7.7 ms instead of 0.8 to 1.0, and 16
 writers of 4 MiB reached 350 to 459 MiB/s instead of 498 to 557. etcd gets a write for each commit of each server, in shared transactions, so

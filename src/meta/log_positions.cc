@@ -3,6 +3,29 @@
 namespace stripeflow::meta {
 namespace {
 
+Task<Status> WritePeers(Operation& operation, const PublishPositionRequest& request) {
+  if (request.peers.size() > kMaxPositionPeerCount) {
+    co_return MakeError(EINVAL, "peer_count={} exceeds {}", request.peers.size(),
+                        kMaxPositionPeerCount);
+  }
+  const std::string key = kPositionPeers.GetKey(request.server);
+  std::vector<KeyRange> keys = {{key}};
+  for (const PositionPeer& peer : request.peers) keys.push_back({kServers.GetKey(peer.server)});
+  SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::move(keys)));
+  SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await operation.Read<PositionPeers>(key));
+  // Requests can arrive out of order.
+  if (request.view_revision <= stored.value.view_revision) co_return Status();
+  PositionPeers record{request.view_revision};
+  for (const PositionPeer& peer : request.peers) {
+    SF_CO_ASSIGN_OR_RETURN(const auto server, co_await ReadValue<ServerRecord>(
+                                                  operation.store(), kServers.GetKey(peer.server)));
+    const bool is_current = server.value.incarnation == peer.incarnation;
+    record.peers.push_back({peer.server, peer.incarnation, is_current ? server.value.disk_id : 0});
+  }
+  operation.Write(key, record);
+  co_return Status();
+}
+
 Task<Result<Revision>> WritePosition(Operation& operation, const PublishPositionRequest& request) {
   const std::string key = kLogPositions.GetKey(request.server);
   LogPosition position = request.position;
@@ -19,6 +42,7 @@ Task<Result<Revision>> WritePosition(Operation& operation, const PublishPosition
     SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await operation.Read<LogPosition>(key));
     position = std::max(position, stored.value);
   }
+  if (request.view_revision != 0) SF_CO_RETURN_IF_ERROR(co_await WritePeers(operation, request));
   operation.Write(key, position);
   co_return kCommitRevision;
 }
@@ -31,6 +55,13 @@ Task<Result<PublishPositionReply>> PublishPosition(OperationRunner& runner,
       runner.Run<Revision>([&](Operation& operation) { return WritePosition(operation, request); });
   SF_CO_ASSIGN_OR_RETURN(const Revision revision, co_await write);
   co_return PublishPositionReply{revision};
+}
+
+Task<Result<PositionPeers>> GetPositionPeers(KeyValueStore& store,
+                                             GetPositionPeersRequest request) {
+  SF_CO_ASSIGN_OR_RETURN(
+      auto stored, co_await ReadValue<PositionPeers>(store, kPositionPeers.GetKey(request.server)));
+  co_return std::move(stored.value);
 }
 
 Task<Result<Stored<ServerProgress>>> TakePublishedProgress(Operation& operation, ServerId server) {

@@ -334,6 +334,7 @@ Task<Result<EmptyReply>> RemoveServer(Operation& operation, const RemoveServerRe
   operation.Delete(kShards.GetKey(request.server));
   operation.Delete(kServerLeases.GetKey(request.server));
   operation.Delete(kLogPositions.GetKey(request.server));
+  operation.Delete(kPositionPeers.GetKey(request.server));
   operation.Delete(kUnfitServers.GetKey(request.server));
   operation.Delete(kCapacities.GetKey(request.server));
   operation.Delete(kSingleDomainServers.GetKey(request.server));

@@ -23,6 +23,7 @@
 #include "meta/quota_manager.h"
 #include "meta/request_expiry.h"
 #include "meta/restore_manager.h"
+#include "meta/revision_mapper.h"
 #include "meta/service_metrics.h"
 #include "meta/session_manager.h"
 #include "meta/unfit_servers.h"
@@ -44,9 +45,9 @@ constexpr bool kIsNoneOf = (!std::is_same_v<Request, Exceptions> && ...);
 template <typename Request>
 constexpr bool kNeedsConfirmedEtcd =
     kIsNoneOf<Request, GetClusterViewRequest, GetRequestEpochRequest, RegisterRequest,
-              HeartbeatRequest, PublishPositionRequest, GetFileEventsRequest, RenewSessionRequest,
-              AcceptRestoreRequest, ReportMembershipRequest, GetMetadataSpaceRequest,
-              ReportLoadRequest, GetLoadRequest>;
+              HeartbeatRequest, PublishPositionRequest, GetPositionPeersRequest,
+              GetFileEventsRequest, RenewSessionRequest, AcceptRestoreRequest,
+              ReportMembershipRequest, GetMetadataSpaceRequest, ReportLoadRequest, GetLoadRequest>;
 
 // A deletion of an open file needs a session, and users cannot repeat these calls at will.
 template <typename Request>
@@ -60,14 +61,15 @@ class RunningService final : public MetaService {
                  std::unique_ptr<EtcdPositionExchange> exchange, std::unique_ptr<Service> service)
       : exchange_(std::move(exchange)),
         expects_position_keepers_(options.expects_position_keepers),
-        ordered_store_(store),
+        database_(store),
+        ordered_store_(database_),
         measured_store_(loop, ordered_store_),
         guard_(loop, measured_store_, settings.GetLeaseDuration()),
-        sampler_(loop, guard_, store, *exchange_, settings.cluster_id),
+        sampler_(loop, guard_, database_, *exchange_, settings.cluster_id),
         leased_store_(loop, sampler_),
         batching_store_(loop, leased_store_),
         store_(batching_store_),
-        space_(loop, store),
+        space_(loop, database_),
         runner_(loop, store_),
         views_(loop, store_, settings,
                options.has_failover && settings.redundancy == Redundancy::kParity),
@@ -163,6 +165,8 @@ class RunningService final : public MetaService {
     Route<RegisterRequest>("register", std::bind_front(&Membership::Register, &membership_));
     Route<PublishPositionRequest>("publish_position",
                                   std::bind_front(PublishPosition, std::ref(runner_)));
+    Route<GetPositionPeersRequest>("get_position_peers",
+                                   std::bind_front(GetPositionPeers, std::ref(store_)));
     Route<AcceptRestoreRequest>("accept_restore",
                                 [this](AcceptRestoreRequest) { return guard_.AcceptRestore(); });
     Route<ReportMembershipRequest>("report_membership",
@@ -356,6 +360,7 @@ class RunningService final : public MetaService {
 
   std::unique_ptr<EtcdPositionExchange> exchange_;
   const bool expects_position_keepers_;
+  RevisionMapper database_;
   LogOrderedStore ordered_store_;
   MeasuredStore measured_store_;
   RollbackGuard guard_;

@@ -30,7 +30,7 @@ Status ValidateRequest(const RegisterRequest& request, const ClusterSettings& se
 }
 
 Status CheckPredecessor(const RegisterRequest& request, const Stored<ServerRecord>& stored,
-                        const ShardState& shard) {
+                        const ShardState& shard, const Stored<Incarnation>& restored_disk) {
   const ServerRecord& record = stored.value;
   if (record.is_removed || shard.is_retired) {
     return MakeError(EMEDIUMTYPE, "server={} was removed from the cluster; choose a new id",
@@ -39,7 +39,10 @@ Status CheckPredecessor(const RegisterRequest& request, const Stored<ServerRecor
   if (request.expected_incarnation != record.incarnation) {
     return MakeError(kPreconditionError, "server={} has registered again", request.server);
   }
-  if (request.is_returning && request.disk_id != record.disk_id) {
+  // A restore may have lost the registration by which this disk replaced the recorded one.
+  const bool is_later_disk =
+      restored_disk.exists() && request.disk_incarnation > restored_disk.value;
+  if (request.is_returning && request.disk_id != record.disk_id && !is_later_disk) {
     return MakeError(kSupersededError, "server={} was replaced by the process at {}",
                      request.server, record.address);
   }
@@ -144,7 +147,11 @@ Task<Result<RegisterReply>> RegisterServer(Operation& operation, ViewCache& view
   SF_CO_ASSIGN_OR_RETURN(const auto shard,
                          co_await operation.Read<ShardRecord>(kShards.GetKey(request.server)));
   const ShardState& shard_state = shard.value.state;
-  const Status predecessor_status = CheckPredecessor(request, stored, shard_state);
+  const std::string restored_disk_key = kRestoredDisks.GetKey(request.server);
+  SF_CO_ASSIGN_OR_RETURN(const auto restored_disk,
+                         co_await operation.Read<Incarnation>(restored_disk_key));
+  operation.Delete(restored_disk_key);
+  const Status predecessor_status = CheckPredecessor(request, stored, shard_state, restored_disk);
   // A disk that must wait does not recall the shard from its acting owner.
   if (predecessor_status.code() != EADDRINUSE || shard_state.acting_owner == kNoServer) {
     SF_CO_RETURN_IF_ERROR(predecessor_status);

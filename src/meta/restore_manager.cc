@@ -15,7 +15,7 @@ namespace {
 // The reports lag etcd by a few seconds. These exceed what it can have issued in that time.
 constexpr Incarnation kIncarnationGap = 1024;
 constexpr Revision kRevisionGap = 4096;
-// Each server takes up to six operations.
+// Each server takes up to seven operations.
 constexpr std::size_t kBatchServerCount = kMaxTransactionOperationCount / 8;
 
 // The disk with the latest registration among those that have reported for one server.
@@ -269,6 +269,9 @@ Task<Result<std::vector<ServerId>>> RestoreManager::RewriteNextServers(Operation
       std::min(restore.rewritten_count + kBatchServerCount, snapshot.entries.size());
   for (; restore.rewritten_count < end; ++restore.rewritten_count) {
     SnapshotEntry entry = snapshot.entries[restore.rewritten_count];
+    const bool is_acting = entry.shard.state.acting_owner != kNoServer;
+    operation.Write(kRestoredDisks.GetKey(entry.id),
+                    is_acting ? entry.shard.disk_incarnation : entry.server.incarnation);
     EndIncarnations(entry, reporters.contains(entry.id));
     if (!entry.shard.state.is_rebuilt) OrderFullRepair(entry.server, restore.retained_ids.end);
     WriteEntry(operation, std::move(entry), snapshot.skipped_files);

@@ -6,14 +6,9 @@
 #include <set>
 
 #include "etcd/rollback_record.h"
+#include "meta/revision_mapper.h"
 
 namespace stripeflow::meta {
-namespace {
-
-constexpr std::size_t kRaiseConcurrency = 32;
-constexpr Duration kRaiseTimeout = 500ms;
-
-}  // namespace
 
 Task<Result<TransactionResult>> RollbackGuard::Execute(Transaction transaction) {
   if (is_rolled_back()) co_return MakeRollbackError();
@@ -141,6 +136,8 @@ Task<Result<EmptyReply>> RollbackGuard::AcceptRestore() {
     const std::uint64_t generation = std::max(static_cast<std::uint64_t>(now_ns / 1000),
                                               std::max(stored.value.generation, generation_) + 1);
     operation.Write(kRollbackKey, RollbackRecord{generation, "", now_ns});
+    // etcd commits less than one transaction in a microsecond, so this exceeds the lost revisions.
+    operation.Write(kRevisionFloors.GetKey(generation), Marker());
     SF_CO_ASSIGN_OR_RETURN(const auto earlier, co_await operation.Read<RestoreRecord>(kRestoreKey));
     operation.Write(kRestoreKey, RestoreRecord{.generation = generation,
                                                .is_pending = true,
@@ -208,23 +205,18 @@ void RollbackGuard::CountRenewals(const std::vector<KeyValue>& leases,
       (first_renewal_time_ && loop_.Now() - *first_renewal_time_ > lease_duration_);
 }
 
-// etcd 3.4.23 has no call that sets its revision, and each transaction adds one.
 Task<Status> RollbackGuard::RaiseRevision(Revision target_revision) {
-  const TimePoint deadline = loop_.Now() + kRaiseTimeout;
-  const Transaction write{
-      .puts = {{kMembershipKey, EncodeValue(Marker())}, {kLastEventKey, EncodeValue(Marker())}}};
-  while (true) {
-    std::vector<Task<Result<TransactionResult>>> writes;
-    while (writes.size() < kRaiseConcurrency) writes.push_back(store_.Execute(write));
-    const auto results = co_await WhenAll(std::move(writes));
-    SF_CO_RETURN_IF_ERROR(results.back());
-    if (results.back()->revision > target_revision) co_return Status();
-    if (loop_.Now() > deadline) {
-      co_return MakeError(kMetaUnavailableError,
-                          "etcd was restored from a backup; its revision={} is being raised to {}",
-                          results.back()->revision, target_revision);
-    }
+  if (target_revision >= RevisionMapper::kMaxFloor) {
+    co_return MakeError(EINVAL, "revision={} is not below {}", target_revision,
+                        RevisionMapper::kMaxFloor);
   }
+  Transaction write{
+      .puts = {{kMembershipKey, EncodeValue(Marker())}, {kLastEventKey, EncodeValue(Marker())}}};
+  SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(write));
+  if (result.revision > target_revision) co_return Status();
+  // The floor of AcceptRestore is too low if the clock was set back.
+  write.puts.push_back({kRevisionFloors.GetKey(target_revision + 1), EncodeValue(Marker())});
+  co_return (co_await store_.Execute(write)).status();
 }
 
 }  // namespace stripeflow::meta

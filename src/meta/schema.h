@@ -14,7 +14,7 @@
 namespace stripeflow::meta {
 
 // Increase it with any change to a key or to a stored type, including the stored replies.
-inline constexpr std::uint32_t kFormatVersion = 5;
+inline constexpr std::uint32_t kFormatVersion = 6;
 
 // In a stored value or reply: the revision of the transaction that writes it.
 inline constexpr Revision kCommitRevision = -1;
@@ -54,6 +54,15 @@ inline constexpr const char* kDiscardedRevisionsKey = "/stripeflow/discarded_rev
 // server id and disk id that has reported.
 inline constexpr const char* kRestoreSnapshotKey = "/stripeflow/restore_snapshot";
 inline constexpr Table kRestoreReports{"/stripeflow/restore_report/"};
+// Revision: Marker. See RevisionMapper.
+inline constexpr Table kRevisionFloors{"/stripeflow/revision_floor/"};
+// Server id: the last Incarnation that its recorded disk had before a restore. The next
+// registration of a disk deletes it.
+inline constexpr Table kRestoredDisks{"/stripeflow/restored_disk/"};
+// Server id: PositionPeers.
+inline constexpr Table kPositionPeers{"/stripeflow/position_peers/"};
+// File id of a copy: the ReplaceFileRequest that the next restore executes.
+inline constexpr Table kStagedReplacements{"/stripeflow/staged_replacement/"};
 
 inline constexpr Table kFiles{"/stripeflow/file/"};     // File id: FileInfo.
 inline constexpr Table kEntries{"/stripeflow/entry/"};  // Directory id, name: EntryRecord.

@@ -6,6 +6,20 @@
 // The records of a disk's log position outside that disk. They distinguish a rollback from a crash.
 namespace stripeflow {
 
+inline constexpr std::size_t kMaxPositionPeerCount = 7;
+
+// How many of `peer_count` PositionPeers may lack a position. A start needs one answer more.
+inline std::size_t GetSkippablePeerCount(std::size_t peer_count) { return peer_count >= 5 ? 1 : 0; }
+
+struct PositionPeer {
+  ServerId server = 0;
+  Incarnation incarnation = 0;
+  // Set by the metadata service, unless `incarnation` is outdated.
+  std::uint64_t disk_id = 0;
+  SF_FIELDS(server, incarnation, disk_id)
+  bool operator==(const PositionPeer&) const = default;
+};
+
 struct PublishPositionReply {
   Revision revision = 0;
   SF_FIELDS(revision)
@@ -21,15 +35,33 @@ struct PublishPositionRequest {
   LogPosition position = 0;
   // From the reply to this incarnation's previous request, or 0. It saves a read from etcd.
   Revision previous_revision = 0;
-  SF_FIELDS(server, incarnation, position, previous_revision)
+  // Unless it is 0, `peers` replace the server's PositionPeers of an earlier view.
+  Revision view_revision = 0;
+  std::vector<PositionPeer> peers;
+  SF_FIELDS(server, incarnation, position, previous_revision, view_revision, peers)
 };
 
-// A server sends its positions to this many peers while the metadata service does not answer.
-inline constexpr std::size_t kPositionPeerCount = 3;
+// The disks that have the positions of a server which are acknowledged and not in etcd.
+struct PositionPeers {
+  Revision view_revision = 0;
+  std::vector<PositionPeer> peers;
+  SF_FIELDS(view_revision, peers)
+};
+
+// To the metadata service.
+struct GetPositionPeersRequest {
+  static constexpr MessageType kType = 184;
+  using Reply = PositionPeers;
+  ServerId server = 0;
+  SF_FIELDS(server)
+};
 
 struct PeerPositionReply {
   LogPosition position = 0;  // The highest that the peer has received for the disk.
-  SF_FIELDS(position)
+  // Of the peer's own disk.
+  std::uint64_t disk_id = 0;
+  Incarnation disk_incarnation = 0;
+  SF_FIELDS(position, disk_id, disk_incarnation)
 };
 
 // To another storage server, which replies once `position` is durable there. 0 only queries.

@@ -7,9 +7,28 @@
 namespace stripeflow {
 namespace {
 
-constexpr std::size_t kConcurrentQueryCount = 64;
-constexpr Duration kQueryTimeout = 1s;
+constexpr Duration kCallTimeout = 5s;
+// The other peers get this long after the required answers, whose disks may have been rolled back
+// too.
+constexpr Duration kLateAnswerTimeout = 1s;
 constexpr Duration kRetryDelay = 100ms;
+
+// Returns an empty reply if the cluster has given up the disk of `peer`.
+Task<Result<PeerPositionReply>> QueryPeer(MetaClient& meta, Network& network,
+                                          const ServerOptions& options, ServerId peer,
+                                          std::uint64_t disk_id) {
+  const TimePoint deadline = meta.loop().Now() + kCallTimeout;
+  // A peer that restarts may register another address.
+  SF_CO_ASSIGN_OR_RETURN(const auto view, co_await meta.GetView(kHeartbeatInterval, deadline));
+  const ServerInfo* info = view->FindServer(peer);
+  if (info == nullptr || info->shard.is_rebuilt) co_return PeerPositionReply();
+  // With a server id, the channel would refuse a peer that is starting too.
+  Channel channel(meta.loop(), network, {.secret = options.cluster_key}, info->address);
+  SF_CO_ASSIGN_OR_RETURN(const auto identity, co_await channel.WaitUntilConnected(deadline));
+  if (identity.server_id != peer) co_return MakeError(ENOTCONN, "the peer is not server={}", peer);
+  const PeerPositionRequest request{disk_id};
+  co_return co_await channel.Call(request, deadline);
+}
 
 }  // namespace
 
@@ -46,60 +65,59 @@ Task<Status> PeerPositionTable::SaveEntries() {
 }
 
 Task<LogPosition> QueryPeerPositions(MetaClient& meta, Network& network,
-                                     const ServerOptions& options,
-                                     const RegisterReply& registration, std::uint64_t disk_id) {
+                                     const ServerOptions& options, std::uint64_t disk_id) {
   EventLoop& loop = meta.loop();
-  TimePoint deadline = loop.Now() + registration.view.settings.GetLeaseDuration() / 2;
+  const GetPositionPeersRequest request{options.server_id};
+  Result<PositionPeers> record = co_await meta.Call(request, loop.Now() + kCallTimeout);
+  while (!record.ok()) {
+    co_await SleepFor(loop, kRetryDelay);
+    record = co_await meta.Call(request, loop.Now() + kCallTimeout);
+  }
+  TimePoint deadline = options.accepts_data_loss ? loop.Now() + kCallTimeout : TimePoint::max();
   LogPosition position = 0;
+  std::size_t answer_count = 0;
   std::set<ServerId> pending_peers;
   Condition answered(loop);
-  Semaphore permits(loop, kConcurrentQueryCount);
-  const auto query_once = [&](ServerId peer) -> Task<Result<PeerPositionReply>> {
-    // A peer that restarts may register another address.
-    SF_CO_ASSIGN_OR_RETURN(const auto view, co_await meta.GetView(kQueryTimeout, deadline));
-    const ServerInfo* info = view->FindServer(peer);
-    if (info == nullptr || info->IsActing()) co_return PeerPositionReply();
-    const Semaphore::Permit permit = co_await permits.Acquire();
-    // With a server id, the channel would refuse a peer that is starting too.
-    Channel channel(loop, network, {.secret = options.cluster_key}, info->address);
-    SF_CO_ASSIGN_OR_RETURN(const auto identity, co_await channel.WaitUntilConnected(deadline));
-    if (identity.server_id != peer)
-      co_return MakeError(ENOTCONN, "the peer is not server={}", peer);
-    const PeerPositionRequest request{disk_id};
-    co_return co_await channel.Call(request, deadline);
-  };
-  const auto query_until_answered = [&](ServerId peer) -> Task<> {
-    Result<PeerPositionReply> reply = co_await query_once(peer);
-    while (!reply.ok()) {
+  const auto query_until_answered = [&](PositionPeer peer) -> Task<> {
+    while (true) {
+      const auto reply = co_await QueryPeer(meta, network, options, peer.server, disk_id);
+      if (reply.ok()) {
+        position = std::max(position, reply->position);
+        if (peer.disk_id != 0 && reply->disk_id == peer.disk_id &&
+            ++answer_count > GetSkippablePeerCount(record->peers.size()))
+          deadline = std::min(deadline, loop.Now() + kLateAnswerTimeout);
+        break;
+      }
       co_await SleepFor(loop, kRetryDelay);
-      reply = co_await query_once(peer);
     }
-    position = std::max(position, reply->position);
-    pending_peers.erase(peer);
-    if (pending_peers.size() == 1) deadline = std::min(deadline, loop.Now() + kQueryTimeout);
+    pending_peers.erase(peer.server);
     answered.NotifyAll();
   };
-  for (const ServerInfo& peer : registration.view.servers) {
-    const bool was_down =
-        peer.expired_revision != 0 && peer.expired_revision <= registration.published.view_revision;
-    if (peer.id != options.server_id && !peer.IsActing() && !was_down)
-      pending_peers.insert(peer.id);
-  }
   TaskScope queries;
-  for (const ServerId peer : std::set(pending_peers)) queries.Spawn(query_until_answered(peer));
-  while (!pending_peers.empty() && loop.Now() < deadline) co_await answered.WaitUntil(deadline);
-  if (!pending_peers.empty()) {
-    spdlog::warn("server {}: starts without the log positions that servers={} may keep for it",
-                 options.server_id, fmt::join(pending_peers, ","));
+  for (const PositionPeer& peer : record->peers) {
+    pending_peers.insert(peer.server);
+    queries.Spawn(query_until_answered(peer));
+  }
+  for (TimePoint log_time = loop.Now() + kCallTimeout;
+       !pending_peers.empty() && loop.Now() < deadline;) {
+    if (loop.Now() >= log_time) {
+      spdlog::warn(
+          "server {}: waiting for any of servers=[{}] to confirm that this disk is current. If "
+          "their disks are lost, start it with \"stripeflow server replace --accept-data-loss\"",
+          options.server_id, fmt::join(pending_peers, ","));
+      log_time = loop.Now() + 2 * kCallTimeout;
+    }
+    co_await answered.WaitUntil(std::min(deadline, log_time));
   }
   co_return position;
 }
 
 Task<> AnnounceNewServer(EventLoop& loop, Network& network, const ServerOptions& options,
-                         const ClusterView& view) {
-  if (view.servers.size() > kPositionPeerCount + 1) co_return;
+                         ClusterView view) {
+  if (view.servers.size() > kMaxPositionPeerCount + 1) co_return;
   const auto call_peer = [&](std::size_t index) -> Task<> {
-    if (!view.servers[index].HasLiveDisk()) co_return;
+    if (!view.servers[index].HasLiveDisk() || view.servers[index].id == options.server_id)
+      co_return;
     Channel channel(loop, network, {.secret = options.cluster_key}, view.servers[index].address);
     const RefreshViewRequest request;
     std::ignore = co_await channel.Call(request, loop.Now() + kHeartbeatInterval);

@@ -32,14 +32,13 @@ class PeerPositionTable {
   std::map<std::uint64_t, Entry> entries_;  // By disk id.
 };
 
-// Returns the highest position of the disk that a peer reports. Servers that are down must not
-// block this one, so it waits for at most half a lease, and less for only one of several peers.
+// Returns the highest position of the disk that its PositionPeers report. It waits until enough of
+// their disks has answered or all are lost, unless `options` accept a loss of data.
 Task<LogPosition> QueryPeerPositions(MetaClient& meta, Network& network,
-                                     const ServerOptions& options,
-                                     const RegisterReply& registration, std::uint64_t disk_id);
+                                     const ServerOptions& options, std::uint64_t disk_id);
 
 // In a cluster of a few servers, has the live ones fetch a view that includes this new server.
 Task<> AnnounceNewServer(EventLoop& loop, Network& network, const ServerOptions& options,
-                         const ClusterView& view);
+                         ClusterView view);
 
 }  // namespace stripeflow

@@ -1,7 +1,7 @@
 #include "server/position_publisher.h"
 
-#include <functional>
 #include <map>
+#include <set>
 
 namespace stripeflow {
 namespace {
@@ -9,6 +9,24 @@ namespace {
 // Without an answer of the metadata service for this long, the peers get the positions too.
 constexpr Duration kFallbackDelay = 250ms;
 constexpr Duration kRetryDelay = 100ms;
+
+// Returns live servers of distinct other domains. It never returns only one, because the start of
+// `self` after a crash would then depend on one domain.
+std::vector<PositionPeer> ChoosePeers(const ClusterView& view, ServerId self) {
+  // Starting after `self` spreads the load.
+  const std::size_t first_index =
+      std::ranges::upper_bound(view.servers, self, {}, &ServerInfo::id) - view.servers.begin();
+  std::set<DomainId> domains = {view.GetDomain(self)};
+  std::vector<PositionPeer> peers;
+  for (std::size_t step = 0; step < view.servers.size() && peers.size() < kMaxPositionPeerCount;
+       ++step) {
+    const ServerInfo& server = view.servers[(first_index + step) % view.servers.size()];
+    if (server.HasLiveDisk() && domains.insert(server.GetDomain()).second)
+      peers.push_back({server.id, server.incarnation});
+  }
+  if (peers.size() == 1) peers.clear();
+  return peers;
+}
 
 }  // namespace
 
@@ -22,22 +40,35 @@ PositionPublisher::PositionPublisher(MetaClient& meta, Network& network, Store& 
       server_id_(options.server_id),
       incarnation_(incarnation),
       call_timeout_(membership.view().settings.GetLeaseDuration() / 2),
-      flushed_(loop_),
-      channels_(loop_, network, {.secret = options.cluster_key}, kPositionPeerCount) {
+      flushed_position_(store.GetPosition()),
+      confirmed_position_(flushed_position_),
+      changed_(loop_),
+      channels_(loop_, network, {.secret = options.cluster_key}, 2 * kMaxPositionPeerCount) {
   store_.SetFlushHandler([this](LogPosition position) {
     flushed_position_ = position;
-    flushed_.NotifyAll();
+    changed_.NotifyAll();
   });
   tasks_.Spawn(PublishInEtcd());
 }
 
 Task<> PositionPublisher::PublishInEtcd() {
   PublishPositionRequest request{server_id_, incarnation_};
-  while (true) {
-    while (request.position == flushed_position_) co_await flushed_.Wait();
+  std::optional<std::vector<PositionPeer>> recorded_peers;
+  for (Revision view_revision = 0;;) {
+    if (const ClusterView& view = membership_.view(); view.revision != view_revision) {
+      view_revision = view.revision;
+      request.peers = ChoosePeers(view, server_id_);
+    }
+    request.view_revision = recorded_peers == request.peers ? 0 : view_revision;
+    if (request.position == flushed_position_ && request.view_revision == 0) {
+      co_await changed_.Wait();
+      continue;
+    }
+    // Until the reply, etcd may have either list.
     TaskScope fallback;
-    for (std::size_t index = 0; index < kPositionPeerCount; ++index)
-      fallback.Spawn(SendToPeer(index));
+    if (recorded_peers && !recorded_peers->empty() && !request.peers.empty()) {
+      fallback.Spawn(PublishOnPeers({*recorded_peers, request.peers}));
+    }
     while (true) {
       request.position = flushed_position_;
       const auto reply = co_await meta_.Call(request, loop_.Now() + call_timeout_);
@@ -45,53 +76,53 @@ Task<> PositionPublisher::PublishInEtcd() {
       if (reply.ok()) break;
       co_await SleepFor(loop_, kRetryDelay);
     }
+    recorded_peers = request.peers;
     ConfirmPosition(request.position);
   }
 }
 
-Task<> PositionPublisher::SendToPeer(std::size_t peer_index) {
+Task<> PositionPublisher::PublishOnPeers(std::array<std::vector<PositionPeer>, 2> lists) {
   co_await SleepFor(loop_, kFallbackDelay);
-  for (LogPosition sent_position = 0;;) {
-    while (sent_position == flushed_position_) co_await flushed_.Wait();
-    const std::vector<const ServerInfo*> peers = ListPeers();
-    if (peer_index < peers.size() && membership_.lease().IsValid()) {
-      const std::shared_ptr<Channel> channel = channels_.GetChannel(*peers[peer_index]);
-      const PeerPositionRequest request{store_.GetIdentity()->disk_id, flushed_position_};
+  std::map<std::pair<ServerId, Incarnation>, LogPosition> stored_positions;
+  const auto send_positions = [&](PositionPeer peer, LogPosition* stored_position) -> Task<> {
+    while (true) {
+      while (*stored_position == flushed_position_) co_await changed_.Wait();
+      const LogPosition position = flushed_position_;
+      co_await SendToPeer(peer, position);
+      *stored_position = position;
+      const auto lacks_position = [&](const PositionPeer& other) {
+        return stored_positions.at({other.server, other.incarnation}) < position;
+      };
+      const auto has_position = [&](const std::vector<PositionPeer>& peers) {
+        return std::cmp_less_equal(std::ranges::count_if(peers, lacks_position),
+                                   GetSkippablePeerCount(peers.size()));
+      };
+      if (std::ranges::all_of(lists, has_position)) ConfirmPosition(position);
+    }
+  };
+  for (const std::vector<PositionPeer>& peers : lists) {
+    for (const PositionPeer& peer : peers)
+      stored_positions[{peer.server, peer.incarnation}] = confirmed_position_;
+  }
+  TaskScope senders;
+  for (auto& [peer, position] : stored_positions)
+    senders.Spawn(send_positions({peer.first, peer.second}, &position));
+  co_await SleepUntil(loop_, TimePoint::max());
+}
+
+Task<> PositionPublisher::SendToPeer(PositionPeer peer, LogPosition position) {
+  const PeerPositionRequest request{store_.GetIdentity()->disk_id, position};
+  while (true) {
+    const ServerInfo* info = membership_.view().FindServer(peer.server);
+    if (info != nullptr && membership_.lease().IsValid()) {
+      const std::shared_ptr<Channel> channel = channels_.GetChannel(*info);
       const auto reply = co_await channel->Call(request, loop_.Now() + call_timeout_);
-      if (reply.ok()) {
-        ConfirmPosition(sent_position = request.position);
-        continue;
-      }
+      // Otherwise the peer may run on another disk than the recorded one.
+      if (reply.ok() && reply->disk_incarnation == peer.incarnation) co_return;
       if (reply.status().code() == ETIMEDOUT) channel->Disconnect("no reply");
     }
     co_await SleepFor(loop_, kRetryDelay);
   }
-}
-
-std::vector<const ServerInfo*> PositionPublisher::ListPeers() const {
-  const ClusterView& view = membership_.view();
-  std::vector<const ServerInfo*> peers;
-  for (const ServerInfo& server : view.servers) {
-    if (server.id != server_id_ && !server.IsActing()) peers.push_back(&server);
-  }
-  // Starting after this server's id spreads the load.
-  std::rotate(peers.begin(), std::ranges::upper_bound(peers, server_id_, {}, &ServerInfo::id),
-              peers.end());
-  const auto shares_domain = [domain = view.GetDomain(server_id_)](const ServerInfo* peer) {
-    return peer->GetDomain() == domain;
-  };
-  const auto is_live_elsewhere = [&](const ServerInfo* peer) {
-    return peer->is_live && !shares_domain(peer);
-  };
-  if (std::ranges::any_of(peers, is_live_elsewhere)) std::erase_if(peers, shares_domain);
-  std::map<DomainId, const ServerInfo*> first_peers;
-  for (const ServerInfo* peer : peers) first_peers.try_emplace(peer->GetDomain(), peer);
-  std::stable_partition(peers.begin(), peers.end(), [&](const ServerInfo* peer) {
-    return first_peers[peer->GetDomain()] == peer;
-  });
-  // The others may have started since the last heartbeat.
-  std::stable_partition(peers.begin(), peers.end(), std::mem_fn(&ServerInfo::is_live));
-  return peers;
 }
 
 void PositionPublisher::ConfirmPosition(LogPosition position) {

@@ -7,8 +7,8 @@
 namespace stripeflow {
 
 // While it exists, the store commits a batch only once its position is durable outside the disk: in
-// etcd or, while the metadata service does not answer, on another server. A disk that is rolled
-// back is therefore either found stale, or lacks nothing that was ever visible (I11).
+// etcd or, while the metadata service does not answer, on its PositionPeers. A disk that is
+// rolled back is therefore either found stale, or lacks nothing that was ever visible (I11).
 class PositionPublisher {
  public:
   PositionPublisher(MetaClient& meta, Network& network, Store& store, const Membership& membership,
@@ -18,13 +18,13 @@ class PositionPublisher {
 
   // Whether flushed batches wait for their publication.
   bool is_pending() const { return confirmed_position_ < flushed_position_; }
+  void NoteViewChange() { changed_.NotifyAll(); }
 
  private:
   Task<> PublishInEtcd();
-  // Sends the positions to the peer at `peer_index` of ListPeers, after a delay.
-  Task<> SendToPeer(std::size_t peer_index);
-  // The most independent ones first.
-  std::vector<const ServerInfo*> ListPeers() const;
+  // After a delay, confirms each position once enough peers of each of `lists` have stored it.
+  Task<> PublishOnPeers(std::array<std::vector<PositionPeer>, 2> lists);
+  Task<> SendToPeer(PositionPeer peer, LogPosition position);
   void ConfirmPosition(LogPosition position);
 
   MetaClient& meta_;
@@ -36,7 +36,7 @@ class PositionPublisher {
   const Duration call_timeout_;
   LogPosition flushed_position_ = 0;
   LogPosition confirmed_position_ = 0;
-  Condition flushed_;
+  Condition changed_;
   ChannelTable channels_;
   TaskScope tasks_;
 };

@@ -117,13 +117,10 @@ Task<Result<RegisterReply>> RegisterServer(MetaClient& meta, Network& network, S
   request.disk_id = identity.disk_id;
   SF_CO_ASSIGN_OR_RETURN(RegisterReply reply,
                          co_await TakeIncarnation(meta, request, view.settings.GetLeaseDuration()));
-  if (reply.disk_state == DiskState::kNew && !options.IsActing()) {
-    co_await AnnounceNewServer(meta.loop(), network, options, reply.view);
-  }
   // Only after the registration is the previous incarnation certain to send no further position.
   LogPosition peer_position = 0;
   if (reply.disk_state == DiskState::kUnclean && !request.is_returning) {
-    peer_position = co_await QueryPeerPositions(meta, network, options, reply, identity.disk_id);
+    peer_position = co_await QueryPeerPositions(meta, network, options, identity.disk_id);
   }
   while (peer_position > request.position && reply.disk_state != DiskState::kStale) {
     const PublishPositionRequest publication{options.server_id, reply.incarnation, peer_position};

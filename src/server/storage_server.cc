@@ -146,7 +146,11 @@ class StorageServer::Implementation {
 
   Task<Result<PeerPositionReply>> HandlePeerPosition(PeerPositionRequest request) {
     if (!peer_positions_) co_return MakeNoDiskError(options_.server_id);
-    co_return co_await peer_positions_->HandleRequest(request);
+    SF_CO_ASSIGN_OR_RETURN(PeerPositionReply reply,
+                           co_await peer_positions_->HandleRequest(request));
+    reply.disk_id = store_.GetIdentity().value_or(StoreIdentity()).disk_id;
+    reply.disk_incarnation = store_.GetLastIncarnation();
+    co_return reply;
   }
 
   Task<Result<EmptyReply>> RefreshView() {
@@ -194,6 +198,7 @@ class StorageServer::Implementation {
     if (host_) host_->on_view(view);
     health_->UpdateView(view);
     if (snapshots_) snapshots_->NoteView(view);
+    if (publisher_) publisher_->NoteViewChange();
     if (data_path_) data_path_->UpdatePeers(view);
     if (!options_.IsActing()) return acting_owners_.UpdateView(view, *service_);
     const ServerInfo* self = view.FindServer(options_.server_id);
@@ -262,6 +267,8 @@ class StorageServer::Implementation {
     SF_CO_ASSIGN_OR_RETURN(
         auto pool, BufferPool::Create(options_.flows.write_pool_size / chunk_size, chunk_size));
     const TimePoint lease_expiry = loop_.Now() + ChangeTable::kMaxLeaseTime;
+    if (registration.disk_state == DiskState::kNew && !options_.IsActing())
+      co_await AnnounceNewServer(loop_, network_, options_, membership_->view());
     for (bool is_synchronized = false; !is_synchronized;) {
       const Status status = co_await events_->Synchronize();
       is_synchronized = status.ok();

@@ -53,9 +53,9 @@ using MetaRequests = std::tuple<
     GetMembershipSnapshotRequest, ReportMembershipRequest, WaitForSnapshotsRequest,
     ReleaseRetainedFilesRequest, GetMetadataSpaceRequest, FileIdFloorRequest, UpdateDomainRequest,
     ReportSpaceRequest, FenceMigrationsRequest, AbortMigrationRequest, RegisterCopyRequest,
-    ReplaceFileRequest, CheckNotMigratedRequest, ReportUnreachableRequest, PublishPositionRequest,
-    ExchangeEtcdPositionRequest, GetRequestEpochRequest, TruncateStateRequest, AppendStateRequest,
-    RecordAppendVersionsRequest, FindLaterAppendRequest>;
+    ReplaceFileRequest, CheckNotMigratedRequest, GetPositionPeersRequest, ReportUnreachableRequest,
+    PublishPositionRequest, ExchangeEtcdPositionRequest, GetRequestEpochRequest,
+    TruncateStateRequest, AppendStateRequest, RecordAppendVersionsRequest, FindLaterAppendRequest>;
 
 // Calls `visit` with a default value of the type of `Types` that `selector` selects.
 template <typename Types, typename Visitor>

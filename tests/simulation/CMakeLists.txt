@@ -25,8 +25,6 @@ set(run_options --seeds 1000 --seeds-per-job 300 --check-coverage)
 if(STRIPEFLOW_SANITIZE)
   set(run_options --seeds-per-job 40)
 endif()
-# A known issue: see journal/bugs/failed-replacement-exits-at-restore.md.
-list(APPEND run_options --expect-failure 3772 "was replaced by the process")
 add_test(NAME Simulation.RandomSeeds COMMAND simulate ${run_options})
 set_tests_properties(Simulation.RandomSeeds PROPERTIES LABELS simulation TIMEOUT 3600 RUN_SERIAL ON)
 

@@ -113,8 +113,8 @@ class FullCatchUpTest : public FailoverTest {
     scenario_->Write(*file_, kWholeFile);
     simulator::Drive& drive = GetServer(0).drive();
     drive.options() = {.capacity = drive.contents().allocated_size, .is_index_read_only = true};
-    // The partition delays the catch-up until the log is full.
-    for (ServerId id = 1; id < config_.server_count; ++id) {
+    // The partition delays the catch-up until the log is full. The start itself needs one peer.
+    for (ServerId id = 2; id < config_.server_count; ++id) {
       scenario_->fabric().Partition(GetServer(0).host(), GetServer(id).host());
     }
     GetServer(0).Start();

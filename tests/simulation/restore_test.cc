@@ -91,6 +91,9 @@ class RestoreTest : public testing::Test {
     const std::string snapshot = GetServer(0).drive().contents().membership_snapshot;
     GetServer(1).Kill();
     scenario_->Write(*file_, {0, 2 * kWholeFile.size});
+    SetSnapshots(snapshot);
+  }
+  void SetSnapshots(const std::string& snapshot) {
     for (const auto& server : scenario_->servers())
       server->drive().contents().membership_snapshot = snapshot;
   }
@@ -409,6 +412,28 @@ TEST_F(RestoreTest, AReplacedProcessDoesNotReturnOnceItsReplacementHasRegistered
   EXPECT_FALSE(DoesReplacedProcessReturn([&] { return GetServer(0).GetStatus().incarnation > 1; },
                                          /*kills_replacement=*/false));
   ExpectIntactDuringAndAfterRepair();
+}
+
+TEST_F(RestoreTest, AReplacementThatMissesTheRestoreRegistersAgain) {
+  for (const bool has_failover : {false, true}) {
+    config_.has_failover = has_failover;
+    Start();
+    scenario_->RunFor(5s);
+    const std::string snapshot = GetServer(1).drive().contents().membership_snapshot;
+    GetServer(0).ReplaceDrive({});
+    GetServer(0).Start();
+    ASSERT_TRUE(scenario_->RunUntil([&] { return GetServer(0).GetStatus().incarnation > 1; }, 1min,
+                                    "expected a registration"));
+    GetServer(0).SetPaused(true);
+    scenario_->RestoreEtcd(backup_);
+    scenario_->RunFor(1s);
+    SetSnapshots(snapshot);
+    scenario_->Run(scenario_->AcceptRestore());
+    scenario_->RunFor(5 * config_.lease_duration);
+    GetServer(0).SetPaused(false);
+    ExpectIntactDuringAndAfterRepair();
+    EXPECT_EQ(GetServer(0).exit_status().value_or(Status()).message(), "");
+  }
 }
 
 // A known issue.

@@ -31,6 +31,15 @@ void ExpectRefusedStart(Scenario& scenario, ServerNode& server) {
   EXPECT_EQ(server.exit_status()->code(), EMEDIUMTYPE);
 }
 
+void ExpectRefusalOncePeerStarts(Scenario& scenario, ServerNode& server, ServerNode& peer) {
+  server.Start();
+  scenario.RunFor(5 * scenario.config.lease_duration);
+  EXPECT_EQ(server.GetStatus().state, ServerState::kStarting);
+  peer.Start();
+  scenario.RunFor(5 * scenario.config.lease_duration);
+  EXPECT_EQ(server.exit_status().value_or(Status()).code(), EMEDIUMTYPE);
+}
+
 TEST(ShortRollbackTest, IsRefusedWithoutParity) {
   Scenario scenario({.server_count = 1, .redundancy = Redundancy::kNone});
   ExpectRefusedStart(scenario, RollBackOverwrite(scenario, CreateIdleFile(scenario)));
@@ -73,8 +82,46 @@ TEST(ShortRollbackTest, IsRefusedAfterAMetadataOutageAndAPowerLossOfAllServers) 
   ExpectRefusedStart(scenario, home);
 }
 
-TEST(ShortRollbackTest, APausedPeerBlocksNeitherWritesInAMetadataOutageNorARestart) {
+TEST(ShortRollbackTest, AStartAfterAMetadataOutageWaitsForAPeerWithItsPosition) {
   Scenario scenario({.server_count = 3, .meta_count = 1, .redundancy = Redundancy::kNone});
+  TrackedFile& file = CreateIdleFile(scenario);
+  scenario.metas()[0]->Kill();
+  ServerNode& home = RollBackOverwrite(scenario, file);
+  for (const auto& server : scenario.servers()) server->CutPower();
+  scenario.metas()[0]->Start();
+  // The answer of an empty disk proves nothing.
+  ServerNode& replaced_peer = scenario.GetHome(file, kStripeSize);
+  replaced_peer.ReplaceDrive({});
+  replaced_peer.options().accepts_data_loss = true;
+  replaced_peer.Start();
+  ExpectRefusalOncePeerStarts(scenario, home, scenario.GetHome(file, 2 * kStripeSize));
+}
+
+TEST(ShortRollbackTest, APeerWhoseLeaseHasExpiredConfirmsNoWrite) {
+  Scenario scenario({.server_count = 2, .meta_count = 1, .redundancy = Redundancy::kNone});
+  TrackedFile& file = CreateIdleFile(scenario);
+  ServerNode& peer = scenario.GetHome(file, kStripeSize);
+  peer.Kill();
+  scenario.RunFor(5 * scenario.config.lease_duration);
+  scenario.metas()[0]->Kill();
+  peer.Start();
+  const Store& store = *scenario.GetHome(file, 0).store();
+  const LogPosition position = store.GetPosition();
+  EXPECT_EQ(GetStatus(scenario.Run(scenario.client().Write(file, {kUnit}, 5s))).code(), ETIMEDOUT);
+  EXPECT_EQ(store.GetPosition(), position);
+}
+
+TEST(ShortRollbackTest, AnAcceptedLossEndsTheWaitForThePeers) {
+  Scenario scenario({.server_count = 3, .redundancy = Redundancy::kNone});
+  TrackedFile& file = CreateIdleFile(scenario);
+  for (const auto& server : scenario.servers()) server->CutPower();
+  scenario.GetHome(file, 0).options().accepts_data_loss = true;
+  scenario.GetHome(file, 0).Start();
+  EXPECT_EQ(scenario.Read(file, kUnit).size(), kUnit.size);
+}
+
+TEST(ShortRollbackTest, APausedPeerBlocksNeitherWritesInAMetadataOutageNorARestart) {
+  Scenario scenario({.server_count = 6, .meta_count = 1, .redundancy = Redundancy::kNone});
   TrackedFile& file = CreateIdleFile(scenario);
   scenario.GetHome(file, kStripeSize).SetPaused(true);
   scenario.metas()[0]->Kill();
@@ -87,6 +134,32 @@ TEST(ShortRollbackTest, APausedPeerBlocksNeitherWritesInAMetadataOutageNorAResta
   scenario.GetHome(file, 0).Start();
   scenario.metas()[0]->Start();
   EXPECT_EQ(scenario.Read(file, kUnit).size(), kUnit.size);
+}
+
+TEST(ShortRollbackTest, APeerThatAWriteHasSkippedDoesNotConfirmTheDiskAlone) {
+  Scenario scenario({.server_count = 6, .meta_count = 1, .redundancy = Redundancy::kNone});
+  TrackedFile& file = CreateIdleFile(scenario);
+  ServerNode& skipped_peer = scenario.GetHome(file, kStripeSize);
+  scenario.metas()[0]->Kill();
+  skipped_peer.Kill();
+  ServerNode& home = RollBackOverwrite(scenario, file);
+  for (const auto& server : scenario.servers()) server->CutPower();
+  scenario.metas()[0]->Start();
+  skipped_peer.Start();
+  ExpectRefusalOncePeerStarts(scenario, home, scenario.GetHome(file, 2 * kStripeSize));
+}
+
+// That peer could be the only one to answer at the next start.
+TEST(ShortRollbackTest, AWriteInAMetadataOutageWaitsForAPeerThatHasJustStopped) {
+  Scenario scenario({.server_count = 3, .meta_count = 1, .redundancy = Redundancy::kNone});
+  TrackedFile& file = CreateIdleFile(scenario);
+  scenario.GetHome(file, kStripeSize).SetPaused(true);
+  scenario.metas()[0]->Kill();
+  const auto write = scenario.Start(scenario.client().Write(file, {kUnit}, kLongTimeout));
+  scenario.RunFor(1s);
+  EXPECT_FALSE(*write);
+  scenario.metas()[0]->Start();
+  SF_EXPECT_OK(scenario.Wait(write));
 }
 
 TEST(ShortRollbackTest, AServerWithoutPeersWaitsForTheMetadataService) {

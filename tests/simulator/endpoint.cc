@@ -162,6 +162,14 @@ void Endpoint::LosePower() {
 
 void Endpoint::Send(SegmentType type, ByteVector bytes) {
   if (type == SegmentType::kClose && std::exchange(is_close_sent_, true)) return;
+  // A slow link delivers some bytes each second, so the receiver does not find it silent.
+  for (const std::uint64_t limit : {host_.bytes_per_second, peer_->host_.bytes_per_second}) {
+    while (limit != 0 && bytes.size() > limit) {
+      const auto end = bytes.begin() + static_cast<std::ptrdiff_t>(limit);
+      Send(type, ByteVector(bytes.begin(), end));
+      bytes.erase(bytes.begin(), end);
+    }
+  }
   TimePoint arrival_time = fabric_.ComputeArrivalTime(host_, peer_->host_, bytes.size());
   if (type == SegmentType::kConnect) arrival_time += host_.connect_delay;
   sent_segments_.push_back({type, arrival_time, std::move(bytes)});

@@ -159,6 +159,33 @@ TEST_F(RollbackTest, EachRestoreOfTheSameBackupMustBeAccepted) {
   }
 }
 
+// The servers' witnesses advance only with mutations, but each write of data adds revisions too.
+TEST_F(RollbackTest, RevisionsRiseAboveThoseThatNoServerHasWitnessed) {
+  for (int restore_count = 0; restore_count < 2; ++restore_count) {
+    for (int count = 0; count < 20'000; ++count)
+      ASSERT_TRUE(database_.Apply({.puts = {{"key"}}}).ok());
+    ASSERT_EQ(GetCode(ReportSpaceRequest{.server = 0}), 0);
+    const Revision view_revision = GetView().revision;
+    for (std::size_t index = 0; index < kServiceCount; ++index) StopService(index);
+    simulator_.RunFor(100ms);
+    database_ = backup_;
+    RestartServices();
+    AcceptRestore();
+    EXPECT_GT(GetView().revision, view_revision);
+  }
+}
+
+TEST_F(RollbackTest, ARestorePassesAWitnessThatIsAheadOfTheClockInFewTransactions) {
+  constexpr Revision kWitnessedRevision = Revision{1} << 55;
+  heartbeats_[0].witness.event_revision = kWitnessedRevision;
+  database_ = backup_;
+  ASSERT_NO_FATAL_FAILURE(AcceptRestore());
+  EXPECT_GT(GetView().revision, kWitnessedRevision);
+  EXPECT_LT(database_.GetStatus().revision, backup_.GetStatus().revision + 200);
+  EXPECT_EQ(Rename("/current", "/previous"), 0);
+  EXPECT_GT(LookUp("/previous")->entry_revision, kWitnessedRevision);
+}
+
 TEST_F(RollbackTest, AServerThatWasAbsentAtTheRestoreIsAdmittedAndMissesNoEvent) {
   FileId last_file = 0;
   for (int index = 0; index < 500; ++index) {
