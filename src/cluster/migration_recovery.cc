@@ -104,13 +104,29 @@ Status RemoveTemporaryCopies(ClusterMonitor& monitor, const MigrationSurvey& sur
   return {};
 }
 
-// Waits until `lock_deadline` for the release of the locks that the backup has.
-Status ReplaceOriginal(ClusterMonitor& monitor, const DetachedCopy& copy, TimePoint lock_deadline) {
+// The repairs after a restore leave out the files without metadata.
+bool DoCopiesNeedRepair(const ClusterView& view) {
+  return view.settings.redundancy == Redundancy::kParity ||
+         std::ranges::any_of(view.servers, &ServerInfo::MayLackUnknownFiles);
+}
+
+// Only stages the replacement if the copy needs a repair. Waits until `lock_deadline` for the
+// release of the locks that the backup has.
+Status ReplaceOriginal(ClusterMonitor& monitor, const ClusterView& view, const DetachedCopy& copy,
+                       TimePoint lock_deadline) {
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     SF_ASSIGN_OR_RETURN(const FileInfo original, LookUpFile(monitor, copy.original));
-    const ReplaceFileRequest request{
+    ReplaceFileRequest request{
         .original = original, .copy = copy.id, .creates_copy = true, .origin = copy.origin};
-    const Status status = monitor.CallMeta(request, kMigrationCallTimeout).status();
+    for (const ServerId id : copy.origin.layout.servers) {
+      if (const ServerInfo* server = view.FindServer(id))
+        request.sealed_servers.push_back({id, server->incarnation});
+    }
+    const Status status =
+        (DoCopiesNeedRepair(view)
+             ? monitor.CallMeta(StageReplacementRequest{request}, kMigrationCallTimeout)
+             : monitor.CallMeta(request, kMigrationCallTimeout))
+            .status();
     if (status.code() != ETXTBSY || monitor.loop().Now() >= lock_deadline) {
       return status.WithContext(
           fmt::format("cannot recover file={} ({})", original.id, original.name));
@@ -118,12 +134,11 @@ Status ReplaceOriginal(ClusterMonitor& monitor, const DetachedCopy& copy, TimePo
   }
 }
 
-// The repairs after a restore leave out the files without metadata. This has the servers start them
-// again, and waits until they serve.
+// Executes the staged replacements, and waits until the servers serve again.
 Status RepeatRestoreRepairs(ClusterMonitor& monitor) {
   SF_RETURN_IF_ERROR(WaitForSnapshots(monitor));
   const ClusterSnapshot earlier = monitor.TakeSnapshot(kListTimeout);
-  SF_RETURN_IF_ERROR(monitor.CallMeta(AcceptRestoreRequest(), kMigrationCallTimeout));
+  SF_RETURN_IF_ERROR(monitor.CallMeta(ApplyStagedReplacementsRequest(), kMigrationCallTimeout));
   const TimePoint deadline =
       monitor.loop().Now() + 2 * earlier.settings.GetLeaseDuration() + kMigrationCallTimeout;
   for (; monitor.loop().Now() < deadline; std::this_thread::sleep_for(kPollInterval)) {
@@ -135,7 +150,7 @@ Status RepeatRestoreRepairs(ClusterMonitor& monitor) {
     };
     if (std::ranges::none_of(earlier.servers, is_pending)) return {};
   }
-  return MakeError(ETIMEDOUT, "the files are recovered, but not all servers have resumed");
+  return MakeError(ETIMEDOUT, "not all servers have resumed; repeat the command once they have");
 }
 
 }  // namespace
@@ -193,15 +208,23 @@ Status RecoverCopies(ClusterMonitor& monitor, const std::vector<DetachedCopy>& c
   Status status;
   SF_ASSIGN_OR_RETURN(const ClusterView view,
                       monitor.CallMeta(GetClusterViewRequest(), kMigrationCallTimeout));
-  const bool needs_repair = view.settings.redundancy == Redundancy::kParity ||
-                            std::ranges::any_of(view.servers, &ServerInfo::MayLackUnknownFiles);
   const TimePoint lock_deadline = monitor.loop().Now() + 3 * view.settings.GetLeaseDuration();
   for (const DetachedCopy& copy : copies) {
-    const Status copy_status = IgnoreError(ReplaceOriginal(monitor, copy, lock_deadline), ESTALE);
+    const Status copy_status =
+        IgnoreError(ReplaceOriginal(monitor, view, copy, lock_deadline), ESTALE);
     if (status.ok()) status = copy_status;
   }
-  if (needs_repair && !copies.empty()) SF_RETURN_IF_ERROR(RepeatRestoreRepairs(monitor));
-  return status;
+  if (DoCopiesNeedRepair(view) && !copies.empty())
+    SF_RETURN_IF_ERROR(RepeatRestoreRepairs(monitor));
+  SF_RETURN_IF_ERROR(status);
+  for (const DetachedCopy& copy : copies) {
+    SF_ASSIGN_OR_RETURN(const bool has_name, HasPermanentName(monitor, copy.original));
+    if (!has_name) continue;
+    return MakeError(
+        EAGAIN, "file={} or one of its servers has changed during the recovery; repeat the command",
+        copy.original);
+  }
+  return {};
 }
 
 Status AbortMigrations(ClusterMonitor& monitor, const MigrationSurvey& survey) {

@@ -47,7 +47,8 @@ constexpr bool kNeedsConfirmedEtcd =
     kIsNoneOf<Request, GetClusterViewRequest, GetRequestEpochRequest, RegisterRequest,
               HeartbeatRequest, PublishPositionRequest, GetPositionPeersRequest,
               GetFileEventsRequest, RenewSessionRequest, AcceptRestoreRequest,
-              ReportMembershipRequest, GetMetadataSpaceRequest, ReportLoadRequest, GetLoadRequest>;
+              ApplyStagedReplacementsRequest, ReportMembershipRequest, GetMetadataSpaceRequest,
+              ReportLoadRequest, GetLoadRequest>;
 
 // A deletion of an open file needs a session, and users cannot repeat these calls at will.
 template <typename Request>
@@ -207,6 +208,11 @@ class RunningService final : public MetaService {
         "replace_file", std::bind_front(&MigrationManager::ReplaceFile, &migrations_));
     RouteOperation<AbortMigrationRequest>(
         "abort_migration", std::bind_front(&MigrationManager::AbortMigration, &migrations_));
+    RouteOperation<StageReplacementRequest>("stage_replacement", StageReplacement);
+    Route<ApplyStagedReplacementsRequest>(
+        "apply_staged_replacements", [this](ApplyStagedReplacementsRequest) {
+          return guard_.AcceptRestore(/*keeps_staged_replacements=*/true);
+        });
     RouteOperation<RegisterCopyRequest>("register_copy", RegisterCopy);
     RouteOperation<CheckNotMigratedRequest>("check_not_migrated", CheckNotMigrated);
   }
@@ -228,7 +234,8 @@ class RunningService final : public MetaService {
     tasks_.Spawn(Repeat(SpaceLimiter::kPollInterval, [this] { return space_.Poll(); }));
     tasks_.Spawn(Repeat(RollbackGuard::kPollInterval, [this] { return guard_.Poll(); }));
     tasks_.Spawn(Repeat(LeaseTracker::kPollInterval, [this] { return membership_.CheckLeases(); }));
-    tasks_.Spawn(Repeat(LeaseTracker::kPollInterval, [this] { return restores_.FinishIfReady(); }));
+    tasks_.Spawn(Repeat(LeaseTracker::kPollInterval,
+                        [this] { return restores_.FinishIfReady(migrations_); }));
     tasks_.Spawn(
         RepeatIfConfirmed(LeaseTracker::kPollInterval, [this] { return sessions_.CheckLeases(); }));
     tasks_.Spawn(RepeatIfConfirmed(kEventLogInterval, [this] { return events_.SortNewEvents(); }));

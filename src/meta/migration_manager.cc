@@ -1,6 +1,7 @@
 #include "meta/migration_manager.h"
 
 #include "meta/lock_pages.h"
+#include "meta/rollback_guard.h"
 #include "meta/skipped_files.h"
 
 namespace stripeflow::meta {
@@ -8,6 +9,7 @@ namespace {
 
 // More than the one key that a replacement adds, so that most keys belong to existing files.
 constexpr std::uint32_t kPrunedKeyCount = 4;
+constexpr std::uint32_t kStagedPageSize = 256;
 
 Task<Result<FileInfo>> ReadOriginal(Operation& operation, EntryVersion expected) {
   SF_CO_ASSIGN_OR_RETURN(FileInfo file, co_await ReadFile(operation, expected.file));
@@ -85,15 +87,60 @@ void CopyAttributes(const ReplaceFileRequest& request, const FileInfo& original,
   ++copy.permission_version;
 }
 
-}  // namespace
-
-Task<Result<EmptyReply>> MigrationManager::ReplaceFile(Operation& operation,
-                                                       const ReplaceFileRequest& request) {
+// Returns the original and the copy, if `request` can be executed.
+Task<Result<std::pair<FileInfo, FileInfo>>> PrepareReplacement(Operation& operation,
+                                                               const ReplaceFileRequest& request) {
   SF_CO_ASSIGN_OR_RETURN(FileInfo original,
                          co_await ReadOriginal(operation, GetEntryVersion(request.original)));
   SF_CO_RETURN_IF_ERROR(co_await CheckReplacement(operation, original));
   SF_CO_RETURN_IF_ERROR(co_await CheckIncarnations(operation, request.sealed_servers));
   SF_CO_ASSIGN_OR_RETURN(FileInfo copy, co_await ReadCopy(operation, request));
+  co_return std::pair(std::move(original), std::move(copy));
+}
+
+}  // namespace
+
+Task<Result<EmptyReply>> StageReplacement(Operation& operation,
+                                          const StageReplacementRequest& request) {
+  SF_CO_ASSIGN_OR_RETURN(const auto restore, co_await operation.Read<RestoreRecord>(kRestoreKey));
+  if (restore.value.is_pending) co_return MakePendingRestoreError();
+  SF_CO_RETURN_IF_ERROR(co_await PrepareReplacement(operation, request.replacement));
+  operation.Write(kStagedReplacements.GetKey(request.replacement.original.id), request.replacement);
+  co_return EmptyReply();
+}
+
+Task<Status> MigrationManager::ApplyStagedReplacements(OperationRunner& runner) {
+  const KeyRange range = kStagedReplacements.GetRange(0, kStagedPageSize);
+  for (bool has_more = true; has_more;) {
+    SF_CO_ASSIGN_OR_RETURN(const RangeResult page, co_await ReadRange(runner.store(), range));
+    for (const KeyValue& entry : page.entries) {
+      auto apply = runner.Run<EmptyReply>(
+          [&](Operation& operation) { return ApplyStagedReplacement(operation, entry.key); });
+      SF_CO_RETURN_IF_ERROR(co_await apply);
+    }
+    has_more = page.has_more;
+  }
+  co_return Status();
+}
+
+Task<Result<EmptyReply>> MigrationManager::ApplyStagedReplacement(Operation& operation,
+                                                                  std::string key) {
+  SF_CO_ASSIGN_OR_RETURN(const auto restore, co_await operation.Read<RestoreRecord>(kRestoreKey));
+  if (!restore.value.is_pending)
+    co_return MakeError(ECANCELED, "another service has finished the restore");
+  SF_CO_ASSIGN_OR_RETURN(const auto staged, co_await operation.Read<ReplaceFileRequest>(key));
+  if (!staged.exists()) co_return EmptyReply();
+  const Status status = (co_await ReplaceFile(operation, staged.value)).status();
+  if (IsConflict(status) || status.code() == kMetaUnavailableError) co_return status;
+  if (!status.ok()) operation.DiscardWrites();
+  operation.Delete(key);
+  co_return EmptyReply();
+}
+
+Task<Result<EmptyReply>> MigrationManager::ReplaceFile(Operation& operation,
+                                                       const ReplaceFileRequest& request) {
+  SF_CO_ASSIGN_OR_RETURN(auto files, co_await PrepareReplacement(operation, request));
+  auto& [original, copy] = files;
   SF_CO_RETURN_IF_ERROR(co_await PruneRecords(operation));
   CopyAttributes(request, original, copy);
   SF_CO_RETURN_IF_ERROR(co_await tree_.ReplaceFile(operation, original, copy));

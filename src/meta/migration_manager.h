@@ -13,8 +13,10 @@ class MigrationManager {
   Task<Result<EmptyReply>> ReplaceFile(Operation& operation, const ReplaceFileRequest& request);
   Task<Result<EmptyReply>> AbortMigration(Operation& operation,
                                           const AbortMigrationRequest& request);
+  Task<Status> ApplyStagedReplacements(OperationRunner& runner);
 
  private:
+  Task<Result<EmptyReply>> ApplyStagedReplacement(Operation& operation, std::string key);
   Task<Status> RemovePendingCopy(Operation& operation, FileId original);
   // Checks the next few keys of kMigratedFiles, and deletes those whose copies were deleted.
   Task<Status> PruneRecords(Operation& operation);
@@ -24,6 +26,9 @@ class MigrationManager {
 };
 
 Task<Result<FileInfo>> FenceMigrations(Operation& operation, const FenceMigrationsRequest& request);
+
+Task<Result<EmptyReply>> StageReplacement(Operation& operation,
+                                          const StageReplacementRequest& request);
 
 // It conflicts with a concurrent replacement of the file.
 Task<Result<EmptyReply>> RegisterCopy(Operation& operation, const RegisterCopyRequest& request);

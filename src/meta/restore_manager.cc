@@ -218,7 +218,7 @@ Task<Result<EmptyReply>> RestoreManager::AddReport(ReportMembershipRequest reque
   co_return co_await update;
 }
 
-Task<Status> RestoreManager::FinishIfReady() {
+Task<Status> RestoreManager::FinishIfReady(MigrationManager& migrations) {
   if (!guard_.is_restore_pending()) co_return Status();
   const TimePoint now = runner_.loop().Now();
   const Duration lease_duration = views_.settings().GetLeaseDuration();
@@ -227,6 +227,7 @@ Task<Status> RestoreManager::FinishIfReady() {
     lease_end_time_ = now + lease_duration + lease_duration / 10;
   }
   if (now < lease_end_time_) co_return Status();
+  SF_CO_RETURN_IF_ERROR(co_await migrations.ApplyStagedReplacements(runner_));
   auto rewrite = runner_.Run<std::vector<ServerId>>(
       [this](Operation& operation) { return RewriteNextServers(operation); });
   SF_CO_ASSIGN_OR_RETURN(const std::vector<ServerId> awaited_servers, co_await rewrite);

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "meta/migration_manager.h"
 #include "meta/rollback_guard.h"
 #include "meta/view_cache.h"
 #include "protocol/meta_restore_messages.h"
@@ -21,7 +22,7 @@ class RestoreManager {
   Task<Result<EmptyReply>> AddReport(ReportMembershipRequest request);
   // Ends a pending restore once the old leases have expired and enough servers have reported. Call
   // it periodically.
-  Task<Status> FinishIfReady();
+  Task<Status> FinishIfReady(MigrationManager& migrations);
 
  private:
   // Returns the servers whose reports it waits for.

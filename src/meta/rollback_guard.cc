@@ -126,9 +126,9 @@ bool RollbackGuard::NoteChange(const EtcdChange& change) {
   return true;
 }
 
-Task<Result<EmptyReply>> RollbackGuard::AcceptRestore() {
+Task<Result<EmptyReply>> RollbackGuard::AcceptRestore(bool keeps_staged_replacements) {
   OperationRunner runner(loop_, store_);
-  auto accept = runner.Run<EmptyReply>([this](Operation& operation) -> Task<Result<EmptyReply>> {
+  auto accept = runner.Run<EmptyReply>([&](Operation& operation) -> Task<Result<EmptyReply>> {
     SF_CO_ASSIGN_OR_RETURN(const auto stored,
                            co_await operation.Read<RollbackRecord>(kRollbackKey));
     // The clock orders it after the generations that the backup lacks.
@@ -143,6 +143,8 @@ Task<Result<EmptyReply>> RollbackGuard::AcceptRestore() {
                                                .is_pending = true,
                                                .retained_ids = earlier.value.retained_ids});
     operation.transaction().deletions.push_back(kRestoreReports.GetRange());
+    if (!keeps_staged_replacements)
+      operation.transaction().deletions.push_back(kStagedReplacements.GetRange());
     operation.Write(kMembershipKey, Marker());
     co_return EmptyReply();
   });

@@ -44,7 +44,7 @@ class RollbackGuard final : public KeyValueStore {
   std::uint64_t generation() const { return generation_; }
   bool is_restore_pending() const { return is_restore_pending_; }
   // RestoreManager does the rest.
-  Task<Result<EmptyReply>> AcceptRestore();
+  Task<Result<EmptyReply>> AcceptRestore(bool keeps_staged_replacements = false);
   // Lets revisions increase across an accepted restore, so that no cache or server skips a change.
   Task<Status> RaiseRevision(Revision target_revision);
 

@@ -61,7 +61,7 @@ inline constexpr Table kRevisionFloors{"/stripeflow/revision_floor/"};
 inline constexpr Table kRestoredDisks{"/stripeflow/restored_disk/"};
 // Server id: PositionPeers.
 inline constexpr Table kPositionPeers{"/stripeflow/position_peers/"};
-// File id of a copy: the ReplaceFileRequest that the next restore executes.
+// File id of an original: ReplaceFileRequest. See StageReplacementRequest.
 inline constexpr Table kStagedReplacements{"/stripeflow/staged_replacement/"};
 
 inline constexpr Table kFiles{"/stripeflow/file/"};     // File id: FileInfo.

@@ -85,10 +85,28 @@ struct ReplaceFileRequest {
   // Its modification time applies unless a caller has set one since `original` was read.
   CopyOrigin origin;
   // The incarnations that have sealed the original, which must still be current. A later one may
-  // have stored a refused write, or have a disk without the seal.
+  // have stored a refused write, or have a disk without the seal. With `creates_copy`, those of the
+  // copy's servers.
   std::vector<Dependency> sealed_servers;
   RequestId request_id;
   SF_FIELDS(original, copy, creates_copy, origin, sealed_servers, request_id)
+};
+
+// Checks `replacement`, and stores it for the next ApplyStagedReplacementsRequest.
+struct StageReplacementRequest {
+  static constexpr MessageType kType = 227;
+  using Reply = EmptyReply;
+  ReplaceFileRequest replacement;
+  RequestId request_id;
+  SF_FIELDS(replacement, request_id)
+};
+
+// Starts a restore that executes the staged replacements while no server has a lease, so that its
+// repairs precede every read of the copies. It drops a replacement that has become invalid.
+struct ApplyStagedReplacementsRequest {
+  static constexpr MessageType kType = 228;
+  using Reply = EmptyReply;
+  SF_FIELDS()
 };
 
 // ESTALE if a copy has replaced `file`. That may be forgotten once the copy is deleted.

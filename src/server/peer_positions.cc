@@ -12,6 +12,8 @@ constexpr Duration kCallTimeout = 5s;
 // too.
 constexpr Duration kLateAnswerTimeout = 1s;
 constexpr Duration kRetryDelay = 100ms;
+// In a larger cluster, the earlier servers have position peers already.
+constexpr std::size_t kMaxAnnouncedServerCount = 4;
 
 // Returns an empty reply if the cluster has given up the disk of `peer`.
 Task<Result<PeerPositionReply>> QueryPeer(MetaClient& meta, Network& network,
@@ -114,7 +116,7 @@ Task<LogPosition> QueryPeerPositions(MetaClient& meta, Network& network,
 
 Task<> AnnounceNewServer(EventLoop& loop, Network& network, const ServerOptions& options,
                          ClusterView view) {
-  if (view.servers.size() > kMaxPositionPeerCount + 1) co_return;
+  if (view.servers.size() > kMaxAnnouncedServerCount) co_return;
   const auto call_peer = [&](std::size_t index) -> Task<> {
     if (!view.servers[index].HasLiveDisk() || view.servers[index].id == options.server_id)
       co_return;

@@ -10,10 +10,6 @@ namespace {
 
 constexpr Duration kPollInterval = 250ms;
 
-Status MakeSealedError() {
-  return MakeError(EROFS, "the file is being migrated from a draining server; open it again later");
-}
-
 }  // namespace
 
 void SealTable::AddSeal(FileId file, std::uint64_t sequence, SessionPtr session) {
@@ -43,13 +39,18 @@ void SealTable::NoteState(FileId file, const FileState& state) {
 }
 
 Status SealTable::CheckWritable(FileId file) const {
-  return seals_.contains(file) ? MakeSealedError() : Status();
+  const auto found = seals_.find(file);
+  if (found == seals_.end()) return {};
+  if (found->second.IsAbandoned() && !found->second.is_abort_refused) {
+    return MakeError(kRetryError, "file={} is being unsealed after an interrupted migration", file);
+  }
+  return MakeError(EROFS, "the file is being migrated from a draining server; open it again later");
 }
 
 Status SealTable::CheckCommit(FileId file, const Result<Commit>& commit) {
   if (!commit.ok() || !commit->is_sealed) return commit.status();
   NoteStoredSeal(file);
-  return MakeSealedError();
+  return CheckWritable(file);
 }
 
 Task<> SealTable::PollSeals() {
@@ -58,10 +59,11 @@ Task<> SealTable::PollSeals() {
     for (auto next = seals_.begin(); next != seals_.end();) {
       const FileId file = next->first;
       const int code = (co_await UnsealIfAbandoned(file)).code();
-      // The seal stays, but no migration depends on this entry any more.
-      if (code == ESTALE || code == EROFS) {
-        const auto found = seals_.find(file);
-        if (found != seals_.end() && found->second.IsAbandoned()) seals_.erase(found);
+      if (const auto found = seals_.find(file); found != seals_.end()) {
+        Seal& seal = found->second;
+        seal.is_abort_refused = seal.IsAbandoned() && (code == ESTALE || code == EROFS);
+        // The seal stays, but no migration depends on the suspension any more.
+        if (seal.is_abort_refused) seal.suspends_reads = false;
       }
       next = seals_.upper_bound(file);
     }

@@ -25,7 +25,8 @@ class SealTable {
   // Forgets `file` if `state` has ended its seal.
   void NoteState(FileId file, const FileState& state);
 
-  // Call it before the append of a client's record, without suspending in between.
+  // Call it before the append of a client's record, without suspending in between. It returns
+  // kRetryError for a file that is about to be unsealed.
   Status CheckWritable(FileId file) const;
   // Whether a client's record may be acknowledged: it is durable and precedes any seal of `file`.
   Status CheckCommit(FileId file, const Result<Commit>& commit);
@@ -37,6 +38,7 @@ class SealTable {
     std::uint64_t sequence = 0;
     SessionPtr session;
     bool suspends_reads = false;
+    bool is_abort_refused = false;  // By the metadata service, at the last attempt.
   };
 
   Task<> PollSeals();

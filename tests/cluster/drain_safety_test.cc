@@ -113,6 +113,9 @@ TEST_F(DrainSafetyTest, TheServersUnsealTheFileOfAKilledMigration) {
       cluster_->Up();
     }
     drain_monitor.reset();
+    if (restarts_cluster) {
+      EXPECT_TRUE(IsOk(file_->Write(0, data_)));
+    }
     EXPECT_TRUE(WaitUntil([&] { return file_->Write(0, data_).ok(); }));
     EXPECT_GT(GetValue(LookUpFile(*monitor_, fenced.id)).entry_revision, fenced.entry_revision);
     ExpectOnlyFileHasData();

@@ -1,5 +1,6 @@
 #include <csignal>
 #include <filesystem>
+#include <future>
 #include <set>
 
 #include "base/text_file.h"
@@ -188,6 +189,7 @@ TEST(LifecycleTest, ACopyIsRecoveredIfTheDeletionOfItsOriginalWasLostWithEtcd) {
 
   const AbortMigrationRequest abort{original.id, MakeSealSequence(origin.revision)};
   EXPECT_EQ(monitor->CallMeta(abort, 1min).status().code(), EROFS);
+  EXPECT_EQ(open_file("/file").Write(0, expected).code(), EROFS);
   EXPECT_TRUE(FailsWith(cluster.Run({"reclaim", "--delete"}), "--recover-copies"));
   ASSERT_TRUE(IsOk(cluster.Run({"reclaim", "--recover-copies"})));
   ByteVector actual(kMiB);
@@ -211,7 +213,14 @@ TEST(LifecycleTest, ARecoveredCopyReadsNoHolesFromADiskThatWasLostAfterTheRestor
   cluster.WipeDisk(Server(1));
   cluster.Up({"--accept-data-loss"});
   cluster.WaitUntilHealthy();
-  ASSERT_TRUE(IsOk(cluster.Run({"reclaim", "--recover-copies"})));
+  auto recovery = std::async(std::launch::async, [&] {
+    return cluster.Run({"reclaim", "--recover-copies"});
+  });
+  while (recovery.wait_for(1ms) != std::future_status::ready) {
+    auto file = cluster.Connect().Open("/file", {});
+    ASSERT_FALSE(file.ok() && file->Read(0, data).ok());
+  }
+  ASSERT_TRUE(IsOk(recovery.get()));
   EXPECT_EQ(open_file().Read(0, data).status().code(), EIO);
 }
 

@@ -53,7 +53,8 @@ using MetaRequests = std::tuple<
     GetMembershipSnapshotRequest, ReportMembershipRequest, WaitForSnapshotsRequest,
     ReleaseRetainedFilesRequest, GetMetadataSpaceRequest, FileIdFloorRequest, UpdateDomainRequest,
     ReportSpaceRequest, FenceMigrationsRequest, AbortMigrationRequest, RegisterCopyRequest,
-    ReplaceFileRequest, CheckNotMigratedRequest, GetPositionPeersRequest, ReportUnreachableRequest,
+    ReplaceFileRequest, CheckNotMigratedRequest, ApplyStagedReplacementsRequest,
+    StageReplacementRequest, GetPositionPeersRequest, ReportUnreachableRequest,
     PublishPositionRequest, ExchangeEtcdPositionRequest, GetRequestEpochRequest,
     TruncateStateRequest, AppendStateRequest, RecordAppendVersionsRequest, FindLaterAppendRequest>;
 
