@@ -7,7 +7,10 @@ namespace stripeflow {
 namespace {
 
 // Without an answer of the metadata service for this long, the peers get the positions too.
-constexpr Duration kFallbackDelay = 250ms;
+constexpr Duration kMinFallbackDelay = 250ms;
+// On a slow link, requests to the peers only add load, so the delay follows the last latency.
+constexpr int kFallbackLatencyFactor = 4;
+constexpr Duration kMaxFallbackDelay = 1s;
 constexpr Duration kRetryDelay = 100ms;
 
 // Returns live servers of distinct other domains. It never returns only one, because the start of
@@ -71,7 +74,9 @@ Task<> PositionPublisher::PublishInEtcd() {
     }
     while (true) {
       request.position = flushed_position_;
-      const auto reply = co_await meta_.Call(request, loop_.Now() + call_timeout_);
+      const TimePoint send_time = loop_.Now();
+      const auto reply = co_await meta_.Call(request, send_time + call_timeout_);
+      last_latency_ = loop_.Now() - send_time;
       request.previous_revision = reply.ok() ? reply->revision : 0;
       if (reply.ok()) break;
       co_await SleepFor(loop_, kRetryDelay);
@@ -82,7 +87,8 @@ Task<> PositionPublisher::PublishInEtcd() {
 }
 
 Task<> PositionPublisher::PublishOnPeers(std::array<std::vector<PositionPeer>, 2> lists) {
-  co_await SleepFor(loop_, kFallbackDelay);
+  co_await SleepFor(loop_, std::clamp(kFallbackLatencyFactor * last_latency_, kMinFallbackDelay,
+                                      kMaxFallbackDelay));
   std::map<std::pair<ServerId, Incarnation>, LogPosition> stored_positions;
   const auto send_positions = [&](PositionPeer peer, LogPosition* stored_position) -> Task<> {
     while (true) {

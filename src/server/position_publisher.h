@@ -34,6 +34,7 @@ class PositionPublisher {
   const ServerId server_id_;
   const Incarnation incarnation_;
   const Duration call_timeout_;
+  Duration last_latency_{};  // Of a call to the metadata service.
   LogPosition flushed_position_ = 0;
   LogPosition confirmed_position_ = 0;
   Condition changed_;
