@@ -21,14 +21,38 @@ auto GetProgress(const SnapshotEntry& entry) {
                     entry.server.incarnation);
 }
 
+struct Format5SkippedFiles {
+  SkippedFiles record;
+  SF_FIELDS(record.server, record.stale_incarnation, record.creation_revisions, record.restored_ids,
+            record.recovered_ids)
+};
+
+struct Format5Snapshot {
+  MembershipSnapshot snapshot;
+  std::vector<Format5SkippedFiles> records;
+  SF_FIELDS(snapshot.format_version, snapshot.cluster_id, snapshot.generation, snapshot.revision,
+            snapshot.has_domain_change, snapshot.entries, records)
+};
+
 }  // namespace
+
+Result<MembershipSnapshot> MembershipSnapshot::DecodeOlderFormat(const std::string& value) {
+  auto decoded = Decode<Format5Snapshot>(AsBytes(value));
+  // Format 4 ends before `records`.
+  if (!decoded.ok())
+    decoded = Decode<Format5Snapshot>(AsBytes(value + EncodeValue(Format5Snapshot().records)));
+  SF_RETURN_IF_ERROR(decoded);
+  for (const auto& [record] : decoded->records) decoded->snapshot.skipped_files.push_back(record);
+  return std::move(decoded->snapshot);
+}
 
 Task<Result<MembershipSnapshot>> ReadMembershipSnapshot(KeyValueStore& store, ViewCache& views) {
   const Transaction read{.reads = {kServerLeases.GetRange(),
                                    {kRestoreKey},
                                    kServers.GetRange(),
                                    kShards.GetRange(),
-                                   kSkippedFiles.GetRange()}};
+                                   kSkippedFiles.GetRange(),
+                                   {kRecoveredCopiesKey}}};
   SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store.Execute(read));
   SF_CO_ASSIGN_OR_RETURN(const auto restore, DecodeStored<RestoreRecord>(result.ranges[1]));
   SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views.GetCurrentView());
@@ -55,6 +79,8 @@ Task<Result<MembershipSnapshot>> ReadMembershipSnapshot(KeyValueStore& store, Vi
     SF_CO_ASSIGN_OR_RETURN(snapshot.skipped_files.emplace_back(),
                            DecodeValue<SkippedFiles>(stored));
   }
+  SF_CO_ASSIGN_OR_RETURN(auto copies, DecodeStored<FileIdRanges>(result.ranges[5]));
+  snapshot.recovered_copies = std::move(copies.value);
   co_return snapshot;
 }
 

@@ -19,6 +19,9 @@ struct SnapshotEntry {
 };
 
 struct MembershipSnapshot {
+  // Decodes format 4 or 5.
+  static Result<MembershipSnapshot> DecodeOlderFormat(const std::string& value);
+
   std::uint32_t format_version = kFormatVersion;
   std::uint64_t cluster_id = 0;
   // These two order the snapshots of a cluster.
@@ -27,8 +30,9 @@ struct MembershipSnapshot {
   bool has_domain_change = false;
   std::vector<SnapshotEntry> entries;  // By id, removed servers included.
   std::vector<SkippedFiles> skipped_files;
+  FileIdRanges recovered_copies;
   SF_FIELDS(format_version, cluster_id, generation, revision, has_domain_change, entries,
-            skipped_files)
+            skipped_files, recovered_copies)
 };
 
 Task<Result<MembershipSnapshot>> ReadMembershipSnapshot(KeyValueStore& store, ViewCache& views);

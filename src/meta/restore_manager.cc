@@ -257,7 +257,7 @@ Task<Result<std::vector<ServerId>>> RestoreManager::RewriteNextServers(Operation
     awaited_servers = FindAwaitedServers(snapshot, reporters, views_.settings().redundancy);
     if (!awaited_servers.empty()) co_return awaited_servers;
     SF_CO_RETURN_IF_ERROR(co_await RetainUnknownFiles(operation, restore, runner_.loop()));
-    SF_CO_RETURN_IF_ERROR(co_await FindRestoredFiles(operation, snapshot.skipped_files));
+    SF_CO_RETURN_IF_ERROR(co_await FindRestoredFiles(operation, snapshot));
     for (SnapshotEntry& entry : snapshot.entries) {
       // Without a reported snapshot, the repair of the replacement may have ended long ago.
       if (snapshot.revision != 0 && reporters.contains(entry.id))

@@ -48,6 +48,8 @@ inline constexpr const char* kLastEventKey = "/stripeflow/last_event";        //
 inline constexpr const char* kLastMutationKey = "/stripeflow/last_mutation";  // Marker.
 inline constexpr const char* kLastWriterKey = "/stripeflow/last_writer";      // Its writer id.
 inline constexpr const char* kRestoreKey = "/stripeflow/restore";             // RestoreRecord.
+// FileIdRanges: the copies that have got a new record after a restore, and that etcd has.
+inline constexpr const char* kRecoveredCopiesKey = "/stripeflow/recovered_copies";
 // RevisionRanges: the revisions of the histories that restores have discarded.
 inline constexpr const char* kDiscardedRevisionsKey = "/stripeflow/discarded_revisions";
 // While a restore is pending: the latest reported MembershipSnapshot, and the Incarnation of each
@@ -192,6 +194,7 @@ struct RevisionRange {
   SF_FIELDS(begin, end)
 };
 using RevisionRanges = std::vector<RevisionRange>;  // Disjoint, in increasing order.
+using FileIdRanges = std::vector<FileIdRange>;      // Disjoint, in increasing order.
 
 // The files that the repairs and rebuilds of a server have left out, because etcd lacked them.
 struct SkippedFiles {
@@ -203,7 +206,11 @@ struct SkippedFiles {
   std::vector<FileIdRange> restored_ids;
   // Encloses the copies among the files that have got a new record in etcd since then.
   FileIdRange recovered_ids;
-  SF_FIELDS(server, stale_incarnation, creation_revisions, restored_ids, recovered_ids)
+  // The recovered copies that were not left out, whatever the other fields contain. Such a copy has
+  // another creation revision in each history.
+  FileIdRanges repaired_copies;
+  SF_FIELDS(server, stale_incarnation, creation_revisions, restored_ids, recovered_ids,
+            repaired_copies)
 };
 
 // Exists while the session is open.
@@ -264,9 +271,12 @@ Result<T> DecodeValue(const KeyValue& entry) {
       value = Decode<T>(AsBytes(entry.value + suffix));
     }
   }
+  if constexpr (std::is_same_v<T, SkippedFiles>) {
+    // A record of format 5 ends before `repaired_copies`.
+    if (!value.ok()) value = Decode<T>(AsBytes(entry.value + EncodeValue(FileIdRanges())));
+  }
   if constexpr (requires { value->skipped_files; }) {
-    // A MembershipSnapshot of format 4 ends before `skipped_files`.
-    if (!value.ok()) value = Decode<T>(AsBytes(entry.value + EncodeValue(T().skipped_files)));
+    if (!value.ok() || value->format_version < 6) value = T::DecodeOlderFormat(entry.value);
   }
   if (!value.ok()) return MakeError(EIO, "etcd key={}: {}", entry.key, value.status().message());
   ResolveRevision(*value, entry.revision);

@@ -6,6 +6,25 @@ namespace stripeflow::meta {
 namespace {
 
 constexpr std::uint32_t kPageFileCount = 2048;
+// Bounds the size of a record. A copy that does not fit counts as skipped.
+constexpr std::size_t kMaxCopyRangeCount = 1024;
+
+bool ContainsId(const FileIdRanges& ranges, FileId id) {
+  const auto range = std::ranges::upper_bound(ranges, id, {}, &FileIdRange::end);
+  return range != ranges.end() && range->Contains(id);
+}
+
+void AddCopyIds(FileIdRanges& ranges, FileIdRange ids) {
+  if (ids.empty()) return;
+  const auto first = std::ranges::lower_bound(ranges, ids.begin, {}, &FileIdRange::end);
+  const auto last = std::ranges::upper_bound(ranges, ids.end, {}, &FileIdRange::begin);
+  if (first != last) {
+    ids = {std::min(ids.begin, first->begin), std::max(ids.end, std::prev(last)->end)};
+  } else if (ranges.size() >= kMaxCopyRangeCount) {
+    return;
+  }
+  ranges.insert(ranges.erase(first, last), ids);
+}
 
 RevisionRanges IntersectRanges(const RevisionRanges& first, const RevisionRanges& second) {
   RevisionRanges ranges;
@@ -46,10 +65,12 @@ void WriteSkippedFiles(Operation& operation, const SkippedFiles& record) {
 struct SkippedIdCollector {
   // Call it for each file of the server, by id.
   void AddFile(FileId id, Revision creation_revision) {
-    const bool is_skipped = ContainsRevision(record.creation_revisions, creation_revision) ||
-                            record.recovered_ids.Contains(id) ||
-                            std::ranges::any_of(record.restored_ids,
-                                                [id](FileIdRange ids) { return ids.Contains(id); });
+    const bool is_skipped = !ContainsId(record.repaired_copies, id) &&
+                            (ContainsRevision(record.creation_revisions, creation_revision) ||
+                             record.recovered_ids.Contains(id) ||
+                             std::ranges::any_of(record.restored_ids, [id](FileIdRange ids) {
+                               return ids.Contains(id);
+                             }));
     if (is_skipped && !is_range_open) ranges.push_back({.begin = id});
     if (is_skipped) ranges.back().end = id + 1;
     is_range_open = is_skipped;
@@ -91,10 +112,21 @@ Task<Status> UpdateSkippedFiles(Operation& operation, ServerId id, const ServerR
   if (server.is_degraded) record.stale_incarnation = server.repair->stale_incarnation;
   if (HasUnrepairedLoss(server, shard.value.state)) {
     record.creation_revisions = discarded.value;
+    record.repaired_copies.clear();
   } else if (is_acting || record.stale_incarnation != 0) {
     record.creation_revisions = IntersectRanges(record.creation_revisions, discarded.value);
   } else {
     record = {.server = id};
+  }
+  if (!record.creation_revisions.empty()) {
+    SF_CO_ASSIGN_OR_RETURN(const auto copies,
+                           co_await operation.Read<FileIdRanges>(kRecoveredCopiesKey));
+    // The repair may have listed the files before those of `recovered_ids` were added.
+    for (const FileIdRange& ids : copies.value) {
+      AddCopyIds(record.repaired_copies,
+                 {ids.begin, std::min(ids.end, record.recovered_ids.begin)});
+      AddCopyIds(record.repaired_copies, {std::max(ids.begin, record.recovered_ids.end), ids.end});
+    }
   }
   if (stored.exists() || !record.creation_revisions.empty()) WriteSkippedFiles(operation, record);
   co_return Status();
@@ -114,6 +146,9 @@ Task<Status> NoteRecoveredCopy(Operation& operation, const FileInfo& copy,
                          co_await operation.Read<RevisionRanges>(kDiscardedRevisionsKey));
   // The backup may have been taken between the start of the migration and the creation of `copy`.
   const Revision creation_revision = FindNextRevision(discarded.value, migration_revision);
+  SF_CO_ASSIGN_OR_RETURN(auto copies, co_await operation.Read<FileIdRanges>(kRecoveredCopiesKey));
+  AddCopyIds(copies.value, {copy.id, copy.id + 1});
+  operation.Write(kRecoveredCopiesKey, copies.value);
   std::vector<KeyRange> keys;
   for (const ServerId id : copy.layout.servers) {
     for (const Table& table : {kSkippedFiles, kServers, kShards})
@@ -138,7 +173,9 @@ Task<Status> NoteRecoveredCopy(Operation& operation, const FileInfo& copy,
   co_return Status();
 }
 
-Task<Status> FindRestoredFiles(Operation& operation, std::vector<SkippedFiles>& records) {
+Task<Status> FindRestoredFiles(Operation& operation, MembershipSnapshot& snapshot) {
+  std::vector<SkippedFiles>& records = snapshot.skipped_files;
+  SF_CO_ASSIGN_OR_RETURN(auto copies, co_await operation.Read<FileIdRanges>(kRecoveredCopiesKey));
   std::map<ServerId, SkippedIdCollector> collectors;
   for (const SkippedFiles& record : records) collectors[record.server].record = record;
   RevisionRange range{.begin = 1};
@@ -149,6 +186,9 @@ Task<Status> FindRestoredFiles(Operation& operation, std::vector<SkippedFiles>& 
     for (const KeyValue& entry : page.ranges[0].entries) {
       range.begin = std::max(range.begin, entry.creation_revision + 1);
       keys.key = GetNextKey(entry.key);
+      const FileId file_id = kFiles.ParseId(entry.key);
+      if (ContainsId(snapshot.recovered_copies, file_id))
+        AddCopyIds(copies.value, {file_id, file_id + 1});
       if (collectors.empty()) continue;
       SF_CO_ASSIGN_OR_RETURN(const FileInfo file, DecodeValue<FileInfo>(entry));
       for (const ServerId id : file.layout.servers) {
@@ -167,11 +207,13 @@ Task<Status> FindRestoredFiles(Operation& operation, std::vector<SkippedFiles>& 
   RevisionRanges discarded = IntersectRanges(earlier.value, {{0, range.begin}});
   discarded.push_back(range);
   operation.Write(kDiscardedRevisionsKey, discarded);
+  if (!copies.value.empty()) operation.Write(kRecoveredCopiesKey, copies.value);
   co_return Status();
 }
 
 Task<Status> ForgetSkippedFiles(Operation& operation) {
   operation.Delete(kDiscardedRevisionsKey);
+  operation.Delete(kRecoveredCopiesKey);
   const KeyRange keys = kSkippedFiles.GetRange();
   SF_CO_ASSIGN_OR_RETURN(const RangeResult records, co_await ReadRange(operation.store(), keys));
   for (const KeyValue& entry : records.entries) {

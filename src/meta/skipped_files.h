@@ -1,13 +1,12 @@
 #pragma once
 
-#include <vector>
-
+#include "meta/membership_snapshot.h"
 #include "meta/operation.h"
 
 // A repair needs the layout of a file, so it skips the files that a restored etcd lacks. These
 // functions record that, and hand the loss back to the server when a later restore has such a file.
 // A restore raises etcd's revision, so the creation revision of a file's key identifies its
-// history.
+// history. A recovered copy is in several histories, so it is tracked by its id.
 namespace stripeflow::meta {
 
 // Sets `has_skipped_files` and `deferred_loss` in `view`. `records` are those of kSkippedFiles.
@@ -24,9 +23,9 @@ Task<Status> NoteLossOfSkippedFiles(Operation& operation, ServerId id, Incarnati
 Task<Status> NoteRecoveredCopy(Operation& operation, const FileInfo& copy,
                                Revision migration_revision);
 
-// For a restore: records the revisions that the backup lacks, and sets the `restored_ids` of
-// `records`. It reads the record of every file.
-Task<Status> FindRestoredFiles(Operation& operation, std::vector<SkippedFiles>& records);
+// For a restore: records the revisions that the backup lacks, and sets the `restored_ids` in
+// `snapshot`. It reads the record of every file.
+Task<Status> FindRestoredFiles(Operation& operation, MembershipSnapshot& snapshot);
 
 // Call it when the files that etcd lacks are deleted.
 Task<Status> ForgetSkippedFiles(Operation& operation);

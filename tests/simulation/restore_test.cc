@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "protocol/migration_messages.h"
 #include "simulation/cluster/protection_audit.h"
 #include "simulation/scenario.h"
 #include "store/commit_record.h"
@@ -641,6 +642,102 @@ TEST_F(SecondRestoreTest, ADiskThatReturnsAfterItsRebuildIsNoLoss) {
   ReplaceDisks({2});
   Restore();
   ExpectIntact(*newer_file_);
+}
+
+// `newer_file_` is a copy that has replaced `file_` since the first backup, as in a drain.
+class RecoveredCopyTest : public SecondRestoreTest {
+ protected:
+  enum BackupIndex : std::uint8_t { kBeforeDrain, kAfterDrain, kAfterRecovery };
+
+  void StartWithRecoveredCopy() {
+    Start();
+    backups_ = {backup_};
+    newer_file_ = &scenario_->CreateFile("/copy");
+    scenario_->Write(*newer_file_, kWholeFile);
+    origin_ = {LookUpFile("/copy").entry_revision, {file_->id()}, newer_file_->handle.layout};
+    file_->possible_names.insert(kNoName);
+    ReplaceOriginal();
+    backups_.push_back(scenario_->BackUpEtcd());
+    RestoreWithCopy(kBeforeDrain);
+    backups_.push_back(scenario_->BackUpEtcd());
+  }
+  void RestoreBackup(MemoryDatabase backup) {
+    scenario_->RunFor(5s);  // The servers save their snapshots.
+    backup_ = std::move(backup);
+    Restore(absent_servers_);
+    scenario_->RunFor(1min);
+  }
+  // Also does the steps of `reclaim --recover-copies`.
+  void RestoreWithCopy(BackupIndex index) {
+    RestoreBackup(backups_[index]);
+    if (index != kBeforeDrain) return;
+    ReplaceOriginal();
+    RestoreBackup(scenario_->BackUpEtcd());
+  }
+
+  std::vector<MemoryDatabase> backups_;
+  std::set<ServerId> absent_servers_;
+
+ private:
+  FileInfo LookUpFile(const std::string& path) {
+    const LookupRequest request{{.path = path}};
+    return *scenario_->Run(scenario_->control_meta().Call(request, TimePoint::max()));
+  }
+  void ReplaceOriginal() {
+    const ReplaceFileRequest request{.original = LookUpFile("/file"),
+                                     .copy = newer_file_->id(),
+                                     .creates_copy = true,
+                                     .origin = origin_};
+    SF_EXPECT_OK(scenario_->Run(scenario_->control_meta().Call(request, TimePoint::max())));
+  }
+
+  CopyOrigin origin_;
+};
+
+TEST_F(RecoveredCopyTest, DisksThatWereRepairedWithTheCopyAreNoLoss) {
+  for (const auto& [first_index, second_index] :
+       {std::pair(kBeforeDrain, kBeforeDrain), std::pair(kBeforeDrain, kAfterDrain),
+        std::pair(kAfterDrain, kAfterRecovery)}) {
+    SCOPED_TRACE(fmt::format("first_index={} second_index={}", +first_index, +second_index));
+    StartWithRecoveredCopy();
+    RestoreWithCopy(first_index);
+    ReplaceDisks({1, 2});
+    RestoreWithCopy(second_index);
+    ExpectIntact(*newer_file_);
+  }
+}
+
+TEST_F(RecoveredCopyTest, AShardThatWasRebuiltWithTheCopyIsNoLoss) {
+  config_.rebuild_delay = 0s;
+  StartWithRecoveredCopy();
+  ReplaceDisks({1});
+  LoseServer(2);
+  absent_servers_ = {2};
+  RestoreWithCopy(kBeforeDrain);
+  ExpectIntact(*newer_file_);
+}
+
+TEST_F(RecoveredCopyTest, AnAbsentServerBesideARepairedDiskBlocksNoRead) {
+  StartWithRecoveredCopy();
+  ReplaceDisks({1});
+  absent_servers_ = {2};
+  RestoreWithCopy(kBeforeDrain);
+  ExpectIntact(*newer_file_);
+}
+
+TEST_F(RecoveredCopyTest, DisksThatWereReplacedAgainWithoutTheCopyReadNoHoles) {
+  for (const BackupIndex index : {kBeforeDrain, kAfterDrain, kAfterRecovery}) {
+    SCOPED_TRACE(+index);
+    StartWithRecoveredCopy();
+    const std::vector<ServerId>& servers = newer_file_->handle.layout.servers;
+    const std::set<ServerId> lost_homes = {servers[1], servers[2]};
+    ReplaceDisks(lost_homes);
+    RestoreBackup(backups_[kBeforeDrain]);
+    scenario_->history.allowances().has_lost_data = true;
+    ReplaceDisks(lost_homes);
+    RestoreWithCopy(index);
+    ExpectReadableExcept(lost_homes);
+  }
 }
 
 }  // namespace

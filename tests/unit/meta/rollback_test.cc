@@ -63,10 +63,30 @@ class RollbackTest : public MetaFixture {
 TEST(MembershipSnapshotTest, ASnapshotOfFormat4IsDecoded) {
   const MembershipSnapshot snapshot{.format_version = 4, .entries = {{.id = 7}}};
   std::string encoded = EncodeValue(snapshot);
-  encoded.resize(encoded.size() - EncodeValue(snapshot.skipped_files).size());
+  encoded.resize(encoded.size() - EncodeValue(snapshot.skipped_files).size() -
+                 EncodeValue(snapshot.recovered_copies).size());
   const auto decoded = DecodeValue<MembershipSnapshot>({.value = encoded});
   ASSERT_TRUE(decoded.ok());
   EXPECT_EQ(decoded->entries.at(0).id, 7);
+}
+
+TEST(MembershipSnapshotTest, SkippedFilesOfFormat5AreDecoded) {
+  const std::size_t count_size = sizeof(std::uint32_t);
+  const SkippedFiles expected{3, 9, {{4, 6}}, {{10, 20}}, {30, 40}};
+  std::string record = EncodeValue(expected);
+  record.resize(record.size() - count_size);
+  const auto decoded_record = DecodeValue<SkippedFiles>({.value = record});
+  ASSERT_TRUE(decoded_record.ok());
+  EXPECT_EQ(EncodeValue(*decoded_record), EncodeValue(expected));
+
+  MembershipSnapshot snapshot{.format_version = 5, .generation = 2, .entries = {{.id = 7}}};
+  std::string encoded = EncodeValue(snapshot);
+  encoded.resize(encoded.size() - 2 * count_size);
+  encoded += EncodeValue(std::uint32_t{2}) + record + record;
+  snapshot.skipped_files = {expected, expected};
+  const auto decoded = DecodeValue<MembershipSnapshot>({.value = encoded});
+  ASSERT_TRUE(decoded.ok());
+  EXPECT_EQ(EncodeValue(*decoded), EncodeValue(snapshot));
 }
 
 TEST_F(RollbackTest, AServerWhoseRegistrationWasLostIsToldToRegisterAgain) {
