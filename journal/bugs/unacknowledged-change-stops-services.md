@@ -14,5 +14,6 @@ change only then. A heartbeat that a server will store waits for the position to
 
 **Limit.** A server can store such a heartbeat up to a second before any server has flushed its position. If all hosts lose power in that
 second and a member returns on a snapshot, the services can still ask for an operator.
+`WitnessQuorumTest.TheLossOfEntriesPastTheSavedPositionIsNoRollback` expects that failure.
 
 **Tests.** `RollbackTest.TheLossOfEntriesPastTheAnnouncedPositionIsNoRollback` and `NoServerWitnessesAHeartbeatPastTheAnnouncedPosition`.

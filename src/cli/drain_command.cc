@@ -32,7 +32,8 @@ class DrainCommand final : public MonitorCommand {
   Status RunOnCluster(ClusterMonitor& monitor) override {
     if (migrates_ && cancels_) return MakeError(EINVAL, "--migrate contradicts --cancel");
     SF_RETURN_IF_ERROR(monitor.CallMeta(SetDrainingRequest{server_id_, !cancels_}, kMetaTimeout));
-    SF_RETURN_IF_ERROR(WaitForSnapshots(monitor));
+    // A lost server must remain removable, so only a cancellation waits for one.
+    SF_RETURN_IF_ERROR(WaitForSnapshots(monitor, /*awaits_down_servers=*/cancels_));
     if (cancels_ || migrates_) SF_RETURN_IF_ERROR(AbortEarlierMigrations(monitor));
     if (cancels_) {
       PrintResult("active", "New files use it again.");

@@ -150,10 +150,12 @@ Result<std::vector<ListedFile>> ListFilesOfServer(ClusterMonitor& monitor, Serve
   return files;
 }
 
-Status WaitForSnapshots(ClusterMonitor& monitor) {
+Status WaitForSnapshots(ClusterMonitor& monitor, bool awaits_down_servers) {
   SF_ASSIGN_OR_RETURN(const ClusterView view,
                       monitor.CallMeta(GetClusterViewRequest(), kMigrationCallTimeout));
-  return monitor.CallMeta(WaitForSnapshotsRequest{view.revision}, kMigrationCallTimeout).status();
+  const WaitForSnapshotsRequest request{.view_revision = view.revision,
+                                        .awaits_down_servers = awaits_down_servers};
+  return monitor.CallMeta(request, kMigrationCallTimeout).status();
 }
 
 Status MakeCancellationError(ServerId server) {

@@ -12,10 +12,10 @@ namespace stripeflow {
 // Returns the files whose server set includes `server`, with their paths.
 Result<std::vector<ListedFile>> ListFilesOfServer(ClusterMonitor& monitor, ServerId server);
 
-// The errors of a drain that was cancelled, and of one that needs the disk of `server`.
-// Returns once a restore of etcd would keep the current membership.
-Status WaitForSnapshots(ClusterMonitor& monitor);
+// Returns once a restore of etcd would keep the current membership. See WaitForSnapshotsRequest.
+Status WaitForSnapshots(ClusterMonitor& monitor, bool awaits_down_servers = false);
 
+// The errors of a drain that was cancelled, and of one that needs the disk of `server`.
 Status MakeCancellationError(ServerId server);
 Status MakeUnhealthyServerError(const ServerSnapshot& server);
 

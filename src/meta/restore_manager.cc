@@ -180,7 +180,9 @@ Task<Result<EmptyReply>> RestoreManager::CheckSnapshotsSaved(WaitForSnapshotsReq
   for (const KeyValue& lease : leases.entries) {
     const auto id = static_cast<ServerId>(kServerLeases.ParseId(lease.key));
     const ServerInfo* server = view->FindServer(id);
-    if (server == nullptr || !server->HasLiveDisk() || id == request.excluded_server) continue;
+    if (server == nullptr || id == request.excluded_server) continue;
+    const bool is_awaited = request.awaits_down_servers && !server->shard.is_rebuilt;
+    if (!server->HasLiveDisk() && !is_awaited) continue;
     SF_CO_ASSIGN_OR_RETURN(const ServerProgress progress, DecodeValue<ServerProgress>(lease));
     const DomainId domain = has_domains ? server->GetDomain() : id;
     if (progress.view_revision >= request.view_revision) {

@@ -26,7 +26,9 @@ struct WaitForSnapshotsRequest {
   using Reply = EmptyReply;
   Revision view_revision = 0;
   ServerId excluded_server = kNoServer;
-  SF_FIELDS(view_revision, excluded_server)
+  // Otherwise it also returns once all live servers have saved it, even if there are none.
+  bool awaits_down_servers = false;
+  SF_FIELDS(view_revision, excluded_server, awaits_down_servers)
 };
 
 // Does nothing unless the view has RestoreState::kPending. EMEDIUMTYPE for a wrong `cluster_id`.

@@ -33,7 +33,7 @@ class PeerPositionTable {
 };
 
 // Returns the highest position of the disk that its PositionPeers report. It waits until enough of
-// their disks has answered or all are lost, unless `options` accept a loss of data.
+// their disks have answered or all are lost, unless `options` accept a loss of data.
 Task<LogPosition> QueryPeerPositions(MetaClient& meta, Network& network,
                                      const ServerOptions& options, std::uint64_t disk_id);
 

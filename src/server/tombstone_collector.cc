@@ -119,9 +119,9 @@ Task<Result<std::vector<FileId>>> TombstoneCollector::RaiseWatermark(FileId wate
     for (const ListedFile& file : page.files) {
       if (file.id < ids.end) live_files.push_back(file.id);
     }
-    const auto add_entry = [&](std::size_t index) -> Task<Status> {
-      if (live_files[start + index] >= watermark) co_return Status();
-      co_return co_await AddEntryIfAbsent(live_files[start + index]);
+    // Also above `watermark`: after a restore, ExchangeLostEvents checks only files with an entry.
+    const auto add_entry = [&](std::size_t index) {
+      return AddEntryIfAbsent(live_files[start + index]);
     };
     SF_CO_RETURN_IF_ERROR(
         co_await TryForEach(live_files.size() - start, kConcurrentFileCount, add_entry));

@@ -35,7 +35,8 @@ class TombstoneCollector {
   Task<Result<std::size_t>> CountTombstones();
   Task<Result<FileIdFloorReply>> FetchFloor(bool must_be_current);
   FileId GetNextWatermark(const FileIdFloorReply& floor) const;
-  // Returns the live files of this server in `ids`, which must cover the rise to `watermark`.
+  // Gives the live files of this server in `ids` an entry, and returns them. `ids` must cover the
+  // rise to `watermark`.
   Task<Result<std::vector<FileId>>> RaiseWatermark(FileId watermark, FileIdRange ids);
   Task<Status> AddEntryIfAbsent(FileId file);
   Task<Status> UpdateState(FileId file, bool is_deleted);

@@ -219,6 +219,29 @@ TEST_F(RestoreTest, AnAbsentServerLearnsOfADeletionBelowTheWatermarks) {
   EXPECT_EQ(reply.status().code(), ESTALE);
 }
 
+TEST_F(RestoreTest, ADeletedFileStaysDeletedWhenAllItsDisksAreReplaced) {
+  for (const auto& [redundancy, drops_tombstone] :
+       {std::pair(Redundancy::kParity, false), std::pair(Redundancy::kParity, true),
+        std::pair(Redundancy::kNone, true)}) {
+    SCOPED_TRACE(fmt::format("redundancy={} drops_tombstone={}", static_cast<int>(redundancy),
+                             drops_tombstone));
+    config_.redundancy = redundancy;
+    Start();
+    SF_EXPECT_OK(scenario_->Run(scenario_->client().Move("/file", kNoName, kLongTimeout)));
+    scenario_->RunFor(5s);
+    if (drops_tombstone) DeleteManyFiles();
+    Restore();
+    ASSERT_TRUE(scenario_->RunUntilHealthy());
+    for (const auto& server : scenario_->servers()) {
+      server->options().accepts_data_loss = redundancy == Redundancy::kNone;
+      scenario_->RepairDisk(*server, {});
+      const SizeRequest request{file_->id()};
+      const auto reply = scenario_->Run(scenario_->CallServer(*server, request, TimePoint::max()));
+      EXPECT_EQ(reply.status().code(), ESTALE) << "server=" << server->id();
+    }
+  }
+}
+
 TEST_F(RestoreTest, DisksThatWereReplacedSinceTheBackupAreNoLoss) {
   Start();
   scenario_->RepairDisk(GetServer(1), {});
@@ -391,6 +414,25 @@ TEST_F(RestoreTest, ADrainThatWasCancelledSinceTheBackupStaysCancelled) {
   WaitForRebuild(0);
   backup_ = scenario_->BackUpEtcd();
   scenario_->Run(scenario_->SetEvacuating(0, false));
+  Restore();
+  ExpectIntactDuringAndAfterRepair();
+}
+
+TEST_F(RestoreTest, ACancellationOfADrainWaitsForServersThatAreDown) {
+  Start();
+  scenario_->Run(scenario_->SetEvacuating(0, true));
+  WaitForRebuild(0);
+  backup_ = scenario_->BackUpEtcd();
+  for (const auto& server : scenario_->servers()) server->Kill();
+  scenario_->RunFor(2 * config_.lease_duration);
+  const auto start_servers = [&]() -> Task<> {
+    co_await SleepFor(scenario_->control_loop(), 1min);
+    for (const auto& server : scenario_->servers()) server->Start();
+  };
+  TaskScope tasks;
+  tasks.Spawn(start_servers());
+  scenario_->Run(scenario_->SetEvacuating(0, false));
+  tasks.CancelAll();
   Restore();
   ExpectIntactDuringAndAfterRepair();
 }

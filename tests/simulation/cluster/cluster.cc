@@ -116,7 +116,8 @@ Task<> Cluster::SetEvacuating(ServerId id, bool is_evacuating) {
   for (bool is_saved = is_evacuating; !is_saved;) {
     const auto view = co_await control_meta_->Call(view_request, TimePoint::max());
     if (!view.ok()) continue;
-    const WaitForSnapshotsRequest wait_request{view->revision};
+    const WaitForSnapshotsRequest wait_request{.view_revision = view->revision,
+                                               .awaits_down_servers = true};
     is_saved = (co_await control_meta_->Call(wait_request, TimePoint::max())).ok();
   }
 }

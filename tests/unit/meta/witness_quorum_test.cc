@@ -1,3 +1,4 @@
+#include "support/test_helpers.h"
 #include "unit/meta/meta_fixture.h"
 
 namespace stripeflow::meta {
@@ -27,6 +28,7 @@ class WitnessQuorumTest : public MetaFixture {
       const auto reply = co_await meta.Call(request, GetDeadline());
       position = reply->position;
       if (!reply->requires_save) continue;
+      saved_database_ = database_;
       co_await SleepFor(meta.loop(), save_time);
       saved_changes_[server] = position.last_change;
     }
@@ -49,6 +51,7 @@ class WitnessQuorumTest : public MetaFixture {
   const std::unique_ptr<ClientProcess> creator_ = StartClient("creator", 0);
   std::vector<std::unique_ptr<ClientProcess>> witnesses_;
   std::vector<EtcdChange> saved_changes_;
+  MemoryDatabase saved_database_;  // Includes every position that a server has saved.
   TaskScope tasks_;
 };
 
@@ -78,6 +81,25 @@ TEST_F(WitnessQuorumTest, TheFlushesForAChangeDoNotGrowWithTheCluster) {
   EXPECT_GE(CountWitnessesOfCreate(), 4);
   simulator_.RunFor(2s);
   EXPECT_LE(CountWitnessesOfCreate(), 5);
+}
+
+// A known issue. After a power loss of all hosts, etcd's members need to reach only the saved
+// position, but a server has stored the revision of a later heartbeat.
+TEST_F(WitnessQuorumTest, TheLossOfEntriesPastTheSavedPositionIsNoRollback) {
+  StartWitnesses({10ms, 10ms, 10ms});
+  auto heartbeats = std::exchange(heartbeats_, {});
+  MeasureCreate();
+  const Result<HeartbeatReply> reply = Call(heartbeats[0]);
+  ASSERT_TRUE(reply.ok() && reply->AdvancesWitness(heartbeats[0].witness));
+  heartbeats[0].witness = {reply->generation, reply->lease_revision};
+  tasks_.CancelAll();
+  database_ = saved_database_;
+  database_.ElectLeader();
+  for (std::size_t index = 0; index < kServiceCount; ++index)
+    ASSERT_TRUE(StartService(index, {}).ok());
+  heartbeats_ = heartbeats;
+  simulator_.RunFor(2 * kHeartbeatInterval);
+  test::ExpectKnownFailure(LookUp("/new").status().code(), /*failure=*/ETIMEDOUT, /*success=*/0);
 }
 
 // The silent servers could be the four that have saved the last change.
