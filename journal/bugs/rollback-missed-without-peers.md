@@ -19,5 +19,8 @@ needs and those that a start needs always overlap, and the start waits without a
 **Cost:** With fewer than three live domains, a write waits for the metadata service. With three to five, it does so if a peer
 has also just stopped. After a crash, a server whose position peers are all down waits for them or for an operator.
 
+A first version found no peers in a cluster on one host, where each disk counts as a domain.
+`LostDiskTest.RestoresDataAndParityAfterRollbackThatLooksLikeCrash` showed that.
+
 **Tests:** `ShortRollbackTest.AStartAfterAMetadataOutageWaitsForAPeerWithItsPosition` fails without the fix.
 `APeerWhoseLeaseHasExpiredConfirmsNoWrite` passed before it too: a peer without a lease did not answer.

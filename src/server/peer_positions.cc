@@ -12,8 +12,8 @@ constexpr Duration kCallTimeout = 5s;
 // too.
 constexpr Duration kLateAnswerTimeout = 1s;
 constexpr Duration kRetryDelay = 100ms;
-// In a larger cluster, the earlier servers have position peers already.
-constexpr std::size_t kMaxAnnouncedServerCount = 4;
+// In a larger cluster, the other servers get the view only with their next heartbeat.
+constexpr std::size_t kMaxAnnouncedServerCount = kMaxPositionPeerCount + 1;
 
 // Returns an empty reply if the cluster has given up the disk of `peer`.
 Task<Result<PeerPositionReply>> QueryPeer(MetaClient& meta, Network& network,
@@ -114,9 +114,12 @@ Task<LogPosition> QueryPeerPositions(MetaClient& meta, Network& network,
   co_return position;
 }
 
-Task<> AnnounceNewServer(EventLoop& loop, Network& network, const ServerOptions& options,
-                         ClusterView view) {
-  if (view.servers.size() > kMaxAnnouncedServerCount) co_return;
+Task<Status> AnnounceNewServer(EventLoop& loop, Network& network, const ServerOptions& options,
+                               Membership& membership) {
+  if (membership.view().servers.size() > kMaxAnnouncedServerCount) co_return Status();
+  // The view of the first heartbeat lacks the servers that have become live at the same time.
+  SF_CO_RETURN_IF_ERROR(co_await membership.RenewLease());
+  const ClusterView view = membership.view();
   const auto call_peer = [&](std::size_t index) -> Task<> {
     if (!view.servers[index].HasLiveDisk() || view.servers[index].id == options.server_id)
       co_return;
@@ -125,6 +128,7 @@ Task<> AnnounceNewServer(EventLoop& loop, Network& network, const ServerOptions&
     std::ignore = co_await channel.Call(request, loop.Now() + kHeartbeatInterval);
   };
   co_await ForEachConcurrently(view.servers.size(), view.servers.size(), call_peer);
+  co_return Status();
 }
 
 }  // namespace stripeflow

@@ -4,6 +4,7 @@
 
 #include "meta_client/meta_client.h"
 #include "protocol/log_position_messages.h"
+#include "server/membership.h"
 #include "server/server_options.h"
 #include "server/snapshot_file.h"
 
@@ -38,7 +39,7 @@ Task<LogPosition> QueryPeerPositions(MetaClient& meta, Network& network,
                                      const ServerOptions& options, std::uint64_t disk_id);
 
 // In a cluster of a few servers, has the live ones fetch a view that includes this new server.
-Task<> AnnounceNewServer(EventLoop& loop, Network& network, const ServerOptions& options,
-                         ClusterView view);
+Task<Status> AnnounceNewServer(EventLoop& loop, Network& network, const ServerOptions& options,
+                               Membership& membership);
 
 }  // namespace stripeflow

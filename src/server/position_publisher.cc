@@ -19,12 +19,14 @@ std::vector<PositionPeer> ChoosePeers(const ClusterView& view, ServerId self) {
   // Starting after `self` spreads the load.
   const std::size_t first_index =
       std::ranges::upper_bound(view.servers, self, {}, &ServerInfo::id) - view.servers.begin();
-  std::set<DomainId> domains = {view.GetDomain(self)};
+  // If all servers have the same name, each disk is a domain.
+  const bool has_domains = view.CountDomains() > 1;
+  std::set<DomainId> domains = {has_domains ? view.GetDomain(self) : self};
   std::vector<PositionPeer> peers;
   for (std::size_t step = 0; step < view.servers.size() && peers.size() < kMaxPositionPeerCount;
        ++step) {
     const ServerInfo& server = view.servers[(first_index + step) % view.servers.size()];
-    if (server.HasLiveDisk() && domains.insert(server.GetDomain()).second)
+    if (server.HasLiveDisk() && domains.insert(has_domains ? server.GetDomain() : server.id).second)
       peers.push_back({server.id, server.incarnation});
   }
   if (peers.size() == 1) peers.clear();
