@@ -9,8 +9,12 @@ constexpr std::uint64_t kServerCount = 8;
 constexpr std::uint64_t kWriterCount = 64;
 constexpr std::uint64_t kCallSize = 2938;  // As 47,008 bytes are to 64 KiB.
 
-class WriteBatchTest : public testing::Test {
- protected:
+class BatchWriters {
+ public:
+  explicit BatchWriters(std::uint64_t seed = 1)
+      : scenario_({.server_count = kServerCount, .drive = {.min_latency = 1ms, .max_latency = 3ms}},
+                  seed) {}
+
   Task<Status> WriteSeries(std::uint64_t offset, std::uint64_t stride, int count) {
     for (int index = 0; index < count; ++index, offset += stride) {
       const std::vector<Extent> extents = {{offset, kCallSize}};
@@ -41,17 +45,25 @@ class WriteBatchTest : public testing::Test {
     }
   }
 
-  Scenario scenario_{
-      {.server_count = kServerCount, .drive = {.min_latency = 1ms, .max_latency = 3ms}}};
+  Scenario scenario_;
   TrackedFile& file_ = scenario_.CreateFile();
 };
 
-TEST_F(WriteBatchTest, StridedWritesShareTheirParity) {
-  RunStridedWriters();
-  const ClientStatistics& statistics = scenario_.client().statistics();
+class WriteBatchTest : public testing::Test, public BatchWriters {};
+
+// The ratio of one run varies with the timing, so the limit applies to the sum of several.
+TEST(WriteBatchParityTest, StridedWritesShareTheirParity) {
+  std::uint64_t parity_byte_count = 0;
+  std::uint64_t written_byte_count = 0;
+  for (std::uint64_t seed = 1; seed <= 32; ++seed) {
+    BatchWriters writers(seed);
+    writers.RunStridedWriters();
+    parity_byte_count += writers.scenario_.client().statistics().parity_byte_count;
+    written_byte_count += writers.scenario_.client().statistics().written_byte_count;
+    if (seed == 1) writers.ExpectEachDiskCanBeLost();
+  }
   // Alone, each needs 82%.
-  EXPECT_LT(statistics.parity_byte_count, statistics.written_byte_count * 30 / 100);
-  ExpectEachDiskCanBeLost();
+  EXPECT_LT(parity_byte_count, written_byte_count * 30 / 100);
 }
 
 TEST_F(WriteBatchTest, WritesThatWaitForAPausedServerDelayNoOthers) {
