@@ -8,27 +8,35 @@
 #include "client/server_request.h"
 #include "client/size_watcher.h"
 #include "client/truncate_versions.h"
+#include "protocol/meta_restore_messages.h"
 
 namespace stripeflow::client {
 namespace {
 
 constexpr Duration kBufferedEndPollInterval = 10ms;
 
+Task<Result<SizeReply>> FetchSize(Call& call, ServerId server, Revision min_revision,
+                                  bool allows_provisional) {
+  const SizeRequest request{call.file(), min_revision, allows_provisional, call.announced_append()};
+  SF_CO_ASSIGN_OR_RETURN(const SizeReply reply,
+                         co_await CallServer(call, server, "size query", request));
+  if (reply.size > kMaxFileSize) {
+    co_return MakeError(EPROTO, "server {} reported size={}", server, reply.size);
+  }
+  // See ReportedSizes.
+  call.known_size().Merge(reply.truncate_revision, call.has_parity() ? 0 : reply.size);
+  call.write_time_ns() = std::max(call.write_time_ns(), reply.write_time_ns);
+  call.buffered_end_offset() = std::max(call.buffered_end_offset(), reply.buffered_end_offset);
+  co_return reply;
+}
+
 // Repeats the request while the server's answer is older than a truncate that this client knows.
 Task<Result<SizeReply>> FetchCurrentSize(Call& call, ServerId server, bool allows_provisional) {
-  KnownSize& known = call.known_size();
   for (int lag_count = 0;; ++lag_count) {
-    const SizeRequest request{call.file(), known.truncate_revision, allows_provisional,
-                              call.announced_append()};
+    const Revision min_revision = call.known_size().truncate_revision;
     SF_CO_ASSIGN_OR_RETURN(const SizeReply reply,
-                           co_await CallServer(call, server, "size query", request));
-    if (reply.size > kMaxFileSize) {
-      co_return MakeError(EPROTO, "server {} reported size={}", server, reply.size);
-    }
-    known.Merge(reply.truncate_revision, call.has_parity() ? 0 : reply.size);  // See ReportedSizes.
-    call.write_time_ns() = std::max(call.write_time_ns(), reply.write_time_ns);
-    call.buffered_end_offset() = std::max(call.buffered_end_offset(), reply.buffered_end_offset);
-    if (reply.truncate_revision >= request.min_revision) co_return reply;
+                           co_await FetchSize(call, server, min_revision, allows_provisional));
+    if (reply.truncate_revision >= min_revision) co_return reply;
     co_await SleepFor(call.loop(), ComputeBackoff(call.loop(), lag_count));
   }
 }
@@ -206,6 +214,25 @@ Task<Result<Revision>> CommitTruncate(Call& call, std::uint64_t size, std::uint3
   }
 }
 
+Task<Status> CheckTruncateNotLost(Call& call, Revision revision) {
+  const CheckNotRestoredRequest request{revision};
+  co_return (co_await call.engine().meta.Call(request, call.deadline())).status();
+}
+
+// Waits until `server` has applied the truncate of `revision` or a later one, and sets `is_found`
+// in the first case. A restore of etcd can lose the truncate, so `revision` enters the known size
+// only with a server's reply.
+Task<Status> WaitForTruncate(Call& call, ServerId server, Revision revision, bool& is_found) {
+  for (int lag_count = 0;; ++lag_count) {
+    SF_CO_ASSIGN_OR_RETURN(const SizeReply reply,
+                           co_await FetchSize(call, server, revision, /*allows_provisional=*/true));
+    is_found |= reply.truncate_revision == revision;
+    if (reply.truncate_revision >= revision) co_return Status();
+    SF_CO_RETURN_IF_ERROR(co_await CheckTruncateNotLost(call, revision));
+    co_await SleepFor(call.loop(), ComputeBackoff(call.loop(), lag_count));
+  }
+}
+
 }  // namespace
 
 Task<Result<KnownSize>> QuerySize(Call& call, std::uint64_t sufficient_size) {
@@ -245,12 +272,15 @@ Task<Status> RunTruncate(Call& call, std::uint64_t size, std::uint32_t uid) {
   SF_CO_RETURN_IF_ERROR(ValidateSize(size));
   SF_CO_RETURN_IF_ERROR(co_await call.servers().LoadView(call.deadline()));
   SF_CO_ASSIGN_OR_RETURN(const Revision revision, co_await CommitTruncate(call, size, uid));
+  bool is_found = false;
   TaskGroup updates(call.loop());
   for (const ServerId server : call.layout().servers) {
-    updates.Spawn(ApplyTruncates(call, server, revision));
+    updates.Spawn(WaitForTruncate(call, server, revision, is_found));
   }
   updates.Spawn(AnnounceTruncate(call, revision, size));
-  co_return co_await updates.Wait();
+  SF_CO_RETURN_IF_ERROR(co_await updates.Wait());
+  if (is_found) co_return Status();
+  co_return co_await CheckTruncateNotLost(call, revision);
 }
 
 Task<Status> RunExtend(Call& call, std::uint64_t size) {

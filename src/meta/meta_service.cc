@@ -168,6 +168,8 @@ class RunningService final : public MetaService {
                                   std::bind_front(PublishPosition, std::ref(runner_)));
     Route<GetPositionPeersRequest>("get_position_peers",
                                    std::bind_front(GetPositionPeers, std::ref(store_)));
+    Route<CheckNotRestoredRequest>("check_not_restored",
+                                   std::bind_front(CheckNotRestored, std::ref(store_)));
     Route<AcceptRestoreRequest>("accept_restore",
                                 [this](AcceptRestoreRequest) { return guard_.AcceptRestore(); });
     Route<ReportMembershipRequest>("report_membership",

@@ -291,6 +291,17 @@ Task<Result<std::vector<ServerId>>> RestoreManager::RewriteNextServers(Operation
   co_return awaited_servers;
 }
 
+Task<Result<EmptyReply>> CheckNotRestored(KeyValueStore& store, CheckNotRestoredRequest request) {
+  const KeyRange range = kRevisionFloors.GetRange();
+  SF_CO_ASSIGN_OR_RETURN(const RangeResult floors, co_await ReadRange(store, range));
+  const auto is_later = [&](const KeyValue& floor) {
+    return std::cmp_greater(kRevisionFloors.ParseId(floor.key), request.revision);
+  };
+  if (std::ranges::none_of(floors.entries, is_later)) co_return EmptyReply();
+  co_return MakeError(EIO, "a restore of etcd may have lost the change at revision={}",
+                      request.revision);
+}
+
 Task<Result<EmptyReply>> ReleaseRetainedFiles(Operation& operation,
                                               const ReleaseRetainedFilesRequest& /*request*/) {
   SF_CO_ASSIGN_OR_RETURN(auto restore, co_await operation.Read<RestoreRecord>(kRestoreKey));

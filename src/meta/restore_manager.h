@@ -40,6 +40,8 @@ class RestoreManager {
   TimePoint next_log_time_;
 };
 
+Task<Result<EmptyReply>> CheckNotRestored(KeyValueStore& store, CheckNotRestoredRequest request);
+
 Task<Result<EmptyReply>> ReleaseRetainedFiles(Operation& operation,
                                               const ReleaseRetainedFilesRequest& request);
 

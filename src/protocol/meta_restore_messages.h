@@ -31,6 +31,14 @@ struct WaitForSnapshotsRequest {
   SF_FIELDS(view_revision, excluded_server, awaits_down_servers)
 };
 
+// EIO if a restore of etcd has been accepted since `revision`, whose change may thus be lost.
+struct CheckNotRestoredRequest {
+  static constexpr MessageType kType = 174;
+  using Reply = EmptyReply;
+  Revision revision = 0;
+  SF_FIELDS(revision)
+};
+
 // Does nothing unless the view has RestoreState::kPending. EMEDIUMTYPE for a wrong `cluster_id`.
 struct ReportMembershipRequest {
   static constexpr MessageType kType = 171;

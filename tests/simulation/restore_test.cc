@@ -204,6 +204,33 @@ TEST_F(RestoreTest, ATruncateThatOnlyALateServerHasAppliedReachesTheOthers) {
   ExpectIntact(*file_);
 }
 
+TEST_F(RestoreTest, ATruncateThatWasLostWithEtcdFailsAndBlocksNoLaterCall) {
+  for (const bool is_superseded : {false, true}) {
+    SCOPED_TRACE(is_superseded);
+    Start();
+    scenario_->history.allowances().has_lost_data = true;
+    for (const auto& server : scenario_->servers()) {
+      for (const auto& meta : scenario_->metas())
+        scenario_->fabric().Partition(server->host(), meta->host());
+    }
+    const auto truncate = scenario_->Start(scenario_->client().Truncate(*file_, 0, kLongTimeout));
+    scenario_->RunFor(200ms);
+    scenario_->clients()[0]->SetPaused(true);
+    scenario_->RestoreEtcd(backup_);
+    scenario_->Run(scenario_->AcceptRestore());
+    scenario_->fabric().HealAll();
+    scenario_->RunFor(5 * config_.lease_duration);
+    if (is_superseded) {
+      SF_EXPECT_OK(
+          scenario_->Run(scenario_->client(1).Truncate(*file_, kWholeFile.size, kLongTimeout)));
+    }
+    scenario_->clients()[0]->SetPaused(false);
+    EXPECT_EQ(scenario_->Wait(truncate).code(), EIO);
+    EXPECT_EQ(scenario_->GetSize(*file_), kWholeFile.size);
+    EXPECT_EQ(scenario_->Read(*file_, kWholeFile).size(), kWholeFile.size);
+  }
+}
+
 TEST_F(RestoreTest, AnAbsentServerLearnsOfADeletionBelowTheWatermarks) {
   Start();
   // The repair gives server 1 the size mark, so it could answer a read alone.
