@@ -2,7 +2,7 @@
 // resent OLD alone. Each member is overwritten at any step, and the group of its replacement arrives
 // later or never. A pass may put OLD into a new group with the live fragment OTHER, and may drop the
 // first group once MATE has another. The home of OLD restarts at any step. Messages are delayed
-// arbitrarily.
+// arbitrarily. The collector releases the members without the holder, which then keeps its group.
 //
 // Properties (I14):
 // - OLD and MATE can be reconstructed until their replacements can.
@@ -10,6 +10,7 @@
 //
 // weakened: NO_QUERY         A home reports a fragment whose replacement has no group yet.
 // weakened: ANY_MEMBER       The holder frees the group after the first report.
+// weakened: REPEATED_REPORT  The collector counts two reports of one member as two members.
 // weakened: RESENT_GROUP     A resent group, which may lack members, releases its members too.
 // weakened: NO_MARK          The home frees a fragment that a pass has regrouped.
 // weakened: NO_WAIT          The home answers the pass before a queued record has freed the fragment.
@@ -59,6 +60,16 @@ active proctype Holders() {
      }
 #endif
   od
+}
+
+active proctype Collector() {
+#ifdef REPEATED_REPORT
+  is_reported[OLD];
+#else
+  is_reported[OLD] && is_reported[MATE];
+#endif
+  is_released[OLD] = true;
+  is_released[MATE] = true
 }
 
 active proctype Homes() {

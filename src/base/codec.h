@@ -21,6 +21,7 @@
 // The binary encoding of the wire, disk and etcd formats. Integers and enums are little-endian at
 // their declared width. Strings and vectors have a 32-bit count; optionals and variants have an
 // 8-bit index; arrays and structs have no prefix. Decode does not check the range of an enum.
+// A struct with EncodeTo and DecodeFrom defines its own encoding.
 namespace stripeflow {
 static_assert(std::endian::native == std::endian::little);
 
@@ -61,7 +62,11 @@ class Encoder {
   template <typename T>
   requires std::is_class_v<T>
   void Write(const T& value) {
-    std::apply([&](const auto&... fields) { (this->Write(fields), ...); }, value.GetFields());
+    if constexpr (requires { value.EncodeTo(*this); }) {
+      value.EncodeTo(*this);
+    } else {
+      std::apply([&](const auto&... fields) { (this->Write(fields), ...); }, value.GetFields());
+    }
   }
 
  private:
@@ -129,8 +134,12 @@ class Decoder {
   template <typename T>
   requires std::is_class_v<T>
   bool Read(T& value) {
-    return std::apply([&](auto&... fields) { return (this->Read(fields) && ...); },
-                      value.GetFields());
+    if constexpr (requires { value.DecodeFrom(*this); }) {
+      return value.DecodeFrom(*this);
+    } else {
+      return std::apply([&](auto&... fields) { return (this->Read(fields) && ...); },
+                        value.GetFields());
+    }
   }
 
  private:

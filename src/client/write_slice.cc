@@ -119,8 +119,8 @@ void WriteSlice::PlanParity() {
   for (const PendingShare& share : shares) {
     shapes.push_back({placement.GetDomain(share.home), share.fragments.size()});
   }
-  const auto plan =
-      PlanGroups(shapes, GetMaxMemberCount(call, preferred), call.loop().GenerateRandom());
+  const std::uint64_t plan_id = call.loop().GenerateRandom();
+  const auto plan = PlanGroups(shapes, GetMaxMemberCount(call, preferred), plan_id);
   groups.resize(plan.size());
   for (std::size_t group_index = 0; group_index < plan.size(); ++group_index) {
     PendingGroup& group = groups[group_index];
@@ -129,8 +129,11 @@ void WriteSlice::PlanParity() {
     }
     group.holder =
         ChooseServer(call, placement.ExcludeDomains(preferred, group.ListMemberServers()));
+    const PlannedGroup planned{plan_id + group_index, group.fragments.front()->member.fragment.home,
+                               static_cast<std::uint8_t>(group.fragments.size())};
     for (PendingFragment* fragment : group.fragments) {
       fragment->group = &group;
+      fragment->member.fragment.planned_group = planned;
       fragment->member.fragment.holder_hint = group.holder;
     }
   }

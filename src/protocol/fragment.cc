@@ -3,6 +3,33 @@
 #include <algorithm>
 
 namespace stripeflow {
+namespace {
+
+constexpr std::uint32_t kPlannedGroupFlag = 1U << 31U;
+
+}  // namespace
+
+void Fragment::EncodeTo(Encoder& encoder) const {
+  const auto write = [&](const auto&... fields) { (encoder.Write(fields), ...); };
+  write(home, version, tag,
+        static_cast<std::uint32_t>(extents.size()) | (planned_group ? kPlannedGroupFlag : 0U));
+  for (const Extent& extent : extents) write(extent);
+  write(crc, holder_hint);
+  if (planned_group) write(*planned_group);
+}
+
+bool Fragment::DecodeFrom(Decoder& decoder) {
+  const auto read = [&](auto&... fields) { return (decoder.Read(fields) && ...); };
+  std::uint32_t count_and_flag = 0;
+  if (!read(home, version, tag, count_and_flag)) return false;
+  extents.clear();
+  while (extents.size() < (count_and_flag & ~kPlannedGroupFlag)) {
+    if (!read(extents.emplace_back())) return false;
+  }
+  planned_group.reset();
+  return read(crc, holder_hint) &&
+         ((count_and_flag & kPlannedGroupFlag) == 0 || read(planned_group.emplace()));
+}
 
 std::uint64_t Fragment::GetSize() const {
   std::uint64_t size = 0;

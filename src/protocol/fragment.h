@@ -25,6 +25,16 @@ struct FragmentKey {
   SF_FIELDS(home, offset, version, tag)
 };
 
+// The members that a writer has chosen for one group before it sends their data. Every group that
+// it sends with one of them has only these, so the homes can enumerate them without the holder.
+struct PlannedGroup {
+  std::uint64_t id = 0;    // Random.
+  ServerId collector = 0;  // The home of one member. See ObsoleteCollector.
+  std::uint8_t member_count = 0;
+  bool operator==(const PlannedGroup&) const = default;
+  SF_FIELDS(id, collector, member_count)
+};
+
 // Describes one immutable chunk of one write for one home. Its data is the concatenation of its
 // extents. Fragments of one version hold the same bytes wherever they overlap.
 struct Fragment {
@@ -37,8 +47,14 @@ struct Fragment {
   std::uint32_t crc = 0;
   // The server that the writer chose for the parity. The group may be elsewhere or nowhere.
   ServerId holder_hint = kNoServer;
+  // Nullopt for a batched write, a trimmed copy, and data of disk formats 1 to 3.
+  std::optional<PlannedGroup> planned_group;
   bool operator==(const Fragment&) const = default;
-  SF_FIELDS(home, version, tag, extents, crc, holder_hint)
+  SF_FIELDS(home, version, tag, extents, crc, holder_hint, planned_group)
+
+  // The top bit of the extent count indicates `planned_group`, so older records decode unchanged.
+  void EncodeTo(Encoder& encoder) const;
+  bool DecodeFrom(Decoder& decoder);
 
   FragmentKey GetKey() const { return {home, extents.front().offset, version, tag}; }
   std::uint64_t GetSize() const;

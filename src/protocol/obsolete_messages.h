@@ -16,6 +16,12 @@ struct FileFragmentKey {
   SF_FIELDS(file, key)
 };
 
+struct ObsoleteMember {
+  FileFragmentKey fragment;
+  PlannedGroup group;
+  SF_FIELDS(fragment, group)
+};
+
 // For each list of an ObsoleteRequest.
 inline constexpr std::size_t kMaxObsoleteKeyCount = 4096;
 
@@ -32,11 +38,13 @@ struct ObsoleteRequest {
   std::vector<FileFragmentKey> queried_keys;
   // To a holder: later fragments with parity hide all bytes of these.
   std::vector<FileFragmentKey> obsolete_keys;
-  // To a home: all members of the writer's first group of these were obsolete, and it is freed.
+  // To a collector: the same, for the fragments whose holder does not answer.
+  std::vector<ObsoleteMember> obsolete_members;
+  // To a home: all members of the writer's first group of these are obsolete.
   std::vector<FileFragmentKey> released_keys;
   // The sender is short of space, so the receiver sends its own lists sooner.
   bool is_urgent = false;
-  SF_FIELDS(queried_keys, obsolete_keys, released_keys, is_urgent)
+  SF_FIELDS(queried_keys, obsolete_keys, obsolete_members, released_keys, is_urgent)
 };
 
 }  // namespace stripeflow

@@ -26,7 +26,7 @@ ChangeTracker::ChangeTracker(RedundancyContext& context, CatchUp& catch_up,
       recovery_(recovery),
       copies_(copies),
       queue_(context, [this](JobKey key, Job& job) { return RunJob(key, job); }),
-      exchange_(context, regrouped, std::bind_front(&ChangeTracker::AddExamination, this)) {
+      exchange_(context, regrouped, queue_, std::bind_front(&ChangeTracker::AddExamination, this)) {
   tasks_.Spawn(SweepFiles());
 }
 

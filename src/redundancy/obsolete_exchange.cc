@@ -16,6 +16,8 @@ constexpr int kUrgentRoundCountPerQuietPeriod = 16;
 constexpr int kQueryTimeoutCount = 16;
 constexpr int kReleaseTimeoutCount = 6;
 constexpr int kUrgentReleaseTimeoutCount = 2;
+// A holder is bypassed once a call to it has had no reply for this fraction of the quiet period.
+constexpr int kBypassDelayCountPerQuietPeriod = 2;
 // Rounds search only a sample, until that has an overwrite. Then they search everything until they
 // have found none for this many quiet periods.
 constexpr std::size_t kSampleCount = 8;
@@ -39,16 +41,12 @@ std::vector<T> TakeFront(std::deque<T>& values) {
 }  // namespace
 
 ObsoleteExchange::ObsoleteExchange(RedundancyContext& context, const RegroupedFragments& regrouped,
-                                   FallbackHandler on_fallback)
+                                   JobQueue& queue, FallbackHandler on_fallback)
     : context_(context),
       regrouped_(regrouped),
+      queue_(queue),
       on_fallback_(std::move(on_fallback)),
-      groups_(context,
-              [this](const FileFragmentKey& member) {
-                if (Outbox* outbox = FindOutbox(member.key.home)) {
-                  outbox->released_keys.push_back(member);
-                }
-              }),
+      groups_(context, std::bind_front(&ObsoleteExchange::ReleaseMember, this)),
       round_due_(context.loop) {
   context.HandleCalls(*this, &ObsoleteExchange::HandleObsolete);
   tasks_.Spawn(RunRounds());
@@ -76,8 +74,13 @@ Task<> ObsoleteExchange::RunRounds() {
   while (true) {
     co_await WaitForRound();
     co_await SearchWrittenFragments();
+    ReportToCollectors();
     for (auto& [server, outbox] : outboxes_) {
-      if (outbox.size() > 0 && !outbox.is_sending) tasks_.Spawn(SendOutbox(server));
+      // The repair after a disk's return reconciles the ranges in which fragments were freed.
+      if (!context_.peers.Contains(server) || context_.peers.view().IsActing(server)) {
+        outbox.deferred_jobs.clear();
+      }
+      if (outbox.NeedsCall() && !outbox.is_sending) tasks_.Spawn(SendOutbox(server));
     }
     const int release_count = IsShortOfSpace() ? kUrgentReleaseTimeoutCount : kReleaseTimeoutCount;
     ExpireDeadFragments(kQueryTimeoutCount * quiet_period, release_count * quiet_period);
@@ -87,7 +90,7 @@ Task<> ObsoleteExchange::RunRounds() {
 
 bool ObsoleteExchange::HasWork() const {
   return !written_.empty() || !dead_fragments_.empty() || !groups_.IsEmpty() ||
-         std::ranges::any_of(outboxes_, [](const auto& entry) { return entry.second.size() > 0; });
+         std::ranges::any_of(outboxes_, [](const auto& entry) { return entry.second.NeedsCall(); });
 }
 
 bool ObsoleteExchange::IsRoundFull() const {
@@ -169,7 +172,9 @@ void ObsoleteExchange::AddCandidate(FileId file, const OverwrittenFragment& over
   const FileFragmentKey fragment{file, overwritten.hidden.key};
   if (regrouped_.Contains(file, fragment.key)) return on_fallback_(fragment, write_time_);
   const TimePoint now = overwrite_time_ = context_.loop.Now();
-  if (!dead_fragments_.try_emplace(fragment, DeadFragment{overwritten.size, now}).second) return;
+  const DeadFragment dead{overwritten.size, now, overwritten.hidden.holder,
+                          overwritten.planned_group};
+  if (!dead_fragments_.try_emplace(fragment, dead).second) return;
   const auto candidate = std::make_shared<Candidate>(
       Candidate{file, overwritten.hidden, overwritten.replacements.size(),
                 now + kQueryTimeoutCount * context_.options.quiet_period});
@@ -188,7 +193,38 @@ void ObsoleteExchange::ReportObsolete(const Candidate& candidate) {
   if (dead == dead_fragments_.end()) return;
   progress_time_ = context_.loop.Now();
   if (!dead->second.is_reported) obsolete_bytes_ += dead->second.size;
-  dead->second = {dead->second.size, progress_time_, /*is_reported=*/true};
+  dead->second.start_time = progress_time_;
+  dead->second.is_reported = true;
+}
+
+void ObsoleteExchange::ReportToCollectors() {
+  for (auto& [fragment, dead] : dead_fragments_) {
+    if (!dead.is_reported || !dead.planned_group || !IsUnavailable(dead.holder)) continue;
+    Outbox* outbox = FindOutbox(dead.planned_group->collector);
+    if (outbox == nullptr || !DeferGroupFreeing(dead.holder, fragment)) continue;
+    outbox->obsolete_members.push_back({fragment, *dead.planned_group});
+    dead.planned_group.reset();
+  }
+}
+
+bool ObsoleteExchange::IsUnavailable(ServerId holder) const {
+  const auto outbox = outboxes_.find(holder);
+  if (outbox == outboxes_.end()) return false;
+  const TimePoint now = context_.loop.Now();
+  return context_.peers.view().IsActing(holder) ||
+         now - outbox->second.unanswered_call_time.value_or(now) >=
+             context_.options.quiet_period / kBypassDelayCountPerQuietPeriod;
+}
+
+bool ObsoleteExchange::DeferGroupFreeing(ServerId holder, const FileFragmentKey& member) {
+  std::set<JobKey>& jobs = outboxes_.at(holder).deferred_jobs;
+  if (jobs.size() >= JobQueue::kMaxJobCount) return false;
+  jobs.insert({member.file, JobKind::kReconcile, member.key.offset / GetRegionSize(context_)});
+  return true;
+}
+
+void ObsoleteExchange::ReleaseMember(const FileFragmentKey& member) {
+  if (Outbox* outbox = FindOutbox(member.key.home)) outbox->released_keys.push_back(member);
 }
 
 ObsoleteExchange::Outbox* ObsoleteExchange::FindOutbox(ServerId server) {
@@ -203,6 +239,7 @@ Task<> ObsoleteExchange::SendOutbox(ServerId server) {
   Outbox& outbox = outboxes_.at(server);
   std::vector<Query> queries = TakeFront(outbox.queries);
   ObsoleteRequest request{.obsolete_keys = TakeFront(outbox.obsolete_keys),
+                          .obsolete_members = TakeFront(outbox.obsolete_members),
                           .released_keys = TakeFront(outbox.released_keys),
                           .is_urgent = IsShortOfSpace()};
   request.queried_keys.reserve(queries.size());
@@ -210,10 +247,17 @@ Task<> ObsoleteExchange::SendOutbox(ServerId server) {
     request.queried_keys.push_back({query.candidate->file, query.key});
   }
   outbox.is_sending = true;
+  if (!outbox.unanswered_call_time) outbox.unanswered_call_time = context_.loop.Now();
   const Result<ObsoleteReply> reply =
       co_await context_.peers.Call(server, request, kIndexCallTimeout);
   outbox.is_sending = false;
   if (!reply.ok() || reply->has_group.size() != queries.size()) co_return;
+  outbox.unanswered_call_time.reset();
+  // The delay lets the homes free the members first.
+  std::erase_if(outbox.deferred_jobs, [this](const JobKey& key) {
+    return queue_.Add(key, {context_.loop.Now()},
+                      kReleaseTimeoutCount * context_.options.quiet_period);
+  });
   for (std::size_t index = 0; index < queries.size(); ++index) {
     Candidate& candidate = *queries[index].candidate;
     if (reply->has_group[index] != 0) {
@@ -236,13 +280,20 @@ void ObsoleteExchange::ExpireDeadFragments(Duration query_timeout, Duration rele
 }
 
 Task<Result<ObsoleteReply>> ObsoleteExchange::HandleObsolete(ObsoleteRequest request) {
-  for (const auto* keys : {&request.queried_keys, &request.obsolete_keys, &request.released_keys}) {
-    if (keys->size() <= kMaxObsoleteKeyCount) continue;
-    co_return MakeError(EINVAL, "key_count={} exceeds {}", keys->size(), kMaxObsoleteKeyCount);
+  const std::size_t key_count =
+      std::max({request.queried_keys.size(), request.obsolete_keys.size(),
+                request.obsolete_members.size(), request.released_keys.size()});
+  if (key_count > kMaxObsoleteKeyCount) {
+    co_return MakeError(EINVAL, "key_count={} exceeds {}", key_count, kMaxObsoleteKeyCount);
   }
   if (context_.IsActing()) co_return MakeNoDiskError(context_.server_id());
   if (!request.released_keys.empty() && frees_.size() < kMaxPendingFreeCount) {
     frees_.Spawn(FreeFragments(std::move(request.released_keys)));
+  }
+  for (const ObsoleteMember& member : request.obsolete_members) {
+    for (const FragmentKey& key : collector_.AddMember(member)) {
+      ReleaseMember({member.fragment.file, key});
+    }
   }
   Result<ObsoleteReply> reply = co_await groups_.HandleKeys(request);
   const bool becomes_urgent = request.is_urgent && !std::exchange(has_urgent_peer_, true);

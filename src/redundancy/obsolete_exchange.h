@@ -3,7 +3,10 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 
+#include "redundancy/job_queue.h"
+#include "redundancy/obsolete_collector.h"
 #include "redundancy/obsolete_groups.h"
 #include "redundancy/overwrite_search.h"
 #include "redundancy/regrouped_fragments.h"
@@ -17,6 +20,9 @@ namespace stripeflow {
 // 3. It tells the old one's holder, which frees a group once all its members are obsolete.
 // 4. That holder tells the homes, which free the members that no pass has put into another group.
 //
+// If the holder does not answer, the group's collector takes its part in steps 3 and 4, and a pass
+// frees the parity later.
+//
 // Being obsolete is permanent, so this needs no lock, and only the servers of those groups. All
 // other fragments are left to the passes. See specs/obsolete_groups.pml.
 class ObsoleteExchange {
@@ -24,7 +30,7 @@ class ObsoleteExchange {
   // Called for the fragments that need an examination, with the time of their change.
   using FallbackHandler = Function<void(const FileFragmentKey&, TimePoint)>;
 
-  ObsoleteExchange(RedundancyContext& context, const RegroupedFragments& regrouped,
+  ObsoleteExchange(RedundancyContext& context, const RegroupedFragments& regrouped, JobQueue& queue,
                    FallbackHandler on_fallback);
 
   // Call for each new fragment of this home.
@@ -43,6 +49,8 @@ class ObsoleteExchange {
   struct DeadFragment {
     std::uint64_t size = 0;
     TimePoint start_time;  // Of its current step.
+    ServerId holder = kNoServer;
+    std::optional<PlannedGroup> planned_group;  // Reset by the report to its collector.
     bool is_reported = false;
   };
   // An overwritten fragment that waits for the parity of its replacements.
@@ -59,12 +67,17 @@ class ObsoleteExchange {
   struct Outbox {
     std::deque<Query> queries;
     std::deque<FileFragmentKey> obsolete_keys;
+    std::deque<ObsoleteMember> obsolete_members;
     std::deque<FileFragmentKey> released_keys;
+    // Queued once the server answers. They free its groups whose members a collector has released.
+    std::set<JobKey> deferred_jobs;
     bool is_sending = false;
+    std::optional<TimePoint> unanswered_call_time;  // Of the first call since the last reply.
 
     std::size_t size() const {
-      return queries.size() + obsolete_keys.size() + released_keys.size();
+      return queries.size() + obsolete_keys.size() + obsolete_members.size() + released_keys.size();
     }
+    bool NeedsCall() const { return size() > 0 || !deferred_jobs.empty(); }
   };
 
   Task<> RunRounds();
@@ -77,6 +90,11 @@ class ObsoleteExchange {
   Task<> SearchFile(FileId file, std::span<const FragmentKey> keys);
   void AddCandidate(FileId file, const OverwrittenFragment& overwritten);
   void ReportObsolete(const Candidate& candidate);
+  void ReportToCollectors();
+  bool IsUnavailable(ServerId holder) const;
+  // Arranges that `holder` frees the group of `member` later. Returns false if the list is full.
+  bool DeferGroupFreeing(ServerId holder, const FileFragmentKey& member);
+  void ReleaseMember(const FileFragmentKey& member);
   // Null if the outbox is full, or the server is unknown.
   Outbox* FindOutbox(ServerId server);
   Task<> SendOutbox(ServerId server);
@@ -86,8 +104,10 @@ class ObsoleteExchange {
 
   RedundancyContext& context_;
   const RegroupedFragments& regrouped_;
+  JobQueue& queue_;
   FallbackHandler on_fallback_;
   ObsoleteGroups groups_;
+  ObsoleteCollector collector_;
   std::vector<FileFragmentKey> written_;
   std::vector<FileFragmentKey> searched_;  // The part of them that the current round searches.
   TimePoint write_time_;                   // Of the latest one.

@@ -115,6 +115,7 @@ class OverlapAnalysis {
         snapshot_.state.GetVisibleEnd(fragment.home, fragment.version);
     if (!IsFromClient(fragment) || visible_end < fragment.extents.back().end()) return false;
     OverwrittenFragment overwritten{{fragment.GetKey(), fragment.holder_hint}, fragment.GetSize()};
+    overwritten.planned_group = fragment.planned_group;
     for (const std::size_t winner : winner_indexes_) {
       const Fragment& replacement = GetFragment(winner);
       if (replacement.version <= fragment.version || !IsFromClient(replacement)) return false;

@@ -18,6 +18,7 @@ struct OverwrittenFragment {
   HintedKey hidden;
   std::uint64_t size = 0;
   std::vector<HintedKey> replacements;
+  std::optional<PlannedGroup> planned_group;
 };
 
 struct Overwrites {

@@ -13,7 +13,9 @@ constexpr std::size_t kMinFileRangeSize = 256 * kKiB;
 // Upper bounds of the encoded sizes, without the extents.
 constexpr std::uint64_t kEntryCharge = 88;
 constexpr std::uint64_t kMemberCharge = 64;
-static_assert(kMaxFragmentOverhead >= kEntryCharge + kMaxFragmentExtentCount * sizeof(Extent));
+constexpr std::uint64_t kPlannedGroupCharge = 16;  // kMemberCharge includes it.
+static_assert(kMaxFragmentOverhead >=
+              kEntryCharge + kPlannedGroupCharge + kMaxFragmentExtentCount * sizeof(Extent));
 
 std::uint32_t LoadInteger(ByteView bytes, std::size_t offset) {
   std::uint32_t value = 0;
@@ -230,7 +232,8 @@ std::optional<DataDescription> DescribeData(const Record& record) {
 }
 
 std::uint64_t GetCharge(const Fragment& fragment) {
-  return fragment.GetSize() + kEntryCharge + fragment.extents.size() * sizeof(Extent);
+  return fragment.GetSize() + kEntryCharge + fragment.extents.size() * sizeof(Extent) +
+         (fragment.planned_group ? kPlannedGroupCharge : 0);
 }
 
 std::uint64_t GetCharge(const ParityGroup& group) {

@@ -7,8 +7,8 @@
 namespace stripeflow {
 
 // Covers the superblock, the log and the index.
-inline constexpr std::uint32_t kDiskFormatVersion = 3;
-// Later versions only add keys and trailing fields, so they read version 1 as it is.
+inline constexpr std::uint32_t kDiskFormatVersion = 4;
+// Later versions only add keys and optional fields, so they read version 1 as it is.
 inline constexpr std::uint32_t kMinDiskFormatVersion = 1;
 // The first blocks of the disk each hold a copy. They are written alternately.
 inline constexpr std::size_t kSuperblockCopyCount = 2;

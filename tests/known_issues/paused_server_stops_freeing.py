@@ -1,8 +1,8 @@
 """Promise 5: a paused server must not affect writes that have no byte on it.
 
-Trigger: one server is filled to 75% with mirrored stripe units. One of the two others is paused,
-with failover off, and the units are overwritten. Those whose mirror is on the paused server are not
-freed, so the writes get ENOSPC.
+Trigger: two servers are filled to 60% with groups of two stripe units. One of the three others
+is paused with failover off, and one unit of each group is overwritten. Only a pass can free
+those, and it needs the paused server, so the writes get ENOSPC.
 
 --control pauses no server.
 """
@@ -13,14 +13,14 @@ from cluster_harness import UNIT, Client, Cluster, format_result, get_error_mess
 
 
 def main():
-    with Cluster("--servers", 3, "--capacity", "64MiB", "--failover", "off") as cluster:
+    with Cluster("--servers", 5, "--capacity", "64MiB", "--failover", "off") as cluster:
         file, data = Client(cluster).open("/file").set_timeout(10), os.urandom(UNIT)
         offsets = [
-            row * 3 * UNIT
-            for row in range(cluster.get_servers()[0]["capacity_bytes"] * 3 // 4 // UNIT)
+            row * 5 * UNIT
+            for row in range(cluster.get_servers()[0]["capacity_bytes"] * 3 // 5 // UNIT)
         ]
         for offset in offsets:
-            assert file.write(data, offset) == UNIT, get_error_message()
+            assert file.write(data * 2, offset) == 2 * UNIT, get_error_message()
         if "--control" not in sys.argv:
             cluster.pause(f'server-{cluster.get_layout("/file")[2]}')
         for index, offset in enumerate(offsets):

@@ -52,3 +52,6 @@ stripeflow_add_seeded_bug(obsolete_without_parity redundancy/obsolete_exchange.c
 
 stripeflow_add_seeded_bug(group_freed_with_live_member redundancy/obsolete_groups.cc
   "group->obsolete_mask == group->GetFullMask()" "true")
+
+stripeflow_add_seeded_bug(collector_releases_with_live_member redundancy/obsolete_collector.cc
+  "member.group.member_count" "1")

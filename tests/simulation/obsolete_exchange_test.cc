@@ -117,6 +117,24 @@ TEST_F(ObsoleteExchangeTest, GroupStaysWhileAMemberIsLive) {
   SF_EXPECT_OK(AuditProtection(scenario_));
 }
 
+TEST_F(ObsoleteExchangeTest, CollectorReleasesNoMemberWhileAnotherIsLive) {
+  scenario_.Write(file_, kTwoUnits);
+  const Fragment fragment = ListFragments(home_).at(0).entry.fragment;
+  ASSERT_TRUE(fragment.planned_group);
+  const PlannedGroup group = fragment.planned_group.value_or(PlannedGroup());
+  const auto report_member = [&](ServerNode& home) {
+    const FragmentKey key = ListFragments(home).at(0).entry.fragment.GetKey();
+    Call(*scenario_.servers()[group.collector],
+         ObsoleteRequest{.obsolete_members = {{{file_.id(), key}, group}}});
+  };
+  report_member(home_);
+  report_member(home_);
+  EXPECT_EQ(ListFragments(home_).size(), 1);
+  report_member(mate_home_);
+  EXPECT_EQ(ListFragments(home_).size(), 0);
+  EXPECT_EQ(ListFragments(mate_home_).size(), 0);
+}
+
 TEST_F(ObsoleteExchangeTest, GroupStaysUntilItsReplacementHasParity) {
   scenario_.Write(file_, kTwoUnits);
   for (const auto& server : scenario_.servers()) {
@@ -173,6 +191,102 @@ TEST_F(ObsoleteExchangeTest, HomeKeepsAReleasedFragmentThatAPassHasRegrouped) {
   ReleaseFirstFragment();
   EXPECT_EQ(ListFragments(home_).size(), 1);
 }
+
+// The parameters are `has_failover` and the number of stripe units in each write.
+class UnavailableHolderTest : public testing::TestWithParam<std::tuple<bool, int>> {};
+
+TEST_P(UnavailableHolderTest, OverwritesOfOtherServersAreFreedAndTheParityAfterItsReturn) {
+  constexpr std::uint64_t kRowCount = 380;
+  const std::uint64_t write_size = std::get<1>(GetParam()) * kStripeSize;
+  ClusterConfig config = {.version_lifetime = 15min, .has_failover = std::get<0>(GetParam())};
+  config.store.capacity = 24 * config.store.segment_size;
+  const std::uint64_t row_size = config.server_count * kStripeSize;
+  Scenario scenario(config);
+  scenario.RunFor(5s);
+  TrackedFile& file = scenario.CreateFile();
+  const auto write_rows = [&] {
+    for (std::uint64_t row = 0; row < kRowCount && !HasFailure(); ++row) {
+      SF_EXPECT_OK(
+          scenario.Run(scenario.client().Write(file, {{row * row_size, write_size}}, 10s)));
+    }
+    scenario.RunFor(5s);
+  };
+  write_rows();
+  ServerNode& home = scenario.GetHome(file, 0);
+  EXPECT_GT(home.GetStatus().space.used_bytes, 0.7 * home.GetStatus().space.capacity_bytes);
+  ServerNode& holder = scenario.GetHome(file, row_size - 1);
+  holder.SetPaused(true);
+  scenario.RunFor(3 * config.lease_duration);
+  EXPECT_EQ(scenario.GetView().IsActing(holder.id()), config.has_failover);
+  write_rows();
+
+  holder.SetPaused(false);
+  scenario.RunFor(1min);
+  ASSERT_TRUE(scenario.RunUntilHealthy());
+  const SpaceUsage usage = MeasureSpaceUsage(scenario);
+  EXPECT_EQ(usage.fragment_bytes, kRowCount * write_size);
+  EXPECT_LE(usage.parity_bytes, kRowCount * kStripeSize);
+  SF_EXPECT_OK(AuditProtection(scenario));
+  scenario.RepairDisk(home, {});
+  scenario.Read(file, {0, kRowCount * row_size}, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(, UnavailableHolderTest,
+                         testing::Combine(testing::Bool(), testing::Values(1, 2)));
+
+enum class HomeLoss : std::uint8_t { kBeforeReturn, kAtReturn, kForGood };
+
+class ReturningHolderTest : public testing::TestWithParam<std::tuple<bool, HomeLoss>> {};
+
+// The holder returns with groups whose members are freed, and with groups that have a live member.
+TEST_P(ReturningHolderTest, LossOfAHomeLosesNoDataAndRestoresNoOldBytes) {
+  constexpr std::uint64_t kRowCount = 60;
+  const auto [has_failover, loss] = GetParam();
+  Scenario scenario({.server_count = 5, .version_lifetime = 15min, .has_failover = has_failover});
+  const std::uint64_t row_size = scenario.config.server_count * kStripeSize;
+  scenario.RunFor(5s);
+  TrackedFile& file = scenario.CreateFile();
+  for (std::uint64_t row = 0; row < kRowCount; ++row) {
+    scenario.Write(file, {row * row_size, 2 * kStripeSize});
+  }
+  scenario.RunFor(5s);
+  ServerNode& home = scenario.GetHome(file, kStripeSize);
+  ServerNode& holder = scenario.GetHome(file, row_size - 1);
+  holder.SetPaused(true);
+  scenario.RunFor(3 * scenario.config.lease_duration);
+  for (std::uint64_t row = 0; row < kRowCount; ++row) {
+    scenario.Write(file, {row * row_size, (1 + row % 2) * kStripeSize});
+  }
+  scenario.RunFor(10s);
+  // The old units of the wholly overwritten rows are freed, except for the one whose replacement
+  // planned the paused holder before the client knew of the pause.
+  const auto fragments = scenario.Run(home.store()->ListFragments(file.id(), {}, 4 * kRowCount));
+  EXPECT_LE(fragments->size(), kRowCount + 1);
+
+  if (loss == HomeLoss::kForGood) {
+    holder.SetPaused(false);
+    // Two absent servers would only make the reads wait.
+    while (scenario.GetView().IsActing(holder.id())) scenario.RunFor(10ms);
+    home.CutPower();
+    if (has_failover) scenario.Read(file, {0, kRowCount * row_size}, 1);
+  }
+  home.ReplaceDrive({});
+  home.Start();
+  if (loss == HomeLoss::kBeforeReturn) scenario.RunFor(5s);
+  holder.SetPaused(false);
+  scenario.Read(file, {0, kRowCount * row_size}, 1);
+  ASSERT_TRUE(scenario.RunUntilHealthy());
+  scenario.RunFor(1min);
+  SF_EXPECT_OK(AuditProtection(scenario));
+  EXPECT_EQ(MeasureSpaceUsage(scenario).fragment_bytes, 2 * kRowCount * kStripeSize);
+  scenario.RepairDisk(scenario.GetHome(file, 0), {});
+  scenario.Read(file, {0, kRowCount * row_size}, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(, ReturningHolderTest,
+                         testing::Combine(testing::Bool(), testing::Values(HomeLoss::kBeforeReturn,
+                                                                           HomeLoss::kAtReturn,
+                                                                           HomeLoss::kForGood)));
 
 // As on an overloaded host, some server is late at any time, but none for long.
 TEST(OverloadedServersTest, OverwriteOfNearlyFullDisksKeepsMakingProgress) {

@@ -22,7 +22,7 @@ std::vector<Record> MakeSampleRecords(FileId file) {
           SetVariable{Variable::kEventRevision, file}};
 }
 
-std::vector<Record> MakeCleanedSampleRecords() {
+std::vector<Record> MakeCleanedSampleRecords(int format_version) {
   std::vector<Record> records = MakeSampleRecords(kCheckpointedFile);
   PutFragment missing = MakeFragment(3, 1, {{0, 10}});
   missing.entry.state = FragmentState::kMissing;
@@ -33,6 +33,10 @@ std::vector<Record> MakeCleanedSampleRecords() {
   PutGroup group = MakeGroup(3, 7, 4 * kKiB, {1, 2});
   group.group.members[0].delegate = Dependency{.server = 4, .incarnation = 2};
   group.group.members[1].is_provisional = true;
+  if (format_version >= 4) {
+    delegated.entry.fragment.planned_group = {.id = 14, .collector = 8, .member_count = 1};
+    group.group.members[0].fragment.planned_group = {.id = 15, .collector = 1, .member_count = 2};
+  }
   records.insert(
       records.end(),
       {missing, delegated, group,

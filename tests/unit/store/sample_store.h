@@ -17,6 +17,6 @@ std::vector<Record> MakeSampleRecords(FileId file);
 
 // The records of the `cleaned` sample, in commit order. They add the remaining fragment states,
 // file states and variables, and then fill the log several times, so that segments are cleaned.
-std::vector<Record> MakeCleanedSampleRecords();
+std::vector<Record> MakeCleanedSampleRecords(int format_version);
 
 }  // namespace stripeflow::store_test

@@ -149,14 +149,14 @@ TEST_P(CrashedSampleTest, IsRebuiltFromItsLog) {
 
 TEST_P(SampleTest, AStoreWithCleanedSegmentsOpensWholeAndAcceptsWrites) {
   Extract("_cleaned");
-  expected_.Add(MakeCleanedSampleRecords());
+  expected_.Add(MakeCleanedSampleRecords(GetParam()));
   VerifyStore();
   EXPECT_TRUE(store().WasClosedCleanly());
   VerifyStoreAfterCleaning();
 }
 
-INSTANTIATE_TEST_SUITE_P(Format, SampleTest, testing::Values(1, 2, 3));
-INSTANTIATE_TEST_SUITE_P(Format, CrashedSampleTest, testing::Values(1, 2, 3));
+INSTANTIATE_TEST_SUITE_P(Format, SampleTest, testing::Values(1, 2, 3, 4));
+INSTANTIATE_TEST_SUITE_P(Format, CrashedSampleTest, testing::Values(1, 2, 3, 4));
 
 }  // namespace
 }  // namespace stripeflow::store_test

@@ -2,6 +2,7 @@
 
 #include "net/epoll_loop.h"
 #include "store/data_directory.h"
+#include "store/superblock.h"
 #include "unit/store/sample_store.h"
 
 namespace stripeflow::store_test {
@@ -26,9 +27,9 @@ Status GenerateSamples(const std::filesystem::path& directory) {
     SF_RETURN_IF_ERROR(
         loop->RunTask(WriteRecords(*loop, directory / "crashed", file, MakeSampleRecords(file))));
   }
-  SF_ASSIGN_OR_RETURN(
-      const StoreStatistics statistics,
-      loop->RunTask(WriteRecords(*loop, directory / "cleaned", 1, MakeCleanedSampleRecords())));
+  SF_ASSIGN_OR_RETURN(const StoreStatistics statistics,
+                      loop->RunTask(WriteRecords(*loop, directory / "cleaned", 1,
+                                                 MakeCleanedSampleRecords(kDiskFormatVersion))));
   return statistics.cleaned_bytes > 0 ? Status() : MakeError(EINVAL, "no record was cleaned");
 }
 
