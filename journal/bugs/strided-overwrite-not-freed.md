@@ -8,8 +8,10 @@
 counted as live.
 
 **Fix.** The window lists up to 8,192 hiding extents for a prefix of the fragment, and counts only the remainder as live. The pass trims the
-prefix, and the home examines each trimmed copy again. A prefix below the 8% that justify a trim still stays, as with 8-byte values in 1 MiB chunks.
+prefix, and the home examines each trimmed copy again. At first, a prefix below the 8% that justify a trim stayed, as with 8-byte values in 1 MiB chunks.
+The window now marks such a fragment with `needs_trim`, and the pass trims it whatever that saves.
 
-**Cost.** One examination of the index for each region with trimmed copies.
+**Cost.** One examination of the index for each region with trimmed copies. The rest of the chunk is copied once for each prefix,
+about 20 times for 8-byte values in 1 MiB.
 
 **Test.** `StridedOverwriteTest.FreesTheOverwrittenFragment`

@@ -289,8 +289,10 @@ struct WindowFragment {
   bool is_expired = false;    // Its write is so old that `fences_writers` makes it fenced.
   // It may be in several groups with different members, of which an absent disk holds one (I20).
   bool may_have_absent_group = false;
+  // Only a prefix was examined. The next pass can examine more only once that prefix is trimmed.
+  bool needs_trim = false;
   SF_FIELDS(entry, live_extents, is_readable, is_fenced, is_truncated, is_expired,
-            may_have_absent_group)
+            may_have_absent_group, needs_trim)
 };
 
 // One home's fragments with keys from the requested start to `end`, and the fragments outside that

@@ -97,8 +97,11 @@ LocalWindow DescribePrefix(const StoredFragment& listed, const RangeSnapshot& sn
     if (CountHidingExtents({listed}, snapshot, live_extents) > kMaxPrefixExtentCount) continue;
     LocalWindow window = empty_window;
     DescribeFragments({listed}, snapshot, std::move(live_extents), window);
-    if (window.dead_bytes != 0) return window;
-    break;
+    if (window.dead_bytes == 0) break;
+    for (WindowFragment& described : window.fragments) {
+      described.needs_trim = described.entry.fragment.GetKey() == fragment.GetKey();
+    }
+    return window;
   }
   empty_window.fragments = {{listed.entry, fragment.extents}};
   empty_window.live_count = 1;

@@ -243,6 +243,7 @@ class Planner {
     for (const GroupMember& member : group.members) {
       const Item& item = *FindItem(member);
       if (member.is_provisional && item.is_final && item.NeedsFinalGroup()) return true;
+      if (item.known->needs_trim && !item.MayHaveUnseenGroup()) return true;
       const std::uint64_t size = item.MayHaveUnseenGroup() ? item.GetSize() : item.live_size;
       used_size += item.GetSize();
       needed_size += size + (item.is_protected ? 0.0 : 1.0 * size / state_.max_member_count);
@@ -271,7 +272,9 @@ class Planner {
     }
     if (item.is_left_to_writer) return;
     std::uint64_t size = item.GetSize();
-    if (goal_ == Goal::kCompact && can_free && size > kMaxWasteRatio * item.live_size &&
+    const bool is_wasteful =
+        size > kMaxWasteRatio * item.live_size || (item.known->needs_trim && size > item.live_size);
+    if (goal_ == Goal::kCompact && can_free && is_wasteful &&
         item.live_size <= spare_bytes_[key.home]) {
       spare_bytes_[key.home] -= item.live_size;
       plan_.trims.push_back({key, item.known->live_extents});
@@ -412,8 +415,11 @@ WindowPlan PlanCompaction(const WindowState& state) {
   std::uint64_t window_size = 0;
   for (const auto& [key, known] : state.fragments) window_size += known.entry.fragment.GetSize();
   Planner planner(state, Goal::kCompact);
-  if (planner.saved_bytes() < kMinSavedFraction * window_size) return {};
-  return planner.TakePlan();
+  WindowPlan plan = planner.TakePlan();
+  const bool has_needed_trim = std::ranges::any_of(
+      plan.trims, [&](const TrimOrder& trim) { return state.fragments.at(trim.key).needs_trim; });
+  if (!has_needed_trim && planner.saved_bytes() < kMinSavedFraction * window_size) return {};
+  return plan;
 }
 
 bool HasUnreadableData(const WindowState& state) {

@@ -7,30 +7,34 @@
 namespace stripeflow::simulation {
 namespace {
 
-// The parameter is the size of each interleaved value.
-class StridedOverwriteTest : public testing::TestWithParam<std::uint64_t> {};
-INSTANTIATE_TEST_SUITE_P(, StridedOverwriteTest, testing::Values(2, 8));
+// The parameters are the chunk size and the size of each interleaved value.
+class StridedOverwriteTest
+    : public testing::TestWithParam<std::pair<std::uint32_t, std::uint64_t>> {};
+INSTANTIATE_TEST_SUITE_P(, StridedOverwriteTest,
+                         testing::Values(std::pair(64 * kKiB, 2), std::pair(64 * kKiB, 8),
+                                         std::pair(kMiB, 8)));
 
 TEST_P(StridedOverwriteTest, FreesTheOverwrittenFragment) {
-  constexpr std::uint32_t kChunkSize = 64 * kKiB;
-  ClusterConfig config{.server_count = 2, .chunk_size = kChunkSize, .flows = {}};
-  config.store.segment_size = config.store.read_cache_size = kMiB;
-  config.flows.write_pool_size = config.flows.read_pool_size = 8 * kChunkSize;
+  const auto [chunk_size, value_size] = GetParam();
+  ClusterConfig config{.server_count = 2, .chunk_size = chunk_size, .flows = {}};
+  config.store.segment_size = config.store.read_cache_size = 16 * chunk_size;
+  config.store.capacity = 16 * config.store.segment_size;
+  config.flows.write_pool_size = config.flows.read_pool_size = 8 * chunk_size;
   Scenario scenario(config);
   TrackedFile& file =
-      **scenario.Run(scenario.client().Create("/file", kChunkSize, 1, kLongTimeout));
-  scenario.Write(file, {0, kChunkSize});
+      **scenario.Run(scenario.client().Create("/file", chunk_size, 1, kLongTimeout));
+  scenario.Write(file, {0, chunk_size});
   // Only a pass frees a fragment that is older than its home's start.
   scenario.RepairDisk(scenario.GetHome(file, 0), {});
-  for (const std::uint64_t start : {std::uint64_t{0}, GetParam()}) {
+  for (const std::uint64_t start : {std::uint64_t{0}, value_size}) {
     std::vector<Extent> extents;
-    for (std::uint64_t offset = start; offset < kChunkSize; offset += 2 * GetParam()) {
-      extents.push_back({offset, GetParam()});
+    for (std::uint64_t offset = start; offset < chunk_size; offset += 2 * value_size) {
+      extents.push_back({offset, value_size});
     }
     SF_EXPECT_OK(scenario.Run(scenario.client().Write(file, extents, kLongTimeout)));
   }
   scenario.RunFor(2min);
-  EXPECT_EQ(MeasureSpaceUsage(scenario).fragment_bytes, kChunkSize);
+  EXPECT_EQ(MeasureSpaceUsage(scenario).fragment_bytes, chunk_size);
   scenario.RepairDisk(scenario.GetHome(file, 0), {});
   EXPECT_EQ(scenario.Read(file, {0, kStripeSize}).size(), kStripeSize);
 }
