@@ -1,4 +1,4 @@
-# A server that is cut off serves a deleted file for a lease (open)
+# A server that was cut off served a deleted file for a lease (partly open)
 
 **Found by:** an independent model-run test of the core.
 
@@ -7,8 +7,15 @@ s. They returned the last contents of the file.
 
 **Cause:** Deletions arrive with heartbeats, and a server answers for a lease without one.
 
-**Fix:** None yet. The deletion would have to wait for every server of the file or for its lease, so one
-absent server would delay every `unlink`.
+**Fix:** Once its heartbeat is 250 ms overdue, a server fetches its deletions through a peer, four times a second.
+A peer whose own heartbeat is overdue refuses, so an overloaded metadata service gets no further requests.
 
-**Test:** `DeletionRaceTest.AHomeThatIsCutOffFromTheMetadataServicesServesNoDeletedFile`, as an expected
+**Cost:** Those calls, for at most a lease.
+
+**Open:** A deletion at the start of the partition takes up to 1.5 s, and longer for each peer that fails. A server that reaches no such peer,
+or that resumes after a pause, still answers until its lease ends or its next heartbeat is answered. Neither it nor a client
+beside it can tell that state from a metadata outage, during which reads and writes are promised to continue. The deletion would have
+to wait for every server of the file or for its lease, so one paused server would stop every `unlink`.
+
+**Tests:** `CutOffHomeTest.LearnsOfADeletionThroughAPeer`; `CutOffHomeTest.ServesNoDeletedFileWithoutAPeer`, as an expected
 failure.

@@ -38,6 +38,8 @@ class FileEventApplier {
   Task<Status> Synchronize();
   // Synchronize, unless the events up to `revision` are already applied.
   Task<Status> WaitForRevision(Revision revision);
+  // Applies `events` without advancing applied_revision, so they are applied again in their order.
+  Task<Status> ApplyEvents(std::vector<FileEvent> events);
   // Cancels the work in progress, so that the store can be closed.
   void Stop();
 
@@ -46,7 +48,6 @@ class FileEventApplier {
   Task<> RunPasses();
   Task<Status> ApplyNewEvents();
   Task<Status> ApplyEventsAfter(Revision revision);
-  Task<Status> ApplyEvents(std::vector<FileEvent> events);
   void NoteUnloggedRecord();
   Task<Status> ApplyEvent(FileEvent event);
 

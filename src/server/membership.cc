@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kShutDownTimeout = 3s;
+constexpr Duration kOverdueDelay = kHeartbeatInterval * 5 / 4;
 
 }  // namespace
 
@@ -51,6 +52,10 @@ Task<Status> Membership::KeepLease() {
   }
 }
 
+Task<> Membership::WaitUntilHeartbeatIsOverdue() {
+  while (!is_heartbeat_overdue_) co_await became_overdue_.Wait();
+}
+
 Task<Status> Membership::StartUsingDisk() {
   const ServerInfo* self = view_.FindServer(server_id_);
   if (self == nullptr || self->IsActing() || !self->shard.is_rebuilt) co_return Status();
@@ -74,6 +79,11 @@ Task<Status> Membership::SendHeartbeat(bool is_recovered) {
     on_view_(view_);
   }
   lease_.ExtendTo(send_time + lease_duration);
+  is_heartbeat_overdue_ = false;
+  overdue_timer_.StartAfter(kOverdueDelay, [this] {
+    is_heartbeat_overdue_ = true;
+    became_overdue_.NotifyAll();
+  });
   events_.NotePage(reply.events);
   co_return Status();
 }

@@ -23,6 +23,9 @@ class Membership {
   Lease& lease() { return lease_; }
   const Lease& lease() const { return lease_; }
   const ClusterView& view() const { return view_; }
+  // Whether the heartbeat after the last successful one has had no reply in the usual time.
+  bool is_heartbeat_overdue() const { return is_heartbeat_overdue_; }
+  Task<> WaitUntilHeartbeatIsOverdue();
 
   // Sends heartbeats until one succeeds. Fails only if this incarnation is superseded.
   Task<Status> RenewLease();
@@ -54,6 +57,9 @@ class Membership {
   ClusterView view_;
   Function<void(const ClusterView&)> on_view_;
   Lease lease_;
+  bool is_heartbeat_overdue_ = false;
+  Condition became_overdue_{loop_};
+  Timer overdue_timer_{loop_};
   WitnessRecorder witness_;
   bool uses_disk_ = false;  // See HeartbeatRequest.
 };

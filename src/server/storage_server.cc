@@ -5,6 +5,7 @@
 #include "protocol/shard_map.h"
 #include "server/acting_owners.h"
 #include "server/data_path.h"
+#include "server/deletion_relay.h"
 #include "server/health_monitor.h"
 #include "server/peer_positions.h"
 #include "server/position_publisher.h"
@@ -54,6 +55,7 @@ class StorageServer::Implementation {
     if (data_path_ && status.ok()) data_path_->PrepareShutdown();
     data_path_.reset();
     publisher_.reset();
+    deletion_relay_.reset();
     if (events_) events_->Stop();
     co_await acting_owners_.Stop();
     if (status.code() == kShardMovedError) co_return co_await Withdraw(status);
@@ -176,6 +178,7 @@ class StorageServer::Implementation {
     if (!options_.IsActing()) {
       publisher_.emplace(*meta_, network_, store_, *membership_, options_, incarnation_);
     }
+    deletion_relay_.emplace(*meta_, network_, *service_, *membership_, *events_, options_);
     health_.emplace(loop_, network_, store_, registration.view, MakeHealthOptions());
     HandleView(registration.view);
   }
@@ -339,6 +342,7 @@ class StorageServer::Implementation {
   std::optional<FileEventApplier> events_;
   std::optional<Membership> membership_;
   std::optional<PositionPublisher> publisher_;
+  std::optional<DeletionRelay> deletion_relay_;
   std::optional<PeerPositionTable> peer_positions_;
   std::optional<HealthMonitor> health_;
   std::optional<DataPath> data_path_;

@@ -81,20 +81,39 @@ TEST(DeletionRaceTest, AfterTheLossOfBothCopies) {
   EXPECT_EQ(scenario.Wait(read).code(), ESTALE);
 }
 
-// A known issue: the home answers until its lease ends.
-TEST(DeletionRaceTest, AHomeThatIsCutOffFromTheMetadataServicesServesNoDeletedFile) {
-  Scenario scenario({.lease_duration = 20s});
-  TrackedFile& file = scenario.CreateFile();
-  scenario.Write(file, kUnit);
-  scenario.Read(file, kUnit);
-  for (const auto& meta : scenario.metas()) {
-    scenario.fabric().Partition(scenario.GetHome(file, 0).host(), meta->host());
+class CutOffHomeTest : public testing::Test {
+ protected:
+  CutOffHomeTest() {
+    scenario_.Write(file_, kUnit);
+    scenario_.Read(file_, kUnit);
+    for (const auto& meta : scenario_.metas()) {
+      scenario_.fabric().Partition(home_.host(), meta->host());
+    }
   }
-  SF_EXPECT_OK(scenario.Run(scenario.client(1).Move("/file", kNoName, kLongTimeout)));
-  scenario.RunFor(4 * kHeartbeatInterval);
-  const bool is_served = scenario.Run(scenario.client().Read(file, {kUnit}, 1s)).ok();
+  ~CutOffHomeTest() override { scenario_.fabric().HealAll(); }
+
+  Status ReadAfterDeletion() {
+    SF_EXPECT_OK(scenario_.Run(scenario_.client(1).Move("/file", kNoName, kLongTimeout)));
+    scenario_.RunFor(2 * kHeartbeatInterval);
+    return scenario_.Run(scenario_.client().Read(file_, {kUnit}, 1s)).status();
+  }
+
+  Scenario scenario_{{.lease_duration = 20s}};
+  TrackedFile& file_ = scenario_.CreateFile();
+  ServerNode& home_ = scenario_.GetHome(file_, 0);
+};
+
+TEST_F(CutOffHomeTest, LearnsOfADeletionThroughAPeer) {
+  EXPECT_EQ(ReadAfterDeletion().code(), ESTALE);
+}
+
+// A known issue: the home answers until its lease ends.
+TEST_F(CutOffHomeTest, ServesNoDeletedFileWithoutAPeer) {
+  for (const auto& peer : scenario_.servers()) {
+    if (peer.get() != &home_) scenario_.fabric().Partition(home_.host(), peer->host());
+  }
+  const bool is_served = ReadAfterDeletion().ok();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_served), "is_served");
-  scenario.fabric().HealAll();
 }
 
 }  // namespace
