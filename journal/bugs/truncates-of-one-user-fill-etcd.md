@@ -10,6 +10,4 @@
 
 **Cost.** A user who has used up the share gets `ENOSPC` for truncates too.
 
-**Limits.** The events that wait for an absent server count for no user.
-
 **Test.** `UserShareTest.TheTruncatesOfOneUserDoNotStopAnother`

@@ -345,8 +345,11 @@ class RunningService final : public MetaService {
 
   Task<Status> TrimEvents() {
     auto trim = runner_.Run<EmptyReply>(std::bind_front(&EventLog::Trim, &events_));
-    const Result<EmptyReply> reply = co_await trim;
-    co_return reply.status();
+    SF_CO_RETURN_IF_ERROR(co_await trim);
+    if (!space_.HasCountedEvents()) co_return Status();
+    SF_CO_ASSIGN_OR_RETURN(const Revision revision, co_await events_.ReadAppliedRevision());
+    space_.NoteAppliedEvents(revision);
+    co_return Status();
   }
 
   Task<> Repeat(Duration interval, Function<Task<Status>()> step) {

@@ -67,8 +67,10 @@ Task<Result<Revision>> OperationRunner::CommitWithOutcome(Operation& operation, 
   if (space == nullptr) co_return co_await operation.Commit();
   space->NoteWrites(operation.transaction());
   const std::int64_t growth = MeasureNamespaceGrowth(operation.transaction(), operation.store());
+  const std::uint64_t event_size = MeasureEventGrowth(operation.transaction());
   Result<Revision> revision = co_await operation.Commit();
   if (revision.ok() && stores_outcome) space->NoteMutation(uid, growth, outcome.content.size());
+  if (revision.ok()) space->NoteEvent(uid, *revision, event_size);
   co_return revision;
 }
 

@@ -74,6 +74,17 @@ std::int64_t MeasureNamespaceGrowth(const Transaction& transaction, const Snapsh
   return growth;
 }
 
+std::uint64_t MeasureEventGrowth(const Transaction& transaction) {
+  if (ClassifyWrites(transaction) == WriteClass::kDeletion) return 0;
+  std::uint64_t size = 0;
+  for (const Put& put : transaction.puts) {
+    if (put.key.starts_with(kNewEvents.prefix)) {
+      size += kKeyOverheadBytes + put.key.size() + put.value.size();
+    }
+  }
+  return size;
+}
+
 Task<Status> SpaceLimiter::Poll() {
   const std::uint64_t earlier_bytes = current_bytes_;
   SF_CO_ASSIGN_OR_RETURN(const DatabaseStatus status, co_await database_.GetStatus());
@@ -133,6 +144,10 @@ void SpaceLimiter::NoteWrites(const Transaction& transaction) {
 void SpaceLimiter::NoteMutation(std::uint32_t uid, std::int64_t growth, std::size_t outcome_size) {
   if (!UsesReserve(GetSpace())) return;
   users_.AddMutation(uid, growth, kKeyOverheadBytes + outcome_size, clock_.Now());
+}
+
+void SpaceLimiter::NoteEvent(std::uint32_t uid, Revision revision, std::uint64_t size) {
+  if (size != 0 && uid != 0 && UsesReserve(GetSpace())) users_.AddEvent(uid, revision, size);
 }
 
 void SpaceLimiter::NoteLockCount(std::uint32_t uid, FileId file, const FileLock& lock,

@@ -23,6 +23,9 @@ enum class WriteClass : std::uint8_t {
 WriteClass ClassifyWrites(const Transaction& transaction);
 // The bytes that `transaction` adds to the namespace. `reads` has the entries that it replaces.
 std::int64_t MeasureNamespaceGrowth(const Transaction& transaction, const SnapshotStore& reads);
+// The bytes that `transaction` adds to the event log. 0 for a deletion, since the log has a bound
+// for those.
+std::uint64_t MeasureEventGrowth(const Transaction& transaction);
 
 // Keeps the writes that users cause below etcd's quota, at which it would refuse the leases too.
 // The last tenth of the room for creates is a reserve, of which each user but root gets a share.
@@ -49,6 +52,10 @@ class SpaceLimiter {
   void NoteMutation(std::uint32_t uid, std::int64_t growth, std::size_t outcome_size);
   void NoteLockCount(std::uint32_t uid, FileId file, const FileLock& lock, std::size_t count);
   void NoteReleasedLocks(SessionId session, FileId file) { users_.RemoveLocks(session, file); }
+  // `size` is from MeasureEventGrowth.
+  void NoteEvent(std::uint32_t uid, Revision revision, std::uint64_t size);
+  void NoteAppliedEvents(Revision applied_revision) { users_.RemoveEvents(applied_revision); }
+  bool HasCountedEvents() const { return users_.HasEvents(); }
 
  private:
   const Clock& clock_;

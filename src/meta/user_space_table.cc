@@ -17,7 +17,7 @@ std::uint64_t UserSpaceTable::GetSize(std::uint32_t uid, TimePoint now) {
   std::erase_if(user.outcomes, [&](const Outcomes& outcomes) {
     return now - outcomes.start_time > kOutcomeLifetime;
   });
-  std::uint64_t size = user.namespace_size + user.lock_size;
+  std::uint64_t size = user.namespace_size + user.lock_size + user.event_size;
   for (const Outcomes& outcomes : user.outcomes) size += outcomes.size;
   return size;
 }
@@ -35,7 +35,7 @@ void UserSpaceTable::AddMutation(std::uint32_t uid, std::int64_t growth, std::ui
 void UserSpaceTable::SetLockSize(std::uint32_t uid, FileId file, const FileLock& lock,
                                  std::uint64_t size) {
   const auto entry =
-      locks_.try_emplace({lock.session, file, lock.kind, lock.owner}, OwnerLocks{uid}).first;
+      locks_.try_emplace({lock.session, file, lock.kind, lock.owner}, Charge{uid}).first;
   std::uint64_t& total_size = users_[entry->second.uid].lock_size;
   total_size = total_size - std::exchange(entry->second.size, size) + size;
   if (size == 0) locks_.erase(entry);
@@ -46,6 +46,18 @@ void UserSpaceTable::RemoveLocks(SessionId session, FileId file) {
   for (auto entry = locks_.lower_bound({session, file, LockKind(), 0}); entry != end;
        entry = locks_.erase(entry)) {
     users_[entry->second.uid].lock_size -= entry->second.size;
+  }
+}
+
+void UserSpaceTable::AddEvent(std::uint32_t uid, Revision revision, std::uint64_t size) {
+  events_.emplace(revision, Charge{uid, size});
+  users_[uid].event_size += size;
+}
+
+void UserSpaceTable::RemoveEvents(Revision applied_revision) {
+  const auto end = events_.upper_bound(applied_revision);
+  for (auto entry = events_.begin(); entry != end; entry = events_.erase(entry)) {
+    users_[entry->second.uid].event_size -= entry->second.size;
   }
 }
 

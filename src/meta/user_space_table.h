@@ -21,6 +21,10 @@ class UserSpaceTable {
   // `uid` that took the first.
   void SetLockSize(std::uint32_t uid, FileId file, const FileLock& lock, std::uint64_t size);
   void RemoveLocks(SessionId session, FileId file);
+  // An event counts until every server has applied its `revision`.
+  void AddEvent(std::uint32_t uid, Revision revision, std::uint64_t size);
+  void RemoveEvents(Revision applied_revision);
+  bool HasEvents() const { return !events_.empty(); }
 
  private:
   struct Outcomes {
@@ -30,15 +34,17 @@ class UserSpaceTable {
   struct User {
     std::int64_t namespace_size = 0;
     std::uint64_t lock_size = 0;
+    std::uint64_t event_size = 0;
     std::deque<Outcomes> outcomes;  // Oldest first.
   };
-  struct OwnerLocks {
+  struct Charge {
     std::uint32_t uid = 0;
     std::uint64_t size = 0;
   };
 
   std::map<std::uint32_t, User> users_;
-  std::map<std::tuple<SessionId, FileId, LockKind, std::uint64_t>, OwnerLocks> locks_;
+  std::map<std::tuple<SessionId, FileId, LockKind, std::uint64_t>, Charge> locks_;
+  std::multimap<Revision, Charge> events_;
 };
 
 }  // namespace stripeflow::meta

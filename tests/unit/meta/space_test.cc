@@ -224,6 +224,33 @@ TEST_F(UserShareTest, TheTruncatesOfOneUserDoNotStopAnother) {
   ExpectOtherUserCanWork();
 }
 
+TEST_F(UserShareTest, TheTruncatesThatAServerHasNotAppliedCountForTheirUser) {
+  SetFillerPercent(4 * 45);
+  const FileInfo file = *LookUp("/file");
+  std::uint64_t size = 0;
+  const auto extend_file = [&](int /*index*/) {
+    ++size;
+    return GetCode(
+        TruncateRequest{.file = file.id,
+                        .expected_revision = LookUp("/file")->last_truncate.revision,
+                        .size = size,
+                        .versions = std::vector(file.layout.servers.size(), MakeStamp(1, size)),
+                        .uid = caller_.uid});
+  };
+  // The stored outcomes expire between the rounds, but the events stay.
+  for (int round = 0; round < 60; ++round) {
+    FillEtcd(extend_file);
+    simulator_.RunFor(5min);
+  }
+  EXPECT_EQ(extend_file(0), ENOSPC);
+  ExpectOtherUserCanWork();
+  for (auto& [server, heartbeat] : heartbeats_) {
+    heartbeat.progress.event_revision = LookUp("/file")->last_truncate.revision;
+  }
+  simulator_.RunFor(10s);
+  EXPECT_EQ(extend_file(0), 0);
+}
+
 TEST_F(UserShareTest, TheLocksOfOneUserDoNotStopAnother) {
   SetFillerPercent(4 * 44);
   FillEtcd([&](int index) {
