@@ -65,14 +65,15 @@ TEST(RecoveryRaceTest, TruncateFreesTheParityDuringARead) {
   SF_EXPECT_OK(scenario.Run(scenario.client(1).Truncate(run.file, 0, kLongTimeout)));
   scenario.RunFor(100ms);
   // Stops a pass between freeing the group and freeing the fragment.
-  const std::uint64_t write_count = run.holder->drive().write_count();
+  const auto get_used_bytes = [&] { return run.holder->GetStatus().space.used_bytes; };
+  const std::uint64_t initial_bytes = get_used_bytes();
   scenario.Start(scenario.CallServer(coordinator, ReconcileRequest{run.file.id()},
                                      scenario.simulator.Now() + 1s));
-  ASSERT_TRUE(
-      scenario.simulator.RunUntil([&] { return run.holder->drive().write_count() > write_count; }));
+  ASSERT_TRUE(scenario.simulator.RunUntil([&] { return get_used_bytes() < initial_bytes; }));
   scenario.fabric().Partition(coordinator.host(), run.home.host());
   scenario.RunFor(100ms);
   ASSERT_EQ(run.CountGroupsAtHolder(), 0);
+  ASSERT_EQ(scenario.Run(run.home.store()->ListFragments(run.file.id(), {}, 1))->size(), 1);
   scenario.fabric().DropConnections(coordinator.host(), run.home.host());
   scenario.fabric().HealAll();
   SF_EXPECT_OK(scenario.Wait(read));
