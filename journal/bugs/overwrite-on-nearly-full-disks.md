@@ -15,6 +15,14 @@ retries arrive in random order.
 | Parity may use half of the reserve | 0 |
 | The same; flows wait for space in the order of their age; rounds of freeing come sooner | 1 |
 
-Neither was kept. A suspected further cause is that the random choice of holders fills one server with live parity, so that it cannot store any overwrite.
+Neither was kept. The random choice of holders is a second cause: it fills one server with live parity, which then cannot store any overwrite.
+In a further simulation, the client knew each server's exact free space and chose the emptiest holder:
+
+| Writers | Random holder | Emptiest holder |
+|---|---|---|
+| 4; 2 seeds, 3 overwrites each | 5 calls failed | None failed |
+| 16; 1 seed, 1 overwrite | 106 of 151 failed | 88 of 155 failed |
+
+That was not built either, since it leaves the first cause.
 
 **Test.** `tests/known_issues/overwrite_on_nearly_full_disks.py`, expected to fail.
