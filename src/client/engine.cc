@@ -7,8 +7,10 @@
 #include "client/file_size.h"
 #include "client/read_ahead.h"
 #include "client/read_call.h"
+#include "client/server_request.h"
 #include "client/size_watcher.h"
 #include "client/write_call.h"
+#include "protocol/buffered_write_messages.h"
 
 namespace stripeflow {
 
@@ -96,6 +98,14 @@ Task<Result<WriteVersions>> ClientEngine::FetchWriteVersions(EngineFilePtr file,
                                                              TimePoint deadline) {
   Call call(*context_, std::move(file), "write", deadline);
   co_return co_await call.Run(RunFetchWriteVersions(call, extent));
+}
+
+Task<Status> ClientEngine::ReleaseWriteVersion(EngineFilePtr file, ServerId home, Version version,
+                                               TimePoint deadline) {
+  Call call(*context_, std::move(file), "write", deadline);
+  const ReleaseBufferedVersionRequest request{call.file(), version};
+  const Result<EmptyReply> reply = co_await call.Run(CallServer(call, home, "release", request));
+  co_return reply.status();
 }
 
 Task<> ClientEngine::WaitForWatchers(FileId file) {

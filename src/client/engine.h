@@ -130,6 +130,10 @@ class ClientEngine {
   // Orders a write of `extent`, which is not empty, before its data is passed to WriteBack.
   Task<Result<WriteVersions>> FetchWriteVersions(EngineFilePtr file, Extent extent,
                                                  TimePoint deadline);
+  // Tells `home` that this engine's writes of `file` with fetched versions up to `version` have
+  // ended.
+  Task<Status> ReleaseWriteVersion(EngineFilePtr file, ServerId home, Version version,
+                                   TimePoint deadline);
   // Waits until the kernels of other mounts reflect this engine's durable changes of `file`.
   Task<> WaitForWatchers(FileId file);
   // GetSize, for TryAppend. It waits for all clients' earlier buffered writes past the end.

@@ -29,11 +29,17 @@ WriteBehindBuffer::WriteBehindBuffer(ClusterLink& link, WriteBehindBudget& budge
 Task<Result<bool>> WriteBehindBuffer::Add(std::uint64_t offset, ByteView data, SessionId session,
                                           BufferedWriter writer, QuotaReservation& reservation) {
   ++add_count_;
-  const ScopeExit end_add([this] { --add_count_; });
+  const ScopeExit end_add([this] {
+    --add_count_;
+    ReleaseVersionsIfIdle();
+  });
   Task<Result<WriteVersions>> fetch = link_.engine().FetchWriteVersions(
       link_.FenceFile(session, file_), {offset, data.size()}, link_.GetDeadline());
   const Result<WriteVersions> versions = co_await fetch;
   SF_CO_RETURN_IF_ERROR(ConvertFenceError(versions.status()));
+  for (const auto& [home, reply] : versions->grants) {
+    unreleased_versions_[home] = std::max(unreleased_versions_[home], reply.grant.version);
+  }
   while (!HasSpace(data.size() + kOverheadSize)) {
     if (batches_.empty()) co_return false;
     if (batches_.begin()->first == open_number_) {
@@ -122,6 +128,16 @@ void WriteBehindBuffer::SubmitOpenBatch() {
   batches_.at(number).write.Spawn(WriteBatch(number));
 }
 
+void WriteBehindBuffer::ReleaseVersionsIfIdle() {
+  if (!is_idle()) return;
+  const TimePoint deadline = link_.loop().Now() + kBufferedWriteLifetime;
+  for (const auto& [home, version] : std::exchange(unreleased_versions_, {})) {
+    // After a failure the version still expires.
+    releases_.Spawn(link_.engine().ReleaseWriteVersion(file_, home, version, deadline),
+                    [](const Status& /*status*/) {});
+  }
+}
+
 Task<> WriteBehindBuffer::WriteBatch(std::uint64_t number) {
   const Batch& batch = batches_.at(number);
   std::vector<WriteExtent> extents;
@@ -143,6 +159,7 @@ void WriteBehindBuffer::FinishBatch(std::uint64_t number, const Status& status) 
   used_size_ -= batch.size;
   budget_.used_size -= batch.size;
   batches_.erase(number);
+  ReleaseVersionsIfIdle();
   batch_finished_.NotifyAll();
 }
 

@@ -70,6 +70,8 @@ class WriteBehindBuffer {
   void Append(std::uint64_t offset, ByteView data, SessionId session, BufferedWriter writer,
               QuotaReservation reservation, const WriteVersions& versions);
   void SubmitOpenBatch();
+  // Until then, other mounts store their mapped changes one by one.
+  void ReleaseVersionsIfIdle();
   Task<> WriteBatch(std::uint64_t number);
   void FinishBatch(std::uint64_t number, const Status& status);
 
@@ -79,13 +81,15 @@ class WriteBehindBuffer {
   // By number. The one with `open_number_`, if present, is still being filled.
   std::map<std::uint64_t, Batch> batches_;
   std::uint64_t open_number_ = 0;
-  std::map<ServerId, Version> submitted_versions_;  // The highest of each home.
+  std::map<ServerId, Version> submitted_versions_;   // The highest of each home.
+  std::map<ServerId, Version> unreleased_versions_;  // The same, of all fetched ones.
   std::size_t used_size_ = 0;
   std::size_t add_count_ = 0;  // Of the calls of Add in progress.
   std::uint64_t failure_count_ = 0;
   Status last_failure_;
   Timer submit_timer_;
   Condition batch_finished_;
+  TaskScope releases_;
   LifetimeGuard guard_;
 };
 

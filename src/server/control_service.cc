@@ -35,6 +35,7 @@ ControlService::ControlService(const ServerContext& context, FileEventApplier& e
     : context_(context), events_(events) {
   RegisterHandler(&ControlService::GrantWriteVersion);
   RegisterHandler(&ControlService::GrantBufferedVersion);
+  RegisterHandler(&ControlService::ReleaseBufferedVersion);
   RegisterHandler(&ControlService::GrantTruncateVersion);
   RegisterHandler(&ControlService::CommitMark);
   RegisterHandler(&ControlService::CommitLocations);
@@ -60,6 +61,12 @@ Task<Result<VersionGrant>> ControlService::GrantWriteVersion(VersionRequest requ
 Task<Result<BufferedGrant>> ControlService::GrantBufferedVersion(BufferedVersionRequest request,
                                                                  std::uint64_t session_id) {
   co_return context_.versions.GrantBufferedVersion(request.file, session_id, request.end_offset);
+}
+
+Task<Result<EmptyReply>> ControlService::ReleaseBufferedVersion(
+    ReleaseBufferedVersionRequest request) {
+  context_.versions.ReleaseBufferedVersion(request.file, request.version);
+  co_return EmptyReply();
 }
 
 Task<Result<TruncateGrant>> ControlService::GrantTruncateVersion(TruncateVersionRequest request) {

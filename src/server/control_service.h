@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/buffered_write_messages.h"
 #include "protocol/query_messages.h"
 #include "protocol/status_messages.h"
 #include "server/file_event_applier.h"
@@ -26,6 +27,7 @@ class ControlService {
   Task<Result<VersionGrant>> GrantWriteVersion(VersionRequest request, std::uint64_t session_id);
   Task<Result<BufferedGrant>> GrantBufferedVersion(BufferedVersionRequest request,
                                                    std::uint64_t session_id);
+  Task<Result<EmptyReply>> ReleaseBufferedVersion(ReleaseBufferedVersionRequest request);
   Task<Result<TruncateGrant>> GrantTruncateVersion(TruncateVersionRequest request);
   Task<Result<WriteAck>> CommitMark(MarkRequest request, std::uint64_t session_id);
   Task<Result<EmptyReply>> AnnounceTruncate(AnnounceTruncateRequest request,

@@ -52,15 +52,16 @@ Result<BufferedGrant> VersionAuthority::GrantBufferedVersion(FileId file, std::u
   if (is_new) {
     if (const auto evicted = QueueForEviction(file, buffered_files_, buffered_eviction_queue_,
                                               kMaxBufferedFileCount)) {
-      evicted_buffered_version_ =
-          std::max(evicted_buffered_version_, evicted.mapped().last_version);
+      for (const auto& [id, version] : evicted.mapped().unreleased_versions) {
+        evicted_buffered_version_ = std::max(evicted_buffered_version_, version);
+      }
     }
   }
   BufferedFile& state = entry->second;
-  if (std::exchange(state.last_session_id, session_id) != session_id) {
-    state.last_other_version = state.last_version;
+  if (state.unreleased_versions.insert_or_assign(session_id, grant.version).second) {
+    std::erase_if(state.unreleased_versions,
+                  [this](const auto& other) { return other.second < floor_; });
   }
-  state.last_version = grant.version;
   if (std::exchange(state.exclusive_session_id, session_id) != session_id) {
     state.first_exclusive_version = grant.version;
   }
@@ -90,11 +91,18 @@ std::optional<std::uint64_t> VersionAuthority::GetBufferedEndOffset(FileId file)
 bool VersionAuthority::MayReceiveBufferedWrite(FileId file, std::uint64_t session_id) const {
   Version version = evicted_buffered_version_;
   if (const auto entry = buffered_files_.find(file); entry != buffered_files_.end()) {
-    const BufferedFile& state = entry->second;
-    const bool is_last_session = state.last_session_id == session_id;
-    version = std::max(version, is_last_session ? state.last_other_version : state.last_version);
+    for (const auto& [id, unreleased_version] : entry->second.unreleased_versions) {
+      if (id != session_id) version = std::max(version, unreleased_version);
+    }
   }
   return version != 0 && version >= floor_;
+}
+
+void VersionAuthority::ReleaseBufferedVersion(FileId file, Version version) {
+  const auto entry = buffered_files_.find(file);
+  if (entry == buffered_files_.end()) return;
+  std::erase_if(entry->second.unreleased_versions,
+                [version](const auto& other) { return other.second == version; });
 }
 
 TruncateGrant VersionAuthority::GrantTruncateVersion(FileId file, Duration write_hold) {

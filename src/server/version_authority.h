@@ -2,6 +2,7 @@
 
 #include <array>
 #include <deque>
+#include <map>
 #include <unordered_map>
 
 #include "base/event_loop.h"
@@ -25,8 +26,9 @@ class VersionAuthority {
   // See VersionGrant::buffered_end_offset.
   std::optional<std::uint64_t> GetBufferedEndOffset(FileId file) const;
   // Whether a version that this incarnation has granted to a buffered write of another connection
-  // than `session_id` may still be writable.
+  // than `session_id` is writable and not released.
   bool MayReceiveBufferedWrite(FileId file, std::uint64_t session_id) const;
+  void ReleaseBufferedVersion(FileId file, Version version);
   TruncateGrant GrantTruncateVersion(FileId file, Duration write_hold);
   Version IssueVersion() { return ++last_version_; }
   Version last_version() const { return last_version_; }
@@ -56,9 +58,7 @@ class VersionAuthority {
     TimePoint end_expiry = TimePoint::min();
     std::uint64_t later_end_offset = 0;  // Of the writes since the one with `end_offset`.
     TimePoint expiry = TimePoint::min();
-    std::uint64_t last_session_id = 0;
-    Version last_version = 0;
-    Version last_other_version = 0;  // Of the connections other than `last_session_id`.
+    std::map<std::uint64_t, Version> unreleased_versions;  // The latest one of each session id.
   };
   static constexpr std::size_t kMaxBufferedFileCount = 65536;
   // A collision only makes marks merge less often.
@@ -78,7 +78,7 @@ class VersionAuthority {
   std::deque<FileId> eviction_queue_;
   std::unordered_map<FileId, BufferedFile> buffered_files_;
   std::deque<FileId> buffered_eviction_queue_;
-  Version evicted_buffered_version_ = 0;  // The highest `last_version` of the evicted files.
+  Version evicted_buffered_version_ = 0;  // The highest unreleased one of the evicted files.
 };
 
 }  // namespace stripeflow

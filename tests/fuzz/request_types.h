@@ -2,6 +2,7 @@
 
 #include <tuple>
 
+#include "protocol/buffered_write_messages.h"
 #include "protocol/confirmation_messages.h"
 #include "protocol/data_messages.h"
 #include "protocol/log_position_messages.h"
@@ -25,21 +26,20 @@
 namespace stripeflow::fuzz {
 
 // Every message that a storage server accepts.
-using ServerRequests =
-    std::tuple<WriteRequest, FragmentData, ParityData, ReadRequest, Credit, Cancel, VersionRequest,
-               TruncateVersionRequest, MarkRequest, LocationRequest, SizeRequest, ChangeRequest,
-               SeekRequest, FetchFragmentRequest, FetchParityRequest, PingRequest, StatusRequest,
-               ScanRequest, ReconstructRequest, ProbeRequest, ReleaseRequest, ReconcileRequest,
-               OpenWindowRequest, ListGroupsRequest, RestoreRequest, TrimRequest, BuildGroupRequest,
-               FreeRequest, FreeCopiesRequest, ScrubRequest, ListDamagedRequest,
-               ListStoredFilesRequest, UpdateMigrationRequest, ListMigrationsRequest, DamageRequest,
-               DigestRequest, FileDigestsRequest, FindProtectedRequest, ExtendWindowRequest,
-               PinRequest, PeerPositionRequest, RefreshViewRequest, RunPassRequest, PurgeRequest,
-               PurgeGroupsRequest, PurgeFragmentsRequest, ListShardRequest, StoreCopyRequest,
-               MergeStateRequest, RelocateRequest, ReachabilityRequest, ObsoleteRequest,
-               ReplicateMarksRequest, ConfirmFragments, FindGroupRequest, LastVersionRequest,
-               MirrorRequest, GetMarksRequest, ReadLeaseRequest, WatchSize, WatchPages, SizeNotice,
-               AnnounceTruncateRequest, WaitForWatchersRequest, BufferedVersionRequest>;
+using ServerRequests = std::tuple<
+    WriteRequest, FragmentData, ParityData, ReadRequest, Credit, Cancel, VersionRequest,
+    TruncateVersionRequest, MarkRequest, LocationRequest, SizeRequest, ChangeRequest, SeekRequest,
+    FetchFragmentRequest, FetchParityRequest, PingRequest, StatusRequest, ScanRequest,
+    ReconstructRequest, ProbeRequest, ReleaseRequest, ReconcileRequest, OpenWindowRequest,
+    ListGroupsRequest, RestoreRequest, TrimRequest, BuildGroupRequest, FreeRequest,
+    FreeCopiesRequest, ScrubRequest, ListDamagedRequest, ListStoredFilesRequest,
+    UpdateMigrationRequest, ListMigrationsRequest, DamageRequest, DigestRequest, FileDigestsRequest,
+    FindProtectedRequest, ExtendWindowRequest, PinRequest, PeerPositionRequest, RefreshViewRequest,
+    RunPassRequest, PurgeRequest, PurgeGroupsRequest, PurgeFragmentsRequest, ListShardRequest,
+    StoreCopyRequest, MergeStateRequest, RelocateRequest, ReachabilityRequest, ObsoleteRequest,
+    ReplicateMarksRequest, ConfirmFragments, FindGroupRequest, LastVersionRequest, MirrorRequest,
+    GetMarksRequest, ReadLeaseRequest, WatchSize, WatchPages, SizeNotice, AnnounceTruncateRequest,
+    WaitForWatchersRequest, BufferedVersionRequest, ReleaseBufferedVersionRequest>;
 
 // Every message that a metadata service accepts.
 using MetaRequests =

@@ -274,6 +274,26 @@ TEST_F(MappedFileTest, SmallIntegersTakeNoMoreSpaceThanTheirPages) {
   EXPECT_TRUE(ReadAt(other_, 0, kSize) == mapping.GetText());
 }
 
+TEST_F(MappedFileTest, SmallIntegersTakeNoMoreSpaceAfterAnotherMountsBufferedWrites) {
+  constexpr std::size_t kSize = 4 * kMiB;
+  const auto get_used_size = [&] {
+    return ParseJsonOutput(cluster().Run({"df", "--json"}))["used_bytes"].get<std::uint64_t>();
+  };
+  const TestMount mount(cluster(), {"--write-behind"});
+  {
+    const FileDescriptor buffered = OpenFile(mount.GetPath("file"));
+    for (std::size_t offset = 0; offset < kSize; offset += 64 * kKiB) {
+      WriteAt(buffered, static_cast<off_t>(offset), std::string(64 * kKiB, '-'));
+    }
+  }
+  std::this_thread::sleep_for(kBufferedWriteLifetime);
+  const std::uint64_t old_used_size = get_used_size();
+  SharedMapping mapping(file_, kSize, kReadWrite);
+  for (std::size_t offset = 0; offset < kSize; offset += 2) mapping.Store(offset, "x");
+  ASSERT_EQ(mapping.Synchronize(), 0);
+  EXPECT_LT(get_used_size(), old_used_size + 4 * kSize);
+}
+
 TEST_F(MappedFileTest, OtherPagesStayCurrentAfterTwoMountsHaveWrittenBackOnePage) {
   constexpr std::size_t kOffset = 8 * kKiB;
   WriteAt(other_, 2 * kOffset - 1, "-");

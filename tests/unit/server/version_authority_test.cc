@@ -66,6 +66,17 @@ TEST_F(VersionAuthorityTest, ABufferedWriteOfAnotherSessionCountsUntilItsVersion
   }
 }
 
+TEST_F(VersionAuthorityTest, ABufferedWriteOfAnotherSessionCountsUntilItsOwnRelease) {
+  const auto grant = [&](std::uint64_t session_id) {
+    return versions_.GrantBufferedVersion(kFile, session_id, 10)->grant.version;
+  };
+  for (const Version version : {grant(1), grant(2), grant(1)}) {
+    EXPECT_TRUE(versions_.MayReceiveBufferedWrite(kFile, /*session_id=*/2));
+    versions_.ReleaseBufferedVersion(kFile, version);
+  }
+  EXPECT_FALSE(versions_.MayReceiveBufferedWrite(kFile, /*session_id=*/3));
+}
+
 TEST_F(VersionAuthorityTest, ABufferedWriteOfAnEvictedFileStillCounts) {
   for (FileId file = kFile; file < 100'000; ++file) {
     ASSERT_TRUE(versions_.GrantBufferedVersion(file, /*session_id=*/1, 10).ok());
