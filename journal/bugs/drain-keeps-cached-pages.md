@@ -10,6 +10,7 @@ The pages of other deleted files stay, since a running program may need them.
 Until that poll they still had the old bytes. So just before the replacement, the file's servers suspend its reads and wait until the mounts have dropped their pages.
 That state need not be durable, since a restart fails the replacement. The poll remains for a mount that did not answer.
 
-**Cost.** One more call to each server for each copied file, and 0.5 s if a mount has it mapped. A drain command that is paused between that call and the replacement delays the reads of that file.
+**Cost.** One more call to each server for each copied file, and 0.5 s if a mount has it mapped. If the command or a server is paused at that point, reads of that file wait for about 2.5 s, and then have the migration aborted.
+At first they waited without a bound, which an independent model-run test found.
 
-**Test.** `MountDrainTest.AMigrationDropsTheCachedPages`, `MountDrainTest.NoCachedPageOutlivesTheReplacement`.
+**Test.** `MountDrainTest.AMigrationDropsTheCachedPages`, `MountDrainTest.NoCachedPageOutlivesTheReplacement`, `DrainSafetyTest.AReadAbortsAMigrationThatStallsBeforeItsReplacement`.

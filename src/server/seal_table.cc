@@ -2,6 +2,7 @@
 
 #include "protocol/data_messages.h"
 #include "protocol/migration_messages.h"
+#include "protocol/size_watch_messages.h"
 #include "redundancy/layout_cache.h"
 #include "store/commit_record.h"
 
@@ -9,6 +10,8 @@ namespace stripeflow {
 namespace {
 
 constexpr Duration kPollInterval = 250ms;
+// A migration may first have to wait for a silent mount.
+constexpr Duration kMaxSuspensionTime = 2 * kNoticeTimeout;
 
 }  // namespace
 
@@ -21,12 +24,14 @@ void SealTable::AddSeal(FileId file, std::uint64_t sequence, SessionPtr session)
 void SealTable::SuspendReads(FileId file, std::uint64_t sequence) {
   const auto found = seals_.find(file);
   if (found != seals_.end() && found->second.sequence == sequence)
-    found->second.suspends_reads = true;
+    found->second.suspension_time = meta_.loop().Now();
 }
 
-Status SealTable::CheckReadable(FileId file) const {
+Status SealTable::CheckReadable(FileId file) {
   const auto found = seals_.find(file);
-  if (found == seals_.end() || !found->second.suspends_reads) return {};
+  if (found == seals_.end() || !found->second.suspension_time) return {};
+  Seal& seal = found->second;
+  if (meta_.loop().Now() >= *seal.suspension_time + kMaxSuspensionTime) seal.session = nullptr;
   return MakeError(kRetryError, "file={} is being replaced by its copy", file);
 }
 
@@ -63,7 +68,7 @@ Task<> SealTable::PollSeals() {
         Seal& seal = found->second;
         seal.is_abort_refused = seal.IsAbandoned() && (code == ESTALE || code == EROFS);
         // The seal stays, but no migration depends on the suspension any more.
-        if (seal.is_abort_refused) seal.suspends_reads = false;
+        if (seal.is_abort_refused) seal.suspension_time.reset();
       }
       next = seals_.upper_bound(file);
     }

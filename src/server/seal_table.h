@@ -21,7 +21,8 @@ class SealTable {
   void NoteStoredSeal(FileId file) { AddSeal(file, 0, nullptr); }
   // Makes CheckReadable fail while the seal with `sequence` lasts.
   void SuspendReads(FileId file, std::uint64_t sequence);
-  Status CheckReadable(FileId file) const;
+  // If that takes too long, it has the migration aborted, whose command may be waiting or paused.
+  Status CheckReadable(FileId file);
   // Forgets `file` if `state` has ended its seal.
   void NoteState(FileId file, const FileState& state);
 
@@ -37,8 +38,8 @@ class SealTable {
 
     std::uint64_t sequence = 0;
     SessionPtr session;
-    bool suspends_reads = false;
-    bool is_abort_refused = false;  // By the metadata service, at the last attempt.
+    std::optional<TimePoint> suspension_time;  // Of the reads.
+    bool is_abort_refused = false;             // By the metadata service, at the last attempt.
   };
 
   Task<> PollSeals();

@@ -122,6 +122,19 @@ TEST_F(DrainSafetyTest, TheServersUnsealTheFileOfAKilledMigration) {
   }
 }
 
+TEST_F(DrainSafetyTest, AReadAbortsAMigrationThatStallsBeforeItsReplacement) {
+  StartCluster({});
+  const FileInfo original = GetValue(monitor_->CallMeta(LookupRequest{{.path = "/file"}}, 1min));
+  const FileInfo fenced =
+      GetValue(monitor_->CallMeta(FenceMigrationsRequest{GetEntryVersion(original)}, 1min));
+  const MigrationState seal(MakeSealSequence(fenced.entry_revision));
+  ASSERT_TRUE(IsOk(UpdateMigration(*monitor_, fenced, seal, /*suspends_reads=*/true)));
+  ByteVector data(data_.size());
+  ASSERT_TRUE(IsOk(file_->Read(0, data)));
+  EXPECT_TRUE(data == data_);
+  EXPECT_GT(GetValue(LookUpFile(*monitor_, fenced.id)).entry_revision, fenced.entry_revision);
+}
+
 TEST_F(DrainSafetyTest, ACopyHasATruncateThatTheServersHadNotApplied) {
   StartCluster({"--redundancy", "none"});
   // A heartbeat may bring the truncate to a server before the seal, so one round is not enough.
