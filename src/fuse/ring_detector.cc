@@ -21,7 +21,9 @@ bool RingDetector::RecordPoll(FileId file, std::uint64_t handle_id, pid_t thread
   if (default_scope_ != GuardScope::kPolledHandles && direct_scope_ != GuardScope::kPolledHandles)
     return false;
   const std::scoped_lock lock(mutex_);
-  if (IsRingPoll(events)) polled_handles_[{file, handle_id}].insert(thread_id);
+  PolledHandle& handle = polled_handles_[{file, handle_id}];
+  handle.has_ring_poll |= IsRingPoll(events);
+  handle.thread_ids.insert(thread_id);
   return true;
 }
 
@@ -34,11 +36,14 @@ RingUse RingDetector::ClassifyRequest(FileId file, std::uint64_t handle_id, pid_
                                       int flags) {
   const GuardScope scope = (flags & O_DIRECT) != 0 ? direct_scope_ : default_scope_;
   if (scope == GuardScope::kNone) return RingUse::kNone;
-  if (scope == GuardScope::kAllHandles || (flags & O_NONBLOCK) != 0) return RingUse::kPossible;
+  if (scope == GuardScope::kAllHandles) return RingUse::kPossible;
   const std::scoped_lock lock(mutex_);
   const auto handle = polled_handles_.find({file, handle_id});
-  if (handle == polled_handles_.end()) return RingUse::kNone;
-  return handle->second.erase(thread_id) != 0 ? RingUse::kFirstRequest : RingUse::kPossible;
+  const bool is_known = handle != polled_handles_.end();
+  const bool has_polled = is_known && handle->second.thread_ids.erase(thread_id) != 0;
+  if ((flags & O_NONBLOCK) != 0) return has_polled ? RingUse::kPossible : RingUse::kUnpolled;
+  if (!is_known || !handle->second.has_ring_poll) return RingUse::kNone;
+  return has_polled ? RingUse::kFirstRequest : RingUse::kUnpolled;
 }
 
 }  // namespace stripeflow::mount

@@ -10,7 +10,13 @@
 namespace stripeflow::mount {
 
 // Whether a request may come from io_uring on a kernel that does not advance its offset.
-enum class RingUse : std::uint8_t { kNone, kPossible, kFirstRequest };
+enum class RingUse : std::uint8_t {
+  kNone,
+  kPossible,
+  kFirstRequest,
+  // As kPossible, but without the poll that precedes the continuation of a short read.
+  kUnpolled,
+};
 
 // Selects the requests that need a RingOffsetGuard, which is too slow for all. Recent kernels poll
 // a handle before io_uring uses it, unless it has O_NONBLOCK. Thread-safe.
@@ -27,12 +33,15 @@ class RingDetector {
 
  private:
   enum class GuardScope : std::uint8_t { kNone, kPolledHandles, kAllHandles };
+  struct PolledHandle {
+    bool has_ring_poll = false;
+    std::set<pid_t> thread_ids;  // Of the threads that have polled it since their last request.
+  };
 
   std::atomic<GuardScope> default_scope_ = GuardScope::kPolledHandles;
   std::atomic<GuardScope> direct_scope_ = GuardScope::kAllHandles;  // With O_DIRECT.
   std::mutex mutex_;
-  // For each handle, the threads that have polled it since their last request.
-  std::map<std::pair<FileId, std::uint64_t>, std::set<pid_t>> polled_handles_;
+  std::map<std::pair<FileId, std::uint64_t>, PolledHandle> polled_handles_;
 };
 
 }  // namespace stripeflow::mount

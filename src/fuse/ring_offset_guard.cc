@@ -30,14 +30,21 @@ bool HasDirection(const io_uring_sqe& entry, bool is_write) {
 
 enum class OffsetSource : std::uint8_t { kUnknown, kEntry, kFileOffset };
 
-OffsetSource FindOffsetSource(pid_t thread_id, FileIdentity file, std::uint64_t offset,
-                              bool is_write) {
+bool HasSingleBuffer(const io_uring_sqe& entry) {
+  return entry.opcode != IORING_OP_READV && entry.opcode != IORING_OP_WRITEV &&
+         (entry.flags & IOSQE_BUFFER_SELECT) == 0;
+}
+
+OffsetSource FindOffsetSource(pid_t thread_id, FileIdentity file, Extent extent, bool is_write) {
+  const std::uint64_t offset = extent.offset;
   bool has_matching_entry = false;
   bool has_explicit_entry = false;
   bool has_registered_file_entry = false;
   std::set<int> descriptors;
   for (const io_uring_sqe& entry : ReadRingEntries(thread_id)) {
     if (!HasDirection(entry, is_write) || (entry.rw_flags & RWF_APPEND) != 0) continue;
+    // Completed entries stay in the array, and their descriptors may have been reused.
+    if (HasSingleBuffer(entry) && entry.len < extent.size) continue;
     if (entry.off != UINT64_MAX) {
       has_matching_entry |= entry.off == offset;
       has_explicit_entry |= (entry.flags & IOSQE_FIXED_FILE) != 0 || entry.off == offset;
@@ -62,7 +69,7 @@ Task<Result<RingOffsetGuard::TransferPtr>> RingOffsetGuard::AdmitRequest(Shard& 
                                                                          FileId file, Extent extent,
                                                                          RingUse use) {
   // The submitting thread can run a continuation at the end of any system call.
-  if (TakeContinuation(extent)) {
+  if ((is_write_ || use != RingUse::kUnpolled) && TakeContinuation(extent)) {
     co_return MakeError(kContinuationError,
                         "io_uring continues a partial transfer at its first offset={}",
                         extent.offset);
@@ -72,7 +79,7 @@ Task<Result<RingOffsetGuard::TransferPtr>> RingOffsetGuard::AdmitRequest(Shard& 
   const FileIdentity identity{shard.mount().connection().device, file};
   const auto inspect_caller = [thread_id, identity, extent, is_write = is_write_] {
     return std::pair(IsWorkerThread(thread_id),
-                     FindOffsetSource(thread_id, identity, extent.offset, is_write));
+                     FindOffsetSource(thread_id, identity, extent, is_write));
   };
   const auto [is_worker, source] =
       co_await RunOnExecutor(shard.loop(), shard.executor(), inspect_caller);

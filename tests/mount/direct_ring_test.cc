@@ -65,6 +65,16 @@ TEST_P(DirectRingTest, AReadPastTheEndRepeatsNoBytes) {
   }
 }
 
+TEST_P(DirectRingTest, AShortPreadDoesNotFailTheNextOne) {
+  if (std::get<0>(GetParam()) == O_DIRECT && !HasKernelVersion(6, 12))
+    GTEST_SKIP() << "the kernel does not poll";
+  WriteAt(file_, 0, GenerateText(4096, 1));
+  std::string buffer(8192, '\0');
+  for (const std::size_t size : {8192, 4096}) {
+    EXPECT_EQ(ReadWith(IoInterface::kSynchronous, file_, 0, {buffer.data(), size}), 4096);
+  }
+}
+
 TEST_P(DirectRingTest, ReadsUpToTheEndCanBeRepeated) {
   WriteAt(file_, 0, GenerateText(2 * kMiB, 1));
   std::string buffer(kMiB, '\0');
