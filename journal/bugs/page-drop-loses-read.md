@@ -8,7 +8,7 @@ The read and `msync` succeeded, and the file had zeros.
 **Fix.** The mount cannot know of a pin in time, so it repairs the result. If pages were dropped or written back since the thread's previous read,
 it looks the destination up in `/proc`, and stores the part that is in a shared mapping through `/proc/PID/mem` before it replies.
 
-For libaio, the destination is in a control block of the running `io_submit`. That of io_uring is unknown, so the mount answers `EAGAIN` if a file that the process
+For libaio, the destination is in a control block of the running `io_submit`. The entry of an io_uring request is unknown, so the mount answers `EAGAIN` if any entry reads into a mapping and a file that the process
 maps has lost pages, and the kernel pins again. Drops of those files wait for the repetition, for at most 250 ms.
 
 **Still open** for a mount without ptrace access, for direct reads of another mount or file system, and for the [kernel's own drops](read-into-mapping.md).

@@ -241,6 +241,10 @@ std::vector<ReadArguments> ListReads(pid_t thread_id, const SystemCallInfo& call
   return reads;
 }
 
+std::vector<iovec> ReadBufferList(pid_t thread_id, std::uint64_t address, std::uint64_t count) {
+  return ReadVector(thread_id, {SYS_readv, {0, address, count}});
+}
+
 std::filesystem::path ReadPath(pid_t thread_id, std::uint64_t address) {
   std::vector<char> text(PATH_MAX);
   // NOLINTNEXTLINE(performance-no-int-to-ptr): it is an address in the caller's process.

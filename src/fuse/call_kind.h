@@ -65,6 +65,8 @@ struct SystemCallInfo {
 SystemCallInfo ReadSystemCall(pid_t thread_id);
 // Returns the reads of `call`. A request may belong to any of them.
 std::vector<ReadArguments> ListReads(pid_t thread_id, const SystemCallInfo& call);
+// Returns the iovec array at `address` in the thread's memory, or an empty one if it is unreadable.
+std::vector<iovec> ReadBufferList(pid_t thread_id, std::uint64_t address, std::uint64_t count);
 // Returns the path at `address` in the thread's memory, or an empty one if it is unreadable.
 std::filesystem::path ReadPath(pid_t thread_id, std::uint64_t address);
 // Returns `l_whence` of a lock call, or nullopt if it is unreadable.

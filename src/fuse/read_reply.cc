@@ -10,6 +10,7 @@
 #include "fuse/caller_intent.h"
 #include "fuse/mount.h"
 #include "fuse/page_drops.h"
+#include "fuse/ring_entries.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -104,12 +105,29 @@ Status StoreParts(pid_t thread_id, const std::vector<MappedPart>& parts, ByteVie
   return {};
 }
 
+// Whether a submission entry of the process, which may have completed, reads into `mappings`.
+bool HasRingReadInto(pid_t thread_id, const SharedMappings& mappings) {
+  const auto is_mapped = [&](std::uint64_t address, std::uint64_t size) {
+    return std::ranges::any_of(mappings.address_ranges, [&](Extent range) {
+      return address < range.end() && range.offset < address + size;
+    });
+  };
+  return std::ranges::any_of(ReadRingEntries(thread_id), [&](const io_uring_sqe& entry) {
+    if (entry.opcode == IORING_OP_READ) return is_mapped(entry.addr, entry.len);
+    return entry.opcode == IORING_OP_READV &&
+           std::ranges::any_of(ReadBufferList(thread_id, entry.addr, entry.len), [&](iovec buffer) {
+             return is_mapped(reinterpret_cast<std::uintptr_t>(buffer.iov_base), buffer.iov_len);
+           });
+  });
+}
+
 // What /proc tells about the memory that a request fills.
 struct Destination {
   SharedMappings mappings;
   // Of the reads in the system call that may have made the request.
   std::size_t candidate_count = 0;
   std::vector<MappedPart> parts;  // Of all those reads.
+  bool has_ring_read = false;     // See HasRingReadInto.
 };
 
 Destination FindDestination(pid_t thread_id, const SystemCallInfo& call, FileIdentity file,
@@ -122,17 +140,20 @@ Destination FindDestination(pid_t thread_id, const SystemCallInfo& call, FileIde
       destination.parts.insert(destination.parts.end(), parts->begin(), parts->end());
     }
   }
+  destination.has_ring_read = destination.mappings.has_io_uring &&
+                              destination.candidate_count == 0 &&
+                              HasRingReadInto(thread_id, destination.mappings);
   return destination;
 }
 
-bool IsIoUringRead(const SystemCallInfo& call, const Destination& destination) {
+bool MayBeRingReadIntoMapping(const SystemCallInfo& call, const Destination& destination) {
+  if (!destination.has_ring_read) return false;
   if (call.repeats_after_eagain || call.is_io_uring_thread) return true;
   // A linked operation starts at its thread's next return to user mode, from whatever call.
-  return destination.mappings.has_io_uring && destination.candidate_count == 0 &&
-         call.kind != CallKind::kUnreadable && !call.may_read_into_kernel;
+  return call.kind != CallKind::kUnreadable && !call.may_read_into_kernel;
 }
 
-// The destination of io_uring is unknown, but after EAGAIN the kernel pins it again.
+// The request's entry is unknown, but after EAGAIN the kernel pins it again.
 Task<Status> RepeatIoUringRead(Shard& shard, Request& request, const SystemCallInfo& call,
                                const std::set<FileId>& files) {
   const pid_t thread_id = request.caller().pid;
@@ -188,7 +209,7 @@ Task<Status> ReplyToRead(Shard& shard, Request& request, ReadCall& read, ByteVie
   };
   const Destination destination =
       co_await RunOnExecutor(shard.loop(), shard.executor(), find_destination);
-  if (IsIoUringRead(call, destination)) {
+  if (MayBeRingReadIntoMapping(call, destination)) {
     if (ReplyUnlessPagesDropped(thread_id, destination.mappings.files, reply)) co_return Status();
     RingOffsetGuard::FinishTransfer(std::move(read.ring_transfer), 0);
     co_return co_await RepeatIoUringRead(shard, request, call, destination.mappings.files);

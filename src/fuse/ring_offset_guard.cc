@@ -30,14 +30,10 @@ bool HasDirection(const io_uring_sqe& entry, bool is_write) {
 
 enum class OffsetSource : std::uint8_t { kUnknown, kEntry, kFileOffset };
 
-bool HasSingleBuffer(const io_uring_sqe& entry) {
-  return entry.opcode != IORING_OP_READV && entry.opcode != IORING_OP_WRITEV &&
-         (entry.flags & IOSQE_BUFFER_SELECT) == 0;
-}
-
 OffsetSource FindOffsetSource(pid_t thread_id, FileIdentity file, Extent extent, bool is_write) {
   const std::uint64_t offset = extent.offset;
   bool has_matching_entry = false;
+  bool has_spanning_entry = false;  // The request may be a later one of its call.
   bool has_explicit_entry = false;
   bool has_registered_file_entry = false;
   std::set<int> descriptors;
@@ -47,6 +43,8 @@ OffsetSource FindOffsetSource(pid_t thread_id, FileIdentity file, Extent extent,
     if (HasSingleBuffer(entry) && entry.len < extent.size) continue;
     if (entry.off != UINT64_MAX) {
       has_matching_entry |= entry.off == offset;
+      has_spanning_entry |=
+          entry.off < offset && (!HasSingleBuffer(entry) || offset - entry.off < entry.len);
       has_explicit_entry |= (entry.flags & IOSQE_FIXED_FILE) != 0 || entry.off == offset;
     } else if ((entry.flags & IOSQE_FIXED_FILE) != 0) {
       has_registered_file_entry = true;
@@ -59,7 +57,7 @@ OffsetSource FindOffsetSource(pid_t thread_id, FileIdentity file, Extent extent,
   for (const int descriptor : descriptors) {
     if (ReadFileOffset(thread_id, descriptor, file) == offset) return OffsetSource::kFileOffset;
   }
-  return has_matching_entry ? OffsetSource::kEntry : OffsetSource::kUnknown;
+  return has_matching_entry && !has_spanning_entry ? OffsetSource::kEntry : OffsetSource::kUnknown;
 }
 
 }  // namespace
@@ -69,7 +67,8 @@ Task<Result<RingOffsetGuard::TransferPtr>> RingOffsetGuard::AdmitRequest(Shard& 
                                                                          FileId file, Extent extent,
                                                                          RingUse use) {
   // The submitting thread can run a continuation at the end of any system call.
-  if ((is_write_ || use != RingUse::kUnpolled) && TakeContinuation(extent)) {
+  const bool is_unpolled_read = !is_write_ && use == RingUse::kUnpolled;
+  if ((!is_unpolled_read || IsWorkerThread(thread_id)) && TakeContinuation(extent)) {
     co_return MakeError(kContinuationError,
                         "io_uring continues a partial transfer at its first offset={}",
                         extent.offset);
@@ -87,7 +86,7 @@ Task<Result<RingOffsetGuard::TransferPtr>> RingOffsetGuard::AdmitRequest(Shard& 
     co_return MakeError(
         EIO, "on this kernel, io_uring needs an explicit offset instead of -1 for file={}", file);
   }
-  const bool is_first = source == OffsetSource::kEntry;
+  const bool is_first = source == OffsetSource::kEntry && !is_unpolled_read;
   const bool is_announced =
       FollowsFullRequest(thread_id, extent.offset, use) || use == RingUse::kFirstRequest;
   // Any other unreadable call is probably a synchronous one, so only an exact match counts for it.

@@ -48,8 +48,8 @@ class RingOffsetGuard : public std::enable_shared_from_this<RingOffsetGuard> {
     std::uint64_t max_size = 0;
   };
 
-  // `is_first` means that an entry has the request's offset, and `is_full` that the call may have a
-  // further request.
+  // `is_first` means that the request surely starts its call, and `is_full` that the call may have
+  // a further request.
   void RecordTransfer(pid_t thread_id, Extent extent, bool is_first, bool is_full,
                       std::uint64_t transferred_size);
   bool TakeContinuation(Extent extent);

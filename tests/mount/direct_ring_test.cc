@@ -75,6 +75,15 @@ TEST_P(DirectRingTest, AShortPreadDoesNotFailTheNextOne) {
   }
 }
 
+TEST_P(DirectRingTest, ACompletedEntryDoesNotHideAContinuation) {
+  if (!HasPtraceAccess()) GTEST_SKIP() << "the mount cannot read the entries";
+  WriteAt(file_, 0, GenerateText(kMiB, 1));
+  // Its first request then ends exactly where the file does.
+  const std::unique_ptr<char, void (*)(void*)> buffer(
+      static_cast<char*>(std::aligned_alloc(kMiB, 2 * kMiB)), std::free);
+  EXPECT_EQ(ReadTwiceWithRing(file_, kMiB, 0, {buffer.get(), 2 * kMiB}), kMiB);
+}
+
 TEST_P(DirectRingTest, ReadsUpToTheEndCanBeRepeated) {
   WriteAt(file_, 0, GenerateText(2 * kMiB, 1));
   std::string buffer(kMiB, '\0');

@@ -821,6 +821,23 @@ TEST_P(ReadIntoMappingTest, SurvivesAnotherMountsWritesToItsPage) {
   EXPECT_GT(success_count, 25);
 }
 
+TEST_P(ReadIntoMappingTest, AReadIntoOtherMemoryIsWhole) {
+  const std::string text = GenerateText(3 * kMiB, 1);
+  const FileDescriptor source = OpenFile(GetPath("source"));
+  WriteAt(source, 0, text);
+  WriteAt(other_, 0, "x");
+  const SharedMapping mapping(file_, 1, kReadWrite);
+  const std::jthread writes = RunRepeatedly([&] {
+    EXPECT_EQ(mapping.GetText(), "x");
+    WriteAt(other_, 0, "x");
+  });
+  for (int index = 0; index < 30; ++index) {
+    std::string buffer(text.size(), '\0');
+    ASSERT_EQ(ReadWith(GetParam(), source, 0, buffer), text.size());
+    ASSERT_TRUE(buffer == text);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Interfaces, ReadIntoMappingTest,
                          testing::Values(IoInterface::kSynchronous, IoInterface::kLibaio,
                                          IoInterface::kIoUring, IoInterface::kIoUringWorker));

@@ -9,6 +9,8 @@
 
 #include <cerrno>
 
+#include <vector>
+
 #include "base/bytes.h"
 #include "base/scope_exit.h"
 
@@ -48,10 +50,11 @@ long RunWithLibaio(const Transfer& transfer) {
 }
 
 FileDescriptor CreateRing(io_uring_params& parameters) {
-  return FileDescriptor(static_cast<int>(::syscall(SYS_io_uring_setup, 1, &parameters)));
+  return FileDescriptor(static_cast<int>(::syscall(SYS_io_uring_setup, 2, &parameters)));
 }
 
-long RunWithRing(const Transfer& transfer, bool uses_worker) {
+// Runs `transfers` one after the other on one ring, and returns the result of the last.
+long RunWithRing(const std::vector<Transfer>& transfers, bool uses_worker) {
   io_uring_params parameters{};
   const FileDescriptor ring = CreateRing(parameters);
   if (!ring.is_valid()) return -errno;
@@ -59,29 +62,35 @@ long RunWithRing(const Transfer& transfer, bool uses_worker) {
     return ::mmap(nullptr, kBlockSize, PROT_READ | PROT_WRITE, MAP_SHARED, ring.get(), ring_offset);
   };
   auto* const queues = static_cast<char*>(map_page(IORING_OFF_SQ_RING));
-  auto* const entry = static_cast<io_uring_sqe*>(map_page(IORING_OFF_SQES));
+  auto* const entries = static_cast<io_uring_sqe*>(map_page(IORING_OFF_SQES));
   const ScopeExit unmap_pages([&] {
     ::munmap(queues, kBlockSize);
-    ::munmap(entry, kBlockSize);
+    ::munmap(entries, kBlockSize);
   });
-  entry->opcode = transfer.is_write ? IORING_OP_WRITE : IORING_OP_READ;
-  entry->flags = uses_worker ? IOSQE_ASYNC : 0;
-  entry->fd = transfer.descriptor;
-  entry->off = transfer.offset;
-  entry->addr = reinterpret_cast<std::uintptr_t>(transfer.buffer.iov_base);
-  entry->len = transfer.buffer.iov_len;
-  entry->rw_flags = transfer.flags;
-  *reinterpret_cast<std::uint32_t*>(queues + parameters.sq_off.tail) = 1;
-  if (::syscall(SYS_io_uring_enter, ring.get(), 1, 1, IORING_ENTER_GETEVENTS, nullptr, 0) != 1) {
-    return -errno;
+  std::uint32_t index = 0;
+  for (const Transfer& transfer : transfers) {
+    io_uring_sqe* const entry = &entries[index];
+    entry->opcode = transfer.is_write ? IORING_OP_WRITE : IORING_OP_READ;
+    entry->flags = uses_worker ? IOSQE_ASYNC : 0;
+    entry->fd = transfer.descriptor;
+    entry->off = transfer.offset;
+    entry->addr = reinterpret_cast<std::uintptr_t>(transfer.buffer.iov_base);
+    entry->len = transfer.buffer.iov_len;
+    entry->rw_flags = transfer.flags;
+    reinterpret_cast<std::uint32_t*>(queues + parameters.sq_off.array)[index] = index;
+    *reinterpret_cast<std::uint32_t*>(queues + parameters.sq_off.tail) = ++index;
+    if (::syscall(SYS_io_uring_enter, ring.get(), 1, index, IORING_ENTER_GETEVENTS, nullptr, 0) !=
+        1) {
+      return -errno;
+    }
   }
-  return reinterpret_cast<io_uring_cqe*>(queues + parameters.cq_off.cqes)->res;
+  return reinterpret_cast<io_uring_cqe*>(queues + parameters.cq_off.cqes)[index - 1].res;
 }
 
 long RunTransfer(IoInterface interface, const Transfer& transfer) {
   if (interface == IoInterface::kSynchronous) return RunSynchronously(transfer);
   if (interface == IoInterface::kLibaio) return RunWithLibaio(transfer);
-  return RunWithRing(transfer, interface == IoInterface::kIoUringWorker);
+  return RunWithRing({transfer}, interface == IoInterface::kIoUringWorker);
 }
 
 }  // namespace
@@ -94,6 +103,18 @@ bool IsAvailable(IoInterface interface) {
 long ReadWith(IoInterface interface, const FileDescriptor& file, off_t offset,
               std::span<char> buffer) {
   return RunTransfer(interface, {false, file.get(), offset, {buffer.data(), buffer.size()}});
+}
+
+long ReadTwiceWithRing(const FileDescriptor& file, off_t first_offset, off_t second_offset,
+                       std::span<char> buffer) {
+  const auto make_read = [&](off_t offset) {
+    Transfer read{};
+    read.descriptor = file.get();
+    read.offset = offset;
+    read.buffer = {buffer.data(), buffer.size()};
+    return read;
+  };
+  return RunWithRing({make_read(first_offset), make_read(second_offset)}, /*uses_worker=*/false);
 }
 
 long WriteWith(IoInterface interface, const FileDescriptor& file, off_t offset,

@@ -17,5 +17,8 @@ long ReadWith(IoInterface interface, const FileDescriptor& file, off_t offset,
               std::span<char> buffer);
 long WriteWith(IoInterface interface, const FileDescriptor& file, off_t offset,
                std::span<const char> buffer, int flags = 0);
+// Makes two reads with two entries of one ring, and returns the result of the second.
+long ReadTwiceWithRing(const FileDescriptor& file, off_t first_offset, off_t second_offset,
+                       std::span<char> buffer);
 
 }  // namespace stripeflow::test
