@@ -7,7 +7,8 @@ After an append of exactly 1 MiB, the mount was paused while another host wrote 
 
 **Fix.** The mount reads the size of a libaio call with one control block. If the size is unknown, the file has grown, and the previous request began over 1 s ago,
 the request gets `ESTALE`, unless the inode had grown before that request's reply.
+A call of known size never continues one of unknown size, as a `write` after an io_uring append did.
 
 **Cost.** In that case a new call must be repeated, and a long one returns a short count.
 
-**Test.** `UntracedAppendTest.ANewCallFollowsAWriteThatAPausedMountHasMissed`, `UnannouncedLargeAppendTest.IsNotSplitWithLibaio`.
+**Test.** `UntracedAppendTest.ANewCallFollowsAWriteThatAPausedMountHasMissed`, `AppendOrderTest.AWriteIsNotTheRestOfAnIoUringAppend`, `UnannouncedLargeAppendTest.IsNotSplitWithLibaio`.

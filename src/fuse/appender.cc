@@ -68,7 +68,8 @@ Task<Result<std::uint64_t>> Appender::AppendAt(std::uint64_t expected_offset, By
 }
 
 bool Appender::RecordRequest(pid_t thread_id, Extent extent, std::uint64_t call_size) {
-  const bool is_first = std::exchange(calling_thread_id_, thread_id) != thread_id ||
+  const std::pair call(thread_id, call_size);
+  const bool is_first = std::exchange(current_call_, call) != call ||
                         call_remainder_.size < extent.size ||
                         call_remainder_.offset != extent.offset;
   const std::uint64_t size = is_first ? std::max(call_size, extent.size) : call_remainder_.size;

@@ -81,7 +81,7 @@ class Appender {
   Semaphore mutex_;
   // By thread: the end of the file when AppendAt refused its current system call.
   std::map<pid_t, AppendPosition> refusal_ends_;
-  pid_t calling_thread_id_ = 0;
+  std::pair<pid_t, std::uint64_t> current_call_;  // Its thread and size.
   Extent call_remainder_;
   std::uint64_t last_append_end_ = 0;
   TimePoint last_append_time_;  // From before its query of the file's end.

@@ -161,6 +161,26 @@ TEST_F(UnannouncedLargeAppendTest, IsNotSplitWithLibaio) {
   EXPECT_TRUE(AppendDuringExtension(IoInterface::kLibaio, OpenFile(GetPath("log")), RWF_APPEND));
 }
 
+TEST_F(AppendOrderTest, AWriteIsNotTheRestOfAnIoUringAppend) {
+  if (!IsAvailable(IoInterface::kIoUring)) GTEST_SKIP() << "io_uring is not available";
+  ::prctl(PR_SET_PTRACER, ::getpid());
+  // With O_DIRECT, this thread makes the request instead of a worker.
+  const FileDescriptor log = OpenFile(GetPath("log"), O_RDWR | O_CREAT | O_APPEND | O_DIRECT);
+  const FileDescriptor other = OpenFile(GetSecondPath("log"));
+  const std::unique_ptr<char, void (*)(void*)> record(
+      static_cast<char*>(std::aligned_alloc(kMiB, kMiB)), std::free);
+  std::fill_n(record.get(), kMiB, 'a');
+  ASSERT_EQ(WriteWith(IoInterface::kIoUring, log, 0, {record.get(), kMiB}), kMiB);
+  first_mount().Pause();
+  WriteAt(other, 8 * kMiB, "b");
+  const std::jthread resumption([&] {
+    std::this_thread::sleep_for(200ms);
+    first_mount().Resume();
+  });
+  EXPECT_EQ(::write(log.get(), "c", 1), 1);
+  EXPECT_EQ(ReadAt(other, 8 * kMiB, 3), "bc");
+}
+
 // The mount cannot read the size of a call.
 class UntracedAppendTest : public AppendOrderTest {
   void SetUp() override {
