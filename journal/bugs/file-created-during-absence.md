@@ -11,4 +11,5 @@ Earlier files keep their layouts, and so do those from the seconds between a ser
 
 **Cost.** With three domains, a second loss before the rebuild now affects these files like all older ones. Their size queries and passes include the acting owner.
 
-**Test.** `FailoverTest.FileThatIsCreatedDuringAnAbsence*` and `RebuildReserveTest.ClusterThatWasFilledWithoutOneServerIsRebuiltAfterItsReturn`
+**Test.** `FailoverTest.FileThatIsCreatedDuringAnAbsence*` and `RebuildReserveTest.ClusterThatWasFilledWithoutOneServerIsRebuiltAfterItsReturn`.
+`KnownFailoverIssueTest.FileThatIsCreatedBeforeAFailoverIsWritableAfterAnotherLoss` is an expected failure.
