@@ -97,6 +97,15 @@ Status CheckRoom(const ClusterSnapshot& snapshot, const SpaceDemand& demand) {
   return {};
 }
 
+Status CheckOtherDomainsHaveDisks(const ClusterSnapshot& snapshot, ServerId drained) {
+  for (const ServerSnapshot& server : snapshot.servers) {
+    if (LacksDisk(server.info) && !snapshot.view.AreLostTogether(server.info.id, drained)) {
+      return MakeUnhealthyServerError(server);
+    }
+  }
+  return {};
+}
+
 // Refuses what would leave the shard without its disk and never finish. `data_sizes` is empty if
 // the disk is absent already.
 Status CheckCluster(const ClusterSnapshot& snapshot, const ServerSnapshot& drained,
@@ -109,13 +118,8 @@ Status CheckCluster(const ClusterSnapshot& snapshot, const ServerSnapshot& drain
     return MakeError(EAGAIN, "file={} has lost another server meanwhile; repeat the drain",
                      file.id);
   }
-  if (drained.info.shard.is_rebuilt) return {};
-  for (const ServerSnapshot& server : snapshot.servers) {
-    if (LacksDisk(server.info) && !snapshot.view.AreLostTogether(server.info.id, id)) {
-      return MakeUnhealthyServerError(server);
-    }
-  }
-  if (!drained.status.ok()) return {};
+  SF_RETURN_IF_ERROR(CheckOtherDomainsHaveDisks(snapshot, id));
+  if (drained.info.shard.is_rebuilt || !drained.status.ok()) return {};
   return CheckRoom(snapshot, EstimateDemand(snapshot.view, drained, files, data_sizes));
 }
 
@@ -193,13 +197,25 @@ Result<bool> WaitForRebuild(ClusterMonitor& monitor, ServerId server,
 
 // The rebuild of a dead server continues without the data that it cannot recover, and only that
 // disk may have it. Servers remember such losses only in memory, so this scrubs first.
-Result<bool> HasDamagedFile(ClusterMonitor& monitor, const std::vector<ListedFile>& files,
+Result<bool> HasDamagedFile(ClusterMonitor& monitor, ServerId drained,
+                            const std::vector<ListedFile>& files,
                             const std::function<Status(const RebuildStatus&)>& on_progress) {
-  SF_ASSIGN_OR_RETURN(ClusterView view, monitor.CallMeta(GetClusterViewRequest(), kCallTimeout));
-  std::erase_if(view.servers, LacksDisk);
-  SF_RETURN_IF_ERROR(ScrubServers(monitor, view.servers, on_progress));
-  const DamagedFiles damaged = ListDamagedFiles(monitor, view.servers, kPageTimeout);
+  SF_ASSIGN_OR_RETURN(const ClusterSnapshot snapshot, TakeSnapshotWithServer(monitor, drained));
+  SF_RETURN_IF_ERROR(snapshot.metadata_status);
+  SF_RETURN_IF_ERROR(CheckOtherDomainsHaveDisks(snapshot, drained));
+  std::vector<ServerInfo> servers = snapshot.view.servers;
+  std::erase_if(servers, LacksDisk);
+  SF_RETURN_IF_ERROR(ScrubServers(monitor, servers, on_progress));
+  const DamagedFiles damaged = ListDamagedFiles(monitor, servers, kPageTimeout);
   SF_RETURN_IF_ERROR(damaged.completeness);
+  SF_ASSIGN_OR_RETURN(const ClusterView view,
+                      monitor.CallMeta(GetClusterViewRequest(), kCallTimeout));
+  for (const ServerInfo& server : servers) {
+    const ServerInfo* current = view.FindServer(server.id);
+    if (current == nullptr || current->incarnation == server.incarnation) continue;
+    return MakeError(EAGAIN, "server {} has restarted during the scrub; repeat the drain",
+                     server.id);
+  }
   return std::ranges::any_of(files, [&](const ListedFile& file) {
     return std::ranges::binary_search(damaged.files, file.id, {}, &ListedFile::id);
   });
@@ -243,7 +259,8 @@ Status EvacuateServer(ClusterMonitor& monitor, ServerId server,
     SF_ASSIGN_OR_RETURN(const bool is_rebuilt, WaitForRebuild(monitor, server, on_progress));
     if (is_rebuilt) {
       if (is_scrubbed) return {};
-      SF_ASSIGN_OR_RETURN(const bool may_need_disk, HasDamagedFile(monitor, files, on_progress));
+      SF_ASSIGN_OR_RETURN(const bool may_need_disk,
+                          HasDamagedFile(monitor, server, files, on_progress));
       if (!may_need_disk) return {};
     }
     SF_RETURN_IF_ERROR(ReturnShard(monitor, server, on_progress));

@@ -116,6 +116,25 @@ TEST(DamageTest, ADrainKeepsADeadServerThatItsRebuildCouldNotReplace) {
   EXPECT_TRUE(file.Verify(cluster.Connect()));
 }
 
+TEST(DamageTest, ADrainKeepsARebuiltServerWhileAnotherCannotBeScrubbed) {
+  Arguments arguments = GetClusterArguments(5);
+  arguments.insert(arguments.end(), {"--rebuild-delay", "1s"});
+  const TestCluster cluster(arguments);
+  ModeledFile file(cluster.Connect(), "/file", 1);
+  file.Write(0, 1 * kMiB);
+  cluster.Kill(Server(0));
+  ASSERT_TRUE(WaitUntil([&] { return cluster.GetStatus()["servers"][0]["state"] == "rebuilt"; }));
+  // Neither fails over, so neither is rebuilt.
+  cluster.Kill(Server(1));
+  cluster.Kill(Server(2));
+  const auto monitor = GetValue(ClusterMonitor::Create(cluster.GetConfigPath()));
+  ASSERT_TRUE(WaitUntil([&] {
+    return !GetValue(monitor->CallMeta(GetClusterViewRequest(), 1min)).FindServer(1)->is_live;
+  }));
+  EXPECT_TRUE(FailsWith(cluster.Run({"server", "drain", "--migrate", "--id", "0"}),
+                        "server 1 is unreachable"));
+}
+
 TEST(DamageTest, ADrainRepairsTheOtherDisksBeforeItGivesOneUp) {
   const TestCluster cluster(GetClusterArguments(4));
   ModeledFile file(cluster.Connect(), "/file", 1, /*stripe_count=*/2);
