@@ -12,7 +12,7 @@ group, refuses those in flight, and its process is older than the fragment's ver
 **A fix that was undone.** The first attempt only required that no server was known to have lost records. An independent model-run test found two ways in which a group
 vanished without a trace, a second restore of etcd and [a rebuild](rebuild-forgets-a-known-loss.md), and acknowledged bytes became zeros. Each such way needs a new process.
 
-**Still open.** If a possible holder has restarted or failed over between the write and the discovery of the error, the bytes still give `EIO`, which the checker allows. All disks then
+**Still open.** If a possible holder has restarted or been absent between the write and the discovery of the error, the bytes still give `EIO`, which the checker allows. All disks then
 have the same contents as after an acknowledged write whose holder was rolled back unnoticed. Only a commit record at each home before the
 acknowledgement would tell them apart, at the cost of another flush on every server of every write.
 

@@ -9,7 +9,7 @@
 **Fix.** A failed-over server becomes a spare of a new file if it is the third domain, or if it is rebuilt and the set lacks spares.
 Earlier files keep their layouts, and so do those from the seconds between a server's death and its failover.
 
-**Cost.** With three domains, a second loss before the rebuild now affects these files like all older ones. Their size queries and passes include the acting owner.
+**Cost.** With three domains, a second lost disk makes these files wait for the absent one, like all older files. Their size queries and passes include the acting owner.
 
 **Test.** `FailoverTest.FileThatIsCreatedDuringAnAbsence*` and `RebuildReserveTest.ClusterThatWasFilledWithoutOneServerIsRebuiltAfterItsReturn`.
 `KnownFailoverIssueTest.FileThatIsCreatedBeforeAFailoverIsWritableAfterAnotherLoss` is an expected failure.

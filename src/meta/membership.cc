@@ -332,6 +332,7 @@ Task<Result<EmptyReply>> RemoveServer(Operation& operation, const RemoveServerRe
   record.is_removed = true;
   WriteServer(operation, request.server, record);
   operation.Delete(kShards.GetKey(request.server));
+  operation.Delete(kAbsences.GetKey(request.server));
   operation.Delete(kServerLeases.GetKey(request.server));
   operation.Delete(kLogPositions.GetKey(request.server));
   operation.Delete(kPositionPeers.GetKey(request.server));

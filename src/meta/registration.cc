@@ -67,7 +67,7 @@ std::string ExplainStaleness(const RegisterRequest& request, const ServerRecord&
 
 // Starts or extends the repair of an unclean or stale disk.
 void OrderRepair(ServerRecord& record, const RegisterRequest& request, const RegisterReply& reply,
-                 FileId next_file_id) {
+                 FileId file_id_limit) {
   if (!record.repair) {
     record.repair = PendingRepair{.position = request.position};
     record.repair_view_revision = reply.published.view_revision;
@@ -75,7 +75,7 @@ void OrderRepair(ServerRecord& record, const RegisterRequest& request, const Reg
   record.repair->position = std::min(record.repair->position, request.position);
   if (reply.disk_state != DiskState::kStale) return;
   record.repair->stale_incarnation = reply.incarnation;
-  record.repair->file_id_limit = next_file_id;
+  record.repair->file_id_limit = file_id_limit;
   record.repair_view_revision = 0;
 }
 
@@ -196,16 +196,17 @@ Task<Result<RegisterReply>> RegisterServer(Operation& operation, ViewCache& view
   }
 
   ServerProgress progress = reply.published;
-  Stored<FileId> next_file_id;
+  FileId file_id_limit = 0;
   if (reply.disk_state == DiskState::kStale) {
-    SF_CO_ASSIGN_OR_RETURN(next_file_id, co_await operation.Read<FileId>(kNextFileIdKey));
+    SF_CO_ASSIGN_OR_RETURN(
+        file_id_limit, co_await ReadFileIdLimitOfDisk(operation, request.server, last_incarnation));
     record.is_degraded = !shard_state.is_rebuilt;
     // Keeps the event log until the server has replayed it.
     progress = {.position = shard_state.is_rebuilt ? 0 : progress.position};
   }
   if (reply.disk_state == DiskState::kStale ||
       (reply.disk_state == DiskState::kUnclean && redundancy == Redundancy::kParity)) {
-    OrderRepair(record, request, reply, next_file_id.value);
+    OrderRepair(record, request, reply, file_id_limit);
   }
   reply.repair = record.repair;
   if (reply.repair) {

@@ -79,6 +79,7 @@ inline constexpr Table kServers{"/stripeflow/server/"};         // Server id: Se
 inline constexpr Table kServerLeases{"/stripeflow/progress/"};  // Server id: ServerProgress.
 inline constexpr Table kLogPositions{"/stripeflow/position/"};  // Server id: LogPosition.
 inline constexpr Table kShards{"/stripeflow/shard/"};           // Server id: ShardRecord.
+inline constexpr Table kAbsences{"/stripeflow/absence/"};       // Server id: AbsenceRecord.
 inline constexpr Table kDomains{"/stripeflow/domain/"};         // Server id: ServerDomain.
 inline constexpr Table kFullServers{"/stripeflow/full/"};       // Server id: Marker.
 inline constexpr Table kCapacities{"/stripeflow/capacity/"};    // Server id: its size in bytes.
@@ -162,6 +163,13 @@ struct ShardRecord {
   Incarnation disk_incarnation = 0;
   std::int64_t failover_time_ns = 0;
   SF_FIELDS(state, disk_incarnation, failover_time_ns)
+};
+
+// It has no meaning for other incarnations, so the return of the disk or a restore ends it.
+struct AbsenceRecord {
+  Incarnation incarnation = 0;  // Of the acting owner.
+  FileId file_id_limit = 0;     // The absent disk has never had a record of a later file.
+  SF_FIELDS(incarnation, file_id_limit)
 };
 
 // See ServerInfo::unfit_revision. It has no meaning for later incarnations.

@@ -9,6 +9,16 @@ void WriteShard(Operation& operation, ServerId id, const ShardRecord& record) {
   operation.Write(kMembershipKey, Marker());
 }
 
+Task<Result<FileId>> ReadFileIdLimitOfDisk(Operation& operation, ServerId id,
+                                           Incarnation incarnation) {
+  SF_CO_ASSIGN_OR_RETURN(const auto absence,
+                         co_await operation.Read<AbsenceRecord>(kAbsences.GetKey(id)));
+  if (absence.exists() && absence.value.incarnation == incarnation)
+    co_return absence.value.file_id_limit;
+  SF_CO_ASSIGN_OR_RETURN(const auto next_id, co_await operation.Read<FileId>(kNextFileIdKey));
+  co_return next_id.value;
+}
+
 Task<Result<RegisterReply>> RegisterActingOwner(Operation& operation, ViewCache& views,
                                                 const RegisterRequest& request,
                                                 std::int64_t unix_time_ns) {
@@ -39,6 +49,9 @@ Task<Result<RegisterReply>> RegisterActingOwner(Operation& operation, ViewCache&
   // A disk has registered, but has never served.
   if (state.is_rebuilt && std::exchange(state.has_returned, false)) record.repair.reset();
   WriteShard(operation, id, shard.value);
+  SF_CO_ASSIGN_OR_RETURN(const FileId file_id_limit,
+                         co_await ReadFileIdLimitOfDisk(operation, id, record.incarnation));
+  operation.Write(kAbsences.GetKey(id), AbsenceRecord{record.incarnation + 1, file_id_limit});
 
   // The disk id, the pending repair and the published progress stay those of the disk.
   record.address = request.address;

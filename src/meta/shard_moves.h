@@ -9,6 +9,11 @@ namespace stripeflow::meta {
 // Buffers a change to a shard's record, and thereby to the cluster view.
 void WriteShard(Operation& operation, ServerId id, const ShardRecord& record);
 
+// Returns an id above those of all files of which the disk of server `id` may have had records.
+// `incarnation` is the latest one of that server, which may be an acting owner's.
+Task<Result<FileId>> ReadFileIdLimitOfDisk(Operation& operation, ServerId id,
+                                           Incarnation incarnation);
+
 // Gives the shard to the acting owner in `request`, at the next epoch. ECANCELED unless the shard's
 // lease has expired or was released, and parity covers the absence of its disk.
 Task<Result<RegisterReply>> RegisterActingOwner(Operation& operation, ViewCache& views,

@@ -200,6 +200,25 @@ TEST_F(DamageMarkTest, RebuildAfterTheLossOfBothSizeMarksKeepsTheSizeAnErrorAndT
   EXPECT_THAT(ListDamagedHomes(*file_), testing::UnorderedElementsAreArray(mark_holders));
 }
 
+TEST_F(DamageMarkTest, LossOfAnAbsentSpareDamagesOnlyTheFilesFromBeforeItsFailover) {
+  config_.server_count = 3;
+  Start(kNeverRebuilds);
+  GetServer(0).CutPower();
+  WaitForFailover(0);
+  scenario_->RunFor(2 * kHeartbeatInterval);
+  TrackedFile& new_file = scenario_->CreateFile("/new");
+  ASSERT_THAT(new_file.handle.layout.servers, testing::SizeIs(3));
+  scenario_->Write(new_file, kWholeFile);
+  ServerNode& owner = GetServer(GetShard(0).acting_owner);
+  owner.Kill();
+  owner.Start();
+  scenario_->RunFor(1min);
+  EmptyAndRepairDisks({0, 1});
+  EXPECT_THAT(ListDamagedHomes(new_file), testing::IsEmpty());
+  EXPECT_EQ(scenario_->GetSize(new_file), kFileSize);
+  EXPECT_THAT(ListDamagedHomes(*file_), testing::IsSupersetOf({0, 1}));
+}
+
 TEST_F(DamageMarkTest, DataThatAScrubHasFoundLostDoesNotBlockTheRebuildOfItsHome) {
   Start(/*rebuild_delay=*/0s);
   scenario_->history.allowances().has_lost_data = true;
