@@ -37,3 +37,26 @@ Two independent model-run reviews read these changes. They found the following t
 | The random runs | They roll a disk back only where that is detectable. | With parity and without failover, they hide rollbacks again. |
 | `StalledBufferTest` | It stalls the parity server, since a buffered write now waits for its home. Only the error of `fsync` shows the dropped write. | No test has a home that fails between the version and the data. |
 | `LaterStoresOfTheOldOrTheNewBytesAreWritten` | A full disk replaced the paused server. | A write-back that arrives after its timeout is not covered. |
+
+A third independent model-run review read the changes after c9e48cd, and ran nothing. It found the following weaker than before.
+
+| Test | Change | State |
+|---|---|---|
+| `ShortRollbackTest.APausedPeer...` | It has 6 servers instead of 3. | The product, as the [cost of a fix](bugs/rollback-missed-without-peers.md). With 3 to 5 domains, a paused server holds writes that have no byte on it during a metadata outage, against promise 5. `AWriteInAMetadataOutageWaitsFor...` expects that wait instead of marking it as a failure. |
+| `FullCatchUpTest` | One peer is no longer partitioned. | The same cost: a start after a crash waits for a peer without a limit. The assertions on the full log are as strict. |
+| `FaultTest.ClosesDoNotWait...`, `SharedWriterTest.AnExtendingWrite...` | Without `CAP_SYS_ADMIN`, the first is skipped and the second expects a failure. | The product: the fix of the `mmap` deadlock serializes those writes, against promise 5. With the capability both are unchanged. |
+| `DirectRingTest`, `FileOffsetAppendTest` | For io_uring, they accept `EIO`, skip, or expect a lagging offset, according to what the mount does. | The check was wrong to trust the kernel's version. A lost write still fails with ptrace access. But a mount that refuses needlessly, or that causes the lag itself, now passes. |
+| `SendfileReturnsNoPadding...` | Its mount has no ptrace access. | No test has that race with ptrace access. It accepts an error too, so it does not show the remaining `EIO`. |
+| `StridedWritesShareTheirParity` | The limit of 30% applies to the sum of 32 seeds, after seed 1 gave 31.1%. | The check: the limit lay within the spread of 27.3 to 31.4%. It is stricter for the mean, but no single run has a bound. The mean before the fixes was not measured. |
+| `docs/guarantees.md` | New files may have an absent server as a spare. The promises on signals, names, `run`, drains and promise 5 name their exceptions. | Weaker promises. The first is the cost of a fix; the others now repeat what other pages said, and fix nothing. |
+
+It found these as strict or stricter.
+
+| Test | Why |
+|---|---|
+| The simulator's slow links | A large send arrives in parts, as with TCP, and its last byte no earlier. Partitions still cause silence. |
+| `TruncateFreesTheParityDuringARead` | Stricter: it waits for the event that it needs, and asserts that the race was reached. |
+| `SmallBufferTest.AHandledSigterm...`, `RebuildEndsBesideADiskWhose...` | Stricter: they were expected failures. They wait 1 min instead of 3 s, and 5 min instead of 1, like their siblings; both bugs outlast that. |
+| `CutOffHomeTest` | Stricter: it requires `ESTALE` after 2 s. The promise is 1 s, and no test shows the remaining 1.5 s. |
+| Six deleted scripts of `tests/known_issues`, and `paused_server_stops_freeing.py` | Each fixed case has a passing test. For the corrupt failed write and the paused holder, it is only simulated. |
+| `IsolationTest`, `TruncateRaceTest`, `RenameRaceTest`, the shared file system's capacity, the random runs | Stricter: lower limits, more cases, hidden rollbacks, and no expected failures of seeds. |
