@@ -214,7 +214,13 @@ Status Directory::SetAttributes(std::string_view path, const AttributeUpdate& up
     const auto set = [&](IoThread& thread) {
       return thread.meta().SetAttributes(request, state_->GetDeadline());
     };
-    Status status = state_->Run<Result<FileInfo>>(set).status();
+    const Result<FileInfo> updated = state_->Run<Result<FileInfo>>(set);
+    Status status = updated.status();
+    if (updated.ok() && update.mode) {
+      status = state_->Run<Status>([&](IoThread& thread) {
+        return thread.engine().AnnounceMode(*updated, state_->GetDeadline());
+      });
+    }
     if (!IsNewlyDeleted(status, file.id, deleted_id)) return status;
   }
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "client/mode_change.h"
 #include "client/server_request.h"
 
 namespace stripeflow::client {
@@ -37,6 +38,7 @@ Task<Status> Call::RunWithinVersionLifetime(Task<Status> task,
 
 void Call::RecordAck(ServerId server, const WriteAck& ack) {
   engine_.write_order.RecordAppends(file(), ack.appends);
+  RecordModeChanges(*file_, ack.appends, loop().Now());
   if (!ack.has_pending_notices) return;
   notifying_servers_.insert(server);
   engine_.notice_waiter.RecordPendingNotices(servers(), file(), server);

@@ -48,6 +48,8 @@ struct EngineFile {
   // By home. Each truncate up to this version is in `known_size`, or will never commit.
   std::map<ServerId, Version> resolved_truncate_versions;
   std::map<ServerId, RecordedAppend> recorded_appends;  // By home.
+  // Optional, and shared between threads. See client/mode_change.h.
+  std::shared_ptr<std::atomic<TimePoint>> mode_change_time;
   TimePoint progress_time = TimePoint::min();  // When a call last finished one of several slices.
 };
 

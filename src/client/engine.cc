@@ -5,6 +5,7 @@
 #include "client/append_call.h"
 #include "client/file_queries.h"
 #include "client/file_size.h"
+#include "client/mode_change.h"
 #include "client/read_ahead.h"
 #include "client/read_call.h"
 #include "client/server_request.h"
@@ -73,7 +74,9 @@ Result<EngineFilePtr> ClientEngine::OpenFile(FileHandle handle) {
 }
 
 EngineFilePtr ClientEngine::AddFence(const EngineFilePtr& file, std::function<bool()> fence) {
-  return std::make_shared<EngineFile>(EngineFile{file->handle, {}, std::move(fence)});
+  return std::make_shared<EngineFile>(EngineFile{.handle = file->handle,
+                                                 .fence = std::move(fence),
+                                                 .mode_change_time = file->mode_change_time});
 }
 
 Task<Status> ClientEngine::Write(EngineFilePtr file, std::vector<WriteExtent> extents,
@@ -176,6 +179,14 @@ Task<Status> ClientEngine::Truncate(EngineFilePtr file, std::uint64_t size, Time
 Task<Status> ClientEngine::Extend(EngineFilePtr file, std::uint64_t size, TimePoint deadline) {
   Call call(*context_, std::move(file), "extension", deadline);
   co_return co_await call.Run(RunAndWaitForWatchers(call, RunExtend(call, size)));
+}
+
+Task<Status> ClientEngine::AnnounceMode(FileInfo info, TimePoint deadline) {
+  if (info.type != FileType::kRegular || client::GetPrivilegeBits(info.mode) == 0)
+    co_return Status();
+  SF_CO_ASSIGN_OR_RETURN(EngineFilePtr file, OpenFile({info.id, info.layout}));
+  Call call(*context_, std::move(file), "change of mode", deadline);
+  co_return co_await call.Run(RunAnnounceMode(call));
 }
 
 Task<Result<std::optional<std::uint64_t>>> ClientEngine::Seek(EngineFilePtr file, SeekQuery query,

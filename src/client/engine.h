@@ -18,6 +18,7 @@
 namespace stripeflow {
 
 class MetaClient;
+struct FileInfo;
 struct WriteVersions;
 namespace client {
 struct EngineContext;
@@ -166,6 +167,9 @@ class ClientEngine {
   Task<Status> Truncate(EngineFilePtr file, std::uint64_t size, TimePoint deadline,
                         std::uint32_t uid = 0);
   Task<Status> Extend(EngineFilePtr file, std::uint64_t size, TimePoint deadline);
+  // Await it after setting the mode in `info`. It waits for all homes if that mode has bits that a
+  // write clears. See client/mode_change.h.
+  Task<Status> AnnounceMode(FileInfo info, TimePoint deadline);
   // Returns the first offset in the range that matches. Nullopt if there is none, or if the range
   // starts at or past the end of the file.
   Task<Result<std::optional<std::uint64_t>>> Seek(EngineFilePtr file, SeekQuery query,

@@ -50,8 +50,10 @@ void ReplyEntryWithoutData(Shard& shard, Request& request, FileInfo info) {
   request.Reply(fuse_reply_entry, &entry);
 }
 
-Task<Status> ReplyRegularEntry(Shard& shard, Request& request, FileInfo info) {
+Task<Status> ReplyRegularEntry(Shard& shard, Request& request, FileInfo info,
+                               TimePoint start_time) {
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
+  node->RecordModeQuery(start_time);
   node->ApplyWriteTimes(node->GetBufferedWriteTime(), info);
   co_await node->kernel_size.WaitUntilIdle();
   const std::uint64_t size = node->ChooseLookupSize();
@@ -233,9 +235,9 @@ void SaveLookupResult(Shard& shard, const Request& request, FileNode& node, Look
   if (result.thread_id != 0) node.last_lookup = std::move(result);
 }
 
-void ReplyEntry(Shard& shard, Request& request, const FileInfo& info) {
+void ReplyEntry(Shard& shard, Request& request, const FileInfo& info, TimePoint start_time) {
   if (info.type == FileType::kRegular) {
-    shard.mount().GetShard(info.id).Submit(std::move(request), ReplyRegularEntry, info);
+    shard.mount().GetShard(info.id).Submit(std::move(request), ReplyRegularEntry, info, start_time);
   } else {
     ReplyEntryWithoutData(shard, request, info);
   }

@@ -16,7 +16,8 @@ fuse_entry_param MakeEntry(const FileInfo& info, std::uint64_t size);
 void SaveLookupResult(Shard& shard, const Request& request, FileNode& node, LookupResult result);
 
 // Replies to a lookup.
-void ReplyEntry(Shard& shard, Request& request, const FileInfo& info);
+// `start_time` precedes the lookup of `info`.
+void ReplyEntry(Shard& shard, Request& request, const FileInfo& info, TimePoint start_time);
 // The kernel names a handle only for lseek, not for fstat.
 Task<Status> GetAttributes(Shard& shard, Request& request, FileId id, bool is_for_seek);
 // `fields` is a set of FUSE_SET_ATTR bits. `handle_id` is 0 unless the call is ftruncate.

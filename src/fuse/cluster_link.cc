@@ -38,13 +38,17 @@ Task<Result<FileInfo>> ClusterLink::LookUpFile(FileId id) {
 Task<Result<FileInfo>> ClusterLink::SetAttributes(fuse_ctx caller, SetAttributesRequest request,
                                                   std::optional<Permissions> known) {
   request.caller = DescribeCaller(caller);
+  Result<FileInfo> info = Status(kPreconditionError, "the permission version is unknown");
   if (known && meta_.cached_view()) {
     request.expected_permission_version = known->version;
     request.call_time_ns = meta_.clock().GetUnixTimeNs();
-    Result<FileInfo> info = co_await CallMeta(request);
-    if (info.status().code() != kPreconditionError) co_return info;
+    info = co_await CallMeta(request);
   }
-  co_return co_await meta_.SetAttributes(std::move(request), GetDeadline());
+  if (info.status().code() == kPreconditionError)
+    info = co_await meta_.SetAttributes(request, GetDeadline());
+  if (info.ok() && request.mode)
+    SF_CO_RETURN_IF_ERROR(co_await engine_.AnnounceMode(*info, GetDeadline()));
+  co_return info;
 }
 
 SessionPin ClusterLink::PinSession() {

@@ -5,6 +5,7 @@
 #include "fuse/caller_intent.h"
 #include "fuse/mount.h"
 #include "fuse/page_operations.h"
+#include "fuse/privilege_bits.h"
 #include "fuse/quota_operations.h"
 #include "fuse/read_reply.h"
 #include "fuse/write_routing.h"
@@ -39,18 +40,6 @@ Task<Status> ApplyRingGuard(Shard& shard, Request& request, Handle& handle, Exte
   co_return admitted.status();
 }
 
-// The kernel leaves this to the file system for a direct write.
-Task<Status> ClearPrivilegeBits(ClusterLink& link, const Request& request, FileNode& node) {
-  const auto clear_bits = [](std::uint32_t mode) {
-    return mode & ~(S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0));
-  };
-  if (clear_bits(node.permissions().mode) == node.permissions().mode) co_return Status();
-  SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await link.LookUpFile(node.id));
-  const SetAttributesRequest update{.file = node.id, .mode = clear_bits(info.mode)};
-  const Result<FileInfo> updated = co_await node.SetAttributes(request.caller(), update);
-  co_return updated.status();
-}
-
 // Serves the writes that need the file's own shard. Returns false for the others.
 Task<Result<bool>> WriteOnOwnShard(Shard& shard, Request& request, Handle& handle,
                                    WriteCall& call) {
@@ -62,9 +51,8 @@ Task<Result<bool>> WriteOnOwnShard(Shard& shard, Request& request, Handle& handl
   SF_CO_ASSIGN_OR_RETURN(call.reservation, co_await charge);
   SF_CO_ASSIGN_OR_RETURN(const SessionId session,
                          co_await VerifyLocks(shard, request, node, call.accessor));
-  if (call.clears_privileges) {
-    SF_CO_RETURN_IF_ERROR(co_await ClearPrivilegeBits(shard.link(), request, node));
-  }
+  if (call.clears_privileges && MayHavePrivilegeBits(node))
+    SF_CO_RETURN_IF_ERROR(co_await ClearPrivilegeBits(shard, request, node));
   co_await node.WriteBackStores({call.offset, call.data.size()});
   if (MayBuffer(handle, call)) {
     const BufferedWriter writer = handle.IdentifyWriter(request.caller().pid);
@@ -105,6 +93,9 @@ Task<Status> FinishWrite(Shard& shard, Request& request, WriteCall call, Status 
   }
   SF_CO_RETURN_IF_ERROR(status);
   handle.node->RecordWrite(call.offset + call.data.size());
+  // This write's own acknowledgements may be the first to report a change of mode.
+  if (call.clears_privileges && MayHavePrivilegeBits(*handle.node))
+    SF_CO_RETURN_IF_ERROR(co_await ClearPrivilegeBits(shard, request, *handle.node));
   const auto append_end =
       call.MayBeAppend() ? std::optional(call.GetKernelExtent().end()) : std::nullopt;
   const Extent extent{call.offset, call.data.size()};
@@ -152,6 +143,9 @@ Task<Status> ChangeSize(Shard& shard, const Request& request, FileNode& node,
   const Accessor accessor{.handle_id = handle_id};
   SF_CO_ASSIGN_OR_RETURN(const SessionId session,
                          co_await VerifyLocks(shard, request, node, accessor));
+  // A call by path has just looked the mode up.
+  if (handle_id != 0 && LacksFsetidCapability(request))
+    SF_CO_RETURN_IF_ERROR(co_await ClearPrivilegeBits(shard, request, node));
   ClusterLink& link = shard.link();
   Task<Status> change = (link.engine().*method)(link.FenceFile(session, node.file), size,
                                                 link.GetDeadline(), arguments...);
@@ -214,6 +208,7 @@ Task<Status> Copy(Shard& shard, Request& request, std::uint64_t source_handle_id
       co_await ReadData(shard.link(), node.file, source, write.buffer.get());
   SF_CO_RETURN_IF_ERROR(data);
   write.data = *data;
+  write.clears_privileges = LacksFsetidCapability(request);
   if (write.data.empty()) {
     request.Reply(fuse_reply_write, 0);
   } else {

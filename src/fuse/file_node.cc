@@ -31,7 +31,15 @@ FileNode::FileNode(ClusterLink& link, const KernelAccess& kernel, WriteBehindBud
       last_info_(info),
       permissions_(Permissions::FromFile(info)),
       attribute_mutex_(link.loop(), 1),
-      query_ended_(link.loop()) {}
+      query_ended_(link.loop()) {
+  file->mode_change_time = std::make_shared<std::atomic<TimePoint>>(TimePoint::min());
+}
+
+EngineFilePtr FileNode::OpenEngineFile() const {
+  EngineFilePtr other = *ClientEngine::OpenFile({id, layout});
+  other->mode_change_time = file->mode_change_time;
+  return other;
+}
 
 Task<Status> FileNode::QuerySize(TimePoint deadline) {
   // The thousands of opens of a shared file would each ask every server. Any query that starts
@@ -134,6 +142,8 @@ bool FileNode::UpdatePermissions(const FileInfo& info) {
   have_permissions_changed_ = true;
   return true;
 }
+
+bool FileNode::MayModeBeOutdated() const { return file->mode_change_time->load() > mode_time_; }
 
 bool FileNode::MayKernelLackPermissions() const {
   // A node without a lookup replaces an evicted one, which may have seen any change.

@@ -80,8 +80,7 @@ Handle& OpenHandle(Shard& shard, const Request& request, const std::shared_ptr<F
   handle.transfer_path = {&shard, node->file};
   // One event loop would limit the throughput of a file that many processes share.
   if (node->open_count > 1) {
-    handle.transfer_path = {&shard.mount().GetShardInRotation(),
-                            *ClientEngine::OpenFile({node->id, node->layout})};
+    handle.transfer_path = {&shard.mount().GetShardInRotation(), node->OpenEngineFile()};
   }
   return handle;
 }
@@ -203,6 +202,7 @@ Task<Status> OpenCreated(Shard& shard, Request& request, FileInfo info, int flag
   co_await node->backing.ExpectOpen(request.caller().pid, handle.id);
   node->has_all_page_copies = node->read_write_count != 0;
   node->watch.size_time = start_time;
+  node->RecordModeQuery(start_time);
   // The kernel's permission check asks for the attributes before open returns.
   SaveLookupResult(shard, request, *node, {.info = info, .is_new_file = true});
   ReplyToCreate(shard, request, handle, info, size);

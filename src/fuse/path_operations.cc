@@ -118,7 +118,7 @@ Task<Status> LookUpPath(Shard& shard, Request& request, PathReference path) {
       if (!exists) continue;
     }
     RecordLookup(shard.mount(), lookup.path, info);
-    ReplyEntry(shard, request, info);
+    ReplyEntry(shard, request, info, start_time);
     co_return Status();
   }
 }

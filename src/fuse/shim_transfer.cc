@@ -5,6 +5,7 @@
 #include "base/scope_exit.h"
 #include "client/call.h"
 #include "fuse/mount.h"
+#include "fuse/privilege_bits.h"
 #include "fuse/quota_operations.h"
 #include "fuse/write_routing.h"
 
@@ -81,6 +82,8 @@ Task<Status> ReadIntoBuffer(Shard& shard, Request& request, EngineFilePtr file, 
 Task<Status> FinishWrite(Shard& shard, Request& request, Transfer transfer) {
   FileNode& node = *shard.files().GetHandle(transfer.handle_id).node;
   node.RecordWrite(transfer.extent().end());
+  if (MayHavePrivilegeBits(node) && LacksFsetidCapability(request))
+    SF_CO_RETURN_IF_ERROR(co_await ClearPrivilegeBits(shard, request, node));
   co_await node.backing.RaiseSize();
   co_await node.kernel_size.PrepareIoctlWriteReply(transfer.extent());
   co_return ReplyTransfer(shard, request, transfer, transfer.message.size);

@@ -55,8 +55,7 @@ void SmallWriteRouter::UpdatePaths(Shard& own_shard, const FileNode& node) {
                         shards.begin() + (loop_count > 1 ? 1 : 0);
     paths_.resize(loop_count);
     for (TransferPath& path : paths_) {
-      path = {shards[index++ % shards.size()].get(),
-              *ClientEngine::OpenFile({node.id, node.layout})};
+      path = {shards[index++ % shards.size()].get(), node.OpenEngineFile()};
     }
   }
   sample_time_ = now;

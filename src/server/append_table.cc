@@ -1,5 +1,7 @@
 #include "server/append_table.h"
 
+#include <algorithm>
+
 namespace stripeflow {
 
 void AppendTable::RecordAppend(FileId file, AppendAnnouncement append) {
@@ -7,13 +9,20 @@ void AppendTable::RecordAppend(FileId file, AppendAnnouncement append) {
   auto& [announcements, queue_position] = position->second;
   if (!is_new) eviction_queue_.erase(queue_position);
   queue_position = eviction_queue_.insert(eviction_queue_.end(), file);
+  // An empty extent announces a change of mode. Only the latest is kept, and it is never merged.
+  const auto is_mode_change = [](const Announcement& entry) {
+    return entry.append.extent.size == 0;
+  };
+  if (append.extent.size == 0) std::erase_if(announcements, is_mode_change);
   if (announcements.size() == kMaxAnnouncementCount) {
-    const AppendAnnouncement& oldest = announcements[0].append;
-    AppendAnnouncement& merged = announcements[1].append;
+    const auto first = std::ranges::find_if_not(announcements, is_mode_change);
+    const AppendAnnouncement& oldest = first->append;
+    AppendAnnouncement& merged =
+        std::find_if_not(first + 1, announcements.end(), is_mode_change)->append;
     merged.extent = GetSpanningExtent(oldest.extent, merged.extent);
     if (merged.client_id != oldest.client_id) merged.client_id = 0;
     merged.is_replacement &= oldest.is_replacement;
-    announcements.erase(announcements.begin());
+    announcements.erase(first);
   }
   announcements.push_back({append, clock_.Now()});
   if (eviction_queue_.size() > kMaxFileCount) {

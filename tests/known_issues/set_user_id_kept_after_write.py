@@ -1,7 +1,8 @@
-"""An unprivileged write leaves the set-user-ID bit of root's file in place.
+"""An unprivileged buffered write leaves the set-user-ID bit of root's file in place.
 
-Trigger: a user has a file open for writing. Root sets mode 04755 through another mount (control:
-through the same mount). Two seconds later the user overwrites the file.
+Trigger: a user has a file open for writing on a mount with write-behind. Root sets mode 04755
+through another mount (control: through the same mount). Two seconds later the user overwrites the
+file.
 
 Expected: every mount sees a new mode at once, and a write by a process without CAP_FSETID clears
 the set-user-ID bit, as on a local file system.
@@ -27,7 +28,7 @@ def main():
     with Cluster("--servers", 3, "--capacity", "256MiB") as cluster:
         os.chmod(cluster.root, 0o755)
         first, second = cluster.mount("first", "--threads", "1"), cluster.mount(
-            "second", "--threads", "1"
+            "second", "--threads", "1", "--write-behind"
         )
         write_file(first + "/program", b"original")
         os.chmod(first + "/program", 0o666)

@@ -1,4 +1,5 @@
 #include <grp.h>
+#include <sys/file.h>
 #include <sys/fsuid.h>
 #include <sys/syscall.h>
 
@@ -160,6 +161,46 @@ TEST_F(PermissionTest, AWriteByAnotherUserClearsTheSetUserIdBit) {
   WriteWholeFile(GetPath("program"), "text");
   ASSERT_EQ(::chmod(GetPath("program").c_str(), S_ISUID | 0777), 0);
   EXPECT_EQ(RunAsUser([&] { return TryWriteAt(OpenFile(GetPath("program")), 0, "x"); }), 0);
+  EXPECT_EQ(GetAttributes(GetSecondPath("program")).st_mode & ALLPERMS, 0777);
+}
+
+TEST_F(PermissionTest, AUsersChangeClearsTheBitsThatAnotherMountHasSetSinceTheOpen) {
+  WriteWholeFile(GetPath("source"), "text");
+  const FileDescriptor source = OpenFile(GetPath("source"), O_RDONLY);
+  const std::function<bool(int)> changes[] = {
+      [](int file) { return ::pwrite(file, "x", 1, 0) == 1; },
+      [](int file) { return ::write(file, "x", 1) == 1; },
+      [](int file) { return ::flock(file, LOCK_EX) == 0 && ::pwrite(file, "x", 1, 0) == 1; },
+      [](int file) { return ::ftruncate(file, 1) == 0; },
+      [](int file) { return ::fallocate(file, 0, 0, kMiB) == 0; },
+      [&](int file) {
+        off_t offset = 0;
+        return ::copy_file_range(source.get(), &offset, file, nullptr, 1, 0) == 1;
+      }};
+  for (const auto& change : changes) {
+    const std::string name = std::to_string(&change - changes);
+    for (const bool is_root : {true, false}) {
+      WriteWholeFile(GetSecondPath(name), "text");
+      ASSERT_EQ(::chmod(GetSecondPath(name).c_str(), 0777), 0);
+      // The second description of a file writes from another shard.
+      const FileDescriptor first_file = OpenFile(GetPath(name), O_WRONLY);
+      const FileDescriptor file = OpenFile(GetPath(name), O_WRONLY | (name == "1" ? O_APPEND : 0));
+      ASSERT_EQ(::chmod(GetSecondPath(name).c_str(), 06777), 0);
+      const auto run = [&] { return change(file.get()) ? 0 : errno; };
+      EXPECT_EQ(is_root ? run() : RunAsUser(run), 0) << name;
+      EXPECT_EQ(GetAttributes(GetSecondPath(name)).st_mode & ALLPERMS, is_root ? 06777 : 0777)
+          << name;
+    }
+  }
+}
+
+TEST_F(PermissionTest, AWriteClearsTheSetUserIdBitThatAClientHasSetBeforeManyAppends) {
+  WriteWholeFile(GetSecondPath("program"), "text");
+  const FileDescriptor file = OpenFile(GetPath("program"), O_WRONLY);
+  ASSERT_TRUE(IsOk(cluster().Connect().SetAttributes("/program", {.mode = 04777})));
+  const FileDescriptor log = OpenFile(GetSecondPath("program"), O_WRONLY | O_APPEND);
+  for (int index = 0; index < 20; ++index) ASSERT_EQ(::write(log.get(), "a", 1), 1);
+  EXPECT_EQ(RunAsUser([&] { return TryWriteAt(file, 0, "x"); }), 0);
   EXPECT_EQ(GetAttributes(GetSecondPath("program")).st_mode & ALLPERMS, 0777);
 }
 

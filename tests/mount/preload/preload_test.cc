@@ -170,6 +170,20 @@ TEST_F(PreloadTest, AioReportsProgressTimeoutsAndErrors) {
   EXPECT_EQ(::aio_error(&block), EBADF);
 }
 
+TEST_F(PreloadTest, AUsersWriteClearsTheSetUserIdBitThatAnotherMountHasSet) {
+  if (::geteuid() != 0) GTEST_SKIP() << "changing the user needs root";
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  ASSERT_EQ(::chmod(GetSecondPath("file").c_str(), 04777), 0);
+  ChildProcess child([&] {
+    if (::setuid(60'001) != 0 || ::prctl(PR_SET_DUMPABLE, 1) != 0) return 1;
+    ResetKernelTransferSize();
+    if (::pwrite(file.get(), text_.data(), kMiB, 0) != kMiB) return 2;
+    return GetKernelTransferSize() < kMaxIncidentalSize ? 0 : 3;
+  });
+  EXPECT_EQ(child.Wait(), 0);
+  EXPECT_EQ(GetAttributes(GetSecondPath("file")).st_mode & ALLPERMS, 0777);
+}
+
 TEST_F(PreloadTest, AnUnprivilegedProcessUsesSharedMemory) {
   if (::geteuid() != 0) GTEST_SKIP() << "changing the user needs root";
   ASSERT_EQ(::fchmod(OpenFile(GetPath("file")).get(), 0666), 0);

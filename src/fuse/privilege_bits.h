@@ -1,0 +1,17 @@
+#pragma once
+
+#include "fuse/shard.h"
+
+// A change of a file's data by a caller without CAP_FSETID clears its set-user-ID and set-group-ID
+// bits. The kernel leaves that to the file system for a direct write, and otherwise decides by the
+// mode in its inode, which can predate another mount's change.
+namespace stripeflow::mount {
+
+// For a request that does not tell. It reads /proc.
+bool LacksFsetidCapability(const Request& request);
+// Looks up the current mode, and clears its bits.
+Task<Status> ClearPrivilegeBits(Shard& shard, const Request& request, FileNode& node);
+// Whether the mode that the mount knows has such bits, or may be outdated.
+bool MayHavePrivilegeBits(const FileNode& node);
+
+}  // namespace stripeflow::mount
