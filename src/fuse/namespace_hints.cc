@@ -77,6 +77,11 @@ void NamespaceHints::RuleOutRename(pid_t thread_id) {
   if (found != lookups_.end()) found->second.may_be_rename_source = false;
 }
 
+int NamespaceHints::CountRefusal(pid_t thread_id) {
+  const std::scoped_lock lock(mutex_);
+  return ++lookups_[thread_id].refusal_count;
+}
+
 void NamespaceHints::ForgetLookup(pid_t thread_id) {
   const std::scoped_lock lock(mutex_);
   lookups_.erase(thread_id);

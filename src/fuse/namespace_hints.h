@@ -40,6 +40,8 @@ class NamespaceHints {
                                                   const FileInfo& file) const;
   // Call it for a request or a reply that cannot occur between the two lookups of a rename.
   void RuleOutRename(pid_t thread_id);
+  // Counts a refusal of the lookup after the saved one, and returns the new count.
+  int CountRefusal(pid_t thread_id);
   void ForgetLookup(pid_t thread_id);
 
   // Call it at the end of each lookup in `directory`, whatever its result.
@@ -60,6 +62,7 @@ class NamespaceHints {
     EntryVersion version;
     TimePoint save_time;
     bool may_be_rename_source = false;
+    int refusal_count = 0;
   };
 
   // Replaces saved attributes that are older than `directory`, whose lookup began at `start_time`.

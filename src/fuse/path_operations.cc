@@ -50,15 +50,27 @@ Task<Status> ReplyDeleted(Shard& shard, Request& request, FileSnapshot snapshot)
   co_return Status();
 }
 
-// Returns false only if /proc shows that `call` does not rename `old_name` to `new_name`.
-bool MayBeRenameBetween(pid_t thread_id, const SystemCallInfo& call, const std::string& old_name,
-                        const std::string& new_name) {
-  if (call.kind != CallKind::kRename) return MayBeRename(call.kind);
+// Whether the rename `call` is from `old_name` to `new_name`.
+bool IsRenameBetween(pid_t thread_id, const SystemCallInfo& call, const std::string& old_name,
+                     const std::string& new_name) {
   const auto read_name = [&](std::uint64_t address) {
     return (ReadPath(thread_id, address) / "").parent_path().filename();
   };
   return read_name(call.path_addresses[0]) == old_name &&
          read_name(call.path_addresses[1]) == new_name;
+}
+
+// Replies ESTALE to what may be the lookup of a rename's target, on which the kernel repeats any
+// call. If it had the name cached, it first sends one more lookup, which is refused too. The
+// repetition then differs from that lookup by its getattr request for `parent`.
+bool RefusePossibleRename(Shard& shard, Request& request, FileId parent) {
+  constexpr int kMaxLookupCountPerName = 2;
+  Mount& mount = shard.mount();
+  if (mount.hints().CountRefusal(request.caller().pid) > kMaxLookupCountPerName) return false;
+  KernelInode(mount.connection(), parent).DiscardPendingReplies();
+  mount.retries().BeginRetry(request.caller().pid, shard.loop().Now());
+  request.ReplyStatus(ESTALE);
+  return true;
 }
 
 // The kernel looks up a rename's source and then its target, and reports success without a request
@@ -73,11 +85,14 @@ Task<bool> ReplyIfRenamedConcurrently(Shard& shard, Request& request, const Path
       shard.mount().hints().FindNameBeforeRename(thread_id, path, info);
   if (!old_name) co_return false;
   const SystemCallInfo call = co_await WaitForSystemCall(shard, thread_id);
+  // Some other calls could not use that inode, and would not be repeated.
+  if (call.kind != CallKind::kRename)
+    co_return MayBeRename(call.kind) && RefusePossibleRename(shard, request, path.base);
   const auto check = [thread_id, call, old_name = *old_name, new_name = path.path] {
-    return MayBeRenameBetween(thread_id, call, old_name, new_name);
+    return IsRenameBetween(thread_id, call, old_name, new_name);
   };
-  const bool may_be_rename = co_await RunOnExecutor(shard.loop(), shard.executor(), check);
-  if (!may_be_rename) co_return false;
+  const bool is_same_rename = co_await RunOnExecutor(shard.loop(), shard.executor(), check);
+  if (!is_same_rename) co_return false;
   fuse_entry_param entry = MakeEntry(info, 0);
   entry.attr_timeout = 0;
   entry.ino = next_alias_id++;

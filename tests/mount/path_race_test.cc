@@ -1,4 +1,5 @@
 #include <sys/fsuid.h>
+#include <sys/inotify.h>
 #include <sys/mount.h>
 #include <sys/prctl.h>
 #include <sys/time.h>
@@ -114,6 +115,22 @@ class RenameRaceTest : public MountFixture, public ::testing::WithParamInterface
     if (GetParam() || ::geteuid() != 0) return {};
     return {"setpriv", "--bounding-set", "-sys_ptrace"};
   }
+
+  // `index` selects the second mount's delay, as a fraction of `rename_time`, which is updated.
+  void ExpectOneRenameToSucceed(const std::string& source, const std::string& target, int index,
+                                Duration& rename_time) {
+    std::array<int, 2> errors{};
+    std::jthread second([&, delay = rename_time * (index % 20) / 20] {
+      std::this_thread::sleep_for(delay);
+      errors[1] = GetErrno(::rename(GetSecondPath(source).c_str(), GetSecondPath(target).c_str()));
+    });
+    const auto start_time = std::chrono::steady_clock::now();
+    errors[0] = GetErrno(::rename(GetPath(source).c_str(), GetPath(target).c_str()));
+    rename_time = std::chrono::steady_clock::now() - start_time;
+    second.join();
+    ASSERT_THAT(errors, ::testing::UnorderedElementsAre(0, ENOENT)) << source;
+    ASSERT_EQ(GetAttributes(GetPath(target)).st_ino, GetAttributes(GetSecondPath(target)).st_ino);
+  }
 };
 
 INSTANTIATE_TEST_SUITE_P(PtraceAccess, RenameRaceTest, ::testing::Bool());
@@ -131,17 +148,7 @@ TEST_P(RenameRaceTest, OneOfTwoRenamesOfTheSameSourceToTheSameTargetSucceeds) {
     } else {
       ASSERT_EQ(::mkdir(GetPath(source).c_str(), 0755), 0);
     }
-    std::array<int, 2> errors{};
-    std::jthread second([&, delay = rename_time * (index % 20) / 20] {
-      std::this_thread::sleep_for(delay);
-      errors[1] = GetErrno(::rename(GetSecondPath(source).c_str(), GetSecondPath(target).c_str()));
-    });
-    const auto start_time = std::chrono::steady_clock::now();
-    errors[0] = GetErrno(::rename(GetPath(source).c_str(), GetPath(target).c_str()));
-    rename_time = std::chrono::steady_clock::now() - start_time;
-    second.join();
-    ASSERT_THAT(errors, ::testing::UnorderedElementsAre(0, ENOENT)) << source;
-    ASSERT_EQ(GetAttributes(GetPath(target)).st_ino, GetAttributes(GetSecondPath(target)).st_ino);
+    ASSERT_NO_FATAL_FAILURE(ExpectOneRenameToSucceed(source, target, index, rename_time));
   }
 }
 
@@ -227,6 +234,39 @@ TEST_P(RenameRaceTest, OtherCallsFindAFileThatWasRenamedSinceItsLookup) {
   ASSERT_EQ(GetAttributes(GetPath("file")).st_size, 4);
   std::filesystem::rename(GetSecondPath("file"), GetSecondPath("new"));
   EXPECT_EQ(GetAttributes(OpenFile(new_path, O_PATH)).st_size, 4);
+}
+
+TEST_P(RenameRaceTest, CallsWithoutARepetitionFindAFileThatWasRenamedSinceItsLookup) {
+  const FileDescriptor inotify(::inotify_init1(IN_CLOEXEC));
+  const std::function<int(const std::string&)> calls[] = {
+      [](const std::string& path) { return ::link(path.c_str(), (path + ".link").c_str()); },
+      [&](const std::string& path) {
+        return std::min(::inotify_add_watch(inotify.get(), path.c_str(), IN_MODIFY), 0);
+      },
+      [](const std::string& path) {
+        struct stat attributes {};
+        return ::fstat(OpenFile(path, O_PATH).get(), &attributes);
+      }};
+  for (int index = 0; index < 60; ++index) {
+    const std::string name = std::to_string(index);
+    WriteWholeFile(GetSecondPath("old"), "text");
+    // The kernel then revalidates the new name before it looks it up.
+    if (index % 2 == 0) WriteWholeFile(GetPath(name), "");
+    char byte = 0;
+    ASSERT_EQ(GetErrno(::readlink(GetPath("old").c_str(), &byte, 1)), EINVAL);
+    std::filesystem::rename(GetSecondPath("old"), GetSecondPath(name));
+    // The call's path walk then needs no getattr request, which would rule a rename out.
+    std::jthread([&] { GetAttributes(GetPath("")); }).join();
+    EXPECT_EQ(GetErrno(calls[index % 3](GetPath(name))), 0) << "index=" << index;
+  }
+}
+
+TEST_P(RenameRaceTest, OneOfTwoRenamesOntoAnExistingFileSucceeds) {
+  Duration rename_time = 5ms;
+  for (int index = 0; index < kCallCount; ++index) {
+    for (const char* name : {"queued", "claimed"}) WriteWholeFile(GetPath(name), "");
+    ASSERT_NO_FATAL_FAILURE(ExpectOneRenameToSucceed("queued", "claimed", index, rename_time));
+  }
 }
 
 // Moves the working directory through `other_root`, and expects getcwd to follow it in `root`.
