@@ -4,9 +4,9 @@
 #include <memory>
 #include <vector>
 
-#include "meta_client/channel_table.h"
 #include "protocol/fragment.h"
 #include "protocol/meta_membership_messages.h"
+#include "redundancy/peer_router.h"
 
 namespace stripeflow {
 
@@ -26,6 +26,7 @@ class PeerTable {
   void Update(const ClusterView& view);
   const ClusterView& view() const { return view_; }
   Network& network() const { return network_; }
+  PeerRouter& router() { return router_; }
   bool Contains(ServerId server) const { return view_.FindServer(server) != nullptr; }
   // Only a hint; see ServerInfo::is_live.
   bool IsLive(ServerId server) const {
@@ -34,11 +35,9 @@ class PeerTable {
   std::vector<ServerId> ListIds() const;
   std::size_t GetServerCount() const { return view_.servers.size(); }
 
-  // Whether `server` keeps a live disk for a lease, but accepts no connection from this server. A
-  // new connection needs neither its disk nor its queues.
+  // Whether `server` keeps a live disk for a lease, but accepts no connection from this server and
+  // has no relay. A new connection needs neither its disk nor its queues.
   Task<bool> CheckUnreachable(ServerId server);
-  // One attempt, on a new connection.
-  Task<bool> CanConnect(ServerId server, TimePoint deadline);
 
   // From now on, dependencies on earlier incarnations of `current.server` are refused.
   void RaiseFence(const Dependency& current);
@@ -51,19 +50,15 @@ class PeerTable {
   Task<Result<typename Request::Reply>> Call(ServerId server, const Request& request,
                                              Duration timeout, ByteVector* payload = nullptr) {
     return Channel::DecodeReply<typename Request::Reply>(
-        CallEncoded(server, Request::kType, Encode(request), timeout, payload));
+        router_.Call(server, Request::kType, Encode(request), timeout, payload));
   }
 
  private:
-  Task<Result<ByteVector>> CallEncoded(ServerId server, MessageType type, ByteVector body,
-                                       Duration timeout, ByteVector* payload);
-
-  EventLoop& loop_;
   Network& network_;
   ClusterView view_;
   std::uint64_t fence_count_ = 0;
   std::map<ServerId, Incarnation> fences_;
-  ChannelTable channels_;
+  PeerRouter router_;
 };
 
 }  // namespace stripeflow

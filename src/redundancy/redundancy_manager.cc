@@ -13,6 +13,7 @@
 #include "redundancy/read_protector.h"
 #include "redundancy/rebuild.h"
 #include "redundancy/regrouper.h"
+#include "redundancy/relay_service.h"
 #include "redundancy/relocation.h"
 #include "redundancy/replaced_segment_repair.h"
 #include "redundancy/reserve_keeper.h"
@@ -39,6 +40,7 @@ struct RedundancyManager::Components {
       context, revoker, unconfirmed, fragment_revoker,
       [this](FileId file, const FragmentKey& key) { tracker.NoteFragment(file, key); }};
   FetchService fetch_service{context, recovery};
+  RelayService relay_service{context};
   ScanService scan_service{context};
   MarkReplicator mark_replicator{context};
   FailedWriteProtector failed_writes{context, unconfirmed};

@@ -195,7 +195,7 @@ Task<Result<EmptyReply>> ShardService::HandleMergeState(MergeStateRequest reques
 
 Task<Result<ReachabilityReply>> ShardService::HandleReachability(ReachabilityRequest request) {
   const TimePoint deadline = context_.loop.Now() + context_.settings.GetLeaseDuration() / 4;
-  const bool can_connect = co_await context_.peers.CanConnect(request.server, deadline);
+  const bool can_connect = co_await context_.peers.router().CanConnect(request.server, deadline);
   co_return ReachabilityReply{can_connect};
 }
 

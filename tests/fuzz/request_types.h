@@ -19,6 +19,7 @@
 #include "protocol/pin_messages.h"
 #include "protocol/purge_messages.h"
 #include "protocol/query_messages.h"
+#include "protocol/relay_messages.h"
 #include "protocol/shard_messages.h"
 #include "protocol/size_watch_messages.h"
 #include "protocol/status_messages.h"
@@ -26,20 +27,22 @@
 namespace stripeflow::fuzz {
 
 // Every message that a storage server accepts.
-using ServerRequests = std::tuple<
-    WriteRequest, FragmentData, ParityData, ReadRequest, Credit, Cancel, VersionRequest,
-    TruncateVersionRequest, MarkRequest, LocationRequest, SizeRequest, ChangeRequest, SeekRequest,
-    FetchFragmentRequest, FetchParityRequest, PingRequest, StatusRequest, ScanRequest,
-    ReconstructRequest, ProbeRequest, ReleaseRequest, ReconcileRequest, OpenWindowRequest,
-    ListGroupsRequest, RestoreRequest, TrimRequest, BuildGroupRequest, FreeRequest,
-    FreeCopiesRequest, ScrubRequest, ListDamagedRequest, ListStoredFilesRequest,
-    UpdateMigrationRequest, ListMigrationsRequest, DamageRequest, DigestRequest, FileDigestsRequest,
-    FindProtectedRequest, ExtendWindowRequest, PinRequest, PeerPositionRequest, RefreshViewRequest,
-    RunPassRequest, PurgeRequest, PurgeGroupsRequest, PurgeFragmentsRequest, ListShardRequest,
-    StoreCopyRequest, MergeStateRequest, RelocateRequest, ReachabilityRequest, ObsoleteRequest,
-    ReplicateMarksRequest, ConfirmFragments, FindGroupRequest, LastVersionRequest, MirrorRequest,
-    GetMarksRequest, ReadLeaseRequest, WatchSize, WatchPages, SizeNotice, AnnounceTruncateRequest,
-    WaitForWatchersRequest, BufferedVersionRequest, ReleaseBufferedVersionRequest>;
+using ServerRequests =
+    std::tuple<WriteRequest, FragmentData, ParityData, ReadRequest, Credit, Cancel, VersionRequest,
+               TruncateVersionRequest, MarkRequest, LocationRequest, SizeRequest, ChangeRequest,
+               SeekRequest, FetchFragmentRequest, FetchParityRequest, PingRequest, StatusRequest,
+               ScanRequest, ReconstructRequest, ProbeRequest, ReleaseRequest, ReconcileRequest,
+               OpenWindowRequest, ListGroupsRequest, RestoreRequest, TrimRequest, BuildGroupRequest,
+               FreeRequest, FreeCopiesRequest, ScrubRequest, ListDamagedRequest,
+               ListStoredFilesRequest, UpdateMigrationRequest, ListMigrationsRequest, DamageRequest,
+               DigestRequest, FileDigestsRequest, FindProtectedRequest, ExtendWindowRequest,
+               PinRequest, PeerPositionRequest, RefreshViewRequest, RunPassRequest, PurgeRequest,
+               PurgeGroupsRequest, PurgeFragmentsRequest, ListShardRequest, StoreCopyRequest,
+               MergeStateRequest, RelocateRequest, ReachabilityRequest, RelayRequest,
+               ObsoleteRequest, ReplicateMarksRequest, ConfirmFragments, FindGroupRequest,
+               LastVersionRequest, MirrorRequest, GetMarksRequest, ReadLeaseRequest, WatchSize,
+               WatchPages, SizeNotice, AnnounceTruncateRequest, WaitForWatchersRequest,
+               BufferedVersionRequest, ReleaseBufferedVersionRequest>;
 
 // Every message that a metadata service accepts.
 using MetaRequests =

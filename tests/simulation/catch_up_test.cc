@@ -83,17 +83,25 @@ void RepairPeerDuringScanAfterReturn(Scenario& scenario, TrackedFile& file,
                              "expected a change of the server's state");
   };
 
-  scenario.fabric().Partition(home.host(), second_peer->host());
-  scenario.fabric().Partition(first_peer.host(), second_peer->host());
+  // Until the end of this function, no server can relay calls from `home` to `second_peer`.
+  for (const auto& server : scenario.servers()) {
+    if (server.get() != second_peer)
+      scenario.fabric().Partition(server->host(), second_peer->host());
+  }
   first_peer.ReplaceDrive({});
   first_peer.Start();
   ASSERT_TRUE(wait_for_state(first_peer, ServerState::kCatchingUp));
   home.Start();
   ASSERT_TRUE(wait_for_state(home, ServerState::kCatchingUp));
   scenario.RunFor(5s);
+  scenario.fabric().Partition(home.host(), first_peer.host());
   scenario.fabric().Heal(first_peer.host(), second_peer->host());
   ASSERT_TRUE(wait_for_state(first_peer, ServerState::kHealthy));
   ASSERT_EQ(home.GetStatus().state, ServerState::kCatchingUp);
+  scenario.fabric().Heal(home.host(), first_peer.host());
+  for (const auto& server : scenario.servers()) {
+    if (server.get() != &home) scenario.fabric().Heal(server->host(), second_peer->host());
+  }
 }
 
 // The returning server scans both peers during their repairs, but these do not overlap.

@@ -141,8 +141,9 @@ TEST_F(CrawlingServerTest, KeepsItsShardUntilTheRepairOfAnotherServerHasEnded) {
   config_.drive.bytes_per_second = 512 * kKiB;
   config_.store.capacity = 128 * kMiB;
   Start(kNeverRebuilds);
-  // The partition holds back the scan of the restarted server.
-  scenario_->fabric().Partition(GetServer(2).host(), GetServer(3).host());
+  // The partitions hold back the scan of the restarted server: no relay reaches both ends.
+  for (const auto& [first, second] : {std::pair(2, 3), {2, 4}, {3, 0}, {3, 1}})
+    scenario_->fabric().Partition(GetServer(first).host(), GetServer(second).host());
   GetServer(2).Kill();
   GetServer(2).Start();
   GetServer(1).drive().options() = {.min_latency = 400ms, .max_latency = 500ms};
@@ -292,7 +293,7 @@ TEST_F(UnreachableServerTest, FailsOverIfItRestartsAndCannotReachItsPeers) {
 }
 
 // The peer cannot fail over beside the empty disk.
-TEST_F(UnreachableServerTest, FailsOverIfItStartsOnAnEmptyDiskAndCannotReachOnePeer) {
+TEST_F(UnreachableServerTest, AnswersIfItStartsOnAnEmptyDiskAndCannotReachOnePeer) {
   Start(kNeverRebuilds);
   GetServer(0).ReplaceDrive({});
   scenario_->fabric().Partition(GetServer(0).host(), GetServer(1).host());
@@ -303,7 +304,7 @@ TEST_F(UnreachableServerTest, FailsOverIfItStartsOnAnEmptyDiskAndCannotReachOneP
   ExpectAllCallsSucceed();
 }
 
-TEST_F(UnreachableServerTest, ActingOwnerThatCannotReachOnePeerGivesUpTheShard) {
+TEST_F(UnreachableServerTest, ShardAnswersIfItsActingOwnerCannotReachOnePeer) {
   for (ServerId peer = 0; peer < 4; ++peer) {
     Start(kNeverRebuilds);
     GetServer(4).CutPower();
@@ -315,7 +316,7 @@ TEST_F(UnreachableServerTest, ActingOwnerThatCannotReachOnePeerGivesUpTheShard) 
   }
 }
 
-TEST_F(UnreachableServerTest, ActingOwnerOfARebuiltShardThatCannotReachTwoPeersGivesItUp) {
+TEST_F(UnreachableServerTest, RebuiltShardAnswersIfItsActingOwnerCannotReachTwoPeers) {
   Start(/*rebuild_delay=*/0s);
   GetServer(4).CutPower();
   WaitForRebuild(4);
@@ -327,6 +328,18 @@ TEST_F(UnreachableServerTest, ActingOwnerOfARebuiltShardThatCannotReachTwoPeersG
   const Extent uncached_range = {100 * kFileSize, kFileSize};
   scenario_->Write(*file_, uncached_range);
   scenario_->Read(*file_, uncached_range);
+}
+
+TEST_F(UnreachableServerTest, ActingOwnerOfARebuiltShardThatReachesNoPeerGivesItUp) {
+  Start(/*rebuild_delay=*/0s);
+  GetServer(4).CutPower();
+  WaitForRebuild(4);
+  const ServerId owner = GetShard(4).acting_owner;
+  PartitionFromServers(owner);
+  const Extent uncached_range = {100 * kFileSize, kFileSize};
+  scenario_->Write(*file_, uncached_range);
+  scenario_->Read(*file_, uncached_range);
+  EXPECT_NE(GetShard(4).acting_owner, owner);
 }
 
 TEST_F(UnreachableServerTest, ShardMovesOnlyAwayFromAServerThatIsCutOffFromAllPeers) {

@@ -55,7 +55,9 @@ TEST_F(UnreplicatedMarkTest, IsCopiedByItsServer) {
 }
 
 TEST_F(UnreplicatedMarkTest, IsCopiedToAnotherServerIfTheMirrorIsUnreachable) {
-  scenario_.fabric().Partition(home_.host(), mirror_.host());
+  for (const auto& server : scenario_.servers()) {
+    if (server.get() != &mirror_) scenario_.fabric().Partition(server->host(), mirror_.host());
+  }
   scenario_.RunFor(2min);
   ExpectSameSizeWithoutTheHome();
 }

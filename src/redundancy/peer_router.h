@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "base/task.h"
+#include "meta_client/channel_table.h"
+
+namespace stripeflow {
+
+// Delivers calls to other servers. While a live server accepts no connection from this one, its
+// calls go through a relay: a third server that can connect to it.
+class PeerRouter {
+ public:
+  // `view` must outlive the router. Call UpdateChannels after it has changed.
+  PeerRouter(EventLoop& loop, Network& network, const SecretKey& cluster_key,
+             const ClusterView& view);
+
+  void UpdateChannels() { channels_.Update(view_); }
+
+  // One attempt, through the relay of `server` if it has one.
+  Task<Result<ByteVector>> Call(ServerId server, MessageType type, ByteVector body,
+                                Duration timeout, ByteVector* payload);
+  // One attempt. It fails with ENOTCONN when a relay for `server` is found.
+  Task<Result<ByteVector>> CallDirectly(ServerId server, MessageType type, ByteVector body,
+                                        Duration timeout, ByteVector* payload);
+
+  bool HasRelay(ServerId server) const { return GetRelay(server) != kNoServer; }
+  // One attempt, on a new connection.
+  Task<bool> CanConnect(ServerId server, TimePoint deadline);
+  // Whether `server` stays live in one incarnation for `duration`, but accepts no connection.
+  Task<bool> CheckDisconnected(ServerId server, Duration duration);
+
+ private:
+  ServerId GetRelay(ServerId server) const;
+  // Starts a route check whenever `channel` has received nothing for a quarter of a lease.
+  Task<> MonitorChannel(ServerId server, const Channel& channel);
+  void StartRouteCheck(ServerId server);
+  // Keeps a working relay in `relays_`, until `server` accepts a connection or none is found.
+  Task<> CheckRoute(ServerId server);
+  std::vector<ServerId> SampleRelayCandidates(ServerId server) const;
+  // Returns the first of `candidates` to answer that it can connect to `server`, or kNoServer.
+  Task<ServerId> FindRelay(ServerId server, std::vector<ServerId> candidates);
+
+  EventLoop& loop_;
+  const ClusterView& view_;
+  ChannelTable channels_;
+  // By server, while its route check runs. kNoServer until that has found a relay.
+  std::map<ServerId, ServerId> relays_;
+  TaskScope route_checks_;
+};
+
+}  // namespace stripeflow
