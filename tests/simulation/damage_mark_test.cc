@@ -158,11 +158,15 @@ TEST_F(DamageMarkTest, OverwriteDuringTwoRepairsSurvivesRestartsAndAReturn) {
   scenario_->Write(scenario_->CreateFile("/lost"), kWholeFile);
   EmptyDisks({0, 1});
   for (const ServerId id : {0, 1}) WaitForState(id, ServerState::kRebuilding);
+  // The partition keeps both repairs from ending during the write.
+  scenario_->fabric().Partition(GetServer(0).host(), GetServer(1).host());
   scenario_->Write(*file_, kWholeFile);
+  for (const ServerId id : {0, 1}) ASSERT_TRUE(scenario_->GetView().FindServer(id)->is_degraded);
   for (const ServerId id : {0, 1, 3, 4}) {
     GetServer(id).Kill();
     GetServer(id).Start();
   }
+  scenario_->fabric().HealAll();
   EXPECT_THAT(ListDamagedHomes(*file_), IsEmpty());
   GetServer(2).Start();
   WaitForState(2, ServerState::kRebuilding);
