@@ -93,6 +93,7 @@ Task<Status> FinishWrite(Shard& shard, Request& request, WriteCall call, Status 
   }
   SF_CO_RETURN_IF_ERROR(status);
   handle.node->RecordWrite(call.offset + call.data.size());
+  if (call.MayBeAppend()) handle.node->kernel_size.RecordAppendRequest(call.data.size());
   // This write's own acknowledgements may be the first to report a change of mode.
   if (call.clears_privileges && MayHavePrivilegeBits(*handle.node))
     SF_CO_RETURN_IF_ERROR(co_await ClearPrivilegeBits(shard, request, *handle.node));

@@ -107,7 +107,6 @@ Task<> KernelSize::PrepareWriteReply(Extent extent, std::optional<std::uint64_t>
   if (!append_end) co_return;
   // The call's next request starts there, and the kernel finally raises the inode to it.
   RecordRecentSize(*append_end);
-  may_append_continue_ = extent.size >= kMinFullRequestSize;
   may_append_start_at_last_end_ = *append_end >= size_;
   if (*append_end > size_) is_exact_ = false;
 }
@@ -117,6 +116,10 @@ Task<> KernelSize::PrepareIoctlWriteReply(Extent extent) {
   co_await RaiseSize();
   // Linux 6.1 keeps the cached pages even of a direct write.
   co_await pages_.Discard(extent);
+}
+
+void KernelSize::RecordAppendRequest(std::uint64_t size) {
+  may_append_continue_ = size >= kMinFullRequestSize;
 }
 
 bool KernelSize::CheckAppendMayContinue() {

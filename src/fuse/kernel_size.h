@@ -73,6 +73,8 @@ class KernelSize {
   Task<> PrepareWriteReply(Extent extent, std::optional<std::uint64_t> append_end = std::nullopt);
   // The same for a write that the kernel does not see.
   Task<> PrepareIoctlWriteReply(Extent extent);
+  // Call it as soon as a request that may be an append is stored, before its lock can become idle.
+  void RecordAppendRequest(std::uint64_t size);
   // Whether the latest append may get further requests. If so, this starts a barrier to find out.
   bool CheckAppendMayContinue();
   bool may_append_continue() const { return may_append_continue_ && !has_barrier_failed_; }
