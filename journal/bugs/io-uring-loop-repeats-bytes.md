@@ -9,6 +9,13 @@ The [repair of reads into mappings](page-drop-loses-read.md) made such partial t
 **Fix.** A read is a first request only if the kernel has polled before it. Where it does not poll, no other entry may span that offset.
 The repair applies only while an entry reads into a mapping.
 
+A later test showed that another read of the same batch could use up the record of a continuation, or the poll before it. The record now has the
+call's exact offset where the kernel polls, and a minimum size. A handle with `O_NONBLOCK` stays guarded after its first poll.
+
+**Still open** if that other read has the continuation's offset and size, such as reads of 8 and 4 KiB at the start of a file of 4 KiB: their requests are equal.
+It gets `EIO`, and the first repeats bytes. Refusing both would need the end of the batch, which the mount does not see.
+
 **Cost.** A read into a mapping is not repaired if its entry is reused before it starts.
 
-**Test.** `DirectRingTest.ACompletedEntryDoesNotHideAContinuation` and `ReadIntoMappingTest.AReadIntoOtherMemoryIsWhole`.
+**Test.** `DirectRingTest.ACompletedEntryDoesNotHideAContinuation` and `AnotherReadOfTheBatchIsNotTakenForTheContinuation`, and `ReadIntoMappingTest.AReadIntoOtherMemoryIsWhole`.
+`DirectRingTest.AReadThatEqualsTheContinuationDoesNotReplaceIt` expects the failure.

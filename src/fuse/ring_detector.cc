@@ -41,9 +41,9 @@ RingUse RingDetector::ClassifyRequest(FileId file, std::uint64_t handle_id, pid_
   const auto handle = polled_handles_.find({file, handle_id});
   const bool is_known = handle != polled_handles_.end();
   const bool has_polled = is_known && handle->second.thread_ids.erase(thread_id) != 0;
-  if ((flags & O_NONBLOCK) != 0) return has_polled ? RingUse::kPossible : RingUse::kUnpolled;
+  if ((flags & O_NONBLOCK) != 0) return is_known ? RingUse::kPossible : RingUse::kUnpolled;
   if (!is_known || !handle->second.has_ring_poll) return RingUse::kNone;
-  return has_polled ? RingUse::kFirstRequest : RingUse::kUnpolled;
+  return has_polled ? RingUse::kFirstRequest : RingUse::kLaterRequest;
 }
 
 }  // namespace stripeflow::mount

@@ -14,7 +14,8 @@ enum class RingUse : std::uint8_t {
   kNone,
   kPossible,
   kFirstRequest,
-  // As kPossible, but without the poll that precedes the continuation of a short read.
+  kLaterRequest,  // Of a call that has started with kFirstRequest, if it is a read of io_uring.
+  // As kPossible, but the handle lacks the poll that precedes the continuation of a short read.
   kUnpolled,
 };
 

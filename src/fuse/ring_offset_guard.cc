@@ -67,7 +67,8 @@ Task<Result<RingOffsetGuard::TransferPtr>> RingOffsetGuard::AdmitRequest(Shard& 
                                                                          FileId file, Extent extent,
                                                                          RingUse use) {
   // The submitting thread can run a continuation at the end of any system call.
-  const bool is_unpolled_read = !is_write_ && use == RingUse::kUnpolled;
+  const bool is_unpolled_read =
+      !is_write_ && (use == RingUse::kUnpolled || use == RingUse::kLaterRequest);
   if ((!is_unpolled_read || IsWorkerThread(thread_id)) && TakeContinuation(extent)) {
     co_return MakeError(kContinuationError,
                         "io_uring continues a partial transfer at its first offset={}",
@@ -92,16 +93,19 @@ Task<Result<RingOffsetGuard::TransferPtr>> RingOffsetGuard::AdmitRequest(Shard& 
   // Any other unreadable call is probably a synchronous one, so only an exact match counts for it.
   const bool is_full = (is_announced || is_worker || call.kind != CallKind::kUnreadable) &&
                        shard.mount().buffers().IsFullTransfer(extent.size);
-  const auto record = [self = shared_from_this(), thread_id, extent, is_first,
-                       is_full](Transfer* transfer) {
-    self->RecordTransfer(thread_id, extent, is_first, is_full,
+  // The requests of a write can come from a worker, which has not polled.
+  const bool has_exact_start =
+      !is_write_ && (use == RingUse::kFirstRequest || use == RingUse::kLaterRequest);
+  const auto record = [self = shared_from_this(), thread_id, extent, is_first, is_full,
+                       has_exact_start](Transfer* transfer) {
+    self->RecordTransfer(thread_id, extent, is_first, is_full, has_exact_start,
                          std::unique_ptr<Transfer>(transfer)->transferred_size);
   };
   co_return TransferPtr(new Transfer, record);
 }
 
 void RingOffsetGuard::RecordTransfer(pid_t thread_id, Extent extent, bool is_first, bool is_full,
-                                     std::uint64_t transferred_size) {
+                                     bool has_exact_start, std::uint64_t transferred_size) {
   const std::scoped_lock lock(mutex_);
   const auto previous = full_extents_.extract(thread_id);
   const bool is_adjacent = previous && previous.mapped().end() == extent.offset;
@@ -111,8 +115,11 @@ void RingOffsetGuard::RecordTransfer(pid_t thread_id, Extent extent, bool is_fir
     if (is_full) full_extents_[thread_id] = {min_offset, extent.end() - min_offset};
   } else if (transferred_size != 0 || (is_adjacent && !is_first)) {
     if (continuations_.size() == kMaxContinuationCount) continuations_.pop_front();
-    continuations_.push_back({min_offset, extent.offset - (transferred_size == 0 ? 1 : 0),
-                              is_full ? 0 : remaining_size, is_full ? UINT64_MAX : remaining_size});
+    const std::uint64_t max_offset =
+        has_exact_start ? min_offset : extent.offset - (transferred_size == 0 ? 1 : 0);
+    // Its buffers begin with the rest of this request.
+    continuations_.push_back(
+        {min_offset, max_offset, remaining_size, is_full ? UINT64_MAX : remaining_size});
   }
 }
 

@@ -49,9 +49,9 @@ class RingOffsetGuard : public std::enable_shared_from_this<RingOffsetGuard> {
   };
 
   // `is_first` means that the request surely starts its call, and `is_full` that the call may have
-  // a further request.
+  // a further request. With `has_exact_start`, the adjacent requests all belong to that call.
   void RecordTransfer(pid_t thread_id, Extent extent, bool is_first, bool is_full,
-                      std::uint64_t transferred_size);
+                      bool has_exact_start, std::uint64_t transferred_size);
   bool TakeContinuation(Extent extent);
   // Whether the request at `offset` may follow a recorded one of the same call.
   bool FollowsFullRequest(pid_t thread_id, std::uint64_t offset, RingUse use);

@@ -84,6 +84,22 @@ TEST_P(DirectRingTest, ACompletedEntryDoesNotHideAContinuation) {
   EXPECT_EQ(ReadTwiceWithRing(file_, kMiB, 0, {buffer.get(), 2 * kMiB}), kMiB);
 }
 
+TEST_P(DirectRingTest, AnotherReadOfTheBatchIsNotTakenForTheContinuation) {
+  WriteAt(file_, 0, GenerateText(5000, 1));
+  EXPECT_EQ(ReadBatchWithRing(file_, {{{0, 8192}, {0, 4096}}}), (std::vector<long>{5000, 4096}));
+  if (!HasPtraceAccess()) return;
+  WriteAt(file_, 0, GenerateText(kMiB + 5000, 1));
+  EXPECT_EQ(ReadBatchWithRing(file_, {{{0, 2 * kMiB}, {8192, 8192}}}),
+            (std::vector<long>{kMiB + 5000, 8192}));
+}
+
+// A known bug: see journal/bugs/io-uring-loop-repeats-bytes.md.
+TEST_P(DirectRingTest, AReadThatEqualsTheContinuationDoesNotReplaceIt) {
+  WriteAt(file_, 0, GenerateText(4096, 1));
+  ExpectKnownFailure(ReadBatchWithRing(file_, {{{0, 8192}, {0, 4096}}})[0], /*failure=*/8192,
+                     /*success=*/4096);
+}
+
 TEST_P(DirectRingTest, ReadsUpToTheEndCanBeRepeated) {
   WriteAt(file_, 0, GenerateText(2 * kMiB, 1));
   std::string buffer(kMiB, '\0');

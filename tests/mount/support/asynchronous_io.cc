@@ -53,11 +53,12 @@ FileDescriptor CreateRing(io_uring_params& parameters) {
   return FileDescriptor(static_cast<int>(::syscall(SYS_io_uring_setup, 2, &parameters)));
 }
 
-// Runs `transfers` one after the other on one ring, and returns the result of the last.
-long RunWithRing(const std::vector<Transfer>& transfers, bool uses_worker) {
+// Runs `transfers` on one ring, one after the other unless `is_batch`, and returns their results.
+std::vector<long> RunWithRing(const std::vector<Transfer>& transfers, bool uses_worker,
+                              bool is_batch = false) {
   io_uring_params parameters{};
   const FileDescriptor ring = CreateRing(parameters);
-  if (!ring.is_valid()) return -errno;
+  if (!ring.is_valid()) return std::vector<long>(transfers.size(), -errno);
   const auto map_page = [&](off_t ring_offset) {
     return ::mmap(nullptr, kBlockSize, PROT_READ | PROT_WRITE, MAP_SHARED, ring.get(), ring_offset);
   };
@@ -72,6 +73,7 @@ long RunWithRing(const std::vector<Transfer>& transfers, bool uses_worker) {
     io_uring_sqe* const entry = &entries[index];
     entry->opcode = transfer.is_write ? IORING_OP_WRITE : IORING_OP_READ;
     entry->flags = uses_worker ? IOSQE_ASYNC : 0;
+    entry->user_data = index;
     entry->fd = transfer.descriptor;
     entry->off = transfer.offset;
     entry->addr = reinterpret_cast<std::uintptr_t>(transfer.buffer.iov_base);
@@ -79,18 +81,25 @@ long RunWithRing(const std::vector<Transfer>& transfers, bool uses_worker) {
     entry->rw_flags = transfer.flags;
     reinterpret_cast<std::uint32_t*>(queues + parameters.sq_off.array)[index] = index;
     *reinterpret_cast<std::uint32_t*>(queues + parameters.sq_off.tail) = ++index;
-    if (::syscall(SYS_io_uring_enter, ring.get(), 1, index, IORING_ENTER_GETEVENTS, nullptr, 0) !=
-        1) {
-      return -errno;
+    if (is_batch && index < transfers.size()) continue;
+    const long count = is_batch ? index : 1;
+    if (::syscall(SYS_io_uring_enter, ring.get(), count, index, IORING_ENTER_GETEVENTS, nullptr,
+                  0) != count) {
+      return std::vector<long>(transfers.size(), -errno);
     }
   }
-  return reinterpret_cast<io_uring_cqe*>(queues + parameters.cq_off.cqes)[index - 1].res;
+  std::vector<long> results(index);
+  for (const io_uring_cqe& completion :
+       std::span(reinterpret_cast<io_uring_cqe*>(queues + parameters.cq_off.cqes), index)) {
+    results[completion.user_data] = completion.res;
+  }
+  return results;
 }
 
 long RunTransfer(IoInterface interface, const Transfer& transfer) {
   if (interface == IoInterface::kSynchronous) return RunSynchronously(transfer);
   if (interface == IoInterface::kLibaio) return RunWithLibaio(transfer);
-  return RunWithRing({transfer}, interface == IoInterface::kIoUringWorker);
+  return RunWithRing({transfer}, interface == IoInterface::kIoUringWorker).back();
 }
 
 }  // namespace
@@ -114,7 +123,21 @@ long ReadTwiceWithRing(const FileDescriptor& file, off_t first_offset, off_t sec
     read.buffer = {buffer.data(), buffer.size()};
     return read;
   };
-  return RunWithRing({make_read(first_offset), make_read(second_offset)}, /*uses_worker=*/false);
+  return RunWithRing({make_read(first_offset), make_read(second_offset)}, /*uses_worker=*/false)
+      .back();
+}
+
+std::vector<long> ReadBatchWithRing(const FileDescriptor& file,
+                                    const std::array<Extent, 2>& extents) {
+  std::array<std::vector<char>, 2> buffers;
+  std::vector<Transfer> reads;
+  for (const Extent extent : extents) {
+    std::vector<char>& buffer = buffers[reads.size()];
+    buffer.resize(extent.size);
+    reads.push_back(
+        {false, file.get(), static_cast<off_t>(extent.offset), {buffer.data(), buffer.size()}});
+  }
+  return RunWithRing(reads, /*uses_worker=*/false, /*is_batch=*/true);
 }
 
 long WriteWith(IoInterface interface, const FileDescriptor& file, off_t offset,

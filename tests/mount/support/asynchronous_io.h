@@ -1,9 +1,12 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "base/file_descriptor.h"
+#include "protocol/layout.h"
 
 namespace stripeflow::test {
 
@@ -20,5 +23,8 @@ long WriteWith(IoInterface interface, const FileDescriptor& file, off_t offset,
 // Makes two reads with two entries of one ring, and returns the result of the second.
 long ReadTwiceWithRing(const FileDescriptor& file, off_t first_offset, off_t second_offset,
                        std::span<char> buffer);
+// Submits both reads with one system call, and returns their results.
+std::vector<long> ReadBatchWithRing(const FileDescriptor& file,
+                                    const std::array<Extent, 2>& extents);
 
 }  // namespace stripeflow::test
