@@ -12,4 +12,7 @@ before they had seen the deletion, and left them out.
 
 **Cost.** Servers that fill unevenly only in the last 10% get no relief.
 
-**Test.** `GrowthTest.AFullServerGetsNewFilesIfItsPeersAreFullToo`
+**Open.** On unequal disks the shortage is real until the deletion, and is withdrawn only after a server has applied it. A file that is created before
+then still leaves the small servers out.
+
+**Tests.** `GrowthTest.AFullServerGetsNewFilesIfItsPeersAreFullToo`; `UnequalDisksTest`, with an expected failure.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "redundancy/space_reporter.h"
 #include "simulation/scenario.h"
 
@@ -54,6 +56,44 @@ TEST(GrowthTest, FileThatReplacesADeletedOneGetsAllServers) {
     scenario.RunFor(2 * kHeartbeatInterval);
     SF_EXPECT_OK(scenario.Run(scenario.client().Move("/file", kNoName, kLongTimeout)));
     scenario.RunFor(delay);
+  }
+}
+
+// The parameter is the time between the deletion of a checkpoint and the creation of the next.
+class UnequalDisksTest : public testing::TestWithParam<Duration> {};
+INSTANTIATE_TEST_SUITE_P(, UnequalDisksTest, testing::Values(0s, 5s));
+
+// A known issue without a delay: the small servers still report their shortage, so the file leaves
+// them out.
+TEST_P(UnequalDisksTest, CheckpointFitsIntoTheSpaceOfADeletedOne) {
+  constexpr std::uint64_t kCallSize = 256 * kKiB;
+  ClusterConfig config = {.server_count = 8};
+  config.store.capacity = 20 * config.store.segment_size;
+  Scenario scenario(config);
+  scenario.history.allowances().is_disk_full = true;
+  for (ServerId id = 0; id < 3; ++id) {
+    ServerNode& server = *scenario.servers()[id];
+    server.store_options().capacity = 16 * config.store.segment_size;
+    scenario.RepairDisk(server, {});
+  }
+  const auto fill_file = [&] {
+    TrackedFile& file = scenario.CreateFile();
+    for (std::uint64_t size = 0;; size += kCallSize) {
+      const Status status = scenario.Run(scenario.client().Write(file, {{size, kCallSize}}, 10s));
+      if (status.ok()) continue;
+      EXPECT_EQ(status.code(), ENOSPC) << status.message();
+      return size;
+    }
+  };
+  const std::uint64_t min_size = fill_file() * 9 / 10;
+  scenario.RunFor(10s);
+  SF_EXPECT_OK(scenario.Run(scenario.client().Move("/file", kNoName, kLongTimeout)));
+  scenario.RunFor(GetParam());
+  const std::uint64_t next_size = fill_file();
+  if (GetParam() == 0s) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_GE(next_size, min_size), "next_size");
+  } else {
+    EXPECT_GE(next_size, min_size);
   }
 }
 
