@@ -611,6 +611,21 @@ TEST_F(FailoverTest, RegroupedDataIsFreedOnlyAfterTheAbsenceOrATruncateToZero) {
   TrackedFile& truncated = scenario_->CreateFile("/truncated");
   scenario_->Write(truncated, kWholeFile);
   scenario_->RepairDisk(GetServer(2), {});
+  // A whole overwrite frees only a writer's group without a member on a restarted or absent server.
+  std::vector<FragmentKey> kept_keys;
+  for (const auto& holder : scenario_->servers()) {
+    const auto groups = scenario_->Run(holder->store()->ListGroups(file_->id(), 0, /*limit=*/1000));
+    for (const StoredGroup& stored : *groups) {
+      const auto is_kept = [&](const GroupMember& member) {
+        const Fragment& fragment = member.fragment;
+        return fragment.holder_hint == 2 || fragment.home == 1 || fragment.home == 2;
+      };
+      if (std::ranges::none_of(stored.group.members, is_kept)) continue;
+      for (const GroupMember& member : stored.group.members) {
+        if (member.fragment.home != 1) kept_keys.push_back(member.fragment.GetKey());
+      }
+    }
+  }
   GetServer(1).CutPower();
   SF_EXPECT_OK(scenario_->Run(scenario_->client().Truncate(truncated, 0, kLongTimeout)));
   scenario_->Write(*file_, kWholeFile);
@@ -622,7 +637,10 @@ TEST_F(FailoverTest, RegroupedDataIsFreedOnlyAfterTheAbsenceOrATruncateToZero) {
         *fragments, [](const StoredFragment& stored) { return stored.entry.fragment.home == 0; });
   };
   const int unit_count = kFileSize / kStripeSize / config_.server_count;
-  EXPECT_GE(count_own_fragments(*file_), 2 * unit_count);
+  EXPECT_GT(kept_keys.size(), 3 * unit_count);
+  for (const FragmentKey& key : kept_keys) {
+    EXPECT_TRUE(*scenario_->Run(GetServer(key.home).store()->GetFragment(file_->id(), key)));
+  }
   // Those whose only group is on the absent disk remain.
   EXPECT_LT(count_own_fragments(truncated), unit_count);
   GetServer(1).Start();

@@ -90,14 +90,15 @@ TEST_F(KnownFailoverIssueTest, ReserveCoversTheNarrowFilesOfAnEarlierRelease) {
     if (std::ranges::all_of(servers, is_next)) files.emplace(servers.front(), &file);
   }
   scenario_->history.allowances().is_disk_full = true;
-  Status status;
-  for (std::uint64_t offset = 0; status.ok(); offset += 8 * kStripeSize) {
-    for (auto entry = files.begin(); entry != files.end() && status.ok(); ++entry) {
-      status = scenario_->Run(
-          scenario_->client().Write(*entry->second, {{offset, 8 * kStripeSize}}, 10s));
-    }
+  // Each file grows until it gets ENOSPC, so every server is full.
+  for (std::uint64_t offset = 0; !files.empty(); offset += 8 * kStripeSize) {
+    std::erase_if(files, [&](const auto& entry) {
+      const Status status = scenario_->Run(
+          scenario_->client().Write(*entry.second, {{offset, 8 * kStripeSize}}, 10s));
+      EXPECT_TRUE(status.ok() || status.code() == ENOSPC) << status.message();
+      return !status.ok();
+    });
   }
-  ASSERT_EQ(status.code(), ENOSPC);
   GetServer(1).CutPower();
   scenario_->RunFor(2min);
   ASSERT_TRUE(IsActing(1));

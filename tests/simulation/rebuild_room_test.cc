@@ -143,10 +143,11 @@ TEST_F(FullCatchUpTest, ServerWithoutRoomForItsCatchUpGivesUpItsShard) {
 TEST_F(FullCatchUpTest, ServerThatGetsRoomBeforeItCanFailOverKeepsItsShard) {
   GetServer(1).CutPower();
   GetServer(2).CutPower();
-  scenario_->RunFor(config_.lease_duration / 2);
+  // The catch-up gets ENOSPC only once these two count as dead, so it cannot fail over yet.
+  scenario_->RunFor(2 * config_.lease_duration);
   scenario_->fabric().HealAll();
   scenario_->RunFor(20s);
-  GetServer(0).drive().options().capacity = simulator::DriveOptions().capacity;
+  GetServer(0).drive().options() = {};  // Room for the log and for the index.
   scenario_->RunFor(5s);
   const Incarnation incarnation = GetServer(0).GetStatus().incarnation;
   // The partition keeps the catch-up from ending before a failover is possible.
