@@ -12,7 +12,7 @@ constexpr Duration kOverdueDelay = kHeartbeatInterval * 5 / 4;
 }  // namespace
 
 Membership::Membership(MetaClient& meta, Store& store, FileEventApplier& events,
-                       const SnapshotKeeper* snapshots, const ServerOptions& options,
+                       SnapshotKeeper* snapshots, const ServerOptions& options,
                        const RegisterReply& registration,
                        Function<void(const ClusterView&)> on_view)
     : meta_(meta),
@@ -23,6 +23,7 @@ Membership::Membership(MetaClient& meta, Store& store, FileEventApplier& events,
       server_id_(options.server_id),
       incarnation_(registration.incarnation),
       disk_position_(registration.published.position),
+      is_disk_stale_(registration.repair && registration.repair->stale_incarnation != 0),
       view_(registration.view),
       on_view_(std::move(on_view)),
       lease_(loop_),
@@ -65,7 +66,11 @@ Task<Status> Membership::StartUsingDisk() {
   co_return status;
 }
 
-Task<Status> Membership::FinishRepair() { return SendHeartbeat(/*is_recovered=*/true); }
+Task<Status> Membership::FinishRepair() {
+  SF_CO_RETURN_IF_ERROR(co_await SendHeartbeat(/*is_recovered=*/true));
+  if (snapshots_ != nullptr && is_disk_stale_) snapshots_->NoteRepairEnd();
+  co_return Status();
+}
 
 Task<Status> Membership::SendHeartbeat(bool is_recovered) {
   const HeartbeatRequest request = MakeHeartbeat(is_recovered);

@@ -16,9 +16,9 @@ class Membership {
  public:
   // `on_view` runs for each newer view, before the lease that came with it is usable. An acting
   // owner has no `snapshots`.
-  Membership(MetaClient& meta, Store& store, FileEventApplier& events,
-             const SnapshotKeeper* snapshots, const ServerOptions& options,
-             const RegisterReply& registration, Function<void(const ClusterView&)> on_view);
+  Membership(MetaClient& meta, Store& store, FileEventApplier& events, SnapshotKeeper* snapshots,
+             const ServerOptions& options, const RegisterReply& registration,
+             Function<void(const ClusterView&)> on_view);
 
   Lease& lease() { return lease_; }
   const Lease& lease() const { return lease_; }
@@ -49,11 +49,12 @@ class Membership {
   EventLoop& loop_;
   Store& store_;
   FileEventApplier& events_;
-  const SnapshotKeeper* const snapshots_;
+  SnapshotKeeper* const snapshots_;
   const ServerId server_id_;
   const Incarnation incarnation_;
   const LogPosition
       disk_position_;  // The last that the disk had published before this incarnation.
+  const bool is_disk_stale_;
   ClusterView view_;
   Function<void(const ClusterView&)> on_view_;
   Lease lease_;

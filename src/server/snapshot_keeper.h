@@ -20,6 +20,10 @@ class SnapshotKeeper {
   void NoteView(const ClusterView& view);
   // Returns once a restore would find the view of `revision`, with this server or without it.
   Task<> WaitUntilSaved(Revision revision);
+  // Call it when etcd has recorded the end of the repair of a stale disk. Until that is saved, a
+  // restore would count the disk as lost.
+  void NoteRepairEnd() { repair_end_saver_.Spawn(SaveSnapshot()); }
+  bool has_unsaved_repair_end() const { return repair_end_saver_.size() != 0; }
   Revision saved_revision() const { return saved_revision_; }
 
  private:
@@ -36,6 +40,7 @@ class SnapshotKeeper {
   Condition changed_;
   Semaphore mutex_;
   TaskScope saver_;
+  TaskScope repair_end_saver_;
 };
 
 }  // namespace stripeflow

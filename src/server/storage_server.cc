@@ -318,8 +318,9 @@ class StorageServer::Implementation {
     }
     if (health_->GetHealth() == Health::kDiskHung) return ServerState::kDiskHung;
     if (phase == RedundancyPhase::kRebuilding) return ServerState::kRebuilding;
-    const bool is_caught_up =
-        phase == RedundancyPhase::kHealthy && !data_path_->size_watches().HasUnknownWatches();
+    const bool is_caught_up = phase == RedundancyPhase::kHealthy &&
+                              !data_path_->size_watches().HasUnknownWatches() &&
+                              !snapshots_->has_unsaved_repair_end();
     return is_caught_up ? ServerState::kHealthy : ServerState::kCatchingUp;
   }
 

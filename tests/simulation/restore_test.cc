@@ -277,6 +277,26 @@ TEST_F(RestoreTest, DisksThatWereReplacedSinceTheBackupAreNoLoss) {
   ExpectIntactDuringAndAfterRepair();
 }
 
+TEST_F(RestoreTest, ADiskThatHasJustBecomeHealthyIsNoLoss) {
+  Start();
+  GetServer(1).ReplaceDrive({});
+  GetServer(1).Start();
+  // Otherwise the repair ends while the server still waits for the watches of its predecessor.
+  scenario_->fabric().Partition(GetServer(1).host(), GetServer(3).host());
+  const auto is_serving = [&] { return GetServer(1).GetStatus().state != ServerState::kStarting; };
+  ASSERT_TRUE(scenario_->RunUntil(is_serving, 1min, "expected a start"));
+  scenario_->RunFor(1s);
+  scenario_->fabric().HealAll();
+  const TimePoint deadline = scenario_->simulator.Now() + 1min;
+  while (GetServer(1).GetStatus().state != ServerState::kHealthy) {
+    ASSERT_LT(scenario_->simulator.Now(), deadline);
+    scenario_->RunFor(1ms);
+  }
+  GetServer(2).ReplaceDrive({});
+  Restore();
+  ExpectIntactDuringAndAfterRepair();
+}
+
 TEST_F(RestoreTest, AnOldDiskFromAfterTheBackupIsRefusedWithoutParity) {
   config_.redundancy = Redundancy::kNone;
   Start();
