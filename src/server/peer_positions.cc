@@ -114,12 +114,9 @@ Task<LogPosition> QueryPeerPositions(MetaClient& meta, Network& network,
   co_return position;
 }
 
-Task<Status> AnnounceNewServer(EventLoop& loop, Network& network, const ServerOptions& options,
-                               Membership& membership) {
-  if (membership.view().servers.size() > kMaxAnnouncedServerCount) co_return Status();
-  // The view of the first heartbeat lacks the servers that have become live at the same time.
-  SF_CO_RETURN_IF_ERROR(co_await membership.RenewLease());
-  const ClusterView view = membership.view();
+Task<> AnnounceNewServer(EventLoop& loop, Network& network, const ServerOptions& options,
+                         ClusterView view) {
+  if (view.servers.size() > kMaxAnnouncedServerCount) co_return;
   const auto call_peer = [&](std::size_t index) -> Task<> {
     if (!view.servers[index].HasLiveDisk() || view.servers[index].id == options.server_id)
       co_return;
@@ -128,7 +125,6 @@ Task<Status> AnnounceNewServer(EventLoop& loop, Network& network, const ServerOp
     std::ignore = co_await channel.Call(request, loop.Now() + kHeartbeatInterval);
   };
   co_await ForEachConcurrently(view.servers.size(), view.servers.size(), call_peer);
-  co_return Status();
 }
 
 }  // namespace stripeflow

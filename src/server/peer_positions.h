@@ -4,7 +4,6 @@
 
 #include "meta_client/meta_client.h"
 #include "protocol/log_position_messages.h"
-#include "server/membership.h"
 #include "server/server_options.h"
 #include "server/snapshot_file.h"
 
@@ -39,7 +38,7 @@ Task<LogPosition> QueryPeerPositions(MetaClient& meta, Network& network,
                                      const ServerOptions& options, std::uint64_t disk_id);
 
 // In a cluster of a few servers, has the live ones fetch a view that includes this new server.
-Task<Status> AnnounceNewServer(EventLoop& loop, Network& network, const ServerOptions& options,
-                               Membership& membership);
+Task<> AnnounceNewServer(EventLoop& loop, Network& network, const ServerOptions& options,
+                         ClusterView view);
 
 }  // namespace stripeflow

@@ -271,7 +271,7 @@ class StorageServer::Implementation {
         auto pool, BufferPool::Create(options_.flows.write_pool_size / chunk_size, chunk_size));
     const TimePoint lease_expiry = loop_.Now() + ChangeTable::kMaxLeaseTime;
     if (registration.disk_state == DiskState::kNew && !options_.IsActing())
-      SF_CO_RETURN_IF_ERROR(co_await AnnounceNewServer(loop_, network_, options_, *membership_));
+      co_await AnnounceNewServer(loop_, network_, options_, membership_->view());
     for (bool is_synchronized = false; !is_synchronized;) {
       const Status status = co_await events_->Synchronize();
       is_synchronized = status.ok();
