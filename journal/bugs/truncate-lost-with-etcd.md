@@ -13,5 +13,6 @@ since, and then returns `EIO`. It does not repeat the truncate, because an absen
 **Cost.** One more metadata call for a truncate that a later one has replaced on all its servers.
 
 **Limit.** If only one disk had applied the truncate and is lost too, a file that was open and got its reply waits until it is opened again or truncated.
+`RestoreTest.ATruncateThatOnlyALostDiskHadAppliedBlocksNoLaterCall` expects that failure.
 
 **Test.** `RestoreTest.ATruncateThatWasLostWithEtcdFailsAndBlocksNoLaterCall`.

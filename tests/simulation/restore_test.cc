@@ -6,6 +6,7 @@
 #include "simulation/cluster/protection_audit.h"
 #include "simulation/scenario.h"
 #include "store/commit_record.h"
+#include "support/test_helpers.h"
 
 // Restores of etcd from a backup, with changes of the servers and the files in between.
 namespace stripeflow::simulation {
@@ -229,6 +230,28 @@ TEST_F(RestoreTest, ATruncateThatWasLostWithEtcdFailsAndBlocksNoLaterCall) {
     EXPECT_EQ(scenario_->GetSize(*file_), kWholeFile.size);
     EXPECT_EQ(scenario_->Read(*file_, kWholeFile).size(), kWholeFile.size);
   }
+}
+
+// A known issue: the client waits for a truncate that no server has any more.
+TEST_F(RestoreTest, ATruncateThatOnlyALostDiskHadAppliedBlocksNoLaterCall) {
+  Start();
+  scenario_->history.allowances().has_lost_data = true;
+  for (const ServerId id : {0, 2, 3, 4}) {
+    for (const auto& meta : scenario_->metas())
+      scenario_->fabric().Partition(GetServer(id).host(), meta->host());
+  }
+  ASSERT_EQ(GetStatus(scenario_->Run(scenario_->client().Truncate(*file_, 0, 200ms))).code(),
+            ETIMEDOUT);
+  GetServer(1).ReplaceDrive({});
+  scenario_->RestoreEtcd(backup_);
+  scenario_->Run(scenario_->AcceptRestore());
+  scenario_->fabric().HealAll();
+  GetServer(1).Start();
+  scenario_->RunFor(5 * config_.lease_duration);
+  ExpectIntactDuringAndAfterRepair();
+  const Status status =
+      scenario_->Run(scenario_->client().Read(*file_, {kWholeFile}, 30s)).status();
+  test::ExpectKnownFailure(status.code(), /*failure=*/ETIMEDOUT, /*success=*/0);
 }
 
 TEST_F(RestoreTest, AnAbsentServerLearnsOfADeletionBelowTheWatermarks) {
