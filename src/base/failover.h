@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <list>
 #include <optional>
@@ -30,9 +31,12 @@ class Failover {
   }
 
   // Returns the first result of `send(endpoint_index)` that is not retryable, and cancels the other
-  // attempts. At `deadline` it returns ETIMEDOUT with the message of the last error.
+  // attempts. At `deadline` it returns ETIMEDOUT with the message of the last error. The hedge
+  // delay counts from `get_response_time(endpoint_index)`, if that is set and later than the
+  // attempt's start.
   template <typename T>
-  Task<Result<T>> Call(Function<Task<Result<T>>(std::size_t)> send, TimePoint deadline) {
+  Task<Result<T>> Call(Function<Task<Result<T>>(std::size_t)> send, TimePoint deadline,
+                       Function<TimePoint(std::size_t)> get_response_time = {}) {
     State<T> state(loop_, endpoint_count_);
     const auto registration = waiting_calls_->insert(waiting_calls_->end(), &state.changed);
     const ScopeExit unregister([&, calls = waiting_calls_] { calls->erase(registration); });
@@ -40,7 +44,7 @@ class Failover {
     std::size_t index = state.first_index = preferred_index_;
     for (std::size_t round = 0; !state.result && loop_.Now() < deadline; ++round) {
       if (!state.is_pending[index]) attempts.Spawn(RunAttempt(state, send(index), index));
-      const TimePoint hedge_time = std::min(deadline, loop_.Now() + hedge_delay_);
+      TimePoint hedge_time = std::min(deadline, loop_.Now() + hedge_delay_);
       const std::uint64_t failover_count = failover_count_;
       const auto has_failed_over = [&] {
         return failover_count_ != failover_count && !state.is_pending[preferred_index_];
@@ -48,6 +52,9 @@ class Failover {
       while (!state.result && state.is_pending[index] && loop_.Now() < hedge_time &&
              !has_failed_over()) {
         co_await state.changed.WaitUntil(hedge_time);
+        if (get_response_time) {
+          hedge_time = std::clamp(get_response_time(index) + hedge_delay_, hedge_time, deadline);
+        }
       }
       index = has_failed_over() ? preferred_index_ : (index + 1) % endpoint_count_;
       if (!state.result && (round + 1) % endpoint_count_ == 0) {

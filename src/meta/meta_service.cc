@@ -305,7 +305,9 @@ class RunningService final : public MetaService {
   template <typename Request, typename Reply>
   Task<Result<Reply>> RunWithPermit(Task<Result<Reply>> operation) {
     Semaphore::Permit permit;
-    if constexpr (kIsNoneOf<Request, RenewSessionRequest, ShutDownRequest>) {
+    // Clients probe with GetRequestEpochRequest while their mutations wait for a permit.
+    if constexpr (kIsNoneOf<Request, RenewSessionRequest, ShutDownRequest,
+                            GetRequestEpochRequest>) {
       permit = co_await operation_permits_.Acquire();
     }
     co_return co_await operation;

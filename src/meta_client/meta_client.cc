@@ -9,6 +9,9 @@ namespace stripeflow {
 namespace {
 
 constexpr Duration kHedgeDelay = 750ms;
+constexpr Duration kProbeInterval = 200ms;
+// After it, a mutation gets a copy even if its service answers probes.
+constexpr Duration kMutationProbeDuration = 5s;
 // Longer than any call takes in a service that is running. The connection is then presumed dead.
 constexpr Duration kAttemptTimeout = 20s;
 
@@ -17,18 +20,12 @@ bool IsRetryable(const Status& error) {
          error.code() == EBUSY || error.code() == ETIMEDOUT;
 }
 
-Task<Result<ByteVector>> SendAttempt(Channel& channel, MessageType type, ByteVector body) {
-  const TimePoint deadline = channel.loop().Now() + kAttemptTimeout;
-  Result<ByteVector> reply = co_await channel.CallEncoded(type, std::move(body), deadline);
-  if (reply.status().code() == ETIMEDOUT) channel.Disconnect("no reply");
-  co_return reply;
-}
-
 }  // namespace
 
 MetaClient::MetaClient(EventLoop& loop, Network& network, const Credentials& credentials,
                        const std::vector<std::string>& addresses)
     : loop_(loop),
+      probe_times_(addresses.size()),
       failover_(loop, addresses.size(), kHedgeDelay, IsRetryable),
       view_fetch_ended_(loop) {
   loop.FillSecureRandom(std::as_writable_bytes(std::span(&client_id_, 1)));
@@ -37,10 +34,40 @@ MetaClient::MetaClient(EventLoop& loop, Network& network, const Credentials& cre
   }
 }
 
+// A probe reads etcd, and does not wait behind the service's writes. Concurrent calls share it.
+Task<> MetaClient::ProbeService(std::size_t index, TimePoint end_time) {
+  const GetRequestEpochRequest probe;
+  ProbeTimes& times = probe_times_[index];
+  while (loop_.Now() < end_time) {
+    co_await SleepFor(loop_, kProbeInterval);
+    if (loop_.Now() < times.send_time + kProbeInterval) continue;
+    times.send_time = loop_.Now();
+    const Result<RequestEpochReply> reply =
+        co_await channels_[index]->Call(probe, loop_.Now() + kAttemptTimeout);
+    if (reply.ok()) times.response_time = loop_.Now();
+  }
+}
+
+Task<Result<ByteVector>> MetaClient::SendAttempt(std::size_t index, MessageType type,
+                                                 ByteVector body, TimePoint probe_end_time) {
+  Channel& channel = *channels_[index];
+  TaskScope probes;
+  if (channels_.size() > 1 && loop_.Now() < probe_end_time)
+    probes.Spawn(ProbeService(index, probe_end_time));
+  const TimePoint deadline = loop_.Now() + kAttemptTimeout;
+  Result<ByteVector> reply = co_await channel.CallEncoded(type, std::move(body), deadline);
+  if (reply.status().code() == ETIMEDOUT) channel.Disconnect("no reply");
+  co_return reply;
+}
+
 Task<Result<ByteVector>> MetaClient::CallEncoded(MessageType type, ByteVector body,
-                                                 TimePoint deadline) {
+                                                 TimePoint deadline, Duration probe_duration) {
+  // A copy must still have time to finish.
+  const TimePoint probe_end_time =
+      loop_.Now() + std::min(probe_duration, (std::max(deadline, loop_.Now()) - loop_.Now()) / 4);
   Task<Result<ByteVector>> call = failover_.Call<ByteVector>(
-      [&](std::size_t index) { return SendAttempt(*channels_[index], type, body); }, deadline);
+      [&](std::size_t index) { return SendAttempt(index, type, body, probe_end_time); }, deadline,
+      [this](std::size_t index) { return probe_times_[index].response_time; });
   Result<ByteVector> reply = co_await call;
   if (reply.status().code() != ETIMEDOUT) co_return reply;
   std::vector<std::string> addresses;
@@ -57,7 +84,8 @@ Task<Result<ByteVector>> MetaClient::CallMutation(MessageType type,
   deadline = std::min(deadline, loop_.Now() + kMaxMutationRetryTime);
   while (true) {
     const RequestId id{client_id_, ++last_sequence_, request_epoch_};
-    Result<ByteVector> reply = co_await CallEncoded(type, encode(id), deadline);
+    Result<ByteVector> reply =
+        co_await CallEncoded(type, encode(id), deadline, kMutationProbeDuration);
     if (reply.status().code() != kOutdatedEpochError) co_return reply;
     if (request_epoch_ != id.epoch) continue;
     const GetRequestEpochRequest request;

@@ -18,7 +18,8 @@ namespace stripeflow {
 //
 // Every call is retried until `deadline`, across all addresses. A service that is slow to answer
 // keeps its request while the next one gets a copy, so a paused service costs a fraction of a
-// second. After ETIMEDOUT a mutation may or may not have been applied.
+// second. A mutation that is only queued, in a service that answers probes, gets no copy at first.
+// After ETIMEDOUT a mutation may or may not have been applied.
 class MetaClient {
  public:
   // `addresses` must not be empty.
@@ -67,7 +68,17 @@ class MetaClient {
   void UpdateView(ClusterView view);
 
  private:
-  Task<Result<ByteVector>> CallEncoded(MessageType type, ByteVector body, TimePoint deadline);
+  // Of the latest probes of one service.
+  struct ProbeTimes {
+    TimePoint send_time = TimePoint::min();
+    TimePoint response_time = TimePoint::min();
+  };
+
+  Task<Result<ByteVector>> CallEncoded(MessageType type, ByteVector body, TimePoint deadline,
+                                       Duration probe_duration = {});
+  Task<Result<ByteVector>> SendAttempt(std::size_t index, MessageType type, ByteVector body,
+                                       TimePoint probe_end_time);
+  Task<> ProbeService(std::size_t index, TimePoint end_time);
   Task<Result<ByteVector>> CallMutation(MessageType type, Function<ByteVector(RequestId)> encode,
                                         TimePoint deadline);
   Task<Result<EntryVersion>> ReadEntryVersion(PathReference path, TimePoint deadline);
@@ -76,6 +87,7 @@ class MetaClient {
   EventLoop& loop_;
   ClusterClock clock_{loop_};
   std::vector<std::unique_ptr<Channel>> channels_;
+  std::vector<ProbeTimes> probe_times_;
   Failover failover_;
   std::uint64_t client_id_ = 0;
   std::uint64_t last_sequence_ = 0;

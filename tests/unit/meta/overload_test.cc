@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/meta/meta_fixture.h"
 
 namespace stripeflow::meta {
@@ -19,7 +17,6 @@ class MetadataOverloadTest : public MetaFixture {
   }
 };
 
-// An expected failure: a client cannot distinguish a long queue from a paused service.
 TEST_F(MetadataOverloadTest, QueuedRequestsAreNotCopiedToOtherServices) {
   constexpr std::size_t kClientCount = 12;
   constexpr std::size_t kCallCount = 9000;
@@ -42,7 +39,7 @@ TEST_F(MetadataOverloadTest, QueuedRequestsAreNotCopiedToOtherServices) {
   }
   simulator_.RunFor(10s);
   const std::size_t executed_count = CountExecutedCreates();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(executed_count, kCallCount * 5 / 4), "executed_count");
+  EXPECT_LT(executed_count, kCallCount * 5 / 4);
 }
 
 }  // namespace
