@@ -13,6 +13,11 @@ void RestartWithDamagedIndex(const TestCluster& cluster) {
   cluster.Up();
 }
 
+bool IsServingWithNewIndex(const TestCluster& cluster) {
+  const std::string log = cluster.ReadLog(Server(0));
+  return log.find("serving on", log.find("replacing the index")) != std::string::npos;
+}
+
 // Writes and deletes more than the disks hold, so that every server reuses segments.
 void ReuseSegments(const TestCluster& cluster) {
   const Client client = cluster.Connect();
@@ -39,7 +44,11 @@ TEST(DamagedIndexTest, AfterSegmentsWereReusedTheServerCatchesUpFromParity) {
   ModeledFile file(cluster.Connect(), "/file", 1);
   file.Write(0, 4 * kMiB);
   RestartWithDamagedIndex(cluster);
-  EXPECT_TRUE(file.Verify(cluster.Connect()));
+  // A read can bypass a slow server, which is then healthy until it finds the damage.
+  ASSERT_TRUE(WaitUntil([&] {
+    EXPECT_TRUE(file.Verify(cluster.Connect()));
+    return IsServingWithNewIndex(cluster);
+  }));
   cluster.WaitUntilHealthy();
   EmptyDisks(cluster, {1});
   EXPECT_TRUE(file.Verify(cluster.Connect()));
