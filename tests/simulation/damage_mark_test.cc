@@ -152,27 +152,34 @@ TEST_F(DamageMarkTest, OverwriteOfADamagedFileOnARebuiltShardSurvivesARestart) {
 }
 
 TEST_F(DamageMarkTest, OverwriteDuringTwoRepairsSurvivesRestartsAndAReturn) {
-  Start(/*rebuild_delay=*/0s);
-  RebuildShard(2);
-  // Its unreadable data prolongs the repairs after each start.
-  scenario_->Write(scenario_->CreateFile("/lost"), kWholeFile);
-  EmptyDisks({0, 1});
-  for (const ServerId id : {0, 1}) WaitForState(id, ServerState::kRebuilding);
-  // The partition keeps both repairs from ending during the write.
-  scenario_->fabric().Partition(GetServer(0).host(), GetServer(1).host());
-  scenario_->Write(*file_, kWholeFile);
-  for (const ServerId id : {0, 1}) ASSERT_TRUE(scenario_->GetView().FindServer(id)->is_degraded);
-  for (const ServerId id : {0, 1, 3, 4}) {
-    GetServer(id).Kill();
-    GetServer(id).Start();
+  // In about a quarter of the schedules, the repairs end before the return.
+  int overlap_count = 0;
+  for (int index = 0; index < 8; ++index) {
+    SCOPED_TRACE(index);
+    Start(/*rebuild_delay=*/0s);
+    scenario_->RunFor(index * 130ms);
+    RebuildShard(2);
+    // Its unreadable data prolongs the repairs after each start.
+    scenario_->Write(scenario_->CreateFile("/lost"), kWholeFile);
+    EmptyDisks({0, 1});
+    for (const ServerId id : {0, 1}) WaitForState(id, ServerState::kRebuilding);
+    // The partition keeps both repairs from ending during the write.
+    scenario_->fabric().Partition(GetServer(0).host(), GetServer(1).host());
+    scenario_->Write(*file_, kWholeFile);
+    for (const ServerId id : {0, 1}) ASSERT_TRUE(scenario_->GetView().FindServer(id)->is_degraded);
+    for (const ServerId id : {0, 1, 3, 4}) {
+      GetServer(id).Kill();
+      GetServer(id).Start();
+    }
+    scenario_->fabric().HealAll();
+    EXPECT_THAT(ListDamagedHomes(*file_), IsEmpty());
+    GetServer(2).Start();
+    WaitForState(2, ServerState::kRebuilding);
+    overlap_count += scenario_->GetView().FindServer(0)->is_degraded;
+    ASSERT_TRUE(scenario_->RunUntilHealthy());
+    EXPECT_THAT(ListDamagedHomes(*file_), IsEmpty());
   }
-  scenario_->fabric().HealAll();
-  EXPECT_THAT(ListDamagedHomes(*file_), IsEmpty());
-  GetServer(2).Start();
-  WaitForState(2, ServerState::kRebuilding);
-  EXPECT_TRUE(scenario_->GetView().FindServer(0)->is_degraded);
-  ASSERT_TRUE(scenario_->RunUntilHealthy());
-  EXPECT_THAT(ListDamagedHomes(*file_), IsEmpty());
+  EXPECT_GT(overlap_count, 0);
 }
 
 TEST_F(DamageMarkTest, DamagedFileDoesNotBlockALaterRebuildOrLoseMoreInIt) {

@@ -225,6 +225,13 @@ class UnreachableServerTest : public FailoverTest {
       if (server->id() != id) scenario_->fabric().Partition(server->host(), GetServer(id).host());
     }
   }
+  // Leaves no relay between `first` and `second`. All other pairs keep a link or a relay, and
+  // `neighbor` is the only server that `second` can connect to.
+  void PartitionWithoutRelay(ServerId first, ServerId second, ServerId neighbor) {
+    PartitionFromServers(second);
+    scenario_->fabric().Heal(GetServer(second).host(), GetServer(neighbor).host());
+    scenario_->fabric().Partition(GetServer(first).host(), GetServer(neighbor).host());
+  }
   Incarnation GetIncarnation(ServerId id) {
     return scenario_->GetView().FindServer(id)->incarnation;
   }
@@ -293,6 +300,18 @@ TEST_F(UnreachableServerTest, FailsOverIfItRestartsAndCannotReachItsPeers) {
 }
 
 // The peer cannot fail over beside the empty disk.
+TEST_F(UnreachableServerTest, FailsOverIfItStartsOnAnEmptyDiskAndHasNoRelayToOnePeer) {
+  Start(kNeverRebuilds);
+  GetServer(0).ReplaceDrive({});
+  PartitionWithoutRelay(0, 1, /*neighbor=*/2);
+  GetServer(0).Start();
+  ExpectFileIntact();
+  EXPECT_TRUE(IsActing(0));
+  scenario_->fabric().HealAll();
+  EXPECT_TRUE(scenario_->RunUntilHealthy());
+  ExpectAllCallsSucceed();
+}
+
 TEST_F(UnreachableServerTest, AnswersIfItStartsOnAnEmptyDiskAndCannotReachOnePeer) {
   Start(kNeverRebuilds);
   GetServer(0).ReplaceDrive({});
@@ -313,6 +332,18 @@ TEST_F(UnreachableServerTest, ShardAnswersIfItsActingOwnerCannotReachOnePeer) {
     if (owner == peer) continue;
     scenario_->fabric().Partition(GetServer(owner).host(), GetServer(peer).host());
     ExpectFileIntact();
+  }
+}
+
+TEST_F(UnreachableServerTest, ActingOwnerThatHasNoRelayToOnePeerGivesUpTheShard) {
+  for (const ServerId distance : {1, 2, 3}) {
+    Start(kNeverRebuilds);
+    GetServer(4).CutPower();
+    WaitForFailover(4);
+    const ServerId owner = GetShard(4).acting_owner;
+    PartitionWithoutRelay(owner, (owner + distance) % 4, (owner + distance % 3 + 1) % 4);
+    ExpectFileIntact();
+    EXPECT_NE(GetShard(4).acting_owner, owner);
   }
 }
 

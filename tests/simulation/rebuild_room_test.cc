@@ -150,8 +150,10 @@ TEST_F(FullCatchUpTest, ServerThatGetsRoomBeforeItCanFailOverKeepsItsShard) {
   GetServer(0).drive().options() = {};  // Room for the log and for the index.
   scenario_->RunFor(5s);
   const Incarnation incarnation = GetServer(0).GetStatus().incarnation;
-  // The partition keeps the catch-up from ending before a failover is possible.
-  scenario_->fabric().Partition(GetServer(0).host(), GetServer(1).host());
+  // The partitions keep the catch-up from ending before a failover is possible.
+  for (ServerId id = 1; id < config_.server_count; ++id) {
+    scenario_->fabric().Partition(GetServer(0).host(), GetServer(id).host());
+  }
   GetServer(1).Start();
   GetServer(2).Start();
   scenario_->RunFor(config_.lease_duration * 3 / 4);

@@ -29,10 +29,11 @@ class UnreplicatedMarkTest : public testing::Test {
     return scenario_.Run(scenario_.CallServer(home_, request, scenario_.simulator.Now() + 1s));
   }
 
+  // The query without the home runs first, because one that sees the mark copies it.
   void ExpectSameSizeWithoutTheHome() {
-    EXPECT_EQ(scenario_.GetSize(file_, 0), kWriteEnd);
     scenario_.fabric().Partition(scenario_.clients()[1]->host(), home_.host());
     EXPECT_EQ(scenario_.GetSize(file_, 1), kWriteEnd);
+    EXPECT_EQ(scenario_.GetSize(file_, 0), kWriteEnd);
   }
 
   Scenario scenario_;
@@ -41,7 +42,10 @@ class UnreplicatedMarkTest : public testing::Test {
   ServerNode& mirror_ = scenario_.GetHome(file_, kStripeSize);
 };
 
-TEST_F(UnreplicatedMarkTest, IsCopiedByTheQueryThatSeesIt) { ExpectSameSizeWithoutTheHome(); }
+TEST_F(UnreplicatedMarkTest, IsCopiedByTheQueryThatSeesIt) {
+  EXPECT_EQ(scenario_.GetSize(file_, 0), kWriteEnd);
+  ExpectSameSizeWithoutTheHome();
+}
 
 TEST_F(UnreplicatedMarkTest, IsCopiedByTheReadThatSeesIt) {
   EXPECT_EQ(scenario_.Read(file_, {0, kWriteEnd}).size(), kWriteEnd);
