@@ -6,6 +6,7 @@
 
 #include "base/mix_bits.h"
 #include "protocol/placement.h"
+#include "protocol/shard_map.h"
 
 namespace stripeflow::meta {
 namespace {
@@ -57,7 +58,9 @@ void AddAbsentSpares(const ClusterView& view, Layout& layout) {
   const auto count_domains = [&] { return Placement(view, layout).CountDomains(layout.servers); };
   const std::size_t max_size = layout.stripe_count + GetSpareCount(layout.redundancy);
   for (const ServerInfo& server : view.servers) {
-    if (!server.IsActing() || server.is_draining || server.shard.is_retired) continue;
+    if (server.HasLiveDisk() || server.is_draining || server.shard.is_retired) continue;
+    // A truncate needs every spare, and would wait for this one without a limit.
+    if (!server.IsActing() && !CanFailOver(view, server.id)) continue;
     if (layout.servers.size() == kMaxServerSetSize) break;
     const std::size_t domain_count = count_domains();
     layout.servers.push_back(server.id);

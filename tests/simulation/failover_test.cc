@@ -213,6 +213,22 @@ TEST_F(FailoverTest, FileThatIsCreatedDuringAnAbsenceSurvivesTheLossOfAnotherOfT
   }
 }
 
+TEST_F(FailoverTest, FileThatIsCreatedBeforeAFailoverSurvivesTheLossOfAnotherOfThreeDomains) {
+  config_.server_count = 3;
+  config_.lease_duration = 10s;
+  Start(/*rebuild_delay=*/1min);
+  GetServer(0).Kill();
+  scenario_->RunFor(2 * kHeartbeatInterval);
+  file_ = &scenario_->CreateFile("/new");
+  scenario_->Write(*file_, kWholeFile);
+  ExpectFileIntact();
+  ASSERT_FALSE(IsActing(0)) << "a write or read of the new file waited for the failover";
+  scenario_->RepairDisk(GetServer(0), GetServer(0).drive().contents());
+  GetServer(2).CutPower();
+  ExpectAllCallsSucceed();
+  WaitForRebuild(2);
+}
+
 class UnreachableServerTest : public FailoverTest {
  protected:
   void PartitionFromClients(ServerId id) {

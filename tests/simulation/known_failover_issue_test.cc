@@ -32,22 +32,6 @@ TEST_F(KnownFailoverIssueTest, ListOfGrowingTruncatesIsBounded) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(stored_count, kTruncateCount), "stored_count");
 }
 
-// As a spare, the dead server would make truncates of the new file wait for its failover.
-TEST_F(KnownFailoverIssueTest, FileThatIsCreatedBeforeAFailoverIsWritableAfterAnotherLoss) {
-  config_.server_count = 3;
-  config_.lease_duration = 10s;
-  Start(kNeverRebuilds);
-  GetServer(0).Kill();
-  scenario_->RunFor(2 * kHeartbeatInterval);
-  TrackedFile& file = scenario_->CreateFile("/new");
-  ASSERT_FALSE(IsActing(0));
-  scenario_->RepairDisk(GetServer(0), GetServer(0).drive().contents());
-  GetServer(2).CutPower();
-  ASSERT_NO_FATAL_FAILURE(WaitForFailover(2));
-  const int error_code = scenario_->Run(scenario_->client().Write(file, {kWholeFile}, 20s)).code();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(error_code, ETIMEDOUT), "error_code");
-}
-
 TEST_F(KnownFailoverIssueTest, HungDiskDelaysNoWriteToAnotherServer) {
   config_.lease_duration = 30s;
   Start(kNeverRebuilds);

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenario.h"
 
 namespace stripeflow::simulation {
@@ -64,6 +66,24 @@ TEST_F(RebuildReserveTest, ClusterThatWasFilledWithoutOneServerIsRebuiltAfterIts
   CutPowerOfDomain(2);
   ASSERT_NO_FATAL_FAILURE(WaitForRebuildOfDomain(2));
   ExpectFilesIntact();
+}
+
+// A known issue: a server that is not rebuilt yet is no spare of these files, so its part of the
+// reserve is of no use to them.
+TEST_F(RebuildReserveTest, ClusterThatWasFilledBeforeARebuildIsRebuiltAfterTheServersReturn) {
+  config_.rebuild_delay = 5min;
+  scenario_.emplace(config_);
+  CutPowerOfDomain(0);
+  scenario_->RunFor(20s);
+  FillCluster();
+  ASSERT_TRUE(scenario_->GetView().FindServer(0)->HasAbsentDisk());
+  GetServer(0).Start();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  CutPowerOfDomain(2);
+  scenario_->RunFor(2 * config_.rebuild_delay);
+  ExpectFilesIntact();
+  const bool is_rebuilt = scenario_->GetView().FindServer(2)->shard.is_rebuilt;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_rebuilt), "is_rebuilt");
 }
 
 TEST_F(RebuildReserveTest, ClusterThatClientsHaveFilledIsRebuiltAndSurvivesASecondLoss) {

@@ -145,14 +145,14 @@ TEST_F(MembershipTest, OutageOfTheStoreChangesNoServerState) {
 }
 
 TEST_F(MembershipTest, NewFilesLeaveOutASilentServerUntilItReturns) {
-  StartServers(3);
+  StartServers(4);
   const HeartbeatRequest heartbeat = heartbeats_[1];
   heartbeats_.erase(1);
   simulator_.RunFor(4100ms);
-  EXPECT_THAT(Create("/a")->layout.servers, UnorderedElementsAre(0, 2));
+  EXPECT_THAT(Create("/a")->layout.servers, UnorderedElementsAre(0, 2, 3));
   EXPECT_EQ(GetServer(1).expired_revision, 0);
   ASSERT_EQ(GetCode(heartbeat), 0);
-  EXPECT_THAT(Create("/b")->layout.servers, UnorderedElementsAre(0, 1, 2));
+  EXPECT_THAT(Create("/b")->layout.servers, UnorderedElementsAre(0, 1, 2, 3));
 }
 
 TEST_F(MembershipTest, KilledServerStopsBeingLiveAtOnce) {

@@ -46,6 +46,16 @@ TEST(PlacementTest, ConsecutiveFilesStartOnEveryServer) {
   }
 }
 
+TEST(PlacementTest, SilentThirdDomainIsASpareOnlyIfItCanFailOver) {
+  ClusterView view = MakeView(3);
+  view.servers[1].is_live = false;
+  EXPECT_EQ(ChooseLayout(view, 0, 0, 0)->servers, (std::vector<ServerId>{0, 2}));
+  view.has_failover = true;
+  const Layout layout = *ChooseLayout(view, 0, 0, 0);
+  EXPECT_EQ(layout.servers, (std::vector<ServerId>{0, 2, 1}));
+  EXPECT_EQ(layout.stripe_count, 2);
+}
+
 TEST(PlacementTest, InvalidParametersAreRefused) {
   EXPECT_EQ(ChooseLayout(MakeView(4), 7, 1000, 0).status().code(), EINVAL);
   EXPECT_EQ(ChooseLayout(MakeView(4), 7, 2 * kMaxStripeSize, 0).status().code(), EINVAL);
