@@ -29,3 +29,11 @@ The same method, after each commit began to wait for etcd and each size mark for
 | CPU seconds of the whole run | 149; 152; 147 | 160; 159; 162 | 1.07 |
 
 The ranges of the write rate do not overlap. Those of the read rate do.
+
+## With wire format 7 and disk format 4
+
+| | `fe29efb` | `591975f` | Ratio of the medians |
+|---|---|---|--:|
+| Write, MiB/s | 3,615; 3,734; 3,830 | 3,343; 3,173; 3,208 | 0.86 |
+| Read, MiB/s | 7,904; 8,082; 8,168 | 8,032; 7,902; 7,879 | 0.98 |
+| CPU seconds of the whole run | 154; 152; 152 | 166; 166; 161 | 1.09 |
