@@ -60,3 +60,30 @@ It found these as strict or stricter.
 | `CutOffHomeTest` | Stricter: it requires `ESTALE` after 2 s. The promise is 1 s, and no test shows the remaining 1.5 s. |
 | Six deleted scripts of `tests/known_issues`, and `paused_server_stops_freeing.py` | Each fixed case has a passing test. For the corrupt failed write and the paused holder, it is only simulated. |
 | `IsolationTest`, `TruncateRaceTest`, `RenameRaceTest`, the shared file system's capacity, the random runs | Stricter: lower limits, more cases, hidden rollbacks, and no expected failures of seeds. |
+
+## A review with mutations
+
+A fourth independent model-run review covered the changes from 5f30131 to 591975f. It disabled the guarded lines of the product, and ran the old and the new tests with several seeds.
+It found the following too weak.
+
+| Test | Finding | State |
+|---|---|---|
+| `UnreachableServerTest`, three renamed tests | The [relay](bugs/partition-between-two-servers-stops-passes.md) hides one cut link, so they no longer reached a failover. They passed without the fixes for a [replaced disk](bugs/replaced-disk-beside-cut-link.md) and for an [acting owner beside an absent disk](bugs/partitioned-acting-owner-blocks-reads.md). | Two new tests leave no relay. Each fails with 30 of 30 seeds without its fix. |
+| `ServerThatGetsRoomBeforeItCanFailOver...` | The old test was wrong: it failed with 4 of 20 seeds. But the new one found its bug with only 4 of 20, and not with the seed of CI: the catch-up skipped the one partitioned peer while that was absent. | All peers are partitioned. It fails with 100 of 100 seeds without the fix, and with none otherwise. |
+| `UnreplicatedMarkTest` | The change was sound, but five tests passed with the replicator off: their first size query [copies the mark](bugs/size-after-failed-write-differs.md). | The query without the home runs first. All five fail with the replicator off. |
+| `OverwriteDuringTwoRepairs...` | As strict, but its precondition still failed with 5 of 20 seeds, after 10 of 20. | It checks the data in eight schedules, and one of them must reach the overlap. It passes with 60 of 60 seeds, and fails for each of two mutations of the damage marks. |
+| `ConsecutiveDiskLossesDuringTheScan...` | The old and the new test both pass without `RecheckLossyPeers`, because a mark depends on the file's own servers too. | **Still weak** for that function. |
+
+It found these sound.
+
+| Test | Why |
+|---|---|
+| `RegroupedDataIsFreedOnlyAfter...` | The count was wrong: it failed with 1 of 20 seeds, and with none when the collector, which may free a wholly overwritten group, was off. Both tests fail with 20 of 20 seeds for each of five mutations: of `may_have_absent_group` in the planner and at the home, of `NotePass`, and two of `RegroupedFragments::Contains`. Neither depends on that class's record of single keys. |
+| `KeepsItsShardUntilTheRepair...`, `RepairedPeerDoesNotMake...` | They need more cut links since the relay. Each fails with 10 of 10 seeds without its fix. |
+| `ReserveCoversTheNarrowFiles...` | An expected failure with fuller disks. The old test failed with 2 of 8 seeds, and the new one with none. |
+| `set_user_id_kept_after_write.py` | It now shows only the open case, with write-behind. Two `PermissionTest` tests fail without the fix of the other. |
+| `QueuedRequestsAreNotCopied...` | Stricter: it was an expected failure. It fails without the probes. |
+| `RenameRaceTest`, the io_uring helpers | Only read: their assertions are unchanged. |
+| `DamagedIndexTest.AfterSegmentsWereReused...` | Only read. The test was wrong: it emptied a second disk before the first server had found its damage, and that server rightly refused to start. Stricter: the index must now be replaced. |
+
+The [fix of the append lock](bugs/idle-append-lock-splits-call.md) has no test that fails without load.

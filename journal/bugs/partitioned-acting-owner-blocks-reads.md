@@ -10,4 +10,4 @@
 
 **Cost.** A server that is cut off from all possible owners needed [another fix](shard-moves-during-partition.md).
 
-**Test.** `UnreachableServerTest.ShardAnswersIfItsActingOwnerCannotReachOnePeer`, `.ActingOwnerOfARebuiltShardThatReachesNoPeerGivesItUp`
+**Test.** `UnreachableServerTest.ShardAnswersIfItsActingOwnerCannotReachOnePeer`, `.ActingOwnerOfARebuiltShardThatReachesNoPeerGivesItUp`, `.ActingOwnerThatHasNoRelayToOnePeerGivesUpTheShard`

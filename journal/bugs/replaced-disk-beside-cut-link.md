@@ -10,4 +10,4 @@
 
 **Cost.** Each attempt to return delays the shard's calls by over a lease.
 
-**Test.** `UnreachableServerTest.AnswersIfItStartsOnAnEmptyDiskAndCannotReachOnePeer`
+**Test.** `UnreachableServerTest.AnswersIfItStartsOnAnEmptyDiskAndCannotReachOnePeer`, `.FailsOverIfItStartsOnAnEmptyDiskAndHasNoRelayToOnePeer`
