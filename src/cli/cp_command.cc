@@ -105,29 +105,43 @@ class CopyCommand final : public FileCommand {
       progress.Update(copied_size, total_size);
       return IsTerminationRequested() ? Status(EINTR, "interrupted by a signal") : Status();
     };
-    if (destination.directory != local_ && !salvages_) {
-      options.rewrite_file = [&](const FileCopy& copy) {
-        return RewriteFile(*destination.directory, copy, options);
-      };
-    }
+    options.rewrite_file = [&](const FileCopy& copy) { return RewriteFile(copy, options); };
     CatchTerminationSignals();
     return CopyPaths(sources, destination, is_recursive_, options);
   }
 
   // A rename of the copy would discard the writes that the file has got since it was read.
-  Status RewriteFile(FileSystem& cluster, const FileCopy& copy, const CopyOptions& options) {
+  Status RewriteFile(const FileCopy& copy, const CopyOptions& options) {
+    const Location& location = copy.source.directory->IsCluster() ? copy.source : copy.target;
+    if (!location.directory->IsCluster()) return KeepLocalFile(copy);
     if (!monitor_) {
       SF_ASSIGN_OR_RETURN(monitor_, ClusterMonitor::Create(config_path()));
     }
     SF_ASSIGN_OR_RETURN(const FileInfo original, LookUpFile(*monitor_, copy.attributes.id));
-    ListedFile file{.id = original.id,
-                    .layout = original.layout,
-                    .path = ToClusterPath(copy.source.ToString())};
+    ListedFile file{
+        .id = original.id, .layout = original.layout, .path = ToClusterPath(location.ToString())};
     file.layout.stripe_size = options.stripe_size;
     file.layout.stripe_count = options.stripe_count;
-    return MigrateFile(*monitor_, cluster, kNoServer, file, [&](std::uint64_t copied_size) {
+    const auto on_progress = [&](std::uint64_t copied_size) {
       return options.on_progress(copied_size, copy.attributes.size);
-    });
+    };
+    return MigrateFile(*monitor_, *location.directory, kNoServer, file, on_progress,
+                       options.salvage);
+  }
+
+  // A local path cannot seal the file, so it is only made durable like any target.
+  Status KeepLocalFile(const FileCopy& copy) const {
+    if (salvages_) {
+      return MakeError(
+          EINVAL, "{} and {} are the same file; --salvage needs its sf: path or another target",
+          copy.source.ToString(), copy.target.ToString());
+    }
+    FileSystem& directory = *copy.target.directory;
+    for (const std::string& path : {copy.target.path, std::string(".")}) {
+      SF_ASSIGN_OR_RETURN(const auto file, directory.Open(path, {}));
+      SF_RETURN_IF_ERROR(file->Flush());
+    }
+    return {};
   }
 
   const DirectoryPtr local_ = CreateLocalFileSystem();

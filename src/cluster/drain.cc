@@ -172,12 +172,14 @@ Status MakeUnhealthyServerError(const ServerSnapshot& server) {
 
 Status MigrateFile(ClusterMonitor& monitor, FileSystem& cluster, ServerId server,
                    const ListedFile& file,
-                   const std::function<Status(std::uint64_t copied_size)>& on_progress) {
+                   const std::function<Status(std::uint64_t copied_size)>& on_progress,
+                   SalvageReport* salvage) {
   // The copy stays private until it has its owner.
   const CopyOptions options{.umask = 0077,
                             .stripe_size = file.layout.stripe_size,
                             .stripe_count = file.layout.stripe_count,
                             .temporary_tag = GetCopyTag(server),
+                            .salvage = salvage,
                             .on_progress = [&](std::uint64_t copied_size, std::uint64_t /*total*/) {
                               return on_progress(copied_size);
                             }};

@@ -5,6 +5,7 @@
 
 #include "cluster/cluster_monitor.h"
 #include "tools/file_system.h"
+#include "tools/salvage.h"
 
 // Moves files off a server. A layout never changes, so a file is replaced by a copy.
 namespace stripeflow {
@@ -23,9 +24,10 @@ Status MakeUnhealthyServerError(const ServerSnapshot& server);
 // seal makes concurrent writes fail instead of being lost. After an error the file is unsealed.
 //
 // Returns EAGAIN if the file is locked, or was renamed, linked or truncated meanwhile, and success
-// if it was removed.
+// if it was removed. `salvage` is as in CopyOptions.
 Status MigrateFile(ClusterMonitor& monitor, FileSystem& cluster, ServerId server,
                    const ListedFile& file,
-                   const std::function<Status(std::uint64_t copied_size)>& on_progress);
+                   const std::function<Status(std::uint64_t copied_size)>& on_progress,
+                   SalvageReport* salvage = nullptr);
 
 }  // namespace stripeflow

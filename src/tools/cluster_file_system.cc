@@ -58,6 +58,7 @@ class ClusterFileSystem final : public FileSystem {
   std::string FormatPath(const std::string& path) const override {
     return std::string(kClusterPrefix) + JoinDisplayPath(path_, path);
   }
+  bool IsCluster() const override { return true; }
   bool IsPrivileged() const override { return true; }
 
   Result<DirectoryPtr> OpenDirectory(const std::string& path,

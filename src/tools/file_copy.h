@@ -21,8 +21,7 @@ struct CopyOptions {
   std::string temporary_tag;  // For MakeTemporaryName.
   // If set, it gets each complete copy under its temporary name, and must rename or remove it.
   std::function<void(std::unique_ptr<FileAccess> copy)> take_copy;
-  // Only for a destination in the cluster. If set, CopyPaths passes it each file that is its own
-  // target, instead of copying that file.
+  // If set, CopyPaths passes it each file that is its own target, instead of copying that file.
   std::function<Status(const FileCopy& copy)> rewrite_file;
   // If set, lost ranges of the sources are copied as zeros and added to it.
   SalvageReport* salvage = nullptr;

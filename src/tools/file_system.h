@@ -57,6 +57,8 @@ class FileSystem {
 
   // Returns `path` as users write it.
   virtual std::string FormatPath(const std::string& path) const = 0;
+  // Returns false for a local directory, even on a mount of the cluster.
+  virtual bool IsCluster() const { return false; }
   // Whether calls bypass the permissions of other users.
   virtual bool IsPrivileged() const = 0;
 

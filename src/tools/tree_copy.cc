@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <map>
 #include <set>
-#include <typeinfo>
 
 #include "tools/file_tree.h"
 #include "tools/parallel.h"
@@ -26,12 +25,19 @@ Result<FileAttributes> GetSourceAttributes(const Location& source) {
   return source.directory->Stat(source.path);
 }
 
-// For two directories of which one is in the cluster, since local ids are not unique.
-Result<bool> IsSameDirectory(FileSystem& first, FileSystem& second) {
-  if (typeid(first) != typeid(second)) return false;
-  SF_ASSIGN_OR_RETURN(const FileAttributes first_attributes, first.LookUp("."));
-  SF_ASSIGN_OR_RETURN(const FileAttributes second_attributes, second.LookUp("."));
-  return first_attributes.id == second_attributes.id;
+// A directory has one id in the cluster and on all mounts. Unrelated file systems can have equal
+// ids too, so a temporary file in `target` decides.
+Result<bool> IsSameDirectory(FileSystem& source, FileSystem& target) {
+  SF_ASSIGN_OR_RETURN(const FileAttributes source_attributes, source.LookUp("."));
+  SF_ASSIGN_OR_RETURN(const FileAttributes target_attributes, target.LookUp("."));
+  if (source_attributes.id != target_attributes.id) return false;
+  if (source.IsCluster() && target.IsCluster()) return true;
+  const std::string name = MakeTemporaryName();
+  SF_RETURN_IF_ERROR(target.Open(name, {.can_write = true, .creates = true, .is_exclusive = true}));
+  const Status status = source.LookUp(name).status();
+  SF_RETURN_IF_ERROR(target.Unlink(name));
+  SF_RETURN_IF_ERROR(IgnoreError(status, ENOENT));
+  return status.ok();
 }
 
 // Collects everything to copy before it changes anything.
@@ -53,7 +59,7 @@ class CopyPlan {
       return MakeError(EAGAIN, "{} was replaced during the copy", copy.source.ToString());
     }
     const bool is_target_stream = copy.target.directory->IsStream(copy.target.path);
-    SF_ASSIGN_OR_RETURN(const bool is_rewritten, IsRewritten(copy));
+    SF_ASSIGN_OR_RETURN(const bool is_rewritten, is_target_stream ? false : IsRewritten(copy));
     if (is_rewritten) {
       rewritten_files_.push_back(std::move(copy));
     } else if (is_target_stream || copy.attributes.size == 0) {

@@ -345,6 +345,15 @@ TEST(DamageTest, SalvageCopiesEverySurvivingByteAndListsTheRest) {
     }
     EXPECT_TRUE(GetValue(ReadTextFile(directory.path() + file.path())) == AsString(expected));
   }
+
+  const CommandResult rewrite = cluster.Run({"cp", "-r", "--salvage", "--json", "sf:/run", "sf:/"});
+  ASSERT_TRUE(FailsWith(rewrite, "10 of 10 copies may be incomplete"));
+  EXPECT_EQ(nlohmann::json::parse(rewrite.output)["damaged_files"], damaged_files);
+  for (const ModeledFile& file : files) {
+    const CommandResult copy = cluster.Run({"cp", "sf:" + file.path(), "-"});
+    EXPECT_TRUE(IsOk(copy));
+    EXPECT_TRUE(copy.output == GetValue(ReadTextFile(directory.path() + file.path())));
+  }
 }
 
 TEST(DamageTest, EmptyDiskWithoutParityIsRefusedUnlessLossIsAccepted) {
