@@ -75,9 +75,12 @@ class CopyPlan {
     SF_RETURN_IF_ERROR(ForEachDirectory(&CopyPlan::CreateDirectory));
     for (auto& [copy, parent_index] : tree_files_) {
       copy.target.directory = directories_[parent_index].target;
-      std::vector<FileCopy>& files =
-          directories_[parent_index].rewrites_files ? rewritten_files_ : files_;
-      (S_ISREG(copy.attributes.mode) ? files : symlinks_).push_back(std::move(copy));
+      const bool is_own_target = directories_[parent_index].rewrites_files;
+      if (S_ISREG(copy.attributes.mode)) {
+        (is_own_target ? rewritten_files_ : files_).push_back(std::move(copy));
+      } else if (!is_own_target) {
+        symlinks_.push_back(std::move(copy));
+      }
     }
     SF_RETURN_IF_ERROR(CopyFiles(files_, options_));
     SF_RETURN_IF_ERROR(
@@ -186,6 +189,7 @@ class CopyPlan {
   }
 
   Status SetDirectoryAttributes(Directory& directory) const {
+    if (directory.rewrites_files) return {};
     if (!directory.is_created && !options_.preserves_attributes) return {};
     AttributeUpdate update = GetCopyAttributes(directory.copy.attributes, options_);
     // The target's own bit gives later files the group of their project.

@@ -54,6 +54,19 @@ TEST_F(SelfCopyTest, TheSamePathInAnotherClusterIsReplaced) {
   EXPECT_EQ(other_cluster.Run({"ls"}).output, "file\n");
 }
 
+// Their attributes from the listing could undo a concurrent change.
+TEST_F(SelfCopyTest, ATreeKeepsItsDirectoriesAndSymlinksUnchanged) {
+  ASSERT_EQ(::mkdir(GetPath("tree").c_str(), 0755), 0);
+  ASSERT_EQ(::mkdir(GetPath("tree/directory").c_str(), 0755), 0);
+  ASSERT_EQ(::symlink("directory", GetPath("tree/link").c_str()), 0);
+  const Client client = cluster().Connect();
+  const auto change_time_ns = GetValue(client.Stat("/tree/directory")).change_time_ns;
+  const ino_t link_id = GetAttributes(GetPath("tree/link")).st_ino;
+  ASSERT_TRUE(IsOk(cluster().Run({"cp", "-rp", "sf:/tree", "sf:/"})));
+  EXPECT_EQ(GetValue(client.Stat("/tree/directory")).change_time_ns, change_time_ns);
+  EXPECT_EQ(GetAttributes(GetSecondPath("tree/link")).st_ino, link_id);
+}
+
 TEST_F(SelfCopyTest, ATreeKeepsItsHardLinks) {
   ASSERT_EQ(::mkdir(GetPath("tree").c_str(), 0755), 0);
   WriteAt(OpenFile(GetPath("tree/first")), 0, "text");
