@@ -6,6 +6,7 @@
 
 #include <sstream>
 
+#include "base/crc32c.h"
 #include "base/file_descriptor.h"
 #include "base/run_on_executor.h"
 #include "base/text_file.h"
@@ -19,7 +20,18 @@ constexpr Duration kMinSaveInterval = 1s;
 // One sector, which a disk writes atomically.
 constexpr std::size_t kFileSize = 512;
 
-// A server without a readable file knows no position.
+std::string FormatPosition(const EtcdPosition& position) {
+  const EtcdChange& change = position.last_change;
+  std::string text =
+      fmt::format("{} {} {} {} {} {} {} {}", position.cluster_id, position.generation,
+                  position.revision, position.entry.term, position.entry.index, change.generation,
+                  change.revision, change.writer_id);
+  text += fmt::format(" crc32c={:08x}", ComputeCrc32c(AsBytes(text)));
+  text.resize(kFileSize, ' ');
+  return text;
+}
+
+// A server without an intact file knows no position.
 EtcdPosition LoadPosition(const std::string& path) {
   const Result<std::string> text = ReadTextFile(path, kFileSize);
   if (!text.ok()) return {};
@@ -32,17 +44,16 @@ EtcdPosition LoadPosition(const std::string& path) {
   EtcdChange& change = position.last_change;
   fields >> change.generation >> change.revision >> change.writer_id;
   if (!fields) change = {};
-  return position;
+  // The files of earlier releases have only numbers.
+  const bool has_checksum = text->find_first_not_of("0123456789 \n") != std::string::npos;
+  if (!has_checksum || *text == FormatPosition(position)) return position;
+  spdlog::warn("ignoring {}, because its checksum is wrong", path);
+  return {};
 }
 
 // It overwrites the file, because a rename would also flush the file system's journal.
 Status WritePosition(const std::string& path, const EtcdPosition& position) {
-  const EtcdChange& change = position.last_change;
-  std::string text =
-      fmt::format("{} {} {} {} {} {} {} {}", position.cluster_id, position.generation,
-                  position.revision, position.entry.term, position.entry.index, change.generation,
-                  change.revision, change.writer_id);
-  text.resize(kFileSize, ' ');
+  const std::string text = FormatPosition(position);
   const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_DSYNC | O_CLOEXEC));
   if (!file.is_valid()) return WriteTextFile(path, text);
   return WriteFully(file.get(), AsBytes(text)) ? Status() : MakeSystemError("write " + path);

@@ -2,6 +2,7 @@
 #include <filesystem>
 #include <future>
 #include <set>
+#include <sstream>
 
 #include "base/text_file.h"
 #include "cluster/migration_steps.h"
@@ -112,6 +113,22 @@ TEST(LifecycleTest, ServersRejoinAfterEtcdIsRestoredFromAnOlderBackup) {
   RestoreEtcd(cluster);
   EXPECT_TRUE(IsOk(cluster.Run(kReadPhase)));
   EXPECT_TRUE(IsOk(cluster.Run({"bench", "--total-size", "16MiB"})));
+}
+
+TEST(LifecycleTest, ADamagedEtcdPositionIsNoEvidenceOfARollback) {
+  const TestCluster cluster({"--servers", "2"});
+  ASSERT_TRUE(IsOk(cluster.Run({"mkdir", "sf:/first"})));
+  cluster.Stop(Server(1));
+  const std::string path = cluster.GetDataDirectory(Server(1)) + "/etcd_position";
+  std::string text = GetValue(ReadTextFile(path));
+  std::istringstream fields(text);
+  std::string field;
+  for (int index = 0; index < 8; ++index) fields >> field;
+  // The last digit of the writer id.
+  text.at(static_cast<std::size_t>(fields.tellg()) - 1) ^= 1;
+  ASSERT_TRUE(IsOk(WriteTextFile(path, text)));
+  cluster.Up();
+  EXPECT_TRUE(IsOk(cluster.Run({"mkdir", "sf:/second"})));
 }
 
 TEST(LifecycleTest, UpRefusesToStartWithoutTheDisks) {
