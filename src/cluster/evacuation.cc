@@ -153,48 +153,6 @@ Result<ClusterSnapshot> TakeSnapshotWithServer(ClusterMonitor& monitor, ServerId
   return MakeError(ENXIO, "server {} is not in the cluster", server);
 }
 
-// The request is conditional on the view that was checked, so concurrent drains see each other.
-// Returns whether the other servers were scrubbed while the disk of `server` served.
-Result<bool> StartEvacuation(ClusterMonitor& monitor, ServerId server,
-                             const std::vector<ListedFile>& files,
-                             const std::function<Status(const RebuildStatus&)>& on_progress) {
-  std::vector<std::uint64_t> data_sizes;
-  for (bool is_scrubbed = false;;) {
-    SF_ASSIGN_OR_RETURN(const ClusterSnapshot snapshot, TakeSnapshotWithServer(monitor, server));
-    SF_RETURN_IF_ERROR(snapshot.metadata_status);
-    const ServerSnapshot& drained = *snapshot.FindServer(server);
-    if (drained.info.shard.is_evacuating) return is_scrubbed;
-    if (data_sizes.empty() && drained.info.HasLiveDisk() && drained.IsServing()) {
-      SF_ASSIGN_OR_RETURN(data_sizes, QueryDataSizes(monitor, drained.info, files));
-    }
-    SF_RETURN_IF_ERROR(CheckCluster(snapshot, drained, files, data_sizes));
-    if (drained.info.HasLiveDisk() && !std::exchange(is_scrubbed, true)) {
-      SF_RETURN_IF_ERROR(ScrubOtherServers(monitor, snapshot.view, server, on_progress));
-      continue;
-    }
-    const SetDrainingRequest request{
-        .server = server, .evacuates = true, .expected_view_revision = snapshot.view.revision};
-    Status status = monitor.CallMeta(request, kCallTimeout).status();
-    if (status.ok()) return is_scrubbed;
-    if (status.code() != kPreconditionError) return status;
-  }
-}
-
-// Returns false if the rebuild is blocked by data that only the withdrawn disk can restore.
-Result<bool> WaitForRebuild(ClusterMonitor& monitor, ServerId server,
-                            const std::function<Status(const RebuildStatus&)>& on_progress) {
-  for (;; std::this_thread::sleep_for(kPollInterval)) {
-    SF_ASSIGN_OR_RETURN(const ClusterSnapshot snapshot, TakeSnapshotWithServer(monitor, server));
-    const ServerSnapshot* drained = snapshot.FindServer(server);
-    const ShardState& shard = drained->info.shard;
-    if (snapshot.metadata_status.ok() && !shard.is_evacuating) return MakeCancellationError(server);
-    if (shard.is_rebuilt && drained->info.IsActing()) return true;
-    if (std::ranges::any_of(snapshot.servers, &ServerSnapshot::GetBlockedFile)) return false;
-    SF_RETURN_IF_ERROR(
-        on_progress(drained->status.ok() ? drained->status->rebuild : RebuildStatus()));
-  }
-}
-
 // The rebuild of a dead server continues without the data that it cannot recover, and only that
 // disk may have it. Servers remember such losses only in memory, so this scrubs first.
 Result<bool> HasDamagedFile(ClusterMonitor& monitor, ServerId drained,
@@ -219,6 +177,79 @@ Result<bool> HasDamagedFile(ClusterMonitor& monitor, ServerId drained,
   return std::ranges::any_of(files, [&](const ListedFile& file) {
     return std::ranges::binary_search(damaged.files, file.id, {}, &ListedFile::id);
   });
+}
+
+// The disk of a rebuilt or returning server may still restore a damaged file, but only together
+// with the records that the move would leave behind.
+Status ScrubBeforeMove(ClusterMonitor& monitor, const ClusterView& view, ServerId drained,
+                       const std::vector<ListedFile>& files,
+                       const std::function<Status(const RebuildStatus&)>& on_progress) {
+  const auto other = std::ranges::find_if(view.servers, [&](const ServerInfo& server) {
+    return server.id != drained && !server.shard.is_retired &&
+           (server.shard.is_rebuilt || server.needs_repair);
+  });
+  if (other == view.servers.end()) return ScrubOtherServers(monitor, view, drained, on_progress);
+  SF_ASSIGN_OR_RETURN(const bool may_need_disk,
+                      HasDamagedFile(monitor, drained, files, on_progress));
+  if (!may_need_disk) return {};
+  return MakeError(EIO,
+                   "a damaged file may need the disks of both server {} and server {}; make the "
+                   "latter healthy, or replace the files that \"stripeflow damaged\" lists",
+                   drained, other->id);
+}
+
+// Whether a server has been rebuilt since `scrubbed_view`, other than by a drain.
+Result<bool> HasNewlyRebuiltServer(ClusterMonitor& monitor, const ClusterView& scrubbed_view) {
+  SF_ASSIGN_OR_RETURN(const ClusterView view,
+                      monitor.CallMeta(GetClusterViewRequest(), kCallTimeout));
+  return std::ranges::any_of(view.servers, [&](const ServerInfo& server) {
+    const ServerInfo* earlier = scrubbed_view.FindServer(server.id);
+    return server.shard.is_rebuilt && !server.shard.is_evacuating && !server.shard.is_retired &&
+           earlier != nullptr && !earlier->shard.is_rebuilt;
+  });
+}
+
+// The request is conditional on the view that was checked, so concurrent drains see each other.
+// Returns the view from before the scrub, if one ran while the disk of `server` served.
+Result<std::optional<ClusterView>> StartEvacuation(
+    ClusterMonitor& monitor, ServerId server, const std::vector<ListedFile>& files,
+    const std::function<Status(const RebuildStatus&)>& on_progress) {
+  std::vector<std::uint64_t> data_sizes;
+  for (std::optional<ClusterView> scrubbed_view;;) {
+    SF_ASSIGN_OR_RETURN(const ClusterSnapshot snapshot, TakeSnapshotWithServer(monitor, server));
+    SF_RETURN_IF_ERROR(snapshot.metadata_status);
+    const ServerSnapshot& drained = *snapshot.FindServer(server);
+    if (drained.info.shard.is_evacuating) return scrubbed_view;
+    if (data_sizes.empty() && drained.info.HasLiveDisk() && drained.IsServing()) {
+      SF_ASSIGN_OR_RETURN(data_sizes, QueryDataSizes(monitor, drained.info, files));
+    }
+    SF_RETURN_IF_ERROR(CheckCluster(snapshot, drained, files, data_sizes));
+    if (drained.info.HasLiveDisk() && !scrubbed_view) {
+      SF_RETURN_IF_ERROR(ScrubBeforeMove(monitor, snapshot.view, server, files, on_progress));
+      scrubbed_view = snapshot.view;
+      continue;
+    }
+    const SetDrainingRequest request{
+        .server = server, .evacuates = true, .expected_view_revision = snapshot.view.revision};
+    Status status = monitor.CallMeta(request, kCallTimeout).status();
+    if (status.ok()) return scrubbed_view;
+    if (status.code() != kPreconditionError) return status;
+  }
+}
+
+// Returns false if the rebuild is blocked by data that only the withdrawn disk can restore.
+Result<bool> WaitForRebuild(ClusterMonitor& monitor, ServerId server,
+                            const std::function<Status(const RebuildStatus&)>& on_progress) {
+  for (;; std::this_thread::sleep_for(kPollInterval)) {
+    SF_ASSIGN_OR_RETURN(const ClusterSnapshot snapshot, TakeSnapshotWithServer(monitor, server));
+    const ServerSnapshot* drained = snapshot.FindServer(server);
+    const ShardState& shard = drained->info.shard;
+    if (snapshot.metadata_status.ok() && !shard.is_evacuating) return MakeCancellationError(server);
+    if (shard.is_rebuilt && drained->info.IsActing()) return true;
+    if (std::ranges::any_of(snapshot.servers, &ServerSnapshot::GetBlockedFile)) return false;
+    SF_RETURN_IF_ERROR(
+        on_progress(drained->status.ok() ? drained->status->rebuild : RebuildStatus()));
+  }
 }
 
 // Takes the withdrawn disk back into service. The server keeps draining.
@@ -254,11 +285,14 @@ Status EvacuateServer(ClusterMonitor& monitor, ServerId server,
                       const std::vector<ListedFile>& files,
                       const std::function<Status(const RebuildStatus&)>& on_progress) {
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-    SF_ASSIGN_OR_RETURN(const bool is_scrubbed,
+    SF_ASSIGN_OR_RETURN(const auto scrubbed_view,
                         StartEvacuation(monitor, server, files, on_progress));
     SF_ASSIGN_OR_RETURN(const bool is_rebuilt, WaitForRebuild(monitor, server, on_progress));
     if (is_rebuilt) {
-      if (is_scrubbed) return {};
+      if (scrubbed_view) {
+        SF_ASSIGN_OR_RETURN(const bool needs_scrub, HasNewlyRebuiltServer(monitor, *scrubbed_view));
+        if (!needs_scrub) return {};
+      }
       SF_ASSIGN_OR_RETURN(const bool may_need_disk,
                           HasDamagedFile(monitor, server, files, on_progress));
       if (!may_need_disk) return {};

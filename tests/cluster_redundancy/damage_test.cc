@@ -4,6 +4,8 @@
 #include "base/crc32c.h"
 #include "base/text_file.h"
 #include "cluster/cluster_monitor.h"
+#include "cluster/drain.h"
+#include "cluster/evacuation.h"
 #include "cluster_redundancy/disk_faults.h"
 #include "cluster_redundancy/modeled_file.h"
 
@@ -111,6 +113,50 @@ TEST(DamageTest, ADrainKeepsADeadServerThatItsRebuildCouldNotReplace) {
   EXPECT_TRUE(
       FailsWith(cluster.Run({"server", "drain", "--migrate", "--id", std::to_string(dead_server)}),
                 "cannot be rebuilt without the disk"));
+  cluster.Up();
+  cluster.WaitUntilHealthy();
+  EXPECT_TRUE(file.Verify(cluster.Connect()));
+}
+
+using DamagedDrainTest = ::testing::TestWithParam<bool>;
+INSTANTIATE_TEST_SUITE_P(BeforeAndAfterScrub, DamagedDrainTest, ::testing::Bool());
+
+TEST_P(DamagedDrainTest, ADrainKeepsTheParityThatTheDiskOfARebuiltServerNeeds) {
+  constexpr int kServerCount = 5;
+  Arguments arguments = GetClusterArguments(kServerCount, "parity", 128 * kMiB);
+  arguments.insert(arguments.end(), {"--rebuild-delay", "1s"});
+  const bool is_damaged_after_scrub = GetParam();
+  const TestCluster cluster(arguments);
+  ModeledFile file(cluster.Connect(), "/file", 1, /*stripe_count=*/2);
+  file.Write(0, 2 * kUnitSize);
+  const std::vector<std::uint32_t> servers = GetValue(cluster.Connect().Stat("/file")).servers;
+  ByteVector parity(32);
+  for (std::size_t index = 0; index < parity.size(); ++index)
+    parity[index] = file.contents()[index] ^ file.contents()[kUnitSize + index];
+  const auto holder = std::ranges::find_if(servers, [&](std::uint32_t server) {
+    const std::string path = cluster.GetDataDirectory(Server(server)) + "/log";
+    return GetValue(ReadTextFile(path, kGiB)).find(AsString(parity)) != std::string::npos;
+  });
+  ASSERT_NE(holder, servers.end());
+  const auto damage_file = [&] {
+    FlipBitOfUnit(cluster, file, 0);
+    cluster.WaitUntilHealthy();
+    cluster.Kill(Server(servers[1]));
+    EXPECT_TRUE(WaitUntil(
+        [&] { return cluster.GetStatus()["servers"][servers[1]]["state"] == "rebuilt"; }, 5min));
+  };
+  if (!is_damaged_after_scrub) damage_file();
+  int page_count = 0;
+  const auto on_progress = [&](const RebuildStatus& /*rebuild*/) {
+    // The scrub of each other server has one page.
+    if (++page_count == kServerCount - 1 && is_damaged_after_scrub) damage_file();
+    return Status();
+  };
+  const auto monitor = GetValue(ClusterMonitor::Create(cluster.GetConfigPath()));
+  GetValue(monitor->CallMeta(SetDrainingRequest{*holder, true}, 1min));
+  const std::vector<ListedFile> files = GetValue(ListFilesOfServer(*monitor, *holder));
+  EXPECT_THAT(EvacuateServer(*monitor, *holder, files, on_progress).message(),
+              ::testing::HasSubstr("a damaged file may need"));
   cluster.Up();
   cluster.WaitUntilHealthy();
   EXPECT_TRUE(file.Verify(cluster.Connect()));
