@@ -29,6 +29,8 @@ constexpr Duration kAnnouncementTime = 3s;
 constexpr Duration kEmptyAnnouncementTime = 15s;
 // A member does not answer between its check and the start of etcd.
 constexpr Duration kMinAbsenceTime = 3s;
+// In this time, running members elect a leader if they can, and ask for votes otherwise.
+constexpr Duration kElectionTime = 6s;
 
 enum class PeerState : std::uint8_t { kEmpty, kWaiting, kCatchingUp, kRunning };
 
@@ -123,6 +125,9 @@ class StartupCheck {
     if (std::exchange(answer_count_, survey.peers.size()) != answer_count_) {
       answer_count_change_time_ = loop_->Now();
     }
+    if (std::exchange(running_count_, survey.Count(PeerState::kRunning)) != running_count_) {
+      running_count_change_time_ = loop_->Now();
+    }
     return survey;
   }
 
@@ -182,16 +187,21 @@ class StartupCheck {
   }
 
   Result<StartupPlan> CheckVoteIsSafe(const PeerSurvey& survey) {
-    const std::size_t running_count = survey.Count(PeerState::kRunning);
+    const bool is_election_overdue = loop_->Now() - running_count_change_time_ >= kElectionTime;
     const bool is_current = CheckReachesCommittedPosition(data_.log_end).ok();
-    if (running_count >= majority_count_) {
+    if (running_count_ >= majority_count_) {
       const Status status = JoinServingMajority(survey);
       if (status.ok()) return StartupPlan();
-      // The others may be unable to reach each other.
-      if (IsFinal(status) || !is_current) return status;
-    } else if (running_count + survey.Count(PeerState::kCatchingUp) >= majority_count_) {
+      // The others may be unable to reach each other, or to flush.
+      if (IsFinal(status) || (!is_current && !is_election_overdue)) return status;
+    } else if (running_count_ + survey.Count(PeerState::kCatchingUp) >= majority_count_) {
       return MakeError(EAGAIN, "another member to catch up");
     }
+    const auto has_log_end = [&](const Peer& peer) {
+      return peer.state != PeerState::kEmpty && FindLogEnd(peer).has_value();
+    };
+    const std::size_t known_log_count = std::ranges::count_if(survey.peers, has_log_end) + 1;
+    Status absence = survey.failure;
     LogSource longest{.log_end = data_.log_end};
     for (const Peer& peer : survey.peers) {
       const std::string& address = member_.peer_addresses[peer.index];
@@ -201,19 +211,24 @@ class StartupCheck {
       }
       if (peer.state != PeerState::kRunning) continue;
       const std::optional<RaftPosition> log_end = FindLogEnd(peer);
-      if (!log_end) return MakeError(EAGAIN, "the member at {} to ask for a vote", address);
-      if (*log_end > longest.log_end) longest = {GetMemberId(peer), *log_end};
+      if (!log_end) {
+        // A member with a hung disk answers but never asks, so it counts as absent.
+        absence = MakeError(EAGAIN, "the member at {} to ask for a vote", address);
+        if (!is_election_overdue || known_log_count < majority_count_) return absence;
+      } else if (*log_end > longest.log_end) {
+        longest = {GetMemberId(peer), *log_end};
+      }
     }
     if (is_current) return StartupPlan();
     StartupPlan plan;
     if (longest.log_end != data_.log_end) plan.log_source = longest;
-    if (survey.failure.ok()) return plan;
+    if (absence.ok()) return plan;
     if (plan.log_source && loop_->Now() - answer_count_change_time_ < kMinAbsenceTime) {
-      return survey.failure;
+      return absence;
     }
     const Status status = CheckReachesCommittedPosition(longest.log_end);
     if (status.ok()) return plan;
-    return MakeError(EAGAIN, "{}; {}", survey.failure.message(), status.message());
+    return MakeError(EAGAIN, "{}; {}", absence.message(), status.message());
   }
 
   Status CheckReachesCommittedPosition(RaftPosition log_end) const {
@@ -294,6 +309,8 @@ class StartupCheck {
   std::map<std::size_t, RaftPosition> restarted_log_ends_;
   std::size_t answer_count_ = 0;
   TimePoint answer_count_change_time_;
+  std::size_t running_count_ = 0;
+  TimePoint running_count_change_time_;
 };
 
 Result<EtcdMember> PrepareMember(EtcdMember member) {

@@ -1,3 +1,4 @@
+#include <httplib.h>
 #include <sched.h>
 #include <sys/mount.h>
 
@@ -12,6 +13,7 @@
 #include "etcd/etcd_member.h"
 #include "etcd/member_directory.h"
 #include "etcd/rollback_record.h"
+#include "etcd/startup_listener.h"
 #include "etcd/write_ahead_log.h"
 
 namespace stripeflow::test {
@@ -95,6 +97,14 @@ class EtcdMemberTest : public EtcdFixture {
                             .data_directory = cluster_.GetDataDirectory(Etcd(index)),
                             .certificate_directory = GetCertificateDirectory()};
     return std::make_unique<Subprocess>(member.GetArguments());
+  }
+  // Like a member with a hung disk, it lists the members and takes no part in Raft.
+  std::unique_ptr<HttpListener> StartHungMember(std::uint32_t index) const {
+    const CertificatePaths paths(GetCertificateDirectory());
+    auto server =
+        std::make_unique<httplib::SSLServer>(paths.certificate.c_str(), paths.private_key.c_str());
+    server->Get(kMemberListPath, [](const auto&, httplib::Response& reply) { reply.body = "[]"; });
+    return GetValue(HttpListener::Create(std::move(server), addresses_.etcd_peers[index]));
   }
   // Whether `stripeflow etcd` has ended its check, and has replaced itself or started a child.
   bool HasStartedEtcd(ProcessName member) const {
@@ -247,6 +257,29 @@ TEST_F(EtcdMemberTest, ASnapshotCatchesUpFromTheOnlyOtherMember) {
   PutSnapshotBack(Etcd(1));
   cluster_.Start(Etcd(1));
   EXPECT_TRUE(IsOk(cluster_.Run({"rm", "-r", "sf:/new"})));
+}
+
+TEST_F(EtcdMemberTest, AMemberThatLagsCatchesUpBesideAHungMember) {
+  cluster_.Kill(Etcd(2));
+  ASSERT_TRUE(IsOk(cluster_.Run({"mkdir", "sf:/new"})));
+  cluster_.Kill(Etcd(1));
+  const auto hung_member = StartHungMember(1);
+  cluster_.Start(Etcd(2));
+  ASSERT_TRUE(WaitUntil([&] { return IsServing(2); }));
+  EXPECT_TRUE(IsOk(cluster_.Run({"stat", "sf:/new"})));
+}
+
+TEST_F(EtcdMemberTest, ASnapshotWaitsForAHungMemberWithTheOnlyCurrentLog) {
+  CommitWithoutMember2();
+  PutSnapshotBack(Etcd(1));
+  auto hung_member = StartHungMember(0);
+  const auto lagging_member = StartWithoutCheck(2);
+  cluster_.Start(Etcd(1));
+  ASSERT_TRUE(WaitForMessage(Etcd(1), "to ask for a vote; the longest log ends"));
+  EXPECT_FALSE(IsServing(2));
+  hung_member.reset();
+  cluster_.Start(Etcd(0));
+  EXPECT_TRUE(IsOk(cluster_.Run({"stat", "sf:/new"})));
 }
 
 // After 10,000 entries, a member drops all but the last 5,000, and sends its database instead.
