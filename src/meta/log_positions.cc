@@ -3,7 +3,8 @@
 namespace stripeflow::meta {
 namespace {
 
-Task<Status> WritePeers(Operation& operation, const PublishPositionRequest& request) {
+// Returns false and changes nothing if the incarnation of a peer is outdated.
+Task<Result<bool>> WritePeers(Operation& operation, const PublishPositionRequest& request) {
   if (request.peers.size() > kMaxPositionPeerCount) {
     co_return MakeError(EINVAL, "peer_count={} exceeds {}", request.peers.size(),
                         kMaxPositionPeerCount);
@@ -14,19 +15,20 @@ Task<Status> WritePeers(Operation& operation, const PublishPositionRequest& requ
   SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::move(keys)));
   SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await operation.Read<PositionPeers>(key));
   // Requests can arrive out of order.
-  if (request.view_revision <= stored.value.view_revision) co_return Status();
+  if (request.view_revision <= stored.value.view_revision) co_return true;
   PositionPeers record{request.view_revision};
   for (const PositionPeer& peer : request.peers) {
-    SF_CO_ASSIGN_OR_RETURN(const auto server, co_await ReadValue<ServerRecord>(
-                                                  operation.store(), kServers.GetKey(peer.server)));
-    const bool is_current = server.value.incarnation == peer.incarnation;
-    record.peers.push_back({peer.server, peer.incarnation, is_current ? server.value.disk_id : 0});
+    SF_CO_ASSIGN_OR_RETURN(const auto server,
+                           co_await operation.Read<ServerRecord>(kServers.GetKey(peer.server)));
+    if (server.value.incarnation != peer.incarnation) co_return false;
+    record.peers.push_back({peer.server, peer.incarnation, server.value.disk_id});
   }
   operation.Write(key, record);
-  co_return Status();
+  co_return true;
 }
 
-Task<Result<Revision>> WritePosition(Operation& operation, const PublishPositionRequest& request) {
+Task<Result<Revision>> WritePosition(Operation& operation, const PublishPositionRequest& request,
+                                     bool& has_outdated_peer) {
   const std::string key = kLogPositions.GetKey(request.server);
   LogPosition position = request.position;
   if (request.previous_revision > 0 && !operation.is_retry()) {
@@ -42,7 +44,10 @@ Task<Result<Revision>> WritePosition(Operation& operation, const PublishPosition
     SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await operation.Read<LogPosition>(key));
     position = std::max(position, stored.value);
   }
-  if (request.view_revision != 0) SF_CO_RETURN_IF_ERROR(co_await WritePeers(operation, request));
+  if (request.view_revision != 0) {
+    SF_CO_ASSIGN_OR_RETURN(const bool is_recorded, co_await WritePeers(operation, request));
+    has_outdated_peer = !is_recorded;
+  }
   operation.Write(key, position);
   co_return kCommitRevision;
 }
@@ -51,10 +56,12 @@ Task<Result<Revision>> WritePosition(Operation& operation, const PublishPosition
 
 Task<Result<PublishPositionReply>> PublishPosition(OperationRunner& runner,
                                                    PublishPositionRequest request) {
-  auto write =
-      runner.Run<Revision>([&](Operation& operation) { return WritePosition(operation, request); });
-  SF_CO_ASSIGN_OR_RETURN(const Revision revision, co_await write);
-  co_return PublishPositionReply{revision};
+  PublishPositionReply reply;
+  auto write = runner.Run<Revision>([&](Operation& operation) {
+    return WritePosition(operation, request, reply.has_outdated_peer);
+  });
+  SF_CO_ASSIGN_OR_RETURN(reply.revision, co_await write);
+  co_return reply;
 }
 
 Task<Result<PositionPeers>> GetPositionPeers(KeyValueStore& store,

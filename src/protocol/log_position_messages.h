@@ -14,15 +14,16 @@ inline std::size_t GetSkippablePeerCount(std::size_t peer_count) { return peer_c
 struct PositionPeer {
   ServerId server = 0;
   Incarnation incarnation = 0;
-  // Set by the metadata service, unless `incarnation` is outdated.
-  std::uint64_t disk_id = 0;
+  std::uint64_t disk_id = 0;  // Set by the metadata service.
   SF_FIELDS(server, incarnation, disk_id)
   bool operator==(const PositionPeer&) const = default;
 };
 
 struct PublishPositionReply {
   Revision revision = 0;
-  SF_FIELDS(revision)
+  // A peer has registered again, so its disk is unknown and the earlier PositionPeers stay.
+  bool has_outdated_peer = false;
+  SF_FIELDS(revision, has_outdated_peer)
 };
 
 // To the metadata service. The server's next registration is stale if its log ends before

@@ -85,7 +85,7 @@ Task<LogPosition> QueryPeerPositions(MetaClient& meta, Network& network,
       const auto reply = co_await QueryPeer(meta, network, options, peer.server, disk_id);
       if (reply.ok()) {
         position = std::max(position, reply->position);
-        if (peer.disk_id != 0 && reply->disk_id == peer.disk_id &&
+        if (reply->disk_id == peer.disk_id &&
             ++answer_count > GetSkippablePeerCount(record->peers.size()))
           deadline = std::min(deadline, loop.Now() + kLateAnswerTimeout);
         break;

@@ -80,10 +80,14 @@ Task<> PositionPublisher::PublishInEtcd() {
       const auto reply = co_await meta_.Call(request, send_time + call_timeout_);
       last_latency_ = loop_.Now() - send_time;
       request.previous_revision = reply.ok() ? reply->revision : 0;
-      if (reply.ok()) break;
+      if (reply.ok()) {
+        if (!reply->has_outdated_peer) recorded_peers = request.peers;
+        break;
+      }
       co_await SleepFor(loop_, kRetryDelay);
     }
-    recorded_peers = request.peers;
+    // A refused list is chosen again from the next view.
+    request.peers = recorded_peers.value_or(std::vector<PositionPeer>());
     ConfirmPosition(request.position);
   }
 }

@@ -1,3 +1,4 @@
+#include "protocol/log_position_messages.h"
 #include "simulation/cluster/store_contents.h"
 #include "simulation/scenario.h"
 
@@ -95,6 +96,40 @@ TEST(ShortRollbackTest, AStartAfterAMetadataOutageWaitsForAPeerWithItsPosition) 
   replaced_peer.options().accepts_data_loss = true;
   replaced_peer.Start();
   ExpectRefusalOncePeerStarts(scenario, home, scenario.GetHome(file, 2 * kStripeSize));
+}
+
+// The replacement cannot register before the crashed server is live.
+TEST(ShortRollbackTest, APeerThatRestartsWhileItIsChosenConfirmsTheDiskBesideALostOne) {
+  Scenario scenario(
+      {.server_count = 4, .meta_count = 1, .lease_duration = 10s, .has_failover = false});
+  TrackedFile& file = CreateIdleFile(scenario);
+  ServerNode& server = *scenario.servers()[0];
+  const std::string meta_host = scenario.metas()[0]->host();
+  const auto get_peers_revision = [&] {
+    return scenario.ReadEtcdValue<PositionPeers>(meta::kPositionPeers.GetKey(0)).view_revision;
+  };
+  const Revision initial_revision = get_peers_revision();
+
+  // Delays the view without server 3 until server 2 has another incarnation.
+  scenario.servers()[3]->Kill();
+  scenario.RunFor(20ms);
+  scenario.fabric().HoldBytes(meta_host, server.host());
+  scenario.RunFor(2 * kHeartbeatInterval);
+  scenario.servers()[2]->Kill();
+  scenario.servers()[2]->Start();
+  scenario.RunFor(2 * kHeartbeatInterval);
+  ASSERT_EQ(get_peers_revision(), initial_revision);
+  scenario.fabric().ReleaseBytes(meta_host, server.host());
+  ASSERT_TRUE(
+      scenario.simulator.RunUntil([&] { return get_peers_revision() != initial_revision; }));
+
+  server.Kill();
+  scenario.servers()[1]->CutPower();
+  scenario.ReplaceServer(1);
+  server.Start();
+  scenario.servers()[3]->Start();
+  ASSERT_TRUE(scenario.RunUntilHealthy());
+  EXPECT_EQ(scenario.Read(file, kUnit).size(), kUnit.size);
 }
 
 TEST(ShortRollbackTest, APeerWhoseLeaseHasExpiredConfirmsNoWrite) {
