@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "meta/event_compactor.h"
 #include "meta/file_id_floor.h"
 #include "meta/membership_snapshot.h"
 #include "meta/skipped_files.h"
@@ -18,21 +19,30 @@ constexpr Revision kRevisionGap = 4096;
 // Each server takes up to seven operations.
 constexpr std::size_t kBatchServerCount = kMaxTransactionOperationCount / 8;
 
+struct ReportRecord {
+  Incarnation incarnation = 0;
+  bool has_snapshot = false;
+  SF_FIELDS(incarnation, has_snapshot)
+};
+
 // The disk with the latest registration among those that have reported for one server.
 struct ReportedDisk {
   std::uint64_t id = 0;
   Incarnation incarnation = 0;
+  bool has_snapshot = false;  // On any of those disks.
 };
 using ReporterMap = std::map<std::uint64_t, ReportedDisk>;
 
 ReporterMap ParseReports(const RangeResult& reports) {
   ReporterMap reporters;
   for (const KeyValue& report : reports.entries) {
-    const Result<Incarnation> incarnation = DecodeValue<Incarnation>(report);
-    if (!incarnation.ok()) continue;  // It has format 4, so its server reports again.
+    const Result<ReportRecord> record = DecodeValue<ReportRecord>(report);
+    if (!record.ok()) continue;  // It has an earlier format, so its server reports again.
     ReportedDisk& disk = reporters[kRestoreReports.ParseId(report.key)];
-    if (*incarnation > disk.incarnation)
-      disk = {kRestoreReports.ParseId(report.key, 1), *incarnation};
+    disk.has_snapshot |= record->has_snapshot;
+    if (record->incarnation <= disk.incarnation) continue;
+    disk.id = kRestoreReports.ParseId(report.key, 1);
+    disk.incarnation = record->incarnation;
   }
   return reporters;
 }
@@ -51,7 +61,7 @@ void AddReplacement(SnapshotEntry& entry, const ReportedDisk& disk,
 }
 
 // Returns the servers that have not reported, unless the other reports are sufficient. Some server
-// of the final membership must be among the reporters.
+// of the final membership must have reported a snapshot.
 std::vector<ServerId> FindAwaitedServers(const MembershipSnapshot& snapshot,
                                          const ReporterMap& reporters, Redundancy redundancy) {
   std::vector<SnapshotEntry> members = snapshot.entries;
@@ -69,7 +79,7 @@ std::vector<ServerId> FindAwaitedServers(const MembershipSnapshot& snapshot,
     const std::string domain = has_domains ? entry.domain.name : std::to_string(entry.id);
     domains.insert(domain);
     if (reporters.contains(entry.id)) {
-      reported_domains.insert(domain);
+      if (reporters.at(entry.id).has_snapshot) reported_domains.insert(domain);
     } else if (!entry.shard.state.is_rebuilt) {
       missing_servers.push_back(entry.id);
       missing_domains.insert(domain);
@@ -137,13 +147,12 @@ Task<Status> RetainUnknownFiles(Operation& operation, RestoreRecord& restore, co
 Task<Result<EmptyReply>> StoreReport(Operation& operation, const ReportMembershipRequest& request) {
   SF_CO_ASSIGN_OR_RETURN(const auto restore, co_await operation.Read<RestoreRecord>(kRestoreKey));
   if (!restore.value.is_pending || restore.value.rewritten_count != 0) co_return EmptyReply();
-  operation.Write(kRestoreReports.GetKey(request.server, request.disk_id),
-                  request.disk_incarnation);
   const auto snapshot = DecodeValue<MembershipSnapshot>({.value = request.snapshot});
-  if (!snapshot.ok() || snapshot->format_version > kFormatVersion ||
-      snapshot->cluster_id != request.cluster_id) {
-    co_return EmptyReply();
-  }
+  const bool has_snapshot = snapshot.ok() && snapshot->format_version <= kFormatVersion &&
+                            snapshot->cluster_id == request.cluster_id;
+  operation.Write(kRestoreReports.GetKey(request.server, request.disk_id),
+                  ReportRecord{request.disk_incarnation, has_snapshot});
+  if (!has_snapshot) co_return EmptyReply();
   SF_CO_ASSIGN_OR_RETURN(const auto latest,
                          co_await operation.Read<MembershipSnapshot>(kRestoreSnapshotKey));
   if (std::pair(snapshot->generation, snapshot->revision) >
@@ -206,11 +215,9 @@ Task<Result<EmptyReply>> RestoreManager::AddReport(ReportMembershipRequest reque
   if (request.cluster_id != views_.settings().cluster_id) {
     co_return MakeError(EMEDIUMTYPE, "cluster_id={:x} is not this cluster's", request.cluster_id);
   }
-  SF_CO_ASSIGN_OR_RETURN(
-      const auto report,
-      co_await ReadValue<Incarnation>(runner_.store(),
-                                      kRestoreReports.GetKey(request.server, request.disk_id)));
-  if (report.exists() || !guard_.is_restore_pending()) co_return EmptyReply();
+  const KeyRange key{kRestoreReports.GetKey(request.server, request.disk_id)};
+  SF_CO_ASSIGN_OR_RETURN(const RangeResult report, co_await ReadRange(runner_.store(), key));
+  if (!ParseReports(report).empty() || !guard_.is_restore_pending()) co_return EmptyReply();
   const Revision revision =
       std::min(std::max(request.witness.lease_revision, request.witness.event_revision),
                std::numeric_limits<Revision>::max() - kRevisionGap);
@@ -308,6 +315,11 @@ Task<Result<EmptyReply>> ReleaseRetainedFiles(Operation& operation,
   if (!std::exchange(restore.value.retained_ids, {}).empty()) {
     operation.Write(kRestoreKey, restore.value);
     SF_CO_RETURN_IF_ERROR(co_await ForgetSkippedFiles(operation));
+    // Only the servers with a record of such a file have got its deletion. Behind the horizon, all
+    // raise their watermarks past it.
+    SF_CO_ASSIGN_OR_RETURN(const auto last_event, co_await operation.Read<Marker>(kLastEventKey));
+    operation.Write(kEventHorizonKey, Revision{last_event.revision + 1});
+    operation.Write(kLastEventKey, Marker());
   }
   co_return EmptyReply();
 }

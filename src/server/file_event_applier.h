@@ -36,6 +36,12 @@ class FileEventApplier {
   // Applies every event that was committed before the call. Concurrent calls share their requests.
   // Returns kRetryError if that takes more than a few seconds.
   Task<Status> Synchronize();
+  // Starts the work of Synchronize. `is_synchronizing` holds until that has succeeded.
+  void StartSynchronizing() {
+    required_count_ = request_count_ + 1;
+    RequestPass();
+  }
+  bool is_synchronizing() const { return served_count_ < required_count_; }
   // Synchronize, unless the events up to `revision` are already applied.
   Task<Status> WaitForRevision(Revision revision);
   // Applies `events` without advancing applied_revision, so they are applied again in their order.
@@ -64,6 +70,7 @@ class FileEventApplier {
   // A pass serves the requests that were made before it started.
   std::uint64_t request_count_ = 0;
   std::uint64_t served_count_ = 0;
+  std::uint64_t required_count_ = 0;
   Condition pass_finished_;
   TaskScope worker_;
 };

@@ -34,10 +34,13 @@ struct ServerContext {
 
   // Returns kRetryError unless the disk is known to be current for `file` within `timeout` (I11).
   Task<Status> WaitUntilCaughtUp(FileId file, Duration timeout) const;
-  // A copy may have replaced a sealed file, and have newer bytes. A file that a restored etcd lacks
-  // may be damaged without a mark.
+  // A file that a restored etcd lacks may be damaged without a mark, until its deletion is applied.
+  bool MayHaveUnmarkedDamage() const {
+    return redundancy.MayHaveUnmarkedDamage() || events.is_synchronizing();
+  }
+  // A copy may have replaced a sealed file, and have newer bytes.
   bool NeedsExistenceCheck(const FileState& state) const {
-    return state.migration.IsSealed() || redundancy.MayHaveUnmarkedDamage();
+    return state.migration.IsSealed() || MayHaveUnmarkedDamage();
   }
   // Await this before answering from such a file. Returns ESTALE if it was replaced before the
   // call, or if etcd lacks it.

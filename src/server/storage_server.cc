@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "protocol/shard_map.h"
+#include "redundancy/damage_marker.h"
 #include "server/acting_owners.h"
 #include "server/data_path.h"
 #include "server/deletion_relay.h"
@@ -202,6 +203,9 @@ class StorageServer::Implementation {
     health_->UpdateView(view);
     if (snapshots_) snapshots_->NoteView(view);
     if (publisher_) publisher_->NoteViewChange();
+    const bool may_skip_files = MaySkipDamagedFiles(view, options_.server_id);
+    if (std::exchange(may_skip_files_, may_skip_files) && !may_skip_files)
+      events_->StartSynchronizing();
     if (data_path_) data_path_->UpdatePeers(view);
     if (!options_.IsActing()) return acting_owners_.UpdateView(view, *service_);
     const ServerInfo* self = view.FindServer(options_.server_id);
@@ -331,6 +335,7 @@ class StorageServer::Implementation {
   const std::optional<Host> host_;
   const TimePoint start_time_;
   Incarnation incarnation_ = 0;
+  bool may_skip_files_ = false;
   std::optional<ServerState> end_state_;
   std::optional<Health> return_delay_cause_;
   std::uint32_t delayed_return_count_ = options_.delayed_return_count;

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "protocol/meta_restore_messages.h"
 #include "protocol/migration_messages.h"
 #include "simulation/cluster/protection_audit.h"
 #include "simulation/scenario.h"
@@ -318,6 +319,24 @@ TEST_F(RestoreTest, ADiskThatHasJustBecomeHealthyIsNoLoss) {
   GetServer(2).ReplaceDrive({});
   Restore();
   ExpectIntactDuringAndAfterRepair();
+}
+
+TEST_F(RestoreTest, ADiskWithoutASnapshotDoesNotReplaceTheReportOfALateServer) {
+  config_.server_count = 2;
+  config_.has_failover = false;
+  Start();
+  scenario_->RepairDisk(GetServer(0), {});
+  GetServer(1).ReplaceDrive({});
+  GetServer(1).Start();
+  ASSERT_TRUE(scenario_->RunUntil([&] { return GetServer(1).GetStatus().incarnation > 1; }, 1min,
+                                  "expected a registration"));
+  GetServer(1).Kill();
+  GetServer(1).drive().contents().membership_snapshot.clear();
+  Restore({0});
+  scenario_->RunFor(5 * config_.lease_duration);
+  GetServer(0).Start();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  ExpectIntact(*file_);
 }
 
 TEST_F(RestoreTest, AnOldDiskFromAfterTheBackupIsRefusedWithoutParity) {
@@ -648,6 +667,34 @@ TEST_F(SecondRestoreTest, AnOpenFileThatTheBackupLacksReadsNoHoles) {
     ReplaceDisks({1, 2});
     newer_file_->possible_names.insert(kNoName);
     ExpectReadableExcept({0, 1, 2, 3, 4}, ESTALE);
+  }
+}
+
+// `reclaim --delete` sends no deletion to a server without a record of the file.
+TEST_F(SecondRestoreTest, AReclaimedFileReadsNoHoles) {
+  config_.redundancy = Redundancy::kNone;
+  for (const bool is_server_down : {false, true}) {
+    Start();
+    RestoreOlderBackup();
+    scenario_->history.allowances().has_lost_data = true;
+    ServerNode& home = scenario_->GetHome(*newer_file_, 0);
+    ReplaceDisks({home.id()});
+    newer_file_->possible_names.insert(kNoName);
+    const auto read_unit = [&] {
+      return scenario_->Run(scenario_->client().Read(*newer_file_, {{0, kStripeSize}}, 1min))
+          .status()
+          .code();
+    };
+    EXPECT_EQ(read_unit(), ESTALE);
+    home.drive().options().max_latency = 200ms;
+    if (is_server_down) home.Kill();
+    const ReleaseRetainedFilesRequest request;
+    SF_EXPECT_OK(scenario_->Run(scenario_->control_meta().Call(request, TimePoint::max())));
+    if (is_server_down) home.Start();
+    for (int count = 0; count < 300; ++count) {
+      ASSERT_EQ(read_unit(), ESTALE);
+      scenario_->RunFor(10ms);
+    }
   }
 }
 

@@ -15,6 +15,7 @@ class RollbackTest : public MetaFixture {
     StartServers(4);
     EXPECT_TRUE(Create("/current").ok());
     backup_ = database_;
+    snapshot_ = Call(GetMembershipSnapshotRequest())->snapshot;
     EXPECT_EQ(Rename("/current", "/previous"), 0);
     simulator_.RunFor(2 * kHeartbeatInterval);
   }
@@ -36,8 +37,8 @@ class RollbackTest : public MetaFixture {
     const auto heartbeats = std::exchange(heartbeats_, {});
     ASSERT_EQ(GetCode(AcceptRestoreRequest()), 0);
     for (const auto& [server, heartbeat] : heartbeats) {
-      const ReportMembershipRequest report{GetView().settings.cluster_id, server,
-                                           heartbeat.witness};
+      ReportMembershipRequest report{GetView().settings.cluster_id, server, heartbeat.witness};
+      report.snapshot = snapshot_;
       ASSERT_EQ(GetCode(report), 0);
     }
     for (const auto& [server, heartbeat] : heartbeats)
@@ -58,6 +59,7 @@ class RollbackTest : public MetaFixture {
   }
 
   MemoryDatabase backup_;
+  std::string snapshot_;  // Of the membership in `backup_`.
 };
 
 TEST(MembershipSnapshotTest, ASnapshotOfFormat4IsDecoded) {

@@ -1,0 +1,14 @@
+# An open file read zeros after `reclaim --delete`
+
+**Found by** an independent model-run test of the operator's tools.
+
+**Symptom.** Without parity, a file that a restored etcd lacked stayed open, and a disk was replaced. Its units gave `ESTALE` before `reclaim --delete`, and zeros after it.
+
+**Cause.** The command deleted the file only on the servers that had a record of it, and then ended the new disk's check that each file exists.
+
+**Fix.** The release of the kept files raises the horizon of the event log, so every server raises its watermark past them, an absent one at its start. A server
+keeps checking that files exist until it has done that. A deletion for all servers would have missed a file whose only records were on the lost disk.
+
+**Cost.** Each server lists its files once after a restore's `reclaim --delete`.
+
+**Test.** `SecondRestoreTest.AReclaimedFileReadsNoHoles`.
