@@ -131,11 +131,17 @@ Task<Result<EmptyReply>> RollbackGuard::AcceptRestore(bool keeps_staged_replacem
   auto accept = runner.Run<EmptyReply>([&](Operation& operation) -> Task<Result<EmptyReply>> {
     SF_CO_ASSIGN_OR_RETURN(const auto stored,
                            co_await operation.Read<RollbackRecord>(kRollbackKey));
+    if (keeps_staged_replacements && (is_rolled_back() || !stored.value.description.empty())) {
+      co_return MakeRollbackError();
+    }
     // The clock orders it after the generations that the backup lacks.
     const std::int64_t now_ns = loop_.GetUnixTimeNs();
     const std::uint64_t generation = std::max(static_cast<std::uint64_t>(now_ns / 1000),
                                               std::max(stored.value.generation, generation_) + 1);
-    operation.Write(kRollbackKey, RollbackRecord{generation, "", now_ns});
+    // Staged replacements discard no history, so an etcd member that is down has not diverged.
+    const std::int64_t rollback_time_ns =
+        keeps_staged_replacements ? stored.value.unix_time_ns : now_ns;
+    operation.Write(kRollbackKey, RollbackRecord{generation, "", rollback_time_ns});
     // etcd commits less than one transaction in a microsecond, so this exceeds the lost revisions.
     operation.Write(kRevisionFloors.GetKey(generation), Marker());
     SF_CO_ASSIGN_OR_RETURN(const auto earlier, co_await operation.Read<RestoreRecord>(kRestoreKey));

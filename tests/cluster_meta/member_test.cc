@@ -15,6 +15,7 @@
 #include "etcd/rollback_record.h"
 #include "etcd/startup_listener.h"
 #include "etcd/write_ahead_log.h"
+#include "protocol/migration_messages.h"
 
 namespace stripeflow::test {
 namespace {
@@ -321,6 +322,8 @@ TEST_F(EtcdMemberTest, AnOldDiskThatVotesIsNotServedAndTheCurrentMemberIsKept) {
   const auto meta = ConnectToMeta();
   const LookupRequest lookup{{.path = "/new"}};
   EXPECT_EQ(loop_->RunTask(meta->Call(lookup, loop_->Now() + 1s)).status().code(), ETIMEDOUT);
+  EXPECT_FALSE(
+      loop_->RunTask(meta->Call(ApplyStagedReplacementsRequest(), loop_->Now() + 1s)).ok());
   cluster_.Start(Etcd(0));
   EXPECT_TRUE(WaitForMessage(Etcd(0), "may hold changes that they lack"));
   ASSERT_TRUE(WaitUntil([&] { return !cluster_.FindPid(Etcd(0)); }));
@@ -328,6 +331,16 @@ TEST_F(EtcdMemberTest, AnOldDiskThatVotesIsNotServedAndTheCurrentMemberIsKept) {
   old_members = {};
   cluster_.Start(Etcd(0), {"--force-new-cluster"});
   EXPECT_TRUE(IsOk(cluster_.Run({"stat", "sf:/new"})));
+}
+
+TEST_F(EtcdMemberTest, AMemberThatMissedARecoveryOfCopiesJoins) {
+  cluster_.Kill(Etcd(2));
+  const auto meta = ConnectToMeta();
+  ASSERT_TRUE(
+      IsOk(loop_->RunTask(meta->Call(ApplyStagedReplacementsRequest(), loop_->Now() + 1min))));
+  cluster_.Start(Etcd(2));
+  ASSERT_TRUE(WaitUntil([&] { return IsServing(2) || !cluster_.FindPid(Etcd(2)); }));
+  EXPECT_TRUE(cluster_.FindPid(Etcd(2)));
 }
 
 TEST_F(EtcdMemberTest, MembersJoinInTurnAfterAForcedNewCluster) {
