@@ -176,7 +176,7 @@ BufferedWriter Handle::IdentifyWriter(pid_t thread_id) {
   if (std::exchange(last_writer_thread_id, thread_id) != thread_id) {
     last_writer_process_id = ReadProcessId(thread_id);
   }
-  return {id, last_writer_process_id};
+  return {id, last_writer_process_id, job.is_ambiguous ? JobConnections() : job.connections};
 }
 
 }  // namespace stripeflow::mount

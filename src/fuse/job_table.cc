@@ -90,9 +90,30 @@ bool JobConnection::Send(JobMessage message) const {
          ::send(socket_.get(), &message, sizeof(message), MSG_NOSIGNAL) > 0;
 }
 
+void JobConnection::ConfirmEnd() const {
+  const std::scoped_lock lock(mutex_);
+  has_ended_ = true;
+  if (pending_write_count_ == 0) Send(JobMessage::Create(JobMessageType::kGoodbye));
+}
+
 bool JobConnection::WaitForClose(int timeout_ms) const {
   pollfd event{socket_.get(), POLLRDHUP};
   return ::poll(&event, 1, timeout_ms) > 0;
+}
+
+PendingJobWrite::PendingJobWrite(std::shared_ptr<const JobConnection> job) {
+  const std::scoped_lock lock(job->mutex_);
+  if (job->has_ended_) return;
+  ++job->pending_write_count_;
+  job_ = std::move(job);
+}
+
+PendingJobWrite::~PendingJobWrite() {
+  if (!job_) return;
+  if (!status_.ok()) job_->Send(JobMessage::Create(JobMessageType::kFailure, status_.message()));
+  const std::scoped_lock lock(job_->mutex_);
+  if (--job_->pending_write_count_ == 0 && job_->has_ended_)
+    job_->Send(JobMessage::Create(JobMessageType::kGoodbye));
 }
 
 JobTable::JobTable(std::string_view mount_point)
@@ -147,7 +168,7 @@ void JobTable::RemoveEndedJobs(int fuse_descriptor) {
   const auto answer_if_ended = [&](const ConnectionPtr& job) {
     // After an abort, calls fail without a request. The mount then stops, and reports that.
     if (!job->WaitForClose(0) || IsAborted(fuse_descriptor)) return false;
-    job->Send(JobMessage::Create(JobMessageType::kGoodbye));
+    job->ConfirmEnd();
     return true;
   };
   const std::scoped_lock lock(mutex_);

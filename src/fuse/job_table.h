@@ -21,6 +21,8 @@ class JobConnection {
 
   // Returns false if the job has ended, or if its queue is full of earlier failures.
   bool Send(JobMessage message) const;
+  // Sends kGoodbye once the job has no PendingJobWrite.
+  void ConfirmEnd() const;
   // Returns whether the job has closed the connection, after waiting up to `timeout_ms` for that.
   bool WaitForClose(int timeout_ms) const;
   int descriptor() const { return socket_.get(); }
@@ -28,8 +30,29 @@ class JobConnection {
   const ucred& credentials() const { return credentials_; }
 
  private:
+  friend class PendingJobWrite;
+
   FileDescriptor socket_;
   ucred credentials_{};
+  mutable std::mutex mutex_;
+  mutable std::size_t pending_write_count_ = 0;
+  mutable bool has_ended_ = false;
+};
+
+// Delays the end of a job until a buffered write has ended, since no close may follow it. The job
+// fails on destruction, unless the write has succeeded.
+class PendingJobWrite {
+ public:
+  explicit PendingJobWrite(std::shared_ptr<const JobConnection> job);
+  PendingJobWrite(const PendingJobWrite&) = delete;
+  PendingJobWrite& operator=(const PendingJobWrite&) = delete;
+  ~PendingJobWrite();
+
+  void SetStatus(Status status) { status_ = std::move(status); }
+
+ private:
+  std::shared_ptr<const JobConnection> job_;  // Null if it had ended before the write.
+  Status status_{EIO, "the mount stopped before a buffered write was stored"};
 };
 
 using JobConnections = std::set<std::shared_ptr<const JobConnection>>;

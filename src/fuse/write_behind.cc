@@ -48,7 +48,7 @@ Task<Result<bool>> WriteBehindBuffer::Add(std::uint64_t offset, ByteView data, S
       co_await batch_finished_.Wait();
     }
   }
-  Append(offset, data, session, writer, std::move(reservation), *versions);
+  Append(offset, data, session, std::move(writer), std::move(reservation), *versions);
   co_return true;
 }
 
@@ -101,7 +101,8 @@ void WriteBehindBuffer::Append(std::uint64_t offset, ByteView data, SessionId se
     submit_timer_.StartAfter(kMaxBatchAge, [this] { SubmitOpenBatch(); });
   }
   batch.versions.Merge(versions);
-  batch.writers.insert(writer);
+  for (const auto& job : writer.jobs) batch.job_writes.try_emplace(job, job);
+  batch.writers.insert(std::move(writer));
   batch.reservation.Merge(std::move(reservation));
 
   if (batch.runs.empty() || batch.runs.back().offset + batch.runs.back().data.size() != offset) {
@@ -151,11 +152,12 @@ Task<> WriteBehindBuffer::WriteBatch(std::uint64_t number) {
 
 void WriteBehindBuffer::FinishBatch(std::uint64_t number, const Status& status) {
   if (!batches_.contains(number)) return;
-  const Batch& batch = batches_.at(number);
+  Batch& batch = batches_.at(number);
   if (!status.ok()) {
     ++failure_count_;
     last_failure_ = status.WithContext("an earlier buffered write failed");
   }
+  for (auto& [job, write] : batch.job_writes) write.SetStatus(status.ok() ? status : last_failure_);
   used_size_ -= batch.size;
   budget_.used_size -= batch.size;
   batches_.erase(number);

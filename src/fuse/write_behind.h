@@ -6,6 +6,7 @@
 
 #include "client/write_versions.h"
 #include "fuse/cluster_link.h"
+#include "fuse/job_table.h"
 #include "fuse/quota_table.h"
 
 namespace stripeflow::mount {
@@ -19,6 +20,7 @@ struct WriteBehindBudget {
 struct BufferedWriter {
   std::uint64_t handle_id = 0;
   pid_t process_id = 0;  // 0 if the mount cannot see it.
+  JobConnections jobs;
   bool operator<(const BufferedWriter& other) const {
     return std::pair(handle_id, process_id) < std::pair(other.handle_id, other.process_id);
   }
@@ -62,6 +64,7 @@ class WriteBehindBuffer {
     TimePoint start_time;
     WriteVersions versions;
     std::set<BufferedWriter> writers;
+    std::map<std::shared_ptr<const JobConnection>, PendingJobWrite> job_writes;
     QuotaReservation reservation;
     TaskScope write;
   };

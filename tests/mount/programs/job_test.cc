@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "mount/programs/program_fixture.h"
+#include "mount/support/asynchronous_io.h"
 
 namespace stripeflow::test {
 namespace {
@@ -281,6 +282,37 @@ TEST_F(BufferedJobTest, TheDroppedWritesOfAKilledChildFailTheJob) {
                   GetPath("file"), cluster().FindPid(server).value());
   const CommandResult result =
       RunCommand({STRIPEFLOW_EXECUTABLE, "run", "--no-preload", "--", "sh", "-c", script});
+  EXPECT_EQ(result.exit_status, kIoFailureStatus) << result;
+}
+
+// The kernel sends no flush request when io_uring drops a registered file.
+TEST_F(BufferedJobTest, AJobEndsOnlyAfterItsWritesToARegisteredFile) {
+  if (!IsAvailable(IoInterface::kIoUring)) GTEST_SKIP() << "io_uring is not available";
+  constexpr const char* kProgram = R"py(
+import ctypes, mmap, os, struct, sys
+def call_kernel(*arguments): return ctypes.CDLL(None).syscall(*map(ctypes.c_long, arguments))
+SETUP, ENTER, REGISTER, REGISTER_FILES, WRITE, FIXED_FILE = 425, 426, 427, 2, 23, 1
+parameters, data = ctypes.create_string_buffer(120), ctypes.create_string_buffer(b"text")
+ring = call_kernel(SETUP, 1, ctypes.addressof(parameters))
+tail_offset, completion_offset = struct.unpack_from("44xI52xI", parameters)
+file = ctypes.c_int(os.open(sys.argv[1], os.O_WRONLY))
+assert call_kernel(REGISTER, ring, REGISTER_FILES, ctypes.addressof(file), 1) == 0
+os.close(file.value)
+queues, entries = mmap.mmap(ring, 4096), mmap.mmap(ring, 64, offset=0x10000000)
+struct.pack_into("BBHiQQI", entries, 0, WRITE, FIXED_FILE, 0, 0, 0, ctypes.addressof(data), 4)
+struct.pack_into("I", queues, tail_offset, 1)
+assert call_kernel(ENTER, ring, 1, 1, 1, 0, 0) == 1
+assert struct.unpack_from("8xi", queues, completion_offset) == (4,))py";
+  const TestMount mount(cluster(), {"--write-behind", "--timeout", "4s"});
+  const auto run_job = [&](const std::string& path) {
+    return RunCommand(
+        {STRIPEFLOW_EXECUTABLE, "run", "--no-preload", "--", "python3", "-c", kProgram, path});
+  };
+  WriteWholeFile(GetPath("file"), "----");
+  EXPECT_TRUE(IsOk(run_job(GetPath("file"))));
+  EXPECT_EQ(ReadWholeFile(GetSecondPath("file")), "text");
+  ::kill(cluster().FindPid(FindParityServer("file")).value(), SIGKILL);
+  const CommandResult result = run_job(mount.GetPath("file"));
   EXPECT_EQ(result.exit_status, kIoFailureStatus) << result;
 }
 
