@@ -9,3 +9,4 @@
 That fails for an inflated inode (`RWF_APPEND`), and for over 256 small buffers.
 
 **Test.** `LargeAppendTest.IsNotSplitByAWritePastItsEnd`.
+`append_of_libaio_batch_is_split.py` and `append_of_many_buffers_is_split.py` expect those failures.

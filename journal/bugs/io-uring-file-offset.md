@@ -23,3 +23,4 @@ still take that path for a descriptor with `O_DIRECT`, and [another build of 7.3
 paused server. fio at depth 32 with 64 KiB calls, on a busy machine: libaio wrote 28 MiB/s instead of 223 and read 45 instead of 418; io_uring 31 instead of 261, and 48 instead of 703.
 
 **Test.** `FileOffsetAppendTest.WritesAtTheFileOffsetAdvanceIt`, `DirectRingTest.WritesAtTheFileOffsetDoNotReplaceEachOther` and `OldKernelDirectRingTest`.
+`registered_file_writes_replace_each_other.py` expects the failure. It has run only on a kernel that advances the offset, where a mount that could not probe admitted both writes.

@@ -18,3 +18,5 @@ for calls of several requests without ptrace access, or with over 256 buffers.
 **The run on Linux 6.1.197** (QEMU without KVM, on a busy host, before this fix) covered part of the append, data, lock, page cache and mapping tests: 73 passed, 36 were skipped, and 5 did not end in 200 s.
 Four `KernelCacheTest` cases failed of this bug, and now pass on 6.1 and 6.12. `DataTest.AppendsFromTwoMountsAreAllKeptInOrder` failed after 198 s; its message was not kept.
 With the fix, on a less busy host, that test, those five and 33 more of sizes, appends, locks and the preload library passed on 6.1.
+
+`UnpolledDirectRingTest` expects the failure without ptrace access. It has run only on a kernel that advances the offset, and is skipped there.

@@ -23,3 +23,4 @@ maps has lost pages, and the kernel pins again. Drops of those files wait for th
 **Cost.** While a host's writable mappings are being written back or dropped, each of its reads opens two files in `/proc`. Not measured. No signal ends the store.
 
 **Test.** `PausedServerMappingTest.AReadIntoAMappingSurvivesTheLossOfItsPages`. `ReadIntoMappingTest` covers each interface. `UntracedMappingTest.AReadSurvivesTheLossOfItsPages` expects the failure.
+So does `read_from_other_mount_into_mapping_lost.py`.

@@ -18,3 +18,4 @@ does not, the mount then [refuses the lookup](link-after-remote-rename-fails.md)
 **Cost:** The mount keeps each thread's last lookup for 10 minutes.
 
 **Test:** `RenameRaceTest.OneOfTwoRenamesOfTheSameSourceToTheSameTargetSucceeds`.
+`tests/known_issues/hidden_process_renames_twice.py` expects the failure.

@@ -65,6 +65,19 @@ TEST_P(DirectRingTest, AReadPastTheEndRepeatsNoBytes) {
   }
 }
 
+// A known bug: see journal/bugs/io-uring-repeats-partial-transfer.md.
+using UnpolledDirectRingTest = DirectRingTest;
+
+TEST_P(UnpolledDirectRingTest, ALargeReadPastTheEndRepeatsNoBytes) {
+  WriteAt(file_, 0, GenerateText(kMiB + 5000, 1));
+  std::string buffer(kMiB + 8000, '\0');
+  const long excess_size = ReadWith(kRing, file_, 0, buffer) - long{kMiB + 5000};
+  ExpectKnownFailure(std::min(excess_size, 1L), /*failure=*/1, /*success=*/0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Descriptors, UnpolledDirectRingTest,
+                         ::testing::Values(std::tuple(O_NONBLOCK, kRing, false)));
+
 TEST_P(DirectRingTest, AShortPreadDoesNotFailTheNextOne) {
   if (std::get<0>(GetParam()) == O_DIRECT && !HasKernelVersion(6, 12))
     GTEST_SKIP() << "the kernel does not poll";

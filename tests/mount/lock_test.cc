@@ -94,6 +94,17 @@ TEST_F(LockTest, ClosingADescriptorFromBeforeTheLockReleasesOnlyTheProcessLocksS
   EXPECT_EQ(SetRangeLock(second, F_WRLCK, 2, 1), EAGAIN);
 }
 
+// A known bug before Linux 6.18: see "Locks" in docs/mount.md.
+TEST_F(LockTest, ClosingADuplicateFromAfterTheLockReleasesIt) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  const FileDescriptor second = OpenFile(GetSecondPath("file"));
+  ASSERT_EQ(SetRangeLock(file, F_WRLCK, 0, 1), 0);
+  ASSERT_EQ(::close(::dup(file.get())), 0);
+  const int error = SetRangeLock(second, F_WRLCK, 0, 1);
+  if (!HasKernelVersion(6, 18)) return ExpectKnownFailure(error, /*failure=*/EAGAIN, /*success=*/0);
+  EXPECT_EQ(error, 0);
+}
+
 TEST_F(LockTest, TheLocksOfAChildEndWithItWhileItsParentKeepsTheOpenFile) {
   const FileDescriptor file = OpenFile(GetPath("file"), O_RDONLY | O_CREAT);
   const FileDescriptor second = OpenFile(GetSecondPath("file"));

@@ -1,9 +1,11 @@
 """Shared code of the mount tests: a cluster that aborts its FUSE connections at exit, and child
 processes.
 """
+import mmap
 import os
 import signal
 import sys
+import threading
 import time
 
 from cluster_harness import Cluster, libc
@@ -49,3 +51,20 @@ def wait_until(predicate, timeout=30):
         if time.monotonic() >= deadline:
             raise TimeoutError(f"the condition was not met within timeout={timeout} s")
         time.sleep(0.002)
+
+
+def check_read_into_mapping(cluster, source_directory, target_directory):
+    """Reads a file into a shared mapping while its server is paused for 2 s."""
+    expected = b"n" * PAGE_SIZE
+    write_file(source_directory + "/source", expected)
+    write_file(target_directory + "/target", b"o" * PAGE_SIZE)
+    source = os.open(source_directory + "/source", os.O_RDONLY)
+    mapping = mmap.mmap(os.open(target_directory + "/target", os.O_RDWR), PAGE_SIZE)
+    assert mapping[:1] == b"o"
+    server = f"server-{cluster.get_layout('/source')[0]}"
+    cluster.pause(server)
+    threading.Timer(2, cluster.resume, [server]).start()
+    assert os.readv(source, [mapping]) == PAGE_SIZE
+    mapping.flush()
+    actual = read_file(target_directory + "/target")
+    return actual == expected, f"{actual.count(b'n')} of {PAGE_SIZE} bytes were stored"
