@@ -10,6 +10,7 @@
 #include "fuse/hidden_directory.h"
 #include "fuse/mount.h"
 #include "fuse/moved_directories.h"
+#include "fuse/privilege_bits.h"
 
 namespace stripeflow::mount {
 namespace {
@@ -136,14 +137,23 @@ Task<Status> ReplyWithoutSize(Shard& shard, Request& request, FileNode& node, St
   co_return Status();
 }
 
-// Replies to setattr with the result of `update`.
-Task<Status> ReplyUpdated(Request& request, std::shared_ptr<FileNode> node,
-                          Task<Result<FileInfo>> update) {
-  SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await update);
-  node->ApplyWriteTimes(node->GetBufferedWriteTime(), info);
-  const std::uint64_t size = co_await node->kernel_size.PrepareSetattr(request.caller().pid);
-  ReplyAttributes(request, info, size);
-  co_return Status();
+// Without `uid` and `gid`, the request is from chown(-1, -1), or precedes an unprivileged change of
+// the data, which clears the privilege bits by itself.
+Task<Result<FileInfo>> ApplyChown(Shard& shard, const Request& request,
+                                  SetAttributesRequest update) {
+  SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await shard.link().LookUpFile(update.file));
+  if (!update.uid && !update.gid && !CheckOwner(DescribeCaller(request.caller()), info).ok())
+    co_return info;
+  co_return co_await ChangeOwner(shard, request, info, update.uid, update.gid);
+}
+
+Task<Result<FileInfo>> ApplyUpdate(Shard& shard, const Request& request,
+                                   SetAttributesRequest update) {
+  if (!update.mode && !update.access_time_ns && !update.modification_time_ns)
+    co_return co_await ApplyChown(shard, request, update);
+  const std::shared_ptr<FileNode> node = shard.files().Find(update.file);
+  if (node) co_return co_await node->SetAttributes(request.caller(), update);
+  co_return co_await shard.link().SetAttributes(request.caller(), update, std::nullopt);
 }
 
 SetAttributesRequest MakeUpdate(FileId id, const struct stat& attributes, int fields,
@@ -276,21 +286,21 @@ Task<Status> SetAttributes(Shard& shard, Request& request, FileId id, struct sta
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
     co_return co_await TruncateAndReply(shard, request, update, attributes.st_size, handle_id);
   }
-  std::shared_ptr<FileNode> node = shard.files().Find(id);
-  Task<Result<FileInfo>> task =
-      node ? node->SetAttributes(request.caller(), update)
-           : shard.link().SetAttributes(request.caller(), update, std::nullopt);
-  if (!node) {
-    SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await task);
-    if (info.type != FileType::kRegular) {
-      ReplyAttributesWithoutData(shard, request, info);
-      co_return Status();
-    }
-    // Its node was evicted since the lookup.
-    SF_CO_ASSIGN_OR_RETURN(node, shard.files().Update(info));
-    task = shard.link().LookUpFile(id);
+  SF_CO_ASSIGN_OR_RETURN(FileInfo info, co_await ApplyUpdate(shard, request, update));
+  if (info.type != FileType::kRegular) {
+    ReplyAttributesWithoutData(shard, request, info);
+    co_return Status();
   }
-  co_return co_await ReplyUpdated(request, node, std::move(task));
+  std::shared_ptr<FileNode> node = shard.files().Find(id);
+  if (!node) {
+    // It was evicted since the lookup.
+    SF_CO_ASSIGN_OR_RETURN(node, shard.files().Update(info));
+  }
+  node->UpdatePermissions(info);
+  node->ApplyWriteTimes(node->GetBufferedWriteTime(), info);
+  const std::uint64_t size = co_await node->kernel_size.PrepareSetattr(request.caller().pid);
+  ReplyAttributes(request, info, size);
+  co_return Status();
 }
 
 Task<Status> GetFileSystemStatus(Shard& shard, Request& request) {

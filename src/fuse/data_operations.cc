@@ -1,5 +1,6 @@
 #include "fuse/data_operations.h"
 
+#include "client/mode_change.h"
 #include "fuse/append_operation.h"
 #include "fuse/call_restart.h"
 #include "fuse/caller_intent.h"
@@ -145,7 +146,9 @@ Task<Status> ChangeSize(Shard& shard, const Request& request, FileNode& node,
   SF_CO_ASSIGN_OR_RETURN(const SessionId session,
                          co_await VerifyLocks(shard, request, node, accessor));
   // A call by path has just looked the mode up.
-  if (handle_id != 0 && LacksFsetidCapability(request))
+  const bool may_have_bits =
+      handle_id != 0 || client::GetPrivilegeBits(node.permissions().mode) != 0;
+  if (may_have_bits && LacksFsetidCapability(request))
     SF_CO_RETURN_IF_ERROR(co_await ClearPrivilegeBits(shard, request, node));
   ClusterLink& link = shard.link();
   Task<Status> change = (link.engine().*method)(link.FenceFile(session, node.file), size,

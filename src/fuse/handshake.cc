@@ -27,12 +27,13 @@ constexpr std::size_t kMaxRequestSize = 16 * kMiB;
 // Of the requests for the page cache. Past this count the kernel reads ahead less. It must not
 // queue them, since those that wait for one server would block all others, and all releases.
 constexpr std::uint16_t kCongestionRequestCount = 192;
-// Left out: ATOMIC_O_TRUNC and HANDLE_KILLPRIV, so that the kernel sends setattr for both;
+// Without HANDLE_KILLPRIV, the kernel would clear privilege bits by setting a whole, older mode.
+// Left out: ATOMIC_O_TRUNC, so that the kernel sends setattr;
 // READDIRPLUS, whose attributes would expire at once; and ASYNC_DIO, with which the requests of
 // libaio and io_uring outlive the inode's lock and their process, and never move the file offset.
 constexpr std::uint32_t kFeatures = FUSE_ASYNC_READ | FUSE_EXPLICIT_INVAL_DATA | FUSE_BIG_WRITES |
                                     FUSE_FLOCK_LOCKS | FUSE_MAX_PAGES | FUSE_PARALLEL_DIROPS |
-                                    FUSE_POSIX_LOCKS | FUSE_INIT_EXT;
+                                    FUSE_POSIX_LOCKS | FUSE_HANDLE_KILLPRIV | FUSE_INIT_EXT;
 // FUSE_DIRECT_IO_ALLOW_MMAP. Before the protocol of Linux 6.9 it serializes all writes to a file.
 constexpr std::uint32_t kAllowMmapFlag2 = 1 << 4;
 constexpr std::uint32_t kMappingMinorVersion = 40;

@@ -19,11 +19,27 @@ Task<Status> ClearPrivilegeBits(Shard& shard, const Request& request, FileNode& 
   SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().LookUpFile(node.id));
   if (node.UpdatePermissions(info)) node.kernel_size.RequestRefresh();
   node.RecordModeQuery(start_time);
-  const std::uint32_t bits = client::GetPrivilegeBits(info.mode);
-  if (bits == 0) co_return Status();
-  const SetAttributesRequest update{.file = node.id, .mode = info.mode & ~bits};
-  const Result<FileInfo> updated = co_await node.SetAttributes(request.caller(), update);
+  if (client::GetPrivilegeBits(info.mode) == 0) co_return Status();
+  const Result<FileInfo> updated =
+      co_await ChangeOwner(shard, request, info, std::nullopt, std::nullopt);
+  if (updated.ok()) node.UpdatePermissions(*updated);
   co_return updated.status();
+}
+
+Task<Result<FileInfo>> ChangeOwner(Shard& shard, const Request& request, FileInfo info,
+                                   std::optional<std::uint32_t> uid,
+                                   std::optional<std::uint32_t> gid) {
+  SetAttributesRequest update{
+      .file = info.id, .uid = uid, .gid = gid, .caller = DescribeCaller(request.caller())};
+  while (true) {
+    const std::uint32_t bits =
+        info.type == FileType::kRegular ? client::GetPrivilegeBits(info.mode) : 0;
+    update.mode = bits != 0 ? std::optional(info.mode & ~bits) : std::nullopt;
+    update.expected_permission_version = info.permission_version;
+    Result<FileInfo> updated = co_await shard.link().CallMeta(update);
+    if (updated.status().code() != kPreconditionError) co_return updated;
+    SF_CO_ASSIGN_OR_RETURN(info, co_await shard.link().LookUpFile(update.file));
+  }
 }
 
 bool MayHavePrivilegeBits(const FileNode& node) {

@@ -11,6 +11,10 @@ namespace stripeflow::mount {
 bool LacksFsetidCapability(const Request& request);
 // Looks up the current mode, and clears its bits.
 Task<Status> ClearPrivilegeBits(Shard& shard, const Request& request, FileNode& node);
+// Like chown, it also clears the bits of a regular file. `info` may be outdated.
+Task<Result<FileInfo>> ChangeOwner(Shard& shard, const Request& request, FileInfo info,
+                                   std::optional<std::uint32_t> uid,
+                                   std::optional<std::uint32_t> gid);
 // Whether the mode that the mount knows has such bits, or may be outdated.
 bool MayHavePrivilegeBits(const FileNode& node);
 

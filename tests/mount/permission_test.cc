@@ -194,6 +194,52 @@ TEST_F(PermissionTest, AUsersChangeClearsTheBitsThatAnotherMountHasSetSinceTheOp
   }
 }
 
+TEST_F(PermissionTest, ChownAndAUsersTruncateByPathClearThePrivilegeBits) {
+  const std::string path = GetPath("file");
+  const auto truncate_file = [&] { return GetErrno(::truncate(path.c_str(), 1)); };
+  const auto get_mode_after = [&](const std::function<int()>& change) {
+    EXPECT_EQ(::chmod(GetSecondPath("file").c_str(), 06777), 0);
+    EXPECT_EQ(change(), 0);
+    return GetAttributes(GetSecondPath("file")).st_mode & ALLPERMS;
+  };
+  WriteWholeFile(path, "text");
+  EXPECT_EQ(get_mode_after(truncate_file), 06777);
+  EXPECT_EQ(get_mode_after([&] { return RunAsUser(truncate_file); }), 0777);
+  EXPECT_EQ(get_mode_after([&] { return OpenAsUser(path, O_WRONLY | O_TRUNC); }), 0777);
+  EXPECT_EQ(get_mode_after([&] { return ::chown(path.c_str(), -1, -1); }), 0777);
+  EXPECT_EQ(get_mode_after([&] { return ::chown(path.c_str(), kUser, -1); }), 0777);
+  ASSERT_EQ(::unlink(path.c_str()), 0);
+  ASSERT_EQ(::mkdir(path.c_str(), 0755), 0);
+  EXPECT_EQ(get_mode_after([&] { return ::chown(path.c_str(), -1, kGroup); }), 06777);
+}
+
+TEST_F(PermissionTest, ClearingThePrivilegeBitsKeepsAConcurrentChmod) {
+  const FileDescriptor file = OpenFile(GetPath("file"));
+  const FileDescriptor other = OpenFile(GetSecondPath("file"), O_RDONLY);
+  ASSERT_EQ(::fchown(other.get(), kUser, kGroup), 0);
+  const std::function<long()> changes[] = {[&] { return ::pwrite(file.get(), "x", 1, 0); },
+                                           [&] { return ::ftruncate(file.get(), 1); },
+                                           [&] { return ::fallocate(file.get(), 0, 0, kMiB); },
+                                           [&] { return ::fchown(file.get(), -1, kGroup); }};
+  for (const auto& change : changes) {
+    Duration change_time = 2ms;
+    for (int index = 0; index < 40; ++index) {
+      ASSERT_EQ(::fchmod(file.get(), 06777), 0);
+      const Duration delay = change_time * (index % 10) / 20;
+      std::jthread user([&] {
+        ::setfsuid(kUser);
+        const auto start_time = std::chrono::steady_clock::now();
+        EXPECT_EQ(GetErrno(change()), 0);
+        change_time = std::chrono::steady_clock::now() - start_time;
+      });
+      std::this_thread::sleep_for(delay);
+      ASSERT_EQ(::fchmod(other.get(), 0600), 0);
+      user.join();
+      EXPECT_EQ(GetAttributes(other).st_mode & ALLPERMS, 0600) << "change=" << &change - changes;
+    }
+  }
+}
+
 TEST_F(PermissionTest, AWriteClearsTheSetUserIdBitThatAClientHasSetBeforeManyAppends) {
   WriteWholeFile(GetSecondPath("program"), "text");
   const FileDescriptor file = OpenFile(GetPath("program"), O_WRONLY);
