@@ -17,4 +17,4 @@ Without ptrace access, a create can still stall the renames for 2 s.
 
 **Cost:** The mount records each thread's lookups for 2 s.
 
-**Test:** `PathRaceTest.RenamesOutOfADirectoryDoNotKeepItsOldParent` and `AMovedDirectoryCanBeRenamedIfTheMountCannotWalkItsPath`.
+**Test:** `BusyDirectoryTest.RenamesOutOfADirectoryDoNotKeepItsOldParent` and `PathRaceTest.AMovedDirectoryCanBeRenamedIfTheMountCannotWalkItsPath`.

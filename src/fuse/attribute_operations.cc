@@ -56,6 +56,9 @@ Task<Status> ReplyRegularEntry(Shard& shard, Request& request, FileInfo info,
   SF_CO_ASSIGN_OR_RETURN(const std::shared_ptr<FileNode> node, shard.files().Update(info));
   node->RecordModeQuery(start_time);
   node->ApplyWriteTimes(node->GetBufferedWriteTime(), info);
+  // The kernel refuses to link an inode with a link count of 0, and may discard this reply.
+  if (node->has_lost_link && (node->open_count != 0 || node->kernel_size.StaysInflated()))
+    co_await node->kernel_size.RefreshAttributes();
   co_await node->kernel_size.WaitUntilIdle();
   const std::uint64_t size = node->ChooseLookupSize();
   const fuse_entry_param entry = MakeEntry(info, size);

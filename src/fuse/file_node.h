@@ -153,6 +153,9 @@ class FileNode {
   std::shared_ptr<const Status> write_back_failure;  // The latest one of the backing inode.
   bool has_all_page_copies = false;                  // Of the backing inode's cached pages.
   bool is_unlinked = false;
+  // This mount has removed one of several names. The kernel may have decremented a link count that
+  // already lacked it.
+  bool has_lost_link = false;
   std::vector<Orphan> orphans;  // Each session that may own the unlinked file.
   LockHolders lock_holders;
   Appender appender;

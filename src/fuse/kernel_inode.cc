@@ -51,7 +51,7 @@ std::optional<struct statx> QueryAttributes(int descriptor, int flags) {
 bool QueryUntilApplied(int descriptor) {
   const auto get_fields = [](const struct statx& attributes) {
     return std::tuple(attributes.stx_size, attributes.stx_mode, attributes.stx_uid,
-                      attributes.stx_gid);
+                      attributes.stx_gid, attributes.stx_nlink == 0);
   };
   for (int attempt = 0; attempt < kMaxQueryCount; ++attempt) {
     const std::optional<struct statx> reply = QueryAttributes(descriptor, AT_STATX_FORCE_SYNC);

@@ -52,6 +52,12 @@ Task<Result<FileId>> RemoveName(Shard& shard, MetaRequest request,
     owner.Post([&owner, adopt, id, orphan] { adopt(owner, id, orphan); });
   });
   const Result<RemoveReply> reply = co_await (link.meta().*send)(request, link.GetDeadline(), &id);
+  if (reply.ok() && id != 0 && reply->removed_file == 0) {
+    Shard& owner = shard.mount().GetShard(id);
+    owner.Post([&owner, id] {
+      if (const std::shared_ptr<FileNode> node = owner.files().Find(id)) node->has_lost_link = true;
+    });
+  }
   if (reply.status().code() != ETIMEDOUT) {
     id = reply.ok() ? reply->removed_file : 0;
     adopt = AdoptOrphan;
@@ -84,6 +90,7 @@ Task<Result<FileInfo>> CreateFile(Shard& shard, Request& request, PathReference 
       .caller = DescribeCaller(caller)};
   ForbidInterruption(request);
   shard.mount().hints().ForgetDirectory(create.path.base);
+  shard.mount().hints().ForgetLookup(caller.pid);
   const TimePoint start_time = shard.loop().Now();
   SF_CO_ASSIGN_OR_RETURN(CreateReply reply, co_await shard.link().CallMeta(create));
   SaveDirectory(shard, reply.directory, start_time);
@@ -102,6 +109,7 @@ Task<Status> MakeNode(Shard& shard, Request& request, PathReference path, mode_t
 
 Task<Status> Link(Shard& shard, Request& request, FileId id, PathReference path) {
   shard.mount().hints().ForgetDirectory(path.base);
+  shard.mount().hints().ForgetLookup(request.caller().pid);
   ForbidInterruption(request);
   const LinkRequest link{id, std::move(path), DescribeCaller(request.caller())};
   SF_CO_ASSIGN_OR_RETURN(const FileInfo info, co_await shard.link().CallMeta(link));
@@ -127,6 +135,7 @@ Task<Status> Unlink(Shard& shard, Request& request, PathReference path) {
   hints.ForgetDirectory(path.base);
   RemoveRequest remove{.path = std::move(path), .caller = DescribeCaller(request.caller())};
   remove.expected = hints.TakeLookup(request.caller().pid, remove.path).value_or(EntryVersion());
+  hints.ForgetLookup(request.caller().pid);
   ForbidInterruption(request);
   SF_CO_RETURN_IF_ERROR(co_await RemoveName(shard, remove, &MetaClient::Remove));
   co_return Status();
@@ -134,6 +143,7 @@ Task<Status> Unlink(Shard& shard, Request& request, PathReference path) {
 
 Task<Status> RemoveDirectory(Shard& shard, Request& request, PathReference path) {
   shard.mount().hints().ForgetDirectory(path.base);
+  shard.mount().hints().ForgetLookup(request.caller().pid);
   const RemoveRequest remove{
       .path = std::move(path), .is_directory = true, .caller = DescribeCaller(request.caller())};
   ForbidInterruption(request);

@@ -61,8 +61,8 @@ bool IsRenameBetween(pid_t thread_id, const SystemCallInfo& call, const std::str
 }
 
 // Replies ESTALE to what may be the lookup of a rename's target, on which the kernel repeats any
-// call. If it had the name cached, it first sends one more lookup, which is refused too. The
-// repetition then differs from that lookup by its getattr request for `parent`.
+// call that could succeed. If it had the name cached, it first sends one more lookup, which is
+// refused too. The repetition then differs from that lookup by its getattr request for `parent`.
 bool RefusePossibleRename(Shard& shard, Request& request, FileId parent) {
   constexpr int kMaxLookupCountPerName = 2;
   Mount& mount = shard.mount();

@@ -1,5 +1,8 @@
 #include <filesystem>
 
+#include <atomic>
+#include <thread>
+
 #include "mount/support/file_helpers.h"
 #include "mount/support/mount_fixture.h"
 
@@ -62,6 +65,41 @@ TEST_F(MountFixture, TheFileCommandsNeverReplaceAFileWithALinkToItsPathOnTheMoun
   EXPECT_TRUE(FailsWith(cluster().Run({"cp", "-r", local_directory + "/.", "sf:/"}), "same file"));
   EXPECT_TRUE(FailsWith(cluster().Run({"mv", "sf:/links/file", "sf:/file"}), "same file"));
   EXPECT_EQ(ReadWholeFile(GetPath("file")), "text");
+}
+
+TEST_F(LinkTest, AnOpenFileCanBeLinkedAfterTheRemovalOfAnotherName) {
+  const std::string path = GetPath("checkpoint");
+  const std::string latest = GetPath("latest");
+  const FileDescriptor file = OpenFile(path);
+  ASSERT_EQ(::link(GetSecondPath("checkpoint").c_str(), GetSecondPath("latest").c_str()), 0);
+  std::jthread reader;
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_EQ(GetErrno(::unlink(latest.c_str())), 0);
+    ASSERT_EQ(GetErrno(::link(path.c_str(), latest.c_str())), 0) << "index=" << index;
+    if (index != 0) continue;
+    reader = std::jthread([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) EXPECT_EQ(TryOpen(path, O_RDONLY), 0);
+    });
+  }
+}
+
+// A known bug: see journal/bugs/link-of-existing-file-fails.md.
+TEST_F(LinkTest, AFileCanBeLinkedDuringTheRemovalOfAnotherName) {
+  WriteWholeFile(GetPath("file"), "");
+  std::atomic<int> error = 0;
+  const auto repeat_link = [&](const std::string& target) {
+    for (int index = 0; index < 200 && error == 0; ++index) {
+      if (::link(GetPath("file").c_str(), target.c_str()) != 0) error = errno;
+      ::unlink(target.c_str());
+    }
+  };
+  std::vector<std::jthread> threads;
+  for (const char* name : {"a", "b"}) {
+    ASSERT_EQ(::mkdir(GetPath(name).c_str(), 0755), 0);
+    threads.emplace_back(repeat_link, GetPath(name) + "/link");
+  }
+  threads.clear();
+  ExpectKnownFailure(error, /*failure=*/ENOENT, /*success=*/0);
 }
 
 }  // namespace

@@ -116,6 +116,16 @@ class RenameRaceTest : public MountFixture, public ::testing::WithParamInterface
     return {"setpriv", "--bounding-set", "-sys_ptrace"};
   }
 
+  // The second mount renames the file of this thread's last lookup to `name`.
+  void RenameAfterLookup(const std::string& name) {
+    WriteWholeFile(GetSecondPath("old"), "text");
+    char byte = 0;
+    ASSERT_EQ(GetErrno(::readlink(GetPath("old").c_str(), &byte, 1)), EINVAL);
+    std::filesystem::rename(GetSecondPath("old"), GetSecondPath(name));
+    // The next path walk then needs no getattr request, which would rule a rename out.
+    std::jthread([&] { GetAttributes(GetPath("")); }).join();
+  }
+
   // `index` selects the second mount's delay, as a fraction of `rename_time`, which is updated.
   void ExpectOneRenameToSucceed(const std::string& source, const std::string& target, int index,
                                 Duration& rename_time) {
@@ -249,16 +259,23 @@ TEST_P(RenameRaceTest, CallsWithoutARepetitionFindAFileThatWasRenamedSinceItsLoo
       }};
   for (int index = 0; index < 60; ++index) {
     const std::string name = std::to_string(index);
-    WriteWholeFile(GetSecondPath("old"), "text");
     // The kernel then revalidates the new name before it looks it up.
     if (index % 2 == 0) WriteWholeFile(GetPath(name), "");
-    char byte = 0;
-    ASSERT_EQ(GetErrno(::readlink(GetPath("old").c_str(), &byte, 1)), EINVAL);
-    std::filesystem::rename(GetSecondPath("old"), GetSecondPath(name));
-    // The call's path walk then needs no getattr request, which would rule a rename out.
-    std::jthread([&] { GetAttributes(GetPath("")); }).join();
+    RenameAfterLookup(name);
     EXPECT_EQ(GetErrno(calls[index % 3](GetPath(name))), 0) << "index=" << index;
   }
+}
+
+TEST_P(RenameRaceTest, MkdirFindsAFileThatWasRenamedSinceItsLookup) {
+  int error = EEXIST;
+  for (int index = 0; index < 20 && error == EEXIST; ++index) {
+    const std::string name = std::to_string(index);
+    RenameAfterLookup(name);
+    error = GetErrno(::mkdir(GetPath(name).c_str(), 0755));
+  }
+  // A known bug: see journal/bugs/mkdir-after-remote-rename-is-stale.md.
+  if (!GetParam()) return ExpectKnownFailure(error, /*failure=*/ESTALE, /*success=*/EEXIST);
+  EXPECT_EQ(error, EEXIST);
 }
 
 TEST_P(RenameRaceTest, OneOfTwoRenamesOntoAnExistingFileSucceeds) {
@@ -318,8 +335,13 @@ TEST_F(PathRaceTest, AMovedDirectoryCanBeRenamedIfTheMountCannotWalkItsPath) {
   EXPECT_EQ(GetErrno(::renameat(root.get(), "new/job", root.get(), "done/job")), 0);
 }
 
+// The parameter says whether each file is created again, instead of renamed back.
+class BusyDirectoryTest : public MountFixture, public ::testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(CreatesFiles, BusyDirectoryTest, ::testing::Bool());
+
 // The mount must move the directory's name, for which it needs the lock of those renames.
-TEST_F(PathRaceTest, RenamesOutOfADirectoryDoNotKeepItsOldParent) {
+TEST_P(BusyDirectoryTest, RenamesOutOfADirectoryDoNotKeepItsOldParent) {
   for (const char* name : {"0", "0/job", "1", "output"}) {
     ASSERT_EQ(::mkdir(GetPath(name).c_str(), 0755), 0);
   }
@@ -331,7 +353,10 @@ TEST_F(PathRaceTest, RenamesOutOfADirectoryDoNotKeepItsOldParent) {
     threads.emplace_back([&, name](const std::stop_token& stop) {
       while (!stop.stop_requested()) {
         ASSERT_EQ(GetErrno(::renameat(job.get(), name, output.get(), name)), 0);
-        ASSERT_EQ(GetErrno(::renameat(output.get(), name, job.get(), name)), 0);
+        const int result = GetParam()
+                               ? FileDescriptor(::openat(job.get(), name, O_CREAT, 0644)).get()
+                               : ::renameat(output.get(), name, job.get(), name);
+        ASSERT_EQ(GetErrno(result), 0);
       }
     });
   }

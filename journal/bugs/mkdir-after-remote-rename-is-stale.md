@@ -1,0 +1,11 @@
+# Open: `mkdir` of an existing name gives `ESTALE`
+
+**Found by:** an independent model-run test of the [refusal of lookups](link-after-remote-rename-fails.md), which caused it.
+
+**Symptom:** On a mount without ptrace access, a thread calls `readlink` of a file, another host renames it, and the thread's `mkdir` or `symlink` of the new name gives `ESTALE` instead of `EEXIST`.
+
+**Cause:** The mount refuses the second lookup, which may be that of a rename. `do_mkdirat` does not repeat a failed `filename_create`.
+
+**Why it stays:** The requests equal those of a rename. The true inode lets [two renames succeed](rename-succeeds-twice.md), and a separate one fails valid calls. This call fails in any case.
+
+**Test:** `RenameRaceTest.MkdirFindsAFileThatWasRenamedSinceItsLookup` expects the failure.
