@@ -256,7 +256,8 @@ Task<Status> Allocate(Shard& shard, Request& request, std::uint64_t handle_id, i
   if (status.ok()) {
     node.RecordWrite(extent.end());
     co_await node.backing.RaiseSize();
-    co_await node.kernel_size.PrepareWriteReply({extent.end() - 1, 1});
+    // No page has changed. A read that holds one cannot lower the inode before this reply.
+    co_await node.kernel_size.PrepareWriteReply(/*extent=*/std::nullopt);
   }
   co_return status;
 }

@@ -93,7 +93,8 @@ void KernelSize::RecordInodeLock() {
     state_changed_.NotifyAll();
 }
 
-Task<> KernelSize::PrepareWriteReply(Extent extent, std::optional<std::uint64_t> append_end) {
+Task<> KernelSize::PrepareWriteReply(std::optional<Extent> extent,
+                                     std::optional<std::uint64_t> append_end) {
   co_await PrepareIoctlWriteReply(extent);
   // A write that completes during a refresh would make the kernel discard it.
   co_await WaitUntilIdle();
@@ -111,11 +112,11 @@ Task<> KernelSize::PrepareWriteReply(Extent extent, std::optional<std::uint64_t>
   if (*append_end > size_) is_exact_ = false;
 }
 
-Task<> KernelSize::PrepareIoctlWriteReply(Extent extent) {
+Task<> KernelSize::PrepareIoctlWriteReply(std::optional<Extent> extent) {
   if (std::exchange(is_inflation_postponed_, false)) StartBarrierIfNeeded();
   co_await RaiseSize();
   // Linux 6.1 keeps the cached pages even of a direct write.
-  co_await pages_.Discard(extent);
+  if (extent) co_await pages_.Discard(*extent);
 }
 
 void KernelSize::RecordAppendRequest(std::uint64_t size) {

@@ -69,10 +69,12 @@ class KernelSize {
   void RecordInodeLock();
   WriteToken BeginWrite() const { return write_token_; }
   // Await it before the reply to a write or fallocate request, once `file_size` includes it.
-  // `append_end` is the kernel's end of a write that may be an append.
-  Task<> PrepareWriteReply(Extent extent, std::optional<std::uint64_t> append_end = std::nullopt);
+  // `extent` is the changed range, if any. `append_end` is the kernel's end of a write that may be
+  // an append.
+  Task<> PrepareWriteReply(std::optional<Extent> extent,
+                           std::optional<std::uint64_t> append_end = std::nullopt);
   // The same for a write that the kernel does not see.
-  Task<> PrepareIoctlWriteReply(Extent extent);
+  Task<> PrepareIoctlWriteReply(std::optional<Extent> extent);
   // Call it as soon as a request that may be an append is stored, before its lock can become idle.
   void RecordAppendRequest(std::uint64_t size);
   // Whether the latest append may get further requests. If so, this starts a barrier to find out.

@@ -203,6 +203,25 @@ TEST_F(SizeTest, SeekEndFollowsAnotherMountsTruncateDuringOverwrites) {
   }
 }
 
+// `run` also reports a failed request that the kernel repeats with success.
+TEST_F(SizeTest, SendfileOfTheLastPageSucceedsDuringFallocate) {
+  constexpr const char* kProgram = R"py(
+import mmap, os, sys, time
+from concurrent.futures import ThreadPoolExecutor
+executor, output = ThreadPoolExecutor(1), os.memfd_create("output")
+for index in range(100):
+    file = os.open(sys.argv[1] + str(index), os.O_RDWR | os.O_CREAT)
+    os.write(file, b"text")
+    mapping = mmap.mmap(file, 4, mmap.MAP_PRIVATE)
+    assert mapping[:] == b"text"
+    allocations = executor.map(lambda _: os.posix_fallocate(file, 0, 1), range(3))
+    time.sleep(index % 10 / 2000)
+    assert os.sendfile(output, file, 0, 4) == 4
+    list(allocations))py";
+  EXPECT_TRUE(IsOk(RunCommand({STRIPEFLOW_EXECUTABLE, "run", "--no-preload", "--", "python3", "-c",
+                               kProgram, GetPath("file")})));
+}
+
 TEST_F(SizeTest, ASpliceOfAGrowingFileHasOnlyWrittenBytes) {
   for (int round = 0; round < 30; ++round) {
     const FileDescriptor writer = OpenFile(GetSecondPath(std::to_string(round)));

@@ -1,0 +1,13 @@
+# `sendfile` stalled and gave `EIO` beside `fallocate`
+
+**Found by:** an independent model-run test of the clients.
+
+**Symptom:** One thread called `posix_fallocate` while another sent the file's last page. Both stalled for 2 to 4 s, and 4 of 65 reads failed.
+
+**Cause:** The reply to `fallocate` waited to drop that page, which the read had locked. The read waited for a lower size of the inode, which the kernel does not store during `fallocate`.
+
+**Fix:** `fallocate` drops no page of its own, since it changes no byte.
+
+**Cost:** None.
+
+**Test:** `SizeTest.SendfileOfTheLastPageSucceedsDuringFallocate`.
