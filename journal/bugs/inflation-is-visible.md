@@ -25,3 +25,4 @@ instead of `ESTALE`. Other writes run in a worker thread, for which `io_rw_shoul
 
 **Tests.** `AppendOffsetTest.AnUnannouncedDirectAppendOfIoUringSucceeds`. Expected to fail: `SizeTest.TheInflationChangesNoResult`,
 `wrong_sizes_from_kernel_copy.py` and `file_size_limit_fails_positional_write.py`.
+So is `io_uring_overwrite_after_sendfile_is_stale.py`, from a later such test: `sendfile` of the file's end also ends the inflation.
