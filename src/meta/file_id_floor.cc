@@ -13,8 +13,8 @@ struct FloorRecord {
 
 }  // namespace
 
-Task<Result<FileIdFloorReply>> GetFileIdFloor(const Clock& clock, Duration max_age,
-                                              Operation& operation,
+Task<Result<FileIdFloorReply>> GetFileIdFloor(const Clock& clock, const RollbackGuard& guard,
+                                              Duration max_age, Operation& operation,
                                               const FileIdFloorRequest& request) {
   std::vector<KeyRange> keys = {{kFileIdFloorKey}, {kNextFileIdKey}, {kRestoreKey}};
   SF_CO_RETURN_IF_ERROR(co_await operation.store().Prefetch(std::move(keys)));
@@ -23,8 +23,15 @@ Task<Result<FileIdFloorReply>> GetFileIdFloor(const Clock& clock, Duration max_a
   SF_CO_ASSIGN_OR_RETURN(const auto restore, co_await operation.Read<RestoreRecord>(kRestoreKey));
   const std::int64_t now_ns = clock.GetUnixTimeNs();
   const bool is_recent = Duration(std::abs(now_ns - stored.value.unix_time_ns)) < max_age;
-  if (stored.value.floor >= next_id.value || (is_recent && !request.must_be_current)) {
+  // If etcd was rolled back, the servers would take its missing files below the floor for deleted.
+  const bool may_raise = guard.is_confirmed_by_majority() || !restore.value.retained_ids.empty();
+  if (stored.value.floor >= next_id.value ||
+      ((is_recent || !may_raise) && !request.must_be_current)) {
     co_return FileIdFloorReply{stored.value.floor, restore.value.retained_ids};
+  }
+  if (!may_raise) {
+    co_return MakeError(kMetaUnavailableError,
+                        "waiting for most storage servers to confirm that etcd is current");
   }
   operation.Write(kFileIdFloorKey, FloorRecord{next_id.value, now_ns});
   // A create compares this key, and takes its id from a block that was reserved after its revision.

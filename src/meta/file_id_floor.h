@@ -1,13 +1,14 @@
 #pragma once
 
 #include "meta/operation.h"
+#include "meta/rollback_guard.h"
 #include "protocol/meta_watermark_messages.h"
 
 namespace stripeflow::meta {
 
 // Raises the floor of the file ids, unless the request allows one of `max_age`.
-Task<Result<FileIdFloorReply>> GetFileIdFloor(const Clock& clock, Duration max_age,
-                                              Operation& operation,
+Task<Result<FileIdFloorReply>> GetFileIdFloor(const Clock& clock, const RollbackGuard& guard,
+                                              Duration max_age, Operation& operation,
                                               const FileIdFloorRequest& request);
 Task<Result<FileId>> ReadFileIdFloor(Operation& operation);
 

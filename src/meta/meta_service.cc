@@ -127,9 +127,10 @@ class RunningService final : public MetaService {
     Route<GetMetadataSpaceRequest>("get_metadata_space",
                                    [this](GetMetadataSpaceRequest) { return GetSpace(); });
     RouteOperation<ListFilesRequest>("list_files", ListFiles);
-    RouteOperation<FileIdFloorRequest>("get_file_id_floor",
-                                       std::bind_front(GetFileIdFloor, std::cref(runner_.loop()),
-                                                       views_.settings().GetLeaseDuration()));
+    RouteOperation<FileIdFloorRequest>(
+        "get_file_id_floor",
+        std::bind_front(GetFileIdFloor, std::cref(runner_.loop()), std::cref(guard_),
+                        views_.settings().GetLeaseDuration()));
     RouteOperation<GetLayoutsRequest>("get_layouts", GetLayouts);
     RouteOperation<GetRequestEpochRequest>("get_request_epoch", GetRequestEpoch);
     RouteOperation<CreateRequest>("create", std::bind_front(&DirectoryTree::Create, &tree_));

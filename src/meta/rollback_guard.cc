@@ -32,9 +32,10 @@ Task<Result<TransactionResult>> RollbackGuard::Execute(Transaction transaction) 
 Task<Status> RollbackGuard::Poll() {
   const EtcdChange change = last_change_;
   Transaction read{.reads = {{kRollbackKey}, {kWriters.GetKey(change.writer_id)}, {kRestoreKey}}};
-  const bool reads_leases = !is_confirmed_;
+  const bool reads_leases = !is_confirmed_ || !is_confirmed_by_majority_;
   if (reads_leases) {
-    read.reads.insert(read.reads.end(), {kServerLeases.GetRange(), kServers.GetRange()});
+    read.reads.insert(read.reads.end(),
+                      {kServerLeases.GetRange(), kServers.GetRange(), kShards.GetRange()});
   }
   SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(std::move(read)));
   SF_CO_ASSIGN_OR_RETURN(const auto stored, DecodeStored<RollbackRecord>(result.ranges[0]));
@@ -72,7 +73,8 @@ Task<Status> RollbackGuard::Poll() {
     co_return Status();
   }
   if (reads_leases) {
-    CountRenewals(result.ranges[3].entries, result.ranges[4].entries, result.revision);
+    CountRenewals(result.ranges[3].entries, result.ranges[4].entries, result.ranges[5].entries,
+                  result.revision);
   }
   co_return Status();
 }
@@ -164,7 +166,7 @@ void RollbackGuard::NoteResult(const TransactionResult& result) {
 }
 
 void RollbackGuard::WithdrawConfirmation() {
-  is_confirmed_ = false;
+  is_confirmed_ = is_confirmed_by_majority_ = false;
   start_revision_ = 0;
   first_renewal_time_.reset();
 }
@@ -196,7 +198,8 @@ Task<Status> RollbackGuard::StartGeneration(std::uint64_t generation) {
 // others have had the time to object. The same holds if the silent servers could be all that have
 // saved the last change.
 void RollbackGuard::CountRenewals(const std::vector<KeyValue>& leases,
-                                  const std::vector<KeyValue>& servers, Revision revision) {
+                                  const std::vector<KeyValue>& servers,
+                                  const std::vector<KeyValue>& shards, Revision revision) {
   if (start_revision_ == 0) start_revision_ = revision;
   std::set<std::uint64_t> renewed_ids;
   for (const KeyValue& lease : leases) {
@@ -208,9 +211,20 @@ void RollbackGuard::CountRenewals(const std::vector<KeyValue>& leases,
     return !is_down && !renewed_ids.contains(kServers.ParseId(server.key));
   });
   if (!renewed_ids.empty() && !first_renewal_time_) first_renewal_time_ = loop_.Now();
-  is_confirmed_ =
+  is_confirmed_ |=
       (2 * renewed_ids.size() >= leases.size() && silent_count < GetWitnessQuorum(leases.size())) ||
       (first_renewal_time_ && loop_.Now() - *first_renewal_time_ > lease_duration_);
+
+  std::set<std::uint64_t> disk_server_ids;
+  for (const KeyValue& lease : leases) disk_server_ids.insert(kServerLeases.ParseId(lease.key));
+  for (const KeyValue& shard : shards) {
+    const Result<ShardRecord> record = DecodeValue<ShardRecord>(shard);
+    if (record.ok() && record->state.acting_owner != kNoServer)
+      disk_server_ids.erase(kShards.ParseId(shard.key));
+  }
+  std::erase_if(renewed_ids, [&](std::uint64_t id) { return !disk_server_ids.contains(id); });
+  is_confirmed_by_majority_ |=
+      disk_server_ids.empty() || 2 * renewed_ids.size() > disk_server_ids.size();
 }
 
 Task<Status> RollbackGuard::RaiseRevision(Revision target_revision) {

@@ -35,6 +35,8 @@ class RollbackGuard final : public KeyValueStore {
   // One service may not have seen the lost changes. So after its start and after each election,
   // this fails until storage servers have renewed their leases, and thereby passed CheckWitness.
   Status CheckConfirmed() const;
+  // A few servers can pass CheckConfirmed. This holds once most servers with a disk have renewed.
+  bool is_confirmed_by_majority() const { return is_confirmed_by_majority_; }
   // Must precede each write of the lease of `server`. It prefetches that server's keys into
   // `snapshot`.
   Task<Status> CheckWitness(SnapshotStore& snapshot, ServerId server, EtcdWitness witness);
@@ -55,7 +57,7 @@ class RollbackGuard final : public KeyValueStore {
   void NoteRollback(std::string description);
   Task<Status> StartGeneration(std::uint64_t generation);
   void CountRenewals(const std::vector<KeyValue>& leases, const std::vector<KeyValue>& servers,
-                     Revision revision);
+                     const std::vector<KeyValue>& shards, Revision revision);
 
   EventLoop& loop_;
   KeyValueStore& store_;
@@ -73,6 +75,7 @@ class RollbackGuard final : public KeyValueStore {
   Revision start_revision_ = 0;
   std::optional<TimePoint> first_renewal_time_;
   bool is_confirmed_ = false;
+  bool is_confirmed_by_majority_ = false;
 };
 
 }  // namespace stripeflow::meta

@@ -670,6 +670,30 @@ TEST_F(SecondRestoreTest, AnOpenFileThatTheBackupLacksReadsNoHoles) {
   }
 }
 
+TEST_F(SecondRestoreTest, AnEmptyDiskThatStartsBeforeAcceptRestoreDeletesNoNewerFile) {
+  config_.rebuild_delay = 0s;
+  Start();
+  LoseServer(3);
+  // The backup then has the block of ids that `newer_file_` uses.
+  scenario_->CreateFile("/older");
+  backup_ = scenario_->BackUpEtcd();
+  newer_file_ = &scenario_->CreateFile("/newer");
+  scenario_->Write(*newer_file_, kWholeFile);
+  scenario_->RunFor(1min);
+  const MemoryDatabase newer_backup = scenario_->BackUpEtcd();
+  for (Node* node : scenario_->ListNodes()) node->Kill();
+  scenario_->RestoreEtcd(backup_);
+  GetServer(3).ReplaceDrive({});
+  GetServer(3).Start();
+  scenario_->RunFor(5 * config_.lease_duration);
+  backup_ = scenario_->BackUpEtcd();
+  Restore();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  backup_ = newer_backup;
+  Restore();
+  ExpectIntact(*newer_file_);
+}
+
 // `reclaim --delete` sends no deletion to a server without a record of the file.
 TEST_F(SecondRestoreTest, AReclaimedFileReadsNoHoles) {
   config_.redundancy = Redundancy::kNone;
