@@ -47,7 +47,7 @@ A third independent model-run review read the changes after c9e48cd, and ran not
 | `FaultTest.ClosesDoNotWait...`, `SharedWriterTest.AnExtendingWrite...` | Without `CAP_SYS_ADMIN`, the first is skipped and the second expects a failure. | The product: the fix of the `mmap` deadlock serializes those writes, against promise 5. With the capability both are unchanged. |
 | `DirectRingTest`, `FileOffsetAppendTest` | For io_uring, they accept `EIO`, skip, or expect a lagging offset, according to what the mount does. | The check was wrong to trust the kernel's version. A lost write still fails with ptrace access. But a mount that refuses needlessly, or that causes the lag itself, now passes. |
 | `SendfileReturnsNoPadding...` | Its mount has no ptrace access. | No test has that race with ptrace access. It accepts an error too, so it does not show the remaining `EIO`. |
-| `StridedWritesShareTheirParity` | The limit of 30% applies to the sum of 32 seeds, after seed 1 gave 31.1%. | The check: the limit lay within the spread of 27.3 to 31.4%. It is stricter for the mean, but no single run has a bound. The mean before the fixes was not measured. |
+| `StridedWritesShareTheirParity` | The limit of 30% applies to the sum of 256 seeds, after seed 1 gave 31.1% and the first 32 gave 30.15%. | The check: 480 seeds have a mean of 29.6% and a standard deviation of 1.3%, and 3 of their 15 blocks of 32 exceed the limit. It is stricter for the mean, but no single run has a bound. The mean before the fixes was not measured. |
 | `docs/guarantees.md` | New files may have an absent server as a spare. The promises on signals, names, `run`, drains and promise 5 name their exceptions. | Weaker promises. The first is the cost of a fix; the others now repeat what other pages said, and fix nothing. |
 
 It found these as strict or stricter.

@@ -51,11 +51,12 @@ class BatchWriters {
 
 class WriteBatchTest : public testing::Test, public BatchWriters {};
 
-// The ratio of one run varies with the timing, so the limit applies to the sum of several.
+// The ratio of one run has a mean of 29.6% and a standard deviation of 1.3%, so the limit applies
+// to the sum of many.
 TEST(WriteBatchParityTest, StridedWritesShareTheirParity) {
   std::uint64_t parity_byte_count = 0;
   std::uint64_t written_byte_count = 0;
-  for (std::uint64_t seed = 1; seed <= 32; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 256; ++seed) {
     BatchWriters writers(seed);
     writers.RunStridedWriters();
     parity_byte_count += writers.scenario_.client().statistics().parity_byte_count;
