@@ -546,6 +546,45 @@ TEST_F(RestoreTest, AReplacedProcessDoesNotReturnOnceItsReplacementHasRegistered
   ExpectIntactDuringAndAfterRepair();
 }
 
+// A known issue: one of two domains suffices for a restore.
+TEST_F(RestoreTest, AReplacedDiskDoesNotEndTheRestoreOfTwoDomains) {
+  config_.server_count = 2;
+  config_.redundancy = Redundancy::kNone;
+  Start();
+  scenario_->RunFor(5s);
+  const simulator::DriveContents old_disk = GetServer(1).drive().contents();
+  scenario_->history.allowances().has_lost_data = true;
+  GetServer(1).options().accepts_data_loss = true;
+  scenario_->RepairDisk(GetServer(1), {});
+  GetServer(1).options().accepts_data_loss = false;
+  scenario_->Write(*file_, kWholeFile);
+  GetServer(1).ReplaceDrive(old_disk);
+  Restore({0});
+  scenario_->RunFor(1min);
+  const bool is_serving = GetServer(1).GetStatus().state != ServerState::kStarting;
+  test::ExpectKnownFailure(is_serving, /*failure=*/true, /*success=*/false);
+}
+
+TEST_F(RestoreTest, TruncatesThatSpanScanPagesAreNotSentAgain) {
+  constexpr Revision kTruncateCount = 80;
+  config_.server_count = 3;
+  Start();
+  // About 13 fit a page. They hide nothing.
+  Truncate truncate{.size = kWholeFile.size};
+  for (ServerId id = 0; id < kMaxServerSetSize; ++id)
+    truncate.boundaries.push_back({id, 1, kWholeFile.size});
+  while (++truncate.revision <= kTruncateCount) {
+    ++truncate.size;
+    const Record record = UpdateFile{file_->id(), {.truncates = {truncate}}};
+    for (const auto& server : scenario_->servers())
+      SF_EXPECT_OK(
+          scenario_->Run(CommitRecord(scenario_->control_meta().loop(), *server->store(), record)));
+  }
+  Restore();
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  EXPECT_LT(GetServer(0).GetStatus().disk.flush_count, kTruncateCount / 2);
+}
+
 TEST_F(RestoreTest, AReplacementThatMissesTheRestoreRegistersAgain) {
   for (const bool has_failover : {false, true}) {
     config_.has_failover = has_failover;
