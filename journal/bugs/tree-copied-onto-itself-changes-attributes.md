@@ -6,7 +6,8 @@
 
 **Cause.** Only regular files were recognized as their own targets. Directories got the attributes from the listing, and links were created again.
 
-**Fix.** Such directories and links are left as they are.
+**Fix.** Such links and the modes of such directories are left as they are. The first version also skipped the directories' times, which the temporary
+copies change; an independent model-run test found that.
 
 **Cost.** None.
 

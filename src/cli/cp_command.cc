@@ -28,16 +28,14 @@ Json DescribeLosses(const LossMap& losses) {
 }
 
 // Uses the standard error, since the copy may go to the standard output.
-void PrintLosses(const LossMap& losses) {
-  for (const auto& [path, lost] : losses) {
-    for (const Extent& range : lost.ranges) {
-      PrintMessage(fmt::format("{}: offset={} size={} is lost and was copied as zeros", path,
-                               range.offset, range.size));
-    }
-    if (!lost.minimum_size) continue;
-    PrintMessage(
-        fmt::format("{}: copied size={}; the file may have been longer", path, *lost.minimum_size));
+void PrintLosses(const std::string& path, const FileLosses& lost) {
+  for (const Extent& range : lost.ranges) {
+    PrintMessage(fmt::format("{}: offset={} size={} is lost and was copied as zeros", path,
+                             range.offset, range.size));
   }
+  if (!lost.minimum_size) return;
+  PrintMessage(
+      fmt::format("{}: copied size={}; the file may have been longer", path, *lost.minimum_size));
 }
 
 class CopyCommand final : public FileCommand {
@@ -80,8 +78,6 @@ class CopyCommand final : public FileCommand {
                      {"seconds", ToSeconds(std::chrono::steady_clock::now() - start_time)}};
       if (salvages_) report["damaged_files"] = DescribeLosses(losses);
       PrintJson(report);
-    } else {
-      PrintLosses(losses);
     }
     if (losses.empty()) return {};
     return MakeError(EIO, "{} of {} copies may be incomplete", losses.size(), summary.file_count);
@@ -150,7 +146,7 @@ class CopyCommand final : public FileCommand {
   std::string destination_;
   bool is_recursive_ = false;
   bool salvages_ = false;
-  SalvageReport salvage_;
+  SalvageReport salvage_{PrintLosses};
   bool is_quiet_ = false;
   CopyOptions copy_options_;
 };

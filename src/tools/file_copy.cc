@@ -181,6 +181,7 @@ class BlockCopier {
     if (!options.take_copy) {
       SF_RETURN_IF_ERROR(CheckSourceUnchanged(copy, *source_, initial_attributes_));
     }
+    if (options.salvage != nullptr) options.salvage->ReportLosses(copy.source.ToString());
     SF_RETURN_IF_ERROR(target_->Commit(copy.attributes.size));
     source_.reset();
     target_.reset();
@@ -256,6 +257,7 @@ Result<std::uint64_t> CopyStream(const FileCopy& copy, bool is_target_regular,
   const auto transfer = [&](const auto& write) -> Result<std::uint64_t> {
     SF_ASSIGN_OR_RETURN(const std::uint64_t size, TransferBlocks(*source, options, write));
     SF_RETURN_IF_ERROR(CheckSourceUnchanged(copy, *source, initial_attributes));
+    if (options.salvage != nullptr) options.salvage->ReportLosses(copy.source.ToString());
     return size;
   };
   if (!is_target_regular) {

@@ -82,10 +82,16 @@ void SalvageReport::AddRange(const std::string& path, Extent range) {
   losses_[path].ranges.push_back(range);
 }
 
+void SalvageReport::ReportLosses(const std::string& path) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = losses_.find(path);
+  if (entry == losses_.end()) return;
+  entry->second.ranges = MergeAdjacentRanges(std::move(entry->second.ranges));
+  on_losses_(path, entry->second);
+}
+
 std::map<std::string, FileLosses> SalvageReport::TakeLosses() {
   const std::lock_guard lock(mutex_);
-  for (auto& [path, losses] : losses_)
-    losses.ranges = MergeAdjacentRanges(std::move(losses.ranges));
   return std::exchange(losses_, {});
 }
 

@@ -189,12 +189,13 @@ class CopyPlan {
   }
 
   Status SetDirectoryAttributes(Directory& directory) const {
-    if (directory.rewrites_files) return {};
     if (!directory.is_created && !options_.preserves_attributes) return {};
     AttributeUpdate update = GetCopyAttributes(directory.copy.attributes, options_);
     // The target's own bit gives later files the group of their project.
     SF_ASSIGN_OR_RETURN(const FileAttributes target, directory.target->LookUp("."));
     update.mode = update.mode.value_or(0) | (target.mode & S_ISGID);
+    // Its own mode from the listing could undo a concurrent chmod.
+    if (directory.rewrites_files) update.mode.reset();
     return directory.target->SetOwnAttributes(update);
   }
 

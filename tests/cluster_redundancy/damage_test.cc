@@ -402,6 +402,20 @@ TEST(DamageTest, SalvageCopiesEverySurvivingByteAndListsTheRest) {
   }
 }
 
+TEST(DamageTest, ASalvageThatFailsLaterListsTheZerosThatItHasStored) {
+  const TestCluster cluster(GetClusterArguments(4));
+  const Client client = cluster.Connect();
+  ModeledFile(client, "/file", 1).Write(0, 8 * kUnitSize);
+  EmptyDisks(cluster, {1, 2});
+  cluster.WaitUntilHealthy();
+  // A stream is copied last, and cannot replace a directory.
+  ASSERT_TRUE(IsOk(client.MakeDirectory("/null")));
+  const CommandResult result = cluster.Run({"cp", "--salvage", "sf:/file", "/dev/null", "sf:/"});
+  EXPECT_TRUE(FailsWith(result, "cannot replace"));
+  EXPECT_TRUE(FailsWith(result, "was copied as zeros"));
+  EXPECT_TRUE(IsOk(cluster.Run({"cp", "sf:/file", "-"})));
+}
+
 TEST(DamageTest, EmptyDiskWithoutParityIsRefusedUnlessLossIsAccepted) {
   const TestCluster cluster(GetClusterArguments(3, "none"));
   const Client client = cluster.Connect();

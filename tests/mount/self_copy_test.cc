@@ -54,16 +54,21 @@ TEST_F(SelfCopyTest, TheSamePathInAnotherClusterIsReplaced) {
   EXPECT_EQ(other_cluster.Run({"ls"}).output, "file\n");
 }
 
-// Their attributes from the listing could undo a concurrent change.
+// Their modes and owners from the listing could undo a concurrent change.
 TEST_F(SelfCopyTest, ATreeKeepsItsDirectoriesAndSymlinksUnchanged) {
   ASSERT_EQ(::mkdir(GetPath("tree").c_str(), 0755), 0);
   ASSERT_EQ(::mkdir(GetPath("tree/directory").c_str(), 0755), 0);
   ASSERT_EQ(::symlink("directory", GetPath("tree/link").c_str()), 0);
   const Client client = cluster().Connect();
-  const auto change_time_ns = GetValue(client.Stat("/tree/directory")).change_time_ns;
+  WriteWholeFile(GetPath("tree/directory/file"), "text");
+  // A copy of the mode would drop this bit.
+  ASSERT_TRUE(IsOk(client.SetAttributes("/tree/directory", {.mode = S_ISUID | 0755})));
+  const FileAttributes expected = GetValue(client.Stat("/tree/directory"));
   const ino_t link_id = GetAttributes(GetPath("tree/link")).st_ino;
   ASSERT_TRUE(IsOk(cluster().Run({"cp", "-rp", "sf:/tree", "sf:/"})));
-  EXPECT_EQ(GetValue(client.Stat("/tree/directory")).change_time_ns, change_time_ns);
+  const FileAttributes actual = GetValue(client.Stat("/tree/directory"));
+  EXPECT_EQ(actual.mode, S_IFDIR | S_ISUID | 0755);
+  EXPECT_EQ(actual.modification_time_ns, expected.modification_time_ns);
   EXPECT_EQ(GetAttributes(GetSecondPath("tree/link")).st_ino, link_id);
 }
 
