@@ -42,6 +42,8 @@ class BackingFile {
   Task<> CorrectSize();
   // Await it before the reply to a truncate, once `file_size` includes that.
   Task<> Truncate(std::uint64_t size);
+  // The same for fallocate.
+  Task<> Extend() { return RunFrontWait({0, UINT64_MAX}, RaiseSize()); }
 
   // Writes back the stores to `extent`, or all stores for a size of 0, and keeps their pages.
   Task<> WriteBack(Extent extent);

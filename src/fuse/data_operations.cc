@@ -255,7 +255,7 @@ Task<Status> Allocate(Shard& shard, Request& request, std::uint64_t handle_id, i
       co_await ChangeSize(shard, request, node, handle_id, &ClientEngine::Extend, extent.end());
   if (status.ok()) {
     node.RecordWrite(extent.end());
-    co_await node.backing.RaiseSize();
+    co_await node.backing.Extend();
     // No page has changed. A read that holds one cannot lower the inode before this reply.
     co_await node.kernel_size.PrepareWriteReply(/*extent=*/std::nullopt);
   }

@@ -208,16 +208,21 @@ TEST_F(SizeTest, SendfileOfTheLastPageSucceedsDuringFallocate) {
   constexpr const char* kProgram = R"py(
 import mmap, os, sys, time
 from concurrent.futures import ThreadPoolExecutor
-executor, output = ThreadPoolExecutor(1), os.memfd_create("output")
+executor, output, copy = ThreadPoolExecutor(2), os.memfd_create("output"), os.memfd_create("copy")
+def allocate_sizes(sizes):
+    for size in sizes: os.posix_fallocate(file, 0, size)
+def read_mapping():
+    while not allocations.done(): os.pwrite(copy, mapping, 0); time.sleep(0.0005)
 for index in range(100):
     file = os.open(sys.argv[1] + str(index), os.O_RDWR | os.O_CREAT)
     os.write(file, b"text")
     mapping = mmap.mmap(file, 4, mmap.MAP_PRIVATE)
     assert mapping[:] == b"text"
-    allocations = executor.map(lambda _: os.posix_fallocate(file, 0, 1), range(3))
+    allocations = executor.submit(allocate_sizes, (10, 20, 30) if index >= 50 else (1, 1, 1))
+    reads = executor.submit(read_mapping)
     time.sleep(index % 10 / 2000)
     assert os.sendfile(output, file, 0, 4) == 4
-    list(allocations))py";
+    allocations.result(), reads.result())py";
   EXPECT_TRUE(IsOk(RunCommand({STRIPEFLOW_EXECUTABLE, "run", "--no-preload", "--", "python3", "-c",
                                kProgram, GetPath("file")})));
 }
