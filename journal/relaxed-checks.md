@@ -87,3 +87,13 @@ It found these sound.
 | `DamagedIndexTest.AfterSegmentsWereReused...` | Only read. The test was wrong: it emptied a second disk before the first server had found its damage, and that server rightly refused to start. Stricter: the index must now be replaced. |
 
 The [fix of the append lock](bugs/idle-append-lock-splits-call.md) has no test that fails without load.
+
+The same review only read the changes after 591975f.
+
+| Test | Finding |
+|---|---|
+| `SelfCopyTest.ATreeKeepsIts...` | **Weaker.** It compares the directory's mode and modification time instead of its change time, so it misses a rewrite of the same owner. |
+| `StridedWritesShareTheirParity` | The same limit for the mean, now of 256 seeds. A single run still has no bound. |
+| `NewFilesLeaveOutASilentServer...` | It has 4 servers, because with 3 it required a [bug](bugs/file-created-during-absence.md). A stricter passing test replaces that bug's expected failure. |
+| `SendfileOfTheLastPageSucceedsDuringFallocate` | The old case has 50 rounds instead of 100, beside page faults. The other 50 extend the file. |
+| `RollbackTest`, `BusyDirectoryTest`, `CallsWithoutARepetition...`, `read_into_mapping_lost_without_ptrace.py` | Their assertions are unchanged. |
