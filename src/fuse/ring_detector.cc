@@ -6,9 +6,11 @@
 
 namespace stripeflow::mount {
 
-void RingDetector::ProbeKernel(const KernelConnection& connection) {
-  for (const int flags : {0, O_DIRECT}) {
-    const std::optional<RingBehavior> behavior = ProbeRingBehavior(connection, flags);
+void RingDetector::ProbeKernel(const KernelConnection& connection,
+                               decltype(&ProbeRingBehavior) probe_behavior) {
+  // `default_scope_` changes last. Until then it keeps RecordPoll from disabling all later polls.
+  for (const int flags : {O_DIRECT, 0}) {
+    const std::optional<RingBehavior> behavior = probe_behavior(connection, flags);
     if (!behavior) continue;
     GuardScope scope = behavior->polls_first ? GuardScope::kPolledHandles : GuardScope::kAllHandles;
     if (behavior->advances_offset) scope = GuardScope::kNone;

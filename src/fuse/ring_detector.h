@@ -5,7 +5,7 @@
 #include <mutex>
 #include <set>
 
-#include "fuse/kernel_inode.h"
+#include "fuse/ring_probe.h"
 
 namespace stripeflow::mount {
 
@@ -24,7 +24,8 @@ enum class RingUse : std::uint8_t {
 class RingDetector {
  public:
   // Call it once the mount serves requests. Without a result, the guard stays on.
-  void ProbeKernel(const KernelConnection& connection);
+  void ProbeKernel(const KernelConnection& connection,
+                   decltype(&ProbeRingBehavior) probe_behavior = ProbeRingBehavior);
 
   // Returns false if no poll matters on this kernel.
   bool RecordPoll(FileId file, std::uint64_t handle_id, pid_t thread_id, std::uint32_t events);
