@@ -55,6 +55,8 @@ def wait_until(predicate, timeout=30):
 
 def check_read_into_mapping(cluster, source_directory, target_directory):
     """Reads a file into a shared mapping while its server is paused for 2 s."""
+    if [int(part) for part in os.uname().release.split(".")[:2]] < [6, 9]:
+        return True, "shared mappings need Linux 6.9"
     expected = b"n" * PAGE_SIZE
     write_file(source_directory + "/source", expected)
     write_file(target_directory + "/target", b"o" * PAGE_SIZE)
