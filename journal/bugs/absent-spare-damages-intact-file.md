@@ -6,8 +6,12 @@
 
 **Cause.** A loss covered all files from before the empty disk's registration.
 
-**Fix.** The failover records the next file id, and the loss covers only earlier files. The record names the acting owner's incarnation, so a return or a restore of etcd invalidates it.
+**Fix.** The end of the lease records the next file id, and the loss covers only earlier files. The record names an incarnation, so a return or a restore of etcd invalidates it,
+and a renewal deletes it. At first only the failover recorded it, which a second such test found too late.
 
-**Cost.** One more key in etcd for each server that has failed over.
+**Limit.** A silent spare that still has its lease may store parity and size marks, so a file from those seconds counts as using its disk.
 
-**Test.** `DamageMarkTest.LossOfAnAbsentSpareDamagesOnlyTheFilesFromBeforeItsFailover`
+**Cost.** One more key in etcd for each server whose lease has ended.
+
+**Tests.** `DamageMarkTest.LossOfAnAbsentSpareDamagesOnlyTheFilesFromBeforeItsFailover`, `LossOfADeadSpareDamagesOnlyTheFilesFromBeforeTheEndOfItsLease`
+and `LossCoversTheFilesFromAfterTheRenewalOfAnExpiredLease`.

@@ -59,6 +59,22 @@ Task<Result<ServerRecord>> PublishProgress(Operation& operation, ServerId id,
   co_return std::move(stored.value);
 }
 
+// Call it when the lease of `incarnation` ends. Its disk then stores nothing for a later file.
+Task<Status> StartAbsence(Operation& operation, ServerId id, Incarnation incarnation) {
+  SF_CO_ASSIGN_OR_RETURN(const FileId file_id_limit,
+                         co_await ReadFileIdLimitOfDisk(operation, id, incarnation));
+  operation.Write(kAbsences.GetKey(id), AbsenceRecord{incarnation, file_id_limit});
+  co_return Status();
+}
+
+// Call it when an expired lease is renewed. That of an acting owner brings no disk back.
+Task<Status> EndAbsence(Operation& operation, ServerId id) {
+  SF_CO_ASSIGN_OR_RETURN(const auto shard,
+                         co_await operation.Read<ShardRecord>(kShards.GetKey(id)));
+  if (shard.value.state.acting_owner == kNoServer) operation.Delete(kAbsences.GetKey(id));
+  co_return Status();
+}
+
 Task<Status> RenewLease(Operation& operation, const HeartbeatRequest& request) {
   SF_CO_ASSIGN_OR_RETURN(
       ServerRecord record,
@@ -66,6 +82,7 @@ Task<Status> RenewLease(Operation& operation, const HeartbeatRequest& request) {
   if (record.is_shut_down) {
     co_return MakeError(kSupersededError, "server={} has shut down", request.server);
   }
+  if (record.is_expired) SF_CO_RETURN_IF_ERROR(co_await EndAbsence(operation, request.server));
   if (request.uses_disk) SF_CO_RETURN_IF_ERROR(co_await MarkDiskInUse(operation, request.server));
   if (request.is_recovered) {
     SF_CO_RETURN_IF_ERROR(co_await UpdateSkippedFiles(operation, request.server, record));
@@ -93,6 +110,7 @@ Task<Result<bool>> WriteDownState(Operation& operation, ServerId id, Revision le
   if (record.is_expired || (!record.is_live && !is_expired)) co_return false;
   record.is_live = false;
   record.is_expired = is_expired;
+  if (is_expired) SF_CO_RETURN_IF_ERROR(co_await StartAbsence(operation, id, record.incarnation));
   WriteServer(operation, id, record);
   co_return true;
 }
@@ -260,6 +278,7 @@ Task<Result<EmptyReply>> ShutDownServer(Operation& operation, const ShutDownRequ
       co_await PublishProgress(operation, request.server, request.incarnation, request.progress));
   record.is_live = false;
   record.is_expired = record.is_shut_down = true;
+  SF_CO_RETURN_IF_ERROR(co_await StartAbsence(operation, request.server, record.incarnation));
   if (request.is_unfit) WriteUnfitServer(operation, request.server, {request.incarnation});
   WriteServer(operation, request.server, record);
   co_return EmptyReply();

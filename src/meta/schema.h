@@ -167,7 +167,7 @@ struct ShardRecord {
 
 // It has no meaning for other incarnations, so the return of the disk or a restore ends it.
 struct AbsenceRecord {
-  Incarnation incarnation = 0;  // Of the acting owner.
+  Incarnation incarnation = 0;  // Of the acting owner, or the one whose lease has ended.
   FileId file_id_limit = 0;     // The absent disk has never had a record of a later file.
   SF_FIELDS(incarnation, file_id_limit)
 };

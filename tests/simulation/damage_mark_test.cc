@@ -230,6 +230,42 @@ TEST_F(DamageMarkTest, LossOfAnAbsentSpareDamagesOnlyTheFilesFromBeforeItsFailov
   EXPECT_THAT(ListDamagedHomes(*file_), testing::IsSupersetOf({0, 1}));
 }
 
+// While it may hold a lease, a silent spare may store parity and size marks of a new file.
+TEST_F(DamageMarkTest, LossOfADeadSpareDamagesOnlyTheFilesFromBeforeTheEndOfItsLease) {
+  config_.server_count = 3;
+  for (const bool has_released_lease : {false, true}) {
+    Start(kNeverRebuilds);
+    if (has_released_lease) {
+      GetServer(0).RequestStop();
+    } else {
+      GetServer(0).Kill();
+    }
+    scenario_->RunFor(kHeartbeatInterval);
+    TrackedFile& new_file = scenario_->CreateFile("/new");
+    ASSERT_THAT(new_file.handle.layout.servers, testing::SizeIs(3));
+    ASSERT_FALSE(IsActing(0));
+    scenario_->Write(new_file, kWholeFile);
+    WaitForFailover(0);
+    EmptyAndRepairDisks({0, 1});
+    EXPECT_EQ(ListDamagedHomes(new_file).empty(), has_released_lease);
+  }
+}
+
+TEST_F(DamageMarkTest, LossCoversTheFilesFromAfterTheRenewalOfAnExpiredLease) {
+  config_.has_failover = false;
+  Start(kNeverRebuilds);
+  GetServer(0).SetPaused(true);
+  scenario_->RunFor(3 * config_.lease_duration);
+  ASSERT_NE(scenario_->GetView().FindServer(0)->expired_revision, 0);
+  GetServer(0).SetPaused(false);
+  ASSERT_TRUE(scenario_->RunUntilHealthy());
+  ASSERT_EQ(scenario_->GetView().FindServer(0)->incarnation, 1);
+  TrackedFile& new_file = scenario_->CreateFile("/new");
+  scenario_->Write(new_file, kWholeFile);
+  EmptyAndRepairDisks({0, 1});
+  EXPECT_THAT(ListDamagedHomes(new_file), testing::IsSupersetOf({0, 1}));
+}
+
 TEST_F(DamageMarkTest, DataThatAScrubHasFoundLostDoesNotBlockTheRebuildOfItsHome) {
   Start(/*rebuild_delay=*/0s);
   scenario_->history.allowances().has_lost_data = true;
