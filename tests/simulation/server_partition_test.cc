@@ -68,6 +68,16 @@ TEST_F(ServerPartitionTest, ServerOnAnEmptyDiskIsRepaired) {
   ExpectAllCallsSucceed();
 }
 
+// A known issue: a handshake passes such a link, so no relay is chosen.
+TEST_F(ServerPartitionTest, ServerOnAnEmptyDiskServesReadsBesideALinkThatDropsLargePackets) {
+  Start(kNeverRebuilds);
+  scenario_->fabric().DropLargePackets(GetServer(1).host(), GetServer(0).host());
+  GetServer(0).ReplaceDrive({});
+  GetServer(0).Start();
+  const auto bytes = scenario_->Run(scenario_->client().Read(*file_, {kWholeFile}, 1min));
+  test::ExpectKnownFailure(bytes.status().code(), /*failure=*/ETIMEDOUT, /*success=*/0);
+}
+
 // Neither end of the link can fail over.
 TEST_F(ServerPartitionTest, ServerRestartsBesideAnAbsentDisk) {
   Start(kNeverRebuilds);
@@ -110,6 +120,21 @@ TEST_F(ServerPartitionTest, SpaceComesBackBesideAServerThatReachesNoPeer) {
   test::ExpectKnownFailure(OverwriteAndWaitForReclamation(), /*failure=*/false, /*success=*/true);
   scenario_->fabric().HealAll();
   EXPECT_TRUE(OverwriteAndWaitForReclamation());
+}
+
+// A known issue: neither the server nor any acting owner can scan two of the domains.
+TEST_F(ServerPartitionTest, ServerThatCrashesInOneHalfOfThePartitionServesReads) {
+  config_.server_count = 4;
+  Start(kNeverRebuilds);
+  for (const ServerId first : {0, 1}) {
+    for (const ServerId second : {2, 3}) Partition(first, second);
+  }
+  GetServer(0).Kill();
+  GetServer(0).Start();
+  const auto bytes = scenario_->Run(scenario_->client().Read(*file_, {kWholeFile}, 1min));
+  test::ExpectKnownFailure(bytes.status().code(), /*failure=*/ETIMEDOUT, /*success=*/0);
+  scenario_->fabric().HealAll();
+  ExpectAllCallsSucceed();
 }
 
 }  // namespace

@@ -7,6 +7,7 @@ namespace stripeflow::simulator {
 namespace {
 
 constexpr std::size_t kMaxSegmentSize = 64 * kKiB;
+constexpr std::size_t kSmallMtu = 1400;
 
 std::size_t GetTotalSize(std::span<const iovec> buffers) {
   std::size_t size = 0;
@@ -177,7 +178,9 @@ void Endpoint::Send(SegmentType type, ByteVector bytes) {
 }
 
 bool Endpoint::CanDeliver() const {
-  return !sent_segments_.empty() && !is_held_ && Fabric::IsReachable(host_, peer_->host_);
+  if (sent_segments_.empty() || is_held_ || !Fabric::IsReachable(host_, peer_->host_)) return false;
+  return sent_segments_.front().bytes.size() <= kSmallMtu ||
+         !host_.small_mtu_hosts.contains(&peer_->host_);
 }
 
 void Endpoint::ScheduleDelivery() {

@@ -37,6 +37,11 @@ class Fabric {
   void PartitionOneWay(const std::string& source, const std::string& target);
   void Partition(const std::string& first, const std::string& second);
   void Heal(const std::string& first, const std::string& second);
+  // From now on, a connection stalls at its first large segment from `source` to `target`, as on a
+  // link whose MTU is too small.
+  void DropLargePackets(const std::string& source, const std::string& target) {
+    hosts_[source].small_mtu_hosts.insert(&hosts_[target]);
+  }
   // Partitions `host` from every other host.
   void SetIsolated(const std::string& host, bool is_isolated);
   // Delays all bytes from `source` to `target` on the connections that exist now, even after the
@@ -69,6 +74,7 @@ class Fabric {
     bool is_powered = true;
     bool has_delay = true;
     std::set<const Host*> unreachable_hosts;  // Never iterated.
+    std::set<const Host*> small_mtu_hosts;    // Never iterated.
     std::uint64_t bytes_per_second = 0;
     Duration connect_delay{};
     TimePoint send_idle_time;

@@ -1,0 +1,18 @@
+# A link between two servers that drops only large packets stops a repair (open)
+
+**Found by** an independent model-run test of the core.
+
+**Symptom.** With a wrong MTU between two servers, reads of the data that one of them has lost time out, and its repair does not end.
+
+**Cause.** A completed handshake counts as proof of a working link, so no relay is chosen. Its frames are small.
+
+**Attempts.** A check that has the peer echo 9 KiB ended the repair in the simulator. A slow peer looks the same as such a link and gets the echoes too,
+so all three variants were dropped.
+
+| The echo is sent | Failed test |
+|---|---|
+| In every check of a link | A catch-up over a link of 1 KiB/s did not end. |
+| When an open connection is silent for a quarter of a lease | A slow disk's share of the writes fell below its limit, in 1 of 12 seeds. |
+| The same, for half a lease | Reads around a slow link fell to 35% and 61% of their rate in two seeds, where 70% is required. |
+
+**Test.** `ServerPartitionTest.ServerOnAnEmptyDiskServesReadsBesideALinkThatDropsLargePackets`, an expected failure.
