@@ -9,6 +9,7 @@
 #include "client/size_watcher.h"
 #include "client/truncate_versions.h"
 #include "protocol/meta_restore_messages.h"
+#include "protocol/shard_map.h"
 
 namespace stripeflow::client {
 namespace {
@@ -76,6 +77,9 @@ class SizeRound {
     }
     if (IsSufficient()) co_return true;
     SF_CO_RETURN_IF_ERROR(error_);
+    // The acting owners of retired shards check that too, but the round may have left them out.
+    SF_CO_RETURN_IF_ERROR(
+        CheckServersNotRetired(*call_.engine().meta.cached_view(), call_.file(), call_.layout()));
     if (min_revision_ < call_.known_size().truncate_revision || NeedsFinalReplies())
       co_return false;
     call_.hole_size() = ComputeHoleSize();

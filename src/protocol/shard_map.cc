@@ -85,4 +85,17 @@ bool IsDiskWithdrawn(const ClusterView& view, ServerId shard) {
          (info->shard.is_rebuilt || CanFailOver(view, shard));
 }
 
+Status CheckServersNotRetired(const ClusterView& view, FileId file, const Layout& layout) {
+  if (view.restore_state == RestoreState::kNone || layout.redundancy != Redundancy::kParity)
+    return {};
+  std::size_t remaining_count = 0;
+  for (const ServerId id : layout.servers) {
+    // An unknown server may be newer than `view`.
+    const ServerInfo* server = view.FindServer(id);
+    if (server == nullptr || !server->shard.is_retired) ++remaining_count;
+    if (remaining_count == 2) return {};
+  }
+  return MakeError(ESTALE, "file={} was deleted or copied before its servers were drained", file);
+}
+
 }  // namespace stripeflow

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/layout.h"
 #include "protocol/meta_membership_messages.h"
 
 // When a shard moves, and where. Servers and the metadata service evaluate the same functions on
@@ -25,5 +26,10 @@ ServerId ChooseActingOwner(const ClusterView& view, ServerId shard);
 
 // Whether the disk of `shard` should stay out of service, because its data is being moved for good.
 bool IsDiskWithdrawn(const ClusterView& view, ServerId shard);
+
+// Returns ESTALE if a restore of etcd has brought back a file whose `layout` has fewer than two
+// servers that are not retired. A drain leaves two to every file that exists, and does not move
+// tombstones, so no disk may record the deletion.
+Status CheckServersNotRetired(const ClusterView& view, FileId file, const Layout& layout);
 
 }  // namespace stripeflow

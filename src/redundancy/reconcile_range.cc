@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/task_group.h"
+#include "protocol/shard_map.h"
 #include "redundancy/extents.h"
 #include "redundancy/task_helpers.h"
 
@@ -162,8 +163,11 @@ Task<Status> ReconcileRange(RedundancyContext& context, FileId file, ServerId co
   if (status.ok() || context.peers.view().restore_state == RestoreState::kNone) co_return status;
   // A restored etcd lists deleted files, which may have too few disks left for a pass.
   const Result<FileState> state = co_await context.store.GetFileState(file);
-  co_return state.ok() && state->is_deleted ? MakeError(ESTALE, "file={} is deleted", file)
-                                            : status;
+  if (state.ok() && state->is_deleted) co_return MakeError(ESTALE, "file={} is deleted", file);
+  const Result<LayoutPtr> layout = co_await context.layouts.GetLayout(file);
+  if (layout.ok())
+    SF_CO_RETURN_IF_ERROR(CheckServersNotRetired(context.peers.view(), file, **layout));
+  co_return status;
 }
 
 }  // namespace stripeflow

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/scope_exit.h"
+#include "protocol/shard_map.h"
 #include "redundancy/extents.h"
 #include "redundancy/layout_cache.h"
 #include "redundancy/recent_ranges.h"
@@ -225,7 +226,9 @@ Task<Status> ShardDirectory::LoadBucket(BucketKey key, Bucket& bucket, bool load
     // Earlier truncates come from the other servers, and later ones as events.
     const LookupRequest lookup{.path = {.base = key.first}};
     const Result<FileInfo> info = co_await meta_.Call(lookup, loop_.Now() + kMetaCallTimeout);
-    if (info.status().code() == ESTALE) file.state.Merge({.is_deleted = true});
+    const Status status =
+        info.ok() ? CheckServersNotRetired(lister_.view(), key.first, info->layout) : info.status();
+    if (status.code() == ESTALE) file.state.Merge({.is_deleted = true});
     if (file.state.is_deleted) co_return Status();
     SF_CO_RETURN_IF_ERROR(info);
     file.layout = info->layout;

@@ -33,6 +33,7 @@ class ShardLister {
               const ClusterView& view, ServerId shard);
 
   void UpdateView(const ClusterView& view) { peers_.Update(view); }
+  const ClusterView& view() const { return peers_.view(); }
 
   // Asks every other server of `layout`, and fills in the shard of `query`.
   // Each server is asked until it has reported `max_entry_count` entries or visited all keys.

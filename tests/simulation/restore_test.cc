@@ -293,6 +293,45 @@ TEST_F(RestoreTest, ADeletedFileStaysDeletedWhenAllItsDisksAreReplaced) {
   }
 }
 
+TEST_F(RestoreTest, ADeletedFileStaysDeletedWhenItsServersAreRetired) {
+  config_.server_count = 6;
+  for (const ServerId retired_count : {3, 2}) {
+    SCOPED_TRACE(fmt::format("retired_count={}", retired_count));
+    scenario_.emplace(config_);
+    for (const ServerId id : {3, 4, 5}) SetDraining(id, true);
+    TrackedFile& deleted_file = scenario_->CreateFile("/deleted");
+    scenario_->Write(deleted_file, kWholeFile);
+    for (const ServerId id : {3, 4, 5}) SetDraining(id, false);
+    file_ = &scenario_->CreateFile();
+    scenario_->Write(*file_, kWholeFile);
+    backup_ = scenario_->BackUpEtcd();
+    SF_EXPECT_OK(scenario_->Run(scenario_->client().Move("/deleted", kNoName, kLongTimeout)));
+    for (ServerId id = 0; id < retired_count; ++id) {
+      scenario_->Run(scenario_->SetEvacuating(id, true));
+      WaitForRebuild(id);
+      RemoveServer(id);
+    }
+    GetServer(2).Kill();
+    GetServer(2).drive().contents() = {};
+    Restore({0, 1, 2});
+    if (retired_count == 2) {
+      GetServer(2).Start();
+      const auto is_healthy = [&] {
+        return GetServer(2).GetStatus().state == ServerState::kHealthy;
+      };
+      EXPECT_TRUE(scenario_->RunUntil(is_healthy, 5min, "expected the repair of server=2"));
+    }
+    ExpectIntact(*file_);
+    const auto size = scenario_->Run(scenario_->client().GetSize(deleted_file, kLongTimeout));
+    EXPECT_EQ(size.status().code(), ESTALE);
+    for (std::uint64_t offset = 0; offset < 3 * kStripeSize; offset += kStripeSize) {
+      const auto data =
+          scenario_->Run(scenario_->client().Read(deleted_file, {{offset, 1}}, kLongTimeout));
+      EXPECT_EQ(data.status().code(), ESTALE) << "offset=" << offset;
+    }
+  }
+}
+
 TEST_F(RestoreTest, DisksThatWereReplacedSinceTheBackupAreNoLoss) {
   Start();
   scenario_->RepairDisk(GetServer(1), {});
