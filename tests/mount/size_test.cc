@@ -213,12 +213,12 @@ def allocate_sizes(sizes):
     for size in sizes: os.posix_fallocate(file, 0, size)
 def read_mapping():
     while not allocations.done(): os.pwrite(copy, mapping, 0); time.sleep(0.0005)
-for index in range(100):
+for index in range(150):
     file = os.open(sys.argv[1] + str(index), os.O_RDWR | os.O_CREAT)
     os.write(file, b"text")
     mapping = mmap.mmap(file, 4, mmap.MAP_PRIVATE)
     assert mapping[:] == b"text"
-    allocations = executor.submit(allocate_sizes, (10, 20, 30) if index >= 50 else (1, 1, 1))
+    allocations = executor.submit(allocate_sizes, (10, 20, 30) if index >= 100 else (1, 1, 1))
     reads = executor.submit(read_mapping)
     time.sleep(index % 10 / 2000)
     assert os.sendfile(output, file, 0, 4) == 4
