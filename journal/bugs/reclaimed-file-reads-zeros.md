@@ -9,6 +9,7 @@
 **Fix.** The release of the kept files raises the horizon of the event log, so every server raises its watermark past them, an absent one at its start. A server
 keeps checking that files exist until it has done that. A deletion for all servers would have missed a file whose only records were on the lost disk.
 
-**Cost.** Each server lists its files once after a restore's `reclaim --delete`.
+**Cost.** Each server lists its files once, and applies no deletion or truncate meanwhile: 13 s for 32,000 files on a loaded host. The first version did that
+after every restore, as an independent model-run test found. It now needs a disk that was lost beyond the redundancy since the restore.
 
-**Test.** `SecondRestoreTest.AReclaimedFileReadsNoHoles`.
+**Test.** `SecondRestoreTest.AReclaimedFileReadsNoHoles` and `AReclaimWithoutALostDiskMakesNoServerListItsFiles`.

@@ -9,6 +9,7 @@
 **Fix.** A cancellation also waits for servers that are down. A drain and a removal do not, because they must work for a lost server.
 
 **Cost.** `server drain --cancel` fails with a timeout unless two domains are up; without parity, most domains. The cancellation
-itself is in etcd by then.
+itself is in etcd by then. The first version waited before it removed the drain's copies, as an independent model-run test found; see
+`LifecycleTest.ACancelledDrainRemovesItsCopiesBeforeItWaitsForAStoppedServer`.
 
 **Test.** `RestoreTest.ACancellationOfADrainWaitsForServersThatAreDown`.

@@ -32,13 +32,17 @@ class DrainCommand final : public MonitorCommand {
   Status RunOnCluster(ClusterMonitor& monitor) override {
     if (migrates_ && cancels_) return MakeError(EINVAL, "--migrate contradicts --cancel");
     SF_RETURN_IF_ERROR(monitor.CallMeta(SetDrainingRequest{server_id_, !cancels_}, kMetaTimeout));
-    // A lost server must remain removable, so only a cancellation waits for one.
-    SF_RETURN_IF_ERROR(WaitForSnapshots(monitor, /*awaits_down_servers=*/cancels_));
-    if (cancels_ || migrates_) SF_RETURN_IF_ERROR(AbortEarlierMigrations(monitor));
     if (cancels_) {
+      SF_RETURN_IF_ERROR(AbortEarlierMigrations(monitor));
+      SF_RETURN_IF_ERROR(
+          WaitForSnapshots(monitor, /*awaits_down_servers=*/true)
+              .WithContext("the drain is cancelled, but a restore of etcd could undo that"));
       PrintResult("active", "New files use it again.");
       return {};
     }
+    // A lost server must remain removable, so only a cancellation waits for one.
+    SF_RETURN_IF_ERROR(WaitForSnapshots(monitor));
+    if (migrates_) SF_RETURN_IF_ERROR(AbortEarlierMigrations(monitor));
     SF_ASSIGN_OR_RETURN(files_, ListFilesOfServer(monitor, server_id_));
     if (migrates_) {
       SF_RETURN_IF_ERROR(MigrateFiles(monitor));

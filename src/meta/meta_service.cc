@@ -180,7 +180,8 @@ class RunningService final : public MetaService {
         [this](GetMembershipSnapshotRequest) { return restores_.GetSnapshot(); });
     Route<WaitForSnapshotsRequest>(
         "wait_for_snapshots", std::bind_front(&RestoreManager::CheckSnapshotsSaved, &restores_));
-    RouteOperation<ReleaseRetainedFilesRequest>("release_retained_files", ReleaseRetainedFiles);
+    RouteOperation<ReleaseRetainedFilesRequest>(
+        "release_retained_files", std::bind_front(ReleaseRetainedFiles, std::ref(views_)));
     Route<ProgressBarrierRequest>("progress_barrier", [this](ProgressBarrierRequest) {
       return membership_.CreateProgressBarrier();
     });

@@ -9,6 +9,7 @@
 #include "meta/file_id_floor.h"
 #include "meta/membership_snapshot.h"
 #include "meta/skipped_files.h"
+#include "protocol/placement.h"
 
 namespace stripeflow::meta {
 namespace {
@@ -309,12 +310,18 @@ Task<Result<EmptyReply>> CheckNotRestored(KeyValueStore& store, CheckNotRestored
                       request.revision);
 }
 
-Task<Result<EmptyReply>> ReleaseRetainedFiles(Operation& operation,
+Task<Result<EmptyReply>> ReleaseRetainedFiles(ViewCache& views, Operation& operation,
                                               const ReleaseRetainedFilesRequest& /*request*/) {
   SF_CO_ASSIGN_OR_RETURN(auto restore, co_await operation.Read<RestoreRecord>(kRestoreKey));
   if (!std::exchange(restore.value.retained_ids, {}).empty()) {
     operation.Write(kRestoreKey, restore.value);
     SF_CO_RETURN_IF_ERROR(co_await ForgetSkippedFiles(operation));
+    SF_CO_ASSIGN_OR_RETURN(const auto view, co_await views.GetCurrentView());
+    operation.Watch(kMembershipKey, view->revision);
+    const auto may_read_holes = [&](const ServerInfo& server) {
+      return MaySkipDamagedFiles(*view, server.id);
+    };
+    if (std::ranges::none_of(view->servers, may_read_holes)) co_return EmptyReply();
     // Only the servers with a record of such a file have got its deletion. Behind the horizon, all
     // raise their watermarks past it.
     SF_CO_ASSIGN_OR_RETURN(const auto last_event, co_await operation.Read<Marker>(kLastEventKey));

@@ -43,17 +43,6 @@ std::vector<ServerId> ListUnmarkedLosses(const LossMap& losses, FileId file, con
   return servers;
 }
 
-bool MaySkipDamagedFiles(const ClusterView& view, ServerId server) {
-  const ServerInfo* self = view.FindServer(server);
-  if (view.restore_state == RestoreState::kNone || self == nullptr || !self->MayLackUnknownFiles())
-    return false;
-  return view.settings.redundancy == Redundancy::kNone ||
-         std::ranges::any_of(view.servers, [&](const ServerInfo& peer) {
-           return peer.id != server && peer.MayLackUnknownFiles() &&
-                  !IsLossCoveredInAllFiles(view, peer.id, server);
-         });
-}
-
 DamageMarker::DamageMarker(RedundancyContext& context)
     : context_(context), marking_mutex_(context.loop, 1) {
   context.HandleCalls(*this, &DamageMarker::HandleDamage);

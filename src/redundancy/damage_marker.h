@@ -14,10 +14,6 @@ using LossMap = std::map<ServerId, RecordLoss>;
 std::vector<ServerId> ListUnmarkedLosses(const LossMap& losses, FileId file, const FileState& state,
                                          ServerId shard);
 
-// Whether the repairs of `server` may leave out a file that needs a damage mark, because a restored
-// etcd lacks that file.
-bool MaySkipDamagedFiles(const ClusterView& view, ServerId server);
-
 // Records that more was lost than parity covers, so that reads fail instead of returning a hole or
 // an older value. A server that has lost records marks its own shard, and in the same update those
 // whose descriptors it may have held alone: the shards that have, or have just had, an acting

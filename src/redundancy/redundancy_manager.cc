@@ -1,5 +1,6 @@
 #include "redundancy/redundancy_manager.h"
 
+#include "protocol/placement.h"
 #include "redundancy/coordinator.h"
 #include "redundancy/damage_lister.h"
 #include "redundancy/failed_write_protector.h"

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/placement.h"
 #include "protocol/shard_map.h"
-#include "redundancy/damage_marker.h"
 #include "server/acting_owners.h"
 #include "server/data_path.h"
 #include "server/deletion_relay.h"

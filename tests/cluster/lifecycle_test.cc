@@ -9,6 +9,7 @@
 #include "config/client_config.h"
 #include "net/tcp_network.h"
 #include "support/test_cluster.h"
+#include "tools/file_tree.h"
 
 namespace stripeflow::test {
 namespace {
@@ -129,6 +130,18 @@ TEST(LifecycleTest, ADamagedEtcdPositionIsNoEvidenceOfARollback) {
   ASSERT_TRUE(IsOk(WriteTextFile(path, text)));
   cluster.Up();
   EXPECT_TRUE(IsOk(cluster.Run({"mkdir", "sf:/second"})));
+}
+
+TEST(LifecycleTest, ACancelledDrainRemovesItsCopiesBeforeItWaitsForAStoppedServer) {
+  const TestCluster cluster({"--servers", "2", "--redundancy", "none"});
+  const Client client = cluster.Connect();
+  const std::string path = "/" + MakeTemporaryName(GetCopyTag(0));
+  GetValue(client.Open(path, {.can_write = true, .creates = true}));
+  cluster.Stop(Server(1));
+  const auto cancellation = cluster.Spawn({"server", "drain", "--id", "0", "--cancel"});
+  EXPECT_TRUE(WaitUntil([&] { return GetValue(client.ListDirectory("/")).empty(); }));
+  cluster.Up();
+  EXPECT_TRUE(IsOk(cancellation->Wait()));
 }
 
 TEST(LifecycleTest, UpRefusesToStartWithoutTheDisks) {

@@ -772,6 +772,20 @@ TEST_F(SecondRestoreTest, AnEmptyDiskThatStartsBeforeAcceptRestoreDeletesNoNewer
   ExpectIntact(*newer_file_);
 }
 
+// That would delay all deletions and truncates for a time that grows with the namespace.
+TEST_F(SecondRestoreTest, AReclaimWithoutALostDiskMakesNoServerListItsFiles) {
+  Start();
+  RestoreOlderBackup();
+  const auto get_watermark = [&] {
+    return GetServer(0).store()->GetVariable(Variable::kFileIdWatermark);
+  };
+  const FileId watermark = get_watermark();
+  const ReleaseRetainedFilesRequest request;
+  SF_EXPECT_OK(scenario_->Run(scenario_->control_meta().Call(request, TimePoint::max())));
+  scenario_->RunFor(10s);
+  EXPECT_EQ(get_watermark(), watermark);
+}
+
 // `reclaim --delete` sends no deletion to a server without a record of the file.
 TEST_F(SecondRestoreTest, AReclaimedFileReadsNoHoles) {
   config_.redundancy = Redundancy::kNone;
