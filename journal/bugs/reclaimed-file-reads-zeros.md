@@ -11,5 +11,6 @@ keeps checking that files exist until it has done that. A deletion for all serve
 
 **Cost.** Each server lists its files once, and applies no deletion or truncate meanwhile: 13 s for 32,000 files on a loaded host. The first version did that
 after every restore, as an independent model-run test found. It now needs a disk that was lost beyond the redundancy since the restore.
+Another such test then had writes to a reclaimed file acknowledged by servers without its records. So the command also sends each deletion to all servers, which costs each a tombstone.
 
-**Test.** `SecondRestoreTest.AReclaimedFileReadsNoHoles` and `AReclaimWithoutALostDiskMakesNoServerListItsFiles`.
+**Test.** `SecondRestoreTest.AReclaimedFileReadsNoHoles` and `AReclaimWithoutALostDiskMakesNoServerListItsFiles`; `LifecycleTest.AReclaimedFileIsDeletedOnServersWithoutItsRecords`.

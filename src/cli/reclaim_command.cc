@@ -35,7 +35,7 @@ class ReclaimCommand final : public MonitorCommand {
     SF_ASSIGN_OR_RETURN(const ClusterView view,
                         monitor.CallMeta(GetClusterViewRequest(), kMetaTimeout));
     SF_ASSIGN_OR_RETURN(const StoredFiles files, ListUnknownFiles(monitor, view.servers));
-    if (deletes_) SF_RETURN_IF_ERROR(DeleteFiles(monitor, files));
+    if (deletes_) SF_RETURN_IF_ERROR(DeleteFiles(monitor, view, files));
     if (is_json()) {
       PrintJson({{"unknown_file_count", files.size()}, {"is_deleted", deletes_}});
     } else {
@@ -80,9 +80,20 @@ class ReclaimCommand final : public MonitorCommand {
     return {};
   }
 
-  static Status DeleteFiles(ClusterMonitor& monitor, const StoredFiles& files) {
-    for (const auto& [file, servers] : files) {
-      SF_RETURN_IF_ERROR(monitor.CallMeta(DeleteUnknownFileRequest{file, servers}, kMetaTimeout));
+  static Status DeleteFiles(ClusterMonitor& monitor, const ClusterView& view,
+                            const StoredFiles& files) {
+    // The layouts are unknown, and a server without a record of a file must refuse its calls too.
+    std::vector<std::vector<ServerId>> server_sets;
+    for (const ServerInfo& server : view.servers) {
+      if (server_sets.empty() || server_sets.back().size() == kMaxServerSetSize)
+        server_sets.emplace_back();
+      server_sets.back().push_back(server.id);
+    }
+    for (const auto& entry : files) {
+      for (const std::vector<ServerId>& servers : server_sets) {
+        SF_RETURN_IF_ERROR(
+            monitor.CallMeta(DeleteUnknownFileRequest{entry.first, servers}, kMetaTimeout));
+      }
     }
     return monitor.CallMeta(ReleaseRetainedFilesRequest(), kMetaTimeout).status();
   }

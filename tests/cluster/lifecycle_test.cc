@@ -192,6 +192,27 @@ TEST(LifecycleTest, AFileThatADrainHasCopiedIsRecoveredAfterARestore) {
   }
 }
 
+TEST(LifecycleTest, AReclaimedFileIsDeletedOnServersWithoutItsRecords) {
+  const TestCluster cluster({"--servers", "4", "--redundancy", "none", "--lease-duration", "5s"});
+  const Client client = cluster.Connect();
+  const auto open_file = [&](const char* path) {
+    return GetValue(client.Open(path, {.can_write = true, .creates = true}));
+  };
+  BackUpEtcd(cluster);
+  cluster.Up();
+  const File file = open_file("/newer");
+  const ByteVector data = GenerateBytes(100, 1);
+  ASSERT_TRUE(IsOk(file.Write(0, data)));
+  RestoreEtcd(cluster);
+  cluster.WaitUntilHealthy();
+  ASSERT_TRUE(IsOk(cluster.Run({"reclaim", "--delete"})));
+  // A truncate returns only after the servers have applied the earlier deletions.
+  ASSERT_TRUE(IsOk(open_file("/other").Truncate(1)));
+  for (std::uint64_t offset = 0; offset < kMiB; offset += 64 * kKiB) {
+    EXPECT_EQ(file.Write(offset, data).code(), ESTALE) << "offset=" << offset;
+  }
+}
+
 // Leaves the servers as a drain does whose deletion of the original has not reached them.
 TEST(LifecycleTest, ACopyIsRecoveredIfTheDeletionOfItsOriginalWasLostWithEtcd) {
   const TestCluster cluster({"--servers", "2", "--redundancy", "none", "--lease-duration", "5s"});
