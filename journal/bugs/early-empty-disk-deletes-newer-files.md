@@ -9,7 +9,8 @@ that the backup lacked were deleted for good.
 
 **Fix.** The floor rises only once most servers with a disk have renewed their leases, and any that has seen more then reports the rollback.
 Ignoring only empty disks would not suffice, since a disk that has been absent since the backup knows no more.
+A second independent model-run test lost the files with three of five servers on new disks. Rebuilt servers therefore do not count until they serve again.
 
 **Cost.** After a service's start or an election, a stale disk waits until most servers that have not failed over run.
 
-**Test.** `SecondRestoreTest.AnEmptyDiskThatStartsBeforeAcceptRestoreDeletesNoNewerFile`.
+**Test.** `EarlyEmptyDiskTest`.

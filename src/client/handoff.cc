@@ -2,6 +2,7 @@
 
 #include "client/fragment_writer.h"
 #include "client/server_selector.h"
+#include "protocol/shard_map.h"
 
 namespace stripeflow::client {
 namespace {
@@ -51,6 +52,9 @@ Task<Status> WriteToRequiredDelegate(WriteSlice& slice, PendingFragment& fragmen
   ServerSelector selector(call);
   for (int attempt = 0; attempt == 0 || call.servers().IsActing(home); ++attempt) {
     if (delegates.empty()) {
+      // The view may be newer than at the start of the slice.
+      SF_CO_RETURN_IF_ERROR(
+          CheckTwoServersRemain(*call.engine().meta.cached_view(), call.file(), call.layout()));
       co_return MakeError(kFencedError, "server {} has failed over, and too few domains remain",
                           home);
     }

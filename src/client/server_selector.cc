@@ -28,7 +28,9 @@ std::size_t GetMaxMemberCount(Call& call, const std::vector<ServerId>& preferred
       domain_count > 3)
     --usable_count;
   // When most domains seem to be in trouble, smaller groups would only add to the load.
-  return std::min(std::max(usable_count, domain_count / 2 + 1) - 1, kMaxGroupMemberCount);
+  // A deleted file may have no domain left.
+  return std::clamp<std::size_t>(std::max(usable_count, domain_count / 2 + 1) - 1, 1,
+                                 kMaxGroupMemberCount);
 }
 
 std::vector<ServerId> ExcludeServers(std::vector<ServerId> servers,

@@ -9,6 +9,7 @@
 #include "client/server_request.h"
 #include "client/slicer.h"
 #include "client/write_slice.h"
+#include "protocol/shard_map.h"
 
 namespace stripeflow::client {
 namespace {
@@ -133,6 +134,9 @@ class WriteCall {
   }
 
   Task<Status> WriteNextSlice() {
+    if (const auto& view = call_.engine().meta.cached_view()) {
+      SF_CO_RETURN_IF_ERROR(CheckTwoServersRemain(*view, call_.file(), call_.layout()));
+    }
     WriteSlice slice(call_, access_);
     slice.shares.reserve(slicer_.shares().size());
     const PendingShare* last_share = nullptr;

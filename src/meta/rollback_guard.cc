@@ -219,7 +219,8 @@ void RollbackGuard::CountRenewals(const std::vector<KeyValue>& leases,
   for (const KeyValue& lease : leases) disk_server_ids.insert(kServerLeases.ParseId(lease.key));
   for (const KeyValue& shard : shards) {
     const Result<ShardRecord> record = DecodeValue<ShardRecord>(shard);
-    if (record.ok() && record->state.acting_owner != kNoServer)
+    // The disk of a rebuilt server that is returning has seen no recent change either.
+    if (record.ok() && (record->state.acting_owner != kNoServer || record->state.is_rebuilt))
       disk_server_ids.erase(kShards.ParseId(shard.key));
   }
   std::erase_if(renewed_ids, [&](std::uint64_t id) { return !disk_server_ids.contains(id); });

@@ -85,9 +85,8 @@ bool IsDiskWithdrawn(const ClusterView& view, ServerId shard) {
          (info->shard.is_rebuilt || CanFailOver(view, shard));
 }
 
-Status CheckServersNotRetired(const ClusterView& view, FileId file, const Layout& layout) {
-  if (view.restore_state == RestoreState::kNone || layout.redundancy != Redundancy::kParity)
-    return {};
+Status CheckTwoServersRemain(const ClusterView& view, FileId file, const Layout& layout) {
+  if (layout.redundancy != Redundancy::kParity) return {};
   std::size_t remaining_count = 0;
   for (const ServerId id : layout.servers) {
     // An unknown server may be newer than `view`.
@@ -96,6 +95,11 @@ Status CheckServersNotRetired(const ClusterView& view, FileId file, const Layout
     if (remaining_count == 2) return {};
   }
   return MakeError(ESTALE, "file={} was deleted or copied before its servers were drained", file);
+}
+
+Status CheckServersNotRetired(const ClusterView& view, FileId file, const Layout& layout) {
+  if (view.restore_state == RestoreState::kNone) return {};
+  return CheckTwoServersRemain(view, file, layout);
 }
 
 }  // namespace stripeflow

@@ -27,9 +27,12 @@ ServerId ChooseActingOwner(const ClusterView& view, ServerId shard);
 // Whether the disk of `shard` should stay out of service, because its data is being moved for good.
 bool IsDiskWithdrawn(const ClusterView& view, ServerId shard);
 
-// Returns ESTALE if a restore of etcd has brought back a file whose `layout` has fewer than two
-// servers that are not retired. A drain leaves two to every file that exists, and does not move
-// tombstones, so no disk may record the deletion.
+// Returns ESTALE if `layout` has parity and fewer than two servers that are not retired. No write
+// can succeed then, and a drain leaves two to every file that exists.
+Status CheckTwoServersRemain(const ClusterView& view, FileId file, const Layout& layout);
+
+// The same, but only after a restore of etcd, which can bring such a file back. A drain does not
+// move tombstones, so no disk may record the deletion.
 Status CheckServersNotRetired(const ClusterView& view, FileId file, const Layout& layout);
 
 }  // namespace stripeflow

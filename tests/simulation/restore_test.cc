@@ -311,6 +311,13 @@ TEST_F(RestoreTest, ADeletedFileStaysDeletedWhenItsServersAreRetired) {
       WaitForRebuild(id);
       RemoveServer(id);
     }
+    // This gives the client a view with the retired servers.
+    ExpectIntact(*file_);
+    const auto write_deleted_file = [&](std::uint64_t offset) {
+      return scenario_->Run(
+          scenario_->client().Write(deleted_file, {{offset, kStripeSize}}, kLongTimeout));
+    };
+    EXPECT_EQ(write_deleted_file(0).code(), ESTALE);
     GetServer(2).Kill();
     GetServer(2).drive().contents() = {};
     Restore({0, 1, 2});
@@ -328,6 +335,7 @@ TEST_F(RestoreTest, ADeletedFileStaysDeletedWhenItsServersAreRetired) {
       const auto data =
           scenario_->Run(scenario_->client().Read(deleted_file, {{offset, 1}}, kLongTimeout));
       EXPECT_EQ(data.status().code(), ESTALE) << "offset=" << offset;
+      EXPECT_EQ(write_deleted_file(offset).code(), ESTALE) << "offset=" << offset;
     }
   }
 }
@@ -748,27 +756,43 @@ TEST_F(SecondRestoreTest, AnOpenFileThatTheBackupLacksReadsNoHoles) {
   }
 }
 
-TEST_F(SecondRestoreTest, AnEmptyDiskThatStartsBeforeAcceptRestoreDeletesNoNewerFile) {
-  config_.rebuild_delay = 0s;
-  Start();
-  LoseServer(3);
-  // The backup then has the block of ids that `newer_file_` uses.
-  scenario_->CreateFile("/older");
-  backup_ = scenario_->BackUpEtcd();
-  newer_file_ = &scenario_->CreateFile("/newer");
-  scenario_->Write(*newer_file_, kWholeFile);
-  scenario_->RunFor(1min);
-  const MemoryDatabase newer_backup = scenario_->BackUpEtcd();
-  for (Node* node : scenario_->ListNodes()) node->Kill();
-  scenario_->RestoreEtcd(backup_);
-  GetServer(3).ReplaceDrive({});
-  GetServer(3).Start();
-  scenario_->RunFor(5 * config_.lease_duration);
-  backup_ = scenario_->BackUpEtcd();
-  Restore();
-  ASSERT_TRUE(scenario_->RunUntilHealthy());
-  backup_ = newer_backup;
-  Restore();
+class EarlyEmptyDiskTest : public SecondRestoreTest {
+ protected:
+  // The rebuilt servers `ids` start on empty disks before the first of two restores is accepted.
+  void RestoreWithEarlyServers(const std::vector<ServerId>& ids) {
+    config_.rebuild_delay = 0s;
+    Start();
+    for (const ServerId id : ids) LoseServer(id);
+    // The backup then has the block of ids that `newer_file_` uses.
+    scenario_->CreateFile("/older");
+    backup_ = scenario_->BackUpEtcd();
+    newer_file_ = &scenario_->CreateFile("/newer");
+    scenario_->Write(*newer_file_, kWholeFile);
+    scenario_->RunFor(1min);
+    const MemoryDatabase newer_backup = scenario_->BackUpEtcd();
+    for (Node* node : scenario_->ListNodes()) node->Kill();
+    scenario_->RestoreEtcd(backup_);
+    for (const ServerId id : ids) {
+      GetServer(id).ReplaceDrive({});
+      GetServer(id).Start();
+    }
+    scenario_->RunFor(5 * config_.lease_duration);
+    backup_ = scenario_->BackUpEtcd();
+    Restore();
+    ASSERT_TRUE(scenario_->RunUntilHealthy());
+    backup_ = newer_backup;
+    Restore();
+  }
+};
+
+TEST_F(EarlyEmptyDiskTest, OneDeletesNoNewerFile) {
+  RestoreWithEarlyServers({3});
+  ExpectIntact(*newer_file_);
+}
+
+TEST_F(EarlyEmptyDiskTest, AMajorityDeletesNoNewerFile) {
+  config_.server_count = 5;
+  RestoreWithEarlyServers({2, 3, 4});
   ExpectIntact(*newer_file_);
 }
 
