@@ -13,4 +13,7 @@ keeps checking that files exist until it has done that. A deletion for all serve
 after every restore, as an independent model-run test found. It now needs a disk that was lost beyond the redundancy since the restore.
 Another such test then had writes to a reclaimed file acknowledged by servers without its records. So the command also sends each deletion to all servers, which costs each a tombstone.
 
+**Still open.** No server lists a file without records, so an open handle of it accepts writes until the watermarks rise. The first version refused them, at the cost above.
+The last test expects that failure.
+
 **Test.** `SecondRestoreTest.AReclaimedFileReadsNoHoles` and `AReclaimWithoutALostDiskMakesNoServerListItsFiles`; `LifecycleTest.AReclaimedFileIsDeletedOnServersWithoutItsRecords`.

@@ -8,6 +8,7 @@ if one server remained. In the simulator, a handle from before the deletion wait
 **Cause.** The write path did not check that two servers remained. With no domain for the parity, it divided by a group size of 0.
 
 **Fix.** Each slice of a write, and its wait for a delegate, gives `ESTALE` for such a layout, with or without a restore. A group also has at least one member.
+A second such test aborted the mount with `fallocate`, which found no server for its size mark. The choice of a fallback server now makes the same check.
 
 **Cost.** Each slice looks up two or more servers in the cached view.
 

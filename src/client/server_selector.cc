@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/server_request.h"
+#include "protocol/shard_map.h"
 
 namespace stripeflow::client {
 namespace {
@@ -71,6 +72,8 @@ std::vector<ServerId> ServerSelector::ListPreferred(const std::vector<ServerId>&
 }
 
 Task<Result<ServerId>> ServerSelector::ChooseFallback(std::vector<ServerId> excluded) {
+  SF_CO_RETURN_IF_ERROR(
+      CheckTwoServersRemain(*call_.engine().meta.cached_view(), call_.file(), call_.layout()));
   const std::vector<ServerId> eligible = ExcludeServers(call_.layout().servers, excluded);
   std::vector<ServerId> untried = ExcludeServers(eligible, failed_servers_);
   if (untried.empty()) {

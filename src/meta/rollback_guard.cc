@@ -217,6 +217,11 @@ void RollbackGuard::CountRenewals(const std::vector<KeyValue>& leases,
 
   std::set<std::uint64_t> disk_server_ids;
   for (const KeyValue& lease : leases) disk_server_ids.insert(kServerLeases.ParseId(lease.key));
+  for (const KeyValue& server : servers) {
+    // A server that has only just joined knows nothing of a lost history.
+    if (server.creation_revision > start_revision_)
+      disk_server_ids.erase(kServers.ParseId(server.key));
+  }
   for (const KeyValue& shard : shards) {
     const Result<ShardRecord> record = DecodeValue<ShardRecord>(shard);
     // The disk of a rebuilt server that is returning has seen no recent change either.

@@ -336,6 +336,9 @@ TEST_F(RestoreTest, ADeletedFileStaysDeletedWhenItsServersAreRetired) {
           scenario_->Run(scenario_->client().Read(deleted_file, {{offset, 1}}, kLongTimeout));
       EXPECT_EQ(data.status().code(), ESTALE) << "offset=" << offset;
       EXPECT_EQ(write_deleted_file(offset).code(), ESTALE) << "offset=" << offset;
+      const Status extension = scenario_->Run(
+          scenario_->client().Extend(deleted_file, kWholeFile.end() + offset + 1, kLongTimeout));
+      EXPECT_EQ(extension.code(), ESTALE) << "offset=" << offset;
     }
   }
 }
@@ -759,7 +762,7 @@ TEST_F(SecondRestoreTest, AnOpenFileThatTheBackupLacksReadsNoHoles) {
 class EarlyEmptyDiskTest : public SecondRestoreTest {
  protected:
   // The rebuilt servers `ids` start on empty disks before the first of two restores is accepted.
-  void RestoreWithEarlyServers(const std::vector<ServerId>& ids) {
+  void RestoreWithEarlyServers(const std::vector<ServerId>& ids, int new_server_count = 0) {
     config_.rebuild_delay = 0s;
     Start();
     for (const ServerId id : ids) LoseServer(id);
@@ -776,6 +779,7 @@ class EarlyEmptyDiskTest : public SecondRestoreTest {
       GetServer(id).ReplaceDrive({});
       GetServer(id).Start();
     }
+    for (int index = 0; index < new_server_count; ++index) scenario_->AddServer();
     scenario_->RunFor(5 * config_.lease_duration);
     backup_ = scenario_->BackUpEtcd();
     Restore();
@@ -787,6 +791,11 @@ class EarlyEmptyDiskTest : public SecondRestoreTest {
 
 TEST_F(EarlyEmptyDiskTest, OneDeletesNoNewerFile) {
   RestoreWithEarlyServers({3});
+  ExpectIntact(*newer_file_);
+}
+
+TEST_F(EarlyEmptyDiskTest, NewServersDeleteNoNewerFile) {
+  RestoreWithEarlyServers({3}, /*new_server_count=*/6);
   ExpectIntact(*newer_file_);
 }
 
