@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "protocol/relay_messages.h"
+
 namespace stripeflow {
 namespace {
 
@@ -12,6 +14,7 @@ constexpr Duration kCallTimeout = 5s;
 // too.
 constexpr Duration kLateAnswerTimeout = 1s;
 constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kRelayInterval = 1s;
 // In a larger cluster, the other servers get the view only with their next heartbeat.
 constexpr std::size_t kMaxAnnouncedServerCount = kMaxPositionPeerCount + 1;
 
@@ -30,6 +33,30 @@ Task<Result<PeerPositionReply>> QueryPeer(MetaClient& meta, Network& network,
   if (identity.server_id != peer) co_return MakeError(ENOTCONN, "the peer is not server={}", peer);
   const PeerPositionRequest request{disk_id};
   co_return co_await channel.Call(request, deadline);
+}
+
+// One attempt through a random live server. It reaches only a `peer` that is serving.
+Task<Result<PeerPositionReply>> QueryPeerThroughRelay(MetaClient& meta, Network& network,
+                                                      const ServerOptions& options, ServerId peer,
+                                                      std::uint64_t disk_id) {
+  EventLoop& loop = meta.loop();
+  const TimePoint deadline = loop.Now() + kCallTimeout;
+  SF_CO_ASSIGN_OR_RETURN(const auto view, co_await meta.GetView(kHeartbeatInterval, deadline));
+  std::vector<std::string> addresses;
+  for (const ServerInfo& relay : view->servers) {
+    if (relay.id != options.server_id && relay.id != peer && relay.HasLiveDisk())
+      addresses.push_back(relay.address);
+  }
+  if (addresses.empty()) co_return MakeError(ENOTCONN, "no server can relay to server={}", peer);
+  Channel channel(loop, network, {.secret = options.cluster_key},
+                  addresses[loop.GenerateRandom() % addresses.size()]);
+  const RelayRequest request{.server = peer,
+                             .type = PeerPositionRequest::kType,
+                             .body = Encode(PeerPositionRequest{disk_id}),
+                             .timeout_us = ToMicroseconds(kCallTimeout)};
+  SF_CO_ASSIGN_OR_RETURN(const RelayReply reply, co_await channel.Call(request, deadline));
+  if (reply.error) co_return Status(ENOTCONN, reply.error->message);
+  co_return Decode<PeerPositionReply>(reply.body);
 }
 
 }  // namespace
@@ -80,25 +107,37 @@ Task<LogPosition> QueryPeerPositions(MetaClient& meta, Network& network,
   std::size_t answer_count = 0;
   std::set<ServerId> pending_peers;
   Condition answered(loop);
-  const auto query_until_answered = [&](PositionPeer peer) -> Task<> {
-    while (true) {
-      const auto reply = co_await QueryPeer(meta, network, options, peer.server, disk_id);
-      if (reply.ok()) {
-        position = std::max(position, reply->position);
-        if (reply->disk_id == peer.disk_id &&
-            ++answer_count > GetSkippablePeerCount(record->peers.size()))
-          deadline = std::min(deadline, loop.Now() + kLateAnswerTimeout);
-        break;
-      }
+  // Only the first answer of each peer counts.
+  const auto await_answer = [&](PositionPeer peer,
+                                Task<Result<PeerPositionReply>> query) -> Task<> {
+    const Result<PeerPositionReply> reply = co_await query;
+    if (!reply.ok() || pending_peers.erase(peer.server) == 0) co_return;
+    position = std::max(position, reply->position);
+    if (reply->disk_id == peer.disk_id &&
+        ++answer_count > GetSkippablePeerCount(record->peers.size()))
+      deadline = std::min(deadline, loop.Now() + kLateAnswerTimeout);
+    answered.NotifyAll();
+  };
+  const auto query_directly = [&](PositionPeer peer) -> Task<> {
+    while (pending_peers.contains(peer.server)) {
+      co_await await_answer(peer, QueryPeer(meta, network, options, peer.server, disk_id));
       co_await SleepFor(loop, kRetryDelay);
     }
-    pending_peers.erase(peer.server);
-    answered.NotifyAll();
+  };
+  const auto query_through_relays = [&](PositionPeer peer) -> Task<> {
+    TaskScope attempts;
+    while (true) {
+      co_await SleepFor(loop, kRelayInterval);
+      if (!pending_peers.contains(peer.server)) break;
+      attempts.Spawn(
+          await_answer(peer, QueryPeerThroughRelay(meta, network, options, peer.server, disk_id)));
+    }
   };
   TaskScope queries;
   for (const PositionPeer& peer : record->peers) {
     pending_peers.insert(peer.server);
-    queries.Spawn(query_until_answered(peer));
+    queries.Spawn(query_directly(peer));
+    queries.Spawn(query_through_relays(peer));
   }
   for (TimePoint log_time = loop.Now() + kCallTimeout;
        !pending_peers.empty() && loop.Now() < deadline;) {

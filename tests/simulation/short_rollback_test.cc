@@ -41,6 +41,15 @@ void ExpectRefusalOncePeerStarts(Scenario& scenario, ServerNode& server, ServerN
   EXPECT_EQ(server.exit_status().value_or(Status()).code(), EMEDIUMTYPE);
 }
 
+void PartitionFromPositionPeers(Scenario& scenario, ServerNode& server) {
+  const auto record =
+      scenario.ReadEtcdValue<PositionPeers>(meta::kPositionPeers.GetKey(server.id()));
+  ASSERT_EQ(record.peers.size(), 2);
+  for (const PositionPeer& peer : record.peers) {
+    scenario.fabric().Partition(server.host(), scenario.servers()[peer.server]->host());
+  }
+}
+
 TEST(ShortRollbackTest, IsRefusedWithoutParity) {
   Scenario scenario({.server_count = 1, .redundancy = Redundancy::kNone});
   ExpectRefusedStart(scenario, RollBackOverwrite(scenario, CreateIdleFile(scenario)));
@@ -96,6 +105,33 @@ TEST(ShortRollbackTest, AStartAfterAMetadataOutageWaitsForAPeerWithItsPosition) 
   replaced_peer.options().accepts_data_loss = true;
   replaced_peer.Start();
   ExpectRefusalOncePeerStarts(scenario, home, scenario.GetHome(file, 2 * kStripeSize));
+}
+
+TEST(ShortRollbackTest, ARelayedQueryConfirmsACurrentDisk) {
+  for (const Redundancy redundancy : {Redundancy::kNone, Redundancy::kParity}) {
+    Scenario scenario({.server_count = 6, .domain_count = 3, .redundancy = redundancy});
+    TrackedFile& file = CreateIdleFile(scenario);
+    ServerNode& home = scenario.GetHome(file, 0);
+    PartitionFromPositionPeers(scenario, home);
+    home.Kill();
+    home.Start();
+    ASSERT_TRUE(scenario.RunUntilHealthy());
+    EXPECT_EQ(scenario.Read(file, kUnit).size(), kUnit.size);
+  }
+}
+
+TEST(ShortRollbackTest, ARelayedQueryDetectsARollbackAfterAMetadataOutage) {
+  Scenario scenario({.server_count = 6,
+                     .domain_count = 3,
+                     .meta_count = 1,
+                     .redundancy = Redundancy::kNone,
+                     .lease_duration = 10s});
+  TrackedFile& file = CreateIdleFile(scenario);
+  scenario.metas()[0]->Kill();
+  ServerNode& home = RollBackOverwrite(scenario, file);
+  scenario.metas()[0]->Start();
+  PartitionFromPositionPeers(scenario, home);
+  ExpectRefusedStart(scenario, home);
 }
 
 // The replacement cannot register before the crashed server is live.
