@@ -97,3 +97,17 @@ The same review only read the changes after 591975f.
 | `NewFilesLeaveOutASilentServer...` | It has 4 servers, because with 3 it required a [bug](bugs/file-created-during-absence.md). A stricter passing test replaces that bug's expected failure. |
 | `SendfileOfTheLastPageSucceedsDuringFallocate` | The old case has 50 rounds instead of 100, beside page faults. The other 50 extend the file. |
 | `RollbackTest`, `BusyDirectoryTest`, `CallsWithoutARepetition...`, `read_into_mapping_lost_without_ptrace.py` | Their assertions are unchanged. |
+
+## The changes from 88e768c to 9d05454
+
+A fifth independent model-run review read them. No replaced check is weaker, and no existing limit, timeout or seed has changed.
+
+| Test | Finding |
+|---|---|
+| `EarlyEmptyDiskTest.OneDeletesNoNewerFile` | It has the steps and assertions of `AnEmptyDiskThatStartsBeforeAcceptRestore...`, in the same order. |
+| `SendfileOfTheLastPageSucceedsDuringFallocate` | Stricter: the old case has its 100 rounds again, beside the 50 that extend the file. |
+| `ADeletedFileStaysDeletedWhenItsServersAreRetired` | Stricter: writes and extensions must fail too. Its client now learns of the retired servers before the restore. |
+| `check_read_into_mapping` | Its two expected failures are skipped before Linux 6.9, where `mmap` gives the documented `ENODEV`. Later kernels run them as before. |
+| `Endpoint::CanDeliver` | Unchanged unless a test calls `DropLargePackets`. |
+| `AReclaimedFileIsDeletedOnServersWithoutItsRecords` | Its old assertions are unchanged. The added check of an empty file could not fail: it accepted success and every error. |
+| `ExpectedFailure.seed_*` | New. A replay that crashes, or whose violation lacks the word "expected", fails. `Simulation.RandomSeeds` is unchanged. |
