@@ -12,8 +12,14 @@ Ignoring only empty disks would not suffice, since a disk that has been absent s
 A second independent model-run test lost the files with three of five servers on new disks. Rebuilt servers therefore do not count until they serve again.
 A third lost them with servers that had new ids, so those that joined after the service's start or etcd's last election do not count either.
 
-**Still open**, from reading the code: if most servers have new ids, they count after the next election or restart of a service. Before an unnoticed rollback is accepted, they can then still raise the floor.
+Each of these patches left a hole, because the servers that confirm etcd may all know nothing newer. Simulated scenarios showed three more: new servers count after a restart of the services,
+replaced disks count, and so do disks that have been down since the backup. Two rules close them.
 
-**Cost.** After a service's start or an election, a stale disk waits until most servers that have not failed over run.
+- A restore no longer trusts the floor. It retains every id, so a disk that has a file deletes it only for an event, a peer's deletion or `reclaim --delete`.
+- The floor also needs half of the servers that joined before its last rise and have no stale disk. No server can join that set in a rolled-back etcd. Without this rule, an empty disk's watermark would pass for a peer's deletion.
 
-**Test.** `EarlyEmptyDiskTest`.
+**Limit.** If half of those servers have been down since the backup, and all others stay down, the rollback cannot be noticed. A stale disk that starts then, and is in a newer file's server set, still counts that file as deleted.
+
+**Cost.** After a service's start or an election, a stale disk waits for those servers. Until `reclaim --delete`, a disk that was replaced after the restore has no watermark, so it accepts writes to an open file that was deleted before the backup.
+
+**Test.** `EarlyEmptyDiskTest`; `RaisedFloorTest.ItDeletesNoNewerFile`; `SecondRestoreTest.ReplacedDisksDoNotConfirmARolledBackEtcd`. `RaisedFloorTest.AnEmptyDiskDeletesNoNewerFile` expects the failure of the limit.

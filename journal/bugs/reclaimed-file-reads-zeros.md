@@ -13,7 +13,9 @@ keeps checking that files exist until it has done that. A deletion for all serve
 after every restore, as an independent model-run test found. It now needs a disk that was lost beyond the redundancy since the restore.
 Another such test then had writes to a reclaimed file acknowledged by servers without its records. So the command also sends each deletion to all servers, which costs each a tombstone.
 
-**Still open.** No server lists a file without records, so an open handle of it accepts writes until the watermarks rise. The first version refused them, at the cost above.
-The last test expects that failure.
+A file without records [needed a further fix](reclaimed-empty-file-accepts-writes.md).
 
-**Test.** `SecondRestoreTest.AReclaimedFileReadsNoHoles` and `AReclaimWithoutALostDiskMakesNoServerListItsFiles`; `LifecycleTest.AReclaimedFileIsDeletedOnServersWithoutItsRecords`.
+**Still open.** After a loss beyond the redundancy, the delay remains. The horizon also makes a restarted server finish the rise before it serves, and a server cannot tell it from one behind which events were dropped.
+`ReclaimTest.ItDelaysNoTruncateAfterALossBeyondTheRedundancy` expects that failure.
+
+**Test.** `SecondRestoreTest.AReclaimedFileReadsNoHoles`, `ReclaimTest.ItDelaysNoTruncate` and `LifecycleTest.AReclaimedFileIsDeletedOnServersWithoutItsRecords`.

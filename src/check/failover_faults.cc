@@ -79,7 +79,7 @@ Status DrainServer(FaultContext& context) {
   SF_ASSIGN_OR_RETURN(const auto monitor, ClusterMonitor::Create(context.options.config_path));
   const Duration timeout = context.options.recovery_timeout;
   const TimePoint deadline = monitor->loop().Now() + timeout;
-  SF_RETURN_IF_ERROR(monitor->CallMeta(SetDrainingRequest{server.index, true}, timeout));
+  SF_RETURN_IF_ERROR(SetDraining(*monitor, server.index, true, timeout));
   SF_ASSIGN_OR_RETURN(const auto files, ListFilesOfServer(*monitor, server.index));
   const Status status =
       EvacuateServer(*monitor, server.index, files, [&](const RebuildStatus& rebuild) {
@@ -87,7 +87,7 @@ Status DrainServer(FaultContext& context) {
         return MakeError(ETIMEDOUT, "the drain has remaining_bytes={}", rebuild.remaining_bytes);
       });
   if (status.code() != ENOSPC || !context.options.MayFillDisks()) SF_RETURN_IF_ERROR(status);
-  SF_RETURN_IF_ERROR(monitor->CallMeta(SetDrainingRequest{server.index, false}, timeout));
+  SF_RETURN_IF_ERROR(SetDraining(*monitor, server.index, false, timeout));
   return probe.RemoveFile();
 }
 

@@ -11,7 +11,7 @@ Status MigrateFiles(FaultContext& context) {
   SF_ASSIGN_OR_RETURN(const auto cluster,
                       ConnectClusterFileSystem({.config_path = options.config_path}));
   const ServerId server = context.DrawProcess(Role::kServer).index;
-  SF_RETURN_IF_ERROR(monitor->CallMeta(SetDrainingRequest{server, true}, options.recovery_timeout));
+  SF_RETURN_IF_ERROR(SetDraining(*monitor, server, true, options.recovery_timeout));
   SF_ASSIGN_OR_RETURN(const std::vector<ListedFile> files, ListFilesOfServer(*monitor, server));
   for (const ListedFile& file : files) {
     SF_RETURN_IF_ERROR(context.workload.CheckMigration(file.path, [&] {
@@ -19,7 +19,7 @@ Status MigrateFiles(FaultContext& context) {
                          [](std::uint64_t /*copied_size*/) { return Status(); });
     }));
   }
-  return monitor->CallMeta(SetDrainingRequest{server, false}, options.recovery_timeout).status();
+  return SetDraining(*monitor, server, false, options.recovery_timeout);
 }
 
 }  // namespace stripeflow::check

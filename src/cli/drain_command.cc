@@ -31,7 +31,7 @@ class DrainCommand final : public MonitorCommand {
  private:
   Status RunOnCluster(ClusterMonitor& monitor) override {
     if (migrates_ && cancels_) return MakeError(EINVAL, "--migrate contradicts --cancel");
-    SF_RETURN_IF_ERROR(monitor.CallMeta(SetDrainingRequest{server_id_, !cancels_}, kMetaTimeout));
+    SF_RETURN_IF_ERROR(SetDraining(monitor, server_id_, !cancels_, kMetaTimeout));
     if (cancels_) {
       SF_RETURN_IF_ERROR(AbortEarlierMigrations(monitor));
       SF_RETURN_IF_ERROR(

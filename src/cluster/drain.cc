@@ -3,6 +3,7 @@
 #include "cluster/migration_steps.h"
 #include "config/units.h"
 #include "meta/placement.h"
+#include "meta_client/draining.h"
 #include "protocol/file_list_cursor.h"
 #include "protocol/meta_restore_messages.h"
 #include "protocol/placement.h"
@@ -148,6 +149,10 @@ Result<std::vector<ListedFile>> ListFilesOfServer(ClusterMonitor& monitor, Serve
     cursor.AdvancePast(page);
   }
   return files;
+}
+
+Status SetDraining(ClusterMonitor& monitor, ServerId server, bool is_draining, Duration timeout) {
+  return monitor.loop().RunTask(SetServerDraining(monitor.meta(), server, is_draining, timeout));
 }
 
 Status WaitForSnapshots(ClusterMonitor& monitor, bool awaits_down_servers) {

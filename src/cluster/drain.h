@@ -13,6 +13,9 @@ namespace stripeflow {
 // Returns the files whose server set includes `server`, with their paths.
 Result<std::vector<ListedFile>> ListFilesOfServer(ClusterMonitor& monitor, ServerId server);
 
+// Runs SetServerDraining.
+Status SetDraining(ClusterMonitor& monitor, ServerId server, bool is_draining, Duration timeout);
+
 // Returns once a restore of etcd would keep the current membership. See WaitForSnapshotsRequest.
 Status WaitForSnapshots(ClusterMonitor& monitor, bool awaits_down_servers = false);
 

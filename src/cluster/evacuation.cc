@@ -257,7 +257,7 @@ Status ReturnShard(ClusterMonitor& monitor, ServerId server,
                    const std::function<Status(const RebuildStatus&)>& on_progress) {
   // Only a cancellation ends the evacuation.
   for (const bool is_draining : {false, true}) {
-    SF_RETURN_IF_ERROR(monitor.CallMeta(SetDrainingRequest{server, is_draining}, kCallTimeout));
+    SF_RETURN_IF_ERROR(SetDraining(monitor, server, is_draining, kCallTimeout));
   }
   const TimePoint deadline = monitor.loop().Now() + kReturnTimeout;
   for (;; std::this_thread::sleep_for(kPollInterval)) {

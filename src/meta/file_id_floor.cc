@@ -3,8 +3,6 @@
 namespace stripeflow::meta {
 namespace {
 
-constexpr const char* kFileIdFloorKey = "/stripeflow/file_id_floor";
-
 struct FloorRecord {
   FileId floor = 0;
   std::int64_t unix_time_ns = 0;
@@ -23,10 +21,11 @@ Task<Result<FileIdFloorReply>> GetFileIdFloor(const Clock& clock, const Rollback
   SF_CO_ASSIGN_OR_RETURN(const auto restore, co_await operation.Read<RestoreRecord>(kRestoreKey));
   const std::int64_t now_ns = clock.GetUnixTimeNs();
   const bool is_recent = Duration(std::abs(now_ns - stored.value.unix_time_ns)) < max_age;
+  const bool has_retained_ids = !restore.value.retained_ids.empty();  // No watermark can rise.
   // If etcd was rolled back, the servers would take its missing files below the floor for deleted.
-  const bool may_raise = guard.is_confirmed_by_majority() || !restore.value.retained_ids.empty();
+  const bool may_raise = guard.is_confirmed_by_majority() || has_retained_ids;
   if (stored.value.floor >= next_id.value ||
-      ((is_recent || !may_raise) && !request.must_be_current)) {
+      ((is_recent || has_retained_ids || !may_raise) && !request.must_be_current)) {
     co_return FileIdFloorReply{stored.value.floor, restore.value.retained_ids};
   }
   if (!may_raise) {
@@ -37,11 +36,6 @@ Task<Result<FileIdFloorReply>> GetFileIdFloor(const Clock& clock, const Rollback
   // A create compares this key, and takes its id from a block that was reserved after its revision.
   operation.Write(kMembershipKey, Marker());
   co_return FileIdFloorReply{next_id.value, restore.value.retained_ids};
-}
-
-Task<Result<FileId>> ReadFileIdFloor(Operation& operation) {
-  SF_CO_ASSIGN_OR_RETURN(const auto stored, co_await operation.Read<FloorRecord>(kFileIdFloorKey));
-  co_return stored.value.floor;
 }
 
 }  // namespace stripeflow::meta

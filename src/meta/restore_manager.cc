@@ -6,7 +6,6 @@
 #include <set>
 
 #include "meta/event_compactor.h"
-#include "meta/file_id_floor.h"
 #include "meta/membership_snapshot.h"
 #include "meta/skipped_files.h"
 #include "protocol/placement.h"
@@ -61,8 +60,8 @@ void AddReplacement(SnapshotEntry& entry, const ReportedDisk& disk,
   if (skipped != skipped_files.end()) skipped->stale_incarnation = disk.incarnation;
 }
 
-// Returns the servers that have not reported, unless the other reports are sufficient. Some server
-// of the final membership must have reported a snapshot.
+// Returns the servers that have not reported, unless the other reports are sufficient. Those of one
+// domain never are: its disks may have been replaced, which only another domain's snapshot shows.
 std::vector<ServerId> FindAwaitedServers(const MembershipSnapshot& snapshot,
                                          const ReporterMap& reporters, Redundancy redundancy) {
   std::vector<SnapshotEntry> members = snapshot.entries;
@@ -87,7 +86,8 @@ std::vector<ServerId> FindAwaitedServers(const MembershipSnapshot& snapshot,
     }
   }
   const bool is_covered = missing_domains.size() == 1 || redundancy == Redundancy::kNone;
-  if (is_covered && 2 * reported_domains.size() >= domains.size()) return {};
+  if (is_covered && reported_domains.size() > 1 && 2 * reported_domains.size() >= domains.size())
+    return {};
   return missing_servers;
 }
 
@@ -133,14 +133,12 @@ void WriteEntry(Operation& operation, SnapshotEntry entry,
   write_or_delete(kSkippedFiles, has_skipped_files, has_skipped_files ? *skipped : SkippedFiles());
 }
 
-// The files that the backup lacks have ids between its floor and the clock, which ids follow.
+// The files that the backup lacks have ids below the clock, which ids follow. etcd's floor is no
+// lower bound, since it may have risen between the rollback and its acceptance.
 Task<Status> RetainUnknownFiles(Operation& operation, RestoreRecord& restore, const Clock& clock) {
   SF_CO_ASSIGN_OR_RETURN(const auto next_id, co_await operation.Read<FileId>(kNextFileIdKey));
   FileIdRange& range = restore.retained_ids;
-  if (range.empty()) {
-    SF_CO_ASSIGN_OR_RETURN(range.begin, co_await ReadFileIdFloor(operation));
-  }
-  range.end = std::max(next_id.value, static_cast<FileId>(clock.GetUnixTimeNs() / 1000));
+  range = {0, std::max(next_id.value, static_cast<FileId>(clock.GetUnixTimeNs() / 1000))};
   operation.Write(kNextFileIdKey, range.end);
   co_return Status();
 }
@@ -186,25 +184,33 @@ Task<Result<EmptyReply>> RestoreManager::CheckSnapshotsSaved(WaitForSnapshotsReq
   const bool has_domains = view->CountDomains() > 1;
   const bool has_parity = view->settings.redundancy == Redundancy::kParity;
   std::set<DomainId> saved_domains;
+  std::set<DomainId> unsaved_domains;
   std::map<DomainId, ServerId> pending_servers;
+  bool awaits_live_server = false;
   for (const KeyValue& lease : leases.entries) {
     const auto id = static_cast<ServerId>(kServerLeases.ParseId(lease.key));
     const ServerInfo* server = view->FindServer(id);
     if (server == nullptr || id == request.excluded_server) continue;
     const bool is_awaited = request.awaits_down_servers && !server->shard.is_rebuilt;
-    if (!server->HasLiveDisk() && !is_awaited) continue;
     SF_CO_ASSIGN_OR_RETURN(const ServerProgress progress, DecodeValue<ServerProgress>(lease));
     const DomainId domain = has_domains ? server->GetDomain() : id;
-    if (progress.view_revision >= request.view_revision) {
+    const bool is_saved = progress.view_revision >= request.view_revision;
+    if (!is_saved && !server->shard.is_retired) unsaved_domains.insert(domain);
+    if (!server->HasLiveDisk() && !is_awaited) continue;
+    if (is_saved) {
       saved_domains.insert(domain);
     } else {
       pending_servers[domain] = id;
+      awaits_live_server |= server->HasLiveDisk();
     }
   }
   // The domains must include a reporter of each set that FindAwaitedServers accepts.
   if (!has_parity)
     std::erase_if(saved_domains, [&](DomainId id) { return pending_servers.contains(id); });
   const std::size_t domain_count = has_domains ? view->CountDomains() : view->servers.size();
+  // Each of two domains has a reporter.
+  if (domain_count == 2 && unsaved_domains.size() == 1 && !awaits_live_server)
+    co_return EmptyReply();
   if (pending_servers.empty() || saved_domains.size() > (has_parity ? 1 : domain_count / 2)) {
     co_return EmptyReply();
   }
@@ -242,8 +248,10 @@ Task<Status> RestoreManager::FinishIfReady(MigrationManager& migrations) {
       [this](Operation& operation) { return RewriteNextServers(operation); });
   SF_CO_ASSIGN_OR_RETURN(const std::vector<ServerId> awaited_servers, co_await rewrite);
   if (!awaited_servers.empty() && now >= next_log_time_) {
-    spdlog::warn("the restore waits for the start of servers=[{}]",
-                 fmt::join(awaited_servers, ","));
+    spdlog::warn(
+        "the restore waits for the start of servers=[{}]; start one whose disk is lost with "
+        "\"stripeflow server replace --accept-data-loss\"",
+        fmt::join(awaited_servers, ","));
     next_log_time_ = now + lease_duration;
   }
   co_return Status();

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "etcd/rollback_record.h"
+#include "meta/file_id_floor.h"
 #include "meta/revision_mapper.h"
 
 namespace stripeflow::meta {
@@ -34,8 +35,11 @@ Task<Status> RollbackGuard::Poll() {
   Transaction read{.reads = {{kRollbackKey}, {kWriters.GetKey(change.writer_id)}, {kRestoreKey}}};
   const bool reads_leases = !is_confirmed_ || !is_confirmed_by_majority_;
   if (reads_leases) {
-    read.reads.insert(read.reads.end(),
-                      {kServerLeases.GetRange(), kServers.GetRange(), kShards.GetRange()});
+    read.reads.insert(read.reads.end(), {kServerLeases.GetRange(),
+                                         kServers.GetRange(),
+                                         kShards.GetRange(),
+                                         {kFileIdFloorKey},
+                                         {kNextFileIdKey}});
   }
   SF_CO_ASSIGN_OR_RETURN(const TransactionResult result, co_await store_.Execute(std::move(read)));
   SF_CO_ASSIGN_OR_RETURN(const auto stored, DecodeStored<RollbackRecord>(result.ranges[0]));
@@ -73,8 +77,12 @@ Task<Status> RollbackGuard::Poll() {
     co_return Status();
   }
   if (reads_leases) {
+    Revision floor_revision = 0;
+    for (const KeyValue& next_id : result.ranges[7].entries)
+      floor_revision = next_id.creation_revision;
+    for (const KeyValue& floor : result.ranges[6].entries) floor_revision = floor.revision;
     CountRenewals(result.ranges[3].entries, result.ranges[4].entries, result.ranges[5].entries,
-                  result.revision);
+                  result.revision, floor_revision);
   }
   co_return Status();
 }
@@ -199,7 +207,8 @@ Task<Status> RollbackGuard::StartGeneration(std::uint64_t generation) {
 // saved the last change.
 void RollbackGuard::CountRenewals(const std::vector<KeyValue>& leases,
                                   const std::vector<KeyValue>& servers,
-                                  const std::vector<KeyValue>& shards, Revision revision) {
+                                  const std::vector<KeyValue>& shards, Revision revision,
+                                  Revision floor_revision) {
   if (start_revision_ == 0) start_revision_ = revision;
   std::set<std::uint64_t> renewed_ids;
   for (const KeyValue& lease : leases) {
@@ -217,20 +226,28 @@ void RollbackGuard::CountRenewals(const std::vector<KeyValue>& leases,
 
   std::set<std::uint64_t> disk_server_ids;
   for (const KeyValue& lease : leases) disk_server_ids.insert(kServerLeases.ParseId(lease.key));
-  for (const KeyValue& server : servers) {
-    // A server that has only just joined knows nothing of a lost history.
-    if (server.creation_revision > start_revision_)
-      disk_server_ids.erase(kServers.ParseId(server.key));
-  }
   for (const KeyValue& shard : shards) {
     const Result<ShardRecord> record = DecodeValue<ShardRecord>(shard);
     // The disk of a rebuilt server that is returning has seen no recent change either.
     if (record.ok() && (record->state.acting_owner != kNoServer || record->state.is_rebuilt))
       disk_server_ids.erase(kShards.ParseId(shard.key));
   }
-  std::erase_if(renewed_ids, [&](std::uint64_t id) { return !disk_server_ids.contains(id); });
+  // Any number of new servers and empty disks can join a rolled-back etcd, and they know nothing of
+  // its lost history. The floor does not rise in one, so the servers from before that rise do.
+  std::set<std::uint64_t> original_server_ids;
+  for (const KeyValue& server : servers) {
+    const std::uint64_t id = kServers.ParseId(server.key);
+    if (server.creation_revision > start_revision_) disk_server_ids.erase(id);
+    if (server.creation_revision > floor_revision || !disk_server_ids.contains(id)) continue;
+    const Result<ServerRecord> record = DecodeValue<ServerRecord>(server);
+    if (!record.ok() || !record->is_degraded) original_server_ids.insert(id);
+  }
+  const auto count_renewals = [&](const std::set<std::uint64_t>& ids) -> std::size_t {
+    return std::ranges::count_if(ids, [&](std::uint64_t id) { return renewed_ids.contains(id); });
+  };
   is_confirmed_by_majority_ |=
-      disk_server_ids.empty() || 2 * renewed_ids.size() > disk_server_ids.size();
+      (disk_server_ids.empty() || 2 * count_renewals(disk_server_ids) > disk_server_ids.size()) &&
+      2 * count_renewals(original_server_ids) >= original_server_ids.size();
 }
 
 Task<Status> RollbackGuard::RaiseRevision(Revision target_revision) {

@@ -56,8 +56,10 @@ class RollbackGuard final : public KeyValueStore {
   Status MakeRollbackError() const;
   void NoteRollback(std::string description);
   Task<Status> StartGeneration(std::uint64_t generation);
+  // `floor_revision` is that of the last rise of the floor of the file ids, or of the first id.
   void CountRenewals(const std::vector<KeyValue>& leases, const std::vector<KeyValue>& servers,
-                     const std::vector<KeyValue>& shards, Revision revision);
+                     const std::vector<KeyValue>& shards, Revision revision,
+                     Revision floor_revision);
 
   EventLoop& loop_;
   KeyValueStore& store_;

@@ -24,7 +24,8 @@ FileEventApplier::FileEventApplier(MetaClient& meta, Store& store, const Options
       on_event_(std::move(on_event)),
       pass_finished_(meta.loop()) {
   if (options.max_tombstone_count) {
-    tombstones_.emplace(meta, store, server_id_, *options.max_tombstone_count);
+    tombstones_.emplace(meta, store, server_id_, *options.max_tombstone_count,
+                        options.follows_restore);
   }
 }
 

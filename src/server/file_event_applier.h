@@ -21,6 +21,7 @@ class FileEventApplier {
     bool has_missed_deletions = false;
     // Unset for a store without a disk, which asks about each file when it loads it.
     std::optional<std::size_t> max_tombstone_count;
+    bool follows_restore = false;  // Of etcd, at any earlier time.
   };
 
   // `on_event` runs after a truncate or deletion has committed.

@@ -169,7 +169,8 @@ class StorageServer::Implementation {
             registration.disk_state == DiskState::kNew
                 ? registration.published.event_revision
                 : static_cast<Revision>(store_.GetVariable(Variable::kEventRevision)),
-        .has_missed_deletions = registration.repair && registration.repair->stale_incarnation != 0};
+        .has_missed_deletions = registration.repair && registration.repair->stale_incarnation != 0,
+        .follows_restore = registration.view.restore_state != RestoreState::kNone};
     if (!options_.IsActing()) event_options.max_tombstone_count = 2 * options_.scan_page_size;
     events_.emplace(*meta_, store_, event_options, [this](FileId file, bool is_truncate) {
       if (data_path_) data_path_->NoteFileEvent(file, is_truncate);

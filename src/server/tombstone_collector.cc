@@ -20,12 +20,13 @@ constexpr std::size_t kConcurrentFileCount = 256;
 }  // namespace
 
 TombstoneCollector::TombstoneCollector(MetaClient& meta, Store& store, ServerId server_id,
-                                       std::size_t max_tombstone_count)
+                                       std::size_t max_tombstone_count, bool follows_restore)
     : meta_(meta),
       store_(store),
       server_id_(server_id),
       max_tombstone_count_(max_tombstone_count),
       tombstone_count_(max_tombstone_count),
+      awaits_release_(follows_restore),
       mutex_(meta.loop(), 1) {
   tasks_.Spawn(Run());
 }
@@ -37,7 +38,8 @@ void TombstoneCollector::NoteDeletion(FileId file) {
 Task<> TombstoneCollector::Run() {
   while (true) {
     co_await SleepFor(meta_.loop(), AddJitter(meta_.loop(), kCheckInterval));
-    const Status status = co_await CollectIfWorthwhile();
+    Task<Status> collection = awaits_release_ ? CollectIfReleased() : CollectIfWorthwhile();
+    const Status status = co_await collection;
     if (!status.ok()) {
       spdlog::warn("server {}: cannot collect tombstones: {}", server_id_, status.message());
     }
@@ -56,6 +58,18 @@ Task<Status> TombstoneCollector::CollectIfWorthwhile() {
   SF_CO_ASSIGN_OR_RETURN(const auto floor, co_await FetchFloor(/*must_be_current=*/false));
   const FileIdRange ids{GetWatermark(), GetNextWatermark(floor)};
   co_return (co_await RaiseWatermark(ids.end, ids)).status();
+}
+
+// A reclaimed file without records gets no tombstone, so only the watermark refuses its writes.
+Task<Status> TombstoneCollector::CollectIfReleased() {
+  SF_CO_ASSIGN_OR_RETURN(const auto floor, co_await FetchFloor(/*must_be_current=*/false));
+  if (!floor.retained_ids.empty()) co_return Status();
+  const Semaphore::Permit permit = co_await mutex_.Acquire();
+  if (HasUnloggedRecords()) co_return Status();
+  const FileIdRange ids{GetWatermark(), GetNextWatermark(floor)};
+  SF_CO_RETURN_IF_ERROR(co_await RaiseWatermark(ids.end, ids));
+  awaits_release_ = false;
+  co_return Status();
 }
 
 Task<Result<std::size_t>> TombstoneCollector::CountTombstones() {

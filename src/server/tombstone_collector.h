@@ -14,9 +14,10 @@ namespace stripeflow {
 // live file of this server below the new watermark an index entry. See specs/file_watermark.pml.
 class TombstoneCollector {
  public:
-  // It raises the watermark in the background once `max_tombstone_count` are above it.
+  // It raises the watermark in the background once `max_tombstone_count` are above it. With
+  // `follows_restore`, it also does so once the restore retains no file ids any more.
   TombstoneCollector(MetaClient& meta, Store& store, ServerId server_id,
-                     std::size_t max_tombstone_count);
+                     std::size_t max_tombstone_count, bool follows_restore);
 
   void NoteDeletion(FileId file);
   // Deletes the stored files that no longer exist, for a store that may have missed deletions.
@@ -31,6 +32,7 @@ class TombstoneCollector {
   FileId GetWatermark() const { return store_.GetVariable(Variable::kFileIdWatermark); }
   Task<> Run();
   Task<Status> CollectIfWorthwhile();
+  Task<Status> CollectIfReleased();
   // Stops counting at `max_tombstone_count_`.
   Task<Result<std::size_t>> CountTombstones();
   Task<Result<FileIdFloorReply>> FetchFloor(bool must_be_current);
@@ -48,6 +50,7 @@ class TombstoneCollector {
   const std::size_t max_tombstone_count_;
   // At least the number of tombstones above the watermark, unless that exceeds the maximum.
   std::size_t tombstone_count_;
+  bool awaits_release_;
   // In order, so that no watermark is logged before the entries of the live files below it.
   std::deque<Record> unlogged_records_;
   bool is_reconciling_ = false;

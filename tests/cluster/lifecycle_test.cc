@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <csignal>
 #include <filesystem>
 #include <future>
@@ -214,10 +212,10 @@ TEST(LifecycleTest, AReclaimedFileIsDeletedOnServersWithoutItsRecords) {
   for (std::uint64_t offset = 0; offset < kMiB; offset += 64 * kKiB) {
     EXPECT_EQ(file.Write(offset, data).code(), ESTALE) << "offset=" << offset;
   }
-  // A known issue, until the watermarks rise: no server lists a file without records.
-  if (const bool is_written = empty_file.Write(0, data).ok()) {
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_written), "is_written");
-  }
+  // No server lists a file without records, so it ends with the rise of the watermarks. A write
+  // before that would give it a record.
+  EXPECT_TRUE(WaitUntil([&] { return empty_file.GetSize().status().code() == ESTALE; }));
+  EXPECT_EQ(empty_file.Write(0, GenerateBytes(kMiB, 2)).code(), ESTALE);
 }
 
 // Leaves the servers as a drain does whose deletion of the original has not reached them.

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "meta_client/draining.h"
 #include "protocol/meta_restore_messages.h"
 #include "protocol/migration_messages.h"
 #include "simulation/cluster/protection_audit.h"
@@ -26,6 +27,9 @@ class RestoreTest : public testing::Test {
   }
 
   ServerNode& GetServer(ServerId id) { return *scenario_->servers()[id]; }
+  FileId GetWatermark(ServerId id) {
+    return GetServer(id).store()->GetVariable(Variable::kFileIdWatermark);
+  }
   void RestartServer(ServerId id) {
     GetServer(id).Kill();
     GetServer(id).Start();
@@ -43,8 +47,8 @@ class RestoreTest : public testing::Test {
     WaitForRebuild(id);
   }
   void SetDraining(ServerId id, bool is_draining) {
-    const SetDrainingRequest request{id, is_draining};
-    SF_EXPECT_OK(scenario_->Run(scenario_->control_meta().Call(request, TimePoint::max())));
+    SF_EXPECT_OK(scenario_->Run(
+        SetServerDraining(scenario_->control_meta(), id, is_draining, kLongTimeout)));
   }
   void RemoveServer(ServerId id) {
     SetDraining(id, true);
@@ -557,6 +561,25 @@ TEST_F(RestoreTest, ADrainThatWasCancelledSinceTheBackupStaysCancelled) {
   ExpectIntactDuringAndAfterRepair();
 }
 
+TEST_F(RestoreTest, ADrainThatTimedOutTakesNoEffectAfterItsCancellation) {
+  int timeout_count = 0;
+  // The services pause at each step of the call, until it has time to succeed.
+  for (Duration delay = 0s;; delay += 100us) {
+    Start();
+    const auto drain =
+        scenario_->Start(SetServerDraining(scenario_->control_meta(), 0, true, 200ms));
+    scenario_->RunFor(delay);
+    for (const auto& meta : scenario_->metas()) meta->SetPaused(true);
+    if (scenario_->Wait(drain).code() != ETIMEDOUT) break;
+    scenario_->metas()[++timeout_count % 2]->SetPaused(false);
+    SetDraining(0, false);
+    for (const auto& meta : scenario_->metas()) meta->SetPaused(false);
+    scenario_->RunFor(5s);
+    ASSERT_FALSE(scenario_->GetView().FindServer(0)->is_draining) << "delay_us=" << delay / 1us;
+  }
+  EXPECT_GT(timeout_count, 1);
+}
+
 TEST_F(RestoreTest, ACancellationOfADrainWaitsForServersThatAreDown) {
   Start();
   scenario_->Run(scenario_->SetEvacuating(0, true));
@@ -596,7 +619,6 @@ TEST_F(RestoreTest, AReplacedProcessDoesNotReturnOnceItsReplacementHasRegistered
   ExpectIntactDuringAndAfterRepair();
 }
 
-// A known issue: one of two domains suffices for a restore.
 TEST_F(RestoreTest, AReplacedDiskDoesNotEndTheRestoreOfTwoDomains) {
   config_.server_count = 2;
   config_.redundancy = Redundancy::kNone;
@@ -611,8 +633,55 @@ TEST_F(RestoreTest, AReplacedDiskDoesNotEndTheRestoreOfTwoDomains) {
   GetServer(1).ReplaceDrive(old_disk);
   Restore({0});
   scenario_->RunFor(1min);
-  const bool is_serving = GetServer(1).GetStatus().state != ServerState::kStarting;
-  test::ExpectKnownFailure(is_serving, /*failure=*/true, /*success=*/false);
+  EXPECT_EQ(GetServer(1).GetStatus().state, ServerState::kStarting);
+  GetServer(0).Start();
+  scenario_->RunFor(1min);
+  EXPECT_EQ(GetServer(1).exit_status().value_or(Status()).code(), EMEDIUMTYPE);
+}
+
+TEST_F(RestoreTest, TheRestoreOfTwoDomainsEndsOnceTheLossOfOneIsAccepted) {
+  config_.server_count = 2;
+  Start();
+  scenario_->RunFor(5s);
+  GetServer(1).ReplaceDrive({});
+  Restore();
+  scenario_->RunFor(1min);
+  EXPECT_EQ(scenario_->GetView().restore_state, RestoreState::kPending);
+  GetServer(1).options().accepts_data_loss = true;
+  RestartServer(1);
+  ExpectIntact(*file_);
+  SF_EXPECT_OK(AuditProtection(*scenario_));
+}
+
+TEST_F(RestoreTest, OneOfTwoDomainsSavesTheCancellationOfADrain) {
+  config_.server_count = 4;
+  config_.domain_count = 2;
+  for (const Redundancy redundancy : {Redundancy::kParity, Redundancy::kNone}) {
+    config_.redundancy = redundancy;
+    Start();
+    SetDraining(0, true);
+    scenario_->RunFor(5s);
+    backup_ = scenario_->BackUpEtcd();
+    for (const ServerId id : {1, 2, 3}) GetServer(id).Kill();
+    scenario_->RunFor(2 * config_.lease_duration);
+    SetDraining(0, false);
+    const WaitForSnapshotsRequest request{.view_revision = scenario_->GetView().revision,
+                                          .awaits_down_servers = true};
+    const auto wait_for_snapshots = [&] {
+      const TimePoint deadline = scenario_->simulator.Now() + 1min;
+      return scenario_->Run(scenario_->control_meta().Call(request, deadline)).status();
+    };
+    EXPECT_EQ(wait_for_snapshots().code(), ETIMEDOUT);
+    GetServer(2).Start();
+    SF_EXPECT_OK(wait_for_snapshots());
+    Restore({0, 2});
+    scenario_->RunFor(1min);
+    GetServer(2).Start();
+    scenario_->RunFor(1min);
+    const ClusterView view = scenario_->GetView();
+    EXPECT_EQ(view.restore_state, RestoreState::kFinished);
+    EXPECT_FALSE(view.FindServer(0)->is_draining);
+  }
 }
 
 TEST_F(RestoreTest, TruncatesThatSpanScanPagesAreNotSentAgain) {
@@ -762,7 +831,8 @@ TEST_F(SecondRestoreTest, AnOpenFileThatTheBackupLacksReadsNoHoles) {
 class EarlyEmptyDiskTest : public SecondRestoreTest {
  protected:
   // The rebuilt servers `ids` start on empty disks before the first of two restores is accepted.
-  void RestoreWithEarlyServers(const std::vector<ServerId>& ids, int new_server_count = 0) {
+  void RestoreWithEarlyServers(const std::vector<ServerId>& ids, int new_server_count = 0,
+                               bool restarts_services = false) {
     config_.rebuild_delay = 0s;
     Start();
     for (const ServerId id : ids) LoseServer(id);
@@ -781,6 +851,11 @@ class EarlyEmptyDiskTest : public SecondRestoreTest {
     }
     for (int index = 0; index < new_server_count; ++index) scenario_->AddServer();
     scenario_->RunFor(5 * config_.lease_duration);
+    if (restarts_services) {
+      scenario_->RestoreEtcd(scenario_->BackUpEtcd());
+      scenario_->RunFor(5 * config_.lease_duration);
+    }
+    for (const ServerId id : ids) EXPECT_LE(GetWatermark(id), newer_file_->id()) << "server=" << id;
     backup_ = scenario_->BackUpEtcd();
     Restore();
     ASSERT_TRUE(scenario_->RunUntilHealthy());
@@ -799,24 +874,139 @@ TEST_F(EarlyEmptyDiskTest, NewServersDeleteNoNewerFile) {
   ExpectIntact(*newer_file_);
 }
 
+TEST_F(EarlyEmptyDiskTest, NewServersDeleteNoNewerFileAfterARestartOfTheServices) {
+  RestoreWithEarlyServers({3}, /*new_server_count=*/6, /*restarts_services=*/true);
+  ExpectIntact(*newer_file_);
+}
+
+class RaisedFloorTest : public SecondRestoreTest {
+ protected:
+  // The servers 2 to 4 have been down since the backup, so they confirm it, and the floor rises.
+  // `newer_file_` is on the servers 0 and 1.
+  void RestoreAfterRiseOfFloor(bool starts_empty_disk) {
+    config_.redundancy = Redundancy::kNone;
+    Start();
+    for (const ServerId id : {2, 3, 4}) {
+      SetDraining(id, true);
+      GetServer(id).RequestStop();
+    }
+    scenario_->RunFor(1min);
+    scenario_->CreateFile("/older");
+    backup_ = scenario_->BackUpEtcd();
+    newer_file_ = &scenario_->CreateFile("/newer");
+    scenario_->Write(*newer_file_, kWholeFile);
+    const MemoryDatabase newer_backup = scenario_->BackUpEtcd();
+    for (Node* node : scenario_->ListNodes()) node->Kill();
+    scenario_->RestoreEtcd(backup_);
+    for (const ServerId id : {2, 3, 4}) GetServer(id).Start();
+    if (starts_empty_disk) {
+      GetServer(1).ReplaceDrive({});
+      GetServer(1).options().accepts_data_loss = true;
+      GetServer(1).Start();
+    }
+    scenario_->RunFor(1min);
+    const FileIdFloorRequest request{.must_be_current = true};
+    const auto reply = scenario_->Run(scenario_->control_meta().Call(request, TimePoint::max()));
+    ASSERT_GT(test::GetValue(reply).floor, newer_file_->id());
+    backup_ = scenario_->BackUpEtcd();
+    Restore();
+    ASSERT_TRUE(scenario_->RunUntilHealthy());
+    backup_ = newer_backup;
+    Restore();
+    ASSERT_TRUE(scenario_->RunUntilHealthy());
+  }
+};
+
+TEST_F(RaisedFloorTest, ItDeletesNoNewerFile) {
+  RestoreAfterRiseOfFloor(/*starts_empty_disk=*/false);
+  ExpectIntact(*newer_file_);
+}
+
+// A known issue: the watermark of the empty disk passes for a deletion.
+TEST_F(RaisedFloorTest, AnEmptyDiskDeletesNoNewerFile) {
+  RestoreAfterRiseOfFloor(/*starts_empty_disk=*/true);
+  const auto state = scenario_->Run(GetServer(0).store()->GetFileState(newer_file_->id()));
+  test::ExpectKnownFailure(test::GetValue(state).is_deleted, /*failure=*/true, /*success=*/false);
+}
+
+TEST_F(SecondRestoreTest, ReplacedDisksDoNotConfirmARolledBackEtcd) {
+  config_.server_count = 3;
+  config_.redundancy = Redundancy::kNone;
+  Start();
+  newer_file_ = &scenario_->CreateFile("/newer");
+  for (Node* node : scenario_->ListNodes()) node->Kill();
+  scenario_->RestoreEtcd(backup_);
+  for (const ServerId id : {1, 2}) {
+    GetServer(id).ReplaceDrive({});
+    GetServer(id).options().accepts_data_loss = true;
+    GetServer(id).Start();
+  }
+  scenario_->RunFor(1min);
+  ASSERT_TRUE(scenario_->GetView().FindServer(1)->is_live);
+  EXPECT_LE(GetWatermark(1), newer_file_->id());
+}
+
 TEST_F(EarlyEmptyDiskTest, AMajorityDeletesNoNewerFile) {
   config_.server_count = 5;
   RestoreWithEarlyServers({2, 3, 4});
   ExpectIntact(*newer_file_);
 }
 
-// That would delay all deletions and truncates for a time that grows with the namespace.
-TEST_F(SecondRestoreTest, AReclaimWithoutALostDiskMakesNoServerListItsFiles) {
+class ReclaimTest : public SecondRestoreTest {
+ protected:
+  void ReleaseRetainedFiles() {
+    const ReleaseRetainedFilesRequest request;
+    SF_EXPECT_OK(scenario_->Run(scenario_->control_meta().Call(request, TimePoint::max())));
+  }
+  // Releases the retained files, and truncates a file. Returns whether the truncate has waited for
+  // the rise of the watermark of server 0, which takes a time that grows with the namespace.
+  bool DoesTruncateWaitForWatermark() {
+    for (int index = 0; index < 2000; ++index) scenario_->CreateFile(fmt::format("/{}", index));
+    GetServer(0).drive().options().bytes_per_second = 16 * kKiB;
+    ReleaseRetainedFiles();
+    scenario_->RunFor(3s);
+    SF_EXPECT_OK(scenario_->Run(scenario_->client().Truncate(*file_, 0, kLongTimeout)));
+    return GetWatermark(0) > newer_file_->id();
+  }
+};
+
+TEST_F(ReclaimTest, ItDelaysNoTruncate) {
   Start();
   RestoreOlderBackup();
-  const auto get_watermark = [&] {
-    return GetServer(0).store()->GetVariable(Variable::kFileIdWatermark);
-  };
-  const FileId watermark = get_watermark();
-  const ReleaseRetainedFilesRequest request;
-  SF_EXPECT_OK(scenario_->Run(scenario_->control_meta().Call(request, TimePoint::max())));
-  scenario_->RunFor(10s);
-  EXPECT_EQ(get_watermark(), watermark);
+  EXPECT_FALSE(DoesTruncateWaitForWatermark());
+}
+
+// A known issue: the servers compare their files with the namespace before they apply an event.
+TEST_F(ReclaimTest, ItDelaysNoTruncateAfterALossBeyondTheRedundancy) {
+  config_.redundancy = Redundancy::kNone;
+  Start();
+  RestoreOlderBackup();
+  scenario_->history.allowances().has_lost_data = true;
+  ReplaceDisks({1});
+  test::ExpectKnownFailure(DoesTruncateWaitForWatermark(), /*failure=*/true, /*success=*/false);
+}
+
+TEST_F(ReclaimTest, AnOpenFileWithoutRecordsRefusesWrites) {
+  for (const Redundancy redundancy : {Redundancy::kParity, Redundancy::kNone}) {
+    config_.redundancy = redundancy;
+    Start();
+    TrackedFile& empty_file = scenario_->CreateFile("/empty");
+    empty_file.possible_names.insert(kNoName);
+    Restore();
+    ASSERT_TRUE(scenario_->RunUntilHealthy());
+    TrackedFile& later_file = scenario_->CreateFile("/later");
+    GetServer(1).Kill();
+    ReleaseRetainedFiles();
+    RestartServer(1);
+    scenario_->RunFor(5s);
+    for (std::uint64_t index = 0; index < config_.server_count; ++index) {
+      const Status status = scenario_->Run(
+          scenario_->client().Write(empty_file, {{index * kStripeSize, 1}}, kLongTimeout));
+      EXPECT_EQ(status.code(), ESTALE) << "index=" << index;
+    }
+    scenario_->Write(later_file, kWholeFile);
+    ExpectIntact(later_file);
+  }
 }
 
 // `reclaim --delete` sends no deletion to a server without a record of the file.

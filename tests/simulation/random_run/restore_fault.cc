@@ -25,6 +25,26 @@ Task<> RepeatAfterTimeout(Call call) {
   }
 }
 
+// With two failure domains, a restore waits for both, and the runbook has the operator give up
+// each lost disk.
+Task<> AcceptLostDisks(Cluster& cluster) {
+  std::set<ServerNode*> accepting_servers;
+  co_await SleepFor(cluster.control_loop(), 3 * cluster.config.lease_duration);
+  while (cluster.ReadEtcdValue<meta::RestoreRecord>(meta::kRestoreKey).is_pending) {
+    for (const auto& server : cluster.servers()) {
+      if (server->store() == nullptr || server->store()->GetLastIncarnation() != 0 ||
+          std::exchange(server->options().accepts_data_loss, true)) {
+        continue;
+      }
+      accepting_servers.insert(server.get());
+      server->Kill();
+      server->Start();
+    }
+    co_await SleepFor(cluster.control_loop(), 100ms);
+  }
+  for (ServerNode* server : accepting_servers) server->options().accepts_data_loss = false;
+}
+
 // The last steps of the runbook: removes the names of deleted files, and the data of unknown ones.
 Task<> CleanUpRestore(Cluster& cluster, const std::map<FileId, FileInfo>& restored_files,
                       const std::map<FileId, FileInfo>& latest_files) {
@@ -89,6 +109,8 @@ Task<> FaultInjector::RestoreEtcd() {
   const std::map<FileId, FileInfo> restored_files = ListFiles(backup);
   cluster_.RestoreEtcd(backup);
   co_await cluster_.AcceptRestore();
+  if (plan_.cluster.server_count == 2 || plan_.cluster.domain_count == 2)
+    faults_.Spawn(AcceptLostDisks(cluster_));
   co_await CleanUpRestore(cluster_, restored_files, latest_files);
   for (const auto& client : cluster_.clients()) {
     client->Start();
