@@ -110,6 +110,12 @@ ssize_t copy_file_range(int source, off64_t* source_offset, int target, off64_t*
       target, SF_NEXT(copy_file_range)(source, source_offset, target, target_offset, size, flags));
 }
 
+ssize_t splice(int source, off64_t* source_offset, int target, off64_t* target_offset, size_t size,
+               unsigned flags) {
+  return CheckError(target,
+                    SF_NEXT(splice)(source, source_offset, target, target_offset, size, flags));
+}
+
 int ftruncate(int descriptor, off_t size) noexcept {
   return CheckError(descriptor, SF_NEXT(ftruncate)(descriptor, size));
 }

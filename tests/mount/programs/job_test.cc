@@ -247,7 +247,9 @@ with contextlib.suppress(OSError):
         "libc.fputs(data, stream); libc.rewind(stream)", "libc.fputs(data, stream)",
         "libc.aio_write64(block); libc.aio_suspend(blocks, 1, None)",
         "libc.lio_listio(0, blocks, 1, None)", "os.writev(file, [bytes(1)] * size)",
-        "os.posix_fallocate(file, 0, size)"}) {
+        "os.posix_fallocate(file, 0, size)",
+        "pipe = os.pipe(); os.write(pipe[1], data); "
+        "libc.splice(pipe[0], None, file, C.byref(C.c_long(size - 1)), 1, 0)"}) {
     SCOPED_TRACE(statement);
     EXPECT_EQ(run_statement(statement, 2), 0);
     const int exit_status = run_statement(statement, 3);
