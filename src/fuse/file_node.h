@@ -13,6 +13,7 @@
 #include "fuse/job_table.h"
 #include "fuse/kernel_size.h"
 #include "fuse/lock_holders.h"
+#include "fuse/mapping_registry.h"
 #include "fuse/page_copies.h"
 #include "fuse/permissions.h"
 #include "fuse/ring_offset_guard.h"
@@ -160,6 +161,8 @@ class FileNode {
   LockHolders lock_holders;
   Appender appender;
   PageCopies page_copies;
+  // From the first page copy until `read_write_count` is 0.
+  MappingRegistry::Registration mapping_registration;
   Semaphore fragmented_write_back_mutex;  // Bounds the memory for their extents.
   // The kernel does not suspend the write-back of a backing inode for a truncate. So while a
   // truncate holds a copy of the token, the mutex orders the two.

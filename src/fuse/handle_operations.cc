@@ -136,6 +136,7 @@ void CloseHandle(Shard& shard, std::uint64_t handle_id) {
   node->backing.RemoveExpectedOpen(handle_id);
   if (node->read_write_count == 0) {
     node->page_copies.Clear();
+    node->mapping_registration.reset();
     node->has_all_page_copies = false;
   }
   if (node->open_count == 0) {

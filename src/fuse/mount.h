@@ -10,6 +10,7 @@
 #include "fuse/kernel_directories.h"
 #include "fuse/leased_block_table.h"
 #include "fuse/load_recorder.h"
+#include "fuse/mapping_registry.h"
 #include "fuse/mount_options.h"
 #include "fuse/namespace_hints.h"
 #include "fuse/quota_table.h"
@@ -45,6 +46,7 @@ class Mount {
   JobTable& jobs() { return jobs_; }
   LeasedBlockTable& leased_blocks() { return leased_blocks_; }
   LoadRecorder& loads() { return loads_; }
+  MappingRegistry& mapping_registry() { return mapping_registry_; }
   NamespaceHints& hints() { return hints_; }
   KernelDirectories& kernel_directories() { return kernel_directories_; }
   RetryTable& retries() { return retries_; }
@@ -76,6 +78,7 @@ class Mount {
   Session session_{nullptr, fuse_session_destroy};
   std::unique_ptr<BackingConnection> backing_;
   KernelConnection connection_;
+  MappingRegistry mapping_registry_{connection_};
   std::jthread rejecter_;
   std::vector<std::unique_ptr<Shard>> shards_;
   std::atomic<std::size_t> rotation_index_ = 0;

@@ -216,7 +216,10 @@ void ServeRead(fuse_req_t raw, fuse_ino_t id, size_t size, off_t offset, fuse_fi
         GetMount(raw).loads().Record(*fuse_req_ctx(raw), {.read_byte_count = size});
         Request(raw).ReplyBytes({data.get(), size});
       };
-      if (ReplyUnlessPagesDropped(fuse_req_ctx(raw)->pid, reply)) return;
+      if (!GetMount(raw).mapping_registry().HasOtherMount() &&
+          ReplyUnlessPagesDropped(fuse_req_ctx(raw)->pid, reply)) {
+        return;
+      }
     }
   } else if (call.fills_page_cache() && HasInflatedPages(call.extent)) {
     fuse_reply_err(raw, EIO);

@@ -36,6 +36,8 @@ void RecordPageCopies(Shard& shard, const std::shared_ptr<FileNode>& node, std::
   }
   node->page_copies.Record(offset, data);
   node->pages.RecordWritablePages();
+  if (!node->mapping_registration)
+    node->mapping_registration = shard.mount().mapping_registry().RegisterMount();
 }
 
 // Writes the pages whole, if their unchanged bytes undo no other write. Returns false otherwise.

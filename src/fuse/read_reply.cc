@@ -25,14 +25,16 @@ struct MappedPart {
   std::uint64_t address = 0;
 };
 
-// The writable shared mappings that a process has of the mount's files.
+// The writable shared mappings that a process has of this mount's files, and of those of the
+// other mounts in the MappingRegistry.
 struct SharedMappings {
   std::vector<Extent> address_ranges;
-  std::set<FileId> files;
+  std::set<FileId> files;  // Of this mount.
+  bool has_other_mount = false;
   bool has_io_uring = false;  // The process also maps a ring.
 };
 
-SharedMappings ListSharedMappings(pid_t thread_id, dev_t device) {
+SharedMappings ListSharedMappings(pid_t thread_id, dev_t device, const MappingRegistry& registry) {
   SharedMappings mappings;
   std::istringstream lines(ReadMappingTable(thread_id));
   for (std::string line; std::getline(lines, line);) {
@@ -44,11 +46,16 @@ SharedMappings ListSharedMappings(pid_t thread_id, dev_t device) {
     const int field_count =
         std::sscanf(line.c_str(), "%" SCNx64 "-%" SCNx64 " %*cw%*cs %*x %x:%x %" SCNu64, &start,
                     &end, &major_number, &minor_number, &file);
-    if (field_count == 5 && makedev(major_number, minor_number) == device) {
-      mappings.address_ranges.push_back({start, end - start});
-      mappings.files.insert(file);
-    }
     mappings.has_io_uring |= line.ends_with("[io_uring]");
+    if (field_count != 5) continue;
+    if (const dev_t mapped_device = makedev(major_number, minor_number); mapped_device == device) {
+      mappings.files.insert(file);
+    } else if (registry.IsOtherMount(mapped_device)) {
+      mappings.has_other_mount = true;
+    } else {
+      continue;
+    }
+    mappings.address_ranges.push_back({start, end - start});
   }
   return mappings;
 }
@@ -131,16 +138,15 @@ struct Destination {
 };
 
 Destination FindDestination(pid_t thread_id, const SystemCallInfo& call, FileIdentity file,
-                            Extent extent) {
-  Destination destination{ListSharedMappings(thread_id, file.device)};
-  if (destination.mappings.files.empty()) return destination;
+                            Extent extent, const SharedMappings& mappings) {
+  Destination destination{mappings};
   for (const ReadArguments& read : ListReads(thread_id, call)) {
     if (const auto parts = ListMappedParts(thread_id, read, file, extent, destination.mappings)) {
       ++destination.candidate_count;
       destination.parts.insert(destination.parts.end(), parts->begin(), parts->end());
     }
   }
-  destination.has_ring_read = destination.mappings.has_io_uring &&
+  destination.has_ring_read = mappings.has_io_uring && !mappings.files.empty() &&
                               destination.candidate_count == 0 &&
                               HasRingReadInto(thread_id, destination.mappings);
   return destination;
@@ -200,12 +206,26 @@ Task<Status> ReplyToRead(Shard& shard, Request& request, ReadCall& read, ByteVie
     AcknowledgePageDrops(thread_id);
     send_data();
   };
-  if (ReplyUnlessPagesDropped(thread_id, send_data)) co_return Status();
+  // This mount does not see when another one drops pages.
+  const MappingRegistry& registry = shard.mount().mapping_registry();
+  if (!registry.HasOtherMount() && ReplyUnlessPagesDropped(thread_id, send_data))
+    co_return Status();
+  const FileIdentity file{shard.mount().connection().device, read.file};
+  const auto list_mappings = [thread_id, file, &registry] {
+    return ListSharedMappings(thread_id, file.device, registry);
+  };
+  const SharedMappings mappings =
+      co_await RunOnExecutor(shard.loop(), shard.executor(), list_mappings);
+  if (mappings.address_ranges.empty()) {
+    reply();
+    co_return Status();
+  }
+  if (!mappings.has_other_mount && ReplyUnlessPagesDropped(thread_id, send_data))
+    co_return Status();
   const SystemCallInfo call = co_await WaitForSystemCall(shard, thread_id);
-  const auto find_destination = [thread_id, call,
-                                 file = FileIdentity{shard.mount().connection().device, read.file},
+  const auto find_destination = [thread_id, call, file, mappings,
                                  extent = Extent{read.extent.offset, data.size()}] {
-    return FindDestination(thread_id, call, file, extent);
+    return FindDestination(thread_id, call, file, extent, mappings);
   };
   const Destination destination =
       co_await RunOnExecutor(shard.loop(), shard.executor(), find_destination);

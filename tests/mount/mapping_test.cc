@@ -781,10 +781,10 @@ class ReadIntoMappingTest : public MappedFileTest, public testing::WithParamInte
   }
 
   // Reads 'x' over a mapped '-' while the mount drops that page, and returns the mapped byte.
-  char ReadDuringPageDrop() {
-    WriteWholeFile(GetPath("source"), "x");
+  char ReadDuringPageDrop(const std::string& source_path) {
+    WriteWholeFile(source_path, "x");
     WriteAt(file_, 0, "-");
-    const FileDescriptor source = OpenFile(GetPath("source"), O_RDONLY);
+    const FileDescriptor source = OpenFile(source_path, O_RDONLY);
     SharedMapping mapping(file_, 1, kReadWrite);
     EXPECT_EQ(mapping.GetText(), "-");
     const ProcessName server = FindHome("source", 0);
@@ -799,7 +799,19 @@ class ReadIntoMappingTest : public MappedFileTest, public testing::WithParamInte
   }
 };
 
-TEST_P(ReadIntoMappingTest, SurvivesTheLossOfItsPages) { EXPECT_EQ(ReadDuringPageDrop(), 'x'); }
+TEST_P(ReadIntoMappingTest, SurvivesTheLossOfItsPages) {
+  EXPECT_EQ(ReadDuringPageDrop(GetPath("source")), 'x');
+}
+
+TEST_P(ReadIntoMappingTest, AReadFromAnotherMountSurvivesTheLossOfItsPages) {
+  const char mapped_byte = ReadDuringPageDrop(GetSecondPath("source"));
+  if (GetParam() == IoInterface::kSynchronous || GetParam() == IoInterface::kLibaio) {
+    EXPECT_EQ(mapped_byte, 'x');
+  } else {
+    // A known bug: see journal/bugs/read-from-other-mount-into-mapping.md.
+    ExpectKnownFailure(mapped_byte, /*failure=*/'-', /*success=*/'x');
+  }
+}
 
 TEST_P(ReadIntoMappingTest, SurvivesAnotherMountsWritesToItsPage) {
   constexpr std::size_t kSize = 1000;
@@ -850,7 +862,7 @@ class UntracedMappingTest : public ReadIntoMappingTest {
 
 // A known bug: see journal/bugs/page-drop-loses-read.md.
 TEST_P(UntracedMappingTest, AReadSurvivesTheLossOfItsPages) {
-  ExpectKnownFailure(ReadDuringPageDrop(), /*failure=*/'-', /*success=*/'x');
+  ExpectKnownFailure(ReadDuringPageDrop(GetPath("source")), /*failure=*/'-', /*success=*/'x');
 }
 
 TEST_P(UntracedMappingTest, SendfileReturnsNoPaddingIfTheInflationCannotEnd) {
