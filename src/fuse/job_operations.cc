@@ -87,4 +87,12 @@ void ReportStopToJobs(Shard& shard) {
   }
 }
 
+void ReportCancelledRequest(Shard& shard, const Request& request) {
+  if (!request.is_pending() || !request.io_call() || IsMountThread(request.caller().pid)) return;
+  // This connects to a job that has opened no file yet.
+  std::ignore = shard.mount().jobs().FindJobs(request.caller());
+  // After an abort of the connection the caller may have exited, so its job is unknown.
+  shard.mount().jobs().ReportStop();
+}
+
 }  // namespace stripeflow::mount

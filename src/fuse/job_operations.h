@@ -15,5 +15,7 @@ Task<Status> ReportJobFailure(Shard& shard, Request& request, Status status);
 
 // Tells the jobs that have files open on `shard` that the mount stops.
 void ReportStopToJobs(Shard& shard);
+// Call it before a stopping shard destroys `request`. It reads /proc.
+void ReportCancelledRequest(Shard& shard, const Request& request);
 
 }  // namespace stripeflow::mount

@@ -157,6 +157,15 @@ Status JobTable::ReportFailure(const JobFailure& failure) {
   return {};
 }
 
+void JobTable::ReportStop() {
+  const std::string text = fmt::format("the mount on {} stopped during the job", hello_.GetText());
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [name, job] : known_jobs_) {
+    if (stop_reported_job_names_.insert(name).second)
+      job->Send(JobMessage::Create(JobMessageType::kFailure, text));
+  }
+}
+
 Status JobTable::SendHello(const JobConnection& job) const {
   if (!WatchOnce(epoll_, job.descriptor()) || !job.Send(hello_)) {
     return MakeSystemError("send to its socket");

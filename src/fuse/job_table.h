@@ -88,6 +88,8 @@ class JobTable {
   Result<JobSettings> FindJobs(const fuse_ctx& caller);
   // Call it before the reply, so that the job cannot end first.
   Status ReportFailure(const JobFailure& failure);
+  // Fails each job that is known to use the mount, once.
+  void ReportStop();
 
  private:
   using ConnectionPtr = std::shared_ptr<const JobConnection>;
@@ -108,6 +110,7 @@ class JobTable {
   // By job name. A job that is known to use the mount stays connected until it ends.
   std::map<std::string, ConnectionPtr> known_jobs_;
   std::map<std::string, std::weak_ptr<const JobConnection>> candidate_jobs_;
+  std::set<std::string> stop_reported_job_names_;
   FileDescriptor epoll_;
   FileDescriptor stop_event_;
   std::jthread thread_;

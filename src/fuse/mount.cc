@@ -62,6 +62,8 @@ Mount::Mount(EventLoop& loop, MountOptions options)
 
 Mount::~Mount() {
   jobs_.Stop();
+  // The file system is still in use, and its calls now fail without reaching a shard.
+  if (!IsAborted(connection_.descriptor)) jobs_.ReportStop();
   reader_.reset();
   if (backing_) backing_->StopReading();
   // Shards post to each other, so all must stop before any is destroyed.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/scope_exit.h"
 #include "base/task_group.h"
 #include "fuse/handshake.h"
 #include "fuse/job_operations.h"
@@ -65,10 +66,14 @@ Promise<Status> Shard::RunDetached(Task<Status> task) {
 }
 
 void Shard::Serve(Request request, BoundOperation operation) {
-  if (!is_stopping_) requests_.Spawn(RunRequest(std::move(request), std::move(operation)));
+  if (is_stopping_) return ReportCancelledRequest(*this, request);
+  requests_.Spawn(RunRequest(std::move(request), std::move(operation)));
 }
 
 Task<> Shard::RunRequest(Request request, BoundOperation operation) {
+  const ScopeExit report_cancellation([&] {
+    if (is_stopping_) ReportCancelledRequest(*this, request);
+  });
   // The operation's task is destroyed before the reply, so that it cannot act after it.
   const Status status = co_await WaitUnlessInterrupted(request, operation(request));
   if (!request.is_pending()) co_return;

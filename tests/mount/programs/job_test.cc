@@ -45,6 +45,35 @@ TEST_P(JobTest, AForcedUnmountFailsAJobWithAnOpenFile) {
   EXPECT_EQ(result.exit_status, kIoFailureStatus) << result;
 }
 
+TEST_P(JobTest, AForcedUnmountFailsAJobWithACallInProgress) {
+  if (::geteuid() != 0) GTEST_SKIP() << "a forced unmount needs root";
+  const TestMount mount(cluster(), {});
+  const CommandResult result = RunScript(fmt::format(R"sh($RUN -- sh -c '
+    echo text > "$0/file"
+    kill -KILL {}
+    cat "$0/file" &
+    until grep -q request_wait /proc/$!/wchan; do sleep 0.05; done
+    for index in $(seq 20); do ls "$0"; sleep 0.1; done
+    umount -f "$0"
+    wait' {})sh",
+                                                     GetServerPid(), mount.path()));
+  EXPECT_EQ(result.exit_status, kIoFailureStatus) << result;
+}
+
+TEST_P(JobTest, ASignalThatStopsTheMountFailsAJobWithoutAnOpenFile) {
+  const CommandResult result = RunScript(fmt::format(R"sh($RUN -- sh -c '
+    echo text > "$FIRST/file"
+    stat "$FIRST/file"
+    kill {}
+    while grep -q " $FIRST " /proc/mounts; do sleep 0.05; done
+    mv "$FIRST/file" "$FIRST/checkpoint"
+    true')sh",
+                                                     first_mount().pid()));
+  first_mount().Kill();
+  EXPECT_EQ(result.exit_status, kIoFailureStatus) << result;
+  EXPECT_THAT(result.error_output, HasSubstr("stopped during the job"));
+}
+
 TEST_P(JobTest, AnInterruptedWriteFailsTheJob) {
   const TestMount mount(cluster(), {});
   const CommandResult result = RunScript(fmt::format(R"sh($RUN -- python3 -c '
