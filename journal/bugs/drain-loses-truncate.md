@@ -8,4 +8,4 @@
 
 **Cost.** One etcd key for each migrated file. A call that meets two replacements of its name can fail with `ESTALE`.
 
-**Test.** `MountDrainTest.AChangeOfAMigratedFileIsNotTakenForOneOfADeletedFile`.
+**Test.** `MountDrainTest.AChangeOfAMigratedFileIsNotTakenForOneOfADeletedFile`. `link_across_two_migrations_is_stale.py` expects that `ESTALE`.

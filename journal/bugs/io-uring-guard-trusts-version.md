@@ -18,4 +18,4 @@ And a completed entry at offset -1 with a reused descriptor number failed reads 
 On a host with four runnable threads for each CPU, the median 4 KiB read took 2 to 7 ms instead of 0.3 to 0.6, and a write 15 to 28 ms instead of 9 to 10.
 Each `poll` of a file is now a request, and other calls with `O_NONBLOCK` read `/proc` too; neither was measured.
 
-**Test.** `DirectRingTest`, `PartialDirectRingTest` and `OldKernelDirectRingTest`.
+**Test.** `DirectRingTest`, `PartialDirectRingTest` and `OldKernelDirectRingTest`. `completed_entry_fails_io_uring_read.py` expects the remaining false refusal.

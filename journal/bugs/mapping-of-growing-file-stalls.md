@@ -17,4 +17,5 @@ a whole extension, can still see padding. The mount gets no request in that case
 
 A descriptor with `O_DIRECT` is not affected, since `do_splice_read` then bypasses the page cache. Linux 6.12.124 does so for all of the mount's descriptors (`fuse_splice_read`).
 
-**Test.** `SizeTest.ASpliceOfAGrowingFileHasOnlyWrittenBytes`.
+**Test.** `SizeTest.ASpliceOfAGrowingFileHasOnlyWrittenBytes`. `splice_of_growing_file_has_padding.py` expects the padding after a preemption.
+It has run only on a kernel with `preempt=none`, where it showed none.

@@ -11,7 +11,7 @@ it looks the destination up in `/proc`, and stores the part that is in a shared 
 For libaio, the destination is in a control block of the running `io_submit`. The entry of an io_uring request is unknown, so the mount answers `EAGAIN` if any entry reads into a mapping and a file that the process
 maps has lost pages, and the kernel pins again. Drops of those files wait for the repetition, for at most 250 ms.
 
-**Still open** for a mount without ptrace access, for direct reads of another mount or file system, and for the [kernel's own drops](read-into-mapping.md).
+**Still open** for a mount without ptrace access, for direct reads of another file system, for io_uring reads of [another mount](read-from-other-mount-into-mapping.md), and for the [kernel's own drops](read-into-mapping.md).
 
 | Option | Why it was not built |
 |---|---|
@@ -23,4 +23,4 @@ maps has lost pages, and the kernel pins again. Drops of those files wait for th
 **Cost.** While a host's writable mappings are being written back or dropped, each of its reads opens two files in `/proc`. Not measured. No signal ends the store.
 
 **Test.** `PausedServerMappingTest.AReadIntoAMappingSurvivesTheLossOfItsPages`. `ReadIntoMappingTest` covers each interface. `UntracedMappingTest.AReadSurvivesTheLossOfItsPages` expects the failure.
-So does `read_from_other_mount_into_mapping_lost.py`.
+`linked_read_beside_read_into_mapping_fails.py` expects the `EAGAIN` that reaches the program if the read is linked to an operation of a worker thread.

@@ -12,7 +12,7 @@ from mount_support import WITHOUT_PTRACE, MountCluster, check_read_into_mapping
 def main():
     with MountCluster("--failover", "off") as cluster:
         directory = cluster.mount("mount", prefix=WITHOUT_PTRACE)
-        return check_read_into_mapping(cluster, directory, directory)
+        return check_read_into_mapping(cluster, directory)
 
 
 run_main(main)

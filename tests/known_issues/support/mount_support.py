@@ -12,6 +12,7 @@ from cluster_harness import Cluster, libc
 
 IS_CONTROL = "--control" in sys.argv[2:]
 PAGE_SIZE = 4096
+HAS_SHARED_MAPPINGS = [int(part) for part in os.uname().release.split(".")[:2]] >= [6, 9]
 # A prefix for the mount's command. The control keeps its ptrace access.
 WITHOUT_PTRACE = () if IS_CONTROL else ("setpriv", "--bounding-set", "-sys_ptrace")
 
@@ -25,6 +26,17 @@ class MountCluster(Cluster):
 
     def mount(self, name, *options, **keywords):
         return super().mount(name, "--threads", "2", *options, **keywords)
+
+    def run_repeatedly(self, function):
+        """Calls `function` in a child process until it raises or the cluster stops."""
+        pid = os.fork()
+        if pid == 0:
+            try:
+                while True:
+                    function()
+            finally:
+                os._exit(1)
+        self.child_pids.append(pid)
 
     def __exit__(self, *arguments):
         for pid in self.child_pids:
@@ -53,20 +65,20 @@ def wait_until(predicate, timeout=30):
         time.sleep(0.002)
 
 
-def check_read_into_mapping(cluster, source_directory, target_directory):
+def check_read_into_mapping(cluster, directory):
     """Reads a file into a shared mapping while its server is paused for 2 s."""
-    if [int(part) for part in os.uname().release.split(".")[:2]] < [6, 9]:
+    if not HAS_SHARED_MAPPINGS:
         return True, "shared mappings need Linux 6.9"
     expected = b"n" * PAGE_SIZE
-    write_file(source_directory + "/source", expected)
-    write_file(target_directory + "/target", b"o" * PAGE_SIZE)
-    source = os.open(source_directory + "/source", os.O_RDONLY)
-    mapping = mmap.mmap(os.open(target_directory + "/target", os.O_RDWR), PAGE_SIZE)
+    write_file(directory + "/source", expected)
+    write_file(directory + "/target", b"o" * PAGE_SIZE)
+    source = os.open(directory + "/source", os.O_RDONLY)
+    mapping = mmap.mmap(os.open(directory + "/target", os.O_RDWR), PAGE_SIZE)
     assert mapping[:1] == b"o"
     server = f"server-{cluster.get_layout('/source')[0]}"
     cluster.pause(server)
     threading.Timer(2, cluster.resume, [server]).start()
     assert os.readv(source, [mapping]) == PAGE_SIZE
     mapping.flush()
-    actual = read_file(target_directory + "/target")
+    actual = read_file(directory + "/target")
     return actual == expected, f"{actual.count(b'n')} of {PAGE_SIZE} bytes were stored"
