@@ -9,3 +9,6 @@
 **Why it stays:** The requests equal those of a rename. The true inode lets [two renames succeed](rename-succeeds-twice.md), and a separate one fails valid calls. This call fails in any case.
 
 **Test:** `RenameRaceTest.MkdirFindsAFileThatWasRenamedSinceItsLookup` expects the failure.
+
+**With ptrace access too,** an independent model-run test of the core got `ESTALE` from 11 of 15 such calls for a [moved directory](moved-directory-is-stale.md), beside unrelated renames between two directories.
+We infer that `__d_unalias` does not get the file system's rename mutex, after which `mkdir` is not repeated either. `tests/known_issues/mkdir_of_moved_directory_is_stale.py` expects that failure.
