@@ -363,7 +363,9 @@ Result<bool> CatchUp::CheckScanNeeded(ServerId peer) {
   if (!info.IsActing() && !HasAbsentDisk(peer)) {
     const bool is_complete =
         !context_.HasStaleDisk() && !context_.has_lost_records && !has_returned_;
-    return !is_complete || info.expired_revision == 0;
+    if (!is_complete || info.expired_revision == 0) return true;
+    absent_peers_.insert(peer);
+    return false;
   }
   if (!HasAbsentDisk(peer)) return false;
   const auto is_elsewhere = [&](ServerId server) {
@@ -508,7 +510,8 @@ Task<Status> CatchUp::ApplyFile(const ScannedFile& scanned, bool is_scan) {
   for (auto key = absent_keys.begin(); key != absent_keys.end() && !context_.has_lost_records;
        ++key) {
     SF_CO_ASSIGN_OR_RETURN(const bool is_live, co_await IsFragmentLive(context_.store, file, *key));
-    context_.has_lost_records |= is_live;
+    // The absent peers were skipped on the assumption that this disk lacks nothing.
+    if (is_live && !std::exchange(context_.has_lost_records, true)) RescanAbsentPeers();
   }
   co_return Status();
 }

@@ -30,7 +30,7 @@ set_tests_properties(Simulation.RandomSeeds PROPERTIES LABELS simulation TIMEOUT
 
 # Known issues: see journal/bugs/random-runs-read-old-bytes.md. A seed that passes is skipped, since
 # any change to the code changes what it does.
-foreach(seed 11096 19159 29715 45647 51009 54730 64939)
+foreach(seed 29715 54730 64939)
   add_test(NAME ExpectedFailure.seed_${seed}
            COMMAND sh -c "\"$0\" --replay ${seed} && exit 77" $<TARGET_FILE:simulate>)
   set_tests_properties(

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 
 #include "simulation/cluster/protection_audit.h"
@@ -104,6 +106,99 @@ TEST(UndetectedRollbackTest, OnlyTheRecentRangesOfAFileAreReconciled) {
   scenario.ResetPublishedPosition(holder.id(), 0);
   scenario.RepairDisk(holder, snapshots[holder.id()]);
   EXPECT_EQ(MeasureSpaceUsage(scenario).parity_bytes, recent_range.size);
+}
+
+// The first home of a file loses writes in an undetected rollback, and starts while peers have no
+// lease. The parameter is `has_failover`.
+class RollbackBesideAbsentPeerTest : public testing::TestWithParam<bool> {
+ protected:
+  RollbackBesideAbsentPeerTest() {
+    scenario_.RunFor(3s);
+    snapshot_ = home_.drive().contents();
+    // Ends with a write in a group of each peer.
+    for (std::uint64_t row = 0; extents_by_holder_.size() < kServerCount - 1; ++row) {
+      SF_CHECK(row < kMaxRowCount);
+      const Extent extent = {row * kServerCount * kStripeSize, kStripeSize};
+      scenario_.Write(file_, extent);
+      const auto fragments =
+          scenario_.Run(home_.store()->ListFragments(file_.id(), {}, kMaxRowCount));
+      extents_by_holder_[fragments->back().entry.fragment.holder_hint] = extent;
+    }
+  }
+
+  void StartOnSnapshotWithout(const std::vector<ServerId>& absent_peers) {
+    home_.ReplaceDrive(snapshot_);
+    for (const ServerId peer : absent_peers) scenario_.servers()[peer]->Kill();
+    scenario_.RunFor(2 * scenario_.config.lease_duration);
+    scenario_.ResetPublishedPosition(home_.id(), 0);
+    home_.Start();
+    scenario_.RunFor(2 * scenario_.config.lease_duration);
+  }
+
+  void StartAllServers() {
+    for (const auto& server : scenario_.servers()) server->Start();
+  }
+
+  static constexpr std::uint32_t kServerCount = 4;
+  static constexpr std::size_t kMaxRowCount = 100;
+  Scenario scenario_{{.server_count = kServerCount, .has_failover = GetParam()}};
+  TrackedFile& file_ = scenario_.CreateFile();
+  ServerNode& home_ = scenario_.GetHome(file_, 0);
+  const ServerId mirror_ = (home_.id() + 1) % kServerCount;  // It has the copies of the size marks.
+  simulator::DriveContents snapshot_;
+  std::map<ServerId, Extent> extents_by_holder_;
+};
+
+TEST_P(RollbackBesideAbsentPeerTest, SizeQueryWaitsForThePeerWithTheMark) {
+  StartOnSnapshotWithout({mirror_});
+  const auto query = scenario_.Start(scenario_.client(1).GetSize(file_, kLongTimeout), 1);
+  scenario_.RunFor(5s);
+  StartAllServers();
+  SF_EXPECT_OK(scenario_.Wait(query));
+}
+
+TEST_P(RollbackBesideAbsentPeerTest, ReadWaitsForThePeerWithTheGroup) {
+  StartOnSnapshotWithout({mirror_});
+  const auto read = scenario_.Start(
+      scenario_.client().Read(file_, {extents_by_holder_.at(mirror_)}, kLongTimeout));
+  scenario_.RunFor(5s);
+  EXPECT_FALSE(*read);
+  StartAllServers();
+  SF_EXPECT_OK(scenario_.Wait(read));
+}
+
+TEST_P(RollbackBesideAbsentPeerTest, WritesComeBackFromPeersThatStartLater) {
+  StartOnSnapshotWithout({mirror_, (mirror_ + 1) % kServerCount});
+  StartAllServers();
+  ASSERT_TRUE(scenario_.RunUntilHealthy());
+  for (const auto& [holder, extent] : extents_by_holder_) {
+    EXPECT_EQ(scenario_.Read(file_, extent, 1).size(), extent.size);
+  }
+  SF_EXPECT_OK(AuditProtection(scenario_));
+}
+
+INSTANTIATE_TEST_SUITE_P(, RollbackBesideAbsentPeerTest, testing::Bool(), [](const auto& test) {
+  return test.param ? "WithFailover" : "WithoutFailover";
+});
+
+void ReadAfterRollbackWithoutTheHolder() {
+  Scenario scenario({.has_failover = false});
+  TrackedFile& file = scenario.CreateFile();
+  SF_EXPECT_OK(scenario.Run(scenario.client().Extend(file, kStripeSize, kLongTimeout)));
+  ServerNode& home = scenario.GetHome(file, 0);
+  const simulator::DriveContents snapshot = home.drive().contents();
+  scenario.Write(file, {0, kStripeSize});
+  FindHolder(scenario).Kill();
+  home.ReplaceDrive(snapshot);
+  scenario.RunFor(2 * scenario.config.lease_duration);
+  scenario.ResetPublishedPosition(home.id(), 0);
+  home.Start();
+  scenario.Read(file, {0, kStripeSize}, 1);
+}
+
+// An expected failure. The home sees the same as after a plain crash, when the read must not wait.
+TEST(KnownRollbackIssueTest, WriteOfWhichOnlyAnAbsentPeerHasARecordIsRead) {
+  EXPECT_NONFATAL_FAILURE(ReadAfterRollbackWithoutTheHolder(), "offset=0 holds zero");
 }
 
 TEST(StablePositionTest, AdvancesOnlyWhileEveryServerPublishesItsPosition) {
