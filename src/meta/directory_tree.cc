@@ -206,6 +206,10 @@ Task<Result<FileInfo>> DirectoryTree::MakeFile(Operation& operation, const Creat
     }
     SF_CO_ASSIGN_OR_RETURN(
         file.layout, ChooseLayout(*view, file.id, striping.stripe_size, striping.stripe_count));
+    if (views_.HasRecentLivenessChange() && LacksDomainOfDownServer(*view, file.layout)) {
+      co_return MakeError(kMetaUnavailableError,
+                          "a new file waits up to a lease for a server of a third failure domain");
+    }
     operation.Watch(kMembershipKey, view->revision);
   }
   co_return file;

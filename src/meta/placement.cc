@@ -52,20 +52,27 @@ void AddMissingDomains(const ClusterView& view, std::span<const ServerId> candid
   }
 }
 
+std::size_t CountDomains(const ClusterView& view, const Layout& layout) {
+  return Placement(view, layout).CountDomains(layout.servers);
+}
+
+bool MayBecomeUsable(const ServerInfo& server) {
+  return !server.HasLiveDisk() && !server.is_draining && !server.shard.is_retired;
+}
+
 // A layout is permanent, so it has room for the servers that may return. One that is not rebuilt
 // yet exposes the file to a second loss, and is added only if later writes may need its domain.
 void AddAbsentSpares(const ClusterView& view, Layout& layout) {
-  const auto count_domains = [&] { return Placement(view, layout).CountDomains(layout.servers); };
   const std::size_t max_size = layout.stripe_count + GetSpareCount(layout.redundancy);
   for (const ServerInfo& server : view.servers) {
-    if (server.HasLiveDisk() || server.is_draining || server.shard.is_retired) continue;
+    if (!MayBecomeUsable(server)) continue;
     // A truncate needs every spare, and would wait for this one without a limit.
     if (!server.IsActing() && !CanFailOver(view, server.id)) continue;
     if (layout.servers.size() == kMaxServerSetSize) break;
-    const std::size_t domain_count = count_domains();
+    const std::size_t domain_count = CountDomains(view, layout);
     layout.servers.push_back(server.id);
     const bool adds_missing_domain =
-        domain_count < kMinDomainCount && count_domains() > domain_count;
+        domain_count < kMinDomainCount && CountDomains(view, layout) > domain_count;
     const bool fills_spare = server.shard.is_rebuilt && layout.servers.size() <= max_size;
     if (!adds_missing_domain && !fills_spare) layout.servers.pop_back();
   }
@@ -86,6 +93,19 @@ bool LacksMostServers(const ClusterView& view) {
   return placement.CountDomains(down_servers) > 1 &&
          (live_servers.size() <= down_servers.size() ||
           placement.CountDomains(live_servers) < kMinDomainCount);
+}
+
+bool LacksDomainOfDownServer(const ClusterView& view, const Layout& layout) {
+  if (!view.has_failover) return false;
+  const std::size_t domain_count = CountDomains(view, layout);
+  if (domain_count >= kMinDomainCount) return false;
+  Layout wider_layout = layout;
+  for (const ServerInfo& server : view.servers) {
+    if (MayBecomeUsable(server) &&
+        std::ranges::find(layout.servers, server.id) == layout.servers.end())
+      wider_layout.servers.push_back(server.id);
+  }
+  return CountDomains(view, wider_layout) > domain_count;
 }
 
 Result<Layout> ChooseLayout(const ClusterView& view, FileId id, std::uint32_t stripe_size,

@@ -14,4 +14,7 @@ Result<Layout> ChooseLayout(const ClusterView& view, FileId id, std::uint32_t st
 // written after one more loss. The loss of a single failure domain never counts.
 bool LacksMostServers(const ClusterView& view);
 
+// Whether `layout` has too few domains for a failover, and a server that is down would add one.
+bool LacksDomainOfDownServer(const ClusterView& view, const Layout& layout);
+
 }  // namespace stripeflow::meta

@@ -28,6 +28,12 @@ constexpr int kMeasurementPauseFactor = 16;
 constexpr Duration kFirstUnreadableRetryDelay = 4s;
 constexpr Duration kMaxUnreadableRetryDelay = 24 * 60min;
 
+std::size_t CountDomainsWithDisk(const ClusterView& view, const Layout& layout) {
+  std::vector<ServerId> servers = layout.servers;
+  std::erase_if(servers, [&](ServerId server) { return view.IsActing(server); });
+  return Placement(view, layout).CountDomains(servers);
+}
+
 }  // namespace
 
 ShardRebuild::ShardRebuild(RedundancyContext& context)
@@ -48,7 +54,20 @@ Task<> ShardRebuild::Run() {
     co_await RebuildFile(file, start_time);
     --context_.statistics.remaining_file_count;
   };
-  co_await ForEachFileOfServer(context_, kConcurrentFileCount, rebuild_file);
+  // A file with one remaining domain waits without a limit, so it must not precede the others.
+  std::vector<ListedFile> deferred_files;
+  const auto rebuild_or_defer_file = [&](const ListedFile& file) -> Task<> {
+    if (CountDomainsWithDisk(context_.peers.view(), file.layout) >= 2) {
+      co_await rebuild_file(file);
+    } else {
+      deferred_files.push_back(file);
+    }
+  };
+  co_await ForEachFileOfServer(context_, kConcurrentFileCount, rebuild_or_defer_file);
+  const auto rebuild_deferred_file = [&](std::size_t index) {
+    return rebuild_file(deferred_files[index]);
+  };
+  co_await ForEachConcurrently(deferred_files.size(), kConcurrentFileCount, rebuild_deferred_file);
   co_await RetryUntilDone(context_, name, [this] { return context_.host.FinishRepair(); });
   context_.statistics.remaining_bytes = 0;
   spdlog::info("{} ended after {} ms: rebuilt_bytes={}", name, (loop.Now() - start_time) / 1ms,
