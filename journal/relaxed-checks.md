@@ -109,5 +109,5 @@ A fifth independent model-run review read them. No replaced check is weaker, and
 | `ADeletedFileStaysDeletedWhenItsServersAreRetired` | Stricter: writes and extensions must fail too. Its client now learns of the retired servers before the restore. |
 | `check_read_into_mapping` | Its two expected failures are skipped before Linux 6.9, where `mmap` gives the documented `ENODEV`. Later kernels run them as before. |
 | `Endpoint::CanDeliver` | Unchanged unless a test calls `DropLargePackets`. |
-| `AReclaimedFileIsDeletedOnServersWithoutItsRecords` | Its old assertions are unchanged. The added check of an empty file could not fail: it accepted success and every error. |
+| `AReclaimedFileIsDeletedOnServersWithoutItsRecords` | Its old assertions are unchanged. The added check of an empty file could not fail: it accepted success and every error. It now requires `ESTALE`. |
 | `ExpectedFailure.seed_*` | New. A replay that crashes, or whose violation lacks the word "expected", fails. `Simulation.RandomSeeds` is unchanged. |

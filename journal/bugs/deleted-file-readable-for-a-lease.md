@@ -17,5 +17,9 @@ or that resumes after a pause, still answers until its lease ends or its next he
 beside it can tell that state from a metadata outage, during which reads and writes are promised to continue. The deletion would have
 to wait for every server of the file or for its lease, so one paused server would stop every `unlink`.
 
-**Tests:** `CutOffHomeTest.LearnsOfADeletionThroughAPeer`; `CutOffHomeTest.ServesNoDeletedFileWithoutAPeer`, as an expected
-failure.
+| Option for a part of that | Why it was not built |
+|---|---|
+| Heartbeats every 750 ms, and several peers at once after 850 ms | A metadata service that is 100 ms late would get a multiple of its load. |
+| Refuse all calls after a pause or a late heartbeat, until the events have arrived or a timeout | It stalls all files of a server at each metadata outage, and could stop a starved server, to hide the last bytes of a deleted one. |
+
+**Tests:** `CutOffHomeTest.LearnsOfADeletionThroughAPeer`. The other three tests of `CutOffHomeTest` are expected failures.

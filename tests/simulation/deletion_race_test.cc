@@ -3,6 +3,7 @@
 #include "protocol/peer_messages.h"
 #include "simulation/scenario.h"
 #include "store/commit_record.h"
+#include "support/test_helpers.h"
 
 // A file is unlinked while its home catches up. The home must not take what the other servers have
 // dropped with the file for data that never existed.
@@ -86,15 +87,18 @@ class CutOffHomeTest : public testing::Test {
   CutOffHomeTest() {
     scenario_.Write(file_, kUnit);
     scenario_.Read(file_, kUnit);
+    PartitionFromMetadataServices();
+  }
+  ~CutOffHomeTest() override { scenario_.fabric().HealAll(); }
+
+  void PartitionFromMetadataServices() {
     for (const auto& meta : scenario_.metas()) {
       scenario_.fabric().Partition(home_.host(), meta->host());
     }
   }
-  ~CutOffHomeTest() override { scenario_.fabric().HealAll(); }
-
-  Status ReadAfterDeletion() {
+  Status ReadAfterDeletion(Duration delay = 2 * kHeartbeatInterval) {
     SF_EXPECT_OK(scenario_.Run(scenario_.client(1).Move("/file", kNoName, kLongTimeout)));
-    scenario_.RunFor(2 * kHeartbeatInterval);
+    scenario_.RunFor(delay);
     return scenario_.Run(scenario_.client().Read(file_, {kUnit}, 1s)).status();
   }
 
@@ -105,6 +109,31 @@ class CutOffHomeTest : public testing::Test {
 
 TEST_F(CutOffHomeTest, LearnsOfADeletionThroughAPeer) {
   EXPECT_EQ(ReadAfterDeletion().code(), ESTALE);
+}
+
+// A known issue: the home asks a peer only once its next heartbeat is overdue.
+TEST_F(CutOffHomeTest, LearnsOfADeletionThroughAPeerWithinASecond) {
+  scenario_.fabric().HealAll();
+  scenario_.RunFor(2 * kHeartbeatInterval);
+  // The home sends a heartbeat when it resumes.
+  home_.SetPaused(true);
+  scenario_.RunFor(kHeartbeatInterval);
+  home_.SetPaused(false);
+  scenario_.RunFor(50ms);
+  PartitionFromMetadataServices();
+  test::ExpectKnownFailure(ReadAfterDeletion(1s).code(), /*failure=*/0, /*success=*/ESTALE);
+}
+
+// A known issue: the home answers the queued requests before its next heartbeat.
+TEST_F(CutOffHomeTest, ServesNoDeletedFileAfterAPause) {
+  scenario_.fabric().HealAll();
+  home_.SetPaused(true);
+  SF_EXPECT_OK(scenario_.Run(scenario_.client(1).Move("/file", kNoName, kLongTimeout)));
+  scenario_.RunFor(2 * kHeartbeatInterval);
+  const auto read = scenario_.Start(scenario_.client().Read(file_, {kUnit}, kLongTimeout));
+  scenario_.RunFor(10ms);
+  home_.SetPaused(false);
+  test::ExpectKnownFailure(scenario_.Wait(read).code(), /*failure=*/0, /*success=*/ESTALE);
 }
 
 // A known issue: the home answers until its lease ends.
